@@ -1,0 +1,39 @@
+// Package cli defines the blindcohort commands. Each file holds one command: its flags, its help
+// text and its output. The work is done by the packages that it calls.
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// commandConstructors lists the top-level commands.
+var commandConstructors = []func() *cobra.Command{
+}
+
+// Run executes the command line and returns the process's exit code. SIGINT and SIGTERM cancel the
+// command's context.
+func Run(arguments []string) int {
+	root := &cobra.Command{
+		Use:           "blindcohort",
+		Short:         "Train one load forecaster per hidden group of smart meters",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	for _, newCommand := range commandConstructors {
+		root.AddCommand(newCommand())
+	}
+	root.SetArgs(arguments)
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	if err := root.ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "blindcohort:", err)
+		return 1
+	}
+	return 0
+}
