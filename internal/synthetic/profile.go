@@ -1,0 +1,62 @@
+package synthetic
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Profile is a home's true group: its main appliance or its routine.
+type Profile uint8
+
+// The profiles. Their values are the indexes 0 to ProfileCount-1.
+const (
+	Standard Profile = iota
+	HeatPump
+	RooftopSolar
+	ElectricVehicle
+	NightShift
+	StorageHeater
+	SolarBattery
+	HolidayHome
+
+	// ProfileCount is the number of profiles.
+	ProfileCount = 8
+)
+
+var profileNames = [ProfileCount]string{
+	"standard", "heat_pump", "rooftop_solar", "electric_vehicle",
+	"night_shift", "storage_heater", "solar_battery", "holiday_home",
+}
+
+// defaultShares is the fraction of homes with each profile in a fleet that no scenario describes.
+var defaultShares = [ProfileCount]float32{0.36, 0.21, 0.17, 0.12, 0.042, 0.075, 0.02, 0.003}
+
+// ParseProfile returns the profile with the given name, such as "heat_pump".
+func ParseProfile(name string) (Profile, error) {
+	index := slices.Index(profileNames[:], name)
+	if index < 0 {
+		return 0, fmt.Errorf("unknown profile %q: expected one of %s", name, strings.Join(profileNames[:], ", "))
+	}
+	return Profile(index), nil
+}
+
+// String returns the name that ParseProfile accepts.
+func (p Profile) String() string {
+	if p >= ProfileCount {
+		return fmt.Sprintf("Profile(%d)", p)
+	}
+	return profileNames[p]
+}
+
+// DrawProfile returns the profile of meterID in a fleet with the shares of the reference scenario.
+func (f *Fleet) DrawProfile(meterID uint32) Profile {
+	random := newStream(f.seed, meterID).derive(domainProfile, 0)
+	remainder := random.drawUniform(0, 1)
+	for profile, share := range defaultShares {
+		if remainder -= share; remainder < 0 {
+			return Profile(profile)
+		}
+	}
+	return Standard
+}
