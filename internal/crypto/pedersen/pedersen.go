@@ -11,8 +11,6 @@
 package pedersen
 
 import (
-	"crypto/sha512"
-	"encoding/binary"
 	"fmt"
 	"sync"
 
@@ -60,23 +58,17 @@ func (s *Sum) Digest() Digest {
 	return Digest(s.total.Bytes())
 }
 
-var getGenerators = sync.OnceValue(func() []*ristretto255.Element {
-	generators := make([]*ristretto255.Element, Length)
-	for index := range generators {
-		seed := sha512.Sum512(binary.BigEndian.AppendUint32([]byte("blindcohort/1/pedersen\x00"), uint32(index)))
-		generators[index], _ = ristretto255.NewIdentityElement().SetUniformBytes(seed[:])
-	}
-	return generators
-})
+// Hash returns the hash of coefficients. It is safe for concurrent use. The first call in a process
+// builds a table of 5 MiB, which later calls share.
+func Hash(coefficients *[Length]Coefficient) Digest { return hashWith(evaluate, coefficients) }
 
-// Hash returns the hash of coefficients. It is safe for concurrent use.
-func Hash(coefficients *[Length]Coefficient) Digest {
-	scalars := make([]*ristretto255.Scalar, Length)
-	for index, coefficient := range coefficients {
-		var encoding [32]byte
-		binary.LittleEndian.PutUint64(encoding[:], coefficient.Low)
-		binary.LittleEndian.PutUint64(encoding[8:], coefficient.High)
-		scalars[index], _ = ristretto255.NewScalar().SetCanonicalBytes(encoding[:])
-	}
-	return Digest(ristretto255.NewIdentityElement().VarTimeMultiScalarMult(scalars, getGenerators()).Bytes())
+var schedulePool = sync.Pool{New: func() any { return new(schedule) }}
+
+// hashWith computes the hash with one implementation of the schedule's additions.
+func hashWith(evaluate func(*schedule) point, coefficients *[Length]Coefficient) Digest {
+	s := schedulePool.Get().(*schedule)
+	defer schedulePool.Put(s)
+	s.build(coefficients)
+	total := evaluate(s)
+	return total.encode()
 }

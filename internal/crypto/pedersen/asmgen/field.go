@@ -1,0 +1,169 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+)
+
+// Arithmetic modulo p = 2^255 - 19 on eight lanes, in five limbs of radix 2^51.
+//
+// IFMA reads the low 52 bits of each operand, so multiplication needs "tight" limbs, below 2^52.
+// It returns "loose" limbs, below 267 * 2^52 < 2^61. Loose elements are added and subtracted without
+// carries, and one carry pass makes the result tight again.
+
+const (
+	limbCount  = 5
+	limbBits   = 51
+	vectorSize = 64 // bytes
+)
+
+// Registers that hold constants throughout a kernel.
+const (
+	limbMask = "Z30"
+	nineteen = "Z31"
+)
+
+// element names the operand of each limb: a vector register or a memory reference.
+type element [limbCount]string
+
+// The operands of a multiplication, and the registers that it overwrites.
+var (
+	left         = newRegisterElement(0)
+	right        = newRegisterElement(5)
+	accumulators = newRegisters(10, 2*limbCount)
+	carries      = newRegisterElement(20)
+)
+
+func newRegisters(first, count int) []string {
+	names := make([]string, count)
+	for index := range names {
+		names[index] = fmt.Sprintf("Z%d", first+index)
+	}
+	return names
+}
+
+func newRegisterElement(first int) element { return element(newRegisters(first, limbCount)) }
+
+// newMemoryElement returns the element that starts at offset from the register base.
+func newMemoryElement(base string, offset int) (e element) {
+	for limb := range e {
+		e[limb] = fmt.Sprintf("%d(%s)", offset+limb*vectorSize, base)
+	}
+	return e
+}
+
+// assembler accumulates Go assembly. Operands are in Go's order: the destination is last.
+type assembler struct{ strings.Builder }
+
+func (a *assembler) writeLine(format string, arguments ...any) {
+	fmt.Fprintf(a, format+"\n", arguments...)
+}
+
+func (a *assembler) writeComment(text string) { a.writeLine("\n\t// %s", text) }
+
+func (a *assembler) emit(mnemonic string, operands ...string) {
+	a.writeLine("\t%s", strings.TrimSpace(mnemonic+" "+strings.Join(operands, ", ")))
+}
+
+// emitLimbwise emits one instruction per limb.
+func (a *assembler) emitLimbwise(mnemonic string, operands ...element) {
+	for limb := range limbCount {
+		limbOperands := make([]string, len(operands))
+		for index, operand := range operands {
+			limbOperands[index] = operand[limb]
+		}
+		a.emit(mnemonic, limbOperands...)
+	}
+}
+
+// repeatOperand uses one operand for all limbs.
+func repeatOperand(operand string) element {
+	return element{operand, operand, operand, operand, operand}
+}
+
+// getModulusMultiple returns the limbs of p * 2^shift, which loadConstants keeps in registers for
+// the two shifts that are needed.
+func getModulusMultiple(firstRegister int) element {
+	names := newRegisters(firstRegister, 2)
+	e := repeatOperand(names[1])
+	e[0] = names[0]
+	return e
+}
+
+var (
+	twiceModulus = getModulusMultiple(26) // tight, and above any fully reduced element
+	looseModulus = getModulusMultiple(28) // 2^11 * p, above any loose element
+)
+
+func (a *assembler) loadConstants() {
+	broadcast := func(value uint64, register string) {
+		a.emit("MOVQ", fmt.Sprintf("$%#x", value), "AX")
+		a.emit("VPBROADCASTQ", "AX", register)
+	}
+	broadcast(1<<limbBits-1, limbMask)
+	broadcast(19, nineteen)
+	broadcast((1<<limbBits-19)<<1, twiceModulus[0])
+	broadcast((1<<limbBits-1)<<1, twiceModulus[1])
+	broadcast((1<<limbBits-19)<<11, looseModulus[0])
+	broadcast((1<<limbBits-1)<<11, looseModulus[1])
+}
+
+func (a *assembler) move(source, destination element) {
+	a.emitLimbwise("VMOVDQU64", source, destination)
+}
+
+// carry makes the limbs in registers tight. All carries are taken at once, so there is no chain.
+func (a *assembler) carry(registers element) {
+	a.emitLimbwise("VPSRLQ", repeatOperand(fmt.Sprintf("$%d", limbBits)), registers, carries)
+	a.emitLimbwise("VPANDQ", repeatOperand(limbMask), registers, registers)
+	a.emit("VPMADD52LUQ", nineteen, carries[limbCount-1], registers[0])
+	for limb := 1; limb < limbCount; limb++ {
+		a.emit("VPADDQ", carries[limb-1], registers[limb], registers[limb])
+	}
+}
+
+// loadTight sets registers to the loose element x, made tight.
+func (a *assembler) loadTight(x, registers element) {
+	a.move(x, registers)
+	a.carry(registers)
+}
+
+// add sets registers to x + y, made tight.
+func (a *assembler) add(x, y, registers element) {
+	a.move(x, registers)
+	a.emitLimbwise("VPADDQ", y, registers, registers)
+	a.carry(registers)
+}
+
+// subtract sets registers to x - y, made tight.
+func (a *assembler) subtract(x, y, registers element) {
+	a.emitLimbwise("VPADDQ", x, looseModulus, registers)
+	a.emitLimbwise("VPSUBQ", y, registers, registers)
+	a.carry(registers)
+}
+
+// multiply stores the loose product of the tight elements x, which is in registers, and y.
+func (a *assembler) multiply(x, y, destination element) {
+	for _, accumulator := range accumulators {
+		a.emit("VPXORQ", accumulator, accumulator, accumulator)
+	}
+	accumulate := func(mnemonic string, columnOffset int) {
+		for i := range limbCount {
+			for j := range limbCount {
+				a.emit(mnemonic, y[j], x[i], accumulators[i+j+columnOffset])
+			}
+		}
+	}
+	// The high half of a limb product has weight 2^52: twice that of the next column.
+	accumulate("VPMADD52HUQ", 1)
+	for _, accumulator := range accumulators[1:] {
+		a.emit("VPADDQ", accumulator, accumulator, accumulator)
+	}
+	accumulate("VPMADD52LUQ", 0)
+
+	// 2^255 = 19 modulo p.
+	low, high := element(accumulators[:limbCount]), element(accumulators[limbCount:])
+	a.emitLimbwise("VPMULLQ", repeatOperand(nineteen), high, high)
+	a.emitLimbwise("VPADDQ", high, low, low)
+	a.move(low, destination)
+}
