@@ -1,0 +1,73 @@
+package identity
+
+import (
+	"blindcohort/internal/crypto/vrf"
+	"blindcohort/internal/wire"
+)
+
+// MeterID is the number under which the authority enrolled a meter.
+type MeterID uint32
+
+// Code implements [wire.Message].
+func (id *MeterID) Code(c *wire.Codec) { wire.Uint32(c, id) }
+
+// MeterKeys are a meter's long-term private keys. They never leave the meter.
+type MeterKeys struct {
+	Signer *Signer
+	VRF    *vrf.PrivateKey
+}
+
+// NewMeterKeys derives two independent keys from a secret, uniformly random seed.
+func NewMeterKeys(seed [32]byte) *MeterKeys {
+	encodedSeed := wire.Digest(seed)
+	return &MeterKeys{
+		Signer: NewSigner(wire.Hash("meter-signing-key", &encodedSeed)),
+		VRF:    vrf.NewPrivateKey(wire.Hash("meter-vrf-key", &encodedSeed)),
+	}
+}
+
+// PublicKeys returns what the authority needs to enroll the meter.
+func (k *MeterKeys) PublicKeys() PublicKeys {
+	return PublicKeys{SigningKey: k.Signer.PublicKey(), VRFKey: k.VRF.PublicKey()}
+}
+
+// PublicKeys is the public half of [MeterKeys].
+type PublicKeys struct {
+	SigningKey PublicKey
+	VRFKey     vrf.PublicKey
+}
+
+// Credential is the authority's statement that a pair of keys belongs to an enrolled meter.
+type Credential struct {
+	MeterID    MeterID
+	SigningKey PublicKey
+	VRFKey     vrf.PublicKey
+	Eligible   bool      // whether the meter may be drawn as a key holder or range verifier
+	Signature  Signature // the authority's, of Digest
+}
+
+const credentialVersion = 1
+
+// Code implements [wire.Message].
+func (m *Credential) Code(c *wire.Codec) {
+	m.codeSignedFields(c)
+	m.Signature.Code(c)
+}
+
+func (m *Credential) codeSignedFields(c *wire.Codec) {
+	c.Version(credentialVersion)
+	m.MeterID.Code(c)
+	m.SigningKey.Code(c)
+	c.Fixed(m.VRFKey[:])
+	c.Bool(&m.Eligible)
+}
+
+// Digest returns the hash of every field but Signature.
+func (m *Credential) Digest() wire.Digest {
+	return wire.Hash("credential", wire.Func(m.codeSignedFields))
+}
+
+// Verify reports whether the authority signed the credential. It does not check for revocation.
+func (m *Credential) Verify(authority PublicKey) bool {
+	return authority.Verify(m.Digest(), m.Signature)
+}

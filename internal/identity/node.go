@@ -1,0 +1,117 @@
+package identity
+
+import (
+	"crypto/ed25519"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+)
+
+// Role is what a certificate entitles its holder to do.
+type Role uint8
+
+// The extended key usage of a certificate determines its role.
+const (
+	RoleNone     Role = iota // no verified certificate
+	RoleServer               // server and client authentication
+	RoleOperator             // client authentication only
+)
+
+// String returns "none", "server" or "operator".
+func (r Role) String() string { return [...]string{"none", "server", "operator"}[r] }
+
+// PeerRole returns the role of a connection's peer. The state may be nil.
+func PeerRole(state *tls.ConnectionState) Role {
+	if state == nil || len(state.VerifiedChains) == 0 {
+		return RoleNone
+	}
+	return getCertificateRole(state.VerifiedChains[0][0])
+}
+
+func getCertificateRole(certificate *x509.Certificate) Role {
+	if slices.Contains(certificate.ExtKeyUsage, x509.ExtKeyUsageServerAuth) {
+		return RoleServer
+	}
+	return RoleOperator
+}
+
+// Node is a server's or an operator's certificate and private key.
+type Node struct {
+	trust         *Trust
+	certificate   tls.Certificate
+	receiptSigner *Signer
+}
+
+// LoadNode reads a node's PEM file; see [ParseNode].
+func LoadNode(path string, trust *Trust) (*Node, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read certificate file: %w", err)
+	}
+	node, err := ParseNode(data, trust)
+	if err != nil {
+		return nil, fmt.Errorf("certificate file %s: %w", path, err)
+	}
+	return node, nil
+}
+
+// ParseNode decodes the PEM blocks of a certificate, its private key and, for a server, the receipt
+// key. The certificate must be issued by trust's authority and be valid now.
+func ParseNode(data []byte, trust *Trust) (*Node, error) {
+	certificate, err := tls.X509KeyPair(data, data)
+	if err != nil {
+		return nil, fmt.Errorf("parse certificate and private key: %w", err)
+	}
+	node := &Node{trust: trust, certificate: certificate}
+	options := x509.VerifyOptions{Roots: trust.roots, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
+	if _, err := certificate.Leaf.Verify(options); err != nil {
+		return nil, fmt.Errorf("verify certificate %q against authority %v: %w", node.Name(), trust.key, err)
+	}
+	if node.Role() == RoleServer {
+		seed, _ := FindPEMBlock(data, ReceiptKeyBlockType)
+		if len(seed) != ed25519.SeedSize {
+			return nil, fmt.Errorf("server %q has no PEM block %s of %d bytes", node.Name(), ReceiptKeyBlockType, ed25519.SeedSize)
+		}
+		node.receiptSigner = NewSigner([32]byte(seed))
+	}
+	return node, nil
+}
+
+// Name returns the name that the certificate was issued to.
+func (n *Node) Name() string { return n.certificate.Leaf.Subject.CommonName }
+
+// Role returns [RoleServer] or [RoleOperator].
+func (n *Node) Role() Role { return getCertificateRole(n.certificate.Leaf) }
+
+// Expiry returns the end of the certificate's validity.
+func (n *Node) Expiry() time.Time { return n.certificate.Leaf.NotAfter }
+
+// ReceiptSigner returns the key with which all servers of a deployment sign receipts. It is nil for
+// an operator.
+func (n *Node) ReceiptSigner() *Signer { return n.receiptSigner }
+
+// PublicTLS returns a new configuration for the listener that meters connect to.
+func (n *Node) PublicTLS() *tls.Config {
+	config := newTLSConfig()
+	config.Certificates = []tls.Certificate{n.certificate}
+	return config
+}
+
+// PeerServerTLS returns a new configuration for a listener that requires a client certificate of
+// the authority. It admits servers and operators: authorize each request with [PeerRole].
+func (n *Node) PeerServerTLS() *tls.Config {
+	config := n.PublicTLS()
+	config.ClientAuth = tls.RequireAndVerifyClientCert
+	config.ClientCAs = n.trust.roots
+	return config
+}
+
+// PeerClientTLS returns a new configuration for connecting to a server with the node's certificate.
+func (n *Node) PeerClientTLS() *tls.Config {
+	config := n.trust.ClientTLS()
+	config.Certificates = []tls.Certificate{n.certificate}
+	return config
+}
