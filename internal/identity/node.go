@@ -28,10 +28,11 @@ func PeerRole(state *tls.ConnectionState) Role {
 	if state == nil || len(state.VerifiedChains) == 0 {
 		return RoleNone
 	}
-	return getCertificateRole(state.VerifiedChains[0][0])
+	return CertificateRole(state.VerifiedChains[0][0])
 }
 
-func getCertificateRole(certificate *x509.Certificate) Role {
+// CertificateRole returns the role that a certificate states. It does not verify the certificate.
+func CertificateRole(certificate *x509.Certificate) Role {
 	if slices.Contains(certificate.ExtKeyUsage, x509.ExtKeyUsageServerAuth) {
 		return RoleServer
 	}
@@ -84,7 +85,7 @@ func ParseNode(data []byte, trust *Trust) (*Node, error) {
 func (n *Node) Name() string { return n.certificate.Leaf.Subject.CommonName }
 
 // Role returns [RoleServer] or [RoleOperator].
-func (n *Node) Role() Role { return getCertificateRole(n.certificate.Leaf) }
+func (n *Node) Role() Role { return CertificateRole(n.certificate.Leaf) }
 
 // Expiry returns the end of the certificate's validity.
 func (n *Node) Expiry() time.Time { return n.certificate.Leaf.NotAfter }

@@ -24,7 +24,8 @@ const (
 // Trust is the authority's self-signed X.509 root. Its key also signs credentials and tasks.
 type Trust struct {
 	key   PublicKey
-	roots *x509.CertPool
+	root  *x509.Certificate
+	roots *x509.CertPool // holds only root
 }
 
 // LoadTrust reads the root certificate from a PEM file.
@@ -56,7 +57,7 @@ func ParseTrust(data []byte) (*Trust, error) {
 	}
 	roots := x509.NewCertPool()
 	roots.AddCert(root)
-	return &Trust{key: PublicKey(key), roots: roots}, nil
+	return &Trust{key: PublicKey(key), root: root, roots: roots}, nil
 }
 
 // FindPEMBlock returns the content of the first block of the given type.
@@ -71,6 +72,9 @@ func FindPEMBlock(data []byte, blockType string) (content []byte, found bool) {
 
 // Key returns the authority's public key.
 func (t *Trust) Key() PublicKey { return t.key }
+
+// Certificate returns the root certificate, which the caller must not modify.
+func (t *Trust) Certificate() *x509.Certificate { return t.root }
 
 // ClientTLS returns a new configuration for connecting to any server without a client certificate.
 func (t *Trust) ClientTLS() *tls.Config {

@@ -1,0 +1,121 @@
+// Package authority is the offline root of trust. No server holds its key.
+//
+// An [Authority] only signs: credentials, tasks and TLS certificates. [New] makes one in memory, and
+// [Create] and [Open] keep one in a directory. A [Registry] adds the durable record that a real
+// deployment needs in order to refuse duplicate enrollments and to number its tasks.
+package authority
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"slices"
+
+	"blindcohort/internal/identity"
+	"blindcohort/internal/policy"
+)
+
+// Authority holds the root key and the deployment's receipt key. It is safe for concurrent use.
+type Authority struct {
+	key         ed25519.PrivateKey
+	signer      *identity.Signer // key, as a signer of digests
+	trust       *identity.Trust
+	receiptSeed [ed25519.SeedSize]byte
+}
+
+// New returns an authority with fresh keys that exists only in memory.
+func New() (*Authority, error) {
+	keyFile, err := generateKeyFile()
+	if err != nil {
+		return nil, err
+	}
+	return parseKeyFile(keyFile)
+}
+
+// generateKeyFile returns the PEM blocks of a new root certificate, its private key and a receipt key.
+func generateKeyFile() ([]byte, error) {
+	receiptSeed := make([]byte, ed25519.SeedSize)
+	rand.Read(receiptSeed)
+	template := newTemplate(rootName, rootValidity)
+	template.IsCA, template.BasicConstraintsValid, template.MaxPathLenZero = true, true, true
+	template.KeyUsage = x509.KeyUsageCertSign
+	return certifyNewKey(template, nil, receiptSeed)
+}
+
+func parseKeyFile(data []byte) (*Authority, error) {
+	trust, err := identity.ParseTrust(data)
+	if err != nil {
+		return nil, err
+	}
+	encodedKey, _ := identity.FindPEMBlock(data, identity.PrivateKeyBlockType)
+	parsedKey, err := x509.ParsePKCS8PrivateKey(encodedKey)
+	if err != nil {
+		return nil, fmt.Errorf("parse root key: %w", err)
+	}
+	key, isEd25519 := parsedKey.(ed25519.PrivateKey)
+	if !isEd25519 || identity.PublicKey(key[ed25519.SeedSize:]) != trust.Key() {
+		return nil, errors.New("the root key does not match the root certificate")
+	}
+	receiptSeed, _ := identity.FindPEMBlock(data, identity.ReceiptKeyBlockType)
+	if len(receiptSeed) != ed25519.SeedSize {
+		return nil, fmt.Errorf("no PEM block %s of %d bytes", identity.ReceiptKeyBlockType, ed25519.SeedSize)
+	}
+	return &Authority{
+		key:         key,
+		signer:      identity.NewSigner([32]byte(key.Seed())),
+		trust:       trust,
+		receiptSeed: [32]byte(receiptSeed),
+	}, nil
+}
+
+// Trust returns the public root that all parties pin.
+func (a *Authority) Trust() *identity.Trust { return a.trust }
+
+// TrustPEM returns the root as [identity.ParseTrust] reads it.
+func (a *Authority) TrustPEM() []byte {
+	return encodePEM(identity.CertificateBlockType, a.trust.Certificate().Raw)
+}
+
+// ReceiptKey returns the value for [policy.Policy.ReceiptKey].
+func (a *Authority) ReceiptKey() identity.PublicKey {
+	return identity.NewSigner(a.receiptSeed).PublicKey()
+}
+
+// Enroll signs a credential, deterministically. It neither checks nor records anything: for keys
+// that come from outside the process, use [Registry.Enroll].
+func (a *Authority) Enroll(id identity.MeterID, keys identity.PublicKeys, eligible bool) identity.Credential {
+	credential := identity.Credential{MeterID: id, SigningKey: keys.SigningKey, VRFKey: keys.VRFKey, Eligible: eligible}
+	credential.Signature = a.signer.Sign(credential.Digest())
+	return credential
+}
+
+// SignPolicy returns a task with p and an empty revocation list, or an error if meters would refuse it.
+func (a *Authority) SignPolicy(p policy.Policy) (*policy.Task, error) {
+	return a.signTask(p, policy.Revocations{})
+}
+
+// SignRevocations returns a task with the policy of task and the given revocation list.
+func (a *Authority) SignRevocations(task *policy.Task, revocations policy.Revocations) (*policy.Task, error) {
+	return a.signTask(task.Policy, revocations)
+}
+
+func (a *Authority) signTask(p policy.Policy, revocations policy.Revocations) (*policy.Task, error) {
+	revocations.MeterIDs = slices.Clone(revocations.MeterIDs)
+	task := &policy.Task{
+		Policy:               p,
+		PolicySignature:      a.signer.Sign(p.Digest()),
+		Revocations:          revocations,
+		RevocationsSignature: a.signer.Sign(revocations.Digest()),
+	}
+	if err := task.Verify(a.trust.Key()); err != nil {
+		return nil, err
+	}
+	return task, nil
+}
+
+func encodePEM(blockType string, content []byte) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: content})
+}

@@ -1,0 +1,116 @@
+package authority
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"errors"
+	"fmt"
+	"regexp"
+	"time"
+
+	"blindcohort/internal/identity"
+)
+
+const (
+	// Day is the unit in which validity is stated to users.
+	Day = 24 * time.Hour
+	// DefaultValidity is the lifetime of a server's or operator's certificate.
+	DefaultValidity = 365 * Day
+
+	rootName     = "blindcohort root"
+	rootValidity = 30 * 365 * Day // longer than a meter's service life
+	// backdating lets a device whose clock is behind accept a new certificate.
+	backdating = 7 * Day
+)
+
+var nodeNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$`)
+
+// IssueServer returns the PEM file of a server: a certificate of DefaultValidity, its new private
+// key and the deployment's receipt key. [identity.ParseNode] reads it.
+func (a *Authority) IssueServer(name string) ([]byte, error) {
+	return a.Issue(identity.RoleServer, name, DefaultValidity)
+}
+
+// IssueOperator is like [Authority.IssueServer] for an operator, who gets no receipt key.
+func (a *Authority) IssueOperator(name string) ([]byte, error) {
+	return a.Issue(identity.RoleOperator, name, DefaultValidity)
+}
+
+// Issue returns the PEM file of a server or an operator. The file omits the root, so that a
+// handshake carries only the leaf.
+func (a *Authority) Issue(role identity.Role, name string, validity time.Duration) ([]byte, error) {
+	if !nodeNamePattern.MatchString(name) {
+		return nil, fmt.Errorf("name %q does not match %v", name, nodeNamePattern)
+	}
+	template := newTemplate(name, validity)
+	if rootExpiry := a.trust.Certificate().NotAfter; validity <= 0 || template.NotAfter.After(rootExpiry) {
+		return nil, fmt.Errorf("validity is %d days, expected a positive period that ends before the root expires on %s",
+			validity/Day, rootExpiry.Format(time.DateOnly))
+	}
+	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
+	switch role {
+	case identity.RoleOperator:
+		return certifyNewKey(template, a, nil)
+	case identity.RoleServer:
+		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
+		template.DNSNames = []string{identity.ServerName}
+		return certifyNewKey(template, a, a.receiptSeed[:])
+	default:
+		return nil, fmt.Errorf("role is %v, expected server or operator", role)
+	}
+}
+
+// Renew returns a PEM file with a new key and the name and role of the certificate in nodeFile,
+// which a must have issued and which may have expired.
+func (a *Authority) Renew(nodeFile []byte, validity time.Duration) ([]byte, error) {
+	encoded, found := identity.FindPEMBlock(nodeFile, identity.CertificateBlockType)
+	if !found {
+		return nil, errors.New("no PEM block of type " + identity.CertificateBlockType)
+	}
+	certificate, err := x509.ParseCertificate(encoded)
+	if err != nil {
+		return nil, fmt.Errorf("parse certificate: %w", err)
+	}
+	name := certificate.Subject.CommonName
+	if certificate.IsCA || certificate.CheckSignatureFrom(a.trust.Certificate()) != nil {
+		return nil, fmt.Errorf("certificate %q is not a server or operator of authority %v", name, a.trust.Key())
+	}
+	return a.Issue(identity.CertificateRole(certificate), name, validity)
+}
+
+func newTemplate(name string, validity time.Duration) *x509.Certificate {
+	now := time.Now()
+	return &x509.Certificate{
+		Subject:   pkix.Name{CommonName: name},
+		NotBefore: now.Add(-backdating),
+		NotAfter:  now.Add(validity),
+	}
+}
+
+// certifyNewKey generates a key and returns the PEM blocks of its certificate, of the key and of
+// receiptSeed, unless that is nil. A nil issuer makes the certificate self-signed.
+func certifyNewKey(template *x509.Certificate, issuer *Authority, receiptSeed []byte) ([]byte, error) {
+	publicKey, privateKey, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return nil, fmt.Errorf("generate key: %w", err)
+	}
+	parent, parentKey := template, privateKey
+	if issuer != nil {
+		parent, parentKey = issuer.trust.Certificate(), issuer.key
+	}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, parent, publicKey, parentKey)
+	if err != nil {
+		return nil, fmt.Errorf("sign certificate %q: %w", template.Subject.CommonName, err)
+	}
+	encodedKey, err := x509.MarshalPKCS8PrivateKey(privateKey)
+	if err != nil {
+		return nil, fmt.Errorf("encode private key: %w", err)
+	}
+	file := append(encodePEM(identity.CertificateBlockType, certificate), encodePEM(identity.PrivateKeyBlockType, encodedKey)...)
+	if receiptSeed != nil {
+		file = append(file, encodePEM(identity.ReceiptKeyBlockType, receiptSeed)...)
+	}
+	return file, nil
+}

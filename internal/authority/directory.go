@@ -1,0 +1,120 @@
+package authority
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"blindcohort/internal/vfs"
+	"blindcohort/internal/wire"
+)
+
+// The files of an authority's directory. Each is replaced atomically, and each operation changes one.
+const (
+	// TrustFileName is the public root certificate, for distribution to every party.
+	TrustFileName = "trust.pem"
+
+	keyFileName         = "authority.pem"
+	enrollmentsFileName = "enrollments.state"
+	tasksFileName       = "tasks.state"
+)
+
+// Create makes a new authority in directory, which it creates if needed. It never replaces one.
+func Create(directory string) (*Authority, error) {
+	if err := vfs.OS.MakeDirectory(directory); err != nil {
+		return nil, fmt.Errorf("create authority directory: %w", err)
+	}
+	lock, err := lockDirectory(directory)
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	names, err := vfs.OS.ListDirectory(directory)
+	if err != nil {
+		return nil, fmt.Errorf("list authority directory: %w", err)
+	}
+	keyFile, err := generateKeyFile()
+	if err != nil {
+		return nil, err
+	}
+	authority, err := parseKeyFile(keyFile)
+	if err != nil {
+		return nil, err
+	}
+	// The key comes last, so that a directory with a key is complete.
+	files := []struct {
+		name    string
+		content []byte
+	}{
+		{enrollmentsFileName, encodeState(new(enrollmentList))},
+		{tasksFileName, encodeState(new(taskState))},
+		{TrustFileName, authority.TrustPEM()},
+		{keyFileName, keyFile},
+	}
+	for _, file := range slices.Backward(files) {
+		if slices.Contains(names, file.name) {
+			return nil, fmt.Errorf("%s already exists: a new root key would invalidate every credential, so choose "+
+				"another directory", filepath.Join(directory, file.name))
+		}
+	}
+	for _, file := range files {
+		if err := vfs.WriteFileAtomic(vfs.OS, filepath.Join(directory, file.name), file.content); err != nil {
+			return nil, fmt.Errorf("write %s: %w", file.name, err)
+		}
+	}
+	return authority, nil
+}
+
+// Open reads the authority that [Create] made in directory.
+func Open(directory string) (*Authority, error) {
+	path := filepath.Join(directory, keyFileName)
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("no authority in %s (`blindcohort authority init` creates one): %w", directory, err)
+	} else if err != nil {
+		return nil, fmt.Errorf("read authority key: %w", err)
+	}
+	authority, err := parseKeyFile(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return authority, nil
+}
+
+// IsAuthorityFile reports whether path is one of the files that [Create] made in directory.
+func IsAuthorityFile(directory, path string) bool {
+	pathInfo, err := os.Stat(path)
+	return err == nil && slices.ContainsFunc([]string{keyFileName, TrustFileName, enrollmentsFileName, tasksFileName},
+		func(name string) bool {
+			info, err := os.Stat(filepath.Join(directory, name))
+			return err == nil && os.SameFile(info, pathInfo)
+		})
+}
+
+func lockDirectory(directory string) (io.Closer, error) {
+	lock, err := vfs.OS.Lock(directory)
+	if err != nil {
+		return nil, fmt.Errorf("lock authority directory: %w", err)
+	}
+	return lock, nil
+}
+
+// encodeState returns the content of a state file: the SHA-256 of state's encoding, then the encoding.
+func encodeState(state wire.Message) []byte {
+	data := wire.Append(make([]byte, sha256.Size), state)
+	checksum := sha256.Sum256(data[sha256.Size:])
+	copy(data, checksum[:])
+	return data
+}
+
+func decodeState(data []byte, state wire.Message) error {
+	if len(data) < sha256.Size || sha256.Sum256(data[sha256.Size:]) != [sha256.Size]byte(data) {
+		return errors.New("checksum mismatch")
+	}
+	return wire.Unmarshal(data[sha256.Size:], state)
+}

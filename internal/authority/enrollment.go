@@ -1,0 +1,164 @@
+package authority
+
+import (
+	"cmp"
+	"fmt"
+	"runtime"
+	"sync"
+
+	"blindcohort/internal/identity"
+	"blindcohort/internal/wire"
+)
+
+// Enrollment is a meter's request for a credential.
+type Enrollment struct {
+	MeterID  identity.MeterID
+	Keys     identity.PublicKeys
+	Eligible bool
+	// Line locates the request in its file, for error messages. It is 0 once recorded.
+	Line int
+}
+
+// Code implements [wire.Message].
+func (e *Enrollment) Code(c *wire.Codec) {
+	e.MeterID.Code(c)
+	e.Keys.SigningKey.Code(c)
+	c.Fixed(e.Keys.VRFKey[:])
+	c.Bool(&e.Eligible)
+}
+
+// listKeys returns the keys in the order of keyColumns. Both are points on the same curve.
+func (e *Enrollment) listKeys() [2]identity.PublicKey {
+	return [...]identity.PublicKey{e.Keys.SigningKey, identity.PublicKey(e.Keys.VRFKey)}
+}
+
+var keyColumns = [...]string{signingKeyColumn, vrfKeyColumn}
+
+// describeOrigin tells where e comes from, for an error message.
+func (e *Enrollment) describeOrigin() string {
+	if e.Line == 0 {
+		return "in an earlier enrollment"
+	}
+	return fmt.Sprintf("on line %d", e.Line)
+}
+
+// enrollmentList is the content of the enrollments file, in order of enrollment.
+type enrollmentList []Enrollment
+
+const enrollmentListVersion = 1
+
+// Code implements [wire.Message].
+func (l *enrollmentList) Code(c *wire.Codec) {
+	c.Version(enrollmentListVersion)
+	wire.List(c, (*[]Enrollment)(l))
+}
+
+// Enroll records all requests and returns their credentials in the same order. If one has an
+// invalid key, or an ID or key that another request or an earlier enrollment has, it records none.
+func (r *Registry) Enroll(requests []Enrollment) ([]identity.Credential, error) {
+	var enrollments enrollmentList
+	if err := r.loadState(enrollmentsFileName, &enrollments); err != nil {
+		return nil, err
+	}
+	enrollments = append(enrollments, requests...)
+	if err := checkDistinct(enrollments); err != nil {
+		return nil, err
+	}
+	if err := checkKeys(requests); err != nil {
+		return nil, err
+	}
+	credentials := r.signCredentials(requests)
+	if err := r.saveState(enrollmentsFileName, &enrollments); err != nil {
+		return nil, err
+	}
+	return credentials, nil
+}
+
+// ListEnrollments returns every enrolled meter, revoked or not, in order of enrollment.
+func (r *Registry) ListEnrollments() ([]Enrollment, error) {
+	var enrollments enrollmentList
+	err := r.loadState(enrollmentsFileName, &enrollments)
+	return enrollments, err
+}
+
+// ListCredentials returns the credentials of [Registry.ListEnrollments], identical to the originals.
+func (r *Registry) ListCredentials() ([]identity.Credential, error) {
+	enrollments, err := r.ListEnrollments()
+	if err != nil {
+		return nil, err
+	}
+	return r.signCredentials(enrollments), nil
+}
+
+func (r *Registry) checkEnrolled(ids []identity.MeterID) error {
+	enrollments, err := r.ListEnrollments()
+	if err != nil {
+		return err
+	}
+	enrolled := make(map[identity.MeterID]bool, len(enrollments))
+	for index := range enrollments {
+		enrolled[enrollments[index].MeterID] = true
+	}
+	for _, id := range ids {
+		if !enrolled[id] {
+			return fmt.Errorf("meter %d is not enrolled", id)
+		}
+	}
+	return nil
+}
+
+// checkDistinct rejects a repeated ID or key. A shared key would let one stolen key count as
+// several meters, and a shared VRF key would give all of them the same tickets.
+func checkDistinct(enrollments []Enrollment) error {
+	byID := make(map[identity.MeterID]*Enrollment, len(enrollments))
+	byKey := make(map[identity.PublicKey]*Enrollment, len(keyColumns)*len(enrollments))
+	for index := range enrollments {
+		current := &enrollments[index]
+		if first := byID[current.MeterID]; first != nil {
+			return fmt.Errorf("line %d: %s %d is already %s", current.Line, meterIDColumn, current.MeterID, first.describeOrigin())
+		}
+		byID[current.MeterID] = current
+		for keyIndex, key := range current.listKeys() {
+			if first := byKey[key]; first != nil {
+				return fmt.Errorf("line %d: %s %v is already a key of meter %d %s",
+					current.Line, keyColumns[keyIndex], key, first.MeterID, first.describeOrigin())
+			}
+			byKey[key] = current
+		}
+	}
+	return nil
+}
+
+// checkKeys returns the error of the first request with an invalid key.
+func checkKeys(requests []Enrollment) error {
+	return cmp.Or(mapInParallel(requests, func(request *Enrollment) error {
+		for keyIndex, key := range request.listKeys() {
+			if err := key.Validate(); err != nil {
+				return fmt.Errorf("line %d: %s %w", request.Line, keyColumns[keyIndex], err)
+			}
+		}
+		return nil
+	})...)
+}
+
+func (r *Registry) signCredentials(enrollments []Enrollment) []identity.Credential {
+	return mapInParallel(enrollments, func(enrollment *Enrollment) identity.Credential {
+		return r.authority.Enroll(enrollment.MeterID, enrollment.Keys, enrollment.Eligible)
+	})
+}
+
+// mapInParallel applies transform to every input, on all cores.
+func mapInParallel[Input, Output any](inputs []Input, transform func(*Input) Output) []Output {
+	outputs := make([]Output, len(inputs))
+	chunkSize := len(inputs)/runtime.GOMAXPROCS(0) + 1
+	var group sync.WaitGroup
+	for start := 0; start < len(inputs); start += chunkSize {
+		group.Go(func() {
+			for index := start; index < min(start+chunkSize, len(inputs)); index++ {
+				outputs[index] = transform(&inputs[index])
+			}
+		})
+	}
+	group.Wait()
+	return outputs
+}

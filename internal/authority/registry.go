@@ -1,0 +1,56 @@
+package authority
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"blindcohort/internal/vfs"
+	"blindcohort/internal/wire"
+)
+
+// Registry is an [Authority] with the durable record of what it has signed. Each operation records
+// its change before it returns anything signed, and changes nothing if it fails. A Registry holds
+// an exclusive lock on its directory, and is not safe for concurrent use.
+type Registry struct {
+	authority *Authority
+	directory string
+	lock      io.Closer
+}
+
+// OpenRegistry opens and locks a directory made by [Create].
+func OpenRegistry(directory string) (*Registry, error) {
+	authority, err := Open(directory)
+	if err != nil {
+		return nil, err
+	}
+	lock, err := lockDirectory(directory)
+	if err != nil {
+		return nil, err
+	}
+	return &Registry{authority: authority, directory: directory, lock: lock}, nil
+}
+
+// Close releases the directory.
+func (r *Registry) Close() error { return r.lock.Close() }
+
+// loadState reads a state file. A missing file is an error: to start again from an empty state would
+// reuse sequence numbers and forget revocations.
+func (r *Registry) loadState(name string, state wire.Message) error {
+	data, err := os.ReadFile(filepath.Join(r.directory, name))
+	if err == nil {
+		err = decodeState(data, state)
+	}
+	if err != nil {
+		return fmt.Errorf("read %s (restore %s from its latest backup): %w", name, r.directory, err)
+	}
+	return nil
+}
+
+func (r *Registry) saveState(name string, state wire.Message) error {
+	if err := vfs.WriteFileAtomic(vfs.OS, filepath.Join(r.directory, name), encodeState(state)); err != nil {
+		return fmt.Errorf("write %s: %w", name, err)
+	}
+	return nil
+}

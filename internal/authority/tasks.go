@@ -1,0 +1,114 @@
+package authority
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"blindcohort/internal/identity"
+	"blindcohort/internal/policy"
+	"blindcohort/internal/wire"
+)
+
+var (
+	// ErrBudgetRaised is wrapped by the error of [Registry.StartTask] for a policy with a larger
+	// budget than its predecessor's, unless a [BudgetChange] allows it.
+	ErrBudgetRaised = errors.New("the policy raises the privacy budget")
+	// ErrNoTask is returned by [Registry.CurrentTask] before the first task.
+	ErrNoTask = errors.New("no task has been signed yet")
+)
+
+// BudgetChange states what a new task may do to the homes' privacy budgets.
+type BudgetChange uint8
+
+const (
+	// BudgetKeep continues the budget epoch with the same or a smaller budget.
+	BudgetKeep BudgetChange = iota
+	// BudgetRaise continues the epoch with any budget. What a meter has spent still counts.
+	BudgetRaise
+	// BudgetReset starts a new epoch, in which every meter has spent nothing.
+	BudgetReset
+)
+
+// taskState is the content of the tasks file.
+type taskState struct {
+	policy      *policy.Policy // the latest one; nil before the first task
+	revocations policy.Revocations
+}
+
+const taskStateVersion = 1
+
+// Code implements [wire.Message].
+func (s *taskState) Code(c *wire.Codec) {
+	c.Version(taskStateVersion)
+	wire.Optional(c, &s.policy)
+	s.revocations.Code(c)
+}
+
+// StartTask signs p as the next task, with the current revocation list. It sets Sequence,
+// BudgetEpoch, Seed and ReceiptKey, whatever p holds in them.
+func (r *Registry) StartTask(p policy.Policy, change BudgetChange) (*policy.Task, error) {
+	var state taskState
+	if err := r.loadState(tasksFileName, &state); err != nil {
+		return nil, err
+	}
+	previous := state.policy
+	p.Sequence, p.BudgetEpoch = 1, 1
+	if previous != nil {
+		p.Sequence, p.BudgetEpoch = previous.Sequence+1, previous.BudgetEpoch
+		if change == BudgetReset {
+			p.BudgetEpoch++
+		}
+	}
+	p.Seed, p.ReceiptKey = policy.NewSeed(), r.authority.ReceiptKey()
+	task, err := r.authority.signTask(p, state.revocations)
+	if err != nil {
+		return nil, err
+	}
+	if previous != nil && change == BudgetKeep && p.Budget() > previous.Budget() {
+		return nil, fmt.Errorf("%w of epoch %d from epsilon %v at delta %v to epsilon %v at delta %v",
+			ErrBudgetRaised, p.BudgetEpoch, previous.Epsilon, previous.Delta, p.Epsilon, p.Delta)
+	}
+	state.policy = &p
+	if err := r.saveState(tasksFileName, &state); err != nil {
+		return nil, err
+	}
+	return task, nil
+}
+
+// CurrentTask returns the latest policy with the current revocation list, or [ErrNoTask].
+func (r *Registry) CurrentTask() (*policy.Task, error) {
+	var state taskState
+	if err := r.loadState(tasksFileName, &state); err != nil {
+		return nil, err
+	}
+	if state.policy == nil {
+		return nil, ErrNoTask
+	}
+	return r.authority.signTask(*state.policy, state.revocations)
+}
+
+// Revoke adds enrolled meters to the revocation list and returns the list. Its sequence rises
+// unless all of them were already revoked. A revocation is permanent.
+func (r *Registry) Revoke(ids []identity.MeterID) (policy.Revocations, error) {
+	if err := r.checkEnrolled(ids); err != nil {
+		return policy.Revocations{}, err
+	}
+	var state taskState
+	if err := r.loadState(tasksFileName, &state); err != nil {
+		return policy.Revocations{}, err
+	}
+	merged := slices.Concat(state.revocations.MeterIDs, ids)
+	slices.Sort(merged)
+	if merged = slices.Compact(merged); len(merged) == len(state.revocations.MeterIDs) {
+		return state.revocations, nil
+	}
+	state.revocations = policy.Revocations{Sequence: state.revocations.Sequence + 1, MeterIDs: merged}
+	if err := state.revocations.Validate(); err != nil {
+		return policy.Revocations{}, err
+	}
+	if err := r.saveState(tasksFileName, &state); err != nil {
+		return policy.Revocations{}, err
+	}
+	return state.revocations, nil
+}

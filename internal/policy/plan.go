@@ -1,0 +1,104 @@
+package policy
+
+import (
+	"cmp"
+	"crypto/rand"
+	"fmt"
+	"math"
+
+	"blindcohort/internal/identity"
+	"blindcohort/internal/learning/recipe"
+	"blindcohort/internal/privacy"
+)
+
+// The values that [Plan] uses for a zero field of [Request].
+const (
+	DefaultEpsilon           = 4
+	DefaultDelta             = 1e-7
+	DefaultMaxParticipations = 32
+	DefaultMinUploadFraction = 0.7
+	// DefaultRoundFactor is MaxRound over the recipe's round count: abandoned rounds use up numbers too.
+	DefaultRoundFactor = 4
+)
+
+const (
+	// eligibleMargin is MinEligibleCount over the eligible meters of a minimum roster. That roster
+	// then has a mean of 165 key-holder tickets, and fewer than 100 with probability under 1e-7.
+	eligibleMargin = 0.85
+	// defaultStolenKeyDivisor limits the default StolenKeyBound to 1% of the minimum roster.
+	defaultStolenKeyDivisor = 100
+)
+
+// Request is the input of [Plan]. Fields that [Policy] also has mean the same.
+type Request struct {
+	MinRosterSize, MaxRosterSize int
+	// EligibleFraction is the fraction of a roster that may be drawn, in (0, 1].
+	EligibleFraction      float64
+	Recipe                recipe.Recipe
+	ReceiptKey            identity.PublicKey
+	Sequence, BudgetEpoch uint32
+
+	// The remaining fields are optional.
+
+	MaxRound                          uint32
+	Epsilon, Delta, MinUploadFraction float64
+	MaxParticipations                 int
+	// StolenKeyBound defaults to the largest safe value, up to 1% of MinRosterSize.
+	StolenKeyBound *int
+	// Seed defaults to a random value. Set it only to reproduce a simulation.
+	Seed [32]byte
+}
+
+// Plan derives a valid policy, or returns an error that explains why the request is unsafe or
+// impossible and what to change.
+func Plan(request Request) (Policy, error) {
+	if err := request.checkFleet(); err != nil {
+		return Policy{}, err
+	}
+	p := Policy{
+		Sequence:          request.Sequence,
+		BudgetEpoch:       request.BudgetEpoch,
+		Seed:              cmp.Or(request.Seed, NewSeed()),
+		Recipe:            request.Recipe,
+		Epsilon:           cmp.Or(request.Epsilon, DefaultEpsilon),
+		Delta:             cmp.Or(request.Delta, DefaultDelta),
+		MinUploadFraction: cmp.Or(request.MinUploadFraction, DefaultMinUploadFraction),
+		MaxParticipations: cmp.Or(request.MaxParticipations, DefaultMaxParticipations),
+		MinRosterSize:     request.MinRosterSize,
+		MaxRosterSize:     request.MaxRosterSize,
+		MinEligibleCount:  int(eligibleMargin * request.EligibleFraction * float64(request.MinRosterSize)),
+		MaxRound:          cmp.Or(request.MaxRound, uint32(DefaultRoundFactor*request.Recipe.RoundCount)),
+		ReceiptKey:        request.ReceiptKey,
+	}
+	p.NoiseMultiplier = privacy.NoiseMultiplier(p.Epsilon, p.Delta, p.MaxParticipations)
+	if request.StolenKeyBound != nil {
+		p.StolenKeyBound = *request.StolenKeyBound
+	} else {
+		p.StolenKeyBound = p.findStolenKeyBound(p.MinRosterSize / defaultStolenKeyDivisor)
+	}
+	if err := p.Validate(); err != nil {
+		return Policy{}, err
+	}
+	return p, nil
+}
+
+// checkFleet verifies that a minimum roster has enough eligible meters for sortition.
+func (r *Request) checkFleet() error {
+	if !(r.EligibleFraction > 0 && r.EligibleFraction <= 1) {
+		return fmt.Errorf("eligible_fraction is %v, expected a value above 0 and at most 1", r.EligibleFraction)
+	}
+	if eligibleMargin*r.EligibleFraction*float64(r.MinRosterSize) < minEligibleCount {
+		requiredCount := minEligibleCount / eligibleMargin
+		return fmt.Errorf("min_roster_size %d at eligible_fraction %v has %.0f eligible meters, but the committee and "+
+			"the verifiers need %.0f: raise min_roster_size to %.0f, or make more meters eligible",
+			r.MinRosterSize, r.EligibleFraction, math.Floor(r.EligibleFraction*float64(r.MinRosterSize)),
+			math.Ceil(requiredCount), math.Ceil(requiredCount/r.EligibleFraction))
+	}
+	return nil
+}
+
+// NewSeed returns a fresh random value for [Policy.Seed].
+func NewSeed() (seed [32]byte) {
+	rand.Read(seed[:])
+	return seed
+}

@@ -1,0 +1,79 @@
+// Package policy defines the task that the authority signs and every meter enforces.
+//
+// A [Policy] fixes everything that privacy depends on, so that no server can choose it: the budget,
+// the noise, the roster bounds and the sortition of key holders and range verifiers. [Plan] derives
+// a safe policy from fleet figures. A [Task] is a signed policy with the signed [Revocations];
+// [Task.Verify] refuses an unsafe policy even if the authority signed it.
+package policy
+
+import (
+	"blindcohort/internal/identity"
+	"blindcohort/internal/learning/recipe"
+	"blindcohort/internal/privacy"
+	"blindcohort/internal/wire"
+)
+
+// Policy holds the parameters of one training task.
+type Policy struct {
+	// Sequence rises with every policy that the authority signs.
+	Sequence uint32
+	// BudgetEpoch names the privacy budget. A meter keeps the rho that it spent per epoch, so only
+	// a higher epoch resets a budget.
+	BudgetEpoch uint32
+	// Seed is public and random. Sortition and the public polynomials derive from it.
+	Seed   [32]byte
+	Recipe recipe.Recipe
+
+	// Epsilon and Delta bound what all tasks of the budget epoch together disclose about one home.
+	Epsilon, Delta float64
+	// NoiseMultiplier is the standard deviation of the honest meters' noise on a total, in clip norms.
+	NoiseMultiplier float64
+	// MinUploadFraction is the fraction of the roster that must upload before anything is decrypted.
+	MinUploadFraction float64
+	// MaxParticipations is the number of uploads that an unspent budget pays for.
+	MaxParticipations int
+
+	// MinRosterSize and MaxRosterSize bound the number of meters in a round, inclusively.
+	MinRosterSize, MaxRosterSize int
+	// MinEligibleCount scales the sortition: among this many eligible meters, the expected numbers
+	// of tickets are ExpectedKeyHolderCount and, per range, ExpectedVerifierCount.
+	MinEligibleCount int
+	// StolenKeyBound is the number of meters that may collude with breached servers.
+	StolenKeyBound int
+	// MaxRound is the highest round number, and so the number of draws that a server can choose from.
+	MaxRound uint32
+
+	// ReceiptKey verifies the servers' receipts.
+	ReceiptKey identity.PublicKey
+}
+
+const policyVersion = 1
+
+// Code implements [wire.Message].
+func (p *Policy) Code(c *wire.Codec) {
+	c.Version(policyVersion)
+	wire.Uint32(c, &p.Sequence)
+	wire.Uint32(c, &p.BudgetEpoch)
+	c.Fixed(p.Seed[:])
+	p.Recipe.Code(c)
+	c.Float64(&p.Epsilon)
+	c.Float64(&p.Delta)
+	c.Float64(&p.NoiseMultiplier)
+	c.Float64(&p.MinUploadFraction)
+	c.Int(&p.MaxParticipations)
+	c.Int(&p.MinRosterSize)
+	c.Int(&p.MaxRosterSize)
+	c.Int(&p.MinEligibleCount)
+	c.Int(&p.StolenKeyBound)
+	wire.Uint32(c, &p.MaxRound)
+	p.ReceiptKey.Code(c)
+}
+
+// Digest returns the hash that the authority signs.
+func (p *Policy) Digest() wire.Digest { return wire.Hash("policy", p) }
+
+// ParticipationCost returns the zCDP rho that one upload costs.
+func (p *Policy) ParticipationCost() float64 { return privacy.ParticipationCost(p.NoiseMultiplier) }
+
+// Budget returns the zCDP rho that a meter may spend in the budget epoch.
+func (p *Policy) Budget() float64 { return privacy.Rho(p.Epsilon, p.Delta) }

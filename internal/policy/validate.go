@@ -1,0 +1,97 @@
+package policy
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"sort"
+
+	"blindcohort/internal/privacy"
+)
+
+// The limits beyond which a value is a mistake whatever the other values are.
+const (
+	minEpsilon, maxEpsilon = 0.01, 100
+	minDelta, maxDelta     = 1e-30, 1e-3
+	maxParticipations      = 100_000
+	maxNoiseMultiplier     = 1e6
+	minUploadFraction      = 0.01
+	maxRosterSize          = 1 << 24
+	// minEligibleCount leaves room for the key holders and for the verifiers of one range.
+	minEligibleCount = ExpectedKeyHolderCount + ExpectedVerifierCount
+)
+
+// Validate returns an error, with the remedy, if a meter must not take part under p. It is what
+// protects homes from a careless authority. Errors name parameters as the policy file does.
+func (p *Policy) Validate() error {
+	if err := p.Recipe.Validate(); err != nil {
+		return err
+	}
+	for _, check := range []func() error{p.checkRanges, p.checkBudget, p.checkStolenKeyBound} {
+		if err := check(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *Policy) checkRanges() error {
+	return cmp.Or(
+		checkRange("epsilon", p.Epsilon, minEpsilon, maxEpsilon),
+		checkRange("delta", p.Delta, minDelta, maxDelta),
+		checkRange("max_participations", p.MaxParticipations, 1, maxParticipations),
+		checkRange("noise_multiplier", p.NoiseMultiplier, 0, maxNoiseMultiplier),
+		checkRange("min_upload_fraction", p.MinUploadFraction, minUploadFraction, 1),
+		checkRange("min_roster_size", p.MinRosterSize, minEligibleCount, maxRosterSize),
+		checkRange("max_roster_size", p.MaxRosterSize, p.MinRosterSize, maxRosterSize),
+		checkRange("min_eligible_count", p.MinEligibleCount, minEligibleCount, p.MinRosterSize),
+		checkRange("stolen_key_bound", p.StolenKeyBound, 0, maxRosterSize),
+		checkRange("max_round", p.MaxRound, 1, math.MaxUint32),
+	)
+}
+
+// checkRange returns an error unless value is in [low, high]. It rejects NaN.
+func checkRange[T cmp.Ordered](name string, value, low, high T) error {
+	if value >= low && value <= high {
+		return nil
+	}
+	return fmt.Errorf("%s is %v, expected a value from %v to %v", name, value, low, high)
+}
+
+func (p *Policy) checkBudget() error {
+	rho := float64(p.MaxParticipations) * p.ParticipationCost()
+	if rho <= p.Budget() {
+		return nil
+	}
+	return fmt.Errorf("noise_multiplier %v is too low for max_participations %d at epsilon %v and delta %v: "+
+		"raise it to %v, or lower max_participations", p.NoiseMultiplier, p.MaxParticipations, p.Epsilon, p.Delta,
+		privacy.NoiseMultiplier(p.Epsilon, p.Delta, p.MaxParticipations))
+}
+
+func (p *Policy) checkStolenKeyBound() error {
+	if !p.hasHonestContributors() {
+		return fmt.Errorf("stolen_key_bound %d leaves no honest meter to add noise when min_upload_fraction %v of "+
+			"min_roster_size %d upload: lower it to %d, or raise either of them",
+			p.StolenKeyBound, p.MinUploadFraction, p.MinRosterSize, p.findStolenKeyBound(p.StolenKeyBound))
+	}
+	if probability := p.CaptureProbability(); probability > MaxCaptureProbability {
+		return fmt.Errorf("stolen_key_bound %d captures a committee or a range within max_round %d with probability %.2g, "+
+			"above the limit %.2g: lower it to %d, lower max_round, or raise min_eligible_count %d with a larger "+
+			"minimum roster or more eligible meters", p.StolenKeyBound, p.MaxRound, probability, MaxCaptureProbability,
+			p.findStolenKeyBound(p.StolenKeyBound), p.MinEligibleCount)
+	}
+	return nil
+}
+
+func (p *Policy) hasHonestContributors() bool {
+	return p.StolenKeyBound < int(p.MinUploadFraction*float64(p.MinRosterSize))
+}
+
+// findStolenKeyBound returns the largest safe StolenKeyBound up to limit.
+func (p *Policy) findStolenKeyBound(limit int) int {
+	candidate := *p
+	return sort.Search(limit, func(bound int) bool {
+		candidate.StolenKeyBound = bound + 1
+		return !candidate.hasHonestContributors() || candidate.CaptureProbability() > MaxCaptureProbability
+	})
+}
