@@ -81,18 +81,10 @@ func repeatOperand(operand string) element {
 	return element{operand, operand, operand, operand, operand}
 }
 
-// getModulusMultiple returns the limbs of p * 2^shift, which loadConstants keeps in registers for
-// the two shifts that are needed.
-func getModulusMultiple(firstRegister int) element {
-	names := newRegisters(firstRegister, 2)
-	e := repeatOperand(names[1])
-	e[0] = names[0]
-	return e
-}
-
+// Multiples of p that keep differences non-negative. All limbs but the lowest are equal.
 var (
-	twiceModulus = getModulusMultiple(26) // tight, and above any fully reduced element
-	looseModulus = getModulusMultiple(28) // 2^11 * p, above any loose element
+	twiceModulus = element{"Z26", "Z27", "Z27", "Z27", "Z27"} // tight, and above any fully reduced element
+	looseModulus = element{"Z28", "Z29", "Z29", "Z29", "Z29"} // 2^11 * p, above any loose element
 )
 
 func (a *assembler) loadConstants() {
@@ -142,7 +134,7 @@ func (a *assembler) subtract(x, y, registers element) {
 	a.carry(registers)
 }
 
-// multiply stores the loose product of the tight elements x, which is in registers, and y.
+// multiply stores the loose product of the tight elements x and y, which are in registers.
 func (a *assembler) multiply(x, y, destination element) {
 	for _, accumulator := range accumulators {
 		a.emit("VPXORQ", accumulator, accumulator, accumulator)
@@ -166,4 +158,10 @@ func (a *assembler) multiply(x, y, destination element) {
 	a.emitLimbwise("VPMULLQ", repeatOperand(nineteen), high, high)
 	a.emitLimbwise("VPADDQ", high, low, low)
 	a.move(low, destination)
+}
+
+// multiplyByMemory is multiply for a y in memory. Loading y once is faster than 50 memory operands.
+func (a *assembler) multiplyByMemory(x, y, destination element) {
+	a.move(y, carries)
+	a.multiply(x, carries, destination)
 }

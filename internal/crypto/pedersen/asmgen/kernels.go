@@ -94,13 +94,13 @@ func (a *assembler) writeAccumulateTerms() {
 
 	a.writeComment("A = (y - x) * halfDifference")
 	a.subtract(sum.y, sum.x, left)
-	a.multiply(left, halfDifference, termA)
+	a.multiplyByMemory(left, halfDifference, termA)
 	a.writeComment("B = (y + x) * halfSum")
 	a.add(sum.y, sum.x, left)
-	a.multiply(left, halfSum, termB)
+	a.multiplyByMemory(left, halfSum, termB)
 	a.writeComment("C = t * product")
 	a.loadTight(sum.t, left)
-	a.multiply(left, product, termC)
+	a.multiplyByMemory(left, product, termC)
 	a.finishAddition(sum.z)
 
 	a.writeComment("Append the lanes that ended a bucket to bucketEnds.")
@@ -202,7 +202,7 @@ func (a *assembler) writeAccumulateBucketEnds() {
 	addend := vectorPoint{x: getColumn(0), y: getColumn(1), z: getColumn(2), t: getColumn(3)}
 	a.writeComment("product = t2 * 2d")
 	a.loadTight(addend.t, left)
-	a.multiply(left, twiceD, product)
+	a.multiplyByMemory(left, twiceD, product)
 	a.writeComment("A = (y1 - x1) * (y2 - x2)")
 	a.subtract(sum.y, sum.x, left)
 	a.subtract(addend.y, addend.x, right)
@@ -236,7 +236,7 @@ func (a *assembler) finishAddition(d element) {
 	a.writeComment("F = D - C, G = D + C, x = F * E, y = G * H, z = F * G")
 	a.subtract(d, termC, left)
 	a.add(d, termC, right)
-	a.multiply(left, termE, sum.x)
-	a.multiply(right, termH, sum.y)
+	a.multiplyByMemory(left, termE, sum.x)
+	a.multiplyByMemory(right, termH, sum.y)
 	a.multiply(left, right, sum.z)
 }
