@@ -1,0 +1,158 @@
+// Package forecast is the meter's side of learning: it trains the published models on one home's
+// readings ([Learner]), forecasts the home's next day ([Predict]) and scores forecasts ([Score]).
+//
+// The package handles plaintext readings and the home's group, so servers must never import it.
+package forecast
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"blindcohort/internal/learning/features"
+	"blindcohort/internal/learning/kernel"
+	"blindcohort/internal/learning/models"
+	"blindcohort/internal/learning/recipe"
+	"blindcohort/internal/learning/update"
+	"blindcohort/internal/readings"
+)
+
+const (
+	// trainingDayCount is the number of most recent days that a meter trains on.
+	trainingDayCount = 365
+	// sampleDayCount of them are drawn in each round, and used in batches of batchDayCount.
+	sampleDayCount = 32
+	batchDayCount  = 4
+	// shortHistoryDayCount of those see a truncated window, so that the models also serve new meters.
+	shortHistoryDayCount = 2
+	// gradientClipNorm is the gradient norm that fills an update. Most gradients are larger.
+	gradientClipNorm = 0.02
+)
+
+// Learner implements [update.Learner] for one home. It is safe for concurrent use.
+type Learner struct {
+	home      *readings.Hourly
+	seed      uint64
+	fixedSlot int // -1: the learner selects the slot
+}
+
+// Option configures a [Learner].
+type Option func(*Learner)
+
+// WithSeed makes the sample of training days a function of seed and the round.
+func WithSeed(seed uint64) Option { return func(l *Learner) { l.seed = seed } }
+
+// WithSlot makes the learner train slot, in both phases, although it still runs the selection.
+// Simulations use it to assign the true groups.
+func WithSlot(slot int) Option { return func(l *Learner) { l.fixedSlot = slot } }
+
+// NewLearner returns a learner that reads home, which may be nil, on every call of Train.
+func NewLearner(home *readings.Hourly, options ...Option) *Learner {
+	if home == nil {
+		home = &readings.Hourly{}
+	}
+	l := &Learner{home: home, seed: rand.Uint64(), fixedSlot: -1}
+	for _, option := range options {
+		option(l)
+	}
+	return l
+}
+
+// trainer is the memory of one call of Train.
+type trainer struct {
+	network
+	builder         features.Builder
+	examples        [sampleDayCount]features.Example
+	model, gradient *models.Model
+}
+
+var trainerPool = sync.Pool{New: func() any { return new(trainer) }}
+
+// Train draws days from the home's last year, selects the model with the lowest error on them and
+// returns the mean gradient of one pass of stochastic gradient descent from that model. A home
+// without readings goes through the same steps, and then returns no values.
+func (l *Learner) Train(input update.Input) update.Update {
+	set := input.Models
+	if set == nil || !set.Recipe.HasSameShape(input.Recipe) || l.fixedSlot >= len(set.Models) {
+		return update.Update{}
+	}
+	t := trainerPool.Get().(*trainer)
+	defer trainerPool.Put(t)
+
+	validHourCount := l.drawExamples(t, input)
+	errorSums := t.evaluateModels(set.Candidates())
+	slot := findLowest(errorSums)
+	if l.fixedSlot >= 0 {
+		slot = l.fixedSlot
+	}
+	values := make([]float32, input.Recipe.Dimension())
+	gradient := values[:input.Recipe.ParameterCount()]
+	t.descend(input.Recipe, set.Models[slot], gradient)
+
+	loss := recipe.EncodeLoss(errorSums[min(slot, len(errorSums)-1)] / max(validHourCount, 1))
+	values[len(values)-1] = loss
+	isFinite := clipGradient(gradient, math.Sqrt(1-float64(loss*loss)))
+	if validHourCount == 0 || !isFinite {
+		values = nil
+	}
+	return update.Update{Slot: slot, Values: values}
+}
+
+// drawExamples fills t.examples and returns their number of valid hours.
+func (l *Learner) drawExamples(t *trainer, input update.Input) (validHourCount float32) {
+	random := rand.New(rand.NewPCG(l.seed, uint64(input.Round)))
+	dayCount := l.home.DayCount()
+	candidateCount := min(max(dayCount-1, 1), trainingDayCount) // the first day has no history
+	for index := range t.examples {
+		historyDayCount := features.WindowDayCount
+		if index < shortHistoryDayCount {
+			historyDayCount = 1 + random.IntN(1+random.IntN(features.WindowDayCount))
+		}
+		t.builder.Build(&t.examples[index], l.home, input.Weather, dayCount-1-random.IntN(candidateCount), historyDayCount)
+		validHourCount += countValidHours(&t.examples[index])
+	}
+	return validHourCount
+}
+
+// evaluateModels returns each model's summed absolute error on the examples.
+func (t *trainer) evaluateModels(candidates []*models.Model) []float32 {
+	errorSums := make([]float32, len(candidates))
+	for slot, model := range candidates {
+		for index := range t.examples {
+			errorSums[slot] += sumAbsoluteErrors(t.predict(model, &t.examples[index]), &t.examples[index])
+		}
+	}
+	return errorSums
+}
+
+// findLowest returns the index of the lowest value, or 0 if a value is NaN.
+func findLowest(values []float32) int { return max(slices.Index(values, slices.Min(values)), 0) }
+
+// descend takes one pass over the examples from start, and adds the mean gradient to meanGradient.
+func (t *trainer) descend(r recipe.Recipe, start *models.Model, meanGradient []float32) {
+	if t.model == nil || t.model.HiddenCount != r.HiddenCount || t.model.ContextCount != r.ContextCount {
+		t.model, t.gradient = models.New(r), models.New(r)
+	}
+	copy(t.model.Weights, start.Weights)
+	for batch := range slices.Chunk(t.examples[:], batchDayCount) {
+		clear(t.gradient.Weights)
+		for index := range batch {
+			t.addGradient(t.model, &batch[index], t.gradient)
+		}
+		kernel.AddScaled(t.model.Weights, -r.LocalRate/batchDayCount, t.gradient.Weights)
+		kernel.AddScaled(meanGradient, 1.0/sampleDayCount, t.gradient.Weights)
+	}
+}
+
+// clipGradient clips gradient to gradientClipNorm, scales that norm to targetNorm and reports
+// whether the result is finite.
+func clipGradient(gradient []float32, targetNorm float64) bool {
+	var squaredNorm [1]float32
+	kernel.AddDots(squaredNorm[:], gradient, gradient)
+	factor := float32(targetNorm / max(math.Sqrt(float64(squaredNorm[0])), gradientClipNorm))
+	for index := range gradient {
+		gradient[index] *= factor
+	}
+	return factor > 0 // false for an infinite or NaN norm
+}

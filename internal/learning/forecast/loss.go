@@ -1,0 +1,68 @@
+package forecast
+
+import (
+	"math"
+
+	"blindcohort/internal/learning/features"
+	"blindcohort/internal/learning/kernel"
+	"blindcohort/internal/learning/models"
+	"blindcohort/internal/learning/recipe"
+)
+
+// outputLosses defines the training loss by its slope in each output's residual (forecast less
+// target): weight * (clamp(residual/width, -limit, limit) + offset). With limit 1 that is a smoothed
+// pinball loss for the quantile (1-offset)/2; with a large limit it is the squared loss.
+var outputLosses = [recipe.OutputCount]struct{ weight, width, limit, offset float32 }{
+	models.OutputLow:      {weight: 0.5, width: 0.02, limit: 1, offset: 0.8},
+	models.OutputMedian:   {weight: 1, width: 0.1, limit: 1},
+	models.OutputHigh:     {weight: 0.5, width: 0.1, limit: 1, offset: -0.8},
+	models.OutputExpected: {weight: 0.3, width: 1, limit: 10},
+}
+
+// network runs models on examples. The zero value is ready; it must not be used concurrently.
+type network struct {
+	workspace      models.Workspace
+	output         models.Output
+	outputGradient models.Output
+}
+
+// predict returns model's forecast for example, in units of its scale. The next call overwrites it.
+func (n *network) predict(model *models.Model, example *features.Example) *models.Output {
+	n.output = example.Base
+	model.Forward(&n.workspace, &example.Input, &n.output)
+	return &n.output
+}
+
+// addGradient adds the gradient of example's loss, averaged over the hours, to gradient.
+func (n *network) addGradient(model *models.Model, example *features.Example, gradient *models.Model) {
+	output := n.predict(model, example)
+	for index, loss := range outputLosses {
+		slopes, forecast := n.outputGradient.Row(index), output.Row(index)
+		inverseWidth, weight := 1/loss.width, loss.weight/recipe.HourCount
+		for hour := range slopes {
+			slopes[hour] = (forecast[hour] - example.Target[hour]) * inverseWidth
+		}
+		kernel.Clamp(slopes[:], -loss.limit, loss.limit)
+		for hour := range slopes {
+			slopes[hour] = (slopes[hour] + loss.offset) * weight * example.Valid[hour]
+		}
+	}
+	model.Backward(&n.workspace, &example.Input, &n.outputGradient, gradient)
+}
+
+// sumAbsoluteErrors returns the absolute error of output's median, summed over the valid hours.
+func sumAbsoluteErrors(output *models.Output, example *features.Example) float32 {
+	var sum float32
+	for hour, median := range output.Row(models.OutputMedian) {
+		sum += example.Valid[hour] * math.Float32frombits(math.Float32bits(median-example.Target[hour])&math.MaxInt32)
+	}
+	return sum
+}
+
+func countValidHours(example *features.Example) float32 {
+	var count float32
+	for _, valid := range example.Valid {
+		count += valid
+	}
+	return count
+}

@@ -1,0 +1,79 @@
+package forecast
+
+import (
+	"math"
+
+	"blindcohort/internal/learning/features"
+	"blindcohort/internal/learning/models"
+	"blindcohort/internal/learning/weather"
+	"blindcohort/internal/readings"
+)
+
+// Errors accumulates the errors of forecasts, in kWh. The zero value is empty; the means of an
+// empty Errors are zero.
+type Errors struct {
+	// HourCount is the number of scored hours.
+	HourCount int
+
+	absoluteSum, squaredSum, pinballSum, loadSum float64
+	coveredCount                                 int
+}
+
+// Score forecasts each day of home from firstDayIndex to before endDayIndex, one day ahead, and
+// returns the errors. Days without history and hours without a reading are skipped.
+func Score(set *models.Set, home *readings.Hourly, series *weather.Series, firstDayIndex, endDayIndex int) Errors {
+	var result Errors
+	forecaster := NewForecaster(set, home, series)
+	for dayIndex := max(firstDayIndex, 0); dayIndex < min(endDayIndex, home.DayCount()); dayIndex++ {
+		day, err := forecaster.Predict(dayIndex)
+		if err != nil {
+			continue
+		}
+		for hour, actual := range home.Day(dayIndex) {
+			if features.IsPlausible(actual) {
+				result.Add(day.Hours[hour], actual)
+			}
+		}
+	}
+	return result
+}
+
+// Add scores one hour.
+func (e *Errors) Add(forecast Hour, actual float32) {
+	e.HourCount++
+	e.absoluteSum += math.Abs(float64(forecast.Median - actual))
+	e.squaredSum += float64((forecast.Expected - actual) * (forecast.Expected - actual))
+	e.loadSum += math.Abs(float64(actual))
+	aboveLow, aboveHigh := float64(actual-forecast.Low), float64(actual-forecast.High)
+	e.pinballSum += (max(0.1*aboveLow, -0.9*aboveLow) + max(0.9*aboveHigh, -0.1*aboveHigh)) / 2
+	if aboveLow >= 0 && aboveHigh <= 0 {
+		e.coveredCount++
+	}
+}
+
+// Merge adds the hours of other.
+func (e *Errors) Merge(other Errors) {
+	e.HourCount += other.HourCount
+	e.absoluteSum += other.absoluteSum
+	e.squaredSum += other.squaredSum
+	e.pinballSum += other.pinballSum
+	e.loadSum += other.loadSum
+	e.coveredCount += other.coveredCount
+}
+
+func (e Errors) computeMean(sum float64) float64 { return sum / float64(max(e.HourCount, 1)) }
+
+// MAE returns the mean absolute error of the median.
+func (e Errors) MAE() float64 { return e.computeMean(e.absoluteSum) }
+
+// RMSE returns the root mean squared error of the expected value.
+func (e Errors) RMSE() float64 { return math.Sqrt(e.computeMean(e.squaredSum)) }
+
+// Pinball returns the mean pinball loss of the 10% and 90% quantiles.
+func (e Errors) Pinball() float64 { return e.computeMean(e.pinballSum) }
+
+// Coverage returns the fraction of hours between the 10% and 90% quantiles.
+func (e Errors) Coverage() float64 { return e.computeMean(float64(e.coveredCount)) }
+
+// MeanLoad returns the mean magnitude of the scored readings.
+func (e Errors) MeanLoad() float64 { return e.computeMean(e.loadSum) }

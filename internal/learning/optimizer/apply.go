@@ -1,0 +1,154 @@
+package optimizer
+
+import (
+	"math"
+
+	"blindcohort/internal/learning/recipe"
+	"blindcohort/internal/learning/rotation"
+	"blindcohort/internal/wire"
+)
+
+const (
+	firstMomentDecay  = 0.8
+	secondMomentDecay = 0.95
+	stabilizer        = 1e-5
+	// maxStepCount stops the step counter where the bias corrections have long reached 1.
+	maxStepCount = 1000
+	// warmupRoundCount is the length of the linear warm-up of a long phase.
+	warmupRoundCount = 5
+	// maxWeight bounds weights and moments, whatever the totals.
+	maxWeight = 64
+)
+
+// Total is one slot's noised sum. Values and Count are both in units of 1/clipNorm.
+type Total struct {
+	// Values is nil if the slot was refused.
+	Values []int32
+	Count  int64
+}
+
+// SlotMetrics is what the operator learns about a slot in one round. Both figures are noised.
+type SlotMetrics struct {
+	Released bool `json:"released"`
+	// Size is the number of meters in the group.
+	Size float64 `json:"size"`
+	// Loss is their mean absolute error before the round, as a fraction of each home's mean load.
+	Loss float64 `json:"loss"`
+}
+
+// Code implements [wire.Message].
+func (m *SlotMetrics) Code(c *wire.Codec) {
+	c.Bool(&m.Released)
+	c.Float64(&m.Size)
+	c.Float64(&m.Loss)
+}
+
+// Apply updates the models with the totals of round, which counts from 1, and returns one entry per
+// slot. A slot whose total is absent or malformed counts as refused: it keeps its weights, unless it
+// has been refused so often that it is revived. In the shared phase all released totals train the
+// one model.
+func (s *State) Apply(round uint32, totals []Total, clipNorm int) []SlotMetrics {
+	metrics := make([]SlotMetrics, len(s.slots))
+	gradients := make([][]float32, len(s.slots))
+	for index, total := range totals[:min(len(totals), len(s.slots))] {
+		if len(total.Values) != s.recipe.Dimension() || total.Count <= 0 || clipNorm <= 0 {
+			continue
+		}
+		size := float64(total.Count) / float64(clipNorm)
+		mean := decodeMean(total.Values, size, round, clipNorm)
+		gradients[index] = mean[:s.recipe.ParameterCount()]
+		metrics[index] = SlotMetrics{Released: true, Size: size, Loss: float64(recipe.DecodeLoss(mean[len(mean)-1]))}
+	}
+	pooled := poolGradients(gradients, metrics)
+	if pooled == nil {
+		return metrics
+	}
+	rate := s.computeRate(round)
+	if s.isShared {
+		s.slots[0].step(pooled, rate)
+		s.advancePhase(round)
+		return metrics
+	}
+	for index, gradient := range gradients {
+		if gradient != nil {
+			s.slots[index].step(gradient, rate)
+		}
+	}
+	s.reviveSlots(round, metrics)
+	return metrics
+}
+
+// decodeMean returns the mean update of a slot with size meters.
+func decodeMean(values []int32, size float64, round uint32, clipNorm int) []float32 {
+	divisor := max(size, 1) * rotation.Scale(len(values), clipNorm)
+	mean := make([]float32, len(values))
+	for index, value := range values {
+		mean[index] = float32(float64(value) / divisor)
+	}
+	rotation.Unrotate(mean, round)
+	for index, value := range mean {
+		mean[index] = min(max(value, -1), 1) // an honest mean has a norm of at most 1
+	}
+	return mean
+}
+
+// poolGradients returns the mean of the released gradients, weighted by size, or nil if there is none.
+func poolGradients(gradients [][]float32, metrics []SlotMetrics) []float32 {
+	var totalSize float64
+	for _, slot := range metrics {
+		totalSize += slot.Size
+	}
+	var pooled []float32
+	for index, gradient := range gradients {
+		if pooled == nil && gradient != nil {
+			pooled = make([]float32, len(gradient))
+		}
+		addScaled(pooled, float32(metrics[index].Size/totalSize), gradient)
+	}
+	return pooled
+}
+
+func addScaled(output []float32, factor float32, input []float32) {
+	for index, value := range input {
+		output[index] += float32(factor * value)
+	}
+}
+
+// locateRound returns the index of round in the current phase, and the phase's length.
+func (s *State) locateRound(round uint32) (index, length int) {
+	end := s.recipe.RoundCount
+	if s.isShared && s.recipe.SlotCount > 1 {
+		end = s.recipe.SharedRoundCount
+	}
+	length = max(end-s.phaseStart, 1)
+	return int(min(max(int64(round)-1-int64(s.phaseStart), 0), int64(length-1))), length
+}
+
+// computeRate returns the learning rate: a linear warm-up, then a linear decay over the phase.
+func (s *State) computeRate(round uint32) float32 {
+	rate := s.recipe.GroupRate
+	if s.isShared {
+		rate = s.recipe.SharedRate
+	}
+	index, length := s.locateRound(round)
+	warmup := min(warmupRoundCount, 1+length/4)
+	return rate * float32(min(index+1, warmup)) / float32(warmup) * float32(length-index) / float32(length)
+}
+
+// step takes one Adam step.
+func (s *slot) step(gradient []float32, rate float32) {
+	s.stepCount = min(s.stepCount+1, maxStepCount)
+	firstBias, secondBias := float32(1), float32(1)
+	for range s.stepCount {
+		firstBias, secondBias = float32(firstBias*firstMomentDecay), float32(secondBias*secondMomentDecay)
+	}
+	for index, value := range gradient {
+		first := float32(firstMomentDecay*s.firstMoment[index]) + float32((1-firstMomentDecay)*value)
+		second := float32(secondMomentDecay*s.secondMoment[index]) + float32((1-secondMomentDecay)*value*value)
+		s.firstMoment[index], s.secondMoment[index] = first, second
+		deviation := float32(math.Sqrt(float64(second/(1-secondBias)))) + stabilizer
+		s.weights[index] = clampWeight(s.weights[index] - rate*first/(1-firstBias)/deviation)
+	}
+}
+
+func clampWeight(weight float32) float32 { return min(max(weight, -maxWeight), maxWeight) }

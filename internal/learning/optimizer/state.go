@@ -1,0 +1,176 @@
+// Package optimizer is the server's side of training: it turns each round's noised totals into the
+// next models.
+//
+// Training has two phases. In the shared phase all meters train one model. That model is then
+// copied to every slot with small offsets, and each meter trains the copy that fits it best.
+//
+// The state is replicated, so every operation is deterministic on every architecture: products are
+// converted explicitly, which stops the compiler from fusing them with additions.
+package optimizer
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"blindcohort/internal/learning/models"
+	"blindcohort/internal/learning/recipe"
+	"blindcohort/internal/wire"
+)
+
+const formatVersion = 1
+
+// The deviations of the initial weights.
+const (
+	initialContextDeviation = 0.1
+	initialFeatureDeviation = 0.25
+	initialOutputWeight     = 0.1
+)
+
+// State is the full-precision weights and the optimizer's memory. It is not safe for concurrent use.
+type State struct {
+	recipe   recipe.Recipe
+	seed     [32]byte
+	isShared bool // only slots[0] is in use
+	// phaseStart is the number of rounds of this task that preceded the current phase.
+	phaseStart int
+	slots      []slot
+}
+
+// slot is one model and its Adam moments.
+type slot struct {
+	weights, firstMoment, secondMoment []float32
+	// stepCount is the number of steps since the moments were reset.
+	stepCount int
+	// refusalCount is the number of consecutive rounds in which the slot was refused.
+	refusalCount int
+}
+
+// NewState returns untrained models. r must be valid.
+func NewState(r recipe.Recipe, seed [32]byte) *State {
+	s := &State{recipe: r, seed: seed, isShared: true, slots: make([]slot, r.SlotCount)}
+	count := r.ParameterCount()
+	for index := range s.slots {
+		s.slots[index] = slot{weights: make([]float32, count), firstMoment: make([]float32, count), secondMoment: make([]float32, count)}
+	}
+	random := s.newRandom("initial weights", 0)
+	model := models.Wrap(r, s.slots[0].weights)
+	fillRandom(model.Context, random, initialContextDeviation)
+	fillRandom(model.Feature, random, initialFeatureDeviation)
+	for index := range model.Output {
+		model.Output[index] = float32(1-2*(index%r.HiddenCount%2)) * initialOutputWeight
+	}
+	s.advancePhase(0)
+	return s
+}
+
+func (s *State) newRandom(purpose string, round uint32) *rand.ChaCha8 {
+	return rand.NewChaCha8(wire.Hash("optimizer/"+purpose, wire.Func(func(c *wire.Codec) {
+		c.Fixed(s.seed[:])
+		wire.Uint32(c, &round)
+	})))
+}
+
+// fillRandom draws uniform values with mean zero and the given standard deviation.
+func fillRandom(values []float32, random *rand.ChaCha8, deviation float32) {
+	const int32Deviation = 1 << 31 / 1.7320508
+	for index := range values {
+		values[index] = float32(int32(random.Uint64())) / int32Deviation * deviation
+	}
+}
+
+// Recipe returns the recipe of the current task.
+func (s *State) Recipe() recipe.Recipe { return s.recipe }
+
+// IsShared reports whether training is in the shared phase.
+func (s *State) IsShared() bool { return s.isShared }
+
+// Clone returns a copy that shares no memory with s.
+func (s *State) Clone() *State {
+	clone := *s
+	clone.slots = make([]slot, len(s.slots))
+	for index := range s.slots {
+		clone.slots[index] = s.slots[index].clone()
+	}
+	return &clone
+}
+
+func (s slot) clone() slot {
+	s.weights = slices.Clone(s.weights)
+	s.firstMoment = slices.Clone(s.firstMoment)
+	s.secondMoment = slices.Clone(s.secondMoment)
+	return s
+}
+
+func (s *slot) resetMoments() {
+	clear(s.firstMoment)
+	clear(s.secondMoment)
+	s.stepCount, s.refusalCount = 0, 0
+}
+
+// StartTask keeps the weights and restarts the schedule for a task whose rounds count from 1 again.
+// Models that have been split into groups stay split: the whole task is then a group phase.
+func (s *State) StartTask(r recipe.Recipe) error {
+	if err := r.Validate(); err != nil {
+		return err
+	}
+	if !r.HasSameShape(s.recipe) {
+		return fmt.Errorf("recipe has slot_count %d, hidden_count %d and context_count %d; the trained models have %d, %d and %d",
+			r.SlotCount, r.HiddenCount, r.ContextCount, s.recipe.SlotCount, s.recipe.HiddenCount, s.recipe.ContextCount)
+	}
+	s.recipe, s.phaseStart = r, 0
+	for index := range s.slots {
+		s.slots[index].resetMoments()
+	}
+	s.advancePhase(0)
+	return nil
+}
+
+// Models returns a copy of the models at full precision.
+func (s *State) Models() *models.Set {
+	set := &models.Set{Recipe: s.recipe, IsShared: s.isShared, Models: make([]*models.Model, len(s.slots))}
+	for index := range set.Models {
+		source := s.slots[index]
+		if s.isShared {
+			source = s.slots[0]
+		}
+		set.Models[index] = models.Wrap(s.recipe, slices.Clone(source.weights))
+	}
+	return set
+}
+
+// EncodeModels returns the models of all slots and the training phase, for [models.Decode].
+func (s *State) EncodeModels() []byte { return s.Models().Encode() }
+
+// Code implements [wire.Message]. Decoding rejects a state that is inconsistent with its recipe.
+func (s *State) Code(c *wire.Codec) {
+	c.Version(formatVersion)
+	s.recipe.Code(c)
+	c.Fixed(s.seed[:])
+	c.Bool(&s.isShared)
+	c.Int(&s.phaseStart)
+	wire.ListFunc(c, &s.slots, func(c *wire.Codec, slot *slot) {
+		s.codeVector(c, &slot.weights, -maxWeight)
+		s.codeVector(c, &slot.firstMoment, -maxWeight)
+		s.codeVector(c, &slot.secondMoment, 0)
+		c.Int(&slot.stepCount)
+		c.Int(&slot.refusalCount)
+	})
+	if err := s.recipe.Validate(); err != nil {
+		c.Failf("%w", err)
+	} else if len(s.slots) != s.recipe.SlotCount {
+		c.Failf("state has %d slots, its recipe has %d", len(s.slots), s.recipe.SlotCount)
+	}
+}
+
+func (s *State) codeVector(c *wire.Codec, vector *[]float32, low float32) {
+	wire.ListFunc(c, vector, func(c *wire.Codec, value *float32) {
+		c.Float32(value)
+		if !(*value >= low && *value <= maxWeight) {
+			c.Failf("value is %v, expected %v to %v", *value, low, maxWeight)
+		}
+	})
+	if len(*vector) != s.recipe.ParameterCount() {
+		c.Failf("vector has %d values, expected %d", len(*vector), s.recipe.ParameterCount())
+	}
+}
