@@ -14,6 +14,7 @@ import (
 
 // commandConstructors lists the top-level commands.
 var commandConstructors = []func() *cobra.Command{
+	newReadingsCommand,
 }
 
 // Run executes the command line and returns the process's exit code. SIGINT and SIGTERM cancel the

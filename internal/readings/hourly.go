@@ -1,6 +1,12 @@
 // Package readings reads a home's meter readings from the files that meters and utilities export,
 // and resamples them to the hourly series that the forecaster uses.
 //
+// Call [Load], or [LoadHome] for a file with one meter. A format reader (table.go, nem12.go,
+// greenbutton.go) streams the file's values into a collector, one channel per meter and register.
+// normalize.go turns each channel into sorted energies per interval, and resample.go combines a
+// meter's channels by hour. Whatever a file leaves ambiguous is an error that names the line and the
+// command-line flag that resolves it.
+//
 // The package handles plaintext household data, so servers must never import it.
 package readings
 
@@ -31,5 +37,17 @@ func (h *Hourly) Day(dayIndex int) []float32 {
 
 // Date returns midnight of the day at dayIndex, which may lie outside the series.
 func (h *Hourly) Date(dayIndex int) time.Time {
-	return h.Start.AddDate(0, 0, dayIndex)
+	year, month, day := h.Start.Date()
+	return findDayStart(time.Date(year, month, day+dayIndex, 12, 0, 0, 0, h.Start.Location()))
+}
+
+// findDayStart returns the first instant of noon's day: midnight, or 01:00 where daylight saving
+// skips midnight.
+func findDayStart(noon time.Time) time.Time {
+	year, month, day := noon.Date()
+	start := time.Date(year, month, day, 0, 0, 0, 0, noon.Location())
+	if start.Day() != day {
+		return start.Add(time.Hour)
+	}
+	return start
 }

@@ -1,0 +1,92 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"blindcohort/internal/readings"
+)
+
+// AddReadingsFlags adds the options of the readings reader to command as flags. The result holds
+// their values once the flags are parsed.
+func AddReadingsFlags(command *cobra.Command) *readings.Options {
+	options := &readings.Options{}
+	flags := command.Flags()
+	flags.Func("time-zone", "the home's IANA time `zone`, such as Europe/Berlin; required if timestamps have no offset", func(name string) (err error) {
+		options.TimeZone, err = time.LoadLocation(name)
+		return err
+	})
+	flags.StringVar(&options.MeterID, "select-meter", "", "read only the meter with this `ID` from the readings file")
+	flags.StringVar(&options.MeterColumn, "meter-column", "", "`name` of the column of meter IDs")
+	flags.StringVar(&options.TimeColumn, "time-column", "", "`name` of the column of timestamps, or of times of day")
+	flags.StringVar(&options.DateColumn, "date-column", "", "`name` of the column of dates, if they are separate")
+	flags.StringArrayVar(&options.ImportColumns, "import-column", nil, "`name` of a column of consumption or net import (repeatable)")
+	flags.StringArrayVar(&options.ExportColumns, "export-column", nil, "`name` of a column of export or generation (repeatable)")
+	flags.StringVar(&options.ChannelColumn, "channel-column", "", "`name` of the column that gives each row's register")
+	flags.StringSliceVar(&options.ImportChannels, "import-channel", nil, "`names` of the registers to add")
+	flags.StringSliceVar(&options.ExportChannels, "export-channel", nil, "`names` of the registers to subtract")
+	flags.StringSliceVar(&options.IgnoredChannels, "ignore-channel", nil, "`names` of the registers to skip")
+	flags.StringVar(&options.Unit, "unit", "", "`unit` of the values: kWh, Wh, MWh, or kW or W for mean power")
+	flags.StringVar(&options.Values, "values", "", "`kind` of the values: interval, or cumulative for register readings")
+	flags.StringVar(&options.Timestamps, "timestamps", "", "which `bound` of its interval a timestamp is: start or end")
+	flags.StringVar(&options.DateOrder, "date-order", "", "`order` in dates such as 01/02/2026: dmy or mdy")
+	flags.StringVar(&options.DecimalMark, "decimal-mark", "", "decimal `mark` of the values: point or comma")
+	flags.IntVar(&options.IntervalMinutes, "interval-minutes", 0, "length of a reading, if the timestamps do not show it")
+	flags.BoolVar(&options.KeepLastDuplicate, "keep-last-duplicate", false, "if an interval has different values, use the last in the file")
+	return options
+}
+
+func newReadingsCommand() *cobra.Command {
+	command := &cobra.Command{Use: "readings", Short: "Work with files of meter readings", Args: cobra.NoArgs}
+	command.RunE = func(command *cobra.Command, _ []string) error { return command.Help() }
+	command.AddCommand(newReadingsInspectCommand())
+	return command
+}
+
+func newReadingsInspectCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "inspect FILE",
+		Short: "Read a CSV, NEM12 or Green Button file and print its totals",
+		Long: `Read a file of meter readings as the meter and evaluate commands do, and print its totals.
+Compare them with a bill to check the options. The file may be gzip-compressed.`,
+		Example: `  blindcohort readings inspect home.csv --time-zone Europe/Berlin
+  blindcohort readings inspect registers.csv --time-zone Europe/Berlin --unit Wh --values cumulative --json`,
+		Args: cobra.ExactArgs(1),
+	}
+	options := AddReadingsFlags(command)
+	isJSON := command.Flags().Bool("json", false, "print JSON")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		file, err := readings.Load(arguments[0], *options)
+		if err != nil {
+			return err
+		}
+		if *isJSON {
+			encoder := json.NewEncoder(command.OutOrStdout())
+			encoder.SetIndent("", "  ")
+			return encoder.Encode(file.Summary())
+		}
+		return printReadingsSummary(command.OutOrStdout(), file.Summary())
+	}
+	return command
+}
+
+func printReadingsSummary(w io.Writer, s readings.Summary) error {
+	_, err := fmt.Fprintf(w, `format              %s
+meter_count         %d
+interval_minutes    %d
+reading_count       %d
+total_kwh           %.3f
+positive_kwh        %.3f
+negative_kwh        %.3f
+duplicate_count     %d
+missing_hour_count  %d
+start               %s
+end                 %s
+`, s.Format, s.MeterCount, s.IntervalMinutes, s.ReadingCount, s.TotalKWh, s.PositiveKWh, s.NegativeKWh,
+		s.DuplicateCount, s.MissingHourCount, s.Start.Format(time.RFC3339), s.End.Format(time.RFC3339))
+	return err
+}

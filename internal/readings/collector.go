@@ -1,0 +1,148 @@
+package readings
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+)
+
+var errTooManyValues = fmt.Errorf("the file exceeds the limit of %d values", maxSampleCount)
+
+// timeBase says what a sample's minute counts.
+type timeBase uint8
+
+const (
+	// baseOffset is UTC, and the sample's offsetMinutes gives the local time.
+	baseOffset timeBase = iota
+	// baseUTC is UTC; only the time zone gives the local time.
+	baseUTC
+	// baseWallClock is local time; only the time zone gives UTC.
+	baseWallClock
+)
+
+// sample is one value of a file.
+type sample struct {
+	// value is in kWh, or in kW if isPower is set. It is NaN if the file marks it as missing.
+	value float64
+	// minute counts from 1970-01-01 in the collector's timeBase.
+	minute        int32
+	line          uint32
+	offsetMinutes int16
+	// intervalMinutes is 0 if the format does not state it.
+	intervalMinutes uint8
+	isPower         bool
+}
+
+func (s *sample) isMissing() bool {
+	return math.IsNaN(s.value)
+}
+
+// channel holds the samples of one register of one meter.
+type channel struct {
+	name     string
+	isExport bool
+	samples  []sample
+}
+
+type meter struct {
+	id       string
+	channels []*channel
+}
+
+// collector receives the samples of a file from the reader of its format.
+type collector struct {
+	// A format reader overrides the options that its format fixes.
+	options  Options
+	format   string
+	timeBase timeBase
+
+	meters      []*meter
+	metersByID  map[string]*meter
+	lastMeter   *meter
+	sampleCount int
+}
+
+func newCollector(options Options) *collector {
+	return &collector{options: options, metersByID: map[string]*meter{}}
+}
+
+// setIntervalFormat declares a format whose values are energies of intervals with a stated start and length.
+func (c *collector) setIntervalFormat(format string, base timeBase) {
+	c.format, c.timeBase = format, base
+	c.options.Values, c.options.Timestamps, c.options.IntervalMinutes = PerInterval, IntervalStart, 0
+}
+
+// add appends s to a channel, unless the options select another meter.
+func (c *collector) add(meterID, channelName string, isExport bool, s sample) error {
+	if c.options.MeterID != "" && meterID != c.options.MeterID {
+		return nil
+	}
+	if c.sampleCount++; c.sampleCount > maxSampleCount {
+		return errTooManyValues
+	}
+	m, err := c.getMeter(meterID)
+	if err != nil {
+		return err
+	}
+	for _, existing := range m.channels {
+		if existing.name == channelName {
+			existing.samples = append(existing.samples, s)
+			return nil
+		}
+	}
+	if len(m.channels) == maxChannelCount {
+		return fmt.Errorf("meter %q exceeds the limit of %d channels", m.id, maxChannelCount)
+	}
+	m.channels = append(m.channels, &channel{name: strings.Clone(channelName), isExport: isExport, samples: []sample{s}})
+	return nil
+}
+
+func (c *collector) getMeter(id string) (*meter, error) {
+	if c.lastMeter != nil && c.lastMeter.id == id {
+		return c.lastMeter, nil
+	}
+	m := c.metersByID[id]
+	if m == nil {
+		if len(c.meters) == maxMeterCount {
+			return nil, fmt.Errorf("the file exceeds the limit of %d meters", maxMeterCount)
+		}
+		if len(id) > maxNameSize {
+			return nil, fmt.Errorf("meter ID %.40q exceeds the limit of %d bytes", id, maxNameSize)
+		}
+		m = &meter{id: strings.Clone(id)}
+		c.metersByID[m.id] = m
+		c.meters = append(c.meters, m)
+	}
+	c.lastMeter = m
+	return m, nil
+}
+
+// finish normalizes and resamples every meter.
+func (c *collector) finish() (*File, error) {
+	switch {
+	case c.sampleCount == 0 && c.options.MeterID != "":
+		return nil, fmt.Errorf("the file has no readings of meter %q", c.options.MeterID)
+	case c.sampleCount == 0:
+		return nil, errors.New("the file has no readings")
+	case c.options.TimeZone == nil && c.timeBase != baseOffset:
+		return nil, errors.New("the timestamps have no UTC offset; pass the home's zone, as in --time-zone Europe/Berlin")
+	}
+	n := normalizer{options: &c.options, timeBase: c.timeBase, zone: zoneCache{location: c.options.TimeZone}}
+	if err := n.normalizeMeters(c.meters); err != nil {
+		return nil, err
+	}
+	r := newResampler(c.options.TimeZone, c.sampleCount)
+	for _, m := range c.meters {
+		if err := r.addMeter(m); err != nil {
+			return nil, err
+		}
+		m.channels = nil
+	}
+	if len(r.homes) == 0 {
+		return nil, errors.New("the file has no readings: every value is missing")
+	}
+	summary := r.getSummary()
+	summary.Format, summary.DuplicateCount = c.format, n.duplicateCount
+	return &File{summary: summary, homes: r.homes}, nil
+}

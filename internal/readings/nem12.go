@@ -1,0 +1,159 @@
+package readings
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+)
+
+// NEM12 is the interval data format of the Australian Energy Market Operator. A file is a sequence of
+// records, identified by their first cell:
+//
+//	100,NEM12,...                                                  header
+//	200,NMI,configuration,register,suffix,stream,serial,unit,minutes   starts a channel
+//	300,YYYYMMDD,value,...,value,quality,...                       one day of the channel
+//	400,first,last,quality,...                                     quality of some of that day's intervals
+//	500,...                                                        transaction details
+//	900                                                            end
+//
+// Days are in market time, UTC+10, all year. The quality N means that the values are placeholders.
+const marketOffsetMinutes = 10 * 60
+
+type nem12Reader struct {
+	rows      *rowReader
+	collector *collector
+	isEnded   bool
+
+	// These describe the channel of the last 200 record. intervalMinutes is 0 before the first.
+	meterID, suffix string
+	direction       direction
+	scale           float64
+	intervalMinutes int
+
+	// day holds the last 300 record until its 400 records have been read.
+	day []sample
+}
+
+func isNEMHeader(row []string) bool {
+	return len(row) > 1 && row[0] == "100" && strings.HasPrefix(strings.ToUpper(row[1]), "NEM")
+}
+
+func readNEM12(rows *rowReader, headerLine int, c *collector) error {
+	c.setIntervalFormat("nem12", baseOffset)
+	r := &nem12Reader{rows: rows, collector: c}
+	if err := rows.visitRows(headerLine, r.addRecord); err != nil {
+		return err
+	}
+	if !r.isEnded {
+		return fmt.Errorf("line %d: the NEM12 file ends without a 900 record, so it is truncated", rows.line)
+	}
+	return nil
+}
+
+func (r *nem12Reader) addRecord(row []string) error {
+	if row[0] == "400" {
+		return r.applyQuality(row)
+	}
+	for _, s := range r.day {
+		if err := r.collector.add(r.meterID, r.suffix, r.direction == directionExport, s); err != nil {
+			return err
+		}
+	}
+	r.day, r.isEnded = r.day[:0], row[0] == "900"
+	switch row[0] {
+	case "100":
+		if len(row) < 2 || !strings.EqualFold(row[1], "NEM12") {
+			return errors.New("the 100 record does not name the version NEM12; NEM13 files have no interval data")
+		}
+		r.intervalMinutes = 0
+	case "200":
+		return r.startChannel(row)
+	case "300":
+		return r.parseDay(row)
+	case "500", "900":
+	default:
+		return fmt.Errorf("the NEM12 record type is %.40q, expected 100, 200, 300, 400, 500 or 900", row[0])
+	}
+	return nil
+}
+
+func (r *nem12Reader) startChannel(row []string) (err error) {
+	if len(row) < 9 || row[1] == "" || len(row[4]) != 2 {
+		return errors.New("the 200 record needs 9 cells, with an NMI in cell 2 and a two-character suffix in cell 5")
+	}
+	r.meterID, r.suffix = row[1], strings.ToUpper(row[4])
+	if r.intervalMinutes, err = strconv.Atoi(row[8]); err != nil || !isValidInterval(r.intervalMinutes) {
+		return fmt.Errorf("the interval length is %.40q, expected %s", row[8], expectedIntervals)
+	}
+	// Reactive energy, voltage and the like have other suffixes and units.
+	implied := map[byte]direction{'E': directionImport, 'B': directionExport}[r.suffix[0]]
+	u, isKnown := parseUnit(row[7])
+	isEnergy := isKnown && !u.isPower
+	if !isEnergy && implied == directionUnknown {
+		implied = directionIgnored
+	}
+	if r.direction, err = r.collector.options.classifyChannel(r.suffix, implied); err != nil {
+		return err
+	}
+	if !isEnergy && r.direction != directionIgnored {
+		return fmt.Errorf("the unit of channel %s is %.40q, expected kWh, Wh or MWh", r.suffix, row[7])
+	}
+	r.scale = u.scale
+	return nil
+}
+
+func (r *nem12Reader) parseDay(row []string) error {
+	if r.intervalMinutes == 0 {
+		return errors.New("a 300 record precedes the first 200 record")
+	}
+	if r.direction == directionIgnored {
+		return nil
+	}
+	valueCount := minutesPerDay / r.intervalMinutes
+	if len(row) < valueCount+3 || row[valueCount+2] == "" || !strings.Contains("AEFNSV", strings.ToUpper(row[valueCount+2][:1])) {
+		return fmt.Errorf("the 300 record does not have a date, %d values and a quality flag, as %d-minute intervals require", valueCount, r.intervalMinutes)
+	}
+	date := scanner(row[1])
+	dayMinute, err := new(timestampParser).scanDate(&date, r.rows.line)
+	if digits := scanner(row[1]); err != nil || len(digits.scanDigits()) != 8 || date != "" {
+		return fmt.Errorf("the date is %.40q, expected YYYYMMDD", row[1])
+	}
+	for index, cell := range row[2 : 2+valueCount] {
+		value, isValid := parseDecimal(cell)
+		if cell == "" || strings.EqualFold(row[valueCount+2], "N") {
+			value = math.NaN()
+		} else if !isValid {
+			return fmt.Errorf("value %d is %.40q, expected a number with a decimal point", index+1, cell)
+		}
+		r.day = append(r.day, sample{
+			value:           value * r.scale,
+			minute:          dayMinute + int32(index*r.intervalMinutes-marketOffsetMinutes),
+			line:            uint32(r.rows.line),
+			offsetMinutes:   marketOffsetMinutes,
+			intervalMinutes: uint8(r.intervalMinutes),
+		})
+	}
+	return nil
+}
+
+func (r *nem12Reader) applyQuality(row []string) error {
+	if r.direction == directionIgnored {
+		return nil
+	}
+	if len(row) < 4 {
+		return fmt.Errorf("the 400 record has %d cells, expected at least 4", len(row))
+	}
+	first, firstErr := strconv.Atoi(row[1])
+	last, lastErr := strconv.Atoi(row[2])
+	if firstErr != nil || lastErr != nil || first < 1 || first > last || last > len(r.day) {
+		return fmt.Errorf("the 400 record covers intervals %.10q to %.10q, but the preceding 300 record has %d", row[1], row[2], len(r.day))
+	}
+	if strings.EqualFold(row[3], "N") {
+		for index := first - 1; index < last; index++ {
+			r.day[index].value = math.NaN()
+		}
+	}
+	return nil
+}

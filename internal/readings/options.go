@@ -1,0 +1,137 @@
+package readings
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	// Home gateways often have no time zone database.
+	_ "time/tzdata"
+)
+
+// Values of Options.DateOrder, Options.DecimalMark, Options.Timestamps and Options.Values.
+const (
+	DayFirst   = "dmy"
+	MonthFirst = "mdy"
+
+	DecimalPoint = "point"
+	DecimalComma = "comma"
+
+	IntervalStart = "start"
+	IntervalEnd   = "end"
+
+	PerInterval = "interval"
+	Cumulative  = "cumulative"
+)
+
+// Options states what a file does not. Every field is optional. Column and channel names match
+// regardless of letter case, spaces and punctuation.
+type Options struct {
+	// TimeZone is the home's zone. It defines the local days, and timestamps without an offset are
+	// read in it. If it is nil, the file's own offsets define the local days.
+	TimeZone *time.Location
+	// MeterID selects one meter. The other meters' readings are not kept in memory.
+	MeterID string
+	// KeepLastDuplicate resolves different values for one interval in favor of the later line.
+	KeepLastDuplicate bool
+	// ImportChannels, ExportChannels and IgnoredChannels classify the values of ChannelColumn, or a
+	// NEM12 file's NMI suffixes.
+	ImportChannels, ExportChannels, IgnoredChannels []string
+
+	// The remaining fields apply to CSV tables only.
+
+	MeterColumn, DateColumn, TimeColumn, ChannelColumn string
+	// ImportColumns are added and ExportColumns are subtracted.
+	ImportColumns, ExportColumns []string
+	// Unit is kWh, Wh, MWh, or kW or W for mean power.
+	Unit string
+	// Values is PerInterval or Cumulative.
+	Values string
+	// Timestamps is IntervalStart or IntervalEnd.
+	Timestamps string
+	// DateOrder is DayFirst or MonthFirst.
+	DateOrder string
+	// DecimalMark is DecimalPoint or DecimalComma.
+	DecimalMark string
+	// IntervalMinutes is inferred from the timestamps if it is 0.
+	IntervalMinutes int
+}
+
+func (o *Options) validate() error {
+	for _, choice := range []struct{ flag, value, first, second string }{
+		{"--values", o.Values, PerInterval, Cumulative},
+		{"--timestamps", o.Timestamps, IntervalStart, IntervalEnd},
+		{"--date-order", o.DateOrder, DayFirst, MonthFirst},
+		{"--decimal-mark", o.DecimalMark, DecimalPoint, DecimalComma},
+	} {
+		if choice.value != "" && choice.value != choice.first && choice.value != choice.second {
+			return fmt.Errorf("%s is %q, expected %s or %s", choice.flag, choice.value, choice.first, choice.second)
+		}
+	}
+	if _, isKnown := parseUnit(o.Unit); o.Unit != "" && !isKnown {
+		return fmt.Errorf("--unit is %q, expected %s", o.Unit, expectedUnits)
+	}
+	if o.IntervalMinutes != 0 && !isValidInterval(o.IntervalMinutes) {
+		return fmt.Errorf("--interval-minutes is %d, expected %s", o.IntervalMinutes, expectedIntervals)
+	}
+	return nil
+}
+
+const expectedIntervals = "5, 6, 10, 12, 15, 20, 30 or 60"
+
+func isValidInterval(minutes int) bool {
+	return minutes >= 5 && 60%minutes == 0
+}
+
+// direction says how a channel contributes to net import.
+type direction uint8
+
+const (
+	directionUnknown direction = iota
+	directionImport
+	directionExport
+	directionIgnored
+)
+
+// classifyChannel returns the direction that the options give the channel, or else the one that its
+// format implies.
+func (o *Options) classifyChannel(name string, implied direction) (direction, error) {
+	normalized := normalizeName(name)
+	isNamed := func(option string) bool { return normalizeName(option) == normalized }
+	switch {
+	case slices.ContainsFunc(o.IgnoredChannels, isNamed):
+		return directionIgnored, nil
+	case slices.ContainsFunc(o.ImportChannels, isNamed):
+		return directionImport, nil
+	case slices.ContainsFunc(o.ExportChannels, isNamed):
+		return directionExport, nil
+	case implied != directionUnknown:
+		return implied, nil
+	}
+	return directionUnknown, fmt.Errorf("the direction of channel %.40q is unknown; list it in --import-channel, --export-channel or --ignore-channel", name)
+}
+
+// unit converts a value to kWh, or to kW if isPower is set. The zero value means unknown.
+type unit struct {
+	scale   float64
+	isPower bool
+}
+
+const expectedUnits = "kWh, Wh, MWh, kW or W"
+
+func parseUnit(name string) (u unit, isKnown bool) {
+	switch strings.ToLower(name) {
+	case "kwh":
+		return unit{scale: 1}, true
+	case "wh":
+		return unit{scale: 1e-3}, true
+	case "mwh":
+		return unit{scale: 1e3}, true
+	case "kw":
+		return unit{scale: 1, isPower: true}, true
+	case "w":
+		return unit{scale: 1e-3, isPower: true}, true
+	}
+	return unit{}, false
+}

@@ -1,0 +1,179 @@
+package readings
+
+import (
+	"fmt"
+	"math"
+	"math/bits"
+	"slices"
+	"time"
+)
+
+const (
+	// A series is dense, so the hours that a file spans are limited to a constant (about 30 years)
+	// plus a multiple of its values. A few distant timestamps then cannot exhaust the memory.
+	baseHourLimit     = 1 << 18
+	hourLimitPerValue = 32
+
+	allMinutes = 1<<60 - 1
+)
+
+// hourBin accumulates one elapsed hour. In each mask, bit i stands for minute i of the hour.
+type hourBin struct {
+	kWh float64
+	// covered marks the minutes that have an import value, and voided those that a channel declares missing.
+	covered, voided uint64
+	// starts marks the minutes at which an interval with a value starts.
+	starts uint64
+	// localHour counts local clock hours from 1970-01-01. It is 0 if no value touches the bin.
+	localHour int32
+}
+
+// resampler combines each meter's normalized channels into an Hourly series and sums the file's totals.
+type resampler struct {
+	location       *time.Location // nil: use the samples' offsets
+	remainingHours int64
+	bins           []hourBin // of the current meter
+	firstHour      int32     // of bins[0]
+	first, last    sample    // of the file
+	summary        Summary
+	homes          []Hourly
+}
+
+func newResampler(location *time.Location, sampleCount int) *resampler {
+	return &resampler{
+		location:       location,
+		remainingHours: baseHourLimit + hourLimitPerValue*int64(sampleCount),
+		summary:        Summary{IntervalMinutes: 60},
+	}
+}
+
+// getBinMinute returns the sample's start on a time axis that has no daylight-saving transitions but
+// whose hours begin with the local ones, also in a zone such as UTC+9:30.
+func (s *sample) getBinMinute() int32 {
+	return s.minute + (int32(s.offsetMinutes)+minutesPerDay)%60
+}
+
+func (s *sample) getEndMinute() int32 {
+	return s.minute + int32(s.intervalMinutes)
+}
+
+// findBounds returns the samples with a value that start first and end last. Their intervalMinutes is
+// 0 if the meter has none.
+func (m *meter) findBounds() (first, last sample) {
+	for _, c := range m.channels {
+		for _, s := range c.samples {
+			if !s.isMissing() {
+				extendBounds(&first, &last, s)
+			}
+		}
+	}
+	return first, last
+}
+
+func extendBounds(first, last *sample, s sample) {
+	if first.intervalMinutes == 0 || s.minute < first.minute {
+		*first = s
+	}
+	if s.getEndMinute() > last.getEndMinute() {
+		*last = s
+	}
+}
+
+func (r *resampler) addMeter(m *meter) error {
+	first, last := m.findBounds()
+	if first.intervalMinutes == 0 {
+		return nil
+	}
+	extendBounds(&r.first, &r.last, first)
+	extendBounds(&r.first, &r.last, last)
+	r.firstHour = first.minute / 60
+	binCount := int(last.getEndMinute()/60-r.firstHour) + 2
+	if r.remainingHours -= int64(binCount); r.remainingHours < 0 {
+		return fmt.Errorf("meter %q spans %d days, from line %d to line %d, and the file has too few readings for that; check these dates",
+			m.id, binCount/HoursPerDay, first.line, last.line)
+	}
+	r.bins = slices.Grow(r.bins[:0], binCount)[:binCount]
+	clear(r.bins)
+	hasImport := slices.ContainsFunc(m.channels, func(c *channel) bool { return !c.isExport })
+	for _, c := range m.channels {
+		for _, s := range c.samples {
+			if c.isExport {
+				s.value = -s.value
+			}
+			// An absent export value counts as zero, but an absent import value is a gap.
+			r.addSample(s, !c.isExport || !hasImport)
+		}
+	}
+	r.homes = append(r.homes, r.buildSeries(m.id, first.offsetMinutes))
+	return nil
+}
+
+// addSample adds s to its bin, or to two in proportion if it straddles the start of a local hour.
+func (r *resampler) addSample(s sample, isCoverage bool) {
+	start := s.getBinMinute()
+	end := start + int32(s.intervalMinutes)
+	for hour := max(start/60, r.firstHour); hour*60 < end && int(hour-r.firstHour) < len(r.bins); hour++ {
+		bin := &r.bins[hour-r.firstHour]
+		from, to := max(start-hour*60, 0), min(end-hour*60, 60)
+		minutes := uint64(1)<<to - uint64(1)<<from
+		if s.isMissing() {
+			bin.voided |= minutes
+			continue
+		}
+		bin.kWh += s.value * float64(to-from) / float64(s.intervalMinutes)
+		bin.localHour = hour + (s.minute+int32(s.offsetMinutes)-start)/60
+		if isCoverage {
+			bin.covered |= minutes
+		}
+	}
+	if s.isMissing() {
+		return
+	}
+	r.bins[start/60-r.firstHour].starts |= 1 << (start % 60)
+	r.summary.IntervalMinutes = min(r.summary.IntervalMinutes, int(s.intervalMinutes))
+	if s.value > 0 {
+		r.summary.PositiveKWh += s.value
+	} else {
+		r.summary.NegativeKWh -= s.value
+	}
+}
+
+// buildSeries maps the bins to local days.
+func (r *resampler) buildSeries(meterID string, firstOffsetMinutes int16) Hourly {
+	firstDay, lastDay := int32(math.MaxInt32), int32(0)
+	firstIndex, lastIndex := len(r.bins), 0
+	for index, bin := range r.bins {
+		if bin.localHour != 0 {
+			firstDay, lastDay = min(firstDay, bin.localHour/HoursPerDay), max(lastDay, bin.localHour/HoursPerDay)
+			firstIndex, lastIndex = min(firstIndex, index), index
+		}
+	}
+	kWh := slices.Repeat([]float32{float32(math.NaN())}, int(lastDay-firstDay+1)*HoursPerDay)
+	for _, bin := range r.bins[firstIndex : lastIndex+1] {
+		r.summary.ReadingCount += bits.OnesCount64(bin.starts)
+		if bin.covered&^bin.voided != allMinutes {
+			r.summary.MissingHourCount++
+			continue
+		}
+		if value := &kWh[bin.localHour-firstDay*HoursPerDay]; math.IsNaN(float64(*value)) {
+			*value = float32(bin.kWh)
+		} else {
+			*value = (*value + float32(bin.kWh)) / 2
+		}
+	}
+	location := r.location
+	if location == nil {
+		location = time.FixedZone("", int(firstOffsetMinutes)*60)
+	}
+	return Hourly{MeterID: meterID, Start: findDayStart(time.Date(1970, time.January, 1+int(firstDay), 12, 0, 0, 0, location)), KWh: kWh}
+}
+
+func (r *resampler) getSummary() Summary {
+	// Rounding to 1 mWh removes the binary representation error of the sums.
+	roundKWh := func(kWh float64) float64 { return math.Round(kWh*1e6) / 1e6 }
+	s := r.summary
+	s.MeterCount = len(r.homes)
+	s.TotalKWh, s.PositiveKWh, s.NegativeKWh = roundKWh(s.PositiveKWh-s.NegativeKWh), roundKWh(s.PositiveKWh), roundKWh(s.NegativeKWh)
+	s.Start, s.End = convertToTime(r.first.minute, r.first.offsetMinutes), convertToTime(r.last.getEndMinute(), r.last.offsetMinutes)
+	return s
+}
