@@ -131,7 +131,7 @@ func (l *Link) waitForHandshake(ctx context.Context) error {
 	}
 }
 
-// addConnection registers c, unless the link is disconnected.
+// addConnection registers c and reports whether the link is connected.
 func (l *Link) addConnection(c *conn) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -159,6 +159,7 @@ func (s *Scenario) readFault(t *table) Fault {
 	case ActionSlowDisk:
 		t.requireKeys("latency_ms")
 		fault.Latency = readValue(t, "latency_ms", millisecondsType, 0)
+	default: // the other actions have no keys of their own
 	}
 	return fault
 }

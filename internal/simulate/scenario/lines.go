@@ -35,6 +35,7 @@ func indexLines(data []byte) map[string]int {
 			tablePath = indexPath(arrayPath, arrayLengths[arrayPath])
 			arrayLengths[arrayPath]++
 			index.lines[tablePath] = index.lines[arrayPath]
+		default: // other kinds are not top-level expressions
 		}
 	}
 	return index.lines
@@ -67,5 +68,6 @@ func (i *lineIndex) addValue(path string, node *unstable.Node) {
 				i.addValue(indexPath(path, index), children.Node())
 			}
 		}
+	default: // a scalar has the line of its key
 	}
 }

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"blindcohort/internal/policy"
 )
 
 // Limits on a scenario, which bound the simulator's time and memory.
@@ -57,9 +59,16 @@ func Parse(data []byte) (*Scenario, error) {
 		return nil, err
 	}
 	d := &document{lines: indexLines(data)}
-	root := d.newTable("", values)
+	s := readScenario(d.newTable("", values))
+	if err := d.getError(); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
 
-	// Each step can depend on the fields that earlier steps set.
+// readScenario reads all tables. Each step can depend on the fields that
+// earlier steps set.
+func readScenario(root *table) *Scenario {
 	s := &Scenario{}
 	s.readTopLevel(root)
 	s.readDeployment(root)
@@ -79,10 +88,7 @@ func Parse(data []byte) (*Scenario, error) {
 		s.Faults = append(s.Faults, s.readFault(t))
 	}
 	s.readPass(root.readTable("pass"))
-	if err := d.getError(); err != nil {
-		return nil, err
-	}
-	return s, nil
+	return s
 }
 
 func (s *Scenario) readTopLevel(t *table) {
@@ -120,11 +126,12 @@ func (s *Scenario) readDeployment(t *table) {
 }
 
 func (s *Scenario) readPolicy(t *table) {
+	defaultParticipations := min(policy.DefaultMaxParticipations, s.RoundCount)
 	s.Policy = Policy{
-		Epsilon:           readValue(t, "epsilon", positiveType, 4),
-		Delta:             readValue(t, "delta", newOpenNumberType(0, 1), 1e-7),
-		MaxParticipations: readValue(t, "max_participations", newIntegerType(1, math.MaxInt32), min(32, s.RoundCount)),
-		MinUploadFraction: readValue(t, "min_upload_fraction", fractionType, 0.7),
+		Epsilon:           readValue(t, "epsilon", positiveType, policy.DefaultEpsilon),
+		Delta:             readValue(t, "delta", newOpenNumberType(0, 1), policy.DefaultDelta),
+		MaxParticipations: readValue(t, "max_participations", newIntegerType(1, math.MaxInt32), defaultParticipations),
+		MinUploadFraction: readValue(t, "min_upload_fraction", fractionType, policy.DefaultMinUploadFraction),
 	}
 	if s.Policy.MinUploadFraction == 0 {
 		t.rejectKey("min_upload_fraction", "expected a number above 0")
