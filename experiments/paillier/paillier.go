@@ -14,6 +14,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"math/big"
+	"slices"
 )
 
 // exponentSize is the length of r in bytes. One table row serves each byte.
@@ -90,10 +91,10 @@ func (e *Encryptor) Encrypt(values []int32) ([]byte, error) {
 
 // packValues sets plaintext to the sum of values[i] * 2^(SumBits*i) modulo n.
 func (k *PublicKey) packValues(plaintext *big.Int, values []int32) {
-	var value big.Int
+	var addend big.Int
 	plaintext.SetInt64(0)
-	for index := len(values) - 1; index >= 0; index-- {
-		plaintext.Lsh(plaintext, uint(k.config.SumBits)).Add(plaintext, value.SetInt64(int64(values[index])))
+	for _, value := range slices.Backward(values) {
+		plaintext.Lsh(plaintext, uint(k.config.SumBits)).Add(plaintext, addend.SetInt64(int64(value)))
 	}
 	plaintext.Mod(plaintext, k.n)
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"math/big"
+	"slices"
 )
 
 // KeyShare is one key holder's Shamir share of the decryption exponent.
@@ -45,8 +46,8 @@ func GenerateKey(config Config) (*PublicKey, []KeyShare, error) {
 	shares := make([]KeyShare, config.HolderCount)
 	for index := range shares {
 		coordinate, value := int64(index+1), new(big.Int)
-		for degree := len(polynomial) - 1; degree >= 0; degree-- {
-			value.Mul(value, big.NewInt(coordinate)).Add(value, polynomial[degree])
+		for _, coefficient := range slices.Backward(polynomial) {
+			value.Mul(value, big.NewInt(coordinate)).Add(value, coefficient)
 		}
 		shares[index] = KeyShare{coordinate: coordinate, value: value.Mod(value, order)}
 	}

@@ -46,7 +46,7 @@ type vectorWorkspace struct {
 	runningSums, totals vectorPoint
 	// bucketEnds has the layout of vectorPoint with one column per bucket. A store writes a whole
 	// vector, hence the extra columns.
-	bucketEnds [4][limbCount][bucketCount + laneCount]uint64
+	bucketEnds [4][limbCount][bucketCount + laneCount]uint64 //nolint:unused // Only the assembly accesses it.
 }
 
 var (

@@ -196,6 +196,8 @@ func BenchmarkHash(b *testing.B) {
 			})
 		}
 		run("reference", func(vector *[Length]Coefficient) { computeReferenceHash(vector) })
+		run("no-table", func(vector *[Length]Coefficient) { hashWithoutTable(vector) })
+		run("stored-buckets", func(vector *[Length]Coefficient) { hashWithStoredBuckets(vector) })
 		run("portable", func(vector *[Length]Coefficient) { hashWith(evaluatePortable, vector) })
 		run("default", func(vector *[Length]Coefficient) { Hash(vector) })
 		run("schedule", new(schedule).build)

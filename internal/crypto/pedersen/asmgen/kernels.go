@@ -1,6 +1,9 @@
 package main
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 const (
 	laneCount   = 8
@@ -148,7 +151,7 @@ func (a *assembler) loadTableEntries() {
 	a.writeComment("Transpose from one entry per register to one limb per register.")
 	firstWords, spare := a.transpose(firstLines, spare)
 	secondWords, spare := a.transpose(secondLines, spare)
-	words := append(firstWords, secondWords...)
+	words := slices.Concat(firstWords, secondWords)
 	sums, differences, products := element(words[0:5]), element(words[5:10]), element(words[10:15])
 
 	a.writeComment("Negate the entries of negative digits.")
