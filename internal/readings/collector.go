@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math"
 	"strings"
+
+	"golang.org/x/text/unicode/norm"
 )
 
 var errTooManyValues = fmt.Errorf("the file exceeds the limit of %d values", maxSampleCount)
@@ -58,13 +60,16 @@ type collector struct {
 	timeBase timeBase
 
 	meters      []*meter
-	metersByID  map[string]*meter
+	metersByKey map[string]*meter
+	selectedKey string
+	// lastMeter is the result of getMeter for lastID.
+	lastID      string
 	lastMeter   *meter
 	sampleCount int
 }
 
 func newCollector(options Options) *collector {
-	return &collector{options: options, metersByID: map[string]*meter{}}
+	return &collector{options: options, metersByKey: map[string]*meter{}, selectedKey: normalizeMeterID(options.MeterID)}
 }
 
 // setIntervalFormat declares a format whose values are energies of intervals with a stated start and length.
@@ -75,15 +80,12 @@ func (c *collector) setIntervalFormat(format string, base timeBase) {
 
 // add appends s to a channel, unless the options select another meter.
 func (c *collector) add(meterID, channelName string, isExport bool, s sample) error {
-	if c.options.MeterID != "" && meterID != c.options.MeterID {
-		return nil
+	m, err := c.getMeter(meterID)
+	if m == nil {
+		return err
 	}
 	if c.sampleCount++; c.sampleCount > maxSampleCount {
 		return errTooManyValues
-	}
-	m, err := c.getMeter(meterID)
-	if err != nil {
-		return err
 	}
 	for _, existing := range m.channels {
 		if existing.name == channelName {
@@ -98,24 +100,32 @@ func (c *collector) add(meterID, channelName string, isExport bool, s sample) er
 	return nil
 }
 
+// getMeter returns nil if the options select another meter.
 func (c *collector) getMeter(id string) (*meter, error) {
-	if c.lastMeter != nil && c.lastMeter.id == id {
+	if id == c.lastID {
 		return c.lastMeter, nil
 	}
-	m := c.metersByID[id]
-	if m == nil {
+	if len(id) > maxNameSize {
+		return nil, fmt.Errorf("meter ID %.40q exceeds the limit of %d bytes", id, maxNameSize)
+	}
+	key := normalizeMeterID(id)
+	m := c.metersByKey[key]
+	if m == nil && (c.selectedKey == "" || key == c.selectedKey) {
 		if len(c.meters) == maxMeterCount {
 			return nil, fmt.Errorf("the file exceeds the limit of %d meters", maxMeterCount)
 		}
-		if len(id) > maxNameSize {
-			return nil, fmt.Errorf("meter ID %.40q exceeds the limit of %d bytes", id, maxNameSize)
-		}
 		m = &meter{id: strings.Clone(id)}
-		c.metersByID[m.id] = m
+		c.metersByKey[strings.Clone(key)] = m
 		c.meters = append(c.meters, m)
 	}
-	c.lastMeter = m
+	c.lastID, c.lastMeter = id, m
 	return m, nil
+}
+
+// normalizeMeterID gives the spellings of one ID the same key. If two such IDs are really different
+// meters, their readings conflict and the file is refused.
+func normalizeMeterID(id string) string {
+	return strings.ToLower(norm.NFKC.String(strings.TrimRight(id, ".\x00")))
 }
 
 // finish normalizes and resamples every meter.

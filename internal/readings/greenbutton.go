@@ -8,6 +8,7 @@ import (
 	"io"
 	"math"
 	"path"
+	"slices"
 	"strings"
 )
 
@@ -287,14 +288,20 @@ func (f *feed) collectBlocks(c *collector) error {
 	if err != nil {
 		return err
 	}
-	// A net channel already includes the forward and reverse ones.
-	hasNet := map[*feedEntry]bool{}
+	netPeriods := map[*feedEntry]period{}
 	for _, block := range blocks {
-		hasNet[block.point] = hasNet[block.point] || block.kind.FlowDirection == flowNet
+		if block.kind.FlowDirection == flowNet {
+			p := netPeriods[block.point]
+			for _, s := range block.samples {
+				p.extend(s)
+			}
+			netPeriods[block.point] = p
+		}
 	}
 	for _, block := range blocks {
-		if hasNet[block.point] && block.kind.FlowDirection != flowNet {
-			continue
+		// While a net channel exists, it already includes the forward and reverse ones.
+		if p := netPeriods[block.point]; block.kind.FlowDirection != flowNet {
+			block.samples = slices.DeleteFunc(block.samples, p.contains)
 		}
 		meterID, name, isExport := f.getMeterID(block.point), "forward", block.kind.FlowDirection == flowReverse
 		if isExport {

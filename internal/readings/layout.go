@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -28,6 +29,14 @@ var (
 	// Words that give the direction of a column or a channel.
 	importWords = []string{"import", "imported", "offtake", "consumption"}
 	exportWords = []string{"export", "exported", "injection", "returned"}
+
+	// unitPatterns is ordered so that "k Wh" is not read as Wh, nor "usage w/ losses, kWh" as W.
+	unitPatterns = []*regexp.Regexp{
+		regexp.MustCompile(`(?i)(k[ _]?w[ _]?h)(\PL|$)`),
+		regexp.MustCompile(`(?i)(?:^|\PL)((m[ _]?)?w[ _]?h)(\PL|$)`),
+		regexp.MustCompile(`(?i)(?:^|\PL)((k[ _]?)?w)([^\pL/]|$)`),
+	}
+	pricePattern = regexp.MustCompile(`(?i)(/|per)[ _]?[km]wh`)
 
 	errNoTimeColumn = errors.New("no timestamp column; pass --time-column")
 )
@@ -79,14 +88,16 @@ func inferDirection(name string) direction {
 	return directionImport
 }
 
+// inferUnit returns the unit in a column's name. A price per kWh has none.
 func inferUnit(name string) unit {
-	for _, word := range splitWords(name) {
-		if u, isKnown := parseUnit(word); isKnown {
+	if pricePattern.MatchString(name) {
+		return unit{}
+	}
+	for _, pattern := range unitPatterns {
+		if match := pattern.FindStringSubmatch(name); match != nil {
+			u, _ := parseUnit(strings.NewReplacer(" ", "", "_", "").Replace(match[1]))
 			return u
 		}
-	}
-	if strings.HasSuffix(normalizeName(name), "kwh") {
-		return unit{scale: 1}
 	}
 	return unit{}
 }

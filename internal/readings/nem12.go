@@ -112,7 +112,7 @@ func (r *nem12Reader) parseDay(row []string) error {
 		return nil
 	}
 	valueCount := minutesPerDay / r.intervalMinutes
-	if len(row) < valueCount+3 || row[valueCount+2] == "" || !strings.Contains("AEFNSV", strings.ToUpper(row[valueCount+2][:1])) {
+	if len(row) < valueCount+3 || row[valueCount+2] == "" || !strings.ContainsAny(row[valueCount+2][:1], "AEFNSVaefnsv") {
 		return fmt.Errorf("the 300 record does not have a date, %d values and a quality flag, as %d-minute intervals require", valueCount, r.intervalMinutes)
 	}
 	date := scanner(row[1])

@@ -53,6 +53,9 @@ func (p *numberParser) checkDecimalMark() error {
 
 // parse returns NaN for a missing value.
 func (p *numberParser) parse(text string, line int) (float64, error) {
+	if magnitude, hasMinusSign := strings.CutPrefix(text, "\u2212"); hasMinusSign {
+		text = "-" + magnitude
+	}
 	if err := p.observeMark(text, line); err != nil {
 		return 0, err
 	}

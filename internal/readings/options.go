@@ -127,6 +127,9 @@ func parseUnit(name string) (u unit, isKnown bool) {
 	case "wh":
 		return unit{scale: 1e-3}, true
 	case "mwh":
+		if name == "mWh" { // milliwatt-hours
+			break
+		}
 		return unit{scale: 1e3}, true
 	case "kw":
 		return unit{scale: 1, isPower: true}, true

@@ -34,7 +34,7 @@ type resampler struct {
 	remainingHours int64
 	bins           []hourBin // of the current meter
 	firstHour      int32     // of bins[0]
-	first, last    sample    // of the file
+	filePeriod     period
 	summary        Summary
 	homes          []Hourly
 }
@@ -57,35 +57,48 @@ func (s *sample) getEndMinute() int32 {
 	return s.minute + int32(s.intervalMinutes)
 }
 
-// findBounds returns the samples with a value that start first and end last. Their intervalMinutes is
-// 0 if the meter has none.
-func (m *meter) findBounds() (first, last sample) {
+// period holds the samples that start first and end last. The zero value is empty.
+type period struct {
+	first, last sample
+}
+
+func (p *period) isEmpty() bool {
+	return p.first.intervalMinutes == 0
+}
+
+func (p *period) extend(s sample) {
+	if p.isEmpty() || s.minute < p.first.minute {
+		p.first = s
+	}
+	if s.getEndMinute() > p.last.getEndMinute() {
+		p.last = s
+	}
+}
+
+func (p *period) contains(s sample) bool {
+	return s.minute >= p.first.minute && s.minute < p.last.getEndMinute()
+}
+
+// findPeriod returns the period of the samples that have a value.
+func (m *meter) findPeriod() (p period) {
 	for _, c := range m.channels {
 		for _, s := range c.samples {
 			if !s.isMissing() {
-				extendBounds(&first, &last, s)
+				p.extend(s)
 			}
 		}
 	}
-	return first, last
-}
-
-func extendBounds(first, last *sample, s sample) {
-	if first.intervalMinutes == 0 || s.minute < first.minute {
-		*first = s
-	}
-	if s.getEndMinute() > last.getEndMinute() {
-		*last = s
-	}
+	return p
 }
 
 func (r *resampler) addMeter(m *meter) error {
-	first, last := m.findBounds()
-	if first.intervalMinutes == 0 {
+	p := m.findPeriod()
+	if p.isEmpty() {
 		return nil
 	}
-	extendBounds(&r.first, &r.last, first)
-	extendBounds(&r.first, &r.last, last)
+	first, last := p.first, p.last
+	r.filePeriod.extend(first)
+	r.filePeriod.extend(last)
 	r.firstHour = first.minute / 60
 	binCount := int(last.getEndMinute()/60-r.firstHour) + 2
 	if r.remainingHours -= int64(binCount); r.remainingHours < 0 {
@@ -174,6 +187,7 @@ func (r *resampler) getSummary() Summary {
 	s := r.summary
 	s.MeterCount = len(r.homes)
 	s.TotalKWh, s.PositiveKWh, s.NegativeKWh = roundKWh(s.PositiveKWh-s.NegativeKWh), roundKWh(s.PositiveKWh), roundKWh(s.NegativeKWh)
-	s.Start, s.End = convertToTime(r.first.minute, r.first.offsetMinutes), convertToTime(r.last.getEndMinute(), r.last.offsetMinutes)
+	first, last := r.filePeriod.first, r.filePeriod.last
+	s.Start, s.End = convertToTime(first.minute, first.offsetMinutes), convertToTime(last.getEndMinute(), last.offsetMinutes)
 	return s
 }

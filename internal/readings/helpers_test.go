@@ -1,0 +1,84 @@
+package readings
+
+import (
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+)
+
+func loadZone(t testing.TB, name string) *time.Location {
+	t.Helper()
+	location, err := time.LoadLocation(name)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return location
+}
+
+func readFixture(t testing.TB, name string) string {
+	t.Helper()
+	content, err := os.ReadFile(filepath.Join("testdata", name))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(content)
+}
+
+func readText(t *testing.T, text string, options Options) *File {
+	t.Helper()
+	file, err := Read(strings.NewReader(text), options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return file
+}
+
+// formatHours lists the hours that have a value, as in "north 01-13T00=1.5".
+func formatHours(file *File) string {
+	var fields []string
+	for _, home := range file.Hourly() {
+		fields = append(fields, home.MeterID)
+		for index, kWh := range home.KWh {
+			if !math.IsNaN(float64(kWh)) {
+				fields = append(fields, fmt.Sprintf("%sT%02d=%.6g", home.Date(index/HoursPerDay).Format("01-02"), index%HoursPerDay, kWh))
+			}
+		}
+	}
+	return strings.Join(fields, " ")
+}
+
+func checkHours(t *testing.T, text string, options Options, expected string) {
+	t.Helper()
+	if actual := formatHours(readText(t, text, options)); actual != expected {
+		t.Errorf("hours = %s\nexpected %s", actual, expected)
+	}
+}
+
+// checkError expects an error that contains each of the fragments.
+func checkError(t *testing.T, text string, options Options, fragments ...string) {
+	t.Helper()
+	file, err := Read(strings.NewReader(text), options)
+	if err == nil {
+		t.Fatalf("no error; hours = %.200s", formatHours(file))
+	}
+	for _, fragment := range fragments {
+		if !strings.Contains(err.Error(), fragment) {
+			t.Errorf("error %q lacks %q", err, fragment)
+		}
+	}
+}
+
+// formatRows returns count rows whose timestamps are step apart.
+func formatRows(start time.Time, step time.Duration, count int, layout string, getValue func(index int) float64) string {
+	var rows strings.Builder
+	for index := range count {
+		fmt.Fprintf(&rows, "%s,%v\n", start.Add(time.Duration(index)*step).Format(layout), getValue(index))
+	}
+	return rows.String()
+}
+
+func getOne(int) float64 { return 1 }

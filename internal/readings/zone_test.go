@@ -1,0 +1,78 @@
+package readings
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// A year at 1 kW must give 1 kWh in every local hour except the one that daylight saving skips,
+// however the file writes its times.
+func TestConstantLoadOverAYear(t *testing.T) {
+	for _, zoneName := range []string{"Europe/Berlin", "Australia/Adelaide", "America/Santiago"} {
+		zone := loadZone(t, zoneName)
+		start := time.Date(2024, 1, 1, 0, 0, 0, 0, zone)
+		for name, test := range map[string]struct {
+			start   time.Time
+			layout  string
+			options Options
+		}{
+			"offsets":        {start, time.RFC3339, Options{}},
+			"offsets at end": {start.Add(30 * time.Minute), time.RFC3339, Options{Timestamps: IntervalEnd}},
+			"UTC":            {start.UTC(), time.RFC3339, Options{TimeZone: zone}},
+			"wall clock":     {start, time.DateTime, Options{TimeZone: zone}},
+			"wall at end":    {start.Add(30 * time.Minute), time.DateTime, Options{TimeZone: zone, Timestamps: IntervalEnd}},
+		} {
+			t.Run(zoneName+"/"+name, func(t *testing.T) {
+				file := readText(t, "time,kW\n"+formatRows(test.start, 30*time.Minute, 366*48, test.layout, getOne), test.options)
+				home, summary := file.Hourly()[0], file.Summary()
+				if summary.ReadingCount != 366*48 || summary.TotalKWh != 366*24 || summary.MissingHourCount != 0 || !home.Start.Equal(start) || home.DayCount() != 366 {
+					t.Fatalf("%d days from %v, summary %+v", home.DayCount(), home.Start, summary)
+				}
+				for index, kWh := range home.KWh {
+					date := home.Date(index / HoursPerDay)
+					isSkipped := time.Date(2024, date.Month(), date.Day(), index%HoursPerDay, 0, 0, 0, zone).Hour() != index%HoursPerDay
+					if isSkipped != math.IsNaN(float64(kWh)) || !isSkipped && kWh != 1 {
+						t.Fatalf("hour %d of %v = %v", index%HoursPerDay, date, kWh)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestRepeatedHour(t *testing.T) {
+	options := Options{TimeZone: loadZone(t, "Europe/Berlin")}
+	const day = "2025-10-26 "
+	interleaved := "time,kwh\n" + day + "02:00,1\n" + day + "02:00,3\n" + day + "02:30,1\n" + day + "02:30,3\n"
+	checkHours(t, interleaved, options, "unnamed 10-26T02=4")
+
+	rows := []string{day + "01:00,10", day + "02:00,11", day + "02:00,13", day + "03:00,17"}
+	options.Values = Cumulative
+	for range 2 {
+		checkHours(t, "time,kwh\n"+strings.Join(rows, "\n"), options, "unnamed 10-26T01=1 10-26T02=3")
+		slices.Reverse(rows)
+	}
+}
+
+func TestSkippedHour(t *testing.T) {
+	options := Options{TimeZone: loadZone(t, "Europe/Berlin")}
+	const text = "time,kwh\n2025-03-30 01:00,1\n2025-03-30 02:00,0\n2025-03-30 03:00,2\n"
+	checkHours(t, text, options, "unnamed 03-30T01=1 03-30T03=2")
+	checkError(t, strings.Replace(text, ",0\n", ",4\n", 1), options, "line 3", "does not exist in Europe/Berlin")
+}
+
+func TestTimeZoneIsRequiredWithoutOffsets(t *testing.T) {
+	checkError(t, plainTable, Options{}, "--time-zone")
+}
+
+func TestUTCColumnOverridesTimeZone(t *testing.T) {
+	checkHours(t, editTable("timestamp", "Timestamp (UTC)"), Options{TimeZone: loadZone(t, "Europe/Berlin")}, "a 01-13T01=1.5 01-13T02=1.75")
+}
+
+func TestIntervalsThatStraddleLocalHours(t *testing.T) {
+	const text = "time,kwh\n2025-01-13T00:00Z,2\n2025-01-13T01:00Z,6\n2025-01-13T02:00Z,4\n"
+	checkHours(t, text, Options{TimeZone: loadZone(t, "Asia/Kolkata")}, "unnamed 01-13T06=4 01-13T07=5")
+}
