@@ -1,0 +1,180 @@
+package encrypt
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"blindcohort/internal/crypto/gaussian"
+	"blindcohort/internal/crypto/keystream"
+	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/crypto/lattice/internal/body"
+	"blindcohort/internal/crypto/lattice/internal/header"
+	"blindcohort/internal/crypto/lattice/internal/packing"
+	"blindcohort/internal/crypto/lattice/internal/polynomial"
+	"blindcohort/internal/crypto/pedersen"
+)
+
+// ErrEphemeralUsed is returned by a second call of [Ephemeral.Encrypt].
+var ErrEphemeralUsed = errors.New("the ephemeral secret has already been used")
+
+var (
+	getErrorSampler = sync.OnceValue(func() *gaussian.Sampler { return gaussian.NewSampler(header.ErrorSigma) })
+	getKeySampler   = sync.OnceValue(func() *gaussian.Sampler { return gaussian.NewSampler(body.KeySigma) })
+)
+
+// PublicKey is a round's public key. It is immutable and safe for concurrent use.
+type PublicKey struct {
+	primes [header.PrimeCount]uint64
+	factor header.Factor
+}
+
+// ParsePublicKey decodes the result of [lattice.Parameters.CombinePieces].
+func ParsePublicKey(p *lattice.Parameters, data []byte) (*PublicKey, error) {
+	payload, err := packing.OpenMessage("public key", data, p.PublicKeySize())
+	if err != nil {
+		return nil, err
+	}
+	scheme := p.HeaderScheme()
+	var compressed header.Wide
+	scheme.PublicKeyFormat.Unpack(&compressed, payload)
+	return &PublicKey{primes: scheme.Primes, factor: scheme.NewFactor(scheme.Decompress(&compressed, &scheme.PublicKeyFormat))}, nil
+}
+
+// Ephemeral is the seed of the secret polynomials u and e1 of one ciphertext. Two ciphertexts with
+// one u disclose the difference of their plaintexts, so it can be neither reused nor serialized.
+type Ephemeral struct {
+	isUsed atomic.Bool
+	seed   [32]byte
+}
+
+// NewEphemeral returns a fresh ephemeral secret and the Pedersen hash of its c1.
+func NewEphemeral(p *lattice.Parameters) (*Ephemeral, pedersen.Digest) {
+	ephemeral := &Ephemeral{seed: keystream.GenerateKey()}
+	e := newEncryptor(p, ephemeral.seed)
+	defer e.release()
+	e.computeC1()
+	return ephemeral, e.c1.Hash()
+}
+
+// Encrypt returns the ciphertext of noised, which must come from [AddNoise] with the same p: the
+// noise is also the error that makes the body secure. p may differ from the argument of
+// NewEphemeral only in RosterSize. A successful call erases the ephemeral secret.
+func (e *Ephemeral) Encrypt(p *lattice.Parameters, key *PublicKey, noised *Noised) ([]byte, error) {
+	spec := p.Spec()
+	if key.primes != p.HeaderScheme().Primes {
+		return nil, fmt.Errorf("public key has the primes %d, expected %d", key.primes, p.HeaderScheme().Primes)
+	}
+	if len(noised.Counts) != spec.SlotCount || len(noised.Values) != spec.SlotCount ||
+		slices.ContainsFunc(noised.Values, func(values []int32) bool { return len(values) != spec.Dimension }) {
+		return nil, fmt.Errorf("noised contribution does not have SlotCount %d and Dimension %d", spec.SlotCount, spec.Dimension)
+	}
+	if e.isUsed.Swap(true) {
+		return nil, ErrEphemeralUsed
+	}
+	encryptor := newEncryptor(p, e.seed)
+	defer encryptor.release()
+	clear(e.seed[:])
+	return encryptor.encrypt(key, noised), nil
+}
+
+// encryptor is the pooled working memory of one encryption.
+type encryptor struct {
+	parameters *lattice.Parameters
+	stream     *keystream.Stream
+
+	c1         header.Wide
+	u, product header.Residues // u is in the NTT domain
+	slotValues []uint64        // Dimension elements
+	secrets    struct {
+		small   [header.Degree]int32
+		key     [body.KeyLength]int32
+		message [body.KeyLength]int64
+		c0      [body.KeyLength]uint64
+		body    body.Scratch
+	}
+}
+
+var encryptorPool = sync.Pool{New: func() any {
+	return &encryptor{u: header.NewResidues(header.Degree), product: header.NewResidues(header.Degree)}
+}}
+
+func newEncryptor(p *lattice.Parameters, seed [32]byte) *encryptor {
+	e, _ := encryptorPool.Get().(*encryptor)
+	e.parameters, e.stream = p, keystream.New(seed)
+	return e
+}
+
+// release erases the secrets and returns e to the pool.
+func (e *encryptor) release() {
+	e.stream.Erase()
+	e.u.Erase()
+	e.product.Erase()
+	*e = encryptor{u: e.u, product: e.product, slotValues: e.slotValues}
+	encryptorPool.Put(e)
+}
+
+// computeC1 derives u and c1 = a*u + e1 from the start of the stream.
+func (e *encryptor) computeC1() {
+	scheme := e.parameters.HeaderScheme()
+	const chunkLength = keystream.MaxReadSize / 4
+	for start := 0; start < header.Degree; start += chunkLength {
+		random := e.stream.Next(keystream.MaxReadSize)
+		for index := range chunkLength {
+			ternary := int64(3*uint64(binary.LittleEndian.Uint32(random[4*index:]))>>32) - 1
+			e.u[0][start+index] = polynomial.Reduce(ternary, scheme.Primes[0])
+			e.u[1][start+index] = polynomial.Reduce(ternary, scheme.Primes[1])
+		}
+	}
+	scheme.Transform(e.u)
+	e.computeSample(scheme.PublicFactor())
+	scheme.Compress(&e.c1, e.product, &scheme.C1Format)
+}
+
+// computeSample sets e.product to factor*u plus a fresh error.
+func (e *encryptor) computeSample(factor header.Factor) {
+	scheme := e.parameters.HeaderScheme()
+	scheme.Multiply(e.product, e.u, factor)
+	gaussian.Fill(getErrorSampler(), e.stream, e.secrets.small[:])
+	scheme.AddSmall(e.product, e.secrets.small[:])
+}
+
+func (e *encryptor) encrypt(key *PublicKey, noised *Noised) []byte {
+	scheme, bodyScheme := e.parameters.HeaderScheme(), e.parameters.BodyScheme()
+	e.computeC1()
+	ciphertext := scheme.C1Format.Append(packing.NewMessage(e.parameters.CiphertextSize()), &e.c1)
+
+	e.computeSample(key.factor)
+	ciphertext = scheme.CanaryFormat.Append(ciphertext, e.product)
+	for slot, count := range noised.Counts {
+		e.secrets.message[slot] = int64(count)
+	}
+	ciphertext = e.appendMessage(ciphertext, scheme.CountFormat, header.CanaryCount)
+
+	dimension := e.parameters.Spec().Dimension
+	e.slotValues = slices.Grow(e.slotValues[:0], dimension)[:dimension]
+	for slot, values := range noised.Values {
+		gaussian.Fill(getKeySampler(), e.stream, e.secrets.key[:])
+		scheme.PackKey(e.secrets.message[:scheme.SlotLength()], &e.secrets.key)
+		ciphertext = e.appendMessage(ciphertext, scheme.KeyFormat, scheme.KeyOffset(slot))
+
+		masked := e.slotValues[:len(values)]
+		bodyScheme.ComputeMask(masked, &e.secrets.key, &e.secrets.body)
+		for index, value := range values {
+			masked[index] += uint64(value)
+		}
+		ciphertext = bodyScheme.Format.Append(ciphertext, masked)
+	}
+	clear(e.slotValues) // the bits above the body modulus are secret
+	return ciphertext
+}
+
+// appendMessage appends the coefficients of c0 from offset on, which encrypt e.secrets.message.
+func (e *encryptor) appendMessage(ciphertext []byte, format packing.Format, offset int) []byte {
+	length := format.Length()
+	e.parameters.HeaderScheme().EncodeMessage(e.secrets.c0[:length], e.product.Slice(offset, offset+length), e.secrets.message[:length])
+	return format.Append(ciphertext, e.secrets.c0[:length])
+}

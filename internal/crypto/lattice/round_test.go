@@ -1,0 +1,91 @@
+package lattice_test
+
+import (
+	"math"
+	"reflect"
+	"slices"
+	"testing"
+
+	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/crypto/lattice/encrypt"
+	"blindcohort/internal/crypto/lattice/latticetest"
+	"blindcohort/internal/crypto/pedersen"
+)
+
+func requireNoError(tb testing.TB, err error) {
+	tb.Helper()
+	if err != nil {
+		tb.Fatal(err)
+	}
+}
+
+// newExtremeContribution returns a contribution whose first values are at the coordinate bound,
+// with alternating signs, and whose norm is at the clip norm.
+func newExtremeContribution(p *lattice.Parameters, slot int) encrypt.Contribution {
+	values := make([]int32, p.Spec().Dimension)
+	remaining := int64(p.ClipNorm()) * int64(p.ClipNorm())
+	for index := range values {
+		magnitude := min(int64(p.CoordinateBound()), int64(math.Sqrt(float64(remaining))))
+		values[index] = int32(magnitude) * int32(1-index%2*2)
+		remaining -= magnitude * magnitude
+	}
+	return encrypt.Contribution{Slot: slot, Weight: 1, Values: values}
+}
+
+// plaintextSum is the reference that decrypted sums are compared with.
+type plaintextSum struct {
+	values [][]int32
+	counts []int64
+}
+
+func newPlaintextSum(spec lattice.Spec) *plaintextSum {
+	sum := &plaintextSum{counts: make([]int64, spec.SlotCount)}
+	for range spec.SlotCount {
+		sum.values = append(sum.values, make([]int32, spec.Dimension))
+	}
+	return sum
+}
+
+func (s *plaintextSum) addMultiple(noised *encrypt.Noised, multiplier int) {
+	for slot, values := range noised.Values {
+		s.counts[slot] += int64(multiplier) * int64(noised.Counts[slot])
+		for index, value := range values {
+			s.values[slot][index] += int32(multiplier) * value
+		}
+	}
+}
+
+func TestRoundReleasesExactTotalsAndRefusesThinGroups(t *testing.T) {
+	groupSizes := []int{260, 199, 30, 0}
+	const contributorCount = 489
+	spec := latticetest.NewSpec(len(groupSizes), 1100, contributorCount)
+	spec.NoiseMultiplier = 2
+	p := latticetest.Derive(t, spec)
+	committee := latticetest.NewCommittee(t, p)
+
+	shardSums := []*lattice.Sum{p.NewSum(), p.NewSum()}
+	expected, counts := newPlaintextSum(spec), make([]byte, p.CountsSize())
+	var hashes pedersen.Sum
+	for slot, groupSize := range groupSizes {
+		for meterIndex := range groupSize {
+			upload := committee.Encrypt(t, newExtremeContribution(p, slot))
+			requireNoError(t, shardSums[meterIndex%2].Add(upload.Ciphertext))
+			requireNoError(t, p.AddCounts(counts, p.Counts(upload.Ciphertext)))
+			requireNoError(t, hashes.Add(upload.HeaderHash))
+			expected.addMultiple(upload.Noised, 1)
+		}
+	}
+	sum, err := p.ParseSum(shardSums[0].Marshal())
+	requireNoError(t, err)
+	sum.Merge(shardSums[1])
+	requireNoError(t, p.VerifyHeaderSum(sum.Header(), contributorCount, hashes.Digest(), counts))
+
+	gate, totals := committee.Decrypt(t, sum, contributorCount)
+	if !slices.Equal(gate.Passed, []bool{true, false, false, false}) || !slices.Equal(gate.Counts, []int64{expected.counts[0], 0, 0, 0}) {
+		t.Fatalf("gate is %+v, expected only slot 0 with count %d", gate, expected.counts[0])
+	}
+	if !reflect.DeepEqual(totals, [][]int32{expected.values[0], nil, nil, nil}) {
+		t.Fatal("totals differ from the plaintext sum of slot 0")
+	}
+	requireNoError(t, p.CheckTotalNorm(totals[0], gate.Counts[0], contributorCount))
+}
