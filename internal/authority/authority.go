@@ -84,10 +84,20 @@ func (a *Authority) ReceiptKey() identity.PublicKey {
 	return identity.NewSigner(a.receiptSeed).PublicKey()
 }
 
-// Enroll signs a credential, deterministically. It neither checks nor records anything: for keys
-// that come from outside the process, use [Registry.Enroll].
+// Enroll signs a credential that is valid under every policy. It neither checks nor records anything:
+// for keys that come from outside the process, use [Registry.Enroll].
 func (a *Authority) Enroll(id identity.MeterID, keys identity.PublicKeys, eligible bool) identity.Credential {
-	credential := identity.Credential{MeterID: id, SigningKey: keys.SigningKey, VRFKey: keys.VRFKey, Eligible: eligible}
+	return a.signCredential(&Enrollment{MeterID: id, Keys: keys, Eligible: eligible})
+}
+
+func (a *Authority) signCredential(enrollment *Enrollment) identity.Credential {
+	credential := identity.Credential{
+		MeterID:       enrollment.MeterID,
+		SigningKey:    enrollment.Keys.SigningKey,
+		VRFKey:        enrollment.Keys.VRFKey,
+		Eligible:      enrollment.Eligible,
+		FirstSequence: enrollment.firstSequence,
+	}
 	credential.Signature = a.signer.Sign(credential.Digest())
 	return credential
 }

@@ -158,13 +158,10 @@ func ParseMeterID(text string) (identity.MeterID, error) {
 	return identity.MeterID(id), nil
 }
 
-// parseKey does not quote text in its error, in case the column holds private keys by mistake.
-func parseKey(column, text string) (key [32]byte, err error) {
-	if len(text) != hex.EncodedLen(len(key)) {
-		return key, fmt.Errorf("%s has %d characters, expected %d hexadecimal digits", column, len(text), hex.EncodedLen(len(key)))
-	}
-	if _, err := hex.Decode(key[:], []byte(text)); err != nil {
-		return key, fmt.Errorf("%s is not hexadecimal: %w", column, err)
+func parseKey(column, text string) ([32]byte, error) {
+	var key identity.PublicKey
+	if err := key.UnmarshalText([]byte(text)); err != nil {
+		return key, fmt.Errorf("%s: %w", column, err)
 	}
 	return key, nil
 }

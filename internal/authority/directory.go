@@ -18,6 +18,8 @@ import (
 const (
 	// TrustFileName is the public root certificate, for distribution to every party.
 	TrustFileName = "trust.pem"
+	// TaskFileName is the default name of the signed task. It is an output and is never read back.
+	TaskFileName = "task.bin"
 
 	keyFileName         = "authority.pem"
 	enrollmentsFileName = "enrollments.state"
@@ -84,16 +86,6 @@ func Open(directory string) (*Authority, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return authority, nil
-}
-
-// IsAuthorityFile reports whether path is one of the files that [Create] made in directory.
-func IsAuthorityFile(directory, path string) bool {
-	pathInfo, err := os.Stat(path)
-	return err == nil && slices.ContainsFunc([]string{keyFileName, TrustFileName, enrollmentsFileName, tasksFileName},
-		func(name string) bool {
-			info, err := os.Stat(filepath.Join(directory, name))
-			return err == nil && os.SameFile(info, pathInfo)
-		})
 }
 
 func lockDirectory(directory string) (io.Closer, error) {

@@ -17,6 +17,8 @@ type Enrollment struct {
 	Eligible bool
 	// Line locates the request in its file, for error messages. It is 0 once recorded.
 	Line int
+
+	firstSequence uint32 // set when recorded
 }
 
 // Code implements [wire.Message].
@@ -25,6 +27,7 @@ func (e *Enrollment) Code(c *wire.Codec) {
 	e.Keys.SigningKey.Code(c)
 	c.Fixed(e.Keys.VRFKey[:])
 	c.Bool(&e.Eligible)
+	wire.Uint32(c, &e.firstSequence)
 }
 
 // listKeys returns the keys in the order of keyColumns. Both are points on the same curve.
@@ -55,44 +58,43 @@ func (l *enrollmentList) Code(c *wire.Codec) {
 
 // Enroll records all requests and returns their credentials in the same order. If one has an
 // invalid key, or an ID or key that another request or an earlier enrollment has, it records none.
+// The meters can contribute at once, and can be drawn from the next task on.
 func (r *Registry) Enroll(requests []Enrollment) ([]identity.Credential, error) {
+	var tasks taskState
+	var enrollments enrollmentList
+	if err := cmp.Or(r.loadState(tasksFileName, &tasks), r.loadState(enrollmentsFileName, &enrollments)); err != nil {
+		return nil, err
+	}
+	enrollments = append(enrollments, requests...)
+	added := enrollments[len(enrollments)-len(requests):]
+	for index := range added {
+		added[index].firstSequence = tasks.getNextSequence()
+	}
+	if err := checkDistinct(enrollments); err != nil {
+		return nil, err
+	}
+	if err := checkKeys(added); err != nil {
+		return nil, err
+	}
+	if err := r.saveState(enrollmentsFileName, &enrollments); err != nil {
+		return nil, err
+	}
+	return mapInParallel(added, r.authority.signCredential), nil
+}
+
+// ListCredentials returns the credential of every meter, revoked or not, in order of enrollment.
+// Signing is deterministic, so they equal the originals.
+func (r *Registry) ListCredentials() ([]identity.Credential, error) {
 	var enrollments enrollmentList
 	if err := r.loadState(enrollmentsFileName, &enrollments); err != nil {
 		return nil, err
 	}
-	enrollments = append(enrollments, requests...)
-	if err := checkDistinct(enrollments); err != nil {
-		return nil, err
-	}
-	if err := checkKeys(requests); err != nil {
-		return nil, err
-	}
-	credentials := r.signCredentials(requests)
-	if err := r.saveState(enrollmentsFileName, &enrollments); err != nil {
-		return nil, err
-	}
-	return credentials, nil
-}
-
-// ListEnrollments returns every enrolled meter, revoked or not, in order of enrollment.
-func (r *Registry) ListEnrollments() ([]Enrollment, error) {
-	var enrollments enrollmentList
-	err := r.loadState(enrollmentsFileName, &enrollments)
-	return enrollments, err
-}
-
-// ListCredentials returns the credentials of [Registry.ListEnrollments], identical to the originals.
-func (r *Registry) ListCredentials() ([]identity.Credential, error) {
-	enrollments, err := r.ListEnrollments()
-	if err != nil {
-		return nil, err
-	}
-	return r.signCredentials(enrollments), nil
+	return mapInParallel(enrollments, r.authority.signCredential), nil
 }
 
 func (r *Registry) checkEnrolled(ids []identity.MeterID) error {
-	enrollments, err := r.ListEnrollments()
-	if err != nil {
+	var enrollments enrollmentList
+	if err := r.loadState(enrollmentsFileName, &enrollments); err != nil {
 		return err
 	}
 	enrolled := make(map[identity.MeterID]bool, len(enrollments))
@@ -139,12 +141,6 @@ func checkKeys(requests []Enrollment) error {
 		}
 		return nil
 	})...)
-}
-
-func (r *Registry) signCredentials(enrollments []Enrollment) []identity.Credential {
-	return mapInParallel(enrollments, func(enrollment *Enrollment) identity.Credential {
-		return r.authority.Enroll(enrollment.MeterID, enrollment.Keys, enrollment.Eligible)
-	})
 }
 
 // mapInParallel applies transform to every input, on all cores.

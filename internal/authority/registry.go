@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"blindcohort/internal/identity"
 	"blindcohort/internal/vfs"
 	"blindcohort/internal/wire"
 )
@@ -31,6 +32,9 @@ func OpenRegistry(directory string) (*Registry, error) {
 	}
 	return &Registry{authority: authority, directory: directory, lock: lock}, nil
 }
+
+// Trust returns the authority's public root.
+func (r *Registry) Trust() *identity.Trust { return r.authority.Trust() }
 
 // Close releases the directory.
 func (r *Registry) Close() error { return r.lock.Close() }

@@ -45,6 +45,14 @@ func (s *taskState) Code(c *wire.Codec) {
 	s.revocations.Code(c)
 }
 
+// getNextSequence returns the Sequence of the next policy, whose Seed nobody knows yet.
+func (s *taskState) getNextSequence() uint32 {
+	if s.policy == nil {
+		return 1
+	}
+	return s.policy.Sequence + 1
+}
+
 // StartTask signs p as the next task, with the current revocation list. It sets Sequence,
 // BudgetEpoch, Seed and ReceiptKey, whatever p holds in them.
 func (r *Registry) StartTask(p policy.Policy, change BudgetChange) (*policy.Task, error) {
@@ -53,9 +61,9 @@ func (r *Registry) StartTask(p policy.Policy, change BudgetChange) (*policy.Task
 		return nil, err
 	}
 	previous := state.policy
-	p.Sequence, p.BudgetEpoch = 1, 1
+	p.Sequence, p.BudgetEpoch = state.getNextSequence(), 1
 	if previous != nil {
-		p.Sequence, p.BudgetEpoch = previous.Sequence+1, previous.BudgetEpoch
+		p.BudgetEpoch = previous.BudgetEpoch
 		if change == BudgetReset {
 			p.BudgetEpoch++
 		}

@@ -42,8 +42,11 @@ type Credential struct {
 	MeterID    MeterID
 	SigningKey PublicKey
 	VRFKey     vrf.PublicKey
-	Eligible   bool      // whether the meter may be drawn as a key holder or range verifier
-	Signature  Signature // the authority's, of Digest
+	// Eligible meters may be drawn as key holders or range verifiers, under policies whose Sequence
+	// is at least FirstSequence. Ask policy.Policy.IsEligible, which checks both.
+	Eligible      bool
+	FirstSequence uint32
+	Signature     Signature // the authority's, of Digest
 }
 
 const credentialVersion = 1
@@ -60,6 +63,7 @@ func (m *Credential) codeSignedFields(c *wire.Codec) {
 	m.SigningKey.Code(c)
 	c.Fixed(m.VRFKey[:])
 	c.Bool(&m.Eligible)
+	wire.Uint32(c, &m.FirstSequence)
 }
 
 // Digest returns the hash of every field but Signature.

@@ -29,6 +29,18 @@ func (k *PublicKey) Code(c *wire.Codec) { c.Fixed(k[:]) }
 // String returns the key in hexadecimal.
 func (k PublicKey) String() string { return hex.EncodeToString(k[:]) }
 
+// MarshalText returns the key in hexadecimal.
+func (k PublicKey) MarshalText() ([]byte, error) { return []byte(k.String()), nil }
+
+// UnmarshalText parses a hexadecimal key. Its error omits text, which could be a private key.
+func (k *PublicKey) UnmarshalText(text []byte) error {
+	if len(text) != hex.EncodedLen(len(k)) {
+		return fmt.Errorf("key has %d characters, expected %d hexadecimal digits", len(text), hex.EncodedLen(len(k)))
+	}
+	_, err := hex.Decode(k[:], text)
+	return err
+}
+
 // Verify reports whether signature is k's signature of digest.
 func (k PublicKey) Verify(digest wire.Digest, signature Signature) bool {
 	return ed25519consensus.Verify(k[:], digest[:], signature[:])

@@ -16,35 +16,37 @@ import (
 // Policy holds the parameters of one training task.
 type Policy struct {
 	// Sequence rises with every policy that the authority signs.
-	Sequence uint32
+	Sequence uint32 `json:"sequence"`
 	// BudgetEpoch names the privacy budget. A meter keeps the rho that it spent per epoch, so only
 	// a higher epoch resets a budget.
-	BudgetEpoch uint32
+	BudgetEpoch uint32 `json:"budget_epoch"`
 	// Seed is public and random. Sortition and the public polynomials derive from it.
-	Seed   [32]byte
-	Recipe recipe.Recipe
+	Seed   [32]byte      `json:"seed"`
+	Recipe recipe.Recipe `json:"recipe"`
 
 	// Epsilon and Delta bound what all tasks of the budget epoch together disclose about one home.
-	Epsilon, Delta float64
+	Epsilon float64 `json:"epsilon"`
+	Delta   float64 `json:"delta"`
 	// NoiseMultiplier is the standard deviation of the honest meters' noise on a total, in clip norms.
-	NoiseMultiplier float64
+	NoiseMultiplier float64 `json:"noise_multiplier"`
 	// MinUploadFraction is the fraction of the roster that must upload before anything is decrypted.
-	MinUploadFraction float64
+	MinUploadFraction float64 `json:"min_upload_fraction"`
 	// MaxParticipations is the number of uploads that an unspent budget pays for.
-	MaxParticipations int
+	MaxParticipations int `json:"max_participations"`
 
 	// MinRosterSize and MaxRosterSize bound the number of meters in a round, inclusively.
-	MinRosterSize, MaxRosterSize int
+	MinRosterSize int `json:"min_roster_size"`
+	MaxRosterSize int `json:"max_roster_size"`
 	// MinEligibleCount scales the sortition: among this many eligible meters, the expected numbers
 	// of tickets are ExpectedKeyHolderCount and, per range, ExpectedVerifierCount.
-	MinEligibleCount int
+	MinEligibleCount int `json:"min_eligible_count"`
 	// StolenKeyBound is the number of meters that may collude with breached servers.
-	StolenKeyBound int
+	StolenKeyBound int `json:"stolen_key_bound"`
 	// MaxRound is the highest round number, and so the number of draws that a server can choose from.
-	MaxRound uint32
+	MaxRound uint32 `json:"max_round"`
 
 	// ReceiptKey verifies the servers' receipts.
-	ReceiptKey identity.PublicKey
+	ReceiptKey identity.PublicKey `json:"receipt_key"`
 }
 
 const policyVersion = 1

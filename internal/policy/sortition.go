@@ -5,6 +5,7 @@ import (
 	"math/bits"
 
 	"blindcohort/internal/crypto/vrf"
+	"blindcohort/internal/identity"
 	"blindcohort/internal/wire"
 )
 
@@ -47,6 +48,12 @@ func (p *Policy) SortitionInput(round uint32) []byte {
 		wire.Uint32(c, &round)
 	}))
 	return digest[:]
+}
+
+// IsEligible reports whether the holder of a credential may be drawn under p. A meter enrolled after
+// p was signed may not: knowing Seed, it could have generated VRF keys until one won a chosen round.
+func (p *Policy) IsEligible(credential *identity.Credential) bool {
+	return credential.Eligible && credential.FirstSequence <= p.Sequence
 }
 
 // RangeLimit returns the number of ranges for which sortition draws verifiers.

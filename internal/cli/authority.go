@@ -1,0 +1,119 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"blindcohort/internal/authority"
+	"blindcohort/internal/identity"
+)
+
+// authorityCommands holds the flag that all subcommands of `authority` share.
+type authorityCommands struct {
+	directory string
+}
+
+func newAuthorityCommand() *cobra.Command {
+	commands := new(authorityCommands)
+	command := &cobra.Command{
+		Use:   "authority",
+		Short: "Manage the offline root key: enroll meters, issue certificates, sign tasks",
+		Long: `The authority is the root of trust that meters pin. Run these commands on a machine without a
+network, never on a server, and back up its directory after every change.`,
+		Example: `  blindcohort authority init
+  blindcohort authority enroll meters.csv --output credentials.csv
+  blindcohort authority server shard-0-a
+  blindcohort plan --fleet 300000 --online 40000 --output policy.toml
+  blindcohort authority task policy.toml`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	command.PersistentFlags().StringVarP(&commands.directory, "directory", "d", "authority", "the authority's directory")
+	command.AddCommand(
+		commands.newInitCommand(),
+		commands.newShowCommand(),
+		commands.newEnrollCommand(),
+		commands.newCredentialsCommand(),
+		commands.newIssueCommand(identity.RoleServer),
+		commands.newIssueCommand(identity.RoleOperator),
+		commands.newRenewCommand(),
+		commands.newTaskCommand(),
+		commands.newRevokeCommand(),
+	)
+	return command
+}
+
+func (a *authorityCommands) newInitCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "init",
+		Short: "Create the root key",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			root, err := authority.Create(a.directory)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "Created authority %v.\nInstall %s on every meter and server. Keep the other files offline.\n",
+				root.Trust().Key(), filepath.Join(a.directory, authority.TrustFileName))
+			return nil
+		},
+	}
+}
+
+func (a *authorityCommands) newShowCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "show",
+		Short: "Print the root key, the number of meters and the current task",
+		Args:  cobra.NoArgs,
+		RunE: a.withRegistry(func(command *cobra.Command, _ []string, registry *authority.Registry) error {
+			summary, err := registry.Summarize()
+			if err != nil {
+				return err
+			}
+			output, trust := command.OutOrStdout(), registry.Trust()
+			fmt.Fprintf(output, "Authority %v, valid until %s.\n%d meters enrolled: %d eligible, %d revoked.\n",
+				trust.Key(), trust.Certificate().NotAfter.Format(time.DateOnly),
+				summary.EnrolledCount, summary.EligibleCount, summary.RevokedCount)
+			task, err := registry.CurrentTask()
+			if errors.Is(err, authority.ErrNoTask) {
+				fmt.Fprintln(output, "No task has been signed yet.")
+				return nil
+			} else if err != nil {
+				return err
+			}
+			fmt.Fprintln(output, describeSignedTask(task))
+			return nil
+		}),
+	}
+}
+
+// withRegistry returns a command function that holds the authority's directory while run executes.
+func (a *authorityCommands) withRegistry(
+	run func(*cobra.Command, []string, *authority.Registry) error,
+) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, arguments []string) error {
+		registry, err := authority.OpenRegistry(a.directory)
+		if err != nil {
+			return err
+		}
+		defer registry.Close()
+		return run(command, arguments, registry)
+	}
+}
+
+// checkNewOutputPath verifies, before a command changes anything, that it can create a file at path.
+func checkNewOutputPath(path string) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("%s already exists: remove it, or choose another --output", path)
+	} else if err != nil {
+		return fmt.Errorf("create output file: %w", err)
+	}
+	return errors.Join(file.Close(), os.Remove(path))
+}

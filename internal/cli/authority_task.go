@@ -1,0 +1,126 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"blindcohort/internal/authority"
+	"blindcohort/internal/identity"
+	"blindcohort/internal/policy"
+	"blindcohort/internal/vfs"
+	"blindcohort/internal/wire"
+)
+
+const taskOutputUsage = "the task file to write (default DIRECTORY/" + authority.TaskFileName + ")"
+
+func (a *authorityCommands) newTaskCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "task POLICY_FILE",
+		Short: "Sign a policy from `plan` as the next task",
+		Long: `Checks a policy file, gives it the next sequence number and a fresh seed, and writes it with the
+revocation list to the task file that the servers distribute.
+
+A new task continues each home's privacy budget: what a meter has spent still counts.`,
+		Args: cobra.ExactArgs(1),
+	}
+	flags := command.Flags()
+	outputPath := flags.StringP("output", "o", "", taskOutputUsage)
+	raise := flags.Bool("raise-privacy-budget", false, "allow a larger budget than the previous task's")
+	reset := flags.Bool("reset-privacy-budget", false, "give every home a new budget; its privacy loss adds to the earlier one")
+	command.RunE = a.withRegistry(func(command *cobra.Command, arguments []string, registry *authority.Registry) error {
+		path, err := a.checkTaskOutputPath(*outputPath)
+		if err != nil {
+			return err
+		}
+		unsigned, err := policy.LoadFile(arguments[0])
+		if err != nil {
+			return err
+		}
+		summary, err := registry.Summarize()
+		if err != nil {
+			return err
+		}
+		change := authority.BudgetKeep
+		if *reset {
+			change = authority.BudgetReset
+		} else if *raise {
+			change = authority.BudgetRaise
+		}
+		task, err := registry.StartTask(unsigned, change)
+		if errors.Is(err, authority.ErrBudgetRaised) {
+			return fmt.Errorf("%w; if that is intended, pass --raise-privacy-budget", err)
+		} else if err != nil {
+			return err
+		}
+		if err := summary.CheckCapacity(&task.Policy); err != nil {
+			fmt.Fprintf(command.ErrOrStderr(), "Warning: %v.\n", err)
+		}
+		return writeSignedTask(command, path, task)
+	})
+	return command
+}
+
+func (a *authorityCommands) newRevokeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "revoke METER_ID...",
+		Short: "Revoke meters whose keys were stolen",
+		Long: `Adds meters to the signed revocation list and rewrites the task file; the policy stays the same.
+A revocation is permanent: enroll the repaired meter with new keys under a new ID.`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	outputPath := command.Flags().StringP("output", "o", "", taskOutputUsage)
+	command.RunE = a.withRegistry(func(command *cobra.Command, arguments []string, registry *authority.Registry) error {
+		path, err := a.checkTaskOutputPath(*outputPath)
+		if err != nil {
+			return err
+		}
+		ids := make([]identity.MeterID, len(arguments))
+		for index, argument := range arguments {
+			if ids[index], err = authority.ParseMeterID(argument); err != nil {
+				return err
+			}
+		}
+		revocations, err := registry.Revoke(ids)
+		if err != nil {
+			return fmt.Errorf("%w; no meter was revoked", err)
+		}
+		task, err := registry.CurrentTask()
+		if errors.Is(err, authority.ErrNoTask) {
+			fmt.Fprintf(command.OutOrStdout(), "%d meters are revoked. The first task will carry the list.\n", len(revocations.MeterIDs))
+			return nil
+		} else if err != nil {
+			return err
+		}
+		return writeSignedTask(command, path, task)
+	})
+	return command
+}
+
+// checkTaskOutputPath resolves --output. The only kind of file that it may replace is a task file.
+func (a *authorityCommands) checkTaskOutputPath(outputPath string) (string, error) {
+	path := cmp.Or(outputPath, filepath.Join(a.directory, authority.TaskFileName))
+	if data, err := os.ReadFile(path); err == nil && wire.Unmarshal(data, new(policy.Task)) == nil {
+		return path, nil
+	}
+	return path, checkNewOutputPath(path)
+}
+
+func writeSignedTask(command *cobra.Command, path string, task *policy.Task) error {
+	if err := vfs.WriteFileAtomic(vfs.OS, path, wire.Marshal(task)); err != nil {
+		return fmt.Errorf("the change is recorded, but the task file is not written; repeat the command: %w", err)
+	}
+	fmt.Fprintf(command.OutOrStdout(), "%s\nWrote %s.\n", describeSignedTask(task), path)
+	return nil
+}
+
+func describeSignedTask(task *policy.Task) string {
+	p := &task.Policy
+	return fmt.Sprintf("Task %d: epsilon %v at delta %v in budget epoch %d, rosters of %d to %d meters.\n"+
+		"Revocation list %d: %d meters.", p.Sequence, p.Epsilon, p.Delta, p.BudgetEpoch, p.MinRosterSize, p.MaxRosterSize,
+		task.Revocations.Sequence, len(task.Revocations.MeterIDs))
+}

@@ -1,0 +1,170 @@
+package policy
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+)
+
+const (
+	fileVersion = 1
+	// maxFileSize is the limit of a policy file, which is normally under 2 KB.
+	maxFileSize = 1 << 16
+
+	fileHeader = "# A blindcohort task policy. Review it, then sign it with `blindcohort authority task FILE`.\n\n"
+)
+
+// file is the TOML form of a policy. It omits the fields that the authority sets when it signs.
+type file struct {
+	FormatVersion     int     `toml:"format_version"`
+	Epsilon           float64 `toml:"epsilon" comment:"Each home's privacy budget, over all tasks of a budget epoch."`
+	Delta             float64 `toml:"delta"`
+	MaxParticipations int     `toml:"max_participations" comment:"The number of uploads that the budget pays for."`
+	NoiseMultiplier   float64 `toml:"noise_multiplier" comment:"The noise on a total, in clip norms. The three values above set its minimum."`
+	MinRosterSize     int     `toml:"min_roster_size" comment:"The fewest and the most meters in a round."`
+	MaxRosterSize     int     `toml:"max_roster_size"`
+	MinUploadFraction float64 `toml:"min_upload_fraction" comment:"Nothing is decrypted unless this fraction of the roster uploads."`
+	MinEligibleCount  int     `toml:"min_eligible_count" comment:"The eligible meters that every roster is expected to have, at least."`
+	StolenKeyBound    int     `toml:"stolen_key_bound" comment:"Privacy holds while at most this many meters collude with breached servers."`
+	MaxRound          uint32  `toml:"max_round" comment:"The highest round number, refused and abandoned rounds included."`
+	// Recipe has the keys of the recipe's JSON form, so that this package need not list them.
+	Recipe map[string]any `toml:"recipe" comment:"The model and its training schedule."`
+}
+
+// FormatFile returns p as a commented TOML file, without Sequence, BudgetEpoch, Seed and ReceiptKey.
+func (p *Policy) FormatFile() ([]byte, error) {
+	content := file{
+		FormatVersion:     fileVersion,
+		Epsilon:           p.Epsilon,
+		Delta:             p.Delta,
+		MaxParticipations: p.MaxParticipations,
+		NoiseMultiplier:   p.NoiseMultiplier,
+		MinRosterSize:     p.MinRosterSize,
+		MaxRosterSize:     p.MaxRosterSize,
+		MinUploadFraction: p.MinUploadFraction,
+		MinEligibleCount:  p.MinEligibleCount,
+		StolenKeyBound:    p.StolenKeyBound,
+		MaxRound:          p.MaxRound,
+	}
+	if err := convertThroughJSON(p.Recipe, &content.Recipe); err != nil {
+		return nil, fmt.Errorf("encode recipe: %w", err)
+	}
+	output := bytes.NewBufferString(fileHeader)
+	if err := toml.NewEncoder(output).SetMarshalJSONNumbers(true).Encode(content); err != nil {
+		return nil, fmt.Errorf("encode policy: %w", err)
+	}
+	return output.Bytes(), nil
+}
+
+// LoadFile reads a policy file; see [ParseFile].
+func LoadFile(path string) (Policy, error) {
+	input, err := os.Open(path)
+	if err != nil {
+		return Policy{}, fmt.Errorf("read policy file: %w", err)
+	}
+	defer input.Close()
+	data, err := io.ReadAll(io.LimitReader(input, maxFileSize+1))
+	if err != nil {
+		return Policy{}, fmt.Errorf("read policy file: %w", err)
+	}
+	p, err := ParseFile(data)
+	if err != nil {
+		return Policy{}, fmt.Errorf("policy file %s: %w", path, err)
+	}
+	return p, nil
+}
+
+// ParseFile decodes and validates the output of [Policy.FormatFile]. Every key is required, so that
+// a deleted line cannot weaken a policy, and an unknown key is an error.
+func ParseFile(data []byte) (Policy, error) {
+	if len(data) > maxFileSize {
+		return Policy{}, fmt.Errorf("a policy file has at most %d bytes", maxFileSize)
+	}
+	data = bytes.TrimPrefix(data, []byte("\uFEFF"))
+	var content file
+	if err := toml.Unmarshal(data, &content); err != nil {
+		if decodeError, found := errors.AsType[*toml.DecodeError](err); found {
+			line, _ := decodeError.Position()
+			return Policy{}, fmt.Errorf("line %d: %w", line, err)
+		}
+		return Policy{}, err
+	}
+	if content.FormatVersion != fileVersion {
+		return Policy{}, fmt.Errorf("format_version is %d, this build supports %d", content.FormatVersion, fileVersion)
+	}
+	if err := checkFileKeys(data); err != nil {
+		return Policy{}, err
+	}
+	p := Policy{
+		Epsilon:           content.Epsilon,
+		Delta:             content.Delta,
+		MaxParticipations: content.MaxParticipations,
+		NoiseMultiplier:   content.NoiseMultiplier,
+		MinRosterSize:     content.MinRosterSize,
+		MaxRosterSize:     content.MaxRosterSize,
+		MinUploadFraction: content.MinUploadFraction,
+		MinEligibleCount:  content.MinEligibleCount,
+		StolenKeyBound:    content.StolenKeyBound,
+		MaxRound:          content.MaxRound,
+	}
+	if err := convertThroughJSON(content.Recipe, &p.Recipe); err != nil {
+		return Policy{}, fmt.Errorf("recipe: %w", err)
+	}
+	if err := p.Validate(); err != nil {
+		return Policy{}, err
+	}
+	return p, nil
+}
+
+// checkFileKeys verifies that data has exactly the keys that [Policy.FormatFile] writes.
+func checkFileKeys(data []byte) error {
+	template, err := new(Policy).FormatFile()
+	if err != nil {
+		return err
+	}
+	var expected, actual map[string]any
+	if err := errors.Join(toml.Unmarshal(template, &expected), toml.Unmarshal(data, &actual)); err != nil {
+		return err
+	}
+	return compareKeys("", expected, actual)
+}
+
+func compareKeys(prefix string, expected, actual map[string]any) error {
+	expectedKeys := slices.Sorted(maps.Keys(expected))
+	for _, key := range slices.Sorted(maps.Keys(actual)) {
+		if expected[key] == nil {
+			return fmt.Errorf("unknown key %q, expected one of %s", prefix+key, strings.Join(expectedKeys, ", "))
+		}
+	}
+	for _, key := range expectedKeys {
+		if actual[key] == nil {
+			return fmt.Errorf("key %s%s is missing", prefix, key)
+		}
+		if expectedTable, isTable := expected[key].(map[string]any); isTable {
+			actualTable, _ := actual[key].(map[string]any)
+			if err := compareKeys(prefix+key+".", expectedTable, actualTable); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// convertThroughJSON stores source in destination by way of its JSON form, keeping numbers as written.
+func convertThroughJSON(source, destination any) error {
+	encoded, err := json.Marshal(source)
+	if err != nil {
+		return err
+	}
+	decoder := json.NewDecoder(bytes.NewReader(encoded))
+	decoder.UseNumber()
+	return decoder.Decode(destination)
+}
