@@ -1,0 +1,109 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"slices"
+	"strings"
+
+	"blindcohort/internal/replica/core"
+	"blindcohort/internal/replica/wal"
+	"blindcohort/internal/vfs"
+)
+
+const (
+	defaultMaxPendingBytes = 128 << 20
+	defaultSnapshotBytes   = 256 << 20
+	inflightBytes          = 32 << 20
+	batchBytes             = 1 << 20
+	cacheBytes             = 32 << 20
+	// segmentsPerSnapshot sets the segment size, and so how much of the log outlives a compaction.
+	segmentsPerSnapshot = 8
+
+	bootIDPath = "/proc/sys/kernel/random/boot_id"
+)
+
+// Config configures a replica.
+type Config struct {
+	// FS holds Directory. The default is vfs.OS.
+	FS vfs.FS
+	// Directory holds the log and the snapshot. It is created if missing.
+	Directory string
+	// WitnessDirectory, normally in tmpfs and always on the real file system, holds the evidence that
+	// lets a restarted process skip the rejoin rule. It must not be backed up, restored or shared with
+	// another deployment. Empty disables the witness; so does an operating system without a boot ID.
+	WitnessDirectory string
+	// Group names the Raft group. Disks and peers of another group are refused.
+	Group string
+	ID    uint64
+	// Members is the initial membership for Bootstrap. For Open it is who to contact when the disk is
+	// empty or outdated; the membership in the log takes precedence.
+	Members      []Member
+	StateMachine StateMachine
+	// Dial connects to a PeerAddress. The caller adds authentication and encryption. The other end
+	// passes the connection to Node.ServeConn.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
+	// Logger may be nil.
+	Logger *slog.Logger
+	// MaxPendingBytes bounds the commands that are proposed but not yet applied, on each replica and
+	// in the leader's log. The default is 128 MiB.
+	MaxPendingBytes int64
+	// SnapshotBytes is the log growth between automatic snapshots. The default is 256 MiB.
+	SnapshotBytes int64
+}
+
+// resolve checks c and returns it with the defaults filled in.
+func (c Config) resolve() (Config, error) {
+	switch {
+	case c.Directory == "":
+		return c, errors.New("replica: Directory is empty")
+	case c.Group == "":
+		return c, errors.New("replica: Group is empty")
+	case c.ID == 0:
+		return c, errors.New("replica: ID is 0, expected at least 1")
+	case c.MaxPendingBytes < 0 || c.SnapshotBytes < 0:
+		return c, fmt.Errorf("replica: MaxPendingBytes %d or SnapshotBytes %d is negative", c.MaxPendingBytes, c.SnapshotBytes)
+	}
+	if err := core.ValidateMembers(c.Members); err != nil {
+		return c, fmt.Errorf("replica: Members: %w", err)
+	}
+	if c.FS == nil {
+		c.FS = vfs.OS
+	}
+	c.Members = slices.SortedFunc(slices.Values(c.Members), func(a, b Member) int { return cmp.Compare(a.ID, b.ID) })
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	c.MaxPendingBytes = cmp.Or(c.MaxPendingBytes, defaultMaxPendingBytes)
+	c.SnapshotBytes = cmp.Or(c.SnapshotBytes, defaultSnapshotBytes)
+	return c, nil
+}
+
+func (c *Config) getLimits() core.Limits {
+	return core.Limits{
+		PendingBytes: c.MaxPendingBytes, InflightBytes: inflightBytes, BatchBytes: batchBytes,
+		CacheBytes: cacheBytes, SnapshotBytes: c.SnapshotBytes,
+	}
+}
+
+func (c *Config) getLogOptions() wal.Options {
+	return wal.Options{
+		FS: c.FS, Directory: c.Directory, Identity: wal.Identity{Group: c.Group, ID: c.ID},
+		SegmentBytes: max(c.SnapshotBytes/segmentsPerSnapshot, vfs.BlockSize), Logger: c.Logger,
+	}
+}
+
+func (c *Config) getWitnessOptions() wal.WitnessOptions {
+	if c.WitnessDirectory == "" {
+		return wal.WitnessOptions{}
+	}
+	bootID, err := os.ReadFile(bootIDPath)
+	if err != nil {
+		c.Logger.Warn("the witness is disabled, so every restart needs all members", "error", err)
+		return wal.WitnessOptions{}
+	}
+	return wal.WitnessOptions{FS: vfs.OS, Directory: c.WitnessDirectory, BootID: strings.TrimSpace(string(bootID))}
+}

@@ -1,0 +1,229 @@
+package core
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3/tracker"
+)
+
+const (
+	// maxPendingTasks bounds the commands that the driver holds for a slow state machine.
+	maxPendingTasks = 8
+	// maxRetainedSnapshotIntervals bounds, in units of Limits.SnapshotBytes, the log that a leader
+	// retains for a lagging follower.
+	maxRetainedSnapshotIntervals = 4
+)
+
+// StateMachine is the replicated state. All its methods are called from one goroutine.
+type StateMachine interface {
+	// Apply executes a committed command, which it must neither retain nor modify. It must be
+	// deterministic, and idempotent because a command can be committed more than once. The error is
+	// the verdict for the proposer, not a failure of the replica.
+	Apply(command []byte) error
+	// Snapshot returns the encoded state, which the state machine must not modify afterwards.
+	Snapshot() []byte
+	// Restore replaces the state with that of snapshot, which it may retain.
+	Restore(snapshot []byte) error
+}
+
+// Task is one call or batch of calls to the state machine. Exactly one field is set.
+type Task struct {
+	Entries []Entry   // to apply
+	Restore *Snapshot // to restore
+	Take    *Snapshot // to complete with the current state
+}
+
+// TaskResult is the outcome of a [Task].
+type TaskResult struct {
+	// Snapshot, if not nil, is to be made durable, followed by [Core.FinishSnapshot].
+	Snapshot *Snapshot
+	task     Task
+	verdicts []error // for task.Entries
+}
+
+// Run executes the task. It calls readCommand for each command that is only on disk.
+func (t Task) Run(machine StateMachine, readCommand func(Position) ([]byte, error)) (TaskResult, error) {
+	result := TaskResult{task: t, verdicts: make([]error, len(t.Entries))}
+	for index, entry := range t.Entries {
+		if !entry.IsLoaded() {
+			var err error
+			if entry.Command, err = readCommand(entry.Position); err != nil {
+				return result, err
+			}
+		}
+		if entry.Request != (RequestID{}) {
+			result.verdicts[index] = machine.Apply(entry.Command)
+		}
+	}
+	if t.Restore != nil && t.Restore.Index > BootstrapIndex {
+		if err := machine.Restore(t.Restore.Data); err != nil {
+			return result, fmt.Errorf("restore the snapshot at index %d: %w", t.Restore.Index, err)
+		}
+	}
+	if t.Take != nil {
+		data := machine.Snapshot()
+		if len(data) > MaxSnapshotSize {
+			return result, fmt.Errorf("snapshot size %d exceeds %d", len(data), MaxSnapshotSize)
+		}
+		result.Snapshot = &Snapshot{Position: t.Take.Position, Membership: t.Take.Membership, Size: len(data), Data: data}
+	}
+	return result, nil
+}
+
+type applierState struct {
+	applied      Position
+	dispatched   Position   // what applied will be after the pending tasks
+	membership   Membership // as of dispatched
+	pendingCount int        // of tasks
+	installCount int        // of the leader's snapshots that are being written
+
+	isSnapshotRequested bool
+	isSnapshotPending   bool
+}
+
+// RequestSnapshot takes a snapshot as soon as possible, and then releases the log before it.
+func (c *Core) RequestSnapshot() { c.applier.isSnapshotRequested = true }
+
+func (c *Core) queueTask(task Task) {
+	c.output.Tasks = append(c.output.Tasks, task)
+	c.applier.pendingCount++
+}
+
+func (c *Core) dispatchRestore(snapshot Snapshot) {
+	c.applier.dispatched, c.applier.membership = snapshot.Position, snapshot.Membership
+	c.queueTask(Task{Restore: &snapshot})
+}
+
+// installSnapshot replaces the log with the leader's snapshot. It returns the function to call once
+// the snapshot is durable; the state machine may modify the data after that.
+func (c *Core) installSnapshot(snapshot Snapshot) func() {
+	c.config.Logger.Info("installing a snapshot", "index", snapshot.Index, "bytes", snapshot.Size)
+	c.snapshot = snapshot
+	c.snapshot.Data = nil
+	c.log, c.stableIndex, c.membership = newMemoryLog(snapshot.Position), snapshot.Index, snapshot.Membership
+	c.applier.installCount++
+	return func() {
+		c.applier.installCount--
+		c.dispatchRestore(snapshot)
+	}
+}
+
+func (c *Core) dispatchTasks() {
+	applier := &c.applier
+	for applier.installCount == 0 && applier.pendingCount < maxPendingTasks {
+		switch {
+		case c.isSnapshotDue():
+			applier.isSnapshotRequested, applier.isSnapshotPending = false, true
+			c.queueTask(Task{Take: &Snapshot{Position: applier.dispatched, Membership: applier.membership}})
+		case applier.dispatched.Index < c.stableIndex:
+			c.dispatchEntries()
+		default:
+			// A request that the existing snapshot satisfies must not linger.
+			applier.isSnapshotRequested = applier.isSnapshotRequested && applier.dispatched.Index > c.snapshot.Index
+			return
+		}
+	}
+}
+
+func (c *Core) dispatchEntries() {
+	var entries []Entry
+	for weight := int64(0); c.applier.dispatched.Index < c.stableIndex && weight < c.config.Limits.BatchBytes; {
+		entry := c.log.getEntry(c.applier.dispatched.Index + 1).Entry
+		entries, c.applier.dispatched = append(entries, entry), entry.Position
+		weight += entry.getWeight()
+		if entry.Membership != nil {
+			c.applier.membership = *entry.Membership
+		}
+	}
+	c.queueTask(Task{Entries: entries})
+}
+
+// isSnapshotOutdated reports whether the group has a member that the snapshot does not list.
+func (c *Core) isSnapshotOutdated() bool {
+	for _, member := range c.membership.Members {
+		if !c.snapshot.Membership.HasMember(member.ID) {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *Core) isSnapshotDue() bool {
+	applier := &c.applier
+	if applier.isSnapshotPending || applier.dispatched.Index <= c.snapshot.Index {
+		return false
+	}
+	growth := c.log.sumWeightAfter(c.snapshot.Index) - c.log.sumWeightAfter(applier.dispatched.Index)
+	return applier.isSnapshotRequested || growth >= c.getSnapshotInterval() ||
+		(applier.membership.Version == c.membership.Version && c.isSnapshotOutdated())
+}
+
+// getSnapshotInterval returns the log growth between automatic snapshots. Twice the snapshot's size
+// limits the write amplification of a large state to 1.5.
+func (c *Core) getSnapshotInterval() int64 {
+	return max(c.config.Limits.SnapshotBytes, 2*int64(c.snapshot.Size))
+}
+
+// FinishTask passes in the result of the oldest unfinished task.
+func (c *Core) FinishTask(result TaskResult) {
+	applier := &c.applier
+	applier.pendingCount--
+	previousTerm := applier.applied.Term
+	for index, entry := range result.task.Entries {
+		applier.applied = entry.Position
+		if c.findProposal(entry.Request) != nil {
+			delete(c.requests.proposals, entry.Request.Sequence)
+			c.output.Results = append(c.output.Results,
+				Result{Sequence: entry.Request.Sequence, Err: result.verdicts[index], IsApplied: true})
+		}
+	}
+	if snapshot := result.task.Restore; snapshot != nil {
+		applier.applied = snapshot.Position
+		c.retryProposals(func(*proposal) bool { return true }) // the snapshot may hide their entries
+		c.releaseLog(snapshot.Index)
+	}
+	if term := applier.applied.Term; term > previousTerm {
+		// What an earlier leader has not committed by now is lost. Waiting for this moment instead
+		// of the election avoids committing the other proposals twice.
+		c.retryProposals(func(p *proposal) bool { return p.term < term })
+	}
+}
+
+// FinishSnapshot tells the Core that the snapshot of a [TaskResult] is durable.
+func (c *Core) FinishSnapshot(snapshot Snapshot) {
+	c.applier.isSnapshotPending = false
+	if snapshot.Index > c.snapshot.Index {
+		c.snapshot = snapshot
+		c.snapshot.Data = nil
+		c.compactLog()
+	}
+}
+
+// compactLog drops the entries that the snapshot covers and that no active follower still needs.
+func (c *Core) compactLog() {
+	index := c.snapshot.Index
+	if index <= c.log.getBaseIndex() {
+		return
+	}
+	maxWeight := maxRetainedSnapshotIntervals * c.getSnapshotInterval()
+	c.visitActiveFollowers(func(_ uint64, progress tracker.Progress) {
+		neededIndex := progress.Match
+		if progress.State != tracker.StateReplicate {
+			neededIndex = progress.Next - 1 // after a snapshot in transit, its index
+		}
+		if neededIndex >= c.log.getBaseIndex() && c.log.sumWeightAfter(neededIndex) < maxWeight {
+			index = min(index, neededIndex)
+		}
+	})
+	if index > c.log.getBaseIndex() {
+		c.log.compact(index)
+		c.releaseLog(index)
+	}
+}
+
+// releaseLog lets the disk delete the entries up to index, and all but the newest snapshot.
+func (c *Core) releaseLog(index uint64) {
+	if index > BootstrapIndex {
+		c.queueWrite(Write{CompactIndex: index, SnapshotIndex: c.snapshot.Index}, nil)
+	}
+}

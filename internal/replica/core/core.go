@@ -1,0 +1,214 @@
+// Package core is the logic of one replica, free of I/O, goroutines and clocks: Raft, the rejoin
+// rule, forwarding of requests, snapshots and member replacement.
+//
+// A driver passes in ticks, messages, requests and completions, and then calls [Core.Flush] to learn
+// what to send, write and apply. Package replica drives it with sockets and disks, and package
+// simulation with a seeded schedule. A Core is deterministic and not safe for concurrent use.
+package core
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+
+	"go.etcd.io/raft/v3"
+)
+
+var (
+	// ErrUnavailable is wrapped by the error of a request to a replica that is not serving.
+	ErrUnavailable = errors.New("replica is unavailable")
+	// ErrOverloaded is wrapped by the error of a proposal that would exceed Limits.PendingBytes.
+	ErrOverloaded = errors.New("replica is overloaded")
+	// ErrStateLost is wrapped by Output.Err if the leader shows that acknowledged entries are missing
+	// although the witness matched the disk.
+	ErrStateLost = errors.New("the disk lacks entries that this replica has acknowledged")
+)
+
+// Limits bound the memory and disk space of a replica.
+type Limits struct {
+	PendingBytes  int64 // commands that are in the leader's log but not yet applied
+	InflightBytes int64 // commands sent to one follower but not yet acknowledged
+	BatchBytes    int64 // commands in one message or task; at most InflightBytes
+	CacheBytes    int64 // committed commands kept in memory
+	SnapshotBytes int64 // log growth that triggers a snapshot
+}
+
+// Config configures a [Core].
+type Config struct {
+	ID          uint64
+	Incarnation uint64   // random and not 0; it also seeds the election timer
+	Contacts    []Member // queried at start in addition to the members that the disk names
+	Limits      Limits
+	Logger      *slog.Logger
+}
+
+// Output is the work that a [Core] passes to its driver.
+type Output struct {
+	Messages []Message // to send, after loading the commands and snapshots that are only on disk
+	Writes   []Write   // to make durable in order, followed by [Core.FinishWrites]
+	Tasks    []Task    // to run in order, each followed by [Core.FinishTask]
+	Results  []Result  // of finished requests
+	Err      error     // if not nil, the replica must stop and discard its witness
+}
+
+// Core is the state of one incarnation of a replica.
+type Core struct {
+	config    Config
+	output    Output
+	tickCount int64
+
+	raft      *raft.RawNode // nil until step 3 of the rejoin rule is done
+	role      raft.StateType
+	leaderID  uint64
+	hardState HardState
+	log       memoryLog
+	// stableIndex is the last index that is both committed and durable here.
+	stableIndex   uint64
+	membership    Membership // as of stableIndex
+	snapshot      Snapshot   // the newest one, without Data
+	pendingWrites []pendingWrite
+
+	rejoin    rejoinState
+	election  electionState
+	requests  requestState
+	applier   applierState
+	followers followerState
+}
+
+// New returns the Core of a replica that has found state on its disk.
+func New(config Config, state DiskState) *Core {
+	c := &Core{
+		config:      config,
+		hardState:   state.HardState,
+		log:         newMemoryLog(state.Snapshot.Position),
+		stableIndex: state.CommitIndex,
+		membership:  state.Snapshot.Membership,
+		snapshot:    state.Snapshot,
+		election:    electionState{random: rand.New(rand.NewPCG(config.Incarnation, config.ID))},
+		requests:    requestState{proposals: map[uint64]*proposal{}},
+		followers:   followerState{lastHeardTicks: map[uint64]int64{}},
+	}
+	c.snapshot.Data = nil
+	for _, entry := range state.Entries {
+		c.log.append(logEntry{Entry: entry})
+	}
+	if membership := c.log.findMembership(c.snapshot.Index, c.stableIndex); membership != nil {
+		c.membership = *membership
+	}
+	c.dispatchRestore(state.Snapshot)
+	c.startRejoin(state.IsWitnessed)
+	return c
+}
+
+// Tick advances the timers by [TickInterval].
+func (c *Core) Tick() {
+	c.tickCount++
+	c.tickRejoin()
+	if c.raft == nil {
+		return
+	}
+	c.tickElection()
+	c.tickRequests()
+	c.tickReplacement()
+	c.compactLog()
+}
+
+// Step handles a message from another replica.
+func (c *Core) Step(message Message) {
+	switch {
+	case message.Kind == KindQuery:
+		c.sendReport(message.From, message.Request)
+	case message.Kind == KindReport:
+		c.handleReport(message.From, message.Request, message.Report)
+	case c.raft == nil || c.output.Err != nil: // rejoin rule, step 1
+	case message.Kind == KindForward:
+		c.handleForward(message.From, message.Entries)
+	case message.Kind == KindNotLeader, message.Kind == KindOverload:
+		c.handleRefusal(message.Kind, message.Request)
+	case message.Kind == KindReplace:
+		c.beginReplacement(*message.Replacement)
+	default:
+		c.stepRaft(message)
+	}
+}
+
+// ReportLoss tells the Core that bulk messages to the member id may have been lost.
+func (c *Core) ReportLoss(id uint64) {
+	if c.raft == nil {
+		return
+	}
+	c.raft.ReportUnreachable(id)
+	if id == c.leaderID {
+		c.retryProposals(func(p *proposal) bool { return p.state == proposalForwarded })
+	}
+}
+
+// Flush returns the work that has accumulated since its last call.
+func (c *Core) Flush() Output {
+	if c.raft != nil {
+		c.dispatchRequests()
+	}
+	c.dispatchTasks()
+	c.log.evict(c.stableIndex, c.config.Limits.CacheBytes)
+	output := c.output
+	c.output = Output{Err: output.Err}
+	return output
+}
+
+func (c *Core) stepRaft(message Message) {
+	if c.isVoteForbidden(&message) {
+		return
+	}
+	if message.Kind == KindHeartbeat && message.Term >= c.hardState.Term && message.CommitIndex > c.log.getLast().Index {
+		c.output.Err = fmt.Errorf("%w: leader %d has its acknowledgement of index %d, but the log ends at index %d",
+			ErrStateLost, message.From, message.CommitIndex, c.log.getLast().Index)
+		return
+	}
+	if message.Kind == KindPreVote && c.membership.isRetired(message.From) {
+		c.sendReport(message.From, RequestID{})
+	}
+	c.followers.lastHeardTicks[message.From] = c.tickCount
+	c.restoreOwnCommands(&message)
+	c.prepareForPreVote(&message)
+	// The only possible error is for a response from a former member.
+	_ = c.raft.Step(message.toRaft())
+	input := readyInput{snapshot: message.Snapshot}
+	for _, entry := range message.Entries {
+		input.entries = append(input.entries, logEntry{Entry: entry})
+	}
+	c.handleReady(input)
+	c.resetElectionTimer(&message)
+}
+
+func (c *Core) send(message Message) {
+	message.From = c.config.ID
+	c.output.Messages = append(c.output.Messages, message)
+}
+
+func (c *Core) startRaft() {
+	const maxInflightMessages = 8192
+	limits := c.config.Limits
+	node, err := raft.NewRawNode(&raft.Config{
+		ID:                 c.config.ID,
+		ElectionTick:       electionTicks,
+		HeartbeatTick:      heartbeatTicks,
+		Storage:            raftStorage{c},
+		Applied:            c.stableIndex,
+		AsyncStorageWrites: true,
+		MaxSizePerMsg:      uint64(limits.BatchBytes / placeholderScale),
+		MaxInflightMsgs:    maxInflightMessages,
+		MaxInflightBytes:   uint64(limits.InflightBytes / placeholderScale),
+		CheckQuorum:        true,
+		PreVote:            true,
+		StepDownOnRemoval:  true,
+		Logger:             raftLogger{c.config.Logger},
+	})
+	if err != nil {
+		c.output.Err = fmt.Errorf("start Raft: %w", err)
+		return
+	}
+	c.raft = node
+	c.election.lastLeaderTick = c.tickCount
+	c.scheduleCampaign(0)
+}

@@ -1,0 +1,157 @@
+package core
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// TickInterval is the time between two calls of [Core.Tick].
+const TickInterval = 50 * time.Millisecond
+
+const (
+	heartbeatTicks = 2
+	// leaseTicks is how long after the leader's last message a follower refuses to vote.
+	leaseTicks = 16
+	// electionTicks is how long after that message the first follower campaigns, and the period of
+	// the leader's quorum check.
+	electionTicks = 18
+	// staggerTicks separates the campaigns of different followers, which avoids split votes.
+	staggerTicks = 3
+	// maxBackoffShift limits the doubling of the election timeout after elections without a winner.
+	maxBackoffShift = 3
+)
+
+// electionState is the election timer. It replaces the Raft library's, which draws from a global
+// random source and cannot react to a closed connection: only a leader's RawNode is ticked.
+type electionState struct {
+	random         *rand.Rand
+	campaignTick   int64 // when to send pre-votes next
+	lastLeaderTick int64 // when a leader was last known to be alive
+	lastLeaderID   uint64
+	votedTerm      uint64 // the last term in which a real election was seen
+	electionCount  int    // real elections since a leader was last known
+}
+
+// scheduleCampaign sets the timer to delayTicks plus an offset that is distinct for each follower.
+func (c *Core) scheduleCampaign(delayTicks int64) {
+	rank := int64(slices.Index(c.membership.listIDsExcept(c.election.lastLeaderID), c.config.ID))
+	c.election.campaignTick = c.tickCount + delayTicks + max(rank, 0)*staggerTicks + c.election.random.Int64N(2)
+}
+
+// waitForElection postpones the next campaign when the election of a new term begins. The timeout
+// doubles with each election, so that disks with a very slow fsync can still complete one.
+func (c *Core) waitForElection() {
+	if election := &c.election; election.votedTerm != c.hardState.Term {
+		election.votedTerm = c.hardState.Term
+		c.scheduleCampaign(electionTicks << min(election.electionCount, maxBackoffShift))
+		election.electionCount++
+	}
+}
+
+func (c *Core) tickElection() {
+	switch {
+	case c.role == raft.StateLeader:
+		c.election.lastLeaderTick = c.tickCount
+		c.raft.Tick()
+	case c.leaderID != 0 && c.tickCount >= c.election.lastLeaderTick+leaseTicks:
+		c.forgetLeader()
+	case c.tickCount >= c.election.campaignTick && c.membership.HasMember(c.config.ID) && !c.membership.isLearner(c.config.ID):
+		// A pre-vote changes no state, so it can be repeated soon.
+		c.scheduleCampaign(staggerTicks)
+		_ = c.raft.Campaign() // never fails
+	}
+	c.handleReady(readyInput{})
+}
+
+func (c *Core) forgetLeader() {
+	_ = c.raft.ForgetLeader() // never fails
+	c.handleReady(readyInput{})
+}
+
+// ReportDisconnect tells the Core that the member id has closed its connection, as the operating
+// system does when a process ends. If that is the leader, the election starts at once. A false alarm
+// is harmless: the other members refuse the pre-vote.
+func (c *Core) ReportDisconnect(id uint64) {
+	if c.role == raft.StateFollower && id == c.leaderID {
+		c.forgetLeader()
+		c.scheduleCampaign(1)
+	}
+}
+
+// prepareForPreVote ends the lease of a leader that asks for votes, and so has stepped down.
+func (c *Core) prepareForPreVote(message *Message) {
+	if message.Kind == KindPreVote && message.From == c.leaderID && message.Term > c.hardState.Term {
+		c.forgetLeader()
+	}
+}
+
+// resetElectionTimer is called after the Raft library has handled message.
+func (c *Core) resetElectionTimer(message *Message) {
+	if message.Term != c.hardState.Term {
+		return
+	}
+	switch {
+	case message.Kind == KindVote && c.hardState.Vote == message.From:
+		c.waitForElection()
+	case message.From == c.leaderID && slices.Contains([]Kind{KindHeartbeat, KindAppend, KindSnapshot}, message.Kind):
+		c.election.lastLeaderTick = c.tickCount
+		c.scheduleCampaign(electionTicks)
+	}
+}
+
+func (c *Core) changeRole(role raft.StateType, leaderID uint64) {
+	wasLeader := c.role == raft.StateLeader
+	c.role, c.leaderID = role, leaderID
+	switch {
+	case leaderID != 0:
+		if leaderID != c.election.lastLeaderID || c.election.electionCount > 0 {
+			c.config.Logger.Info("leader elected", "leader", leaderID, "term", c.hardState.Term)
+		}
+		c.election.lastLeaderID, c.election.lastLeaderTick, c.election.electionCount = leaderID, c.tickCount, 0
+		c.requests.isReadDue = true
+	case role == raft.StateCandidate:
+		c.waitForElection()
+	case wasLeader:
+		// Usually a rejoining member has raised the term, and this replica is the best candidate.
+		c.election.campaignTick = c.tickCount
+	}
+}
+
+// TransferLeadership asks the most up-to-date active voter to become the leader. It reports whether
+// this replica is the leader and has found one.
+func (c *Core) TransferLeadership() bool {
+	var successorID, successorIndex uint64
+	c.visitActiveFollowers(func(id uint64, progress tracker.Progress) {
+		if !progress.IsLearner && progress.Match > successorIndex {
+			successorID, successorIndex = id, progress.Match
+		}
+	})
+	if successorID == 0 {
+		return false
+	}
+	c.raft.TransferLeader(successorID)
+	c.handleReady(readyInput{})
+	return true
+}
+
+// followerState is what a leader knows of its followers beyond the Raft library's progress.
+type followerState struct {
+	lastHeardTicks      map[uint64]int64
+	previousCommitIndex uint64 // at the previous tick
+}
+
+// visitActiveFollowers calls visit for each follower that has recently answered this leader.
+func (c *Core) visitActiveFollowers(visit func(id uint64, progress tracker.Progress)) {
+	if c.role != raft.StateLeader {
+		return
+	}
+	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if tick, ok := c.followers.lastHeardTicks[id]; ok && c.tickCount-tick < electionTicks {
+			visit(id, progress)
+		}
+	})
+}

@@ -1,0 +1,124 @@
+package core
+
+import (
+	"cmp"
+	"fmt"
+
+	"blindcohort/internal/wire"
+)
+
+const (
+	// MaxCommandSize is the size limit of one command in bytes.
+	MaxCommandSize = 64 << 20
+	// MaxSnapshotSize is the size limit of a state machine's snapshot in bytes.
+	MaxSnapshotSize = 1 << 30
+	// BootstrapIndex is the index of a new group's snapshot, which has a membership but no data.
+	BootstrapIndex = 1
+	// entryOverhead is added to an entry's size in every byte limit, so that these also bound the
+	// number of entries.
+	entryOverhead = 1 << 10
+)
+
+// Position identifies a log entry. Two logs that contain one position are equal up to it.
+type Position struct{ Term, Index uint64 }
+
+// Code implements [wire.Message].
+func (p *Position) Code(c *wire.Codec) {
+	wire.Uint64(c, &p.Term)
+	wire.Uint64(c, &p.Index)
+}
+
+// IsBefore reports whether a log that ends at p is less up to date than one that ends at other.
+func (p Position) IsBefore(other Position) bool {
+	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index)) < 0
+}
+
+// String formats the position for messages.
+func (p Position) String() string { return fmt.Sprintf("term %d, index %d", p.Term, p.Index) }
+
+// RequestID identifies a request among all those ever made in a group.
+type RequestID struct {
+	Incarnation uint64 // random for each start of a replica
+	Sequence    uint64 // from 1
+}
+
+// Code implements [wire.Message].
+func (r *RequestID) Code(c *wire.Codec) {
+	wire.Uint64(c, &r.Incarnation)
+	wire.Uint64(c, &r.Sequence)
+}
+
+// Entry is a log entry: a command, a membership change, or the no-op of a new leader.
+type Entry struct {
+	Position
+	Request    RequestID   // zero unless the entry is a command
+	Membership *Membership // nil unless the entry is a membership change
+	Size       int         // of the command, in bytes
+	Command    []byte      // immutable; nil while it is only on disk
+}
+
+// Code implements [wire.Message] for all fields but Command, which is never copied into an encoding.
+func (e *Entry) Code(c *wire.Codec) {
+	e.Position.Code(c)
+	e.Request.Code(c)
+	wire.Optional(c, &e.Membership)
+	c.Int(&e.Size)
+	if e.Size > MaxCommandSize {
+		c.Failf("command size %d exceeds %d", e.Size, MaxCommandSize)
+	}
+}
+
+// IsLoaded reports whether Command is in memory.
+func (e *Entry) IsLoaded() bool { return len(e.Command) == e.Size }
+
+func (e *Entry) getWeight() int64 { return int64(e.Size) + entryOverhead }
+
+// Snapshot is the state machine's state after the entry at Position.
+type Snapshot struct {
+	Position
+	Membership Membership
+	Size       int    // of Data, in bytes
+	Data       []byte // nil while it is only on disk
+}
+
+// Code implements [wire.Message] for all fields but Data.
+func (s *Snapshot) Code(c *wire.Codec) {
+	s.Position.Code(c)
+	s.Membership.Code(c)
+	c.Int(&s.Size)
+	if s.Size > MaxSnapshotSize {
+		c.Failf("snapshot size %d exceeds %d", s.Size, MaxSnapshotSize)
+	}
+}
+
+// HardState is the Raft state that is stored beside the entries.
+type HardState struct{ Term, Vote, CommitIndex uint64 }
+
+// Code implements [wire.Message].
+func (h *HardState) Code(c *wire.Codec) {
+	wire.Uint64(c, &h.Term)
+	wire.Uint64(c, &h.Vote)
+	wire.Uint64(c, &h.CommitIndex)
+}
+
+// DiskState is what a replica finds on its disk at start. The zero value is an empty disk.
+type DiskState struct {
+	HardState
+	Snapshot Snapshot // with Data
+	Entries  []Entry  // all those after Snapshot, without commands
+	// IsWitnessed is true if the witness proves that the disk has lost nothing.
+	IsWitnessed bool
+}
+
+// Write is a change to the disk. Writes must become durable in order.
+type Write struct {
+	Snapshot *Snapshot // if not nil, replaces the whole log
+	Entries  []Entry   // replace the log from their first index on
+	State    HardState
+	// CompactIndex and SnapshotIndex, unless 0, release the entries up to the former and the
+	// snapshots before the latter.
+	CompactIndex, SnapshotIndex uint64
+	// IsRecovered allows the witness to record this write: the disk then lacks nothing that this
+	// replica has ever acknowledged.
+	IsRecovered bool
+}

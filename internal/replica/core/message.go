@@ -1,0 +1,156 @@
+package core
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"blindcohort/internal/wire"
+)
+
+// Kind is the type of a [Message]. Values below 64 are those of [raftpb.MessageType].
+type Kind uint8
+
+// The Raft messages that cross the network.
+const (
+	KindAppend            = Kind(raftpb.MsgApp)
+	KindAppendResponse    = Kind(raftpb.MsgAppResp)
+	KindVote              = Kind(raftpb.MsgVote)
+	KindVoteResponse      = Kind(raftpb.MsgVoteResp)
+	KindSnapshot          = Kind(raftpb.MsgSnap)
+	KindHeartbeat         = Kind(raftpb.MsgHeartbeat)
+	KindHeartbeatResponse = Kind(raftpb.MsgHeartbeatResp)
+	KindTimeoutNow        = Kind(raftpb.MsgTimeoutNow)
+	KindReadIndex         = Kind(raftpb.MsgReadIndex)
+	KindReadIndexResponse = Kind(raftpb.MsgReadIndexResp)
+	KindPreVote           = Kind(raftpb.MsgPreVote)
+	KindPreVoteResponse   = Kind(raftpb.MsgPreVoteResp)
+)
+
+// The messages of this package.
+const (
+	KindQuery     Kind = 64 + iota // asks for a Report
+	KindReport                     // answers the query Request
+	KindForward                    // passes the commands in Entries to the leader
+	KindNotLeader                  // refuses the forwarded command Request; the sender retries
+	KindOverload                   // refuses the forwarded command Request; the proposal fails
+	KindReplace                    // passes Replacement to the leader
+)
+
+// Message is sent from one replica to another. It may be lost, delayed, reordered or duplicated.
+type Message struct {
+	Kind     Kind
+	From, To uint64 // not encoded: they are properties of the connection
+
+	// These fields have the meanings of their namesakes in [raftpb.Message].
+	Term        uint64
+	Position    Position // LogTerm and Index
+	CommitIndex uint64
+	IsRejection bool
+	RejectHint  uint64
+	Context     []byte
+
+	Entries []Entry
+	// OmitsOwnCommands means that Entries lacks the commands that the incarnation Request.Incarnation
+	// of the recipient has forwarded, since the recipient still has them.
+	OmitsOwnCommands bool
+	Request          RequestID
+	Snapshot         *Snapshot
+	Report           *Report
+	Replacement      *Replacement
+}
+
+// Code implements [wire.Message] for all but the commands and the snapshot's data.
+func (m *Message) Code(c *wire.Codec) {
+	wire.Uint8(c, &m.Kind)
+	wire.Uint64(c, &m.Term)
+	m.Position.Code(c)
+	wire.Uint64(c, &m.CommitIndex)
+	c.Bool(&m.IsRejection)
+	wire.Uint64(c, &m.RejectHint)
+	c.Bytes(&m.Context)
+	wire.List(c, &m.Entries)
+	c.Bool(&m.OmitsOwnCommands)
+	m.Request.Code(c)
+	wire.Optional(c, &m.Snapshot)
+	wire.Optional(c, &m.Report)
+	wire.Optional(c, &m.Replacement)
+	if c.IsDecoding() && !m.isWellFormed() {
+		c.Failf("message of kind %d has an unknown kind or inconsistent fields", m.Kind)
+	}
+}
+
+// CarriesCommand reports whether the command of entry, one of m.Entries, travels with m.
+func (m *Message) CarriesCommand(entry *Entry) bool {
+	return !m.OmitsOwnCommands || entry.Request.Incarnation != m.Request.Incarnation
+}
+
+// IsBulk reports whether m may be large or must stay in order with such messages.
+func (m *Message) IsBulk() bool {
+	return m.Kind == KindAppend || m.Kind == KindSnapshot || m.Kind == KindForward
+}
+
+// isWellFormed checks the conditions under which [Core.Step] accepts m.
+func (m *Message) isWellFormed() bool {
+	const heartbeatContextSize = 8
+	if (m.Snapshot != nil) != (m.Kind == KindSnapshot) || (m.Report != nil) != (m.Kind == KindReport) ||
+		(m.Replacement != nil) != (m.Kind == KindReplace) || (len(m.Entries) > 0 && !m.IsBulk()) {
+		return false
+	}
+	switch m.Kind {
+	case KindAppend:
+		for offset, entry := range m.Entries {
+			if entry.Index != m.Position.Index+1+uint64(offset) || entry.Term > m.Term {
+				return false
+			}
+		}
+		return m.Term != 0
+	case KindHeartbeat, KindHeartbeatResponse:
+		return m.Term != 0 && (len(m.Context) == 0 || len(m.Context) == heartbeatContextSize)
+	case KindAppendResponse, KindVote, KindVoteResponse, KindPreVote, KindPreVoteResponse,
+		KindSnapshot, KindTimeoutNow, KindReadIndexResponse:
+		return m.Term != 0
+	case KindReadIndex:
+		return m.Term == 0
+	case KindForward:
+		return !m.OmitsOwnCommands
+	case KindQuery, KindReport, KindNotLeader, KindOverload, KindReplace:
+		return true
+	}
+	return false
+}
+
+// toRaft converts m, with placeholders for its entries.
+func (m *Message) toRaft() *raftpb.Message {
+	message := &raftpb.Message{
+		Type: raftpb.MessageType(m.Kind).Enum(), From: new(m.From), To: new(m.To), Term: new(m.Term),
+		LogTerm: new(m.Position.Term), Index: new(m.Position.Index), Commit: new(m.CommitIndex),
+		Reject: new(m.IsRejection), RejectHint: new(m.RejectHint), Context: m.Context,
+		Entries: newPlaceholders(m.Entries),
+	}
+	if m.Snapshot != nil {
+		message.Snapshot = m.Snapshot.toRaft()
+	}
+	if m.Kind == KindReadIndex || m.Kind == KindReadIndexResponse {
+		message.Entries, message.Context = []*raftpb.Entry{{Data: m.Context}}, nil
+	}
+	return message
+}
+
+// convertFromRaft converts message, without its entries and snapshot.
+func convertFromRaft(message *raftpb.Message) Message {
+	m := Message{
+		Kind: Kind(message.GetType()), To: message.GetTo(), Term: message.GetTerm(),
+		Position:    Position{Term: message.GetLogTerm(), Index: message.GetIndex()},
+		CommitIndex: message.GetCommit(), IsRejection: message.GetReject(),
+		RejectHint: message.GetRejectHint(), Context: message.GetContext(),
+	}
+	if m.Kind == KindReadIndex || m.Kind == KindReadIndexResponse {
+		m.Context = message.GetEntries()[0].GetData()
+	}
+	return m
+}
+
+func (s *Snapshot) toRaft() *raftpb.Snapshot {
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
+		Term: new(s.Term), Index: new(s.Index), ConfState: s.Membership.toConfState(),
+	}}
+}

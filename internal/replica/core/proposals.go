@@ -1,0 +1,178 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// forwardTimeoutTicks is how long a forwarded command may take to appear in the local log. It only
+// covers losses that neither the transport nor a leader change reveals.
+const forwardTimeoutTicks = 100
+
+type proposalState uint8
+
+const (
+	proposalDue       proposalState = iota // in dueSequences
+	proposalDeferred                       // due at the next tick
+	proposalForwarded                      // passed to the leader of term at tick
+	proposalLogged                         // appended to the local log in term
+)
+
+// proposal is a command of this replica that is not applied yet.
+type proposal struct {
+	entry Entry
+	state proposalState
+	term  uint64
+	tick  int64
+}
+
+// Propose starts a request that ends when command, of at most MaxCommandSize bytes, is committed and
+// applied here. It returns the sequence number of the [Result]. The Core retains command.
+func (c *Core) Propose(command []byte) uint64 {
+	if sequence, isRefused := c.refuseIfUnavailable(); isRefused {
+		return sequence
+	}
+	id := c.newRequestID()
+	c.requests.proposals[id.Sequence] = &proposal{entry: Entry{Request: id, Size: len(command), Command: command}}
+	c.requests.dueSequences = append(c.requests.dueSequences, id.Sequence)
+	return id.Sequence
+}
+
+// findProposal returns nil if id is not that of a pending proposal of this incarnation.
+func (c *Core) findProposal(id RequestID) *proposal {
+	if id.Incarnation != c.config.Incarnation {
+		return nil
+	}
+	return c.requests.proposals[id.Sequence]
+}
+
+func (c *Core) dispatchProposals() {
+	var forwarded []Entry
+	var weight int64
+	forward := func() {
+		if len(forwarded) > 0 {
+			c.send(Message{Kind: KindForward, To: c.leaderID, Entries: forwarded})
+		}
+		forwarded, weight = nil, 0
+	}
+	for _, sequence := range c.requests.dueSequences {
+		p := c.requests.proposals[sequence]
+		if p == nil || p.state != proposalDue {
+			continue
+		}
+		p.state, p.term, p.tick = proposalForwarded, c.hardState.Term, c.tickCount
+		if c.role == raft.StateLeader {
+			c.requests.accepted = append(c.requests.accepted, logEntry{Entry: p.entry})
+			continue
+		}
+		forwarded = append(forwarded, p.entry)
+		if weight += p.entry.getWeight(); weight >= c.config.Limits.BatchBytes {
+			forward()
+		}
+	}
+	forward()
+	c.requests.dueSequences = c.requests.dueSequences[:0]
+}
+
+func (c *Core) handleForward(from uint64, entries []Entry) {
+	for _, entry := range entries {
+		entry.Membership = nil
+		c.requests.accepted = append(c.requests.accepted, logEntry{Entry: entry, forwarderID: from})
+	}
+}
+
+// appendAccepted appends the accepted commands to the leader's log as one batch, or refuses them.
+func (c *Core) appendAccepted() {
+	if len(c.requests.accepted) == 0 {
+		return
+	}
+	var entries []logEntry
+	var placeholders []*raftpb.Entry
+	pendingWeight := c.log.sumWeightAfter(c.applier.applied.Index)
+	for _, entry := range c.requests.accepted {
+		switch {
+		case c.role != raft.StateLeader:
+			c.refuseCommand(KindNotLeader, &entry)
+		case pendingWeight > 0 && pendingWeight+entry.getWeight() > c.config.Limits.PendingBytes:
+			c.refuseCommand(KindOverload, &entry)
+		default:
+			pendingWeight += entry.getWeight()
+			entry.Index = c.log.getLast().Index + 1 + uint64(len(entries))
+			entries, placeholders = append(entries, entry), append(placeholders, newPlaceholder(&entry.Entry))
+		}
+	}
+	c.requests.accepted = nil
+	if len(entries) == 0 {
+		return
+	}
+	if c.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(c.config.ID), Entries: placeholders}) != nil {
+		for index := range entries { // a leadership transfer is in progress
+			c.refuseCommand(KindNotLeader, &entries[index])
+		}
+	}
+	c.handleReady(readyInput{entries: entries})
+}
+
+func (c *Core) refuseCommand(kind Kind, entry *logEntry) {
+	if entry.forwarderID == 0 {
+		c.handleRefusal(kind, entry.Request)
+	} else {
+		c.send(Message{Kind: kind, To: entry.forwarderID, Request: entry.Request})
+	}
+}
+
+func (c *Core) handleRefusal(kind Kind, id RequestID) {
+	switch p := c.findProposal(id); {
+	case p == nil || p.state != proposalForwarded:
+	case kind == KindNotLeader:
+		p.state = proposalDeferred
+	default:
+		delete(c.requests.proposals, id.Sequence)
+		c.finishRequest(id.Sequence, fmt.Errorf("%w: the leader has %d bytes of unapplied commands",
+			ErrOverloaded, c.config.Limits.PendingBytes))
+	}
+}
+
+// restoreOwnCommands fills in the commands that the leader has omitted from message. It cuts the
+// entries at the first canceled proposal; the leader then retransmits the rest in full.
+func (c *Core) restoreOwnCommands(message *Message) {
+	for index := range message.Entries {
+		if entry := &message.Entries[index]; !message.CarriesCommand(entry) {
+			p := c.findProposal(entry.Request)
+			if p == nil {
+				message.Entries = message.Entries[:index]
+				return
+			}
+			entry.Command = p.entry.Command
+		}
+	}
+}
+
+func (c *Core) markProposalLogged(entry *Entry) {
+	if p := c.findProposal(entry.Request); p != nil {
+		p.state, p.term = proposalLogged, entry.Term
+	}
+}
+
+// retryProposals defers to the next tick the proposals for which isLost is true.
+func (c *Core) retryProposals(isLost func(*proposal) bool) {
+	for _, p := range c.requests.proposals {
+		if p.state != proposalDue && isLost(p) {
+			p.state = proposalDeferred
+		}
+	}
+}
+
+func (c *Core) tickProposals() {
+	requests := &c.requests
+	for sequence, p := range requests.proposals {
+		if p.state == proposalDeferred || (p.state == proposalForwarded && c.tickCount-p.tick >= forwardTimeoutTicks) {
+			p.state = proposalDue
+			requests.dueSequences = append(requests.dueSequences, sequence)
+		}
+	}
+	slices.Sort(requests.dueSequences)
+}

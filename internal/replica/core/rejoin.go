@@ -1,0 +1,203 @@
+package core
+
+import "blindcohort/internal/wire"
+
+// The rejoin rule keeps a replica with an old or empty disk from contradicting what it acknowledged
+// or voted before. An old disk looks like any other, so the rule runs at every start that the
+// witness does not cover:
+//
+//  1. Drop Raft messages and refuse requests; only answer queries.
+//  2. Query every other member for its incarnation, term and last log position. Query them all
+//     again, and start over if an incarnation has changed.
+//  3. Store the highest term plus one, and start Raft. That term is later than all forgotten votes,
+//     and the election that it forces erases the leader's record of forgotten acknowledgements.
+//  4. The highest position is the recovery position. Drop vote and pre-vote requests, sent or
+//     received, from logs that end before it: they may lack an entry that this replica acknowledged.
+//  5. Serve once the log has reached that position and a ReadIndex is applied. While behind and
+//     without a leader, repeat step 2: the position may have been that of an entry since lost.
+
+const queryRetryTicks = 2
+
+// Report is a member's answer to a query.
+type Report struct {
+	Incarnation uint64
+	Term        uint64
+	// Last includes entries that are not durable yet: a leader can still commit them with the help of
+	// an acknowledgement that the querying replica has forgotten.
+	Last        Position
+	IsRecovered bool
+	Membership  Membership // the last one known to be committed
+	// LoggedVersion is the version of the last membership in the log, committed or not.
+	LoggedVersion uint64
+}
+
+// Code implements [wire.Message].
+func (r *Report) Code(c *wire.Codec) {
+	wire.Uint64(c, &r.Incarnation)
+	wire.Uint64(c, &r.Term)
+	r.Last.Code(c)
+	c.Bool(&r.IsRecovered)
+	r.Membership.Code(c)
+	wire.Uint64(c, &r.LoggedVersion)
+}
+
+type rejoinState struct {
+	query           RequestID          // of the current pass of step 2; zero if there is none
+	reports         map[uint64]*Report // of the current pass, by member ID
+	previousReports map[uint64]*Report
+	membership      Membership // the newest one reported
+
+	hasPosition bool
+	position    Position // the recovery position
+	isRecovered bool     // an entry at or after position is committed and durable here
+	isCurrent   bool     // the ReadIndex of step 5 is applied
+}
+
+func (c *Core) startRejoin(isWitnessed bool) {
+	if !isWitnessed {
+		c.startQueryPass()
+		return
+	}
+	c.rejoin.hasPosition, c.rejoin.isRecovered = true, true
+	c.startRaft()
+	c.addRead(true)
+}
+
+// getNewestMembership returns the newest membership that this replica or a reporting one has committed.
+func (c *Core) getNewestMembership() *Membership {
+	if c.rejoin.membership.Version > c.membership.Version {
+		return &c.rejoin.membership
+	}
+	return &c.membership
+}
+
+func (c *Core) getLoggedVersion() uint64 {
+	if membership := c.log.findMembership(c.stableIndex, c.log.getLast().Index); membership != nil {
+		return membership.Version
+	}
+	return c.membership.Version
+}
+
+func (c *Core) sendReport(to uint64, query RequestID) {
+	c.send(Message{Kind: KindReport, To: to, Request: query, Report: &Report{
+		Incarnation: c.config.Incarnation, Term: c.hardState.Term, Last: c.log.getLast(),
+		IsRecovered: c.rejoin.isRecovered, Membership: c.membership, LoggedVersion: c.getLoggedVersion(),
+	}})
+}
+
+func (c *Core) startQueryPass() {
+	c.rejoin.query = c.newRequestID()
+	c.rejoin.previousReports, c.rejoin.reports = c.rejoin.reports, map[uint64]*Report{}
+	c.sendQueries()
+	c.evaluateReports()
+}
+
+// sendQueries also asks members that have answered, since the membership may change meanwhile.
+func (c *Core) sendQueries() {
+	membership := c.getNewestMembership()
+	ids := membership.listIDsExcept(c.config.ID)
+	for _, contact := range c.config.Contacts {
+		if contact.ID != c.config.ID && !membership.HasMember(contact.ID) && !membership.isRetired(contact.ID) {
+			ids = append(ids, contact.ID)
+		}
+	}
+	for _, id := range ids {
+		c.send(Message{Kind: KindQuery, To: id, Request: c.rejoin.query})
+	}
+}
+
+func (c *Core) tickRejoin() {
+	switch {
+	case c.getNewestMembership().isRetired(c.config.ID):
+	case c.rejoin.query != RequestID{}:
+		if c.tickCount%queryRetryTicks == 0 {
+			c.sendQueries()
+		}
+	case c.raft != nil && !c.rejoin.isRecovered && c.log.getLast().IsBefore(c.rejoin.position) &&
+		c.tickCount-c.election.lastLeaderTick >= electionTicks && c.tickCount%electionTicks == 0:
+		c.startQueryPass()
+	}
+}
+
+func (c *Core) handleReport(from uint64, query RequestID, report *Report) {
+	if report.Membership.Version > c.rejoin.membership.Version {
+		c.rejoin.membership = report.Membership
+	}
+	if query == c.rejoin.query && query != (RequestID{}) {
+		c.rejoin.reports[from] = report
+		c.evaluateReports()
+	}
+}
+
+// listMissingReports returns the members that the current pass still waits for.
+//
+// A learner needs only a majority of recovered voters whose logs lack its promotion. That proves
+// that it has never counted toward a quorum, and lets it replace a member that is down.
+func (c *Core) listMissingReports() []uint64 {
+	membership := c.getNewestMembership()
+	otherIDs := membership.listIDsExcept(c.config.ID)
+	var missingIDs []uint64
+	confirmationCount := 0
+	for _, id := range otherIDs {
+		if report := c.rejoin.reports[id]; report == nil {
+			missingIDs = append(missingIDs, id)
+		} else if report.IsRecovered && report.LoggedVersion <= membership.Version {
+			confirmationCount++
+		}
+	}
+	if membership.isLearner(c.config.ID) && confirmationCount > len(otherIDs)/2 {
+		return nil
+	}
+	return missingIDs
+}
+
+// evaluateReports ends the current pass of step 2 if it is complete.
+func (c *Core) evaluateReports() {
+	membership := c.getNewestMembership()
+	if !membership.HasMember(c.config.ID) || len(c.listMissingReports()) > 0 {
+		return
+	}
+	term, position := c.hardState.Term, c.log.getLast()
+	for _, id := range membership.listIDsExcept(c.config.ID) {
+		report, previous := c.rejoin.reports[id], c.rejoin.previousReports[id]
+		if report == nil {
+			continue // only for a learner
+		}
+		if previous == nil || previous.Incarnation != report.Incarnation {
+			c.startQueryPass()
+			return
+		}
+		term = max(term, report.Term)
+		if position.IsBefore(report.Last) {
+			position = report.Last
+		}
+	}
+	c.stopQueries()
+	if !c.rejoin.hasPosition {
+		c.config.Logger.Info("rejoining", "term", term+1, "recovery_position", position.String())
+		c.rejoin.hasPosition, c.rejoin.position = true, position
+		c.hardState.Term, c.hardState.Vote = term+1, 0
+		c.queueWrite(Write{}, c.startRaft)
+	} else if position.IsBefore(c.rejoin.position) {
+		c.rejoin.position = position
+	}
+}
+
+func (c *Core) stopQueries() {
+	c.rejoin.query, c.rejoin.reports, c.rejoin.previousReports = RequestID{}, nil, nil
+}
+
+// isVoteForbidden is step 4.
+func (c *Core) isVoteForbidden(message *Message) bool {
+	return (message.Kind == KindVote || message.Kind == KindPreVote) &&
+		!c.rejoin.isRecovered && message.Position.IsBefore(c.rejoin.position)
+}
+
+// checkRecovery is step 5. The empty write creates the witness before the replica serves.
+func (c *Core) checkRecovery() {
+	if !c.rejoin.isRecovered && !c.log.getEntry(c.stableIndex).IsBefore(c.rejoin.position) {
+		c.rejoin.isRecovered = true
+		c.stopQueries()
+		c.queueWrite(Write{}, func() { c.addRead(true) })
+	}
+}

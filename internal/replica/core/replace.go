@@ -1,0 +1,116 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"blindcohort/internal/wire"
+)
+
+// Replacement asks to replace the member OldID with New.
+type Replacement struct {
+	OldID uint64
+	New   Member
+}
+
+// Code implements [wire.Message].
+func (r *Replacement) Code(c *wire.Codec) {
+	wire.Uint64(c, &r.OldID)
+	r.New.Code(c)
+}
+
+type pendingReplacement struct {
+	Replacement
+	sequence uint64
+}
+
+// checkReplacement returns an error unless r is possible, in progress or complete.
+func (m *Membership) checkReplacement(r Replacement) error {
+	if err := ValidateMembers([]Member{r.New}); err != nil {
+		return err
+	}
+	isInProgress := m.JoiningID == r.New.ID && m.LeavingID == r.OldID
+	switch {
+	case slices.Contains(m.Members, r.New) && (isInProgress || m.hasCompleted(r)):
+		return nil
+	case m.HasMember(r.New.ID) || m.isRetired(r.New.ID):
+		return fmt.Errorf("member ID %d has already been used in this group", r.New.ID)
+	case !m.HasMember(r.OldID) || m.isLearner(r.OldID):
+		return fmt.Errorf("member ID %d is not one of the voters %v", r.OldID, m.listIDsExcept(m.JoiningID))
+	}
+	return nil
+}
+
+func (m *Membership) hasCompleted(r Replacement) bool {
+	return m.isRetired(r.OldID) && slices.Contains(m.Members, r.New) && m.JoiningID != r.New.ID
+}
+
+// Replace starts a request that ends when the replacement is complete, and returns the sequence
+// number of the [Result]. Once begun, leaders continue the replacement even if the request ends.
+func (c *Core) Replace(replacement Replacement) uint64 {
+	if sequence, isRefused := c.refuseIfUnavailable(); isRefused {
+		return sequence
+	}
+	sequence := c.newRequestID().Sequence
+	c.requests.replacements = append(c.requests.replacements, pendingReplacement{replacement, sequence})
+	return sequence
+}
+
+func (c *Core) sendReplacements() {
+	for _, pending := range c.requests.replacements {
+		if c.role == raft.StateLeader {
+			c.beginReplacement(pending.Replacement)
+		} else if c.leaderID != 0 {
+			c.send(Message{Kind: KindReplace, To: c.leaderID, Replacement: &pending.Replacement})
+		}
+	}
+}
+
+func (c *Core) finishReplacements() {
+	membership := c.getNewestMembership()
+	c.requests.replacements = slices.DeleteFunc(c.requests.replacements, func(pending pendingReplacement) bool {
+		err := membership.checkReplacement(pending.Replacement)
+		if err == nil && !membership.hasCompleted(pending.Replacement) {
+			return false
+		}
+		c.finishRequest(pending.sequence, err)
+		return true
+	})
+}
+
+func (c *Core) beginReplacement(replacement Replacement) {
+	if m := &c.membership; m.Phase != PhaseJoint && !m.HasMember(replacement.New.ID) && m.checkReplacement(replacement) == nil {
+		c.proposeMembership(m.addLearner(replacement))
+	}
+}
+
+// tickReplacement lets a leader move a replacement to its next phase.
+func (c *Core) tickReplacement() {
+	isLearnerCurrent := false
+	c.visitActiveFollowers(func(id uint64, progress tracker.Progress) {
+		if c.membership.isLearner(id) && progress.Match >= c.followers.previousCommitIndex {
+			isLearnerCurrent = true
+		}
+	})
+	c.followers.previousCommitIndex = c.hardState.CommitIndex
+	if isLearnerCurrent {
+		c.proposeMembership(c.membership.enterJoint())
+	} else if c.membership.Phase == PhaseJoint {
+		c.proposeMembership(c.membership.retire(c.membership.LeavingID))
+	}
+}
+
+// proposeMembership does nothing unless this is a leader whose log has no unsettled membership change.
+func (c *Core) proposeMembership(next Membership) {
+	if c.role != raft.StateLeader || c.log.getEntry(c.stableIndex).Term != c.hardState.Term ||
+		c.getLoggedVersion() != c.membership.Version {
+		return
+	}
+	entry := Entry{Position: Position{Index: c.log.getLast().Index + 1}, Membership: &next}
+	// An error means that a leadership transfer is in progress; the next leader continues.
+	_ = c.raft.ProposeConfChange(c.membership.listConfChanges(&next)[0])
+	c.handleReady(readyInput{entries: []logEntry{{Entry: entry}}})
+}

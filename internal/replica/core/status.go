@@ -1,0 +1,57 @@
+package core
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+)
+
+// Status describes a replica.
+type Status struct {
+	ID, LeaderID, Term        uint64
+	AppliedIndex, CommitIndex uint64
+	// Serving is true if the replica has recovered and knows a leader.
+	Serving  bool
+	IsLeader bool
+	// Members is shared and must not be modified. During a replacement it has both the joining and
+	// the leaving member.
+	Members              []Member
+	JoiningID, LeavingID uint64
+	// Reason says why the replica is not serving.
+	Reason string
+	// LogBytes is the size of the log on disk. A Core leaves it 0.
+	LogBytes int64
+}
+
+// GetStatus returns the current status.
+func (c *Core) GetStatus() Status {
+	membership, reason := c.getNewestMembership(), c.explainNotServing()
+	return Status{
+		ID: c.config.ID, LeaderID: c.leaderID, Term: c.hardState.Term,
+		AppliedIndex: c.applier.applied.Index, CommitIndex: c.hardState.CommitIndex,
+		Serving: reason == "", IsLeader: c.role == raft.StateLeader, Reason: reason,
+		Members: membership.Members, JoiningID: membership.JoiningID, LeavingID: membership.LeavingID,
+	}
+}
+
+// explainNotServing returns "" if the replica is serving.
+func (c *Core) explainNotServing() string {
+	switch membership := c.getNewestMembership(); {
+	case membership.isRetired(c.config.ID):
+		return fmt.Sprintf("member %d has been replaced and is no longer part of the group", c.config.ID)
+	case membership.Version == 0:
+		return "the disk is empty and no member with data has answered"
+	case !membership.HasMember(c.config.ID):
+		return fmt.Sprintf("waiting for ID %d to be added to the group as a replacement", c.config.ID)
+	case !c.rejoin.hasPosition:
+		return fmt.Sprintf("waiting for members %v to answer: after this start the disk may be outdated, "+
+			"and any member may have the only copy of a committed command", c.listMissingReports())
+	case c.leaderID == 0 && !c.rejoin.isRecovered && c.log.getLast().IsBefore(c.rejoin.position):
+		return fmt.Sprintf("waiting for the election of a leader whose log reaches %s", c.rejoin.position)
+	case c.leaderID == 0:
+		return "no leader: an election is in progress, or a majority of the members is unreachable"
+	case !c.rejoin.isCurrent:
+		return fmt.Sprintf("catching up with leader %d: applied up to index %d", c.leaderID, c.applier.applied.Index)
+	}
+	return ""
+}

@@ -1,0 +1,183 @@
+package replica_test
+
+import (
+	"context"
+	"errors"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"blindcohort/internal/replica"
+	"blindcohort/internal/vfs"
+)
+
+func useSmallLog(config *replica.Config) { config.SnapshotBytes = 1 << 20 }
+
+func TestProposalsWorkOnEveryMember(t *testing.T) {
+	t.Parallel()
+	for _, memberCount := range []int{1, 3, 5} {
+		start := time.Now()
+		c := startCluster(t, memberCount, nil)
+		t.Logf("%d members served %v after the first Bootstrap", memberCount, time.Since(start))
+		for _, s := range c.servers {
+			c.proposeMany(s, 16, 150_000)
+			c.proposeMany(s, 16, 300)
+		}
+		last := c.servers[memberCount-1]
+		c.proposeMany(last, 1, 9<<20)
+		c.requireAcknowledgedKeys(c.servers...)
+		if err := last.node.Load().Propose(c.newContext(), []byte{0, 0, 0, 0}, []byte{0, 0, 0, 1}); !errors.Is(err, errDuplicate) {
+			t.Fatalf("verdict = %v, expected %v", err, errDuplicate)
+		}
+	}
+}
+
+func TestRequestSnapshotFreesTheDisk(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, nil)
+	c.proposeMany(c.servers[0], 100, 150_000)
+	c.requireAcknowledgedKeys(c.servers...)
+	for _, s := range c.servers {
+		s.node.Load().RequestSnapshot()
+		c.waitUntil("only a snapshot and an empty segment remain", func() bool {
+			files, err := os.ReadDir(s.directory)
+			return err == nil && len(files) == 2 && s.node.Load().Status().LogBytes < 100_000
+		})
+		c.kill(s)
+		c.start(s)
+		c.requireAcknowledgedKeys(c.servers...)
+	}
+}
+
+func TestLogSizeIsBounded(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, useSmallLog)
+	c.proposeMany(c.servers[0], 400, 50_000)
+	for _, s := range c.servers {
+		c.waitUntil("the log is compacted", func() bool { return s.node.Load().Status().LogBytes < 2<<20 })
+	}
+	c.requireAcknowledgedKeys(c.servers...)
+}
+
+func TestCloseHandsOverTheLeadership(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, nil)
+	c.proposeMany(c.servers[0], 8, 100)
+	leader, _ := c.findRoles()
+	node := leader.node.Load()
+	c.requireNoError(node.Close())
+	if status := node.Status(); status.Term == 0 || status.Serving || status.Reason != "stopped: closed" {
+		t.Fatalf("status after Close = %+v", status)
+	}
+	if successor, _ := c.findRoles(); successor.node.Load().Status().Term != node.Status().Term {
+		t.Fatal("Close returned before the successor's term began")
+	}
+	if err := node.Propose(c.newContext(), []byte("command")); !errors.Is(err, replica.ErrUnavailable) {
+		t.Fatalf("error after Close = %v, expected ErrUnavailable", err)
+	}
+}
+
+func TestStalledStateMachineCausesOverloadButNoElection(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, func(config *replica.Config) { config.MaxPendingBytes = 1 << 20 })
+	leader, followers := c.findRoles()
+	term := leader.node.Load().Status().Term
+	leader.state.mutex.Lock()
+	padding := make([]byte, 300_000)
+	c.proposeMany(followers[0], 3, len(padding))
+	for _, s := range []*server{leader, followers[0]} {
+		if err := c.propose(c.newContext(), s, padding); !errors.Is(err, replica.ErrOverloaded) {
+			t.Errorf("error on member %d = %v, expected ErrOverloaded", s.ID, err)
+		}
+	}
+	time.Sleep(2 * time.Second)
+	leader.state.mutex.Unlock()
+	c.requireAcknowledgedKeys(c.servers...)
+	c.proposeMany(leader, 1, len(padding))
+	if actual := leader.node.Load().Status().Term; actual != term {
+		t.Fatalf("term = %d, expected %d", actual, term)
+	}
+}
+
+func TestProposalWaitsForTheFsyncOfAMajority(t *testing.T) {
+	t.Parallel()
+	const latency = 2 * time.Second // longer than the election timeout
+	c := startCluster(t, 3, nil)
+	leader, followers := c.findRoles()
+	term := leader.node.Load().Status().Term
+	followers[0].fs.SetSyncLatency(latency)
+	start := time.Now()
+	c.proposeMany(leader, 1, 100)
+	if elapsed := time.Since(start); elapsed >= latency {
+		t.Errorf("one slow follower delayed a proposal by %v", elapsed)
+	}
+	followers[1].fs.SetSyncLatency(latency)
+	ctx, cancel := context.WithTimeout(t.Context(), latency/2)
+	defer cancel()
+	if err := c.propose(ctx, leader, nil); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("error with two slow followers = %v, expected a timeout", err)
+	}
+	c.proposeMany(leader, 1, 100)
+	if actual := leader.node.Load().Status().Term; actual != term {
+		t.Fatalf("term = %d, expected %d", actual, term)
+	}
+}
+
+func TestReplaceMemberThatIsDown(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, useSmallLog)
+	c.proposeMany(c.servers[0], 40, 100_000)
+	old, survivors := c.findRoles()
+	c.kill(old)
+	replacement := c.addServer()
+	c.start(replacement)
+	c.waitUntilReason(replacement, "to be added")
+	node := survivors[1].node.Load()
+	for range 2 { // the second call finds the replacement complete
+		c.requireNoError(node.ReplaceMember(c.newContext(), old.ID, replacement.Member))
+	}
+	if err := node.ReplaceMember(c.newContext(), replacement.ID, old.Member); err == nil {
+		t.Fatal("a retired ID was accepted")
+	}
+	c.requireAcknowledgedKeys(survivors[0], survivors[1], replacement)
+
+	c.start(old)
+	c.waitUntilReason(old, "has been replaced")
+	c.kill(survivors[0])
+	c.proposeMany(replacement, 8, 100) // needs the replacement's vote and acknowledgement
+	c.requireAcknowledgedKeys(survivors[1], replacement)
+}
+
+func (c *cluster) waitUntilReason(s *server, text string) {
+	c.Helper()
+	c.waitUntil("the reason contains "+text, func() bool { return strings.Contains(s.node.Load().Status().Reason, text) })
+}
+
+func TestMisuseIsRefused(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, nil)
+	s := c.servers[0]
+	if _, err := replica.Open(c.getConfig(s)); !errors.Is(err, vfs.ErrLocked) {
+		t.Errorf("error of a second Open = %v, expected ErrLocked", err)
+	}
+	if err := s.node.Load().Propose(t.Context(), make([]byte, replica.MaxCommandSize), []byte{0}); err == nil {
+		t.Error("an oversized command was accepted")
+	}
+	c.kill(s)
+	if err := replica.Bootstrap(c.getConfig(s)); err == nil || !strings.Contains(err.Error(), "not empty") {
+		t.Errorf("error of a second Bootstrap = %v", err)
+	}
+	for expected, change := range map[string]func(*replica.Config){
+		`not to member 1 of group "other"`: func(config *replica.Config) { config.Group = "other" },
+		`not to member 2 of group "test"`:  func(config *replica.Config) { config.ID = 2 },
+		"occurs twice":                     func(config *replica.Config) { config.Members = append(config.Members, s.Member) },
+		"Directory is empty":               func(config *replica.Config) { config.Directory = "" },
+	} {
+		config := c.getConfig(s)
+		change(&config)
+		if _, err := replica.Open(config); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error = %v, expected one that contains %q", err, expected)
+		}
+	}
+}

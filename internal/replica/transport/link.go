@@ -1,0 +1,142 @@
+package transport
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"blindcohort/internal/replica/core"
+	"blindcohort/internal/replica/queue"
+)
+
+const (
+	redialInterval = 100 * time.Millisecond
+	// maxQueuedBytes is a backstop: Raft's flow control normally keeps a queue far shorter.
+	maxQueuedBytes = 256 << 20
+	// messageOverhead is added to a message's commands when counting queued bytes.
+	messageOverhead = 4 << 10
+)
+
+// link is an outbound connection, redialed when needed, and its queue.
+type link struct {
+	linkID
+	transport   *Transport
+	queue       *queue.Queue[core.Message]
+	queuedBytes atomic.Int64
+	isFailing   bool // a failure has been logged, and the peer has not answered since
+}
+
+func newLink(transport *Transport, id linkID) *link {
+	return &link{linkID: id, transport: transport, queue: queue.New[core.Message]()}
+}
+
+func measureMessage(message *core.Message) int64 {
+	size := int64(messageOverhead)
+	for index := range message.Entries {
+		size += int64(len(message.Entries[index].Command))
+	}
+	return size
+}
+
+func (l *link) enqueue(message core.Message) {
+	if l.queuedBytes.Load() < maxQueuedBytes {
+		l.queuedBytes.Add(measureMessage(&message))
+		l.queue.Push(message)
+	}
+}
+
+// release removes message from the count of queued bytes and drops its payloads.
+func (l *link) release(message *core.Message) {
+	l.queuedBytes.Add(-measureMessage(message))
+	*message = core.Message{}
+}
+
+func (l *link) run() {
+	ctx, config := l.transport.ctx, &l.transport.config
+	for {
+		messages := l.queue.Wait(ctx.Done())
+		if messages == nil {
+			return
+		}
+		unsent, err := l.connectAndSend(messages)
+		if ctx.Err() != nil {
+			return
+		}
+		if !l.isFailing && !l.isBulk {
+			config.Logger.Warn("peer is unreachable", "peer", l.peerID, "error", err)
+		}
+		l.isFailing = true
+		unsent = append(unsent, l.queue.PopAll()...)
+		for index := range unsent {
+			l.release(&unsent[index])
+		}
+		if l.isBulk {
+			config.ReportLoss(l.peerID)
+		} else {
+			config.ReportDisconnect(l.peerID)
+		}
+		sleep(ctx, redialInterval)
+	}
+}
+
+// connectAndSend sends messages, and then those in the queue, until the connection fails.
+func (l *link) connectAndSend(messages []core.Message) (unsent []core.Message, err error) {
+	config := &l.transport.config
+	connection, err := l.dial()
+	if err != nil {
+		return messages, err
+	}
+	ctx, cancel := context.WithCancelCause(l.transport.ctx)
+	context.AfterFunc(ctx, func() { _ = connection.Close() })
+	hasAnswered := make(chan bool)
+	go func() {
+		keepaliveCount, err := readKeepalives(connection)
+		cancel(err)
+		hasAnswered <- keepaliveCount > 0
+	}()
+
+	output := newEncoder(connection)
+	output.writeFrame(&hello{
+		group: config.Group, from: config.ID, to: l.peerID, address: l.transport.getAddress(config.ID), isBulk: l.isBulk,
+	})
+	for ; messages != nil; messages = l.queue.Wait(ctx.Done()) {
+		for index, message := range messages {
+			l.release(&messages[index])
+			if ctx.Err() == nil && config.Load(&message) {
+				output.writeMessage(&message)
+			}
+		}
+		if err := output.flush(); err != nil {
+			cancel(err)
+		}
+	}
+	if <-hasAnswered {
+		l.isFailing = false
+	}
+	return nil, context.Cause(ctx)
+}
+
+func (l *link) dial() (net.Conn, error) {
+	address := l.transport.getAddress(l.peerID)
+	if address == "" {
+		return nil, fmt.Errorf("the address of member %d is unknown", l.peerID)
+	}
+	ctx, cancel := context.WithTimeout(l.transport.ctx, silenceTimeout)
+	defer cancel()
+	return l.transport.config.Dial(ctx, address)
+}
+
+// readKeepalives returns when the connection fails or is silent for silenceTimeout.
+func readKeepalives(connection net.Conn) (keepaliveCount int, err error) {
+	var buffer [16]byte
+	for err == nil {
+		if err = connection.SetReadDeadline(time.Now().Add(silenceTimeout)); err == nil {
+			var count int
+			count, err = connection.Read(buffer[:])
+			keepaliveCount += count
+		}
+	}
+	return keepaliveCount, err
+}

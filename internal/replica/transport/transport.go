@@ -1,0 +1,182 @@
+// Package transport carries messages between the replicas of a group, on a best-effort basis.
+//
+// A replica dials two connections to each peer and only sends on them: a bulk connection for
+// entries and snapshots, and a control connection for everything else, so that heartbeats and votes
+// never wait behind a large message. The recipient returns one keepalive byte at a fixed interval.
+package transport
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"blindcohort/internal/replica/core"
+	"blindcohort/internal/wire"
+)
+
+const (
+	keepaliveInterval = 500 * time.Millisecond
+	// silenceTimeout limits a dial, the wait for a hello and the wait for a keepalive. Without it, a
+	// healed partition would last until TCP's next retransmission, which can be minutes away.
+	silenceTimeout = 3 * time.Second
+)
+
+// Config configures a [Transport]. Its functions are called concurrently.
+type Config struct {
+	Group  string
+	ID     uint64
+	Dial   func(ctx context.Context, address string) (net.Conn, error)
+	Logger *slog.Logger
+	// Load adds the payloads that a message lacks, and returns false to drop it.
+	Load func(*core.Message) bool
+	// Receive handles an inbound message.
+	Receive func(core.Message)
+	// ReportLoss is called when bulk messages to the peer id may have been lost.
+	ReportLoss func(id uint64)
+	// ReportDisconnect is called when the control connection to the peer id ends or is refused.
+	ReportDisconnect func(id uint64)
+}
+
+// linkID identifies one of the two connections to or from a peer.
+type linkID struct {
+	peerID uint64
+	isBulk bool
+}
+
+// Transport is one replica's set of connections. It is safe for concurrent use.
+type Transport struct {
+	config Config
+	ctx    context.Context
+	cancel context.CancelFunc
+	group  sync.WaitGroup
+
+	mutex     sync.Mutex
+	addresses map[uint64]string
+	links     map[linkID]*link
+	inbound   map[linkID]net.Conn
+}
+
+// New returns a Transport that dials on demand.
+func New(config Config) *Transport {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Transport{
+		config: config, ctx: ctx, cancel: cancel,
+		addresses: map[uint64]string{}, links: map[linkID]*link{}, inbound: map[linkID]net.Conn{},
+	}
+}
+
+// SetAddresses sets the peer addresses of members, which may include this replica.
+func (t *Transport) SetAddresses(members []core.Member) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, member := range members {
+		t.addresses[member.ID] = member.PeerAddress
+	}
+}
+
+func (t *Transport) getAddress(id uint64) string {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.addresses[id]
+}
+
+// Send queues messages and never blocks.
+func (t *Transport) Send(messages []core.Message) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.ctx.Err() != nil {
+		return
+	}
+	for _, message := range messages {
+		id := linkID{peerID: message.To, isBulk: message.IsBulk()}
+		if t.links[id] == nil {
+			t.links[id] = newLink(t, id)
+			t.group.Go(t.links[id].run)
+		}
+		t.links[id].enqueue(message)
+	}
+}
+
+// Serve receives from an authenticated inbound connection until that or the Transport is closed.
+func (t *Transport) Serve(connection net.Conn) {
+	ctx, cancel := context.WithCancel(t.ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = connection.Close() })
+	reader := bufio.NewReaderSize(connection, bufferSize)
+	greeting, err := t.acceptHello(connection, reader)
+	if err != nil {
+		if ctx.Err() == nil {
+			t.config.Logger.Warn("refused a peer connection", "remote", connection.RemoteAddr().String(), "error", err)
+		}
+		return
+	}
+	go sendKeepalives(ctx, connection)
+	for {
+		message, err := readMessage(reader)
+		if errors.Is(err, wire.ErrMalformed) {
+			t.config.Logger.Warn("closing a peer connection", "peer", greeting.from, "error", err)
+		}
+		if err != nil || ctx.Err() != nil {
+			return
+		}
+		message.From, message.To = greeting.from, greeting.to
+		t.config.Receive(message)
+	}
+}
+
+// acceptHello checks the first frame, and closes the connection that this one supersedes.
+func (t *Transport) acceptHello(connection net.Conn, reader *bufio.Reader) (hello, error) {
+	var greeting hello
+	if err := connection.SetDeadline(time.Now().Add(silenceTimeout)); err != nil {
+		return greeting, err
+	}
+	if err := readFrame(reader, &greeting); err != nil {
+		return greeting, err
+	}
+	if greeting.group != t.config.Group || greeting.to != t.config.ID || greeting.from == t.config.ID || greeting.from == 0 {
+		return greeting, fmt.Errorf("the connection is from member %d to member %d of group %q, but this is member %d of group %q",
+			greeting.from, greeting.to, greeting.group, t.config.ID, t.config.Group)
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.addresses[greeting.from] == "" {
+		t.addresses[greeting.from] = greeting.address
+	}
+	id := linkID{peerID: greeting.from, isBulk: greeting.isBulk}
+	if previous := t.inbound[id]; previous != nil {
+		_ = previous.SetDeadline(time.Now()) // fails only if it is closed already
+	}
+	t.inbound[id] = connection
+	return greeting, connection.SetDeadline(time.Time{})
+}
+
+func sendKeepalives(ctx context.Context, connection net.Conn) {
+	for {
+		if _, err := connection.Write([]byte{0}); err != nil || !sleep(ctx, keepaliveInterval) {
+			return
+		}
+	}
+}
+
+// sleep returns false if ctx ends first.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}
+
+// Close closes all connections. Load is not called after it returns.
+func (t *Transport) Close() {
+	t.mutex.Lock()
+	t.cancel()
+	t.mutex.Unlock()
+	t.group.Wait()
+}

@@ -1,0 +1,116 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"blindcohort/internal/replica/core"
+	"blindcohort/internal/vfs"
+)
+
+// A file name is one of these prefixes and 16 hexadecimal digits.
+const (
+	segmentPrefix  = "log-"
+	snapshotPrefix = "snapshot-"
+)
+
+// ErrReleased is wrapped by the error for an entry or snapshot that has been deleted.
+var ErrReleased = errors.New("no longer on disk")
+
+func (o *Options) formatPath(prefix string, number uint64) string {
+	return filepath.Join(o.Directory, fmt.Sprintf("%s%016x", prefix, number))
+}
+
+// listNumbers returns, in ascending order, the numbers of the files whose names have prefix.
+func (o *Options) listNumbers(prefix string) ([]uint64, error) {
+	names, err := o.FS.ListDirectory(o.Directory)
+	var numbers []uint64
+	for _, name := range names {
+		if digits, ok := strings.CutPrefix(name, prefix); ok {
+			if number, err := strconv.ParseUint(digits, 16, 64); err == nil {
+				numbers = append(numbers, number)
+			}
+		}
+	}
+	return numbers, err
+}
+
+func (o *Options) checkIdentity(actual Identity) error {
+	if actual != o.Identity {
+		return fmt.Errorf("directory %s belongs to member %d of group %q, not to member %d of group %q",
+			o.Directory, actual.ID, actual.Group, o.Identity.ID, o.Identity.Group)
+	}
+	return nil
+}
+
+// readFile calls read with a reader of the file at path.
+func readFile(fileSystem vfs.FS, path string, read func(*recordReader) error) error {
+	file, err := fileSystem.Open(path)
+	if err != nil {
+		return err
+	}
+	size, err := file.Size()
+	if err == nil {
+		err = read(&recordReader{file: file, fileSize: size})
+	}
+	if err = errors.Join(err, file.Close()); err != nil {
+		return fmt.Errorf("read %s: %w", path, err)
+	}
+	return nil
+}
+
+// readRecordAt returns the record at offset, which must be of expectedKind.
+func readRecordAt(fileSystem vfs.FS, path string, offset int64, expectedKind recordKind) (result record, err error) {
+	err = readFile(fileSystem, path, func(reader *recordReader) (err error) {
+		result, err = reader.readRecord(offset)
+		if errors.Is(err, io.EOF) || (err == nil && result.kind != expectedKind) {
+			return fmt.Errorf("%w: no record of kind %d at offset %d", ErrCorrupt, expectedKind, offset)
+		}
+		return err
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("%w: %w", ErrReleased, err)
+	}
+	return result, err
+}
+
+func (o *Options) writeSnapshot(snapshot *core.Snapshot) error {
+	start := encodeRecordStart(nil, &header{kind: kindSnapshot, identity: o.Identity, snapshot: *snapshot}, snapshot.Data)
+	return vfs.WriteFileAtomic(o.FS, o.formatPath(snapshotPrefix, snapshot.Index), start, snapshot.Data)
+}
+
+func (o *Options) readSnapshot(index uint64) (core.Snapshot, error) {
+	result, err := readRecordAt(o.FS, o.formatPath(snapshotPrefix, index), 0, kindSnapshot)
+	if err != nil {
+		return core.Snapshot{}, err
+	}
+	result.snapshot.Data = result.payload
+	return result.snapshot, o.checkIdentity(result.identity)
+}
+
+// removeSnapshots removes the snapshot files for whose indexes isObsolete is true.
+func (o *Options) removeSnapshots(isObsolete func(index uint64) bool) error {
+	indexes, err := o.listNumbers(snapshotPrefix)
+	for _, index := range indexes {
+		if isObsolete(index) {
+			err = errors.Join(err, o.FS.Remove(o.formatPath(snapshotPrefix, index)))
+		}
+	}
+	return err
+}
+
+// removeTemporaryFiles removes what interrupted snapshot writes have left behind.
+func (o *Options) removeTemporaryFiles() error {
+	names, err := o.FS.ListDirectory(o.Directory)
+	for _, name := range names {
+		if strings.HasPrefix(name, snapshotPrefix) && strings.HasSuffix(name, vfs.TemporarySuffix) {
+			err = errors.Join(err, o.FS.Remove(filepath.Join(o.Directory, name)))
+		}
+	}
+	return err
+}

@@ -1,0 +1,86 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+
+	"blindcohort/internal/vfs"
+	"blindcohort/internal/wire"
+)
+
+// WitnessOptions locates the witness: a file outside the replica's disk, normally in tmpfs, that
+// names the last batch after which a message may have been sent. A disk that contains this batch has
+// lost nothing, so the rejoin rule can be skipped. The witness is never synced and is valid only
+// within one boot of the machine. The zero value disables it.
+type WitnessOptions struct {
+	FS        vfs.FS
+	Directory string
+	BootID    string
+}
+
+type witness struct {
+	WitnessOptions
+	path    string
+	file    vfs.File // nil before the first update
+	scratch []byte
+}
+
+// newWitness derives the file name from identity alone. A replica that is started on another
+// directory thereby invalidates the witness of the previous one.
+func newWitness(options WitnessOptions, identity Identity) *witness {
+	digest := wire.Hash("witness", &identity)
+	return &witness{WitnessOptions: options, path: filepath.Join(options.Directory, fmt.Sprintf("witness-%x", digest[:16]))}
+}
+
+// readBatch returns the witnessed batch, or the zero value if there is no valid witness.
+func (w *witness) readBatch() batchID {
+	if w.FS == nil {
+		return batchID{}
+	}
+	result, err := readRecordAt(w.FS, w.path, 0, kindWitness)
+	if err != nil || result.bootID != w.BootID {
+		return batchID{}
+	}
+	return result.trailer.batch
+}
+
+func (w *witness) update(batch batchID) (err error) {
+	if w.FS == nil {
+		return nil
+	}
+	w.scratch = encodeRecordStart(w.scratch, &header{kind: kindWitness, bootID: w.BootID, trailer: trailer{batch: batch}}, nil)
+	if w.file != nil {
+		_, err = w.file.WriteAt(w.scratch, 0)
+		return err
+	}
+	// The first update replaces the file atomically, so that a crash leaves a valid witness.
+	if err := w.FS.MakeDirectory(w.Directory); err != nil {
+		return err
+	}
+	if w.file, err = w.FS.Create(w.path+vfs.TemporarySuffix, vfs.Buffered); err != nil {
+		return err
+	}
+	if _, err := w.file.WriteAt(w.scratch, 0); err != nil {
+		return err
+	}
+	return w.FS.Rename(w.path+vfs.TemporarySuffix, w.path)
+}
+
+func (w *witness) remove() error {
+	if w.FS == nil {
+		return nil
+	}
+	if err := w.FS.Remove(w.path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+func (w *witness) close() error {
+	if w.file == nil {
+		return nil
+	}
+	return w.file.Close()
+}
