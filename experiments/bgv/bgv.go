@@ -3,12 +3,14 @@
 // share depends on the set of responders, and a retry with another set can disclose the key.
 //
 // Sampling, encoding, encryption, serialization and addition are Lattigo's. This package chooses
-// the parameters and packs two values into each plaintext coefficient.
+// the parameters and packs several values into each plaintext coefficient.
 package bgv
 
 import (
 	"fmt"
+	"math"
 	"math/big"
+	"slices"
 
 	"github.com/tuneinsight/lattigo/v6/core/rlwe"
 	"github.com/tuneinsight/lattigo/v6/schemes/bgv"
@@ -20,42 +22,97 @@ const (
 	// bits at 128-bit security.
 	logDegree = 12
 	degree    = 1 << logDegree
-	// valuesPerCoefficient is limited by Lattigo's plaintext modulus, which is a single word.
-	valuesPerCoefficient = 2
-	valuesPerCiphertext  = degree * valuesPerCoefficient
+	// The plaintext modulus must be below the first prime, so that prime is as large as Lattigo allows.
+	firstPrimeBits, secondPrimeBits = 60, 49
+
+	// floodingFactor is the ratio of a responder's flooding sigma to the sigma of the
+	// decryption noise, and tailFactor is the number of sigmas that decryption tolerates. Both are
+	// the values of the lattice scheme.
+	floodingFactor = 1 << 26
+	tailFactor     = 8.5
 )
 
 // Config fixes the packing and the committee.
 type Config struct {
-	ValueCount  int // values per contribution, a multiple of 8,192
-	SumBits     int // the magnitude of a total is below 2^(SumBits-1); at most 26
-	HolderCount int
-	Threshold   int // number of key holders needed to decrypt, and number of dealers
+	ValueCount          int // values per contribution
+	TotalBound          int // the largest magnitude of a total
+	MaxContributorCount int
+	HolderCount         int
+	Threshold           int // number of key holders needed to decrypt, and number of dealers
 }
 
 // Scheme is a validated [Config].
 type Scheme struct {
-	config     Config
-	parameters bgv.Parameters
+	config               Config
+	parameters           bgv.Parameters
+	radix                int64 // a coefficient's values are its balanced digits in this radix
+	valuesPerCoefficient int
+	floodingSigma        float64
 }
 
-// NewScheme derives the BGV parameters for config.
+// NewScheme derives the parameters that pack the most values into a coefficient.
 func NewScheme(config Config) (*Scheme, error) {
-	if config.ValueCount%valuesPerCiphertext != 0 {
-		return nil, fmt.Errorf("ValueCount %d is not a multiple of %d", config.ValueCount, valuesPerCiphertext)
+	// The noise is u*e + e1*s, where u is ternary and e and s are sums over the dealers.
+	const ternaryVariance = 2.0 / 3
+	noiseSigma := rlwe.DefaultNoise * math.Sqrt(2*degree*ternaryVariance*float64(config.Threshold)*float64(config.MaxContributorCount))
+	floodingSigma := floodingFactor * noiseSigma
+	noiseBits := math.Log2(2 * tailFactor * math.Hypot(noiseSigma, floodingSigma*math.Sqrt(float64(config.Threshold))))
+	plaintextBits := min(firstPrimeBits+secondPrimeBits-noiseBits, firstPrimeBits-1)
+
+	s := &Scheme{config: config, radix: 2*int64(config.TotalBound) + 1, floodingSigma: floodingSigma}
+	s.valuesPerCoefficient = int(plaintextBits / math.Log2(float64(s.radix)))
+	if s.valuesPerCoefficient < 1 {
+		return nil, fmt.Errorf("TotalBound %d does not fit a plaintext of %.1f bits", config.TotalBound, plaintextBits)
 	}
 	// Lattigo's encoder requires a prime that is 1 modulo 2*degree.
-	plaintextModulus := uint64(1)<<(valuesPerCoefficient*config.SumBits) + 1
+	plaintextModulus := (uint64(s.getPlaintextRange())/(2*degree)+1)*(2*degree) + 1
 	for !new(big.Int).SetUint64(plaintextModulus).ProbablyPrime(0) {
 		plaintextModulus += 2 * degree
 	}
-	parameters, err := bgv.NewParametersFromLiteral(bgv.ParametersLiteral{
-		LogN: logDegree, LogQ: []int{55, 54}, PlaintextModulus: plaintextModulus,
+	var err error
+	s.parameters, err = bgv.NewParametersFromLiteral(bgv.ParametersLiteral{
+		LogN: logDegree, LogQ: []int{firstPrimeBits, secondPrimeBits}, PlaintextModulus: plaintextModulus,
 	})
 	if err != nil {
-		return nil, fmt.Errorf("BGV parameters for SumBits %d: %w", config.SumBits, err)
+		return nil, fmt.Errorf("BGV parameters for TotalBound %d: %w", config.TotalBound, err)
 	}
-	return &Scheme{config: config, parameters: parameters}, nil
+	return s, nil
+}
+
+// ValuesPerCoefficient returns the number of values in one plaintext coefficient.
+func (s *Scheme) ValuesPerCoefficient() int { return s.valuesPerCoefficient }
+
+func (s *Scheme) getPlaintextRange() int64 {
+	return new(big.Int).Exp(big.NewInt(s.radix), big.NewInt(int64(s.valuesPerCoefficient)), nil).Int64()
+}
+
+func (s *Scheme) getCiphertextCount() int {
+	return (s.config.ValueCount-1)/(degree*s.valuesPerCoefficient) + 1
+}
+
+// packValues sets coefficient i to the sum of values[i + j*degree] * radix^j.
+func (s *Scheme) packValues(coefficients []int64, values []int32) {
+	clear(coefficients)
+	weight := int64(1)
+	for digits := range slices.Chunk(values, degree) {
+		for index, digit := range digits {
+			coefficients[index] += weight * int64(digit)
+		}
+		weight *= s.radix
+	}
+}
+
+// unpackValues inverts packValues.
+func (s *Scheme) unpackValues(coefficients []int64) []int32 {
+	values, offset := make([]int32, degree*s.valuesPerCoefficient), s.getPlaintextRange()/2
+	for index, coefficient := range coefficients {
+		coefficient += offset // adds TotalBound to every digit
+		for ; index < len(values); index += degree {
+			values[index] = int32(coefficient%s.radix - int64(s.config.TotalBound))
+			coefficient /= s.radix
+		}
+	}
+	return values
 }
 
 // newPlaintext selects the cheapest representation: values are coefficients, not evaluation slots,
@@ -74,12 +131,12 @@ func (s *Scheme) newCiphertext() *rlwe.Ciphertext {
 
 // getUploadSize returns the size of a contribution: its polynomials, without Lattigo's metadata.
 func (s *Scheme) getUploadSize() int {
-	return s.config.ValueCount / valuesPerCiphertext * s.newCiphertext().Value.BinarySize()
+	return s.getCiphertextCount() * s.newCiphertext().Value.BinarySize()
 }
 
 // Encryptor encrypts under one key and reuses its buffers. It is not safe for concurrent use.
 type Encryptor struct {
-	config       Config
+	scheme       *Scheme
 	uploadSize   int
 	encoder      *bgv.Encoder
 	encryptor    *rlwe.Encryptor
@@ -91,7 +148,7 @@ type Encryptor struct {
 // NewEncryptor returns an encryptor for the committee's collective key.
 func (s *Scheme) NewEncryptor(key *rlwe.PublicKey) *Encryptor {
 	return &Encryptor{
-		config:       s.config,
+		scheme:       s,
 		uploadSize:   s.getUploadSize(),
 		encoder:      bgv.NewEncoder(s.parameters),
 		encryptor:    rlwe.NewEncryptor(s.parameters, key),
@@ -103,14 +160,12 @@ func (s *Scheme) NewEncryptor(key *rlwe.PublicKey) *Encryptor {
 
 // Encrypt returns the serialized ciphertexts of values.
 func (e *Encryptor) Encrypt(values []int32) ([]byte, error) {
-	if len(values) != e.config.ValueCount {
-		return nil, fmt.Errorf("contribution has %d values, expected %d", len(values), e.config.ValueCount)
+	if len(values) != e.scheme.config.ValueCount {
+		return nil, fmt.Errorf("contribution has %d values, expected %d", len(values), e.scheme.config.ValueCount)
 	}
 	upload := buffer.NewBufferSize(e.uploadSize)
-	for ; len(values) > 0; values = values[valuesPerCiphertext:] {
-		for index := range e.coefficients {
-			e.coefficients[index] = int64(values[2*index]) + int64(values[2*index+1])<<e.config.SumBits
-		}
+	for chunk := range slices.Chunk(values, degree*e.scheme.valuesPerCoefficient) {
+		e.scheme.packValues(e.coefficients, chunk)
 		if err := e.encoder.Encode(e.coefficients, e.plaintext); err != nil {
 			return nil, fmt.Errorf("encoding: %w", err)
 		}
@@ -135,7 +190,7 @@ type Sum struct {
 // NewSum returns the empty sum.
 func (s *Scheme) NewSum() *Sum {
 	sum := &Sum{scheme: s, uploadSize: s.getUploadSize(), addend: s.newCiphertext()}
-	for range s.config.ValueCount / valuesPerCiphertext {
+	for range s.getCiphertextCount() {
 		sum.ciphertexts = append(sum.ciphertexts, s.newCiphertext())
 	}
 	return sum

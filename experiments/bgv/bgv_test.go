@@ -16,7 +16,7 @@ func requireNoError(t *testing.T, err error) {
 // TestTotalsAreExactAtCapacity adds one ciphertext 40,000 times, which gives 200 times the noise of
 // as many independent ones, and reaches both ends of the range of totals.
 func TestTotalsAreExactAtCapacity(t *testing.T) {
-	config := Config{ValueCount: valuesPerCiphertext, SumBits: 22, HolderCount: 100, Threshold: 20}
+	config := Config{ValueCount: 3*degree + 100, TotalBound: 320_000, MaxContributorCount: 40_000, HolderCount: 100, Threshold: 20}
 	contributorCount := int32(40_000)
 	if testing.Short() {
 		contributorCount = 400
@@ -32,7 +32,7 @@ func TestTotalsAreExactAtCapacity(t *testing.T) {
 	requireNoError(t, err)
 
 	random := rand.New(rand.NewPCG(1, 2))
-	limit := int32(1<<(config.SumBits-1)-1) / contributorCount
+	limit := int32(config.TotalBound) / contributorCount
 	values, expected := make([]int32, config.ValueCount), make([]int32, config.ValueCount)
 	for index := range values {
 		values[index] = random.Int32N(2*limit+1) - limit

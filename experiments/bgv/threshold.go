@@ -2,8 +2,6 @@ package bgv
 
 import (
 	"fmt"
-	"math"
-	"slices"
 
 	"github.com/tuneinsight/lattigo/v6/core/rlwe"
 	"github.com/tuneinsight/lattigo/v6/multiparty"
@@ -97,19 +95,6 @@ func (s *Scheme) CombineKeyShare(deals []Deal, holder int) (KeyShare, error) {
 	return KeyShare{holder: holder, share: total}, nil
 }
 
-// newDecryptionProtocol floods as widely as exact decryption allows: the bounded noise of all
-// responders takes up to half of the margin Q/2t, and the rest is left to the encryption noise.
-func (s *Scheme) newDecryptionProtocol() (multiparty.KeySwitchProtocol, error) {
-	margin := math.Exp2(s.parameters.LogQ() - s.parameters.LogT() - 1)
-	// Lattigo's sampler returns wrong residues for negative samples that exceed one of the primes.
-	bound := min(margin/2/float64(s.config.Threshold), float64(slices.Min(s.parameters.Q())/2))
-	protocol, err := multiparty.NewKeySwitchProtocol(s.parameters, ring.DiscreteGaussian{Sigma: bound / 6, Bound: bound})
-	if err != nil {
-		return protocol, fmt.Errorf("flooding with bound %g: %w", bound, err)
-	}
-	return protocol, nil
-}
-
 // Decrypt returns a partial decryption of sum that is valid only together with those of all other
 // responders, which are exactly Threshold holder indexes.
 func (s *Scheme) Decrypt(key KeyShare, responders []int, sum *Sum) (DecryptionShare, error) {
@@ -123,9 +108,9 @@ func (s *Scheme) Decrypt(key KeyShare, responders []int, sum *Sum) (DecryptionSh
 	if err := combiner.GenAdditiveShare(points, ownPoint, key.share, additiveShare); err != nil {
 		return nil, fmt.Errorf("%d responders: %w", len(responders), err)
 	}
-	protocol, err := s.newDecryptionProtocol()
+	protocol, err := multiparty.NewKeySwitchProtocol(s.parameters, ring.DiscreteGaussian{Sigma: s.floodingSigma})
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("flooding with sigma %g: %w", s.floodingSigma, err)
 	}
 	share := make(DecryptionShare, len(sum.ciphertexts))
 	for index, ciphertext := range sum.ciphertexts {
@@ -138,7 +123,7 @@ func (s *Scheme) Decrypt(key KeyShare, responders []int, sum *Sum) (DecryptionSh
 // CombineShares returns the totals, given the share of every responder.
 func (s *Scheme) CombineShares(sum *Sum, shares []DecryptionShare) ([]int32, error) {
 	encoder, plaintext, coefficients := bgv.NewEncoder(s.parameters), s.newPlaintext(), make([]int64, degree)
-	totals := make([]int32, 0, s.config.ValueCount)
+	var totals []int32
 	for index, ciphertext := range sum.ciphertexts {
 		// After a switch to the zero key, the first polynomial is the plaintext.
 		plaintext.Value.Copy(ciphertext.Value[0])
@@ -148,10 +133,7 @@ func (s *Scheme) CombineShares(sum *Sum, shares []DecryptionShare) ([]int32, err
 		if err := encoder.Decode(plaintext, coefficients); err != nil {
 			return nil, fmt.Errorf("decoding ciphertext %d: %w", index, err)
 		}
-		for _, coefficient := range coefficients {
-			high := (coefficient + 1<<(s.config.SumBits-1)) >> s.config.SumBits
-			totals = append(totals, int32(coefficient-high<<s.config.SumBits), int32(high))
-		}
+		totals = append(totals, s.unpackValues(coefficients)...)
 	}
-	return totals, nil
+	return totals[:s.config.ValueCount], nil
 }

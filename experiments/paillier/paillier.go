@@ -13,6 +13,7 @@ package paillier
 import (
 	"crypto/rand"
 	"fmt"
+	"math"
 	"math/big"
 	"slices"
 )
@@ -24,13 +25,17 @@ const exponentSize = 32
 type Config struct {
 	ModulusBits int // size of n, a multiple of 16
 	ValueCount  int // values per contribution
-	SumBits     int // totals lie in [-2^(SumBits-1), 2^(SumBits-1)); at most 32
+	TotalBound  int // the largest magnitude of a total
 	HolderCount int
 	Threshold   int // number of key holders needed to decrypt
 }
 
-func (c Config) getValuesPerResidue() int { return (c.ModulusBits - 1) / c.SumBits }
-func (c Config) getDigitSize() int        { return c.ModulusBits / 8 }
+func (c Config) getRadix() *big.Int { return big.NewInt(2*int64(c.TotalBound) + 1) }
+func (c Config) getDigitSize() int  { return c.ModulusBits / 8 }
+
+func (c Config) getValuesPerResidue() int {
+	return int(float64(c.ModulusBits-1) / math.Log2(2*float64(c.TotalBound)+1))
+}
 
 func (c Config) getResidueCount() int {
 	return (c.ValueCount + c.getValuesPerResidue() - 1) / c.getValuesPerResidue()
@@ -89,29 +94,26 @@ func (e *Encryptor) Encrypt(values []int32) ([]byte, error) {
 	return ciphertext, nil
 }
 
-// packValues sets plaintext to the sum of values[i] * 2^(SumBits*i) modulo n.
+// packValues sets plaintext to the sum of values[i] * radix^i modulo n.
 func (k *PublicKey) packValues(plaintext *big.Int, values []int32) {
-	var addend big.Int
+	radix, addend := k.config.getRadix(), new(big.Int)
 	plaintext.SetInt64(0)
 	for _, value := range slices.Backward(values) {
-		plaintext.Lsh(plaintext, uint(k.config.SumBits)).Add(plaintext, addend.SetInt64(int64(value)))
+		plaintext.Mul(plaintext, radix).Add(plaintext, addend.SetInt64(int64(value)))
 	}
 	plaintext.Mod(plaintext, k.n)
 }
 
 // unpackValues inverts packValues.
 func (k *PublicKey) unpackValues(plaintext *big.Int) []int32 {
-	// With half of its range added to every value, none is negative and none borrows from the next.
+	// With TotalBound added to every value, none is negative and none borrows from the next.
 	values := make([]int32, k.config.getValuesPerResidue())
-	shifted := new(big.Int)
+	radix, digit := k.config.getRadix(), new(big.Int)
+	shifted := new(big.Int).Exp(radix, big.NewInt(int64(len(values))), nil)
+	shifted.Rsh(shifted, 1).Add(shifted, plaintext).Mod(shifted, k.n)
 	for index := range values {
-		shifted.SetBit(shifted, (index+1)*k.config.SumBits-1, 1)
-	}
-	shifted.Add(shifted, plaintext).Mod(shifted, k.n)
-	mask := big.NewInt(1<<k.config.SumBits - 1)
-	for index := range values {
-		values[index] = int32(new(big.Int).And(shifted, mask).Int64() - 1<<(k.config.SumBits-1))
-		shifted.Rsh(shifted, uint(k.config.SumBits))
+		shifted.QuoRem(shifted, radix, digit)
+		values[index] = int32(digit.Int64() - int64(k.config.TotalBound))
 	}
 	return values
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // testConfig has a short modulus to keep the tests fast, and a last residue that is partly used.
-var testConfig = Config{ModulusBits: 512, ValueCount: 50, SumBits: 22, HolderCount: 100, Threshold: 20}
+var testConfig = Config{ModulusBits: 512, ValueCount: 50, TotalBound: 340_000, HolderCount: 100, Threshold: 20}
 
 func generateTestKey(t testing.TB) (*PublicKey, []KeyShare) {
 	t.Helper()
@@ -47,9 +47,9 @@ func TestTotalsAreExactWithMissingHolders(t *testing.T) {
 		addValues(func(int) int32 { return random.Int32N(2001) - 1000 })
 	}
 	// The last contribution moves neighboring totals to both ends of their range.
-	limit := int32(1) << (testConfig.SumBits - 1)
+	limit := int32(testConfig.TotalBound)
 	addValues(func(index int) int32 {
-		return []int32{-limit, limit - 1, expected[index]}[index%3] - expected[index]
+		return []int32{-limit, limit, expected[index]}[index%3] - expected[index]
 	})
 
 	var shares []DecryptionShare

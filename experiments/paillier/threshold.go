@@ -13,6 +13,9 @@ type KeyShare struct {
 	value      *big.Int
 }
 
+// Size returns the number of bytes that the dealer sends to the holder.
+func (s KeyShare) Size() int { return (s.value.BitLen() + 7) / 8 }
+
 // DecryptionShare is one key holder's partial decryption of a [Sum].
 type DecryptionShare struct {
 	coordinate int64

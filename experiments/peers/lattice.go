@@ -1,0 +1,174 @@
+package main
+
+import (
+	"crypto/rand"
+	"errors"
+	"slices"
+
+	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/crypto/lattice/encrypt"
+	"blindcohort/internal/crypto/lattice/keyshare"
+	"blindcohort/internal/crypto/pedersen"
+	"blindcohort/internal/wire"
+)
+
+// latticeContender is the product's scheme, with all of its checks.
+type latticeContender struct {
+	*recorder
+	parameters *lattice.Parameters
+	publicKey  *encrypt.PublicKey
+	keyShares  map[int]*keyshare.KeyShare
+	sum        *lattice.Sum
+
+	// The uploads since the last checkBatch, and their meters' header hashes.
+	batch       [][]byte
+	batchHashes []pedersen.Digest
+
+	// The sums over all checked batches.
+	contributorCount int
+	hashSum          pedersen.Sum
+	countSum         []byte
+}
+
+func (c *latticeContender) setUpKeys(availableHolders []int) error {
+	p, context := c.parameters, wire.Digest{}
+	c.sum, c.countSum = p.NewSum(), make([]byte, p.CountsSize())
+	pieces, deals := make([][]byte, lattice.Threshold), make([]keyshare.Deal, lattice.Threshold)
+	for dealer := range deals {
+		var seed keyshare.Seed
+		rand.Read(seed[:])
+		stop := c.startTimer(dealTime)
+		pieces[dealer], deals[dealer] = keyshare.NewPiece(p, seed), keyshare.NewDeal(p, seed, context)
+		stop()
+		c.recordSize(dealSize, p.PieceSize()+p.DealCommitmentSize()+lattice.CommitteeSize*p.DealShareSize())
+	}
+
+	c.keyShares = map[int]*keyshare.KeyShare{}
+	for _, holder := range availableHolders {
+		var shares [][]byte
+		stop := c.startTimer(dealCheckTime)
+		for _, deal := range deals {
+			if err := keyshare.VerifyShare(p, context, deal.Commitment, holder, deal.Shares[holder]); err != nil {
+				return err
+			}
+			shares = append(shares, deal.Shares[holder])
+		}
+		stop()
+		stop = c.startTimer(receiveTime)
+		keyShare, err := keyshare.Combine(p, shares)
+		stop()
+		if err != nil {
+			return err
+		}
+		c.keyShares[holder] = keyShare
+	}
+
+	encodedKey, err := p.CombinePieces(pieces)
+	if err != nil {
+		return err
+	}
+	defer c.startTimer(prepareTime)()
+	c.publicKey, err = encrypt.ParsePublicKey(p, encodedKey)
+	return err
+}
+
+func (c *latticeContender) addNoise(contribution encrypt.Contribution) (*encrypt.Noised, error) {
+	defer c.startTimer(noiseTime)()
+	return encrypt.AddNoise(c.parameters, contribution)
+}
+
+// encrypt includes the header hash, which NewEphemeral computes; see separateHashTime.
+func (c *latticeContender) encrypt(p plaintext) ([]byte, error) {
+	ephemeral, hash := encrypt.NewEphemeral(c.parameters)
+	upload, err := ephemeral.Encrypt(c.parameters, c.publicKey, p.noised)
+	c.batch, c.batchHashes = append(c.batch, upload), append(c.batchHashes, hash)
+	return upload, err
+}
+
+func (c *latticeContender) add(upload []byte) error { return c.sum.Add(upload) }
+
+// checkBatch checks the header hashes as a shard does, and times each meter's hash by repeating it.
+func (c *latticeContender) checkBatch() error {
+	p := c.parameters
+	var expected pedersen.Sum
+	for index, upload := range c.batch {
+		stop := c.startTimer(hashTime)
+		p.HashHeaders(upload)
+		stop()
+		if err := p.AddCounts(c.countSum, p.Counts(upload)); err != nil {
+			return err
+		}
+		if err := c.hashSum.Add(c.batchHashes[index]); err != nil {
+			return err
+		}
+	}
+
+	defer c.startTimer(batchHashTime)()
+	for _, hash := range c.batchHashes {
+		if err := expected.Add(hash); err != nil {
+			return err
+		}
+	}
+	if p.HashHeaders(c.batch...) != expected.Digest() {
+		return errors.New("the hash of a batch's summed c1 differs from the sum of its header hashes")
+	}
+	c.contributorCount += len(c.batch)
+	c.batch, c.batchHashes = nil, nil
+	return nil
+}
+
+// separateHashTime replaces encryptTime, measured with the hash and without the noise, by the time
+// with the noise and without the hash, and records the meter's whole time.
+func (c *latticeContender) separateHashTime() {
+	measured, _ := c.getMean(encryptTime)
+	noise, _ := c.getMean(noiseTime)
+	hash, _ := c.getMean(hashTime)
+	c.recordValue(meterTime, measured+noise)
+	c.totals[encryptTime], c.counts[encryptTime] = measured+noise-hash, 1
+}
+
+// decryptTotals runs the gate for its cost and its canaries, but releases every slot: a sample of a
+// round is too small to pass, and the peers have no gate.
+func (c *latticeContender) decryptTotals(availableHolders []int) ([]int32, error) {
+	p, headerSum := c.parameters, c.sum.Header()
+	if err := c.runGate(headerSum, availableHolders); err != nil {
+		return nil, err
+	}
+	allSlots, shares := slices.Repeat([]bool{true}, slotCount), map[int][]byte{}
+	for _, holder := range availableHolders {
+		stop := c.startTimer(decryptTime)
+		share, err := c.keyShares[holder].ReleaseShare(headerSum, allSlots)
+		stop()
+		if err != nil {
+			return nil, err
+		}
+		shares[holder] = share
+	}
+	defer c.startTimer(combineTime)()
+	totals, err := p.DecodeTotals(c.sum, allSlots, shares)
+	return slices.Concat(totals...), err
+}
+
+func (c *latticeContender) runGate(headerSum []byte, availableHolders []int) error {
+	shares := map[int][]byte{}
+	for _, holder := range availableHolders {
+		share, err := c.keyShares[holder].GateShare(headerSum)
+		if err != nil {
+			return err
+		}
+		shares[holder] = share
+	}
+	for _, holder := range availableHolders {
+		stop := c.startTimer(sumCheckTime)
+		sumErr := c.parameters.VerifyHeaderSum(headerSum, c.contributorCount, c.hashSum.Digest(), c.countSum)
+		stop()
+		stop = c.startTimer(gateTime)
+		_, shareErr := c.keyShares[holder].GateShare(headerSum)
+		_, gateErr := keyshare.DecodeGate(c.parameters, headerSum, rosterSize, shares)
+		stop()
+		if err := errors.Join(sumErr, shareErr, gateErr); err != nil {
+			return err
+		}
+	}
+	return nil
+}

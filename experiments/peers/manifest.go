@@ -1,0 +1,106 @@
+package main
+
+import (
+	"fmt"
+
+	"blindcohort/internal/crypto/pedersen"
+	"blindcohort/internal/identity"
+	"blindcohort/internal/learning/recipe"
+	"blindcohort/internal/policy"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/wire"
+)
+
+const (
+	rangeCount = (rosterSize-1)/protocol.TargetRangeSize + 1
+	rangeSize  = rosterSize / rangeCount
+	voteCount  = rangeCount * policy.AttestationQuorum
+)
+
+// manifestFixture has the signed records of one range of a full round, and as many verifiers' votes
+// as a key holder checks. Verifying them costs the same whatever the ciphertexts are.
+type manifestFixture struct {
+	round *protocol.Round
+	// content is range 0. The votes sign its CertificateDigest in place of a summary.
+	content   protocol.Range
+	votes     []protocol.Vote
+	voteRoles []policy.Role
+}
+
+func newRound(authority *identity.Signer) (*protocol.Round, error) {
+	const roundCount = 32
+	trainingRecipe, err := recipe.New(slotCount, roundCount, 0)
+	if err != nil {
+		return nil, err
+	}
+	plan, err := policy.Plan(policy.Request{
+		MinRosterSize: rosterSize, MaxRosterSize: rosterSize, EligibleFraction: 1,
+		Recipe: trainingRecipe, ReceiptKey: authority.PublicKey(), Sequence: 1,
+	})
+	if err != nil {
+		return nil, err
+	}
+	return protocol.NewRound(protocol.NewRoundID(plan.Sequence, 1), &policy.Task{Policy: plan}, authority.PublicKey())
+}
+
+func newManifestFixture() (*manifestFixture, error) {
+	authority := identity.NewSigner(policy.NewSeed())
+	round, err := newRound(authority)
+	if err != nil {
+		return nil, err
+	}
+	parameters, err := round.DeriveHeaderParameters()
+	if err != nil {
+		return nil, err
+	}
+	f := &manifestFixture{round: round, content: protocol.Range{RangeCount: rangeCount}}
+	headerHash := pedersen.Hash(&[pedersen.Length]pedersen.Coefficient{{Low: 1}})
+	for meterID := identity.MeterID(1); len(f.content.Entries) < rangeSize; meterID++ {
+		if protocol.AssignPartition(meterID, rangeCount) != 0 {
+			continue
+		}
+		keys := identity.NewMeterKeys(policy.NewSeed())
+		credential := identity.Credential{MeterID: meterID, SigningKey: keys.Signer.PublicKey(), VRFKey: keys.VRF.PublicKey(), Eligible: true}
+		credential.Signature = authority.Sign(credential.Digest())
+		record := &protocol.Record{MeterID: meterID, HeaderHash: headerHash, Counts: make([]byte, parameters.CountsSize())}
+		record.Signature = keys.Signer.Sign(round.HashRecord(f.content.CertificateDigest, record))
+		f.content.Entries = append(f.content.Entries, protocol.RosterEntry{Credential: credential, Record: record})
+		if len(f.votes) < voteCount {
+			f.addVoteIfDrawn(keys, credential)
+		}
+	}
+	if len(f.votes) < voteCount {
+		return nil, fmt.Errorf("sortition drew %d verifiers among %d meters, expected %d", len(f.votes), rangeSize, voteCount)
+	}
+	return f, nil
+}
+
+func (f *manifestFixture) addVoteIfDrawn(keys *identity.MeterKeys, credential identity.Credential) {
+	plan := &f.round.Task.Policy
+	if role := plan.DrawRole(keys.VRF.Evaluate(plan.SortitionInput(f.round.ID.Number()))); role.Kind == policy.RoleVerifier {
+		f.votes = append(f.votes, f.round.NewVote(keys, credential, f.content.CertificateDigest))
+		f.voteRoles = append(f.voteRoles, role)
+	}
+}
+
+// verify does the work of one range verifier, from the encoded range, and of one key holder.
+func (f *manifestFixture) verify(r *recorder) error {
+	encoded := wire.Marshal(&f.content)
+	stop := r.startTimer(rangeTime)
+	var content protocol.Range
+	if err := wire.Unmarshal(encoded, &content); err != nil {
+		return err
+	}
+	if _, err := f.round.VerifyRange(0, &content); err != nil {
+		return err
+	}
+	stop()
+
+	defer r.startTimer(voteCheckTime)()
+	for index := range f.votes {
+		if err := f.round.VerifyVote(&f.votes[index], f.voteRoles[index], content.CertificateDigest); err != nil {
+			return err
+		}
+	}
+	return nil
+}
