@@ -7,6 +7,7 @@
 package policy
 
 import (
+	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/identity"
 	"blindcohort/internal/learning/recipe"
 	"blindcohort/internal/privacy"
@@ -79,3 +80,17 @@ func (p *Policy) ParticipationCost() float64 { return privacy.ParticipationCost(
 
 // Budget returns the zCDP rho that a meter may spend in the budget epoch.
 func (p *Policy) Budget() float64 { return privacy.Rho(p.Epsilon, p.Delta) }
+
+// LatticeSpec returns the input of [lattice.Derive] for a round with the given roster size.
+func (p *Policy) LatticeSpec(rosterSize int) lattice.Spec {
+	return lattice.Spec{
+		Seed:              p.Seed,
+		SlotCount:         p.Recipe.SlotCount,
+		Dimension:         p.Recipe.Dimension(),
+		MaxRosterSize:     p.MaxRosterSize,
+		RosterSize:        rosterSize,
+		StolenKeyBound:    p.StolenKeyBound,
+		NoiseMultiplier:   p.NoiseMultiplier,
+		MinUploadFraction: p.MinUploadFraction,
+	}
+}

@@ -1,10 +1,9 @@
 package policy
 
 import (
+	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/policy/binomial"
 )
-
-const committeeSize, threshold = 100, 20
 
 // MaxCaptureProbability is the highest [Policy.CaptureProbability] of a valid policy: 2^-20.
 const MaxCaptureProbability = 1.0 / (1 << 20)
@@ -13,7 +12,7 @@ const MaxCaptureProbability = 1.0 / (1 << 20)
 // enough key-holder tickets to decrypt or enough tickets of one range to attest to forged records.
 // It assumes that every stolen key is eligible and that the server seats every stolen ticket.
 func (p *Policy) CaptureProbability() float64 {
-	committee := binomial.AtLeast(threshold, p.StolenKeyBound, p.drawProbability(ExpectedKeyHolderCount))
+	committee := binomial.AtLeast(lattice.Threshold, p.StolenKeyBound, p.drawProbability(ExpectedKeyHolderCount))
 	oneRange := binomial.AtLeast(AttestationQuorum, p.StolenKeyBound, p.drawProbability(ExpectedVerifierCount))
 	return min(1, (committee+float64(p.RangeLimit())*oneRange)*float64(p.MaxRound))
 }
@@ -21,7 +20,7 @@ func (p *Policy) CaptureProbability() float64 {
 // TicketShortfallProbability returns the probability that a roster has too few key-holder tickets
 // for a committee, if each of its meters is eligible with probability eligibleFraction.
 func (p *Policy) TicketShortfallProbability(rosterSize int, eligibleFraction float64) float64 {
-	return binomial.Below(committeeSize, rosterSize, eligibleFraction*p.drawProbability(ExpectedKeyHolderCount))
+	return binomial.Below(lattice.CommitteeSize, rosterSize, eligibleFraction*p.drawProbability(ExpectedKeyHolderCount))
 }
 
 // AttestationShortfallProbability returns the probability that one range has fewer than
@@ -34,7 +33,7 @@ func (p *Policy) AttestationShortfallProbability(rosterSize int, eligibleFractio
 // QuorumLossProbability returns the probability that fewer than quorum key holders remain, if each
 // is lost independently with probability dropoutFraction.
 func QuorumLossProbability(quorum int, dropoutFraction float64) float64 {
-	return binomial.AtLeast(committeeSize-quorum+1, committeeSize, dropoutFraction)
+	return binomial.AtLeast(lattice.CommitteeSize-quorum+1, lattice.CommitteeSize, dropoutFraction)
 }
 
 // drawProbability returns the probability that an eligible meter draws a role with the given mean

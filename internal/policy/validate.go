@@ -6,6 +6,7 @@ import (
 	"math"
 	"sort"
 
+	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/privacy"
 )
 
@@ -27,7 +28,7 @@ func (p *Policy) Validate() error {
 	if err := p.Recipe.Validate(); err != nil {
 		return err
 	}
-	for _, check := range []func() error{p.checkRanges, p.checkBudget, p.checkStolenKeyBound} {
+	for _, check := range []func() error{p.checkRanges, p.checkBudget, p.checkStolenKeyBound, p.checkEncryption} {
 		if err := check(); err != nil {
 			return err
 		}
@@ -94,4 +95,23 @@ func (p *Policy) findStolenKeyBound(limit int) int {
 		candidate.StolenKeyBound = bound + 1
 		return !candidate.hasHonestContributors() || candidate.CaptureProbability() > MaxCaptureProbability
 	})
+}
+
+// checkEncryption derives the encryption parameters at both roster bounds. The noise per meter is
+// highest at the lower bound, and the sums are widest at the upper.
+func (p *Policy) checkEncryption() error {
+	for _, rosterSize := range []int{p.MinRosterSize, p.MaxRosterSize} {
+		parameters, err := lattice.Derive(p.LatticeSpec(rosterSize))
+		if err != nil {
+			return fmt.Errorf("no secure encryption parameters for a roster of %d (lower max_roster_size %d, "+
+				"noise_multiplier %v or the model size): %w", rosterSize, p.MaxRosterSize, p.NoiseMultiplier, err)
+		}
+		// A home's data reaches two slots: its own, and the one that it has in the adjacent input.
+		gap := privacy.SumGap(parameters.NoiseSigma(), rosterSize, 2*(p.Recipe.Dimension()+1))
+		if gap > privacy.SumGapAllowance {
+			return fmt.Errorf("noise of sigma %v per meter costs an extra rho of %g in a roster of %d, above the allowance %g",
+				parameters.NoiseSigma(), gap, rosterSize, privacy.SumGapAllowance)
+		}
+	}
+	return nil
 }
