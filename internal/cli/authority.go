@@ -29,7 +29,7 @@ network, never on a server, and back up its directory after every change.`,
 		Example: `  blindcohort authority init
   blindcohort authority enroll meters.csv --output credentials.csv
   blindcohort authority server shard-0-a
-  blindcohort plan --fleet 300000 --online 40000 --output policy.toml
+  blindcohort plan --fleet-size 300000 --online-count 40000 --output policy.toml
   blindcohort authority task policy.toml`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },

@@ -15,6 +15,7 @@ import (
 // commandConstructors lists the top-level commands.
 var commandConstructors = []func() *cobra.Command{
 	newAuthorityCommand,
+	newPlanCommand,
 	newReadingsCommand,
 }
 

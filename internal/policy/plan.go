@@ -52,7 +52,7 @@ type Request struct {
 // Plan derives a valid policy, or returns an error that explains why the request is unsafe or
 // impossible and what to change.
 func Plan(request Request) (Policy, error) {
-	if err := request.checkFleet(); err != nil {
+	if err := request.CheckEligibleCount(); err != nil {
 		return Policy{}, err
 	}
 	p := Policy{
@@ -82,8 +82,8 @@ func Plan(request Request) (Policy, error) {
 	return p, nil
 }
 
-// checkFleet verifies that a minimum roster has enough eligible meters for sortition.
-func (r *Request) checkFleet() error {
+// CheckEligibleCount verifies that a minimum roster has enough eligible meters for sortition.
+func (r *Request) CheckEligibleCount() error {
 	if !(r.EligibleFraction > 0 && r.EligibleFraction <= 1) {
 		return fmt.Errorf("eligible_fraction is %v, expected a value above 0 and at most 1", r.EligibleFraction)
 	}

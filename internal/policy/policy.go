@@ -17,12 +17,12 @@ import (
 // Policy holds the parameters of one training task.
 type Policy struct {
 	// Sequence rises with every policy that the authority signs.
-	Sequence uint32 `json:"sequence"`
+	Sequence uint32 `json:"sequence,omitzero"`
 	// BudgetEpoch names the privacy budget. A meter keeps the rho that it spent per epoch, so only
 	// a higher epoch resets a budget.
-	BudgetEpoch uint32 `json:"budget_epoch"`
+	BudgetEpoch uint32 `json:"budget_epoch,omitzero"`
 	// Seed is public and random. Sortition and the public polynomials derive from it.
-	Seed   [32]byte      `json:"seed"`
+	Seed   [32]byte      `json:"seed,omitzero"`
 	Recipe recipe.Recipe `json:"recipe"`
 
 	// Epsilon and Delta bound what all tasks of the budget epoch together disclose about one home.
@@ -47,7 +47,7 @@ type Policy struct {
 	MaxRound uint32 `json:"max_round"`
 
 	// ReceiptKey verifies the servers' receipts.
-	ReceiptKey identity.PublicKey `json:"receipt_key"`
+	ReceiptKey identity.PublicKey `json:"receipt_key,omitzero"`
 }
 
 const policyVersion = 1

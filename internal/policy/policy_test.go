@@ -102,20 +102,21 @@ func TestPlanExplainsTheRemedy(t *testing.T) {
 func TestValidateRefusesUnsafePolicies(t *testing.T) {
 	valid := newPolicy(t, 28_000)
 	for expected, modify := range map[string]func(*Policy){
-		"epsilon is +Inf":            func(p *Policy) { p.Epsilon = math.Inf(1) },
-		"delta is 0.5":               func(p *Policy) { p.Delta = 0.5 },
-		"noise_multiplier is NaN":    func(p *Policy) { p.NoiseMultiplier = math.NaN() },
-		"noise_multiplier is -16":    func(p *Policy) { p.NoiseMultiplier = -16 },
-		"noise_multiplier 0 is too":  func(p *Policy) { p.NoiseMultiplier = 0 },
-		"raise it to 15.":            func(p *Policy) { p.NoiseMultiplier -= 0.001 },
-		"for max_participations 33":  func(p *Policy) { p.MaxParticipations++ },
-		"min_upload_fraction is 1.5": func(p *Policy) { p.MinUploadFraction = 1.5 },
-		"min_roster_size is 100":     func(p *Policy) { p.MinRosterSize = 100 },
-		"min_eligible_count is 203":  func(p *Policy) { p.MinEligibleCount = 203 },
-		"stolen_key_bound is -1":     func(p *Policy) { p.StolenKeyBound = -1 },
-		"max_round is 0":             func(p *Policy) { p.MaxRound = 0 },
-		"raise min_eligible_count":   func(p *Policy) { p.MinEligibleCount = 5_000 },
-		"max_round 4294967295":       func(p *Policy) { p.MaxRound = math.MaxUint32 },
+		"epsilon is +Inf":                 func(p *Policy) { p.Epsilon = math.Inf(1) },
+		"delta is 0.5":                    func(p *Policy) { p.Delta = 0.5 },
+		"noise_multiplier is NaN":         func(p *Policy) { p.NoiseMultiplier = math.NaN() },
+		"noise_multiplier is -16":         func(p *Policy) { p.NoiseMultiplier = -16 },
+		"noise_multiplier 0 is too":       func(p *Policy) { p.NoiseMultiplier = 0 },
+		"raise it to 15.":                 func(p *Policy) { p.NoiseMultiplier -= 0.001 },
+		"for max_participations 33":       func(p *Policy) { p.MaxParticipations++ },
+		"min_upload_fraction is 1.5":      func(p *Policy) { p.MinUploadFraction = 1.5 },
+		"min_roster_size is 100":          func(p *Policy) { p.MinRosterSize = 100 },
+		"min_eligible_count is 203":       func(p *Policy) { p.MinEligibleCount = 203 },
+		"stolen_key_bound is -1":          func(p *Policy) { p.StolenKeyBound = -1 },
+		"no secure encryption parameters": func(p *Policy) { p.MaxRosterSize, p.Recipe.SlotCount = 4_000_000, 64 },
+		"max_round is 0":                  func(p *Policy) { p.MaxRound = 0 },
+		"raise min_eligible_count":        func(p *Policy) { p.MinEligibleCount = 5_000 },
+		"max_round 4294967295":            func(p *Policy) { p.MaxRound = math.MaxUint32 },
 	} {
 		p := valid
 		modify(&p)

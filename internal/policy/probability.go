@@ -30,10 +30,10 @@ func (p *Policy) AttestationShortfallProbability(rosterSize int, eligibleFractio
 	return binomial.Below(AttestationQuorum, rosterSize, availableFraction*p.drawProbability(ExpectedVerifierCount))
 }
 
-// QuorumLossProbability returns the probability that fewer than quorum key holders remain, if each
+// QuorumLossProbability returns the probability that fewer than Quorum key holders remain, if each
 // is lost independently with probability dropoutFraction.
-func QuorumLossProbability(quorum int, dropoutFraction float64) float64 {
-	return binomial.AtLeast(lattice.CommitteeSize-quorum+1, lattice.CommitteeSize, dropoutFraction)
+func QuorumLossProbability(dropoutFraction float64) float64 {
+	return binomial.AtLeast(lattice.CommitteeSize-Quorum+1, lattice.CommitteeSize, dropoutFraction)
 }
 
 // drawProbability returns the probability that an eligible meter draws a role with the given mean

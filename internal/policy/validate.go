@@ -10,14 +10,15 @@ import (
 	"blindcohort/internal/privacy"
 )
 
+// ParticipationLimit is the highest MaxParticipations of a valid policy.
+const ParticipationLimit = 100_000
+
 // The limits beyond which a value is a mistake whatever the other values are.
 const (
 	minEpsilon, maxEpsilon = 0.01, 100
 	minDelta, maxDelta     = 1e-30, 1e-3
-	maxParticipations      = 100_000
 	maxNoiseMultiplier     = 1e6
 	minUploadFraction      = 0.01
-	maxRosterSize          = 1 << 24
 	// minEligibleCount leaves room for the key holders and for the verifiers of one range.
 	minEligibleCount = ExpectedKeyHolderCount + ExpectedVerifierCount
 )
@@ -38,21 +39,21 @@ func (p *Policy) Validate() error {
 
 func (p *Policy) checkRanges() error {
 	return cmp.Or(
-		checkRange("epsilon", p.Epsilon, minEpsilon, maxEpsilon),
-		checkRange("delta", p.Delta, minDelta, maxDelta),
-		checkRange("max_participations", p.MaxParticipations, 1, maxParticipations),
-		checkRange("noise_multiplier", p.NoiseMultiplier, 0, maxNoiseMultiplier),
-		checkRange("min_upload_fraction", p.MinUploadFraction, minUploadFraction, 1),
-		checkRange("min_roster_size", p.MinRosterSize, minEligibleCount, maxRosterSize),
-		checkRange("max_roster_size", p.MaxRosterSize, p.MinRosterSize, maxRosterSize),
-		checkRange("min_eligible_count", p.MinEligibleCount, minEligibleCount, p.MinRosterSize),
-		checkRange("stolen_key_bound", p.StolenKeyBound, 0, maxRosterSize),
-		checkRange("max_round", p.MaxRound, 1, math.MaxUint32),
+		CheckRange("epsilon", p.Epsilon, minEpsilon, maxEpsilon),
+		CheckRange("delta", p.Delta, minDelta, maxDelta),
+		CheckRange("max_participations", p.MaxParticipations, 1, ParticipationLimit),
+		CheckRange("noise_multiplier", p.NoiseMultiplier, 0, maxNoiseMultiplier),
+		CheckRange("min_upload_fraction", p.MinUploadFraction, minUploadFraction, 1),
+		CheckRange("min_roster_size", p.MinRosterSize, minEligibleCount, lattice.RosterSizeLimit),
+		CheckRange("max_roster_size", p.MaxRosterSize, p.MinRosterSize, lattice.RosterSizeLimit),
+		CheckRange("min_eligible_count", p.MinEligibleCount, minEligibleCount, p.MinRosterSize),
+		CheckRange("stolen_key_bound", p.StolenKeyBound, 0, lattice.RosterSizeLimit),
+		CheckRange("max_round", p.MaxRound, 1, math.MaxUint32),
 	)
 }
 
-// checkRange returns an error unless value is in [low, high]. It rejects NaN.
-func checkRange[T cmp.Ordered](name string, value, low, high T) error {
+// CheckRange returns an error unless value is in [low, high]. It rejects NaN.
+func CheckRange[T cmp.Ordered](name string, value, low, high T) error {
 	if value >= low && value <= high {
 		return nil
 	}
@@ -103,8 +104,8 @@ func (p *Policy) checkEncryption() error {
 	for _, rosterSize := range []int{p.MinRosterSize, p.MaxRosterSize} {
 		parameters, err := lattice.Derive(p.LatticeSpec(rosterSize))
 		if err != nil {
-			return fmt.Errorf("no secure encryption parameters for a roster of %d (lower max_roster_size %d, "+
-				"noise_multiplier %v or the model size): %w", rosterSize, p.MaxRosterSize, p.NoiseMultiplier, err)
+			return fmt.Errorf("no secure encryption parameters for a roster of %d: %w; lower max_roster_size, slot_count, "+
+				"the model size or the noise", rosterSize, err)
 		}
 		// A home's data reaches two slots: its own, and the one that it has in the adjacent input.
 		gap := privacy.SumGap(parameters.NoiseSigma(), rosterSize, 2*(p.Recipe.Dimension()+1))

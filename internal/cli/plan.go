@@ -1,0 +1,144 @@
+package cli
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/policy"
+	"blindcohort/internal/policy/sizing"
+)
+
+func newPlanCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "plan --fleet-size N --online-count N",
+		Short: "Size a deployment and write a safe task policy",
+		Long: `Derives a task policy from fleet figures and a privacy budget. Prints the noise, the release
+threshold, the committee's failure probabilities, the bytes per meter and the servers needed.
+Refuses an unsafe or impossible choice, and says what to change.`,
+		Example: `  blindcohort plan --fleet-size 300000 --online-count 40000
+  blindcohort plan --fleet-size 300000 --online-count 40000 --eligible-fraction 0.5 --epsilon 2 -o policy.toml`,
+		Args: cobra.NoArgs,
+	}
+	var request sizing.Request
+	flags := command.Flags()
+	flags.SortFlags = false
+	addPlanFlags(flags, &request)
+	stolenKeyBound := flags.Int("stolen-key-bound", 0, "meters that may collude with breached servers (default: up to 1% of the smallest roster)")
+	outputPath := flags.StringP("output", "o", "", "the policy file to create")
+	printJSON := flags.Bool("json", false, "print the report as JSON")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if err := checkPlanFlags(flags); err != nil {
+			return err
+		}
+		if flags.Changed("stolen-key-bound") {
+			request.Policy.StolenKeyBound = stolenKeyBound
+		}
+		report, err := sizing.Size(request)
+		if err != nil {
+			return err
+		}
+		if *outputPath != "" {
+			if err := writePlannedPolicy(*outputPath, &report.Policy); err != nil {
+				return err
+			}
+		}
+		if *printJSON {
+			encoder := json.NewEncoder(command.OutOrStdout())
+			encoder.SetIndent("", "  ")
+			return encoder.Encode(report)
+		}
+		printPlanReport(command.OutOrStdout(), report, *outputPath)
+		return nil
+	}
+	return command
+}
+
+func addPlanFlags(flags *pflag.FlagSet, request *sizing.Request) {
+	overrides := &request.Policy
+	flags.IntVar(&request.FleetSize, "fleet-size", 0, "enrolled meters (required)")
+	flags.IntVar(&request.OnlineCount, "online-count", 0, "meters online in a round (required)")
+	flags.Float64Var(&overrides.EligibleFraction, "eligible-fraction", 1, "fraction of meters enrolled as eligible for the committee")
+	flags.Float64Var(&request.DropoutFraction, "dropout-fraction", 0.2, "fraction of meters assumed lost during a round")
+	flags.Float64Var(&overrides.Epsilon, "epsilon", policy.DefaultEpsilon, "each home's privacy budget")
+	flags.Float64Var(&overrides.Delta, "delta", policy.DefaultDelta, "the privacy budget's delta")
+	flags.IntVar(&overrides.MaxParticipations, "max-participations", policy.DefaultMaxParticipations, "uploads that the budget pays for")
+	flags.Float64Var(&overrides.MinUploadFraction, "min-upload-fraction", policy.DefaultMinUploadFraction, "fraction of a roster that must upload")
+	flags.IntVar(&request.SlotCount, "slot-count", sizing.DefaultSlotCount, "group models")
+	flags.IntVar(&request.RoundCount, "round-count", 0, fmt.Sprintf("training rounds (default: %d, if the budgets last)", sizing.DefaultRoundCount))
+	flags.IntVar(&request.ParameterCount, "parameter-count", 0, "parameters per model (default: the standard model)")
+	flags.IntVar(&overrides.MinRosterSize, "min-roster-size", 0, "fewest meters in a round (default: 80% of those with budget in the last round)")
+	flags.IntVar(&overrides.MaxRosterSize, "max-roster-size", 0, "most meters in a round (default: 150% of those online)")
+	flags.Uint32Var(&overrides.MaxRound, "max-round", 0, fmt.Sprintf("highest round number (default: %d times the training rounds)", policy.DefaultRoundFactor))
+	flags.DurationVar(&request.UploadWindow, "upload-window", sizing.DefaultUploadWindow, "time for the shards to accept the largest roster")
+}
+
+// checkPlanFlags requires the fleet figures, and refuses a zero that would silently select a default.
+func checkPlanFlags(flags *pflag.FlagSet) (err error) {
+	if !flags.Changed("fleet-size") || !flags.Changed("online-count") {
+		return errors.New("--fleet-size and --online-count are required")
+	}
+	flags.Visit(func(flag *pflag.Flag) {
+		isZero := slices.Contains([]string{"0", "-0", "0s"}, flag.Value.String())
+		if isZero && !slices.Contains([]string{"dropout-fraction", "stolen-key-bound", "output"}, flag.Name) {
+			err = fmt.Errorf("--%s is 0, expected a positive value", flag.Name)
+		}
+	})
+	return err
+}
+
+func writePlannedPolicy(path string, p *policy.Policy) error {
+	content, err := p.FormatFile()
+	if err != nil {
+		return err
+	}
+	if err := checkNewOutputPath(path); err != nil {
+		return err
+	}
+	return os.WriteFile(path, content, 0o644)
+}
+
+func printPlanReport(output io.Writer, report *sizing.Report, policyPath string) {
+	p, noise, committee, traffic := &report.Policy, report.Noise, report.Committee, report.BytesPerMeter
+	printRow := func(label, format string, arguments ...any) {
+		fmt.Fprintf(output, "  %-19s %s\n", label, fmt.Sprintf(format, arguments...))
+	}
+	kilobytes := func(size int) int { return (size + 500) / 1000 }
+
+	fmt.Fprintln(output, "Training")
+	printRow("models", "%d of %d parameters, over %d rounds", p.Recipe.SlotCount, p.Recipe.ParameterCount(), p.Recipe.RoundCount)
+	printRow("roster", "%d to %d meters, of which %.4g%% must upload", p.MinRosterSize, p.MaxRosterSize, 100*p.MinUploadFraction)
+	printRow("last round", "%d of %d online meters still have budget", report.LastRosterSize, report.OnlineCount)
+	fmt.Fprintln(output, "Privacy")
+	printRow("budget per home", "epsilon %v at delta %v, for %d participations", p.Epsilon, p.Delta, p.MaxParticipations)
+	printRow("noise multiplier", "%.2f guaranteed, %.2f when every meter uploads", p.NoiseMultiplier, noise.TotalSigma)
+	printRow("noise per meter", "sigma %.2f at clip norm %d", noise.MeterSigma, noise.ClipNorm)
+	printRow("release threshold", "a noised count of %.0f: groups under %d are refused, groups from %d are released",
+		noise.ReleaseThreshold, lattice.MinGroupSize, noise.ReliableGroupSize)
+	fmt.Fprintln(output, "Committee failure probabilities")
+	printRow("capture", "%.2g in %d rounds, by %d stolen keys (limit %.2g)",
+		committee.CaptureProbability, p.MaxRound, p.StolenKeyBound, policy.MaxCaptureProbability)
+	printRow("too few tickets", "%.2g per round, in the smallest roster", committee.TicketShortfallProbability)
+	printRow("quorum lost", "%.2g per round, if %.4g%% of meters drop out", committee.QuorumLossProbability, 100*committee.DropoutFraction)
+	printRow("too few verifiers", "%.2g per range and round, at the same dropout", committee.AttestationShortfallProbability)
+	fmt.Fprintln(output, "Resources")
+	printRow("bytes per meter", "%d KB per round: ciphertext %d, public key %d, certificate %d, models %d, overhead %d",
+		kilobytes(traffic.Total), kilobytes(traffic.Ciphertext), kilobytes(traffic.PublicKey),
+		kilobytes(traffic.Certificate), kilobytes(traffic.Models), kilobytes(traffic.Overhead))
+	printRow("shards", "%d", report.ShardCount)
+	printRow("servers", "%d: %d replicas of each shard and of the coordinator", report.ServerCount, sizing.ReplicaCount)
+
+	for _, warning := range report.Warnings {
+		fmt.Fprintf(output, "Warning: %s.\n", warning)
+	}
+	if policyPath != "" {
+		fmt.Fprintf(output, "Wrote %s. Sign it with `blindcohort authority task`.\n", policyPath)
+	}
+}

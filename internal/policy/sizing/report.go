@@ -1,0 +1,158 @@
+package sizing
+
+import (
+	"fmt"
+	"math"
+
+	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/learning/models"
+	"blindcohort/internal/policy"
+)
+
+// The assumptions about servers and messages.
+const (
+	// ShardUploadsPerSecond is the sustained rate of one shard of ReplicaCount replicas.
+	ShardUploadsPerSecond = 1_500
+	// ShardMeterLimit is the most meters per round that one shard should serve.
+	ShardMeterLimit = 60_000
+	// ReplicaCount is the number of servers in a shard, and in the coordinator.
+	ReplicaCount = 3
+
+	certificateBytes = 17_000 // a round certificate with a quorum of votes
+	overheadBytes    = 7_000  // TLS, HTTP, the task, the check-in, the record and the receipt
+
+	// warningProbability is the chance of a stalled round from which a report warns.
+	warningProbability = 0.05
+)
+
+// Report holds a policy and its estimates. Unless stated, they are for a roster of all online meters.
+type Report struct {
+	Policy         policy.Policy `json:"policy"`
+	FleetSize      int           `json:"fleet_size"`
+	OnlineCount    int           `json:"online_count"`
+	LastRosterSize int           `json:"last_roster_size"` // online meters with budget in the last round
+	Noise          Noise         `json:"noise"`
+	Committee      Committee     `json:"committee"`
+	BytesPerMeter  Traffic       `json:"bytes_per_meter"`
+	ShardCount     int           `json:"shard_count"`  // for the largest roster
+	ServerCount    int           `json:"server_count"` // the shards' and the coordinator's replicas
+	Warnings       []string      `json:"warnings"`
+}
+
+// Noise describes the noise on a slot's total when the whole roster uploads.
+type Noise struct {
+	ClipNorm   int     `json:"clip_norm"`
+	MeterSigma float64 `json:"meter_sigma"` // what one meter adds to each integer
+	// TotalSigma is in clip norms. It is also the standard deviation of a noised count, in meters.
+	TotalSigma float64 `json:"total_sigma"`
+	// ReleaseThreshold is the noised count that a group needs.
+	ReleaseThreshold float64 `json:"release_threshold"`
+	// ReliableGroupSize is the true size from which a refusal is as unlikely as a release under 200.
+	ReliableGroupSize int `json:"reliable_group_size"`
+}
+
+// Committee holds the probabilities that sortition fails. All but the first are per round, for the
+// smallest roster, and cost only that round.
+type Committee struct {
+	CaptureProbability              float64 `json:"capture_probability"` // over the whole task
+	TicketShortfallProbability      float64 `json:"ticket_shortfall_probability"`
+	DropoutFraction                 float64 `json:"dropout_fraction"`
+	QuorumLossProbability           float64 `json:"quorum_loss_probability"`
+	AttestationShortfallProbability float64 `json:"attestation_shortfall_probability"` // per range
+}
+
+// Traffic is the bytes that a meter without a committee duty moves in one round.
+type Traffic struct {
+	Ciphertext  int `json:"ciphertext"`
+	PublicKey   int `json:"public_key"`
+	Certificate int `json:"certificate"`
+	Models      int `json:"models"`
+	Overhead    int `json:"overhead"`
+	Total       int `json:"total"`
+}
+
+func newReport(request *Request, p policy.Policy) (*Report, error) {
+	rosterSize := min(request.OnlineCount, p.MaxRosterSize)
+	parameters, err := lattice.Derive(p.LatticeSpec(rosterSize))
+	if err != nil {
+		return nil, fmt.Errorf("encryption parameters for a roster of %d: %w", rosterSize, err)
+	}
+	shardCapacity := min(ShardMeterLimit, ShardUploadsPerSecond*request.UploadWindow.Seconds())
+	shardCount := int(math.Ceil(float64(p.MaxRosterSize) / shardCapacity))
+	report := &Report{
+		Policy:         p,
+		FleetSize:      request.FleetSize,
+		OnlineCount:    request.OnlineCount,
+		LastRosterSize: request.estimateLastRosterSize(),
+		Noise:          estimateNoise(parameters, rosterSize),
+		Committee:      estimateCommittee(&p, request.Policy.EligibleFraction, request.DropoutFraction),
+		BytesPerMeter:  estimateTraffic(&p, parameters),
+		ShardCount:     shardCount,
+		ServerCount:    (shardCount + 1) * ReplicaCount,
+	}
+	if threshold := report.Noise.ReleaseThreshold; threshold > float64(rosterSize) {
+		return nil, fmt.Errorf("the release threshold %.0f is above the roster of %d meters, so every group would be refused: "+
+			"raise epsilon %v, lower max_participations %d, or have more meters online", threshold, rosterSize, p.Epsilon, p.MaxParticipations)
+	}
+	report.Warnings = report.listWarnings()
+	return report, nil
+}
+
+func estimateNoise(parameters *lattice.Parameters, rosterSize int) Noise {
+	threshold := parameters.ReleaseThreshold(rosterSize)
+	return Noise{
+		ClipNorm:          parameters.ClipNorm(),
+		MeterSigma:        parameters.NoiseSigma(),
+		TotalSigma:        parameters.NoiseSigma() * math.Sqrt(float64(rosterSize)) / float64(parameters.ClipNorm()),
+		ReleaseThreshold:  threshold,
+		ReliableGroupSize: int(math.Ceil(2*threshold - lattice.MinGroupSize)),
+	}
+}
+
+func estimateCommittee(p *policy.Policy, eligibleFraction, dropoutFraction float64) Committee {
+	return Committee{
+		CaptureProbability:              p.CaptureProbability(),
+		TicketShortfallProbability:      p.TicketShortfallProbability(p.MinRosterSize, eligibleFraction),
+		DropoutFraction:                 dropoutFraction,
+		QuorumLossProbability:           policy.QuorumLossProbability(dropoutFraction),
+		AttestationShortfallProbability: p.AttestationShortfallProbability(p.MinRosterSize, eligibleFraction, dropoutFraction),
+	}
+}
+
+func estimateTraffic(p *policy.Policy, parameters *lattice.Parameters) Traffic {
+	traffic := Traffic{
+		Ciphertext:  parameters.CiphertextSize(),
+		PublicKey:   parameters.PublicKeySize(),
+		Certificate: certificateBytes,
+		Models:      models.EncodedSize(p.Recipe),
+		Overhead:    overheadBytes,
+	}
+	traffic.Total = traffic.Ciphertext + traffic.PublicKey + traffic.Certificate + traffic.Models + traffic.Overhead
+	return traffic
+}
+
+// listWarnings names the choices that are safe for privacy but likely to disappoint.
+func (r *Report) listWarnings() []string {
+	p, warnings := &r.Policy, []string{}
+	warnf := func(format string, arguments ...any) { warnings = append(warnings, fmt.Sprintf(format, arguments...)) }
+	if r.LastRosterSize < p.MinRosterSize {
+		warnf("only %d online meters still have budget in round %d, fewer than min_roster_size %d, so training ends early: "+
+			"lower round_count or min_roster_size", r.LastRosterSize, p.Recipe.RoundCount, p.MinRosterSize)
+	}
+	if int64(p.MaxRound) < int64(p.Recipe.RoundCount) {
+		warnf("max_round %d ends the task before round_count %d: raise it", p.MaxRound, p.Recipe.RoundCount)
+	}
+	if groupSize := p.MinRosterSize / p.Recipe.SlotCount; groupSize < r.Noise.ReliableGroupSize {
+		warnf("an average group of the smallest roster has %d meters, and groups under %d may be refused: "+
+			"lower slot_count, or raise epsilon or min_roster_size", groupSize, r.Noise.ReliableGroupSize)
+	}
+	if 1-r.Committee.DropoutFraction < p.MinUploadFraction {
+		warnf("at dropout_fraction %v fewer meters upload than min_upload_fraction %v requires: lower the latter",
+			r.Committee.DropoutFraction, p.MinUploadFraction)
+	}
+	if r.Committee.QuorumLossProbability > warningProbability {
+		warnf("at dropout_fraction %v a round loses its quorum of key holders with probability %.2g: "+
+			"make only better connected meters eligible", r.Committee.DropoutFraction, r.Committee.QuorumLossProbability)
+	}
+	return warnings
+}

@@ -1,0 +1,111 @@
+package sizing
+
+import (
+	"math"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"blindcohort/internal/policy"
+)
+
+func newRequest(fleetSize, onlineCount int) Request {
+	return Request{FleetSize: fleetSize, OnlineCount: onlineCount, DropoutFraction: 0.3, Policy: policy.Request{EligibleFraction: 1}}
+}
+
+func sizeRequest(t *testing.T, request Request) *Report {
+	t.Helper()
+	report, err := Size(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return report
+}
+
+func TestReferenceFleet(t *testing.T) {
+	report := sizeRequest(t, newRequest(300_000, 40_000))
+	if report.Policy.Recipe.RoundCount != 240 || report.ServerCount != 6 || len(report.Warnings) > 0 {
+		t.Errorf("report is %+v", report)
+	}
+	// 200 + 7.1 * 15.50 / sqrt(0.7), with a little more for the stolen keys.
+	if threshold := report.Noise.ReleaseThreshold; threshold < 331.5 || threshold > 333 {
+		t.Errorf("ReleaseThreshold is %v, expected about 332", threshold)
+	}
+	// P(more than 40 of 100 lost at 30% each), from a table of the binomial distribution.
+	if probability := report.Committee.QuorumLossProbability; math.Abs(probability-0.0125) > 0.0001 {
+		t.Errorf("QuorumLossProbability is %v, expected 0.0125", probability)
+	}
+	if total := report.BytesPerMeter.Total; total < 150_000 || total > 250_000 {
+		t.Errorf("a meter moves %d bytes, expected 150 to 250 KB", total)
+	}
+}
+
+func TestShardCountFollowsRosterAndUploadWindow(t *testing.T) {
+	for window, expected := range map[time.Duration]int{time.Hour: 5, 40 * time.Second: 5, 10 * time.Second: 20} {
+		request := newRequest(300_000, 300_000)
+		request.UploadWindow = window
+		if report := sizeRequest(t, request); report.ShardCount != expected || report.ServerCount != 3*expected+3 {
+			t.Errorf("window %v: %d shards on %d servers, expected %d shards", window, report.ShardCount, report.ServerCount, expected)
+		}
+	}
+}
+
+func TestSmallFleetTrainsWhileItsBudgetLasts(t *testing.T) {
+	report := sizeRequest(t, newRequest(450, 450))
+	if report.Policy.Recipe.RoundCount != policy.DefaultMaxParticipations || report.LastRosterSize != 450 {
+		t.Errorf("report is %+v", report)
+	}
+}
+
+func TestLastRosterSizeMatchesSimulation(t *testing.T) {
+	const fleetSize, onlineCount = 30_000, 4_000
+	report := sizeRequest(t, newRequest(fleetSize, onlineCount))
+	random, unspentCount := rand.New(rand.NewPCG(1, 2)), 0
+	for range fleetSize {
+		participations := 0
+		for range report.Policy.Recipe.RoundCount - 1 {
+			if random.IntN(fleetSize) < onlineCount {
+				participations++
+			}
+		}
+		if participations < report.Policy.MaxParticipations {
+			unspentCount++
+		}
+	}
+	if expected := unspentCount * onlineCount / fleetSize; math.Abs(float64(report.LastRosterSize-expected)) > 50 {
+		t.Errorf("LastRosterSize is %d, the simulation gives %d", report.LastRosterSize, expected)
+	}
+}
+
+func TestSizeExplainsRefusalsAndWarnings(t *testing.T) {
+	for _, test := range []struct {
+		modify    func(*Request)
+		isRefused bool
+		expected  string
+	}{
+		{func(r *Request) { r.OnlineCount = 12_001 }, true, "online_count is 12001"},
+		{func(r *Request) { r.DropoutFraction = math.NaN() }, true, "dropout_fraction is NaN"},
+		{func(r *Request) { r.Policy.MinRosterSize = 4_001 }, true, "no round would start"},
+		{func(r *Request) { r.RoundCount = 200 }, true, "a lower round_count"},
+		{func(r *Request) { r.Policy.Epsilon = 0.05 }, true, "every group would be refused"},
+		{func(r *Request) { r.Policy.MinRosterSize = 4_000 }, false, "training ends early"},
+		{func(r *Request) { r.Policy.MaxRound = 5 }, false, "ends the task before round_count"},
+		{func(r *Request) { r.Policy.Epsilon = 1 }, false, "may be refused"},
+		{func(r *Request) { r.DropoutFraction = 0.31 }, false, "fewer meters upload"},
+		{func(r *Request) { r.DropoutFraction = 0.4 }, false, "loses its quorum"},
+	} {
+		request := newRequest(12_000, 4_000)
+		test.modify(&request)
+		var message string
+		report, err := Size(request)
+		if err != nil {
+			message = err.Error()
+		} else {
+			message = strings.Join(report.Warnings, "\n")
+		}
+		if (err != nil) != test.isRefused || !strings.Contains(message, test.expected) {
+			t.Errorf("message is %q (refused: %t), expected %q (refused: %t)", message, err != nil, test.expected, test.isRefused)
+		}
+	}
+}
