@@ -21,6 +21,7 @@ func AddReadingsFlags(command *cobra.Command) *readings.Options {
 		return err
 	})
 	flags.StringVar(&options.MeterID, "select-meter", "", "read only the meter with this `ID` from the readings file")
+	flags.IntVar(&options.RecentDayCount, "recent-days", 0, "read only each meter's last `count` days (default: all, or 400 on a meter)")
 	flags.StringVar(&options.MeterColumn, "meter-column", "", "`name` of the column of meter IDs")
 	flags.StringVar(&options.TimeColumn, "time-column", "", "`name` of the column of timestamps, or of times of day")
 	flags.StringVar(&options.DateColumn, "date-column", "", "`name` of the column of dates, if they are separate")

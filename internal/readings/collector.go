@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 
 	"golang.org/x/text/unicode/norm"
@@ -50,6 +51,8 @@ type channel struct {
 type meter struct {
 	id       string
 	channels []*channel
+	// lastMinute is the latest time with a value.
+	lastMinute int32
 }
 
 // collector receives the samples of a file from the reader of its format.
@@ -87,8 +90,16 @@ func (c *collector) add(meterID, channelName string, isExport bool, s sample) er
 	if c.sampleCount++; c.sampleCount > maxSampleCount {
 		return errTooManyValues
 	}
+	if !s.isMissing() {
+		m.lastMinute = max(m.lastMinute, s.minute)
+	}
 	for _, existing := range m.channels {
 		if existing.name == channelName {
+			if len(existing.samples) == cap(existing.samples) {
+				// The free capacity keeps the amortized cost of dropping constant.
+				c.dropOldSamples(m, existing)
+				existing.samples = slices.Grow(existing.samples, len(existing.samples)/8)
+			}
 			existing.samples = append(existing.samples, s)
 			return nil
 		}
@@ -98,6 +109,15 @@ func (c *collector) add(meterID, channelName string, isExport bool, s sample) er
 	}
 	m.channels = append(m.channels, &channel{name: strings.Clone(channelName), isExport: isExport, samples: []sample{s}})
 	return nil
+}
+
+// dropOldSamples applies Options.RecentDayCount to one of m's channels.
+func (c *collector) dropOldSamples(m *meter, from *channel) {
+	if c.options.RecentDayCount > 0 {
+		from.samples = slices.DeleteFunc(from.samples, func(s sample) bool {
+			return int(m.lastMinute-s.minute)/minutesPerDay >= c.options.RecentDayCount
+		})
+	}
 }
 
 // getMeter returns nil if the options select another meter.
@@ -137,6 +157,11 @@ func (c *collector) finish() (*File, error) {
 		return nil, errors.New("the file has no readings")
 	case c.options.TimeZone == nil && c.timeBase != baseOffset:
 		return nil, errors.New("the timestamps have no UTC offset; pass the home's zone, as in --time-zone Europe/Berlin")
+	}
+	for _, m := range c.meters {
+		for _, existing := range m.channels {
+			c.dropOldSamples(m, existing)
+		}
 	}
 	n := normalizer{options: &c.options, timeBase: c.timeBase, zone: zoneCache{location: c.options.TimeZone}}
 	if err := n.normalizeMeters(c.meters); err != nil {

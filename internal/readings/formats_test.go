@@ -82,7 +82,7 @@ func TestLoadHomeRequiresOneMeter(t *testing.T) {
 	}
 }
 
-// TestUtilityExports reads files that utilities exported. Their licenses keep them out of the repository.
+// TestUtilityExports reads files that utilities exported, if the third-party samples are present.
 func TestUtilityExports(t *testing.T) {
 	const directory = "../../../shared/data/formats"
 	content, err := os.ReadFile(filepath.Join(directory, "expected.csv"))
@@ -137,6 +137,7 @@ func FuzzRead(f *testing.F) {
 			Timestamps:        []string{"", IntervalEnd}[optionBits>>2%2],
 			Values:            []string{"", Cumulative}[optionBits>>3%2],
 			IntervalMinutes:   []int{0, 15}[optionBits>>4%2],
+			RecentDayCount:    int(optionBits >> 6),
 			KeepLastDuplicate: optionBits>>5%2 == 1,
 		})
 		if err != nil {

@@ -3,6 +3,7 @@ package readings
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"errors"
 	"fmt"
@@ -26,6 +27,8 @@ const (
 	// headSize is the length of the prefix that must contain the header row.
 	headSize = 64 << 10
 )
+
+const homeDayCount = 400
 
 // File is the content of a readings file.
 type File struct {
@@ -80,7 +83,9 @@ func Load(path string, options Options) (*File, error) {
 }
 
 // LoadHome is like [Load] for a file with one meter, or with one that options.MeterID selects.
+// options.RecentDayCount defaults to 400: a year of training days and the weeks before them.
 func LoadHome(path string, options Options) (*Hourly, error) {
+	options.RecentDayCount = cmp.Or(options.RecentDayCount, homeDayCount)
 	file, err := Load(path, options)
 	if err != nil {
 		return nil, err

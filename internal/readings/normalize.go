@@ -51,7 +51,7 @@ func (n *normalizer) normalizeMeters(meters []*meter) error {
 }
 
 func (n *normalizer) sortChannel(c *channel) (err error) {
-	if n.timeBase == baseWallClock {
+	if n.timeBase == baseWallClock && len(c.samples) > 0 {
 		if c.samples, err = n.zone.convertToUTC(c.samples); err != nil {
 			return err
 		}

@@ -33,6 +33,9 @@ type Options struct {
 	TimeZone *time.Location
 	// MeterID selects one meter. The other meters' readings are not kept in memory.
 	MeterID string
+	// RecentDayCount, unless it is 0, drops the readings that are more than this many days older than
+	// their meter's last. Memory then does not grow with the length of a CSV or NEM12 file.
+	RecentDayCount int
 	// KeepLastDuplicate resolves different values for one interval in favor of the later line.
 	KeepLastDuplicate bool
 	// ImportChannels, ExportChannels and IgnoredChannels classify the values of ChannelColumn, or a
@@ -71,6 +74,9 @@ func (o *Options) validate() error {
 	}
 	if _, isKnown := parseUnit(o.Unit); o.Unit != "" && !isKnown {
 		return fmt.Errorf("--unit is %q, expected %s", o.Unit, expectedUnits)
+	}
+	if o.RecentDayCount < 0 {
+		return fmt.Errorf("--recent-days is %d, expected a positive count", o.RecentDayCount)
 	}
 	if o.IntervalMinutes != 0 && !isValidInterval(o.IntervalMinutes) {
 		return fmt.Errorf("--interval-minutes is %d, expected %s", o.IntervalMinutes, expectedIntervals)

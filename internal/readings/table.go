@@ -80,6 +80,9 @@ func (t *tableReader) addRow(row []string) error {
 			return fmt.Errorf("column %q is empty, expected a meter ID", t.names[t.meter])
 		}
 	}
+	if m, err := t.collector.getMeter(meterID); m == nil {
+		return err // nil for a meter that is not selected
+	}
 	rowDirection, err := t.getRowDirection(row)
 	if err != nil || rowDirection == directionIgnored {
 		return err

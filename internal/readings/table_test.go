@@ -107,6 +107,20 @@ func TestTableOptions(t *testing.T) {
 	}
 }
 
+func TestRecentDayCount(t *testing.T) {
+	first := time.Date(2025, 1, 1, 0, 0, 0, 0, time.UTC)
+	last := first.AddDate(0, 0, 100).Add(-time.Hour)
+	for _, rows := range []string{
+		formatRows(first, time.Hour, 2400, time.RFC3339, getOne),
+		formatRows(last, -time.Hour, 2400, time.RFC3339, getOne),
+	} {
+		file := readText(t, "time,kwh\n"+rows, Options{RecentDayCount: 10})
+		if s := file.Summary(); s.ReadingCount != 240 || !s.Start.Equal(first.AddDate(0, 0, 90)) {
+			t.Errorf("summary = %+v, expected the last 240 hours", s)
+		}
+	}
+}
+
 func TestOneRowPerDay(t *testing.T) {
 	for _, firstHour := range []int{0, 1} {
 		header, row := "date", "2025-01-13,5"+strings.Repeat(",", 22)+",7"
