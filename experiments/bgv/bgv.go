@@ -1,9 +1,12 @@
+//go:build amd64 || arm64
+
 // Package bgv sums contributions with Lattigo's stock multiparty BGV, a peer that the lattice
 // scheme is measured against (see journal/peers.md). It is not part of the product: a decryption
 // share depends on the set of responders, and a retry with another set can disclose the key.
 //
 // Sampling, encoding, encryption, serialization and addition are Lattigo's. This package chooses
-// the parameters and packs several values into each plaintext coefficient.
+// the parameters and packs several values into each plaintext coefficient. It needs a 64-bit platform,
+// because Lattigo's rlwe package does not compile on others.
 package bgv
 
 import (

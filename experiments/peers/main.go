@@ -1,3 +1,5 @@
+//go:build amd64 || arm64
+
 // Command peers measures the lattice scheme side by side with Lattigo's multiparty BGV and packed
 // threshold Paillier, on the same contributions, and checks that every total is exact.
 //
