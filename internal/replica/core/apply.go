@@ -105,6 +105,7 @@ func (c *Core) installSnapshot(snapshot Snapshot) func() {
 	return func() {
 		c.applier.installCount--
 		c.dispatchRestore(snapshot)
+		c.checkRecovery()
 	}
 }
 

@@ -86,6 +86,7 @@ func New(config Config, state DiskState) *Core {
 		membership:  state.Snapshot.Membership,
 		snapshot:    state.Snapshot,
 		election:    electionState{random: rand.New(rand.NewPCG(config.Incarnation, config.ID))},
+		rejoin:      rejoinState{fencedCount: len(state.FencedIDs)},
 		requests:    requestState{proposals: map[uint64]*proposal{}},
 		followers:   followerState{lastHeardTicks: map[uint64]int64{}},
 	}
@@ -118,6 +119,7 @@ func (c *Core) Tick() {
 func (c *Core) Step(message Message) {
 	switch {
 	case message.Kind == KindQuery:
+		c.fenceMembers(message.RetiredIDs)
 		c.sendReport(message.From, message.Request)
 	case message.Kind == KindReport:
 		c.handleReport(message.From, message.Request, message.Report)
@@ -157,16 +159,16 @@ func (c *Core) Flush() Output {
 }
 
 func (c *Core) stepRaft(message Message) {
-	if c.isVoteForbidden(&message) {
+	if message.Kind == KindPreVote && c.membership.isRetired(message.From) {
+		c.sendReport(message.From, RequestID{}) // tells the sender of its removal
+	}
+	if c.isVoteForbidden(&message) || c.isFenced(&message) {
 		return
 	}
 	if message.Kind == KindHeartbeat && message.Term >= c.hardState.Term && message.CommitIndex > c.log.getLast().Index {
 		c.output.Err = fmt.Errorf("%w: leader %d has its acknowledgement of index %d, but the log ends at index %d",
 			ErrStateLost, message.From, message.CommitIndex, c.log.getLast().Index)
 		return
-	}
-	if message.Kind == KindPreVote && c.membership.isRetired(message.From) {
-		c.sendReport(message.From, RequestID{})
 	}
 	c.followers.lastHeardTicks[message.From] = c.tickCount
 	c.restoreOwnCommands(&message)

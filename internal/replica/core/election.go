@@ -23,6 +23,8 @@ const (
 	staggerTicks = 3
 	// maxBackoffShift limits the doubling of the election timeout after elections without a winner.
 	maxBackoffShift = 3
+	// maxDiskLagTicks is how far a leader's disk may trail a majority of its followers' disks.
+	maxDiskLagTicks = 40
 )
 
 // electionState is the election timer. It replaces the Raft library's, which draws from a global
@@ -34,6 +36,9 @@ type electionState struct {
 	lastLeaderID   uint64
 	votedTerm      uint64 // the last term in which a real election was seen
 	electionCount  int    // real elections since a leader was last known
+
+	sampledCommitIndex uint64 // a leader's commit index at sampleTick
+	sampleTick         int64
 }
 
 // scheduleCampaign sets the timer to delayTicks plus an offset that is distinct for each follower.
@@ -57,9 +62,10 @@ func (c *Core) tickElection() {
 	case c.role == raft.StateLeader:
 		c.election.lastLeaderTick = c.tickCount
 		c.raft.Tick()
+		c.checkDiskLag()
 	case c.leaderID != 0 && c.tickCount >= c.election.lastLeaderTick+leaseTicks:
 		c.forgetLeader()
-	case c.tickCount >= c.election.campaignTick && c.membership.HasMember(c.config.ID) && !c.membership.isLearner(c.config.ID):
+	case c.tickCount >= c.election.campaignTick && c.membership.isVoter(c.config.ID):
 		// A pre-vote changes no state, so it can be repeated soon.
 		c.scheduleCampaign(staggerTicks)
 		_ = c.raft.Campaign() // never fails
@@ -97,7 +103,7 @@ func (c *Core) resetElectionTimer(message *Message) {
 	switch {
 	case message.Kind == KindVote && c.hardState.Vote == message.From:
 		c.waitForElection()
-	case message.From == c.leaderID && slices.Contains([]Kind{KindHeartbeat, KindAppend, KindSnapshot}, message.Kind):
+	case message.From == c.leaderID && message.isFromLeader():
 		c.election.lastLeaderTick = c.tickCount
 		c.scheduleCampaign(electionTicks)
 	}
@@ -112,12 +118,26 @@ func (c *Core) changeRole(role raft.StateType, leaderID uint64) {
 			c.config.Logger.Info("leader elected", "leader", leaderID, "term", c.hardState.Term)
 		}
 		c.election.lastLeaderID, c.election.lastLeaderTick, c.election.electionCount = leaderID, c.tickCount, 0
-		c.requests.isReadDue = true
+		c.election.sampleTick, c.requests.isReadDue = c.tickCount, true
 	case role == raft.StateCandidate:
 		c.waitForElection()
 	case wasLeader:
 		// Usually a rejoining member has raised the term, and this replica is the best candidate.
 		c.election.campaignTick = c.tickCount
+	}
+}
+
+// checkDiskLag gives up the leadership if the local disk is much slower than the followers'. The
+// leader admits commands only as fast as it applies them, so its disk limits the whole group.
+func (c *Core) checkDiskLag() {
+	election := &c.election
+	isLagging := c.stableIndex < election.sampledCommitIndex
+	if isLagging && c.tickCount-election.sampleTick < maxDiskLagTicks {
+		return
+	}
+	election.sampledCommitIndex, election.sampleTick = c.hardState.CommitIndex, c.tickCount
+	if isLagging && c.TransferLeadership() {
+		c.config.Logger.Warn("transferring the leadership because the disk is slow")
 	}
 }
 

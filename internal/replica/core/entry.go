@@ -91,14 +91,19 @@ func (s *Snapshot) Code(c *wire.Codec) {
 	}
 }
 
-// HardState is the Raft state that is stored beside the entries.
-type HardState struct{ Term, Vote, CommitIndex uint64 }
+// HardState is the state that is stored beside the entries.
+type HardState struct {
+	Term, Vote, CommitIndex uint64
+	// FencedIDs are removed members that this replica has promised a rejoining one to ignore.
+	FencedIDs []uint64
+}
 
 // Code implements [wire.Message].
 func (h *HardState) Code(c *wire.Codec) {
 	wire.Uint64(c, &h.Term)
 	wire.Uint64(c, &h.Vote)
 	wire.Uint64(c, &h.CommitIndex)
+	wire.ListFunc(c, &h.FencedIDs, wire.Uint64)
 }
 
 // DiskState is what a replica finds on its disk at start. The zero value is an empty disk.

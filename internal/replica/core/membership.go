@@ -90,6 +90,8 @@ func (m *Membership) isRetired(id uint64) bool { return slices.Contains(m.Retire
 
 func (m *Membership) isLearner(id uint64) bool { return m.Phase == PhaseLearner && id == m.JoiningID }
 
+func (m *Membership) isVoter(id uint64) bool { return m.HasMember(id) && !m.isLearner(id) }
+
 func (m *Membership) listIDsExcept(excludedID uint64) []uint64 {
 	var ids []uint64
 	for _, member := range m.Members {

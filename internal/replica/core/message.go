@@ -53,6 +53,7 @@ type Message struct {
 	// of the recipient has forwarded, since the recipient still has them.
 	OmitsOwnCommands bool
 	Request          RequestID
+	RetiredIDs       []uint64 // of a query: the members that its sender will not query
 	Snapshot         *Snapshot
 	Report           *Report
 	Replacement      *Replacement
@@ -70,6 +71,7 @@ func (m *Message) Code(c *wire.Codec) {
 	wire.List(c, &m.Entries)
 	c.Bool(&m.OmitsOwnCommands)
 	m.Request.Code(c)
+	wire.ListFunc(c, &m.RetiredIDs, wire.Uint64)
 	wire.Optional(c, &m.Snapshot)
 	wire.Optional(c, &m.Report)
 	wire.Optional(c, &m.Replacement)
@@ -86,6 +88,10 @@ func (m *Message) CarriesCommand(entry *Entry) bool {
 // IsBulk reports whether m may be large or must stay in order with such messages.
 func (m *Message) IsBulk() bool {
 	return m.Kind == KindAppend || m.Kind == KindSnapshot || m.Kind == KindForward
+}
+
+func (m *Message) isFromLeader() bool {
+	return m.Kind == KindHeartbeat || m.Kind == KindAppend || m.Kind == KindSnapshot
 }
 
 // isWellFormed checks the conditions under which [Core.Step] accepts m.

@@ -49,7 +49,7 @@ func (c *Core) handleReady(input readyInput) {
 // updateState copies the library's state changes and queues the write that makes them durable.
 func (c *Core) updateState(ready *raft.Ready, input readyInput) {
 	if state := ready.HardState; !raft.IsEmptyHardState(state) {
-		c.hardState = HardState{Term: state.GetTerm(), Vote: state.GetVote(), CommitIndex: state.GetCommit()}
+		c.hardState.Term, c.hardState.Vote, c.hardState.CommitIndex = state.GetTerm(), state.GetVote(), state.GetCommit()
 	}
 	if ready.SoftState != nil {
 		c.changeRole(ready.RaftState, ready.Lead)

@@ -1,6 +1,10 @@
 package core
 
-import "blindcohort/internal/wire"
+import (
+	"slices"
+
+	"blindcohort/internal/wire"
+)
 
 // The rejoin rule keeps a replica with an old or empty disk from contradicting what it acknowledged
 // or voted before. An old disk looks like any other, so the rule runs at every start that the
@@ -15,6 +19,10 @@ import "blindcohort/internal/wire"
 //     received, from logs that end before it: they may lack an entry that this replica acknowledged.
 //  5. Serve once the log has reached that position and a ReadIndex is applied. While behind and
 //     without a leader, repeat step 2: the position may have been that of an entry since lost.
+//
+// A removed member is not queried, since it may be gone for good. But it may also still act as a
+// leader or candidate, and count a forgotten acknowledgement or vote. So a report is valid only if
+// its sender has durably fenced the removed members: it gives them no further acknowledgement or vote.
 
 const queryRetryTicks = 2
 
@@ -29,6 +37,7 @@ type Report struct {
 	Membership  Membership // the last one known to be committed
 	// LoggedVersion is the version of the last membership in the log, committed or not.
 	LoggedVersion uint64
+	FencedCount   int // the length of the durable HardState.FencedIDs
 }
 
 // Code implements [wire.Message].
@@ -39,6 +48,7 @@ func (r *Report) Code(c *wire.Codec) {
 	c.Bool(&r.IsRecovered)
 	r.Membership.Code(c)
 	wire.Uint64(c, &r.LoggedVersion)
+	c.Int(&r.FencedCount)
 }
 
 type rejoinState struct {
@@ -46,6 +56,7 @@ type rejoinState struct {
 	reports         map[uint64]*Report // of the current pass, by member ID
 	previousReports map[uint64]*Report
 	membership      Membership // the newest one reported
+	fencedCount     int        // the length of the durable HardState.FencedIDs
 
 	hasPosition bool
 	position    Position // the recovery position
@@ -82,7 +93,22 @@ func (c *Core) sendReport(to uint64, query RequestID) {
 	c.send(Message{Kind: KindReport, To: to, Request: query, Report: &Report{
 		Incarnation: c.config.Incarnation, Term: c.hardState.Term, Last: c.log.getLast(),
 		IsRecovered: c.rejoin.isRecovered, Membership: c.membership, LoggedVersion: c.getLoggedVersion(),
+		FencedCount: c.rejoin.fencedCount,
 	}})
+}
+
+// fenceMembers adopts retiredIDs, a list that only grows, if it is longer than the current one.
+func (c *Core) fenceMembers(retiredIDs []uint64) {
+	if len(retiredIDs) > len(c.hardState.FencedIDs) {
+		c.hardState.FencedIDs = retiredIDs
+		c.queueWrite(Write{}, func() { c.rejoin.fencedCount = len(retiredIDs) })
+	}
+}
+
+// isFenced reports whether message is a fenced member's attempt to lead. That member may still vote.
+func (c *Core) isFenced(message *Message) bool {
+	return slices.Contains(c.hardState.FencedIDs, message.From) &&
+		(message.isFromLeader() || message.Kind == KindVote || message.Kind == KindPreVote)
 }
 
 func (c *Core) startQueryPass() {
@@ -102,7 +128,7 @@ func (c *Core) sendQueries() {
 		}
 	}
 	for _, id := range ids {
-		c.send(Message{Kind: KindQuery, To: id, Request: c.rejoin.query})
+		c.send(Message{Kind: KindQuery, To: id, Request: c.rejoin.query, RetiredIDs: membership.RetiredIDs})
 	}
 }
 
@@ -139,7 +165,7 @@ func (c *Core) listMissingReports() []uint64 {
 	var missingIDs []uint64
 	confirmationCount := 0
 	for _, id := range otherIDs {
-		if report := c.rejoin.reports[id]; report == nil {
+		if report := c.rejoin.reports[id]; report == nil || report.FencedCount < len(membership.RetiredIDs) {
 			missingIDs = append(missingIDs, id)
 		} else if report.IsRecovered && report.LoggedVersion <= membership.Version {
 			confirmationCount++
@@ -168,7 +194,8 @@ func (c *Core) evaluateReports() {
 			return
 		}
 		term = max(term, report.Term)
-		if position.IsBefore(report.Last) {
+		// A learner cannot be elected, and every committed entry that it has is also on a voter.
+		if report.Membership.isVoter(id) && position.IsBefore(report.Last) {
 			position = report.Last
 		}
 	}

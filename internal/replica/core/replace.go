@@ -38,7 +38,7 @@ func (m *Membership) checkReplacement(r Replacement) error {
 		return nil
 	case m.HasMember(r.New.ID) || m.isRetired(r.New.ID):
 		return fmt.Errorf("member ID %d has already been used in this group", r.New.ID)
-	case !m.HasMember(r.OldID) || m.isLearner(r.OldID):
+	case !m.isVoter(r.OldID):
 		return fmt.Errorf("member ID %d is not one of the voters %v", r.OldID, m.listIDsExcept(m.JoiningID))
 	}
 	return nil

@@ -1,0 +1,225 @@
+package simulation
+
+import (
+	"errors"
+	"strconv"
+
+	"blindcohort/internal/replica/core"
+	"blindcohort/internal/replica/wal"
+	"blindcohort/internal/vfs"
+	"blindcohort/internal/vfs/memfs"
+)
+
+const dataDirectory = "/data"
+
+// machine is the host of one member. It outlives the member's processes.
+type machine struct {
+	*world
+	id          uint64
+	disk, tmpfs *memfs.FS
+	backups     []*memfs.FS
+	bootCount   int
+	process     *process // nil while down
+	// refusesConnections is true if the peers learn that the process is down whenever they send to it.
+	refusesConnections bool
+
+	// hasLostState is true from a disk fault until a later incarnation serves.
+	hasLostState bool
+	// expectsWitness is true if the next start must skip the rejoin rule.
+	expectsWitness bool
+
+	// The steps until which the process, its disk and its state machine do not run.
+	pausedUntil, diskStalledUntil, applyStalledUntil int
+}
+
+// process is one incarnation. It drives a core as package replica does, one piece of work at a time.
+type process struct {
+	core      *core.Core
+	log       *wal.Log
+	state     *sequence
+	status    core.Status
+	writes    []core.Write
+	tasks     []core.Task
+	snapshots []*core.Snapshot
+	requests  map[uint64]request
+
+	startLength      int // of the history
+	hasServed        bool
+	hasDiskFault     bool // since this process started
+	successfulWrites int
+}
+
+func newMember(id uint64) core.Member {
+	return core.Member{ID: id, PeerAddress: "peer-" + strconv.FormatUint(id, 10)}
+}
+
+func (m *machine) getLogOptions() wal.Options {
+	options := wal.Options{
+		FS: m.wrapDisk(m.disk), Directory: dataDirectory, Identity: wal.Identity{Group: "simulation", ID: m.id},
+		Incarnation: m.random.Uint64() | 1, SegmentBytes: 4 * vfs.BlockSize, Logger: m.logger.With("member", m.id),
+	}
+	if m.usesWitness {
+		options.Witness = wal.WitnessOptions{FS: m.tmpfs, Directory: "/run", BootID: strconv.Itoa(m.bootCount)}
+	}
+	return options
+}
+
+func (m *machine) start() {
+	options := m.getLogOptions()
+	log, state, err := wal.Open(options)
+	if errors.Is(err, memfs.ErrInjected) {
+		m.disk.FailAfter(-1)
+		return
+	}
+	requireNoError(err)
+	m.trace("start", "member", m.id, "witnessed", state.IsWitnessed, "state", state.HardState,
+		"snapshot", state.Snapshot.Position, "entries", len(state.Entries))
+	require(state.IsWitnessed || !m.expectsWitness, "an intact disk is witnessed", "member %d", m.id)
+	m.refusesConnections = false
+	m.process = &process{
+		log: log, state: &sequence{checker: &m.checker}, requests: map[uint64]request{}, startLength: len(m.history),
+		core: core.New(core.Config{
+			ID: m.id, Incarnation: options.Incarnation, Contacts: m.members, Limits: m.limits, Logger: options.Logger,
+		}, state),
+	}
+	m.flush()
+}
+
+// kill ends the process. The page cache and the witness survive.
+func (m *machine) kill() {
+	if m.process == nil {
+		return
+	}
+	m.trace("kill", "member", m.id)
+	requireNoError(m.process.log.Close())
+	m.process, m.pausedUntil = nil, 0
+	m.disk.FailAfter(-1)
+}
+
+// cutPower interrupts the pending writes at a random operation and reboots. The witness file is kept,
+// as on a misconfigured machine; the boot ID must invalidate it.
+func (m *machine) cutPower() {
+	m.trace("power loss", "member", m.id)
+	if p := m.process; p != nil && len(p.writes) > 0 {
+		m.disk.FailAfter(m.random.IntN(4))
+		_ = p.log.Append(p.writes)
+	}
+	disk := m.disk.CloneAfterPowerLoss(m.random)
+	m.kill()
+	m.disk, m.expectsWitness = disk, false
+	m.bootCount++
+}
+
+// checkDiskError stops the process, as the real driver does, and returns false if err is not nil.
+func (m *machine) checkDiskError(err error) bool {
+	if err != nil {
+		require(errors.Is(err, memfs.ErrInjected) || m.process.hasDiskFault, "no unexpected error", "member %d: %v", m.id, err)
+		m.kill()
+	}
+	return err == nil
+}
+
+func (m *machine) isRunning() bool { return m.process != nil && m.step >= m.pausedUntil }
+
+// runStep lets each part of the process make some progress.
+func (m *machine) runStep() {
+	for _, work := range []func(*process){m.runTimer, m.runLogWriter, m.runStateMachine, m.runSnapshotWriter} {
+		if m.isRunning() {
+			work(m.process)
+		}
+	}
+	if m.isRunning() {
+		m.flush()
+	}
+}
+
+func (m *machine) runTimer(p *process) {
+	if (m.step+int(m.id))%stepsPerTick == 0 {
+		p.core.Tick()
+	}
+}
+
+func (m *machine) runLogWriter(p *process) {
+	if len(p.writes) == 0 || m.step < m.diskStalledUntil || m.isDelayed() {
+		return
+	}
+	if writes := p.writes; m.checkDiskError(p.log.Append(writes)) {
+		p.writes = nil
+		p.core.FinishWrites(len(writes))
+	}
+}
+
+func (m *machine) runStateMachine(p *process) {
+	for len(p.tasks) > 0 && m.step >= m.applyStalledUntil && !m.isDelayed() {
+		result, err := p.tasks[0].Run(p.state, p.log.ReadCommand)
+		if !m.checkDiskError(err) {
+			return
+		}
+		p.tasks = p.tasks[1:]
+		p.core.FinishTask(result)
+		if result.Snapshot != nil {
+			p.snapshots = append(p.snapshots, result.Snapshot)
+		}
+	}
+}
+
+func (m *machine) runSnapshotWriter(p *process) {
+	if len(p.snapshots) == 0 || m.step < m.diskStalledUntil || m.isDelayed() {
+		return
+	}
+	if snapshot := p.snapshots[0]; m.checkDiskError(p.log.SaveSnapshot(snapshot)) {
+		p.snapshots = p.snapshots[1:]
+		p.core.FinishSnapshot(*snapshot)
+		m.counts["snapshots taken"]++
+	}
+}
+
+func (m *machine) flush() {
+	p := m.process
+	output := p.core.Flush()
+	require(output.Err == nil, "no forgotten acknowledgement", "member %d: %v", m.id, output.Err)
+	p.writes, p.tasks = append(p.writes, output.Writes...), append(p.tasks, output.Tasks...)
+	m.updateStatus(p)
+	for _, result := range output.Results {
+		r, isPending := p.requests[result.Sequence]
+		require(isPending, "one result per request", "member %d, request %d", m.id, result.Sequence)
+		delete(p.requests, result.Sequence)
+		p.state.checkResult(r, result)
+		if result.IsApplied {
+			p.successfulWrites++
+			m.counts["acknowledged commands"]++
+		}
+	}
+	for _, message := range output.Messages {
+		if err := p.log.LoadMessage(&message); err == nil {
+			m.send(message)
+		} else if !errors.Is(err, wal.ErrReleased) && !m.checkDiskError(err) {
+			return
+		}
+	}
+}
+
+func (m *machine) updateStatus(p *process) {
+	p.status = p.core.GetStatus()
+	m.checkLeader(p.status)
+	if p.status.Serving && !p.hasServed {
+		require(len(p.state.numbers) >= p.startLength, "catch up before serving",
+			"member %d has %d commands, expected %d", m.id, len(p.state.numbers), p.startLength)
+		p.hasServed = true
+		if !p.hasDiskFault {
+			m.hasLostState, m.expectsWitness = false, m.usesWitness
+		}
+	}
+	if p.status.Serving && p.status.CommitIndex > m.membersIndex && p.status.AppliedIndex == p.status.CommitIndex {
+		m.members, m.membersIndex = p.status.Members, p.status.CommitIndex
+	}
+}
+
+func (m *machine) propose() {
+	m.lastCommandNumber++
+	m.process.requests[m.process.core.Propose(newCommand(m.lastCommandNumber))] = request{commandNumber: m.lastCommandNumber}
+}
+
+func (m *machine) read() {
+	m.process.requests[m.process.core.Read()] = request{minLength: len(m.history)}
+}
