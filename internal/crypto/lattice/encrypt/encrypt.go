@@ -47,17 +47,23 @@ func ParsePublicKey(p *lattice.Parameters, data []byte) (*PublicKey, error) {
 // Ephemeral is the seed of the secret polynomials u and e1 of one ciphertext. Two ciphertexts with
 // one u disclose the difference of their plaintexts, so it can be neither reused nor serialized.
 type Ephemeral struct {
-	isUsed atomic.Bool
-	seed   [32]byte
+	isUsable atomic.Bool // false in the zero value, whose seed is not secret
+	seed     [32]byte
 }
 
 // NewEphemeral returns a fresh ephemeral secret and the Pedersen hash of its c1.
 func NewEphemeral(p *lattice.Parameters) (*Ephemeral, pedersen.Digest) {
-	ephemeral := &Ephemeral{seed: keystream.GenerateKey()}
+	ephemeral := generateEphemeral()
 	e := newEncryptor(p, ephemeral.seed)
 	defer e.release()
 	e.computeC1()
 	return ephemeral, e.c1.Hash()
+}
+
+func generateEphemeral() *Ephemeral {
+	ephemeral := &Ephemeral{seed: keystream.GenerateKey()}
+	ephemeral.isUsable.Store(true)
+	return ephemeral
 }
 
 // Encrypt returns the ciphertext of noised, which must come from [AddNoise] with the same p: the
@@ -72,7 +78,7 @@ func (e *Ephemeral) Encrypt(p *lattice.Parameters, key *PublicKey, noised *Noise
 		slices.ContainsFunc(noised.Values, func(values []int32) bool { return len(values) != spec.Dimension }) {
 		return nil, fmt.Errorf("noised contribution does not have SlotCount %d and Dimension %d", spec.SlotCount, spec.Dimension)
 	}
-	if e.isUsed.Swap(true) {
+	if !e.isUsable.Swap(false) {
 		return nil, ErrEphemeralUsed
 	}
 	encryptor := newEncryptor(p, e.seed)
@@ -89,17 +95,19 @@ type encryptor struct {
 	c1         header.Wide
 	u, product header.Residues // u is in the NTT domain
 	slotValues []uint64        // Dimension elements
-	secrets    struct {
-		small   [header.Degree]int32
-		key     [body.KeyLength]int32
-		message [body.KeyLength]int64
-		c0      [body.KeyLength]uint64
-		body    body.Scratch
-	}
+	secrets    *secrets
+}
+
+type secrets struct {
+	small   [header.Degree]int32
+	key     [body.KeyLength]int32
+	message [body.KeyLength]int64
+	c0      [body.KeyLength]uint64
+	body    body.Scratch
 }
 
 var encryptorPool = sync.Pool{New: func() any {
-	return &encryptor{u: header.NewResidues(header.Degree), product: header.NewResidues(header.Degree)}
+	return &encryptor{u: header.NewResidues(header.Degree), product: header.NewResidues(header.Degree), secrets: new(secrets)}
 }}
 
 func newEncryptor(p *lattice.Parameters, seed [32]byte) *encryptor {
@@ -113,7 +121,8 @@ func (e *encryptor) release() {
 	e.stream.Erase()
 	e.u.Erase()
 	e.product.Erase()
-	*e = encryptor{u: e.u, product: e.product, slotValues: e.slotValues}
+	*e.secrets = secrets{}
+	e.parameters = nil
 	encryptorPool.Put(e)
 }
 

@@ -18,6 +18,7 @@ import (
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/crypto/lattice/internal/header"
 	"blindcohort/internal/crypto/lattice/internal/packing"
+	"blindcohort/internal/crypto/lattice/internal/polynomial"
 	"blindcohort/internal/crypto/lattice/internal/shamir"
 	"blindcohort/internal/wire"
 )
@@ -195,6 +196,6 @@ func (c *challenge) combine(primeIndex int, share []uint64) []uint64 {
 	for index, coefficients := range c.coefficients[primeIndex] {
 		combinations[index] = field.InnerProduct(coefficients, share)
 	}
-	field.AddVector(combinations, share[len(share)-len(combinations):])
+	polynomial.AddVector(combinations, share[len(share)-len(combinations):], uint64(field))
 	return combinations
 }

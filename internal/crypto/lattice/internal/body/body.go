@@ -34,7 +34,7 @@ const (
 
 var (
 	getProductModulus = sync.OnceValue(func() uint64 { return polynomial.FindPrime(1<<productBits, Degree) })
-	getRing           = sync.OnceValue(func() *polynomial.Ring { return polynomial.NewRing(Degree, getProductModulus()) })
+	getRing           = sync.OnceValue(func() polynomial.Ring { return polynomial.NewRing(Degree, getProductModulus()) })
 )
 
 // Scheme holds the public polynomials a_j. It is immutable and safe for concurrent use.

@@ -49,7 +49,7 @@ type primeConstants struct {
 
 // tables take milliseconds to compute, and callers that only validate or add do not need them.
 type tables struct {
-	rings  [PrimeCount]*polynomial.Ring
+	rings  [PrimeCount]polynomial.Ring
 	public Factor
 }
 

@@ -2,6 +2,7 @@ package header
 
 import (
 	"math/bits"
+	"sync"
 
 	"github.com/tuneinsight/lattigo/v6/ring"
 
@@ -23,13 +24,17 @@ func (w *Wide) Add(addend *Wide) {
 	}
 }
 
+// hashInputPool keeps 64 KiB off the stacks of the many goroutines that hash once each.
+var hashInputPool = sync.Pool{New: func() any { return new([pedersen.Length]pedersen.Coefficient) }}
+
 // Hash returns the Pedersen hash of the coefficients.
 func (w *Wide) Hash() pedersen.Digest {
-	var coefficients [pedersen.Length]pedersen.Coefficient
+	coefficients, _ := hashInputPool.Get().(*[pedersen.Length]pedersen.Coefficient)
+	defer hashInputPool.Put(coefficients)
 	for index := range coefficients {
 		coefficients[index] = pedersen.Coefficient{Low: w.Low[index], High: w.High[index]}
 	}
-	return pedersen.Hash(&coefficients)
+	return pedersen.Hash(coefficients)
 }
 
 // WideFormat encodes a [Wide] as the packed low words followed by the packed high words. Every bit
@@ -62,9 +67,7 @@ func (f *WideFormat) Unpack(w *Wide, data []byte) {
 
 // Accumulate adds the polynomial at the start of data to sum over the integers.
 func (f *WideFormat) Accumulate(sum *Wide, data []byte) {
-	var addend Wide
-	f.Unpack(&addend, data)
-	sum.Add(&addend)
+	f.high.AddWide(sum.Low[:], sum.High[:], data)
 }
 
 // Compress sets w to the representation of coefficients in format, in constant time. It rounds ties

@@ -19,40 +19,49 @@ func FindPrime(limit uint64, degree int) uint64 {
 	return candidate
 }
 
-// Ring holds the NTT tables of one degree and modulus. It is immutable.
-type Ring struct {
-	subRing *ring.SubRing
+// Ring holds the NTT tables of one degree and modulus. It is immutable. The representation of
+// transformed polynomials and of factors is specific to the implementation.
+type Ring interface {
+	// NewFactor prepares a public polynomial for repeated multiplication.
+	NewFactor(coefficients []uint64) Factor
+	// Transform replaces coefficients with their NTT.
+	Transform(coefficients []uint64)
+	// Multiply sets product to the coefficients of factor times the polynomial whose NTT is
+	// transformed. product may be transformed itself.
+	Multiply(product, transformed []uint64, factor Factor)
 }
 
-// NewRing returns the ring for a power-of-two degree and a modulus from [FindPrime].
-func NewRing(degree int, modulus uint64) *Ring {
+// Factor is the result of [Ring.NewFactor].
+type Factor []uint64
+
+// NewRing returns the fastest implementation for a power-of-two degree of at least 16 and a modulus
+// from [FindPrime].
+func NewRing(degree int, modulus uint64) Ring {
+	return accelerateRing(newPortableRing(degree, modulus))
+}
+
+// portableRing uses Lattigo's NTT.
+type portableRing struct{ subRing *ring.SubRing }
+
+func newPortableRing(degree int, modulus uint64) portableRing {
 	lattigoRing, err := ring.NewRing(degree, []uint64{modulus})
 	if err != nil {
 		panic(err) // unreachable for a modulus from FindPrime
 	}
-	return &Ring{subRing: lattigoRing.SubRings[0]}
+	return portableRing{subRing: lattigoRing.SubRings[0]}
 }
 
-// Factor is a polynomial prepared for repeated multiplication. It is immutable.
-type Factor struct {
-	transformed []uint64 // in Montgomery form
+func (r portableRing) NewFactor(coefficients []uint64) Factor {
+	factor := slices.Clone(coefficients)
+	r.subRing.NTT(factor, factor)
+	r.subRing.MForm(factor, factor)
+	return factor
 }
 
-// NewFactor returns the factor with the given coefficients.
-func (r *Ring) NewFactor(coefficients []uint64) Factor {
-	transformed := slices.Clone(coefficients)
-	r.subRing.NTT(transformed, transformed)
-	r.subRing.MForm(transformed, transformed)
-	return Factor{transformed: transformed}
-}
+func (r portableRing) Transform(coefficients []uint64) { r.subRing.NTT(coefficients, coefficients) }
 
-// Transform replaces coefficients with their NTT.
-func (r *Ring) Transform(coefficients []uint64) { r.subRing.NTT(coefficients, coefficients) }
-
-// Multiply sets product to the coefficients of factor times the polynomial whose NTT is
-// transformed. product may be transformed itself.
-func (r *Ring) Multiply(product, transformed []uint64, factor Factor) {
-	r.subRing.MulCoeffsMontgomery(transformed, factor.transformed, product)
+func (r portableRing) Multiply(product, transformed []uint64, factor Factor) {
+	r.subRing.MulCoeffsMontgomery(transformed, factor, product)
 	r.subRing.INTT(product, product)
 }
 
@@ -61,3 +70,11 @@ func Reduce(value int64, modulus uint64) uint64 { return uint64(value) + modulus
 
 // Add returns left + right modulo modulus in constant time. Both are in [0, modulus).
 func Add(left, right, modulus uint64) uint64 { return Reduce(int64(left+right-modulus), modulus) }
+
+// AddVector adds the first len(sum) elements of addend to sum, like [Add].
+func AddVector(sum, addend []uint64, modulus uint64) {
+	addend = addend[:len(sum)]
+	for index := addVectorPrefix(sum, addend, modulus); index < len(sum); index++ {
+		sum[index] = Add(sum[index], addend[index], modulus)
+	}
+}

@@ -1,0 +1,85 @@
+package polynomial
+
+import (
+	"fmt"
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+func generatePolynomial(random *rand.Rand, degree int, modulus uint64) []uint64 {
+	coefficients := make([]uint64, degree)
+	for index := range coefficients {
+		coefficients[index] = []uint64{random.Uint64N(modulus), 0, modulus - 1}[random.IntN(3)]
+	}
+	return coefficients
+}
+
+// computeCoefficient returns one coefficient of the negacyclic product by its definition.
+func computeCoefficient(left, right []uint64, index int, modulus uint64) (sum uint64) {
+	for leftIndex, value := range left {
+		high, low := bits.Mul64(value, right[(index-leftIndex+len(right))%len(right)])
+		term := bits.Rem64(high, low, modulus)
+		if leftIndex > index {
+			term = modulus - term
+		}
+		sum = (sum + term) % modulus
+	}
+	return sum
+}
+
+func multiplyWith(r Ring, left, right []uint64) []uint64 {
+	product := slices.Clone(left)
+	r.Transform(product)
+	r.Multiply(product, product, r.NewFactor(right))
+	return product
+}
+
+func TestMultiplyMatchesPortableAndDefinition(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, degree := range []int{16, 32, 1024, 4096} {
+		for _, modulusBits := range []int{37, 42, 50, 51, 55} {
+			modulus := FindPrime(1<<modulusBits, degree)
+			left, right := generatePolynomial(random, degree, modulus), generatePolynomial(random, degree, modulus)
+			product := multiplyWith(NewRing(degree, modulus), left, right)
+			if !slices.Equal(product, multiplyWith(newPortableRing(degree, modulus), left, right)) {
+				t.Fatalf("degree %d, modulus %d: optimized and portable products differ", degree, modulus)
+			}
+			for index := 0; index < degree; index += 1 + degree/64 {
+				if expected := computeCoefficient(left, right, index, modulus); product[index] != expected {
+					t.Fatalf("degree %d, modulus %d: coefficient %d is %d, expected %d", degree, modulus, index, product[index], expected)
+				}
+			}
+		}
+	}
+}
+
+func TestAddVectorMatchesDefinition(t *testing.T) {
+	random, modulus := rand.New(rand.NewPCG(2, 2)), FindPrime(1<<55, 4096)
+	for length := range 40 {
+		left, right := generatePolynomial(random, length, modulus), generatePolynomial(random, length, modulus)
+		sum := slices.Clone(left)
+		AddVector(sum, right, modulus)
+		for index, value := range sum {
+			if expected := (left[index] + right[index]) % modulus; value != expected {
+				t.Fatalf("length %d: element %d is %d, expected %d", length, index, value, expected)
+			}
+		}
+	}
+}
+
+func BenchmarkMultiply(b *testing.B) {
+	for _, degree := range []int{1024, 4096} {
+		modulus := FindPrime(1<<42, degree)
+		for name, r := range map[string]Ring{"optimized": NewRing(degree, modulus), "portable": newPortableRing(degree, modulus)} {
+			b.Run(fmt.Sprint(name, "/", degree), func(b *testing.B) {
+				values := generatePolynomial(rand.New(rand.NewPCG(3, 3)), degree, modulus)
+				factor := r.NewFactor(values)
+				for b.Loop() {
+					r.Multiply(values, values, factor)
+				}
+			})
+		}
+	}
+}
