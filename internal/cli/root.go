@@ -14,6 +14,7 @@ import (
 
 // commandConstructors lists the top-level commands.
 var commandConstructors = []func() *cobra.Command{
+	newServerCommand,
 	newAuthorityCommand,
 	newPlanCommand,
 	newReadingsCommand,

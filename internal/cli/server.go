@@ -1,0 +1,48 @@
+package cli
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"blindcohort/internal/server"
+)
+
+func newServerCommand() *cobra.Command {
+	var (
+		configPath  string
+		isBootstrap bool
+	)
+	command := &cobra.Command{
+		Use:   "server --config FILE",
+		Short: "Run one replica of the coordinator or of a shard",
+		Long: `Run one replica of the coordinator or of a shard, until SIGINT or SIGTERM.
+
+Before the first start of a new group, run this command once with --bootstrap for each member.
+Never bootstrap a replica that replaces another or has lost its disk: start it on an empty
+directory, and it catches up from its peers.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			config, err := server.LoadConfig(configPath)
+			if err != nil {
+				return err
+			}
+			environment := server.NewEnvironment(slog.New(slog.NewJSONHandler(os.Stderr, nil)))
+			if !isBootstrap {
+				server.TuneRuntime(config)
+				return server.Run(command.Context(), config, environment)
+			}
+			if err := server.Bootstrap(config, environment); err != nil {
+				return err
+			}
+			_, err = fmt.Fprintf(command.OutOrStdout(), "Initialized replica %d of %s in %s.\n", config.ID, config.Group, config.DataDirectory)
+			return err
+		},
+	}
+	command.Flags().StringVar(&configPath, "config", "", "configuration file")
+	command.Flags().BoolVar(&isBootstrap, "bootstrap", false, "initialize the data directory as a member of a new group, and exit")
+	_ = command.MarkFlagRequired("config")
+	return command
+}

@@ -1,0 +1,111 @@
+// Package client sends requests to the public API of a replica group: HTTP/1.1 over one TLS
+// connection at a time, with failover, backoff and resumed downloads.
+//
+// It does not use [net/http.Transport], because a meter needs timeouts on inactivity rather than on
+// duration (links range from 1 kbit/s to 1 Gbit/s), and because a simulator process runs thousands
+// of clients, for which two goroutines per connection would be the largest cost.
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"math/rand/v2"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"blindcohort/internal/protocol"
+)
+
+// Request is one HTTP request.
+type Request struct {
+	Route     protocol.Route
+	Arguments []any    // values of the route's wildcards
+	Body      [][]byte // concatenated
+	// Wait is how long the server may hold the request. It extends the response timeout.
+	Wait time.Duration
+	// MaxResponseSize limits the response body. Zero selects a limit for small messages.
+	MaxResponseSize int
+
+	// Address is the replica of this attempt. The session sets it.
+	Address string
+	// ResumeOffset and ResumeTag continue an interrupted download. The session sets them.
+	ResumeOffset int
+	ResumeTag    string
+}
+
+// Response is an HTTP response. With an error, Body holds the bytes that arrived before it.
+type Response struct {
+	Status     int
+	Body       []byte
+	Tag        string // ETag
+	RetryAfter time.Duration
+}
+
+// Sender performs one attempt of a request.
+type Sender func(ctx context.Context, request *Request) (Response, error)
+
+// Options configures a [Client]. Only TLS is required.
+type Options struct {
+	TLS *tls.Config
+	// Dial opens a TCP connection.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
+	// Intercept wraps every attempt, to log, record or disturb it.
+	Intercept func(ctx context.Context, request *Request, send Sender) (Response, error)
+	// Backoff returns the delay after the given number of consecutive failures, which began elapsed
+	// ago. retryAfter is the server's hint, or zero.
+	Backoff func(failureCount int, elapsed, retryAfter time.Duration) time.Duration
+}
+
+// Client holds what the sessions of one device share: its options and the measurements of its link.
+type Client struct {
+	options       Options
+	handshakeTime atomic.Int64 // nanoseconds; the shortest seen
+	byteTime      atomic.Int64 // nanoseconds per byte in the last large download
+}
+
+// New returns a client.
+func New(options Options) *Client {
+	if options.Dial == nil {
+		options.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		}
+	}
+	if options.Intercept == nil {
+		options.Intercept = func(ctx context.Context, request *Request, send Sender) (Response, error) {
+			return send(ctx, request)
+		}
+	}
+	if options.Backoff == nil {
+		options.Backoff = ComputeBackoff
+	}
+	return &Client{options: options}
+}
+
+// EstimateTransferTime returns the time that size bytes take at the rate of the last large download,
+// or zero if there has been none.
+func (c *Client) EstimateTransferTime(size int) time.Duration {
+	return time.Duration(c.byteTime.Load() * int64(size))
+}
+
+// ComputeBackoff is the default [Options.Backoff]: exponential with jitter. Its ceiling grows with
+// the length of the outage, so that a short outage is followed by a quick return and a long one
+// costs little traffic.
+func ComputeBackoff(failureCount int, elapsed, retryAfter time.Duration) time.Duration {
+	ceiling := min(max(time.Second, elapsed/8), time.Minute)
+	delay := min(10*time.Millisecond<<min(failureCount, 16), ceiling)
+	delay = max(delay, retryAfter)
+	return delay/2 + rand.N(delay) //nolint:gosec // jitter need not be unpredictable
+}
+
+// Sleep waits for duration or until ctx is done.
+func Sleep(ctx context.Context, duration time.Duration) error {
+	timer := time.NewTimer(duration)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}

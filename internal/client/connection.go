@@ -1,0 +1,168 @@
+package client
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"strconv"
+	"time"
+
+	"blindcohort/internal/protocol"
+)
+
+const (
+	defaultMaxResponseSize = 64 << 10
+	maxHeaderSize          = 16 << 10
+	// tlsRecordSize is the most plaintext in one TLS record. Nothing is readable before a whole
+	// record has arrived.
+	tlsRecordSize = 16 << 10
+	// firstRecordSize is how much of a response arrives together with its header.
+	firstRecordSize = 4 << 10
+)
+
+// errNoResponse marks a timeout after the whole request was written: the replica, rather than the
+// link, is the likely cause.
+var errNoResponse = errors.New("no response")
+
+// connection is one TLS connection.
+type connection struct {
+	client *Client
+	socket *socket
+	tls    *tls.Conn
+	limit  io.LimitedReader // bounds what a server can make the client buffer
+	reader *bufio.Reader
+}
+
+func (c *Client) connect(ctx context.Context, address string, timeout time.Duration) (*connection, error) {
+	start := time.Now()
+	dialContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	raw, err := c.options.Dial(dialContext, address)
+	if err != nil {
+		return nil, err
+	}
+	conn := &connection{client: c, socket: &socket{Conn: raw, timeout: timeout + 2*time.Since(start)}}
+	conn.tls = tls.Client(conn.socket, c.options.TLS)
+	if err := conn.tls.HandshakeContext(ctx); err != nil {
+		conn.close()
+		return nil, fmt.Errorf("TLS handshake with %s: %w", address, err)
+	}
+	if elapsed, shortest := int64(time.Since(start)), c.handshakeTime.Load(); shortest == 0 || elapsed < shortest {
+		c.handshakeTime.Store(elapsed)
+	}
+	conn.limit.R = conn.tls
+	conn.reader = bufio.NewReaderSize(&conn.limit, 1024)
+	return conn, nil
+}
+
+// close drops the connection without a TLS close_notify, which could block. Every body has a length,
+// so truncation is detected without it.
+func (c *connection) close() { _ = c.socket.Close() }
+
+// exchange sends request and reads its response. The connection is reusable if keepAlive is true.
+func (c *connection) exchange(ctx context.Context, request *Request, timeout time.Duration) (response Response, keepAlive bool, err error) {
+	stop := context.AfterFunc(ctx, c.close)
+	defer func() { keepAlive = stop() && keepAlive }()
+
+	c.socket.timeout = timeout + c.client.EstimateTransferTime(2*tlsRecordSize)
+	bodySize, err := c.writeRequest(request)
+	if err != nil {
+		return Response{}, false, err
+	}
+	maxSize := cmp.Or(request.MaxResponseSize, defaultMaxResponseSize)
+	c.limit.N = int64(maxSize + maxHeaderSize)
+	// The body may still be in the kernel's send buffer.
+	c.socket.grace = request.Wait + c.client.EstimateTransferTime(2*bodySize)
+	header, err := http.ReadResponse(c.reader, nil) //nolint:bodyclose // read to its end, or the connection is closed
+	if err != nil {
+		if c.socket.timedOut {
+			err = fmt.Errorf("%w from %s: %w", errNoResponse, request.Address, err)
+		}
+		return Response{}, false, err
+	}
+	if header.ContentLength < 0 || header.ContentLength > int64(maxSize) {
+		return Response{}, false, fmt.Errorf("response has length %d, expected 0 to %d", header.ContentLength, maxSize)
+	}
+	retrySeconds, _ := strconv.ParseUint(header.Header.Get("Retry-After"), 10, 8) // absent: zero
+	response = Response{
+		Status:     header.StatusCode,
+		Body:       make([]byte, header.ContentLength),
+		Tag:        header.Header.Get("Etag"),
+		RetryAfter: time.Duration(retrySeconds) * time.Second, //nolint:gosec // at most 255
+	}
+	start := time.Now()
+	size, err := io.ReadFull(header.Body, response.Body)
+	response.Body = response.Body[:size]
+	if size > tlsRecordSize {
+		c.client.byteTime.Store(int64(time.Since(start)) / int64(size-firstRecordSize))
+	}
+	return response, err == nil && !header.Close, err
+}
+
+func (c *connection) writeRequest(request *Request) (bodySize int, err error) {
+	for _, part := range request.Body {
+		bodySize += len(part)
+	}
+	method, path := request.Route.Expand(request.Arguments...)
+	pending := fmt.Appendf(make([]byte, 0, 512), "%s %s HTTP/1.1\r\nHost: %s\r\n", method, path, request.Address)
+	if method != http.MethodGet {
+		pending = fmt.Appendf(pending, "Content-Length: %d\r\n", bodySize)
+	}
+	if request.Wait > 0 {
+		pending = fmt.Appendf(pending, "%s: %d\r\n", protocol.WaitHeader, request.Wait.Milliseconds())
+	}
+	if request.ResumeOffset > 0 {
+		pending = fmt.Appendf(pending, "Range: bytes=%d-\r\nIf-Range: %s\r\n", request.ResumeOffset, request.ResumeTag)
+	}
+	pending = append(pending, "\r\n"...)
+
+	// Small parts share the header's TLS record.
+	parts := request.Body
+	for ; len(parts) > 0 && len(pending)+len(parts[0]) <= tlsRecordSize; parts = parts[1:] {
+		pending = append(pending, parts[0]...)
+	}
+	for _, part := range append([][]byte{pending}, parts...) {
+		if _, err := c.tls.Write(part); err != nil {
+			return 0, err
+		}
+	}
+	return bodySize, nil
+}
+
+// socket fails a read or write that makes no progress for the timeout.
+type socket struct {
+	net.Conn
+	timeout  time.Duration
+	grace    time.Duration // added to the timeout of the next read
+	timedOut bool
+}
+
+func (s *socket) Read(buffer []byte) (int, error) {
+	if err := s.SetReadDeadline(time.Now().Add(s.timeout + s.grace)); err != nil {
+		return 0, err
+	}
+	s.grace = 0
+	size, err := s.Conn.Read(buffer)
+	s.timedOut = errors.Is(err, os.ErrDeadlineExceeded)
+	return size, err
+}
+
+func (s *socket) Write(buffer []byte) (int, error) {
+	for written := 0; ; {
+		if err := s.SetWriteDeadline(time.Now().Add(s.timeout)); err != nil {
+			return written, err
+		}
+		size, err := s.Conn.Write(buffer[written:])
+		written += size
+		if size == 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
+			return written, err
+		}
+	}
+}

@@ -1,0 +1,198 @@
+package control
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/replica"
+	"blindcohort/internal/wire"
+)
+
+const (
+	// MaxMessageSize limits requests and responses on the peer listener.
+	MaxMessageSize = 32 << 20
+	attemptTimeout = 5 * time.Second
+)
+
+// Dialer opens a TCP connection.
+type Dialer func(ctx context.Context, address string) (net.Conn, error)
+
+// DialTCP is the default [Dialer].
+func DialTCP(ctx context.Context, address string) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, "tcp", address)
+}
+
+// Client calls peer listeners. It is safe for concurrent use.
+type Client struct{ http http.Client }
+
+// NewClient returns a client that presents the certificate in config.
+func NewClient(config *tls.Config, dial Dialer) *Client {
+	return &Client{http: http.Client{Transport: &http.Transport{
+		TLSClientConfig:     config,
+		DialContext:         func(ctx context.Context, _, address string) (net.Conn, error) { return dial(ctx, address) },
+		TLSHandshakeTimeout: attemptTimeout,
+		IdleConnTimeout:     time.Minute,
+		MaxIdleConnsPerHost: 4,
+		DisableCompression:  true,
+	}}}
+}
+
+// Close closes idle connections.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+// Group calls the first of a group's replicas that can answer. Its methods make one pass over the
+// addresses, and return a [protocol.Error] if a replica refuses.
+type Group struct {
+	client    *Client
+	addresses []string
+}
+
+// NewGroup returns a caller of the replicas at the given peer addresses.
+func (c *Client) NewGroup(addresses ...string) Group { return Group{c, addresses} }
+
+func (g Group) call(ctx context.Context, body wire.Message, route protocol.Route, arguments ...any) ([]byte, error) {
+	var encoded []byte
+	if body != nil {
+		encoded = wire.Marshal(body)
+	}
+	method, path := route.Expand(arguments...)
+	var failures []error
+	for _, address := range g.addresses {
+		response, err := g.client.send(ctx, method, "https://"+address+path, encoded)
+		if err == nil || protocol.IsFinal(err) {
+			return response, err
+		}
+		failures = append(failures, fmt.Errorf("%s: %w", address, err))
+	}
+	if len(failures) == 0 {
+		return nil, errors.New("no server address is given")
+	}
+	return nil, errors.Join(failures...)
+}
+
+func (c *Client) send(ctx context.Context, method, url string, body []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	response, err := c.http.Do(request)
+	if err != nil {
+		return nil, errors.Unwrap(err) // the caller adds the address
+	}
+	defer func() { _ = response.Body.Close() }()
+	content, err := io.ReadAll(io.LimitReader(response.Body, MaxMessageSize))
+	if err == nil && response.StatusCode != http.StatusOK {
+		return nil, protocol.Errorf(protocol.Code(response.StatusCode), "%s", strings.TrimSpace(string(content)))
+	}
+	return content, err
+}
+
+func (g Group) post(ctx context.Context, body wire.Message, route protocol.Route, arguments ...any) error {
+	_, err := g.call(ctx, body, route, arguments...)
+	return err
+}
+
+// fetch gets a resource: JSON, unless its type has a binary format.
+func fetch[T any](ctx context.Context, g Group, route protocol.Route, arguments ...any) (*T, error) {
+	body, err := g.call(ctx, nil, route, arguments...)
+	if err != nil {
+		return nil, err
+	}
+	resource := new(T)
+	if message, ok := any(resource).(wire.Message); ok {
+		return resource, wire.Unmarshal(body, message)
+	}
+	return resource, json.Unmarshal(body, resource)
+}
+
+// GetReplicaStatus returns a replica's report, which it gives even while it is not serving.
+func (g Group) GetReplicaStatus(ctx context.Context) (*ReplicaStatus, error) {
+	return fetch[ReplicaStatus](ctx, g, RouteReplica)
+}
+
+// ReplaceMember removes the replica oldID from the group and adds replacement.
+func (g Group) ReplaceMember(ctx context.Context, oldID uint64, replacement replica.Member) error {
+	return g.post(ctx, &replacement, RouteReplaceMember, oldID)
+}
+
+// SendDirective returns once the shard has committed directive or a later one.
+func (g Group) SendDirective(ctx context.Context, directive *Directive) error {
+	return g.post(ctx, directive, RouteDirective)
+}
+
+// GetRoster returns a shard's closed roster.
+func (g Group) GetRoster(ctx context.Context, round protocol.RoundID) (*Roster, error) {
+	return fetch[Roster](ctx, g, RouteRoster, round)
+}
+
+// GetSum returns a replica's sum of its sealed shard.
+func (g Group) GetSum(ctx context.Context, round protocol.RoundID) (*Sum, error) {
+	return fetch[Sum](ctx, g, RouteSum, round)
+}
+
+// GetStatus returns the cluster's status with at most historyCount of the latest rounds.
+func (g Group) GetStatus(ctx context.Context, historyCount int) (*Status, error) {
+	return fetch[Status](ctx, g, RouteStatus, historyCount)
+}
+
+// GetTotals returns what round released. Only the last finished round's totals are kept.
+func (g Group) GetTotals(ctx context.Context, round protocol.RoundID) (*Totals, error) {
+	return fetch[Totals](ctx, g, RouteTotals, round)
+}
+
+// GetBackup returns the current models.
+func (g Group) GetBackup(ctx context.Context) (*Backup, error) {
+	return fetch[Backup](ctx, g, RouteBackup)
+}
+
+// AllowRounds lets roundCount more rounds open, and clears a halt. Zero pauses training after the
+// current round; [Unlimited] resumes it.
+func (g Group) AllowRounds(ctx context.Context, roundCount int) error {
+	return g.post(ctx, nil, RouteAllow, roundCount)
+}
+
+// AbandonRound ends round without a result.
+func (g Group) AbandonRound(ctx context.Context, round protocol.RoundID) error {
+	return g.post(ctx, nil, RouteAbandon, round)
+}
+
+// SetSchedule replaces the coordinator's timing.
+func (g Group) SetSchedule(ctx context.Context, schedule Schedule) error {
+	return g.post(ctx, &schedule, RouteSchedule)
+}
+
+// ChangeTask replaces the task as soon as no round is open.
+func (g Group) ChangeTask(ctx context.Context, change *TaskChange) error {
+	return g.post(ctx, change, RouteTask)
+}
+
+// SetWeather replaces the bundle's encoded weather series as soon as no round is open.
+func (g Group) SetWeather(ctx context.Context, series []byte) error {
+	return g.post(ctx, wire.Func(func(c *wire.Codec) { c.Bytes(&series) }), RouteWeather)
+}
+
+// AddShard adds the running group that has a replica at one of shardAddresses. It takes meters from
+// the next round on. Shards must be added in the order of their indexes.
+func (g Group) AddShard(ctx context.Context, shardAddresses ...string) error {
+	status, err := g.client.NewGroup(shardAddresses...).GetReplicaStatus(ctx)
+	if err != nil {
+		return err
+	}
+	shardIndex, ok := ParseShardGroup(status.Group)
+	if !ok {
+		return fmt.Errorf("the server belongs to group %q, which is not a shard", status.Group)
+	}
+	return g.post(ctx, wire.Func(func(c *wire.Codec) { wire.List(c, &status.Members) }), RouteShard, shardIndex)
+}

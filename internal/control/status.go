@@ -1,0 +1,142 @@
+package control
+
+import (
+	"time"
+
+	"blindcohort/internal/policy"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/replica"
+	"blindcohort/internal/wire"
+)
+
+// ReplicaStatus is one server's report about itself.
+type ReplicaStatus struct {
+	Group        string           `json:"group"`
+	ID           uint64           `json:"id"`
+	IsLeader     bool             `json:"is_leader"`
+	IsServing    bool             `json:"is_serving"`
+	Reason       string           `json:"reason,omitempty"` // why it is not serving
+	Term         uint64           `json:"term"`
+	AppliedIndex uint64           `json:"applied_index"`
+	CommitIndex  uint64           `json:"commit_index"`
+	LogBytes     int64            `json:"log_bytes"`
+	Members      []replica.Member `json:"members,omitempty"`
+
+	Round             protocol.RoundID `json:"round_id"`
+	Revision          uint64           `json:"revision"` // of the last directive
+	RosterCount       int              `json:"roster_count"`
+	TicketCount       int              `json:"ticket_count"`
+	ReceiptCount      int              `json:"receipt_count"`
+	ActiveUploadCount int              `json:"active_upload_count"`
+
+	ConnectionCount   int       `json:"connection_count"`
+	RequestCount      uint64    `json:"request_count"` // from meters, since the process started
+	CPUSeconds        float64   `json:"cpu_s"`
+	PeakRSSBytes      int64     `json:"peak_rss_bytes"`
+	CertificateExpiry time.Time `json:"certificate_expiry"`
+}
+
+// MemberStatus is the coordinator's last observation of a replica.
+type MemberStatus struct {
+	ReplicaStatus
+	PeerAddress string `json:"peer_address"`
+	Error       string `json:"error,omitempty"` // why it is unreachable
+	IsSilent    bool   `json:"is_silent"`       // it times out rather than refusing connections
+}
+
+// GroupStatus describes a replica group.
+type GroupStatus struct {
+	Name        string         `json:"name"`
+	IsAvailable bool           `json:"is_available"` // a leader and a majority are serving
+	Replicas    []MemberStatus `json:"replicas"`
+}
+
+// CommitteeStatus counts the responses of the current round's key holders and verifiers.
+type CommitteeStatus struct {
+	DealCount          int `json:"deal_count"`
+	ReviewCount        int `json:"review_count"`
+	SignatureCount     int `json:"signature_count"`
+	RangeCount         int `json:"range_count"`
+	AttestedRangeCount int `json:"attested_range_count"`
+	EndorsementCount   int `json:"endorsement_count"`
+	GateCount          int `json:"gate_count"`
+	ReleaseCount       int `json:"release_count"`
+}
+
+// Status describes the cluster.
+type Status struct {
+	Round        protocol.RoundID `json:"round_id"` // also the version of the published bundle
+	Phase        string           `json:"phase"`
+	PhaseSeconds float64          `json:"phase_s"`
+	WaitingFor   string           `json:"waiting_for"`
+	Step         uint32           `json:"step"` // of the training recipe
+
+	// Allowance is the number of rounds that may still open: 0 if paused, or [Unlimited].
+	Allowance  int      `json:"allowance"`
+	HaltReason string   `json:"halt_reason,omitempty"` // why the coordinator paused itself
+	Schedule   Schedule `json:"schedule"`
+
+	Policy       *policy.Policy  `json:"policy,omitempty"`
+	RosterCount  int             `json:"roster_count"`
+	TicketCount  int             `json:"ticket_count"`
+	ReceiptCount int             `json:"receipt_count"`
+	Committee    CommitteeStatus `json:"committee"`
+
+	Groups  []GroupStatus  `json:"groups"`  // the coordinator, then the shards
+	History []RoundSummary `json:"history"` // oldest first
+}
+
+// Unlimited is the allowance of a coordinator that opens rounds until training ends.
+const Unlimited = 1<<31 - 1
+
+// Outcome says how a round ended.
+type Outcome string
+
+// The outcomes. Only a published round has a result.
+const (
+	Published Outcome = "published"
+	Refused   Outcome = "refused"   // the round was sealed, and a check forbade every release
+	Abandoned Outcome = "abandoned" // the round could not be completed
+)
+
+// RoundSummary is the permanent record of a round.
+type RoundSummary struct {
+	Round        protocol.RoundID `json:"round_id"`
+	Outcome      Outcome          `json:"outcome"`
+	Reason       string           `json:"reason,omitempty"` // why it was not published
+	RosterCount  int              `json:"roster_count"`
+	ReceiptCount int              `json:"receipt_count"`
+	Slots        []SlotSummary    `json:"slots"`
+	Phases       []PhaseDuration  `json:"phases"` // as far as the last leader observed them
+}
+
+// SlotSummary holds a slot's noised figures, which are zero if it was refused.
+type SlotSummary struct {
+	Released bool    `json:"released"`
+	Size     float64 `json:"noised_size"`
+	Loss     float64 `json:"noised_loss"`
+}
+
+// PhaseDuration is the time that a round spent in one phase.
+type PhaseDuration struct {
+	Phase   string  `json:"phase"`
+	Seconds float64 `json:"seconds"`
+}
+
+// Code implements [wire.Message].
+func (s *RoundSummary) Code(c *wire.Codec) {
+	s.Round.Code(c)
+	c.String((*string)(&s.Outcome))
+	c.String(&s.Reason)
+	c.Int(&s.RosterCount)
+	c.Int(&s.ReceiptCount)
+	wire.ListFunc(c, &s.Slots, func(c *wire.Codec, slot *SlotSummary) {
+		c.Bool(&slot.Released)
+		c.Float64(&slot.Size)
+		c.Float64(&slot.Loss)
+	})
+	wire.ListFunc(c, &s.Phases, func(c *wire.Codec, phase *PhaseDuration) {
+		c.String(&phase.Phase)
+		c.Float64(&phase.Seconds)
+	})
+}

@@ -1,0 +1,224 @@
+// Package localcluster runs all servers of a deployment on one machine, each with its own process,
+// sockets and directory. The cluster, demo and simulate commands and the end-to-end tests use it.
+package localcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync/atomic"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"blindcohort/internal/authority"
+	"blindcohort/internal/control"
+	"blindcohort/internal/server"
+)
+
+// Files in a cluster's directory.
+const (
+	TrustFileName    = "trust.pem"
+	OperatorFileName = "operator.pem"
+	configFileName   = "server.toml"
+)
+
+// Spec describes a new cluster.
+type Spec struct {
+	Directory    string
+	Authority    *authority.Authority
+	ShardCount   int
+	ReplicaCount int // per group: 3 or 5
+}
+
+// Server is one replica's configuration.
+type Server struct {
+	*server.Config
+	Directory  string
+	ConfigPath string
+}
+
+// Name returns, for example, "shard-0.2".
+func (s *Server) Name() string { return fmt.Sprintf("%s.%d", s.Group, s.ID) }
+
+// Layout is a cluster's files.
+type Layout struct {
+	Directory string
+	Groups    [][]*Server // the coordinator, then the shards
+}
+
+// CreateLayout writes the configurations and certificates of a new cluster on loopback addresses, and
+// bootstraps its data directories.
+func CreateLayout(spec Spec) (*Layout, error) {
+	directory, err := filepath.Abs(spec.Directory)
+	if err != nil {
+		return nil, err
+	}
+	layout := &Layout{Directory: directory}
+	operator, err := spec.Authority.IssueOperator("operator")
+	if err != nil {
+		return nil, err
+	}
+	err = writeFiles(directory, map[string][]byte{TrustFileName: spec.Authority.TrustPEM(), OperatorFileName: operator})
+	for err == nil && len(layout.Groups) <= spec.ShardCount {
+		_, err = layout.AddGroup(spec.Authority, spec.ReplicaCount)
+	}
+	return layout, err
+}
+
+// LoadLayout reads the layout that [CreateLayout] wrote to directory.
+func LoadLayout(directory string) (*Layout, error) {
+	directory, err := filepath.Abs(directory)
+	if err != nil {
+		return nil, err
+	}
+	for layout := (&Layout{Directory: directory}); ; {
+		entries, err := os.ReadDir(filepath.Join(directory, layout.formatNextGroup()))
+		if errors.Is(err, os.ErrNotExist) && len(layout.Groups) > 1 {
+			return layout, nil
+		} else if err != nil {
+			return nil, err
+		}
+		group := make([]*Server, len(entries))
+		for index, entry := range entries {
+			if group[index], err = loadServer(filepath.Join(directory, layout.formatNextGroup(), entry.Name())); err != nil {
+				return nil, err
+			}
+		}
+		layout.Groups = append(layout.Groups, group)
+	}
+}
+
+func (l *Layout) formatNextGroup() string {
+	if len(l.Groups) == 0 {
+		return control.CoordinatorGroup
+	}
+	return control.FormatShardGroup(len(l.Groups) - 1)
+}
+
+// AddGroup creates and bootstraps the next group.
+func (l *Layout) AddGroup(issuer *authority.Authority, replicaCount int) ([]*Server, error) {
+	members := make([]server.Member, replicaCount)
+	for index := range members {
+		var err error
+		if members[index], err = NewMember(uint64(index) + 1); err != nil { //nolint:gosec // not negative
+			return nil, err
+		}
+	}
+	var group []*Server
+	for _, member := range members {
+		created, err := l.CreateServer(issuer, l.formatNextGroup(), member.ID, members)
+		if err == nil {
+			err = server.Bootstrap(created.Config, server.NewEnvironment(slog.New(slog.DiscardHandler)))
+		}
+		if err != nil {
+			return nil, err
+		}
+		group = append(group, created)
+	}
+	l.Groups = append(l.Groups, group)
+	return group, nil
+}
+
+// CreateServer writes the configuration and the certificate of one replica, without bootstrapping it.
+func (l *Layout) CreateServer(issuer *authority.Authority, group string, id uint64, members []server.Member) (*Server, error) {
+	certificate, err := issuer.IssueServer(fmt.Sprintf("%s.%d", group, id))
+	if err != nil {
+		return nil, err
+	}
+	config, err := toml.Marshal(&server.Config{
+		Group:            group,
+		ID:               id,
+		DataDirectory:    "data",
+		WitnessDirectory: "witness",
+		TrustFile:        filepath.Join("..", "..", TrustFileName),
+		CertificateFile:  "server.pem",
+		Members:          members,
+	})
+	if err != nil {
+		return nil, err
+	}
+	directory := filepath.Join(l.Directory, group, strconv.FormatUint(id, 10))
+	if err := writeFiles(directory, map[string][]byte{configFileName: config, "server.pem": certificate}); err != nil {
+		return nil, err
+	}
+	return loadServer(directory)
+}
+
+func loadServer(directory string) (*Server, error) {
+	path := filepath.Join(directory, configFileName)
+	config, err := server.LoadConfig(path)
+	return &Server{Config: config, Directory: directory, ConfigPath: path}, err
+}
+
+func writeFiles(directory string, files map[string][]byte) error {
+	err := os.MkdirAll(directory, 0o700)
+	for name, content := range files {
+		err = errors.Join(err, os.WriteFile(filepath.Join(directory, name), content, 0o600))
+	}
+	return err
+}
+
+// ListServers returns the servers of all groups.
+func (l *Layout) ListServers() []*Server {
+	var servers []*Server
+	for _, group := range l.Groups {
+		servers = append(servers, group...)
+	}
+	return servers
+}
+
+// ListPublicAddresses returns the addresses that meters can be configured with.
+func (l *Layout) ListPublicAddresses() []string {
+	var addresses []string
+	for _, member := range l.ListServers() {
+		addresses = append(addresses, member.PublicListenAddress)
+	}
+	return addresses
+}
+
+// ListPeerAddresses returns the peer addresses of a group.
+func ListPeerAddresses(group []*Server) []string {
+	var addresses []string
+	for _, member := range group {
+		addresses = append(addresses, member.PeerListenAddress)
+	}
+	return addresses
+}
+
+// NewMember returns a member on two unused loopback ports.
+func NewMember(id uint64) (server.Member, error) {
+	peer, peerErr := findUnusedAddress()
+	public, publicErr := findUnusedAddress()
+	return server.Member{ID: id, PeerAddress: peer, PublicAddress: public}, errors.Join(peerErr, publicErr)
+}
+
+// Ports are below the kernel's ephemeral range: while a server is down, one of the meters' thousands
+// of connections would otherwise take its port.
+const (
+	firstPort = 10000
+	portCount = 22000
+)
+
+// portCursor starts at a random port, so that clusters in different processes rarely meet.
+var portCursor = func() *atomic.Int64 {
+	cursor := new(atomic.Int64)
+	cursor.Store(rand.Int64N(portCount)) //nolint:gosec // not a secret
+	return cursor
+}()
+
+func findUnusedAddress() (address string, err error) {
+	for range 1000 {
+		address = fmt.Sprintf("127.0.0.1:%d", firstPort+portCursor.Add(1)%portCount)
+		var listener net.Listener
+		if listener, err = new(net.ListenConfig).Listen(context.Background(), "tcp", address); err == nil {
+			return address, listener.Close()
+		}
+	}
+	return "", fmt.Errorf("find an unused loopback port: %w", err)
+}

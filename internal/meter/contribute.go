@@ -1,0 +1,227 @@
+package meter
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"time"
+
+	"blindcohort/internal/client"
+	"blindcohort/internal/crypto/lattice/encrypt"
+	"blindcohort/internal/crypto/pedersen"
+	"blindcohort/internal/learning/models"
+	"blindcohort/internal/learning/update"
+	"blindcohort/internal/learning/weather"
+	"blindcohort/internal/meter/device"
+	"blindcohort/internal/meter/keyholder"
+	"blindcohort/internal/meter/store"
+	"blindcohort/internal/policy"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/wire"
+)
+
+const maxRoundKeySize = 256 << 10
+
+// participation is a meter's volatile state in one round. The ephemeral randomness exists only here:
+// a reboot cannot be told from a restored backup, and two encryptions with the same randomness would
+// disclose their difference.
+type participation struct {
+	*Meter
+	Result
+	round *protocol.Round
+
+	role     policy.Role
+	priority uint8 // uniform and independent of the role; orders the verifiers of a range
+
+	checkIn    *protocol.CheckIn // nil if the meter does not join the roster
+	ephemeral  *encrypt.Ephemeral
+	headerHash pedersen.Digest
+}
+
+// newParticipation draws the meter's role in the round.
+func (m *Meter) newParticipation(round *protocol.Round) *participation {
+	p := &participation{Meter: m, round: round, Result: Result{Round: round.ID, Outcome: OutcomeMissed}}
+	if m.config.Credential.Eligible {
+		terms := &round.Task.Policy
+		output := m.config.Keys.VRF.Evaluate(terms.SortitionInput(round.ID.Number()))
+		p.role, p.priority = terms.DrawRole(output), output[len(output)-1]
+	}
+	return p
+}
+
+// prepare decides whether to join the roster and builds the check-in. The decision depends on the
+// budget, the phase and the link, never on the readings.
+func (p *participation) prepare(ctx context.Context) error {
+	if p.ledger.LastRound >= p.round.ID || p.announcement.Phase != protocol.PhaseCheckIn {
+		return nil
+	}
+	if _, err := p.ledger.charge(p.round.ID, &p.round.Task.Policy); err != nil {
+		p.Outcome = OutcomeBudgetSpent
+		return nil //nolint:nilerr // an outcome, not a failure
+	}
+	parameters, err := p.round.DeriveHeaderParameters()
+	if err != nil {
+		return err
+	}
+	if p.device.Client.EstimateTransferTime(parameters.PublicKeySize()+parameters.CiphertextSize()) > p.announcement.UploadTime {
+		p.Outcome = OutcomeSlowLink
+		return nil
+	}
+	return p.device.Compute(ctx, device.HashHeader, func() (err error) {
+		p.ephemeral, p.headerHash = encrypt.NewEphemeral(parameters)
+		commitment := p.round.HashCommitment(p.config.Credential.MeterID, p.headerHash)
+		p.checkIn = &protocol.CheckIn{
+			Credential: p.config.Credential,
+			Commitment: commitment,
+			Signature:  p.config.Keys.Signer.Sign(p.round.HashCheckIn(commitment)),
+		}
+		if p.role == protocol.KeyHolderRole {
+			p.checkIn.Ticket, err = keyholder.NewTicket(&p.device, p.keyHolder, p.round)
+		}
+		return err
+	})
+}
+
+// contribute takes the meter from its check-in, or from an upload that it saved before a reboot, to
+// a receipt.
+func (p *participation) contribute(ctx context.Context) error {
+	if p.checkIn != nil {
+		err := p.encryptUpdate(ctx)
+		// Conflict: the meter checked in before a reboot, with randomness that it no longer has.
+		if code := protocol.GetCode(err); err != nil && code != protocol.Closed && code != protocol.Conflict {
+			return err
+		}
+	}
+	if p.ledger.LastRound != p.round.ID {
+		return nil
+	}
+	receipt, err := p.resolveUpload(ctx)
+	p.Outcome, p.Receipt = OutcomeNotReceived, receipt
+	if receipt != nil {
+		p.Outcome = OutcomeReceipted
+	}
+	return err
+}
+
+// encryptUpdate checks in, trains and, if the round gets a valid key in time, saves an upload.
+func (p *participation) encryptUpdate(ctx context.Context) error {
+	arguments := []any{p.round.ID}
+	request := client.Request{Route: protocol.RouteCheckIn, Arguments: arguments, Body: [][]byte{wire.Marshal(p.checkIn)}}
+	if _, err := p.shard.Send(ctx, request); err != nil {
+		return err
+	}
+	trained, err := p.train(ctx)
+	if err != nil {
+		return err
+	}
+	uploading := protocol.Cursor{Round: p.round.ID, Phase: protocol.PhaseUpload}
+	if err := p.waitForCursor(ctx, uploading); err != nil || p.announcement.Cursor != uploading {
+		return err
+	}
+	deadline := time.Now().Add(p.announcement.UploadTime)
+	key, err := p.fetchKey(ctx)
+	if err != nil {
+		return err
+	}
+	if p.device.Client.EstimateTransferTime(key.parameters.CiphertextSize()) > time.Until(deadline) {
+		p.Outcome = OutcomeSlowLink
+		return nil
+	}
+	return p.device.Compute(ctx, device.Encrypt, func() error { return p.saveUpload(key, trained) })
+}
+
+// train returns exactly the configured training time after the learner started, with an empty update
+// if the learner has not finished by then.
+func (p *participation) train(ctx context.Context) (update.Update, error) {
+	recipe, bundle := p.round.Task.Policy.Recipe, p.view.bundle
+	var (
+		trained  update.Update
+		deadline time.Time
+	)
+	err := p.device.Compute(ctx, device.Train, func() error {
+		set, modelsErr := models.Decode(recipe, bundle.Models)
+		series, weatherErr := weather.Decode(bundle.Weather)
+		if err := errors.Join(modelsErr, weatherErr); err != nil {
+			return fmt.Errorf("refusing bundle %v: %w", bundle.Version, err)
+		}
+		deadline = time.Now().Add(p.config.TrainingTime)
+		timer := time.NewTimer(p.config.TrainingTime)
+		defer timer.Stop()
+		done := make(chan update.Update, 1)
+		go func() {
+			done <- p.config.Learner.Train(update.Input{Recipe: recipe, Round: bundle.Step, Models: set, Weather: series})
+		}()
+		select {
+		case trained = <-done:
+		case <-timer.C:
+		}
+		return nil
+	})
+	if err != nil {
+		return trained, err
+	}
+	return trained, client.Sleep(ctx, time.Until(deadline))
+}
+
+func (p *participation) fetchKey(ctx context.Context) (*verifiedKey, error) {
+	request := client.Request{Route: protocol.RouteRoundKey, Arguments: []any{p.round.ID}, MaxResponseSize: maxRoundKeySize}
+	encoded, err := p.shard.Send(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	var key *verifiedKey
+	err = p.device.Compute(ctx, device.VerifyKey, func() (err error) {
+		if key, err = p.config.Cache.verifyKey(p.round, encoded); err != nil {
+			return fmt.Errorf("refusing the key of round %v: %w", p.round.ID, err)
+		}
+		if key.bundleDigest != p.view.bundle.Digest() {
+			return fmt.Errorf("refusing the key of round %v: the committee certified another bundle", p.round.ID)
+		}
+		return nil
+	})
+	return key, err
+}
+
+// saveUpload encrypts the update, and saves the ciphertext together with its charge.
+func (p *participation) saveUpload(key *verifiedKey, trained update.Update) error {
+	terms, parameters := &p.round.Task.Policy, key.parameters
+	ledger, err := p.ledger.charge(p.round.ID, terms)
+	if err != nil {
+		return err
+	}
+	contribution := encrypt.Contribution{Slot: trained.Slot}
+	contribution.Values, contribution.Weight = update.Quantize(
+		trained, terms.Recipe, p.view.bundle.Step, parameters.ClipNorm(), parameters.CoordinateBound())
+	noised, err := encrypt.AddNoise(parameters, contribution)
+	if err != nil {
+		return err
+	}
+	ciphertext, err := p.ephemeral.Encrypt(parameters, key.publicKey, noised)
+	if err != nil {
+		return err
+	}
+	record := protocol.Record{
+		MeterID:        p.config.Credential.MeterID,
+		HeaderHash:     p.headerHash,
+		Counts:         parameters.Counts(ciphertext),
+		CiphertextHash: sha256.Sum256(ciphertext),
+	}
+	record.Signature = p.config.Keys.Signer.Sign(p.round.HashRecord(key.certificateDigest, &record))
+	ledger.Pending = &PendingUpload{ShardIndex: p.findShardIndex(), Record: record, Ciphertext: ciphertext}
+	if err := p.saveLedger(ledger); err != nil {
+		return err
+	}
+	if p.config.OnEncrypt != nil {
+		p.config.OnEncrypt(p.round.ID, contribution, noised)
+	}
+	return nil
+}
+
+func (m *Meter) saveLedger(ledger Ledger) error {
+	if err := store.Save(m.config.Store, ledgerName, &ledger); err != nil {
+		return err
+	}
+	m.ledger = ledger
+	return nil
+}

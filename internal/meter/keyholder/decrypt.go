@@ -1,0 +1,150 @@
+package keyholder
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/crypto/lattice/keyshare"
+	"blindcohort/internal/identity"
+	"blindcohort/internal/meter/device"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/wire"
+)
+
+// loadManifest fetches and verifies the tally, once per run. A verified tally fixes the certificate
+// too, so that a member that missed the signing cannot be moved to another key afterwards.
+func (h *holder) loadManifest(ctx context.Context) error {
+	if h.manifest != nil {
+		return nil
+	}
+	var tally protocol.Tally
+	if err := h.fetch(ctx, protocol.KindFetchTally, &tally); err != nil {
+		return err
+	}
+	return h.Compute(ctx, device.HoldKey, func() error {
+		manifest, err := h.session.VerifyTally(&tally, h.state.certificate)
+		if err != nil {
+			return fmt.Errorf("refusing the tally: %w", err)
+		}
+		if err := h.state.Decide(DecisionCertificate, h.state.certificate); err != nil {
+			return err
+		}
+		h.manifest, h.headerSum = manifest, tally.HeaderSum
+		return nil
+	})
+}
+
+func (h *holder) endorseManifest(ctx context.Context) error {
+	if err := h.loadManifest(ctx); err != nil || h.hasEndorsed {
+		return err
+	}
+	digest := h.session.HashManifest(h.manifest)
+	if err := h.state.Decide(DecisionEndorsement, digest); err != nil {
+		return err
+	}
+	h.hasEndorsed = true
+	return h.send(ctx, protocol.KindEndorse, new(h.Keys.Signer.Sign(digest)))
+}
+
+// decrypt advances through the gate and the release as far as the other members' shares allow, and
+// reports whether the release is stored.
+func (h *holder) decrypt(ctx context.Context, progress *protocol.Progress) (bool, error) {
+	keyShare, err := keyshare.Parse(h.session.Parameters, h.state.keyShare)
+	if err != nil {
+		return false, err
+	}
+	if h.gateShares == nil {
+		if err := h.sendGateShare(ctx, keyShare); err != nil {
+			return false, err
+		}
+		h.gateShares = make(map[int][]byte)
+	}
+	if progress.GateCount < lattice.AgreementQuorum {
+		return false, nil
+	}
+	var inbox protocol.Sealed
+	if err := h.fetch(ctx, protocol.KindFetchGates, &inbox); err != nil {
+		return false, err
+	}
+	var release *protocol.Release
+	err = h.Compute(ctx, device.HoldKey, func() (err error) {
+		release, err = h.applyGate(inbox, keyShare)
+		return err
+	})
+	if errors.Is(err, lattice.ErrNeedMoreShares) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	return true, h.send(ctx, protocol.KindRelease, release)
+}
+
+// hashGateShare returns the digest that a member signs for its gate share.
+func (h *holder) hashGateShare(manifest wire.Digest, senderIndex int, share []byte) wire.Digest {
+	return h.session.HashSender("gate-share", senderIndex, &manifest, wire.Func(func(c *wire.Codec) { c.Bytes(&share) }))
+}
+
+// sendGateShare sends the other members this member's decryption share of the canaries and the
+// counts, after it has verified that a quorum endorsed the same manifest as it derived.
+func (h *holder) sendGateShare(ctx context.Context, keyShare *keyshare.KeyShare) error {
+	if err := h.loadManifest(ctx); err != nil {
+		return err
+	}
+	var endorsements protocol.Endorsements
+	if err := h.fetch(ctx, protocol.KindFetchQuorum, &endorsements); err != nil {
+		return err
+	}
+	var sealed protocol.Sealed
+	err := h.Compute(ctx, device.HoldKey, func() error {
+		if err := h.session.VerifyEndorsements(h.manifest, endorsements); err != nil {
+			return fmt.Errorf("refusing to decrypt: %w", err)
+		}
+		manifest := h.session.HashManifest(h.manifest)
+		if err := h.state.Decide(DecisionDecryption, manifest); err != nil {
+			return err
+		}
+		share, err := keyShare.GateShare(h.headerSum)
+		if err != nil {
+			return err
+		}
+		signature := h.Keys.Signer.Sign(h.hashGateShare(manifest, h.index, share))
+		plaintext := slices.Concat(signature[:], share)
+		sealed = h.sealForMembers(protocol.KindGate, func(int) []byte { return plaintext })
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return h.send(ctx, protocol.KindGate, &sealed)
+}
+
+// applyGate decodes the canaries and the counts, and returns this member's release.
+func (h *holder) applyGate(inbox protocol.Sealed, keyShare *keyshare.KeyShare) (*protocol.Release, error) {
+	manifest := h.session.HashManifest(h.manifest)
+	for senderIndex, ciphertext := range inbox[:min(len(inbox), lattice.CommitteeSize)] {
+		if len(ciphertext) == 0 || h.gateShares[senderIndex] != nil {
+			continue
+		}
+		// An invalid share is equivalent to an absent member.
+		plaintext, err := h.openFromMember(protocol.KindGate, senderIndex, ciphertext)
+		if err != nil {
+			continue
+		}
+		var signature identity.Signature
+		share, err := wire.UnmarshalPrefix(plaintext, &signature)
+		if err == nil && h.session.VerifyMember(senderIndex, h.hashGateShare(manifest, senderIndex, share), signature) == nil {
+			h.gateShares[senderIndex] = share
+		}
+	}
+	gate, err := keyshare.DecodeGate(h.session.Parameters, h.headerSum, h.manifest.CountContributors(), h.gateShares)
+	if errors.Is(err, lattice.ErrCanary) {
+		return &protocol.Release{Verdict: protocol.Verdict{CanariesFailed: true}}, nil
+	} else if err != nil {
+		return nil, err
+	}
+	share, err := keyShare.ReleaseShare(h.headerSum, gate.Passed)
+	return &protocol.Release{Verdict: protocol.Verdict{Passed: gate.Passed, Counts: gate.Counts}, Share: share}, err
+}

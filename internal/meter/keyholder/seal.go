@@ -1,0 +1,51 @@
+package keyholder
+
+import (
+	"crypto/ecdh"
+	"crypto/hpke"
+	"fmt"
+
+	"blindcohort/internal/crypto/lattice/keyshare"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/wire"
+)
+
+// Messages between members use HPKE (RFC 9180) in base mode with X25519, HKDF-SHA256 and
+// AES-128-GCM. The info string binds the kind of message, the committee and the sender.
+var (
+	kem  = hpke.DHKEM(ecdh.X25519())
+	kdf  = hpke.HKDFSHA256()
+	aead = hpke.AES128GCM()
+)
+
+func deriveDecryptionKey(seed keyshare.Seed) (hpke.PrivateKey, error) {
+	material := wire.Hash("key-holder-hpke", wire.Func(func(c *wire.Codec) { c.Fixed(seed[:]) }))
+	return kem.DeriveKeyPair(material[:])
+}
+
+// sealForMembers encrypts getPlaintext(index) to each member. A member whose ticket holds an
+// unusable key gets zeros of the same length, so that one bad ticket cannot stop the round.
+func (h *holder) sealForMembers(kind protocol.MessageKind, getPlaintext func(memberIndex int) []byte) protocol.Sealed {
+	info := h.session.HashSender("seal/"+string(kind), h.index)
+	sealed := make(protocol.Sealed, len(h.session.Committee.Tickets))
+	for index := range sealed {
+		plaintext := getPlaintext(index)
+		key, err := kem.NewPublicKey(h.session.Committee.Tickets[index].EncryptionKey[:])
+		if err == nil {
+			sealed[index], err = hpke.Seal(key, kdf, aead, info[:], plaintext)
+		}
+		if err != nil {
+			sealed[index] = make([]byte, len(plaintext)+protocol.SealOverhead)
+		}
+	}
+	return sealed
+}
+
+func (h *holder) openFromMember(kind protocol.MessageKind, senderIndex int, ciphertext []byte) ([]byte, error) {
+	info := h.session.HashSender("seal/"+string(kind), senderIndex)
+	plaintext, err := hpke.Open(h.decryptionKey, kdf, aead, info[:], ciphertext)
+	if err != nil {
+		return nil, fmt.Errorf("%s message of member %d: %w", kind, senderIndex, err)
+	}
+	return plaintext, nil
+}

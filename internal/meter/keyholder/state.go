@@ -1,0 +1,114 @@
+package keyholder
+
+import (
+	"fmt"
+
+	"blindcohort/internal/crypto/lattice/keyshare"
+	"blindcohort/internal/meter/store"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/wire"
+)
+
+const stateName = "key-holder"
+
+// Decision is a choice that a key holder makes once per round.
+type Decision int
+
+// The decisions, each of which fixes a digest.
+const (
+	DecisionCommittee   Decision = iota // the committee that it deals to and serves on
+	DecisionCertificate                 // the certificate that it signs
+	DecisionEndorsement                 // the manifest that it endorses
+	DecisionDecryption                  // the manifest that it decrypts
+	decisionCount
+)
+
+var decisionNames = [decisionCount]string{"committee", "signed certificate", "endorsed manifest", "decrypted manifest"}
+
+// State is a key holder's durable state. Every change is saved before any message that depends on it
+// is sent, so a reboot at any point loses nothing and repeats no decision.
+type State struct {
+	store store.Store
+
+	round     protocol.RoundID
+	isErased  bool          // the round is over for this holder; only the round ID remains
+	seed      keyshare.Seed // determines the HPKE key, the piece and the deal
+	decisions [decisionCount]wire.Digest
+
+	certificate wire.Digest // the certificate whose deals keyShare was combined from
+	keyShare    []byte
+}
+
+// LoadState reads the state of the last round in which the meter applied for the committee.
+func LoadState(storage store.Store) (*State, error) {
+	state := &State{store: storage, isErased: true}
+	_, err := store.Load(storage, stateName, wire.Func(state.code))
+	return state, err
+}
+
+func (s *State) code(c *wire.Codec) {
+	s.round.Code(c)
+	c.Bool(&s.isErased)
+	c.Fixed(s.seed[:])
+	for index := range s.decisions {
+		s.decisions[index].Code(c)
+	}
+	s.certificate.Code(c)
+	c.Bytes(&s.keyShare)
+}
+
+// replace saves next and then adopts it, so that memory never runs ahead of the disk.
+func (s *State) replace(next State) error {
+	next.store = s.store
+	if err := store.Save(s.store, stateName, wire.Func(next.code)); err != nil {
+		return err
+	}
+	*s = next
+	return nil
+}
+
+// IsActive reports whether the state holds secrets for round.
+func (s *State) IsActive(round protocol.RoundID) bool { return s.round == round && !s.isErased }
+
+// Begin replaces the state of an earlier round with seed. It changes nothing if round has begun
+// before, or if a later one has.
+func (s *State) Begin(round protocol.RoundID, seed keyshare.Seed) error {
+	if round <= s.round {
+		return nil
+	}
+	return s.replace(State{round: round, seed: seed})
+}
+
+// Decide durably fixes digest as the decision, and fails if another digest was fixed before.
+func (s *State) Decide(decision Decision, digest wire.Digest) error {
+	switch previous := s.decisions[decision]; {
+	case s.isErased:
+		return fmt.Errorf("key material of round %v is erased", s.round)
+	case previous == digest:
+		return nil
+	case previous != wire.Digest{}:
+		return fmt.Errorf("refusing %v as the %s of round %v: it is already %v", digest, decisionNames[decision], s.round, previous)
+	}
+	next := *s
+	next.decisions[decision] = digest
+	return s.replace(next)
+}
+
+// setKeyShare stores the share of the key that certificate describes. Once a certificate is signed,
+// its share cannot be replaced.
+func (s *State) setKeyShare(certificate wire.Digest, keyShare []byte) error {
+	if signed := s.decisions[DecisionCertificate]; signed != (wire.Digest{}) && signed != certificate {
+		return fmt.Errorf("refusing the deals of certificate %v: certificate %v is signed", certificate, signed)
+	}
+	next := *s
+	next.certificate, next.keyShare = certificate, keyShare
+	return s.replace(next)
+}
+
+// EraseThrough deletes the secrets if they belong to round or to an earlier one.
+func (s *State) EraseThrough(round protocol.RoundID) error {
+	if s.isErased || s.round > round {
+		return nil
+	}
+	return s.replace(State{round: s.round, isErased: true})
+}

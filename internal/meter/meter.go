@@ -1,0 +1,196 @@
+// Package meter is the client of a training round. The meter command and the simulator both use it.
+//
+// Call [New], then [Meter.Participate] in a loop. A meter trusts only the authority's key: it checks
+// everything that a server sends, enforces its own privacy budget, and lets nothing that it sends,
+// fetches or times depend on its readings or its group.
+package meter
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"blindcohort/internal/client"
+	"blindcohort/internal/crypto/lattice/encrypt"
+	"blindcohort/internal/identity"
+	"blindcohort/internal/learning/update"
+	"blindcohort/internal/meter/device"
+	"blindcohort/internal/meter/keyholder"
+	"blindcohort/internal/meter/store"
+	"blindcohort/internal/policy"
+	"blindcohort/internal/protocol"
+)
+
+// DefaultTrainingTime is the default of [Config.TrainingTime].
+const DefaultTrainingTime = 3 * time.Second
+
+// Config configures a meter. The first six fields are required.
+type Config struct {
+	Keys       *identity.MeterKeys
+	Credential identity.Credential
+	Trust      *identity.Trust
+	Servers    []string // public addresses of any servers; used until the meter has a directory
+	Store      store.Store
+	Learner    update.Learner
+
+	// TrainingTime is how long the meter waits for its learner: never less, so that timing says
+	// nothing about the data, and never more. A late update is replaced by zero.
+	TrainingTime time.Duration
+	// Network customizes connections. Its TLS field defaults to the Trust's configuration.
+	Network client.Options
+	// Compute schedules the meter's computations. The default runs them at once.
+	Compute device.Scheduler
+	// Cache shares the verification of identical public bytes among the meters of one process.
+	Cache *Cache
+	// OnBundle is called with each new bundle, after it is durable and before training on it.
+	OnBundle func(task *policy.Task, bundle *protocol.Bundle)
+	// OnEncrypt is called with the plaintext of each upload, after the upload is durable.
+	OnEncrypt func(round protocol.RoundID, contribution encrypt.Contribution, noised *encrypt.Noised)
+}
+
+// Outcome says what became of a meter's contribution to a round.
+type Outcome string
+
+// The outcomes. Only the first two cost privacy budget.
+const (
+	OutcomeReceipted   Outcome = "receipted"
+	OutcomeNotReceived Outcome = "not_received" // the round was sealed without the upload
+	OutcomeMissed      Outcome = "missed"       // too late for a phase, or rebooted between check-in and encryption
+	OutcomeSlowLink    Outcome = "slow_link"    // the upload could not have finished in time
+	OutcomeBudgetSpent Outcome = "budget_spent"
+)
+
+// Result describes a meter's part in one round.
+type Result struct {
+	Round        protocol.RoundID
+	Outcome      Outcome
+	Receipt      *protocol.Receipt
+	WasKeyHolder bool
+	WasVerifier  bool // it sent an attestation
+}
+
+// Meter is one home's client. Its methods must not be called concurrently.
+type Meter struct {
+	config Config
+	device device.Device
+
+	view      view
+	ledger    Ledger
+	keyHolder *keyholder.State
+
+	shard         *client.Session
+	announcement  protocol.Announcement // the most advanced one seen
+	finishedRound protocol.RoundID      // the last round that Participate returned
+}
+
+// New returns a meter that continues from the state in config.Store.
+func New(config Config) (*Meter, error) {
+	if len(config.Servers) == 0 {
+		return nil, errors.New("no server address is configured")
+	}
+	if config.Credential.SigningKey != config.Keys.Signer.PublicKey() || config.Credential.VRFKey != config.Keys.VRF.PublicKey() {
+		return nil, fmt.Errorf("the credential of meter %d was issued for other keys", config.Credential.MeterID)
+	}
+	config.TrainingTime = cmp.Or(config.TrainingTime, DefaultTrainingTime)
+	if config.Network.TLS == nil {
+		config.Network.TLS = config.Trust.ClientTLS()
+	}
+	if config.Compute == nil {
+		config.Compute = device.RunDirectly
+	}
+	if config.Cache == nil {
+		config.Cache = NewCache()
+	}
+	m := &Meter{config: config, device: device.Device{
+		Keys:       config.Keys,
+		Credential: config.Credential,
+		Store:      config.Store,
+		Client:     client.New(config.Network),
+		Compute:    config.Compute,
+	}}
+	var err error
+	if m.keyHolder, err = keyholder.LoadState(config.Store); err != nil {
+		return nil, err
+	}
+	if _, err := store.Load(config.Store, ledgerName, &m.ledger); err != nil {
+		return nil, err
+	}
+	if err := m.loadView(); err != nil {
+		return nil, err
+	}
+	m.shard = m.device.Client.NewSession(m.listShardAddresses())
+	return m, nil
+}
+
+// GetLedger returns the meter's privacy account and its most recent receipt.
+func (m *Meter) GetLedger() Ledger { return m.ledger }
+
+// GetBundle returns the newest bundle and its task, or nil if the meter has none.
+func (m *Meter) GetBundle() (*policy.Task, *protocol.Bundle) { return m.view.task, m.view.bundle }
+
+// Participate waits until a round is open that it has not returned before, contributes to it if it
+// can, and serves in the role that sortition gives the meter. It retries network failures until ctx
+// is done. Any other error means that the meter refused what a server sent, or that its own storage
+// failed; the call can be repeated.
+func (m *Meter) Participate(ctx context.Context) (Result, error) {
+	defer m.shard.Close()
+	round, err := m.waitForRound(ctx)
+	if err != nil {
+		return Result{}, err
+	}
+	participation := m.newParticipation(round)
+	if err := participation.prepare(ctx); err != nil {
+		return participation.Result, err
+	}
+	// A failure in one role must not interrupt the other, so the group shares no cancellation.
+	var roles errgroup.Group
+	if m.keyHolder.IsActive(round.ID) {
+		coordinator := m.view.directory.Coordinator
+		roles.Go(func() (err error) {
+			participation.WasKeyHolder, err = keyholder.Serve(ctx, &m.device, m.keyHolder, round, coordinator)
+			return err
+		})
+	}
+	err = participation.contribute(ctx)
+	if err == nil {
+		err = participation.verifyRange(ctx)
+	}
+	m.shard.Close()
+	if err = errors.Join(err, roles.Wait()); err == nil {
+		m.finishedRound = round.ID
+	}
+	return participation.Result, err
+}
+
+// waitForRound follows the announcements until a new round is open, and returns it.
+func (m *Meter) waitForRound(ctx context.Context) (*protocol.Round, error) {
+	for target := (protocol.Cursor{Round: m.finishedRound + 1}); ; {
+		if err := m.synchronize(ctx, target); err != nil {
+			return nil, err
+		}
+		current := m.announcement.Cursor
+		if err := m.keyHolder.EraseThrough(current.Round - 1); err != nil {
+			return nil, err
+		}
+		if m.ledger.LastRound < current.Round {
+			if _, err := m.resolveUpload(ctx); err != nil {
+				return nil, err
+			}
+		}
+		if current.Phase != protocol.PhaseIdle {
+			return protocol.NewRound(current.Round, m.view.task, m.config.Trust.Key())
+		}
+		target = protocol.Cursor{Round: current.Round, Phase: protocol.PhaseCheckIn}
+	}
+}
+
+// Refresh fetches the current task and bundle, waiting until the bundle's version is at least
+// minVersion.
+func (m *Meter) Refresh(ctx context.Context, minVersion protocol.RoundID) error {
+	defer m.shard.Close()
+	return m.synchronize(ctx, protocol.Cursor{Round: minVersion})
+}

@@ -1,0 +1,81 @@
+// Package store is a meter's durable state: a few named values, each replaced atomically.
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"blindcohort/internal/vfs"
+	"blindcohort/internal/wire"
+)
+
+// formatVersion is the first byte of every stored value.
+const formatVersion = 1
+
+// Store holds values by name. Implementations must allow concurrent calls for different names.
+type Store interface {
+	// Load returns the value, or nil if none was saved. The caller does not modify it.
+	Load(name string) ([]byte, error)
+	// Save replaces the value and may retain it. When it returns nil, the value survives a power loss.
+	Save(name string, value []byte) error
+}
+
+// Load decodes the named value into message and reports whether it exists.
+func Load(store Store, name string, message wire.Message) (bool, error) {
+	data, err := store.Load(name)
+	if err == nil && data != nil {
+		err = wire.Unmarshal(data, withVersion(message))
+	}
+	if err != nil {
+		return false, fmt.Errorf("load meter state %q: %w", name, err)
+	}
+	return data != nil, nil
+}
+
+// Save encodes message and stores it durably.
+func Save(store Store, name string, message wire.Message) error {
+	if err := store.Save(name, wire.Marshal(withVersion(message))); err != nil {
+		return fmt.Errorf("save meter state %q: %w", name, err)
+	}
+	return nil
+}
+
+func withVersion(message wire.Message) wire.Message {
+	return wire.Func(func(c *wire.Codec) {
+		c.Version(formatVersion)
+		message.Code(c)
+	})
+}
+
+// Directory is a [Store] with one file per value. Each file ends with a digest, because a damaged
+// value that still decodes could restore spent privacy budget.
+type Directory string
+
+// Load implements [Store].
+func (d Directory) Load(name string) ([]byte, error) {
+	path := filepath.Join(string(d), name)
+	data, err := os.ReadFile(path) //nolint:gosec // the directory is the user's choice
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	size := len(data) - len(wire.Digest{})
+	if size < 0 || wire.Digest(data[size:]) != hashValue(data[:size]) {
+		return nil, fmt.Errorf("%s is damaged: its checksum does not match", path)
+	}
+	return data[:size], nil
+}
+
+// Save implements [Store].
+func (d Directory) Save(name string, value []byte) error {
+	digest := hashValue(value)
+	return vfs.WriteFileAtomic(vfs.OS, filepath.Join(string(d), name), append(value[:len(value):len(value)], digest[:]...))
+}
+
+func hashValue(value []byte) wire.Digest {
+	return wire.Hash("meter-state", wire.Func(func(c *wire.Codec) { c.Fixed(value) }))
+}

@@ -1,0 +1,77 @@
+package protocol
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"blindcohort/internal/identity"
+	"blindcohort/internal/wire"
+)
+
+// Directory lists the public addresses of all replicas.
+type Directory struct {
+	Coordinator []string
+	Shards      [][]string
+}
+
+// Code implements [wire.Message].
+func (d *Directory) Code(c *wire.Codec) {
+	codeAddresses := func(c *wire.Codec, addresses *[]string) { wire.ListFunc(c, addresses, (*wire.Codec).String) }
+	codeAddresses(c, &d.Coordinator)
+	wire.ListFunc(c, &d.Shards, codeAddresses)
+}
+
+// IsComplete reports whether the directory has a shard, and an address for every group.
+func (d *Directory) IsComplete() bool {
+	isEmpty := func(addresses []string) bool { return len(addresses) == 0 }
+	return len(d.Coordinator) > 0 && len(d.Shards) > 0 && !slices.ContainsFunc(d.Shards, isEmpty)
+}
+
+// AssignPartition returns the shard of a meter if count is the shard count, and its range if count
+// is the range count. The range count is a multiple of the shard count, so range r lies in shard
+// r mod the shard count.
+func AssignPartition(meterID identity.MeterID, count int) int {
+	digest := sha256.Sum256(binary.BigEndian.AppendUint32(nil, uint32(meterID)))
+	return int(binary.BigEndian.Uint64(digest[:]) % uint64(count))
+}
+
+// Announcement is a server's view of the current round. It is not signed: meters use it to decide
+// what to fetch and when, and rely on it for nothing else. Of the phases it reports only idle,
+// check-in, roster (until the key exists), upload and seal (until the round ends).
+type Announcement struct {
+	Cursor
+	TaskDigest wire.Digest
+	Directory  Directory
+	RangeCount int           // zero until check-in has closed
+	UploadTime time.Duration // the part of the upload window that is left
+}
+
+// Code implements [wire.Message].
+func (a *Announcement) Code(c *wire.Codec) {
+	a.Cursor.Code(c)
+	a.TaskDigest.Code(c)
+	a.Directory.Code(c)
+	c.Int(&a.RangeCount)
+	wire.Uint64(c, &a.UploadTime)
+}
+
+// Bundle holds the models of all slots, so that a download says nothing about a meter's group.
+type Bundle struct {
+	Version RoundID
+	Step    uint32 // position in the training recipe, from 1; rounds that decrypt nothing do not advance it
+	Models  []byte // see models.Decode
+	Weather []byte // see weather.Decode; may be empty
+}
+
+// Code implements [wire.Message].
+func (b *Bundle) Code(c *wire.Codec) {
+	b.Version.Code(c)
+	wire.Uint32(c, &b.Step)
+	c.Bytes(&b.Models)
+	c.Bytes(&b.Weather)
+}
+
+// Digest identifies the bundle's content.
+func (b *Bundle) Digest() wire.Digest { return wire.Hash("bundle", b) }

@@ -1,0 +1,90 @@
+package protocol
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+
+	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/policy"
+	"blindcohort/internal/wire"
+)
+
+// Certificate is the committee's statement of a round's key, roster and bundle. A key holder signs
+// at most one per round.
+type Certificate struct {
+	CommitteeDigest wire.Digest
+	DealsDigest     wire.Digest
+	PublicKeyHash   wire.Digest
+	BundleDigest    wire.Digest
+	RosterSize      int
+}
+
+// Code implements [wire.Message].
+func (m *Certificate) Code(c *wire.Codec) {
+	m.CommitteeDigest.Code(c)
+	m.DealsDigest.Code(c)
+	m.PublicKeyHash.Code(c)
+	m.BundleDigest.Code(c)
+	c.Int(&m.RosterSize)
+}
+
+// HashCertificate returns the digest that key holders sign and that every record covers.
+func (r *Round) HashCertificate(certificate *Certificate) wire.Digest {
+	return r.Hash("certificate", certificate)
+}
+
+// RoundKey is what a meter needs in order to encrypt.
+type RoundKey struct {
+	Certificate Certificate
+	PublicKey   []byte
+	Votes       []Vote // over [Round.HashCertificate]
+}
+
+// Code implements [wire.Message].
+func (k *RoundKey) Code(c *wire.Codec) {
+	k.Certificate.Code(c)
+	c.Bytes(&k.PublicKey)
+	wire.List(c, &k.Votes)
+}
+
+// NewRoundKey combines verified deals into the round's key and its unsigned certificate. The deals
+// must come from exactly [lattice.Threshold] dealers, in ascending order, so that one is honest.
+func (s *Session) NewRoundKey(deals []*Deal) (*RoundKey, error) {
+	if len(deals) != lattice.Threshold {
+		return nil, fmt.Errorf("deal count is %d, expected %d", len(deals), lattice.Threshold)
+	}
+	pieces := make([][]byte, len(deals))
+	digests := make([]wire.Message, len(deals))
+	for index, deal := range deals {
+		if index > 0 && deal.DealerIndex <= deals[index-1].DealerIndex {
+			return nil, fmt.Errorf("dealer %d is repeated or out of order", deal.DealerIndex)
+		}
+		pieces[index], digests[index] = deal.Piece, new(s.HashDeal(deal))
+	}
+	publicKey, err := s.Parameters.CombinePieces(pieces)
+	if err != nil {
+		return nil, err
+	}
+	return &RoundKey{
+		PublicKey: publicKey,
+		Certificate: Certificate{
+			CommitteeDigest: s.Digest,
+			DealsDigest:     s.Hash("deals", digests...),
+			PublicKeyHash:   sha256.Sum256(publicKey),
+			BundleDigest:    s.Committee.BundleDigest,
+			RosterSize:      s.Committee.RosterSize,
+		},
+	}, nil
+}
+
+// VerifyRoundKey checks that a quorum of key holders certified the public key.
+func (r *Round) VerifyRoundKey(key *RoundKey) error {
+	if sha256.Sum256(key.PublicKey) != key.Certificate.PublicKeyHash {
+		return errors.New("public key does not match the round certificate")
+	}
+	if err := r.VerifyQuorum(key.Votes, KeyHolderRole, policy.Quorum, r.HashCertificate(&key.Certificate)); err != nil {
+		return fmt.Errorf("round certificate: %w", err)
+	}
+	return nil
+}

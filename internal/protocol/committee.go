@@ -1,0 +1,132 @@
+package protocol
+
+import (
+	"crypto/sha256"
+	"fmt"
+
+	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/identity"
+	"blindcohort/internal/wire"
+)
+
+// SealOverhead is the number of bytes that HPKE adds to a message for one key holder.
+const SealOverhead = 32 + 16
+
+// Committee fixes the roster and the key holders of a round. A member's index is the index of its
+// ticket.
+type Committee struct {
+	BundleDigest  wire.Digest
+	RosterSize    int
+	RosterDigests []wire.Digest // one per range; see [Round.HashRoster]
+	Tickets       []Ticket
+}
+
+// Code implements [wire.Message].
+func (m *Committee) Code(c *wire.Codec) {
+	m.BundleDigest.Code(c)
+	c.Int(&m.RosterSize)
+	wire.List(c, &m.RosterDigests)
+	wire.List(c, &m.Tickets)
+}
+
+// NewVote returns the vote of the member that made signature.
+func (m *Committee) NewVote(memberIndex int, signature identity.Signature) Vote {
+	vote := m.Tickets[memberIndex].Vote
+	vote.Signature = signature
+	return vote
+}
+
+// Session is a round with its committee: the context of the key holders' messages.
+type Session struct {
+	*Round
+	Committee  *Committee
+	Digest     wire.Digest // of the committee
+	Parameters *lattice.Parameters
+}
+
+// NewSession checks the committee's sizes against the policy. A key holder must also call
+// [Session.VerifyTickets].
+func (r *Round) NewSession(committee *Committee) (*Session, error) {
+	if len(committee.Tickets) != lattice.CommitteeSize {
+		return nil, fmt.Errorf("committee has %d tickets, expected %d", len(committee.Tickets), lattice.CommitteeSize)
+	}
+	if count, limit := len(committee.RosterDigests), r.Task.Policy.RangeLimit(); count < 1 || count > limit {
+		return nil, fmt.Errorf("roster has %d ranges, expected 1 to %d", count, limit)
+	}
+	parameters, err := r.DeriveParameters(committee.RosterSize)
+	if err != nil {
+		return nil, err
+	}
+	return &Session{Round: r, Committee: committee, Digest: r.Hash("committee", committee), Parameters: parameters}, nil
+}
+
+// VerifyTickets checks that all tickets are valid and belong to distinct meters.
+func (s *Session) VerifyTickets() error {
+	members := make(meterSet, lattice.CommitteeSize)
+	for index := range s.Committee.Tickets {
+		ticket := &s.Committee.Tickets[index]
+		if err := members.add(ticket.Vote.Credential.MeterID); err != nil {
+			return err
+		}
+		if err := s.VerifyTicket(ticket); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// VerifyMember checks that the member with the given index signed digest.
+func (s *Session) VerifyMember(memberIndex int, digest wire.Digest, signature identity.Signature) error {
+	if memberIndex < 0 || memberIndex >= lattice.CommitteeSize {
+		return Errorf(Malformed, "member index %d is not below %d", memberIndex, lattice.CommitteeSize)
+	}
+	if !s.Committee.Tickets[memberIndex].Vote.Credential.SigningKey.Verify(digest, signature) {
+		return Errorf(Unauthorized, "signature of member %d is invalid", memberIndex)
+	}
+	return nil
+}
+
+// HashSender binds a label to the committee and to one of its members.
+func (s *Session) HashSender(label string, memberIndex int, messages ...wire.Message) wire.Digest {
+	sender := wire.Func(func(c *wire.Codec) {
+		s.Digest.Code(c)
+		c.Int(&memberIndex)
+	})
+	return s.Hash(label, append([]wire.Message{sender}, messages...)...)
+}
+
+// Deal is the public part of a dealer's contribution to the round key.
+type Deal struct {
+	DealerIndex int
+	Piece       []byte             // opens the PieceHash of the dealer's ticket
+	Commitment  []byte             // lets each member verify its share
+	Signature   identity.Signature // over [Session.HashDeal]
+}
+
+// Code implements [wire.Message].
+func (d *Deal) Code(c *wire.Codec) {
+	c.Int(&d.DealerIndex)
+	c.Bytes(&d.Piece)
+	c.Bytes(&d.Commitment)
+	d.Signature.Code(c)
+}
+
+// HashDeal returns the digest that a dealer signs. The committee's digest covers the piece.
+func (s *Session) HashDeal(deal *Deal) wire.Digest {
+	commitmentHash := wire.Digest(sha256.Sum256(deal.Commitment))
+	return s.HashSender("deal", deal.DealerIndex, &commitmentHash)
+}
+
+// VerifyDeal checks the public part of a deal.
+func (s *Session) VerifyDeal(deal *Deal) error {
+	if err := s.VerifyMember(deal.DealerIndex, s.HashDeal(deal), deal.Signature); err != nil {
+		return err
+	}
+	if sha256.Sum256(deal.Piece) != s.Committee.Tickets[deal.DealerIndex].PieceHash {
+		return Errorf(Unauthorized, "piece of dealer %d does not match its ticket", deal.DealerIndex)
+	}
+	if err := s.Parameters.CheckPiece(deal.Piece); err != nil {
+		return Errorf(Malformed, "piece of dealer %d: %v", deal.DealerIndex, err)
+	}
+	return nil
+}

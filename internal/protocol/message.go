@@ -1,0 +1,168 @@
+package protocol
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/identity"
+	"blindcohort/internal/wire"
+)
+
+// Progress tells key holders and verifiers what the coordinator needs from them.
+type Progress struct {
+	Phase         Phase
+	Revision      uint64      // rises when there may be new work
+	DealerCount   int         // members with a lower index are asked to deal
+	Certificate   wire.Digest // from PhaseReview on: digest of the proposed certificate
+	GateCount     int         // members that have sent gate shares
+	VerifierCount int         // expected number of verifiers per range
+	Attested      []bool      // by range: it has a quorum of attestations
+}
+
+// Code implements [wire.Message].
+func (p *Progress) Code(c *wire.Codec) {
+	wire.Uint8(c, &p.Phase)
+	wire.Uint64(c, &p.Revision)
+	c.Int(&p.DealerCount)
+	p.Certificate.Code(c)
+	c.Int(&p.GateCount)
+	c.Int(&p.VerifierCount)
+	wire.ListFunc(c, &p.Attested, (*wire.Codec).Bool)
+}
+
+// MessageKind names a key holder's request. The request body is an [Envelope] and then the message.
+type MessageKind string
+
+// The key holders' requests, in the order of a round, with their messages and responses.
+const (
+	KindDeal        MessageKind = "deal"         // [Dealing]
+	KindFetchDeals  MessageKind = "fetch-deals"  // no message; the response is [DealInbox]
+	KindReview      MessageKind = "review"       // [Review]
+	KindCertify     MessageKind = "certify"      // a signature over [Round.HashCertificate]
+	KindFetchTally  MessageKind = "fetch-tally"  // no message; the response is [Tally]
+	KindEndorse     MessageKind = "endorse"      // a signature over [Round.HashManifest]
+	KindFetchQuorum MessageKind = "fetch-quorum" // no message; the response is [Endorsements]
+	KindGate        MessageKind = "gate"         // [Sealed] gate shares
+	KindFetchGates  MessageKind = "fetch-gates"  // no message; the response is [Sealed], by sender
+	KindRelease     MessageKind = "release"      // [Release]
+)
+
+// EnvelopeSize is the encoded size of an [Envelope].
+const EnvelopeSize = 4 + sha256.Size + len(identity.Signature{})
+
+// Envelope authenticates a key holder's request before the coordinator reads its message.
+type Envelope struct {
+	MemberIndex int
+	MessageHash wire.Digest        // SHA-256 of the message
+	Signature   identity.Signature // over [Session.HashEnvelope]
+}
+
+// Code implements [wire.Message].
+func (e *Envelope) Code(c *wire.Codec) {
+	c.Int(&e.MemberIndex)
+	e.MessageHash.Code(c)
+	e.Signature.Code(c)
+}
+
+// HashEnvelope returns the digest that a key holder signs to send a message.
+func (s *Session) HashEnvelope(kind MessageKind, envelope *Envelope) wire.Digest {
+	return s.HashSender("envelope/"+string(kind), envelope.MemberIndex, &envelope.MessageHash)
+}
+
+// Sealed holds one HPKE ciphertext per member index. In an inbox, absent senders have empty entries.
+type Sealed [][]byte
+
+// Code implements [wire.Message].
+func (s *Sealed) Code(c *wire.Codec) { wire.ListFunc(c, (*[][]byte)(s), (*wire.Codec).Bytes) }
+
+// Dealing is a deal with encrypted shares: all of them from a dealer, and only the recipient's in a
+// [DealInbox].
+type Dealing struct {
+	Deal   Deal
+	Shares Sealed
+}
+
+// Code implements [wire.Message].
+func (d *Dealing) Code(c *wire.Codec) {
+	d.Deal.Code(c)
+	d.Shares.Code(c)
+}
+
+// DealInbox holds the deals of the proposed certificate, by ascending dealer index.
+type DealInbox []Dealing
+
+// Code implements [wire.Message].
+func (d *DealInbox) Code(c *wire.Codec) { wire.List(c, (*[]Dealing)(d)) }
+
+// Review is a key holder's verdict on the deals of a proposed certificate.
+type Review struct {
+	Certificate    wire.Digest
+	InvalidDealers []int // empty if the member accepts all deals
+}
+
+// Code implements [wire.Message].
+func (r *Review) Code(c *wire.Codec) {
+	r.Certificate.Code(c)
+	wire.ListFunc(c, &r.InvalidDealers, (*wire.Codec).Int)
+}
+
+// Endorsements holds the key holders' votes for the manifest.
+type Endorsements []Vote
+
+// Code implements [wire.Message].
+func (e *Endorsements) Code(c *wire.Codec) { wire.List(c, (*[]Vote)(e)) }
+
+// Verdict is the outcome of the count gate, on which all honest key holders agree.
+type Verdict struct {
+	CanariesFailed bool    // a header was malformed; nothing is released
+	Passed         []bool  // by slot
+	Counts         []int64 // by slot: the noised count times the clip norm, or zero if refused
+}
+
+// Code implements [wire.Message].
+func (v *Verdict) Code(c *wire.Codec) {
+	c.Bool(&v.CanariesFailed)
+	wire.ListFunc(c, &v.Passed, (*wire.Codec).Bool)
+	wire.ListFunc(c, &v.Counts, wire.Uint64)
+}
+
+// Release is a key holder's verdict with its decryption share of the slots that passed.
+type Release struct {
+	Verdict Verdict
+	Share   []byte
+}
+
+// Code implements [wire.Message].
+func (r *Release) Code(c *wire.Codec) {
+	r.Verdict.Code(c)
+	c.Bytes(&r.Share)
+}
+
+// integerSize is the encoded size of an index, a length or an element count.
+const integerSize = 4
+
+// GetSealedSize returns the encoded size of a sender's [Sealed] whose plaintexts have plaintextSize bytes.
+func GetSealedSize(plaintextSize int) int {
+	return integerSize + lattice.CommitteeSize*(integerSize+plaintextSize+SealOverhead)
+}
+
+// CheckSizes returns an error unless every member has a ciphertext of a plaintextSize-byte plaintext.
+func (s *Sealed) CheckSizes(plaintextSize int) error {
+	expectedSize := plaintextSize + SealOverhead
+	if len(*s) != lattice.CommitteeSize || slices.ContainsFunc(*s, func(share []byte) bool { return len(share) != expectedSize }) {
+		return Errorf(Malformed, "expected %d encrypted shares of %d bytes each", lattice.CommitteeSize, expectedSize)
+	}
+	return nil
+}
+
+// GetDealingSize returns the encoded size of a dealer's [Dealing].
+func (s *Session) GetDealingSize() int {
+	p := s.Parameters
+	return 3*integerSize + p.PieceSize() + p.DealCommitmentSize() + len(identity.Signature{}) + GetSealedSize(p.DealShareSize())
+}
+
+// GetSignedGateShareSize returns the size of a gate message's plaintext: a signature, then the share.
+func (s *Session) GetSignedGateShareSize() int {
+	return len(identity.Signature{}) + s.Parameters.GateShareSize()
+}

@@ -1,0 +1,146 @@
+// Package protocol defines the messages that meters and servers exchange, what each signature
+// covers, and the checks that a receiver applies. It performs no I/O and holds no secret, so servers
+// and meters run the same checks. docs/protocol.md explains why each check exists.
+package protocol
+
+import (
+	"fmt"
+
+	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/identity"
+	"blindcohort/internal/memo"
+	"blindcohort/internal/policy"
+	"blindcohort/internal/wire"
+)
+
+// RoundID identifies a round and is also the version of the model bundle that the round trains on.
+// The high half is the policy's sequence number and the low half is the round number, so IDs rise
+// across tasks and across restores from a backup.
+type RoundID uint64
+
+// NewRoundID returns the ID of round number of the task whose policy has the given sequence number.
+func NewRoundID(sequence, number uint32) RoundID { return RoundID(sequence)<<32 | RoundID(number) }
+
+// Sequence returns the sequence number of the round's policy.
+func (id RoundID) Sequence() uint32 { return uint32(id >> 32) }
+
+// Number returns the round's number within its task, from 1.
+func (id RoundID) Number() uint32 { return uint32(id) }
+
+// String returns "sequence.number".
+func (id RoundID) String() string { return fmt.Sprintf("%d.%d", id.Sequence(), id.Number()) }
+
+// Code implements [wire.Message].
+func (id *RoundID) Code(c *wire.Codec) { wire.Uint64(c, id) }
+
+// Round is the context in which messages are signed and checked.
+type Round struct {
+	ID        RoundID
+	Task      *policy.Task // verified against Authority
+	Authority identity.PublicKey
+
+	taskDigest wire.Digest
+}
+
+// NewRound returns the context of round id, or an error if task does not permit that round.
+func NewRound(id RoundID, task *policy.Task, authority identity.PublicKey) (*Round, error) {
+	if id.Sequence() != task.Policy.Sequence || id.Number() == 0 || id.Number() > task.Policy.MaxRound {
+		return nil, fmt.Errorf("round %v is outside task %d, which permits rounds 1 to %d",
+			id, task.Policy.Sequence, task.Policy.MaxRound)
+	}
+	return &Round{ID: id, Task: task, Authority: authority, taskDigest: task.Digest()}, nil
+}
+
+// Hash returns the digest of messages, bound to the round, its policy and its revocation list.
+func (r *Round) Hash(label string, messages ...wire.Message) wire.Digest {
+	return wire.Hash(label, append([]wire.Message{&r.taskDigest, &r.ID}, messages...)...)
+}
+
+var parameterCache = memo.New[lattice.Spec, *lattice.Parameters](4)
+
+// DeriveParameters returns the encryption parameters for a roster of the given size.
+func (r *Round) DeriveParameters(rosterSize int) (*lattice.Parameters, error) {
+	limits := &r.Task.Policy
+	if rosterSize < limits.MinRosterSize || rosterSize > limits.MaxRosterSize {
+		return nil, fmt.Errorf("roster size %d is outside the policy's range of %d to %d",
+			rosterSize, limits.MinRosterSize, limits.MaxRosterSize)
+	}
+	spec := limits.LatticeSpec(rosterSize)
+	return parameterCache.Get(spec, func() (*lattice.Parameters, error) { return lattice.Derive(spec) })
+}
+
+// DeriveHeaderParameters returns parameters for the steps that do not depend on the roster size.
+func (r *Round) DeriveHeaderParameters() (*lattice.Parameters, error) {
+	return r.DeriveParameters(r.Task.Policy.MaxRosterSize)
+}
+
+// Phase is a step of a round. Phases only advance, except that a complaint about a deal returns
+// PhaseReview to PhaseDeal.
+type Phase uint8
+
+// The phases, in order.
+const (
+	PhaseIdle    Phase = iota // the bundle is published and the round is not open yet
+	PhaseCheckIn              // meters commit to their headers
+	PhaseRoster               // shards close check-in
+	PhaseDeal                 // key holders deal shares
+	PhaseReview               // key holders verify the 20 deals
+	PhaseCertify              // key holders sign the round certificate
+	PhaseUpload               // meters upload ciphertexts
+	PhaseSeal                 // shards close uploads and agree on their sums
+	PhaseAttest               // verifiers check the records of each range
+	PhaseEndorse              // key holders check and endorse the manifest
+	PhaseDecrypt              // key holders apply the count gate and release shares
+)
+
+var phaseNames = [...]string{
+	"idle", "check_in", "roster", "deal", "review", "certify", "upload", "seal", "attest", "endorse", "decrypt",
+}
+
+// String returns the phase's name in snake case.
+func (p Phase) String() string {
+	if int(p) < len(phaseNames) {
+		return phaseNames[p]
+	}
+	return fmt.Sprintf("phase_%d", uint8(p))
+}
+
+// Cursor is a point in the sequence of all rounds.
+type Cursor struct {
+	Round RoundID
+	Phase Phase
+}
+
+// Code implements [wire.Message].
+func (p *Cursor) Code(c *wire.Codec) {
+	p.Round.Code(c)
+	wire.Uint8(c, &p.Phase)
+}
+
+// IsBefore reports whether p precedes other.
+func (p Cursor) IsBefore(other Cursor) bool {
+	return p.Round < other.Round || p.Round == other.Round && p.Phase < other.Phase
+}
+
+// String returns, for example, "round 1.7 upload".
+func (p Cursor) String() string { return fmt.Sprintf("round %v %v", p.Round, p.Phase) }
+
+// Require returns nil if p, a server's cursor, equals expected. A server that is behind reports
+// [Unavailable], so that the client retries; one that is ahead reports [Closed], which is final.
+func (p Cursor) Require(expected Cursor) error {
+	if expected.IsBefore(p) {
+		return Errorf(Closed, "%v has ended; the server is at %v", expected, p)
+	}
+	return p.RequireReached(expected)
+}
+
+// RequireReached is like [Cursor.Require], but also accepts later phases of the same round.
+func (p Cursor) RequireReached(expected Cursor) error {
+	switch {
+	case p.IsBefore(expected):
+		return Errorf(Unavailable, "%v has not started; the server is at %v", expected, p)
+	case p.Round > expected.Round:
+		return Errorf(Closed, "round %v has ended; the server is at %v", expected.Round, p)
+	}
+	return nil
+}

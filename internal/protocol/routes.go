@@ -1,0 +1,67 @@
+package protocol
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// Route is a method and a path pattern, in the syntax of [net/http.ServeMux]. The "v1" in the path
+// versions every message of this package.
+type Route string
+
+// Routes of every server.
+const (
+	RouteAnnouncement Route = "GET /v1/announcement/{round}/{phase}" // held until that cursor is reached
+	RouteTask         Route = "GET /v1/task/since/{round}"           // the current task, once the server has reached that round
+	RouteBundle       Route = "GET /v1/bundle/after/{round}"         // the current bundle, if its version is higher
+	RouteRoundKey     Route = "GET /v1/rounds/{round}/key"
+)
+
+// Routes of a shard.
+const (
+	RouteCheckIn    Route = "POST /v1/rounds/{round}/check-ins"
+	RouteRecord     Route = "POST /v1/rounds/{round}/records"
+	RouteCiphertext Route = "PUT /v1/rounds/{round}/ciphertexts/{meter}/{hash}/{offset}"
+	RouteRange      Route = "POST /v1/rounds/{round}/ranges/{range}"
+	RouteInclusion  Route = "POST /v1/inclusion-proofs"
+)
+
+// Routes of the coordinator.
+const (
+	RouteProgress    Route = "GET /v1/rounds/{round}/progress/after/{revision}" // held until the revision is higher
+	RouteCommittee   Route = "GET /v1/rounds/{round}/committee"
+	RouteMessage     Route = "POST /v1/rounds/{round}/messages/{kind}"
+	RouteAttestation Route = "POST /v1/rounds/{round}/attestations"
+	RouteEvidence    Route = "GET /v1/rounds/{round}/evidence"
+)
+
+const (
+	// WaitHeader is the request header that says for how many milliseconds a server may hold a
+	// request whose condition is not met. The server then answers with its current state.
+	WaitHeader = "Wait-Ms"
+	// MaxWait caps WaitHeader.
+	MaxWait = 30 * time.Second
+)
+
+// Expand returns the route's method, and its path with the wildcards replaced by arguments.
+func (r Route) Expand(arguments ...any) (method, path string) {
+	method, pattern, _ := strings.Cut(string(r), " ")
+	segments := strings.Split(pattern, "/")
+	for index, segment := range segments {
+		if !strings.HasPrefix(segment, "{") {
+			continue
+		}
+		switch argument := arguments[0].(type) {
+		case RoundID:
+			segments[index] = strconv.FormatUint(uint64(argument), 10)
+		case Phase:
+			segments[index] = strconv.Itoa(int(argument))
+		default:
+			segments[index] = fmt.Sprint(argument)
+		}
+		arguments = arguments[1:]
+	}
+	return method, strings.Join(segments, "/")
+}

@@ -1,0 +1,111 @@
+package protocol
+
+import (
+	"fmt"
+
+	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/crypto/vrf"
+	"blindcohort/internal/identity"
+	"blindcohort/internal/policy"
+	"blindcohort/internal/wire"
+)
+
+// KeyHolderRole is the role of committee members.
+var KeyHolderRole = policy.Role{Kind: policy.RoleKeyHolder}
+
+// NewVerifierRole returns the role of the verifiers of one range.
+func NewVerifierRole(rangeIndex int) policy.Role {
+	return policy.Role{Kind: policy.RoleVerifier, RangeIndex: rangeIndex}
+}
+
+// Vote is a signature together with the proof that sortition gave its signer a role in the round.
+type Vote struct {
+	Credential identity.Credential
+	Proof      vrf.Proof
+	Signature  identity.Signature
+}
+
+// Code implements [wire.Message].
+func (v *Vote) Code(c *wire.Codec) {
+	v.Credential.Code(c)
+	c.Fixed(v.Proof[:])
+	v.Signature.Code(c)
+}
+
+// NewVote signs digest and attaches the meter's sortition proof.
+func (r *Round) NewVote(keys *identity.MeterKeys, credential identity.Credential, digest wire.Digest) Vote {
+	return Vote{
+		Credential: credential,
+		Proof:      keys.VRF.Prove(r.Task.Policy.SortitionInput(r.ID.Number())),
+		Signature:  keys.Signer.Sign(digest),
+	}
+}
+
+// VerifyVote checks that a certified, unrevoked meter that holds role signed digest.
+func (r *Round) VerifyVote(vote *Vote, role policy.Role, digest wire.Digest) error {
+	credential := &vote.Credential
+	if err := r.verifySigner(credential, digest, vote.Signature); err != nil {
+		return err
+	}
+	if !credential.Eligible {
+		return Errorf(Unauthorized, "meter %d is not eligible for sortition", credential.MeterID)
+	}
+	output, err := vrf.Verify(credential.VRFKey, r.Task.Policy.SortitionInput(r.ID.Number()), vote.Proof)
+	if err != nil {
+		return Errorf(Unauthorized, "sortition proof of meter %d: %v", credential.MeterID, err)
+	}
+	if r.Task.Policy.DrawRole(output) != role {
+		return Errorf(Unauthorized, "meter %d did not draw the role that it claims in round %v", credential.MeterID, r.ID)
+	}
+	return nil
+}
+
+// VerifyQuorum checks that at least quorum distinct meters that hold role signed digest.
+func (r *Round) VerifyQuorum(votes []Vote, role policy.Role, quorum int, digest wire.Digest) error {
+	if len(votes) < quorum || len(votes) > lattice.CommitteeSize {
+		return fmt.Errorf("vote count is %d, expected %d to %d", len(votes), quorum, lattice.CommitteeSize)
+	}
+	signers := make(meterSet, len(votes))
+	for index := range votes {
+		if err := signers.add(votes[index].Credential.MeterID); err != nil {
+			return err
+		}
+		if err := r.VerifyVote(&votes[index], role, digest); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// verifySigner checks that a certified, unrevoked meter signed digest.
+func (r *Round) verifySigner(credential *identity.Credential, digest wire.Digest, signature identity.Signature) error {
+	var batch identity.Batch
+	if err := r.addSigner(&batch, credential, digest, signature); err != nil {
+		return err
+	}
+	if !batch.Verify() {
+		return Errorf(Unauthorized, "credential or signature of meter %d is invalid", credential.MeterID)
+	}
+	return nil
+}
+
+// addSigner is verifySigner with the two signature checks deferred to batch.
+func (r *Round) addSigner(batch *identity.Batch, credential *identity.Credential, digest wire.Digest, signature identity.Signature) error {
+	if r.Task.Revocations.Contains(credential.MeterID) {
+		return Errorf(Unauthorized, "meter %d is revoked", credential.MeterID)
+	}
+	batch.Add(r.Authority, credential.Digest(), credential.Signature)
+	batch.Add(credential.SigningKey, digest, signature)
+	return nil
+}
+
+type meterSet map[identity.MeterID]bool
+
+// add inserts meterID and fails if it is already present.
+func (s meterSet) add(meterID identity.MeterID) error {
+	if s[meterID] {
+		return fmt.Errorf("meter %d is listed twice", meterID)
+	}
+	s[meterID] = true
+	return nil
+}

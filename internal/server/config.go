@@ -1,0 +1,133 @@
+package server
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"blindcohort/internal/control"
+	"blindcohort/internal/replica"
+)
+
+// Defaults that keep a server process under 1 GiB at any load.
+const (
+	defaultMaxConnectionCount = 6000
+	defaultUploadBufferMiB    = 320
+)
+
+// Config is a server's configuration file. docs/operations.md describes each key.
+type Config struct {
+	Group string `toml:"group"`
+	ID    uint64 `toml:"id"`
+
+	DataDirectory    string `toml:"data_directory"`
+	WitnessDirectory string `toml:"witness_directory,omitempty"`
+	TrustFile        string `toml:"trust_file"`
+	CertificateFile  string `toml:"certificate_file"`
+
+	// The listen addresses default to those of this replica's entry in Members.
+	PublicListenAddress string `toml:"public_listen_address,omitempty"`
+	PeerListenAddress   string `toml:"peer_listen_address,omitempty"`
+
+	MaxConnectionCount int `toml:"max_connection_count,omitempty"`
+	UploadBufferMiB    int `toml:"upload_buffer_mib,omitempty"`
+
+	Members []Member `toml:"members"`
+}
+
+// Member is one replica of the server's group.
+type Member struct {
+	ID            uint64 `toml:"id"`
+	PeerAddress   string `toml:"peer_address"`
+	PublicAddress string `toml:"public_address"`
+}
+
+// LoadConfig reads and validates a configuration file. Relative paths in it start at its directory.
+func LoadConfig(path string) (*Config, error) {
+	data, err := os.ReadFile(path) //nolint:gosec // the user names the file
+	if err != nil {
+		return nil, err
+	}
+	config, err := parseConfig(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	for _, field := range []*string{&config.DataDirectory, &config.WitnessDirectory, &config.TrustFile, &config.CertificateFile} {
+		if *field != "" && !filepath.IsAbs(*field) {
+			*field = filepath.Join(filepath.Dir(path), *field)
+		}
+	}
+	return config, nil
+}
+
+func parseConfig(data []byte) (*Config, error) {
+	config := new(Config)
+	err := toml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, []byte("\ufeff")))).DisallowUnknownFields().Decode(config)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		line, _ := unknown.Errors[0].Position()
+		return nil, fmt.Errorf("line %d: key %q is unknown", line, unknown.Errors[0].Key()[len(unknown.Errors[0].Key())-1])
+	} else if invalid, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := invalid.Position()
+		return nil, fmt.Errorf("line %d: %w", line, err)
+	} else if err != nil {
+		return nil, err
+	}
+	if err := config.validate(); err != nil {
+		return nil, err
+	}
+	self := config.Members[config.findSelf()]
+	config.PublicListenAddress = cmp.Or(config.PublicListenAddress, self.PublicAddress)
+	config.PeerListenAddress = cmp.Or(config.PeerListenAddress, self.PeerAddress)
+	config.MaxConnectionCount = cmp.Or(config.MaxConnectionCount, defaultMaxConnectionCount)
+	config.UploadBufferMiB = cmp.Or(config.UploadBufferMiB, defaultUploadBufferMiB)
+	return config, nil
+}
+
+func (c *Config) findSelf() int {
+	return slices.IndexFunc(c.Members, func(member Member) bool { return member.ID == c.ID })
+}
+
+func (c *Config) validate() error {
+	_, isShard := control.ParseShardGroup(c.Group)
+	switch {
+	case !isShard && c.Group != control.CoordinatorGroup:
+		return fmt.Errorf(`group is %q, expected "coordinator", "shard-0", "shard-1", ...`, c.Group)
+	case c.DataDirectory == "" || c.TrustFile == "" || c.CertificateFile == "":
+		return errors.New("data_directory, trust_file and certificate_file are required")
+	case len(c.Members) != 3 && len(c.Members) != 5:
+		return fmt.Errorf("members has %d entries, expected 3 or 5", len(c.Members))
+	case c.findSelf() < 0:
+		return fmt.Errorf("id %d is not among the members", c.ID)
+	case c.MaxConnectionCount < 0 || c.UploadBufferMiB < 0 || c.UploadBufferMiB > 2047:
+		return fmt.Errorf("max_connection_count is %d and upload_buffer_mib is %d, expected positive values and at most 2047 MiB", c.MaxConnectionCount, c.UploadBufferMiB)
+	}
+	seen := map[any]bool{}
+	for _, member := range c.Members {
+		if member.ID == 0 || seen[member.ID] {
+			return fmt.Errorf("member id %d is zero or repeated", member.ID)
+		}
+		seen[member.ID] = true
+		for _, address := range []string{member.PeerAddress, member.PublicAddress} {
+			if _, _, err := net.SplitHostPort(address); err != nil || seen[address] {
+				return fmt.Errorf("address %q of member %d is repeated, or is not of the form host:port", address, member.ID)
+			}
+			seen[address] = true
+		}
+	}
+	return nil
+}
+
+func (c *Config) listMembers() []replica.Member {
+	members := make([]replica.Member, len(c.Members))
+	for index, member := range c.Members {
+		members[index] = replica.Member(member)
+	}
+	return members
+}

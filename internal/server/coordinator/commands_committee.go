@@ -1,0 +1,242 @@
+package coordinator
+
+import (
+	"bytes"
+	"slices"
+
+	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/identity"
+	"blindcohort/internal/policy"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/wire"
+)
+
+// This file holds the commands that store verified messages of key holders and verifiers. Whoever
+// completes a quorum advances the phase, so no phase waits for its slowest member.
+
+// maxComplaintCount is how many deals one member can have discarded. Complaints cannot be verified;
+// at two each, 19 dishonest members still leave more than 20 honest dealers.
+const maxComplaintCount = 2
+
+// fromMember is embedded by the commands of key holders.
+type fromMember struct {
+	inRound
+	MemberIndex int
+}
+
+func (f *fromMember) Code(c *wire.Codec) {
+	f.inRound.Code(c)
+	c.Int(&f.MemberIndex)
+	if f.MemberIndex >= lattice.CommitteeSize {
+		c.Failf("member index %d is not below %d", f.MemberIndex, lattice.CommitteeSize)
+	}
+}
+
+// addDealing stores the dealing in its payload.
+type addDealing struct{ fromMember }
+
+func (a *addDealing) Apply(s *State, payload []byte) error {
+	index, isPresent, err := s.checkDealing(a.Round, a.MemberIndex)
+	if isPresent || err != nil {
+		return err
+	}
+	var dealing protocol.Dealing
+	if err := wire.Unmarshal(payload, &dealing); err != nil {
+		return protocol.Errorf(protocol.Malformed, "%v", err)
+	}
+	s.round.dealings = slices.Insert(slices.Clone(s.round.dealings), index, dealing)
+	return nil
+}
+
+// checkDealing returns the index of the member's dealing, or why it is not needed.
+func (s *State) checkDealing(round protocol.RoundID, memberIndex int) (index int, isPresent bool, err error) {
+	if err := s.require(round, protocol.PhaseDeal); err != nil {
+		return 0, false, err
+	}
+	r := &s.round
+	index, isPresent = slices.BinarySearchFunc(r.dealings, memberIndex, func(d protocol.Dealing, target int) int { return d.Deal.DealerIndex - target })
+	switch {
+	case r.members[memberIndex].isDealDiscarded:
+		err = protocol.Errorf(protocol.Conflict, "the deal of member %d was discarded after a complaint", memberIndex)
+	case !isPresent && len(r.dealings) == lattice.Threshold:
+		err = protocol.Errorf(protocol.Closed, "round %v has its %d deals", round, lattice.Threshold)
+	}
+	return index, isPresent, err
+}
+
+type addReview struct {
+	fromMember
+	Review protocol.Review
+}
+
+func (a *addReview) Code(c *wire.Codec) {
+	a.fromMember.Code(c)
+	a.Review.Code(c)
+}
+
+func (a *addReview) Apply(s *State, _ []byte) error {
+	if err := s.getCursor().RequireReached(protocol.Cursor{Round: a.Round, Phase: protocol.PhaseDeal}); err != nil {
+		return err
+	}
+	r := &s.round
+	if r.phase != protocol.PhaseReview || a.Review.Certificate != r.hashCertificate() {
+		return protocol.Errorf(protocol.Closed, "certificate %v is not under review", a.Review.Certificate)
+	}
+	member := &r.members[a.MemberIndex]
+	if len(a.Review.InvalidDealers) == 0 {
+		member.hasAccepted = true
+		if r.countMembers(hasAccepted) >= policy.Quorum {
+			s.enterPhase(protocol.PhaseCertify)
+		}
+		return nil
+	}
+	remaining := slices.DeleteFunc(slices.Clone(r.dealings), func(dealing protocol.Dealing) bool {
+		dealer := dealing.Deal.DealerIndex
+		if member.complaintCount == maxComplaintCount || !slices.Contains(a.Review.InvalidDealers, dealer) {
+			return false
+		}
+		member.complaintCount++
+		r.members[dealer].isDealDiscarded = true
+		return true
+	})
+	if len(remaining) < len(r.dealings) {
+		r.dealings, r.key = remaining, nil
+		for index := range r.members {
+			r.members[index].hasAccepted = false
+		}
+		s.enterPhase(protocol.PhaseDeal)
+	}
+	return nil
+}
+
+// signedByMember is a member's verified signature.
+type signedByMember struct {
+	fromMember
+	Signature identity.Signature
+}
+
+func (m *signedByMember) Code(c *wire.Codec) {
+	m.fromMember.Code(c)
+	m.Signature.Code(c)
+}
+
+// addVote returns votes with vote added, unless its signer is already there.
+func addVote(votes []protocol.Vote, vote protocol.Vote) []protocol.Vote {
+	if hasVoted(votes, vote.Credential.MeterID) {
+		return votes
+	}
+	return append(slices.Clip(votes), vote)
+}
+
+func hasVoted(votes []protocol.Vote, meterID identity.MeterID) bool {
+	return slices.ContainsFunc(votes, func(vote protocol.Vote) bool { return vote.Credential.MeterID == meterID })
+}
+
+// addSignature adds a signature to the round certificate.
+type addSignature struct{ signedByMember }
+
+func (a *addSignature) Apply(s *State, _ []byte) error {
+	if err := s.require(a.Round, protocol.PhaseCertify); err != nil {
+		return err
+	}
+	key := *s.round.key
+	key.Votes = addVote(key.Votes, s.round.committee.NewVote(a.MemberIndex, a.Signature))
+	if s.round.key = &key; len(key.Votes) == policy.Quorum {
+		s.enterPhase(protocol.PhaseUpload)
+	}
+	return nil
+}
+
+type addEndorsement struct{ signedByMember }
+
+func (a *addEndorsement) Apply(s *State, _ []byte) error {
+	if err := s.require(a.Round, protocol.PhaseEndorse); err != nil {
+		return err
+	}
+	r := &s.round
+	if r.endorsements = addVote(r.endorsements, r.committee.NewVote(a.MemberIndex, a.Signature)); len(r.endorsements) == policy.Quorum {
+		s.enterPhase(protocol.PhaseDecrypt)
+	}
+	return nil
+}
+
+// addAttestation counts a verifier's first vote toward the summary that it signed.
+type addAttestation struct {
+	inRound
+	Summary protocol.RangeSummary
+	Vote    protocol.Vote
+}
+
+func (a *addAttestation) Code(c *wire.Codec) {
+	a.inRound.Code(c)
+	a.Summary.Code(c)
+	a.Vote.Code(c)
+}
+
+func (a *addAttestation) Apply(s *State, _ []byte) error {
+	if err := s.require(a.Round, protocol.PhaseAttest); err != nil {
+		return err
+	}
+	r, rangeIndex := &s.round, a.Summary.RangeIndex
+	if rangeIndex >= r.rangeCount {
+		return protocol.Errorf(protocol.Malformed, "range index %d is not below %d", rangeIndex, r.rangeCount)
+	}
+	candidates := slices.Clone(r.attestations[rangeIndex])
+	hasVerifier := func(candidate protocol.Attestation) bool { return hasVoted(candidate.Votes, a.Vote.Credential.MeterID) }
+	if r.findQuorum(rangeIndex) != nil || slices.ContainsFunc(candidates, hasVerifier) {
+		return nil
+	}
+	summary := wire.Marshal(&a.Summary)
+	index := slices.IndexFunc(candidates, func(candidate protocol.Attestation) bool {
+		return bytes.Equal(wire.Marshal(&candidate.Summary), summary)
+	})
+	if index < 0 {
+		index, candidates = len(candidates), append(candidates, protocol.Attestation{Summary: a.Summary})
+	}
+	candidates[index].Votes = addVote(candidates[index].Votes, a.Vote)
+	r.attestations = slices.Clone(r.attestations)
+	if r.attestations[rangeIndex] = candidates; r.findQuorum(rangeIndex) != nil {
+		r.progress++
+	}
+	return nil
+}
+
+type addGate struct {
+	fromMember
+	Shares protocol.Sealed
+}
+
+func (a *addGate) Code(c *wire.Codec) {
+	a.fromMember.Code(c)
+	a.Shares.Code(c)
+}
+
+func (a *addGate) Apply(s *State, _ []byte) error {
+	member := &s.round.members[a.MemberIndex]
+	if err := s.require(a.Round, protocol.PhaseDecrypt); err != nil || hasSentGate(member) {
+		return err
+	}
+	if member.gate = a.Shares; s.round.countMembers(hasSentGate) >= lattice.AgreementQuorum {
+		s.round.progress++
+	}
+	return nil
+}
+
+type addRelease struct {
+	fromMember
+	Release protocol.Release
+}
+
+func (a *addRelease) Code(c *wire.Codec) {
+	a.fromMember.Code(c)
+	a.Release.Code(c)
+}
+
+func (a *addRelease) Apply(s *State, _ []byte) error {
+	member := &s.round.members[a.MemberIndex]
+	if err := s.require(a.Round, protocol.PhaseDecrypt); err != nil || hasReleased(member) {
+		return err
+	}
+	member.release = &a.Release
+	return nil
+}

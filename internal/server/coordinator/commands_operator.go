@@ -1,0 +1,175 @@
+package coordinator
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"blindcohort/internal/control"
+	"blindcohort/internal/learning/optimizer"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/replica"
+	"blindcohort/internal/wire"
+)
+
+// setAllowance pauses or resumes training. It names the cursor that the operator saw, so that a
+// repeated proposal cannot grant the same rounds twice.
+type setAllowance struct {
+	Seen  protocol.Cursor
+	Count int
+}
+
+func (a *setAllowance) Code(c *wire.Codec) {
+	a.Seen.Code(c)
+	c.Int(&a.Count)
+}
+
+func (a *setAllowance) Apply(s *State, _ []byte) error {
+	if a.Count != 0 && a.Count != control.Unlimited && countOpenedRounds(s.getCursor()) != countOpenedRounds(a.Seen) {
+		return protocol.Errorf(protocol.Conflict, "a round has opened since the request; check the status and repeat it if needed")
+	}
+	s.allowance = a.Count
+	if a.Count > 0 && s.haltReason != "" {
+		s.haltReason, s.failureCount = "", 0
+	}
+	return nil
+}
+
+// countOpenedRounds returns a number that rises whenever a round opens.
+func countOpenedRounds(cursor protocol.Cursor) protocol.RoundID {
+	if cursor.Phase == protocol.PhaseIdle {
+		return cursor.Round
+	}
+	return cursor.Round + 1
+}
+
+type setSchedule struct{ control.Schedule }
+
+func (m *setSchedule) Apply(s *State, _ []byte) error {
+	if s.schedule != m.Schedule {
+		s.schedule = m.Schedule
+		s.revision++
+	}
+	return nil
+}
+
+// setMembers adds a shard, or records a change of a group's replicas.
+type setMembers struct {
+	Group   string
+	Members []replica.Member
+}
+
+func (m *setMembers) Code(c *wire.Codec) {
+	c.String(&m.Group)
+	wire.List(c, &m.Members)
+}
+
+func (m *setMembers) Apply(s *State, _ []byte) error {
+	index, isShard := control.ParseShardGroup(m.Group)
+	switch {
+	case len(m.Members) == 0:
+		return protocol.Errorf(protocol.Malformed, "group %s has no members", m.Group)
+	case !isShard:
+		s.coordinator = m.Members
+	case index < len(s.shards):
+		s.shards = slices.Clone(s.shards)
+		s.shards[index] = m.Members
+	case index > len(s.shards):
+		return protocol.Errorf(protocol.Conflict, "add %s before %s", control.FormatShardGroup(len(s.shards)), m.Group)
+	case s.task != nil && index >= s.task.Policy.RangeLimit():
+		return protocol.Errorf(protocol.Conflict, "the task draws verifiers for at most %d shards", s.task.Policy.RangeLimit())
+	default:
+		s.shards = append(s.shards, m.Members)
+	}
+	s.revision++
+	return nil
+}
+
+// queueTask holds a verified task until no round is open.
+type queueTask struct{ control.TaskChange }
+
+func (q *queueTask) Apply(s *State, _ []byte) error {
+	if s.pending.task != nil {
+		if err := protocol.CheckTaskSuccession(&s.pending.task.Task, &q.Task); err != nil {
+			return protocol.Errorf(protocol.Conflict, "%v, which is queued", err)
+		}
+	}
+	if s.task != nil && s.task.Digest() == q.Task.Digest() {
+		return nil
+	}
+	change := q.TaskChange
+	// A revocation that follows a queued restore must not drop the restore.
+	if queued := s.pending.task; queued != nil && change.Backup == nil && !change.DiscardModels {
+		change.Backup, change.DiscardModels = queued.Backup, queued.DiscardModels
+	}
+	if _, err := s.prepareOptimizer(&change); err != nil {
+		return protocol.Errorf(protocol.Conflict, "%v", err)
+	}
+	s.pending.task = &change
+	s.pending.revision++
+	return nil
+}
+
+// prepareOptimizer returns the optimizer with which the changed task starts.
+func (s *State) prepareOptimizer(change *control.TaskChange) (*optimizer.State, error) {
+	next, source := &change.Task.Policy, s.optimizer
+	if s.task != nil {
+		if err := protocol.CheckTaskSuccession(s.task, &change.Task); err != nil {
+			return nil, err
+		}
+		if next.Sequence == s.task.Policy.Sequence {
+			if change.Backup != nil || change.DiscardModels {
+				return nil, errors.New("replacing the models needs a new task from the authority, so that bundle versions keep rising")
+			}
+			return source, nil
+		}
+	}
+	if backup := change.Backup; backup != nil {
+		if next.Sequence <= backup.Version.Sequence() {
+			return nil, fmt.Errorf("the backup is of task %d; restoring it needs a later task than that, so that bundle versions keep rising", backup.Version.Sequence())
+		}
+		source = &backup.Optimizer
+	}
+	if source == nil || change.DiscardModels {
+		return optimizer.NewState(next.Recipe, next.Seed), nil
+	}
+	source = source.Clone()
+	if err := source.StartTask(next.Recipe); err != nil {
+		return nil, fmt.Errorf("the task cannot continue from the models (%w); discard them explicitly to start over", err)
+	}
+	return source, nil
+}
+
+// preparePublication returns the command that applies the pending changes.
+func (s *State) preparePublication() (*publishChanges, error) {
+	publication := &publishChanges{inRound: inRound{s.bundle.Version}, PendingRevision: s.pending.revision, Bundle: s.bundle}
+	change := s.pending.task
+	if change == nil {
+		change = &control.TaskChange{Task: *s.task}
+	}
+	state, err := s.prepareOptimizer(change)
+	if err != nil {
+		return nil, err
+	}
+	publication.Task, publication.Optimizer = change.Task, *state
+	bundle := &publication.Bundle
+	bundle.Version++
+	if sequence := change.Task.Policy.Sequence; s.task == nil || sequence != s.task.Policy.Sequence {
+		bundle.Version, bundle.Step, bundle.Models = protocol.NewRoundID(sequence, 1), 1, state.EncodeModels()
+	}
+	if s.pending.hasWeather {
+		bundle.Weather = s.pending.weather
+	}
+	return publication, nil
+}
+
+// queueWeather holds a validated weather series until no round is open.
+type queueWeather struct{ Series []byte }
+
+func (q *queueWeather) Code(c *wire.Codec) { c.Bytes(&q.Series) }
+
+func (q *queueWeather) Apply(s *State, _ []byte) error {
+	s.pending.hasWeather, s.pending.weather = !slices.Equal(q.Series, s.bundle.Weather), q.Series
+	s.pending.revision++
+	return nil
+}

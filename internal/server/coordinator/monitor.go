@@ -1,0 +1,191 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"blindcohort/internal/control"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/replica"
+	"blindcohort/internal/server/httpapi"
+)
+
+const (
+	pollInterval = 50 * time.Millisecond
+	pollTimeout  = 2 * time.Second
+)
+
+// monitor is the leader's view of all replicas. It polls each one, and keeps every shard at the
+// latest directive.
+type monitor struct {
+	peers *control.Client
+	board *httpapi.Board
+	tasks sync.WaitGroup
+
+	mutex  sync.Mutex
+	groups map[string]*monitoredGroup
+}
+
+type monitoredGroup struct {
+	members  []replica.Member
+	replicas []control.MemberStatus // guarded by the monitor's mutex
+	stop     context.CancelFunc
+}
+
+// trackGroup starts polling a group, or restarts if its members have changed.
+func (m *monitor) trackGroup(ctx context.Context, name string, members []replica.Member) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	previous := m.groups[name]
+	if previous != nil {
+		if slices.Equal(previous.members, members) {
+			return
+		}
+		previous.stop()
+	}
+	ctx, stop := context.WithCancel(ctx)
+	group := &monitoredGroup{members: members, replicas: make([]control.MemberStatus, len(members)), stop: stop}
+	m.groups[name] = group
+	for index, member := range members {
+		group.replicas[index] = newMemberStatus(name, member, nil, errors.New("not polled yet"))
+		m.tasks.Go(func() { m.pollReplica(ctx, name, member, &group.replicas[index]) })
+	}
+	if name != control.CoordinatorGroup {
+		m.tasks.Go(func() { m.sendDirectives(ctx, name) })
+	}
+}
+
+func newMemberStatus(group string, member replica.Member, status *control.ReplicaStatus, err error) control.MemberStatus {
+	if err == nil && (status.Group != group || status.ID != member.ID) {
+		err = errors.New("the address belongs to another replica, of " + status.Group)
+	}
+	if err != nil {
+		return control.MemberStatus{
+			ReplicaStatus: control.ReplicaStatus{Group: group, ID: member.ID},
+			PeerAddress:   member.PeerAddress,
+			Error:         err.Error(),
+			IsSilent:      errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded),
+		}
+	}
+	return control.MemberStatus{ReplicaStatus: *status, PeerAddress: member.PeerAddress}
+}
+
+func (m *monitor) pollReplica(ctx context.Context, group string, member replica.Member, result *control.MemberStatus) {
+	for ctx.Err() == nil {
+		pollContext, cancel := context.WithTimeout(ctx, pollTimeout)
+		status, err := m.peers.NewGroup(member.PeerAddress).GetReplicaStatus(pollContext)
+		cancel()
+		m.mutex.Lock()
+		*result = newMemberStatus(group, member, status, err)
+		m.mutex.Unlock()
+
+		directive, superseded := m.board.GetDirective()
+		interval := pollInterval
+		if phase := directive.Announcement.Phase; phase != protocol.PhaseCheckIn && phase != protocol.PhaseUpload {
+			interval *= 4
+		}
+		waitForChange(ctx, superseded, interval)
+	}
+}
+
+// sendDirectives sends the latest directive whenever the shard's leader reports an earlier one.
+func (m *monitor) sendDirectives(ctx context.Context, name string) {
+	for ctx.Err() == nil {
+		directive, superseded := m.board.GetDirective()
+		group := m.getGroup(name)
+		if leader := findLeader(&group); leader != nil && directive.Announcement.Round != 0 && directive.IsAfter(leader.Round, leader.Revision) {
+			sendContext, cancel := context.WithTimeout(ctx, pollTimeout)
+			_ = m.peers.NewGroup(leader.PeerAddress).SendDirective(sendContext, directive) // the next poll shows the result
+			cancel()
+		}
+		waitForChange(ctx, superseded, 5*pollInterval)
+	}
+}
+
+// getGroup returns the latest observations of a group.
+func (m *monitor) getGroup(name string) control.GroupStatus {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	status := control.GroupStatus{Name: name}
+	if group := m.groups[name]; group != nil {
+		status.Replicas = slices.Clone(group.replicas)
+	}
+	servingCount := 0
+	for index := range status.Replicas {
+		if status.Replicas[index].IsServing {
+			servingCount++
+		}
+	}
+	status.IsAvailable = findLeader(&status) != nil && servingCount > len(status.Replicas)/2
+	return status
+}
+
+// findLeader returns the serving leader with the highest term that any replica reports, or nil.
+func findLeader(group *control.GroupStatus) *control.MemberStatus {
+	var (
+		leader  *control.MemberStatus
+		maxTerm uint64
+	)
+	for index := range group.Replicas {
+		member := &group.Replicas[index]
+		if !member.IsServing {
+			continue
+		}
+		maxTerm = max(maxTerm, member.Term)
+		if member.IsLeader && member.Term == maxTerm {
+			leader = member
+		}
+	}
+	if leader == nil || leader.Term < maxTerm {
+		return nil
+	}
+	return leader
+}
+
+// shardTotals adds up the shards' figures for one round.
+type shardTotals struct {
+	rosterCount, ticketCount, receiptCount, activeUploadCount int
+
+	silentCount int
+	unavailable []string // names of the shards that cannot take requests for the round
+}
+
+// addShards observes the first shardCount shards.
+func (m *monitor) addShards(shardCount int, round protocol.RoundID) shardTotals {
+	var totals shardTotals
+	for index := range shardCount {
+		group := m.getGroup(control.FormatShardGroup(index))
+		if !group.IsAvailable {
+			totals.unavailable = append(totals.unavailable, group.Name)
+		}
+		var furthest control.ReplicaStatus
+		for _, member := range group.Replicas {
+			if member.IsSilent {
+				totals.silentCount++
+			}
+			if member.Round == round {
+				totals.activeUploadCount += member.ActiveUploadCount
+				if member.AppliedIndex > furthest.AppliedIndex {
+					furthest = member.ReplicaStatus
+				}
+			}
+		}
+		totals.rosterCount += furthest.RosterCount
+		totals.ticketCount += furthest.TicketCount
+		totals.receiptCount += furthest.ReceiptCount
+	}
+	return totals
+}
+
+// waitForChange returns when changed is closed, timeout has passed or ctx is done.
+func waitForChange(ctx context.Context, changed <-chan struct{}, timeout time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-changed:
+	case <-time.After(timeout):
+	}
+}

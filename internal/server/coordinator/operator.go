@@ -1,0 +1,118 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+
+	"blindcohort/internal/control"
+	"blindcohort/internal/learning/weather"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/server/httpapi"
+	"blindcohort/internal/server/machine"
+	"blindcohort/internal/wire"
+)
+
+func (s *Service) registerOperatorRoutes(routers httpapi.Routers) {
+	routers.Peer(control.RouteStatus, s.serveStatus)
+	for route, serve := range map[protocol.Route]func(context.Context, *httpapi.Call, *State) error{
+		control.RouteTotals:   s.serveTotals,
+		control.RouteBackup:   s.serveBackup,
+		control.RouteAllow:    s.serveAllow,
+		control.RouteAbandon:  s.serveAbandon,
+		control.RouteSchedule: s.serveSchedule,
+		control.RouteTask:     s.serveTask,
+		control.RouteWeather:  s.serveWeather,
+		control.RouteShard:    s.serveShard,
+	} {
+		// The barrier makes an operator's request see every change that completed before it.
+		routers.Operator(route, func(ctx context.Context, call *httpapi.Call) error {
+			if err := s.getLog().Barrier(ctx); err != nil {
+				return machine.ConvertLogError(err)
+			}
+			return serve(ctx, call, s.getState())
+		})
+	}
+}
+
+func (s *Service) serveStatus(_ context.Context, call *httpapi.Call) error {
+	historyCount, leader := call.GetInt("history"), s.driver.Load()
+	if call.Err() != nil {
+		return call.Err()
+	}
+	if leader == nil {
+		return protocol.Errorf(protocol.Unavailable, "this replica is not the coordinator's leader")
+	}
+	return call.WriteJSON(leader.newStatus(historyCount))
+}
+
+func (s *Service) serveTotals(_ context.Context, call *httpapi.Call, state *State) error {
+	if round := call.GetRound(); len(state.history) == 0 || state.history[len(state.history)-1].Round != round {
+		return errors.Join(call.Err(), protocol.Errorf(protocol.NotFound, "round %v is not the last finished round", round))
+	}
+	return call.WriteMessage(&state.totals)
+}
+
+func (s *Service) serveBackup(_ context.Context, call *httpapi.Call, state *State) error {
+	if state.task == nil {
+		return protocol.Errorf(protocol.NotFound, "there are no models, because there is no task")
+	}
+	return call.WriteMessage(&control.Backup{Version: state.bundle.Version, Optimizer: *state.optimizer})
+}
+
+func (s *Service) serveAllow(ctx context.Context, call *httpapi.Call, state *State) error {
+	command := &setAllowance{Seen: state.getCursor(), Count: call.GetInt("count")}
+	if call.Err() != nil {
+		return call.Err()
+	}
+	return s.propose(ctx, command, nil)
+}
+
+func (s *Service) serveAbandon(ctx context.Context, call *httpapi.Call, state *State) error {
+	if round := call.GetRound(); round != state.bundle.Version || state.round.phase == protocol.PhaseIdle {
+		return errors.Join(call.Err(), protocol.Errorf(protocol.Conflict, "round %v is not open; the coordinator is at %v", round, state.getCursor()))
+	}
+	command := state.newFinish(control.Abandoned, "an operator abandoned it")
+	command.ByOperator = true
+	return s.propose(ctx, command, nil)
+}
+
+func (s *Service) serveSchedule(ctx context.Context, call *httpapi.Call, _ *State) error {
+	command := new(setSchedule)
+	if err := call.ReadMessage(ctx, maxSmallMessageSize, command); err != nil {
+		return err
+	}
+	if err := command.Validate(); err != nil {
+		return protocol.Errorf(protocol.Malformed, "%v", err)
+	}
+	return s.propose(ctx, command, nil)
+}
+
+func (s *Service) serveTask(ctx context.Context, call *httpapi.Call, state *State) error {
+	command := new(queueTask)
+	if err := call.ReadMessage(ctx, control.MaxMessageSize, command); err != nil {
+		return err
+	}
+	if err := command.Task.Verify(state.authority); err != nil {
+		return protocol.Errorf(protocol.Malformed, "%v", err)
+	}
+	return s.propose(ctx, command, nil)
+}
+
+func (s *Service) serveWeather(ctx context.Context, call *httpapi.Call, _ *State) error {
+	command := new(queueWeather)
+	if err := call.ReadMessage(ctx, control.MaxMessageSize, command); err != nil {
+		return err
+	}
+	if _, err := weather.Decode(command.Series); err != nil {
+		return protocol.Errorf(protocol.Malformed, "%v", err)
+	}
+	return s.propose(ctx, command, nil)
+}
+
+func (s *Service) serveShard(ctx context.Context, call *httpapi.Call, _ *State) error {
+	command := &setMembers{Group: control.FormatShardGroup(call.GetInt("shard"))}
+	if err := call.ReadMessage(ctx, control.MaxMessageSize, wire.Func(func(c *wire.Codec) { wire.List(c, &command.Members) })); err != nil {
+		return err
+	}
+	return s.propose(ctx, command, nil)
+}

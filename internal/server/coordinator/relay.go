@@ -1,0 +1,191 @@
+package coordinator
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+
+	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/server/httpapi"
+	"blindcohort/internal/wire"
+)
+
+const (
+	maxSmallMessageSize = 1024
+	maxReleaseSize      = 128 << 10
+)
+
+// memberRequest is an authenticated request of a key holder whose message is not read yet.
+type memberRequest struct {
+	fromMember
+	call     *httpapi.Call
+	state    *State
+	session  *protocol.Session
+	envelope protocol.Envelope
+}
+
+// memberHandlers maps each kind of request to the earliest phase that can serve it, and its handler.
+var memberHandlers = map[protocol.MessageKind]struct {
+	phase protocol.Phase
+	serve func(*Service, context.Context, *memberRequest) error
+}{
+	protocol.KindDeal:        {protocol.PhaseDeal, (*Service).storeDealing},
+	protocol.KindFetchDeals:  {protocol.PhaseReview, (*Service).sendDeals},
+	protocol.KindReview:      {protocol.PhaseDeal, (*Service).storeReview},
+	protocol.KindCertify:     {protocol.PhaseCertify, (*Service).storeSignature},
+	protocol.KindFetchTally:  {protocol.PhaseEndorse, (*Service).sendTally},
+	protocol.KindEndorse:     {protocol.PhaseEndorse, (*Service).storeEndorsement},
+	protocol.KindFetchQuorum: {protocol.PhaseDecrypt, (*Service).sendEndorsements},
+	protocol.KindGate:        {protocol.PhaseDecrypt, (*Service).storeGate},
+	protocol.KindFetchGates:  {protocol.PhaseDecrypt, (*Service).sendGates},
+	protocol.KindRelease:     {protocol.PhaseDecrypt, (*Service).storeRelease},
+}
+
+func (s *Service) serveMessage(ctx context.Context, call *httpapi.Call) (err error) {
+	request := &memberRequest{call: call}
+	request.Round = call.GetRound()
+	kind := protocol.MessageKind(call.GetString("kind"))
+	handler, ok := memberHandlers[kind]
+	if !ok {
+		return protocol.Errorf(protocol.NotFound, "message kind %q is unknown", kind)
+	}
+	prefix := make([]byte, protocol.EnvelopeSize)
+	if _, err := call.ReadBody(ctx, prefix); err != nil {
+		return err
+	}
+	if err := errors.Join(call.Err(), wire.Unmarshal(prefix, &request.envelope)); err != nil {
+		return err
+	}
+	if request.state, err = s.waitForState(ctx, request.Round, handler.phase); err != nil {
+		return err
+	}
+	request.session, request.MemberIndex = request.state.round.session, request.envelope.MemberIndex
+	digest := request.session.HashEnvelope(kind, &request.envelope)
+	if err := request.session.VerifyMember(request.MemberIndex, digest, request.envelope.Signature); err != nil {
+		return err
+	}
+	return handler.serve(s, ctx, request)
+}
+
+// readMessage decodes a message of at most maxSize bytes and returns its encoding.
+func (r *memberRequest) readMessage(ctx context.Context, maxSize int, message wire.Message) ([]byte, error) {
+	size, err := r.call.GetBodySize(protocol.EnvelopeSize + maxSize)
+	if err != nil {
+		return nil, err
+	}
+	encoded := make([]byte, size-protocol.EnvelopeSize)
+	if _, err := r.call.ReadBody(ctx, encoded); err != nil {
+		return nil, err
+	}
+	if sha256.Sum256(encoded) != r.envelope.MessageHash {
+		return nil, protocol.Errorf(protocol.Unauthorized, "the message does not match the hash in its envelope")
+	}
+	return encoded, wire.Unmarshal(encoded, message)
+}
+
+func (s *Service) storeDealing(ctx context.Context, r *memberRequest) error {
+	if _, isPresent, err := r.state.checkDealing(r.Round, r.MemberIndex); isPresent || err != nil {
+		return err
+	}
+	if !s.dealTransfers.TryAcquire(1) {
+		return protocol.Errorf(protocol.Overloaded, "%d deals are in transit", maxDealTransferCount)
+	}
+	defer s.dealTransfers.Release(1)
+	r.state = nil // a slow sender must not keep discarded deals in memory
+
+	var dealing protocol.Dealing
+	encoded, err := r.readMessage(ctx, r.session.GetDealingSize(), &dealing)
+	if err != nil {
+		return err
+	}
+	if dealing.Deal.DealerIndex != r.MemberIndex {
+		return protocol.Errorf(protocol.Unauthorized, "member %d sent the deal of member %d", r.MemberIndex, dealing.Deal.DealerIndex)
+	}
+	if err := errors.Join(dealing.Shares.CheckSizes(r.session.Parameters.DealShareSize()), r.session.VerifyDeal(&dealing.Deal)); err != nil {
+		return err
+	}
+	if _, isPresent, err := s.getState().checkDealing(r.Round, r.MemberIndex); isPresent || err != nil {
+		return err
+	}
+	return s.propose(ctx, &addDealing{r.fromMember}, encoded)
+}
+
+func (s *Service) sendDeals(_ context.Context, r *memberRequest) error {
+	var inbox protocol.DealInbox
+	for _, dealing := range r.state.round.dealings {
+		inbox = append(inbox, protocol.Dealing{Deal: dealing.Deal, Shares: dealing.Shares[r.MemberIndex : r.MemberIndex+1]})
+	}
+	return r.call.WriteMessage(&inbox)
+}
+
+func (s *Service) storeReview(ctx context.Context, r *memberRequest) error {
+	command := &addReview{fromMember: r.fromMember}
+	if _, err := r.readMessage(ctx, maxSmallMessageSize, &command.Review); err != nil {
+		return err
+	}
+	return s.propose(ctx, command, nil)
+}
+
+// readSignature reads the member's signature and checks it against digest.
+func (r *memberRequest) readSignature(ctx context.Context, digest wire.Digest) (signedByMember, error) {
+	signed := signedByMember{fromMember: r.fromMember}
+	if _, err := r.readMessage(ctx, maxSmallMessageSize, &signed.Signature); err != nil {
+		return signed, err
+	}
+	return signed, r.session.VerifyMember(r.MemberIndex, digest, signed.Signature)
+}
+
+func (s *Service) storeSignature(ctx context.Context, r *memberRequest) error {
+	signed, err := r.readSignature(ctx, r.state.round.hashCertificate())
+	if err != nil {
+		return err
+	}
+	return s.propose(ctx, &addSignature{signed}, nil)
+}
+
+func (s *Service) sendTally(_ context.Context, r *memberRequest) error {
+	return r.call.WriteMessage(r.state.round.tally)
+}
+
+func (s *Service) storeEndorsement(ctx context.Context, r *memberRequest) error {
+	round := &r.state.round
+	signed, err := r.readSignature(ctx, r.session.HashManifest(round.tally.NewManifest(round.hashCertificate())))
+	if err != nil {
+		return err
+	}
+	return s.propose(ctx, &addEndorsement{signed}, nil)
+}
+
+func (s *Service) sendEndorsements(_ context.Context, r *memberRequest) error {
+	return r.call.WriteMessage(&r.state.round.endorsements)
+}
+
+func (s *Service) storeGate(ctx context.Context, r *memberRequest) error {
+	command := &addGate{fromMember: r.fromMember}
+	if _, err := r.readMessage(ctx, protocol.GetSealedSize(r.session.GetSignedGateShareSize()), &command.Shares); err != nil {
+		return err
+	}
+	if err := command.Shares.CheckSizes(r.session.GetSignedGateShareSize()); err != nil {
+		return err
+	}
+	return s.propose(ctx, command, nil)
+}
+
+func (s *Service) sendGates(_ context.Context, r *memberRequest) error {
+	inbox := make(protocol.Sealed, lattice.CommitteeSize)
+	for index := range inbox {
+		if sender := &r.state.round.members[index]; hasSentGate(sender) {
+			inbox[index] = sender.gate[r.MemberIndex]
+		}
+	}
+	return r.call.WriteMessage(&inbox)
+}
+
+func (s *Service) storeRelease(ctx context.Context, r *memberRequest) error {
+	command := &addRelease{fromMember: r.fromMember}
+	if _, err := r.readMessage(ctx, maxReleaseSize, &command.Release); err != nil {
+		return err
+	}
+	return s.propose(ctx, command, nil)
+}

@@ -1,0 +1,176 @@
+package coordinator
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"blindcohort/internal/control"
+	"blindcohort/internal/identity"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/replica"
+	"blindcohort/internal/server/httpapi"
+	"blindcohort/internal/server/machine"
+)
+
+// maxDealTransferCount bounds the memory of deals in transit, which have about 8 MB each.
+const maxDealTransferCount = 24
+
+// Service serves one replica of the coordinator.
+type Service struct {
+	machine *machine.Machine[*State]
+	log     atomic.Pointer[machine.Log]
+	peers   *control.Client
+	logger  *slog.Logger
+
+	state         *machine.Watch[*State] // an immutable copy, replaced after every command
+	progress      *machine.Watch[roundProgress]
+	board         *httpapi.Board
+	dealTransfers *semaphore.Weighted
+	driver        atomic.Pointer[driver] // nil unless this replica leads
+}
+
+type roundProgress struct {
+	protocol.Progress
+	round protocol.RoundID
+}
+
+// NewService returns the service. Open a log on [Service.GetStateMachine], pass it to
+// [Service.Attach], and call [Service.Run].
+func NewService(authority identity.PublicKey, peers *control.Client, logger *slog.Logger) *Service {
+	s := &Service{
+		peers:         peers,
+		logger:        logger,
+		state:         machine.NewWatch(newState(authority)),
+		progress:      machine.NewWatch(roundProgress{}),
+		board:         httpapi.NewBoard(),
+		dealTransfers: semaphore.NewWeighted(maxDealTransferCount),
+	}
+	s.machine = machine.New(newDefinition(authority), s.publishState)
+	return s
+}
+
+// GetStateMachine returns the state machine that the replica's log must drive.
+func (s *Service) GetStateMachine() replica.StateMachine { return s.machine }
+
+// Attach gives the service its log. It must precede the first request.
+func (s *Service) Attach(log machine.Log) { s.log.Store(&log) }
+
+func (s *Service) getLog() machine.Log { return *s.log.Load() }
+
+func (s *Service) getState() *State {
+	state, _ := s.state.Get()
+	return state
+}
+
+// publishState runs after every change of the state.
+func (s *Service) publishState(state *State) {
+	previous := s.getState()
+	s.state.Set(new(*state))
+	if state.revision != previous.revision {
+		s.board.Publish(state.newDirective())
+	}
+	hasRoundEnded := state.bundle.Version != previous.bundle.Version
+	if hasRoundEnded || state.round.progress != previous.round.progress {
+		s.progress.Set(roundProgress{state.newProgress(), state.bundle.Version})
+	}
+	// The snapshot lets the log delete the committee's messages.
+	if log := s.log.Load(); log != nil && hasRoundEnded {
+		(*log).RequestSnapshot()
+	}
+}
+
+func (s *Service) propose(ctx context.Context, command command, payload []byte) error {
+	return s.machine.Propose(ctx, s.getLog(), command, payload)
+}
+
+// FillStatus adds the coordinator's figures to status.
+func (s *Service) FillStatus(status *control.ReplicaStatus) {
+	state := s.getState()
+	status.Round, status.Revision = state.bundle.Version, state.revision
+}
+
+// Register adds the coordinator's routes.
+func (s *Service) Register(routers httpapi.Routers) {
+	s.board.Register(routers.Public)
+	routers.Public(protocol.RouteProgress, s.serveProgress)
+	routers.Public(protocol.RouteCommittee, s.serveCommittee)
+	routers.Public(protocol.RouteMessage, s.serveMessage)
+	routers.Public(protocol.RouteAttestation, s.serveAttestation)
+	routers.Public(protocol.RouteEvidence, s.serveEvidence)
+	s.registerOperatorRoutes(routers)
+}
+
+// waitForState returns the state once this replica has reached the phase of the round. It fails if
+// the replica lags or the round has ended.
+func (s *Service) waitForState(ctx context.Context, round protocol.RoundID, phase protocol.Phase) (*State, error) {
+	target := protocol.Cursor{Round: round, Phase: phase}
+	state := s.state.WaitBriefly(ctx, func(state *State) bool { return !state.getCursor().IsBefore(target) })
+	return state, state.getCursor().RequireReached(target)
+}
+
+func (s *Service) serveProgress(ctx context.Context, call *httpapi.Call) error {
+	round, revision := call.GetRound(), call.GetUint("revision", 64)
+	current, err := httpapi.Hold(ctx, call, s.progress, func(p roundProgress) bool {
+		return p.round > round || p.round == round && p.Revision > revision
+	})
+	if err != nil {
+		return err
+	}
+	if err := (protocol.Cursor{Round: current.round}).RequireReached(protocol.Cursor{Round: round}); err != nil {
+		return err
+	}
+	return call.WriteMessage(&current.Progress)
+}
+
+func (s *Service) serveCommittee(ctx context.Context, call *httpapi.Call) error {
+	round := call.GetRound()
+	if call.Err() != nil {
+		return call.Err()
+	}
+	state, err := s.waitForState(ctx, round, protocol.PhaseDeal)
+	if err != nil {
+		return err
+	}
+	return call.WriteMessage(state.round.committee)
+}
+
+func (s *Service) serveAttestation(ctx context.Context, call *httpapi.Call) error {
+	var attestation protocol.Attestation
+	round := call.GetRound()
+	if err := call.ReadMessage(ctx, maxSmallMessageSize, &attestation); err != nil {
+		return err
+	}
+	if len(attestation.Votes) != 1 {
+		return protocol.Errorf(protocol.Malformed, "the attestation has %d votes, expected 1", len(attestation.Votes))
+	}
+	state, err := s.waitForState(ctx, round, protocol.PhaseAttest)
+	if err != nil {
+		return err
+	}
+	command := &addAttestation{inRound{round}, attestation.Summary, attestation.Votes[0]}
+	role, digest := protocol.NewVerifierRole(command.Summary.RangeIndex), state.round.context.HashRangeSummary(&command.Summary)
+	if err := state.round.context.VerifyVote(&command.Vote, role, digest); err != nil {
+		return err
+	}
+	return s.propose(ctx, command, nil)
+}
+
+func (s *Service) serveEvidence(_ context.Context, call *httpapi.Call) error {
+	round, state := call.GetRound(), s.getState()
+	if call.Err() != nil {
+		return call.Err()
+	}
+	if round >= state.bundle.Version {
+		return protocol.Errorf(protocol.Unavailable, "round %v has not ended; the server is at %v", round, state.getCursor())
+	}
+	index := slices.IndexFunc(state.evidence, func(entry roundEvidence) bool { return entry.round == round })
+	if index < 0 {
+		return protocol.Errorf(protocol.NotFound,
+			"round %v has no endorsed manifest: it ended without a result, or is not among the last %d", round, maxEvidenceCount)
+	}
+	return call.WriteMessage(&state.evidence[index].evidence)
+}

@@ -1,0 +1,133 @@
+package httpapi
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"net/http"
+	"time"
+
+	"blindcohort/internal/control"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/server/machine"
+)
+
+// Resource is an immutable response body that clients can download in parts.
+type Resource struct {
+	body []byte
+	tag  string
+}
+
+// NewResource returns a resource whose entity tag derives from body, and so is equal on all replicas.
+func NewResource(body []byte) Resource {
+	digest := sha256.Sum256(body)
+	return Resource{body, fmt.Sprintf(`"%x"`, digest[:8])}
+}
+
+// WriteResource sends resource, or the part that a Range header asks for.
+func (c *Call) WriteResource(resource Resource) error {
+	c.writer.Header().Set("Etag", resource.tag)
+	if c.request.Header.Get("Range") == "" {
+		return c.WriteBytes(resource.body)
+	}
+	c.writer.Header()["Content-Type"] = nil
+	http.ServeContent(c.writer, c.request, "", time.Time{}, bytes.NewReader(resource.body))
+	return nil
+}
+
+// Board publishes the latest directive to meters.
+type Board struct{ watch *machine.Watch[*publication] }
+
+type publication struct {
+	directive              *control.Directive
+	task, bundle, roundKey Resource
+	phaseStart             time.Time
+}
+
+// NewBoard returns a board with an empty directive.
+func NewBoard() *Board {
+	return &Board{machine.NewWatch(&publication{directive: new(control.Directive)})}
+}
+
+// GetDirective returns the published directive and a channel that is closed when it is replaced.
+func (b *Board) GetDirective() (*control.Directive, <-chan struct{}) {
+	current, superseded := b.watch.Get()
+	return current.directive, superseded
+}
+
+// Publish replaces the directive, which must not change afterwards. Calls must not be concurrent.
+func (b *Board) Publish(directive *control.Directive) {
+	previous, _ := b.watch.Get()
+	next := &publication{directive, NewResource(directive.Task), NewResource(directive.Bundle), NewResource(directive.RoundKey), time.Now()}
+	if previous.directive.Announcement.Cursor == directive.Announcement.Cursor {
+		next.phaseStart = previous.phaseStart
+	}
+	b.watch.Set(next)
+}
+
+// WaitForCursor returns once the published cursor has reached target, or after a short time.
+func (b *Board) WaitForCursor(ctx context.Context, target protocol.Cursor) {
+	b.watch.WaitBriefly(ctx, hasReached(target))
+}
+
+func hasReached(target protocol.Cursor) func(*publication) bool {
+	return func(p *publication) bool { return !p.directive.Announcement.IsBefore(target) }
+}
+
+// Register adds the routes of every server.
+func (b *Board) Register(route Router) {
+	route(protocol.RouteAnnouncement, b.serveAnnouncement)
+	route(protocol.RouteTask, func(ctx context.Context, call *Call) error {
+		return b.serveSince(ctx, call, call.GetRound(), func(p *publication) Resource { return p.task })
+	})
+	route(protocol.RouteBundle, func(ctx context.Context, call *Call) error {
+		named := call.GetRound()
+		if named+1 < named {
+			return protocol.Errorf(protocol.Malformed, "no bundle version is higher than %d", uint64(named))
+		}
+		return b.serveSince(ctx, call, named+1, func(p *publication) Resource { return p.bundle })
+	})
+	route(protocol.RouteRoundKey, b.serveRoundKey)
+}
+
+func (b *Board) serveAnnouncement(ctx context.Context, call *Call) error {
+	target := protocol.Cursor{Round: call.GetRound(), Phase: protocol.Phase(call.GetUint("phase", 8))} //nolint:gosec // 8 bits
+	current, err := Hold(ctx, call, b.watch, hasReached(target))
+	if err != nil {
+		return err
+	}
+	announcement := current.directive.Announcement
+	if announcement.Phase == protocol.PhaseUpload {
+		// The coordinator extends the window during outages, so some of it may always be left.
+		announcement.UploadTime = max(announcement.UploadTime-time.Since(current.phaseStart), announcement.UploadTime/20)
+	}
+	return call.WriteMessage(&announcement)
+}
+
+// serveSince serves a resource of the current round, provided that it is at least minRound.
+func (b *Board) serveSince(ctx context.Context, call *Call, minRound protocol.RoundID, selectResource func(*publication) Resource) error {
+	if call.Err() != nil {
+		return call.Err()
+	}
+	minRound = max(minRound, 1)
+	current := b.watch.WaitBriefly(ctx, hasReached(protocol.Cursor{Round: minRound}))
+	if round := current.directive.Announcement.Round; round < minRound {
+		return protocol.Errorf(protocol.Unavailable, "version %v is not published here; the latest is %v", minRound, round)
+	}
+	call.ReleaseIfCrowded()
+	return call.WriteResource(selectResource(current))
+}
+
+func (b *Board) serveRoundKey(ctx context.Context, call *Call) error {
+	uploading := protocol.Cursor{Round: call.GetRound(), Phase: protocol.PhaseUpload}
+	if call.Err() != nil {
+		return call.Err()
+	}
+	current := b.watch.WaitBriefly(ctx, hasReached(uploading))
+	if err := current.directive.Announcement.Require(uploading); err != nil {
+		return err
+	}
+	call.ReleaseIfCrowded()
+	return call.WriteResource(current.roundKey)
+}

@@ -1,0 +1,192 @@
+// Package httpapi is the HTTP plumbing that the coordinator and the shards share: routing, decoding,
+// admission control and the resources that every server publishes.
+package httpapi
+
+import (
+	"context"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/wire"
+)
+
+// bodyIdleTimeout is how long a request body may make no progress.
+const bodyIdleTimeout = time.Minute
+
+// Call is one request. Its path accessors record the first error, for [Call.Err].
+type Call struct {
+	writer  http.ResponseWriter
+	request *http.Request
+	err     error
+}
+
+// Handler serves a call. It writes a response with one of the Write methods, or none for an empty
+// one, or returns an error.
+type Handler func(ctx context.Context, call *Call) error
+
+// Router registers a handler for a route.
+type Router func(route protocol.Route, handler Handler)
+
+// NewRouter returns a router that adds to mux.
+func NewRouter(mux *http.ServeMux) Router {
+	return func(route protocol.Route, handler Handler) {
+		mux.HandleFunc(string(route), func(writer http.ResponseWriter, request *http.Request) {
+			writer.Header()["Date"] = nil // 37 bytes per response on a metered link
+			if err := handler(request.Context(), &Call{writer: writer, request: request}); err != nil {
+				writeError(writer, err)
+			}
+		})
+	}
+}
+
+// Require returns a router whose handlers run only if check returns nil.
+func (r Router) Require(check func(*http.Request) error) Router {
+	return func(route protocol.Route, handler Handler) {
+		r(route, func(ctx context.Context, call *Call) error {
+			if err := check(call.request); err != nil {
+				return err
+			}
+			return handler(ctx, call)
+		})
+	}
+}
+
+func writeError(writer http.ResponseWriter, err error) {
+	code := protocol.GetCode(err)
+	switch {
+	case code == protocol.Overloaded:
+		writer.Header().Set("Retry-After", "1")
+	case code == 0 && errors.Is(err, wire.ErrMalformed):
+		code = protocol.Malformed
+	case code == 0:
+		code = http.StatusInternalServerError
+	}
+	http.Error(writer, err.Error(), int(code))
+}
+
+// Err returns the first error of the path accessors.
+func (c *Call) Err() error { return c.err }
+
+func (c *Call) rejectPathValue(name, expected string) {
+	if c.err == nil {
+		c.err = protocol.Errorf(protocol.Malformed, "%s is %q, expected %s", name, c.request.PathValue(name), expected)
+	}
+}
+
+// GetString returns a path wildcard.
+func (c *Call) GetString(name string) string { return c.request.PathValue(name) }
+
+// GetUint returns a decimal path wildcard of at most bitCount bits.
+func (c *Call) GetUint(name string, bitCount int) uint64 {
+	value, err := strconv.ParseUint(c.request.PathValue(name), 10, bitCount)
+	if err != nil {
+		c.rejectPathValue(name, "a decimal integer below 2^"+strconv.Itoa(bitCount))
+		return 0
+	}
+	return value
+}
+
+// GetInt returns a non-negative decimal path wildcard.
+func (c *Call) GetInt(name string) int { return int(c.GetUint(name, 31)) } //nolint:gosec // 31 bits
+
+// GetRound returns the "round" wildcard.
+func (c *Call) GetRound() protocol.RoundID { return protocol.RoundID(c.GetUint("round", 64)) }
+
+// GetDigest returns a hexadecimal path wildcard.
+func (c *Call) GetDigest(name string) (digest wire.Digest) {
+	decoded, err := hex.DecodeString(c.request.PathValue(name))
+	if err != nil || len(decoded) != len(digest) {
+		c.rejectPathValue(name, "64 hexadecimal digits")
+	}
+	copy(digest[:], decoded)
+	return digest
+}
+
+// GetBodySize returns the declared size of the body, or an error if it is unknown or above maxSize.
+func (c *Call) GetBodySize(maxSize int) (int, error) {
+	switch size := c.request.ContentLength; {
+	case size < 0:
+		return 0, protocol.Errorf(protocol.Malformed, "the request has no Content-Length")
+	case size > int64(maxSize):
+		return 0, protocol.Errorf(protocol.TooLarge, "the body has %d bytes, the limit is %d", size, maxSize)
+	default:
+		return int(size), nil
+	}
+}
+
+// ReadBody fills buffer from the body and returns how many bytes it read. It gives up when ctx is
+// done or the sender stalls.
+func (c *Call) ReadBody(ctx context.Context, buffer []byte) (size int, err error) {
+	controller := http.NewResponseController(c.writer)
+	interrupted := make(chan struct{})
+	stop := context.AfterFunc(ctx, func() {
+		_ = controller.SetReadDeadline(time.Unix(1, 0))
+		close(interrupted)
+	})
+	for size < len(buffer) && err == nil {
+		_ = controller.SetReadDeadline(time.Now().Add(bodyIdleTimeout)) // a closed connection fails the read
+		if err = ctx.Err(); err == nil {
+			var count int
+			count, err = c.request.Body.Read(buffer[size:])
+			size += count
+		}
+	}
+	if !stop() {
+		<-interrupted // the controller must not outlive the handler
+	}
+	if size < len(buffer) {
+		if errors.Is(err, io.EOF) {
+			return size, protocol.Errorf(protocol.Malformed, "the body is truncated after %d of %d bytes", size, len(buffer))
+		}
+		c.writer.Header().Set("Connection", "close")
+		return size, protocol.Errorf(protocol.Unavailable, "the body was interrupted after %d of %d bytes: %v", size, len(buffer), err)
+	}
+	return size, nil
+}
+
+// ReadMessage decodes a body of at most maxSize bytes. It first returns any error of the path accessors.
+func (c *Call) ReadMessage(ctx context.Context, maxSize int, message wire.Message) error {
+	size, err := c.GetBodySize(maxSize)
+	if err = errors.Join(c.err, err); err != nil {
+		return err
+	}
+	body := make([]byte, size)
+	if _, err := c.ReadBody(ctx, body); err != nil {
+		return err
+	}
+	return wire.Unmarshal(body, message)
+}
+
+// WriteBytes sends body as the response.
+func (c *Call) WriteBytes(body []byte) error {
+	c.writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	c.writer.Header()["Content-Type"] = nil
+	_, _ = c.writer.Write(body) // the client is gone, and there is nobody to tell
+	return nil
+}
+
+// WriteMessage sends the encoding of message as the response.
+func (c *Call) WriteMessage(message wire.Message) error { return c.WriteBytes(wire.Marshal(message)) }
+
+// WriteJSON sends value as the response.
+func (c *Call) WriteJSON(value any) error {
+	body, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return c.WriteBytes(body)
+}
+
+// Routers holds a server's routers, by who may call.
+type Routers struct {
+	Public   Router // anyone, on the public listener
+	Server   Router // servers
+	Operator Router // operators
+	Peer     Router // servers and operators
+}

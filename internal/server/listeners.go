@@ -1,0 +1,135 @@
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"time"
+
+	"blindcohort/internal/control"
+	"blindcohort/internal/identity"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/replica"
+	"blindcohort/internal/server/httpapi"
+)
+
+const (
+	// raftProtocol is the ALPN name under which Raft shares the peer listener with HTTP.
+	raftProtocol = "blindcohort-raft/1"
+	// electionGrace is how long a replica that has caught up keeps answering without a leader. What
+	// it serves was committed, and refusing at once would make every meter reconnect in each election.
+	electionGrace = 3 * time.Second
+)
+
+type listener struct {
+	server *http.Server
+	socket net.Listener
+}
+
+func (l listener) serve() error {
+	if err := l.server.Serve(l.socket); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// close drops all connections. Clients repeat their requests on another replica, and every request
+// is idempotent, so there is nothing to drain.
+func (l listener) close() { _ = l.server.Close() }
+
+func (s *server) newHTTPServer(handler http.Handler) *http.Server {
+	return &http.Server{
+		Handler:           handler,
+		ReadHeaderTimeout: 30 * time.Second, // also bounds the TLS handshake
+		ReadTimeout:       2 * protocol.MaxWait,
+		WriteTimeout:      15 * time.Minute,
+		IdleTimeout:       time.Minute,
+		MaxHeaderBytes:    4 << 10,
+		ErrorLog:          slog.NewLogLogger(s.environment.Logger.Handler(), slog.LevelDebug),
+	}
+}
+
+func (s *server) openListeners() ([]listener, error) {
+	publicMux, peerMux := http.NewServeMux(), http.NewServeMux()
+	s.registerRoutes(httpapi.NewRouter(publicMux), httpapi.NewRouter(peerMux))
+
+	public := s.newHTTPServer(publicMux)
+	public.ConnContext = s.admission.NewConnectionContext
+	publicSocket, err := s.environment.Listen(s.config.PublicListenAddress)
+	if err != nil {
+		return nil, fmt.Errorf("public listener: %w", err)
+	}
+
+	peer, peerTLS := s.newHTTPServer(peerMux), s.identity.PeerServerTLS()
+	peerTLS.NextProtos = []string{raftProtocol, "http/1.1"}
+	peer.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){
+		raftProtocol: func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
+			if identity.PeerRole(new(conn.ConnectionState())) == identity.RoleServer {
+				s.node.ServeConn(conn)
+			}
+		},
+	}
+	peerSocket, err := s.environment.Listen(s.config.PeerListenAddress)
+	if err != nil {
+		_ = publicSocket.Close()
+		return nil, fmt.Errorf("peer listener: %w", err)
+	}
+	return []listener{
+		{public, tls.NewListener(s.admission.LimitListener(publicSocket), s.identity.PublicTLS())},
+		{peer, tls.NewListener(peerSocket, peerTLS)},
+	}, nil
+}
+
+func (s *server) registerRoutes(public, peer httpapi.Router) {
+	anyPeer := peer.Require(requireRole(identity.RoleServer, identity.RoleOperator))
+	routers := httpapi.Routers{
+		Public:   public.Require(s.admission.CheckRate).Require(s.checkServing),
+		Server:   peer.Require(requireRole(identity.RoleServer)).Require(s.checkServing),
+		Operator: peer.Require(requireRole(identity.RoleOperator)).Require(s.checkServing),
+		Peer:     anyPeer.Require(s.checkServing),
+	}
+	s.service.Register(routers)
+	anyPeer(control.RouteReplica, func(_ context.Context, call *httpapi.Call) error { return call.WriteJSON(s.getStatus()) })
+	routers.Operator(control.RouteReplaceMember, s.serveReplaceMember)
+}
+
+func requireRole(roles ...identity.Role) func(*http.Request) error {
+	return func(request *http.Request) error {
+		if role := identity.PeerRole(request.TLS); !slices.Contains(roles, role) {
+			return protocol.Errorf(protocol.Unauthorized, "the certificate has role %v, expected one of %v", role, roles)
+		}
+		return nil
+	}
+}
+
+// checkServing refuses requests while the replica is recovering or is cut off from its group.
+func (s *server) checkServing(*http.Request) error {
+	if last := s.lastServing.Load(); last != nil && time.Since(*last) < electionGrace {
+		return nil
+	}
+	if status := s.node.Status(); !status.Serving {
+		return protocol.Errorf(protocol.Unavailable, "the replica is not serving: %s", status.Reason)
+	}
+	return nil
+}
+
+func (s *server) serveReplaceMember(ctx context.Context, call *httpapi.Call) error {
+	var replacement replica.Member
+	oldID := call.GetUint("id", 64)
+	if err := call.ReadMessage(ctx, control.MaxMessageSize, &replacement); err != nil {
+		return err
+	}
+	switch err := s.node.ReplaceMember(ctx, oldID, replacement); {
+	case err == nil:
+		return nil
+	case errors.Is(err, replica.ErrUnavailable) || ctx.Err() != nil:
+		return protocol.Errorf(protocol.Unavailable, "%v", err)
+	default:
+		return protocol.Errorf(protocol.Conflict, "%v", err)
+	}
+}

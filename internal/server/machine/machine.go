@@ -1,0 +1,151 @@
+// Package machine adapts a plain state value and its commands to [replica.StateMachine].
+//
+// A log entry is a format version, the command's kind, the command and an optional payload. A
+// snapshot is the format version and the state.
+package machine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"sync"
+
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/replica"
+	"blindcohort/internal/wire"
+)
+
+const formatVersion = 1
+
+// Command changes a state. Apply must be deterministic and idempotent, and must leave the state
+// unchanged if it returns an error. The payload and the command's byte slices alias the log entry.
+type Command[S any] interface {
+	wire.Message
+	Apply(state S, payload []byte) error
+}
+
+// Log is the replicated log that delivers commands to a machine: a [replica.Node].
+type Log interface {
+	Propose(ctx context.Context, parts ...[]byte) error
+	Barrier(ctx context.Context) error
+	RequestSnapshot()
+	Status() replica.Status
+}
+
+// Definition describes a kind of state.
+type Definition[S wire.Message] struct {
+	NewState func() S
+	// Commands has one zero value per kind. A kind is its index, so the list is append-only.
+	Commands []Command[S]
+	// RetainsEntries gives commands a private copy of their log entry, which they may keep.
+	RetainsEntries bool
+}
+
+// Machine guards a state for concurrent readers.
+type Machine[S wire.Message] struct {
+	definition Definition[S]
+	onChange   func(S)
+	mutex      sync.RWMutex
+	state      S
+}
+
+// New returns a machine with an empty state. It calls onChange, with the state locked, after every
+// command and restore.
+func New[S wire.Message](definition Definition[S], onChange func(S)) *Machine[S] {
+	return &Machine[S]{definition: definition, onChange: onChange, state: definition.NewState()}
+}
+
+// Read calls read with the state, which it must not modify.
+func (m *Machine[S]) Read(read func(S) error) error {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return read(m.state)
+}
+
+// Query returns the result of read, which must not modify the state.
+func Query[S wire.Message, R any](m *Machine[S], read func(S) R) R {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return read(m.state)
+}
+
+// Encode returns the log entry of command, without a payload.
+func (m *Machine[S]) Encode(command Command[S]) []byte {
+	kind := slices.IndexFunc(m.definition.Commands, func(candidate Command[S]) bool {
+		return reflect.TypeOf(candidate) == reflect.TypeOf(command)
+	})
+	return wire.Append([]byte{formatVersion, byte(kind)}, command) //nolint:gosec // few kinds
+}
+
+// Propose returns command's verdict once it is durable on a majority and applied to this machine.
+func (m *Machine[S]) Propose(ctx context.Context, log Log, command Command[S], payload []byte) error {
+	return ConvertLogError(log.Propose(ctx, m.Encode(command), payload))
+}
+
+// ConvertLogError turns a failure of the log into a refusal that the client retries.
+func ConvertLogError(err error) error {
+	switch {
+	case err == nil || protocol.GetCode(err) != 0:
+		return err
+	case errors.Is(err, replica.ErrOverloaded):
+		return protocol.Errorf(protocol.Overloaded, "%v", err)
+	}
+	return protocol.Errorf(protocol.Unavailable, "%v", err)
+}
+
+// Apply implements [replica.StateMachine]. It panics on an entry that it cannot decode: the entry is
+// committed and passed its checksum, so a newer build wrote it, and skipping it would fork the state.
+func (m *Machine[S]) Apply(entry []byte) error {
+	if m.definition.RetainsEntries {
+		entry = slices.Clone(entry)
+	}
+	command, payload, err := m.Decode(entry)
+	if err != nil {
+		panic(fmt.Sprintf("cannot apply a committed log entry; run the build that wrote it: %v", err))
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	verdict := command.Apply(m.state, payload)
+	m.onChange(m.state)
+	return verdict
+}
+
+// Decode parses a log entry.
+func (m *Machine[S]) Decode(entry []byte) (command Command[S], payload []byte, err error) {
+	payload, err = wire.UnmarshalPrefix(entry, wire.Func(func(c *wire.Codec) {
+		var kind uint8
+		c.Version(formatVersion)
+		wire.Uint8(c, &kind)
+		if int(kind) >= len(m.definition.Commands) {
+			c.Failf("command kind %d is unknown", kind)
+			return
+		}
+		command, _ = reflect.TypeAssert[Command[S]](reflect.New(reflect.TypeOf(m.definition.Commands[kind]).Elem()))
+		command.Code(c)
+	}))
+	return command, payload, err
+}
+
+// Snapshot implements [replica.StateMachine].
+func (m *Machine[S]) Snapshot() []byte {
+	return Query(m, func(state S) []byte { return wire.Append([]byte{formatVersion}, state) })
+}
+
+// Restore implements [replica.StateMachine].
+func (m *Machine[S]) Restore(snapshot []byte) error {
+	state := m.definition.NewState()
+	err := wire.Unmarshal(snapshot, wire.Func(func(c *wire.Codec) {
+		c.Version(formatVersion)
+		state.Code(c)
+	}))
+	if err != nil {
+		return fmt.Errorf("decode snapshot: %w", err)
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.state = state
+	m.onChange(state)
+	return nil
+}

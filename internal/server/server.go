@@ -1,0 +1,180 @@
+// Package server runs one replica of the coordinator or of a shard: its log, its service and its
+// listeners. Nothing that it imports can handle a meter's plaintext or a key share.
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"blindcohort/internal/control"
+	"blindcohort/internal/identity"
+	"blindcohort/internal/replica"
+	"blindcohort/internal/server/coordinator"
+	"blindcohort/internal/server/httpapi"
+	"blindcohort/internal/server/machine"
+	"blindcohort/internal/server/shard"
+	"blindcohort/internal/vfs"
+)
+
+// Environment is how a server reaches the operating system. Tests and the simulator replace its
+// fields to inject faults; the server itself has no such code.
+type Environment struct {
+	FS     vfs.FS
+	Listen func(address string) (net.Listener, error)
+	Dial   control.Dialer
+	Logger *slog.Logger
+}
+
+// NewEnvironment returns the real environment.
+func NewEnvironment(logger *slog.Logger) Environment {
+	return Environment{
+		FS: vfs.OS,
+		Listen: func(address string) (net.Listener, error) {
+			// Keep-alive probes would cost bytes on the meters' links. Every request has a timeout instead.
+			return (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp", address)
+		},
+		Dial:   control.DialTCP,
+		Logger: logger,
+	}
+}
+
+// service is the part of a server that differs between the coordinator and a shard.
+type service interface {
+	GetStateMachine() replica.StateMachine
+	Attach(log machine.Log)
+	Register(routers httpapi.Routers)
+	FillStatus(status *control.ReplicaStatus)
+	Run(ctx context.Context)
+}
+
+type server struct {
+	config      *Config
+	environment Environment
+	identity    *identity.Node
+	peers       *control.Client
+	service     service
+	node        *replica.Node
+	admission   *httpapi.Admission
+	lastServing atomic.Pointer[time.Time] // when the replica last had a leader
+}
+
+func (c *Config) newReplicaConfig(environment Environment) replica.Config {
+	return replica.Config{
+		FS:               environment.FS,
+		Directory:        c.DataDirectory,
+		WitnessDirectory: c.WitnessDirectory,
+		Group:            c.Group,
+		ID:               c.ID,
+		Members:          c.listMembers(),
+		Logger:           environment.Logger,
+	}
+}
+
+// Bootstrap initializes the data directory of a member of a new group. It must run once for each
+// member, and never for a replica that replaces another or has lost its disk.
+func Bootstrap(config *Config, environment Environment) error {
+	return replica.Bootstrap(config.newReplicaConfig(environment))
+}
+
+// Run serves until ctx is done, and then hands over its leadership and returns nil. It returns an
+// error if it cannot start or if its disk fails.
+func Run(ctx context.Context, config *Config, environment Environment) error {
+	environment.Logger = environment.Logger.With("group", config.Group, "replica", config.ID)
+	trust, err := identity.LoadTrust(config.TrustFile)
+	if err != nil {
+		return err
+	}
+	s := &server{config: config, environment: environment, admission: httpapi.NewAdmission(config.MaxConnectionCount)}
+	if s.identity, err = identity.LoadNode(config.CertificateFile, trust); err != nil {
+		return err
+	}
+	if s.identity.Role() != identity.RoleServer {
+		return fmt.Errorf("%s is a certificate of role %v, expected a server's", config.CertificateFile, s.identity.Role())
+	}
+	s.peers = control.NewClient(s.identity.PeerClientTLS(), environment.Dial)
+	defer s.peers.Close()
+	if index, isShard := control.ParseShardGroup(config.Group); isShard {
+		s.service = shard.NewService(index, trust.Key(), s.identity.ReceiptSigner(), config.UploadBufferMiB<<20)
+	} else {
+		s.service = coordinator.NewService(trust.Key(), s.peers, environment.Logger)
+	}
+
+	replicaConfig := config.newReplicaConfig(environment)
+	replicaConfig.StateMachine, replicaConfig.Dial = s.service.GetStateMachine(), s.dialReplica
+	if s.node, err = replica.Open(replicaConfig); err != nil {
+		return err
+	}
+	s.service.Attach(s.node)
+	return s.serve(ctx)
+}
+
+func (s *server) serve(ctx context.Context) error {
+	listeners, err := s.openListeners()
+	if err != nil {
+		_ = s.node.Close()
+		return err
+	}
+	tasks, ctx := errgroup.WithContext(ctx)
+	for _, listener := range listeners {
+		tasks.Go(listener.serve)
+	}
+	tasks.Go(func() error { s.service.Run(ctx); return nil })
+	tasks.Go(func() error {
+		s.trackServing(ctx)
+		// The listeners outlive the replica, whose handover needs its peers' connections.
+		err := s.node.Close()
+		for _, listener := range listeners {
+			listener.close()
+		}
+		if err != nil {
+			return fmt.Errorf("the replica stopped: %w", err)
+		}
+		return context.Canceled
+	})
+	s.environment.Logger.Info("server started", "public_address", s.config.PublicListenAddress, "peer_address", s.config.PeerListenAddress)
+	if err := tasks.Wait(); err != context.Canceled { //nolint:errorlint // exactly the value returned above
+		return err
+	}
+	return nil
+}
+
+// trackServing keeps lastServing current until ctx is done or the replica fails.
+func (s *server) trackServing(ctx context.Context) {
+	ticker := time.NewTicker(100 * time.Millisecond)
+	defer ticker.Stop()
+	for {
+		select {
+		case now := <-ticker.C:
+			if s.node.Status().Serving {
+				s.lastServing.Store(&now)
+			}
+		case <-ctx.Done():
+			return
+		case <-s.node.Done():
+			return
+		}
+	}
+}
+
+// dialReplica opens a connection for the Raft transport.
+func (s *server) dialReplica(ctx context.Context, address string) (net.Conn, error) {
+	raw, err := s.environment.Dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	config := s.identity.PeerClientTLS()
+	config.NextProtos = []string{raftProtocol}
+	conn := tls.Client(raw, config)
+	if err := conn.HandshakeContext(ctx); err != nil {
+		_ = raw.Close()
+		return nil, err
+	}
+	return conn, nil
+}

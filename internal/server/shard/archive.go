@@ -1,0 +1,111 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+
+	"blindcohort/internal/crypto/merkle"
+	"blindcohort/internal/identity"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/wire"
+)
+
+// maxArchivedReceiptCount bounds the archive to 18 MB. The latest round is kept whatever its size.
+const maxArchivedReceiptCount = 500_000
+
+// archive holds the receipts of past rounds, for meters that lost a response and for inclusion proofs.
+type archive struct {
+	firstRound protocol.RoundID // nothing is known about earlier rounds
+	rounds     []archivedRound  // ascending; only rounds that have receipts
+}
+
+type archivedRound struct {
+	round      protocol.RoundID
+	rangeCount int
+	receipts   []archivedReceipt // sorted by meter ID; immutable
+}
+
+type archivedReceipt struct {
+	meterID        identity.MeterID
+	ciphertextHash wire.Digest
+}
+
+// Code implements [wire.Message].
+func (a *archive) Code(c *wire.Codec) {
+	a.firstRound.Code(c)
+	wire.ListFunc(c, &a.rounds, func(c *wire.Codec, round *archivedRound) {
+		round.round.Code(c)
+		c.Int(&round.rangeCount)
+		wire.ListFunc(c, &round.receipts, func(c *wire.Codec, receipt *archivedReceipt) {
+			receipt.meterID.Code(c)
+			receipt.ciphertextHash.Code(c)
+		})
+	})
+}
+
+// addRound archives the receipts of the state's round, which nextRound follows.
+func (a *archive) addRound(s *State, nextRound protocol.RoundID) {
+	if a.firstRound == 0 {
+		a.firstRound = nextRound
+	}
+	if s.receiptCount == 0 {
+		return
+	}
+	receipts := make([]archivedReceipt, 0, s.receiptCount)
+	for _, entry := range s.roster {
+		if entry.Record != nil {
+			receipts = append(receipts, archivedReceipt{entry.Record.MeterID, entry.Record.CiphertextHash})
+		}
+	}
+	slices.SortFunc(receipts, func(a, b archivedReceipt) int { return cmp.Compare(a.meterID, b.meterID) })
+	a.rounds = append(a.rounds, archivedRound{s.getCursor().Round, s.directive.Announcement.RangeCount, receipts})
+
+	receiptCount := 0
+	for _, round := range a.rounds {
+		receiptCount += len(round.receipts)
+	}
+	for len(a.rounds) > 1 && receiptCount > maxArchivedReceiptCount {
+		receiptCount -= len(a.rounds[0].receipts)
+		a.firstRound = a.rounds[0].round + 1
+		a.rounds = slices.Delete(a.rounds, 0, 1)
+	}
+}
+
+// findReceipt returns the past round that includes receipt.
+func (a *archive) findReceipt(receipt *protocol.Receipt) (archivedRound, error) {
+	if receipt.Round < a.firstRound {
+		return archivedRound{}, protocol.Errorf(protocol.NotFound, "receipts before round %v are no longer kept", a.firstRound)
+	}
+	roundIndex, hasRound := slices.BinarySearchFunc(a.rounds, receipt.Round, func(r archivedRound, id protocol.RoundID) int {
+		return cmp.Compare(r.round, id)
+	})
+	if hasRound {
+		round := a.rounds[roundIndex]
+		index, hasMeter := slices.BinarySearchFunc(round.receipts, receipt.MeterID, func(r archivedReceipt, id identity.MeterID) int {
+			return cmp.Compare(r.meterID, id)
+		})
+		if hasMeter && round.receipts[index].ciphertextHash == receipt.CiphertextHash {
+			return round, nil
+		}
+	}
+	return archivedRound{}, protocol.Errorf(protocol.Closed, "round %v ended without this upload of meter %d", receipt.Round, receipt.MeterID)
+}
+
+// proveInclusion returns the path from the meter's receipt to the root of its range.
+func (r *archivedRound) proveInclusion(meterID identity.MeterID) *merkle.Proof {
+	var (
+		rangeIndex = protocol.AssignPartition(meterID, r.rangeCount)
+		leaves     []wire.Digest
+		leafIndex  int
+	)
+	for _, entry := range r.receipts {
+		if entry.meterID == meterID {
+			leafIndex = len(leaves)
+		}
+		if protocol.AssignPartition(entry.meterID, r.rangeCount) == rangeIndex {
+			receipt := protocol.Receipt{Round: r.round, MeterID: entry.meterID, CiphertextHash: entry.ciphertextHash}
+			leaves = append(leaves, receipt.Digest())
+		}
+	}
+	return merkle.NewProof(leaves, leafIndex)
+}

@@ -1,0 +1,96 @@
+package shard
+
+import (
+	"slices"
+
+	"blindcohort/internal/control"
+	"blindcohort/internal/identity"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/server/machine"
+	"blindcohort/internal/wire"
+)
+
+func newDefinition(index int, authority identity.PublicKey) machine.Definition[*State] {
+	return machine.Definition[*State]{
+		NewState: func() *State { return newState(index, authority) },
+		Commands: []machine.Command[*State]{new(followDirective), new(addCheckIn), new(addUpload)},
+	}
+}
+
+// followDirective moves the shard to the directive in its payload. The log orders it with check-ins
+// and uploads, which is what closes the roster and seals the round.
+type followDirective struct{}
+
+func (*followDirective) Code(*wire.Codec) {}
+
+func (*followDirective) Apply(s *State, payload []byte) error {
+	directive := new(control.Directive)
+	if err := wire.Unmarshal(slices.Clone(payload), directive); err != nil {
+		return protocol.Errorf(protocol.Malformed, "directive: %v", err)
+	}
+	current, next := s.getCursor(), directive.Announcement.Cursor
+	if !directive.IsAfter(current.Round, s.directive.Revision) || next.IsBefore(current) {
+		return nil
+	}
+	derived, err := deriveTerms(directive, s.authority)
+	if err != nil || !directive.Announcement.Directory.IsComplete() {
+		return protocol.Errorf(protocol.Malformed, "directive for %v has an incomplete directory or invalid terms: %v", next, err)
+	}
+	if next.Round > current.Round {
+		s.archive.addRound(s, next.Round)
+		s.roster, s.tickets, s.sum, s.receiptCount = nil, nil, nil, 0
+		s.rosterIndexes = map[identity.MeterID]int{}
+	}
+	s.directive, s.terms = directive, derived
+	if s.sum == nil && derived.parameters != nil {
+		s.sum = derived.parameters.NewSum()
+	}
+	return nil
+}
+
+// addCheckIn adds a verified check-in to the roster.
+type addCheckIn struct {
+	Round   protocol.RoundID
+	CheckIn protocol.CheckIn
+}
+
+func (a *addCheckIn) Code(c *wire.Codec) {
+	a.Round.Code(c)
+	a.CheckIn.Code(c)
+}
+
+func (a *addCheckIn) Apply(s *State, _ []byte) error {
+	if isPresent, err := s.checkCheckIn(a.Round, &a.CheckIn); isPresent || err != nil {
+		return err
+	}
+	s.rosterIndexes[a.CheckIn.Credential.MeterID] = len(s.roster)
+	s.roster = append(s.roster, protocol.RosterEntry{Credential: a.CheckIn.Credential, Commitment: a.CheckIn.Commitment})
+	if a.CheckIn.Ticket != nil {
+		s.tickets = append(s.tickets, *a.CheckIn.Ticket)
+	}
+	return nil
+}
+
+// addUpload adds the verified ciphertext in its payload to the sum, unless the meter already has one
+// there. A receipt is issued if and only if it returns nil.
+type addUpload struct {
+	Round  protocol.RoundID
+	Record protocol.Record
+}
+
+func (a *addUpload) Code(c *wire.Codec) {
+	a.Round.Code(c)
+	a.Record.Code(c)
+}
+
+func (a *addUpload) Apply(s *State, ciphertext []byte) error {
+	if isCommitted, err := s.checkUpload(a.Record.NewReceipt(a.Round)); isCommitted || err != nil {
+		return err
+	}
+	record := a.Record
+	record.Counts = slices.Clone(record.Counts)
+	s.findEntry(record.MeterID).Record = &record
+	s.sum.Add(ciphertext)
+	s.receiptCount++
+	return nil
+}

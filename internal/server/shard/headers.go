@@ -1,0 +1,85 @@
+package shard
+
+import (
+	"sync"
+	"time"
+
+	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/crypto/pedersen"
+)
+
+// A batch is checked when it is full or has waited this long.
+const (
+	maxHeaderBatchSize  = 64
+	maxHeaderBatchDelay = 15 * time.Millisecond
+)
+
+// headerChecker checks that ciphertexts match their header hashes. The hash is additive, so one
+// evaluation checks a whole batch; a mismatch is located by bisection. The zero value is ready.
+type headerChecker struct {
+	mutex sync.Mutex
+	open  *headerBatch
+}
+
+type headerBatch struct {
+	parameters  *lattice.Parameters
+	ciphertexts [][]byte
+	hashes      []pedersen.Digest
+	isValid     []bool
+	full, done  chan struct{}
+}
+
+// check reports whether hash is the hash of the ciphertext's c1. The first caller of a batch
+// evaluates it for all.
+func (h *headerChecker) check(parameters *lattice.Parameters, ciphertext []byte, hash pedersen.Digest) bool {
+	h.mutex.Lock()
+	if h.open == nil || h.open.parameters != parameters {
+		h.open = &headerBatch{parameters: parameters, full: make(chan struct{}), done: make(chan struct{})}
+	}
+	batch, index := h.open, len(h.open.hashes)
+	batch.ciphertexts, batch.hashes = append(batch.ciphertexts, ciphertext), append(batch.hashes, hash)
+	if index+1 == maxHeaderBatchSize {
+		h.open = nil
+		close(batch.full)
+	}
+	h.mutex.Unlock()
+
+	if index == 0 {
+		select {
+		case <-batch.full:
+		case <-time.After(maxHeaderBatchDelay):
+		}
+		h.mutex.Lock()
+		if h.open == batch {
+			h.open = nil
+		}
+		h.mutex.Unlock()
+		batch.isValid = make([]bool, len(batch.hashes))
+		batch.bisect(0, len(batch.hashes))
+		close(batch.done)
+	}
+	<-batch.done
+	return batch.isValid[index]
+}
+
+// bisect sets isValid for the entries in [start, end).
+func (b *headerBatch) bisect(start, end int) {
+	if b.isSumValid(start, end) {
+		for index := start; index < end; index++ {
+			b.isValid[index] = true
+		}
+	} else if middle := (start + end) / 2; middle > start {
+		b.bisect(start, middle)
+		b.bisect(middle, end)
+	}
+}
+
+func (b *headerBatch) isSumValid(start, end int) bool {
+	var sum pedersen.Sum
+	for _, hash := range b.hashes[start:end] {
+		if sum.Add(hash) != nil {
+			return false
+		}
+	}
+	return sum.Digest() == b.parameters.HashHeaders(b.ciphertexts[start:end]...)
+}

@@ -1,0 +1,215 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+
+	"blindcohort/internal/control"
+	"blindcohort/internal/identity"
+	"blindcohort/internal/memo"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/replica"
+	"blindcohort/internal/server/httpapi"
+	"blindcohort/internal/server/machine"
+	"blindcohort/internal/wire"
+)
+
+// maxSmallMessageSize exceeds a check-in with its ticket, a record, a vote and a receipt.
+const maxSmallMessageSize = 1024
+
+// Service serves one replica of a shard. Any replica accepts any request; followers forward their
+// proposals to the leader.
+type Service struct {
+	machine       *machine.Machine[*State]
+	log           atomic.Pointer[machine.Log]
+	board         *httpapi.Board
+	receiptSigner *identity.Signer
+	transfers     *transferTable
+	headerChecker headerChecker
+	ranges        *memo.Cache[rangeKey, httpapi.Resource]
+}
+
+type rangeKey struct {
+	round protocol.RoundID
+	index int
+}
+
+// NewService returns the service of shard index. It buffers at most uploadBufferSize bytes of
+// unfinished uploads. Open a log on [Service.GetStateMachine] and pass it to [Service.Attach].
+func NewService(index int, authority identity.PublicKey, receiptSigner *identity.Signer, uploadBufferSize int) *Service {
+	s := &Service{
+		board:         httpapi.NewBoard(),
+		receiptSigner: receiptSigner,
+		transfers:     newTransferTable(uploadBufferSize),
+		ranges:        memo.New[rangeKey, httpapi.Resource](16),
+	}
+	s.machine = machine.New(newDefinition(index, authority), s.publishState)
+	return s
+}
+
+// GetStateMachine returns the state machine that the replica's log must drive.
+func (s *Service) GetStateMachine() replica.StateMachine { return s.machine }
+
+// Attach gives the service its log. It must precede the first request.
+func (s *Service) Attach(log machine.Log) { s.log.Store(&log) }
+
+// Run does nothing until ctx is done: a shard acts only on requests.
+func (s *Service) Run(ctx context.Context) { <-ctx.Done() }
+
+// publishState runs after every change of the state.
+func (s *Service) publishState(state *State) {
+	previous, _ := s.board.GetDirective()
+	if previous == state.directive {
+		return
+	}
+	s.transfers.reset(state.getCursor())
+	s.board.Publish(state.directive)
+	// The snapshot lets the log delete the ciphertexts of the round that has ended.
+	if log := s.log.Load(); log != nil && previous.Announcement.Round < state.getCursor().Round {
+		(*log).RequestSnapshot()
+	}
+}
+
+func (s *Service) propose(ctx context.Context, command machine.Command[*State], payload []byte) error {
+	return s.machine.Propose(ctx, *s.log.Load(), command, payload)
+}
+
+// FillStatus adds the shard's figures to status.
+func (s *Service) FillStatus(status *control.ReplicaStatus) {
+	_ = s.machine.Read(func(state *State) error {
+		status.Round, status.Revision = state.getCursor().Round, state.directive.Revision
+		status.RosterCount, status.TicketCount, status.ReceiptCount = len(state.roster), len(state.tickets), state.receiptCount
+		return nil
+	})
+	status.ActiveUploadCount = int(s.transfers.activeCount.Load())
+}
+
+// Register adds the shard's routes.
+func (s *Service) Register(routers httpapi.Routers) {
+	s.board.Register(routers.Public)
+	routers.Public(protocol.RouteCheckIn, s.serveCheckIn)
+	routers.Public(protocol.RouteRecord, s.serveRecord)
+	routers.Public(protocol.RouteCiphertext, s.serveCiphertext)
+	routers.Public(protocol.RouteRange, s.serveRange)
+	routers.Public(protocol.RouteInclusion, s.serveInclusion)
+	routers.Server(control.RouteDirective, s.serveDirective)
+	routers.Server(control.RouteRoster, serveSummary(s, protocol.PhaseRoster, (*State).summarizeRoster))
+	routers.Server(control.RouteSum, serveSummary(s, protocol.PhaseSeal, (*State).summarizeSum))
+}
+
+// getTerms returns the terms of the round, once this replica has reached the cursor.
+func (s *Service) getTerms(ctx context.Context, cursor protocol.Cursor) (current terms, err error) {
+	s.board.WaitForCursor(ctx, cursor)
+	err = s.machine.Read(func(state *State) error {
+		current = state.terms
+		return state.getCursor().RequireReached(cursor)
+	})
+	return current, err
+}
+
+func (s *Service) serveCheckIn(ctx context.Context, call *httpapi.Call) error {
+	command := &addCheckIn{Round: call.GetRound()}
+	if err := call.ReadMessage(ctx, maxSmallMessageSize, &command.CheckIn); err != nil {
+		return err
+	}
+	call.ReleaseIfCrowded()
+	current, err := s.getTerms(ctx, protocol.Cursor{Round: command.Round, Phase: protocol.PhaseCheckIn})
+	if err != nil {
+		return err
+	}
+	if err := current.round.VerifyCheckIn(&command.CheckIn); err != nil {
+		return err
+	}
+	var isPresent bool
+	err = s.machine.Read(func(state *State) (err error) {
+		isPresent, err = state.checkCheckIn(command.Round, &command.CheckIn)
+		return err
+	})
+	if isPresent || err != nil {
+		return err
+	}
+	return s.propose(ctx, command, nil)
+}
+
+func (s *Service) serveRange(ctx context.Context, call *httpapi.Call) error {
+	key := rangeKey{call.GetRound(), call.GetInt("range")}
+	var vote protocol.Vote
+	if err := call.ReadMessage(ctx, maxSmallMessageSize, &vote); err != nil {
+		return err
+	}
+	sealed := protocol.Cursor{Round: key.round, Phase: protocol.PhaseSeal}
+	current, err := s.getTerms(ctx, sealed)
+	if err != nil {
+		return err
+	}
+	if err := current.round.VerifyVote(&vote, protocol.NewVerifierRole(key.index), current.round.HashRangeRequest()); err != nil {
+		return err
+	}
+	// The round is sealed, so the result is final, and so is an error.
+	resource, err := s.ranges.Get(key, func() (httpapi.Resource, error) {
+		content := protocol.Range{CertificateDigest: current.certificateDigest}
+		err := s.machine.Read(func(state *State) error {
+			if err := state.getCursor().Require(sealed); err != nil {
+				return err
+			}
+			announcement := &state.directive.Announcement
+			if key.index >= announcement.RangeCount || key.index%len(announcement.Directory.Shards) != state.index {
+				return protocol.Errorf(protocol.Misdirected, "range %d does not belong to shard %d", key.index, state.index)
+			}
+			content.RangeCount, content.Entries = announcement.RangeCount, state.listRange(key.index)
+			return nil
+		})
+		return httpapi.NewResource(wire.Marshal(&content)), err
+	})
+	if err != nil {
+		return err
+	}
+	return call.WriteResource(resource)
+}
+
+func (s *Service) serveInclusion(ctx context.Context, call *httpapi.Call) error {
+	var receipt protocol.Receipt
+	if err := call.ReadMessage(ctx, maxSmallMessageSize, &receipt); err != nil {
+		return err
+	}
+	var round archivedRound
+	err := s.machine.Read(func(state *State) (err error) {
+		if cursor := state.getCursor(); receipt.Round >= cursor.Round {
+			return protocol.Errorf(protocol.Unavailable, "round %v has not ended; the server is at %v", receipt.Round, cursor)
+		}
+		round, err = state.archive.findReceipt(&receipt)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return call.WriteMessage(round.proveInclusion(receipt.MeterID))
+}
+
+func (s *Service) serveDirective(ctx context.Context, call *httpapi.Call) error {
+	var directive control.Directive
+	if err := call.ReadMessage(ctx, control.MaxMessageSize, &directive); err != nil {
+		return err
+	}
+	return s.propose(ctx, new(followDirective), wire.Marshal(&directive))
+}
+
+// serveSummary serves a summary that is final once this replica has reached phase.
+func serveSummary[M wire.Message](s *Service, phase protocol.Phase, summarize func(*State, protocol.RoundID) (M, error)) httpapi.Handler {
+	return func(ctx context.Context, call *httpapi.Call) error {
+		var (
+			round   = call.GetRound()
+			summary M
+		)
+		s.board.WaitForCursor(ctx, protocol.Cursor{Round: round, Phase: phase})
+		err := s.machine.Read(func(state *State) (err error) {
+			summary, err = summarize(state, round)
+			return err
+		})
+		if err = errors.Join(call.Err(), err); err != nil {
+			return err
+		}
+		return call.WriteMessage(summary)
+	}
+}

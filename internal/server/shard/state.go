@@ -1,0 +1,192 @@
+// Package shard is one replica of an aggregator shard. It admits meters to the roster, stores their
+// ciphertexts in the replicated log, issues receipts and sums for itself.
+//
+// [State] and its commands are the replicated state machine, free of I/O. [Service] verifies
+// requests before it proposes them, so that applying an entry needs no signature check.
+package shard
+
+import (
+	"cmp"
+	"slices"
+
+	"blindcohort/internal/control"
+	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/identity"
+	"blindcohort/internal/policy"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/wire"
+)
+
+// State is a shard's replicated state. Its size is proportional to the roster, and independent of the
+// ciphertext volume.
+type State struct {
+	index     int
+	authority identity.PublicKey
+
+	directive *control.Directive
+	terms     terms
+	roster    []protocol.RosterEntry // in order of arrival
+	tickets   []protocol.Ticket
+	sum       *lattice.Sum // nil before the upload phase
+	archive   archive
+
+	rosterIndexes map[identity.MeterID]int
+	receiptCount  int
+}
+
+// terms is what a directive implies for checking requests. It is immutable.
+type terms struct {
+	round             *protocol.Round // nil while idle
+	certificateDigest wire.Digest     // from the upload phase on
+	parameters        *lattice.Parameters
+}
+
+func newState(index int, authority identity.PublicKey) *State {
+	return &State{index: index, authority: authority, directive: new(control.Directive), rosterIndexes: map[identity.MeterID]int{}}
+}
+
+func deriveTerms(directive *control.Directive, authority identity.PublicKey) (derived terms, err error) {
+	announcement := &directive.Announcement
+	if announcement.Phase == protocol.PhaseIdle {
+		return derived, nil
+	}
+	task := new(policy.Task)
+	if err := wire.Unmarshal(directive.Task, task); err != nil {
+		return derived, err
+	}
+	if derived.round, err = protocol.NewRound(announcement.Round, task, authority); err != nil || announcement.Phase < protocol.PhaseUpload {
+		return derived, err
+	}
+	var key protocol.RoundKey
+	if err := wire.Unmarshal(directive.RoundKey, &key); err != nil {
+		return derived, err
+	}
+	derived.certificateDigest = derived.round.HashCertificate(&key.Certificate)
+	derived.parameters, err = derived.round.DeriveParameters(key.Certificate.RosterSize)
+	return derived, err
+}
+
+// Code implements [wire.Message].
+func (s *State) Code(c *wire.Codec) {
+	var sum []byte
+	if s.sum != nil {
+		sum = s.sum.Marshal()
+	}
+	s.directive.Code(c)
+	wire.ListFunc(c, &s.roster, func(c *wire.Codec, entry *protocol.RosterEntry) {
+		entry.Credential.Code(c)
+		entry.Commitment.Code(c)
+		wire.Optional(c, &entry.Record)
+	})
+	wire.List(c, &s.tickets)
+	c.Bytes(&sum)
+	s.archive.Code(c)
+	if c.IsDecoding() {
+		if err := s.rebuild(sum); err != nil {
+			c.Failf("%w", err)
+		}
+	}
+}
+
+// rebuild derives the fields that a snapshot omits.
+func (s *State) rebuild(sum []byte) (err error) {
+	for index, entry := range s.roster {
+		s.rosterIndexes[entry.Credential.MeterID] = index
+		if entry.Record != nil {
+			s.receiptCount++
+		}
+	}
+	if s.terms, err = deriveTerms(s.directive, s.authority); err == nil && s.terms.parameters != nil {
+		s.sum, err = s.terms.parameters.ParseSum(sum)
+	}
+	return err
+}
+
+func (s *State) getCursor() protocol.Cursor { return s.directive.Announcement.Cursor }
+
+// findEntry returns the meter's roster entry, or nil.
+func (s *State) findEntry(meterID identity.MeterID) *protocol.RosterEntry {
+	if index, ok := s.rosterIndexes[meterID]; ok {
+		return &s.roster[index]
+	}
+	return nil
+}
+
+// checkCheckIn reports whether checkIn is already in the roster, or returns why it cannot be added.
+func (s *State) checkCheckIn(round protocol.RoundID, checkIn *protocol.CheckIn) (isPresent bool, err error) {
+	meterID := checkIn.Credential.MeterID
+	if entry := s.findEntry(meterID); entry != nil && s.getCursor().Round == round {
+		if entry.Commitment != checkIn.Commitment || entry.Credential != checkIn.Credential {
+			return false, protocol.Errorf(protocol.Conflict, "meter %d has checked in to round %v with another commitment", meterID, round)
+		}
+		return true, nil
+	}
+	if err := s.getCursor().Require(protocol.Cursor{Round: round, Phase: protocol.PhaseCheckIn}); err != nil {
+		return false, err
+	}
+	shardCount := len(s.directive.Announcement.Directory.Shards)
+	if owner := protocol.AssignPartition(meterID, shardCount); owner != s.index {
+		return false, protocol.Errorf(protocol.Misdirected, "meter %d belongs to shard %d, not %d", meterID, owner, s.index)
+	}
+	if capacity := s.terms.round.Task.Policy.MaxRosterSize / shardCount; len(s.roster) >= capacity {
+		return false, protocol.Errorf(protocol.Closed, "the roster of shard %d is full at %d meters", s.index, capacity)
+	}
+	return false, nil
+}
+
+// checkUpload reports whether the upload that receipt describes is committed, or returns why it
+// cannot be. A final refusal rests only on facts that no later entry changes, so a lagging replica
+// never contradicts its leader.
+func (s *State) checkUpload(receipt *protocol.Receipt) (isCommitted bool, err error) {
+	cursor := s.getCursor()
+	if receipt.Round < cursor.Round {
+		_, err := s.archive.findReceipt(receipt)
+		return err == nil, err
+	}
+	uploading := protocol.Cursor{Round: receipt.Round, Phase: protocol.PhaseUpload}
+	if err := cursor.RequireReached(uploading); err != nil {
+		return false, err
+	}
+	switch entry := s.findEntry(receipt.MeterID); {
+	case entry == nil:
+		return false, protocol.Errorf(protocol.NotFound, "meter %d is not in this shard's roster of round %v", receipt.MeterID, receipt.Round)
+	case entry.Record == nil:
+		return false, cursor.Require(uploading)
+	case entry.Record.CiphertextHash != receipt.CiphertextHash:
+		return false, protocol.Errorf(protocol.Conflict, "meter %d has a different upload in round %v", receipt.MeterID, receipt.Round)
+	}
+	return true, nil
+}
+
+// listRange returns a copy of the roster entries of one range, sorted by meter ID.
+func (s *State) listRange(rangeIndex int) []protocol.RosterEntry {
+	var entries []protocol.RosterEntry
+	for _, entry := range s.roster {
+		if protocol.AssignPartition(entry.Credential.MeterID, s.directive.Announcement.RangeCount) == rangeIndex {
+			entries = append(entries, entry)
+		}
+	}
+	slices.SortFunc(entries, func(a, b protocol.RosterEntry) int { return cmp.Compare(a.Credential.MeterID, b.Credential.MeterID) })
+	return entries
+}
+
+// summarizeRoster returns the closed roster of round.
+func (s *State) summarizeRoster(round protocol.RoundID) (*control.Roster, error) {
+	if err := s.getCursor().RequireReached(protocol.Cursor{Round: round, Phase: protocol.PhaseRoster}); err != nil {
+		return nil, err
+	}
+	announcement := &s.directive.Announcement
+	roster := &control.Roster{Size: len(s.roster), Tickets: s.tickets}
+	for rangeIndex := s.index; rangeIndex < announcement.RangeCount; rangeIndex += len(announcement.Directory.Shards) {
+		roster.Digests = append(roster.Digests, s.terms.round.HashRoster(s.listRange(rangeIndex)))
+	}
+	return roster, nil
+}
+
+// summarizeSum returns the sealed sum of round.
+func (s *State) summarizeSum(round protocol.RoundID) (*control.Sum, error) {
+	if err := s.getCursor().Require(protocol.Cursor{Round: round, Phase: protocol.PhaseSeal}); err != nil {
+		return nil, err
+	}
+	return &control.Sum{ContributorCount: s.receiptCount, Ciphertext: s.sum.Marshal()}, nil
+}

@@ -1,0 +1,38 @@
+package server
+
+import (
+	"runtime"
+	"syscall"
+	"time"
+
+	"blindcohort/internal/control"
+)
+
+func (s *server) getStatus() *control.ReplicaStatus {
+	node := s.node.Status()
+	status := &control.ReplicaStatus{
+		Group:             s.config.Group,
+		ID:                s.config.ID,
+		IsLeader:          node.IsLeader,
+		IsServing:         node.Serving,
+		Reason:            node.Reason,
+		Term:              node.Term,
+		AppliedIndex:      node.AppliedIndex,
+		CommitIndex:       node.CommitIndex,
+		LogBytes:          node.LogBytes,
+		Members:           node.Members,
+		ConnectionCount:   s.admission.CountConnections(),
+		RequestCount:      s.admission.CountRequests(),
+		CertificateExpiry: s.identity.Expiry(),
+	}
+	var usage syscall.Rusage
+	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) == nil {
+		status.CPUSeconds = time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
+		status.PeakRSSBytes = int64(usage.Maxrss) //nolint:unconvert // 32 bits on some architectures
+		if runtime.GOOS != "darwin" {
+			status.PeakRSSBytes <<= 10
+		}
+	}
+	s.service.FillStatus(status)
+	return status
+}
