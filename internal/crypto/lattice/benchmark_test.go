@@ -14,11 +14,6 @@ import (
 	"blindcohort/internal/wire"
 )
 
-var referenceSpec = lattice.Spec{
-	SlotCount: 8, Dimension: 4100, MaxRosterSize: 50_000, RosterSize: 40_000, StolenKeyBound: 500,
-	NoiseMultiplier: 15.7, MinUploadFraction: 0.7,
-}
-
 func runBenchmark(b *testing.B, name string, operation func() error) {
 	b.Run(name, func(b *testing.B) {
 		b.ReportAllocs()
@@ -27,8 +22,6 @@ func runBenchmark(b *testing.B, name string, operation func() error) {
 		}
 	})
 }
-
-func getError[T any](_ T, err error) error { return err }
 
 func BenchmarkRound(b *testing.B) {
 	p := latticetest.Derive(b, referenceSpec)

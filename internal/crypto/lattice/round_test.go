@@ -1,6 +1,7 @@
 package lattice_test
 
 import (
+	"fmt"
 	"math"
 	"reflect"
 	"slices"
@@ -88,4 +89,64 @@ func TestRoundReleasesExactTotalsAndRefusesThinGroups(t *testing.T) {
 		t.Fatal("totals differ from the plaintext sum of slot 0")
 	}
 	requireNoError(t, p.CheckTotalNorm(totals[0], gate.Counts[0], contributorCount))
+}
+
+func newZeroPlaintext(spec lattice.Spec) *encrypt.Noised {
+	return &encrypt.Noised{Values: newPlaintextSum(spec).values, Counts: make([]int32, spec.SlotCount)}
+}
+
+// A sum of k ciphertexts, each added m times, has the key and noise variances of k*m^2 independent
+// ones, so it stands in for a full roster. It understates a bias, which grows with the number of
+// terms; the tests of the packages header and encrypt cover that.
+func TestSumsAreExactAtTheBoundsOfFullRosters(t *testing.T) {
+	const ciphertextCount = 16
+	fineScale := latticetest.NewSpec(2, 2048, 400)
+	fineScale.NoiseMultiplier = 0.001
+	specs := []lattice.Spec{
+		latticetest.NewSpec(8, 4100, lattice.RosterSizeLimit), latticetest.NewSpec(12, 1025, 50_000),
+		latticetest.NewSpec(1, 300, 300), latticetest.NewSpec(16, 1, 300), fineScale,
+		latticetest.NewSpec(8, 4100, 50_000), latticetest.NewSpec(8, 45_000, 1_000_000),
+	}
+	if testing.Short() {
+		specs = specs[:2]
+	}
+	for _, spec := range specs {
+		t.Run(fmt.Sprintf("%dx%dx%d", spec.SlotCount, spec.Dimension, spec.RosterSize), func(t *testing.T) {
+			t.Parallel()
+			p := latticetest.Derive(t, spec)
+			committee, rosterSize := latticetest.NewCommittee(t, p), float64(spec.RosterSize)
+			multiplier := int(math.Ceil(math.Sqrt(rosterSize / ciphertextCount)))
+
+			// Every meter is at the bound, and so is the noise, in every slot and with both signs.
+			computeTerm := func(meterBound int) int32 {
+				bound := rosterSize*float64(meterBound) + 8.5*p.NoiseSigma()*math.Sqrt(rosterSize)
+				return int32(bound / float64(ciphertextCount*multiplier))
+			}
+			noised := newZeroPlaintext(spec)
+			for slot, values := range noised.Values {
+				noised.Counts[slot] = computeTerm(p.ClipNorm()) * int32(1-slot%2*2)
+				for index := range values {
+					values[index] = computeTerm(p.CoordinateBound()) * int32(1-(slot+index)%2*2)
+				}
+			}
+			sum, expected := p.NewSum(), newPlaintextSum(spec)
+			for range ciphertextCount {
+				ciphertext := committee.EncryptNoised(t, noised).Ciphertext
+				for range multiplier {
+					requireNoError(t, sum.Add(ciphertext))
+				}
+				expected.addMultiple(noised, multiplier)
+			}
+
+			gate, _ := committee.Decrypt(t, sum, spec.RosterSize)
+			for slot, count := range gate.Counts {
+				if count != max(0, expected.counts[slot]) {
+					t.Errorf("slot %d has count %d, its plaintext is %d", slot, count, expected.counts[slot])
+				}
+			}
+			if !reflect.DeepEqual(committee.DecryptSlots(t, sum, slices.Repeat([]bool{true}, spec.SlotCount)), expected.values) {
+				t.Error("totals differ from the plaintext sum")
+			}
+		})
+	}
 }

@@ -73,24 +73,30 @@ type Deal struct {
 func NewDeal(p *lattice.Parameters, seed Seed, context wire.Digest) Deal {
 	scheme := p.HeaderScheme()
 	polynomials := sampleSharingPolynomials(scheme, seed, context)
-	deal := Deal{Commitment: packing.NewMessage(p.DealCommitmentSize()), Shares: make([][]byte, lattice.CommitteeSize)}
-	for memberIndex := range deal.Shares {
-		deal.Shares[memberIndex] = scheme.DealShareFormat.Marshal(polynomials.advance(scheme))
-		hash := sha256.Sum256(deal.Shares[memberIndex])
-		deal.Commitment = append(deal.Commitment, hash[:]...)
+	defer polynomials.erase()
+	shares := make([][]byte, lattice.CommitteeSize)
+	for memberIndex := range shares {
+		shares[memberIndex] = scheme.DealShareFormat.Marshal(polynomials.advance(scheme))
 	}
+	return Deal{Commitment: commitToShares(p, context, shares, polynomials), Shares: shares}
+}
 
-	// The polynomials are now at the last member's point, and the combinations describe them there.
-	challenge := deriveChallenge(scheme, context, deal.Commitment[packing.VersionSize:])
+// commitToShares returns the commitment of a deal. polynomials is at the last member's point, and
+// the combinations describe it there.
+func commitToShares(p *lattice.Parameters, context wire.Digest, shares [][]byte, polynomials sharingPolynomials) []byte {
+	scheme, commitment := p.HeaderScheme(), packing.NewMessage(p.DealCommitmentSize())
+	for _, share := range shares {
+		hash := sha256.Sum256(share)
+		commitment = append(commitment, hash[:]...)
+	}
+	challenge := deriveChallenge(scheme, context, commitment[packing.VersionSize:])
 	var combinations header.Residues
 	for primeIndex, differences := range polynomials {
 		for _, row := range differences {
 			combinations[primeIndex] = append(combinations[primeIndex], challenge.combine(primeIndex, row)...)
-			clear(row)
 		}
 	}
-	deal.Commitment = scheme.CombinationFormat.Append(deal.Commitment, combinations)
-	return deal
+	return scheme.CombinationFormat.Append(commitment, combinations)
 }
 
 // sharingPolynomials has one polynomial per prime and element of a share.
@@ -101,6 +107,14 @@ func (s sharingPolynomials) advance(scheme *header.Scheme) (share header.Residue
 		share[primeIndex] = shamir.Field(prime).Advance(s[primeIndex])
 	}
 	return share
+}
+
+func (s sharingPolynomials) erase() {
+	for _, differences := range s {
+		for _, row := range differences {
+			clear(row)
+		}
+	}
 }
 
 // sampleSharingPolynomials returns uniform polynomials whose values at point 0 are the secret, the

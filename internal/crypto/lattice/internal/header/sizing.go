@@ -30,8 +30,9 @@ const (
 	CanaryCount = 16
 	// MaxSlotCount is the number of slots that fit at four lanes per coefficient.
 	MaxSlotCount = 16
-	// MaxModulusBits is the largest modulus with 128-bit security for a ternary secret.
-	MaxModulusBits = 109
+	// MaxModulusBits is the largest modulus with 128-bit security for a ternary secret. The
+	// Homomorphic Encryption Standard allows 109 bits, which the estimate in the tests just misses.
+	MaxModulusBits = 108
 
 	// SecretSigma is the sigma of one dealer's term of s.
 	SecretSigma = 16

@@ -1,0 +1,114 @@
+package lattice_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/crypto/lattice/keyshare"
+	"blindcohort/internal/crypto/lattice/latticetest"
+	"blindcohort/internal/crypto/pedersen"
+)
+
+func overwriteBytes(data []byte, offset int, patch []byte) []byte {
+	data = bytes.Clone(data)
+	copy(data[offset:], patch)
+	return data
+}
+
+func TestMalformedCiphertextChangesNothing(t *testing.T) {
+	f := newFixture(t)
+	p, scheme, before := f.Parameters, f.Parameters.HeaderScheme(), f.sum.Marshal()
+	canariesOffset := 1 + scheme.C1Format.Size()
+	slotsOffset := canariesOffset + scheme.CanaryFormat.Size() + p.CountsSize()
+	for expectedText, ciphertext := range map[string][]byte{
+		"has 0 bytes":           nil,
+		"bytes, expected":       append(bytes.Clone(f.Ciphertext), 0),
+		"format version is 2":   overwriteBytes(f.Ciphertext, 0, []byte{2}),
+		"not below the modulus": overwriteBytes(f.Ciphertext, canariesOffset, bytes.Repeat([]byte{0xff}, 8)),
+		"counts: padding":       overwriteBytes(f.Ciphertext, slotsOffset-1, []byte{0x80}),
+		"key of slot 0":         overwriteBytes(f.Ciphertext, slotsOffset+scheme.KeyFormat.Size()-1, []byte{0x80}),
+		"body of slot 3":        overwriteBytes(f.Ciphertext, len(f.Ciphertext)-1, []byte{0x80}),
+	} {
+		requireErrorContaining(t, p.CheckCiphertext(ciphertext), expectedText)
+		requireErrorContaining(t, f.sum.Add(ciphertext), expectedText)
+	}
+	if !bytes.Equal(f.sum.Marshal(), before) {
+		t.Error("a rejected ciphertext changed the sum")
+	}
+	if err := new(pedersen.Sum).Add(p.HashHeaders(f.Ciphertext[1:])); err == nil {
+		t.Error("HashHeaders of a truncated ciphertext is a valid digest")
+	}
+	requireErrorContaining(t, p.AddCounts(make([]byte, p.CountsSize()), p.Counts(nil)), "counts have 0 bytes")
+}
+
+func TestSumAndHashDoNotDependOnOrder(t *testing.T) {
+	f := newFixture(t)
+	p := f.Parameters
+	var ciphertexts [][]byte
+	var hashes pedersen.Sum
+	forward, backward := p.NewSum(), p.NewSum()
+	for slot := range 4 {
+		upload := f.Encrypt(t, newExtremeContribution(p, slot))
+		ciphertexts = append(ciphertexts, upload.Ciphertext)
+		requireNoError(t, hashes.Add(upload.HeaderHash))
+		requireNoError(t, forward.Add(upload.Ciphertext))
+	}
+	for _, ciphertext := range slices.Backward(ciphertexts) {
+		single := p.NewSum()
+		requireNoError(t, single.Add(ciphertext))
+		backward.Merge(single)
+	}
+	if !bytes.Equal(forward.Marshal(), backward.Marshal()) || len(forward.Marshal()) != p.SumSize() {
+		t.Error("the encoding of a sum depends on the order of its terms or has the wrong size")
+	}
+	if p.HashHeaders(ciphertexts...) != hashes.Digest() {
+		t.Error("HashHeaders differs from the sum of the header hashes")
+	}
+}
+
+func TestCombinePiecesNeedsThresholdValidPieces(t *testing.T) {
+	p := latticetest.Derive(t, referenceSpec)
+	pieces := slices.Repeat([][]byte{keyshare.NewPiece(p, keyshare.Seed{})}, lattice.Threshold)
+	requireErrorContaining(t, getError(p.CombinePieces(pieces[1:])), "19 pieces")
+	pieces[5] = overwriteBytes(pieces[5], 1, bytes.Repeat([]byte{0xff}, 8))
+	requireErrorContaining(t, getError(p.CombinePieces(pieces)), "piece 5: residue 0")
+	requireErrorContaining(t, p.CheckPiece(pieces[5]), "residue 0")
+}
+
+// FuzzDecoders overwrites part of each valid message, so that inputs get past the size checks.
+func FuzzDecoders(f *testing.F) {
+	fixture := newFixture(f)
+	p, piece := fixture.Parameters, keyshare.NewPiece(fixture.Parameters, keyshare.Seed{})
+	releaseShares := fixture.ReleaseShares(f, fixture.sum.Header(), fixturePassed)
+	f.Add(uint32(0), []byte{1}, uint8(0))
+	f.Add(uint32(40_000), bytes.Repeat([]byte{0xff}, 9000), uint8(0))
+	f.Add(uint32(0), []byte{}, uint8(3))
+	f.Fuzz(func(t *testing.T, offset uint32, patch []byte, truncatedSize uint8) {
+		mutate := func(message []byte) []byte {
+			return overwriteBytes(message, int(offset%uint32(len(message))), patch)[:len(message)-min(len(message), int(truncatedSize))]
+		}
+		ciphertext, sum := mutate(fixture.Ciphertext), p.NewSum()
+		if err := sum.Add(ciphertext); (err == nil) != (p.CheckCiphertext(ciphertext) == nil) {
+			t.Fatalf("Add and CheckCiphertext disagree: %v", err)
+		} else if err == nil {
+			counts := make([]byte, p.CountsSize())
+			requireNoError(t, p.AddCounts(counts, p.Counts(ciphertext)))
+			requireNoError(t, p.VerifyHeaderSum(sum.Header(), 1, p.HashHeaders(ciphertext), counts))
+		}
+
+		encoded := mutate(fixture.sum.Marshal())
+		if parsed, err := p.ParseSum(encoded); err == nil {
+			if !bytes.Equal(parsed.Marshal(), encoded) {
+				t.Fatal("an accepted sum is not canonical")
+			}
+			requireNoError(t, getError(p.DecodeTotals(parsed, fixturePassed, releaseShares)))
+		}
+
+		pieces := slices.Repeat([][]byte{mutate(piece)}, lattice.Threshold)
+		if _, err := p.CombinePieces(pieces); (err == nil) != (p.CheckPiece(pieces[0]) == nil) {
+			t.Fatalf("CombinePieces and CheckPiece disagree: %v", err)
+		}
+	})
+}

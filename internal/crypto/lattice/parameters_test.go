@@ -1,0 +1,123 @@
+package lattice_test
+
+import (
+	"bytes"
+	"math"
+	"strings"
+	"testing"
+
+	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/crypto/lattice/keyshare"
+	"blindcohort/internal/crypto/lattice/latticetest"
+)
+
+var referenceSpec = lattice.Spec{
+	SlotCount: 8, Dimension: 4100, MaxRosterSize: 50_000, RosterSize: 40_000, StolenKeyBound: 500,
+	NoiseMultiplier: 15.7, MinUploadFraction: 0.7,
+}
+
+// The values are part of the wire format: every platform must derive exactly these.
+func TestDerivedParametersArePinned(t *testing.T) {
+	type summary struct{ clipNorm, coordinateBound, bodyBits, headerBits, c0Bits, ciphertextSize, publicKeySize, dealShareSize int }
+	for _, test := range []struct {
+		spec     lattice.Spec
+		expected summary
+	}{
+		{latticetest.NewSpec(1, 300, 300), summary{34, 8, 14, 74, 28, 38321, 33281, 42801}},
+		{latticetest.NewSpec(8, 4100, 4000), summary{128, 8, 17, 78, 34, 125129, 35329, 79857}},
+		{referenceSpec, summary{128, 8, 20, 84, 39, 143065, 38401, 86001}},
+		{latticetest.NewSpec(8, 45_000, 50_000), summary{424, 8, 20, 84, 39, 961049, 38401, 86001}},
+		{latticetest.NewSpec(12, 4100, 50_000), summary{128, 8, 20, 98, 53, 198465, 45569, 100417}},
+		{latticetest.NewSpec(8, 4100, 300_000), summary{192, 12, 23, 87, 44, 159457, 39937, 89057}},
+		{latticetest.NewSpec(8, 4100, 1_000_000), summary{352, 22, 26, 90, 46, 174321, 41473, 92129}},
+		{latticetest.NewSpec(8, 4100, lattice.RosterSizeLimit), summary{128, 8, 26, 93, 49, 177337, 43009, 95201}},
+	} {
+		p := latticetest.Derive(t, test.spec)
+		actual := summary{
+			p.ClipNorm(), p.CoordinateBound(), p.BodyScheme().Format.Width(), p.HeaderScheme().ModulusBits,
+			p.HeaderScheme().C0Bits, p.CiphertextSize(), p.PublicKeySize(), p.DealShareSize(),
+		}
+		t.Logf("%d slots, dimension %d, roster %d: sigma %.1f, release threshold %.0f, %+v", test.spec.SlotCount,
+			test.spec.Dimension, test.spec.RosterSize, p.NoiseSigma(), p.ReleaseThreshold(test.spec.RosterSize), actual)
+		if actual != test.expected {
+			t.Errorf("parameters are %v, expected %v", actual, test.expected)
+		}
+	}
+}
+
+func TestEveryRosterSizeHasEnoughNoiseAndTheSameHeader(t *testing.T) {
+	for _, noiseMultiplier := range []float64{0.01, 2, 15.7, 300} {
+		for _, dimension := range []int{1, 300, 45_000} {
+			for _, maxRosterSize := range []int{300, 50_000, 1_500_000} {
+				spec := latticetest.NewSpec(8, dimension, maxRosterSize)
+				spec.NoiseMultiplier, spec.StolenKeyBound = noiseMultiplier, 50
+				largest := latticetest.Derive(t, spec)
+				for ; spec.RosterSize >= 200; spec.RosterSize = spec.RosterSize * 2 / 5 {
+					p := latticetest.Derive(t, spec)
+					honestSigma := p.NoiseSigma() * math.Sqrt(float64(p.MinContributorCount()-spec.StolenKeyBound))
+					if p.NoiseSigma() < 6.4 || honestSigma < (1-1e-12)*noiseMultiplier*float64(p.ClipNorm()) {
+						t.Errorf("%+v: sigma %g is too small for ClipNorm %d", spec, p.NoiseSigma(), p.ClipNorm())
+					}
+					if p.HeaderScheme().Sizing != largest.HeaderScheme().Sizing {
+						t.Errorf("%+v: the header depends on RosterSize", spec)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestPieceDependsOnSeedButNotOnRosterSize(t *testing.T) {
+	computePiece := func(spec lattice.Spec) []byte {
+		return keyshare.NewPiece(latticetest.Derive(t, spec), keyshare.Seed{1})
+	}
+	smallerRoster, otherSeed := referenceSpec, referenceSpec
+	smallerRoster.RosterSize, otherSeed.Seed[0] = 1000, 1
+	if piece := computePiece(referenceSpec); !bytes.Equal(piece, computePiece(smallerRoster)) || bytes.Equal(piece, computePiece(otherSeed)) {
+		t.Fatal("the piece must depend on Seed and not on RosterSize")
+	}
+}
+
+func TestDeriveRefusesUnsafeSpecs(t *testing.T) {
+	for expectedText, modify := range map[string]func(*lattice.Spec){
+		"SlotCount is 0":           func(s *lattice.Spec) { s.SlotCount = 0 },
+		"SlotCount is 17":          func(s *lattice.Spec) { s.SlotCount = 17 },
+		"does not fit a header":    func(s *lattice.Spec) { s.SlotCount = 13 },
+		"Dimension is 0":           func(s *lattice.Spec) { s.Dimension = 0 },
+		"Dimension is 100001":      func(s *lattice.Spec) { s.Dimension = 100_001 },
+		"RosterSize is 50001":      func(s *lattice.Spec) { s.RosterSize = 50_001 },
+		"MaxRosterSize is 4000001": func(s *lattice.Spec) { s.MaxRosterSize = 4_000_001 },
+		"StolenKeyBound is -1":     func(s *lattice.Spec) { s.StolenKeyBound = -1 },
+		"no honest contributor":    func(s *lattice.Spec) { s.StolenKeyBound = 28_000 },
+		"NoiseMultiplier is 0":     func(s *lattice.Spec) { s.NoiseMultiplier = 0 },
+		"NoiseMultiplier is NaN":   func(s *lattice.Spec) { s.NoiseMultiplier = math.NaN() },
+		"NoiseMultiplier is +Inf":  func(s *lattice.Spec) { s.NoiseMultiplier = math.Inf(1) },
+		"body modulus above 26":    func(s *lattice.Spec) { s.NoiseMultiplier = 1e5 },
+		"MinUploadFraction is 1.1": func(s *lattice.Spec) { s.MinUploadFraction = 1.1 },
+		"MinUploadFraction is NaN": func(s *lattice.Spec) { s.MinUploadFraction = math.NaN() },
+	} {
+		spec := referenceSpec
+		modify(&spec)
+		requireErrorContaining(t, getError(lattice.Derive(spec)), expectedText)
+	}
+}
+
+func TestGroupOf199PassesWithNegligibleProbability(t *testing.T) {
+	p := latticetest.Derive(t, referenceSpec)
+	for _, contributorCount := range []int{p.MinContributorCount(), referenceSpec.RosterSize} {
+		sigma := p.NoiseSigma() * math.Sqrt(float64(contributorCount)) / float64(p.ClipNorm())
+		margin := (p.ReleaseThreshold(contributorCount) - lattice.MinGroupSize) / sigma
+		if probability := math.Erfc(margin/math.Sqrt2) / 2; probability > 0x1p-40 || margin > 7.11 {
+			t.Errorf("%d contributors: the margin is %g sigmas, probability %g", contributorCount, margin, probability)
+		}
+	}
+}
+
+func getError[T any](_ T, err error) error { return err }
+
+func requireErrorContaining(t *testing.T, err error, expectedText string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), expectedText) {
+		t.Fatalf("error is %v, expected one that contains %q", err, expectedText)
+	}
+}
