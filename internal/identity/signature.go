@@ -82,8 +82,8 @@ func (s *Signer) Sign(digest wire.Digest) Signature { return Signature(ed25519.S
 // String names the public key, so that formatting a Signer never prints the private key.
 func (s *Signer) String() string { return "signer of " + s.PublicKey().String() }
 
-// batchChunkSize is the number of signatures per multiscalar multiplication. The library builds
-// about 3 KB of tables per signature, and larger chunks are no faster.
+// batchChunkSize is the number of signatures per multiscalar multiplication. The library allocates
+// about 4 KB per signature, and larger chunks are no faster.
 const batchChunkSize = 64
 
 // Batch verifies many signatures, in constant memory and at about half the cost of verifying each.
