@@ -16,6 +16,7 @@ import (
 var commandConstructors = []func() *cobra.Command{
 	newServerCommand,
 	newAuthorityCommand,
+	newEvaluateCommand,
 	newPlanCommand,
 	newReadingsCommand,
 }

@@ -19,6 +19,14 @@ type TestHome struct {
 	Group int
 }
 
+// selectModels returns the models among which the home chooses.
+func (h TestHome) selectModels(set *models.Set, useTrueGroups bool) *models.Set {
+	if useTrueGroups {
+		return set.Only(h.Group % len(set.Models))
+	}
+	return set
+}
+
 // Scoring describes the test of one set of models.
 type Scoring struct {
 	Models    *models.Set
@@ -35,10 +43,8 @@ type Scoring struct {
 func ScoreHomes(ctx context.Context, scoring Scoring) (forecast.Errors, error) {
 	homeErrors := make([]forecast.Errors, scoring.HomeCount)
 	err := runParallel(ctx, scoring.HomeCount, func(index int) error {
-		test, set := scoring.GetHome(index), scoring.Models
-		if scoring.UseTrueGroups {
-			set = set.Only(test.Group % len(set.Models))
-		}
+		test := scoring.GetHome(index)
+		set := test.selectModels(scoring.Models, scoring.UseTrueGroups)
 		homeErrors[index] = forecast.Score(set, test.Home, scoring.Weather, test.FirstDayIndex, test.Home.DayCount())
 		return nil
 	})

@@ -63,6 +63,9 @@ type Round struct {
 	Noise Noise
 }
 
+// RoundObserver receives the result of each round.
+type RoundObserver func(round uint32, metrics []optimizer.SlotMetrics, published *models.Set)
+
 // Training describes one training run. For the shared baseline use recipe.New(1, ...); for the
 // oracle baseline set UseTrueGroups.
 type Training struct {
@@ -73,8 +76,8 @@ type Training struct {
 	GetRound func(round uint32) (Round, error)
 	// UseTrueGroups replaces the meters' own selection by Participant.Group in the group phase.
 	UseTrueGroups bool
-	// OnRound, if not nil, receives the result of each round.
-	OnRound func(round uint32, metrics []optimizer.SlotMetrics, published *models.Set)
+	// OnRound may be nil.
+	OnRound RoundObserver
 
 	// addNoise, if not nil, noises each contribution as a meter does, in place of one draw per total.
 	// It returns the values and counts of all slots.

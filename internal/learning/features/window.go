@@ -63,6 +63,17 @@ func readDay(home *readings.Hourly, dayIndex int, kWh, valid *kernel.Row) int {
 	return count
 }
 
+// HasHistory reports whether the window before dayIndex has a usable day.
+func HasHistory(home *readings.Hourly, dayIndex int) bool {
+	var kWh, valid kernel.Row
+	for age := range WindowDayCount {
+		if readDay(home, dayIndex-1-age, &kWh, &valid) >= minValidHourCount {
+			return true
+		}
+	}
+	return false
+}
+
 // read fills the window from at most historyDayCount days before dayIndex, whose date is date.
 func (w *window) read(home *readings.Hourly, dayIndex, historyDayCount int, date weather.Date) {
 	var usable, sources [WindowDayCount]int

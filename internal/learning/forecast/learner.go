@@ -63,11 +63,17 @@ func NewLearner(home *readings.Hourly, options ...Option) *Learner {
 type trainer struct {
 	network
 	builder         features.Builder
-	examples        [sampleDayCount]features.Example
+	examples        [sampleDayCount]*features.Example
 	model, gradient *models.Model
 }
 
-var trainerPool = sync.Pool{New: func() any { return new(trainer) }}
+var trainerPool = sync.Pool{New: func() any {
+	t := new(trainer)
+	for index := range t.examples {
+		t.examples[index] = new(features.Example)
+	}
+	return t
+}}
 
 // Train draws days from the home's last year, selects the model with the lowest error on them and
 // returns the mean gradient of one pass of stochastic gradient descent from that model. A home
@@ -81,7 +87,7 @@ func (l *Learner) Train(input update.Input) update.Update {
 	defer trainerPool.Put(t)
 
 	validHourCount := l.drawExamples(t, input)
-	errorSums := t.evaluateModels(set.Candidates())
+	errorSums := t.evaluateModels(set.Candidates(), t.examples[:])
 	slot := findLowest(errorSums)
 	if l.fixedSlot >= 0 {
 		slot = l.fixedSlot
@@ -109,25 +115,11 @@ func (l *Learner) drawExamples(t *trainer, input update.Input) (validHourCount f
 		if index < shortHistoryDayCount {
 			historyDayCount = 1 + random.IntN(1+random.IntN(features.WindowDayCount))
 		}
-		t.builder.Build(&t.examples[index], l.home, input.Weather, dayCount-1-random.IntN(candidateCount), historyDayCount)
-		validHourCount += countValidHours(&t.examples[index])
+		t.builder.Build(t.examples[index], l.home, input.Weather, dayCount-1-random.IntN(candidateCount), historyDayCount)
+		validHourCount += countValidHours(t.examples[index])
 	}
 	return validHourCount
 }
-
-// evaluateModels returns each model's summed absolute error on the examples.
-func (t *trainer) evaluateModels(candidates []*models.Model) []float32 {
-	errorSums := make([]float32, len(candidates))
-	for slot, model := range candidates {
-		for index := range t.examples {
-			errorSums[slot] += sumAbsoluteErrors(t.predict(model, &t.examples[index]), &t.examples[index])
-		}
-	}
-	return errorSums
-}
-
-// findLowest returns the index of the lowest value, or 0 if a value is NaN.
-func findLowest(values []float32) int { return max(slices.Index(values, slices.Min(values)), 0) }
 
 // descend takes one pass over the examples from start, and adds the mean gradient to meanGradient.
 func (t *trainer) descend(r recipe.Recipe, start *models.Model, meanGradient []float32) {
@@ -137,8 +129,8 @@ func (t *trainer) descend(r recipe.Recipe, start *models.Model, meanGradient []f
 	copy(t.model.Weights, start.Weights)
 	for batch := range slices.Chunk(t.examples[:], batchDayCount) {
 		clear(t.gradient.Weights)
-		for index := range batch {
-			t.addGradient(t.model, &batch[index], t.gradient)
+		for _, example := range batch {
+			t.addGradient(t.model, example, t.gradient)
 		}
 		kernel.AddScaled(t.model.Weights, -r.LocalRate/batchDayCount, t.gradient.Weights)
 		kernel.AddScaled(meanGradient, 1.0/sampleDayCount, t.gradient.Weights)

@@ -2,6 +2,7 @@ package forecast
 
 import (
 	"math"
+	"slices"
 
 	"blindcohort/internal/learning/features"
 	"blindcohort/internal/learning/kernel"
@@ -50,11 +51,34 @@ func (n *network) addGradient(model *models.Model, example *features.Example, gr
 	model.Backward(&n.workspace, &example.Input, &n.outputGradient, gradient)
 }
 
+// evaluateModels returns each candidate's summed absolute error on examples.
+func (n *network) evaluateModels(candidates []*models.Model, examples []*features.Example) []float32 {
+	errorSums := make([]float32, len(candidates))
+	for index, model := range candidates {
+		for _, example := range examples {
+			errorSums[index] += sumAbsoluteErrors(n.predict(model, example), example)
+		}
+	}
+	return errorSums
+}
+
+// findLowest returns the index of the lowest value, or 0 if a value is NaN.
+func findLowest(values []float32) int { return max(slices.Index(values, slices.Min(values)), 0) }
+
 // sumAbsoluteErrors returns the absolute error of output's median, summed over the valid hours.
 func sumAbsoluteErrors(output *models.Output, example *features.Example) float32 {
 	var sum float32
 	for hour, median := range output.Row(models.OutputMedian) {
 		sum += example.Valid[hour] * math.Float32frombits(math.Float32bits(median-example.Target[hour])&math.MaxInt32)
+	}
+	return sum
+}
+
+// sumExcess returns output's expected value less the target, summed over the valid hours.
+func sumExcess(output *models.Output, example *features.Example) float32 {
+	var sum float32
+	for hour, expected := range output.Row(models.OutputExpected) {
+		sum += example.Valid[hour] * (expected - example.Target[hour])
 	}
 	return sum
 }

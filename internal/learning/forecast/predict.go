@@ -18,8 +18,10 @@ import (
 const (
 	// validationDayCount is the number of days before a forecast on which the models are compared.
 	validationDayCount = 28
-	// mixtureTemperature is the relative excess error that lowers a model's weight by a factor of e.
-	mixtureTemperature = 0.01
+	// An excess error as large as that of mixtureHourCount hours lowers a model's weight by a factor of e.
+	mixtureHourCount = 7
+	// The estimate of a home's bias assumes biasPriorHourCount more hours without any.
+	biasPriorHourCount = 168
 )
 
 // ErrNoHistory means that none of the 28 days before a forecast has enough readings.
@@ -41,75 +43,107 @@ type Day struct {
 	Start time.Time `json:"start"`
 	// Hours is indexed by local clock hour.
 	Hours [recipe.HourCount]Hour `json:"hours"`
-	// Slot is the model that has fitted the home best lately. It is as private as the readings.
-	Slot int `json:"-"`
 }
 
-// Predict forecasts the day after home's last day. series may be nil.
+// Predict forecasts the day after home's last day, with fine-tuning. series may be nil.
 func Predict(set *models.Set, home *readings.Hourly, series *weather.Series) (Day, error) {
-	return NewForecaster(set, home, series).Predict(home.DayCount())
+	forecaster := NewForecaster(set, home, series)
+	forecaster.FineTune = true
+	return forecaster.Predict(home.DayCount())
 }
 
 // Forecaster forecasts the days of one home. It must not be used concurrently.
 type Forecaster struct {
+	// FineTune adds a model that is trained further on the home's own days, and never leaves the
+	// meter. Set it before the first forecast.
+	FineTune bool
+
 	network
-	builder    features.Builder
-	home       *readings.Hourly
-	series     *weather.Series
-	candidates []*models.Model
+	builder features.Builder
+	set     *models.Set
+	home    *readings.Hourly
+	series  *weather.Series
+	// candidates is the published models, then the fine-tuned one for localModelDayIndex, if any.
+	candidates         []*models.Model
+	localModelDayIndex int
 	// trials caches the validation days, at their day index modulo its length.
 	trials [validationDayCount + 1]trial
 }
 
-// trial is what every candidate model forecast for one day.
+// trial is what every candidate forecast for one day.
 type trial struct {
-	dayIndex  int
-	example   features.Example
-	outputs   []models.Output // nil until the trial has run
-	errorSums []float32
+	dayIndex int
+	example  features.Example
+	outputs  []models.Output // nil until the trial has run
+	// The sums over the valid hours of the median's absolute error and of the expected value's excess.
+	errorSums, excessSums []float32
+}
+
+// validation is the sums of the trials before a forecast.
+type validation struct {
+	hourCount             float32
+	errorSums, excessSums []float32
 }
 
 // NewForecaster returns a forecaster for home, which must not change afterward. series may be nil.
 func NewForecaster(set *models.Set, home *readings.Hourly, series *weather.Series) *Forecaster {
-	return &Forecaster{home: home, series: series, candidates: set.Candidates()}
+	return &Forecaster{set: set, home: home, series: series, candidates: set.Candidates(), localModelDayIndex: math.MinInt}
 }
 
 func (f *Forecaster) runTrial(dayIndex int) *trial {
-	t := &f.trials[(dayIndex%len(f.trials)+len(f.trials))%len(f.trials)]
+	t := &f.trials[dayIndex%len(f.trials)]
 	if t.outputs != nil && t.dayIndex == dayIndex {
 		return t
 	}
-	t.dayIndex, t.outputs, t.errorSums = dayIndex, t.outputs[:0], t.errorSums[:0]
+	t.dayIndex, t.outputs, t.errorSums, t.excessSums = dayIndex, t.outputs[:0], t.errorSums[:0], t.excessSums[:0]
 	f.builder.Build(&t.example, f.home, f.series, dayIndex, features.WindowDayCount)
 	for _, model := range f.candidates {
 		output := f.predict(model, &t.example)
-		t.outputs, t.errorSums = append(t.outputs, *output), append(t.errorSums, sumAbsoluteErrors(output, &t.example))
+		t.outputs = append(t.outputs, *output)
+		t.errorSums = append(t.errorSums, sumAbsoluteErrors(output, &t.example))
+		t.excessSums = append(t.excessSums, sumExcess(output, &t.example))
 	}
 	return t
 }
 
+func (f *Forecaster) validateCandidates(dayIndex int) validation {
+	v := validation{errorSums: make([]float32, len(f.candidates)), excessSums: make([]float32, len(f.candidates))}
+	for pastIndex := max(dayIndex-validationDayCount, 1); pastIndex < dayIndex; pastIndex++ {
+		t := f.runTrial(pastIndex)
+		v.hourCount += countValidHours(&t.example)
+		kernel.AddScaled(v.errorSums, 1, t.errorSums)
+		kernel.AddScaled(v.excessSums, 1, t.excessSums)
+	}
+	return v
+}
+
+// SelectSlot returns the slot whose model has the lowest error on the days before dayIndex. The
+// result is as private as the readings.
+func (f *Forecaster) SelectSlot(dayIndex int) int {
+	return findLowest(f.validateCandidates(dayIndex).errorSums[:len(f.set.Candidates())])
+}
+
 // Predict forecasts the day at dayIndex from the readings before it. It mixes the models by their
-// errors on the previous 28 days.
+// errors on the validation days, and corrects the expected value for its bias on those days.
 func (f *Forecaster) Predict(dayIndex int) (Day, error) {
 	day := Day{Start: f.home.Date(dayIndex)}
-	errorSums := make([]float32, len(f.candidates))
-	for age := 1; age <= validationDayCount; age++ {
-		kernel.AddScaled(errorSums, 1, f.runTrial(dayIndex-age).errorSums)
-	}
-	day.Slot = findLowest(errorSums)
-
-	today := f.runTrial(dayIndex)
-	if today.example.HistoryDayCount == 0 {
+	if !features.HasHistory(f.home, dayIndex) {
 		return Day{}, fmt.Errorf("forecast %s: %w", day.Start.Format(time.DateOnly), ErrNoHistory)
 	}
+	if f.FineTune {
+		f.refreshLocalModel(dayIndex)
+	}
+	v, today := f.validateCandidates(dayIndex), f.runTrial(dayIndex)
 	var mixed models.Output
-	for index, weight := range computeMixture(errorSums) {
+	var bias float32
+	for index, weight := range v.computeMixture() {
 		kernel.AddScaled(mixed[:], weight*today.example.Scale, today.outputs[index][:])
+		bias += weight * today.example.Scale * v.excessSums[index] / (v.hourCount + biasPriorHourCount)
 	}
 	for hour := range day.Hours {
 		median := mixed.Row(models.OutputMedian)[hour]
 		day.Hours[hour] = Hour{
-			Expected: mixed.Row(models.OutputExpected)[hour],
+			Expected: mixed.Row(models.OutputExpected)[hour] - bias,
 			Low:      min(mixed.Row(models.OutputLow)[hour], median),
 			Median:   median,
 			High:     max(mixed.Row(models.OutputHigh)[hour], median),
@@ -118,13 +152,15 @@ func (f *Forecaster) Predict(dayIndex int) (Day, error) {
 	return day, nil
 }
 
-// computeMixture returns weights that sum to 1 and fall exponentially with the error.
-func computeMixture(errorSums []float32) []float32 {
-	lowest := slices.Min(errorSums)
-	weights := make([]float32, len(errorSums))
+// computeMixture returns weights that sum to 1 and fall exponentially with a candidate's error. The
+// fewer hours were validated, the more even they are.
+func (v validation) computeMixture() []float32 {
+	lowest := slices.Min(v.errorSums)
+	temperature := mixtureHourCount*lowest/max(v.hourCount, 1) + 1e-6
+	weights := make([]float32, len(v.errorSums))
 	var total float32
-	for index, errorSum := range errorSums {
-		weights[index] = float32(math.Exp(float64((lowest - errorSum) / (mixtureTemperature*lowest + 1e-6))))
+	for index, errorSum := range v.errorSums {
+		weights[index] = float32(math.Exp(float64((lowest - errorSum) / temperature)))
 		total += weights[index]
 	}
 	for index := range weights {

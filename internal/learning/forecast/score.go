@@ -19,27 +19,29 @@ type Errors struct {
 	coveredCount                                 int
 }
 
-// Score forecasts each day of home from firstDayIndex to before endDayIndex, one day ahead, and
-// returns the errors. Days without history and hours without a reading are skipped.
+// Score forecasts each day of home from firstDayIndex to before endDayIndex, one day ahead and
+// without fine-tuning. Days without history and hours without a reading are skipped.
 func Score(set *models.Set, home *readings.Hourly, series *weather.Series, firstDayIndex, endDayIndex int) Errors {
 	var result Errors
 	forecaster := NewForecaster(set, home, series)
 	for dayIndex := max(firstDayIndex, 0); dayIndex < min(endDayIndex, home.DayCount()); dayIndex++ {
-		day, err := forecaster.Predict(dayIndex)
-		if err != nil {
-			continue
-		}
-		for hour, actual := range home.Day(dayIndex) {
-			if features.IsPlausible(actual) {
-				result.Add(day.Hours[hour], actual)
-			}
+		if day, err := forecaster.Predict(dayIndex); err == nil {
+			result.AddDay(&day, home.Day(dayIndex))
 		}
 	}
 	return result
 }
 
-// Add scores one hour.
-func (e *Errors) Add(forecast Hour, actual float32) {
+// AddDay scores the hours of day for which actual has a reading.
+func (e *Errors) AddDay(day *Day, actual []float32) {
+	for hour, kWh := range actual {
+		if features.IsPlausible(kWh) {
+			e.addHour(day.Hours[hour], kWh)
+		}
+	}
+}
+
+func (e *Errors) addHour(forecast Hour, actual float32) {
 	e.HourCount++
 	e.absoluteSum += math.Abs(float64(forecast.Median - actual))
 	e.squaredSum += float64((forecast.Expected - actual) * (forecast.Expected - actual))

@@ -42,6 +42,9 @@ func DateOf(t time.Time) Date {
 // Midnight returns the start of d in UTC.
 func (d Date) Midnight() time.Time { return time.Unix(int64(d)*secondsPerDay, 0).UTC() }
 
+// String returns the date in the form 2026-01-31.
+func (d Date) String() string { return d.Midnight().Format(time.DateOnly) }
+
 // Day is the weather of one calendar day.
 type Day struct {
 	// TemperatureC is the mean outdoor temperature.

@@ -1,0 +1,151 @@
+package cli
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"blindcohort/internal/learning/evaluate"
+	"blindcohort/internal/learning/weather"
+	"blindcohort/internal/readings"
+)
+
+// evaluateFlags holds the flags of the evaluate command.
+type evaluateFlags struct {
+	options                          evaluate.Options
+	readingsOptions                  *readings.Options
+	readingsPath, weatherPath        string
+	reportPath, htmlPath             string
+	isSynthetic                      bool
+	trainingHomeCount, testHomeCount int
+}
+
+func newEvaluateCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "evaluate (--readings FILE [--weather FILE] | --synthetic) --report FILE",
+		Short: "Compare forecasting methods on a pilot's readings",
+		Long: `Measure what blind grouping is worth on your own data. The command runs the product's training,
+clipping, quantization and noise without a cluster, and tests each method on other homes and later
+days than it was trained on. It prints a table and writes a JSON report and an HTML report.`,
+		Example: `  blindcohort evaluate --readings pilot.csv.gz --weather weather.csv --report report.json
+  blindcohort evaluate --synthetic --report report.json`,
+		Args: cobra.NoArgs,
+	}
+	f := &evaluateFlags{options: evaluate.NewOptions(), readingsOptions: AddReadingsFlags(command)}
+	flags, o := command.Flags(), &f.options
+	flags.StringVar(&f.readingsPath, "readings", "", "`file` with the readings of several homes")
+	flags.StringVar(&f.weatherPath, "weather", "", "CSV `file` with the columns timestamp,temperature_c[,irradiance]")
+	flags.BoolVar(&f.isSynthetic, "synthetic", false, "use a synthetic fleet in place of --readings")
+	flags.IntVar(&f.trainingHomeCount, "synthetic-training-homes", 10_000, "number of synthetic homes to train on")
+	flags.IntVar(&f.testHomeCount, "synthetic-test-homes", 2000, "number of synthetic homes to test on")
+	flags.StringVar(&f.reportPath, "report", "", "`file` for the JSON report")
+	flags.StringVar(&f.htmlPath, "html", "", "`file` for the HTML report (default: --report with the extension .html)")
+	flags.Float64Var(&o.Epsilon, "epsilon", o.Epsilon, "privacy budget of each home")
+	flags.Float64Var(&o.Delta, "delta", o.Delta, "delta of the privacy budget")
+	flags.Float64SliceVar(&o.SweepEpsilons, "sweep-epsilons", o.SweepEpsilons, "more `budgets` for the plot of error against epsilon")
+	flags.IntVar(&o.SlotCount, "slot-count", o.SlotCount, "number of groups")
+	flags.IntVar(&o.RoundCount, "round-count", o.RoundCount, "number of training rounds")
+	flags.IntVar(&o.FleetSize, "fleet-size", o.FleetSize, "number of meters in the deployment")
+	flags.IntVar(&o.OnlineCount, "online-count", o.OnlineCount, "number of meters that are online in a round")
+	flags.IntVar(&o.MaxParticipations, "max-participations", o.MaxParticipations, "number of rounds to which one meter contributes")
+	flags.IntVar(&o.SampleCount, "sample-count", o.SampleCount, "largest number of homes to train in a round; their sums are scaled up")
+	flags.Uint64Var(&o.Seed, "seed", o.Seed, "seed of the initial weights, the noise and the synthetic fleet")
+	command.MarkFlagsOneRequired("readings", "synthetic")
+	command.MarkFlagsMutuallyExclusive("readings", "synthetic")
+	command.MarkFlagsMutuallyExclusive("weather", "synthetic")
+	command.MarkFlagsOneRequired("report")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		return f.run(command.Context(), command.OutOrStdout(), command.ErrOrStderr())
+	}
+	return command
+}
+
+func (f *evaluateFlags) run(ctx context.Context, stdout, stderr io.Writer) error {
+	f.htmlPath = cmp.Or(f.htmlPath, strings.TrimSuffix(f.reportPath, filepath.Ext(f.reportPath))+".html")
+	if err := errors.Join(f.options.Validate(), f.checkOutputPaths()); err != nil {
+		return err
+	}
+	dataset, err := f.loadDataset(ctx)
+	if err != nil {
+		return err
+	}
+	if file, ok := stderr.(*os.File); ok {
+		if info, err := file.Stat(); err == nil && info.Mode()&os.ModeCharDevice != 0 {
+			f.options.OnProgress = func(method string, finishedRoundCount, totalRoundCount int) {
+				printEvaluateProgress(stderr, method, finishedRoundCount, totalRoundCount)
+			}
+		}
+	}
+	report, err := evaluate.Run(ctx, dataset, f.options)
+	if err != nil {
+		return err
+	}
+	return errors.Join(report.WriteText(stdout), f.writeReports(report))
+}
+
+func printEvaluateProgress(w io.Writer, method string, finishedRoundCount, totalRoundCount int) {
+	const clearLine = "\r\x1b[K"
+	if finishedRoundCount < totalRoundCount {
+		fmt.Fprintf(w, "%s%d%% training %s", clearLine, 100*finishedRoundCount/totalRoundCount, method)
+	} else {
+		fmt.Fprintln(w, clearLine+"scoring")
+	}
+}
+
+// checkOutputPaths refuses, before the training starts, a report that would overwrite another file
+// of this command or whose directory is missing.
+func (f *evaluateFlags) checkOutputPaths() error {
+	flagsByPath := map[string]string{filepath.Clean(f.readingsPath): "--readings", filepath.Clean(f.weatherPath): "--weather"}
+	for _, output := range []struct{ flag, path string }{{"--report", f.reportPath}, {"--html", f.htmlPath}} {
+		if info, err := os.Stat(output.path); output.path == "" || err == nil && info.IsDir() {
+			return fmt.Errorf("%s is %q, expected the path of a file", output.flag, output.path)
+		}
+		if other, ok := flagsByPath[filepath.Clean(output.path)]; ok {
+			return fmt.Errorf("%s and %s are both %s, expected different files", other, output.flag, output.path)
+		}
+		flagsByPath[filepath.Clean(output.path)] = output.flag
+		if _, err := os.Stat(filepath.Dir(output.path)); err != nil {
+			return fmt.Errorf("directory of %s: %w", output.flag, err)
+		}
+	}
+	return nil
+}
+
+func (f *evaluateFlags) loadDataset(ctx context.Context) (*evaluate.Dataset, error) {
+	if f.isSynthetic {
+		return evaluate.NewSynthetic(ctx, f.options.Seed, f.trainingHomeCount, f.testHomeCount)
+	}
+	file, err := readings.Load(f.readingsPath, *f.readingsOptions)
+	if err != nil {
+		return nil, err
+	}
+	var series *weather.Series
+	if f.weatherPath != "" {
+		if series, err = weather.Load(f.weatherPath); err != nil {
+			return nil, err
+		}
+	}
+	return evaluate.NewPilot(f.readingsPath, file.Hourly(), series)
+}
+
+func (f *evaluateFlags) writeReports(report *evaluate.Report) error {
+	encoded, err := json.MarshalIndent(report, "", "  ")
+	if err != nil {
+		return err
+	}
+	var page bytes.Buffer
+	if err := report.WriteHTML(&page); err != nil {
+		return err
+	}
+	// The reports describe a pilot's homes, so only their owner may read them.
+	return errors.Join(os.WriteFile(f.reportPath, append(encoded, '\n'), 0o600), os.WriteFile(f.htmlPath, page.Bytes(), 0o600))
+}

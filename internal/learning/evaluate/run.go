@@ -1,0 +1,209 @@
+package evaluate
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"blindcohort/internal/learning/features"
+	"blindcohort/internal/learning/forecast"
+	"blindcohort/internal/learning/models"
+	"blindcohort/internal/learning/optimizer"
+	"blindcohort/internal/learning/recipe"
+	"blindcohort/internal/readings"
+)
+
+// newMeterDayCounts lists the lengths of history at which new meters are scored.
+var newMeterDayCounts = []int{1, 3, 7, 14}
+
+// newMeterDayStride thins the test days of new meters, whose forecasts share no work.
+const newMeterDayStride = 8
+
+// comparison is one call of [Run].
+type comparison struct {
+	Options
+	dataset *Dataset
+	report  *Report
+	// trained holds one set of models per fold.
+	trained                             map[variant][]*models.Set
+	finishedRoundCount, totalRoundCount int
+}
+
+// Run trains every method on each fold of d and scores it on that fold's test homes.
+func Run(ctx context.Context, d *Dataset, options Options) (*Report, error) {
+	if err := options.Validate(); err != nil {
+		return nil, err
+	}
+	c := &comparison{Options: options, dataset: d, report: newReport(d, options), trained: map[variant][]*models.Set{}}
+	for _, step := range []func(context.Context) error{c.scoreBaselines, c.trainVariants, c.scoreModels, c.scoreEpsilons, c.scoreNewMeters, c.describeSlots} {
+		if err := step(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return c.report, nil
+}
+
+// listVariants returns the variants that the report's table names.
+func (c *comparison) listVariants() map[string]variant {
+	variants := map[string]variant{
+		MethodShared:           {slotCount: 1},
+		MethodSharedPrivate:    {slotCount: 1, epsilon: c.Epsilon},
+		MethodClustered:        {slotCount: c.SlotCount},
+		MethodClusteredPrivate: {slotCount: c.SlotCount, epsilon: c.Epsilon},
+	}
+	if c.dataset.groupNames != nil {
+		variants[MethodOracle] = variant{slotCount: len(c.dataset.groupNames), useTrueGroups: true}
+	}
+	return variants
+}
+
+func (c *comparison) trainVariants(ctx context.Context) error {
+	names := map[variant]string{}
+	for _, epsilon := range c.SweepEpsilons {
+		names[variant{slotCount: 1, epsilon: epsilon}] = fmt.Sprintf("%s at epsilon %v", MethodSharedPrivate, epsilon)
+		names[variant{slotCount: c.SlotCount, epsilon: epsilon}] = fmt.Sprintf("%s at epsilon %v", MethodClusteredPrivate, epsilon)
+	}
+	for name, v := range c.listVariants() {
+		names[v] = name
+	}
+	c.totalRoundCount = len(names) * len(c.dataset.folds) * c.RoundCount
+	for v, name := range names {
+		for foldIndex, f := range c.dataset.folds {
+			isReported := foldIndex == 0 && v == c.listVariants()[MethodClusteredPrivate]
+			set, err := c.trainFold(ctx, c.dataset, f, v, func(round uint32, metrics []optimizer.SlotMetrics, _ *models.Set) {
+				if isReported {
+					c.report.Rounds = append(c.report.Rounds, RoundResult{Round: round, Slots: metrics})
+				}
+				if c.finishedRoundCount++; c.OnProgress != nil {
+					c.OnProgress(name, c.finishedRoundCount, c.totalRoundCount)
+				}
+			})
+			if err != nil {
+				return fmt.Errorf("train %s: %w", name, err)
+			}
+			c.trained[v] = append(c.trained[v], set)
+		}
+	}
+	return nil
+}
+
+func (c *comparison) scoreMethods(ctx context.Context, methods map[string]method) (err error) {
+	for name, m := range methods {
+		if c.report.Methods[name], err = c.dataset.scoreMethod(ctx, m, 1); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *comparison) scoreBaselines(ctx context.Context) error {
+	r, err := recipe.New(1, 1, 0)
+	if err != nil {
+		return err
+	}
+	err = c.scoreMethods(ctx, map[string]method{
+		MethodYesterday: newAverageMethod(1),
+		MethodMean7Days: newAverageMethod(7),
+		MethodLocalOnly: newLocalMethod(optimizer.NewState(r, NewSeed(c.Seed)).Models(), c.dataset.weather),
+	})
+	if err == nil && c.report.Methods[MethodYesterday].HourCount == 0 {
+		return fmt.Errorf("no home of %s has a reading on the test days from %s and a day of readings before it", c.dataset.name, c.dataset.firstTestDate)
+	}
+	return err
+}
+
+func (c *comparison) newMethod(v variant, fineTune bool) method {
+	return newModelMethod(c.trained[v], c.dataset.weather, v.useTrueGroups, fineTune)
+}
+
+func (c *comparison) scoreModels(ctx context.Context) error {
+	variants := c.listVariants()
+	methods := map[string]method{
+		MethodSharedFineTuned:    c.newMethod(variants[MethodSharedPrivate], true),
+		MethodClusteredFineTuned: c.newMethod(variants[MethodClusteredPrivate], true),
+	}
+	for name, v := range variants {
+		methods[name] = c.newMethod(v, false)
+	}
+	return c.scoreMethods(ctx, methods)
+}
+
+// scorePair returns the MAE of the shared and the clustered models at epsilon. historyDayCount
+// limits the history unless it is 0.
+func (c *comparison) scorePair(ctx context.Context, epsilon float64, historyDayCount int) (pair Pair, err error) {
+	for _, part := range []struct {
+		slotCount int
+		mae       *float64
+	}{{1, &pair.SharedMAE}, {c.SlotCount, &pair.ClusteredMAE}} {
+		m, dayStride := c.newMethod(variant{slotCount: part.slotCount, epsilon: epsilon}, false), 1
+		if historyDayCount > 0 {
+			m, dayStride = limitHistory(m, historyDayCount), min(newMeterDayStride, c.dataset.countTestDays())
+		}
+		result, err := c.dataset.scoreMethod(ctx, m, dayStride)
+		if err != nil {
+			return Pair{}, err
+		}
+		*part.mae = result.MAE
+	}
+	return pair, nil
+}
+
+func (c *comparison) scoreEpsilons(ctx context.Context) error {
+	epsilons := append([]float64{c.Epsilon}, c.SweepEpsilons...)
+	slices.Sort(epsilons)
+	for _, epsilon := range slices.Compact(epsilons) {
+		pair, err := c.scorePair(ctx, epsilon, 0)
+		if err != nil {
+			return err
+		}
+		c.report.Epsilons = append(c.report.Epsilons, EpsilonResult{Epsilon: epsilon, Pair: pair})
+	}
+	return nil
+}
+
+func (c *comparison) scoreNewMeters(ctx context.Context) error {
+	for _, dayCount := range newMeterDayCounts {
+		pair, err := c.scorePair(ctx, c.Epsilon, dayCount)
+		if err != nil {
+			return err
+		}
+		c.report.NewMeters = append(c.report.NewMeters, NewMeterResult{HistoryDayCount: dayCount, Pair: pair})
+	}
+	return nil
+}
+
+// describeSlots assigns all test homes to the private models of the first fold, since slots of
+// different folds do not correspond, and averages each slot's readings on the test days.
+func (c *comparison) describeSlots(ctx context.Context) error {
+	set := c.trained[c.listVariants()[MethodClusteredPrivate]][0]
+	var homes []TestHome
+	for _, f := range c.dataset.folds {
+		homes = append(homes, f.test...)
+	}
+	slots := make([]int, len(homes))
+	err := runParallel(ctx, len(homes), func(index int) error {
+		home := homes[index].Home
+		slots[index] = forecast.NewForecaster(set, home, c.dataset.weather).SelectSlot(home.DayCount())
+		return nil
+	})
+	profiles := make([]SlotProfile, c.SlotCount)
+	counts := make([][readings.HoursPerDay]float64, c.SlotCount)
+	for index, test := range homes {
+		slot := slots[index]
+		profiles[slot].HomeCount++
+		for position, kWh := range sliceDays(test.Home, test.FirstDayIndex, test.Home.DayCount()).KWh {
+			if features.IsPlausible(kWh) {
+				profiles[slot].MeanKWh[position%readings.HoursPerDay] += float64(kWh)
+				counts[slot][position%readings.HoursPerDay]++
+			}
+		}
+	}
+	for slot := range profiles {
+		for hour, count := range counts[slot] {
+			profiles[slot].MeanKWh[hour] /= cmp.Or(count, 1)
+		}
+	}
+	c.report.Slots = profiles
+	return err
+}

@@ -1,0 +1,78 @@
+package forecast
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"blindcohort/internal/learning/features"
+	"blindcohort/internal/learning/kernel"
+	"blindcohort/internal/learning/models"
+	"blindcohort/internal/learning/weather"
+	"blindcohort/internal/readings"
+)
+
+const (
+	// Fine-tuning makes fineTuningPassCount passes over the home's days, one day per step, at a rate
+	// that falls linearly from fineTuningRate to 0.
+	fineTuningPassCount = 4
+	fineTuningRate      = 0.05
+	// minFineTuningDayCount is the number of usable days below which fine-tuning is not tried.
+	minFineTuningDayCount = 14
+)
+
+// TrainLocally returns the model of set that fits home best, trained further on home's last year.
+func TrainLocally(set *models.Set, home *readings.Hourly, series *weather.Series) *models.Set {
+	f := NewForecaster(set, home, series)
+	local := set.Only(0)
+	local.Models = []*models.Model{f.trainLocalModel(f.buildExamples(home.DayCount()))}
+	return local
+}
+
+// refreshLocalModel fine-tunes a model for the forecast of dayIndex. It leaves out the validation
+// days, so the model gets weight in the mixture only if it wins on days that it has not seen.
+func (f *Forecaster) refreshLocalModel(dayIndex int) {
+	if dayIndex >= f.localModelDayIndex && dayIndex < f.localModelDayIndex+validationDayCount {
+		return
+	}
+	f.localModelDayIndex = dayIndex
+	f.candidates = slices.Clip(f.set.Candidates())
+	if examples := f.buildExamples(dayIndex - validationDayCount); len(examples) >= minFineTuningDayCount {
+		f.candidates = append(f.candidates, f.trainLocalModel(examples))
+	}
+	for index := range f.trials {
+		f.trials[index].outputs = nil
+	}
+}
+
+// buildExamples returns the usable days of the year before endDayIndex.
+func (f *Forecaster) buildExamples(endDayIndex int) (examples []*features.Example) {
+	for dayIndex := max(endDayIndex-trainingDayCount, 1); dayIndex < endDayIndex; dayIndex++ {
+		example := new(features.Example)
+		f.builder.Build(example, f.home, f.series, dayIndex, features.WindowDayCount)
+		if countValidHours(example) > 0 {
+			examples = append(examples, example)
+		}
+	}
+	return examples
+}
+
+// trainLocalModel trains a copy of the published model that fits examples best. If training
+// diverges, it returns the published model.
+func (f *Forecaster) trainLocalModel(examples []*features.Example) *models.Model {
+	start := f.set.Models[findLowest(f.evaluateModels(f.set.Candidates(), examples))]
+	model, gradient := models.Wrap(f.set.Recipe, slices.Clone(start.Weights)), models.New(f.set.Recipe)
+	random := rand.New(rand.NewPCG(0, 0))
+	stepCount := fineTuningPassCount * len(examples)
+	for pass := range fineTuningPassCount {
+		for position, index := range random.Perm(len(examples)) {
+			clear(gradient.Weights)
+			f.addGradient(model, examples[index], gradient)
+			rate := fineTuningRate * (1 - float32(pass*len(examples)+position)/float32(stepCount))
+			kernel.AddScaled(model.Weights, -rate, gradient.Weights)
+		}
+	}
+	if findLowest(f.evaluateModels([]*models.Model{start, model}, examples)) == 0 {
+		return start
+	}
+	return model
+}
