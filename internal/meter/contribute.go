@@ -42,8 +42,7 @@ type participation struct {
 // newParticipation draws the meter's role in the round.
 func (m *Meter) newParticipation(round *protocol.Round) *participation {
 	p := &participation{Meter: m, round: round, Result: Result{Round: round.ID, Outcome: OutcomeMissed}}
-	if m.config.Credential.Eligible {
-		terms := &round.Task.Policy
+	if terms := &round.Task.Policy; terms.IsEligible(&m.config.Credential) {
 		output := m.config.Keys.VRF.Evaluate(terms.SortitionInput(round.ID.Number()))
 		p.role, p.priority = terms.DrawRole(output), output[len(output)-1]
 	}
@@ -58,7 +57,7 @@ func (p *participation) prepare(ctx context.Context) error {
 	}
 	if _, err := p.ledger.charge(p.round.ID, &p.round.Task.Policy); err != nil {
 		p.Outcome = OutcomeBudgetSpent
-		return nil //nolint:nilerr // an outcome, not a failure
+		return nil
 	}
 	parameters, err := p.round.DeriveHeaderParameters()
 	if err != nil {

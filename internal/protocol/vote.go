@@ -47,7 +47,7 @@ func (r *Round) VerifyVote(vote *Vote, role policy.Role, digest wire.Digest) err
 	if err := r.verifySigner(credential, digest, vote.Signature); err != nil {
 		return err
 	}
-	if !credential.Eligible {
+	if !r.Task.Policy.IsEligible(credential) {
 		return Errorf(Unauthorized, "meter %d is not eligible for sortition", credential.MeterID)
 	}
 	output, err := vrf.Verify(credential.VRFKey, r.Task.Policy.SortitionInput(r.ID.Number()), vote.Proof)
