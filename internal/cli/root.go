@@ -14,7 +14,9 @@ import (
 
 // commandConstructors lists the top-level commands.
 var commandConstructors = []func() *cobra.Command{
+	newClusterCommand,
 	newServerCommand,
+	newMeterCommand,
 	newAuthorityCommand,
 	newEvaluateCommand,
 	newPlanCommand,

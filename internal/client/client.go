@@ -95,7 +95,7 @@ func ComputeBackoff(failureCount int, elapsed, retryAfter time.Duration) time.Du
 	ceiling := min(max(time.Second, elapsed/8), time.Minute)
 	delay := min(10*time.Millisecond<<min(failureCount, 16), ceiling)
 	delay = max(delay, retryAfter)
-	return delay/2 + rand.N(delay) //nolint:gosec // jitter need not be unpredictable
+	return delay/2 + rand.N(delay)
 }
 
 // Sleep waits for duration or until ctx is done.

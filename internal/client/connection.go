@@ -95,7 +95,7 @@ func (c *connection) exchange(ctx context.Context, request *Request, timeout tim
 		Status:     header.StatusCode,
 		Body:       make([]byte, header.ContentLength),
 		Tag:        header.Header.Get("Etag"),
-		RetryAfter: time.Duration(retrySeconds) * time.Second, //nolint:gosec // at most 255
+		RetryAfter: time.Duration(retrySeconds) * time.Second,
 	}
 	start := time.Now()
 	size, err := io.ReadFull(header.Body, response.Body)

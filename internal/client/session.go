@@ -35,7 +35,7 @@ type Session struct {
 
 // NewSession returns a session that starts at a random one of addresses, which must not be empty.
 func (c *Client) NewSession(addresses []string) *Session {
-	return &Session{client: c, addresses: addresses, index: rand.IntN(len(addresses))} //nolint:gosec // load balancing
+	return &Session{client: c, addresses: addresses, index: rand.IntN(len(addresses))}
 }
 
 // SetAddresses moves the session to another group. It keeps its connection if that replica is a member.

@@ -55,7 +55,7 @@ func (c *Cluster) enrollHomes() {
 	for index := range c.options.MeterCount {
 		var seed [32]byte
 		_, _ = rand.Read(seed[:])
-		meterID, keys := identity.MeterID(index), identity.NewMeterKeys(seed) //nolint:gosec // a small count
+		meterID, keys := identity.MeterID(index), identity.NewMeterKeys(seed)
 		slot := 0
 		if index < thinGroupSize {
 			slot = 1

@@ -25,7 +25,9 @@ import (
 const (
 	TrustFileName    = "trust.pem"
 	OperatorFileName = "operator.pem"
-	configFileName   = "server.toml"
+	// AuthorityDirectoryName holds the authority of a test cluster. A real one is kept offline.
+	AuthorityDirectoryName = "authority"
+	configFileName         = "server.toml"
 )
 
 // Spec describes a new cluster.
@@ -34,6 +36,10 @@ type Spec struct {
 	Authority    *authority.Authority
 	ShardCount   int
 	ReplicaCount int // per group: 3 or 5
+	// Hosts spreads the replicas over other machines, which must bootstrap them. Group g uses ports
+	// from FirstPort + 10 g. Without hosts, all replicas use unused loopback ports.
+	Hosts     []string
+	FirstPort int
 }
 
 // Server is one replica's configuration.
@@ -50,16 +56,22 @@ func (s *Server) Name() string { return fmt.Sprintf("%s.%d", s.Group, s.ID) }
 type Layout struct {
 	Directory string
 	Groups    [][]*Server // the coordinator, then the shards
+
+	hosts     []string
+	firstPort int
 }
 
-// CreateLayout writes the configurations and certificates of a new cluster on loopback addresses, and
-// bootstraps its data directories.
+// CreateLayout writes the configurations and certificates of a new cluster, and bootstraps the
+// replicas that are on this machine.
 func CreateLayout(spec Spec) (*Layout, error) {
 	directory, err := filepath.Abs(spec.Directory)
 	if err != nil {
 		return nil, err
 	}
-	layout := &Layout{Directory: directory}
+	if len(spec.Hosts) > 0 && len(spec.Hosts) < spec.ReplicaCount {
+		return nil, fmt.Errorf("%d hosts cannot hold %d replicas of a group: each needs its own machine", len(spec.Hosts), spec.ReplicaCount)
+	}
+	layout := &Layout{Directory: directory, hosts: spec.Hosts, firstPort: spec.FirstPort}
 	operator, err := spec.Authority.IssueOperator("operator")
 	if err != nil {
 		return nil, err
@@ -106,14 +118,14 @@ func (l *Layout) AddGroup(issuer *authority.Authority, replicaCount int) ([]*Ser
 	members := make([]server.Member, replicaCount)
 	for index := range members {
 		var err error
-		if members[index], err = NewMember(uint64(index) + 1); err != nil { //nolint:gosec // not negative
+		if members[index], err = l.placeMember(index, replicaCount); err != nil {
 			return nil, err
 		}
 	}
 	var group []*Server
 	for _, member := range members {
 		created, err := l.CreateServer(issuer, l.formatNextGroup(), member.ID, members)
-		if err == nil {
+		if err == nil && len(l.hosts) == 0 {
 			err = server.Bootstrap(created.Config, server.NewEnvironment(slog.New(slog.DiscardHandler)))
 		}
 		if err != nil {
@@ -123,6 +135,16 @@ func (l *Layout) AddGroup(issuer *authority.Authority, replicaCount int) ([]*Ser
 	}
 	l.Groups = append(l.Groups, group)
 	return group, nil
+}
+
+// placeMember returns a replica of the next group. Consecutive replicas go to consecutive hosts.
+func (l *Layout) placeMember(index, replicaCount int) (server.Member, error) {
+	id := uint64(index) + 1
+	if len(l.hosts) == 0 {
+		return NewMember(id)
+	}
+	host, port := l.hosts[(len(l.Groups)*replicaCount+index)%len(l.hosts)], l.firstPort+10*len(l.Groups)
+	return server.Member{ID: id, PublicAddress: net.JoinHostPort(host, strconv.Itoa(port)), PeerAddress: net.JoinHostPort(host, strconv.Itoa(port+1))}, nil
 }
 
 // CreateServer writes the configuration and the certificate of one replica, without bootstrapping it.
@@ -208,7 +230,7 @@ const (
 // portCursor starts at a random port, so that clusters in different processes rarely meet.
 var portCursor = func() *atomic.Int64 {
 	cursor := new(atomic.Int64)
-	cursor.Store(rand.Int64N(portCount)) //nolint:gosec // not a secret
+	cursor.Store(rand.Int64N(portCount))
 	return cursor
 }()
 

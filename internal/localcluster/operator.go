@@ -39,11 +39,10 @@ func (o *Operator) Configure(ctx context.Context, schedule control.Schedule, cha
 	steps := []func() error{
 		func() error { return o.AllowRounds(ctx, 0) },
 		func() error { return o.SetSchedule(ctx, schedule) },
+		func() error { return o.AddShards(ctx) },
+		func() error { return o.ChangeTask(ctx, change) },
 	}
-	for _, group := range o.layout.Groups[1:] {
-		steps = append(steps, func() error { return o.AddShard(ctx, ListPeerAddresses(group)...) })
-	}
-	for _, step := range append(steps, func() error { return o.ChangeTask(ctx, change) }) {
+	for _, step := range steps {
 		if err := Retry(ctx, step); err != nil {
 			return err
 		}
@@ -52,6 +51,16 @@ func (o *Operator) Configure(ctx context.Context, schedule control.Schedule, cha
 		return status.Round.Sequence() == change.Task.Policy.Sequence && HasCaughtUp(status)
 	})
 	return err
+}
+
+// AddShards registers the layout's shards. Repeating it is harmless.
+func (o *Operator) AddShards(ctx context.Context) error {
+	for _, group := range o.layout.Groups[1:] {
+		if err := o.AddShard(ctx, ListPeerAddresses(group)...); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // HasCaughtUp reports whether every replica is serving and knows the current round.

@@ -25,13 +25,13 @@ type Process struct {
 // NewCommand returns the command that runs the server from this executable.
 func (s *Server) NewCommand() (*exec.Cmd, error) {
 	executable, err := os.Executable()
-	return exec.CommandContext(context.Background(), executable, "server", "--config", s.ConfigPath), err //nolint:gosec // this program
+	return exec.CommandContext(context.Background(), executable, "server", "--config", s.ConfigPath), err
 }
 
 // Start runs command as the server's process.
 func (s *Server) Start(command *exec.Cmd) (*Process, error) {
 	logPath := filepath.Join(s.Directory, LogFileName)
-	logFile, err := os.OpenFile(logPath, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600) //nolint:gosec // inside the cluster's directory
+	logFile, err := os.OpenFile(logPath, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -69,4 +69,28 @@ func (p *Process) Stop() error {
 	defer timer.Stop()
 	_, err := p.Wait()
 	return err
+}
+
+// Supervise runs the server until ctx is done. It restarts a process that a signal ended, and returns
+// the error of one that failed by itself, which a restart would not cure.
+func (s *Server) Supervise(ctx context.Context) error {
+	for {
+		command, err := s.NewCommand()
+		if err != nil {
+			return err
+		}
+		process, err := s.Start(command)
+		if err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			_ = process.Stop() // a process that has not installed its signal handler yet reports the signal
+			return nil
+		case <-process.Done():
+		}
+		if state, err := process.Wait(); state.ExitCode() > 0 {
+			return err
+		}
+	}
 }

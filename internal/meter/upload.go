@@ -32,8 +32,8 @@ func (m *Meter) resolveUpload(ctx context.Context) (*protocol.Receipt, error) {
 			}
 			return err
 		})
-		switch protocol.GetCode(err) { //nolint:exhaustive // these three are final answers
-		case protocol.Closed, protocol.NotFound, protocol.Conflict:
+		switch protocol.GetCode(err) {
+		case protocol.Closed, protocol.NotFound, protocol.Conflict: // the round does not include this upload
 		default:
 			if err != nil {
 				return nil, fmt.Errorf("upload of round %v: %w", ledger.LastRound, err)
@@ -46,7 +46,7 @@ func (m *Meter) resolveUpload(ctx context.Context) (*protocol.Receipt, error) {
 	if receipt := m.ledger.Receipt; receipt != nil && receipt.Round == m.ledger.LastRound {
 		return receipt, nil
 	}
-	return nil, nil //nolint:nilnil // no receipt is a valid answer
+	return nil, nil
 }
 
 // tryUpload sends the record and then the part of the ciphertext that the replica lacks.

@@ -51,7 +51,7 @@ type Member struct {
 
 // LoadConfig reads and validates a configuration file. Relative paths in it start at its directory.
 func LoadConfig(path string) (*Config, error) {
-	data, err := os.ReadFile(path) //nolint:gosec // the user names the file
+	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
@@ -98,7 +98,7 @@ func (c *Config) validate() error {
 	_, isShard := control.ParseShardGroup(c.Group)
 	switch {
 	case !isShard && c.Group != control.CoordinatorGroup:
-		return fmt.Errorf(`group is %q, expected "coordinator", "shard-0", "shard-1", ...`, c.Group)
+		return fmt.Errorf(`group is %q, expected "coordinator" or "shard-N" with N from 0`, c.Group)
 	case c.DataDirectory == "" || c.TrustFile == "" || c.CertificateFile == "":
 		return errors.New("data_directory, trust_file and certificate_file are required")
 	case len(c.Members) != 3 && len(c.Members) != 5:

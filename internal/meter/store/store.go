@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"blindcohort/internal/vfs"
 	"blindcohort/internal/wire"
@@ -57,7 +58,7 @@ type Directory string
 // Load implements [Store].
 func (d Directory) Load(name string) ([]byte, error) {
 	path := filepath.Join(string(d), name)
-	data, err := os.ReadFile(path) //nolint:gosec // the directory is the user's choice
+	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
@@ -73,7 +74,7 @@ func (d Directory) Load(name string) ([]byte, error) {
 // Save implements [Store].
 func (d Directory) Save(name string, value []byte) error {
 	digest := hashValue(value)
-	return vfs.WriteFileAtomic(vfs.OS, filepath.Join(string(d), name), append(value[:len(value):len(value)], digest[:]...))
+	return vfs.WriteFileAtomic(vfs.OS, filepath.Join(string(d), name), slices.Concat(value, digest[:]))
 }
 
 func hashValue(value []byte) wire.Digest {

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"time"
 )
 
@@ -56,8 +57,8 @@ func (a *arrivalTracker) hasStalled(period time.Duration, fraction float64) bool
 		return false
 	}
 	latest := a.samples[len(a.samples)-1].count
-	for index := len(a.samples) - 1; index >= 0; index-- {
-		if sample := a.samples[index]; sample.openTime <= a.openTime-period {
+	for _, sample := range slices.Backward(a.samples) {
+		if sample.openTime <= a.openTime-period {
 			return float64(latest-sample.count) <= fraction*float64(latest)
 		}
 	}

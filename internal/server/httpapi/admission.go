@@ -119,7 +119,7 @@ func Hold[T any](ctx context.Context, call *Call, watch *machine.Watch[T], isRea
 		return value, protocol.Errorf(protocol.Overloaded, "the server has too many connections to hold this request")
 	}
 	milliseconds, _ := strconv.ParseUint(call.request.Header.Get(protocol.WaitHeader), 10, 31)                   // absent: zero
-	ctx, cancel := context.WithTimeout(ctx, min(time.Duration(milliseconds)*time.Millisecond, protocol.MaxWait)) //nolint:gosec // 31 bits
+	ctx, cancel := context.WithTimeout(ctx, min(time.Duration(milliseconds)*time.Millisecond, protocol.MaxWait))
 	defer cancel()
 	return watch.WaitUntil(ctx, isReady), nil
 }

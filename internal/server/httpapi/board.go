@@ -92,7 +92,7 @@ func (b *Board) Register(route Router) {
 }
 
 func (b *Board) serveAnnouncement(ctx context.Context, call *Call) error {
-	target := protocol.Cursor{Round: call.GetRound(), Phase: protocol.Phase(call.GetUint("phase", 8))} //nolint:gosec // 8 bits
+	target := protocol.Cursor{Round: call.GetRound(), Phase: protocol.Phase(call.GetUint("phase", 8))}
 	current, err := Hold(ctx, call, b.watch, hasReached(target))
 	if err != nil {
 		return err

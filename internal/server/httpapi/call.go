@@ -93,7 +93,7 @@ func (c *Call) GetUint(name string, bitCount int) uint64 {
 }
 
 // GetInt returns a non-negative decimal path wildcard.
-func (c *Call) GetInt(name string) int { return int(c.GetUint(name, 31)) } //nolint:gosec // 31 bits
+func (c *Call) GetInt(name string) int { return int(c.GetUint(name, 31)) }
 
 // GetRound returns the "round" wildcard.
 func (c *Call) GetRound() protocol.RoundID { return protocol.RoundID(c.GetUint("round", 64)) }

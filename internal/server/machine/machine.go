@@ -76,7 +76,7 @@ func (m *Machine[S]) Encode(command Command[S]) []byte {
 	kind := slices.IndexFunc(m.definition.Commands, func(candidate Command[S]) bool {
 		return reflect.TypeOf(candidate) == reflect.TypeOf(command)
 	})
-	return wire.Append([]byte{formatVersion, byte(kind)}, command) //nolint:gosec // few kinds
+	return wire.Append([]byte{formatVersion, byte(kind)}, command)
 }
 
 // Propose returns command's verdict once it is durable on a majority and applied to this machine.

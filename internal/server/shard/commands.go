@@ -87,10 +87,12 @@ func (a *addUpload) Apply(s *State, ciphertext []byte) error {
 	if isCommitted, err := s.checkUpload(a.Record.NewReceipt(a.Round)); isCommitted || err != nil {
 		return err
 	}
+	if err := s.sum.Add(ciphertext); err != nil {
+		return protocol.Errorf(protocol.Malformed, "ciphertext of meter %d: %v", a.Record.MeterID, err)
+	}
 	record := a.Record
 	record.Counts = slices.Clone(record.Counts)
 	s.findEntry(record.MeterID).Record = &record
-	s.sum.Add(ciphertext)
 	s.receiptCount++
 	return nil
 }

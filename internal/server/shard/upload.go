@@ -80,7 +80,7 @@ func (s *Service) verifyRecord(current terms, record *protocol.Record) error {
 func (s *Service) serveCiphertext(ctx context.Context, call *httpapi.Call) error {
 	receipt := &protocol.Receipt{
 		Round:          call.GetRound(),
-		MeterID:        identity.MeterID(call.GetUint("meter", 32)), //nolint:gosec // 32 bits
+		MeterID:        identity.MeterID(call.GetUint("meter", 32)),
 		CiphertextHash: call.GetDigest("hash"),
 	}
 	offset := call.GetInt("offset")

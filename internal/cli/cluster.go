@@ -1,0 +1,138 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"blindcohort/internal/authority"
+	"blindcohort/internal/localcluster"
+)
+
+func newClusterCommand() *cobra.Command {
+	var spec localcluster.Spec
+	command := &cobra.Command{
+		Use:   "cluster",
+		Short: "Run all servers of a test cluster on this machine",
+		Long: `Run all servers of a test cluster on this machine, each as its own process, until SIGINT or
+SIGTERM. The first run creates the directory with an authority, certificates and configurations.
+Later runs continue with its data.`,
+		Example: `  blindcohort cluster &
+  blindcohort simulate scenarios/small.toml --cluster cluster --report report.json`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			layout, err := openOrCreateLayout(spec)
+			if err != nil {
+				return err
+			}
+			return runCluster(command.Context(), layout, command.OutOrStdout())
+		},
+	}
+	flags := command.PersistentFlags()
+	flags.StringVarP(&spec.Directory, "directory", "d", "cluster", "the cluster's directory")
+	flags.IntVar(&spec.ShardCount, "shards", 2, "shards of a new cluster")
+	flags.IntVar(&spec.ReplicaCount, "replicas", 3, "replicas per group of a new cluster: 3 or 5")
+	command.AddCommand(newClusterInitCommand(&spec))
+	return command
+}
+
+func newClusterInitCommand(spec *localcluster.Spec) *cobra.Command {
+	var authorityDirectory string
+	command := &cobra.Command{
+		Use:   "init --hosts HOST,HOST,HOST",
+		Short: "Write the configurations and certificates of a cluster on several machines",
+		Long: `Write the configurations and certificates of a cluster on several machines. Run it where the
+authority is. Each machine then needs trust.pem and the directories of its own replicas, at the same
+relative paths, and nothing else. Operators need operator.pem.`,
+		Example: "  blindcohort cluster init --hosts a.example,b.example,c.example --shards 2",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if err := checkNewLayout(*spec); err != nil {
+				return err
+			}
+			if spec.Authority, err = authority.Open(authorityDirectory); err != nil {
+				return err
+			}
+			layout, err := localcluster.CreateLayout(*spec)
+			if err != nil {
+				return err
+			}
+			return printLayout(command.OutOrStdout(), layout)
+		},
+	}
+	flags := command.Flags()
+	flags.StringSliceVar(&spec.Hosts, "hosts", nil, "names or addresses under which meters and peers reach the machines")
+	flags.IntVar(&spec.FirstPort, "first-port", 7400, "the coordinator's public port; each further group adds 10")
+	flags.StringVar(&authorityDirectory, "authority", "authority", "the authority's directory")
+	_ = command.MarkFlagRequired("hosts")
+	return command
+}
+
+// checkNewLayout refuses a spec before anything is written.
+func checkNewLayout(spec localcluster.Spec) error {
+	switch _, err := os.Stat(filepath.Join(spec.Directory, localcluster.TrustFileName)); {
+	case err == nil:
+		return fmt.Errorf("%s already holds a cluster", spec.Directory)
+	case spec.ShardCount < 1 || spec.ShardCount > 256:
+		return fmt.Errorf("--shards is %d, expected 1 to 256", spec.ShardCount)
+	case spec.ReplicaCount != 3 && spec.ReplicaCount != 5:
+		return fmt.Errorf("--replicas is %d, expected 3 or 5", spec.ReplicaCount)
+	case spec.FirstPort < 1 || spec.FirstPort+10*(spec.ShardCount+1) > 65535:
+		return fmt.Errorf("--first-port is %d, which leaves no valid ports for %d shards", spec.FirstPort, spec.ShardCount)
+	}
+	return nil
+}
+
+func openOrCreateLayout(spec localcluster.Spec) (layout *localcluster.Layout, err error) {
+	if _, err := os.Stat(filepath.Join(spec.Directory, localcluster.TrustFileName)); !errors.Is(err, fs.ErrNotExist) {
+		return localcluster.LoadLayout(spec.Directory)
+	}
+	if err := checkNewLayout(spec); err != nil {
+		return nil, err
+	}
+	if spec.Authority, err = authority.Create(filepath.Join(spec.Directory, localcluster.AuthorityDirectoryName)); err != nil {
+		return nil, err
+	}
+	return localcluster.CreateLayout(spec)
+}
+
+func printLayout(output io.Writer, layout *localcluster.Layout) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "REPLICA\tPUBLIC ADDRESS\tPEER ADDRESS\tCONFIGURATION")
+	for _, member := range layout.ListServers() {
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", member.Name(), member.PublicListenAddress, member.PeerListenAddress, member.ConfigPath)
+	}
+	return table.Flush()
+}
+
+// runCluster runs every server until ctx is done or one of them fails.
+func runCluster(ctx context.Context, layout *localcluster.Layout, output io.Writer) error {
+	operator, err := layout.NewOperator()
+	if err != nil {
+		return err
+	}
+	defer operator.Client.Close()
+	tasks, ctx := errgroup.WithContext(ctx)
+	for _, member := range layout.ListServers() {
+		tasks.Go(func() error { return member.Supervise(ctx) })
+	}
+	tasks.Go(func() error {
+		err := localcluster.Retry(ctx, func() error { return operator.AddShards(ctx) })
+		if ctx.Err() != nil {
+			return nil
+		} else if err == nil {
+			err = printLayout(output, layout)
+			fmt.Fprintf(output, "\nThe cluster is running. See it with: blindcohort status --cluster %s\n", layout.Directory)
+		}
+		return err
+	})
+	return tasks.Wait()
+}

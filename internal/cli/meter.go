@@ -1,0 +1,101 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+
+	"blindcohort/internal/identity"
+	"blindcohort/internal/localcluster"
+	"blindcohort/internal/meter"
+	"blindcohort/internal/meter/daemon"
+)
+
+// meterHeapLimit makes the garbage collector keep the process within a home gateway's 32 MiB. It is a
+// soft limit, which a key holder exceeds while it deals.
+const meterHeapLimit = 18 << 20
+
+func newMeterCommand() *cobra.Command {
+	var (
+		options          daemon.Options
+		clusterDirectory string
+	)
+	command := &cobra.Command{
+		Use:   "meter --readings FILE --trust FILE --server ADDRESS",
+		Short: "Run one home's meter",
+		Long: `Run one home's meter: train in every round while its privacy budget lasts, serve on a committee
+when drawn, keep the receipts in the state directory, and write the day-ahead forecast.`,
+		Example: `  blindcohort meter init --meter-id 17 > meter.csv
+  blindcohort authority enroll meter.csv
+  blindcohort meter --credentials credentials.csv --trust trust.pem --server a.example:7400 --readings home.csv`,
+		Args: cobra.NoArgs,
+	}
+	readingsOptions := AddReadingsFlags(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if clusterDirectory != "" {
+			layout, err := localcluster.LoadLayout(clusterDirectory)
+			if err != nil {
+				return err
+			}
+			options.TrustPath, options.Servers = filepath.Join(clusterDirectory, localcluster.TrustFileName), layout.ListPublicAddresses()
+		}
+		if options.TrustPath == "" || len(options.Servers) == 0 {
+			return errors.New("give --trust and --server, or --cluster")
+		}
+		if options.TrainingTime <= 0 || options.RoundCount < 0 {
+			return fmt.Errorf("--training-time is %v and --rounds is %d, expected positive values", options.TrainingTime, options.RoundCount)
+		}
+		options.Readings = *readingsOptions
+		options.ForecastPath = cmp.Or(options.ForecastPath, filepath.Join(options.StateDirectory, "forecast.csv"))
+		options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+		if os.Getenv("GOMEMLIMIT") == "" {
+			debug.SetMemoryLimit(meterHeapLimit)
+		}
+		return daemon.Run(command.Context(), &options)
+	}
+	command.PersistentFlags().StringVar(&options.StateDirectory, "state", "meter-state", "the `directory` of the meter's keys, budget and receipts")
+	flags := command.Flags()
+	flags.StringVar(&options.ReadingsPath, "readings", "", "the home's readings `file`; it is read again when it changes")
+	flags.StringVar(&options.CredentialsPath, "credentials", "", "the `file` from \"authority enroll\"; needed on the first run")
+	flags.StringVar(&options.TrustPath, "trust", "", "the authority's root certificate `file`")
+	flags.StringSliceVar(&options.Servers, "server", nil, "public `addresses` of any servers; the meter learns the others")
+	flags.StringVar(&clusterDirectory, "cluster", "", "a cluster's `directory`, instead of --trust and --server")
+	flags.StringVar(&options.ForecastPath, "forecast", "", "the CSV `file` to write (default: forecast.csv in the state directory)")
+	flags.IntVar(&options.RoundCount, "rounds", 0, "exit after this many rounds, not counting those it was too late for (default: never)")
+	flags.DurationVar(&options.TrainingTime, "training-time", meter.DefaultTrainingTime, "fixed time allowed for training; a late update counts as zero")
+	_ = command.MarkFlagRequired("readings")
+	command.AddCommand(newMeterInitCommand(&options.StateDirectory))
+	return command
+}
+
+func newMeterInitCommand(stateDirectory *string) *cobra.Command {
+	var (
+		meterID    uint32
+		isEligible bool
+	)
+	command := &cobra.Command{
+		Use:   "init --meter-id ID",
+		Short: "Create the meter's keys and print its enrollment request",
+		Long: `Create the meter's private keys in the state directory, and print the public ones as the CSV
+that "authority enroll" reads. Running it again prints the same request.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			keys, err := daemon.Initialize(*stateDirectory, identity.MeterID(meterID))
+			if err != nil {
+				return err
+			}
+			_, err = fmt.Fprintf(command.OutOrStdout(), "meter_id,signing_key,vrf_key,eligible\n%d,%v,%x,%t\n", meterID, keys.SigningKey, keys.VRFKey[:], isEligible)
+			return err
+		},
+	}
+	command.Flags().Uint32Var(&meterID, "meter-id", 0, "the meter's `ID`, unique in the fleet")
+	command.Flags().BoolVar(&isEligible, "eligible", true, "ask to serve on committees; set it to false on a slow or metered link")
+	_ = command.MarkFlagRequired("meter-id")
+	return command
+}
