@@ -10,7 +10,7 @@ Lattigo's and smaller than Paillier's.
 ## Method
 
 `go run ./experiments/peers` takes about three minutes on eight cores, nearly all of it for Paillier;
-`-paillier-bits 0` takes ten seconds.
+`-paillier-bits 0` takes about 15 seconds.
 
 - Each repeat generates new keys for 100 key holders with a threshold of 20, and removes 30 at random.
 - All schemes encrypt the same 256 noised contributions of 8 x 4,096 values. They alternate in random
