@@ -4,9 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tuneinsight/lattigo/v6/core/rlwe"
-	"github.com/tuneinsight/lattigo/v6/schemes/bgv"
-
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/crypto/lattice/encrypt"
 	"blindcohort/internal/crypto/lattice/keyshare"
@@ -55,40 +52,4 @@ func BenchmarkRound(b *testing.B) {
 	runBenchmark(b, "ReleaseShare", func() error { return getError(committee.KeyShares[0].ReleaseShare(headerSum, passed)) })
 	runBenchmark(b, "DecodeGate", func() error { return getError(keyshare.DecodeGate(p, headerSum, 40_000, gateShares)) })
 	runBenchmark(b, "DecodeTotals", func() error { return getError(p.DecodeTotals(sum, passed, releaseShares)) })
-}
-
-// BenchmarkLattigoBGV is the peer: 8 x 4,096 values with 24-bit sums, two per coefficient, in two
-// ciphertexts of degree 8192. It samples no privacy noise.
-func BenchmarkLattigoBGV(b *testing.B) {
-	parameters, err := bgv.NewParametersFromLiteral(bgv.ParametersLiteral{
-		LogN: 13, LogQ: []int{60, 60}, PlaintextModulus: 0x100000009c001,
-	})
-	requireNoError(b, err)
-	_, publicKey := rlwe.NewKeyGenerator(parameters).GenKeyPairNew()
-	encoder, encryptor, evaluator := bgv.NewEncoder(parameters), rlwe.NewEncryptor(parameters, publicKey), bgv.NewEvaluator(parameters, nil)
-	plaintext, values := bgv.NewPlaintext(parameters, 1), make([]uint64, parameters.N())
-	plaintext.IsBatched = false
-	ciphertext, sum := bgv.NewCiphertext(parameters, 1, 1), bgv.NewCiphertext(parameters, 1, 1)
-	var upload [2][]byte
-
-	encryptUpload := func() (err error) {
-		for index := range upload {
-			requireNoError(b, encoder.Encode(values, plaintext))
-			requireNoError(b, encryptor.Encrypt(plaintext, ciphertext))
-			if upload[index], err = ciphertext.MarshalBinary(); err != nil {
-				return err
-			}
-		}
-		return nil
-	}
-	requireNoError(b, encryptUpload())
-	*sum.MetaData = *ciphertext.MetaData
-	runBenchmark(b, "Encrypt", encryptUpload)
-	runBenchmark(b, "DecodeAndAdd", func() error {
-		for _, encoded := range upload {
-			requireNoError(b, ciphertext.UnmarshalBinary(encoded))
-			requireNoError(b, evaluator.Add(sum, ciphertext, sum))
-		}
-		return nil
-	})
 }

@@ -18,7 +18,7 @@ func overwriteBytes(data []byte, offset int, patch []byte) []byte {
 }
 
 func TestMalformedCiphertextChangesNothing(t *testing.T) {
-	f := newFixture(t)
+	f := getFixture(t)
 	p, scheme, before := f.Parameters, f.Parameters.HeaderScheme(), f.sum.Marshal()
 	canariesOffset := 1 + scheme.C1Format.Size()
 	slotsOffset := canariesOffset + scheme.CanaryFormat.Size() + p.CountsSize()
@@ -44,7 +44,7 @@ func TestMalformedCiphertextChangesNothing(t *testing.T) {
 }
 
 func TestSumAndHashDoNotDependOnOrder(t *testing.T) {
-	f := newFixture(t)
+	f := getFixture(t)
 	p := f.Parameters
 	var ciphertexts [][]byte
 	var hashes pedersen.Sum
@@ -79,7 +79,7 @@ func TestCombinePiecesNeedsThresholdValidPieces(t *testing.T) {
 
 // FuzzDecoders overwrites part of each valid message, so that inputs get past the size checks.
 func FuzzDecoders(f *testing.F) {
-	fixture := newFixture(f)
+	fixture := getFixture(f)
 	p, piece := fixture.Parameters, keyshare.NewPiece(fixture.Parameters, keyshare.Seed{})
 	releaseShares := fixture.ReleaseShares(f, fixture.sum.Header(), fixturePassed)
 	f.Add(uint32(0), []byte{1}, uint8(0))

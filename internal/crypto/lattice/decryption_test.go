@@ -29,8 +29,14 @@ type fixture struct {
 
 var fixturePassed = []bool{false, true, false, true}
 
-func newFixture(tb testing.TB) *fixture {
+// cachedFixture is shared by the tests, which run sequentially and do not modify it.
+var cachedFixture *fixture
+
+func getFixture(tb testing.TB) *fixture {
 	tb.Helper()
+	if cachedFixture != nil {
+		return cachedFixture
+	}
 	p := latticetest.Derive(tb, latticetest.NewSpec(4, 301, fixtureRosterSize))
 	noised, err := encrypt.AddNoise(p, newExtremeContribution(p, 1))
 	requireNoError(tb, err)
@@ -40,11 +46,19 @@ func newFixture(tb testing.TB) *fixture {
 	f := &fixture{Committee: latticetest.NewCommittee(tb, p), sum: p.NewSum()}
 	f.Upload = f.EncryptNoised(tb, noised)
 	requireNoError(tb, f.sum.Add(f.Ciphertext))
+	cachedFixture = f
 	return f
 }
 
+// computeQuorumGateShares returns the fewest gate shares that decrypt.
+func (f *fixture) computeQuorumGateShares(t *testing.T, headerSum []byte) map[int][]byte {
+	t.Helper()
+	quorum := latticetest.Committee{KeyShares: f.KeyShares[:lattice.AgreementQuorum]}
+	return quorum.GateShares(t, headerSum)
+}
+
 func TestDecryptionToleratesWrongAndMissingShares(t *testing.T) {
-	f := newFixture(t)
+	f := getFixture(t)
 	p, headerSum, random := f.Parameters, f.sum.Header(), rand.New(rand.NewPCG(1, 1))
 	gateShares, releaseShares := f.GateShares(t, headerSum), f.ReleaseShares(t, headerSum, fixturePassed)
 	expectedGate := keyshare.Gate{Passed: fixturePassed, Counts: []int64{0, int64(f.Noised.Counts[1]), 0, int64(f.Noised.Counts[3])}}
@@ -103,7 +117,7 @@ func TestDecryptionToleratesWrongAndMissingShares(t *testing.T) {
 }
 
 func TestReleaseSharesOpenOnlyTheirOwnSlots(t *testing.T) {
-	f := newFixture(t)
+	f := getFixture(t)
 	p, headerSum := f.Parameters, f.sum.Header()
 	shares := f.ReleaseShares(t, headerSum, fixturePassed)
 	totals, err := p.DecodeTotals(f.sum, []bool{true, false, true, false}, shares)
@@ -141,7 +155,7 @@ func (f *fixture) modifyC1(t *testing.T, modify func(c1 *header.Wide)) []byte {
 // A meter that adds a constant K to c1 makes the committee decrypt K times the secret key. The
 // canaries must fail for every K that is large enough to show through the flooding.
 func TestCanariesDetectConstantAddedToC1(t *testing.T) {
-	f := newFixture(t)
+	f := getFixture(t)
 	scheme := f.Parameters.HeaderScheme()
 	droppedBits := scheme.ModulusBits - scheme.C1Format.Width()
 	smallestExponent := math.Ilogb(float64(scheme.CanaryBound())) - droppedBits
@@ -155,14 +169,14 @@ func TestCanariesDetectConstantAddedToC1(t *testing.T) {
 			}
 			c1.Add(&constant)
 		})
-		if _, err := keyshare.DecodeGate(f.Parameters, headerSum, fixtureRosterSize, f.GateShares(t, headerSum)); !errors.Is(err, lattice.ErrCanary) {
+		if _, err := keyshare.DecodeGate(f.Parameters, headerSum, fixtureRosterSize, f.computeQuorumGateShares(t, headerSum)); !errors.Is(err, lattice.ErrCanary) {
 			t.Errorf("constant 2^%d: error is %v, expected ErrCanary", exponent+droppedBits, err)
 		}
 	}
 }
 
 func TestVerifyHeaderSumRejectsEveryMismatch(t *testing.T) {
-	f := newFixture(t)
+	f := getFixture(t)
 	p, counts := f.Parameters, f.Parameters.Counts(f.Ciphertext)
 	requireNoError(t, p.VerifyHeaderSum(f.sum.Header(), 1, f.HeaderHash, counts))
 	requireErrorContaining(t, p.VerifyHeaderSum(f.sum.Header(), fixtureRosterSize+1, f.HeaderHash, counts), "contributorCount is 1001")
@@ -204,13 +218,13 @@ func TestCheckTotalNorm(t *testing.T) {
 // The flooding is a multiple of the predicted decryption noise, so the prediction must be right.
 func TestDecryptionNoiseMatchesPrediction(t *testing.T) {
 	const ciphertextCount = 64
-	f := newFixture(t)
+	f := getFixture(t)
 	scheme := f.Parameters.HeaderScheme()
 	prime := int64(scheme.Primes[0])
 	decryptCanaries := func(sum *lattice.Sum) []uint64 {
 		parsed, err := scheme.ParseSum(sum.Header())
 		requireNoError(t, err)
-		unmask, err := scheme.Reconstruct(&scheme.GateShareFormat, f.GateShares(t, sum.Header()))
+		unmask, err := scheme.Reconstruct(&scheme.GateShareFormat, f.computeQuorumGateShares(t, sum.Header()))
 		requireNoError(t, err)
 		scheme.Add(parsed.Canaries, unmask)
 		return parsed.Canaries[0]

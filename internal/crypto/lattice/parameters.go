@@ -189,6 +189,18 @@ func (p *Parameters) ReleaseThreshold(contributorCount int) float64 {
 	return MinGroupSize + gateMargin*p.computeTotalSigma(contributorCount)/float64(p.ClipNorm())
 }
 
+// AreCountsPlausible reports whether contributorCount honest meters can produce these noised counts.
+// A ciphertext with garbage in its count coefficients would otherwise carry thin slots past the gate.
+func (p *Parameters) AreCountsPlausible(counts []int64, contributorCount int) bool {
+	noiseBound, sum := header.TailFactor*p.computeTotalSigma(contributorCount), 0.0
+	for _, count := range counts {
+		if sum += float64(count); float64(count) < -noiseBound {
+			return false
+		}
+	}
+	return sum <= float64(contributorCount)*float64(p.ClipNorm())+noiseBound*math.Sqrt(float64(len(counts)))
+}
+
 func (p *Parameters) computeTotalSigma(contributorCount int) float64 {
 	return p.NoiseSigma() * math.Sqrt(float64(contributorCount))
 }

@@ -89,6 +89,9 @@ func TestDeriveRefusesUnsafeSpecs(t *testing.T) {
 		"MaxRosterSize is 4000001": func(s *lattice.Spec) { s.MaxRosterSize = 4_000_001 },
 		"StolenKeyBound is -1":     func(s *lattice.Spec) { s.StolenKeyBound = -1 },
 		"no honest contributor":    func(s *lattice.Spec) { s.StolenKeyBound = 28_000 },
+		"could overflow the counts": func(s *lattice.Spec) {
+			s.MaxRosterSize, s.RosterSize, s.StolenKeyBound, s.NoiseMultiplier = 300, 100, 69, 300
+		},
 		"NoiseMultiplier is 0":     func(s *lattice.Spec) { s.NoiseMultiplier = 0 },
 		"NoiseMultiplier is NaN":   func(s *lattice.Spec) { s.NoiseMultiplier = math.NaN() },
 		"NoiseMultiplier is +Inf":  func(s *lattice.Spec) { s.NoiseMultiplier = math.Inf(1) },

@@ -31,7 +31,7 @@ func deriveParameters(tb testing.TB) *lattice.Parameters {
 
 // A dealer that restarts, even on other hardware, must compute the same piece and deal.
 func TestPieceAndDealArePinned(t *testing.T) {
-	const expected = "a0a82e385b5155ff9a2e6cc0d1a9ba9325b1c105e578ecc313d170891af8bb38"
+	const expected = "f6a6b5f269cf6474d250f1956b84b05ff1feab444bb2f712e01ec0487bb69a9a"
 	p := deriveParameters(t)
 	deal := NewDeal(p, Seed{1}, testContext)
 	if actual := fmt.Sprintf("%x", sha256.Sum256(append(NewPiece(p, Seed{1}), deal.Commitment...))); actual != expected {

@@ -34,9 +34,10 @@ const (
 	// Homomorphic Encryption Standard allows 109 bits, which the estimate in the tests just misses.
 	MaxModulusBits = 108
 
-	// SecretSigma is the sigma of one dealer's term of s.
+	// SecretSigma is the sigma of one dealer's terms of s and of e. A malformed c1 can put either
+	// into the canaries, so both must be too wide to guess.
 	SecretSigma = 16
-	// ErrorSigma is the sigma of e0, e1 and one dealer's term of e.
+	// ErrorSigma is the sigma of e0 and e1.
 	ErrorSigma = 3.2
 	// FloodingFactor is one dealer's flooding sigma over the sigma of the decryption noise.
 	FloodingFactor = 1 << 26
@@ -88,7 +89,7 @@ func ComputeSizing(slotCount, maxRosterSize int, countBound float64) (Sizing, er
 
 	const (
 		c1Variance        = ErrorSigma*ErrorSigma + (1<<(2*c1DroppedBits)+2)/12.0
-		publicKeyVariance = Threshold*ErrorSigma*ErrorSigma + (1<<(2*publicKeyDroppedBits)+2)/12.0
+		publicKeyVariance = Threshold*SecretSigma*SecretSigma + (1<<(2*publicKeyDroppedBits)+2)/12.0
 		ternaryVariance   = 2.0 / 3
 		meterVariance     = Degree*(Threshold*SecretSigma*SecretSigma*c1Variance+publicKeyVariance*ternaryVariance) +
 			ErrorSigma*ErrorSigma
