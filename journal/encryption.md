@@ -11,7 +11,7 @@ machine the CPU per meter does. The key must be new in every round and have no t
 | Option | Verdict |
 | --- | --- |
 | Packed threshold Paillier (`experiments/paillier`) | A key needs a dealer or a distributed RSA modulus, which is too slow to repeat each round. Encryption is orders of magnitude slower. |
-| Multiparty BGV (`experiments/bgv`) | Every value pays for the flooding bits, twice (`c0` and `c1`): 525 KB per upload. The stock decryption needs the set of responders in advance, and a retry with another set leaks the key. |
+| Multiparty BGV (`experiments/bgv`) | Every value pays for the flooding bits, twice (`c0` and `c1`): 393 KB per upload with the densest packing. The stock decryption needs the set of responders in advance, and a retry with another set leaks the key. |
 | **A symmetric ring-LWE body under a threshold header** | Values cost only the 20 bits of their sum, and only the keys pay for flooding: 143 KB. |
 
 `journal/peers.md` compares the three in one run.
