@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"crypto/rand"
+	"crypto/tls"
 	"fmt"
 	"slices"
 	"sync"
@@ -26,15 +27,18 @@ func measureCPUTime(b *testing.B) time.Duration {
 // BenchmarkPropose runs three replicas in this process, over loopback TCP and with real fsync. The
 // clients are spread evenly over the replicas. The CPU time covers replicas and clients.
 func BenchmarkPropose(b *testing.B) {
-	for _, load := range []struct{ size, clientCount int }{{150_000, 1}, {150_000, 96}, {300, 384}} {
-		b.Run(fmt.Sprintf("bytes=%d/clients=%d", load.size, load.clientCount), func(b *testing.B) {
-			c := startCluster(b, 3, func(config *replica.Config) { config.FS = vfs.OS })
+	for _, load := range []struct {
+		size, clientCount int
+		tlsConfig         *tls.Config
+	}{{150_000, 1, nil}, {150_000, 96, nil}, {150_000, 96, newTLSConfig()}, {300, 384, nil}} {
+		b.Run(fmt.Sprintf("bytes=%d/clients=%d/tls=%t", load.size, load.clientCount, load.tlsConfig != nil), func(b *testing.B) {
+			c := startClusterWithTLS(b, 3, func(config *replica.Config) { config.FS = vfs.OS }, load.tlsConfig)
 			padding := make([]byte, load.size)
 			_, _ = rand.Read(padding)
 			latencies := make([]time.Duration, b.N)
 			var startedCount atomic.Int64
 			var group sync.WaitGroup
-			cpuTime := measureCPUTime(b)
+			cpuTime, term := measureCPUTime(b), c.servers[0].node.Load().Status().Term
 			b.ResetTimer()
 			for client := range load.clientCount {
 				group.Go(func() {
@@ -54,6 +58,7 @@ func BenchmarkPropose(b *testing.B) {
 			b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "commands/s")
 			b.ReportMetric(float64((measureCPUTime(b)-cpuTime).Microseconds())/float64(b.N), "cpu-µs/command")
 			b.ReportMetric(latencies[b.N*99/100].Seconds()*1000, "p99-ms")
+			b.ReportMetric(float64(c.servers[0].node.Load().Status().Term-term), "elections")
 			c.requireAcknowledgedKeys(c.servers...)
 		})
 	}

@@ -2,10 +2,13 @@ package replica_test
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"encoding/binary"
 	"errors"
 	"maps"
 	"net"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -98,14 +101,18 @@ func (c pausableConnection) Write(data []byte) (int, error) {
 	return c.Conn.Write(data)
 }
 
-func (s *server) acceptConnections(listener net.Listener) {
+func (c *cluster) acceptConnections(s *server, listener net.Listener) {
 	for {
 		connection, err := listener.Accept()
 		if err != nil {
 			return
 		}
+		connection = pausableConnection{connection, &s.pause}
+		if c.tlsConfig != nil {
+			connection = tls.Server(connection, c.tlsConfig)
+		}
 		if node := s.node.Load(); node != nil {
-			go node.ServeConn(pausableConnection{connection, &s.pause})
+			go node.ServeConn(connection)
 		} else {
 			_ = connection.Close()
 		}
@@ -118,15 +125,30 @@ type cluster struct {
 	root      string
 	servers   []*server
 	configure func(*replica.Config)
+	tlsConfig *tls.Config // nil for plain TCP
 
 	lastKey          atomic.Uint64
 	mutex            sync.Mutex
 	acknowledgedKeys []uint64
 }
 
+// newTLSConfig returns the configuration for both ends of a connection.
+func newTLSConfig() *tls.Config {
+	source := httptest.NewTLSServer(nil) // only for its certificate
+	defer source.Close()
+	roots := x509.NewCertPool()
+	roots.AddCert(source.Certificate())
+	return &tls.Config{Certificates: source.TLS.Certificates, RootCAs: roots, ServerName: "127.0.0.1", MinVersion: tls.VersionTLS13}
+}
+
 func startCluster(tb testing.TB, memberCount int, configure func(*replica.Config)) *cluster {
 	tb.Helper()
-	c := &cluster{TB: tb, root: tb.TempDir(), configure: configure}
+	return startClusterWithTLS(tb, memberCount, configure, newTLSConfig())
+}
+
+func startClusterWithTLS(tb testing.TB, memberCount int, configure func(*replica.Config), tlsConfig *tls.Config) *cluster {
+	tb.Helper()
+	c := &cluster{TB: tb, root: tb.TempDir(), configure: configure, tlsConfig: tlsConfig}
 	for range memberCount {
 		c.addServer()
 	}
@@ -162,7 +184,7 @@ func (c *cluster) addServer() *server {
 		directory: filepath.Join(c.root, strconv.Itoa(id)),
 	}
 	c.servers = append(c.servers, s)
-	go s.acceptConnections(listener)
+	go c.acceptConnections(s, listener)
 	c.Cleanup(func() {
 		_ = listener.Close()
 		c.kill(s)
@@ -176,7 +198,11 @@ func (c *cluster) getConfig(s *server) replica.Config {
 		StateMachine: &keySet{keys: map[uint64]bool{}}, FS: faultfs.New(vfs.OS),
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-			return pausableConnection{connection, &s.pause}, err
+			connection = pausableConnection{connection, &s.pause}
+			if c.tlsConfig != nil {
+				connection = tls.Client(replica.CoalesceWrites(connection), c.tlsConfig)
+			}
+			return connection, err
 		},
 	}
 	for _, other := range c.servers {

@@ -63,6 +63,7 @@ type Node struct {
 	writes    *queue.Queue[core.Write]
 	tasks     *queue.Queue[core.Task]
 	snapshots *queue.Queue[*core.Snapshot]
+	releases  *queue.Queue[struct{}]
 
 	status       atomic.Pointer[Status]
 	pendingBytes atomic.Int64
@@ -108,7 +109,7 @@ func Open(config Config) (*Node, error) {
 	n := &Node{
 		config: config, log: log, waiters: map[uint64]chan<- error{}, done: make(chan struct{}),
 		events: queue.New[func()](), writes: queue.New[core.Write](),
-		tasks: queue.New[core.Task](), snapshots: queue.New[*core.Snapshot](),
+		tasks: queue.New[core.Task](), snapshots: queue.New[*core.Snapshot](), releases: queue.New[struct{}](),
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	n.core = core.New(core.Config{
@@ -120,6 +121,10 @@ func Open(config Config) (*Node, error) {
 	go n.run()
 	return n, nil
 }
+
+// CoalesceWrites is for Config.Dial: it wraps a TCP connection that is about to be passed to
+// tls.Client, so that a command takes one system call instead of one for each TLS record.
+func CoalesceWrites(connection net.Conn) net.Conn { return transport.CoalesceWrites(connection) }
 
 // ServeConn receives from an authenticated inbound peer connection. It blocks until the connection
 // fails or the replica stops, and closes the connection.
@@ -235,7 +240,7 @@ func (n *Node) Err() error {
 // run starts the replica's goroutines and cleans up after them.
 func (n *Node) run() {
 	var group sync.WaitGroup
-	for _, work := range []func() error{n.runEventLoop, n.runLogWriter, n.runStateMachine, n.runSnapshotWriter} {
+	for _, work := range []func() error{n.runEventLoop, n.runLogWriter, n.runStateMachine, n.runSnapshotWriter, n.runFileRemover} {
 		group.Go(func() {
 			if err := work(); err != nil {
 				n.stop(err)

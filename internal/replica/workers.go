@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"blindcohort/internal/replica/core"
@@ -11,7 +12,7 @@ import (
 )
 
 // The event loop owns the core and never blocks. Everything that can be slow has its own goroutine:
-// the log writer, the state machine, the snapshot writer and each connection.
+// the log writer, the state machine, the snapshot writer, the file remover and each connection.
 
 // post runs event in the event loop, unless the replica stops first.
 func (n *Node) post(event func()) {
@@ -77,7 +78,19 @@ func (n *Node) runLogWriter() error {
 		}
 		writeCount := len(writes)
 		n.post(func() { n.core.FinishWrites(writeCount) })
+		if slices.ContainsFunc(writes, func(write core.Write) bool { return write.CompactIndex != 0 }) {
+			n.releases.Push(struct{}{})
+		}
 	}
+}
+
+func (n *Node) runFileRemover() error {
+	for n.releases.Wait(n.ctx.Done()) != nil {
+		if err := n.log.RemoveReleasedFiles(); err != nil {
+			return fmt.Errorf("compact the log: %w", err)
+		}
+	}
+	return nil
 }
 
 func (n *Node) runStateMachine() error {

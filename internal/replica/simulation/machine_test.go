@@ -123,7 +123,7 @@ func (m *machine) isRunning() bool { return m.process != nil && m.step >= m.paus
 
 // runStep lets each part of the process make some progress.
 func (m *machine) runStep() {
-	for _, work := range []func(*process){m.runTimer, m.runLogWriter, m.runStateMachine, m.runSnapshotWriter} {
+	for _, work := range []func(*process){m.runTimer, m.runLogWriter, m.runStateMachine, m.runSnapshotWriter, m.runFileRemover} {
 		if m.isRunning() {
 			work(m.process)
 		}
@@ -171,6 +171,12 @@ func (m *machine) runSnapshotWriter(p *process) {
 		p.snapshots = p.snapshots[1:]
 		p.core.FinishSnapshot(*snapshot)
 		m.counts["snapshots taken"]++
+	}
+}
+
+func (m *machine) runFileRemover(p *process) {
+	if m.step >= m.diskStalledUntil && m.drawBool(0.1) {
+		m.checkDiskError(p.log.RemoveReleasedFiles())
 	}
 }
 

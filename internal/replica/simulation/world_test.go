@@ -168,10 +168,9 @@ func (w *world) runStep() {
 	}
 }
 
-// runUntil returns the simulated time until isDone is true, which must be within timeout.
-func (w *world) runUntil(description string, timeout time.Duration, isDone func() bool) time.Duration {
-	var elapsed time.Duration
-	for ; !isDone(); elapsed += stepDuration {
+// runUntil requires isDone to become true within timeout.
+func (w *world) runUntil(description string, timeout time.Duration, isDone func() bool) {
+	for elapsed := time.Duration(0); !isDone(); elapsed += stepDuration {
 		if elapsed >= timeout {
 			var details strings.Builder
 			for _, m := range w.machines {
@@ -185,7 +184,6 @@ func (w *world) runUntil(description string, timeout time.Duration, isDone func(
 		}
 		w.runStep()
 	}
-	return elapsed
 }
 
 // isEveryMember reports whether every member is up and satisfies condition.

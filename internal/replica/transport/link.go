@@ -2,6 +2,8 @@ package transport
 
 import (
 	"context"
+	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"sync/atomic"
@@ -89,7 +91,13 @@ func (l *link) connectAndSend(messages []core.Message) (unsent []core.Message, e
 		return messages, err
 	}
 	ctx, cancel := context.WithCancelCause(l.transport.ctx)
-	context.AfterFunc(ctx, func() { _ = connection.Close() })
+	coalescer := findCoalescingConn(connection)
+	context.AfterFunc(ctx, func() {
+		if coalescer != nil {
+			_ = coalescer.Close() // interrupts a write that the TLS layer is unaware of
+		}
+		_ = connection.Close()
+	})
 	hasAnswered := make(chan bool)
 	go func() {
 		keepaliveCount, err := readKeepalives(connection)
@@ -102,13 +110,14 @@ func (l *link) connectAndSend(messages []core.Message) (unsent []core.Message, e
 		group: config.Group, from: config.ID, to: l.peerID, address: l.transport.getAddress(config.ID), isBulk: l.isBulk,
 	})
 	for ; messages != nil; messages = l.queue.Wait(ctx.Done()) {
+		holdErr := coalescer.setHeld(true)
 		for index, message := range messages {
 			l.release(&messages[index])
 			if ctx.Err() == nil && config.Load(&message) {
 				output.writeMessage(&message)
 			}
 		}
-		if err := output.flush(); err != nil {
+		if err := errors.Join(holdErr, output.flush(), coalescer.setHeld(false)); err != nil {
 			cancel(err)
 		}
 	}
@@ -125,7 +134,14 @@ func (l *link) dial() (net.Conn, error) {
 	}
 	ctx, cancel := context.WithTimeout(l.transport.ctx, silenceTimeout)
 	defer cancel()
-	return l.transport.config.Dial(ctx, address)
+	connection, err := l.transport.config.Dial(ctx, address)
+	if secure, ok := connection.(*tls.Conn); ok && err == nil {
+		// A handshake on first use would deadlock, with its messages held by the coalescingConn.
+		if err := secure.HandshakeContext(ctx); err != nil {
+			return nil, errors.Join(err, secure.Close())
+		}
+	}
+	return connection, err
 }
 
 // readKeepalives returns when the connection fails or is silent for silenceTimeout.

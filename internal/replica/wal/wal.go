@@ -42,8 +42,10 @@ type Log struct {
 	last    trailer
 	err     error // of the failed Append after which the disk's content is unknown
 
-	mutex    sync.Mutex
-	segments []*segment // oldest first; only Append modifies them, under mutex
+	mutex           sync.Mutex
+	segments        []*segment // oldest first; only Append modifies them, under mutex
+	releasedNumbers []uint64   // of the segments to remove
+	snapshotIndex   uint64     // the snapshots before it are released
 }
 
 func (o *Options) lockDirectory() (io.Closer, error) {
@@ -67,7 +69,8 @@ func Bootstrap(options Options, members []core.Member) (err error) {
 	if err != nil {
 		return err
 	}
-	if len(names) > 0 {
+	// The root of a mounted file system has this one entry when it is empty.
+	if names = slices.DeleteFunc(names, func(name string) bool { return name == "lost+found" }); len(names) > 0 {
 		return fmt.Errorf("directory %s is not empty: it contains %s", options.Directory, names[0])
 	}
 	return options.writeSnapshot(&core.Snapshot{
@@ -158,8 +161,8 @@ func (l *Log) appendBatch(writes []core.Write) error {
 	if err := l.finishBatch(locations, writes[len(writes)-1].IsRecovered); err != nil || compactIndex == 0 {
 		return err
 	}
-	isObsolete := func(index uint64) bool { return index < snapshotIndex }
-	return errors.Join(l.removeSegments(compactIndex), l.options.removeSnapshots(isObsolete))
+	l.release(compactIndex, snapshotIndex)
+	return nil
 }
 
 func (l *Log) startSegment() error {
@@ -204,19 +207,31 @@ func (l *Log) finishBatch(locations []entryLocation, isWitnessed bool) error {
 	return l.witness.update(l.last.batch)
 }
 
-// removeSegments removes the oldest segments while they have no entry after compactIndex. The
-// removals need not be durable: a segment that reappears is superseded by the later ones.
-func (l *Log) removeSegments(compactIndex uint64) error {
+// release forgets the oldest segments while they have no entry after compactIndex.
+func (l *Log) release(compactIndex, snapshotIndex uint64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	for len(l.segments) > 1 && l.segments[0].maxIndex <= compactIndex {
-		path := l.options.formatPath(segmentPrefix, l.segments[0].number)
-		l.mutex.Lock()
+		l.releasedNumbers = append(l.releasedNumbers, l.segments[0].number)
 		l.segments = slices.Delete(l.segments, 0, 1)
-		l.mutex.Unlock()
-		if err := l.options.FS.Remove(path); err != nil {
+	}
+	l.snapshotIndex = max(l.snapshotIndex, snapshotIndex)
+}
+
+// RemoveReleasedFiles removes the segments and snapshots that writes have released. It is separate
+// from Append because freeing a large file can take longer than many commits. Calls must not overlap.
+// The removals need not be durable: a file that reappears is superseded by the later ones.
+func (l *Log) RemoveReleasedFiles() error {
+	l.mutex.Lock()
+	numbers, snapshotIndex := l.releasedNumbers, l.snapshotIndex
+	l.releasedNumbers = nil
+	l.mutex.Unlock()
+	for _, number := range numbers {
+		if err := l.options.FS.Remove(l.options.formatPath(segmentPrefix, number)); err != nil {
 			return err
 		}
 	}
-	return nil
+	return l.options.removeSnapshots(func(index uint64) bool { return index < snapshotIndex })
 }
 
 // SaveSnapshot makes a snapshot of the local state machine durable.
