@@ -68,7 +68,7 @@ func (r *Registry) StartTask(p policy.Policy, change BudgetChange) (*policy.Task
 			p.BudgetEpoch++
 		}
 	}
-	p.Seed, p.ReceiptKey = policy.NewSeed(), r.authority.ReceiptKey()
+	p.Seed, p.ReceiptKey, p.MinRevocationSequence = policy.NewSeed(), r.authority.ReceiptKey(), state.revocations.Sequence
 	task, err := r.authority.signTask(p, state.revocations)
 	if err != nil {
 		return nil, err

@@ -20,8 +20,12 @@ const (
 	// with each consecutive timeout, so a slow link converges on a timeout that suits it.
 	baseTimeout         = 1500 * time.Millisecond
 	maxTimeoutDoublings = 6
+	maxOutage           = 10 * time.Minute
 	minWait             = 3 * time.Second
 )
+
+// ErrUnreachable is wrapped by the error of a request that has failed for ten minutes.
+var ErrUnreachable = errors.New("no replica is reachable")
 
 // Session sends requests to one replica group. It stays with one replica until that one fails. It is
 // not safe for concurrent use.
@@ -129,6 +133,9 @@ func (s *Session) Retry(ctx context.Context, attempt func() error) error {
 		failure, ok := errors.AsType[*transientError](err)
 		if !ok {
 			return err
+		}
+		if time.Since(start) > maxOutage {
+			return fmt.Errorf("%w of %v: %s", ErrUnreachable, s.addresses, err.Error())
 		}
 		if failure.isReplicaFault || failureCount%3 == 0 {
 			s.SwitchReplica()

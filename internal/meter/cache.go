@@ -2,11 +2,15 @@ package meter
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/crypto/lattice/encrypt"
 	"blindcohort/internal/identity"
+	"blindcohort/internal/learning/models"
+	"blindcohort/internal/learning/update"
+	"blindcohort/internal/learning/weather"
 	"blindcohort/internal/memo"
 	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
@@ -16,15 +20,21 @@ import (
 // Cache holds the results of verifying public bytes. Meters that share one must trust the same
 // authority.
 type Cache struct {
-	tasks *memo.Cache[string, *policy.Task]
-	keys  *memo.Cache[keyIdentity, *verifiedKey]
+	tasks   *memo.Cache[string, *policy.Task]
+	bundles *memo.Cache[contentKey, *verifiedBundle]
+	keys    *memo.Cache[contentKey, *verifiedKey]
 }
 
-type keyIdentity struct{ round, encoding wire.Digest }
+// contentKey identifies bytes together with the context in which they were verified.
+type contentKey struct{ context, content wire.Digest }
 
 // NewCache returns an empty cache.
 func NewCache() *Cache {
-	return &Cache{tasks: memo.New[string, *policy.Task](2), keys: memo.New[keyIdentity, *verifiedKey](1)}
+	return &Cache{
+		tasks:   memo.New[string, *policy.Task](2),
+		bundles: memo.New[contentKey, *verifiedBundle](2),
+		keys:    memo.New[contentKey, *verifiedKey](1),
+	}
 }
 
 // verifyTask decodes a task and checks the authority's signatures and the policy's safety.
@@ -41,6 +51,33 @@ func (c *Cache) verifyTask(encoded []byte, authority identity.PublicKey) (*polic
 	})
 }
 
+// verifiedBundle is a bundle that decodes under its task.
+type verifiedBundle struct {
+	protocol.Bundle
+	digest wire.Digest
+	input  update.Input
+}
+
+func (c *Cache) verifyBundle(terms *policy.Policy, encoded []byte) (*verifiedBundle, error) {
+	return c.bundles.Get(contentKey{terms.Digest(), sha256.Sum256(encoded)}, func() (*verifiedBundle, error) {
+		bundle := new(verifiedBundle)
+		if err := wire.Unmarshal(encoded, &bundle.Bundle); err != nil {
+			return nil, err
+		}
+		if bundle.Version.Sequence() != terms.Sequence {
+			return nil, fmt.Errorf("refusing bundle version %v: it is not of task %d", bundle.Version, terms.Sequence)
+		}
+		set, modelsErr := models.Decode(terms.Recipe, bundle.Models)
+		series, weatherErr := weather.Decode(bundle.Weather)
+		if err := errors.Join(modelsErr, weatherErr); err != nil {
+			return nil, fmt.Errorf("refusing bundle version %v: %w", bundle.Version, err)
+		}
+		bundle.digest = bundle.Digest()
+		bundle.input = update.Input{Recipe: terms.Recipe, Round: bundle.Step, Models: set, Weather: series}
+		return bundle, nil
+	})
+}
+
 // verifiedKey is a round key that a quorum of key holders certified.
 type verifiedKey struct {
 	certificateDigest wire.Digest
@@ -50,7 +87,7 @@ type verifiedKey struct {
 }
 
 func (c *Cache) verifyKey(round *protocol.Round, encoded []byte) (*verifiedKey, error) {
-	return c.keys.Get(keyIdentity{round.Hash("cache"), sha256.Sum256(encoded)}, func() (*verifiedKey, error) {
+	return c.keys.Get(contentKey{round.Hash("cache"), sha256.Sum256(encoded)}, func() (*verifiedKey, error) {
 		var key protocol.RoundKey
 		if err := wire.Unmarshal(encoded, &key); err != nil {
 			return nil, err

@@ -3,16 +3,13 @@ package meter
 import (
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"time"
 
 	"blindcohort/internal/client"
 	"blindcohort/internal/crypto/lattice/encrypt"
 	"blindcohort/internal/crypto/pedersen"
-	"blindcohort/internal/learning/models"
 	"blindcohort/internal/learning/update"
-	"blindcohort/internal/learning/weather"
 	"blindcohort/internal/meter/device"
 	"blindcohort/internal/meter/keyholder"
 	"blindcohort/internal/meter/store"
@@ -130,39 +127,6 @@ func (p *participation) encryptUpdate(ctx context.Context) error {
 	return p.device.Compute(ctx, device.Encrypt, func() error { return p.saveUpload(key, trained) })
 }
 
-// train returns exactly the configured training time after the learner started, with an empty update
-// if the learner has not finished by then.
-func (p *participation) train(ctx context.Context) (update.Update, error) {
-	recipe, bundle := p.round.Task.Policy.Recipe, p.view.bundle
-	var (
-		trained  update.Update
-		deadline time.Time
-	)
-	err := p.device.Compute(ctx, device.Train, func() error {
-		set, modelsErr := models.Decode(recipe, bundle.Models)
-		series, weatherErr := weather.Decode(bundle.Weather)
-		if err := errors.Join(modelsErr, weatherErr); err != nil {
-			return fmt.Errorf("refusing bundle %v: %w", bundle.Version, err)
-		}
-		deadline = time.Now().Add(p.config.TrainingTime)
-		timer := time.NewTimer(p.config.TrainingTime)
-		defer timer.Stop()
-		done := make(chan update.Update, 1)
-		go func() {
-			done <- p.config.Learner.Train(update.Input{Recipe: recipe, Round: bundle.Step, Models: set, Weather: series})
-		}()
-		select {
-		case trained = <-done:
-		case <-timer.C:
-		}
-		return nil
-	})
-	if err != nil {
-		return trained, err
-	}
-	return trained, client.Sleep(ctx, time.Until(deadline))
-}
-
 func (p *participation) fetchKey(ctx context.Context) (*verifiedKey, error) {
 	request := client.Request{Route: protocol.RouteRoundKey, Arguments: []any{p.round.ID}, MaxResponseSize: maxRoundKeySize}
 	encoded, err := p.shard.Send(ctx, request)
@@ -174,7 +138,7 @@ func (p *participation) fetchKey(ctx context.Context) (*verifiedKey, error) {
 		if key, err = p.config.Cache.verifyKey(p.round, encoded); err != nil {
 			return fmt.Errorf("refusing the key of round %v: %w", p.round.ID, err)
 		}
-		if key.bundleDigest != p.view.bundle.Digest() {
+		if key.bundleDigest != p.view.bundle.digest {
 			return fmt.Errorf("refusing the key of round %v: the committee certified another bundle", p.round.ID)
 		}
 		return nil

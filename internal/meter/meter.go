@@ -10,6 +10,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -33,7 +35,7 @@ type Config struct {
 	Keys       *identity.MeterKeys
 	Credential identity.Credential
 	Trust      *identity.Trust
-	Servers    []string // public addresses of any servers; used until the meter has a directory
+	Servers    []string // public addresses of any servers; used when the meter has no working directory
 	Store      store.Store
 	Learner    update.Learner
 
@@ -84,6 +86,7 @@ type Meter struct {
 
 	shard         *client.Session
 	announcement  protocol.Announcement // the most advanced one seen
+	isTraining    atomic.Bool           // a late learner may outlive its round
 	finishedRound protocol.RoundID      // the last round that Participate returned
 }
 
@@ -130,14 +133,28 @@ func New(config Config) (*Meter, error) {
 func (m *Meter) GetLedger() Ledger { return m.ledger }
 
 // GetBundle returns the newest bundle and its task, or nil if the meter has none.
-func (m *Meter) GetBundle() (*policy.Task, *protocol.Bundle) { return m.view.task, m.view.bundle }
+func (m *Meter) GetBundle() (*policy.Task, *protocol.Bundle) {
+	if m.view.bundle == nil {
+		return nil, nil
+	}
+	return m.view.task, &m.view.bundle.Bundle
+}
 
 // Participate waits until a round is open that it has not returned before, contributes to it if it
-// can, and serves in the role that sortition gives the meter. It retries network failures until ctx
-// is done. Any other error means that the meter refused what a server sent, or that its own storage
-// failed; the call can be repeated.
+// can, and serves in the role that sortition gives the meter. An error means that the meter refused
+// what a server sent, that its own storage failed, or that a group was unreachable for ten minutes;
+// the call can be repeated.
 func (m *Meter) Participate(ctx context.Context) (Result, error) {
 	defer m.shard.Close()
+	result, err := m.participate(ctx)
+	if errors.Is(err, client.ErrUnreachable) {
+		// The directory is not signed, and may be false or outdated. Ask any server for a new one.
+		m.shard.SetAddresses(slices.Concat(m.config.Servers, m.view.directory.Coordinator))
+	}
+	return result, err
+}
+
+func (m *Meter) participate(ctx context.Context) (Result, error) {
 	round, err := m.waitForRound(ctx)
 	if err != nil {
 		return Result{}, err

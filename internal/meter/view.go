@@ -26,37 +26,35 @@ const (
 	maxBundleSize = 4 << 20
 )
 
-// view is the meter's durable copy of public data. The task and the bundle never move backward.
+// view is the meter's durable copy of public data. The task and the version never move backward.
 type view struct {
 	directory protocol.Directory
 	task      *policy.Task
-	bundle    *protocol.Bundle
+	version   protocol.RoundID // of the newest bundle saved
+	bundle    *verifiedBundle  // nil if that bundle belongs to an earlier task
 }
 
+// encodedValue is a value that the meter stores as it received it.
+type encodedValue []byte
+
+func (v *encodedValue) Code(c *wire.Codec) { c.Bytes((*[]byte)(v)) }
+
 func (m *Meter) loadView() error {
-	var (
-		task   []byte
-		bundle protocol.Bundle
-	)
+	var task, bundle encodedValue
 	_, directoryErr := store.Load(m.config.Store, directoryName, &m.view.directory)
-	hasTask, taskErr := store.Load(m.config.Store, taskName, wire.Func(func(c *wire.Codec) { c.Bytes(&task) }))
+	hasTask, taskErr := store.Load(m.config.Store, taskName, &task)
 	hasBundle, bundleErr := store.Load(m.config.Store, bundleName, &bundle)
 	err := errors.Join(directoryErr, taskErr, bundleErr)
 	if err == nil && hasTask {
 		m.view.task, err = m.config.Cache.verifyTask(task, m.config.Trust.Key())
 	}
-	if hasBundle {
-		m.view.bundle = &bundle
+	if err == nil && hasBundle {
+		_, err = wire.UnmarshalPrefix(bundle, &m.view.version)
+	}
+	if err == nil && hasTask && hasBundle && m.view.version.Sequence() == m.view.task.Policy.Sequence {
+		m.view.bundle, err = m.config.Cache.verifyBundle(&m.view.task.Policy, bundle)
 	}
 	return err
-}
-
-// getVersion returns the version of the meter's bundle, or zero.
-func (v *view) getVersion() protocol.RoundID {
-	if v.bundle == nil {
-		return 0
-	}
-	return v.bundle.Version
 }
 
 func (m *Meter) findShardIndex() int {
@@ -74,7 +72,7 @@ func (m *Meter) listShardAddresses() []string {
 // waitForCursor waits until a replica announces target or a later cursor. It never accepts a cursor
 // before the last one, so a stale replica cannot move the meter backward.
 func (m *Meter) waitForCursor(ctx context.Context, target protocol.Cursor) error {
-	for _, floor := range []protocol.Cursor{m.announcement.Cursor, {Round: m.view.getVersion()}} {
+	for _, floor := range []protocol.Cursor{m.announcement.Cursor, {Round: m.view.version}} {
 		if target.IsBefore(floor) {
 			target = floor
 		}
@@ -107,8 +105,8 @@ func (m *Meter) synchronize(ctx context.Context, target protocol.Cursor) error {
 			m.shard.SwitchReplica()
 			return err
 		}
-		if m.view.getVersion() == m.announcement.Round {
-			if m.view.task.Digest() != m.announcement.TaskDigest {
+		if m.view.version == m.announcement.Round {
+			if m.view.bundle == nil || m.view.task.Digest() != m.announcement.TaskDigest {
 				return fmt.Errorf("the task announced for round %v is not the newest that the meter has seen", m.announcement.Round)
 			}
 			return nil
@@ -146,36 +144,38 @@ func (m *Meter) updateTask(ctx context.Context) error {
 			return fmt.Errorf("refusing the task: %w", err)
 		}
 	}
-	if err := store.Save(m.config.Store, taskName, wire.Func(func(c *wire.Codec) { c.Bytes(&encoded) })); err != nil {
+	if err := store.Save(m.config.Store, taskName, (*encodedValue)(&encoded)); err != nil {
 		return err
 	}
-	m.view.task = task
+	if m.view.task = task; m.view.version.Sequence() != task.Policy.Sequence {
+		m.view.bundle = nil
+	}
 	return nil
 }
 
 // updateBundle fetches a newer bundle if one is announced, and saves it before anything uses it.
 func (m *Meter) updateBundle(ctx context.Context) error {
-	version := m.view.getVersion()
-	if version >= m.announcement.Round {
+	if m.view.version >= m.announcement.Round {
 		return nil
 	}
-	bundle := new(protocol.Bundle)
 	request := client.Request{Route: protocol.RouteBundle, Arguments: []any{m.announcement.Round - 1}, MaxResponseSize: maxBundleSize}
-	if err := m.shard.Fetch(ctx, request, bundle); err != nil {
+	encoded, err := m.shard.Send(ctx, request)
+	if err != nil {
 		return err
 	}
-	if bundle.Version <= version {
-		return fmt.Errorf("refusing bundle version %v: the meter already has %v", bundle.Version, version)
-	}
-	if sequence := m.view.task.Policy.Sequence; bundle.Version.Sequence() != sequence {
-		return fmt.Errorf("refusing bundle version %v: it is not of task %d", bundle.Version, sequence)
-	}
-	if err := store.Save(m.config.Store, bundleName, bundle); err != nil {
+	bundle, err := m.config.Cache.verifyBundle(&m.view.task.Policy, encoded)
+	if err != nil {
 		return err
 	}
-	m.view.bundle = bundle
+	if bundle.Version <= m.view.version {
+		return fmt.Errorf("refusing bundle version %v: the meter already has %v", bundle.Version, m.view.version)
+	}
+	if err := store.Save(m.config.Store, bundleName, (*encodedValue)(&encoded)); err != nil {
+		return err
+	}
+	m.view.version, m.view.bundle = bundle.Version, bundle
 	if m.config.OnBundle != nil {
-		m.config.OnBundle(m.view.task, bundle)
+		m.config.OnBundle(m.view.task, &bundle.Bundle)
 	}
 	return nil
 }

@@ -21,6 +21,9 @@ type Policy struct {
 	// BudgetEpoch names the privacy budget. A meter keeps the rho that it spent per epoch, so only
 	// a higher epoch resets a budget.
 	BudgetEpoch uint32 `json:"budget_epoch,omitzero"`
+	// MinRevocationSequence is the revocation list at the time of signing. A server cannot pair the
+	// policy with an older one.
+	MinRevocationSequence uint32 `json:"min_revocation_sequence,omitzero"`
 	// Seed is public and random. Sortition and the public polynomials derive from it.
 	Seed   [32]byte      `json:"seed,omitzero"`
 	Recipe recipe.Recipe `json:"recipe"`
@@ -57,6 +60,7 @@ func (p *Policy) Code(c *wire.Codec) {
 	c.Version(policyVersion)
 	wire.Uint32(c, &p.Sequence)
 	wire.Uint32(c, &p.BudgetEpoch)
+	wire.Uint32(c, &p.MinRevocationSequence)
 	c.Fixed(p.Seed[:])
 	p.Recipe.Code(c)
 	c.Float64(&p.Epsilon)

@@ -16,6 +16,8 @@ const (
 	AttestationQuorum = 18
 	// MaxRangeCount is the most ranges that a roster is split into.
 	MaxRangeCount = 256
+	// MaxRangeSize is the most roster entries that a verifier accepts in one range.
+	MaxRangeSize = 48_000
 
 	// ExpectedKeyHolderCount is the mean number of key-holder tickets among MinEligibleCount meters.
 	ExpectedKeyHolderCount = 140

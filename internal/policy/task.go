@@ -78,6 +78,9 @@ func (t *Task) Verify(authority identity.PublicKey) error {
 	if !authority.Verify(t.Revocations.Digest(), t.RevocationsSignature) {
 		return fmt.Errorf("revocation list %d is not signed by authority %v", t.Revocations.Sequence, authority)
 	}
+	if t.Revocations.Sequence < t.Policy.MinRevocationSequence {
+		return fmt.Errorf("policy %d needs revocation list %d or later, not %d", t.Policy.Sequence, t.Policy.MinRevocationSequence, t.Revocations.Sequence)
+	}
 	if err := t.Policy.Validate(); err != nil {
 		return fmt.Errorf("invalid policy: %w", err)
 	}

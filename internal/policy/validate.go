@@ -29,7 +29,7 @@ func (p *Policy) Validate() error {
 	if err := p.Recipe.Validate(); err != nil {
 		return err
 	}
-	for _, check := range []func() error{p.checkRanges, p.checkBudget, p.checkStolenKeyBound, p.checkEncryption} {
+	for _, check := range []func() error{p.checkRanges, p.checkBudget, p.checkRangeSize, p.checkStolenKeyBound, p.checkEncryption} {
 		if err := check(); err != nil {
 			return err
 		}
@@ -113,6 +113,16 @@ func (p *Policy) checkEncryption() error {
 			return fmt.Errorf("noise of sigma %v per meter costs an extra rho of %g in a roster of %d, above the allowance %g",
 				parameters.NoiseSigma(), gap, rosterSize, privacy.SumGapAllowance)
 		}
+	}
+	return nil
+}
+
+// checkRangeSize keeps a verifier's download within MaxRangeSize. The range count is a multiple of the
+// shard count, and so may be little more than half of the limit; the rest is slack for uneven hashing.
+func (p *Policy) checkRangeSize() error {
+	if limit := p.RangeLimit() * MaxRangeSize * 2 / 5; p.MaxRosterSize > limit {
+		return fmt.Errorf("max_roster_size is %d, but min_eligible_count %d draws verifiers for at most %d meters: "+
+			"lower the first or raise the second", p.MaxRosterSize, p.MinEligibleCount, limit)
 	}
 	return nil
 }

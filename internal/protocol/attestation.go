@@ -7,6 +7,7 @@ import (
 	"blindcohort/internal/crypto/merkle"
 	"blindcohort/internal/crypto/pedersen"
 	"blindcohort/internal/identity"
+	"blindcohort/internal/policy"
 	"blindcohort/internal/wire"
 )
 
@@ -57,6 +58,7 @@ type Range struct {
 func (m *Range) Code(c *wire.Codec) {
 	m.CertificateDigest.Code(c)
 	c.Int(&m.RangeCount)
+	c.LimitList(policy.MaxRangeSize)
 	wire.List(c, &m.Entries)
 }
 

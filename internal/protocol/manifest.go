@@ -48,6 +48,7 @@ type Tally struct {
 // Code implements [wire.Message].
 func (t *Tally) Code(c *wire.Codec) {
 	c.Bytes(&t.HeaderSum)
+	c.LimitList(policy.MaxRangeCount)
 	wire.List(c, &t.Attestations)
 }
 

@@ -37,7 +37,7 @@ type MessageKind string
 // The key holders' requests, in the order of a round, with their messages and responses.
 const (
 	KindDeal        MessageKind = "deal"         // [Dealing]
-	KindFetchDeals  MessageKind = "fetch-deals"  // no message; the response is [DealInbox]
+	KindFetchDeals  MessageKind = "fetch-deals"  // the uint64 [Progress.Revision] seen; the response is [DealInbox]
 	KindReview      MessageKind = "review"       // [Review]
 	KindCertify     MessageKind = "certify"      // a signature over [Round.HashCertificate]
 	KindFetchTally  MessageKind = "fetch-tally"  // no message; the response is [Tally]
@@ -74,7 +74,10 @@ func (s *Session) HashEnvelope(kind MessageKind, envelope *Envelope) wire.Digest
 type Sealed [][]byte
 
 // Code implements [wire.Message].
-func (s *Sealed) Code(c *wire.Codec) { wire.ListFunc(c, (*[][]byte)(s), (*wire.Codec).Bytes) }
+func (s *Sealed) Code(c *wire.Codec) {
+	c.LimitList(lattice.CommitteeSize)
+	wire.ListFunc(c, (*[][]byte)(s), (*wire.Codec).Bytes)
+}
 
 // Dealing is a deal with encrypted shares: all of them from a dealer, and only the recipient's in a
 // [DealInbox].
@@ -93,7 +96,10 @@ func (d *Dealing) Code(c *wire.Codec) {
 type DealInbox []Dealing
 
 // Code implements [wire.Message].
-func (d *DealInbox) Code(c *wire.Codec) { wire.List(c, (*[]Dealing)(d)) }
+func (d *DealInbox) Code(c *wire.Codec) {
+	c.LimitList(lattice.Threshold)
+	wire.List(c, (*[]Dealing)(d))
+}
 
 // Review is a key holder's verdict on the deals of a proposed certificate.
 type Review struct {
@@ -115,7 +121,7 @@ func (e *Endorsements) Code(c *wire.Codec) { wire.List(c, (*[]Vote)(e)) }
 
 // Verdict is the outcome of the count gate, on which all honest key holders agree.
 type Verdict struct {
-	CanariesFailed bool    // a header was malformed; nothing is released
+	CanariesFailed bool    // a canary was not zero or the counts were impossible; nothing is released
 	Passed         []bool  // by slot
 	Counts         []int64 // by slot: the noised count times the clip norm, or zero if refused
 }

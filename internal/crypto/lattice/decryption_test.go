@@ -61,7 +61,7 @@ func TestDecryptionToleratesWrongAndMissingShares(t *testing.T) {
 	f := getFixture(t)
 	p, headerSum, random := f.Parameters, f.sum.Header(), rand.New(rand.NewPCG(1, 1))
 	gateShares, releaseShares := f.GateShares(t, headerSum), f.ReleaseShares(t, headerSum, fixturePassed)
-	expectedGate := keyshare.Gate{Passed: fixturePassed, Counts: []int64{0, int64(f.Noised.Counts[1]), 0, int64(f.Noised.Counts[3])}}
+	expectedGate := keyshare.Gate{Passed: fixturePassed, Counts: []int64{0, int64(f.Noised.Counts[1]), 0, int64(f.Noised.Counts[3])}, HasImpossibleCounts: true} // 1,865 of 1,000 meters
 	expectedTotals := [][]int32{nil, f.Noised.Values[1], nil, f.Noised.Values[3]}
 
 	// Colluding members answer consistently, with their shares of a different sum.

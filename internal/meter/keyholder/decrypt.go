@@ -140,7 +140,7 @@ func (h *holder) applyGate(inbox protocol.Sealed, keyShare *keyshare.KeyShare) (
 		}
 	}
 	gate, err := keyshare.DecodeGate(h.session.Parameters, h.headerSum, h.manifest.CountContributors(), h.gateShares)
-	if errors.Is(err, lattice.ErrCanary) {
+	if errors.Is(err, lattice.ErrCanary) || gate.HasImpossibleCounts {
 		return &protocol.Release{Verdict: protocol.Verdict{CanariesFailed: true}}, nil
 	} else if err != nil {
 		return nil, err

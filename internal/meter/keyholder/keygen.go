@@ -92,7 +92,8 @@ func (h *holder) reviewDeals(ctx context.Context, progress *protocol.Progress) e
 	review := protocol.Review{Certificate: progress.Certificate}
 	if h.state.certificate != progress.Certificate {
 		var inbox protocol.DealInbox
-		if err := h.fetch(ctx, protocol.KindFetchDeals, &inbox); err != nil {
+		revision := wire.Marshal(wire.Func(func(c *wire.Codec) { wire.Uint64(c, &progress.Revision) }))
+		if err := h.connection.Fetch(ctx, h.newRequest(protocol.KindFetchDeals, revision), &inbox); err != nil {
 			return err
 		}
 		err := h.Compute(ctx, device.HoldKey, func() (err error) {

@@ -120,6 +120,9 @@ func (h *holder) step(ctx context.Context, progress *protocol.Progress) (bool, e
 		return false, nil
 	}
 	h.dealer.stop()
+	if progress.Certificate == (wire.Digest{}) {
+		return false, fmt.Errorf("the coordinator is in phase %v without a certificate", progress.Phase)
+	}
 	if err := h.reviewDeals(ctx, progress); err != nil || h.state.certificate != progress.Certificate {
 		return false, err
 	}

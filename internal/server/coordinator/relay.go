@@ -31,7 +31,7 @@ var memberHandlers = map[protocol.MessageKind]struct {
 	serve func(*Service, context.Context, *memberRequest) error
 }{
 	protocol.KindDeal:        {protocol.PhaseDeal, (*Service).storeDealing},
-	protocol.KindFetchDeals:  {protocol.PhaseReview, (*Service).sendDeals},
+	protocol.KindFetchDeals:  {protocol.PhaseDeal, (*Service).sendDeals},
 	protocol.KindReview:      {protocol.PhaseDeal, (*Service).storeReview},
 	protocol.KindCertify:     {protocol.PhaseCertify, (*Service).storeSignature},
 	protocol.KindFetchTally:  {protocol.PhaseEndorse, (*Service).sendTally},
@@ -88,14 +88,27 @@ func (s *Service) storeDealing(ctx context.Context, r *memberRequest) error {
 	if _, isPresent, err := r.state.checkDealing(r.Round, r.MemberIndex); isPresent || err != nil {
 		return err
 	}
+	r.state = nil // a slow sender must not keep discarded deals in memory
+	if s.isDealing[r.MemberIndex].Swap(true) {
+		return protocol.Errorf(protocol.Overloaded, "a deal of member %d is in transit", r.MemberIndex)
+	}
+	defer s.isDealing[r.MemberIndex].Store(false)
 	if !s.dealTransfers.TryAcquire(1) {
 		return protocol.Errorf(protocol.Overloaded, "%d deals are in transit", maxDealTransferCount)
 	}
 	defer s.dealTransfers.Release(1)
-	r.state = nil // a slow sender must not keep discarded deals in memory
 
+	// A slow sender must not hold its buffer into the next round.
+	readContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		s.progress.WaitUntil(readContext, func(p roundProgress) bool {
+			return protocol.Cursor{Round: r.Round, Phase: protocol.PhaseReview}.IsBefore(protocol.Cursor{Round: p.round, Phase: p.Phase})
+		})
+		cancel()
+	}()
 	var dealing protocol.Dealing
-	encoded, err := r.readMessage(ctx, r.session.GetDealingSize(), &dealing)
+	encoded, err := r.readMessage(readContext, r.session.GetDealingSize(), &dealing)
 	if err != nil {
 		return err
 	}
@@ -111,9 +124,23 @@ func (s *Service) storeDealing(ctx context.Context, r *memberRequest) error {
 	return s.propose(ctx, &addDealing{r.fromMember}, encoded)
 }
 
-func (s *Service) sendDeals(_ context.Context, r *memberRequest) error {
+// sendDeals answers from a state at least as recent as the progress that the member acts on. The phase
+// cannot tell, because a complaint moves it backward.
+func (s *Service) sendDeals(ctx context.Context, r *memberRequest) error {
+	var revision uint64
+	if _, err := r.readMessage(ctx, maxSmallMessageSize, wire.Func(func(c *wire.Codec) { wire.Uint64(c, &revision) })); err != nil {
+		return err
+	}
+	isRecent := func(state *State) bool { return state.bundle.Version > r.Round || state.round.progress >= revision }
+	state := s.state.WaitBriefly(ctx, isRecent)
+	if !isRecent(state) {
+		return protocol.Errorf(protocol.Unavailable, "this replica has not reached revision %d of round %v", revision, r.Round)
+	}
+	if state.bundle.Version > r.Round || state.round.key == nil {
+		return protocol.Errorf(protocol.Closed, "the deals of revision %d are no longer proposed", revision)
+	}
 	var inbox protocol.DealInbox
-	for _, dealing := range r.state.round.dealings {
+	for _, dealing := range state.round.dealings {
 		inbox = append(inbox, protocol.Dealing{Deal: dealing.Deal, Shares: dealing.Shares[r.MemberIndex : r.MemberIndex+1]})
 	}
 	return r.call.WriteMessage(&inbox)
@@ -162,6 +189,9 @@ func (s *Service) sendEndorsements(_ context.Context, r *memberRequest) error {
 }
 
 func (s *Service) storeGate(ctx context.Context, r *memberRequest) error {
+	if hasSentGate(&r.state.round.members[r.MemberIndex]) {
+		return nil // a repeated message must not grow the log
+	}
 	command := &addGate{fromMember: r.fromMember}
 	if _, err := r.readMessage(ctx, protocol.GetSealedSize(r.session.GetSignedGateShareSize()), &command.Shares); err != nil {
 		return err
@@ -183,6 +213,9 @@ func (s *Service) sendGates(_ context.Context, r *memberRequest) error {
 }
 
 func (s *Service) storeRelease(ctx context.Context, r *memberRequest) error {
+	if hasReleased(&r.state.round.members[r.MemberIndex]) {
+		return nil // a repeated message must not grow the log
+	}
 	command := &addRelease{fromMember: r.fromMember}
 	if _, err := r.readMessage(ctx, maxReleaseSize, &command.Release); err != nil {
 		return err

@@ -32,7 +32,7 @@ func (s *State) newFinish(outcome control.Outcome, reason string) *finishRound {
 // newSpoiledFinish refuses a round that a malformed ciphertext has spoiled.
 func (s *State) newSpoiledFinish(cause error) *finishRound {
 	return s.newFinish(control.Refused, fmt.Sprintf(
-		"a meter sent a malformed ciphertext, so it is faulty or its key is stolen: %v", cause))
+		"a meter sent a malformed ciphertext or deal, so it is faulty or its key is stolen: %v", cause))
 }
 
 // prepareTally returns the tally for the key holders, after running their checks on it.
@@ -83,7 +83,7 @@ func (s *State) prepareResult() command {
 		return nil
 	}
 	if verdict.CanariesFailed {
-		return s.newSpoiledFinish(lattice.ErrCanary)
+		return s.newSpoiledFinish(fmt.Errorf("%w, or the counts are impossible", lattice.ErrCanary))
 	}
 	totals, err := s.round.decodeTotals(verdict, shares)
 	if errors.Is(err, lattice.ErrNeedMoreShares) {
