@@ -97,7 +97,11 @@ func (h *header) Code(c *wire.Codec) {
 
 // encodeRecordStart returns the bytes of a record that precede its payload. It reuses buffer.
 func encodeRecordStart(buffer []byte, h *header, payload []byte) []byte {
-	buffer = wire.Append(append(buffer[:0], make([]byte, prefixSize)...), h)
+	return sealRecord(wire.Append(append(buffer[:0], make([]byte, prefixSize)...), h), payload)
+}
+
+// sealRecord fills in the prefix at the start of buffer, whose other bytes are the header.
+func sealRecord(buffer, payload []byte) []byte {
 	binary.BigEndian.PutUint32(buffer[4:], uint32(len(buffer)-prefixSize))
 	binary.BigEndian.PutUint32(buffer[8:], uint32(len(payload)))
 	binary.BigEndian.PutUint32(buffer, crc32.Update(crc32.Checksum(buffer[4:], castagnoli), castagnoli, payload))

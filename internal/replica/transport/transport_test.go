@@ -1,0 +1,99 @@
+package transport
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"blindcohort/internal/replica/core"
+)
+
+// endpoint records what a Transport reports. Its connections are in-memory pipes.
+type endpoint struct {
+	*Transport
+	received            chan core.Message
+	losses, disconnects chan uint64
+}
+
+func newEndpoint(t *testing.T, group string, id uint64, accept func(net.Conn), load func(*core.Message) bool) *endpoint {
+	t.Helper()
+	e := &endpoint{received: make(chan core.Message, 16), losses: make(chan uint64, 16), disconnects: make(chan uint64, 16)}
+	e.Transport = New(Config{
+		Group: group, ID: id, Logger: slog.New(slog.DiscardHandler), Load: load,
+		Dial: func(context.Context, string) (net.Conn, error) {
+			local, remote := net.Pipe()
+			go accept(remote)
+			return local, nil
+		},
+		Receive:          func(message core.Message) { e.received <- message },
+		ReportLoss:       func(id uint64) { e.losses <- id },
+		ReportDisconnect: func(id uint64) { e.disconnects <- id },
+	})
+	t.Cleanup(e.Close)
+	return e
+}
+
+func newSender(t *testing.T, group string, accept func(net.Conn), load func(*core.Message) bool) *endpoint {
+	t.Helper()
+	sender := newEndpoint(t, group, 1, accept, load)
+	sender.SetAddresses([]core.Member{{ID: 1, PeerAddress: "one"}, {ID: 2, PeerAddress: "two"}})
+	return sender
+}
+
+func loadNothing(*core.Message) bool { return true }
+
+var (
+	heartbeat  = core.Message{Kind: core.KindHeartbeat, To: 2, Term: 1}
+	appendCall = core.Message{Kind: core.KindAppend, To: 2, Term: 1}
+)
+
+func TestHeartbeatOvertakesABlockedAppend(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		recipient := newEndpoint(t, "g", 2, nil, nil)
+		sender := newSender(t, "g", recipient.Serve, func(message *core.Message) bool {
+			if message.IsBulk() {
+				time.Sleep(time.Second)
+			}
+			return true
+		})
+		sender.Send([]core.Message{appendCall, heartbeat})
+		for _, expected := range []core.Kind{core.KindHeartbeat, core.KindAppend} {
+			if actual := <-recipient.received; actual.Kind != expected || actual.From != 1 {
+				t.Fatalf("received %+v, expected kind %d from member 1", actual, expected)
+			}
+		}
+		time.Sleep(time.Minute)
+		if count := len(sender.losses) + len(sender.disconnects); count != 0 {
+			t.Errorf("idle connections caused %d failure reports", count)
+		}
+		if address := recipient.getAddress(1); address != "one" {
+			t.Errorf("learned address = %q, expected that of the hello", address)
+		}
+	})
+}
+
+func TestSilentPeerIsReportedAfterTheTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sender := newSender(t, "g", func(net.Conn) {}, loadNothing)
+		start := time.Now()
+		sender.Send([]core.Message{appendCall, heartbeat})
+		if lossID, disconnectID := <-sender.losses, <-sender.disconnects; lossID != 2 || disconnectID != 2 || time.Since(start) != silenceTimeout {
+			t.Fatalf("reported members %d and %d after %v", lossID, disconnectID, time.Since(start))
+		}
+	})
+}
+
+func TestPeerOfAnotherGroupIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		recipient := newEndpoint(t, "g", 2, nil, nil)
+		sender := newSender(t, "other", recipient.Serve, loadNothing)
+		sender.Send([]core.Message{heartbeat})
+		<-sender.disconnects
+		if len(recipient.received) != 0 {
+			t.Fatal("a message of another group was received")
+		}
+	})
+}
