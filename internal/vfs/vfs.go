@@ -96,12 +96,17 @@ const TemporarySuffix = ".tmp"
 // WriteFileAtomic durably replaces the file at path with the concatenation of parts. After a power
 // loss the file has either its previous or its new content. Calls for one path must not overlap.
 func WriteFileAtomic(fs FS, path string, parts ...[]byte) error {
+	return ReplaceFile(fs, path, Buffered, func(file File) error { return writeAndSync(file, parts) })
+}
+
+// ReplaceFile is [WriteFileAtomic] for a caller that writes and syncs the new content itself.
+func ReplaceFile(fs FS, path string, mode Mode, writeContent func(File) error) error {
 	temporaryPath := path + TemporarySuffix
-	file, err := fs.Create(temporaryPath, Buffered)
+	file, err := fs.Create(temporaryPath, mode)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(writeAndSync(file, parts), file.Close()); err != nil {
+	if err := errors.Join(writeContent(file), file.Close()); err != nil {
 		return errors.Join(err, fs.Remove(temporaryPath))
 	}
 	if err := fs.Rename(temporaryPath, path); err != nil {

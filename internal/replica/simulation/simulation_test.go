@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -123,7 +124,7 @@ type lazyFS struct{ vfs.FS }
 
 func (f lazyFS) Create(path string, mode vfs.Mode) (vfs.File, error) {
 	file, err := f.FS.Create(path, mode)
-	if mode == vfs.Direct && err == nil {
+	if err == nil && !strings.HasSuffix(path, vfs.TemporarySuffix) {
 		file = lazyFile{file}
 	}
 	return file, err

@@ -79,9 +79,14 @@ func readRecordAt(fileSystem vfs.FS, path string, offset int64, expectedKind rec
 	return result, err
 }
 
+// writeSnapshot uses direct I/O: flushing a large snapshot from the page cache at once would stall the
+// log's fsyncs.
 func (o *Options) writeSnapshot(snapshot *core.Snapshot) error {
-	start := encodeRecordStart(nil, &header{kind: kindSnapshot, identity: o.Identity, snapshot: *snapshot}, snapshot.Data)
-	return vfs.WriteFileAtomic(o.FS, o.formatPath(snapshotPrefix, snapshot.Index), start, snapshot.Data)
+	return vfs.ReplaceFile(o.FS, o.formatPath(snapshotPrefix, snapshot.Index), vfs.Direct, func(file vfs.File) error {
+		writer := blockWriter{file: file, buffer: newWriteBuffer(int64(len(snapshot.Data)))}
+		writer.writeRecord(&header{kind: kindSnapshot, identity: o.Identity, snapshot: *snapshot}, snapshot.Data)
+		return writer.sync()
+	})
 }
 
 func (o *Options) readSnapshot(index uint64) (core.Snapshot, error) {

@@ -38,7 +38,7 @@ type Log struct {
 	options Options
 	lock    io.Closer
 	witness *witness
-	writer  segmentWriter
+	writer  blockWriter
 	last    trailer
 	err     error // of the failed Append after which the disk's content is unknown
 
@@ -87,7 +87,7 @@ func Open(options Options) (*Log, core.DiskState, error) {
 		return nil, core.DiskState{}, err
 	}
 	l := &Log{options: options, lock: lock, witness: newWitness(options.Witness, options.Identity)}
-	l.writer.buffer = vfs.NewAlignedBuffer(int(min(alignToBlock(options.SegmentBytes), maxWriteSize)))[:0]
+	l.writer.buffer = newWriteBuffer(options.SegmentBytes)
 	state, err := l.recover()
 	if err != nil {
 		return nil, core.DiskState{}, errors.Join(err, l.Close())
