@@ -20,6 +20,7 @@ const (
 // climate compares the weather of the forecast day with that of its window. Without a forecast for
 // that day it is all zero.
 type climate struct {
+	isKnown          float32 // 1 or 0
 	heating, cooling demand
 	// meanIrradiance is that of the forecast day, in kW/m².
 	meanIrradiance float32
@@ -50,6 +51,7 @@ func (c *climate) compute(w *window, meanLoad *kernel.Row, series *weather.Serie
 		*c = climate{}
 		return
 	}
+	c.isKnown = 1
 	var heating, cooling dayWeights
 	for age, pastDate := range w.dates {
 		day := series.Lookup(pastDate)

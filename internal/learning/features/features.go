@@ -140,7 +140,7 @@ func (b *Builder) fillContext(context []float32, weekday time.Weekday) {
 		weekend = 1
 	}
 	values := append(context[:0],
-		0.5,
+		0.5*c.isKnown,
 		0.5*weekend,
 		0.25*float32(sine),
 		0.25*float32(cosine),

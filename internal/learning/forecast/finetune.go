@@ -14,8 +14,8 @@ import (
 const (
 	// Fine-tuning makes fineTuningPassCount passes over the home's days, one day per step, at a rate
 	// that falls linearly from fineTuningRate to 0.
-	fineTuningPassCount = 4
-	fineTuningRate      = 0.05
+	fineTuningPassCount = 12
+	fineTuningRate      = 0.04
 	// minFineTuningDayCount is the number of usable days below which fine-tuning is not tried.
 	minFineTuningDayCount = 14
 )

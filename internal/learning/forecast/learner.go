@@ -25,7 +25,9 @@ const (
 	sampleDayCount = 32
 	batchDayCount  = 4
 	// shortHistoryDayCount of those see a truncated window, so that the models also serve new meters.
-	shortHistoryDayCount = 2
+	shortHistoryDayCount = 4
+	// noWeatherDayCount others see no weather, so that the models also work when its feed fails.
+	noWeatherDayCount = 2
 	// gradientClipNorm is the gradient norm that fills an update. Most gradients are larger.
 	gradientClipNorm = 0.02
 )
@@ -111,11 +113,13 @@ func (l *Learner) drawExamples(t *trainer, input update.Input) (validHourCount f
 	dayCount := l.home.DayCount()
 	candidateCount := min(max(dayCount-1, 1), trainingDayCount) // the first day has no history
 	for index := range t.examples {
-		historyDayCount := features.WindowDayCount
+		historyDayCount, series := features.WindowDayCount, input.Weather
 		if index < shortHistoryDayCount {
 			historyDayCount = 1 + random.IntN(1+random.IntN(features.WindowDayCount))
+		} else if index < shortHistoryDayCount+noWeatherDayCount {
+			series = nil
 		}
-		t.builder.Build(t.examples[index], l.home, input.Weather, dayCount-1-random.IntN(candidateCount), historyDayCount)
+		t.builder.Build(t.examples[index], l.home, series, dayCount-1-random.IntN(candidateCount), historyDayCount)
 		validHourCount += countValidHours(t.examples[index])
 	}
 	return validHourCount

@@ -14,10 +14,10 @@ import (
 // target): weight * (clamp(residual/width, -limit, limit) + offset). With limit 1 that is a smoothed
 // pinball loss for the quantile (1-offset)/2; with a large limit it is the squared loss.
 var outputLosses = [recipe.OutputCount]struct{ weight, width, limit, offset float32 }{
-	models.OutputLow:      {weight: 0.5, width: 0.02, limit: 1, offset: 0.8},
-	models.OutputMedian:   {weight: 1, width: 0.1, limit: 1},
-	models.OutputHigh:     {weight: 0.5, width: 0.1, limit: 1, offset: -0.8},
-	models.OutputExpected: {weight: 0.3, width: 1, limit: 10},
+	models.OutputLow:      {weight: 0.35, width: 0.02, limit: 1, offset: 0.8},
+	models.OutputMedian:   {weight: 1, width: 0.05, limit: 1},
+	models.OutputHigh:     {weight: 0.35, width: 0.1, limit: 1, offset: -0.8},
+	models.OutputExpected: {weight: 0.2, width: 1, limit: 10},
 }
 
 // network runs models on examples. The zero value is ready; it must not be used concurrently.

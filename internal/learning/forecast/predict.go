@@ -19,7 +19,7 @@ const (
 	// validationDayCount is the number of days before a forecast on which the models are compared.
 	validationDayCount = 28
 	// An excess error as large as that of mixtureHourCount hours lowers a model's weight by a factor of e.
-	mixtureHourCount = 7
+	mixtureHourCount = 5
 	// The estimate of a home's bias assumes biasPriorHourCount more hours without any.
 	biasPriorHourCount = 168
 )

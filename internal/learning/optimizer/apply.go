@@ -10,10 +10,12 @@ import (
 
 const (
 	firstMomentDecay  = 0.8
-	secondMomentDecay = 0.95
+	secondMomentDecay = 0.99
 	stabilizer        = 1e-5
+	// weightDecay times the rate is the fraction by which each step shrinks the weights.
+	weightDecay = 0.1
 	// maxStepCount stops the step counter where the bias corrections have long reached 1.
-	maxStepCount = 1000
+	maxStepCount = 2000
 	// warmupRoundCount is the length of the linear warm-up of a long phase.
 	warmupRoundCount = 5
 	// maxWeight bounds weights and moments, whatever the totals.
@@ -135,7 +137,7 @@ func (s *State) computeRate(round uint32) float32 {
 	return rate * float32(min(index+1, warmup)) / float32(warmup) * float32(length-index) / float32(length)
 }
 
-// step takes one Adam step.
+// step takes one Adam step with decoupled weight decay.
 func (s *slot) step(gradient []float32, rate float32) {
 	s.stepCount = min(s.stepCount+1, maxStepCount)
 	firstBias, secondBias := float32(1), float32(1)
@@ -147,7 +149,8 @@ func (s *slot) step(gradient []float32, rate float32) {
 		second := float32(secondMomentDecay*s.secondMoment[index]) + float32((1-secondMomentDecay)*value*value)
 		s.firstMoment[index], s.secondMoment[index] = first, second
 		deviation := float32(math.Sqrt(float64(second/(1-secondBias)))) + stabilizer
-		s.weights[index] = clampWeight(s.weights[index] - rate*first/(1-firstBias)/deviation)
+		direction := first/(1-firstBias)/deviation + float32(weightDecay*s.weights[index])
+		s.weights[index] = clampWeight(s.weights[index] - float32(rate*direction))
 	}
 }
 

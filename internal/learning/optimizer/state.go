@@ -22,9 +22,9 @@ const formatVersion = 1
 
 // The deviations of the initial weights.
 const (
-	initialContextDeviation = 0.1
-	initialFeatureDeviation = 0.25
-	initialOutputWeight     = 0.1
+	initialContextDeviation = 0.03
+	initialFeatureDeviation = 0.12
+	initialOutputWeight     = 0.2
 )
 
 // State is the full-precision weights and the optimizer's memory. It is not safe for concurrent use.

@@ -65,8 +65,8 @@ func New(slotCount, roundCount, parameterCount int) (Recipe, error) {
 		HiddenCount:      defaultHiddenCount,
 		ContextCount:     MaxContextCount,
 		SharedRate:       0.04,
-		GroupRate:        0.03,
-		LocalRate:        0.15,
+		GroupRate:        0.02,
+		LocalRate:        0.1,
 	}
 	if slotCount == 1 {
 		r.SharedRoundCount = roundCount
