@@ -16,6 +16,10 @@ import (
 var commandConstructors = []func() *cobra.Command{
 	newClusterCommand,
 	newServerCommand,
+	newStatusCommand,
+	newOperatorCommand,
+	newExportCommand,
+	newReceiptCommand,
 	newMeterCommand,
 	newAuthorityCommand,
 	newEvaluateCommand,
@@ -23,18 +27,25 @@ var commandConstructors = []func() *cobra.Command{
 	newReadingsCommand,
 }
 
-// Run executes the command line and returns the process's exit code. SIGINT and SIGTERM cancel the
-// command's context.
-func Run(arguments []string) int {
+// NewRootCommand returns the blindcohort command with all its subcommands.
+func NewRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "blindcohort",
 		Short:         "Train one load forecaster per hidden group of smart meters",
+		Version:       describeVersion(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
 	for _, newCommand := range commandConstructors {
 		root.AddCommand(newCommand())
 	}
+	return root
+}
+
+// Run executes the command line and returns the process's exit code. SIGINT and SIGTERM cancel the
+// command's context.
+func Run(arguments []string) int {
+	root := NewRootCommand()
 	root.SetArgs(arguments)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()

@@ -82,13 +82,16 @@ func parseConfig(data []byte) (*Config, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
-	self := config.Members[config.findSelf()]
+	self := config.GetSelf()
 	config.PublicListenAddress = cmp.Or(config.PublicListenAddress, self.PublicAddress)
 	config.PeerListenAddress = cmp.Or(config.PeerListenAddress, self.PeerAddress)
 	config.MaxConnectionCount = cmp.Or(config.MaxConnectionCount, defaultMaxConnectionCount)
 	config.UploadBufferMiB = cmp.Or(config.UploadBufferMiB, defaultUploadBufferMiB)
 	return config, nil
 }
+
+// GetSelf returns this replica's entry in Members. The configuration must be valid.
+func (c *Config) GetSelf() Member { return c.Members[c.findSelf()] }
 
 func (c *Config) findSelf() int {
 	return slices.IndexFunc(c.Members, func(member Member) bool { return member.ID == c.ID })

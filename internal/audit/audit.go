@@ -1,0 +1,126 @@
+// Package audit checks a receipt against a running cluster. It uses only the public API, and trusts
+// only the authority's root: the servers supply evidence that they could withhold but not forge.
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"blindcohort/internal/client"
+	"blindcohort/internal/crypto/merkle"
+	"blindcohort/internal/identity"
+	"blindcohort/internal/policy"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/wire"
+)
+
+const (
+	// requestTimeout bounds one request with its retries on the other replicas of the group.
+	requestTimeout  = 10 * time.Second
+	maxResponseSize = 4 << 20
+)
+
+// Finding holds what [VerifyReceipt] has proved.
+type Finding struct {
+	// IsSignatureValid is set if the receipt key of a task that the authority signed issued the receipt.
+	IsSignatureValid bool
+	// The counts describe the endorsed manifest that includes the receipt. They are zero without one.
+	EndorsementCount, ContributorCount int
+}
+
+type auditor struct {
+	client    *client.Client
+	authority identity.PublicKey
+}
+
+// VerifyReceipt checks the receipt's signature, and then its inclusion in the contributor set that
+// the round's key holders endorsed. With an error, the finding holds what was proved before it.
+func VerifyReceipt(ctx context.Context, trust *identity.Trust, publicAddresses []string, receipt *protocol.Receipt) (Finding, error) {
+	a := &auditor{client.New(client.Options{TLS: trust.ClientTLS()}), trust.Key()}
+	if err := a.verifySignature(ctx, publicAddresses, receipt); err != nil {
+		return Finding{}, err
+	}
+	evidence, err := a.verifyInclusion(ctx, publicAddresses, receipt)
+	if err != nil {
+		return Finding{IsSignatureValid: true}, fmt.Errorf("inclusion is not proved: %w", err)
+	}
+	return Finding{true, len(evidence.Endorsements), evidence.Manifest.CountContributors()}, nil
+}
+
+func (a *auditor) fetch(ctx context.Context, addresses []string, request client.Request, message wire.Message) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	session := a.client.NewSession(addresses)
+	defer session.Close()
+	request.MaxResponseSize = maxResponseSize
+	return session.Fetch(ctx, request, message)
+}
+
+// verifySignature uses the current task, because all tasks of an authority have the same receipt key.
+func (a *auditor) verifySignature(ctx context.Context, addresses []string, receipt *protocol.Receipt) error {
+	var task policy.Task
+	if err := a.fetch(ctx, addresses, client.Request{Route: protocol.RouteTask, Arguments: []any{protocol.RoundID(0)}}, &task); err != nil {
+		return fmt.Errorf("fetch the task: %w", err)
+	}
+	if err := task.Verify(a.authority); err != nil {
+		return err
+	}
+	if !task.Policy.ReceiptKey.Verify(receipt.Digest(), receipt.Signature) {
+		return errors.New("the receipt's signature is invalid: it is forged, damaged or from another deployment")
+	}
+	return nil
+}
+
+func (a *auditor) verifyInclusion(ctx context.Context, addresses []string, receipt *protocol.Receipt) (*protocol.Evidence, error) {
+	var announcement protocol.Announcement
+	request := client.Request{Route: protocol.RouteAnnouncement, Arguments: []any{receipt.Round + 1, protocol.PhaseIdle}, Wait: time.Second}
+	switch err := a.fetch(ctx, addresses, request, &announcement); {
+	case err != nil:
+		return nil, fmt.Errorf("fetch the announcement: %w", err)
+	case announcement.Round <= receipt.Round:
+		return nil, fmt.Errorf("round %v has not ended; repeat the check afterwards", receipt.Round)
+	case !announcement.Directory.IsComplete():
+		return nil, errors.New("the announcement does not list every group's addresses")
+	}
+
+	evidence := new(protocol.Evidence)
+	request = client.Request{Route: protocol.RouteEvidence, Arguments: []any{receipt.Round}}
+	if err := a.fetch(ctx, announcement.Directory.Coordinator, request, evidence); err != nil {
+		return nil, err
+	}
+	if err := evidence.Task.Verify(a.authority); err != nil {
+		return nil, err
+	}
+	round, err := protocol.NewRound(receipt.Round, &evidence.Task, a.authority)
+	if err != nil {
+		return nil, err
+	}
+
+	var failures []error
+	request = client.Request{Route: protocol.RouteInclusion, Body: [][]byte{wire.Marshal(receipt)}}
+	for _, shardIndex := range listCandidateShards(receipt.MeterID, len(announcement.Directory.Shards), len(evidence.Manifest.Summaries)) {
+		var proof merkle.Proof
+		err := a.fetch(ctx, announcement.Directory.Shards[shardIndex], request, &proof)
+		if err == nil {
+			return evidence, round.VerifyInclusion(receipt, evidence, &proof)
+		}
+		failures = append(failures, fmt.Errorf("shard %d: %w", shardIndex, err))
+	}
+	return nil, errors.Join(failures...)
+}
+
+// listCandidateShards returns the shards that may have served the meter in a past round, the most
+// recent assignment first. Shards are only added, and a round's shard count divides its range count.
+// The result is never empty.
+func listCandidateShards(meterID identity.MeterID, currentShardCount, rangeCount int) []int {
+	var candidates []int
+	for shardCount := currentShardCount; shardCount > 0; shardCount-- {
+		if index := protocol.AssignPartition(meterID, shardCount); rangeCount%shardCount == 0 && !slices.Contains(candidates, index) {
+			candidates = append(candidates, index)
+		}
+	}
+	return candidates
+}

@@ -1,0 +1,52 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"blindcohort/internal/control"
+	"blindcohort/internal/operator"
+)
+
+func newExportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "export",
+		Short: "Write the published models as ONNX files",
+		Long: `Write the published model of each slot as slot-N.onnx, from a running cluster or from a file that
+"operator backup" wrote. docs/export.md describes the inputs and outputs.`,
+		Example: `  blindcohort export --cluster cluster --output models
+  blindcohort export --backup models.backup --output models`,
+		Args: cobra.NoArgs,
+	}
+	connection := addConnectionFlags(command.Flags(), 30*time.Second)
+	backupPath := command.Flags().String("backup", "", "read the models from this backup `file` instead of a cluster")
+	outputDirectory := command.Flags().StringP("output", "o", "models", "the `directory` to write; earlier exports in it are replaced")
+	command.MarkFlagsMutuallyExclusive("backup", "cluster")
+	command.MarkFlagsMutuallyExclusive("backup", "coordinator")
+	command.MarkFlagsOneRequired("backup", "cluster", "coordinator")
+
+	exportBackup := func(backup *control.Backup, err error) error {
+		if err != nil {
+			return err
+		}
+		paths, err := operator.ExportModels(backup, *outputDirectory)
+		if err == nil && backup.Optimizer.IsShared() {
+			fmt.Fprintln(command.ErrOrStderr(), "Training is still in its shared phase: the slots have no models of their own yet.")
+		}
+		return printIfDone(command, err, "Wrote the models of version %v:\n  %s", backup.Version, strings.Join(paths, "\n  "))
+	}
+	exportCluster := connection.withSession(func(ctx context.Context, session *operator.Session, _ *cobra.Command, _ []string) error {
+		return exportBackup(session.GetBackup(ctx))
+	})
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if *backupPath != "" {
+			return exportBackup(operator.LoadBackup(*backupPath))
+		}
+		return exportCluster(command, arguments)
+	}
+	return command
+}

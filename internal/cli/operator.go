@@ -1,0 +1,142 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"blindcohort/internal/control"
+	"blindcohort/internal/operator"
+)
+
+func newOperatorCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "operator",
+		Short: "Steer and repair a running cluster",
+		Long: `Steer and repair a running cluster. Every request goes to a server's peer listener, which accepts it
+only with an operator's certificate from "authority operator".`,
+		Example: `  blindcohort operator add-shard --cluster cluster
+  blindcohort operator task authority/task.bin --cluster cluster
+  blindcohort operator pause --coordinator a.example:7401 --trust trust.pem --certificate operator.pem`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	connection := addConnectionFlags(command.PersistentFlags(), 30*time.Second)
+	command.AddCommand(
+		newPauseCommand(connection),
+		newResumeCommand(connection),
+		newAbandonCommand(connection),
+		newScheduleCommand(connection),
+		newTaskChangeCommand(connection),
+		newWeatherCommand(connection),
+		newBackupCommand(connection),
+		newAddShardCommand(connection),
+		newReplaceReplicaCommand(connection),
+		newWaitCommand(connection),
+	)
+	return command
+}
+
+func newPauseCommand(connection *operatorConnection) *cobra.Command {
+	return &cobra.Command{
+		Use:   "pause",
+		Short: "Let the open round finish, and open no further one",
+		Args:  cobra.NoArgs,
+		RunE: connection.withSession(func(ctx context.Context, session *operator.Session, command *cobra.Command, _ []string) error {
+			err := session.CallCoordinator(ctx, func(coordinator control.Group) error { return coordinator.AllowRounds(ctx, 0) })
+			return printIfDone(command, err, "Training is paused. An open round still finishes.")
+		}),
+	}
+}
+
+func newResumeCommand(connection *operatorConnection) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "resume",
+		Short: "Open rounds again, after a pause or a halt",
+		Args:  cobra.NoArgs,
+	}
+	roundCount := command.Flags().Int("rounds", 0, "pause again after this many further rounds (default: never)")
+	command.RunE = connection.withSession(func(ctx context.Context, session *operator.Session, command *cobra.Command, _ []string) error {
+		allowance, message := control.Unlimited, "Training is resumed."
+		if command.Flags().Changed("rounds") {
+			if *roundCount < 1 || *roundCount >= control.Unlimited {
+				return fmt.Errorf("--rounds is %d, expected 1 to %d", *roundCount, control.Unlimited-1)
+			}
+			allowance, message = *roundCount, fmt.Sprintf("Training is resumed, and pauses again after %d more rounds.", *roundCount)
+		}
+		err := session.CallCoordinator(ctx, func(coordinator control.Group) error { return coordinator.AllowRounds(ctx, allowance) })
+		return printIfDone(command, err, "%s", message)
+	})
+	return command
+}
+
+func newAbandonCommand(connection *operatorConnection) *cobra.Command {
+	return &cobra.Command{
+		Use:   "abandon",
+		Short: "End the open round without a result",
+		Long: `End the open round without a result. The models stay as they are, and meters that have uploaded
+do not get their privacy budget back. Unless training is paused, the next round follows.`,
+		Args: cobra.NoArgs,
+		RunE: connection.withSession(func(ctx context.Context, session *operator.Session, command *cobra.Command, _ []string) error {
+			round, err := session.AbandonRound(ctx)
+			return printIfDone(command, err, "Round %v is abandoned.", round)
+		}),
+	}
+}
+
+func newScheduleCommand(connection *operatorConnection) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "schedule",
+		Short: "Print or change the timing of rounds",
+		Long:  "Print the timing of rounds, after changing the values that flags give. None of them affects privacy.",
+		Args:  cobra.NoArgs,
+	}
+	var schedule control.Schedule
+	fields := []struct {
+		flagName, usage string
+		value           *time.Duration
+	}{
+		{"round-interval", "from the end of a round to the start of the next", &schedule.RoundInterval},
+		{"check-in-minimum", "check-in stays open at least this long", &schedule.CheckInMinimum},
+		{"check-in-window", "check-in stays open at most this long", &schedule.CheckInWindow},
+		{"upload-window", "uploads are accepted for at most this long", &schedule.UploadWindow},
+		{"stall-timeout", "a phase that has enough meters closes after this long with almost no arrivals", &schedule.StallTimeout},
+		{"round-timeout", "an unfinished round is then abandoned", &schedule.RoundTimeout},
+	}
+	requested := make([]time.Duration, len(fields))
+	for index, field := range fields {
+		command.Flags().DurationVar(&requested[index], field.flagName, 0, field.usage)
+	}
+	command.RunE = connection.withSession(func(ctx context.Context, session *operator.Session, command *cobra.Command, _ []string) error {
+		report, err := session.GetReport(ctx)
+		if err != nil {
+			return err
+		}
+		schedule = report.Schedule
+		for index, field := range fields {
+			if command.Flags().Changed(field.flagName) {
+				*field.value = requested[index]
+			}
+		}
+		if schedule != report.Schedule {
+			if err := session.CallCoordinator(ctx, func(coordinator control.Group) error { return coordinator.SetSchedule(ctx, schedule) }); err != nil {
+				return err
+			}
+		}
+		for _, field := range fields {
+			fmt.Fprintf(command.OutOrStdout(), "%-17s %v\n", field.flagName, *field.value)
+		}
+		return nil
+	})
+	return command
+}
+
+// printIfDone prints one line if err is nil, and returns err.
+func printIfDone(command *cobra.Command, err error, format string, arguments ...any) error {
+	if err == nil {
+		fmt.Fprintf(command.OutOrStdout(), format+"\n", arguments...)
+	}
+	return err
+}

@@ -1,0 +1,94 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"blindcohort/internal/localcluster"
+	"blindcohort/internal/operator"
+)
+
+// operatorConnection holds the flags with which `status`, `operator` and `export` reach a cluster.
+type operatorConnection struct {
+	clusterDirectory string
+	settings         operator.Settings
+	timeout          time.Duration
+	defaultTimeout   time.Duration // applies without --timeout
+}
+
+func addConnectionFlags(flags *pflag.FlagSet, defaultTimeout time.Duration) *operatorConnection {
+	c := &operatorConnection{defaultTimeout: defaultTimeout}
+	flags.StringVar(&c.clusterDirectory, "cluster", "", "a cluster's `directory`, which gives defaults for --certificate, --coordinator and --trust")
+	flags.StringSliceVar(&c.settings.CoordinatorAddresses, "coordinator", nil, "peer `addresses` of the coordinator's replicas")
+	flags.StringVar(&c.settings.TrustPath, "trust", "", "the authority's root certificate `file`")
+	flags.StringVar(&c.settings.CertificatePath, "certificate", "", "the operator's certificate and key `file`")
+	flags.DurationVar(&c.timeout, "timeout", 0, fmt.Sprintf("how long to retry (default %v)", defaultTimeout))
+	return c
+}
+
+// resolveSettings fills in what the flags omit from the cluster's directory.
+func (c *operatorConnection) resolveSettings() error {
+	settings := &c.settings
+	if c.clusterDirectory != "" {
+		layout, err := localcluster.LoadLayout(c.clusterDirectory)
+		if err != nil {
+			return fmt.Errorf("--cluster %s is not a cluster's directory: %w", c.clusterDirectory, err)
+		}
+		settings.TrustPath = cmp.Or(settings.TrustPath, filepath.Join(c.clusterDirectory, localcluster.TrustFileName))
+		settings.CertificatePath = cmp.Or(settings.CertificatePath, filepath.Join(c.clusterDirectory, localcluster.OperatorFileName))
+		if len(settings.CoordinatorAddresses) == 0 {
+			settings.CoordinatorAddresses = listAdvertisedPeerAddresses(layout.Groups[0])
+		}
+		for _, group := range layout.Groups[1:] {
+			settings.ShardAddresses = append(settings.ShardAddresses, listAdvertisedPeerAddresses(group))
+		}
+	}
+	if len(settings.CoordinatorAddresses) == 0 || settings.TrustPath == "" || settings.CertificatePath == "" {
+		return errors.New("give --cluster, or --coordinator, --trust and --certificate")
+	}
+	if c.timeout < 0 {
+		return fmt.Errorf("--timeout is %v, expected a positive duration", c.timeout)
+	}
+	return nil
+}
+
+// listAdvertisedPeerAddresses returns the addresses under which other machines reach a group. They
+// differ from the listen addresses of servers that listen on a wildcard.
+func listAdvertisedPeerAddresses(group []*localcluster.Server) []string {
+	var addresses []string
+	for _, server := range group {
+		if address := server.GetSelf().PeerAddress; !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
+}
+
+// operatorAction is the work of a command that talks to a cluster. ctx ends at the command's timeout.
+type operatorAction func(ctx context.Context, session *operator.Session, command *cobra.Command, arguments []string) error
+
+// withSession returns a command function that connects and runs action.
+func (c *operatorConnection) withSession(action operatorAction) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, arguments []string) error {
+		if err := c.resolveSettings(); err != nil {
+			return err
+		}
+		session, err := operator.Connect(c.settings)
+		if err != nil {
+			return err
+		}
+		defer session.Close()
+		timeout := cmp.Or(c.timeout, c.defaultTimeout)
+		ctx, cancel := context.WithTimeoutCause(command.Context(), timeout, fmt.Errorf("timed out after %v", timeout))
+		defer cancel()
+		return action(ctx, session, command, arguments)
+	}
+}

@@ -1,0 +1,89 @@
+package cli
+
+import (
+	"context"
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"blindcohort/internal/control"
+	"blindcohort/internal/learning/weather"
+	"blindcohort/internal/operator"
+	"blindcohort/internal/policy"
+)
+
+func newTaskChangeCommand(connection *operatorConnection) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "task FILE",
+		Short: "Publish a signed task or revocation list, or restore a backup",
+		Long: `Publish the task file that "authority task" or "authority revoke" wrote. It takes effect as soon as
+no round is open. A new task continues from the published models. Replacing them needs a new task,
+so that the versions that meters see keep rising.`,
+		Example: `  blindcohort operator task authority/task.bin --cluster cluster
+  blindcohort operator task authority/task.bin --restore models.backup --cluster cluster`,
+		Args: cobra.ExactArgs(1),
+	}
+	backupPath := command.Flags().String("restore", "", "continue from the models in this backup `file`")
+	discardModels := command.Flags().Bool("discard-models", false, "start from untrained models")
+	command.MarkFlagsMutuallyExclusive("restore", "discard-models")
+	command.RunE = connection.withSession(func(ctx context.Context, session *operator.Session, command *cobra.Command, arguments []string) error {
+		task, err := policy.LoadTask(arguments[0], session.Trust.Key())
+		if err != nil {
+			return err
+		}
+		change := &control.TaskChange{Task: *task, DiscardModels: *discardModels}
+		if *backupPath != "" {
+			if change.Backup, err = operator.LoadBackup(*backupPath); err != nil {
+				return err
+			}
+		}
+		report, err := session.GetReport(ctx)
+		if err != nil {
+			return err
+		}
+		// The coordinator takes its current task for a repeated request, and would ignore the flags.
+		if report.Policy != nil && report.Policy.Sequence == task.Policy.Sequence && (change.Backup != nil || change.DiscardModels) {
+			return errors.New("the cluster already runs this task; to replace its models, sign a new one with `blindcohort authority task`")
+		}
+		err = session.CallCoordinator(ctx, func(coordinator control.Group) error { return coordinator.ChangeTask(ctx, change) })
+		return printIfDone(command, err, "%s\nThe task takes effect as soon as no round is open.", describeSignedTask(task))
+	})
+	return command
+}
+
+func newWeatherCommand(connection *operatorConnection) *cobra.Command {
+	return &cobra.Command{
+		Use:   "weather FILE",
+		Short: "Publish weather data with the models",
+		Long: `Publish weather data with the models, as soon as no round is open. FILE is a CSV file with the
+columns timestamp, temperature_c and optionally irradiance: past days and tomorrow's forecast. It
+replaces the previous data, and its last 400 days are kept.`,
+		Args: cobra.ExactArgs(1),
+		RunE: connection.withSession(func(ctx context.Context, session *operator.Session, command *cobra.Command, arguments []string) error {
+			series, err := weather.Load(arguments[0])
+			if err != nil {
+				return err
+			}
+			encoded := series.Encode()
+			err = session.CallCoordinator(ctx, func(coordinator control.Group) error { return coordinator.SetWeather(ctx, encoded) })
+			return printIfDone(command, err, "The weather (%d bytes) is published as soon as no round is open.", len(encoded))
+		}),
+	}
+}
+
+func newBackupCommand(connection *operatorConnection) *cobra.Command {
+	return &cobra.Command{
+		Use:   "backup FILE",
+		Short: "Save the models and the optimizer's state",
+		Long: `Save the models and the optimizer's state: everything that training has paid privacy budget for.
+FILE may be an older backup. Restore it with "operator task --restore".`,
+		Args: cobra.ExactArgs(1),
+		RunE: connection.withSession(func(ctx context.Context, session *operator.Session, command *cobra.Command, arguments []string) error {
+			backup, err := session.GetBackup(ctx)
+			if err != nil {
+				return err
+			}
+			return printIfDone(command, operator.SaveBackup(arguments[0], backup), "Wrote %s: the models of version %v.", arguments[0], backup.Version)
+		}),
+	}
+}

@@ -1,0 +1,159 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"blindcohort/internal/control"
+	"blindcohort/internal/operator"
+	"blindcohort/internal/overview"
+	"blindcohort/internal/protocol"
+)
+
+// probeTimeout bounds the questions to the individual replicas when there is no leader.
+const probeTimeout = 2 * time.Second
+
+// statusOutage is the output of `status --json` when the coordinator has no leader.
+type statusOutage struct {
+	State    string                 `json:"state"`
+	Remedy   string                 `json:"remedy"`
+	Replicas []control.MemberStatus `json:"replicas"`
+}
+
+func newStatusCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show the round, the replicas, and why a round is waiting",
+		Long: `Show the round and its progress, what it is waiting for, the replicas, the recent rounds and the
+privacy spent. If the coordinator has no leader, show what each replica says and exit non-zero.`,
+		Example: `  blindcohort status --cluster cluster
+  blindcohort status --coordinator a.example:7401 --trust trust.pem --certificate operator.pem --json`,
+		Args: cobra.NoArgs,
+	}
+	connection := addConnectionFlags(command.Flags(), 5*time.Second)
+	printJSON := command.Flags().Bool("json", false, "print JSON")
+	historyCount := command.Flags().Uint8("history", 5, "the `number` of finished rounds to show")
+	command.RunE = connection.withSession(func(ctx context.Context, session *operator.Session, command *cobra.Command, _ []string) error {
+		output := command.OutOrStdout()
+		encoder := json.NewEncoder(output)
+		encoder.SetIndent("", "  ")
+		report, err := session.GetReport(ctx)
+		if protocol.IsFinal(err) || errors.Is(err, context.Canceled) {
+			return err
+		} else if err == nil {
+			report.History = report.History[max(len(report.History)-int(*historyCount), 0):]
+			if *printJSON {
+				return encoder.Encode(report)
+			}
+			printStatus(output, report)
+			return nil
+		}
+
+		ctx, cancel := context.WithTimeout(command.Context(), probeTimeout)
+		defer cancel()
+		outage := statusOutage{"no_leader", overview.NoLeaderRemedy, session.ProbeReplicas(ctx)}
+		if *printJSON {
+			return errors.Join(encoder.Encode(outage), err)
+		}
+		printReplicaTable(output, outage.Replicas)
+		fmt.Fprintf(output, "\n%s\n", outage.Remedy)
+		return errors.New("no replica answers as the coordinator's leader")
+	})
+	return command
+}
+
+func printStatus(output io.Writer, report *overview.Report) {
+	printRow := func(label, format string, arguments ...any) {
+		fmt.Fprintf(output, "%-12s %s\n", label, fmt.Sprintf(format, arguments...))
+	}
+	printRow("State", "%s; %s", report.State, report.DescribeAllowance())
+	if report.Policy != nil {
+		printRow("Round", "%v, in phase %s for %v; %d of %d training steps done",
+			report.Round, report.Phase, report.GetPhaseAge(), report.CountCompletedSteps(), report.Policy.Recipe.RoundCount)
+	}
+	if report.WaitingFor != "" {
+		printRow("Waiting for", "%s", report.WaitingFor)
+	}
+	if policy, encryption := report.Policy, report.Encryption; policy != nil {
+		printRow("Privacy", "no home has spent more than epsilon %.2f of %v in this task (delta %v; %d of %d uploads)",
+			report.Privacy.MaxEpsilonSpent, policy.Epsilon, policy.Delta, report.Privacy.MaxUploadCount, policy.MaxParticipations)
+		printRow("Encryption", "Ring-LWE, header degree %d with %d bits, body degree %d with %d bits; %d bytes per ciphertext",
+			encryption.Header.RingDegree, encryption.Header.ModulusBits, encryption.Body.RingDegree, encryption.Body.ModulusBits, encryption.CiphertextBytes)
+	}
+	if overview.HasReached(report.Status, protocol.PhaseCheckIn) {
+		fmt.Fprintln(output)
+		printProgressTable(output, report.Progress)
+	}
+	var members []control.MemberStatus
+	for _, group := range report.Groups {
+		members = append(members, group.Replicas...)
+	}
+	fmt.Fprintln(output)
+	printReplicaTable(output, members)
+	if len(report.History) > 0 {
+		fmt.Fprintln(output)
+		printHistoryTable(output, report.History)
+	}
+}
+
+func newStatusTable(output io.Writer, header string) *tabwriter.Writer {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, header)
+	return table
+}
+
+func printProgressTable(output io.Writer, counters []overview.Counter) {
+	table := newStatusTable(output, "RESPONSES\tRECEIVED\tREQUIRED")
+	defer table.Flush()
+	for _, counter := range counters {
+		required := "-"
+		if counter.RequiredCount > 0 {
+			required = fmt.Sprint(counter.RequiredCount)
+		}
+		fmt.Fprintf(table, "%s\t%d\t%s\n", counter.GetLabel(), counter.Count, required)
+	}
+}
+
+func printReplicaTable(output io.Writer, members []control.MemberStatus) {
+	table := newStatusTable(output, "GROUP\tID\tPEER ADDRESS\tROLE\tDETAILS")
+	defer table.Flush()
+	for _, member := range members {
+		role, details := overview.DescribeRole(&member)
+		if member.IsServing {
+			details = fmt.Sprintf("term %d, applied %d, %d connections, certificate until %s",
+				member.Term, member.AppliedIndex, member.ConnectionCount, member.CertificateExpiry.Format(time.DateOnly))
+		}
+		name := "?\t?"
+		if member.Group != "" {
+			name = fmt.Sprintf("%s\t%d", member.Group, member.ID)
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", name, member.PeerAddress, role, details)
+	}
+}
+
+func printHistoryTable(output io.Writer, history []control.RoundSummary) {
+	table := newStatusTable(output, "ROUND\tOUTCOME\tTIME\tRECEIPTS\tSLOTS: NOISED SIZE (NOISED LOSS)")
+	defer table.Flush()
+	for _, summary := range history {
+		details := summary.Reason
+		if summary.Outcome == control.Published {
+			slots := make([]string, len(summary.Slots))
+			for index, slot := range summary.Slots {
+				if slots[index] = "refused"; slot.Released {
+					slots[index] = fmt.Sprintf("%.0f (%.3f)", slot.Size, slot.Loss)
+				}
+			}
+			details = strings.Join(slots, ", ")
+		}
+		fmt.Fprintf(table, "%v\t%s\t%.1fs\t%d of %d\t%s\n",
+			summary.Round, summary.Outcome, overview.SumDuration(&summary).Seconds(), summary.ReceiptCount, summary.RosterCount, details)
+	}
+}

@@ -1,0 +1,212 @@
+// Package operator is the operator's side of the control API: it connects with an operator's
+// certificate, repeats requests across leader changes, and waits for their effect. Start with [Connect].
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"blindcohort/internal/control"
+	"blindcohort/internal/identity"
+	"blindcohort/internal/localcluster"
+	"blindcohort/internal/overview"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/replica"
+)
+
+// Settings says how to reach a cluster.
+type Settings struct {
+	TrustPath       string
+	CertificatePath string
+	// CoordinatorAddresses holds the peer address of at least one replica of the coordinator.
+	CoordinatorAddresses []string
+	// ShardAddresses holds the peer addresses of each shard, if they are known without the coordinator.
+	ShardAddresses [][]string
+}
+
+// Session is a connection to a cluster. Its methods retry until their context is done, unless a
+// server refuses the request.
+type Session struct {
+	Trust    *identity.Trust
+	settings Settings
+	client   *control.Client
+}
+
+// Connect loads the certificates. It contacts no server yet.
+func Connect(settings Settings) (*Session, error) {
+	trust, err := identity.LoadTrust(settings.TrustPath)
+	if err != nil {
+		return nil, err
+	}
+	node, err := identity.LoadNode(settings.CertificatePath, trust)
+	if err != nil {
+		return nil, err
+	}
+	return &Session{trust, settings, control.NewClient(node.PeerClientTLS(), control.DialTCP)}, nil
+}
+
+// Close closes the session's connections.
+func (s *Session) Close() { s.client.Close() }
+
+// CallCoordinator repeats call until a replica of the coordinator accepts or refuses it.
+func (s *Session) CallCoordinator(ctx context.Context, call func(control.Group) error) error {
+	return localcluster.Retry(ctx, func() error { return call(s.client.NewGroup(s.settings.CoordinatorAddresses...)) })
+}
+
+// GetReport returns the report of the coordinator's leader.
+func (s *Session) GetReport(ctx context.Context) (*overview.Report, error) {
+	return s.waitForReport(ctx, func(*overview.Report) error { return nil })
+}
+
+// waitForReport returns the first report for which check returns nil.
+func (s *Session) waitForReport(ctx context.Context, check func(*overview.Report) error) (report *overview.Report, err error) {
+	err = localcluster.Retry(ctx, func() error {
+		if report, err = overview.Fetch(ctx, s.client, s.settings.CoordinatorAddresses); err != nil {
+			s.discoverCoordinator(ctx)
+			return err
+		}
+		return check(report)
+	})
+	return report, err
+}
+
+// discoverCoordinator adds the members that the known replicas report: the leader may be a replica
+// that the settings omit.
+func (s *Session) discoverCoordinator(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	for _, known := range s.probeAddresses(ctx, s.settings.CoordinatorAddresses) {
+		for _, member := range known.Members {
+			if known.Group == control.CoordinatorGroup && !slices.Contains(s.settings.CoordinatorAddresses, member.PeerAddress) {
+				s.settings.CoordinatorAddresses = append(s.settings.CoordinatorAddresses, member.PeerAddress)
+			}
+		}
+	}
+}
+
+// ProbeReplicas asks every known replica about itself, once. It works without a leader.
+func (s *Session) ProbeReplicas(ctx context.Context) []control.MemberStatus {
+	return s.probeAddresses(ctx, slices.Concat(s.settings.CoordinatorAddresses, slices.Concat(s.settings.ShardAddresses...)))
+}
+
+func (s *Session) probeAddresses(ctx context.Context, addresses []string) []control.MemberStatus {
+	members := make([]control.MemberStatus, len(addresses))
+	var probes sync.WaitGroup
+	for index, address := range addresses {
+		probes.Go(func() {
+			members[index].PeerAddress = address
+			if status, err := s.client.NewGroup(address).GetReplicaStatus(ctx); err != nil {
+				members[index].Error = err.Error()
+			} else {
+				members[index].ReplicaStatus = *status
+			}
+		})
+	}
+	probes.Wait()
+	return members
+}
+
+// GetBackup returns the current models and the optimizer's state.
+func (s *Session) GetBackup(ctx context.Context) (backup *control.Backup, err error) {
+	err = s.CallCoordinator(ctx, func(coordinator control.Group) error {
+		backup, err = coordinator.GetBackup(ctx)
+		return err
+	})
+	return backup, err
+}
+
+// AbandonRound ends the open round without a result, and returns its ID.
+func (s *Session) AbandonRound(ctx context.Context) (protocol.RoundID, error) {
+	report, err := s.GetReport(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return report.Round, s.CallCoordinator(ctx, func(coordinator control.Group) error { return coordinator.AbandonRound(ctx, report.Round) })
+}
+
+// ErrShardExists is wrapped by the error of [Session.AddShard] for a group that has the name of a
+// registered shard and none of its addresses.
+var ErrShardExists = errors.New("the shard is registered with other replicas")
+
+// AddShard registers the running group that has a replica at one of peerAddresses, and returns its
+// name. Repeating it is harmless. Unless mayReplace is set, it refuses to displace another group.
+func (s *Session) AddShard(ctx context.Context, peerAddresses []string, mayReplace bool) (string, error) {
+	var shard *control.ReplicaStatus
+	err := localcluster.Retry(ctx, func() (err error) {
+		if shard, err = s.client.NewGroup(peerAddresses...).GetReplicaStatus(ctx); err == nil && !shard.IsServing {
+			peerAddresses = append(slices.Clone(peerAddresses[1:]), peerAddresses[0]) // only a serving replica knows the members
+			return fmt.Errorf("replica %d of %s is not serving: %s", shard.ID, shard.Group, shard.Reason)
+		}
+		return err
+	})
+	if err != nil {
+		return "", err
+	}
+	if _, isShard := control.ParseShardGroup(shard.Group); !isShard {
+		return "", fmt.Errorf("%s is a replica of the %s, expected one of a shard", peerAddresses[0], shard.Group)
+	}
+	report, err := s.GetReport(ctx)
+	if err != nil {
+		return "", err
+	}
+	isMember := func(registered control.MemberStatus) bool {
+		return slices.ContainsFunc(shard.Members, func(member replica.Member) bool { return member.PeerAddress == registered.PeerAddress })
+	}
+	if group := findGroup(report, shard.Group); group != nil && !mayReplace && !slices.ContainsFunc(group.Replicas, isMember) {
+		return "", fmt.Errorf("%s: %w", shard.Group, ErrShardExists)
+	}
+	return shard.Group, s.CallCoordinator(ctx, func(coordinator control.Group) error { return coordinator.AddShard(ctx, peerAddresses...) })
+}
+
+// ReplaceReplica replaces member oldID of a group, and returns when the replacement has caught up and
+// votes. That can take longer than one request may, so the request is repeated; the group continues
+// the replacement in between.
+func (s *Session) ReplaceReplica(ctx context.Context, groupName string, oldID uint64, replacement replica.Member) error {
+	report, err := s.GetReport(ctx)
+	if err != nil {
+		return err
+	}
+	group := findGroup(report, groupName)
+	if group == nil {
+		return fmt.Errorf("the cluster has no group %q", groupName)
+	}
+	var addresses []string
+	for _, member := range group.Replicas {
+		if member.ID != oldID && member.ID != replacement.ID {
+			addresses = append(addresses, member.PeerAddress)
+		}
+	}
+	return localcluster.Retry(ctx, func() error { return s.client.NewGroup(addresses...).ReplaceMember(ctx, oldID, replacement) })
+}
+
+func findGroup(report *overview.Report, name string) *control.GroupStatus {
+	index := slices.IndexFunc(report.Groups, func(group control.GroupStatus) bool { return group.Name == name })
+	if index < 0 {
+		return nil
+	}
+	return &report.Groups[index]
+}
+
+// WaitUntilHealthy returns once every replica of every group says that it is serving. It asks them
+// directly, because the coordinator's observation of a replica may predate its restart.
+func (s *Session) WaitUntilHealthy(ctx context.Context) error {
+	_, err := s.waitForReport(ctx, func(report *overview.Report) error {
+		var addresses []string
+		for _, group := range report.Groups {
+			for _, member := range group.Replicas {
+				addresses = append(addresses, member.PeerAddress)
+			}
+		}
+		for _, member := range s.probeAddresses(ctx, addresses) {
+			if role, cause := overview.DescribeRole(&member); !member.IsServing {
+				return fmt.Errorf("the replica at %s is %s: %s", member.PeerAddress, role, cause)
+			}
+		}
+		return nil
+	})
+	return err
+}

@@ -1,0 +1,219 @@
+// Package overview turns the coordinator's status into what an operator wants to know: whether
+// training needs attention, how far the round is, how much privacy is spent, and how updates are
+// encrypted. The status command, the metrics and the dashboard all show a [Report]; get one with [Fetch].
+package overview
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"blindcohort/internal/control"
+	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/policy"
+	"blindcohort/internal/privacy"
+	"blindcohort/internal/protocol"
+)
+
+// HistoryCount is the most finished rounds in a report.
+const HistoryCount = 256
+
+// Report is the coordinator's status with the figures that follow from it.
+type Report struct {
+	*control.Status
+	State State `json:"state"`
+	// The other fields are empty until the cluster has a task.
+	Progress   []Counter   `json:"progress,omitempty"`
+	Privacy    *Privacy    `json:"privacy,omitempty"`
+	Encryption *Encryption `json:"encryption,omitempty"`
+}
+
+// State classifies what training is doing.
+type State string
+
+// The states. StateBlocked and StateHalted need an operator.
+const (
+	StateRunning  State = "running"  // a round is open, or the next one is scheduled
+	StatePaused   State = "paused"   // an operator has paused training, and no round is open
+	StateComplete State = "complete" // every training step of the task is done
+	StateBlocked  State = "blocked"  // a round is due and cannot open
+	StateHalted   State = "halted"   // the coordinator paused itself after repeated failures
+)
+
+// States lists every [State].
+var States = []State{StateRunning, StatePaused, StateComplete, StateBlocked, StateHalted}
+
+// openingTimeout is how long a round may be overdue before training counts as blocked.
+const openingTimeout = 3 * time.Second
+
+// Counter counts one kind of response in the current round.
+type Counter struct {
+	Name          string `json:"name"`
+	Count         int    `json:"count"`
+	RequiredCount int    `json:"required_count"` // zero while it is unknown
+}
+
+// Privacy bounds what the current task has cost the most exposed home. Servers keep no per-home
+// account, so the bound assumes a home that uploaded in every round. Earlier tasks are not included.
+type Privacy struct {
+	MaxUploadCount  int     `json:"max_upload_count"`
+	MaxEpsilonSpent float64 `json:"max_epsilon_spent"`
+}
+
+// Encryption holds the lattice parameters of the latest roster, or of the largest permitted one
+// before the task's first round.
+type Encryption struct {
+	RosterSize       int           `json:"roster_size"`
+	Header           lattice.Layer `json:"header"`
+	Body             lattice.Layer `json:"body"`
+	CiphertextBytes  int           `json:"ciphertext_bytes"`
+	CommitteeSize    int           `json:"committee_size"`
+	Threshold        int           `json:"threshold"`
+	Quorum           int           `json:"quorum"`
+	ReleaseThreshold float64       `json:"release_threshold"` // the noised count that a slot needs if the whole roster uploads
+}
+
+// Fetch asks all of the coordinator's replicas at once, so that a silent one costs no time, and
+// returns the leader's report.
+func Fetch(ctx context.Context, client *control.Client, peerAddresses []string) (*Report, error) {
+	type reply struct {
+		status *control.Status
+		err    error
+	}
+	replies := make(chan reply, len(peerAddresses))
+	for _, address := range peerAddresses {
+		go func() {
+			status, err := client.NewGroup(address).GetStatus(ctx, HistoryCount)
+			replies <- reply{status, err}
+		}()
+	}
+	var failures []error
+	for range peerAddresses {
+		next := <-replies
+		if next.err == nil {
+			return NewReport(next.status)
+		}
+		failures = append(failures, next.err)
+	}
+	return nil, errors.Join(append([]error{errors.New("no replica answers as the coordinator's leader")}, failures...)...)
+}
+
+// NewReport derives a report from a status that was requested with [HistoryCount] rounds.
+func NewReport(status *control.Status) (*Report, error) {
+	report := &Report{Status: status, State: classifyState(status)}
+	if status.Policy == nil {
+		return report, nil
+	}
+	rosterSize := findLatestRosterSize(status)
+	parameters, err := lattice.Derive(status.Policy.LatticeSpec(rosterSize))
+	if err != nil {
+		return nil, fmt.Errorf("parameters of task %d: %w", status.Policy.Sequence, err)
+	}
+	report.Progress, report.Privacy = report.listCounters(parameters), report.boundPrivacy()
+	report.Encryption = &Encryption{
+		RosterSize:       rosterSize,
+		CiphertextBytes:  parameters.CiphertextSize(),
+		CommitteeSize:    lattice.CommitteeSize,
+		Threshold:        lattice.Threshold,
+		Quorum:           policy.Quorum,
+		ReleaseThreshold: parameters.ReleaseThreshold(rosterSize),
+	}
+	report.Encryption.Header, report.Encryption.Body = parameters.DescribeLayers()
+	return report, nil
+}
+
+// ListPhases returns all phases in order.
+func ListPhases() []protocol.Phase {
+	var phases []protocol.Phase
+	for phase := protocol.PhaseIdle; phase <= protocol.PhaseDecrypt; phase++ {
+		phases = append(phases, phase)
+	}
+	return phases
+}
+
+// HasReached reports whether the current round is in phase or a later one.
+func HasReached(status *control.Status, phase protocol.Phase) bool {
+	for _, candidate := range ListPhases()[phase:] {
+		if candidate.String() == status.Phase {
+			return true
+		}
+	}
+	return false
+}
+
+func classifyState(status *control.Status) State {
+	switch {
+	case HasReached(status, protocol.PhaseCheckIn):
+		return StateRunning
+	case status.Policy == nil:
+		return StateBlocked
+	case int(status.Step) > status.Policy.Recipe.RoundCount:
+		return StateComplete
+	case status.HaltReason != "":
+		return StateHalted
+	case status.Allowance == 0:
+		return StatePaused
+	case status.PhaseSeconds > (status.Schedule.RoundInterval + openingTimeout).Seconds():
+		return StateBlocked
+	}
+	return StateRunning
+}
+
+// hasRoster reports whether a finished round belongs to the current task and got past check-in.
+func hasRoster(status *control.Status, summary *control.RoundSummary) bool {
+	return summary.Round.Sequence() == status.Policy.Sequence && summary.RosterCount >= status.Policy.MinRosterSize
+}
+
+func findLatestRosterSize(status *control.Status) int {
+	size := status.Policy.MaxRosterSize
+	for index := range status.History {
+		if hasRoster(status, &status.History[index]) {
+			size = status.History[index].RosterCount
+		}
+	}
+	// The count is zero while the leader has not heard from the shards.
+	if HasReached(status, protocol.PhaseDeal) && status.RosterCount >= status.Policy.MinRosterSize {
+		size = status.RosterCount
+	}
+	return min(size, status.Policy.MaxRosterSize)
+}
+
+func (r *Report) listCounters(parameters *lattice.Parameters) []Counter {
+	requiredReceiptCount := 0
+	if HasReached(r.Status, protocol.PhaseDeal) {
+		requiredReceiptCount = parameters.MinContributorCount()
+	}
+	return []Counter{
+		{"check_ins", r.RosterCount, r.Policy.MinRosterSize},
+		{"committee_tickets", r.TicketCount, lattice.CommitteeSize},
+		{"deals", r.Committee.DealCount, lattice.Threshold},
+		{"reviews", r.Committee.ReviewCount, policy.Quorum},
+		{"signatures", r.Committee.SignatureCount, policy.Quorum},
+		{"receipts", r.ReceiptCount, requiredReceiptCount},
+		{"attested_ranges", r.Committee.AttestedRangeCount, r.Committee.RangeCount},
+		{"endorsements", r.Committee.EndorsementCount, policy.Quorum},
+		{"gate_shares", r.Committee.GateCount, lattice.AgreementQuorum},
+		{"release_shares", r.Committee.ReleaseCount, lattice.AgreementQuorum},
+	}
+}
+
+func (r *Report) boundPrivacy() *Privacy {
+	uploadCount := 0
+	if len(r.History) >= HistoryCount && r.History[0].Round.Sequence() == r.Policy.Sequence {
+		uploadCount = int(r.History[0].Round.Number()) - 1 // any round before the history may have had uploads
+	}
+	for index := range r.History {
+		if hasRoster(r.Status, &r.History[index]) {
+			uploadCount++
+		}
+	}
+	if HasReached(r.Status, protocol.PhaseUpload) {
+		uploadCount++
+	}
+	bound := &Privacy{MaxUploadCount: min(uploadCount, r.Policy.MaxParticipations)}
+	if uploadCount > 0 {
+		bound.MaxEpsilonSpent = privacy.Epsilon(float64(bound.MaxUploadCount)*r.Policy.ParticipationCost(), r.Policy.Delta)
+	}
+	return bound
+}
