@@ -56,6 +56,7 @@ func (h *holder) decrypt(ctx context.Context, progress *protocol.Progress) (bool
 	if err != nil {
 		return false, err
 	}
+	defer keyShare.Erase()
 	if h.gateShares == nil {
 		if err := h.sendGateShare(ctx, keyShare); err != nil {
 			return false, err
