@@ -106,9 +106,9 @@ func openOrCreateLayout(spec localcluster.Spec) (layout *localcluster.Layout, er
 
 func printLayout(output io.Writer, layout *localcluster.Layout) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "REPLICA\tPUBLIC ADDRESS\tPEER ADDRESS\tCONFIGURATION")
+	fmt.Fprintln(table, "REPLICA\tPUBLIC ADDRESS\tPEER ADDRESS\tOPERATIONS ADDRESS\tCONFIGURATION")
 	for _, member := range layout.ListServers() {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", member.Name(), member.PublicListenAddress, member.PeerListenAddress, member.ConfigPath)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", member.Name(), member.PublicListenAddress, member.PeerListenAddress, member.OperationsAddress, member.ConfigPath)
 	}
 	return table.Flush()
 }
@@ -130,7 +130,8 @@ func runCluster(ctx context.Context, layout *localcluster.Layout, output io.Writ
 			return nil
 		} else if err == nil {
 			err = printLayout(output, layout)
-			fmt.Fprintf(output, "\nThe cluster is running. See it with: blindcohort status --cluster %s\n", layout.Directory)
+			fmt.Fprintf(output, "\nThe cluster is running. See it at http://%s/ or with: blindcohort status --cluster %s\n",
+				layout.Groups[0][0].OperationsAddress, layout.Directory)
 		}
 		return err
 	})

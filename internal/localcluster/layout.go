@@ -153,14 +153,22 @@ func (l *Layout) CreateServer(issuer *authority.Authority, group string, id uint
 	if err != nil {
 		return nil, err
 	}
+	// On other machines the default port is known to be free; here, another cluster may have it.
+	var operationsAddress string
+	if len(l.hosts) == 0 {
+		if operationsAddress, err = findUnusedAddress(); err != nil {
+			return nil, err
+		}
+	}
 	config, err := toml.Marshal(&server.Config{
-		Group:            group,
-		ID:               id,
-		DataDirectory:    "data",
-		WitnessDirectory: "witness",
-		TrustFile:        filepath.Join("..", "..", TrustFileName),
-		CertificateFile:  "server.pem",
-		Members:          members,
+		Group:             group,
+		ID:                id,
+		DataDirectory:     "data",
+		WitnessDirectory:  "witness",
+		TrustFile:         filepath.Join("..", "..", TrustFileName),
+		CertificateFile:   "server.pem",
+		OperationsAddress: operationsAddress,
+		Members:           members,
 	})
 	if err != nil {
 		return nil, err

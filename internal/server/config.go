@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -20,6 +21,14 @@ import (
 const (
 	defaultMaxConnectionCount = 6000
 	defaultUploadBufferMiB    = 320
+)
+
+const (
+	// OperationsDisabled is the OperationsAddress of a server without an operations listener.
+	OperationsDisabled = "off"
+	// operationsPortOffset is added to the peer listener's port for the default OperationsAddress, so
+	// that replicas on one machine get different ports.
+	operationsPortOffset = 1000
 )
 
 // Config is a server's configuration file. docs/operations.md describes each key.
@@ -35,6 +44,9 @@ type Config struct {
 	// The listen addresses default to those of this replica's entry in Members.
 	PublicListenAddress string `toml:"public_listen_address,omitempty"`
 	PeerListenAddress   string `toml:"peer_listen_address,omitempty"`
+
+	// OperationsAddress serves health checks, metrics and the dashboard. It defaults to a loopback address.
+	OperationsAddress string `toml:"operations_address,omitempty"`
 
 	MaxConnectionCount int `toml:"max_connection_count,omitempty"`
 	UploadBufferMiB    int `toml:"upload_buffer_mib,omitempty"`
@@ -87,7 +99,31 @@ func parseConfig(data []byte) (*Config, error) {
 	config.PeerListenAddress = cmp.Or(config.PeerListenAddress, self.PeerAddress)
 	config.MaxConnectionCount = cmp.Or(config.MaxConnectionCount, defaultMaxConnectionCount)
 	config.UploadBufferMiB = cmp.Or(config.UploadBufferMiB, defaultUploadBufferMiB)
+	if err := config.resolveListenAddresses(); err != nil {
+		return nil, err
+	}
 	return config, nil
+}
+
+// resolveListenAddresses validates the listen addresses and derives the default OperationsAddress.
+func (c *Config) resolveListenAddresses() error {
+	_, publicErr := parsePort("public_listen_address", c.PublicListenAddress)
+	peerPort, peerErr := parsePort("peer_listen_address", c.PeerListenAddress)
+	if err := cmp.Or(publicErr, peerErr); err != nil || c.OperationsAddress == OperationsDisabled {
+		return err
+	}
+	c.OperationsAddress = cmp.Or(c.OperationsAddress, fmt.Sprintf("127.0.0.1:%d", int(peerPort)+operationsPortOffset))
+	_, err := parsePort("operations_address", c.OperationsAddress)
+	return err
+}
+
+func parsePort(key, address string) (uint16, error) {
+	_, text, splitErr := net.SplitHostPort(address)
+	port, parseErr := strconv.ParseUint(text, 10, 16)
+	if splitErr != nil || parseErr != nil {
+		return 0, fmt.Errorf("%s is %q, expected HOST:PORT with a port up to 65535", key, address)
+	}
+	return uint16(port), nil
 }
 
 // GetSelf returns this replica's entry in Members. The configuration must be valid.

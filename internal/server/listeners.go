@@ -56,7 +56,7 @@ func (s *server) newHTTPServer(handler http.Handler) *http.Server {
 
 func (s *server) openListeners() ([]listener, error) {
 	publicMux, peerMux := http.NewServeMux(), http.NewServeMux()
-	s.registerRoutes(httpapi.NewRouter(publicMux), httpapi.NewRouter(peerMux))
+	s.registerRoutes(s.newCountingRouter(publicMux, "public"), s.newCountingRouter(peerMux, "peer"))
 
 	public := s.newHTTPServer(publicMux)
 	public.ConnContext = s.admission.NewConnectionContext

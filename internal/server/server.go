@@ -19,6 +19,7 @@ import (
 	"blindcohort/internal/server/coordinator"
 	"blindcohort/internal/server/httpapi"
 	"blindcohort/internal/server/machine"
+	"blindcohort/internal/server/operations"
 	"blindcohort/internal/server/shard"
 	"blindcohort/internal/vfs"
 )
@@ -62,6 +63,7 @@ type server struct {
 	service     service
 	node        *replica.Node
 	admission   *httpapi.Admission
+	refusals    *operations.RefusalCounter
 	lastServing atomic.Pointer[time.Time] // when the replica last had a leader
 }
 
@@ -91,7 +93,7 @@ func Run(ctx context.Context, config *Config, environment Environment) error {
 	if err != nil {
 		return err
 	}
-	s := &server{config: config, environment: environment, admission: httpapi.NewAdmission(config.MaxConnectionCount)}
+	s := &server{config: config, environment: environment, admission: httpapi.NewAdmission(config.MaxConnectionCount), refusals: operations.NewRefusalCounter()}
 	if s.identity, err = identity.LoadNode(config.CertificateFile, trust); err != nil {
 		return err
 	}
@@ -126,6 +128,7 @@ func (s *server) serve(ctx context.Context) error {
 		tasks.Go(listener.serve)
 	}
 	tasks.Go(func() error { s.service.Run(ctx); return nil })
+	tasks.Go(func() error { s.serveOperations(ctx); return nil })
 	tasks.Go(func() error {
 		s.trackServing(ctx)
 		// The listeners outlive the replica, whose handover needs its peers' connections.
@@ -138,7 +141,8 @@ func (s *server) serve(ctx context.Context) error {
 		}
 		return context.Canceled
 	})
-	s.environment.Logger.Info("server started", "public_address", s.config.PublicListenAddress, "peer_address", s.config.PeerListenAddress)
+	s.environment.Logger.Info("server started", "public_address", s.config.PublicListenAddress,
+		"peer_address", s.config.PeerListenAddress, "operations_address", s.config.OperationsAddress)
 	if err := tasks.Wait(); err != context.Canceled { //nolint:errorlint // exactly the value returned above
 		return err
 	}

@@ -57,15 +57,21 @@ func (r Router) Require(check func(*http.Request) error) Router {
 	}
 }
 
+// ClassifyError returns the code with which a handler's error is answered.
+func ClassifyError(err error) protocol.Code {
+	switch code := protocol.GetCode(err); {
+	case code != 0:
+		return code
+	case errors.Is(err, wire.ErrMalformed):
+		return protocol.Malformed
+	}
+	return http.StatusInternalServerError
+}
+
 func writeError(writer http.ResponseWriter, err error) {
-	code := protocol.GetCode(err)
-	switch {
-	case code == protocol.Overloaded:
+	code := ClassifyError(err)
+	if code == protocol.Overloaded {
 		writer.Header().Set("Retry-After", "1")
-	case code == 0 && errors.Is(err, wire.ErrMalformed):
-		code = protocol.Malformed
-	case code == 0:
-		code = http.StatusInternalServerError
 	}
 	http.Error(writer, err.Error(), int(code))
 }

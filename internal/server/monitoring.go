@@ -1,0 +1,73 @@
+package server
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"time"
+
+	"blindcohort/internal/control"
+	"blindcohort/internal/overview"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/server/httpapi"
+	"blindcohort/internal/server/operations"
+)
+
+// listenRetryInterval is the time between attempts to open the operations listener.
+const listenRetryInterval = 5 * time.Second
+
+// serveOperations runs the operations listener until ctx is done. Monitoring must not take a replica
+// down, so a failure to listen is logged and retried.
+func (s *server) serveOperations(ctx context.Context) {
+	address := s.config.OperationsAddress
+	if address == OperationsDisabled {
+		return
+	}
+	source := &operations.Source{GetReplicaStatus: s.getStatus, Refusals: s.refusals}
+	if s.config.Group == control.CoordinatorGroup {
+		source.FetchReport = s.fetchReport
+	}
+	server := s.newHTTPServer(operations.NewHandler(source))
+	server.MaxHeaderBytes = 64 << 10 // browsers send the cookies of every service on localhost
+	context.AfterFunc(ctx, func() { _ = server.Close() })
+	for {
+		socket, err := s.environment.Listen(address)
+		if err == nil {
+			err = server.Serve(socket)
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		s.environment.Logger.Error("the operations listener is not available; check operations_address", "address", address, "error", err)
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(listenRetryInterval):
+		}
+	}
+}
+
+// fetchReport asks the coordinator's leader, which may be this replica.
+func (s *server) fetchReport(ctx context.Context) (*overview.Report, error) {
+	var addresses []string
+	for _, member := range slices.Concat(s.node.Status().Members, s.config.listMembers()) {
+		if !slices.Contains(addresses, member.PeerAddress) {
+			addresses = append(addresses, member.PeerAddress)
+		}
+	}
+	return overview.Fetch(ctx, s.peers, addresses)
+}
+
+// newCountingRouter returns a router that adds to mux and counts the refusals of its handlers.
+func (s *server) newCountingRouter(mux *http.ServeMux, listenerName string) httpapi.Router {
+	addRoute := httpapi.NewRouter(mux)
+	return func(route protocol.Route, handler httpapi.Handler) {
+		addRoute(route, func(ctx context.Context, call *httpapi.Call) error {
+			err := handler(ctx, call)
+			if err != nil {
+				s.refusals.CountRefusal(listenerName, httpapi.ClassifyError(err))
+			}
+			return err
+		})
+	}
+}

@@ -1,0 +1,156 @@
+package operations
+
+import (
+	"context"
+	"net/http"
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"blindcohort/internal/control"
+	"blindcohort/internal/overview"
+	"blindcohort/internal/protocol"
+)
+
+const metricPrefix = "blindcohort_"
+
+// RefusalCounter counts the requests that a server has refused.
+type RefusalCounter struct{ counts *prometheus.CounterVec }
+
+// NewRefusalCounter returns a counter at zero.
+func NewRefusalCounter() *RefusalCounter {
+	counts := prometheus.NewCounterVec(prometheus.CounterOpts{
+		Name: metricPrefix + "refusals_total", Help: "Refused requests, by listener and HTTP status code.",
+	}, []string{"listener", "code"})
+	// A series that first appears with a positive value has no rate, so those with alerts start at zero.
+	for _, code := range []protocol.Code{protocol.Unauthorized, protocol.Overloaded} {
+		counts.WithLabelValues("public", strconv.Itoa(int(code)))
+	}
+	return &RefusalCounter{counts}
+}
+
+// CountRefusal records one refusal on the listener "public" or "peer".
+func (c *RefusalCounter) CountRefusal(listener string, code protocol.Code) {
+	c.counts.WithLabelValues(listener, strconv.Itoa(int(code))).Inc()
+}
+
+func newMetricsHandler(source *Source) http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(
+		statusCollector{source}, source.Refusals.counts,
+		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8})
+}
+
+// statusCollector derives the metrics from the status at each scrape.
+type statusCollector struct{ source *Source }
+
+// Describe sends nothing, which the library defines as a collector whose set of metrics varies.
+func (statusCollector) Describe(chan<- *prometheus.Desc) {}
+
+// Collect adds the cluster's metrics on the coordinator's leader only, so that each has one series.
+func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
+	status := c.source.GetReplicaStatus()
+	collectReplica(metricWriter{metrics: metrics}, status)
+	if c.source.FetchReport != nil && status.IsLeader {
+		if report, err := c.source.fetchReport(context.Background()); err == nil {
+			collectCluster(metricWriter{metrics: metrics}, report)
+		}
+	}
+}
+
+// metricWriter sends samples with a fixed set of labels.
+type metricWriter struct {
+	metrics chan<- prometheus.Metric
+	labels  prometheus.Labels
+}
+
+func (w metricWriter) withLabels(labels prometheus.Labels) metricWriter {
+	return metricWriter{w.metrics, labels}
+}
+
+func (w metricWriter) writeSample(kind prometheus.ValueType, name, help string, value float64) {
+	w.metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, nil, w.labels), kind, value)
+}
+
+func (w metricWriter) writeGauge(name, help string, value float64) {
+	w.writeSample(prometheus.GaugeValue, name, help, value)
+}
+
+func (w metricWriter) writeFlag(name, help string, isSet bool) {
+	value := 0.0
+	if isSet {
+		value = 1
+	}
+	w.writeGauge(name, help, value)
+}
+
+func formatMemberLabels(status *control.ReplicaStatus) prometheus.Labels {
+	return prometheus.Labels{"group": status.Group, "replica": strconv.FormatUint(status.ID, 10)}
+}
+
+func collectReplica(w metricWriter, status *control.ReplicaStatus) {
+	w = w.withLabels(formatMemberLabels(status))
+	w.writeFlag("replica_serving", "1 if the replica has caught up and knows a leader.", status.IsServing)
+	w.writeFlag("replica_leader", "1 if the replica leads its group.", status.IsLeader)
+	w.writeGauge("replica_term", "The Raft term.", float64(status.Term))
+	w.writeGauge("replica_commit_index", "The last log index known to be committed.", float64(status.CommitIndex))
+	w.writeGauge("replica_applied_index", "The last log index applied.", float64(status.AppliedIndex))
+	w.writeGauge("replica_log_bytes", "The size of the log on disk.", float64(status.LogBytes))
+	w.writeGauge("replica_receipts", "Receipts of this shard in the current round.", float64(status.ReceiptCount))
+	w.writeGauge("replica_active_uploads", "Uploads in transit to this replica.", float64(status.ActiveUploadCount))
+	w.writeGauge("replica_connections", "Open connections on the public listener.", float64(status.ConnectionCount))
+	w.writeSample(prometheus.CounterValue, "replica_requests_total", "Requests on the public listener.", float64(status.RequestCount))
+	w.writeGauge("certificate_expiry_timestamp_seconds", "When the server's certificate expires.", float64(status.CertificateExpiry.Unix()))
+}
+
+func collectCluster(w metricWriter, report *overview.Report) {
+	for _, state := range overview.States {
+		w.withLabels(prometheus.Labels{"state": string(state)}).writeFlag("training_state", "1 for the current state of training.", state == report.State)
+	}
+	for _, phase := range overview.ListPhases() {
+		w.withLabels(prometheus.Labels{"phase": phase.String()}).writeFlag("round_phase", "1 for the current phase.", phase.String() == report.Phase)
+	}
+	w.writeGauge("round_phase_age_seconds", "How long the leader has observed the current phase.", report.PhaseSeconds)
+	w.writeGauge("round_number", "The current round's number within its task.", float64(report.Round.Number()))
+	w.writeGauge("task_sequence", "The current task's sequence number.", float64(report.Round.Sequence()))
+	w.writeGauge("training_steps_completed", "Training steps of the task that are done.", float64(report.CountCompletedSteps()))
+	for _, counter := range report.Progress {
+		labeled := w.withLabels(prometheus.Labels{"kind": counter.Name})
+		labeled.writeGauge("round_responses", "Responses in the current round.", float64(counter.Count))
+		labeled.writeGauge("round_responses_required", "Responses that the current round needs; 0 while unknown.", float64(counter.RequiredCount))
+	}
+	for _, group := range report.Groups {
+		w.withLabels(prometheus.Labels{"group": group.Name}).writeFlag("group_available", "1 if a leader and a majority of the group are serving.", group.IsAvailable)
+		for _, member := range group.Replicas {
+			w.withLabels(formatMemberLabels(&member.ReplicaStatus)).writeFlag("member_serving", "1 if the coordinator reaches the replica and it is serving.", member.IsServing)
+		}
+	}
+	if report.Policy != nil {
+		w.writeGauge("privacy_epsilon_spent_max", "An upper bound on the epsilon that any home has spent in this task.", report.Privacy.MaxEpsilonSpent)
+		w.writeGauge("privacy_epsilon_budget", "Each home's budget.", report.Policy.Epsilon)
+		w.writeGauge("ciphertext_bytes", "The size of one meter's ciphertext.", float64(report.Encryption.CiphertextBytes))
+	}
+	if len(report.History) > 0 {
+		collectLastRound(w, &report.History[len(report.History)-1])
+	}
+}
+
+func collectLastRound(w metricWriter, summary *control.RoundSummary) {
+	for _, outcome := range []control.Outcome{control.Published, control.Refused, control.Abandoned} {
+		w.withLabels(prometheus.Labels{"outcome": string(outcome)}).writeFlag("last_round_outcome", "1 for the outcome of the last finished round.", outcome == summary.Outcome)
+	}
+	w.writeGauge("last_round_duration_seconds", "The duration of the last finished round.", overview.SumDuration(summary).Seconds())
+	w.writeGauge("last_round_check_ins", "The roster size of the last finished round.", float64(summary.RosterCount))
+	w.writeGauge("last_round_receipts", "The receipts of the last finished round.", float64(summary.ReceiptCount))
+	for index, slot := range summary.Slots {
+		labeled := w.withLabels(prometheus.Labels{"slot": strconv.Itoa(index)})
+		labeled.writeFlag("slot_released", "1 if the last finished round released the slot.", slot.Released)
+		if slot.Released {
+			labeled.writeGauge("slot_noised_size", "The noised number of meters in a released slot.", slot.Size)
+			labeled.writeGauge("slot_noised_loss", "The noised loss of a released slot.", slot.Loss)
+		}
+	}
+}
