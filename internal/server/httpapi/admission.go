@@ -5,7 +5,6 @@ import (
 	"net"
 	"net/http"
 	"strconv"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,7 +22,8 @@ const (
 
 // Admission bounds what meters can make a server hold. Memory is proportional to the number of
 // connections, so that is the limit: above three quarters of it the server stops holding requests
-// and asks their senders to come back, and at the limit it closes new connections.
+// and asks their senders to come back, and at the limit it closes connections; see
+// [Admission.LimitListener].
 type Admission struct {
 	maxConnectionCount int64
 	connectionCount    atomic.Int64
@@ -40,41 +40,6 @@ func (a *Admission) CountConnections() int { return int(a.connectionCount.Load()
 
 // CountRequests returns the number of requests so far.
 func (a *Admission) CountRequests() uint64 { return a.requestCount.Load() }
-
-// LimitListener wraps listener so that it observes the connection limit.
-func (a *Admission) LimitListener(listener net.Listener) net.Listener {
-	return &limitedListener{listener, a}
-}
-
-type limitedListener struct {
-	net.Listener
-	admission *Admission
-}
-
-func (l *limitedListener) Accept() (net.Conn, error) {
-	count := &l.admission.connectionCount
-	for {
-		conn, err := l.Listener.Accept()
-		if err != nil {
-			return nil, err
-		}
-		if count.Add(1) <= l.admission.maxConnectionCount {
-			return &countedConn{conn, sync.OnceFunc(func() { count.Add(-1) })}, nil
-		}
-		count.Add(-1)
-		_ = conn.Close()
-	}
-}
-
-type countedConn struct {
-	net.Conn
-	release func()
-}
-
-func (c *countedConn) Close() error {
-	c.release()
-	return c.Conn.Close()
-}
 
 type connectionKey struct{}
 
@@ -118,7 +83,7 @@ func Hold[T any](ctx context.Context, call *Call, watch *machine.Watch[T], isRea
 	if call.ReleaseIfCrowded() {
 		return value, protocol.Errorf(protocol.Overloaded, "the server has too many connections to hold this request")
 	}
-	milliseconds, _ := strconv.ParseUint(call.request.Header.Get(protocol.WaitHeader), 10, 31)                   // absent: zero
+	milliseconds, _ := strconv.ParseUint(call.request.Header.Get(protocol.WaitHeader), 10, 31) // absent: zero
 	ctx, cancel := context.WithTimeout(ctx, min(time.Duration(milliseconds)*time.Millisecond, protocol.MaxWait))
 	defer cancel()
 	return watch.WaitUntil(ctx, isReady), nil
