@@ -39,8 +39,10 @@ func (s *Service) serveRecord(ctx context.Context, call *httpapi.Call) error {
 	}
 	current, termsErr := s.getTerms(ctx, uploading)
 	isServed, err := s.serveReceipt(call, record.NewReceipt(uploading.Round))
-	if isServed || termsErr != nil {
+	if isServed {
 		return err
+	} else if termsErr != nil {
+		return cmp.Or(err, termsErr) // err is nil if the phase has started since getTerms
 	}
 	// Only the meter itself learns whether it is in the roster or has uploaded.
 	if verifyErr := s.verifyRecord(current, &record); verifyErr != nil {
