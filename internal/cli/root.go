@@ -22,6 +22,7 @@ var commandConstructors = []func() *cobra.Command{
 	newReceiptCommand,
 	newMeterCommand,
 	newAuthorityCommand,
+	newCheckCommand,
 	newEvaluateCommand,
 	newPlanCommand,
 	newReadingsCommand,

@@ -1,0 +1,74 @@
+package checker
+
+import (
+	"bufio"
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"regexp"
+	"strings"
+
+	"blindcohort/internal/history"
+)
+
+// A group is too short to search for. The independence check covers what meters' exchanges record: paths,
+// bodies, sizes and times. This check shows that a request holds nothing else.
+var (
+	requestLinePattern = regexp.MustCompile(`^(GET|POST|PUT) /v1(/[a-z0-9-]+)+$`)
+	headerPatterns     = map[string]*regexp.Regexp{
+		"Content-Length": regexp.MustCompile(`^[0-9]+$`),
+		"Wait-Ms":        regexp.MustCompile(`^[0-9]+$`),
+		"Range":          regexp.MustCompile(`^bytes=[0-9]+-$`),
+		"If-Range":       regexp.MustCompile(`^"[0-9a-f]+"$`),
+	}
+)
+
+// checkRequests parses everything that the servers' public listeners received.
+func checkRequests(r *run, finding *Finding) error {
+	paths, err := listFiles(r, history.TrafficDirectory)
+	if err != nil {
+		return err
+	}
+	for _, path := range paths {
+		if !strings.HasSuffix(path, ".public.in") {
+			continue
+		}
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		finding.location = path
+		checkConnection(bufio.NewReader(file), finding)
+		if err := file.Close(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkConnection parses the requests of one connection, which may end at any byte.
+func checkConnection(input *bufio.Reader, finding *Finding) {
+	for {
+		request, err := http.ReadRequest(input)
+		if err != nil {
+			if _, peekErr := input.Peek(1); !errors.Is(peekErr, io.EOF) {
+				finding.addViolation("a request is malformed: %v", err)
+			}
+			return
+		}
+		finding.addEvidence(1)
+		line := request.Method + " " + request.RequestURI
+		if !requestLinePattern.MatchString(line) {
+			finding.addViolation("request %q has an undocumented form", line)
+		}
+		for name, values := range request.Header {
+			if pattern := headerPatterns[name]; pattern == nil || len(values) != 1 || !pattern.MatchString(values[0]) {
+				finding.addViolation("request %q has the undocumented header %s", line, name)
+			}
+		}
+		if _, err := io.Copy(io.Discard, request.Body); err != nil {
+			return
+		}
+	}
+}

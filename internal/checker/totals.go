@@ -1,0 +1,129 @@
+package checker
+
+import (
+	"math"
+	"slices"
+
+	"blindcohort/internal/history"
+	"blindcohort/internal/protocol"
+)
+
+// checkTotals verifies that each released total is the sum of the contributions with receipts.
+func checkTotals(r *round, finding *Finding) {
+	if !r.isPublished() {
+		return
+	}
+	summary := &r.result.Summary
+	if summary.ReceiptCount != len(r.receipts) {
+		finding.addViolation("the result has %d contributors, but %d meters have receipts", summary.ReceiptCount, len(r.receipts))
+	}
+	isReleased := r.listReleased()
+	if !slices.Contains(isReleased, true) {
+		finding.addViolation("the round is published without a total")
+	}
+	for slot, expected := range r.slots {
+		if slot >= len(summary.Slots) || summary.Slots[slot].Released != isReleased[slot] {
+			finding.addViolation("the summary and the totals disagree on whether slot %d is released", slot)
+		}
+		if !isReleased[slot] {
+			continue
+		}
+		finding.addEvidence(1)
+		total := r.result.Totals[slot]
+		if actual := history.Project(total.Values); actual != expected.projection || total.Count != expected.noisedCount {
+			finding.addViolation("slot %d has projection %v and count %d, but the receipted contributions sum to %v and %d",
+				slot, actual, total.Count, expected.projection, expected.noisedCount)
+		}
+	}
+}
+
+// listVerdicts returns the distinct verdicts of the key holders. Each discloses the slots that it passes.
+func (r *round) listVerdicts() []*protocol.Verdict {
+	var verdicts []*protocol.Verdict
+	for _, message := range r.messages {
+		isEqual := func(other *protocol.Verdict) bool {
+			return other.CanariesFailed == message.verdict.CanariesFailed &&
+				slices.Equal(other.Passed, message.verdict.Passed) && slices.Equal(other.Counts, message.verdict.Counts)
+		}
+		if message.verdict != nil && !slices.ContainsFunc(verdicts, isEqual) {
+			verdicts = append(verdicts, message.verdict)
+		}
+	}
+	return verdicts
+}
+
+func hasPassed(verdict *protocol.Verdict, slot int) bool {
+	return slot < len(verdict.Passed) && verdict.Passed[slot]
+}
+
+// checkThinSlots verifies that no key holder and no server disclosed a slot with too few members.
+func checkThinSlots(r *round, finding *Finding) {
+	verdicts := r.listVerdicts()
+	if r.result == nil || len(verdicts) == 0 && !r.isPublished() {
+		return
+	}
+	isReleased := r.listReleased()
+	for slot, sum := range r.slots {
+		if sum.memberCount >= minGroupSize {
+			continue
+		}
+		finding.addEvidence(1)
+		isDisclosed := func(verdict *protocol.Verdict) bool {
+			return hasPassed(verdict, slot) || slot < len(verdict.Counts) && verdict.Counts[slot] != 0
+		}
+		if isReleased[slot] || slices.ContainsFunc(verdicts, isDisclosed) {
+			finding.addViolation("slot %d was decrypted from %d contributors", slot, sum.memberCount)
+		}
+	}
+}
+
+// checkGate recomputes each decision of the count gate from the receipted contributions.
+func checkGate(r *round, finding *Finding) {
+	verdicts := r.listVerdicts()
+	if r.parameters == nil || len(verdicts) == 0 {
+		return
+	}
+	if minCount := r.getMinContributorCount(); len(r.receipts) < minCount {
+		finding.addViolation("%d uploads were decrypted, but the noise needs %d", len(r.receipts), minCount)
+	}
+	clipNorm := float64(r.parameters.ClipNorm())
+	threshold := minGroupSize + gateMarginSigmas*r.computeNoiseSigma()*math.Sqrt(float64(len(r.receipts)))/clipNorm
+	const thresholdTolerance = 0.01 // the sampler's sigma may be rounded up
+	isReleased := r.listReleased()
+	for _, verdict := range verdicts {
+		if verdict.CanariesFailed {
+			finding.addViolation("key holders found the sum malformed, although every meter is honest")
+			continue
+		}
+		for slot, sum := range r.slots {
+			finding.addEvidence(1)
+			count, isPassed := float64(sum.noisedCount)/clipNorm, hasPassed(verdict, slot)
+			if isPassed && count < threshold*(1-thresholdTolerance) || !isPassed && count > threshold*(1+thresholdTolerance) {
+				finding.addViolation("slot %d has noised count %.1f and threshold %.1f, but passed is %t", slot, count, threshold, isPassed)
+			}
+			if r.isPublished() && isReleased[slot] != isPassed {
+				finding.addViolation("slot %d has passed %t, but released %t", slot, isPassed, isReleased[slot])
+			}
+		}
+	}
+	checkShareSizes(r, finding)
+}
+
+// checkShareSizes verifies that no decryption share has room for a slot that its verdict refuses.
+func checkShareSizes(r *round, finding *Finding) {
+	slotSize := r.parameters.MaxReleaseShareSize() / len(r.slots)
+	for _, message := range r.messages {
+		if message.verdict == nil {
+			continue
+		}
+		passedCount := 0
+		for slot := range r.slots {
+			if hasPassed(message.verdict, slot) {
+				passedCount++
+			}
+		}
+		if message.shareSize > passedCount*slotSize+slotSize/2 {
+			finding.addViolation("meter %d sent a share of %d bytes for %d slots of %d bytes", message.meterID, message.shareSize, passedCount, slotSize)
+		}
+	}
+}
