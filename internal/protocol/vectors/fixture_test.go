@@ -1,0 +1,197 @@
+package vectors
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"testing"
+	"time"
+
+	"blindcohort/internal/crypto/keystream"
+	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/crypto/lattice/keyshare"
+	"blindcohort/internal/crypto/lattice/latticetest"
+	"blindcohort/internal/identity"
+	"blindcohort/internal/learning/models"
+	"blindcohort/internal/learning/recipe"
+	"blindcohort/internal/learning/weather"
+	"blindcohort/internal/policy"
+	"blindcohort/internal/privacy"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/wire"
+)
+
+const (
+	contributorID  = 20000
+	revokedMeterID = 5000 // the first of revokedMeterCount consecutive IDs
+	// revokedMeterCount is enough for one of them to draw the key holder role.
+	revokedMeterCount = 8
+	rosterSize        = 400
+)
+
+// fixture is one round, derived from fixed seeds.
+type fixture struct {
+	authority, receiptSigner *identity.Signer
+
+	round      *protocol.Round
+	bundle     *protocol.Bundle
+	parameters *lattice.Parameters
+	committee  *latticetest.Committee
+	roundKey   *protocol.RoundKey
+	keyHolders []meter // those that voted for roundKey
+
+	contributor meter
+	encryption  *encryption
+	checkIn     *protocol.CheckIn
+	record      *protocol.Record
+	receipt     *protocol.Receipt
+}
+
+type meter struct {
+	seed       [32]byte
+	keys       *identity.MeterKeys
+	credential identity.Credential
+}
+
+func deriveSeed(name string, index int) [32]byte {
+	return sha256.Sum256(fmt.Appendf(nil, "test vectors/%s/%d", name, index))
+}
+
+// drawFloats returns count multiples of step from -128 to 127 steps. step is a power of two, so
+// they are equal on every platform.
+func drawFloats(name string, count int, step float32) []float32 {
+	stream, values := keystream.New(deriveSeed(name, 0)), make([]float32, count)
+	for index := range values {
+		values[index] = float32(int8(stream.Next(1)[0])) * step
+	}
+	return values
+}
+
+func newFixture(t *testing.T) *fixture {
+	f := &fixture{authority: identity.NewSigner(deriveSeed("authority", 0)), receiptSigner: identity.NewSigner(deriveSeed("receipt", 0))}
+	// The dimension spans two body blocks and is not a power of two.
+	schedule, err := recipe.New(2, 20, 1100)
+	requireNoError(t, err)
+	task := &policy.Task{
+		Policy: policy.Policy{
+			Sequence: 3, BudgetEpoch: 1, MinRevocationSequence: 2, Seed: deriveSeed("policy", 0), Recipe: schedule,
+			Epsilon: 4, Delta: 1e-7, NoiseMultiplier: privacy.NoiseMultiplier(4, 1e-7, 32), MinUploadFraction: 0.7, MaxParticipations: 32,
+			MinRosterSize: 300, MaxRosterSize: 1000, MinEligibleCount: 300, StolenKeyBound: 3, MaxRound: 80,
+			ReceiptKey: f.receiptSigner.PublicKey(),
+		},
+		Revocations: policy.Revocations{Sequence: 2},
+	}
+	for index := range identity.MeterID(revokedMeterCount) {
+		task.Revocations.MeterIDs = append(task.Revocations.MeterIDs, revokedMeterID+index)
+	}
+	f.signTask(task)
+	f.round, err = protocol.NewRound(protocol.NewRoundID(task.Policy.Sequence, 7), task, f.authority.PublicKey())
+	requireNoError(t, err)
+	f.parameters, err = f.round.DeriveParameters(rosterSize)
+	requireNoError(t, err)
+	f.bundle = newBundle(f.round)
+	f.committee = newCommittee(t, f.parameters)
+	f.certifyKey()
+	f.contribute(t)
+	return f
+}
+
+func (f *fixture) signTask(task *policy.Task) {
+	task.PolicySignature = f.authority.Sign(task.Policy.Digest())
+	task.RevocationsSignature = f.authority.Sign(task.Revocations.Digest())
+}
+
+func (f *fixture) enrollMeter(meterID identity.MeterID, isEligible bool, firstSequence uint32) meter {
+	m := meter{seed: deriveSeed("meter", int(meterID))}
+	m.keys = identity.NewMeterKeys(m.seed)
+	m.credential = identity.Credential{
+		MeterID: meterID, SigningKey: m.keys.Signer.PublicKey(), VRFKey: m.keys.VRF.PublicKey(),
+		Eligible: isEligible, FirstSequence: firstSequence,
+	}
+	m.credential.Signature = f.authority.Sign(m.credential.Digest())
+	return m
+}
+
+// findMeter returns the first eligible meter from firstID on that draws role.
+func (f *fixture) findMeter(firstID identity.MeterID, role policy.Role) meter {
+	terms := &f.round.Task.Policy
+	for meterID := firstID; ; meterID++ {
+		m := f.enrollMeter(meterID, true, 1)
+		if terms.DrawRole(m.keys.VRF.Evaluate(terms.SortitionInput(f.round.ID.Number()))) == role {
+			return m
+		}
+	}
+}
+
+func (f *fixture) collectVotes(digest wire.Digest) (votes []protocol.Vote) {
+	for _, m := range f.keyHolders {
+		votes = append(votes, f.round.NewVote(m.keys, m.credential, digest))
+	}
+	return votes
+}
+
+func newBundle(round *protocol.Round) *protocol.Bundle {
+	set := &models.Set{Recipe: round.Task.Policy.Recipe}
+	for slot := range set.Recipe.SlotCount {
+		set.Models = append(set.Models, models.Wrap(set.Recipe, drawFloats(fmt.Sprint("weights ", slot), set.Recipe.ParameterCount(), 1.0/256)))
+	}
+	series := weather.FromHourly(time.Date(2026, time.January, 31, 0, 0, 0, 0, time.UTC), drawFloats("temperature", 3*24, 0.25), nil)
+	return &protocol.Bundle{Version: round.ID, Step: 6, Models: set.Encode(), Weather: series.Encode()}
+}
+
+// newCommittee is [latticetest.NewCommittee] with fixed seeds.
+func newCommittee(t *testing.T, p *lattice.Parameters) *latticetest.Committee {
+	var (
+		pieces         [][]byte
+		sharesByMember [lattice.CommitteeSize][][]byte
+	)
+	for dealerIndex := range lattice.Threshold {
+		seed := keyshare.Seed(deriveSeed("dealer", dealerIndex))
+		pieces = append(pieces, keyshare.NewPiece(p, seed))
+		for memberIndex, share := range keyshare.NewDeal(p, seed, wire.Digest{}).Shares {
+			sharesByMember[memberIndex] = append(sharesByMember[memberIndex], share)
+		}
+	}
+	publicKey, err := p.CombinePieces(pieces)
+	requireNoError(t, err)
+	committee := &latticetest.Committee{Parameters: p, EncodedPublicKey: publicKey}
+	for _, shares := range sharesByMember[:lattice.AgreementQuorum] {
+		keyShare, err := keyshare.Combine(p, shares)
+		requireNoError(t, err)
+		committee.KeyShares = append(committee.KeyShares, keyShare)
+	}
+	return committee
+}
+
+func (f *fixture) certifyKey() {
+	for nextID := identity.MeterID(1); len(f.keyHolders) < policy.Quorum; {
+		m := f.findMeter(nextID, protocol.KeyHolderRole)
+		f.keyHolders, nextID = append(f.keyHolders, m), m.credential.MeterID+1
+	}
+	f.roundKey = &protocol.RoundKey{
+		PublicKey: f.committee.EncodedPublicKey,
+		Certificate: protocol.Certificate{
+			CommitteeDigest: deriveSeed("committee", 0), DealsDigest: deriveSeed("deals", 0),
+			PublicKeyHash: sha256.Sum256(f.committee.EncodedPublicKey), BundleDigest: f.bundle.Digest(), RosterSize: rosterSize,
+		},
+	}
+	f.roundKey.Votes = f.collectVotes(f.hashCertificate())
+}
+
+func (f *fixture) hashCertificate() wire.Digest {
+	return f.round.HashCertificate(&f.roundKey.Certificate)
+}
+
+func (f *fixture) contribute(t *testing.T) {
+	f.contributor = f.enrollMeter(contributorID, false, 1)
+	f.encryption = f.newEncryption(t)
+	signer, ciphertext := f.contributor.keys.Signer, f.encryption.ciphertext
+	f.record = &protocol.Record{
+		MeterID: contributorID, HeaderHash: f.parameters.HashHeaders(ciphertext),
+		Counts: f.parameters.Counts(ciphertext), CiphertextHash: sha256.Sum256(ciphertext),
+	}
+	f.record.Signature = signer.Sign(f.round.HashRecord(f.hashCertificate(), f.record))
+	commitment := f.round.HashCommitment(contributorID, f.record.HeaderHash)
+	f.checkIn = &protocol.CheckIn{Credential: f.contributor.credential, Commitment: commitment, Signature: signer.Sign(f.round.HashCheckIn(commitment))}
+	f.receipt = f.record.NewReceipt(f.round.ID)
+	f.receipt.Signature = f.receiptSigner.Sign(f.receipt.Digest())
+}

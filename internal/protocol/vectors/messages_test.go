@@ -1,0 +1,159 @@
+package vectors
+
+import (
+	"math"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"blindcohort/internal/crypto/vrf"
+	"blindcohort/internal/identity"
+	"blindcohort/internal/policy"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/wire"
+)
+
+// describeEncoding returns the type and the encoding of a case, and the product's verdict on decoding it.
+func describeEncoding(prototype wire.Message, encoding []byte) (object, error) {
+	messageType := reflect.TypeOf(prototype).Elem()
+	decoded, _ := reflect.TypeAssert[wire.Message](reflect.New(messageType))
+	return object{"type": messageType.Name(), "encoding": encoding}, wire.Unmarshal(encoding, decoded)
+}
+
+func (f *fixture) generateMessages(t *testing.T) object {
+	announcement := &protocol.Announcement{
+		Cursor: protocol.Cursor{Round: f.round.ID, Phase: protocol.PhaseUpload}, TaskDigest: f.round.Task.Digest(),
+		Directory: protocol.Directory{
+			Coordinator: []string{"c.example:7400"},
+			Shards:      [][]string{{"a.example:7400", "192.0.2.1:7400"}, {"[2001:db8::1]:7400"}},
+		},
+		RangeCount: 2, UploadTime: 45 * time.Second,
+	}
+	resumption, credential := &protocol.UploadStatus{Offset: 16384}, &f.contributor.credential
+	var cases []object
+	for _, c := range []struct {
+		name    string
+		message wire.Message
+	}{
+		{"announcement", announcement},
+		{"credential", credential},
+		{"task", f.round.Task},
+		{"bundle", f.bundle},
+		{"certificate", &f.roundKey.Certificate},
+		{"vote", &f.roundKey.Votes[0]},
+		{"check-in without a ticket", f.checkIn},
+		{"record", f.record},
+		{"upload status with an offset", resumption},
+		{"upload status with a receipt", &protocol.UploadStatus{Receipt: f.receipt}},
+	} {
+		fields, err := describeEncoding(c.message, wire.Marshal(c.message))
+		fields["fields"] = c.message
+		cases = append(cases, declareValid(t, c.name, err, fields))
+	}
+	const directoryOffset = 8 + 1 + 32
+	for _, c := range []struct {
+		name, cause string
+		prototype   wire.Message
+		encoding    []byte
+	}{
+		{"empty", "truncated", resumption, nil},
+		{"truncated", "truncated", f.receipt, wire.Marshal(f.receipt)[:107]},
+		{"trailing byte", "trailing", f.receipt, append(wire.Marshal(f.receipt), 0)},
+		{"unknown version", "version", credential, replaceByte(wire.Marshal(credential), 0, 2)},
+		{"bool is 2", "boolean", resumption, replaceByte(wire.Marshal(resumption), 0, 2)},
+		{"int is not below 2^31", "out of range", resumption, replaceByte(wire.Marshal(resumption), 1, 0x80)},
+		{"element count exceeds the input", "truncated", announcement, replaceByte(wire.Marshal(announcement), directoryOffset, 0x7f)},
+	} {
+		fields, err := describeEncoding(c.prototype, c.encoding)
+		cases = append(cases, declareInvalid(t, c.name, err, c.cause, fields))
+	}
+	return object{"cases": cases}
+}
+
+func (f *fixture) generateIdentity(t *testing.T) object {
+	terms := &f.round.Task.Policy
+	input := terms.SortitionInput(f.round.ID.Number())
+	var meters, partitions, invalidProofs []object
+	for _, c := range []struct {
+		roleName string
+		role     policy.Role
+	}{
+		{"key_holder", protocol.KeyHolderRole},
+		{"verifier", protocol.NewVerifierRole(0)},
+		{"verifier", protocol.NewVerifierRole(1)},
+		{"none", policy.Role{}},
+	} {
+		m := f.findMeter(1, c.role)
+		proof := m.keys.VRF.Prove(input)
+		output, err := vrf.Verify(m.credential.VRFKey, input, proof)
+		requireNoError(t, err)
+		meters = append(meters, object{
+			"meter_id": m.credential.MeterID, "seed": m.seed, "signing_key": m.credential.SigningKey, "vrf_key": m.credential.VRFKey,
+			"credential": wire.Marshal(&m.credential), "credential_digest": m.credential.Digest(),
+			"proof": proof, "output": output, "role": c.roleName, "range_index": c.role.RangeIndex,
+		})
+	}
+	vote, otherVote := f.roundKey.Votes[0], f.roundKey.Votes[1]
+	for _, c := range []struct {
+		name, cause string
+		key         vrf.PublicKey
+		proof       vrf.Proof
+	}{
+		{"proof of another key", "challenge mismatch", vote.Credential.VRFKey, otherVote.Proof},
+		{"proof for another round", "challenge mismatch", vote.Credential.VRFKey, f.keyHolders[0].keys.VRF.Prove(terms.SortitionInput(1))},
+		{"s is not below the group order", "group order", vote.Credential.VRFKey, vrf.Proof(replaceByte(vote.Proof[:], 79, 0xff))},
+		{"key of small order", "small order", vrf.PublicKey{1}, vote.Proof},
+	} {
+		_, err := vrf.Verify(c.key, input, c.proof)
+		invalidProofs = append(invalidProofs, declareInvalid(t, c.name, err, c.cause, object{"vrf_key": c.key, "proof": c.proof}))
+	}
+	for _, meterID := range []identity.MeterID{0, 1, contributorID, math.MaxUint32} {
+		for _, count := range []int{2, 3, 250} {
+			partitions = append(partitions, object{"meter_id": meterID, "count": count, "partition": protocol.AssignPartition(meterID, count)})
+		}
+	}
+	return object{
+		"authority_key": f.authority.PublicKey(), "meters": meters, "invalid_proofs": invalidProofs, "partitions": partitions,
+		"sortition": object{
+			"seed": terms.Seed, "sequence": terms.Sequence, "round_number": f.round.ID.Number(),
+			"min_eligible_count": terms.MinEligibleCount, "range_limit": terms.RangeLimit(), "sortition_input": input,
+		},
+	}
+}
+
+func (f *fixture) generateTasks(t *testing.T) object {
+	task, authority := f.round.Task, f.authority.PublicKey()
+	// The last digits depend on the platform's logarithm.
+	roundValue := func(value float64) float64 { return math.Round(value*1e11) / 1e11 }
+	cases := []object{declareValid(t, "valid", task.Verify(authority), object{
+		"task": wire.Marshal(task), "policy_digest": task.Policy.Digest(), "revocations_digest": task.Revocations.Digest(), "task_digest": task.Digest(),
+		"cost": roundValue(task.Policy.ParticipationCost()), "budget": roundValue(task.Policy.Budget()),
+	})}
+	for _, c := range []struct {
+		name, cause string
+		isSigned    bool
+		modify      func(*policy.Task)
+	}{
+		{"policy is not signed", "not signed", false, func(t *policy.Task) { t.Policy.MaxRound++ }},
+		{"revocations are not signed", "not signed", false, func(t *policy.Task) { t.Revocations.MeterIDs = nil }},
+		{"revocations are older than the policy allows", "needs revocation list", true, func(t *policy.Task) { t.Revocations.Sequence-- }},
+		{"revocations are out of order", "ascending", true, func(t *policy.Task) { slices.Reverse(t.Revocations.MeterIDs) }},
+		{"receipt_key has small order", "small order", true, func(t *policy.Task) { t.Policy.ReceiptKey = identity.PublicKey{1} }},
+		{"epsilon is NaN", "epsilon", true, func(t *policy.Task) { t.Policy.Epsilon = math.NaN() }},
+		{"participations exceed the budget", "too low", true, func(t *policy.Task) { t.Policy.MaxParticipations++ }},
+		{"min_eligible_count exceeds min_roster_size", "min_eligible_count", true, func(t *policy.Task) { t.Policy.MinEligibleCount++ }},
+		{"max_roster_size needs more ranges", "draws verifiers", true, func(t *policy.Task) { t.Policy.MaxRosterSize = 38_401 }},
+		{"stolen keys can capture a committee", "captures", true, func(t *policy.Task) { t.Policy.StolenKeyBound = 25 }},
+		{"invalid recipe", "hidden_count", true, func(t *policy.Task) { t.Policy.Recipe.HiddenCount = 0 }},
+		{"no encryption parameters", "encryption parameters", true, func(t *policy.Task) { t.Policy.Recipe.SlotCount = 17 }},
+	} {
+		var modified policy.Task
+		requireNoError(t, wire.Unmarshal(wire.Marshal(task), &modified))
+		if c.modify(&modified); c.isSigned {
+			f.signTask(&modified)
+		}
+		cases = append(cases, declareInvalid(t, c.name, modified.Verify(authority), c.cause, object{"task": wire.Marshal(&modified)}))
+	}
+	return object{"authority_key": authority, "cases": cases}
+}
