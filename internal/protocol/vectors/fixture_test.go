@@ -68,9 +68,11 @@ func drawFloats(name string, count int, step float32) []float32 {
 
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{authority: identity.NewSigner(deriveSeed("authority", 0)), receiptSigner: identity.NewSigner(deriveSeed("receipt", 0))}
-	// The dimension spans two body blocks and is not a power of two.
-	schedule, err := recipe.New(2, 20, 1100)
-	requireNoError(t, err)
+	// Not the default recipe, whose tuning is no format change. The dimension spans two body blocks.
+	schedule := recipe.Recipe{
+		SlotCount: 2, RoundCount: 20, SharedRoundCount: 6, HiddenCount: 9, ContextCount: 65,
+		SharedRate: 0.04, GroupRate: 0.02, LocalRate: 0.1,
+	}
 	task := &policy.Task{
 		Policy: policy.Policy{
 			Sequence: 3, BudgetEpoch: 1, MinRevocationSequence: 2, Seed: deriveSeed("policy", 0), Recipe: schedule,
@@ -84,6 +86,7 @@ func newFixture(t *testing.T) *fixture {
 		task.Revocations.MeterIDs = append(task.Revocations.MeterIDs, revokedMeterID+index)
 	}
 	f.signTask(task)
+	var err error
 	f.round, err = protocol.NewRound(protocol.NewRoundID(task.Policy.Sequence, 7), task, f.authority.PublicKey())
 	requireNoError(t, err)
 	f.parameters, err = f.round.DeriveParameters(rosterSize)
