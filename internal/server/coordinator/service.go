@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"blindcohort/internal/control"
+	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/replica"
@@ -30,7 +31,8 @@ type Service struct {
 	progress      *machine.Watch[roundProgress]
 	board         *httpapi.Board
 	dealTransfers *semaphore.Weighted
-	driver        atomic.Pointer[driver] // nil unless this replica leads
+	isDealing     [lattice.CommitteeSize]atomic.Bool // limits a member to one of dealTransfers
+	driver        atomic.Pointer[driver]             // nil unless this replica leads
 }
 
 type roundProgress struct {
