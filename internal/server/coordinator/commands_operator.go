@@ -69,6 +69,8 @@ func (m *setMembers) Apply(s *State, _ []byte) error {
 	switch {
 	case len(m.Members) == 0:
 		return protocol.Errorf(protocol.Malformed, "group %s has no members", m.Group)
+	case !isShard && slices.Equal(m.Members, s.coordinator), isShard && index < len(s.shards) && slices.Equal(m.Members, s.shards[index]):
+		return nil
 	case !isShard:
 		s.coordinator = m.Members
 	case index < len(s.shards):
@@ -101,6 +103,9 @@ func (q *queueTask) Apply(s *State, _ []byte) error {
 	// A revocation that follows a queued restore must not drop the restore.
 	if queued := s.pending.task; queued != nil && change.Backup == nil && !change.DiscardModels {
 		change.Backup, change.DiscardModels = queued.Backup, queued.DiscardModels
+	}
+	if queued := s.pending.task; queued != nil && slices.Equal(wire.Marshal(queued), wire.Marshal(&change)) {
+		return nil
 	}
 	if _, err := s.prepareOptimizer(&change); err != nil {
 		return protocol.Errorf(protocol.Conflict, "%v", err)
@@ -169,7 +174,10 @@ type queueWeather struct{ Series []byte }
 func (q *queueWeather) Code(c *wire.Codec) { c.Bytes(&q.Series) }
 
 func (q *queueWeather) Apply(s *State, _ []byte) error {
-	s.pending.hasWeather, s.pending.weather = !slices.Equal(q.Series, s.bundle.Weather), q.Series
-	s.pending.revision++
+	isNew := !slices.Equal(q.Series, s.bundle.Weather)
+	if isNew != s.pending.hasWeather || isNew && !slices.Equal(q.Series, s.pending.weather) {
+		s.pending.hasWeather, s.pending.weather = isNew, q.Series
+		s.pending.revision++
+	}
 	return nil
 }
