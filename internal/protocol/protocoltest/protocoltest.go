@@ -1,0 +1,41 @@
+// Package protocoltest provides a small task for tests that need no authority.
+package protocoltest
+
+import (
+	"sync"
+
+	"blindcohort/internal/identity"
+	"blindcohort/internal/learning/recipe"
+	"blindcohort/internal/policy"
+)
+
+// RosterSize is the smallest roster that the task permits.
+const RosterSize = 600
+
+var planPolicy = sync.OnceValue(func() policy.Policy {
+	training, err := recipe.New(2, 50, 1000)
+	if err != nil {
+		panic(err)
+	}
+	planned, err := policy.Plan(policy.Request{
+		MinRosterSize:     RosterSize,
+		MaxRosterSize:     2 * RosterSize,
+		EligibleFraction:  1,
+		Recipe:            training,
+		ReceiptKey:        identity.NewSigner([32]byte{1}).PublicKey(),
+		Sequence:          1,
+		MaxParticipations: 8,
+		Seed:              [32]byte{1},
+	})
+	if err != nil {
+		panic(err)
+	}
+	return planned
+})
+
+// NewTask returns an unsigned task. All such tasks have the same encryption parameters.
+func NewTask(sequence uint32) *policy.Task {
+	task := &policy.Task{Policy: planPolicy()}
+	task.Policy.Sequence = sequence
+	return task
+}
