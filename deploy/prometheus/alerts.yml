@@ -1,0 +1,85 @@
+# Alert rules for a scrape job named "blindcohort". docs/operations.md has the remedy for each alert.
+#
+# Only the coordinator's leader exports the cluster's metrics. Rules aggregate them with max, so that
+# a change of leader does not restart an alert's timer.
+groups:
+  - name: blindcohort
+    rules:
+      - alert: BlindcohortNoCoordinatorLeader
+        expr: absent(blindcohort_training_state)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No replica reports as the coordinator's leader.
+
+      - alert: BlindcohortGroupUnavailable
+        expr: max by (group) (blindcohort_group_available) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.group }} has no leader or no serving majority."
+
+      - alert: BlindcohortTrainingHalted
+        expr: max(blindcohort_training_state{state="halted"}) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: Training halted itself after three consecutive rounds without a result.
+
+      - alert: BlindcohortReplicaDown
+        expr: max by (group, replica) (blindcohort_member_serving) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Replica {{ $labels.replica }} of {{ $labels.group }} is unreachable or recovering.
+
+      - alert: BlindcohortScrapeFailing
+        expr: up{job="blindcohort"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The operations listener at {{ $labels.instance }} does not answer.
+
+      - alert: BlindcohortTrainingBlocked
+        expr: max(blindcohort_training_state{state="blocked"}) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A round is due and cannot open.
+
+      # Above the default upload window of 5 minutes, the longest regular phase.
+      - alert: BlindcohortRoundWaiting
+        expr: max by (phase) ((blindcohort_round_phase{phase!="idle"} == 1) * ignoring (phase) group_left () blindcohort_round_phase_age_seconds) > 420
+        labels: {severity: warning}
+        annotations:
+          summary: The round has been in phase {{ $labels.phase }} for more than 7 minutes.
+
+      - alert: BlindcohortRoundWithoutResult
+        expr: max by (outcome) (blindcohort_last_round_outcome{outcome!="published"}) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: The last round was {{ $labels.outcome }}.
+
+      - alert: BlindcohortOverloaded
+        expr: rate(blindcohort_refusals_total{listener="public", code="429"}[5m]) > 10
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps refusing requests for lack of capacity."
+
+      - alert: BlindcohortUnauthorizedRequests
+        expr: increase(blindcohort_refusals_total{listener="public", code="403"}[1h]) > 100
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} receives requests with invalid or revoked credentials."
+
+      - alert: BlindcohortCertificateExpiring
+        expr: blindcohort_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: The certificate of replica {{ $labels.replica }} of {{ $labels.group }} expires within 30 days.
+
+      - alert: BlindcohortTrainingComplete
+        expr: max(blindcohort_training_state{state="complete"}) == 1
+        labels: {severity: info}
+        annotations:
+          summary: The task's training steps are done. Back up the models.

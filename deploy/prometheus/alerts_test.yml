@@ -1,0 +1,55 @@
+# Run with: promtool test rules alerts_test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+  - name: a healthy cluster that idles between rounds raises nothing
+    interval: 1m
+    input_series:
+      - {series: 'blindcohort_training_state{state="running"}', values: 1x30}
+      - {series: 'blindcohort_training_state{state="halted"}', values: 0x30}
+      - {series: 'blindcohort_round_phase{phase="idle"}', values: 1x30}
+      - {series: 'blindcohort_round_phase{phase="upload"}', values: 0x30}
+      - {series: blindcohort_round_phase_age_seconds, values: 0+60x30}
+      - {series: 'blindcohort_last_round_outcome{outcome="published"}', values: 1x30}
+      - {series: 'blindcohort_last_round_outcome{outcome="refused"}', values: 0x30}
+      - {series: blindcohort_certificate_expiry_timestamp_seconds, values: 31536000x30}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 30m, exp_samples: []}
+
+  - name: a waiting round names its phase
+    interval: 1m
+    input_series:
+      - {series: 'blindcohort_round_phase{phase="endorse"}', values: 1x10}
+      - {series: 'blindcohort_round_phase{phase="upload"}', values: 0x10}
+      - {series: blindcohort_round_phase_age_seconds, values: 0+60x10}
+    alert_rule_test:
+      - {alertname: BlindcohortRoundWaiting, eval_time: 6m, exp_alerts: []}
+      - alertname: BlindcohortRoundWaiting
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: warning, phase: endorse}
+            exp_annotations: {summary: The round has been in phase endorse for more than 7 minutes.}
+
+  - name: a change of leader does not restart a timer
+    interval: 1m
+    input_series:
+      - {series: 'blindcohort_member_serving{instance="a", group="shard-0", replica="2"}', values: 0 0 0 stale}
+      - {series: 'blindcohort_member_serving{instance="b", group="shard-0", replica="2"}', values: _ _ _ 0 0 0 0}
+    alert_rule_test:
+      - alertname: BlindcohortReplicaDown
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: warning, group: shard-0, replica: "2"}
+            exp_annotations: {summary: Replica 2 of shard-0 is unreachable or recovering.}
+
+  - name: the leader's metrics disappear
+    interval: 1m
+    input_series:
+      - {series: 'blindcohort_training_state{state="running"}', values: 1 1 stale}
+    alert_rule_test:
+      - {alertname: BlindcohortNoCoordinatorLeader, eval_time: 1m, exp_alerts: []}
+      - alertname: BlindcohortNoCoordinatorLeader
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: No replica reports as the coordinator's leader.}
