@@ -62,7 +62,6 @@ days than it was trained on. It prints a table and writes a JSON report and an H
 	command.MarkFlagsOneRequired("readings", "synthetic")
 	command.MarkFlagsMutuallyExclusive("readings", "synthetic")
 	command.MarkFlagsMutuallyExclusive("weather", "synthetic")
-	command.MarkFlagsOneRequired("report")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return f.run(command.Context(), command.OutOrStdout(), command.ErrOrStderr())
 	}

@@ -42,7 +42,7 @@ func newAverageMethod(dayCount int) method {
 func newLocalMethod(untrained *models.Set, series *weather.Series) method {
 	return func(_ int, test TestHome) predictor {
 		trained := forecast.TrainLocally(untrained, sliceDays(test.Home, 0, test.FirstDayIndex), series)
-		return forecast.NewForecaster(trained, test.Home, series).Predict
+		return newModelMethod([]*models.Set{trained}, series, false, false)(0, test)
 	}
 }
 
@@ -50,7 +50,7 @@ func newLocalMethod(untrained *models.Set, series *weather.Series) method {
 func newModelMethod(sets []*models.Set, series *weather.Series, useTrueGroups, fineTune bool) method {
 	return func(foldIndex int, test TestHome) predictor {
 		forecaster := forecast.NewForecaster(test.selectModels(sets[foldIndex], useTrueGroups), test.Home, series)
-		forecaster.FineTune = fineTune
+		forecaster.FineTune, forecaster.CorrectBias = fineTune, true
 		return forecaster.Predict
 	}
 }

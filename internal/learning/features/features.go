@@ -139,7 +139,7 @@ func (b *Builder) fillContext(context []float32, weekday time.Weekday) {
 	if isWeekend(weekday) {
 		weekend = 1
 	}
-	values := append(context[:0],
+	context = append(context[:0],
 		0.5*c.isKnown,
 		0.5*weekend,
 		0.25*float32(sine),
@@ -154,13 +154,13 @@ func (b *Builder) fillContext(context []float32, weekday time.Weekday) {
 		computeMean(s.weekMean[:])-level,
 	)
 	for hour := range hourCount {
-		values = append(values, 0.15*(s.median[hour]-0.7))
+		context = append(context, 0.15*(s.median[hour]-0.7))
 	}
 	for hour := range hourCount {
-		values = append(values, 0.15*(yesterday[hour]-s.median[hour]))
+		context = append(context, 0.15*(yesterday[hour]-s.median[hour]))
 	}
 	for hour := 0; hour < hourCount; hour += 2 {
-		values = append(values, 0.2*(s.deviation[hour]+s.deviation[hour+1]-0.8))
+		context = append(context, 0.2*(s.deviation[hour]+s.deviation[hour+1]-0.8))
 	}
-	kernel.Clamp(values, -maxContext, maxContext)
+	kernel.Clamp(context, -maxContext, maxContext)
 }

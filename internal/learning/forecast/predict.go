@@ -45,18 +45,22 @@ type Day struct {
 	Hours [recipe.HourCount]Hour `json:"hours"`
 }
 
-// Predict forecasts the day after home's last day, with fine-tuning. series may be nil.
+// Predict forecasts the day after home's last day, with fine-tuning and bias correction. series
+// may be nil.
 func Predict(set *models.Set, home *readings.Hourly, series *weather.Series) (Day, error) {
 	forecaster := NewForecaster(set, home, series)
-	forecaster.FineTune = true
+	forecaster.FineTune, forecaster.CorrectBias = true, true
 	return forecaster.Predict(home.DayCount())
 }
 
-// Forecaster forecasts the days of one home. It must not be used concurrently.
+// Forecaster forecasts the days of one home. A meter sets both options; without them it computes
+// only what the published models say. It must not be used concurrently.
 type Forecaster struct {
 	// FineTune adds a model that is trained further on the home's own days, and never leaves the
 	// meter. Set it before the first forecast.
 	FineTune bool
+	// CorrectBias subtracts the expected value's mean excess on the validation days.
+	CorrectBias bool
 
 	network
 	builder features.Builder
@@ -124,7 +128,7 @@ func (f *Forecaster) SelectSlot(dayIndex int) int {
 }
 
 // Predict forecasts the day at dayIndex from the readings before it. It mixes the models by their
-// errors on the validation days, and corrects the expected value for its bias on those days.
+// errors on the validation days.
 func (f *Forecaster) Predict(dayIndex int) (Day, error) {
 	day := Day{Start: f.home.Date(dayIndex)}
 	if !features.HasHistory(f.home, dayIndex) {
@@ -138,7 +142,9 @@ func (f *Forecaster) Predict(dayIndex int) (Day, error) {
 	var bias float32
 	for index, weight := range v.computeMixture() {
 		kernel.AddScaled(mixed[:], weight*today.example.Scale, today.outputs[index][:])
-		bias += weight * today.example.Scale * v.excessSums[index] / (v.hourCount + biasPriorHourCount)
+		if f.CorrectBias {
+			bias += weight * today.example.Scale * v.excessSums[index] / (v.hourCount + biasPriorHourCount)
+		}
 	}
 	for hour := range day.Hours {
 		median := mixed.Row(models.OutputMedian)[hour]

@@ -24,6 +24,7 @@ type Errors struct {
 func Score(set *models.Set, home *readings.Hourly, series *weather.Series, firstDayIndex, endDayIndex int) Errors {
 	var result Errors
 	forecaster := NewForecaster(set, home, series)
+	forecaster.CorrectBias = true
 	for dayIndex := max(firstDayIndex, 0); dayIndex < min(endDayIndex, home.DayCount()); dayIndex++ {
 		if day, err := forecaster.Predict(dayIndex); err == nil {
 			result.AddDay(&day, home.Day(dayIndex))

@@ -1,0 +1,94 @@
+package kernel
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+// drawIntegers returns small integers, whose sums and products are exact in any order.
+func drawIntegers(count int) []float32 {
+	values := make([]float32, count)
+	for index := range values {
+		values[index] = float32(rand.IntN(19) - 9)
+	}
+	return values
+}
+
+// compareVersions applies both functions to copies of one random vector.
+func compareVersions(t *testing.T, name string, length int, selected, portable func(output []float32)) {
+	t.Helper()
+	actual := drawIntegers(length + 1) // the last value detects an overrun
+	expected := slices.Clone(actual)
+	selected(actual[:length])
+	portable(expected[:length])
+	if !slices.Equal(actual, expected) {
+		t.Fatalf("%s of length %d is %v, expected %v", name, length, actual, expected)
+	}
+}
+
+func TestAddProductMatchesDefinition(t *testing.T) {
+	for rowCount := range 10 {
+		for innerCount := range 10 {
+			left, right := drawIntegers(rowCount*innerCount), drawIntegers(innerCount*Width)
+			definition := func(output []float32) {
+				for index := range output {
+					for inner := range innerCount {
+						output[index] += left[index/Width*innerCount+inner] * right[inner*Width+index%Width]
+					}
+				}
+			}
+			compareVersions(t, "AddProduct", rowCount*Width, func(o []float32) { AddProduct(o, left, right) }, definition)
+			compareVersions(t, "addProductPortable", rowCount*Width, func(o []float32) { addProductPortable(o, left, right, rowCount, innerCount) }, definition)
+		}
+	}
+}
+
+func TestVectorFunctionsMatchPortable(t *testing.T) {
+	for length := range 50 {
+		input, matrix := drawIntegers(length), drawIntegers(5*length)
+		compareVersions(t, "AddDots", 5, func(o []float32) { AddDots(o, matrix, input) }, func(o []float32) { addDotsPortable(o, matrix, input) })
+		compareVersions(t, "AddScaled", length, func(o []float32) { AddScaled(o, 3, input) }, func(o []float32) { addScaledPortable(o, 3, input) })
+		compareVersions(t, "Clamp", length, func(o []float32) { Clamp(o, -2, 5) }, func(o []float32) { clampPortable(o, -2, 5) })
+		compareVersions(t, "MaskPositive", length, func(o []float32) { MaskPositive(o, input) }, func(o []float32) { maskPositivePortable(o, input) })
+	}
+}
+
+func TestClampRemovesNonFiniteValues(t *testing.T) {
+	values := slices.Repeat([]float32{float32(math.NaN()), float32(math.Inf(1)), float32(math.Inf(-1))}, 4)
+	if Clamp(values, -1, 2); !slices.Equal(values, slices.Repeat([]float32{-1, 2, -1}, 4)) {
+		t.Errorf("values are %v", values)
+	}
+}
+
+func TestSortColumns(t *testing.T) {
+	for rowCount := 2; rowCount <= 40; rowCount++ {
+		network := NewSortingNetwork(rowCount)
+		definition := func(matrix []float32) {
+			for column := range Width {
+				values := make([]float32, rowCount)
+				for row := range values {
+					values[row] = matrix[row*Width+column]
+				}
+				slices.Sort(values)
+				for row, value := range values {
+					matrix[row*Width+column] = value
+				}
+			}
+		}
+		for range 20 {
+			compareVersions(t, "SortColumns", rowCount*Width, network.SortColumns, definition)
+			compareVersions(t, "compareRowsPortable", rowCount*Width, func(m []float32) { compareRowsPortable(m, network.pairs) }, definition)
+		}
+	}
+}
+
+func TestLengthMismatchPanics(t *testing.T) {
+	defer func() {
+		if recover() == nil {
+			t.Error("AddScaled accepted a short input")
+		}
+	}()
+	AddScaled(make([]float32, 16), 1, make([]float32, 8))
+}

@@ -1,0 +1,115 @@
+package models
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"blindcohort/internal/learning/recipe"
+)
+
+func fillNormal(random *rand.Rand, values []float32, deviation float64) {
+	for index := range values {
+		values[index] = float32(deviation * random.NormFloat64())
+	}
+}
+
+// computeObjective evaluates the package comment's formula in float64, and returns the dot product
+// of the output with direction.
+func computeObjective(m *Model, input *Input, direction *Output) (objective float64) {
+	for hour := range hourCount {
+		dotFeatures := func(weights []float32, row int) (sum float64) {
+			for feature := range recipe.FeatureCount {
+				sum += float64(weights[row*recipe.FeatureCount+feature]) * float64(input.Features[feature*hourCount+hour])
+			}
+			return sum
+		}
+		for unit := range m.HiddenCount {
+			hidden := float64(m.Hour[unit*hourCount+hour]) + dotFeatures(m.Feature, unit)
+			for index := range m.ContextCount {
+				hidden += float64(m.Context[unit*m.ContextCount+index]) * float64(input.Context[index])
+			}
+			for output := range recipe.OutputCount {
+				objective += float64(direction.Row(output)[hour]) * float64(m.Output[output*m.HiddenCount+unit]) * max(hidden, 0)
+			}
+		}
+		for output := range recipe.OutputCount {
+			objective += float64(direction.Row(output)[hour]) * dotFeatures(m.Linear, output)
+		}
+	}
+	return objective
+}
+
+func TestForwardAndBackwardMatchFormula(t *testing.T) {
+	var workspace Workspace
+	for _, parameterCount := range []int{0, 1000} {
+		r, _ := recipe.New(1, 1, parameterCount)
+		random, model, gradient := rand.New(rand.NewPCG(1, 2)), New(r), New(r)
+		var input Input
+		var output, direction Output
+		for _, values := range [][]float32{model.Weights, input.Context[:], input.Features[:], direction[:]} {
+			fillNormal(random, values, 0.5)
+		}
+		model.Forward(&workspace, &input, &output)
+		model.Backward(&workspace, &input, &direction, gradient)
+
+		var actual float64
+		for index, value := range output {
+			actual += float64(value * direction[index])
+		}
+		objective := computeObjective(model, &input, &direction)
+		if math.Abs(actual-objective) > 1e-3 {
+			t.Errorf("objective is %v, expected %v", actual, objective)
+		}
+		for index := 0; index < len(model.Weights); index += 7 {
+			weight := model.Weights[index]
+			model.Weights[index] += 1e-5
+			slope := (computeObjective(model, &input, &direction) - objective) / float64(model.Weights[index]-weight)
+			model.Weights[index] = weight
+			if math.Abs(slope-float64(gradient.Weights[index])) > 1e-3 {
+				t.Fatalf("gradient %d is %v, expected %v", index, gradient.Weights[index], slope)
+			}
+		}
+	}
+}
+
+func TestEncodeRoundsToEightBits(t *testing.T) {
+	r, _ := recipe.New(3, 10, 1000)
+	set := &Set{Recipe: r, Models: []*Model{New(r), New(r), New(r)}}
+	random := rand.New(rand.NewPCG(1, 2))
+	fillNormal(random, set.Models[1].Weights, 1e-3)
+	fillNormal(random, set.Models[2].Weights, 10)
+	decoded, err := Decode(r, set.Encode())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for slot, model := range set.Models {
+		limit := max(slices.Max(model.Weights), -slices.Min(model.Weights)) / 220
+		for index, weight := range model.Weights {
+			if actual := decoded.Models[slot].Weights[index]; max(actual-weight, weight-actual) > limit {
+				t.Fatalf("slot %d: weight %d is %v, expected %v", slot, index, actual, weight)
+			}
+		}
+	}
+	if _, err := Decode(r, set.Encode()[1:]); err == nil {
+		t.Error("Decode accepted a truncated encoding")
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	r, _ := recipe.New(2, 10, recipe.MinParameterCount)
+	f.Add([]byte{formatVersion, 1, 255, 128})
+	f.Fuzz(func(t *testing.T, pattern []byte) {
+		data := slices.Repeat(pattern, EncodedSize(r)/max(len(pattern), 1)+1)
+		set, err := Decode(r, data[:min(len(data), EncodedSize(r))])
+		if err != nil {
+			return
+		}
+		for _, model := range set.Models {
+			if !(slices.Min(model.Weights) > -2000 && slices.Max(model.Weights) < 2000) {
+				t.Fatal("a weight is out of range")
+			}
+		}
+	})
+}
