@@ -87,23 +87,27 @@ func (u *routeUsage) getFeature(feature int) int64 {
 }
 
 // label is a hidden property that a meter has or lacks in a round.
-type label struct {
-	name  string
-	index int
-}
+type label string
+
+const readingsLabel label = "readings"
 
 // compareLabels returns 1 for each label that only first has, and -1 for each that only second has.
 func compareLabels(first, second *session) map[label]int {
 	differences := map[label]int{}
 	compare := func(name string, a, b int) {
 		if a != b {
-			differences[label{name, a}], differences[label{name, b}] = 1, -1
+			differences[label(fmt.Sprint(name, " ", a))], differences[label(fmt.Sprint(name, " ", b))] = 1, -1
 		}
 	}
 	compare("group", first.GroupIndex, second.GroupIndex)
-	if a, b := first.contribution, second.contribution; a != nil && b != nil {
+	// A learner that is late under load has weight 0 and slot 0, which are then effects of the timing.
+	if a, b := first.contribution, second.contribution; a != nil && b != nil && a.Weight == 1 && b.Weight == 1 {
 		compare("slot", a.Slot, b.Slot)
-		compare("weight", a.Weight, b.Weight)
+	}
+	if first.HasReadings && !second.HasReadings {
+		differences[readingsLabel] = 1
+	} else if second.HasReadings && !first.HasReadings {
+		differences[readingsLabel] = -1
 	}
 	return differences
 }
@@ -160,7 +164,7 @@ func listFundedSessions(r *run, m *meter) []*session {
 }
 
 // checkIndependence verifies that a meter's requests, sizes and timing say nothing about its group, its
-// slot, or whether it had an update.
+// slot, or whether it has readings.
 func checkIndependence(r *run, finding *Finding) error {
 	totals, pairCount := map[hypothesis]*scoreSums{}, 0
 	for _, part := range r.parts {
@@ -212,8 +216,8 @@ func listDependences(totals map[hypothesis]*scoreSums, limit float64) []string {
 			if feature < numericFeatureCount {
 				name = featureNames[feature]
 			}
-			dependences = append(dependences, fmt.Sprintf("%s of %q depends on whether a meter has %s %d: z is %.1f, the limit is %.1f",
-				name, key.route, key.label.name, key.label.index, sum/deviation, limit))
+			dependences = append(dependences, fmt.Sprintf("%s of %q depends on whether a meter has %s: z is %.1f, the limit is %.1f",
+				name, key.route, key.label, sum/deviation, limit))
 		}
 	}
 	slices.Sort(dependences)
