@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -156,12 +157,12 @@ func (s *Session) Send(ctx context.Context, request Request) ([]byte, error) {
 		case http.StatusOK:
 			body, request.ResumeTag = response.Body, response.Tag
 		case http.StatusPartialContent:
-			if request.ResumeOffset == 0 || len(body)+len(response.Body) > request.MaxResponseSize {
+			if request.ResumeOffset == 0 || len(body)+len(response.Body) > cmp.Or(request.MaxResponseSize, defaultMaxResponseSize) {
 				return fmt.Errorf("unexpected partial response of %d bytes at offset %d", len(response.Body), request.ResumeOffset)
 			}
 			body = append(body, response.Body...)
 		}
-		if request.ResumeTag != "" {
+		if request.ResumeOffset = 0; request.ResumeTag != "" {
 			request.ResumeOffset = len(body)
 		}
 		return err
