@@ -103,6 +103,9 @@ func findCredential(path string, meterID identity.MeterID) (credential identity.
 		if err = errors.Join(err, wire.Unmarshal(encoded, &credential)); err != nil {
 			return credential, fmt.Errorf("%s: credential of meter %d: %w", path, meterID, err)
 		}
+		if credential.MeterID != meterID {
+			return credential, fmt.Errorf("%s: the row of meter %d has the credential of meter %d", path, meterID, credential.MeterID)
+		}
 		return credential, nil
 	}
 }
