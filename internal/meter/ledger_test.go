@@ -1,0 +1,69 @@
+package meter
+
+import (
+	"math"
+	"testing"
+
+	"blindcohort/internal/meter/store"
+	"blindcohort/internal/policy"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/protocoltest"
+	"blindcohort/internal/wire/wiretest"
+)
+
+// spendBudget charges at most maxCount rounds of a task, with a reboot before each, and returns how many
+// the ledger allowed.
+func spendBudget(t *testing.T, storage store.Store, terms *policy.Policy, maxCount int) int {
+	t.Helper()
+	for count := range maxCount {
+		var ledger Ledger
+		if _, err := store.Load(storage, ledgerName, &ledger); err != nil {
+			t.Fatal(err)
+		}
+		charged, err := ledger.charge(protocol.NewRoundID(terms.Sequence, uint32(count+1)), terms)
+		if err != nil {
+			return count
+		}
+		if err := store.Save(storage, ledgerName, &charged); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return maxCount
+}
+
+func TestBudgetSpansRebootsAndTasksOfOneEpoch(t *testing.T) {
+	storage, terms := new(store.Memory), protocoltest.NewTask(1).Policy
+	budget := terms.MaxParticipations
+	for _, step := range []struct {
+		name               string
+		sequence, epoch    uint32
+		maxCount, expected int
+	}{
+		{"first task", 1, 1, 3, 3},
+		{"replayed rounds", 1, 1, 3, 0},
+		{"new task of the same epoch", 2, 1, 100, budget - 3},
+		{"another task of the spent epoch", 3, 1, 100, 0},
+		{"new epoch", 4, 2, 2, 2},
+		{"new task of an earlier epoch", 5, 1, 100, budget - 2},
+		{"return to the later epoch", 6, 2, 100, 0},
+	} {
+		terms.Sequence, terms.BudgetEpoch = step.sequence, step.epoch
+		if count := spendBudget(t, storage, &terms, step.maxCount); count != step.expected {
+			t.Errorf("%s: the ledger allowed %d rounds, expected %d", step.name, count, step.expected)
+		}
+	}
+	var ledger Ledger
+	if _, err := store.Load(storage, ledgerName, &ledger); err != nil || math.Abs(ledger.LifetimeRho/terms.Budget()-2) > 1e-4 {
+		t.Errorf("lifetime rho is %g with error %v, expected two budgets of %g", ledger.LifetimeRho, err, terms.Budget())
+	}
+}
+
+func TestLessNoiseCostsMoreOfTheBudget(t *testing.T) {
+	terms := protocoltest.NewTask(1).Policy
+	terms.NoiseMultiplier /= 2
+	if count := spendBudget(t, new(store.Memory), &terms, 100); count != terms.MaxParticipations/4 {
+		t.Errorf("the ledger allowed %d rounds at half the noise, expected %d", count, terms.MaxParticipations/4)
+	}
+}
+
+func FuzzLedger(f *testing.F) { wiretest.Fuzz(f, new(Ledger)) }

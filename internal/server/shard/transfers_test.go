@@ -1,0 +1,70 @@
+package shard
+
+import (
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"blindcohort/internal/identity"
+	"blindcohort/internal/protocol"
+)
+
+func TestTransferTableStaysWithinItsBuffer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size = 100
+		table, cursor := newTransferTable(2*size), protocol.Cursor{Round: 1, Phase: protocol.PhaseUpload}
+		table.reset(cursor)
+		expectReservation := func(meterID identity.MeterID, expectedOffset int, expectedCode protocol.Code) {
+			t.Helper()
+			if offset, err := table.reserve(cursor, &protocol.Record{MeterID: meterID}, size); offset != expectedOffset || protocol.GetCode(err) != expectedCode {
+				t.Fatalf("meter %d gets offset %d and error %v, expected offset %d and code %d", meterID, offset, err, expectedOffset, expectedCode)
+			}
+		}
+		expectReservation(1, 0, 0)
+		expectReservation(2, 0, 0)
+		expectReservation(3, 0, protocol.Overloaded)
+
+		// Meter 1 is reading from a connection that has died silently.
+		ctx, held, err := table.acquire(t.Context(), &protocol.Receipt{Round: 1, MeterID: 1}, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		go func() {
+			<-ctx.Done()
+			table.finishReading(held, 40)
+			table.release(held)
+		}()
+		time.Sleep(transferIdleTimeout + time.Second)
+		expectReservation(3, 0, 0) // replaces the idle meter 2
+		expectReservation(2, 0, protocol.Overloaded)
+		expectReservation(1, 40, 0) // interrupts the read
+
+		if _, _, err := table.acquire(t.Context(), &protocol.Receipt{Round: 1, MeterID: 1}, 41); err == nil {
+			t.Error("a transfer may continue past the bytes that were received")
+		}
+	})
+}
+
+func TestHeaderCheckerLocatesMismatchesInABatch(t *testing.T) {
+	var (
+		m          = getMaterial()
+		badIndexes = []int{0, 17, 18, maxHeaderBatchSize + 3}
+		checker    headerChecker
+		uploads    sync.WaitGroup
+	)
+	hash := m.parameters.HashHeaders(m.ciphertexts[1])
+	for index := range maxHeaderBatchSize + 10 {
+		ciphertext, isValid := m.ciphertexts[1], !slices.Contains(badIndexes, index)
+		if !isValid {
+			ciphertext = m.ciphertexts[0]
+		}
+		uploads.Go(func() {
+			if checker.check(m.parameters, ciphertext, hash) != isValid {
+				t.Errorf("the verdict on upload %d is %v", index, !isValid)
+			}
+		})
+	}
+	uploads.Wait()
+}
