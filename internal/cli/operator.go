@@ -64,7 +64,7 @@ func newResumeCommand(connection *operatorConnection) *cobra.Command {
 			if *roundCount < 1 || *roundCount >= control.Unlimited {
 				return fmt.Errorf("--rounds is %d, expected 1 to %d", *roundCount, control.Unlimited-1)
 			}
-			allowance, message = *roundCount, fmt.Sprintf("Training is resumed, and pauses again after %d more rounds.", *roundCount)
+			allowance, message = *roundCount, fmt.Sprintf("Training is resumed. Rounds until it pauses again: %d.", *roundCount)
 		}
 		err := session.CallCoordinator(ctx, func(coordinator control.Group) error { return coordinator.AllowRounds(ctx, allowance) })
 		return printIfDone(command, err, "%s", message)

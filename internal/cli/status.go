@@ -85,6 +85,9 @@ func printStatus(output io.Writer, report *overview.Report) {
 	if policy, encryption := report.Policy, report.Encryption; policy != nil {
 		printRow("Privacy", "no home has spent more than epsilon %.2f of %v in this task (delta %v; %d of %d uploads)",
 			report.Privacy.MaxEpsilonSpent, policy.Epsilon, policy.Delta, report.Privacy.MaxUploadCount, policy.MaxParticipations)
+		if policy.Sequence > 1 {
+			printRow("", "earlier tasks are not included; each meter keeps its own total")
+		}
 		printRow("Encryption", "Ring-LWE, header degree %d with %d bits, body degree %d with %d bits; %d bytes per ciphertext",
 			encryption.Header.RingDegree, encryption.Header.ModulusBits, encryption.Body.RingDegree, encryption.Body.ModulusBits, encryption.CiphertextBytes)
 	}
@@ -153,7 +156,7 @@ func printHistoryTable(output io.Writer, history []control.RoundSummary) {
 			}
 			details = strings.Join(slots, ", ")
 		}
-		fmt.Fprintf(table, "%v\t%s\t%.1fs\t%d of %d\t%s\n",
-			summary.Round, summary.Outcome, overview.SumDuration(&summary).Seconds(), summary.ReceiptCount, summary.RosterCount, details)
+		fmt.Fprintf(table, "%v\t%s\t%s\t%d of %d\t%s\n",
+			summary.Round, summary.Outcome, overview.FormatDuration(summary), summary.ReceiptCount, summary.RosterCount, details)
 	}
 }

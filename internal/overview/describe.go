@@ -13,13 +13,13 @@ const NoLeaderRemedy = "Start the coordinator's replicas that are unreachable, o
 	"and a replica that has rebooted may need every member. In a new cluster, run `blindcohort server --bootstrap` once per replica first. " +
 	"Meters retry by themselves, and no receipt is lost."
 
-// DescribeRole returns "leader", "follower", "recovering" or "unreachable", and the cause of the last two.
+// DescribeRole returns "leader", "follower", "unready" or "unreachable", and the cause of the last two.
 func DescribeRole(member *control.MemberStatus) (role, cause string) {
 	switch {
 	case member.Error != "":
 		return "unreachable", strings.TrimPrefix(member.Error, member.PeerAddress+": ")
 	case !member.IsServing:
-		return "recovering", member.Reason
+		return "unready", member.Reason
 	case member.IsLeader:
 		return "leader", ""
 	}
@@ -35,6 +35,14 @@ func SumDuration(summary *control.RoundSummary) time.Duration {
 	return time.Duration(seconds * float64(time.Second))
 }
 
+// FormatDuration returns [SumDuration] as text. A round that an operator abandoned has no timing.
+func FormatDuration(summary control.RoundSummary) string {
+	if len(summary.Phases) == 0 {
+		return "-"
+	}
+	return fmt.Sprintf("%.1f s", SumDuration(&summary).Seconds())
+}
+
 // DescribeAllowance says how many more rounds may open.
 func (r *Report) DescribeAllowance() string {
 	switch r.Allowance {
@@ -42,6 +50,8 @@ func (r *Report) DescribeAllowance() string {
 		return "rounds open until the task is complete"
 	case 0:
 		return "no further round may open"
+	case 1:
+		return "one more round may open"
 	}
 	return fmt.Sprintf("%d more rounds may open", r.Allowance)
 }

@@ -25,9 +25,7 @@ var assets embed.FS
 // getTemplate parses on first use, so that meters, which run the same binary, spend no memory on it.
 var getTemplate = sync.OnceValue(func() *template.Template {
 	return template.Must(template.New("dashboard.html").Funcs(template.FuncMap{
-		"formatDuration": func(summary control.RoundSummary) time.Duration {
-			return overview.SumDuration(&summary).Round(100 * time.Millisecond)
-		},
+		"formatDuration": overview.FormatDuration,
 		"describeMember": newMemberView,
 		"selectColor":    func(slot int) int { return slot % paletteSize },
 	}).ParseFS(assets, "dashboard.html"))
