@@ -30,7 +30,7 @@ func (s *server) serveOperations(ctx context.Context) {
 	server := s.newHTTPServer(operations.NewHandler(source))
 	server.MaxHeaderBytes = 64 << 10 // browsers send the cookies of every service on localhost
 	context.AfterFunc(ctx, func() { _ = server.Close() })
-	for {
+	for loggedFailure := ""; ; {
 		socket, err := s.environment.Listen(address)
 		if err == nil {
 			err = server.Serve(socket)
@@ -38,7 +38,10 @@ func (s *server) serveOperations(ctx context.Context) {
 		if ctx.Err() != nil {
 			return
 		}
-		s.environment.Logger.Error("the operations listener is not available; check operations_address", "address", address, "error", err)
+		if failure := err.Error(); failure != loggedFailure {
+			s.environment.Logger.Error("the operations listener is not available; check operations_address", "address", address, "error", failure)
+			loggedFailure = failure
+		}
 		select {
 		case <-ctx.Done():
 			return
