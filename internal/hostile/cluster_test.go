@@ -68,12 +68,16 @@ func uploadForgery(ctx context.Context, cluster *clustertest.Cluster, id protoco
 }
 
 func TestGarbageCiphertextsPublishNothingAndHaltTraining(t *testing.T) {
+	skipIfShort(t)
 	cluster := clustertest.Start(t, clustertest.Options{MeterCount: clusterMeterCount, EditRequest: requireEveryUpload})
 	ctx := cluster.NewContext()
 	stolen := enrollee{cluster.Homes[0].Config.Keys, cluster.Homes[0].Config.Credential}
 	cluster.Homes = cluster.Homes[1:]
-	runRound := func(forge forgery) (control.RoundSummary, protocol.Bundle) {
+	runRound := func(forge forgery, isLast bool) (control.RoundSummary, protocol.Bundle) {
 		id := cluster.OpenRound(ctx)
+		if isLast { // only the halt can then keep another round from opening
+			cluster.Check(localcluster.Retry(ctx, func() error { return cluster.AllowRounds(ctx, control.Unlimited) }))
+		}
 		wait := cluster.StartHomes(ctx)
 		cluster.Check(uploadForgery(ctx, cluster, id, stolen, forge))
 		summary := cluster.WaitForSummary(ctx, id)
@@ -82,11 +86,11 @@ func TestGarbageCiphertextsPublishNothingAndHaltTraining(t *testing.T) {
 	}
 
 	initial := fetchBundle(ctx, cluster, 0)
-	summary, published := runRound(forgeZero)
+	summary, published := runRound(forgeZero, false)
 	if summary.Outcome != control.Published || bytes.Equal(published.Models, initial.Models) {
 		t.Fatalf("control: summary is %+v, expected a published round that changes the models", summary)
 	}
-	for _, test := range []struct {
+	tests := []struct {
 		name  string
 		forge forgery
 		cause error
@@ -94,8 +98,9 @@ func TestGarbageCiphertextsPublishNothingAndHaltTraining(t *testing.T) {
 		{"body", forgeBody, lattice.ErrNorm},
 		{"key coefficients", forgeKey, lattice.ErrNorm},
 		{"constant in c1", forgeConstant, lattice.ErrCanary},
-	} {
-		summary, bundle := runRound(test.forge)
+	}
+	for index, test := range tests {
+		summary, bundle := runRound(test.forge, index == len(tests)-1)
 		if summary.Outcome != control.Refused || !strings.Contains(summary.Reason, test.cause.Error()) {
 			t.Errorf("%s: outcome is %q with reason %q, expected a refusal because %v", test.name, summary.Outcome, summary.Reason, test.cause)
 		}
@@ -104,10 +109,12 @@ func TestGarbageCiphertextsPublishNothingAndHaltTraining(t *testing.T) {
 		}
 	}
 
-	// Halted, the coordinator names the cause, although the test's own pause would also stop it.
-	status, err := cluster.WaitForStatus(ctx, func(status *control.Status) bool { return strings.Contains(status.WaitingFor, "operator resume") })
+	status, err := cluster.WaitForStatus(ctx, func(status *control.Status) bool {
+		return status.Phase != protocol.PhaseIdle.String() || strings.Contains(status.WaitingFor, "operator resume")
+	})
 	cluster.Check(err)
-	if !strings.Contains(status.HaltReason, lattice.ErrCanary.Error()) || !strings.Contains(status.WaitingFor, status.HaltReason) {
+	if status.Phase != protocol.PhaseIdle.String() || !strings.Contains(status.HaltReason, lattice.ErrCanary.Error()) ||
+		!strings.Contains(status.WaitingFor, status.HaltReason) {
 		t.Errorf("halt reason is %q and the round waits for %q, expected a halt that names the canaries", status.HaltReason, status.WaitingFor)
 	}
 }
@@ -216,6 +223,7 @@ func (d *dishonestDealer) sendCorruptDeal(ctx context.Context, request client.Re
 }
 
 func TestDealerWithBadSharesIsDiscarded(t *testing.T) {
+	skipIfShort(t)
 	cluster := clustertest.Start(t, clustertest.Options{MeterCount: clusterMeterCount})
 	dealer := &dishonestDealer{cluster: cluster, complained: make(chan struct{})}
 	for _, home := range cluster.Homes {

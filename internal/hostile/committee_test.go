@@ -94,6 +94,7 @@ func TestSharesAreNeverReissued(t *testing.T) {
 // The next round also shows the liveness bounds: 40 members are lost before they deal, and 21 more
 // after the endorsement.
 func TestNextRoundHasNewKeyAndRefusesReplays(t *testing.T) {
+	skipIfShort(t)
 	previous := getRecording(t).finished
 	var checkedIn, attested *snapshot
 	previous.resume(t, func(s *script) {

@@ -123,6 +123,13 @@ func enrollKeyHolder(issuer *authority.Authority, round *protocol.Round, isEligi
 	}
 }
 
+func skipIfShort(t *testing.T) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("runs further rounds, which take minutes under the race detector")
+	}
+}
+
 func requireNoError(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {

@@ -19,10 +19,11 @@ func forgeZero(p *lattice.Parameters) []byte {
 	return ciphertext
 }
 
-// forgeConstant sets c1 to a large constant, so that decryption would return a multiple of the key.
+// forgeConstant sets c1 to a constant, so that decryption would return a multiple of the key. At about
+// 2^50 it exceeds the flooding noise and leaves the counts plausible, so only the canaries detect it.
 func forgeConstant(p *lattice.Parameters) []byte {
 	ciphertext := forgeZero(p)
-	fillWithGarbage(ciphertext[1:9])
+	fillWithGarbage(ciphertext[1:7])
 	return ciphertext
 }
 

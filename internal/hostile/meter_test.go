@@ -2,11 +2,13 @@ package hostile
 
 import (
 	"bytes"
+	"errors"
 	"math"
 	"slices"
 	"testing"
 	"time"
 
+	"blindcohort/internal/client"
 	"blindcohort/internal/clustertest"
 	"blindcohort/internal/identity"
 	"blindcohort/internal/learning/forecast"
@@ -146,9 +148,9 @@ func TestServerRollsBackBundleOrTask(t *testing.T) {
 		task, err := s.authority.SignRevocations(&s.task, policy.Revocations{Sequence: 1, MeterIDs: []identity.MeterID{zeroMeter}})
 		requireNoError(s.t, err)
 		victim, s.task = s.findVictim(), *task
-		client, err := meter.New(s.newConfig(victim))
+		victimMeter, err := meter.New(s.newConfig(victim))
 		requireNoError(s.t, err)
-		requireNoError(s.t, client.Refresh(s.t.Context(), s.round.ID))
+		requireNoError(s.t, victimMeter.Refresh(s.t.Context(), s.round.ID))
 		s.openRound(task, s.round.ID.Number()+1)
 		trained = s.takeSnapshot()
 	})
@@ -163,6 +165,50 @@ func TestServerRollsBackBundleOrTask(t *testing.T) {
 		attack{"older task", func(s *script) { s.task = *s.signTask(s.t, 1) }, "task 1 is older"},
 		attack{"second policy with the same sequence", func(s *script) { s.task = *s.signTask(s.t, 2) }, "different policy"},
 		attack{"older revocation list", func(s *script) { s.task = original.task }, "revocation list 0 is older"})
+}
+
+// The authority has revoked a stolen key and signed a policy after that. The meter has seen neither.
+func TestServerPairsPolicyWithOldRevocations(t *testing.T) {
+	var revoked *snapshot
+	original := getRecording(t).attested
+	original.resume(t, func(s *script) {
+		next := s.signTask(s.t, 3)
+		next.Policy.MinRevocationSequence = 1
+		task, err := s.authority.SignRevocations(next, policy.Revocations{Sequence: 1, MeterIDs: []identity.MeterID{zeroMeter}})
+		requireNoError(s.t, err)
+		s.openRound(task, 1)
+		revoked = s.takeSnapshot()
+	})
+	if t.Failed() {
+		return
+	}
+	probeCheckIn := func(s *script) (bool, error) {
+		s.bootMeters(0)
+		s.waitUntilIdle()
+		return len(s.checkIns) > 0, s.homes[0].Err
+	}
+	revoked.runAttacks(t, probeCheckIn, attack{"empty list", func(s *script) {
+		s.task.Revocations, s.task.RevocationsSignature = original.task.Revocations, original.task.RevocationsSignature
+	}, "needs revocation list 1"})
+}
+
+// A false directory must not cut a meter off once the breach has ended.
+func TestMeterRecoversFromFalseDirectory(t *testing.T) {
+	getRecording(t).attested.resume(t, func(s *script) {
+		victim, directory := s.findVictim(), s.announcement.Directory
+		s.disks[victim] = new(store.Memory)
+		s.announcement.Phase, s.opensUploadAtOnce = protocol.PhaseCheckIn, true
+		s.announcement.Directory = protocol.Directory{Coordinator: []string{"false.invalid:1"}, Shards: [][]string{{"false.invalid:1"}}}
+		victimMeter, err := meter.New(s.newConfig(victim))
+		requireNoError(s.t, err)
+		if _, err := victimMeter.Participate(s.t.Context()); !errors.Is(err, client.ErrUnreachable) {
+			s.t.Fatalf("error is %v, expected the false directory to be unreachable", err)
+		}
+		s.announcement.Directory = directory
+		if result, err := victimMeter.Participate(s.t.Context()); result.Outcome != meter.OutcomeReceipted {
+			s.t.Errorf("outcome is %q with error %v, expected a receipt", result.Outcome, err)
+		}
+	})
 }
 
 // The server replays one round to a meter whose disk is restored from each point of that round.

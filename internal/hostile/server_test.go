@@ -96,6 +96,9 @@ type server struct {
 
 // serve is a [client.Options.Intercept] that never uses the network.
 func (s *server) serve(ctx context.Context, request *client.Request, _ client.Sender) (client.Response, error) {
+	if request.Address != serverAddress {
+		return client.Response{}, fmt.Errorf("no server at %s", request.Address)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for s.mustHold(request) {

@@ -114,6 +114,7 @@ func (s *script) decryptWithStolenUpload(meterID identity.MeterID) result {
 }
 
 func TestStolenMeterSendsMalformedHeader(t *testing.T) {
+	skipIfShort(t)
 	attested := getRecording(t).attested
 	t.Run("control", func(t *testing.T) {
 		attested.resume(t, func(s *script) { s.checkExactTotal(s.decryptWithStolenUpload(zeroMeter)) })
