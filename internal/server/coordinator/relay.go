@@ -8,6 +8,7 @@ import (
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/server/httpapi"
+	"blindcohort/internal/server/machine"
 	"blindcohort/internal/wire"
 )
 
@@ -202,7 +203,15 @@ func (s *Service) storeGate(ctx context.Context, r *memberRequest) error {
 	return s.propose(ctx, command, nil)
 }
 
-func (s *Service) sendGates(_ context.Context, r *memberRequest) error {
+// sendGates includes every share that the member may have been told of. It asks again only after a
+// further share, which never comes if no more than the quorum are left.
+func (s *Service) sendGates(ctx context.Context, r *memberRequest) (err error) {
+	if err := s.getLog().Barrier(ctx); err != nil {
+		return machine.ConvertLogError(err)
+	}
+	if r.state, err = s.waitForState(ctx, r.Round, protocol.PhaseDecrypt); err != nil {
+		return err
+	}
 	inbox := make(protocol.Sealed, lattice.CommitteeSize)
 	for index := range inbox {
 		if sender := &r.state.round.members[index]; hasSentGate(sender) {
