@@ -7,6 +7,7 @@ package shard
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"blindcohort/internal/control"
@@ -98,6 +99,8 @@ func (s *State) rebuild(sum []byte) (err error) {
 	}
 	if s.terms, err = deriveTerms(s.directive, s.authority); err == nil && s.terms.parameters != nil {
 		s.sum, err = s.terms.parameters.ParseSum(sum)
+	} else if err == nil && len(sum) > 0 {
+		err = fmt.Errorf("%v has a sum", s.getCursor())
 	}
 	return err
 }
