@@ -14,6 +14,7 @@ import (
 
 // commandConstructors lists the top-level commands.
 var commandConstructors = []func() *cobra.Command{
+	newDemoCommand,
 	newClusterCommand,
 	newServerCommand,
 	newStatusCommand,
@@ -25,6 +26,9 @@ var commandConstructors = []func() *cobra.Command{
 	newCheckCommand,
 	newEvaluateCommand,
 	newPlanCommand,
+	newSimulateCommand,
+	newSimulateLoadCommand,
+	newSimulateServerCommand,
 	newReadingsCommand,
 }
 

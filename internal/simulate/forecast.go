@@ -1,0 +1,88 @@
+package simulate
+
+import (
+	"context"
+
+	"blindcohort/internal/identity"
+	"blindcohort/internal/learning/evaluate"
+	"blindcohort/internal/learning/models"
+	"blindcohort/internal/learning/recipe"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/simulate/population"
+	"blindcohort/internal/simulate/scenario"
+)
+
+// testHomeCount is the number of homes, evenly spaced over the IDs, whose forecasts are scored.
+const testHomeCount = 2000
+
+func (s *simulation) scoresForecasts() bool {
+	return s.scenario.Assignment == scenario.AssignmentLearned || s.scenario.Pass.MinGapClosure != nil
+}
+
+// scoreBundle returns the mean absolute error of the bundle's models on the held-out days.
+func (s *simulation) scoreBundle(ctx context.Context, bundle *protocol.Bundle) (float64, error) {
+	set, err := models.Decode(s.task.Policy.Recipe, bundle.Models)
+	if err != nil {
+		return 0, err
+	}
+	return s.scoreModels(ctx, set, false)
+}
+
+func (s *simulation) scoreModels(ctx context.Context, set *models.Set, usesTrueGroups bool) (float64, error) {
+	var ids []identity.MeterID
+	for id := 0; id < s.population.CountMeters(); id += max(s.population.CountMeters()/testHomeCount, 1) {
+		if meter := s.population.GetMeter(identity.MeterID(id)); meter.Defect == population.DefectNone {
+			ids = append(ids, meter.ID)
+		}
+	}
+	errors, err := evaluate.ScoreHomes(ctx, evaluate.Scoring{
+		Models:        set,
+		Weather:       s.homes.GetTestWeather(),
+		HomeCount:     len(ids),
+		UseTrueGroups: usesTrueGroups,
+		GetHome: func(index int) (test evaluate.TestHome) {
+			test.Home, test.FirstDayIndex = s.homes.GenerateTestReadings(ids[index])
+			test.Group = s.population.GetGroupIndex(ids[index], s.scenario.RoundCount)
+			return test
+		},
+	})
+	return errors.MAE(), err
+}
+
+// scoreBaselines trains one shared model, and one model per true group, without noise or encryption on
+// the scenario's online meters.
+func (s *simulation) scoreBaselines(ctx context.Context) (err error) {
+	s.Logf("training the shared and the oracle baselines")
+	mae := s.report.ForecastMAE
+	if mae.Shared, err = s.scoreBaseline(ctx, 1, false); err != nil {
+		return err
+	}
+	mae.Oracle, err = s.scoreBaseline(ctx, len(s.scenario.Groups), true)
+	return err
+}
+
+func (s *simulation) scoreBaseline(ctx context.Context, slotCount int, usesTrueGroups bool) (float64, error) {
+	training, err := recipe.New(slotCount, s.scenario.RoundCount, s.scenario.ParameterCount)
+	if err != nil {
+		return 0, err
+	}
+	set, err := evaluate.Train(ctx, evaluate.Training{
+		Recipe:        training,
+		Seed:          s.task.Policy.Seed,
+		UseTrueGroups: usesTrueGroups,
+		GetRound: func(number uint32) (evaluate.Round, error) {
+			round := int(number)
+			online := s.population.GetRound(round).Online
+			return evaluate.Round{ParticipantCount: len(online), Weather: s.homes.GetWeather(round), GetParticipant: func(index int) evaluate.Participant {
+				id := online[index]
+				return evaluate.Participant{
+					Home: s.homes.GenerateReadings(id, round), Group: s.population.GetGroupIndex(id, round), Seed: s.population.GetMeter(id).Seed,
+				}
+			}}, nil
+		},
+	})
+	if err != nil {
+		return 0, err
+	}
+	return s.scoreModels(ctx, set, usesTrueGroups)
+}

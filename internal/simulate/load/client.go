@@ -1,0 +1,79 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/rpc"
+)
+
+// serviceName carries the version of the messages, which are encoded by package gob.
+const serviceName = "LoadV1"
+
+// Client controls one load process. It is safe for concurrent use.
+type Client struct{ rpc *rpc.Client }
+
+// NewClient returns a client of the process that serves stream.
+func NewClient(stream io.ReadWriteCloser) *Client { return &Client{rpc.NewClient(stream)} }
+
+// Close closes the stream, which makes the process exit.
+func (c *Client) Close() error { return c.rpc.Close() }
+
+func call[Reply any](ctx context.Context, c *Client, method string, argument any) (*Reply, error) {
+	reply := new(Reply)
+	select {
+	case done := <-c.rpc.Go(serviceName+"."+method, argument, reply, nil).Done:
+		if done.Error != nil {
+			return nil, fmt.Errorf("load process: %s: %w", method, done.Error)
+		}
+		return reply, nil
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+}
+
+func (c *Client) send(ctx context.Context, method string, argument any) error {
+	_, err := call[struct{}](ctx, c, method, argument)
+	return err
+}
+
+// Configure gives the process its scenario. It must be the first call.
+func (c *Client) Configure(ctx context.Context, setup Setup) error {
+	return c.send(ctx, "Configure", setup)
+}
+
+// PrepareRound enrolls the meters of a round that are online for the first time.
+func (c *Client) PrepareRound(ctx context.Context, plan RoundPlan) error {
+	return c.send(ctx, "PrepareRound", plan)
+}
+
+// OpenRound starts the clock of the meters' arrivals.
+func (c *Client) OpenRound(ctx context.Context) error { return c.send(ctx, "OpenRound", struct{}{}) }
+
+// PollProgress releases the meters of the previous poll's events. It returns at the next event, or
+// after a few milliseconds. Calls must not overlap.
+func (c *Client) PollProgress(ctx context.Context) (*Progress, error) {
+	return call[Progress](ctx, c, "PollProgress", struct{}{})
+}
+
+// MarkClose tells the process that uploads have stopped. Only the first call of a round has an effect.
+func (c *Client) MarkClose(ctx context.Context) error { return c.send(ctx, "MarkClose", struct{}{}) }
+
+// StartFault returns once the fault is in effect.
+func (c *Client) StartFault(ctx context.Context, fault Fault) error {
+	return c.send(ctx, "StartFault", fault)
+}
+
+// EndFault lifts the fault with the given index.
+func (c *Client) EndFault(ctx context.Context, index int) error {
+	return c.send(ctx, "EndFault", index)
+}
+
+// FinishRound stops the meters, lets those with an unresolved upload ask for their receipts, and
+// returns the result. The round must have ended.
+func (c *Client) FinishRound(ctx context.Context) (*RoundResult, error) {
+	return call[RoundResult](ctx, c, "FinishRound", struct{}{})
+}
+
+// Shutdown completes the process's part of the history.
+func (c *Client) Shutdown(ctx context.Context) error { return c.send(ctx, "Shutdown", struct{}{}) }

@@ -1,0 +1,138 @@
+// Package load runs simulated meters in a load process, and lets the simulator's driver control it.
+//
+// A load process calls [Serve], and the driver holds a [Client] for it. Each meter runs the real
+// client code with its own keys, TLS connections and emulated link. The process takes two shortcuts,
+// which [Shortcuts] names. It reports facts and judges almost nothing: the driver has the whole round.
+package load
+
+import (
+	"time"
+
+	"blindcohort/internal/identity"
+	"blindcohort/internal/meter/device"
+	"blindcohort/internal/policy"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/simulate/scenario"
+	"blindcohort/internal/wire"
+)
+
+// Shortcuts lists what simulated meters do differently from real ones.
+var Shortcuts = []string{
+	"a load process verifies identical public bytes (the task, the bundle and the round certificate) once for all its meters",
+	"meter state is kept in memory, behind the client's storage interface",
+}
+
+// Setup is the first message to a load process.
+type Setup struct {
+	ScenarioText []byte
+	// The process runs the meters for which population.SelectProcess returns Index.
+	Index, ProcessCount int
+	Directory           protocol.Directory
+}
+
+// RoundPlan describes the next round.
+type RoundPlan struct {
+	Number int // in the scenario
+	ID     protocol.RoundID
+	Policy policy.Policy
+	// ReportsCommittee makes each step of a key holder an [Event].
+	ReportsCommittee bool
+	// CopiesDisks keeps every meter's disk, as it is now, for a later stale_disk fault.
+	CopiesDisks bool
+}
+
+// Progress is the answer to a poll.
+type Progress struct {
+	// The counts are of this process's meters, since the round opened.
+	BundleCount, ReceiptCount int
+	// Events are new since the last poll. Their meters wait until the next one, so that the driver can
+	// start a fault at an exact step.
+	Events []Event
+}
+
+// EventKind names a step of the committee.
+type EventKind uint8
+
+// The kinds of event.
+const (
+	EventCommittee     EventKind = iota // a meter has fetched the committee
+	EventMessage                        // a key holder is about to send a message
+	EventReleaseStored                  // the coordinator has confirmed a key holder's release
+	EventRange                          // a verifier is about to fetch its range
+)
+
+// Event is a step of a key holder or a verifier.
+type Event struct {
+	Kind        EventKind
+	MeterID     identity.MeterID
+	MessageKind protocol.MessageKind // of EventMessage
+	Committee   []identity.MeterID   // of EventCommittee
+}
+
+// Fault is a fault of meters. A process ignores the meters of other processes.
+type Fault struct {
+	Index    int // identifies the fault within the run
+	Spec     scenario.Fault
+	MeterIDs []identity.MeterID
+}
+
+// MeterResult is what became of one online meter.
+type MeterResult struct {
+	MeterID      identity.MeterID
+	HasCheckedIn bool // it sent a check-in, which need not have arrived
+	HasEncrypted bool
+	HasReceipt   bool
+	Slot, Weight int // of the encrypted contribution
+
+	HasRebootedEarly      bool // before it encrypted
+	IsDisconnectedAtClose bool // by its dropout or a fault, when uploads stopped
+	IsKeyHolder           bool
+	HasSentRelease        bool
+
+	// ReceiptWait is the time from the last byte of the first complete upload to the receipt. It is zero
+	// if the meter was disconnected, paused or rebooted in between.
+	ReceiptWait time.Duration
+	ByteCount   int64 // both directions, TLS included
+	UploadSize  int   // the ciphertext and its record
+}
+
+// SlotSum is the sum of the receipted plaintexts of one slot.
+type SlotSum struct {
+	Noised    []int64
+	Count     int64   // noised
+	Quantized []int64 // the updates before noise
+}
+
+// Add adds other to s. An empty sum is zero.
+func (s *SlotSum) Add(other SlotSum) {
+	s.Noised, s.Quantized = addVector(s.Noised, other.Noised), addVector(s.Quantized, other.Quantized)
+	s.Count += other.Count
+}
+
+// addVector adds values to sum, which is allocated if it is empty.
+func addVector[T int32 | int64](sum []int64, values []T) []int64 {
+	if len(sum) == 0 {
+		sum = make([]int64, len(values))
+	}
+	for index, value := range values {
+		sum[index] += int64(value)
+	}
+	return sum
+}
+
+// Usage is the CPU time of one activity.
+type Usage struct {
+	Time       time.Duration
+	MeterCount int // the meters that spent Time
+}
+
+// RoundResult is one process's part of a round.
+type RoundResult struct {
+	Meters        []MeterResult
+	Sums          []SlotSum // by slot
+	BundleDigests map[protocol.RoundID]wire.Digest
+	Usage         map[device.Activity]Usage
+	CPUTime       time.Duration // of the whole process
+	// Violations are broken promises that one meter can see. Warnings are meters' other errors.
+	Violations, Warnings []string
+}

@@ -1,0 +1,149 @@
+package load
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"math"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"blindcohort/internal/client"
+	"blindcohort/internal/history"
+	"blindcohort/internal/learning/update"
+	"blindcohort/internal/meter/keyholder"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/readings"
+	"blindcohort/internal/simulate/population"
+	"blindcohort/internal/wire"
+)
+
+// How much the history keeps; docs/history.md states the same figures.
+const (
+	smallBodySize      = 1024
+	bodyPrefixSize     = 32
+	keySharePrefixSize = 512
+	sampleHourCount    = 14 * 24
+)
+
+// resourceRoutes are the routes whose responses are the same for all meters.
+var resourceRoutes = []protocol.Route{protocol.RouteTask, protocol.RouteBundle, protocol.RouteRoundKey, protocol.RouteCommittee}
+
+// recorder writes a process's part of the history. A nil recorder records nothing.
+type recorder struct {
+	writer         *history.Writer
+	resourceHashes sync.Map
+}
+
+func (r *recorder) write(s *session, record history.Record) {
+	record.Round, record.MeterID = s.round.plan.ID, s.home.ID
+	r.writer.Write(record)
+}
+
+// recordExchange makes one attempt of request and records it.
+func (r *recorder) recordExchange(ctx context.Context, s *session, purpose history.Purpose, request *client.Request, send client.Sender) (client.Response, error) {
+	if r == nil {
+		return send(ctx, request)
+	}
+	exchange := history.Exchange{Purpose: purpose, Route: request.Route, Address: request.Address, ResumeOffset: request.ResumeOffset, StartTime: time.Now()}
+	response, err := send(ctx, request)
+	endTime := time.Now()
+
+	_, exchange.Path = request.Route.Expand(request.Arguments...)
+	exchange.Request = history.NewBody(smallBodySize, request.Body...)
+	if request.Route == protocol.RouteCiphertext {
+		shortenBody(&exchange.Request)
+	}
+	exchange.Status, exchange.Response = response.Status, history.NewBody(smallBodySize, response.Body)
+	shortenBody(&exchange.Response)
+	if exchange.IsDiscarded = errors.Is(err, errDiscarded); err != nil && !exchange.IsDiscarded {
+		exchange.Error = err.Error()
+	}
+	if hash := exchange.Response.Hash; exchange.Error == "" && response.Status == http.StatusOK && slices.Contains(resourceRoutes, request.Route) {
+		if _, isKnown := r.resourceHashes.LoadOrStore(string(hash), nil); !isKnown {
+			r.writer.Write(history.Record{Round: s.round.plan.ID, Resource: &history.Resource{Route: request.Route, Hash: hash, Data: response.Body}})
+		}
+	}
+	r.write(s, history.Record{Time: endTime, Exchange: &exchange})
+	return response, err
+}
+
+func shortenBody(body *history.Body) {
+	if body.Size > len(body.Data) {
+		body.Data = body.Data[:bodyPrefixSize]
+	}
+}
+
+func (r *recorder) recordSession(s *session) {
+	if r == nil {
+		return
+	}
+	behavior := &s.behavior
+	r.write(s, history.Record{Session: &history.Session{
+		GroupIndex:  behavior.GroupIndex,
+		Profile:     s.round.scenario.Groups[behavior.GroupIndex].Profile.String(),
+		LinkIndex:   s.home.LinkIndex,
+		HasReadings: s.home.Defect != population.DefectEmpty,
+		IsDisturbed: behavior.Retries != population.Retries{} || behavior.RequestMultiplier > 1 || behavior.Dropout.Occurs || behavior.Reboot.Occurs,
+	}})
+}
+
+func (r *recorder) recordReboot(s *session, isDiskReplaced bool) {
+	if r != nil {
+		r.write(s, history.Record{Reboot: &history.Reboot{IsDiskReplaced: isDiskReplaced}})
+	}
+}
+
+func (r *recorder) recordBundle(s *session, bundle *protocol.Bundle) {
+	if r != nil {
+		hash := sha256.Sum256(wire.Marshal(bundle))
+		r.write(s, history.Record{Bundle: &history.Bundle{Version: bundle.Version, Hash: hash[:]}})
+	}
+}
+
+func (r *recorder) recordTraining(s *session, home *readings.Hourly, trained update.Update) {
+	if r != nil && s.isSample {
+		latest := slices.Clone(home.KWh[max(len(home.KWh)-sampleHourCount, 0):])
+		latest = slices.DeleteFunc(latest, func(kWh float32) bool { return math.IsNaN(float64(kWh)) })
+		r.write(s, history.Record{Secrets: &history.Secrets{Readings: latest, Update: trained.Values}})
+	}
+}
+
+func (r *recorder) recordContribution(s *session) {
+	if r == nil {
+		return
+	}
+	contribution, noised := s.plaintext.contribution, s.plaintext.noised
+	record := history.Contribution{Slot: contribution.Slot, Weight: contribution.Weight, Counts: noised.Counts, Quantized: history.Project(contribution.Values)}
+	for _, values := range noised.Values {
+		record.Noised = append(record.Noised, history.Project(values))
+	}
+	r.write(s, history.Record{Contribution: &record})
+	if s.isSample {
+		r.write(s, history.Record{Secrets: &history.Secrets{Quantized: contribution.Values, Noised: noised.Values}})
+	}
+}
+
+// recordKeyMaterial records a key holder's stored secrets, if it has a key share.
+func (r *recorder) recordKeyMaterial(s *session) {
+	if r == nil {
+		return
+	}
+	state, err := keyholder.LoadState(s.disk)
+	if seed, share := state.GetSecrets(); err == nil && len(share) > 0 {
+		r.write(s, history.Record{Secrets: &history.Secrets{KeyHolderSeed: seed[:], KeyShare: share[:min(len(share), keySharePrefixSize)]}})
+	}
+}
+
+func (r *recorder) recordOutcome(s *session) {
+	if r == nil {
+		return
+	}
+	var outcome history.Outcome
+	if s.receipt != nil {
+		outcome.Receipt = wire.Marshal(s.receipt)
+	}
+	r.write(s, history.Record{Outcome: &outcome})
+}

@@ -1,0 +1,153 @@
+package load
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+
+	"blindcohort/internal/client"
+	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/history"
+	"blindcohort/internal/learning/models"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/simulate/population"
+	"blindcohort/internal/wire"
+)
+
+// smallMessageSize estimates the HTTP and TLS overhead of a request, plus a small response.
+const smallMessageSize = 300
+
+// errDiscarded comes with a response that arrived, and that the meter must not use.
+var errDiscarded = errors.New("the simulator discarded the response")
+
+// stages divides a session into parts of equal weight, among which a dropout or a reboot is placed.
+// The last is the wait for the receipt.
+var stages = [...]protocol.Route{
+	protocol.RouteBundle, protocol.RouteCheckIn, protocol.RouteRoundKey, protocol.RouteCiphertext, protocol.RouteCiphertext,
+}
+
+// interceptRequest adds the scenario's behaviors to each attempt of the meter's own code.
+func (s *session) interceptRequest(ctx context.Context, request *client.Request, send client.Sender) (client.Response, error) {
+	switch request.Route {
+	case protocol.RouteRecord, protocol.RouteCiphertext:
+		return s.interceptUpload(ctx, request, send)
+	case protocol.RouteCommittee, protocol.RouteMessage, protocol.RouteRange:
+		return s.interceptCommittee(ctx, request, send)
+	case protocol.RouteCheckIn:
+		s.updateResult(func(result *MeterResult) { result.HasCheckedIn = true })
+	default:
+	}
+	response, err := s.sendRequest(ctx, request, send)
+	if err == nil && request.Route == protocol.RouteRoundKey {
+		s.round.learnCertificate(response)
+	}
+	return s.repeatRequest(ctx, request, send, response, err)
+}
+
+// interceptCommittee tells the driver about the steps of key holders and verifiers.
+func (s *session) interceptCommittee(ctx context.Context, request *client.Request, send client.Sender) (client.Response, error) {
+	var kind protocol.MessageKind
+	switch request.Route {
+	case protocol.RouteMessage:
+		kind = request.Arguments[1].(protocol.MessageKind)
+		s.reportEvent(ctx, Event{Kind: EventMessage, MessageKind: kind})
+		s.updateResult(func(result *MeterResult) {
+			result.IsKeyHolder = true
+			result.HasSentRelease = result.HasSentRelease || kind == protocol.KindRelease && s.home.outageCount.Load() == 0
+		})
+		if kind == protocol.KindReview || kind == protocol.KindFetchTally {
+			s.round.recorder.recordKeyMaterial(s)
+		}
+	case protocol.RouteRange:
+		s.reportEvent(ctx, Event{Kind: EventRange})
+	default:
+	}
+	response, err := s.sendRequest(ctx, request, send)
+	if err == nil && response.Status == http.StatusOK {
+		var committee protocol.Committee
+		if kind == protocol.KindRelease {
+			s.updateResult(func(result *MeterResult) { result.HasSentRelease = true })
+			s.reportEvent(ctx, Event{Kind: EventReleaseStored})
+		} else if request.Route == protocol.RouteCommittee && s.round.plan.ReportsCommittee && wire.Unmarshal(response.Body, &committee) == nil {
+			event := Event{Kind: EventCommittee}
+			for index := range committee.Tickets {
+				event.Committee = append(event.Committee, committee.Tickets[index].Vote.Credential.MeterID)
+			}
+			s.reportEvent(ctx, event)
+		}
+	}
+	return s.repeatRequest(ctx, request, send, response, err)
+}
+
+// reportEvent waits for the driver to handle event. A step of a meter that is cut off is no progress.
+func (s *session) reportEvent(ctx context.Context, event Event) {
+	if s.round.plan.ReportsCommittee && s.home.outageCount.Load() == 0 {
+		event.MeterID = s.home.ID
+		s.round.events.report(ctx, event)
+	}
+}
+
+// sendRequest makes one attempt, during which the link may reset and the meter may drop out or reboot.
+func (s *session) sendRequest(ctx context.Context, request *client.Request, send client.Sender) (client.Response, error) {
+	size := s.round.estimateTransferSize(request)
+	s.home.link.StartTransfer(size)
+	for _, interruption := range []*population.Interruption{&s.behavior.Reboot, &s.behavior.Dropout} {
+		// The route comes first: a key holder's concurrent requests must not read Occurs.
+		position := interruption.Progress * float64(len(stages))
+		if stage := int(position); stages[stage] == request.Route && interruption.Occurs {
+			interruption.Occurs = false
+			s.transfer.isCutPlanned, s.transfer.remainingSize = stage < len(stages)-1, int((position-float64(stage))*float64(size))
+			return s.sendInterrupted(ctx, request, send, interruption == &s.behavior.Dropout)
+		}
+	}
+	return s.round.recorder.recordExchange(ctx, s, history.PurposeMeter, request, send)
+}
+
+// sendInterrupted makes an attempt whose response the meter never sees, and then stops the meter.
+func (s *session) sendInterrupted(ctx context.Context, request *client.Request, send client.Sender, isDropout bool) (client.Response, error) {
+	_, err := s.round.recorder.recordExchange(ctx, s, history.PurposeMeter, request,
+		func(ctx context.Context, request *client.Request) (client.Response, error) {
+			response, err := send(ctx, request)
+			return response, cmp.Or(err, errDiscarded)
+		})
+	s.transfer.isCutPlanned = false
+	s.hasDroppedOut.Store(isDropout)
+	s.home.reboot(nil)
+	return client.Response{}, err
+}
+
+// repeatRequest sends the copies of an answered request that a hot range asks for, and passes the first
+// response through.
+func (s *session) repeatRequest(ctx context.Context, request *client.Request, send client.Sender, response client.Response, err error) (client.Response, error) {
+	for count := 1; count < s.behavior.RequestMultiplier && err == nil && ctx.Err() == nil; count++ {
+		_, _ = s.round.recorder.recordExchange(ctx, s, history.PurposeRepeat, request, send)
+	}
+	return response, err
+}
+
+// estimateTransferSize returns about how many bytes request and its response have.
+func (r *round) estimateTransferSize(request *client.Request) int {
+	size := -request.ResumeOffset
+	for _, part := range request.Body {
+		size += len(part)
+	}
+	switch {
+	case request.Route == protocol.RouteBundle:
+		size += models.EncodedSize(r.plan.Policy.Recipe)
+	case request.Route == protocol.RouteRoundKey:
+		size += r.parameters.PublicKeySize()
+	case request.Route == protocol.RouteMessage && request.Arguments[1] == protocol.KindFetchDeals:
+		size += lattice.Threshold * (r.parameters.PieceSize() + r.parameters.DealShareSize())
+	}
+	return max(size, 0) + smallMessageSize
+}
+
+// learnCertificate keeps the digest that records are signed for, from the first whole round key.
+func (r *round) learnCertificate(response client.Response) {
+	var key protocol.RoundKey
+	if terms := r.protocolRound.Load(); terms != nil && r.certificateDigest.Load() == nil &&
+		response.Status == http.StatusOK && wire.Unmarshal(response.Body, &key) == nil {
+		r.certificateDigest.Store(new(terms.HashCertificate(&key.Certificate)))
+	}
+}

@@ -1,0 +1,248 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"blindcohort/internal/client"
+	"blindcohort/internal/crypto/lattice/encrypt"
+	"blindcohort/internal/history"
+	"blindcohort/internal/learning/forecast"
+	"blindcohort/internal/learning/update"
+	"blindcohort/internal/meter"
+	"blindcohort/internal/meter/device"
+	"blindcohort/internal/meter/store"
+	"blindcohort/internal/policy"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/simulate/population"
+	"blindcohort/internal/simulate/scenario"
+)
+
+const (
+	// TrainingTime is how long a simulated meter waits for its learner.
+	TrainingTime = 500 * time.Millisecond
+	// restartDelay separates the attempts of a meter whose participation fails.
+	restartDelay = time.Second
+)
+
+// session is one meter in one round, across its reboots.
+type session struct {
+	round    *round
+	home     *home
+	behavior population.Session
+	isSample bool // the history holds its secrets
+
+	hasDroppedOut atomic.Bool
+	sideRequests  sync.WaitGroup
+
+	// Only the goroutine that contributes uses these.
+	disk      disk
+	plaintext *plaintext // from encryption until the upload's outcome is known
+	receipt   *protocol.Receipt
+	random    rand.PCG
+	uploadState
+
+	mutex    sync.Mutex
+	result   MeterResult
+	cpuTimes map[device.Activity]time.Duration
+}
+
+// plaintext is what a meter encrypted.
+type plaintext struct {
+	contribution encrypt.Contribution
+	noised       *encrypt.Noised
+	disk         disk // holds the upload, even if a fault has replaced the meter's disk since
+}
+
+func (s *session) updateResult(update func(*MeterResult)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	update(&s.result)
+}
+
+// run waits for the meter's arrival, and runs it until it has finished its part or ctx is done.
+func (s *session) run(ctx context.Context, openTime time.Time) {
+	s.round.recorder.recordSession(s)
+	if client.Sleep(ctx, time.Until(openTime.Add(s.behavior.Arrival))) != nil {
+		return
+	}
+	before := s.home.link.GetCounters()
+	for bootCount := 0; ; bootCount++ {
+		bootContext, disk, isDiskReplaced := s.home.boot(ctx)
+		if s.disk = disk; bootCount > 0 || isDiskReplaced {
+			s.round.recorder.recordReboot(s, isDiskReplaced)
+		}
+		if s.participate(bootContext) || ctx.Err() != nil || s.hasDroppedOut.Load() {
+			break
+		}
+		s.hasRebooted = true
+		s.updateResult(func(result *MeterResult) { result.HasRebootedEarly = result.HasRebootedEarly || !result.HasEncrypted })
+	}
+	s.sideRequests.Wait()
+	s.releaseUpload()
+	after := s.home.link.GetCounters()
+	s.updateResult(func(result *MeterResult) {
+		result.ByteCount = after.SentBytes + after.ReceivedBytes - before.SentBytes - before.ReceivedBytes
+	})
+}
+
+// participate runs one boot, and reports whether the meter finished before ctx was done.
+func (s *session) participate(ctx context.Context) (isFinished bool) {
+	network := client.Options{Dial: s.dial, Intercept: s.interceptRequest}
+	if s.behavior.Retries.Storm {
+		network.Backoff = func(int, time.Duration, time.Duration) time.Duration { return s.round.scenario.Retries.StormInterval }
+	}
+	instance, err := s.newMeter(s.disk, network)
+	if err != nil {
+		s.round.addViolation(s.home.ID, "cannot start: %v", err)
+		return true
+	}
+	for {
+		result, err := instance.Participate(ctx)
+		s.acceptReceipt(result.Receipt)
+		if err == nil || ctx.Err() != nil {
+			return err == nil
+		}
+		s.round.addMessage(&s.round.result.Warnings, s.home.ID, fmt.Sprintf("failed and tried again: %v", err))
+		if client.Sleep(ctx, restartDelay) != nil {
+			return false
+		}
+	}
+}
+
+func (s *session) newMeter(storage store.Store, network client.Options) (*meter.Meter, error) {
+	network.TLS = s.round.tls
+	return meter.New(meter.Config{
+		Keys:         s.home.keys,
+		Credential:   s.home.credential,
+		Trust:        s.round.authority.Trust(),
+		Servers:      s.listShardAddresses(),
+		Store:        storage,
+		Learner:      s,
+		TrainingTime: TrainingTime,
+		Network:      network,
+		Compute:      s.runComputation,
+		Cache:        s.round.cache,
+		OnBundle:     s.checkBundle,
+		OnEncrypt:    s.keepPlaintext,
+	})
+}
+
+func (s *session) listShardAddresses() []string {
+	shards := s.round.directory.Shards
+	return shards[protocol.AssignPartition(s.home.ID, len(shards))]
+}
+
+// resolveUpload asks for the receipt of an upload whose outcome the meter did not learn. It bypasses
+// the link, which may be down for good.
+func (s *session) resolveUpload(ctx context.Context) {
+	instance, err := s.newMeter(s.plaintext.disk, client.Options{
+		Dial: s.dialDirectly,
+		Intercept: func(ctx context.Context, request *client.Request, send client.Sender) (client.Response, error) {
+			return s.round.recorder.recordExchange(ctx, s, history.PurposeResolve, request, send)
+		},
+	})
+	var receipt *protocol.Receipt
+	if err == nil {
+		receipt, err = instance.ResolveUpload(ctx)
+	}
+	if err != nil {
+		s.round.addViolation(s.home.ID, "cannot learn the outcome of its upload: %v", err)
+	} else if receipt != nil {
+		s.measureReceiptWait()
+		s.acceptReceipt(receipt)
+	}
+}
+
+// acceptReceipt adds the meter's plaintext to the expected totals, once.
+func (s *session) acceptReceipt(receipt *protocol.Receipt) {
+	if receipt == nil || receipt.Round != s.round.plan.ID || s.plaintext == nil {
+		return
+	}
+	s.round.addPlaintext(s.plaintext)
+	s.plaintext, s.receipt = nil, receipt
+	s.updateResult(func(result *MeterResult) { result.HasReceipt = true })
+}
+
+func (s *session) keepPlaintext(_ protocol.RoundID, contribution encrypt.Contribution, noised *encrypt.Noised) {
+	s.plaintext = &plaintext{contribution, noised, s.disk}
+	s.round.recorder.recordContribution(s)
+	s.updateResult(func(result *MeterResult) {
+		if result.HasEncrypted {
+			s.round.addViolation(s.home.ID, "encrypted twice")
+		}
+		result.HasEncrypted, result.Slot, result.Weight = true, contribution.Slot, contribution.Weight
+	})
+}
+
+// checkBundle checks that the meter's versions rise. Only a meter that lost its disk may fetch its
+// newest version again.
+func (s *session) checkBundle(task *policy.Task, bundle *protocol.Bundle) {
+	r, h := s.round, s.home
+	r.recorder.recordBundle(s, bundle)
+	r.checkBundleContent(h.ID, bundle)
+	if bundle.Version < h.lastVersion || bundle.Version == h.lastVersion && !h.mayRefetch {
+		r.addViolation(h.ID, "accepted bundle %v after bundle %v", bundle.Version, h.lastVersion)
+	}
+	if bundle.Version == r.plan.ID && h.lastVersion < r.plan.ID {
+		r.bundleCount.Add(1)
+	}
+	h.lastVersion, h.mayRefetch = max(h.lastVersion, bundle.Version), false
+	if r.protocolRound.Load() == nil {
+		if terms, err := protocol.NewRound(r.plan.ID, task, r.authority.Trust().Key()); err == nil {
+			r.protocolRound.Store(terms)
+		}
+	}
+}
+
+// Train implements [update.Learner]. Generating the readings is not part of a meter's CPU time.
+func (s *session) Train(input update.Input) (trained update.Update) {
+	home := s.round.readings.GenerateReadings(s.home.ID, s.round.plan.Number)
+	options := []forecast.Option{forecast.WithSeed(s.home.Seed)}
+	if s.round.scenario.Assignment == scenario.AssignmentFixed {
+		options = append(options, forecast.WithSlot(s.behavior.GroupIndex))
+	}
+	s.addCPUTime(device.Train, measureCPUTime(func() { trained = forecast.NewLearner(home, options...).Train(input) }))
+	s.round.recorder.recordTraining(s, home, trained)
+	return trained
+}
+
+// addCPUTime returns the meter's total for the activity.
+func (s *session) addCPUTime(activity device.Activity, cpuTime time.Duration) time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.cpuTimes == nil {
+		s.cpuTimes = map[device.Activity]time.Duration{}
+	}
+	s.cpuTimes[activity] += cpuTime
+	return s.cpuTimes[activity]
+}
+
+// runComputation is the meter's [device.Scheduler]. Every meter waits for the key holders and the
+// verifiers, so their work goes first.
+func (s *session) runComputation(ctx context.Context, activity device.Activity, work func() error) error {
+	r := s.round
+	cpuTime, err := r.scheduler.run(ctx, activity == device.HoldKey || activity == device.VerifyRange, work)
+	if cpuTime == 0 {
+		return err
+	}
+	switch totalTime := s.addCPUTime(activity, cpuTime); activity {
+	case device.Train:
+		cpuTime = totalTime // with the learner's goroutine
+	case device.VerifyKey:
+		// Only the first meter of the process does the work that every real meter would.
+		for known := r.verifyTime.Load(); known < int64(cpuTime) && !r.verifyTime.CompareAndSwap(known, int64(cpuTime)); {
+			known = r.verifyTime.Load()
+		}
+		cpuTime = time.Duration(r.verifyTime.Load())
+	default:
+	}
+	if slowdown := r.scenario.Links[s.home.LinkIndex].CPUSlowdown; slowdown > 1 {
+		_ = client.Sleep(ctx, time.Duration((slowdown-1)*float64(cpuTime))) // the work is done in any case
+	}
+	return err
+}

@@ -1,0 +1,169 @@
+package load
+
+import (
+	"context"
+	"crypto/sha256"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"time"
+
+	"blindcohort/internal/client"
+	"blindcohort/internal/history"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/wire"
+)
+
+// upload is a meter's two upload requests, as the simulator saw them.
+type upload struct {
+	round      protocol.RoundID
+	record     protocol.Record
+	ciphertext []byte
+}
+
+// uploadState is what a session knows about its upload.
+type uploadState struct {
+	transfer transfer
+	upload   upload
+
+	completionTime   time.Time // of the last byte of the first complete upload
+	outageStartCount int32     // the home's at that time
+	hasRebooted      bool      // since that time
+	hasSeenReceipt   bool
+}
+
+// interceptUpload observes the meter's upload, and surrounds it with the scenario's retry behaviors.
+func (s *session) interceptUpload(ctx context.Context, request *client.Request, send client.Sender) (client.Response, error) {
+	if request.Arguments[0] != s.round.plan.ID {
+		// The meter resolves an upload that an old disk brought back.
+		return s.round.recorder.recordExchange(ctx, s, history.PurposeMeter, request, send)
+	}
+	body, retries := request.Body[0], &s.behavior.Retries
+	if request.Route == protocol.RouteRecord {
+		s.upload.round = s.round.plan.ID
+		_ = wire.Unmarshal(body, &s.upload.record) // the meter has just encoded it
+	} else if s.upload.ciphertext == nil && request.Arguments[3] == 0 {
+		s.upload.ciphertext = body
+		s.updateResult(func(result *MeterResult) { result.UploadSize = len(wire.Marshal(&s.upload.record)) + len(body) })
+		s.precedeUpload(ctx, request, send)
+	}
+
+	s.transfer.sentSize = 0
+	if retries.LostReceipt {
+		send = s.wrapLosingReceipt(send)
+	}
+	response, err := s.sendRequest(ctx, request, send)
+	if request.Route == protocol.RouteCiphertext && s.completionTime.IsZero() && s.transfer.sentSize > len(body) {
+		s.completionTime, s.outageStartCount = s.transfer.lastWriteTime, s.home.outageStartCount.Load()
+		s.hasRebooted = false
+	}
+	if err == nil && parseReceipt(response) != nil && !s.hasSeenReceipt {
+		s.hasSeenReceipt = true
+		s.round.receiptCount.Add(1)
+		s.measureReceiptWait()
+		if retries.Conflicting && s.upload.ciphertext != nil {
+			s.startSideUpload(ctx, history.PurposeConflicting, request.Address, s.newConflictingUpload())
+		}
+	}
+	return s.repeatRequest(ctx, request, send, response, err)
+}
+
+// precedeUpload sends what comes before, or together with, the first attempt of the ciphertext.
+func (s *session) precedeUpload(ctx context.Context, request *client.Request, send client.Sender) {
+	retries := &s.behavior.Retries
+	if retries.Truncated {
+		truncated := *request
+		truncated.Body = [][]byte{s.upload.ciphertext[:rand.New(&s.random).IntN(len(s.upload.ciphertext))]}
+		response, _ := s.round.recorder.recordExchange(ctx, s, history.PurposeTruncated, &truncated, send)
+		if response.Status == http.StatusOK {
+			s.round.addViolation(s.home.ID, "sent a truncated upload, which %s accepted", request.Address)
+		}
+	}
+	if previous := s.home.previousUpload; retries.StaleRound && previous != nil {
+		replay := *previous
+		replay.round = s.round.plan.ID
+		s.startSideUpload(ctx, history.PurposeStale, request.Address, *previous, replay)
+	}
+	if retries.Duplicate {
+		s.startSideUpload(ctx, history.PurposeDuplicate, request.Address, s.upload)
+	}
+}
+
+// wrapLosingReceipt returns a sender that fails in place of delivering the first receipt.
+func (s *session) wrapLosingReceipt(send client.Sender) client.Sender {
+	return func(ctx context.Context, request *client.Request) (client.Response, error) {
+		response, err := send(ctx, request)
+		if err == nil && s.behavior.Retries.LostReceipt && parseReceipt(response) != nil {
+			s.behavior.Retries.LostReceipt = false
+			return response, errDiscarded
+		}
+		return response, err
+	}
+}
+
+// newConflictingUpload returns a well-formed, correctly signed upload that differs in one bit.
+func (s *session) newConflictingUpload() upload {
+	conflicting := s.upload
+	conflicting.ciphertext = slices.Clone(conflicting.ciphertext)
+	conflicting.ciphertext[len(conflicting.ciphertext)*9/10] ^= 1
+	conflicting.record.CiphertextHash = sha256.Sum256(conflicting.ciphertext)
+	if digest := s.round.certificateDigest.Load(); digest != nil {
+		conflicting.record.Signature = s.home.keys.Signer.Sign(s.round.protocolRound.Load().HashRecord(*digest, &conflicting.record))
+	}
+	return conflicting
+}
+
+// startSideUpload sends uploads in the background, once each, to a replica other than usedAddress. In
+// this round, only the meter's real ciphertext may get a receipt.
+func (s *session) startSideUpload(ctx context.Context, purpose history.Purpose, usedAddress string, uploads ...upload) {
+	addresses := slices.DeleteFunc(slices.Clone(s.listShardAddresses()), func(address string) bool { return address == usedAddress })
+	validHash := s.upload.record.CiphertextHash
+	s.sideRequests.Go(func() {
+		replica := client.New(client.Options{
+			TLS:  s.round.tls,
+			Dial: s.dialOverLink,
+			Intercept: func(ctx context.Context, request *client.Request, send client.Sender) (client.Response, error) {
+				return s.round.recorder.recordExchange(ctx, s, purpose, request, send)
+			},
+		}).NewSession(addresses)
+		defer replica.Close()
+		for _, sent := range uploads {
+			record := &sent.record
+			for _, request := range []client.Request{
+				{Route: protocol.RouteRecord, Arguments: []any{sent.round}, Body: [][]byte{wire.Marshal(record)}},
+				{Route: protocol.RouteCiphertext, Arguments: []any{sent.round, record.MeterID, record.CiphertextHash, 0}, Body: [][]byte{sent.ciphertext}},
+			} {
+				response, _ := replica.Try(ctx, request)
+				if receipt := parseReceipt(response); receipt != nil &&
+					(receipt.Digest() != record.NewReceipt(sent.round).Digest() || sent.round == s.round.plan.ID && record.CiphertextHash != validHash) {
+					s.round.addViolation(s.home.ID, "sent a %s upload, which got a receipt for ciphertext %v in round %v", purpose, receipt.CiphertextHash, receipt.Round)
+				}
+			}
+		}
+	})
+}
+
+// measureReceiptWait is called when the meter first holds its receipt.
+func (s *session) measureReceiptWait() {
+	if !s.completionTime.IsZero() && !s.hasRebooted && !s.hasDroppedOut.Load() &&
+		s.home.outageCount.Load() == 0 && s.home.outageStartCount.Load() == s.outageStartCount {
+		s.updateResult(func(result *MeterResult) { result.ReceiptWait = time.Since(s.completionTime) })
+	}
+}
+
+// releaseUpload frees the ciphertext, unless a later round may resend it.
+func (s *session) releaseUpload() {
+	if s.upload.ciphertext != nil && s.round.scenario.Retries.StaleRoundFraction > 0 {
+		s.home.previousUpload = new(s.upload)
+	}
+	s.upload = upload{}
+}
+
+// parseReceipt returns the unverified receipt in the response to an upload request, or nil.
+func parseReceipt(response client.Response) *protocol.Receipt {
+	var status protocol.UploadStatus
+	if response.Status != http.StatusOK || wire.Unmarshal(response.Body, &status) != nil {
+		return nil
+	}
+	return status.Receipt
+}

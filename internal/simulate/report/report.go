@@ -1,0 +1,179 @@
+// Package report turns what a simulation observed into its report, and checks the promises and the
+// scenario's pass criteria. It performs no I/O. docs/simulate.md describes each field.
+package report
+
+import (
+	"fmt"
+	"slices"
+
+	"blindcohort/internal/control"
+	"blindcohort/internal/identity"
+	"blindcohort/internal/policy"
+	"blindcohort/internal/privacy"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/simulate/load"
+	"blindcohort/internal/simulate/population"
+	"blindcohort/internal/simulate/scenario"
+	"blindcohort/internal/wire"
+)
+
+// Report is the result of a simulation. It passed if it has no violations.
+type Report struct {
+	Name       string   `json:"name"`
+	Violations []string `json:"violations"`
+	Warnings   []string `json:"warnings"`
+	Shortcuts  []string `json:"shortcuts"`
+
+	Policy           policy.Policy `json:"policy"`
+	ShardCount       int           `json:"shard_count"`
+	ReplicaCount     int           `json:"replica_count"`
+	LoadProcessCount int           `json:"load_process_count"`
+
+	TotalSeconds float64      `json:"total_s"`
+	EpsilonMax   float64      `json:"epsilon_max"`
+	Rounds       []Round      `json:"rounds"`
+	ForecastMAE  *ForecastMAE `json:"forecast_mae,omitempty"`
+}
+
+// ForecastMAE holds day-ahead mean absolute errors in kWh per hour, on held-out days.
+type ForecastMAE struct {
+	Untrained float64 `json:"untrained"` // the models before round 1
+	System    float64 `json:"system"`
+	Shared    float64 `json:"shared"`
+	Oracle    float64 `json:"oracle"`
+}
+
+// Round describes one round.
+type Round struct {
+	Round           int                `json:"round"`
+	RoundID         protocol.RoundID   `json:"round_id"`
+	Outcome         control.Outcome    `json:"outcome"`
+	Reason          string             `json:"reason,omitempty"`
+	DurationSeconds float64            `json:"duration_s"`
+	PhaseSeconds    map[string]float64 `json:"phase_s"`
+
+	OnlineCount  int `json:"online_count"`
+	RosterCount  int `json:"roster_count"`
+	ReceiptCount int `json:"receipt_count"`
+	Receipts
+	Links []Link `json:"links"`
+
+	ReceiptP50Seconds float64 `json:"receipt_p50_s"`
+	ReceiptP99Seconds float64 `json:"receipt_p99_s"`
+	ReceiptMaxSeconds float64 `json:"receipt_max_s"`
+
+	UploadBytes       int   `json:"upload_bytes"`
+	BytesPerMeter     int64 `json:"bytes_per_meter"`
+	KeyHolderBytesMax int64 `json:"key_holder_bytes_max"`
+
+	ServerCPUSeconds   float64            `json:"server_cpu_s"`
+	ServerPeakRSSBytes int64              `json:"server_peak_rss_bytes"`
+	LoadCPUSeconds     float64            `json:"load_cpu_s"`
+	MeterCPUMs         map[string]float64 `json:"meter_cpu_ms"`
+
+	FaultsStarted int     `json:"faults_started"`
+	Slots         []Slot  `json:"slots"`
+	ForecastMAE   float64 `json:"forecast_mae,omitempty"` // of the models that the round published
+}
+
+// Receipts counts the meters that could get a receipt, and the share of them that did.
+type Receipts struct {
+	EligibleCount   int     `json:"eligible_count"`
+	ReceiptFraction float64 `json:"receipt_fraction"`
+}
+
+// Link holds the receipts of the meters on one of the scenario's links.
+type Link struct {
+	Technology string `json:"technology"`
+	Receipts
+}
+
+// Slot describes one slot's total.
+type Slot struct {
+	TrueCount int  `json:"true_count"` // receipted meters with a real update in this slot
+	Released  bool `json:"released"`
+	Exact     bool `json:"exact"` // false unless released
+	// NoiseVarianceRatio is the variance of the total's noise over the variance that the policy requires.
+	NoiseVarianceRatio float64 `json:"noise_variance_ratio,omitempty"`
+}
+
+// CountReleased returns the number of slots that the round released.
+func (r *Round) CountReleased() (count int) {
+	for _, slot := range r.Slots {
+		if slot.Released {
+			count++
+		}
+	}
+	return count
+}
+
+// Builder fills in a [Report], one round at a time.
+type Builder struct {
+	Report
+	// AllowsOtherMeters means that meters outside the simulation may take part.
+	AllowsOtherMeters bool
+
+	scenario            *scenario.Scenario
+	population          *population.Population
+	participationCounts map[identity.MeterID]int
+	bundleDigests       map[protocol.RoundID]wire.Digest
+}
+
+// NewBuilder returns the builder of a run of s. Set its Policy before the first round.
+func NewBuilder(s *scenario.Scenario, p *population.Population) *Builder {
+	return &Builder{
+		Report:              Report{Name: s.Name, Violations: []string{}, Warnings: []string{}, Shortcuts: load.Shortcuts, Rounds: []Round{}},
+		scenario:            s,
+		population:          p,
+		participationCounts: map[identity.MeterID]int{},
+		bundleDigests:       map[protocol.RoundID]wire.Digest{},
+	}
+}
+
+// AddViolation makes the run fail.
+func (b *Builder) AddViolation(format string, arguments ...any) {
+	b.Violations = append(b.Violations, fmt.Sprintf(format, arguments...))
+}
+
+// AddWarning notes something that does not make the run fail.
+func (b *Builder) AddWarning(format string, arguments ...any) {
+	b.Warnings = append(b.Warnings, fmt.Sprintf(format, arguments...))
+}
+
+// Finish checks the criteria that concern the whole run. TotalSeconds and ForecastMAE must be set.
+func (b *Builder) Finish() *Report {
+	pass, maxCount := &b.scenario.Pass, 0
+	for _, count := range b.participationCounts {
+		maxCount = max(maxCount, count)
+	}
+	if maxCount > 0 {
+		b.EpsilonMax = privacy.Epsilon(float64(maxCount)*b.Policy.ParticipationCost(), pass.Delta)
+	}
+	if maxCount > b.Policy.MaxParticipations {
+		b.AddViolation("a meter encrypted in %d rounds, above max_participations %d", maxCount, b.Policy.MaxParticipations)
+	}
+	const roundingError = 1e-9
+	if pass.MaxEpsilon > 0 && b.EpsilonMax > pass.MaxEpsilon*(1+roundingError) {
+		b.AddViolation("epsilon is %.4g at delta %g, above max_epsilon %g", b.EpsilonMax, pass.Delta, pass.MaxEpsilon)
+	}
+	if limit := pass.MaxTotalTime.Seconds(); limit > 0 && b.TotalSeconds > limit {
+		b.AddViolation("the run took %.1f s, above max_total_s %g", b.TotalSeconds, limit)
+	}
+	if limit, mae := pass.MinGapClosure, b.ForecastMAE; limit != nil && mae == nil {
+		b.AddViolation("min_gap_closure is %g, but no forecast was scored", *limit)
+	} else if limit != nil && mae.Shared-mae.System < *limit*(mae.Shared-mae.Oracle) {
+		b.AddViolation("the forecast error is %.5f, between %.5f (shared) and %.5f (oracle): it closes %.2f of the gap, below min_gap_closure %g",
+			mae.System, mae.Shared, mae.Oracle, (mae.Shared-mae.System)/(mae.Shared-mae.Oracle), *limit)
+	}
+	return &b.Report
+}
+
+// ComputeQuantile returns the smallest of values that at least the given fraction of them do not
+// exceed, or zero if there are none. It sorts values.
+func ComputeQuantile[T ~int64](values []T, fraction float64) T {
+	if len(values) == 0 {
+		return 0
+	}
+	slices.Sort(values)
+	return values[len(values)-1-min(int((1-fraction)*float64(len(values))+1e-9), len(values)-1)]
+}

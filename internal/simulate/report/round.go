@@ -1,0 +1,257 @@
+package report
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"blindcohort/internal/control"
+	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/meter/device"
+	"blindcohort/internal/simulate/load"
+	"blindcohort/internal/simulate/population"
+)
+
+// varianceToleranceFactor is how many standard errors a sample variance may fall short. Correct noise
+// fails the check with probability under 1e-9.
+const varianceToleranceFactor = 6
+
+// Evidence is everything that was observed in one round.
+type Evidence struct {
+	Duration time.Duration
+	Summary  control.RoundSummary
+	Totals   control.Totals
+	Loads    []*load.RoundResult
+
+	ServerCPUSeconds   float64
+	ServerPeakRSSBytes int64
+}
+
+// roundCheck is the evaluation of one round.
+type roundCheck struct {
+	*Builder
+	Evidence
+	round  *Round
+	meters []load.MeterResult
+}
+
+// AddRound appends the next round to the report and checks it. The result is valid until the next call.
+func (b *Builder) AddRound(evidence Evidence) *Round {
+	summary := &evidence.Summary
+	b.Rounds = append(b.Rounds, Round{
+		Round:              len(b.Rounds) + 1,
+		RoundID:            summary.Round,
+		Outcome:            summary.Outcome,
+		Reason:             summary.Reason,
+		DurationSeconds:    evidence.Duration.Seconds(),
+		PhaseSeconds:       map[string]float64{},
+		RosterCount:        summary.RosterCount,
+		ServerCPUSeconds:   evidence.ServerCPUSeconds,
+		ServerPeakRSSBytes: evidence.ServerPeakRSSBytes,
+		Slots:              make([]Slot, b.scenario.SlotCount),
+	})
+	c := &roundCheck{Builder: b, Evidence: evidence, round: &b.Rounds[len(b.Rounds)-1]}
+	for _, phase := range summary.Phases {
+		c.round.PhaseSeconds[phase.Phase] += phase.Seconds
+	}
+	c.mergeLoads()
+	c.countReceipts()
+	c.measureMeters()
+	c.checkTotals()
+	c.checkPassCriteria()
+	return c.round
+}
+
+func (c *roundCheck) addViolation(format string, arguments ...any) {
+	c.AddViolation("round %d: %s", c.round.Round, fmt.Sprintf(format, arguments...))
+}
+
+func (c *roundCheck) mergeLoads() {
+	usages := map[device.Activity]load.Usage{device.Train: {}, device.Encrypt: {}, device.HashHeader: {}, device.VerifyKey: {}}
+	for _, result := range c.Loads {
+		c.meters = append(c.meters, result.Meters...)
+		c.round.LoadCPUSeconds += result.CPUTime.Seconds()
+		for activity, usage := range result.Usage {
+			usages[activity] = load.Usage{Time: usages[activity].Time + usage.Time, MeterCount: usages[activity].MeterCount + usage.MeterCount}
+		}
+		for version, digest := range result.BundleDigests {
+			if known, isKnown := c.bundleDigests[version]; isKnown && known != digest {
+				c.addViolation("bundle %v has two contents, with digests %v and %v", version, known, digest)
+			}
+			c.bundleDigests[version] = digest
+		}
+		for _, violation := range result.Violations {
+			c.addViolation("%s", violation)
+		}
+		for _, warning := range result.Warnings {
+			c.AddWarning("round %d: %s", c.round.Round, warning)
+		}
+	}
+	c.round.MeterCPUMs = map[string]float64{}
+	for activity, usage := range usages {
+		c.round.MeterCPUMs[string(activity)] = 1000 * usage.Time.Seconds() / float64(max(usage.MeterCount, 1))
+	}
+}
+
+func (c *roundCheck) countReceipts() {
+	r, links := c.round, c.scenario.Links
+	eligibleCounts, receiptCounts := make([]int, len(links)), make([]int, len(links))
+	r.OnlineCount = len(c.meters)
+	for _, meter := range c.meters {
+		attributes := c.population.GetMeter(meter.MeterID)
+		hasBudget := c.participationCounts[meter.MeterID] < c.Policy.MaxParticipations
+		if hasBudget && attributes.Defect != population.DefectEmpty && !meter.HasRebootedEarly && !meter.IsDisconnectedAtClose {
+			eligibleCounts[attributes.LinkIndex]++
+			if meter.HasReceipt {
+				receiptCounts[attributes.LinkIndex]++
+			}
+		}
+		if meter.HasEncrypted {
+			c.participationCounts[meter.MeterID]++
+		}
+		if meter.HasReceipt {
+			r.ReceiptCount++
+			r.Slots[meter.Slot].TrueCount += meter.Weight
+		}
+	}
+	var eligibleCount, receiptCount int
+	for index, link := range links {
+		r.Links = append(r.Links, Link{link.Technology, newReceipts(receiptCounts[index], eligibleCounts[index])})
+		eligibleCount, receiptCount = eligibleCount+eligibleCounts[index], receiptCount+receiptCounts[index]
+	}
+	r.Receipts = newReceipts(receiptCount, eligibleCount)
+}
+
+func newReceipts(receiptCount, eligibleCount int) Receipts {
+	if eligibleCount == 0 {
+		return Receipts{ReceiptFraction: 1}
+	}
+	return Receipts{eligibleCount, float64(receiptCount) / float64(eligibleCount)}
+}
+
+func (c *roundCheck) measureMeters() {
+	var (
+		r          = c.round
+		waits      []time.Duration
+		byteCounts []int64
+	)
+	for _, meter := range c.meters {
+		if meter.HasReceipt {
+			byteCounts = append(byteCounts, meter.ByteCount)
+		}
+		if meter.ReceiptWait > 0 {
+			waits = append(waits, meter.ReceiptWait)
+		}
+		if meter.IsKeyHolder {
+			r.KeyHolderBytesMax = max(r.KeyHolderBytesMax, meter.ByteCount)
+		}
+		r.UploadBytes = max(r.UploadBytes, meter.UploadSize)
+	}
+	r.BytesPerMeter = ComputeQuantile(byteCounts, 0.5)
+	r.ReceiptP50Seconds = ComputeQuantile(waits, 0.5).Seconds()
+	r.ReceiptP99Seconds = ComputeQuantile(waits, 0.99).Seconds()
+	r.ReceiptMaxSeconds = ComputeQuantile(waits, 1).Seconds()
+}
+
+func (c *roundCheck) countMeters(isCounted func(load.MeterResult) bool) (count int) {
+	for _, meter := range c.meters {
+		if isCounted(meter) {
+			count++
+		}
+	}
+	return count
+}
+
+func (c *roundCheck) checkPassCriteria() {
+	r, pass := c.round, &c.scenario.Pass
+	if limit := pass.MaxRoundTime.GetValue(r.Round); limit > 0 && r.Outcome == control.Abandoned {
+		c.addViolation("it was abandoned, so it published nothing within max_round_s %g: %s", limit.Seconds(), r.Reason)
+	} else if limit > 0 && c.Duration > limit {
+		c.addViolation("it took %.1f s, above max_round_s %g", r.DurationSeconds, limit.Seconds())
+	}
+	checkFraction := func(subject string, receipts Receipts, limit float64) {
+		if receipts.ReceiptFraction < limit {
+			c.addViolation("%.4f of the %d eligible %s got a receipt, below min_receipt_fraction %g", receipts.ReceiptFraction, receipts.EligibleCount, subject, limit)
+		}
+	}
+	checkFraction("meters", r.Receipts, pass.MinReceiptFraction.GetValue(r.Round))
+	for index, link := range r.Links {
+		checkFraction("meters on "+link.Technology, link.Receipts, c.scenario.Links[index].MinReceiptFraction.GetValue(r.Round))
+	}
+	if limit := pass.MaxReceiptP99.Seconds(); limit > 0 && r.ReceiptP99Seconds > limit {
+		c.addViolation("the 99th percentile of the receipt wait is %.3f s, above max_receipt_p99_s %g", r.ReceiptP99Seconds, limit)
+	}
+	if limit := pass.MaxBytesPerMeter; limit > 0 && r.BytesPerMeter > int64(limit) {
+		c.addViolation("the median meter moved %d bytes, above max_bytes_per_meter %d", r.BytesPerMeter, limit)
+	}
+	for index, slot := range r.Slots {
+		if limit := pass.RequiredReleaseCount; limit > 0 && slot.TrueCount >= limit && !slot.Released {
+			c.addViolation("slot %d was not released with %d contributors, although required_release_count is %d", index, slot.TrueCount, limit)
+		}
+	}
+}
+
+// checkTotals checks the promises about what the round released.
+func (c *roundCheck) checkTotals() {
+	r, summary := c.round, &c.Summary
+	// A roster with more entries than the simulation's check-ins has meters whose plaintexts are unknown.
+	otherCount := summary.RosterCount - c.countMeters(func(meter load.MeterResult) bool { return meter.HasCheckedIn })
+	surplus := summary.ReceiptCount - r.ReceiptCount
+	hasOtherMeters := c.AllowsOtherMeters && surplus > 0 && surplus <= otherCount
+	if hasOtherMeters {
+		c.AddWarning("round %d: %d receipts belong to meters outside the simulation, so its totals cannot be checked", r.Round, surplus)
+	} else if surplus != 0 && summary.Outcome != control.Abandoned {
+		c.addViolation("%d meters hold a receipt, but the round counts %d", r.ReceiptCount, summary.ReceiptCount)
+	}
+	for index, total := range c.Totals {
+		if len(total.Values) == 0 {
+			continue
+		}
+		slot := &r.Slots[index]
+		if slot.Released = true; !hasOtherMeters {
+			c.checkTotal(index, slot, total)
+		}
+	}
+	if r.CountReleased() == 0 {
+		return
+	}
+	if summary.Outcome != control.Published {
+		c.addViolation("its outcome is %s, but it released totals", summary.Outcome)
+	}
+	releaseCount := c.countMeters(func(meter load.MeterResult) bool { return meter.HasSentRelease })
+	if !hasOtherMeters && releaseCount < lattice.AgreementQuorum {
+		c.addViolation("it released totals after %d key holders sent a release, below the quorum of %d", releaseCount, lattice.AgreementQuorum)
+	}
+}
+
+func (c *roundCheck) checkTotal(index int, slot *Slot, total control.Total) {
+	if slot.TrueCount < lattice.MinGroupSize {
+		c.addViolation("slot %d was released with %d contributors, fewer than %d", index, slot.TrueCount, lattice.MinGroupSize)
+	}
+	expected := load.SlotSum{Noised: make([]int64, len(total.Values)), Quantized: make([]int64, len(total.Values))}
+	for _, result := range c.Loads {
+		expected.Add(result.Sums[index])
+	}
+	slot.Exact = total.Count == expected.Count &&
+		slices.EqualFunc(total.Values, expected.Noised, func(actual int32, expected int64) bool { return int64(actual) == expected })
+	if !slot.Exact {
+		c.addViolation("the total of slot %d is not the sum of the %d receipted contributions", index, c.round.ReceiptCount)
+	}
+
+	parameters, err := lattice.Derive(c.Policy.LatticeSpec(c.Summary.RosterCount))
+	if err != nil {
+		c.addViolation("slot %d was released under no valid parameters: %v", index, err)
+		return
+	}
+	var sumOfSquares float64
+	for coordinate, value := range total.Values {
+		noise := float64(int64(value) - expected.Quantized[coordinate])
+		sumOfSquares += noise * noise
+	}
+	requiredSigma, sampleCount := c.Policy.NoiseMultiplier*float64(parameters.ClipNorm()), float64(len(total.Values))
+	slot.NoiseVarianceRatio = sumOfSquares / sampleCount / (requiredSigma * requiredSigma)
+	if slot.NoiseVarianceRatio < 1-varianceToleranceFactor*math.Sqrt(2/sampleCount) {
+		c.addViolation("the noise in slot %d has %.3f of the variance that the policy requires", index, slot.NoiseVarianceRatio)
+	}
+}

@@ -1,0 +1,281 @@
+package simulate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"blindcohort/internal/control"
+	"blindcohort/internal/history"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/simulate/faults"
+	"blindcohort/internal/simulate/load"
+	"blindcohort/internal/simulate/report"
+	"blindcohort/internal/simulate/scenario"
+	"blindcohort/internal/wire"
+)
+
+const (
+	progressLogInterval = 10 * time.Second
+	// diskCopyReceiptCount bounds the size of the disks that a history copies.
+	diskCopyReceiptCount = 1000
+)
+
+var errTimeout = errors.New("timed out")
+
+// runRounds runs all rounds, until one cannot be completed.
+func (s *simulation) runRounds(ctx context.Context) error {
+	minVersion := protocol.NewRoundID(s.task.Policy.Sequence, 1)
+	for number := 1; number <= s.scenario.RoundCount; number++ {
+		r := &round{simulation: s, number: number, onlineCount: len(s.population.GetRound(number).Online)}
+		if err := r.run(ctx, minVersion); err != nil {
+			return fmt.Errorf("round %d: %w", number, err)
+		}
+		minVersion = r.id + 1
+	}
+	s.injector.WaitForDelays()
+	return nil
+}
+
+// round is the driver's state in one round.
+type round struct {
+	*simulation
+	number, onlineCount int
+	id                  protocol.RoundID
+	openTime            time.Time
+
+	bundleCount, receiptCount atomic.Int64
+	markClose                 func() // tells the loads and the injector that uploads have stopped
+	copyDisks                 func() // starts the history's copy of disks
+}
+
+func (r *round) run(ctx context.Context, minVersion protocol.RoundID) error {
+	timeout := r.plan.schedules[r.number-1].RoundTimeout + setupTimeout
+	runWithTimeout := func(step func(context.Context) error) error {
+		ctx, cancel := context.WithTimeoutCause(ctx, timeout, errTimeout)
+		defer cancel()
+		return step(ctx)
+	}
+	var evidence report.Evidence
+	for _, step := range []func(context.Context) error{
+		func(ctx context.Context) error { return r.prepare(ctx, minVersion) },
+		func(ctx context.Context) error { return r.follow(ctx, &evidence) },
+		func(ctx context.Context) error { return r.finish(ctx, &evidence) },
+	} {
+		if err := runWithTimeout(step); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *round) hasFault(isMatch func(scenario.Fault) bool) bool {
+	return slices.ContainsFunc(r.scenario.Faults, isMatch)
+}
+
+// prepare does everything that precedes the round's clock.
+func (r *round) prepare(ctx context.Context, minVersion protocol.RoundID) error {
+	bundle, err := r.publishChanges(ctx, r.number, minVersion)
+	if err != nil {
+		return err
+	}
+	r.id = bundle.Version
+	if r.number == 1 && r.scoresForecasts() {
+		r.report.ForecastMAE = new(report.ForecastMAE)
+		if r.report.ForecastMAE.Untrained, err = r.scoreBundle(ctx, bundle); err != nil {
+			return err
+		}
+	}
+	needsSnapshot := func(isServer bool) bool {
+		return r.hasFault(func(fault scenario.Fault) bool {
+			return fault.Action == scenario.ActionStaleDisk && fault.SnapshotRound == r.number && fault.Target.IsServer() == isServer
+		})
+	}
+	plan := load.RoundPlan{
+		Number:           r.number,
+		ID:               r.id,
+		Policy:           r.task.Policy,
+		ReportsCommittee: r.hasFault(func(fault scenario.Fault) bool { return fault.Round == r.number }),
+		CopiesDisks:      needsSnapshot(false),
+	}
+	if err := r.callLoads(func(_ int, client *load.Client) error { return client.PrepareRound(ctx, plan) }); err != nil || r.isExternal() {
+		return err
+	}
+	if needsSnapshot(true) {
+		var copies errgroup.Group
+		for _, server := range r.cluster.ListServers() {
+			copies.Go(func() error { return server.SnapshotDisk(r.number) })
+		}
+		if err := copies.Wait(); err != nil {
+			return err
+		}
+	}
+	// A group must not lose a disk while one of its replicas is behind, nor a second one soon after.
+	if r.hasFault(func(fault scenario.Fault) bool {
+		return fault.Target.IsServer() && faults.LosesDisk(fault) && (fault.Round == r.number || fault.Round == r.number-1)
+	}) {
+		return r.cluster.WaitForCatchUp(ctx, r.id)
+	}
+	return nil
+}
+
+// follow opens the round, feeds its progress to the injector, and returns when it has ended.
+func (r *round) follow(ctx context.Context, evidence *report.Evidence) error {
+	// An outage from an earlier round's fault is not this round's time.
+	_, err := r.cluster.WaitForStatus(ctx, func(status *control.Status) bool {
+		return !slices.ContainsFunc(status.Groups, func(group control.GroupStatus) bool { return !group.IsAvailable })
+	})
+	if err != nil {
+		return err
+	}
+	r.injector.StartRound(r.number, r.id)
+	startCPUSeconds, _ := r.measureServers()
+	r.openTime = time.Now()
+	if err := r.cluster.OpenRound(ctx, r.id); err != nil {
+		return err
+	}
+	r.injector.ObserveProgress(scenario.PhaseModelFetch, 0)
+	if err := r.callLoads(func(_ int, client *load.Client) error { return client.OpenRound(ctx) }); err != nil {
+		return err
+	}
+
+	tasks, tasksContext := errgroup.WithContext(ctx)
+	r.markClose = sync.OnceFunc(func() {
+		_ = r.callLoads(func(_ int, client *load.Client) error { return client.MarkClose(ctx) }) // a poll reports the failure
+		r.injector.ObserveProgress(scenario.PhaseClose, 1)
+	})
+	r.copyDisks = sync.OnceFunc(func() { tasks.Go(r.copyOneDiskPerGroup) })
+	var hasEnded atomic.Bool
+	for _, client := range r.loads {
+		tasks.Go(func() error { return r.pollLoad(tasksContext, client, &hasEnded) })
+	}
+	tasks.Go(func() error {
+		defer hasEnded.Store(true)
+		status, err := r.waitForEnd(tasksContext)
+		if err == nil {
+			evidence.Duration, evidence.Summary = time.Since(r.openTime), status.History[0]
+		}
+		return err
+	})
+	err = tasks.Wait()
+	evidence.ServerCPUSeconds, evidence.ServerPeakRSSBytes = r.measureServers()
+	evidence.ServerCPUSeconds -= startCPUSeconds
+	return err
+}
+
+func (r *round) waitForEnd(ctx context.Context) (*control.Status, error) {
+	logTime := time.Now()
+	return r.cluster.WaitForStatus(ctx, func(status *control.Status) bool {
+		if status.Round != r.id {
+			return status.Round > r.id
+		}
+		if status.Phase == protocol.PhaseUpload.String() {
+			r.injector.ObserveProgress(scenario.PhaseUpload, 0)
+		}
+		for phase := protocol.PhaseSeal; phase <= protocol.PhaseDecrypt; phase++ {
+			if status.Phase == phase.String() {
+				r.markClose()
+			}
+		}
+		if time.Since(logTime) > progressLogInterval {
+			logTime = time.Now()
+			r.Logf("round %d, %.0f s: waiting for %s", r.number, time.Since(r.openTime).Seconds(), status.WaitingFor)
+		}
+		return false
+	})
+}
+
+// pollLoad passes one load process's progress to the injector.
+func (r *round) pollLoad(ctx context.Context, client *load.Client, hasEnded *atomic.Bool) error {
+	for previous := new(load.Progress); !hasEnded.Load(); {
+		progress, err := client.PollProgress(ctx)
+		if err != nil {
+			return err
+		}
+		if added := progress.BundleCount - previous.BundleCount; added > 0 {
+			r.injector.ObserveProgress(scenario.PhaseModelFetch, float64(r.bundleCount.Add(int64(added)))/float64(r.onlineCount))
+		}
+		if added := progress.ReceiptCount - previous.ReceiptCount; added > 0 {
+			receiptCount := int(r.receiptCount.Add(int64(added)))
+			r.injector.ObserveProgress(scenario.PhaseUpload, float64(receiptCount)/float64(r.onlineCount))
+			if r.history != nil && r.number == 1 && !r.isExternal() && receiptCount >= min(r.onlineCount/2, diskCopyReceiptCount) {
+				r.copyDisks()
+			}
+		}
+		for _, event := range progress.Events {
+			if event.Kind == load.EventRange {
+				r.markClose()
+			} else {
+				r.injector.HandleEvent(event)
+			}
+		}
+		previous = progress
+	}
+	return nil
+}
+
+func (r *round) copyOneDiskPerGroup() error {
+	var copies errgroup.Group
+	for _, group := range r.cluster.Groups {
+		copies.Go(func() error {
+			return group[0].CopyDisk(filepath.Join(r.HistoryDirectory, history.DiskCopyDirectory, group[0].Name()))
+		})
+	}
+	return copies.Wait()
+}
+
+func (r *round) measureServers() (cpuSeconds float64, peakRSSBytes int64) {
+	for _, server := range r.cluster.ListServers() {
+		seen := server.GetObservation()
+		cpuSeconds, peakRSSBytes = cpuSeconds+seen.TotalCPUSeconds, max(peakRSSBytes, seen.MaxRSSBytes)
+	}
+	return cpuSeconds, peakRSSBytes
+}
+
+// finish collects the totals and the meters' results, and adds the round to the report.
+func (r *round) finish(ctx context.Context, evidence *report.Evidence) error {
+	if err := r.injector.EndRound(); err != nil {
+		return err
+	}
+	evidence.Loads = make([]*load.RoundResult, len(r.loads))
+	err := r.callLoads(func(index int, client *load.Client) (err error) {
+		evidence.Loads[index], err = client.FinishRound(ctx)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if evidence.Totals, err = r.cluster.FetchTotals(ctx, r.id); err != nil {
+		return err
+	}
+	r.history.Write(history.Record{Round: r.id, Result: &history.Result{
+		ScenarioRound: r.number,
+		Task:          wire.Marshal(r.task),
+		OpenTime:      r.openTime,
+		EndTime:       r.openTime.Add(evidence.Duration),
+		Summary:       evidence.Summary,
+		Totals:        evidence.Totals,
+	}})
+	result := r.report.AddRound(*evidence)
+	if r.scoresForecasts() {
+		bundle, err := r.fetchBundle(ctx, r.id+1)
+		if err != nil {
+			return err
+		}
+		if result.ForecastMAE, err = r.scoreBundle(ctx, bundle); err != nil {
+			return err
+		}
+		r.report.ForecastMAE.System = result.ForecastMAE
+	}
+	if r.OnRound != nil {
+		r.OnRound(result)
+	}
+	return nil
+}

@@ -1,0 +1,226 @@
+// Package servers is the simulator's view of a cluster: it observes every replica and, if it started
+// them, applies faults to their processes and disks.
+package servers
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"blindcohort/internal/control"
+	"blindcohort/internal/localcluster"
+	"blindcohort/internal/protocol"
+)
+
+const (
+	coordinatorPollInterval = 20 * time.Millisecond
+	shardPollInterval       = 100 * time.Millisecond
+	pollTimeout             = 2 * time.Second
+	retryInterval           = 5 * time.Millisecond
+)
+
+// Cluster is a running cluster. It is safe for concurrent use.
+type Cluster struct {
+	Operator *localcluster.Operator
+	Groups   [][]*Server // the coordinator, then the shards
+
+	stopPolling context.CancelFunc
+	pollers     sync.WaitGroup
+
+	mutex  sync.Mutex
+	status *control.Status // from the coordinator's latest leader
+	leader *Server
+	term   uint64
+}
+
+// Observe starts polling the servers of layout, which need not be running.
+func Observe(layout *localcluster.Layout) (*Cluster, error) {
+	operator, err := layout.NewOperator()
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	c := &Cluster{Operator: operator, stopPolling: cancel}
+	for _, members := range layout.Groups {
+		var group []*Server
+		for _, member := range members {
+			s := &Server{Server: member, peer: operator.Client.NewGroup(member.PeerListenAddress)}
+			group = append(group, s)
+			c.pollers.Go(func() { c.pollServer(ctx, s) })
+		}
+		c.Groups = append(c.Groups, group)
+	}
+	return c, nil
+}
+
+// ListServers returns the servers of all groups.
+func (c *Cluster) ListServers() []*Server { return slices.Concat(c.Groups...) }
+
+// GetDirectory returns the public addresses of all servers.
+func (c *Cluster) GetDirectory() protocol.Directory {
+	var groups [][]string
+	for _, group := range c.Groups {
+		var addresses []string
+		for _, s := range group {
+			addresses = append(addresses, s.PublicListenAddress)
+		}
+		groups = append(groups, addresses)
+	}
+	return protocol.Directory{Coordinator: groups[0], Shards: groups[1:]}
+}
+
+// Close stops the polling and any processes, and returns an error for each that had failed by itself.
+func (c *Cluster) Close() error {
+	c.stopPolling()
+	c.pollers.Wait()
+	c.Operator.Client.Close()
+	servers := c.ListServers()
+	failures := make([]error, len(servers))
+	var stopping sync.WaitGroup
+	for index, s := range servers {
+		stopping.Go(func() { failures[index] = s.stopProcess() })
+	}
+	stopping.Wait()
+	return errors.Join(failures...)
+}
+
+func (c *Cluster) pollServer(ctx context.Context, s *Server) {
+	isCoordinator, interval := s.Group == control.CoordinatorGroup, shardPollInterval
+	if isCoordinator {
+		interval = coordinatorPollInterval
+	}
+	for ; ctx.Err() == nil; time.Sleep(interval) {
+		attempt, cancel := context.WithTimeout(ctx, pollTimeout)
+		replica, err := s.peer.GetReplicaStatus(attempt)
+		s.recordObservation(replica, err)
+		if err == nil && isCoordinator && replica.IsLeader {
+			if status, err := s.peer.GetStatus(attempt, 1); err == nil {
+				c.recordStatus(s, replica.Term, status)
+			}
+		}
+		cancel()
+	}
+}
+
+// recordStatus ignores a leader that has been deposed.
+func (c *Cluster) recordStatus(leader *Server, term uint64, status *control.Status) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if term >= c.term {
+		c.status, c.leader, c.term = status, leader, term
+	}
+}
+
+// WaitForStatus returns the coordinator's status, with the last finished round, once isReady accepts it.
+func (c *Cluster) WaitForStatus(ctx context.Context, isReady func(*control.Status) bool) (*control.Status, error) {
+	for ; ; time.Sleep(retryInterval) {
+		c.mutex.Lock()
+		status := c.status
+		c.mutex.Unlock()
+		switch {
+		case status != nil && isReady(status):
+			return status, nil
+		case ctx.Err() == nil:
+		case status == nil:
+			return nil, fmt.Errorf("%w: the coordinator has no reachable leader", context.Cause(ctx))
+		default:
+			return nil, fmt.Errorf("%w: round %v is in phase %s, waiting for %s", context.Cause(ctx), status.Round, status.Phase, status.WaitingFor)
+		}
+	}
+}
+
+// CallLeader repeats call on the coordinator's latest leader until it succeeds, is refused for good, or
+// ctx is done.
+func (c *Cluster) CallLeader(ctx context.Context, call func(context.Context, control.Group) error) error {
+	if _, err := c.WaitForStatus(ctx, func(*control.Status) bool { return true }); err != nil {
+		return err
+	}
+	return localcluster.Retry(ctx, func() error {
+		c.mutex.Lock()
+		leader := c.leader
+		c.mutex.Unlock()
+		attempt, cancel := context.WithTimeout(ctx, pollTimeout)
+		defer cancel()
+		return call(attempt, leader.peer)
+	})
+}
+
+// WaitForCatchUp waits until every server without a permanent fault is free of faults, is serving, and
+// has reached round.
+func (c *Cluster) WaitForCatchUp(ctx context.Context, round protocol.RoundID) error {
+	for _, s := range c.ListServers() {
+		since := time.Now()
+		err := localcluster.Retry(ctx, func() error {
+			isFaulty, isPermanent := s.DescribeFaults()
+			if seen := s.GetObservation(); !isPermanent && (isFaulty || seen.Time.Before(since) || !seen.IsServing || seen.Round < round) {
+				return fmt.Errorf("server %s has not caught up with round %v", s.Name(), round)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ConfigureTask pauses training, abandons any open round, and registers the shards, the schedule and the
+// task. It returns when the task's first bundle is published and every group is available.
+func (c *Cluster) ConfigureTask(ctx context.Context, schedule control.Schedule, change *control.TaskChange) error {
+	err := c.CallLeader(ctx, func(ctx context.Context, leader control.Group) error {
+		if err := leader.AllowRounds(ctx, 0); err != nil {
+			return err
+		}
+		status, err := leader.GetStatus(ctx, 0)
+		if err == nil && status.Phase != protocol.PhaseIdle.String() {
+			_ = leader.AbandonRound(ctx, status.Round) // the next attempt sees the outcome
+			return fmt.Errorf("round %v is still open", status.Round)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if err := c.Operator.Configure(ctx, schedule, change); err != nil {
+		return err
+	}
+	_, err = c.WaitForStatus(ctx, func(status *control.Status) bool { return status.Round.Sequence() == change.Task.Policy.Sequence })
+	return err
+}
+
+// OpenRound lets exactly the given round open, and returns once that is committed.
+func (c *Cluster) OpenRound(ctx context.Context, round protocol.RoundID) error {
+	hasFailed := false
+	return c.CallLeader(ctx, func(ctx context.Context, leader control.Group) error {
+		if !hasFailed {
+			hasFailed = true
+			return leader.AllowRounds(ctx, 1)
+		}
+		// The failed attempt may have taken effect. Withdraw it, so that the status stops changing.
+		if err := leader.AllowRounds(ctx, 0); err != nil {
+			return err
+		}
+		status, err := leader.GetStatus(ctx, 0)
+		if err != nil || status.Round > round || status.Phase != protocol.PhaseIdle.String() {
+			return err
+		}
+		return leader.AllowRounds(ctx, 1)
+	})
+}
+
+// FetchTotals returns what the last finished round released.
+func (c *Cluster) FetchTotals(ctx context.Context, round protocol.RoundID) (totals control.Totals, err error) {
+	err = c.CallLeader(ctx, func(ctx context.Context, leader control.Group) error {
+		fetched, err := leader.GetTotals(ctx, round)
+		if err != nil {
+			// Not wrapped, and so repeated: a replica that is catching up does not know the round yet.
+			return fmt.Errorf("fetch the totals: %s", err.Error())
+		}
+		totals = *fetched
+		return nil
+	})
+	return totals, err
+}

@@ -1,0 +1,175 @@
+package servers
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"blindcohort/internal/localcluster"
+	"blindcohort/internal/simulate/faultserver"
+	"blindcohort/internal/simulate/scenario"
+)
+
+// FaultServerCommand is the hidden command that calls [faultserver.Run]. Its arguments are the
+// configuration file and the [faultserver.Options] in JSON.
+const FaultServerCommand = "simulate-server"
+
+// process is one run of a server.
+type process struct {
+	*localcluster.Process
+	isPaused bool
+
+	// These are nil for the plain server command.
+	commands        io.Writer
+	acknowledgments io.Reader
+	conditions      *faultserver.Conditions // nil until the first are sent
+}
+
+// StartProcesses starts every server: with the plain server command if options is nil, and otherwise
+// in a fault server. Each server's traffic goes to its own subdirectory.
+func (c *Cluster) StartProcesses(options *faultserver.Options) error {
+	for _, s := range c.ListServers() {
+		s.mutex.Lock()
+		s.newProcess = func() (*process, error) { return s.startProcess(options) }
+		err := s.reconcileProcess()
+		s.mutex.Unlock()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Server) startProcess(options *faultserver.Options) (*process, error) {
+	command, err := s.NewCommand()
+	if err != nil {
+		return nil, err
+	}
+	p := new(process)
+	if options != nil {
+		own := *options
+		if own.TrafficDirectory != "" {
+			own.TrafficDirectory = filepath.Join(own.TrafficDirectory, s.Name())
+		}
+		encoded, encodeErr := json.Marshal(own)
+		command.Args = []string{command.Args[0], FaultServerCommand, s.ConfigPath, string(encoded)}
+		commands, inputErr := command.StdinPipe()
+		acknowledgments, outputErr := command.StdoutPipe()
+		if err := errors.Join(encodeErr, inputErr, outputErr); err != nil {
+			return nil, err
+		}
+		p.commands, p.acknowledgments = commands, acknowledgments
+	}
+	p.Process, err = s.Start(command)
+	if err != nil {
+		return nil, err
+	}
+	return p, nil
+}
+
+// summarizeFaults returns the state that the active faults require.
+func (s *Server) summarizeFaults() (isDown, isPaused bool, conditions faultserver.Conditions) {
+	for _, fault := range s.faults {
+		switch fault.Action {
+		case scenario.ActionPause:
+			isPaused = true
+		case scenario.ActionSlowDisk:
+			conditions.SyncLatency += fault.Latency
+		case scenario.ActionPartition:
+			outage := faultserver.OutageBoth
+			if fault.OneWay {
+				outage = faultserver.OutageOutbound
+			}
+			if fault.Peer != scenario.PeerServers {
+				conditions.Meters = max(conditions.Meters, outage)
+			}
+			if fault.Peer != scenario.PeerMeters {
+				conditions.Servers = max(conditions.Servers, outage)
+			}
+		default:
+			isDown = true
+		}
+	}
+	return isDown, isPaused, conditions
+}
+
+// reconcileProcess brings the process to the state that the active faults require.
+func (s *Server) reconcileProcess() (err error) {
+	if s.newProcess == nil {
+		return nil
+	}
+	s.collectFailure()
+	isDown, isPaused, conditions := s.summarizeFaults()
+	if isDown {
+		if s.process != nil {
+			_ = s.process.Kill() // fails only if the process has just ended
+			<-s.process.Done()
+			s.process = nil
+		}
+		return nil
+	}
+	if s.process == nil {
+		if s.process, err = s.newProcess(); err != nil {
+			return err
+		}
+	}
+	p := s.process
+	if p.commands != nil && (p.conditions == nil || *p.conditions != conditions) && (!p.isPaused || !isPaused) {
+		err = errors.Join(json.NewEncoder(p.commands).Encode(conditions), p.setPaused(false))
+		if p.conditions = &conditions; err == nil {
+			_, err = io.ReadFull(p.acknowledgments, make([]byte, 1))
+		}
+	}
+	if err = cmp.Or(err, p.setPaused(isPaused)); err != nil {
+		return fmt.Errorf("control server %s: %w", s.Name(), err)
+	}
+	return nil
+}
+
+func (p *process) setPaused(isPaused bool) error {
+	if isPaused == p.isPaused {
+		return nil
+	}
+	p.isPaused = isPaused
+	if isPaused {
+		return p.Signal(syscall.SIGSTOP)
+	}
+	return p.Signal(syscall.SIGCONT)
+}
+
+// collectFailure notices a process that has ended by itself. The error quotes the end of its log,
+// because a temporary cluster's directory does not outlive the run.
+func (s *Server) collectFailure() {
+	if s.process == nil {
+		return
+	}
+	select {
+	case <-s.process.Done():
+		const quotedSize = 2000
+		state, _ := s.process.Wait()
+		log, _ := os.ReadFile(filepath.Join(s.Directory, localcluster.LogFileName)) // unreadable: nothing to quote
+		s.failure = cmp.Or(s.failure, fmt.Errorf("server %s ended by itself (%v); its log ends with %q", s.Name(), state, log[max(len(log)-quotedSize, 0):]))
+		s.process = nil
+	default:
+	}
+}
+
+// stopProcess ends the server for good, and returns the first failure of any of its processes.
+func (s *Server) stopProcess() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.collectFailure()
+	if p := s.process; p != nil && len(s.faults) > 0 {
+		_ = p.Kill() // a paused or partitioned server cannot shut down in order
+		<-p.Done()
+	} else if p != nil {
+		_ = p.Stop() // a process that has not installed its signal handler yet reports the signal
+	}
+	s.process, s.newProcess = nil, nil
+	return s.failure
+}

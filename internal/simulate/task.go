@@ -1,0 +1,123 @@
+package simulate
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"blindcohort/internal/client"
+	"blindcohort/internal/control"
+	"blindcohort/internal/policy"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/wire"
+)
+
+const maxPublicResponseSize = 16 << 20
+
+// fetchPublic fetches what the coordinator serves to meters, once it has reached round.
+func (s *simulation) fetchPublic(ctx context.Context, route protocol.Route, round protocol.RoundID, message wire.Message) error {
+	directory := s.cluster.GetDirectory()
+	// The shards are the fallback if the coordinator is cut off from meters.
+	session := client.New(client.Options{TLS: s.authority.Trust().ClientTLS()}).NewSession(slices.Concat(directory.Coordinator, directory.Shards[0]))
+	defer session.Close()
+	return session.Fetch(ctx, client.Request{Route: route, Arguments: []any{round}, MaxResponseSize: maxPublicResponseSize}, message)
+}
+
+// fetchBundle returns the current bundle, once its version is at least minVersion.
+func (s *simulation) fetchBundle(ctx context.Context, minVersion protocol.RoundID) (*protocol.Bundle, error) {
+	bundle := new(protocol.Bundle)
+	return bundle, s.fetchPublic(ctx, protocol.RouteBundle, minVersion-1, bundle)
+}
+
+// signNextTask signs the successor of a running cluster's task, if it has one.
+func (s *simulation) signNextTask(ctx context.Context) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, setupTimeout, errors.New("the cluster does not answer"))
+	defer cancel()
+	status, err := s.cluster.WaitForStatus(ctx, func(*control.Status) bool { return true })
+	if err != nil {
+		return err
+	}
+	var previous *policy.Task
+	if status.Policy != nil {
+		previous = new(policy.Task)
+		if err := s.fetchPublic(ctx, protocol.RouteTask, status.Round, previous); err != nil {
+			return err
+		}
+	}
+	if err := s.signTask(previous); err != nil {
+		return err
+	}
+	if shardCount, limit := len(s.cluster.Groups)-1, s.task.Policy.RangeLimit(); shardCount > limit {
+		return fmt.Errorf("the cluster has %d shards, but the scenario's smallest round has verifiers for at most %d", shardCount, limit)
+	}
+	return nil
+}
+
+// signTask signs the scenario's task. previous is nil if the cluster has none.
+func (s *simulation) signTask(previous *policy.Task) error {
+	var previousPolicy *policy.Policy
+	if previous != nil {
+		previousPolicy = &previous.Policy
+	}
+	planned, err := s.plan.derivePolicy(s.scenario.Seed, s.authority.ReceiptKey(), previousPolicy)
+	if err != nil {
+		return err
+	}
+	if s.task, err = s.authority.SignPolicy(planned); err != nil || previous == nil {
+		return err
+	}
+	// The meters that an earlier simulation removed are enrolled again.
+	s.task, err = s.authority.SignRevocations(s.task, policy.Revocations{Sequence: previous.Revocations.Sequence + 1})
+	return err
+}
+
+// publishChanges publishes the round's weather and revokes the meters that have left, and returns the
+// bundle that the round trains on. Each change uses up a round ID.
+func (s *simulation) publishChanges(ctx context.Context, number int, minVersion protocol.RoundID) (*protocol.Bundle, error) {
+	series := s.homes.GetWeather(number).Encode()
+	removed := s.population.GetRound(number).Removed
+	if len(removed) > 0 {
+		current := &s.task.Revocations
+		task, err := s.authority.SignRevocations(s.task, policy.Revocations{
+			Sequence: current.Sequence + 1, MeterIDs: slices.Sorted(slices.Values(slices.Concat(current.MeterIDs, removed))),
+		})
+		if err != nil {
+			return nil, err
+		}
+		s.task, minVersion = task, minVersion+1
+	}
+	err := s.cluster.CallLeader(ctx, func(ctx context.Context, leader control.Group) error {
+		err := errors.Join(leader.SetSchedule(ctx, s.plan.schedules[number-1]), leader.SetWeather(ctx, series))
+		if len(removed) > 0 {
+			err = errors.Join(err, leader.ChangeTask(ctx, &control.TaskChange{Task: *s.task}))
+		}
+		return err
+	})
+	for ; err == nil; err = client.Sleep(ctx, 10*time.Millisecond) {
+		var (
+			bundle *protocol.Bundle
+			task   policy.Task
+		)
+		if bundle, err = s.fetchBundle(ctx, minVersion); err != nil {
+			break
+		}
+		if err = s.fetchPublic(ctx, protocol.RouteTask, bundle.Version, &task); err != nil {
+			break
+		}
+		// The task may be newer than the bundle, so both count only if the bundle is still current.
+		if bytes.Equal(bundle.Weather, series) && task.Digest() == s.task.Digest() {
+			var status *control.Status
+			err = s.cluster.CallLeader(ctx, func(ctx context.Context, leader control.Group) (err error) {
+				status, err = leader.GetStatus(ctx, 0)
+				return err
+			})
+			if err != nil || status.Round == bundle.Version {
+				return bundle, err
+			}
+		}
+	}
+	return nil, fmt.Errorf("publish the weather and the revocations: %w", err)
+}
