@@ -160,11 +160,16 @@ func (l *Layout) CreateServer(issuer *authority.Authority, group string, id uint
 			return nil, err
 		}
 	}
+	// The witness must not be restored together with a copy of the server's directory.
+	witnessDirectory := "/run/blindcohort"
+	if len(l.hosts) == 0 {
+		witnessDirectory = filepath.Join("..", "..", "witnesses", fmt.Sprintf("%s.%d", group, id))
+	}
 	config, err := toml.Marshal(&server.Config{
 		Group:             group,
 		ID:                id,
 		DataDirectory:     "data",
-		WitnessDirectory:  "witness",
+		WitnessDirectory:  witnessDirectory,
 		TrustFile:         filepath.Join("..", "..", TrustFileName),
 		CertificateFile:   "server.pem",
 		OperationsAddress: operationsAddress,
