@@ -112,15 +112,16 @@ func (c *Cluster) RunRound(ctx context.Context) control.RoundSummary {
 }
 
 // CheckTotals checks that every released total is the sum of the noised contributions of exactly the
-// homes that hold a receipt for the round. The homes must not be running.
-func (c *Cluster) CheckTotals(ctx context.Context, summary control.RoundSummary) {
+// homes that hold a receipt for the round, and of the external ones, which come from receipted meters
+// outside [Cluster.Homes]. The homes must not be running.
+func (c *Cluster) CheckTotals(ctx context.Context, summary control.RoundSummary, external ...*encrypt.Noised) {
 	c.t.Helper()
 	var totals *control.Totals
 	c.Check(localcluster.Retry(ctx, func() (err error) {
 		totals, err = c.GetTotals(ctx, summary.Round)
 		return err
 	}))
-	receipted := c.listReceipted(ctx, summary.Round)
+	receipted := append(c.listReceipted(ctx, summary.Round), external...)
 	if summary.Outcome != control.Abandoned && len(receipted) != summary.ReceiptCount {
 		c.t.Errorf("%d homes hold a receipt, the round counts %d", len(receipted), summary.ReceiptCount)
 	}

@@ -1,0 +1,115 @@
+// The routes that a contributor uses (docs/wire/http.md).
+import { setTimeout as sleep } from "node:timers/promises";
+import { checkAnnouncement, checkReceipt } from "./checks.js";
+import { decodeMessage, type Codec } from "./encoding.js";
+import { checkCondition, checkRange } from "./errors.js";
+import {
+  Announcement,
+  Bundle,
+  CheckIn,
+  RoundKey,
+  Task,
+  UploadRecord,
+  UploadStatus,
+  type Receipt,
+} from "./messages.js";
+import { ReplicaGroup, type Environment } from "./replica-group.js";
+import type { PendingUpload } from "./storage.js";
+
+const WAIT_MS = 20_000;
+const POLL_DELAY_MS = 200;
+
+export interface Cursor {
+  round: bigint;
+  phase: number;
+}
+
+export function isBefore(left: Cursor, right: Cursor): boolean {
+  return left.round < right.round || (left.round === right.round && left.phase < right.phase);
+}
+
+export class Api {
+  private readonly group: ReplicaGroup;
+  private latestCursor: Cursor = { round: 0n, phase: 0 };
+
+  constructor(
+    addresses: string[],
+    private readonly environment: Environment,
+  ) {
+    this.group = new ReplicaGroup(addresses, environment);
+  }
+
+  /** Directs all further requests to one shard of the announced directory. */
+  selectShard({ directory }: Announcement, shardIndex: number): void {
+    checkRange("shard index", shardIndex, 0, directory.shards.length - 1);
+    this.group.addresses = directory.shards[shardIndex];
+  }
+
+  /** Returns the first announcement that is before neither `cursor` nor one already seen. */
+  async waitForCursor(cursor: Cursor): Promise<Announcement> {
+    const path = `/v1/announcement/${cursor.round}/${cursor.phase}`;
+    for (;;) {
+      const announcement = await this.group.retryAttempt(async (send) => {
+        const response = decodeMessage(Announcement, await send({ method: "GET", path, waitMs: WAIT_MS }));
+        checkAnnouncement(response);
+        return response;
+      });
+      if (!isBefore(announcement, cursor) && !isBefore(announcement, this.latestCursor)) {
+        this.latestCursor = announcement;
+        return announcement;
+      }
+      await this.delayPoll();
+    }
+  }
+
+  delayPoll(): Promise<void> {
+    return sleep(POLL_DELAY_MS, undefined, { signal: this.environment.signal });
+  }
+
+  fetchTask(round: bigint): Promise<Task> {
+    return this.fetchMessage(Task, `/v1/task/since/${round}`, 1 << 20);
+  }
+
+  fetchBundle(round: bigint): Promise<Bundle> {
+    return this.fetchMessage(Bundle, `/v1/bundle/after/${round - 1n}`, 4 << 20);
+  }
+
+  fetchRoundKey(round: bigint): Promise<RoundKey> {
+    return this.fetchMessage(RoundKey, `/v1/rounds/${round}/key`, 256 << 10);
+  }
+
+  async postCheckIn(round: bigint, checkIn: CheckIn): Promise<void> {
+    const path = `/v1/rounds/${round}/check-ins`;
+    await this.group.retryAttempt((send) => send({ method: "POST", path, body: CheckIn.encode(checkIn) }));
+  }
+
+  /** Sends what the replica lacks of the upload, and returns the verified receipt. */
+  sendUpload({ round, record, ciphertext, receiptKey }: PendingUpload): Promise<Receipt> {
+    const { meterId, ciphertextHash } = record;
+    return this.group.retryAttempt(async (send) => {
+      const body = UploadRecord.encode(record);
+      let status = decodeMessage(
+        UploadStatus,
+        await send({ method: "POST", path: `/v1/rounds/${round}/records`, body }),
+      );
+      if (status.receipt === null) {
+        const { offset } = status;
+        checkRange("offset", offset, 0, ciphertext.length);
+        const path = `/v1/rounds/${round}/ciphertexts/${meterId}/${ciphertextHash.toString("hex")}/${offset}`;
+        status = decodeMessage(
+          UploadStatus,
+          await send({ method: "PUT", path, body: ciphertext.subarray(offset) }),
+        );
+      }
+      checkCondition(status.receipt !== null, `upload status has offset ${status.offset} and no receipt`);
+      checkReceipt(status.receipt, { round, meterId, ciphertextHash }, receiptKey);
+      return status.receipt;
+    });
+  }
+
+  private fetchMessage<T>(codec: Codec<T>, path: string, maxResponseSize: number): Promise<T> {
+    return this.group.retryAttempt(async (send) =>
+      decodeMessage(codec, await send({ method: "GET", path, maxResponseSize })),
+    );
+  }
+}

@@ -1,0 +1,159 @@
+// The mandatory checks (docs/wire/meter.md, "Checks"). Each throws a ValidationError.
+import { computeBudget, computeCost } from "./budget.js";
+import {
+  computeHash,
+  computeRoundHash,
+  computeSha256,
+  hashBundle,
+  hashPolicy,
+  type RoundContext,
+} from "./digests.js";
+import { checkCondition, checkRange } from "./errors.js";
+import { checkSignature } from "./identity.js";
+import { checkRecipe, checkWeather, decodeModels } from "./learning.js";
+import {
+  Certificate,
+  Revocations,
+  UnsignedReceipt,
+  type Announcement,
+  type Bundle,
+  type Policy,
+  type Receipt,
+  type RoundKey,
+  type Task,
+} from "./messages.js";
+import { createSpec, deriveParameters, type Parameters } from "./parameters.js";
+import { checkKeyHolderQuorum, computeRangeLimit, KEY_HOLDER_DRAW, VERIFIER_DRAW } from "./sortition.js";
+import { decodePublicKey } from "./vrf.js";
+
+export function checkAnnouncement({ directory }: Announcement): void {
+  checkCondition(directory.shards.length > 0, "directory has no shard");
+  const groups = [directory.coordinator, ...directory.shards];
+  checkCondition(
+    groups.every((addresses) => addresses.length > 0),
+    "directory has a group without an address",
+  );
+}
+
+export function checkTask(task: Task, authorityKey: Buffer): void {
+  const { policy, revocations } = task;
+  const revocationsDigest = computeHash("revocations", Revocations.encode(revocations));
+  checkSignature("policy", authorityKey, hashPolicy(policy), task.policySignature);
+  checkSignature("revocation list", authorityKey, revocationsDigest, task.revocationsSignature);
+  checkRange("revocations.sequence", revocations.sequence, policy.minRevocationSequence, Infinity);
+  checkRange("revoked meter count", revocations.meterIds.length, 0, 65_536);
+  checkCondition(
+    revocations.meterIds.every((id, index, ids) => index === 0 || ids[index - 1] < id),
+    "revocations.meter_ids is not strictly ascending",
+  );
+  decodePublicKey("receipt_key", policy.receiptKey);
+  checkPolicy(policy);
+}
+
+/** Rejects a rollback from the `stored` task. */
+export function checkTaskSuccession(task: Task, stored: Task): void {
+  checkRange("policy.sequence", task.policy.sequence, stored.policy.sequence, Infinity);
+  checkRange("revocations.sequence", task.revocations.sequence, stored.revocations.sequence, Infinity);
+  checkCondition(
+    task.policy.sequence > stored.policy.sequence ||
+      hashPolicy(task.policy).equals(hashPolicy(stored.policy)),
+    `policy ${task.policy.sequence} differs from the stored policy with that sequence`,
+  );
+}
+
+function checkPolicy(policy: Policy): void {
+  const { minRosterSize, maxRosterSize, minEligibleCount, stolenKeyBound } = policy;
+  const rangeLimit = computeRangeLimit(minEligibleCount);
+  checkRecipe(policy.recipe);
+  checkRange("epsilon", policy.epsilon, 0.01, 100);
+  checkRange("delta", policy.delta, 1e-30, 1e-3);
+  checkRange("noise_multiplier", policy.noiseMultiplier, Number.MIN_VALUE, 1e6);
+  checkRange("min_upload_fraction", policy.minUploadFraction, 0.01, 1);
+  checkRange("max_participations", policy.maxParticipations, 1, 100_000);
+  checkRange(
+    "max_participations * cost",
+    policy.maxParticipations * computeCost(policy),
+    0,
+    computeBudget(policy),
+  );
+  checkRange("min_eligible_count", minEligibleCount, KEY_HOLDER_DRAW + VERIFIER_DRAW, minRosterSize);
+  checkRange("max_roster_size", maxRosterSize, minRosterSize, Math.min(4_000_000, 19_200 * rangeLimit));
+  checkRange("stolen_key_bound", stolenKeyBound, 0, Math.floor(policy.minUploadFraction * minRosterSize) - 1);
+  checkRange("max_round", policy.maxRound, 1, Infinity);
+  const captureProbability =
+    computeBinomialTail(20, stolenKeyBound, KEY_HOLDER_DRAW / minEligibleCount) +
+    rangeLimit * computeBinomialTail(18, stolenKeyBound, VERIFIER_DRAW / minEligibleCount);
+  checkRange("committee capture probability", policy.maxRound * captureProbability, 0, 2 ** -20);
+  deriveParameters(createSpec(policy, minRosterSize));
+  deriveParameters(createSpec(policy, maxRosterSize));
+}
+
+/** Returns the probability of at least `minSuccessCount` successes, which must be 1 or more. */
+export function computeBinomialTail(
+  minSuccessCount: number,
+  trialCount: number,
+  probability: number,
+): number {
+  const logOdds = Math.log(probability / (1 - probability));
+  let logTerm = trialCount * Math.log1p(-probability);
+  let tail = 0;
+  for (let successCount = 1; successCount <= trialCount; successCount++) {
+    logTerm += Math.log((trialCount - successCount + 1) / successCount) + logOdds;
+    if (successCount >= minSuccessCount) tail += Math.exp(logTerm);
+  }
+  return tail;
+}
+
+export function checkRoundId({ task: { policy }, round }: RoundContext): void {
+  checkRange("policy sequence of the round ID", Number(round >> 32n), policy.sequence, policy.sequence);
+  checkRange("round_number", Number(BigInt.asUintN(32, round)), 1, policy.maxRound);
+}
+
+export function checkBundle(bundle: Bundle, policy: Policy, stored: Bundle | null): void {
+  checkCondition(
+    stored === null || bundle.version > stored.version,
+    `bundle version ${bundle.version} is not above the stored one`,
+  );
+  checkRange(
+    "policy sequence of the bundle",
+    Number(bundle.version >> 32n),
+    policy.sequence,
+    policy.sequence,
+  );
+  decodeModels(bundle.models, policy.recipe);
+  checkWeather(bundle.weather);
+}
+
+/** Checks the round key, and returns what the upload needs from its certificate. */
+export function verifyRoundKey(
+  { certificate, publicKey, votes }: RoundKey,
+  context: RoundContext,
+  bundle: Bundle,
+  authorityKey: Buffer,
+): { certificateDigest: Buffer; parameters: Parameters } {
+  const { policy } = context.task;
+  const certificateDigest = computeRoundHash(context, "certificate", Certificate.encode(certificate));
+  checkCondition(
+    computeSha256(publicKey).equals(certificate.publicKeyHash),
+    "public_key does not match public_key_hash",
+  );
+  checkKeyHolderQuorum(votes, certificateDigest, context, authorityKey);
+  checkCondition(
+    hashBundle(bundle).equals(certificate.bundleDigest),
+    `bundle_digest is not that of bundle ${bundle.version}`,
+  );
+  checkRange("roster_size", certificate.rosterSize, policy.minRosterSize, policy.maxRosterSize);
+  const parameters = deriveParameters(createSpec(policy, certificate.rosterSize));
+  checkRange("public_key size", publicKey.length, parameters.publicKeySize, parameters.publicKeySize);
+  checkRange("public_key version", publicKey[0], 1, 1);
+  return { certificateDigest, parameters };
+}
+
+export function checkReceipt(receipt: Receipt, expected: UnsignedReceipt, receiptKey: Buffer): void {
+  const encoding = UnsignedReceipt.encode(receipt);
+  checkCondition(
+    encoding.equals(UnsignedReceipt.encode(expected)),
+    `receipt of meter ${receipt.meterId} in round ${receipt.round} is for another upload`,
+  );
+  checkSignature("receipt", receiptKey, computeHash("receipt", encoding), receipt.signature);
+}

@@ -1,0 +1,73 @@
+// The commands of the command line, as functions of their arguments.
+import { readFileSync } from "node:fs";
+import { parseArgs } from "node:util";
+import { decodeMessage } from "./encoding.js";
+import { checkCondition, checkRange } from "./errors.js";
+import { deriveKeys, extractAuthorityKey, formatEnrollment } from "./identity.js";
+import { Credential } from "./messages.js";
+import { Meter, type Outcome, type Update } from "./meter.js";
+import { Storage } from "./storage.js";
+import { createHttpsTransport } from "./transport.js";
+
+const stringOption = { type: "string" } as const;
+
+function requireOption<T>(name: string, value: T | undefined): T {
+  checkCondition(value !== undefined, `--${name} is required`);
+  return value;
+}
+
+function parseInteger(name: string, text: string, minimum: number, maximum: number): number {
+  checkCondition(/^\d+$/.test(text), `--${name} is "${text}", expected an integer`);
+  checkRange(`--${name}`, Number(text), minimum, maximum);
+  return Number(text);
+}
+
+function readUpdate(path: string): Update {
+  const { slot, values } = JSON.parse(readFileSync(path, "utf8")) as Record<string, unknown>;
+  checkCondition(
+    typeof slot === "number" && Array.isArray(values),
+    `${path} lacks a numeric "slot" or an array "values"`,
+  );
+  return { slot, values: Float32Array.from(values, (value) => (typeof value === "number" ? value : NaN)) };
+}
+
+/** Creates the keys unless they exist, and returns the enrollment file. */
+export function runEnroll(args: string[]): string {
+  const { values } = parseArgs({ args, options: { state: stringOption, "meter-id": stringOption } });
+  const meterId = parseInteger("meter-id", requireOption("meter-id", values["meter-id"]), 0, 2 ** 32 - 1);
+  const storage = Storage.openOrCreate(requireOption("state", values.state));
+  return formatEnrollment(meterId, deriveKeys(storage.state.seed));
+}
+
+/** Contributes to one round. */
+export async function runContribute(args: string[]): Promise<Outcome> {
+  const { values } = parseArgs({
+    args,
+    options: {
+      state: stringOption,
+      trust: stringOption,
+      credential: stringOption,
+      update: stringOption,
+      server: { type: "string", multiple: true },
+      timeout: { type: "string", default: "86400" },
+    },
+  });
+  const trustRoot = readFileSync(requireOption("trust", values.trust));
+  const updatePath = requireOption("update", values.update);
+  const signal = AbortSignal.timeout(1000 * parseInteger("timeout", values.timeout, 1, 2_000_000));
+  const meter = new Meter({
+    storage: Storage.open(requireOption("state", values.state)),
+    authorityKey: extractAuthorityKey(trustRoot),
+    credential: decodeMessage(Credential, Buffer.from(requireOption("credential", values.credential), "hex")),
+    addresses: requireOption("server", values.server),
+    getUpdate: () => readUpdate(updatePath),
+    transport: createHttpsTransport(trustRoot, signal),
+    signal,
+    log: console.error,
+  });
+  try {
+    return await meter.obtainReceipt();
+  } catch (error) {
+    throw signal.aborted ? new Error(`no receipt within --timeout ${values.timeout} seconds`) : error;
+  }
+}

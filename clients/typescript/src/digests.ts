@@ -1,0 +1,48 @@
+// Domain-separated hashes (docs/wire.md and docs/wire/messages.md).
+import { createHash } from "node:crypto";
+import { u64 } from "./encoding.js";
+import { Bundle, Policy, Revocations, type Task } from "./messages.js";
+
+/** A round and the task that governs it. */
+export interface RoundContext {
+  task: Task;
+  round: bigint;
+}
+
+export function computeSha256(...parts: Uint8Array[]): Buffer {
+  return createHash("sha256").update(Buffer.concat(parts)).digest();
+}
+
+export function computeSha512(...parts: Uint8Array[]): Buffer {
+  return createHash("sha512").update(Buffer.concat(parts)).digest();
+}
+
+export function encodeLabel(label: string): Buffer {
+  return Buffer.from(`blindcohort/1/${label}\0`);
+}
+
+/** The specification's `Hash`. */
+export function computeHash(label: string, ...parts: Uint8Array[]): Buffer {
+  return computeSha256(encodeLabel(label), ...parts);
+}
+
+/** The specification's `RoundHash`. */
+export function computeRoundHash(
+  { task, round }: RoundContext,
+  label: string,
+  ...parts: Uint8Array[]
+): Buffer {
+  return computeHash(label, hashTask(task), u64.encode(round), ...parts);
+}
+
+export function hashPolicy(policy: Policy): Buffer {
+  return computeHash("policy", Policy.encode(policy));
+}
+
+export function hashTask(task: Task): Buffer {
+  return computeHash("task", Policy.encode(task.policy), Revocations.encode(task.revocations));
+}
+
+export function hashBundle(bundle: Bundle): Buffer {
+  return computeHash("bundle", Bundle.encode(bundle));
+}

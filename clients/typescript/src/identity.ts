@@ -1,0 +1,82 @@
+// The meter's keys, the messages that it signs, and signature checks.
+import { X509Certificate } from "node:crypto";
+import { ed25519 } from "@noble/curves/ed25519.js";
+import { computeHash, computeRoundHash, computeSha256, type RoundContext } from "./digests.js";
+import { u32 } from "./encoding.js";
+import { checkCondition } from "./errors.js";
+import {
+  UnsignedCredential,
+  UnsignedRecord,
+  type CheckIn,
+  type Credential,
+  type UploadRecord,
+} from "./messages.js";
+
+export interface Keys {
+  signingSecret: Buffer;
+  signingKey: Buffer;
+  vrfKey: Buffer;
+}
+
+export interface Identity {
+  keys: Keys;
+  credential: Credential;
+}
+
+export function deriveKeys(seed: Buffer): Keys {
+  const signingSecret = computeHash("meter-signing-key", seed);
+  return {
+    signingSecret,
+    signingKey: Buffer.from(ed25519.getPublicKey(signingSecret)),
+    vrfKey: Buffer.from(ed25519.getPublicKey(computeHash("meter-vrf-key", seed))),
+  };
+}
+
+/** Returns the CSV file for the authority. The meter is not eligible for committees. */
+export function formatEnrollment(meterId: number, keys: Keys): string {
+  const row = [meterId, keys.signingKey.toString("hex"), keys.vrfKey.toString("hex"), false];
+  return `meter_id,signing_key,vrf_key,eligible\n${row.join(",")}\n`;
+}
+
+export function extractAuthorityKey(trustRoot: Buffer): Buffer {
+  return new X509Certificate(trustRoot).publicKey.export({ type: "spki", format: "der" }).subarray(-32);
+}
+
+export function checkSignature(name: string, key: Buffer, digest: Buffer, signature: Buffer): void {
+  checkCondition(
+    ed25519.verify(signature, digest, key, { zip215: true }),
+    `${name} has an invalid signature`,
+  );
+}
+
+export function checkCredential(credential: Credential, authorityKey: Buffer): void {
+  const digest = computeHash("credential", UnsignedCredential.encode(credential));
+  checkSignature(`credential of meter ${credential.meterId}`, authorityKey, digest, credential.signature);
+}
+
+function signDigest({ keys }: Identity, digest: Buffer): Buffer {
+  return Buffer.from(ed25519.sign(digest, keys.signingSecret));
+}
+
+export function signCheckIn(identity: Identity, context: RoundContext, headerHash: Buffer): CheckIn {
+  const { credential } = identity;
+  const commitment = computeRoundHash(context, "commitment", u32.encode(credential.meterId), headerHash);
+  const signature = signDigest(identity, computeRoundHash(context, "check-in", commitment));
+  return { credential, commitment, signature, ticket: null };
+}
+
+export function signRecord(
+  identity: Identity,
+  context: RoundContext,
+  certificateDigest: Buffer,
+  upload: { headerHash: Buffer; counts: Buffer; ciphertext: Buffer },
+): UploadRecord {
+  const record = {
+    meterId: identity.credential.meterId,
+    headerHash: upload.headerHash,
+    counts: upload.counts,
+    ciphertextHash: computeSha256(upload.ciphertext),
+  };
+  const digest = computeRoundHash(context, "record", certificateDigest, UnsignedRecord.encode(record));
+  return { ...record, signature: signDigest(identity, digest) };
+}

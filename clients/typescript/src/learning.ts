@@ -1,0 +1,134 @@
+// Recipe, models, weather and quantization (docs/wire/learning.md).
+import {
+  bool,
+  decodeMessage,
+  defineFixedBytes,
+  defineList,
+  defineStruct,
+  defineVersioned,
+  i32,
+} from "./encoding.js";
+import { checkRange } from "./errors.js";
+import type { Recipe } from "./messages.js";
+
+const BLOCK_LENGTH = 32;
+const Weather = defineVersioned(defineStruct({ firstDate: i32, days: defineList(defineFixedBytes(4)) }));
+
+export interface Models {
+  isShared: boolean;
+  /** Indexed by slot, then by parameter. */
+  weights: number[][];
+}
+
+export interface QuantizedUpdate {
+  weight: 0 | 1;
+  values: number[];
+}
+
+export function countParameters(recipe: Recipe): number {
+  return recipe.hiddenCount * (recipe.contextCount + 52) + 96;
+}
+
+export function checkRecipe(recipe: Recipe): void {
+  checkRange("slot_count", recipe.slotCount, 1, 64);
+  checkRange("round_count", recipe.roundCount, 1, 2 ** 20);
+  checkRange("shared_round_count", recipe.sharedRoundCount, 0, recipe.roundCount);
+  checkRange("hidden_count", recipe.hiddenCount, 1, 1024);
+  checkRange("context_count", recipe.contextCount, 1, 72);
+  checkRange("shared_rate", recipe.sharedRate, 0, 1);
+  checkRange("group_rate", recipe.groupRate, 0, 1);
+  checkRange("local_rate", recipe.localRate, 0, 1);
+}
+
+export function decodeModels(encoding: Buffer, recipe: Recipe): Models {
+  const parameterCount = countParameters(recipe);
+  const slotSize = parameterCount + Math.ceil(parameterCount / BLOCK_LENGTH);
+  const codec = defineVersioned(
+    defineStruct({ isShared: bool, blocks: defineFixedBytes(recipe.slotCount * slotSize) }),
+  );
+  const { isShared, blocks } = decodeMessage(codec, encoding);
+  const decodeWeight = (slot: number, index: number): number => {
+    const blockOffset = slot * slotSize + Math.floor(index / BLOCK_LENGTH) * (BLOCK_LENGTH + 1);
+    const code = blocks[blockOffset];
+    return (
+      blocks.readInt8(blockOffset + 1 + (index % BLOCK_LENGTH)) * (8 + (code % 8)) * 2 ** ((code >> 3) - 31)
+    );
+  };
+  const weights = Array.from({ length: recipe.slotCount }, (_, slot) =>
+    Array.from({ length: parameterCount }, (_, index) => decodeWeight(slot, index)),
+  );
+  return { isShared, weights };
+}
+
+export function checkWeather(encoding: Buffer): void {
+  if (encoding.length > 0)
+    checkRange("weather day count", decodeMessage(Weather, encoding).days.length, 0, 400);
+}
+
+/** Clips, rotates and rounds `update`. One of the wrong length or with a non-finite value gets weight 0. */
+export function quantizeUpdate(
+  update: Float32Array,
+  step: number,
+  { dimension, clipNorm, coordinateBound }: { dimension: number; clipNorm: number; coordinateBound: number },
+): QuantizedUpdate {
+  if (update.length !== dimension || !update.every(Number.isFinite)) {
+    return { weight: 0, values: new Array<number>(dimension).fill(0) };
+  }
+  const squaredBound = clipNorm * clipNorm;
+  const scale = Math.sqrt(
+    Math.max(squaredBound - Math.floor(dimension / 12) - clipNorm, Math.floor(squaredBound / 4), 1),
+  );
+  const factor = scale / Math.max(1, Math.sqrt(sumSquares(update)));
+  const scaled = update.map((value) => value * factor);
+  rotateVector(scaled, step);
+  const values = Int32Array.from(scaled, (value) =>
+    Math.max(-coordinateBound, Math.min(coordinateBound, roundHalfToEven(value))),
+  );
+  let excess = sumSquares(values) - squaredBound;
+  for (let index = 0; excess > 0; index = (index + 1) % dimension) {
+    const previous = values[index];
+    values[index] -= Math.sign(previous);
+    excess -= previous ** 2 - values[index] ** 2;
+  }
+  return { weight: 1, values: [...values] };
+}
+
+function sumSquares(values: Iterable<number>): number {
+  return [...values].reduce((sum, value) => sum + value * value, 0);
+}
+
+function roundHalfToEven(value: number): number {
+  return Math.abs(value % 1) === 0.5 ? 2 * Math.round(value / 2) : Math.round(value);
+}
+
+/** Applies the rotation of `step` in place. */
+export function rotateVector(values: Float32Array, step: number): void {
+  const length = 2 ** (31 - Math.clz32(values.length));
+  for (const pass of [0n, 1n]) {
+    for (let i = 0; i < values.length; i++) {
+      const r = mixBits((BigInt(step) << 32n) + (pass << 24n) + BigInt(i));
+      const j = Number(((r >> 32n) * BigInt(i + 1)) >> 32n);
+      [values[i], values[j]] = [values[j], values[i]];
+      if (r % 2n === 1n) values[i] = -values[i];
+    }
+    applyHadamard(values.subarray(0, length));
+    if (length < values.length) applyHadamard(values.subarray(-length));
+  }
+}
+
+function mixBits(input: bigint): bigint {
+  let z = BigInt.asUintN(64, input + 0x9e3779b97f4a7c15n);
+  z = BigInt.asUintN(64, (z ^ (z >> 30n)) * 0xbf58476d1ce4e5b9n);
+  z = BigInt.asUintN(64, (z ^ (z >> 27n)) * 0x94d049bb133111ebn);
+  return z ^ (z >> 31n);
+}
+
+function applyHadamard(values: Float32Array): void {
+  for (let d = 1; d < values.length; d *= 2) {
+    for (let i = 0; i < values.length; i++) {
+      if ((i & d) === 0) [values[i], values[i + d]] = [values[i] + values[i + d], values[i] - values[i + d]];
+    }
+  }
+  const factor = Math.fround(1 / Math.sqrt(values.length));
+  values.set(values.map((value) => value * factor));
+}

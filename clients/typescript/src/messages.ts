@@ -1,0 +1,134 @@
+// A contributor's messages (docs/wire/messages.md). Each name is both a codec and its decoded type.
+import {
+  bool,
+  bytes,
+  defineFixedBytes,
+  defineList,
+  defineOptional,
+  defineStruct,
+  defineVersioned,
+  f32,
+  f64,
+  i64,
+  int,
+  string,
+  u32,
+  u64,
+  u8,
+  type Decoded,
+} from "./encoding.js";
+
+const bytes32 = defineFixedBytes(32);
+const signature = defineFixedBytes(64);
+
+export const Phase = { idle: 0, checkIn: 1, upload: 6 } as const;
+
+const credentialFields = {
+  meterId: u32,
+  signingKey: bytes32,
+  vrfKey: bytes32,
+  eligible: bool,
+  firstSequence: u32,
+};
+export const UnsignedCredential = defineVersioned(defineStruct(credentialFields));
+export const Credential = defineVersioned(defineStruct({ ...credentialFields, signature }));
+export type Credential = Decoded<typeof Credential>;
+
+export const Recipe = defineVersioned(
+  defineStruct({
+    slotCount: int,
+    roundCount: int,
+    sharedRoundCount: int,
+    hiddenCount: int,
+    contextCount: int,
+    sharedRate: f32,
+    groupRate: f32,
+    localRate: f32,
+  }),
+);
+export type Recipe = Decoded<typeof Recipe>;
+
+export const Policy = defineVersioned(
+  defineStruct({
+    sequence: u32,
+    budgetEpoch: u32,
+    minRevocationSequence: u32,
+    seed: bytes32,
+    recipe: Recipe,
+    epsilon: f64,
+    delta: f64,
+    noiseMultiplier: f64,
+    minUploadFraction: f64,
+    maxParticipations: int,
+    minRosterSize: int,
+    maxRosterSize: int,
+    minEligibleCount: int,
+    stolenKeyBound: int,
+    maxRound: u32,
+    receiptKey: bytes32,
+  }),
+);
+export type Policy = Decoded<typeof Policy>;
+
+export const Revocations = defineVersioned(defineStruct({ sequence: u32, meterIds: defineList(u32) }));
+export type Revocations = Decoded<typeof Revocations>;
+
+export const Task = defineStruct({
+  policy: Policy,
+  policySignature: signature,
+  revocations: Revocations,
+  revocationsSignature: signature,
+});
+export type Task = Decoded<typeof Task>;
+
+export const Announcement = defineStruct({
+  round: u64,
+  phase: u8,
+  taskDigest: bytes32,
+  directory: defineStruct({ coordinator: defineList(string), shards: defineList(defineList(string)) }),
+  rangeCount: int,
+  uploadTime: i64,
+});
+export type Announcement = Decoded<typeof Announcement>;
+
+export const Bundle = defineStruct({ version: u64, step: u32, models: bytes, weather: bytes });
+export type Bundle = Decoded<typeof Bundle>;
+
+export const Certificate = defineStruct({
+  committeeDigest: bytes32,
+  dealsDigest: bytes32,
+  publicKeyHash: bytes32,
+  bundleDigest: bytes32,
+  rosterSize: int,
+});
+export type Certificate = Decoded<typeof Certificate>;
+
+export const Vote = defineStruct({ credential: Credential, proof: defineFixedBytes(80), signature });
+export type Vote = Decoded<typeof Vote>;
+
+export const RoundKey = defineStruct({ certificate: Certificate, publicKey: bytes, votes: defineList(Vote) });
+export type RoundKey = Decoded<typeof RoundKey>;
+
+const receiptFields = { round: u64, meterId: u32, ciphertextHash: bytes32 };
+export const UnsignedReceipt = defineStruct(receiptFields);
+export type UnsignedReceipt = Decoded<typeof UnsignedReceipt>;
+export const Receipt = defineStruct({ ...receiptFields, signature });
+export type Receipt = Decoded<typeof Receipt>;
+export const ReceiptFile = defineVersioned(Receipt);
+
+export const UploadStatus = defineStruct({ receipt: defineOptional(Receipt), offset: int });
+
+const Ticket = defineStruct({ encryptionKey: bytes32, pieceHash: bytes32, vote: Vote });
+export const CheckIn = defineStruct({
+  credential: Credential,
+  commitment: bytes32,
+  signature,
+  ticket: defineOptional(Ticket),
+});
+export type CheckIn = Decoded<typeof CheckIn>;
+
+const recordFields = { meterId: u32, headerHash: bytes32, counts: bytes, ciphertextHash: bytes32 };
+export const UnsignedRecord = defineStruct(recordFields);
+/** The specification's `Record`; that name is a built-in type of TypeScript. */
+export const UploadRecord = defineStruct({ ...recordFields, signature });
+export type UploadRecord = Decoded<typeof UploadRecord>;

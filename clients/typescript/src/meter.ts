@@ -1,0 +1,221 @@
+// The steps of a round (docs/wire/meter.md, "A round").
+import { Api, isBefore } from "./api.js";
+import { computeCost, hasBudget } from "./budget.js";
+import { checkBundle, checkRoundId, checkTask, checkTaskSuccession, verifyRoundKey } from "./checks.js";
+import { hashTask, type RoundContext } from "./digests.js";
+import {
+  addNoise,
+  computeHeader,
+  encryptPlaintext,
+  sampleHeaderRandomness,
+  sampleUploadRandomness,
+  type Contribution,
+  type Plaintext,
+} from "./encryption.js";
+import { checkCondition } from "./errors.js";
+import { deriveGenerators, hashHeader, type Generators } from "./header-hash.js";
+import { checkCredential, deriveKeys, signCheckIn, signRecord, type Identity } from "./identity.js";
+import { quantizeUpdate } from "./learning.js";
+import { Phase, type Announcement, type Bundle, type Credential, type Task } from "./messages.js";
+import { createSpec, deriveParameters, type Parameters } from "./parameters.js";
+import type { Environment } from "./replica-group.js";
+import { computePartition } from "./sortition.js";
+import type { PendingUpload, Storage } from "./storage.js";
+import { FinalStatusError } from "./transport.js";
+
+export interface Update {
+  slot: number;
+  values: Float32Array;
+}
+
+export interface MeterOptions extends Environment {
+  storage: Storage;
+  authorityKey: Buffer;
+  credential: Credential;
+  /** Public addresses of any replicas, as "host:port". */
+  addresses: string[];
+  /** Called once after check-in. If it throws, the meter uploads zeros with weight 0. */
+  getUpdate: () => Update;
+}
+
+export interface Outcome {
+  receiptPath: string;
+  /** What was encrypted, for tests. It is private, and null if an earlier process encrypted it. */
+  secrets: { contribution: Contribution; plaintext: Plaintext } | null;
+}
+
+export class Meter {
+  private readonly api: Api;
+  private readonly storage: Storage;
+  private readonly identity: Identity;
+
+  constructor(private readonly options: MeterOptions) {
+    const { storage, credential } = options;
+    const keys = deriveKeys(storage.state.seed);
+    checkCredential(credential, options.authorityKey);
+    checkCondition(
+      credential.signingKey.equals(keys.signingKey),
+      `credential of meter ${credential.meterId} is for another signing_key`,
+    );
+    checkCondition(
+      !credential.eligible,
+      `credential of meter ${credential.meterId} is eligible for committees, expected not eligible`,
+    );
+    this.api = new Api(options.addresses, options);
+    this.storage = storage;
+    this.identity = { keys, credential };
+  }
+
+  /** Finishes the pending upload, or else joins rounds until one issues a receipt. */
+  async obtainReceipt(): Promise<Outcome> {
+    const { pendingUpload, lastEncryptedRound } = this.storage.state;
+    if (pendingUpload !== null) {
+      const announcement = await this.api.waitForCursor({ round: pendingUpload.round, phase: Phase.upload });
+      this.api.selectShard(announcement, pendingUpload.shardIndex);
+      const receiptPath = await this.deliverUpload(pendingUpload);
+      if (receiptPath !== null) return { receiptPath, secrets: null };
+    }
+
+    const generators = deriveGenerators();
+    let lastRound = lastEncryptedRound;
+    for (;;) {
+      this.options.log(`waiting for a round after ${lastRound}`);
+      const announcement = await this.api.waitForCursor({ round: lastRound + 1n, phase: Phase.idle });
+      const { round, phase, directory } = announcement;
+      const shardIndex = computePartition(this.identity.credential.meterId, directory.shards.length);
+      this.api.selectShard(announcement, shardIndex);
+      if (phase <= Phase.checkIn) {
+        const task = await this.synchronizeTask(announcement);
+        const bundle = task && (await this.synchronizeBundle({ task, round }));
+        if (task === null || bundle === null) {
+          await this.api.delayPoll();
+          continue;
+        }
+        try {
+          const outcome = await this.joinRound({ task, round }, bundle, shardIndex, generators);
+          if (outcome !== null) return outcome;
+        } catch (error) {
+          this.handleExclusion(error);
+        }
+      }
+      lastRound = round;
+    }
+  }
+
+  /** Step 2. Returns null if the announcement is out of date. */
+  private async synchronizeTask({ round, taskDigest }: Announcement): Promise<Task | null> {
+    const stored = this.storage.state.task;
+    if (stored !== null && hashTask(stored).equals(taskDigest)) return stored;
+    const task = await this.api.fetchTask(round);
+    checkTask(task, this.options.authorityKey);
+    if (stored !== null) checkTaskSuccession(task, stored);
+    this.storage.saveTask(task);
+    return hashTask(task).equals(taskDigest) ? task : null;
+  }
+
+  /** Step 3. Returns null if the announcement is out of date. */
+  private async synchronizeBundle(context: RoundContext): Promise<Bundle | null> {
+    checkRoundId(context);
+    const stored = this.storage.state.bundle;
+    if (stored?.version === context.round) return stored;
+    const bundle = await this.api.fetchBundle(context.round);
+    if (bundle.version !== context.round) return null;
+    checkBundle(bundle, context.task.policy, stored);
+    this.storage.saveState({ bundle });
+    return bundle;
+  }
+
+  /** Steps 4 to 8. Returns null if the round goes on without this meter. */
+  private async joinRound(
+    context: RoundContext,
+    bundle: Bundle,
+    shardIndex: number,
+    generators: Generators,
+  ): Promise<Outcome | null> {
+    const { round } = context;
+    const { policy } = context.task;
+    const { spent } = this.storage.state;
+    checkCondition(hasBudget(policy, spent), `privacy budget is exhausted: spent is ${spent}`);
+    const header = computeHeader(
+      deriveParameters(createSpec(policy, policy.maxRosterSize)),
+      sampleHeaderRandomness(),
+    );
+    const headerHash = hashHeader(generators, header.c1);
+    this.options.log(`ready to check in to round ${round}`);
+    if (!(await this.waitForPhase(round, Phase.checkIn))) return null;
+    await this.api.postCheckIn(round, signCheckIn(this.identity, context, headerHash));
+
+    const update = this.loadUpdate();
+    if (!(await this.waitForPhase(round, Phase.upload))) return null;
+    const roundKey = await this.api.fetchRoundKey(round);
+    const { certificateDigest, parameters } = verifyRoundKey(
+      roundKey,
+      context,
+      bundle,
+      this.options.authorityKey,
+    );
+
+    const contribution = createContribution(update, bundle.step, parameters);
+    if (contribution.weight === 0)
+      this.options.log(
+        `uploading weight 0: expected a slot below ${parameters.slotCount} and ${parameters.dimension} finite values`,
+      );
+    const plaintext = addNoise(parameters, contribution);
+    const randomness = sampleUploadRandomness(parameters);
+    const { ciphertext, counts } = encryptPlaintext(
+      parameters,
+      roundKey.publicKey,
+      header,
+      randomness,
+      plaintext,
+    );
+    const record = signRecord(this.identity, context, certificateDigest, { headerHash, counts, ciphertext });
+    const pendingUpload = { round, shardIndex, receiptKey: policy.receiptKey, record, ciphertext };
+    this.storage.saveState({ pendingUpload, spent: spent + computeCost(policy), lastEncryptedRound: round });
+
+    const receiptPath = await this.deliverUpload(pendingUpload);
+    return receiptPath === null ? null : { receiptPath, secrets: { contribution, plaintext } };
+  }
+
+  /** Returns false if the round has already passed `phase`. */
+  private async waitForPhase(round: bigint, phase: number): Promise<boolean> {
+    return !isBefore({ round, phase }, await this.api.waitForCursor({ round, phase }));
+  }
+
+  private loadUpdate(): Update | null {
+    try {
+      return this.options.getUpdate();
+    } catch (error) {
+      this.options.log(`no update: ${String(error)}`);
+      return null;
+    }
+  }
+
+  /** Step 8. Returns the path of the receipt file, or null if the round does not include the upload. */
+  private async deliverUpload(upload: PendingUpload): Promise<string | null> {
+    try {
+      return this.storage.saveReceipt(await this.api.sendUpload(upload));
+    } catch (error) {
+      if (error instanceof FinalStatusError) this.storage.saveState({ pendingUpload: null });
+      this.handleExclusion(error);
+      return null;
+    }
+  }
+
+  /** Logs a status that only excludes the meter from one round, and rethrows any other error. */
+  private handleExclusion(error: unknown): void {
+    if (!(error instanceof FinalStatusError && [404, 409, 410, 421].includes(error.status))) throw error;
+    this.options.log(`skipping the round after ${error.message}`);
+  }
+}
+
+/** A missing or invalid update becomes zeros with weight 0, so that the traffic does not reveal it. */
+function createContribution(update: Update | null, step: number, parameters: Parameters): Contribution {
+  const hasSlot =
+    update !== null &&
+    Number.isInteger(update.slot) &&
+    update.slot >= 0 &&
+    update.slot < parameters.slotCount;
+  const { slot, values } = hasSlot ? update : { slot: 0, values: new Float32Array() };
+  return { slot, ...quantizeUpdate(values, step, parameters) };
+}

@@ -1,0 +1,128 @@
+// Derivation of the encryption parameters (docs/wire/encryption.md). The order of floating-point
+// operations is part of the specification.
+import { checkPrimeSync } from "node:crypto";
+import { checkCondition, checkRange } from "./errors.js";
+import { countParameters } from "./learning.js";
+import type { Policy } from "./messages.js";
+import { countBits } from "./packing.js";
+
+export const HEADER_DEGREE = 4096;
+export const BODY_DEGREE = 1024;
+export const KEY_LENGTH = 1016;
+export const CANARY_COUNT = 16;
+
+export interface Spec {
+  seed: Buffer;
+  maxRosterSize: number;
+  rosterSize: number;
+  stolenKeyBound: number;
+  noiseMultiplier: number;
+  minUploadFraction: number;
+  slotCount: number;
+  dimension: number;
+}
+
+interface Quantization {
+  minContributorCount: number;
+  coordinateBound: number;
+  clipNorm: number;
+  noiseSigma: number;
+  countBound: number;
+  bodyBits: number;
+}
+
+interface HeaderLayout {
+  laneCount: number;
+  slotLength: number;
+  laneRadix: number;
+  messageRange: number;
+  headerSigma: number;
+  c0Bits: number;
+  modulusBits: number;
+  messageScale: bigint;
+}
+
+export interface Parameters extends Spec, Quantization, HeaderLayout {
+  p0: bigint;
+  p1: bigint;
+  publicKeySize: number;
+}
+
+export function createSpec(policy: Policy, rosterSize: number): Spec {
+  const { seed, maxRosterSize, stolenKeyBound, noiseMultiplier, minUploadFraction, recipe } = policy;
+  const shape = { slotCount: recipe.slotCount, dimension: countParameters(recipe) + 1 };
+  return { seed, maxRosterSize, rosterSize, stolenKeyBound, noiseMultiplier, minUploadFraction, ...shape };
+}
+
+export function deriveParameters(spec: Spec): Parameters {
+  checkRange("slot_count", spec.slotCount, 1, 16);
+  checkRange("dimension", spec.dimension, 1, 100_000);
+  checkRange("max_roster_size", spec.maxRosterSize, 1, 4_000_000);
+  checkRange("roster_size", spec.rosterSize, 1, spec.maxRosterSize);
+  const quantization = deriveQuantization(spec, spec.rosterSize);
+  const layout = deriveHeaderLayout(spec, deriveQuantization(spec, spec.maxRosterSize).countBound);
+  checkRange("count_bound", quantization.countBound, 0, Math.floor(layout.messageRange / 2));
+  const p1 = findPrimeBelow(1n << BigInt(Math.ceil(layout.modulusBits / 2)));
+  const p0Limit = 1n << BigInt(Math.floor(layout.modulusBits / 2));
+  const p0 = findPrimeBelow(p0Limit < p1 ? p0Limit : p1);
+  const publicKeySize = 1 + (HEADER_DEGREE * (layout.modulusBits - 9)) / 8;
+  return { ...spec, ...quantization, ...layout, p0, p1, publicKeySize };
+}
+
+function deriveQuantization(spec: Spec, n: number): Quantization {
+  const minContributorCount = Math.ceil(spec.minUploadFraction * n - 1e-9);
+  const honestCount = minContributorCount - spec.stolenKeyBound;
+  checkRange("honest_count", honestCount, 1, Infinity);
+  let result: Quantization | null = null;
+  for (let coordinateBound = 8; coordinateBound <= 32_768; coordinateBound++) {
+    const clipNorm = Math.floor((coordinateBound * Math.sqrt(spec.dimension)) / 4);
+    const privacySigma = (spec.noiseMultiplier * clipNorm) / Math.sqrt(honestCount);
+    const noiseSigma = Math.max(privacySigma, 6.4);
+    const noiseBound = Math.ceil(8.5 * noiseSigma * Math.sqrt(n));
+    const totalBound = n * coordinateBound + noiseBound;
+    if (totalBound >= 2 ** 25) break;
+    const countBound = n * clipNorm + noiseBound;
+    const bodyBits = countBits(BigInt(totalBound)) + 1;
+    result = { minContributorCount, coordinateBound, clipNorm, noiseSigma, countBound, bodyBits };
+    if (privacySigma >= 6.4) break;
+  }
+  checkCondition(result !== null, `total_bound is at least 2^25 for a roster of ${n}`);
+  return result;
+}
+
+function deriveHeaderLayout({ maxRosterSize: n, slotCount }: Spec, maxCountBound: number): HeaderLayout {
+  const computeUsedLength = (lanes: number) =>
+    CANARY_COUNT + slotCount + slotCount * Math.ceil(KEY_LENGTH / lanes);
+  let laneCount = 2;
+  while (computeUsedLength(laneCount) > HEADER_DEGREE) laneCount++;
+  const slotLength = Math.ceil(KEY_LENGTH / laneCount);
+  const laneRadix = 2 * Math.ceil(39.1 * Math.sqrt(n)) + 1;
+  const laneRange = new Array<number>(laneCount)
+    .fill(laneRadix)
+    .reduce((product, factor) => product * factor);
+  const messageRange = Math.max(laneRange, 4 * maxCountBound + 1);
+  const headerSigma = Math.sqrt(739269847.04 * n);
+
+  let best: { size: number; c0Bits: number; modulusBits: number; messageScale: bigint } | null = null;
+  for (let c0Bits = 1; c0Bits <= 62; c0Bits++) {
+    const messageScale = Math.floor(2 ** c0Bits / messageRange);
+    for (let modulusBits = 74; modulusBits <= 108; modulusBits++) {
+      const flooding = 1.01 * 2 ** 26 * Math.sqrt(20) * headerSigma * 2 ** (c0Bits - modulusBits);
+      const error = 8.5 * Math.sqrt(flooding * flooding + n / 12) + 2 * n * 2 ** (c0Bits - 64) + 1;
+      const size = HEADER_DEGREE * modulusBits + computeUsedLength(laneCount) * c0Bits;
+      if (2 * error < messageScale && (best === null || size < best.size)) {
+        best = { size, c0Bits, modulusBits, messageScale: BigInt(messageScale) };
+      }
+    }
+  }
+  checkCondition(best !== null, `no header is feasible for max_roster_size ${n} and slot_count ${slotCount}`);
+  const { c0Bits, modulusBits, messageScale } = best;
+  return { laneCount, slotLength, laneRadix, messageRange, headerSigma, c0Bits, modulusBits, messageScale };
+}
+
+/** Returns the largest prime below `limit` that is 1 modulo 8192. */
+function findPrimeBelow(limit: bigint): bigint {
+  let candidate = ((limit - 2n) / 8192n) * 8192n + 1n;
+  while (!checkPrimeSync(candidate)) candidate -= 8192n;
+  return candidate;
+}

@@ -1,0 +1,55 @@
+// Retries and failover within one group of replicas (docs/wire/http.md, "Retries").
+import { randomInt } from "node:crypto";
+import { setTimeout as sleep } from "node:timers/promises";
+import { ValidationError } from "./errors.js";
+import { RetryableError, type Request, type Transport } from "./transport.js";
+
+const INITIAL_BACKOFF_MS = 20;
+const MAX_BACKOFF_MS = 5000;
+const INITIAL_TIMEOUT_MS = 1500;
+const MAX_TIMEOUT_MS = 60_000;
+
+export interface Environment {
+  transport: Transport;
+  /** Ends retries and waits. */
+  signal: AbortSignal;
+  log: (message: string) => void;
+}
+
+export class ReplicaGroup {
+  private replicaIndex = randomInt(2 ** 32);
+
+  constructor(
+    public addresses: string[],
+    private readonly environment: Environment,
+  ) {}
+
+  /**
+   * Repeats `attempt` until it succeeds or gets a final status. All requests of one attempt go to the
+   * same replica. A response that fails validation moves on to the next one.
+   */
+  async retryAttempt<T>(attempt: (send: (request: Request) => Promise<Buffer>) => Promise<T>): Promise<T> {
+    const { transport, signal, log } = this.environment;
+    let timeoutMs = INITIAL_TIMEOUT_MS;
+    for (let failureCount = 1; ; failureCount++) {
+      const address = this.addresses[this.replicaIndex % this.addresses.length];
+      try {
+        return await attempt((request) => transport(address, request, timeoutMs));
+      } catch (error) {
+        signal.throwIfAborted();
+        const failure =
+          error instanceof ValidationError
+            ? new RetryableError(`${address}: ${error.message}`, "unavailable")
+            : error;
+        if (!(failure instanceof RetryableError)) throw failure;
+        log(`retrying after ${failure.message}`);
+        const keepsReplica =
+          failure.kind === "overloaded" || (failure.kind === "broken" && failureCount % 3 !== 0);
+        if (!keepsReplica) this.replicaIndex++;
+        if (failure.kind === "timeout") timeoutMs = Math.min(2 * timeoutMs, MAX_TIMEOUT_MS);
+        const backoffMs = Math.min(INITIAL_BACKOFF_MS * 2 ** (failureCount - 1), MAX_BACKOFF_MS);
+        await sleep(failure.retryAfterMs + randomInt(backoffMs / 2, backoffMs), undefined, { signal });
+      }
+    }
+  }
+}

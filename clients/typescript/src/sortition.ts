@@ -1,0 +1,54 @@
+// Shard assignment, role draws and key-holder quorums (docs/wire/messages.md).
+import { computeHash, computeSha256, type RoundContext } from "./digests.js";
+import { u32, u64 } from "./encoding.js";
+import { checkCondition, checkRange } from "./errors.js";
+import { checkCredential, checkSignature } from "./identity.js";
+import type { Policy, Vote } from "./messages.js";
+import { verifyVrfProof } from "./vrf.js";
+
+/** The expected numbers of key holders, and of verifiers of one range, among `min_eligible_count` meters. */
+export const KEY_HOLDER_DRAW = 140;
+export const VERIFIER_DRAW = 64;
+
+export function computePartition(meterId: number, count: number): number {
+  return Number(computeSha256(u32.encode(meterId)).readBigUInt64BE() % BigInt(count));
+}
+
+export function computeRangeLimit(minEligibleCount: number): number {
+  return Math.min(256, Math.floor((minEligibleCount - KEY_HOLDER_DRAW) / VERIFIER_DRAW));
+}
+
+export function computeSortitionInput(policy: Pick<Policy, "seed">, round: bigint): Buffer {
+  // The encoding of a round ID is that of policy.sequence followed by that of round_number.
+  return computeHash("sortition", policy.seed, u64.encode(round));
+}
+
+export function isKeyHolder(vrfOutput: Buffer, minEligibleCount: number): boolean {
+  return (vrfOutput.readBigUInt64BE() * BigInt(minEligibleCount)) >> 64n < KEY_HOLDER_DRAW;
+}
+
+export function checkKeyHolderQuorum(
+  votes: Vote[],
+  digest: Buffer,
+  context: RoundContext,
+  authorityKey: Buffer,
+): void {
+  const { policy, revocations } = context.task;
+  const input = computeSortitionInput(policy, context.round);
+  const voterIds = new Set<number>();
+  checkRange("vote count", votes.length, 60, 100);
+  for (const { credential, proof, signature } of votes) {
+    const voter = `voter ${credential.meterId}`;
+    checkCondition(!voterIds.has(credential.meterId), `${voter} is repeated`);
+    voterIds.add(credential.meterId);
+    checkCredential(credential, authorityKey);
+    checkCondition(!revocations.meterIds.includes(credential.meterId), `${voter} is revoked`);
+    checkCondition(
+      credential.eligible && credential.firstSequence <= policy.sequence,
+      `${voter} is not eligible`,
+    );
+    const output = verifyVrfProof(credential.vrfKey, input, proof);
+    checkCondition(isKeyHolder(output, policy.minEligibleCount), `${voter} is not a key holder`);
+    checkSignature(`vote of ${voter}`, credential.signingKey, digest, signature);
+  }
+}

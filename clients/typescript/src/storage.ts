@@ -1,0 +1,126 @@
+// The state directory (docs/wire/meter.md, "Durable state"). Only one process may use it at a time.
+import { randomBytes } from "node:crypto";
+import {
+  closeSync,
+  existsSync,
+  fsyncSync,
+  mkdirSync,
+  openSync,
+  readFileSync,
+  renameSync,
+  writeFileSync,
+} from "node:fs";
+import { dirname, join } from "node:path";
+import { computeSha256 } from "./digests.js";
+import {
+  bytes,
+  decodeMessage,
+  defineFixedBytes,
+  defineOptional,
+  defineStruct,
+  defineVersioned,
+  f64,
+  int,
+  u32,
+  u64,
+  type Decoded,
+} from "./encoding.js";
+import { checkCondition } from "./errors.js";
+import { Bundle, ReceiptFile, Task, UploadRecord, type Receipt } from "./messages.js";
+
+const CHECKSUM_SIZE = 32;
+
+const PendingUpload = defineStruct({
+  round: u64,
+  shardIndex: int,
+  receiptKey: defineFixedBytes(32),
+  record: UploadRecord,
+  ciphertext: bytes,
+});
+export type PendingUpload = Decoded<typeof PendingUpload>;
+
+// The seed shares a file with the budget, so that losing the budget also loses the identity.
+const State = defineVersioned(
+  defineStruct({
+    seed: defineFixedBytes(32),
+    task: defineOptional(Task),
+    bundle: defineOptional(Bundle),
+    budgetEpoch: u32,
+    spent: f64,
+    lastEncryptedRound: u64,
+    pendingUpload: defineOptional(PendingUpload),
+  }),
+);
+export type State = Decoded<typeof State>;
+
+export class Storage {
+  private constructor(
+    private readonly directory: string,
+    private current: State,
+  ) {}
+
+  /** Opens `directory`, first creating it with a new seed if it has no state. */
+  static openOrCreate(directory: string): Storage {
+    if (existsSync(join(directory, "state"))) return Storage.open(directory);
+    mkdirSync(directory, { recursive: true, mode: 0o700 });
+    const storage = new Storage(directory, {
+      seed: randomBytes(32),
+      task: null,
+      bundle: null,
+      budgetEpoch: 0,
+      spent: 0,
+      lastEncryptedRound: 0n,
+      pendingUpload: null,
+    });
+    storage.saveState({});
+    return storage;
+  }
+
+  static open(directory: string): Storage {
+    const path = join(directory, "state");
+    const content = readFileSync(path);
+    const encoding = content.subarray(CHECKSUM_SIZE);
+    checkCondition(
+      computeSha256(encoding).equals(content.subarray(0, CHECKSUM_SIZE)),
+      `${path} has an invalid checksum`,
+    );
+    return new Storage(directory, decodeMessage(State, encoding));
+  }
+
+  get state(): Readonly<State> {
+    return this.current;
+  }
+
+  /** Applies all of `changes` in one atomic, durable write. */
+  saveState(changes: Partial<State>): void {
+    const next = { ...this.current, ...changes };
+    const encoding = State.encode(next);
+    writeFileDurably(join(this.directory, "state"), Buffer.concat([computeSha256(encoding), encoding]));
+    this.current = next;
+  }
+
+  /** Saves a checked task. Only a higher budget epoch resets `spent`. */
+  saveTask(task: Task): void {
+    const { budgetEpoch } = task.policy;
+    this.saveState(budgetEpoch > this.current.budgetEpoch ? { task, budgetEpoch, spent: 0 } : { task });
+  }
+
+  /** Writes the receipt file, ends the pending upload, and returns the file's path. */
+  saveReceipt(receipt: Receipt): string {
+    const path = join(this.directory, `${receipt.round}.receipt`);
+    writeFileDurably(path, ReceiptFile.encode(receipt));
+    this.saveState({ pendingUpload: null });
+    return path;
+  }
+}
+
+function writeFileDurably(path: string, content: Buffer): void {
+  writeFileSync(`${path}.tmp`, content, { mode: 0o600, flush: true });
+  renameSync(`${path}.tmp`, path);
+  const descriptor = openSync(dirname(path), "r");
+  try {
+    fsyncSync(descriptor);
+  } finally {
+    closeSync(descriptor);
+  }
+}

@@ -1,0 +1,90 @@
+// One HTTPS request, and the classification of its failures (docs/wire/http.md).
+import { Agent, request } from "node:https";
+
+export interface Request {
+  method: "GET" | "POST" | "PUT";
+  path: string;
+  body?: Buffer;
+  /** How long the server may hold the request. */
+  waitMs?: number;
+  /** Default: 64 KiB. */
+  maxResponseSize?: number;
+}
+
+/** Sends `request` to `address` and returns the body of a 200 response. */
+export type Transport = (address: string, request: Request, inactivityTimeoutMs: number) => Promise<Buffer>;
+
+/** A status that no retry changes. */
+export class FinalStatusError extends Error {
+  constructor(
+    message: string,
+    readonly status: number,
+  ) {
+    super(message);
+  }
+}
+
+export class RetryableError extends Error {
+  constructor(
+    message: string,
+    readonly kind: "unavailable" | "timeout" | "broken" | "overloaded",
+    readonly retryAfterMs = 0,
+  ) {
+    super(message);
+  }
+}
+
+export function classifyStatus(description: string, status: number, retryAfter: string | undefined): Error {
+  const message = `${description}: status ${status}`;
+  if (status === 429)
+    return new RetryableError(message, "overloaded", 1000 * Math.min(Number(retryAfter) || 1, 60));
+  return status >= 500 ? new RetryableError(message, "unavailable") : new FinalStatusError(message, status);
+}
+
+export function createHttpsTransport(trustRoot: Buffer, signal: AbortSignal): Transport {
+  const agent = new Agent({
+    ca: trustRoot,
+    servername: "blindcohort",
+    minVersion: "TLSv1.3",
+    keepAlive: true,
+  });
+  return (address, { method, path, body, waitMs = 0, maxResponseSize = 64 << 10 }, inactivityTimeoutMs) =>
+    new Promise((resolve, reject) => {
+      const description = `${method} ${address}${path}`;
+      const headers = { "Wait-Ms": waitMs, ...(body && { "Content-Length": body.length }) };
+      const timeout = waitMs + inactivityTimeoutMs;
+      const outgoing = request(`https://${address}${path}`, { agent, method, headers, timeout, signal });
+      let isConnected = false;
+      const abortRequest = (reason: string, kind: RetryableError["kind"]) => {
+        reject(new RetryableError(`${description}: ${reason}`, kind));
+        outgoing.destroy();
+      };
+      const handleError = (error: Error) => {
+        abortRequest(error.message, isConnected || outgoing.reusedSocket ? "broken" : "unavailable");
+      };
+      outgoing.on("socket", (socket) => {
+        if (!outgoing.reusedSocket) socket.once("secureConnect", () => (isConnected = true));
+      });
+      outgoing.on("error", handleError);
+      outgoing.on("timeout", () => {
+        abortRequest(`inactive for ${timeout} ms`, "timeout");
+      });
+      outgoing.on("response", (response) => {
+        const chunks: Buffer[] = [];
+        let size = 0;
+        response.on("error", handleError);
+        response.on("data", (chunk: Buffer) => {
+          chunks.push(chunk);
+          size += chunk.length;
+          if (size > maxResponseSize)
+            abortRequest(`response exceeds ${maxResponseSize} bytes`, "unavailable");
+        });
+        response.on("end", () => {
+          if (response.statusCode === 200) resolve(Buffer.concat(chunks));
+          else
+            reject(classifyStatus(description, response.statusCode ?? 500, response.headers["retry-after"]));
+        });
+      });
+      outgoing.end(body);
+    });
+}

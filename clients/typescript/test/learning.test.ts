@@ -1,0 +1,61 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { ValidationError } from "../src/errors.js";
+import {
+  checkWeather,
+  decodeModels,
+  quantizeUpdate,
+  rotateVector,
+  type Models,
+  type QuantizedUpdate,
+} from "../src/learning.js";
+import type { Recipe } from "../src/messages.js";
+import { decodeHex, loadVectors } from "./vectors.js";
+
+const { models, rotations, quantizations } = loadVectors("learning") as {
+  models: Models & { encoding: string; recipe: Recipe };
+  rotations: { input: number[]; output: number[]; step: number }[];
+  quantizations: (QuantizedUpdate & { name: string; update: number[] } & Record<
+      "step" | "clipNorm" | "coordinateBound",
+      number
+    >)[];
+};
+
+test("learning.json: models", () => {
+  const { isShared, weights, recipe } = models;
+  assert.deepEqual(decodeModels(decodeHex(models.encoding), recipe), { isShared, weights });
+  assert.throws(() => decodeModels(decodeHex(`${models.encoding}00`), recipe), ValidationError);
+});
+
+test("learning.json: rotations", () => {
+  for (const { input, output, step } of rotations) {
+    const values = Float32Array.from(input);
+    rotateVector(values, step);
+    assert.deepEqual([...values], output);
+  }
+});
+
+for (const { name, update, step, weight, values, ...bounds } of quantizations) {
+  test(`learning.json: ${name}`, () => {
+    const actual = quantizeUpdate(Float32Array.from(update), step, { ...bounds, dimension: update.length });
+    assert.deepEqual(actual, { weight, values });
+  });
+}
+
+test("a non-finite update or one of the wrong length becomes zeros with weight 0", () => {
+  for (const update of [[1, NaN], [1, 1e39], [1]]) {
+    const actual = quantizeUpdate(Float32Array.from(update), 0, {
+      dimension: 2,
+      clipNorm: 8,
+      coordinateBound: 8,
+    });
+    assert.deepEqual(actual, { weight: 0, values: [0, 0] });
+  }
+});
+
+test("weather must have its stated number of days", () => {
+  checkWeather(decodeHex("01" + "00005000" + "00000001" + "80407878"));
+  assert.throws(() => {
+    checkWeather(decodeHex("01" + "00005000" + "00000002" + "80407878"));
+  }, ValidationError);
+});

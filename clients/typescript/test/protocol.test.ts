@@ -1,0 +1,183 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { computeBudget, computeCost } from "../src/budget.js";
+import {
+  checkBundle,
+  checkReceipt,
+  checkRoundId,
+  checkTask,
+  checkTaskSuccession,
+  computeBinomialTail,
+  verifyRoundKey,
+} from "../src/checks.js";
+import { hashBundle, hashPolicy, hashTask } from "../src/digests.js";
+import { decodeMessage, type Codec } from "../src/encoding.js";
+import { ValidationError } from "../src/errors.js";
+import { checkCredential, deriveKeys, signCheckIn, signRecord } from "../src/identity.js";
+import * as messages from "../src/messages.js";
+import { computePartition, computeRangeLimit, computeSortitionInput, isKeyHolder } from "../src/sortition.js";
+import { verifyVrfProof } from "../src/vrf.js";
+import {
+  applyEdit,
+  authorityKey,
+  bundle,
+  convertToJson,
+  credential,
+  decodeHex,
+  loadVectors,
+  round,
+  roundVectors,
+  task,
+} from "./vectors.js";
+
+const context = { task, round };
+const messageVectors = loadVectors("messages") as {
+  cases: { name: string; type: string; encoding: string; valid: boolean; fields: unknown }[];
+};
+const codecs = { ...messages, Record: messages.UploadRecord } as unknown as Record<string, Codec<unknown>>;
+
+for (const { name, type, encoding, valid, fields } of messageVectors.cases) {
+  test(`messages.json: ${name}`, () => {
+    const decodeCase = () => decodeMessage(codecs[type], decodeHex(encoding));
+    if (valid) {
+      assert.deepEqual(convertToJson(decodeCase()), fields);
+      assert.equal(codecs[type].encode(decodeCase()).toString("hex"), encoding);
+    } else {
+      assert.throws(decodeCase, ValidationError);
+    }
+  });
+}
+
+test("a decoder throws only ValidationError on truncated or mutated input", () => {
+  for (const { type, encoding } of messageVectors.cases.filter(({ valid }) => valid)) {
+    const input = decodeHex(encoding);
+    for (let offset = 0; offset < input.length; offset++) {
+      assert.throws(() => decodeMessage(codecs[type], input.subarray(0, offset)), ValidationError);
+      try {
+        decodeMessage(codecs[type], applyEdit(input, { offset, removeCount: 1, insert: "7f" }));
+      } catch (error) {
+        assert.ok(error instanceof ValidationError, `${type} at offset ${offset}: ${String(error)}`);
+      }
+    }
+  }
+});
+
+test("identity.json", () => {
+  const { sortition, meters, invalidProofs, partitions } = loadVectors("identity") as {
+    sortition: Record<"sequence" | "roundNumber" | "minEligibleCount" | "rangeLimit", number> &
+      Record<"seed" | "sortitionInput", string>;
+    meters: Record<"seed" | "signingKey" | "vrfKey" | "credential" | "proof" | "output" | "role", string>[];
+    invalidProofs: Record<"name" | "vrfKey" | "proof", string>[];
+    partitions: Record<"meterId" | "count" | "partition", number>[];
+  };
+  const roundId = (BigInt(sortition.sequence) << 32n) + BigInt(sortition.roundNumber);
+  const input = computeSortitionInput({ seed: decodeHex(sortition.seed) }, roundId);
+  assert.equal(input.toString("hex"), sortition.sortitionInput);
+  assert.equal(computeRangeLimit(sortition.minEligibleCount), sortition.rangeLimit);
+  for (const meter of meters) {
+    const { signingKey, vrfKey } = deriveKeys(decodeHex(meter.seed));
+    assert.deepEqual(convertToJson([signingKey, vrfKey]), [meter.signingKey, meter.vrfKey]);
+    checkCredential(decodeMessage(messages.Credential, decodeHex(meter.credential)), authorityKey);
+    const output = verifyVrfProof(vrfKey, input, decodeHex(meter.proof));
+    assert.equal(output.toString("hex"), meter.output);
+    assert.equal(isKeyHolder(output, sortition.minEligibleCount), meter.role === "key_holder");
+  }
+  for (const { name, vrfKey, proof } of invalidProofs) {
+    assert.throws(() => verifyVrfProof(decodeHex(vrfKey), input, decodeHex(proof)), ValidationError, name);
+  }
+  for (const { meterId, count, partition } of partitions)
+    assert.equal(computePartition(meterId, count), partition);
+});
+
+const taskVectors = loadVectors("tasks") as {
+  cases: ({ valid: boolean; cost: number; budget: number } & Record<
+    "name" | "task" | "taskDigest" | "policyDigest",
+    string
+  >)[];
+};
+for (const expected of taskVectors.cases) {
+  test(`tasks.json: ${expected.name}`, () => {
+    const candidate = decodeMessage(messages.Task, decodeHex(expected.task));
+    if (!expected.valid) {
+      assert.throws(() => {
+        checkTask(candidate, authorityKey);
+      }, ValidationError);
+      return;
+    }
+    checkTask(candidate, authorityKey);
+    assert.equal(hashTask(candidate).toString("hex"), expected.taskDigest);
+    assert.equal(hashPolicy(candidate.policy).toString("hex"), expected.policyDigest);
+    assert.ok(Math.abs(computeCost(candidate.policy) - expected.cost) < 1e-9);
+    assert.ok(Math.abs(computeBudget(candidate.policy) - expected.budget) < 1e-9);
+  });
+}
+
+test("the binomial tail matches a count of outcomes", () => {
+  assert.ok(Math.abs(computeBinomialTail(18, 20, 0.5) * 2 ** 20 - (190 + 20 + 1)) < 1e-9);
+  assert.equal(computeBinomialTail(18, 17, 0.5), 0);
+});
+
+test("rollbacks and rounds outside the policy are rejected", () => {
+  const { policy, revocations } = task;
+  checkTaskSuccession({ ...task, policy: { ...policy, sequence: policy.sequence + 1 } }, task);
+  for (const change of [
+    { policy: { ...policy, sequence: policy.sequence - 1 } },
+    { policy: { ...policy, epsilon: 5 } },
+    { revocations: { ...revocations, sequence: revocations.sequence - 1 } },
+  ]) {
+    assert.throws(() => {
+      checkTaskSuccession({ ...task, ...change }, task);
+    }, ValidationError);
+  }
+  for (const invalidRound of [round + (1n << 32n), round + BigInt(policy.maxRound), (round >> 32n) << 32n]) {
+    assert.throws(() => {
+      checkRoundId({ task, round: invalidRound });
+    }, ValidationError);
+  }
+  assert.throws(() => {
+    checkBundle(bundle, policy, bundle);
+  }, /not above the stored one/);
+});
+
+test("round.json: the meter's messages", () => {
+  const identity = { keys: deriveKeys(decodeHex(roundVectors.meterSeed)), credential };
+  const headerHash = decodeHex(roundVectors.headerHash);
+  checkRoundId(context);
+  checkBundle(bundle, task.policy, null);
+  assert.equal(hashBundle(bundle).toString("hex"), roundVectors.bundleDigest);
+  assert.equal(
+    messages.CheckIn.encode(signCheckIn(identity, context, headerHash)).toString("hex"),
+    roundVectors.checkIn,
+  );
+
+  const roundKey = decodeMessage(messages.RoundKey, decodeHex(roundVectors.roundKey));
+  const { certificateDigest } = verifyRoundKey(roundKey, context, bundle, authorityKey);
+  assert.equal(certificateDigest.toString("hex"), roundVectors.certificateDigest);
+
+  const { counts } = decodeMessage(messages.UploadRecord, decodeHex(roundVectors.record));
+  const ciphertext = decodeHex((loadVectors("encryption") as { ciphertext: string }).ciphertext);
+  const record = signRecord(identity, context, certificateDigest, { headerHash, counts, ciphertext });
+  assert.equal(messages.UploadRecord.encode(record).toString("hex"), roundVectors.record);
+});
+
+for (const { name, edit } of roundVectors.invalidRoundKeys) {
+  test(`round.json: ${name}`, () => {
+    const roundKey = decodeMessage(messages.RoundKey, applyEdit(decodeHex(roundVectors.roundKey), edit));
+    assert.throws(() => verifyRoundKey(roundKey, context, bundle, authorityKey), ValidationError);
+  });
+}
+
+test("round.json: receipts", () => {
+  const { meterId, ciphertextHash } = decodeMessage(messages.UploadRecord, decodeHex(roundVectors.record));
+  const verifyReceipt = (encoding: string) => {
+    const receipt = decodeMessage(messages.Receipt, decodeHex(encoding));
+    checkReceipt(receipt, { round, meterId, ciphertextHash }, task.policy.receiptKey);
+    return receipt;
+  };
+  assert.equal(
+    messages.ReceiptFile.encode(verifyReceipt(roundVectors.receipt)).toString("hex"),
+    roundVectors.receiptFile,
+  );
+  for (const { name, receipt } of roundVectors.invalidReceipts)
+    assert.throws(() => verifyReceipt(receipt), ValidationError, name);
+});
