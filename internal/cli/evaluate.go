@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -18,6 +19,8 @@ import (
 	"blindcohort/internal/learning/weather"
 	"blindcohort/internal/readings"
 )
+
+const evaluateBallastSize = 128 << 20
 
 // evaluateFlags holds the flags of the evaluate command.
 type evaluateFlags struct {
@@ -84,6 +87,9 @@ func (f *evaluateFlags) run(ctx context.Context, stdout, stderr io.Writer) error
 			}
 		}
 	}
+	// Training allocates about 50 KB per meter while a pilot's live heap is a few megabytes. Unused
+	// heap makes garbage collections rare, and is never paged in.
+	defer runtime.KeepAlive(make([]byte, evaluateBallastSize))
 	report, err := evaluate.Run(ctx, dataset, f.options)
 	if err != nil {
 		return err
