@@ -23,7 +23,7 @@ type surface struct {
 var (
 	diskSurface    = surface{entryNames: []string{history.ClusterDirectory, history.DiskCopyDirectory}, hasCiphertexts: true}
 	logSurface     = surface{entryNames: []string{history.ClusterDirectory}, isLogs: true}
-	metricSurface  = surface{entryNames: []string{"metrics"}}
+	metricSurface  = surface{entryNames: []string{history.MetricsDirectory}}
 	trafficSurface = surface{entryNames: []string{history.TrafficDirectory}, hasCiphertexts: true}
 )
 

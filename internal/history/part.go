@@ -23,6 +23,8 @@ const (
 	ClusterDirectory = "cluster"
 	// DiskCopyDirectory holds copies of servers' data directories, taken during uploads.
 	DiskCopyDirectory = "disks"
+	// MetricsDirectory holds the servers' metrics after each round.
+	MetricsDirectory = "metrics"
 	// TrafficDirectory holds what servers received and sent inside TLS.
 	TrafficDirectory = "traffic"
 

@@ -231,6 +231,18 @@ func (r *round) copyOneDiskPerGroup() error {
 	return copies.Wait()
 }
 
+// recordMetrics adds the servers' metrics to the history. A fault may interrupt a scrape.
+func (r *round) recordMetrics(ctx context.Context) {
+	if r.history == nil || r.isExternal() {
+		return
+	}
+	for _, server := range r.cluster.ListServers() {
+		if err := server.AppendMetrics(ctx, filepath.Join(r.HistoryDirectory, history.MetricsDirectory, server.Name())); err != nil {
+			r.Logf("the history lacks the metrics of %s in round %d: %v", server.Name(), r.number, err)
+		}
+	}
+}
+
 func (r *round) measureServers() (cpuSeconds float64, peakRSSBytes int64) {
 	for _, server := range r.cluster.ListServers() {
 		seen := server.GetObservation()
@@ -263,6 +275,7 @@ func (r *round) finish(ctx context.Context, evidence *report.Evidence) error {
 		Summary:       evidence.Summary,
 		Totals:        evidence.Totals,
 	}})
+	r.recordMetrics(ctx)
 	result := r.report.AddRound(*evidence)
 	if r.scoresForecasts() {
 		bundle, err := r.fetchBundle(ctx, r.id+1)
