@@ -166,6 +166,9 @@ func (s operatorShell) replaceFirstReplica(group []*localcluster.Server) {
 }
 
 func TestRestoreIntoEmptyCluster(t *testing.T) {
+	if testing.Short() {
+		t.Skip("runs two whole rounds")
+	}
 	s := newOperatorShell(t, clustertest.Options{})
 	ctx, directory := s.NewContext(), t.TempDir()
 	before := s.RunRound(ctx)
