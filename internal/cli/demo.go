@@ -16,7 +16,7 @@ name = "demo"
 seed = 1
 enrolled_count = 12_000
 online_count = 2_400
-round_count = 14
+round_count = 10
 slot_count = 4
 assignment = "learned"
 groups = [
@@ -27,7 +27,7 @@ groups = [
 ]
 churn = { turnover_fraction = 1.0 }
 data = { history_days = 180 }
-policy = { max_participations = 6 }
+policy = { max_participations = 5 }
 `
 
 func newDemoCommand() *cobra.Command {

@@ -117,8 +117,9 @@ func (r *round) prepare(ctx context.Context, minVersion protocol.RoundID) error 
 			return err
 		}
 	}
-	// A group must not lose a disk while one of its replicas is behind, nor a second one soon after.
-	if r.hasFault(func(fault scenario.Fault) bool {
+	// The run starts with all replicas. A group must not lose a disk while one of its replicas is behind,
+	// nor a second one soon after.
+	if r.number == 1 || r.hasFault(func(fault scenario.Fault) bool {
 		return fault.Target.IsServer() && faults.LosesDisk(fault) && (fault.Round == r.number || fault.Round == r.number-1)
 	}) {
 		return r.cluster.WaitForCatchUp(ctx, r.id)
@@ -212,9 +213,8 @@ func (r *round) pollLoad(ctx context.Context, client *load.Client, hasEnded *ato
 		for _, event := range progress.Events {
 			if event.Kind == load.EventRange {
 				r.markClose()
-			} else {
-				r.injector.HandleEvent(event)
 			}
+			r.injector.HandleEvent(event)
 		}
 		previous = progress
 	}

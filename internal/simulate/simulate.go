@@ -36,7 +36,8 @@ const (
 	// holds. Each adds about 0.7 MB.
 	maxCapturedSessionCount = 3000
 	// setupTimeout limits each wait for the cluster outside a round, beyond the length of any fault.
-	setupTimeout = 3 * time.Minute
+	setupTimeout    = 3 * time.Minute
+	shutdownTimeout = 30 * time.Second
 )
 
 // Options configures a simulation. Only ScenarioText and Logf are required.
@@ -97,7 +98,7 @@ func Run(ctx context.Context, options Options) (*report.Report, error) {
 		return nil, err
 	}
 	s.report.TotalSeconds = time.Since(startTime).Seconds()
-	if s.report.ForecastMAE != nil {
+	if s.report.ForecastMAE != nil && len(s.report.Rounds) == s.scenario.RoundCount {
 		if err := s.scoreBaselines(ctx); err != nil {
 			s.report.AddViolation("the baselines could not be trained: %v", err)
 		}
@@ -153,7 +154,10 @@ func (s *simulation) startAndRun(ctx context.Context) error {
 	}
 	stopLoads, err := s.startLoads(ctx)
 	defer stopLoads()
-	if err = cmp.Or(err, s.configureTask(ctx)); err != nil {
+	if err != nil {
+		return err
+	}
+	if err := s.configureTask(ctx); err != nil {
 		return err
 	}
 	s.history.Write(history.Record{Run: &history.Run{
@@ -169,6 +173,9 @@ func (s *simulation) startAndRun(ctx context.Context) error {
 	})
 	addFailure(s.runRounds(ctx))
 	s.reportFaults(s.injector.Close())
+	// An interrupted run still completes its history.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+	defer cancel()
 	addFailure(s.callLoads(func(_ int, client *load.Client) error { return client.Shutdown(ctx) }))
 	return nil
 }

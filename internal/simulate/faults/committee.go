@@ -63,7 +63,8 @@ func (i *Injector) HandleEvent(event load.Event) {
 		if i.round.storedCount++; i.round.storedCount >= lattice.AgreementQuorum {
 			i.triggerFaults(scenario.PhasePublish, 0)
 		}
-	case load.EventRange: // the driver reports it as the close
+	case load.EventRange:
+		i.triggerFaults(scenario.PhaseClose, 1)
 	}
 }
 

@@ -79,10 +79,10 @@ func Run(ctx context.Context, config *server.Config, base server.Environment, op
 	}
 	environment.Listen = func(address string) (net.Listener, error) {
 		listener, err := base.Listen(address)
-		if err != nil {
-			return nil, err
-		}
 		isPublic := address == config.PublicListenAddress
+		if err != nil || !isPublic && address != config.PeerListenAddress {
+			return listener, err // the metrics stay reachable
+		}
 		if isPublic {
 			listener = meters.wrapListener(listener)
 		} else {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"strings"
 
 	"blindcohort/internal/client"
 	"blindcohort/internal/crypto/lattice"
@@ -29,6 +30,11 @@ var stages = [...]protocol.Route{
 
 // interceptRequest adds the scenario's behaviors to each attempt of the meter's own code.
 func (s *session) interceptRequest(ctx context.Context, request *client.Request, send client.Sender) (client.Response, error) {
+	// After a lagging replica's announcement, or from an old disk, a meter finishes an earlier round.
+	if strings.Contains(string(request.Route), "/rounds/") && request.Arguments[0] != s.round.plan.ID {
+		response, err := s.round.recorder.recordExchange(ctx, s, history.PurposeMeter, request, send)
+		return s.repeatRequest(ctx, request, send, response, err)
+	}
 	switch request.Route {
 	case protocol.RouteRecord, protocol.RouteCiphertext:
 		return s.interceptUpload(ctx, request, send)

@@ -104,12 +104,15 @@ func (s *session) participate(ctx context.Context) (isFinished bool) {
 	for {
 		result, err := instance.Participate(ctx)
 		s.acceptReceipt(result.Receipt)
-		if err == nil || ctx.Err() != nil {
-			return err == nil
-		}
-		s.round.addMessage(&s.round.result.Warnings, s.home.ID, fmt.Sprintf("failed and tried again: %v", err))
-		if client.Sleep(ctx, restartDelay) != nil {
+		switch {
+		case err == nil && result.Round >= s.round.plan.ID:
+			return true
+		case ctx.Err() != nil:
 			return false
+		case err == nil: // a lagging replica announced an earlier round
+		default:
+			s.round.addMessage(&s.round.result.Warnings, s.home.ID, fmt.Sprintf("failed and tried again: %v", err))
+			_ = client.Sleep(ctx, restartDelay) // the next attempt sees the cancellation
 		}
 	}
 }

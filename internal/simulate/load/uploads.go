@@ -34,10 +34,6 @@ type uploadState struct {
 
 // interceptUpload observes the meter's upload, and surrounds it with the scenario's retry behaviors.
 func (s *session) interceptUpload(ctx context.Context, request *client.Request, send client.Sender) (client.Response, error) {
-	if request.Arguments[0] != s.round.plan.ID {
-		// The meter resolves an upload that an old disk brought back.
-		return s.round.recorder.recordExchange(ctx, s, history.PurposeMeter, request, send)
-	}
 	body, retries := request.Body[0], &s.behavior.Retries
 	if request.Route == protocol.RouteRecord {
 		s.upload.round = s.round.plan.ID

@@ -1,0 +1,75 @@
+package servers
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"blindcohort/internal/control"
+	"blindcohort/internal/localcluster"
+	"blindcohort/internal/protocol"
+)
+
+// ConfigureTask pauses training, abandons any open round, and registers the shards, the schedule and the
+// task. It returns when the task's first bundle is published, even if some replicas are down.
+func (c *Cluster) ConfigureTask(ctx context.Context, schedule control.Schedule, change *control.TaskChange) error {
+	err := c.CallLeader(ctx, func(ctx context.Context, leader control.Group) error {
+		if err := leader.AllowRounds(ctx, 0); err != nil {
+			return err
+		}
+		status, err := leader.GetStatus(ctx, 0)
+		if err == nil && status.Phase != protocol.PhaseIdle.String() {
+			_ = leader.AbandonRound(ctx, status.Round) // the next attempt sees the outcome
+			return fmt.Errorf("round %v is still open", status.Round)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if err := localcluster.Retry(ctx, func() error { return c.Operator.AddShards(ctx) }); err != nil {
+		return err
+	}
+	err = c.CallLeader(ctx, func(ctx context.Context, leader control.Group) error {
+		return errors.Join(leader.SetSchedule(ctx, schedule), leader.ChangeTask(ctx, change))
+	})
+	if err != nil {
+		return err
+	}
+	_, err = c.WaitForStatus(ctx, func(status *control.Status) bool { return status.Round.Sequence() == change.Task.Policy.Sequence })
+	return err
+}
+
+// OpenRound lets exactly the given round open, and returns once that is committed.
+func (c *Cluster) OpenRound(ctx context.Context, round protocol.RoundID) error {
+	isRetry := false
+	return c.CallLeader(ctx, func(ctx context.Context, leader control.Group) error {
+		if !isRetry {
+			isRetry = true
+			return leader.AllowRounds(ctx, 1)
+		}
+		// The failed attempt may have taken effect. Withdraw it, so that the status stops changing.
+		if err := leader.AllowRounds(ctx, 0); err != nil {
+			return err
+		}
+		status, err := leader.GetStatus(ctx, 0)
+		if err != nil || status.Round > round || status.Phase != protocol.PhaseIdle.String() {
+			return err
+		}
+		return leader.AllowRounds(ctx, 1)
+	})
+}
+
+// FetchTotals returns what the last finished round released.
+func (c *Cluster) FetchTotals(ctx context.Context, round protocol.RoundID) (totals control.Totals, err error) {
+	err = c.CallLeader(ctx, func(ctx context.Context, leader control.Group) error {
+		fetched, err := leader.GetTotals(ctx, round)
+		if err != nil {
+			// Not wrapped, and so repeated: a replica that is catching up does not know the round yet.
+			return fmt.Errorf("fetch the totals: %s", err.Error())
+		}
+		totals = *fetched
+		return nil
+	})
+	return totals, err
+}
