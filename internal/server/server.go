@@ -175,7 +175,7 @@ func (s *server) dialReplica(ctx context.Context, address string) (net.Conn, err
 	}
 	config := s.identity.PeerClientTLS()
 	config.NextProtos = []string{raftProtocol}
-	conn := tls.Client(raw, config)
+	conn := tls.Client(replica.CoalesceWrites(raw), config)
 	if err := conn.HandshakeContext(ctx); err != nil {
 		_ = raw.Close()
 		return nil, err
