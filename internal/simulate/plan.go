@@ -7,10 +7,12 @@ import (
 	"time"
 
 	"blindcohort/internal/control"
+	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/identity"
 	"blindcohort/internal/learning/models"
 	"blindcohort/internal/learning/recipe"
 	"blindcohort/internal/policy"
+	"blindcohort/internal/simulate/faults"
 	"blindcohort/internal/simulate/population"
 	"blindcohort/internal/simulate/report"
 	"blindcohort/internal/simulate/scenario"
@@ -109,11 +111,12 @@ func (e *estimator) estimateRound(round int, window time.Duration) roundEstimate
 		estimate      = roundEstimate{stallTimeout: minStallTimeout}
 		sessions      = e.fleet.ListSessions(round)
 		segmentCounts = map[int]int{}
-		faulty        = e.findFaultyMeters(round)
 		checkInTimes  []time.Duration
 		checkInSize   = float64(handshakeSize + models.EncodedSize(e.recipe))
 		uploadSize    = keyAndHeaderSize + uploadBytesPerValue*float64(e.recipe.SlotCount*e.recipe.Dimension())
 	)
+	faulty, lostCount := e.findFaultyMeters(round, window/4)
+	estimate.rosterSize, estimate.eligibleCount = -lostCount, -lostCount
 	for _, session := range sessions {
 		segmentCounts[e.fleet.GetMeter(session.MeterID).SegmentIndex]++
 	}
@@ -150,18 +153,23 @@ func estimateTransferTime(size float64, bytesPerS ...float64) (duration time.Dur
 	return duration
 }
 
-// findFaultyMeters returns the meters that a fault may keep from checking in to round.
-func (e *estimator) findFaultyMeters(round int) map[identity.MeterID]bool {
-	faulty := map[identity.MeterID]bool{}
+// findFaultyMeters returns the meters that a fault may keep from checking in to round for longer than
+// maxOutage, and how many more, as yet unknown, such a fault takes from earlier committees.
+func (e *estimator) findFaultyMeters(round int, maxOutage time.Duration) (faulty map[identity.MeterID]bool, keyHolderCount int) {
+	faulty = map[identity.MeterID]bool{}
 	for index, fault := range e.scenario.Faults {
-		if fault.Target.Kind == scenario.TargetMeters && fault.Permanent && fault.Action != scenario.ActionSlowDisk &&
-			(fault.Round < round || fault.Round == round && fault.Phase == scenario.PhaseModelFetch) {
+		isLong := fault.Permanent && !faults.LosesDisk(fault) || fault.Duration > maxOutage
+		switch {
+		case !isLong || fault.Round > round || fault.Action == scenario.ActionSlowDisk || fault.Action == scenario.ActionCommitteeLoss:
+		case fault.Target.Kind == scenario.TargetKeyHolders && fault.Round < round:
+			keyHolderCount += fault.Target.CountKeyHolders(lattice.CommitteeSize, lattice.AgreementQuorum)
+		case fault.Target.Kind == scenario.TargetMeters && (fault.Round < round || fault.Phase == scenario.PhaseModelFetch):
 			for _, id := range e.fleet.SelectFaultMeters(index) {
 				faulty[id] = true
 			}
 		}
 	}
-	return faulty
+	return faulty, keyHolderCount
 }
 
 // derivePolicy returns the policy of the task that follows previous, which is nil in a new cluster. The
@@ -190,7 +198,12 @@ func chooseShape(s *scenario.Scenario, terms *policy.Policy) (shardCount, replic
 		return 0, 0, fmt.Errorf("replica_count is %d, expected 3 or 5", replicaCount)
 	}
 	onlineCount := int(float64(terms.MaxRosterSize) / rosterHeadroom)
-	shardCount = cmp.Or(s.ShardCount, min(max(2, (onlineCount+metersPerShard/2)/metersPerShard), terms.RangeLimit()))
+	shardCount = min(max(2, (onlineCount+metersPerShard/2)/metersPerShard), terms.RangeLimit())
+	if s.MaxServerCount > 0 {
+		// A machine holds one replica of a shard, and perhaps one of the coordinator.
+		shardCount = min(shardCount, max(s.MaxServerCount/replicaCount, 1))
+	}
+	shardCount = cmp.Or(s.ShardCount, shardCount)
 	if shardCount > terms.RangeLimit() {
 		return 0, 0, fmt.Errorf("shard_count is %d, but the smallest round has verifiers for at most %d shards", shardCount, terms.RangeLimit())
 	}

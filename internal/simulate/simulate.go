@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -207,6 +208,9 @@ func (s *simulation) openCluster(ctx context.Context) (err error) {
 		if s.cluster, err = servers.Observe(layout); err != nil {
 			return err
 		}
+		if hostCount, limit := countHosts(layout), s.scenario.MaxServerCount; limit > 0 && hostCount > limit {
+			s.report.AddViolation("the cluster runs on %d machines, above max_server_count %d", hostCount, limit)
+		}
 		return s.signNextTask(ctx)
 	}
 	if s.authority, err = authority.Create(authorityDirectory); err != nil {
@@ -229,7 +233,16 @@ func (s *simulation) openCluster(ctx context.Context) (err error) {
 	if s.cluster, err = servers.Observe(layout); err != nil {
 		return err
 	}
-	return s.cluster.StartProcesses(s.chooseFaultServer(layout))
+	return s.cluster.StartProcesses(s.chooseFaultServer(layout), s.scenario.CoresPerServer)
+}
+
+func countHosts(layout *localcluster.Layout) int {
+	hosts := map[string]bool{}
+	for _, address := range layout.ListPublicAddresses() {
+		host, _, _ := net.SplitHostPort(address) // the configuration is validated
+		hosts[host] = true
+	}
+	return len(hosts)
 }
 
 // chooseFaultServer returns nil if the plain server command suffices.

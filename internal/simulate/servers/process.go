@@ -31,11 +31,12 @@ type process struct {
 }
 
 // StartProcesses starts every server: with the plain server command if options is nil, and otherwise
-// in a fault server. Each server's traffic goes to its own subdirectory.
-func (c *Cluster) StartProcesses(options *faultserver.Options) error {
+// in a fault server. Each server's traffic goes to its own subdirectory. A positive coreCount limits
+// each server's parallelism.
+func (c *Cluster) StartProcesses(options *faultserver.Options, coreCount int) error {
 	for _, s := range c.ListServers() {
 		s.mutex.Lock()
-		s.newProcess = func() (*process, error) { return s.startProcess(options) }
+		s.newProcess = func() (*process, error) { return s.startProcess(options, coreCount) }
 		err := s.reconcileProcess()
 		s.mutex.Unlock()
 		if err != nil {
@@ -45,10 +46,13 @@ func (c *Cluster) StartProcesses(options *faultserver.Options) error {
 	return nil
 }
 
-func (s *Server) startProcess(options *faultserver.Options) (*process, error) {
+func (s *Server) startProcess(options *faultserver.Options, coreCount int) (*process, error) {
 	command, err := s.NewCommand()
 	if err != nil {
 		return nil, err
+	}
+	if coreCount > 0 {
+		command.Env = append(command.Environ(), fmt.Sprintf("GOMAXPROCS=%d", coreCount))
 	}
 	p := new(process)
 	if options != nil {

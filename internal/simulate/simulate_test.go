@@ -1,0 +1,135 @@
+package simulate_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"blindcohort/internal/history"
+	"blindcohort/internal/localcluster"
+	"blindcohort/internal/simulate/report"
+)
+
+const fleetText = `
+online_count = 500
+slot_count = 2
+parameter_count = 600
+shard_count = 1
+assignment = "fixed"
+groups = [{ profile = "standard", share = 0.8 }, { profile = "night_shift", share = 0.2 }]
+pass = { min_receipt_fraction = 0.9, required_release_count = 300 }
+`
+
+// shell runs the built binary in a temporary directory that holds scenario.toml.
+type shell struct {
+	*testing.T
+	directory string
+}
+
+func newShell(t *testing.T, scenarioText string) shell {
+	if testing.Short() {
+		t.Skip("builds the binary and runs a cluster")
+	}
+	s := shell{t, t.TempDir()}
+	if output, err := exec.CommandContext(t.Context(), "go", "build", "-o", s.directory, "blindcohort/cmd/blindcohort").CombinedOutput(); err != nil {
+		t.Fatalf("go build: %v\n%s", err, output)
+	}
+	s.checkError(os.WriteFile(filepath.Join(s.directory, "scenario.toml"), []byte(scenarioText), 0o600))
+	return s
+}
+
+func (s shell) checkError(err error) {
+	s.Helper()
+	if err != nil {
+		s.Fatal(err)
+	}
+}
+
+// startCommand returns a function that waits for the command. The end of the test interrupts it.
+func (s shell) startCommand(commandLine string) (wait func() error) {
+	var output bytes.Buffer
+	command := exec.CommandContext(s.Context(), filepath.Join(s.directory, "blindcohort"), strings.Fields(commandLine)...)
+	command.Dir, command.Stdout, command.Stderr = s.directory, &output, &output
+	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
+	s.checkError(command.Start())
+	s.Cleanup(func() {
+		_ = command.Wait()
+		s.Logf("%s:\n%s", commandLine, &output)
+	})
+	return command.Wait
+}
+
+// readReport checks the only round of report.json, and returns the report.
+func (s shell) readReport() (result report.Report) {
+	content, err := os.ReadFile(filepath.Join(s.directory, "report.json"))
+	s.checkError(err)
+	s.checkError(json.Unmarshal(content, &result))
+	if len(result.Rounds) != 1 || !result.Rounds[0].Slots[0].Exact || result.Rounds[0].Slots[1].Released {
+		s.Fatalf("expected one round with an exact and a refused slot:\n%s", content)
+	}
+	return result
+}
+
+func TestFaultsRetriesAndHistory(t *testing.T) {
+	s := newShell(t, fleetText+`
+churn = { dropout_fraction = 0.02, reboot_fraction = 0.02 }
+retries = { duplicate_fraction = 0.1, conflicting_fraction = 0.1, truncated_fraction = 0.1, lost_receipt_fraction = 0.1 }
+faults = [
+  { round = 1, phase = "upload", progress = 0.5, action = "power_loss", target = "server:leader", duration_s = 0.5 },
+  { round = 1, phase = "decrypt", progress = 0.3, action = "committee_loss", fraction = 0.3 },
+  { round = 1, phase = "upload", progress = 1, action = "pause", target = "server:all" }, # dropouts prevent it
+]`)
+	err := s.startCommand("simulate scenario.toml --report report.json --history history")()
+	result := s.readReport()
+	if violations := result.Violations; err == nil || len(violations) != 1 || !strings.Contains(violations[0], "faults[2]") || result.Rounds[0].FaultsStarted != 2 {
+		t.Errorf("the command returned %v with violations %q, expected only that faults[2] never started", err, violations)
+	}
+
+	directory := filepath.Join(s.directory, "history")
+	parts, err := history.ListParts(directory)
+	s.checkError(err)
+	purposes, receiptCount := map[history.Purpose]bool{}, 0
+	for _, part := range parts {
+		s.checkError(history.Read(directory, part, func(record *history.Record) error {
+			if record.Exchange != nil {
+				purposes[record.Exchange.Purpose] = true
+			} else if record.Outcome != nil && record.Outcome.Receipt != nil {
+				receiptCount++
+			}
+			return nil
+		}))
+	}
+	if receiptCount != result.Rounds[0].ReceiptCount || !purposes[history.PurposeDuplicate] || !purposes[history.PurposeConflicting] || !purposes[history.PurposeTruncated] {
+		t.Errorf("the history has %d of %d receipts, and the purposes %v", receiptCount, result.Rounds[0].ReceiptCount, purposes)
+	}
+	for _, pattern := range []string{history.DiskCopyDirectory + "/shard-0.1/log-*", history.TrafficDirectory + "/shard-0.1/*.public.in"} {
+		if paths, _ := filepath.Glob(filepath.Join(directory, pattern)); len(paths) == 0 {
+			t.Errorf("the history has no %s", pattern)
+		}
+	}
+}
+
+func TestMachinesShareARunningCluster(t *testing.T) {
+	s := newShell(t, fleetText+`faults = [{ round = 1, phase = "upload", action = "kill", target = "server:leader" }]`)
+	s.startCommand("cluster --shards 1")
+	s.checkError(localcluster.Retry(t.Context(), func() error {
+		layout, err := localcluster.LoadLayout(filepath.Join(s.directory, "cluster"))
+		if err == nil {
+			servers := layout.ListServers()
+			_, err = os.Stat(filepath.Join(servers[0].Directory, localcluster.LogFileName))
+		}
+		return err
+	}))
+	unused, err := localcluster.NewMember(1)
+	s.checkError(err)
+	waitForJoiner := s.startCommand("simulate scenario.toml --cluster cluster --join " + unused.PeerAddress)
+	s.checkError(s.startCommand("simulate scenario.toml --cluster cluster --report report.json --machines 2 --listen " + unused.PeerAddress)())
+	s.checkError(waitForJoiner())
+	if result := s.readReport(); result.LoadProcessCount != 2 || result.Rounds[0].OnlineCount != 500 || !strings.Contains(strings.Join(result.Warnings, ""), "faults[0] is external") {
+		t.Errorf("%d load processes ran %d meters, with warnings %q", result.LoadProcessCount, result.Rounds[0].OnlineCount, result.Warnings)
+	}
+}
