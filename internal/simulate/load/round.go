@@ -47,6 +47,7 @@ type round struct {
 	certificateDigest         atomic.Pointer[wire.Digest] // for conflicting uploads
 	protocolRound             atomic.Pointer[protocol.Round]
 	events                    eventQueue
+	uploads                   *uploadLimiter
 
 	resultMutex sync.Mutex
 	result      RoundResult
@@ -73,8 +74,11 @@ func (p *process) newRound(plan RoundPlan) (*round, error) {
 	}
 	_ = tasks.Wait() // no task fails
 	var err error
-	r.parameters, err = lattice.Derive(plan.Policy.LatticeSpec(plan.Policy.MaxRosterSize))
-	return r, err
+	if r.parameters, err = lattice.Derive(plan.Policy.LatticeSpec(plan.Policy.MaxRosterSize)); err != nil {
+		return nil, err
+	}
+	r.uploads = newUploadLimiter(r.parameters, p.options.MemoryLimit)
+	return r, nil
 }
 
 func (r *round) open() {

@@ -229,6 +229,12 @@ func (s *session) addCPUTime(activity device.Activity, cpuTime time.Duration) ti
 // verifiers, so their work goes first.
 func (s *session) runComputation(ctx context.Context, activity device.Activity, work func() error) error {
 	r := s.round
+	if activity == device.Encrypt && s.releaseReservation == nil {
+		var err error
+		if s.releaseReservation, err = r.uploads.reserve(ctx); err != nil {
+			return err
+		}
+	}
 	cpuTime, err := r.scheduler.run(ctx, activity == device.HoldKey || activity == device.VerifyRange, work)
 	if cpuTime == 0 {
 		return err

@@ -23,8 +23,9 @@ type upload struct {
 
 // uploadState is what a session knows about its upload.
 type uploadState struct {
-	transfer transfer
-	upload   upload
+	transfer           transfer
+	upload             upload
+	releaseReservation func() // of the upload limiter; nil before encryption
 
 	completionTime   time.Time // of the last byte of the first complete upload
 	outageStartCount int32     // the home's at that time
@@ -57,6 +58,7 @@ func (s *session) interceptUpload(ctx context.Context, request *client.Request, 
 		s.hasSeenReceipt = true
 		s.round.receiptCount.Add(1)
 		s.measureReceiptWait()
+		s.endReservation()
 		if retries.Conflicting && s.upload.ciphertext != nil {
 			s.startSideUpload(ctx, history.PurposeConflicting, request.Address, s.newConflictingUpload())
 		}
@@ -147,12 +149,19 @@ func (s *session) measureReceiptWait() {
 	}
 }
 
+func (s *session) endReservation() {
+	if s.releaseReservation != nil {
+		s.releaseReservation()
+	}
+}
+
 // releaseUpload frees the ciphertext, unless a later round may resend it.
 func (s *session) releaseUpload() {
 	if s.upload.ciphertext != nil && s.round.scenario.Retries.StaleRoundFraction > 0 {
 		s.home.previousUpload = new(s.upload)
 	}
 	s.upload = upload{}
+	s.endReservation()
 }
 
 // parseReceipt returns the unverified receipt in the response to an upload request, or nil.

@@ -1,0 +1,40 @@
+package load
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"blindcohort/internal/crypto/lattice"
+)
+
+const (
+	// uploadMemoryDivisor is the memory limit over the memory of unfinished uploads. The collector needs
+	// a multiple of the live heap.
+	uploadMemoryDivisor = 5
+	// maxReservationTime keeps meters that are cut off from blocking the others for good.
+	maxReservationTime = time.Minute
+)
+
+// uploadLimiter bounds the meters that have encrypted and have no receipt yet. Meters can encrypt faster
+// than servers take uploads, and the backlog of a large model or fleet would not fit in memory.
+type uploadLimiter struct{ slots *semaphore.Weighted }
+
+func newUploadLimiter(parameters *lattice.Parameters, memoryLimit int64) *uploadLimiter {
+	// A meter holds its noised plaintext, its ciphertext, and the stored copy of the ciphertext.
+	spec := parameters.Spec()
+	size := int64(4*spec.SlotCount*spec.Dimension + 2*parameters.CiphertextSize())
+	return &uploadLimiter{semaphore.NewWeighted(max(memoryLimit/uploadMemoryDivisor/size, 1))}
+}
+
+// reserve waits until another meter may encrypt. The function that it returns is idempotent.
+func (l *uploadLimiter) reserve(ctx context.Context) (release func(), err error) {
+	if err := l.slots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	releaseSlot := sync.OnceFunc(func() { l.slots.Release(1) })
+	timer := time.AfterFunc(maxReservationTime, releaseSlot)
+	return func() { timer.Stop(); releaseSlot() }, nil
+}
