@@ -10,9 +10,9 @@ change, a replica that answers from an old state, a snapshot taken in the middle
 
 | Option | Cost per schedule | Outcome |
 | --- | --- | --- |
-| Real servers and meters with random faults | 8 s or more per round | Kept for the end-to-end tests. Neither fast nor repeatable. |
+| Real servers and meters with random faults | About 8 s per round | Kept for the end-to-end tests. Neither fast nor repeatable. |
 | One simulation of coordinator, shards and key holders | Not built | The smallest roster is hundreds of meters, so each schedule would add hundreds of ciphertexts on each replica and export the internals of three packages. |
-| Three simulations that share one simulated log | 3 to 32 ms | Chosen. |
+| Three simulations that share one simulated log | 3 to 32 ms of CPU | Chosen. |
 
 `machinetest.Group` is the log. It drops, reorders and repeats proposals, replays entries of any age,
 stalls followers and restores snapshots. It checks what every state machine owes its log: replicas agree,
@@ -38,7 +38,7 @@ Most of the bugs below were in exactly those parts.
 | --- | --- | --- |
 | Coordinator | 53 min | 76.4 million entries, 114,219 results, 66,210 abandoned rounds, 131,585 complaints, 198,685 restores, 749,018 reboots |
 | Shard | 4.5 min | 4.9 million entries, 152,838 sealed rounds, 316,012 receipts, 834,514 restores |
-| Key holder | 149 s elapsed on 8 shared cores | 5.7 million rollbacks, 2.2 million failed saves |
+| Key holder | 11 min | 5.7 million rollbacks, 2.2 million failed saves |
 
 Encoding snapshots for comparison was almost half of the coordinator's time. Comparing at 0.4% of the
 entries instead of 2%, together with `GOGC=400`, took 300 seeds from 9.9 s to 2.7 s on four cores.
@@ -68,6 +68,7 @@ The miss is instructive: every replica was corrupted in the same way, so compari
 | A lagging replica served too few gate shares, and the member waited for a revision that never comes with only 39 left. | Reading; no test reproduces it | A read barrier. |
 | A record got status 200 with an empty body if the upload phase began between two reads of the state. | Reading; no test reproduces it | Return the retryable error. |
 | Repeated gate and release messages, of up to 128 KB, were appended to the log each time. | Reading | Answer from the state. |
+| A former leader kept a round's ciphertexts on disk: its overwritten entries had indexes past the snapshot, which kept their log segment and all later ones. | `TestDiskFaults`, in 2 of 7 runs | A segment counts by its last entry, and releases those before it. |
 | Three operator commands raised a revision when repeated. | Simulation, seed 14, for the first | They compare first. |
 | Resuming a download failed under the default size limit, and an untagged response kept an old offset. | Client unit test | Both corrected. |
 | The meter accepted another meter's credential from its own row of the file. | Fuzz seed | An error. |

@@ -4,10 +4,10 @@ import "blindcohort/internal/replica/core"
 
 // segment describes one log file.
 type segment struct {
-	number   uint64
-	size     int64                   // of its complete batches
-	maxIndex uint64                  // of its entries, including those since overwritten
-	offsets  map[core.Position]int64 // of its entries' records
+	number    uint64
+	size      int64                   // of its complete batches
+	lastIndex uint64                  // of its last entry, which overwrote any earlier one with a higher index
+	offsets   map[core.Position]int64 // of its entries' records
 }
 
 func newSegment(number uint64) *segment {
@@ -23,7 +23,7 @@ type entryLocation struct {
 func (s *segment) addBatch(locations []entryLocation, endOffset int64) {
 	for _, location := range locations {
 		s.offsets[location.position] = location.offset
-		s.maxIndex = max(s.maxIndex, location.position.Index)
+		s.lastIndex = location.position.Index
 	}
 	s.size = endOffset
 }

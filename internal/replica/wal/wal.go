@@ -137,7 +137,7 @@ func (l *Log) appendBatch(writes []core.Write) error {
 		compactIndex, snapshotIndex = max(compactIndex, write.CompactIndex), max(snapshotIndex, write.SnapshotIndex)
 	}
 	current := l.segments[len(l.segments)-1]
-	if current.size >= l.options.SegmentBytes || (current.maxIndex > 0 && current.maxIndex <= compactIndex) {
+	if current.size >= l.options.SegmentBytes || (current.lastIndex > 0 && current.lastIndex <= compactIndex) {
 		if err := l.startSegment(); err != nil {
 			return err
 		}
@@ -207,11 +207,13 @@ func (l *Log) finishBatch(locations []entryLocation, isWitnessed bool) error {
 	return l.witness.update(l.last.batch)
 }
 
-// release forgets the oldest segments while they have no entry after compactIndex.
+// release forgets the oldest segments, up to the last one that has no entry after compactIndex. That
+// one's entries overwrote any with a higher index in the segments before it.
 func (l *Log) release(compactIndex, snapshotIndex uint64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for len(l.segments) > 1 && l.segments[0].maxIndex <= compactIndex {
+	isCompacted := func(s *segment) bool { return s.lastIndex > 0 && s.lastIndex <= compactIndex }
+	for len(l.segments) > 1 && (l.segments[0].lastIndex == 0 || slices.ContainsFunc(l.segments[:len(l.segments)-1], isCompacted)) {
 		l.releasedNumbers = append(l.releasedNumbers, l.segments[0].number)
 		l.segments = slices.Delete(l.segments, 0, 1)
 	}

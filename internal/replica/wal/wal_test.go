@@ -216,6 +216,23 @@ func TestCompactionKeepsTheStateAndLaterEntries(t *testing.T) {
 	}
 }
 
+func TestCompactionReleasesOverwrittenEntriesPastTheSnapshot(t *testing.T) {
+	f := newFixture(t)
+	f.append(newWrite(2, 2, 20)) // as a leader without a majority
+	f.append(newWrite(3, 4, 6))
+	f.requireNoError(f.log.SaveSnapshot(&core.Snapshot{Position: core.Position{Term: 3, Index: 6}, Size: 5, Data: []byte("state")}))
+	f.append(core.Write{State: core.HardState{Term: 3}, CompactIndex: 6, SnapshotIndex: 6, IsRecovered: true})
+	f.requireNoError(f.log.RemoveReleasedFiles())
+	if _, err := f.log.ReadCommand(core.Position{Term: 2, Index: 3}); !errors.Is(err, ErrReleased) {
+		t.Errorf("error for a compacted entry = %v, expected ErrReleased", err)
+	}
+	for range 50 { // a power loss may bring back any of the removed segments
+		if state := f.open(f.cloneDisk()); len(state.Entries) > 0 || state.Snapshot.Index != 6 || !state.IsWitnessed {
+			t.Fatalf("state = %+v", state)
+		}
+	}
+}
+
 func TestOtherFormatVersionIsRefusedNotRepaired(t *testing.T) {
 	f := newFixture(t)
 	// An intact record whose header is the single byte 2.
