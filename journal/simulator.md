@@ -36,7 +36,8 @@ meter calls `Participate` again, and now the simulated one does.
 A meter between encryption and receipt holds its noised plaintext, its ciphertext and the stored copy: about 0.4 MB, and over
 2 MB with the large model. Encryption takes 1 ms and runs ahead of the servers, so the backlog can approach the whole fleet: 90 GB
 for `large_model.toml` by calculation. A load process therefore makes meters wait before encrypting once that backlog takes a fifth
-of its memory limit. Equal stored values, such as the bundle, are shared between meters, so an idle meter costs little more than its keys.
+of its memory limit. That limit was first three quarters of the machine's memory, and `large_model.toml` then left 9 GB
+available beside other jobs before I stopped it. It is now two thirds of what is available at the start. Equal stored values, such as the bundle, are shared between meters, so an idle meter costs little more than its keys.
 
 ## What overload showed about the system
 

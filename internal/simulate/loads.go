@@ -86,7 +86,7 @@ func startLoadProcesses(clusterDirectory, historyDirectory string, processCount 
 		AuthorityDirectory: filepath.Join(clusterDirectory, localcluster.AuthorityDirectoryName),
 		HistoryDirectory:   historyDirectory,
 		CoreCount:          (runtime.NumCPU() + processCount - 1) / processCount,
-		MemoryLimit:        getMemorySize() / 4 * 3 / int64(processCount),
+		MemoryLimit:        getAvailableMemory() / 3 * 2 / int64(processCount),
 	})
 	if err := cmp.Or(executableErr, encodeErr); err != nil {
 		return nil, err

@@ -2,7 +2,7 @@ package load
 
 import (
 	"context"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -14,8 +14,7 @@ const (
 	// uploadMemoryDivisor is the memory limit over the memory of unfinished uploads. The collector needs
 	// a multiple of the live heap.
 	uploadMemoryDivisor = 5
-	// maxReservationTime keeps meters that are cut off from blocking the others for good.
-	maxReservationTime = time.Minute
+	outageCheckInterval = 5 * time.Second
 )
 
 // uploadLimiter bounds the meters that have encrypted and have no receipt yet. Meters can encrypt faster
@@ -29,12 +28,26 @@ func newUploadLimiter(parameters *lattice.Parameters, memoryLimit int64) *upload
 	return &uploadLimiter{semaphore.NewWeighted(max(memoryLimit/uploadMemoryDivisor/size, 1))}
 }
 
-// reserve waits until another meter may encrypt. The function that it returns is idempotent.
-func (l *uploadLimiter) reserve(ctx context.Context) (release func(), err error) {
+// reserve waits until another meter may encrypt. The function that it returns is idempotent. A meter
+// that is cut off loses its reservation, so that it cannot block the others for good.
+func (l *uploadLimiter) reserve(ctx context.Context, isCutOff func() bool) (release func(), err error) {
 	if err := l.slots.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	releaseSlot := sync.OnceFunc(func() { l.slots.Release(1) })
-	timer := time.AfterFunc(maxReservationTime, releaseSlot)
-	return func() { timer.Stop(); releaseSlot() }, nil
+	var isReleased atomic.Bool
+	release = func() {
+		if !isReleased.Swap(true) {
+			l.slots.Release(1)
+		}
+	}
+	var checkOutage func()
+	checkOutage = func() {
+		if isCutOff() {
+			release()
+		} else if !isReleased.Load() {
+			time.AfterFunc(outageCheckInterval, checkOutage)
+		}
+	}
+	checkOutage()
+	return release, nil
 }

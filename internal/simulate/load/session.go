@@ -231,7 +231,7 @@ func (s *session) runComputation(ctx context.Context, activity device.Activity, 
 	r := s.round
 	if activity == device.Encrypt && s.releaseReservation == nil {
 		var err error
-		if s.releaseReservation, err = r.uploads.reserve(ctx); err != nil {
+		if s.releaseReservation, err = r.uploads.reserve(ctx, func() bool { return s.home.outageCount.Load() > 0 }); err != nil {
 			return err
 		}
 	}
