@@ -60,7 +60,9 @@ func (s *Sum) Digest() Digest {
 
 // Hash returns the hash of coefficients. It is safe for concurrent use. The first call in a process
 // builds a table of 5 MiB, which later calls share.
-func Hash(coefficients *[Length]Coefficient) Digest { return hashWith(evaluate, coefficients) }
+func Hash(coefficients *[Length]Coefficient) Digest {
+	return hashWith(fastestEvaluator.evaluate, coefficients)
+}
 
 var schedulePool = sync.Pool{New: func() any { return new(schedule) }}
 

@@ -13,9 +13,6 @@ import (
 	"github.com/gtank/ristretto255"
 )
 
-// implementations has the default, which is the vectorized one where the CPU allows, and the portable one.
-var implementations = map[string]func(*schedule) point{"default": evaluate, "portable": evaluatePortable}
-
 var getReferenceGenerators = sync.OnceValue(func() []*ristretto255.Element {
 	generators := make([]*ristretto255.Element, Length)
 	for index := range generators {
@@ -70,9 +67,9 @@ func repeatDigit(digit uint64) (c Coefficient) {
 func checkAgainstReference(t *testing.T, vector *[Length]Coefficient) {
 	t.Helper()
 	expected := computeReferenceHash(vector)
-	for name, implementation := range implementations {
-		if actual := hashWith(implementation, vector); actual != expected {
-			t.Errorf("%s implementation: hash is %x, expected %x", name, actual, expected)
+	for _, e := range getEvaluators() {
+		if actual := hashWith(e.evaluate, vector); actual != expected {
+			t.Errorf("%s evaluator: hash is %x, expected %x", e.name, actual, expected)
 		}
 	}
 }
@@ -88,7 +85,7 @@ func TestHashMatchesReference(t *testing.T) {
 		"all in the first bucket": newConstantVector(repeatDigit(bucketCount)),
 		"all digits negative":     newConstantVector(repeatDigit(bucketCount + 1)),
 	}
-	for _, bitCount := range []int{1, windowBits - 1, windowBits, 64, 65, 96, 8*windowBits - 1, 8 * windowBits, 109, 128} {
+	for _, bitCount := range []int{1, windowBits - 1, windowBits, 64, 65, 80, 96, 8*windowBits - 1, 8 * windowBits, 109, 128} {
 		vectors[fmt.Sprintf("random %d bits", bitCount)] = newRandomVector(1, bitCount)
 	}
 	for name, vector := range vectors {
@@ -181,7 +178,7 @@ func FuzzHash(f *testing.F) {
 }
 
 func BenchmarkHash(b *testing.B) {
-	for _, bitCount := range []int{96, 109, 128} {
+	for _, bitCount := range []int{80, 96, 128} {
 		// The branch predictor would memorize a single vector.
 		var vectors [16]*[Length]Coefficient
 		for index := range vectors {
@@ -198,8 +195,9 @@ func BenchmarkHash(b *testing.B) {
 		run("reference", func(vector *[Length]Coefficient) { computeReferenceHash(vector) })
 		run("no-table", func(vector *[Length]Coefficient) { hashWithoutTable(vector) })
 		run("stored-buckets", func(vector *[Length]Coefficient) { hashWithStoredBuckets(vector) })
-		run("portable", func(vector *[Length]Coefficient) { hashWith(evaluatePortable, vector) })
-		run("default", func(vector *[Length]Coefficient) { Hash(vector) })
+		for _, e := range getEvaluators() {
+			run(e.name, func(vector *[Length]Coefficient) { hashWith(e.evaluate, vector) })
+		}
 		run("schedule", new(schedule).build)
 	}
 }

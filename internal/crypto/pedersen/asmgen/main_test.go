@@ -2,15 +2,18 @@ package main
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
 )
 
 func TestCommittedAssemblyIsCurrent(t *testing.T) {
-	committed, err := os.ReadFile("../evaluate_amd64.s")
-	if err != nil {
-		t.Fatal(err)
-	}
-	if string(committed) != generateAssembly() {
-		t.Error("evaluate_amd64.s differs from the generator's output: run go generate ./internal/crypto/pedersen")
+	for fileName, expected := range generateFiles() {
+		committed, err := os.ReadFile(filepath.Join("..", fileName))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if string(committed) != expected {
+			t.Errorf("%s differs from the generator's output: run go generate ./internal/crypto/pedersen", fileName)
+		}
 	}
 }

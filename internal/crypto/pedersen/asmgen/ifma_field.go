@@ -1,9 +1,6 @@
 package main
 
-import (
-	"fmt"
-	"strings"
-)
+import "fmt"
 
 // Arithmetic modulo p = 2^255 - 19 on eight lanes, in five limbs of radix 2^51.
 //
@@ -50,19 +47,6 @@ func newMemoryElement(base string, offset int) (e element) {
 		e[limb] = fmt.Sprintf("%d(%s)", offset+limb*vectorSize, base)
 	}
 	return e
-}
-
-// assembler accumulates Go assembly. Operands are in Go's order: the destination is last.
-type assembler struct{ strings.Builder }
-
-func (a *assembler) writeLine(format string, arguments ...any) {
-	fmt.Fprintf(a, format+"\n", arguments...)
-}
-
-func (a *assembler) writeComment(text string) { a.writeLine("\n\t// %s", text) }
-
-func (a *assembler) emit(mnemonic string, operands ...string) {
-	a.writeLine("\t%s", strings.TrimSpace(mnemonic+" "+strings.Join(operands, ", ")))
 }
 
 // emitLimbwise emits one instruction per limb.
