@@ -36,31 +36,46 @@ func multiplyWith(r Ring, left, right []uint64) []uint64 {
 	return product
 }
 
-func TestMultiplyMatchesPortableAndDefinition(t *testing.T) {
+// checkRing compares the ring that newRing returns with the portable ring and with the definition.
+func checkRing(t *testing.T, newRing func(degree int, modulus uint64) Ring, modulusWidths ...int) {
+	t.Helper()
 	random := rand.New(rand.NewPCG(1, 1))
 	for _, degree := range []int{16, 32, 1024, 4096} {
-		for _, modulusBits := range []int{37, 42, 50, 51, 55} {
+		for _, modulusBits := range modulusWidths {
 			modulus := FindPrime(1<<modulusBits, degree)
-			left, right := generatePolynomial(random, degree, modulus), generatePolynomial(random, degree, modulus)
-			product := multiplyWith(NewRing(degree, modulus), left, right)
-			if !slices.Equal(product, multiplyWith(newPortableRing(degree, modulus), left, right)) {
-				t.Fatalf("degree %d, modulus %d: optimized and portable products differ", degree, modulus)
+			r, portable := newRing(degree, modulus), newPortableRing(degree, modulus)
+			operands := [][]uint64{generatePolynomial(random, degree, modulus), generatePolynomial(random, degree, modulus)}
+			for _, value := range []uint64{0, modulus / 2, modulus/2 + 1, modulus - 1} {
+				operands = append(operands, slices.Repeat([]uint64{value}, degree))
 			}
-			for index := 0; index < degree; index += 1 + degree/64 {
-				if expected := computeCoefficient(left, right, index, modulus); product[index] != expected {
-					t.Fatalf("degree %d, modulus %d: coefficient %d is %d, expected %d", degree, modulus, index, product[index], expected)
+			for pair := range len(operands) * len(operands) {
+				left, right := operands[pair/len(operands)], operands[pair%len(operands)]
+				product := multiplyWith(r, left, right)
+				if !slices.Equal(product, multiplyWith(portable, left, right)) {
+					t.Fatalf("degree %d, modulus %d, pair %d: optimized and portable products differ", degree, modulus, pair)
+				}
+				for index := pair % 4; index < degree; index += 1 + degree/8 {
+					if expected := computeCoefficient(left, right, index, modulus); product[index] != expected {
+						t.Fatalf("degree %d, modulus %d: coefficient %d is %d, expected %d", degree, modulus, index, product[index], expected)
+					}
 				}
 			}
 		}
 	}
 }
 
-func TestAddVectorMatchesDefinition(t *testing.T) {
+func TestMultiplyMatchesPortableAndDefinition(t *testing.T) {
+	checkRing(t, NewRing, 37, 42, 50, 51, 55)
+}
+
+// checkAddition compares add with the definition on the first 40 positive multiples of lengthStep.
+func checkAddition(t *testing.T, add func(sum, addend []uint64, modulus uint64), lengthStep int) {
+	t.Helper()
 	random, modulus := rand.New(rand.NewPCG(2, 2)), FindPrime(1<<55, 4096)
-	for length := range 40 {
+	for length := lengthStep; length <= 40*lengthStep; length += lengthStep {
 		left, right := generatePolynomial(random, length, modulus), generatePolynomial(random, length, modulus)
 		sum := slices.Clone(left)
-		AddVector(sum, right, modulus)
+		add(sum, right, modulus)
 		for index, value := range sum {
 			if expected := (left[index] + right[index]) % modulus; value != expected {
 				t.Fatalf("length %d: element %d is %d, expected %d", length, index, value, expected)
@@ -69,6 +84,8 @@ func TestAddVectorMatchesDefinition(t *testing.T) {
 	}
 }
 
+func TestAddVectorMatchesDefinition(t *testing.T) { checkAddition(t, AddVector, 1) }
+
 func BenchmarkMultiply(b *testing.B) {
 	for _, degree := range []int{1024, 4096} {
 		modulus := FindPrime(1<<42, degree)
@@ -76,8 +93,10 @@ func BenchmarkMultiply(b *testing.B) {
 			b.Run(fmt.Sprint(name, "/", degree), func(b *testing.B) {
 				values := generatePolynomial(rand.New(rand.NewPCG(3, 3)), degree, modulus)
 				factor := r.NewFactor(values)
+				r.Transform(values)
+				product := make([]uint64, degree)
 				for b.Loop() {
-					r.Multiply(values, values, factor)
+					r.Multiply(product, values, factor)
 				}
 			})
 		}

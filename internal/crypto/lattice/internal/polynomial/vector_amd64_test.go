@@ -1,0 +1,19 @@
+//go:build !purego
+
+package polynomial
+
+import "testing"
+
+func TestEverySupportedKernelSet(t *testing.T) {
+	if len(supportedKernels) == 0 {
+		t.Skip("the CPU supports no vector kernels")
+	}
+	for _, kernels := range supportedKernels {
+		t.Run(kernels.name, func(t *testing.T) {
+			checkRing(t, func(degree int, modulus uint64) Ring {
+				return newVectorRing(newPortableRing(degree, modulus), kernels)
+			}, 37, 42, 49, 50)
+			checkAddition(t, kernels.add, kernels.laneCount)
+		})
+	}
+}
