@@ -24,6 +24,11 @@ type Request struct {
 	Body      [][]byte // concatenated
 	// Wait is how long the server may hold the request. It extends the response timeout.
 	Wait time.Duration
+	// IsSignaled says that the server sends interim responses while it works on the request, so that
+	// silence means failure sooner than it otherwise does.
+	IsSignaled bool
+	// AwaitsSignal sends the body after its first part only when such a response has arrived.
+	AwaitsSignal bool
 	// MaxResponseSize limits the response body. Zero selects a limit for small messages.
 	MaxResponseSize int
 

@@ -11,9 +11,11 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"slices"
 	"strconv"
 	"time"
 
+	"blindcohort/internal/coalesce"
 	"blindcohort/internal/protocol"
 )
 
@@ -33,11 +35,12 @@ var errNoResponse = errors.New("no response")
 
 // connection is one TLS connection.
 type connection struct {
-	client *Client
-	socket *socket
-	tls    *tls.Conn
-	limit  io.LimitedReader // bounds what a server can make the client buffer
-	reader *bufio.Reader
+	client    *Client
+	socket    *socket
+	coalescer *coalesce.Conn
+	tls       *tls.Conn
+	limit     io.LimitedReader // bounds what a server can make the client buffer
+	reader    *bufio.Reader
 }
 
 func (c *Client) connect(ctx context.Context, address string, timeout time.Duration) (*connection, error) {
@@ -49,7 +52,8 @@ func (c *Client) connect(ctx context.Context, address string, timeout time.Durat
 		return nil, err
 	}
 	conn := &connection{client: c, socket: &socket{Conn: raw, timeout: timeout + 2*time.Since(start)}}
-	conn.tls = tls.Client(conn.socket, c.options.TLS)
+	conn.coalescer = coalesce.Wrap(conn.socket)
+	conn.tls = tls.Client(conn.coalescer, c.options.TLS)
 	if err := conn.tls.HandshakeContext(ctx); err != nil {
 		conn.close()
 		return nil, fmt.Errorf("TLS handshake with %s: %w", address, err)
@@ -72,19 +76,10 @@ func (c *connection) exchange(ctx context.Context, request *Request, timeout tim
 	defer func() { keepAlive = stop() && keepAlive }()
 
 	c.socket.timeout = timeout + c.client.EstimateTransferTime(2*tlsRecordSize)
-	bodySize, err := c.writeRequest(request)
-	if err != nil {
-		return Response{}, false, err
-	}
 	maxSize := cmp.Or(request.MaxResponseSize, defaultMaxResponseSize)
 	c.limit.N = int64(maxSize + maxHeaderSize)
-	// The body may still be in the kernel's send buffer.
-	c.socket.grace = request.Wait + c.client.EstimateTransferTime(2*bodySize)
-	header, err := http.ReadResponse(c.reader, nil) //nolint:bodyclose // read to its end, or the connection is closed
+	header, isBodySent, err := c.sendRequest(request) //nolint:bodyclose // read to its end, or the connection is closed
 	if err != nil {
-		if c.socket.timedOut {
-			err = fmt.Errorf("%w from %s: %w", errNoResponse, request.Address, err)
-		}
 		return Response{}, false, err
 	}
 	if header.ContentLength < 0 || header.ContentLength > int64(maxSize) {
@@ -103,37 +98,70 @@ func (c *connection) exchange(ctx context.Context, request *Request, timeout tim
 	if size > tlsRecordSize {
 		c.client.byteTime.Store(int64(time.Since(start)) / int64(size-firstRecordSize))
 	}
-	return response, err == nil && !header.Close, err
+	return response, err == nil && isBodySent && !header.Close, err
 }
 
-func (c *connection) writeRequest(request *Request) (bodySize int, err error) {
-	for _, part := range request.Body {
-		bodySize += len(part)
+// sendRequest writes request and returns the header of its final response. Interim responses show that
+// the server is still at work, and restart the timeout.
+func (c *connection) sendRequest(request *Request) (header *http.Response, isBodySent bool, err error) {
+	parts, withheld := append([][]byte{formatHeader(request)}, request.Body...), [][]byte(nil)
+	if request.AwaitsSignal {
+		parts, withheld = parts[:2], parts[2:]
 	}
+	for {
+		size, err := c.writeParts(parts)
+		if err != nil {
+			return nil, false, err
+		}
+		// The bytes may still be in the kernel's send buffer.
+		c.socket.grace = request.Wait + c.client.EstimateTransferTime(2*size)
+		if header, err = http.ReadResponse(c.reader, nil); err != nil {
+			if c.socket.timedOut {
+				err = fmt.Errorf("%w from %s: %w", errNoResponse, request.Address, err)
+			}
+			return nil, false, err
+		}
+		if header.StatusCode >= http.StatusOK {
+			return header, withheld == nil, nil
+		}
+		parts, withheld = withheld, nil
+	}
+}
+
+func formatHeader(request *Request) []byte {
 	method, path := request.Route.Expand(request.Arguments...)
-	pending := fmt.Appendf(make([]byte, 0, 512), "%s %s HTTP/1.1\r\nHost: %s\r\n", method, path, request.Address)
+	header := fmt.Appendf(make([]byte, 0, 512), "%s %s HTTP/1.1\r\nHost: %s\r\n", method, path, request.Address)
 	if method != http.MethodGet {
-		pending = fmt.Appendf(pending, "Content-Length: %d\r\n", bodySize)
+		bodySize := 0
+		for _, part := range request.Body {
+			bodySize += len(part)
+		}
+		header = fmt.Appendf(header, "Content-Length: %d\r\n", bodySize)
 	}
 	if request.Wait > 0 {
-		pending = fmt.Appendf(pending, "%s: %d\r\n", protocol.WaitHeader, request.Wait.Milliseconds())
+		header = fmt.Appendf(header, "%s: %d\r\n", protocol.WaitHeader, request.Wait.Milliseconds())
 	}
 	if request.ResumeOffset > 0 {
-		pending = fmt.Appendf(pending, "Range: bytes=%d-\r\nIf-Range: %s\r\n", request.ResumeOffset, request.ResumeTag)
+		header = fmt.Appendf(header, "Range: bytes=%d-\r\nIf-Range: %s\r\n", request.ResumeOffset, request.ResumeTag)
 	}
-	pending = append(pending, "\r\n"...)
+	return append(header, "\r\n"...)
+}
 
-	// Small parts share the header's TLS record.
-	parts := request.Body
-	for ; len(parts) > 0 && len(pending)+len(parts[0]) <= tlsRecordSize; parts = parts[1:] {
-		pending = append(pending, parts[0]...)
+func (c *connection) writeParts(parts [][]byte) (size int, err error) {
+	// A small body shares the header's TLS record.
+	for len(parts) > 1 && len(parts[0])+len(parts[1]) <= tlsRecordSize {
+		parts = append([][]byte{slices.Concat(parts[0], parts[1])}, parts[2:]...)
 	}
-	for _, part := range append([][]byte{pending}, parts...) {
-		if _, err := c.tls.Write(part); err != nil {
-			return 0, err
+	for _, part := range parts {
+		if len(part) > tlsRecordSize {
+			c.coalescer.Hold()
+		}
+		size += len(part)
+		if _, err = c.tls.Write(part); err != nil {
+			break
 		}
 	}
-	return bodySize, nil
+	return size, errors.Join(err, c.coalescer.Release())
 }
 
 // socket fails a read or write that makes no progress for the timeout.

@@ -19,7 +19,9 @@ import (
 const (
 	// baseTimeout is how long a replica may be silent before the session tries another. It doubles
 	// with each consecutive timeout, so a slow link converges on a timeout that suits it.
-	baseTimeout         = 1500 * time.Millisecond
+	baseTimeout = 4 * time.Second
+	// signaledTimeout replaces it for a request with [Request.IsSignaled].
+	signaledTimeout     = 4 * protocol.SignalInterval
 	maxTimeoutDoublings = 6
 	maxOutage           = 10 * time.Minute
 	minWait             = 3 * time.Second
@@ -105,7 +107,11 @@ func (s *Session) Try(ctx context.Context, request Request) (Response, error) {
 
 // send is the [Sender] that uses the session's connection.
 func (s *Session) send(ctx context.Context, request *Request) (response Response, err error) {
-	timeout := baseTimeout<<s.timeoutCount + 2*time.Duration(s.client.handshakeTime.Load())
+	timeout := baseTimeout
+	if request.IsSignaled {
+		timeout = signaledTimeout
+	}
+	timeout = timeout<<s.timeoutCount + 2*time.Duration(s.client.handshakeTime.Load())
 	defer func() {
 		if errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, errNoResponse) {
 			s.timeoutCount = min(s.timeoutCount+1, maxTimeoutDoublings)

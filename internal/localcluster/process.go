@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"syscall"
 	"time"
 )
@@ -37,6 +38,8 @@ func (s *Server) Start(command *exec.Cmd) (*Process, error) {
 	}
 	defer func() { _ = logFile.Close() }() // the child has its own descriptor
 	command.Stderr, command.SysProcAttr = logFile, NewChildAttributes()
+	// Many processes share this machine. With a thread per core each, their idle threads would spin.
+	command.Env = append([]string{fmt.Sprintf("GOMAXPROCS=%d", max(2, runtime.NumCPU()/5))}, command.Environ()...)
 	if err := command.Start(); err != nil {
 		return nil, fmt.Errorf("start server %s: %w", s.Name(), err)
 	}

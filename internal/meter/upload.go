@@ -64,9 +64,10 @@ func (m *Meter) tryUpload(ctx context.Context, pending *PendingUpload) (*protoco
 	if err == nil && status.Receipt == nil {
 		offset := min(status.Offset, len(pending.Ciphertext))
 		err = exchange(client.Request{
-			Route:     protocol.RouteCiphertext,
-			Arguments: []any{round, record.MeterID, record.CiphertextHash, offset},
-			Body:      [][]byte{pending.Ciphertext[offset:]},
+			Route:      protocol.RouteCiphertext,
+			Arguments:  []any{round, record.MeterID, record.CiphertextHash, offset},
+			Body:       [][]byte{pending.Ciphertext[offset:]},
+			IsSignaled: true,
 		})
 	}
 	if err != nil {

@@ -22,8 +22,8 @@ const (
 	// Sortition draws several times more verifiers than a range needs. Those expected among the first
 	// promptVerifierCount start at once, and one more starts per verifierInterval until the range has
 	// its quorum.
-	promptVerifierCount = policy.AttestationQuorum + 8
-	verifierInterval    = 100 * time.Millisecond
+	promptVerifierCount = policy.AttestationQuorum + 7
+	verifierInterval    = 250 * time.Millisecond
 )
 
 // errRangeAttested ends a verifier's tasks once it has attested, or its range has a quorum without it.

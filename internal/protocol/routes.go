@@ -43,6 +43,10 @@ const (
 	WaitHeader = "Wait-Ms"
 	// MaxWait caps WaitHeader.
 	MaxWait = 30 * time.Second
+	// SignalInterval is how often a server sends status 102 while a request waits for its turn or for
+	// the log. A client can then tell a busy replica from a dead one, and does not add to the load by
+	// sending everything again to another.
+	SignalInterval = 400 * time.Millisecond
 )
 
 // Expand returns the route's method, and its path with the wildcards replaced by arguments.

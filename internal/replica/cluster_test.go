@@ -18,6 +18,7 @@ import (
 	"testing"
 	"time"
 
+	"blindcohort/internal/coalesce"
 	"blindcohort/internal/replica"
 	"blindcohort/internal/vfs"
 	"blindcohort/internal/vfs/faultfs"
@@ -200,7 +201,7 @@ func (c *cluster) getConfig(s *server) replica.Config {
 			connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 			connection = pausableConnection{connection, &s.pause}
 			if c.tlsConfig != nil {
-				connection = tls.Client(replica.CoalesceWrites(connection), c.tlsConfig)
+				connection = tls.Client(coalesce.Wrap(connection), c.tlsConfig)
 			}
 			return connection, err
 		},

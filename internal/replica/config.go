@@ -45,7 +45,7 @@ type Config struct {
 	// empty or outdated; the membership in the log takes precedence.
 	Members      []Member
 	StateMachine StateMachine
-	// Dial connects to a PeerAddress. The caller adds authentication and encryption. The other end
+	// Dial connects to a PeerAddress. The caller adds TLS, best over coalesce.Wrap. The other end
 	// passes the connection to Node.ServeConn.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// Logger may be nil.

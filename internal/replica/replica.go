@@ -122,10 +122,6 @@ func Open(config Config) (*Node, error) {
 	return n, nil
 }
 
-// CoalesceWrites is for Config.Dial: it wraps a TCP connection that is about to be passed to
-// tls.Client, so that a command takes one system call instead of one for each TLS record.
-func CoalesceWrites(connection net.Conn) net.Conn { return transport.CoalesceWrites(connection) }
-
 // ServeConn receives from an authenticated inbound peer connection. It blocks until the connection
 // fails or the replica stops, and closes the connection.
 func (n *Node) ServeConn(connection net.Conn) { n.transport.Serve(connection) }

@@ -6,12 +6,16 @@ import (
 )
 
 // TuneRuntime makes the garbage collector keep a process that runs one server near its memory
-// budget, which follows from the configured limits. GOMEMLIMIT overrides it.
+// budget, which follows from the configured limits. GOGC and GOMEMLIMIT override it.
 func TuneRuntime(config *Config) {
 	const (
 		baseSize       = 300 << 20 // the log's buffers and the replicated state
 		connectionSize = 48 << 10
 	)
+	// Most of the heap is short-lived buffers, so the default setting collects many times a second.
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(300)
+	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(baseSize + int64(config.UploadBufferMiB)<<20 + int64(config.MaxConnectionCount)*connectionSize)
 	}

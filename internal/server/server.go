@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"blindcohort/internal/coalesce"
 	"blindcohort/internal/control"
 	"blindcohort/internal/identity"
 	"blindcohort/internal/replica"
@@ -175,7 +176,7 @@ func (s *server) dialReplica(ctx context.Context, address string) (net.Conn, err
 	}
 	config := s.identity.PeerClientTLS()
 	config.NextProtos = []string{raftProtocol}
-	conn := tls.Client(replica.CoalesceWrites(raw), config)
+	conn := tls.Client(coalesce.Wrap(raw), config)
 	if err := conn.HandshakeContext(ctx); err != nil {
 		_ = raw.Close()
 		return nil, err

@@ -3,7 +3,6 @@ package keyholder
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"blindcohort/internal/client"
 	"blindcohort/internal/crypto/lattice/keyshare"
@@ -11,9 +10,6 @@ import (
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/wire"
 )
-
-// dealCommitTime is the time that the coordinator gets to replicate a deal of several megabytes.
-const dealCommitTime = 10 * time.Second
 
 // dealer sends the member's deal in the background. The upload can be slow, and becomes unnecessary
 // as soon as 20 other deals have arrived; the member must be free to review those.
@@ -76,7 +72,7 @@ func (h *holder) sendDeal(ctx context.Context, seed keyshare.Seed) error {
 	if err != nil {
 		return err
 	}
-	request.Wait = dealCommitTime
+	request.AwaitsSignal = true // a refusal must not cost the whole upload
 	connection := h.Client.NewSession(h.coordinator)
 	defer connection.Close()
 	_, err = connection.Send(ctx, request)

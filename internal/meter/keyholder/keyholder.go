@@ -14,7 +14,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"blindcohort/internal/client"
 	"blindcohort/internal/crypto/lattice/keyshare"
@@ -176,7 +175,6 @@ func (h *holder) newRequest(kind protocol.MessageKind, message []byte) client.Re
 		Route:           protocol.RouteMessage,
 		Arguments:       []any{h.session.ID, kind},
 		Body:            [][]byte{wire.Marshal(&envelope), message},
-		Wait:            time.Second,
 		MaxResponseSize: maxResponseSize,
 	}
 }

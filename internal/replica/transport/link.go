@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"blindcohort/internal/coalesce"
 	"blindcohort/internal/replica/core"
 	"blindcohort/internal/replica/queue"
 )
@@ -91,7 +92,7 @@ func (l *link) connectAndSend(messages []core.Message) (unsent []core.Message, e
 		return messages, err
 	}
 	ctx, cancel := context.WithCancelCause(l.transport.ctx)
-	coalescer := findCoalescingConn(connection)
+	coalescer := coalesce.Find(connection)
 	context.AfterFunc(ctx, func() {
 		if coalescer != nil {
 			_ = coalescer.Close() // interrupts a write that the TLS layer is unaware of
@@ -110,14 +111,14 @@ func (l *link) connectAndSend(messages []core.Message) (unsent []core.Message, e
 		group: config.Group, from: config.ID, to: l.peerID, address: l.transport.getAddress(config.ID), isBulk: l.isBulk,
 	})
 	for ; messages != nil; messages = l.queue.Wait(ctx.Done()) {
-		holdErr := coalescer.setHeld(true)
+		coalescer.Hold()
 		for index, message := range messages {
 			l.release(&messages[index])
 			if ctx.Err() == nil && config.Load(&message) {
 				output.writeMessage(&message)
 			}
 		}
-		if err := errors.Join(holdErr, output.flush(), coalescer.setHeld(false)); err != nil {
+		if err := errors.Join(output.flush(), coalescer.Release()); err != nil {
 			cancel(err)
 		}
 	}
@@ -136,7 +137,7 @@ func (l *link) dial() (net.Conn, error) {
 	defer cancel()
 	connection, err := l.transport.config.Dial(ctx, address)
 	if secure, ok := connection.(*tls.Conn); ok && err == nil {
-		// A handshake on first use would deadlock, with its messages held by the coalescingConn.
+		// A handshake on first use would deadlock, with its messages held by the coalesce.Conn.
 		if err := secure.HandshakeContext(ctx); err != nil {
 			return nil, errors.Join(err, secure.Close())
 		}

@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	// initialDealerCount leaves room for members that have dropped out since check-in.
-	initialDealerCount = lattice.Threshold + 6
+	// spareDealerCount leaves room for members that have dropped out since check-in.
+	spareDealerCount   = 6
+	initialDealerCount = lattice.Threshold + spareDealerCount
 	// maxFailureCount consecutive rounds without a result halt training, so that a stolen key or a
 	// shrinking fleet cannot drain the privacy budgets.
 	maxFailureCount = 3

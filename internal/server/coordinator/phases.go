@@ -12,8 +12,9 @@ import (
 	"blindcohort/internal/protocol"
 )
 
-// dealerTimeout is how long the first dealers get before more members are asked. It doubles each time.
-const dealerTimeout = time.Second
+// dealerTimeout is how long no deal may arrive before more members are asked. It doubles each time.
+// While deals do arrive, asking more members would only compete with them.
+const dealerTimeout = 1500 * time.Millisecond
 
 // decide returns the next transition or, if there is none yet, what the round is waiting for.
 func (d *driver) decide(ctx context.Context, state *State) (next command, waitingFor string) {
@@ -108,9 +109,11 @@ func (d *driver) decideCheckIn(state *State) (command, string) {
 func (d *driver) decideDeal(state *State) (command, string) {
 	r, id := &state.round, inRound{state.bundle.Version}
 	if missingCount := lattice.Threshold - len(r.dealings); missingCount > 0 {
-		if r.dealerCount < lattice.CommitteeSize && time.Since(d.phaseStart) > dealerTimeout<<d.askCount {
+		d.arrivals.observe(time.Now(), len(r.dealings), true, 0)
+		if r.dealerCount < lattice.CommitteeSize && d.arrivals.hasStalled(dealerTimeout<<d.askCount, 0) {
 			d.askCount++
-			return &askDealers{id, min(r.dealerCount+2*missingCount+2, lattice.CommitteeSize)}, ""
+			d.arrivals = arrivalTracker{}
+			return &askDealers{id, min(r.dealerCount+missingCount+spareDealerCount, lattice.CommitteeSize)}, ""
 		}
 		return nil, fmt.Sprintf("key holders to deal (%d of %d; %d were asked)", len(r.dealings), lattice.Threshold, r.dealerCount)
 	}

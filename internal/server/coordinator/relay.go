@@ -108,6 +108,7 @@ func (s *Service) storeDealing(ctx context.Context, r *memberRequest) error {
 		})
 		cancel()
 	}()
+	r.call.InviteBody()
 	var dealing protocol.Dealing
 	encoded, err := r.readMessage(readContext, r.session.GetDealingSize(), &dealing)
 	if err != nil {
@@ -122,7 +123,7 @@ func (s *Service) storeDealing(ctx context.Context, r *memberRequest) error {
 	if _, isPresent, err := s.getState().checkDealing(r.Round, r.MemberIndex); isPresent || err != nil {
 		return err
 	}
-	return s.propose(ctx, &addDealing{r.fromMember}, encoded)
+	return r.call.SignalDuring(func() error { return s.propose(ctx, &addDealing{r.fromMember}, encoded) })
 }
 
 // sendDeals answers from a state at least as recent as the progress that the member acts on. The phase

@@ -11,7 +11,7 @@ import (
 // A batch is checked when it is full or has waited this long.
 const (
 	maxHeaderBatchSize  = 64
-	maxHeaderBatchDelay = 15 * time.Millisecond
+	maxHeaderBatchDelay = 30 * time.Millisecond
 )
 
 // headerChecker checks that ciphertexts match their header hashes. The hash is additive, so one

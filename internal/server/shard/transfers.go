@@ -6,12 +6,25 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
 )
 
-// transferIdleTimeout is how long an interrupted transfer is safe from eviction.
-const transferIdleTimeout = 10 * time.Second
+const (
+	// transferIdleTimeout is how long an interrupted transfer is safe from eviction.
+	transferIdleTimeout = 10 * time.Second
+	evictionInterval    = time.Second
+
+	// At most windowSize uploads are between their admission and their commit. A burst then waits at the
+	// meters, where it costs no memory and delays no receipt. An upload that is still in transit after
+	// windowTimeout is limited by its link, and leaves the window.
+	windowSize    = 128
+	windowTimeout = 500 * time.Millisecond
+	// maxAdmissionWait bounds the wait for the window.
+	maxAdmissionWait = 10 * time.Second
+)
 
 // transferTable holds this replica's unfinished uploads, at most one per meter. It is soft state:
 // losing it costs only retransmission.
@@ -19,11 +32,13 @@ type transferTable struct {
 	bufferSize  int
 	activeCount atomic.Int64 // transfers that a request holds
 	buffers     sync.Pool
+	window      *semaphore.Weighted
 
-	mutex     sync.Mutex
-	cursor    protocol.Cursor
-	transfers map[identity.MeterID]*transfer
-	banned    map[identity.MeterID]bool // sent a wrong header hash, which is expensive to locate
+	mutex        sync.Mutex
+	cursor       protocol.Cursor
+	lastEviction time.Time
+	transfers    map[identity.MeterID]*transfer
+	banned       map[identity.MeterID]bool // sent a wrong header hash, which is expensive to locate
 }
 
 // transfer is one unfinished upload. The request that holds it owns the buffer; the table's mutex
@@ -33,6 +48,8 @@ type transfer struct {
 	size   int
 	buffer []byte
 
+	leaveWindow   func() // idempotent
+	windowTimer   *time.Timer
 	received      int
 	lastUse       time.Time
 	released      chan struct{}      // nil unless held
@@ -41,7 +58,7 @@ type transfer struct {
 }
 
 func newTransferTable(bufferSize int) *transferTable {
-	return &transferTable{bufferSize: bufferSize}
+	return &transferTable{bufferSize: bufferSize, window: semaphore.NewWeighted(windowSize)}
 }
 
 // reset drops all transfers if the shard has moved to another cursor.
@@ -57,36 +74,53 @@ func (t *transferTable) reset(cursor protocol.Cursor) {
 	t.cursor, t.transfers, t.banned = cursor, map[identity.MeterID]*transfer{}, map[identity.MeterID]bool{}
 }
 
-// reserve makes room for the ciphertext of a verified record, and returns how many of its bytes are
-// already here.
-func (t *transferTable) reserve(cursor protocol.Cursor, record *protocol.Record, size int) (int, error) {
+// admit waits for room in the window, reserves a buffer for the ciphertext of a verified record, and
+// returns how many of its bytes are already here.
+func (t *transferTable) admit(ctx context.Context, cursor protocol.Cursor, record *protocol.Record, size int) (int, error) {
+	ctx, cancel := context.WithTimeout(ctx, maxAdmissionWait)
+	defer cancel()
+	if t.window.Acquire(ctx, 1) != nil {
+		return 0, protocol.Errorf(protocol.Overloaded, "no upload could be admitted within %v", maxAdmissionWait)
+	}
+	leaveWindow := sync.OnceFunc(func() { t.window.Release(1) })
+	offset, isNew, err := t.reserve(cursor, &transfer{record: *record, size: size, leaveWindow: leaveWindow})
+	if !isNew {
+		leaveWindow()
+	}
+	return offset, err
+}
+
+// reserve adds candidate to the table, unless the same upload is there already.
+func (t *transferTable) reserve(cursor protocol.Cursor, candidate *transfer) (offset int, isNew bool, err error) {
+	record := &candidate.record
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if cursor != t.cursor {
-		return 0, protocol.Errorf(protocol.Unavailable, "the replica has moved to %v", t.cursor)
+		return 0, false, protocol.Errorf(protocol.Unavailable, "the replica has moved to %v", t.cursor)
 	}
 	if t.banned[record.MeterID] {
-		return 0, protocol.Errorf(protocol.Unauthorized, "meter %d sent a header that does not match its hash in this round", record.MeterID)
+		return 0, false, protocol.Errorf(protocol.Unauthorized, "meter %d sent a header that does not match its hash in this round", record.MeterID)
 	}
 	// A meter that sends its record again has lost the connection of any transfer in progress.
 	if entry := t.transfers[record.MeterID]; entry != nil {
 		if entry.released != nil && !t.interruptLocked(entry) {
-			return 0, protocol.Errorf(protocol.Overloaded, "an upload of meter %d is being committed", record.MeterID)
+			return 0, false, protocol.Errorf(protocol.Overloaded, "an upload of meter %d is being committed", record.MeterID)
 		}
 		if entry.record.Signature == record.Signature && !entry.isRemoved {
 			entry.lastUse = time.Now()
-			return entry.received, nil
+			return entry.received, false, nil
 		}
 		t.removeLocked(entry)
 		if t.transfers[record.MeterID] != nil {
-			return 0, protocol.Errorf(protocol.Overloaded, "meter %d has concurrent uploads", record.MeterID)
+			return 0, false, protocol.Errorf(protocol.Overloaded, "meter %d has concurrent uploads", record.MeterID)
 		}
 	}
-	if (len(t.transfers)+1)*size > t.bufferSize && !t.evictIdleLocked() {
-		return 0, protocol.Errorf(protocol.Overloaded, "all %d upload buffers are in use", len(t.transfers))
+	if (len(t.transfers)+1)*candidate.size > t.bufferSize && !t.evictIdleLocked() {
+		return 0, false, protocol.Errorf(protocol.Overloaded, "all %d upload buffers are in use", len(t.transfers))
 	}
-	t.transfers[record.MeterID] = &transfer{record: *record, size: size, lastUse: time.Now()}
-	return 0, nil
+	candidate.lastUse, candidate.windowTimer = time.Now(), time.AfterFunc(windowTimeout, candidate.leaveWindow)
+	t.transfers[record.MeterID] = candidate
+	return 0, true, nil
 }
 
 // interruptLocked stops the holder's read, and reports whether the transfer was released soon after.
@@ -106,6 +140,10 @@ func (t *transferTable) interruptLocked(entry *transfer) bool {
 
 func (t *transferTable) evictIdleLocked() bool {
 	count, now := len(t.transfers), time.Now()
+	if now.Sub(t.lastEviction) < evictionInterval {
+		return false
+	}
+	t.lastEviction = now
 	for _, entry := range t.transfers {
 		if entry.released == nil && now.Sub(entry.lastUse) > transferIdleTimeout {
 			t.removeLocked(entry)
@@ -141,7 +179,9 @@ func (t *transferTable) acquire(ctx context.Context, receipt *protocol.Receipt, 
 func (t *transferTable) finishReading(entry *transfer, received int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	entry.received = received
+	if entry.received = received; received == entry.size {
+		entry.windowTimer.Stop()
+	}
 	entry.cancelReading()
 	entry.cancelReading = func() {}
 }
@@ -150,6 +190,7 @@ func (t *transferTable) release(entry *transfer) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.activeCount.Add(-1)
+	entry.leaveWindow()
 	close(entry.released)
 	entry.released, entry.lastUse = nil, time.Now()
 	if entry.isRemoved {

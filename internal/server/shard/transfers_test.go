@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"testing"
@@ -18,7 +19,7 @@ func TestTransferTableStaysWithinItsBuffer(t *testing.T) {
 		table.reset(cursor)
 		expectReservation := func(meterID identity.MeterID, expectedOffset int, expectedCode protocol.Code) {
 			t.Helper()
-			if offset, err := table.reserve(cursor, &protocol.Record{MeterID: meterID}, size); offset != expectedOffset || protocol.GetCode(err) != expectedCode {
+			if offset, err := table.admit(context.Background(), cursor, &protocol.Record{MeterID: meterID}, size); offset != expectedOffset || protocol.GetCode(err) != expectedCode {
 				t.Fatalf("meter %d gets offset %d and error %v, expected offset %d and code %d", meterID, offset, err, expectedOffset, expectedCode)
 			}
 		}

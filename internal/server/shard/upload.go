@@ -50,7 +50,11 @@ func (s *Service) serveRecord(ctx context.Context, call *httpapi.Call) error {
 	} else if err != nil {
 		return err
 	}
-	offset, err := s.transfers.reserve(uploading, &record, current.parameters.CiphertextSize())
+	var offset int
+	err = call.SignalDuring(func() (err error) {
+		offset, err = s.transfers.admit(ctx, uploading, &record, current.parameters.CiphertextSize())
+		return err
+	})
 	if err != nil {
 		return err
 	}
@@ -123,11 +127,12 @@ func (s *Service) receiveCiphertext(ctx context.Context, call *httpapi.Call, rec
 	if err != nil {
 		return err
 	}
-	if err := s.verifyCiphertext(current, transfer); err != nil {
-		s.transfers.remove(transfer)
-		return protocol.Errorf(protocol.Malformed, "ciphertext of meter %d: %v", receipt.MeterID, err)
-	}
-	err = s.propose(ctx, &addUpload{Round: receipt.Round, Record: transfer.record}, transfer.buffer)
+	err = call.SignalDuring(func() error {
+		if err := s.verifyCiphertext(current, transfer); err != nil {
+			return protocol.Errorf(protocol.Malformed, "ciphertext of meter %d: %v", receipt.MeterID, err)
+		}
+		return s.propose(ctx, &addUpload{Round: receipt.Round, Record: transfer.record}, transfer.buffer)
+	})
 	if err == nil || protocol.IsFinal(err) {
 		s.transfers.remove(transfer)
 	}
