@@ -59,3 +59,7 @@ Three hazards came from reading the coordinator, and the commands guard against 
   that needs `--replace`.
 - The leader's view of a replica is up to a poll old. A rolling restart that trusted it could see the replica from before its
   restart and stop the next one. `operator wait` asks each replica itself.
+
+One end-to-end test hung in 4 of 6 runs after passing twice. It waited for a revoked meter to return before starting the
+others, but a meter whose check-in is refused still waits to serve if sortition drew it. `status` on the hung cluster showed
+0 check-ins at once. The test now asserts the server's refusal itself and stops that meter.

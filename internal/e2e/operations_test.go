@@ -63,9 +63,7 @@ func TestMaintenanceKeepsTotalsExact(t *testing.T) {
 	s.expectFailure("operator task "+s.writeFile(wire.Marshal(s.Task)), "revocation list 0 is older")
 
 	round := s.OpenRound(ctx)
-	if stolen.Participate(ctx); protocol.GetCode(stolen.Err) != protocol.Unauthorized || !strings.Contains(stolen.Err.Error(), "revoked") {
-		t.Errorf("the revoked meter has error %v, expected a server's refusal", stolen.Err)
-	}
+	s.expectRevokedCheckIn(ctx, stolen)
 	wait := s.StartHomes(ctx)
 	summary := s.WaitForSummary(ctx, round)
 	wait()
@@ -78,6 +76,26 @@ func TestMaintenanceKeepsTotalsExact(t *testing.T) {
 	}
 	for _, receipt := range receipts {
 		s.expectSuccess("receipt verify "+s.writeFile(protocol.MarshalReceiptFile(&receipt)), "it is among the")
+	}
+}
+
+// expectRevokedCheckIn runs the home until a server has answered its check-in. It stops the home there,
+// because one that is drawn as a verifier would wait for the rest of the round.
+func (s operatorShell) expectRevokedCheckIn(ctx context.Context, home *clustertest.Home) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var answer client.Response
+	home.Config.Network.Intercept = func(ctx context.Context, request *client.Request, send client.Sender) (client.Response, error) {
+		response, err := send(ctx, request)
+		if request.Route == protocol.RouteCheckIn && err == nil && response.Status != int(protocol.Unavailable) {
+			answer = response
+			cancel()
+		}
+		return response, err
+	}
+	home.Participate(ctx)
+	if answer.Status != int(protocol.Unauthorized) || !bytes.Contains(answer.Body, []byte("revoked")) {
+		s.t.Errorf("the revoked meter's check-in has status %d with %q, expected %d", answer.Status, answer.Body, protocol.Unauthorized)
 	}
 }
 
