@@ -28,7 +28,8 @@ public data, so signing two does no harm; only the endorsement must be unique. R
 
 Drawing 64 where 18 are needed would triple the work. A server-side queue was considered and dropped,
 because it needs replicated state per verifier. Instead a verifier derives its rank from spare VRF bits:
-about 26 start at once, one more every 100 ms, and all stop when the range has its quorum.
+about 25 start at once, one more every 250 ms, and all stop when the range has its quorum. The first
+setting, 100 ms, started nearly twice the needed verifiers whenever the machine was busy.
 
 ## Relaying
 

@@ -78,7 +78,7 @@ func newReport(request *Request, p policy.Policy) (*Report, error) {
 		return nil, fmt.Errorf("encryption parameters for a roster of %d: %w", rosterSize, err)
 	}
 	shardCapacity := min(ShardMeterLimit, ShardUploadsPerSecond*request.UploadWindow.Seconds())
-	shardCount := int(math.Ceil(float64(p.MaxRosterSize) / shardCapacity))
+	shardCount := int(math.Ceil(float64(min(p.MaxRosterSize, request.FleetSize)) / shardCapacity))
 	report := &Report{
 		Policy:         p,
 		FleetSize:      request.FleetSize,

@@ -84,7 +84,9 @@ func (r *Request) planPolicy() (policy.Policy, error) {
 			request.MinRosterSize, r.OnlineCount)
 	}
 	if request.MaxRosterSize == 0 {
-		request.MaxRosterSize = min(r.FleetSize, lattice.RosterSizeLimit, int(maxRosterFactor*float64(r.OnlineCount)))
+		// Each shard admits an equal part, and hashing divides even a whole fleet unevenly.
+		unevenFleetSize := r.FleetSize + r.FleetSize/5
+		request.MaxRosterSize = min(unevenFleetSize, lattice.RosterSizeLimit, int(maxRosterFactor*float64(r.OnlineCount)))
 	}
 	if request.MinRosterSize != 0 {
 		return policy.Plan(request)
