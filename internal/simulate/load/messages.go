@@ -88,6 +88,7 @@ type MeterResult struct {
 	IsDisconnectedAtClose bool // by its dropout or a fault, when uploads stopped
 	IsKeyHolder           bool
 	HasSentRelease        bool
+	RepeatsRequests       bool // it is in a hot range that multiplies its traffic
 
 	// ReceiptWait is the time from the last byte of the first complete upload to the receipt. It is zero
 	// if the meter was disconnected, paused or rebooted in between.

@@ -59,7 +59,7 @@ func (s *session) interceptCommittee(ctx context.Context, request *client.Reques
 		kind = request.Arguments[1].(protocol.MessageKind)
 		s.reportEvent(ctx, Event{Kind: EventMessage, MessageKind: kind})
 		s.updateResult(func(result *MeterResult) {
-			result.IsKeyHolder = true
+			result.IsKeyHolder, result.RepeatsRequests = true, s.behavior.RequestMultiplier > 1
 			result.HasSentRelease = result.HasSentRelease || kind == protocol.KindRelease && s.home.outageCount.Load() == 0
 		})
 		if kind == protocol.KindReview || kind == protocol.KindFetchTally {

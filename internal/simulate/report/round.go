@@ -143,7 +143,7 @@ func (c *roundCheck) measureMeters() {
 		if meter.ReceiptWait > 0 {
 			waits = append(waits, meter.ReceiptWait)
 		}
-		if meter.IsKeyHolder {
+		if meter.IsKeyHolder && !meter.RepeatsRequests {
 			r.KeyHolderBytesMax = max(r.KeyHolderBytesMax, meter.ByteCount)
 		}
 		r.UploadBytes = max(r.UploadBytes, meter.UploadSize)
