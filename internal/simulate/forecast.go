@@ -3,6 +3,7 @@ package simulate
 import (
 	"context"
 
+	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/identity"
 	"blindcohort/internal/learning/evaluate"
 	"blindcohort/internal/learning/models"
@@ -49,40 +50,56 @@ func (s *simulation) scoreModels(ctx context.Context, set *models.Set, usesTrueG
 	return errors.MAE(), err
 }
 
-// scoreBaselines trains one shared model, and one model per true group, without noise or encryption on
-// the scenario's online meters.
+// baseline is a way to train on the scenario's online meters with the code of the evaluate command.
+type baseline struct {
+	slotCount      int
+	usesTrueGroups bool
+	isPrivate      bool // with the task's quantization, noise and release threshold
+}
+
+// scoreBaselines trains one shared model and one model per true group without noise, and the task's own
+// models without encryption.
 func (s *simulation) scoreBaselines(ctx context.Context) (err error) {
-	s.Logf("training the shared and the oracle baselines")
+	s.Logf("training the baselines")
 	mae := s.report.ForecastMAE
-	if mae.Shared, err = s.scoreBaseline(ctx, 1, false); err != nil {
+	if mae.Shared, err = s.scoreBaseline(ctx, baseline{slotCount: 1}); err != nil {
 		return err
 	}
-	mae.Oracle, err = s.scoreBaseline(ctx, len(s.scenario.Groups), true)
+	if mae.Oracle, err = s.scoreBaseline(ctx, baseline{slotCount: len(s.scenario.Groups), usesTrueGroups: true}); err != nil {
+		return err
+	}
+	if s.scenario.Assignment == scenario.AssignmentLearned {
+		mae.Unencrypted, err = s.scoreBaseline(ctx, baseline{slotCount: s.scenario.SlotCount, isPrivate: true})
+	}
 	return err
 }
 
-func (s *simulation) scoreBaseline(ctx context.Context, slotCount int, usesTrueGroups bool) (float64, error) {
-	training, err := recipe.New(slotCount, s.scenario.RoundCount, s.scenario.ParameterCount)
+func (s *simulation) scoreBaseline(ctx context.Context, method baseline) (float64, error) {
+	training, err := recipe.New(method.slotCount, s.scenario.RoundCount, s.scenario.ParameterCount)
 	if err != nil {
 		return 0, err
 	}
 	set, err := evaluate.Train(ctx, evaluate.Training{
 		Recipe:        training,
 		Seed:          s.task.Policy.Seed,
-		UseTrueGroups: usesTrueGroups,
-		GetRound: func(number uint32) (evaluate.Round, error) {
+		UseTrueGroups: method.usesTrueGroups,
+		GetRound: func(number uint32) (_ evaluate.Round, err error) {
 			round := int(number)
 			online := s.population.GetRound(round).Online
-			return evaluate.Round{ParticipantCount: len(online), Weather: s.homes.GetWeather(round), GetParticipant: func(index int) evaluate.Participant {
+			result := evaluate.Round{ParticipantCount: len(online), Weather: s.homes.GetWeather(round), GetParticipant: func(index int) evaluate.Participant {
 				id := online[index]
 				return evaluate.Participant{
 					Home: s.homes.GenerateReadings(id, round), Group: s.population.GetGroupIndex(id, round), Seed: s.population.GetMeter(id).Seed,
 				}
-			}}, nil
+			}}
+			if method.isPrivate {
+				result.Noise, err = lattice.Derive(s.task.Policy.LatticeSpec(len(online)))
+			}
+			return result, err
 		},
 	})
 	if err != nil {
 		return 0, err
 	}
-	return s.scoreModels(ctx, set, usesTrueGroups)
+	return s.scoreModels(ctx, set, method.usesTrueGroups)
 }

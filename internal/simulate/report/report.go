@@ -41,6 +41,8 @@ type ForecastMAE struct {
 	System    float64 `json:"system"`
 	Shared    float64 `json:"shared"`
 	Oracle    float64 `json:"oracle"`
+	// Unencrypted is the same private training without the cluster, as the evaluate command runs it.
+	Unencrypted float64 `json:"unencrypted,omitzero"`
 }
 
 // Round describes one round.
