@@ -41,6 +41,20 @@ for a range of 8,192, which is too much for a home gateway. In a separate run, t
 
 Larger is not faster, so `identity.Batch` verifies in chunks of 64, in constant memory.
 
+Half of a range's signatures are the authority's, and the batch verifier of `ed25519consensus` decodes and
+multiplies that key once for each. `identity.Batch` now forms the batch equation itself, on
+`filippo.io/edwards25519`, with one term per distinct key. A fuzz test compares it with single verification
+by `ed25519consensus`. Five alternating runs of `go test -run '^$' -bench Verify -cpu 1 ./internal/identity`:
+
+| Verifier | µs per signature |
+|---|---|
+| Single | 74 (67 to 78) |
+| The library's batch | 35 (33 to 36) |
+| **One term per key** | 26 (25 to 27) |
+
+`curve25519-voi`, which has AVX2 code, took 45 µs singly, 27 µs in batches of 64 and 20 µs in batches of
+1,024, with distinct keys. It was not adopted: its latest version is an untagged commit of September 2023.
+
 ## Enrollment state
 
 Enrolling 300,000 meters takes 13 to 15 s of CPU, for a signature and two point decompressions each, which

@@ -29,42 +29,6 @@ func TestFormattedSignerShowsOnlyThePublicKey(t *testing.T) {
 	}
 }
 
-func TestBatchFindsAnInvalidSignatureInAnyChunk(t *testing.T) {
-	const signatureCount = 2*batchChunkSize + 3
-	signer, digest := NewSigner([32]byte{1}), wire.Hash("test")
-	valid, invalid := signer.Sign(digest), signer.Sign(wire.Hash("other"))
-	for _, invalidIndex := range []int{-1, 0, batchChunkSize - 1, batchChunkSize, signatureCount - 1} {
-		var batch Batch
-		for index := range signatureCount {
-			if index == invalidIndex {
-				batch.Add(signer.PublicKey(), digest, invalid)
-			} else {
-				batch.Add(signer.PublicKey(), digest, valid)
-			}
-		}
-		for range 2 {
-			if actual := batch.Verify(); actual != (invalidIndex < 0) {
-				t.Errorf("invalid signature at index %d: Verify() = %t", invalidIndex, actual)
-			}
-		}
-	}
-	if !new(Batch).Verify() {
-		t.Error("an empty batch was rejected")
-	}
-}
-
-// With R and the key of small order and S = 0, cofactorless verification depends on the digest.
-func TestSingleAndBatchVerificationAgreeOnSmallOrderPoints(t *testing.T) {
-	for index := range 16 {
-		digest := wire.Hash(fmt.Sprint(index))
-		var batch Batch
-		batch.Add(PublicKey{}, digest, Signature{})
-		if !batch.Verify() || !(PublicKey{}).Verify(digest, Signature{}) {
-			t.Errorf("digest %d: a signature that is valid under ZIP 215 was rejected", index)
-		}
-	}
-}
-
 func TestValidateRejectsUnusableKeys(t *testing.T) {
 	if err := NewSigner([32]byte{1}).PublicKey().Validate(); err != nil {
 		t.Error(err)
@@ -137,22 +101,6 @@ func FuzzPublicKeyText(f *testing.F) {
 		}
 		if encoded, err := key.MarshalText(); err != nil || !strings.EqualFold(string(encoded), text) {
 			t.Errorf("%q decodes to %s (error %v)", text, encoded, err)
-		}
-	})
-}
-
-func BenchmarkVerify(b *testing.B) {
-	signer, digest := NewSigner([32]byte{1}), wire.Hash("test")
-	key, signature := signer.PublicKey(), signer.Sign(digest)
-	b.Run("single", func(b *testing.B) {
-		for b.Loop() {
-			key.Verify(digest, signature)
-		}
-	})
-	b.Run("batch", func(b *testing.B) {
-		var batch Batch
-		for b.Loop() {
-			batch.Add(key, digest, signature)
 		}
 	})
 }

@@ -53,10 +53,15 @@ func (k PublicKey) Validate() error {
 	if err != nil {
 		return fmt.Errorf("%v is not a point on edwards25519", k)
 	}
-	if point.MultByCofactor(point).Equal(edwards25519.NewIdentityPoint()) == 1 {
+	if hasSmallOrder(point) {
 		return fmt.Errorf("%v is a point of small order", k)
 	}
 	return nil
+}
+
+// hasSmallOrder reports whether 8*point is the identity.
+func hasSmallOrder(point *edwards25519.Point) bool {
+	return new(edwards25519.Point).MultByCofactor(point).Equal(edwards25519.NewIdentityPoint()) == 1
 }
 
 // Signature is an Ed25519 signature.
@@ -81,36 +86,3 @@ func (s *Signer) Sign(digest wire.Digest) Signature { return Signature(ed25519.S
 
 // String names the public key, so that formatting a Signer never prints the private key.
 func (s *Signer) String() string { return "signer of " + s.PublicKey().String() }
-
-// batchChunkSize is the number of signatures per multiscalar multiplication. The library allocates
-// about 4 KB per signature, and larger chunks are no faster.
-const batchChunkSize = 64
-
-// Batch verifies many signatures, in constant memory and at about half the cost of verifying each.
-// The zero value is an empty batch.
-type Batch struct {
-	chunk        ed25519consensus.BatchVerifier
-	pendingCount int
-	failed       bool
-}
-
-// Add adds a signature to the batch. It may verify the signatures added so far.
-func (b *Batch) Add(key PublicKey, digest wire.Digest, signature Signature) {
-	if b.failed {
-		return
-	}
-	b.chunk.Add(key[:], digest[:], signature[:])
-	if b.pendingCount++; b.pendingCount == batchChunkSize {
-		b.verifyChunk()
-	}
-}
-
-// Verify reports whether every signature added so far is valid. It is true for an empty batch.
-func (b *Batch) Verify() bool {
-	if b.pendingCount > 0 {
-		b.verifyChunk()
-	}
-	return !b.failed
-}
-
-func (b *Batch) verifyChunk() { *b = Batch{failed: !b.chunk.Verify()} }
