@@ -64,6 +64,18 @@ The "before" run was on a busier machine: Lattigo's BGV encryption took 5.0 ms i
 4.2 ms later. In three later runs, noise and encryption together took 0.53 to 0.56 ms, 6 to 8 times
 less than BGV, and addition took 19 to 25 times less than BGV's 113 to 122 µs.
 
+CPUs without AVX-512 used Lattigo's NTT, which was over half of `Encrypt`. AVX2 has no wide integer
+multiplier, but a fused multiply-add recovers the rounding error of a float64 product exactly, which
+is enough for primes below 2^50. The same constant-geometry driver now runs either kernel set. With
+AVX-512 disabled, in five alternating runs on a busy machine:
+
+| Change | Operation | Before | After |
+| --- | --- | --- | --- |
+| NTT with AVX2 and FMA | `Encrypt` | 1.30 ms (0.86 to 1.68) | 0.61 ms (0.48 to 0.82) |
+| AVX2 modular addition | `NewDeal` | 35 ms (33 to 53) | 20 ms (18 to 25) |
+
+AVX-512 took 0.55 ms (0.35 to 0.66) for `Encrypt` in those runs, so little is left to gain in the NTT.
+
 - **Sums are never unpacked.** With each element's top bit masked, a packed vector adds like one long
   integer. That works for any width, so widths can be exact, and a sum's encoding is a copy.
 - Every modulus in a ciphertext except the canaries' is a power of two, and `c1` may be any bit

@@ -66,11 +66,50 @@ million cycles: 0.36 ms at the nominal 2.6 GHz, and less at the unknown boost cl
 about 0.47 ms of the best run, and sorting 0.11 ms. Forcing all table reads into the L1 cache gave
 0.54 ms instead of 0.60, so memory is not the limit. What is left to gain is under 0.4 s of the round.
 
+## CPUs without AVX-512
+
+AMD Zen 2 and 3 servers have AVX2, FMA and ADX but no AVX-512. They ran the portable path, where the
+hash was half of a 40,000-meter round. The goal was again 3 ms. The candidates were compared on paper,
+by the cost of one field multiplication, and only the last was built:
+
+| Design | Instructions | Lanes | Estimated cycles per lane |
+| --- | --- | --- | --- |
+| `MULX` and `ADX`, 4 limbs of 64 bits | about 80 | 1 | 25 to 35 |
+| `VPMULUDQ`, 10 limbs of 25.5 bits | about 260 | 4 | 18 on Zen 3; 28 on Zen 2, with one multiplier |
+| FMA, 12 limbs of 21.25 bits, exact products | about 200 | 4 | 20 |
+| **FMA, 6 limbs of 42.5 bits, products split in two** | 179, without loads | 4 | 12.5 |
+
+Six limbs leave room to add two elements without a carry pass, and to fold the factor 19 into an
+operand. Five limbs of 51 bits have room for neither. The arithmetic is exact; `asmgen/fma.go` derives
+the bounds, and a test multiplies operands at those bounds with every combination of signs.
+
+Only three operations are assembly: multiplication, sum and difference, and loading table entries.
+The formulas and the loop are Go. The calls use integer units, which are otherwise idle. A table entry
+stores the product with both signs, so negation is a change of address and the table is still 5 MiB.
+
+| 80-bit coefficients, as in the reference set | Time, ms | Gain |
+| --- | --- | --- |
+| Portable | 6.45 (4.84–8.40) | |
+| AVX2 and FMA | 1.97 (1.51–2.40) | 3.3x |
+| AVX-512 IFMA | 0.61 (0.53–0.74) | 10.5x |
+
+These are seven alternating runs, whose CPU time equalled their wall time. **They are from the Zen 5
+machine; no Zen 2 or 3 was available.** Those have the same number of 256-bit FMA and addition pipes.
+
+A multiplication has 100 additions for two pipes, or 50 cycles, and a hash has 58,500 of them: 1.1 ms
+at the nominal 2.6 GHz. In a profile, multiplication took about 65% of the hash, loading entries 15% and
+sorting 10%. Two further ideas lost on paper:
+
+- 14-bit digits cut 80 bits into six terms instead of seven, but double the buckets: 246,000
+  multiplications instead of 234,000.
+- Batch-affine addition takes six multiplications instead of seven. It needs the Montgomery form of the
+  curve, whose exceptional cases need branches, and independent additions instead of one running sum.
+
 ## Memory and start-up
 
 The table is 5 MiB and takes 105 to 150 ms of CPU, spread over all cores (21 ms on eight), in the
-first call. Each concurrent call borrows 0.35 MB for the sort and 0.66 MB for the vector kernel from
-a pool. A table-free path for the first call was not added. Deriving the generators is needed either
+first call. Each concurrent call borrows 0.35 MB for the sort and 0.66 MB for the IFMA kernel from
+a pool; the FMA kernel needs 4 KB. A table-free path for the first call was not added. Deriving the generators is needed either
 way, and a meter process runs for many rounds.
 
 ## Why the small-scalar trick is not used
@@ -90,6 +129,6 @@ c1 is sent in the clear, so the general path can use variable time without a lea
 
 ## Correctness
 
-The tests compare both paths with the definition, computed by the ristretto255 package alone, on
-random vectors of 1 to 128 bits, on vectors that put every digit in one bucket, and by fuzzing. One
-digest is pinned. The two designs that lost are in `alternatives_test.go`.
+The tests compare every path that the CPU supports with the definition, computed by the ristretto255
+package alone, on random vectors of 1 to 128 bits, on vectors that put every digit in one bucket,
+and by fuzzing. One digest is pinned. The two designs that lost are in `alternatives_test.go`.

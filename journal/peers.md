@@ -59,8 +59,8 @@ lattice schemes at full size. Paillier has no noise growth; its test reaches bot
 ## How to read them
 
 - **The speed goals are met by AVX-512 assembly**, which Lattigo does not have. Before the NTT and the
-  addition were vectorized, both were missed. On other CPUs the header hash alone takes about 9 ms,
-  so there a meter spends more time than it would with BGV.
+  addition were vectorized, both were missed. With AVX2 only, the header hash takes about 2 ms.
+  Without vector code it takes 6 to 9 ms, so there a meter spends more time than it would with BGV.
 - With the header hash of a batch of 16, the server spends 58 µs per upload, only 1.5x less than BGV.
   The peers have no such check, so a server could have their committee decrypt a single upload.
 - The lattice scheme is worse than BGV at combining shares, because it cross-checks 70 of them where
