@@ -42,6 +42,9 @@ If ` + profiling.DirectoryVariable + ` is set, each subprocess writes a CPU prof
 			if options.MachineCount < 1 {
 				return fmt.Errorf("--machines is %d, expected at least 1", options.MachineCount)
 			}
+			if command.Flags().Changed("upload-rate") && !(options.UploadRate >= 1) {
+				return fmt.Errorf("--upload-rate is %g, expected at least 1, or inf", options.UploadRate)
+			}
 			// Loading it first puts the file's name in the message of a mistake.
 			if _, err := scenario.Load(arguments[0]); err != nil {
 				return err
@@ -60,12 +63,13 @@ If ` + profiling.DirectoryVariable + ` is set, each subprocess writes a CPU prof
 	flags.StringVar(&reportPath, "report", "", "file for the JSON report")
 	flags.StringVar(&options.HistoryDirectory, "history", "", "new directory for what each meter sent and received, and the servers' directories")
 	flags.BoolVar(&options.AddsRandomFaults, "random-faults", false, "add random faults of servers and key holders to every round, drawn from the scenario's seed")
+	flags.Float64Var(&options.UploadRate, "upload-rate", 0, "hold the uploads until all meters have encrypted, then start this many per second; inf starts all at once")
 	flags.StringVar(&options.ClusterDirectory, "cluster", "", "directory of a running test cluster, with its authority")
 	flags.StringVar(&options.ListenAddress, "listen", "", "address on which other machines join")
 	flags.IntVar(&options.MachineCount, "machines", 1, "number of machines that run meters, this one included")
 	flags.StringVar(&joinAddress, "join", "", "only run meters, for the simulation that listens at this address")
 	command.MarkFlagsRequiredTogether("listen", "machines")
-	for _, name := range []string{"listen", "report", "random-faults"} {
+	for _, name := range []string{"listen", "report", "random-faults", "upload-rate"} {
 		command.MarkFlagsMutuallyExclusive("join", name)
 	}
 	return command

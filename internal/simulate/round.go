@@ -26,6 +26,8 @@ const (
 	progressLogInterval = 10 * time.Second
 	// diskCopyReceiptCount bounds the size of the disks that a history copies.
 	diskCopyReceiptCount = 1000
+	// holdStallTimeout is how long no further meter may encrypt before the held uploads are released.
+	holdStallTimeout = 3 * time.Second
 )
 
 var errTimeout = errors.New("timed out")
@@ -51,9 +53,9 @@ type round struct {
 	id                  protocol.RoundID
 	openTime            time.Time
 
-	bundleCount, receiptCount atomic.Int64
-	markClose                 func() // tells the loads and the injector that uploads have stopped
-	copyDisks                 func() // starts the history's copy of disks
+	bundleCount, heldCount, receiptCount atomic.Int64
+	markClose                            func() // tells the loads and the injector that uploads have stopped
+	copyDisks                            func() // starts the history's copy of disks
 }
 
 func (r *round) run(ctx context.Context, minVersion protocol.RoundID) error {
@@ -104,6 +106,7 @@ func (r *round) prepare(ctx context.Context, minVersion protocol.RoundID) error 
 		Policy:           r.task.Policy,
 		ReportsCommittee: r.hasFault(func(fault scenario.Fault) bool { return fault.Round == r.number }),
 		CopiesDisks:      needsSnapshot(false),
+		HoldsUploads:     r.UploadRate > 0,
 	}
 	if err := r.callLoads(func(_ int, client *load.Client) error { return client.PrepareRound(ctx, plan) }); err != nil || r.isExternal() {
 		return err
@@ -157,6 +160,9 @@ func (r *round) follow(ctx context.Context, evidence *report.Evidence) error {
 	for _, client := range r.loads {
 		tasks.Go(func() error { return r.pollLoad(tasksContext, client, &hasEnded) })
 	}
+	if r.UploadRate > 0 {
+		tasks.Go(func() error { return r.releaseUploads(tasksContext, &hasEnded) })
+	}
 	tasks.Go(func() error {
 		defer hasEnded.Store(true)
 		status, err := r.waitForEnd(tasksContext)
@@ -193,6 +199,21 @@ func (r *round) waitForEnd(ctx context.Context) (*control.Status, error) {
 	})
 }
 
+// releaseUploads waits until the meters have encrypted, and then starts their uploads at UploadRate.
+func (r *round) releaseUploads(ctx context.Context, hasEnded *atomic.Bool) error {
+	var heldCount int64
+	for changeTime := time.Now(); heldCount == 0 || time.Since(changeTime) < holdStallTimeout; time.Sleep(holdStallTimeout / 100) {
+		if hasEnded.Load() {
+			return nil
+		} else if latest := r.heldCount.Load(); latest > heldCount {
+			heldCount, changeTime = latest, time.Now()
+		}
+	}
+	spread := time.Duration(float64(heldCount) / r.UploadRate * float64(time.Second))
+	r.Logf("round %d, %.0f s: releasing %d uploads over %.1f s", r.number, time.Since(r.openTime).Seconds(), heldCount, spread.Seconds())
+	return r.callLoads(func(_ int, client *load.Client) error { return client.ReleaseUploads(ctx, spread) })
+}
+
 // pollLoad passes one load process's progress to the injector.
 func (r *round) pollLoad(ctx context.Context, client *load.Client, hasEnded *atomic.Bool) error {
 	for previous := new(load.Progress); !hasEnded.Load(); {
@@ -203,6 +224,7 @@ func (r *round) pollLoad(ctx context.Context, client *load.Client, hasEnded *ato
 		if added := progress.BundleCount - previous.BundleCount; added > 0 {
 			r.injector.ObserveProgress(scenario.PhaseModelFetch, float64(r.bundleCount.Add(int64(added)))/float64(r.onlineCount))
 		}
+		r.heldCount.Add(int64(progress.HeldCount - previous.HeldCount))
 		if added := progress.ReceiptCount - previous.ReceiptCount; added > 0 {
 			receiptCount := int(r.receiptCount.Add(int64(added)))
 			r.injector.ObserveProgress(scenario.PhaseUpload, float64(receiptCount)/float64(r.onlineCount))

@@ -48,6 +48,9 @@ type Options struct {
 	HistoryDirectory string
 	// AddsRandomFaults adds the faults of [faults.DrawRandom] to the scenario's.
 	AddsRandomFaults bool
+	// UploadRate, if positive, holds the uploads until all meters have encrypted, and then starts this
+	// many per second. Infinity starts all at once, which measures the servers' capacity.
+	UploadRate float64
 
 	// ClusterDirectory is the layout of a running cluster, with its authority. If it is empty, the
 	// simulation starts its own.

@@ -127,9 +127,13 @@ func TestMachinesShareARunningCluster(t *testing.T) {
 	unused, err := localcluster.NewMember(1)
 	s.checkError(err)
 	waitForJoiner := s.startCommand("simulate scenario.toml --cluster cluster --join " + unused.PeerAddress)
-	s.checkError(s.startCommand("simulate scenario.toml --cluster cluster --report report.json --machines 2 --listen " + unused.PeerAddress)())
+	s.checkError(s.startCommand("simulate scenario.toml --cluster cluster --report report.json --upload-rate 200 --machines 2 --listen " + unused.PeerAddress)())
 	s.checkError(waitForJoiner())
 	if result := s.readReport(); result.LoadProcessCount != 2 || result.Rounds[0].OnlineCount != 500 || !strings.Contains(strings.Join(result.Warnings, ""), "faults[0] is external") {
 		t.Errorf("%d load processes ran %d meters, with warnings %q", result.LoadProcessCount, result.Rounds[0].OnlineCount, result.Warnings)
+	}
+	// A slow machine can only lower the rate.
+	if rate := s.readReport().Rounds[0].ReceiptsPerSecond; rate <= 0 || rate > 300 {
+		t.Errorf("receipts_per_s is %.0f with --upload-rate 200", rate)
 	}
 }

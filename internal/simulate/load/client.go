@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/rpc"
+	"time"
 )
 
 // serviceName carries the version of the messages, which are encoded by package gob.
@@ -54,6 +55,11 @@ func (c *Client) OpenRound(ctx context.Context) error { return c.send(ctx, "Open
 // after a few milliseconds. Calls must not overlap.
 func (c *Client) PollProgress(ctx context.Context) (*Progress, error) {
 	return call[Progress](ctx, c, "PollProgress", struct{}{})
+}
+
+// ReleaseUploads starts each held upload at a uniform time within spread. Call it once per round.
+func (c *Client) ReleaseUploads(ctx context.Context, spread time.Duration) error {
+	return c.send(ctx, "ReleaseUploads", spread)
 }
 
 // MarkClose tells the process that uploads have stopped. Only the first call of a round has an effect.

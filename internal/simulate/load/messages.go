@@ -39,12 +39,14 @@ type RoundPlan struct {
 	ReportsCommittee bool
 	// CopiesDisks keeps every meter's disk, as it is now, for a later stale_disk fault.
 	CopiesDisks bool
+	// HoldsUploads makes meters wait after encryption, until [Client.ReleaseUploads].
+	HoldsUploads bool
 }
 
 // Progress is the answer to a poll.
 type Progress struct {
 	// The counts are of this process's meters, since the round opened.
-	BundleCount, ReceiptCount int
+	BundleCount, HeldCount, ReceiptCount int
 	// Events are new since the last poll. Their meters wait until the next one, so that the driver can
 	// start a fault at an exact step.
 	Events []Event
@@ -93,8 +95,12 @@ type MeterResult struct {
 	// ReceiptWait is the time from the last byte of the first complete upload to the receipt. It is zero
 	// if the meter was disconnected, paused or rebooted in between.
 	ReceiptWait time.Duration
-	ByteCount   int64 // both directions, TLS included
-	UploadSize  int   // the ciphertext and its record
+	// UploadStart and ReceiptTime are when the meter began to send its record, and when its receipt arrived,
+	// since the round opened. ReceiptTime is zero if none arrived during the round.
+	UploadStart, ReceiptTime time.Duration
+
+	ByteCount  int64 // both directions, TLS included
+	UploadSize int   // the ciphertext and its record
 }
 
 // SlotSum is the sum of the receipted plaintexts of one slot.

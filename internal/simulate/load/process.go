@@ -9,6 +9,7 @@ import (
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"blindcohort/internal/authority"
 	"blindcohort/internal/history"
@@ -128,6 +129,11 @@ func (p *process) OpenRound(_ struct{}, _ *struct{}) error {
 
 func (p *process) PollProgress(_ struct{}, progress *Progress) error {
 	*progress = p.round.Load().pollProgress()
+	return nil
+}
+
+func (p *process) ReleaseUploads(spread time.Duration, _ *struct{}) error {
+	p.round.Load().gate.open(spread)
 	return nil
 }
 

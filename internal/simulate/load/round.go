@@ -40,6 +40,7 @@ type round struct {
 	stop      context.CancelFunc
 	running   sync.WaitGroup
 	closeOnce sync.Once
+	openTime  time.Time
 	startCPU  time.Duration
 
 	bundleCount, receiptCount atomic.Int64
@@ -48,6 +49,7 @@ type round struct {
 	protocolRound             atomic.Pointer[protocol.Round]
 	events                    eventQueue
 	uploads                   *uploadLimiter
+	gate                      uploadGate
 
 	resultMutex sync.Mutex
 	result      RoundResult
@@ -78,6 +80,7 @@ func (p *process) newRound(plan RoundPlan) (*round, error) {
 		return nil, err
 	}
 	r.uploads = newUploadLimiter(r.parameters, p.options.MemoryLimit)
+	r.gate.opened = make(chan struct{})
 	return r, nil
 }
 
@@ -85,15 +88,20 @@ func (r *round) open() {
 	var ctx context.Context
 	ctx, r.stop = context.WithCancel(context.Background())
 	r.startCPU = readClock(unix.CLOCK_PROCESS_CPUTIME_ID)
-	openTime := time.Now()
+	r.openTime = time.Now()
 	for _, s := range r.sessions {
-		r.running.Go(func() { s.run(ctx, openTime) })
+		r.running.Go(func() { s.run(ctx) })
 	}
 }
 
 func (r *round) pollProgress() Progress {
 	events := r.events.poll()
-	return Progress{BundleCount: int(r.bundleCount.Load()), ReceiptCount: int(r.receiptCount.Load()), Events: events}
+	return Progress{
+		BundleCount:  int(r.bundleCount.Load()),
+		HeldCount:    int(r.gate.heldCount.Load()),
+		ReceiptCount: int(r.receiptCount.Load()),
+		Events:       events,
+	}
 }
 
 func (r *round) markClose() {

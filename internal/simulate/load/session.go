@@ -65,9 +65,9 @@ func (s *session) updateResult(update func(*MeterResult)) {
 }
 
 // run waits for the meter's arrival, and runs it until it has finished its part or ctx is done.
-func (s *session) run(ctx context.Context, openTime time.Time) {
+func (s *session) run(ctx context.Context) {
 	s.round.recorder.recordSession(s)
-	if client.Sleep(ctx, time.Until(openTime.Add(s.behavior.Arrival))) != nil {
+	if client.Sleep(ctx, time.Until(s.round.openTime.Add(s.behavior.Arrival))) != nil {
 		return
 	}
 	before := s.home.link.GetCounters()
@@ -229,7 +229,7 @@ func (s *session) addCPUTime(activity device.Activity, cpuTime time.Duration) ti
 // verifiers, so their work goes first.
 func (s *session) runComputation(ctx context.Context, activity device.Activity, work func() error) error {
 	r := s.round
-	if activity == device.Encrypt && s.releaseReservation == nil {
+	if activity == device.Encrypt && s.releaseReservation == nil && !r.plan.HoldsUploads {
 		var err error
 		if s.releaseReservation, err = r.uploads.reserve(ctx, func() bool { return s.home.outageCount.Load() > 0 }); err != nil {
 			return err

@@ -30,11 +30,15 @@ type uploadState struct {
 	completionTime   time.Time // of the last byte of the first complete upload
 	outageStartCount int32     // the home's at that time
 	hasRebooted      bool      // since that time
+	hasStarted       bool
 	hasSeenReceipt   bool
 }
 
 // interceptUpload observes the meter's upload, and surrounds it with the scenario's retry behaviors.
 func (s *session) interceptUpload(ctx context.Context, request *client.Request, send client.Sender) (client.Response, error) {
+	if err := s.startUpload(ctx); err != nil {
+		return client.Response{}, err
+	}
 	body, retries := request.Body[0], &s.behavior.Retries
 	if request.Route == protocol.RouteRecord {
 		s.upload.round = s.round.plan.ID
@@ -57,6 +61,7 @@ func (s *session) interceptUpload(ctx context.Context, request *client.Request, 
 	if err == nil && parseReceipt(response) != nil && !s.hasSeenReceipt {
 		s.hasSeenReceipt = true
 		s.round.receiptCount.Add(1)
+		s.updateResult(func(result *MeterResult) { result.ReceiptTime = time.Since(s.round.openTime) })
 		s.measureReceiptWait()
 		s.endReservation()
 		if retries.Conflicting && s.upload.ciphertext != nil {
@@ -64,6 +69,18 @@ func (s *session) interceptUpload(ctx context.Context, request *client.Request, 
 		}
 	}
 	return s.repeatRequest(ctx, request, send, response, err)
+}
+
+// startUpload passes the round's gate, if it has one, before the meter's first upload request.
+func (s *session) startUpload(ctx context.Context) (err error) {
+	if s.hasStarted {
+		return nil
+	}
+	if s.hasStarted = true; s.round.plan.HoldsUploads {
+		err = s.round.gate.waitForRelease(ctx, rand.New(&s.random).Float64())
+	}
+	s.updateResult(func(result *MeterResult) { result.UploadStart = time.Since(s.round.openTime) })
+	return err
 }
 
 // precedeUpload sends what comes before, or together with, the first attempt of the ciphertext.

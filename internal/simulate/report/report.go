@@ -63,6 +63,9 @@ type Round struct {
 	ReceiptP50Seconds float64 `json:"receipt_p50_s"`
 	ReceiptP99Seconds float64 `json:"receipt_p99_s"`
 	ReceiptMaxSeconds float64 `json:"receipt_max_s"`
+	UploadP50Seconds  float64 `json:"upload_p50_s"`
+	UploadP99Seconds  float64 `json:"upload_p99_s"`
+	ReceiptsPerSecond float64 `json:"receipts_per_s"`
 
 	UploadBytes       int   `json:"upload_bytes"`
 	BytesPerMeter     int64 `json:"bytes_per_meter"`

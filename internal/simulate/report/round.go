@@ -58,6 +58,7 @@ func (b *Builder) AddRound(evidence Evidence) *Round {
 	c.mergeLoads()
 	c.countReceipts()
 	c.measureMeters()
+	c.measureUploads()
 	c.checkTotals()
 	c.checkPassCriteria()
 	return c.round
@@ -152,6 +153,21 @@ func (c *roundCheck) measureMeters() {
 	r.ReceiptP50Seconds = ComputeQuantile(waits, 0.5).Seconds()
 	r.ReceiptP99Seconds = ComputeQuantile(waits, 0.99).Seconds()
 	r.ReceiptMaxSeconds = ComputeQuantile(waits, 1).Seconds()
+}
+
+// measureUploads takes the rate over the middle 80% of the receipts, which leaves out the ramp and the stragglers.
+func (c *roundCheck) measureUploads() {
+	var durations, receiptTimes []time.Duration
+	for _, meter := range c.meters {
+		if meter.ReceiptTime > 0 {
+			durations, receiptTimes = append(durations, meter.ReceiptTime-meter.UploadStart), append(receiptTimes, meter.ReceiptTime)
+		}
+	}
+	c.round.UploadP50Seconds = ComputeQuantile(durations, 0.5).Seconds()
+	c.round.UploadP99Seconds = ComputeQuantile(durations, 0.99).Seconds()
+	if period := ComputeQuantile(receiptTimes, 0.9) - ComputeQuantile(receiptTimes, 0.1); period > 0 {
+		c.round.ReceiptsPerSecond = 0.8 * float64(len(receiptTimes)) / period.Seconds()
+	}
 }
 
 func (c *roundCheck) countMeters(isCounted func(load.MeterResult) bool) (count int) {
