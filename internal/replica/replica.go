@@ -38,7 +38,7 @@ const MaxCommandSize = core.MaxCommandSize
 
 var (
 	// ErrUnavailable is wrapped by the error of a request to a replica that is recovering, has
-	// stopped, or has had no leader for three seconds.
+	// stopped, or has had no leader or a stalled disk for three seconds.
 	ErrUnavailable = core.ErrUnavailable
 	// ErrOverloaded is wrapped by the error of a proposal that exceeds Config.MaxPendingBytes.
 	ErrOverloaded = core.ErrOverloaded

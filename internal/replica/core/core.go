@@ -65,6 +65,7 @@ type Core struct {
 	log       memoryLog
 	// stableIndex is the last index that is both committed and durable here.
 	stableIndex   uint64
+	stableTick    int64      // when stableIndex last rose, or equaled the commit index
 	membership    Membership // as of stableIndex
 	snapshot      Snapshot   // the newest one, without Data
 	pendingWrites []pendingWrite
@@ -105,6 +106,9 @@ func New(config Config, state DiskState) *Core {
 // Tick advances the timers by [TickInterval].
 func (c *Core) Tick() {
 	c.tickCount++
+	if c.stableIndex >= c.hardState.CommitIndex {
+		c.stableTick = c.tickCount
+	}
 	c.tickRejoin()
 	if c.raft == nil {
 		return

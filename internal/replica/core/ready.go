@@ -178,6 +178,7 @@ func (c *Core) attachEntries(message *Message, entryCount int) {
 func (c *Core) advanceStableIndex(index uint64) {
 	for c.stableIndex < index {
 		c.stableIndex++
+		c.stableTick = c.tickCount
 		if next := c.log.getEntry(c.stableIndex).Membership; next != nil {
 			changes := c.membership.listConfChanges(next)
 			c.membership = *next

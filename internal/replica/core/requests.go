@@ -13,6 +13,8 @@ import (
 const (
 	// leaderlessTimeoutTicks is how long requests wait for a leader before they fail.
 	leaderlessTimeoutTicks = 60
+	// diskStallTicks is how long a follower serves while its disk stores none of the committed entries.
+	diskStallTicks = 60
 	// resendTicks is the period of the retransmission of reads and replacements.
 	resendTicks = 5
 )
@@ -53,11 +55,17 @@ func (c *Core) finishRequest(sequence uint64, err error) {
 
 // checkAvailable returns an error if requests must fail instead of waiting for a leader.
 func (c *Core) checkAvailable() error {
-	if c.rejoin.isCurrent && !c.getNewestMembership().isRetired(c.config.ID) &&
+	if c.rejoin.isCurrent && !c.getNewestMembership().isRetired(c.config.ID) && !c.hasDiskStalled() &&
 		c.tickCount-c.election.lastLeaderTick < leaderlessTimeoutTicks {
 		return nil
 	}
 	return fmt.Errorf("%w: %s", ErrUnavailable, c.explainNotServing())
+}
+
+// hasDiskStalled reports whether the group commits entries that this follower's disk does not store. Its
+// clients would wait without end, since it still answers them. A leader hands over; see checkDiskLag.
+func (c *Core) hasDiskStalled() bool {
+	return c.role != raft.StateLeader && c.tickCount-c.stableTick >= diskStallTicks
 }
 
 // refuseIfUnavailable returns the sequence number and true if it has refused a new request.
