@@ -220,7 +220,10 @@ func (t *transferTable) removeLocked(entry *transfer) {
 	entry.isRemoved = true
 	if entry.released != nil {
 		entry.cancelReading()
-	} else if entry.buffer != nil {
+		return
+	}
+	entry.leaveWindow()
+	if entry.buffer != nil {
 		t.buffers.Put(new(entry.buffer))
 		entry.buffer = nil
 	}

@@ -48,6 +48,19 @@ func TestTransferTableStaysWithinItsBuffer(t *testing.T) {
 	})
 }
 
+func TestOneMeterCannotFillTheWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table, cursor, start := newTransferTable(1000), protocol.Cursor{Round: 1, Phase: protocol.PhaseUpload}, time.Now()
+		table.reset(cursor)
+		for index := range 2 * windowSize {
+			record := &protocol.Record{MeterID: 1, Signature: identity.Signature{byte(index)}}
+			if _, err := table.admit(t.Context(), cursor, record, 100); err != nil || time.Since(start) > 0 {
+				t.Fatalf("record %d waited %v with error %v, expected it to replace the previous one at once", index, time.Since(start), err)
+			}
+		}
+	})
+}
+
 func TestHeaderCheckerLocatesMismatchesInABatch(t *testing.T) {
 	var (
 		m          = getMaterial()
