@@ -80,7 +80,7 @@ func TestMaintenanceKeepsTotalsExact(t *testing.T) {
 }
 
 // expectRevokedCheckIn runs the home until a server has answered its check-in. It stops the home there,
-// because one that is drawn as a verifier would wait for the rest of the round.
+// because one that is drawn as a key holder would wait for the rest of the round.
 func (s operatorShell) expectRevokedCheckIn(ctx context.Context, home *clustertest.Home) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -96,6 +96,9 @@ func (s operatorShell) expectRevokedCheckIn(ctx context.Context, home *clusterte
 	home.Participate(ctx)
 	if answer.Status != int(protocol.Unauthorized) || !bytes.Contains(answer.Body, []byte("revoked")) {
 		s.t.Errorf("the revoked meter's check-in has status %d with %q, expected %d", answer.Status, answer.Body, protocol.Unauthorized)
+	}
+	if protocol.GetCode(home.Err) != protocol.Unauthorized || !strings.Contains(home.Err.Error(), "revoked") {
+		s.t.Errorf("the revoked meter has error %v, expected the server's refusal", home.Err)
 	}
 }
 
