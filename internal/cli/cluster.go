@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"blindcohort/internal/authority"
+	"blindcohort/internal/control"
 	"blindcohort/internal/localcluster"
 )
 
@@ -125,7 +126,7 @@ func runCluster(ctx context.Context, layout *localcluster.Layout, output io.Writ
 		tasks.Go(func() error { return member.Supervise(ctx) })
 	}
 	tasks.Go(func() error {
-		err := localcluster.Retry(ctx, func() error { return operator.AddShards(ctx) })
+		err := control.Retry(ctx, func() error { return operator.AddShards(ctx) })
 		if ctx.Err() != nil {
 			return nil
 		} else if err == nil {

@@ -102,15 +102,3 @@ func ComputeBackoff(failureCount int, elapsed, retryAfter time.Duration) time.Du
 	delay = max(delay, retryAfter)
 	return delay/2 + rand.N(delay)
 }
-
-// Sleep waits for duration or until ctx is done.
-func Sleep(ctx context.Context, duration time.Duration) error {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-}

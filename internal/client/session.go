@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"blindcohort/internal/ctxtime"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/wire"
 )
@@ -147,7 +148,7 @@ func (s *Session) Retry(ctx context.Context, attempt func() error) error {
 		if failure.isReplicaFault || failureCount%3 == 0 {
 			s.SwitchReplica()
 		}
-		if sleepErr := Sleep(ctx, s.client.options.Backoff(failureCount, time.Since(start), failure.retryAfter)); sleepErr != nil {
+		if sleepErr := ctxtime.Sleep(ctx, s.client.options.Backoff(failureCount, time.Since(start), failure.retryAfter)); sleepErr != nil {
 			return fmt.Errorf("%w; the last attempt failed: %s", sleepErr, err.Error())
 		}
 	}
@@ -196,7 +197,7 @@ func (s *Session) Poll(ctx context.Context, request Request, message wire.Messag
 			return err
 		}
 		// A server that answers early must not cause a busy loop.
-		if err := Sleep(ctx, request.Wait/10-time.Since(sent)); err != nil {
+		if err := ctxtime.Sleep(ctx, request.Wait/10-time.Since(sent)); err != nil {
 			return err
 		}
 	}

@@ -158,7 +158,7 @@ func (c *Cluster) OpenRound(ctx context.Context) protocol.RoundID {
 	c.t.Helper()
 	status, err := c.WaitForStatus(ctx, func(status *control.Status) bool { return status.Phase == protocol.PhaseIdle.String() })
 	c.Check(err)
-	c.Check(localcluster.Retry(ctx, func() error { return c.AllowRounds(ctx, 1) }))
+	c.Check(control.Retry(ctx, func() error { return c.AllowRounds(ctx, 1) }))
 	return status.Round
 }
 

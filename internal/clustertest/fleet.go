@@ -12,7 +12,6 @@ import (
 	"blindcohort/internal/crypto/lattice/encrypt"
 	"blindcohort/internal/identity"
 	"blindcohort/internal/learning/update"
-	"blindcohort/internal/localcluster"
 	"blindcohort/internal/meter"
 	"blindcohort/internal/meter/device"
 	"blindcohort/internal/meter/store"
@@ -117,7 +116,7 @@ func (c *Cluster) RunRound(ctx context.Context) control.RoundSummary {
 func (c *Cluster) CheckTotals(ctx context.Context, summary control.RoundSummary, external ...*encrypt.Noised) {
 	c.t.Helper()
 	var totals *control.Totals
-	c.Check(localcluster.Retry(ctx, func() (err error) {
+	c.Check(control.Retry(ctx, func() (err error) {
 		totals, err = c.GetTotals(ctx, summary.Round)
 		return err
 	}))

@@ -13,6 +13,7 @@ import (
 
 	"blindcohort/internal/cli"
 	"blindcohort/internal/clustertest"
+	"blindcohort/internal/control"
 	"blindcohort/internal/localcluster"
 	"blindcohort/internal/overview"
 )
@@ -82,7 +83,7 @@ func (s operatorShell) getReport() *overview.Report {
 func (s operatorShell) waitForPage(member *localcluster.Server, path string, expectedCode int, expectedText string) {
 	s.t.Helper()
 	ctx := s.NewContext()
-	s.Check(localcluster.Retry(ctx, func() error {
+	s.Check(control.Retry(ctx, func() error {
 		request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+member.OperationsAddress+path, nil)
 		s.Check(err)
 		response, err := http.DefaultClient.Do(request)

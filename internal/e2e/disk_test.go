@@ -150,7 +150,7 @@ func (c *diskCluster) restartAfterStop(members ...*localcluster.Server) {
 
 func (c *diskCluster) waitUntil(subject string, isDone func() bool) {
 	c.t.Helper()
-	c.Check(localcluster.Retry(c.ctx, func() error {
+	c.Check(control.Retry(c.ctx, func() error {
 		if !isDone() {
 			return fmt.Errorf("waiting for %s", subject)
 		}

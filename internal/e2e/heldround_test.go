@@ -73,7 +73,7 @@ func (r *heldRound) advanceToUpload() {
 	r.Check(err)
 	schedule := clustertest.Schedule
 	schedule.StallTimeout = time.Hour
-	r.Check(localcluster.Retry(r.ctx, func() error { return r.SetSchedule(r.ctx, schedule) }))
+	r.Check(control.Retry(r.ctx, func() error { return r.SetSchedule(r.ctx, schedule) }))
 
 	<-r.held
 	rebooted, err := meter.New(r.home.Config)
@@ -94,7 +94,7 @@ func (r *heldRound) finishRound() {
 	if summary.Outcome != control.Published || summary.RosterCount != len(r.Homes) || summary.ReceiptCount != len(r.Homes) {
 		r.t.Fatalf("summary is %+v, expected a result from all %d homes", summary, len(r.Homes))
 	}
-	r.Check(localcluster.Retry(r.ctx, func() error { return r.SetSchedule(r.ctx, clustertest.Schedule) }))
+	r.Check(control.Retry(r.ctx, func() error { return r.SetSchedule(r.ctx, clustertest.Schedule) }))
 }
 
 func (r *heldRound) getAddress(replicaIndex int) string {

@@ -17,6 +17,7 @@ import (
 	"blindcohort/internal/client"
 	"blindcohort/internal/clustertest"
 	"blindcohort/internal/control"
+	"blindcohort/internal/ctxtime"
 	"blindcohort/internal/localcluster"
 	"blindcohort/internal/meter"
 	"blindcohort/internal/meter/device"
@@ -60,7 +61,7 @@ func TestMisbehavingMetersDoNotStarveTheRound(t *testing.T) {
 	ctx := o.NewContext()
 	schedule := clustertest.Schedule
 	schedule.StallTimeout = control.DefaultSchedule.StallTimeout
-	o.Check(localcluster.Retry(ctx, func() error { return o.SetSchedule(ctx, schedule) }))
+	o.Check(control.Retry(ctx, func() error { return o.SetSchedule(ctx, schedule) }))
 	var stopClients context.CancelFunc
 	o.ctx, stopClients = context.WithCancel(ctx)
 	defer o.clients.Wait()
@@ -211,7 +212,7 @@ func (o *overload) stallRequest(address string, dial control.Dialer, request cli
 // occupyConnection keeps one connection half-open, idle or in the middle of a request, and reopens it.
 func (o *overload) occupyConnection(address string, dial control.Dialer, index int) {
 	request := client.Request{Route: protocol.RouteCheckIn, Arguments: []any{1}, Body: [][]byte{make([]byte, 100)}}
-	for ok := true; ok; ok = client.Sleep(o.ctx, 2*time.Second) == nil {
+	for ok := true; ok; ok = ctxtime.Sleep(o.ctx, 2*time.Second) == nil {
 		switch index % 10 {
 		case 0:
 			o.holdConnection(address, dial, (*tls.Conn).Handshake)
@@ -233,7 +234,7 @@ func (o *overload) floodServer(address string, dial control.Dialer) {
 		},
 	}).NewSession([]string{address})
 	defer session.Close()
-	for client.Sleep(o.ctx, 100*time.Millisecond) == nil {
+	for ctxtime.Sleep(o.ctx, 100*time.Millisecond) == nil {
 		for range 20 {
 			_, _ = session.Try(o.ctx, client.Request{Route: protocol.RouteAnnouncement, Arguments: []any{0, 0}}) // counted by the interceptor
 		}

@@ -15,7 +15,6 @@ import (
 	"blindcohort/internal/clustertest"
 	"blindcohort/internal/control"
 	"blindcohort/internal/crypto/lattice"
-	"blindcohort/internal/localcluster"
 	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/wire"
@@ -76,7 +75,7 @@ func TestGarbageCiphertextsPublishNothingAndHaltTraining(t *testing.T) {
 	runRound := func(forge forgery, isLast bool) (control.RoundSummary, protocol.Bundle) {
 		id := cluster.OpenRound(ctx)
 		if isLast { // only the halt can then keep another round from opening
-			cluster.Check(localcluster.Retry(ctx, func() error { return cluster.AllowRounds(ctx, control.Unlimited) }))
+			cluster.Check(control.Retry(ctx, func() error { return cluster.AllowRounds(ctx, control.Unlimited) }))
 		}
 		wait := cluster.StartHomes(ctx)
 		cluster.Check(uploadForgery(ctx, cluster, id, stolen, forge))
@@ -156,7 +155,7 @@ func (d *dishonestDealer) intercept(ctx context.Context, home *clustertest.Home,
 	// Other requests wait here until the corrupt deal is stored, so it is among the first 20.
 	d.dealOnce.Do(func() {
 		isFirstDeal, d.home = true, home
-		d.err = localcluster.Retry(ctx, func() error { return d.sendCorruptDeal(ctx, *request, send) })
+		d.err = control.Retry(ctx, func() error { return d.sendCorruptDeal(ctx, *request, send) })
 	})
 	if isFirstDeal {
 		return client.Response{Status: http.StatusOK}, nil

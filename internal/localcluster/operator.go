@@ -4,11 +4,9 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
-	"time"
 
 	"blindcohort/internal/control"
 	"blindcohort/internal/identity"
-	"blindcohort/internal/protocol"
 )
 
 // Operator calls a local cluster with its operator certificate.
@@ -43,7 +41,7 @@ func (o *Operator) Configure(ctx context.Context, schedule control.Schedule, cha
 		func() error { return o.ChangeTask(ctx, change) },
 	}
 	for _, step := range steps {
-		if err := Retry(ctx, step); err != nil {
+		if err := control.Retry(ctx, step); err != nil {
 			return err
 		}
 	}
@@ -77,26 +75,11 @@ func HasCaughtUp(status *control.Status) bool {
 
 // WaitForStatus polls the status, with the last finished round, until isReady accepts it.
 func (o *Operator) WaitForStatus(ctx context.Context, isReady func(*control.Status) bool) (status *control.Status, err error) {
-	err = Retry(ctx, func() error {
+	err = control.Retry(ctx, func() error {
 		if status, err = o.GetStatus(ctx, 1); err != nil || isReady(status) {
 			return err
 		}
 		return fmt.Errorf("round %v is in phase %s, waiting for %s", status.Round, status.Phase, status.WaitingFor)
 	})
 	return status, err
-}
-
-// Retry repeats call until it succeeds, a server refuses it for good, or ctx is done.
-func Retry(ctx context.Context, call func() error) error {
-	for {
-		err := call()
-		if err == nil || protocol.IsFinal(err) {
-			return err
-		}
-		select {
-		case <-time.After(25 * time.Millisecond):
-		case <-ctx.Done():
-			return fmt.Errorf("%w: %w", context.Cause(ctx), err)
-		}
-	}
 }

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"blindcohort/internal/client"
+	"blindcohort/internal/ctxtime"
 	"blindcohort/internal/learning/update"
 	"blindcohort/internal/meter/device"
 )
@@ -32,7 +32,7 @@ func (m *Meter) train(ctx context.Context) (update.Update, error) {
 	if err != nil {
 		return trained, err
 	}
-	return trained, client.Sleep(ctx, time.Until(deadline))
+	return trained, ctxtime.Sleep(ctx, time.Until(deadline))
 }
 
 // runLearner sends the learner's update to done, or an empty one if the learner panics, names no slot

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"blindcohort/internal/client"
+	"blindcohort/internal/ctxtime"
 	"blindcohort/internal/meter/device"
 	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
@@ -51,7 +52,7 @@ func (p *participation) verifyRange(ctx context.Context) error {
 		select {
 		case verifierCount := <-sealed:
 			rank := int(p.priority) * verifierCount / (math.MaxUint8 + 1)
-			if err := client.Sleep(ctx, time.Duration(rank-promptVerifierCount)*verifierInterval); err != nil {
+			if err := ctxtime.Sleep(ctx, time.Duration(rank-promptVerifierCount)*verifierInterval); err != nil {
 				return err
 			}
 			return cmp.Or(p.attestRange(ctx), errRangeAttested)

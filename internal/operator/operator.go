@@ -12,7 +12,6 @@ import (
 
 	"blindcohort/internal/control"
 	"blindcohort/internal/identity"
-	"blindcohort/internal/localcluster"
 	"blindcohort/internal/overview"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/replica"
@@ -54,7 +53,7 @@ func (s *Session) Close() { s.client.Close() }
 
 // CallCoordinator repeats call until a replica of the coordinator accepts or refuses it.
 func (s *Session) CallCoordinator(ctx context.Context, call func(control.Group) error) error {
-	return localcluster.Retry(ctx, func() error { return call(s.client.NewGroup(s.settings.CoordinatorAddresses...)) })
+	return control.Retry(ctx, func() error { return call(s.client.NewGroup(s.settings.CoordinatorAddresses...)) })
 }
 
 // GetReport returns the report of the coordinator's leader.
@@ -64,7 +63,7 @@ func (s *Session) GetReport(ctx context.Context) (*overview.Report, error) {
 
 // waitForReport returns the first report for which check returns nil.
 func (s *Session) waitForReport(ctx context.Context, check func(*overview.Report) error) (report *overview.Report, err error) {
-	err = localcluster.Retry(ctx, func() error {
+	err = control.Retry(ctx, func() error {
 		if report, err = overview.Fetch(ctx, s.client, s.settings.CoordinatorAddresses); err != nil {
 			s.discoverCoordinator(ctx)
 			return err
@@ -136,7 +135,7 @@ var ErrShardExists = errors.New("the shard is registered with other replicas")
 // name. Repeating it is harmless. Unless mayReplace is set, it refuses to displace another group.
 func (s *Session) AddShard(ctx context.Context, peerAddresses []string, mayReplace bool) (string, error) {
 	var shard *control.ReplicaStatus
-	err := localcluster.Retry(ctx, func() (err error) {
+	err := control.Retry(ctx, func() (err error) {
 		if shard, err = s.client.NewGroup(peerAddresses...).GetReplicaStatus(ctx); err == nil && !shard.IsServing {
 			peerAddresses = append(slices.Clone(peerAddresses[1:]), peerAddresses[0]) // only a serving replica knows the members
 			return fmt.Errorf("replica %d of %s is not serving: %s", shard.ID, shard.Group, shard.Reason)
@@ -180,7 +179,7 @@ func (s *Session) ReplaceReplica(ctx context.Context, groupName string, oldID ui
 			addresses = append(addresses, member.PeerAddress)
 		}
 	}
-	return localcluster.Retry(ctx, func() error { return s.client.NewGroup(addresses...).ReplaceMember(ctx, oldID, replacement) })
+	return control.Retry(ctx, func() error { return s.client.NewGroup(addresses...).ReplaceMember(ctx, oldID, replacement) })
 }
 
 func findGroup(report *overview.Report, name string) *control.GroupStatus {

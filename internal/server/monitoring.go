@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"blindcohort/internal/control"
+	"blindcohort/internal/ctxtime"
 	"blindcohort/internal/overview"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/server/httpapi"
@@ -42,10 +43,8 @@ func (s *server) serveOperations(ctx context.Context) {
 			s.environment.Logger.Error("the operations listener is not available; check operations_address", "address", address, "error", failure)
 			loggedFailure = failure
 		}
-		select {
-		case <-ctx.Done():
+		if ctxtime.Sleep(ctx, listenRetryInterval) != nil {
 			return
-		case <-time.After(listenRetryInterval):
 		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"blindcohort/internal/control"
 	"blindcohort/internal/identity"
 	"blindcohort/internal/localcluster"
 )
@@ -129,7 +130,7 @@ func connectToDriver(ctx context.Context, dialer *tls.Dialer, address string, sc
 	ctx, cancel := context.WithTimeoutCause(ctx, joinTimeout, errTimeout)
 	defer cancel()
 	// The driver may not be listening yet.
-	if err = localcluster.Retry(ctx, func() (err error) { conn, err = dialer.DialContext(ctx, "tcp", address); return err }); err != nil {
+	if err = control.Retry(ctx, func() (err error) { conn, err = dialer.DialContext(ctx, "tcp", address); return err }); err != nil {
 		return nil, 0, fmt.Errorf("join %s: %w", address, err)
 	}
 	var hello greeting

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"blindcohort/internal/control"
 	"blindcohort/internal/history"
 	"blindcohort/internal/localcluster"
 	"blindcohort/internal/simulate/report"
@@ -116,7 +117,7 @@ faults = [
 func TestMachinesShareARunningCluster(t *testing.T) {
 	s := newShell(t, fleetText+`faults = [{ round = 1, phase = "upload", action = "kill", target = "server:leader" }]`)
 	s.startCommand("cluster --shards 1")
-	s.checkError(localcluster.Retry(t.Context(), func() error {
+	s.checkError(control.Retry(t.Context(), func() error {
 		layout, err := localcluster.LoadLayout(filepath.Join(s.directory, "cluster"))
 		if err == nil {
 			servers := layout.ListServers()

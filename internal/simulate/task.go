@@ -10,6 +10,7 @@ import (
 
 	"blindcohort/internal/client"
 	"blindcohort/internal/control"
+	"blindcohort/internal/ctxtime"
 	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/wire"
@@ -96,7 +97,7 @@ func (s *simulation) publishChanges(ctx context.Context, number int, minVersion 
 		}
 		return err
 	})
-	for ; err == nil; err = client.Sleep(ctx, 10*time.Millisecond) {
+	for ; err == nil; err = ctxtime.Sleep(ctx, 10*time.Millisecond) {
 		var (
 			bundle *protocol.Bundle
 			task   policy.Task

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"blindcohort/internal/client"
+	"blindcohort/internal/ctxtime"
 	"blindcohort/internal/identity"
 	"blindcohort/internal/meter"
 	"blindcohort/internal/meter/store"
@@ -101,7 +102,7 @@ func (d *daemon) runRounds(ctx context.Context) error {
 			if ctx.Err() == nil {
 				d.Logger.Error("round failed", "error", err)
 			}
-			if err := client.Sleep(ctx, errorDelay); err != nil {
+			if err := ctxtime.Sleep(ctx, errorDelay); err != nil {
 				return err
 			}
 			continue

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"blindcohort/internal/coalesce"
+	"blindcohort/internal/ctxtime"
 	"blindcohort/internal/replica/core"
 	"blindcohort/internal/replica/queue"
 )
@@ -80,7 +81,7 @@ func (l *link) run() {
 		} else {
 			config.ReportDisconnect(l.peerID)
 		}
-		sleep(ctx, redialInterval)
+		_ = ctxtime.Sleep(ctx, redialInterval) // the loop sees the cancellation
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"blindcohort/internal/ctxtime"
 	"blindcohort/internal/replica/core"
 	"blindcohort/internal/wire"
 )
@@ -157,19 +158,9 @@ func (t *Transport) acceptHello(connection net.Conn, reader *bufio.Reader) (hell
 
 func sendKeepalives(ctx context.Context, connection net.Conn) {
 	for {
-		if _, err := connection.Write([]byte{0}); err != nil || !sleep(ctx, keepaliveInterval) {
+		if _, err := connection.Write([]byte{0}); err != nil || ctxtime.Sleep(ctx, keepaliveInterval) != nil {
 			return
 		}
-	}
-}
-
-// sleep returns false if ctx ends first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
 	}
 }
 

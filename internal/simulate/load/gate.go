@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"blindcohort/internal/client"
+	"blindcohort/internal/ctxtime"
 )
 
 // uploadGate holds encrypted uploads until the driver releases them, so that the servers set the rate
@@ -29,7 +29,7 @@ func (g *uploadGate) waitForRelease(ctx context.Context, fraction float64) error
 	g.heldCount.Add(1)
 	select {
 	case <-g.opened:
-		return client.Sleep(ctx, time.Until(g.openTime.Add(time.Duration(fraction*float64(g.spread)))))
+		return ctxtime.Sleep(ctx, time.Until(g.openTime.Add(time.Duration(fraction*float64(g.spread)))))
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}

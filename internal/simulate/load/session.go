@@ -10,6 +10,7 @@ import (
 
 	"blindcohort/internal/client"
 	"blindcohort/internal/crypto/lattice/encrypt"
+	"blindcohort/internal/ctxtime"
 	"blindcohort/internal/history"
 	"blindcohort/internal/learning/forecast"
 	"blindcohort/internal/learning/update"
@@ -67,7 +68,7 @@ func (s *session) updateResult(update func(*MeterResult)) {
 // run waits for the meter's arrival, and runs it until it has finished its part or ctx is done.
 func (s *session) run(ctx context.Context) {
 	s.round.recorder.recordSession(s)
-	if client.Sleep(ctx, time.Until(s.round.openTime.Add(s.behavior.Arrival))) != nil {
+	if ctxtime.Sleep(ctx, time.Until(s.round.openTime.Add(s.behavior.Arrival))) != nil {
 		return
 	}
 	before := s.home.link.GetCounters()
@@ -112,7 +113,7 @@ func (s *session) participate(ctx context.Context) (isFinished bool) {
 		case err == nil: // a lagging replica announced an earlier round
 		default:
 			s.round.addMessage(&s.round.result.Warnings, s.home.ID, fmt.Sprintf("failed and tried again: %v", err))
-			_ = client.Sleep(ctx, restartDelay) // the next attempt sees the cancellation
+			_ = ctxtime.Sleep(ctx, restartDelay) // the next attempt sees the cancellation
 		}
 	}
 }
@@ -251,7 +252,7 @@ func (s *session) runComputation(ctx context.Context, activity device.Activity, 
 	default:
 	}
 	if slowdown := r.scenario.Links[s.home.LinkIndex].CPUSlowdown; slowdown > 1 {
-		_ = client.Sleep(ctx, time.Duration((slowdown-1)*float64(cpuTime))) // the work is done in any case
+		_ = ctxtime.Sleep(ctx, time.Duration((slowdown-1)*float64(cpuTime))) // the work is done in any case
 	}
 	return err
 }

@@ -138,7 +138,7 @@ func (c *Cluster) CallLeader(ctx context.Context, call func(context.Context, con
 	if _, err := c.WaitForStatus(ctx, func(*control.Status) bool { return true }); err != nil {
 		return err
 	}
-	return localcluster.Retry(ctx, func() error {
+	return control.Retry(ctx, func() error {
 		c.mutex.Lock()
 		leader := c.leader
 		c.mutex.Unlock()
@@ -153,7 +153,7 @@ func (c *Cluster) CallLeader(ctx context.Context, call func(context.Context, con
 func (c *Cluster) WaitForCatchUp(ctx context.Context, round protocol.RoundID) error {
 	for _, s := range c.ListServers() {
 		since := time.Now()
-		err := localcluster.Retry(ctx, func() error {
+		err := control.Retry(ctx, func() error {
 			isFaulty, isPermanent := s.DescribeFaults()
 			if seen := s.GetObservation(); !isPermanent && (isFaulty || seen.Time.Before(since) || !seen.IsServing || seen.Round < round) {
 				return fmt.Errorf("server %s has not caught up with round %v", s.Name(), round)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"blindcohort/internal/control"
-	"blindcohort/internal/localcluster"
 	"blindcohort/internal/protocol"
 )
 
@@ -27,7 +26,7 @@ func (c *Cluster) ConfigureTask(ctx context.Context, schedule control.Schedule, 
 	if err != nil {
 		return err
 	}
-	if err := localcluster.Retry(ctx, func() error { return c.Operator.AddShards(ctx) }); err != nil {
+	if err := control.Retry(ctx, func() error { return c.Operator.AddShards(ctx) }); err != nil {
 		return err
 	}
 	err = c.CallLeader(ctx, func(ctx context.Context, leader control.Group) error {
