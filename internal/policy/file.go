@@ -12,6 +12,8 @@ import (
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"blindcohort/internal/tomlfile"
 )
 
 const (
@@ -88,13 +90,8 @@ func ParseFile(data []byte) (Policy, error) {
 	if len(data) > maxFileSize {
 		return Policy{}, fmt.Errorf("a policy file has at most %d bytes", maxFileSize)
 	}
-	data = bytes.TrimPrefix(data, []byte("\uFEFF"))
 	var content file
-	if err := toml.Unmarshal(data, &content); err != nil {
-		if decodeError, found := errors.AsType[*toml.DecodeError](err); found {
-			line, _ := decodeError.Position()
-			return Policy{}, fmt.Errorf("line %d: %w", line, err)
-		}
+	if err := tomlfile.Decode(data, &content); err != nil {
 		return Policy{}, err
 	}
 	if content.FormatVersion != fileVersion {
@@ -131,7 +128,7 @@ func checkFileKeys(data []byte) error {
 		return err
 	}
 	var expected, actual map[string]any
-	if err := errors.Join(toml.Unmarshal(template, &expected), toml.Unmarshal(data, &actual)); err != nil {
+	if err := errors.Join(tomlfile.Decode(template, &expected), tomlfile.Decode(data, &actual)); err != nil {
 		return err
 	}
 	return compareKeys("", expected, actual)

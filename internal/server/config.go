@@ -1,7 +1,6 @@
 package server
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -11,10 +10,9 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/pelletier/go-toml/v2"
-
 	"blindcohort/internal/control"
 	"blindcohort/internal/replica"
+	"blindcohort/internal/tomlfile"
 )
 
 // Defaults that keep a server process under 1 GiB at any load.
@@ -81,14 +79,7 @@ func LoadConfig(path string) (*Config, error) {
 
 func parseConfig(data []byte) (*Config, error) {
 	config := new(Config)
-	err := toml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, []byte("\ufeff")))).DisallowUnknownFields().Decode(config)
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		line, _ := unknown.Errors[0].Position()
-		return nil, fmt.Errorf("line %d: key %q is unknown", line, unknown.Errors[0].Key()[len(unknown.Errors[0].Key())-1])
-	} else if invalid, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := invalid.Position()
-		return nil, fmt.Errorf("line %d: %w", line, err)
-	} else if err != nil {
+	if err := tomlfile.DecodeStrict(data, config); err != nil {
 		return nil, err
 	}
 	if err := config.validate(); err != nil {

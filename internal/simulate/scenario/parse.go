@@ -1,8 +1,6 @@
 package scenario
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -10,9 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pelletier/go-toml/v2"
-
 	"blindcohort/internal/policy"
+	"blindcohort/internal/tomlfile"
 )
 
 // Limits on a scenario, which bound the simulator's time and memory.
@@ -49,16 +46,11 @@ func Parse(data []byte) (*Scenario, error) {
 	if len(data) > maxFileSize {
 		return nil, fmt.Errorf("file size exceeds the limit of %d bytes", maxFileSize)
 	}
-	data = bytes.TrimPrefix(data, []byte("\uFEFF")) // Windows editors write a byte order mark
 	var values map[string]any
-	if err := toml.Unmarshal(data, &values); err != nil {
-		if decodeError, ok := errors.AsType[*toml.DecodeError](err); ok {
-			line, column := decodeError.Position()
-			return nil, fmt.Errorf("line %d, column %d: %w", line, column, err)
-		}
+	if err := tomlfile.Decode(data, &values); err != nil {
 		return nil, err
 	}
-	d := &document{lines: indexLines(data)}
+	d := &document{lines: indexLines(tomlfile.TrimByteOrderMark(data))}
 	s := readScenario(d.newTable("", values))
 	if err := d.getError(); err != nil {
 		return nil, err
