@@ -2,8 +2,8 @@ package weather
 
 import (
 	"bufio"
+	"cmp"
 	"compress/gzip"
-	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
@@ -14,13 +14,16 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"blindcohort/internal/csvfile"
 )
 
 const (
 	maxFileSize     = 256 << 20 // after decompression
 	maxFileDayCount = 100 * 366
-	expectedHeader  = "timestamp,temperature_c[,irradiance]"
 )
+
+var schema = csvfile.Schema{Required: []string{"timestamp", "temperature_c"}, Optional: []string{"irradiance"}, IsStrict: true}
 
 var timestampLayouts = []string{time.RFC3339, "2006-01-02T15:04:05", "2006-01-02T15:04", "2006-01-02T15:04Z07:00", time.DateOnly}
 
@@ -50,7 +53,7 @@ func parseFile(file io.Reader) (*Series, error) {
 		}
 		input.R = decompressed
 	}
-	summaries, err := summarizeRows(csv.NewReader(input))
+	summaries, err := summarizeRows(input)
 	if input.N == 0 {
 		return nil, fmt.Errorf("size exceeds the limit of %d bytes", maxFileSize)
 	}
@@ -72,47 +75,21 @@ func parseFile(file io.Reader) (*Series, error) {
 	return newSeries(dates[0], codes), nil
 }
 
-// columnIndexes locates the columns in a row. irradiance is -1 if the file has none.
-type columnIndexes struct{ timestamp, temperature, irradiance int }
-
-func summarizeRows(reader *csv.Reader) (map[Date]*daySummary, error) {
-	header, err := reader.Read()
+func summarizeRows(input io.Reader) (map[Date]*daySummary, error) {
+	reader, err := csvfile.NewReader(input, schema)
 	if err != nil {
-		return nil, fmt.Errorf("read the header %s: %w", expectedHeader, err)
-	}
-	for index, name := range header {
-		header[index] = strings.ToLower(strings.Trim(name, "\ufeff "))
-	}
-	columns := columnIndexes{slices.Index(header, "timestamp"), slices.Index(header, "temperature_c"), slices.Index(header, "irradiance")}
-	if columns.timestamp < 0 || columns.temperature < 0 {
-		return nil, fmt.Errorf("header is %.80q, expected the comma-separated columns %s", strings.Join(header, ","), expectedHeader)
+		return nil, err
 	}
 	summaries := map[Date]*daySummary{}
-	for {
-		row, err := reader.Read()
-		if errors.Is(err, io.EOF) {
-			return summaries, nil
-		}
-		if err != nil {
-			return nil, err
-		}
-		if strings.TrimSpace(strings.Join(row, "")) == "" {
-			continue
-		}
-		if err := addRow(summaries, row, columns); err != nil {
-			line, _ := reader.FieldPos(0)
-			return nil, fmt.Errorf("line %d: %w", line, err)
-		}
-	}
+	return summaries, reader.VisitRows(func(_ int, fields []string) error { return addRow(summaries, fields) })
 }
 
-func addRow(summaries map[Date]*daySummary, row []string, columns columnIndexes) error {
-	timestamp, err := parseTimestamp(row[columns.timestamp])
-	if err != nil {
-		return err
-	}
-	temperature, err := parseValue("temperature_c", row[columns.temperature], -90, 60)
-	if err != nil {
+// addRow adds the columns of schema to their day's summary.
+func addRow(summaries map[Date]*daySummary, fields []string) error {
+	timestamp, timestampErr := parseTimestamp(fields[0])
+	temperature, temperatureErr := parseValue("temperature_c", fields[1], -90, 60)
+	irradiance, irradianceErr := parseValue("irradiance", fields[2], -50, 2000)
+	if err := cmp.Or(timestampErr, temperatureErr, irradianceErr); err != nil {
 		return err
 	}
 	date := DateOf(timestamp)
@@ -120,18 +97,12 @@ func addRow(summaries map[Date]*daySummary, row []string, columns columnIndexes)
 		summaries[date] = &daySummary{}
 	}
 	summaries[date].addTemperature(temperature)
-	if columns.irradiance >= 0 {
-		irradiance, err := parseValue("irradiance", row[columns.irradiance], -50, 2000)
-		if err != nil {
-			return err
-		}
-		summaries[date].addIrradiance(float64(timestamp.Hour())+0.5, irradiance)
-	}
+	summaries[date].addIrradiance(float64(timestamp.Hour())+0.5, irradiance)
 	return nil
 }
 
 func parseTimestamp(cell string) (time.Time, error) {
-	normalized := strings.Replace(strings.TrimSpace(cell), " ", "T", 1)
+	normalized := strings.Replace(cell, " ", "T", 1)
 	for _, layout := range timestampLayouts {
 		if timestamp, err := time.Parse(layout, normalized); err == nil {
 			return timestamp, nil
@@ -142,7 +113,6 @@ func parseTimestamp(cell string) (time.Time, error) {
 
 // parseValue returns NaN for a missing value.
 func parseValue(name, cell string, low, high float64) (float64, error) {
-	cell = strings.TrimSpace(cell)
 	if cell == "" {
 		return math.NaN(), nil
 	}

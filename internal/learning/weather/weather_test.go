@@ -70,7 +70,7 @@ func TestLoadPlainAndGzip(t *testing.T) {
 	if _, err := writer.Write([]byte(text)); err != nil || writer.Close() != nil {
 		t.Fatal(err)
 	}
-	for _, content := range [][]byte{[]byte(text), compressed.Bytes()} {
+	for _, content := range [][]byte{[]byte(text), compressed.Bytes(), []byte("Station 4\n" + strings.ReplaceAll(text, ",", ";"))} {
 		path := filepath.Join(t.TempDir(), "weather")
 		if err := os.WriteFile(path, content, 0o600); err != nil {
 			t.Fatal(err)
@@ -89,8 +89,8 @@ func TestLoadPlainAndGzip(t *testing.T) {
 func TestLoadErrorsNameCause(t *testing.T) {
 	const header = "timestamp,temperature_c\n"
 	for text, expected := range map[string]string{
-		"":                                      "read the header",
-		"timestamp;temperature_c\n":             "expected the comma-separated columns",
+		"":                                      "no header",
+		"timestamp;celsius\n":                   "the header has no column temperature_c",
 		header:                                  "no rows",
 		header + "01/02/2026,3\n":               `line 2: timestamp is "01/02/2026"`,
 		header + "2026-01-02,283\n":             `line 2: temperature_c is "283"`,
