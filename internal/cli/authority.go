@@ -3,8 +3,6 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -105,15 +103,4 @@ func (a *authorityCommands) withRegistry(
 		defer registry.Close()
 		return run(command, arguments, registry)
 	}
-}
-
-// checkNewOutputPath verifies, before a command changes anything, that it can create a file at path.
-func checkNewOutputPath(path string) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if errors.Is(err, fs.ErrExist) {
-		return fmt.Errorf("%s already exists: remove it, or choose another --output", path)
-	} else if err != nil {
-		return fmt.Errorf("create output file: %w", err)
-	}
-	return errors.Join(file.Close(), os.Remove(path))
 }

@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -106,8 +105,7 @@ func openOrCreateLayout(spec localcluster.Spec) (layout *localcluster.Layout, er
 }
 
 func printLayout(output io.Writer, layout *localcluster.Layout) error {
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "REPLICA\tPUBLIC ADDRESS\tPEER ADDRESS\tOPERATIONS ADDRESS\tCONFIGURATION")
+	table := newTable(output, "REPLICA\tPUBLIC ADDRESS\tPEER ADDRESS\tOPERATIONS ADDRESS\tCONFIGURATION")
 	for _, member := range layout.ListServers() {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", member.Name(), member.PublicListenAddress, member.PeerListenAddress, member.OperationsAddress, member.ConfigPath)
 	}

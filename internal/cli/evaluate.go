@@ -1,10 +1,8 @@
 package cli
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -43,7 +41,7 @@ days than it was trained on. It prints a table and writes a JSON report and an H
   blindcohort evaluate --synthetic --report report.json`,
 		Args: cobra.NoArgs,
 	}
-	f := &evaluateFlags{options: evaluate.NewOptions(), readingsOptions: AddReadingsFlags(command)}
+	f := &evaluateFlags{options: evaluate.NewOptions(), readingsOptions: addReadingsFlags(command)}
 	flags, o := command.Flags(), &f.options
 	flags.StringVar(&f.readingsPath, "readings", "", "`file` with the readings of several homes")
 	flags.StringVar(&f.weatherPath, "weather", "", "CSV `file` with the columns timestamp,temperature_c[,irradiance]")
@@ -94,7 +92,7 @@ func (f *evaluateFlags) run(ctx context.Context, stdout, stderr io.Writer) error
 	if err != nil {
 		return err
 	}
-	return errors.Join(report.WriteText(stdout), f.writeReports(report))
+	return errors.Join(report.WriteText(stdout), writeJSONReport(f.reportPath, report), writeReportFile(f.htmlPath, report.WriteHTML))
 }
 
 func printEvaluateProgress(w io.Writer, method string, finishedRoundCount, totalRoundCount int) {
@@ -140,17 +138,4 @@ func (f *evaluateFlags) loadDataset(ctx context.Context) (*evaluate.Dataset, err
 		}
 	}
 	return evaluate.NewPilot(f.readingsPath, file.Hourly(), series)
-}
-
-func (f *evaluateFlags) writeReports(report *evaluate.Report) error {
-	encoded, err := json.MarshalIndent(report, "", "  ")
-	if err != nil {
-		return err
-	}
-	var page bytes.Buffer
-	if err := report.WriteHTML(&page); err != nil {
-		return err
-	}
-	// The reports describe a pilot's homes, so only their owner may read them.
-	return errors.Join(os.WriteFile(f.reportPath, append(encoded, '\n'), 0o600), os.WriteFile(f.htmlPath, page.Bytes(), 0o600))
 }

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -12,7 +11,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"blindcohort/internal/identity"
-	"blindcohort/internal/localcluster"
 	"blindcohort/internal/meter"
 	"blindcohort/internal/meter/daemon"
 )
@@ -22,10 +20,7 @@ import (
 const meterHeapLimit = 18 << 20
 
 func newMeterCommand() *cobra.Command {
-	var (
-		options          daemon.Options
-		clusterDirectory string
-	)
+	var options daemon.Options
 	command := &cobra.Command{
 		Use:   "meter --readings FILE --trust FILE --server ADDRESS",
 		Short: "Run one home's meter",
@@ -36,17 +31,10 @@ when drawn, keep the receipts in the state directory, and write the day-ahead fo
   blindcohort meter --credentials credentials.csv --trust trust.pem --server a.example:7400 --readings home.csv`,
 		Args: cobra.NoArgs,
 	}
-	readingsOptions := AddReadingsFlags(command)
-	command.RunE = func(command *cobra.Command, _ []string) error {
-		if clusterDirectory != "" {
-			layout, err := localcluster.LoadLayout(clusterDirectory)
-			if err != nil {
-				return err
-			}
-			options.TrustPath, options.Servers = filepath.Join(clusterDirectory, localcluster.TrustFileName), layout.ListPublicAddresses()
-		}
-		if options.TrustPath == "" || len(options.Servers) == 0 {
-			return errors.New("give --trust and --server, or --cluster")
+	readingsOptions, connection := addReadingsFlags(command), addPublicConnectionFlags(command.Flags())
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if options.TrustPath, options.Servers, err = connection.resolveFlags(); err != nil {
+			return err
 		}
 		if options.TrainingTime <= 0 || options.RoundCount < 0 {
 			return fmt.Errorf("--training-time is %v and --rounds is %d, expected positive values", options.TrainingTime, options.RoundCount)
@@ -63,9 +51,6 @@ when drawn, keep the receipts in the state directory, and write the day-ahead fo
 	flags := command.Flags()
 	flags.StringVar(&options.ReadingsPath, "readings", "", "the home's readings `file`; it is read again when it changes")
 	flags.StringVar(&options.CredentialsPath, "credentials", "", "the `file` from \"authority enroll\"; needed on the first run")
-	flags.StringVar(&options.TrustPath, "trust", "", "the authority's root certificate `file`")
-	flags.StringSliceVar(&options.Servers, "server", nil, "public `addresses` of any servers; the meter learns the others")
-	flags.StringVar(&clusterDirectory, "cluster", "", "a cluster's `directory`, instead of --trust and --server")
 	flags.StringVar(&options.ForecastPath, "forecast", "", "the CSV `file` to write (default: forecast.csv in the state directory)")
 	flags.IntVar(&options.RoundCount, "rounds", 0, "exit after this many rounds, not counting those it was too late for (default: never)")
 	flags.DurationVar(&options.TrainingTime, "training-time", meter.DefaultTrainingTime, "fixed time allowed for training; a late update counts as zero")

@@ -132,11 +132,3 @@ func newScheduleCommand(connection *operatorConnection) *cobra.Command {
 	})
 	return command
 }
-
-// printIfDone prints one line if err is nil, and returns err.
-func printIfDone(command *cobra.Command, err error, format string, arguments ...any) error {
-	if err == nil {
-		fmt.Fprintf(command.OutOrStdout(), format+"\n", arguments...)
-	}
-	return err
-}

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -33,7 +32,7 @@ Refuses an unsafe or impossible choice, and says what to change.`,
 	addPlanFlags(flags, &request)
 	stolenKeyBound := flags.Int("stolen-key-bound", 0, "meters that may collude with breached servers (default: up to 1% of the smallest roster)")
 	outputPath := flags.StringP("output", "o", "", "the policy file to create")
-	printJSON := flags.Bool("json", false, "print the report as JSON")
+	isJSON := flags.Bool("json", false, "print the report as JSON")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if err := checkPlanFlags(flags); err != nil {
 			return err
@@ -50,10 +49,8 @@ Refuses an unsafe or impossible choice, and says what to change.`,
 				return err
 			}
 		}
-		if *printJSON {
-			encoder := json.NewEncoder(command.OutOrStdout())
-			encoder.SetIndent("", "  ")
-			return encoder.Encode(report)
+		if *isJSON {
+			return printJSON(command.OutOrStdout(), report)
 		}
 		printPlanReport(command.OutOrStdout(), report, *outputPath)
 		return nil

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"encoding/json"
 	"fmt"
 	"io"
 	"time"
@@ -11,9 +10,9 @@ import (
 	"blindcohort/internal/readings"
 )
 
-// AddReadingsFlags adds the options of the readings reader to command as flags. The result holds
+// addReadingsFlags adds the options of the readings reader to command as flags. The result holds
 // their values once the flags are parsed.
-func AddReadingsFlags(command *cobra.Command) *readings.Options {
+func addReadingsFlags(command *cobra.Command) *readings.Options {
 	options := &readings.Options{}
 	flags := command.Flags()
 	flags.Func("time-zone", "the home's IANA time `zone`, such as Europe/Berlin; required if timestamps have no offset", func(name string) (err error) {
@@ -58,7 +57,7 @@ Compare them with a bill to check the options. The file may be gzip-compressed.`
   blindcohort readings inspect registers.csv --time-zone Europe/Berlin --unit Wh --values cumulative --json`,
 		Args: cobra.ExactArgs(1),
 	}
-	options := AddReadingsFlags(command)
+	options := addReadingsFlags(command)
 	isJSON := command.Flags().Bool("json", false, "print JSON")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		file, err := readings.Load(arguments[0], *options)
@@ -66,9 +65,7 @@ Compare them with a bill to check the options. The file may be gzip-compressed.`
 			return err
 		}
 		if *isJSON {
-			encoder := json.NewEncoder(command.OutOrStdout())
-			encoder.SetIndent("", "  ")
-			return encoder.Encode(file.Summary())
+			return printJSON(command.OutOrStdout(), file.Summary())
 		}
 		return printReadingsSummary(command.OutOrStdout(), file.Summary())
 	}

@@ -1,17 +1,14 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"blindcohort/internal/audit"
 	"blindcohort/internal/identity"
-	"blindcohort/internal/localcluster"
 	"blindcohort/internal/protocol"
 )
 
@@ -38,21 +35,13 @@ includes it. This needs no credential and does not trust the servers. Exits 0 on
 		Example: "  blindcohort receipt verify meter-state/receipts/1.7.receipt --trust trust.pem --server a.example:7400",
 		Args:    cobra.ExactArgs(1),
 	}
-	trustPath, addresses := command.Flags().String("trust", "", "the authority's root certificate `file`"),
-		command.Flags().StringSlice("server", nil, "public `addresses` of any servers")
-	clusterDirectory := command.Flags().String("cluster", "", "a cluster's `directory`, instead of --trust and --server")
+	connection := addPublicConnectionFlags(command.Flags())
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		if *clusterDirectory != "" {
-			layout, err := localcluster.LoadLayout(*clusterDirectory)
-			if err != nil {
-				return err
-			}
-			*trustPath, *addresses = filepath.Join(*clusterDirectory, localcluster.TrustFileName), layout.ListPublicAddresses()
+		trustPath, addresses, err := connection.resolveFlags()
+		if err != nil {
+			return err
 		}
-		if *trustPath == "" || len(*addresses) == 0 {
-			return errors.New("give --trust and --server, or --cluster")
-		}
-		trust, err := identity.LoadTrust(*trustPath)
+		trust, err := identity.LoadTrust(trustPath)
 		if err != nil {
 			return err
 		}
@@ -60,7 +49,7 @@ includes it. This needs no credential and does not trust the servers. Exits 0 on
 		if err != nil {
 			return err
 		}
-		finding, err := audit.VerifyReceipt(command.Context(), trust, *addresses, receipt)
+		finding, err := audit.VerifyReceipt(command.Context(), trust, addresses, receipt)
 		printFinding(command.OutOrStdout(), receipt, finding)
 		return err
 	}

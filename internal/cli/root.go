@@ -1,4 +1,4 @@
-// Package cli defines the blindcohort commands. Each file holds one command: its flags, its help
+// Package cli defines the blindcohort commands. A command's file holds its flags, its help
 // text and its output. The work is done by the packages that it calls.
 package cli
 

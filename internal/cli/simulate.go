@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -91,11 +90,7 @@ func runSimulation(command *cobra.Command, options simulate.Options, reportPath 
 		return err
 	}
 	if reportPath != "" {
-		encoded, err := json.MarshalIndent(result, "", "  ")
-		if err != nil {
-			return err
-		}
-		if err := os.WriteFile(reportPath, append(encoded, '\n'), 0o600); err != nil {
+		if err := writeJSONReport(reportPath, result); err != nil {
 			return err
 		}
 	}

@@ -2,12 +2,10 @@ package cli
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"strings"
-	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -39,19 +37,17 @@ privacy spent. If the coordinator has no leader, show what each replica says and
 		Args: cobra.NoArgs,
 	}
 	connection := addConnectionFlags(command.Flags(), 5*time.Second)
-	printJSON := command.Flags().Bool("json", false, "print JSON")
+	isJSON := command.Flags().Bool("json", false, "print JSON")
 	historyCount := command.Flags().Uint8("history", 5, "the `number` of finished rounds to show")
 	command.RunE = connection.withSession(func(ctx context.Context, session *operator.Session, command *cobra.Command, _ []string) error {
 		output := command.OutOrStdout()
-		encoder := json.NewEncoder(output)
-		encoder.SetIndent("", "  ")
 		report, err := session.GetReport(ctx)
 		if protocol.IsFinal(err) || errors.Is(err, context.Canceled) {
 			return err
 		} else if err == nil {
 			report.History = report.History[max(len(report.History)-int(*historyCount), 0):]
-			if *printJSON {
-				return encoder.Encode(report)
+			if *isJSON {
+				return printJSON(output, report)
 			}
 			printStatus(output, report)
 			return nil
@@ -60,8 +56,8 @@ privacy spent. If the coordinator has no leader, show what each replica says and
 		ctx, cancel := context.WithTimeout(command.Context(), probeTimeout)
 		defer cancel()
 		outage := statusOutage{"no_leader", overview.NoLeaderRemedy, session.ProbeReplicas(ctx)}
-		if *printJSON {
-			return errors.Join(encoder.Encode(outage), err)
+		if *isJSON {
+			return errors.Join(printJSON(output, outage), err)
 		}
 		printReplicaTable(output, outage.Replicas)
 		fmt.Fprintf(output, "\n%s\n", outage.Remedy)
@@ -107,14 +103,8 @@ func printStatus(output io.Writer, report *overview.Report) {
 	}
 }
 
-func newStatusTable(output io.Writer, header string) *tabwriter.Writer {
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, header)
-	return table
-}
-
 func printProgressTable(output io.Writer, counters []overview.Counter) {
-	table := newStatusTable(output, "RESPONSES\tRECEIVED\tREQUIRED")
+	table := newTable(output, "RESPONSES\tRECEIVED\tREQUIRED")
 	defer table.Flush()
 	for _, counter := range counters {
 		required := "-"
@@ -126,7 +116,7 @@ func printProgressTable(output io.Writer, counters []overview.Counter) {
 }
 
 func printReplicaTable(output io.Writer, members []control.MemberStatus) {
-	table := newStatusTable(output, "GROUP\tID\tPEER ADDRESS\tROLE\tDETAILS")
+	table := newTable(output, "GROUP\tID\tPEER ADDRESS\tROLE\tDETAILS")
 	defer table.Flush()
 	for _, member := range members {
 		role, details := overview.DescribeRole(&member)
@@ -143,7 +133,7 @@ func printReplicaTable(output io.Writer, members []control.MemberStatus) {
 }
 
 func printHistoryTable(output io.Writer, history []control.RoundSummary) {
-	table := newStatusTable(output, "ROUND\tOUTCOME\tTIME\tRECEIPTS\tSLOTS: NOISED SIZE (NOISED LOSS)")
+	table := newTable(output, "ROUND\tOUTCOME\tTIME\tRECEIPTS\tSLOTS: NOISED SIZE (NOISED LOSS)")
 	defer table.Flush()
 	for _, summary := range history {
 		details := summary.Reason

@@ -1,0 +1,41 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"github.com/spf13/pflag"
+
+	"blindcohort/internal/localcluster"
+)
+
+// publicConnection holds the flags with which `meter` and `receipt verify` reach the public listeners.
+type publicConnection struct {
+	clusterDirectory string
+	trustPath        string
+	addresses        []string
+}
+
+func addPublicConnectionFlags(flags *pflag.FlagSet) *publicConnection {
+	c := new(publicConnection)
+	flags.StringVar(&c.trustPath, "trust", "", "the authority's root certificate `file`")
+	flags.StringSliceVar(&c.addresses, "server", nil, "public `addresses` of any servers; they name the others")
+	flags.StringVar(&c.clusterDirectory, "cluster", "", "a cluster's `directory`, instead of --trust and --server")
+	return c
+}
+
+// resolveFlags returns the trust file and the addresses, from the cluster's directory if one is given.
+func (c *publicConnection) resolveFlags() (trustPath string, addresses []string, err error) {
+	if c.clusterDirectory != "" {
+		layout, err := localcluster.LoadLayout(c.clusterDirectory)
+		if err != nil {
+			return "", nil, fmt.Errorf("--cluster %s is not a cluster's directory: %w", c.clusterDirectory, err)
+		}
+		return filepath.Join(c.clusterDirectory, localcluster.TrustFileName), layout.ListPublicAddresses(), nil
+	}
+	if c.trustPath == "" || len(c.addresses) == 0 {
+		return "", nil, errors.New("give --trust and --server, or --cluster")
+	}
+	return c.trustPath, c.addresses, nil
+}
