@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -45,10 +44,10 @@ func (c *operatorConnection) resolveSettings() error {
 		settings.TrustPath = cmp.Or(settings.TrustPath, filepath.Join(c.clusterDirectory, localcluster.TrustFileName))
 		settings.CertificatePath = cmp.Or(settings.CertificatePath, filepath.Join(c.clusterDirectory, localcluster.OperatorFileName))
 		if len(settings.CoordinatorAddresses) == 0 {
-			settings.CoordinatorAddresses = listAdvertisedPeerAddresses(layout.Groups[0])
+			settings.CoordinatorAddresses = localcluster.ListPeerAddresses(layout.Groups[0])
 		}
 		for _, group := range layout.Groups[1:] {
-			settings.ShardAddresses = append(settings.ShardAddresses, listAdvertisedPeerAddresses(group))
+			settings.ShardAddresses = append(settings.ShardAddresses, localcluster.ListPeerAddresses(group))
 		}
 	}
 	if len(settings.CoordinatorAddresses) == 0 || settings.TrustPath == "" || settings.CertificatePath == "" {
@@ -58,18 +57,6 @@ func (c *operatorConnection) resolveSettings() error {
 		return fmt.Errorf("--timeout is %v, expected a positive duration", c.timeout)
 	}
 	return nil
-}
-
-// listAdvertisedPeerAddresses returns the addresses under which other machines reach a group. They
-// differ from the listen addresses of servers that listen on a wildcard.
-func listAdvertisedPeerAddresses(group []*localcluster.Server) []string {
-	var addresses []string
-	for _, server := range group {
-		if address := server.GetSelf().PeerAddress; !slices.Contains(addresses, address) {
-			addresses = append(addresses, address)
-		}
-	}
-	return addresses
 }
 
 // operatorAction is the work of a command that talks to a cluster. ctx ends at the command's timeout.

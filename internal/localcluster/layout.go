@@ -3,16 +3,13 @@
 package localcluster
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
 	"strconv"
-	"sync/atomic"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -118,7 +115,7 @@ func (l *Layout) AddGroup(issuer *authority.Authority, replicaCount int) ([]*Ser
 	members := make([]server.Member, replicaCount)
 	for index := range members {
 		var err error
-		if members[index], err = l.placeMember(index, replicaCount); err != nil {
+		if members[index], err = l.assignMember(index, replicaCount); err != nil {
 			return nil, err
 		}
 	}
@@ -137,8 +134,8 @@ func (l *Layout) AddGroup(issuer *authority.Authority, replicaCount int) ([]*Ser
 	return group, nil
 }
 
-// placeMember returns a replica of the next group. Consecutive replicas go to consecutive hosts.
-func (l *Layout) placeMember(index, replicaCount int) (server.Member, error) {
+// assignMember returns a replica of the next group. Consecutive replicas go to consecutive hosts.
+func (l *Layout) assignMember(index, replicaCount int) (server.Member, error) {
 	id := uint64(index) + 1
 	if len(l.hosts) == 0 {
 		return NewMember(id)
@@ -212,48 +209,17 @@ func (l *Layout) ListServers() []*Server {
 func (l *Layout) ListPublicAddresses() []string {
 	var addresses []string
 	for _, member := range l.ListServers() {
-		addresses = append(addresses, member.PublicListenAddress)
+		addresses = append(addresses, member.GetSelf().PublicAddress)
 	}
 	return addresses
 }
 
-// ListPeerAddresses returns the peer addresses of a group.
+// ListPeerAddresses returns the addresses under which other machines reach a group. They differ from the
+// listen addresses of servers that listen on a wildcard.
 func ListPeerAddresses(group []*Server) []string {
 	var addresses []string
 	for _, member := range group {
-		addresses = append(addresses, member.PeerListenAddress)
+		addresses = append(addresses, member.GetSelf().PeerAddress)
 	}
 	return addresses
-}
-
-// NewMember returns a member on two unused loopback ports.
-func NewMember(id uint64) (server.Member, error) {
-	peer, peerErr := findUnusedAddress()
-	public, publicErr := findUnusedAddress()
-	return server.Member{ID: id, PeerAddress: peer, PublicAddress: public}, errors.Join(peerErr, publicErr)
-}
-
-// Ports are below the kernel's ephemeral range: while a server is down, one of the meters' thousands
-// of connections would otherwise take its port.
-const (
-	firstPort = 10000
-	portCount = 22000
-)
-
-// portCursor starts at a random port, so that clusters in different processes rarely meet.
-var portCursor = func() *atomic.Int64 {
-	cursor := new(atomic.Int64)
-	cursor.Store(rand.Int64N(portCount))
-	return cursor
-}()
-
-func findUnusedAddress() (address string, err error) {
-	for range 1000 {
-		address = fmt.Sprintf("127.0.0.1:%d", firstPort+portCursor.Add(1)%portCount)
-		var listener net.Listener
-		if listener, err = new(net.ListenConfig).Listen(context.Background(), "tcp", address); err == nil {
-			return address, listener.Close()
-		}
-	}
-	return "", fmt.Errorf("find an unused loopback port: %w", err)
 }
