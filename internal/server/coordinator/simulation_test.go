@@ -197,7 +197,8 @@ func (s *simulation) decideTransition(state *State) (next command) {
 		if len(r.dealings) == lattice.Threshold {
 			next = newKeyProposal(state)
 		} else if s.random.DrawEvent(0.2) {
-			s.driver.askCount = 0 // phaseStart is zero, so the dealers have timed out
+			// No deal has arrived for dealerTimeout.
+			s.driver.askCount, s.driver.arrivals = 0, arrivalTracker{openTime: dealerTimeout, samples: []arrivalSample{{count: len(r.dealings)}}}
 			next, _ = s.driver.decideDeal(state)
 		}
 	case protocol.PhaseUpload:
