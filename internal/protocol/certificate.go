@@ -83,7 +83,7 @@ func (r *Round) VerifyRoundKey(key *RoundKey) error {
 	if sha256.Sum256(key.PublicKey) != key.Certificate.PublicKeyHash {
 		return errors.New("public key does not match the round certificate")
 	}
-	if err := r.VerifyQuorum(key.Votes, KeyHolderRole, policy.Quorum, r.HashCertificate(&key.Certificate)); err != nil {
+	if err := r.verifyQuorum(key.Votes, KeyHolderRole, policy.Quorum, r.HashCertificate(&key.Certificate)); err != nil {
 		return fmt.Errorf("round certificate: %w", err)
 	}
 	return nil

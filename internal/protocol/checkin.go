@@ -45,7 +45,7 @@ func (r *Round) VerifyCheckIn(checkIn *CheckIn) error {
 		return Errorf(Unauthorized, "check-in of meter %d has the ticket of meter %d",
 			checkIn.Credential.MeterID, checkIn.Ticket.Vote.Credential.MeterID)
 	}
-	return r.VerifyTicket(checkIn.Ticket)
+	return r.verifyTicket(checkIn.Ticket)
 }
 
 // Ticket is a meter's application for the committee. It fixes the meter's piece of the public key
@@ -72,7 +72,7 @@ func (r *Round) HashTicket(ticket *Ticket) wire.Digest {
 	return r.Hash("ticket", wire.Func(ticket.codeContent))
 }
 
-// VerifyTicket checks that the ticket's meter drew the key holder role and signed the ticket.
-func (r *Round) VerifyTicket(ticket *Ticket) error {
+// verifyTicket checks that the ticket's meter drew the key holder role and signed the ticket.
+func (r *Round) verifyTicket(ticket *Ticket) error {
 	return r.VerifyVote(&ticket.Vote, KeyHolderRole, r.HashTicket(ticket))
 }

@@ -68,7 +68,7 @@ func (s *Session) VerifyTickets() error {
 		if err := members.add(ticket.Vote.Credential.MeterID); err != nil {
 			return err
 		}
-		if err := s.VerifyTicket(ticket); err != nil {
+		if err := s.verifyTicket(ticket); err != nil {
 			return err
 		}
 	}

@@ -77,7 +77,7 @@ func (s *Session) VerifyTally(tally *Tally, certificateDigest wire.Digest) (*Man
 			return nil, fmt.Errorf("range %d is attested for another certificate or roster", index)
 		}
 		err := errors.Join(
-			s.VerifyQuorum(votes, NewVerifierRole(index), policy.AttestationQuorum, s.HashRangeSummary(summary)),
+			s.verifyQuorum(votes, NewVerifierRole(index), policy.AttestationQuorum, s.HashRangeSummary(summary)),
 			headerHashSum.Add(summary.HeaderHashSum),
 			s.Parameters.AddCounts(countSum, summary.CountSum))
 		if err != nil {
@@ -134,7 +134,7 @@ func (e *Evidence) Code(c *wire.Codec) {
 
 // VerifyInclusion checks that a quorum of key holders endorsed a manifest that includes receipt.
 func (r *Round) VerifyInclusion(receipt *Receipt, evidence *Evidence, proof *merkle.Proof) error {
-	if err := r.VerifyQuorum(evidence.Endorsements, KeyHolderRole, policy.Quorum, r.HashManifest(&evidence.Manifest)); err != nil {
+	if err := r.verifyQuorum(evidence.Endorsements, KeyHolderRole, policy.Quorum, r.HashManifest(&evidence.Manifest)); err != nil {
 		return fmt.Errorf("endorsements of round %v: %w", r.ID, err)
 	}
 	summaries := evidence.Manifest.Summaries

@@ -60,8 +60,8 @@ func (r *Round) VerifyVote(vote *Vote, role policy.Role, digest wire.Digest) err
 	return nil
 }
 
-// VerifyQuorum checks that at least quorum distinct meters that hold role signed digest.
-func (r *Round) VerifyQuorum(votes []Vote, role policy.Role, quorum int, digest wire.Digest) error {
+// verifyQuorum checks that at least quorum distinct meters that hold role signed digest.
+func (r *Round) verifyQuorum(votes []Vote, role policy.Role, quorum int, digest wire.Digest) error {
 	if len(votes) < quorum || len(votes) > lattice.CommitteeSize {
 		return fmt.Errorf("vote count is %d, expected %d to %d", len(votes), quorum, lattice.CommitteeSize)
 	}

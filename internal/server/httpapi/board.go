@@ -29,7 +29,7 @@ func NewResource(body []byte) Resource {
 func (c *Call) WriteResource(resource Resource) error {
 	c.writer.Header().Set("Etag", resource.tag)
 	if c.request.Header.Get("Range") == "" {
-		return c.WriteBytes(resource.body)
+		return c.writeBytes(resource.body)
 	}
 	c.writer.Header()["Content-Type"] = nil
 	http.ServeContent(c.writer, c.request, "", time.Time{}, bytes.NewReader(resource.body))

@@ -1,5 +1,3 @@
-// Package httpapi is the HTTP plumbing that the coordinator and the shards share: routing, decoding,
-// admission control and the resources that every server publishes.
 package httpapi
 
 import (
@@ -24,56 +22,6 @@ type Call struct {
 	writer  http.ResponseWriter
 	request *http.Request
 	err     error
-}
-
-// Handler serves a call. It writes a response with one of the Write methods, or none for an empty
-// one, or returns an error.
-type Handler func(ctx context.Context, call *Call) error
-
-// Router registers a handler for a route.
-type Router func(route protocol.Route, handler Handler)
-
-// NewRouter returns a router that adds to mux.
-func NewRouter(mux *http.ServeMux) Router {
-	return func(route protocol.Route, handler Handler) {
-		mux.HandleFunc(string(route), func(writer http.ResponseWriter, request *http.Request) {
-			writer.Header()["Date"] = nil // 37 bytes per response on a metered link
-			if err := handler(request.Context(), &Call{writer: writer, request: request}); err != nil {
-				writeError(writer, err)
-			}
-		})
-	}
-}
-
-// Require returns a router whose handlers run only if check returns nil.
-func (r Router) Require(check func(*http.Request) error) Router {
-	return func(route protocol.Route, handler Handler) {
-		r(route, func(ctx context.Context, call *Call) error {
-			if err := check(call.request); err != nil {
-				return err
-			}
-			return handler(ctx, call)
-		})
-	}
-}
-
-// ClassifyError returns the code with which a handler's error is answered.
-func ClassifyError(err error) protocol.Code {
-	switch code := protocol.GetCode(err); {
-	case code != 0:
-		return code
-	case errors.Is(err, wire.ErrMalformed):
-		return protocol.Malformed
-	}
-	return http.StatusInternalServerError
-}
-
-func writeError(writer http.ResponseWriter, err error) {
-	code := ClassifyError(err)
-	if code == protocol.Overloaded {
-		writer.Header().Set("Retry-After", "1")
-	}
-	http.Error(writer, err.Error(), int(code))
 }
 
 // Err returns the first error of the path accessors.
@@ -169,8 +117,8 @@ func (c *Call) ReadMessage(ctx context.Context, maxSize int, message wire.Messag
 	return wire.Unmarshal(body, message)
 }
 
-// WriteBytes sends body as the response.
-func (c *Call) WriteBytes(body []byte) error {
+// writeBytes sends body as the response.
+func (c *Call) writeBytes(body []byte) error {
 	c.writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	c.writer.Header()["Content-Type"] = nil
 	_, _ = c.writer.Write(body) // the client is gone, and there is nobody to tell
@@ -178,7 +126,7 @@ func (c *Call) WriteBytes(body []byte) error {
 }
 
 // WriteMessage sends the encoding of message as the response.
-func (c *Call) WriteMessage(message wire.Message) error { return c.WriteBytes(wire.Marshal(message)) }
+func (c *Call) WriteMessage(message wire.Message) error { return c.writeBytes(wire.Marshal(message)) }
 
 // WriteJSON sends value as the response.
 func (c *Call) WriteJSON(value any) error {
@@ -186,13 +134,5 @@ func (c *Call) WriteJSON(value any) error {
 	if err != nil {
 		return err
 	}
-	return c.WriteBytes(body)
-}
-
-// Routers holds a server's routers, by who may call.
-type Routers struct {
-	Public   Router // anyone, on the public listener
-	Server   Router // servers
-	Operator Router // operators
-	Peer     Router // servers and operators
+	return c.writeBytes(body)
 }

@@ -1,0 +1,294 @@
+package coordinator
+
+import (
+	"fmt"
+	"slices"
+
+	"blindcohort/internal/control"
+	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/learning/optimizer"
+	"blindcohort/internal/policy"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/wire"
+)
+
+// This file holds the driver's commands. Each names the round that it was computed for and is valid
+// in one phase only, so a repeated or outdated one changes nothing.
+
+const (
+	// spareDealerCount leaves room for members that have dropped out since check-in.
+	spareDealerCount   = 6
+	initialDealerCount = lattice.Threshold + spareDealerCount
+	// maxFailureCount consecutive rounds without a result halt training, so that a stolen key or a
+	// shrinking fleet cannot drain the privacy budgets.
+	maxFailureCount = 3
+)
+
+// publishChanges applies the pending changes between rounds, under a new bundle version.
+type publishChanges struct {
+	inRound
+	PendingRevision uint64
+	Task            policy.Task
+	Optimizer       optimizer.State
+	Bundle          protocol.Bundle
+}
+
+func (p *publishChanges) Code(c *wire.Codec) {
+	p.inRound.Code(c)
+	wire.Uint64(c, &p.PendingRevision)
+	p.Task.Code(c)
+	p.Optimizer.Code(c)
+	p.Bundle.Code(c)
+}
+
+func (p *publishChanges) Apply(s *State, _ []byte) error {
+	if err := s.require(p.Round, protocol.PhaseIdle); err != nil {
+		return err
+	}
+	if p.PendingRevision != s.pending.revision || p.Bundle.Version <= s.bundle.Version {
+		return protocol.Errorf(protocol.Conflict, "bundle %v is outdated", p.Bundle.Version)
+	}
+	s.task, s.optimizer, s.bundle = &p.Task, &p.Optimizer, p.Bundle
+	s.pending = pendingChanges{revision: s.pending.revision}
+	s.revision++
+	return nil
+}
+
+type openRound struct{ inRound }
+
+func (o *openRound) Apply(s *State, _ []byte) error {
+	if err := s.require(o.Round, protocol.PhaseIdle); err != nil {
+		return err
+	}
+	if obstacle := s.findObstacle(); obstacle != "" {
+		return protocol.Errorf(protocol.Conflict, "round %v cannot open: %s", o.Round, obstacle)
+	}
+	context, err := protocol.NewRound(o.Round, s.task, s.authority)
+	if err != nil {
+		return protocol.Errorf(protocol.Conflict, "%v", err)
+	}
+	if s.allowance != control.Unlimited {
+		s.allowance--
+	}
+	s.round = roundState{context: context, shardCount: len(s.shards)}
+	s.enterPhase(protocol.PhaseCheckIn)
+	return nil
+}
+
+// findObstacle says what must happen before a round can open, or returns "".
+func (s *State) findObstacle() string {
+	switch {
+	case s.pending.task != nil || s.pending.hasWeather:
+		return "the operator's changes to be published"
+	case s.task == nil:
+		return "a task: run `blindcohort operator task`"
+	case len(s.shards) == 0:
+		return "a shard: run `blindcohort operator add-shard`"
+	case int(s.bundle.Step) > s.task.Policy.Recipe.RoundCount:
+		return fmt.Sprintf("a new task: all %d training steps are complete, and the final models stay published", s.task.Policy.Recipe.RoundCount)
+	case s.bundle.Version.Number() > s.task.Policy.MaxRound:
+		return fmt.Sprintf("a new task: this one permits rounds up to %d", s.task.Policy.MaxRound)
+	case len(s.shards) > s.task.Policy.RangeLimit():
+		return fmt.Sprintf("a task for a larger fleet: this one draws verifiers for at most %d shards", s.task.Policy.RangeLimit())
+	case s.haltReason != "":
+		return "`blindcohort operator resume`: " + s.haltReason
+	case s.allowance == 0:
+		return "`blindcohort operator resume`: training is paused"
+	}
+	return ""
+}
+
+type closeCheckIn struct {
+	inRound
+	RangeCount int
+}
+
+func (m *closeCheckIn) Code(c *wire.Codec) {
+	m.inRound.Code(c)
+	c.Int(&m.RangeCount)
+}
+
+func (m *closeCheckIn) Apply(s *State, _ []byte) error {
+	if err := s.require(m.Round, protocol.PhaseCheckIn); err != nil {
+		return err
+	}
+	s.round.rangeCount = m.RangeCount
+	s.enterPhase(protocol.PhaseRoster)
+	return nil
+}
+
+type fixCommittee struct {
+	inRound
+	Committee     protocol.Committee
+	VerifierCount int
+}
+
+func (f *fixCommittee) Code(c *wire.Codec) {
+	f.inRound.Code(c)
+	f.Committee.Code(c)
+	c.Int(&f.VerifierCount)
+}
+
+func (f *fixCommittee) Apply(s *State, _ []byte) error {
+	if err := s.require(f.Round, protocol.PhaseRoster); err != nil {
+		return err
+	}
+	session, err := s.round.context.NewSession(&f.Committee)
+	if err != nil {
+		return protocol.Errorf(protocol.Malformed, "%v", err)
+	}
+	r := &s.round
+	r.committee, r.session, r.verifierCount, r.dealerCount = &f.Committee, session, f.VerifierCount, initialDealerCount
+	s.enterPhase(protocol.PhaseDeal)
+	return nil
+}
+
+type askDealers struct {
+	inRound
+	DealerCount int
+}
+
+func (a *askDealers) Code(c *wire.Codec) {
+	a.inRound.Code(c)
+	c.Int(&a.DealerCount)
+}
+
+func (a *askDealers) Apply(s *State, _ []byte) error {
+	if err := s.require(a.Round, protocol.PhaseDeal); err != nil || a.DealerCount <= s.round.dealerCount {
+		return err
+	}
+	s.round.dealerCount = a.DealerCount
+	s.round.progress++
+	return nil
+}
+
+// proposeKey asks the members to review the key of the 20 stored deals.
+type proposeKey struct {
+	inRound
+	Dealers []int
+	Key     protocol.RoundKey
+}
+
+func (p *proposeKey) Code(c *wire.Codec) {
+	p.inRound.Code(c)
+	wire.ListFunc(c, &p.Dealers, (*wire.Codec).Int)
+	p.Key.Code(c)
+}
+
+func (p *proposeKey) Apply(s *State, _ []byte) error {
+	if err := s.require(p.Round, protocol.PhaseDeal); err != nil {
+		return err
+	}
+	isSameDealer := func(dealer int, dealing protocol.Dealing) bool { return dealer == dealing.Deal.DealerIndex }
+	if !slices.EqualFunc(p.Dealers, s.round.dealings, isSameDealer) {
+		return protocol.Errorf(protocol.Conflict, "the deals have changed")
+	}
+	s.round.key = &p.Key
+	s.enterPhase(protocol.PhaseReview)
+	return nil
+}
+
+type closeUpload struct{ inRound }
+
+func (m *closeUpload) Apply(s *State, _ []byte) error {
+	if err := s.require(m.Round, protocol.PhaseUpload); err != nil {
+		return err
+	}
+	s.enterPhase(protocol.PhaseSeal)
+	return nil
+}
+
+// fixSum stores the sum of all shards.
+type fixSum struct {
+	inRound
+	Sum control.Sum
+}
+
+func (f *fixSum) Code(c *wire.Codec) {
+	f.inRound.Code(c)
+	f.Sum.Code(c)
+}
+
+func (f *fixSum) Apply(s *State, _ []byte) error {
+	if err := s.require(f.Round, protocol.PhaseSeal); err != nil {
+		return err
+	}
+	s.round.sum, s.round.attestations = &f.Sum, make([][]protocol.Attestation, s.round.rangeCount)
+	s.enterPhase(protocol.PhaseAttest)
+	return nil
+}
+
+type fixTally struct {
+	inRound
+	Tally protocol.Tally
+}
+
+func (f *fixTally) Code(c *wire.Codec) {
+	f.inRound.Code(c)
+	f.Tally.Code(c)
+}
+
+func (f *fixTally) Apply(s *State, _ []byte) error {
+	if err := s.require(f.Round, protocol.PhaseAttest); err != nil {
+		return err
+	}
+	s.round.tally = &f.Tally
+	s.enterPhase(protocol.PhaseEndorse)
+	return nil
+}
+
+// finishRound ends a round in any phase and publishes the next bundle.
+type finishRound struct {
+	Summary    control.RoundSummary
+	ByOperator bool
+	Result     *roundResult // nil if nothing was decrypted
+}
+
+type roundResult struct {
+	Totals    control.Totals
+	Optimizer optimizer.State
+	Models    []byte
+}
+
+func (r *roundResult) Code(c *wire.Codec) {
+	r.Totals.Code(c)
+	r.Optimizer.Code(c)
+	c.Bytes(&r.Models)
+}
+
+func (f *finishRound) Code(c *wire.Codec) {
+	f.Summary.Code(c)
+	c.Bool(&f.ByOperator)
+	wire.Optional(c, &f.Result)
+}
+
+func (f *finishRound) Apply(s *State, _ []byte) error {
+	id, r := f.Summary.Round, &s.round
+	earliest := protocol.Cursor{Round: id, Phase: protocol.PhaseCheckIn}
+	if f.Result != nil {
+		earliest.Phase = protocol.PhaseDecrypt
+	}
+	if err := s.getCursor().RequireReached(earliest); err != nil {
+		return err
+	}
+	if r.phase == protocol.PhaseDecrypt {
+		evidence := protocol.Evidence{Task: *s.task, Manifest: *r.tally.NewManifest(r.hashCertificate()), Endorsements: r.endorsements}
+		s.evidence = appendBounded(s.evidence, roundEvidence{id, evidence}, maxEvidenceCount)
+	}
+	s.history, s.totals = appendBounded(s.history, f.Summary, maxHistoryCount), nil
+	if f.Result != nil {
+		s.totals, s.optimizer, s.bundle.Models = f.Result.Totals, &f.Result.Optimizer, f.Result.Models
+		s.bundle.Step++
+	}
+	if f.Summary.Outcome == control.Published {
+		s.failureCount = 0
+	} else if !f.ByOperator {
+		if s.failureCount++; s.failureCount >= maxFailureCount {
+			s.haltReason = fmt.Sprintf("training halted after %d consecutive rounds without a result; in the last, %s", s.failureCount, f.Summary.Reason)
+		}
+	}
+	s.bundle.Version++
+	s.round = roundState{}
+	s.revision++
+	return nil
+}

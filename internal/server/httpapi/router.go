@@ -1,0 +1,70 @@
+// Package httpapi is the HTTP plumbing that the coordinator and the shards share: routing, decoding,
+// admission control and the resources that every server publishes.
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/wire"
+)
+
+// Handler serves a call. It writes a response with one of the Write methods, or none for an empty
+// one, or returns an error.
+type Handler func(ctx context.Context, call *Call) error
+
+// Router registers a handler for a route.
+type Router func(route protocol.Route, handler Handler)
+
+// NewRouter returns a router that adds to mux.
+func NewRouter(mux *http.ServeMux) Router {
+	return func(route protocol.Route, handler Handler) {
+		mux.HandleFunc(string(route), func(writer http.ResponseWriter, request *http.Request) {
+			writer.Header()["Date"] = nil // 37 bytes per response on a metered link
+			if err := handler(request.Context(), &Call{writer: writer, request: request}); err != nil {
+				writeError(writer, err)
+			}
+		})
+	}
+}
+
+// Require returns a router whose handlers run only if check returns nil.
+func (r Router) Require(check func(*http.Request) error) Router {
+	return func(route protocol.Route, handler Handler) {
+		r(route, func(ctx context.Context, call *Call) error {
+			if err := check(call.request); err != nil {
+				return err
+			}
+			return handler(ctx, call)
+		})
+	}
+}
+
+// ClassifyError returns the code with which a handler's error is answered.
+func ClassifyError(err error) protocol.Code {
+	switch code := protocol.GetCode(err); {
+	case code != 0:
+		return code
+	case errors.Is(err, wire.ErrMalformed):
+		return protocol.Malformed
+	}
+	return http.StatusInternalServerError
+}
+
+func writeError(writer http.ResponseWriter, err error) {
+	code := ClassifyError(err)
+	if code == protocol.Overloaded {
+		writer.Header().Set("Retry-After", "1")
+	}
+	http.Error(writer, err.Error(), int(code))
+}
+
+// Routers holds a server's routers, by who may call.
+type Routers struct {
+	Public   Router // anyone, on the public listener
+	Server   Router // servers
+	Operator Router // operators
+	Peer     Router // servers and operators
+}
