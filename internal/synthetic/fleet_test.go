@@ -114,17 +114,6 @@ func TestWeatherForecastIsImperfect(t *testing.T) {
 	}
 }
 
-func TestParseProfile(t *testing.T) {
-	for expected := range Profile(ProfileCount) {
-		if actual, err := ParseProfile(expected.String()); actual != expected || err != nil {
-			t.Errorf("ParseProfile(%q) = %v, %v", expected, actual, err)
-		}
-	}
-	if _, err := ParseProfile("sauna"); err == nil {
-		t.Error(`ParseProfile("sauna") succeeded`)
-	}
-}
-
 // loadStatistics are means over homes. The errors are divided by each home's mean absolute load.
 type loadStatistics struct {
 	annualKWh, yesterdayError, weekMeanError float64

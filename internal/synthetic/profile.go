@@ -1,10 +1,6 @@
 package synthetic
 
-import (
-	"fmt"
-	"slices"
-	"strings"
-)
+import "fmt"
 
 // Profile is a home's true group: its main appliance or its routine.
 type Profile uint8
@@ -32,16 +28,7 @@ var profileNames = [ProfileCount]string{
 // defaultShares is the fraction of homes with each profile in a fleet that no scenario describes.
 var defaultShares = [ProfileCount]float32{0.36, 0.21, 0.17, 0.12, 0.042, 0.075, 0.02, 0.003}
 
-// ParseProfile returns the profile with the given name, such as "heat_pump".
-func ParseProfile(name string) (Profile, error) {
-	index := slices.Index(profileNames[:], name)
-	if index < 0 {
-		return 0, fmt.Errorf("unknown profile %q: expected one of %s", name, strings.Join(profileNames[:], ", "))
-	}
-	return Profile(index), nil
-}
-
-// String returns the name that ParseProfile accepts.
+// String returns the name that scenarios use, such as "heat_pump".
 func (p Profile) String() string {
 	if p >= ProfileCount {
 		return fmt.Sprintf("Profile(%d)", p)

@@ -15,8 +15,8 @@ type Errors struct {
 	// HourCount is the number of scored hours.
 	HourCount int
 
-	absoluteSum, squaredSum, pinballSum, loadSum float64
-	coveredCount                                 int
+	absoluteSum, squaredSum, pinballSum float64
+	coveredCount                        int
 }
 
 // Score forecasts each day of home from firstDayIndex to before endDayIndex, one day ahead and
@@ -46,7 +46,6 @@ func (e *Errors) addHour(forecast Hour, actual float32) {
 	e.HourCount++
 	e.absoluteSum += math.Abs(float64(forecast.Median - actual))
 	e.squaredSum += float64((forecast.Expected - actual) * (forecast.Expected - actual))
-	e.loadSum += math.Abs(float64(actual))
 	aboveLow, aboveHigh := float64(actual-forecast.Low), float64(actual-forecast.High)
 	e.pinballSum += (max(0.1*aboveLow, -0.9*aboveLow) + max(0.9*aboveHigh, -0.1*aboveHigh)) / 2
 	if aboveLow >= 0 && aboveHigh <= 0 {
@@ -60,7 +59,6 @@ func (e *Errors) Merge(other Errors) {
 	e.absoluteSum += other.absoluteSum
 	e.squaredSum += other.squaredSum
 	e.pinballSum += other.pinballSum
-	e.loadSum += other.loadSum
 	e.coveredCount += other.coveredCount
 }
 
@@ -77,6 +75,3 @@ func (e Errors) Pinball() float64 { return e.computeMean(e.pinballSum) }
 
 // Coverage returns the fraction of hours between the 10% and 90% quantiles.
 func (e Errors) Coverage() float64 { return e.computeMean(float64(e.coveredCount)) }
-
-// MeanLoad returns the mean magnitude of the scored readings.
-func (e Errors) MeanLoad() float64 { return e.computeMean(e.loadSum) }

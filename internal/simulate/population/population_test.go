@@ -235,22 +235,6 @@ faults = [{ round = 1, phase = "upload", action = "kill", target = "meters", fra
 	}
 }
 
-func TestCountParticipation(t *testing.T) {
-	p := newPopulation(t, `
-enrolled_count = 1_000
-online_count = [600, 600, 1_000]
-round_count = 3
-links = [{ share = 0.5 }, { share = 0.5 }]
-churn.dropout_fraction = 0.1`)
-	participation := p.CountParticipation(2)
-	assertEqual(t, "online", participation.Online.All, Bounds{600, 1000})
-	assertEqual(t, "with budget", participation.WithBudget.All, Bounds{400, 600})
-	eligibleCount := countMatches(p.GetRound(1).Online, func(id identity.MeterID) bool { return id < 500 })
-	assertEqual(t, "eligible with budget", participation.WithBudget.Eligible, Bounds{500 - eligibleCount, eligibleCount})
-	assertEqual(t, "most uninterrupted", participation.Uninterrupted.All.Max, 540)
-	assertEqual(t, "with a larger budget", p.CountParticipation(3).WithBudget, participation.Online)
-}
-
 func TestInfeasiblePopulations(t *testing.T) {
 	for groups, expectedError := range map[string]string{
 		`{ profile = "standard", share = 0.5, id_range = [0, 60] }, { profile = "heat_pump", share = 0.5, id_range = [0, 70] }`: "groups[1].id_range = [0, 70]: the group has 50 members, but only 20 IDs",
@@ -272,6 +256,6 @@ online_count = 300_000
 hot_ranges = [{ id_range = [0, 50_000], online_weight = 3 }]
 arrival = { distribution = "lognormal", median_s = 5 }
 churn.dropout_fraction = 0.05`)
-		p.CountParticipation(1)
+		p.ListSessions(1)
 	}
 }
