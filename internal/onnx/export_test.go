@@ -107,7 +107,7 @@ func TestRuntimeMatchesMeterForecast(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			inputs, expected := forecastHomes(t, set.Only(slot))
+			inputs, expected := forecastHomes(t, set.SelectModel(slot))
 			actual := runModel(t, python, model, inputs)
 			var maxError float64
 			for name, values := range expected {

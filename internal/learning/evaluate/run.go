@@ -105,7 +105,7 @@ func (c *comparison) scoreBaselines(ctx context.Context) error {
 	err = c.scoreMethods(ctx, map[string]method{
 		MethodYesterday: newAverageMethod(1),
 		MethodMean7Days: newAverageMethod(7),
-		MethodLocalOnly: newLocalMethod(optimizer.NewState(r, NewSeed(c.Seed)).Models(), c.dataset.weather),
+		MethodLocalOnly: newLocalMethod(optimizer.NewState(r, NewSeed(c.Seed)).CopyModels(), c.dataset.weather),
 	})
 	if err == nil && c.report.Methods[MethodYesterday].HourCount == 0 {
 		return fmt.Errorf("no home of %s has a reading on the test days from %s and a day of readings before it", c.dataset.name, c.dataset.firstTestDate)

@@ -58,7 +58,7 @@ func TestPilotErrorsNameCause(t *testing.T) {
 	}
 	_, fewHomes := NewPilot("pilot", newPilotHomes(2), nil)
 	_, fewDays := NewPilot("pilot", short, nil)
-	_, oldWeather := NewPilot("pilot", newPilotHomes(3), fleet.Weather().Through(weather.DateOf(fleet.Date(5))))
+	_, oldWeather := NewPilot("pilot", newPilotHomes(3), fleet.Weather().TruncateAfter(weather.DateOf(fleet.Date(5))))
 	for expected, err := range map[string]error{"2 homes": fewHomes, "5 days": fewDays, "none of the test days": oldWeather} {
 		if err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected %q", err, expected)

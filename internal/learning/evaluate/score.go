@@ -22,7 +22,7 @@ type TestHome struct {
 // selectModels returns the models among which the home chooses.
 func (h TestHome) selectModels(set *models.Set, useTrueGroups bool) *models.Set {
 	if useTrueGroups {
-		return set.Only(h.Group % len(set.Models))
+		return set.SelectModel(h.Group % len(set.Models))
 	}
 	return set
 }

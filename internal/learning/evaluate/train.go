@@ -172,7 +172,7 @@ func (t Training) trainParticipant(participant Participant, input update.Input) 
 		return learner.Train(input)
 	}
 	slot := participant.Group % t.Recipe.SlotCount
-	input.Models = input.Models.Only(slot)
+	input.Models = input.Models.SelectModel(slot)
 	input.Recipe = input.Models.Recipe
 	return update.Update{Slot: slot, Values: learner.Train(input).Values}
 }

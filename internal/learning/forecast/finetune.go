@@ -23,7 +23,7 @@ const (
 // TrainLocally returns the model of set that fits home best, trained further on home's last year.
 func TrainLocally(set *models.Set, home *readings.Hourly, series *weather.Series) *models.Set {
 	f := NewForecaster(set, home, series)
-	local := set.Only(0)
+	local := set.SelectModel(0)
 	local.Models = []*models.Model{f.trainLocalModel(f.buildExamples(home.DayCount()))}
 	return local
 }
@@ -35,7 +35,7 @@ func (f *Forecaster) refreshLocalModel(dayIndex int) {
 		return
 	}
 	f.localModelDayIndex = dayIndex
-	f.candidates = slices.Clip(f.set.Candidates())
+	f.candidates = slices.Clip(f.set.ListCandidates())
 	if examples := f.buildExamples(dayIndex - validationDayCount); len(examples) >= minFineTuningDayCount {
 		f.candidates = append(f.candidates, f.trainLocalModel(examples))
 	}
@@ -59,7 +59,7 @@ func (f *Forecaster) buildExamples(endDayIndex int) (examples []*features.Exampl
 // trainLocalModel trains a copy of the published model that fits examples best. If training
 // diverges, it returns the published model.
 func (f *Forecaster) trainLocalModel(examples []*features.Example) *models.Model {
-	start := f.set.Models[findLowest(f.evaluateModels(f.set.Candidates(), examples))]
+	start := f.set.Models[findLowest(f.evaluateModels(f.set.ListCandidates(), examples))]
 	model, gradient := models.Wrap(f.set.Recipe, slices.Clone(start.Weights)), models.New(f.set.Recipe)
 	random := rand.New(rand.NewPCG(0, 0))
 	stepCount := fineTuningPassCount * len(examples)

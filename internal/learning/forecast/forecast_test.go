@@ -20,7 +20,7 @@ var fleet = synthetic.NewFleet(1, 280, dayCount+1)
 
 func newInput(parameterCount int) update.Input {
 	r, _ := recipe.New(8, 1, parameterCount)
-	return update.Input{Recipe: r, Round: 1, Models: optimizer.NewState(r, [32]byte{}).Models(), Weather: fleet.Weather()}
+	return update.Input{Recipe: r, Round: 1, Models: optimizer.NewState(r, [32]byte{}).CopyModels(), Weather: fleet.Weather()}
 }
 
 func generateHome(meterID uint32, profile synthetic.Profile) *readings.Hourly {

@@ -89,7 +89,7 @@ func (l *Learner) Train(input update.Input) update.Update {
 	defer trainerPool.Put(t)
 
 	validHourCount := l.drawExamples(t, input)
-	errorSums := t.evaluateModels(set.Candidates(), t.examples[:])
+	errorSums := t.evaluateModels(set.ListCandidates(), t.examples[:])
 	slot := findLowest(errorSums)
 	if l.fixedSlot >= 0 {
 		slot = l.fixedSlot

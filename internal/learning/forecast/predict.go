@@ -91,7 +91,7 @@ type validation struct {
 
 // NewForecaster returns a forecaster for home, which must not change afterward. series may be nil.
 func NewForecaster(set *models.Set, home *readings.Hourly, series *weather.Series) *Forecaster {
-	return &Forecaster{set: set, home: home, series: series, candidates: set.Candidates(), localModelDayIndex: math.MinInt}
+	return &Forecaster{set: set, home: home, series: series, candidates: set.ListCandidates(), localModelDayIndex: math.MinInt}
 }
 
 func (f *Forecaster) runTrial(dayIndex int) *trial {
@@ -124,7 +124,7 @@ func (f *Forecaster) validateCandidates(dayIndex int) validation {
 // SelectSlot returns the slot whose model has the lowest error on the days before dayIndex. The
 // result is as private as the readings.
 func (f *Forecaster) SelectSlot(dayIndex int) int {
-	return findLowest(f.validateCandidates(dayIndex).errorSums[:len(f.set.Candidates())])
+	return findLowest(f.validateCandidates(dayIndex).errorSums[:len(f.set.ListCandidates())])
 }
 
 // Predict forecasts the day at dayIndex from the readings before it. It mixes the models by their

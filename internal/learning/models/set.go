@@ -108,16 +108,16 @@ func Decode(r recipe.Recipe, data []byte) (*Set, error) {
 	return s, nil
 }
 
-// Candidates returns the distinct models: only the first while the set is shared.
-func (s *Set) Candidates() []*Model {
+// ListCandidates returns the distinct models: only the first while the set is shared.
+func (s *Set) ListCandidates() []*Model {
 	if s.IsShared {
 		return s.Models[:1]
 	}
 	return s.Models
 }
 
-// Only returns the set that consists of the model in slot.
-func (s *Set) Only(slot int) *Set {
+// SelectModel returns the set that consists of the model in slot.
+func (s *Set) SelectModel(slot int) *Set {
 	only := &Set{Recipe: s.Recipe, IsShared: true, Models: s.Models[slot : slot+1]}
 	only.Recipe.SlotCount = 1
 	return only

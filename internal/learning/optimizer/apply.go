@@ -5,7 +5,6 @@ import (
 
 	"blindcohort/internal/learning/recipe"
 	"blindcohort/internal/learning/rotation"
-	"blindcohort/internal/wire"
 )
 
 const (
@@ -36,13 +35,6 @@ type SlotMetrics struct {
 	Size float64 `json:"size"`
 	// Loss is their mean absolute error before the round, as a fraction of each home's mean load.
 	Loss float64 `json:"loss"`
-}
-
-// Code implements [wire.Message].
-func (m *SlotMetrics) Code(c *wire.Codec) {
-	c.Bool(&m.Released)
-	c.Float64(&m.Size)
-	c.Float64(&m.Loss)
 }
 
 // Apply updates the models with the totals of round, which counts from 1, and returns one entry per

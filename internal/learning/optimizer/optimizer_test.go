@@ -34,12 +34,12 @@ func newTotal(r recipe.Recipe, round uint32, size int, loss float32) Total {
 
 func TestApplyDescendsReleasedSlotsOnly(t *testing.T) {
 	state := newTestState(3, 10, 0)
-	before := state.Models()
+	before := state.CopyModels()
 	metrics := state.Apply(1, []Total{{}, newTotal(state.Recipe(), 1, 500, 0.7), {Values: []int32{1}, Count: 1}}, clipNorm)
 	if metrics[0].Released || metrics[2].Released || !metrics[1].Released || metrics[1].Size != 500 || math.Abs(metrics[1].Loss-0.7) > 1e-3 {
 		t.Errorf("metrics are %+v, expected only slot 1, with size 500 and loss 0.7", metrics)
 	}
-	for slot, model := range state.Models().Models {
+	for slot, model := range state.CopyModels().Models {
 		for index, weight := range model.Weights {
 			if previous := before.Models[slot].Weights[index]; slot == 1 && weight >= previous || slot != 1 && weight != previous {
 				t.Fatalf("slot %d: weight %d went from %v to %v", slot, index, previous, weight)
@@ -51,11 +51,11 @@ func TestApplyDescendsReleasedSlotsOnly(t *testing.T) {
 func TestSharedModelSplitsDespiteMissedRound(t *testing.T) {
 	state := newTestState(3, 10, 2)
 	state.Apply(1, []Total{newTotal(state.Recipe(), 1, 500, 0.5)}, clipNorm)
-	if set := state.Models(); !set.IsShared || !slices.Equal(set.Models[0].Weights, set.Models[2].Weights) {
+	if set := state.CopyModels(); !set.IsShared || !slices.Equal(set.Models[0].Weights, set.Models[2].Weights) {
 		t.Fatal("the models differ in the shared phase")
 	}
 	state.Apply(3, []Total{newTotal(state.Recipe(), 3, 500, 0.5)}, clipNorm)
-	set := state.Models()
+	set := state.CopyModels()
 	for slot, model := range set.Models {
 		if set.IsShared || slices.Equal(model.Weights, set.Models[(slot+1)%3].Weights) {
 			t.Fatalf("slot %d equals the next one after the shared phase", slot)
@@ -66,7 +66,7 @@ func TestSharedModelSplitsDespiteMissedRound(t *testing.T) {
 func TestDesertedSlotIsRevivedOnlyEarly(t *testing.T) {
 	for firstRound, isRevived := range map[uint32]bool{1: true, 90: false} {
 		state := newTestState(3, 100, 0)
-		deserted := state.Models().Models[0].Weights
+		deserted := state.CopyModels().Models[0].Weights
 		for round := firstRound; round < firstRound+revivalRefusalCount; round++ {
 			if !slices.Equal(state.slots[0].weights, deserted) {
 				t.Fatalf("slot 0 changed before round %d", round)

@@ -126,8 +126,8 @@ func (s *State) StartTask(r recipe.Recipe) error {
 	return nil
 }
 
-// Models returns a copy of the models at full precision.
-func (s *State) Models() *models.Set {
+// CopyModels returns a copy of the models at full precision.
+func (s *State) CopyModels() *models.Set {
 	set := &models.Set{Recipe: s.recipe, IsShared: s.isShared, Models: make([]*models.Model, len(s.slots))}
 	for index := range set.Models {
 		source := s.slots[index]
@@ -140,7 +140,7 @@ func (s *State) Models() *models.Set {
 }
 
 // EncodeModels returns the models of all slots and the training phase, for [models.Decode].
-func (s *State) EncodeModels() []byte { return s.Models().Encode() }
+func (s *State) EncodeModels() []byte { return s.CopyModels().Encode() }
 
 // Code implements [wire.Message]. Decoding rejects a state that is inconsistent with its recipe.
 func (s *State) Code(c *wire.Codec) {

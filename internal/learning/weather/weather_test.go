@@ -49,8 +49,8 @@ func TestEncodeKeepsLatestDays(t *testing.T) {
 
 func TestThroughHidesLaterDays(t *testing.T) {
 	date := DateOf(start) + 4
-	series := newTestSeries(10).Through(date)
-	if series.Lookup(date) == nil || series.Lookup(date+1) != nil || series.Through(date-5) != nil {
+	series := newTestSeries(10).TruncateAfter(date)
+	if series.Lookup(date) == nil || series.Lookup(date+1) != nil || series.TruncateAfter(date-5) != nil {
 		t.Error("the series does not end on the given date")
 	}
 }

@@ -57,7 +57,7 @@ func (h *Homes) GenerateTestReadings(id identity.MeterID) (home *readings.Hourly
 
 // GetWeather returns the weather that is known in round: the past days and the next day's forecast.
 func (h *Homes) GetWeather(round int) *weather.Series {
-	return h.fleet.Weather().Through(weather.DateOf(h.fleet.Date(h.countDays(round))))
+	return h.fleet.Weather().TruncateAfter(weather.DateOf(h.fleet.Date(h.countDays(round))))
 }
 
 // GetTestWeather returns the day-ahead weather forecasts of all days, the held-out ones included.
