@@ -12,6 +12,8 @@ var meterOnlyPackages = []string{
 	"blindcohort/internal/crypto/gaussian",
 	"blindcohort/internal/crypto/lattice/encrypt",
 	"blindcohort/internal/crypto/lattice/keyshare",
+	"blindcohort/internal/learning/evaluate",
+	"blindcohort/internal/learning/features",
 	"blindcohort/internal/learning/forecast",
 	"blindcohort/internal/learning/update",
 	"blindcohort/internal/meter",
