@@ -46,7 +46,7 @@ now serves only in between.
 | Some commands dialed a layout's listen addresses, which may be wildcards, and others its advertised ones | All use the advertised ones |
 | Seven files with two jobs | Routing, the driver's commands, cursors, port allocation, Green Button blocks, the timestamp scanner and daily weather summaries have their own |
 | Code that only its own tests called, or nothing: a participation count, a profile parser, a mean load, one encoding | Removed |
-| The package table omitted 13 packages and had `evaluate` below packages that it imports | Rewritten, and compared with `go list` |
+| The package table omitted nine packages and had `evaluate` below packages that it imports | Rewritten, and compared with `go list` |
 | The manual misstated the connection limit, the default maximum roster and when more dealers are asked. It omitted the range size check and the invitation of a deal | Corrected |
 
 ## Left as it is
