@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -26,7 +27,7 @@ const (
 var enrollmentSchema = csvfile.Schema{Required: []string{meterIDColumn, signingKeyColumn, vrfKeyColumn, eligibleColumn}}
 
 // ReadEnrollments parses a CSV file with the columns meter_id, signing_key, vrf_key and eligible, in any
-// layout that package csvfile accepts.
+// layout that package csvfile accepts. It skips the repeated header of concatenated `meter init` outputs.
 func ReadEnrollments(input io.Reader) ([]Enrollment, error) {
 	limited := &io.LimitedReader{R: input, N: maxCSVSize + 1}
 	enrollments, err := parseEnrollments(limited)
@@ -43,6 +44,9 @@ func parseEnrollments(input io.Reader) ([]Enrollment, error) {
 	}
 	var enrollments []Enrollment
 	err = reader.VisitRows(func(line int, fields []string) error {
+		if slices.Equal(fields, enrollmentSchema.Required) {
+			return nil
+		}
 		enrollments = append(enrollments, Enrollment{Line: line})
 		return enrollments[len(enrollments)-1].parseFields(fields)
 	})

@@ -29,6 +29,7 @@ func TestReadEnrollmentsAcceptsFilesAsUsersSaveThem(t *testing.T) {
 	}
 	for name, text := range map[string]string{
 		"clean":                     clean,
+		"concatenated files":        formatRequests(requests[:1]) + formatRequests(requests[1:]),
 		"no final newline":          strings.TrimSpace(clean),
 		"spreadsheet export":        "\uFEFF" + strings.NewReplacer(",", ";", "\n", "\r\n").Replace(strings.ToUpper(clean)),
 		"tabs":                      strings.ReplaceAll(clean, ",", "\t"),
