@@ -36,7 +36,8 @@ type monitoredGroup struct {
 	stop     context.CancelFunc
 }
 
-// trackGroup starts polling a group, or restarts if its members have changed.
+// trackGroup starts polling a group, or restarts if its members have changed. Remaining members keep
+// their last status, so that a replacement does not make the group appear unavailable.
 func (m *monitor) trackGroup(ctx context.Context, name string, members []replica.Member) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -52,6 +53,11 @@ func (m *monitor) trackGroup(ctx context.Context, name string, members []replica
 	m.groups[name] = group
 	for index, member := range members {
 		group.replicas[index] = newMemberStatus(name, member, nil, errors.New("not polled yet"))
+		if previous != nil {
+			if previousIndex := slices.Index(previous.members, member); previousIndex >= 0 {
+				group.replicas[index] = previous.replicas[previousIndex]
+			}
+		}
 		m.tasks.Go(func() { m.pollReplica(ctx, name, member, &group.replicas[index]) })
 	}
 	if name != control.CoordinatorGroup {
