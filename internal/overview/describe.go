@@ -16,6 +16,8 @@ const NoLeaderRemedy = "Start the coordinator's replicas that are unreachable, o
 // DescribeRole returns "leader", "follower", "unready" or "unreachable", and the cause of the last two.
 func DescribeRole(member *control.MemberStatus) (role, cause string) {
 	switch {
+	case member.IsSilent:
+		return "unreachable", "no response before the timeout"
 	case member.Error != "":
 		return "unreachable", strings.TrimPrefix(member.Error, member.PeerAddress+": ")
 	case !member.IsServing:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"strings"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -18,7 +19,7 @@ func newFailureLogger(logger *slog.Logger) func(context.Context, *client.Request
 	return func(ctx context.Context, request *client.Request, send client.Sender) (client.Response, error) {
 		response, err := send(ctx, request)
 		if ctx.Err() == nil && (err != nil || response.Status >= http.StatusInternalServerError) {
-			cause := string(response.Body)
+			cause := strings.TrimSpace(string(response.Body))
 			if err != nil {
 				cause = err.Error()
 			}

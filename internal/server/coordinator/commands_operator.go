@@ -140,7 +140,7 @@ func (s *State) prepareOptimizer(change *control.TaskChange) (*optimizer.State, 
 	}
 	source = source.Clone()
 	if err := source.StartTask(next.Recipe); err != nil {
-		return nil, fmt.Errorf("the task cannot continue from the models (%w); discard them explicitly to start over", err)
+		return nil, fmt.Errorf("the task cannot continue from the models (%w); pass --discard-models to start over", err)
 	}
 	return source, nil
 }
