@@ -220,6 +220,11 @@ func (c *roundCheck) checkTotals() {
 	} else if surplus != 0 && summary.Outcome != control.Abandoned {
 		c.addViolation("%d meters hold a receipt, but the round counts %d", r.ReceiptCount, summary.ReceiptCount)
 	}
+	// A round that the gate refused has an empty total per slot. One that a check spoiled has none.
+	hasEnoughUploads := float64(summary.ReceiptCount) >= c.Policy.MinUploadFraction*float64(summary.RosterCount)
+	if summary.Outcome == control.Refused && len(c.Totals) == 0 && hasEnoughUploads && !hasOtherMeters {
+		c.addViolation("it was spoiled, although every meter was honest: %s", summary.Reason)
+	}
 	for index, total := range c.Totals {
 		if len(total.Values) == 0 {
 			continue
