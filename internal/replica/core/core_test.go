@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-// Whole groups are tested by package simulation. These tests pin single steps of the rejoin rule.
+// Whole groups are tested by package simulation. These tests pin single steps of one replica.
 
 var testMembership = Membership{Version: 1, Members: []Member{{1, "a", ""}, {2, "b", ""}, {3, "c", ""}}}
 
@@ -88,5 +88,39 @@ func TestEvidenceOfLostEntriesStopsTheReplica(t *testing.T) {
 	c.Step(Message{Kind: KindHeartbeat, From: 2, To: 1, Term: 1, CommitIndex: 5})
 	if output := c.Flush(); !errors.Is(output.Err, ErrStateLost) || len(output.Messages) != 0 {
 		t.Fatalf("output = %+v, expected only ErrStateLost", output)
+	}
+}
+
+func TestLaggingFollowerDoesNotRepeatAForwardedCommand(t *testing.T) {
+	c := newTestCore(true)
+	last := Position{Term: 1, Index: BootstrapIndex}
+	// countForwards runs tickCount ticks, in each of which the leader appends entryCount entries.
+	countForwards := func(tickCount, entryCount int) (forwardCount int) {
+		for range tickCount {
+			message := Message{Kind: KindAppend, From: 2, To: 1, Term: 1, Position: last, CommitIndex: last.Index}
+			for range entryCount {
+				last.Index++
+				message.Entries = append(message.Entries, Entry{Position: last})
+			}
+			c.Step(message)
+			c.Tick()
+			output := c.Flush()
+			if c.FinishWrites(len(output.Writes)); hasKind(output, KindForward) {
+				forwardCount++
+			}
+		}
+		return forwardCount
+	}
+	countForwards(1, 1)
+	c.rejoin.isCurrent = true
+	c.Propose([]byte("command"))
+	if count := countForwards(laggingForwardTimeoutTicks-1, 1); count != 1 {
+		t.Errorf("forwarded %d times while the log grew, expected once", count)
+	}
+	if count := countForwards(2, 1); count != 1 {
+		t.Errorf("forwarded %d times at laggingForwardTimeoutTicks, expected once", count)
+	}
+	if count := countForwards(forwardTimeoutTicks+1, 0); count != 1 {
+		t.Errorf("forwarded %d times after the log stopped growing, expected once", count)
 	}
 }

@@ -8,9 +8,14 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// forwardTimeoutTicks is how long a forwarded command may take to appear in the local log. It only
-// covers losses that neither the transport nor a leader change reveals.
-const forwardTimeoutTicks = 100
+// A forwarded command is sent again if it does not appear in the local log. That only covers losses
+// that neither the transport nor a leader change reveals.
+const (
+	forwardTimeoutTicks = 100
+	// laggingForwardTimeoutTicks applies while the log grows. The command is then most likely in the
+	// leader's backlog for this follower, which a second copy would lengthen.
+	laggingForwardTimeoutTicks = 12 * forwardTimeoutTicks
+)
 
 type proposalState uint8
 
@@ -152,6 +157,7 @@ func (c *Core) restoreOwnCommands(message *Message) {
 }
 
 func (c *Core) markProposalLogged(entry *Entry) {
+	c.requests.lastAppendTick = c.tickCount
 	if p := c.findProposal(entry.Request); p != nil {
 		p.state, p.term = proposalLogged, entry.Term
 	}
@@ -167,9 +173,12 @@ func (c *Core) retryProposals(isLost func(*proposal) bool) {
 }
 
 func (c *Core) tickProposals() {
-	requests := &c.requests
+	requests, timeoutTicks := &c.requests, int64(forwardTimeoutTicks)
+	if c.tickCount-requests.lastAppendTick < forwardTimeoutTicks {
+		timeoutTicks = laggingForwardTimeoutTicks
+	}
 	for sequence, p := range requests.proposals {
-		if p.state == proposalDeferred || (p.state == proposalForwarded && c.tickCount-p.tick >= forwardTimeoutTicks) {
+		if p.state == proposalDeferred || (p.state == proposalForwarded && c.tickCount-p.tick >= timeoutTicks) {
 			p.state = proposalDue
 			requests.dueSequences = append(requests.dueSequences, sequence)
 		}

@@ -35,6 +35,8 @@ type requestState struct {
 	reads        []read               // in order of sequence number
 	isReadDue    bool
 	replacements []pendingReplacement
+
+	lastAppendTick int64 // when the local log last grew
 }
 
 // read waits for the state machine to apply everything committed before the read began.

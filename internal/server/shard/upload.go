@@ -131,7 +131,9 @@ func (s *Service) receiveCiphertext(ctx context.Context, call *httpapi.Call, rec
 		if err := s.verifyCiphertext(current, transfer); err != nil {
 			return protocol.Errorf(protocol.Malformed, "ciphertext of meter %d: %v", receipt.MeterID, err)
 		}
-		return s.propose(ctx, &addUpload{Round: receipt.Round, Record: transfer.record}, transfer.buffer)
+		// A follower that abandons a forwarded command makes the leader resend everything in flight after
+		// it, so the proposal outlives the meter's connection. The transfer table bounds their number.
+		return s.propose(context.WithoutCancel(ctx), &addUpload{Round: receipt.Round, Record: transfer.record}, transfer.buffer)
 	})
 	if err == nil || protocol.IsFinal(err) {
 		s.transfers.remove(transfer)
