@@ -24,7 +24,7 @@ type Request struct {
 	Body      [][]byte // concatenated
 	// Wait is how long the server may hold the request. It extends the response timeout.
 	Wait time.Duration
-	// IsSignaled says that the server sends interim responses while it works on the request, so that
+	// IsSignaled says that the server sends an interim response every [protocol.SignalInterval], so that
 	// silence means failure sooner than it otherwise does.
 	IsSignaled bool
 	// AwaitsSignal sends the body after its first part only when such a response has arrived.

@@ -20,7 +20,7 @@ import (
 const (
 	// baseTimeout is how long a replica may be silent before the session tries another. It doubles
 	// with each consecutive timeout, so a slow link converges on a timeout that suits it.
-	baseTimeout = 4 * time.Second
+	baseTimeout = 2 * protocol.QueueSignalInterval
 	// signaledTimeout replaces it for a request with [Request.IsSignaled].
 	signaledTimeout     = 4 * protocol.SignalInterval
 	maxTimeoutDoublings = 6
@@ -62,6 +62,13 @@ func (s *Session) Close() {
 		s.connection.close()
 		s.connection = nil
 	}
+}
+
+// DrawReplica makes the next request go to a random replica. Without it, the sessions that left a
+// restarted replica would never return.
+func (s *Session) DrawReplica() {
+	s.Close()
+	s.index = rand.IntN(len(s.addresses))
 }
 
 // SwitchReplica makes the next request go to the next replica.

@@ -43,10 +43,12 @@ const (
 	WaitHeader = "Wait-Ms"
 	// MaxWait caps WaitHeader.
 	MaxWait = 30 * time.Second
-	// SignalInterval is how often a server sends status 102 while a request waits for its turn or for
-	// the log. A client can then tell a busy replica from a dead one, and does not add to the load by
-	// sending everything again to another.
+	// SignalInterval is how often a server sends status 102 while a ciphertext waits for the log. A
+	// client can then tell a busy replica from a dead one, and does not add to the load by sending
+	// everything again to another.
 	SignalInterval = 400 * time.Millisecond
+	// QueueSignalInterval is the same for the other requests, of which thousands may wait at once.
+	QueueSignalInterval = 2 * time.Second
 )
 
 // Expand returns the route's method, and its path with the wildcards replaced by arguments.

@@ -123,7 +123,7 @@ func (s *Service) storeDealing(ctx context.Context, r *memberRequest) error {
 	if _, isPresent, err := s.getState().checkDealing(r.Round, r.MemberIndex); isPresent || err != nil {
 		return err
 	}
-	return r.call.SignalDuring(func() error { return s.propose(ctx, &addDealing{r.fromMember}, encoded) })
+	return r.call.SignalDuring(protocol.QueueSignalInterval, func() error { return s.propose(ctx, &addDealing{r.fromMember}, encoded) })
 }
 
 // sendDeals answers from a state at least as recent as the progress that the member acts on. The phase

@@ -4,28 +4,26 @@ import (
 	"net/http"
 	"sync"
 	"time"
-
-	"blindcohort/internal/protocol"
 )
 
 // InviteBody tells a client that withholds its body to send it.
 func (c *Call) InviteBody() { c.writer.WriteHeader(http.StatusContinue) }
 
 // SignalDuring calls work, which must not use the call, and sends the client an interim response every
-// [protocol.SignalInterval] until it returns.
-func (c *Call) SignalDuring(work func() error) error {
+// interval until it returns.
+func (c *Call) SignalDuring(interval time.Duration, work func() error) error {
 	var (
 		mutex  sync.Mutex
 		isDone bool
 		timer  *time.Timer
 	)
 	mutex.Lock()
-	timer = time.AfterFunc(protocol.SignalInterval, func() {
+	timer = time.AfterFunc(interval, func() {
 		mutex.Lock()
 		defer mutex.Unlock()
 		if !isDone {
 			c.writer.WriteHeader(http.StatusProcessing)
-			timer.Reset(protocol.SignalInterval)
+			timer.Reset(interval)
 		}
 	})
 	mutex.Unlock()

@@ -129,7 +129,7 @@ func (s *Service) serveCheckIn(ctx context.Context, call *httpapi.Call) error {
 	if isPresent || err != nil {
 		return err
 	}
-	return call.SignalDuring(func() error { return s.propose(ctx, command, nil) })
+	return call.SignalDuring(protocol.QueueSignalInterval, func() error { return s.propose(ctx, command, nil) })
 }
 
 func (s *Service) serveRange(ctx context.Context, call *httpapi.Call) error {

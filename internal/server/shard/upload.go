@@ -51,7 +51,7 @@ func (s *Service) serveRecord(ctx context.Context, call *httpapi.Call) error {
 		return err
 	}
 	var offset int
-	err = call.SignalDuring(func() (err error) {
+	err = call.SignalDuring(protocol.QueueSignalInterval, func() (err error) {
 		offset, err = s.transfers.admit(ctx, uploading, &record, current.parameters.CiphertextSize())
 		return err
 	})
@@ -127,7 +127,7 @@ func (s *Service) receiveCiphertext(ctx context.Context, call *httpapi.Call, rec
 	if err != nil {
 		return err
 	}
-	err = call.SignalDuring(func() error {
+	err = call.SignalDuring(protocol.SignalInterval, func() error {
 		if err := s.verifyCiphertext(current, transfer); err != nil {
 			return protocol.Errorf(protocol.Malformed, "ciphertext of meter %d: %v", receipt.MeterID, err)
 		}
