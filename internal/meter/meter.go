@@ -147,7 +147,9 @@ func (m *Meter) GetBundle() (*policy.Task, *protocol.Bundle) {
 func (m *Meter) Participate(ctx context.Context) (Result, error) {
 	defer m.shard.Close()
 	result, err := m.participate(ctx)
-	if errors.Is(err, client.ErrUnreachable) {
+	if err == nil {
+		m.shard.DrawReplica()
+	} else if errors.Is(err, client.ErrUnreachable) {
 		// The directory is not signed, and may be false or outdated. Ask any server for a new one.
 		m.shard.SetAddresses(slices.Concat(m.config.Servers, m.view.directory.Coordinator))
 	}
