@@ -25,20 +25,18 @@ func (s *Service) Run(ctx context.Context) {
 }
 
 // driver proposes the transitions that depend on time or on the shards. Everything that it remembers
-// is timing, so a new leader starts the current phase's clocks again and loses nothing else.
+// is timing, so a new leader starts the current phase's window again and loses nothing else.
 type driver struct {
 	*Service
 	monitor *monitor
 
-	cursor       protocol.Cursor
-	roundStart   time.Time
-	phases       []control.PhaseDuration
-	arrivals     arrivalTracker
-	askCount     int // times that more dealers were asked in this phase
-	releaseCount int // releases at the last attempt to decode
+	cursor             protocol.Cursor
+	roundAge, phaseAge time.Duration
+	arrivals           arrivalTracker
+	askCount           int // times that more dealers were asked in this phase
+	releaseCount       int // releases at the last attempt to decode
 
 	mutex      sync.Mutex // guards what the status reads
-	phaseStart time.Time
 	waitingFor string
 }
 
@@ -79,7 +77,7 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 func (d *driver) commit(ctx context.Context, next command) (waitingFor string) {
 	finish, isFinish := next.(*finishRound)
 	if isFinish {
-		finish.Summary.Phases = d.listPhases()
+		finish.Summary.Phases = d.getTimeline().listDurations(time.Now())
 	}
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
@@ -94,26 +92,14 @@ func (d *driver) commit(ctx context.Context, next command) (waitingFor string) {
 	return ""
 }
 
-// observeCursor restarts the clocks when the phase or the round has changed.
+// observeCursor reads the clocks, and restarts the windows when the phase or the round has changed.
 func (d *driver) observeCursor(cursor protocol.Cursor) {
-	if cursor == d.cursor && !d.phaseStart.IsZero() {
-		return
+	clock, now := d.getTimeline(), time.Now()
+	d.roundAge, d.phaseAge = clock.getRoundAge(now), clock.getPhaseAge(now)
+	if cursor != d.cursor {
+		d.cursor, d.arrivals, d.askCount, d.releaseCount = cursor, arrivalTracker{}, 0, 0
+		d.logger.Info("phase started", "round", cursor.Round.String(), "phase", cursor.Phase.String())
 	}
-	if cursor.Round != d.cursor.Round || d.cursor.Phase == protocol.PhaseIdle {
-		d.roundStart, d.phases = time.Now(), nil
-	} else {
-		d.phases = d.listPhases()
-	}
-	d.cursor, d.arrivals, d.askCount, d.releaseCount = cursor, arrivalTracker{}, 0, 0
-	d.mutex.Lock()
-	d.phaseStart = time.Now()
-	d.mutex.Unlock()
-	d.logger.Info("phase started", "round", cursor.Round.String(), "phase", cursor.Phase.String())
-}
-
-// listPhases returns the durations of the round's phases, the current one included.
-func (d *driver) listPhases() []control.PhaseDuration {
-	return append(slices.Clip(d.phases), control.PhaseDuration{Phase: d.cursor.Phase.String(), Seconds: time.Since(d.phaseStart).Seconds()})
 }
 
 // trackMembers keeps the monitor on the known replicas, and returns a command if a group's leader
@@ -167,7 +153,7 @@ func (d *driver) newStatus(historyCount int) *control.Status {
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	status.WaitingFor, status.PhaseSeconds = d.waitingFor, time.Since(d.phaseStart).Seconds()
+	status.WaitingFor, status.PhaseSeconds = d.waitingFor, d.getTimeline().getPhaseAge(time.Now()).Seconds()
 	return status
 }
 

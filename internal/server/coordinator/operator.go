@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"time"
 
 	"blindcohort/internal/control"
 	"blindcohort/internal/learning/weather"
@@ -72,7 +73,7 @@ func (s *Service) serveAbandon(ctx context.Context, call *httpapi.Call, state *S
 		return errors.Join(call.Err(), protocol.Errorf(protocol.Conflict, "round %v is not open; the coordinator is at %v", round, state.getCursor()))
 	}
 	command := state.newFinish(control.Abandoned, "an operator abandoned it")
-	command.ByOperator = true
+	command.ByOperator, command.Summary.Phases = true, s.getTimeline().listDurations(time.Now())
 	return s.propose(ctx, command, nil)
 }
 

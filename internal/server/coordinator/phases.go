@@ -52,7 +52,7 @@ func (d *driver) decide(ctx context.Context, state *State) (next command, waitin
 			}
 		}
 	}
-	if next == nil && time.Since(d.roundStart) > state.schedule.RoundTimeout {
+	if next == nil && d.roundAge > state.schedule.RoundTimeout {
 		next = state.newFinish(control.Abandoned, fmt.Sprintf("it timed out after %v, waiting for %s", state.schedule.RoundTimeout, waitingFor))
 	}
 	return next, waitingFor
@@ -76,7 +76,7 @@ func (d *driver) decideIdle(state *State) (command, string) {
 	if shards := d.monitor.addShards(len(state.shards), state.bundle.Version); len(shards.unavailable) > 0 {
 		return nil, describeOutage(shards)
 	}
-	if remaining := state.schedule.RoundInterval - time.Since(d.phaseStart); remaining > 0 {
+	if remaining := state.schedule.RoundInterval - d.phaseAge; remaining > 0 {
 		return nil, fmt.Sprintf("the next round, in %v", remaining.Round(time.Second))
 	}
 	return &openRound{inRound{state.bundle.Version}}, ""

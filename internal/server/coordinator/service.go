@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -29,6 +30,7 @@ type Service struct {
 
 	state         *machine.Watch[*State] // an immutable copy, replaced after every command
 	progress      *machine.Watch[roundProgress]
+	timeline      *machine.Watch[timeline]
 	board         *httpapi.Board
 	dealTransfers *semaphore.Weighted
 	isDealing     [lattice.CommitteeSize]atomic.Bool // limits a member to one of dealTransfers
@@ -48,6 +50,7 @@ func NewService(authority identity.PublicKey, peers *control.Client, logger *slo
 		logger:        logger,
 		state:         machine.NewWatch(newState(authority)),
 		progress:      machine.NewWatch(roundProgress{}),
+		timeline:      machine.NewWatch(timeline{{time: time.Now()}}),
 		board:         httpapi.NewBoard(),
 		dealTransfers: semaphore.NewWeighted(maxDealTransferCount),
 	}
@@ -68,9 +71,15 @@ func (s *Service) getState() *State {
 	return state
 }
 
+func (s *Service) getTimeline() timeline {
+	current, _ := s.timeline.Get()
+	return current
+}
+
 // publishState runs after every change of the state.
 func (s *Service) publishState(state *State) {
 	previous := s.getState()
+	s.timeline.Set(s.getTimeline().advance(state.getCursor(), time.Now()))
 	s.state.Set(new(*state))
 	if state.revision != previous.revision {
 		s.board.Publish(state.newDirective())

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -57,6 +58,7 @@ func runSchedule(random machinetest.Random, coverage machinetest.Coverage) *simu
 	s := &simulation{random: random, coverage: coverage, checker: newChecker(random, coverage), taskVersion: 1}
 	s.group = machinetest.NewGroup(random, coverage, newDefinition(identity.PublicKey{}), s.checker.observeLeader)
 	s.group.SnapshotRate = 0.004
+	s.driver.phaseAge = math.MaxInt64 // every round interval has passed
 	s.driver.monitor = &monitor{groups: map[string]*monitoredGroup{}}
 	for index := range maxShardCount {
 		leader := control.MemberStatus{ReplicaStatus: control.ReplicaStatus{IsLeader: true, IsServing: true}}
