@@ -189,6 +189,14 @@ func (o *overload) sendComplaint(ctx context.Context, home *clustertest.Home, fe
 	_, err = coordinator.Send(ctx, client.Request{
 		Route: protocol.RouteMessage, Arguments: []any{roundID, protocol.KindReview}, Body: [][]byte{wire.Marshal(&envelope), review},
 	})
+	// A complaint that is repeated after it took effect is answered with Closed, so check the effect.
+	if err != nil && protocol.GetCode(err) != protocol.Closed {
+		return err
+	}
+	proposed := progress.Certificate
+	if progress, err = device.WaitForProgress(ctx, coordinator, roundID, progress.Revision); err == nil && progress.Certificate == proposed {
+		return errors.New("the complaint did not withdraw the proposed certificate")
+	}
 	return err
 }
 
