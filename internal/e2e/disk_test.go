@@ -31,6 +31,9 @@ type diskCluster struct {
 }
 
 func TestDiskFaults(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes over a minute under the race detector")
+	}
 	c := &diskCluster{t: t, disks: map[*localcluster.Server]*faultfs.FS{}}
 	c.Cluster = clustertest.Start(t, clustertest.Options{EditEnvironment: func(member *localcluster.Server, environment *server.Environment) {
 		c.disks[member] = faultfs.New(environment.FS)

@@ -55,6 +55,9 @@ func newSourceDialer(index int) control.Dialer {
 }
 
 func TestMisbehavingMetersDoNotStarveTheRound(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes over a minute under the race detector")
+	}
 	o := &overload{Cluster: clustertest.Start(t, clustertest.Options{EditEnvironment: func(member *localcluster.Server, _ *server.Environment) {
 		member.MaxConnectionCount, member.UploadBufferMiB = overloadConnectionCount, 1
 	}})}

@@ -41,6 +41,9 @@ func (f stallingFile) Sync() error {
 // TestMetersLeaveAFollowerWhoseDiskStalls needs every meter in the roster, and stalls a follower of the
 // shard at the first check-in. The follower still answers its leader and its meters.
 func TestMetersLeaveAFollowerWhoseDiskStalls(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes over a minute under the race detector")
+	}
 	c, disks := &diskCluster{t: t}, map[*localcluster.Server]*stallingFS{}
 	c.Cluster = clustertest.Start(t, clustertest.Options{EditEnvironment: func(member *localcluster.Server, environment *server.Environment) {
 		disks[member] = &stallingFS{FS: environment.FS}
