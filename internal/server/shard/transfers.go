@@ -22,6 +22,8 @@ const (
 	// windowTimeout is limited by its link, and leaves the window.
 	windowSize    = 128
 	windowTimeout = 500 * time.Millisecond
+	// An upload counts once per windowUnitSize bytes, so that large models do not overrun the log.
+	windowUnitSize = 192 << 10
 	// maxAdmissionWait bounds the wait for the window.
 	maxAdmissionWait = 10 * time.Second
 )
@@ -79,10 +81,11 @@ func (t *transferTable) reset(cursor protocol.Cursor) {
 func (t *transferTable) admit(ctx context.Context, cursor protocol.Cursor, record *protocol.Record, size int) (int, error) {
 	ctx, cancel := context.WithTimeout(ctx, maxAdmissionWait)
 	defer cancel()
-	if t.window.Acquire(ctx, 1) != nil {
+	weight := int64(min(1+size/windowUnitSize, windowSize/8))
+	if t.window.Acquire(ctx, weight) != nil {
 		return 0, protocol.Errorf(protocol.Overloaded, "no upload could be admitted within %v", maxAdmissionWait)
 	}
-	leaveWindow := sync.OnceFunc(func() { t.window.Release(1) })
+	leaveWindow := sync.OnceFunc(func() { t.window.Release(weight) })
 	offset, isNew, err := t.reserve(cursor, &transfer{record: *record, size: size, leaveWindow: leaveWindow})
 	if !isNew {
 		leaveWindow()
