@@ -4,8 +4,10 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"time"
 
 	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/ctxtime"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/server/httpapi"
 	"blindcohort/internal/server/machine"
@@ -15,6 +17,7 @@ import (
 const (
 	maxSmallMessageSize = 1024
 	maxReleaseSize      = 128 << 10
+	dealRetryInterval   = 500 * time.Millisecond
 )
 
 // memberRequest is an authenticated request of a key holder whose message is not read yet.
@@ -123,7 +126,21 @@ func (s *Service) storeDealing(ctx context.Context, r *memberRequest) error {
 	if _, isPresent, err := s.getState().checkDealing(r.Round, r.MemberIndex); isPresent || err != nil {
 		return err
 	}
-	return r.call.SignalDuring(protocol.QueueSignalInterval, func() error { return s.propose(ctx, &addDealing{r.fromMember}, encoded) })
+	return r.call.SignalDuring(protocol.QueueSignalInterval, func() error { return s.proposeDealing(ctx, r.fromMember, encoded) })
+}
+
+// proposeDealing waits for room in the log, which holds fewer pending deals than arrive at once. A
+// refusal would make the dealer send its megabytes again.
+func (s *Service) proposeDealing(ctx context.Context, sender fromMember, encoded []byte) error {
+	for {
+		err := s.propose(ctx, &addDealing{sender}, encoded)
+		if protocol.GetCode(err) != protocol.Overloaded || ctxtime.Sleep(ctx, dealRetryInterval) != nil {
+			return err
+		}
+		if _, isPresent, err := s.getState().checkDealing(sender.Round, sender.MemberIndex); isPresent || err != nil {
+			return err
+		}
+	}
 }
 
 // sendDeals answers from a state at least as recent as the progress that the member acts on. The phase
