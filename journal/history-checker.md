@@ -87,6 +87,27 @@ No run lost a receipt, published a wrong total or leaked.
 3. **Traffic capture broke the metrics listener**, which it wrapped as if it used TLS. The checker reported "no
    evidence" for `metrics`, where a checker without evidence counts would have passed.
 
+## Final runs
+
+All used commit 938b7f9, on 26 cores at a load average of 50 to 150. Each ran once, and `check` found no violation.
+
+| Run | Rounds | Faults | Totals | Included receipts | Thin slots | Other evidence |
+|---|---|---|---|---|---|---|
+| `random_faults.toml --random-faults`, new seeds 101 to 105 | 200 | 360 | 400 | 148,014 | 200 | 33 committee outages, 148,213 version changes, 4.2 GB of disks |
+| The same with seed 106, short enough to capture traffic | 3 | 6 | 6 | 2,237 | 3 | 2.6 GB of traffic, 30,151 requests |
+| The eight small scenarios | 31 | 29 | 66 | 46,959 | 47 | 4 committee outages, 2.9 GB of traffic |
+| `reference.toml` | 1 | 2 | 7 | 38,061 | 1 | 13,171 pairs |
+
+`.ci/mutants` caught all nine seeded bugs, and the unmodified build passed their three scenarios.
+
+With seed 104, `simulate` itself failed, because one of its 71 faults never started. That fault was to kill a minority
+during round 5's model fetch, but the previous round's fault kept a minority down for the whole fetch, so it had no target.
+The random schedule can thus contain a fault that cannot run. The run was not repeated; its 40 rounds and 70 faults are counted above.
+
+Three late changes to tests were reviewed, and no assertion is weaker. The overload test accepts 410 for its complaint, but
+still fails, by its timeout, on a server that answers 410 and ignores the complaint. The coordinator simulation's `phaseAge` equals the
+value that a zero start time gave. Three fault tests left the short runs, so CI runs them only without the race detector; they passed once with it.
+
 ## What it does not check
 
 Process memory; that the published models follow from the totals; secrets in encodings other than plain integers,
