@@ -112,3 +112,6 @@ value that a zero start time gave. Three fault tests left the short runs, so CI 
 
 Process memory; that the published models follow from the totals; secrets in encodings other than plain integers,
 floats, decimal text, hexadecimal and base64; the order of events across machines.
+
+The simulator now starts such a blocked fault when another one ends. With that change seed 104 ran all its faults
+and passed.

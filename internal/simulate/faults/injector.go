@@ -38,6 +38,7 @@ const (
 	stateWaiting state = iota // for its phase and progress
 	stateDelayed              // for its delay
 	stateDue                  // for the committee to be drawn
+	stateBlocked              // for another fault to end, because no server can take it
 	stateActive
 	stateEnded
 	stateExternal
@@ -142,6 +143,7 @@ func (i *Injector) startFault(f *fault) {
 		f.meterIDs = i.selectKeyHolders(f)
 	}
 	if f.Target.IsServer() && len(f.servers) == 0 {
+		f.state = stateBlocked
 		return
 	}
 	f.state = stateActive
@@ -164,6 +166,11 @@ func (i *Injector) endFault(f *fault) {
 		f.state = stateEnded
 		i.recordFault(f)
 		i.applyFault(f, (*servers.Server).EndFault, func(client *load.Client) error { return client.EndFault(i.ctx, f.index) })
+		for _, next := range i.faults {
+			if next.state == stateBlocked && next.Round == i.round.number {
+				i.startFault(next)
+			}
+		}
 	}
 }
 
