@@ -23,7 +23,7 @@ const (
 	staggerTicks = 3
 	// maxBackoffShift limits the doubling of the election timeout after elections without a winner.
 	maxBackoffShift = 3
-	// maxDiskLagTicks is how far a leader's disk may trail a majority of its followers' disks.
+	// maxDiskLagTicks is how far a leader's disk may trail that of its fastest follower.
 	maxDiskLagTicks = 40
 )
 
@@ -37,8 +37,8 @@ type electionState struct {
 	votedTerm      uint64 // the last term in which a real election was seen
 	electionCount  int    // real elections since a leader was last known
 
-	sampledCommitIndex uint64 // a leader's commit index at sampleTick
-	sampleTick         int64
+	sampledIndex uint64 // the highest index that a leader's followers had stored at sampleTick
+	sampleTick   int64
 }
 
 // scheduleCampaign sets the timer to delayTicks plus an offset that is distinct for each follower.
@@ -127,15 +127,24 @@ func (c *Core) changeRole(role raft.StateType, leaderID uint64) {
 	}
 }
 
-// checkDiskLag gives up the leadership if the local disk is much slower than the followers'. The
-// leader admits commands only as fast as it applies them, so its disk limits the whole group.
+// checkDiskLag gives up the leadership if the local disk is much slower than a follower's. The
+// leader admits commands only as fast as it applies them, so its disk limits the whole group. The commit
+// index would not show that while the other follower is behind, and is fed from the same slow disk.
 func (c *Core) checkDiskLag() {
 	election := &c.election
-	isLagging := c.stableIndex < election.sampledCommitIndex
+	var durableIndex, highestIndex uint64
+	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id == c.config.ID {
+			durableIndex = progress.Match
+		} else if !progress.IsLearner {
+			highestIndex = max(highestIndex, progress.Match)
+		}
+	})
+	isLagging := durableIndex < election.sampledIndex
 	if isLagging && c.tickCount-election.sampleTick < maxDiskLagTicks {
 		return
 	}
-	election.sampledCommitIndex, election.sampleTick = c.hardState.CommitIndex, c.tickCount
+	election.sampledIndex, election.sampleTick = highestIndex, c.tickCount
 	if isLagging && c.TransferLeadership() {
 		c.config.Logger.Warn("transferring the leadership because the disk is slow")
 	}
