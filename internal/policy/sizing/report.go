@@ -11,10 +11,12 @@ import (
 
 // The assumptions about servers and messages.
 const (
-	// ShardUploadsPerSecond is the sustained rate of one shard of ReplicaCount replicas.
-	ShardUploadsPerSecond = 1_500
-	// ShardMeterLimit is the most meters per round that one shard should serve.
-	ShardMeterLimit = 60_000
+	// ShardUploadsPerSecond is the sustained rate of one shard of ReplicaCount replicas, measured with
+	// about 60 MB/s between them; see journal/scale.md.
+	ShardUploadsPerSecond = 350
+	// ShardMeterLimit is the most meters per round that one shard should serve. With the default connection
+	// limit, its replicas can then hold all of them at once.
+	ShardMeterLimit = 12_500
 	// ReplicaCount is the number of servers in a shard, and in the coordinator.
 	ReplicaCount = 3
 

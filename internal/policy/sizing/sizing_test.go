@@ -25,7 +25,7 @@ func sizeRequest(t *testing.T, request Request) *Report {
 
 func TestReferenceFleet(t *testing.T) {
 	report := sizeRequest(t, newRequest(300_000, 40_000))
-	if report.Policy.Recipe.RoundCount != 240 || report.ServerCount != 6 || len(report.Warnings) > 0 {
+	if report.Policy.Recipe.RoundCount != 240 || report.ServerCount != 18 || len(report.Warnings) > 0 {
 		t.Errorf("report is %+v", report)
 	}
 	// 200 + 7.1 * 15.50 / sqrt(0.7), with a little more for the stolen keys.
@@ -42,7 +42,7 @@ func TestReferenceFleet(t *testing.T) {
 }
 
 func TestShardCountFollowsRosterAndUploadWindow(t *testing.T) {
-	for window, expected := range map[time.Duration]int{time.Hour: 5, 40 * time.Second: 5, 10 * time.Second: 20} {
+	for window, expected := range map[time.Duration]int{time.Hour: 24, 40 * time.Second: 24, 10 * time.Second: 86} {
 		request := newRequest(300_000, 300_000)
 		request.UploadWindow = window
 		if report := sizeRequest(t, request); report.ShardCount != expected || report.ServerCount != 3*expected+3 {
