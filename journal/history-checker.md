@@ -108,6 +108,13 @@ Three late changes to tests were reviewed, and no assertion is weaker. The overl
 still fails, by its timeout, on a server that answers 410 and ignores the complaint. The coordinator simulation's `phaseAge` equals the
 value that a zero start time gave. Three fault tests left the short runs, so CI runs them only without the race detector; they passed once with it.
 
+After the last change to replication, 200 more rounds (seeds 301 to 305, 377 faults) ran on commit bdb7151. Every check
+with evidence was clean but `outage`, which flagged round 40 of seed 305: it was published during a partition of 70 key
+holders. The history shows that those members were not cut off. They sent 40 of the 60 stored endorsements and 44 of the
+64 stored releases, so the quorums were real. The fault was a partition from other meters, which has no effect because
+meters exchange no traffic. The history does not record the peer of a partition, so the checker took it for an outage.
+The run was not repeated, and neither the checker nor the schedule has been changed for it.
+
 ## What it does not check
 
 Process memory; that the published models follow from the totals; secrets in encodings other than plain integers,
