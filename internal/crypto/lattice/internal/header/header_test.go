@@ -14,7 +14,7 @@ import (
 func forEachScheme(t *testing.T, test func(scheme *Scheme, modulus *big.Int)) {
 	t.Helper()
 	for _, shape := range [][2]int{{1, 1}, {8, 50_000}, {8, 4_000_000}, {12, 100_000}} {
-		sizing, err := ComputeSizing(shape[0], shape[1], 1000)
+		sizing, err := ComputeSizing(shape[0], shape[1], 1000, Tolerance{})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -62,7 +62,7 @@ func TestCompressRoundsToNearestWithoutBias(t *testing.T) {
 			restored := scheme.Decompress(&compressed, format)
 			var bias int64
 			for index, integer := range integers {
-				difference := joinWords(scheme.composeInteger(&restored, index))
+				difference := joinWords(scheme.ComposeInteger(&restored, index))
 				difference.Sub(difference, integer).Add(difference, big.NewInt(1024)).Mod(difference, modulus).Sub(difference, big.NewInt(1024))
 				if difference.CmpAbs(big.NewInt(1<<format.droppedBits/2)) > 0 {
 					t.Fatalf("%d has the rounding error %d with %d dropped bits", integer, difference, format.droppedBits)
@@ -96,7 +96,7 @@ func TestSetLargeMatchesReference(t *testing.T) {
 		residues := NewResidues(len(values))
 		scheme.SetLarge(residues, values)
 		for index, value := range values {
-			if actual := joinWords(scheme.composeInteger(&residues, index)); actual.Cmp(new(big.Int).Mod(big.NewInt(value), modulus)) != 0 {
+			if actual := joinWords(scheme.ComposeInteger(&residues, index)); actual.Cmp(new(big.Int).Mod(big.NewInt(value), modulus)) != 0 {
 				t.Errorf("%d became %d modulo %d", value, actual, modulus)
 			}
 		}
