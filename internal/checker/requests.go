@@ -15,7 +15,7 @@ import (
 // A group is too short to search for. The independence check covers what meters' exchanges record: paths,
 // bodies, sizes and times. This check shows that a request holds nothing else.
 var (
-	requestLinePattern = regexp.MustCompile(`^(GET|POST|PUT) /v1(/[a-z0-9-]+)+$`)
+	requestLinePattern = regexp.MustCompile(`^(GET|POST|PUT) /v2(/[a-z0-9-]+)+$`)
 	headerPatterns     = map[string]*regexp.Regexp{
 		"Content-Length": regexp.MustCompile(`^[0-9]+$`),
 		"Wait-Ms":        regexp.MustCompile(`^[0-9]+$`),

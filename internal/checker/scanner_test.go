@@ -63,7 +63,7 @@ func TestSecretsAreFoundInCommonEncodings(t *testing.T) {
 }
 
 func TestCheckConnection(t *testing.T) {
-	const valid = "POST /v1/rounds/7/records HTTP/1.1\r\nHost: b\r\nContent-Length: 3\r\n\r\nabc"
+	const valid = "POST /v2/rounds/7/records HTTP/1.1\r\nHost: b\r\nContent-Length: 3\r\n\r\nabc"
 	for size := range 2 * len(valid) {
 		var finding Finding
 		if checkConnection(bufio.NewReader(strings.NewReader((valid + valid)[:size])), &finding); finding.ViolationCount != 0 {
@@ -71,8 +71,8 @@ func TestCheckConnection(t *testing.T) {
 		}
 	}
 	for _, invalid := range []string{
-		"GET /v1/bundle/after/7?slot=3 HTTP/1.1\r\n\r\n",
-		"GET /v1/bundle/after/7 HTTP/1.1\r\nSlot: 3\r\n\r\n",
+		"GET /v2/bundle/after/7?slot=3 HTTP/1.1\r\n\r\n",
+		"GET /v2/bundle/after/7 HTTP/1.1\r\nSlot: 3\r\n\r\n",
 		"slot 3\r\n" + valid,
 	} {
 		var finding Finding

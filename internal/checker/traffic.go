@@ -61,7 +61,7 @@ type attestation struct {
 
 // addRoundTraffic decodes an upload, a key holder's message or an attestation.
 func (p *loadPart) addRoundTraffic(s *session, exchange *history.Exchange, endTime time.Time) error {
-	rest, isForRound := strings.CutPrefix(exchange.Path, "/v1/rounds/")
+	rest, isForRound := strings.CutPrefix(exchange.Path, "/v2/rounds/")
 	if !isForRound {
 		return nil
 	}

@@ -13,28 +13,28 @@ import (
 
 // Routes of every server.
 const (
-	RouteReplica       protocol.Route = "GET /v1/replica"
-	RouteReplaceMember protocol.Route = "POST /v1/members/{id}/replace" // operator
+	RouteReplica       protocol.Route = "GET /v2/replica"
+	RouteReplaceMember protocol.Route = "POST /v2/members/{id}/replace" // operator
 )
 
 // Routes of a shard, for the coordinator.
 const (
-	RouteDirective protocol.Route = "POST /v1/directive"
-	RouteRoster    protocol.Route = "GET /v1/rounds/{round}/roster"
-	RouteSum       protocol.Route = "GET /v1/rounds/{round}/sum"
+	RouteDirective protocol.Route = "POST /v2/directive"
+	RouteRoster    protocol.Route = "GET /v2/rounds/{round}/roster"
+	RouteSum       protocol.Route = "GET /v2/rounds/{round}/sum"
 )
 
 // Routes of the coordinator. All but the first are for operators.
 const (
-	RouteStatus   protocol.Route = "GET /v1/status/{history}" // answered by the leader
-	RouteTotals   protocol.Route = "GET /v1/rounds/{round}/totals"
-	RouteBackup   protocol.Route = "GET /v1/backup"
-	RouteAllow    protocol.Route = "POST /v1/allowance/{count}"
-	RouteAbandon  protocol.Route = "POST /v1/rounds/{round}/abandon"
-	RouteSchedule protocol.Route = "POST /v1/schedule"
-	RouteTask     protocol.Route = "POST /v1/task"
-	RouteWeather  protocol.Route = "POST /v1/weather"
-	RouteShard    protocol.Route = "POST /v1/shards/{shard}"
+	RouteStatus   protocol.Route = "GET /v2/status/{history}" // answered by the leader
+	RouteTotals   protocol.Route = "GET /v2/rounds/{round}/totals"
+	RouteBackup   protocol.Route = "GET /v2/backup"
+	RouteAllow    protocol.Route = "POST /v2/allowance/{count}"
+	RouteAbandon  protocol.Route = "POST /v2/rounds/{round}/abandon"
+	RouteSchedule protocol.Route = "POST /v2/schedule"
+	RouteTask     protocol.Route = "POST /v2/task"
+	RouteWeather  protocol.Route = "POST /v2/weather"
+	RouteShard    protocol.Route = "POST /v2/shards/{shard}"
 )
 
 // CoordinatorGroup is the name of the coordinator's replica group.

@@ -16,6 +16,9 @@ import (
 
 // Policy holds the parameters of one training task.
 type Policy struct {
+	// IsVersion1 marks a policy of format version 1, whose task has no expiry. It is decoded from stored
+	// data, encodes and hashes as it did when it was signed, and permits no further round.
+	IsVersion1 bool `json:"is_version_1,omitzero"`
 	// Sequence rises with every policy that the authority signs.
 	Sequence uint32 `json:"sequence,omitzero"`
 	// BudgetEpoch names the privacy budget. A meter keeps the rho that it spent per epoch, so only
@@ -53,11 +56,9 @@ type Policy struct {
 	ReceiptKey identity.PublicKey `json:"receipt_key,omitzero"`
 }
 
-const policyVersion = 1
-
 // Code implements [wire.Message].
 func (p *Policy) Code(c *wire.Codec) {
-	c.Version(policyVersion)
+	c.Version1Or2(&p.IsVersion1)
 	wire.Uint32(c, &p.Sequence)
 	wire.Uint32(c, &p.BudgetEpoch)
 	wire.Uint32(c, &p.MinRevocationSequence)

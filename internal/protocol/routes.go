@@ -7,34 +7,37 @@ import (
 	"time"
 )
 
-// Route is a method and a path pattern, in the syntax of [net/http.ServeMux]. The "v1" in the path
+// Route is a method and a path pattern, in the syntax of [net/http.ServeMux]. The "v2" in the path
 // versions every message of this package.
 type Route string
 
 // Routes of every server.
 const (
-	RouteAnnouncement Route = "GET /v1/announcement/{round}/{phase}" // held until that cursor is reached
-	RouteTask         Route = "GET /v1/task/since/{round}"           // the current task, once the server has reached that round
-	RouteBundle       Route = "GET /v1/bundle/after/{round}"         // the current bundle, if its version is higher
-	RouteRoundKey     Route = "GET /v1/rounds/{round}/key"
+	RouteAnnouncement Route = "GET /v2/announcement/{round}/{phase}" // held until that cursor is reached
+	RouteTask         Route = "GET /v2/task/since/{round}"           // the current task, once the server has reached that round
+	RouteBundle       Route = "GET /v2/bundle/after/{round}"         // the current bundle, if its version is higher
+	RouteRoundKey     Route = "GET /v2/rounds/{round}/key"
 )
+
+// RouteVersion1 matches every request of wire version 1, which servers refuse.
+const RouteVersion1 Route = "/v1/"
 
 // Routes of a shard.
 const (
-	RouteCheckIn    Route = "POST /v1/rounds/{round}/check-ins"
-	RouteRecord     Route = "POST /v1/rounds/{round}/records"
-	RouteCiphertext Route = "PUT /v1/rounds/{round}/ciphertexts/{meter}/{hash}/{offset}"
-	RouteRange      Route = "POST /v1/rounds/{round}/ranges/{range}"
-	RouteInclusion  Route = "POST /v1/inclusion-proofs"
+	RouteCheckIn    Route = "POST /v2/rounds/{round}/check-ins"
+	RouteRecord     Route = "POST /v2/rounds/{round}/records"
+	RouteCiphertext Route = "PUT /v2/rounds/{round}/ciphertexts/{meter}/{hash}/{offset}"
+	RouteRange      Route = "POST /v2/rounds/{round}/ranges/{range}"
+	RouteInclusion  Route = "POST /v2/inclusion-proofs"
 )
 
 // Routes of the coordinator.
 const (
-	RouteProgress    Route = "GET /v1/rounds/{round}/progress/after/{revision}" // held until the revision is higher
-	RouteCommittee   Route = "GET /v1/rounds/{round}/committee"
-	RouteMessage     Route = "POST /v1/rounds/{round}/messages/{kind}"
-	RouteAttestation Route = "POST /v1/rounds/{round}/attestations"
-	RouteEvidence    Route = "GET /v1/rounds/{round}/evidence"
+	RouteProgress    Route = "GET /v2/rounds/{round}/progress/after/{revision}" // held until the revision is higher
+	RouteCommittee   Route = "GET /v2/rounds/{round}/committee"
+	RouteMessage     Route = "POST /v2/rounds/{round}/messages/{kind}"
+	RouteAttestation Route = "POST /v2/rounds/{round}/attestations"
+	RouteEvidence    Route = "GET /v2/rounds/{round}/evidence"
 )
 
 const (

@@ -47,7 +47,7 @@ export class Api {
 
   /** Returns the first announcement that is before neither `cursor` nor one already seen. */
   async waitForCursor(cursor: Cursor): Promise<Announcement> {
-    const path = `/v1/announcement/${cursor.round}/${cursor.phase}`;
+    const path = `/v2/announcement/${cursor.round}/${cursor.phase}`;
     for (;;) {
       const announcement = await this.group.retryAttempt(async (send) => {
         const response = decodeMessage(Announcement, await send({ method: "GET", path, waitMs: WAIT_MS }));
@@ -67,19 +67,19 @@ export class Api {
   }
 
   fetchTask(round: bigint): Promise<Task> {
-    return this.fetchMessage(Task, `/v1/task/since/${round}`, 1 << 20);
+    return this.fetchMessage(Task, `/v2/task/since/${round}`, 1 << 20);
   }
 
   fetchBundle(round: bigint): Promise<Bundle> {
-    return this.fetchMessage(Bundle, `/v1/bundle/after/${round - 1n}`, 4 << 20);
+    return this.fetchMessage(Bundle, `/v2/bundle/after/${round - 1n}`, 4 << 20);
   }
 
   fetchRoundKey(round: bigint): Promise<RoundKey> {
-    return this.fetchMessage(RoundKey, `/v1/rounds/${round}/key`, 256 << 10);
+    return this.fetchMessage(RoundKey, `/v2/rounds/${round}/key`, 256 << 10);
   }
 
   async postCheckIn(round: bigint, checkIn: CheckIn): Promise<void> {
-    const path = `/v1/rounds/${round}/check-ins`;
+    const path = `/v2/rounds/${round}/check-ins`;
     await this.group.retryAttempt((send) => send({ method: "POST", path, body: CheckIn.encode(checkIn) }));
   }
 
@@ -90,12 +90,12 @@ export class Api {
       const body = UploadRecord.encode(record);
       let status = decodeMessage(
         UploadStatus,
-        await send({ method: "POST", path: `/v1/rounds/${round}/records`, body }),
+        await send({ method: "POST", path: `/v2/rounds/${round}/records`, body }),
       );
       if (status.receipt === null) {
         const { offset } = status;
         checkRange("offset", offset, 0, ciphertext.length);
-        const path = `/v1/rounds/${round}/ciphertexts/${meterId}/${ciphertextHash.toString("hex")}/${offset}`;
+        const path = `/v2/rounds/${round}/ciphertexts/${meterId}/${ciphertextHash.toString("hex")}/${offset}`;
         status = decodeMessage(
           UploadStatus,
           await send({ method: "PUT", path, body: ciphertext.subarray(offset) }),

@@ -95,7 +95,6 @@ export const f64 = defineScalar(
 );
 export const int = restrictRange("int", u32, 0, 2 ** 31 - 1);
 
-const versionByte = restrictRange("version", u8, 1, 1);
 const boolByte = restrictRange("bool", u8, 0, 1);
 
 export const bool: Codec<boolean> = {
@@ -153,9 +152,10 @@ export function defineStruct<T>(fields: { [Name in keyof T]: Codec<T[Name]> }): 
 }
 
 /** Prefixes `body` with the format version. */
-export function defineVersioned<T>(body: Codec<T>): Codec<T> {
+export function defineVersioned<T>(body: Codec<T>, version = 1): Codec<T> {
+  const versionByte = restrictRange("version", u8, version, version);
   return {
-    encode: (value) => Buffer.concat([versionByte.encode(1), body.encode(value)]),
+    encode: (value) => Buffer.concat([versionByte.encode(version), body.encode(value)]),
     read(reader) {
       versionByte.read(reader);
       return body.read(reader);

@@ -67,6 +67,7 @@ export const Policy = defineVersioned(
     maxRound: u32,
     receiptKey: bytes32,
   }),
+  2,
 );
 export type Policy = Decoded<typeof Policy>;
 
