@@ -50,13 +50,16 @@ type Response struct {
 // Sender performs one attempt of a request.
 type Sender func(ctx context.Context, request *Request) (Response, error)
 
+// Interceptor wraps one attempt of a request, which send performs.
+type Interceptor = func(ctx context.Context, request *Request, send Sender) (Response, error)
+
 // Options configures a [Client]. Only TLS is required.
 type Options struct {
 	TLS *tls.Config
 	// Dial opens a TCP connection.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// Intercept wraps every attempt, to log, record or disturb it.
-	Intercept func(ctx context.Context, request *Request, send Sender) (Response, error)
+	Intercept Interceptor
 	// Backoff returns the delay after the given number of consecutive failures, which began elapsed
 	// ago. retryAfter is the server's hint, or zero.
 	Backoff func(failureCount int, elapsed, retryAfter time.Duration) time.Duration

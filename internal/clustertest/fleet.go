@@ -41,8 +41,8 @@ type uploadKey struct {
 type ConstantLearner int
 
 // Train implements [update.Learner].
-func (l ConstantLearner) Train(input update.Input) update.Update {
-	return update.Update{Slot: int(l), Values: slices.Repeat([]float32{0.01}, input.Recipe.Dimension())}
+func (l ConstantLearner) Train(_ context.Context, input update.Input) (update.Update, error) {
+	return update.Update{Slot: int(l), Values: slices.Repeat([]float32{0.01}, input.Recipe.Dimension())}, nil
 }
 
 // thinGroupSize is the number of homes in slot 1, which is always refused. All others are in slot 0.

@@ -2,6 +2,7 @@ package hostile
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"math"
 	"slices"
@@ -20,9 +21,11 @@ import (
 	"blindcohort/internal/readings"
 )
 
-type learnerFunc func(update.Input) update.Update
+type learnerFunc func(context.Context, update.Input) (update.Update, error)
 
-func (f learnerFunc) Train(input update.Input) update.Update { return f(input) }
+func (f learnerFunc) Train(ctx context.Context, input update.Input) (update.Update, error) {
+	return f(ctx, input)
+}
 
 // observeUpload returns what the server sees of an upload by a meter with the given learner, and what
 // the meter encrypted.
@@ -60,14 +63,14 @@ func TestTrafficDoesNotRevealGroup(t *testing.T) {
 func TestFailedTrainingIsInvisible(t *testing.T) {
 	healthy := clustertest.ConstantLearner(thinSlot)
 	fillWith := func(value float32) learnerFunc {
-		return func(input update.Input) update.Update {
-			return update.Update{Slot: thinSlot, Values: slices.Repeat([]float32{value}, input.Recipe.Dimension())}
+		return func(_ context.Context, input update.Input) (update.Update, error) {
+			return update.Update{Slot: thinSlot, Values: slices.Repeat([]float32{value}, input.Recipe.Dimension())}, nil
 		}
 	}
 	delayBy := func(delay time.Duration) learnerFunc {
-		return func(input update.Input) update.Update {
+		return func(ctx context.Context, input update.Input) (update.Update, error) {
 			time.Sleep(delay)
-			return healthy.Train(input)
+			return healthy.Train(ctx, input)
 		}
 	}
 	expected, _ := observeUpload(t, healthy)
@@ -83,7 +86,7 @@ func TestFailedTrainingIsInvisible(t *testing.T) {
 		{"infinite", fillWith(float32(math.Inf(1))), 0},
 		{"no readings", forecast.NewLearner(nil), 0},
 		{"slot out of range", clustertest.ConstantLearner(-1), 0},
-		{"panic", learnerFunc(func(update.Input) update.Update { panic("index out of range") }), 0},
+		{"panic", learnerFunc(func(context.Context, update.Input) (update.Update, error) { panic("index out of range") }), 0},
 		{"real learner overflows", learnerFunc(trainOnOverflowingModels), 0},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -100,13 +103,13 @@ func TestFailedTrainingIsInvisible(t *testing.T) {
 }
 
 // trainOnOverflowingModels runs the real learner on weights beyond any that a bundle can encode.
-func trainOnOverflowingModels(input update.Input) update.Update {
+func trainOnOverflowingModels(ctx context.Context, input update.Input) (update.Update, error) {
 	for _, model := range input.Models.Models {
 		for index := range model.Weights {
 			model.Weights[index] = math.MaxFloat32
 		}
 	}
-	return forecast.NewLearner(&readings.Hourly{Start: time.Now(), KWh: slices.Repeat([]float32{1}, 60*24)}).Train(input)
+	return forecast.NewLearner(&readings.Hourly{Start: time.Now(), KWh: slices.Repeat([]float32{1}, 60*24)}).Train(ctx, input)
 }
 
 func TestServerSubstitutesPolicy(t *testing.T) {

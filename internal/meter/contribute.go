@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"time"
 
 	"blindcohort/internal/client"
@@ -34,6 +35,7 @@ type participation struct {
 	checkIn    *protocol.CheckIn // nil if the meter does not join the roster
 	ephemeral  *encrypt.Ephemeral
 	headerHash pedersen.Digest
+	trained    *update.Normalized // nil until the meter is in the roster and has trained
 }
 
 // newParticipation draws the meter's role in the round.
@@ -79,13 +81,32 @@ func (p *participation) prepare(ctx context.Context) error {
 	})
 }
 
-// contribute takes the meter from its check-in, or from an upload that it saved before a reboot, to
-// a receipt.
+// joinRoster sends the check-in, if the meter has one, and trains once it is accepted.
+func (p *participation) joinRoster(ctx context.Context) error {
+	if p.checkIn == nil {
+		return nil
+	}
+	request := client.Request{Route: protocol.RouteCheckIn, Arguments: []any{p.round.ID}, Body: [][]byte{wire.Marshal(p.checkIn)}}
+	if _, err := p.shard.Send(ctx, request); err != nil {
+		return ignoreMissedPhase(err)
+	}
+	return p.train(ctx)
+}
+
+// ignoreMissedPhase returns nil if err only says that the round goes on without the meter. A conflict
+// means that the meter checked in before a reboot, with randomness that it no longer has.
+func ignoreMissedPhase(err error) error {
+	if code := protocol.GetCode(err); code == protocol.Closed || code == protocol.Conflict {
+		return nil
+	}
+	return err
+}
+
+// contribute takes the meter from its update, or from an upload that it saved before a reboot, to a
+// receipt.
 func (p *participation) contribute(ctx context.Context) error {
-	if p.checkIn != nil {
-		err := p.encryptUpdate(ctx)
-		// Conflict: the meter checked in before a reboot, with randomness that it no longer has.
-		if code := protocol.GetCode(err); err != nil && code != protocol.Closed && code != protocol.Conflict {
+	if p.trained != nil {
+		if err := ignoreMissedPhase(p.encryptUpdate(ctx)); err != nil {
 			return err
 		}
 	}
@@ -100,17 +121,9 @@ func (p *participation) contribute(ctx context.Context) error {
 	return err
 }
 
-// encryptUpdate checks in, trains and, if the round gets a valid key in time, saves an upload.
+// encryptUpdate saves an upload if the round gets a valid key in time, and erases the update.
 func (p *participation) encryptUpdate(ctx context.Context) error {
-	arguments := []any{p.round.ID}
-	request := client.Request{Route: protocol.RouteCheckIn, Arguments: arguments, Body: [][]byte{wire.Marshal(p.checkIn)}}
-	if _, err := p.shard.Send(ctx, request); err != nil {
-		return err
-	}
-	trained, err := p.train(ctx)
-	if err != nil {
-		return err
-	}
+	defer p.trained.Erase()
 	uploading := protocol.Cursor{Round: p.round.ID, Phase: protocol.PhaseUpload}
 	if err := p.waitForCursor(ctx, uploading); err != nil || p.announcement.Cursor != uploading {
 		return err
@@ -124,7 +137,7 @@ func (p *participation) encryptUpdate(ctx context.Context) error {
 		p.Outcome = OutcomeSlowLink
 		return nil
 	}
-	return p.device.Compute(ctx, device.Encrypt, func() error { return p.saveUpload(key, trained) })
+	return p.device.Compute(ctx, device.Encrypt, func() error { return p.saveUpload(key) })
 }
 
 func (p *participation) fetchKey(ctx context.Context) (*verifiedKey, error) {
@@ -147,15 +160,18 @@ func (p *participation) fetchKey(ctx context.Context) (*verifiedKey, error) {
 }
 
 // saveUpload encrypts the update, and saves the ciphertext together with its charge.
-func (p *participation) saveUpload(key *verifiedKey, trained update.Update) error {
+func (p *participation) saveUpload(key *verifiedKey) error {
 	terms, parameters := &p.round.Task.Policy, key.parameters
 	ledger, err := p.ledger.charge(p.round.ID, terms)
 	if err != nil {
 		return err
 	}
-	contribution := encrypt.Contribution{Slot: trained.Slot}
-	contribution.Values, contribution.Weight = update.Quantize(
-		trained, terms.Recipe, p.view.bundle.Step, parameters.ClipNorm(), parameters.CoordinateBound())
+	contribution := encrypt.Contribution{
+		Slot:   p.trained.Slot,
+		Weight: p.trained.Weight,
+		Values: p.trained.Quantize(parameters.ClipNorm(), parameters.CoordinateBound()),
+	}
+	defer clear(contribution.Values)
 	noised, err := encrypt.AddNoise(parameters, contribution)
 	if err != nil {
 		return err
@@ -176,6 +192,7 @@ func (p *participation) saveUpload(key *verifiedKey, trained update.Update) erro
 		return err
 	}
 	if p.config.OnEncrypt != nil {
+		contribution.Values = slices.Clone(contribution.Values)
 		p.config.OnEncrypt(p.round.ID, contribution, noised)
 	}
 	return nil

@@ -39,8 +39,8 @@ type Config struct {
 	Store      store.Store
 	Learner    update.Learner
 
-	// TrainingTime is how long the meter waits for its learner: never less, so that timing says
-	// nothing about the data, and never more. A late update is replaced by zero.
+	// TrainingTime is how long the learner may run. The meter is silent for that time plus [StopMargin],
+	// whatever the learner does. A late update is replaced by zero.
 	TrainingTime time.Duration
 	// Network customizes connections. Its TLS field defaults to the Trust's configuration.
 	Network client.Options
@@ -50,6 +50,9 @@ type Config struct {
 	Cache *Cache
 	// OnBundle is called with each new bundle, after it is durable and before training on it.
 	OnBundle func(task *policy.Task, bundle *protocol.Bundle)
+	// OnIdle is called repeatedly while the meter waits for a phase. No part of the meter runs or has a
+	// request open until it returns.
+	OnIdle func(ctx context.Context)
 	// OnEncrypt is called with the plaintext of each upload, after the upload is durable.
 	OnEncrypt func(round protocol.RoundID, contribution encrypt.Contribution, noised *encrypt.Noised)
 }
@@ -73,6 +76,8 @@ type Result struct {
 	Receipt      *protocol.Receipt
 	WasKeyHolder bool
 	WasVerifier  bool // it sent an attestation
+	// TrainingError says why the meter contributed zeros. It is as private as the readings.
+	TrainingError error
 }
 
 // Meter is one home's client. Its methods must not be called concurrently.
@@ -87,6 +92,7 @@ type Meter struct {
 	shard         *client.Session
 	announcement  protocol.Announcement // the most advanced one seen
 	isTraining    atomic.Bool           // a late learner may outlive its round
+	isHoldingKey  atomic.Bool           // a key holder runs beside the contribution
 	finishedRound protocol.RoundID      // the last round that Participate returned
 }
 
@@ -108,13 +114,17 @@ func New(config Config) (*Meter, error) {
 	if config.Cache == nil {
 		config.Cache = NewCache()
 	}
-	m := &Meter{config: config, device: device.Device{
+	m := &Meter{config: config}
+	if config.OnIdle != nil {
+		config.Network.Intercept = m.addIdleCalls(config.Network.Intercept)
+	}
+	m.device = device.Device{
 		Keys:       config.Keys,
 		Credential: config.Credential,
 		Store:      config.Store,
 		Client:     client.New(config.Network),
 		Compute:    config.Compute,
-	}}
+	}
 	var err error
 	if m.keyHolder, err = keyholder.LoadState(config.Store); err != nil {
 		return nil, err
@@ -165,16 +175,22 @@ func (m *Meter) participate(ctx context.Context) (Result, error) {
 	if err := participation.prepare(ctx); err != nil {
 		return participation.Result, err
 	}
+	// The key holder starts after training, which must have the processor to itself.
+	err = participation.joinRoster(ctx)
 	// A failure in one role must not interrupt the other, so the group shares no cancellation.
 	var roles errgroup.Group
 	if m.keyHolder.IsActive(round.ID) {
 		coordinator := m.view.directory.Coordinator
+		m.isHoldingKey.Store(true)
 		roles.Go(func() (err error) {
+			defer m.isHoldingKey.Store(false)
 			participation.WasKeyHolder, err = keyholder.Serve(ctx, &m.device, m.keyHolder, round, coordinator)
 			return err
 		})
 	}
-	err = participation.contribute(ctx)
+	if err == nil {
+		err = participation.contribute(ctx)
+	}
 	if err == nil {
 		err = participation.verifyRange(ctx)
 	}

@@ -2,51 +2,107 @@ package meter
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"time"
 
+	"blindcohort/internal/client"
 	"blindcohort/internal/ctxtime"
 	"blindcohort/internal/learning/update"
 	"blindcohort/internal/meter/device"
+	"blindcohort/internal/protocol"
 )
 
-// train returns exactly the configured training time after the learner started. Whatever the learner
-// does, the meter then goes on to upload: a bundle that made one group's model fail would otherwise
-// show a server who is in that group.
-func (m *Meter) train(ctx context.Context) (update.Update, error) {
-	var (
-		trained  update.Update
-		deadline time.Time
-	)
-	err := m.device.Compute(ctx, device.Train, func() error {
-		deadline = time.Now().Add(m.config.TrainingTime)
-		timer := time.NewTimer(m.config.TrainingTime)
-		defer timer.Stop()
-		done := make(chan update.Update, 1)
-		go m.runLearner(m.view.bundle.input, done)
-		select {
-		case trained = <-done:
-		case <-timer.C:
-		}
+// StopMargin follows the training time. In it the learner stops, and the meter normalizes the update.
+const StopMargin = 100 * time.Millisecond
+
+// ErrLearnerRunning means that a learner ignored the end of its context. The meter keeps its schedule,
+// since waiting would show a server how long the learner took, and does not call the learner again
+// before it has returned.
+var ErrLearnerRunning = errors.New("the learner did not stop at the end of the training time")
+
+// training is what one call of a learner returned.
+type training struct {
+	update update.Update
+	err    error
+}
+
+// train returns exactly the training time plus [StopMargin] after the learner started. Nothing else
+// of the meter may run meanwhile, because on a shared core its timing would measure the learner.
+//
+// Whatever the learner does, the meter then goes on to upload: a bundle that made one group's model
+// fail would otherwise show a server who is in that group.
+func (p *participation) train(ctx context.Context) error {
+	var endTime time.Time
+	err := p.device.Compute(ctx, device.Train, func() error {
+		endTime = time.Now().Add(p.config.TrainingTime + StopMargin)
+		input := p.view.bundle.input
+		result := p.runLearner(ctx, input)
+		p.trained, p.TrainingError = update.Normalize(result.update, input.Recipe, input.Round), result.err
+		clear(result.update.Values)
 		return nil
 	})
 	if err != nil {
-		return trained, err
+		return err
 	}
-	return trained, ctxtime.Sleep(ctx, time.Until(deadline))
+	return ctxtime.Sleep(ctx, time.Until(endTime))
 }
 
-// runLearner sends the learner's update to done, or an empty one if the learner panics, names no slot
-// of the recipe, or is still running for an earlier round.
-func (m *Meter) runLearner(input update.Input, done chan<- update.Update) {
-	var trained update.Update
-	defer func() {
-		if recover() != nil || trained.Slot < 0 || trained.Slot >= input.Recipe.SlotCount {
-			trained = update.Update{}
+// runLearner returns when the learner has, or else halfway through the stop margin.
+func (m *Meter) runLearner(ctx context.Context, input update.Input) training {
+	if !m.isTraining.CompareAndSwap(false, true) {
+		return training{err: ErrLearnerRunning}
+	}
+	ctx, cancel := context.WithTimeout(ctx, m.config.TrainingTime)
+	defer cancel()
+	timeout := time.NewTimer(m.config.TrainingTime + StopMargin/2)
+	defer timeout.Stop()
+	results, abandoned := make(chan training), make(chan struct{})
+	go func() {
+		result := callLearner(ctx, m.config.Learner, input)
+		m.isTraining.Store(false)
+		select {
+		case results <- result:
+		case <-abandoned:
+			clear(result.update.Values)
 		}
-		done <- trained
 	}()
-	if m.isTraining.CompareAndSwap(false, true) {
-		defer m.isTraining.Store(false)
-		trained = m.config.Learner.Train(input)
+	select {
+	case result := <-results:
+		return result
+	case <-timeout.C:
+		close(abandoned)
+		return training{err: ErrLearnerRunning}
+	}
+}
+
+// callLearner returns an empty update if the learner fails, panics or names no slot of the recipe.
+func callLearner(ctx context.Context, learner update.Learner, input update.Input) (result training) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			result.err = fmt.Errorf("the learner panicked: %v", cause)
+		} else if slot := result.update.Slot; slot < 0 || slot >= input.Recipe.SlotCount {
+			result.err = fmt.Errorf("the learner selected slot %d, expected 0 to %d", slot, input.Recipe.SlotCount-1)
+		}
+		if result.err != nil {
+			clear(result.update.Values)
+			result.update = update.Update{}
+		}
+	}()
+	result.update, result.err = learner.Train(ctx, input)
+	return result
+}
+
+// addIdleCalls returns an interceptor that calls [Config.OnIdle] before each poll of the announcement,
+// unless a key holder is running beside the poll. intercept may be nil.
+func (m *Meter) addIdleCalls(intercept client.Interceptor) client.Interceptor {
+	return func(ctx context.Context, request *client.Request, send client.Sender) (client.Response, error) {
+		if request.Route == protocol.RouteAnnouncement && !m.isHoldingKey.Load() {
+			m.config.OnIdle(ctx)
+		}
+		if intercept == nil {
+			return send(ctx, request)
+		}
+		return intercept(ctx, request, send)
 	}
 }

@@ -152,7 +152,7 @@ func (t Training) sumContributions(ctx context.Context, round Round, input updat
 	}
 	clipNorm, coordinateBound := round.getBounds()
 	return sums, runParallel(ctx, round.ParticipantCount, func(index int) error {
-		trained := t.trainParticipant(round.GetParticipant(index), input)
+		trained := t.trainParticipant(ctx, round.GetParticipant(index), input)
 		values, weight := update.Quantize(trained, t.Recipe, input.Round, clipNorm, coordinateBound)
 		if t.addNoise == nil {
 			sums[trained.Slot].add(values, int64(weight*clipNorm))
@@ -166,15 +166,18 @@ func (t Training) sumContributions(ctx context.Context, round Round, input updat
 	})
 }
 
-func (t Training) trainParticipant(participant Participant, input update.Input) update.Update {
+// trainParticipant returns no values for a home that cannot train, which contributes zeros as on a meter.
+func (t Training) trainParticipant(ctx context.Context, participant Participant, input update.Input) update.Update {
 	learner := forecast.NewLearner(participant.Home, forecast.WithSeed(participant.Seed))
 	if !t.UseTrueGroups || input.Models.IsShared {
-		return learner.Train(input)
+		trained, _ := learner.Train(ctx, input)
+		return trained
 	}
 	slot := participant.Group % t.Recipe.SlotCount
 	input.Models = input.Models.SelectModel(slot)
 	input.Recipe = input.Models.Recipe
-	return update.Update{Slot: slot, Values: learner.Train(input).Values}
+	trained, _ := learner.Train(ctx, input)
+	return update.Update{Slot: slot, Values: trained.Values}
 }
 
 // releaseTotals adds the noise of all contributors to sums and applies the release threshold.

@@ -1,6 +1,7 @@
 package forecast
 
 import (
+	"context"
 	"math/rand/v2"
 	"slices"
 
@@ -59,7 +60,7 @@ func (f *Forecaster) buildExamples(endDayIndex int) (examples []*features.Exampl
 // trainLocalModel trains a copy of the published model that fits examples best. If training
 // diverges, it returns the published model.
 func (f *Forecaster) trainLocalModel(examples []*features.Example) *models.Model {
-	start := f.set.Models[findLowest(f.evaluateModels(f.set.ListCandidates(), examples))]
+	start := f.set.Models[findLowest(f.evaluateModels(context.Background(), f.set.ListCandidates(), examples))]
 	model, gradient := models.Wrap(f.set.Recipe, slices.Clone(start.Weights)), models.New(f.set.Recipe)
 	random := rand.New(rand.NewPCG(0, 0))
 	stepCount := fineTuningPassCount * len(examples)
@@ -71,7 +72,7 @@ func (f *Forecaster) trainLocalModel(examples []*features.Example) *models.Model
 			kernel.AddScaled(model.Weights, -rate, gradient.Weights)
 		}
 	}
-	if findLowest(f.evaluateModels([]*models.Model{start, model}, examples)) == 0 {
+	if findLowest(f.evaluateModels(context.Background(), []*models.Model{start, model}, examples)) == 0 {
 		return start
 	}
 	return model

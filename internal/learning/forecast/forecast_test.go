@@ -34,17 +34,27 @@ func newSpecializedInput(slot int, home *readings.Hourly) update.Input {
 	return input
 }
 
+// getUpdate returns the learner's update, which must have values exactly if there is no error.
+func getUpdate(tb testing.TB, learner *Learner, input update.Input) update.Update {
+	tb.Helper()
+	trained, err := learner.Train(tb.Context(), input)
+	if (err == nil) != (trained.Values != nil) {
+		tb.Errorf("Train returned %d values and the error %v", len(trained.Values), err)
+	}
+	return trained
+}
+
 func TestTrainSelectsBestModel(t *testing.T) {
 	home := generateHome(1, synthetic.HeatPump)
 	input := newSpecializedInput(5, home)
-	selected, fixed := NewLearner(home, WithSeed(1)).Train(input), NewLearner(home, WithSeed(1), WithSlot(2)).Train(input)
+	selected, fixed := getUpdate(t, NewLearner(home, WithSeed(1)), input), getUpdate(t, NewLearner(home, WithSeed(1), WithSlot(2)), input)
 	if selected.Slot != 5 || fixed.Slot != 2 {
 		t.Fatalf("slots are %d and %d, expected 5 and 2", selected.Slot, fixed.Slot)
 	}
 	if last := input.Recipe.Dimension() - 1; selected.Values[last] >= fixed.Values[last] {
 		t.Errorf("encoded losses are %v and %v, expected the first to be lower", selected.Values[last], fixed.Values[last])
 	}
-	if input.Models.IsShared = true; NewLearner(home).Train(input).Slot != 0 {
+	if input.Models.IsShared = true; getUpdate(t, NewLearner(home), input).Slot != 0 {
 		t.Error("the learner left slot 0 in the shared phase")
 	}
 }
@@ -70,7 +80,7 @@ func TestTrainHandlesDefectiveReadings(t *testing.T) {
 		{"outliers", generate(synthetic.Defects{HasOutliers: true}), true},
 	} {
 		for _, parameterCount := range []int{0, 1000} {
-			values := NewLearner(test.home).Train(newInput(parameterCount)).Values
+			values := getUpdate(t, NewLearner(test.home), newInput(parameterCount)).Values
 			var squaredNorm float32
 			for _, value := range values {
 				squaredNorm += value * value
@@ -120,7 +130,7 @@ func TestSelectionFollowsDrift(t *testing.T) {
 	if first, second := forecaster.SelectSlot(driftDay), forecaster.SelectSlot(driftDay+35); first != 1 || second != 6 {
 		t.Errorf("slots are %d before the drift and %d after it, expected 1 and 6", first, second)
 	}
-	if slot := NewLearner(drifting, WithSeed(1)).Train(input).Slot; slot != 6 {
+	if slot := getUpdate(t, NewLearner(drifting, WithSeed(1)), input).Slot; slot != 6 {
 		t.Errorf("the learner trains slot %d, expected 6", slot)
 	}
 }
@@ -168,7 +178,7 @@ func FuzzHostileModels(f *testing.F) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		values := NewLearner(home, WithSeed(1)).Train(update.Input{Recipe: r, Models: set}).Values
+		values := getUpdate(t, NewLearner(home, WithSeed(1)), update.Input{Recipe: r, Models: set}).Values
 		day, err := Predict(set, home, nil)
 		if err != nil {
 			t.Fatal(err)
@@ -196,7 +206,7 @@ func BenchmarkTrain(b *testing.B) {
 			input, learner := newInput(0), NewLearner(fleet.Generate(home, 0, dayCount))
 			for b.Loop() {
 				input.Round++
-				learner.Train(input)
+				_, _ = learner.Train(b.Context(), input)
 			}
 		})
 	}

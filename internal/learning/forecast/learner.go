@@ -5,6 +5,8 @@
 package forecast
 
 import (
+	"context"
+	"errors"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -30,6 +32,13 @@ const (
 	noWeatherDayCount = 2
 	// gradientClipNorm is the gradient norm that fills an update. Most gradients are larger.
 	gradientClipNorm = 0.02
+)
+
+// Reasons for which [Learner.Train] has no update.
+var (
+	ErrNoTrainingData = errors.New("the sampled days have no readings with a usable day before them")
+	ErrDiverged       = errors.New("the gradient is not finite")
+	errModelShape     = errors.New("the models do not have the recipe's shape")
 )
 
 // Learner implements [update.Learner] for one home. It is safe for concurrent use.
@@ -79,40 +88,59 @@ var trainerPool = sync.Pool{New: func() any {
 
 // Train draws days from the home's last year, selects the model with the lowest error on them and
 // returns the mean gradient of one pass of stochastic gradient descent from that model. A home
-// without readings goes through the same steps, and then returns no values.
-func (l *Learner) Train(input update.Input) update.Update {
+// without readings goes through the same steps, and then returns no values. It checks ctx before each
+// pass of one model over one day.
+func (l *Learner) Train(ctx context.Context, input update.Input) (update.Update, error) {
 	set := input.Models
 	if set == nil || !set.Recipe.HasSameShape(input.Recipe) || l.fixedSlot >= len(set.Models) {
-		return update.Update{}
+		return update.Update{}, errModelShape
 	}
 	t := trainerPool.Get().(*trainer)
-	defer trainerPool.Put(t)
+	defer t.release()
 
-	validHourCount := l.drawExamples(t, input)
-	errorSums := t.evaluateModels(set.ListCandidates(), t.examples[:])
+	validHourCount := l.drawExamples(ctx, t, input)
+	errorSums := t.evaluateModels(ctx, set.ListCandidates(), t.examples[:])
 	slot := findLowest(errorSums)
 	if l.fixedSlot >= 0 {
 		slot = l.fixedSlot
 	}
 	values := make([]float32, input.Recipe.Dimension())
 	gradient := values[:input.Recipe.ParameterCount()]
-	t.descend(input.Recipe, set.Models[slot], gradient)
+	t.descend(ctx, input.Recipe, set.Models[slot], gradient)
 
 	loss := recipe.EncodeLoss(errorSums[min(slot, len(errorSums)-1)] / max(validHourCount, 1))
 	values[len(values)-1] = loss
 	isFinite := clipGradient(gradient, math.Sqrt(1-float64(loss*loss)))
-	if validHourCount == 0 || !isFinite {
-		values = nil
+	var err error
+	switch {
+	case ctx.Err() != nil:
+		err = context.Cause(ctx)
+	case validHourCount == 0:
+		err = ErrNoTrainingData
+	case !isFinite:
+		err = ErrDiverged
+	default:
+		return update.Update{Slot: slot, Values: values}, nil
 	}
-	return update.Update{Slot: slot, Values: values}
+	clear(values)
+	return update.Update{Slot: slot}, err
+}
+
+// release erases the trained model and the last gradient, and returns t to the pool.
+func (t *trainer) release() {
+	if t.model != nil {
+		clear(t.model.Weights)
+		clear(t.gradient.Weights)
+	}
+	trainerPool.Put(t)
 }
 
 // drawExamples fills t.examples and returns their number of valid hours.
-func (l *Learner) drawExamples(t *trainer, input update.Input) (validHourCount float32) {
+func (l *Learner) drawExamples(ctx context.Context, t *trainer, input update.Input) (validHourCount float32) {
 	random := rand.New(rand.NewPCG(l.seed, uint64(input.Round)))
 	dayCount := l.home.DayCount()
 	candidateCount := min(max(dayCount-1, 1), trainingDayCount) // the first day has no history
-	for index := range t.examples {
+	for index := 0; index < len(t.examples) && ctx.Err() == nil; index++ {
 		historyDayCount, series := features.WindowDayCount, input.Weather
 		if index < shortHistoryDayCount {
 			historyDayCount = 1 + random.IntN(1+random.IntN(features.WindowDayCount))
@@ -126,7 +154,7 @@ func (l *Learner) drawExamples(t *trainer, input update.Input) (validHourCount f
 }
 
 // descend takes one pass over the examples from start, and adds the mean gradient to meanGradient.
-func (t *trainer) descend(r recipe.Recipe, start *models.Model, meanGradient []float32) {
+func (t *trainer) descend(ctx context.Context, r recipe.Recipe, start *models.Model, meanGradient []float32) {
 	if t.model == nil || t.model.HiddenCount != r.HiddenCount || t.model.ContextCount != r.ContextCount {
 		t.model, t.gradient = models.New(r), models.New(r)
 	}
@@ -134,6 +162,9 @@ func (t *trainer) descend(r recipe.Recipe, start *models.Model, meanGradient []f
 	for batch := range slices.Chunk(t.examples[:], batchDayCount) {
 		clear(t.gradient.Weights)
 		for _, example := range batch {
+			if ctx.Err() != nil {
+				return
+			}
 			t.addGradient(t.model, example, t.gradient)
 		}
 		kernel.AddScaled(t.model.Weights, -r.LocalRate/batchDayCount, t.gradient.Weights)

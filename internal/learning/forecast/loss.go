@@ -1,6 +1,7 @@
 package forecast
 
 import (
+	"context"
 	"math"
 	"slices"
 
@@ -51,11 +52,15 @@ func (n *network) addGradient(model *models.Model, example *features.Example, gr
 	model.Backward(&n.workspace, &example.Input, &n.outputGradient, gradient)
 }
 
-// evaluateModels returns each candidate's summed absolute error on examples.
-func (n *network) evaluateModels(candidates []*models.Model, examples []*features.Example) []float32 {
+// evaluateModels returns each candidate's summed absolute error on examples. The sums are incomplete
+// if ctx is done.
+func (n *network) evaluateModels(ctx context.Context, candidates []*models.Model, examples []*features.Example) []float32 {
 	errorSums := make([]float32, len(candidates))
 	for index, model := range candidates {
 		for _, example := range examples {
+			if ctx.Err() != nil {
+				return errorSums
+			}
 			errorSums[index] += sumAbsoluteErrors(n.predict(model, example), example)
 		}
 	}

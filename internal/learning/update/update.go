@@ -5,7 +5,9 @@
 package update
 
 import (
+	"context"
 	"math"
+	"math/bits"
 
 	"blindcohort/internal/learning/models"
 	"blindcohort/internal/learning/recipe"
@@ -32,39 +34,83 @@ type Update struct {
 
 // Learner trains on one home's data.
 type Learner interface {
-	// Train selects a group and computes its update. The work must not depend on the home's readings
-	// or group, and no input may make it panic.
-	Train(Input) Update
+	// Train selects a group and computes its update. It must return within a few milliseconds once
+	// ctx is done, and leave no goroutine running. The caller owns the values and erases them. After an
+	// error the meter contributes zeros; the error is as private as the readings.
+	Train(ctx context.Context, input Input) (Update, error)
 }
 
-// Quantize clips u to norm 1, rotates it, scales it by [rotation.Scale] and rounds it. The result
-// has r.Dimension() values, each at most coordinateBound in magnitude, with an L2 norm of at most
-// clipNorm, and weight 1. If u.Values is nil, not finite or of another length, the values and the
-// weight are zero; the same steps run in every case.
-func Quantize(u Update, r recipe.Recipe, round uint32, clipNorm, coordinateBound int) (values []int32, weight int) {
+const (
+	// valueFractionBits is the number of fractional bits of a [Normalized] value.
+	valueFractionBits = 28
+	// factorBits is the length of the integer that scales such a value. Their product fits in an int64.
+	factorBits = 33
+)
+
+// Normalized is an update after its last floating-point operation. Those take longer on some values,
+// so a meter runs them within its fixed training time, before it knows the round's bounds.
+type Normalized struct {
+	Slot int
+	// Weight is 1, or 0 for an update of zeros that does not count toward its group's size.
+	Weight int
+	values []int32 // fixed-point, with a norm of at most 1
+}
+
+// Normalize clips u to norm 1 and rotates it. If u.Values is nil, not finite or not of r.Dimension()
+// values, the values and the weight are zero; the same steps run in every case.
+func Normalize(u Update, r recipe.Recipe, round uint32) *Normalized {
 	scaled := make([]float32, r.Dimension())
+	defer clear(scaled)
 	copy(scaled, u.Values)
 	var squaredNorm float64
 	for _, value := range scaled {
 		squaredNorm += float64(value) * float64(value)
 	}
+	n := &Normalized{Slot: u.Slot, values: make([]int32, len(scaled))}
 	var validMask uint32
 	if len(u.Values) == len(scaled) && squaredNorm <= math.MaxFloat64 { // false for NaN
-		validMask, weight = math.MaxUint32, 1
+		validMask, n.Weight = math.MaxUint32, 1
 	}
-	factor := rotation.Scale(len(scaled), clipNorm) / max(1, math.Sqrt(squaredNorm))
+	factor := (1 << valueFractionBits) / max(1, math.Sqrt(squaredNorm))
 	for index, value := range scaled {
 		scaled[index] = math.Float32frombits(math.Float32bits(float32(float64(value)*factor)) & validMask)
 	}
 	rotation.Rotate(scaled, round)
-
-	values = make([]int32, len(scaled))
-	bound := int32(coordinateBound)
 	for index, value := range scaled {
-		values[index] = min(max(int32(math.RoundToEven(float64(value))), -bound), bound)
+		n.values[index] = int32(value)
+	}
+	return n
+}
+
+// Quantize scales the values by [rotation.Scale] and rounds them. Each result is at most
+// coordinateBound in magnitude, and their L2 norm is at most clipNorm. It uses integer arithmetic
+// without branches on the values.
+func (n *Normalized) Quantize(clipNorm, coordinateBound int) []int32 {
+	exponent := factorBits - bits.Len(uint(clipNorm))
+	factor, shift := int64(math.Ldexp(rotation.Scale(len(n.values), clipNorm), exponent)), valueFractionBits+exponent
+	bound := int32(coordinateBound)
+	values := make([]int32, len(n.values))
+	for index, value := range n.values {
+		rounded := int32((int64(value)*factor + 1<<(shift-1)) >> shift)
+		upperSlack, lowerSlack := bound-rounded, bound+rounded // negative beyond the bound
+		values[index] = rounded + upperSlack&(upperSlack>>31) - lowerSlack&(lowerSlack>>31)
 	}
 	enforceNorm(values, clipNorm)
-	return values, weight
+	return values
+}
+
+// Erase overwrites the update with zeros. n may be nil.
+func (n *Normalized) Erase() {
+	if n != nil {
+		clear(n.values)
+		n.Slot, n.Weight = 0, 0
+	}
+}
+
+// Quantize is [Normalize] followed by [Normalized.Quantize], for callers that know the bounds at once.
+func Quantize(u Update, r recipe.Recipe, round uint32, clipNorm, coordinateBound int) (values []int32, weight int) {
+	normalized := Normalize(u, r, round)
+	return normalized.Quantize(clipNorm, coordinateBound), normalized.Weight
 }
 
 // enforceNorm moves values toward zero by 1, from the first on, until their norm is at most

@@ -40,8 +40,8 @@ type publication struct {
 func newHome(options *Options) *home { return &home{Options: options, isStale: make(chan struct{}, 1)} }
 
 // Train implements [update.Learner] on the latest readings.
-func (h *home) Train(input update.Input) update.Update {
-	return forecast.NewLearner(h.hourly.Load()).Train(input)
+func (h *home) Train(ctx context.Context, input update.Input) (update.Update, error) {
+	return forecast.NewLearner(h.hourly.Load()).Train(ctx, input)
 }
 
 func (h *home) setBundle(task *policy.Task, bundle *protocol.Bundle) {

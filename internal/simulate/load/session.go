@@ -204,15 +204,15 @@ func (s *session) checkBundle(task *policy.Task, bundle *protocol.Bundle) {
 }
 
 // Train implements [update.Learner]. Generating the readings is not part of a meter's CPU time.
-func (s *session) Train(input update.Input) (trained update.Update) {
+func (s *session) Train(ctx context.Context, input update.Input) (trained update.Update, err error) {
 	home := s.round.readings.GenerateReadings(s.home.ID, s.round.plan.Number)
 	options := []forecast.Option{forecast.WithSeed(s.home.Seed)}
 	if s.round.scenario.Assignment == scenario.AssignmentFixed {
 		options = append(options, forecast.WithSlot(s.behavior.GroupIndex))
 	}
-	s.addCPUTime(device.Train, measureCPUTime(func() { trained = forecast.NewLearner(home, options...).Train(input) }))
+	s.addCPUTime(device.Train, measureCPUTime(func() { trained, err = forecast.NewLearner(home, options...).Train(ctx, input) }))
 	s.round.recorder.recordTraining(s, home, trained)
-	return trained
+	return trained, err
 }
 
 // addCPUTime returns the meter's total for the activity.
