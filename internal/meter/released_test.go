@@ -1,0 +1,42 @@
+package meter
+
+import (
+	"testing"
+
+	"blindcohort/internal/identity"
+	"blindcohort/internal/meter/store"
+	"blindcohort/internal/releasedtest"
+	"blindcohort/internal/wire"
+)
+
+// openReleasedMeter starts a meter on a copy of the released state directory. It sends no request.
+func openReleasedMeter(t *testing.T, storage store.Directory) *Meter {
+	t.Helper()
+	var (
+		meterID    identity.MeterID
+		seed       [32]byte
+		credential identity.Credential
+	)
+	_, err := store.Load(storage, "secret", wire.Func(func(c *wire.Codec) { meterID.Code(c); c.Fixed(seed[:]) }))
+	releasedtest.Check(t, err)
+	_, err = store.Load(storage, "credential", &credential)
+	releasedtest.Check(t, err)
+	m, err := New(Config{
+		Keys: identity.NewMeterKeys(seed), Credential: credential, Trust: releasedtest.LoadTrust(t),
+		Servers: []string{"server.invalid:1"}, Store: storage,
+	})
+	releasedtest.Check(t, err)
+	return m
+}
+
+func TestReleasedStateDirectory(t *testing.T) {
+	storage := store.Directory(releasedtest.CopyDirectory(t, "meter"))
+	for range 2 { // the second start reads whatever the first one wrote
+		m := openReleasedMeter(t, storage)
+		task, bundle := m.GetBundle()
+		releasedtest.CheckFields(t, "meter", releasedtest.Fields{
+			"ledger": m.GetLedger(), "task": task, "bundle": bundle, "directory": m.view.directory,
+		})
+		releasedtest.Check(t, m.saveLedger(m.GetLedger()))
+	}
+}

@@ -1,0 +1,16 @@
+package coordinator
+
+import (
+	"testing"
+
+	"blindcohort/internal/releasedtest"
+	"blindcohort/internal/server/machine/machinetest"
+)
+
+func TestReleasedLogsAndSnapshots(t *testing.T) {
+	machinetest.Released[*State]{
+		Definition: newDefinition(releasedtest.LoadTrust(t).Key()),
+		Names:      []string{"coordinator/1-decrypt", "coordinator/2-idle", "coordinator/3-halted"},
+		Describe:   func(state *State) any { return state },
+	}.Check(t)
+}

@@ -1,0 +1,69 @@
+package machinetest
+
+import (
+	"reflect"
+	"testing"
+
+	"blindcohort/internal/releasedtest"
+	"blindcohort/internal/server/machine"
+	"blindcohort/internal/wire"
+)
+
+// Released describes the fixtures of a state machine: consecutive parts of one log, NAME.log, each with
+// the snapshot after it, NAME.snapshot.
+type Released[S wire.Message] struct {
+	Definition machine.Definition[S]
+	Names      []string
+	// Describe returns the values of a state that expected/NAME.state.txt lists.
+	Describe func(S) any
+	// Renames is passed to [releasedtest.CheckFields].
+	Renames []string
+}
+
+// Check decodes every command, and reaches each expected state in four ways: by replay from the start,
+// by replay from the previous snapshot, from its own snapshot, and from a snapshot that this build writes.
+func (r Released[S]) Check(t *testing.T) {
+	newMachine := func() *machine.Machine[S] { return machine.New(r.Definition, func(S) {}) }
+	replayed, restored := newMachine(), newMachine()
+	for _, name := range r.Names {
+		checkState := func(t *testing.T, m *machine.Machine[S]) {
+			t.Helper()
+			releasedtest.CheckFields(t, name+".state", r.Describe(getState(m)), r.Renames...)
+		}
+		replay := func(t *testing.T, m *machine.Machine[S]) {
+			for index, entry := range releasedtest.ReadLog(t, name+".log") {
+				if err := applyEntry(m, entry); err != nil {
+					t.Fatalf("entry %d, which the release accepted, is refused: %v", index, err)
+				}
+			}
+			checkState(t, m)
+		}
+		restore := func(t *testing.T, snapshot []byte) *machine.Machine[S] {
+			m := newMachine()
+			releasedtest.Check(t, m.Restore(snapshot))
+			checkState(t, m)
+			return m
+		}
+		// Later steps depend on earlier ones, and Apply panics on an entry that it cannot decode.
+		isPassed := t.Run(name+"/commands", func(t *testing.T) { r.checkCommands(t, name) }) &&
+			t.Run(name+"/replay", func(t *testing.T) { replay(t, replayed) }) &&
+			t.Run(name+"/replay after snapshot", func(t *testing.T) { replay(t, restored) }) &&
+			t.Run(name+"/snapshot", func(t *testing.T) { restored = restore(t, releasedtest.ReadFile(t, name+".snapshot")) }) &&
+			t.Run(name+"/new snapshot", func(t *testing.T) { restore(t, restored.Snapshot()) })
+		if !isPassed {
+			return
+		}
+	}
+}
+
+// checkCommands checks the commands of a log, grouped by the name of their type.
+func (r Released[S]) checkCommands(t *testing.T, name string) {
+	decoder, commands := machine.New(r.Definition, func(S) {}), map[string][]any{}
+	for _, entry := range releasedtest.ReadLog(t, name+".log") {
+		command, _, err := decoder.Decode(entry)
+		releasedtest.Check(t, err)
+		kind := reflect.TypeOf(command).Elem().Name()
+		commands[kind] = append(commands[kind], command)
+	}
+	releasedtest.CheckFields(t, name+".commands", commands, r.Renames...)
+}
