@@ -38,7 +38,7 @@ const MaxCommandSize = core.MaxCommandSize
 
 var (
 	// ErrUnavailable is wrapped by the error of a request to a replica that is recovering, has
-	// stopped, or has had no leader or a stalled disk for three seconds.
+	// stopped, lags behind its leader, or has had no leader for three seconds.
 	ErrUnavailable = core.ErrUnavailable
 	// ErrOverloaded is wrapped by the error of a proposal that exceeds Config.MaxPendingBytes.
 	ErrOverloaded = core.ErrOverloaded
@@ -66,12 +66,19 @@ type Node struct {
 	releases  *queue.Queue[struct{}]
 
 	status       atomic.Pointer[Status]
+	availability atomic.Pointer[availability]
 	pendingBytes atomic.Int64
 
 	ctx  context.Context // ends when the replica starts to stop
 	stop context.CancelCauseFunc
 	done chan struct{}
 	err  error // set before done is closed
+}
+
+// availability is one period in which the replica accepts requests.
+type availability struct {
+	ctx    context.Context
+	cancel context.CancelFunc
 }
 
 // Bootstrap writes the initial state of a new group, whose members are config.Members. It refuses a
@@ -184,6 +191,15 @@ func (n *Node) runRequest(ctx context.Context, start func() uint64) error {
 // RequestSnapshot takes a snapshot soon and then frees the log before it. It does not block, and may
 // be called from StateMachine.Apply.
 func (n *Node) RequestSnapshot() { n.post(n.core.RequestSnapshot) }
+
+// AdvanceWatermark declares that the current call of StateMachine.Apply or Restore, from which it must be
+// called, has made all earlier states unfit for clients. A follower that has not applied the same command
+// a second after its leader stops serving until it has.
+func (n *Node) AdvanceWatermark() { n.post(n.core.AdvanceWatermark) }
+
+// WatchAvailability returns a context that is done as soon as requests fail with ErrUnavailable, which
+// may be already. Whatever answers clients from the local state must stop then.
+func (n *Node) WatchAvailability() context.Context { return n.availability.Load().ctx }
 
 // Status returns the replica's current status without waiting for it.
 func (n *Node) Status() Status {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -50,6 +51,7 @@ func (n *Node) flush() {
 	output := n.core.Flush()
 	status := n.core.GetStatus()
 	n.status.Store(&status)
+	n.updateAvailability()
 	if output.Err != nil {
 		n.stop(output.Err)
 		return
@@ -63,6 +65,19 @@ func (n *Node) flush() {
 			waiter <- result.Err
 			delete(n.waiters, result.Sequence)
 		}
+	}
+}
+
+// updateAvailability ends or renews the context of [Node.WatchAvailability].
+func (n *Node) updateAvailability() {
+	current := n.availability.Load()
+	if current == nil || (current.ctx.Err() != nil && n.core.IsAvailable()) {
+		current = new(availability)
+		current.ctx, current.cancel = context.WithCancel(n.ctx)
+		n.availability.Store(current)
+	}
+	if !n.core.IsAvailable() {
+		current.cancel()
 	}
 }
 
@@ -124,10 +139,11 @@ func (n *Node) runSnapshotWriter() error {
 func (n *Node) newTransport() *transport.Transport {
 	result := transport.New(transport.Config{
 		Group: n.config.Group, ID: n.config.ID, Dial: n.config.Dial, Logger: n.config.Logger,
-		Load:             n.loadMessage,
-		Receive:          func(message core.Message) { n.post(func() { n.core.Step(message) }) },
-		ReportLoss:       func(id uint64) { n.post(func() { n.core.ReportLoss(id) }) },
-		ReportDisconnect: func(id uint64) { n.post(func() { n.core.ReportDisconnect(id) }) },
+		Load:               n.loadMessage,
+		Receive:            func(message core.Message) { n.post(func() { n.core.Step(message) }) },
+		ReportLoss:         func(id uint64) { n.post(func() { n.core.ReportLoss(id) }) },
+		ReportSnapshotSent: func(id uint64) { n.post(func() { n.core.ReportSnapshotSent(id) }) },
+		ReportDisconnect:   func(id uint64) { n.post(func() { n.core.ReportDisconnect(id) }) },
 	})
 	result.SetAddresses(n.config.Members)
 	return result

@@ -183,6 +183,7 @@ func (c *Core) FinishTask(result TaskResult) {
 		c.retryProposals(func(*proposal) bool { return true }) // the snapshot may hide their entries
 		c.releaseLog(snapshot.Index)
 	}
+	c.updateWatermark()
 	if term := applier.applied.Term; term > previousTerm {
 		// What an earlier leader has not committed by now is lost. Waiting for this moment instead
 		// of the election avoids committing the other proposals twice.

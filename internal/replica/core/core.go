@@ -65,7 +65,6 @@ type Core struct {
 	log       memoryLog
 	// stableIndex is the last index that is both committed and durable here.
 	stableIndex   uint64
-	stableTick    int64      // when stableIndex last rose, or equaled the commit index
 	membership    Membership // as of stableIndex
 	snapshot      Snapshot   // the newest one, without Data
 	pendingWrites []pendingWrite
@@ -75,6 +74,7 @@ type Core struct {
 	requests  requestState
 	applier   applierState
 	followers followerState
+	lag       lagState
 }
 
 // New returns the Core of a replica that has found state on its disk.
@@ -89,7 +89,7 @@ func New(config Config, state DiskState) *Core {
 		election:    electionState{random: rand.New(rand.NewPCG(config.Incarnation, config.ID))},
 		rejoin:      rejoinState{fencedCount: len(state.FencedIDs)},
 		requests:    requestState{proposals: map[uint64]*proposal{}},
-		followers:   followerState{lastHeardTicks: map[uint64]int64{}},
+		followers:   followerState{lastHeardTicks: map[uint64]int64{}, lastAppends: map[uint64]appendID{}},
 	}
 	c.snapshot.Data = nil
 	for _, entry := range state.Entries {
@@ -106,14 +106,12 @@ func New(config Config, state DiskState) *Core {
 // Tick advances the timers by [TickInterval].
 func (c *Core) Tick() {
 	c.tickCount++
-	if c.stableIndex >= c.hardState.CommitIndex {
-		c.stableTick = c.tickCount
-	}
 	c.tickRejoin()
 	if c.raft == nil {
 		return
 	}
 	c.tickElection()
+	c.tickLag()
 	c.tickRequests()
 	c.tickReplacement()
 	c.compactLog()
@@ -145,10 +143,15 @@ func (c *Core) ReportLoss(id uint64) {
 		return
 	}
 	c.raft.ReportUnreachable(id)
+	c.raft.ReportSnapshot(id, raft.SnapshotFailure)
 	if id == c.leaderID {
 		c.retryProposals(func(p *proposal) bool { return p.state == proposalForwarded })
 	}
 }
+
+// ReportSnapshotSent tells the Core that a snapshot for the member id has been written to its connection.
+// The leader sends that member no entries between a snapshot and this call or [Core.ReportLoss].
+func (c *Core) ReportSnapshotSent(id uint64) { c.raft.ReportSnapshot(id, raft.SnapshotFinish) }
 
 // Flush returns the work that has accumulated since its last call.
 func (c *Core) Flush() Output {
@@ -175,6 +178,9 @@ func (c *Core) stepRaft(message Message) {
 		return
 	}
 	c.followers.lastHeardTicks[message.From] = c.tickCount
+	if message.Kind == KindReadIndex && c.isReadIndexStale() {
+		return // the sender repeats it
+	}
 	c.restoreOwnCommands(&message)
 	c.prepareForPreVote(&message)
 	// The only possible error is for a response from a former member.
@@ -185,6 +191,7 @@ func (c *Core) stepRaft(message Message) {
 	}
 	c.handleReady(input)
 	c.resetElectionTimer(&message)
+	c.recordLeaderState(&message)
 }
 
 func (c *Core) send(message Message) {

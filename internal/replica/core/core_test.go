@@ -103,6 +103,7 @@ func TestLaggingFollowerDoesNotRepeatAForwardedCommand(t *testing.T) {
 				message.Entries = append(message.Entries, Entry{Position: last})
 			}
 			c.Step(message)
+			c.Step(Message{Kind: KindHeartbeat, From: 2, To: 1, Term: 1, Leader: &LeaderState{HearsRecipient: true}})
 			c.Tick()
 			output := c.Flush()
 			if c.FinishWrites(len(output.Writes)); hasKind(output, KindForward) {

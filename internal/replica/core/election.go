@@ -170,7 +170,13 @@ func (c *Core) TransferLeadership() bool {
 // followerState is what a leader knows of its followers beyond the Raft library's progress.
 type followerState struct {
 	lastHeardTicks      map[uint64]int64
+	lastAppends         map[uint64]appendID
 	previousCommitIndex uint64 // at the previous tick
+}
+
+func (c *Core) isFollowerActive(id uint64) bool {
+	tick, ok := c.followers.lastHeardTicks[id]
+	return ok && c.tickCount-tick < electionTicks
 }
 
 // visitActiveFollowers calls visit for each follower that has recently answered this leader.
@@ -179,7 +185,7 @@ func (c *Core) visitActiveFollowers(visit func(id uint64, progress tracker.Progr
 		return
 	}
 	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if tick, ok := c.followers.lastHeardTicks[id]; ok && c.tickCount-tick < electionTicks {
+		if c.isFollowerActive(id) {
 			visit(id, progress)
 		}
 	})

@@ -57,6 +57,7 @@ type Message struct {
 	Snapshot         *Snapshot
 	Report           *Report
 	Replacement      *Replacement
+	Leader           *LeaderState // of a heartbeat
 }
 
 // Code implements [wire.Message] for all but the commands and the snapshot's data.
@@ -75,6 +76,7 @@ func (m *Message) Code(c *wire.Codec) {
 	wire.Optional(c, &m.Snapshot)
 	wire.Optional(c, &m.Report)
 	wire.Optional(c, &m.Replacement)
+	wire.Optional(c, &m.Leader)
 	if c.IsDecoding() && !m.isWellFormed() {
 		c.Failf("message of kind %d has an unknown kind or inconsistent fields", m.Kind)
 	}
@@ -98,7 +100,8 @@ func (m *Message) isFromLeader() bool {
 func (m *Message) isWellFormed() bool {
 	const heartbeatContextSize = 8
 	if (m.Snapshot != nil) != (m.Kind == KindSnapshot) || (m.Report != nil) != (m.Kind == KindReport) ||
-		(m.Replacement != nil) != (m.Kind == KindReplace) || (len(m.Entries) > 0 && !m.IsBulk()) {
+		(m.Replacement != nil) != (m.Kind == KindReplace) || (m.Leader != nil) != (m.Kind == KindHeartbeat) ||
+		(len(m.Entries) > 0 && !m.IsBulk()) {
 		return false
 	}
 	switch m.Kind {

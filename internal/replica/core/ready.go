@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 )
 
 // readyInput is what the placeholders in the last call into the Raft library stood for.
@@ -149,15 +150,37 @@ func (c *Core) sendRaftMessage(raftMessage *raftpb.Message) {
 		return
 	case message.Kind == KindReadIndex && raftMessage.GetFrom() != c.config.ID:
 		return // not relayed: the origin retries with the current leader
-	case message.Kind == KindAppend:
+	case message.Kind == KindHeartbeat:
+		message.Leader = c.newLeaderState(message.To)
+	case message.Kind == KindAppend && !c.recordAppend(&message):
 		c.attachEntries(&message, len(raftMessage.GetEntries()))
 	case message.Kind == KindSnapshot:
 		message.Snapshot = new(c.snapshot)
-		// The next append follows the snapshot on its connection. If the snapshot is lost, the
-		// follower rejects that append, so the transport need not report the outcome.
-		c.raft.ReportSnapshot(message.To, raft.SnapshotFinish)
 	}
 	c.send(message)
+}
+
+// appendID is equal for the appends of one leader that start at the same entry.
+type appendID struct {
+	term     uint64
+	previous Position
+}
+
+// recordAppend reports whether message repeats the previous probe of its recipient, and so is to be sent
+// without entries. The library repeats an unanswered probe, with a full batch, at every heartbeat
+// response, which would bury a follower whose link or disk is slow. If the first probe is lost, the
+// answer to an empty one makes the library send the entries again.
+func (c *Core) recordAppend(message *Message) (isRepeatedProbe bool) {
+	id := appendID{message.Term, message.Position}
+	if c.followers.lastAppends[message.To] == id {
+		c.raft.WithProgress(func(memberID uint64, _ raft.ProgressType, progress tracker.Progress) {
+			if memberID == message.To {
+				isRepeatedProbe = progress.State == tracker.StateProbe
+			}
+		})
+	}
+	c.followers.lastAppends[message.To] = id
+	return isRepeatedProbe
 }
 
 // attachEntries adds the entryCount entries after message.Position to message.
@@ -178,7 +201,6 @@ func (c *Core) attachEntries(message *Message, entryCount int) {
 func (c *Core) advanceStableIndex(index uint64) {
 	for c.stableIndex < index {
 		c.stableIndex++
-		c.stableTick = c.tickCount
 		if next := c.log.getEntry(c.stableIndex).Membership; next != nil {
 			changes := c.membership.listConfChanges(next)
 			c.membership = *next

@@ -13,8 +13,6 @@ import (
 const (
 	// leaderlessTimeoutTicks is how long requests wait for a leader before they fail.
 	leaderlessTimeoutTicks = 60
-	// diskStallTicks is how long a follower serves while its disk stores none of the committed entries.
-	diskStallTicks = 60
 	// resendTicks is the period of the retransmission of reads and replacements.
 	resendTicks = 5
 )
@@ -55,19 +53,19 @@ func (c *Core) finishRequest(sequence uint64, err error) {
 	c.output.Results = append(c.output.Results, Result{Sequence: sequence, Err: err})
 }
 
+// IsAvailable reports whether the replica accepts requests. Unlike Status.Serving, it stays true during a
+// short election, for which requests wait.
+func (c *Core) IsAvailable() bool {
+	return c.rejoin.isCurrent && !c.getNewestMembership().isRetired(c.config.ID) && !c.isLagging() &&
+		c.tickCount-c.election.lastLeaderTick < leaderlessTimeoutTicks
+}
+
 // checkAvailable returns an error if requests must fail instead of waiting for a leader.
 func (c *Core) checkAvailable() error {
-	if c.rejoin.isCurrent && !c.getNewestMembership().isRetired(c.config.ID) && !c.hasDiskStalled() &&
-		c.tickCount-c.election.lastLeaderTick < leaderlessTimeoutTicks {
+	if c.IsAvailable() {
 		return nil
 	}
 	return fmt.Errorf("%w: %s", ErrUnavailable, c.explainNotServing())
-}
-
-// hasDiskStalled reports whether the group commits entries that this follower's disk does not store. Its
-// clients would wait without end, since it still answers them. A leader hands over; see checkDiskLag.
-func (c *Core) hasDiskStalled() bool {
-	return c.role != raft.StateLeader && c.tickCount-c.stableTick >= diskStallTicks
 }
 
 // refuseIfUnavailable returns the sequence number and true if it has refused a new request.
@@ -111,7 +109,7 @@ func (c *Core) dispatchRequests() {
 		c.dispatchProposals()
 	}
 	c.appendAccepted()
-	if reads := c.requests.reads; c.leaderID != 0 && c.requests.isReadDue && len(reads) > 0 {
+	if reads := c.requests.reads; c.leaderID != 0 && c.requests.isReadDue && len(reads) > 0 && !c.isReadIndexStale() {
 		// One ReadIndex serves all reads up to the sequence number in its context.
 		c.requests.isReadDue = false
 		if last := reads[len(reads)-1]; last.index == 0 {
@@ -121,6 +119,14 @@ func (c *Core) dispatchRequests() {
 	}
 	c.finishReads()
 	c.finishReplacements()
+}
+
+// isReadIndexStale reports whether the library would answer a ReadIndex with too low an index. A leader's
+// commit index can trail acknowledged entries until it commits one of its own term. The library waits for
+// that only if there are other voters.
+func (c *Core) isReadIndexStale() bool {
+	return c.role == raft.StateLeader && c.log.getEntry(c.hardState.CommitIndex).Term != c.hardState.Term &&
+		len(c.membership.listIDsExcept(c.membership.JoiningID)) == 1
 }
 
 func (c *Core) handleReadState(state raft.ReadState) {

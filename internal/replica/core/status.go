@@ -10,7 +10,7 @@ import (
 type Status struct {
 	ID, LeaderID, Term        uint64
 	AppliedIndex, CommitIndex uint64
-	// Serving is true if the replica has recovered and knows a leader, and its disk has not stalled.
+	// Serving is true if the replica has recovered and knows a leader, and does not lag behind it.
 	Serving  bool
 	IsLeader bool
 	// Members is shared and must not be modified. During a replacement it has both the joining and
@@ -52,8 +52,8 @@ func (c *Core) explainNotServing() string {
 		return "no leader: an election is in progress, or a majority of the members is unreachable"
 	case !c.rejoin.isCurrent:
 		return fmt.Sprintf("catching up with leader %d: applied up to index %d", c.leaderID, c.applier.applied.Index)
-	case c.hasDiskStalled():
-		return fmt.Sprintf("the disk has stalled: it has stored up to index %d of %d committed", c.stableIndex, c.hardState.CommitIndex)
+	case c.isLagging():
+		return c.explainLag()
 	}
 	return ""
 }

@@ -22,7 +22,7 @@ type fault func(*machine)
 
 var faults = []fault{
 	(*machine).killAndDisconnect, (*machine).cutPower, (*machine).failDiskSoon, (*machine).cutPowerOfAll,
-	(*machine).pause, (*machine).stallDisk, (*machine).stallStateMachine,
+	(*machine).pause, (*machine).stallDisk, (*machine).stallStateMachine, (*machine).changeSpeeds,
 	(*machine).isolate, (*machine).blockRandomLinks, (*machine).reportDisconnectToAll,
 	(*machine).eraseDisk, (*machine).restoreBackup, (*machine).corruptFile, (*machine).removeFile,
 	(*machine).replaceMember, (*machine).requestSnapshot, (*machine).transferLeadership, (*machine).cancelRequests,
@@ -70,6 +70,7 @@ func (w *world) checkRecovery() {
 	w.lossRate, w.reorderRate, w.delayRate = 0, 0, 0
 	clear(w.blockedLinks)
 	for _, m := range w.machines {
+		m.diskStepsPerEntry, m.linkStepsPerEntry = 0, 0
 		if m.disk.FailAfter(-1); m.process != nil && m.process.hasDiskFault {
 			m.kill() // an operator's restart is what repairs latent corruption
 		}
@@ -155,6 +156,10 @@ func (m *machine) pause() {
 func (m *machine) stallDisk() { m.diskStalledUntil = m.drawEndStep() }
 
 func (m *machine) stallStateMachine() { m.applyStalledUntil = m.drawEndStep() }
+
+func (m *machine) changeSpeeds() {
+	m.diskStepsPerEntry, m.linkStepsPerEntry = m.random.IntN(2)*m.random.IntN(8), m.random.IntN(2)*m.random.IntN(8)
+}
 
 func (m *machine) isolate() {
 	m.trace("partition", "member", m.id)

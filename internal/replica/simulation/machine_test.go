@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"errors"
+	"slices"
 	"strconv"
 
 	"blindcohort/internal/replica/core"
@@ -30,18 +31,22 @@ type machine struct {
 
 	// The steps until which the process, its disk and its state machine do not run.
 	pausedUntil, diskStalledUntil, applyStalledUntil int
+	// The steps that the disk takes to store an entry and the inbound link takes to carry one; normally 0.
+	diskStepsPerEntry, linkStepsPerEntry int
+	linkBusyUntil                        int
 }
 
 // process is one incarnation. It drives a core as package replica does, one piece of work at a time.
 type process struct {
-	core      *core.Core
-	log       *wal.Log
-	state     *sequence
-	status    core.Status
-	writes    []core.Write
-	tasks     []core.Task
-	snapshots []*core.Snapshot
-	requests  map[uint64]request
+	core       *core.Core
+	log        *wal.Log
+	state      *sequence
+	status     core.Status
+	writes     []core.Write
+	tasks      []core.Task
+	snapshots  []*core.Snapshot
+	requests   map[uint64]request
+	bulkQueues map[uint64][]core.Message // by recipient
 
 	startLength      int // of the history
 	hasServed        bool
@@ -78,6 +83,7 @@ func (m *machine) start() {
 	m.refusesConnections = false
 	m.process = &process{
 		log: log, state: &sequence{checker: &m.checker}, requests: map[uint64]request{}, startLength: len(m.history),
+		bulkQueues: map[uint64][]core.Message{},
 		core: core.New(core.Config{
 			ID: m.id, Incarnation: options.Incarnation, Contacts: m.members, Limits: m.limits, Logger: options.Logger,
 		}, state),
@@ -143,17 +149,26 @@ func (m *machine) runLogWriter(p *process) {
 	if len(p.writes) == 0 || m.step < m.diskStalledUntil || m.isDelayed() {
 		return
 	}
-	if writes := p.writes; m.checkDiskError(p.log.Append(writes)) {
-		p.writes = nil
+	writes := p.writes
+	if m.diskStepsPerEntry > 0 {
+		writes = writes[:1]
+		m.diskStalledUntil = m.step + len(writes[0].Entries)*m.diskStepsPerEntry
+	}
+	if m.checkDiskError(p.log.Append(writes)) {
+		p.writes = p.writes[len(writes):]
 		p.core.FinishWrites(len(writes))
 	}
 }
 
 func (m *machine) runStateMachine(p *process) {
 	for len(p.tasks) > 0 && m.step >= m.applyStalledUntil && !m.isDelayed() {
+		previousLength := len(p.state.numbers)
 		result, err := p.tasks[0].Run(p.state, p.log.ReadCommand)
 		if !m.checkDiskError(err) {
 			return
+		}
+		if slices.ContainsFunc(p.state.numbers[previousLength:], m.isWatermark) {
+			p.core.AdvanceWatermark()
 		}
 		p.tasks = p.tasks[1:]
 		p.core.FinishTask(result)
@@ -197,11 +212,32 @@ func (m *machine) flush() {
 		}
 	}
 	for _, message := range output.Messages {
-		if err := p.log.LoadMessage(&message); err == nil {
-			m.send(message)
-		} else if !errors.Is(err, wal.ErrReleased) && !m.checkDiskError(err) {
+		switch err := p.log.LoadMessage(&message); {
+		case errors.Is(err, wal.ErrReleased):
+			p.core.ReportLoss(message.To)
+		case !m.checkDiskError(err):
 			return
+		case message.IsBulk():
+			p.bulkQueues[message.To] = append(p.bulkQueues[message.To], message)
+		default:
+			m.send(message)
 		}
+	}
+	for _, peer := range m.machines {
+		m.sendBulkMessages(p, peer)
+	}
+}
+
+// sendBulkMessages sends as much of the queue for peer as the peer's link carries in this step.
+func (m *machine) sendBulkMessages(p *process, peer *machine) {
+	for queue := p.bulkQueues[peer.id]; len(queue) > 0 && m.step >= peer.linkBusyUntil; queue = queue[1:] {
+		if len(queue[0].Entries) > 0 {
+			peer.linkBusyUntil = m.step + len(queue[0].Entries)*peer.linkStepsPerEntry
+		}
+		if m.send(queue[0]); queue[0].Snapshot != nil {
+			p.core.ReportSnapshotSent(peer.id)
+		}
+		p.bulkQueues[peer.id] = queue[1:]
 	}
 }
 

@@ -118,6 +118,21 @@ func TestLeaderWithAStalledDiskStepsDown(t *testing.T) {
 	})
 }
 
+// While one follower is behind, nothing is committed without the leader's own disk, so the commit index
+// does not show how slow that disk is.
+func TestSlowLeaderHandsOverWhileAFollowerIsBehind(t *testing.T) {
+	runScenario(t, 3, func(w *world, leader *machine, followers []*machine) {
+		fast, behind := followers[0], followers[1]
+		leader.diskStepsPerEntry, behind.linkStepsPerEntry = 20, 40
+		w.runUntil("the fast follower leads", 6*time.Second, func() bool {
+			if w.step%4 == 0 {
+				fast.propose()
+			}
+			return fast.process.status.IsLeader
+		})
+	})
+}
+
 // A member that restarts waits for an absent one, until the other three have replaced that.
 func TestReplacementUnblocksARejoin(t *testing.T) {
 	runScenario(t, 5, func(w *world, leader *machine, followers []*machine) {

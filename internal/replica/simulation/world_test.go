@@ -44,6 +44,8 @@ type world struct {
 	members           []core.Member
 	membersIndex      uint64
 	lastCommandNumber uint32
+	// isWatermark selects the commands that advance the watermark.
+	isWatermark func(commandNumber uint32) bool
 
 	packets      map[int][]core.Message // by the step of their arrival
 	blockedLinks map[[2]uint64]bool
@@ -57,6 +59,7 @@ func newWorld(seed uint64, groupSize int, logger *slog.Logger) *world {
 		checker: checker{leaderIDs: map[uint64]uint64{}}, random: rand.New(rand.NewPCG(seed, 0)), logger: logger,
 		counts: map[string]int{}, groupSize: groupSize, packets: map[int][]core.Message{}, blockedLinks: map[[2]uint64]bool{},
 	}
+	w.isWatermark = func(commandNumber uint32) bool { return commandNumber%32 == 0 }
 	w.usesWitness = w.random.IntN(4) != 0
 	w.limits = core.Limits{
 		PendingBytes: 64 << 10, BatchBytes: 1 << (10 + w.random.IntN(5)), InflightBytes: 16 << 10,

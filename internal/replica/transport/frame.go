@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	protocolVersion = 1
+	protocolVersion = 2
 	maxFrameSize    = 4 << 20
 	// maxCommandBytes limits the commands of one message: a full batch plus the largest command.
 	maxCommandBytes = 2 * core.MaxCommandSize

@@ -21,7 +21,7 @@ func newEntry(index, incarnation uint64, command string) core.Entry {
 func listSampleMessages() []core.Message {
 	membership := core.Membership{Version: 2, Members: []core.Member{{ID: 1, PeerAddress: "a"}}, RetiredIDs: []uint64{7}}
 	return []core.Message{
-		{Kind: core.KindHeartbeat, Term: 1, CommitIndex: 2},
+		{Kind: core.KindHeartbeat, Term: 1, CommitIndex: 2, Leader: &core.LeaderState{AppliedIndex: 4, WatermarkIndex: 3, HearsRecipient: true}},
 		{Kind: core.KindAppend, Term: 1, Entries: []core.Entry{newEntry(1, 8, "first"), newEntry(2, 9, "second")}},
 		{Kind: core.KindSnapshot, Term: 1, Snapshot: &core.Snapshot{Membership: membership, Size: 4, Data: []byte("data")}},
 		{Kind: core.KindQuery, Request: core.RequestID{Incarnation: 1, Sequence: 2}, RetiredIDs: []uint64{7}},
@@ -70,6 +70,7 @@ func TestMalformedMessagesAreRefused(t *testing.T) {
 		"vote without a term":     {Kind: core.KindVote},
 		"gap between entries":     {Kind: core.KindAppend, Term: 1, Entries: []core.Entry{newEntry(2, 1, "x")}},
 		"missing snapshot":        {Kind: core.KindSnapshot, Term: 1},
+		"missing leader state":    {Kind: core.KindHeartbeat, Term: 1},
 		"short heartbeat context": {Kind: core.KindHeartbeatResponse, Term: 1, Context: []byte{1}},
 		"oversized command":       {Kind: core.KindForward, Entries: []core.Entry{{Size: core.MaxCommandSize + 1}}},
 		"oversized frame":         {Kind: core.KindReadIndex, Context: make([]byte, maxFrameSize)},

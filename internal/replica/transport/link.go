@@ -45,7 +45,8 @@ func measureMessage(message *core.Message) int64 {
 }
 
 func (l *link) enqueue(message core.Message) {
-	if l.queuedBytes.Load() < maxQueuedBytes {
+	// The leader waits for the outcome of a snapshot, whose data is not loaded yet.
+	if l.queuedBytes.Load() < maxQueuedBytes || message.Snapshot != nil {
 		l.queuedBytes.Add(measureMessage(&message))
 		l.queue.Push(message)
 	}
@@ -113,14 +114,22 @@ func (l *link) connectAndSend(messages []core.Message) (unsent []core.Message, e
 	})
 	for ; messages != nil; messages = l.queue.Wait(ctx.Done()) {
 		coalescer.Hold()
+		hasSnapshot := false
 		for index, message := range messages {
 			l.release(&messages[index])
-			if ctx.Err() == nil && config.Load(&message) {
+			switch {
+			case ctx.Err() != nil:
+			case config.Load(&message):
 				output.writeMessage(&message)
+				hasSnapshot = hasSnapshot || message.Snapshot != nil
+			default:
+				config.ReportLoss(l.peerID)
 			}
 		}
 		if err := errors.Join(output.flush(), coalescer.Release()); err != nil {
 			cancel(err)
+		} else if hasSnapshot {
+			config.ReportSnapshotSent(l.peerID)
 		}
 	}
 	if <-hasAnswered {

@@ -39,6 +39,9 @@ type Config struct {
 	Receive func(core.Message)
 	// ReportLoss is called when bulk messages to the peer id may have been lost.
 	ReportLoss func(id uint64)
+	// ReportSnapshotSent is called when a snapshot has been written to the connection to the peer id. Every
+	// snapshot leads to this call or to ReportLoss.
+	ReportSnapshotSent func(id uint64)
 	// ReportDisconnect is called when the control connection to the peer id ends or is refused.
 	ReportDisconnect func(id uint64)
 }
