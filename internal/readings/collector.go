@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/text/unicode/norm"
 )
@@ -51,14 +52,17 @@ type channel struct {
 type meter struct {
 	id       string
 	channels []*channel
-	// lastMinute is the latest time with a value.
+	// lastMinute is the latest time with a value, except one that may prove to be isolated.
 	lastMinute int32
+	latestRows latestRows // only of a growing file
 }
 
 // collector receives the samples of a file from the reader of its format.
 type collector struct {
 	// A format reader overrides the options that its format fixes.
-	options  Options
+	settings
+	warningLog
+	zone     zoneCache
 	format   string
 	timeBase timeBase
 
@@ -66,19 +70,19 @@ type collector struct {
 	metersByKey map[string]*meter
 	selectedKey string
 	// lastMeter is the result of getMeter for lastID.
-	lastID      string
-	lastMeter   *meter
-	sampleCount int
+	lastID                      string
+	lastMeter                   *meter
+	sampleCount, duplicateCount int
 }
 
-func newCollector(options Options) *collector {
-	return &collector{options: options, metersByKey: map[string]*meter{}, selectedKey: normalizeMeterID(options.MeterID)}
+func newCollector(s settings) *collector {
+	return &collector{settings: s, zone: zoneCache{location: s.TimeZone}, metersByKey: map[string]*meter{}, selectedKey: normalizeMeterID(s.MeterID)}
 }
 
 // setIntervalFormat declares a format whose values are energies of intervals with a stated start and length.
 func (c *collector) setIntervalFormat(format string, base timeBase) {
 	c.format, c.timeBase = format, base
-	c.options.Values, c.options.Timestamps, c.options.IntervalMinutes = PerInterval, IntervalStart, 0
+	c.Values, c.Timestamps, c.IntervalMinutes = PerInterval, IntervalStart, 0
 }
 
 // add appends s to a channel, unless the options select another meter.
@@ -87,18 +91,27 @@ func (c *collector) add(meterID, channelName string, isExport bool, s sample) er
 	if m == nil {
 		return err
 	}
+	if c.isFuture(&s) {
+		if !s.isMissing() {
+			c.addWarning(WarningFutureRow, s.line, "the value is dated after the current time, %s, and is skipped", c.now.Format(time.DateOnly))
+		}
+		return nil
+	}
 	if c.sampleCount++; c.sampleCount > maxSampleCount {
 		return errTooManyValues
 	}
-	if !s.isMissing() {
+	switch {
+	case s.isMissing():
+	case c.isGrowing:
+		m.latestRows.addSample(&s)
+		m.lastMinute = m.latestRows[maxIsolatedRowCount].minute
+	default:
 		m.lastMinute = max(m.lastMinute, s.minute)
 	}
 	for _, existing := range m.channels {
 		if existing.name == channelName {
 			if len(existing.samples) == cap(existing.samples) {
-				// The free capacity keeps the amortized cost of dropping constant.
-				c.dropOldSamples(m, existing)
-				existing.samples = slices.Grow(existing.samples, len(existing.samples)/8)
+				c.reserveCapacity(m, existing)
 			}
 			existing.samples = append(existing.samples, s)
 			return nil
@@ -111,12 +124,20 @@ func (c *collector) add(meterID, channelName string, isExport bool, s sample) er
 	return nil
 }
 
+// reserveCapacity makes room in a full channel. The free capacity keeps the amortized cost of dropping constant.
+func (c *collector) reserveCapacity(m *meter, full *channel) {
+	c.dropOldSamples(m, full)
+	if c.isGrowing && len(full.samples) >= cancellationStride {
+		c.reserveHomeCapacity(m, full)
+	}
+	full.samples = slices.Grow(full.samples, len(full.samples)/16)
+}
+
 // dropOldSamples applies Options.RecentDayCount to one of m's channels.
 func (c *collector) dropOldSamples(m *meter, from *channel) {
-	if c.options.RecentDayCount > 0 {
-		from.samples = slices.DeleteFunc(from.samples, func(s sample) bool {
-			return int(m.lastMinute-s.minute)/minutesPerDay >= c.options.RecentDayCount
-		})
+	if c.RecentDayCount > 0 {
+		cutoff := int64(m.lastMinute) - int64(min(c.RecentDayCount, math.MaxInt32))*minutesPerDay
+		from.samples = slices.DeleteFunc(from.samples, func(s sample) bool { return int64(s.minute) <= cutoff })
 	}
 }
 
@@ -131,6 +152,9 @@ func (c *collector) getMeter(id string) (*meter, error) {
 	key := normalizeMeterID(id)
 	m := c.metersByKey[key]
 	if m == nil && (c.selectedKey == "" || key == c.selectedKey) {
+		if c.isGrowing && len(c.meters) == 1 {
+			return nil, fmt.Errorf("the file has several meters, such as %q and %q; select one with --select-meter", c.meters[0].id, id)
+		}
 		if len(c.meters) == maxMeterCount {
 			return nil, fmt.Errorf("the file exceeds the limit of %d meters", maxMeterCount)
 		}
@@ -151,23 +175,30 @@ func normalizeMeterID(id string) string {
 // finish normalizes and resamples every meter.
 func (c *collector) finish() (*File, error) {
 	switch {
-	case c.sampleCount == 0 && c.options.MeterID != "":
-		return nil, fmt.Errorf("the file has no readings of meter %q", c.options.MeterID)
+	case c.sampleCount == 0 && len(c.warnings) > 0:
+		return nil, fmt.Errorf("%w: %v", ErrNoReadings, c.warnings[0])
+	case c.sampleCount == 0 && c.MeterID != "":
+		return nil, fmt.Errorf("%w of meter %q", ErrNoReadings, c.MeterID)
 	case c.sampleCount == 0:
-		return nil, errors.New("the file has no readings")
-	case c.options.TimeZone == nil && c.timeBase != baseOffset:
+		return nil, ErrNoReadings
+	case c.TimeZone == nil && c.timeBase != baseOffset:
 		return nil, errors.New("the timestamps have no UTC offset; pass the home's zone, as in --time-zone Europe/Berlin")
 	}
 	for _, m := range c.meters {
+		if c.isGrowing {
+			c.dropIsolatedRows(m)
+		}
 		for _, existing := range m.channels {
+			if err := c.checkCanceled(); err != nil {
+				return nil, err
+			}
 			c.dropOldSamples(m, existing)
 		}
 	}
-	n := normalizer{options: &c.options, timeBase: c.timeBase, zone: zoneCache{location: c.options.TimeZone}}
-	if err := n.normalizeMeters(c.meters); err != nil {
+	if err := c.normalizeMeters(); err != nil {
 		return nil, err
 	}
-	r := newResampler(c.options.TimeZone, c.sampleCount)
+	r := newResampler(&c.settings, c.sampleCount)
 	for _, m := range c.meters {
 		if err := r.addMeter(m); err != nil {
 			return nil, err
@@ -175,9 +206,9 @@ func (c *collector) finish() (*File, error) {
 		m.channels = nil
 	}
 	if len(r.homes) == 0 {
-		return nil, errors.New("the file has no readings: every value is missing")
+		return nil, fmt.Errorf("%w: every value is missing", ErrNoReadings)
 	}
 	summary := r.getSummary()
-	summary.Format, summary.DuplicateCount = c.format, n.duplicateCount
-	return &File{summary: summary, homes: r.homes}, nil
+	summary.Format, summary.DuplicateCount = c.format, c.duplicateCount
+	return &File{summary: summary, homes: r.homes, warnings: c.warnings}, nil
 }

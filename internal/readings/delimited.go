@@ -25,8 +25,8 @@ type rowReader struct {
 	line    int // of the last row
 }
 
-func newRowReader(text io.Reader, separator rune) *rowReader {
-	limiter := &limitedReader{source: text}
+func newRowReader(text io.Reader, separator rune, checkCanceled func() error) *rowReader {
+	limiter := &limitedReader{source: text, checkCanceled: checkCanceled}
 	reader := csv.NewReader(limiter)
 	reader.Comma, reader.FieldsPerRecord, reader.LazyQuotes, reader.ReuseRecord = separator, -1, true, true
 	reader.TrimLeadingSpace = separator != '\t'
@@ -54,6 +54,11 @@ func (r *rowReader) readRow() ([]string, error) {
 			return row, nil
 		}
 	}
+}
+
+// isUnterminated reports whether the last row ends the input and has no line break.
+func (r *rowReader) isUnterminated() bool {
+	return r.csv.InputOffset() == r.limiter.fileSize && r.limiter.lastByte != '\n' && r.limiter.lastByte != '\r'
 }
 
 // visitRows calls visit for each row from firstLine on, and adds the line to its error.
@@ -94,11 +99,11 @@ func readDelimited(text io.Reader, head []byte, c *collector) error {
 			text = transform.NewReader(text, runes.Map(replaceCarriageReturn))
 		}
 	}
-	h, err := findHeader(head, &c.options)
+	h, err := findHeader(head, &c.settings)
 	if err != nil {
 		return err
 	}
-	rows := newRowReader(text, h.separator)
+	rows := newRowReader(text, h.separator, c.checkCanceled)
 	if h.layout == nil {
 		return readNEM12(rows, h.line, c)
 	}
@@ -114,10 +119,10 @@ func replaceCarriageReturn(r rune) rune {
 
 // findHeader returns the first row that is a header under one of the separators. If there is none,
 // its error concerns the row that is most like one.
-func findHeader(head []byte, options *Options) (header, error) {
+func findHeader(head []byte, s *settings) (header, error) {
 	bestErr, bestScore := errors.New("no header row found: expected columns such as meter_id,timestamp,kwh, or a NEM12 or Green Button file"), 0
 	for _, separator := range separators {
-		rows := newRowReader(bytes.NewReader(head), separator)
+		rows := newRowReader(bytes.NewReader(head), separator, s.checkCanceled)
 		for range maxTitleRowCount + 1 {
 			row, err := rows.readRow()
 			if err != nil {
@@ -129,7 +134,7 @@ func findHeader(head []byte, options *Options) (header, error) {
 			if !isLikelyHeader(row) {
 				continue
 			}
-			l, err := resolveLayout(row, options)
+			l, err := resolveLayout(row, &s.Options)
 			if err == nil {
 				return header{separator: separator, line: rows.line, layout: l}, nil
 			}

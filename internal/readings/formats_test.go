@@ -61,7 +61,7 @@ func TestFormatErrors(t *testing.T) {
 		{"nem12.csv", "500,", "250,", "line 7: the NEM12 record type"},
 		{"green-button.xml", "</feed>", "", "unexpected EOF"},
 		{"green-button.xml", "<value>1000", "<value>1,000", "line 7: the value"},
-		{"green-button.xml", "<duration>3600", "<duration>60", "line 7: the duration"},
+		{"green-button.xml", "<duration>3600", "<duration>420", "line 7: the duration"},
 		{"green-button.xml", "<kind>0", "<kind>1", "electricity"},
 		{"green-button.xml", "/ReadingType/1", "/ReadingType/9", "links of the IntervalBlock"},
 		{"green-button.xml", "<entry>", strings.Repeat("<a>", 40), "nesting limit"},
@@ -70,15 +70,6 @@ func TestFormatErrors(t *testing.T) {
 		t.Run(test.fixture+"/"+test.fragment, func(t *testing.T) {
 			checkError(t, strings.Replace(readFixture(t, test.fixture), test.old, test.new, 1), Options{TimeZone: time.UTC}, test.fragment)
 		})
-	}
-}
-
-func TestLoadHomeRequiresOneMeter(t *testing.T) {
-	if _, err := LoadHome("testdata/long.csv", Options{}); err == nil || !strings.Contains(err.Error(), "--select-meter") {
-		t.Errorf("error = %v, expected one that names --select-meter", err)
-	}
-	if home, err := LoadHome("testdata/long.csv", Options{MeterID: "south"}); err != nil || home.MeterID != "south" {
-		t.Errorf("LoadHome = %v, %v", home, err)
 	}
 }
 

@@ -77,7 +77,7 @@ func readGreenButton(text io.Reader, c *collector) error {
 		readingTypesByLink:  map[string]*feedEntry{},
 		usagePointCounts:    map[string]int{},
 	}
-	limiter := &limitedReader{source: text}
+	limiter := &limitedReader{source: text, checkCanceled: c.checkCanceled}
 	decoder := xml.NewDecoder(limiter)
 	// The text is already decoded, whatever its declaration says.
 	decoder.CharsetReader = func(_ string, input io.Reader) (io.Reader, error) { return input, nil }
@@ -181,7 +181,7 @@ func (e *feedEntry) parseReading(decoder *xml.Decoder, element *xml.StartElement
 	}
 	if reading.Duration > 3600 || reading.Duration%60 != 0 || !isValidInterval(int(max(0, reading.Duration)/60)) {
 		if e.unsupportedReading == nil {
-			e.unsupportedReading = fmt.Errorf("line %d: the duration is %d seconds, expected %s minutes", line, reading.Duration, expectedIntervals)
+			e.unsupportedReading = fmt.Errorf("line %d: the duration is %d seconds, expected a number of minutes that is %s", line, reading.Duration, expectedIntervals)
 		}
 		return nil
 	}

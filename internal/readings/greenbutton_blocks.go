@@ -94,7 +94,7 @@ func (f *feed) collectBlocks(c *collector) error {
 		scale := math.Pow10(block.kind.PowerOfTen - 3)
 		for _, s := range block.samples {
 			s.value *= scale
-			if err := c.add(meterID, name, isExport, s); err != nil {
+			if err := cmp.Or(c.checkCanceled(), c.add(meterID, name, isExport, s)); err != nil {
 				return fmt.Errorf("line %d: %w", s.line, err)
 			}
 		}

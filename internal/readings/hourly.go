@@ -18,7 +18,8 @@ const HoursPerDay = 24
 // Hourly is one home's net import by local clock hour.
 type Hourly struct {
 	MeterID string
-	// Start is midnight of the first day, in the home's time zone.
+	// Start is midnight of the first day, in the home's time zone. If only the file's offsets are
+	// known, the zone is the fixed offset of the last reading, which is the one that later days continue in.
 	Start time.Time
 	// KWh holds HoursPerDay values for each local day. Export is negative and a missing hour is NaN.
 	// The hour that a 23-hour day skips is NaN; the hour that a 25-hour day repeats is the mean of both.

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"cmp"
 	"compress/gzip"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -28,12 +29,14 @@ const (
 	headSize = 64 << 10
 )
 
-const homeDayCount = 400
+// ErrNoReadings means that a file is empty, or has a header but too few values to form an interval.
+var ErrNoReadings = errors.New("the file has no readings")
 
 // File is the content of a readings file.
 type File struct {
-	summary Summary
-	homes   []Hourly
+	summary  Summary
+	homes    []Hourly
+	warnings []Warning
 }
 
 // Summary describes a file's readings before they are resampled.
@@ -68,53 +71,63 @@ func (f *File) Hourly() []Hourly {
 	return f.homes
 }
 
-// Load reads a CSV, NEM12 or Green Button file, plain or gzip. The content determines the format.
-func Load(path string, options Options) (*File, error) {
-	input, err := os.Open(path)
-	if err != nil {
-		return nil, fmt.Errorf("readings: %w", err)
-	}
-	defer input.Close()
-	file, err := Read(input, options)
-	if err != nil {
-		return nil, fmt.Errorf("readings file %s: %w", path, err)
-	}
-	return file, nil
+// Warnings returns what the reader skipped, replaced or inferred.
+func (f *File) Warnings() []Warning {
+	return f.warnings
 }
 
-// LoadHome is like [Load] for a file with one meter, or with one that options.MeterID selects.
-// options.RecentDayCount defaults to 400: a year of training days and the weeks before them.
-func LoadHome(path string, options Options) (*Hourly, error) {
-	options.RecentDayCount = cmp.Or(options.RecentDayCount, homeDayCount)
-	file, err := Load(path, options)
-	if err != nil {
-		return nil, err
-	}
-	if len(file.homes) > 1 {
-		return nil, fmt.Errorf("readings file %s has %d meters, such as %q and %q; select one with --select-meter",
-			path, len(file.homes), file.homes[0].MeterID, file.homes[1].MeterID)
-	}
-	return &file.homes[0], nil
+// settings holds the options and what the entry point adds to them.
+type settings struct {
+	Options
+	// isGrowing and now are described at LoadGrowingFile.
+	isGrowing bool
+	now       time.Time
+	// checkCanceled is called at least once per cancellationStride values.
+	checkCanceled func() error
+}
+
+const cancellationStride = 4096
+
+// Load reads a CSV, NEM12 or Green Button file, plain or gzip. The content determines the format.
+func Load(path string, options Options) (*File, error) {
+	return loadFile(path, settings{Options: options, checkCanceled: context.Background().Err})
 }
 
 // Read is like [Load]. It seeks only to start again when a date proves that the earlier ones were
 // month-first.
 func Read(input io.ReadSeeker, options Options) (*File, error) {
-	if err := options.validate(); err != nil {
+	return readFile(input, settings{Options: options, checkCanceled: context.Background().Err})
+}
+
+func loadFile(path string, s settings) (*File, error) {
+	input, err := os.Open(path)
+	if err != nil {
+		return nil, fmt.Errorf("readings: %w", err)
+	}
+	defer input.Close()
+	file, err := readFile(input, s)
+	if err != nil {
+		return nil, fmt.Errorf("readings file %s: %w", path, cmp.Or(s.checkCanceled(), err))
+	}
+	return file, nil
+}
+
+func readFile(input io.ReadSeeker, s settings) (*File, error) {
+	if err := s.validate(); err != nil {
 		return nil, err
 	}
-	file, err := readStream(input, options)
+	file, err := readStream(input, s)
 	if errors.Is(err, errMonthFirst) {
 		if _, seekErr := input.Seek(0, io.SeekStart); seekErr != nil {
 			return nil, err
 		}
-		options.DateOrder = MonthFirst
-		return readStream(input, options)
+		s.DateOrder = MonthFirst
+		return readStream(input, s)
 	}
 	return file, err
 }
 
-func readStream(input io.Reader, options Options) (*File, error) {
+func readStream(input io.Reader, s settings) (*File, error) {
 	buffered := bufio.NewReader(input)
 	input = buffered
 	if magic, _ := buffered.Peek(2); string(magic) == "\x1f\x8b" {
@@ -129,10 +142,10 @@ func readStream(input io.Reader, options Options) (*File, error) {
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
-	c := newCollector(options)
+	c := newCollector(s)
 	switch content := bytes.TrimSpace(head); {
 	case len(content) == 0:
-		err = errors.New("the file is empty")
+		err = fmt.Errorf("%w: it is empty", ErrNoReadings)
 	case bytes.HasPrefix(head, []byte("PK\x03\x04")):
 		err = errors.New("the file is a ZIP archive or a spreadsheet; extract it or save it as CSV")
 	case content[0] == '<':
@@ -150,7 +163,9 @@ func readStream(input io.Reader, options Options) (*File, error) {
 // parser never buffers more than about one record.
 type limitedReader struct {
 	source               io.Reader
+	checkCanceled        func() error
 	fileSize, recordSize int64
+	lastByte             byte
 }
 
 func (r *limitedReader) startRecord() {
@@ -164,7 +179,13 @@ func (r *limitedReader) Read(buffer []byte) (int, error) {
 	if r.recordSize > maxRecordSize {
 		return 0, fmt.Errorf("a record exceeds the limit of %d bytes", maxRecordSize)
 	}
+	if err := r.checkCanceled(); err != nil {
+		return 0, err
+	}
 	size, err := r.source.Read(buffer)
+	if size > 0 {
+		r.lastByte = buffer[size-1]
+	}
 	r.fileSize += int64(size)
 	r.recordSize += int64(size)
 	return size, err

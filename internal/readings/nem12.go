@@ -94,7 +94,7 @@ func (r *nem12Reader) startChannel(row []string) (err error) {
 	if !isEnergy && implied == directionUnknown {
 		implied = directionIgnored
 	}
-	if r.direction, err = r.collector.options.classifyChannel(r.suffix, implied); err != nil {
+	if r.direction, err = r.collector.classifyChannel(r.suffix, implied); err != nil {
 		return err
 	}
 	if !isEnergy && r.direction != directionIgnored {

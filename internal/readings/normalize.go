@@ -2,47 +2,32 @@ package readings
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 )
 
-const (
-	// minInferenceStepCount is the number of steps from which a meter's own timestamps determine its
-	// interval. A meter with fewer has the file's interval.
-	minInferenceStepCount = 24
-	// maxLongStepRun is the longest run of equal steps above the interval that still counts as gaps.
-	maxLongStepRun = 12
-)
-
-// normalizer rewrites channels so that their samples are sorted, disjoint intervals, each with its
-// start in UTC, its length, its local offset and its energy.
-type normalizer struct {
-	options        *Options
-	timeBase       timeBase
-	zone           zoneCache
-	duplicateCount int
-}
-
-func (n *normalizer) normalizeMeters(meters []*meter) error {
-	meterSteps := make([]stepSummary, len(meters))
+// normalizeMeters rewrites every channel so that its samples are sorted, disjoint intervals, each with
+// its start in UTC, its length, its local offset and its energy.
+func (c *collector) normalizeMeters() error {
+	meterSteps := make([]stepSummary, len(c.meters))
 	var fileSteps stepSummary
-	for index, m := range meters {
-		for _, c := range m.channels {
-			if err := n.sortChannel(c); err != nil {
+	for index, m := range c.meters {
+		for _, ch := range m.channels {
+			if err := c.applyStages(ch, c.resolveLocalTimes, c.sortSamples, c.removeDuplicates); err != nil {
 				return err
 			}
-			meterSteps[index].addSamples(c.samples)
+			meterSteps[index].addSamples(ch.samples)
 		}
 		fileSteps.merge(meterSteps[index])
 	}
-	for index, m := range meters {
+	for index, m := range c.meters {
 		steps := meterSteps[index]
 		if steps.count < minInferenceStepCount {
 			steps = fileSteps
 		}
-		for _, c := range m.channels {
-			if err := n.normalizeChannel(c, steps); err != nil {
+		resolveIntervals := func(ch *channel) error { return c.resolveIntervals(ch, steps) }
+		for _, ch := range m.channels {
+			if err := c.applyStages(ch, resolveIntervals, c.resolveValues, c.convertToEnergy, checkChannel); err != nil {
 				return err
 			}
 		}
@@ -50,143 +35,111 @@ func (n *normalizer) normalizeMeters(meters []*meter) error {
 	return nil
 }
 
-func (n *normalizer) sortChannel(c *channel) (err error) {
-	if n.timeBase == baseWallClock && len(c.samples) > 0 {
-		if c.samples, err = n.zone.convertToUTC(c.samples); err != nil {
+// applyStages runs the stages in order, as long as ch has samples.
+func (c *collector) applyStages(ch *channel, stages ...func(*channel) error) error {
+	for _, stage := range stages {
+		if err := c.checkCanceled(); err != nil || len(ch.samples) == 0 {
+			return err
+		}
+		if err := stage(ch); err != nil {
 			return err
 		}
 	}
-	slices.SortFunc(c.samples, func(a, b sample) int {
-		return cmp.Or(cmp.Compare(a.minute, b.minute), cmp.Compare(a.line, b.line))
-	})
 	return nil
 }
 
-func (n *normalizer) normalizeChannel(c *channel, steps stepSummary) (err error) {
-	if len(c.samples) == 0 {
-		return nil
+func (c *collector) resolveLocalTimes(ch *channel) (err error) {
+	if c.timeBase == baseWallClock {
+		ch.samples, err = c.convertToUTC(ch.samples)
 	}
-	if c.samples[0].intervalMinutes == 0 {
-		if err := n.setIntervals(c.samples, steps); err != nil {
-			return err
+	return err
+}
+
+func (c *collector) sortSamples(ch *channel) (err error) {
+	comparisonCount := 0
+	slices.SortFunc(ch.samples, func(a, b sample) int {
+		if comparisonCount++; comparisonCount%cancellationStride == 0 {
+			err = c.checkCanceled()
+		}
+		switch {
+		case err != nil:
+			return 0 // If all samples are equal, the sort ends after a pass.
+		case a.minute != b.minute:
+			return cmp.Compare(a.minute, b.minute)
+		}
+		return cmp.Compare(a.line, b.line)
+	})
+	return err
+}
+
+func (c *collector) resolveIntervals(ch *channel, steps stepSummary) (err error) {
+	if ch.samples[0].intervalMinutes == 0 {
+		if ch.samples, err = c.setIntervals(ch.samples, steps); err == nil {
+			c.reportIntervalChanges(ch.samples)
 		}
 	}
-	if c.samples, err = n.removeDuplicates(c.samples); err != nil {
-		return err
-	}
+	return err
+}
+
+func (c *collector) resolveValues(ch *channel) (err error) {
 	switch {
-	case n.options.Values == Cumulative:
-		if c.samples, err = subtractRegisters(c.samples); err != nil {
-			return err
-		}
-	case n.options.Values == "" && isLikelyCumulative(c.samples):
-		return fmt.Errorf("line %d: the values of %q never decrease, like a cumulative register; pass --values cumulative or --values interval", c.samples[0].line, c.name)
-	case n.options.Timestamps == IntervalEnd:
-		shiftToStart(c.samples)
+	case c.Values == Cumulative:
+		ch.samples, err = subtractRegisters(ch.samples)
+	case c.Values == "" && isLikelyCumulative(ch.samples):
+		err = fmt.Errorf("line %d: the values of %q never decrease, like a cumulative register; pass --values cumulative or --values interval", ch.samples[0].line, ch.name)
+	case c.Timestamps == IntervalEnd:
+		shiftToStart(ch.samples)
 	}
-	for index := range c.samples {
-		s := &c.samples[index]
+	return err
+}
+
+func (c *collector) convertToEnergy(ch *channel) error {
+	for index := range ch.samples {
+		s := &ch.samples[index]
 		if s.isPower {
 			s.value *= float64(s.intervalMinutes) / 60
 		}
-		if n.zone.location != nil {
-			s.offsetMinutes = int16(n.zone.getOffset(s.minute))
-		}
-	}
-	return checkChannel(c)
-}
-
-// stepSummary describes the distances between consecutive timestamps that have values.
-type stepSummary struct {
-	count           int
-	shortestMinutes int32
-	shortestLine    uint32
-}
-
-func (s *stepSummary) addSamples(samples []sample) {
-	var previous *sample
-	for index := range samples {
-		if current := &samples[index]; !current.isMissing() {
-			if previous != nil && current.minute != previous.minute {
-				s.merge(stepSummary{count: 1, shortestMinutes: current.minute - previous.minute, shortestLine: current.line})
-			}
-			previous = current
-		}
-	}
-}
-
-func (s *stepSummary) merge(other stepSummary) {
-	if other.count > 0 && (s.count == 0 || other.shortestMinutes < s.shortestMinutes) {
-		s.shortestMinutes, s.shortestLine = other.shortestMinutes, other.shortestLine
-	}
-	s.count += other.count
-}
-
-// setIntervals gives every sample the interval of the options, or else the shortest step.
-func (n *normalizer) setIntervals(samples []sample, steps stepSummary) error {
-	minutes := n.options.IntervalMinutes
-	if minutes == 0 {
-		minutes = int(steps.shortestMinutes)
-		if steps.count == 0 {
-			return errors.New("no meter has values at two different times, so the interval is unknown; pass --interval-minutes")
-		}
-		if !isValidInterval(minutes) {
-			return fmt.Errorf("line %d: the shortest step between timestamps is %d minutes, expected %s", steps.shortestLine, minutes, expectedIntervals)
-		}
-		if err := checkConstantInterval(samples, steps); err != nil {
-			return err
-		}
-	}
-	for index := range samples {
-		samples[index].intervalMinutes = uint8(minutes)
-	}
-	return nil
-}
-
-// checkConstantInterval rejects a file whose interval changes, which would otherwise read as gaps.
-func checkConstantInterval(samples []sample, steps stepSummary) error {
-	var runLength int
-	var runStep int32
-	var runLine uint32
-	for index := 1; index < len(samples); index++ {
-		step := samples[index].minute - samples[index-1].minute
-		if step == 0 {
-			continue
-		}
-		if step != runStep {
-			runLength, runStep, runLine = 0, step, samples[index].line
-		}
-		if runLength++; runLength > maxLongStepRun && step > steps.shortestMinutes && step <= 60 {
-			return fmt.Errorf("line %d: readings are %d minutes apart from here, but %d minutes at line %d; split the file, or pass --interval-minutes %[3]d if the longer steps are gaps",
-				runLine, step, steps.shortestMinutes, steps.shortestLine)
+		if c.TimeZone != nil {
+			s.offsetMinutes = int16(c.zone.getOffset(s.minute))
 		}
 	}
 	return nil
 }
 
 // removeDuplicates keeps one sample for each timestamp. A value takes precedence over a missing one.
-func (n *normalizer) removeDuplicates(samples []sample) ([]sample, error) {
-	unique := samples[:1]
-	for _, s := range samples[1:] {
+func (c *collector) removeDuplicates(ch *channel) error {
+	var conflictErr error
+	unique, conflictCount := ch.samples[:1], 0
+	for index, s := range ch.samples[1:] {
+		if index%cancellationStride == 0 && c.checkCanceled() != nil {
+			return c.checkCanceled()
+		}
 		kept := &unique[len(unique)-1]
 		if s.minute != kept.minute {
 			unique = append(unique, s)
 			continue
 		}
-		n.duplicateCount++
+		c.duplicateCount++
 		switch {
 		case s.isMissing():
 		case kept.isMissing():
 			*kept = s
 		case s.intervalMinutes != kept.intervalMinutes:
-			return nil, newOverlapError(kept, &s)
-		case s.value != kept.value && !n.options.KeepLastDuplicate:
-			return nil, fmt.Errorf("line %d: the value differs from that of line %d for the same meter and time; pass --meter-column or --channel-column if a column distinguishes them, or --keep-last-duplicate if it is a correction", s.line, kept.line)
-		default:
-			*kept = s
+			return newOverlapError(kept, &s)
+		case s.value != kept.value:
+			if conflictCount++; conflictErr == nil {
+				conflictErr = fmt.Errorf("line %d: the value differs from that of line %d for the same meter and time; pass --meter-column or --channel-column if a column distinguishes them, or --keep-last-duplicate if it is a correction", s.line, kept.line)
+			}
+			c.addWarning(WarningReplacedValue, s.line, "the value replaces that of line %d for the same time", kept.line)
+			kept.value, kept.isPower, kept.line = s.value, s.isPower, s.line
 		}
 	}
-	return unique, nil
+	ch.samples = unique
+	// Conflicts in a third of the intervals are a second register or meter, not corrections.
+	if c.KeepLastDuplicate || c.isGrowing && 3*conflictCount < len(unique) {
+		return nil
+	}
+	return conflictErr
 }
 
 // isLikelyCumulative reports whether the values never decrease, and either increase very often or

@@ -84,10 +84,10 @@ func (o *Options) validate() error {
 	return nil
 }
 
-const expectedIntervals = "5, 6, 10, 12, 15, 20, 30 or 60"
+const expectedIntervals = "a divisor of 60"
 
 func isValidInterval(minutes int) bool {
-	return minutes >= 5 && 60%minutes == 0
+	return minutes >= 1 && 60%minutes == 0
 }
 
 // direction says how a channel contributes to net import.

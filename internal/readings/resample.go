@@ -2,6 +2,7 @@ package readings
 
 import (
 	"fmt"
+	"iter"
 	"math"
 	"math/bits"
 	"slices"
@@ -30,7 +31,7 @@ type hourBin struct {
 
 // resampler combines each meter's normalized channels into an Hourly series and sums the file's totals.
 type resampler struct {
-	location       *time.Location // nil: use the samples' offsets
+	*settings
 	remainingHours int64
 	bins           []hourBin // of the current meter
 	firstHour      int32     // of bins[0]
@@ -39,9 +40,9 @@ type resampler struct {
 	homes          []Hourly
 }
 
-func newResampler(location *time.Location, sampleCount int) *resampler {
+func newResampler(s *settings, sampleCount int) *resampler {
 	return &resampler{
-		location:       location,
+		settings:       s,
 		remainingHours: baseHourLimit + hourLimitPerValue*int64(sampleCount),
 		summary:        Summary{IntervalMinutes: 60},
 	}
@@ -82,9 +83,12 @@ func (p *period) contains(s sample) bool {
 // findPeriod returns the period of the samples that have a value.
 func (m *meter) findPeriod() (p period) {
 	for _, c := range m.channels {
-		for _, s := range c.samples {
-			if !s.isMissing() {
-				p.extend(s)
+		for _, samples := range []iter.Seq2[int, sample]{slices.All(c.samples), slices.Backward(c.samples)} {
+			for _, s := range samples {
+				if !s.isMissing() {
+					p.extend(s)
+					break
+				}
 			}
 		}
 	}
@@ -109,7 +113,10 @@ func (r *resampler) addMeter(m *meter) error {
 	clear(r.bins)
 	hasImport := slices.ContainsFunc(m.channels, func(c *channel) bool { return !c.isExport })
 	for _, c := range m.channels {
-		for _, s := range c.samples {
+		for index, s := range c.samples {
+			if index%cancellationStride == 0 && r.checkCanceled() != nil {
+				return r.checkCanceled()
+			}
 			if c.isExport {
 				s.value = -s.value
 			}
@@ -117,7 +124,7 @@ func (r *resampler) addMeter(m *meter) error {
 			r.addSample(s, !c.isExport || !hasImport)
 		}
 	}
-	r.homes = append(r.homes, r.buildSeries(m.id, first.offsetMinutes))
+	r.homes = append(r.homes, r.buildSeries(m.id, last.offsetMinutes))
 	return nil
 }
 
@@ -151,8 +158,8 @@ func (r *resampler) addSample(s sample, isCoverage bool) {
 	}
 }
 
-// buildSeries maps the bins to local days.
-func (r *resampler) buildSeries(meterID string, firstOffsetMinutes int16) Hourly {
+// buildSeries maps the bins to local days. Without a time zone, the series continues in the last offset.
+func (r *resampler) buildSeries(meterID string, lastOffsetMinutes int16) Hourly {
 	firstDay, lastDay := int32(math.MaxInt32), int32(0)
 	firstIndex, lastIndex := len(r.bins), 0
 	for index, bin := range r.bins {
@@ -174,9 +181,9 @@ func (r *resampler) buildSeries(meterID string, firstOffsetMinutes int16) Hourly
 			*value = (*value + float32(bin.kWh)) / 2
 		}
 	}
-	location := r.location
+	location := r.TimeZone
 	if location == nil {
-		location = time.FixedZone("", int(firstOffsetMinutes)*60)
+		location = time.FixedZone("", int(lastOffsetMinutes)*60)
 	}
 	return Hourly{MeterID: meterID, Start: findDayStart(time.Date(1970, time.January, 1+int(firstDay), 12, 0, 0, 0, location)), KWh: kWh}
 }

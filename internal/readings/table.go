@@ -9,8 +9,13 @@ import (
 	"strings"
 )
 
+var errHeaderChange = errors.New("a second header has different columns; split the file")
+
 // unnamedMeterID is the ID of the one meter of a file that names none.
 const unnamedMeterID = "unnamed"
+
+// minRowsPerSkippedRow separates a few faulty rows from a file that needs other options.
+const minRowsPerSkippedRow = 20
 
 // tableReader reads the data rows of a CSV table.
 type tableReader struct {
@@ -27,6 +32,9 @@ type tableReader struct {
 	firstLine         int
 	channelDirections map[string]direction
 	rowValues         []float64
+	// These count the rows of a growing file. firstRowErr is why the first was skipped.
+	rowCount, skippedRowCount int
+	firstRowErr               error
 }
 
 func readTable(rows *rowReader, h header, c *collector) error {
@@ -34,26 +42,51 @@ func readTable(rows *rowReader, h header, c *collector) error {
 		layout:            h.layout,
 		rows:              rows,
 		collector:         c,
-		timestamps:        timestampParser{dateOrder: c.options.DateOrder},
-		numbers:           newNumberParser(c.options.DecimalMark, h.separator),
+		timestamps:        timestampParser{dateOrder: c.DateOrder},
+		numbers:           newNumberParser(c.DecimalMark, h.separator),
 		channelDirections: map[string]direction{},
 		rowValues:         make([]float64, len(h.layout.values)),
 	}
-	t.optionUnit, _ = parseUnit(c.options.Unit)
+	t.optionUnit, _ = parseUnit(c.Unit)
 	t.minCellCount = 1 + max(t.meter, t.date, t.time, t.channel, t.unit)
 	for _, column := range t.values {
 		t.minCellCount = max(t.minCellCount, column.index+1)
 	}
 	c.format = "csv"
 	if t.intervalMinutes != 0 {
-		c.options.Timestamps = IntervalStart
+		c.Timestamps = IntervalStart
 	} else if t.isEnd {
-		c.options.Timestamps = cmp.Or(c.options.Timestamps, IntervalEnd)
+		c.Timestamps = cmp.Or(c.Timestamps, IntervalEnd)
 	}
-	if err := rows.visitRows(h.line+1, t.addRow); err != nil {
+	if err := rows.visitRows(h.line+1, t.visitRow); err != nil {
 		return err
 	}
+	if t.skippedRowCount*minRowsPerSkippedRow > t.rowCount {
+		return t.firstRowErr
+	}
 	return errors.Join(t.timestamps.checkDateOrder(), t.numbers.checkDecimalMark())
+}
+
+// visitRow adds row, or skips it with a warning if it is a faulty row of a growing file.
+func (t *tableReader) visitRow(row []string) error {
+	c, line := t.collector, t.rows.line
+	if !c.isGrowing {
+		return t.addRow(row)
+	}
+	if t.rows.isUnterminated() {
+		c.addWarning(WarningIncompleteLine, uint32(line), "the last line may be half-written, so it is skipped until it ends with a line break")
+		return nil
+	}
+	t.rowCount++
+	err := t.addRow(row)
+	if err == nil || errors.Is(err, errMonthFirst) || errors.Is(err, errTooManyValues) || errors.Is(err, errHeaderChange) {
+		return err
+	}
+	if t.skippedRowCount++; t.firstRowErr == nil {
+		t.firstRowErr = fmt.Errorf("line %d: %w", line, err)
+	}
+	c.addWarning(WarningUnreadableRow, uint32(line), "the row is skipped: %v", err)
+	return nil
 }
 
 func (t *tableReader) addRow(row []string) error {
@@ -66,7 +99,7 @@ func (t *tableReader) addRow(row []string) error {
 	if row[t.time] == t.names[t.time] {
 		// Concatenated exports repeat the header.
 		if !slices.Equal(row[:t.minCellCount], t.names[:t.minCellCount]) {
-			return errors.New("a second header has different columns; split the file")
+			return errHeaderChange
 		}
 		return nil
 	}
@@ -106,7 +139,7 @@ func (t *tableReader) getRowDirection(row []string) (direction, error) {
 	if len(name) > maxNameSize || len(t.channelDirections) == maxChannelCount {
 		return directionUnknown, fmt.Errorf("channel %.40q exceeds the limit of %d channels with names of %d bytes", name, maxChannelCount, maxNameSize)
 	}
-	d, err := t.collector.options.classifyChannel(name, inferDirection(name))
+	d, err := t.collector.classifyChannel(name, inferDirection(name))
 	t.channelDirections[strings.Clone(name)] = d
 	return d, err
 }

@@ -134,7 +134,7 @@ func TestOneRowPerDay(t *testing.T) {
 func TestTableErrors(t *testing.T) {
 	start := time.Date(2025, 1, 13, 0, 0, 0, 0, time.UTC)
 	register := formatRows(start, time.Hour, 5, time.DateTime, func(index int) float64 { return 8000 + float64(index) })
-	intervalChange := formatRows(start, time.Hour, 24, time.DateTime, getOne) + formatRows(start.AddDate(0, 0, 1), time.Hour/2, 48, time.DateTime, getOne)
+	hours := formatRows(start, time.Hour, 24, time.DateTime, getOne)
 	for name, test := range map[string]struct {
 		text      string
 		options   Options
@@ -166,7 +166,7 @@ func TestTableErrors(t *testing.T) {
 		"daily":              {"date,kwh\n2025-01-13,9\n2025-01-14,8\n", Options{}, []string{"line 3", "1440 minutes"}},
 		"one reading":        {"date,kwh\n2025-01-13,9\n", Options{}, []string{"--interval-minutes"}},
 		"overlap":            {plainTable, Options{IntervalMinutes: 60}, []string{"line 3", "overlaps"}},
-		"interval change":    {"time,kwh\n" + intervalChange, Options{}, []string{"line 3", "60 minutes", "30 minutes"}},
+		"off-grid row":       {"time,kwh\n" + hours + "2025-01-13 10:07:00,1\n", Options{}, []string{"line 26", "7 minutes", "line 12"}},
 		"register":           {"time,kwh\n" + register, Options{}, []string{"--values cumulative"}},
 		"register decreases": {plainTable, Options{Values: Cumulative}, []string{"line 4", "decreases"}},
 		"signed export":      {"time,import kWh,export kWh\n2025-01-13 00:00,0,-1\n2025-01-13 01:00,3,0\n", Options{}, []string{"line 2", "negative"}},

@@ -1,6 +1,7 @@
 package readings
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -44,13 +45,17 @@ func (z *zoneCache) findInstants(wallMinute int32) (earliest, latest int32, exis
 
 // convertToUTC converts a channel's wall-clock samples. Of two samples with the same time in a
 // repeated hour, the first in the file's chronological direction is the earlier instant.
-func (z *zoneCache) convertToUTC(samples []sample) ([]sample, error) {
-	if samples[0].minute > samples[len(samples)-1].minute {
+func (c *collector) convertToUTC(samples []sample) ([]sample, error) {
+	z := &c.zone
+	if isDescending(samples) {
 		slices.Reverse(samples)
 	}
 	isRepeat := map[int32]bool{}
 	converted := samples[:0]
-	for _, s := range samples {
+	for index, s := range samples {
+		if index%cancellationStride == 0 && c.checkCanceled() != nil {
+			return nil, c.checkCanceled()
+		}
 		wallMinute := s.minute
 		earliest, latest, exists := z.findInstants(wallMinute)
 		if !exists {
@@ -71,6 +76,15 @@ func (z *zoneCache) convertToUTC(samples []sample) ([]sample, error) {
 		converted = append(converted, s)
 	}
 	return converted, nil
+}
+
+// isDescending reports whether most steps go back in time. One appended row does not change that.
+func isDescending(samples []sample) bool {
+	balance := 0
+	for index := 1; index < len(samples); index++ {
+		balance += cmp.Compare(samples[index].minute, samples[index-1].minute)
+	}
+	return balance < 0
 }
 
 func convertToTime(utcMinute int32, offsetMinutes int16) time.Time {

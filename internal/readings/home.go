@@ -1,0 +1,129 @@
+package readings
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+)
+
+const (
+	// homeDayCount is a year of training days and the weeks before them.
+	homeDayCount    = 400
+	minHomeDayCount = 60
+	// homeCapacity is the number of values of one channel that fit a meter's memory. It holds
+	// homeDayCount days of 5-minute intervals; of shorter intervals, fewer days are kept.
+	homeCapacity = 1 << 17
+	// maxClockSkewMinutes is how far after the caller's time an interval may start.
+	maxClockSkewMinutes = 60
+	// Up to maxIsolatedRowCount rows that follow all others by more than minIsolationMinutes are
+	// taken for wrong dates. Readings that resume after an outage count as soon as there are more.
+	maxIsolatedRowCount = 3
+	minIsolationMinutes = 2 * minutesPerDay
+)
+
+// Home is the content of one home's readings file.
+type Home struct {
+	Hourly *Hourly
+	// End is the end of the last interval that has a value.
+	End      time.Time
+	Warnings []Warning
+}
+
+// LoadGrowingFile is like [Load] for a file with one meter, or with one that options.MeterID selects,
+// to which another program appends. options.RecentDayCount defaults to 400.
+//
+// A few faulty rows give warnings instead of an error: of two values for one interval the later line
+// wins, and a row is skipped if it is unreadable, lacks its line break, starts after now, or is dated
+// far after all others. A zero now disables the comparison with it.
+//
+// The error wraps [ErrNoReadings] if the file has no values yet, and ctx.Err() if ctx is canceled,
+// which stops the work within about a millisecond.
+func LoadGrowingFile(ctx context.Context, path string, options Options, now time.Time) (*Home, error) {
+	options.RecentDayCount = cmp.Or(options.RecentDayCount, homeDayCount)
+	file, err := loadFile(path, settings{Options: options, isGrowing: true, now: now, checkCanceled: ctx.Err})
+	if err != nil {
+		return nil, err
+	}
+	return &Home{Hourly: &file.homes[0], End: file.summary.End, Warnings: file.warnings}, nil
+}
+
+// LoadHome returns the series of [LoadGrowingFile].
+func LoadHome(path string, options Options) (*Hourly, error) {
+	home, err := LoadGrowingFile(context.Background(), path, options, time.Time{})
+	if err != nil {
+		return nil, err
+	}
+	return home.Hourly, nil
+}
+
+// reserveHomeCapacity allocates a channel's final capacity at once, because copying a large slice
+// cannot be canceled and doubles its memory. Then it shortens the history until it fits.
+func (c *collector) reserveHomeCapacity(m *meter, full *channel) {
+	if cap(full.samples) < homeCapacity {
+		full.samples = append(make([]sample, 0, homeCapacity), full.samples...)
+	}
+	if c.RecentDayCount <= homeDayCount && len(full.samples) > homeCapacity*15/16 {
+		first, last := full.samples[0], full.samples[len(full.samples)-1]
+		dayCount := int(max(last.minute-first.minute, first.minute-last.minute)) / minutesPerDay
+		c.RecentDayCount = min(c.RecentDayCount, max(minHomeDayCount, dayCount*7/8))
+		c.addWarning(WarningHistoryLimit, last.line, "only the last %d days are used, to limit memory", c.RecentDayCount)
+		c.dropOldSamples(m, full)
+	}
+}
+
+// isFuture reports whether s starts after the caller's time.
+func (c *collector) isFuture(s *sample) bool {
+	if c.now.IsZero() {
+		return false
+	}
+	limit := c.now.Unix()/60 + maxClockSkewMinutes
+	if c.timeBase == baseWallClock && c.TimeZone != nil {
+		limit += int64(c.zone.getOffset(int32(limit)))
+	}
+	return int64(s.minute) > limit
+}
+
+// rowTime is the latest time with a value in one row.
+type rowTime struct {
+	minute int32
+	line   uint32
+}
+
+// latestRows holds the rows with the latest distinct times in descending order, and then zeros. The
+// last entry is never isolated, so it bounds the values that RecentDayCount may drop during reading.
+type latestRows [maxIsolatedRowCount + 1]rowTime
+
+func (l *latestRows) addSample(s *sample) {
+	index := len(l) - 1
+	if s.minute <= l[index].minute || slices.ContainsFunc(l[:], func(row rowTime) bool { return row.minute == s.minute }) {
+		return
+	}
+	if sameRow := slices.IndexFunc(l[:], func(row rowTime) bool { return row.line == s.line }); sameRow >= 0 {
+		index = sameRow
+	}
+	l[index] = rowTime{minute: max(l[index].minute, s.minute), line: s.line}
+	for ; index > 0 && l[index].minute > l[index-1].minute; index-- {
+		l[index], l[index-1] = l[index-1], l[index]
+	}
+}
+
+// dropIsolatedRows removes m's isolated rows and sets m.lastMinute to the latest time that remains.
+func (c *collector) dropIsolatedRows(m *meter) {
+	rows, isolatedCount := &m.latestRows, 0
+	for index := 1; index < len(rows); index++ {
+		if rows[index].minute != 0 && rows[index-1].minute-rows[index].minute > minIsolationMinutes {
+			isolatedCount = index
+		}
+	}
+	m.lastMinute = rows[isolatedCount].minute
+	if isolatedCount == 0 {
+		return
+	}
+	for _, row := range rows[:isolatedCount] {
+		c.addWarning(WarningIsolatedRow, row.line, "the row is dated %d days after the other readings and is skipped", (row.minute-m.lastMinute)/minutesPerDay)
+	}
+	for _, existing := range m.channels {
+		existing.samples = slices.DeleteFunc(existing.samples, func(s sample) bool { return s.minute > m.lastMinute })
+	}
+}

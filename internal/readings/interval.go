@@ -1,0 +1,194 @@
+package readings
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+const (
+	// minInferenceStepCount is the number of steps from which a meter's own timestamps determine its
+	// interval. A meter with fewer has the file's interval.
+	minInferenceStepCount = 24
+	// A run of minRunLength equal steps is an interval, not a series of gaps. minShortRunLength steps
+	// suffice at either end of a channel, or if they are shorter than the interval before them.
+	minRunLength      = 13
+	minShortRunLength = 3
+	// maxOffGridRowCount is the number of rows between two intervals' bounds that a growing file may have.
+	maxOffGridRowCount = 16
+)
+
+// stepRun is a sequence of equal distances between consecutive timestamps that have values.
+type stepRun struct {
+	minutes int32
+	length  int
+	// firstIndex and secondIndex are the samples that bound the first step.
+	firstIndex, secondIndex int
+	// spansMissing marks a single step with a missing value inside it.
+	spansMissing bool
+}
+
+// findStepRuns takes samples with distinct times, in ascending or descending order.
+func findStepRuns(samples []sample) (runs []stepRun) {
+	previous := absent
+	for index := range samples {
+		if samples[index].isMissing() {
+			continue
+		}
+		if previous != absent {
+			step := samples[index].minute - samples[previous].minute
+			run := stepRun{minutes: max(step, -step), length: 1, firstIndex: previous, secondIndex: index, spansMissing: index > previous+1}
+			if last := len(runs) - 1; last >= 0 && runs[last].minutes == run.minutes && !runs[last].spansMissing && !run.spansMissing {
+				runs[last].length++
+			} else {
+				runs = append(runs, run)
+			}
+		}
+		previous = index
+	}
+	return runs
+}
+
+// mayBeInterval excludes the step of a few minutes that a single stray row causes.
+func (r *stepRun) mayBeInterval() bool {
+	return isValidInterval(int(r.minutes)) && (r.minutes >= 5 || r.length >= minShortRunLength)
+}
+
+func provesInterval(runs []stepRun, index int) bool {
+	run, isAtEdge := &runs[index], index == 0 || index == len(runs)-1
+	return run.mayBeInterval() && (run.length >= minRunLength || isAtEdge && run.length >= minShortRunLength)
+}
+
+// stepSummary describes the steps of a meter or a file.
+type stepSummary struct {
+	count           int
+	shortestMinutes int32
+	shortestLine    uint32
+}
+
+func (s *stepSummary) addSamples(samples []sample) {
+	for _, run := range findStepRuns(samples) {
+		s.merge(stepSummary{count: run.length, shortestMinutes: run.minutes, shortestLine: samples[run.secondIndex].line})
+	}
+}
+
+func (s *stepSummary) merge(other stepSummary) {
+	if other.count > 0 && (s.count == 0 || other.shortestMinutes < s.shortestMinutes) {
+		s.shortestMinutes, s.shortestLine = other.shortestMinutes, other.shortestLine
+	}
+	s.count += other.count
+}
+
+// offGridError reports two rows whose distance is less than the interval and is no interval itself.
+type offGridError struct {
+	// index is the sample on the later line.
+	index                 int
+	line, otherLine       uint32
+	step, intervalMinutes int32
+}
+
+func (e *offGridError) Error() string {
+	return fmt.Sprintf("line %d: the timestamp is %d minutes from that of line %d, but the interval is %d minutes; correct or delete one of the rows",
+		e.line, e.step, e.otherLine, e.intervalMinutes)
+}
+
+// setIntervals gives every sample the interval of the options, or else the one that the steps around it show.
+func (c *collector) setIntervals(samples []sample, steps stepSummary) ([]sample, error) {
+	if c.IntervalMinutes != 0 {
+		fillIntervals(samples, int32(c.IntervalMinutes))
+		return samples, nil
+	}
+	// An interval extends from its timestamp toward the next one, or, if that is its end, toward the previous one.
+	if c.Timestamps == IntervalEnd && c.Values != Cumulative {
+		slices.Reverse(samples)
+		defer func() { slices.Reverse(samples) }()
+	}
+	for skippedCount := 0; ; skippedCount++ {
+		err := cmp.Or(c.checkCanceled(), inferIntervals(samples, steps))
+		offGrid, isOffGrid := errors.AsType[*offGridError](err)
+		if !isOffGrid || !c.isGrowing || skippedCount == maxOffGridRowCount {
+			return samples, err
+		}
+		c.addWarning(WarningUnreadableRow, offGrid.line, "the timestamp does not fit the %d-minute intervals, so the row is skipped", offGrid.intervalMinutes)
+		samples = slices.Delete(samples, offGrid.index, offGrid.index+1)
+	}
+}
+
+func fillIntervals(samples []sample, minutes int32) {
+	for index := range samples {
+		samples[index].intervalMinutes = uint8(minutes)
+	}
+}
+
+// inferIntervals follows the interval through a channel. A shorter step shortens it at once, because
+// intervals cannot overlap. A longer step is a gap unless its run proves otherwise.
+func inferIntervals(samples []sample, steps stepSummary) error {
+	runs := findStepRuns(samples)
+	current, err := findFirstInterval(runs, steps)
+	if err != nil {
+		return err
+	}
+	proven, unprovenStepCount, startIndex := current, 0, 0
+	for index, run := range runs {
+		next := current
+		switch {
+		case provesInterval(runs, index), run.minutes == proven:
+			next, proven, unprovenStepCount = run.minutes, run.minutes, 0
+		case run.minutes > current:
+		case run.minutes == current, run.mayBeInterval():
+			if next, unprovenStepCount = run.minutes, unprovenStepCount+run.length; unprovenStepCount >= minShortRunLength {
+				proven = next
+			}
+		case index+1 < len(runs) && provesInterval(runs, index+1) && run.minutes%runs[index+1].minutes == 0:
+			next = runs[index+1].minutes
+		default:
+			return newOffGridError(samples, run, current)
+		}
+		if next != current {
+			fillIntervals(samples[startIndex:run.firstIndex], current)
+			current, startIndex = next, run.firstIndex
+		}
+	}
+	fillIntervals(samples[startIndex:], current)
+	return nil
+}
+
+func newOffGridError(samples []sample, run stepRun, intervalMinutes int32) error {
+	index, otherIndex := run.firstIndex, run.secondIndex
+	if samples[index].line < samples[otherIndex].line {
+		index, otherIndex = otherIndex, index
+	}
+	return &offGridError{index: index, line: samples[index].line, otherLine: samples[otherIndex].line, step: run.minutes, intervalMinutes: intervalMinutes}
+}
+
+// findFirstInterval returns the shortest step up to the first proven interval. A channel that proves
+// none has the shortest of steps.
+func findFirstInterval(runs []stepRun, steps stepSummary) (int32, error) {
+	shortest := int32(60)
+	for index, run := range runs {
+		if run.mayBeInterval() {
+			shortest = min(shortest, run.minutes)
+		}
+		if provesInterval(runs, index) {
+			return shortest, nil
+		}
+	}
+	if steps.count == 0 {
+		return 0, fmt.Errorf("%w at two different times, so the interval is unknown; pass --interval-minutes", ErrNoReadings)
+	}
+	if !isValidInterval(int(steps.shortestMinutes)) {
+		return 0, fmt.Errorf("line %d: the shortest step between timestamps is %d minutes, expected %s", steps.shortestLine, steps.shortestMinutes, expectedIntervals)
+	}
+	return steps.shortestMinutes, nil
+}
+
+// reportIntervalChanges warns of inferred changes, because regular gaps look the same.
+func (c *collector) reportIntervalChanges(samples []sample) {
+	for index := 1; index < len(samples); index++ {
+		if previous, s := &samples[index-1], &samples[index]; s.intervalMinutes != previous.intervalMinutes {
+			c.addWarning(WarningIntervalChange, s.line, "the interval changes from %d to %d minutes; if the longer steps are gaps, pass --interval-minutes %d",
+				previous.intervalMinutes, s.intervalMinutes, min(previous.intervalMinutes, s.intervalMinutes))
+		}
+	}
+}
