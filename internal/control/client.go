@@ -38,8 +38,13 @@ type Client struct{ http http.Client }
 // NewClient returns a client that presents the certificate in config.
 func NewClient(config *tls.Config, dial Dialer) *Client {
 	return &Client{http: http.Client{Transport: &http.Transport{
-		TLSClientConfig:     config,
-		DialContext:         func(ctx context.Context, _, address string) (net.Conn, error) { return dial(ctx, address) },
+		TLSClientConfig: config,
+		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+			// A dial outlives its request, so polls of a silent replica would accumulate sockets.
+			ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+			defer cancel()
+			return dial(ctx, address)
+		},
 		TLSHandshakeTimeout: attemptTimeout,
 		IdleConnTimeout:     time.Minute,
 		MaxIdleConnsPerHost: 4,

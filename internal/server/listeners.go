@@ -18,13 +18,8 @@ import (
 	"blindcohort/internal/server/httpapi"
 )
 
-const (
-	// raftProtocol is the ALPN name under which Raft shares the peer listener with HTTP.
-	raftProtocol = "blindcohort-raft/1"
-	// electionGrace is how long a replica that has caught up keeps answering without a leader. What
-	// it serves was committed, and refusing at once would make every meter reconnect in each election.
-	electionGrace = 3 * time.Second
-)
+// raftProtocol is the ALPN name under which Raft shares the peer listener with HTTP.
+const raftProtocol = "blindcohort-raft/1"
 
 type listener struct {
 	server *http.Server
@@ -42,12 +37,12 @@ func (l listener) serve() error {
 // is idempotent, so there is nothing to drain.
 func (l listener) close() { _ = l.server.Close() }
 
+// newHTTPServer returns a server for a listener from [httpapi.Pool.WrapListener], which limits its writes.
 func (s *server) newHTTPServer(handler http.Handler) *http.Server {
 	return &http.Server{
 		Handler:           handler,
 		ReadHeaderTimeout: 30 * time.Second, // also bounds the TLS handshake
-		ReadTimeout:       2 * protocol.MaxWait,
-		WriteTimeout:      15 * time.Minute,
+		ReadTimeout:       time.Minute,      // for a body that the handler leaves unread
 		IdleTimeout:       time.Minute,
 		MaxHeaderBytes:    4 << 10,
 		ErrorLog:          slog.NewLogLogger(s.environment.Logger.Handler(), slog.LevelDebug),
@@ -67,9 +62,17 @@ func (s *server) openListeners() ([]listener, error) {
 
 	peer, peerTLS := s.newHTTPServer(peerMux), s.identity.PeerServerTLS()
 	peerTLS.NextProtos = []string{raftProtocol, "http/1.1"}
+	// Anyone can open a connection. It moves out of their reach once its client has proved its identity.
+	anonymous, authenticated := httpapi.NewPool(s.limits.anonymousCount), httpapi.NewPool(s.limits.peerCount)
+	peer.ConnState = func(conn net.Conn, state http.ConnState) {
+		if secure, ok := conn.(*tls.Conn); ok && state == http.StateActive {
+			authenticated.AdoptClient(secure)
+		}
+	}
 	peer.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){
 		raftProtocol: func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
 			if identity.PeerRole(new(conn.ConnectionState())) == identity.RoleServer {
+				authenticated.AdoptClient(conn)
 				s.node.ServeConn(conn)
 			}
 		},
@@ -80,18 +83,18 @@ func (s *server) openListeners() ([]listener, error) {
 		return nil, fmt.Errorf("peer listener: %w", err)
 	}
 	return []listener{
-		{public, tls.NewListener(s.admission.LimitListener(publicSocket), s.identity.PublicTLS())},
-		{peer, tls.NewListener(peerSocket, peerTLS)},
+		{public, tls.NewListener(s.admission.WrapListener(publicSocket, s.environment.Logger), s.identity.PublicTLS())},
+		{peer, tls.NewListener(anonymous.WrapListener(peerSocket, s.environment.Logger), peerTLS)},
 	}, nil
 }
 
 func (s *server) registerRoutes(public, peer httpapi.Router) {
 	anyPeer := peer.Require(requireRole(identity.RoleServer, identity.RoleOperator))
 	routers := httpapi.Routers{
-		Public:   public.Require(s.admission.CheckRate).Require(s.checkServing),
-		Server:   peer.Require(requireRole(identity.RoleServer)).Require(s.checkServing),
-		Operator: peer.Require(requireRole(identity.RoleOperator)).Require(s.checkServing),
-		Peer:     anyPeer.Require(s.checkServing),
+		Public:   public.Require(s.admission.CheckRate).RequireAvailable(s.node),
+		Server:   peer.Require(requireRole(identity.RoleServer)).RequireAvailable(s.node),
+		Operator: peer.Require(requireRole(identity.RoleOperator)).RequireAvailable(s.node),
+		Peer:     anyPeer.RequireAvailable(s.node),
 	}
 	s.service.Register(routers)
 	public.Require(s.admission.CheckRate)(protocol.RouteVersion1, refuseVersion1)
@@ -114,17 +117,6 @@ func requireRole(roles ...identity.Role) func(*http.Request) error {
 		}
 		return nil
 	}
-}
-
-// checkServing refuses requests while the replica is recovering or is cut off from its group.
-func (s *server) checkServing(*http.Request) error {
-	if last := s.lastServing.Load(); last != nil && time.Since(*last) < electionGrace {
-		return nil
-	}
-	if status := s.node.Status(); !status.Serving {
-		return protocol.Errorf(protocol.Unavailable, "the replica is not serving: %s", status.Reason)
-	}
-	return nil
 }
 
 func (s *server) serveReplaceMember(ctx context.Context, call *httpapi.Call) error {

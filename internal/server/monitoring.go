@@ -34,7 +34,7 @@ func (s *server) serveOperations(ctx context.Context) {
 	for loggedFailure := ""; ; {
 		socket, err := s.environment.Listen(address)
 		if err == nil {
-			err = server.Serve(socket)
+			err = server.Serve(httpapi.NewPool(s.limits.operationsCount).WrapListener(socket, s.environment.Logger))
 		}
 		if ctx.Err() != nil {
 			return

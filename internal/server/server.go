@@ -8,8 +8,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -32,6 +30,8 @@ type Environment struct {
 	Listen func(address string) (net.Listener, error)
 	Dial   control.Dialer
 	Logger *slog.Logger
+	// DescriptorLimit is how many files and sockets the server can have open.
+	DescriptorLimit int
 }
 
 // NewEnvironment returns the real environment.
@@ -42,8 +42,9 @@ func NewEnvironment(logger *slog.Logger) Environment {
 			// Keep-alive probes would cost bytes on the meters' links. Every request has a timeout instead.
 			return (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp", address)
 		},
-		Dial:   control.DialTCP,
-		Logger: logger,
+		Dial:            control.DialTCP,
+		Logger:          logger,
+		DescriptorLimit: getDescriptorLimit(),
 	}
 }
 
@@ -65,7 +66,7 @@ type server struct {
 	node        *replica.Node
 	admission   *httpapi.Admission
 	refusals    *operations.RefusalCounter
-	lastServing atomic.Pointer[time.Time] // when the replica last had a leader
+	limits      connectionLimits
 }
 
 func (c *Config) newReplicaConfig(environment Environment) replica.Config {
@@ -94,7 +95,12 @@ func Run(ctx context.Context, config *Config, environment Environment) error {
 	if err != nil {
 		return err
 	}
-	s := &server{config: config, environment: environment, admission: httpapi.NewAdmission(config.MaxConnectionCount), refusals: operations.NewRefusalCounter()}
+	limits := newConnectionLimits(environment.DescriptorLimit, config.MaxConnectionCount)
+	if limits.publicCount < config.MaxConnectionCount {
+		environment.Logger.Warn("the open-file limit is too low for max_connection_count; raise it to serve more meters at once",
+			"open_file_limit", environment.DescriptorLimit, "max_connection_count", config.MaxConnectionCount, "connection_limit", limits.publicCount)
+	}
+	s := &server{config: config, environment: environment, limits: limits, admission: httpapi.NewAdmission(limits.publicCount), refusals: operations.NewRefusalCounter()}
 	if s.identity, err = identity.LoadNode(config.CertificateFile, trust); err != nil {
 		return err
 	}
@@ -131,7 +137,10 @@ func (s *server) serve(ctx context.Context) error {
 	tasks.Go(func() error { s.service.Run(ctx); return nil })
 	tasks.Go(func() error { s.serveOperations(ctx); return nil })
 	tasks.Go(func() error {
-		s.trackServing(ctx)
+		select {
+		case <-ctx.Done():
+		case <-s.node.Done():
+		}
 		// The listeners outlive the replica, whose handover needs its peers' connections.
 		err := s.node.Close()
 		for _, listener := range listeners {
@@ -148,24 +157,6 @@ func (s *server) serve(ctx context.Context) error {
 		return err
 	}
 	return nil
-}
-
-// trackServing keeps lastServing current until ctx is done or the replica fails.
-func (s *server) trackServing(ctx context.Context) {
-	ticker := time.NewTicker(100 * time.Millisecond)
-	defer ticker.Stop()
-	for {
-		select {
-		case now := <-ticker.C:
-			if s.node.Status().Serving {
-				s.lastServing.Store(&now)
-			}
-		case <-ctx.Done():
-			return
-		case <-s.node.Done():
-			return
-		}
-	}
 }
 
 // dialReplica opens a connection for the Raft transport.

@@ -88,6 +88,10 @@ func (s *Service) publishState(state *State) {
 	if hasRoundEnded || state.round.progress != previous.round.progress {
 		s.progress.Set(roundProgress{state.newProgress(), state.bundle.Version})
 	}
+	// A follower that still announced the previous phase would make its clients miss this one.
+	if log := s.log.Load(); log != nil && state.getCursor() != previous.getCursor() {
+		(*log).AdvanceWatermark()
+	}
 	// The snapshot lets the log delete the committee's messages.
 	if log := s.log.Load(); log != nil && hasRoundEnded {
 		(*log).RequestSnapshot()

@@ -20,19 +20,21 @@ const (
 	connectionRequestBurst = 200
 )
 
+// meterConnectionCount is the most connections that one meter opens to a server.
+const meterConnectionCount = 3
+
 // Admission bounds what meters can make a server hold. Memory is proportional to the number of
 // connections, so that is the limit: above three quarters of it the server stops holding requests
 // and asks their senders to come back, and at the limit it closes connections; see
-// [Admission.LimitListener].
+// [Pool].
 type Admission struct {
-	maxConnectionCount int64
-	connectionCount    atomic.Int64
-	requestCount       atomic.Uint64
+	*Pool
+	requestCount atomic.Uint64
 }
 
 // NewAdmission returns an admission control for at most maxConnectionCount connections.
 func NewAdmission(maxConnectionCount int) *Admission {
-	return &Admission{maxConnectionCount: int64(maxConnectionCount)}
+	return &Admission{Pool: newPool(maxConnectionCount, meterConnectionCount)}
 }
 
 // CountConnections returns the number of open connections.
@@ -74,7 +76,8 @@ func (c *Call) ReleaseIfCrowded() bool {
 }
 
 // Hold returns the watched value once isReady accepts it, or when the time that the client allows in
-// [protocol.WaitHeader] has passed.
+// [protocol.WaitHeader] has passed. It fails as soon as the replica becomes unavailable, since the value may
+// then change everywhere else.
 func Hold[T any](ctx context.Context, call *Call, watch *machine.Watch[T], isReady func(T) bool) (T, error) {
 	value, _ := watch.Get()
 	if call.Err() != nil || isReady(value) {
@@ -86,5 +89,10 @@ func Hold[T any](ctx context.Context, call *Call, watch *machine.Watch[T], isRea
 	milliseconds, _ := strconv.ParseUint(call.request.Header.Get(protocol.WaitHeader), 10, 31) // absent: zero
 	ctx, cancel := context.WithTimeout(ctx, min(time.Duration(milliseconds)*time.Millisecond, protocol.MaxWait))
 	defer cancel()
-	return watch.WaitUntil(ctx, isReady), nil
+	defer context.AfterFunc(call.availability, cancel)()
+	value = watch.WaitUntil(ctx, isReady)
+	if call.availability.Err() != nil {
+		return value, protocol.Errorf(protocol.Unavailable, "the replica has stopped serving")
+	}
+	return value, nil
 }

@@ -22,6 +22,8 @@ type Call struct {
 	writer  http.ResponseWriter
 	request *http.Request
 	err     error
+	// availability is done when the replica stops accepting requests.
+	availability context.Context
 }
 
 // Err returns the first error of the path accessors.
@@ -93,6 +95,9 @@ func (c *Call) ReadBody(ctx context.Context, buffer []byte) (size int, err error
 	}
 	if !stop() {
 		<-interrupted // the controller must not outlive the handler
+		// If the body was complete, the deadline has failed the read with which net/http watches the
+		// connection, and that cancels the context of every later request on it.
+		c.writer.Header().Set("Connection", "close")
 	}
 	if size < len(buffer) {
 		if errors.Is(err, io.EOF) {

@@ -1,52 +1,68 @@
 package httpapi
 
 import (
-	"container/list"
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"blindcohort/internal/ctxtime"
 )
 
 const (
-	// meterConnectionCount is the most connections that one meter opens to a server.
-	meterConnectionCount = 3
 	// sourcePrefixLength is the length of the IPv6 prefix that one subscriber controls.
-	sourcePrefixLength = 64
+	sourcePrefixLength  = 64
+	acceptRetryInterval = 20 * time.Millisecond
+	// writeTimeout limits the write of up to maxWriteSize bytes. It is long because the kernel
+	// wakes a blocked writer only when a third of its send buffer is free. [http.Server.WriteTimeout] is
+	// no substitute: it also counts the time that the request's body takes and that the handler waits.
+	writeTimeout = 5 * time.Minute
+	maxWriteSize = 64 << 10
 )
 
-// LimitListener wraps listener so that it observes the connection limit. At the limit, a new connection
-// replaces the oldest one of the source address that has the most, if that source has clearly more than
-// the new connection's; otherwise it is closed. A few hosts therefore cannot lock the others out,
-// whether their connections are idle, slow or busy.
-func (a *Admission) LimitListener(listener net.Listener) net.Listener {
-	return &limitedListener{Listener: listener, admission: a, sources: map[netip.Addr]*list.List{}}
+// WrapListener returns a listener whose connections belong to the pool, with their source address as the
+// owner, and have a timeout for each write. Its Accept fails only once it is closed: [http.Server.Serve]
+// would give up on errors that concern one connection or one moment, such as EPROTO and ENOBUFS.
+func (p *Pool) WrapListener(listener net.Listener, logger *slog.Logger) net.Listener {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &pooledListener{Listener: listener, pool: p, logger: logger, warnings: rate.Sometimes{Interval: time.Minute}, ctx: ctx, cancel: cancel}
 }
 
-type limitedListener struct {
+type pooledListener struct {
 	net.Listener
-	admission *Admission
-
-	mutex   sync.Mutex
-	sources map[netip.Addr]*list.List // of *countedConn, oldest first; never empty
+	pool     *Pool
+	logger   *slog.Logger
+	warnings rate.Sometimes
+	ctx      context.Context // ends with Close
+	cancel   context.CancelFunc
 }
 
-func (l *limitedListener) Accept() (net.Conn, error) {
+func (l *pooledListener) Accept() (net.Conn, error) {
 	for {
-		conn, err := l.Listener.Accept()
-		if err != nil {
-			return nil, err
-		}
-		source := getSource(conn.RemoteAddr())
-		if l.admission.connectionCount.Load() >= l.admission.maxConnectionCount {
-			evicted := l.selectEviction(source)
-			if evicted == nil {
-				_ = conn.Close()
-				continue
+		raw, err := l.Listener.Accept()
+		switch {
+		case err == nil:
+			if conn := (&pooledConn{Conn: raw, release: func() {}}); conn.moveTo(l.pool, getSource(raw.RemoteAddr()).String()) {
+				return conn, nil
 			}
-			_ = evicted.Close()
+		case errors.Is(err, net.ErrClosed) || ctxtime.Sleep(l.ctx, acceptRetryInterval) != nil:
+			return nil, err
+		default:
+			l.warnings.Do(func() { l.logger.Warn("cannot accept a connection; retrying", "error", err) })
 		}
-		return l.addConnection(conn, source), nil
 	}
+}
+
+func (l *pooledListener) Close() error {
+	l.cancel()
+	return l.Listener.Close()
 }
 
 // getSource returns the IPv4 address or the IPv6 prefix of a client.
@@ -59,51 +75,67 @@ func getSource(address net.Addr) netip.Addr {
 	return source
 }
 
-// selectEviction returns the connection that a new one from source may replace, or nil.
-func (l *limitedListener) selectEviction(source netip.Addr) (evicted *countedConn) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	maxCount := meterConnectionCount
-	if own := l.sources[source]; own != nil {
-		maxCount += own.Len()
+// AdoptClient moves conn, which has come from [Pool.WrapListener] and has completed a handshake with a
+// client certificate, to the pool. Its owner is then that certificate and the negotiated protocol.
+func (p *Pool) AdoptClient(conn *tls.Conn) {
+	if pooled, ok := conn.NetConn().(*pooledConn); ok {
+		state := conn.ConnectionState()
+		pooled.moveTo(p, string(state.PeerCertificates[0].Signature)+state.NegotiatedProtocol)
 	}
-	for _, connections := range l.sources {
-		if connections.Len() > maxCount {
-			maxCount = connections.Len()
-			evicted, _ = connections.Front().Value.(*countedConn)
-		}
-	}
-	return evicted
 }
 
-func (l *limitedListener) addConnection(conn net.Conn, source netip.Addr) net.Conn {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	connections := l.sources[source]
-	if connections == nil {
-		connections = list.New()
-		l.sources[source] = connections
-	}
-	counted := &countedConn{Conn: conn}
-	element := connections.PushBack(counted)
-	l.admission.connectionCount.Add(1)
-	counted.release = sync.OnceFunc(func() {
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		l.admission.connectionCount.Add(-1)
-		if connections.Remove(element); connections.Len() == 0 {
-			delete(l.sources, source)
-		}
-	})
-	return counted
-}
-
-type countedConn struct {
+// pooledConn is a connection that counts toward one pool until it is closed.
+type pooledConn struct {
 	net.Conn
-	release func()
+	hasWriteDeadline atomic.Bool // the caller's deadline replaces writeTimeout
+
+	mutex    sync.Mutex
+	pool     *Pool
+	release  func()
+	isClosed bool
 }
 
-func (c *countedConn) Close() error {
+// moveTo reports whether pool has admitted the connection. Otherwise the connection is closed.
+func (c *pooledConn) moveTo(pool *Pool, owner string) bool {
+	var evicted *pooledConn
+	c.mutex.Lock()
+	if c.pool != pool && !c.isClosed {
+		c.release()
+		c.pool = pool
+		c.release, evicted = pool.add(c, owner)
+	}
+	c.mutex.Unlock()
+	if evicted != nil {
+		_ = evicted.Close()
+	}
+	return evicted != c
+}
+
+func (c *pooledConn) Close() error {
+	c.mutex.Lock()
+	c.isClosed = true
 	c.release()
+	c.mutex.Unlock()
 	return c.Conn.Close()
+}
+
+func (c *pooledConn) Write(data []byte) (size int, err error) {
+	for size < len(data) && err == nil {
+		if !c.hasWriteDeadline.Load() {
+			_ = c.Conn.SetWriteDeadline(time.Now().Add(writeTimeout)) // a closed connection fails the write
+		}
+		var count int
+		count, err = c.Conn.Write(data[size:min(size+maxWriteSize, len(data))])
+		size += count
+	}
+	return size, err
+}
+
+func (c *pooledConn) SetDeadline(deadline time.Time) error {
+	return errors.Join(c.SetReadDeadline(deadline), c.SetWriteDeadline(deadline))
+}
+
+func (c *pooledConn) SetWriteDeadline(deadline time.Time) error {
+	c.hasWriteDeadline.Store(!deadline.IsZero())
+	return c.Conn.SetWriteDeadline(deadline)
 }

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"log/slog"
 	"net"
 	"net/netip"
 	"slices"
@@ -55,7 +56,7 @@ func TestConnectionLimitIsSharedAmongSources(t *testing.T) {
 		}
 		var (
 			admission = NewAdmission(6)
-			listener  = admission.LimitListener(&fakeListener{backlog: conns})
+			listener  = admission.WrapListener(&fakeListener{backlog: conns}, slog.New(slog.DiscardHandler))
 			accepted  []net.Conn
 			closed    []int
 		)

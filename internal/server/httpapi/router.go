@@ -8,6 +8,7 @@ import (
 	"net/http"
 
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/replica"
 	"blindcohort/internal/wire"
 )
 
@@ -23,7 +24,7 @@ func NewRouter(mux *http.ServeMux) Router {
 	return func(route protocol.Route, handler Handler) {
 		mux.HandleFunc(string(route), func(writer http.ResponseWriter, request *http.Request) {
 			writer.Header()["Date"] = nil // 37 bytes per response on a metered link
-			if err := handler(request.Context(), &Call{writer: writer, request: request}); err != nil {
+			if err := handler(request.Context(), &Call{writer: writer, request: request, availability: context.Background()}); err != nil {
 				writeError(writer, err)
 			}
 		})
@@ -40,6 +41,24 @@ func (r Router) Require(check func(*http.Request) error) Router {
 			return handler(ctx, call)
 		})
 	}
+}
+
+// RequireAvailable returns a router whose handlers run, and hold requests, only while node is available.
+func (r Router) RequireAvailable(node Replica) Router {
+	return func(route protocol.Route, handler Handler) {
+		r(route, func(ctx context.Context, call *Call) error {
+			if call.availability = node.WatchAvailability(); call.availability.Err() != nil {
+				return protocol.Errorf(protocol.Unavailable, "the replica is not serving: %s", node.Status().Reason)
+			}
+			return handler(ctx, call)
+		})
+	}
+}
+
+// Replica is the part of a [replica.Node] that decides whether requests are served.
+type Replica interface {
+	WatchAvailability() context.Context
+	Status() replica.Status
 }
 
 // ClassifyError returns the code with which a handler's error is answered.

@@ -31,6 +31,7 @@ type Log interface {
 	Propose(ctx context.Context, parts ...[]byte) error
 	Barrier(ctx context.Context) error
 	RequestSnapshot()
+	AdvanceWatermark()
 	Status() replica.Status
 }
 

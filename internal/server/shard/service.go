@@ -65,8 +65,14 @@ func (s *Service) publishState(state *State) {
 	}
 	s.transfers.reset(state.getCursor())
 	s.board.Publish(state.directive)
+	log := s.log.Load()
+	if log == nil || previous.Announcement.Cursor == state.getCursor() {
+		return
+	}
+	// A follower that still announced the previous phase would make its meters miss this one.
+	(*log).AdvanceWatermark()
 	// The snapshot lets the log delete the ciphertexts of the round that has ended.
-	if log := s.log.Load(); log != nil && previous.Announcement.Round < state.getCursor().Round {
+	if previous.Announcement.Round < state.getCursor().Round {
 		(*log).RequestSnapshot()
 	}
 }

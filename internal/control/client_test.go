@@ -1,0 +1,33 @@
+package control_test
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"blindcohort/internal/control"
+)
+
+func TestPollsOfASilentReplicaDoNotAccumulateDials(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var dialCount atomic.Int64
+		client := control.NewClient(nil, func(ctx context.Context, _ string) (net.Conn, error) {
+			dialCount.Add(1)
+			defer dialCount.Add(-1)
+			<-ctx.Done()
+			return nil, ctx.Err()
+		})
+		defer client.Close()
+		for range 60 {
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+			_, _ = client.NewGroup("127.0.0.1:1").GetReplicaStatus(ctx) // always times out
+			cancel()
+		}
+		if count := dialCount.Load(); count > 3 {
+			t.Errorf("%d dials are in progress, expected at most 3", count)
+		}
+	})
+}
