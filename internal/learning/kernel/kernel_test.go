@@ -1,6 +1,9 @@
 package kernel
 
 import (
+	"go/ast"
+	"go/parser"
+	"go/token"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -59,6 +62,51 @@ func TestClampRemovesNonFiniteValues(t *testing.T) {
 	values := slices.Repeat([]float32{float32(math.NaN()), float32(math.Inf(1)), float32(math.Inf(-1))}, 4)
 	if Clamp(values, -1, 2); !slices.Equal(values, slices.Repeat([]float32{-1, 2, -1}, 4)) {
 		t.Errorf("values are %v", values)
+	}
+}
+
+func TestPortableKernelsMatchComparisons(t *testing.T) {
+	var values []float32
+	for _, bits := range []uint32{0, 1, 0x3f800000, 0x40400000, infinityBits - 1, infinityBits, infinityBits + 1, math.MaxInt32} {
+		values = append(values, math.Float32frombits(bits), math.Float32frombits(bits|1<<31))
+	}
+	for _, value := range values {
+		expectedClamped, expectedMasked := float32(-1), float32(0)
+		if value > -1 {
+			expectedClamped = min(value, 2)
+		}
+		if value > 0 {
+			expectedMasked = 7
+		}
+		clamped, masked := []float32{value}, []float32{7}
+		clampPortable(clamped, -1, 2)
+		maskPositivePortable(masked, []float32{value})
+		if clamped[0] != expectedClamped || masked[0] != expectedMasked {
+			t.Errorf("%v is clamped to %v and masks 7 to %v, expected %v and %v", value, clamped[0], masked[0], expectedClamped, expectedMasked)
+		}
+	}
+}
+
+// Loops over lengths are the only control flow that the portable kernels may have.
+func TestPortableKernelsDoNotBranch(t *testing.T) {
+	files := token.NewFileSet()
+	file, err := parser.ParseFile(files, "portable.go", nil, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for node := range ast.Preorder(file) {
+		var isBranch bool
+		switch node := node.(type) {
+		case *ast.IfStmt, *ast.SwitchStmt, *ast.BranchStmt:
+			isBranch = true
+		case *ast.BinaryExpr:
+			isBranch = node.Op == token.LAND || node.Op == token.LOR
+		case *ast.Ident:
+			isBranch = node.Name == "min" || node.Name == "max"
+		}
+		if isBranch {
+			t.Errorf("%v: a conditional, min or max may compile to a branch on data", files.Position(node.Pos()))
+		}
 	}
 }
 

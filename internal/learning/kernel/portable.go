@@ -1,5 +1,7 @@
 package kernel
 
+import "math"
+
 func addProductPortable(output, left, right []float32, rowCount, innerCount int) {
 	for rowIndex := range rowCount {
 		factors := left[rowIndex*innerCount:][:innerCount]
@@ -34,20 +36,42 @@ func addScaledPortable(output []float32, factor float32, input []float32) {
 	}
 }
 
+// Go compiles comparisons of floats to branches, and on 32-bit ARM also min and max. The functions below
+// compare the bits as integers and select with masks.
+
+// infinityBits is the encoding of +Inf. Only NaN has a larger magnitude.
+const infinityBits = 0x7f800000
+
+// encodeOrdered returns an integer that orders like value.
+func encodeOrdered(value float32) int32 {
+	bits := int32(math.Float32bits(value))
+	return bits ^ bits>>31&math.MaxInt32
+}
+
+// decodeOrdered is the inverse of encodeOrdered.
+func decodeOrdered(key int32) float32 {
+	return math.Float32frombits(uint32(key ^ key>>31&math.MaxInt32))
+}
+
+// maskLess returns -1 if a < b, and 0 otherwise.
+func maskLess(a, b int32) int32 { return int32((int64(a) - int64(b)) >> 63) }
+
 func clampPortable(values []float32, low, high float32) {
+	lowKey, highKey := encodeOrdered(low), encodeOrdered(high)
 	for index, value := range values {
-		if !(value > low) {
-			value = low
-		}
-		values[index] = min(value, high)
+		// A NaN orders below -Inf or above +Inf, depending on its sign.
+		key := encodeOrdered(value)
+		key ^= (key ^ lowKey) & (maskLess(key, lowKey) | maskLess(infinityBits, key))
+		key ^= (key ^ highKey) & maskLess(highKey, key)
+		values[index] = decodeOrdered(key)
 	}
 }
 
 func maskPositivePortable(values, mask []float32) {
 	for index, value := range mask {
-		if !(value > 0) {
-			values[index] = 0
-		}
+		bits := int32(math.Float32bits(value))
+		isPositive := maskLess(0, bits) &^ maskLess(infinityBits, bits)
+		values[index] = math.Float32frombits(math.Float32bits(values[index]) & uint32(isPositive))
 	}
 }
 
@@ -55,7 +79,9 @@ func compareRowsPortable(matrix []float32, pairs []uint8) {
 	for index := 0; index < len(pairs); index += 2 {
 		low, high := RowAt(matrix, int(pairs[index])), RowAt(matrix, int(pairs[index+1]))
 		for column := range low {
-			low[column], high[column] = min(low[column], high[column]), max(low[column], high[column])
+			lowKey, highKey := encodeOrdered(low[column]), encodeOrdered(high[column])
+			swap := (lowKey ^ highKey) & maskLess(highKey, lowKey)
+			low[column], high[column] = decodeOrdered(lowKey^swap), decodeOrdered(highKey^swap)
 		}
 	}
 }
