@@ -1,6 +1,7 @@
 package forecast
 
 import (
+	"context"
 	"errors"
 	"math"
 	"slices"
@@ -114,8 +115,8 @@ func TestForecastIgnoresLaterReadings(t *testing.T) {
 	forecaster := NewForecaster(input.Models, home, input.Weather)
 	forecaster.FineTune, forecaster.CorrectBias = true, true
 	actual, _ := forecaster.Predict(100)
-	expected, err := Predict(input.Models, &readings.Hourly{Start: home.Start, KWh: home.KWh[:100*24]}, input.Weather)
-	if err != nil || actual != expected || !actual.Start.Equal(fleet.Date(100)) {
+	expected, err := Predict(input.Models, &readings.Hourly{Start: home.Start, KWh: home.KWh[:100*24]}, input.Weather, 100, 1)
+	if err != nil || actual != expected[0] || !actual.Start.Equal(fleet.Date(100)) {
 		t.Errorf("the forecast depends on its own day or later ones, error %v", err)
 	}
 }
@@ -148,8 +149,53 @@ func TestBiasCorrectionRemovesConstantExcess(t *testing.T) {
 	}
 }
 
+func TestOnlyHomesThatExportedGetNegativeForecasts(t *testing.T) {
+	r, _ := recipe.New(1, 1, 0)
+	set := &models.Set{Recipe: r, Models: []*models.Model{models.New(r)}}
+	for output := range recipe.OutputCount {
+		set.Models[0].Linear[output*recipe.FeatureCount] = -4 // feature 0 is the constant 0.5
+	}
+	for firstKWh, isNegative := range map[float32]bool{0: false, -1e6: false, -0.1: true} {
+		home := &readings.Hourly{KWh: slices.Repeat([]float32{1}, 24*40)}
+		home.KWh[0] = firstKWh
+		day, err := NewForecaster(set, home, nil).Predict(40)
+		hour := day.Hours[3]
+		for _, kWh := range []float32{hour.Expected, hour.Low, hour.Median, hour.High} {
+			if err != nil || (kWh < 0) != isNegative {
+				t.Errorf("after a first reading of %v kWh the forecast is %+v with error %v", firstKWh, hour, err)
+			}
+		}
+	}
+}
+
+// countdownContext is canceled after a number of calls of Err.
+type countdownContext struct {
+	context.Context
+	remainingCount int
+}
+
+func (c *countdownContext) Err() error {
+	if c.remainingCount--; c.remainingCount < 0 {
+		return context.Canceled
+	}
+	return nil
+}
+
+func TestTrainStopsAtEveryStep(t *testing.T) {
+	input, learner := newInput(0), NewLearner(generateHome(1, synthetic.Standard))
+	// Each day is built, evaluated by every model and used for one gradient.
+	stepCount := sampleDayCount * (len(input.Models.ListCandidates()) + 2)
+	for step := range stepCount {
+		ctx := &countdownContext{context.Background(), step}
+		trained, err := learner.Train(ctx, input)
+		if !errors.Is(err, context.Canceled) || trained.Values != nil || ctx.remainingCount < -5 {
+			t.Fatalf("canceled at step %d: error is %v, with %d values and %d later checks", step, err, len(trained.Values), -ctx.remainingCount)
+		}
+	}
+}
+
 func TestPredictNeedsHistory(t *testing.T) {
-	if _, err := Predict(newInput(0).Models, &readings.Hourly{}, nil); !errors.Is(err, ErrNoHistory) {
+	if _, err := Predict(newInput(0).Models, &readings.Hourly{}, nil, 0, 2); !errors.Is(err, ErrNoHistory) {
 		t.Errorf("error is %v, expected %v", err, ErrNoHistory)
 	}
 }
@@ -179,11 +225,11 @@ func FuzzHostileModels(f *testing.F) {
 			t.Fatal(err)
 		}
 		values := getUpdate(t, NewLearner(home, WithSeed(1)), update.Input{Recipe: r, Models: set}).Values
-		day, err := Predict(set, home, nil)
+		days, err := Predict(set, home, nil, home.DayCount(), 1)
 		if err != nil {
 			t.Fatal(err)
 		}
-		for _, hour := range day.Hours {
+		for _, hour := range days[0].Hours {
 			if values = append(values, hour.Expected, hour.Low, hour.High); !(hour.Low <= hour.Median && hour.Median <= hour.High) {
 				t.Fatalf("quantiles are %+v", hour)
 			}
@@ -216,7 +262,7 @@ func BenchmarkPredict(b *testing.B) {
 	year := synthetic.NewFleet(1, 1, 401)
 	input, home := newInput(0), year.Generate(synthetic.Home{}, 0, 400)
 	for b.Loop() {
-		if _, err := Predict(input.Models, home, year.Weather()); err != nil {
+		if _, err := Predict(input.Models, home, year.Weather(), home.DayCount(), 2); err != nil {
 			b.Fatal(err)
 		}
 	}

@@ -45,12 +45,21 @@ type Day struct {
 	Hours [recipe.HourCount]Hour `json:"hours"`
 }
 
-// Predict forecasts the day after home's last day, with fine-tuning and bias correction. series
-// may be nil.
-func Predict(set *models.Set, home *readings.Hourly, series *weather.Series) (Day, error) {
+// Predict forecasts dayCount days of home from firstDayIndex on, with fine-tuning and bias correction.
+// It leaves out the days without history, and fails if that is all of them. series may be nil.
+func Predict(set *models.Set, home *readings.Hourly, series *weather.Series, firstDayIndex, dayCount int) (days []Day, err error) {
 	forecaster := NewForecaster(set, home, series)
 	forecaster.FineTune, forecaster.CorrectBias = true, true
-	return forecaster.Predict(home.DayCount())
+	for dayIndex := firstDayIndex; dayIndex < firstDayIndex+dayCount; dayIndex++ {
+		var day Day
+		if day, err = forecaster.Predict(dayIndex); err == nil {
+			days = append(days, day)
+		}
+	}
+	if len(days) == 0 {
+		return nil, err
+	}
+	return days, nil
 }
 
 // Forecaster forecasts the days of one home. A meter sets both options; without them it computes
@@ -70,6 +79,8 @@ type Forecaster struct {
 	// candidates is the published models, then the fine-tuned one for localModelDayIndex, if any.
 	candidates         []*models.Model
 	localModelDayIndex int
+	// firstExportDayIndex is the first day with a negative reading, or math.MaxInt.
+	firstExportDayIndex int
 	// trials caches the validation days, at their day index modulo its length.
 	trials [validationDayCount + 1]trial
 }
@@ -91,7 +102,14 @@ type validation struct {
 
 // NewForecaster returns a forecaster for home, which must not change afterward. series may be nil.
 func NewForecaster(set *models.Set, home *readings.Hourly, series *weather.Series) *Forecaster {
-	return &Forecaster{set: set, home: home, series: series, candidates: set.ListCandidates(), localModelDayIndex: math.MinInt}
+	f := &Forecaster{
+		set: set, home: home, series: series, candidates: set.ListCandidates(),
+		localModelDayIndex: math.MinInt, firstExportDayIndex: math.MaxInt,
+	}
+	if index := slices.IndexFunc(home.KWh, func(kWh float32) bool { return kWh < 0 && features.IsPlausible(kWh) }); index >= 0 {
+		f.firstExportDayIndex = index / readings.HoursPerDay
+	}
+	return f
 }
 
 func (f *Forecaster) runTrial(dayIndex int) *trial {
@@ -128,7 +146,7 @@ func (f *Forecaster) SelectSlot(dayIndex int) int {
 }
 
 // Predict forecasts the day at dayIndex from the readings before it. It mixes the models by their
-// errors on the validation days.
+// errors on the validation days. No value is negative unless the home has exported before that day.
 func (f *Forecaster) Predict(dayIndex int) (Day, error) {
 	day := Day{Start: f.home.Date(dayIndex)}
 	if !features.HasHistory(f.home, dayIndex) {
@@ -146,11 +164,15 @@ func (f *Forecaster) Predict(dayIndex int) (Day, error) {
 			bias += weight * today.example.Scale * v.excessSums[index] / (v.hourCount + biasPriorHourCount)
 		}
 	}
+	var floor float32
+	if f.firstExportDayIndex < dayIndex {
+		floor = -math.MaxFloat32
+	}
 	for hour := range day.Hours {
-		median := mixed.Row(models.OutputMedian)[hour]
+		median := max(mixed.Row(models.OutputMedian)[hour], floor)
 		day.Hours[hour] = Hour{
-			Expected: mixed.Row(models.OutputExpected)[hour] - bias,
-			Low:      min(mixed.Row(models.OutputLow)[hour], median),
+			Expected: max(mixed.Row(models.OutputExpected)[hour]-bias, floor),
+			Low:      min(max(mixed.Row(models.OutputLow)[hour], floor), median),
 			Median:   median,
 			High:     max(mixed.Row(models.OutputHigh)[hour], median),
 		}

@@ -106,10 +106,12 @@ func (h *home) writeForecast() error {
 	if err := errors.Join(modelsErr, weatherErr); err != nil {
 		return fmt.Errorf("bundle %v: %w", current.bundle.Version, err)
 	}
-	day, err := forecast.Predict(set, h.hourly.Load(), series)
+	home := h.hourly.Load()
+	days, err := forecast.Predict(set, home, series, home.DayCount(), 1)
 	if err != nil {
 		return fmt.Errorf("forecast from %s: %w", h.ReadingsPath, err)
 	}
+	day := days[0]
 	if err := vfs.WriteFileAtomic(vfs.OS, h.ForecastPath, formatForecast(&day)); err != nil {
 		return err
 	}
