@@ -10,6 +10,8 @@ import (
 	"runtime"
 	"syscall"
 	"time"
+
+	"blindcohort/internal/subprocess"
 )
 
 // LogFileName is the file in a server's directory that receives its standard error.
@@ -37,7 +39,7 @@ func (s *Server) Start(command *exec.Cmd) (*Process, error) {
 		return nil, err
 	}
 	defer func() { _ = logFile.Close() }() // the child has its own descriptor
-	command.Stderr, command.SysProcAttr = logFile, NewChildAttributes()
+	command.Stderr, command.SysProcAttr = logFile, subprocess.NewAttributes()
 	// Many processes share this machine. With a thread per core each, their idle threads would spin.
 	command.Env = append([]string{fmt.Sprintf("GOMAXPROCS=%d", max(2, runtime.NumCPU()/5))}, command.Environ()...)
 	if err := command.Start(); err != nil {

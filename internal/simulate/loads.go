@@ -18,6 +18,7 @@ import (
 
 	"blindcohort/internal/localcluster"
 	"blindcohort/internal/simulate/load"
+	"blindcohort/internal/subprocess"
 )
 
 // LoadCommand is the hidden command that calls [load.Serve] on its standard input and output. Its
@@ -93,7 +94,7 @@ func startLoadProcesses(clusterDirectory, historyDirectory string, processCount 
 	}
 	for range processCount {
 		command := exec.CommandContext(context.Background(), executable, LoadCommand, string(options))
-		command.Stderr, command.SysProcAttr = os.Stderr, localcluster.NewChildAttributes()
+		command.Stderr, command.SysProcAttr = os.Stderr, subprocess.NewAttributes()
 		input, inputErr := command.StdinPipe()
 		output, outputErr := command.StdoutPipe()
 		if err = errors.Join(inputErr, outputErr); err == nil {

@@ -1,9 +1,9 @@
-package localcluster
+package subprocess
 
 import "syscall"
 
-// NewChildAttributes returns the attributes of a child process that must not outlive this one. It has
+// NewAttributes returns the attributes of a child process that must not outlive this one. It has
 // its own process group, so that Ctrl-C reaches only the parent, which stops its children in order.
-func NewChildAttributes() *syscall.SysProcAttr {
+func NewAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 }
