@@ -16,6 +16,7 @@ import (
 	"blindcohort/internal/authority"
 	"blindcohort/internal/control"
 	"blindcohort/internal/server"
+	"blindcohort/internal/vfs"
 )
 
 // Files in a cluster's directory.
@@ -189,9 +190,9 @@ func loadServer(directory string) (*Server, error) {
 }
 
 func writeFiles(directory string, files map[string][]byte) error {
-	err := os.MkdirAll(directory, 0o700)
+	err := vfs.OS.MakeDirectory(directory)
 	for name, content := range files {
-		err = errors.Join(err, os.WriteFile(filepath.Join(directory, name), content, 0o600))
+		err = errors.Join(err, vfs.WriteFileAtomic(vfs.OS, filepath.Join(directory, name), content))
 	}
 	return err
 }

@@ -41,18 +41,38 @@ func (osFS) Rename(oldPath, newPath string) error { return os.Rename(oldPath, ne
 func (osFS) Remove(path string) error { return os.Remove(path) }
 
 func (o osFS) MakeDirectory(path string) error {
-	path = filepath.Clean(path)
-	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+	return makeDirectory(filepath.Clean(path), o.SyncDirectory)
+}
+
+func makeDirectory(path string, syncDirectory func(path string) error) error {
+	parent := filepath.Dir(path)
+	if _, err := os.Stat(path); err == nil {
+		// Its creator may have crashed before the sync, or be a program that does not sync. A parent
+		// that is unreadable or on a read-only file system cannot be synced.
+		if err := syncDirectory(parent); !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EINVAL) && !errors.Is(err, syscall.EROFS) {
+			return err
+		}
+		return nil
+	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	parent := filepath.Dir(path)
-	if err := o.MakeDirectory(parent); err != nil {
+	if err := makeDirectory(parent, syncDirectory); err != nil {
 		return err
 	}
 	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	return o.SyncDirectory(parent)
+	return syncDirectory(parent)
+}
+
+// WritePublicFile is [WriteFileAtomic] on [OS] for a file that every user may read, whatever the umask.
+func WritePublicFile(path string, content []byte) error {
+	return ReplaceFile(OS, path, Buffered, func(file File) error {
+		if err := file.(osFile).Chmod(0o644); err != nil {
+			return err
+		}
+		return writeAndSync(file, [][]byte{content})
+	})
 }
 
 func (osFS) ListDirectory(path string) ([]string, error) {

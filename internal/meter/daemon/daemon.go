@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -125,7 +124,7 @@ func (d *daemon) saveReceipt() error {
 	}
 	directory := filepath.Join(d.StateDirectory, "receipts")
 	path := filepath.Join(directory, receipt.Round.String()+".receipt")
-	if err := errors.Join(os.MkdirAll(directory, 0o700), vfs.WriteFileAtomic(vfs.OS, path, protocol.MarshalReceiptFile(receipt))); err != nil {
+	if err := errors.Join(vfs.OS.MakeDirectory(directory), vfs.WriteFileAtomic(vfs.OS, path, protocol.MarshalReceiptFile(receipt))); err != nil {
 		return err
 	}
 	d.saved = receipt.Round

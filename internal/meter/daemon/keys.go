@@ -36,7 +36,7 @@ func (s *secret) Code(c *wire.Codec) {
 
 // Initialize creates the meter's keys in stateDirectory, unless they exist, and returns the public ones.
 func Initialize(stateDirectory string, meterID identity.MeterID) (identity.PublicKeys, error) {
-	if err := os.MkdirAll(stateDirectory, 0o700); err != nil {
+	if err := vfs.OS.MakeDirectory(stateDirectory); err != nil {
 		return identity.PublicKeys{}, err
 	}
 	lock, err := vfs.OS.Lock(stateDirectory)
