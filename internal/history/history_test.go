@@ -56,7 +56,7 @@ func TestProjectionIsLinearAndPinned(t *testing.T) {
 }
 
 func FuzzDecodeLines(f *testing.F) {
-	f.Add([]byte(`{"history_version":1}` + "\n" + `{"round":1,"outcome":{"receipt":"AA=="}}`))
+	f.Add([]byte(`{"history_version":2}` + "\n" + `{"round":1,"outcome":{"receipt":"AA=="}}`))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		recordCount := 0
 		_ = decodeLines(bytes.NewReader(data), func(*Record) error { recordCount++; return nil })

@@ -28,8 +28,9 @@ const (
 	// TrafficDirectory holds what servers received and sent inside TLS.
 	TrafficDirectory = "traffic"
 
-	partSuffix    = ".jsonl.gz"
-	formatVersion = 1
+	partSuffix = ".jsonl.gz"
+	// formatVersion rises with the wire version, because a history holds routes and messages verbatim.
+	formatVersion = 2
 )
 
 // header is the first line of a part.
@@ -130,7 +131,7 @@ func decodeLines(content io.Reader, visit func(*Record) error) error {
 		return fmt.Errorf("line 1: %w", err)
 	}
 	if first.Version != formatVersion {
-		return fmt.Errorf("history_version is %d, expected %d", first.Version, formatVersion)
+		return fmt.Errorf("history_version is %d, expected %d: check this history with the build that recorded it", first.Version, formatVersion)
 	}
 	for lineNumber := 2; ; lineNumber++ {
 		record := new(Record)
