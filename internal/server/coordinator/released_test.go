@@ -10,7 +10,7 @@ import (
 func TestReleasedLogsAndSnapshots(t *testing.T) {
 	machinetest.Released[*State]{
 		Definition: newDefinition(releasedtest.LoadTrust(t).Key()),
-		Names:      []string{"coordinator/1-decrypt", "coordinator/2-idle", "coordinator/3-halted"},
+		Names:      []string{"coordinator/1-decrypt", "coordinator/2-idle", "coordinator/3-halted", "coordinator/4-roster"},
 		Describe:   func(state *State) any { return state },
 	}.Check(t)
 }
