@@ -30,13 +30,13 @@ copies from the upload phase.
 
 **A slow leader kept its shard for 80 s.** It handed over only if it trailed the commit index. One follower was behind and was fed
 from the same slow disk, so nothing was committed without the leader. It now compares itself with its fastest follower. In run 5 all
-four shards changed leaders within about 3 s. This has no regression test of its own.
+four shards changed leaders within about 3 s. `TestSlowLeaderHandsOverWhileAFollowerIsBehind` pins it.
 
-**Run 4 failed `min_receipt_fraction`, and that is not fixed.** The clocks were not the cause. After the cap ended, one follower
+**Run 4 failed `min_receipt_fraction`.** The clocks were not the cause. After the cap ended, one follower
 still announced the previous round for 16 s. It made progress, so it kept serving, and about 1,080 meters missed check-in. They spent
 no budget.
 
 I tried making a follower stop serving once it needs 10 s to reach the leader's commit index, until it needs under 2 s. With that,
 run 5 passed, although its timing differed, and one fleet round took 95 s on other machines. But that round's receipt fraction fell
 from 0.9995 to 0.9944, and a shard briefly counted as unavailable in run 5. Two runs were too little evidence for a change of when
-replicas serve, so it is not adopted.
+replicas serve, so it is not adopted. [lagging-follower.md](lagging-follower.md) describes the rule that was.

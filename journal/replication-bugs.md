@@ -27,6 +27,27 @@ the removal deadlocks a restart of the whole group.
 - A replacement could never join while the member that it replaces is down, since the rule queries everyone. A
   learner now needs only a majority that shows that it has never been a voter.
 
+## Wrong assumptions about libraries
+
+An audit of the first release found the first, third and fifth. I found the others by reading the same sources: `stepLeader` and
+`tracker` in etcd's Raft 3.7.0, and `server.go` and `transport.go` in Go 1.26's `net/http`. Each has a test that fails without its fix.
+
+| Assumption | What the library does | Fix |
+| --- | --- | --- |
+| A snapshot can be reported as sent when it is queued, since the next append follows it | The follower enters the probe state, in which every heartbeat response sends the same batch again: 99 copies in 10 s | The transport reports the write, and a loss counts as a failure |
+| That is enough | A written snapshot is not yet stored, and a probe also follows every election and lost connection. With only the first fix the test still counted 99 copies, and 100 after an election | A repeated probe has no entries |
+| `ReadIndex` waits for an entry of the leader's term | Not with one voter, whose commit index on disk can trail an acknowledged entry. Servers refuse such a group, but the package allowed it | The core holds such reads, a learner's too |
+| `Serve` retries a failed accept | Only errors marked temporary. `ENOBUFS` or `EPROTO` ended the server | The listener retries all but its own closure |
+| `WriteTimeout` limits writing | It starts when the request's header is read, so a deal that took 15 minutes lost its response, and a download could not take longer | Each write has its own deadline, set by the connection, which covers interim responses and the library's own |
+| A past read deadline affects one request | After the body's last byte it fails the background read, which cancels the context of every later request on the connection | An interrupted read closes the connection |
+| A dial ends with its request | It is detached. Polling a silent replica left 60 dials in progress after two minutes | The dial has its own timeout |
+
+Only the public listener had a connection limit, so idle connections to the other two could take the descriptor for the log's next
+segment, and the replica stopped. Each listener now has a share of the open-file limit. On the peer listener, refusing new
+connections at the limit would have let anyone lock the peers out. So a new connection always replaces an old one, and those that have
+shown a certificate move to a second pool. They move at their first request, not in `VerifyConnection`, which runs before the client
+has proved that it has the key.
+
 ## Mistakes in the simulation itself
 
 - The seeded bug "acknowledgement before fsync" first went undetected in 1,000 schedules. A simulated power loss

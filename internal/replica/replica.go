@@ -81,6 +81,11 @@ type availability struct {
 	cancel context.CancelFunc
 }
 
+func newAvailability(parent context.Context) *availability {
+	ctx, cancel := context.WithCancel(parent)
+	return &availability{ctx, cancel}
+}
+
 // Bootstrap writes the initial state of a new group, whose members are config.Members. It refuses a
 // directory that is not empty. The group first serves when all its members have been started.
 func Bootstrap(config Config) error {
@@ -119,6 +124,8 @@ func Open(config Config) (*Node, error) {
 		tasks: queue.New[core.Task](), snapshots: queue.New[*core.Snapshot](), releases: queue.New[struct{}](),
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
+	n.availability.Store(newAvailability(n.ctx))
+	n.availability.Load().cancel() // until the replica has caught up
 	n.core = core.New(core.Config{
 		ID: config.ID, Incarnation: options.Incarnation, Contacts: config.Members,
 		Limits: config.getLimits(), Logger: config.Logger,

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -51,7 +50,7 @@ func (n *Node) flush() {
 	output := n.core.Flush()
 	status := n.core.GetStatus()
 	n.status.Store(&status)
-	n.updateAvailability()
+	n.updateAvailability(status.Reason)
 	if output.Err != nil {
 		n.stop(output.Err)
 		return
@@ -69,14 +68,14 @@ func (n *Node) flush() {
 }
 
 // updateAvailability ends or renews the context of [Node.WatchAvailability].
-func (n *Node) updateAvailability() {
-	current := n.availability.Load()
-	if current == nil || (current.ctx.Err() != nil && n.core.IsAvailable()) {
-		current = new(availability)
-		current.ctx, current.cancel = context.WithCancel(n.ctx)
-		n.availability.Store(current)
-	}
-	if !n.core.IsAvailable() {
+func (n *Node) updateAvailability(reason string) {
+	switch current, isAvailable := n.availability.Load(), n.core.IsAvailable(); {
+	case n.ctx.Err() != nil:
+	case isAvailable && current.ctx.Err() != nil:
+		n.config.Logger.Info("accepting requests")
+		n.availability.Store(newAvailability(n.ctx))
+	case !isAvailable && current.ctx.Err() == nil:
+		n.config.Logger.Warn("refusing requests", "reason", reason)
 		current.cancel()
 	}
 }
