@@ -1,6 +1,7 @@
 package wire_test
 
 import (
+	"bytes"
 	"encoding/hex"
 	"errors"
 	"strings"
@@ -98,3 +99,15 @@ func TestHashMatchesItsDefinition(t *testing.T) {
 }
 
 func FuzzUnmarshal(f *testing.F) { wiretest.Fuzz(f, &record{List: []record{{Byte: 1}}}) }
+
+func TestAppendDoesNotClearTheCallersBuffer(t *testing.T) {
+	prefix := []byte{1, 2}
+	value := bytes.Repeat([]byte{3}, 1000)
+	encoded := wire.Append(prefix[:2:2], wire.Func(func(c *wire.Codec) {
+		c.Fixed(value)
+		c.Fixed(value)
+	}))
+	if expected := append([]byte{1, 2}, bytes.Repeat(value, 2)...); !bytes.Equal(encoded, expected) || !bytes.Equal(prefix, expected[:2]) {
+		t.Errorf("Append returned %x and left the prefix %x", encoded, prefix)
+	}
+}

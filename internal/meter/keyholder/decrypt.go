@@ -52,13 +52,8 @@ func (h *holder) endorseManifest(ctx context.Context) error {
 // decrypt advances through the gate and the release as far as the other members' shares allow, and
 // reports whether the release is stored.
 func (h *holder) decrypt(ctx context.Context, progress *protocol.Progress) (bool, error) {
-	keyShare, err := keyshare.Parse(h.session.Parameters, h.state.keyShare)
-	if err != nil {
-		return false, err
-	}
-	defer keyShare.Erase()
 	if h.gateShares == nil {
-		if err := h.sendGateShare(ctx, keyShare); err != nil {
+		if err := h.sendGateShare(ctx); err != nil {
 			return false, err
 		}
 		h.gateShares = make(map[int][]byte)
@@ -71,8 +66,8 @@ func (h *holder) decrypt(ctx context.Context, progress *protocol.Progress) (bool
 		return false, err
 	}
 	var release *protocol.Release
-	err = h.Compute(ctx, device.HoldKey, func() (err error) {
-		release, err = h.applyGate(inbox, keyShare)
+	err := h.computeWithSecrets(ctx, func() (err error) {
+		release, err = h.applyGate(inbox)
 		return err
 	})
 	if errors.Is(err, lattice.ErrNeedMoreShares) {
@@ -90,7 +85,7 @@ func (h *holder) hashGateShare(manifest wire.Digest, senderIndex int, share []by
 
 // sendGateShare sends the other members this member's decryption share of the canaries and the
 // counts, after it has verified that a quorum endorsed the same manifest as it derived.
-func (h *holder) sendGateShare(ctx context.Context, keyShare *keyshare.KeyShare) error {
+func (h *holder) sendGateShare(ctx context.Context) error {
 	if err := h.loadManifest(ctx); err != nil {
 		return err
 	}
@@ -99,22 +94,12 @@ func (h *holder) sendGateShare(ctx context.Context, keyShare *keyshare.KeyShare)
 		return err
 	}
 	var sealed protocol.Sealed
-	err := h.Compute(ctx, device.HoldKey, func() error {
+	err := h.computeWithSecrets(ctx, func() (err error) {
 		if err := h.session.VerifyEndorsements(h.manifest, endorsements); err != nil {
 			return fmt.Errorf("refusing to decrypt: %w", err)
 		}
-		manifest := h.session.HashManifest(h.manifest)
-		if err := h.state.Decide(DecisionDecryption, manifest); err != nil {
-			return err
-		}
-		share, err := keyShare.GateShare(h.headerSum)
-		if err != nil {
-			return err
-		}
-		signature := h.Keys.Signer.Sign(h.hashGateShare(manifest, h.index, share))
-		plaintext := slices.Concat(signature[:], share)
-		sealed = h.sealForMembers(protocol.KindGate, func(int) []byte { return plaintext })
-		return nil
+		sealed, err = h.sealGateShare()
+		return err
 	})
 	if err != nil {
 		return err
@@ -122,15 +107,50 @@ func (h *holder) sendGateShare(ctx context.Context, keyShare *keyshare.KeyShare)
 	return h.send(ctx, protocol.KindGate, &sealed)
 }
 
+// sealGateShare fixes the manifest as the one that this member decrypts, and encrypts its signed gate
+// share to every member.
+func (h *holder) sealGateShare() (protocol.Sealed, error) {
+	manifest := h.session.HashManifest(h.manifest)
+	if err := h.state.Decide(DecisionDecryption, manifest); err != nil {
+		return nil, err
+	}
+	keyShare, err := keyshare.Parse(h.session.Parameters, h.state.keyShare)
+	if err != nil {
+		return nil, err
+	}
+	defer keyShare.Erase()
+	share, err := keyShare.GateShare(h.headerSum)
+	if err != nil {
+		return nil, err
+	}
+	defer clear(share)
+	signature := h.Keys.Signer.Sign(h.hashGateShare(manifest, h.index, share))
+	plaintext := slices.Concat(signature[:], share)
+	defer clear(plaintext)
+	return h.sealForMembers(protocol.KindGate, func(int) []byte { return plaintext }), nil
+}
+
+// eraseGateShares clears the other members' gate shares, which disclose the counts of refused slots.
+func (h *holder) eraseGateShares() {
+	for _, share := range h.gateShares {
+		clear(share)
+	}
+	h.gateShares = nil
+}
+
 // applyGate decodes the canaries and the counts, and returns this member's release.
-func (h *holder) applyGate(inbox protocol.Sealed, keyShare *keyshare.KeyShare) (*protocol.Release, error) {
+func (h *holder) applyGate(inbox protocol.Sealed) (*protocol.Release, error) {
+	decryptionKey, err := deriveDecryptionKey(h.state.seed)
+	if err != nil {
+		return nil, err
+	}
 	manifest := h.session.HashManifest(h.manifest)
 	for senderIndex, ciphertext := range inbox[:min(len(inbox), lattice.CommitteeSize)] {
 		if len(ciphertext) == 0 || h.gateShares[senderIndex] != nil {
 			continue
 		}
 		// An invalid share is equivalent to an absent member.
-		plaintext, err := h.openFromMember(protocol.KindGate, senderIndex, ciphertext)
+		plaintext, err := h.openFromMember(decryptionKey, protocol.KindGate, senderIndex, ciphertext)
 		if err != nil {
 			continue
 		}
@@ -138,6 +158,8 @@ func (h *holder) applyGate(inbox protocol.Sealed, keyShare *keyshare.KeyShare) (
 		share, err := wire.UnmarshalPrefix(plaintext, &signature)
 		if err == nil && h.session.VerifyMember(senderIndex, h.hashGateShare(manifest, senderIndex, share), signature) == nil {
 			h.gateShares[senderIndex] = share
+		} else {
+			clear(plaintext)
 		}
 	}
 	gate, err := keyshare.DecodeGate(h.session.Parameters, h.headerSum, h.manifest.CountContributors(), h.gateShares)
@@ -146,6 +168,11 @@ func (h *holder) applyGate(inbox protocol.Sealed, keyShare *keyshare.KeyShare) (
 	} else if err != nil {
 		return nil, err
 	}
+	keyShare, err := keyshare.Parse(h.session.Parameters, h.state.keyShare)
+	if err != nil {
+		return nil, err
+	}
+	defer keyShare.Erase()
 	share, err := keyShare.ReleaseShare(h.headerSum, gate.Passed)
 	return &protocol.Release{Verdict: protocol.Verdict{Passed: gate.Passed, Counts: gate.Counts}, Share: share}, err
 }

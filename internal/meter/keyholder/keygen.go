@@ -2,11 +2,11 @@ package keyholder
 
 import (
 	"context"
+	"crypto/hpke"
 	"fmt"
 
 	"blindcohort/internal/client"
 	"blindcohort/internal/crypto/lattice/keyshare"
-	"blindcohort/internal/meter/device"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/wire"
 )
@@ -56,16 +56,10 @@ func (h *holder) hashDealContext(dealerIndex int) wire.Digest {
 
 // sendDeal sends the member's deal. The seed and the committee determine it, and both are fixed for
 // the round, so sending it again is not a second deal.
-func (h *holder) sendDeal(ctx context.Context, seed keyshare.Seed) error {
+func (h *holder) sendDeal(ctx context.Context, seed *keyshare.Seed) error {
 	var request client.Request
-	err := h.Compute(ctx, device.HoldKey, func() error {
-		parameters := h.session.Parameters
-		shares := keyshare.NewDeal(parameters, seed, h.hashDealContext(h.index))
-		dealing := protocol.Dealing{
-			Deal:   protocol.Deal{DealerIndex: h.index, Piece: keyshare.NewPiece(parameters, seed), Commitment: shares.Commitment},
-			Shares: h.sealForMembers(protocol.KindDeal, func(memberIndex int) []byte { return shares.Shares[memberIndex] }),
-		}
-		dealing.Deal.Signature = h.Keys.Signer.Sign(h.session.HashDeal(&dealing.Deal))
+	err := h.computeWithSecrets(ctx, func() error {
+		dealing := h.buildDealing(seed)
 		request = h.newRequest(protocol.KindDeal, wire.Append(make([]byte, 0, h.session.GetDealingSize()), &dealing))
 		return nil
 	})
@@ -77,6 +71,18 @@ func (h *holder) sendDeal(ctx context.Context, seed keyshare.Seed) error {
 	defer connection.Close()
 	_, err = connection.Send(ctx, request)
 	return err
+}
+
+func (h *holder) buildDealing(seed *keyshare.Seed) protocol.Dealing {
+	parameters := h.session.Parameters
+	shares := keyshare.NewDeal(parameters, *seed, h.hashDealContext(h.index))
+	defer eraseAll(shares.Shares)
+	dealing := protocol.Dealing{
+		Deal:   protocol.Deal{DealerIndex: h.index, Piece: keyshare.NewPiece(parameters, *seed), Commitment: shares.Commitment},
+		Shares: h.sealForMembers(protocol.KindDeal, func(memberIndex int) []byte { return shares.Shares[memberIndex] }),
+	}
+	dealing.Deal.Signature = h.Keys.Signer.Sign(h.session.HashDeal(&dealing.Deal))
+	return dealing
 }
 
 // reviewDeals obtains this member's share of the proposed key, unless it has it, and reports the
@@ -92,7 +98,7 @@ func (h *holder) reviewDeals(ctx context.Context, progress *protocol.Progress) e
 		if err := h.connection.Fetch(ctx, h.newRequest(protocol.KindFetchDeals, revision), &inbox); err != nil {
 			return err
 		}
-		err := h.Compute(ctx, device.HoldKey, func() (err error) {
+		err := h.computeWithSecrets(ctx, func() (err error) {
 			review, err = h.combineDeals(inbox)
 			return err
 		})
@@ -123,9 +129,14 @@ func (h *holder) combineDeals(inbox protocol.DealInbox) (protocol.Review, error)
 	}
 	review.Certificate = h.session.HashCertificate(&key.Certificate)
 
+	decryptionKey, err := deriveDecryptionKey(h.state.seed)
+	if err != nil {
+		return review, err
+	}
 	shares := make([][]byte, len(inbox))
+	defer eraseAll(shares)
 	for index := range inbox {
-		if shares[index], err = h.openShare(&inbox[index]); err != nil {
+		if shares[index], err = h.openShare(decryptionKey, &inbox[index]); err != nil {
 			review.InvalidDealers = append(review.InvalidDealers, deals[index].DealerIndex)
 		}
 	}
@@ -136,15 +147,22 @@ func (h *holder) combineDeals(inbox protocol.DealInbox) (protocol.Review, error)
 	if err != nil {
 		return review, err
 	}
+	defer keyShare.Erase()
 	return review, h.state.setKeyShare(review.Certificate, keyShare.Marshal())
 }
 
-func (h *holder) openShare(dealing *protocol.Dealing) ([]byte, error) {
+func eraseAll(secrets [][]byte) {
+	for _, value := range secrets {
+		clear(value)
+	}
+}
+
+func (h *holder) openShare(key hpke.PrivateKey, dealing *protocol.Dealing) ([]byte, error) {
 	deal := &dealing.Deal
 	if len(dealing.Shares) != 1 {
 		return nil, fmt.Errorf("deal of member %d has %d shares, expected 1", deal.DealerIndex, len(dealing.Shares))
 	}
-	share, err := h.openFromMember(protocol.KindDeal, deal.DealerIndex, dealing.Shares[0])
+	share, err := h.openFromMember(key, protocol.KindDeal, deal.DealerIndex, dealing.Shares[0])
 	if err != nil {
 		return nil, err
 	}

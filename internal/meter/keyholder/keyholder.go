@@ -8,7 +8,6 @@ package keyholder
 
 import (
 	"context"
-	"crypto/hpke"
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
@@ -19,6 +18,7 @@ import (
 	"blindcohort/internal/crypto/lattice/keyshare"
 	"blindcohort/internal/meter/device"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/secret"
 	"blindcohort/internal/wire"
 )
 
@@ -27,8 +27,17 @@ const maxResponseSize = 8 << 20
 
 // NewTicket returns the meter's application for the committee of round, or nil if the meter has
 // already finished its service in that round. The ticket's secrets are durable when it returns.
-func NewTicket(meter *device.Device, state *State, round *protocol.Round) (*protocol.Ticket, error) {
+func NewTicket(meter *device.Device, state *State, round *protocol.Round) (ticket *protocol.Ticket, err error) {
+	err = secret.Do(func() error {
+		ticket, err = buildTicket(meter, state, round)
+		return err
+	})
+	return ticket, err
+}
+
+func buildTicket(meter *device.Device, state *State, round *protocol.Round) (*protocol.Ticket, error) {
 	var seed keyshare.Seed
+	defer clear(seed[:])
 	_, _ = rand.Read(seed[:]) // never fails
 	if err := state.Begin(round.ID, seed); err != nil || !state.IsActive(round.ID) {
 		return nil, err
@@ -37,14 +46,11 @@ func NewTicket(meter *device.Device, state *State, round *protocol.Round) (*prot
 	if err != nil {
 		return nil, err
 	}
-	key, err := deriveDecryptionKey(state.seed)
+	encryptionKey, err := deriveEncryptionKey(state.seed)
 	if err != nil {
 		return nil, err
 	}
-	ticket := &protocol.Ticket{
-		EncryptionKey: [32]byte(key.PublicKey().Bytes()),
-		PieceHash:     sha256.Sum256(keyshare.NewPiece(parameters, state.seed)),
-	}
+	ticket := &protocol.Ticket{EncryptionKey: encryptionKey, PieceHash: sha256.Sum256(keyshare.NewPiece(parameters, *state.seed))}
 	ticket.Vote = meter.NewVote(round, round.HashTicket(ticket))
 	return ticket, nil
 }
@@ -56,9 +62,8 @@ type holder struct {
 	coordinator []string
 	connection  *client.Session
 
-	session       *protocol.Session
-	index         int
-	decryptionKey hpke.PrivateKey
+	session *protocol.Session
+	index   int
 
 	dealer                 dealer
 	reviewed               wire.Digest // the last certificate reviewed
@@ -75,13 +80,13 @@ type holder struct {
 func Serve(ctx context.Context, meter *device.Device, state *State, round *protocol.Round, coordinator []string) (bool, error) {
 	h := &holder{Device: meter, state: state, coordinator: coordinator, connection: meter.Client.NewSession(coordinator)}
 	defer h.connection.Close()
-	defer h.dealer.stop()
 
 	err := h.run(ctx, round)
+	h.dealer.stop()
+	h.eraseGateShares()
 	if err != nil && protocol.GetCode(err) != protocol.Closed && !errors.Is(err, errNotSelected) {
 		return h.session != nil, fmt.Errorf("key holder in round %v: %w", round.ID, err)
 	}
-	h.dealer.stop()
 	return h.session != nil, state.EraseThrough(round.ID)
 }
 
@@ -143,12 +148,12 @@ func (h *holder) join(ctx context.Context, round *protocol.Round) error {
 	if err := h.connection.Fetch(ctx, request, &committee); err != nil {
 		return err
 	}
-	key, err := deriveDecryptionKey(h.state.seed)
+	encryptionKey, err := deriveEncryptionKey(h.state.seed)
 	if err != nil {
 		return err
 	}
 	index := slices.IndexFunc(committee.Tickets, func(ticket protocol.Ticket) bool {
-		return ticket.Vote.Credential == h.Credential && ticket.EncryptionKey == [32]byte(key.PublicKey().Bytes())
+		return ticket.Vote.Credential == h.Credential && ticket.EncryptionKey == encryptionKey
 	})
 	if index < 0 {
 		return errNotSelected
@@ -163,8 +168,13 @@ func (h *holder) join(ctx context.Context, round *protocol.Round) error {
 	if err := h.state.Decide(DecisionCommittee, session.Digest); err != nil {
 		return err
 	}
-	h.session, h.index, h.decryptionKey = session, index, key
+	h.session, h.index = session, index
 	return nil
+}
+
+// computeWithSecrets schedules work, and clears the stack that it has used.
+func (h *holder) computeWithSecrets(ctx context.Context, work func() error) error {
+	return h.Compute(ctx, device.HoldKey, func() error { return secret.Do(work) })
 }
 
 // newRequest wraps message in a signed envelope.

@@ -7,6 +7,7 @@ import (
 
 	"blindcohort/internal/crypto/lattice/keyshare"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/secret"
 	"blindcohort/internal/wire"
 )
 
@@ -18,9 +19,23 @@ var (
 	aead = hpke.AES128GCM()
 )
 
-func deriveDecryptionKey(seed keyshare.Seed) (hpke.PrivateKey, error) {
-	material := wire.Hash("key-holder-hpke", wire.Func(func(c *wire.Codec) { c.Fixed(seed[:]) }))
+// deriveDecryptionKey is called for each use of the key. The standard library cannot clear a key, so
+// nothing may refer to one when the state is erased.
+func deriveDecryptionKey(seed *keyshare.Seed) (hpke.PrivateKey, error) {
+	material := wire.Hash("key-holder-hpke", (*wire.Digest)(seed))
+	defer clear(material[:])
 	return kem.DeriveKeyPair(material[:])
+}
+
+func deriveEncryptionKey(seed *keyshare.Seed) (encryptionKey [32]byte, err error) {
+	err = secret.Do(func() error {
+		key, err := deriveDecryptionKey(seed)
+		if err == nil {
+			encryptionKey = [32]byte(key.PublicKey().Bytes())
+		}
+		return err
+	})
+	return encryptionKey, err
 }
 
 // sealForMembers encrypts getPlaintext(index) to each member. A member whose ticket holds an
@@ -41,9 +56,10 @@ func (h *holder) sealForMembers(kind protocol.MessageKind, getPlaintext func(mem
 	return sealed
 }
 
-func (h *holder) openFromMember(kind protocol.MessageKind, senderIndex int, ciphertext []byte) ([]byte, error) {
+// openFromMember returns a plaintext that the caller must clear.
+func (h *holder) openFromMember(key hpke.PrivateKey, kind protocol.MessageKind, senderIndex int, ciphertext []byte) ([]byte, error) {
 	info := h.session.HashSender("seal/"+string(kind), senderIndex)
-	plaintext, err := hpke.Open(h.decryptionKey, kdf, aead, info[:], ciphertext)
+	plaintext, err := hpke.Open(key, kdf, aead, info[:], ciphertext)
 	if err != nil {
 		return nil, fmt.Errorf("%s message of member %d: %w", kind, senderIndex, err)
 	}

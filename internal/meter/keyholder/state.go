@@ -1,11 +1,13 @@
 package keyholder
 
 import (
+	"bytes"
 	"fmt"
 
 	"blindcohort/internal/crypto/lattice/keyshare"
 	"blindcohort/internal/meter/store"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/secret"
 	"blindcohort/internal/wire"
 )
 
@@ -27,12 +29,14 @@ var decisionNames = [decisionCount]string{"committee", "signed certificate", "en
 
 // State is a key holder's durable state. Every change is saved before any message that depends on it
 // is sent, so a reboot at any point loses nothing and repeats no decision.
+//
+// Copies of a State share its secrets, so that memory holds each of them once.
 type State struct {
 	store store.Store
 
 	round     protocol.RoundID
-	isErased  bool          // the round is over for this holder; only the round ID remains
-	seed      keyshare.Seed // determines the HPKE key, the piece and the deal
+	isErased  bool           // the round is over for this holder; only the round ID remains
+	seed      *keyshare.Seed // determines the HPKE key, the piece and the deal
 	decisions [decisionCount]wire.Digest
 
 	certificate wire.Digest // the certificate whose deals keyShare was combined from
@@ -41,8 +45,14 @@ type State struct {
 
 // LoadState reads the state of the last round in which the meter applied for the committee.
 func LoadState(storage store.Store) (*State, error) {
-	state := &State{store: storage, isErased: true}
-	_, err := store.Load(storage, stateName, wire.Func(state.code))
+	state := &State{store: storage, isErased: true, seed: new(keyshare.Seed)}
+	err := secret.Do(func() error {
+		_, err := store.LoadSecret(storage, stateName, wire.Func(state.code))
+		return err
+	})
+	if err != nil {
+		state.eraseUnshared(new(State))
+	}
 	return state, err
 }
 
@@ -54,17 +64,33 @@ func (s *State) code(c *wire.Codec) {
 		s.decisions[index].Code(c)
 	}
 	s.certificate.Code(c)
-	c.Bytes(&s.keyShare)
+	if c.Bytes(&s.keyShare); c.IsDecoding() {
+		s.keyShare = bytes.Clone(s.keyShare)
+	}
 }
 
-// replace saves next and then adopts it, so that memory never runs ahead of the disk.
+// replace saves next and then adopts it, so that memory never runs ahead of the disk. It erases the
+// secrets of whichever of the two states it drops.
 func (s *State) replace(next State) error {
 	next.store = s.store
-	if err := store.Save(s.store, stateName, wire.Func(next.code)); err != nil {
+	if err := secret.Do(func() error { return store.Save(s.store, stateName, wire.Func(next.code)) }); err != nil {
+		next.eraseUnshared(s)
 		return err
 	}
+	s.eraseUnshared(&next)
 	*s = next
 	return nil
+}
+
+// eraseUnshared clears the secrets of s that kept does not refer to.
+func (s *State) eraseUnshared(kept *State) {
+	if len(s.keyShare) > 0 && (len(kept.keyShare) == 0 || &s.keyShare[0] != &kept.keyShare[0]) {
+		clear(s.keyShare)
+	}
+	if s.seed != kept.seed {
+		clear(s.seed[:])
+		secret.Collect()
+	}
 }
 
 // IsActive reports whether the state holds secrets for round.
@@ -74,9 +100,10 @@ func (s *State) IsActive(round protocol.RoundID) bool { return s.round == round 
 // before, or if a later one has.
 func (s *State) Begin(round protocol.RoundID, seed keyshare.Seed) error {
 	if round <= s.round {
+		clear(seed[:])
 		return nil
 	}
-	return s.replace(State{round: round, seed: seed})
+	return s.replace(State{round: round, seed: &seed})
 }
 
 // Decide durably fixes digest as the decision, and fails if another digest was fixed before.
@@ -95,9 +122,10 @@ func (s *State) Decide(decision Decision, digest wire.Digest) error {
 }
 
 // setKeyShare stores the share of the key that certificate describes. Once a certificate is signed,
-// its share cannot be replaced.
+// its share cannot be replaced. The state takes ownership of keyShare, also if it returns an error.
 func (s *State) setKeyShare(certificate wire.Digest, keyShare []byte) error {
 	if signed := s.decisions[DecisionCertificate]; signed != (wire.Digest{}) && signed != certificate {
+		clear(keyShare)
 		return fmt.Errorf("refusing the deals of certificate %v: certificate %v is signed", certificate, signed)
 	}
 	next := *s
@@ -110,5 +138,5 @@ func (s *State) EraseThrough(round protocol.RoundID) error {
 	if s.isErased || s.round > round {
 		return nil
 	}
-	return s.replace(State{round: s.round, isErased: true})
+	return s.replace(State{round: s.round, isErased: true, seed: new(keyshare.Seed)})
 }

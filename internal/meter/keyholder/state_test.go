@@ -135,7 +135,7 @@ func TestTwentyRollbacksAllowConflictingQuorums(t *testing.T) {
 func TestErasureRemovesSecretsFromTheStore(t *testing.T) {
 	storage, secret := new(store.Memory), bytes.Repeat([]byte{0xA5}, 32)
 	state, err := LoadState(storage)
-	if err = errors.Join(err, state.Begin(2, keyshare.Seed(secret)), state.setKeyShare(wire.Digest{1}, secret), state.EraseThrough(1)); err != nil || !state.IsActive(2) {
+	if err = errors.Join(err, state.Begin(2, keyshare.Seed(secret)), state.setKeyShare(wire.Digest{1}, bytes.Clone(secret)), state.EraseThrough(1)); err != nil || !state.IsActive(2) {
 		t.Fatalf("round 2 is not active after round 1 was erased; error is %v", err)
 	}
 	err = errors.Join(state.EraseThrough(2), state.Begin(2, keyshare.Seed(secret)))
@@ -145,7 +145,7 @@ func TestErasureRemovesSecretsFromTheStore(t *testing.T) {
 }
 
 func FuzzLoadState(f *testing.F) {
-	f.Add(append([]byte{1}, wire.Marshal(wire.Func((&State{round: 7, keyShare: []byte{1, 2}}).code))...))
+	f.Add(append([]byte{1}, wire.Marshal(wire.Func((&State{round: 7, seed: new(keyshare.Seed), keyShare: []byte{1, 2}}).code))...))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		storage := new(store.Memory)
 		_ = storage.Save(stateName, data) // never fails

@@ -1,7 +1,7 @@
 package store
 
 import (
-	"maps"
+	"bytes"
 	"sync"
 )
 
@@ -9,30 +9,55 @@ import (
 // The zero value is empty.
 type Memory struct {
 	mutex  sync.Mutex
-	values map[string][]byte
+	values map[string]memoryValue
+}
+
+type memoryValue struct {
+	data     []byte
+	isShared bool // with other stores; data is public and is never cleared
 }
 
 // Load implements [Store].
 func (m *Memory) Load(name string) ([]byte, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.values[name], nil
+	return bytes.Clone(m.values[name].data), nil
 }
 
 // Save implements [Store].
 func (m *Memory) Save(name string, value []byte) error {
+	m.replaceValue(name, memoryValue{data: bytes.Clone(value)})
+	return nil
+}
+
+// SaveShared saves a public value without copying it, so that many stores can hold one copy. The
+// caller must not modify the value afterwards.
+func (m *Memory) SaveShared(name string, value []byte) {
+	m.replaceValue(name, memoryValue{data: value, isShared: true})
+}
+
+func (m *Memory) replaceValue(name string, value memoryValue) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.values == nil {
-		m.values = make(map[string][]byte)
+		m.values = make(map[string]memoryValue)
+	}
+	if previous := m.values[name]; !previous.isShared {
+		clear(previous.data)
 	}
 	m.values[name] = value
-	return nil
 }
 
 // Clone returns a copy, like a backup of the meter's disk.
 func (m *Memory) Clone() *Memory {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return &Memory{values: maps.Clone(m.values)}
+	clone := &Memory{values: make(map[string]memoryValue, len(m.values))}
+	for name, value := range m.values {
+		if !value.isShared {
+			value.data = bytes.Clone(value.data)
+		}
+		clone.values[name] = value
+	}
+	return clone
 }

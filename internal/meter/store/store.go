@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"blindcohort/internal/vfs"
 	"blindcohort/internal/wire"
@@ -18,15 +17,28 @@ const formatVersion = 1
 
 // Store holds values by name. Implementations must allow concurrent calls for different names.
 type Store interface {
-	// Load returns the value, or nil if none was saved. The caller does not modify it.
+	// Load returns the value, or nil if none was saved. The result belongs to the caller.
 	Load(name string) ([]byte, error)
-	// Save replaces the value and may retain it. When it returns nil, the value survives a power loss.
+	// Save replaces the value with a copy of value, and leaves no copy of the old one in memory. When it
+	// returns nil, the value survives a power loss.
 	Save(name string, value []byte) error
 }
 
 // Load decodes the named value into message and reports whether it exists.
 func Load(store Store, name string, message wire.Message) (bool, error) {
 	data, err := store.Load(name)
+	return decodeValue(name, data, err, message)
+}
+
+// LoadSecret is like [Load], but clears the encoding afterwards. The message must therefore copy the
+// byte slices that it decodes.
+func LoadSecret(store Store, name string, message wire.Message) (bool, error) {
+	data, err := store.Load(name)
+	defer clear(data)
+	return decodeValue(name, data, err, message)
+}
+
+func decodeValue(name string, data []byte, err error, message wire.Message) (bool, error) {
 	if err == nil && data != nil {
 		err = wire.Unmarshal(data, withVersion(message))
 	}
@@ -36,9 +48,11 @@ func Load(store Store, name string, message wire.Message) (bool, error) {
 	return data != nil, nil
 }
 
-// Save encodes message and stores it durably.
+// Save encodes message and stores it durably. It clears the encoding, which may be secret.
 func Save(store Store, name string, message wire.Message) error {
-	if err := store.Save(name, wire.Marshal(withVersion(message))); err != nil {
+	encoded := wire.Marshal(withVersion(message))
+	defer clear(encoded)
+	if err := store.Save(name, encoded); err != nil {
 		return fmt.Errorf("save meter state %q: %w", name, err)
 	}
 	return nil
@@ -66,6 +80,7 @@ func (d Directory) Load(name string) ([]byte, error) {
 	}
 	size := len(data) - len(wire.Digest{})
 	if size < 0 || wire.Digest(data[size:]) != hashValue(data[:size]) {
+		clear(data)
 		return nil, fmt.Errorf("%s is damaged: its checksum does not match", path)
 	}
 	return data[:size], nil
@@ -74,7 +89,7 @@ func (d Directory) Load(name string) ([]byte, error) {
 // Save implements [Store].
 func (d Directory) Save(name string, value []byte) error {
 	digest := hashValue(value)
-	return vfs.WriteFileAtomic(vfs.OS, filepath.Join(string(d), name), slices.Concat(value, digest[:]))
+	return vfs.WriteFileAtomic(vfs.OS, filepath.Join(string(d), name), value, digest[:])
 }
 
 func hashValue(value []byte) wire.Digest {

@@ -142,16 +142,21 @@ type disk struct {
 // Save implements [store.Store].
 func (d disk) Save(name string, value []byte) error {
 	time.Sleep(time.Duration(d.home.syncLatency.Load()))
-	return d.Memory.Save(name, d.values.intern(name, value))
+	if name == "bundle" || name == "task" {
+		d.SaveShared(name, d.values.intern(name, value))
+		return nil
+	}
+	return d.Memory.Save(name, value)
 }
 
-// valueInterner lets all disks share one copy of equal values, such as the bundle.
+// valueInterner lets all disks share one copy of equal public values.
 type valueInterner struct{ latest sync.Map }
 
 func (v *valueInterner) intern(name string, value []byte) []byte {
 	if latest, ok := v.latest.Load(name); ok && bytes.Equal(latest.([]byte), value) {
 		return latest.([]byte)
 	}
+	value = bytes.Clone(value)
 	v.latest.Store(name, value)
 	return value
 }

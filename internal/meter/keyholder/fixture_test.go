@@ -1,0 +1,92 @@
+package keyholder
+
+import (
+	"testing"
+
+	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/identity"
+	"blindcohort/internal/meter/device"
+	"blindcohort/internal/meter/store"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/protocoltest"
+	"blindcohort/internal/wire"
+)
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func newRound(t *testing.T) *protocol.Round {
+	t.Helper()
+	round, err := protocol.NewRound(protocol.NewRoundID(1, 1), protocoltest.NewTask(1), identity.PublicKey{})
+	requireNoError(t, err)
+	return round
+}
+
+// newHolder returns a member that has its ticket, but has not joined a committee.
+func newHolder(t *testing.T, index int, storage store.Store) (*holder, *protocol.Ticket) {
+	t.Helper()
+	keys := identity.NewMeterKeys([32]byte{byte(index)})
+	credential := identity.Credential{MeterID: identity.MeterID(index), SigningKey: keys.Signer.PublicKey()}
+	state, err := LoadState(storage)
+	requireNoError(t, err)
+	h := &holder{Device: &device.Device{Keys: keys, Credential: credential, Compute: device.RunDirectly}, state: state, index: index}
+	ticket, err := NewTicket(h.Device, state, newRound(t))
+	requireNoError(t, err)
+	return h, ticket
+}
+
+// joinCommittee omits the check of the tickets, whose credentials no authority has signed.
+func (h *holder) joinCommittee(t *testing.T, committee *protocol.Committee) {
+	t.Helper()
+	var err error
+	h.session, err = newRound(t).NewSession(committee)
+	requireNoError(t, err)
+}
+
+// newCommittee returns all members of a committee. Member 0 has firstStorage.
+func newCommittee(t *testing.T, firstStorage store.Store) (holders []*holder) {
+	t.Helper()
+	committee := &protocol.Committee{RosterSize: protocoltest.RosterSize, RosterDigests: make([]wire.Digest, 1)}
+	for index, storage := 0, firstStorage; index < lattice.CommitteeSize; index, storage = index+1, new(store.Memory) {
+		h, ticket := newHolder(t, index, storage)
+		holders, committee.Tickets = append(holders, h), append(committee.Tickets, *ticket)
+	}
+	for _, h := range holders {
+		h.joinCommittee(t, committee)
+	}
+	return holders
+}
+
+func (h *holder) makeDealing(t *testing.T) (dealing protocol.Dealing) {
+	t.Helper()
+	requireNoError(t, h.computeWithSecrets(t.Context(), func() error {
+		dealing = h.buildDealing(h.state.seed)
+		return nil
+	}))
+	return dealing
+}
+
+func selectInbox(dealings []protocol.Dealing, memberIndex int) (inbox protocol.DealInbox) {
+	for _, dealing := range dealings {
+		inbox = append(inbox, protocol.Dealing{Deal: dealing.Deal, Shares: dealing.Shares[memberIndex : memberIndex+1]})
+	}
+	return inbox
+}
+
+// makeGateShares combines the deals and returns the member's gate shares of an empty sum.
+func (h *holder) makeGateShares(t *testing.T, inbox protocol.DealInbox) (sealed protocol.Sealed) {
+	t.Helper()
+	h.manifest = &protocol.Manifest{Summaries: []protocol.RangeSummary{{ContributorCount: protocoltest.RosterSize}}}
+	h.headerSum, h.gateShares = h.session.Parameters.NewSum().Header(), map[int][]byte{}
+	requireNoError(t, h.computeWithSecrets(t.Context(), func() (err error) {
+		if _, err = h.combineDeals(inbox); err == nil {
+			sealed, err = h.sealGateShare()
+		}
+		return err
+	}))
+	return sealed
+}
