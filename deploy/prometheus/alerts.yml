@@ -78,6 +78,19 @@ groups:
         annotations:
           summary: The certificate of replica {{ $labels.replica }} of {{ $labels.group }} expires within 30 days.
 
+      - alert: BlindcohortTaskExpiring
+        expr: max(blindcohort_task_expiry_timestamp_seconds) - time() < 7 * 86400 unless max(blindcohort_training_state{state="complete"}) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: The task expires within 7 days, or has expired.
+
+      - alert: BlindcohortAddressDisallowed
+        expr: max(blindcohort_task_disallowed_addresses) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The task does not allow meters to dial every replica.
+
       - alert: BlindcohortTrainingComplete
         expr: max(blindcohort_training_state{state="complete"}) == 1
         labels: {severity: info}

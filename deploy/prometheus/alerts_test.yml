@@ -53,3 +53,17 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: No replica reports as the coordinator's leader.}
+
+  - name: a task warns a week before its expiry, unless it is complete
+    interval: 1m
+    input_series:
+      - {series: blindcohort_task_expiry_timestamp_seconds, values: 604950x10}
+      - {series: 'blindcohort_training_state{state="complete"}', values: 0x5 1x5}
+    alert_rule_test:
+      - {alertname: BlindcohortTaskExpiring, eval_time: 2m, exp_alerts: []}
+      - alertname: BlindcohortTaskExpiring
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "The task expires within 7 days, or has expired."}
+      - {alertname: BlindcohortTaskExpiring, eval_time: 8m, exp_alerts: []}

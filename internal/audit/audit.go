@@ -38,12 +38,14 @@ type auditor struct {
 
 // VerifyReceipt checks the receipt's signature, and then its inclusion in the contributor set that
 // the round's key holders endorsed. With an error, the finding holds what was proved before it.
+// It dials only publicAddresses and the addresses that the served task allows.
 func VerifyReceipt(ctx context.Context, trust *identity.Trust, publicAddresses []string, receipt *protocol.Receipt) (Finding, error) {
 	a := &auditor{client.New(client.Options{TLS: trust.ClientTLS()}), trust.Key()}
-	if err := a.verifySignature(ctx, publicAddresses, receipt); err != nil {
+	task, err := a.verifySignature(ctx, publicAddresses, receipt)
+	if err != nil {
 		return Finding{}, err
 	}
-	evidence, err := a.verifyInclusion(ctx, publicAddresses, receipt)
+	evidence, err := a.verifyInclusion(ctx, publicAddresses, &task.Lease, receipt)
 	if err != nil {
 		return Finding{IsSignatureValid: true}, fmt.Errorf("inclusion is not proved: %w", err)
 	}
@@ -59,22 +61,22 @@ func (a *auditor) fetch(ctx context.Context, addresses []string, request client.
 	return session.Fetch(ctx, request, message)
 }
 
-// verifySignature uses the current task, because all tasks of an authority have the same receipt key.
-func (a *auditor) verifySignature(ctx context.Context, addresses []string, receipt *protocol.Receipt) error {
-	var task policy.Task
-	if err := a.fetch(ctx, addresses, client.Request{Route: protocol.RouteTask, Arguments: []any{protocol.RoundID(0)}}, &task); err != nil {
-		return fmt.Errorf("fetch the task: %w", err)
+// verifySignature uses and returns the current task, because all tasks of an authority have the same receipt key.
+func (a *auditor) verifySignature(ctx context.Context, addresses []string, receipt *protocol.Receipt) (*policy.Task, error) {
+	task := new(policy.Task)
+	if err := a.fetch(ctx, addresses, client.Request{Route: protocol.RouteTask, Arguments: []any{protocol.RoundID(0)}}, task); err != nil {
+		return nil, fmt.Errorf("fetch the task: %w", err)
 	}
 	if err := task.Verify(a.authority); err != nil {
-		return err
+		return nil, err
 	}
 	if !task.Policy.ReceiptKey.Verify(receipt.Digest(), receipt.Signature) {
-		return errors.New("the receipt's signature is invalid: it is forged, damaged or from another deployment")
+		return nil, errors.New("the receipt's signature is invalid: it is forged, damaged or from another deployment")
 	}
-	return nil
+	return task, nil
 }
 
-func (a *auditor) verifyInclusion(ctx context.Context, addresses []string, receipt *protocol.Receipt) (*protocol.Evidence, error) {
+func (a *auditor) verifyInclusion(ctx context.Context, addresses []string, lease *policy.Lease, receipt *protocol.Receipt) (*protocol.Evidence, error) {
 	var announcement protocol.Announcement
 	request := client.Request{Route: protocol.RouteAnnouncement, Arguments: []any{receipt.Round + 1, protocol.PhaseIdle}, Wait: time.Second}
 	switch err := a.fetch(ctx, addresses, request, &announcement); {
@@ -82,13 +84,15 @@ func (a *auditor) verifyInclusion(ctx context.Context, addresses []string, recei
 		return nil, fmt.Errorf("fetch the announcement: %w", err)
 	case announcement.Round <= receipt.Round:
 		return nil, fmt.Errorf("round %v has not ended; repeat the check afterwards", receipt.Round)
-	case !announcement.Directory.IsComplete():
-		return nil, errors.New("the announcement does not list every group's addresses")
 	}
+	if err := announcement.Directory.CheckAllowed(lease, addresses); err != nil {
+		return nil, err
+	}
+	directory, _ := announcement.Directory.Restrict(lease, addresses)
 
 	evidence := new(protocol.Evidence)
 	request = client.Request{Route: protocol.RouteEvidence, Arguments: []any{receipt.Round}}
-	if err := a.fetch(ctx, announcement.Directory.Coordinator, request, evidence); err != nil {
+	if err := a.fetch(ctx, directory.Coordinator, request, evidence); err != nil {
 		return nil, err
 	}
 	if err := evidence.Task.Verify(a.authority); err != nil {
@@ -101,9 +105,9 @@ func (a *auditor) verifyInclusion(ctx context.Context, addresses []string, recei
 
 	var failures []error
 	request = client.Request{Route: protocol.RouteInclusion, Body: [][]byte{wire.Marshal(receipt)}}
-	for _, shardIndex := range listCandidateShards(receipt.MeterID, len(announcement.Directory.Shards), len(evidence.Manifest.Summaries)) {
+	for _, shardIndex := range listCandidateShards(receipt.MeterID, len(directory.Shards), len(evidence.Manifest.Summaries)) {
 		var proof merkle.Proof
-		err := a.fetch(ctx, announcement.Directory.Shards[shardIndex], request, &proof)
+		err := a.fetch(ctx, directory.Shards[shardIndex], request, &proof)
 		if err == nil {
 			return evidence, round.VerifyInclusion(receipt, evidence, &proof)
 		}

@@ -92,34 +92,51 @@ func (a *Authority) Enroll(id identity.MeterID, keys identity.PublicKeys, eligib
 
 func (a *Authority) signCredential(enrollment *Enrollment) identity.Credential {
 	credential := identity.Credential{
-		MeterID:       enrollment.MeterID,
-		SigningKey:    enrollment.Keys.SigningKey,
-		VRFKey:        enrollment.Keys.VRFKey,
-		Eligible:      enrollment.Eligible,
-		FirstSequence: enrollment.firstSequence,
+		IsVersion1:            enrollment.isVersion1,
+		MeterID:               enrollment.MeterID,
+		SigningKey:            enrollment.Keys.SigningKey,
+		VRFKey:                enrollment.Keys.VRFKey,
+		Eligible:              enrollment.Eligible,
+		FirstSequence:         enrollment.firstSequence,
+		MinRevocationSequence: enrollment.minRevocationSequence,
 	}
 	credential.Signature = a.signer.Sign(credential.Digest())
 	return credential
 }
 
-// SignPolicy returns a task with p and an empty revocation list, or an error if meters would refuse it.
-func (a *Authority) SignPolicy(p policy.Policy) (*policy.Task, error) {
-	return a.signTask(p, policy.Revocations{})
-}
-
-// SignRevocations returns a task with the policy of task and the given revocation list.
-func (a *Authority) SignRevocations(task *policy.Task, revocations policy.Revocations) (*policy.Task, error) {
-	return a.signTask(task.Policy, revocations)
-}
-
-func (a *Authority) signTask(p policy.Policy, revocations policy.Revocations) (*policy.Task, error) {
-	revocations.MeterIDs = slices.Clone(revocations.MeterIDs)
-	task := &policy.Task{
-		Policy:               p,
-		PolicySignature:      a.signer.Sign(p.Digest()),
-		Revocations:          revocations,
-		RevocationsSignature: a.signer.Sign(revocations.Digest()),
+// SignPolicy returns a task with p, an empty revocation list and a lease of [DefaultLeaseDays] for the
+// given server addresses, or an error if meters would refuse it.
+func (a *Authority) SignPolicy(p policy.Policy, addresses ...string) (*policy.Task, error) {
+	lease, err := LeaseChange{Expiry: ComputeExpiry(DefaultLeaseDays), AddedAddresses: addresses}.applyTo(policy.Lease{})
+	if err != nil {
+		return nil, err
 	}
+	return a.signTask(p, policy.Revocations{}, lease)
+}
+
+// SignRevocations returns task with the given revocation list.
+func (a *Authority) SignRevocations(task *policy.Task, revocations policy.Revocations) (*policy.Task, error) {
+	return a.signTask(task.Policy, revocations, task.Lease)
+}
+
+// SignLease returns the successor of task that has the changed lease.
+func (a *Authority) SignLease(task *policy.Task, change LeaseChange) (*policy.Task, error) {
+	lease, err := change.applyTo(task.Lease)
+	if err != nil {
+		return nil, err
+	}
+	revocations := task.Revocations
+	revocations.Sequence++
+	return a.signTask(task.Policy, revocations, lease)
+}
+
+func (a *Authority) signTask(p policy.Policy, revocations policy.Revocations, lease policy.Lease) (*policy.Task, error) {
+	revocations.MeterIDs = slices.Clone(revocations.MeterIDs)
+	task := &policy.Task{Policy: p, Revocations: revocations}
+	if !p.IsVersion1 {
+		task.Lease = lease
+	}
+	task.Sign(a.signer)
 	if err := task.Verify(a.trust.Key()); err != nil {
 		return nil, err
 	}

@@ -18,16 +18,24 @@ type Enrollment struct {
 	// Line locates the request in its file, for error messages. It is 0 once recorded.
 	Line int
 
-	firstSequence uint32 // set when recorded
+	// These are set when the request is recorded, and mean the same as in [identity.Credential].
+	isVersion1                           bool
+	firstSequence, minRevocationSequence uint32
 }
 
-// Code implements [wire.Message].
-func (e *Enrollment) Code(c *wire.Codec) {
+// codeFields codes an element of the enrollments file. All credentials of a version 1 file have version 1.
+func (e *Enrollment) codeFields(c *wire.Codec, isVersion1File bool) {
 	e.MeterID.Code(c)
 	e.Keys.SigningKey.Code(c)
 	c.Fixed(e.Keys.VRFKey[:])
 	c.Bool(&e.Eligible)
 	wire.Uint32(c, &e.firstSequence)
+	if isVersion1File {
+		e.isVersion1 = true
+		return
+	}
+	c.Bool(&e.isVersion1)
+	wire.Uint32(c, &e.minRevocationSequence)
 }
 
 // listKeys returns the keys in the order of keyColumns. Both are points on the same curve.
@@ -48,17 +56,16 @@ func (e *Enrollment) describeOrigin() string {
 // enrollmentList is the content of the enrollments file, in order of enrollment.
 type enrollmentList []Enrollment
 
-const enrollmentListVersion = 1
-
-// Code implements [wire.Message].
+// Code implements [wire.Message]. It decodes both format versions, and encodes version 2.
 func (l *enrollmentList) Code(c *wire.Codec) {
-	c.Version(enrollmentListVersion)
-	wire.List(c, (*[]Enrollment)(l))
+	var isVersion1 bool
+	c.Version1Or2(&isVersion1)
+	wire.ListFunc(c, (*[]Enrollment)(l), func(c *wire.Codec, e *Enrollment) { e.codeFields(c, isVersion1) })
 }
 
 // Enroll records all requests and returns their credentials in the same order. If one has an
 // invalid key, or an ID or key that another request or an earlier enrollment has, it records none.
-// The meters can contribute at once, and can be drawn from the next task on.
+// The meters can contribute under the latest task, but under no earlier one, and can be drawn from the next task on.
 func (r *Registry) Enroll(requests []Enrollment) ([]identity.Credential, error) {
 	var tasks taskState
 	var enrollments enrollmentList
@@ -68,7 +75,7 @@ func (r *Registry) Enroll(requests []Enrollment) ([]identity.Credential, error) 
 	enrollments = append(enrollments, requests...)
 	added := enrollments[len(enrollments)-len(requests):]
 	for index := range added {
-		added[index].firstSequence = tasks.getNextSequence()
+		added[index].firstSequence, added[index].minRevocationSequence = tasks.getNextSequence(), tasks.revocations.Sequence
 	}
 	if err := checkDistinct(enrollments); err != nil {
 		return nil, err

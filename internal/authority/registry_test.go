@@ -126,9 +126,9 @@ func TestRefusedEnrollmentChangesNothing(t *testing.T) {
 func TestMeterIsDrawnOnlyUnderSeedsChosenAfterItsEnrollment(t *testing.T) {
 	registry := newRegistry(t)
 	early := mustSucceed(registry.Enroll(newRequests(1, 1)))[0]
-	first := mustSucceed(registry.StartTask(newPolicy(4, 1e-7), BudgetKeep)).Policy
+	first := mustSucceed(registry.StartTask(newPolicy(4, 1e-7), BudgetKeep, LeaseChange{})).Policy
 	late := mustSucceed(registry.Enroll(newRequests(2, 1)))[0]
-	second := mustSucceed(registry.StartTask(first, BudgetKeep)).Policy
+	second := mustSucceed(registry.StartTask(first, BudgetKeep, LeaseChange{})).Policy
 	if first.Seed == second.Seed {
 		t.Error("two tasks have the same seed")
 	}
@@ -157,7 +157,7 @@ func TestBudgetChangesOnlyOnRequest(t *testing.T) {
 	} {
 		p := newPolicy(step.epsilon, step.delta)
 		p.BudgetEpoch = 99
-		_, err := registry.StartTask(p, step.change)
+		_, err := registry.StartTask(p, step.change, LeaseChange{})
 		current := mustSucceed(registry.CurrentTask()).Policy
 		if !errors.Is(err, step.err) || current.Sequence != step.sequence || current.BudgetEpoch != step.epoch {
 			t.Errorf("step %d: sequence %d, epoch %d, error %v; expected %+v", index, current.Sequence, current.BudgetEpoch, err, step)
@@ -172,7 +172,7 @@ func TestRevocationsAccumulateAcrossTasks(t *testing.T) {
 	if _, err := registry.CurrentTask(); !errors.Is(err, ErrNoTask) {
 		t.Errorf("error is %v, expected %v", err, ErrNoTask)
 	}
-	started := mustSucceed(registry.StartTask(newPolicy(4, 1e-7), BudgetKeep))
+	started := mustSucceed(registry.StartTask(newPolicy(4, 1e-7), BudgetKeep, LeaseChange{}))
 	_, err := registry.Revoke([]identity.MeterID{1, 10})
 	expectError(t, err, "meter 10 is not enrolled")
 	mustSucceed(registry.Revoke([]identity.MeterID{3}))
@@ -188,7 +188,7 @@ func TestRevocationsAccumulateAcrossTasks(t *testing.T) {
 
 func TestDamagedStateIsNeverTreatedAsEmpty(t *testing.T) {
 	registry := newRegistry(t)
-	task := mustSucceed(registry.StartTask(newPolicy(4, 1e-7), BudgetKeep))
+	task := mustSucceed(registry.StartTask(newPolicy(4, 1e-7), BudgetKeep, LeaseChange{}))
 	path := filepath.Join(registry.directory, tasksFileName)
 	corrupt := mustSucceed(os.ReadFile(path))
 	corrupt[len(corrupt)-5] ^= 1
@@ -200,7 +200,7 @@ func TestDamagedStateIsNeverTreatedAsEmpty(t *testing.T) {
 		if err := damage(); err != nil {
 			t.Fatalf("%s: %v", name, err)
 		}
-		_, err := registry.StartTask(task.Policy, BudgetKeep)
+		_, err := registry.StartTask(task.Policy, BudgetKeep, LeaseChange{})
 		expectError(t, err, "from its latest backup")
 		if err := os.WriteFile(path, corrupt, 0o600); err != nil {
 			t.Fatal(err)

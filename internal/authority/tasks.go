@@ -34,15 +34,18 @@ const (
 type taskState struct {
 	policy      *policy.Policy // the latest one; nil before the first task
 	revocations policy.Revocations
+	lease       policy.Lease
 }
 
-const taskStateVersion = 1
-
-// Code implements [wire.Message].
+// Code implements [wire.Message]. It decodes both format versions, and encodes version 2.
 func (s *taskState) Code(c *wire.Codec) {
-	c.Version(taskStateVersion)
+	var isVersion1 bool
+	c.Version1Or2(&isVersion1)
 	wire.Optional(c, &s.policy)
 	s.revocations.Code(c)
+	if !isVersion1 {
+		s.lease.Code(c)
+	}
 }
 
 // getNextSequence returns the Sequence of the next policy, whose Seed nobody knows yet.
@@ -53,15 +56,15 @@ func (s *taskState) getNextSequence() uint32 {
 	return s.policy.Sequence + 1
 }
 
-// StartTask signs p as the next task, with the current revocation list. It sets Sequence,
-// BudgetEpoch, Seed and ReceiptKey, whatever p holds in them.
-func (r *Registry) StartTask(p policy.Policy, change BudgetChange) (*policy.Task, error) {
+// StartTask signs p as the next task, with the current revocation list and the changed lease, which
+// lasts [DefaultLeaseDays] by default. It sets Sequence, BudgetEpoch, Seed and ReceiptKey, whatever p holds in them.
+func (r *Registry) StartTask(p policy.Policy, change BudgetChange, leaseChange LeaseChange) (*policy.Task, error) {
 	var state taskState
 	if err := r.loadState(tasksFileName, &state); err != nil {
 		return nil, err
 	}
 	previous := state.policy
-	p.Sequence, p.BudgetEpoch = state.getNextSequence(), 1
+	p.IsVersion1, p.Sequence, p.BudgetEpoch = false, state.getNextSequence(), 1
 	if previous != nil {
 		p.BudgetEpoch = previous.BudgetEpoch
 		if change == BudgetReset {
@@ -69,7 +72,12 @@ func (r *Registry) StartTask(p policy.Policy, change BudgetChange) (*policy.Task
 		}
 	}
 	p.Seed, p.ReceiptKey, p.MinRevocationSequence = policy.NewSeed(), r.authority.ReceiptKey(), state.revocations.Sequence
-	task, err := r.authority.signTask(p, state.revocations)
+	state.lease.ExpiryUnix = ComputeExpiry(DefaultLeaseDays).Unix()
+	lease, err := leaseChange.applyTo(state.lease)
+	if err != nil {
+		return nil, err
+	}
+	task, err := r.authority.signTask(p, state.revocations, lease)
 	if err != nil {
 		return nil, err
 	}
@@ -77,14 +85,14 @@ func (r *Registry) StartTask(p policy.Policy, change BudgetChange) (*policy.Task
 		return nil, fmt.Errorf("%w of epoch %d from epsilon %v at delta %v to epsilon %v at delta %v",
 			ErrBudgetRaised, p.BudgetEpoch, previous.Epsilon, previous.Delta, p.Epsilon, p.Delta)
 	}
-	state.policy = &p
+	state.policy, state.lease = &p, lease
 	if err := r.saveState(tasksFileName, &state); err != nil {
 		return nil, err
 	}
 	return task, nil
 }
 
-// CurrentTask returns the latest policy with the current revocation list, or [ErrNoTask].
+// CurrentTask returns the latest policy with the current revocation list and lease, or [ErrNoTask].
 func (r *Registry) CurrentTask() (*policy.Task, error) {
 	var state taskState
 	if err := r.loadState(tasksFileName, &state); err != nil {
@@ -93,7 +101,7 @@ func (r *Registry) CurrentTask() (*policy.Task, error) {
 	if state.policy == nil {
 		return nil, ErrNoTask
 	}
-	return r.authority.signTask(*state.policy, state.revocations)
+	return r.authority.signTask(*state.policy, state.revocations, state.lease)
 }
 
 // Revoke adds enrolled meters to the revocation list and returns the list. Its sequence rises

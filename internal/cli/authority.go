@@ -42,6 +42,7 @@ network, never on a server, and back up its directory after every change.`,
 		commands.newIssueCommand(identity.RoleOperator),
 		commands.newRenewCommand(),
 		commands.newTaskCommand(),
+		commands.newLeaseCommand(),
 		commands.newRevokeCommand(),
 	)
 	return command
@@ -86,6 +87,10 @@ func (a *authorityCommands) newShowCommand() *cobra.Command {
 				return err
 			}
 			fmt.Fprintln(output, describeSignedTask(task))
+			for _, address := range task.Lease.Addresses {
+				fmt.Fprintf(output, "  %s\n", address)
+			}
+			printLeaseWarnings(command.ErrOrStderr(), task)
 			return nil
 		}),
 	}

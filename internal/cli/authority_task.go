@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -23,17 +24,23 @@ func (a *authorityCommands) newTaskCommand() *cobra.Command {
 		Use:   "task POLICY_FILE",
 		Short: "Sign a policy from `plan` as the next task",
 		Long: `Checks a policy file, gives it the next sequence number and a fresh seed, and writes it with the
-revocation list to the task file that the servers distribute.
+revocation list and a new lease to the task file that the servers distribute. The lease holds the
+task's expiry and the server addresses that meters may dial; "cluster init" records those of its cluster.
 
 A new task continues each home's privacy budget: what a meter has spent still counts.`,
 		Args: cobra.ExactArgs(1),
 	}
 	flags := command.Flags()
 	outputPath := flags.StringP("output", "o", "", taskOutputUsage)
+	lease := addLeaseFlags(flags)
 	raise := flags.Bool("raise-privacy-budget", false, "allow a larger budget than the previous task's")
 	reset := flags.Bool("reset-privacy-budget", false, "give every home a new budget; its privacy loss adds to the earlier one")
 	command.RunE = a.withRegistry(func(command *cobra.Command, arguments []string, registry *authority.Registry) error {
 		path, err := a.checkTaskOutputPath(*outputPath)
+		if err != nil {
+			return err
+		}
+		leaseChange, err := lease.resolveChange()
 		if err != nil {
 			return err
 		}
@@ -51,7 +58,7 @@ A new task continues each home's privacy budget: what a meter has spent still co
 		} else if *raise {
 			change = authority.BudgetRaise
 		}
-		task, err := registry.StartTask(unsigned, change)
+		task, err := registry.StartTask(unsigned, change, leaseChange)
 		if errors.Is(err, authority.ErrBudgetRaised) {
 			return fmt.Errorf("%w; if that is intended, pass --raise-privacy-budget", err)
 		} else if err != nil {
@@ -115,12 +122,21 @@ func writeSignedTask(command *cobra.Command, path string, task *policy.Task) err
 		return fmt.Errorf("the change is recorded, but the task file is not written; repeat the command: %w", err)
 	}
 	fmt.Fprintf(command.OutOrStdout(), "%s\nWrote %s.\n", describeSignedTask(task), path)
+	printLeaseWarnings(command.ErrOrStderr(), task)
 	return nil
 }
 
 func describeSignedTask(task *policy.Task) string {
 	p := &task.Policy
-	return fmt.Sprintf("Task %d: epsilon %v at delta %v in budget epoch %d, rosters of %d to %d meters.\n"+
+	description := fmt.Sprintf("Task %d: epsilon %v at delta %v in budget epoch %d, rosters of %d to %d meters.\n"+
 		"Revocation list %d: %d meters.", p.Sequence, p.Epsilon, p.Delta, p.BudgetEpoch, p.MinRosterSize, p.MaxRosterSize,
 		task.Revocations.Sequence, len(task.Revocations.MeterIDs))
+	if p.IsVersion1 {
+		return description
+	}
+	description += fmt.Sprintf("\nLease: until %s, for %d server addresses.", task.Lease.GetExpiry().Format(time.RFC3339), len(task.Lease.Addresses))
+	if len(task.Lease.Addresses) == 0 {
+		description += " Meters dial only their --server addresses until `cluster init` or `authority lease --add-address` adds some."
+	}
+	return description
 }

@@ -29,7 +29,7 @@ Later runs continue with its data.`,
   blindcohort simulate scenarios/small.toml --cluster cluster --report report.json`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			layout, err := openOrCreateLayout(spec)
+			layout, err := openOrCreateLayout(command, spec)
 			if err != nil {
 				return err
 			}
@@ -51,7 +51,10 @@ func newClusterInitCommand(spec *localcluster.Spec) *cobra.Command {
 		Short: "Write the configurations and certificates of a cluster on several machines",
 		Long: `Write the configurations and certificates of a cluster on several machines. Run it where the
 authority is. Each machine then needs trust.pem and the directories of its own replicas, at the same
-relative paths, and nothing else. Operators need operator.pem.`,
+relative paths, and nothing else. Operators need operator.pem.
+
+The authority records the servers' public addresses as those that meters may dial, and rewrites its
+task file if it has signed a task.`,
 		Example: "  blindcohort cluster init --hosts a.example,b.example,c.example --shards 2",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
@@ -61,7 +64,7 @@ relative paths, and nothing else. Operators need operator.pem.`,
 			if spec.Authority, err = authority.Open(authorityDirectory); err != nil {
 				return err
 			}
-			layout, err := localcluster.CreateLayout(*spec)
+			layout, err := createAllowedLayout(command, *spec, authorityDirectory)
 			if err != nil {
 				return err
 			}
@@ -91,17 +94,33 @@ func checkNewLayout(spec localcluster.Spec) error {
 	return nil
 }
 
-func openOrCreateLayout(spec localcluster.Spec) (layout *localcluster.Layout, err error) {
+// createAllowedLayout creates a cluster's files, and adds its public addresses to the authority's lease.
+func createAllowedLayout(command *cobra.Command, spec localcluster.Spec, authorityDirectory string) (*localcluster.Layout, error) {
+	registry, err := authority.OpenRegistry(authorityDirectory)
+	if err != nil {
+		return nil, err
+	}
+	defer registry.Close()
+	layout, err := localcluster.CreateLayout(spec)
+	if err != nil {
+		return nil, err
+	}
+	commands := authorityCommands{directory: authorityDirectory}
+	return layout, commands.changeLease(command, registry, authority.LeaseChange{AddedAddresses: layout.ListPublicAddresses()}, "")
+}
+
+func openOrCreateLayout(command *cobra.Command, spec localcluster.Spec) (layout *localcluster.Layout, err error) {
 	if _, err := os.Stat(filepath.Join(spec.Directory, localcluster.TrustFileName)); !errors.Is(err, fs.ErrNotExist) {
 		return localcluster.LoadLayout(spec.Directory)
 	}
 	if err := checkNewLayout(spec); err != nil {
 		return nil, err
 	}
-	if spec.Authority, err = authority.Create(filepath.Join(spec.Directory, localcluster.AuthorityDirectoryName)); err != nil {
+	authorityDirectory := filepath.Join(spec.Directory, localcluster.AuthorityDirectoryName)
+	if spec.Authority, err = authority.Create(authorityDirectory); err != nil {
 		return nil, err
 	}
-	return localcluster.CreateLayout(spec)
+	return createAllowedLayout(command, spec, authorityDirectory)
 }
 
 func printLayout(output io.Writer, layout *localcluster.Layout) error {

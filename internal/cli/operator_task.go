@@ -15,10 +15,10 @@ import (
 func newTaskChangeCommand(connection *operatorConnection) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "task FILE",
-		Short: "Publish a signed task or revocation list, or restore a backup",
-		Long: `Publish the task file that "authority task" or "authority revoke" wrote. It takes effect as soon as
-no round is open. A new task continues from the published models. Replacing them needs a new task,
-so that the versions that meters see keep rising.`,
+		Short: "Publish a signed task, lease or revocation list, or restore a backup",
+		Long: `Publish the task file that "authority task", "authority lease" or "authority revoke" wrote. It takes
+effect as soon as no round is open. A new task continues from the published models. Replacing them
+needs a new task, so that the versions that meters see keep rising.`,
 		Example: `  blindcohort operator task authority/task.bin --cluster cluster
   blindcohort operator task authority/task.bin --restore models.backup --cluster cluster`,
 		Args: cobra.ExactArgs(1),
@@ -46,6 +46,9 @@ so that the versions that meters see keep rising.`,
 			return errors.New("the cluster already runs this task; to replace its models, sign a new one with `blindcohort authority task`")
 		}
 		err = session.CallCoordinator(ctx, func(coordinator control.Group) error { return coordinator.ChangeTask(ctx, change) })
+		if err == nil {
+			printLeaseWarnings(command.ErrOrStderr(), task)
+		}
 		return printIfDone(command, err, "%s\nThe task takes effect as soon as no round is open.", describeSignedTask(task))
 	})
 	return command

@@ -20,7 +20,7 @@ type publicConnection struct {
 func addPublicConnectionFlags(flags *pflag.FlagSet) *publicConnection {
 	c := new(publicConnection)
 	flags.StringVar(&c.trustPath, "trust", "", "the authority's root certificate `file`")
-	flags.StringSliceVar(&c.addresses, "server", nil, "public `addresses` of any servers; they name the others")
+	flags.StringSliceVar(&c.addresses, "server", nil, "public `addresses` of any servers; they name the others, of which only those that the task allows are dialed")
 	flags.StringVar(&c.clusterDirectory, "cluster", "", "a cluster's `directory`, instead of --trust and --server")
 	return c
 }

@@ -78,6 +78,12 @@ func printStatus(output io.Writer, report *overview.Report) {
 	if report.WaitingFor != "" {
 		printRow("Waiting for", "%s", report.WaitingFor)
 	}
+	if report.Lease != nil {
+		printRow("Task expiry", "%s", report.Lease.Expiry.Format(time.RFC3339))
+	}
+	for _, warning := range report.Warnings {
+		printRow("Warning", "%s", warning)
+	}
 	if policy, encryption := report.Policy, report.Encryption; policy != nil {
 		printRow("Privacy", "no home has spent more than epsilon %.2f of %v in this task (delta %v; %d of %d uploads)",
 			report.Privacy.MaxEpsilonSpent, policy.Epsilon, policy.Delta, report.Privacy.MaxUploadCount, policy.MaxParticipations)

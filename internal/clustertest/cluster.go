@@ -100,7 +100,7 @@ func (c *Cluster) SignTask(sequence uint32) *policy.Task {
 	}
 	planned, err := policy.Plan(request)
 	c.Check(err)
-	task, err := c.Authority.SignPolicy(planned)
+	task, err := c.Authority.SignPolicy(planned, c.Layout.ListPublicAddresses()...)
 	c.Check(err)
 	return task
 }

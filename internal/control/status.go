@@ -77,6 +77,7 @@ type Status struct {
 	Schedule   Schedule `json:"schedule"`
 
 	Policy       *policy.Policy  `json:"policy,omitempty"`
+	Lease        *LeaseStatus    `json:"lease,omitempty"`
 	RosterCount  int             `json:"roster_count"`
 	TicketCount  int             `json:"ticket_count"`
 	ReceiptCount int             `json:"receipt_count"`

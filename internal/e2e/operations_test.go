@@ -13,6 +13,7 @@ import (
 	"strings"
 	"testing"
 
+	"blindcohort/internal/authority"
 	"blindcohort/internal/client"
 	"blindcohort/internal/clustertest"
 	"blindcohort/internal/control"
@@ -56,7 +57,17 @@ func TestMaintenanceKeepsTotalsExact(t *testing.T) {
 	s.expectSuccess("operator add-shard "+added[0].PeerListenAddress, "shard-1 is registered")
 	s.expectSuccess("operator add-shard", "shard-0 is registered", "shard-1 is registered")
 
-	revoking, err := s.Authority.SignRevocations(s.Task, policy.Revocations{Sequence: 1, MeterIDs: []identity.MeterID{stolen.Config.Credential.MeterID}})
+	s.expectSuccess("status", "does not allow meters to dial 5 of the replicas", "authority lease --add-address", added[0].PublicListenAddress)
+	s.expectSuccess("operator resume --rounds 1")
+	_, err = s.WaitForStatus(ctx, func(status *control.Status) bool {
+		return strings.HasPrefix(status.WaitingFor, "a lease with an address of every group")
+	})
+	s.Check(err)
+	s.expectSuccess("operator pause")
+
+	allowing, err := s.Authority.SignLease(s.Task, authority.LeaseChange{AddedAddresses: s.Layout.ListPublicAddresses()})
+	s.Check(err)
+	revoking, err := s.Authority.SignRevocations(allowing, policy.Revocations{Sequence: 1, MeterIDs: []identity.MeterID{stolen.Config.Credential.MeterID}})
 	s.Check(err)
 	s.expectSuccess("operator task "+s.writeFile(wire.Marshal(revoking)), "Revocation list 1: 1 meters")
 	s.waitForRound(ctx, protocol.NewRoundID(1, 3))

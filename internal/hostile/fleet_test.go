@@ -88,7 +88,7 @@ func (f *fleet) signTask(t *testing.T, sequence uint32) *policy.Task {
 		Epsilon: 8, MaxParticipations: 4,
 	})
 	requireNoError(t, err)
-	task, err := f.authority.SignPolicy(planned)
+	task, err := f.authority.SignPolicy(planned, retiredAddress)
 	requireNoError(t, err)
 	return task
 }

@@ -192,7 +192,7 @@ func TestServerPairsPolicyWithOldRevocations(t *testing.T) {
 	}
 	revoked.runAttacks(t, probeCheckIn, attack{"empty list", func(s *script) {
 		s.task.Revocations, s.task.RevocationsSignature = original.task.Revocations, original.task.RevocationsSignature
-	}, "needs revocation list 1"})
+	}, "revocation list 0 with its lease is not signed"})
 }
 
 // A false directory must not cut a meter off once the breach has ended.
@@ -204,6 +204,9 @@ func TestMeterRecoversFromFalseDirectory(t *testing.T) {
 		s.announcement.Directory = protocol.Directory{Coordinator: []string{"false.invalid:1"}, Shards: [][]string{{"false.invalid:1"}}}
 		victimMeter, err := meter.New(s.newConfig(victim))
 		requireNoError(s.t, err)
+		_, err = victimMeter.Participate(s.t.Context())
+		s.checkRefusal(err, `refusing to dial ["false.invalid:1"`)
+		s.announcement.Directory = protocol.Directory{Coordinator: []string{retiredAddress}, Shards: [][]string{{retiredAddress}}}
 		if _, err := victimMeter.Participate(s.t.Context()); !errors.Is(err, client.ErrUnreachable) {
 			s.t.Fatalf("error is %v, expected the false directory to be unreachable", err)
 		}

@@ -88,6 +88,7 @@ type server struct {
 	// opensUploadAtOnce announces the upload phase at the first check-in, which exposes a meter's timing.
 	opensUploadAtOnce bool
 	exchanges         []exchange
+	otherAddresses    []string // of the requests that were not for serverAddress
 
 	start   time.Time
 	mutex   sync.Mutex
@@ -96,11 +97,12 @@ type server struct {
 
 // serve is a [client.Options.Intercept] that never uses the network.
 func (s *server) serve(ctx context.Context, request *client.Request, _ client.Sender) (client.Response, error) {
-	if request.Address != serverAddress {
-		return client.Response{}, fmt.Errorf("no server at %s", request.Address)
-	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if request.Address != serverAddress {
+		s.otherAddresses = append(s.otherAddresses, request.Address)
+		return client.Response{}, fmt.Errorf("no server at %s", request.Address)
+	}
 	for s.mustHold(request) {
 		changed := s.changed
 		s.mutex.Unlock()

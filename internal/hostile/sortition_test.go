@@ -37,7 +37,7 @@ func TestLateEnrollmentCannotGrindSortition(t *testing.T) {
 		return batch
 	}
 	early := enrollBatch(0)
-	task, err := registry.StartTask(getRecording(t).attested.task.Policy, authority.BudgetKeep)
+	task, err := registry.StartTask(getRecording(t).attested.task.Policy, authority.BudgetKeep, authority.LeaseChange{})
 	requireNoError(t, err)
 	late := enrollBatch(batchSize)
 	round, err := protocol.NewRound(protocol.NewRoundID(task.Policy.Sequence, 1), task, registry.Trust().Key())

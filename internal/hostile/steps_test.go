@@ -18,7 +18,10 @@ import (
 
 // This file holds the steps of an honest server. Attacks edit the server's state between them.
 
-const serverAddress = "scripted.invalid:1"
+const (
+	serverAddress  = "scripted.invalid:1"
+	retiredAddress = "retired.invalid:1" // the task allows it, and no server is there
+)
 
 var stolenForgeries = map[identity.MeterID]forgery{zeroMeter: forgeZero, constantMeter: forgeConstant, countsMeter: forgeCounts}
 

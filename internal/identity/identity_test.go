@@ -52,16 +52,19 @@ func TestMeterKeysAreDeterministicAndDistinct(t *testing.T) {
 
 func newSignedCredential(authority *Signer) Credential {
 	keys := NewMeterKeys([32]byte{1}).PublicKeys()
-	credential := Credential{MeterID: 0x01020304, SigningKey: keys.SigningKey, VRFKey: keys.VRFKey, Eligible: true, FirstSequence: 5}
+	credential := Credential{MeterID: 0x01020304, SigningKey: keys.SigningKey, VRFKey: keys.VRFKey, Eligible: true, FirstSequence: 5, MinRevocationSequence: 6}
 	credential.Signature = authority.Sign(credential.Digest())
 	return credential
 }
 
 func TestCredentialLayout(t *testing.T) {
 	credential := newSignedCredential(NewSigner([32]byte{9}))
-	expected := fmt.Sprintf("01 01020304 %v %x 01 00000005 %x", credential.SigningKey, credential.VRFKey[:], credential.Signature[:])
-	if actual := hex.EncodeToString(wire.Marshal(&credential)); actual != strings.ReplaceAll(expected, " ", "") {
-		t.Errorf("encoding is %s, expected %s", actual, expected)
+	for isVersion1, layout := range map[bool]string{true: "01 01020304 %v %x 01 00000005 %x", false: "02 01020304 %v %x 01 00000005 00000006 %x"} {
+		credential.IsVersion1 = isVersion1
+		expected := fmt.Sprintf(layout, credential.SigningKey, credential.VRFKey[:], credential.Signature[:])
+		if actual := hex.EncodeToString(wire.Marshal(&credential)); actual != strings.ReplaceAll(expected, " ", "") {
+			t.Errorf("encoding is %s, expected %s", actual, expected)
+		}
 	}
 }
 

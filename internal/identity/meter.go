@@ -39,17 +39,19 @@ type PublicKeys struct {
 
 // Credential is the authority's statement that a pair of keys belongs to an enrolled meter.
 type Credential struct {
+	IsVersion1 bool // format version 1, which has no MinRevocationSequence
 	MeterID    MeterID
 	SigningKey PublicKey
 	VRFKey     vrf.PublicKey
 	// Eligible meters may be drawn as key holders or range verifiers, under policies whose Sequence
 	// is at least FirstSequence. Ask policy.Policy.IsEligible, which checks both.
-	Eligible      bool
-	FirstSequence uint32
-	Signature     Signature // the authority's, of Digest
+	Eligible bool
+	// FirstSequence is one above the latest policy at enrollment, and MinRevocationSequence is the
+	// revocation list at that time. The meter refuses anything older than those two.
+	FirstSequence         uint32
+	MinRevocationSequence uint32
+	Signature             Signature // the authority's, of Digest
 }
-
-const credentialVersion = 1
 
 // Code implements [wire.Message].
 func (m *Credential) Code(c *wire.Codec) {
@@ -58,12 +60,15 @@ func (m *Credential) Code(c *wire.Codec) {
 }
 
 func (m *Credential) codeSignedFields(c *wire.Codec) {
-	c.Version(credentialVersion)
+	c.Version1Or2(&m.IsVersion1)
 	m.MeterID.Code(c)
 	m.SigningKey.Code(c)
 	c.Fixed(m.VRFKey[:])
 	c.Bool(&m.Eligible)
 	wire.Uint32(c, &m.FirstSequence)
+	if !m.IsVersion1 {
+		wire.Uint32(c, &m.MinRevocationSequence)
+	}
 }
 
 // Digest returns the hash of every field but Signature.

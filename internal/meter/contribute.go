@@ -49,9 +49,9 @@ func (m *Meter) newParticipation(round *protocol.Round) *participation {
 }
 
 // prepare decides whether to join the roster and builds the check-in. The decision depends on the
-// budget, the phase and the link, never on the readings.
+// task, the budget, the phase and the link, never on the readings.
 func (p *participation) prepare(ctx context.Context) error {
-	if p.ledger.LastRound >= p.round.ID || p.announcement.Phase != protocol.PhaseCheckIn {
+	if p.ledger.LastRound >= p.round.ID || p.announcement.Phase != protocol.PhaseCheckIn || p.stopIfExpired() {
 		return nil
 	}
 	if _, err := p.ledger.charge(p.round.ID, &p.round.Task.Policy); err != nil {
@@ -100,6 +100,15 @@ func ignoreMissedPhase(err error) error {
 		return nil
 	}
 	return err
+}
+
+// stopIfExpired reports whether the task has expired, and if so records that as the outcome.
+func (p *participation) stopIfExpired() bool {
+	isExpired := p.round.Task.CheckCurrent(time.Now()) != nil
+	if isExpired {
+		p.Outcome = OutcomeTaskExpired
+	}
+	return isExpired
 }
 
 // contribute takes the meter from its update, or from an upload that it saved before a reboot, to a
@@ -161,6 +170,9 @@ func (p *participation) fetchKey(ctx context.Context) (*verifiedKey, error) {
 
 // saveUpload encrypts the update, and saves the ciphertext together with its charge.
 func (p *participation) saveUpload(key *verifiedKey) error {
+	if p.stopIfExpired() {
+		return nil
+	}
 	terms, parameters := &p.round.Task.Policy, key.parameters
 	ledger, err := p.ledger.charge(p.round.ID, terms)
 	if err != nil {

@@ -35,7 +35,7 @@ type Config struct {
 	Keys       *identity.MeterKeys
 	Credential identity.Credential
 	Trust      *identity.Trust
-	Servers    []string // public addresses of any servers; used when the meter has no working directory
+	Servers    []string // public addresses of any servers; the meter dials only these and those that its task allows
 	Store      store.Store
 	Learner    update.Learner
 
@@ -67,6 +67,7 @@ const (
 	OutcomeMissed      Outcome = "missed"       // too late for a phase, or rebooted between check-in and encryption
 	OutcomeSlowLink    Outcome = "slow_link"    // the upload could not have finished in time
 	OutcomeBudgetSpent Outcome = "budget_spent"
+	OutcomeTaskExpired Outcome = "task_expired" // by the meter's clock
 )
 
 // Result describes a meter's part in one round.
@@ -217,10 +218,24 @@ func (m *Meter) waitForRound(ctx context.Context) (*protocol.Round, error) {
 			}
 		}
 		if current.Phase != protocol.PhaseIdle {
-			return protocol.NewRound(current.Round, m.view.task, m.config.Trust.Key())
+			return m.acceptRound(current.Round)
 		}
 		target = protocol.Cursor{Round: current.Round, Phase: protocol.PhaseCheckIn}
 	}
+}
+
+// acceptRound returns the context of an open round, or an error if the meter must take no role in it.
+// Expiry is left to the steps that disclose something, so that a key holder finishes its round.
+func (m *Meter) acceptRound(id protocol.RoundID) (*protocol.Round, error) {
+	task := m.view.task
+	err := cmp.Or(task.CheckEnrollment(&m.config.Credential), m.view.directoryErr)
+	if task.Policy.IsVersion1 {
+		err = task.CheckCurrent(time.Now())
+	}
+	if err != nil {
+		return nil, fmt.Errorf("refusing round %v: %w", id, err)
+	}
+	return protocol.NewRound(id, task, m.config.Trust.Key())
 }
 
 // Refresh fetches the current task and bundle, waiting until the bundle's version is at least

@@ -1,10 +1,12 @@
 package meter
 
 import (
+	"slices"
 	"testing"
 
 	"blindcohort/internal/identity"
 	"blindcohort/internal/meter/store"
+	"blindcohort/internal/protocol"
 	"blindcohort/internal/releasedtest"
 	"blindcohort/internal/wire"
 )
@@ -34,8 +36,14 @@ func TestReleasedStateDirectory(t *testing.T) {
 	for range 2 { // the second start reads whatever the first one wrote
 		m := openReleasedMeter(t, storage)
 		task, bundle := m.GetBundle()
+		var directory protocol.Directory
+		_, err := store.Load(storage, directoryName, &directory)
+		releasedtest.Check(t, err)
+		if addresses := slices.Concat(append(m.view.directory.Shards, m.view.directory.Coordinator)...); len(addresses) > 0 {
+			t.Errorf("the meter may dial %v, which neither its owner nor the authority allowed", addresses)
+		}
 		releasedtest.CheckFields(t, "meter", releasedtest.Fields{
-			"ledger": m.GetLedger(), "task": task, "bundle": bundle, "directory": m.view.directory,
+			"ledger": m.GetLedger(), "task": task, "bundle": bundle, "directory": directory,
 		})
 		releasedtest.Check(t, m.saveLedger(m.GetLedger()))
 	}

@@ -17,7 +17,13 @@ func (m *Meter) ResolveUpload(ctx context.Context) (*protocol.Receipt, error) {
 }
 
 func (m *Meter) resolveUpload(ctx context.Context) (*protocol.Receipt, error) {
+	if err := m.discardVersion1Upload(); err != nil {
+		return nil, err
+	}
 	if pending := m.ledger.Pending; pending != nil {
+		if m.view.directoryErr != nil {
+			return nil, m.view.directoryErr
+		}
 		// Shards are never removed, but one that was added since may have moved the meter.
 		if shards := m.view.directory.Shards; pending.ShardIndex < len(shards) {
 			m.shard.SetAddresses(shards[pending.ShardIndex])
@@ -47,6 +53,17 @@ func (m *Meter) resolveUpload(ctx context.Context) (*protocol.Receipt, error) {
 		return receipt, nil
 	}
 	return nil, nil
+}
+
+// discardVersion1Upload drops an upload that was pending at an upgrade, whose task had neither an expiry
+// nor a check against the enrollment. Its charge stays. It must run before the task is replaced.
+func (m *Meter) discardVersion1Upload() error {
+	if m.ledger.Pending == nil || m.view.task == nil || !m.view.task.Policy.IsVersion1 {
+		return nil
+	}
+	ledger := m.ledger
+	ledger.Pending = nil
+	return m.saveLedger(ledger)
 }
 
 // tryUpload sends the record and then the part of the ciphertext that the replica lacks.

@@ -1,7 +1,6 @@
 package meter
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -28,10 +27,11 @@ const (
 
 // view is the meter's durable copy of public data. The task and the version never move backward.
 type view struct {
-	directory protocol.Directory
-	task      *policy.Task
-	version   protocol.RoundID // of the newest bundle saved
-	bundle    *verifiedBundle  // nil if that bundle belongs to an earlier task
+	directory    protocol.Directory // only addresses that the meter may dial
+	directoryErr error              // why directory is not complete
+	task         *policy.Task
+	version      protocol.RoundID // of the newest bundle saved
+	bundle       *verifiedBundle  // nil if that bundle belongs to an earlier task
 }
 
 // encodedValue is a value that the meter stores as it received it.
@@ -41,7 +41,8 @@ func (v *encodedValue) Code(c *wire.Codec) { c.Bytes((*[]byte)(v)) }
 
 func (m *Meter) loadView() error {
 	var task, bundle encodedValue
-	_, directoryErr := store.Load(m.config.Store, directoryName, &m.view.directory)
+	var directory protocol.Directory
+	_, directoryErr := store.Load(m.config.Store, directoryName, &directory)
 	hasTask, taskErr := store.Load(m.config.Store, taskName, &task)
 	hasBundle, bundleErr := store.Load(m.config.Store, bundleName, &bundle)
 	err := errors.Join(directoryErr, taskErr, bundleErr)
@@ -54,19 +55,8 @@ func (m *Meter) loadView() error {
 	if err == nil && hasTask && hasBundle && m.view.version.Sequence() == m.view.task.Policy.Sequence {
 		m.view.bundle, err = m.config.Cache.verifyBundle(&m.view.task.Policy, bundle)
 	}
+	m.setDirectory(&directory)
 	return err
-}
-
-func (m *Meter) findShardIndex() int {
-	return protocol.AssignPartition(m.config.Credential.MeterID, len(m.view.directory.Shards))
-}
-
-// listShardAddresses returns the meter's shard, or the configured servers if it has no directory.
-func (m *Meter) listShardAddresses() []string {
-	if !m.view.directory.IsComplete() {
-		return m.config.Servers
-	}
-	return m.view.directory.Shards[m.findShardIndex()]
 }
 
 // waitForCursor waits until a replica announces target or a later cursor. It never accepts a cursor
@@ -95,34 +85,39 @@ func (m *Meter) synchronize(ctx context.Context, target protocol.Cursor) error {
 		if err := m.waitForCursor(ctx, target); err != nil {
 			return err
 		}
-		err := errors.Join(m.updateDirectory(), m.updateTask(ctx))
-		if err == nil {
-			err = m.updateBundle(ctx)
-		}
-		if err != nil {
+		announcedRound := m.announcement.Round
+		err := m.updateView(ctx)
+		switch {
+		case err == nil && m.view.version == announcedRound:
+			return nil
+		case err == nil: // the bundle is newer than the announcement
+		case !errors.Is(err, client.ErrUnreachable) && m.waitForCursor(ctx, target) == nil && m.announcement.Round > announcedRound:
+			// The announcement, the task and the bundle are separate requests, between which a server
+			// may publish the next task. They have to agree only if the announcement is still current.
+		default:
 			// The announcement is not signed. Forget it, so that a false one has no lasting effect.
 			m.announcement = protocol.Announcement{}
 			m.shard.SwitchReplica()
 			return err
 		}
-		if m.view.version == m.announcement.Round {
-			if m.view.bundle == nil || m.view.task.Digest() != m.announcement.TaskDigest {
-				return fmt.Errorf("the task announced for round %v is not the newest that the meter has seen", m.announcement.Round)
-			}
-			return nil
-		}
 	}
 }
 
-func (m *Meter) updateDirectory() error {
-	directory := m.announcement.Directory
-	if !bytes.Equal(wire.Marshal(&directory), wire.Marshal(&m.view.directory)) {
-		if err := store.Save(m.config.Store, directoryName, &directory); err != nil {
-			return err
-		}
-		m.view.directory = directory
+// updateView follows the announcement. The task comes first, because it decides which addresses of the
+// directory are allowed.
+func (m *Meter) updateView(ctx context.Context) error {
+	if err := m.updateTask(ctx); err != nil {
+		return err
 	}
-	m.shard.SetAddresses(m.listShardAddresses())
+	if err := m.updateDirectory(); err != nil {
+		return err
+	}
+	if err := m.updateBundle(ctx); err != nil {
+		return err
+	}
+	if m.view.version == m.announcement.Round && (m.view.bundle == nil || m.view.task.Digest() != m.announcement.TaskDigest) {
+		return fmt.Errorf("the task announced for round %v is not the newest that the meter has seen", m.announcement.Round)
+	}
 	return nil
 }
 
@@ -139,10 +134,14 @@ func (m *Meter) updateTask(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if current != nil {
-		if err := protocol.CheckTaskSuccession(current, task); err != nil {
-			return fmt.Errorf("refusing the task: %w", err)
-		}
+	if err = task.CheckEnrollment(&m.config.Credential); err == nil && current != nil {
+		err = protocol.CheckTaskSuccession(current, task)
+	}
+	if err != nil {
+		return fmt.Errorf("refusing the task: %w", err)
+	}
+	if err := m.discardVersion1Upload(); err != nil {
+		return err
 	}
 	if err := store.Save(m.config.Store, taskName, (*encodedValue)(&encoded)); err != nil {
 		return err

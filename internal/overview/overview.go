@@ -22,7 +22,8 @@ const HistoryCount = 256
 // Report is the coordinator's status with the figures that follow from it.
 type Report struct {
 	*control.Status
-	State State `json:"state"`
+	State    State    `json:"state"`
+	Warnings []string `json:"warnings,omitempty"` // each ends with its remedy
 	// The other fields are empty until the cluster has a task.
 	Progress   []Counter   `json:"progress,omitempty"`
 	Privacy    *Privacy    `json:"privacy,omitempty"`
@@ -105,6 +106,7 @@ func NewReport(status *control.Status) (*Report, error) {
 	if status.Policy == nil {
 		return report, nil
 	}
+	report.Warnings = report.listTaskWarnings(time.Now())
 	rosterSize := findLatestRosterSize(status)
 	parameters, err := lattice.Derive(status.Policy.LatticeSpec(rosterSize))
 	if err != nil {

@@ -2,7 +2,7 @@
 //
 // A [Policy] fixes everything that privacy depends on, so that no server can choose it: the budget,
 // the noise, the roster bounds and the sortition of key holders and range verifiers. [Plan] derives
-// a safe policy from fleet figures. A [Task] is a signed policy with the signed [Revocations];
+// a safe policy from fleet figures. A [Task] is a signed policy with the [Revocations] and the [Lease];
 // [Task.Verify] refuses an unsafe policy even if the authority signed it.
 package policy
 

@@ -1,9 +1,11 @@
 package policy
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"slices"
+	"time"
 
 	"blindcohort/internal/identity"
 	"blindcohort/internal/wire"
@@ -15,7 +17,7 @@ const MaxRevocationCount = 1 << 16
 // Revocations lists the meters whose credentials are no longer valid. It is cumulative, and
 // independent of the policy.
 type Revocations struct {
-	Sequence uint32             // rises with every change of the list
+	Sequence uint32             // rises with every change of the list or of the [Lease]
 	MeterIDs []identity.MeterID // strictly ascending
 }
 
@@ -27,9 +29,6 @@ func (r *Revocations) Code(c *wire.Codec) {
 	wire.Uint32(c, &r.Sequence)
 	wire.List(c, &r.MeterIDs)
 }
-
-// Digest returns the hash that the authority signs.
-func (r *Revocations) Digest() wire.Digest { return wire.Hash("revocations", r) }
 
 // Contains reports whether the meter is revoked.
 func (r *Revocations) Contains(id identity.MeterID) bool {
@@ -53,9 +52,12 @@ func (r *Revocations) Validate() error {
 
 // Task is everything that the authority tells the fleet. A task file holds its encoding.
 type Task struct {
-	Policy               Policy
-	PolicySignature      identity.Signature
-	Revocations          Revocations
+	Policy          Policy
+	PolicySignature identity.Signature
+	Revocations     Revocations
+	Lease           Lease // absent if Policy.IsVersion1
+	// RevocationsSignature covers the whole task, so that neither the list nor the lease can be paired
+	// with another policy. In version 1 it covers only the list.
 	RevocationsSignature identity.Signature
 }
 
@@ -63,31 +65,85 @@ type Task struct {
 func (t *Task) Code(c *wire.Codec) {
 	t.Policy.Code(c)
 	t.PolicySignature.Code(c)
-	t.Revocations.Code(c)
+	t.codeReissuedFields(c)
 	t.RevocationsSignature.Code(c)
 }
 
-// Digest identifies the policy together with the revocation list.
-func (t *Task) Digest() wire.Digest { return wire.Hash("task", &t.Policy, &t.Revocations) }
+func (t *Task) codeReissuedFields(c *wire.Codec) {
+	t.Revocations.Code(c)
+	if !t.Policy.IsVersion1 {
+		t.Lease.Code(c)
+	}
+}
 
-// Verify checks that the authority signed both parts and that they are valid.
+// Digest identifies the policy together with the revocation list and the lease.
+func (t *Task) Digest() wire.Digest {
+	return wire.Hash("task", &t.Policy, wire.Func(t.codeReissuedFields))
+}
+
+// hashRevocations returns the digest that RevocationsSignature signs.
+func (t *Task) hashRevocations() wire.Digest {
+	if t.Policy.IsVersion1 {
+		return wire.Hash("revocations", &t.Revocations)
+	}
+	return t.Digest()
+}
+
+// Sign sets both signatures. It checks nothing.
+func (t *Task) Sign(authority *identity.Signer) {
+	t.PolicySignature, t.RevocationsSignature = authority.Sign(t.Policy.Digest()), authority.Sign(t.hashRevocations())
+}
+
+// Verify checks that the authority signed the task and that it is valid. The result does not depend on
+// the time, so it also holds for the task of a past round; a new round needs [Task.CheckCurrent] too.
 func (t *Task) Verify(authority identity.PublicKey) error {
 	if !authority.Verify(t.Policy.Digest(), t.PolicySignature) {
 		return fmt.Errorf("policy %d is not signed by authority %v", t.Policy.Sequence, authority)
 	}
-	if !authority.Verify(t.Revocations.Digest(), t.RevocationsSignature) {
-		return fmt.Errorf("revocation list %d is not signed by authority %v", t.Revocations.Sequence, authority)
+	if !authority.Verify(t.hashRevocations(), t.RevocationsSignature) {
+		return fmt.Errorf("revocation list %d with its lease is not signed by authority %v for policy %d", t.Revocations.Sequence, authority, t.Policy.Sequence)
 	}
 	if t.Revocations.Sequence < t.Policy.MinRevocationSequence {
 		return fmt.Errorf("policy %d needs revocation list %d or later, not %d", t.Policy.Sequence, t.Policy.MinRevocationSequence, t.Revocations.Sequence)
 	}
-	if err := t.Policy.Validate(); err != nil {
+	validate := t.Policy.Validate
+	if t.Policy.IsVersion1 {
+		// Nothing is disclosed under it, and its models and receipts must outlive a stricter policy check.
+		validate = t.Policy.Recipe.Validate
+	}
+	if err := validate(); err != nil {
 		return fmt.Errorf("invalid policy: %w", err)
 	}
 	if err := t.Policy.ReceiptKey.Validate(); err != nil {
 		return fmt.Errorf("invalid receipt key: %w", err)
 	}
-	return t.Revocations.Validate()
+	return cmp.Or(t.Revocations.Validate(), t.Lease.Validate())
+}
+
+// CheckCurrent returns an error unless meters may check in and encrypt under the task at now.
+func (t *Task) CheckCurrent(now time.Time) error {
+	switch {
+	case t.Policy.IsVersion1:
+		return fmt.Errorf("task %d has format version 1, which permits no further round: `blindcohort authority task` signs a new one", t.Policy.Sequence)
+	case t.Lease.IsExpired(now):
+		return fmt.Errorf("task %d expired at %s and the clock reads %s: `blindcohort authority lease` extends it",
+			t.Policy.Sequence, t.Lease.GetExpiry().Format(time.RFC3339), now.UTC().Format(time.RFC3339))
+	}
+	return nil
+}
+
+// CheckEnrollment returns an error if the authority had already replaced the policy, the revocation
+// list or the lease when it issued credential.
+func (t *Task) CheckEnrollment(credential *identity.Credential) error {
+	switch {
+	case credential.FirstSequence > 0 && t.Policy.Sequence < credential.FirstSequence-1:
+		return fmt.Errorf("task %d is older than task %d, under which meter %d was enrolled: the operator must publish the latest task file",
+			t.Policy.Sequence, credential.FirstSequence-1, credential.MeterID)
+	case t.Revocations.Sequence < credential.MinRevocationSequence:
+		return fmt.Errorf("revocation list %d is older than list %d, under which meter %d was enrolled: the operator must publish the latest task file",
+			t.Revocations.Sequence, credential.MinRevocationSequence, credential.MeterID)
+	}
+	return nil
 }
 
 // LoadTask reads and verifies a task file.

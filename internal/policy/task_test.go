@@ -15,8 +15,8 @@ var testAuthority = identity.NewSigner([32]byte{1})
 // signTask signs without any check, as a careless authority would.
 func signTask(p Policy, revokedIDs ...identity.MeterID) *Task {
 	task := &Task{Policy: p, Revocations: Revocations{Sequence: 1, MeterIDs: revokedIDs}}
-	task.PolicySignature = testAuthority.Sign(p.Digest())
-	task.RevocationsSignature = testAuthority.Sign(task.Revocations.Digest())
+	task.Lease = Lease{ExpiryUnix: 1_800_000_000, Addresses: []string{"a.example:7400", "b.example:7400"}}
+	task.Sign(testAuthority)
 	return task
 }
 

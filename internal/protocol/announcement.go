@@ -3,31 +3,11 @@ package protocol
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"slices"
 	"time"
 
 	"blindcohort/internal/identity"
 	"blindcohort/internal/wire"
 )
-
-// Directory lists the public addresses of all replicas.
-type Directory struct {
-	Coordinator []string
-	Shards      [][]string
-}
-
-// Code implements [wire.Message].
-func (d *Directory) Code(c *wire.Codec) {
-	codeAddresses := func(c *wire.Codec, addresses *[]string) { wire.ListFunc(c, addresses, (*wire.Codec).String) }
-	codeAddresses(c, &d.Coordinator)
-	wire.ListFunc(c, &d.Shards, codeAddresses)
-}
-
-// IsComplete reports whether the directory has a shard, and an address for every group.
-func (d *Directory) IsComplete() bool {
-	isEmpty := func(addresses []string) bool { return len(addresses) == 0 }
-	return len(d.Coordinator) > 0 && len(d.Shards) > 0 && !slices.ContainsFunc(d.Shards, isEmpty)
-}
 
 // AssignPartition returns the shard of a meter if count is the shard count, and its range if count
 // is the range count. The range count is a multiple of the shard count, so range r lies in shard

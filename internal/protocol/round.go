@@ -51,7 +51,7 @@ func NewRound(id RoundID, task *policy.Task, authority identity.PublicKey) (*Rou
 	return &Round{ID: id, Task: task, Authority: authority, taskDigest: task.Digest()}, nil
 }
 
-// Hash returns the digest of messages, bound to the round, its policy and its revocation list.
+// Hash returns the digest of messages, bound to the round and its whole task.
 func (r *Round) Hash(label string, messages ...wire.Message) wire.Digest {
 	return wire.Hash(label, append([]wire.Message{&r.taskDigest, &r.ID}, messages...)...)
 }

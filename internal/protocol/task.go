@@ -7,7 +7,7 @@ import (
 )
 
 // CheckTaskSuccession returns an error unless next may replace current. Neither the policy nor the
-// revocation list may move backward, and a sequence number has one policy.
+// revocation list with its lease may move backward, and a sequence number has one policy.
 func CheckTaskSuccession(current, next *policy.Task) error {
 	switch {
 	case next.Policy.Sequence < current.Policy.Sequence:

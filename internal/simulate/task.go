@@ -67,7 +67,11 @@ func (s *simulation) signTask(previous *policy.Task) error {
 	if err != nil {
 		return err
 	}
-	if s.task, err = s.authority.SignPolicy(planned); err != nil || previous == nil {
+	var addresses []string
+	for _, server := range s.cluster.ListServers() {
+		addresses = append(addresses, server.GetSelf().PublicAddress)
+	}
+	if s.task, err = s.authority.SignPolicy(planned, addresses...); err != nil || previous == nil {
 		return err
 	}
 	// The meters that an earlier simulation removed are enrolled again.

@@ -2,6 +2,7 @@
 package protocoltest
 
 import (
+	"math"
 	"sync"
 
 	"blindcohort/internal/identity"
@@ -35,7 +36,7 @@ var planPolicy = sync.OnceValue(func() policy.Policy {
 
 // NewTask returns an unsigned task. All such tasks have the same encryption parameters.
 func NewTask(sequence uint32) *policy.Task {
-	task := &policy.Task{Policy: planPolicy()}
+	task := &policy.Task{Policy: planPolicy(), Lease: policy.Lease{ExpiryUnix: math.MaxUint32}}
 	task.Policy.Sequence = sequence
 	return task
 }

@@ -81,11 +81,12 @@ func newFixture(t *testing.T) *fixture {
 			ReceiptKey: f.receiptSigner.PublicKey(),
 		},
 		Revocations: policy.Revocations{Sequence: 2},
+		Lease:       policy.Lease{ExpiryUnix: 4_000_000_000, Addresses: []string{"192.0.2.1:7400", "[2001:db8::1]:7400", "a.example:7400", "c.example:7400"}},
 	}
 	for index := range identity.MeterID(revokedMeterCount) {
 		task.Revocations.MeterIDs = append(task.Revocations.MeterIDs, revokedMeterID+index)
 	}
-	f.signTask(task)
+	task.Sign(f.authority)
 	var err error
 	f.round, err = protocol.NewRound(protocol.NewRoundID(task.Policy.Sequence, 7), task, f.authority.PublicKey())
 	requireNoError(t, err)
@@ -96,11 +97,6 @@ func newFixture(t *testing.T) *fixture {
 	f.certifyKey()
 	f.contribute(t)
 	return f
-}
-
-func (f *fixture) signTask(task *policy.Task) {
-	task.PolicySignature = f.authority.Sign(task.Policy.Digest())
-	task.RevocationsSignature = f.authority.Sign(task.Revocations.Digest())
 }
 
 func (f *fixture) enrollMeter(meterID identity.MeterID, isEligible bool, firstSequence uint32) meter {

@@ -31,6 +31,9 @@ func (f *fixture) generateMessages(t *testing.T) object {
 		RangeCount: 2, UploadTime: 45 * time.Second,
 	}
 	resumption, credential := &protocol.UploadStatus{Offset: 16384}, &f.contributor.credential
+	version1Credential := *credential
+	version1Credential.IsVersion1 = true
+	version1Credential.Signature = f.authority.Sign(version1Credential.Digest())
 	var cases []object
 	for _, c := range []struct {
 		name    string
@@ -38,6 +41,7 @@ func (f *fixture) generateMessages(t *testing.T) object {
 	}{
 		{"announcement", announcement},
 		{"credential", credential},
+		{"credential of version 1", &version1Credential},
 		{"task", f.round.Task},
 		{"bundle", f.bundle},
 		{"certificate", &f.roundKey.Certificate},
@@ -60,7 +64,7 @@ func (f *fixture) generateMessages(t *testing.T) object {
 		{"empty", "truncated", resumption, nil},
 		{"truncated", "truncated", f.receipt, wire.Marshal(f.receipt)[:107]},
 		{"trailing byte", "trailing", f.receipt, append(wire.Marshal(f.receipt), 0)},
-		{"unknown version", "version", credential, replaceByte(wire.Marshal(credential), 0, 2)},
+		{"unknown version", "version", credential, replaceByte(wire.Marshal(credential), 0, 3)},
 		{"bool is 2", "boolean", resumption, replaceByte(wire.Marshal(resumption), 0, 2)},
 		{"int is not below 2^31", "out of range", resumption, replaceByte(wire.Marshal(resumption), 1, 0x80)},
 		{"element count exceeds the input", "truncated", announcement, replaceByte(wire.Marshal(announcement), directoryOffset, 0x7f)},
@@ -127,7 +131,7 @@ func (f *fixture) generateTasks(t *testing.T) object {
 	// The last digits depend on the platform's logarithm.
 	roundValue := func(value float64) float64 { return math.Round(value*1e11) / 1e11 }
 	cases := []object{declareValid(t, "valid", task.Verify(authority), object{
-		"task": wire.Marshal(task), "policy_digest": task.Policy.Digest(), "revocations_digest": task.Revocations.Digest(), "task_digest": task.Digest(),
+		"task": wire.Marshal(task), "policy_digest": task.Policy.Digest(), "task_digest": task.Digest(),
 		"cost": roundValue(task.Policy.ParticipationCost()), "budget": roundValue(task.Policy.Budget()),
 	})}
 	for _, c := range []struct {
@@ -137,6 +141,13 @@ func (f *fixture) generateTasks(t *testing.T) object {
 	}{
 		{"policy is not signed", "not signed", false, func(t *policy.Task) { t.Policy.MaxRound++ }},
 		{"revocations are not signed", "not signed", false, func(t *policy.Task) { t.Revocations.MeterIDs = nil }},
+		{"expiry is not signed", "not signed", false, func(t *policy.Task) { t.Lease.ExpiryUnix++ }},
+		{"addresses are not signed", "not signed", false, func(t *policy.Task) { t.Lease.Addresses[0] = "192.0.2.0:7400" }},
+		{"lease is signed for another policy", "not signed", false, func(t *policy.Task) {
+			t.Policy.Sequence--
+			t.PolicySignature = f.authority.Sign(t.Policy.Digest())
+		}},
+		{"addresses are out of order", "ascending", true, func(t *policy.Task) { slices.Reverse(t.Lease.Addresses) }},
 		{"revocations are older than the policy allows", "needs revocation list", true, func(t *policy.Task) { t.Revocations.Sequence-- }},
 		{"revocations are out of order", "ascending", true, func(t *policy.Task) { slices.Reverse(t.Revocations.MeterIDs) }},
 		{"receipt_key has small order", "small order", true, func(t *policy.Task) { t.Policy.ReceiptKey = identity.PublicKey{1} }},
@@ -151,7 +162,7 @@ func (f *fixture) generateTasks(t *testing.T) object {
 		var modified policy.Task
 		requireNoError(t, wire.Unmarshal(wire.Marshal(task), &modified))
 		if c.modify(&modified); c.isSigned {
-			f.signTask(&modified)
+			modified.Sign(f.authority)
 		}
 		cases = append(cases, declareInvalid(t, c.name, modified.Verify(authority), c.cause, object{"task": wire.Marshal(&modified)}))
 	}

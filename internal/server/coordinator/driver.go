@@ -146,7 +146,7 @@ func (d *driver) newStatus(historyCount int) *control.Status {
 		History:      state.history[max(len(state.history)-historyCount, 0):],
 	}
 	if state.task != nil {
-		status.Policy = &state.task.Policy
+		status.Policy, status.Lease = &state.task.Policy, state.newLeaseStatus()
 	}
 	for index := range state.shards {
 		status.Groups = append(status.Groups, d.monitor.getGroup(control.FormatShardGroup(index)))

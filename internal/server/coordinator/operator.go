@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -93,7 +94,7 @@ func (s *Service) serveTask(ctx context.Context, call *httpapi.Call, state *Stat
 	if err := call.ReadMessage(ctx, control.MaxMessageSize, command); err != nil {
 		return err
 	}
-	if err := command.Task.Verify(state.authority); err != nil {
+	if err := cmp.Or(command.Task.Verify(state.authority), command.Task.CheckCurrent(time.Now())); err != nil {
 		return protocol.Errorf(protocol.Malformed, "%v", err)
 	}
 	return s.propose(ctx, command, nil)

@@ -19,6 +19,9 @@ const dealerTimeout = 1500 * time.Millisecond
 // decide returns the next transition or, if there is none yet, what the round is waiting for.
 func (d *driver) decide(ctx context.Context, state *State) (next command, waitingFor string) {
 	phase, counts := state.round.phase, state.round.countResponses()
+	if phase != protocol.PhaseIdle && state.task.Policy.IsVersion1 {
+		return state.abandonVersion1Round(), ""
+	}
 	switch phase {
 	case protocol.PhaseIdle:
 		return d.decideIdle(state)
@@ -71,6 +74,9 @@ func (d *driver) decideIdle(state *State) (command, string) {
 		return publication, ""
 	}
 	if obstacle := state.findObstacle(); obstacle != "" {
+		return nil, obstacle
+	}
+	if obstacle := state.findLeaseObstacle(time.Now()); obstacle != "" {
 		return nil, obstacle
 	}
 	if shards := d.monitor.addShards(len(state.shards), state.bundle.Version); len(shards.unavailable) > 0 {

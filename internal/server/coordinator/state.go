@@ -196,20 +196,24 @@ func (s *State) listActiveShards() [][]replica.Member {
 	return s.shards[:s.round.shardCount]
 }
 
-// newDirective returns what shards and meters need to know. It is empty until there is a task and a
-// complete directory.
-func (s *State) newDirective() *control.Directive {
+func (s *State) newDirectory(shards [][]replica.Member) protocol.Directory {
 	listAddresses := func(members []replica.Member) (addresses []string) {
 		for _, member := range members {
 			addresses = append(addresses, member.PublicAddress)
 		}
 		return addresses
 	}
-	directive := &control.Directive{Revision: s.revision}
 	directory := protocol.Directory{Coordinator: listAddresses(s.coordinator)}
-	for _, members := range s.listActiveShards() {
+	for _, members := range shards {
 		directory.Shards = append(directory.Shards, listAddresses(members))
 	}
+	return directory
+}
+
+// newDirective returns what shards and meters need to know. It is empty until there is a task and a
+// complete directory.
+func (s *State) newDirective() *control.Directive {
+	directive, directory := &control.Directive{Revision: s.revision}, s.newDirectory(s.listActiveShards())
 	if s.task == nil || !directory.IsComplete() {
 		return directive
 	}

@@ -133,6 +133,10 @@ func collectCluster(w metricWriter, report *overview.Report) {
 		w.writeGauge("privacy_epsilon_budget", "Each home's budget.", report.Policy.Epsilon)
 		w.writeGauge("ciphertext_bytes", "The size of one meter's ciphertext.", float64(report.Encryption.CiphertextBytes))
 	}
+	if lease := report.Lease; lease != nil {
+		w.writeGauge("task_expiry_timestamp_seconds", "When the task's lease ends.", float64(lease.Expiry.Unix()))
+		w.writeGauge("task_disallowed_addresses", "Public addresses of replicas that the task does not allow meters to dial.", float64(len(lease.DisallowedAddresses)))
+	}
 	if len(report.History) > 0 {
 		collectLastRound(w, &report.History[len(report.History)-1])
 	}

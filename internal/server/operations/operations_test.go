@@ -14,6 +14,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"blindcohort/internal/control"
 	"blindcohort/internal/learning/recipe"
@@ -71,7 +72,8 @@ func newStatus(t *testing.T) *control.Status {
 	released := control.SlotSummary{Released: true, Size: 812.4, Loss: 0.41}
 	return &control.Status{
 		Round: protocol.NewRoundID(1, 4), Phase: "upload", PhaseSeconds: 12, WaitingFor: "meters to upload (300 of at least 840)",
-		Step: 3, Allowance: control.Unlimited, Policy: &terms, RosterCount: 1200, ReceiptCount: 300,
+		Step: 3, Allowance: control.Unlimited, Policy: &terms, Lease: &control.LeaseStatus{Expiry: time.Now()},
+		RosterCount: 1200, ReceiptCount: 300,
 		Groups: []control.GroupStatus{{Name: "shard-0", IsAvailable: true, Replicas: []control.MemberStatus{
 			newMember(1, ""), newMember(2, ""), newMember(3, "connection refused"),
 		}}},

@@ -40,7 +40,8 @@ func Fuzz(f *testing.F, samples ...wire.Message) {
 	})
 }
 
-// Fill gives every exported field of *pointer that is zero a small value that is not.
+// Fill gives every exported field of *pointer that is zero a small value that is not. It leaves
+// fields named IsVersion1 alone, because the older format lacks some of the other fields.
 func Fill(pointer any) {
 	var counter uint8
 	fillValue(reflect.ValueOf(pointer).Elem(), &counter)
@@ -51,7 +52,8 @@ func fillValue(value reflect.Value, counter *uint8) {
 	switch value.Kind() {
 	case reflect.Struct:
 		for index := range value.NumField() {
-			if field := value.Field(index); field.IsZero() && (field.CanSet() || value.Type().Field(index).Anonymous) {
+			field, declaration := value.Field(index), value.Type().Field(index)
+			if field.IsZero() && (field.CanSet() || declaration.Anonymous) && declaration.Name != "IsVersion1" {
 				fillValue(field, counter)
 			}
 		}

@@ -1,0 +1,88 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"blindcohort/internal/authority"
+	"blindcohort/internal/control"
+	"blindcohort/internal/policy"
+)
+
+const maxLeaseDays = 365
+
+// leaseFlags holds the flags that `authority task` and `authority lease` share.
+type leaseFlags struct {
+	dayCount int
+	change   authority.LeaseChange
+}
+
+func addLeaseFlags(flags *pflag.FlagSet) *leaseFlags {
+	f := new(leaseFlags)
+	flags.IntVar(&f.dayCount, "days", authority.DefaultLeaseDays, "days from now until the task expires")
+	flags.StringSliceVar(&f.change.AddedAddresses, "add-address", nil, "servers' public `addresses` that meters may dial, as HOST:PORT")
+	flags.StringSliceVar(&f.change.RemovedAddresses, "remove-address", nil, "`addresses` that meters may no longer dial")
+	return f
+}
+
+func (f *leaseFlags) resolveChange() (authority.LeaseChange, error) {
+	change := f.change
+	change.Expiry = authority.ComputeExpiry(f.dayCount)
+	return change, policy.CheckRange("--days", f.dayCount, 1, maxLeaseDays)
+}
+
+func (a *authorityCommands) newLeaseCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "lease",
+		Short: "Extend the task, or change the server addresses that meters may dial",
+		Long: `Signs the current task again with a new expiry and the changed addresses, and rewrites the task file.
+The policy stays the same, so training continues where it is. Later tasks keep the addresses.`,
+		Example: `  blindcohort authority lease
+  blindcohort authority lease --add-address d.example:7410 --remove-address a.example:7410`,
+		Args: cobra.NoArgs,
+	}
+	outputPath, lease := command.Flags().StringP("output", "o", "", taskOutputUsage), addLeaseFlags(command.Flags())
+	command.RunE = a.withRegistry(func(command *cobra.Command, _ []string, registry *authority.Registry) error {
+		change, err := lease.resolveChange()
+		if err != nil {
+			return err
+		}
+		return a.changeLease(command, registry, change, *outputPath)
+	})
+	return command
+}
+
+// changeLease records the change and, if there is a task, rewrites the task file.
+func (a *authorityCommands) changeLease(command *cobra.Command, registry *authority.Registry, change authority.LeaseChange, outputPath string) error {
+	path, err := a.checkTaskOutputPath(outputPath)
+	if err != nil {
+		return err
+	}
+	if err := registry.ChangeLease(change); err != nil {
+		return err
+	}
+	task, err := registry.CurrentTask()
+	if errors.Is(err, authority.ErrNoTask) {
+		fmt.Fprintln(command.OutOrStdout(), "The authority has recorded the servers' addresses. The first task will carry them.")
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return writeSignedTask(command, path, task)
+}
+
+// printLeaseWarnings says what would keep meters from taking part under task.
+func printLeaseWarnings(output io.Writer, task *policy.Task) {
+	if task.Policy.IsVersion1 {
+		fmt.Fprintf(output, "Warning: task %d was signed before the upgrade, and rounds need a new one: %s.\n", task.Policy.Sequence, control.Version1Remedy)
+		return
+	}
+	if task.Lease.IsExpired(time.Now().Add(policy.ExpiryWarningPeriod)) {
+		fmt.Fprintf(output, "Warning: no round runs after %s; to extend the task, %s.\n", task.Lease.GetExpiry().Format(time.RFC3339), control.ExpiryRemedy)
+	}
+}

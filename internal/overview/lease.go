@@ -1,0 +1,34 @@
+package overview
+
+import (
+	"fmt"
+	"time"
+
+	"blindcohort/internal/control"
+	"blindcohort/internal/policy"
+)
+
+// listTaskWarnings returns what an operator must do about the task, each with its remedy. A complete
+// task needs no lease: meters fetch its models even after the expiry.
+func (r *Report) listTaskWarnings(now time.Time) (warnings []string) {
+	if r.State == StateComplete {
+		return nil
+	}
+	if r.Policy != nil && r.Policy.IsVersion1 {
+		return []string{"the task was signed before the upgrade, and rounds need a new one: " + control.Version1Remedy}
+	}
+	if r.Lease == nil {
+		return nil
+	}
+	if remaining := r.Lease.Expiry.Sub(now); remaining < policy.ExpiryWarningPeriod {
+		verb := "expires"
+		if remaining <= 0 {
+			verb = "expired"
+		}
+		warnings = append(warnings, fmt.Sprintf("the task %s at %s: %s", verb, r.Lease.Expiry.Format(time.RFC3339), control.ExpiryRemedy))
+	}
+	if addresses := r.Lease.DisallowedAddresses; len(addresses) > 0 {
+		warnings = append(warnings, fmt.Sprintf("the task does not allow meters to dial %d of the replicas: %s", len(addresses), control.FormatAddressRemedy(addresses)))
+	}
+	return warnings
+}
