@@ -108,6 +108,7 @@ func TestSendFailsOverAndResumes(t *testing.T) {
 		"unavailable":        {[]responder{respondStatus(503, "", ""), succeed}, "ab", "abcdef", 0, 0, 100 * time.Millisecond},
 		"overloaded":         {[]responder{respondStatus(429, "Retry-After: 2\r\n", ""), succeed}, "aa", "abcdef", 0, time.Second, 3 * time.Second},
 		"final refusal":      {[]responder{respondStatus(410, "", "ended")}, "a", "", protocol.Closed, 0, 0},
+		"redirect":           {[]responder{respondStatus(307, "Location: https://router.invalid/\r\n", ""), succeed}, "a", "", 307, 0, 0},
 		"silent replicas":    {[]responder{staySilent, staySilent, succeed}, "abc", "abcdef", 0, 3 * baseTimeout, 3*baseTimeout + time.Second},
 		"oversized response": {[]responder{respondWith("HTTP/1.1 200 X\r\nContent-Length: 9999999999\r\n\r\n"), succeed}, "aa", "abcdef", 0, 0, time.Second},
 		"resumed download":   {[]responder{interrupt("Etag: 1\r\n"), nil, serveRange("???def", "1")}, "aab", "abcdef", 0, 0, time.Second},

@@ -219,11 +219,12 @@ func (s *simulation) openCluster(ctx context.Context) (err error) {
 	if s.authority, err = authority.Create(authorityDirectory); err != nil {
 		return err
 	}
-	if err := s.signTask(nil); err != nil {
+	planned, err := s.plan.derivePolicy(s.scenario.Seed, s.authority.ReceiptKey(), nil)
+	if err != nil {
 		return err
 	}
 	spec := localcluster.Spec{Directory: s.directory, Authority: s.authority}
-	if spec.ShardCount, spec.ReplicaCount, err = chooseShape(s.scenario, &s.task.Policy); err != nil {
+	if spec.ShardCount, spec.ReplicaCount, err = chooseShape(s.scenario, &planned); err != nil {
 		return err
 	}
 	if s.scenario.Deployment == scenario.DeploymentCluster {
@@ -234,6 +235,9 @@ func (s *simulation) openCluster(ctx context.Context) (err error) {
 		return err
 	}
 	if s.cluster, err = servers.Observe(layout); err != nil {
+		return err
+	}
+	if err := s.signTask(nil); err != nil {
 		return err
 	}
 	return s.cluster.StartProcesses(s.chooseFaultServer(layout), s.scenario.CoresPerServer)

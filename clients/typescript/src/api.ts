@@ -33,16 +33,22 @@ export class Api {
   private latestCursor: Cursor = { round: 0n, phase: 0 };
 
   constructor(
-    addresses: string[],
+    private readonly configuredAddresses: string[],
     private readonly environment: Environment,
   ) {
-    this.group = new ReplicaGroup(addresses, environment);
+    this.group = new ReplicaGroup(configuredAddresses, environment);
   }
 
-  /** Directs all further requests to one shard of the announced directory. */
-  selectShard({ directory }: Announcement, shardIndex: number): void {
+  /** Directs all further requests to the addresses of one shard that are configured or in `task`'s lease. */
+  selectShard({ directory }: Announcement, shardIndex: number, task: Task | null): void {
     checkRange("shard index", shardIndex, 0, directory.shards.length - 1);
-    this.group.addresses = directory.shards[shardIndex];
+    const allowed = new Set([...this.configuredAddresses, ...(task?.lease.addresses ?? [])]);
+    const addresses = directory.shards[shardIndex].filter((address) => allowed.has(address));
+    checkCondition(
+      addresses.length > 0,
+      `shard ${shardIndex} has no address that the task allows or that --server names`,
+    );
+    this.group.addresses = addresses;
   }
 
   /** Returns the first announcement that is before neither `cursor` nor one already seen. */

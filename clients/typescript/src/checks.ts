@@ -6,6 +6,7 @@ import {
   computeSha256,
   hashBundle,
   hashPolicy,
+  hashTask,
   type RoundContext,
 } from "./digests.js";
 import { checkCondition, checkRange } from "./errors.js";
@@ -13,10 +14,10 @@ import { checkSignature } from "./identity.js";
 import { checkRecipe, checkWeather, decodeModels } from "./learning.js";
 import {
   Certificate,
-  Revocations,
   UnsignedReceipt,
   type Announcement,
   type Bundle,
+  type Credential,
   type Policy,
   type Receipt,
   type RoundKey,
@@ -36,18 +37,37 @@ export function checkAnnouncement({ directory }: Announcement): void {
 }
 
 export function checkTask(task: Task, authorityKey: Buffer): void {
-  const { policy, revocations } = task;
-  const revocationsDigest = computeHash("revocations", Revocations.encode(revocations));
+  const { policy, revocations, lease } = task;
+  checkCondition(!policy.isVersion1, `task ${policy.sequence} has format version 1, expected 2`);
   checkSignature("policy", authorityKey, hashPolicy(policy), task.policySignature);
-  checkSignature("revocation list", authorityKey, revocationsDigest, task.revocationsSignature);
+  checkSignature("revocation list", authorityKey, hashTask(task), task.revocationsSignature);
   checkRange("revocations.sequence", revocations.sequence, policy.minRevocationSequence, Infinity);
   checkRange("revoked meter count", revocations.meterIds.length, 0, 65_536);
-  checkCondition(
-    revocations.meterIds.every((id, index, ids) => index === 0 || ids[index - 1] < id),
-    "revocations.meter_ids is not strictly ascending",
-  );
+  checkAscending("revocations.meter_ids", revocations.meterIds);
+  checkRange("lease address count", lease.addresses.length, 0, 2048);
+  checkAscending("lease.addresses", lease.addresses);
   decodePublicKey("receipt_key", policy.receiptKey);
   checkPolicy(policy);
+}
+
+function checkAscending(name: string, values: number[] | string[]): void {
+  checkCondition(
+    values.every((value, index) => index === 0 || values[index - 1] < value),
+    `${name} is not strictly ascending`,
+  );
+}
+
+/** Rejects a task that the authority had replaced when it issued `credential`. */
+export function checkEnrollment({ policy, revocations }: Task, credential: Credential): void {
+  checkRange("policy.sequence", policy.sequence, credential.firstSequence - 1, Infinity);
+  checkRange("revocations.sequence", revocations.sequence, credential.minRevocationSequence, Infinity);
+}
+
+export function checkExpiry({ policy, lease }: Task): void {
+  checkCondition(
+    Date.now() < Number(lease.expiryUnix) * 1000,
+    `task ${policy.sequence} expired at Unix time ${lease.expiryUnix}`,
+  );
 }
 
 /** Rejects a rollback from the `stored` task. */

@@ -1,7 +1,7 @@
 // Domain-separated hashes (docs/wire.md and docs/wire/messages.md).
 import { createHash } from "node:crypto";
 import { u64 } from "./encoding.js";
-import { Bundle, Policy, Revocations, type Task } from "./messages.js";
+import { Bundle, Lease, Policy, Revocations, type Task } from "./messages.js";
 
 /** A round and the task that governs it. */
 export interface RoundContext {
@@ -40,7 +40,8 @@ export function hashPolicy(policy: Policy): Buffer {
 }
 
 export function hashTask(task: Task): Buffer {
-  return computeHash("task", Policy.encode(task.policy), Revocations.encode(task.revocations));
+  const { policy, revocations, lease } = task;
+  return computeHash("task", Policy.encode(policy), Revocations.encode(revocations), Lease.encode(lease));
 }
 
 export function hashBundle(bundle: Bundle): Buffer {

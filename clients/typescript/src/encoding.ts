@@ -10,6 +10,10 @@ export class Reader {
     return this.input.length - this.offset;
   }
 
+  peekByte(): number | undefined {
+    return this.input.at(this.offset);
+  }
+
   readBytes(length: number): Buffer {
     checkRange("field length", length, 0, this.remainingLength);
     this.offset += length;
@@ -152,13 +156,37 @@ export function defineStruct<T>(fields: { [Name in keyof T]: Codec<T[Name]> }): 
 }
 
 /** Prefixes `body` with the format version. */
-export function defineVersioned<T>(body: Codec<T>, version = 1): Codec<T> {
-  const versionByte = restrictRange("version", u8, version, version);
+export function defineVersioned<T>(body: Codec<T>): Codec<T> {
+  const versionByte = restrictRange("version", u8, 1, 1);
   return {
-    encode: (value) => Buffer.concat([versionByte.encode(version), body.encode(value)]),
+    encode: (value) => Buffer.concat([versionByte.encode(1), body.encode(value)]),
     read(reader) {
       versionByte.read(reader);
       return body.read(reader);
     },
   };
+}
+
+/** Prefixes the body with format version 1 or 2, which selects it. */
+export function defineVersion1Or2<T extends object>(
+  version1Body: Codec<T>,
+  version2Body: Codec<T>,
+): Codec<T & { isVersion1: boolean }> {
+  const versionByte = restrictRange("version", u8, 1, 2);
+  return {
+    encode: (value) =>
+      Buffer.concat([
+        versionByte.encode(value.isVersion1 ? 1 : 2),
+        (value.isVersion1 ? version1Body : version2Body).encode(value),
+      ]),
+    read(reader) {
+      const isVersion1 = versionByte.read(reader) === 1;
+      return { isVersion1, ...(isVersion1 ? version1Body : version2Body).read(reader) };
+    },
+  };
+}
+
+/** Describes a field that a format version lacks. It takes no bytes, and decodes as `value`. */
+export function defineAbsent<T>(value: T): Codec<T> {
+  return { encode: () => Buffer.alloc(0), read: () => value };
 }

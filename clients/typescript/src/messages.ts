@@ -2,10 +2,12 @@
 import {
   bool,
   bytes,
+  defineAbsent,
   defineFixedBytes,
   defineList,
   defineOptional,
   defineStruct,
+  defineVersion1Or2,
   defineVersioned,
   f32,
   f64,
@@ -15,6 +17,7 @@ import {
   u32,
   u64,
   u8,
+  type Codec,
   type Decoded,
 } from "./encoding.js";
 
@@ -30,8 +33,14 @@ const credentialFields = {
   eligible: bool,
   firstSequence: u32,
 };
-export const UnsignedCredential = defineVersioned(defineStruct(credentialFields));
-export const Credential = defineVersioned(defineStruct({ ...credentialFields, signature }));
+export const UnsignedCredential = defineVersion1Or2(
+  defineStruct({ ...credentialFields, minRevocationSequence: defineAbsent(0) }),
+  defineStruct({ ...credentialFields, minRevocationSequence: u32 }),
+);
+export const Credential = defineVersion1Or2(
+  defineStruct({ ...credentialFields, minRevocationSequence: defineAbsent(0), signature }),
+  defineStruct({ ...credentialFields, minRevocationSequence: u32, signature }),
+);
 export type Credential = Decoded<typeof Credential>;
 
 export const Recipe = defineVersioned(
@@ -48,39 +57,50 @@ export const Recipe = defineVersioned(
 );
 export type Recipe = Decoded<typeof Recipe>;
 
-export const Policy = defineVersioned(
-  defineStruct({
-    sequence: u32,
-    budgetEpoch: u32,
-    minRevocationSequence: u32,
-    seed: bytes32,
-    recipe: Recipe,
-    epsilon: f64,
-    delta: f64,
-    noiseMultiplier: f64,
-    minUploadFraction: f64,
-    maxParticipations: int,
-    minRosterSize: int,
-    maxRosterSize: int,
-    minEligibleCount: int,
-    stolenKeyBound: int,
-    maxRound: u32,
-    receiptKey: bytes32,
-  }),
-  2,
-);
+const policyBody = defineStruct({
+  sequence: u32,
+  budgetEpoch: u32,
+  minRevocationSequence: u32,
+  seed: bytes32,
+  recipe: Recipe,
+  epsilon: f64,
+  delta: f64,
+  noiseMultiplier: f64,
+  minUploadFraction: f64,
+  maxParticipations: int,
+  minRosterSize: int,
+  maxRosterSize: int,
+  minEligibleCount: int,
+  stolenKeyBound: int,
+  maxRound: u32,
+  receiptKey: bytes32,
+});
+export const Policy = defineVersion1Or2(policyBody, policyBody);
 export type Policy = Decoded<typeof Policy>;
 
 export const Revocations = defineVersioned(defineStruct({ sequence: u32, meterIds: defineList(u32) }));
 export type Revocations = Decoded<typeof Revocations>;
 
-export const Task = defineStruct({
-  policy: Policy,
-  policySignature: signature,
-  revocations: Revocations,
-  revocationsSignature: signature,
-});
-export type Task = Decoded<typeof Task>;
+export const Lease = defineStruct({ expiryUnix: i64, addresses: defineList(string) });
+export type Lease = Decoded<typeof Lease>;
+
+function defineTask(lease: Codec<Lease>) {
+  return defineStruct({
+    policy: Policy,
+    policySignature: signature,
+    revocations: Revocations,
+    lease,
+    revocationsSignature: signature,
+  });
+}
+/** Only the state of an earlier release holds such a task. */
+const version1Task = defineTask(defineAbsent<Lease>({ expiryUnix: 0n, addresses: [] }));
+const version2Task = defineTask(Lease);
+export type Task = Decoded<typeof version2Task>;
+export const Task: Codec<Task> = {
+  encode: (task) => (task.policy.isVersion1 ? version1Task : version2Task).encode(task),
+  read: (reader) => (reader.peekByte() === 1 ? version1Task : version2Task).read(reader),
+};
 
 export const Announcement = defineStruct({
   round: u64,

@@ -1,7 +1,15 @@
 // The steps of a round (docs/wire/meter.md, "A round").
 import { Api, isBefore } from "./api.js";
 import { computeCost, hasBudget } from "./budget.js";
-import { checkBundle, checkRoundId, checkTask, checkTaskSuccession, verifyRoundKey } from "./checks.js";
+import {
+  checkBundle,
+  checkEnrollment,
+  checkExpiry,
+  checkRoundId,
+  checkTask,
+  checkTaskSuccession,
+  verifyRoundKey,
+} from "./checks.js";
 import { hashTask, type RoundContext } from "./digests.js";
 import {
   addNoise,
@@ -68,10 +76,11 @@ export class Meter {
 
   /** Finishes the pending upload, or else joins rounds until one issues a receipt. */
   async obtainReceipt(): Promise<Outcome> {
+    if (this.storage.state.task?.policy.isVersion1) this.storage.saveState({ pendingUpload: null });
     const { pendingUpload, lastEncryptedRound } = this.storage.state;
     if (pendingUpload !== null) {
       const announcement = await this.api.waitForCursor({ round: pendingUpload.round, phase: Phase.upload });
-      this.api.selectShard(announcement, pendingUpload.shardIndex);
+      this.api.selectShard(announcement, pendingUpload.shardIndex, this.storage.state.task);
       const receiptPath = await this.deliverUpload(pendingUpload);
       if (receiptPath !== null) return { receiptPath, secrets: null };
     }
@@ -83,9 +92,9 @@ export class Meter {
       const announcement = await this.api.waitForCursor({ round: lastRound + 1n, phase: Phase.idle });
       const { round, phase, directory } = announcement;
       const shardIndex = computePartition(this.identity.credential.meterId, directory.shards.length);
-      this.api.selectShard(announcement, shardIndex);
       if (phase <= Phase.checkIn) {
         const task = await this.synchronizeTask(announcement);
+        if (task !== null) this.api.selectShard(announcement, shardIndex, task);
         const bundle = task && (await this.synchronizeBundle({ task, round }));
         if (task === null || bundle === null) {
           await this.api.delayPoll();
@@ -105,9 +114,11 @@ export class Meter {
   /** Step 2. Returns null if the announcement is out of date. */
   private async synchronizeTask({ round, taskDigest }: Announcement): Promise<Task | null> {
     const stored = this.storage.state.task;
-    if (stored !== null && hashTask(stored).equals(taskDigest)) return stored;
-    const task = await this.api.fetchTask(round);
+    const isStored = stored !== null && hashTask(stored).equals(taskDigest);
+    const task = isStored ? stored : await this.api.fetchTask(round);
     checkTask(task, this.options.authorityKey);
+    checkEnrollment(task, this.identity.credential);
+    if (isStored) return task;
     if (stored !== null) checkTaskSuccession(task, stored);
     this.storage.saveTask(task);
     return hashTask(task).equals(taskDigest) ? task : null;
@@ -143,6 +154,7 @@ export class Meter {
     const headerHash = hashHeader(generators, header.c1);
     this.options.log(`ready to check in to round ${round}`);
     if (!(await this.waitForPhase(round, Phase.checkIn))) return null;
+    checkExpiry(context.task);
     await this.api.postCheckIn(round, signCheckIn(this.identity, context, headerHash));
 
     const update = this.loadUpdate();
@@ -155,6 +167,7 @@ export class Meter {
       this.options.authorityKey,
     );
 
+    checkExpiry(context.task);
     const contribution = createContribution(update, bundle.step, parameters);
     if (contribution.weight === 0)
       this.options.log(

@@ -26,7 +26,8 @@ import {
 /** Answers a request, or returns null for the default answer. */
 type Handler = (request: Request, address: string) => Buffer | null;
 
-const shard = ["a.invalid:1", "b.invalid:1", "c.invalid:1"];
+const shard = task.lease.addresses.slice(0, 3);
+const homeAddresses = Array.from({ length: 1000 }, (_, index) => `device-${index}.home.invalid:80`);
 const crash = new Error("simulated crash");
 const pendingUpload = {
   round,
@@ -49,7 +50,7 @@ function getDefaultResponse({ path }: Request): Buffer {
   if (path.startsWith(`/v2/announcement/${round + 1n}/`)) throw new Error("waiting for the next round");
   if (path.startsWith("/v2/announcement/")) {
     const phase = Number(path.split("/").at(-1));
-    const directory = { coordinator: shard, shards: [shard] };
+    const directory = { coordinator: shard, shards: [[...shard, ...homeAddresses]] };
     return Announcement.encode({
       round,
       phase,
@@ -75,8 +76,10 @@ function runMeter(directory: string, handleRequest: Handler) {
     getUpdate: () => {
       throw new Error("no readings");
     },
-    transport: (address, request) =>
-      Promise.resolve().then(() => handleRequest(request, address) ?? getDefaultResponse(request)),
+    transport: (address, request) => {
+      assert.ok(!homeAddresses.includes(address), `dialed ${address}, which the task does not allow`);
+      return Promise.resolve().then(() => handleRequest(request, address) ?? getDefaultResponse(request));
+    },
     signal: AbortSignal.timeout(60_000),
     log: () => undefined,
   }).obtainReceipt();
@@ -104,7 +107,7 @@ test("without an update, the meter is charged before it sends, and resends the s
 });
 
 test("an upload resumes on the same replica, and fails over after a 503 or an invalid receipt", async (t) => {
-  const directory = createStateDirectory(t, { pendingUpload });
+  const directory = createStateDirectory(t, { task, pendingUpload });
   const failWith = (error: Error) => () => {
     throw error;
   };
@@ -164,6 +167,38 @@ test("an exhausted budget prevents check-in, and only a higher epoch resets it",
   await assert.rejects(outcome, /budget is exhausted/);
   Storage.open(directory).saveTask({ ...task, policy: { ...policy, budgetEpoch: policy.budgetEpoch + 1 } });
   assert.equal(Storage.open(directory).state.spent, 0);
+});
+
+test("an expired task prevents check-in, and also encryption after a check-in", async (t) => {
+  for (const lastPath of ["/task/", "/check-ins"]) {
+    const directory = createStateDirectory(t);
+    const clock = t.mock.method(Date, "now", () => 0);
+    const posts: string[] = [];
+    const outcome = runMeter(directory, ({ method, path }) => {
+      if (method !== "GET") posts.push(path);
+      if (path.includes(lastPath)) clock.mock.mockImplementation(() => Number(task.lease.expiryUnix) * 1000);
+      return null;
+    });
+    await assert.rejects(outcome, /expired/);
+    clock.mock.restore();
+    assert.equal(posts.length, lastPath === "/check-ins" ? 1 : 0);
+    assert.equal(Storage.open(directory).state.spent, 0);
+  }
+});
+
+test("state with a version 1 task keeps its budget, and its pending upload is not sent", async (t) => {
+  const { policy } = task;
+  const directory = createStateDirectory(t, {
+    task: { ...task, policy: { ...policy, isVersion1: true, sequence: policy.sequence - 1 } },
+    budgetEpoch: policy.budgetEpoch,
+    spent: computeBudget(policy),
+    pendingUpload,
+  });
+  await assert.rejects(
+    runMeter(directory, () => null),
+    /budget is exhausted/,
+  );
+  assert.deepEqual(Storage.open(directory).state.task, task);
 });
 
 test("enrollment keeps existing keys, and corrupt state is refused", (t) => {

@@ -3,6 +3,7 @@ import { test } from "node:test";
 import { computeBudget, computeCost } from "../src/budget.js";
 import {
   checkBundle,
+  checkEnrollment,
   checkReceipt,
   checkRoundId,
   checkTask,
@@ -137,6 +138,20 @@ test("rollbacks and rounds outside the policy are rejected", () => {
   assert.throws(() => {
     checkBundle(bundle, policy, bundle);
   }, /not above the stored one/);
+});
+
+test("a task older than the enrollment is rejected", () => {
+  const current = {
+    ...credential,
+    firstSequence: task.policy.sequence + 1,
+    minRevocationSequence: task.revocations.sequence,
+  };
+  checkEnrollment(task, current);
+  for (const field of ["firstSequence", "minRevocationSequence"] as const) {
+    assert.throws(() => {
+      checkEnrollment(task, { ...current, [field]: current[field] + 1 });
+    }, ValidationError);
+  }
 });
 
 test("round.json: the meter's messages", () => {
