@@ -12,6 +12,9 @@ var meterOnlyPackages = []string{
 	"blindcohort/internal/crypto/gaussian",
 	"blindcohort/internal/crypto/lattice/encrypt",
 	"blindcohort/internal/crypto/lattice/keyshare",
+	"blindcohort/internal/crypto/lattice/validity/internal/proving",
+	"blindcohort/internal/crypto/lattice/validity/prover",
+	"blindcohort/internal/crypto/lattice/validity/validitytest",
 	"blindcohort/internal/learning/evaluate",
 	"blindcohort/internal/learning/features",
 	"blindcohort/internal/learning/forecast",
@@ -44,10 +47,10 @@ func TestServersImportNoPlaintextOrFaultCode(t *testing.T) {
 
 // A renamed package must not silently drop out of the check above.
 func TestMeterOnlyPackagesExist(t *testing.T) {
-	dependencies := listDependencies(t, "blindcohort/cmd/blindcohort")
+	dependencies := listDependencies(t, "blindcohort/internal/...")
 	for _, name := range meterOnlyPackages {
 		if !slices.Contains(dependencies, name) {
-			t.Errorf("%s is not part of the program", name)
+			t.Errorf("package %s does not exist", name)
 		}
 	}
 }

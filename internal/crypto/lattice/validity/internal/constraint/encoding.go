@@ -1,0 +1,163 @@
+package constraint
+
+import (
+	"crypto/sha256"
+	"fmt"
+
+	"blindcohort/internal/crypto/lattice/internal/packing"
+	"blindcohort/internal/crypto/lattice/validity/internal/field"
+	"blindcohort/internal/crypto/lattice/validity/internal/merkle"
+	"blindcohort/internal/crypto/lattice/validity/internal/reedsolomon"
+	"blindcohort/internal/wire"
+)
+
+// The projections message is
+//
+//	format version
+//	candidate index                 1 byte
+//	z + ProjectionLimit             ProjectionCount values of 23 bits
+//
+// and the proof is
+//
+//	format version
+//	coefficients of g, then of f    one vector of 50-bit elements
+//	for each coset: column          one vector of 50-bit elements
+//	                salt
+//	                Merkle path     from the leaf's sibling upward
+
+const (
+	// ProjectionsSize is the size of the projections message.
+	ProjectionsSize = packing.VersionSize + 1 + (ProjectionCount*projectionBits+63)/64*8
+	// PolynomialsLength is the number of coefficients of g and f.
+	PolynomialsLength = reedsolomon.RowCoefficientCount + reedsolomon.ProductCoefficientCount
+
+	pathSize = 9 * merkle.NodeSize // a coset has 2^9 columns
+)
+
+var (
+	projectionFormat = packing.NewFormat(ProjectionCount, projectionBits)
+	polynomialFormat = packing.NewFormat(PolynomialsLength, field.Bits)
+)
+
+// Projections is the prover's answer to the first seed.
+type Projections struct {
+	Candidate int
+	Z         [ProjectionCount]uint64 // field elements
+}
+
+// Encode returns the projections message, and whether every z is in range. If one is not, the
+// message has its low bits. It runs in constant time.
+func (p *Projections) Encode() (message [ProjectionsSize]byte, isInRange bool) {
+	var shifted [ProjectionCount]uint64
+	var excess uint64
+	for index, z := range p.Z {
+		shifted[index] = field.Add(z, ProjectionLimit)
+		excess |= shifted[index] >> projectionBits
+	}
+	buffer := projectionFormat.Append(append(packing.NewMessage(ProjectionsSize), byte(p.Candidate)), shifted[:])
+	defer clear(buffer) // the values of a rejected candidate are secret
+	return [ProjectionsSize]byte(buffer), excess == 0
+}
+
+// ParseProjections decodes an untrusted message. The width of the encoding enforces the range of z.
+func (s *Shape) ParseProjections(message *[ProjectionsSize]byte) (*Projections, error) {
+	payload, err := packing.OpenMessage("projections", message[:], ProjectionsSize)
+	if err != nil {
+		return nil, err
+	}
+	p := &Projections{Candidate: int(payload[0])}
+	if p.Candidate >= s.CandidateCount {
+		return nil, fmt.Errorf("projections have the candidate %d, expected less than %d", p.Candidate, s.CandidateCount)
+	}
+	if err := unpackElements(projectionFormat, p.Z[:], payload[1:]); err != nil {
+		return nil, fmt.Errorf("projections: %w", err)
+	}
+	for index, shifted := range p.Z {
+		p.Z[index] = field.Subtract(shifted, ProjectionLimit)
+	}
+	return p, nil
+}
+
+// Polynomials holds the coefficients of g and then those of f, lowest first.
+type Polynomials [PolynomialsLength]uint64
+
+// GetG returns g, which tests the proximity of the committed rows to the code.
+func (p *Polynomials) GetG() []uint64 { return p[:reedsolomon.RowCoefficientCount] }
+
+// GetF returns f, whose sum over H is the weighted sum of all constraints.
+func (p *Polynomials) GetF() []uint64 { return p[reedsolomon.RowCoefficientCount:] }
+
+// Hash returns the prover's answer to the second seed.
+func (p *Polynomials) Hash() wire.Digest {
+	return sha256.Sum256(polynomialFormat.Append(make([]byte, 0, polynomialFormat.Size()), p[:]))
+}
+
+// Opening is one opened column.
+type Opening struct {
+	Values     []uint64 // of all P_i, then of G and F
+	Salt, Path []byte
+}
+
+// Proof is the prover's answer to the third seed.
+type Proof struct {
+	Polynomials Polynomials
+	Openings    [reedsolomon.CosetCount]Opening
+}
+
+func (s *Shape) newColumnFormat() packing.Format {
+	return packing.NewFormat(s.GetColumnLength(), field.Bits)
+}
+
+// GetProofSize returns the size of an encoded [Proof].
+func (s *Shape) GetProofSize() int {
+	openingSize := s.newColumnFormat().Size() + merkle.SaltSize + pathSize
+	return packing.VersionSize + polynomialFormat.Size() + reedsolomon.CosetCount*openingSize
+}
+
+// EncodeProof returns the proof message.
+func (s *Shape) EncodeProof(proof *Proof) []byte {
+	message := polynomialFormat.Append(packing.NewMessage(s.GetProofSize()), proof.Polynomials[:])
+	columnFormat := s.newColumnFormat()
+	for _, opening := range &proof.Openings {
+		message = columnFormat.Append(message, opening.Values)
+		message = append(append(message, opening.Salt...), opening.Path...)
+	}
+	return message
+}
+
+// ParseProof decodes an untrusted message. The salts and paths of the result alias it.
+func (s *Shape) ParseProof(message []byte) (*Proof, error) {
+	payload, err := packing.OpenMessage("proof", message, s.GetProofSize())
+	if err != nil {
+		return nil, err
+	}
+	proof, columnFormat := new(Proof), s.newColumnFormat()
+	if err := unpackElements(polynomialFormat, proof.Polynomials[:], payload); err != nil {
+		return nil, fmt.Errorf("polynomials of proof: %w", err)
+	}
+	payload = payload[polynomialFormat.Size():]
+	for coset := range proof.Openings {
+		values := make([]uint64, columnFormat.Length())
+		if err := unpackElements(columnFormat, values, payload); err != nil {
+			return nil, fmt.Errorf("column of coset %d: %w", coset, err)
+		}
+		payload = payload[columnFormat.Size():]
+		proof.Openings[coset] = Opening{values, payload[:merkle.SaltSize], payload[merkle.SaltSize:][:pathSize]}
+		payload = payload[merkle.SaltSize+pathSize:]
+	}
+	return proof, nil
+}
+
+// unpackElements accepts only the canonical encoding of elements.
+func unpackElements(format packing.Format, elements []uint64, data []byte) error {
+	if err := format.CheckPadding(data); err != nil {
+		return err
+	}
+	format.Unpack(elements, data)
+	for index, element := range elements {
+		if element >= field.Modulus {
+			return fmt.Errorf("element %d is %d, expected less than %d", index, element, uint64(field.Modulus))
+		}
+	}
+	return nil
+}

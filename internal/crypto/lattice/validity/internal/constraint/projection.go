@@ -1,0 +1,71 @@
+package constraint
+
+import "blindcohort/internal/crypto/lattice/validity/internal/field"
+
+// SelectorSize is the number of random bytes for each projected value. The value's coefficient in
+// projection j is bit j of its selector minus the last bit.
+const SelectorSize = 5
+
+// selectorTable has one element for each value of each byte of a selector.
+type selectorTable[T any] [SelectorSize][256]T
+
+// Project returns the unmasked projections of entries and w.Residuals for the first seed. Its memory
+// accesses depend only on that seed.
+func (w *Workspace) Project(first Challenge, entries []uint64) (projections [ProjectionCount]uint64) {
+	buckets := new(selectorTable[int64])
+	defer clear(buckets[:])
+	first.visitSelectors(w.system.GetProjected().Slice(entries), w.Residuals, func(values []uint64, selectors []byte) {
+		addToBuckets(buckets, values, selectors)
+	})
+	sumSelected := func(bit int) (sum int64) {
+		for selector, value := range &buckets[bit/8] {
+			sum += value & -int64(selector>>(bit%8)&1)
+		}
+		return sum
+	}
+	last := sumSelected(ProjectionCount)
+	for index := range projections {
+		projections[index] = field.ReduceSigned(sumSelected(index) - last)
+	}
+	return projections
+}
+
+// addToBuckets adds each value, as a signed integer, to the bucket of each byte of its selector.
+func addToBuckets(buckets *selectorTable[int64], values []uint64, selectors []byte) {
+	for index, element := range values {
+		selector, value := (*[SelectorSize]byte)(selectors[SelectorSize*index:]), field.DecodeSigned(element)
+		buckets[0][selector[0]] += value
+		buckets[1][selector[1]] += value
+		buckets[2][selector[2]] += value
+		buckets[3][selector[3]] += value
+		buckets[4][selector[4]] += value
+	}
+}
+
+// weighProjected is the transpose of Project: it sets each element of projected and of w.Residuals
+// to the coefficient of that value in the weighted sum of the projections.
+func (w *Workspace) weighProjected(first Challenge, projectionWeights, projected []uint64) {
+	var bitWeights [ProjectionCount + 1]uint64
+	for bit, weight := range projectionWeights {
+		bitWeights[bit], bitWeights[ProjectionCount] = weight, field.Subtract(bitWeights[ProjectionCount], weight)
+	}
+	byteWeights := new(selectorTable[uint64])
+	for bit, weight := range bitWeights {
+		table, step := &byteWeights[bit/8], 1<<(bit%8)
+		for index := range step {
+			table[step+index] = field.Add(table[index], weight)
+		}
+	}
+	first.visitSelectors(projected, w.Residuals, func(weights []uint64, selectors []byte) {
+		sumByteWeights(weights, byteWeights, selectors)
+	})
+}
+
+// sumByteWeights sets each weight to the sum of the table's elements for the bytes of its selector.
+func sumByteWeights(weights []uint64, table *selectorTable[uint64], selectors []byte) {
+	for index := range weights {
+		selector := (*[SelectorSize]byte)(selectors[SelectorSize*index:])
+		weights[index] = field.Reduce(table[0][selector[0]] + table[1][selector[1]] + table[2][selector[2]] +
+			table[3][selector[3]] + table[4][selector[4]])
+	}
+}

@@ -1,0 +1,101 @@
+// Package constraint turns the statement "this ciphertext encrypts small values" into constraints
+// on a witness modulo p. It holds what the prover and the verifier compute identically: the layout
+// of the witness, the residuals, the challenges and the weighted sum of all constraints.
+//
+// docs/wire/proof.md specifies it, and docs/validity.md explains why it is sound.
+package constraint
+
+import (
+	"fmt"
+	"math"
+
+	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/crypto/lattice/internal/body"
+	"blindcohort/internal/crypto/lattice/internal/header"
+	"blindcohort/internal/crypto/lattice/validity/internal/field"
+)
+
+const (
+	// ProjectionCount is the number of random projections.
+	ProjectionCount = 8*SelectorSize - 1
+	// ProjectionLimit bounds a masked projection z, which is in [-ProjectionLimit, ProjectionLimit).
+	// Soundness needs (7.7 * ProjectionLimit)^2 < p.
+	ProjectionLimit = 1 << (projectionBits - 1)
+	// MaxCandidateCount is the largest number of candidate masks.
+	MaxCandidateCount = 256
+
+	projectionBits = 23
+	// projectionSigmas is the number of sigmas of an honest projection that a mask covers.
+	projectionSigmas = 10
+	// restartProbability bounds the probability that no candidate mask fits.
+	restartProbability = 1.0 / (1 << 12)
+
+	// maxRefinedSigma bounds NoiseSigma where lattice.Derive refines the scale of the updates to reach
+	// body.MinNoiseSigma. One step of that search multiplies ClipNorm by at most 3/2.
+	maxRefinedSigma = 1.5 * body.MinNoiseSigma
+)
+
+// Shape holds the dimensions of a proof. They depend only on the parameters, and need no tables.
+type Shape struct {
+	Parameters *lattice.Parameters
+	Layout
+
+	ProjectionBound int // T: the magnitude of a projection that the masks hide
+	CandidateCount  int
+	WitnessRowCount int // the number of polynomials P_i
+	LaneCount       int // of a matrix: ColumnLength, rounded up to whole vectors
+}
+
+// NewShape returns an error if the masks cannot hide an honest witness. If it accepts p, it also
+// accepts every larger Spec.RosterSize of the same task.
+func NewShape(p *lattice.Parameters) (*Shape, error) {
+	// NoiseSigma falls as the roster grows, until the scale is refined. From there on it stays below
+	// maxRefinedSigma, but not monotonically, and ClipNorm rises.
+	spec, sigma, clipNorm := p.Spec(), p.NoiseSigma(), float64(p.ClipNorm())
+	maxRefinedClipNorm := maxRefinedSigma * math.Sqrt(float64(spec.MaxRosterSize)) / spec.NoiseMultiplier
+	worstBound := computeProjectionBound(p, max(sigma, maxRefinedSigma), max(clipNorm, maxRefinedClipNorm))
+	if countCandidates(worstBound) > MaxCandidateCount {
+		return nil, fmt.Errorf("no upload proof exists for SlotCount %d and Dimension %d with NoiseSigma %.1f at RosterSize %d: "+
+			"projections of up to %.0f need more than %d candidate masks",
+			spec.SlotCount, spec.Dimension, sigma, spec.RosterSize, worstBound, MaxCandidateCount)
+	}
+	bound := computeProjectionBound(p, sigma, clipNorm)
+	s := &Shape{Parameters: p, ProjectionBound: int(bound), CandidateCount: countCandidates(bound)}
+	s.Layout = newLayout(p, s.CandidateCount)
+	s.WitnessRowCount = s.EntryCount / rowLength
+	s.LaneCount = (s.GetColumnLength() + field.VectorLength - 1) &^ (field.VectorLength - 1)
+	return s, nil
+}
+
+// GetColumnLength returns the number of values in a column: those of all P_i, then of G and F.
+func (s *Shape) GetColumnLength() int { return s.WitnessRowCount + 2 }
+
+// computeProjectionBound returns T, from an upper estimate of the squared norm of an honest witness
+// and its residuals. A lifted polynomial has rounding errors of variance 1/12, and a lifted constant
+// one of at most 1/2. Every product is converted to float64, which forbids fusing it with a sum.
+func computeProjectionBound(p *lattice.Parameters, sigma, clipNorm float64) float64 {
+	const keyVariance, uSquaredNorm = body.KeySigma * body.KeySigma, header.Degree * 2.0 / 3
+	const keyTerm, uTerm = body.KeyLength * keyVariance / 12, uSquaredNorm / 12
+	scheme, slotCount := p.HeaderScheme(), float64(p.Spec().SlotCount)
+	qLevels, c0Levels := float64(countLevels(scheme.ModulusBits)), float64(countLevels(scheme.C0Bits+header.GuardBits))
+
+	values := float64(slotCount * float64(p.Spec().Dimension) * (float64(1.25*float64(sigma*sigma)) + keyTerm))
+	update := float64(float64(clipNorm*clipNorm) * (1.25 + c0Levels/4))
+	keys := float64(slotCount * body.KeyLength * keyVariance * (1 + c0Levels/4))
+	c1 := float64(header.Degree * (1 + header.C1Variance + float64(qLevels*(uTerm+header.C1Variance/4))))
+	c0 := float64(header.Degree * (header.C0Variance + float64(c0Levels*(uTerm+header.C0Variance/4))))
+	return math.Ceil(projectionSigmas * math.Sqrt((values+update+keys+c1+c0)/2))
+}
+
+// countCandidates returns the number of candidate masks of which all fail with at most
+// restartProbability, or MaxCandidateCount + 1.
+func countCandidates(projectionBound float64) (count int) {
+	acceptance := 1.0
+	for range ProjectionCount {
+		acceptance = float64(acceptance * (ProjectionLimit / (ProjectionLimit + projectionBound)))
+	}
+	for failure := 1.0; failure > restartProbability && count <= MaxCandidateCount; count++ {
+		failure *= 1 - acceptance
+	}
+	return count
+}

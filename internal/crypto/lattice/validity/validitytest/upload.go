@@ -1,0 +1,209 @@
+// Package validitytest builds dishonest uploads and proofs, for tests and for the simulator.
+//
+// A dishonest meter encrypts as usual, wraps the results in an [Upload], and calls [Upload.Apply]
+// before it signs. It then proves with [NewProver], except that an [AtBound] upload is valid and
+// takes the real prover.
+package validitytest
+
+import (
+	"crypto/rand"
+	"fmt"
+	"math"
+
+	"blindcohort/internal/crypto/lattice/encrypt"
+	"blindcohort/internal/crypto/lattice/internal/body"
+	"blindcohort/internal/crypto/lattice/internal/header"
+	"blindcohort/internal/crypto/lattice/internal/packing"
+	"blindcohort/internal/crypto/lattice/validity"
+	"blindcohort/internal/crypto/lattice/validity/internal/constraint"
+	"blindcohort/internal/crypto/lattice/validity/internal/field"
+	"blindcohort/internal/crypto/lattice/validity/internal/proving"
+)
+
+// Upload is a ciphertext and the secrets that its meter claims for it. The methods modify them in place.
+type Upload struct {
+	Statement  *validity.Statement
+	Ciphertext []byte
+	Noised     *encrypt.Noised
+	Opening    *encrypt.Opening
+}
+
+// Errors holds the error terms of a header.
+type Errors struct {
+	E1       [header.Degree]int32
+	Canaries [header.CanaryCount]int32
+}
+
+// NewUpload encrypts with explicit randomness of any size. The counts and keys have no error except
+// for their rounding.
+func NewUpload(statement *validity.Statement, noised *encrypt.Noised, opening *encrypt.Opening, errors *Errors) *Upload {
+	u := &Upload{Statement: statement, Noised: noised, Opening: opening}
+	system := statement.GetSystem()
+	p, scheme, c1 := system.Parameters, system.Parameters.HeaderScheme(), new(header.Wide)
+	sample := u.multiplyU(scheme.PublicFactor())
+	scheme.AddSmall(sample, errors.E1[:])
+	scheme.Compress(c1, sample, &scheme.C1Format)
+	u.Ciphertext = scheme.C1Format.Append(packing.NewMessage(p.CiphertextSize()), c1)
+
+	sample = u.multiplyU(system.PublicKey)
+	scheme.AddSmall(sample, errors.Canaries[:])
+	u.Ciphertext = scheme.CanaryFormat.Append(u.Ciphertext, sample)[:p.CiphertextSize()]
+	u.Reencrypt()
+	return u
+}
+
+func (u *Upload) multiplyU(factor header.Factor) header.Residues {
+	scheme, product := u.Statement.GetSystem().Parameters.HeaderScheme(), header.NewResidues(header.Degree)
+	scheme.AddSmall(product, u.Opening.U[:])
+	scheme.Transform(product)
+	scheme.Multiply(product, product, factor)
+	return product
+}
+
+// Reencrypt makes the ciphertext match a changed Noised and changed Opening.Keys. It keeps c1, to
+// which the meter committed at check-in.
+func (u *Upload) Reencrypt() {
+	system := u.Statement.GetSystem()
+	scheme, bodyScheme := system.Parameters.HeaderScheme(), system.Parameters.BodyScheme()
+	sections, mask := system.Parameters.SplitCiphertext(u.Ciphertext), u.multiplyU(system.PublicKey)
+	writeMessage := func(section []byte, format packing.Format, offset int, message []int64) {
+		c0 := make([]uint64, len(message))
+		scheme.EncodeMessage(c0, mask.Slice(offset, offset+len(message)), message)
+		format.Append(section[:0], c0)
+	}
+	var counts []int64
+	for slot, values := range u.Noised.Values {
+		counts = append(counts, int64(u.Noised.Counts[slot]))
+		packedKey, masked := make([]int64, scheme.SlotLength()), make([]uint64, len(values))
+		scheme.PackKey(packedKey, &u.Opening.Keys[slot])
+		writeMessage(sections.Keys[slot], scheme.KeyFormat, scheme.KeyOffset(slot), packedKey)
+		bodyScheme.ComputeMask(masked, &u.Opening.Keys[slot], new(body.Scratch))
+		for index, value := range values {
+			masked[index] += uint64(value)
+		}
+		bodyScheme.Format.Append(sections.Bodies[slot][:0], masked)
+	}
+	writeMessage(sections.Counts, scheme.CountFormat, header.CanaryCount, counts)
+}
+
+// AddToC0 adds addend to the coefficient of c0 that encrypts element index of the message, which is
+// a count or a packed key.
+func (u *Upload) AddToC0(index int, addend uint64) {
+	p := u.Statement.GetSystem().Parameters
+	scheme, sections := p.HeaderScheme(), p.SplitCiphertext(u.Ciphertext)
+	if offset := index - scheme.KeyOffset(0); offset >= 0 {
+		addToElement(scheme.KeyFormat, sections.Keys[offset/scheme.SlotLength()], offset%scheme.SlotLength(), addend)
+	} else {
+		addToElement(scheme.CountFormat, sections.Counts, index-header.CanaryCount, addend)
+	}
+}
+
+// AddToBody adds addend to one encrypted value.
+func (u *Upload) AddToBody(slot, index int, addend uint64) {
+	p := u.Statement.GetSystem().Parameters
+	addToElement(p.BodyScheme().Format, p.SplitCiphertext(u.Ciphertext).Bodies[slot], index, addend)
+}
+
+func addToElement(format packing.Format, data []byte, index int, addend uint64) {
+	values := make([]uint64, format.Length())
+	format.Unpack(values, data)
+	values[index] += addend
+	format.Append(data[:0], values)
+}
+
+// Behavior is one way to be dishonest. The values are those of the scenario key "dishonest".
+type Behavior string
+
+// The behaviors. Only ScaledUpdate and InflatedCount use the factor.
+const (
+	// Garbage replaces every body with random values.
+	Garbage Behavior = "garbage"
+	// BitFlip flips the highest bit of one encrypted key.
+	BitFlip Behavior = "bit_flip"
+	// ScaledUpdate adds a vector of the norm factor * ClipNorm to every slot.
+	ScaledUpdate Behavior = "scaled_update"
+	// InflatedCount adds factor meters to every count.
+	InflatedCount Behavior = "inflated_count"
+	// AtBound is the most harmful valid upload with the meter's c1. See [Upload.MoveToBounds].
+	AtBound Behavior = "at_bound"
+)
+
+// Apply changes an honest upload as behavior says. The ciphertext stays well-formed and keeps its c1.
+func (u *Upload) Apply(behavior Behavior, factor float64) error {
+	p := u.Statement.GetSystem().Parameters
+	addend := factor * float64(p.ClipNorm())
+	switch behavior {
+	case Garbage:
+		format := p.BodyScheme().Format
+		values, random := make([]uint64, format.Length()), make([]byte, format.Size())
+		for _, section := range p.SplitCiphertext(u.Ciphertext).Bodies {
+			rand.Read(random) // never returns an error
+			format.Unpack(values, random)
+			format.Append(section[:0], values) // with zero padding
+		}
+	case BitFlip:
+		u.AddToC0(p.HeaderScheme().KeyOffset(0), 1<<(p.HeaderScheme().C0Bits-1))
+	case ScaledUpdate:
+		step := addend / math.Sqrt(float64(p.Spec().Dimension))
+		for _, values := range u.Noised.Values {
+			for index := range values {
+				values[index] += int32(math.Round(step*float64(index+1)) - math.Round(step*float64(index)))
+			}
+		}
+		u.Reencrypt()
+	case InflatedCount:
+		for slot := range u.Noised.Counts {
+			u.Noised.Counts[slot] += int32(math.Round(addend))
+		}
+		u.Reencrypt()
+	case AtBound:
+		return u.MoveToBounds(int32(p.ClipNorm() + p.GetCountMargin()))
+	default:
+		return fmt.Errorf("behavior is %q, expected one of %q", behavior, []Behavior{Garbage, BitFlip, ScaledUpdate, InflatedCount, AtBound})
+	}
+	return nil
+}
+
+// MoveToBounds sets every count, and raises every norm of v, k and r to its bound. Each norm is
+// concentrated in the same coefficient for all meters, so that their errors add up linearly.
+func (u *Upload) MoveToBounds(count int32) error {
+	system := u.Statement.GetSystem()
+	getBound := func(entry int) (bound uint64) {
+		for _, group := range system.NormGroups {
+			if entry >= group.Start && entry < group.Start+group.Length {
+				bound = group.Slack.Maximum
+			}
+		}
+		return bound
+	}
+	for slot, values := range u.Noised.Values {
+		u.Noised.Counts[slot] = count
+		wholeLength := system.Values[slot].Length
+		FillToSquaredNorm(values[:wholeLength], getBound(system.Values[slot].Start))
+		FillToSquaredNorm(values[wholeLength:], getBound(system.Remainders[slot].Start)/uint64(len(u.Noised.Values)))
+		key := u.Opening.Keys[slot][:]
+		FillToSquaredNorm(key[:header.ProofRowLength], getBound(system.Keys[slot].Start))
+		FillToSquaredNorm(key[header.ProofRowLength:], getBound(system.Keys[slot].Start))
+	}
+	u.Reencrypt()
+
+	// An addend of c0 changes r in steps of 2^GuardBits. The last entry of each row takes the slack.
+	return proving.VisitEntries(system, u.Ciphertext, u.Noised, u.Opening, func(entries []uint64) {
+		for start := 0; start < system.R.Length; start += header.ProofRowLength {
+			row := constraint.Span{Start: system.R.Start + start, Length: min(header.ProofRowLength, system.R.Length-start)}
+			values, last := row.Slice(entries), row.Length-1
+			available := int64(getBound(row.Start) - field.ComputeInnerProduct(values[:last], values))
+			room := int64(math.Sqrt(float64(available))) - field.DecodeSigned(values[last])
+			u.AddToC0(start+last, uint64(room>>header.GuardBits))
+		}
+	})
+}
+
+// FillToSquaredNorm replaces values with the largest first value and the largest further ones that
+// fit squaredNorm. Ten values reach any squaredNorm below 2^32 exactly.
+func FillToSquaredNorm(values []int32, squaredNorm uint64) {
+	for index := range values {
+		root := uint64(math.Sqrt(float64(squaredNorm)))
+		values[index], squaredNorm = int32(root), squaredNorm-root*root
+	}
+}
