@@ -13,7 +13,7 @@ There were four causes:
 
 | Option | Result |
 | --- | --- |
-| Stop when the commit index is 10 s away (`experiments/lagging-follower`) | Ten seconds is the whole default check-in, and a shorter limit worsens the side effect: at 300,000 meters the receipt fraction fell from 0.9993 to 0.9944. My explanation, not measured: a commit needs only a majority, so a slightly slower follower trails without limit at peak, and losing its meters makes that worse, because the leader omits the commands that it forwarded itself |
+| Stop when the commit index is 10 s away (`experiments/lagging-follower`) | Check-in can close after ten seconds, so the limit is too long. Yet it already had a side effect: at 300,000 meters the receipt fraction fell from 0.9993 to 0.9944. My explanation, not measured: a commit needs only a majority, so a slightly slower follower trails without limit at peak, and losing its meters makes that worse, because the leader omits the commands that it forwarded itself |
 | A `ReadIndex` before each announcement, or periodically | Not built. It is the same test of distance, and compares with the commit index, so a group whose `Apply` is slow everywhere would lose all its followers |
 | The coordinator tells each replica the current phase | Not built. It misses a replica that is cut off from the coordinator too, and the replica package could not test it |
 | Stop only when the lag matters: the watermark and the rate | Chosen |
