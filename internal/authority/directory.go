@@ -14,7 +14,7 @@ import (
 	"blindcohort/internal/wire"
 )
 
-// The files of an authority's directory. Each is replaced atomically, and each operation changes one.
+// The files of an authority's directory. Each is replaced atomically.
 const (
 	// TrustFileName is the public root certificate, for distribution to every party.
 	TrustFileName = "trust.pem"

@@ -65,7 +65,9 @@ func (l *enrollmentList) Code(c *wire.Codec) {
 
 // Enroll records all requests and returns their credentials in the same order. If one has an
 // invalid key, or an ID or key that another request or an earlier enrollment has, it records none.
-// The meters can contribute under the latest task, but under no earlier one, and can be drawn from the next task on.
+//
+// The meters refuse every task before the latest, and can be drawn from the next task on. If the fleet
+// has more than doubled since the latest policy, they also refuse that one until it is signed again.
 func (r *Registry) Enroll(requests []Enrollment) ([]identity.Credential, error) {
 	var tasks taskState
 	var enrollments enrollmentList
@@ -75,7 +77,7 @@ func (r *Registry) Enroll(requests []Enrollment) ([]identity.Credential, error) 
 	enrollments = append(enrollments, requests...)
 	added := enrollments[len(enrollments)-len(requests):]
 	for index := range added {
-		added[index].firstSequence, added[index].minRevocationSequence = tasks.getNextSequence(), tasks.revocations.Sequence
+		added[index].firstSequence = tasks.getNextSequence()
 	}
 	if err := checkDistinct(enrollments); err != nil {
 		return nil, err
@@ -83,10 +85,32 @@ func (r *Registry) Enroll(requests []Enrollment) ([]identity.Credential, error) 
 	if err := checkKeys(added); err != nil {
 		return nil, err
 	}
+	if tasks.isOutgrownBy(enrollments) {
+		// Saved first: if the second write fails, a sequence number is skipped and nothing else.
+		tasks.revocations.Sequence++
+		if err := r.saveState(tasksFileName, &tasks); err != nil {
+			return nil, err
+		}
+	}
+	for index := range added {
+		added[index].minRevocationSequence = tasks.revocations.Sequence
+	}
 	if err := r.saveState(enrollmentsFileName, &enrollments); err != nil {
 		return nil, err
 	}
 	return mapInParallel(added, r.authority.signCredential), nil
+}
+
+// isOutgrownBy reports whether most of the enrollments are later than the latest policy. Its bound on
+// stolen keys was then chosen for another fleet, such as a pilot, and would not protect the new one.
+func (s *taskState) isOutgrownBy(enrollments enrollmentList) bool {
+	laterCount := 0
+	for index := range enrollments {
+		if enrollments[index].firstSequence == s.getNextSequence() {
+			laterCount++
+		}
+	}
+	return s.policy != nil && 2*laterCount > len(enrollments)
 }
 
 // ListCredentials returns the credential of every meter, revoked or not, in order of enrollment.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -31,6 +32,10 @@ If any row is invalid, or repeats an ID or a key of this or an earlier file, no 
 		if err := checkNewOutputPath(*outputPath); err != nil {
 			return err
 		}
+		current, err := registry.CurrentTask()
+		if err != nil && !errors.Is(err, authority.ErrNoTask) {
+			return err
+		}
 		credentials, err := enrollFromFile(registry, arguments[0])
 		if err != nil {
 			return err
@@ -42,6 +47,10 @@ If any row is invalid, or repeats an ID or a key of this or an earlier file, no 
 		if slices.ContainsFunc(credentials, func(credential identity.Credential) bool { return credential.Eligible }) {
 			fmt.Fprintf(command.OutOrStdout(), "The eligible ones serve on committees from task %d, which `authority task` signs next.\n",
 				credentials[0].FirstSequence)
+		}
+		if current != nil && len(credentials) > 0 && current.CheckEnrollment(&credentials[0]) != nil {
+			fmt.Fprintf(command.OutOrStdout(), "They refuse task %d, which was signed for fewer than half of the fleet. Sign a task for the "+
+				"whole fleet with `authority task`, or admit them to this one with `authority lease`, and publish it.\n", current.Policy.Sequence)
 		}
 		return nil
 	})

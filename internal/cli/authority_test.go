@@ -19,7 +19,7 @@ import (
 	"blindcohort/internal/wire"
 )
 
-// offlineSession runs `authority` and `plan` command lines in a temporary working directory.
+// offlineSession runs `authority`, `plan` and `cluster init` command lines in a temporary working directory.
 type offlineSession struct{ *testing.T }
 
 func newOfflineSession(t *testing.T) offlineSession {
@@ -30,7 +30,7 @@ func newOfflineSession(t *testing.T) offlineSession {
 func (s offlineSession) execute(commandLine string) (string, error) {
 	var output bytes.Buffer
 	root := &cobra.Command{SilenceUsage: true, SilenceErrors: true}
-	root.AddCommand(newAuthorityCommand(), newPlanCommand())
+	root.AddCommand(newAuthorityCommand(), newPlanCommand(), newClusterCommand())
 	root.SetOut(&output)
 	root.SetErr(&output)
 	root.SetArgs(strings.Fields(commandLine))

@@ -47,7 +47,7 @@ type Credential struct {
 	// is at least FirstSequence. Ask policy.Policy.IsEligible, which checks both.
 	Eligible bool
 	// FirstSequence is one above the latest policy at enrollment, and MinRevocationSequence is the
-	// revocation list at that time. The meter refuses anything older than those two.
+	// revocation list at that time. The meter refuses an older policy or list than those.
 	FirstSequence         uint32
 	MinRevocationSequence uint32
 	Signature             Signature // the authority's, of Digest

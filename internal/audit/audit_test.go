@@ -1,0 +1,66 @@
+package audit
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"blindcohort/internal/authority"
+	"blindcohort/internal/identity"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/protocoltest"
+	"blindcohort/internal/releasedtest"
+	"blindcohort/internal/wire"
+)
+
+// startServer returns the address of a server that answers the given routes, and 404 otherwise.
+func startServer(t *testing.T, node *identity.Node, responses map[protocol.Route]wire.Message, onRequest func()) string {
+	mux := http.NewServeMux()
+	for route, message := range responses {
+		mux.HandleFunc(string(route), func(writer http.ResponseWriter, _ *http.Request) { _, _ = writer.Write(wire.Marshal(message)) })
+	}
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		onRequest()
+		mux.ServeHTTP(writer, request)
+	}))
+	server.TLS = node.PublicTLS()
+	server.StartTLS()
+	t.Cleanup(server.Close)
+	return server.Listener.Addr().String()
+}
+
+func TestVerifyReceiptDialsOnlyAllowedAddresses(t *testing.T) {
+	issuer, err := authority.New()
+	releasedtest.Check(t, err)
+	certificate, err := issuer.IssueServer("test")
+	releasedtest.Check(t, err)
+	node, err := identity.ParseNode(certificate, issuer.Trust())
+	releasedtest.Check(t, err)
+	terms := protocoltest.NewTask(1).Policy
+	terms.ReceiptKey = issuer.ReceiptKey()
+	receipt := &protocol.Receipt{Round: protocol.NewRoundID(1, 1)}
+	receipt.Signature = node.ReceiptSigner().Sign(receipt.Digest())
+
+	for _, isAllowed := range []bool{true, false} {
+		var isDialed atomic.Bool
+		named := []string{startServer(t, node, nil, func() { isDialed.Store(true) })}
+		allowed, expected := named, "answered 404"
+		if !isAllowed {
+			allowed, expected = nil, "refusing to dial"
+		}
+		task, err := issuer.SignPolicy(terms, allowed...)
+		releasedtest.Check(t, err)
+		configured := startServer(t, node, map[protocol.Route]wire.Message{
+			protocol.RouteTask: task,
+			protocol.RouteAnnouncement: &protocol.Announcement{
+				Cursor: protocol.Cursor{Round: receipt.Round + 1}, Directory: protocol.Directory{Coordinator: named, Shards: [][]string{named}},
+			},
+		}, func() {})
+		_, err = VerifyReceipt(t.Context(), issuer.Trust(), []string{configured}, receipt)
+		if isDialed.Load() != isAllowed || err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("the named address was dialed: %v, with error %v; expected %v and %q", isDialed.Load(), err, isAllowed, expected)
+		}
+	}
+}

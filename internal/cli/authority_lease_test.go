@@ -1,0 +1,56 @@
+package cli
+
+import (
+	"slices"
+	"testing"
+
+	"blindcohort/internal/authority"
+	"blindcohort/internal/localcluster"
+)
+
+func newSessionWithTask(t *testing.T) offlineSession {
+	s := newOfflineSession(t)
+	s.writeMeters("pilot.csv", 0, 10)
+	s.expectSuccess("authority init")
+	s.expectSuccess("authority enroll pilot.csv")
+	s.expectSuccess("plan --fleet-size 600 --online-count 600 --slot-count 1 --output policy.toml")
+	s.expectSuccess("authority task policy.toml", "for 0 server addresses. Meters dial only their --server addresses")
+	return s
+}
+
+func TestAuthorityChangesLease(t *testing.T) {
+	s := newSessionWithTask(t)
+	first := s.loadTask()
+	s.expectRefusal("authority lease --days 0", "--days is 0")
+	s.expectRefusal("authority task policy.toml --days 366", "--days is 366")
+	for _, address := range []string{"a.example", "https://a.example:7400", "a.example:74000", ":7400", "*.example:7400"} {
+		s.expectRefusal("authority lease --add-address "+address, "expected HOST:PORT")
+		s.expectRefusal("authority task policy.toml --add-address "+address, "expected HOST:PORT")
+	}
+	s.expectRefusal("authority lease --remove-address a.example:7400", "does not list it")
+
+	s.expectSuccess("authority lease --days 6 --add-address a.example:7400,b.example:7400", "for 2 server addresses")
+	s.expectSuccess("authority show", "  b.example:7400", "Warning: no round runs after", "`blindcohort authority lease`")
+	s.expectSuccess("authority lease --remove-address a.example:7400")
+	task := s.loadTask()
+	s.requireNoError(task.CheckCurrent(authority.ComputeExpiry(authority.DefaultLeaseDays - 1)))
+	if task.Policy != first.Policy || !slices.Equal(task.Lease.Addresses, []string{"b.example:7400"}) {
+		t.Errorf("task is %+v, expected the first policy and the address b.example:7400", task)
+	}
+}
+
+func TestEnrollSaysWhenFleetOutgrowsTask(t *testing.T) {
+	s := newSessionWithTask(t)
+	s.writeMeters("fleet.csv", 10, 30)
+	s.expectSuccess("authority enroll fleet.csv -o fleet-credentials.csv", "They refuse task 1")
+}
+
+func TestClusterInitAllowsItsAddresses(t *testing.T) {
+	s := newSessionWithTask(t)
+	s.expectSuccess("cluster init --hosts a.example,b.example,c.example", "for 9 server addresses", "Wrote authority/task.bin")
+	layout, err := localcluster.LoadLayout("cluster")
+	s.requireNoError(err)
+	if actual, expected := s.loadTask().Lease.Addresses, slices.Sorted(slices.Values(layout.ListPublicAddresses())); !slices.Equal(actual, expected) {
+		t.Errorf("the task allows %v, expected %v", actual, expected)
+	}
+}

@@ -1,0 +1,34 @@
+package overview
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"blindcohort/internal/control"
+	"blindcohort/internal/policy"
+)
+
+func TestTaskWarnings(t *testing.T) {
+	now := time.Now()
+	newLease := func(dayCount int, disallowed ...string) *control.LeaseStatus {
+		return &control.LeaseStatus{Expiry: now.AddDate(0, 0, dayCount), DisallowedAddresses: disallowed}
+	}
+	for name, test := range map[string]struct {
+		state    State
+		lease    *control.LeaseStatus // nil: a version 1 task
+		expected string
+	}{
+		"current":            {StateRunning, newLease(8), ""},
+		"expiring":           {StateRunning, newLease(6), "the task expires at"},
+		"expired":            {StatePaused, newLease(0), "the task expired at"},
+		"complete":           {StateComplete, newLease(-1), ""},
+		"disallowed address": {StateRunning, newLease(8, "a:1", "b:1"), "authority lease --add-address a:1,b:1"},
+		"version 1":          {StatePaused, nil, "`blindcohort authority task"},
+	} {
+		report := &Report{State: test.state, Status: &control.Status{Policy: &policy.Policy{IsVersion1: test.lease == nil}, Lease: test.lease}}
+		if actual := strings.Join(report.listTaskWarnings(now), "\n"); !strings.Contains(actual, test.expected) || (actual == "") != (test.expected == "") {
+			t.Errorf("%s: warnings are %q, expected %q", name, actual, test.expected)
+		}
+	}
+}

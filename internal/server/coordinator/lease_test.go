@@ -1,0 +1,61 @@
+package coordinator
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+	"time"
+
+	"blindcohort/internal/control"
+	"blindcohort/internal/policy"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/protocoltest"
+	"blindcohort/internal/releasedtest"
+	"blindcohort/internal/replica"
+	"blindcohort/internal/server/machine"
+)
+
+func TestUpgradeEndsOpenRoundAndWaitsForTask(t *testing.T) {
+	for _, name := range []string{"1-decrypt", "4-roster"} {
+		var state *State
+		restored := machine.New(newDefinition(releasedtest.LoadTrust(t).Key()), func(published *State) { state = published })
+		releasedtest.Check(t, restored.Restore(releasedtest.ReadFile(t, "coordinator/"+name+".snapshot")))
+		before := *state
+		next, waitingFor := new(driver).decide(t.Context(), state)
+		if next == nil {
+			t.Fatalf("%s: the coordinator waits for %s, expected it to end the round", name, waitingFor)
+		}
+		releasedtest.Check(t, next.Apply(state, nil))
+		if state.history[len(state.history)-1].Outcome != control.Abandoned || state.round.phase != protocol.PhaseIdle ||
+			state.failureCount != before.failureCount || !bytes.Equal(state.bundle.Models, before.bundle.Models) {
+			t.Errorf("%s: the state is at %v with %d failures, expected an abandoned round, %d failures and the same models",
+				name, state.getCursor(), state.failureCount, before.failureCount)
+		}
+		state.allowance, state.haltReason, state.pending = control.Unlimited, "", pendingChanges{}
+		if next, waitingFor = new(driver).decide(t.Context(), state); next != nil || !strings.Contains(waitingFor, control.Version1Remedy) {
+			t.Errorf("%s: the next command is %T, waiting for %q; expected none, and the remedy", name, next, waitingFor)
+		}
+	}
+}
+
+func TestNoRoundOpensWithoutUsableLease(t *testing.T) {
+	inOneHour, inOneMinute := time.Now().Add(time.Hour).Unix(), time.Now().Add(time.Minute).Unix()
+	for name, test := range map[string]struct {
+		lease    policy.Lease
+		expected string
+	}{
+		"one address of each group":  {policy.Lease{ExpiryUnix: inOneHour, Addresses: []string{"c:1", "s:1"}}, ""},
+		"no addresses":               {policy.Lease{ExpiryUnix: inOneHour}, ""},
+		"no address of the shard":    {policy.Lease{ExpiryUnix: inOneHour, Addresses: []string{"c:1"}}, "--add-address s:1,s:2"},
+		"expires within the windows": {policy.Lease{ExpiryUnix: inOneMinute}, control.ExpiryRemedy},
+		"expired":                    {policy.Lease{}, control.ExpiryRemedy},
+	} {
+		state := newState([32]byte{})
+		state.coordinator, state.shards = []replica.Member{{PublicAddress: "c:1"}}, [][]replica.Member{{{PublicAddress: "s:1"}, {PublicAddress: "s:2"}}}
+		state.task = protocoltest.NewTask(1)
+		state.task.Lease = test.lease
+		if actual := state.findLeaseObstacle(time.Now()); !strings.Contains(actual, test.expected) || (actual == "") != (test.expected == "") {
+			t.Errorf("%s: obstacle is %q, expected %q", name, actual, test.expected)
+		}
+	}
+}
