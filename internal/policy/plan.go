@@ -43,7 +43,7 @@ type Request struct {
 	MaxRound                          uint32
 	Epsilon, Delta, MinUploadFraction float64
 	MaxParticipations                 int
-	// StolenKeyBound defaults to the largest safe value, up to 1% of MinRosterSize.
+	// StolenKeyBound defaults to the largest value that is safe and fits, up to 1% of MinRosterSize.
 	StolenKeyBound *int
 	// Seed defaults to a random value. Set it only to reproduce a simulation.
 	Seed [32]byte
@@ -71,15 +71,37 @@ func Plan(request Request) (Policy, error) {
 		ReceiptKey:        request.ReceiptKey,
 	}
 	p.NoiseMultiplier = privacy.NoiseMultiplier(p.Epsilon, p.Delta, p.MaxParticipations)
+	if math.IsInf(p.NoiseMultiplier, 1) && p.Epsilon >= minEpsilon && p.MaxParticipations > 0 {
+		return Policy{}, fmt.Errorf("no noise makes max_participations %d fit epsilon %v: lower the first or raise the second",
+			p.MaxParticipations, p.Epsilon)
+	}
 	if request.StolenKeyBound != nil {
 		p.StolenKeyBound = *request.StolenKeyBound
 	} else {
 		p.StolenKeyBound = p.findStolenKeyBound(p.MinRosterSize / defaultStolenKeyDivisor)
 	}
+	p.limitParticipationCost()
 	if err := p.Validate(); err != nil {
 		return Policy{}, err
 	}
 	return p, nil
+}
+
+// limitParticipationCost adds noise to a policy whose budget is so large that a single round's cost
+// amplifies the failure probability beyond delta.
+func (p *Policy) limitParticipationCost() {
+	const step, harmlessCost = 1.05, 0.05
+	for p.ParticipationCost() > harmlessCost && p.checkFailureBudget() != nil {
+		p.NoiseMultiplier *= step
+	}
+}
+
+// IsStolenKeyBoundLimitedByEncryption reports whether StolenKeyBound is under the usual default because
+// the encryption has no room for a further stolen key.
+func (p *Policy) IsStolenKeyBoundLimitedByEncryption() bool {
+	candidate := *p
+	candidate.StolenKeyBound++
+	return candidate.StolenKeyBound <= p.MinRosterSize/defaultStolenKeyDivisor && candidate.checkEncryption() != nil
 }
 
 // CheckEligibleCount verifies that a minimum roster has enough eligible meters for sortition.

@@ -7,10 +7,8 @@
 package policy
 
 import (
-	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/identity"
 	"blindcohort/internal/learning/recipe"
-	"blindcohort/internal/privacy"
 	"blindcohort/internal/wire"
 )
 
@@ -79,23 +77,3 @@ func (p *Policy) Code(c *wire.Codec) {
 
 // Digest returns the hash that the authority signs.
 func (p *Policy) Digest() wire.Digest { return wire.Hash("policy", p) }
-
-// ParticipationCost returns the zCDP rho that one upload costs.
-func (p *Policy) ParticipationCost() float64 { return privacy.ParticipationCost(p.NoiseMultiplier) }
-
-// Budget returns the zCDP rho that a meter may spend in the budget epoch.
-func (p *Policy) Budget() float64 { return privacy.Rho(p.Epsilon, p.Delta) }
-
-// LatticeSpec returns the input of [lattice.Derive] for a round with the given roster size.
-func (p *Policy) LatticeSpec(rosterSize int) lattice.Spec {
-	return lattice.Spec{
-		Seed:              p.Seed,
-		SlotCount:         p.Recipe.SlotCount,
-		Dimension:         p.Recipe.Dimension(),
-		MaxRosterSize:     p.MaxRosterSize,
-		RosterSize:        rosterSize,
-		StolenKeyBound:    p.StolenKeyBound,
-		NoiseMultiplier:   p.NoiseMultiplier,
-		MinUploadFraction: p.MinUploadFraction,
-	}
-}

@@ -10,6 +10,7 @@ import (
 	"blindcohort/internal/crypto/vrf"
 	"blindcohort/internal/identity"
 	"blindcohort/internal/learning/recipe"
+	"blindcohort/internal/privacy"
 )
 
 func newRequest(t testing.TB, minRosterSize int) Request {
@@ -48,7 +49,7 @@ func expectError(t *testing.T, err error, expected string) {
 func TestPlanDefaults(t *testing.T) {
 	p := newPolicy(t, 28_000)
 	if p.Epsilon != 4 || p.Delta != 1e-7 || p.MaxParticipations != 32 || p.MinUploadFraction != 0.7 ||
-		math.Abs(p.NoiseMultiplier-15.50) > 0.005 || p.StolenKeyBound != 280 || p.MaxRound != 960 {
+		math.Abs(p.NoiseMultiplier-15.64) > 0.005 || p.StolenKeyBound != 280 || p.MaxRound != 960 {
 		t.Errorf("policy is %+v", p)
 	}
 	if p.Seed == newPolicy(t, 28_000).Seed {
@@ -79,6 +80,34 @@ func TestPlanIsSafeAndLiveAtEveryFleetSize(t *testing.T) {
 	}
 }
 
+func TestPlanFitsFromAPilotToAMillionMeters(t *testing.T) {
+	for _, test := range []struct {
+		rosterSize, parameterCount int
+		isBoundLowered             bool
+	}{{600, 0, false}, {40_000, 0, false}, {40_000, 45_000, false}, {300_000, 0, false}, {1_000_000, 0, true}} {
+		request := newRequest(t, test.rosterSize*4/5)
+		var err error
+		if request.Recipe, err = recipe.New(8, 240, test.parameterCount); err != nil {
+			t.Fatal(err)
+		}
+		p, err := Plan(request)
+		if err != nil || p.IsStolenKeyBoundLimitedByEncryption() != test.isBoundLowered || p.StolenKeyBound < test.rosterSize/400 {
+			t.Errorf("%+v: StolenKeyBound is %d, with error %v", test, p.StolenKeyBound, err)
+		}
+	}
+}
+
+func TestPlanAddsNoiseWhereOneRoundWouldAmplifyTheFailures(t *testing.T) {
+	request := newRequest(t, 3_000)
+	request.Epsilon, request.MaxParticipations = 100, 1
+	p, err := Plan(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	p.NoiseMultiplier = privacy.NoiseMultiplier(p.Epsilon, p.Delta, p.MaxParticipations)
+	expectError(t, p.Validate(), "does not cover the failure")
+}
+
 func TestPlanExplainsTheRemedy(t *testing.T) {
 	for expected, modify := range map[string]func(*Request){
 		"raise min_roster_size to 4800":   func(r *Request) { r.EligibleFraction = 0.05 },
@@ -89,6 +118,8 @@ func TestPlanExplainsTheRemedy(t *testing.T) {
 		"max_participations is -3":        func(r *Request) { r.MaxParticipations = -3 },
 		"max_roster_size is 2999":         func(r *Request) { r.MaxRosterSize = 2999 },
 		"slot_count is 0":                 func(r *Request) { r.Recipe = recipe.Recipe{} },
+		"no noise makes":                  func(r *Request) { r.Epsilon = 0.02 },
+		"does not cover the failure":      func(r *Request) { r.Delta = 1e-12 },
 		"captures a committee or a range": func(r *Request) { r.StolenKeyBound = new(500) },
 		"leaves no honest meter":          func(r *Request) { r.StolenKeyBound, r.MinUploadFraction = new(30), 0.01 },
 	} {

@@ -7,7 +7,6 @@ import (
 	"sort"
 
 	"blindcohort/internal/crypto/lattice"
-	"blindcohort/internal/privacy"
 )
 
 // ParticipationLimit is the highest MaxParticipations of a valid policy.
@@ -29,7 +28,9 @@ func (p *Policy) Validate() error {
 	if err := p.Recipe.Validate(); err != nil {
 		return err
 	}
-	for _, check := range []func() error{p.checkRanges, p.checkBudget, p.checkRangeSize, p.checkStolenKeyBound, p.checkEncryption} {
+	for _, check := range []func() error{
+		p.checkRanges, p.checkBudget, p.checkRangeSize, p.checkStolenKeyBound, p.checkEncryption, p.checkFailureBudget,
+	} {
 		if err := check(); err != nil {
 			return err
 		}
@@ -60,16 +61,6 @@ func CheckRange[T cmp.Ordered](name string, value, low, high T) error {
 	return fmt.Errorf("%s is %v, expected a value from %v to %v", name, value, low, high)
 }
 
-func (p *Policy) checkBudget() error {
-	rho := float64(p.MaxParticipations) * p.ParticipationCost()
-	if rho <= p.Budget() {
-		return nil
-	}
-	return fmt.Errorf("noise_multiplier %v is too low for max_participations %d at epsilon %v and delta %v: "+
-		"raise it to %v, or lower max_participations", p.NoiseMultiplier, p.MaxParticipations, p.Epsilon, p.Delta,
-		privacy.NoiseMultiplier(p.Epsilon, p.Delta, p.MaxParticipations))
-}
-
 func (p *Policy) checkStolenKeyBound() error {
 	if !p.hasHonestContributors() {
 		return fmt.Errorf("stolen_key_bound %d leaves no honest meter to add noise when min_upload_fraction %v of "+
@@ -89,32 +80,15 @@ func (p *Policy) hasHonestContributors() bool {
 	return p.StolenKeyBound < int(p.MinUploadFraction*float64(p.MinRosterSize))
 }
 
-// findStolenKeyBound returns the largest safe StolenKeyBound up to limit.
+// findStolenKeyBound returns the largest StolenKeyBound up to limit that is safe and that the
+// encryption has room for.
 func (p *Policy) findStolenKeyBound(limit int) int {
 	candidate := *p
 	return sort.Search(limit, func(bound int) bool {
 		candidate.StolenKeyBound = bound + 1
-		return !candidate.hasHonestContributors() || candidate.CaptureProbability() > MaxCaptureProbability
+		return !candidate.hasHonestContributors() || candidate.CaptureProbability() > MaxCaptureProbability ||
+			candidate.checkEncryption() != nil
 	})
-}
-
-// checkEncryption derives the encryption parameters at both roster bounds. The noise per meter is
-// highest at the lower bound, and the sums are widest at the upper.
-func (p *Policy) checkEncryption() error {
-	for _, rosterSize := range []int{p.MinRosterSize, p.MaxRosterSize} {
-		parameters, err := lattice.Derive(p.LatticeSpec(rosterSize))
-		if err != nil {
-			return fmt.Errorf("no secure encryption parameters for a roster of %d: %w; lower max_roster_size, slot_count, "+
-				"the model size or the noise", rosterSize, err)
-		}
-		// A home's data reaches two slots: its own, and the one that it has in the adjacent input.
-		gap := privacy.SumGap(parameters.NoiseSigma(), rosterSize, 2*(p.Recipe.Dimension()+1))
-		if gap > privacy.SumGapAllowance {
-			return fmt.Errorf("noise of sigma %v per meter costs an extra rho of %g in a roster of %d, above the allowance %g",
-				parameters.NoiseSigma(), gap, rosterSize, privacy.SumGapAllowance)
-		}
-	}
-	return nil
 }
 
 // checkRangeSize keeps a verifier's download within MaxRangeSize. The range count is a multiple of the

@@ -8,10 +8,19 @@
 // slot changes the totals by a vector of norm at most 2C, and so does replacing it within its slot.
 // The noise on every total has a standard deviation of at least z*C; z is the noise multiplier.
 //
+// A real round differs from that Gaussian mechanism in two ways, and both are charged. It fails with
+// a small probability, which a meter adds up like rho and keeps within [FailureBudget]. And flooding
+// hides the decryption noise only up to a divergence, for which [Rho] holds back a part of epsilon.
+// docs/privacy.md has the argument.
+//
 // Every function expects finite, positive arguments and delta < 1.
 package privacy
 
-import "math"
+import (
+	"math"
+
+	"blindcohort/internal/crypto/lattice"
+)
 
 // SumGapAllowance is added to the cost of every participation. It covers [SumGap] for every
 // parameter set that a valid policy can produce.
@@ -20,9 +29,21 @@ const SumGapAllowance = 1e-12
 // squaredSensitivity is the squared L2 sensitivity of a round's totals, in units of C^2.
 const squaredSensitivity = 4
 
+const (
+	// floodingRatio bounds the flooding's divergence over all uploads, relative to their rho.
+	floodingRatio = 0x1p-18
+	// minParticipationCost is the least that an upload must cost for floodingRatio to hold.
+	minParticipationCost = lattice.FloodingRho / floodingRatio
+	// maxFloodingOrder is the highest Renyi order at which [lattice.FloodingRho] holds.
+	maxFloodingOrder = 100_000
+
+	// The parts of delta that cover failures, and each of the two steps across the flooding.
+	failureFraction, floodingFraction = 0.1, 0.01
+)
+
 // ParticipationCost returns the rho that one upload costs at the given noise multiplier.
 func ParticipationCost(noiseMultiplier float64) float64 {
-	return squaredSensitivity/(2*noiseMultiplier*noiseMultiplier) + SumGapAllowance
+	return max(minParticipationCost, squaredSensitivity/(2*noiseMultiplier*noiseMultiplier)+SumGapAllowance)
 }
 
 // SumGap bounds the extra rho that arises because a sum of discrete Gaussians is not itself a
@@ -45,52 +66,48 @@ func SumGap(sigma float64, contributorCount, coordinateCount int) float64 {
 func NoiseMultiplier(epsilon, delta float64, participations int) float64 {
 	// The slack absorbs the rounding errors of a meter that adds up its costs on another architecture.
 	const slack, scale = 1e-9, 1e4
-	cost := Rho(epsilon, delta)*(1-slack)/float64(participations) - SumGapAllowance
-	if cost <= 0 {
+	cost := Rho(epsilon, delta) * (1 - slack) / float64(participations)
+	if cost < minParticipationCost {
 		return math.Inf(1)
 	}
-	return math.Ceil(math.Sqrt(squaredSensitivity/(2*cost))*scale) / scale
+	return math.Ceil(math.Sqrt(squaredSensitivity/(2*(cost-SumGapAllowance)))*scale) / scale
 }
 
-// Epsilon returns the smallest epsilon for which the conversion of Canonne, Kamath and Steinke (2020)
-// shows that rho-zCDP implies (epsilon, delta)-differential privacy. It returns 0 for rho = 0.
+// NoiseFailureProbability returns the part of delta that one round of cost rho uses up if its noise is
+// within a statistical distance of the Gaussian noise, under either input.
+//
+// The outputs that are lost under the adjacent input have a probability of at most distance there.
+// The round's own rho bounds how much likelier they are under the actual input.
+func NoiseFailureProbability(distance, rho float64) float64 {
+	margin := max(0, math.Sqrt(-math.Log(distance))-math.Sqrt(rho))
+	return distance + math.Exp(-margin*margin)
+}
+
+// FailureBudget returns the total failure probability that a home's uploads may have.
+func FailureBudget(delta float64) float64 { return failureFraction * delta }
+
+// Rho returns the total cost of uploads up to which a home has (epsilon, delta)-differential privacy.
+func Rho(epsilon, delta float64) float64 {
+	floodingEpsilon, noiseDelta := reserveForFlooding(convertToRho(epsilon, delta), epsilon, delta)
+	return convertToRho(epsilon-floodingEpsilon, noiseDelta)
+}
+
+// Epsilon returns the epsilon, at delta, of uploads that cost rho in total. At a cost of [Rho] it is
+// at most that function's epsilon.
 func Epsilon(rho, delta float64) float64 {
 	if rho == 0 {
 		return 0
 	}
-	return max(0, minimizeOverOrders(func(order float64) float64 {
-		return order*rho + conversionOffset(order, delta)
-	}))
+	floodingEpsilon, noiseDelta := reserveForFlooding(rho, convertToEpsilon(rho, delta/2), delta)
+	return convertToEpsilon(rho, noiseDelta) + floodingEpsilon
 }
 
-// Rho is the inverse of [Epsilon]: the largest rho that implies (epsilon, delta)-differential privacy.
-func Rho(epsilon, delta float64) float64 {
-	return -minimizeOverOrders(func(order float64) float64 {
-		return (conversionOffset(order, delta) - epsilon) / order
-	})
-}
-
-// conversionOffset returns epsilon - order*rho for a Renyi order above 1. It is the bound
-//
-//	delta = exp((order-1) * (order*rho - epsilon)) / (order-1) * (1 - 1/order)^order
-//
-// solved for epsilon.
-func conversionOffset(order, delta float64) float64 {
-	return math.Log1p(-1/order) - (math.Log(delta)+math.Log(order))/(order-1)
-}
-
-// minimizeOverOrders returns the minimum of a unimodal function of the Renyi order, by ternary
-// search on log(order-1). The conversion holds at every order, so an inexact minimum is conservative.
-func minimizeOverOrders(objective func(order float64) float64) float64 {
-	evaluate := func(exponent float64) float64 { return objective(1 + math.Exp(exponent)) }
-	low, high := -12.0, 24.0
-	for high-low > 1e-7 {
-		third := (high - low) / 3
-		if evaluate(low+third) < evaluate(high-third) {
-			high -= third
-		} else {
-			low += third
-		}
-	}
-	return evaluate(low)
+// reserveForFlooding returns the epsilon that the flooding costs, and the delta that is left for the
+// Gaussian noise, given upper bounds on that noise's rho and epsilon. The argument crosses the
+// flooding twice, once for each input, and the second crossing's delta is multiplied by e^epsilon.
+func reserveForFlooding(rho, epsilon, delta float64) (floodingEpsilon, noiseDelta float64) {
+	divergence, logInverseDelta := floodingRatio*rho, epsilon-math.Log(floodingFraction*delta)
+	order := min(maxFloodingOrder, 1+math.Sqrt(logInverseDelta/divergence))
+	stepEpsilon := order*divergence + logInverseDelta/(order-1)
+	return 2 * stepEpsilon, delta * (math.Exp(-stepEpsilon) - failureFraction - 2*floodingFraction)
 }

@@ -3,11 +3,13 @@ package privacy
 import (
 	"math"
 	"testing"
+
+	"blindcohort/internal/crypto/lattice"
 )
 
 func TestReferenceBudgets(t *testing.T) {
 	for _, expected := range []struct{ epsilon, rho, noiseMultiplier float64 }{
-		{1, 0.0202, 56.31}, {2, 0.0742, 29.37}, {4, 0.266, 15.50}, {8, 0.919, 8.34},
+		{1, 0.0198, 56.86}, {2, 0.0728, 29.65}, {4, 0.2615, 15.64}, {8, 0.903, 8.42},
 	} {
 		if rho := Rho(expected.epsilon, 1e-7); math.Abs(rho/expected.rho-1) > 0.003 {
 			t.Errorf("Rho(%g, 1e-7) = %g, expected %g", expected.epsilon, rho, expected.rho)
@@ -26,9 +28,20 @@ func forEachBudget(check func(epsilon, delta float64)) {
 	}
 }
 
+func computeNormalCDF(x float64) float64 { return math.Erfc(-x/math.Sqrt2) / 2 }
+
+// computeGaussianDelta returns the exact delta, at epsilon, of the Gaussian mechanism with the given rho.
+func computeGaussianDelta(rho, epsilon float64) float64 {
+	shift := math.Sqrt(2 * rho)
+	return computeNormalCDF(shift/2-epsilon/shift) - math.Exp(epsilon)*computeNormalCDF(-shift/2-epsilon/shift)
+}
+
 func TestEpsilonInvertsRho(t *testing.T) {
 	forEachBudget(func(epsilon, delta float64) {
-		if actual := Epsilon(Rho(epsilon, delta), delta); math.Abs(actual/epsilon-1) > 1e-9 {
+		if actual := convertToEpsilon(convertToRho(epsilon, delta), delta); math.Abs(actual/epsilon-1) > 1e-9 {
+			t.Errorf("convertToEpsilon(convertToRho(%g, %g)) = %g", epsilon, delta, actual)
+		}
+		if actual := Epsilon(Rho(epsilon, delta), delta); actual > epsilon || actual < 0.999*epsilon {
 			t.Errorf("Epsilon(Rho(%g, %g)) = %g", epsilon, delta, actual)
 		}
 	})
@@ -40,12 +53,9 @@ func TestEpsilonInvertsRho(t *testing.T) {
 // The Gaussian mechanism is rho-zCDP and has a closed-form delta, which no sound conversion can
 // undercut. The classical bound rho + 2 sqrt(rho log(1/delta)) is the one to improve on.
 func TestConversionLiesBetweenExactAndClassicalBounds(t *testing.T) {
-	normalCDF := func(x float64) float64 { return math.Erfc(-x/math.Sqrt2) / 2 }
 	forEachBudget(func(epsilon, delta float64) {
-		rho := Rho(epsilon, delta)
-		shift := math.Sqrt(2 * rho)
-		exactDelta := normalCDF(shift/2-epsilon/shift) - math.Exp(epsilon)*normalCDF(-shift/2-epsilon/shift)
-		if exactDelta > delta {
+		rho := convertToRho(epsilon, delta)
+		if exactDelta := computeGaussianDelta(rho, epsilon); exactDelta > delta {
 			t.Errorf("epsilon %g: the Gaussian mechanism has delta %g, above the claimed %g", epsilon, exactDelta, delta)
 		}
 		if classical := rho + 2*math.Sqrt(-rho*math.Log(delta)); classical <= epsilon {
@@ -57,8 +67,14 @@ func TestConversionLiesBetweenExactAndClassicalBounds(t *testing.T) {
 func TestNoiseMultiplierAllowsExactlyTheParticipations(t *testing.T) {
 	for _, participations := range []int{1, 2, 32, 240} {
 		forEachBudget(func(epsilon, delta float64) {
-			cost := ParticipationCost(NoiseMultiplier(epsilon, delta, participations))
-			budget, spent := Rho(epsilon, delta), 0.0
+			budget, spent, z := Rho(epsilon, delta), 0.0, NoiseMultiplier(epsilon, delta, participations)
+			if isAffordable := float64(participations)*minParticipationCost <= budget; !isAffordable {
+				if !math.IsInf(z, 1) {
+					t.Errorf("epsilon %g, delta %g: NoiseMultiplier is %g, expected +Inf", epsilon, delta, z)
+				}
+				return
+			}
+			cost := ParticipationCost(z)
 			for range participations {
 				spent += cost
 			}
@@ -68,8 +84,34 @@ func TestNoiseMultiplierAllowsExactlyTheParticipations(t *testing.T) {
 			}
 		})
 	}
-	if z := NoiseMultiplier(0.001, 1e-30, 1<<30); !math.IsInf(z, 1) {
-		t.Errorf("NoiseMultiplier = %g for a budget below SumGapAllowance, expected +Inf", z)
+}
+
+// The three steps of docs/privacy.md, each with the exact delta of a Gaussian shift, must add up to no
+// more than the stated budget, also for the cheapest uploads and with the failure budget spent.
+func TestBudgetCoversTheFloodingAndTheFailures(t *testing.T) {
+	forEachBudget(func(epsilon, delta float64) {
+		rho := Rho(epsilon, delta)
+		floodingRho := rho / ParticipationCost(math.Inf(1)) * lattice.FloodingRho
+		floodingEpsilon, _ := reserveForFlooding(convertToRho(epsilon, delta), epsilon, delta)
+		stepEpsilon, noiseEpsilon := floodingEpsilon/2, epsilon-floodingEpsilon
+		stepDelta := computeGaussianDelta(floodingRho, stepEpsilon)
+		total := stepDelta + math.Exp(stepEpsilon)*(computeGaussianDelta(rho, noiseEpsilon)+FailureBudget(delta)) +
+			math.Exp(stepEpsilon+noiseEpsilon)*stepDelta
+		if !(stepEpsilon > 0 && total <= delta) {
+			t.Errorf("epsilon %g: the steps have delta %g at flooding epsilon %g, above the stated %g", epsilon, total, stepEpsilon, delta)
+		}
+	})
+}
+
+// The worst loss of outputs is a one-sided tail, which a shift toward it makes likelier.
+func TestNoiseFailureProbabilityCoversAShiftedTail(t *testing.T) {
+	for _, sigmaCount := range []float64{3, 6.5, 8.5} {
+		for _, rho := range []float64{1e-4, 0.008, 0.5, 50} {
+			distance, shifted := computeNormalCDF(-sigmaCount), computeNormalCDF(math.Sqrt(2*rho)-sigmaCount)
+			if bound := NoiseFailureProbability(distance, rho); bound < distance+shifted || bound > 4*(distance+shifted) {
+				t.Errorf("%g sigmas, rho %g: the bound is %g, expected 1 to 4 times %g", sigmaCount, rho, bound, distance+shifted)
+			}
+		}
 	}
 }
 

@@ -1,11 +1,73 @@
 // Privacy accounting (docs/wire/meter.md, "Budget").
 import type { Policy } from "./messages.js";
+import {
+  CANARY_COUNT,
+  computeValueBound,
+  createSpec,
+  DEAL_FLOODING_BOUND,
+  deriveParameters,
+  getBoundedLengths,
+  HEADER_DEGREE,
+  UPLOAD_NOISE_BOUND,
+  type Parameters,
+} from "./parameters.js";
 
 export function computeCost({ noiseMultiplier }: Policy): number {
-  return 2 / (noiseMultiplier * noiseMultiplier) + 1e-12;
+  return Math.max(2 ** -18, 2 / (noiseMultiplier * noiseMultiplier) + 1e-12);
 }
 
 export function computeBudget({ epsilon, delta }: Policy): number {
+  const divergence = convertToRho(epsilon, delta) / 2 ** 18;
+  const logInverseDelta = epsilon - Math.log(0.01 * delta);
+  const order = Math.min(100_000, 1 + Math.sqrt(logInverseDelta / divergence));
+  const stepEpsilon = order * divergence + logInverseDelta / (order - 1);
+  return convertToRho(epsilon - 2 * stepEpsilon, delta * (Math.exp(-stepEpsilon) - 0.12));
+}
+
+export function computeFailureBudget({ delta }: Policy): number {
+  return 0.1 * delta;
+}
+
+/** Returns the part of delta that one upload costs. It throws if the policy has no parameters. */
+export function computeFailureCost(policy: Policy): number {
+  const [smallest, largest] = [policy.minRosterSize, policy.maxRosterSize].map((rosterSize) =>
+    deriveParameters(createSpec(policy, rosterSize)),
+  );
+  const distance =
+    policy.maxRosterSize * Math.max(computeNoiseDistance(smallest), computeNoiseDistance(largest));
+  const margin = Math.max(0, Math.sqrt(-Math.log(distance)) - Math.sqrt(computeCost(policy)));
+  return distance + Math.exp(-margin * margin) + computeExposureProbability(largest);
+}
+
+function computeNoiseDistance(parameters: Parameters): number {
+  const { clipNorm, noiseSigma, dimension } = parameters;
+  const computeGaussianTail = (x: number) => Math.exp((-x * x) / 2) / (x * Math.sqrt(2 * Math.PI));
+  const [rowsTail, remaindersTail] = getBoundedLengths(parameters).map((length) => {
+    if (length === 0) return 0;
+    const noncentrality = (clipNorm / noiseSigma) ** 2;
+    const limit = computeValueBound(parameters, length) / noiseSigma ** 2;
+    const tilt = (2 * limit) / (length + Math.sqrt(length ** 2 + 4 * noncentrality * limit));
+    return Math.exp((length * Math.log(tilt) - (1 - 1 / tilt) * (limit - noncentrality * tilt)) / 2);
+  });
+  const countTail = computeGaussianTail(8.5) + computeGaussianTail(8.5 + clipNorm / noiseSigma);
+  return 2 * (countTail + rowsTail + (dimension + 1) * 2 ** -75) + remaindersTail;
+}
+
+function computeExposureProbability({ modulusBits, headerSigma, stolenKeyBound }: Parameters): number {
+  const canaryBound = Math.floor(
+    (8.5 * Math.sqrt(81_921) + 64 * DEAL_FLOODING_BOUND) * headerSigma + stolenKeyBound * UPLOAD_NOISE_BOUND,
+  );
+  let probability = 1;
+  for (let j = 0; j < CANARY_COUNT; j++) {
+    const fraction = 1 - (Math.ceil(38.4 * (modulusBits - 2)) + j) / HEADER_DEGREE;
+    const capacity = Math.sin((Math.PI * fraction) / 2);
+    const sigma = 2 ** 30 * headerSigma * Math.sqrt(fraction / (2 * j + 1)) * capacity ** j;
+    probability *= Math.min(1, (2 * canaryBound) / (sigma * Math.sqrt(2 * Math.PI)));
+  }
+  return probability;
+}
+
+function convertToRho(epsilon: number, delta: number): number {
   const evaluateOrder = (logarithm: number): number => {
     const a = 1 + Math.exp(logarithm);
     return (epsilon - Math.log(1 - 1 / a) + (Math.log(delta) + Math.log(a)) / (a - 1)) / a;

@@ -1,5 +1,5 @@
 // The mandatory checks (docs/wire/meter.md, "Checks"). Each throws a ValidationError.
-import { computeBudget, computeCost } from "./budget.js";
+import { computeBudget, computeCost, computeFailureBudget, computeFailureCost } from "./budget.js";
 import {
   computeHash,
   computeRoundHash,
@@ -104,8 +104,8 @@ function checkPolicy(policy: Policy): void {
     computeBinomialTail(20, stolenKeyBound, KEY_HOLDER_DRAW / minEligibleCount) +
     rangeLimit * computeBinomialTail(18, stolenKeyBound, VERIFIER_DRAW / minEligibleCount);
   checkRange("committee capture probability", policy.maxRound * captureProbability, 0, 2 ** -20);
-  deriveParameters(createSpec(policy, minRosterSize));
-  deriveParameters(createSpec(policy, maxRosterSize));
+  const failureProbability = policy.maxParticipations * computeFailureCost(policy);
+  checkRange("max_participations * failure_cost", failureProbability, 0, computeFailureBudget(policy));
 }
 
 /** Returns the probability of at least `minSuccessCount` successes, which must be 1 or more. */

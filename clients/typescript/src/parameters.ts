@@ -10,6 +10,12 @@ export const HEADER_DEGREE = 4096;
 export const BODY_DEGREE = 1024;
 export const KEY_LENGTH = 1016;
 export const CANARY_COUNT = 16;
+const ROW_LENGTH = 512;
+// The most that one upload adds to the rounding error of c0 and to the decryption noise, and that 19
+// deals add to the flooding, in sigmas.
+const UPLOAD_ROUNDING_BOUND = 3961;
+export const UPLOAD_NOISE_BOUND = 10_768_343;
+export const DEAL_FLOODING_BOUND = 310;
 
 export interface Spec {
   seed: Buffer;
@@ -69,6 +75,26 @@ export function deriveParameters(spec: Spec): Parameters {
   return { ...spec, ...quantization, ...layout, p0, p1, publicKeySize };
 }
 
+/** Returns the proved bound on the squared norm of `length` values of the given variance. */
+export function computeSquaredNormBound(length: number, variance: number): number {
+  return Math.ceil(variance * (length + 8.5 * Math.sqrt(2 * length) + 72.25));
+}
+
+/** Returns the proved bound on the squared norm of `length` noised values that include one update. */
+export function computeValueBound(
+  { clipNorm, noiseSigma }: Pick<Quantization, "clipNorm" | "noiseSigma">,
+  length: number,
+): number {
+  const updateTerm = clipNorm * (clipNorm + 17 * noiseSigma);
+  return computeSquaredNormBound(length, noiseSigma * noiseSigma) + Math.ceil(updateTerm);
+}
+
+/** Returns how many values of a slot fill whole rows of the proof, and how many of all slots remain. */
+export function getBoundedLengths({ dimension, slotCount }: Spec): [number, number] {
+  const remainder = dimension % ROW_LENGTH;
+  return [dimension - remainder, remainder * slotCount];
+}
+
 function deriveQuantization(spec: Spec, n: number): Quantization {
   const minContributorCount = Math.ceil(spec.minUploadFraction * n - 1e-9);
   const honestCount = minContributorCount - spec.stolenKeyBound;
@@ -79,9 +105,13 @@ function deriveQuantization(spec: Spec, n: number): Quantization {
     const privacySigma = (spec.noiseMultiplier * clipNorm) / Math.sqrt(honestCount);
     const noiseSigma = Math.max(privacySigma, 6.4);
     const noiseBound = Math.ceil(8.5 * noiseSigma * Math.sqrt(n));
-    const totalBound = n * coordinateBound + noiseBound;
+    const [rowsBound, remaindersBound] = getBoundedLengths(spec).map((length) =>
+      computeValueBound({ clipNorm, noiseSigma }, length),
+    );
+    const slotNormBound = Math.sqrt(rowsBound + remaindersBound);
+    const totalBound = n * coordinateBound + noiseBound + Math.ceil(spec.stolenKeyBound * slotNormBound);
     if (totalBound >= 2 ** 25) break;
-    const countBound = n * clipNorm + noiseBound;
+    const countBound = n * clipNorm + noiseBound + spec.stolenKeyBound * Math.ceil(8.5 * noiseSigma);
     const bodyBits = countBits(BigInt(totalBound)) + 1;
     result = { minContributorCount, coordinateBound, clipNorm, noiseSigma, countBound, bodyBits };
     if (privacySigma >= 6.4) break;
@@ -90,25 +120,29 @@ function deriveQuantization(spec: Spec, n: number): Quantization {
   return result;
 }
 
-function deriveHeaderLayout({ maxRosterSize: n, slotCount }: Spec, maxCountBound: number): HeaderLayout {
+function deriveHeaderLayout(spec: Spec, maxCountBound: number): HeaderLayout {
+  const { maxRosterSize: n, slotCount, stolenKeyBound } = spec;
   const computeUsedLength = (lanes: number) =>
     CANARY_COUNT + slotCount + slotCount * Math.ceil(KEY_LENGTH / lanes);
   let laneCount = 2;
   while (computeUsedLength(laneCount) > HEADER_DEGREE) laneCount++;
   const slotLength = Math.ceil(KEY_LENGTH / laneCount);
-  const laneRadix = 2 * Math.ceil(39.1 * Math.sqrt(n)) + 1;
+  const laneRadix = 2 * Math.ceil(39.1 * Math.sqrt(n) + 134 * stolenKeyBound) + 1;
   const laneRange = new Array<number>(laneCount)
     .fill(laneRadix)
     .reduce((product, factor) => product * factor);
   const messageRange = Math.max(laneRange, 4 * maxCountBound + 1);
   const headerSigma = Math.sqrt(739269847.04 * n);
+  const roundingRoom = (stolenKeyBound * UPLOAD_ROUNDING_BOUND) / 256;
+  const noiseRoom = stolenKeyBound * UPLOAD_NOISE_BOUND + DEAL_FLOODING_BOUND * (2 ** 26 * headerSigma);
 
   let best: { size: number; c0Bits: number; modulusBits: number; messageScale: bigint } | null = null;
   for (let c0Bits = 1; c0Bits <= 62; c0Bits++) {
     const messageScale = Math.floor(2 ** c0Bits / messageRange);
-    for (let modulusBits = 74; modulusBits <= 108; modulusBits++) {
+    for (let modulusBits = 80; modulusBits <= 100; modulusBits++) {
       const flooding = 1.01 * 2 ** 26 * Math.sqrt(20) * headerSigma * 2 ** (c0Bits - modulusBits);
-      const error = 8.5 * Math.sqrt(flooding * flooding + n / 12) + 2 * n * 2 ** (c0Bits - 64) + 1;
+      const room = roundingRoom + noiseRoom * 2 ** (c0Bits - modulusBits);
+      const error = 8.5 * Math.sqrt(flooding * flooding + n / 12) + 2 * n * 2 ** (c0Bits - 64) + room + 1;
       const size = HEADER_DEGREE * modulusBits + computeUsedLength(laneCount) * c0Bits;
       if (2 * error < messageScale && (best === null || size < best.size)) {
         best = { size, c0Bits, modulusBits, messageScale: BigInt(messageScale) };

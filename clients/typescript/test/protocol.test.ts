@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { computeBudget, computeCost } from "../src/budget.js";
+import { computeBudget, computeCost, computeFailureCost } from "../src/budget.js";
 import {
   checkBundle,
   checkEnrollment,
@@ -110,6 +110,7 @@ for (const expected of taskVectors.cases) {
     assert.equal(hashPolicy(candidate.policy).toString("hex"), expected.policyDigest);
     assert.ok(Math.abs(computeCost(candidate.policy) - expected.cost) < 1e-9);
     assert.ok(Math.abs(computeBudget(candidate.policy) - expected.budget) < 1e-9);
+    assert.ok(Math.abs(computeFailureCost(candidate.policy) - expected.failureCost) < 1e-16);
   });
 }
 

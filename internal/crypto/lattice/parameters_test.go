@@ -16,26 +16,35 @@ var referenceSpec = lattice.Spec{
 	NoiseMultiplier: 15.7, MinUploadFraction: 0.7,
 }
 
-// The values are part of the wire format: every platform must derive exactly these.
+// The values are part of the wire format: every platform must derive exactly these. Specs without room
+// for dishonest meters are those of version 1 policies, whose ciphertexts stored logs hold.
 func TestDerivedParametersArePinned(t *testing.T) {
-	type summary struct{ clipNorm, coordinateBound, bodyBits, headerBits, c0Bits, ciphertextSize, publicKeySize, dealShareSize int }
+	type summary struct{ clipNorm, coordinateBound, bodyBits, headerBits, c0Bits, ciphertextSize, publicKeySize int }
 	for _, test := range []struct {
 		spec     lattice.Spec
 		expected summary
 	}{
-		{latticetest.NewSpec(1, 300, 300), summary{34, 8, 14, 74, 28, 38321, 33281, 42801}},
-		{latticetest.NewSpec(8, 4100, 4000), summary{128, 8, 17, 78, 34, 125129, 35329, 79857}},
-		{referenceSpec, summary{128, 8, 20, 84, 39, 143065, 38401, 86001}},
-		{latticetest.NewSpec(8, 45_000, 50_000), summary{424, 8, 20, 84, 39, 961049, 38401, 86001}},
-		{latticetest.NewSpec(12, 4100, 50_000), summary{128, 8, 20, 98, 53, 198465, 45569, 100417}},
-		{latticetest.NewSpec(8, 4100, 300_000), summary{192, 12, 23, 87, 44, 159457, 39937, 89057}},
-		{latticetest.NewSpec(8, 4100, 1_000_000), summary{352, 22, 26, 90, 46, 174321, 41473, 92129}},
-		{latticetest.NewSpec(8, 4100, lattice.RosterSizeLimit), summary{128, 8, 26, 93, 49, 177337, 43009, 95201}},
+		{latticetest.NewSpec(1, 300, 300), summary{34, 8, 14, 74, 28, 38321, 33281}},
+		{latticetest.NewSpec(8, 4100, 4000), summary{128, 8, 17, 78, 34, 125129, 35329}},
+		{referenceSpec, summary{128, 8, 20, 84, 39, 143065, 38401}},
+		{latticetest.NewSpec(8, 45_000, 50_000), summary{424, 8, 20, 84, 39, 961049, 38401}},
+		{latticetest.NewSpec(12, 4100, 50_000), summary{128, 8, 20, 98, 53, 198465, 45569}},
+		{latticetest.NewSpec(8, 4100, 300_000), summary{192, 12, 23, 87, 44, 159457, 39937}},
+		{latticetest.NewSpec(8, 4100, 1_000_000), summary{352, 22, 26, 90, 46, 174321, 41473}},
+		{latticetest.NewSpec(8, 4100, lattice.RosterSizeLimit), summary{128, 8, 26, 93, 49, 177337, 43009}},
+		{addRoom(latticetest.NewSpec(1, 300, 300), 3), summary{34, 8, 15, 80, 30, 41561, 36353}},
+		{addRoom(latticetest.NewSpec(8, 4100, 600), 4), summary{128, 8, 17, 80, 32, 125121, 36353}},
+		{addRoom(latticetest.NewSpec(8, 4100, 4000), 30), summary{128, 8, 19, 84, 40, 139481, 38401}},
+		{addRoom(referenceSpec, 500), summary{128, 8, 21, 93, 50, 157369, 43009}},
+		{addRoom(latticetest.NewSpec(8, 4100, 300_000), 2400), summary{192, 12, 24, 99, 57, 176337, 46081}},
+		{addRoom(latticetest.NewSpec(8, 4100, 1_000_000), 2800), summary{352, 22, 26, 100, 59, 186065, 46593}},
+		{addRoom(latticetest.NewSpec(12, 4100, 4000), 30), summary{128, 8, 19, 99, 52, 192353, 46081}},
+		{addRoom(latticetest.NewSpec(8, 45_000, 50_000), 500), summary{424, 8, 24, 93, 50, 1151225, 43009}},
 	} {
 		p := latticetest.Derive(t, test.spec)
 		actual := summary{
 			p.ClipNorm(), p.CoordinateBound(), p.BodyScheme().Format.Width(), p.HeaderScheme().ModulusBits,
-			p.HeaderScheme().C0Bits, p.CiphertextSize(), p.PublicKeySize(), p.DealShareSize(),
+			p.HeaderScheme().C0Bits, p.CiphertextSize(), p.PublicKeySize(),
 		}
 		t.Logf("%d slots, dimension %d, roster %d: sigma %.1f, release threshold %.0f, %+v", test.spec.SlotCount,
 			test.spec.Dimension, test.spec.RosterSize, p.NoiseSigma(), p.ReleaseThreshold(test.spec.RosterSize), actual)
@@ -112,6 +121,29 @@ func TestGroupOf199PassesWithNegligibleProbability(t *testing.T) {
 		margin := (p.ReleaseThreshold(contributorCount) - lattice.MinGroupSize) / sigma
 		if probability := math.Erfc(margin/math.Sqrt2) / 2; probability > 0x1p-40 || margin > 7.11 {
 			t.Errorf("%d contributors: the margin is %g sigmas, probability %g", contributorCount, margin, probability)
+		}
+	}
+}
+
+func TestThresholdHoldsAgainstInflatedCounts(t *testing.T) {
+	for _, stolenKeyBound := range []int{1, 50, 199, 500} {
+		p := latticetest.Derive(t, addRoom(referenceSpec, stolenKeyBound))
+		dishonestCount, clipNorm := min(stolenKeyBound, lattice.MinGroupSize-1), float64(p.ClipNorm())
+		largestCount := lattice.MinGroupSize - 1 + float64(dishonestCount*p.GetCountMargin())/clipNorm
+		sigma := p.NoiseSigma() * math.Sqrt(float64(referenceSpec.RosterSize)) / clipNorm
+		if margin := (p.ReleaseThreshold(referenceSpec.RosterSize) - largestCount) / sigma; margin < 7.1 || margin > 7.2 {
+			t.Errorf("%d stolen keys: 199 meters stay %g sigmas under the threshold, expected 7.1 to 7.2", stolenKeyBound, margin)
+		}
+	}
+}
+
+func TestBodyHoldsEveryStolenKeyInOneCoordinate(t *testing.T) {
+	for _, spec := range []lattice.Spec{addRoom(latticetest.NewSpec(8, 4100, 600), 19), addRoom(referenceSpec, 500)} {
+		p := latticetest.Derive(t, spec)
+		largest := float64(spec.RosterSize*p.CoordinateBound()) + 8.5*p.NoiseSigma()*math.Sqrt(float64(spec.RosterSize)) +
+			float64(spec.StolenKeyBound)*p.GetSlotNormBound()
+		if limit := math.Ldexp(1, p.BodyScheme().Format.Width()-1); largest >= limit {
+			t.Errorf("roster %d: a total can reach %.0f, but the body wraps at %.0f", spec.RosterSize, largest, limit)
 		}
 	}
 }

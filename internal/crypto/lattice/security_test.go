@@ -1,6 +1,7 @@
 package lattice_test
 
 import (
+	"fmt"
 	"math"
 	"testing"
 
@@ -61,5 +62,25 @@ func TestLargestModuliHave128BitSecurity(t *testing.T) {
 		if securityBits := estimateSecurityBits(t, name, instance); securityBits < 128 {
 			t.Errorf("%s: the estimate is %.0f bits, expected at least 128", name, securityBits)
 		}
+	}
+}
+
+func TestKeyHas128BitSecurityAtTheExposureLimit(t *testing.T) {
+	for modulusBits := header.MinProvedModulusBits; modulusBits <= header.MaxProvedModulusBits; modulusBits += 5 {
+		sizing := header.Sizing{ModulusBits: modulusBits}
+		remainingSigma := header.SecretSigma / math.Hypot(1, header.ExposureGain)
+		instance := lweInstance{float64(header.Degree - sizing.GetExposureLimit()), float64(modulusBits), remainingSigma, header.SecretSigma}
+		name := fmt.Sprintf("%d bits, %d exposed", modulusBits, sizing.GetExposureLimit())
+		if securityBits := estimateSecurityBits(t, name, instance); securityBits < 128 {
+			t.Errorf("%s: the estimate is %.0f bits, expected at least 128", name, securityBits)
+		}
+	}
+}
+
+// The canaries are also hints on a meter's u and e1.
+func TestHeaderHas128BitSecurityWithTheCanariesDisclosed(t *testing.T) {
+	instance := lweInstance{header.Degree - header.CanaryCount, header.MaxProvedModulusBits, ternarySigma, header.ErrorSigma}
+	if securityBits := estimateSecurityBits(t, "header without canaries", instance); securityBits < 128 {
+		t.Errorf("the estimate is %.0f bits, expected at least 128", securityBits)
 	}
 }

@@ -115,13 +115,14 @@ func (o Options) computeNoiseMultiplier(epsilon float64) float64 {
 
 func (o Options) deriveNoise(r recipe.Recipe, epsilon float64, rosterSize int) (*lattice.Parameters, error) {
 	return lattice.Derive(lattice.Spec{
-		SlotCount:         r.SlotCount,
-		Dimension:         r.Dimension(),
-		MaxRosterSize:     o.OnlineCount,
-		RosterSize:        rosterSize,
-		StolenKeyBound:    rosterSize / stolenKeyDivisor,
-		NoiseMultiplier:   o.computeNoiseMultiplier(epsilon),
-		MinUploadFraction: policy.DefaultMinUploadFraction,
+		SlotCount:            r.SlotCount,
+		Dimension:            r.Dimension(),
+		MaxRosterSize:        o.OnlineCount,
+		RosterSize:           rosterSize,
+		StolenKeyBound:       rosterSize / stolenKeyDivisor,
+		DishonestUploadBound: rosterSize / stolenKeyDivisor,
+		NoiseMultiplier:      o.computeNoiseMultiplier(epsilon),
+		MinUploadFraction:    policy.DefaultMinUploadFraction,
 	})
 }
 

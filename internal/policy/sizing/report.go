@@ -148,6 +148,10 @@ func (r *Report) listWarnings() []string {
 		warnf("an average group of the smallest roster has %d meters, and groups under %d may be refused: "+
 			"lower slot_count, or raise epsilon or min_roster_size", groupSize, r.Noise.ReliableGroupSize)
 	}
+	if p.IsStolenKeyBoundLimitedByEncryption() {
+		warnf("stolen_key_bound %d is under 1%% of the smallest roster, because the encryption has room for no more: "+
+			"a lower slot_count or max_roster_size allows more", p.StolenKeyBound)
+	}
 	if 1-r.Committee.DropoutFraction < p.MinUploadFraction {
 		warnf("at dropout_fraction %v fewer meters upload than min_upload_fraction %v requires: lower the latter",
 			r.Committee.DropoutFraction, p.MinUploadFraction)

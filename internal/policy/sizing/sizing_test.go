@@ -29,8 +29,8 @@ func TestReferenceFleet(t *testing.T) {
 		t.Errorf("report is %+v", report)
 	}
 	// 200 + 7.1 * 15.50 / sqrt(0.7), with a little more for the stolen keys.
-	if threshold := report.Noise.ReleaseThreshold; threshold < 331.5 || threshold > 333 {
-		t.Errorf("ReleaseThreshold is %v, expected about 332", threshold)
+	if threshold := report.Noise.ReleaseThreshold; threshold < 456 || threshold > 457.5 {
+		t.Errorf("ReleaseThreshold is %v, expected about 457", threshold)
 	}
 	// P(more than 40 of 100 lost at 30% each), from a table of the binomial distribution.
 	if probability := report.Committee.QuorumLossProbability; math.Abs(probability-0.0125) > 0.0001 {
@@ -88,7 +88,8 @@ func TestSizeExplainsRefusalsAndWarnings(t *testing.T) {
 		{func(r *Request) { r.DropoutFraction = math.NaN() }, true, "dropout_fraction is NaN"},
 		{func(r *Request) { r.Policy.MinRosterSize = 4_001 }, true, "no round would start"},
 		{func(r *Request) { r.RoundCount = 200 }, true, "a lower round_count"},
-		{func(r *Request) { r.Policy.Epsilon = 0.05 }, true, "every group would be refused"},
+		{func(r *Request) { r.Policy.Epsilon, r.Policy.MaxParticipations, r.RoundCount = 0.02, 1, 1 }, true, "every group would be refused"},
+		{func(r *Request) { r.FleetSize, r.OnlineCount = 1_000_000, 1_000_000 }, false, "the encryption has room for no more"},
 		{func(r *Request) { r.Policy.MinRosterSize = 4_000 }, false, "training ends early"},
 		{func(r *Request) { r.Policy.MaxRound = 5 }, false, "ends the task before round_count"},
 		{func(r *Request) { r.Policy.Epsilon = 1 }, false, "may be refused"},

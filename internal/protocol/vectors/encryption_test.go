@@ -127,11 +127,11 @@ func (f *fixture) generateParameters(t *testing.T) object {
 		{"small fleet", 8, 4100, 4000, 4000, 0, 15.7, 0.7, ""},
 		{"reference", 8, 4100, 40_000, 50_000, 500, 15.7, 0.7, ""},
 		{"reference, at check-in", 8, 4100, 50_000, 50_000, 500, 15.7, 0.7, ""},
-		{"coordinate_bound above 8", 8, 4100, 300_000, 300_000, 0, 15.7, 0.7, ""},
+		{"coordinate_bound above 8", 8, 4100, 300_000, 300_000, 2400, 15.7, 0.7, ""},
 		{"body_bits at its limit", 8, 4100, 3_000_000, 4_000_000, 0, 15.7, 0.7, ""},
-		{"three lanes", 12, 4100, 50_000, 50_000, 0, 15.7, 0.7, ""},
-		{"four lanes", 16, 1000, 2000, 4000, 10, 15.7, 0.7, ""},
-		{"large model", 8, 45_000, 50_000, 50_000, 0, 15.7, 0.7, ""},
+		{"three lanes", 12, 4100, 4000, 4000, 30, 15.7, 0.7, ""},
+		{"four lanes", 16, 1000, 400, 600, 1, 15.7, 0.7, ""},
+		{"large model", 8, 45_000, 50_000, 50_000, 280, 15.7, 0.7, ""},
 		{"counts set message_range", 2, 100_000, 1000, 1000, 0, 400, 0.5, ""},
 		{"inexact product in min_contributor_count", 2, 1000, 100, 100, 0, 15.7, 0.07, ""},
 		{"no honest contributor", 8, 4100, 1000, 1000, 700, 15.7, 0.7, "no honest contributor"},
@@ -143,6 +143,7 @@ func (f *fixture) generateParameters(t *testing.T) object {
 		spec := lattice.Spec{
 			Seed: f.parameters.Spec().Seed, SlotCount: c.slotCount, Dimension: c.dimension, RosterSize: c.rosterSize, MaxRosterSize: c.maxRosterSize,
 			StolenKeyBound: c.stolenKeyBound, NoiseMultiplier: c.noiseMultiplier, MinUploadFraction: c.minUploadFraction,
+			DishonestUploadBound: c.stolenKeyBound, DishonestDealBound: lattice.Threshold - 1,
 		}
 		p, err := lattice.Derive(spec)
 		if c.cause != "" {

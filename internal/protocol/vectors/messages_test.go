@@ -130,9 +130,12 @@ func (f *fixture) generateTasks(t *testing.T) object {
 	task, authority := f.round.Task, f.authority.PublicKey()
 	// The last digits depend on the platform's logarithm.
 	roundValue := func(value float64) float64 { return math.Round(value*1e11) / 1e11 }
+	failureCost, err := task.Policy.ComputeFailureCost()
+	requireNoError(t, err)
 	cases := []object{declareValid(t, "valid", task.Verify(authority), object{
 		"task": wire.Marshal(task), "policy_digest": task.Policy.Digest(), "task_digest": task.Digest(),
 		"cost": roundValue(task.Policy.ParticipationCost()), "budget": roundValue(task.Policy.Budget()),
+		"failure_cost": roundValue(1e6*failureCost) / 1e6,
 	})}
 	for _, c := range []struct {
 		name, cause string

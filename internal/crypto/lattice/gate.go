@@ -1,0 +1,36 @@
+package lattice
+
+import (
+	"math"
+
+	"blindcohort/internal/crypto/lattice/internal/header"
+)
+
+// gateMargin is the number of sigmas that the count noise exceeds with probability below 2^-40.
+const gateMargin = 7.1
+
+// ReleaseThreshold returns the noised count, in meters, that a slot needs to pass the gate in a sum
+// of contributorCount ciphertexts. A slot with fewer than MinGroupSize distinct meters behind it
+// reaches it with probability below 2^-40, even if the dishonest ones among them inflate their counts.
+func (p *Parameters) ReleaseThreshold(contributorCount int) float64 {
+	inflation := min(p.spec.DishonestUploadBound, MinGroupSize-1) * p.GetCountMargin()
+	return MinGroupSize + (float64(inflation)+float64(gateMargin*p.computeTotalSigma(contributorCount)))/float64(p.ClipNorm())
+}
+
+// AreCountsPlausible reports whether contributorCount uploads with valid proofs can produce these
+// noised counts. A breached replica could otherwise admit garbage that carries thin slots past the gate.
+func (p *Parameters) AreCountsPlausible(counts []int64, contributorCount int) bool {
+	noiseBound, sum := header.TailFactor*p.computeTotalSigma(contributorCount), 0.0
+	dishonestCount, margin := float64(p.spec.DishonestUploadBound), float64(p.GetCountMargin())
+	for _, count := range counts {
+		if sum += float64(count); float64(count) < -noiseBound-dishonestCount*margin {
+			return false
+		}
+	}
+	allowance := dishonestCount * float64(len(counts)) * (float64(p.ClipNorm()) + margin)
+	return sum <= float64(contributorCount)*float64(p.ClipNorm())+noiseBound*math.Sqrt(float64(len(counts)))+allowance
+}
+
+func (p *Parameters) computeTotalSigma(contributorCount int) float64 {
+	return p.NoiseSigma() * math.Sqrt(float64(contributorCount))
+}

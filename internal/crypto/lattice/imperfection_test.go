@@ -1,0 +1,116 @@
+package lattice_test
+
+import (
+	"math"
+	"math/big"
+	"math/rand/v2"
+	"testing"
+
+	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/crypto/lattice/internal/header"
+	"blindcohort/internal/crypto/lattice/latticetest"
+)
+
+// addRoom returns spec with the room that a policy leaves for dishonest uploads and deals.
+func addRoom(spec lattice.Spec, stolenKeyBound int) lattice.Spec {
+	spec.StolenKeyBound, spec.DishonestUploadBound, spec.DishonestDealBound = stolenKeyBound, stolenKeyBound, lattice.Threshold-1
+	return spec
+}
+
+func TestFloodingRhoCoversParallelDealsAtTheirBounds(t *testing.T) {
+	const maxOrder, largestKeyRounding = 100_000, 256
+	scheme := latticetest.Derive(t, addRoom(referenceSpec, 500)).HeaderScheme()
+	secretNorm := lattice.Threshold * math.Sqrt(header.ComputeSquaredNormBound(header.Degree, header.SecretSigma*header.SecretSigma))
+	keyErrorNorm := secretNorm + largestKeyRounding*math.Sqrt(header.Degree)
+	variance := float64(scheme.MaxRosterSize) *
+		(secretNorm*secretNorm*header.C1Variance + keyErrorNorm*keyErrorNorm*2/3 + header.ErrorSigma*header.ErrorSigma)
+	floodingSigma := header.FloodingFactor * scheme.NoiseSigma
+	meanRho := header.Degree * variance / (2 * floodingSigma * floodingSigma)
+	// The moment generating function of the noise's squared norm is largest if the noise has rank 1.
+	const weight = maxOrder * (maxOrder - 1)
+	if rho := -math.Log1p(-2*weight*meanRho) / (2 * weight); !(rho <= lattice.FloodingRho) {
+		t.Errorf("the divergence is 2^%.2f per order, above FloodingRho 2^%.0f", math.Log2(rho), math.Log2(lattice.FloodingRho))
+	}
+}
+
+// computePassProbability bounds the probability that the canaries pass an error with ExposureGain at the
+// given positive frequencies, from the exact conditional variances of the canaries.
+func computePassProbability(sizing *header.Sizing, frequencies []int) float64 {
+	const precision = 512 // the covariance matrix of a narrow band is nearly singular
+	newFloat := func(value float64) *big.Float { return big.NewFloat(value).SetPrec(precision) }
+	var autocovariance [header.CanaryCount]*big.Float
+	for lag := range autocovariance {
+		autocovariance[lag] = newFloat(0)
+	}
+	for _, frequency := range frequencies {
+		cosine := math.Cos(math.Pi * float64(2*frequency+1) / header.Degree)
+		previous, current := newFloat(cosine), newFloat(1) // Chebyshev's recurrence gives cos(lag * angle)
+		for _, sum := range autocovariance {
+			sum.Add(sum, current)
+			next := newFloat(2 * cosine)
+			previous, current = current, next.Sub(next.Mul(next, current), previous)
+		}
+	}
+	var matrix [header.CanaryCount][header.CanaryCount]*big.Float
+	for row := range matrix {
+		for column := range matrix {
+			matrix[row][column] = newFloat(0).Set(autocovariance[max(row-column, column-row)])
+		}
+	}
+	probability := 1.0
+	for pivot := range min(header.CanaryCount, 2*len(frequencies)) {
+		variance, _ := matrix[pivot][pivot].Float64()
+		sigma := header.ExposureGain * header.FloodingFactor * sizing.NoiseSigma * math.Sqrt(2*variance/header.Degree)
+		probability *= math.Erf(float64(sizing.CanaryBound()) / (sigma * math.Sqrt2))
+		for row := pivot + 1; row < header.CanaryCount; row++ {
+			factor := newFloat(0).Quo(matrix[row][pivot], matrix[pivot][pivot])
+			for column, value := range matrix[row] {
+				value.Sub(value, newFloat(0).Mul(factor, matrix[pivot][column]))
+			}
+		}
+	}
+	return probability
+}
+
+func TestExposureProbabilityBoundsEveryBand(t *testing.T) {
+	for _, spec := range []lattice.Spec{
+		addRoom(latticetest.NewSpec(8, 4100, 720), 4), addRoom(referenceSpec, 500), addRoom(latticetest.NewSpec(8, 4100, 1_200_000), 2800),
+	} {
+		p := latticetest.Derive(t, spec)
+		sizing, bound := &p.HeaderScheme().Sizing, p.ComputeExposureProbability()
+		pairCount := (sizing.GetExposureLimit() + 1) / 2
+		frequencies := make([]int, header.Degree/2)
+		for index := range frequencies {
+			frequencies[index] = index
+		}
+		for name, band := range map[string][]int{
+			"lowest": frequencies[:pairCount], "middle": frequencies[1000:][:pairCount], "highest": frequencies[len(frequencies)-pairCount:],
+			"random": rand.New(rand.NewPCG(1, 2)).Perm(len(frequencies))[:pairCount],
+		} {
+			probability := computePassProbability(sizing, band)
+			t.Logf("%d bits, %d exposed, %s band: 2^%.1f, bound 2^%.1f", sizing.ModulusBits, 2*pairCount, name, math.Log2(probability), math.Log2(bound))
+			if !(probability <= bound && bound < 0x1p-32) {
+				t.Errorf("%d bits, %s band: probability %g, expected at most the bound %g, below 2^-32", sizing.ModulusBits, name, probability, bound)
+			}
+		}
+		// This is why no divergence can be charged for a malformed c1: it exceeds the flooding, and passes too often.
+		if probability := computePassProbability(sizing, frequencies[:1]); probability < 1e-7 {
+			t.Errorf("%d bits: an error at one frequency passes with probability %g, expected more than delta", sizing.ModulusBits, probability)
+		}
+	}
+}
+
+func TestNoiseDistanceBoundsTheExactCountTail(t *testing.T) {
+	for _, rosterSize := range []int{300, 3000, 40_000, 1_000_000} {
+		p := latticetest.Derive(t, addRoom(latticetest.NewSpec(8, 4100, rosterSize), rosterSize/400))
+		sigma, tail := p.NoiseSigma(), 0.0
+		for _, start := range []int{p.GetCountMargin() + 1, p.GetCountMargin() + p.ClipNorm() + 1} {
+			for value := float64(start); value < 20*sigma; value++ {
+				tail += math.Exp(-value*value/(2*sigma*sigma)) / (sigma * math.Sqrt(2*math.Pi))
+			}
+		}
+		if distance := p.ComputeNoiseDistance(); !(distance >= 2*tail && distance < 0x1p-51) {
+			t.Errorf("roster %d: the distance is %g, expected from %g to 2^-51", rosterSize, distance, 2*tail)
+		}
+	}
+}
