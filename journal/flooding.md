@@ -62,3 +62,55 @@ The first plan had three Fiat-Shamir combinations per 54-bit prime, 162 bits. Th
 dealer's choice: it wins if any 21 inconsistent shares pass, and there are 2^71 subsets of 21, which
 leaves 91 bits. The count is now derived from 128 + 71 bits: 5 combinations for 42-bit primes.
 Verifying a share takes 0.5 ms.
+
+## Charging the flooding to epsilon and delta
+
+The paragraph above argued from key recovery, and the privacy accounting ignored the flooding. An audit
+pointed out that a statistical distance of 2^-21 a round, and 2^-11 for a constant in `c1` that passes
+the canaries, is far above a delta of 1e-7 (2^-23).
+
+| Option | Result |
+| --- | --- |
+| Raise the flooding until the distance fits delta | A distance under 2^-36 a round needs 15 more bits for honest noise and 25 for the constant. The deal proof stops at 100 bits. |
+| One Renyi divergence for everything | Wrong; see below. |
+| Lower the canaries' flooding, to tighten their bound | Gains 2.6 to 4 bits per canary, but weakens one parameter to strengthen another. Not needed. |
+| **A divergence for the honest noise, and a bound on what a malformed `c1` exposes** | 0.5% of epsilon and 13% of delta. The noise multiplier rises from 15.50 to 15.64. |
+
+The first attempt was the second row, and it failed three times over.
+
+- The canaries themselves. Their flooding is 2^6 times the noise, so they cost a rho of 2^-9 a round, and
+  0.05 with parallel dishonest deals. The budget is 0.27. Balancing the canaries' flooding against the
+  canary bound still left 2^-7.
+- With room for 19 dishonest deals, a constant passes with 2^-11.5 flooding sigmas. That is a rho of 2^-12
+  a round, which would need 1.5 times the noise after the triangle inequality.
+- The wrong guess was that 16 canaries make a large error fail with probability `(bound/error)^16`. They are
+  consecutive coefficients, so an error at one frequency makes them nearly equal. An error 16 times the
+  flooding at the lowest frequency passes more often than delta (the test asserts it), and its divergence is
+  in the hundreds. No charge in rho covers that.
+
+But such an error discloses two dimensions of a key that has hundreds to spare, and an error that discloses
+many has a wide spectrum and is caught. The first version of that bound called a frequency exposed from 4
+flooding sigmas, and gave 2^-28 a round at a 100-bit modulus: 32 rounds would have used all of delta. From 16
+sigmas, where the secret still has a sigma of 1, it gives 2^-35. The closed form is within 6 to 21 bits of
+the exact probability for the worst band that was tried, the lowest frequencies.
+
+The argument rests on an estimate of ring-LWE with linear hints, not on a reduction. Removing that assumption
+needs a proof of `c1` that the committee verifies, not the replica.
+
+### Truncated noise
+
+The validity proof's bounds truncate the noise. The textbook charge is `(1 + e^epsilon)` times the statistical
+distance of all rounds. With all 8 counts of every meter, that is 8e-9 at the defaults, but 1.7e-7 at
+1,200,000 meters and 4e-7 at epsilon 8: both would have been refused. It also breaks when a later task raises
+epsilon, because it multiplies the earlier rounds' term.
+
+| Option | Result |
+| --- | --- |
+| Account at a lower epsilon where the term is too large | 12 to 20% more noise at 1,000,000 meters, and the budget would differ between tasks |
+| Widen the bounds with epsilon and the roster | Works, but raises the release threshold, and does not survive a raised budget |
+| Condition on typical totals, by Markov's inequality | Trades the factor of 55 for one of 10,000 |
+| **Count two slots, and transfer the distance with one round's rho** | 3.5 times the distance instead of 55.6, over 2 counts instead of 8 |
+
+The last is approximate zCDP, whose failure probabilities simply add, so the meter's ledger tracks them beside
+rho. A policy with a very large rho per round (epsilon 100 in one upload) still amplifies the distance beyond
+delta, and `plan` then adds noise.
