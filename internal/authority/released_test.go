@@ -34,5 +34,9 @@ func TestReleasedTaskFile(t *testing.T) {
 func TestReleasedPolicyFile(t *testing.T) {
 	terms, err := policy.LoadFile(releasedtest.GetPath("policy.toml"))
 	releasedtest.Check(t, err)
+	if terms.NoiseMultiplier != 7.8206 {
+		t.Errorf("NoiseMultiplier is %v, expected the file's 7.7511 raised to 7.8206", terms.NoiseMultiplier)
+	}
+	terms.NoiseMultiplier = 7.7511
 	releasedtest.CheckFields(t, "policy", terms)
 }

@@ -13,11 +13,15 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"blindcohort/internal/privacy"
 	"blindcohort/internal/tomlfile"
 )
 
 const (
-	fileVersion = 1
+	fileVersion = 2
+	// version1NoiseShortfall is the most by which the noise of a valid version 1 file is too low, because
+	// its budget had no charges for flooding and failures.
+	version1NoiseShortfall = 1.03
 	// maxFileSize is the limit of a policy file, which is normally under 2 KB.
 	maxFileSize = 1 << 16
 
@@ -94,8 +98,8 @@ func ParseFile(data []byte) (Policy, error) {
 	if err := tomlfile.Decode(data, &content); err != nil {
 		return Policy{}, err
 	}
-	if content.FormatVersion != fileVersion {
-		return Policy{}, fmt.Errorf("format_version is %d, this build supports %d", content.FormatVersion, fileVersion)
+	if content.FormatVersion < 1 || content.FormatVersion > fileVersion {
+		return Policy{}, fmt.Errorf("format_version is %d, this build supports 1 to %d", content.FormatVersion, fileVersion)
 	}
 	if err := checkFileKeys(data); err != nil {
 		return Policy{}, err
@@ -114,6 +118,12 @@ func ParseFile(data []byte) (Policy, error) {
 	}
 	if err := convertThroughJSON(content.Recipe, &p.Recipe); err != nil {
 		return Policy{}, fmt.Errorf("recipe: %w", err)
+	}
+	if content.FormatVersion == 1 {
+		required := privacy.NoiseMultiplier(p.Epsilon, p.Delta, p.MaxParticipations)
+		if required <= version1NoiseShortfall*p.NoiseMultiplier {
+			p.NoiseMultiplier = max(p.NoiseMultiplier, required)
+		}
 	}
 	if err := p.Validate(); err != nil {
 		return Policy{}, err

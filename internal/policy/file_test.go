@@ -45,8 +45,8 @@ func TestParseFileNamesTheCause(t *testing.T) {
 	for expected, variant := range map[string]string{
 		`unknown key "epsilom"`:      strings.Replace(text, "epsilon =", "epsilom =", 1),
 		`unknown key "recipe.depth"`: text + "depth = 3\n",
-		"format_version is 2":        strings.Replace(text, "format_version = 1", "format_version = 2", 1),
-		"line 3":                     strings.Replace(text, "format_version = 1", "format_version = one", 1),
+		"format_version is 3":        strings.Replace(text, "format_version = 2", "format_version = 3", 1),
+		"line 3":                     strings.Replace(text, "format_version = 2", "format_version = one", 1),
 		"slot_count":                 strings.Replace(text, "slot_count = 8", "slot_count = 8.5", 1),
 		"is too low":                 strings.Replace(text, "epsilon = 4.0", "epsilon = 2", 1),
 		"at most 65536 bytes":        text + strings.Repeat("\n", maxFileSize),

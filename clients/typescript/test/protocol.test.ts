@@ -91,7 +91,7 @@ test("identity.json", () => {
 });
 
 const taskVectors = loadVectors("tasks") as {
-  cases: ({ valid: boolean; cost: number; budget: number } & Record<
+  cases: ({ valid: boolean; cost: number; budget: number; failureCost: number } & Record<
     "name" | "task" | "taskDigest" | "policyDigest",
     string
   >)[];

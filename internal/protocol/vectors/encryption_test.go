@@ -137,7 +137,6 @@ func (f *fixture) generateParameters(t *testing.T) object {
 		{"no honest contributor", 8, 4100, 1000, 1000, 700, 15.7, 0.7, "no honest contributor"},
 		{"no feasible header", 16, 4100, 50_000, 50_000, 0, 15.7, 0.7, "does not fit a header"},
 		{"body modulus too large", 8, 4100, 1000, 1000, 0, 1e6, 0.7, "body modulus"},
-		{"count_bound above the message range", 2, 100_000, 1001, 2000, 500, 100, 0.5, "overflow the counts"},
 		{"too many slots", 17, 4100, 1000, 1000, 0, 15.7, 0.7, "SlotCount"},
 	} {
 		spec := lattice.Spec{

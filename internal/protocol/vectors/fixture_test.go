@@ -77,7 +77,7 @@ func newFixture(t *testing.T) *fixture {
 		Policy: policy.Policy{
 			Sequence: 3, BudgetEpoch: 1, MinRevocationSequence: 2, Seed: deriveSeed("policy", 0), Recipe: schedule,
 			Epsilon: 4, Delta: 1e-7, NoiseMultiplier: privacy.NoiseMultiplier(4, 1e-7, 32), MinUploadFraction: 0.7, MaxParticipations: 32,
-			MinRosterSize: 300, MaxRosterSize: 1000, MinEligibleCount: 300, StolenKeyBound: 3, MaxRound: 80,
+			MinRosterSize: 300, MaxRosterSize: 1500, MinEligibleCount: 300, StolenKeyBound: 3, MaxRound: 80,
 			ReceiptKey: f.receiptSigner.PublicKey(),
 		},
 		Revocations: policy.Revocations{Sequence: 2},
