@@ -25,6 +25,12 @@ groups:
         annotations:
           summary: Training halted itself after three consecutive rounds without a result.
 
+      - alert: BlindcohortStateLost
+        expr: max by (group) (blindcohort_state_losses_total) > min by (group) (min_over_time(blindcohort_state_losses_total[1d]))
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.group }} has lost a majority of its disks within the last day. A round that was open was refused."
+
       - alert: BlindcohortReplicaDown
         expr: max by (group, replica) (blindcohort_member_serving) == 0
         for: 5m

@@ -30,6 +30,19 @@ tests:
           - exp_labels: {severity: warning, phase: endorse}
             exp_annotations: {summary: The round has been in phase endorse for more than 7 minutes.}
 
+  - name: lost state is reported although another leader exports it
+    interval: 1m
+    input_series:
+      - {series: 'blindcohort_state_losses_total{instance="a", group="shard-0"}', values: 0 0 0 stale}
+      - {series: 'blindcohort_state_losses_total{instance="b", group="shard-0"}', values: _ _ _ 1 1}
+    alert_rule_test:
+      - {alertname: BlindcohortStateLost, eval_time: 2m, exp_alerts: []}
+      - alertname: BlindcohortStateLost
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: critical, group: shard-0}
+            exp_annotations: {summary: shard-0 has lost a majority of its disks within the last day. A round that was open was refused.}
+
   - name: a change of leader does not restart a timer
     interval: 1m
     input_series:

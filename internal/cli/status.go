@@ -56,6 +56,9 @@ privacy spent. If the coordinator has no leader, show what each replica says and
 		ctx, cancel := context.WithTimeout(command.Context(), probeTimeout)
 		defer cancel()
 		outage := statusOutage{"no_leader", overview.NoLeaderRemedy, session.ProbeReplicas(ctx)}
+		if remedies := overview.ListRemedies(outage.Replicas); len(remedies) > 0 {
+			outage.Remedy = strings.Join(remedies, "\n")
+		}
 		if *isJSON {
 			return errors.Join(printJSON(output, outage), err)
 		}
@@ -84,6 +87,9 @@ func printStatus(output io.Writer, report *overview.Report) {
 	for _, warning := range report.Warnings {
 		printRow("Warning", "%s", warning)
 	}
+	for _, record := range report.ListRecentLosses() {
+		printRow("Lost state", "%s", overview.DescribeLoss(record))
+	}
 	if policy, encryption := report.Policy, report.Encryption; policy != nil {
 		printRow("Privacy", "no home has spent more than epsilon %.2f of %v in this task (delta %v; %d of %d uploads)",
 			report.Privacy.MaxEpsilonSpent, policy.Epsilon, policy.Delta, report.Privacy.MaxUploadCount, policy.MaxParticipations)
@@ -97,12 +103,11 @@ func printStatus(output io.Writer, report *overview.Report) {
 		fmt.Fprintln(output)
 		printProgressTable(output, report.Progress)
 	}
-	var members []control.MemberStatus
-	for _, group := range report.Groups {
-		members = append(members, group.Replicas...)
-	}
 	fmt.Fprintln(output)
-	printReplicaTable(output, members)
+	printReplicaTable(output, overview.ListReplicas(report.Status))
+	for _, remedy := range report.Remedies {
+		fmt.Fprintf(output, "\n%s\n", remedy)
+	}
 	if len(report.History) > 0 {
 		fmt.Fprintln(output)
 		printHistoryTable(output, report.History)

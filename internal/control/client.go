@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"strings"
@@ -60,10 +62,18 @@ func (c *Client) Close() { c.http.CloseIdleConnections() }
 type Group struct {
 	client    *Client
 	addresses []string
+	requestID uint64 // 0 gives each call its own
 }
 
 // NewGroup returns a caller of the replicas at the given peer addresses.
-func (c *Client) NewGroup(addresses ...string) Group { return Group{c, addresses} }
+func (c *Client) NewGroup(addresses ...string) Group { return Group{client: c, addresses: addresses} }
+
+// WithNewRequestID returns a caller for one change to the coordinator, which takes effect once however
+// often the call is repeated.
+func (g Group) WithNewRequestID() Group {
+	g.requestID = 1 + rand.Uint64N(math.MaxUint64)
+	return g
+}
 
 func (g Group) call(ctx context.Context, body wire.Message, route protocol.Route, arguments ...any) ([]byte, error) {
 	var encoded []byte
@@ -107,6 +117,14 @@ func (c *Client) send(ctx context.Context, method, url string, body []byte) ([]b
 func (g Group) post(ctx context.Context, body wire.Message, route protocol.Route, arguments ...any) error {
 	_, err := g.call(ctx, body, route, arguments...)
 	return err
+}
+
+// postChange calls a route of the coordinator that ends in a request ID.
+func (g Group) postChange(ctx context.Context, body wire.Message, route protocol.Route, arguments ...any) error {
+	if g.requestID == 0 {
+		g = g.WithNewRequestID()
+	}
+	return g.post(ctx, body, route, append(arguments, g.requestID)...)
 }
 
 // fetch gets a resource: JSON, unless its type has a binary format.
@@ -165,27 +183,27 @@ func (g Group) GetBackup(ctx context.Context) (*Backup, error) {
 // AllowRounds lets roundCount more rounds open, and clears a halt. Zero pauses training after the
 // current round; [Unlimited] resumes it.
 func (g Group) AllowRounds(ctx context.Context, roundCount int) error {
-	return g.post(ctx, nil, RouteAllow, roundCount)
+	return g.postChange(ctx, nil, RouteAllow, roundCount)
 }
 
 // AbandonRound ends round without a result.
 func (g Group) AbandonRound(ctx context.Context, round protocol.RoundID) error {
-	return g.post(ctx, nil, RouteAbandon, round)
+	return g.postChange(ctx, nil, RouteAbandon, round)
 }
 
 // SetSchedule replaces the coordinator's timing.
 func (g Group) SetSchedule(ctx context.Context, schedule Schedule) error {
-	return g.post(ctx, &schedule, RouteSchedule)
+	return g.postChange(ctx, &schedule, RouteSchedule)
 }
 
 // ChangeTask replaces the task as soon as no round is open.
 func (g Group) ChangeTask(ctx context.Context, change *TaskChange) error {
-	return g.post(ctx, change, RouteTask)
+	return g.postChange(ctx, change, RouteTask)
 }
 
 // SetWeather replaces the bundle's encoded weather series as soon as no round is open.
 func (g Group) SetWeather(ctx context.Context, series []byte) error {
-	return g.post(ctx, wire.Func(func(c *wire.Codec) { c.Bytes(&series) }), RouteWeather)
+	return g.postChange(ctx, wire.Func(func(c *wire.Codec) { c.Bytes(&series) }), RouteWeather)
 }
 
 // AddShard adds the running group that has a replica at one of shardAddresses. It takes meters from
@@ -199,5 +217,5 @@ func (g Group) AddShard(ctx context.Context, shardAddresses ...string) error {
 	if !ok {
 		return fmt.Errorf("the server belongs to group %q, which is not a shard", status.Group)
 	}
-	return g.post(ctx, wire.Func(func(c *wire.Codec) { wire.List(c, &status.Members) }), RouteShard, shardIndex)
+	return g.postChange(ctx, wire.Func(func(c *wire.Codec) { wire.List(c, &status.Members) }), RouteShard, shardIndex)
 }

@@ -24,17 +24,18 @@ const (
 	RouteSum       protocol.Route = "GET /v2/rounds/{round}/sum"
 )
 
-// Routes of the coordinator. All but the first are for operators.
+// Routes of the coordinator. All but the first are for operators. A change takes effect at most
+// once per request ID; see [Group.WithNewRequestID].
 const (
 	RouteStatus   protocol.Route = "GET /v2/status/{history}" // answered by the leader
 	RouteTotals   protocol.Route = "GET /v2/rounds/{round}/totals"
 	RouteBackup   protocol.Route = "GET /v2/backup"
-	RouteAllow    protocol.Route = "POST /v2/allowance/{count}"
-	RouteAbandon  protocol.Route = "POST /v2/rounds/{round}/abandon"
-	RouteSchedule protocol.Route = "POST /v2/schedule"
-	RouteTask     protocol.Route = "POST /v2/task"
-	RouteWeather  protocol.Route = "POST /v2/weather"
-	RouteShard    protocol.Route = "POST /v2/shards/{shard}"
+	RouteAllow    protocol.Route = "POST /v2/allowance/{count}/{request}"
+	RouteAbandon  protocol.Route = "POST /v2/rounds/{round}/abandon/{request}"
+	RouteSchedule protocol.Route = "POST /v2/schedule/{request}"
+	RouteTask     protocol.Route = "POST /v2/task/{request}"
+	RouteWeather  protocol.Route = "POST /v2/weather/{request}"
+	RouteShard    protocol.Route = "POST /v2/shards/{shard}/{request}"
 )
 
 // CoordinatorGroup is the name of the coordinator's replica group.

@@ -15,7 +15,8 @@ type ReplicaStatus struct {
 	ID           uint64           `json:"id"`
 	IsLeader     bool             `json:"is_leader"`
 	IsServing    bool             `json:"is_serving"`
-	Reason       string           `json:"reason,omitempty"` // why it is not serving
+	Reason       string           `json:"reason,omitempty"`      // why it is not serving
+	AwaitedIDs   []uint64         `json:"awaited_ids,omitempty"` // the members without which it cannot rejoin
 	Term         uint64           `json:"term"`
 	AppliedIndex uint64           `json:"applied_index"`
 	CommitIndex  uint64           `json:"commit_index"`
@@ -83,8 +84,9 @@ type Status struct {
 	ReceiptCount int             `json:"receipt_count"`
 	Committee    CommitteeStatus `json:"committee"`
 
-	Groups  []GroupStatus  `json:"groups"`  // the coordinator, then the shards
-	History []RoundSummary `json:"history"` // oldest first
+	Groups      []GroupStatus  `json:"groups"`                 // the coordinator, then the shards
+	History     []RoundSummary `json:"history"`                // oldest first
+	StateLosses []LossRecord   `json:"state_losses,omitempty"` // oldest first
 }
 
 // Unlimited is the allowance of a coordinator that opens rounds until training ends.
@@ -96,7 +98,7 @@ type Outcome string
 // The outcomes. Only a published round has a result.
 const (
 	Published Outcome = "published"
-	Refused   Outcome = "refused"   // the round was sealed, and a check forbade every release
+	Refused   Outcome = "refused"   // a check forbade every release, or a group lost committed state
 	Abandoned Outcome = "abandoned" // the round could not be completed
 )
 
@@ -109,6 +111,14 @@ type RoundSummary struct {
 	ReceiptCount int              `json:"receipt_count"`
 	Slots        []SlotSummary    `json:"slots"`
 	Phases       []PhaseDuration  `json:"phases"` // as far as the last leader observed them
+}
+
+// OperatorReason is the reason of a round that an operator has abandoned.
+const OperatorReason = "an operator abandoned it"
+
+// IsAbandonedByOperator reports whether `operator abandon` ended the round.
+func (s *RoundSummary) IsAbandonedByOperator() bool {
+	return s.Outcome == Abandoned && s.Reason == OperatorReason
 }
 
 // SlotSummary holds a slot's noised figures, which are zero if it was refused.

@@ -51,9 +51,11 @@ func Connect(settings Settings) (*Session, error) {
 // Close closes the session's connections.
 func (s *Session) Close() { s.client.Close() }
 
-// CallCoordinator repeats call until a replica of the coordinator accepts or refuses it.
+// CallCoordinator repeats call until a replica of the coordinator accepts or refuses it. The call may
+// make one change, which takes effect once even if a response is lost.
 func (s *Session) CallCoordinator(ctx context.Context, call func(control.Group) error) error {
-	return control.Retry(ctx, func() error { return call(s.client.NewGroup(s.settings.CoordinatorAddresses...)) })
+	coordinator := s.client.NewGroup(s.settings.CoordinatorAddresses...).WithNewRequestID()
+	return control.Retry(ctx, func() error { return call(coordinator) })
 }
 
 // GetReport returns the report of the coordinator's leader.
@@ -118,11 +120,15 @@ func (s *Session) GetBackup(ctx context.Context) (backup *control.Backup, err er
 	return backup, err
 }
 
-// AbandonRound ends the open round without a result, and returns its ID.
+// AbandonRound ends the open round without a result, and returns its ID. If no round is open and an
+// operator has abandoned the last one, the command is a repetition, and it returns that round's ID.
 func (s *Session) AbandonRound(ctx context.Context) (protocol.RoundID, error) {
 	report, err := s.GetReport(ctx)
 	if err != nil {
 		return 0, err
+	}
+	if last := len(report.History) - 1; last >= 0 && report.History[last].IsAbandonedByOperator() && !overview.HasReached(report.Status, protocol.PhaseCheckIn) {
+		return report.History[last].Round, nil
 	}
 	return report.Round, s.CallCoordinator(ctx, func(coordinator control.Group) error { return coordinator.AbandonRound(ctx, report.Round) })
 }

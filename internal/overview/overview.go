@@ -24,6 +24,8 @@ type Report struct {
 	*control.Status
 	State    State    `json:"state"`
 	Warnings []string `json:"warnings,omitempty"` // each ends with its remedy
+	// Remedies says what to do about replicas that wait for absent members.
+	Remedies []string `json:"remedies,omitempty"`
 	// The other fields are empty until the cluster has a task.
 	Progress   []Counter   `json:"progress,omitempty"`
 	Privacy    *Privacy    `json:"privacy,omitempty"`
@@ -102,7 +104,7 @@ func Fetch(ctx context.Context, client *control.Client, peerAddresses []string) 
 
 // NewReport derives a report from a status that was requested with [HistoryCount] rounds.
 func NewReport(status *control.Status) (*Report, error) {
-	report := &Report{Status: status, State: classifyState(status)}
+	report := &Report{Status: status, State: classifyState(status), Remedies: ListRemedies(ListReplicas(status))}
 	if status.Policy == nil {
 		return report, nil
 	}

@@ -46,6 +46,10 @@ func (s *keySet) Apply(command []byte) error {
 	return nil
 }
 
+func (s *keySet) EncodeStateLoss(loss replica.StateLoss) []byte {
+	return binary.BigEndian.AppendUint64(nil, loss.Incarnations[0])
+}
+
 func (s *keySet) Snapshot() []byte {
 	var snapshot []byte
 	for _, key := range s.listKeys() {

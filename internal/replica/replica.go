@@ -28,7 +28,14 @@ type (
 	// Member is one replica of a group.
 	Member = core.Member
 	// StateMachine is the replicated state.
-	StateMachine = core.StateMachine
+	StateMachine interface {
+		core.StateMachine
+		// EncodeStateLoss returns the command that records loss. The group commits it, possibly more
+		// than once, before any member serves again. It may be called concurrently with the other methods.
+		EncodeStateLoss(loss StateLoss) []byte
+	}
+	// StateLoss says that a majority of the group had lost state, so acknowledged commands may be lost.
+	StateLoss = core.StateLoss
 	// Status describes a replica.
 	Status = core.Status
 )
@@ -128,7 +135,7 @@ func Open(config Config) (*Node, error) {
 	n.availability.Load().cancel() // until the replica has caught up
 	n.core = core.New(core.Config{
 		ID: config.ID, Incarnation: options.Incarnation, Contacts: config.Members,
-		Limits: config.getLimits(), Logger: config.Logger,
+		Limits: config.getLimits(), Logger: config.Logger, EncodeStateLoss: config.StateMachine.EncodeStateLoss,
 	}, state)
 	n.transport = n.newTransport()
 	n.flush()

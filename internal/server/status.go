@@ -16,6 +16,7 @@ func (s *server) getStatus() *control.ReplicaStatus {
 		IsLeader:          node.IsLeader,
 		IsServing:         node.Serving,
 		Reason:            node.Reason,
+		AwaitedIDs:        node.AwaitedIDs,
 		Term:              node.Term,
 		AppliedIndex:      node.AppliedIndex,
 		CommitIndex:       node.CommitIndex,

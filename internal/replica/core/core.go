@@ -41,6 +41,8 @@ type Config struct {
 	Contacts    []Member // queried at start in addition to the members that the disk names
 	Limits      Limits
 	Logger      *slog.Logger
+	// EncodeStateLoss returns the command that tells the state machine of a loss.
+	EncodeStateLoss func(StateLoss) []byte
 }
 
 // Output is the work that a [Core] passes to its driver.
@@ -70,6 +72,7 @@ type Core struct {
 	pendingWrites []pendingWrite
 
 	rejoin    rejoinState
+	loss      lossState
 	election  electionState
 	requests  requestState
 	applier   applierState
@@ -88,6 +91,7 @@ func New(config Config, state DiskState) *Core {
 		snapshot:    state.Snapshot,
 		election:    electionState{random: rand.New(rand.NewPCG(config.Incarnation, config.ID))},
 		rejoin:      rejoinState{fencedCount: len(state.FencedIDs)},
+		loss:        lossState{hasLostState: state.HasLostState},
 		requests:    requestState{proposals: map[uint64]*proposal{}},
 		followers:   followerState{lastHeardTicks: map[uint64]int64{}, lastAppends: map[uint64]appendID{}},
 	}
@@ -122,6 +126,7 @@ func (c *Core) Step(message Message) {
 	switch {
 	case message.Kind == KindQuery:
 		c.fenceMembers(message.RetiredIDs)
+		c.adoptStateLoss(message.StateLoss)
 		c.sendReport(message.From, message.Request)
 	case message.Kind == KindReport:
 		c.handleReport(message.From, message.Request, message.Report)
@@ -158,6 +163,7 @@ func (c *Core) Flush() Output {
 	if c.raft != nil {
 		c.dispatchRequests()
 	}
+	c.takeStateLossResult()
 	c.dispatchTasks()
 	c.log.evict(c.stableIndex, c.config.Limits.CacheBytes)
 	output := c.output

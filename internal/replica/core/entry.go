@@ -113,6 +113,8 @@ type DiskState struct {
 	Entries  []Entry  // all those after Snapshot, without commands
 	// IsWitnessed is true if the witness proves that the disk has lost nothing.
 	IsWitnessed bool
+	// HasLostState is true if the disk is proven to have lost something and has not recovered since.
+	HasLostState bool
 }
 
 // Write is a change to the disk. Writes must become durable in order.

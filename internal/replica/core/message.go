@@ -57,6 +57,7 @@ type Message struct {
 	Snapshot         *Snapshot
 	Report           *Report
 	Replacement      *Replacement
+	StateLoss        *StateLoss   // of a query: the loss that its sender has not applied yet
 	Leader           *LeaderState // of a heartbeat
 }
 
@@ -76,6 +77,7 @@ func (m *Message) Code(c *wire.Codec) {
 	wire.Optional(c, &m.Snapshot)
 	wire.Optional(c, &m.Report)
 	wire.Optional(c, &m.Replacement)
+	wire.Optional(c, &m.StateLoss)
 	wire.Optional(c, &m.Leader)
 	if c.IsDecoding() && !m.isWellFormed() {
 		c.Failf("message of kind %d has an unknown kind or inconsistent fields", m.Kind)

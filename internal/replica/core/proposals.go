@@ -40,6 +40,10 @@ func (c *Core) Propose(command []byte) uint64 {
 	if sequence, isRefused := c.refuseIfUnavailable(); isRefused {
 		return sequence
 	}
+	return c.addProposal(command)
+}
+
+func (c *Core) addProposal(command []byte) uint64 {
 	id := c.newRequestID()
 	c.requests.proposals[id.Sequence] = &proposal{entry: Entry{Request: id, Size: len(command), Command: command}}
 	c.requests.dueSequences = append(c.requests.dueSequences, id.Sequence)

@@ -82,7 +82,8 @@ func resolvePlaceholder(placeholder *raftpb.Entry, candidates []logEntry) logEnt
 }
 
 func (c *Core) queueWrite(write Write, onDurable func()) {
-	write.State, write.IsRecovered = c.hardState, c.rejoin.isRecovered
+	write.State, write.IsRecovered = c.hardState, c.isDiskComplete()
+	c.loss.hasLostState = c.loss.hasLostState && !write.IsRecovered
 	c.output.Writes = append(c.output.Writes, write)
 	c.pendingWrites = append(c.pendingWrites, pendingWrite{onDurable: onDurable})
 }

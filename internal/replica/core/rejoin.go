@@ -37,7 +37,8 @@ type Report struct {
 	Membership  Membership // the last one known to be committed
 	// LoggedVersion is the version of the last membership in the log, committed or not.
 	LoggedVersion uint64
-	FencedCount   int // the length of the durable HardState.FencedIDs
+	FencedCount   int  // the length of the durable HardState.FencedIDs
+	HasLostState  bool // see DiskState
 }
 
 // Code implements [wire.Message].
@@ -49,6 +50,7 @@ func (r *Report) Code(c *wire.Codec) {
 	r.Membership.Code(c)
 	wire.Uint64(c, &r.LoggedVersion)
 	c.Int(&r.FencedCount)
+	c.Bool(&r.HasLostState)
 }
 
 type rejoinState struct {
@@ -90,11 +92,15 @@ func (c *Core) getLoggedVersion() uint64 {
 }
 
 func (c *Core) sendReport(to uint64, query RequestID) {
-	c.send(Message{Kind: KindReport, To: to, Request: query, Report: &Report{
+	c.send(Message{Kind: KindReport, To: to, Request: query, Report: c.newReport()})
+}
+
+func (c *Core) newReport() *Report {
+	return &Report{
 		Incarnation: c.config.Incarnation, Term: c.hardState.Term, Last: c.log.getLast(),
 		IsRecovered: c.rejoin.isRecovered, Membership: c.membership, LoggedVersion: c.getLoggedVersion(),
-		FencedCount: c.rejoin.fencedCount,
-	}})
+		FencedCount: c.rejoin.fencedCount, HasLostState: c.loss.hasLostState,
+	}
 }
 
 // fenceMembers adopts retiredIDs, a list that only grows, if it is longer than the current one.
@@ -128,7 +134,7 @@ func (c *Core) sendQueries() {
 		}
 	}
 	for _, id := range ids {
-		c.send(Message{Kind: KindQuery, To: id, Request: c.rejoin.query, RetiredIDs: membership.RetiredIDs})
+		c.send(Message{Kind: KindQuery, To: id, Request: c.rejoin.query, RetiredIDs: membership.RetiredIDs, StateLoss: c.loss.pending})
 	}
 }
 
@@ -198,6 +204,9 @@ func (c *Core) evaluateReports() {
 		if report.Membership.isVoter(id) && position.IsBefore(report.Last) {
 			position = report.Last
 		}
+	}
+	if c.adoptStateLoss(c.findStateLoss(membership)) {
+		return
 	}
 	c.stopQueries()
 	if !c.rejoin.hasPosition {

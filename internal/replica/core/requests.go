@@ -144,7 +144,7 @@ func (c *Core) handleReadState(state raft.ReadState) {
 func (c *Core) finishReads() {
 	c.requests.reads = slices.DeleteFunc(c.requests.reads, func(r read) bool {
 		switch {
-		case r.index == 0 || r.index > c.applier.applied.Index:
+		case r.index == 0 || r.index > c.applier.applied.Index || c.loss.pending != nil:
 			return false
 		case r.isRejoin:
 			c.rejoin.isCurrent = true
@@ -166,16 +166,21 @@ func (c *Core) tickRequests() {
 		return // only the read of the rejoin rule is pending
 	}
 	if err := c.checkAvailable(); err != nil {
-		for _, sequence := range slices.Sorted(maps.Keys(requests.proposals)) {
-			c.finishRequest(sequence, err)
-		}
-		for _, r := range requests.reads {
-			c.finishRequest(r.sequence, err)
-		}
-		for _, r := range requests.replacements {
-			c.finishRequest(r.sequence, err)
-		}
-		clear(requests.proposals)
-		requests.dueSequences, requests.reads, requests.replacements = nil, nil, nil
+		c.failRequests(err)
 	}
+}
+
+func (c *Core) failRequests(err error) {
+	requests := &c.requests
+	for _, sequence := range slices.Sorted(maps.Keys(requests.proposals)) {
+		c.finishRequest(sequence, err)
+	}
+	for _, r := range requests.reads {
+		c.finishRequest(r.sequence, err)
+	}
+	for _, r := range requests.replacements {
+		c.finishRequest(r.sequence, err)
+	}
+	clear(requests.proposals)
+	requests.dueSequences, requests.reads, requests.replacements = nil, nil, nil
 }

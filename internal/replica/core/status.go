@@ -19,6 +19,8 @@ type Status struct {
 	JoiningID, LeavingID uint64
 	// Reason says why the replica is not serving.
 	Reason string
+	// AwaitedIDs are the members whose answers the rejoin rule needs before this replica can start.
+	AwaitedIDs []uint64
 	// LogBytes is the size of the log on disk. A Core leaves it 0.
 	LogBytes int64
 }
@@ -26,10 +28,14 @@ type Status struct {
 // GetStatus returns the current status.
 func (c *Core) GetStatus() Status {
 	membership, reason := c.getNewestMembership(), c.explainNotServing()
+	var awaitedIDs []uint64
+	if !c.rejoin.hasPosition && membership.HasMember(c.config.ID) {
+		awaitedIDs = c.listMissingReports()
+	}
 	return Status{
 		ID: c.config.ID, LeaderID: c.leaderID, Term: c.hardState.Term,
 		AppliedIndex: c.applier.applied.Index, CommitIndex: c.hardState.CommitIndex,
-		Serving: reason == "", IsLeader: c.role == raft.StateLeader, Reason: reason,
+		Serving: reason == "", IsLeader: c.role == raft.StateLeader, Reason: reason, AwaitedIDs: awaitedIDs,
 		Members: membership.Members, JoiningID: membership.JoiningID, LeavingID: membership.LeavingID,
 	}
 }
@@ -46,6 +52,8 @@ func (c *Core) explainNotServing() string {
 	case !c.rejoin.hasPosition:
 		return fmt.Sprintf("waiting for members %v to answer: after this start the disk may be outdated, "+
 			"and any member may have the only copy of a committed command", c.listMissingReports())
+	case c.loss.pending != nil:
+		return fmt.Sprintf("recording in the log that members %v have lost state", c.loss.pending.MemberIDs)
 	case c.leaderID == 0 && !c.rejoin.isRecovered && c.log.getLast().IsBefore(c.rejoin.position):
 		return fmt.Sprintf("waiting for the election of a leader whose log reaches %s", c.rejoin.position)
 	case c.leaderID == 0:

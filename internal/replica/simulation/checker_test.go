@@ -42,6 +42,8 @@ type checker struct {
 	// every acknowledged command, and never shrinks.
 	history   []uint32
 	leaderIDs map[uint64]uint64 // by term
+	// expectsStateLoss is true once a scenario has exceeded the fault model.
+	expectsStateLoss bool
 }
 
 func (c *checker) checkLeader(status core.Status) {

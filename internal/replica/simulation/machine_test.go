@@ -86,6 +86,7 @@ func (m *machine) start() {
 		bulkQueues: map[uint64][]core.Message{},
 		core: core.New(core.Config{
 			ID: m.id, Incarnation: options.Incarnation, Contacts: m.members, Limits: m.limits, Logger: options.Logger,
+			EncodeStateLoss: m.encodeStateLoss,
 		}, state),
 	}
 	m.flush()

@@ -38,6 +38,7 @@ func (r *replay) run() (state core.DiskState, needsReset bool, err error) {
 
 	snapshot := state.Snapshot.Position
 	state.HardState, state.IsWitnessed = r.last.state, r.hasWitnessedBatch
+	state.HasLostState = snapshot.Index == 0 || r.witnessedBatch != batchID{} && !r.hasWitnessedBatch
 	if state.Term < snapshot.Term {
 		state.Term, state.Vote = snapshot.Term, 0
 	}
@@ -49,7 +50,7 @@ func (r *replay) run() (state core.DiskState, needsReset bool, err error) {
 	if !continuesSnapshot && !isSuperseded && r.last.lastIndex > snapshot.Index {
 		r.options.Logger.Warn("the log is damaged; the entries after the snapshot will be fetched from the leader",
 			"snapshot_index", snapshot.Index, "last_index", r.last.lastIndex)
-		state.IsWitnessed = false
+		state.IsWitnessed, state.HasLostState = false, true
 	}
 	return state, !continuesSnapshot, nil
 }

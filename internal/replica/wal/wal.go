@@ -42,6 +42,8 @@ type Log struct {
 	last    trailer
 	err     error // of the failed Append after which the disk's content is unknown
 
+	hasLossMarker bool
+
 	mutex           sync.Mutex
 	segments        []*segment // oldest first; only Append modifies them, under mutex
 	releasedNumbers []uint64   // of the segments to remove
@@ -101,6 +103,10 @@ func (l *Log) recover() (core.DiskState, error) {
 	if err != nil {
 		return state, err
 	}
+	if err := l.loadLossMarker(state.HasLostState); err != nil {
+		return state, err
+	}
+	state.HasLostState = l.hasLossMarker
 	if !state.IsWitnessed {
 		// This incarnation may vote before it has a witness, so the old one must not survive it.
 		if err := l.witness.remove(); err != nil {
@@ -203,6 +209,9 @@ func (l *Log) finishBatch(locations []entryLocation, isWitnessed bool) error {
 	l.mutex.Unlock()
 	if !isWitnessed {
 		return nil
+	}
+	if err := l.removeLossMarker(); err != nil {
+		return err
 	}
 	return l.witness.update(l.last.batch)
 }

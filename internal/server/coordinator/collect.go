@@ -2,13 +2,12 @@ package coordinator
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
 
 	"blindcohort/internal/control"
 	"blindcohort/internal/crypto/lattice"
@@ -23,19 +22,14 @@ import (
 func fetchFromShards[M wire.Message](ctx context.Context, d *driver, state *State, fetch func(control.Group, context.Context, protocol.RoundID) (M, error)) ([]M, error) {
 	shards := state.listActiveShards()
 	answers := make([]M, len(shards))
-	var tasks errgroup.Group
-	for index, members := range shards {
-		tasks.Go(func() (err error) {
-			answers[index], err = fetchFromMajority(ctx, members, func(ctx context.Context, member replica.Member) (M, error) {
-				return fetch(d.peers.NewGroup(member.PeerAddress), ctx, state.bundle.Version)
-			})
-			if err != nil {
-				return fmt.Errorf("%s: %w", control.FormatShardGroup(index), err)
-			}
-			return nil
+	return answers, forEachShard(state, func(index int) (err error) {
+		answers[index], err = fetchFromMajority(ctx, shards[index], func(ctx context.Context, member replica.Member) (M, error) {
+			return fetch(d.peers.NewGroup(member.PeerAddress), ctx, state.bundle.Version)
 		})
-	}
-	return answers, tasks.Wait()
+		// This follows the fetch, so that it notices any loss that has affected the answer. It also
+		// runs after a failure, which a loss can cause.
+		return cmp.Or(err, d.verifyShard(ctx, index))
+	})
 }
 
 // fetchFromMajority asks all members at once, and returns as soon as a majority has given one answer.

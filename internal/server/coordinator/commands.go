@@ -3,6 +3,7 @@ package coordinator
 import (
 	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/replica"
 	"blindcohort/internal/server/machine"
 	"blindcohort/internal/wire"
 )
@@ -19,7 +20,10 @@ func newDefinition(authority identity.PublicKey) machine.Definition[*State] {
 			new(proposeKey), new(closeUpload), new(fixSum), new(fixTally), new(finishRound),
 			new(addDealing), new(addReview), new(addSignature), new(addAttestation), new(addEndorsement),
 			new(addGate), new(addRelease),
+			new(advanceCheckpoint), new(noteOwnLoss), new(recordLoss), new(operatorRequest),
 		},
+		OldSnapshotDecoders: []func(*State, *wire.Codec){(*State).codeVersion1},
+		NewStateLossCommand: func(loss replica.StateLoss) command { return &noteOwnLoss{loss} },
 	}
 }
 

@@ -263,17 +263,24 @@ func (f *finishRound) Code(c *wire.Codec) {
 }
 
 func (f *finishRound) Apply(s *State, _ []byte) error {
-	id, r := f.Summary.Round, &s.round
-	earliest := protocol.Cursor{Round: id, Phase: protocol.PhaseCheckIn}
+	earliest := protocol.Cursor{Round: f.Summary.Round, Phase: protocol.PhaseCheckIn}
 	if f.Result != nil {
 		earliest.Phase = protocol.PhaseDecrypt
 	}
 	if err := s.getCursor().RequireReached(earliest); err != nil {
 		return err
 	}
-	if r.phase == protocol.PhaseDecrypt {
+	if len(s.losses.own) > 0 {
+		return protocol.Errorf(protocol.Unavailable, "the coordinator has lost state, and is about to refuse round %v", f.Summary.Round)
+	}
+	f.endRound(s)
+	return nil
+}
+
+func (f *finishRound) endRound(s *State) {
+	if r := &s.round; r.phase == protocol.PhaseDecrypt {
 		evidence := protocol.Evidence{Task: *s.task, Manifest: *r.tally.NewManifest(r.hashCertificate()), Endorsements: r.endorsements}
-		s.evidence = appendBounded(s.evidence, roundEvidence{id, evidence}, maxEvidenceCount)
+		s.evidence = appendBounded(s.evidence, roundEvidence{f.Summary.Round, evidence}, maxEvidenceCount)
 	}
 	s.history, s.totals = appendBounded(s.history, f.Summary, maxHistoryCount), nil
 	if f.Result != nil {
@@ -290,5 +297,4 @@ func (f *finishRound) Apply(s *State, _ []byte) error {
 	s.bundle.Version++
 	s.round = roundState{}
 	s.revision++
-	return nil
 }

@@ -12,6 +12,27 @@ import (
 	"blindcohort/internal/wire"
 )
 
+// operatorRequest applies the log entry in its payload at most once per request ID. A retry or a
+// delayed copy of a request therefore neither fails nor undoes a later request.
+type operatorRequest struct{ ID uint64 }
+
+func (o *operatorRequest) Code(c *wire.Codec) { wire.Uint64(c, &o.ID) }
+
+func (o *operatorRequest) Apply(s *State, entry []byte) error {
+	if slices.Contains(s.requestIDs, o.ID) {
+		return nil
+	}
+	change, payload, err := new(newDefinition(s.authority)).Decode(entry)
+	if err != nil {
+		return protocol.Errorf(protocol.Malformed, "operator request %d: %v", o.ID, err)
+	}
+	if err := change.Apply(s, payload); err != nil {
+		return err
+	}
+	s.requestIDs = appendBounded(s.requestIDs, o.ID, maxRequestCount)
+	return nil
+}
+
 // setAllowance pauses or resumes training. It names the cursor that the operator saw, so that a
 // repeated proposal cannot grant the same rounds twice.
 type setAllowance struct {

@@ -28,7 +28,8 @@ func (s *Service) Run(ctx context.Context) {
 // is timing, so a new leader starts the current phase's window again and loses nothing else.
 type driver struct {
 	*Service
-	monitor *monitor
+	monitor           *monitor
+	watchedShardCount int
 
 	cursor             protocol.Cursor
 	roundAge, phaseAge time.Duration
@@ -112,6 +113,10 @@ func (d *driver) trackMembers(ctx context.Context, state *State, coordinator []r
 	for index, members := range state.shards {
 		name := control.FormatShardGroup(index)
 		d.monitor.trackGroup(ctx, name, members)
+		if index == d.watchedShardCount {
+			d.watchedShardCount++
+			d.monitor.tasks.Go(func() { d.watchShard(ctx, index) })
+		}
 		group := d.monitor.getGroup(name)
 		// The leader may be a new member that the coordinator does not poll yet.
 		var furthest control.ReplicaStatus
@@ -140,9 +145,10 @@ func (d *driver) newStatus(historyCount int) *control.Status {
 		Schedule:     state.schedule,
 		RosterCount:  shards.rosterCount,
 		TicketCount:  shards.ticketCount,
-		ReceiptCount: shards.receiptCount,
+		ReceiptCount: state.round.countReceipts(),
 		Committee:    state.round.countResponses(),
 		Groups:       []control.GroupStatus{d.monitor.getGroup(control.CoordinatorGroup)},
+		StateLosses:  state.losses.records,
 		History:      state.history[max(len(state.history)-historyCount, 0):],
 	}
 	if state.task != nil {

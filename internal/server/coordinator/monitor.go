@@ -90,12 +90,16 @@ func (m *monitor) pollReplica(ctx context.Context, group string, member replica.
 		m.mutex.Unlock()
 
 		directive, superseded := m.board.GetDirective()
-		interval := pollInterval
-		if phase := directive.Announcement.Phase; phase != protocol.PhaseCheckIn && phase != protocol.PhaseUpload {
-			interval *= 4
-		}
-		waitForChange(ctx, superseded, interval)
+		waitForChange(ctx, superseded, getPollInterval(directive))
 	}
+}
+
+// getPollInterval is shortest in the phases in which meters arrive.
+func getPollInterval(directive *control.Directive) time.Duration {
+	if phase := directive.Announcement.Phase; phase == protocol.PhaseCheckIn || phase == protocol.PhaseUpload {
+		return pollInterval
+	}
+	return 4 * pollInterval
 }
 
 // sendDirectives sends the latest directive whenever the shard's leader reports an earlier one.

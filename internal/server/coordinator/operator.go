@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"blindcohort/internal/control"
@@ -36,6 +37,15 @@ func (s *Service) registerOperatorRoutes(routers httpapi.Routers) {
 	}
 }
 
+// proposeRequest applies change, unless the call's request ID has taken effect before.
+func (s *Service) proposeRequest(ctx context.Context, call *httpapi.Call, change command) error {
+	request := &operatorRequest{call.GetUint("request", 64)}
+	if call.Err() != nil {
+		return call.Err()
+	}
+	return s.propose(ctx, request, s.machine.Encode(change))
+}
+
 func (s *Service) serveStatus(_ context.Context, call *httpapi.Call) error {
 	historyCount, leader := call.GetInt("history"), s.driver.Load()
 	if call.Err() != nil {
@@ -62,20 +72,22 @@ func (s *Service) serveBackup(_ context.Context, call *httpapi.Call, state *Stat
 }
 
 func (s *Service) serveAllow(ctx context.Context, call *httpapi.Call, state *State) error {
-	command := &setAllowance{Seen: state.getCursor(), Count: call.GetInt("count")}
-	if call.Err() != nil {
-		return call.Err()
-	}
-	return s.propose(ctx, command, nil)
+	return s.proposeRequest(ctx, call, &setAllowance{Seen: state.getCursor(), Count: call.GetInt("count")})
 }
 
 func (s *Service) serveAbandon(ctx context.Context, call *httpapi.Call, state *State) error {
-	if round := call.GetRound(); round != state.bundle.Version || state.round.phase == protocol.PhaseIdle {
+	round := call.GetRound()
+	if slices.ContainsFunc(state.history, func(summary control.RoundSummary) bool {
+		return summary.Round == round && summary.IsAbandonedByOperator()
+	}) {
+		return nil
+	}
+	if round != state.bundle.Version || state.round.phase == protocol.PhaseIdle {
 		return errors.Join(call.Err(), protocol.Errorf(protocol.Conflict, "round %v is not open; the coordinator is at %v", round, state.getCursor()))
 	}
-	command := state.newFinish(control.Abandoned, "an operator abandoned it")
+	command := state.newFinish(control.Abandoned, control.OperatorReason)
 	command.ByOperator, command.Summary.Phases = true, s.getTimeline().listDurations(time.Now())
-	return s.propose(ctx, command, nil)
+	return s.proposeRequest(ctx, call, command)
 }
 
 func (s *Service) serveSchedule(ctx context.Context, call *httpapi.Call, _ *State) error {
@@ -86,7 +98,7 @@ func (s *Service) serveSchedule(ctx context.Context, call *httpapi.Call, _ *Stat
 	if err := command.Validate(); err != nil {
 		return protocol.Errorf(protocol.Malformed, "%v", err)
 	}
-	return s.propose(ctx, command, nil)
+	return s.proposeRequest(ctx, call, command)
 }
 
 func (s *Service) serveTask(ctx context.Context, call *httpapi.Call, state *State) error {
@@ -97,7 +109,7 @@ func (s *Service) serveTask(ctx context.Context, call *httpapi.Call, state *Stat
 	if err := cmp.Or(command.Task.Verify(state.authority), command.Task.CheckCurrent(time.Now())); err != nil {
 		return protocol.Errorf(protocol.Malformed, "%v", err)
 	}
-	return s.propose(ctx, command, nil)
+	return s.proposeRequest(ctx, call, command)
 }
 
 func (s *Service) serveWeather(ctx context.Context, call *httpapi.Call, _ *State) error {
@@ -108,7 +120,7 @@ func (s *Service) serveWeather(ctx context.Context, call *httpapi.Call, _ *State
 	if _, err := weather.Decode(command.Series); err != nil {
 		return protocol.Errorf(protocol.Malformed, "%v", err)
 	}
-	return s.propose(ctx, command, nil)
+	return s.proposeRequest(ctx, call, command)
 }
 
 func (s *Service) serveShard(ctx context.Context, call *httpapi.Call, _ *State) error {
@@ -116,5 +128,5 @@ func (s *Service) serveShard(ctx context.Context, call *httpapi.Call, _ *State) 
 	if err := call.ReadMessage(ctx, control.MaxMessageSize, wire.Func(func(c *wire.Codec) { wire.List(c, &command.Members) })); err != nil {
 		return err
 	}
-	return s.propose(ctx, command, nil)
+	return s.proposeRequest(ctx, call, command)
 }

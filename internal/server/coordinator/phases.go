@@ -18,13 +18,23 @@ const dealerTimeout = 1500 * time.Millisecond
 
 // decide returns the next transition or, if there is none yet, what the round is waiting for.
 func (d *driver) decide(ctx context.Context, state *State) (next command, waitingFor string) {
+	if len(state.losses.own) > 0 {
+		return nil, fmt.Sprintf("the coordinator to recover from lost state: %v", d.recordOwnLoss(ctx))
+	}
 	phase, counts := state.round.phase, state.round.countResponses()
 	if phase != protocol.PhaseIdle && state.task.Policy.IsVersion1 {
 		return state.abandonVersion1Round(), ""
 	}
 	switch phase {
 	case protocol.PhaseIdle:
-		return d.decideIdle(state)
+		next, waitingFor = d.decideIdle(state)
+		// A loss that precedes a round must not refuse it.
+		if _, isOpening := next.(*openRound); isOpening {
+			if err := d.verifyShards(ctx, state); err != nil {
+				return nil, fmt.Sprintf("a check of %v", err)
+			}
+		}
+		return next, waitingFor
 	case protocol.PhaseCheckIn:
 		next, waitingFor = d.decideCheckIn(state)
 	case protocol.PhaseRoster:

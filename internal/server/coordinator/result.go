@@ -23,7 +23,7 @@ func (s *State) newFinish(outcome control.Outcome, reason string) *finishRound {
 	if s.round.committee != nil {
 		summary.RosterCount = s.round.committee.RosterSize
 	}
-	if s.round.sum != nil {
+	if summary.ReceiptCount = s.round.countReceipts(); s.round.sum != nil {
 		summary.ReceiptCount = s.round.sum.ContributorCount
 	}
 	return &finishRound{Summary: summary}

@@ -23,6 +23,7 @@ import (
 const (
 	maxHistoryCount  = 4096
 	maxEvidenceCount = 256
+	maxRequestCount  = 1024
 )
 
 // State is the coordinator's replicated state. Commands replace what pointers and slices refer to, or
@@ -47,6 +48,9 @@ type State struct {
 	history  []control.RoundSummary
 	evidence []roundEvidence
 	totals   control.Totals // of the last round in history
+	losses   lossLedger
+
+	requestIDs []uint64 // of the latest operator requests that took effect
 }
 
 // pendingChanges holds an operator's changes until no round is open.
@@ -64,10 +68,11 @@ type roundEvidence struct {
 
 // roundState is dropped when its round ends.
 type roundState struct {
-	phase      protocol.Phase
-	progress   uint64 // the revision of protocol.Progress
-	shardCount int    // fixed when the round opens
-	rangeCount int
+	phase       protocol.Phase
+	progress    uint64 // the revision of protocol.Progress
+	shardCount  int    // fixed when the round opens
+	rangeCount  int
+	checkpoints []shardCheckpoint // by shard, or empty; coded by [State.Code]
 
 	committee     *protocol.Committee
 	verifierCount int
@@ -100,6 +105,14 @@ func newState(authority identity.PublicKey) *State {
 
 // Code implements [wire.Message].
 func (s *State) Code(c *wire.Codec) {
+	s.codeVersion1(c)
+	wire.List(c, &s.round.checkpoints)
+	s.losses.Code(c)
+	wire.ListFunc(c, &s.requestIDs, wire.Uint64)
+}
+
+// codeVersion1 codes the fields of snapshot format version 1, with which version 2 starts.
+func (s *State) codeVersion1(c *wire.Codec) {
 	wire.Uint64(c, &s.revision)
 	s.schedule.Code(c)
 	c.Int(&s.allowance)

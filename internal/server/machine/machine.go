@@ -1,7 +1,7 @@
 // Package machine adapts a plain state value and its commands to [replica.StateMachine].
 //
 // A log entry is a format version, the command's kind, the command and an optional payload. A
-// snapshot is the format version and the state.
+// snapshot is its own format version and the state.
 package machine
 
 import (
@@ -42,7 +42,14 @@ type Definition[S wire.Message] struct {
 	Commands []Command[S]
 	// RetainsEntries gives commands a private copy of their log entry, which they may keep.
 	RetainsEntries bool
+	// OldSnapshotDecoders decode the snapshot format versions from 1 on. The state's Code method
+	// defines the version after them.
+	OldSnapshotDecoders []func(S, *wire.Codec)
+	// NewStateLossCommand returns the command that records loss; see [replica.StateMachine].
+	NewStateLossCommand func(loss replica.StateLoss) Command[S]
 }
+
+func (d *Definition[S]) getSnapshotVersion() uint8 { return uint8(len(d.OldSnapshotDecoders) + 1) }
 
 // Machine guards a state for concurrent readers.
 type Machine[S wire.Message] struct {
@@ -80,6 +87,11 @@ func (m *Machine[S]) Encode(command Command[S]) []byte {
 	return wire.Append([]byte{formatVersion, byte(kind)}, command)
 }
 
+// EncodeStateLoss implements [replica.StateMachine].
+func (m *Machine[S]) EncodeStateLoss(loss replica.StateLoss) []byte {
+	return m.Encode(m.definition.NewStateLossCommand(loss))
+}
+
 // Propose returns command's verdict once it is durable on a majority and applied to this machine.
 func (m *Machine[S]) Propose(ctx context.Context, log Log, command Command[S], payload []byte) error {
 	return ConvertLogError(log.Propose(ctx, m.Encode(command), payload))
@@ -115,15 +127,20 @@ func (m *Machine[S]) Apply(entry []byte) error {
 
 // Decode parses a log entry.
 func (m *Machine[S]) Decode(entry []byte) (command Command[S], payload []byte, err error) {
+	return m.definition.Decode(entry)
+}
+
+// Decode parses a log entry.
+func (d *Definition[S]) Decode(entry []byte) (command Command[S], payload []byte, err error) {
 	payload, err = wire.UnmarshalPrefix(entry, wire.Func(func(c *wire.Codec) {
 		var kind uint8
 		c.Version(formatVersion)
 		wire.Uint8(c, &kind)
-		if int(kind) >= len(m.definition.Commands) {
+		if int(kind) >= len(d.Commands) {
 			c.Failf("command kind %d is unknown", kind)
 			return
 		}
-		command, _ = reflect.TypeAssert[Command[S]](reflect.New(reflect.TypeOf(m.definition.Commands[kind]).Elem()))
+		command, _ = reflect.TypeAssert[Command[S]](reflect.New(reflect.TypeOf(d.Commands[kind]).Elem()))
 		command.Code(c)
 	}))
 	return command, payload, err
@@ -131,15 +148,22 @@ func (m *Machine[S]) Decode(entry []byte) (command Command[S], payload []byte, e
 
 // Snapshot implements [replica.StateMachine].
 func (m *Machine[S]) Snapshot() []byte {
-	return Query(m, func(state S) []byte { return wire.Append([]byte{formatVersion}, state) })
+	return Query(m, func(state S) []byte { return wire.Append([]byte{m.definition.getSnapshotVersion()}, state) })
 }
 
 // Restore implements [replica.StateMachine].
 func (m *Machine[S]) Restore(snapshot []byte) error {
 	state := m.definition.NewState()
 	err := wire.Unmarshal(snapshot, wire.Func(func(c *wire.Codec) {
-		c.Version(formatVersion)
-		state.Code(c)
+		var version uint8
+		switch wire.Uint8(c, &version); {
+		case version == m.definition.getSnapshotVersion():
+			state.Code(c)
+		case version >= 1 && version < m.definition.getSnapshotVersion():
+			m.definition.OldSnapshotDecoders[version-1](state, c)
+		default:
+			c.Failf("format version is %d, this build supports 1 to %d", version, m.definition.getSnapshotVersion())
+		}
 	}))
 	if err != nil {
 		return fmt.Errorf("decode snapshot: %w", err)

@@ -26,6 +26,7 @@ var assets embed.FS
 var getTemplate = sync.OnceValue(func() *template.Template {
 	return template.Must(template.New("dashboard.html").Funcs(template.FuncMap{
 		"formatDuration": overview.FormatDuration,
+		"describeLoss":   overview.DescribeLoss,
 		"describeMember": newMemberView,
 		"selectColor":    func(slot int) int { return slot % paletteSize },
 	}).ParseFS(assets, "dashboard.html"))

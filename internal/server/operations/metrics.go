@@ -124,6 +124,8 @@ func collectCluster(w metricWriter, report *overview.Report) {
 	}
 	for _, group := range report.Groups {
 		w.withLabels(prometheus.Labels{"group": group.Name}).writeFlag("group_available", "1 if a leader and a majority of the group are serving.", group.IsAvailable)
+		w.withLabels(prometheus.Labels{"group": group.Name}).writeSample(prometheus.CounterValue, "state_losses_total",
+			"Times that the group has lost committed state, or may have. Each refuses the round that is open.", float64(report.CountLosses(group.Name)))
 		for _, member := range group.Replicas {
 			w.withLabels(formatMemberLabels(&member.ReplicaStatus)).writeFlag("member_serving", "1 if the coordinator reaches the replica and it is serving.", member.IsServing)
 		}

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"blindcohort/internal/crypto/merkle"
@@ -17,6 +18,41 @@ const maxArchivedReceiptCount = 500_000
 type archive struct {
 	firstRound protocol.RoundID // nothing is known about earlier rounds
 	rounds     []archivedRound  // ascending; only rounds that have receipts
+	gaps       []roundGap       // coded by [State.Code]
+}
+
+// roundGap holds the rounds whose receipts a loss of state may have made incomplete.
+type roundGap struct {
+	first protocol.RoundID
+	end   protocol.RoundID // exclusive; openGapEnd until the shard starts another round
+}
+
+const openGapEnd = protocol.RoundID(math.MaxUint64)
+
+// Code implements [wire.Message].
+func (g *roundGap) Code(c *wire.Codec) {
+	g.first.Code(c)
+	g.end.Code(c)
+}
+
+// openGap starts a gap at the cursor to which the shard has fallen back. A sealed round is complete.
+func (a *archive) openGap(cursor protocol.Cursor) {
+	gap := roundGap{cursor.Round, openGapEnd}
+	if cursor.Phase == protocol.PhaseSeal {
+		gap.first++
+	}
+	a.gaps = append(a.gaps, gap)
+}
+
+// closeGap ends any open gap before round, which the shard starts now.
+func (a *archive) closeGap(round protocol.RoundID) {
+	for index := range a.gaps {
+		a.gaps[index].end = min(a.gaps[index].end, round)
+	}
+}
+
+func (a *archive) isInGap(round protocol.RoundID) bool {
+	return slices.ContainsFunc(a.gaps, func(gap roundGap) bool { return gap.first <= round && round < gap.end })
 }
 
 type archivedRound struct {
@@ -73,6 +109,9 @@ func (a *archive) addRound(s *State, nextRound protocol.RoundID) {
 
 // findReceipt returns the past round that includes receipt.
 func (a *archive) findReceipt(receipt *protocol.Receipt) (archivedRound, error) {
+	if a.isInGap(receipt.Round) {
+		return archivedRound{}, protocol.Errorf(protocol.NotFound, "the receipts of round %v were lost with a majority of the shard's disks", receipt.Round)
+	}
 	if receipt.Round < a.firstRound {
 		return archivedRound{}, protocol.Errorf(protocol.NotFound, "receipts before round %v are no longer kept", a.firstRound)
 	}

@@ -6,14 +6,17 @@ import (
 	"blindcohort/internal/control"
 	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/replica"
 	"blindcohort/internal/server/machine"
 	"blindcohort/internal/wire"
 )
 
 func newDefinition(index int, authority identity.PublicKey) machine.Definition[*State] {
 	return machine.Definition[*State]{
-		NewState: func() *State { return newState(index, authority) },
-		Commands: []machine.Command[*State]{new(followDirective), new(addCheckIn), new(addUpload)},
+		NewState:            func() *State { return newState(index, authority) },
+		Commands:            []machine.Command[*State]{new(followDirective), new(addCheckIn), new(addUpload), new(recordStateLoss)},
+		OldSnapshotDecoders: []func(*State, *wire.Codec){(*State).codeVersion1},
+		NewStateLossCommand: func(loss replica.StateLoss) machine.Command[*State] { return &recordStateLoss{loss} },
 	}
 }
 
@@ -40,6 +43,9 @@ func (*followDirective) Apply(s *State, payload []byte) error {
 		s.archive.addRound(s, next.Round)
 		s.roster, s.tickets, s.sum, s.receiptCount = nil, nil, nil, 0
 		s.rosterIndexes = map[identity.MeterID]int{}
+	}
+	if next.Round > current.Round || current.Phase == protocol.PhaseIdle && next.Phase != protocol.PhaseIdle {
+		s.archive.closeGap(next.Round)
 	}
 	s.directive, s.terms = directive, derived
 	if s.sum == nil && derived.parameters != nil {

@@ -100,6 +100,7 @@ func (s *Service) Register(routers httpapi.Routers) {
 	routers.Public(protocol.RouteRange, s.serveRange)
 	routers.Public(protocol.RouteInclusion, s.serveInclusion)
 	routers.Server(control.RouteDirective, s.serveDirective)
+	routers.Server(control.RouteCheckpoint, s.serveCheckpoint)
 	routers.Server(control.RouteRoster, serveSummary(s, protocol.PhaseRoster, (*State).summarizeRoster))
 	routers.Server(control.RouteSum, serveSummary(s, protocol.PhaseSeal, (*State).summarizeSum))
 }

@@ -15,6 +15,7 @@ import (
 	"blindcohort/internal/identity"
 	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/replica"
 	"blindcohort/internal/wire"
 )
 
@@ -30,6 +31,7 @@ type State struct {
 	tickets   []protocol.Ticket
 	sum       *lattice.Sum // nil before the upload phase
 	archive   archive
+	losses    []replica.StateLoss
 
 	rosterIndexes map[identity.MeterID]int
 	receiptCount  int
@@ -69,6 +71,13 @@ func deriveTerms(directive *control.Directive, authority identity.PublicKey) (de
 
 // Code implements [wire.Message].
 func (s *State) Code(c *wire.Codec) {
+	s.codeVersion1(c)
+	wire.List(c, &s.losses)
+	wire.List(c, &s.archive.gaps)
+}
+
+// codeVersion1 codes the fields of snapshot format version 1, with which version 2 starts.
+func (s *State) codeVersion1(c *wire.Codec) {
 	var sum []byte
 	if s.sum != nil {
 		sum = s.sum.Marshal()
@@ -151,6 +160,8 @@ func (s *State) checkUpload(receipt *protocol.Receipt) (isCommitted bool, err er
 		return false, err
 	}
 	switch entry := s.findEntry(receipt.MeterID); {
+	case s.archive.isInGap(receipt.Round):
+		return false, protocol.Errorf(protocol.Closed, "shard %d has lost state in round %v and accepts no further upload in it", s.index, receipt.Round)
 	case entry == nil:
 		return false, protocol.Errorf(protocol.NotFound, "meter %d is not in this shard's roster of round %v", receipt.MeterID, receipt.Round)
 	case entry.Record == nil:

@@ -30,7 +30,8 @@ func (g *Group[S]) Fuzz(f *testing.F, definition machine.Definition[S]) {
 			t.Errorf("the accepted entry of a %T is not canonical", command)
 		}
 		before := m.Snapshot()
-		if err := m.Restore(data); err == nil && !bytes.Equal(m.Snapshot(), data) {
+		// A snapshot of an older format version is written back in the current one.
+		if err := m.Restore(data); err == nil && data[0] == before[0] && !bytes.Equal(m.Snapshot(), data) {
 			t.Error("the accepted snapshot is not canonical")
 		} else if err != nil && !bytes.Equal(m.Snapshot(), before) {
 			t.Errorf("Restore changed the state although it failed with %q", err)

@@ -1,0 +1,93 @@
+package control
+
+import (
+	"context"
+	"math/bits"
+
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/replica"
+	"blindcohort/internal/wire"
+)
+
+// RouteCheckpoint is a shard's route that compares its state with the [Checkpoint] in the body.
+const RouteCheckpoint protocol.Route = "POST /v2/rounds/{round}/checkpoint"
+
+// Checkpoint identifies the check-ins and receipts that a shard had committed in a round at one time.
+// The coordinator stores the latest one, so that it notices when the shard no longer has all of them.
+type Checkpoint struct {
+	RosterCount  int
+	RosterDigest wire.Digest // of the meter IDs in order of arrival; zero if RosterCount is 0
+	// ReceiptBitmap has bit i%8 of byte i/8 set if the meter at roster index i has a receipt. It has
+	// no trailing zero bytes.
+	ReceiptBitmap []byte
+}
+
+// Code implements [wire.Message].
+func (p *Checkpoint) Code(c *wire.Codec) {
+	c.Int(&p.RosterCount)
+	p.RosterDigest.Code(c)
+	c.Bytes(&p.ReceiptBitmap)
+}
+
+// CountReceipts returns the number of receipts.
+func (p *Checkpoint) CountReceipts() int { return p.CountReceiptsAbsentFrom(new(Checkpoint)) }
+
+// CountReceiptsAbsentFrom returns the number of receipts that other, of the same roster, lacks.
+func (p *Checkpoint) CountReceiptsAbsentFrom(other *Checkpoint) (count int) {
+	for index, absentBits := range p.ReceiptBitmap {
+		if index < len(other.ReceiptBitmap) {
+			absentBits &^= other.ReceiptBitmap[index]
+		}
+		count += bits.OnesCount8(absentBits)
+	}
+	return count
+}
+
+// Comparison is a shard's answer to a [Checkpoint]. It reflects every command committed before the request.
+type Comparison struct {
+	Round    protocol.RoundID // of the shard's directive
+	Revision uint64           // of the shard's directive
+	Losses   []replica.StateLoss
+	// LacksCheckIns means that the shard's roster does not start with the checkpoint's. All receipts
+	// of the checkpoint then count as missing.
+	LacksCheckIns       bool
+	MissingReceiptCount int
+	Current             Checkpoint // empty unless Round is the requested round
+}
+
+// Code implements [wire.Message].
+func (m *Comparison) Code(c *wire.Codec) {
+	m.Round.Code(c)
+	wire.Uint64(c, &m.Revision)
+	wire.List(c, &m.Losses)
+	c.Bool(&m.LacksCheckIns)
+	c.Int(&m.MissingReceiptCount)
+	m.Current.Code(c)
+}
+
+// CompareCheckpoint asks a shard whether it still has everything in checkpoint, which is of round.
+func (g Group) CompareCheckpoint(ctx context.Context, round protocol.RoundID, checkpoint *Checkpoint) (*Comparison, error) {
+	body, err := g.call(ctx, checkpoint, RouteCheckpoint, round)
+	if err != nil {
+		return nil, err
+	}
+	comparison := new(Comparison)
+	return comparison, wire.Unmarshal(body, comparison)
+}
+
+// LossRecord is the permanent record of a group that has lost committed state, or may have.
+type LossRecord struct {
+	Group  string `json:"group"`
+	Reason string `json:"reason"`
+	// Round is the coordinator's round when it learned of the loss. It was refused if it was open.
+	Round          protocol.RoundID `json:"round_id"`
+	IsRoundRefused bool             `json:"is_round_refused"`
+}
+
+// Code implements [wire.Message].
+func (r *LossRecord) Code(c *wire.Codec) {
+	c.String(&r.Group)
+	c.String(&r.Reason)
+	r.Round.Code(c)
+	c.Bool(&r.IsRoundRefused)
+}

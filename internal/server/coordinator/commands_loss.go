@@ -1,0 +1,132 @@
+package coordinator
+
+import (
+	"fmt"
+	"slices"
+
+	"blindcohort/internal/control"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/replica"
+	"blindcohort/internal/wire"
+)
+
+// This file holds the commands that keep a round from being published after a group has lost committed
+// state. loss.go proposes them.
+
+// lossLedger is what the coordinator knows of lost state. Losses are rare, so it forgets none.
+type lossLedger struct {
+	records []control.LossRecord
+	// reported holds the losses that groups have found in themselves and that have been acted on.
+	reported []replica.StateLoss
+	// own holds the coordinator's losses that the driver has not acted on yet.
+	own []replica.StateLoss
+}
+
+// Code implements [wire.Message].
+func (l *lossLedger) Code(c *wire.Codec) {
+	wire.List(c, &l.records)
+	wire.List(c, &l.reported)
+	wire.List(c, &l.own)
+}
+
+func (l *lossLedger) isReported(loss *replica.StateLoss) bool {
+	return slices.ContainsFunc(l.reported, loss.IsSameEvent)
+}
+
+// shardCheckpoint is the latest checkpoint of one shard in the open round.
+type shardCheckpoint struct {
+	control.Checkpoint
+	Sequence uint64 // the number of checkpoints that preceded it, the empty one included
+}
+
+// Code implements [wire.Message].
+func (p *shardCheckpoint) Code(c *wire.Codec) {
+	p.Checkpoint.Code(c)
+	wire.Uint64(c, &p.Sequence)
+}
+
+func (r *roundState) getCheckpoint(shardIndex int) shardCheckpoint {
+	if shardIndex < len(r.checkpoints) {
+		return r.checkpoints[shardIndex]
+	}
+	return shardCheckpoint{}
+}
+
+// countReceipts returns the number of receipts whose loss the coordinator would notice.
+func (r *roundState) countReceipts() (count int) {
+	for index := range r.checkpoints {
+		count += r.checkpoints[index].CountReceipts()
+	}
+	return count
+}
+
+// advanceCheckpoint replaces a shard's checkpoint with one that was verified to include it.
+type advanceCheckpoint struct {
+	inRound
+	ShardIndex int
+	Next       shardCheckpoint
+}
+
+func (a *advanceCheckpoint) Code(c *wire.Codec) {
+	a.inRound.Code(c)
+	c.Int(&a.ShardIndex)
+	a.Next.Code(c)
+}
+
+func (a *advanceCheckpoint) Apply(s *State, _ []byte) error {
+	r := &s.round
+	if a.Round != s.bundle.Version || a.ShardIndex >= r.shardCount || a.Next.Sequence != r.getCheckpoint(a.ShardIndex).Sequence+1 {
+		return protocol.Errorf(protocol.Conflict, "checkpoint %d of %s in round %v is outdated", a.Next.Sequence, control.FormatShardGroup(a.ShardIndex), a.Round)
+	}
+	checkpoints := make([]shardCheckpoint, r.shardCount)
+	copy(checkpoints, r.checkpoints)
+	checkpoints[a.ShardIndex] = a.Next
+	r.checkpoints = checkpoints
+	return nil
+}
+
+// noteOwnLoss is how the log reports a loss of the coordinator itself. The round cannot end here, since
+// only the shards know which bundle versions the lost commands have used.
+type noteOwnLoss struct{ replica.StateLoss }
+
+func (n *noteOwnLoss) Apply(s *State, _ []byte) error {
+	if !s.losses.isReported(&n.StateLoss) && !slices.ContainsFunc(s.losses.own, n.IsSameEvent) {
+		s.losses.own = append(s.losses.own, n.StateLoss)
+	}
+	return nil
+}
+
+// recordLoss refuses the open round, if there is one, and makes the loss permanent in the status.
+type recordLoss struct {
+	// Revision is that of the state in which the loss was found.
+	Revision uint64
+	Group    string
+	Reason   string
+	Reported []replica.StateLoss // empty if only the coordinator has noticed
+	// MinVersion skips the bundle versions that the coordinator may have published and forgotten.
+	MinVersion protocol.RoundID
+}
+
+func (r *recordLoss) Code(c *wire.Codec) {
+	wire.Uint64(c, &r.Revision)
+	c.String(&r.Group)
+	c.String(&r.Reason)
+	wire.List(c, &r.Reported)
+	r.MinVersion.Code(c)
+}
+
+func (r *recordLoss) Apply(s *State, _ []byte) error {
+	if r.Revision != s.revision {
+		return protocol.Errorf(protocol.Conflict, "the loss was found at revision %d, but the state is at %d", r.Revision, s.revision)
+	}
+	record := control.LossRecord{Group: r.Group, Reason: r.Reason, Round: s.bundle.Version, IsRoundRefused: s.round.phase != protocol.PhaseIdle}
+	if record.IsRoundRefused {
+		s.newFinish(control.Refused, fmt.Sprintf("%s lost committed state: %s", r.Group, r.Reason)).endRound(s)
+	}
+	ledger := &s.losses
+	ledger.records, ledger.reported = append(ledger.records, record), append(ledger.reported, r.Reported...)
+	ledger.own = slices.DeleteFunc(slices.Clone(ledger.own), func(loss replica.StateLoss) bool { return ledger.isReported(&loss) })
+	s.bundle.Version = max(s.bundle.Version, r.MinVersion)
+	s.revision++
+	return nil
+}

@@ -1,0 +1,174 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"blindcohort/internal/control"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/replica"
+	"blindcohort/internal/wire"
+)
+
+// A loss of committed state has three kinds of evidence. A group reports that a majority of its
+// replicas knew of their loss; a shard lacks part of the coordinator's checkpoint; or a shard has a
+// directive that the coordinator has forgotten. The driver looks for all three continuously, and once
+// more before it opens a round, fixes its roster and fixes its sum.
+
+// errLossRecorded ends a step whose state a loss has made obsolete.
+var errLossRecorded = errors.New("it has lost committed state")
+
+// compareShard returns a shard's comparison with its checkpoint in state.
+func (d *driver) compareShard(ctx context.Context, state *State, shardIndex int) (*control.Comparison, error) {
+	group := d.monitor.getGroup(control.FormatShardGroup(shardIndex))
+	leader := findLeader(&group)
+	if leader == nil {
+		return nil, errors.New("it has no leader")
+	}
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	return d.peers.NewGroup(leader.PeerAddress).CompareCheckpoint(ctx, state.bundle.Version, new(state.round.getCheckpoint(shardIndex).Checkpoint))
+}
+
+// verifyShard returns nil if the shard has lost nothing, and the coordinator has stored its checkpoint.
+func (d *driver) verifyShard(ctx context.Context, shardIndex int) error {
+	state := d.getState()
+	comparison, err := d.compareShard(ctx, state, shardIndex)
+	if err != nil {
+		return err
+	}
+	if loss := state.findShardLoss(shardIndex, comparison); loss != nil {
+		return errors.Join(errLossRecorded, d.commitLoss(ctx, loss))
+	}
+	if state.isBehind(comparison) {
+		// Usually the state has advanced during the request. The barrier excludes that of a deposed leader.
+		if err := d.getLog().Barrier(ctx); err != nil {
+			return err
+		}
+		if !d.getState().isBehind(comparison) {
+			return errors.New("the round has advanced meanwhile")
+		}
+		return d.recordOwnLoss(ctx)
+	}
+	previous := state.round.getCheckpoint(shardIndex)
+	if shardIndex >= state.round.shardCount || slices.Equal(wire.Marshal(&previous.Checkpoint), wire.Marshal(&comparison.Current)) {
+		return nil
+	}
+	return d.propose(ctx, &advanceCheckpoint{inRound{state.bundle.Version}, shardIndex, shardCheckpoint{comparison.Current, previous.Sequence + 1}}, nil)
+}
+
+// forEachShard calls visit for the active shards at the same time, and returns the first error.
+func forEachShard(state *State, visit func(shardIndex int) error) error {
+	var tasks errgroup.Group
+	for index := range state.listActiveShards() {
+		tasks.Go(func() error {
+			if err := visit(index); err != nil {
+				return fmt.Errorf("%s: %w", control.FormatShardGroup(index), err)
+			}
+			return nil
+		})
+	}
+	return tasks.Wait()
+}
+
+func (d *driver) verifyShards(ctx context.Context, state *State) error {
+	return forEachShard(state, func(index int) error { return d.verifyShard(ctx, index) })
+}
+
+// watchShard verifies a shard until ctx is done. It pauses in the phases in which the driver does so.
+func (d *driver) watchShard(ctx context.Context, shardIndex int) {
+	for ctx.Err() == nil {
+		directive, superseded := d.board.GetDirective()
+		if state := d.getState(); state.round.phase != protocol.PhaseRoster && state.round.phase != protocol.PhaseSeal && len(state.losses.own) == 0 {
+			_ = d.verifyShard(ctx, shardIndex) // the status shows an unavailable shard
+		}
+		waitForChange(ctx, superseded, getPollInterval(directive))
+	}
+}
+
+// findShardLoss returns the command that records what comparison proves of a shard, or nil.
+func (s *State) findShardLoss(shardIndex int, comparison *control.Comparison) *recordLoss {
+	loss := &recordLoss{Revision: s.revision, Group: control.FormatShardGroup(shardIndex)}
+	loss.Reported = slices.DeleteFunc(slices.Clone(comparison.Losses), func(loss replica.StateLoss) bool { return s.losses.isReported(&loss) })
+	reasons := describeReportedLosses(loss.Reported)
+	if comparison.LacksCheckIns {
+		reasons = append(reasons, fmt.Sprintf("its roster no longer starts with the %d check-ins that it had", s.round.getCheckpoint(shardIndex).RosterCount))
+	}
+	if comparison.MissingReceiptCount > 0 {
+		reasons = append(reasons, fmt.Sprintf("it lacks %d receipted updates", comparison.MissingReceiptCount))
+	}
+	if loss.Reason = strings.Join(reasons, "; "); loss.Reason == "" {
+		return nil
+	}
+	return loss
+}
+
+func describeReportedLosses(losses []replica.StateLoss) (reasons []string) {
+	for _, loss := range losses {
+		reasons = append(reasons, fmt.Sprintf("replicas %v, a majority, had empty, outdated or damaged disks at the same time", loss.MemberIDs))
+	}
+	return reasons
+}
+
+// isBehind reports whether a shard follows a later directive than the state has produced. A coordinator
+// without a task is a rebuilt one, whose operator restores it under a later task.
+func (s *State) isBehind(comparison *control.Comparison) bool {
+	return s.task != nil && (comparison.Round > s.bundle.Version || comparison.Round == s.bundle.Version && comparison.Revision > s.revision)
+}
+
+// recordOwnLoss moves the coordinator past every bundle version that it may have forgotten. It always
+// returns an error, which says what the round is waiting for.
+func (d *driver) recordOwnLoss(ctx context.Context) error {
+	state := d.getState()
+	comparisons := make([]*control.Comparison, len(state.listActiveShards()))
+	err := forEachShard(state, func(index int) (err error) {
+		comparisons[index], err = d.compareShard(ctx, state, index)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	loss, err := state.newOwnLoss(comparisons)
+	if err != nil {
+		return err
+	}
+	return errors.Join(errLossRecorded, d.commitLoss(ctx, loss))
+}
+
+// newOwnLoss returns the command that records a loss of the coordinator, given all shards' comparisons.
+func (s *State) newOwnLoss(comparisons []*control.Comparison) (*recordLoss, error) {
+	lastRound, reasons := s.bundle.Version, describeReportedLosses(s.losses.own)
+	for _, comparison := range comparisons {
+		lastRound = max(lastRound, comparison.Round)
+	}
+	if slices.ContainsFunc(comparisons, s.isBehind) {
+		reasons = append(reasons, fmt.Sprintf("the shards had reached round %v by steps that it has no record of", lastRound))
+	}
+	loss := &recordLoss{Revision: s.revision, Group: control.CoordinatorGroup, Reason: strings.Join(reasons, "; "), Reported: s.losses.own}
+	switch {
+	case s.task != nil && lastRound.Sequence() == s.task.Policy.Sequence:
+		// The coordinator may have served the version after lastRound without any shard learning of it.
+		loss.MinVersion = lastRound + 2
+	case len(s.losses.own) == 0 && s.round.phase == protocol.PhaseIdle:
+		return nil, fmt.Errorf("it follows task %d, which the coordinator has no record of; run `blindcohort operator task` with a later one", lastRound.Sequence())
+	}
+	if loss.Reason == "" {
+		return nil, errors.New("the shards no longer show a loss")
+	}
+	return loss, nil
+}
+
+func (d *driver) commitLoss(ctx context.Context, loss *recordLoss) error {
+	cursor := d.getState().getCursor()
+	if err := d.propose(ctx, loss, nil); err != nil {
+		return err
+	}
+	d.logger.Error("a group has lost committed state", "lost_group", loss.Group, "reason", loss.Reason,
+		"round", cursor.Round.String(), "is_round_refused", cursor.Phase != protocol.PhaseIdle)
+	return nil
+}

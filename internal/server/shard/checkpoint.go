@@ -1,0 +1,83 @@
+package shard
+
+import (
+	"context"
+	"slices"
+
+	"blindcohort/internal/control"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/replica"
+	"blindcohort/internal/server/httpapi"
+	"blindcohort/internal/server/machine"
+	"blindcohort/internal/wire"
+)
+
+// recordStateLoss notes that the state before it may lack acknowledged commands. The round of that
+// state may have been sealed since, so it accepts no further upload.
+type recordStateLoss struct{ replica.StateLoss }
+
+func (r *recordStateLoss) Apply(s *State, _ []byte) error {
+	if slices.ContainsFunc(s.losses, r.IsSameEvent) {
+		return nil
+	}
+	s.losses = append(s.losses, r.StateLoss)
+	s.archive.openGap(s.getCursor())
+	return nil
+}
+
+// hashRosterPrefix returns the [control.Checkpoint] digest of the first rosterCount check-ins.
+func (s *State) hashRosterPrefix(rosterCount int) wire.Digest {
+	if rosterCount == 0 {
+		return wire.Digest{}
+	}
+	return wire.Hash("checkpoint", wire.Func(func(c *wire.Codec) {
+		for index := range s.roster[:rosterCount] {
+			s.roster[index].Credential.MeterID.Code(c)
+		}
+	}))
+}
+
+func (s *State) newCheckpoint() control.Checkpoint {
+	checkpoint := control.Checkpoint{RosterCount: len(s.roster), RosterDigest: s.hashRosterPrefix(len(s.roster))}
+	bitmap, size := make([]byte, (len(s.roster)+7)/8), 0
+	for index := range s.roster {
+		if s.roster[index].Record != nil {
+			bitmap[index/8] |= 1 << (index % 8)
+			size = index/8 + 1
+		}
+	}
+	checkpoint.ReceiptBitmap = bitmap[:size]
+	return checkpoint
+}
+
+// compareCheckpoint reports what the state lacks of previous, which is a checkpoint of round.
+func (s *State) compareCheckpoint(round protocol.RoundID, previous *control.Checkpoint) *control.Comparison {
+	comparison := &control.Comparison{Round: s.getCursor().Round, Revision: s.directive.Revision, Losses: s.losses}
+	if comparison.Round > round {
+		return comparison
+	}
+	if comparison.Round == round {
+		comparison.Current = s.newCheckpoint()
+	}
+	if previous.RosterCount > comparison.Current.RosterCount || previous.RosterDigest != s.hashRosterPrefix(previous.RosterCount) {
+		comparison.LacksCheckIns, comparison.MissingReceiptCount = true, previous.CountReceipts()
+	} else {
+		comparison.MissingReceiptCount = previous.CountReceiptsAbsentFrom(&comparison.Current)
+	}
+	return comparison
+}
+
+func (s *Service) serveCheckpoint(ctx context.Context, call *httpapi.Call) error {
+	var previous control.Checkpoint
+	round := call.GetRound()
+	if err := call.ReadMessage(ctx, control.MaxMessageSize, &previous); err != nil {
+		return err
+	}
+	// Without the barrier, a replica that lags would look like one that has lost state.
+	if err := (*s.log.Load()).Barrier(ctx); err != nil {
+		return machine.ConvertLogError(err)
+	}
+	return call.WriteMessage(machine.Query(s.machine, func(state *State) *control.Comparison {
+		return state.compareCheckpoint(round, &previous)
+	}))
+}
