@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
-	"slices"
 	"time"
 
 	"blindcohort/internal/client"
@@ -133,6 +132,7 @@ func (p *participation) contribute(ctx context.Context) error {
 // encryptUpdate saves an upload if the round gets a valid key in time, and erases the update.
 func (p *participation) encryptUpdate(ctx context.Context) error {
 	defer p.trained.Erase()
+	defer p.ephemeral.Erase()
 	uploading := protocol.Cursor{Round: p.round.ID, Phase: protocol.PhaseUpload}
 	if err := p.waitForCursor(ctx, uploading); err != nil || p.announcement.Cursor != uploading {
 		return err
@@ -183,11 +183,12 @@ func (p *participation) saveUpload(key *verifiedKey) error {
 		Weight: p.trained.Weight,
 		Values: p.trained.Quantize(parameters.ClipNorm(), parameters.CoordinateBound()),
 	}
-	defer clear(contribution.Values)
+	defer contribution.Erase()
 	noised, err := encrypt.AddNoise(parameters, contribution)
 	if err != nil {
 		return err
 	}
+	defer noised.Erase()
 	ciphertext, err := p.ephemeral.Encrypt(parameters, key.publicKey, noised)
 	if err != nil {
 		return err
@@ -204,8 +205,7 @@ func (p *participation) saveUpload(key *verifiedKey) error {
 		return err
 	}
 	if p.config.OnEncrypt != nil {
-		contribution.Values = slices.Clone(contribution.Values)
-		p.config.OnEncrypt(p.round.ID, contribution, noised)
+		p.config.OnEncrypt(p.round.ID, contribution.Clone(), noised.Clone())
 	}
 	return nil
 }
