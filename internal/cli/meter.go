@@ -6,21 +6,35 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime"
 	"runtime/debug"
+	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"blindcohort/internal/identity"
 	"blindcohort/internal/meter"
 	"blindcohort/internal/meter/daemon"
+	"blindcohort/internal/meter/worker"
 )
 
-// meterHeapLimit makes the garbage collector keep the process within a home gateway's 32 MiB. It is a
-// soft limit, which a key holder exceeds while it deals.
-const meterHeapLimit = 18 << 20
+// The settings of the garbage collector that keep the meter and its worker together within a home
+// gateway's 32 MiB. The limit is soft, and a key holder exceeds it while it deals.
+const (
+	meterHeapLimit  = 15 << 20
+	workerGCPercent = 25
+)
+
+// workerFlag makes a copy of the meter's command line run as its worker.
+const workerFlag = "worker"
 
 func newMeterCommand() *cobra.Command {
-	var options daemon.Options
+	var (
+		options      daemon.Options
+		readingsPath string
+		isWorker     bool
+	)
 	command := &cobra.Command{
 		Use:   "meter --readings FILE --trust FILE --server ADDRESS",
 		Short: "Run one home's meter",
@@ -33,15 +47,36 @@ when drawn, keep the receipts in the state directory, and write the day-ahead fo
 	}
 	readingsOptions, connection := addReadingsFlags(command), addPublicConnectionFlags(command.Flags())
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		options.ForecastPath = cmp.Or(options.ForecastPath, filepath.Join(options.StateDirectory, daemon.DefaultForecastName))
+		options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+		if isWorker {
+			runtime.GOMAXPROCS(1)
+			debug.SetGCPercent(workerGCPercent)
+			return worker.Serve(command.Context(), &worker.Options{
+				StateDirectory: options.StateDirectory,
+				ReadingsPath:   readingsPath,
+				Readings:       *readingsOptions,
+				ForecastPath:   options.ForecastPath,
+				Logger:         options.Logger,
+			}, command.InOrStdin(), command.OutOrStdout())
+		}
 		if options.TrustPath, options.Servers, err = connection.resolveFlags(); err != nil {
 			return err
 		}
 		if options.TrainingTime <= 0 || options.RoundCount < 0 {
 			return fmt.Errorf("--training-time is %v and --rounds is %d, expected positive values", options.TrainingTime, options.RoundCount)
 		}
-		options.Readings = *readingsOptions
-		options.ForecastPath = cmp.Or(options.ForecastPath, filepath.Join(options.StateDirectory, "forecast.csv"))
-		options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+		if options.RefreshInterval < time.Second {
+			return fmt.Errorf("--refresh-interval is %v, expected at least 1s", options.RefreshInterval)
+		}
+		if err := readingsOptions.Validate(); err != nil {
+			return err
+		}
+		executable, err := os.Executable()
+		if err != nil {
+			return fmt.Errorf("find the program to run as the worker: %w", err)
+		}
+		options.WorkerCommand = slices.Concat([]string{executable}, os.Args[1:], []string{"--" + workerFlag})
 		if os.Getenv("GOMEMLIMIT") == "" {
 			debug.SetMemoryLimit(meterHeapLimit)
 		}
@@ -49,13 +84,16 @@ when drawn, keep the receipts in the state directory, and write the day-ahead fo
 	}
 	command.PersistentFlags().StringVar(&options.StateDirectory, "state", "meter-state", "the `directory` of the meter's keys, budget and receipts")
 	flags := command.Flags()
-	flags.StringVar(&options.ReadingsPath, "readings", "", "the home's readings `file`; it is read again when it changes")
+	flags.StringVar(&readingsPath, "readings", "", "the home's readings `file`; it is read again when it changes")
 	flags.StringVar(&options.CredentialsPath, "credentials", "", "the `file` from \"authority enroll\"; needed on the first run")
 	flags.StringVar(&options.ForecastPath, "forecast", "", "the CSV `file` to write (default: forecast.csv in the state directory)")
 	flags.IntVar(&options.RoundCount, "rounds", 0, "exit after this many rounds, not counting those it was too late for (default: never)")
 	flags.DurationVar(&options.TrainingTime, "training-time", meter.DefaultTrainingTime, "fixed time allowed for training; a late update counts as zero")
+	flags.DurationVar(&options.RefreshInterval, "refresh-interval", daemon.DefaultRefreshInterval, "how often to check the readings and update the forecast")
+	flags.BoolVar(&isWorker, workerFlag, false, "handle the readings for the parent process")
+	_ = flags.MarkHidden(workerFlag)
 	_ = command.MarkFlagRequired("readings")
-	command.AddCommand(newMeterInitCommand(&options.StateDirectory))
+	command.AddCommand(newMeterInitCommand(&options.StateDirectory), newMeterStatusCommand(&options.StateDirectory))
 	return command
 }
 

@@ -113,7 +113,7 @@ func loadFile(path string, s settings) (*File, error) {
 }
 
 func readFile(input io.ReadSeeker, s settings) (*File, error) {
-	if err := s.validate(); err != nil {
+	if err := s.Validate(); err != nil {
 		return nil, err
 	}
 	file, err := readStream(input, s)

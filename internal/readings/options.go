@@ -61,7 +61,8 @@ type Options struct {
 	IntervalMinutes int
 }
 
-func (o *Options) validate() error {
+// Validate returns an error that names the flag of an invalid option.
+func (o *Options) Validate() error {
 	for _, choice := range []struct{ flag, value, first, second string }{
 		{"--values", o.Values, PerInterval, Cumulative},
 		{"--timestamps", o.Timestamps, IntervalStart, IntervalEnd},

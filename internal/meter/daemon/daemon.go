@@ -1,12 +1,17 @@
 // Package daemon runs a real meter: its keys and state in a directory, its readings in a file that
 // another program extends, and its receipts and forecast in files.
+//
+// This process never sees the readings. Package worker handles them in a child process, which runs only
+// in windows of fixed length (window.go).
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -15,10 +20,13 @@ import (
 	"blindcohort/internal/identity"
 	"blindcohort/internal/meter"
 	"blindcohort/internal/meter/store"
+	"blindcohort/internal/meter/worker"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/readings"
 	"blindcohort/internal/vfs"
 )
+
+// DefaultForecastName is the forecast's file in the state directory, unless the owner chose another path.
+const DefaultForecastName = "forecast.csv"
 
 // errorDelay is the pause after the meter has refused something that a server sent.
 const errorDelay = 5 * time.Second
@@ -29,9 +37,11 @@ type Options struct {
 	CredentialsPath string // needed on the first run only
 	TrustPath       string
 	Servers         []string
-	ReadingsPath    string
-	Readings        readings.Options
-	ForecastPath    string
+	// WorkerCommand is the program and arguments of a process that calls [worker.Serve].
+	WorkerCommand []string
+	ForecastPath  string
+	// RefreshInterval is how often the readings are checked and the forecast is brought up to date.
+	RefreshInterval time.Duration
 	TrainingTime    time.Duration
 	RoundCount      int // stop after this many rounds; zero runs until ctx is done
 	Logger          *slog.Logger
@@ -39,12 +49,12 @@ type Options struct {
 
 type daemon struct {
 	*Options
-	meter *meter.Meter
-	home  *home
-	saved protocol.RoundID // the round of the last receipt written
+	meter   *meter.Meter
+	windows *windows
+	saved   protocol.RoundID // the round of the last receipt written
 }
 
-// Run takes part in every round, and rewrites the forecast whenever the models or the readings change.
+// Run takes part in every round, and keeps the forecast current. Nothing about the readings makes it fail.
 func Run(ctx context.Context, options *Options) error {
 	trust, err := identity.LoadTrust(options.TrustPath)
 	if err != nil {
@@ -59,61 +69,99 @@ func Run(ctx context.Context, options *Options) error {
 	if err != nil {
 		return err
 	}
-	d := &daemon{Options: options, home: newHome(options)}
-	if _, err := d.home.reloadReadings(); err != nil {
-		return err
+	if err := exposeForecast(options); err != nil {
+		options.Logger.Warn("other users cannot read the forecast", "error", err)
 	}
+	process := worker.NewProcess(options.WorkerCommand)
+	defer process.Close()
+	ticker := time.NewTicker(cmp.Or(options.RefreshInterval, DefaultRefreshInterval))
+	defer ticker.Stop()
+	d := &daemon{Options: options, windows: &windows{process: process, logger: options.Logger, ticks: ticker.C}}
 	d.meter, err = meter.New(meter.Config{
 		Keys:         keys,
 		Credential:   credential,
 		Trust:        trust,
 		Servers:      options.Servers,
 		Store:        store.Directory(options.StateDirectory),
-		Learner:      d.home,
+		Learner:      d.windows,
 		TrainingTime: options.TrainingTime,
 		Network:      client.Options{Intercept: newFailureLogger(options.Logger)},
-		OnBundle:     d.home.setBundle,
+		OnBundle:     d.windows.setBundle,
+		OnIdle:       d.windows.refreshIfDue,
 	})
 	if err != nil {
 		return err
 	}
 	if task, bundle := d.meter.GetBundle(); bundle != nil {
-		d.home.setBundle(task, bundle)
+		d.windows.setBundle(task, bundle)
 	}
 	options.Logger.Info("meter started", "meter_id", credential.MeterID)
 
-	stopForecasts := d.home.startForecasts()
+	d.windows.refresh(ctx, refreshTime)
 	err = d.runRounds(ctx)
-	stopForecasts()
 	if ctx.Err() != nil {
 		return nil
-	} else if err != nil {
+	}
+	d.windows.refresh(ctx, finalRefreshTimeout)
+	return err
+}
+
+// exposeForecast lets other users open a forecast that is in the state directory. They still cannot list
+// the directory, and every other file in it is the owner's alone.
+func exposeForecast(options *Options) error {
+	state, stateErr := os.Stat(options.StateDirectory)
+	parent, parentErr := os.Stat(filepath.Dir(options.ForecastPath))
+	if err := errors.Join(stateErr, parentErr); err != nil || !os.SameFile(state, parent) {
 		return err
 	}
-	return d.home.writeForecast()
+	return os.Chmod(options.StateDirectory, state.Mode()|0o011)
 }
 
 func (d *daemon) runRounds(ctx context.Context) error {
 	var lastRound protocol.RoundID
 	for roundCount := 0; d.RoundCount == 0 || roundCount < d.RoundCount; {
-		result, err := d.meter.Participate(ctx)
-		if err = errors.Join(err, d.saveReceipt()); err != nil {
-			if ctx.Err() == nil {
-				d.Logger.Error("round failed", "error", err)
-			}
+		result, err := d.runRound(ctx)
+		if err != nil {
 			if err := ctxtime.Sleep(ctx, errorDelay); err != nil {
 				return err
 			}
 			continue
 		}
-		d.Logger.Info("round done", "round", result.Round.String(), "outcome", result.Outcome,
-			"key_holder", result.WasKeyHolder, "verifier", result.WasVerifier, "spent_rho", d.meter.GetLedger().SpentRho)
 		if result.Outcome != meter.OutcomeMissed {
 			roundCount++
 		}
 		lastRound = result.Round
 	}
 	return d.meter.Refresh(ctx, lastRound+1)
+}
+
+// runRound takes part in one round and records its outcome.
+func (d *daemon) runRound(ctx context.Context) (meter.Result, error) {
+	watched, stopWatchdog := d.windows.startWatchdog(ctx)
+	defer stopWatchdog()
+	chargedRound := d.meter.GetLedger().LastRound
+	result, err := d.meter.Participate(watched)
+	if d.meter.GetLedger().LastRound != chargedRound {
+		d.windows.training = worker.Training{Round: result.Round, Err: result.TrainingError}
+	}
+	outcome := RoundOutcome{Time: time.Now(), Outcome: result.Outcome}
+	if result.Round != 0 {
+		outcome.Round = result.Round.String()
+	}
+	switch err = errors.Join(err, d.saveReceipt()); {
+	case err == nil:
+		d.Logger.Info("round done", "round", outcome.Round, "outcome", result.Outcome,
+			"key_holder", result.WasKeyHolder, "verifier", result.WasVerifier, "spent_rho", d.meter.GetLedger().SpentRho)
+	case ctx.Err() != nil:
+		return result, err
+	default:
+		d.Logger.Error("round failed", "error", err)
+		outcome.Outcome, outcome.Error = outcomeFailed, err.Error()
+	}
+	if err := saveOutcome(d.StateDirectory, outcome); err != nil {
+		d.Logger.Warn("`meter status` will not list the round", "error", err)
+	}
+	return result, err
 }
 
 // saveReceipt writes the latest receipt to a file of its own, if it is new.

@@ -56,15 +56,21 @@ func Initialize(stateDirectory string, meterID identity.MeterID) (identity.Publi
 	return identity.NewMeterKeys(stored.seed).PublicKeys(), err
 }
 
+func loadSecret(storage store.Directory) (*secret, error) {
+	stored := new(secret)
+	if exists, err := store.Load(storage, secretName, stored); err != nil || !exists {
+		return nil, errors.Join(err, fmt.Errorf("%s has no usable keys; `blindcohort meter init` creates them", storage))
+	}
+	return stored, nil
+}
+
 // loadIdentity returns the meter's keys and its credential. A credential in options.CredentialsPath
 // replaces the stored one.
 func loadIdentity(options *Options, authority identity.PublicKey) (keys *identity.MeterKeys, credential identity.Credential, err error) {
-	var (
-		storage = store.Directory(options.StateDirectory)
-		stored  secret
-	)
-	if exists, err := store.Load(storage, secretName, &stored); err != nil || !exists {
-		return nil, credential, errors.Join(err, fmt.Errorf("%s has no usable keys; `blindcohort meter init` creates them", options.StateDirectory))
+	storage := store.Directory(options.StateDirectory)
+	stored, err := loadSecret(storage)
+	if err != nil {
+		return nil, credential, err
 	}
 	keys = identity.NewMeterKeys(stored.seed)
 	if options.CredentialsPath == "" {

@@ -1,0 +1,73 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"blindcohort/internal/meter/daemon"
+)
+
+func newMeterStatusCommand(stateDirectory *string) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Print the meter's budget, the age of its data, and its problems",
+		Long: `Print the privacy budget spent, the version of the models, the age of the readings and of the
+forecast, and the last rounds. It reads only the state directory, also while the meter runs, and
+exits with status 1 if the meter needs attention.`,
+		Args: cobra.NoArgs,
+	}
+	isJSON := command.Flags().Bool("json", false, "print JSON")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		status, err := daemon.LoadStatus(*stateDirectory, time.Now())
+		if err != nil {
+			return err
+		}
+		if *isJSON {
+			err = printJSON(command.OutOrStdout(), status)
+		} else {
+			err = printMeterStatus(command.OutOrStdout(), status)
+		}
+		if err == nil && status.NeedsAttention {
+			err = errors.New("the meter needs attention")
+		}
+		return err
+	}
+	return command
+}
+
+func printMeterStatus(output io.Writer, status *daemon.Status) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	budget, version := "", "none"
+	if status.BudgetEpsilon != nil {
+		budget = fmt.Sprintf(" of %g", *status.BudgetEpsilon)
+	}
+	if status.BundleVersion != nil {
+		version = *status.BundleVersion
+	}
+	fmt.Fprintf(table, "meter_id\t%d\nspent_epsilon\t%.3f%s\nbundle_version\t%s\n", status.MeterID, status.SpentEpsilon, budget, version)
+	fmt.Fprintf(table, "readings_end\t%s\n", formatAge(status.ReadingsEnd, status.ReadingsAgeSeconds))
+	fmt.Fprintf(table, "forecast_issued_at\t%s\n", formatAge(status.ForecastIssuedAt, status.ForecastAgeSeconds))
+	for _, outcome := range status.LastOutcomes {
+		fmt.Fprintf(table, "%s\t%s\n", strings.TrimSpace("round "+outcome.Round), outcome.Outcome)
+	}
+	for _, warning := range status.Warnings {
+		fmt.Fprintf(table, "warning\t%s\n", warning)
+	}
+	for _, problem := range status.Problems {
+		fmt.Fprintf(table, "problem\t%s: %s\n", problem.Code, problem.Message)
+	}
+	return table.Flush()
+}
+
+func formatAge(t *time.Time, ageSeconds *int64) string {
+	if t == nil {
+		return "unknown"
+	}
+	return fmt.Sprintf("%s (%v ago)", t.Format(time.RFC3339), time.Duration(*ageSeconds)*time.Second)
+}

@@ -1,0 +1,47 @@
+package daemon
+
+import (
+	"path/filepath"
+	"time"
+
+	"blindcohort/internal/meter"
+	"blindcohort/internal/meter/store"
+)
+
+const (
+	outcomesName    = "rounds.json"
+	maxOutcomeCount = 10
+	// outcomeFailed means that a round ended with an error.
+	outcomeFailed meter.Outcome = "failed"
+)
+
+// RoundOutcome is the end of one round. The meter saves it outside any window, so it must hold nothing
+// that depends on the readings.
+type RoundOutcome struct {
+	Time    time.Time     `json:"time,omitzero"`
+	Round   string        `json:"round,omitempty"`
+	Outcome meter.Outcome `json:"outcome"`
+	Error   string        `json:"error,omitempty"`
+}
+
+// loadOutcomes returns the last outcomes, the oldest first.
+func loadOutcomes(stateDirectory string) ([]RoundOutcome, error) {
+	outcomes, err := store.LoadJSON[[]RoundOutcome](filepath.Join(stateDirectory, outcomesName))
+	if outcomes == nil {
+		return nil, err
+	}
+	return *outcomes, nil
+}
+
+// saveOutcome appends outcome, unless it repeats the last one: a failure recurs every few seconds.
+func saveOutcome(stateDirectory string, outcome RoundOutcome) error {
+	outcomes, _ := loadOutcomes(stateDirectory) // a damaged list starts again
+	if count := len(outcomes); count > 0 {
+		last := outcomes[count-1]
+		if last.Time = outcome.Time; last == outcome {
+			return nil
+		}
+	}
+	outcomes = append(outcomes[max(len(outcomes)+1-maxOutcomeCount, 0):], outcome)
+	return store.SaveJSON(filepath.Join(stateDirectory, outcomesName), &outcomes)
+}

@@ -1,0 +1,109 @@
+package daemon
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"blindcohort/internal/identity"
+	"blindcohort/internal/meter"
+	"blindcohort/internal/meter/store"
+	"blindcohort/internal/meter/worker"
+	"blindcohort/internal/privacy"
+)
+
+// Status is the output of `meter status`. A nil value is unknown, or does not exist yet.
+type Status struct {
+	MeterID       identity.MeterID `json:"meter_id"`
+	SpentEpsilon  float64          `json:"spent_epsilon"`
+	BudgetEpsilon *float64         `json:"budget_epsilon"`
+	BundleVersion *string          `json:"bundle_version"`
+
+	ReadingsEnd        *time.Time `json:"readings_end"`
+	ReadingsAgeSeconds *int64     `json:"readings_age_seconds"`
+	ForecastIssuedAt   *time.Time `json:"forecast_issued_at"`
+	ForecastAgeSeconds *int64     `json:"forecast_age_seconds"`
+
+	LastOutcomes   []RoundOutcome         `json:"last_outcomes"`
+	LastTraining   *worker.TrainingReport `json:"last_training"`
+	NeedsAttention bool                   `json:"needs_attention"`
+	Problems       []worker.Problem       `json:"problems"`
+	Warnings       []string               `json:"warnings"`
+}
+
+// LoadStatus describes the meter in stateDirectory at the time now. It writes nothing and takes no lock:
+// every file is replaced atomically.
+func LoadStatus(stateDirectory string, now time.Time) (*Status, error) {
+	storage := store.Directory(stateDirectory)
+	stored, err := loadSecret(storage)
+	if err != nil {
+		return nil, err
+	}
+	summary, summaryErr := meter.LoadSummary(storage)
+	outcomes, outcomesErr := loadOutcomes(stateDirectory)
+	report, reportErr := worker.LoadReport(stateDirectory)
+	if err := errors.Join(summaryErr, outcomesErr, reportErr); err != nil {
+		return nil, err
+	}
+	s := &Status{MeterID: stored.meterID, LastOutcomes: append([]RoundOutcome{}, outcomes...), Problems: []worker.Problem{}, Warnings: []string{}}
+	s.addSummary(summary)
+	if report != nil {
+		s.addReport(report, now)
+	} else {
+		s.addProblemIf(len(outcomes) > 0, "not_running", "the readings have never been checked; read the meter's log")
+		if info, err := os.Stat(filepath.Join(stateDirectory, DefaultForecastName)); err == nil {
+			s.ForecastIssuedAt = new(info.ModTime())
+		}
+	}
+	if count := len(outcomes); count > 0 {
+		s.addProblemIf(outcomes[count-1].Outcome == outcomeFailed, "round_failed", outcomes[count-1].Error)
+	}
+	s.ReadingsAgeSeconds, s.ForecastAgeSeconds = computeAge(s.ReadingsEnd, now), computeAge(s.ForecastIssuedAt, now)
+	s.NeedsAttention = len(s.Problems) > 0
+	return s, nil
+}
+
+func (s *Status) addSummary(summary *meter.Summary) {
+	if terms := summary.Policy; terms != nil {
+		s.BudgetEpsilon = &terms.Epsilon
+		if summary.Ledger.BudgetEpoch >= terms.BudgetEpoch { // otherwise the next charge starts a new budget
+			s.SpentEpsilon = privacy.Epsilon(summary.Ledger.SpentRho, terms.Delta)
+		}
+	}
+	if summary.BundleVersion != 0 {
+		s.BundleVersion = new(summary.BundleVersion.String())
+	}
+	s.addProblemIf(summary.BundleVersion == 0, "no_models", "the meter has not received any models; start it, and check --server in its log")
+	if receipt := summary.Ledger.Receipt; receipt != nil && len(s.LastOutcomes) == 0 {
+		s.LastOutcomes = []RoundOutcome{{Round: receipt.Round.String(), Outcome: meter.OutcomeReceipted}}
+	}
+}
+
+func (s *Status) addReport(report *worker.Report, now time.Time) {
+	if !report.ReadingsEnd.IsZero() {
+		s.ReadingsEnd = &report.ReadingsEnd
+	}
+	if report.Forecast != nil {
+		s.ForecastIssuedAt = &report.Forecast.IssuedAt
+	}
+	s.LastTraining = report.Training
+	s.Problems = append(s.Problems, report.ListProblems(now)...)
+	for _, warning := range report.ReadingsWarnings {
+		s.Warnings = append(s.Warnings, fmt.Sprint("readings file, ", warning))
+	}
+}
+
+func (s *Status) addProblemIf(isPresent bool, code, message string) {
+	if isPresent {
+		s.Problems = append(s.Problems, worker.Problem{Code: code, Message: message})
+	}
+}
+
+func computeAge(t *time.Time, now time.Time) (seconds *int64) {
+	if t == nil {
+		return nil
+	}
+	return new(int64(max(now.Sub(*t), 0) / time.Second))
+}

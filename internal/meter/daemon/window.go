@@ -1,0 +1,105 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"blindcohort/internal/ctxtime"
+	"blindcohort/internal/learning/update"
+	"blindcohort/internal/meter"
+	"blindcohort/internal/meter/worker"
+	"blindcohort/internal/policy"
+	"blindcohort/internal/protocol"
+)
+
+// The worker runs only in windows, during which the meter neither sends nor reads. Neither the start nor
+// the length of a window depends on what the worker does, so a server learns nothing by timing them.
+const (
+	// DefaultRefreshInterval is the default of [Options.RefreshInterval].
+	DefaultRefreshInterval = 30 * time.Second
+	// refreshTime is how long the worker may run in one window. It is far below the shortest phase of the
+	// default schedule, so a window does not make the meter miss a round.
+	refreshTime  = 500 * time.Millisecond
+	windowLength = refreshTime + meter.StopMargin
+	// maxWindowDelay is how long a round may postpone a window. It is twice the default round timeout.
+	maxWindowDelay = 2 * time.Hour
+	// finalRefreshTimeout bounds the work after the last round.
+	finalRefreshTimeout = 10 * time.Minute
+)
+
+// errWindowOverdue interrupts a round, so that a server cannot freeze the forecast by holding the meter in
+// one. The meter continues as after a reboot.
+var errWindowOverdue = fmt.Errorf("the round has kept the meter from its forecast for %v", maxWindowDelay)
+
+// workerProcess is the part of [worker.Process] that the windows use.
+type workerProcess interface {
+	Train(ctx context.Context, publication *worker.Publication) (update.Update, error)
+	Refresh(ctx context.Context, publication *worker.Publication, training worker.Training) error
+}
+
+// windows decides when the worker runs. Only Train may be called concurrently with the other methods.
+type windows struct {
+	process     workerProcess
+	logger      *slog.Logger
+	ticks       <-chan time.Time // a refresh is due
+	watchdog    *time.Timer      // of the current round; nil outside one
+	publication atomic.Pointer[worker.Publication]
+	training    worker.Training
+}
+
+// setBundle only records the bundle: its forecast waits for the next refresh.
+func (w *windows) setBundle(task *policy.Task, bundle *protocol.Bundle) {
+	w.publication.Store(&worker.Publication{Recipe: task.Policy.Recipe, Bundle: *bundle})
+}
+
+// Train implements [update.Learner] on the newest bundle, which is the source of the input. The meter's
+// training time is its window.
+func (w *windows) Train(ctx context.Context, _ update.Input) (update.Update, error) {
+	trained, err := w.process.Train(ctx, w.publication.Load())
+	if errors.Is(err, worker.ErrUnfinished) {
+		err = fmt.Errorf("%w; raise --training-time", err)
+	}
+	return trained, err
+}
+
+// refreshIfDue runs a window if the meter's own clock has asked for one.
+func (w *windows) refreshIfDue(ctx context.Context) {
+	select {
+	case <-w.ticks:
+		w.refresh(ctx, refreshTime)
+	default:
+	}
+}
+
+// refresh lets the worker run for at most timeout, and returns after the smallest whole number of windows
+// that covers its work. That is exactly one if timeout is refreshTime.
+func (w *windows) refresh(ctx context.Context, timeout time.Duration) {
+	start := time.Now()
+	if w.watchdog != nil {
+		w.watchdog.Reset(maxWindowDelay)
+	}
+	workContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	err := w.process.Refresh(workContext, w.publication.Load(), w.training)
+	if err != nil && !errors.Is(err, worker.ErrUnfinished) {
+		w.logger.Error("forecast is not current", "error", err)
+	}
+	windowCount := min(time.Since(start), timeout)/windowLength + 1
+	_ = ctxtime.Sleep(ctx, time.Until(start.Add(windowCount*windowLength))) //nolint:durationcheck // windowCount is a count; the caller sees a cancellation
+}
+
+// startWatchdog returns a context that ends with [errWindowOverdue] once no window has run for
+// maxWindowDelay.
+func (w *windows) startWatchdog(ctx context.Context) (watched context.Context, stop func()) {
+	watched, cancel := context.WithCancelCause(ctx)
+	w.watchdog = time.AfterFunc(maxWindowDelay, func() { cancel(errWindowOverdue) })
+	return watched, func() {
+		w.watchdog.Stop()
+		w.watchdog = nil
+		cancel(nil)
+	}
+}

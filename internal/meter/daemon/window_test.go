@@ -1,0 +1,86 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"blindcohort/internal/ctxtime"
+	"blindcohort/internal/meter/worker"
+	"blindcohort/internal/policy"
+	"blindcohort/internal/protocol"
+)
+
+// fakeProcess needs workTime for each refresh, and then returns err.
+type fakeProcess struct {
+	workerProcess
+	workTime     time.Duration
+	err          error
+	refreshCount int
+}
+
+func (p *fakeProcess) Refresh(ctx context.Context, _ *worker.Publication, _ worker.Training) error {
+	p.refreshCount++
+	if ctxtime.Sleep(ctx, p.workTime) != nil {
+		return worker.ErrUnfinished
+	}
+	return p.err
+}
+
+func newWindows(process *fakeProcess) *windows {
+	return &windows{process: process, logger: slog.New(slog.DiscardHandler), ticks: time.Tick(DefaultRefreshInterval)}
+}
+
+func TestWindowLengthDoesNotDependOnWork(t *testing.T) {
+	for _, process := range []*fakeProcess{{}, {workTime: refreshTime - 1}, {workTime: time.Hour}, {err: errors.New("the worker has exited")}} {
+		synctest.Test(t, func(t *testing.T) {
+			start := time.Now()
+			if newWindows(process).refresh(t.Context(), refreshTime); time.Since(start) != windowLength {
+				t.Errorf("the window of %+v took %v, expected %v", process, time.Since(start), windowLength)
+			}
+		})
+	}
+}
+
+func TestFinalRefreshTakesWholeWindows(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		start := time.Now()
+		if newWindows(&fakeProcess{workTime: 2*windowLength + 1}).refresh(t.Context(), finalRefreshTimeout); time.Since(start) != 3*windowLength {
+			t.Errorf("the refresh took %v, expected %v", time.Since(start), 3*windowLength)
+		}
+	})
+}
+
+func TestBundlesAndPollsStartNoWork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		process := new(fakeProcess)
+		w := newWindows(process)
+		for start := time.Now(); time.Since(start) < 7*DefaultRefreshInterval/2; time.Sleep(10 * time.Millisecond) {
+			w.setBundle(new(policy.Task), new(protocol.Bundle))
+			w.refreshIfDue(t.Context())
+		}
+		if process.refreshCount != 3 {
+			t.Errorf("the worker refreshed %d times in 3.5 intervals, expected 3", process.refreshCount)
+		}
+	})
+}
+
+func TestWatchdogEndsOnlyRoundWithoutWindows(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWindows(new(fakeProcess))
+		ctx, stop := w.startWatchdog(t.Context())
+		defer stop()
+		var lastWindow time.Time
+		for range 3 {
+			time.Sleep(maxWindowDelay - time.Minute)
+			lastWindow = time.Now()
+			w.refreshIfDue(ctx)
+		}
+		if <-ctx.Done(); !errors.Is(context.Cause(ctx), errWindowOverdue) || time.Since(lastWindow) != maxWindowDelay {
+			t.Errorf("the round ended %v after the last window with %v, expected %v", time.Since(lastWindow), context.Cause(ctx), maxWindowDelay)
+		}
+	})
+}

@@ -1,0 +1,38 @@
+package meter
+
+import (
+	"errors"
+
+	"blindcohort/internal/meter/store"
+	"blindcohort/internal/policy"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/wire"
+)
+
+// Summary is the part of a meter's stored state that its owner asks about.
+type Summary struct {
+	Ledger        Ledger
+	Policy        *policy.Policy   // of the newest task; nil before the first
+	BundleVersion protocol.RoundID // zero before the first bundle
+}
+
+// LoadSummary reads storage, which a running meter may be using. It verifies no signature: the meter did
+// so before it saved each value.
+func LoadSummary(storage store.Store) (*Summary, error) {
+	var (
+		summary      Summary
+		task, bundle encodedValue
+	)
+	_, ledgerErr := store.Load(storage, ledgerName, &summary.Ledger)
+	hasTask, taskErr := store.Load(storage, taskName, &task)
+	hasBundle, bundleErr := store.Load(storage, bundleName, &bundle)
+	err := errors.Join(ledgerErr, taskErr, bundleErr)
+	if err == nil && hasTask {
+		decoded := new(policy.Task)
+		summary.Policy, err = &decoded.Policy, wire.Unmarshal(task, decoded)
+	}
+	if err == nil && hasBundle {
+		_, err = wire.UnmarshalPrefix(bundle, &summary.BundleVersion)
+	}
+	return &summary, err
+}

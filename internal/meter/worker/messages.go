@@ -1,0 +1,129 @@
+package worker
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"io"
+	"slices"
+
+	"blindcohort/internal/learning/recipe"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/wire"
+)
+
+// On the pipes, a frame is a 4-byte big-endian length followed by a message. The version guards against
+// a program file that was replaced while the meter ran.
+const (
+	formatVersion   = 1
+	frameHeaderSize = 4
+	maxErrorSize    = 256
+)
+
+// Publication is a bundle with the recipe of its task.
+type Publication struct {
+	Recipe recipe.Recipe
+	Bundle protocol.Bundle
+}
+
+// Code implements [wire.Message].
+func (p *Publication) Code(c *wire.Codec) {
+	p.Recipe.Code(c)
+	p.Bundle.Code(c)
+}
+
+// Training is the outcome of the training behind an upload.
+type Training struct {
+	Round protocol.RoundID
+	Err   error
+}
+
+// request asks for an update, or else for a refresh of the readings, the forecast and the report.
+type request struct {
+	sequence    uint64
+	isTraining  bool
+	publication *Publication // nil before the first bundle
+
+	// The last training, for the report. The round is zero if there has been none.
+	trainingRound protocol.RoundID
+	trainingError string
+}
+
+func (r *request) Code(c *wire.Codec) {
+	c.Version(formatVersion)
+	wire.Uint64(c, &r.sequence)
+	c.Bool(&r.isTraining)
+	wire.Optional(c, &r.publication)
+	r.trainingRound.Code(c)
+	c.String(&r.trainingError)
+}
+
+// response ends a request. Its size depends only on the request, so that the meter's heap does not
+// depend on the readings.
+type response struct {
+	sequence uint64
+	slot     int
+	values   []float32          // allocated by the receiver, which knows their number; none after a refresh
+	failure  [maxErrorSize]byte // the text of an error, padded with zeros
+}
+
+func (r *response) Code(c *wire.Codec) {
+	wire.Uint64(c, &r.sequence)
+	c.Int(&r.slot)
+	for index := range r.values {
+		c.Float32(&r.values[index])
+	}
+	c.Fixed(r.failure[:])
+}
+
+func (r *response) getError() error {
+	if r.failure[0] == 0 {
+		return nil
+	}
+	return errors.New(string(bytes.TrimRight(r.failure[:], "\x00")))
+}
+
+// getFrameSize returns an upper bound for the size of r's frame.
+func (r *response) getFrameSize() int { return 32 + 4*len(r.values) + maxErrorSize }
+
+func appendFrame(buffer []byte, message wire.Message) []byte {
+	start := len(buffer)
+	buffer = wire.Append(append(buffer, 0, 0, 0, 0), message)
+	binary.BigEndian.PutUint32(buffer[start:], uint32(len(buffer)-start-frameHeaderSize))
+	return buffer
+}
+
+// frameReader reads frames. A frame that a deadline interrupts is completed by the next call.
+type frameReader struct {
+	input  io.Reader
+	buffer []byte
+}
+
+// readFrame passes the next message to decode, and then erases it.
+func (f *frameReader) readFrame(decode func(message []byte) error) error {
+	if err := f.fillBuffer(frameHeaderSize); err != nil {
+		return err
+	}
+	if err := f.fillBuffer(frameHeaderSize + int(binary.BigEndian.Uint32(f.buffer))); err != nil {
+		return err
+	}
+	frame := f.buffer
+	defer clear(frame)
+	f.buffer = frame[:0]
+	return decode(frame[frameHeaderSize:])
+}
+
+func (f *frameReader) reserveCapacity(size int) {
+	f.buffer = slices.Grow(f.buffer, max(size-len(f.buffer), 0))
+}
+
+func (f *frameReader) fillBuffer(size int) error {
+	length := len(f.buffer)
+	if length >= size {
+		return nil
+	}
+	f.reserveCapacity(size)
+	count, err := io.ReadFull(f.input, f.buffer[length:size])
+	f.buffer = f.buffer[:length+count]
+	return err
+}

@@ -1,0 +1,180 @@
+// Package worker does everything that depends on a home's readings, in a child process of the meter: it
+// reads them, trains, forecasts, and reports to the owner.
+//
+// The meter holds a [Process], and the child calls [Serve]. The child is stopped with SIGSTOP except during
+// a call of [Process.Train] or [Process.Refresh], so no parser, learner or garbage collection can run
+// beyond the caller's deadline, and none of their memory or failures reaches the process that uses the
+// network. Unfinished work continues in the next call. journal/meter-timing.md compares the alternatives.
+package worker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"sync"
+	"syscall"
+	"time"
+
+	"blindcohort/internal/learning/update"
+	"blindcohort/internal/subprocess"
+	"blindcohort/internal/wire"
+)
+
+// ErrUnfinished means that the worker was stopped before it responded.
+var ErrUnfinished = errors.New("the worker did not finish in time")
+
+// Process runs a worker on demand, and starts a new one after it has exited. It is safe for concurrent use.
+type Process struct {
+	command []string
+
+	mutex    sync.Mutex
+	child    *child // nil until the next call starts one
+	sequence uint64
+}
+
+// child is one worker and the meter's ends of its standard input and output.
+type child struct {
+	process       *os.Process
+	input, output *os.File
+	responses     frameReader
+	unsent        []byte // the rest of a request that a deadline interrupted
+}
+
+// NewProcess returns a process whose program and arguments are command. That program must call [Serve]
+// with its standard input and output. It inherits standard error.
+func NewProcess(command []string) *Process { return &Process{command: command} }
+
+// Train runs the worker until it has trained on publication or ctx is done.
+func (p *Process) Train(ctx context.Context, publication *Publication) (update.Update, error) {
+	result := &response{values: make([]float32, publication.Recipe.Dimension())}
+	err := p.call(ctx, &request{isTraining: true, publication: publication}, result)
+	return update.Update{Slot: result.slot, Values: result.values}, err
+}
+
+// Refresh runs the worker until the readings, the forecast and the report are current, or ctx is done.
+// publication may be nil, and training the zero value.
+func (p *Process) Refresh(ctx context.Context, publication *Publication, training Training) error {
+	message := &request{publication: publication, trainingRound: training.Round}
+	if training.Err != nil {
+		message.trainingError = training.Err.Error()
+	}
+	return p.call(ctx, message, new(response))
+}
+
+// Close kills the worker.
+func (p *Process) Close() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.killChild()
+}
+
+func (p *Process) killChild() {
+	if p.child != nil {
+		_ = p.child.process.Kill() // fails only if it has exited
+		_ = errors.Join(p.child.input.Close(), p.child.output.Close())
+		p.child = nil
+	}
+}
+
+func (p *Process) call(ctx context.Context, message *request, result *response) (err error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if ctx.Err() != nil {
+		return ErrUnfinished
+	}
+	if p.child != nil && p.child.process.Signal(syscall.Signal(0)) != nil {
+		p.killChild() // it has exited since the last call
+	}
+	if p.child == nil {
+		if p.child, err = startChild(p.command); err != nil {
+			return fmt.Errorf("start the worker: %w", err)
+		}
+	}
+	p.sequence++
+	message.sequence = p.sequence
+	switch err := p.child.exchange(ctx, message, result); {
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return ErrUnfinished
+	case err != nil:
+		p.killChild()
+		return fmt.Errorf("the worker has exited: %w", err)
+	}
+	return result.getError()
+}
+
+func startChild(arguments []string) (*child, error) {
+	command := exec.Command(arguments[0], arguments[1:]...)
+	command.Stderr, command.SysProcAttr = os.Stderr, subprocess.NewAttributes()
+	childInput, input, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	defer childInput.Close()
+	output, childOutput, err := os.Pipe()
+	if err != nil {
+		return nil, errors.Join(err, input.Close())
+	}
+	defer childOutput.Close()
+	command.Stdin, command.Stdout = childInput, childOutput
+	if err := command.Start(); err != nil {
+		return nil, errors.Join(err, input.Close(), output.Close())
+	}
+	go func() { _ = command.Wait() }() // the pipes report the exit
+	return &child{process: command.Process, input: input, output: output, responses: frameReader{input: output}}, nil
+}
+
+// exchange continues the worker, sends message and waits for its response. When it returns, which is at
+// once if ctx is done, the worker is stopped again.
+func (c *child) exchange(ctx context.Context, message *request, result *response) error {
+	c.setDeadline(time.Time{})
+	interrupted := make(chan struct{})
+	cancelInterrupt := context.AfterFunc(ctx, func() {
+		c.setDeadline(time.Now())
+		close(interrupted)
+	})
+	defer func() {
+		_ = c.process.Signal(syscall.SIGSTOP) // fails only if it has exited
+		if !cancelInterrupt() {
+			<-interrupted
+		}
+	}()
+	c.responses.reserveCapacity(result.getFrameSize()) // whether or not the response arrives
+	if err := c.process.Signal(syscall.SIGCONT); err != nil {
+		return err
+	}
+	if err := c.flushRequest(); err != nil {
+		return err
+	}
+	c.unsent = appendFrame(nil, message)
+	if err := c.flushRequest(); err != nil {
+		return err
+	}
+	for result.sequence != message.sequence {
+		err := c.responses.readFrame(func(encoded []byte) error {
+			var sequence uint64
+			_, err := wire.UnmarshalPrefix(encoded, wire.Func(func(c *wire.Codec) { wire.Uint64(c, &sequence) }))
+			if err != nil || sequence != message.sequence { // it answers a request that timed out
+				return err
+			}
+			return wire.Unmarshal(encoded, result)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *child) setDeadline(deadline time.Time) {
+	_ = errors.Join(c.input.SetDeadline(deadline), c.output.SetDeadline(deadline)) // pipes support deadlines
+}
+
+func (c *child) flushRequest() error {
+	count, err := c.input.Write(c.unsent)
+	if c.unsent = c.unsent[count:]; err == nil {
+		c.unsent = nil
+	}
+	return err
+}

@@ -1,0 +1,117 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// TestMain makes the test program a worker if its arguments are a mode and a directory.
+func TestMain(m *testing.M) {
+	switch os.Args[len(os.Args)-1] {
+	case "serve":
+		options := newOptions(os.Args[1], slog.New(slog.DiscardHandler))
+		if err := Serve(context.Background(), options, os.Stdin, os.Stdout); err != nil {
+			panic(err)
+		}
+	case "spin":
+		for {
+			_ = os.Getpid()
+		}
+	case "exit":
+	default:
+		os.Exit(m.Run())
+	}
+}
+
+func startProcess(t *testing.T, directory, mode string) *Process {
+	process := NewProcess([]string{os.Args[0], directory, mode})
+	t.Cleanup(process.Close)
+	return process
+}
+
+func newTimeoutContext(t *testing.T, timeout time.Duration) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+// waitUntilStopped returns once the kernel reports the worker as stopped.
+func waitUntilStopped(t *testing.T, process *Process) {
+	t.Helper()
+	for deadline := time.Now().Add(10 * time.Second); ; time.Sleep(time.Millisecond) {
+		stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", process.child.process.Pid))
+		if err != nil || time.Now().After(deadline) {
+			t.Fatalf("the worker's status is %q with error %v, expected state T", stat, err)
+		}
+		if strings.Contains(string(stat), ") T ") {
+			return
+		}
+	}
+}
+
+func TestWorkerThatIgnoresRequestsIsStopped(t *testing.T) {
+	process := startProcess(t, t.TempDir(), "spin")
+	// The requests exceed the pipe's capacity, so the later calls are interrupted while they write.
+	for range 5 {
+		if _, err := process.Train(newTimeoutContext(t, 20*time.Millisecond), newPublication(t, nil)); !errors.Is(err, ErrUnfinished) {
+			t.Fatalf("error is %v, expected %v", err, ErrUnfinished)
+		}
+		waitUntilStopped(t, process)
+	}
+}
+
+func TestWorkContinuesAcrossCalls(t *testing.T) {
+	directory := t.TempDir()
+	writeReadings(t, directory, time.Now().Truncate(time.Hour), 400)
+	process, publication := startProcess(t, directory, "serve"), newPublication(t, nil)
+	// No call is long enough for the whole forecast, and the meter abandons the trainings.
+	callCount := 0
+	for deadline := time.Now().Add(5 * time.Minute); ; callCount++ {
+		if _, err := os.Stat(filepath.Join(directory, "forecast.csv")); err == nil {
+			break
+		} else if time.Now().After(deadline) {
+			t.Fatalf("no forecast after %d calls", callCount)
+		}
+		_ = process.Refresh(newTimeoutContext(t, 3*time.Millisecond), publication, Training{})
+		_, _ = process.Train(newTimeoutContext(t, 100*time.Microsecond), publication)
+	}
+	if callCount < 2 {
+		t.Errorf("the forecast took %d calls, expected several", callCount)
+	}
+	trained, err := process.Train(t.Context(), publication)
+	if err != nil || len(trained.Values) != publication.Recipe.Dimension() || slices.Max(trained.Values) <= 0 {
+		t.Errorf("the update has %d values and error %v, expected a gradient", len(trained.Values), err)
+	}
+	waitUntilStopped(t, process)
+}
+
+func TestTrainingWithoutReadingsNamesTheCause(t *testing.T) {
+	process, publication := startProcess(t, t.TempDir(), "serve"), newPublication(t, nil)
+	requireNoError(t, process.Refresh(t.Context(), publication, Training{}))
+	if _, err := process.Train(t.Context(), publication); err == nil || !strings.Contains(err.Error(), "no readings") {
+		t.Errorf("error is %v, expected one about missing readings", err)
+	}
+}
+
+func TestWorkerIsReplacedAfterExit(t *testing.T) {
+	if err := startProcess(t, t.TempDir(), "exit").Refresh(t.Context(), nil, Training{}); err == nil || !strings.Contains(err.Error(), "exited") {
+		t.Errorf("error is %v, expected one about the exit", err)
+	}
+	process := startProcess(t, t.TempDir(), "serve")
+	requireNoError(t, process.Refresh(t.Context(), nil, Training{}))
+	killed := process.child.process
+	requireNoError(t, killed.Kill())
+	for killed.Signal(syscall.Signal(0)) == nil {
+		time.Sleep(time.Millisecond)
+	}
+	requireNoError(t, process.Refresh(t.Context(), nil, Training{}))
+}

@@ -1,0 +1,125 @@
+package worker
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"runtime/debug"
+	"sync"
+	"time"
+
+	"blindcohort/internal/learning/forecast"
+	"blindcohort/internal/learning/models"
+	"blindcohort/internal/learning/update"
+	"blindcohort/internal/learning/weather"
+	"blindcohort/internal/readings"
+	"blindcohort/internal/wire"
+)
+
+// Options configures [Serve].
+type Options struct {
+	StateDirectory string
+	ReadingsPath   string
+	Readings       readings.Options
+	ForecastPath   string
+	Logger         *slog.Logger
+}
+
+// server is the worker's side of a [Process]. Training runs beside the refresh, so that on a slow
+// processor an unfinished forecast does not cost the update.
+type server struct {
+	home        *home
+	outputMutex sync.Mutex
+	output      io.Writer
+}
+
+// Serve answers the requests of a [Process] until input ends. Work may still be running when it returns.
+func Serve(ctx context.Context, options *Options, input io.Reader, output io.Writer) error {
+	s := &server{home: newHome(options), output: output}
+	refreshes := make(chan *request, 1)
+	defer close(refreshes)
+	go s.runRefreshes(ctx, refreshes)
+
+	cancelTraining := func() {}
+	for requests := (frameReader{input: input}); ; {
+		message := new(request)
+		err := requests.readFrame(func(encoded []byte) error { return wire.Unmarshal(bytes.Clone(encoded), message) })
+		cancelTraining() // the meter no longer waits for it
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("read the meter's request: %w", err)
+		}
+		if message.isTraining {
+			cancelTraining = s.startTraining(ctx, message)
+			continue
+		}
+		select {
+		case <-refreshes: // the new request replaces it
+		default:
+		}
+		refreshes <- message
+	}
+}
+
+func (s *server) runRefreshes(ctx context.Context, requests <-chan *request) {
+	for message := range requests {
+		err := s.home.refresh(ctx, message, time.Now())
+		debug.FreeOSMemory()
+		s.sendResponse(&response{sequence: message.sequence}, err)
+	}
+}
+
+func (s *server) startTraining(ctx context.Context, message *request) (cancel func()) {
+	ctx, cancel = context.WithCancel(ctx)
+	go func() {
+		result := &response{sequence: message.sequence, values: make([]float32, message.publication.Recipe.Dimension())}
+		s.sendResponse(result, catchPanic(func() error {
+			input, err := message.publication.decodeInput()
+			if err != nil {
+				return err
+			}
+			trained, err := forecast.NewLearner(s.home.waitForReadings(ctx)).Train(ctx, input)
+			result.slot = trained.Slot
+			copy(result.values, trained.Values)
+			clear(trained.Values)
+			return err
+		}))
+	}()
+	return cancel
+}
+
+// sendResponse sends result with the text of err, and erases it.
+func (s *server) sendResponse(result *response, err error) {
+	if err != nil {
+		copy(result.failure[:], err.Error())
+	}
+	frame := appendFrame(make([]byte, 0, result.getFrameSize()), result)
+	clear(result.values)
+	s.outputMutex.Lock()
+	defer s.outputMutex.Unlock()
+	_, _ = s.output.Write(frame) // fails only if the meter has exited, which ends the input too
+	clear(frame)
+}
+
+func (p *Publication) decodeInput() (update.Input, error) {
+	set, modelsErr := models.Decode(p.Recipe, p.Bundle.Models)
+	series, weatherErr := weather.Decode(p.Bundle.Weather)
+	if err := errors.Join(modelsErr, weatherErr); err != nil {
+		return update.Input{}, fmt.Errorf("bundle %v: %w", p.Bundle.Version, err)
+	}
+	return update.Input{Recipe: p.Recipe, Round: p.Bundle.Step, Models: set, Weather: series}, nil
+}
+
+// catchPanic returns a panic of step as an error, so that the report names it and the other steps go on.
+func catchPanic(step func() error) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("panic: %v", cause)
+		}
+	}()
+	return step()
+}
