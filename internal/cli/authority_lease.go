@@ -79,7 +79,8 @@ func (a *authorityCommands) changeLease(command *cobra.Command, registry *author
 // printLeaseWarnings says what would keep meters from taking part under task.
 func printLeaseWarnings(output io.Writer, task *policy.Task) {
 	if task.Policy.IsVersion1 {
-		fmt.Fprintf(output, "Warning: task %d was signed before the upgrade, and rounds need a new one: %s.\n", task.Policy.Sequence, control.Version1Remedy)
+		fmt.Fprintf(output, "Warning: task %d was signed before the upgrade, and rounds need a new one: %s.\n",
+			task.Policy.Sequence, control.FormatVersion1Remedy([]string{"PUBLIC_ADDRESSES"}))
 		return
 	}
 	if task.Lease.IsExpired(time.Now().Add(policy.ExpiryWarningPeriod)) {

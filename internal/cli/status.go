@@ -81,7 +81,7 @@ func printStatus(output io.Writer, report *overview.Report) {
 	if report.WaitingFor != "" {
 		printRow("Waiting for", "%s", report.WaitingFor)
 	}
-	if report.Lease != nil {
+	if report.Lease != nil && !report.Policy.IsVersion1 {
 		printRow("Task expiry", "%s", report.Lease.Expiry.Format(time.RFC3339))
 	}
 	for _, warning := range report.Warnings {

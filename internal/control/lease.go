@@ -6,19 +6,22 @@ import (
 	"time"
 )
 
-// LeaseStatus describes the lease of the published task.
+// LeaseStatus describes the lease of the published task. That of a version 1 task allows no address,
+// and expired at Unix time 0.
 type LeaseStatus struct {
 	Expiry time.Time `json:"expiry"`
 	// DisallowedAddresses are the public addresses of replicas that the lease does not list.
 	DisallowedAddresses []string `json:"disallowed_addresses,omitempty"`
 }
 
-// What an operator does about a task that permits no round.
-const (
-	Version1Remedy = "sign one with `blindcohort authority task POLICY_FILE --add-address ADDRESSES`, naming every replica's " +
-		"public_address, and publish it with `blindcohort operator task`; the models and the budgets carry over"
-	ExpiryRemedy = "run `blindcohort authority lease`, then `blindcohort operator task`"
-)
+// ExpiryRemedy names the commands that extend a task.
+const ExpiryRemedy = "run `blindcohort authority lease`, then `blindcohort operator task`"
+
+// FormatVersion1Remedy returns the commands that replace a version 1 task, given all public addresses.
+func FormatVersion1Remedy(addresses []string) string {
+	return fmt.Sprintf("run `blindcohort authority task POLICY_FILE --add-address %s`, then `blindcohort operator task`; "+
+		"the models and the budgets carry over", strings.Join(addresses, ","))
+}
 
 // FormatAddressRemedy returns the commands that let meters dial addresses.
 func FormatAddressRemedy(addresses []string) string {

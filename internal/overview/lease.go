@@ -9,18 +9,15 @@ import (
 )
 
 // listTaskWarnings returns what an operator must do about the task, each with its remedy. A complete
-// task needs no lease: meters fetch its models even after the expiry.
+// task may expire, since meters fetch its models even then.
 func (r *Report) listTaskWarnings(now time.Time) (warnings []string) {
-	if r.State == StateComplete {
-		return nil
-	}
-	if r.Policy != nil && r.Policy.IsVersion1 {
-		return []string{"the task was signed before the upgrade, and rounds need a new one: " + control.Version1Remedy}
-	}
 	if r.Lease == nil {
 		return nil
 	}
-	if remaining := r.Lease.Expiry.Sub(now); remaining < policy.ExpiryWarningPeriod {
+	if r.Policy.IsVersion1 {
+		return []string{"the task was signed before the upgrade, and rounds need a new one: " + control.FormatVersion1Remedy(r.Lease.DisallowedAddresses)}
+	}
+	if remaining := r.Lease.Expiry.Sub(now); remaining < policy.ExpiryWarningPeriod && r.State != StateComplete {
 		verb := "expires"
 		if remaining <= 0 {
 			verb = "expired"

@@ -16,7 +16,7 @@ func TestTaskWarnings(t *testing.T) {
 	}
 	for name, test := range map[string]struct {
 		state    State
-		lease    *control.LeaseStatus // nil: a version 1 task
+		lease    *control.LeaseStatus
 		expected string
 	}{
 		"current":            {StateRunning, newLease(8), ""},
@@ -24,9 +24,9 @@ func TestTaskWarnings(t *testing.T) {
 		"expired":            {StatePaused, newLease(0), "the task expired at"},
 		"complete":           {StateComplete, newLease(-1), ""},
 		"disallowed address": {StateRunning, newLease(8, "a:1", "b:1"), "authority lease --add-address a:1,b:1"},
-		"version 1":          {StatePaused, nil, "`blindcohort authority task"},
+		"version 1":          {StateComplete, newLease(-1, "a:1"), "authority task POLICY_FILE --add-address a:1"},
 	} {
-		report := &Report{State: test.state, Status: &control.Status{Policy: &policy.Policy{IsVersion1: test.lease == nil}, Lease: test.lease}}
+		report := &Report{State: test.state, Status: &control.Status{Policy: &policy.Policy{IsVersion1: name == "version 1"}, Lease: test.lease}}
 		if actual := strings.Join(report.listTaskWarnings(now), "\n"); !strings.Contains(actual, test.expected) || (actual == "") != (test.expected == "") {
 			t.Errorf("%s: warnings are %q, expected %q", name, actual, test.expected)
 		}

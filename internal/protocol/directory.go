@@ -53,7 +53,7 @@ func (d *Directory) CheckAllowed(lease *policy.Lease, configured []string) error
 	if allowed, disallowed := d.Restrict(lease, configured); !allowed.IsComplete() {
 		const maxListedCount = 10
 		return fmt.Errorf("a group of the directory has no address that the task allows or that is configured; refusing to dial %.270q: "+
-			"the authority allows genuine addresses with `blindcohort authority lease --add-address`, or pass them with --server",
+			"if they are genuine, the operator publishes a task that allows them (`blindcohort status` says how), or pass them with --server",
 			disallowed[:min(len(disallowed), maxListedCount)])
 	}
 	return nil

@@ -15,7 +15,7 @@ func (s *State) findLeaseObstacle(now time.Time) string {
 	lease, directory := &s.task.Lease, s.newDirectory(s.shards)
 	switch allowed, disallowed := directory.Restrict(lease, nil); {
 	case s.task.Policy.IsVersion1:
-		return "a new task: " + control.Version1Remedy
+		return "a new task: " + control.FormatVersion1Remedy(disallowed)
 	case lease.IsExpired(now.Add(s.schedule.CheckInWindow + s.schedule.UploadWindow)):
 		return fmt.Sprintf("a new lease: the task's expiry %s leaves no time for a round; %s", lease.GetExpiry().Format(time.RFC3339), control.ExpiryRemedy)
 	case len(lease.Addresses) > 0 && !allowed.IsComplete(): // without any, every meter is configured with all addresses
@@ -31,11 +31,7 @@ func (s *State) abandonVersion1Round() command {
 	return finish
 }
 
-// newLeaseStatus returns nil unless the task has a lease.
 func (s *State) newLeaseStatus() *control.LeaseStatus {
-	if s.task == nil || s.task.Policy.IsVersion1 {
-		return nil
-	}
 	directory := s.newDirectory(s.shards)
 	_, disallowed := directory.Restrict(&s.task.Lease, nil)
 	return &control.LeaseStatus{Expiry: s.task.Lease.GetExpiry(), DisallowedAddresses: disallowed}

@@ -32,7 +32,7 @@ func TestUpgradeEndsOpenRoundAndWaitsForTask(t *testing.T) {
 				name, state.getCursor(), state.failureCount, before.failureCount)
 		}
 		state.allowance, state.haltReason, state.pending = control.Unlimited, "", pendingChanges{}
-		if next, waitingFor = new(driver).decide(t.Context(), state); next != nil || !strings.Contains(waitingFor, control.Version1Remedy) {
+		if next, waitingFor = new(driver).decide(t.Context(), state); next != nil || !strings.Contains(waitingFor, "authority task POLICY_FILE --add-address "+state.coordinator[0].PublicAddress) {
 			t.Errorf("%s: the next command is %T, waiting for %q; expected none, and the remedy", name, next, waitingFor)
 		}
 	}
