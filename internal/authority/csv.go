@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -24,29 +23,17 @@ const (
 	maxCSVSize = 1 << 30
 )
 
-var enrollmentSchema = csvfile.Schema{Required: []string{meterIDColumn, signingKeyColumn, vrfKeyColumn, eligibleColumn}}
+var enrollmentSchema = csvfile.Schema{Columns: []string{meterIDColumn, signingKeyColumn, vrfKeyColumn, eligibleColumn}, MaxSize: maxCSVSize}
 
 // ReadEnrollments parses a CSV file with the columns meter_id, signing_key, vrf_key and eligible, in any
 // layout that package csvfile accepts. It skips the repeated header of concatenated `meter init` outputs.
 func ReadEnrollments(input io.Reader) ([]Enrollment, error) {
-	limited := &io.LimitedReader{R: input, N: maxCSVSize + 1}
-	enrollments, err := parseEnrollments(limited)
-	if limited.N == 0 {
-		return nil, fmt.Errorf("file is larger than %d bytes: split it", maxCSVSize)
-	}
-	return enrollments, err
-}
-
-func parseEnrollments(input io.Reader) ([]Enrollment, error) {
 	reader, err := csvfile.NewReader(input, enrollmentSchema)
 	if err != nil {
 		return nil, err
 	}
 	var enrollments []Enrollment
 	err = reader.VisitRows(func(line int, fields []string) error {
-		if slices.Equal(fields, enrollmentSchema.Required) {
-			return nil
-		}
 		enrollments = append(enrollments, Enrollment{Line: line})
 		return enrollments[len(enrollments)-1].parseFields(fields)
 	})
@@ -76,8 +63,8 @@ func (e *Enrollment) parseFields(fields []string) (err error) {
 
 // ParseMeterID parses a decimal meter ID.
 func ParseMeterID(text string) (identity.MeterID, error) {
-	id, err := strconv.ParseUint(text, 10, 32)
-	if err != nil {
+	id, isValid := csvfile.ParseUint32(text)
+	if !isValid {
 		return 0, fmt.Errorf("%s is %.40q, expected an integer from 0 to %d", meterIDColumn, text, uint32(math.MaxUint32))
 	}
 	return identity.MeterID(id), nil
@@ -93,9 +80,9 @@ func parseKey(column, text string) ([32]byte, error) {
 
 func parseEligible(text string) (bool, error) {
 	switch strings.ToLower(text) {
-	case "true", "yes", "1":
+	case "true", "yes", "y", "t", "1":
 		return true, nil
-	case "false", "no", "0":
+	case "false", "no", "n", "f", "0":
 		return false, nil
 	}
 	return false, fmt.Errorf("%s is %.40q, expected true, false, yes, no, 1 or 0", eligibleColumn, text)

@@ -30,6 +30,8 @@ func TestReadEnrollmentsAcceptsFilesAsUsersSaveThem(t *testing.T) {
 	for name, text := range map[string]string{
 		"clean":                     clean,
 		"concatenated files":        formatRequests(requests[:1]) + formatRequests(requests[1:]),
+		"carriage returns":          strings.ReplaceAll(clean, "\n", "\r"),
+		"formatted IDs":             strings.NewReplacer("\n7,", "\n7.0,", "\n8,", "\n008,").Replace(clean),
 		"no final newline":          strings.TrimSpace(clean),
 		"spreadsheet export":        "\uFEFF" + strings.NewReplacer(",", ";", "\n", "\r\n").Replace(strings.ToUpper(clean)),
 		"tabs":                      strings.ReplaceAll(clean, ",", "\t"),

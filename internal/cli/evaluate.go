@@ -74,7 +74,7 @@ func (f *evaluateFlags) run(ctx context.Context, stdout, stderr io.Writer) error
 	if err := errors.Join(f.options.Validate(), f.checkOutputPaths()); err != nil {
 		return err
 	}
-	dataset, err := f.loadDataset(ctx)
+	dataset, err := f.loadDataset(ctx, stderr)
 	if err != nil {
 		return err
 	}
@@ -123,7 +123,7 @@ func (f *evaluateFlags) checkOutputPaths() error {
 	return nil
 }
 
-func (f *evaluateFlags) loadDataset(ctx context.Context) (*evaluate.Dataset, error) {
+func (f *evaluateFlags) loadDataset(ctx context.Context, warnings io.Writer) (*evaluate.Dataset, error) {
 	if f.isSynthetic {
 		return evaluate.NewSynthetic(ctx, f.options.Seed, f.trainingHomeCount, f.testHomeCount)
 	}
@@ -131,9 +131,15 @@ func (f *evaluateFlags) loadDataset(ctx context.Context) (*evaluate.Dataset, err
 	if err != nil {
 		return nil, err
 	}
+	printReadingsWarnings(warnings, f.readingsPath, file)
 	var series *weather.Series
 	if f.weatherPath != "" {
-		if series, err = weather.Load(f.weatherPath); err != nil {
+		series, err = weather.Load(f.weatherPath, f.readingsOptions.TimeZone)
+		if errors.Is(err, weather.ErrUnknownTimeZone) {
+			// Without --time-zone, the offset of the readings defines the local days.
+			series, err = weather.Load(f.weatherPath, file.Hourly()[0].Start.Location())
+		}
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -55,7 +56,8 @@ needs a new task, so that the versions that meters see keep rising.`,
 }
 
 func newWeatherCommand(connection *operatorConnection) *cobra.Command {
-	return &cobra.Command{
+	var zone *time.Location
+	command := &cobra.Command{
 		Use:   "weather FILE",
 		Short: "Publish weather data with the models",
 		Long: `Publish weather data with the models, as soon as no round is open. FILE is a CSV file with the
@@ -63,7 +65,7 @@ columns timestamp, temperature_c and optionally irradiance: past days and tomorr
 replaces the previous data, and its last 400 days are kept.`,
 		Args: cobra.ExactArgs(1),
 		RunE: connection.withSession(func(ctx context.Context, session *operator.Session, command *cobra.Command, arguments []string) error {
-			series, err := weather.Load(arguments[0])
+			series, err := weather.Load(arguments[0], zone)
 			if err != nil {
 				return err
 			}
@@ -72,6 +74,8 @@ replaces the previous data, and its last 400 days are kept.`,
 			return printIfDone(command, err, "The weather (%d bytes) is published as soon as no round is open.", len(encoded))
 		}),
 	}
+	addTimeZoneFlag(command, &zone, "the homes' IANA time `zone`, such as Europe/Berlin; required if timestamps are in UTC")
+	return command
 }
 
 func newBackupCommand(connection *operatorConnection) *cobra.Command {

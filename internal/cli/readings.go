@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/text/encoding/htmlindex"
 
 	"blindcohort/internal/readings"
 )
@@ -15,8 +16,9 @@ import (
 func addReadingsFlags(command *cobra.Command) *readings.Options {
 	options := &readings.Options{}
 	flags := command.Flags()
-	flags.Func("time-zone", "the home's IANA time `zone`, such as Europe/Berlin; required if timestamps have no offset", func(name string) (err error) {
-		options.TimeZone, err = time.LoadLocation(name)
+	addTimeZoneFlag(command, &options.TimeZone, "the home's IANA time `zone`, such as Europe/Berlin; required if timestamps have no offset")
+	flags.Func("encoding", "`name` of the readings file's encoding, such as windows-1252 (default UTF-8)", func(name string) (err error) {
+		options.Encoding, err = htmlindex.Get(name)
 		return err
 	})
 	flags.StringVar(&options.MeterID, "select-meter", "", "read only the meter with this `ID` from the readings file")
@@ -26,6 +28,7 @@ func addReadingsFlags(command *cobra.Command) *readings.Options {
 	flags.StringVar(&options.DateColumn, "date-column", "", "`name` of the column of dates, if they are separate")
 	flags.StringArrayVar(&options.ImportColumns, "import-column", nil, "`name` of a column of consumption or net import (repeatable)")
 	flags.StringArrayVar(&options.ExportColumns, "export-column", nil, "`name` of a column of export or generation (repeatable)")
+	flags.StringArrayVar(&options.IgnoredColumns, "ignore-column", nil, "`name` of a column that only looks like export or a commodity (repeatable)")
 	flags.StringVar(&options.ChannelColumn, "channel-column", "", "`name` of the column that gives each row's register")
 	flags.StringSliceVar(&options.ImportChannels, "import-channel", nil, "`names` of the registers to add")
 	flags.StringSliceVar(&options.ExportChannels, "export-channel", nil, "`names` of the registers to subtract")
@@ -40,6 +43,13 @@ func addReadingsFlags(command *cobra.Command) *readings.Options {
 	return options
 }
 
+func addTimeZoneFlag(command *cobra.Command, zone **time.Location, usage string) {
+	command.Flags().Func("time-zone", usage, func(name string) (err error) {
+		*zone, err = time.LoadLocation(name)
+		return err
+	})
+}
+
 func newReadingsCommand() *cobra.Command {
 	command := &cobra.Command{Use: "readings", Short: "Work with files of meter readings", Args: cobra.NoArgs}
 	command.RunE = func(command *cobra.Command, _ []string) error { return command.Help() }
@@ -52,7 +62,8 @@ func newReadingsInspectCommand() *cobra.Command {
 		Use:   "inspect FILE",
 		Short: "Read a CSV, NEM12 or Green Button file and print its totals",
 		Long: `Read a file of meter readings as the meter and evaluate commands do, and print its totals.
-Compare them with a bill to check the options. The file may be gzip-compressed.`,
+Compare them with a bill to check the options. The file may be gzip-compressed or a ZIP archive.
+What the reader skipped, replaced or inferred is printed to standard error.`,
 		Example: `  blindcohort readings inspect home.csv --time-zone Europe/Berlin
   blindcohort readings inspect registers.csv --time-zone Europe/Berlin --unit Wh --values cumulative --json`,
 		Args: cobra.ExactArgs(1),
@@ -64,12 +75,19 @@ Compare them with a bill to check the options. The file may be gzip-compressed.`
 		if err != nil {
 			return err
 		}
+		printReadingsWarnings(command.ErrOrStderr(), arguments[0], file)
 		if *isJSON {
 			return printJSON(command.OutOrStdout(), file.Summary())
 		}
 		return printReadingsSummary(command.OutOrStdout(), file.Summary())
 	}
 	return command
+}
+
+func printReadingsWarnings(w io.Writer, path string, file *readings.File) {
+	for _, warning := range file.Warnings() {
+		_, _ = fmt.Fprintf(w, "warning: %s: %v\n", path, warning)
+	}
 }
 
 func printReadingsSummary(w io.Writer, s readings.Summary) error {

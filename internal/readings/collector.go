@@ -9,21 +9,11 @@ import (
 	"time"
 
 	"golang.org/x/text/unicode/norm"
+
+	"blindcohort/internal/csvfile"
 )
 
 var errTooManyValues = fmt.Errorf("the file exceeds the limit of %d values", maxSampleCount)
-
-// timeBase says what a sample's minute counts.
-type timeBase uint8
-
-const (
-	// baseOffset is UTC, and the sample's offsetMinutes gives the local time.
-	baseOffset timeBase = iota
-	// baseUTC is UTC; only the time zone gives the local time.
-	baseUTC
-	// baseWallClock is local time; only the time zone gives UTC.
-	baseWallClock
-)
 
 // sample is one value of a file.
 type sample struct {
@@ -33,6 +23,10 @@ type sample struct {
 	minute        int32
 	line          uint32
 	offsetMinutes int16
+	// number is the interval's number within its day, if the table has those instead of times.
+	number int16
+	// second is the distance of the timestamp from minute, before removeJitter.
+	second int8
 	// intervalMinutes is 0 if the format does not state it.
 	intervalMinutes uint8
 	isPower         bool
@@ -62,9 +56,10 @@ type collector struct {
 	// A format reader overrides the options that its format fixes.
 	settings
 	warningLog
-	zone     zoneCache
-	format   string
-	timeBase timeBase
+	zone               zoneCache
+	format             string
+	timeBase           csvfile.TimeBase
+	hasIntervalNumbers bool
 
 	meters      []*meter
 	metersByKey map[string]*meter
@@ -80,7 +75,7 @@ func newCollector(s settings) *collector {
 }
 
 // setIntervalFormat declares a format whose values are energies of intervals with a stated start and length.
-func (c *collector) setIntervalFormat(format string, base timeBase) {
+func (c *collector) setIntervalFormat(format string, base csvfile.TimeBase) {
 	c.format, c.timeBase = format, base
 	c.Values, c.Timestamps, c.IntervalMinutes = PerInterval, IntervalStart, 0
 }
@@ -126,17 +121,17 @@ func (c *collector) add(meterID, channelName string, isExport bool, s sample) er
 
 // reserveCapacity makes room in a full channel. The free capacity keeps the amortized cost of dropping constant.
 func (c *collector) reserveCapacity(m *meter, full *channel) {
-	c.dropOldSamples(m, full)
+	c.dropOldSamples(m.lastMinute-minutesPerDay, full) // resolveClock may move a sample by a day.
 	if c.isGrowing && len(full.samples) >= cancellationStride {
 		c.reserveHomeCapacity(m, full)
 	}
 	full.samples = slices.Grow(full.samples, len(full.samples)/16)
 }
 
-// dropOldSamples applies Options.RecentDayCount to one of m's channels.
-func (c *collector) dropOldSamples(m *meter, from *channel) {
+// dropOldSamples applies Options.RecentDayCount, counted back from lastMinute.
+func (c *collector) dropOldSamples(lastMinute int32, from *channel) {
 	if c.RecentDayCount > 0 {
-		cutoff := int64(m.lastMinute) - int64(min(c.RecentDayCount, math.MaxInt32))*minutesPerDay
+		cutoff := int64(lastMinute) - int64(min(c.RecentDayCount, math.MaxInt32))*minutesPerDay
 		from.samples = slices.DeleteFunc(from.samples, func(s sample) bool { return int64(s.minute) <= cutoff })
 	}
 }
@@ -181,18 +176,21 @@ func (c *collector) finish() (*File, error) {
 		return nil, fmt.Errorf("%w of meter %q", ErrNoReadings, c.MeterID)
 	case c.sampleCount == 0:
 		return nil, ErrNoReadings
-	case c.TimeZone == nil && c.timeBase != baseOffset:
+	case c.TimeZone == nil && c.timeBase != csvfile.BaseOffset:
 		return nil, errors.New("the timestamps have no UTC offset; pass the home's zone, as in --time-zone Europe/Berlin")
 	}
 	for _, m := range c.meters {
 		if c.isGrowing {
 			c.dropIsolatedRows(m)
 		}
+		if err := c.resolveClock(m); err != nil {
+			return nil, err
+		}
 		for _, existing := range m.channels {
 			if err := c.checkCanceled(); err != nil {
 				return nil, err
 			}
-			c.dropOldSamples(m, existing)
+			c.dropOldSamples(m.lastMinute, existing)
 		}
 	}
 	if err := c.normalizeMeters(); err != nil {

@@ -1,173 +1,74 @@
 package readings
 
 import (
-	"bytes"
-	"encoding/csv"
 	"errors"
 	"fmt"
-	"io"
+	"math"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
-	"golang.org/x/text/runes"
-	"golang.org/x/text/transform"
+	"blindcohort/internal/csvfile"
 )
 
-// maxTitleRowCount is the number of rows that may precede the header.
-const maxTitleRowCount = 50
-
-var separators = []rune{',', ';', '\t', '|'}
-
-// rowReader returns the rows of a delimited file that have any content, with trimmed cells.
-type rowReader struct {
-	limiter *limitedReader
-	csv     *csv.Reader
-	line    int // of the last row
-}
-
-func newRowReader(text io.Reader, separator rune, checkCanceled func() error) *rowReader {
-	limiter := &limitedReader{source: text, checkCanceled: checkCanceled}
-	reader := csv.NewReader(limiter)
-	reader.Comma, reader.FieldsPerRecord, reader.LazyQuotes, reader.ReuseRecord = separator, -1, true, true
-	reader.TrimLeadingSpace = separator != '\t'
-	return &rowReader{limiter: limiter, csv: reader}
-}
-
-// readRow returns io.EOF after the last row. The next call overwrites the result.
-func (r *rowReader) readRow() ([]string, error) {
-	r.limiter.startRecord()
-	for {
-		row, err := r.csv.Read()
-		if errors.Is(err, io.EOF) {
-			return nil, io.EOF
-		}
-		if err != nil {
-			return nil, fmt.Errorf("after line %d: %w", r.line, err)
-		}
-		r.line, _ = r.csv.FieldPos(0)
-		hasContent := false
-		for index, cell := range row {
-			row[index] = strings.TrimSpace(cell)
-			hasContent = hasContent || row[index] != ""
-		}
-		if hasContent {
-			return row, nil
-		}
+// readDelimited reads a CSV table or a NEM12 file.
+func readDelimited(text *csvfile.Text, c *collector) error {
+	search := headerSearch{
+		options: &c.Options,
+		bestErr: fmt.Errorf("%w: expected columns such as meter_id,timestamp,kwh, or a NEM12 or Green Button file", csvfile.ErrNoHeader),
 	}
-}
-
-// isUnterminated reports whether the last row ends the input and has no line break.
-func (r *rowReader) isUnterminated() bool {
-	return r.csv.InputOffset() == r.limiter.fileSize && r.limiter.lastByte != '\n' && r.limiter.lastByte != '\r'
-}
-
-// visitRows calls visit for each row from firstLine on, and adds the line to its error.
-func (r *rowReader) visitRows(firstLine int, visit func(row []string) error) error {
-	for {
-		row, err := r.readRow()
-		if errors.Is(err, io.EOF) {
-			return nil
-		}
-		if err != nil {
-			return err
-		}
-		if r.line < firstLine {
-			continue
-		}
-		// The quoting rules are lax, so an unclosed quote would silently absorb the following rows.
-		if slices.ContainsFunc(row, func(cell string) bool { return strings.Contains(cell, "\n") }) {
-			return fmt.Errorf("line %d: a cell contains a line break; check for an unclosed quote", r.line)
-		}
-		if err := visit(row); err != nil {
-			return fmt.Errorf("line %d: %w", r.line, err)
-		}
-	}
-}
-
-// header is the first row of a table or of a NEM12 file.
-type header struct {
-	separator rune
-	line      int
-	layout    *layout // nil for NEM12
-}
-
-// readDelimited reads a CSV table or a NEM12 file. head is a prefix of text.
-func readDelimited(text io.Reader, head []byte, c *collector) error {
-	if bytes.IndexByte(head, '\n') < 0 {
-		head = bytes.ReplaceAll(head, []byte("\r"), []byte("\n"))
-		if bytes.IndexByte(head, '\n') >= 0 {
-			text = transform.NewReader(text, runes.Map(replaceCarriageReturn))
-		}
-	}
-	h, err := findHeader(head, &c.settings)
-	if err != nil {
+	rows, err := text.FindHeader(search.isHeader)
+	switch {
+	case errors.Is(err, csvfile.ErrNoHeader):
+		return search.bestErr
+	case err != nil:
 		return err
+	case isNEMRecord(rows.Header):
+		return readNEM12(rows, c)
 	}
-	rows := newRowReader(text, h.separator, c.checkCanceled)
-	if h.layout == nil {
-		return readNEM12(rows, h.line, c)
-	}
-	return readTable(rows, h, c)
+	return readTable(rows, c)
 }
 
-func replaceCarriageReturn(r rune) rune {
-	if r == '\r' {
-		return '\n'
-	}
-	return r
+// headerSearch keeps the error of the row that is most like a header.
+type headerSearch struct {
+	options   *Options
+	bestErr   error
+	bestScore int
 }
 
-// findHeader returns the first row that is a header under one of the separators. If there is none,
-// its error concerns the row that is most like one.
-func findHeader(head []byte, s *settings) (header, error) {
-	bestErr, bestScore := errors.New("no header row found: expected columns such as meter_id,timestamp,kwh, or a NEM12 or Green Button file"), 0
-	for _, separator := range separators {
-		rows := newRowReader(bytes.NewReader(head), separator, s.checkCanceled)
-		for range maxTitleRowCount + 1 {
-			row, err := rows.readRow()
-			if err != nil {
-				break
-			}
-			if isNEMHeader(row) {
-				return header{separator: separator, line: rows.line}, nil
-			}
-			if !isLikelyHeader(row) {
-				continue
-			}
-			l, err := resolveLayout(row, &s.Options)
-			if err == nil {
-				return header{separator: separator, line: rows.line, layout: l}, nil
-			}
-			score := scoreHeader(row, rows.line, err)
-			if score > bestScore {
-				bestErr, bestScore = fmt.Errorf("line %d: header %.200q: %w", rows.line, strings.Join(row, string(separator)), err), score
-			}
+func (h *headerSearch) isHeader(row []string, line int, separator rune) bool {
+	if isNEMRecord(row) {
+		return true
+	}
+	if len(row) == 1 || slices.ContainsFunc(row, csvfile.StartsWithDate) && findTimestampColumns(row) == 0 {
+		return false
+	}
+	_, err := resolveLayout(row, h.options)
+	if err == nil {
+		return true
+	}
+	if score := scoreHeader(row, line, err); score > h.bestScore {
+		text := strings.Join(row, string(separator))
+		if !utf8.ValidString(text) {
+			err = fmt.Errorf("the text is not UTF-8; save it as UTF-8, or pass its encoding, as in --encoding windows-1252; as it is: %w", err)
 		}
+		h.bestErr, h.bestScore = fmt.Errorf("line %d: header %.200q: %w", line, text, err), score
 	}
-	return header{}, bestErr
+	return false
 }
 
 // scoreHeader ranks a row that failed as a header with err. One with a time column ranks first, and
 // then the last one without a number, since title rows precede the header.
 func scoreHeader(row []string, line int, err error) int {
-	isNumber := func(cell string) bool {
-		_, isValid := parseDecimal(cell)
-		return isValid
+	isValue := func(cell string) bool {
+		_, isNumber := csvfile.ParseDecimal(cell)
+		return isNumber || csvfile.StartsWithClock(cell)
 	}
 	switch {
 	case !errors.Is(err, errNoTimeColumn):
-		return headSize + len(row)
-	case slices.ContainsFunc(row, isNumber):
+		return math.MaxInt32/2 + len(row)
+	case slices.ContainsFunc(row, isValue) && len(row) < HoursPerDay:
 		return 0
 	}
 	return line
-}
-
-// isLikelyHeader reports whether row has several cells and no date.
-func isLikelyHeader(row []string) bool {
-	return len(row) > 1 && !slices.ContainsFunc(row, func(cell string) bool {
-		s := scanner(cell)
-		_, err := new(timestampParser).scanDate(&s, 0)
-		return err == nil
-	})
 }

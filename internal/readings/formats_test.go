@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"blindcohort/internal/csvfile"
 )
 
 func TestNEM12(t *testing.T) {
@@ -65,7 +67,7 @@ func TestFormatErrors(t *testing.T) {
 		{"green-button.xml", "<kind>0", "<kind>1", "electricity"},
 		{"green-button.xml", "/ReadingType/1", "/ReadingType/9", "links of the IntervalBlock"},
 		{"green-button.xml", "<entry>", strings.Repeat("<a>", 40), "nesting limit"},
-		{"green-button.xml", "<entry>", "<entry>" + strings.Repeat("x", 2*maxRecordSize), "exceeds the limit"},
+		{"green-button.xml", "<entry>", "<entry>" + strings.Repeat("x", 2*csvfile.MaxRecordSize), "exceeds the limit"},
 	} {
 		t.Run(test.fixture+"/"+test.fragment, func(t *testing.T) {
 			checkError(t, strings.Replace(readFixture(t, test.fixture), test.old, test.new, 1), Options{TimeZone: time.UTC}, test.fragment)

@@ -8,6 +8,8 @@ import (
 	"math"
 	"path"
 	"strings"
+
+	"blindcohort/internal/csvfile"
 )
 
 // A Green Button (NAESB ESPI) file is an Atom feed whose entries, in any order, refer to each other
@@ -69,19 +71,18 @@ type feed struct {
 	entryCount, sampleCount int
 }
 
-func readGreenButton(text io.Reader, c *collector) error {
-	c.setIntervalFormat("green_button", baseUTC)
+func readGreenButton(text *csvfile.Text, c *collector) error {
+	c.setIntervalFormat("green_button", csvfile.BaseUTC)
 	f := &feed{
 		usagePointsByLink:   map[string]*feedEntry{},
 		meterReadingsByLink: map[string]*feedEntry{},
 		readingTypesByLink:  map[string]*feedEntry{},
 		usagePointCounts:    map[string]int{},
 	}
-	limiter := &limitedReader{source: text, checkCanceled: c.checkCanceled}
-	decoder := xml.NewDecoder(limiter)
+	decoder := xml.NewDecoder(text)
 	// The text is already decoded, whatever its declaration says.
 	decoder.CharsetReader = func(_ string, input io.Reader) (io.Reader, error) { return input, nil }
-	if err := f.parseEntries(decoder, limiter); err != nil {
+	if err := f.parseEntries(decoder, text); err != nil {
 		line, _ := decoder.InputPos()
 		return fmt.Errorf("line %d: %w", line, err)
 	}
@@ -94,10 +95,10 @@ func readGreenButton(text io.Reader, c *collector) error {
 	return f.collectBlocks(c)
 }
 
-func (f *feed) parseEntries(decoder *xml.Decoder, limiter *limitedReader) error {
+func (f *feed) parseEntries(decoder *xml.Decoder, text *csvfile.Text) error {
 	var entry *feedEntry
 	for depth := 0; depth <= maxXMLDepth; {
-		limiter.startRecord()
+		text.StartRecord()
 		token, err := decoder.Token()
 		if errors.Is(err, io.EOF) {
 			return nil
@@ -175,9 +176,9 @@ func (e *feedEntry) parseReading(decoder *xml.Decoder, element *xml.StartElement
 	if err := decoder.DecodeElement(&reading, element); err != nil {
 		return fmt.Errorf("IntervalReading: %w", err)
 	}
-	start, err := convertUnixTime(reading.Start)
-	if err != nil {
-		return fmt.Errorf("timePeriod/start: %w", err)
+	start, err := csvfile.ConvertUnixTime(reading.Start)
+	if err != nil || start.Minute < minReadingMinute {
+		return fmt.Errorf("timePeriod/start is %d, expected a Unix time in the years 1980 to 2099", reading.Start)
 	}
 	if reading.Duration > 3600 || reading.Duration%60 != 0 || !isValidInterval(int(max(0, reading.Duration)/60)) {
 		if e.unsupportedReading == nil {
@@ -186,13 +187,13 @@ func (e *feedEntry) parseReading(decoder *xml.Decoder, element *xml.StartElement
 		return nil
 	}
 	text := strings.TrimSpace(reading.Value)
-	value, isValid := parseDecimal(text)
+	value, isValid := csvfile.ParseDecimal(text)
 	if text == "" {
 		value = math.NaN()
 	} else if !isValid {
 		return fmt.Errorf("the value is %.40q, expected a number", text)
 	}
-	e.samples = append(e.samples, sample{value: value, minute: start.minute, line: uint32(line), intervalMinutes: uint8(reading.Duration / 60)})
+	e.samples = append(e.samples, sample{value: value, minute: start.Minute, line: uint32(line), intervalMinutes: uint8(reading.Duration / 60)})
 	return nil
 }
 

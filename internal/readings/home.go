@@ -5,6 +5,8 @@ import (
 	"context"
 	"slices"
 	"time"
+
+	"blindcohort/internal/csvfile"
 )
 
 const (
@@ -68,7 +70,7 @@ func (c *collector) reserveHomeCapacity(m *meter, full *channel) {
 		dayCount := int(max(last.minute-first.minute, first.minute-last.minute)) / minutesPerDay
 		c.RecentDayCount = min(c.RecentDayCount, max(minHomeDayCount, dayCount*7/8))
 		c.addWarning(WarningHistoryLimit, last.line, "only the last %d days are used, to limit memory", c.RecentDayCount)
-		c.dropOldSamples(m, full)
+		c.dropOldSamples(m.lastMinute, full)
 	}
 }
 
@@ -78,7 +80,7 @@ func (c *collector) isFuture(s *sample) bool {
 		return false
 	}
 	limit := c.now.Unix()/60 + maxClockSkewMinutes
-	if c.timeBase == baseWallClock && c.TimeZone != nil {
+	if c.timeBase == csvfile.BaseWallClock && c.TimeZone != nil {
 		limit += int64(c.zone.getOffset(int32(limit)))
 	}
 	return int64(s.minute) > limit

@@ -107,12 +107,31 @@ func (c *collector) setIntervals(samples []sample, steps stepSummary) ([]sample,
 	for skippedCount := 0; ; skippedCount++ {
 		err := cmp.Or(c.checkCanceled(), inferIntervals(samples, steps))
 		offGrid, isOffGrid := errors.AsType[*offGridError](err)
+		if err == nil {
+			return samples, checkRegularity(samples)
+		}
 		if !isOffGrid || !c.isGrowing || skippedCount == maxOffGridRowCount {
 			return samples, err
 		}
 		c.addWarning(WarningUnreadableRow, offGrid.line, "the timestamp does not fit the %d-minute intervals, so the row is skipped", offGrid.intervalMinutes)
 		samples = slices.Delete(samples, offGrid.index, offGrid.index+1)
 	}
+}
+
+// checkRegularity refuses the timestamps of a logger that writes only when a value changes. Their shortest
+// step is a minute or two, and most of the time would read as gaps.
+func checkRegularity(samples []sample) error {
+	gapCount, line := 0, uint32(0)
+	for index := 1; index < len(samples); index++ {
+		s := &samples[index-1]
+		if step := samples[index].minute - s.minute; s.intervalMinutes < 5 && max(step, -step) > int32(s.intervalMinutes) {
+			gapCount, line = gapCount+1, cmp.Or(line, s.line)
+		}
+	}
+	if gapCount > max(2, len(samples)/3) {
+		return fmt.Errorf("line %d: the timestamps are irregular; export fixed intervals, or pass --interval-minutes if the longer steps are gaps", line)
+	}
+	return nil
 }
 
 func fillIntervals(samples []sample, minutes int32) {

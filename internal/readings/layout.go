@@ -4,42 +4,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
-	"unicode"
+
+	"blindcohort/internal/csvfile"
 )
 
-// Normalized column names that need no option, in order of preference.
-var (
-	meterColumnNames = []string{
-		"meterid", "lclid", "nmi", "mpan", "prm", "ean", "eancode", "meternumber", "meter", "householdid",
-		"household", "homeid", "customerid", "customer", "id",
-	}
-	startColumnNames = []string{
-		"intervalstart", "start", "starttime", "startdatetime", "periodstart", "hourstart", "from", "fromtime",
-		"timestamp", "tstp", "datetime", "readingdatetime", "moment", "time",
-	}
-	endColumnNames     = []string{"intervalend", "end", "endtime", "enddatetime", "periodend", "hourending"}
-	dateColumnNames    = []string{"startdate", "fromdate", "date", "readingdate"}
-	channelColumnNames = []string{"register", "channel", "direction", "flowdirection", "consumptioncategory"}
-	unitColumnNames    = []string{"unit", "units", "uom"}
-	valueColumnNames   = []string{"value", "consumption", "usage", "energy", "volume", "import", "export"}
-
-	// Words that give the direction of a column or a channel.
-	importWords = []string{"import", "imported", "offtake", "consumption"}
-	exportWords = []string{"export", "exported", "injection", "returned"}
-
-	// unitPatterns is ordered so that "k Wh" is not read as Wh, nor "usage w/ losses, kWh" as W.
-	unitPatterns = []*regexp.Regexp{
-		regexp.MustCompile(`(?i)(k[ _]?w[ _]?h)(\PL|$)`),
-		regexp.MustCompile(`(?i)(?:^|\PL)((m[ _]?)?w[ _]?h)(\PL|$)`),
-		regexp.MustCompile(`(?i)(?:^|\PL)((k[ _]?)?w)([^\pL/]|$)`),
-	}
-	pricePattern = regexp.MustCompile(`(?i)(/|per)[ _]?[km]wh`)
-
-	errNoTimeColumn = errors.New("no timestamp column; pass --time-column")
-)
+var errNoTimeColumn = errors.New("no timestamp column; pass --time-column")
 
 const absent = -1
 
@@ -48,9 +19,13 @@ type layout struct {
 	// names ends with the last column that has a name.
 	names                            []string
 	meter, date, time, channel, unit int
-	// isEnd and isUTC hold what the time column's name implies.
-	isEnd, isUTC bool
-	values       []valueColumn
+	// net must equal the import minus the export of each row.
+	net     int
+	ignored []int
+	// isEnd and the offset hold what the time column's name implies.
+	isEnd, hasOffset bool
+	offsetMinutes    int16
+	values           []valueColumn
 	// intervalMinutes is 0 unless each row holds a whole day.
 	intervalMinutes int
 }
@@ -63,60 +38,40 @@ type valueColumn struct {
 	minuteOfDay int32
 }
 
-// splitWords returns the runs of letters and digits in name, in lower case.
-func splitWords(name string) []string {
-	return strings.FieldsFunc(strings.ToLower(name), func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) })
+// isWide reports whether the value columns are different times of one channel.
+func (l *layout) isWide() bool {
+	return l.intervalMinutes != 0 || l.time == absent
 }
 
-func normalizeName(name string) string {
-	return strings.Join(splitWords(name), "")
-}
-
-func containsWord(name string, words []string) bool {
-	return slices.ContainsFunc(splitWords(name), func(word string) bool { return slices.Contains(words, word) })
-}
-
-// inferDirection returns the direction that name states, if it states exactly one.
-func inferDirection(name string) direction {
-	isImport, isExport := containsWord(name, importWords), containsWord(name, exportWords)
-	switch {
-	case isImport == isExport:
-		return directionUnknown
-	case isExport:
-		return directionExport
-	}
-	return directionImport
-}
-
-// inferUnit returns the unit in a column's name. A price per kWh has none.
-func inferUnit(name string) unit {
-	if pricePattern.MatchString(name) {
-		return unit{}
-	}
-	for _, pattern := range unitPatterns {
-		if match := pattern.FindStringSubmatch(name); match != nil {
-			u, _ := parseUnit(strings.NewReplacer(" ", "", "_", "").Replace(match[1]))
-			return u
-		}
-	}
-	return unit{}
+func (l *layout) isColumnUsed(index int) bool {
+	return slices.Contains([]int{l.meter, l.date, l.time, l.channel, l.unit, l.net}, index) || slices.Contains(l.ignored, index) ||
+		slices.ContainsFunc(l.values, func(column valueColumn) bool { return column.index == index })
 }
 
 // columnFinder looks up columns by name and keeps the first error.
 type columnFinder struct {
-	normalizedNames []string
-	err             error
+	// timeNames omit the words that state a zone.
+	normalizedNames, timeNames []string
+	err                        error
+}
+
+func newColumnFinder(names []string) *columnFinder {
+	f := &columnFinder{}
+	for _, name := range names {
+		f.normalizedNames = append(f.normalizedNames, csvfile.NormalizeName(name))
+		f.timeNames = append(f.timeNames, csvfile.NormalizeTimeName(name))
+	}
+	return f
 }
 
 // findColumn returns the column that the flag's value names, or else the first of defaultNames.
 func (f *columnFinder) findColumn(flag, value string, defaultNames []string) int {
+	candidates := f.timeNames
 	if value != "" {
-		defaultNames = []string{normalizeName(value)}
+		candidates, defaultNames = f.normalizedNames, []string{csvfile.NormalizeName(value)}
 	}
 	for _, name := range defaultNames {
-		index := slices.IndexFunc(f.normalizedNames, func(candidate string) bool {
-			return candidate == name || value == "" && (candidate == name+"utc" || candidate == name+"local")
-		})
+		index := slices.Index(candidates, name)
 		if index == absent {
 			continue
 		}
@@ -136,40 +91,33 @@ func resolveLayout(row []string, options *Options) (*layout, error) {
 	for row[len(row)-1] == "" {
 		row = row[:len(row)-1]
 	}
-	var f columnFinder
-	for _, name := range row {
-		f.normalizedNames = append(f.normalizedNames, normalizeName(name))
+	l := &layout{names: slices.Clone(row), date: absent, time: absent, net: absent}
+	labelCount := findTimestampColumns(row)
+	f := newColumnFinder(row[:cmp.Or(labelCount, len(row))])
+	if labelCount == 0 {
+		if err := l.findTimeColumns(f, options); err != nil {
+			return nil, err
+		}
 	}
-	l := &layout{
-		names: slices.Clone(row),
-		date:  f.findColumn("--date-column", options.DateColumn, dateColumnNames),
-		time:  f.findColumn("--time-column", options.TimeColumn, slices.Concat(startColumnNames, endColumnNames)),
+	for index := labelCount; labelCount > 0 && index < len(row); index++ {
+		l.values = append(l.values, valueColumn{index: index, direction: directionImport})
 	}
-	if l.date == absent && l.time == absent {
-		return nil, errNoTimeColumn
-	}
-	if l.time == absent {
-		l.date, l.time = absent, l.date
-	}
-	timeName := strings.TrimSuffix(strings.TrimSuffix(f.normalizedNames[l.time], "utc"), "local")
-	l.isEnd = slices.Contains(endColumnNames, timeName) || containsWord(row[l.time], []string{"end", "ending", "until"})
-	l.isUTC = strings.HasSuffix(f.normalizedNames[l.time], "utc")
 	l.meter = f.findColumn("--meter-column", options.MeterColumn, meterColumnNames)
 	l.channel = f.findColumn("--channel-column", options.ChannelColumn, channelColumnNames)
 	l.unit = f.findColumn("", "", unitColumnNames)
+	for _, name := range options.IgnoredColumns {
+		l.ignored = append(l.ignored, f.findColumn("--ignore-column", name, nil))
+	}
 	for _, name := range options.ImportColumns {
 		l.values = append(l.values, valueColumn{index: f.findColumn("--import-column", name, nil), direction: directionImport, unit: inferUnit(name)})
 	}
 	for _, name := range options.ExportColumns {
 		l.values = append(l.values, valueColumn{index: f.findColumn("--export-column", name, nil), direction: directionExport, unit: inferUnit(name)})
 	}
-	if f.err != nil {
-		return nil, f.err
-	}
-	if err := l.findDayColumns(); err != nil {
+	if err := cmp.Or(f.err, l.findDayColumns()); err != nil {
 		return nil, err
 	}
-	if len(options.ImportColumns) == 0 && l.intervalMinutes == 0 {
+	if len(options.ImportColumns) == 0 && !l.isWide() {
 		if err := l.findValueColumns(); err != nil {
 			return nil, err
 		}
@@ -177,22 +125,57 @@ func resolveLayout(row []string, options *Options) (*layout, error) {
 	return l, l.checkValueColumns(options)
 }
 
+func (l *layout) findTimeColumns(f *columnFinder, options *Options) error {
+	l.date = f.findColumn("--date-column", options.DateColumn, dateColumnNames)
+	l.time = f.findColumn("--time-column", options.TimeColumn, slices.Concat(startColumnNames, endColumnNames))
+	if l.date == absent && l.time == absent {
+		return errNoTimeColumn
+	}
+	if l.time == absent || l.time == l.date {
+		l.date, l.time = absent, l.date
+	}
+	l.isEnd = slices.Contains(endColumnNames, f.timeNames[l.time]) || splitWords(l.names[l.time]).containsAny(endWords)
+	if l.offsetMinutes, l.hasOffset = csvfile.FindNamedOffset(l.names[l.time]); !l.hasOffset && l.date != absent {
+		l.offsetMinutes, l.hasOffset = csvfile.FindNamedOffset(l.names[l.date])
+	}
+	return nil
+}
+
+// findTimestampColumns recognizes a table with one row per channel, whose value columns are named by
+// timestamps. It returns the number of columns before them, or 0.
+func findTimestampColumns(row []string) (labelCount int) {
+	const minColumnCount = 3
+	isTimestamp := func(cell string) bool { return strings.Contains(cell, ":") && csvfile.StartsWithDate(cell) }
+	labelCount = slices.IndexFunc(row, csvfile.StartsWithDate)
+	if labelCount <= 0 || len(row) < labelCount+minColumnCount ||
+		slices.ContainsFunc(row[labelCount:labelCount+minColumnCount], func(cell string) bool { return !isTimestamp(cell) }) {
+		return 0
+	}
+	return labelCount
+}
+
 // findDayColumns recognizes a table with one row per day, whose value columns are named by the starts
-// (0:00, 0:30, ...) or the ends (0:30, ..., 0:00) of their intervals.
+// (0:00, 0:30, ...), the ends (0:30, ..., 0:00) or both bounds (0:00-0:30, ...) of their intervals.
 func (l *layout) findDayColumns() error {
+	if len(l.values) > 0 {
+		return nil
+	}
 	var columns []valueColumn
 	for index, name := range l.names {
-		if minute, isClock := parseClock(name); isClock {
+		if start, _, isPeriod := csvfile.SplitPeriod(name); isPeriod {
+			name = start
+		}
+		if minute, isClock := csvfile.ParseClock(name); isClock {
 			columns = append(columns, valueColumn{index: index, direction: directionImport, minuteOfDay: minute})
 		}
 	}
-	if len(columns) < HoursPerDay || len(l.values) > 0 {
+	if len(columns) < HoursPerDay {
 		return nil
 	}
 	interval, shift := int32(minutesPerDay/len(columns)), columns[0].minuteOfDay
 	for position := range columns {
 		start := int32(position) * interval
-		if !isValidInterval(int(interval)) || start >= minutesPerDay || shift != 0 && shift != interval ||
+		if !isValidInterval(int(interval)) || len(columns)*int(interval) != minutesPerDay || shift != 0 && shift != interval ||
 			columns[position].minuteOfDay%minutesPerDay != (start+shift)%minutesPerDay {
 			return fmt.Errorf("the %d time-of-day columns do not divide a day evenly, at column %q", len(columns), l.names[columns[position].index])
 		}
@@ -202,36 +185,69 @@ func (l *layout) findDayColumns() error {
 	return nil
 }
 
-// findValueColumns accepts one column with a unit or a usual name, and one more that is named as export.
-func (l *layout) findValueColumns() error {
-	var counts [directionIgnored]int
-	var candidateNames []string
+// classifyValueColumns returns the unused columns that have a unit or a usual name, by their meaning.
+func (l *layout) classifyValueColumns() (imports, exports, generations, nets []valueColumn) {
 	for index, name := range l.names {
-		column := valueColumn{index: index, direction: cmp.Or(inferDirection(name), directionImport), unit: inferUnit(name)}
-		isTaken := index == l.meter || index == l.channel || index == l.unit ||
-			slices.ContainsFunc(l.values, func(other valueColumn) bool { return other.index == index })
-		if !isTaken && (column.unit != unit{} || slices.Contains(valueColumnNames, normalizeName(name))) {
-			l.values = append(l.values, column)
-			counts[column.direction]++
-			candidateNames = append(candidateNames, name)
+		column, w := valueColumn{index: index, direction: directionExport, unit: inferUnit(name)}, splitWords(name)
+		isValue := column.unit != unit{} || slices.Contains(valueColumnNames, csvfile.NormalizeName(name)) || w.consistsOf(exportWords, generationWords, netWords)
+		if !isValue || l.isColumnUsed(index) || w.namesOtherCommodity() {
+			continue
+		}
+		switch {
+		case w.getDirection() == directionExport:
+			exports = append(exports, column)
+		case w.containsAny(netWords):
+			column.direction = directionImport
+			nets = append(nets, column)
+		case w.getDirection() == directionUnknown && w.containsAny(generationWords) && !w.containsAny([]string{"delivered"}):
+			generations = append(generations, column)
+		default:
+			column.direction = directionImport
+			imports = append(imports, column)
 		}
 	}
+	return imports, exports, generations, nets
+}
+
+// findValueColumns accepts one column of consumption, and one more that is named as export. A column
+// of generation takes the place of export only if a net column can confirm that.
+func (l *layout) findValueColumns() error {
+	imports, exports, generations, nets := l.classifyValueColumns()
+	isExportNamed := len(l.values) > 0
+	if len(exports) == 0 && len(nets) == 1 && len(imports) == 1 && !isExportNamed {
+		exports = generations
+	}
 	switch {
-	case counts[directionImport] == 0:
+	case len(imports) == 0:
+		imports = nets
+	case len(nets) == 1 && len(exports) == 1 && !isExportNamed:
+		l.net = nets[0].index
+	case !isExportNamed:
+		imports = append(imports, slices.DeleteFunc(nets, func(column valueColumn) bool { return column.unit == unit{} })...)
+	}
+	if len(imports) == 0 {
 		return errors.New("no column of consumption values; pass --import-column, and --export-column if there is one")
-	case counts[directionImport] > 1 || counts[directionExport] > 1:
+	}
+	if len(imports) > 1 || len(exports) > 1 || len(exports) == 1 && splitWords(l.names[imports[0].index]).containsAny(netWords) {
+		var candidateNames []string
+		for _, column := range slices.Concat(imports, exports) {
+			candidateNames = append(candidateNames, l.names[column.index])
+		}
 		return fmt.Errorf("several columns may hold the values (%.200s); pass --import-column and --export-column", strings.Join(candidateNames, ", "))
 	}
+	l.values = slices.Concat(l.values, imports, exports)
 	return nil
 }
 
 func (l *layout) checkValueColumns(options *Options) error {
-	for position, column := range l.values {
-		if column.index == absent || slices.ContainsFunc(l.values[:position], func(other valueColumn) bool { return other.index == column.index }) {
+	isUsed := map[int]bool{absent: true}
+	for _, column := range l.values {
+		if isUsed[column.index] {
 			return errors.New("--import-column and --export-column must name distinct columns")
 		}
+		isUsed[column.index] = true
 		if options.Unit == "" && column.unit == (unit{}) && l.unit == absent {
-			return fmt.Errorf("column %q has no unit; pass --unit %s", l.names[column.index], expectedUnits)
+			return fmt.Errorf("column %q has no unit; pass --unit with %s", l.names[column.index], expectedUnits)
 		}
 	}
 	return nil

@@ -1,32 +1,27 @@
 package readings
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
-	"compress/gzip"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+	"blindcohort/internal/csvfile"
 )
 
 // Limits on a file.
 const (
 	maxFileSize    = 8 << 30 // after decompression
-	maxRecordSize  = 1 << 20 // one CSV row or XML token
 	maxSampleCount = 100_000_000
 	maxMeterCount  = 1_000_000
 	// maxChannelCount is the limit for one meter.
 	maxChannelCount = 64
 	maxNameSize     = 256
-	// headSize is the length of the prefix that must contain the header row.
-	headSize = 64 << 10
 )
 
 // ErrNoReadings means that a file is empty, or has a header but too few values to form an interval.
@@ -88,7 +83,7 @@ type settings struct {
 
 const cancellationStride = 4096
 
-// Load reads a CSV, NEM12 or Green Button file, plain or gzip. The content determines the format.
+// Load reads a CSV, NEM12 or Green Button file, plain, gzip or ZIP. The content determines the format.
 func Load(path string, options Options) (*File, error) {
 	return loadFile(path, settings{Options: options, checkCanceled: context.Background().Err})
 }
@@ -116,77 +111,34 @@ func readFile(input io.ReadSeeker, s settings) (*File, error) {
 	if err := s.Validate(); err != nil {
 		return nil, err
 	}
-	file, err := readStream(input, s)
-	if errors.Is(err, errMonthFirst) {
-		if _, seekErr := input.Seek(0, io.SeekStart); seekErr != nil {
-			return nil, err
-		}
-		s.DateOrder = MonthFirst
+	return csvfile.RetryMonthFirst(input, s.DateOrder, func(dateOrder string) (*File, error) {
+		s.DateOrder = dateOrder
 		return readStream(input, s)
-	}
-	return file, err
+	})
 }
 
 func readStream(input io.Reader, s settings) (*File, error) {
-	buffered := bufio.NewReader(input)
-	input = buffered
-	if magic, _ := buffered.Peek(2); string(magic) == "\x1f\x8b" {
-		decompressed, err := gzip.NewReader(buffered)
-		if err != nil {
-			return nil, fmt.Errorf("gzip header: %w", err)
-		}
-		input = decompressed
-	}
-	text := bufio.NewReaderSize(transform.NewReader(input, unicode.BOMOverride(transform.Nop)), headSize)
-	head, err := text.Peek(headSize)
-	if err != nil && !errors.Is(err, io.EOF) {
+	text, err := csvfile.OpenText(input, csvfile.TextOptions{MaxSize: maxFileSize, Encoding: s.Encoding, CheckCanceled: s.checkCanceled})
+	if err != nil {
 		return nil, err
 	}
 	c := newCollector(s)
-	switch content := bytes.TrimSpace(head); {
+	if names := text.MemberNames; len(names) > 1 {
+		if index := slices.IndexFunc(names, func(name string) bool { return splitWords(name).containsAny(gasWords, waterWords, generationWords) }); index >= 0 {
+			return nil, fmt.Errorf("the ZIP archive has %d files, and %.80q may not be consumption of electricity; extract the file to read", len(names), names[index])
+		}
+		c.addWarning(WarningInference, 1, "the %d files of the ZIP archive are read as one, and their lines are counted together", len(names))
+	}
+	switch content := bytes.TrimSpace(text.Head); {
 	case len(content) == 0:
 		err = fmt.Errorf("%w: it is empty", ErrNoReadings)
-	case bytes.HasPrefix(head, []byte("PK\x03\x04")):
-		err = errors.New("the file is a ZIP archive or a spreadsheet; extract it or save it as CSV")
 	case content[0] == '<':
 		err = readGreenButton(text, c)
 	default:
-		err = readDelimited(text, head, c)
+		err = readDelimited(text, c)
 	}
 	if err != nil {
 		return nil, err
 	}
 	return c.finish()
-}
-
-// limitedReader enforces maxFileSize, and maxRecordSize between two calls of startRecord, so that a
-// parser never buffers more than about one record.
-type limitedReader struct {
-	source               io.Reader
-	checkCanceled        func() error
-	fileSize, recordSize int64
-	lastByte             byte
-}
-
-func (r *limitedReader) startRecord() {
-	r.recordSize = 0
-}
-
-func (r *limitedReader) Read(buffer []byte) (int, error) {
-	if r.fileSize > maxFileSize {
-		return 0, fmt.Errorf("the file exceeds the limit of %d GiB", maxFileSize>>30)
-	}
-	if r.recordSize > maxRecordSize {
-		return 0, fmt.Errorf("a record exceeds the limit of %d bytes", maxRecordSize)
-	}
-	if err := r.checkCanceled(); err != nil {
-		return 0, err
-	}
-	size, err := r.source.Read(buffer)
-	if size > 0 {
-		r.lastByte = buffer[size-1]
-	}
-	r.fileSize += int64(size)
-	r.recordSize += int64(size)
-	return size, err
 }

@@ -6,6 +6,8 @@ import (
 	"math"
 	"strconv"
 	"strings"
+
+	"blindcohort/internal/csvfile"
 )
 
 // NEM12 is the interval data format of the Australian Energy Market Operator. A file is a sequence of
@@ -22,7 +24,7 @@ import (
 const marketOffsetMinutes = 10 * 60
 
 type nem12Reader struct {
-	rows      *rowReader
+	rows      *csvfile.Rows
 	collector *collector
 	isEnded   bool
 
@@ -36,19 +38,46 @@ type nem12Reader struct {
 	day []sample
 }
 
-func isNEMHeader(row []string) bool {
+// isNEMRecord reports whether row can start a file. Some distributors omit the 100 and 900 records.
+func isNEMRecord(row []string) bool {
+	if len(row) >= 9 && row[0] == "200" && len(row[4]) == 2 {
+		minutes, err := strconv.Atoi(row[8])
+		return err == nil && isValidInterval(minutes)
+	}
 	return len(row) > 1 && row[0] == "100" && strings.HasPrefix(strings.ToUpper(row[1]), "NEM")
 }
 
-func readNEM12(rows *rowReader, headerLine int, c *collector) error {
-	c.setIntervalFormat("nem12", baseOffset)
+func readNEM12(rows *csvfile.Rows, c *collector) error {
+	c.setIntervalFormat("nem12", csvfile.BaseOffset)
 	r := &nem12Reader{rows: rows, collector: c}
-	if err := rows.visitRows(headerLine, r.addRecord); err != nil {
+	if err := r.addRecord(rows.Header); err != nil {
+		return fmt.Errorf("line %d: %w", rows.Line, err)
+	}
+	if err := rows.VisitRows(r.visitRecord); err != nil {
 		return err
 	}
-	if !r.isEnded {
-		return fmt.Errorf("line %d: the NEM12 file ends without a 900 record, so it is truncated", rows.line)
+	if !r.isEnded && rows.Header[0] == "100" && !c.isGrowing {
+		return fmt.Errorf("line %d: the NEM12 file ends without a 900 record, so it is truncated; download it again, or append the line 900 to read it as it is", rows.Line)
 	}
+	return r.flushDay()
+}
+
+func (r *nem12Reader) visitRecord(row []string) error {
+	err := r.addRecord(row)
+	if err != nil && r.collector.isGrowing && r.rows.IsUnterminated() {
+		r.collector.addWarning(WarningIncompleteLine, uint32(r.rows.Line), "the last line is half-written, so it is skipped")
+		return nil
+	}
+	return err
+}
+
+func (r *nem12Reader) flushDay() error {
+	for _, s := range r.day {
+		if err := r.collector.add(r.meterID, r.suffix, r.direction == directionExport, s); err != nil {
+			return err
+		}
+	}
+	r.day = r.day[:0]
 	return nil
 }
 
@@ -56,12 +85,10 @@ func (r *nem12Reader) addRecord(row []string) error {
 	if row[0] == "400" {
 		return r.applyQuality(row)
 	}
-	for _, s := range r.day {
-		if err := r.collector.add(r.meterID, r.suffix, r.direction == directionExport, s); err != nil {
-			return err
-		}
+	if err := r.flushDay(); err != nil {
+		return err
 	}
-	r.day, r.isEnded = r.day[:0], row[0] == "900"
+	r.isEnded = row[0] == "900"
 	switch row[0] {
 	case "100":
 		if len(row) < 2 || !strings.EqualFold(row[1], "NEM12") {
@@ -115,13 +142,12 @@ func (r *nem12Reader) parseDay(row []string) error {
 	if len(row) < valueCount+3 || row[valueCount+2] == "" || !strings.ContainsAny(row[valueCount+2][:1], "AEFNSVaefnsv") {
 		return fmt.Errorf("the 300 record does not have a date, %d values and a quality flag, as %d-minute intervals require", valueCount, r.intervalMinutes)
 	}
-	date := scanner(row[1])
-	dayMinute, err := new(timestampParser).scanDate(&date, r.rows.line)
-	if digits := scanner(row[1]); err != nil || len(digits.scanDigits()) != 8 || date != "" {
+	date, err := new(csvfile.TimestampParser).Parse(row[1], r.rows.Line)
+	if err != nil || len(row[1]) != len("YYYYMMDD") || strings.Trim(row[1], "0123456789") != "" || date.Minute < minReadingMinute {
 		return fmt.Errorf("the date is %.40q, expected YYYYMMDD", row[1])
 	}
 	for index, cell := range row[2 : 2+valueCount] {
-		value, isValid := parseDecimal(cell)
+		value, isValid := csvfile.ParseDecimal(cell)
 		if cell == "" || strings.EqualFold(row[valueCount+2], "N") {
 			value = math.NaN()
 		} else if !isValid {
@@ -129,8 +155,8 @@ func (r *nem12Reader) parseDay(row []string) error {
 		}
 		r.day = append(r.day, sample{
 			value:           value * r.scale,
-			minute:          dayMinute + int32(index*r.intervalMinutes-marketOffsetMinutes),
-			line:            uint32(r.rows.line),
+			minute:          date.Minute + int32(index*r.intervalMinutes-marketOffsetMinutes),
+			line:            uint32(r.rows.Line),
 			offsetMinutes:   marketOffsetMinutes,
 			intervalMinutes: uint8(r.intervalMinutes),
 		})

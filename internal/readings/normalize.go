@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+
+	"blindcohort/internal/csvfile"
 )
 
 // normalizeMeters rewrites every channel so that its samples are sorted, disjoint intervals, each with
@@ -13,12 +15,15 @@ func (c *collector) normalizeMeters() error {
 	var fileSteps stepSummary
 	for index, m := range c.meters {
 		for _, ch := range m.channels {
-			if err := c.applyStages(ch, c.resolveLocalTimes, c.sortSamples, c.removeDuplicates); err != nil {
+			if err := c.applyStages(ch, c.resolveLocalTimes, c.sortSamples, c.separateRepeatedHour, c.removeJitter, c.removeDuplicates); err != nil {
 				return err
 			}
 			meterSteps[index].addSamples(ch.samples)
 		}
 		fileSteps.merge(meterSteps[index])
+	}
+	if err := c.detectRegisters(); err != nil {
+		return err
 	}
 	for index, m := range c.meters {
 		steps := meterSteps[index]
@@ -49,7 +54,7 @@ func (c *collector) applyStages(ch *channel, stages ...func(*channel) error) err
 }
 
 func (c *collector) resolveLocalTimes(ch *channel) (err error) {
-	if c.timeBase == baseWallClock {
+	if c.timeBase == csvfile.BaseWallClock {
 		ch.samples, err = c.convertToUTC(ch.samples)
 	}
 	return err
@@ -67,7 +72,7 @@ func (c *collector) sortSamples(ch *channel) (err error) {
 		case a.minute != b.minute:
 			return cmp.Compare(a.minute, b.minute)
 		}
-		return cmp.Compare(a.line, b.line)
+		return cmp.Or(cmp.Compare(a.second, b.second), cmp.Compare(a.line, b.line))
 	})
 	return err
 }
@@ -81,16 +86,14 @@ func (c *collector) resolveIntervals(ch *channel, steps stepSummary) (err error)
 	return err
 }
 
-func (c *collector) resolveValues(ch *channel) (err error) {
-	switch {
-	case c.Values == Cumulative:
-		ch.samples, err = subtractRegisters(ch.samples)
-	case c.Values == "" && isLikelyCumulative(ch.samples):
-		err = fmt.Errorf("line %d: the values of %q never decrease, like a cumulative register; pass --values cumulative or --values interval", ch.samples[0].line, ch.name)
-	case c.Timestamps == IntervalEnd:
+func (c *collector) resolveValues(ch *channel) error {
+	if c.Values == Cumulative {
+		return c.subtractRegisters(ch)
+	}
+	if c.Timestamps == IntervalEnd {
 		shiftToStart(ch.samples)
 	}
-	return err
+	return nil
 }
 
 func (c *collector) convertToEnergy(ch *channel) error {
@@ -128,10 +131,12 @@ func (c *collector) removeDuplicates(ch *channel) error {
 			return newOverlapError(kept, &s)
 		case s.value != kept.value:
 			if conflictCount++; conflictErr == nil {
-				conflictErr = fmt.Errorf("line %d: the value differs from that of line %d for the same meter and time; pass --meter-column or --channel-column if a column distinguishes them, or --keep-last-duplicate if it is a correction", s.line, kept.line)
+				conflictErr = fmt.Errorf("line %d: the value differs from that of line %d for the same meter and time; pass --meter-column, --channel-column or --time-column if a column distinguishes them, or --keep-last-duplicate if it is a correction", s.line, kept.line)
 			}
 			c.addWarning(WarningReplacedValue, s.line, "the value replaces that of line %d for the same time", kept.line)
-			kept.value, kept.isPower, kept.line = s.value, s.isPower, s.line
+			if s.line >= kept.line {
+				kept.value, kept.isPower, kept.line = s.value, s.isPower, s.line
+			}
 		}
 	}
 	ch.samples = unique
@@ -140,51 +145,6 @@ func (c *collector) removeDuplicates(ch *channel) error {
 		return nil
 	}
 	return conflictErr
-}
-
-// isLikelyCumulative reports whether the values never decrease, and either increase very often or
-// start far above both their increases and a home's use in one interval.
-func isLikelyCumulative(samples []sample) bool {
-	var first, last float64
-	var valueCount, increaseCount int
-	for _, s := range samples {
-		switch {
-		case s.isMissing():
-			continue
-		case valueCount == 0:
-			first = s.value
-		case s.value < last:
-			return false
-		case s.value > last:
-			increaseCount++
-		}
-		valueCount++
-		last = s.value
-	}
-	return increaseCount >= 100 || increaseCount > 0 && first > 50 && first > 20*(last-first)/float64(valueCount-1)
-}
-
-// subtractRegisters turns register readings into the energy of the interval after each. The energy of
-// a gap cannot be assigned to its intervals, so they are all missing.
-func subtractRegisters(samples []sample) ([]sample, error) {
-	samples = slices.DeleteFunc(samples, func(s sample) bool { return s.isMissing() })
-	intervals := samples[:0]
-	for index := 1; index < len(samples); index++ {
-		start, end := samples[index-1], samples[index]
-		step := end.minute - start.minute
-		switch {
-		case end.isPower:
-			return nil, fmt.Errorf("line %d: --values cumulative requires a unit of energy, not of power", end.line)
-		case end.value < start.value:
-			return nil, fmt.Errorf("line %d: the register decreases from %.10g kWh (line %d) to %.10g kWh; split the file if the meter was replaced", end.line, start.value, start.line, end.value)
-		case step < int32(start.intervalMinutes):
-			return nil, newOverlapError(&start, &end)
-		case step == int32(start.intervalMinutes):
-			start.value = end.value - start.value
-			intervals = append(intervals, start)
-		}
-	}
-	return intervals, nil
 }
 
 // shiftToStart converts end timestamps. An interval that ends at a daylight-saving transition starts

@@ -8,15 +8,19 @@ import (
 
 	// Home gateways often have no time zone database.
 	_ "time/tzdata"
+
+	"golang.org/x/text/encoding"
+
+	"blindcohort/internal/csvfile"
 )
 
 // Values of Options.DateOrder, Options.DecimalMark, Options.Timestamps and Options.Values.
 const (
-	DayFirst   = "dmy"
-	MonthFirst = "mdy"
+	DayFirst   = csvfile.DayFirst
+	MonthFirst = csvfile.MonthFirst
 
-	DecimalPoint = "point"
-	DecimalComma = "comma"
+	DecimalPoint = csvfile.DecimalPoint
+	DecimalComma = csvfile.DecimalComma
 
 	IntervalStart = "start"
 	IntervalEnd   = "end"
@@ -31,6 +35,8 @@ type Options struct {
 	// TimeZone is the home's zone. It defines the local days, and timestamps without an offset are
 	// read in it. If it is nil, the file's own offsets define the local days.
 	TimeZone *time.Location
+	// Encoding applies to a file without a byte order mark. The default is UTF-8.
+	Encoding encoding.Encoding
 	// MeterID selects one meter. The other meters' readings are not kept in memory.
 	MeterID string
 	// RecentDayCount, unless it is 0, drops the readings that are more than this many days older than
@@ -47,6 +53,8 @@ type Options struct {
 	MeterColumn, DateColumn, TimeColumn, ChannelColumn string
 	// ImportColumns are added and ExportColumns are subtracted.
 	ImportColumns, ExportColumns []string
+	// IgnoredColumns do not matter, although their names or cells suggest export or another commodity.
+	IgnoredColumns []string
 	// Unit is kWh, Wh, MWh, or kW or W for mean power.
 	Unit string
 	// Values is PerInterval or Cumulative.
@@ -104,8 +112,8 @@ const (
 // classifyChannel returns the direction that the options give the channel, or else the one that its
 // format implies.
 func (o *Options) classifyChannel(name string, implied direction) (direction, error) {
-	normalized := normalizeName(name)
-	isNamed := func(option string) bool { return normalizeName(option) == normalized }
+	normalized := csvfile.NormalizeName(name)
+	isNamed := func(option string) bool { return csvfile.NormalizeName(option) == normalized }
 	switch {
 	case slices.ContainsFunc(o.IgnoredChannels, isNamed):
 		return directionIgnored, nil

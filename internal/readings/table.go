@@ -7,79 +7,107 @@ import (
 	"math"
 	"slices"
 	"strings"
+
+	"blindcohort/internal/csvfile"
 )
 
-var errHeaderChange = errors.New("a second header has different columns; split the file")
+const (
+	// unnamedMeterID is the ID of the one meter of a file that names none.
+	unnamedMeterID = "unnamed"
+	// minRowsPerSkippedRow separates a few faulty rows from a file that needs other options.
+	minRowsPerSkippedRow = 20
+)
 
-// unnamedMeterID is the ID of the one meter of a file that names none.
-const unnamedMeterID = "unnamed"
-
-// minRowsPerSkippedRow separates a few faulty rows from a file that needs other options.
-const minRowsPerSkippedRow = 20
+// tableErrors concern a whole table, so a growing file does not skip the row that has one.
+var tableErrors = []error{csvfile.ErrMonthFirst, csvfile.ErrHeaderChange, errTooManyValues, errUnusedColumn}
 
 // tableReader reads the data rows of a CSV table.
 type tableReader struct {
 	*layout
-	rows       *rowReader
-	collector  *collector
-	timestamps timestampParser
-	numbers    numberParser
+	rows      *csvfile.Rows
+	collector *collector
+	times     timeReader
+	numbers   csvfile.NumberParser
 	// optionUnit is zero if the options have no unit.
 	optionUnit unit
 	// minCellCount is the length of the shortest row that has all the columns in use.
-	minCellCount int
-	// firstLine is the line of the first data row, whose timeBase all rows must share.
-	firstLine         int
+	minCellCount      int
 	channelDirections map[string]direction
-	rowValues         []float64
+	unusedColumns     []unusedColumn
+	// columnTimes holds the time of each value column, if the header has the timestamps.
+	columnTimes []sample
+	rowValues   []float64
 	// These count the rows of a growing file. firstRowErr is why the first was skipped.
 	rowCount, skippedRowCount int
 	firstRowErr               error
 }
 
-func readTable(rows *rowReader, h header, c *collector) error {
-	t := &tableReader{
-		layout:            h.layout,
-		rows:              rows,
-		collector:         c,
-		timestamps:        timestampParser{dateOrder: c.DateOrder},
-		numbers:           newNumberParser(c.DecimalMark, h.separator),
-		channelDirections: map[string]direction{},
-		rowValues:         make([]float64, len(h.layout.values)),
+func readTable(rows *csvfile.Rows, c *collector) error {
+	t, err := newTableReader(rows, c)
+	if err != nil {
+		return fmt.Errorf("line %d: %w", rows.Line, err)
 	}
-	t.optionUnit, _ = parseUnit(c.Unit)
-	t.minCellCount = 1 + max(t.meter, t.date, t.time, t.channel, t.unit)
-	for _, column := range t.values {
-		t.minCellCount = max(t.minCellCount, column.index+1)
-	}
-	c.format = "csv"
-	if t.intervalMinutes != 0 {
-		c.Timestamps = IntervalStart
-	} else if t.isEnd {
-		c.Timestamps = cmp.Or(c.Timestamps, IntervalEnd)
-	}
-	if err := rows.visitRows(h.line+1, t.visitRow); err != nil {
+	if err := rows.VisitRows(t.visitRow); err != nil {
 		return err
 	}
 	if t.skippedRowCount*minRowsPerSkippedRow > t.rowCount {
 		return t.firstRowErr
 	}
-	return errors.Join(t.timestamps.checkDateOrder(), t.numbers.checkDecimalMark())
+	return errors.Join(t.times.parser.CheckDateOrder(), t.numbers.CheckDecimalMark())
 }
 
-// visitRow adds row, or skips it with a warning if it is a faulty row of a growing file.
-func (t *tableReader) visitRow(row []string) error {
-	c, line := t.collector, t.rows.line
-	if !c.isGrowing {
-		return t.addRow(row)
+func newTableReader(rows *csvfile.Rows, c *collector) (*tableReader, error) {
+	l, err := resolveLayout(rows.Header, &c.Options)
+	if err != nil {
+		return nil, err
 	}
-	if t.rows.isUnterminated() {
+	t := &tableReader{
+		layout:            l,
+		rows:              rows,
+		collector:         c,
+		times:             timeReader{layout: l, collector: c, parser: csvfile.TimestampParser{DateOrder: c.DateOrder, Remedy: "pass --date-order dmy or mdy"}},
+		numbers:           csvfile.NewNumberParser(c.DecimalMark, rows.Separator, "pass --decimal-mark point or comma"),
+		minCellCount:      1 + max(l.meter, l.date, l.time, l.channel, l.unit, l.net),
+		channelDirections: map[string]direction{},
+		unusedColumns:     findUnusedColumns(l, &c.Options),
+		rowValues:         make([]float64, len(l.values)),
+	}
+	t.optionUnit, _ = parseUnit(c.Unit)
+	c.format = "csv"
+	if l.intervalMinutes != 0 {
+		c.Timestamps = IntervalStart
+	} else if l.isEnd {
+		c.Timestamps = cmp.Or(c.Timestamps, IntervalEnd)
+	}
+	for _, column := range l.values {
+		t.minCellCount = max(t.minCellCount, column.index+1)
+		if l.time == absent {
+			s, err := t.times.parseSample(l.names[column.index], rows.Line)
+			if err = cmp.Or(c.checkCanceled(), err); err != nil {
+				return nil, err
+			}
+			t.columnTimes = append(t.columnTimes, s)
+		}
+	}
+	return t, nil
+}
+
+// visitRow adds row, or skips it with a warning if it is a total, or a faulty row of a growing file.
+func (t *tableReader) visitRow(row []string) error {
+	c, line := t.collector, t.rows.Line
+	if c.isGrowing && t.rows.IsUnterminated() {
 		c.addWarning(WarningIncompleteLine, uint32(line), "the last line may be half-written, so it is skipped until it ends with a line break")
 		return nil
 	}
 	t.rowCount++
 	err := t.addRow(row)
-	if err == nil || errors.Is(err, errMonthFirst) || errors.Is(err, errTooManyValues) || errors.Is(err, errHeaderChange) {
+	switch {
+	case err == nil || slices.ContainsFunc(tableErrors, func(target error) bool { return errors.Is(err, target) }):
+		return err
+	case isSummaryRow(row):
+		c.addWarning(WarningIgnoredData, uint32(line), "the row is skipped as a total or a comment")
+		return nil
+	case !c.isGrowing:
 		return err
 	}
 	if t.skippedRowCount++; t.firstRowErr == nil {
@@ -89,46 +117,57 @@ func (t *tableReader) visitRow(row []string) error {
 	return nil
 }
 
+func isSummaryRow(row []string) bool {
+	label := row[slices.IndexFunc(row, func(cell string) bool { return cell != "" })]
+	return strings.HasPrefix(label, "#") ||
+		splitWords(label).containsAny(totalWords) && !slices.ContainsFunc(row, csvfile.StartsWithDate)
+}
+
 func (t *tableReader) addRow(row []string) error {
-	if len(row) < t.minCellCount {
-		return fmt.Errorf("the row %.40q has %d cells, expected %d", strings.Join(row, string(t.rows.csv.Comma)), len(row), len(t.names))
-	}
-	if slices.ContainsFunc(row[min(len(row), len(t.names)):], func(cell string) bool { return cell != "" }) {
-		return fmt.Errorf("the row has more cells than the header's %d; a value with a decimal comma needs quotes or another separator", len(t.names))
-	}
-	if row[t.time] == t.names[t.time] {
-		// Concatenated exports repeat the header.
-		if !slices.Equal(row[:t.minCellCount], t.names[:t.minCellCount]) {
-			return errHeaderChange
-		}
+	if t.times.readSectionRow(row) {
 		return nil
+	}
+	if isHeader, err := t.rows.IsRepeatedHeader(row, max(t.time, 0)); isHeader {
+		return err
+	}
+	if err := t.rows.CheckCellCount(row, t.minCellCount); err != nil {
+		return err
+	}
+	rowDirection, err := t.getRowDirection(row)
+	if err != nil || rowDirection == directionIgnored {
+		return err
 	}
 	meterID := unnamedMeterID
 	if t.meter != absent {
-		// Exports for spreadsheets write ="123" to keep a long number from being rounded.
-		if meterID = row[t.meter]; strings.HasPrefix(meterID, `="`) {
-			meterID = strings.Trim(meterID[1:], `"`)
-		}
-		if meterID == "" {
+		if meterID = row[t.meter]; meterID == "" {
 			return fmt.Errorf("column %q is empty, expected a meter ID", t.names[t.meter])
 		}
 	}
 	if m, err := t.collector.getMeter(meterID); m == nil {
 		return err // nil for a meter that is not selected
 	}
-	rowDirection, err := t.getRowDirection(row)
-	if err != nil || rowDirection == directionIgnored {
-		return err
+	start := sample{}
+	if t.time != absent {
+		if start, err = t.times.readSample(row, t.rows.Line); err != nil {
+			return err
+		}
 	}
-	start, err := t.parseRowTime(row)
-	if err != nil {
+	if err := t.parseValues(row); err != nil {
 		return err
 	}
 	return t.addValues(row, meterID, rowDirection, start)
 }
 
-// getRowDirection classifies the row's channel. It returns directionUnknown if the table has none.
+// getRowDirection returns directionIgnored for another commodity than electricity, and otherwise the
+// direction of the row's channel, or directionUnknown if the table has none.
 func (t *tableReader) getRowDirection(row []string) (direction, error) {
+	if isOtherCommodity, err := t.checkLabels(row); isOtherCommodity || err != nil {
+		return directionIgnored, err
+	}
+	if t.unit != absent && slices.ContainsFunc(otherUnits, func(name string) bool { return strings.EqualFold(name, row[t.unit]) }) {
+		t.collector.addWarning(WarningIgnoredData, uint32(t.rows.Line), "the row is skipped because its unit is %q, not electric energy", row[t.unit])
+		return directionIgnored, nil
+	}
 	if t.channel == absent {
 		return directionUnknown, nil
 	}
@@ -139,53 +178,67 @@ func (t *tableReader) getRowDirection(row []string) (direction, error) {
 	if len(name) > maxNameSize || len(t.channelDirections) == maxChannelCount {
 		return directionUnknown, fmt.Errorf("channel %.40q exceeds the limit of %d channels with names of %d bytes", name, maxChannelCount, maxNameSize)
 	}
-	d, err := t.collector.classifyChannel(name, inferDirection(name))
-	t.channelDirections[strings.Clone(name)] = d
+	d, err := t.classifyChannel(name)
+	if err == nil {
+		t.channelDirections[strings.Clone(name)] = d
+	}
 	return d, err
 }
 
-func (t *tableReader) parseRowTime(row []string) (timestamp, error) {
-	text := row[t.time]
-	// Beside a date column, the time column holds either the time of day or a whole timestamp.
-	if colon := strings.IndexByte(text, ':'); t.date != absent && (colon == 1 || colon == 2) {
-		text = row[t.date] + " " + text
+func (t *tableReader) classifyChannel(name string) (direction, error) {
+	d, err := t.collector.classifyChannel(name, directionUnknown)
+	if d != directionUnknown {
+		return d, nil
 	}
-	parsed, err := t.timestamps.parse(text, t.rows.line)
-	if err != nil {
-		return parsed, err
+	switch d = inferChannelDirection(name); d {
+	case directionUnknown:
+		return d, err
+	case directionIgnored:
+		t.collector.addWarning(WarningIgnoredData, uint32(t.rows.Line), "channel %q is skipped because it is not electric energy", name)
+		return d, nil
+	case directionImport, directionExport:
 	}
-	if parsed.base == baseWallClock && t.isUTC {
-		parsed.base = baseOffset
+	for other, otherDirection := range t.channelDirections {
+		if otherDirection == d && splitWords(name).containsAny(totalWords) != splitWords(other).containsAny(totalWords) {
+			return d, fmt.Errorf("one of the channels %.40q and %.40q may include the other; list both in --import-channel, --export-channel or --ignore-channel", other, name)
+		}
 	}
-	if t.firstLine == 0 {
-		t.firstLine, t.collector.timeBase = t.rows.line, parsed.base
-	}
-	if parsed.base != t.collector.timeBase {
-		return parsed, fmt.Errorf("timestamp %.40q and that of line %d differ in kind; use offsets, local time or Unix time throughout", text, t.firstLine)
-	}
-	return parsed, nil
+	return d, nil
 }
 
-func (t *tableReader) addValues(row []string, meterID string, rowDirection direction, start timestamp) (err error) {
-	hasImportValue := false
+// parseValues fills t.rowValues, and compares them with the net column.
+func (t *tableReader) parseValues(row []string) (err error) {
 	for position, column := range t.values {
-		if t.rowValues[position], err = t.numbers.parse(row[column.index], t.rows.line); err != nil {
+		if t.rowValues[position], err = t.numbers.Parse(row[column.index], t.rows.Line); err != nil {
 			return fmt.Errorf("column %q: %w", t.names[column.index], err)
 		}
+	}
+	if t.net != absent {
+		// The tolerance allows for rounding. Either sign of the net value confirms the two others.
+		net, err := t.numbers.Parse(row[t.net], t.rows.Line)
+		if difference := math.Abs(t.rowValues[0] - t.rowValues[1]); err == nil && math.Abs(difference-math.Abs(net)) > 0.02+0.02*difference {
+			return fmt.Errorf("column %q is not %q minus %q; pass --import-column and --export-column, or %w",
+				t.names[t.net], t.names[t.values[0].index], t.names[t.values[1].index], errUnusedColumn)
+		}
+	}
+	return t.checkUnusedValues(row)
+}
+
+func (t *tableReader) addValues(row []string, meterID string, rowDirection direction, start sample) error {
+	hasImportValue := false
+	for position, column := range t.values {
 		hasImportValue = hasImportValue || column.direction == directionImport && !math.IsNaN(t.rowValues[position])
 	}
 	for position, column := range t.values {
 		// An empty cell beside an import value belongs to a tariff or a direction that was inactive.
-		if row[column.index] == "" && hasImportValue && t.intervalMinutes == 0 {
+		if row[column.index] == "" && hasImportValue && !t.isWide() {
 			continue
 		}
-		s := sample{
-			value:           t.rowValues[position],
-			minute:          start.minute + column.minuteOfDay,
-			line:            uint32(t.rows.line),
-			offsetMinutes:   start.offsetMinutes,
-			intervalMinutes: uint8(t.intervalMinutes),
+		s := start
+		if t.time == absent {
+			s = t.columnTimes[position]
 		}
+		s.value, s.minute, s.line, s.intervalMinutes = t.rowValues[position], s.minute+column.minuteOfDay, uint32(t.rows.Line), uint8(t.intervalMinutes)
 		u, isKnown := t.getUnit(row, column)
 		if !isKnown && !s.isMissing() {
 			return fmt.Errorf("the unit is %.40q, expected %s", row[t.unit], expectedUnits)
@@ -215,11 +268,11 @@ func (t *tableReader) getUnit(row []string, column valueColumn) (u unit, isKnown
 
 func (t *tableReader) getChannelName(row []string, column valueColumn) string {
 	switch {
-	case t.channel == absent && t.intervalMinutes != 0:
+	case t.channel == absent && t.isWide():
 		return "import"
 	case t.channel == absent:
 		return t.names[column.index]
-	case t.intervalMinutes != 0 || len(t.values) == 1:
+	case t.isWide() || len(t.values) == 1:
 		return row[t.channel]
 	}
 	return row[t.channel] + " " + t.names[column.index]

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/text/encoding/unicode"
+
+	"blindcohort/internal/csvfile"
 )
 
 const (
@@ -168,11 +170,11 @@ func TestTableErrors(t *testing.T) {
 		"overlap":            {plainTable, Options{IntervalMinutes: 60}, []string{"line 3", "overlaps"}},
 		"off-grid row":       {"time,kwh\n" + hours + "2025-01-13 10:07:00,1\n", Options{}, []string{"line 26", "7 minutes", "line 12"}},
 		"register":           {"time,kwh\n" + register, Options{}, []string{"--values cumulative"}},
-		"register decreases": {plainTable, Options{Values: Cumulative}, []string{"line 4", "decreases"}},
+		"register decreases": {plainTable, Options{Values: Cumulative}, []string{"line 2", "decreases"}},
 		"signed export":      {"time,import kWh,export kWh\n2025-01-13 00:00,0,-1\n2025-01-13 01:00,3,0\n", Options{}, []string{"line 2", "negative"}},
 		"distant date":       {plainTable + "a,2095-01-13 00:00,3\n", Options{}, []string{"line 6", "too few readings"}},
-		"long record":        {plainTable + strings.Repeat("x", 2*maxRecordSize), Options{}, []string{"after line 5", "limit"}},
-		"endless empty rows": {plainTable + strings.Repeat("\n", 2*maxRecordSize), Options{}, []string{"after line 5", "limit"}},
+		"long record":        {plainTable + strings.Repeat("x", 2*csvfile.MaxRecordSize), Options{}, []string{"after line 5", "limit"}},
+		"endless empty rows": {plainTable + strings.Repeat("\n", 2*csvfile.MaxRecordSize), Options{}, []string{"after line 5", "limit"}},
 		"truncated gzip":     {compress(t, plainTable)[:60], Options{}, []string{"unexpected EOF"}},
 		"spreadsheet":        {"PK\x03\x04....", Options{}, []string{"save it as CSV"}},
 	} {

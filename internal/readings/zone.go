@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"blindcohort/internal/csvfile"
 )
 
 const minutesPerDay = 24 * 60
@@ -46,36 +48,97 @@ func (z *zoneCache) findInstants(wallMinute int32) (earliest, latest int32, exis
 // convertToUTC converts a channel's wall-clock samples. Of two samples with the same time in a
 // repeated hour, the first in the file's chronological direction is the earlier instant.
 func (c *collector) convertToUTC(samples []sample) ([]sample, error) {
-	z := &c.zone
 	if isDescending(samples) {
 		slices.Reverse(samples)
 	}
-	isRepeat := map[int32]bool{}
+	// An export may write the end of an interval on the clock of its start: 02:00 in spring, 03:00 in autumn.
+	mayBeEnd := c.Timestamps == IntervalEnd || c.Values == Cumulative
+	occurrenceCounts, lastRepeated := map[int32]int{}, int32(0)
 	converted := samples[:0]
 	for index, s := range samples {
 		if index%cancellationStride == 0 && c.checkCanceled() != nil {
 			return nil, c.checkCanceled()
 		}
-		wallMinute := s.minute
-		earliest, latest, exists := z.findInstants(wallMinute)
-		if !exists {
-			// Exports with a fixed number of values a day pad the skipped hour.
-			if s.value == 0 || s.isMissing() {
-				continue
-			}
+		earliest, latest, exists := c.zone.findInstants(s.minute)
+		switch {
+		case !exists && mayBeEnd && c.zone.claimTransition(samples[index:]):
+			earliest, _, _ = c.zone.findInstants(s.minute - 1)
+			earliest++
+		case !exists && s.isPadding():
+			continue
+		case !exists:
 			return nil, fmt.Errorf("line %d: the local time %s does not exist in %s; if the file ignores daylight saving, pass a fixed --time-zone such as UTC or Etc/GMT-1",
-				s.line, convertToTime(wallMinute, 0).Format("2006-01-02 15:04"), z.location)
+				s.line, convertToTime(s.minute, 0).Format("2006-01-02 15:04"), c.TimeZone)
+		case earliest != latest:
+			if occurrenceCounts[s.minute]++; occurrenceCounts[s.minute]%2 == 0 {
+				earliest = latest
+			}
+			lastRepeated = s.minute
+		case mayBeEnd && s.minute > lastRepeated && s.minute <= lastRepeated+60 && occurrenceCounts[s.minute-60] == 1:
+			if before, after, _ := c.zone.findInstants(s.minute - 1); before != after && occursAgain(samples[index:]) {
+				earliest = before + 1
+			}
 		}
 		s.minute = earliest
-		if earliest != latest {
-			if isRepeat[wallMinute] {
-				s.minute = latest
-			}
-			isRepeat[wallMinute] = !isRepeat[wallMinute]
-		}
 		converted = append(converted, s)
 	}
 	return converted, nil
+}
+
+// isPadding reports whether s may fill the skipped hour of an export with a fixed number of values a day.
+func (s *sample) isPadding() bool {
+	return s.value == 0 || s.isMissing()
+}
+
+// claimTransition reports whether samples[0], whose time does not exist, ends at the minute at which the
+// clocks go forward, and only padding follows it up to the same instant. It marks that padding as missing.
+func (z *zoneCache) claimTransition(samples []sample) bool {
+	if _, _, exists := z.findInstants(samples[0].minute - 1); !exists {
+		return false
+	}
+	end := 1
+	for ; end < len(samples) && samples[end].minute > samples[0].minute && samples[end].minute <= samples[0].minute+60; end++ {
+		if !samples[end].isPadding() {
+			return false
+		}
+	}
+	for index := 1; index < end; index++ {
+		samples[index].value = math.NaN()
+	}
+	return true
+}
+
+// occursAgain reports whether the time of samples[0] recurs within the rows of an hour.
+func occursAgain(samples []sample) bool {
+	return slices.ContainsFunc(samples[1:min(len(samples), 61)], func(s sample) bool { return s.minute == samples[0].minute })
+}
+
+// separateRepeatedHour handles exports that convert local time to Unix time, and so give both passes of
+// the repeated hour the same instants. The samples are sorted.
+func (c *collector) separateRepeatedHour(ch *channel) error {
+	if c.timeBase != csvfile.BaseUTC {
+		return nil
+	}
+	instants := map[int]int32{} // by the index of the sample to move
+	for index := 1; index < len(ch.samples); index++ {
+		minute := ch.samples[index].minute
+		if minute != ch.samples[index-1].minute {
+			continue
+		}
+		earliest, latest, _ := c.zone.findInstants(minute + c.zone.getOffset(minute))
+		_, hasTwin := slices.BinarySearchFunc(ch.samples, earliest+latest-minute, func(s sample, target int32) int { return cmp.Compare(s.minute, target) })
+		if !hasTwin {
+			instants[index-1], instants[index] = earliest, latest
+			c.addWarning(WarningInference, ch.samples[index].line, "two values with the same time are read as the two passes of the hour that the clocks repeat")
+		}
+	}
+	if len(instants) == 0 {
+		return nil
+	}
+	for index, minute := range instants {
+		ch.samples[index].minute = minute
+	}
+	return c.sortSamples(ch)
 }
 
 // isDescending reports whether most steps go back in time. One appended row does not change that.

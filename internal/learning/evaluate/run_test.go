@@ -155,7 +155,7 @@ func TestGroupsBeatWeeklyMeanOnRealHomes(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		series, err := weather.Load(filepath.Join(directory, "weather.csv.gz"))
+		series, err := weather.Load(filepath.Join(directory, "weather.csv.gz"), file.Hourly()[0].Start.Location())
 		if err != nil {
 			t.Fatal(err)
 		}

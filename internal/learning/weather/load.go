@@ -1,9 +1,7 @@
 package weather
 
 import (
-	"bufio"
 	"cmp"
-	"compress/gzip"
 	"errors"
 	"fmt"
 	"io"
@@ -11,7 +9,6 @@ import (
 	"math"
 	"os"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -23,47 +20,33 @@ const (
 	maxFileDayCount = 100 * 366
 )
 
-var schema = csvfile.Schema{Required: []string{"timestamp", "temperature_c"}, Optional: []string{"irradiance"}, IsStrict: true}
+// ErrUnknownTimeZone is the error of [Load] for a file in UTC if the homes' zone is nil.
+var ErrUnknownTimeZone = errors.New("the timestamps are in UTC, so the homes' local days are unknown; pass their zone, as in --time-zone Europe/Berlin or --time-zone UTC")
 
-var timestampLayouts = []string{time.RFC3339, "2006-01-02T15:04:05", "2006-01-02T15:04", "2006-01-02T15:04Z07:00", time.DateOnly}
-
-// Load reads a CSV file, plain or gzip, with the columns timestamp, temperature_c and optionally
-// irradiance (W/m², the mean of the hour that starts at timestamp). Timestamps are local time; an
-// offset, if present, does not change the calendar day. An empty cell is a missing value.
-func Load(path string) (*Series, error) {
+// Load reads a CSV file with the columns timestamp, temperature_c and optionally irradiance (W/m², the
+// mean of the hour that starts at timestamp). Timestamps that state an offset are converted to zone, the
+// homes' time zone. The others are local time, and so are all if zone is nil.
+func Load(path string, zone *time.Location) (*Series, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, fmt.Errorf("weather: %w", err)
 	}
 	defer file.Close()
-	series, err := parseFile(file)
+	series, err := parseFile(file, zone)
 	if err != nil {
 		return nil, fmt.Errorf("weather file %s: %w", path, err)
 	}
 	return series, nil
 }
 
-func parseFile(file io.Reader) (*Series, error) {
-	buffered := bufio.NewReader(file)
-	input := &io.LimitedReader{R: buffered, N: maxFileSize + 1}
-	if magic, _ := buffered.Peek(2); string(magic) == "\x1f\x8b" {
-		decompressed, err := gzip.NewReader(buffered)
-		if err != nil {
-			return nil, err
-		}
-		input.R = decompressed
-	}
-	summaries, err := summarizeRows(input)
-	if input.N == 0 {
-		return nil, fmt.Errorf("size exceeds the limit of %d bytes", maxFileSize)
-	}
+func parseFile(file io.ReadSeeker, zone *time.Location) (*Series, error) {
+	summaries, err := csvfile.RetryMonthFirst(file, "", func(dateOrder string) (map[Date]*daySummary, error) {
+		return summarizeRows(file, zone, dateOrder)
+	})
 	if err != nil {
 		return nil, err
 	}
 	dates := slices.Sorted(maps.Keys(summaries))
-	if len(dates) == 0 {
-		return nil, errors.New("no rows follow the header")
-	}
 	dayCount := int(dates[len(dates)-1]-dates[0]) + 1
 	if dayCount > maxFileDayCount {
 		return nil, fmt.Errorf("timestamps span %d days, expected at most %d", dayCount, maxFileDayCount)
@@ -75,50 +58,115 @@ func parseFile(file io.Reader) (*Series, error) {
 	return newSeries(dates[0], codes), nil
 }
 
-func summarizeRows(input io.Reader) (map[Date]*daySummary, error) {
-	reader, err := csvfile.NewReader(input, schema)
-	if err != nil {
-		return nil, err
-	}
-	summaries := map[Date]*daySummary{}
-	return summaries, reader.VisitRows(func(_ int, fields []string) error { return addRow(summaries, fields) })
+// tableReader adds the rows of a file to the summaries of their days.
+type tableReader struct {
+	columns
+	rows       *csvfile.Rows
+	zone       *time.Location
+	timestamps csvfile.TimestampParser
+	numbers    csvfile.NumberParser
+	summaries  map[Date]*daySummary
+
+	offsetMinutes int16
+	hasOffset     bool
+	// hasLocalTime means that some row is not in UTC.
+	hasLocalTime bool
+	// hasIrradianceMark means that an irradiance has a point or comma. Only there can it separate thousands.
+	hasIrradianceMark bool
 }
 
-// addRow adds the columns of schema to their day's summary.
-func addRow(summaries map[Date]*daySummary, fields []string) error {
-	timestamp, timestampErr := parseTimestamp(fields[0])
-	temperature, temperatureErr := parseValue("temperature_c", fields[1], -90, 60)
-	irradiance, irradianceErr := parseValue("irradiance", fields[2], -50, 2000)
-	if err := cmp.Or(timestampErr, temperatureErr, irradianceErr); err != nil {
+func summarizeRows(input io.Reader, zone *time.Location, dateOrder string) (map[Date]*daySummary, error) {
+	r := &tableReader{zone: zone, summaries: map[Date]*daySummary{}}
+	if err := r.readHeader(input); err != nil {
+		return nil, err
+	}
+	r.timestamps = csvfile.TimestampParser{DateOrder: dateOrder, Remedy: "write the dates in the form 2026-01-31"}
+	r.numbers = csvfile.NewNumberParser("", r.rows.Separator, "write the numbers in the form 1234.5")
+	r.offsetMinutes, r.hasOffset = r.findOffset(r.rows)
+	switch err := cmp.Or(r.rows.VisitRows(r.addRow), r.timestamps.CheckDateOrder()); {
+	case err != nil:
+		return nil, err
+	case len(r.summaries) == 0:
+		return nil, errors.New("no rows follow the header")
+	case zone == nil && !r.hasLocalTime:
+		return nil, ErrUnknownTimeZone
+	case r.hasIrradianceMark:
+		return r.summaries, r.numbers.CheckDecimalMark()
+	}
+	return r.summaries, nil
+}
+
+func (r *tableReader) readHeader(input io.Reader) error {
+	text, err := csvfile.OpenText(input, csvfile.TextOptions{MaxSize: maxFileSize})
+	if err != nil {
 		return err
 	}
-	date := DateOf(timestamp)
-	if summaries[date] == nil {
-		summaries[date] = &daySummary{}
+	headerErr := fmt.Errorf("%w: expected UTF-8 text with the columns timestamp,temperature_c", csvfile.ErrNoHeader)
+	r.rows, err = text.FindHeader(func(row []string, line int, _ rune) bool {
+		var err error
+		if r.columns, err = findColumns(row); err != nil && len(row) > 1 && !errors.Is(err, errNoTimeColumn) {
+			headerErr = fmt.Errorf("line %d: %w", line, err)
+		}
+		return err == nil
+	})
+	if errors.Is(err, csvfile.ErrNoHeader) {
+		return headerErr
 	}
-	summaries[date].addTemperature(temperature)
-	summaries[date].addIrradiance(float64(timestamp.Hour())+0.5, irradiance)
+	return err
+}
+
+func (r *tableReader) addRow(row []string) error {
+	if isHeader, err := r.rows.IsRepeatedHeader(row, r.time); isHeader {
+		return err
+	}
+	if err := r.rows.CheckCellCount(row, 1+max(r.date, r.time, r.temperature, r.irradiance)); err != nil {
+		return err
+	}
+	localTime, timeErr := r.parseLocalTime(row)
+	temperature, temperatureErr := r.parseValue(row, r.temperature, r.convertToCelsius, -90, 60, "°C")
+	irradiance, irradianceErr := r.parseValue(row, r.irradiance, func(value float64) float64 { return value * r.irradianceScale }, -50, 2000, "W/m²")
+	if err := cmp.Or(timeErr, temperatureErr, irradianceErr); err != nil {
+		return err
+	}
+	r.hasIrradianceMark = r.hasIrradianceMark || r.irradiance != absent && strings.ContainsAny(row[r.irradiance], ".,")
+	date := DateOf(localTime)
+	if r.summaries[date] == nil {
+		r.summaries[date] = &daySummary{}
+	}
+	r.summaries[date].addTemperature(temperature)
+	r.summaries[date].addIrradiance(float64(localTime.Hour())+0.5, irradiance)
 	return nil
 }
 
-func parseTimestamp(cell string) (time.Time, error) {
-	normalized := strings.Replace(cell, " ", "T", 1)
-	for _, layout := range timestampLayouts {
-		if timestamp, err := time.Parse(layout, normalized); err == nil {
-			return timestamp, nil
-		}
+// parseLocalTime returns a time whose date and clock are the homes'.
+func (r *tableReader) parseLocalTime(row []string) (time.Time, error) {
+	text := row[r.time]
+	if r.date != absent {
+		text = csvfile.JoinDateAndTime(row[r.date], text)
 	}
-	return time.Time{}, fmt.Errorf("timestamp is %.40q, expected the form 2026-01-31T18:00:00+01:00", cell)
+	t, err := r.timestamps.Parse(text, r.rows.Line)
+	// A date alone names a local day, whatever the file's offset.
+	if r.hasOffset && len(text) > len(time.DateOnly) {
+		t.AssumeOffset(r.offsetMinutes)
+	}
+	r.hasLocalTime = r.hasLocalTime || t.Base == csvfile.BaseWallClock || t.OffsetMinutes != 0
+	if t.Base != csvfile.BaseWallClock && r.zone != nil {
+		return time.Unix(int64(t.Minute)*60, 0).In(r.zone), err
+	}
+	return time.Unix((int64(t.Minute)+int64(t.OffsetMinutes))*60, 0).UTC(), err
 }
 
-// parseValue returns NaN for a missing value.
-func parseValue(name, cell string, low, high float64) (float64, error) {
-	if cell == "" {
+// parseValue returns NaN for a missing value or an absent column.
+func (r *tableReader) parseValue(row []string, index int, convert func(float64) float64, low, high float64, unit string) (float64, error) {
+	if index == absent {
 		return math.NaN(), nil
 	}
-	value, err := strconv.ParseFloat(cell, 64)
-	if err != nil || value < low || value > high {
-		return 0, fmt.Errorf("%s is %.40q, expected a number from %v to %v", name, cell, low, high)
+	value, err := r.numbers.Parse(row[index], r.rows.Line)
+	if err != nil {
+		return 0, fmt.Errorf("column %.40q: %w", r.rows.Header[index], err)
+	}
+	if value = convert(value); value < low || value > high {
+		return 0, fmt.Errorf("%.40s is %.40q, expected %v to %v %s", r.rows.Header[index], row[index], low, high, unit)
 	}
 	return value, nil
 }

@@ -75,7 +75,7 @@ func TestLoadPlainAndGzip(t *testing.T) {
 		if err := os.WriteFile(path, content, 0o600); err != nil {
 			t.Fatal(err)
 		}
-		series, err := Load(path)
+		series, err := Load(path, nil)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -92,12 +92,12 @@ func TestLoadErrorsNameCause(t *testing.T) {
 		"":                                      "no header",
 		"timestamp;celsius\n":                   "the header has no column temperature_c",
 		header:                                  "no rows",
-		header + "01/02/2026,3\n":               `line 2: timestamp is "01/02/2026"`,
+		header + "01/02/2026,3\n":               "write the dates in the form 2026-01-31",
 		header + "2026-01-02,283\n":             `line 2: temperature_c is "283"`,
 		header + "2026-01-02,3,5\n":             "line 2",
-		header + "0001-01-01,3\n2026-01-01,3\n": "timestamps span",
+		header + "1901-01-01,3\n2026-01-01,3\n": "timestamps span",
 	} {
-		if _, err := parseFile(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := parseFile(strings.NewReader(text), nil); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%q: error is %v, expected %q", text, err, expected)
 		}
 	}
@@ -126,7 +126,7 @@ func FuzzDecode(f *testing.F) {
 func FuzzParseFile(f *testing.F) {
 	f.Add("timestamp,temperature_c,irradiance\n2026-01-02T12:00:00Z,3,400\n")
 	f.Fuzz(func(t *testing.T, text string) {
-		if series, err := parseFile(strings.NewReader(text)); err == nil {
+		if series, err := parseFile(strings.NewReader(text), nil); err == nil {
 			if _, err := Decode(series.Encode()); err != nil {
 				t.Error(err)
 			}

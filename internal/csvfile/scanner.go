@@ -1,4 +1,4 @@
-package readings
+package csvfile
 
 import (
 	"strings"
@@ -40,7 +40,7 @@ func (s *scanner) scanDateField() (value int, isMonthName bool) {
 	if digits := s.scanDigits(); digits != "" {
 		return parseDigits(digits[:min(len(digits), 5)]), false
 	}
-	name := s.scanWhile(func(b byte) bool { return b|0x20 >= 'a' && b|0x20 <= 'z' })
+	name := s.scanWhile(isLetter)
 	for month := time.January; month <= time.December; month++ {
 		if full := scanner(month.String()); len(name) >= 3 && full.skipPrefix(name) {
 			return int(month), true
@@ -49,36 +49,54 @@ func (s *scanner) scanDateField() (value int, isMonthName bool) {
 	return 0, false
 }
 
-// scanClock reads H:MM[:SS[.F]] [AM|PM] or HHMM[SS]. 24:00 is the end of the day.
-func (s *scanner) scanClock() (minuteOfDay int32, isValid bool) {
+func (s *scanner) skipWeekday() {
+	remainder := *s
+	name := remainder.scanWhile(isLetter)
+	for day := time.Sunday; day <= time.Saturday && len(name) >= 3; day++ {
+		if full := scanner(day.String()); full.skipPrefix(name) {
+			remainder.skipAny("., ")
+			*s = remainder
+		}
+	}
+}
+
+// scanClock reads H:MM[:SS[.F]] [AM|PM], H AM|PM, HhMM or HHMM[SS]. 24:00 is the end of the day. It
+// returns the nearest minute and the remainder.
+func (s *scanner) scanClock() (minuteOfDay int32, remainderSeconds int8, isValid bool) {
 	hours, minutes, seconds := s.scanDigits(), "", "00"
 	switch {
 	case len(hours) == 4:
 		hours, minutes = hours[:2], hours[2:]
 	case len(hours) == 6:
 		hours, minutes, seconds = hours[:2], hours[2:4], hours[4:]
-	case s.skipPrefix(":"):
+	case s.skipPrefix(":"), s.skipPrefix("h"):
 		if minutes = s.scanDigits(); s.skipPrefix(":") {
-			if seconds = s.scanDigits(); s.skipPrefix(".") {
+			if seconds = s.scanDigits(); s.skipAny(".,") != "" {
 				s.scanDigits()
 			}
 		}
 	}
+	s.skipAny(" ")
+	s.skipPrefix("\u202f")
+	isAfternoon := s.skipPrefix("PM")
+	isTwelveHour := isAfternoon || s.skipPrefix("AM")
+	if isTwelveHour && minutes == "" {
+		minutes = "00"
+	}
 	if hours == "" || len(hours) > 2 || len(minutes) != 2 || len(seconds) != 2 {
-		return 0, false
+		return 0, 0, false
 	}
 	hour, minute, second := parseDigits(hours), parseDigits(minutes), parseDigits(seconds)
-	s.skipAny(" ")
-	if isAfternoon := s.skipPrefix("PM"); isAfternoon || s.skipPrefix("AM") {
+	if isTwelveHour {
 		if hour > 12 {
-			return 0, false
+			return 0, 0, false
 		}
 		if hour %= 12; isAfternoon {
 			hour += 12
 		}
 	}
 	total := hour*60 + minute + (second+30)/60
-	return int32(total), minute < 60 && second < 60 && total <= minutesPerDay
+	return int32(total), int8((second+30)%60 - 30), minute < 60 && second < 60 && total <= minutesPerDay
 }
 
 // scanOffset reads Z, UTC or GMT, or a signed HH, HHMM or HH:MM, or both.
@@ -101,6 +119,10 @@ func (s *scanner) scanOffset() (minutes int16, isValid bool) {
 		minutes = -minutes
 	}
 	return minutes, isValid
+}
+
+func isLetter(b byte) bool {
+	return b|0x20 >= 'a' && b|0x20 <= 'z'
 }
 
 func isDigit(b byte) bool {

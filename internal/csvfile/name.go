@@ -1,0 +1,50 @@
+package csvfile
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+
+	"golang.org/x/text/unicode/norm"
+)
+
+// SplitWords returns the runs of letters and digits in name, in lower case and without accents.
+func SplitWords(name string) []string {
+	name = strings.Map(func(r rune) rune {
+		if unicode.Is(unicode.Mn, r) {
+			return -1
+		}
+		return unicode.ToLower(r)
+	}, norm.NFKD.String(name))
+	return strings.FieldsFunc(name, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) })
+}
+
+// NormalizeName gives names that differ in letter case, accents, spaces and punctuation the same form.
+func NormalizeName(name string) string {
+	return strings.Join(SplitWords(name), "")
+}
+
+// ContainsWord reports whether one of the words of name is in words.
+func ContainsWord(name string, words []string) bool {
+	return slices.ContainsFunc(SplitWords(name), func(word string) bool { return slices.Contains(words, word) })
+}
+
+// zonePattern matches the zone in a name such as utc_timestamp, timeUTC or "Start (GMT+10:00)".
+var zonePattern = regexp.MustCompile(`(?:(?:^|\PL)(?i:utc|gmt)|UTC|GMT|Utc|Gmt|(?i:utc)\b)(?: ?([-+]\d{1,4}(?::\d\d)?))?`)
+
+// FindNamedOffset returns the UTC offset that a column's name states. "GMT/BST" states none.
+func FindNamedOffset(name string) (minutes int16, isStated bool) {
+	match := zonePattern.FindStringSubmatch(name)
+	if match == nil || ContainsWord(name, []string{"bst", "local"}) {
+		return 0, false
+	}
+	s := scanner("UTC" + match[1])
+	return s.scanOffset()
+}
+
+// NormalizeTimeName is like [NormalizeName], but omits the words that state a zone.
+func NormalizeTimeName(name string) string {
+	normalized := NormalizeName(zonePattern.ReplaceAllString(name, " "))
+	return strings.TrimPrefix(strings.TrimSuffix(normalized, "local"), "local")
+}

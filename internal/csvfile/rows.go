@@ -1,0 +1,167 @@
+package csvfile
+
+import (
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+)
+
+// maxTitleRowCount is the number of rows that may precede the header.
+const maxTitleRowCount = 50
+
+// ErrNoHeader is the error of [Text.FindHeader] if no row is a header.
+var ErrNoHeader = errors.New("no header row found")
+
+// Rows returns the rows of a delimited file that have any content, with trimmed cells.
+type Rows struct {
+	Separator rune
+	// Line is the line number of the last row, from 1.
+	Line int
+	// Titles holds the rows above Header.
+	Titles [][]string
+	Header []string
+
+	text *Text
+	csv  *csv.Reader
+	// skippedLineCount is the number of lines before those that csv reads.
+	skippedLineCount int
+}
+
+func newRows(text *Text, separator rune, skippedLineCount int) *Rows {
+	reader := csv.NewReader(text)
+	reader.Comma, reader.FieldsPerRecord, reader.LazyQuotes, reader.ReuseRecord = separator, -1, true, true
+	reader.TrimLeadingSpace = separator != '\t'
+	return &Rows{Separator: separator, text: text, csv: reader, skippedLineCount: skippedLineCount}
+}
+
+// FindHeader returns the rows below the first one that isHeader accepts, trying each separator in turn.
+// isHeader sees only the start of a row that is longer than t.Head.
+func (t *Text) FindHeader(isHeader func(row []string, line int, separator rune) bool) (*Rows, error) {
+	for _, separator := range ",;\t|" {
+		var titles [][]string
+		// Each line starts a new parser, because a title need not be valid CSV.
+		for remainder, skippedLineCount := t.Head, 0; len(titles) <= maxTitleRowCount; {
+			candidates := newRows(&Text{options: t.options, source: bytes.NewReader(remainder)}, separator, skippedLineCount)
+			row, err := candidates.readRow()
+			if err != nil {
+				break
+			}
+			if isHeader(row, candidates.Line, separator) {
+				rows := newRows(t, separator, skippedLineCount)
+				rows.Titles = titles
+				return rows, rows.readHeader(len(t.Head) - len(remainder))
+			}
+			for titles = append(titles, row); skippedLineCount < candidates.Line; skippedLineCount++ {
+				_, remainder, _ = bytes.Cut(remainder, []byte("\n"))
+			}
+		}
+	}
+	return nil, ErrNoHeader
+}
+
+func (r *Rows) readHeader(titleSize int) error {
+	if _, err := io.CopyN(io.Discard, r.text.source, int64(titleSize)); err != nil {
+		return err
+	}
+	row, err := r.readRow()
+	for len(row) > 0 && row[len(row)-1] == "" {
+		row = row[:len(row)-1]
+	}
+	r.Header = slices.Clone(row)
+	return err
+}
+
+// readRow returns io.EOF after the last row. The next call overwrites the result.
+func (r *Rows) readRow() ([]string, error) {
+	r.text.StartRecord()
+	for {
+		row, err := r.csv.Read()
+		if err != nil {
+			return nil, r.addPosition(err)
+		}
+		line, _ := r.csv.FieldPos(0)
+		r.Line = r.skippedLineCount + line
+		hasContent := false
+		for index, cell := range row {
+			// Exports for spreadsheets write ="123" to keep a long number from being rounded.
+			if cell = strings.TrimSpace(cell); strings.HasPrefix(cell, `="`) {
+				cell = strings.Trim(cell[1:], `"`)
+			}
+			row[index], hasContent = cell, hasContent || cell != ""
+		}
+		if hasContent {
+			return row, nil
+		}
+	}
+}
+
+func (r *Rows) addPosition(err error) error {
+	if errors.Is(err, io.EOF) {
+		return io.EOF
+	}
+	if parseError, isSyntax := errors.AsType[*csv.ParseError](err); isSyntax {
+		return fmt.Errorf("line %d: %w", r.skippedLineCount+parseError.StartLine, parseError.Err)
+	}
+	return fmt.Errorf("after line %d: %w", r.Line, err)
+}
+
+// UseStrictQuotes permits line breaks inside quotes, and in return refuses a stray quote.
+func (r *Rows) UseStrictQuotes() {
+	r.csv.LazyQuotes = false
+}
+
+// VisitRows calls visit for each row below the header, and adds the line to its error. The row is reused.
+func (r *Rows) VisitRows(visit func(row []string) error) error {
+	for {
+		row, err := r.readRow()
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		// Under the lax quoting rules, an unclosed quote would silently absorb the following rows.
+		if r.csv.LazyQuotes && slices.ContainsFunc(row, func(cell string) bool { return strings.Contains(cell, "\n") }) {
+			return fmt.Errorf("line %d: a cell contains a line break; check for an unclosed quote", r.Line)
+		}
+		if err := visit(row); err != nil {
+			return fmt.Errorf("line %d: %w", r.Line, err)
+		}
+	}
+}
+
+// IsUnterminated reports whether the last row ends the file and has no line break.
+func (r *Rows) IsUnterminated() bool {
+	return r.csv.InputOffset() == r.text.fileSize && r.text.lastByte != '\n'
+}
+
+// IsRepeatedHeader reports whether row has the header's name at index, as in concatenated files. It
+// fails if another name differs.
+func (r *Rows) IsRepeatedHeader(row []string, index int) (bool, error) {
+	isSameName := func(cell, name string) bool { return strings.EqualFold(strings.TrimPrefix(cell, "\ufeff"), name) }
+	if index >= len(row) || !isSameName(row[index], r.Header[index]) {
+		return false, nil
+	}
+	if !slices.EqualFunc(row[:min(len(row), len(r.Header))], r.Header, isSameName) {
+		return true, ErrHeaderChange
+	}
+	return true, nil
+}
+
+// ErrHeaderChange is the error of [Rows.IsRepeatedHeader].
+var ErrHeaderChange = errors.New("a second header has different columns; split the file")
+
+// CheckCellCount fails if row has fewer than minCount cells, or content beyond the header's columns.
+func (r *Rows) CheckCellCount(row []string, minCount int) error {
+	if len(row) < minCount {
+		return fmt.Errorf("the row %.40q has %d cells, expected %d", strings.Join(row, string(r.Separator)), len(row), len(r.Header))
+	}
+	if slices.ContainsFunc(row[min(len(row), len(r.Header)):], func(cell string) bool { return cell != "" }) {
+		return fmt.Errorf("the row has more cells than the header's %d; a value with a decimal comma needs quotes or another separator", len(r.Header))
+	}
+	return nil
+}

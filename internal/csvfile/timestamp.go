@@ -1,0 +1,249 @@
+package csvfile
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// The years that a timestamp may have.
+const (
+	minYear = 1900
+	maxYear = 2099
+)
+
+const minutesPerDay = 24 * 60
+
+// Values of TimestampParser.DateOrder.
+const (
+	DayFirst   = "dmy"
+	MonthFirst = "mdy"
+)
+
+var (
+	// ErrMonthFirst means that earlier dates were wrongly read day-first. See [RetryMonthFirst].
+	ErrMonthFirst      = errors.New("the dates are month-first")
+	errTimestampSyntax = errors.New("expected a form such as 2026-01-31T18:00:00+01:00, 31.01.2026 18:00 or Unix time")
+)
+
+// TimeBase says what a timestamp's minute counts.
+type TimeBase uint8
+
+const (
+	// BaseOffset is UTC, and the timestamp's offset gives the local time.
+	BaseOffset TimeBase = iota
+	// BaseUTC is UTC; only a time zone gives the local time.
+	BaseUTC
+	// BaseWallClock is local time; only a time zone gives UTC.
+	BaseWallClock
+)
+
+// Timestamp is a parsed point in time.
+type Timestamp struct {
+	// Minute is the nearest minute, counted from 1970-01-01 in Base. Second is the remainder, from -30 to 29.
+	Minute        int32
+	OffsetMinutes int16
+	Second        int8
+	Base          TimeBase
+}
+
+// AssumeOffset gives t the offset, unless it states its own relation to UTC.
+func (t *Timestamp) AssumeOffset(minutes int16) {
+	if t.Base == BaseWallClock {
+		t.Minute, t.OffsetMinutes, t.Base = t.Minute-int32(minutes), minutes, BaseOffset
+	}
+}
+
+// TimestampParser parses the timestamps of one file. Where day and month could be exchanged it reads
+// day-first until a date decides; CheckDateOrder fails if none did.
+type TimestampParser struct {
+	// DateOrder is DayFirst, MonthFirst, or empty while it is unknown.
+	DateOrder string
+	// Remedy ends an error about the date order.
+	Remedy string
+
+	ambiguousDate string
+	ambiguousLine int
+}
+
+// RetryMonthFirst calls read, and after [ErrMonthFirst] calls it again from the start of input.
+func RetryMonthFirst[T any](input io.Seeker, dateOrder string, read func(dateOrder string) (T, error)) (T, error) {
+	result, err := read(dateOrder)
+	if errors.Is(err, ErrMonthFirst) {
+		if _, seekErr := input.Seek(0, io.SeekStart); seekErr == nil {
+			return read(MonthFirst)
+		}
+	}
+	return result, err
+}
+
+// CheckDateOrder fails if the dates so far leave the order of day and month ambiguous.
+func (p *TimestampParser) CheckDateOrder() error {
+	if p.DateOrder == "" && p.ambiguousDate != "" {
+		return fmt.Errorf("line %d: date %q may be day-first or month-first, and no other date decides; %s", p.ambiguousLine, p.ambiguousDate, p.Remedy)
+	}
+	return nil
+}
+
+// Parse reads a date with an optional time of day and offset, or Unix seconds or milliseconds.
+func (p *TimestampParser) Parse(text string, line int) (Timestamp, error) {
+	t, err := p.parseText(text, line)
+	if err != nil {
+		return t, fmt.Errorf("timestamp %.40q: %w", text, err)
+	}
+	return t, nil
+}
+
+// JoinDateAndTime returns the timestamp of a row that has both columns. The time column may hold a
+// whole timestamp, and a spreadsheet may have added midnight to the date.
+func JoinDateAndTime(date, clock string) string {
+	if !StartsWithClock(clock) {
+		return clock
+	}
+	for _, midnight := range []string{" 00:00:00", "T00:00:00", " 00:00", " 0:00"} {
+		date = strings.TrimSuffix(date, midnight)
+	}
+	return date + " " + clock
+}
+
+// StartsWithClock reports whether text starts with a time of day instead of a date.
+func StartsWithClock(text string) bool {
+	s := scanner(text)
+	_, _, isValid := s.scanClock()
+	return isValid && (s == "" || strings.IndexByte(text[:min(len(text), 3)], ':') > 0)
+}
+
+// StartsWithDate reports whether text starts with a date.
+func StartsWithDate(text string) bool {
+	s := scanner(text)
+	_, err := new(TimestampParser).scanDate(&s, 0)
+	return err == nil
+}
+
+func (p *TimestampParser) parseText(text string, line int) (Timestamp, error) {
+	s := scanner(text)
+	if digits := s.scanDigits(); len(digits) == 9 || len(digits) == 10 || len(digits) == 13 {
+		if s.skipPrefix(".") {
+			s.scanDigits()
+		}
+		if s == "" {
+			return parseUnixTime(digits)
+		}
+	}
+	s = scanner(text)
+	dayMinute, err := p.scanDate(&s, line)
+	if err != nil {
+		return Timestamp{}, err
+	}
+	t := Timestamp{Minute: dayMinute, Base: BaseWallClock}
+	if s.skipAny("Tt ,"); s == "" {
+		return t, nil
+	}
+	clockMinute, second, isValid := s.scanClock()
+	t.Minute, t.Second = t.Minute+clockMinute, second
+	if s.skipAny(" "); isValid && s != "" {
+		var offsetMinutes int16
+		offsetMinutes, isValid = s.scanOffset()
+		t.AssumeOffset(offsetMinutes)
+	}
+	if !isValid || s != "" {
+		return t, errTimestampSyntax
+	}
+	return t, nil
+}
+
+func parseUnixTime(digits string) (Timestamp, error) {
+	seconds, err := strconv.ParseInt(digits[:min(len(digits), 10)], 10, 64)
+	if err != nil {
+		return Timestamp{}, err
+	}
+	return ConvertUnixTime(seconds)
+}
+
+// ConvertUnixTime converts seconds since 1970-01-01 UTC.
+func ConvertUnixTime(seconds int64) (Timestamp, error) {
+	if year := time.Unix(seconds, 0).UTC().Year(); year < minYear || year > maxYear {
+		return Timestamp{}, fmt.Errorf("the Unix time %d is not in the years %d to %d", seconds, minYear, maxYear)
+	}
+	return Timestamp{Minute: int32((seconds + 30) / 60), Second: int8((seconds+30)%60 - 30), Base: BaseUTC}, nil
+}
+
+// scanDate returns the wall-clock minute at which the date starts.
+func (p *TimestampParser) scanDate(s *scanner, line int) (int32, error) {
+	original := *s
+	if digits := s.scanDigits(); len(digits) >= 8 {
+		*s = original[8:]
+		return convertDate(parseDigits(digits[:4]), parseDigits(digits[4:6]), parseDigits(digits[6:8]))
+	}
+	*s = original
+	s.skipWeekday()
+	const separators = "-/., "
+	first, isFirstName := s.scanDateField()
+	separator := s.skipAny(separators)
+	second, isSecondName := s.scanDateField()
+	s.skipAny(separators)
+	third := s.scanDigits()
+	if first <= 0 || second <= 0 || third == "" || len(third) > 4 {
+		return 0, errTimestampSyntax
+	}
+	if first > 31 {
+		return convertDate(first, second, parseDigits(third))
+	}
+	year := parseDigits(third)
+	if len(third) == 2 {
+		if p.DateOrder == "" && !isFirstName && !isSecondName && separator == "-" {
+			return 0, fmt.Errorf("the position of the two-digit year is ambiguous; if it is last, %s", p.Remedy)
+		}
+		year += 2000
+	}
+	switch {
+	case isFirstName:
+		return convertDate(year, first, second)
+	case isSecondName, separator == "." && p.DateOrder == "":
+		return convertDate(year, second, first)
+	}
+	if err := p.observeDate(first, second, string(original), line); err != nil {
+		return 0, err
+	}
+	if p.DateOrder == MonthFirst {
+		return convertDate(year, first, second)
+	}
+	return convertDate(year, second, first)
+}
+
+// observeDate fixes the date order at the first date with a field above 12.
+func (p *TimestampParser) observeDate(first, second int, text string, line int) error {
+	switch {
+	case p.DateOrder != "":
+	case first > 12:
+		p.DateOrder = DayFirst
+	case second > 12 && p.ambiguousDate != "":
+		return fmt.Errorf("%w; %s", ErrMonthFirst, p.Remedy)
+	case second > 12:
+		p.DateOrder = MonthFirst
+	case first != second && p.ambiguousDate == "":
+		p.ambiguousDate, p.ambiguousLine = text, line
+	}
+	return nil
+}
+
+func convertDate(year, month, day int) (int32, error) {
+	if year < minYear || year > maxYear {
+		return 0, fmt.Errorf("the year is %d, expected %d to %d", year, minYear, maxYear)
+	}
+	date := time.Date(year, time.Month(month), day, 0, 0, 0, 0, time.UTC)
+	if month < 1 || month > 12 || day < 1 || day > 28 && date.Day() != day {
+		return 0, fmt.Errorf("day %d of month %d does not exist", day, month)
+	}
+	return int32(date.Unix() / 60), nil
+}
+
+// ParseClock parses a time of day without a date, such as "18:30".
+func ParseClock(text string) (minute int32, isValid bool) {
+	s := scanner(text)
+	minute, _, isValid = s.scanClock()
+	return minute, isValid && s == "" && strings.Contains(text, ":")
+}

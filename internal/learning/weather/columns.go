@@ -1,0 +1,115 @@
+package weather
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+
+	"blindcohort/internal/csvfile"
+)
+
+const absent = -1
+
+// The patterns match normalized names. The group of a quantity's pattern is its unit.
+var (
+	timeNames = []string{"timestamp", "datetime", "time", "validtime", "start", "starttime"}
+	dateNames = []string{"date", "day"}
+
+	temperaturePattern = regexp.MustCompile(`^(?:air|outdoor|outside|mean)?(?:temperature?|temp|t2m)(?:air)?(?:2m)?(?:mean)?(?:in)?(?:deg|degrees?|o)?(c|celsius|f|fahrenheit|k|kelvin|)$`)
+	irradiancePattern  = regexp.MustCompile(`^(?:ghi|globalstrahlung|(?:global|horizontal|solar|shortwave|surface)*(?:irradiance|irradiation|radiation)(?:ghi)?)(?:in)?(k?wh?(?:per)?(?:m2?|sqm)|)$`)
+	// sunshinePattern matches a column that the user probably expects to be read as irradiance.
+	sunshinePattern = regexp.MustCompile(`rradia|radiat|radiac|insolation|solar|shortwave|stra(h)?l|rayonnement|^ghi|^dni|^ssrd|^sun$|wh?m2$`)
+)
+
+// columns locates the columns of a weather file. One that the file lacks has the index absent.
+type columns struct {
+	date, time, temperature, irradiance int
+	temperatureUnit                     byte // 'c', 'f' or 'k'
+	irradianceScale                     float64
+}
+
+var errNoTimeColumn = errors.New("the header has no column timestamp")
+
+func findColumns(header []string) (c columns, err error) {
+	findTimeColumn := func(names []string) int {
+		for _, name := range names {
+			if index := slices.IndexFunc(header, func(cell string) bool { return csvfile.NormalizeTimeName(cell) == name }); index != absent {
+				return index
+			}
+		}
+		return absent
+	}
+	if c.date, c.time = findTimeColumn(dateNames), findTimeColumn(timeNames); c.time == absent {
+		c.date, c.time = absent, c.date
+	}
+	if c.time == absent {
+		return c, errNoTimeColumn
+	}
+	var unit string
+	switch c.temperature, unit, err = findQuantity(header, "temperature_c", temperaturePattern); {
+	case err != nil:
+		return c, err
+	case c.temperature == absent:
+		return c, errors.New("the header has no column temperature_c")
+	case unit == "":
+		return c, fmt.Errorf("column %.40q has no unit; rename it temperature_c or temperature_f", header[c.temperature])
+	}
+	c.temperatureUnit, c.irradianceScale = unit[0], 1
+	if c.irradiance, unit, err = findQuantity(header, "irradiance", irradiancePattern); unit != "" && unit[0] == 'k' {
+		c.irradianceScale = 1000
+	}
+	if err == nil && c.irradiance == absent {
+		if index := slices.IndexFunc(header, func(name string) bool { return sunshinePattern.MatchString(csvfile.NormalizeName(name)) }); index != absent {
+			err = fmt.Errorf("column %.40q is not known to be global irradiance in W/m²; if it is, rename it irradiance, and otherwise convert or delete it", header[index])
+		}
+	}
+	return c, err
+}
+
+// findQuantity returns the column named exactName, or else the only one that matches pattern.
+func findQuantity(header []string, exactName string, pattern *regexp.Regexp) (index int, unit string, err error) {
+	isExact := func(name string) bool { return csvfile.NormalizeName(name) == csvfile.NormalizeName(exactName) }
+	hasExact := slices.ContainsFunc(header, isExact)
+	index = absent
+	for candidate, name := range header {
+		match := pattern.FindStringSubmatch(csvfile.NormalizeName(name))
+		if match == nil || hasExact && !isExact(name) {
+			continue
+		}
+		if index != absent {
+			return absent, "", fmt.Errorf("columns %.40q and %.40q may both be %s; give only one that name", header[index], name, exactName)
+		}
+		index, unit = candidate, match[1]
+	}
+	return index, unit, nil
+}
+
+func (c *columns) convertToCelsius(temperature float64) float64 {
+	switch c.temperatureUnit {
+	case 'f':
+		return (temperature - 32) * 5 / 9
+	case 'k':
+		return temperature - 273.15
+	}
+	return temperature
+}
+
+// findOffset returns the UTC offset of timestamps that have none, if a column's name states it or the
+// title rows do, as in an Open-Meteo export.
+func (c *columns) findOffset(rows *csvfile.Rows) (minutes int16, isStated bool) {
+	for _, index := range []int{c.time, c.date} {
+		if index != absent && !isStated {
+			minutes, isStated = csvfile.FindNamedOffset(rows.Header[index])
+		}
+	}
+	for rowIndex := 1; rowIndex < len(rows.Titles) && !isStated; rowIndex++ {
+		names, values := rows.Titles[rowIndex-1], rows.Titles[rowIndex]
+		if index := slices.Index(names, "utc_offset_seconds"); index != absent && index < len(values) {
+			seconds, err := strconv.ParseInt(values[index], 10, 17)
+			minutes, isStated = int16(seconds/60), err == nil
+		}
+	}
+	return minutes, isStated
+}

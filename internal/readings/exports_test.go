@@ -1,0 +1,360 @@
+package readings
+
+import (
+	"archive/zip"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// exportCase is a file with its expected totals, or with the fragment of its expected error.
+type exportCase struct {
+	text    string
+	options Options
+	// expected is "READINGS x MINUTES = KWH", followed by the kinds of the warnings.
+	expected string
+}
+
+var monday = time.Date(2025, 1, 13, 0, 0, 0, 0, time.UTC)
+
+func checkExports(t *testing.T, cases map[string]exportCase) {
+	t.Helper()
+	for name, test := range cases {
+		t.Run(name, func(t *testing.T) {
+			if test.options.TimeZone == nil {
+				test.options.TimeZone = time.UTC
+			}
+			if fragment, isError := strings.CutPrefix(test.expected, "error: "); isError {
+				checkError(t, test.text, test.options, fragment)
+				return
+			}
+			file := readText(t, test.text, test.options)
+			s := file.Summary()
+			fields := []string{fmt.Sprintf("%d x %d = %v", s.ReadingCount, s.IntervalMinutes, s.TotalKWh)}
+			for _, warning := range file.Warnings() {
+				fields = append(fields, string(warning.Kind))
+			}
+			if actual := strings.Join(slices.Compact(fields), " "); actual != test.expected {
+				t.Errorf("read %s, expected %s; warnings %v", actual, test.expected, file.Warnings())
+			}
+		})
+	}
+}
+
+// formatTable returns the header and count rows, step apart. A row is the time in layout and then cells.
+func formatTable(header string, start time.Time, step time.Duration, count int, layout, cells string) string {
+	text := header + "\n"
+	for index := range count {
+		text += start.Add(time.Duration(index)*step).Format(layout) + cells + "\n"
+	}
+	return text
+}
+
+func formatHourly(header, cells string) string {
+	return formatTable(header, monday, time.Hour, 24, time.DateTime, cells)
+}
+
+func reverseRows(text string) string {
+	lines := slices.Collect(strings.Lines(text))
+	slices.Reverse(lines[1:])
+	return strings.Join(lines, "")
+}
+
+func TestRegisters(t *testing.T) {
+	formatRegister := func(first float64, faults map[int]string) string {
+		text := "time,kwh\n"
+		for index := range 49 {
+			value, isFault := faults[index]
+			if !isFault {
+				value = fmt.Sprint(first + float64(index))
+			}
+			text += monday.Add(time.Duration(index)*time.Hour).Format(time.DateTime) + "," + value + "\n"
+		}
+		return text
+	}
+	declared := Options{Values: Cumulative}
+	daily := "time,kwh\n" + formatRows(monday, time.Hour, 72, time.DateTime, func(index int) float64 { return float64(index % 24) })
+	checkExports(t, map[string]exportCase{
+		"clean":             {formatRegister(8000, nil), Options{}, "48 x 60 = 48 inference"},
+		"zeros":             {formatRegister(8000, map[int]string{5: "0", 20: "0", 21: "0.0"}), Options{}, "43 x 60 = 43 inference register_dropout ignored_data"},
+		"low value":         {formatRegister(8000, map[int]string{5: "80"}), Options{}, "46 x 60 = 46 inference register_dropout ignored_data"},
+		"stale value":       {formatRegister(8000, map[int]string{9: "8006"}), declared, "46 x 60 = 46 register_dropout ignored_data"},
+		"sentinel":          {formatRegister(8000, map[int]string{5: "-1"}), declared, "46 x 60 = 46 register_dropout ignored_data"},
+		"spike":             {formatRegister(8000, map[int]string{5: "8500"}), declared, "46 x 60 = 46 register_dropout ignored_data"},
+		"first is zero":     {formatRegister(200, map[int]string{0: "0"}), declared, "47 x 60 = 47 register_dropout"},
+		"last is zero":      {formatRegister(8000, map[int]string{47: "0", 48: "0"}), declared, "46 x 60 = 46 register_dropout"},
+		"words":             {formatRegister(8000, map[int]string{5: "unknown", 9: "Unavailable"}), declared, "44 x 60 = 44 ignored_data"},
+		"replaced meter":    {formatRegister(8000, map[int]string{46: "1", 47: "2", 48: "3"}), declared, "47 x 60 = 47 register_dropout"},
+		"declared interval": {formatRegister(8000, nil), Options{Values: PerInterval}, "49 x 60 = 393176"},
+		"daily counter":     {daily, declared, "69 x 60 = 69 register_dropout"},
+		"undeclared daily":  {daily, Options{}, "72 x 60 = 828 inference"},
+		"net register":      {"time,kwh\n" + formatRows(monday, time.Hour, 48, time.DateTime, func(index int) float64 { return float64(8000 + index%3) }), Options{}, "error: cumulative register"},
+		"new meter":         {"time,kwh\n" + formatRows(monday, time.Hour, 200, time.DateTime, func(index int) float64 { return float64(index*min(1, index%150)) / 10 }), Options{}, "error: cumulative register"},
+	})
+}
+
+func TestExportColumns(t *testing.T) {
+	kWh := Options{Unit: "kWh"}
+	generation := formatHourly("time,Consumption,Generation", ",3,1")
+	checkExports(t, map[string]exportCase{
+		"feed-in":          {formatHourly("time,Usage,Feed-in", ",3,1"), kWh, "24 x 60 = 48"},
+		"German":           {formatHourly("time,Bezug (kWh),Einspeisung (kWh)", ",3,1"), Options{}, "24 x 60 = 48"},
+		"camel case":       {formatHourly("time,gridImport_kWh,gridExport_kWh", ",3,1"), Options{}, "24 x 60 = 48"},
+		"net confirms":     {formatHourly("time,Delivered kWh,Received kWh,Net kWh", ",3,1,2"), Options{}, "24 x 60 = 48"},
+		"net contradicts":  {formatHourly("time,Consumption,Solar,Net", ",3,1,3"), kWh, `error: "Net" is not`},
+		"net alone":        {formatHourly("time,Net kWh,Generation", ",2,1"), Options{}, "24 x 60 = 48 ignored_data"},
+		"net named":        {formatHourly("time,Consumption,Export,Net", ",3,1,2"), Options{Unit: "kWh", ImportColumns: []string{"net"}}, "24 x 60 = 48"},
+		"gross generation": {formatHourly("time,Import kWh,Export kWh,Generation kWh", ",3,1,5"), Options{}, "24 x 60 = 48 ignored_data"},
+		"generation":       {generation, kWh, `error: --export-column "Generation"`},
+		"first remedy":     {generation, Options{Unit: "kWh", ExportColumns: []string{"Generation"}}, "24 x 60 = 48"},
+		"second remedy":    {generation, Options{Unit: "kWh", IgnoredColumns: []string{"Generation"}}, "24 x 60 = 72"},
+		"no generation":    {formatHourly("time,Consumption,Generation", ",3,0.000"), kWh, "24 x 60 = 72"},
+		"import named":     {formatHourly("time,Verbruik,Teruglevering", ",3,1"), Options{Unit: "kWh", ImportColumns: []string{"Verbruik"}}, "error: --export-column"},
+		"metadata":         {formatHourly("time,kwh,Export rate,Exported by,Duration", ",3,0.15,portal,60"), Options{}, "24 x 60 = 72"},
+		"unknown numbers":  {formatHourly("time,kwh,Oddane", ",3,1"), Options{}, "24 x 60 = 72 ignored_data"},
+		"export rows":      {formatHourly("time,meter,kwh,Flow", ",a,3,Import") + formatHourly("", ",b,1,Export"), Options{}, `error: --channel-column "Flow"`},
+	})
+}
+
+func TestOtherCommodities(t *testing.T) {
+	formatBoth := func(column, electricity, other string) string {
+		return formatHourly("time,meter,kwh,"+column, ",g,5,"+other) + formatHourly("", ",e,1,"+electricity)
+	}
+	const expected = "24 x 60 = 24 ignored_data"
+	checkExports(t, map[string]exportCase{
+		"fuel":           {formatBoth("Fuel", "ELEC", "GAS"), Options{}, expected},
+		"sentences":      {formatBoth("TYPE", "Electric usage", "Natural gas usage"), Options{}, expected},
+		"water":          {formatBoth("Sparte", "Strom", "Wasser"), Options{}, expected},
+		"unit":           {formatBoth("unit", "kWh", "m³"), Options{Unit: "kWh"}, expected},
+		"channel":        {formatBoth("register", "grid_consumption", "gas_consumption"), Options{}, expected},
+		"unknown column": {formatBoth("Art", "Strom", "Gas"), Options{}, `error: --channel-column "Art"`},
+		"remedy":         {formatBoth("Art", "Strom", "Gas"), Options{ChannelColumn: "Art"}, expected},
+		"supplier":       {formatHourly("time,kwh,Supplier", ",1,British Gas"), Options{}, "24 x 60 = 24"},
+		"gas column":     {formatHourly("time,Electricity (kWh),Gas (kWh)", ",1,5"), Options{}, "24 x 60 = 24"},
+		"gas only":       {formatHourly("time,kwh,Type", ",1,Gas"), Options{}, "error: not electricity"},
+	})
+}
+
+// Each spelling is three days of hourly readings whose value is the local hour's number, from 1.
+func TestSpellingsOfTime(t *testing.T) {
+	type spelling struct {
+		header     string
+		formatTime func(start, end time.Time, number int) string
+		options    Options
+	}
+	const date, clock, dateAndClock = "02/01/2006", "15:04", "2006-01-02 15:04"
+	formatOnStartClock := func(start time.Time, layout string) string {
+		_, offset := start.Zone()
+		return start.In(time.FixedZone("", offset)).Add(time.Hour).Format(layout)
+	}
+	spellings := map[string]spelling{
+		"end on the same date": {"Date,End Time", func(s, e time.Time, _ int) string { return s.Format(date) + "," + e.Format(clock) }, Options{}},
+		"end on the next date": {"Date,End Time", func(_, e time.Time, _ int) string { return e.Format(date + "," + clock) }, Options{}},
+		"end in one cell":      {"time", func(s, e time.Time, _ int) string { return s.Format(date) + " " + e.Format(clock) }, Options{Timestamps: IntervalEnd}},
+		"end on start's clock": {"end", func(s, _ time.Time, _ int) string { return formatOnStartClock(s, dateAndClock) }, Options{}},
+		"UTC prefix":           {"utc_timestamp", func(s, _ time.Time, _ int) string { return s.UTC().Format(dateAndClock) }, Options{}},
+		"GMT inside":           {"Start (GMT) time", func(s, _ time.Time, _ int) string { return s.UTC().Format(dateAndClock) }, Options{}},
+		"UTC date column":      {"dateUTC,time", func(s, _ time.Time, _ int) string { return s.UTC().Format(date + "," + clock) }, Options{}},
+		"named offset":         {"Time (UTC+01:00)", func(s, _ time.Time, _ int) string { return s.UTC().Add(time.Hour).Format(dateAndClock) }, Options{}},
+		"period with to":       {"time", func(s, e time.Time, _ int) string { return s.Format(dateAndClock) + " to " + e.Format(dateAndClock) }, Options{}},
+		"period with a dash": {"time", func(s, e time.Time, _ int) string {
+			return s.Format(date+" 3:04 PM") + " – " + e.Format(date+" 3:04 PM")
+		}, Options{}},
+		"period of clocks":     {"time", func(s, e time.Time, _ int) string { return s.Format(dateAndClock) + "-" + e.Format(clock) }, Options{}},
+		"period beside a date": {"date,time", func(s, e time.Time, _ int) string { return s.Format(date+","+clock) + " - " + e.Format(clock) }, Options{Timestamps: IntervalEnd}},
+		"ISO period":           {"time", func(s, e time.Time, _ int) string { return s.Format(time.RFC3339) + "/" + e.Format(time.RFC3339) }, Options{}},
+		"elapsed numbers":      {"date,N", func(s, _ time.Time, n int) string { return fmt.Sprintf("%s,%d", s.Format(date), n) }, Options{TimeColumn: "N"}},
+		"clock numbers":        {"date,Hour Ending", func(s, _ time.Time, _ int) string { return fmt.Sprintf("%s,%02d", s.Format(date), s.Hour()+1) }, Options{}},
+		"numbers from zero":    {"date,time", func(s, _ time.Time, _ int) string { return s.Format(date + ",15") }, Options{}},
+		"section rows": {"time", func(s, _ time.Time, n int) string {
+			return strings.Repeat(s.Format(date)+"\n", max(0, 2-n)) + s.Format(clock)
+		}, Options{}},
+		"date written once": {"date,time", func(s, _ time.Time, n int) string {
+			return strings.Repeat(s.Format(date), max(0, 2-n)) + "," + s.Format(clock)
+		}, Options{}},
+	}
+	zone := loadZone(t, "Europe/Berlin")
+	formatDays := func(first time.Time, s spelling) string {
+		text, number := s.header+",kwh\n", 0
+		for start := first; start.Before(first.AddDate(0, 0, 3)); start = start.Add(time.Hour) {
+			if number++; start.Hour() == 0 {
+				number = 1
+			}
+			text += fmt.Sprintf("%s,%d\n", s.formatTime(start, start.Add(time.Hour), number), 1+start.Hour())
+		}
+		return text
+	}
+	for _, first := range []time.Time{time.Date(2025, 1, 13, 0, 0, 0, 0, zone), time.Date(2025, 3, 29, 0, 0, 0, 0, zone), time.Date(2025, 10, 25, 0, 0, 0, 0, zone)} {
+		reference := readText(t, formatDays(first, spelling{"time", func(s, _ time.Time, _ int) string { return s.Format(time.RFC3339) }, Options{}}), Options{TimeZone: zone})
+		for name, s := range spellings {
+			t.Run(first.Month().String()+"/"+name, func(t *testing.T) {
+				s.options.TimeZone = zone
+				texts := []string{formatDays(first, s)}
+				if name != "section rows" && name != "date written once" {
+					texts = append(texts, reverseRows(texts[0]))
+				}
+				for _, text := range texts {
+					file := readText(t, text, s.options)
+					if formatHours(file) != formatHours(reference) || file.Summary().TotalKWh != reference.Summary().TotalKWh {
+						t.Errorf("hours = %s, summary %+v", formatHours(file), file.Summary())
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestIntervals(t *testing.T) {
+	formatSteps := func(header string, countsAndMinutes ...int) string {
+		text, start := header+"\n", monday
+		for pair := range slices.Chunk(countsAndMinutes, 2) {
+			for range pair[0] {
+				end := start.Add(time.Duration(pair[1]) * time.Minute)
+				text += map[bool]time.Time{false: start, true: end}[strings.HasPrefix(header, "end")].Format(time.DateTime) + ",1\n"
+				start = end
+			}
+		}
+		return text
+	}
+	formatNumbers := func(counts ...int) string {
+		text := "date,time,kwh\n"
+		for dayIndex, count := range counts {
+			for number := range count {
+				text += fmt.Sprintf("2025-01-%d,%d,1\n", 13+dayIndex, number+1)
+			}
+		}
+		return text
+	}
+	checkExports(t, map[string]exportCase{
+		"shorter":            {formatSteps("time,kW", 24, 60, 8, 15), Options{}, "32 x 15 = 26 interval_change"},
+		"longer":             {formatSteps("time,kW", 96, 15, 6, 30), Options{}, "102 x 15 = 27 interval_change"},
+		"shorter, ends":      {formatSteps("end,kW", 6, 30, 16, 15), Options{}, "22 x 15 = 7 interval_change"},
+		"there and back":     {formatSteps("end,kW", 24, 10, 24, 60, 24, 5), Options{}, "72 x 5 = 30 interval_change"},
+		"to one minute":      {formatSteps("time,kW", 48, 15, 60, 1), Options{}, "108 x 1 = 13 interval_change"},
+		"a few gaps":         {formatSteps("time,kW", 20, 15, 5, 30, 20, 15), Options{}, "45 x 15 = 11.25"},
+		"declared gaps":      {formatSteps("time,kW", 20, 15, 20, 30), Options{IntervalMinutes: 15}, "40 x 15 = 10"},
+		"two minutes":        {formatSteps("time,kW", 60, 2), Options{}, "60 x 2 = 2"},
+		"irregular":          {formatSteps("time,kW", 3, 1, 1, 7, 1, 4, 1, 9, 1, 3, 1, 11, 2, 8, 1, 4), Options{}, "error: irregular"},
+		"half-hour numbers":  {formatNumbers(48, 48, 24), Options{}, "120 x 30 = 120 interval_change"},
+		"quarter numbers":    {formatNumbers(96, 7), Options{}, "103 x 15 = 103"},
+		"too few numbers":    {formatNumbers(7), Options{}, "error: --interval-minutes"},
+		"25 on a normal day": {formatNumbers(24, 25), Options{}, "error: only 24 hours"},
+		"midnight as a start": {
+			"time" + strings.Replace(formatSteps("end,kwh", 24, 60), "14 00", "13 00", 1)[len("end"):], Options{}, "error: --timestamps end",
+		},
+	})
+}
+
+func TestJitter(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, test := range []struct{ minutes, minSeconds, maxSeconds int }{{15, 0, 59}, {15, -90, 90}, {60, 0, 280}, {5, -40, 40}, {30, 41, 41}, {1, 0, 45}, {1, -10, 10}} {
+		for _, declaredMinutes := range []int{0, test.minutes} {
+			for _, zone := range []*time.Location{time.UTC, loadZone(t, "Asia/Kolkata")} {
+				text, start := "time,kwh\n", time.Date(2025, 1, 13, 0, 0, 0, 0, zone)
+				for index := range minutesPerDay/test.minutes + 1 {
+					seconds := index*test.minutes*60 + test.minSeconds + random.IntN(test.maxSeconds-test.minSeconds+1)
+					text += fmt.Sprintf("%s,%d\n", start.Add(time.Duration(seconds)*time.Second).Format(time.RFC3339), 5000+index)
+				}
+				s := readText(t, text, Options{Values: Cumulative, IntervalMinutes: declaredMinutes}).Summary()
+				if s.ReadingCount != minutesPerDay/test.minutes || s.MissingHourCount != 0 || !s.Start.Equal(start) {
+					t.Errorf("%+v in %v: summary = %+v", test, zone, s)
+				}
+			}
+		}
+	}
+}
+
+func TestWideTables(t *testing.T) {
+	formatNames := func(count int, step time.Duration, formatName func(start time.Time) string) (names string) {
+		for index := range count {
+			names += "," + formatName(monday.Add(time.Duration(index)*step))
+		}
+		return names + "\n"
+	}
+	formatRanges := func(separator string, length time.Duration) string {
+		return "date" + formatNames(48, time.Hour/2, func(s time.Time) string { return s.Format("15:04") + separator + s.Add(length).Format("15:04") }) +
+			"2025-01-13" + strings.Repeat(",1", 48)
+	}
+	formatSensors := func(count int, rows ...string) string {
+		text := "entity_id,type,unit" + formatNames(count, time.Hour, func(s time.Time) string { return s.Format(time.RFC3339) })
+		for _, row := range rows {
+			text += "sensor," + row + strings.Repeat(row[strings.LastIndex(row, ","):], count-1) + "\n"
+		}
+		return text
+	}
+	kWh, byType := Options{Unit: "kWh"}, Options{ChannelColumn: "type"}
+	checkExports(t, map[string]exportCase{
+		"ranges":           {formatRanges(" - ", time.Hour/2), kWh, "48 x 30 = 48"},
+		"inclusive ranges": {formatRanges(" to ", 29*time.Minute), kWh, "48 x 30 = 48"},
+		"sensors":          {formatSensors(24, "grid_consumption,kWh,3", "grid_return,Wh,1000", "gas_consumption,m³,9", "grid_consumption_cost,EUR,2"), byType, "24 x 60 = 48 ignored_data"},
+		"a year":           {formatSensors(8760, "grid_consumption,kWh,1"), Options{}, "8760 x 60 = 8760"},
+		"derived sensor":   {formatSensors(24, "grid_consumption,kWh,3", "calculated_total_consumption,kWh,4"), byType, "error: --ignore-channel"},
+		"total channel":    {formatSensors(24, "peak consumption,kWh,3", "total consumption,kWh,4"), byType, "error: may include the other"},
+	})
+}
+
+func TestContainers(t *testing.T) {
+	createArchive := func(namesAndContents ...string) string {
+		var archive strings.Builder
+		writer := zip.NewWriter(&archive)
+		for pair := range slices.Chunk(namesAndContents, 2) {
+			member, err := writer.Create(pair[0])
+			if err == nil {
+				_, err = member.Write([]byte(pair[1]))
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+		if err := writer.Close(); err != nil {
+			t.Fatal(err)
+		}
+		return archive.String()
+	}
+	table, nem12 := formatHourly("time,kwh", ",1"), readFixture(t, "nem12.csv")
+	_, withoutHeader, _ := strings.Cut(nem12, "\n")
+	monthFirst := formatTable("time,kwh", monday.AddDate(0, 0, -1), time.Hour, 48, "1/2/2006 15:04", ",1")
+	checkExports(t, map[string]exportCase{
+		"one member":          {createArchive("NEM12#1", nem12), Options{}, "94 x 30 = 41"},
+		"documents":           {createArchive("a/", "", "a/b.CSV", monthFirst, "__MACOSX/a/._b.CSV", "x", "README.txt", "x", "terms.pdf", "x"), Options{}, "48 x 60 = 48"},
+		"two periods":         {createArchive("1.csv", table, "2.csv", "\ufeff"+strings.ReplaceAll(table, "01-13", "01-14")), Options{}, "48 x 60 = 48 inference"},
+		"gas member":          {createArchive("power.csv", table, "gas.csv", table), Options{}, `error: "gas.csv"`},
+		"spreadsheet":         {createArchive("[Content_Types].xml", "<Types/>"), Options{}, "error: save it as CSV"},
+		"NEM12 without 100":   {withoutHeader, Options{}, "94 x 30 = 41"},
+		"NEM12 without both":  {"Meter data\n" + strings.TrimSuffix(withoutHeader, "900\n"), Options{}, "94 x 30 = 41"},
+		"total below a table": {table + "Total,24\n", Options{}, "24 x 60 = 24 ignored_data"},
+	})
+}
+
+func TestRepeatedHourInUnixTime(t *testing.T) {
+	zone := loadZone(t, "America/New_York")
+	start := time.Date(2025, 11, 2, 0, 0, 0, 0, zone)
+	cases := map[string]exportCase{}
+	for name, shift := range map[string]struct{ from, by int }{"both early": {8, -3600}, "both late": {4, 3600}} {
+		text := "time,kwh\n"
+		for index := range 100 {
+			second := int(start.Unix()) + index*900
+			if index >= shift.from && index < shift.from+4 {
+				second += shift.by
+			}
+			text += fmt.Sprintf("%d,%d\n", second, index%5)
+		}
+		cases[name] = exportCase{text, Options{TimeZone: zone}, "100 x 15 = 200 inference"}
+	}
+	checkExports(t, cases)
+}
+
+func TestPaddedSpringHourWithEndTimestamps(t *testing.T) {
+	options := Options{TimeZone: loadZone(t, "Europe/Vienna")}
+	formatDay := func(values ...int) string {
+		return "end,kwh\n" + formatRows(time.Date(2025, 3, 30, 1, 0, 0, 0, time.UTC), time.Hour/2, len(values), time.DateTime, func(index int) float64 { return float64(values[index]) })
+	}
+	checkExports(t, map[string]exportCase{
+		"value at 02:00": {formatDay(1, 1, 1, 0, 0, 1), options, "4 x 30 = 4"},
+		"value at 03:00": {formatDay(1, 1, 0, 0, 1, 1), options, "4 x 30 = 4"},
+		"no transition":  {formatDay(1, 1, 1, 1, 1, 1), options, "error: does not exist"},
+	})
+}

@@ -1,0 +1,183 @@
+package readings
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+)
+
+const (
+	// minRegisterKWh is above a home's use in one interval.
+	minRegisterKWh = 50
+	// A register that rises faster than maxRegisterKW, or from zero faster than maxStartKW, has jumped.
+	maxRegisterKW = 1000
+	maxStartKW    = 30
+	// maxDropoutLength is the number of nonzero readings after which a low value is a reset.
+	maxDropoutLength = 300
+)
+
+// registerEvidence counts the steps between a channel's values. It leaves out zeros, which is what most
+// loggers record while a meter does not answer.
+type registerEvidence struct {
+	stepCount, increaseCount, decreaseCount int
+	// flatCount counts the steps that are tiny beside their value, which is above minRegisterKWh.
+	flatCount   int
+	first, last float64
+}
+
+func collectRegisterEvidence(samples []sample) (e registerEvidence) {
+	for index := range samples {
+		s := &samples[index]
+		if s.isMissing() || s.value == 0 || s.isPower {
+			continue
+		}
+		if e.last == 0 {
+			e.first, e.last = s.value, s.value
+			continue
+		}
+		e.stepCount++
+		if s.value > e.last {
+			e.increaseCount++
+		} else if s.value < e.last {
+			e.decreaseCount++
+		}
+		if s.value > minRegisterKWh && math.Abs(s.value-e.last) < s.value/100 {
+			e.flatCount++
+		}
+		e.last = s.value
+	}
+	return e
+}
+
+func (e registerEvidence) isFlat() bool {
+	return e.increaseCount > 0 && e.flatCount*3 >= e.stepCount*2
+}
+
+// rarelyDecreases allows for dropouts and resets.
+func (e registerEvidence) rarelyDecreases() bool {
+	return e.decreaseCount <= max(min(2, e.stepCount/4), e.stepCount/10)
+}
+
+// isCertain means that the values cannot be a home's use per interval.
+func (e registerEvidence) isCertain() bool {
+	return e.isFlat() && e.increaseCount >= 12 && e.rarelyDecreases()
+}
+
+func (e registerEvidence) isLikely() bool {
+	return e.isFlat() || e.decreaseCount <= 2 && e.increaseCount >= 100 ||
+		e.decreaseCount == 0 && e.increaseCount > 0 && e.first > minRegisterKWh && e.first > 20*(e.last-e.first)/float64(e.stepCount)
+}
+
+// detectRegisters decides whether the values are cumulative, unless the options say so.
+func (c *collector) detectRegisters() error {
+	if c.Values != "" {
+		return nil
+	}
+	var likely, certain *channel
+	isConsistent := true
+	for _, m := range c.meters {
+		for _, ch := range m.channels {
+			if err := c.checkCanceled(); err != nil {
+				return err
+			}
+			e := collectRegisterEvidence(ch.samples)
+			isConsistent = isConsistent && e.rarelyDecreases()
+			switch {
+			case e.isCertain():
+				certain, likely = cmp.Or(certain, ch), cmp.Or(likely, ch)
+			case e.isLikely():
+				likely = cmp.Or(likely, ch)
+			case e.increaseCount >= 20 && e.increaseCount >= 10*e.decreaseCount:
+				c.addWarning(WarningInference, ch.samples[0].line, "the values of %q rarely decrease; if they are a counter that restarts, pass --values cumulative", ch.name)
+			}
+		}
+	}
+	switch {
+	case certain != nil && isConsistent:
+		c.Values = Cumulative
+		c.addWarning(WarningInference, certain.samples[0].line, "the values of %q are read as a cumulative register; pass --values interval if they are not", certain.name)
+	case likely != nil:
+		return fmt.Errorf("line %d: the values of %q look like a cumulative register; pass --values cumulative or --values interval", likely.samples[0].line, likely.name)
+	}
+	return nil
+}
+
+// subtractRegisters turns register readings into the energy of the interval after each. The energy of a
+// gap cannot be assigned to its intervals, so they are missing, as are those beside a dropout or a reset.
+func (c *collector) subtractRegisters(ch *channel) error {
+	if e := collectRegisterEvidence(ch.samples); !e.rarelyDecreases() {
+		return fmt.Errorf("line %d: the register %q decreases %d times in %d steps; --values cumulative requires separate registers for import and export",
+			ch.samples[0].line, ch.name, e.decreaseCount, e.stepCount)
+	}
+	samples := c.removeDropouts(slices.DeleteFunc(ch.samples, func(s sample) bool { return s.isMissing() }))
+	ch.samples = samples[:0]
+	for index := 1; index < len(samples); index++ {
+		if index%cancellationStride == 0 && c.checkCanceled() != nil {
+			return c.checkCanceled()
+		}
+		start, end := samples[index-1], samples[index]
+		step, kWh := end.minute-start.minute, end.value-start.value
+		switch kW := kWh * 60 / float64(step); {
+		case end.isPower:
+			return fmt.Errorf("line %d: --values cumulative requires a unit of energy, not of power", end.line)
+		case step < int32(start.intervalMinutes):
+			return newOverlapError(&start, &end)
+		case kWh < 0 || kW > maxRegisterKW || start.value == 0 && kW > maxStartKW:
+			c.addWarning(WarningRegisterDropout, end.line, "the register jumps from %.10g kWh to %.10g kWh, so that interval is missing", start.value, end.value)
+		case step == int32(start.intervalMinutes):
+			start.value = kWh
+			ch.samples = append(ch.samples, start)
+		case kWh > 0:
+			c.addWarning(WarningIgnoredData, end.line, "the %.6g kWh of a gap of %d minutes in the register are left out", kWh, step)
+		}
+	}
+	return nil
+}
+
+// removeDropouts removes the readings after which the register returns to its course.
+func (c *collector) removeDropouts(samples []sample) []sample {
+	kept := samples[:0]
+	for index := 0; index < len(samples); index++ {
+		s, last := samples[index], len(kept)-1
+		if last < 0 || s.value >= kept[last].value {
+			kept = append(kept, s)
+			continue
+		}
+		const format = "the register reading %.10g kWh does not fit the others, so the intervals beside it are missing"
+		if length := measureDropout(samples[index:], kept[last].value); length > 0 {
+			c.addWarning(WarningRegisterDropout, s.line, format, s.value)
+			index += length - 1
+		} else if last > 0 && s.value >= kept[last-1].value && s.value > 0 {
+			c.addWarning(WarningRegisterDropout, kept[last].line, format, kept[last].value)
+			kept[last] = s
+		} else {
+			kept = append(kept, s)
+		}
+	}
+	return kept
+}
+
+// measureDropout returns the number of readings until the register jumps back to level, or of the zeros
+// that end it. It returns 0 for a reset, after which the register climbs gradually.
+func measureDropout(samples []sample, level float64) int {
+	nonzeroCount := 0
+	for index := range samples {
+		value := samples[index].value
+		if value >= level {
+			if value-samples[index-1].value >= (level-samples[0].value)*0.9 {
+				return index
+			}
+			return 0
+		}
+		if value != 0 {
+			if nonzeroCount++; nonzeroCount > maxDropoutLength {
+				return 0
+			}
+		}
+	}
+	if nonzeroCount == 0 {
+		return len(samples)
+	}
+	return 0
+}

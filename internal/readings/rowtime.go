@@ -1,0 +1,154 @@
+package readings
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"blindcohort/internal/csvfile"
+)
+
+// minReadingMinute is 1980-01-01. An earlier date is a clock that was never set.
+const minReadingMinute = 3652 * minutesPerDay
+
+// timeForm is how a table's time cells are written. The first data row decides for all.
+type timeForm uint8
+
+const (
+	formUnknown timeForm = iota
+	formInstant
+	formPeriod // a start and an end
+	formNumber // the interval's number within its day
+)
+
+// timeReader reads the time of each row of a table.
+type timeReader struct {
+	*layout
+	collector *collector
+	parser    csvfile.TimestampParser
+	form      timeForm
+	firstLine int
+	// lastDate is the date of rows that have none: that of a section row, or of the row above.
+	lastDate string
+}
+
+// readSectionRow reports whether row has only a date, which then applies to the rows below it.
+func (r *timeReader) readSectionRow(row []string) bool {
+	date := ""
+	for _, cell := range row {
+		if cell != "" && date != "" {
+			return false
+		} else if cell != "" {
+			date = cell
+		}
+	}
+	if strings.Contains(date, ":") || !csvfile.StartsWithDate(date) || r.isWide() {
+		return false
+	}
+	r.lastDate = date
+	return true
+}
+
+// readSample returns a sample with the row's time.
+func (r *timeReader) readSample(row []string, line int) (sample, error) {
+	if r.date != absent && row[r.date] != "" {
+		r.lastDate = row[r.date]
+	}
+	return r.parseSample(row[r.time], line)
+}
+
+func (r *timeReader) parseSample(text string, line int) (s sample, err error) {
+	if r.form == formUnknown {
+		r.form = r.detectForm(text)
+		defer func() {
+			if err != nil {
+				r.form = formUnknown
+			}
+		}()
+	}
+	switch r.form {
+	case formPeriod:
+		return r.parsePeriod(text, line)
+	case formNumber:
+		return r.parseNumber(text, line)
+	default:
+		return r.parseInstant(text, line)
+	}
+}
+
+func (r *timeReader) detectForm(text string) timeForm {
+	if _, err := strconv.Atoi(text); err == nil && len(text) <= 3 && r.lastDate != "" {
+		return formNumber
+	}
+	start, end, isPeriod := csvfile.SplitPeriod(text)
+	// In "2026-01-31T06:00-07:00" the second part is an offset. Without the T, only its size tells.
+	if len(end) == len("07:00") && text == start+"-"+end && !csvfile.StartsWithClock(text) {
+		length, _ := measurePeriod(start, end)
+		isPeriod = length > 0 && length <= 60 && strings.Count(start, ":") == 1 && !strings.Contains(start, "T")
+	}
+	if isPeriod {
+		return formPeriod
+	}
+	return formInstant
+}
+
+// measurePeriod returns the minutes between two times of day, from -720 to 719.
+func measurePeriod(start, end string) (minutes int32, isValid bool) {
+	getMinute := func(text string) (int32, error) {
+		t, err := (&csvfile.TimestampParser{DateOrder: DayFirst}).Parse(csvfile.JoinDateAndTime("2000-01-01", text), 0)
+		if err != nil {
+			t, err = (&csvfile.TimestampParser{DateOrder: MonthFirst}).Parse(text, 0)
+		}
+		return (t.Minute + int32(t.OffsetMinutes)) % minutesPerDay, err
+	}
+	startMinute, startErr := getMinute(start)
+	endMinute, endErr := getMinute(end)
+	return (endMinute-startMinute+minutesPerDay*3/2)%minutesPerDay - minutesPerDay/2, startErr == nil && endErr == nil
+}
+
+// parsePeriod uses the start. The end only has to be plausible, since exports disagree on how to write
+// it when the clocks change.
+func (r *timeReader) parsePeriod(text string, line int) (sample, error) {
+	start, end, _ := csvfile.SplitPeriod(text)
+	if length, isValid := measurePeriod(start, end); !isValid || length < -60 || length > 120 {
+		return sample{}, fmt.Errorf("the period is %.80q, expected a start and an end at most an hour apart", text)
+	}
+	r.collector.Timestamps = IntervalStart
+	return r.parseInstant(start, line)
+}
+
+// parseNumber leaves the conversion to resolveIntervalNumbers, which needs the whole file. Until then
+// the sample's minute is the day's plus the number, which keeps the order of the rows.
+func (r *timeReader) parseNumber(text string, line int) (sample, error) {
+	number, err := strconv.Atoi(text)
+	if err != nil || number < 0 || number > maxIntervalNumber {
+		return sample{}, fmt.Errorf("the interval number is %.40q, expected 0 to %d", text, maxIntervalNumber)
+	}
+	s, err := r.parseInstant(csvfile.JoinDateAndTime(r.lastDate, "00:00"), line)
+	s.minute, s.number = s.minute+int32(number), int16(number)
+	r.collector.hasIntervalNumbers = true
+	return s, err
+}
+
+func (r *timeReader) parseInstant(text string, line int) (sample, error) {
+	if r.lastDate != "" {
+		text = csvfile.JoinDateAndTime(r.lastDate, text)
+	}
+	t, err := r.parser.Parse(text, line)
+	if err != nil {
+		return sample{}, err
+	}
+	if t.Minute < minReadingMinute {
+		return sample{}, fmt.Errorf("timestamp %.40q is before 1980", text)
+	}
+	if r.hasOffset {
+		t.AssumeOffset(r.offsetMinutes)
+	}
+	if r.firstLine == 0 {
+		r.firstLine, r.collector.timeBase = line, t.Base
+	}
+	if t.Base != r.collector.timeBase {
+		return sample{}, fmt.Errorf("timestamp %.40q and that of line %d differ in kind; use offsets, local time or Unix time throughout", text, r.firstLine)
+	}
+	return sample{minute: t.Minute, second: t.Second, offsetMinutes: t.OffsetMinutes, line: uint32(line)}, nil
+}

@@ -1,0 +1,136 @@
+package readings
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+
+	"blindcohort/internal/csvfile"
+)
+
+// Normalized column names that need no option, in order of preference.
+var (
+	meterColumnNames = []string{
+		"meterid", "lclid", "nmi", "mpan", "prm", "ean", "eancode", "meternumber", "meter", "householdid",
+		"household", "homeid", "customerid", "customer", "id", "cups", "pod", "mprn",
+	}
+	startColumnNames = []string{
+		"intervalstart", "start", "starttime", "startdatetime", "periodstart", "hourstart", "from", "fromtime",
+		"timestamp", "tstp", "datetime", "readingdatetime", "moment", "time",
+	}
+	endColumnNames     = []string{"intervalend", "end", "endtime", "enddatetime", "periodend", "hourending"}
+	dateColumnNames    = []string{"startdate", "fromdate", "date", "readingdate"}
+	channelColumnNames = []string{"register", "channel", "direction", "flowdirection", "consumptioncategory"}
+	unitColumnNames    = []string{"unit", "units", "uom"}
+	valueColumnNames   = []string{"value", "consumption", "usage", "energy", "volume", "import", "export"}
+)
+
+// Words in the name of a column or a channel, or in a cell that describes its row.
+var (
+	endWords = strings.Fields("end ending until ende bis fin einde")
+
+	importWords = strings.Fields("import imported offtake consumption bezug netzbezug afname levering")
+	exportWords = strings.Fields(`export exported exports injection injected returned return feedin einspeisung netzeinspeisung
+		teruglevering teruggeleverd injectie injectee immessa immissione vertida vertido excedente excedentes surplus`)
+	// generationWords may mean export or gross generation, or depend on whose view the name takes.
+	generationWords = strings.Fields(`generation generated production produced solar pv yield received delivered sold fed feed
+		outflow reverse erzeugung opwek opwekking productie produzione produccion generacion generada`)
+	totalWords = strings.Fields("total totals sum subtotal summe gesamt totaal totale")
+	netWords   = strings.Fields("net netto saldo")
+	// derivedWords mark a quantity that overlaps with the grid's import or export.
+	derivedWords = strings.Fields("calculated self device untracked battery solar")
+	priceWords   = strings.Fields("cost costs price amount credit compensation revenue eur gbp usd aud chf kosten preis prijs")
+	// metadataWords mark a numeric column that is no energy.
+	metadataWords = slices.Concat(priceWords, strings.Fields(`rate factor capacity limit temperature temp humidity duration length
+		interval quality status flag id number no mpan ean nmi serial postcode zip year month week weekday day hour minute date time
+		timestamp at offset voltage current reactive varh kvarh kvar kvah co2 index row count latitude longitude`))
+
+	electricityWords = strings.Fields("electricity electric electrical elec elektriciteit stroom strom electricite electricidad elettricita luce luz el power")
+	gasWords         = strings.Fields("gas gaz aardgas erdgas m3 therm therms ccf ft3")
+	// waterWords may also name an electric circuit, as in "hot water".
+	waterWords = strings.Fields("water wasser eau agua acqua heat warmte stadsverwarming warme fernwarme l litres liters gal gallons")
+	// qualifierWords leave the commodity of a cell such as "Natural gas usage" unchanged.
+	qualifierWords = strings.Fields("natural naturel naturale district cold drinking usage use consumption meter metering smart service supply verbruik verbrauch grid active day night")
+	// commodityColumnNames name a column that gives each row's commodity.
+	commodityColumnNames = strings.Fields(`type typ tipo commodity fuel fueltype service servicetype utility utilitytype product producttype
+		medium energy energytype energie energietype energieart metertype usagetype category kind resource soort sparte fluide`)
+
+	// otherUnits are values of a unit column that are not electric energy.
+	otherUnits = strings.Fields("m3 m³ ft3 ft³ ccf therm therms l gal kvarh varh kvah eur usd gbp")
+
+	// unitPatterns is ordered so that "k Wh" is not read as Wh, nor "usage w/ losses, kWh" as W.
+	unitPatterns = []*regexp.Regexp{
+		regexp.MustCompile(`(?i)(k[ _]?w[ _]?h)(\PL|$)`),
+		regexp.MustCompile(`(?i)(?:^|\PL)((m[ _]?)?w[ _]?h)(\PL|$)`),
+		regexp.MustCompile(`(?i)(?:^|\PL)((k[ _]?)?w)([^\pL/]|$)`),
+	}
+	pricePattern     = regexp.MustCompile(`(?i)(/|per)[ _]?[km]wh`)
+	camelCasePattern = regexp.MustCompile(`(\p{Ll})(\p{Lu}\p{Ll})`)
+	feedInPattern    = regexp.MustCompile(`(?i)(feed|fed)[-_ ]in\b|\bto[-_ ]grid`)
+)
+
+// words holds the words of a name.
+type words []string
+
+func splitWords(name string) words {
+	name = feedInPattern.ReplaceAllString(strings.ReplaceAll(name, "_", " "), " feedin ")
+	return slices.Concat(csvfile.SplitWords(name), csvfile.SplitWords(camelCasePattern.ReplaceAllString(name, "$1 $2")))
+}
+
+func (w words) containsAny(lists ...[]string) bool {
+	return slices.ContainsFunc(lists, func(list []string) bool {
+		return slices.ContainsFunc(w, func(word string) bool { return slices.Contains(list, word) })
+	})
+}
+
+// consistsOf reports whether w has a word of required, and otherwise only qualifiers.
+func (w words) consistsOf(required ...[]string) bool {
+	return w.containsAny(required...) && !slices.ContainsFunc(w, func(word string) bool {
+		return !words{word}.containsAny(required...) && !slices.Contains(qualifierWords, word)
+	})
+}
+
+func (w words) namesOtherCommodity() bool {
+	return w.containsAny(gasWords) || w.consistsOf(waterWords)
+}
+
+// getDirection returns the direction that w states, if it states exactly one.
+func (w words) getDirection() direction {
+	isImport, isExport := w.containsAny(importWords), w.containsAny(exportWords)
+	switch {
+	case isImport == isExport:
+		return directionUnknown
+	case isExport:
+		return directionExport
+	}
+	return directionImport
+}
+
+// inferChannelDirection classifies a value of the channel column.
+func inferChannelDirection(name string) direction {
+	w := splitWords(name)
+	switch d := w.getDirection(); {
+	case w.namesOtherCommodity(), w.containsAny(priceWords):
+		return directionIgnored
+	case w.consistsOf(electricityWords):
+		return directionImport
+	case d == directionImport && w.containsAny(derivedWords):
+		return directionUnknown
+	default:
+		return d
+	}
+}
+
+// inferUnit returns the unit in a column's name. A price per kWh has none.
+func inferUnit(name string) unit {
+	if pricePattern.MatchString(name) {
+		return unit{}
+	}
+	for _, pattern := range unitPatterns {
+		if match := pattern.FindStringSubmatch(name); match != nil {
+			u, _ := parseUnit(strings.NewReplacer(" ", "", "_", "").Replace(match[1]))
+			return u
+		}
+	}
+	return unit{}
+}
