@@ -117,6 +117,18 @@ func TestEachViolationIsReported(t *testing.T) {
 	}
 }
 
+func TestOnlyAPartitionFromTheServersIsAnOutage(t *testing.T) {
+	for peer, isOutage := range map[string]bool{"meters": false, "servers": true, "all": true, "": true} {
+		f := newFixture(t)
+		f.driver[1].Fault.Peer, f.driver[2].Time = peer, fixtureTime.Add(time.Hour)
+		report, err := Check(f.write(t))
+		failOnError(t, err)
+		if err := report.Err([]string{"outage"}); (err != nil) != isOutage {
+			t.Errorf("error = %v for a result during a partition from peer %q", err, peer)
+		}
+	}
+}
+
 func TestCheckWithoutEvidenceFailsUnlessOptional(t *testing.T) {
 	f := newFixture(t)
 	f.files["disks/shard-0.1/log"] = "a format in which the search finds no ciphertext"

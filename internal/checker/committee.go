@@ -93,11 +93,17 @@ func (r *round) listOutages() []*fault {
 	var outages []*fault
 	for _, f := range r.run.faults {
 		isInRound := !f.startTime.Before(r.result.OpenTime) && f.startTime.Before(r.result.EndTime)
-		if isInRound && f.Action != "slow_disk" && r.isBelowQuorum(f.MeterIDs, f.startTime) {
+		if isInRound && f.canSilenceMeters() && r.isBelowQuorum(f.MeterIDs, f.startTime) {
 			outages = append(outages, f)
 		}
 	}
 	return outages
+}
+
+// canSilenceMeters reports whether the fault keeps its meters from reaching the servers. Meters exchange
+// no traffic with each other, so a partition from other meters does not.
+func (f *fault) canSilenceMeters() bool {
+	return f.Action != "slow_disk" && (f.Action != "partition" || f.Peer != "meters")
 }
 
 // isBelowQuorum reports whether some step lacks its quorum if lostIDs send nothing from lossTime on.

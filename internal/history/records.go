@@ -69,6 +69,9 @@ type Fault struct {
 	Phase    string             `json:"phase"`
 	Servers  []string           `json:"servers,omitempty"` // such as "shard-0.2"
 	MeterIDs []identity.MeterID `json:"meter_ids,omitempty"`
+	// Peer is the other side of a partition: "servers", "meters" or "all". It is empty for other
+	// actions. A partition without one counts as "all".
+	Peer string `json:"peer,omitempty"`
 }
 
 // Session says that a meter is online in the round. It precedes the meter's other records.

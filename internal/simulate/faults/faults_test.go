@@ -1,11 +1,13 @@
 package faults
 
 import (
+	"errors"
 	"reflect"
 	"slices"
 	"testing"
 
 	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/history"
 	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/simulate/load"
@@ -46,6 +48,24 @@ func TestCommitteeLossStartsAtItsProgressAndSparesMembersThatAnswered(t *testing
 	}
 	if err := injector.EndRound(); err != nil || f.state != stateEnded {
 		t.Errorf("after the round the fault has state %v and error %v", f.state, err)
+	}
+}
+
+func TestHistoryHasThePeerOfAPartition(t *testing.T) {
+	injector, directory := startRound(t, `{ round = 1, phase = "upload", action = "partition", target = "key_holders", fraction = 0.7, peer = "meters" }`), t.TempDir()
+	var err error
+	if injector.History, err = history.Create(directory, history.DriverPart); err != nil {
+		t.Fatal(err)
+	}
+	injector.ObserveProgress(scenario.PhaseUpload, 1)
+	injector.Close()
+	var peers []string
+	err = errors.Join(injector.History.Close(), history.Read(directory, history.DriverPart, func(record *history.Record) error {
+		peers = append(peers, record.Fault.Peer)
+		return nil
+	}))
+	if err != nil || !slices.Equal(peers, []string{"meters"}) {
+		t.Errorf("the history has the peers %q with error %v, expected meters", peers, err)
 	}
 }
 

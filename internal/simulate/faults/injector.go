@@ -197,6 +197,7 @@ func (i *Injector) recordFault(f *fault) {
 		Action:   string(f.Action),
 		Target:   f.Target.String(),
 		Phase:    string(f.Phase),
+		Peer:     string(f.Peer),
 		Servers:  listNames(f.servers),
 		MeterIDs: f.meterIDs,
 	}})
