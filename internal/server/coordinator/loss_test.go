@@ -1,0 +1,124 @@
+package coordinator
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+
+	"blindcohort/internal/control"
+	"blindcohort/internal/identity"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/protocoltest"
+	"blindcohort/internal/replica"
+	"blindcohort/internal/server/machine"
+	"blindcohort/internal/wire"
+)
+
+var testLoss = replica.StateLoss{MemberIDs: []uint64{1, 2}, Incarnations: []uint64{11, 12}}
+
+// newOpenState returns a state with one shard in the upload phase of round 1.5.
+func newOpenState() *State {
+	s := newState(identity.PublicKey{})
+	s.task, s.bundle.Version, s.shards = protocoltest.NewTask(1), protocol.NewRoundID(1, 5), make([][]replica.Member, 1)
+	s.round = roundState{phase: protocol.PhaseUpload, shardCount: 1}
+	return s
+}
+
+func expectVerdict(t *testing.T, s *State, next command, expected protocol.Code) {
+	t.Helper()
+	if verdict := next.Apply(s, nil); protocol.GetCode(verdict) != expected {
+		t.Fatalf("the verdict of %T is %v, expected code %d", next, verdict, expected)
+	}
+}
+
+func TestShardLossRefusesOneRound(t *testing.T) {
+	s, comparison := newOpenState(), &control.Comparison{Losses: []replica.StateLoss{testLoss}}
+	loss := s.findShardLoss(0, comparison)
+	expectVerdict(t, s, loss, 0)
+	expectVerdict(t, s, loss, protocol.Conflict)
+	if len(s.history) != 1 || s.history[0].Outcome != control.Refused || !strings.Contains(s.history[0].Reason, "shard-0 lost") {
+		t.Errorf("the history is %+v, expected one refusal", s.history)
+	}
+	if repeated := s.findShardLoss(0, comparison); repeated != nil {
+		t.Errorf("the same loss is found again: %+v", repeated)
+	}
+}
+
+func TestCheckpointAdvancesOnlyFromTheVerifiedOne(t *testing.T) {
+	s := newOpenState()
+	newAdvance := func(sequence uint64, bitmap byte) command {
+		return &advanceCheckpoint{inRound{s.bundle.Version}, 0, shardCheckpoint{control.Checkpoint{RosterCount: 8, ReceiptBitmap: []byte{bitmap}}, sequence}}
+	}
+	expectVerdict(t, s, newAdvance(1, 0b111), 0)
+	expectVerdict(t, s, newAdvance(1, 0b1111_1000), protocol.Conflict)
+	expectVerdict(t, s, newAdvance(3, 0b1111), protocol.Conflict)
+	if count := s.round.countReceipts(); count != 3 {
+		t.Errorf("the checkpoint has %d receipts, expected 3", count)
+	}
+}
+
+func TestOwnLossSkipsEveryVersionThatMayBePublished(t *testing.T) {
+	for name, test := range map[string]struct{ shardRound, expected protocol.RoundID }{
+		"the shard is in the same round": {protocol.NewRoundID(1, 5), protocol.NewRoundID(1, 7)},
+		"the shard is in a later round":  {protocol.NewRoundID(1, 9), protocol.NewRoundID(1, 11)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newOpenState()
+			expectVerdict(t, s, &noteOwnLoss{testLoss}, 0)
+			expectVerdict(t, s, s.newFinish(control.Published, ""), protocol.Unavailable)
+			loss, err := s.newOwnLoss([]*control.Comparison{{Round: test.shardRound}})
+			requireNoError(err)
+			expectVerdict(t, s, loss, 0)
+			expectVerdict(t, s, &noteOwnLoss{testLoss}, 0) // another member's proposal
+			if s.bundle.Version != test.expected || s.history[0].Outcome != control.Refused || len(s.losses.own) > 0 {
+				t.Errorf("version %v, history %+v and pending losses %v; expected %v after a refusal", s.bundle.Version, s.history, s.losses.own, test.expected)
+			}
+		})
+	}
+}
+
+func TestForgottenTaskNeedsAnOperator(t *testing.T) {
+	s := newOpenState()
+	s.round = roundState{}
+	if _, err := s.newOwnLoss([]*control.Comparison{{Round: protocol.NewRoundID(2, 1)}}); err == nil || !strings.Contains(err.Error(), "operator task") {
+		t.Errorf("the error is %v, expected one that asks for a later task", err)
+	}
+}
+
+// A retry may arrive after the round that it allowed has opened, or after another operator's request.
+func TestRepeatedOperatorRequestHasNoEffect(t *testing.T) {
+	schedule := control.DefaultSchedule
+	schedule.RoundInterval++
+	for name, requests := range map[string][2]command{
+		"resume":   {&setAllowance{Count: control.Unlimited}, &setAllowance{Count: 0}},
+		"pause":    {&setAllowance{Count: 0}, &setAllowance{Count: 2}},
+		"schedule": {&setSchedule{schedule}, &setSchedule{control.DefaultSchedule}},
+		"weather":  {&queueWeather{[]byte{1}}, &queueWeather{[]byte{2}}},
+		"shard":    {&setMembers{"shard-0", []replica.Member{{ID: 1}}}, &setMembers{"shard-0", []replica.Member{{ID: 2}}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := machine.New(newDefinition(identity.PublicKey{}), func(*State) {})
+			apply := func(index int) {
+				requireNoError(m.Apply(append(m.Encode(&operatorRequest{uint64(index + 1)}), m.Encode(requests[index])...)))
+			}
+			apply(0)
+			apply(1)
+			expected := m.Snapshot()
+			requireNoError(m.Restore(expected))
+			if apply(0); !bytes.Equal(m.Snapshot(), expected) {
+				t.Error("the repetition has changed the state")
+			}
+		})
+	}
+}
+
+func TestLossesAndCheckpointsSurviveASnapshot(t *testing.T) {
+	s := newState(identity.PublicKey{})
+	s.round.checkpoints = []shardCheckpoint{{control.Checkpoint{RosterCount: 2, ReceiptBitmap: []byte{3}}, 1}}
+	s.losses = lossLedger{[]control.LossRecord{{Group: "shard-0"}}, []replica.StateLoss{testLoss}, []replica.StateLoss{testLoss}}
+	restored := newState(identity.PublicKey{})
+	requireNoError(wire.Unmarshal(wire.Marshal(s), restored))
+	if restored.round.countReceipts() != 2 || len(restored.losses.records) != 1 || !restored.losses.isReported(&testLoss) || len(restored.losses.own) != 1 {
+		t.Errorf("the restored state has the checkpoints %+v and the losses %+v", restored.round.checkpoints, restored.losses)
+	}
+}

@@ -1,0 +1,67 @@
+package shard
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"blindcohort/internal/identity"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/replica"
+)
+
+// newUploadingState returns a state in the upload phase of round, with meterIDs in order of arrival.
+func newUploadingState(round protocol.RoundID, meterIDs []identity.MeterID, receiptedIDs ...identity.MeterID) *State {
+	s := newState(0, identity.PublicKey{})
+	s.directive.Announcement.Cursor = protocol.Cursor{Round: round, Phase: protocol.PhaseUpload}
+	for index, meterID := range meterIDs {
+		s.roster, s.rosterIndexes[meterID] = append(s.roster, protocol.RosterEntry{Credential: identity.Credential{MeterID: meterID}}), index
+		if slices.Contains(receiptedIDs, meterID) {
+			s.roster[index].Record = &protocol.Record{MeterID: meterID}
+		}
+	}
+	return s
+}
+
+func TestComparisonFindsEveryMissingReceipt(t *testing.T) {
+	const round = 5
+	roster := []identity.MeterID{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}
+	previous := newUploadingState(round, roster, 1, 2, 9).newCheckpoint()
+	for name, test := range map[string]struct {
+		state               *State
+		lacksCheckIns       bool
+		missingReceiptCount int
+	}{
+		"unchanged":                 {newUploadingState(round, roster, 1, 2, 9), false, 0},
+		"more receipts":             {newUploadingState(round, append(roster[:10:10], 10), 0, 1, 2, 9, 10), false, 0},
+		"the count has fallen":      {newUploadingState(round, roster, 1), false, 2},
+		"the count has risen again": {newUploadingState(round, roster, 0, 1, 3, 4, 9), false, 1},
+		"a shorter roster":          {newUploadingState(round, roster[:9], 1, 2), true, 3},
+		"another roster":            {newUploadingState(round, append(roster[1:10:10], 0), 1, 2, 9), true, 3},
+		"an earlier round":          {newUploadingState(round-1, roster, 1, 2, 9), true, 3},
+		"a later round":             {newUploadingState(round+1, nil), false, 0},
+	} {
+		if actual := test.state.compareCheckpoint(round, &previous); actual.LacksCheckIns != test.lacksCheckIns || actual.MissingReceiptCount != test.missingReceiptCount {
+			t.Errorf("%s: the comparison is %+v, expected LacksCheckIns %v and %d missing receipts", name, actual, test.lacksCheckIns, test.missingReceiptCount)
+		}
+	}
+}
+
+func TestLossEndsUploadsAndMarksTheArchive(t *testing.T) {
+	s := newUploadingState(5, []identity.MeterID{1})
+	for _, incarnations := range [][]uint64{{11, 12}, {12, 13}} {
+		requireNoError((&recordStateLoss{replica.StateLoss{MemberIDs: []uint64{1, 2}, Incarnations: incarnations}}).Apply(s, nil))
+	}
+	if len(s.losses) != 1 {
+		t.Errorf("the losses are %v, expected one", s.losses)
+	}
+	if _, err := s.checkUpload(&protocol.Receipt{Round: 5, MeterID: 1}); protocol.GetCode(err) != protocol.Closed {
+		t.Errorf("the error of an upload is %v, expected a refusal", err)
+	}
+	s.archive.closeGap(7)
+	for round, isLost := range map[protocol.RoundID]bool{4: false, 5: true, 6: true, 7: false} {
+		if _, err := s.archive.findReceipt(&protocol.Receipt{Round: round}); strings.Contains(err.Error(), "were lost") != isLost {
+			t.Errorf("the error for round %v is %v", round, err)
+		}
+	}
+}
