@@ -48,15 +48,14 @@ type lossState struct {
 
 // findStateLoss returns the loss that the reports of a complete pass prove, or nil.
 func (c *Core) findStateLoss(membership *Membership) *StateLoss {
-	reports, hasEntries := map[uint64]*Report{}, false
+	// Only the previous pass is sure to precede all reports of this one.
+	reports, hadEntries := map[uint64]*Report{}, false
 	for _, id := range membership.listIDsExcept(0) {
-		report := c.rejoin.reports[id]
+		report, previous := c.rejoin.reports[id], c.rejoin.previousReports[id]
 		if id == c.config.ID {
 			report = c.newReport()
 		}
-		if report != nil {
-			reports[id], hasEntries = report, hasEntries || report.Last.Index > BootstrapIndex
-		}
+		reports[id], hadEntries = report, hadEntries || previous != nil && previous.Last.Index > BootstrapIndex
 	}
 	// During a replacement, the old and the new voters are two quorum systems.
 	voterSets := [][]uint64{membership.listIDsExcept(membership.JoiningID)}
@@ -66,7 +65,7 @@ func (c *Core) findStateLoss(membership *Membership) *StateLoss {
 	for _, hasLostState := range []func(*Report) bool{
 		func(report *Report) bool { return report.HasLostState },
 		// An entry needs an election by a majority, so a majority in bootstrapTerm was bootstrapped again.
-		func(report *Report) bool { return hasEntries && report.Term == bootstrapTerm },
+		func(report *Report) bool { return hadEntries && report.Term == bootstrapTerm },
 	} {
 		for _, voterIDs := range voterSets {
 			var loss StateLoss

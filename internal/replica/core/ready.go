@@ -84,6 +84,7 @@ func resolvePlaceholder(placeholder *raftpb.Entry, candidates []logEntry) logEnt
 func (c *Core) queueWrite(write Write, onDurable func()) {
 	write.State, write.IsRecovered = c.hardState, c.isDiskComplete()
 	c.loss.hasLostState = c.loss.hasLostState && !write.IsRecovered
+	write.HasLostState = c.loss.hasLostState
 	c.output.Writes = append(c.output.Writes, write)
 	c.pendingWrites = append(c.pendingWrites, pendingWrite{onDurable: onDurable})
 }

@@ -209,6 +209,9 @@ func (c *Core) evaluateReports() {
 		return
 	}
 	c.stopQueries()
+	if membership.isLearner(c.config.ID) {
+		c.loss.hasLostState = false // it has never counted toward a quorum
+	}
 	if !c.rejoin.hasPosition {
 		c.config.Logger.Info("rejoining", "term", term+1, "recovery_position", position.String())
 		c.rejoin.hasPosition, c.rejoin.position = true, position

@@ -23,8 +23,9 @@ func (l *Log) loadLossMarker(isLossProven bool) error {
 	return vfs.WriteFileAtomic(l.options.FS, filepath.Join(l.options.Directory, lossMarkerName))
 }
 
-func (l *Log) removeLossMarker() error {
-	if !l.hasLossMarker {
+// updateLossMarker removes the marker once hasLostState is false.
+func (l *Log) updateLossMarker(hasLostState bool) error {
+	if !l.hasLossMarker || hasLostState {
 		return nil
 	}
 	l.hasLossMarker = false
@@ -32,4 +33,28 @@ func (l *Log) removeLossMarker() error {
 		return err
 	}
 	return l.options.FS.SyncDirectory(l.options.Directory)
+}
+
+// hasBatchAfterDamage reports whether the last segment has a complete batch beyond the one at which
+// the replay stopped. That one was then synced before it was damaged, so it is no torn write.
+func (r *replay) hasBatchAfterDamage() (isFound bool, err error) {
+	if len(r.segments) == 0 {
+		return false, nil
+	}
+	last := r.segments[len(r.segments)-1]
+	err = readFile(r.options.FS, r.options.formatPath(segmentPrefix, last.number), func(reader *recordReader) error {
+		for offset := last.size + vfs.BlockSize; offset < reader.fileSize && !isFound; {
+			switch next, err := reader.readRecord(offset); {
+			case isUnreadable(err):
+				offset = alignToBlock(offset + 1)
+			case err != nil:
+				return err
+			default:
+				isFound = next.kind == kindTrailer && next.trailer.batch.sequence > r.last.batch.sequence+1
+				offset += next.size
+			}
+		}
+		return nil
+	})
+	return isFound, err
 }

@@ -9,8 +9,8 @@ import (
 )
 
 // replay rebuilds a replica's state from its directory. It keeps whatever is intact and consistent.
-// What it drops makes the disk look older, which the rejoin rule repairs; it never needs to tell a
-// torn write from later corruption.
+// What it drops makes the disk look older, which the rejoin rule repairs; telling a torn write
+// from later corruption matters only for DiskState.HasLostState.
 type replay struct {
 	options        *Options
 	witnessedBatch batchID
@@ -52,7 +52,10 @@ func (r *replay) run() (state core.DiskState, needsReset bool, err error) {
 			"snapshot_index", snapshot.Index, "last_index", r.last.lastIndex)
 		state.IsWitnessed, state.HasLostState = false, true
 	}
-	return state, !continuesSnapshot, nil
+	if !state.IsWitnessed && !state.HasLostState {
+		state.HasLostState, err = r.hasBatchAfterDamage()
+	}
+	return state, !continuesSnapshot, err
 }
 
 func (r *replay) findEntriesAfter(snapshot core.Position) (entries []core.Entry, continuesSnapshot bool) {

@@ -106,7 +106,8 @@ func (l *Log) recover() (core.DiskState, error) {
 	if err := l.loadLossMarker(state.HasLostState); err != nil {
 		return state, err
 	}
-	state.HasLostState = l.hasLossMarker
+	// A witness proves a recovery, even if the process ended before it had removed the marker.
+	state.HasLostState = l.hasLossMarker && !state.IsWitnessed
 	if !state.IsWitnessed {
 		// This incarnation may vote before it has a witness, so the old one must not survive it.
 		if err := l.witness.remove(); err != nil {
@@ -164,7 +165,10 @@ func (l *Log) appendBatch(writes []core.Write) error {
 		}
 		l.last.state = write.State
 	}
-	if err := l.finishBatch(locations, writes[len(writes)-1].IsRecovered); err != nil || compactIndex == 0 {
+	if err := l.finishBatch(locations, writes[len(writes)-1].IsRecovered); err != nil {
+		return err
+	}
+	if err := l.updateLossMarker(writes[len(writes)-1].HasLostState); err != nil || compactIndex == 0 {
 		return err
 	}
 	l.release(compactIndex, snapshotIndex)
@@ -209,9 +213,6 @@ func (l *Log) finishBatch(locations []entryLocation, isWitnessed bool) error {
 	l.mutex.Unlock()
 	if !isWitnessed {
 		return nil
-	}
-	if err := l.removeLossMarker(); err != nil {
-		return err
 	}
 	return l.witness.update(l.last.batch)
 }

@@ -26,8 +26,8 @@ func fetchFromShards[M wire.Message](ctx context.Context, d *driver, state *Stat
 		answers[index], err = fetchFromMajority(ctx, shards[index], func(ctx context.Context, member replica.Member) (M, error) {
 			return fetch(d.peers.NewGroup(member.PeerAddress), ctx, state.bundle.Version)
 		})
-		// This follows the fetch, so that it notices any loss that has affected the answer. It also
-		// runs after a failure, which a loss can cause.
+		// The verification follows the fetch, so that it notices any loss that has affected the answer.
+		// It also runs after a failure, which a loss can cause.
 		return cmp.Or(err, d.verifyShard(ctx, index))
 	})
 }

@@ -21,6 +21,7 @@ import (
 	"blindcohort/internal/overview"
 	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/replica"
 )
 
 const (
@@ -158,6 +159,17 @@ func TestOnlyLeaderExportsClusterMetrics(t *testing.T) {
 	if strings.Contains(body, "blindcohort_training_state") {
 		t.Error("a follower exports the cluster's metrics")
 	}
+}
+
+func TestLostStateAndRemediesAreShown(t *testing.T) {
+	f, status := newFixture(t), newStatus(t)
+	f.expectPage(t, "/metrics", http.StatusOK, `blindcohort_state_losses_total{group="shard-0"} 0`)
+	status.StateLosses = []control.LossRecord{{Group: "shard-0", Reason: "it lacks 3 receipted updates", Round: protocol.NewRoundID(1, 2), IsRoundRefused: true}}
+	waiting := &status.Groups[0].Replicas[1]
+	waiting.IsServing, waiting.AwaitedIDs, waiting.Members = false, []uint64{3}, []replica.Member{{ID: 1}, {ID: 2}, {ID: 3}}
+	f.status.Store(status)
+	f.expectPage(t, "/metrics", http.StatusOK, `blindcohort_state_losses_total{group="shard-0"} 1`)
+	f.expectPage(t, "/", http.StatusOK, "shard-0, in round 1.2, which was refused: it lacks 3 receipted updates", "Replica 2 of shard-0 has rebooted")
 }
 
 func readText(t *testing.T, path string) string {

@@ -1,0 +1,54 @@
+package wal
+
+import (
+	"testing"
+
+	"blindcohort/internal/replica/core"
+	"blindcohort/internal/vfs"
+	"blindcohort/internal/vfs/memfs"
+)
+
+func TestProofOfLostStateLastsUntilRecovery(t *testing.T) {
+	damageBatch := func(blockIndex int64) func(*fixture, *memfs.FS) *memfs.FS {
+		return func(f *fixture, _ *memfs.FS) *memfs.FS {
+			disk := f.cloneDisk()
+			disk.FlipBit(f.options.formatPath(segmentPrefix, 2), blockIndex*vfs.BlockSize+100)
+			return disk
+		}
+	}
+	useOldDisk := func(_ *fixture, oldDisk *memfs.FS) *memfs.FS { return oldDisk }
+	for name, test := range map[string]struct {
+		replaceDisk          func(f *fixture, oldDisk *memfs.FS) *memfs.FS
+		isRebooted, expected bool
+	}{
+		"an intact disk after a reboot":     {func(f *fixture, _ *memfs.FS) *memfs.FS { return f.cloneDisk() }, true, false},
+		"an empty disk after a reboot":      {func(*fixture, *memfs.FS) *memfs.FS { return memfs.New() }, true, true},
+		"an old disk":                       {useOldDisk, false, true},
+		"an old disk after a reboot":        {useOldDisk, true, false},
+		"a damaged batch after a reboot":    {damageBatch(1), true, true},
+		"a torn last batch after a reboot":  {damageBatch(2), true, false},
+		"a damaged last batch in this boot": {damageBatch(2), false, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			oldDisk := f.cloneDisk()
+			f.options.SegmentBytes = 8 * vfs.BlockSize
+			f.open(f.cloneDisk())
+			f.append(newWrite(2, 2, 2), newWrite(2, 3, 3))
+			if test.isRebooted {
+				f.options.Witness.BootID = "next boot"
+			}
+			disk := test.replaceDisk(f, oldDisk)
+			for startIndex := range 2 {
+				if actual := f.open(disk).HasLostState; actual != test.expected {
+					t.Fatalf("HasLostState is %v at start %d", actual, startIndex)
+				}
+				disk = f.cloneDisk()
+			}
+			f.append(core.Write{Snapshot: &core.Snapshot{Position: core.Position{Term: 3, Index: 9}, Membership: core.Membership{Version: 1, Members: testMembers}}, IsRecovered: true})
+			if f.open(f.cloneDisk()).HasLostState {
+				t.Error("HasLostState is true after the recovery")
+			}
+		})
+	}
+}

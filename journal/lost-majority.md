@@ -1,0 +1,61 @@
+# A lost majority
+
+## Problem
+
+Raft keeps a receipted update only while at most a minority of a shard loses its disk. Beyond that the
+rejoin rule restarted the group from the best remaining log, without a word. An independent check saw a
+round published without 203 receipted updates. `TestLostMajority` reproduces that with real processes:
+the third replica is killed after 150 receipts, the other two commit 100 more, and then lose their disks.
+
+| Fault, on the released code | Result |
+| --- | --- |
+| Two empty disks; two old disks; each with and without a reboot | Published with 500 updates while 600 homes held a receipt |
+| All three disks bootstrapped again; a loss in check-in; a loss after the seal | The round was still waiting after a minute, with no hint of the cause |
+| The coordinator restored to a round that it had published | It waited for uploads to a round that the shards had left |
+
+The updates cannot be recovered. The aim is that such a round is refused, and that no tolerated fault is.
+
+## Options
+
+The first five were rejected by analysis.
+
+| Option | Flaw |
+| --- | --- |
+| The leader remembers the highest receipt count | A new leader forgets it, a lagging replica looks like a fall, and the count can rise past its old value |
+| The coordinator commits the shard's log position | Terms and indexes are used again after all replicas have fallen back |
+| A hash chain over the receipts | The shard must store their order, which released snapshots lack, and it cannot say how many are missing |
+| Refuse whenever a majority runs the rejoin rule | It closes the last gap, but refuses a round at every power cut |
+| Issue a receipt only once the coordinator has its checkpoint | It closes the gap too, but adds a poll and a commit to every receipt, and stops uploads while the coordinator is down |
+| **Replicas that know of their loss record it in the log** | Blind to an old disk on a rebooted machine |
+| **The coordinator commits a bitmap of receipts over the roster** | Blind to receipts since the last poll |
+| **The coordinator compares the shards' directives with its own** | Only for losses of the coordinator |
+
+The three chosen ones are combined, since each covers what another cannot see. docs/operations.md states
+what is left. The bitmap needs no new shard state, because the roster is stored in order of arrival, and has
+one bit per meter. A checkpoint replaces its predecessor only after the shard has confirmed, behind a read
+barrier, that it still has all of that one. `status` shows the checkpoint's count, so every receipt that an
+operator has seen counted is covered.
+
+## Details that mattered
+
+- **The knowledge must survive a restart.** An empty disk is no longer empty after its first start, and the
+  witness is deleted then. A marker file keeps the fact until the loss is in the log.
+- **Every member must know before the group commits again.** Otherwise the intact replica, which may have
+  fallen back to before the seal, could issue receipts for a finished round. The rejoin rule already needs
+  every member, so one more pass of queries carries the news.
+- **A coordinator cannot refuse in `Apply`.** Refusing round *r* publishes version *r* + 1 with the old
+  models, and the lost log may have published other models under that version. It asks the shards first,
+  and continues two versions after their last.
+
+## Wrong guesses
+
+The replica simulation now fails if a loss is reported within the fault model. Its default 300 seeds passed
+with two false alarms in the code.
+
+| Seeds run | False alarm | Fix |
+| --- | --- | --- |
+| 2,500 (seed 605) | At a first boot, a slow member combined old reports of freshly bootstrapped members with a new report that had entries | The entries must be in the pass before |
+| 12,000 (seed 4034 and three more) | A replacement starts empty. It was promoted before it had recovered, and counted with one real loss as a majority | A learner has never counted toward a quorum, so it drops the marker |
+
+A member that has never completed its first rejoin cannot be told from one that was bootstrapped again.
+If such members and ones restored to their bootstrap state are a majority, a loss is reported that may not be one.
