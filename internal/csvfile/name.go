@@ -25,8 +25,12 @@ func NormalizeName(name string) string {
 	return strings.Join(SplitWords(name), "")
 }
 
-// ContainsWord reports whether one of the words of name is in words.
-func ContainsWord(name string, words []string) bool {
+// NamesTotal reports whether name has a word such as "total".
+func NamesTotal(name string) bool {
+	return containsWord(name, "total", "totals", "subtotal", "sum", "summe", "gesamt", "totaal", "totale")
+}
+
+func containsWord(name string, words ...string) bool {
 	return slices.ContainsFunc(SplitWords(name), func(word string) bool { return slices.Contains(words, word) })
 }
 
@@ -36,7 +40,7 @@ var zonePattern = regexp.MustCompile(`(?:(?:^|\PL)(?i:utc|gmt)|UTC|GMT|Utc|Gmt|(
 // FindNamedOffset returns the UTC offset that a column's name states. "GMT/BST" states none.
 func FindNamedOffset(name string) (minutes int16, isStated bool) {
 	match := zonePattern.FindStringSubmatch(name)
-	if match == nil || ContainsWord(name, []string{"bst", "local"}) {
+	if match == nil || containsWord(name, "bst", "local") {
 		return 0, false
 	}
 	s := scanner("UTC" + match[1])

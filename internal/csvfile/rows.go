@@ -2,6 +2,7 @@ package csvfile
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -164,4 +165,10 @@ func (r *Rows) CheckCellCount(row []string, minCount int) error {
 		return fmt.Errorf("the row has more cells than the header's %d; a value with a decimal comma needs quotes or another separator", len(r.Header))
 	}
 	return nil
+}
+
+// IsSummaryRow reports whether a row that is unreadable as data is a total or a comment.
+func IsSummaryRow(row []string) bool {
+	label := cmp.Or(row...)
+	return strings.HasPrefix(label, "#") || NamesTotal(label) && !slices.ContainsFunc(row, StartsWithDate)
 }

@@ -12,6 +12,8 @@ import (
 type Schema struct {
 	// Columns must not be empty. The header is the first row that names Columns[0] and another column.
 	Columns []string
+	// IsHeaderOptional also accepts a file whose first row has exactly the Columns, starting with an integer.
+	IsHeaderOptional bool
 	// MaxSize limits the bytes after decompression.
 	MaxSize int64
 }
@@ -24,6 +26,8 @@ type Reader struct {
 	schema  Schema
 	rows    *Rows
 	indexes []int // in a row, of the schema's columns
+	// firstRow is nil unless the file has no header.
+	firstRow []string
 }
 
 // NewReader consumes input up to and including the header.
@@ -32,8 +36,12 @@ func NewReader(input io.Reader, schema Schema) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
+	isDataRow := func(row []string) bool {
+		_, isInteger := ParseUint32(row[0])
+		return schema.IsHeaderOptional && isInteger && len(row) == len(schema.Columns)
+	}
 	rows, err := text.FindHeader(func(row []string, _ int, _ rune) bool {
-		return len(row) > 1 && len(findColumns(row, schema.Columns[0])) > 0
+		return isDataRow(row) || len(row) > 1 && len(findColumns(row, schema.Columns[0])) > 0
 	})
 	if errors.Is(err, ErrNoHeader) {
 		return nil, fmt.Errorf("%w: expected UTF-8 text with the columns %s", err, strings.Join(schema.Columns, ","))
@@ -42,6 +50,9 @@ func NewReader(input io.Reader, schema Schema) (*Reader, error) {
 	}
 	rows.UseStrictQuotes()
 	r := &Reader{HeaderLine: rows.Line, schema: schema, rows: rows}
+	if isDataRow(rows.Header) {
+		r.firstRow, rows.Header = rows.Header, schema.Columns
+	}
 	for _, column := range schema.Columns {
 		switch indexes := findColumns(rows.Header, column); len(indexes) {
 		case 0:
@@ -67,6 +78,11 @@ func findColumns(header []string, column string) (indexes []int) {
 // VisitRows calls visit with the fields of the schema's columns for each row, except a repeated header.
 // The slice is reused. An error of visit is returned with the line number.
 func (r *Reader) VisitRows(visit func(line int, fields []string) error) error {
+	if r.firstRow != nil {
+		if err := visit(r.HeaderLine, r.firstRow); err != nil {
+			return fmt.Errorf("line %d: %w", r.HeaderLine, err)
+		}
+	}
 	fields := slices.Clone(r.schema.Columns)
 	return r.rows.VisitRows(func(row []string) error {
 		if isHeader, err := r.rows.IsRepeatedHeader(row, r.indexes[0]); isHeader {

@@ -135,7 +135,9 @@ func (p *TimestampParser) parseText(text string, line int) (Timestamp, error) {
 	}
 	s = scanner(text)
 	dayMinute, err := p.scanDate(&s, line)
-	if err != nil {
+	if s := scanner(text); err != nil && len(s.scanDigits()) == len("45000") {
+		return Timestamp{}, errors.New("it may be a spreadsheet's serial number; format the column as dates")
+	} else if err != nil {
 		return Timestamp{}, err
 	}
 	t := Timestamp{Minute: dayMinute, Base: BaseWallClock}

@@ -47,9 +47,10 @@ func (c *collector) resolveMidnights(ch *channel) error {
 		if (s.minute+int32(s.offsetMinutes))%minutesPerDay != 0 {
 			continue
 		}
-		isNearOwn, isNearNext := false, true
+		isNearOwn, isNearNext, hasNeighbor := false, true, false
 		for _, other := range ch.samples[max(index-1, 0):min(index+2, len(ch.samples))] {
 			if distance := other.minute - s.minute; distance != 0 {
+				hasNeighbor = true
 				isNearOwn = isNearOwn || distance >= -60 && distance <= 60
 				isNearNext = isNearNext && distance >= minutesPerDay-120 && distance <= minutesPerDay+120 && distance != minutesPerDay
 			}
@@ -58,7 +59,7 @@ func (c *collector) resolveMidnights(ch *channel) error {
 			balance--
 			continue
 		}
-		if candidates = append(candidates, index); isNearNext && len(ch.samples) > 2 {
+		if candidates = append(candidates, index); isNearNext && hasNeighbor && len(ch.samples) > 2 {
 			balance++
 		}
 	}

@@ -41,6 +41,8 @@ type channel struct {
 	name     string
 	isExport bool
 	samples  []sample
+	// gaps are the spans in which a register changed by an amount that no interval has.
+	gaps []period
 }
 
 type meter struct {

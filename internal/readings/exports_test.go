@@ -96,6 +96,11 @@ func TestRegisters(t *testing.T) {
 	})
 }
 
+func TestExportRegisterDropoutIsAGap(t *testing.T) {
+	const text = "time,import kWh,export kWh\n2025-01-13 00:00,10,5\n2025-01-13 01:00,12,6\n2025-01-13 02:00,14,0\n2025-01-13 03:00,16,8\n2025-01-13 04:00,18,9\n"
+	checkHours(t, text, Options{TimeZone: time.UTC, Values: Cumulative}, "unnamed 01-13T00=1 01-13T03=1")
+}
+
 func TestExportColumns(t *testing.T) {
 	kWh := Options{Unit: "kWh"}
 	generation := formatHourly("time,Consumption,Generation", ",3,1")
@@ -236,6 +241,7 @@ func TestIntervals(t *testing.T) {
 		"to one minute":      {formatSteps("time,kW", 48, 15, 60, 1), Options{}, "108 x 1 = 13 interval_change"},
 		"a few gaps":         {formatSteps("time,kW", 20, 15, 5, 30, 20, 15), Options{}, "45 x 15 = 11.25"},
 		"declared gaps":      {formatSteps("time,kW", 20, 15, 20, 30), Options{IntervalMinutes: 15}, "40 x 15 = 10"},
+		"ten seconds":        {formatTable("time,kW", monday, 10*time.Second, 60, time.DateTime, ",1"), Options{}, "error: 10 seconds apart"},
 		"two minutes":        {formatSteps("time,kW", 60, 2), Options{}, "60 x 2 = 2"},
 		"irregular":          {formatSteps("time,kW", 3, 1, 1, 7, 1, 4, 1, 9, 1, 3, 1, 11, 2, 8, 1, 4), Options{}, "error: irregular"},
 		"half-hour numbers":  {formatNumbers(48, 48, 24), Options{}, "120 x 30 = 120 interval_change"},
@@ -325,6 +331,8 @@ func TestContainers(t *testing.T) {
 		"spreadsheet":         {createArchive("[Content_Types].xml", "<Types/>"), Options{}, "error: save it as CSV"},
 		"NEM12 without 100":   {withoutHeader, Options{}, "94 x 30 = 41"},
 		"NEM12 without both":  {"Meter data\n" + strings.TrimSuffix(withoutHeader, "900\n"), Options{}, "94 x 30 = 41"},
+		"units row":           {strings.Replace(table, "\n", "\n,[kWh]\n", 1), Options{}, "24 x 60 = 24"},
+		"other units row":     {strings.Replace(table, "\n", "\n,Wh\n", 1), Options{}, "error: line 2"},
 		"total below a table": {table + "Total,24\n", Options{}, "24 x 60 = 24 ignored_data"},
 	})
 }

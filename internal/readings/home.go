@@ -50,15 +50,6 @@ func LoadGrowingFile(ctx context.Context, path string, options Options, now time
 	return &Home{Hourly: &file.homes[0], End: file.summary.End, Warnings: file.warnings}, nil
 }
 
-// LoadHome returns the series of [LoadGrowingFile].
-func LoadHome(path string, options Options) (*Hourly, error) {
-	home, err := LoadGrowingFile(context.Background(), path, options, time.Time{})
-	if err != nil {
-		return nil, err
-	}
-	return home.Hourly, nil
-}
-
 // reserveHomeCapacity allocates a channel's final capacity at once, because copying a large slice
 // cannot be canceled and doubles its memory. Then it shortens the history until it fits.
 func (c *collector) reserveHomeCapacity(m *meter, full *channel) {

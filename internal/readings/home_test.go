@@ -92,6 +92,15 @@ func TestGrowingFileSurvivesAppendedRows(t *testing.T) {
 	}
 }
 
+func TestGrowingFileSurvivesOutdatedIntervalAndNegativeExport(t *testing.T) {
+	const header = "time,import kWh,export kWh"
+	text := formatHourly(header, ",2,1") + formatTable(header, monday.AddDate(0, 0, 1), time.Hour/2, 4, time.DateTime, ",2,1") + "2025-01-14 02:00,2,-1\n"
+	home, err := LoadGrowingFile(t.Context(), writeFile(t, text), Options{TimeZone: time.UTC, IntervalMinutes: 60}, time.Time{})
+	if err != nil || !slices.Equal(home.Hourly.KWh[23:26], []float32{1, 2, 2}) || len(home.Warnings) != 2 {
+		t.Errorf("home = %v, error %v", home, err)
+	}
+}
+
 func TestGrowingFileErrors(t *testing.T) {
 	options, now := Options{TimeZone: time.UTC}, time.Date(2025, 2, 1, 0, 0, 0, 0, time.UTC)
 	for _, text := range []string{"", "time,kwh", "time,kwh\n", "time,kwh\n2025-01-1", "time,kwh\n2025-01-13 00:00,1\n", "time,kwh\n2026-01-13 00:00,1\n"} {

@@ -95,7 +95,9 @@ func (e *offGridError) Error() string {
 
 // setIntervals gives every sample the interval of the options, or else the one that the steps around it show.
 func (c *collector) setIntervals(samples []sample, steps stepSummary) ([]sample, error) {
-	if c.IntervalMinutes != 0 {
+	// The options of a meter were written before its interval became shorter.
+	isOutdated := c.isGrowing && steps.count > 0 && int(steps.shortestMinutes) < c.IntervalMinutes
+	if c.IntervalMinutes != 0 && !isOutdated {
 		fillIntervals(samples, int32(c.IntervalMinutes))
 		return samples, nil
 	}

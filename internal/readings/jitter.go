@@ -1,6 +1,8 @@
 package readings
 
 import (
+	"cmp"
+	"fmt"
 	"math"
 	"math/cmplx"
 	"slices"
@@ -24,10 +26,12 @@ func (c *collector) removeJitter(ch *channel) error {
 	if samples[0].intervalMinutes != 0 || !hasJitter(samples) {
 		return nil
 	}
-	interval := int64(c.IntervalMinutes) * 60
-	if interval == 0 {
-		interval = estimateInterval(samples)
+	steps := sampleSteps(samples)
+	if len(steps) >= minRunLength && steps[len(steps)/2] <= 30 && (c.Values != Cumulative || !c.KeepLastDuplicate) {
+		return fmt.Errorf("line %d: the readings are %d seconds apart, expected at least a minute; export longer intervals, or for a register pass --values cumulative --keep-last-duplicate",
+			samples[0].line, steps[len(steps)/2])
 	}
+	interval := cmp.Or(int64(c.IntervalMinutes)*60, estimateInterval(steps))
 	tolerance, minDistance := min(interval/4, maxJitterSeconds), interval/2
 	if interval <= 2*60 {
 		tolerance, minDistance = interval/2, 0
@@ -73,19 +77,23 @@ func hasJitter(samples []sample) bool {
 	return samples[0].second != 0
 }
 
-// estimateInterval returns the valid interval nearest to the median step, in seconds, or a fraction of
-// it that many steps have.
-func estimateInterval(samples []sample) int64 {
-	var steps []int64
+// sampleSteps returns some of the nonzero steps between the samples, in seconds and sorted.
+func sampleSteps(samples []sample) (steps []int64) {
 	for index := 1; index < len(samples); index += 1 + len(samples)/jitterSampleCount {
 		if step := samples[index].getSecond() - samples[index-1].getSecond(); step > 0 {
 			steps = append(steps, step)
 		}
 	}
+	slices.Sort(steps)
+	return steps
+}
+
+// estimateInterval returns the valid interval nearest to the median step, in seconds, or a fraction of
+// it that many steps have.
+func estimateInterval(steps []int64) int64 {
 	if len(steps) == 0 {
 		return 60
 	}
-	slices.Sort(steps)
 	median, interval := steps[len(steps)/2], int64(60)
 	for candidate := int64(60); candidate <= 3600; candidate += 60 {
 		if isValidInterval(int(candidate/60)) && median > (interval+candidate)/2 {

@@ -3,6 +3,7 @@ package readings
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	"blindcohort/internal/csvfile"
@@ -32,7 +33,7 @@ func (c *collector) normalizeMeters() error {
 		}
 		resolveIntervals := func(ch *channel) error { return c.resolveIntervals(ch, steps) }
 		for _, ch := range m.channels {
-			if err := c.applyStages(ch, resolveIntervals, c.resolveValues, c.convertToEnergy, checkChannel); err != nil {
+			if err := c.applyStages(ch, resolveIntervals, c.resolveValues, c.convertToEnergy, c.checkChannel); err != nil {
 				return err
 			}
 		}
@@ -159,18 +160,23 @@ func shiftToStart(samples []sample) {
 	}
 }
 
-func checkChannel(c *channel) error {
+func (c *collector) checkChannel(ch *channel) error {
 	var previous *sample
-	for index := range c.samples {
-		s := &c.samples[index]
+	negativeCount := 0
+	for index := range ch.samples {
+		s := &ch.samples[index]
 		if s.isMissing() {
 			continue
 		}
 		if previous != nil && s.minute < previous.minute+int32(previous.intervalMinutes) {
 			return newOverlapError(previous, s)
 		}
-		if c.isExport && s.value < 0 {
-			return fmt.Errorf("line %d: export %q is negative (%.10g kWh); if it is already signed, pass it as --import-column or --import-channel", s.line, c.name, s.value)
+		if ch.isExport && s.value < 0 {
+			if negativeCount++; !c.isGrowing || negativeCount > maxIsolatedRowCount {
+				return fmt.Errorf("line %d: export %q is negative (%.10g kWh); if it is already signed, pass it as --import-column or --import-channel", s.line, ch.name, s.value)
+			}
+			c.addWarning(WarningUnreadableRow, s.line, "export %q is negative, so the interval is missing", ch.name)
+			s.value = math.NaN()
 		}
 		previous = s
 	}

@@ -125,11 +125,13 @@ func (c *collector) subtractRegisters(ch *channel) error {
 			return newOverlapError(&start, &end)
 		case kWh < 0 || kW > maxRegisterKW || start.value == 0 && kW > maxStartKW:
 			c.addWarning(WarningRegisterDropout, end.line, "the register jumps from %.10g kWh to %.10g kWh, so that interval is missing", start.value, end.value)
+			ch.gaps = append(ch.gaps, period{first: start, last: end})
 		case step == int32(start.intervalMinutes):
 			start.value = kWh
 			ch.samples = append(ch.samples, start)
 		case kWh > 0:
 			c.addWarning(WarningIgnoredData, end.line, "the %.6g kWh of a gap of %d minutes in the register are left out", kWh, step)
+			ch.gaps = append(ch.gaps, period{first: start, last: end})
 		}
 	}
 	return nil

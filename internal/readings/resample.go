@@ -123,6 +123,11 @@ func (r *resampler) addMeter(m *meter) error {
 			// An absent export value counts as zero, but an absent import value is a gap.
 			r.addSample(s, !c.isExport || !hasImport)
 		}
+		for _, gap := range c.gaps {
+			for hour := max(gap.first.getBinMinute()/60, r.firstHour); hour*60 < gap.last.getBinMinute() && int(hour-r.firstHour) < binCount; hour++ {
+				r.bins[hour-r.firstHour].voided = allMinutes
+			}
+		}
 	}
 	r.homes = append(r.homes, r.buildSeries(m.id, last.offsetMinutes))
 	return nil

@@ -104,7 +104,9 @@ func (t *tableReader) visitRow(row []string) error {
 	switch {
 	case err == nil || slices.ContainsFunc(tableErrors, func(target error) bool { return errors.Is(err, target) }):
 		return err
-	case isSummaryRow(row):
+	case t.rowCount == 1 && t.isUnitsRow(row):
+		return nil
+	case csvfile.IsSummaryRow(row):
 		c.addWarning(WarningIgnoredData, uint32(line), "the row is skipped as a total or a comment")
 		return nil
 	case !c.isGrowing:
@@ -117,10 +119,12 @@ func (t *tableReader) visitRow(row []string) error {
 	return nil
 }
 
-func isSummaryRow(row []string) bool {
-	label := row[slices.IndexFunc(row, func(cell string) bool { return cell != "" })]
-	return strings.HasPrefix(label, "#") ||
-		splitWords(label).containsAny(totalWords) && !slices.ContainsFunc(row, csvfile.StartsWithDate)
+// isUnitsRow reports whether row only states the units that the value columns are read in.
+func (t *tableReader) isUnitsRow(row []string) bool {
+	return len(row) >= t.minCellCount && !slices.ContainsFunc(row, csvfile.StartsWithDate) && !slices.ContainsFunc(t.values, func(column valueColumn) bool {
+		u, _ := t.getUnit(row, column)
+		return row[column.index] != "" && inferUnit(row[column.index]) != u
+	})
 }
 
 func (t *tableReader) addRow(row []string) error {
@@ -199,7 +203,7 @@ func (t *tableReader) classifyChannel(name string) (direction, error) {
 	case directionImport, directionExport:
 	}
 	for other, otherDirection := range t.channelDirections {
-		if otherDirection == d && splitWords(name).containsAny(totalWords) != splitWords(other).containsAny(totalWords) {
+		if otherDirection == d && csvfile.NamesTotal(name) != csvfile.NamesTotal(other) {
 			return d, fmt.Errorf("one of the channels %.40q and %.40q may include the other; list both in --import-channel, --export-channel or --ignore-channel", other, name)
 		}
 	}

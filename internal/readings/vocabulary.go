@@ -34,9 +34,8 @@ var (
 		teruglevering teruggeleverd injectie injectee immessa immissione vertida vertido excedente excedentes surplus`)
 	// generationWords may mean export or gross generation, or depend on whose view the name takes.
 	generationWords = strings.Fields(`generation generated production produced solar pv yield received delivered sold fed feed
-		outflow reverse erzeugung opwek opwekking productie produzione produccion generacion generada`)
-	totalWords = strings.Fields("total totals sum subtotal summe gesamt totaal totale")
-	netWords   = strings.Fields("net netto saldo")
+		outflow reverse erzeugung opwek opwekking produzione generacion generada`)
+	netWords = strings.Fields("net netto saldo")
 	// derivedWords mark a quantity that overlaps with the grid's import or export.
 	derivedWords = strings.Fields("calculated self device untracked battery solar")
 	priceWords   = strings.Fields("cost costs price amount credit compensation revenue eur gbp usd aud chf kosten preis prijs")

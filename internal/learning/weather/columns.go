@@ -86,6 +86,19 @@ func findQuantity(header []string, exactName string, pattern *regexp.Regexp) (in
 	return index, unit, nil
 }
 
+// isUnitsRow reports whether row only states the units that the header implies.
+func (c *columns) isUnitsRow(row []string) bool {
+	if len(row) <= max(c.temperature, c.irradiance) || slices.ContainsFunc(row, csvfile.StartsWithDate) {
+		return false
+	}
+	header := []string{"timestamp", "temperature " + row[c.temperature]}
+	if c.irradiance != absent {
+		header = append(header, "irradiance "+row[c.irradiance])
+	}
+	stated, err := findColumns(header)
+	return err == nil && stated.temperatureUnit == c.temperatureUnit && stated.irradianceScale == c.irradianceScale
+}
+
 func (c *columns) convertToCelsius(temperature float64) float64 {
 	switch c.temperatureUnit {
 	case 'f':

@@ -83,7 +83,7 @@ func summarizeRows(input io.Reader, zone *time.Location, dateOrder string) (map[
 	r.timestamps = csvfile.TimestampParser{DateOrder: dateOrder, Remedy: "write the dates in the form 2026-01-31"}
 	r.numbers = csvfile.NewNumberParser("", r.rows.Separator, "write the numbers in the form 1234.5")
 	r.offsetMinutes, r.hasOffset = r.findOffset(r.rows)
-	switch err := cmp.Or(r.rows.VisitRows(r.addRow), r.timestamps.CheckDateOrder()); {
+	switch err := cmp.Or(r.rows.VisitRows(r.visitRow), r.timestamps.CheckDateOrder()); {
 	case err != nil:
 		return nil, err
 	case len(r.summaries) == 0:
@@ -113,6 +113,13 @@ func (r *tableReader) readHeader(input io.Reader) error {
 		return headerErr
 	}
 	return err
+}
+
+func (r *tableReader) visitRow(row []string) error {
+	if err := r.addRow(row); err != nil && !csvfile.IsSummaryRow(row) && !r.isUnitsRow(row) {
+		return err
+	}
+	return nil
 }
 
 func (r *tableReader) addRow(row []string) error {

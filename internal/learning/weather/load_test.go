@@ -41,6 +41,7 @@ func TestSpellingsOfOneFile(t *testing.T) {
 		"carriage returns":  strings.ReplaceAll(plain, "\n", "\r"),
 		"decimal commas":    strings.NewReplacer(",", ";", ".", ",").Replace(plain),
 		"minus sign":        strings.ReplaceAll(plain, ",-", ",\u2212"),
+		"units and total":   rename(header+"\n,°C,W/m²") + "Total,900,9000\n",
 		"repeated file":     plain + plain,
 		"Z":                 formatInZone(header, time.RFC3339, time.UTC),
 		"zero offset":       formatInZone(header, "2006-01-02 15:04:05-07:00", time.UTC),
@@ -68,6 +69,7 @@ func TestUTCRequiresTimeZone(t *testing.T) {
 
 func TestAmbiguousColumnsAreRefused(t *testing.T) {
 	for text, expected := range map[string]string{
+		"time,temperature_c\n,°F\n":                  "line 2",
 		"time,temperature\n":                         "has no unit",
 		"time,temperature_c,direct_radiation\n":      `"direct_radiation" is not known`,
 		"time,temperature_c,Irradiance (MJ/m2)\n":    "rename it irradiance",
