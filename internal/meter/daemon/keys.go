@@ -2,14 +2,8 @@ package daemon
 
 import (
 	"crypto/rand"
-	"encoding/csv"
-	"encoding/hex"
 	"errors"
 	"fmt"
-	"io"
-	"os"
-	"strconv"
-	"strings"
 
 	"blindcohort/internal/identity"
 	"blindcohort/internal/meter/store"
@@ -84,34 +78,4 @@ func loadIdentity(options *Options, authority identity.PublicKey) (keys *identit
 		return nil, credential, fmt.Errorf("the credential of meter %d is from another authority, or for other keys", stored.meterID)
 	}
 	return keys, credential, store.Save(storage, credentialName, &credential)
-}
-
-// findCredential scans the authority's CSV file, which may list a whole fleet, for one meter.
-func findCredential(path string, meterID identity.MeterID) (credential identity.Credential, err error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return credential, err
-	}
-	defer file.Close()
-	reader, expectedID := csv.NewReader(file), strconv.FormatUint(uint64(meterID), 10)
-	reader.FieldsPerRecord, reader.ReuseRecord = 2, true
-	for {
-		row, err := reader.Read()
-		if errors.Is(err, io.EOF) {
-			return credential, fmt.Errorf("%s has no row for meter %d", path, meterID)
-		} else if err != nil {
-			return credential, fmt.Errorf("%s is not a credentials file as `authority enroll` writes it: %w", path, err)
-		}
-		if strings.TrimSpace(row[0]) != expectedID {
-			continue
-		}
-		encoded, err := hex.DecodeString(strings.TrimSpace(row[1]))
-		if err = errors.Join(err, wire.Unmarshal(encoded, &credential)); err != nil {
-			return credential, fmt.Errorf("%s: credential of meter %d: %w", path, meterID, err)
-		}
-		if credential.MeterID != meterID {
-			return credential, fmt.Errorf("%s: the row of meter %d has the credential of meter %d", path, meterID, credential.MeterID)
-		}
-		return credential, nil
-	}
 }
