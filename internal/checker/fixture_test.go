@@ -90,7 +90,7 @@ func newFixture(t testing.TB) *fixture {
 
 	ciphertext, seed := sha256.Sum256([]byte("ciphertext")), sha256.Sum256([]byte("seed"))
 	f.addRecord(0, history.Record{Secrets: &history.Secrets{KeyHolderSeed: seed[:]}})
-	f.addExchange(0, protocol.RouteCiphertext, []any{fixtureRound, 0, wire.Digest{}, 0}, ciphertext[:], nil).Status = 0
+	f.addExchange(0, protocol.RouteCiphertext, []any{fixtureRound, 0, wire.Digest{}, wire.Digest{}, 0}, ciphertext[:], nil).Status = 0
 	f.files = map[string]string{
 		"cluster/shard-0/1/server.log":  "server started",
 		"disks/shard-0.1/log":           string(ciphertext[:]),

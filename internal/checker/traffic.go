@@ -120,7 +120,7 @@ func decodeUpload(meterID identity.MeterID, exchange *history.Exchange, segments
 		attempt.ciphertextHash = record.CiphertextHash
 		return attempt, record, err
 	}
-	const hashIndex = 3 // {round}/ciphertexts/{meter}/{hash}/{offset}
+	const hashIndex = 3 // {round}/ciphertexts/{meter}/{hash}/{seed}/{offset}
 	if len(segments) <= hashIndex || len(segments[hashIndex]) != hex.EncodedLen(len(attempt.ciphertextHash)) {
 		return attempt, nil, errors.New("the path has no ciphertext hash")
 	}

@@ -30,6 +30,10 @@ type ReplicaStatus struct {
 	ReceiptCount      int              `json:"receipt_count"`
 	ActiveUploadCount int              `json:"active_upload_count"`
 
+	// The upload proofs that the process has verified, valid or not, and the time that they took.
+	VerificationCount   uint64  `json:"verification_count"`
+	VerificationSeconds float64 `json:"verification_s"`
+
 	ConnectionCount   int       `json:"connection_count"`
 	RequestCount      uint64    `json:"request_count"` // from meters, since the process started
 	CPUSeconds        float64   `json:"cpu_s"`

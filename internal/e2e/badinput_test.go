@@ -16,6 +16,7 @@ import (
 	"blindcohort/internal/control"
 	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/uploadtest"
 	"blindcohort/internal/wire"
 )
 
@@ -116,59 +117,57 @@ func (r *heldRound) checkBadCiphertexts() {
 		return ciphertext
 	}
 	countsIndex := bytes.Index(valid, r.upload.Record.Counts)
-	for _, test := range []struct {
+	// A replica allows four attempts, and replica 2 is left for the valid upload.
+	for index, test := range []struct {
 		name       string
 		ciphertext []byte
 		isSigned   bool
 		code       protocol.Code
 		cause      string
 	}{
-		{"truncated", valid[:len(valid)-1], true, protocol.Malformed, "a ciphertext has"},
+		{"truncated", valid[:len(valid)-1], true, protocol.Malformed, "a ciphertext and its proof have"},
 		{"oversized", append(slices.Clip(valid), 0), true, protocol.TooLarge, "limit"},
 		{"corrupted", edit(len(valid) / 2), false, protocol.Malformed, "hash differs"},
-		{"unknown version", edit(0), true, protocol.Malformed, "version"},
-		{"out of range", append(valid[:1:1], bytes.Repeat([]byte{0xFF}, len(valid)-1)...), true, protocol.Malformed, "canaries"},
-		{"other counts", edit(countsIndex), true, protocol.Malformed, "count coefficients"},
-		{"other header", edit(1), true, protocol.Malformed, "header hash"},
+		{"unproved", valid, true, protocol.Malformed, "proof is malformed"},
+		{"unknown version", edit(0), true, protocol.InvalidUpload, "version"},
+		{"out of range", append(valid[:1:1], bytes.Repeat([]byte{0xFF}, len(valid)-1)...), true, protocol.InvalidUpload, "canaries"},
+		{"other counts", edit(countsIndex), true, protocol.InvalidUpload, "count coefficients"},
+		{"other header", edit(1), true, protocol.InvalidUpload, "header hash"},
 	} {
 		record := r.signRecord(func(record *protocol.Record) {
 			if test.isSigned {
 				record.CiphertextHash = sha256.Sum256(test.ciphertext)
 			}
 		})
-		r.sendValid(0, r.newRequest(protocol.RouteRecord, wire.Marshal(record)))
-		r.expectRefusal(test.name+" ciphertext", 0, r.newCiphertextRequest(record, 0, test.ciphertext), test.code, test.cause)
+		replicaIndex := index % 2
+		attempt := r.newAttempt(replicaIndex, record, test.ciphertext)
+		r.Check(attempt.RunSteps(uploadtest.RecordStep, uploadtest.PolynomialHashStep))
+		r.expectRefusal(test.name+" ciphertext", replicaIndex, attempt.NewCiphertextRequest(0), test.code, test.cause)
 	}
-	r.expectRefusal("record after a wrong header", 0, r.newRequest(protocol.RouteRecord, wire.Marshal(&r.upload.Record)), protocol.Unauthorized, "does not match its hash")
-
-	r.expectRefusal("offset past the end", 1, r.newCiphertextRequest(&r.upload.Record, len(valid)+1, nil), protocol.Malformed, "a ciphertext has")
+	attempt := r.newAttempt(1, &r.upload.Record, valid)
+	r.expectRefusal("offset past the end", 1, attempt.NewCiphertextRequest(len(valid)+len(attempt.Proof)+1), protocol.Malformed, "a ciphertext and its proof have")
 }
 
 // sendUpload sends the valid upload and returns its receipt.
 func (r *heldRound) sendUpload(replicaIndex int) []byte {
-	r.sendValid(replicaIndex, r.newRequest(protocol.RouteRecord, wire.Marshal(&r.upload.Record)))
-	return r.sendValid(replicaIndex, r.newCiphertextRequest(&r.upload.Record, 0, r.upload.Ciphertext))
+	return r.sendValid(replicaIndex, r.proveUpload(replicaIndex).NewCiphertextRequest(0))
 }
 
 // checkResumedUpload sends half of the ciphertext, and the rest on another connection. It returns the receipt.
 func (r *heldRound) checkResumedUpload() []byte {
-	record, ciphertext := &r.upload.Record, r.upload.Ciphertext
-	recordRequest, half := r.newRequest(protocol.RouteRecord, wire.Marshal(record)), len(ciphertext)/2
-	r.sendValid(0, recordRequest)
+	attempt, half := r.proveUpload(0), len(r.upload.Ciphertext)/2
 	conn, err := tls.Dial("tcp", r.getAddress(0), r.Trust.ClientTLS())
 	r.Check(err)
-	r.Check(writePartialRequest(conn, r.newCiphertextRequest(record, 0, ciphertext), half))
+	r.Check(writePartialRequest(conn, attempt.NewCiphertextRequest(0), half))
 	r.Check(conn.CloseWrite())
 	_, err = conn.Read(make([]byte, 1)) // the response follows the server's last read
 	r.Check(err)
 	r.Check(conn.Close())
 
-	var status protocol.UploadStatus
-	r.Check(wire.Unmarshal(r.sendValid(0, recordRequest), &status))
-	if status.Receipt != nil || status.Offset != half {
-		r.t.Fatalf("status after %d bytes is %+v", half, status)
+	if r.Check(attempt.SendPolynomialHash()); attempt.Offset != half {
+		r.t.Fatalf("offset after %d bytes is %d", half, attempt.Offset)
 	}
-	return r.sendValid(0, r.newCiphertextRequest(record, half, ciphertext[half:]))
+	return r.sendValid(0, attempt.NewCiphertextRequest(half))
 }
 
 // writePartialRequest sends the header of request and the first sentSize bytes of its body.
@@ -182,10 +181,14 @@ func writePartialRequest(conn net.Conn, request client.Request, sentSize int) er
 // checkReceipts retries the upload on every replica.
 func (r *heldRound) checkReceipts(expected []byte) {
 	for index := range r.Layout.Groups[1] {
-		for _, request := range []client.Request{
-			r.newCiphertextRequest(&r.upload.Record, 0, r.upload.Ciphertext), // repeated until this replica has applied the upload
-			r.newRequest(protocol.RouteRecord, wire.Marshal(&r.upload.Record)),
-		} {
+		attempt := r.newAttempt(index, &r.upload.Record, r.upload.Ciphertext)
+		r.Check(control.Retry(r.ctx, func() error { // until this replica has applied the upload
+			if r.Check(attempt.SendRecord()); attempt.Status.Receipt == nil {
+				return protocol.Errorf(protocol.Unavailable, "replica %d has no receipt", index)
+			}
+			return nil
+		}))
+		for _, request := range []client.Request{attempt.NewRecordRequest(), attempt.NewCiphertextRequest(0)} {
 			if actual := r.sendValid(index, request); !bytes.Equal(actual, expected) {
 				r.t.Errorf("replica %d answers %s with %x, expected %x", index, request.Route, actual, expected)
 			}

@@ -2,6 +2,7 @@ package e2e_test
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -9,9 +10,12 @@ import (
 	"blindcohort/internal/client"
 	"blindcohort/internal/clustertest"
 	"blindcohort/internal/control"
+	"blindcohort/internal/crypto/lattice/validity"
+	"blindcohort/internal/crypto/lattice/validity/prover"
 	"blindcohort/internal/localcluster"
 	"blindcohort/internal/meter"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/uploadtest"
 	"blindcohort/internal/wire"
 )
 
@@ -31,6 +35,7 @@ type heldRound struct {
 	checkIn     protocol.CheckIn
 	upload      *meter.PendingUpload
 	certificate wire.Digest
+	statement   *validity.Statement
 }
 
 // startHeldRound returns when the first home is about to check in. The second home is held too, so that
@@ -81,6 +86,10 @@ func (r *heldRound) advanceToUpload() {
 	var key protocol.RoundKey
 	r.Check(wire.Unmarshal(r.sendValid(0, r.newRequest(protocol.RouteRoundKey, nil)), &key))
 	r.upload, r.certificate = rebooted.GetLedger().Pending, r.round.HashCertificate(&key.Certificate)
+	parameters, err := r.round.DeriveParameters(key.Certificate.RosterSize)
+	r.Check(err)
+	r.statement, err = validity.NewStatement(parameters, key.PublicKey)
+	r.Check(err)
 }
 
 // finishRound checks that every home, and nothing else, is in the round's exact total.
@@ -105,10 +114,29 @@ func (r *heldRound) newRequest(route protocol.Route, body []byte) client.Request
 	return client.Request{Route: route, Arguments: []any{r.round.ID}, Body: [][]byte{body}, MaxResponseSize: 1 << 20}
 }
 
-func (r *heldRound) newCiphertextRequest(record *protocol.Record, offset int, body []byte) client.Request {
-	request := r.newRequest(protocol.RouteCiphertext, body)
-	request.Arguments = append(request.Arguments, record.MeterID, record.CiphertextHash, offset)
-	return request
+// newAttempt returns an attempt on one replica that has no witness, and has sent nothing yet.
+func (r *heldRound) newAttempt(replicaIndex int, record *protocol.Record, ciphertext []byte) *uploadtest.Attempt {
+	size := r.statement.GetSizes().ProofSize
+	return &uploadtest.Attempt{
+		Round: r.round.ID, Signer: r.home.Config.Keys.Signer, Record: *record, Ciphertext: ciphertext,
+		Prover: uploadtest.BlankProver{ProofSize: size}, Proof: make([]byte, size),
+		Send:       func(request client.Request) ([]byte, error) { return r.sendRequest(replicaIndex, request) },
+		Transcript: validity.Transcript{Binding: r.round.HashRecord(r.certificate, record)},
+	}
+}
+
+// proveUpload runs an attempt of the home's own upload up to its admission.
+func (r *heldRound) proveUpload(replicaIndex int) *uploadtest.Attempt {
+	for {
+		attempt := r.newAttempt(replicaIndex, &r.upload.Record, r.upload.Ciphertext)
+		var err error
+		attempt.Prover, err = prover.New(r.statement, attempt.Transcript.Binding, r.upload.Ciphertext, r.upload.Witness)
+		r.Check(err)
+		if err := attempt.RunSteps(uploadtest.RecordStep, uploadtest.PolynomialHashStep); !errors.Is(err, prover.ErrRestart) {
+			r.Check(err)
+			return attempt
+		}
+	}
 }
 
 // sendRequest returns one replica's final answer.

@@ -160,7 +160,7 @@ func (o *overload) newInterceptor(homeIndex int) func(context.Context, *client.R
 			o.complaint.Do(func() { o.complaintErr = o.sendComplaint(ctx, o.Homes[homeIndex], request) })
 		}
 		response, err := send(ctx, request)
-		if request.Route == protocol.RouteRecord {
+		if request.Route == protocol.RoutePolynomialHash {
 			o.countRefusal(&response, &o.bufferRefusalCount)
 		}
 		return response, err

@@ -15,8 +15,12 @@ import (
 	"blindcohort/internal/clustertest"
 	"blindcohort/internal/control"
 	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/crypto/lattice/validity"
+	"blindcohort/internal/localcluster"
 	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/uploadtest"
+	realserver "blindcohort/internal/server"
 	"blindcohort/internal/wire"
 )
 
@@ -56,19 +60,31 @@ func uploadForgery(ctx context.Context, cluster *clustertest.Cluster, id protoco
 	if err := shard.Fetch(ctx, newRequest(protocol.RouteRoundKey, nil), &key); err != nil {
 		return err
 	}
-	record := stolen.newRecord(round, parameters, round.HashCertificate(&key.Certificate), ciphertext)
-	return shard.Retry(ctx, func() error {
-		_, err := shard.Try(ctx, newRequest(protocol.RouteRecord, wire.Marshal(&record)))
-		if err == nil {
-			_, err = shard.Try(ctx, newRequest(protocol.RouteCiphertext, ciphertext, record.MeterID, record.CiphertextHash, 0))
-		}
+	sizes, err := validity.ComputeSizes(parameters)
+	if err != nil {
 		return err
-	})
+	}
+	certificate := round.HashCertificate(&key.Certificate)
+	attempt := uploadtest.Attempt{
+		Round: id, Signer: stolen.keys.Signer, Record: stolen.newRecord(round, parameters, certificate, ciphertext),
+		Ciphertext: ciphertext, Prover: uploadtest.BlankProver{ProofSize: sizes.ProofSize},
+		Send: func(request client.Request) ([]byte, error) {
+			response, err := shard.Try(ctx, request)
+			return response.Body, err
+		},
+	}
+	attempt.Transcript.Binding = round.HashRecord(certificate, &attempt.Record)
+	return shard.Retry(ctx, func() error { return attempt.RunSteps(uploadtest.RecordStep, uploadtest.CiphertextStep) })
 }
 
-func TestGarbageCiphertextsPublishNothingAndHaltTraining(t *testing.T) {
+// skipProofs makes a replica admit every upload, as a breached one can.
+func skipProofs(_ *localcluster.Server, environment *realserver.Environment) {
+	environment.VerifyProof = func(*validity.Statement, *validity.Transcript, []byte, []byte) error { return nil }
+}
+
+func TestGarbageOfBreachedReplicaPublishesNothingAndHaltsTraining(t *testing.T) {
 	skipIfShort(t)
-	cluster := clustertest.Start(t, clustertest.Options{MeterCount: clusterMeterCount, EditRequest: requireEveryUpload})
+	cluster := clustertest.Start(t, clustertest.Options{MeterCount: clusterMeterCount, EditRequest: requireEveryUpload, EditEnvironment: skipProofs})
 	ctx := cluster.NewContext()
 	stolen := enrollee{cluster.Homes[0].Config.Keys, cluster.Homes[0].Config.Credential}
 	cluster.Homes = cluster.Homes[1:]

@@ -12,6 +12,7 @@ import (
 
 	"blindcohort/internal/client"
 	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/crypto/lattice/validity"
 	"blindcohort/internal/identity"
 	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
@@ -170,9 +171,13 @@ func (s *server) answer(request *client.Request, body []byte) (wire.Message, err
 		err := wire.Unmarshal(body, &record)
 		s.records[record.MeterID] = record
 		return new(protocol.UploadStatus), err
+	case protocol.RouteCommitment, protocol.RouteProjections:
+		return new(validity.GenerateSeed()), nil
+	case protocol.RoutePolynomialHash:
+		return &protocol.Admission{ColumnSeed: validity.GenerateSeed()}, nil
 	case protocol.RouteCiphertext:
 		record := s.records[getArgument[identity.MeterID](request, 1)]
-		s.ciphertexts[record.MeterID] = body
+		s.ciphertexts[record.MeterID] = request.Body[0]
 		receipt := record.NewReceipt(getArgument[protocol.RoundID](request, 0))
 		receipt.Signature = s.receiptSigner.Sign(receipt.Digest())
 		return &protocol.UploadStatus{Receipt: receipt}, nil

@@ -7,6 +7,7 @@ import (
 
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/crypto/lattice/encrypt"
+	"blindcohort/internal/crypto/lattice/validity"
 	"blindcohort/internal/identity"
 	"blindcohort/internal/learning/models"
 	"blindcohort/internal/learning/update"
@@ -84,6 +85,7 @@ type verifiedKey struct {
 	bundleDigest      wire.Digest
 	parameters        *lattice.Parameters
 	publicKey         *encrypt.PublicKey
+	statement         *validity.Statement
 }
 
 func (c *Cache) verifyKey(round *protocol.Round, encoded []byte) (*verifiedKey, error) {
@@ -100,6 +102,10 @@ func (c *Cache) verifyKey(round *protocol.Round, encoded []byte) (*verifiedKey, 
 			return nil, err
 		}
 		publicKey, err := encrypt.ParsePublicKey(parameters, key.PublicKey)
-		return &verifiedKey{round.HashCertificate(&key.Certificate), key.Certificate.BundleDigest, parameters, publicKey}, err
+		if err != nil {
+			return nil, err
+		}
+		statement, err := validity.NewStatement(parameters, key.PublicKey)
+		return &verifiedKey{round.HashCertificate(&key.Certificate), key.Certificate.BundleDigest, parameters, publicKey, statement}, err
 	})
 }

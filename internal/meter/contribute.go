@@ -3,16 +3,19 @@ package meter
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"blindcohort/internal/client"
 	"blindcohort/internal/crypto/lattice/encrypt"
+	"blindcohort/internal/crypto/lattice/validity"
+	"blindcohort/internal/crypto/lattice/validity/prover"
 	"blindcohort/internal/crypto/pedersen"
 	"blindcohort/internal/learning/update"
 	"blindcohort/internal/meter/device"
 	"blindcohort/internal/meter/keyholder"
-	"blindcohort/internal/meter/store"
 	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/wire"
@@ -61,7 +64,11 @@ func (p *participation) prepare(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if p.device.Client.EstimateTransferTime(parameters.PublicKeySize()+parameters.CiphertextSize()) > p.announcement.UploadTime {
+	sizes, err := validity.ComputeSizes(parameters)
+	if err != nil {
+		return err
+	}
+	if p.device.Client.EstimateTransferTime(parameters.PublicKeySize()+parameters.CiphertextSize()+sizes.ProofSize) > p.announcement.UploadTime {
 		p.Outcome = OutcomeSlowLink
 		return nil
 	}
@@ -138,37 +145,37 @@ func (p *participation) encryptUpdate(ctx context.Context) error {
 		return err
 	}
 	deadline := time.Now().Add(p.announcement.UploadTime)
-	key, err := p.fetchKey(ctx)
+	key, err := p.fetchKey(ctx, p.round)
 	if err != nil {
 		return err
 	}
-	if p.device.Client.EstimateTransferTime(key.parameters.CiphertextSize()) > time.Until(deadline) {
+	if p.device.Client.EstimateTransferTime(key.parameters.CiphertextSize()+key.statement.GetSizes().ProofSize) > time.Until(deadline) {
 		p.Outcome = OutcomeSlowLink
 		return nil
 	}
 	return p.device.Compute(ctx, device.Encrypt, func() error { return p.saveUpload(key) })
 }
 
-func (p *participation) fetchKey(ctx context.Context) (*verifiedKey, error) {
-	request := client.Request{Route: protocol.RouteRoundKey, Arguments: []any{p.round.ID}, MaxResponseSize: maxRoundKeySize}
-	encoded, err := p.shard.Send(ctx, request)
+func (m *Meter) fetchKey(ctx context.Context, round *protocol.Round) (*verifiedKey, error) {
+	request := client.Request{Route: protocol.RouteRoundKey, Arguments: []any{round.ID}, MaxResponseSize: maxRoundKeySize}
+	encoded, err := m.shard.Send(ctx, request)
 	if err != nil {
 		return nil, err
 	}
 	var key *verifiedKey
-	err = p.device.Compute(ctx, device.VerifyKey, func() (err error) {
-		if key, err = p.config.Cache.verifyKey(p.round, encoded); err != nil {
-			return fmt.Errorf("refusing the key of round %v: %w", p.round.ID, err)
+	err = m.device.Compute(ctx, device.VerifyKey, func() (err error) {
+		if key, err = m.config.Cache.verifyKey(round, encoded); err != nil {
+			return fmt.Errorf("refusing the key of round %v: %w", round.ID, err)
 		}
-		if key.bundleDigest != p.view.bundle.digest {
-			return fmt.Errorf("refusing the key of round %v: the committee certified another bundle", p.round.ID)
+		if m.view.bundle == nil || key.bundleDigest != m.view.bundle.digest {
+			return fmt.Errorf("refusing the key of round %v: the committee certified another bundle", round.ID)
 		}
 		return nil
 	})
 	return key, err
 }
 
-// saveUpload encrypts the update, and saves the ciphertext together with its charge.
+// saveUpload encrypts the update, and saves the ciphertext together with its witness and its charge.
 func (p *participation) saveUpload(key *verifiedKey) error {
 	if p.stopIfExpired() {
 		return nil
@@ -189,31 +196,54 @@ func (p *participation) saveUpload(key *verifiedKey) error {
 		return err
 	}
 	defer noised.Erase()
-	ciphertext, err := p.ephemeral.Encrypt(parameters, key.publicKey, noised)
+	ciphertext, opening, err := p.ephemeral.EncryptWithOpening(parameters, key.publicKey, noised)
 	if err != nil {
 		return err
 	}
-	record := protocol.Record{
-		MeterID:        p.config.Credential.MeterID,
-		HeaderHash:     p.headerHash,
-		Counts:         parameters.Counts(ciphertext),
-		CiphertextHash: sha256.Sum256(ciphertext),
+	defer opening.Erase()
+	encryption, newProver := Encryption{key.statement, ciphertext, noised, opening}, ProverFactory(nil)
+	if p.config.Tamper != nil {
+		encryption.Noised, encryption.Opening = noised.Clone(), &encrypt.Opening{U: opening.U, Keys: slices.Clone(opening.Keys)}
+		if newProver, err = p.config.Tamper(&encryption); err != nil {
+			return err
+		}
 	}
-	record.Signature = p.config.Keys.Signer.Sign(p.round.HashRecord(key.certificateDigest, &record))
-	ledger.Pending = &PendingUpload{ShardIndex: p.findShardIndex(), Record: record, Ciphertext: ciphertext}
+	// Without a witness the meter sits the round out, and the charge keeps it from encrypting again.
+	if ledger.Pending, err = p.newPendingUpload(key, &encryption, newProver == nil); errors.Is(err, prover.ErrWitnessRange) {
+		return p.saveLedger(ledger)
+	} else if err != nil {
+		return err
+	}
 	if err := p.saveLedger(ledger); err != nil {
 		return err
 	}
+	p.proof.erase()
+	p.proof = proofState{
+		statement: key.statement, binding: p.round.HashRecord(key.certificateDigest, &ledger.Pending.Record), newProver: newProver, isNextCounted: true,
+	}
 	if p.config.OnEncrypt != nil {
-		p.config.OnEncrypt(p.round.ID, contribution.Clone(), noised.Clone())
+		p.config.OnEncrypt(p.round.ID, contribution.Clone(), encryption.Noised.Clone())
 	}
 	return nil
 }
 
-func (m *Meter) saveLedger(ledger Ledger) error {
-	if err := store.Save(m.config.Store, ledgerName, &ledger); err != nil {
-		return err
+// newPendingUpload signs the ciphertext, and counts the first commitment.
+func (p *participation) newPendingUpload(key *verifiedKey, encryption *Encryption, needsWitness bool) (_ *PendingUpload, err error) {
+	ciphertext := encryption.Ciphertext
+	pending := &PendingUpload{
+		ShardIndex: p.findShardIndex(), Ciphertext: ciphertext, EncryptionUnix: time.Now().Unix(), CommitmentCount: 1,
+		Record: protocol.Record{
+			MeterID:        p.config.Credential.MeterID,
+			HeaderHash:     p.headerHash,
+			Counts:         key.parameters.Counts(ciphertext),
+			CiphertextHash: sha256.Sum256(ciphertext),
+		},
 	}
-	m.ledger = ledger
-	return nil
+	pending.Record.Signature = p.config.Keys.Signer.Sign(p.round.HashRecord(key.certificateDigest, &pending.Record))
+	if needsWitness {
+		if pending.Witness, err = prover.NewWitness(key.statement, ciphertext, encryption.Noised, encryption.Opening); err != nil {
+			return nil, err
+		}
+	}
+	return pending, nil
 }

@@ -3,21 +3,27 @@ package meter
 import (
 	"fmt"
 
+	"blindcohort/internal/crypto/lattice/validity/prover"
+	"blindcohort/internal/meter/store"
 	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/secret"
 	"blindcohort/internal/wire"
 )
 
-// Ledger is a meter's durable account of what it has disclosed. The charge for an upload and its
-// ciphertext are saved in one atomic write, before the first byte is sent.
+// Ledger is a meter's durable account of what it has disclosed. The charge for an upload, its
+// ciphertext and its witness are saved in one atomic write, before the first byte is sent.
 type Ledger struct {
 	BudgetEpoch uint32
 	SpentRho    float64 // zCDP cost within BudgetEpoch
+	SpentDelta  float64 // failure probability within BudgetEpoch
 	LifetimeRho float64 // zCDP cost over all epochs
 
 	LastRound protocol.RoundID  // the last round in which the meter encrypted
 	Pending   *PendingUpload    // the upload of LastRound, until its outcome is known
 	Receipt   *protocol.Receipt // the most recent receipt
+
+	isVersion1 bool // which has no SpentDelta and no state of the proof
 }
 
 // PendingUpload is an upload whose outcome is unknown. The meter resends exactly these bytes.
@@ -25,19 +31,36 @@ type PendingUpload struct {
 	ShardIndex int
 	Record     protocol.Record
 	Ciphertext []byte
+
+	EncryptionUnix  int64           // when the meter encrypted, in seconds
+	CommitmentCount int             // at least the number of commitments that were sent
+	Witness         *prover.Witness // nil once erased; the meter can then only fetch its receipt
 }
+
+// MarkVersioned implements [store.Versioned].
+func (*Ledger) MarkVersioned() {}
 
 // Code implements [wire.Message].
 func (l *Ledger) Code(c *wire.Codec) {
+	c.Version1Or2(&l.isVersion1)
 	wire.Uint32(c, &l.BudgetEpoch)
 	c.Float64(&l.SpentRho)
 	c.Float64(&l.LifetimeRho)
 	l.LastRound.Code(c)
 	wire.Optional(c, &l.Pending)
 	wire.Optional(c, &l.Receipt)
+	if l.isVersion1 {
+		return
+	}
+	c.Float64(&l.SpentDelta)
+	if pending := l.Pending; pending != nil {
+		wire.Uint64(c, &pending.EncryptionUnix)
+		c.Int(&pending.CommitmentCount)
+		wire.Optional(c, &pending.Witness)
+	}
 }
 
-// Code implements [wire.Message].
+// Code implements [wire.Message] for the fields of version 1. [Ledger.Code] codes the others.
 func (u *PendingUpload) Code(c *wire.Codec) {
 	c.Int(&u.ShardIndex)
 	u.Record.Code(c)
@@ -54,14 +77,44 @@ func (l Ledger) charge(round protocol.RoundID, terms *policy.Policy) (Ledger, er
 		return l, fmt.Errorf("the meter has already encrypted in round %v", l.LastRound)
 	}
 	if terms.BudgetEpoch > l.BudgetEpoch {
-		l.BudgetEpoch, l.SpentRho = terms.BudgetEpoch, 0
+		l.BudgetEpoch, l.SpentRho, l.SpentDelta = terms.BudgetEpoch, 0, 0
 	}
 	cost := terms.ParticipationCost()
 	if l.SpentRho+cost > terms.Budget()*(1+budgetTolerance) {
 		return l, fmt.Errorf("privacy budget is spent: rho %.4g of %.4g, and a round costs %.4g", l.SpentRho, terms.Budget(), cost)
 	}
+	failureCost, err := terms.ComputeFailureCost()
+	if err != nil {
+		return l, err
+	}
+	if l.SpentDelta+failureCost > terms.FailureBudget()*(1+budgetTolerance) {
+		return l, fmt.Errorf("privacy budget is spent: delta %.4g of %.4g, and a round costs %.4g", l.SpentDelta, terms.FailureBudget(), failureCost)
+	}
+	l.SpentDelta += failureCost
 	l.SpentRho += cost
 	l.LifetimeRho += cost
 	l.LastRound = round
 	return l, nil
+}
+
+func (l *Ledger) getWitness() *prover.Witness {
+	if l.Pending == nil {
+		return nil
+	}
+	return l.Pending.Witness
+}
+
+// saveLedger replaces the ledger, and erases a witness that the new one does not have.
+func (m *Meter) saveLedger(ledger Ledger) error {
+	ledger.isVersion1 = false
+	if err := store.Save(m.config.Store, ledgerName, &ledger); err != nil {
+		return err
+	}
+	previous := m.ledger.getWitness()
+	m.ledger = ledger
+	if previous != nil && previous != ledger.getWitness() {
+		previous.Erase()
+		secret.Collect()
+	}
+	return nil
 }

@@ -55,6 +55,9 @@ type Config struct {
 	OnIdle func(ctx context.Context)
 	// OnEncrypt is called with the plaintext of each upload, after the upload is durable.
 	OnEncrypt func(round protocol.RoundID, contribution encrypt.Contribution, noised *encrypt.Noised)
+	// Tamper makes the meter dishonest, for tests and the simulator. It may edit and retain the encryption,
+	// but must keep its c1. Unless it returns a factory, the meter proves the result as usual.
+	Tamper func(encryption *Encryption) (ProverFactory, error)
 }
 
 // Outcome says what became of a meter's contribution to a round.
@@ -88,6 +91,7 @@ type Meter struct {
 
 	view      view
 	ledger    Ledger
+	proof     proofState
 	keyHolder *keyholder.State
 
 	shard         *client.Session
@@ -205,7 +209,7 @@ func (m *Meter) participate(ctx context.Context) (Result, error) {
 // waitForRound follows the announcements until a new round is open, and returns it.
 func (m *Meter) waitForRound(ctx context.Context) (*protocol.Round, error) {
 	for target := (protocol.Cursor{Round: m.finishedRound + 1}); ; {
-		if err := m.synchronize(ctx, target); err != nil {
+		if err := m.limitWitnessAge(ctx, func(ctx context.Context) error { return m.synchronize(ctx, target) }); err != nil {
 			return nil, err
 		}
 		current := m.announcement.Cursor

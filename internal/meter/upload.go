@@ -2,12 +2,18 @@ package meter
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"time"
 
 	"blindcohort/internal/client"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/wire"
 )
+
+// maxWitnessAge is the meter's own deadline for the proof, in case no server tells it of the seal. The
+// announced upload time cannot serve: it is not signed, and an outage extends the phase.
+const maxWitnessAge = time.Hour
 
 // ResolveUpload finishes the meter's last upload, or learns that its round ended without it. It
 // returns that upload's receipt, or nil if there is none. [Meter.Participate] does this by itself.
@@ -20,39 +26,87 @@ func (m *Meter) resolveUpload(ctx context.Context) (*protocol.Receipt, error) {
 	if err := m.discardVersion1Upload(); err != nil {
 		return nil, err
 	}
-	if pending := m.ledger.Pending; pending != nil {
-		if m.view.directoryErr != nil {
-			return nil, m.view.directoryErr
-		}
-		// Shards are never removed, but one that was added since may have moved the meter.
-		if shards := m.view.directory.Shards; pending.ShardIndex < len(shards) {
-			m.shard.SetAddresses(shards[pending.ShardIndex])
-			defer m.shard.SetAddresses(m.listShardAddresses())
-		}
-		ledger := m.ledger
-		ledger.Pending = nil
-		err := m.shard.Retry(ctx, func() error {
-			receipt, err := m.tryUpload(ctx, pending)
-			if err == nil {
-				ledger.Receipt = receipt
-			}
-			return err
-		})
-		switch protocol.GetCode(err) {
-		case protocol.Closed, protocol.NotFound, protocol.Conflict: // the round does not include this upload
-		default:
-			if err != nil {
-				return nil, fmt.Errorf("upload of round %v: %w", ledger.LastRound, err)
-			}
-		}
-		if err := m.saveLedger(ledger); err != nil {
-			return nil, err
+	if m.ledger.Pending != nil {
+		if err := m.finishUpload(ctx); err != nil {
+			return nil, fmt.Errorf("upload of round %v: %w", m.ledger.LastRound, err)
 		}
 	}
 	if receipt := m.ledger.Receipt; receipt != nil && receipt.Round == m.ledger.LastRound {
 		return receipt, nil
 	}
 	return nil, nil
+}
+
+// finishUpload learns the outcome of the pending upload, and removes it from the ledger.
+func (m *Meter) finishUpload(ctx context.Context) error {
+	if m.view.directoryErr != nil {
+		return m.view.directoryErr
+	}
+	// Shards are never removed, but one that was added since may have moved the meter.
+	if shards, index := m.view.directory.Shards, m.ledger.Pending.ShardIndex; index < len(shards) {
+		m.shard.SetAddresses(shards[index])
+		defer m.shard.SetAddresses(m.listShardAddresses())
+	}
+	var receipt *protocol.Receipt
+	sendUpload := func(ctx context.Context) error {
+		return m.shard.Retry(ctx, func() (err error) {
+			receipt, err = m.tryUpload(ctx)
+			return err
+		})
+	}
+	err := m.limitWitnessAge(ctx, sendUpload)
+	if errors.Is(err, errNoProof) || protocol.GetCode(err) == protocol.InvalidUpload {
+		// An earlier attempt may still be committed, so the outcome is known only at the seal.
+		if err := m.eraseProof(); err != nil {
+			return err
+		}
+		if err := m.waitForCursor(ctx, protocol.Cursor{Round: m.ledger.LastRound, Phase: protocol.PhaseSeal}); err != nil {
+			return err
+		}
+		err = sendUpload(ctx)
+	}
+	ledger := m.ledger
+	switch code := protocol.GetCode(err); {
+	case err == nil:
+		ledger.Receipt = receipt
+	case code != protocol.Closed && code != protocol.NotFound && code != protocol.Conflict:
+		return err // only those codes say that the round does not include this upload
+	}
+	ledger.Pending = nil
+	m.proof.erase()
+	return m.saveLedger(ledger)
+}
+
+// limitWitnessAge calls work. If the witness reaches maxWitnessAge meanwhile, it interrupts work, erases
+// the secrets of the proof, and calls work again.
+func (m *Meter) limitWitnessAge(ctx context.Context, work func(context.Context) error) error {
+	if m.ledger.getWitness() == nil && len(m.proof.attempts) == 0 {
+		return work(ctx)
+	}
+	// A clock that was set back must not extend the limit by more than the limit itself.
+	if age := time.Since(time.Unix(m.ledger.Pending.EncryptionUnix, 0)); age.Abs() < maxWitnessAge {
+		limited, cancel := context.WithTimeout(ctx, maxWitnessAge-max(age, 0))
+		defer cancel()
+		if err := work(limited); err == nil || limited.Err() == nil || ctx.Err() != nil {
+			return err
+		}
+	}
+	if err := m.eraseProof(); err != nil {
+		return err
+	}
+	return work(ctx)
+}
+
+// eraseProof erases the attempts and the witness, and keeps the upload pending.
+func (m *Meter) eraseProof() error {
+	m.proof.erase()
+	if m.ledger.getWitness() == nil {
+		return nil
+	}
+	ledger := m.ledger
+	ledger.Pending = new(*ledger.Pending)
+	ledger.Pending.Witness = nil
+	return m.saveLedger(ledger)
 }
 
 // discardVersion1Upload drops an upload that was pending at an upgrade, whose task had neither an expiry
@@ -66,33 +120,35 @@ func (m *Meter) discardVersion1Upload() error {
 	return m.saveLedger(ledger)
 }
 
-// tryUpload sends the record and then the part of the ciphertext that the replica lacks.
-func (m *Meter) tryUpload(ctx context.Context, pending *PendingUpload) (*protocol.Receipt, error) {
-	round, record := m.ledger.LastRound, &pending.Record
-	var status protocol.UploadStatus
-	exchange := func(request client.Request) error {
-		response, err := m.shard.Try(ctx, request)
-		if err != nil {
-			return err
-		}
-		return wire.Unmarshal(response.Body, &status)
-	}
-	err := exchange(client.Request{Route: protocol.RouteRecord, Arguments: []any{round}, Body: [][]byte{wire.Marshal(record)}})
+// tryUpload sends the record and, unless its answer is the receipt, the proof and the ciphertext.
+func (m *Meter) tryUpload(ctx context.Context) (*protocol.Receipt, error) {
+	record, status := m.ledger.Pending.Record, new(protocol.UploadStatus)
+	err := m.postMessage(ctx, protocol.RouteRecord, &record, status)
 	if err == nil && status.Receipt == nil {
-		offset := min(status.Offset, len(pending.Ciphertext))
-		err = exchange(client.Request{
-			Route:      protocol.RouteCiphertext,
-			Arguments:  []any{round, record.MeterID, record.CiphertextHash, offset},
-			Body:       [][]byte{pending.Ciphertext[offset:]},
-			IsSignaled: true,
-		})
+		status, err = m.proveUpload(ctx, status)
 	}
 	if err != nil {
 		return nil, err
 	}
-	receipt := status.Receipt
-	if receipt == nil || receipt.Digest() != record.NewReceipt(round).Digest() || !m.view.task.Policy.ReceiptKey.Verify(receipt.Digest(), receipt.Signature) {
+	receipt, expected := status.Receipt, record.NewReceipt(m.ledger.LastRound).Digest()
+	if receipt == nil || receipt.Digest() != expected || !m.view.task.Policy.ReceiptKey.Verify(expected, receipt.Signature) {
 		return nil, client.NewReplicaError(fmt.Errorf("the replica sent no valid receipt for ciphertext %v", record.CiphertextHash))
 	}
 	return receipt, nil
+}
+
+// postMessage sends one message of the pending upload, once.
+func (m *Meter) postMessage(ctx context.Context, route protocol.Route, message, answer wire.Message) error {
+	return m.tryRequest(ctx, client.Request{Route: route, Arguments: []any{m.ledger.LastRound}, Body: [][]byte{wire.Marshal(message)}}, answer)
+}
+
+func (m *Meter) tryRequest(ctx context.Context, request client.Request, answer wire.Message) error {
+	response, err := m.shard.Try(ctx, request)
+	if err != nil {
+		return err
+	}
+	if err := wire.Unmarshal(response.Body, answer); err != nil {
+		return client.NewReplicaError(fmt.Errorf("answer to %s: %w", request.Route, err))
+	}
+	return nil
 }

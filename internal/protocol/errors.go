@@ -11,15 +11,17 @@ type Code int
 
 // The reasons for which a server refuses a request. Only Overloaded and Unavailable are retried.
 const (
-	Malformed    Code = http.StatusBadRequest            // the request cannot be decoded or is out of range
-	Unauthorized Code = http.StatusForbidden             // a signature, credential or sortition proof is invalid
-	NotFound     Code = http.StatusNotFound              // the subject is unknown or no longer retained
-	Conflict     Code = http.StatusConflict              // the sender already sent something different
-	Closed       Code = http.StatusGone                  // the phase has ended without this request
-	TooLarge     Code = http.StatusRequestEntityTooLarge // the body exceeds its limit
-	Misdirected  Code = http.StatusMisdirectedRequest    // the subject belongs to another shard
-	Overloaded   Code = http.StatusTooManyRequests       // retry after the Retry-After header
-	Unavailable  Code = http.StatusServiceUnavailable    // retry on another replica
+	Malformed     Code = http.StatusBadRequest            // the request cannot be decoded or is out of range
+	Unauthorized  Code = http.StatusForbidden             // a signature, credential or sortition proof is invalid
+	NotFound      Code = http.StatusNotFound              // the subject is unknown or no longer retained
+	Conflict      Code = http.StatusConflict              // the sender already sent something different
+	Closed        Code = http.StatusGone                  // the phase has ended without this request
+	NoAttempt     Code = http.StatusPreconditionFailed    // the proof attempt has ended, or cannot start
+	TooLarge      Code = http.StatusRequestEntityTooLarge // the body exceeds its limit
+	Misdirected   Code = http.StatusMisdirectedRequest    // the subject belongs to another shard
+	InvalidUpload Code = http.StatusUnprocessableEntity   // the signed ciphertext is malformed or fails its proof
+	Overloaded    Code = http.StatusTooManyRequests       // retry after the Retry-After header
+	Unavailable   Code = http.StatusServiceUnavailable    // retry on another replica
 )
 
 // Error is a refusal by a server.

@@ -24,11 +24,14 @@ const RouteVersion1 Route = "/v1/"
 
 // Routes of a shard.
 const (
-	RouteCheckIn    Route = "POST /v2/rounds/{round}/check-ins"
-	RouteRecord     Route = "POST /v2/rounds/{round}/records"
-	RouteCiphertext Route = "PUT /v2/rounds/{round}/ciphertexts/{meter}/{hash}/{offset}"
-	RouteRange      Route = "POST /v2/rounds/{round}/ranges/{range}"
-	RouteInclusion  Route = "POST /v2/inclusion-proofs"
+	RouteCheckIn        Route = "POST /v2/rounds/{round}/check-ins"
+	RouteRecord         Route = "POST /v2/rounds/{round}/records"
+	RouteCommitment     Route = "POST /v2/rounds/{round}/commitments"
+	RouteProjections    Route = "POST /v2/rounds/{round}/projections"
+	RoutePolynomialHash Route = "POST /v2/rounds/{round}/polynomial-hashes"
+	RouteCiphertext     Route = "PUT /v2/rounds/{round}/ciphertexts/{meter}/{hash}/{seed}/{offset}" // the ciphertext, then its proof
+	RouteRange          Route = "POST /v2/rounds/{round}/ranges/{range}"
+	RouteInclusion      Route = "POST /v2/inclusion-proofs"
 )
 
 // Routes of the coordinator.

@@ -64,12 +64,16 @@ func (m *Receipt) Digest() wire.Digest { return wire.Hash("receipt", wire.Func(m
 
 // UploadStatus answers a record or a ciphertext.
 type UploadStatus struct {
-	Receipt *Receipt // present once the upload is committed
-	Offset  int      // otherwise, how many bytes of the ciphertext this replica holds
+	Receipt *Receipt // present once the upload is committed; the other fields are then zero
+	// AttemptCount is the number of proof attempts that the meter has started under ReplicaNonce.
+	AttemptCount int
+	// ReplicaNonce is random, and differs between replicas, rounds and restarts.
+	ReplicaNonce wire.Digest
 }
 
 // Code implements [wire.Message].
 func (m *UploadStatus) Code(c *wire.Codec) {
 	wire.Optional(c, &m.Receipt)
-	c.Int(&m.Offset)
+	c.Int(&m.AttemptCount)
+	m.ReplicaNonce.Code(c)
 }

@@ -20,6 +20,7 @@ const (
 	Train       Activity = "train"
 	VerifyKey   Activity = "verify" // the round certificate
 	Encrypt     Activity = "encrypt"
+	Prove       Activity = "prove" // each step of the upload proof
 	HoldKey     Activity = "key_holder"
 	VerifyRange Activity = "range_verifier"
 )

@@ -12,8 +12,11 @@ import (
 	"blindcohort/internal/wire"
 )
 
-// formatVersion is the first byte of every stored value.
+// formatVersion is the first byte of every stored value that is not [Versioned].
 const formatVersion = 1
+
+// Versioned marks a value with several formats. Its Code method codes the first byte itself.
+type Versioned interface{ MarkVersioned() }
 
 // Store holds values by name. Implementations must allow concurrent calls for different names.
 type Store interface {
@@ -59,6 +62,9 @@ func Save(store Store, name string, message wire.Message) error {
 }
 
 func withVersion(message wire.Message) wire.Message {
+	if _, ok := message.(Versioned); ok {
+		return message
+	}
 	return wire.Func(func(c *wire.Codec) {
 		c.Version(formatVersion)
 		message.Code(c)

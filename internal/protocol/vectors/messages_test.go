@@ -30,7 +30,7 @@ func (f *fixture) generateMessages(t *testing.T) object {
 		},
 		RangeCount: 2, UploadTime: 45 * time.Second,
 	}
-	resumption, credential := &protocol.UploadStatus{Offset: 16384}, &f.contributor.credential
+	status, credential := &protocol.UploadStatus{AttemptCount: 1, ReplicaNonce: deriveSeed("nonce", 0)}, &f.contributor.credential
 	version1Credential := *credential
 	version1Credential.IsVersion1 = true
 	version1Credential.Signature = f.authority.Sign(version1Credential.Digest())
@@ -48,7 +48,7 @@ func (f *fixture) generateMessages(t *testing.T) object {
 		{"vote", &f.roundKey.Votes[0]},
 		{"check-in without a ticket", f.checkIn},
 		{"record", f.record},
-		{"upload status with an offset", resumption},
+		{"upload status without a receipt", status},
 		{"upload status with a receipt", &protocol.UploadStatus{Receipt: f.receipt}},
 	} {
 		fields, err := describeEncoding(c.message, wire.Marshal(c.message))
@@ -61,12 +61,12 @@ func (f *fixture) generateMessages(t *testing.T) object {
 		prototype   wire.Message
 		encoding    []byte
 	}{
-		{"empty", "truncated", resumption, nil},
+		{"empty", "truncated", status, nil},
 		{"truncated", "truncated", f.receipt, wire.Marshal(f.receipt)[:107]},
 		{"trailing byte", "trailing", f.receipt, append(wire.Marshal(f.receipt), 0)},
 		{"unknown version", "version", credential, replaceByte(wire.Marshal(credential), 0, 3)},
-		{"bool is 2", "boolean", resumption, replaceByte(wire.Marshal(resumption), 0, 2)},
-		{"int is not below 2^31", "out of range", resumption, replaceByte(wire.Marshal(resumption), 1, 0x80)},
+		{"bool is 2", "boolean", status, replaceByte(wire.Marshal(status), 0, 2)},
+		{"int is not below 2^31", "out of range", status, replaceByte(wire.Marshal(status), 1, 0x80)},
 		{"element count exceeds the input", "truncated", announcement, replaceByte(wire.Marshal(announcement), directoryOffset, 0x7f)},
 	} {
 		fields, err := describeEncoding(c.prototype, c.encoding)

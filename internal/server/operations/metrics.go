@@ -101,6 +101,8 @@ func collectReplica(w metricWriter, status *control.ReplicaStatus) {
 	w.writeGauge("replica_log_bytes", "The size of the log on disk.", float64(status.LogBytes))
 	w.writeGauge("replica_receipts", "Receipts of this shard in the current round.", float64(status.ReceiptCount))
 	w.writeGauge("replica_active_uploads", "Uploads in transit to this replica.", float64(status.ActiveUploadCount))
+	w.writeSample(prometheus.CounterValue, "replica_verifications_total", "Upload proofs that this replica has verified, valid or not.", float64(status.VerificationCount))
+	w.writeSample(prometheus.CounterValue, "replica_verification_seconds_total", "The time of those verifications.", status.VerificationSeconds)
 	w.writeGauge("replica_connections", "Open connections on the public listener.", float64(status.ConnectionCount))
 	w.writeSample(prometheus.CounterValue, "replica_requests_total", "Requests on the public listener.", float64(status.RequestCount))
 	w.writeGauge("certificate_expiry_timestamp_seconds", "When the server's certificate expires.", float64(status.CertificateExpiry.Unix()))

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"sync/atomic"
+	"time"
 
 	"blindcohort/internal/control"
+	"blindcohort/internal/crypto/lattice/validity"
 	"blindcohort/internal/identity"
 	"blindcohort/internal/memo"
 	"blindcohort/internal/protocol"
@@ -15,7 +17,7 @@ import (
 	"blindcohort/internal/wire"
 )
 
-// maxSmallMessageSize exceeds a check-in with its ticket, a record, a vote and a receipt.
+// maxSmallMessageSize exceeds a check-in with its ticket, a message of the proof, a vote and a receipt.
 const maxSmallMessageSize = 1024
 
 // Service serves one replica of a shard. Any replica accepts any request; followers forward their
@@ -25,7 +27,10 @@ type Service struct {
 	log           atomic.Pointer[machine.Log]
 	board         *httpapi.Board
 	receiptSigner *identity.Signer
+	attempts      attemptTable
 	transfers     *transferTable
+	statements    *memo.Cache[wire.Digest, *validity.Statement] // by certificate digest
+	verifier      *proofVerifier
 	headerChecker headerChecker
 	ranges        *memo.Cache[rangeKey, httpapi.Resource]
 }
@@ -37,11 +42,13 @@ type rangeKey struct {
 
 // NewService returns the service of shard index. It buffers at most uploadBufferSize bytes of
 // unfinished uploads. Open a log on [Service.GetStateMachine] and pass it to [Service.Attach].
-func NewService(index int, authority identity.PublicKey, receiptSigner *identity.Signer, uploadBufferSize int) *Service {
+func NewService(index int, authority identity.PublicKey, receiptSigner *identity.Signer, uploadBufferSize int, verify VerifyFunc) *Service {
 	s := &Service{
 		board:         httpapi.NewBoard(),
 		receiptSigner: receiptSigner,
 		transfers:     newTransferTable(uploadBufferSize),
+		statements:    memo.New[wire.Digest, *validity.Statement](1),
+		verifier:      newProofVerifier(verify),
 		ranges:        memo.New[rangeKey, httpapi.Resource](16),
 	}
 	s.machine = machine.New(newDefinition(index, authority), s.publishState)
@@ -63,6 +70,7 @@ func (s *Service) publishState(state *State) {
 	if previous == state.directive {
 		return
 	}
+	s.attempts.reset(state.getCursor())
 	s.transfers.reset(state.getCursor())
 	s.board.Publish(state.directive)
 	log := s.log.Load()
@@ -89,6 +97,7 @@ func (s *Service) FillStatus(status *control.ReplicaStatus) {
 		return nil
 	})
 	status.ActiveUploadCount = int(s.transfers.activeCount.Load())
+	status.VerificationCount, status.VerificationSeconds = s.verifier.count.Load(), time.Duration(s.verifier.totalTime.Load()).Seconds()
 }
 
 // Register adds the shard's routes.
@@ -96,6 +105,9 @@ func (s *Service) Register(routers httpapi.Routers) {
 	s.board.Register(routers.Public)
 	routers.Public(protocol.RouteCheckIn, s.serveCheckIn)
 	routers.Public(protocol.RouteRecord, s.serveRecord)
+	routers.Public(protocol.RouteCommitment, s.serveCommitment)
+	routers.Public(protocol.RouteProjections, s.serveProjections)
+	routers.Public(protocol.RoutePolynomialHash, s.servePolynomialHash)
 	routers.Public(protocol.RouteCiphertext, s.serveCiphertext)
 	routers.Public(protocol.RouteRange, s.serveRange)
 	routers.Public(protocol.RouteInclusion, s.serveInclusion)

@@ -42,6 +42,7 @@ type terms struct {
 	round             *protocol.Round // nil while idle
 	certificateDigest wire.Digest     // from the upload phase on
 	parameters        *lattice.Parameters
+	publicKey         []byte
 }
 
 func newState(index int, authority identity.PublicKey) *State {
@@ -64,7 +65,7 @@ func deriveTerms(directive *control.Directive, authority identity.PublicKey) (de
 	if err := wire.Unmarshal(directive.RoundKey, &key); err != nil {
 		return derived, err
 	}
-	derived.certificateDigest = derived.round.HashCertificate(&key.Certificate)
+	derived.certificateDigest, derived.publicKey = derived.round.HashCertificate(&key.Certificate), key.PublicKey
 	derived.parameters, err = derived.round.DeriveParameters(key.Certificate.RosterSize)
 	return derived, err
 }

@@ -8,8 +8,10 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"blindcohort/internal/crypto/lattice/validity"
 	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/wire"
 )
 
 const (
@@ -43,21 +45,33 @@ type transferTable struct {
 	banned       map[identity.MeterID]bool // sent a wrong header hash, which is expensive to locate
 }
 
+// transferSizes describes a transfer, which is a ciphertext followed by its proof.
+type transferSizes struct{ ciphertextSize, proofSize int }
+
+func (s transferSizes) getTotal() int { return s.ciphertextSize + s.proofSize }
+
 // transfer is one unfinished upload. The request that holds it owns the buffer; the table's mutex
 // guards the fields after that.
 type transfer struct {
-	record protocol.Record
-	size   int
-	buffer []byte
+	transferSizes
+	meterID        identity.MeterID
+	ciphertextHash wire.Digest
+	buffer         []byte
 
-	leaveWindow   func() // idempotent
-	windowTimer   *time.Timer
-	received      int
-	lastUse       time.Time
-	released      chan struct{}      // nil unless held
-	cancelReading context.CancelFunc // interrupts the holder's read
-	isRemoved     bool
+	attemptIndex   int
+	projectionSeed validity.Seed
+	leaveWindow    func() // idempotent
+	windowTimer    *time.Timer
+	received       int
+	lastUse        time.Time
+	released       chan struct{}      // nil unless held
+	cancelReading  context.CancelFunc // interrupts the holder's read
+	isRemoved      bool
 }
+
+func (t *transfer) getCiphertext() []byte { return t.buffer[:t.ciphertextSize] }
+
+func (t *transfer) getProof() []byte { return t.buffer[t.ciphertextSize:] }
 
 func newTransferTable(bufferSize int) *transferTable {
 	return &transferTable{bufferSize: bufferSize, window: semaphore.NewWeighted(windowSize)}
@@ -76,17 +90,20 @@ func (t *transferTable) reset(cursor protocol.Cursor) {
 	t.cursor, t.transfers, t.banned = cursor, map[identity.MeterID]*transfer{}, map[identity.MeterID]bool{}
 }
 
-// admit waits for room in the window, reserves a buffer for the ciphertext of a verified record, and
+// admit waits for room in the window, reserves a buffer for an attempt that has its last seed, and
 // returns how many of its bytes are already here.
-func (t *transferTable) admit(ctx context.Context, cursor protocol.Cursor, record *protocol.Record, size int) (int, error) {
+func (t *transferTable) admit(ctx context.Context, cursor protocol.Cursor, running *attempt, sizes transferSizes) (int, error) {
 	ctx, cancel := context.WithTimeout(ctx, maxAdmissionWait)
 	defer cancel()
-	weight := int64(min(1+size/windowUnitSize, windowSize/8))
+	weight := int64(min(1+sizes.ciphertextSize/windowUnitSize, windowSize/8))
 	if t.window.Acquire(ctx, weight) != nil {
 		return 0, protocol.Errorf(protocol.Overloaded, "no upload could be admitted within %v", maxAdmissionWait)
 	}
 	leaveWindow := sync.OnceFunc(func() { t.window.Release(weight) })
-	offset, isNew, err := t.reserve(cursor, &transfer{record: *record, size: size, leaveWindow: leaveWindow})
+	offset, isNew, err := t.reserve(cursor, &transfer{
+		transferSizes: sizes, meterID: running.record.MeterID, ciphertextHash: running.record.CiphertextHash,
+		attemptIndex: running.index, projectionSeed: running.transcript.ProjectionSeed, leaveWindow: leaveWindow,
+	})
 	if !isNew {
 		leaveWindow()
 	}
@@ -95,34 +112,41 @@ func (t *transferTable) admit(ctx context.Context, cursor protocol.Cursor, recor
 
 // reserve adds candidate to the table, unless the same upload is there already.
 func (t *transferTable) reserve(cursor protocol.Cursor, candidate *transfer) (offset int, isNew bool, err error) {
-	record := &candidate.record
+	meterID := candidate.meterID
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if cursor != t.cursor {
 		return 0, false, protocol.Errorf(protocol.Unavailable, "the replica has moved to %v", t.cursor)
 	}
-	if t.banned[record.MeterID] {
-		return 0, false, protocol.Errorf(protocol.Unauthorized, "meter %d sent a header that does not match its hash in this round", record.MeterID)
+	if t.banned[meterID] {
+		return 0, false, protocol.Errorf(protocol.Unauthorized, "meter %d sent a header that does not match its hash in this round", meterID)
 	}
-	// A meter that sends its record again has lost the connection of any transfer in progress.
-	if entry := t.transfers[record.MeterID]; entry != nil {
-		if entry.released != nil && !t.interruptLocked(entry) {
-			return 0, false, protocol.Errorf(protocol.Overloaded, "an upload of meter %d is being committed", record.MeterID)
+	// A meter that asks for admission again has lost the connection of any transfer in progress.
+	if entry := t.transfers[meterID]; entry != nil {
+		if entry.attemptIndex <= candidate.attemptIndex && entry.released != nil && !t.interruptLocked(entry) {
+			return 0, false, protocol.Errorf(protocol.Overloaded, "an upload of meter %d is being committed", meterID)
 		}
-		if entry.record.Signature == record.Signature && !entry.isRemoved {
+		if entry.attemptIndex > candidate.attemptIndex {
+			return 0, false, protocol.Errorf(protocol.NoAttempt, "meter %d has started a later attempt", meterID)
+		}
+		if entry.ciphertextHash == candidate.ciphertextHash && !entry.isRemoved {
+			if entry.attemptIndex < candidate.attemptIndex { // the ciphertext outlives a reboot, but its proof does not
+				entry.attemptIndex, entry.projectionSeed = candidate.attemptIndex, candidate.projectionSeed
+				entry.received = min(entry.received, entry.ciphertextSize)
+			}
 			entry.lastUse = time.Now()
 			return entry.received, false, nil
 		}
 		t.removeLocked(entry)
-		if t.transfers[record.MeterID] != nil {
-			return 0, false, protocol.Errorf(protocol.Overloaded, "meter %d has concurrent uploads", record.MeterID)
+		if t.transfers[meterID] != nil {
+			return 0, false, protocol.Errorf(protocol.Overloaded, "meter %d has concurrent uploads", meterID)
 		}
 	}
-	if (len(t.transfers)+1)*candidate.size > t.bufferSize && !t.evictIdleLocked() {
+	if (len(t.transfers)+1)*candidate.getTotal() > t.bufferSize && !t.evictIdleLocked() {
 		return 0, false, protocol.Errorf(protocol.Overloaded, "all %d upload buffers are in use", len(t.transfers))
 	}
 	candidate.lastUse, candidate.windowTimer = time.Now(), time.AfterFunc(windowTimeout, candidate.leaveWindow)
-	t.transfers[record.MeterID] = candidate
+	t.transfers[meterID] = candidate
 	return 0, true, nil
 }
 
@@ -155,21 +179,20 @@ func (t *transferTable) evictIdleLocked() bool {
 	return len(t.transfers) < count
 }
 
-// acquire gives the caller the reserved transfer of receipt, with a context for reading its bytes
+// acquire gives the caller the reserved transfer of an attempt, with a context for reading its bytes
 // from offset on. The caller must release it.
-func (t *transferTable) acquire(ctx context.Context, receipt *protocol.Receipt, offset int) (context.Context, *transfer, error) {
+func (t *transferTable) acquire(ctx context.Context, id protocol.AttemptID, offset int) (context.Context, *transfer, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	entry := t.transfers[receipt.MeterID]
-	if t.cursor.Round != receipt.Round || entry == nil || entry.record.CiphertextHash != receipt.CiphertextHash ||
-		entry.released != nil || offset > entry.received {
+	entry := t.transfers[id.MeterID]
+	if entry == nil || entry.projectionSeed != id.ProjectionSeed || entry.released != nil || offset > entry.received {
 		return nil, nil, protocol.Errorf(protocol.Unavailable, "no transfer is waiting at offset %d; send the record again", offset)
 	}
 	if entry.buffer == nil {
-		if pooled, ok := t.buffers.Get().(*[]byte); ok && len(*pooled) == entry.size {
+		if pooled, ok := t.buffers.Get().(*[]byte); ok && len(*pooled) == entry.getTotal() {
 			entry.buffer = *pooled
 		} else {
-			entry.buffer = make([]byte, entry.size)
+			entry.buffer = make([]byte, entry.getTotal())
 		}
 	}
 	ctx, entry.cancelReading = context.WithCancel(ctx)
@@ -182,7 +205,7 @@ func (t *transferTable) acquire(ctx context.Context, receipt *protocol.Receipt, 
 func (t *transferTable) finishReading(entry *transfer, received int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if entry.received = received; received == entry.size {
+	if entry.received = received; received == entry.getTotal() {
 		entry.windowTimer.Stop()
 	}
 	entry.cancelReading()
@@ -205,7 +228,7 @@ func (t *transferTable) ban(entry *transfer) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if !entry.isRemoved {
-		t.banned[entry.record.MeterID] = true
+		t.banned[entry.meterID] = true
 	}
 }
 
@@ -217,8 +240,8 @@ func (t *transferTable) remove(entry *transfer) {
 
 // removeLocked takes the transfer out of the table. Its buffer is reused once no request holds it.
 func (t *transferTable) removeLocked(entry *transfer) {
-	if t.transfers[entry.record.MeterID] == entry {
-		delete(t.transfers, entry.record.MeterID)
+	if t.transfers[entry.meterID] == entry {
+		delete(t.transfers, entry.meterID)
 	}
 	entry.isRemoved = true
 	if entry.released != nil {

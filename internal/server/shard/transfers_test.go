@@ -10,6 +10,7 @@ import (
 
 	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/wire"
 )
 
 func TestTransferTableStaysWithinItsBuffer(t *testing.T) {
@@ -19,7 +20,7 @@ func TestTransferTableStaysWithinItsBuffer(t *testing.T) {
 		table.reset(cursor)
 		expectReservation := func(meterID identity.MeterID, expectedOffset int, expectedCode protocol.Code) {
 			t.Helper()
-			if offset, err := table.admit(context.Background(), cursor, &protocol.Record{MeterID: meterID}, size); offset != expectedOffset || protocol.GetCode(err) != expectedCode {
+			if offset, err := table.admit(context.Background(), cursor, &attempt{record: protocol.Record{MeterID: meterID}}, transferSizes{size, 0}); offset != expectedOffset || protocol.GetCode(err) != expectedCode {
 				t.Fatalf("meter %d gets offset %d and error %v, expected offset %d and code %d", meterID, offset, err, expectedOffset, expectedCode)
 			}
 		}
@@ -28,7 +29,7 @@ func TestTransferTableStaysWithinItsBuffer(t *testing.T) {
 		expectReservation(3, 0, protocol.Overloaded)
 
 		// Meter 1 is reading from a connection that has died silently.
-		ctx, held, err := table.acquire(t.Context(), &protocol.Receipt{Round: 1, MeterID: 1}, 0)
+		ctx, held, err := table.acquire(t.Context(), protocol.AttemptID{MeterID: 1}, 0)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -42,7 +43,7 @@ func TestTransferTableStaysWithinItsBuffer(t *testing.T) {
 		expectReservation(2, 0, protocol.Overloaded)
 		expectReservation(1, 40, 0) // interrupts the read
 
-		if _, _, err := table.acquire(t.Context(), &protocol.Receipt{Round: 1, MeterID: 1}, 41); err == nil {
+		if _, _, err := table.acquire(t.Context(), protocol.AttemptID{MeterID: 1}, 41); err == nil {
 			t.Error("a transfer may continue past the bytes that were received")
 		}
 	})
@@ -53,8 +54,8 @@ func TestOneMeterCannotFillTheWindow(t *testing.T) {
 		table, cursor, start := newTransferTable(1000), protocol.Cursor{Round: 1, Phase: protocol.PhaseUpload}, time.Now()
 		table.reset(cursor)
 		for index := range 2 * windowSize {
-			record := &protocol.Record{MeterID: 1, Signature: identity.Signature{byte(index)}}
-			if _, err := table.admit(t.Context(), cursor, record, 100); err != nil || time.Since(start) > 0 {
+			running := &attempt{record: protocol.Record{MeterID: 1, CiphertextHash: wire.Digest{byte(index)}}}
+			if _, err := table.admit(t.Context(), cursor, running, transferSizes{100, 0}); err != nil || time.Since(start) > 0 {
 				t.Fatalf("record %d waited %v with error %v, expected it to replace the previous one at once", index, time.Since(start), err)
 			}
 		}

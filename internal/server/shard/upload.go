@@ -7,15 +7,38 @@ import (
 	"crypto/sha256"
 	"errors"
 
+	"blindcohort/internal/crypto/lattice/validity"
 	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/server/httpapi"
 )
 
-// An upload is two requests. The record authenticates the meter and reserves a buffer before the
-// meter spends its link on the ciphertext; its answer is also how a meter resumes after a reset, and
-// how it recovers a lost receipt. The ciphertext then gets every check that the round's verifiers and
-// key holders will make, so that no receipted upload can fail one of those.
+// An upload is five requests. The record authenticates the meter, and its answer is how a meter recovers
+// a lost receipt. Three requests then run the proof up to its last seed; see proof.go. The ciphertext
+// comes last, with the rest of the proof. It also gets every check that the round's verifiers and key
+// holders will make, so that no receipted upload can fail one of those.
+
+// uploadTerms is what a replica checks the uploads of a round against.
+type uploadTerms struct {
+	terms
+	statement *validity.Statement
+}
+
+func (t *uploadTerms) getSizes() transferSizes {
+	return transferSizes{t.parameters.CiphertextSize(), t.statement.GetSizes().ProofSize}
+}
+
+// getUploadTerms returns the terms of round, once this replica has reached its upload phase. The
+// statement is derived here because applying the log must not depend on it.
+func (s *Service) getUploadTerms(ctx context.Context, round protocol.RoundID) (current uploadTerms, err error) {
+	if current.terms, err = s.getTerms(ctx, protocol.Cursor{Round: round, Phase: protocol.PhaseUpload}); err != nil {
+		return current, err
+	}
+	current.statement, err = s.statements.Get(current.certificateDigest, func() (*validity.Statement, error) {
+		return validity.NewStatement(current.parameters, current.publicKey)
+	})
+	return current, err
+}
 
 // serveReceipt writes the receipt if its upload is committed, and reports whether it did.
 func (s *Service) serveReceipt(call *httpapi.Call, receipt *protocol.Receipt) (isServed bool, err error) {
@@ -45,42 +68,39 @@ func (s *Service) serveRecord(ctx context.Context, call *httpapi.Call) error {
 		return cmp.Or(err, termsErr) // err is nil if the phase has started since getTerms
 	}
 	// Only the meter itself learns whether it is in the roster or has uploaded.
-	if verifyErr := s.verifyRecord(current, &record); verifyErr != nil {
+	if _, verifyErr := s.verifyRecord(current, &record); verifyErr != nil {
 		return verifyErr
 	} else if err != nil {
 		return err
 	}
-	var offset int
-	err = call.SignalDuring(protocol.QueueSignalInterval, func() (err error) {
-		offset, err = s.transfers.admit(ctx, uploading, &record, current.parameters.CiphertextSize())
-		return err
-	})
+	status, err := s.attempts.getStatus(uploading, record.MeterID)
 	if err != nil {
 		return err
 	}
-	return call.WriteMessage(&protocol.UploadStatus{Offset: offset})
+	return call.WriteMessage(status)
 }
 
-// verifyRecord checks the record's signature, and that it opens the meter's roster commitment.
-func (s *Service) verifyRecord(current terms, record *protocol.Record) error {
+// verifyRecord checks the record's signature, and that it opens the meter's roster commitment. It
+// returns the meter's key.
+func (s *Service) verifyRecord(current terms, record *protocol.Record) (signingKey identity.PublicKey, err error) {
 	var entry *protocol.RosterEntry
-	err := s.machine.Read(func(state *State) error {
+	err = s.machine.Read(func(state *State) error {
 		if found := state.findEntry(record.MeterID); found != nil {
 			entry = new(*found)
 		}
 		return state.getCursor().RequireReached(protocol.Cursor{Round: current.round.ID})
 	})
 	if err != nil {
-		return err
+		return signingKey, err
 	}
 	if entry == nil || !entry.Credential.SigningKey.Verify(current.round.HashRecord(current.certificateDigest, record), record.Signature) {
-		return protocol.Errorf(protocol.Unauthorized,
+		return signingKey, protocol.Errorf(protocol.Unauthorized,
 			"the record is not signed for the certificate of round %v by meter %d of this shard's roster", current.round.ID, record.MeterID)
 	}
 	if current.round.HashCommitment(record.MeterID, record.HeaderHash) != entry.Commitment {
-		return protocol.Errorf(protocol.Conflict, "the header hash of meter %d does not open its check-in commitment", record.MeterID)
+		return signingKey, protocol.Errorf(protocol.Conflict, "the header hash of meter %d does not open its check-in commitment", record.MeterID)
 	}
-	return nil
+	return entry.Credential.SigningKey, nil
 }
 
 func (s *Service) serveCiphertext(ctx context.Context, call *httpapi.Call) error {
@@ -89,11 +109,11 @@ func (s *Service) serveCiphertext(ctx context.Context, call *httpapi.Call) error
 		MeterID:        identity.MeterID(call.GetUint("meter", 32)),
 		CiphertextHash: call.GetDigest("hash"),
 	}
-	offset := call.GetInt("offset")
+	id, offset := protocol.AttemptID{MeterID: receipt.MeterID, ProjectionSeed: validity.Seed(call.GetDigest("seed"))}, call.GetInt("offset")
 	if call.Err() != nil {
 		return call.Err()
 	}
-	err := s.receiveCiphertext(ctx, call, receipt, offset)
+	err := s.receiveCiphertext(ctx, call, receipt, id, offset)
 	// Whatever happened to this request, the state decides: another may have committed the upload.
 	isServed, stateErr := s.serveReceipt(call, receipt)
 	if isServed || protocol.GetCode(stateErr) == protocol.Closed {
@@ -103,20 +123,27 @@ func (s *Service) serveCiphertext(ctx context.Context, call *httpapi.Call) error
 }
 
 // receiveCiphertext completes, verifies and commits a reserved transfer.
-func (s *Service) receiveCiphertext(ctx context.Context, call *httpapi.Call, receipt *protocol.Receipt, offset int) error {
-	current, err := s.getTerms(ctx, protocol.Cursor{Round: receipt.Round, Phase: protocol.PhaseUpload})
+func (s *Service) receiveCiphertext(ctx context.Context, call *httpapi.Call, receipt *protocol.Receipt, id protocol.AttemptID, offset int) error {
+	current, err := s.getUploadTerms(ctx, receipt.Round)
 	if err != nil {
 		return err
 	}
-	size := current.parameters.CiphertextSize()
+	size := current.getSizes().getTotal()
 	bodySize, err := call.GetBodySize(size)
 	if err != nil {
 		return err
 	}
 	if bodySize != size-offset {
-		return protocol.Errorf(protocol.Malformed, "the body has %d bytes from offset %d, but a ciphertext has %d", bodySize, offset, size)
+		return protocol.Errorf(protocol.Malformed, "the body has %d bytes from offset %d, but a ciphertext and its proof have %d", bodySize, offset, size)
 	}
-	readContext, transfer, err := s.transfers.acquire(ctx, receipt, offset)
+	running, err := s.attempts.getAttempt(receipt.Round, id)
+	if err != nil {
+		return err
+	}
+	if running.record.CiphertextHash != receipt.CiphertextHash {
+		return protocol.Errorf(protocol.NoAttempt, "the attempt is for ciphertext %v", running.record.CiphertextHash)
+	}
+	readContext, transfer, err := s.transfers.acquire(ctx, id, offset)
 	if err != nil {
 		return err
 	}
@@ -128,12 +155,12 @@ func (s *Service) receiveCiphertext(ctx context.Context, call *httpapi.Call, rec
 		return err
 	}
 	err = call.SignalDuring(protocol.SignalInterval, func() error {
-		if err := s.verifyCiphertext(current, transfer); err != nil {
-			return protocol.Errorf(protocol.Malformed, "ciphertext of meter %d: %v", receipt.MeterID, err)
+		if err := s.verifyUpload(current, &running, transfer); err != nil {
+			return err
 		}
 		// A follower that abandons a forwarded command makes the leader resend everything in flight after
 		// it, so the proposal outlives the meter's connection. The transfer table bounds their number.
-		return s.propose(context.WithoutCancel(ctx), &addUpload{Round: receipt.Round, Record: transfer.record}, transfer.buffer)
+		return s.propose(context.WithoutCancel(ctx), &addUpload{Round: receipt.Round, Record: running.record}, transfer.getCiphertext())
 	})
 	if err == nil || protocol.IsFinal(err) {
 		s.transfers.remove(transfer)
@@ -141,11 +168,29 @@ func (s *Service) receiveCiphertext(ctx context.Context, call *httpapi.Call, rec
 	return err
 }
 
-func (s *Service) verifyCiphertext(current terms, transfer *transfer) error {
-	record, ciphertext := &transfer.record, transfer.buffer
-	if sha256.Sum256(ciphertext) != record.CiphertextHash {
-		return errors.New("its hash differs from the record's")
+// verifyUpload ends the attempt if the fault is in bytes that the meter signed. Any other bytes may come
+// from a third party, and are only discarded.
+func (s *Service) verifyUpload(current uploadTerms, running *attempt, transfer *transfer) error {
+	meterID, ciphertext := running.record.MeterID, transfer.getCiphertext()
+	if sha256.Sum256(ciphertext) != running.record.CiphertextHash {
+		return protocol.Errorf(protocol.Malformed, "ciphertext of meter %d: its hash differs from the record's", meterID)
 	}
+	if err := s.verifyCiphertext(current.terms, &running.record, transfer); err != nil {
+		s.attempts.endAttempt(current.round.ID, running.getID())
+		return protocol.Errorf(protocol.InvalidUpload, "ciphertext of meter %d: %v", meterID, err)
+	}
+	switch err := s.verifier.verifyProof(current.statement, &running.transcript, ciphertext, transfer.getProof()); {
+	case errors.Is(err, validity.ErrEquation):
+		s.attempts.endAttempt(current.round.ID, running.getID())
+		return protocol.Errorf(protocol.InvalidUpload, "ciphertext of meter %d: %v", meterID, err)
+	case err != nil:
+		return protocol.Errorf(protocol.Malformed, "proof of meter %d: %v", meterID, err)
+	}
+	return nil
+}
+
+func (s *Service) verifyCiphertext(current terms, record *protocol.Record, transfer *transfer) error {
+	ciphertext := transfer.getCiphertext()
 	if err := current.parameters.CheckCiphertext(ciphertext); err != nil {
 		return err
 	}

@@ -22,9 +22,10 @@ const (
 type uploadLimiter struct{ slots *semaphore.Weighted }
 
 func newUploadLimiter(parameters *lattice.Parameters, memoryLimit int64) *uploadLimiter {
-	// A meter holds its noised plaintext, its ciphertext, and the stored copy of the ciphertext.
+	// A meter holds its noised plaintext, its ciphertext and the stored copy of that. Its proof and the three
+	// copies of its witness are about twice the ciphertext.
 	spec := parameters.Spec()
-	size := int64(4*spec.SlotCount*spec.Dimension + 2*parameters.CiphertextSize())
+	size := int64(4*spec.SlotCount*spec.Dimension + 4*parameters.CiphertextSize())
 	return &uploadLimiter{semaphore.NewWeighted(max(memoryLimit/uploadMemoryDivisor/size, 1))}
 }
 

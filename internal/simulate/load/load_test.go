@@ -27,7 +27,7 @@ func newTestSession() *session {
 	r := &round{process: new(process), plan: RoundPlan{ID: testRound}, result: RoundResult{BundleDigests: map[protocol.RoundID]wire.Digest{}}}
 	r.protocolRound.Store(new(protocol.Round))
 	s := &session{round: r, home: newHome(population.Meter{}, new(valueInterner), link.New(link.Config{}))}
-	s.upload = upload{testRound, protocol.Record{CiphertextHash: wire.Digest{1}}, make([]byte, 100)}
+	s.upload = upload{testRound, protocol.Record{CiphertextHash: wire.Digest{1}}, make([]byte, 100), nil}
 	return s
 }
 
@@ -84,14 +84,13 @@ func TestAcceptedTruncatedUploadIsAViolation(t *testing.T) {
 
 func TestReceiptForAnotherUploadIsAViolation(t *testing.T) {
 	s := newTestSession()
-	stale := upload{testRound - 1, protocol.Record{CiphertextHash: wire.Digest{2}}, nil}
-	replayed := upload{testRound, stale.record, nil}
+	stale := upload{testRound - 1, protocol.Record{CiphertextHash: wire.Digest{2}}, nil, nil}
+	replayed := upload{testRound, stale.record, nil, nil}
 	for _, test := range []struct {
 		purpose  history.Purpose
 		sent     upload
 		expected string
 	}{
-		{history.PurposeDuplicate, s.upload, ""},
 		{history.PurposeStale, stale, ""},
 		{history.PurposeStale, replayed, "sent a stale upload"},
 		{history.PurposeConflicting, s.newConflictingUpload(), "sent a conflicting upload"},

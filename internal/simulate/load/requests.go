@@ -134,10 +134,7 @@ func (s *session) repeatRequest(ctx context.Context, request *client.Request, se
 
 // estimateTransferSize returns about how many bytes request and its response have.
 func (r *round) estimateTransferSize(request *client.Request) int {
-	size := -request.ResumeOffset
-	for _, part := range request.Body {
-		size += len(part)
-	}
+	size := countBytes(request.Body) - request.ResumeOffset
 	switch {
 	case request.Route == protocol.RouteBundle:
 		size += models.EncodedSize(r.plan.Policy.Recipe)

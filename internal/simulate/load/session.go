@@ -97,7 +97,7 @@ func (s *session) participate(ctx context.Context) (isFinished bool) {
 	if s.behavior.Retries.Storm {
 		network.Backoff = func(int, time.Duration, time.Duration) time.Duration { return s.round.scenario.Retries.StormInterval }
 	}
-	instance, err := s.newMeter(s.disk, network)
+	instance, err := meter.New(s.newMeterConfig(s.disk, network))
 	if err != nil {
 		s.round.addViolation(s.home.ID, "cannot start: %v", err)
 		return true
@@ -118,9 +118,9 @@ func (s *session) participate(ctx context.Context) (isFinished bool) {
 	}
 }
 
-func (s *session) newMeter(storage store.Store, network client.Options) (*meter.Meter, error) {
+func (s *session) newMeterConfig(storage store.Store, network client.Options) meter.Config {
 	network.TLS = s.round.tls
-	return meter.New(meter.Config{
+	return meter.Config{
 		Keys:         s.home.keys,
 		Credential:   s.home.credential,
 		Trust:        s.round.authority.Trust(),
@@ -133,7 +133,7 @@ func (s *session) newMeter(storage store.Store, network client.Options) (*meter.
 		Cache:        s.round.cache,
 		OnBundle:     s.checkBundle,
 		OnEncrypt:    s.keepPlaintext,
-	})
+	}
 }
 
 func (s *session) listShardAddresses() []string {
@@ -144,12 +144,12 @@ func (s *session) listShardAddresses() []string {
 // resolveUpload asks for the receipt of an upload whose outcome the meter did not learn. It bypasses
 // the link, which may be down for good.
 func (s *session) resolveUpload(ctx context.Context) {
-	instance, err := s.newMeter(s.plaintext.disk, client.Options{
+	instance, err := meter.New(s.newMeterConfig(s.plaintext.disk, client.Options{
 		Dial: s.dialDirectly,
 		Intercept: func(ctx context.Context, request *client.Request, send client.Sender) (client.Response, error) {
 			return s.round.recorder.recordExchange(ctx, s, history.PurposeResolve, request, send)
 		},
-	})
+	}))
 	var receipt *protocol.Receipt
 	if err == nil {
 		receipt, err = instance.ResolveUpload(ctx)
@@ -227,7 +227,7 @@ func (s *session) addCPUTime(activity device.Activity, cpuTime time.Duration) ti
 }
 
 // runComputation is the meter's [device.Scheduler]. Every meter waits for the key holders and the
-// verifiers, so their work goes first.
+// verifiers, so their work goes first. So do proofs, or they would wait behind every encryption.
 func (s *session) runComputation(ctx context.Context, activity device.Activity, work func() error) error {
 	r := s.round
 	if activity == device.Encrypt && s.releaseReservation == nil && !r.plan.HoldsUploads {
@@ -236,7 +236,7 @@ func (s *session) runComputation(ctx context.Context, activity device.Activity, 
 			return err
 		}
 	}
-	cpuTime, err := r.scheduler.run(ctx, activity == device.HoldKey || activity == device.VerifyRange, work)
+	cpuTime, err := r.scheduler.run(ctx, activity == device.HoldKey || activity == device.VerifyRange || activity == device.Prove, work)
 	if cpuTime == 0 {
 		return err
 	}

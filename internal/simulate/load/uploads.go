@@ -10,15 +10,18 @@ import (
 
 	"blindcohort/internal/client"
 	"blindcohort/internal/history"
+	"blindcohort/internal/meter"
+	"blindcohort/internal/meter/device"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/wire"
 )
 
-// upload is a meter's two upload requests, as the simulator saw them.
+// upload is a meter's record and ciphertext, as the simulator saw them.
 type upload struct {
 	round      protocol.RoundID
 	record     protocol.Record
 	ciphertext []byte
+	proof      []byte
 }
 
 // uploadState is what a session knows about its upload.
@@ -39,13 +42,17 @@ func (s *session) interceptUpload(ctx context.Context, request *client.Request, 
 	if err := s.startUpload(ctx); err != nil {
 		return client.Response{}, err
 	}
-	body, retries := request.Body[0], &s.behavior.Retries
+	bodySize, retries := countBytes(request.Body), &s.behavior.Retries
 	if request.Route == protocol.RouteRecord {
 		s.upload.round = s.round.plan.ID
-		_ = wire.Unmarshal(body, &s.upload.record) // the meter has just encoded it
-	} else if s.upload.ciphertext == nil && request.Arguments[3] == 0 {
-		s.upload.ciphertext = body
-		s.updateResult(func(result *MeterResult) { result.UploadSize = len(wire.Marshal(&s.upload.record)) + len(body) })
+		_ = wire.Unmarshal(request.Body[0], &s.upload.record) // the meter has just encoded it
+		if retries.Duplicate {
+			retries.Duplicate = false
+			s.startDuplicateUpload(ctx, request.Address)
+		}
+	} else if offset := request.Arguments[len(request.Arguments)-1]; s.upload.ciphertext == nil && offset == 0 {
+		s.upload.ciphertext, s.upload.proof = request.Body[0], request.Body[1]
+		s.updateResult(func(result *MeterResult) { result.UploadSize = len(wire.Marshal(&s.upload.record)) + bodySize })
 		s.precedeUpload(ctx, request, send)
 	}
 
@@ -54,7 +61,7 @@ func (s *session) interceptUpload(ctx context.Context, request *client.Request, 
 		send = s.wrapLosingReceipt(send)
 	}
 	response, err := s.sendRequest(ctx, request, send)
-	if request.Route == protocol.RouteCiphertext && s.completionTime.IsZero() && s.transfer.sentSize > len(body) {
+	if request.Route == protocol.RouteCiphertext && s.completionTime.IsZero() && s.transfer.sentSize > bodySize {
 		s.completionTime, s.outageStartCount = s.transfer.lastWriteTime, s.home.outageStartCount.Load()
 		s.hasRebooted = false
 	}
@@ -99,9 +106,36 @@ func (s *session) precedeUpload(ctx context.Context, request *client.Request, se
 		replay.round = s.round.plan.ID
 		s.startSideUpload(ctx, history.PurposeStale, request.Address, *previous, replay)
 	}
-	if retries.Duplicate {
-		s.startSideUpload(ctx, history.PurposeDuplicate, request.Address, s.upload)
-	}
+}
+
+// startDuplicateUpload runs a second meter on a copy of the disk. It proves and sends the same upload to a
+// replica other than usedAddress, and stops at its first failure.
+func (s *session) startDuplicateUpload(ctx context.Context, usedAddress string) {
+	storage := s.disk.Clone()
+	s.sideRequests.Go(func() {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		config := s.newMeterConfig(storage, client.Options{
+			Dial: s.dialOverLink,
+			Intercept: func(ctx context.Context, request *client.Request, send client.Sender) (client.Response, error) {
+				if request.Address == usedAddress {
+					return client.Response{}, client.NewReplicaError(errDiscarded)
+				}
+				response, err := s.round.recorder.recordExchange(ctx, s, history.PurposeDuplicate, request, send)
+				if err != nil || response.Status != http.StatusOK {
+					cancel()
+				}
+				return response, err
+			},
+		})
+		config.Compute = func(ctx context.Context, _ device.Activity, work func() error) error {
+			_, err := s.round.scheduler.run(ctx, true, work)
+			return err
+		}
+		if duplicate, err := meter.New(config); err == nil {
+			_, _ = duplicate.ResolveUpload(ctx) // the checker compares its receipt with the meter's
+		}
+	})
 }
 
 // wrapLosingReceipt returns a sender that fails in place of delivering the first receipt.
@@ -128,8 +162,8 @@ func (s *session) newConflictingUpload() upload {
 	return conflicting
 }
 
-// startSideUpload sends uploads in the background, once each, to a replica other than usedAddress. In
-// this round, only the meter's real ciphertext may get a receipt.
+// startSideUpload sends uploads in the background, once each, to a replica other than usedAddress and
+// outside any attempt. In this round, only the meter's real ciphertext may get a receipt.
 func (s *session) startSideUpload(ctx context.Context, purpose history.Purpose, usedAddress string, uploads ...upload) {
 	addresses := slices.DeleteFunc(slices.Clone(s.listShardAddresses()), func(address string) bool { return address == usedAddress })
 	validHash := s.upload.record.CiphertextHash
@@ -146,7 +180,7 @@ func (s *session) startSideUpload(ctx context.Context, purpose history.Purpose, 
 			record := &sent.record
 			for _, request := range []client.Request{
 				{Route: protocol.RouteRecord, Arguments: []any{sent.round}, Body: [][]byte{wire.Marshal(record)}},
-				{Route: protocol.RouteCiphertext, Arguments: []any{sent.round, record.MeterID, record.CiphertextHash, 0}, Body: [][]byte{sent.ciphertext}},
+				{Route: protocol.RouteCiphertext, Arguments: []any{sent.round, record.MeterID, record.CiphertextHash, wire.Digest{}, 0}, Body: [][]byte{sent.ciphertext, sent.proof}},
 			} {
 				response, _ := replica.Try(ctx, request)
 				if receipt := parseReceipt(response); receipt != nil &&
@@ -188,4 +222,11 @@ func parseReceipt(response client.Response) *protocol.Receipt {
 		return nil
 	}
 	return status.Receipt
+}
+
+func countBytes(parts [][]byte) (size int) {
+	for _, part := range parts {
+		size += len(part)
+	}
+	return size
 }

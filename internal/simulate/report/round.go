@@ -69,7 +69,7 @@ func (c *roundCheck) addViolation(format string, arguments ...any) {
 }
 
 func (c *roundCheck) mergeLoads() {
-	usages := map[device.Activity]load.Usage{device.Train: {}, device.Encrypt: {}, device.HashHeader: {}, device.VerifyKey: {}}
+	usages := map[device.Activity]load.Usage{device.Train: {}, device.Encrypt: {}, device.Prove: {}, device.HashHeader: {}, device.VerifyKey: {}}
 	for _, result := range c.Loads {
 		c.meters = append(c.meters, result.Meters...)
 		c.round.LoadCPUSeconds += result.CPUTime.Seconds()

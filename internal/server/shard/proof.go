@@ -1,0 +1,95 @@
+package shard
+
+import (
+	"context"
+
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/server/httpapi"
+)
+
+// The three requests between a record and its ciphertext. They change only the attempt table, and the
+// last one also waits for admission: the proof's round trips then hold neither a buffer nor the window.
+
+func (s *Service) serveCommitment(ctx context.Context, call *httpapi.Call) error {
+	var message protocol.Commitment
+	uploading := protocol.Cursor{Round: call.GetRound(), Phase: protocol.PhaseUpload}
+	if err := call.ReadMessage(ctx, maxSmallMessageSize, &message); err != nil {
+		return err
+	}
+	current, err := s.getUploadTerms(ctx, uploading.Round)
+	if err != nil {
+		return err
+	}
+	signingKey, err := s.verifyRecord(current.terms, &message.Record)
+	if err != nil {
+		return err
+	}
+	binding := current.round.HashRecord(current.certificateDigest, &message.Record)
+	if !signingKey.Verify(message.Hash(binding), message.Signature) {
+		return protocol.Errorf(protocol.Unauthorized, "the commitment is not signed by meter %d", message.Record.MeterID)
+	}
+	seed, err := s.attempts.addCommitment(uploading, &message, binding, signingKey)
+	if err != nil {
+		return err
+	}
+	return call.WriteMessage(&seed)
+}
+
+func (s *Service) serveProjections(ctx context.Context, call *httpapi.Call) error {
+	var message protocol.Projections
+	round := call.GetRound()
+	if err := call.ReadMessage(ctx, maxSmallMessageSize, &message); err != nil {
+		return err
+	}
+	running, err := s.attempts.getAttempt(round, message.Attempt)
+	if err != nil {
+		return err
+	}
+	if !running.signingKey.Verify(message.Hash(), message.Signature) {
+		return protocol.Errorf(protocol.Unauthorized, "the projections are not signed by meter %d", message.Attempt.MeterID)
+	}
+	current, err := s.getUploadTerms(ctx, round)
+	if err != nil {
+		return err
+	}
+	if err := current.statement.CheckProjections(&message.Projections); err != nil {
+		return protocol.Errorf(protocol.Malformed, "projections of meter %d: %v", message.Attempt.MeterID, err)
+	}
+	if running, err = s.attempts.addProjections(round, &message); err != nil {
+		return err
+	}
+	return call.WriteMessage(&running.transcript.WeightSeed)
+}
+
+func (s *Service) servePolynomialHash(ctx context.Context, call *httpapi.Call) error {
+	var message protocol.PolynomialHash
+	uploading := protocol.Cursor{Round: call.GetRound(), Phase: protocol.PhaseUpload}
+	if err := call.ReadMessage(ctx, maxSmallMessageSize, &message); err != nil {
+		return err
+	}
+	running, err := s.attempts.getAttempt(uploading.Round, message.Attempt)
+	if err != nil {
+		return err
+	}
+	signed := running.transcript
+	signed.PolynomialHash = message.Hash
+	if !running.signingKey.Verify(signed.Hash(), message.Signature) {
+		return protocol.Errorf(protocol.Unauthorized, "the transcript is not signed by meter %d", message.Attempt.MeterID)
+	}
+	current, err := s.getUploadTerms(ctx, uploading.Round)
+	if err != nil {
+		return err
+	}
+	if running, err = s.attempts.addPolynomialHash(uploading.Round, &message); err != nil {
+		return err
+	}
+	admission := protocol.Admission{ColumnSeed: running.transcript.ColumnSeed}
+	err = call.SignalDuring(protocol.QueueSignalInterval, func() (err error) {
+		admission.Offset, err = s.transfers.admit(ctx, uploading, &running, current.getSizes())
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return call.WriteMessage(&admission)
+}
