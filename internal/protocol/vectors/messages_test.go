@@ -30,7 +30,8 @@ func (f *fixture) generateMessages(t *testing.T) object {
 		},
 		RangeCount: 2, UploadTime: 45 * time.Second,
 	}
-	status, credential := &protocol.UploadStatus{AttemptCount: 1, ReplicaNonce: deriveSeed("nonce", 0)}, &f.contributor.credential
+	attempt := f.newAttempt()
+	status, credential := &attempt.status, &f.contributor.credential
 	version1Credential := *credential
 	version1Credential.IsVersion1 = true
 	version1Credential.Signature = f.authority.Sign(version1Credential.Digest())
@@ -48,6 +49,10 @@ func (f *fixture) generateMessages(t *testing.T) object {
 		{"vote", &f.roundKey.Votes[0]},
 		{"check-in without a ticket", f.checkIn},
 		{"record", f.record},
+		{"commitment", &attempt.commitment},
+		{"projections", &attempt.projections},
+		{"polynomial hash", &attempt.polynomialHash},
+		{"admission", &attempt.admission},
 		{"upload status without a receipt", status},
 		{"upload status with a receipt", &protocol.UploadStatus{Receipt: f.receipt}},
 	} {

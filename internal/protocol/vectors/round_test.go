@@ -23,6 +23,7 @@ func (f *fixture) generateRound(t *testing.T) object {
 		"round_key": wire.Marshal(f.roundKey), "certificate_digest": f.hashCertificate(),
 		"record_digest": f.round.HashRecord(f.hashCertificate(), f.record), "record": wire.Marshal(f.record),
 		"receipt_digest": f.receipt.Digest(), "receipt": wire.Marshal(f.receipt), "receipt_file": protocol.MarshalReceiptFile(f.receipt),
+		"attempt":            f.generateAttempt(),
 		"invalid_round_keys": f.generateInvalidRoundKeys(t), "invalid_receipts": f.generateInvalidReceipts(t),
 	}
 }
