@@ -47,6 +47,14 @@ func FindNamedOffset(name string) (minutes int16, isStated bool) {
 	return s.scanOffset()
 }
 
+// titleZonePattern matches a title such as "Time zone: UTC" or "All times are in UTC".
+var titleZonePattern = regexp.MustCompile(`(?i)(time[ _]?zone|times(tamps)?( are)?( in)?)\W*utc[^\w+-]*$`)
+
+// HasUTCTitle reports whether a title row says that the timestamps are in UTC.
+func (r *Rows) HasUTCTitle() bool {
+	return slices.ContainsFunc(r.Titles, func(row []string) bool { return titleZonePattern.MatchString(strings.Join(row, " ")) })
+}
+
 // NormalizeTimeName is like [NormalizeName], but omits the words that state a zone.
 func NormalizeTimeName(name string) string {
 	normalized := NormalizeName(zonePattern.ReplaceAllString(name, " "))

@@ -22,13 +22,14 @@ func (s *scanner) scanDigits() string {
 	return s.scanWhile(isDigit)
 }
 
+// skipAny removes and returns a prefix of the characters, which must not be digits.
 func (s *scanner) skipAny(characters string) string {
-	return s.scanWhile(func(b byte) bool { return strings.IndexByte(characters, b) >= 0 })
+	return s.scanWhile(func(b byte) bool { return !isDigit(b) && strings.IndexByte(characters, b) >= 0 })
 }
 
 // skipPrefix removes prefix, in any letter case, and reports whether it was there.
 func (s *scanner) skipPrefix(prefix string) bool {
-	isPresent := len(*s) >= len(prefix) && strings.EqualFold(string((*s)[:len(prefix)]), prefix)
+	isPresent := len(*s) >= len(prefix) && (prefix == "" || (*s)[0]|0x20 == prefix[0]|0x20) && strings.EqualFold(string((*s)[:len(prefix)]), prefix)
 	if isPresent {
 		*s = (*s)[len(prefix):]
 	}

@@ -92,6 +92,7 @@ func TestRegisters(t *testing.T) {
 		"daily counter":     {daily, declared, "69 x 60 = 69 register_dropout"},
 		"undeclared daily":  {daily, Options{}, "72 x 60 = 828 inference"},
 		"net register":      {"time,kwh\n" + formatRows(monday, time.Hour, 48, time.DateTime, func(index int) float64 { return float64(8000 + index%3) }), Options{}, "error: cumulative register"},
+		"low register":      {formatRegister(3, map[int]string{5: "0", 9: "1"}), Options{}, "error: cumulative register"},
 		"new meter":         {"time,kwh\n" + formatRows(monday, time.Hour, 200, time.DateTime, func(index int) float64 { return float64(index*min(1, index%150)) / 10 }), Options{}, "error: cumulative register"},
 	})
 }
@@ -118,6 +119,7 @@ func TestExportColumns(t *testing.T) {
 		"second remedy":    {generation, Options{Unit: "kWh", IgnoredColumns: []string{"Generation"}}, "24 x 60 = 72"},
 		"no generation":    {formatHourly("time,Consumption,Generation", ",3,0.000"), kWh, "24 x 60 = 72"},
 		"import named":     {formatHourly("time,Verbruik,Teruglevering", ",3,1"), Options{Unit: "kWh", ImportColumns: []string{"Verbruik"}}, "error: --export-column"},
+		"second tariff":    {formatHourly("time,Usage,Export,Export day", ",3,0,1"), Options{Unit: "kWh", ImportColumns: []string{"Usage"}, ExportColumns: []string{"Export"}}, `error: "Export day"`},
 		"metadata":         {formatHourly("time,kwh,Export rate,Exported by,Duration", ",3,0.15,portal,60"), Options{}, "24 x 60 = 72"},
 		"unknown numbers":  {formatHourly("time,kwh,Oddane", ",3,1"), Options{}, "24 x 60 = 72 ignored_data"},
 		"export rows":      {formatHourly("time,meter,kwh,Flow", ",a,3,Import") + formatHourly("", ",b,1,Export"), Options{}, `error: --channel-column "Flow"`},
@@ -137,6 +139,9 @@ func TestOtherCommodities(t *testing.T) {
 		"channel":        {formatBoth("register", "grid_consumption", "gas_consumption"), Options{}, expected},
 		"unknown column": {formatBoth("Art", "Strom", "Gas"), Options{}, `error: --channel-column "Art"`},
 		"remedy":         {formatBoth("Art", "Strom", "Gas"), Options{ChannelColumn: "Art"}, expected},
+		"letters":        {formatBoth("Commodity", "E", "G"), Options{}, expected},
+		"meter names":    {formatHourly("time,meter,kwh", ",Gas meter,5") + formatHourly("", ",Electricity,1"), Options{}, `error: --channel-column "meter"`},
+		"meter remedy":   {formatHourly("time,meter,kwh", ",Gas meter,5") + formatHourly("", ",Electricity,1"), Options{ChannelColumn: "meter"}, expected},
 		"supplier":       {formatHourly("time,kwh,Supplier", ",1,British Gas"), Options{}, "24 x 60 = 24"},
 		"gas column":     {formatHourly("time,Electricity (kWh),Gas (kWh)", ",1,5"), Options{}, "24 x 60 = 24"},
 		"gas only":       {formatHourly("time,kwh,Type", ",1,Gas"), Options{}, "error: not electricity"},
@@ -160,6 +165,7 @@ func TestSpellingsOfTime(t *testing.T) {
 		"end on the next date": {"Date,End Time", func(_, e time.Time, _ int) string { return e.Format(date + "," + clock) }, Options{}},
 		"end in one cell":      {"time", func(s, e time.Time, _ int) string { return s.Format(date) + " " + e.Format(clock) }, Options{Timestamps: IntervalEnd}},
 		"end on start's clock": {"end", func(s, _ time.Time, _ int) string { return formatOnStartClock(s, dateAndClock) }, Options{}},
+		"UTC title":            {"All times are in UTC.\ntime", func(s, _ time.Time, _ int) string { return s.UTC().Format(dateAndClock) }, Options{}},
 		"UTC prefix":           {"utc_timestamp", func(s, _ time.Time, _ int) string { return s.UTC().Format(dateAndClock) }, Options{}},
 		"GMT inside":           {"Start (GMT) time", func(s, _ time.Time, _ int) string { return s.UTC().Format(dateAndClock) }, Options{}},
 		"UTC date column":      {"dateUTC,time", func(s, _ time.Time, _ int) string { return s.UTC().Format(date + "," + clock) }, Options{}},
@@ -198,7 +204,7 @@ func TestSpellingsOfTime(t *testing.T) {
 			t.Run(first.Month().String()+"/"+name, func(t *testing.T) {
 				s.options.TimeZone = zone
 				texts := []string{formatDays(first, s)}
-				if name != "section rows" && name != "date written once" {
+				if name != "UTC title" && name != "section rows" && name != "date written once" {
 					texts = append(texts, reverseRows(texts[0]))
 				}
 				for _, text := range texts {

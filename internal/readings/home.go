@@ -50,15 +50,16 @@ func LoadGrowingFile(ctx context.Context, path string, options Options, now time
 	return &Home{Hourly: &file.homes[0], End: file.summary.End, Warnings: file.warnings}, nil
 }
 
-// reserveHomeCapacity allocates a channel's final capacity at once, because copying a large slice
+// reserveHomeCapacity allocates a channel's expected capacity at once, because copying a large slice
 // cannot be canceled and doubles its memory. Then it shortens the history until it fits.
 func (c *collector) reserveHomeCapacity(m *meter, full *channel) {
-	if cap(full.samples) < homeCapacity {
-		full.samples = append(make([]sample, 0, homeCapacity), full.samples...)
+	first, last := full.samples[0], full.samples[len(full.samples)-1]
+	dayCount := max(1, int(max(last.minute-first.minute, first.minute-last.minute))/minutesPerDay)
+	expectedCount := len(full.samples) * (min(c.RecentDayCount, 100*homeDayCount) + 2) / dayCount
+	if capacity := min(expectedCount*9/8, homeCapacity); cap(full.samples) < capacity*15/16 {
+		full.samples = append(make([]sample, 0, capacity), full.samples...)
 	}
 	if c.RecentDayCount <= homeDayCount && len(full.samples) > homeCapacity*15/16 {
-		first, last := full.samples[0], full.samples[len(full.samples)-1]
-		dayCount := int(max(last.minute-first.minute, first.minute-last.minute)) / minutesPerDay
 		c.RecentDayCount = min(c.RecentDayCount, max(minHomeDayCount, dayCount*7/8))
 		c.addWarning(WarningHistoryLimit, last.line, "only the last %d days are used, to limit memory", c.RecentDayCount)
 		c.dropOldSamples(m.lastMinute, full)

@@ -66,6 +66,7 @@ func (e registerEvidence) isCertain() bool {
 
 func (e registerEvidence) isLikely() bool {
 	return e.isFlat() || e.decreaseCount <= 2 && e.increaseCount >= 100 ||
+		e.decreaseCount <= 1 && e.increaseCount >= 20 && e.last > minRegisterKWh/2 ||
 		e.decreaseCount == 0 && e.increaseCount > 0 && e.first > minRegisterKWh && e.first > 20*(e.last-e.first)/float64(e.stepCount)
 }
 

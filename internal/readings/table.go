@@ -61,6 +61,7 @@ func newTableReader(rows *csvfile.Rows, c *collector) (*tableReader, error) {
 	if err != nil {
 		return nil, err
 	}
+	l.hasOffset = l.hasOffset || rows.HasUTCTitle()
 	t := &tableReader{
 		layout:            l,
 		rows:              rows,

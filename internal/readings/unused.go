@@ -46,16 +46,20 @@ func findUnusedColumns(l *layout, options *Options) (columns []unusedColumn) {
 		if l.time == absent && index >= l.values[0].index {
 			break
 		}
+		// A file may name its meters by their commodity.
+		if index == l.meter && index != l.channel && options.MeterID == "" && !slices.Contains(l.ignored, index) {
+			columns = append(columns, unusedColumn{index: index, name: name, labels: map[string]rowLabel{}})
+		}
 		if l.isColumnUsed(index) {
 			continue
 		}
 		w := splitWords(name)
-		mayBeEnergy := !l.isWide() && !w.namesOtherCommodity() && !w.containsAny(metadataWords) && !pricePattern.MatchString(name)
+		mayBeEnergy := !l.isWide() && !w.namesOtherCommodity() && !w.containsAny(attributeWords) && !pricePattern.MatchString(name)
 		columns = append(columns, unusedColumn{
 			index:          index,
 			name:           name,
 			mayBeExport:    mayBeEnergy && !isNet && (w.containsAny(exportWords) || !hasExport && w.containsAny(generationWords, netWords)),
-			mayBeValue:     mayBeEnergy && name != "" && len(options.ImportColumns) == 0,
+			mayBeValue:     mayBeEnergy && name != "" && !w.containsAny(metadataWords) && len(options.ImportColumns) == 0,
 			givesCommodity: slices.Contains(commodityColumnNames, csvfile.NormalizeName(name)),
 			labels:         map[string]rowLabel{},
 		})
@@ -65,18 +69,20 @@ func findUnusedColumns(l *layout, options *Options) (columns []unusedColumn) {
 
 func (u *unusedColumn) classifyCell(cell string) rowLabel {
 	label, isCached := u.labels[cell]
-	if isCached || len(cell) > maxNameSize || len(u.labels) == maxLabelCount {
+	if isCached || len(cell) > maxNameSize || len(u.labels) == maxLabelCount && !u.givesCommodity {
 		return label
 	}
 	switch w := splitWords(cell); {
-	case u.givesCommodity && w.namesOtherCommodity(), len(cell) > 1 && w.consistsOf(gasWords, waterWords):
+	case u.givesCommodity && (w.namesOtherCommodity() || strings.EqualFold(cell, "G")), len(cell) > len("m3") && w.consistsOf(gasWords, waterWords):
 		label = labelOtherCommodity
 	case w.consistsOf(exportWords, []string{"generation", "production", "solar"}) && w.containsAny(exportWords, []string{"generation", "production"}):
 		label = labelExport
 	case w.consistsOf(electricityWords):
 		label = labelElectricity
 	}
-	u.labels[strings.Clone(cell)] = label
+	if len(u.labels) < maxLabelCount {
+		u.labels[strings.Clone(cell)] = label
+	}
 	return label
 }
 

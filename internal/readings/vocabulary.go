@@ -38,18 +38,18 @@ var (
 	netWords = strings.Fields("net netto saldo")
 	// derivedWords mark a quantity that overlaps with the grid's import or export.
 	derivedWords = strings.Fields("calculated self device untracked battery solar")
-	priceWords   = strings.Fields("cost costs price amount credit compensation revenue eur gbp usd aud chf kosten preis prijs")
-	// metadataWords mark a numeric column that is no energy.
-	metadataWords = slices.Concat(priceWords, strings.Fields(`rate factor capacity limit temperature temp humidity duration length
-		interval quality status flag id number no mpan ean nmi serial postcode zip year month week weekday day hour minute date time
-		timestamp at offset voltage current reactive varh kvarh kvar kvah co2 index row count latitude longitude`))
+	priceWords   = strings.Fields("cost costs price credit compensation revenue eur gbp usd aud chf kosten preis prijs")
+	// attributeWords mark a column about export that is not its energy, and metadataWords any other such column.
+	attributeWords = slices.Concat(priceWords, strings.Fields("rate factor capacity limit quality status flag id number mpan ean date time timestamp at reactive varh kvarh kvar kvah"))
+	metadataWords  = slices.Concat(attributeWords, strings.Fields(`amount temperature temp humidity duration length interval no nmi serial postcode
+		zip year month week weekday day hour minute offset voltage current co2 index row count latitude longitude`))
 
 	electricityWords = strings.Fields("electricity electric electrical elec elektriciteit stroom strom electricite electricidad elettricita luce luz el power")
 	gasWords         = strings.Fields("gas gaz aardgas erdgas m3 therm therms ccf ft3")
 	// waterWords may also name an electric circuit, as in "hot water".
 	waterWords = strings.Fields("water wasser eau agua acqua heat warmte stadsverwarming warme fernwarme l litres liters gal gallons")
 	// qualifierWords leave the commodity of a cell such as "Natural gas usage" unchanged.
-	qualifierWords = strings.Fields("natural naturel naturale district cold drinking usage use consumption meter metering smart service supply verbruik verbrauch grid active day night")
+	qualifierWords = strings.Fields("natural naturel naturale district cold drinking usage use consumption meter metering smart service supply verbruik verbrauch grid active energy day night")
 	// commodityColumnNames name a column that gives each row's commodity.
 	commodityColumnNames = strings.Fields(`type typ tipo commodity fuel fueltype service servicetype utility utilitytype product producttype
 		medium energy energytype energie energietype energieart metertype usagetype category kind resource soort sparte fluide`)

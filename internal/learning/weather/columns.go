@@ -18,7 +18,8 @@ var (
 	dateNames = []string{"date", "day"}
 
 	temperaturePattern = regexp.MustCompile(`^(?:air|outdoor|outside|mean)?(?:temperature?|temp|t2m)(?:air)?(?:2m)?(?:mean)?(?:in)?(?:deg|degrees?|o)?(c|celsius|f|fahrenheit|k|kelvin|)$`)
-	irradiancePattern  = regexp.MustCompile(`^(?:ghi|globalstrahlung|(?:global|horizontal|solar|shortwave|surface)*(?:irradiance|irradiation|radiation)(?:ghi)?)(?:in)?(k?wh?(?:per)?(?:m2?|sqm)|)$`)
+	irradiancePattern  = regexp.MustCompile(`^(?:ghi?|globalstrahlung|(?:global|horizontal|solar|shortwave|surface)*(?:irradiance|irradiation|radiation)(?:ghi|instant|mean)?)(?:in)?(k?wh?(?:per)?(?:m2?|sqm)|)$`)
+	sunlightPattern    = regexp.MustCompile(`^(?:global|solar|sun|sunlight|sunshine|shortwave|sw|swdown|ssrd|rad|irr|rayonnement|straling|strahlung|einstrahlung|radiacion|insolation|power|flux|total)+(wm2)$`)
 	// sunshinePattern matches a column that the user probably expects to be read as irradiance.
 	sunshinePattern = regexp.MustCompile(`rradia|radiat|radiac|insolation|solar|shortwave|stra(h)?l|rayonnement|^ghi|^dni|^ssrd|^sun$|wh?m2$`)
 )
@@ -59,6 +60,9 @@ func findColumns(header []string) (c columns, err error) {
 	c.temperatureUnit, c.irradianceScale = unit[0], 1
 	if c.irradiance, unit, err = findQuantity(header, "irradiance", irradiancePattern); unit != "" && unit[0] == 'k' {
 		c.irradianceScale = 1000
+	}
+	if err == nil && c.irradiance == absent {
+		c.irradiance, _, err = findQuantity(header, "irradiance", sunlightPattern)
 	}
 	if err == nil && c.irradiance == absent {
 		if index := slices.IndexFunc(header, func(name string) bool { return sunshinePattern.MatchString(csvfile.NormalizeName(name)) }); index != absent {
@@ -124,5 +128,5 @@ func (c *columns) findOffset(rows *csvfile.Rows) (minutes int16, isStated bool) 
 			minutes, isStated = int16(seconds/60), err == nil
 		}
 	}
-	return minutes, isStated
+	return minutes, isStated || rows.HasUTCTitle()
 }

@@ -36,6 +36,8 @@ func TestSpellingsOfOneFile(t *testing.T) {
 	for name, text := range map[string]string{
 		"units in names":    rename("Time,Air temperature [°C],Irradiance (W/m²)"),
 		"abbreviations":     rename("datetime,temp_c,GHI"),
+		"unit decides":      rename("time,T2m (℃),Sunlight W m-2"),
+		"UTC in a title":    formatInZone("Time zone,UTC\n"+header, time.DateTime, time.UTC),
 		"other words":       rename("time,temperature_2m (°C),solar_radiation_w_m2"),
 		"other columns":     strings.ReplaceAll(rename("time,temperature_c,shortwave_radiation"), "\n", ",0\n"),
 		"carriage returns":  strings.ReplaceAll(plain, "\n", "\r"),
