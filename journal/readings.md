@@ -57,3 +57,48 @@ could not tell duplicates from new values or name both lines of a conflict. Neit
 About 1.3 million rows a second. In a profile, timestamps take a third, `encoding/csv` a fifth and slice growth a seventh.
 Reading is not on a round's critical path, so only one change was made: skipping the rows of unselected meters before
 parsing them cut `--select-meter` on 8.8 million rows from 6.6-7.1 s to 2.5-2.6 s.
+
+## Files from the field
+
+The first release was then tried on 24 files modelled on bug reports and real exports (`testdata/field`). It misread six
+without a message and refused the other 18. Generated variants had missed them all, because a variant changes how a clean
+file is written, and these files differ in what the columns mean. The rules above for intervals and registers were replaced.
+
+| Kind | Options | Choice |
+|---|---|---|
+| Register with a dropout | The test "never decreases" fails at one zero. Counting increases against decreases would refuse a daily sawtooth, which is what test data looks like. A home's interval values are never above 50 kWh and within 1% of each other | The last test reads the file as a register. Weaker evidence is refused, and a sawtooth gets a warning |
+| Dropout or reset | The longest non-decreasing subsequence discards one side of a meter replacement. After a dropout the register jumps back; after a reset it climbs | The jump decides. Both leave a gap |
+| Unused export column | Subtracting every column named "generation" is wrong when the other column is grid import. A warning is lost in a meter's log | Subtract if a net column confirms it; otherwise refuse, with `--ignore-column` as the way out |
+| Gas rows | Skipping any row with the word "gas" drops the customers of British Gas, and homes with `heating=gas` | Skip only if the column's name says that it gives the commodity. Refuse if another column names both |
+| Changed interval | Four equal longer steps arise by chance about twice a year in half-hourly data with 10% loss (an estimate) | 13 steps, or 3 at an end of the file, so that a growing file adapts within three rows |
+| Jitter | Rounding to 5 minutes breaks 6- and 12-minute intervals, and rounding down breaks `00:29:59.997` | Keep the seconds, estimate the phase as a circular mean, and move to the nearest bound |
+| Windows-1252 | Detection from a prefix misreads a file whose first non-ASCII character comes late | Refuse, and take `--encoding`. The full encoding index added 560 KB of Asian tables to a binary that a meter maps, so only single-byte encodings are offered |
+| Weather in UTC | The offset alone cannot tell London in winter from Berlin | Convert to `--time-zone`, and refuse without it |
+
+Mistakes on the way:
+
+- The test for `00:00` as the end of the same date asked whether all neighbours are near the next midnight. That was
+  vacuously true for 10-second data, whose neighbours round to the same minute.
+- With lax quotes, the title `Meters, "batch" 4` absorbed the header. Each line above the header now gets its own parser.
+- A dropout in an export register counted as zero export, since an absent export row does. Register gaps now void their hours.
+- The checks on each row made 3.5 million rows take 3.5-3.7 s instead of 2.7-3.3 s (user time, three alternating runs).
+  Parsing RFC 3339 by position, and cheaper prefix tests for the other forms, gave 2.7 s against 3.1-3.2 s in a second series.
+
+The variant generator then wrote 345 variants of five readings files, a weather file and an enrollments file. None with
+unchanged content gave a different result. It showed that a row of units under the header, and a total under weather, were
+refused; both are now skipped.
+
+## A growing file
+
+A meter must stop loading when its time ends. Checking the context at each read left stretches of 16 ms, which I had expected
+in the sort. They were the copies of a growing slice, with their page faults. A channel now gets its expected capacity at once
+when it passes 4,096 values. The longest stretch is 1.4 ms for 400 days at 5 minutes (`BenchmarkCancellationLatency`).
+
+A row dated years ahead used to move the 400-day window past every real reading while the file was still being read. The window
+now follows the fourth-latest row until the end of the file shows whether the last three are isolated.
+
+A last line without a line break could be accepted if it parses, but `0.4` may be the start of `0.412`. It is always skipped.
+
+Peak resident memory over three loads with `GOGC=25`, of which 15 MiB is the mapped binary: 20 MiB for a year at 30 minutes,
+and with import and export, 23 MiB for two years at 15 minutes, 28 MiB for ten years at 5 minutes and 27 MiB for two years at
+1 minute. The last needs the limit of 131,072 values a channel; 400 days would be 26 MiB of samples alone.

@@ -1,13 +1,15 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/text/encoding/htmlindex"
+	"golang.org/x/text/encoding/charmap"
 
+	"blindcohort/internal/csvfile"
 	"blindcohort/internal/readings"
 )
 
@@ -17,9 +19,14 @@ func addReadingsFlags(command *cobra.Command) *readings.Options {
 	options := &readings.Options{}
 	flags := command.Flags()
 	addTimeZoneFlag(command, &options.TimeZone, "the home's IANA time `zone`, such as Europe/Berlin; required if timestamps have no offset")
-	flags.Func("encoding", "`name` of the readings file's encoding, such as windows-1252 (default UTF-8)", func(name string) (err error) {
-		options.Encoding, err = htmlindex.Get(name)
-		return err
+	flags.Func("encoding", "`name` of the readings file's encoding, such as windows-1252 (default UTF-8)", func(name string) error {
+		for _, candidate := range charmap.All {
+			if csvfile.NormalizeName(fmt.Sprint(candidate)) == csvfile.NormalizeName(name) {
+				options.Encoding = candidate
+				return nil
+			}
+		}
+		return errors.New("expected a single-byte encoding, such as windows-1252, iso-8859-1 or macintosh")
 	})
 	flags.StringVar(&options.MeterID, "select-meter", "", "read only the meter with this `ID` from the readings file")
 	flags.IntVar(&options.RecentDayCount, "recent-days", 0, "read only each meter's last `count` days (default: all, or 400 on a meter)")

@@ -1,11 +1,12 @@
 // Package readings reads a home's meter readings from the files that meters and utilities export,
 // and resamples them to the hourly series that the forecaster uses.
 //
-// Call [Load], or [LoadGrowingFile] on a meter. A format reader (table.go, nem12.go,
-// greenbutton.go) streams the file's values into a collector, one channel per meter and register.
-// normalize.go turns each channel into sorted energies per interval, and resample.go combines a
-// meter's channels by hour. Whatever a file leaves ambiguous is an error that names the line and the
-// command-line flag that resolves it.
+// Call [Load], or [LoadGrowingFile] on a meter. A format reader (table.go, nem12.go, greenbutton.go)
+// takes lines, numbers and timestamps from package csvfile and streams the values into a collector, one
+// channel per meter and register. normalize.go turns each channel into sorted energies per interval,
+// and resample.go combines a meter's channels by hour. Whatever a file leaves ambiguous is an error that
+// names the line and the command-line flag that resolves it. Whatever the reader skips, replaces or
+// infers from the values is a [Warning].
 //
 // The package handles plaintext household data, so servers must never import it.
 package readings
