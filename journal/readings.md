@@ -82,7 +82,8 @@ Mistakes on the way:
 - With lax quotes, the title `Meters, "batch" 4` absorbed the header. Each line above the header now gets its own parser.
 - A dropout in an export register counted as zero export, since an absent export row does. Register gaps now void their hours.
 - The checks on each row made 3.5 million rows take 3.5-3.7 s instead of 2.7-3.3 s (user time, three alternating runs).
-  Parsing RFC 3339 by position, and cheaper prefix tests for the other forms, gave 2.7 s against 3.1-3.2 s in a second series.
+  Parsing RFC 3339 by position gave 2.7 s against 3.1-3.2 s, but left local times 18% slower. One positional parser for both
+  forms equals the first release on each: 3.0-3.2 s against 3.0-3.2 s, and 0.75-0.83 s against 0.73-0.82 s for a million rows.
 
 The variant generator then wrote 345 variants of five readings files, a weather file and an enrollments file. None with
 unchanged content gave a different result. It showed that a row of units under the header, and a total under weather, were

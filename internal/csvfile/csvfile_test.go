@@ -52,13 +52,13 @@ func TestFindNamedOffset(t *testing.T) {
 	}
 }
 
-func FuzzRFC3339MatchesGeneralParser(f *testing.F) {
-	for _, text := range []string{"2026-01-31T18:30:00+01:00", "1999-12-01T00:00:00-09:30", "2024-02-29T23:59:00Z", "2025-02-29T00:00:00Z", "2026-01-31T18:30:00 01:00"} {
+func FuzzISOMatchesGeneralParser(f *testing.F) {
+	for _, text := range []string{"2026-01-31T18:30:00+01:00", "1999-12-01T00:00:00-09:30", "2024-02-29T23:59:00Z", "2025-02-29T00:00:00Z", "2026-01-31T18:30:00 01:00", "2026-01-31 18:30", "2026-01-31 18:30:00"} {
 		f.Add(text)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
 		expected, err := new(TimestampParser).parseText(text, 1)
-		if actual, isValid := parseRFC3339(text); isValid && (err != nil || actual != expected) {
+		if actual, isValid := parseISO(text); isValid && (err != nil || actual != expected) {
 			t.Errorf("%q is %+v, expected %+v, error %v", text, actual, expected, err)
 		}
 	})

@@ -51,6 +51,9 @@ func (s *scanner) scanDateField() (value int, isMonthName bool) {
 }
 
 func (s *scanner) skipWeekday() {
+	if *s == "" || isDigit((*s)[0]) {
+		return
+	}
 	remainder := *s
 	name := remainder.scanWhile(isLetter)
 	for day := time.Sunday; day <= time.Saturday && len(name) >= 3; day++ {

@@ -90,7 +90,7 @@ func (p *TimestampParser) CheckDateOrder() error {
 
 // Parse reads a date with an optional time of day and offset, or Unix seconds or milliseconds.
 func (p *TimestampParser) Parse(text string, line int) (Timestamp, error) {
-	if t, isValid := parseRFC3339(text); isValid {
+	if t, isValid := parseISO(text); isValid {
 		return t, nil
 	}
 	t, err := p.parseText(text, line)
@@ -126,34 +126,37 @@ func StartsWithDate(text string) bool {
 	return err == nil
 }
 
-// parseRFC3339 reads the most common form by position, in a third of the time that parseText takes.
-func parseRFC3339(text string) (t Timestamp, isValid bool) {
-	const form = "0000-00-00T00:00:00+00:00"
-	const offsetIndex = len("0000-00-00T00:00:00")
-	if len(text) != len(form) && (len(text) != offsetIndex+1 || text[offsetIndex] != 'Z') {
+// parseISO reads the most common forms by position, which is much faster than parseText: a prefix of
+// isoForm, whose T may be a space and whose offset may be negative or Z.
+func parseISO(text string) (t Timestamp, isValid bool) {
+	const isoForm = "9999-99-99T99:99:00+99:99"
+	const clockIndex, secondsIndex, offsetIndex = 11, 16, 19
+	isUTC := len(text) == offsetIndex+1 && text[offsetIndex] == 'Z'
+	if isUTC {
+		text = text[:offsetIndex]
+	}
+	if len(text) != secondsIndex && len(text) != offsetIndex && len(text) != len(isoForm) {
 		return t, false
 	}
 	for index := range len(text) {
-		if expected := form[index]; expected == '0' && !isDigit(text[index]) || expected != '0' && text[index] != expected && index != offsetIndex {
-			return t, false
+		actual, expected := text[index], isoForm[index]
+		if expected == '9' && isDigit(actual) || actual == expected || expected == 'T' && actual == ' ' || expected == '+' && actual == '-' {
+			continue
 		}
+		return t, false
 	}
 	dayMinute, err := convertDate(parseDigits(text[:4]), parseDigits(text[5:7]), parseDigits(text[8:10]))
-	hour, minute := parseDigits(text[11:13]), parseDigits(text[14:16])
-	t = Timestamp{Minute: dayMinute + int32(hour*60+minute), Base: BaseWallClock}
-	offsetMinutes := int16(0)
-	if len(text) == len(form) {
-		if offsetMinutes = int16(parseDigits(text[20:22])*60 + parseDigits(text[23:])); text[23] > '5' || offsetMinutes > 14*60 {
-			return t, false
-		}
-		if text[offsetIndex] == '-' {
-			offsetMinutes = -offsetMinutes
-		} else if text[offsetIndex] != '+' {
-			return t, false
-		}
+	hour, minute := parseDigits(text[clockIndex:clockIndex+2]), parseDigits(text[clockIndex+3:secondsIndex])
+	t, isValid = Timestamp{Minute: dayMinute + int32(hour*60+minute), Base: BaseWallClock}, err == nil && hour < 24 && minute < 60
+	if isUTC {
+		t.AssumeOffset(0)
+	} else if len(text) == len(isoForm) {
+		s := scanner(text[offsetIndex:])
+		offsetMinutes, isOffsetValid := s.scanOffset()
+		t.AssumeOffset(offsetMinutes)
+		isValid = isValid && isOffsetValid
 	}
-	t.AssumeOffset(offsetMinutes)
-	return t, err == nil && hour < 24 && minute < 60 && text[17:19] == "00"
+	return t, isValid
 }
 
 func (p *TimestampParser) parseText(text string, line int) (Timestamp, error) {

@@ -87,6 +87,7 @@ func TestRegisters(t *testing.T) {
 		"first is zero":     {formatRegister(200, map[int]string{0: "0"}), declared, "47 x 60 = 47 register_dropout"},
 		"last is zero":      {formatRegister(8000, map[int]string{47: "0", 48: "0"}), declared, "46 x 60 = 46 register_dropout"},
 		"words":             {formatRegister(8000, map[int]string{5: "unknown", 9: "Unavailable"}), declared, "44 x 60 = 44 ignored_data"},
+		"reconnection":      {formatRegister(8000, map[int]string{5: "8005\n2025-01-13 05:13:07,unavailable\n2025-01-13 05:15:02,8005.2"}), declared, "48 x 60 = 48 ignored_data"},
 		"replaced meter":    {formatRegister(8000, map[int]string{46: "1", 47: "2", 48: "3"}), declared, "47 x 60 = 47 register_dropout"},
 		"declared interval": {formatRegister(8000, nil), Options{Values: PerInterval}, "49 x 60 = 393176"},
 		"daily counter":     {daily, declared, "69 x 60 = 69 register_dropout"},
@@ -170,7 +171,7 @@ func TestSpellingsOfTime(t *testing.T) {
 		"GMT inside":           {"Start (GMT) time", func(s, _ time.Time, _ int) string { return s.UTC().Format(dateAndClock) }, Options{}},
 		"UTC date column":      {"dateUTC,time", func(s, _ time.Time, _ int) string { return s.UTC().Format(date + "," + clock) }, Options{}},
 		"named offset":         {"Time (UTC+01:00)", func(s, _ time.Time, _ int) string { return s.UTC().Add(time.Hour).Format(dateAndClock) }, Options{}},
-		"period with to":       {"time", func(s, e time.Time, _ int) string { return s.Format(dateAndClock) + " to " + e.Format(dateAndClock) }, Options{}},
+		"period with to":       {"Time period", func(s, e time.Time, _ int) string { return s.Format(dateAndClock) + " to " + e.Format(dateAndClock) }, Options{}},
 		"period with a dash": {"time", func(s, e time.Time, _ int) string {
 			return s.Format(date+" 3:04 PM") + " – " + e.Format(date+" 3:04 PM")
 		}, Options{}},
@@ -277,6 +278,30 @@ func TestJitter(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestJitterInTheRepeatedHour(t *testing.T) {
+	random, zone := rand.New(rand.NewPCG(3, 4)), loadZone(t, "Europe/Berlin")
+	for run := range 40 {
+		text, minutes := "time,kwh\n", []int{15, 60}[run%2]
+		for index := range 25*60/minutes + 1 {
+			instant := time.Date(2025, 10, 26, 0, 0, 0, 0, zone).Add(time.Duration(index*minutes*60+random.IntN(100)) * time.Second)
+			text += fmt.Sprintf("%s,%d\n", instant.Format(time.DateTime), 5000+index)
+		}
+		if s := readText(t, text, Options{TimeZone: zone, Values: Cumulative}).Summary(); s.ReadingCount != 25*60/minutes || s.MissingHourCount != 0 {
+			t.Fatalf("run %d: summary = %+v", run, s)
+		}
+	}
+}
+
+func TestQuarterHourEndsOnTheClockOfTheirStart(t *testing.T) {
+	zone, text := loadZone(t, "Europe/Vienna"), "end,kwh\n"
+	for index := range 100 {
+		start := time.Date(2025, 10, 26, 0, 0, 0, 0, zone).Add(time.Duration(index) * time.Hour / 4)
+		_, offset := start.Zone()
+		text += start.In(time.FixedZone("", offset)).Add(time.Hour/4).Format(time.DateTime) + ",1\n"
+	}
+	checkExports(t, map[string]exportCase{"autumn": {text, Options{TimeZone: zone}, "100 x 15 = 100"}})
 }
 
 func TestWideTables(t *testing.T) {

@@ -122,17 +122,21 @@ func FuzzRead(f *testing.F) {
 		f.Add(readFixture(f, name), uint8(1))
 	}
 	f.Add("date;time;register;value;unit\n26.10.2025;02:00;import;1,5;kWh\n26.10.2025;02:00;import;2;kWh\n", uint8(3))
+	f.Add("date,time,kwh,type\n2025-03-30,1,1,Strom\n2025-03-30,23,2,Gas\n2025-10-26,25,2,\n", uint8(1))
+	f.Add("end,kwh\n30.03.2025\n02:00:41,0\n03:00,900\n00:00,901\nTotal,3\n", uint8(9))
+	f.Add("id,unit,2025-01-13 0:00-1:00,2025-01-13 1:00-2:00,2025-01-13 2:00-3:00\na,Wh,1,2,3\n", uint8(2))
 	f.Add("time,kW\n3/12/25 11:00 PM +05:45,1\n3/13/25 12:00 AM -01:00,NaN\n3/13/25 1:00 AM Z,1\n", uint8(4))
 	zones := []*time.Location{nil, loadZone(f, "Europe/Berlin"), loadZone(f, "Australia/Lord_Howe"), loadZone(f, "America/Santiago")}
 	f.Fuzz(func(t *testing.T, text string, optionBits uint8) {
-		file, err := Read(strings.NewReader(text), Options{
+		options := Options{
 			TimeZone:          zones[optionBits%4],
 			Timestamps:        []string{"", IntervalEnd}[optionBits>>2%2],
 			Values:            []string{"", Cumulative}[optionBits>>3%2],
 			IntervalMinutes:   []int{0, 15}[optionBits>>4%2],
 			RecentDayCount:    int(optionBits >> 6),
 			KeepLastDuplicate: optionBits>>5%2 == 1,
-		})
+		}
+		file, err := readFile(strings.NewReader(text), settings{Options: options, isGrowing: len(text)%2 == 1, checkCanceled: t.Context().Err})
 		if err != nil {
 			return
 		}

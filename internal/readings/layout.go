@@ -129,6 +129,9 @@ func (l *layout) findTimeColumns(f *columnFinder, options *Options) error {
 	l.date = f.findColumn("--date-column", options.DateColumn, dateColumnNames)
 	l.time = f.findColumn("--time-column", options.TimeColumn, slices.Concat(startColumnNames, endColumnNames))
 	if l.date == absent && l.time == absent {
+		l.time = f.findColumn("", "", periodColumnNames)
+	}
+	if l.date == absent && l.time == absent {
 		return errNoTimeColumn
 	}
 	if l.time == absent || l.time == l.date {

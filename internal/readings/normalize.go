@@ -33,7 +33,7 @@ func (c *collector) normalizeMeters() error {
 		}
 		resolveIntervals := func(ch *channel) error { return c.resolveIntervals(ch, steps) }
 		for _, ch := range m.channels {
-			if err := c.applyStages(ch, resolveIntervals, c.resolveValues, c.convertToEnergy, c.checkChannel); err != nil {
+			if err := c.applyStages(ch, c.removeExtraReadings, resolveIntervals, c.resolveValues, c.convertToEnergy, c.checkChannel); err != nil {
 				return err
 			}
 		}

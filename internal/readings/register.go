@@ -104,6 +104,34 @@ func (c *collector) detectRegisters() error {
 	return nil
 }
 
+// removeExtraReadings removes a register's missing values, and its single readings between two bounds,
+// which a logger writes when it reconnects. The readings at the bounds include their energy.
+func (c *collector) removeExtraReadings(ch *channel) error {
+	if c.Values != Cumulative {
+		return nil
+	}
+	isMissing := func(s sample) bool { return s.isMissing() }
+	ch.samples = slices.DeleteFunc(ch.samples, isMissing)
+	runs := findStepRuns(ch.samples)
+	if len(runs) == 0 {
+		return nil
+	}
+	longest := slices.MaxFunc(runs, func(a, b stepRun) int { return cmp.Compare(a.length, b.length) })
+	if longest.length < minRunLength || !longest.mayBeInterval() {
+		return nil
+	}
+	bound := ch.samples[longest.firstIndex].minute
+	for index := 1; index < len(runs); index++ {
+		s := &ch.samples[runs[index].firstIndex]
+		if runs[index-1].length == 1 && runs[index].length == 1 && (s.minute-bound)%longest.minutes != 0 {
+			c.addWarning(WarningIgnoredData, s.line, "the register reading is between the bounds of a %d-minute interval and is skipped", longest.minutes)
+			s.value = math.NaN()
+		}
+	}
+	ch.samples = slices.DeleteFunc(ch.samples, isMissing)
+	return nil
+}
+
 // subtractRegisters turns register readings into the energy of the interval after each. The energy of a
 // gap cannot be assigned to its intervals, so they are missing, as are those beside a dropout or a reset.
 func (c *collector) subtractRegisters(ch *channel) error {
@@ -111,7 +139,7 @@ func (c *collector) subtractRegisters(ch *channel) error {
 		return fmt.Errorf("line %d: the register %q decreases %d times in %d steps; --values cumulative requires separate registers for import and export",
 			ch.samples[0].line, ch.name, e.decreaseCount, e.stepCount)
 	}
-	samples := c.removeDropouts(slices.DeleteFunc(ch.samples, func(s sample) bool { return s.isMissing() }))
+	samples := c.removeDropouts(ch.samples)
 	ch.samples = samples[:0]
 	for index := 1; index < len(samples); index++ {
 		if index%cancellationStride == 0 && c.checkCanceled() != nil {

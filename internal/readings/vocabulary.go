@@ -20,6 +20,7 @@ var (
 	}
 	endColumnNames     = []string{"intervalend", "end", "endtime", "enddatetime", "periodend", "hourending"}
 	dateColumnNames    = []string{"startdate", "fromdate", "date", "readingdate"}
+	periodColumnNames  = []string{"timeperiod", "period", "timerange"}
 	channelColumnNames = []string{"register", "channel", "direction", "flowdirection", "consumptioncategory"}
 	unitColumnNames    = []string{"unit", "units", "uom"}
 	valueColumnNames   = []string{"value", "consumption", "usage", "energy", "volume", "import", "export"}

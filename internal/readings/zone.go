@@ -53,7 +53,7 @@ func (c *collector) convertToUTC(samples []sample) ([]sample, error) {
 	}
 	// An export may write the end of an interval on the clock of its start: 02:00 in spring, 03:00 in autumn.
 	mayBeEnd := c.Timestamps == IntervalEnd || c.Values == Cumulative
-	occurrenceCounts, lastRepeated := map[int32]int{}, int32(0)
+	repeated := repeatedHour{occurrenceCounts: map[int32]int{}}
 	converted := samples[:0]
 	for index, s := range samples {
 		if index%cancellationStride == 0 && c.checkCanceled() != nil {
@@ -70,19 +70,41 @@ func (c *collector) convertToUTC(samples []sample) ([]sample, error) {
 			return nil, fmt.Errorf("line %d: the local time %s does not exist in %s; if the file ignores daylight saving, pass a fixed --time-zone such as UTC or Etc/GMT-1",
 				s.line, convertToTime(s.minute, 0).Format("2006-01-02 15:04"), c.TimeZone)
 		case earliest != latest:
-			if occurrenceCounts[s.minute]++; occurrenceCounts[s.minute]%2 == 0 {
+			if repeated.isSecondPass(s, index) {
 				earliest = latest
 			}
-			lastRepeated = s.minute
-		case mayBeEnd && s.minute > lastRepeated && s.minute <= lastRepeated+60 && occurrenceCounts[s.minute-60] == 1:
+		case mayBeEnd && s.minute > repeated.last.minute && s.minute <= repeated.last.minute+60 && repeated.occurrenceCounts[s.minute-60] == 1:
 			if before, after, _ := c.zone.findInstants(s.minute - 1); before != after && occursAgain(samples[index:]) {
 				earliest = before + 1
 			}
 		}
+		repeated.lastStep, repeated.previousMinute = s.minute-repeated.previousMinute, s.minute
 		s.minute = earliest
 		converted = append(converted, s)
 	}
 	return converted, nil
+}
+
+// repeatedHour tells the two passes of a repeated hour apart by the order of the rows.
+type repeatedHour struct {
+	occurrenceCounts map[int32]int
+	// last is the previous sample in a repeated hour, and hasRestarted says that it was in the second pass
+	// because the time had gone back.
+	last         sample
+	lastIndex    int
+	hasRestarted bool
+	// These describe the previous sample of the channel.
+	previousMinute, lastStep int32
+}
+
+func (r *repeatedHour) isSecondPass(s sample, index int) bool {
+	// With gaps or jitter, a time need not occur twice.
+	step, isConsecutive := s.minute-r.last.minute, index == r.lastIndex+1 && r.last.minute != 0
+	isHourlyRepeat := r.lastStep >= 50 && step <= maxJitterSeconds/60 && (s.second != 0 || r.last.second != 0)
+	r.hasRestarted = isConsecutive && step > -60 && step < 60 && (r.hasRestarted || step < -20 || isHourlyRepeat)
+	r.last, r.lastIndex = s, index
+	r.occurrenceCounts[s.minute]++
+	return r.hasRestarted || r.occurrenceCounts[s.minute]%2 == 0
 }
 
 // isPadding reports whether s may fill the skipped hour of an export with a fixed number of values a day.
