@@ -67,3 +67,24 @@ in a later run 2 and 4 gave 0.2993 and 0.2980, at no cost with full history.
 
 A shared model trained with weather scored 0.2752 with it and 0.3056 without, worse than a model that never had any (0.2865).
 Hiding the weather on 2 of the 32 training days, with an input that says so, gives 0.2753 and 0.2905.
+
+## Which days the file holds
+
+The file used to hold the day after the last day of readings. The first reading after midnight therefore replaced today's
+forecast with tomorrow's. Three rules were considered for two days:
+
+| Rule | Result |
+|---|---|
+| The clock's today and tomorrow | Fails for a recorded file that is months old, which is how most people first try the meter |
+| The last day of readings and the next | For a file that ends at midnight, the first day is already over, and the first row changes its meaning |
+| The day of the first hour after the readings, and the next (chosen) | The same two days before and after the first reading of a day, and the first 24 rows are as before for a file that ends at midnight |
+
+Readings that are up to three days late also get the days up to the clock's tomorrow. Today's rows are computed again instead
+of being kept, since a day's forecast reads only earlier days; that needs no state and lets new models improve them.
+
+## Negative values
+
+On 617 real meters, 7.7% of the 10% quantiles of homes without export were negative. The floor of zero applies until the first
+negative reading, and is part of the forecaster, so `evaluate` scores what a meter writes. For such a home it can only lower the
+absolute, squared and pinball errors. It raises the expected value slightly where that was negative; the effect on the fleet's
+bias was not measured.

@@ -19,8 +19,8 @@ import (
 	"blindcohort/internal/meter/worker"
 )
 
-// The settings of the garbage collector that keep the meter and its worker together within a home
-// gateway's 32 MiB. The limit is soft, and a key holder exceeds it while it deals.
+// The settings of the garbage collector for a home gateway. The limit is soft: the meter exceeds it while
+// it proves its upload or deals a key. docs/meter.md has the resulting peaks.
 const (
 	meterHeapLimit  = 15 << 20
 	workerGCPercent = 25

@@ -59,6 +59,8 @@ func LoadStatus(stateDirectory string, now time.Time) (*Status, error) {
 	}
 	if count := len(outcomes); count > 0 {
 		s.addProblemIf(outcomes[count-1].Outcome == outcomeFailed, "round_failed", outcomes[count-1].Error)
+		s.addProblemIf(outcomes[count-1].Outcome == meter.OutcomeTaskExpired, "task_expired",
+			"the task has expired by the meter's clock; check the clock, or else tell the operator")
 	}
 	s.ReadingsAgeSeconds, s.ForecastAgeSeconds = computeAge(s.ReadingsEnd, now), computeAge(s.ForecastIssuedAt, now)
 	s.NeedsAttention = len(s.Problems) > 0

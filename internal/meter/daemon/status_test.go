@@ -43,4 +43,8 @@ func TestStatusListsLastOutcomes(t *testing.T) {
 		fmt.Sprint(codes) != "[no_models not_running round_failed]" {
 		t.Errorf("status is %+v, expected rounds 1.11 to 1.19, one failure and three problems", status)
 	}
+	releasedtest.Check(t, saveOutcome(directory, RoundOutcome{Round: "1.20", Outcome: meter.OutcomeTaskExpired}))
+	if status, err = LoadStatus(directory, time.Now()); err != nil || status.Problems[2].Code != "task_expired" {
+		t.Errorf("status is %+v with error %v, expected task_expired in place of round_failed", status, err)
+	}
 }
