@@ -20,7 +20,12 @@ type Strategy struct {
 	// EditEntries changes the witness before its bits are computed, and EditBits after that and after
 	// the masks are drawn. Each may be nil, and is called once per step.
 	EditEntries, EditBits func(entries []uint64)
+	// Randomness, unless nil, replaces the fresh keys of the attempt.
+	Randomness *Randomness
 }
+
+// Randomness holds the keys from which a prover draws its random values.
+type Randomness = proving.Randomness
 
 // Prover has the methods of prover.Prover, but checks no bound and answers any seed. If no candidate
 // mask fits, it sends the low bits of its projections. It is not safe for concurrent use.
@@ -59,6 +64,9 @@ func NewProver(upload *Upload, binding wire.Digest, strategy Strategy) (*Prover,
 			}
 		},
 	}}
+	if strategy.Randomness != nil {
+		p.Attempt.Randomness = *strategy.Randomness
+	}
 	p.Attempt.Commit()
 	return p, nil
 }

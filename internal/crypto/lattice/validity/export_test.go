@@ -1,0 +1,4 @@
+package validity
+
+// The causes of ErrEquation.
+var ErrSum, ErrColumnG, ErrColumnF = errSum, errColumnG, errColumnF

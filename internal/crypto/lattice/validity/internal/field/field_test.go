@@ -1,0 +1,99 @@
+package field
+
+import (
+	"math"
+	"math/big"
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+var bigModulus = big.NewInt(Modulus)
+
+func reduceBig(value *big.Int) uint64 { return value.Mod(value, bigModulus).Uint64() }
+
+// multiplyAddBig returns addend + left*right.
+func multiplyAddBig(addend, left, right uint64) uint64 {
+	product := new(big.Int).Mul(new(big.Int).SetUint64(left), new(big.Int).SetUint64(right))
+	return reduceBig(product.Add(product, new(big.Int).SetUint64(addend)))
+}
+
+// sampleValues returns values below limit, a third of which are at its ends.
+func sampleValues(length int, limit uint64) []uint64 {
+	values := make([]uint64, length)
+	for index := range values {
+		values[index] = []uint64{0, limit - 1, rand.Uint64N(limit)}[min(rand.IntN(6), 2)]
+	}
+	return values
+}
+
+func TestScalarsMatchBigIntegers(t *testing.T) {
+	if !bigModulus.ProbablyPrime(0) {
+		t.Fatal("Modulus is composite")
+	}
+	signedValues := []int64{math.MinInt64, math.MaxInt64, -1, 0, Modulus, -Modulus, Modulus / 2, Modulus/2 + 1}
+	for _, value := range sampleValues(10_000, math.MaxUint64) {
+		signedValues = append(signedValues, int64(value))
+	}
+	for _, signed := range signedValues {
+		element, operands := ReduceSigned(signed), sampleValues(2, 1<<57)
+		if expected := reduceBig(big.NewInt(signed)); element != expected {
+			t.Fatalf("ReduceSigned(%d) is %d, expected %d", signed, element, expected)
+		}
+		if actual := Reduce(uint64(signed)); actual != uint64(signed)%Modulus {
+			t.Fatalf("Reduce(%d) is %d", uint64(signed), actual)
+		}
+		if centered := DecodeSigned(element); EncodeSigned(centered) != element || max(centered, -centered) > Modulus/2 {
+			t.Fatalf("DecodeSigned(%d) is %d", element, centered)
+		}
+		if actual, expected := Multiply(operands[0], operands[1]), multiplyAddBig(0, operands[0], operands[1]); actual != expected {
+			t.Fatalf("the product of %d is %d, expected %d", operands, actual, expected)
+		}
+		if element != 0 && Multiply(element, Invert(element)) != 1 {
+			t.Fatalf("Invert(%d) is %d", element, Invert(element))
+		}
+	}
+}
+
+func TestKernelsMatchBigIntegers(t *testing.T) {
+	for length := range 70 {
+		w := sampleValues(1, Modulus)[0]
+		expectValue := func(name string, actual, expected, limit uint64) {
+			if actual%Modulus != expected || actual >= limit {
+				t.Fatalf("%s with length %d and w %d gives %d, expected %d modulo p and less than %d", name, length, w, actual, expected, limit)
+			}
+		}
+		left, right, output := sampleValues(length, 4*Modulus), sampleValues(length, 4*Modulus), make([]uint64, length)
+		low, high := slices.Clone(left), slices.Clone(right)
+		RunForwardButterflies(low, high, NewMultiplier(w))
+		MultiplyAdd(output, left, right, NewMultiplier(w))
+		for index := range length {
+			expectValue("RunForwardButterflies", low[index], multiplyAddBig(left[index], right[index], w), 4*Modulus)
+			expectValue("RunForwardButterflies", high[index], multiplyAddBig(left[index], right[index], Modulus-w), 4*Modulus)
+			expectValue("MultiplyAdd", output[index], multiplyAddBig(left[index], right[index], w), Modulus)
+		}
+
+		left, right = sampleValues(length, 2*Modulus), sampleValues(length, 2*Modulus)
+		low, high = slices.Clone(left), slices.Clone(right)
+		RunInverseButterflies(low, high, NewMultiplier(w))
+		var hornerValue uint64
+		for index := range length {
+			expectValue("RunInverseButterflies", low[index], (left[index]+right[index])%Modulus, 2*Modulus)
+			expectValue("RunInverseButterflies", high[index], multiplyAddBig(0, left[index]+2*Modulus-right[index], w), 2*Modulus)
+			hornerValue = multiplyAddBig(output[length-1-index], hornerValue, w)
+		}
+		expectValue("EvaluatePolynomial", EvaluatePolynomial(output, w), hornerValue, Modulus)
+	}
+}
+
+func TestInnerProductDoesNotOverflow(t *testing.T) {
+	for _, values := range [][]uint64{nil, sampleValues(110, 4*Modulus), slices.Repeat([]uint64{4*Modulus - 1}, 5000)} {
+		var expected uint64
+		for _, value := range values {
+			expected = multiplyAddBig(expected, value, value)
+		}
+		if actual := ComputeInnerProduct(values, values); actual != expected {
+			t.Errorf("the inner product of %d values is %d, expected %d", len(values), actual, expected)
+		}
+	}
+}

@@ -1,0 +1,50 @@
+package merkle
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"testing"
+)
+
+func sampleBytes(size int) []byte {
+	data := make([]byte, size)
+	rand.Read(data) // never returns an error
+	return data
+}
+
+// The row counts cover every position of the salt within a block of SHA-256.
+func TestLeavesAreTruncatedSHA256(t *testing.T) {
+	const leafCount, laneCount = 35, 24
+	data, salts, matrix := sampleBytes(8*leafCount*laneCount), sampleBytes(leafCount*SaltSize), make([]uint64, leafCount*laneCount)
+	for index := range matrix {
+		matrix[index] = binary.LittleEndian.Uint64(data[8*index:])
+	}
+	for rowCount := 1; rowCount <= laneCount; rowCount++ {
+		leaves := make([]Node, leafCount)
+		HashLeaves(leaves, matrix, laneCount, rowCount, salts)
+		for index, leaf := range leaves {
+			expected := sha256.Sum256(slices.Concat(data[8*index*laneCount:][:8*rowCount], salts[index*SaltSize:][:SaltSize]))
+			if leaf != Node(expected[:]) {
+				t.Fatalf("leaf %d of %d rows is %x, expected %x", index, rowCount, leaf, expected[:NodeSize])
+			}
+		}
+	}
+}
+
+func TestPathLeadsToTheRootFromItsOwnIndexOnly(t *testing.T) {
+	const leafCount, rootCount = 128, 4
+	tree := make(Tree, 2*leafCount)
+	leaves := tree.GetLevel(leafCount)
+	for index := range leaves {
+		leaves[index] = Node(sampleBytes(NodeSize))
+	}
+	tree.FillParents(rootCount)
+	for index, leaf := range leaves {
+		path, root := tree.AppendPath(nil, index, rootCount), tree.GetLevel(rootCount)[index*rootCount/leafCount]
+		if ComputeRoot(leaf, index, path) != root || ComputeRoot(leaf, index^4, path) == root {
+			t.Fatalf("the path of leaf %d misses its root, or reaches it from another index", index)
+		}
+	}
+}
