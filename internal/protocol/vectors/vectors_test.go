@@ -35,6 +35,7 @@ func TestVectors(t *testing.T) {
 		"round":      f.generateRound,
 		"encryption": f.generateEncryption,
 		"inclusion":  f.generateInclusion,
+		"proof":      f.generateProof,
 	} {
 		t.Run(name, func(t *testing.T) {
 			actual, path := marshalVectors(t, generate(t)), filepath.Join(vectorDirectory, name+".json")

@@ -71,7 +71,7 @@ func TestSoundnessErrorIsBelowItsBound(t *testing.T) {
 	if probability := (4/math.Sqrt(2*math.Pi) + 4*0.56) / 7.7; probability > 0.5 {
 		t.Errorf("one projection passes with probability %g, expected at most 1/2", probability)
 	}
-	if squaredNorm := math.Pow(7.7*ProjectionLimit, 2) + 1<<40; squaredNorm >= field.Modulus {
+	if squaredNorm := 7.7*7.7*ProjectionLimit*ProjectionLimit + 1<<40; squaredNorm >= field.Modulus {
 		t.Errorf("a squared norm with its slack can reach %g, expected less than p", squaredNorm)
 	}
 	const agreement, n = 0.402, reedsolomon.ColumnCount
