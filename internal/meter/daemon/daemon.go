@@ -16,12 +16,15 @@ import (
 	"time"
 
 	"blindcohort/internal/client"
+	"blindcohort/internal/crypto/pedersen"
 	"blindcohort/internal/ctxtime"
 	"blindcohort/internal/identity"
 	"blindcohort/internal/meter"
+	"blindcohort/internal/meter/device"
 	"blindcohort/internal/meter/store"
 	"blindcohort/internal/meter/worker"
 	"blindcohort/internal/protocol"
+	erasure "blindcohort/internal/secret"
 	"blindcohort/internal/vfs"
 )
 
@@ -86,6 +89,7 @@ func Run(ctx context.Context, options *Options) error {
 		Learner:      d.windows,
 		TrainingTime: options.TrainingTime,
 		Network:      client.Options{Intercept: newFailureLogger(options.Logger)},
+		Compute:      runComputation,
 		OnBundle:     d.windows.setBundle,
 		OnIdle:       d.windows.refreshIfDue,
 	})
@@ -106,6 +110,16 @@ func Run(ctx context.Context, options *Options) error {
 	return err
 }
 
+// runComputation is the [device.Scheduler] of a process with one meter. It leaves no secret on the stack, and
+// frees the header hash's table after the check-in, because the upload's proof needs that memory.
+func runComputation(_ context.Context, activity device.Activity, work func() error) error {
+	if activity == device.HashHeader {
+		defer erasure.Collect()
+		defer pedersen.ReleaseTable()
+	}
+	return erasure.Do(work)
+}
+
 // exposeForecast lets other users open a forecast that is in the state directory. They still cannot list
 // the directory, and every other file in it is the owner's alone.
 func exposeForecast(options *Options) error {
@@ -120,6 +134,9 @@ func exposeForecast(options *Options) error {
 func (d *daemon) runRounds(ctx context.Context) error {
 	var lastRound protocol.RoundID
 	for roundCount := 0; d.RoundCount == 0 || roundCount < d.RoundCount; {
+		if d.meter.GetLedger().Pending == nil {
+			pedersen.PrepareTable() // now, so that it does not delay the check-in
+		}
 		result, err := d.runRound(ctx)
 		if err != nil {
 			if err := ctxtime.Sleep(ctx, errorDelay); err != nil {
