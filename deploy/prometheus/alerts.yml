@@ -31,6 +31,12 @@ groups:
         annotations:
           summary: "{{ $labels.group }} has lost a majority of its disks within the last day. A round that was open was refused."
 
+      - alert: BlindcohortMeterFault
+        expr: max by (fault) (blindcohort_faulty_meters) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} unrevoked meters have the fault {{ $labels.fault }}."
+
       - alert: BlindcohortReplicaDown
         expr: max by (group, replica) (blindcohort_member_serving) == 0
         for: 5m

@@ -43,6 +43,19 @@ tests:
           - exp_labels: {severity: critical, group: shard-0}
             exp_annotations: {summary: shard-0 has lost a majority of its disks within the last day. A round that was open was refused.}
 
+  - name: faulty meters are reported until they are revoked
+    interval: 1m
+    input_series:
+      - {series: 'blindcohort_faulty_meters{instance="a", fault="invalid_upload"}', values: 0 2 2 0}
+    alert_rule_test:
+      - {alertname: BlindcohortMeterFault, eval_time: 0m, exp_alerts: []}
+      - alertname: BlindcohortMeterFault
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: warning, fault: invalid_upload}
+            exp_annotations: {summary: 2 unrevoked meters have the fault invalid_upload.}
+      - {alertname: BlindcohortMeterFault, eval_time: 3m, exp_alerts: []}
+
   - name: a change of leader does not restart a timer
     interval: 1m
     input_series:

@@ -33,6 +33,8 @@ type ReplicaStatus struct {
 	// The upload proofs that the process has verified, valid or not, and the time that they took.
 	VerificationCount   uint64  `json:"verification_count"`
 	VerificationSeconds float64 `json:"verification_s"`
+	// FaultRevision changes with the answer to [RouteFaults], and is zero while that is empty.
+	FaultRevision uint64 `json:"fault_revision,omitempty,string"`
 
 	ConnectionCount   int       `json:"connection_count"`
 	RequestCount      uint64    `json:"request_count"` // from meters, since the process started
@@ -87,6 +89,9 @@ type Status struct {
 	TicketCount  int             `json:"ticket_count"`
 	ReceiptCount int             `json:"receipt_count"`
 	Committee    CommitteeStatus `json:"committee"`
+
+	// MeterFaults lists the unrevoked meters that have signed something that no correct meter does.
+	MeterFaults MeterFaults `json:"meter_faults"`
 
 	Groups      []GroupStatus  `json:"groups"`                 // the coordinator, then the shards
 	History     []RoundSummary `json:"history"`                // oldest first

@@ -97,8 +97,8 @@ func (m *Meter) startAttempt(ctx context.Context, status *protocol.UploadStatus)
 		return errNoProof
 	case !isAllowed:
 		return client.NewReplicaError(fmt.Errorf("the meter has made all %d commitments of the round", pending.CommitmentCount))
-	case status.AttemptCount >= validity.MaxAttemptCount:
-		return client.NewReplicaError(fmt.Errorf("the meter has used all %d attempts on the replica", validity.MaxAttemptCount))
+	case status.AttemptCount >= protocol.MaxMeterAttemptCount:
+		return client.NewReplicaError(fmt.Errorf("the meter has used all %d attempts on the replica", protocol.MaxMeterAttemptCount))
 	}
 	if err := m.restoreStatement(ctx); err != nil {
 		return err

@@ -1,13 +1,17 @@
 package meter
 
 import (
+	"bytes"
 	"math"
 	"testing"
 
+	"blindcohort/internal/crypto/lattice/validity/prover"
 	"blindcohort/internal/meter/store"
 	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/protocoltest"
+	"blindcohort/internal/releasedtest"
+	"blindcohort/internal/wire"
 	"blindcohort/internal/wire/wiretest"
 )
 
@@ -63,6 +67,33 @@ func TestLessNoiseCostsMoreOfTheBudget(t *testing.T) {
 	terms.NoiseMultiplier /= 2
 	if count := spendBudget(t, new(store.Memory), &terms, 100); count != terms.MaxParticipations/4 {
 		t.Errorf("the ledger allowed %d rounds at half the noise, expected %d", count, terms.MaxParticipations/4)
+	}
+}
+
+func TestFailureBudgetIsChargedAndRenewed(t *testing.T) {
+	terms := protocoltest.NewTask(1).Policy
+	cost, err := terms.ComputeFailureCost()
+	releasedtest.Check(t, err)
+	storage, spent := new(store.Memory), terms.FailureBudget()-2.5*cost
+	releasedtest.Check(t, store.Save(storage, ledgerName, &Ledger{BudgetEpoch: terms.BudgetEpoch, SpentDelta: spent}))
+	if count := spendBudget(t, storage, &terms, 100); count != 2 {
+		t.Errorf("the ledger allowed %d rounds, expected the 2 that the rest of delta covers", count)
+	}
+	terms.Sequence, terms.BudgetEpoch = 2, terms.BudgetEpoch+1
+	if count := spendBudget(t, storage, &terms, 100); count != terms.MaxParticipations {
+		t.Errorf("the ledger allowed %d rounds in a new epoch, expected %d", count, terms.MaxParticipations)
+	}
+}
+
+func TestSavingALedgerErasesTheWitnessThatItLacks(t *testing.T) {
+	m, witness := &Meter{config: Config{Store: new(store.Memory)}}, new(prover.Witness)
+	encoded := wire.Marshal(new(encodedValue("secret")))
+	releasedtest.Check(t, wire.Unmarshal(encoded, witness)) // the witness aliases encoded
+	for _, ledger := range []Ledger{{Pending: &PendingUpload{Witness: witness}}, {Pending: &PendingUpload{CommitmentCount: 2, Witness: witness}}, {}} {
+		releasedtest.Check(t, m.saveLedger(ledger))
+		if isKept := bytes.HasSuffix(encoded, []byte("secret")); isKept != (ledger.Pending != nil) {
+			t.Errorf("the witness is in memory: %v, with the pending upload %+v", isKept, ledger.Pending)
+		}
 	}
 }
 

@@ -9,6 +9,11 @@ import (
 // An attempt is one run of the upload proof with one replica. Each message of this file is signed for
 // that attempt alone, so neither a copy nor a third party can start or end another.
 
+// MaxMeterAttemptCount is the number of attempts that a meter may start with one replica, which allows
+// one more. A commitment for that one is therefore signed evidence that the meter abandons proofs, which
+// no link failure and no reboot can produce.
+const MaxMeterAttemptCount = validity.MaxAttemptCount - 1
+
 // Commitment starts an attempt. The replica answers with [validity.Transcript.ProjectionSeed].
 type Commitment struct {
 	Record       Record

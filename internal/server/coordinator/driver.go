@@ -116,6 +116,7 @@ func (d *driver) trackMembers(ctx context.Context, state *State, coordinator []r
 		if index == d.watchedShardCount {
 			d.watchedShardCount++
 			d.monitor.tasks.Go(func() { d.watchShard(ctx, index) })
+			d.monitor.tasks.Go(func() { d.collectFaults(ctx, index) })
 		}
 		group := d.monitor.getGroup(name)
 		// The leader may be a new member that the coordinator does not poll yet.
@@ -149,6 +150,7 @@ func (d *driver) newStatus(historyCount int) *control.Status {
 		Committee:    state.round.countResponses(),
 		Groups:       []control.GroupStatus{d.monitor.getGroup(control.CoordinatorGroup)},
 		StateLosses:  state.losses.records,
+		MeterFaults:  state.listFaults(),
 		History:      state.history[max(len(state.history)-historyCount, 0):],
 	}
 	if state.task != nil {

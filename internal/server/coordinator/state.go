@@ -1,6 +1,6 @@
 // Package coordinator is one replica of the coordinator. It runs the rounds, relays the committee's
 // messages, applies the optimizer and publishes the bundle. It holds nothing about a meter that is
-// not a key holder or verifier of the current round.
+// not a key holder or verifier of the current round, except for proved faults.
 //
 // [State] and its commands are the replicated state machine, free of I/O and of clocks. [Service]
 // verifies requests before it proposes them. On the leader, a driver proposes the transitions that
@@ -49,6 +49,7 @@ type State struct {
 	evidence []roundEvidence
 	totals   control.Totals // of the last round in history
 	losses   lossLedger
+	faults   control.MeterFaults
 
 	requestIDs []uint64 // of the latest operator requests that took effect
 }
@@ -108,6 +109,7 @@ func (s *State) Code(c *wire.Codec) {
 	s.codeVersion1(c)
 	wire.List(c, &s.round.checkpoints)
 	s.losses.Code(c)
+	s.faults.Code(c)
 	wire.ListFunc(c, &s.requestIDs, wire.Uint64)
 }
 

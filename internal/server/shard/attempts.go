@@ -2,12 +2,18 @@ package shard
 
 import (
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"blindcohort/internal/crypto/lattice/validity"
 	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/wire"
 )
+
+// maxProvingTime is how long an attempt counts as an upload in transit before its last seed. The
+// coordinator would otherwise take meters with slow links or processors for absent, and seal the round.
+const maxProvingTime = 10 * time.Second
 
 // attemptTable holds each meter's latest proof attempt on this replica. The proof is sound only if
 //
@@ -17,6 +23,8 @@ import (
 // The table is therefore never evicted during the upload phase. A restart loses it, and the new nonce
 // then invalidates every earlier commitment. Callers verify the signatures of all messages.
 type attemptTable struct {
+	activeCount atomic.Int64 // attempts before their last seed and within maxProvingTime
+
 	mutex    sync.Mutex
 	cursor   protocol.Cursor
 	nonce    wire.Digest
@@ -25,11 +33,12 @@ type attemptTable struct {
 
 // attempt is one run of the proof. A seed of its transcript is zero until it has been issued.
 type attempt struct {
-	index      int // among the meter's attempts
-	record     protocol.Record
-	signingKey identity.PublicKey
-	transcript validity.Transcript
-	hasEnded   bool
+	index       int // among the meter's attempts
+	record      protocol.Record
+	signingKey  identity.PublicKey
+	transcript  validity.Transcript
+	hasEnded    bool
+	leaveActive func() // removes the attempt from activeCount; idempotent
 }
 
 func (a *attempt) getID() protocol.AttemptID {
@@ -83,6 +92,12 @@ func (t *attemptTable) addCommitment(cursor protocol.Cursor, message *protocol.C
 	started := &attempt{index: count, record: message.Record, signingKey: signingKey, transcript: validity.Transcript{
 		Binding: binding, CiphertextHash: message.Record.CiphertextHash, Commitment: message.Commitment, ProjectionSeed: validity.GenerateSeed(),
 	}}
+	if latest != nil {
+		latest.leaveActive()
+	}
+	t.activeCount.Add(1)
+	started.leaveActive = sync.OnceFunc(func() { t.activeCount.Add(-1) })
+	time.AfterFunc(maxProvingTime, started.leaveActive)
 	t.attempts[meterID] = started
 	return started.transcript.ProjectionSeed, nil
 }
@@ -127,6 +142,7 @@ func (t *attemptTable) addPolynomialHash(round protocol.RoundID, message *protoc
 		if a.transcript.WeightSeed == (validity.Seed{}) {
 			return protocol.Errorf(protocol.NoAttempt, "the polynomial hash precedes the projections")
 		}
+		a.leaveActive()
 		return storeAnswer(a, message.Hash, &a.transcript.PolynomialHash, &a.transcript.ColumnSeed)
 	})
 }

@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 
+	"blindcohort/internal/control"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/server/httpapi"
 )
@@ -31,6 +32,9 @@ func (s *Service) serveCommitment(ctx context.Context, call *httpapi.Call) error
 	seed, err := s.attempts.addCommitment(uploading, &message, binding, signingKey)
 	if err != nil {
 		return err
+	}
+	if message.AttemptIndex >= protocol.MaxMeterAttemptCount {
+		s.faults.addFault(control.MeterFault{MeterID: message.Record.MeterID, Kind: control.FaultAbandonedProofs, Round: uploading.Round})
 	}
 	return call.WriteMessage(&seed)
 }

@@ -32,6 +32,7 @@ type Service struct {
 	statements    *memo.Cache[wire.Digest, *validity.Statement] // by certificate digest
 	verifier      *proofVerifier
 	headerChecker headerChecker
+	faults        faultList
 	ranges        *memo.Cache[rangeKey, httpapi.Resource]
 }
 
@@ -96,7 +97,8 @@ func (s *Service) FillStatus(status *control.ReplicaStatus) {
 		status.RosterCount, status.TicketCount, status.ReceiptCount = len(state.roster), len(state.tickets), state.receiptCount
 		return nil
 	})
-	status.ActiveUploadCount = int(s.transfers.activeCount.Load())
+	status.ActiveUploadCount = int(s.transfers.activeCount.Load() + s.attempts.activeCount.Load())
+	_, status.FaultRevision = s.faults.getFaults()
 	status.VerificationCount, status.VerificationSeconds = s.verifier.count.Load(), time.Duration(s.verifier.totalTime.Load()).Seconds()
 }
 
@@ -113,6 +115,7 @@ func (s *Service) Register(routers httpapi.Routers) {
 	routers.Public(protocol.RouteInclusion, s.serveInclusion)
 	routers.Server(control.RouteDirective, s.serveDirective)
 	routers.Server(control.RouteCheckpoint, s.serveCheckpoint)
+	routers.Server(control.RouteFaults, s.serveFaults)
 	routers.Server(control.RouteRoster, serveSummary(s, protocol.PhaseRoster, (*State).summarizeRoster))
 	routers.Server(control.RouteSum, serveSummary(s, protocol.PhaseSeal, (*State).summarizeSum))
 }

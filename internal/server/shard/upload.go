@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"errors"
 
+	"blindcohort/internal/control"
 	"blindcohort/internal/crypto/lattice/validity"
 	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
@@ -168,7 +169,7 @@ func (s *Service) receiveCiphertext(ctx context.Context, call *httpapi.Call, rec
 	return err
 }
 
-// verifyUpload ends the attempt if the fault is in bytes that the meter signed. Any other bytes may come
+// verifyUpload accuses the meter only if the fault is in bytes that it signed. Any other bytes may come
 // from a third party, and are only discarded.
 func (s *Service) verifyUpload(current uploadTerms, running *attempt, transfer *transfer) error {
 	meterID, ciphertext := running.record.MeterID, transfer.getCiphertext()
@@ -176,17 +177,22 @@ func (s *Service) verifyUpload(current uploadTerms, running *attempt, transfer *
 		return protocol.Errorf(protocol.Malformed, "ciphertext of meter %d: its hash differs from the record's", meterID)
 	}
 	if err := s.verifyCiphertext(current.terms, &running.record, transfer); err != nil {
-		s.attempts.endAttempt(current.round.ID, running.getID())
-		return protocol.Errorf(protocol.InvalidUpload, "ciphertext of meter %d: %v", meterID, err)
+		return s.refuseInvalidUpload(current.round.ID, running, err)
 	}
 	switch err := s.verifier.verifyProof(current.statement, &running.transcript, ciphertext, transfer.getProof()); {
 	case errors.Is(err, validity.ErrEquation):
-		s.attempts.endAttempt(current.round.ID, running.getID())
-		return protocol.Errorf(protocol.InvalidUpload, "ciphertext of meter %d: %v", meterID, err)
+		return s.refuseInvalidUpload(current.round.ID, running, err)
 	case err != nil:
 		return protocol.Errorf(protocol.Malformed, "proof of meter %d: %v", meterID, err)
 	}
 	return nil
+}
+
+func (s *Service) refuseInvalidUpload(round protocol.RoundID, running *attempt, cause error) error {
+	meterID := running.record.MeterID
+	s.attempts.endAttempt(round, running.getID())
+	s.faults.addFault(control.MeterFault{MeterID: meterID, Kind: control.FaultInvalidUpload, Round: round})
+	return protocol.Errorf(protocol.InvalidUpload, "ciphertext of meter %d: %v", meterID, cause)
 }
 
 func (s *Service) verifyCiphertext(current terms, record *protocol.Record, transfer *transfer) error {

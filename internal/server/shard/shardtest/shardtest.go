@@ -1,0 +1,155 @@
+// Package shardtest runs the replicas of one shard on a log that commits at once, and serves their HTTP
+// routes without a network.
+package shardtest
+
+import (
+	"bytes"
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync"
+	"testing"
+
+	"blindcohort/internal/client"
+	"blindcohort/internal/control"
+	"blindcohort/internal/crypto/lattice/validity"
+	"blindcohort/internal/identity"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/server/httpapi"
+	"blindcohort/internal/server/machine"
+	"blindcohort/internal/server/shard"
+	"blindcohort/internal/wire"
+)
+
+// ReplicaCount is the size of a [Group].
+const ReplicaCount = 3
+
+// Group is shard 0.
+type Group struct {
+	t             testing.TB
+	authority     identity.PublicKey
+	receiptSigner *identity.Signer
+	log           log
+	muxes         [ReplicaCount]*http.ServeMux
+}
+
+// log applies each entry to every replica before it returns.
+type log struct {
+	machine.Log // the services call no other method
+
+	mutex    sync.Mutex
+	entries  [][]byte
+	services [ReplicaCount]*shard.Service
+}
+
+func (l *log) Propose(_ context.Context, parts ...[]byte) (verdict error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	entry := slices.Concat(parts...)
+	l.entries = append(l.entries, entry)
+	for _, service := range l.services {
+		verdict = service.GetStateMachine().Apply(entry)
+	}
+	return verdict
+}
+
+func (*log) RequestSnapshot()  {}
+func (*log) AdvanceWatermark() {}
+
+// NewGroup returns a shard that has no directive yet.
+func NewGroup(t testing.TB, authority identity.PublicKey, receiptSigner *identity.Signer) *Group {
+	g := &Group{t: t, authority: authority, receiptSigner: receiptSigner}
+	for index := range ReplicaCount {
+		g.RestartReplica(index)
+	}
+	return g
+}
+
+// RestartReplica replaces a replica with one that has only the log. No request may be running.
+func (g *Group) RestartReplica(index int) {
+	const uploadBufferSize = 16 << 20
+	service := shard.NewService(0, g.authority, g.receiptSigner, uploadBufferSize, (*validity.Statement).Verify)
+	service.Attach(&g.log)
+	for _, entry := range g.log.entries {
+		_ = service.GetStateMachine().Apply(entry) // the verdict was delivered when the entry was new
+	}
+	g.log.services[index], g.muxes[index] = service, http.NewServeMux()
+	router := httpapi.NewRouter(g.muxes[index])
+	service.Register(httpapi.Routers{Public: router, Server: router})
+}
+
+// GetEntries returns the log.
+func (g *Group) GetEntries() [][]byte { return g.log.entries }
+
+// GetStatus returns the shard's part of a replica's status.
+func (g *Group) GetStatus(index int) (status control.ReplicaStatus) {
+	g.log.services[index].FillStatus(&status)
+	return status
+}
+
+// finalRecorder ignores interim responses.
+type finalRecorder struct{ *httptest.ResponseRecorder }
+
+func (r finalRecorder) WriteHeader(status int) {
+	if status >= http.StatusOK {
+		r.ResponseRecorder.WriteHeader(status)
+	}
+}
+
+// ServeRequest returns a replica's response. The replica receives only the first bodySize bytes of the
+// body, or all if bodySize is negative.
+func (g *Group) ServeRequest(index int, request *client.Request, bodySize int) client.Response {
+	method, path := request.Route.Expand(request.Arguments...)
+	body, recorder := slices.Concat(request.Body...), finalRecorder{httptest.NewRecorder()}
+	if bodySize < 0 {
+		bodySize = len(body)
+	}
+	received := httptest.NewRequestWithContext(g.t.Context(), method, path, bytes.NewReader(body[:bodySize]))
+	received.ContentLength = int64(len(body))
+	g.muxes[index].ServeHTTP(recorder, received)
+	return client.Response{Status: recorder.Code, Body: recorder.Body.Bytes()}
+}
+
+// SendRequest returns the body of a replica's response, or its refusal as a [protocol.Error].
+func (g *Group) SendRequest(index int, request client.Request) ([]byte, error) {
+	response := g.ServeRequest(index, &request, -1)
+	if response.Status != http.StatusOK {
+		return nil, protocol.Errorf(protocol.Code(response.Status), "%s", response.Body)
+	}
+	return response.Body, nil
+}
+
+// PostMessage fails the test unless replica 0 accepts message.
+func (g *Group) PostMessage(route protocol.Route, message wire.Message, arguments ...any) {
+	g.t.Helper()
+	if _, err := g.SendRequest(0, client.Request{Route: route, Arguments: arguments, Body: [][]byte{wire.Marshal(message)}}); err != nil {
+		g.t.Fatalf("%s: %v", route, err)
+	}
+}
+
+// EnterPhase sends the directive for a phase of round. key is used from the upload phase on.
+func (g *Group) EnterPhase(round *protocol.Round, phase protocol.Phase, key *protocol.RoundKey) {
+	g.t.Helper()
+	g.PostMessage(control.RouteDirective, &control.Directive{
+		Revision: uint64(len(g.log.entries) + 1), Task: wire.Marshal(round.Task), RoundKey: wire.Marshal(key),
+		Announcement: protocol.Announcement{
+			Cursor:    protocol.Cursor{Round: round.ID, Phase: phase},
+			Directory: protocol.Directory{Coordinator: []string{"coordinator.invalid:1"}, Shards: [][]string{{"shard.invalid:1"}}},
+		},
+	})
+}
+
+// ListFaults returns the faults that any replica reports.
+func (g *Group) ListFaults() (all control.MeterFaults) {
+	g.t.Helper()
+	for index := range ReplicaCount {
+		var faults control.MeterFaults
+		body, err := g.SendRequest(index, client.Request{Route: control.RouteFaults})
+		if err != nil || wire.Unmarshal(body, &faults) != nil {
+			g.t.Fatalf("faults of replica %d are %x, with error %v", index, body, err)
+		}
+		all, _ = all.Merge(faults...)
+	}
+	return all
+}
