@@ -126,8 +126,8 @@ func printPlanReport(output io.Writer, report *sizing.Report, policyPath string)
 	printRow("quorum lost", "%.2g per round, if %.4g%% of meters drop out", committee.QuorumLossProbability, 100*committee.DropoutFraction)
 	printRow("too few verifiers", "%.2g per range and round, at the same dropout", committee.AttestationShortfallProbability)
 	fmt.Fprintln(output, "Resources")
-	printRow("bytes per meter", "%d KB per round: ciphertext %d, public key %d, certificate %d, models %d, overhead %d",
-		kilobytes(traffic.Total), kilobytes(traffic.Ciphertext), kilobytes(traffic.PublicKey),
+	printRow("bytes per meter", "%d KB per round: ciphertext %d, proof %d, public key %d, certificate %d, models %d, overhead %d",
+		kilobytes(traffic.Total), kilobytes(traffic.Ciphertext), kilobytes(traffic.Proof), kilobytes(traffic.PublicKey),
 		kilobytes(traffic.Certificate), kilobytes(traffic.Models), kilobytes(traffic.Overhead))
 	printRow("shards", "%d", report.ShardCount)
 	printRow("servers", "%d: %d replicas of each shard and of the coordinator", report.ServerCount, sizing.ReplicaCount)

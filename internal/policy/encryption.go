@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/crypto/lattice/validity"
 	"blindcohort/internal/privacy"
 )
 
@@ -43,6 +44,11 @@ func (p *Policy) checkEncryption() error {
 	smallest, largest, err := p.deriveExtremeParameters()
 	if err != nil {
 		return err
+	}
+	// A proof for the smallest roster implies one for every larger roster.
+	if _, err := validity.ComputeSizes(smallest); err != nil {
+		return fmt.Errorf("uploads in a roster of min_roster_size %d have too much noise for the validity proof: %w; raise "+
+			"min_roster_size or epsilon, or lower max_participations, slot_count or the model size", p.MinRosterSize, err)
 	}
 	for _, parameters := range []*lattice.Parameters{smallest, largest} {
 		rosterSize := parameters.Spec().RosterSize

@@ -110,18 +110,19 @@ func TestPlanAddsNoiseWhereOneRoundWouldAmplifyTheFailures(t *testing.T) {
 
 func TestPlanExplainsTheRemedy(t *testing.T) {
 	for expected, modify := range map[string]func(*Request){
-		"raise min_roster_size to 4800":   func(r *Request) { r.EligibleFraction = 0.05 },
-		"eligible_fraction is NaN":        func(r *Request) { r.EligibleFraction = math.NaN() },
-		"eligible_fraction is 0":          func(r *Request) { r.EligibleFraction = 0 },
-		"epsilon is -1":                   func(r *Request) { r.Epsilon = -1 },
-		"delta is NaN":                    func(r *Request) { r.Delta = math.NaN() },
-		"max_participations is -3":        func(r *Request) { r.MaxParticipations = -3 },
-		"max_roster_size is 2999":         func(r *Request) { r.MaxRosterSize = 2999 },
-		"slot_count is 0":                 func(r *Request) { r.Recipe = recipe.Recipe{} },
-		"no noise makes":                  func(r *Request) { r.Epsilon = 0.02 },
-		"does not cover the failure":      func(r *Request) { r.Delta = 1e-12 },
-		"captures a committee or a range": func(r *Request) { r.StolenKeyBound = new(500) },
-		"leaves no honest meter":          func(r *Request) { r.StolenKeyBound, r.MinUploadFraction = new(30), 0.01 },
+		"raise min_roster_size to 4800":         func(r *Request) { r.EligibleFraction = 0.05 },
+		"eligible_fraction is NaN":              func(r *Request) { r.EligibleFraction = math.NaN() },
+		"eligible_fraction is 0":                func(r *Request) { r.EligibleFraction = 0 },
+		"epsilon is -1":                         func(r *Request) { r.Epsilon = -1 },
+		"delta is NaN":                          func(r *Request) { r.Delta = math.NaN() },
+		"max_participations is -3":              func(r *Request) { r.MaxParticipations = -3 },
+		"max_roster_size is 2999":               func(r *Request) { r.MaxRosterSize = 2999 },
+		"slot_count is 0":                       func(r *Request) { r.Recipe = recipe.Recipe{} },
+		"too much noise for the validity proof": func(r *Request) { r.Epsilon = 0.2 },
+		"no noise makes":                        func(r *Request) { r.Epsilon = 0.02 },
+		"does not cover the failure":            func(r *Request) { r.Delta = 1e-12 },
+		"captures a committee or a range":       func(r *Request) { r.StolenKeyBound = new(500) },
+		"leaves no honest meter":                func(r *Request) { r.StolenKeyBound, r.MinUploadFraction = new(30), 0.01 },
 	} {
 		request := newRequest(t, 3_000)
 		modify(&request)

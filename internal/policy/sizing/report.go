@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/crypto/lattice/validity"
 	"blindcohort/internal/learning/models"
 	"blindcohort/internal/policy"
 )
@@ -21,7 +22,7 @@ const (
 	ReplicaCount = 3
 
 	certificateBytes = 17_000 // a round certificate with a quorum of votes
-	overheadBytes    = 7_000  // TLS, HTTP, the task, the check-in, the record and the receipt
+	overheadBytes    = 9_000  // TLS, HTTP, the task, the check-in, the record, the challenges and the receipt
 
 	// warningProbability is the chance of a stalled round from which a report warns.
 	warningProbability = 0.05
@@ -66,6 +67,7 @@ type Committee struct {
 // Traffic is the bytes that a meter without a committee duty moves in one round.
 type Traffic struct {
 	Ciphertext  int `json:"ciphertext"`
+	Proof       int `json:"proof"`
 	PublicKey   int `json:"public_key"`
 	Certificate int `json:"certificate"`
 	Models      int `json:"models"`
@@ -79,6 +81,10 @@ func newReport(request *Request, p policy.Policy) (*Report, error) {
 	if err != nil {
 		return nil, fmt.Errorf("encryption parameters for a roster of %d: %w", rosterSize, err)
 	}
+	proof, err := validity.ComputeSizes(parameters)
+	if err != nil {
+		return nil, fmt.Errorf("validity proof for a roster of %d: %w", rosterSize, err)
+	}
 	shardCapacity := min(ShardMeterLimit, ShardUploadsPerSecond*request.UploadWindow.Seconds())
 	shardCount := int(math.Ceil(float64(min(p.MaxRosterSize, request.FleetSize)) / shardCapacity))
 	report := &Report{
@@ -88,7 +94,7 @@ func newReport(request *Request, p policy.Policy) (*Report, error) {
 		LastRosterSize: request.estimateLastRosterSize(),
 		Noise:          estimateNoise(parameters, rosterSize),
 		Committee:      estimateCommittee(&p, request.Policy.EligibleFraction, request.DropoutFraction),
-		BytesPerMeter:  estimateTraffic(&p, parameters),
+		BytesPerMeter:  estimateTraffic(&p, parameters, proof),
 		ShardCount:     shardCount,
 		ServerCount:    (shardCount + 1) * ReplicaCount,
 	}
@@ -121,15 +127,16 @@ func estimateCommittee(p *policy.Policy, eligibleFraction, dropoutFraction float
 	}
 }
 
-func estimateTraffic(p *policy.Policy, parameters *lattice.Parameters) Traffic {
+func estimateTraffic(p *policy.Policy, parameters *lattice.Parameters, proof validity.Sizes) Traffic {
 	traffic := Traffic{
 		Ciphertext:  parameters.CiphertextSize(),
+		Proof:       proof.ProofSize,
 		PublicKey:   parameters.PublicKeySize(),
 		Certificate: certificateBytes,
 		Models:      models.EncodedSize(p.Recipe),
 		Overhead:    overheadBytes,
 	}
-	traffic.Total = traffic.Ciphertext + traffic.PublicKey + traffic.Certificate + traffic.Models + traffic.Overhead
+	traffic.Total = traffic.Ciphertext + traffic.Proof + traffic.PublicKey + traffic.Certificate + traffic.Models + traffic.Overhead
 	return traffic
 }
 
