@@ -27,7 +27,8 @@ is the first promise, so the bytes are paid.
 
 ## What fits
 
-`plan` lowers the default stolen-key bound until the header fits 100 bits, and warns when it did.
+`plan` lowers the default stolen-key bound until the header fits 100 bits, and warns when it did. The first version
+lowered it as far as needed, and so accepted 12 slots for 37,000 meters with a bound of zero. It now stops at a tenth.
 
 | Online meters | Slots | Default bound | 1% of the smallest roster |
 |---|---|---|---|

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"math"
+	"sort"
 
 	"blindcohort/internal/identity"
 	"blindcohort/internal/learning/recipe"
@@ -27,6 +28,9 @@ const (
 	eligibleMargin = 0.85
 	// defaultStolenKeyDivisor limits the default StolenKeyBound to 1% of the minimum roster.
 	defaultStolenKeyDivisor = 100
+	// maxStolenKeyReduction is the most by which the default is divided to fit the encryption. A lower
+	// bound protects so little that the authority must choose it explicitly.
+	maxStolenKeyReduction = 10
 )
 
 // Request is the input of [Plan]. Fields that [Policy] also has mean the same.
@@ -78,13 +82,23 @@ func Plan(request Request) (Policy, error) {
 	if request.StolenKeyBound != nil {
 		p.StolenKeyBound = *request.StolenKeyBound
 	} else {
-		p.StolenKeyBound = p.findStolenKeyBound(p.MinRosterSize / defaultStolenKeyDivisor)
+		p.StolenKeyBound = p.chooseStolenKeyBound()
 	}
 	p.limitParticipationCost()
 	if err := p.Validate(); err != nil {
 		return Policy{}, err
 	}
 	return p, nil
+}
+
+// chooseStolenKeyBound returns the default StolenKeyBound. If it does not fit, Validate says so.
+func (p *Policy) chooseStolenKeyBound() int {
+	safeBound, candidate := p.findStolenKeyBound(p.MinRosterSize/defaultStolenKeyDivisor), *p
+	fittingBound := sort.Search(safeBound, func(bound int) bool {
+		candidate.StolenKeyBound = bound + 1
+		return candidate.checkEncryption() != nil
+	})
+	return max(fittingBound, (safeBound+maxStolenKeyReduction-1)/maxStolenKeyReduction)
 }
 
 // limitParticipationCost adds noise to a policy whose budget is so large that a single round's cost

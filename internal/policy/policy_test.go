@@ -119,6 +119,7 @@ func TestPlanExplainsTheRemedy(t *testing.T) {
 		"max_roster_size is 2999":               func(r *Request) { r.MaxRosterSize = 2999 },
 		"slot_count is 0":                       func(r *Request) { r.Recipe = recipe.Recipe{} },
 		"too much noise for the validity proof": func(r *Request) { r.Epsilon = 0.2 },
+		"lower stolen_key_bound":                func(r *Request) { r.Recipe.SlotCount, r.MinRosterSize, r.MaxRosterSize = 12, 28_000, 42_000 },
 		"no noise makes":                        func(r *Request) { r.Epsilon = 0.02 },
 		"does not cover the failure":            func(r *Request) { r.Delta = 1e-12 },
 		"captures a committee or a range":       func(r *Request) { r.StolenKeyBound = new(500) },

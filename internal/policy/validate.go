@@ -80,14 +80,12 @@ func (p *Policy) hasHonestContributors() bool {
 	return p.StolenKeyBound < int(p.MinUploadFraction*float64(p.MinRosterSize))
 }
 
-// findStolenKeyBound returns the largest StolenKeyBound up to limit that is safe and that the
-// encryption has room for.
+// findStolenKeyBound returns the largest safe StolenKeyBound up to limit.
 func (p *Policy) findStolenKeyBound(limit int) int {
 	candidate := *p
 	return sort.Search(limit, func(bound int) bool {
 		candidate.StolenKeyBound = bound + 1
-		return !candidate.hasHonestContributors() || candidate.CaptureProbability() > MaxCaptureProbability ||
-			candidate.checkEncryption() != nil
+		return !candidate.hasHonestContributors() || candidate.CaptureProbability() > MaxCaptureProbability
 	})
 }
 

@@ -36,8 +36,9 @@ func TestReferenceFleet(t *testing.T) {
 	if probability := report.Committee.QuorumLossProbability; math.Abs(probability-0.0125) > 0.0001 {
 		t.Errorf("QuorumLossProbability is %v, expected 0.0125", probability)
 	}
-	if total := report.BytesPerMeter.Total; total < 150_000 || total > 250_000 {
-		t.Errorf("a meter moves %d bytes, expected 150 to 250 KB", total)
+	expected := Traffic{Ciphertext: 149_553, Proof: 24_617, PublicKey: 41_985, Certificate: 17_000, Models: 33_530, Overhead: 9_000, Total: 275_685}
+	if report.BytesPerMeter != expected {
+		t.Errorf("a meter moves %+v, expected %+v", report.BytesPerMeter, expected)
 	}
 }
 
@@ -88,7 +89,7 @@ func TestSizeExplainsRefusalsAndWarnings(t *testing.T) {
 		{func(r *Request) { r.DropoutFraction = math.NaN() }, true, "dropout_fraction is NaN"},
 		{func(r *Request) { r.Policy.MinRosterSize = 4_001 }, true, "no round would start"},
 		{func(r *Request) { r.RoundCount = 200 }, true, "a lower round_count"},
-		{func(r *Request) { r.Policy.Epsilon, r.Policy.MaxParticipations, r.RoundCount = 0.02, 1, 1 }, true, "every group would be refused"},
+		{func(r *Request) { r.FleetSize, r.OnlineCount = 300, 300 }, true, "every group would be refused"},
 		{func(r *Request) { r.FleetSize, r.OnlineCount = 1_000_000, 1_000_000 }, false, "the encryption has room for no more"},
 		{func(r *Request) { r.Policy.MinRosterSize = 4_000 }, false, "training ends early"},
 		{func(r *Request) { r.Policy.MaxRound = 5 }, false, "ends the task before round_count"},
