@@ -411,6 +411,29 @@ func TestReplicaAllowsFourAttemptsUntilTheSeal(t *testing.T) {
 	})
 }
 
+// The upload is committed through another replica after this one has answered the record.
+func TestProofRequestsNeverDenyAnUpload(t *testing.T) {
+	runUploadRound(t, func(r *uploadRound) {
+		a := r.startAttempt(uploadtest.PolynomialHashStep)
+		r.finishAttempt(r.newAttempt(r.meter, 1, validitytest.Strategy{KeepsTrueF: true}), uploadtest.RecordStep)
+		r.EnterPhase(&protocol.Round{ID: r.round.ID + 1, Task: r.round.Task}, protocol.PhaseIdle, &r.key)
+		for _, request := range listRequests(a)[:3] {
+			r.expectRefusal(request, protocol.NoAttempt, "")
+		}
+		r.check(a.SendCiphertext())
+	})
+}
+
+func TestCommitmentIsRepeatedOnlyWithItsRecord(t *testing.T) {
+	runUploadRound(t, func(r *uploadRound) {
+		a := r.startAttempt(uploadtest.CommitmentStep)
+		r.check(r.meter.upload.Apply(validitytest.BitFlip, 0))
+		changed := r.newAttempt(r.meter, 0, validitytest.Strategy{})
+		changed.Status, changed.Prover = a.Status, a.Prover
+		r.expectError(changed.SendCommitment(), protocol.NoAttempt, "attempt index 0, expected 1")
+	})
+}
+
 func TestLaterAttemptKeepsTheCiphertextButNotTheProof(t *testing.T) {
 	runUploadRound(t, func(r *uploadRound) {
 		a := r.startAttempt(uploadtest.PolynomialHashStep)

@@ -2,12 +2,14 @@ package shard
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"blindcohort/internal/crypto/lattice/validity"
 	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/wire"
@@ -45,6 +47,39 @@ func TestTransferTableStaysWithinItsBuffer(t *testing.T) {
 
 		if _, _, err := table.acquire(t.Context(), protocol.AttemptID{MeterID: 1}, 41); err == nil {
 			t.Error("a transfer may continue past the bytes that were received")
+		}
+	})
+}
+
+// Requests of two attempts can pass each other while they wait for the window.
+func TestEarlierAttemptCannotTakeTheTransferOfALaterOne(t *testing.T) {
+	table, cursor := newTransferTable(1000), protocol.Cursor{Round: 1, Phase: protocol.PhaseUpload}
+	table.reset(cursor)
+	earlier, later := new(attempt), &attempt{index: 1, transcript: validity.Transcript{ProjectionSeed: validity.Seed{1}}}
+	if _, err := table.admit(t.Context(), cursor, later, transferSizes{100, 10}); err != nil {
+		t.Fatal(err)
+	}
+	_, admitErr := table.admit(t.Context(), cursor, earlier, transferSizes{100, 10})
+	_, _, acquireErr := table.acquire(t.Context(), earlier.getID(), 0)
+	if protocol.GetCode(admitErr) != protocol.NoAttempt || acquireErr == nil {
+		t.Errorf("the earlier attempt gets the errors %v and %v, expected two refusals", admitErr, acquireErr)
+	}
+}
+
+func TestVerifierRunsOneProofPerCore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		verifier := newProofVerifier(func(*validity.Statement, *validity.Transcript, []byte, []byte) error {
+			time.Sleep(time.Second) // virtual
+			return nil
+		})
+		var callers sync.WaitGroup
+		start, count := time.Now(), 3*runtime.GOMAXPROCS(0)
+		for range count {
+			callers.Go(func() { _ = verifier.verifyProof(nil, nil, nil, nil) })
+		}
+		callers.Wait()
+		if elapsed, total := time.Since(start), time.Duration(verifier.totalTime.Load()); elapsed != 3*time.Second || total != time.Duration(count)*time.Second {
+			t.Errorf("%d verifications took %v and count as %v, expected 3s and one second each", count, elapsed, total)
 		}
 	})
 }
