@@ -3,6 +3,7 @@
 package main
 
 import (
+	"bytes"
 	"crypto/rand"
 	"errors"
 	"slices"
@@ -35,34 +36,34 @@ type latticeContender struct {
 func (c *latticeContender) setUpKeys(availableHolders []int) error {
 	p, context := c.parameters, wire.Digest{}
 	c.sum, c.countSum = p.NewSum(), make([]byte, p.CountsSize())
-	pieces, deals := make([][]byte, lattice.Threshold), make([]keyshare.Deal, lattice.Threshold)
-	for dealer := range deals {
+	pieces, commitments := make([][]byte, lattice.Threshold), make([][]byte, lattice.Threshold)
+	var shares [lattice.CommitteeSize][][]byte
+	for dealer := range pieces {
 		var seed keyshare.Seed
 		rand.Read(seed[:])
 		stop := c.startTimer(dealTime)
-		pieces[dealer], deals[dealer] = keyshare.NewPiece(p, seed), keyshare.NewDeal(p, seed, context)
+		deal, err := keyshare.NewDeal(keyshare.SampleSecrets(p, &seed), context)
+		if err != nil {
+			return err
+		}
+		for holder := range shares {
+			shares[holder] = append(shares[holder], bytes.Clone(deal.EncodeShare(holder)))
+		}
 		stop()
+		pieces[dealer], commitments[dealer] = deal.Piece, deal.Commitment
 		c.recordSize(dealSize, p.PieceSize()+p.DealCommitmentSize()+lattice.CommitteeSize*p.DealShareSize())
 	}
 
 	c.keyShares = map[int]*keyshare.KeyShare{}
 	for _, holder := range availableHolders {
-		var shares [][]byte
 		stop := c.startTimer(dealCheckTime)
-		for _, deal := range deals {
-			if err := keyshare.VerifyShare(p, context, deal.Commitment, holder, deal.Shares[holder]); err != nil {
+		c.keyShares[holder] = keyshare.NewKeyShare(p)
+		for dealer, share := range shares[holder] {
+			if err := c.keyShares[holder].AddDeal(context, pieces[dealer], commitments[dealer], holder, share); err != nil {
 				return err
 			}
-			shares = append(shares, deal.Shares[holder])
 		}
 		stop()
-		stop = c.startTimer(receiveTime)
-		keyShare, err := keyshare.Combine(p, shares)
-		stop()
-		if err != nil {
-			return err
-		}
-		c.keyShares[holder] = keyShare
 	}
 
 	encodedKey, err := p.CombinePieces(pieces)

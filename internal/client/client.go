@@ -9,6 +9,7 @@ package client
 import (
 	"context"
 	"crypto/tls"
+	"io"
 	"math/rand/v2"
 	"net"
 	"sync/atomic"
@@ -22,6 +23,8 @@ type Request struct {
 	Route     protocol.Route
 	Arguments []any    // values of the route's wildcards
 	Body      [][]byte // concatenated
+	// Stream, unless nil, is the end of the body.
+	Stream *Stream
 	// Wait is how long the server may hold the request. It extends the response timeout.
 	Wait time.Duration
 	// IsSignaled says that the server sends an interim response every [protocol.SignalInterval], so that
@@ -37,6 +40,24 @@ type Request struct {
 	// ResumeOffset and ResumeTag continue an interrupted download. The session sets them.
 	ResumeOffset int
 	ResumeTag    string
+}
+
+// Stream is data that each attempt computes while it sends it, so that it is never in memory at once.
+type Stream struct {
+	Size int
+	// WriteTo writes exactly Size bytes.
+	WriteTo func(ctx context.Context, writer io.Writer) error
+}
+
+// GetBodySize returns the size of Body and Stream together.
+func (r *Request) GetBodySize() (size int) {
+	for _, part := range r.Body {
+		size += len(part)
+	}
+	if r.Stream != nil {
+		size += r.Stream.Size
+	}
+	return size
 }
 
 // Response is an HTTP response. With an error, Body holds the bytes that arrived before it.

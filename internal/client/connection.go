@@ -78,7 +78,7 @@ func (c *connection) exchange(ctx context.Context, request *Request, timeout tim
 	c.socket.timeout = timeout + c.client.EstimateTransferTime(2*tlsRecordSize)
 	maxSize := cmp.Or(request.MaxResponseSize, defaultMaxResponseSize)
 	c.limit.N = int64(maxSize + maxHeaderSize)
-	header, isBodySent, err := c.sendRequest(request) //nolint:bodyclose // read to its end, or the connection is closed
+	header, isBodySent, err := c.sendRequest(ctx, request) //nolint:bodyclose // read to its end, or the connection is closed
 	if err != nil {
 		return Response{}, false, err
 	}
@@ -103,13 +103,16 @@ func (c *connection) exchange(ctx context.Context, request *Request, timeout tim
 
 // sendRequest writes request and returns the header of its final response. Interim responses show that
 // the server is still at work, and restart the timeout.
-func (c *connection) sendRequest(request *Request) (header *http.Response, isBodySent bool, err error) {
+func (c *connection) sendRequest(ctx context.Context, request *Request) (header *http.Response, isBodySent bool, err error) {
 	parts, withheld := append([][]byte{formatHeader(request)}, request.Body...), [][]byte(nil)
 	if request.AwaitsSignal {
 		parts, withheld = parts[:2], parts[2:]
 	}
-	for {
+	for stream := request.Stream; ; {
 		size, err := c.writeParts(parts)
+		if err == nil && withheld == nil && stream != nil {
+			size, err, stream = size+stream.Size, stream.WriteTo(ctx, c), nil
+		}
 		if err != nil {
 			return nil, false, err
 		}
@@ -132,11 +135,7 @@ func formatHeader(request *Request) []byte {
 	method, path := request.Route.Expand(request.Arguments...)
 	header := fmt.Appendf(make([]byte, 0, 512), "%s %s HTTP/1.1\r\nHost: %s\r\n", method, path, request.Address)
 	if method != http.MethodGet {
-		bodySize := 0
-		for _, part := range request.Body {
-			bodySize += len(part)
-		}
-		header = fmt.Appendf(header, "Content-Length: %d\r\n", bodySize)
+		header = fmt.Appendf(header, "Content-Length: %d\r\n", request.GetBodySize())
 	}
 	if request.Wait > 0 {
 		header = fmt.Appendf(header, "%s: %d\r\n", protocol.WaitHeader, request.Wait.Milliseconds())
@@ -146,6 +145,9 @@ func formatHeader(request *Request) []byte {
 	}
 	return append(header, "\r\n"...)
 }
+
+// Write sends a part of a [Stream].
+func (c *connection) Write(part []byte) (int, error) { return c.writeParts([][]byte{part}) }
 
 func (c *connection) writeParts(parts [][]byte) (size int, err error) {
 	// A small body shares the header's TLS record.

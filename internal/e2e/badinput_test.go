@@ -174,7 +174,7 @@ func (r *heldRound) checkResumedUpload() []byte {
 func writePartialRequest(conn net.Conn, request client.Request, sentSize int) error {
 	method, path := request.Route.Expand(request.Arguments...)
 	body := slices.Concat(request.Body...)
-	_, err := fmt.Fprintf(conn, "%s %s HTTP/1.1\r\nHost: test\r\nContent-Length: %d\r\n\r\n%s", method, path, len(body), body[:sentSize])
+	_, err := fmt.Fprintf(conn, "%s %s HTTP/1.1\r\nHost: test\r\nContent-Length: %d\r\n\r\n%s", method, path, request.GetBodySize(), body[:sentSize])
 	return err
 }
 

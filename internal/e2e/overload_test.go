@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"sync"
@@ -167,7 +166,7 @@ func (o *overload) newInterceptor(homeIndex int) func(context.Context, *client.R
 	}
 }
 
-// sendComplaint rejects every dealer in place of fetch, a member's request for the deals.
+// sendComplaint rejects two valid deals before fetch, a member's request for the deals, is sent.
 func (o *overload) sendComplaint(ctx context.Context, home *clustertest.Home, fetch *client.Request) error {
 	coordinator := client.New(client.Options{TLS: o.Trust.ClientTLS()}).NewSession([]string{fetch.Address})
 	defer coordinator.Close()
@@ -186,15 +185,19 @@ func (o *overload) sendComplaint(ctx context.Context, home *clustertest.Home, fe
 	if err != nil {
 		return err
 	}
-	review := wire.Marshal(&protocol.Review{Certificate: progress.Certificate, InvalidDealers: rand.Perm(len(committee.Tickets))})
-	envelope.MessageHash = sha256.Sum256(review)
-	envelope.Signature = home.Config.Keys.Signer.Sign(session.HashEnvelope(protocol.KindReview, &envelope))
-	_, err = coordinator.Send(ctx, client.Request{
-		Route: protocol.RouteMessage, Arguments: []any{roundID, protocol.KindReview}, Body: [][]byte{wire.Marshal(&envelope), review},
-	})
-	// A complaint that is repeated after it took effect is answered with Closed, so check the effect.
-	if err != nil && protocol.GetCode(err) != protocol.Closed {
+	var inbox protocol.DealInbox
+	if err := coordinator.Fetch(ctx, *fetch, &inbox); err != nil {
 		return err
+	}
+	for _, dealing := range inbox[:2] {
+		complaint := wire.Marshal(&protocol.Complaint{Deal: dealing.Deal})
+		envelope.MessageHash = sha256.Sum256(complaint)
+		envelope.Signature = home.Config.Keys.Signer.Sign(session.HashEnvelope(protocol.KindComplain, &envelope))
+		if _, err := coordinator.Send(ctx, client.Request{
+			Route: protocol.RouteMessage, Arguments: []any{roundID, protocol.KindComplain}, Body: [][]byte{wire.Marshal(&envelope), complaint},
+		}); err != nil {
+			return err
+		}
 	}
 	proposed := progress.Certificate
 	if progress, err = device.WaitForProgress(ctx, coordinator, roundID, progress.Revision); err == nil && progress.Certificate == proposed {

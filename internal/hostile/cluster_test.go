@@ -3,12 +3,7 @@ package hostile
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
-	"errors"
-	"net/http"
-	"slices"
 	"strings"
-	"sync"
 	"testing"
 
 	"blindcohort/internal/client"
@@ -140,124 +135,6 @@ func fetchBundle(ctx context.Context, cluster *clustertest.Cluster, version prot
 	defer session.Close()
 	cluster.Check(session.Fetch(ctx, client.Request{Route: protocol.RouteBundle, Arguments: []any{version}, MaxResponseSize: 1 << 20}, &bundle))
 	return bundle
-}
-
-// dishonestDealer corrupts all shares of the round's first deal. It also delays every other member's
-// download of the deals until that dealer's own complaint is stored: members that ask for a proposal
-// which no longer exists must still be able to deal its replacement.
-type dishonestDealer struct {
-	cluster    *clustertest.Cluster
-	complained chan struct{}
-
-	dealOnce, complaintOnce sync.Once
-	// The next three are written once, in dealOnce.
-	home        *clustertest.Home
-	memberIndex int
-	err         error
-
-	mutex             sync.Mutex
-	complaint         []int
-	certifiedDealings protocol.DealInbox // the last that any member downloaded
-}
-
-func (d *dishonestDealer) intercept(ctx context.Context, home *clustertest.Home, request *client.Request, send client.Sender) (client.Response, error) {
-	if request.Route != protocol.RouteMessage {
-		return send(ctx, request)
-	}
-	kind, isFirstDeal := getArgument[protocol.MessageKind](request, 1), false
-	if kind != protocol.KindDeal && kind != protocol.KindFetchDeals && kind != protocol.KindReview {
-		return send(ctx, request)
-	}
-	// Other requests wait here until the corrupt deal is stored, so it is among the first 20.
-	d.dealOnce.Do(func() {
-		isFirstDeal, d.home = true, home
-		d.err = control.Retry(ctx, func() error { return d.sendCorruptDeal(ctx, *request, send) })
-	})
-	if isFirstDeal {
-		return client.Response{Status: http.StatusOK}, nil
-	}
-	if kind == protocol.KindFetchDeals && home != d.home {
-		select {
-		case <-d.complained:
-		case <-ctx.Done():
-		}
-	}
-	response, err := send(ctx, request)
-	if err == nil && response.Status == http.StatusOK {
-		err = d.observe(kind, request, response)
-	}
-	return response, err
-}
-
-func (d *dishonestDealer) observe(kind protocol.MessageKind, request *client.Request, response client.Response) (err error) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if kind == protocol.KindFetchDeals {
-		return wire.Unmarshal(response.Body, &d.certifiedDealings)
-	}
-	if kind == protocol.KindReview {
-		d.complaintOnce.Do(func() {
-			var review protocol.Review
-			err = wire.Unmarshal(request.Body[1], &review)
-			d.complaint = review.InvalidDealers
-			close(d.complained)
-		})
-	}
-	return err
-}
-
-func (d *dishonestDealer) sendCorruptDeal(ctx context.Context, request client.Request, send client.Sender) error {
-	round, err := newRound(d.cluster, getArgument[protocol.RoundID](&request, 0))
-	if err != nil {
-		return err
-	}
-	response, err := send(ctx, &client.Request{Route: protocol.RouteCommittee, Arguments: []any{round.ID}, Address: request.Address})
-	var (
-		committee protocol.Committee
-		dealing   protocol.Dealing
-	)
-	if err := errors.Join(err, wire.Unmarshal(response.Body, &committee), wire.Unmarshal(slices.Clone(request.Body[1]), &dealing)); err != nil {
-		return err
-	}
-	session, err := round.NewSession(&committee)
-	if err != nil {
-		return err
-	}
-	for _, share := range dealing.Shares {
-		share[len(share)/2]++
-	}
-	d.memberIndex = dealing.Deal.DealerIndex
-	message := wire.Marshal(&dealing)
-	envelope := protocol.Envelope{MemberIndex: d.memberIndex, MessageHash: sha256.Sum256(message)}
-	envelope.Signature = d.home.Config.Keys.Signer.Sign(session.HashEnvelope(protocol.KindDeal, &envelope))
-	request.Body = [][]byte{wire.Marshal(&envelope), message}
-	if response, err = send(ctx, &request); err == nil && response.Status != http.StatusOK {
-		return protocol.Errorf(protocol.Code(response.Status), "corrupt deal: %s", response.Body)
-	}
-	return err
-}
-
-func TestDealerWithBadSharesIsDiscarded(t *testing.T) {
-	skipIfShort(t)
-	cluster := clustertest.Start(t, clustertest.Options{MeterCount: clusterMeterCount})
-	dealer := &dishonestDealer{cluster: cluster, complained: make(chan struct{})}
-	for _, home := range cluster.Homes {
-		home.Config.Network.Intercept = func(ctx context.Context, request *client.Request, send client.Sender) (client.Response, error) {
-			return dealer.intercept(ctx, home, request, send)
-		}
-	}
-	summary := cluster.RunRound(cluster.NewContext())
-	cluster.Check(dealer.err)
-	if summary.Outcome != control.Published || !summary.Slots[0].Released {
-		t.Errorf("summary is %+v, expected slot 0 to be released", summary)
-	}
-	if expected := []int{dealer.memberIndex}; !slices.Equal(dealer.complaint, expected) {
-		t.Errorf("the first review rejects dealers %v, expected %v", dealer.complaint, expected)
-	}
-	isCorrupt := func(dealing protocol.Dealing) bool { return dealing.Deal.DealerIndex == dealer.memberIndex }
-	if dealings := dealer.certifiedDealings; len(dealings) != lattice.Threshold || slices.ContainsFunc(dealings, isCorrupt) {
-		t.Errorf("the key has %d deals, expected %d without that of member %d", len(dealings), lattice.Threshold, dealer.memberIndex)
-	}
 }
 
 // requireEveryUpload keeps the round from being sealed without the stolen meter's ciphertext.

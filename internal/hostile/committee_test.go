@@ -182,32 +182,118 @@ func TestDealerCannotCancelKeyPieces(t *testing.T) {
 			deal.Signature = s.meters[s.listMembers(1, 2)[0]].keys.Signer.Sign(s.session.HashDeal(deal))
 		}, "does not match its ticket"},
 		attack{"server's deal", func(s *script) {
-			s.dealings[1].Deal.Commitment = keyshare.NewDeal(s.session.Parameters, newSeed(), wire.Digest{}).Commitment
+			s.dealings[1].Deal.Commitment = s.dealings[2].Deal.Commitment
 		}, "signature of member 1"},
 		attack{"19 dealers", func(s *script) { s.dealings = s.dealings[1:] }, "deal count is 19"},
 		attack{"one dealer twice", func(s *script) { s.dealings[2] = s.dealings[1] }, "repeated"})
 }
 
-// A dealer whose shares were not verified could make the canaries pass at will.
-func TestMemberRejectsShareOutsideCommitment(t *testing.T) {
-	for name, invalidDealers := range map[string][]int{"control": nil, "commitment to other shares": {1}} {
-		t.Run(name, func(t *testing.T) {
+// replaceCommitment lets stolen dealer 1 sign another commitment.
+func (s *script) replaceCommitment(commitment []byte) {
+	deal := &s.dealings[1].Deal
+	deal.Commitment = commitment
+	deal.Signature = s.meters[s.listMembers(1, 2)[0]].keys.Signer.Sign(s.session.HashDeal(deal))
+}
+
+// A dealer whose shares were not verified could make the canaries pass at will. A member discloses its
+// share only if that proves the dealer faulty, which a server alone cannot bring about.
+func TestMemberComplainsAboutInvalidShare(t *testing.T) {
+	editCommitment := func(offset int) func(*script) {
+		return func(s *script) {
+			commitment := bytes.Clone(s.dealings[1].Deal.Commitment)
+			commitment[offset] ^= 1
+			s.replaceCommitment(commitment)
+		}
+	}
+	for _, test := range []struct {
+		name                               string
+		edit                               func(*script)
+		isComplaint, isProved, isDisclosed bool
+	}{
+		{"control", func(*script) {}, false, false, false},
+		{"dealer commits to other shares", func(s *script) { s.replaceCommitment(s.dealings[0].Deal.Commitment) }, true, false, false},
+		{"dealer changes a projection", editCommitment(3208), true, true, true},
+		{"dealer uses another format version", editCommitment(0), true, true, true},
+		{"server withholds the share", func(s *script) { s.dealings[1].Shares = protocol.Sealed{nil} }, true, false, false},
+		{"server relays another member's share", func(s *script) { s.dealings[1].Shares = s.dealings[1].Shares[1:] }, true, false, false},
+		{"server relays another dealer's share", func(s *script) { s.dealings[1].Shares = s.dealings[2].Shares }, true, false, false},
+		{"dealer and server ask for the disclosure of an honest share", func(s *script) {
+			editCommitment(0)(s)
+			s.dealings[1].Shares = s.dealings[2].Shares
+		}, true, true, false},
+	} {
+		t.Run(test.name, func(t *testing.T) {
 			getRecording(t).dealt.resume(t, func(s *script) {
-				for _, dealerIndex := range invalidDealers {
-					deal := &s.dealings[dealerIndex].Deal
-					deal.Commitment = s.dealings[0].Deal.Commitment
-					deal.Signature = s.meters[s.listMembers(0, lattice.Threshold)[dealerIndex]].keys.Signer.Sign(s.session.HashDeal(deal))
-				}
+				test.edit(s)
 				s.proposeKey()
 				s.bootMeters(s.listMembers(0, 1)...)
 				s.enterPhase(protocol.PhaseReview)
-				review := decode[protocol.Review](s.t, s.takeMessages(protocol.KindReview)[0])
+				encoded, hasAccepted := s.takeMessages(protocol.KindComplain)[0], len(s.takeMessages(protocol.KindReview)) > 0
 				hasSigned, _ := probeSignature(s)
-				if !slices.Equal(review.InvalidDealers, invalidDealers) || hasSigned != (invalidDealers == nil) {
-					s.t.Errorf("member 0 rejected dealers %v and signed: %v; expected dealers %v", review.InvalidDealers, hasSigned, invalidDealers)
+				if (encoded != nil) != test.isComplaint || hasAccepted == test.isComplaint || hasSigned == test.isComplaint {
+					s.t.Fatalf("member 0 complained: %v, accepted: %v, signed: %v", encoded != nil, hasAccepted, hasSigned)
+				}
+				if encoded == nil {
+					return
+				}
+				complaint := decode[protocol.Complaint](s.t, encoded)
+				isProved, err := s.session.VerifyComplaint(0, &complaint)
+				if err != nil || complaint.Deal.DealerIndex != 1 || isProved != test.isProved || (len(complaint.Share) > 0) != test.isDisclosed {
+					s.t.Errorf("complaint about dealer %d has a share of %d bytes and is proved: %v, with error %v",
+						complaint.Deal.DealerIndex, len(complaint.Share), isProved, err)
 				}
 			})
 		})
+	}
+}
+
+func TestFalseComplaintAccusesNobody(t *testing.T) {
+	getRecording(t).dealt.resume(t, func(s *script) {
+		dealing := s.dealings[1]
+		for name, share := range map[string][]byte{"no": nil, "a zero": make([]byte, s.session.Parameters.DealShareSize()), "an encrypted": dealing.Shares[0]} {
+			if isProved, err := s.session.VerifyComplaint(0, &protocol.Complaint{Deal: dealing.Deal, Share: share}); isProved || err != nil {
+				s.t.Errorf("a complaint with %s share is proved: %v, with error %v", name, isProved, err)
+			}
+		}
+		for name, edit := range map[string]func(*protocol.Deal){
+			"commitment":   func(deal *protocol.Deal) { deal.Commitment = nil },
+			"piece":        func(deal *protocol.Deal) { deal.Piece = s.dealings[2].Deal.Piece },
+			"dealer index": func(deal *protocol.Deal) { deal.DealerIndex = 2 },
+			"large index":  func(deal *protocol.Deal) { deal.DealerIndex = lattice.CommitteeSize },
+		} {
+			complaint := protocol.Complaint{Deal: dealing.Deal}
+			edit(&complaint.Deal)
+			if isProved, err := s.session.VerifyComplaint(0, &complaint); isProved || err == nil {
+				s.t.Errorf("a complaint with a forged %s is proved: %v, with error %v", name, isProved, err)
+			}
+		}
+	})
+}
+
+// The server claims that 60 members have accepted a second proposal. Member 0 has verified the first.
+func TestMemberSignsOnlyDealsThatItVerified(t *testing.T) {
+	for _, isRebooted := range []bool{false, true} {
+		for _, relaysFirstDeals := range []bool{false, true} {
+			getRecording(t).dealt.resume(t, func(s *script) {
+				member, firstDealings := s.listMembers(0, 1), slices.Clone(s.dealings)
+				s.bootMeters(member...)
+				s.enterPhase(protocol.PhaseReview)
+				if len(s.takeMessages(protocol.KindReview)) == 0 {
+					s.t.Fatal("member 0 did not accept the first proposal")
+				}
+				s.replaceCommitment(s.dealings[0].Deal.Commitment)
+				if s.proposeKey(); relaysFirstDeals {
+					s.dealings = firstDealings
+				}
+				s.enterPhase(protocol.PhaseCertify)
+				if isRebooted {
+					s.bootMeters(member...)
+				}
+				if s.enterPhase(protocol.PhaseCertify); len(s.takeMessages(protocol.KindCertify)) > 0 {
+					s.t.Errorf("member 0 signed; isRebooted is %v and relaysFirstDeals is %v", isRebooted, relaysFirstDeals)
+				}
+			})
+		}
 	}
 }
 

@@ -98,6 +98,12 @@ type server struct {
 
 // serve is a [client.Options.Intercept] that never uses the network.
 func (s *server) serve(ctx context.Context, request *client.Request, _ client.Sender) (client.Response, error) {
+	buffer := bytes.NewBuffer(bytes.Join(request.Body, nil))
+	if request.Stream != nil {
+		if err := request.Stream.WriteTo(ctx, buffer); err != nil {
+			return client.Response{}, err
+		}
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if request.Address != serverAddress {
@@ -115,7 +121,7 @@ func (s *server) serve(ctx context.Context, request *client.Request, _ client.Se
 			return client.Response{}, ctx.Err()
 		}
 	}
-	body := bytes.Join(request.Body, nil)
+	body := buffer.Bytes()
 	response := client.Response{Status: http.StatusOK}
 	message, err := s.answer(request, body)
 	if err != nil {

@@ -17,7 +17,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"blindcohort/internal/client"
+	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/crypto/lattice/encrypt"
+	"blindcohort/internal/crypto/lattice/keyshare"
 	"blindcohort/internal/identity"
 	"blindcohort/internal/learning/update"
 	"blindcohort/internal/meter/device"
@@ -48,6 +50,9 @@ type Config struct {
 	Compute device.Scheduler
 	// Cache shares the verification of identical public bytes among the meters of one process.
 	Cache *Cache
+	// EditDealSecrets makes the meter a dishonest dealer, for tests and simulations. It must change the
+	// secrets in the same way in every call. Package keysharetest has such functions.
+	EditDealSecrets func(*lattice.Parameters, *keyshare.Secrets)
 	// OnBundle is called with each new bundle, after it is durable and before training on it.
 	OnBundle func(task *policy.Task, bundle *protocol.Bundle)
 	// OnIdle is called repeatedly while the meter waits for a phase. No part of the meter runs or has a
@@ -129,6 +134,8 @@ func New(config Config) (*Meter, error) {
 		Store:      config.Store,
 		Client:     client.New(config.Network),
 		Compute:    config.Compute,
+
+		EditDealSecrets: config.EditDealSecrets,
 	}
 	var err error
 	if m.keyHolder, err = keyholder.LoadState(config.Store); err != nil {

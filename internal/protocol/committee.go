@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 
 	"blindcohort/internal/crypto/lattice"
@@ -99,7 +100,7 @@ func (s *Session) HashSender(label string, memberIndex int, messages ...wire.Mes
 type Deal struct {
 	DealerIndex int
 	Piece       []byte             // opens the PieceHash of the dealer's ticket
-	Commitment  []byte             // lets each member verify its share
+	Commitment  []byte             // lets each member verify its share and the deal's bounds
 	Signature   identity.Signature // over [Session.HashDeal]
 }
 
@@ -129,4 +130,20 @@ func (s *Session) VerifyDeal(deal *Deal) error {
 		return Errorf(Malformed, "piece of dealer %d: %v", deal.DealerIndex, err)
 	}
 	return nil
+}
+
+// HashDealContext returns what a deal's shares and proof are bound to.
+func (s *Session) HashDealContext(dealerIndex int) wire.Digest {
+	return s.HashSender("deal-context", dealerIndex)
+}
+
+// VerifyComplaint returns an error unless the dealer signed the complaint's deal. It reports whether the
+// complaint of member memberIndex proves the dealer faulty, which no complaint about an honest one does.
+func (s *Session) VerifyComplaint(memberIndex int, complaint *Complaint) (isProved bool, err error) {
+	deal := &complaint.Deal
+	if err := s.VerifyDeal(deal); err != nil {
+		return false, err
+	}
+	err = s.Parameters.VerifyDealShare(s.HashDealContext(deal.DealerIndex), deal.Piece, deal.Commitment, memberIndex, complaint.Share)
+	return errors.Is(err, lattice.ErrInvalidDeal), nil
 }

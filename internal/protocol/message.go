@@ -38,7 +38,8 @@ type MessageKind string
 const (
 	KindDeal        MessageKind = "deal"         // [Dealing]
 	KindFetchDeals  MessageKind = "fetch-deals"  // the uint64 [Progress.Revision] seen; the response is [DealInbox]
-	KindReview      MessageKind = "review"       // [Review]
+	KindReview      MessageKind = "review"       // the digest of the certificate whose deals the member accepts
+	KindComplain    MessageKind = "complain"     // [Complaint]
 	KindCertify     MessageKind = "certify"      // a signature over [Round.HashCertificate]
 	KindFetchTally  MessageKind = "fetch-tally"  // no message; the response is [Tally]
 	KindEndorse     MessageKind = "endorse"      // a signature over [Round.HashManifest]
@@ -54,7 +55,7 @@ const EnvelopeSize = 4 + sha256.Size + len(identity.Signature{})
 // Envelope authenticates a key holder's request before the coordinator reads its message.
 type Envelope struct {
 	MemberIndex int
-	MessageHash wire.Digest        // SHA-256 of the message
+	MessageHash wire.Digest        // SHA-256 of the message; of a [Dealing], only of its [Deal]
 	Signature   identity.Signature // over [Session.HashEnvelope]
 }
 
@@ -80,7 +81,7 @@ func (s *Sealed) Code(c *wire.Codec) {
 }
 
 // Dealing is a deal with encrypted shares: all of them from a dealer, and only the recipient's in a
-// [DealInbox].
+// [DealInbox]. The deal's commitment authenticates the shares, so a dealer can send each as it computes it.
 type Dealing struct {
 	Deal   Deal
 	Shares Sealed
@@ -101,16 +102,17 @@ func (d *DealInbox) Code(c *wire.Codec) {
 	wire.List(c, (*[]Dealing)(d))
 }
 
-// Review is a key holder's verdict on the deals of a proposed certificate.
-type Review struct {
-	Certificate    wire.Digest
-	InvalidDealers []int // empty if the member accepts all deals
+// Complaint says that a member's share of a deal is invalid.
+type Complaint struct {
+	Deal Deal
+	// Share is the member's plaintext share if it proves the dealer faulty, and empty otherwise.
+	Share []byte
 }
 
 // Code implements [wire.Message].
-func (r *Review) Code(c *wire.Codec) {
-	r.Certificate.Code(c)
-	wire.ListFunc(c, &r.InvalidDealers, (*wire.Codec).Int)
+func (m *Complaint) Code(c *wire.Codec) {
+	m.Deal.Code(c)
+	c.Bytes(&m.Share)
 }
 
 // Endorsements holds the key holders' votes for the manifest.
@@ -162,10 +164,18 @@ func (s *Sealed) CheckSizes(plaintextSize int) error {
 	return nil
 }
 
+func (s *Session) getDealSize() int {
+	return 3*integerSize + s.Parameters.PieceSize() + s.Parameters.DealCommitmentSize() + len(identity.Signature{})
+}
+
 // GetDealingSize returns the encoded size of a dealer's [Dealing].
 func (s *Session) GetDealingSize() int {
-	p := s.Parameters
-	return 3*integerSize + p.PieceSize() + p.DealCommitmentSize() + len(identity.Signature{}) + GetSealedSize(p.DealShareSize())
+	return s.getDealSize() + GetSealedSize(s.Parameters.DealShareSize())
+}
+
+// GetComplaintSize returns the encoded size of a [Complaint] with a share.
+func (s *Session) GetComplaintSize() int {
+	return s.getDealSize() + integerSize + s.Parameters.DealShareSize()
 }
 
 // GetSignedGateShareSize returns the size of a gate message's plaintext: a signature, then the share.

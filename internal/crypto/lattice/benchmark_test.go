@@ -8,7 +8,6 @@ import (
 	"blindcohort/internal/crypto/lattice/encrypt"
 	"blindcohort/internal/crypto/lattice/keyshare"
 	"blindcohort/internal/crypto/lattice/latticetest"
-	"blindcohort/internal/wire"
 )
 
 func runBenchmark(b *testing.B, name string, operation func() error) {
@@ -27,7 +26,7 @@ func BenchmarkRound(b *testing.B) {
 	requireNoError(b, sum.Add(upload.Ciphertext))
 	headerSum, passed := sum.Header(), slices.Repeat([]bool{true}, 8)
 	gateShares, releaseShares := committee.GateShares(b, headerSum), committee.ReleaseShares(b, headerSum, passed)
-	deal, batch := keyshare.NewDeal(p, keyshare.Seed{}, wire.Digest{}), slices.Repeat([][]byte{upload.Ciphertext}, 1001)
+	batch := slices.Repeat([][]byte{upload.Ciphertext}, 1001)
 
 	runBenchmark(b, "Derive", func() error { return getError(lattice.Derive(referenceSpec)) })
 	runBenchmark(b, "NewEphemeral", func() error { encrypt.NewEphemeral(p); return nil })
@@ -45,10 +44,6 @@ func BenchmarkRound(b *testing.B) {
 	runBenchmark(b, "CheckAndAdd", func() error { return runningSum.Add(upload.Ciphertext) })
 	runBenchmark(b, "HashHeaders1", func() error { p.HashHeaders(batch[0]); return nil })
 	runBenchmark(b, "HashHeaders1001", func() error { p.HashHeaders(batch...); return nil })
-	runBenchmark(b, "NewDeal", func() error { keyshare.NewDeal(p, keyshare.Seed{}, wire.Digest{}); return nil })
-	runBenchmark(b, "VerifyShare", func() error {
-		return keyshare.VerifyShare(p, wire.Digest{}, deal.Commitment, 0, deal.Shares[0])
-	})
 	runBenchmark(b, "ReleaseShare", func() error { return getError(committee.KeyShares[0].ReleaseShare(headerSum, passed)) })
 	runBenchmark(b, "DecodeGate", func() error { return getError(keyshare.DecodeGate(p, headerSum, 40_000, gateShares)) })
 	runBenchmark(b, "DecodeTotals", func() error { return getError(p.DecodeTotals(sum, passed, releaseShares)) })

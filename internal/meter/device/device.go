@@ -5,6 +5,8 @@ import (
 	"context"
 
 	"blindcohort/internal/client"
+	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/crypto/lattice/keyshare"
 	"blindcohort/internal/identity"
 	"blindcohort/internal/meter/store"
 	"blindcohort/internal/protocol"
@@ -39,6 +41,8 @@ type Device struct {
 	Store      store.Store
 	Client     *client.Client
 	Compute    Scheduler
+	// EditDealSecrets is documented in meter.Config.
+	EditDealSecrets func(*lattice.Parameters, *keyshare.Secrets)
 }
 
 // NewVote signs digest and attaches the meter's sortition proof for the round.

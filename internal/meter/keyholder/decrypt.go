@@ -127,7 +127,11 @@ func (h *holder) sealGateShare() (protocol.Sealed, error) {
 	signature := h.Keys.Signer.Sign(h.hashGateShare(manifest, h.index, share))
 	plaintext := slices.Concat(signature[:], share)
 	defer clear(plaintext)
-	return h.sealForMembers(protocol.KindGate, func(int) []byte { return plaintext }), nil
+	sealed := make(protocol.Sealed, lattice.CommitteeSize)
+	for memberIndex := range sealed {
+		sealed[memberIndex] = h.sealForMember(protocol.KindGate, memberIndex, plaintext)
+	}
+	return sealed, nil
 }
 
 // eraseGateShares clears the other members' gate shares, which disclose the counts of refused slots.

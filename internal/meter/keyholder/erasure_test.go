@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/crypto/lattice/keyshare"
 	"blindcohort/internal/meter/store"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/secret"
@@ -20,7 +21,7 @@ import (
 const (
 	modeVariable = "ERASURE_TEST_MODE"
 	messagesName = "messages"
-	patternSize  = 32
+	patternSize  = 80 // ten random small integers are not found by chance
 )
 
 // relayedMessages is what the coordinator sends to member 0. None of it is secret.
@@ -87,10 +88,20 @@ func recordService(t *testing.T, directory store.Directory) (secrets, libraryKey
 		name := fmt.Sprintf("deal share from %d to %d", indexes[0], indexes[1])
 		share := openMessage(protocol.KindDeal, indexes[0], indexes[1], dealings[indexes[0]].Shares[indexes[1]])
 		secrets.addEncoded(name, share)
-		values, err := scheme.DealShareFormat.Parse(name, share)
-		requireNoError(t, err)
+		values := [2][]uint64{make([]uint64, scheme.Deal.WitnessFormat.Length()), make([]uint64, scheme.Deal.WitnessFormat.Length())}
+		requireNoError(t, scheme.Deal.WitnessFormat.Unpack(values, share[1:]))
 		secrets.addDecoded(t, name, values[1])
 	}
+	dealt := keyshare.SampleSecrets(member.session.Parameters, member.state.seed)
+	secrets.addDecoded(t, "dealer's key", dealt.Key)
+	secrets.addDecoded(t, "dealer's key error", dealt.KeyError)
+	secrets.addDecoded(t, "dealer's flooding", dealt.Flooding)
+	var wideKey, residues []int64
+	for _, value := range dealt.Key[:64] {
+		wideKey, residues = append(wideKey, int64(value)), append(residues, (int64(value)+int64(scheme.Primes[1]))%int64(scheme.Primes[1]))
+	}
+	secrets.addDecoded(t, "dealer's key in 64 bits", wideKey)
+	secrets.addDecoded(t, "dealer's key modulo a prime", residues)
 	for _, senderIndex := range []int{0, lattice.AgreementQuorum - 1} {
 		plaintext := openMessage(protocol.KindGate, senderIndex, 0, messages.gates[senderIndex])
 		secrets.addEncoded(fmt.Sprintf("gate share of %d", senderIndex), plaintext[len(plaintext)-member.session.Parameters.GateShareSize():])
@@ -125,7 +136,7 @@ func replayService(t *testing.T, directory store.Directory, mode string) {
 	damaged[len(damaged)-1].Shares = protocol.Sealed{{1}}
 	for _, inbox := range []protocol.DealInbox{damaged, messages.deals} {
 		requireNoError(t, h.computeWithSecrets(t.Context(), func() error {
-			_, err := h.combineDeals(inbox)
+			_, _, err := h.combineDeals(inbox)
 			return err
 		}))
 	}

@@ -1,8 +1,12 @@
 package keyholder
 
 import (
+	"bytes"
+	"context"
+	"net/http"
 	"testing"
 
+	"blindcohort/internal/client"
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/identity"
 	"blindcohort/internal/meter/device"
@@ -61,12 +65,21 @@ func newCommittee(t *testing.T, firstStorage store.Store) (holders []*holder) {
 	return holders
 }
 
+// makeDealing returns what the member sends to the coordinator as its deal.
 func (h *holder) makeDealing(t *testing.T) (dealing protocol.Dealing) {
 	t.Helper()
-	requireNoError(t, h.computeWithSecrets(t.Context(), func() error {
-		dealing = h.buildDealing(h.state.seed)
-		return nil
-	}))
+	var body bytes.Buffer
+	h.coordinator = []string{"coordinator.invalid:1"}
+	h.Client = client.New(client.Options{Intercept: func(ctx context.Context, request *client.Request, _ client.Sender) (client.Response, error) {
+		body.Grow(request.GetBodySize())
+		body.Write(request.Body[1])
+		return client.Response{Status: http.StatusOK}, request.Stream.WriteTo(ctx, &body)
+	}})
+	requireNoError(t, h.sendDeal(t.Context(), h.state.seed))
+	requireNoError(t, wire.Unmarshal(body.Bytes(), &dealing))
+	if body.Len() != h.session.GetDealingSize() {
+		t.Fatalf("dealing has %d bytes, expected %d", body.Len(), h.session.GetDealingSize())
+	}
 	return dealing
 }
 
@@ -83,7 +96,7 @@ func (h *holder) makeGateShares(t *testing.T, inbox protocol.DealInbox) (sealed 
 	h.manifest = &protocol.Manifest{Summaries: []protocol.RangeSummary{{ContributorCount: protocoltest.RosterSize}}}
 	h.headerSum, h.gateShares = h.session.Parameters.NewSum().Header(), map[int][]byte{}
 	requireNoError(t, h.computeWithSecrets(t.Context(), func() (err error) {
-		if _, err = h.combineDeals(inbox); err == nil {
+		if _, _, err = h.combineDeals(inbox); err == nil {
 			sealed, err = h.sealGateShare()
 		}
 		return err

@@ -50,7 +50,9 @@ func buildTicket(meter *device.Device, state *State, round *protocol.Round) (*pr
 	if err != nil {
 		return nil, err
 	}
-	ticket := &protocol.Ticket{EncryptionKey: encryptionKey, PieceHash: sha256.Sum256(keyshare.NewPiece(parameters, *state.seed))}
+	secrets := sampleSecrets(meter, parameters, state.seed)
+	defer secrets.Erase()
+	ticket := &protocol.Ticket{EncryptionKey: encryptionKey, PieceHash: sha256.Sum256(secrets.ComputePiece())}
 	ticket.Vote = meter.NewVote(round, round.HashTicket(ticket))
 	return ticket, nil
 }

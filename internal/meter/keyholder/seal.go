@@ -38,20 +38,16 @@ func deriveEncryptionKey(seed *keyshare.Seed) (encryptionKey [32]byte, err error
 	return encryptionKey, err
 }
 
-// sealForMembers encrypts getPlaintext(index) to each member. A member whose ticket holds an
-// unusable key gets zeros of the same length, so that one bad ticket cannot stop the round.
-func (h *holder) sealForMembers(kind protocol.MessageKind, getPlaintext func(memberIndex int) []byte) protocol.Sealed {
+// sealForMember encrypts plaintext to a member. One whose ticket holds an unusable key gets zeros of the
+// same length, so that one bad ticket cannot stop the round.
+func (h *holder) sealForMember(kind protocol.MessageKind, memberIndex int, plaintext []byte) (sealed []byte) {
 	info := h.session.HashSender("seal/"+string(kind), h.index)
-	sealed := make(protocol.Sealed, len(h.session.Committee.Tickets))
-	for index := range sealed {
-		plaintext := getPlaintext(index)
-		key, err := kem.NewPublicKey(h.session.Committee.Tickets[index].EncryptionKey[:])
-		if err == nil {
-			sealed[index], err = hpke.Seal(key, kdf, aead, info[:], plaintext)
-		}
-		if err != nil {
-			sealed[index] = make([]byte, len(plaintext)+protocol.SealOverhead)
-		}
+	key, err := kem.NewPublicKey(h.session.Committee.Tickets[memberIndex].EncryptionKey[:])
+	if err == nil {
+		sealed, err = hpke.Seal(key, kdf, aead, info[:], plaintext)
+	}
+	if err != nil {
+		return make([]byte, len(plaintext)+protocol.SealOverhead)
 	}
 	return sealed
 }

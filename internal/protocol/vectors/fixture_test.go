@@ -139,26 +139,11 @@ func newBundle(round *protocol.Round) *protocol.Bundle {
 
 // newCommittee is [latticetest.NewCommittee] with fixed seeds.
 func newCommittee(t *testing.T, p *lattice.Parameters) *latticetest.Committee {
-	var (
-		pieces         [][]byte
-		sharesByMember [lattice.CommitteeSize][][]byte
-	)
+	var dealers []*keyshare.Secrets
 	for dealerIndex := range lattice.Threshold {
-		seed := keyshare.Seed(deriveSeed("dealer", dealerIndex))
-		pieces = append(pieces, keyshare.NewPiece(p, seed))
-		for memberIndex, share := range keyshare.NewDeal(p, seed, wire.Digest{}).Shares {
-			sharesByMember[memberIndex] = append(sharesByMember[memberIndex], share)
-		}
+		dealers = append(dealers, keyshare.SampleSecrets(p, new(keyshare.Seed(deriveSeed("dealer", dealerIndex)))))
 	}
-	publicKey, err := p.CombinePieces(pieces)
-	requireNoError(t, err)
-	committee := &latticetest.Committee{Parameters: p, EncodedPublicKey: publicKey}
-	for _, shares := range sharesByMember[:lattice.AgreementQuorum] {
-		keyShare, err := keyshare.Combine(p, shares)
-		requireNoError(t, err)
-		committee.KeyShares = append(committee.KeyShares, keyShare)
-	}
-	return committee
+	return latticetest.NewCommitteeFromSecrets(t, p, dealers)
 }
 
 func (f *fixture) certifyKey() {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"blindcohort/internal/control"
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/identity"
 	"blindcohort/internal/policy"
@@ -14,8 +15,9 @@ import (
 // This file holds the commands that store verified messages of key holders and verifiers. Whoever
 // completes a quorum advances the phase, so no phase waits for its slowest member.
 
-// maxComplaintCount is how many deals one member can have discarded. Complaints cannot be verified;
-// at two each, 19 dishonest members still leave more than 20 honest dealers.
+// maxComplaintCount is how many deals one member can have discarded without proof, which it lacks if its
+// share cannot be decrypted. At two each, 19 dishonest members leave more than 20 honest dealers, and 19
+// dishonest dealers use up the complaints of at most nine honest members.
 const maxComplaintCount = 2
 
 // fromMember is embedded by the commands of key holders.
@@ -64,14 +66,18 @@ func (s *State) checkDealing(round protocol.RoundID, memberIndex int) (index int
 	return index, isPresent, err
 }
 
+// addReview stores a member's acceptance of the proposed deals.
 type addReview struct {
 	fromMember
-	Review protocol.Review
+	Certificate wire.Digest
+	// InvalidDealers turns the review into complaints. Only logs of wire version 1 have any.
+	InvalidDealers []int
 }
 
 func (a *addReview) Code(c *wire.Codec) {
 	a.fromMember.Code(c)
-	a.Review.Code(c)
+	a.Certificate.Code(c)
+	wire.ListFunc(c, &a.InvalidDealers, (*wire.Codec).Int)
 }
 
 func (a *addReview) Apply(s *State, _ []byte) error {
@@ -79,34 +85,90 @@ func (a *addReview) Apply(s *State, _ []byte) error {
 		return err
 	}
 	r := &s.round
-	if r.phase != protocol.PhaseReview || a.Review.Certificate != r.hashCertificate() {
-		return protocol.Errorf(protocol.Closed, "certificate %v is not under review", a.Review.Certificate)
+	if r.phase != protocol.PhaseReview || a.Certificate != r.hashCertificate() {
+		return protocol.Errorf(protocol.Closed, "certificate %v is not under review", a.Certificate)
 	}
-	member := &r.members[a.MemberIndex]
-	if len(a.Review.InvalidDealers) == 0 {
-		member.hasAccepted = true
+	if len(a.InvalidDealers) == 0 {
+		r.members[a.MemberIndex].hasAccepted = true
 		if r.countMembers(hasAccepted) >= policy.Quorum {
 			s.enterPhase(protocol.PhaseCertify)
 		}
 		return nil
 	}
-	remaining := slices.DeleteFunc(slices.Clone(r.dealings), func(dealing protocol.Dealing) bool {
-		dealer := dealing.Deal.DealerIndex
-		if member.complaintCount == maxComplaintCount || !slices.Contains(a.Review.InvalidDealers, dealer) {
-			return false
-		}
-		member.complaintCount++
-		r.members[dealer].isDealDiscarded = true
-		return true
-	})
-	if len(remaining) < len(r.dealings) {
-		r.dealings, r.key = remaining, nil
-		for index := range r.members {
-			r.members[index].hasAccepted = false
-		}
+	isDiscarded := false
+	for _, dealerIndex := range slices.Sorted(slices.Values(a.InvalidDealers)) {
+		isDiscarded = r.discardDeal(a.MemberIndex, dealerIndex, false) || isDiscarded
+	}
+	if isDiscarded {
 		s.enterPhase(protocol.PhaseDeal)
 	}
 	return nil
+}
+
+// addComplaint discards a deal, unless the deals are fixed. It names no certificate, so the complaints of
+// one review all count, although the first withdraws the proposal.
+type addComplaint struct {
+	fromMember
+	DealerIndex int
+	IsProved    bool // the member's share showed the dealer to be faulty; the share is not stored
+}
+
+func (a *addComplaint) Code(c *wire.Codec) {
+	a.fromMember.Code(c)
+	if c.Int(&a.DealerIndex); a.DealerIndex >= lattice.CommitteeSize {
+		c.Failf("dealer index %d is not below %d", a.DealerIndex, lattice.CommitteeSize)
+	}
+	c.Bool(&a.IsProved)
+}
+
+func (a *addComplaint) Apply(s *State, _ []byte) error {
+	if err := s.getCursor().RequireReached(protocol.Cursor{Round: a.Round, Phase: protocol.PhaseDeal}); err != nil {
+		return err
+	}
+	r := &s.round
+	if a.IsProved {
+		s.faults, _ = s.mergeFaults(s.newDealerFault(a.DealerIndex))
+	}
+	if r.phase <= protocol.PhaseReview && r.discardDeal(a.MemberIndex, a.DealerIndex, a.IsProved) {
+		r.dealerCount = min(r.dealerCount+1, lattice.CommitteeSize)
+		s.enterPhase(protocol.PhaseDeal)
+	}
+	return nil
+}
+
+// isComplaintSettled reports whether a can change nothing, in this state or in a later one.
+func (s *State) isComplaintSettled(a *addComplaint) bool {
+	r := &s.round
+	if s.bundle.Version != a.Round || r.committee == nil {
+		return false
+	}
+	isFinal := r.phase > protocol.PhaseReview || r.members[a.DealerIndex].isDealDiscarded
+	if a.IsProved {
+		return isFinal && slices.Contains(s.faults, s.newDealerFault(a.DealerIndex))
+	}
+	return isFinal || r.members[a.MemberIndex].complaintCount == maxComplaintCount
+}
+
+func (s *State) newDealerFault(dealerIndex int) control.MeterFault {
+	meterID := s.round.committee.Tickets[dealerIndex].Vote.Credential.MeterID
+	return control.MeterFault{MeterID: meterID, Kind: control.FaultInvalidDeal, Round: s.bundle.Version}
+}
+
+// discardDeal drops the dealer's deal and the proposed key, if the complaint permits it.
+func (r *roundState) discardDeal(memberIndex, dealerIndex int, isProved bool) bool {
+	isDealer := func(dealing protocol.Dealing) bool { return dealing.Deal.DealerIndex == dealerIndex }
+	if !slices.ContainsFunc(r.dealings, isDealer) || !isProved && r.members[memberIndex].complaintCount == maxComplaintCount {
+		return false
+	}
+	if !isProved {
+		r.members[memberIndex].complaintCount++
+	}
+	r.members[dealerIndex].isDealDiscarded, r.key = true, nil
+	r.dealings = slices.DeleteFunc(slices.Clone(r.dealings), isDealer)
+	for index := range r.members {
+		r.members[index].hasAccepted = false
+	}
+	return true
 }
 
 // signedByMember is a member's verified signature.

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -37,6 +38,7 @@ var memberHandlers = map[protocol.MessageKind]struct {
 	protocol.KindDeal:        {protocol.PhaseDeal, (*Service).storeDealing},
 	protocol.KindFetchDeals:  {protocol.PhaseDeal, (*Service).sendDeals},
 	protocol.KindReview:      {protocol.PhaseDeal, (*Service).storeReview},
+	protocol.KindComplain:    {protocol.PhaseDeal, (*Service).storeComplaint},
 	protocol.KindCertify:     {protocol.PhaseCertify, (*Service).storeSignature},
 	protocol.KindFetchTally:  {protocol.PhaseEndorse, (*Service).sendTally},
 	protocol.KindEndorse:     {protocol.PhaseEndorse, (*Service).storeEndorsement},
@@ -72,8 +74,9 @@ func (s *Service) serveMessage(ctx context.Context, call *httpapi.Call) (err err
 	return handler.serve(s, ctx, request)
 }
 
-// readMessage decodes a message of at most maxSize bytes and returns its encoding.
-func (r *memberRequest) readMessage(ctx context.Context, maxSize int, message wire.Message) ([]byte, error) {
+// readBody decodes a body of at most maxSize bytes into message and then suffix, and returns its encoding.
+// The envelope authenticates the message only.
+func (r *memberRequest) readBody(ctx context.Context, maxSize int, message, suffix wire.Message) ([]byte, error) {
 	size, err := r.call.GetBodySize(protocol.EnvelopeSize + maxSize)
 	if err != nil {
 		return nil, err
@@ -82,10 +85,20 @@ func (r *memberRequest) readMessage(ctx context.Context, maxSize int, message wi
 	if _, err := r.call.ReadBody(ctx, encoded); err != nil {
 		return nil, err
 	}
-	if sha256.Sum256(encoded) != r.envelope.MessageHash {
+	rest, err := wire.UnmarshalPrefix(encoded, message)
+	if err = cmp.Or(err, wire.Unmarshal(rest, suffix)); err != nil {
+		return nil, err
+	}
+	if sha256.Sum256(encoded[:len(encoded)-len(rest)]) != r.envelope.MessageHash {
 		return nil, protocol.Errorf(protocol.Unauthorized, "the message does not match the hash in its envelope")
 	}
-	return encoded, wire.Unmarshal(encoded, message)
+	return encoded, nil
+}
+
+// readMessage decodes a message of at most maxSize bytes.
+func (r *memberRequest) readMessage(ctx context.Context, maxSize int, message wire.Message) error {
+	_, err := r.readBody(ctx, maxSize, message, wire.Func(func(*wire.Codec) {}))
+	return err
 }
 
 func (s *Service) storeDealing(ctx context.Context, r *memberRequest) error {
@@ -113,7 +126,7 @@ func (s *Service) storeDealing(ctx context.Context, r *memberRequest) error {
 	}()
 	r.call.InviteBody()
 	var dealing protocol.Dealing
-	encoded, err := r.readMessage(readContext, r.session.GetDealingSize(), &dealing)
+	encoded, err := r.readBody(readContext, r.session.GetDealingSize(), &dealing.Deal, &dealing.Shares)
 	if err != nil {
 		return err
 	}
@@ -147,7 +160,7 @@ func (s *Service) proposeDealing(ctx context.Context, sender fromMember, encoded
 // cannot tell, because a complaint moves it backward.
 func (s *Service) sendDeals(ctx context.Context, r *memberRequest) error {
 	var revision uint64
-	if _, err := r.readMessage(ctx, maxSmallMessageSize, wire.Func(func(c *wire.Codec) { wire.Uint64(c, &revision) })); err != nil {
+	if err := r.readMessage(ctx, maxSmallMessageSize, wire.Func(func(c *wire.Codec) { wire.Uint64(c, &revision) })); err != nil {
 		return err
 	}
 	isRecent := func(state *State) bool { return state.bundle.Version > r.Round || state.round.progress >= revision }
@@ -167,8 +180,25 @@ func (s *Service) sendDeals(ctx context.Context, r *memberRequest) error {
 
 func (s *Service) storeReview(ctx context.Context, r *memberRequest) error {
 	command := &addReview{fromMember: r.fromMember}
-	if _, err := r.readMessage(ctx, maxSmallMessageSize, &command.Review); err != nil {
+	if err := r.readMessage(ctx, maxSmallMessageSize, &command.Certificate); err != nil {
 		return err
+	}
+	return s.propose(ctx, command, nil)
+}
+
+func (s *Service) storeComplaint(ctx context.Context, r *memberRequest) error {
+	r.state = nil // a slow sender must not keep discarded deals in memory
+	var complaint protocol.Complaint
+	if err := r.readMessage(ctx, r.session.GetComplaintSize(), &complaint); err != nil {
+		return err
+	}
+	isProved, err := r.session.VerifyComplaint(r.MemberIndex, &complaint)
+	if err != nil {
+		return err
+	}
+	command := &addComplaint{fromMember: r.fromMember, DealerIndex: complaint.Deal.DealerIndex, IsProved: isProved}
+	if s.getState().isComplaintSettled(command) {
+		return nil // a repeated message must not grow the log
 	}
 	return s.propose(ctx, command, nil)
 }
@@ -176,7 +206,7 @@ func (s *Service) storeReview(ctx context.Context, r *memberRequest) error {
 // readSignature reads the member's signature and checks it against digest.
 func (r *memberRequest) readSignature(ctx context.Context, digest wire.Digest) (signedByMember, error) {
 	signed := signedByMember{fromMember: r.fromMember}
-	if _, err := r.readMessage(ctx, maxSmallMessageSize, &signed.Signature); err != nil {
+	if err := r.readMessage(ctx, maxSmallMessageSize, &signed.Signature); err != nil {
 		return signed, err
 	}
 	return signed, r.session.VerifyMember(r.MemberIndex, digest, signed.Signature)
@@ -212,7 +242,7 @@ func (s *Service) storeGate(ctx context.Context, r *memberRequest) error {
 		return nil // a repeated message must not grow the log
 	}
 	command := &addGate{fromMember: r.fromMember}
-	if _, err := r.readMessage(ctx, protocol.GetSealedSize(r.session.GetSignedGateShareSize()), &command.Shares); err != nil {
+	if err := r.readMessage(ctx, protocol.GetSealedSize(r.session.GetSignedGateShareSize()), &command.Shares); err != nil {
 		return err
 	}
 	if err := command.Shares.CheckSizes(r.session.GetSignedGateShareSize()); err != nil {
@@ -244,7 +274,7 @@ func (s *Service) storeRelease(ctx context.Context, r *memberRequest) error {
 		return nil // a repeated message must not grow the log
 	}
 	command := &addRelease{fromMember: r.fromMember}
-	if _, err := r.readMessage(ctx, maxReleaseSize, &command.Release); err != nil {
+	if err := r.readMessage(ctx, maxReleaseSize, &command.Release); err != nil {
 		return err
 	}
 	return s.propose(ctx, command, nil)

@@ -145,14 +145,7 @@ func (s *simulation) serveProgress(m *member, sender fromMember, state *State) e
 			s.sendMessage(run, &addDealing{sender}, dealing, func() { run.hasDealt = true })
 		}
 	case protocol.PhaseReview:
-		review := protocol.Review{Certificate: progress.Certificate}
-		s.sendMessage(run, &addReview{sender, review}, nil, nil)
-		if m.isDishonest && s.random.DrawEvent(0.3) {
-			for range 1 + s.random.IntN(2*maxComplaintCount) {
-				review.InvalidDealers = append(review.InvalidDealers, r.dealings[s.random.IntN(len(r.dealings))].Deal.DealerIndex)
-			}
-			s.group.Propose(&addReview{sender, review}, nil, nil)
-		}
+		s.reviewDeals(m, sender, r)
 	case protocol.PhaseCertify:
 		if err := m.state.Decide(keyholder.DecisionCertificate, progress.Certificate); err != nil {
 			return err
@@ -168,6 +161,15 @@ func (s *simulation) serveProgress(m *member, sender fromMember, state *State) e
 	default: // nothing is needed from a member
 	}
 	return nil
+}
+
+func (s *simulation) reviewDeals(m *member, sender fromMember, r *roundState) {
+	if m.isDishonest && s.random.DrawEvent(0.3) {
+		for range 1 + s.random.IntN(2*maxComplaintCount) {
+			s.group.Propose(&addComplaint{sender, r.dealings[s.random.IntN(len(r.dealings))].Deal.DealerIndex, false}, nil, nil)
+		}
+	}
+	s.sendMessage(m.run, &addReview{fromMember: sender, Certificate: r.hashCertificate()}, nil, nil)
 }
 
 func (s *simulation) decryptTotals(m *member, sender fromMember, r *roundState) error {

@@ -134,14 +134,14 @@ func (s *session) repeatRequest(ctx context.Context, request *client.Request, se
 
 // estimateTransferSize returns about how many bytes request and its response have.
 func (r *round) estimateTransferSize(request *client.Request) int {
-	size := countBytes(request.Body) - request.ResumeOffset
+	size := request.GetBodySize() - request.ResumeOffset
 	switch {
 	case request.Route == protocol.RouteBundle:
 		size += models.EncodedSize(r.plan.Policy.Recipe)
 	case request.Route == protocol.RouteRoundKey:
 		size += r.parameters.PublicKeySize()
 	case request.Route == protocol.RouteMessage && request.Arguments[1] == protocol.KindFetchDeals:
-		size += lattice.Threshold * (r.parameters.PieceSize() + r.parameters.DealShareSize())
+		size += lattice.Threshold * (r.parameters.PieceSize() + r.parameters.DealCommitmentSize() + r.parameters.DealShareSize())
 	}
 	return max(size, 0) + smallMessageSize
 }

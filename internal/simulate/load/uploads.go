@@ -42,7 +42,7 @@ func (s *session) interceptUpload(ctx context.Context, request *client.Request, 
 	if err := s.startUpload(ctx); err != nil {
 		return client.Response{}, err
 	}
-	bodySize, retries := countBytes(request.Body), &s.behavior.Retries
+	bodySize, retries := request.GetBodySize(), &s.behavior.Retries
 	if request.Route == protocol.RouteRecord {
 		s.upload.round = s.round.plan.ID
 		_ = wire.Unmarshal(request.Body[0], &s.upload.record) // the meter has just encoded it
@@ -222,11 +222,4 @@ func parseReceipt(response client.Response) *protocol.Receipt {
 		return nil
 	}
 	return status.Receipt
-}
-
-func countBytes(parts [][]byte) (size int) {
-	for _, part := range parts {
-		size += len(part)
-	}
-	return size
 }

@@ -1,8 +1,9 @@
 package shamir
 
 import (
+	"math"
+	"math/bits"
 	"math/rand/v2"
-	"reflect"
 	"slices"
 	"testing"
 )
@@ -47,11 +48,34 @@ func TestThresholdSharesAreNecessaryAndSufficient(t *testing.T) {
 	}
 }
 
-func TestRetreatInvertsAdvance(t *testing.T) {
-	differences, expected := generateDifferences(rand.New(rand.NewPCG(2, 2)), 9), generateDifferences(rand.New(rand.NewPCG(2, 2)), 9)
-	field.Advance(differences)
-	if field.Retreat(differences); !reflect.DeepEqual(differences, expected) {
-		t.Fatal("differences changed")
+func TestExtrapolateGivesTheOtherShares(t *testing.T) {
+	const width = 9
+	_, shares := dealShares(rand.New(rand.NewPCG(2, 2)), width)
+	for x, expected := range shares {
+		if actual := field.Extrapolate(slices.Concat(shares[:threshold]...), width, x); !slices.Equal(actual, expected) {
+			t.Fatalf("values at %d are %d, expected %d", x, actual, expected)
+		}
+	}
+}
+
+func TestConstantTimeReductionMatchesDivision(t *testing.T) {
+	random := rand.New(rand.NewPCG(4, 4))
+	for _, f := range []Field{field, 1<<40 - 87} {
+		prime := uint64(f)
+		values := []uint64{0, 1, prime - 1, prime, prime + 1, 1 << 63, math.MaxUint64, math.MaxUint64 / prime * prime}
+		for range 200 {
+			values = append(values, random.Uint64())
+		}
+		for _, left := range values {
+			for _, right := range values {
+				if actual, expected := f.ReduceWide(left, right), bits.Rem64(left, right, prime); actual != expected {
+					t.Fatalf("%d * 2^64 + %d modulo %d is %d, expected %d", left, right, prime, actual, expected)
+				}
+				if actual, expected := f.NewMultiplier(left%prime).Multiply(right), f.Multiply(left, right); actual != expected {
+					t.Fatalf("%d * %d modulo %d is %d, expected %d", left, right, prime, actual, expected)
+				}
+			}
+		}
 	}
 }
 

@@ -1,0 +1,27 @@
+package lattice
+
+import (
+	"blindcohort/internal/crypto/lattice/internal/dealproof"
+	"blindcohort/internal/crypto/lattice/internal/header"
+	"blindcohort/internal/wire"
+)
+
+// ErrInvalidDeal is wrapped by an error of [Parameters.VerifyDealShare] that proves the dealer faulty:
+// no share has that result with the piece and the commitment of an honest deal.
+var ErrInvalidDeal = dealproof.ErrInvalid
+
+// DealCommitmentSize returns the size of the public part of a deal.
+func (p *Parameters) DealCommitmentSize() int { return p.header.Deal.GetCommitmentSize() }
+
+// DealShareSize returns the size of one member's plaintext share of a deal.
+func (p *Parameters) DealShareSize() int { return p.header.Deal.GetShareSize() }
+
+// VerifyDealShare returns an error unless share is the share of memberIndex that commitment describes,
+// and satisfies the deal's proof. context identifies the round, the committee and the dealer.
+//
+// If [AgreementQuorum] members accept, their shares lie on polynomials of degree below [Threshold],
+// whose secret matches piece and is within the bounds on the key, its error and the flooding. One
+// member's acceptance shows none of that.
+func (p *Parameters) VerifyDealShare(context wire.Digest, piece, commitment []byte, memberIndex int, share []byte) error {
+	return dealproof.Verify(p.header, context, piece, commitment, memberIndex, share, header.Residues{})
+}

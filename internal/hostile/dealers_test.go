@@ -1,0 +1,161 @@
+package hostile
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"sync"
+	"testing"
+
+	"blindcohort/internal/client"
+	"blindcohort/internal/clustertest"
+	"blindcohort/internal/control"
+	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/crypto/lattice/keyshare"
+	"blindcohort/internal/crypto/lattice/keyshare/keysharetest"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/wire"
+)
+
+// This file holds the rounds of real servers with dishonest dealers.
+
+func listFaults(cluster *clustertest.Cluster) control.MeterFaults {
+	status, err := cluster.WaitForStatus(cluster.NewContext(), func(*control.Status) bool { return true })
+	cluster.Check(err)
+	return status.MeterFaults
+}
+
+// Two fifths of the meters deal outside the bounds and one fifth at them, so the deals are proposed
+// several times. Members 0 to 37 accept every one of these deals.
+func TestOversizedDealsAreDiscardedAndAttributed(t *testing.T) {
+	skipIfShort(t)
+	const oversizedCount = 2
+	edits := [5]func(*lattice.Parameters, *keyshare.Secrets){keysharetest.OversizeKey, keysharetest.OversizeFlooding, keysharetest.SetAtBounds}
+	cluster := clustertest.Start(t, clustertest.Options{MeterCount: clusterMeterCount})
+	for _, home := range cluster.Homes {
+		home.Config.EditDealSecrets = edits[int(home.Config.Credential.MeterID)%len(edits)]
+	}
+	ctx := cluster.NewContext()
+	summary := cluster.RunRound(ctx)
+	if summary.Outcome != control.Published || !summary.Slots[0].Released {
+		t.Fatalf("summary is %+v, expected slot 0 to be released", summary)
+	}
+	cluster.CheckTotals(ctx, summary)
+	accused := listFaults(cluster)
+	isFalse := func(dealer control.MeterFault) bool {
+		return int(dealer.MeterID)%len(edits) >= oversizedCount || dealer.Kind != control.FaultInvalidDeal || dealer.Round != summary.Round
+	}
+	if len(accused) == 0 || slices.ContainsFunc(accused, isFalse) {
+		t.Errorf("bad dealers are %v, expected meters that dealt oversized secrets in round %v", accused, summary.Round)
+	}
+}
+
+// dishonestDealer corrupts all shares of the round's first deal. It also delays every other member's
+// download of the deals until that dealer's own complaint is stored: members that ask for a proposal
+// which no longer exists must still be able to deal its replacement.
+type dishonestDealer struct {
+	complained chan struct{}
+
+	dealOnce, complaintOnce sync.Once
+	// The next three are written once, in dealOnce.
+	home        *clustertest.Home
+	memberIndex int
+	err         error
+
+	mutex             sync.Mutex
+	complaint         protocol.Complaint
+	certifiedDealings protocol.DealInbox // the last that any member downloaded
+}
+
+func (d *dishonestDealer) intercept(ctx context.Context, home *clustertest.Home, request *client.Request, send client.Sender) (client.Response, error) {
+	if request.Route != protocol.RouteMessage {
+		return send(ctx, request)
+	}
+	kind, isFirstDeal := getArgument[protocol.MessageKind](request, 1), false
+	if kind != protocol.KindDeal && kind != protocol.KindFetchDeals && kind != protocol.KindComplain {
+		return send(ctx, request)
+	}
+	// Other requests wait here until the corrupt deal is stored, so it is among the first 20.
+	d.dealOnce.Do(func() {
+		isFirstDeal, d.home = true, home
+		d.err = control.Retry(ctx, func() error { return d.sendCorruptDeal(ctx, *request, send) })
+	})
+	if isFirstDeal {
+		return client.Response{Status: http.StatusOK}, nil
+	}
+	if kind == protocol.KindFetchDeals && home != d.home {
+		select {
+		case <-d.complained:
+		case <-ctx.Done():
+		}
+	}
+	response, err := send(ctx, request)
+	if err == nil && response.Status == http.StatusOK {
+		err = d.observe(kind, request, response)
+	}
+	return response, err
+}
+
+func (d *dishonestDealer) observe(kind protocol.MessageKind, request *client.Request, response client.Response) (err error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if kind == protocol.KindFetchDeals {
+		return wire.Unmarshal(response.Body, &d.certifiedDealings)
+	}
+	if kind == protocol.KindComplain {
+		d.complaintOnce.Do(func() {
+			err = wire.Unmarshal(request.Body[1], &d.complaint)
+			close(d.complained)
+		})
+	}
+	return err
+}
+
+func (d *dishonestDealer) sendCorruptDeal(ctx context.Context, request client.Request, send client.Sender) error {
+	var (
+		encoded bytes.Buffer
+		shares  protocol.Sealed
+		deal    protocol.Deal
+	)
+	if err := errors.Join(request.Stream.WriteTo(ctx, &encoded), wire.Unmarshal(encoded.Bytes(), &shares), wire.Unmarshal(request.Body[1], &deal)); err != nil {
+		return err
+	}
+	for _, share := range shares {
+		share[len(share)/2]++
+	}
+	d.memberIndex = deal.DealerIndex
+	request.Body, request.Stream = append(slices.Clip(request.Body), wire.Marshal(&shares)), nil
+	response, err := send(ctx, &request)
+	if err == nil && response.Status != http.StatusOK {
+		return protocol.Errorf(protocol.Code(response.Status), "corrupt deal: %s", response.Body)
+	}
+	return err
+}
+
+func TestDealerWithBadSharesIsDiscarded(t *testing.T) {
+	skipIfShort(t)
+	cluster := clustertest.Start(t, clustertest.Options{MeterCount: clusterMeterCount})
+	dealer := &dishonestDealer{complained: make(chan struct{})}
+	for _, home := range cluster.Homes {
+		home.Config.Network.Intercept = func(ctx context.Context, request *client.Request, send client.Sender) (client.Response, error) {
+			return dealer.intercept(ctx, home, request, send)
+		}
+	}
+	summary := cluster.RunRound(cluster.NewContext())
+	cluster.Check(dealer.err)
+	if summary.Outcome != control.Published || !summary.Slots[0].Released {
+		t.Errorf("summary is %+v, expected slot 0 to be released", summary)
+	}
+	if actual := dealer.complaint.Deal.DealerIndex; actual != dealer.memberIndex {
+		t.Errorf("the first complaint is about dealer %d, expected %d", actual, dealer.memberIndex)
+	}
+	if accused := listFaults(cluster); len(accused) > 0 {
+		t.Errorf("complaints without proof accuse %v", accused)
+	}
+	isCorrupt := func(dealing protocol.Dealing) bool { return dealing.Deal.DealerIndex == dealer.memberIndex }
+	if dealings := dealer.certifiedDealings; len(dealings) != lattice.Threshold || slices.ContainsFunc(dealings, isCorrupt) {
+		t.Errorf("the key has %d deals, expected %d without that of member %d", len(dealings), lattice.Threshold, dealer.memberIndex)
+	}
+}

@@ -1,0 +1,110 @@
+package keyholder
+
+import (
+	"context"
+	"crypto/hpke"
+	"errors"
+	"fmt"
+
+	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/crypto/lattice/keyshare"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/wire"
+)
+
+// reviewDeals obtains this member's share of the proposed key, unless it has it. It complains about
+// invalid deals in any phase, so that their dealers are known, and accepts valid ones while the
+// coordinator is collecting reviews.
+func (h *holder) reviewDeals(ctx context.Context, progress *protocol.Progress) error {
+	if h.reviewed == progress.Certificate {
+		return nil
+	}
+	certificate, complaints := progress.Certificate, []protocol.Complaint(nil)
+	if h.state.certificate != progress.Certificate {
+		var inbox protocol.DealInbox
+		revision := wire.Marshal(wire.Func(func(c *wire.Codec) { wire.Uint64(c, &progress.Revision) }))
+		if err := h.connection.Fetch(ctx, h.newRequest(protocol.KindFetchDeals, revision), &inbox); err != nil {
+			return err
+		}
+		err := h.computeWithSecrets(ctx, func() (err error) {
+			certificate, complaints, err = h.combineDeals(inbox)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	h.reviewed = certificate
+	for index := range complaints {
+		if err := h.send(ctx, protocol.KindComplain, &complaints[index]); err != nil {
+			return err
+		}
+	}
+	if len(complaints) > 0 || progress.Phase != protocol.PhaseReview {
+		return nil
+	}
+	return h.send(ctx, protocol.KindReview, &certificate)
+}
+
+// combineDeals verifies the deals and returns the digest of their certificate. If all of this member's
+// shares are valid, it stores their sum with that digest. A member signs no other certificate, because
+// a false deal can convince 38 honest members.
+func (h *holder) combineDeals(inbox protocol.DealInbox) (certificate wire.Digest, complaints []protocol.Complaint, err error) {
+	deals := make([]*protocol.Deal, len(inbox))
+	for index := range inbox {
+		deals[index] = &inbox[index].Deal
+		if err := h.session.VerifyDeal(deals[index]); err != nil {
+			return certificate, nil, fmt.Errorf("the coordinator relayed an invalid deal: %w", err)
+		}
+	}
+	key, err := h.session.NewRoundKey(deals)
+	if err != nil {
+		return certificate, nil, err
+	}
+	certificate = h.session.HashCertificate(&key.Certificate)
+
+	decryptionKey, err := deriveDecryptionKey(h.state.seed)
+	if err != nil {
+		return certificate, nil, err
+	}
+	keyShare := keyshare.NewKeyShare(h.session.Parameters)
+	defer keyShare.Erase()
+	for index := range inbox {
+		if complaint := h.addDeal(keyShare, decryptionKey, &inbox[index]); complaint != nil {
+			complaints = append(complaints, *complaint)
+		}
+	}
+	if len(complaints) > 0 {
+		return certificate, complaints, nil
+	}
+	return certificate, nil, h.state.setKeyShare(certificate, keyShare.Marshal())
+}
+
+// addDeal adds this member's share of dealing to keyShare, or returns a complaint. Only a share that
+// proves its dealer faulty is disclosed, so no server can obtain a share of an honest deal this way.
+func (h *holder) addDeal(keyShare *keyshare.KeyShare, decryptionKey hpke.PrivateKey, dealing *protocol.Dealing) *protocol.Complaint {
+	deal, share := &dealing.Deal, []byte(nil)
+	if len(dealing.Shares) == 1 {
+		share, _ = h.openFromMember(decryptionKey, protocol.KindDeal, deal.DealerIndex, dealing.Shares[0]) // nil fails below
+	}
+	err := keyShare.AddDeal(h.session.HashDealContext(deal.DealerIndex), deal.Piece, deal.Commitment, h.index, share)
+	if errors.Is(err, lattice.ErrInvalidDeal) && len(share) == h.session.Parameters.DealShareSize() {
+		return &protocol.Complaint{Deal: *deal, Share: share}
+	}
+	if clear(share); err != nil {
+		return &protocol.Complaint{Deal: *deal}
+	}
+	return nil
+}
+
+// signCertificate signs the certificate that this member derived from the deals itself.
+func (h *holder) signCertificate(ctx context.Context) error {
+	if h.hasSigned {
+		return nil
+	}
+	if err := h.state.Decide(DecisionCertificate, h.state.certificate); err != nil {
+		return err
+	}
+	h.hasSigned = true
+	return h.send(ctx, protocol.KindCertify, new(h.Keys.Signer.Sign(h.state.certificate)))
+}
