@@ -65,8 +65,10 @@ func forgeDeal(t *testing.T, p *lattice.Parameters, f forgery) (commitment []byt
 			forged.ShareHashes[index] = dealproof.HashShare(sha256.Sum256(encoded[index][:witnessSize]), encoded[index][witnessSize:])
 		}
 		challenge.BindShares(&forged.ShareHashes)
-		// An honest mask is out of range by a small fraction of the limit at most, and another may fit.
-		if excess := f.setProjections(&forged, deal.scheme, challenge.Project(pointZero)); excess == 0 || excess > 0.01 {
+		// A set that is out of range by a small fraction of its limit has only unlucky masks. Publishing it
+		// would make the deal fail for a reason other than the forgery.
+		excesses := f.setProjections(&forged, deal.scheme, challenge.Project(pointZero))
+		if !slices.ContainsFunc(excesses[:], func(excess float64) bool { return excess > 0 && excess < 0.01 }) {
 			break
 		}
 	}
@@ -87,17 +89,18 @@ func forgeDeal(t *testing.T, p *lattice.Parameters, f forgery) (commitment []byt
 	return commitment, verdicts
 }
 
-// setProjections returns the largest distance of a projection from its range, in limits.
-func (f forgery) setProjections(commitment *dealproof.Commitment, scheme *header.Scheme, projections header.Residues) (excess float64) {
+// setProjections returns each set's largest distance of a projection from its range, in limits.
+func (f forgery) setProjections(commitment *dealproof.Commitment, scheme *header.Scheme, projections header.Residues) (excesses [2]float64) {
 	for index, projection := range computeCenteredValues(scheme, projections) {
 		limit := float64(scheme.Deal.ProjectionSets[index/header.ProjectionCount].Limit)
 		inRange := min(max(projection, -limit), limit-1)
-		if excess = max(excess, math.Abs(projection-inRange)/limit); !f.keepsProjections {
+		excess := &excesses[index/header.ProjectionCount]
+		if *excess = max(*excess, math.Abs(projection-inRange)/limit); !f.keepsProjections {
 			projection = inRange
 		}
 		commitment.Projections[index] = int64(projection)
 	}
-	return excess
+	return excesses
 }
 
 func cloneShare(share dealproof.Share) dealproof.Share {
