@@ -111,3 +111,15 @@ func TestAppendDoesNotClearTheCallersBuffer(t *testing.T) {
 		t.Errorf("Append returned %x and left the prefix %x", encoded, prefix)
 	}
 }
+
+func TestMeasureSizeMatchesTheEncoding(t *testing.T) {
+	message := wire.Func(func(c *wire.Codec) {
+		c.Fixed(make([]byte, 3))
+		c.Bytes(new(make([]byte, 1000)))
+		c.String(new("text"))
+		c.Bool(new(true))
+	})
+	if actual, expected := wire.MeasureSize(message), len(wire.Marshal(message)); actual != expected {
+		t.Errorf("size is %d, expected %d", actual, expected)
+	}
+}

@@ -148,7 +148,11 @@ func (d *Definition[S]) Decode(entry []byte) (command Command[S], payload []byte
 
 // Snapshot implements [replica.StateMachine].
 func (m *Machine[S]) Snapshot() []byte {
-	return Query(m, func(state S) []byte { return wire.Append([]byte{m.definition.getSnapshotVersion()}, state) })
+	return Query(m, func(state S) []byte {
+		// During a round the coordinator's state holds 300 MB of deals, which a growing buffer would hold twice.
+		buffer := make([]byte, 0, 1+wire.MeasureSize(state))
+		return wire.Append(append(buffer, m.definition.getSnapshotVersion()), state)
+	})
 }
 
 // Restore implements [replica.StateMachine].
