@@ -31,6 +31,17 @@ Sending shares as they are computed needs an envelope that does not hash them, b
 a second pass would give other ciphertexts. The commitment already authenticates each share, so the envelope
 covers the public part only. The cost is a third pass over the polynomials.
 
+The coordinator's peak in `small.toml` first rose to 1.19 GB. Its snapshot holds the round's deals and grew by
+appending; measuring the size first brought the peak to 0.96 GB (one run each).
+
+## Mutations
+
+Twelve checks were removed one at a time: the share's hash and version, the range of the projections, both
+comparisons, each set of projections, all norms, the canaries' low digits alone, and the piece, the hashes and
+the projections in the transcript. Removing the second set of projections first failed no test. The test's
+forger had unlucky masks in the first set and published a false value there, so its deals were refused for
+the wrong reason. With that corrected, each removal fails a test.
+
 ## Complaints
 
 The limit of two discards per member protects honest dealers from false complaints. With it, 19 bad deals took
