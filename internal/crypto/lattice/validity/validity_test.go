@@ -146,28 +146,3 @@ func TestProofExistsForEveryLargerRoster(t *testing.T) {
 		t.Errorf("%d specs have a smallest roster with a proof, expected at least 5", transitionCount)
 	}
 }
-
-func BenchmarkProof(b *testing.B) {
-	f := newFixture(b, newReferenceSpec())
-	u := f.Encrypt(b, 0)
-	transcript, proof, err := u.Prove(binding)
-	requireNoError(b, err)
-	b.Run("statement", func(b *testing.B) {
-		key := validitytest.NewPublicKey(f.Parameters, binding)
-		for b.Loop() {
-			_, err := validity.NewStatement(f.Parameters, key)
-			requireNoError(b, err)
-		}
-	})
-	b.Run("prove", func(b *testing.B) {
-		for b.Loop() {
-			_, _, err := u.Prove(binding)
-			requireNoError(b, err)
-		}
-	})
-	b.Run("verify", func(b *testing.B) {
-		for b.Loop() {
-			requireNoError(b, f.Statement.Verify(transcript, u.Ciphertext, proof))
-		}
-	})
-}

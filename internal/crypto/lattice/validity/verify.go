@@ -95,18 +95,22 @@ func checkHashes(t *Transcript, ciphertext []byte, proof *constraint.Proof) erro
 func (s *Statement) checkEquations(w *constraint.Workspace, t *Transcript, projections *constraint.Projections, proof *constraint.Proof) error {
 	g, f := proof.Polynomials.GetG(), proof.Polynomials.GetF()
 	weights := t.newChallenge(t.WeightSeed).DeriveWeights(s.system.Shape)
-	w.Combine(t.newChallenge(t.ProjectionSeed), projections.Candidate, weights)
-	if reedsolomon.SumOverH(f) != w.ComputeConstant(projections, weights) {
+	linear := w.AcquireMatrix()[:s.system.EntryCount]
+	if reedsolomon.SumOverH(f) != w.CombineWithConstant(linear, t.newChallenge(t.ProjectionSeed), projections, weights) {
 		return errSum
 	}
-	for coset, column := range t.newChallenge(t.ColumnSeed).DeriveColumns() {
-		values, point := proof.Openings[coset].Values, reedsolomon.GetColumnPoint(column)
+	var openedValues [reedsolomon.CosetCount][]uint64
+	for coset := range openedValues {
+		openedValues[coset] = proof.Openings[coset].Values
+	}
+	columns := t.newChallenge(t.ColumnSeed).DeriveColumns()
+	linearTerms := reedsolomon.EvaluateRowSums(linear, &columns, &openedValues, &w.Scratch)
+	for coset, column := range columns {
+		values, point := openedValues[coset], reedsolomon.GetColumnPoint(column)
 		if field.EvaluatePolynomial(g, point) != weights.ComputeG(values) {
 			return fmt.Errorf("%w at column %d", errColumnG, column)
 		}
-		factors := reedsolomon.EvaluateColumn(w.Scratch, w.L, s.system.LaneCount, column)
-		w.AddAlphaTerms(factors, values)
-		if field.EvaluatePolynomial(f, point) != s.system.ComputeF(values, factors) {
+		if field.EvaluatePolynomial(f, point) != w.ComputeF(values, linearTerms[coset]) {
 			return fmt.Errorf("%w at column %d", errColumnF, column)
 		}
 	}

@@ -36,6 +36,22 @@ func multiplyWith(r Ring, left, right []uint64) []uint64 {
 	return product
 }
 
+// checkSumOfProducts expects a sum of nine equal products to be nine times product.
+func checkSumOfProducts(t *testing.T, r Ring, left, right, product []uint64, modulus uint64) {
+	t.Helper()
+	sum, transformed, factor := make([]uint64, len(left)), slices.Clone(left), r.NewFactor(right)
+	r.Transform(transformed)
+	for range 9 {
+		r.AddProduct(sum, transformed, factor)
+	}
+	r.FinishSum(sum)
+	for index, value := range sum {
+		if expected := 9 * product[index] % modulus; value != expected {
+			t.Fatalf("modulus %d: coefficient %d of the sum is %d, expected %d", modulus, index, value, expected)
+		}
+	}
+}
+
 // checkRing compares the ring that newRing returns with the portable ring and with the definition.
 func checkRing(t *testing.T, newRing func(degree int, modulus uint64) Ring, modulusWidths ...int) {
 	t.Helper()
@@ -54,6 +70,7 @@ func checkRing(t *testing.T, newRing func(degree int, modulus uint64) Ring, modu
 				if !slices.Equal(product, multiplyWith(portable, left, right)) {
 					t.Fatalf("degree %d, modulus %d, pair %d: optimized and portable products differ", degree, modulus, pair)
 				}
+				checkSumOfProducts(t, r, left, right, product, modulus)
 				for index := pair % 4; index < degree; index += 1 + degree/8 {
 					if expected := computeCoefficient(left, right, index, modulus); product[index] != expected {
 						t.Fatalf("degree %d, modulus %d: coefficient %d is %d, expected %d", degree, modulus, index, product[index], expected)

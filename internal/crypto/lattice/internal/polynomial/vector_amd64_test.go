@@ -17,3 +17,13 @@ func TestEverySupportedKernelSet(t *testing.T) {
 		})
 	}
 }
+
+func TestMatrixKernelsOfEveryInstructionSet(t *testing.T) {
+	all := supportedKernels
+	defer func() { supportedKernels = all }()
+	for range all {
+		supportedKernels = supportedKernels[1:] // the other tests cover the first set
+		t.Run("layers", TestLayersMatchDefinition)
+		t.Run("rows", TestAddRowsMatchesDefinition)
+	}
+}

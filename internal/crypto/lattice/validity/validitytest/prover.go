@@ -119,8 +119,8 @@ func (p *Prover) correctSum(seed validity.Seed, vanishing []uint64) error {
 		return err
 	}
 	weights, f := p.Attempt.NewChallenge(seed).DeriveWeights(system.Shape), p.Polynomials.GetF()
-	w.Combine(p.Attempt.NewChallenge(p.firstSeed), p.projections.Candidate, weights)
-	deficit := field.Subtract(w.ComputeConstant(p.projections, weights), reedsolomon.SumOverH(f))
+	constant := w.CombineWithConstant(w.AcquireMatrix()[:system.EntryCount], p.Attempt.NewChallenge(p.firstSeed), p.projections, weights)
+	deficit := field.Subtract(constant, reedsolomon.SumOverH(f))
 	scale := field.Multiply(deficit, field.Invert(reedsolomon.SumOverH(vanishing)))
 	field.MultiplyAdd(f[:len(vanishing)], f, vanishing, field.NewMultiplier(scale))
 	return nil

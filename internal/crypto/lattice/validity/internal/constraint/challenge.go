@@ -1,6 +1,8 @@
 package constraint
 
 import (
+	"slices"
+
 	"blindcohort/internal/crypto/keystream"
 	"blindcohort/internal/crypto/lattice/validity/internal/field"
 	"blindcohort/internal/crypto/lattice/validity/internal/reedsolomon"
@@ -18,16 +20,19 @@ func (c Challenge) newStream(label string) *keystream.Stream {
 	return keystream.New(wire.Hash(label, &c.Binding, &c.Commitment, (*wire.Digest)(&c.Seed)))
 }
 
-// visitSelectors expands the first seed. It calls visit for consecutive chunks of the projected
-// entries and then of the residuals, with SelectorSize bytes for each value.
-func (c Challenge) visitSelectors(entries, residuals []uint64, visit func(values []uint64, selectors []byte)) {
+// newSelectorStream expands the first seed.
+func (c Challenge) newSelectorStream() selectorStream {
+	return selectorStream{c.newStream("validity projections")}
+}
+
+// selectorStream has a selector for each projected entry, and then one for each residual.
+type selectorStream struct{ stream *keystream.Stream }
+
+// visitChunks calls visit for consecutive chunks of values, with the next SelectorSize bytes for each.
+func (s selectorStream) visitChunks(values []uint64, visit func(values []uint64, selectors []byte)) {
 	const chunkLength = 768
-	stream := c.newStream("validity projections")
-	for _, values := range [][]uint64{entries, residuals} {
-		for start := 0; start < len(values); start += chunkLength {
-			chunk := values[start:min(start+chunkLength, len(values))]
-			visit(chunk, stream.Next(SelectorSize*len(chunk)))
-		}
+	for chunk := range slices.Chunk(values, chunkLength) {
+		visit(chunk, s.stream.Next(SelectorSize*len(chunk)))
 	}
 }
 

@@ -1,9 +1,6 @@
 package constraint
 
-import (
-	"blindcohort/internal/crypto/lattice/validity/internal/field"
-	"blindcohort/internal/crypto/lattice/validity/internal/reedsolomon"
-)
+import "blindcohort/internal/crypto/lattice/validity/internal/field"
 
 // The constraints are
 //
@@ -16,16 +13,34 @@ import (
 //
 //	sum over the rows i and over H of P_i * (alpha_i*P_i + L_i) = constant
 
-// Combine sets w.Alpha and w.L, the left side of the weighted sum. It reads no secret.
-func (w *Workspace) Combine(first Challenge, candidate int, weights *Weights) {
-	s := w.system
-	linear := w.Scratch[:s.EntryCount] // the values of L_i on H
+// Combine computes the left side of the weighted sum. It sets w.Alpha, and sets the EntryCount
+// elements of linear to the values of all L_i on H. It reads no secret.
+func (w *Workspace) Combine(linear []uint64, first Challenge, candidate int, weights *Weights) {
+	w.combine(linear, first, candidate, weights, false)
+}
+
+// CombineWithConstant is Combine, and also returns the right side. It follows DecodeCiphertext.
+func (w *Workspace) CombineWithConstant(linear []uint64, first Challenge, projections *Projections, weights *Weights) uint64 {
+	constant := w.combine(linear, first, projections.Candidate, weights, true)
+	constant = field.Add(constant, field.ComputeInnerProduct(weights.Projections, projections.Z[:]))
+	for index, group := range w.system.NormGroups {
+		constant = field.Add(constant, field.Multiply(weights.Norms[index], group.Slack.Maximum))
+	}
+	for _, weight := range weights.Counts {
+		constant = field.Add(constant, field.Multiply(weight, uint64(w.system.Parameters.GetCountMargin())))
+	}
+	return constant
+}
+
+// combine returns the result of substituteResiduals.
+func (w *Workspace) combine(linear []uint64, first Challenge, candidate int, weights *Weights, weighsCiphertext bool) uint64 {
+	s, source := w.system, newWeightSource(first, weights.Projections)
 	projected := s.GetProjected().Slice(linear)
+	source.fillWeights(projected)
 	clear(linear[len(projected):])
 	clear(w.Alpha)
 
-	w.weighProjected(first, weights.Projections, projected)
-	w.substituteResiduals(linear)
+	ciphertextTerm := w.substituteResiduals(linear, source, weighsCiphertext)
 	copy(s.Masks.Slice(linear)[candidate*ProjectionCount:], weights.Projections)
 
 	setAlpha := func(rows Span, weight uint64) {
@@ -51,19 +66,7 @@ func (w *Workspace) Combine(first Challenge, candidate int, weights *Weights) {
 	for index, coefficient := range s.BitRows.Slice(linear) {
 		linear[s.BitRows.Start+index] = field.Subtract(coefficient, weights.Bits)
 	}
-	reedsolomon.InterpolateRows(w.L, linear, s.LaneCount)
-}
-
-// ComputeConstant returns the right side of the weighted sum. It follows DecodeCiphertext and Combine.
-func (w *Workspace) ComputeConstant(projections *Projections, weights *Weights) uint64 {
-	constant := field.Add(w.weighCiphertext(), field.ComputeInnerProduct(weights.Projections, projections.Z[:]))
-	for index, group := range w.system.NormGroups {
-		constant = field.Add(constant, field.Multiply(weights.Norms[index], group.Slack.Maximum))
-	}
-	for _, weight := range weights.Counts {
-		constant = field.Add(constant, field.Multiply(weight, uint64(w.system.Parameters.GetCountMargin())))
-	}
-	return constant
+	return ciphertextTerm
 }
 
 // ComputeG returns G + sum(beta_i * P_i), from one value or one coefficient of each polynomial.
@@ -71,14 +74,19 @@ func (weights *Weights) ComputeG(column []uint64) uint64 {
 	return field.Add(field.ComputeInnerProduct(weights.Beta, column), column[len(weights.Beta)])
 }
 
-// AddAlphaTerms turns one value or one coefficient of each L_i into that of alpha_i*P_i + L_i, below 2p.
-func (w *Workspace) AddAlphaTerms(factors, column []uint64) {
-	for row, alpha := range w.Alpha[:w.system.WitnessRowCount] {
-		factors[row] += field.Multiply(alpha, column[row])
+// MultiplyByAlpha sets products[i] to alpha_i times column[i], a value or a coefficient of P_i.
+func (w *Workspace) MultiplyByAlpha(products, column []uint64) {
+	for row, alpha := range w.Alpha {
+		products[row] = field.Multiply(alpha, column[row])
 	}
 }
 
-// ComputeF returns F + sum(P_i * factors_i) at one column.
-func (s *Shape) ComputeF(column, factors []uint64) uint64 {
-	return field.Add(field.ComputeInnerProduct(column[:s.WitnessRowCount], factors), column[s.WitnessRowCount+1])
+// ComputeF returns F + sum(P_i * (alpha_i*P_i + L_i)) at one column, where linearTerm is the sum of
+// P_i * L_i.
+func (w *Workspace) ComputeF(column []uint64, linearTerm uint64) uint64 {
+	value := field.Add(column[len(w.Alpha)+1], linearTerm)
+	for row, alpha := range w.Alpha {
+		value = field.Add(value, field.Multiply(alpha, field.Multiply(column[row], column[row])))
+	}
+	return value
 }

@@ -9,14 +9,17 @@ const SelectorSize = 5
 // selectorTable has one element for each value of each byte of a selector.
 type selectorTable[T any] [SelectorSize][256]T
 
-// Project returns the unmasked projections of entries and w.Residuals for the first seed. Its memory
-// accesses depend only on that seed.
+// Project returns the unmasked projections of entries and their residuals for the first seed. Its
+// memory accesses depend only on that seed.
 func (w *Workspace) Project(first Challenge, entries []uint64) (projections [ProjectionCount]uint64) {
 	buckets := new(selectorTable[int64])
 	defer clear(buckets[:])
-	first.visitSelectors(w.system.GetProjected().Slice(entries), w.Residuals, func(values []uint64, selectors []byte) {
-		addToBuckets(buckets, values, selectors)
-	})
+	stream := first.newSelectorStream()
+	addValues := func(values []uint64) {
+		stream.visitChunks(values, func(chunk []uint64, selectors []byte) { addToBuckets(buckets, chunk, selectors) })
+	}
+	addValues(w.system.GetProjected().Slice(entries))
+	w.VisitResiduals(entries, addValues)
 	sumSelected := func(bit int) (sum int64) {
 		for selector, value := range &buckets[bit/8] {
 			sum += value & -int64(selector>>(bit%8)&1)
@@ -42,23 +45,30 @@ func addToBuckets(buckets *selectorTable[int64], values []uint64, selectors []by
 	}
 }
 
-// weighProjected is the transpose of Project: it sets each element of projected and of w.Residuals
-// to the coefficient of that value in the weighted sum of the projections.
-func (w *Workspace) weighProjected(first Challenge, projectionWeights, projected []uint64) {
+// weightSource is the transpose of Project. For each projected value in turn, it gives the
+// coefficient of that value in the weighted sum of the projections.
+type weightSource struct {
+	stream      selectorStream
+	byteWeights selectorTable[uint64]
+}
+
+func newWeightSource(first Challenge, projectionWeights []uint64) *weightSource {
 	var bitWeights [ProjectionCount + 1]uint64
 	for bit, weight := range projectionWeights {
 		bitWeights[bit], bitWeights[ProjectionCount] = weight, field.Subtract(bitWeights[ProjectionCount], weight)
 	}
-	byteWeights := new(selectorTable[uint64])
+	source := &weightSource{stream: first.newSelectorStream()}
 	for bit, weight := range bitWeights {
-		table, step := &byteWeights[bit/8], 1<<(bit%8)
+		table, step := &source.byteWeights[bit/8], 1<<(bit%8)
 		for index := range step {
 			table[step+index] = field.Add(table[index], weight)
 		}
 	}
-	first.visitSelectors(projected, w.Residuals, func(weights []uint64, selectors []byte) {
-		sumByteWeights(weights, byteWeights, selectors)
-	})
+	return source
+}
+
+func (s *weightSource) fillWeights(weights []uint64) {
+	s.stream.visitChunks(weights, func(chunk []uint64, selectors []byte) { sumByteWeights(chunk, &s.byteWeights, selectors) })
 }
 
 // sumByteWeights sets each weight to the sum of the table's elements for the bytes of its selector.

@@ -6,10 +6,12 @@ import (
 )
 
 // The residuals are A*entries - t, for a public matrix A and the lifted ciphertext t. The prover
-// applies that map. The verifier applies the transpose of A to the residuals' weights instead.
+// applies that map. The verifier applies the transpose of A to the residuals' weights instead. Both
+// hold one relation at a time.
 
-// ComputeResiduals sets w.Residuals from entries and the decoded ciphertext, in constant time.
-func (w *Workspace) ComputeResiduals(entries []uint64) {
+// VisitResiduals calls visit with consecutive chunks of the residuals of entries and the decoded
+// ciphertext. It runs in constant time.
+func (w *Workspace) VisitResiduals(entries []uint64, visit func(residuals []uint64)) {
 	var transformedSecret Span
 	minusOne := field.NewMultiplier(field.Modulus - 1)
 	for index := range w.system.relations {
@@ -20,41 +22,47 @@ func (w *Workspace) ComputeResiduals(entries []uint64) {
 			r.product.ring.Transform(transformed)
 			transformedSecret = r.secret
 		}
-		residuals := r.residuals.Slice(w.Residuals)
-		w.liftSection(residuals, r, w.system.Parameters)
+		residuals := w.lifted[:r.length]
+		w.liftSection(residuals, r)
 		r.product.ring.Multiply(buffer, transformed, r.product.factor)
 		field.MultiplyAdd(residuals, buffer[r.firstCoefficient:], residuals, minusOne)
 		for _, t := range r.terms {
 			target := residuals[t.offset:][:t.source.Length]
 			field.MultiplyAdd(target, target, t.source.Slice(entries), t.coefficient)
 		}
+		visit(residuals)
 	}
 }
 
-// substituteResiduals adds the transpose of A times the weights in w.Residuals to linear.
-func (w *Workspace) substituteResiduals(linear []uint64) {
-	for index := range w.system.relations {
-		r := &w.system.relations[index]
-		weights, buffer := r.residuals.Slice(w.Residuals), w.buffer[:r.product.degree]
-		clear(buffer)
-		copy(buffer[r.firstCoefficient:], weights)
-		r.product.ring.Transform(buffer)
-		r.product.ring.Multiply(buffer, buffer, r.product.transposedFactor)
-		polynomial.AddVector(r.secret.Slice(linear), buffer, field.Modulus)
+// substituteResiduals draws the residuals' weights from source, and adds the transpose of A times
+// them to linear. If weighsCiphertext is true, it returns the inner product of t and those weights.
+func (w *Workspace) substituteResiduals(linear []uint64, source *weightSource, weighsCiphertext bool) (total uint64) {
+	relations := w.system.relations
+	clear(w.transformed[:])
+	for index := range relations {
+		r := &relations[index]
+		sum, buffer := w.transformed[:r.product.degree], w.buffer[:r.product.degree]
+		weights := buffer[r.firstCoefficient:][:r.length]
+		clear(buffer[:r.firstCoefficient])
+		source.fillWeights(weights)
+		clear(buffer[r.firstCoefficient+r.length:])
+		if weighsCiphertext {
+			w.liftSection(w.lifted[:r.length], r)
+			total = field.Add(total, field.ComputeInnerProduct(weights, w.lifted[:]))
+		}
 		for _, t := range r.terms {
 			target := t.source.Slice(linear)
 			field.MultiplyAdd(target, target, weights[t.offset:], t.coefficient)
 		}
-	}
-}
 
-// weighCiphertext returns the inner product of t and the weights in w.Residuals.
-func (w *Workspace) weighCiphertext() (total uint64) {
-	for index := range w.system.relations {
-		r := &w.system.relations[index]
-		lifted := w.buffer[:r.residuals.Length]
-		w.liftSection(lifted, r, w.system.Parameters)
-		total = field.Add(total, field.ComputeInnerProduct(lifted, r.residuals.Slice(w.Residuals)))
+		// The relations of one secret are consecutive, and share one inverse transform.
+		r.product.ring.Transform(buffer)
+		r.product.ring.AddProduct(sum, buffer, r.product.transposedFactor)
+		if index == len(relations)-1 || relations[index+1].secret != r.secret {
+			r.product.ring.FinishSum(sum)
+			polynomial.AddVector(r.secret.Slice(linear), sum, field.Modulus)
+			clear(sum)
+		}
 	}
 	return total
 }

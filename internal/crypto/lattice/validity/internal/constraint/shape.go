@@ -12,7 +12,7 @@ import (
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/crypto/lattice/internal/body"
 	"blindcohort/internal/crypto/lattice/internal/header"
-	"blindcohort/internal/crypto/lattice/validity/internal/field"
+	"blindcohort/internal/crypto/lattice/internal/polynomial"
 )
 
 const (
@@ -63,7 +63,7 @@ func NewShape(p *lattice.Parameters) (*Shape, error) {
 	s := &Shape{Parameters: p, ProjectionBound: int(bound), CandidateCount: countCandidates(bound)}
 	s.Layout = newLayout(p, s.CandidateCount)
 	s.WitnessRowCount = s.EntryCount / rowLength
-	s.LaneCount = (s.GetColumnLength() + field.VectorLength - 1) &^ (field.VectorLength - 1)
+	s.LaneCount = (s.GetColumnLength() + polynomial.VectorLength - 1) &^ (polynomial.VectorLength - 1)
 	return s, nil
 }
 

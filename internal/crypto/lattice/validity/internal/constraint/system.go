@@ -54,7 +54,7 @@ const (
 // relation is one level of one vector equation. Its residuals are the coefficients from
 // firstCoefficient on of product * secret, plus the terms, minus the lifted section.
 type relation struct {
-	residuals Span
+	length int // the number of residuals
 
 	product          product
 	secret           Span
@@ -109,7 +109,7 @@ func NewSystem(p *lattice.Parameters, publicKey []byte) (*System, error) {
 }
 
 func (s *System) addRelation(r relation, length int) {
-	r.residuals = Span{s.ResidualCount, length}
+	r.length = length
 	s.ResidualCount += length
 	s.relations = append(s.relations, r)
 }

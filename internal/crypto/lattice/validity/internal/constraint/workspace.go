@@ -3,7 +3,6 @@ package constraint
 import (
 	"sync"
 
-	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/crypto/lattice/internal/header"
 	"blindcohort/internal/crypto/lattice/validity/internal/reedsolomon"
 )
@@ -19,17 +18,15 @@ type Workspace struct {
 	bodies   [][]byte
 	body     []uint64
 
-	// Residuals holds the residuals after ComputeResiduals, and their weights after Combine.
-	Residuals []uint64
+	// Alpha holds alpha_i for each row after Combine.
+	Alpha []uint64
+	// Scratch is for the caller, who must write no secret into it.
+	Scratch [reedsolomon.ColumnCount]uint64
 
-	// The results of Combine.
-	Alpha []uint64 // by lane
-	L     []uint64 // a matrix of RowCoefficientCount coefficients
+	matrices    [][]uint64
+	matrixCount int // of matrices, those in use
 
-	// Scratch has the size of the matrix of one coset. Combine overwrites it.
-	Scratch []uint64
-
-	transformed, buffer [header.Degree]uint64
+	transformed, buffer, lifted [header.Degree]uint64 // of one relation
 }
 
 var workspacePool = sync.Pool{New: func() any { return &Workspace{Canaries: header.NewResidues(header.CanaryCount)} }}
@@ -38,17 +35,26 @@ var workspacePool = sync.Pool{New: func() any { return &Workspace{Canaries: head
 func (s *System) AcquireWorkspace() *Workspace {
 	w, _ := workspacePool.Get().(*Workspace)
 	w.system = s
-	Resize(&w.C0, s.R.Length-header.CanaryCount)
-	Resize(&w.body, s.Parameters.Spec().Dimension)
-	Resize(&w.Residuals, s.ResidualCount)
-	Resize(&w.Alpha, s.LaneCount)
-	Resize(&w.L, reedsolomon.RowCoefficientCount*s.LaneCount)
-	Resize(&w.Scratch, rowLength*s.LaneCount)
+	resize(&w.C0, s.R.Length-header.CanaryCount)
+	resize(&w.body, s.Parameters.Spec().Dimension)
+	resize(&w.Alpha, s.WitnessRowCount)
 	return w
 }
 
-// Resize sets the length of a pooled buffer, whose contents become unspecified.
-func Resize(buffer *[]uint64, length int) {
+// AcquireMatrix returns a matrix of RowCoefficientCount coefficients per lane, which also has room
+// for all entries. Its contents are unspecified, and it is valid until Release.
+func (w *Workspace) AcquireMatrix() []uint64 {
+	if w.matrixCount == len(w.matrices) {
+		w.matrices = append(w.matrices, nil)
+	}
+	matrix := &w.matrices[w.matrixCount]
+	w.matrixCount++
+	resize(matrix, reedsolomon.RowCoefficientCount*w.system.LaneCount)
+	return *matrix
+}
+
+// resize sets the length of a pooled buffer, whose contents become unspecified.
+func resize(buffer *[]uint64, length int) {
 	if cap(*buffer) < length {
 		*buffer = make([]uint64, length)
 	}
@@ -57,14 +63,17 @@ func Resize(buffer *[]uint64, length int) {
 
 // Erase clears every buffer into which a prover writes values that depend on its witness.
 func (w *Workspace) Erase() {
-	for _, buffer := range [][]uint64{w.Residuals, w.L, w.Scratch, w.transformed[:], w.buffer[:]} {
-		clear(buffer)
+	for _, matrix := range w.matrices[:w.matrixCount] {
+		clear(matrix)
 	}
+	clear(w.transformed[:])
+	clear(w.buffer[:])
+	clear(w.lifted[:])
 }
 
 // Release returns w to the pool. A prover calls Erase first.
 func (w *Workspace) Release() {
-	w.system, w.bodies = nil, nil
+	w.system, w.bodies, w.matrixCount = nil, nil, 0
 	workspacePool.Put(w)
 }
 
@@ -89,8 +98,8 @@ func (w *Workspace) DecodeCiphertext(ciphertext []byte) error {
 
 // liftSection sets lifted, which has one element per residual of r, to the left side of its
 // equation. It must be called for the relations in order.
-func (w *Workspace) liftSection(lifted []uint64, r *relation, p *lattice.Parameters) {
-	switch r.section {
+func (w *Workspace) liftSection(lifted []uint64, r *relation) {
+	switch p := w.system.Parameters; r.section {
 	case c1Section:
 		for index := range lifted {
 			lifted[index] = r.sectionLifter.liftWide(w.C1.High[index], w.C1.Low[index])

@@ -66,27 +66,6 @@ func reduceWide(high, low uint64) uint64 {
 	return Reduce((productHigh<<(64-Bits)|productLow>>Bits)*offset + productLow&mask + low&mask)
 }
 
-// Multiplier is a public element that is prepared for the vector kernels.
-type Multiplier struct {
-	value    uint64
-	quotient uint64 // Shoup's floor(value * 2^52 / p)
-}
-
-// NewMultiplier prepares a public element.
-func NewMultiplier(value uint64) Multiplier {
-	quotient, _ := bits.Div64(value>>12, value<<52, Modulus)
-	return Multiplier{value, quotient}
-}
-
-// multiplyLazy maps a factor below 2^52 to a product below 2p.
-func (m Multiplier) multiplyLazy(factor uint64) uint64 {
-	quotient, _ := bits.Mul64(factor<<12, m.quotient)
-	return factor*m.value - quotient*Modulus
-}
-
-// reduceLazy maps a value below 4p to one below 2p.
-func reduceLazy(value uint64) uint64 { return polynomial.Reduce(int64(value-2*Modulus), 2*Modulus) }
-
 // EvaluatePolynomial returns the value at a public point of the polynomial with the given
 // coefficients, lowest first. It applies Horner's rule to blocks, and then within the block.
 func EvaluatePolynomial(coefficients []uint64, point uint64) (value uint64) {

@@ -58,31 +58,20 @@ func TestScalarsMatchBigIntegers(t *testing.T) {
 func TestKernelsMatchBigIntegers(t *testing.T) {
 	for length := range 70 {
 		w := sampleValues(1, Modulus)[0]
-		expectValue := func(name string, actual, expected, limit uint64) {
-			if actual%Modulus != expected || actual >= limit {
-				t.Fatalf("%s with length %d and w %d gives %d, expected %d modulo p and less than %d", name, length, w, actual, expected, limit)
-			}
-		}
-		left, right, output := sampleValues(length, 4*Modulus), sampleValues(length, 4*Modulus), make([]uint64, length)
-		low, high := slices.Clone(left), slices.Clone(right)
-		RunForwardButterflies(low, high, NewMultiplier(w))
+		left, right, output := sampleValues(length, Modulus), sampleValues(length, Modulus), make([]uint64, length)
+		scaled := slices.Clone(right)
 		MultiplyAdd(output, left, right, NewMultiplier(w))
-		for index := range length {
-			expectValue("RunForwardButterflies", low[index], multiplyAddBig(left[index], right[index], w), 4*Modulus)
-			expectValue("RunForwardButterflies", high[index], multiplyAddBig(left[index], right[index], Modulus-w), 4*Modulus)
-			expectValue("MultiplyAdd", output[index], multiplyAddBig(left[index], right[index], w), Modulus)
-		}
-
-		left, right = sampleValues(length, 2*Modulus), sampleValues(length, 2*Modulus)
-		low, high = slices.Clone(left), slices.Clone(right)
-		RunInverseButterflies(low, high, NewMultiplier(w))
+		ScaleVector(scaled, w)
 		var hornerValue uint64
 		for index := range length {
-			expectValue("RunInverseButterflies", low[index], (left[index]+right[index])%Modulus, 2*Modulus)
-			expectValue("RunInverseButterflies", high[index], multiplyAddBig(0, left[index]+2*Modulus-right[index], w), 2*Modulus)
-			hornerValue = multiplyAddBig(output[length-1-index], hornerValue, w)
+			if output[index] != multiplyAddBig(left[index], right[index], w) || scaled[index] != multiplyAddBig(0, right[index], w) {
+				t.Fatalf("length %d, w %d: MultiplyAdd or ScaleVector is wrong at index %d", length, w, index)
+			}
+			hornerValue = multiplyAddBig(left[length-1-index], hornerValue, w)
 		}
-		expectValue("EvaluatePolynomial", EvaluatePolynomial(output, w), hornerValue, Modulus)
+		if actual := EvaluatePolynomial(left, w); actual != hornerValue {
+			t.Fatalf("length %d, w %d: EvaluatePolynomial gives %d, expected %d", length, w, actual, hornerValue)
+		}
 	}
 }
 

@@ -12,7 +12,43 @@ import (
 
 const hashLaneCount = 16
 
-var hasAVX512 = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW
+// hashState holds the 8 words of SHA-256 for each of hashLaneCount messages.
+type hashState [8 * hashLaneCount]uint32
+
+// hashKernel compresses hashLaneCount messages at once. Word w of the state of a lane has the index
+// lane*laneStride + wordOffsets[w].
+type hashKernel struct {
+	laneStride  int
+	wordOffsets [8]int
+}
+
+var (
+	avx512Kernel = hashKernel{1, [8]int{0, 16, 32, 48, 64, 80, 96, 112}}
+	// The SHA extensions expect the words F, E, B, A in one register and H, G, D, C in another.
+	extensionKernel = hashKernel{8, [8]int{3, 2, 7, 6, 1, 0, 5, 4}}
+)
+
+// supportedKernels has the kernels that the CPU supports, fastest first.
+var supportedKernels = func() (kernels []*hashKernel) {
+	if cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW {
+		kernels = append(kernels, &avx512Kernel)
+	}
+	if cpu.X86.HasAVX2 && hasSHAExtensions() {
+		kernels = append(kernels, &extensionKernel)
+	}
+	return kernels
+}()
+
+// compressBlocks absorbs blockCount blocks at data[lane*stride] into each lane of state.
+func (k *hashKernel) compressBlocks(state *hashState, data []byte, stride, blockCount int) {
+	switch data = data[:(hashLaneCount-1)*stride+blockCount*sha256.BlockSize]; {
+	case blockCount == 0:
+	case k == &avx512Kernel:
+		compressBlocksAVX512(state, &data[0], stride, blockCount, &hashConstants)
+	default:
+		compressBlocksSHA(state, &data[0], stride, blockCount, &hashConstants)
+	}
+}
 
 // hashConstants holds the round constants of SHA-256, then the shuffle that reverses each word.
 var hashConstants = [68]uint32{
@@ -32,7 +68,7 @@ var initialHashState = [8]uint32{
 }
 
 func getPrefixLength(nodes []Node) int {
-	if !hasAVX512 {
+	if len(supportedKernels) == 0 {
 		return 0
 	}
 	return len(nodes) &^ (hashLaneCount - 1)
@@ -64,33 +100,42 @@ func hashMessages(digests []Node, data []byte, stride, length int, suffixes []by
 	const blockSize = sha256.BlockSize
 	blockCount, remainder := length/blockSize, length%blockSize
 	tailSize := (remainder + suffixLength + 9 + blockSize - 1) / blockSize * blockSize
-	var tails [hashLaneCount][2 * blockSize]byte
-	var initialState [8][hashLaneCount]uint32
-	for lane := range tails {
-		tails[lane][remainder+suffixLength] = 0x80
-		binary.BigEndian.PutUint64(tails[lane][tailSize-8:], uint64(8*(length+suffixLength)))
+	const tailStride = 2 * blockSize
+	var tails [hashLaneCount * tailStride]byte // the last blocks of each message, with their padding
+	var initialState hashState
+	kernel := supportedKernels[0]
+	for lane := range hashLaneCount {
+		tails[lane*tailStride+remainder+suffixLength] = 0x80
+		binary.BigEndian.PutUint64(tails[lane*tailStride+tailSize-8:], uint64(8*(length+suffixLength)))
 		for word, value := range initialHashState {
-			initialState[word][lane] = value
+			initialState[lane*kernel.laneStride+kernel.wordOffsets[word]] = value
 		}
 	}
 	for first := 0; first < len(digests); first += hashLaneCount {
-		for lane := range tails {
-			copy(tails[lane][:remainder], data[(first+lane)*stride:][blockCount*blockSize:length])
-			copy(tails[lane][remainder:], suffixes[(first+lane)*suffixLength:][:suffixLength])
-		}
+		// The whole blocks come first, because their kernel brings the tails into the cache.
 		state := initialState
-		if blockCount > 0 {
-			compressBlocksAVX512(&state, &data[first*stride], stride, blockCount, &hashConstants)
+		kernel.compressBlocks(&state, data[first*stride:], stride, blockCount)
+		for lane := range hashLaneCount {
+			tail := tails[lane*tailStride:]
+			copy(tail, data[(first+lane)*stride:][blockCount*blockSize:length])
+			copy(tail[remainder:], suffixes[(first+lane)*suffixLength:][:suffixLength])
 		}
-		compressBlocksAVX512(&state, &tails[0][0], len(tails[0]), tailSize/blockSize, &hashConstants)
-		for lane := range tails {
-			for word := range NodeSize / 4 {
-				binary.BigEndian.PutUint32(digests[first+lane][4*word:], state[word][lane])
+		kernel.compressBlocks(&state, tails[:], tailStride, tailSize/blockSize)
+		batch := (*[hashLaneCount]Node)(digests[first:])
+		for word, offset := range kernel.wordOffsets[:NodeSize/4] {
+			for lane := range batch {
+				binary.BigEndian.PutUint32(batch[lane][4*word:4*word+4], state[offset+lane*kernel.laneStride])
 			}
 		}
 	}
 	clear(tails[:])
 }
 
+// hasSHAExtensions needs a CPU with leaf 7 of CPUID, which AVX2 implies. Package cpu lacks this flag.
+func hasSHAExtensions() bool
+
 //go:noescape
-func compressBlocksAVX512(state *[8][hashLaneCount]uint32, data *byte, stride, blockCount int, constants *[68]uint32)
+func compressBlocksAVX512(state *hashState, data *byte, stride, blockCount int, constants *[68]uint32)
+
+//go:noescape
+func compressBlocksSHA(state *hashState, data *byte, stride, blockCount int, constants *[68]uint32)

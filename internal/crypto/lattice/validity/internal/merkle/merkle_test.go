@@ -48,3 +48,12 @@ func TestPathLeadsToTheRootFromItsOwnIndexOnly(t *testing.T) {
 		}
 	}
 }
+
+// BenchmarkCoset hashes the tree of one coset of the reference set.
+func BenchmarkCoset(b *testing.B) {
+	tree, matrix, salts := make(Tree, 1024), make([]uint64, 512*112), sampleBytes(512*SaltSize)
+	for b.Loop() {
+		HashLeaves(tree.GetLevel(512), matrix, 112, 110, salts)
+		tree.FillParents(1)
+	}
+}

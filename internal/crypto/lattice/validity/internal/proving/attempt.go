@@ -13,12 +13,8 @@ import (
 	"blindcohort/internal/wire"
 )
 
-const (
-	// subtreeWidth is the number of leaves below a node of the lowest level that an attempt retains.
-	subtreeWidth = 16
-	// productCosetCount cosets determine a product of two row polynomials.
-	productCosetCount = 4
-)
+// subtreeWidth is the number of leaves below a node of the lowest level that an attempt retains.
+const subtreeWidth = 16
 
 // Randomness holds the keys of the three streams from which an attempt draws its random values.
 type Randomness struct{ Masks, Polynomials, Salts [32]byte }
@@ -50,32 +46,45 @@ func (a *Attempt) NewChallenge(seed [32]byte) constraint.Challenge {
 	return constraint.Challenge{Binding: a.Binding, Commitment: a.Commitment, Seed: seed}
 }
 
-func (a *Attempt) loadEntries(w *workspace) []uint64 {
-	entries := w.entries[:a.System.EntryCount]
+// loadEntries returns the entries, which alias matrix.
+func (a *Attempt) loadEntries(matrix []uint64) []uint64 {
+	entries := matrix[:a.System.EntryCount]
 	clear(entries)
 	fillMasks(a.System.Shape, entries, a.Randomness.Masks)
 	a.LoadEntries(entries)
 	return entries
 }
 
-// loadPolynomials sets w.coefficients and w.f.
-func (a *Attempt) loadPolynomials(w *workspace) {
+// loadPolynomials returns the result of interpolateRows, and a second matrix for any use.
+func (a *Attempt) loadPolynomials(w *workspace) (coefficients, scratch []uint64) {
+	scratch, coefficients = w.AcquireMatrix(), w.AcquireMatrix()
+	reedsolomon.TransposeRows(coefficients, a.loadEntries(scratch), a.System.LaneCount)
+	a.interpolateRows(w, coefficients)
+	return coefficients, scratch
+}
+
+// interpolateRows replaces the transposed entries in matrix with the coefficients of all P_i and of
+// G, and sets w.f. The lane of F stays zero.
+func (a *Attempt) interpolateRows(w *workspace, matrix []uint64) {
 	s, stream := a.System, keystream.New(a.Randomness.Polynomials)
 	defer stream.Erase()
-	reedsolomon.InterpolateRows(w.coefficients, a.loadEntries(w), s.LaneCount)
-
-	// Adding (X^512 - 1) times a random polynomial keeps the values on H and hides the opened columns.
-	for index := range reedsolomon.CosetCount {
-		low := w.coefficients[index*s.LaneCount:][:s.WitnessRowCount]
-		high := w.coefficients[(reedsolomon.RowLength+index)*s.LaneCount:][:s.WitnessRowCount]
-		stream.FillUniform(high, field.Modulus)
-		field.MultiplyAdd(low, low, high, field.NewMultiplier(field.Modulus-1))
+	reedsolomon.InterpolateOnH(matrix[:reedsolomon.RowLength*s.LaneCount])
+	for index := reedsolomon.RowLength; index < reedsolomon.RowCoefficientCount; index++ {
+		stream.FillUniform(matrix[index*s.LaneCount:][:s.WitnessRowCount], field.Modulus)
 	}
+	completeBlinding(matrix, s.LaneCount)
 	stream.FillUniform(w.remainder[:], field.Modulus)
-	setLane(w.coefficients, s.LaneCount, s.WitnessRowCount, w.remainder[:]) // G
+	setLane(matrix, s.LaneCount, s.WitnessRowCount, w.remainder[:]) // G
 
 	stream.FillUniform(w.f[1:], field.Modulus)
 	w.f[0] = field.Subtract(0, field.Add(w.f[reedsolomon.RowLength], w.f[2*reedsolomon.RowLength])) // the sum over H is zero
+}
+
+// completeBlinding turns the term X^512 * b of each polynomial into (X^512 - 1) * b. A random b then
+// keeps the values on H and hides the opened columns.
+func completeBlinding(matrix []uint64, laneCount int) {
+	high := matrix[reedsolomon.RowLength*laneCount:]
+	field.MultiplyAdd(matrix[:len(high)], matrix, high, field.NewMultiplier(field.Modulus-1))
 }
 
 func setLane(matrix []uint64, laneCount, lane int, values []uint64) {
@@ -84,46 +93,44 @@ func setLane(matrix []uint64, laneCount, lane int, values []uint64) {
 	}
 }
 
-func (a *Attempt) loadSalts(w *workspace) {
-	stream := keystream.New(a.Randomness.Salts)
-	defer stream.Erase()
+// loadSalts sets w.salts to those of the next coset.
+func (w *workspace) loadSalts(stream *keystream.Stream) {
 	for chunk := range slices.Chunk(w.salts[:], keystream.MaxReadSize) {
 		copy(chunk, stream.Next(len(chunk)))
 	}
 }
 
-// encodeColumns returns the matrix of the committed values on columns. It aliases w.Scratch.
-func (a *Attempt) encodeColumns(w *workspace, columns reedsolomon.Range) []uint64 {
-	s := a.System
-	matrix, remainder := w.Scratch[:columns.Length*s.LaneCount], w.remainder[:columns.Length]
-	columns.Reduce(matrix, w.coefficients)
+// hashColumns sets a prefix of scratch to the matrix of the committed values on columns, and returns
+// the tree of their leaves, without parents. w.salts must be those of their coset.
+func (a *Attempt) hashColumns(w *workspace, scratch, coefficients []uint64, columns reedsolomon.Range) merkle.Tree {
+	s, tree := a.System, merkle.Tree(w.tree[:2*columns.Length])
+	matrix, remainder := scratch[:columns.Length*s.LaneCount], w.remainder[:columns.Length]
+	columns.Reduce(matrix, coefficients)
 	columns.Reduce(remainder, w.f[:])
 	setLane(matrix, s.LaneCount, s.WitnessRowCount+1, remainder)
 	columns.Evaluate(matrix)
-	return matrix
-}
-
-// hashColumns sets leaves to those of columns, and returns the result of encodeColumns.
-func (a *Attempt) hashColumns(w *workspace, leaves []merkle.Node, columns reedsolomon.Range) []uint64 {
-	matrix, salts := a.encodeColumns(w, columns), w.salts[columns.First*merkle.SaltSize:]
-	merkle.HashLeaves(leaves[:columns.Length], matrix, a.System.LaneCount, a.System.GetColumnLength(), salts)
-	return matrix
+	salts := w.salts[columns.First%reedsolomon.RowLength*merkle.SaltSize:]
+	merkle.HashLeaves(tree.GetLevel(columns.Length), matrix, s.LaneCount, s.GetColumnLength(), salts)
+	return tree
 }
 
 // Commit sets a.Commitment.
 func (a *Attempt) Commit() {
-	w := acquireWorkspace(a.System)
+	const subtreeCount = reedsolomon.RowLength / subtreeWidth // of one coset
+	w, salts := acquireWorkspace(a.System), keystream.New(a.Randomness.Salts)
 	defer w.release()
-	a.loadPolynomials(w)
-	a.loadSalts(w)
-	tree := merkle.Tree(w.tree[:])
+	defer salts.Erase()
+	coefficients, scratch := a.loadPolynomials(w)
+	a.upperTree = make(merkle.Tree, 2*reedsolomon.CosetCount*subtreeCount)
+	subtreeRoots := a.upperTree.GetLevel(reedsolomon.CosetCount * subtreeCount)
 	for coset := range reedsolomon.CosetCount {
-		columns := reedsolomon.GetCoset(coset)
-		a.hashColumns(w, tree.GetLevel(reedsolomon.ColumnCount)[columns.First:], columns)
+		w.loadSalts(salts)
+		tree := a.hashColumns(w, scratch, coefficients, reedsolomon.GetCoset(coset))
+		tree.FillParents(subtreeCount)
+		copy(subtreeRoots[coset*subtreeCount:], tree.GetLevel(subtreeCount))
 	}
-	tree.FillParents(reedsolomon.CosetCount)
-	a.upperTree = slices.Clone(tree[:len(tree)/subtreeWidth])
-	a.Commitment = merkle.HashRoots(tree.GetLevel(reedsolomon.CosetCount))
+	a.upperTree.FillParents(reedsolomon.CosetCount)
+	a.Commitment = merkle.HashRoots(a.upperTree.GetLevel(reedsolomon.CosetCount))
 }
 
 // ComputeProjections returns the projections for the first seed with the first candidate mask that
@@ -135,8 +142,7 @@ func (a *Attempt) ComputeProjections(seed [32]byte) (masked constraint.Projectio
 	if err := w.DecodeCiphertext(a.Ciphertext); err != nil {
 		return masked, false, err
 	}
-	entries := a.loadEntries(w)
-	w.ComputeResiduals(entries)
+	entries := a.loadEntries(w.AcquireMatrix())
 	projections := w.Project(a.NewChallenge(seed), entries)
 	defer clear(projections[:])
 	for masked.Candidate = range a.System.CandidateCount {
@@ -151,50 +157,21 @@ func (a *Attempt) ComputeProjections(seed [32]byte) (masked constraint.Projectio
 	return masked, isInRange, nil
 }
 
-// ComputePolynomials returns g and f for the first two seeds and the announced candidate.
-func (a *Attempt) ComputePolynomials(firstSeed [32]byte, candidate int, secondSeed [32]byte) *constraint.Polynomials {
-	s, w, polynomials := a.System, acquireWorkspace(a.System), new(constraint.Polynomials)
-	defer w.release()
-	a.loadPolynomials(w)
-	weights := a.NewChallenge(secondSeed).DeriveWeights(s.Shape)
-	w.Combine(a.NewChallenge(firstSeed), candidate, weights)
-
-	for index := range reedsolomon.RowCoefficientCount {
-		coefficients := w.coefficients[index*s.LaneCount:]
-		polynomials.GetG()[index] = weights.ComputeG(coefficients)
-		w.AddAlphaTerms(w.L[index*s.LaneCount:], coefficients)
-	}
-
-	// w.L now holds alpha_i*P_i + L_i. f is interpolated from its values on the first cosets.
-	values, factors := make([]uint64, productCosetCount*reedsolomon.RowLength), w.entries
-	for coset := range productCosetCount {
-		columns := reedsolomon.GetCoset(coset)
-		matrix := a.encodeColumns(w, columns)
-		columns.Reduce(factors, w.L)
-		columns.Evaluate(factors)
-		for offset := range columns.Length {
-			values[columns.First+offset] = s.ComputeF(matrix[offset*s.LaneCount:], factors[offset*s.LaneCount:])
-		}
-	}
-	reedsolomon.Range{Length: len(values)}.Interpolate(values)
-	copy(polynomials.GetF(), values)
-	return polynomials
-}
-
 // OpenColumns returns the encoded proof for the third seed.
 func (a *Attempt) OpenColumns(polynomials *constraint.Polynomials, seed [32]byte) []byte {
-	s, w := a.System, acquireWorkspace(a.System)
+	s, w, salts := a.System, acquireWorkspace(a.System), keystream.New(a.Randomness.Salts)
 	defer w.release()
-	a.loadPolynomials(w)
-	a.loadSalts(w)
-	proof, subtree := &constraint.Proof{Polynomials: *polynomials}, merkle.Tree(w.tree[:2*subtreeWidth])
+	defer salts.Erase()
+	coefficients, scratch := a.loadPolynomials(w)
+	proof := &constraint.Proof{Polynomials: *polynomials}
 	for coset, column := range a.NewChallenge(seed).DeriveColumns() {
-		matrix := a.hashColumns(w, subtree.GetLevel(subtreeWidth), reedsolomon.GetEnclosingRange(column, subtreeWidth))
+		w.loadSalts(salts)
+		subtree := a.hashColumns(w, scratch, coefficients, reedsolomon.GetEnclosingRange(column, subtreeWidth))
 		subtree.FillParents(1)
 		offset := column % subtreeWidth
 		proof.Openings[coset] = constraint.Opening{
-			Values: slices.Clone(matrix[offset*s.LaneCount:][:s.GetColumnLength()]),
-			Salt:   w.salts[column*merkle.SaltSize:][:merkle.SaltSize],
+			Values: slices.Clone(scratch[offset*s.LaneCount:][:s.GetColumnLength()]),
+			Salt:   slices.Clone(w.salts[column%reedsolomon.RowLength*merkle.SaltSize:][:merkle.SaltSize]),
 			Path:   a.upperTree.AppendPath(subtree.AppendPath(nil, offset, 1), column/subtreeWidth, reedsolomon.CosetCount),
 		}
 	}

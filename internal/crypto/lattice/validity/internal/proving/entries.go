@@ -22,7 +22,7 @@ func VisitEntries(s *constraint.System, ciphertext []byte, noised *encrypt.Noise
 	if err := w.DecodeCiphertext(ciphertext); err != nil {
 		return err
 	}
-	entries := w.entries[:s.EntryCount]
+	entries := w.AcquireMatrix()[:s.EntryCount]
 	clear(entries)
 	for slot, values := range noised.Values {
 		encodeValues(s.Values[slot].Slice(entries), values)
@@ -65,7 +65,8 @@ func (w *workspace) fillSampleErrors(s *constraint.System, entries []uint64, ope
 // fillRoundingErrors sets the rest of r to 256*(c0 - scale*message) - b'*u. It is small, so the low
 // bits of b' determine it, and their product with u does not wrap modulo p.
 func (w *workspace) fillRoundingErrors(s *constraint.System, entries []uint64, counts []int32, opening *encrypt.Opening) {
-	scheme, product, r := s.Parameters.HeaderScheme(), w.Residuals[:header.Degree], s.R.Slice(entries)
+	scheme, product, r := s.Parameters.HeaderScheme(), make([]uint64, header.Degree), s.R.Slice(entries)
+	defer clear(product)
 	copy(product, s.U.Slice(entries))
 	constraint.GetHeaderRing().Transform(product)
 	constraint.GetHeaderRing().Multiply(product, product, s.RoundedKey)

@@ -3,7 +3,7 @@ package proving
 import (
 	"slices"
 
-	"blindcohort/internal/crypto/lattice/validity/internal/constraint"
+	"blindcohort/internal/crypto/keystream"
 )
 
 var EncodeBits = encodeBits
@@ -12,19 +12,18 @@ var EncodeBits = encodeBits
 // number of buffers that held data before that and after it.
 func (a *Attempt) CountUsedBuffers() (before, after int) {
 	w := acquireWorkspace(a.System)
-	shared := w.Workspace
-	a.loadPolynomials(w)
-	a.loadSalts(w)
-	_ = w.DecodeCiphertext(a.Ciphertext) // the residuals show a failure
-	w.ComputeResiduals(w.entries)
-	w.Combine(constraint.Challenge{}, 0, constraint.Challenge{}.DeriveWeights(a.System.Shape))
+	coefficients, scratch := a.loadPolynomials(w)
+	w.loadSalts(keystream.New(a.Randomness.Salts))
 	countBuffers := func() (count int) {
-		for _, buffer := range [][]uint64{w.entries, w.coefficients, w.f[:], w.remainder[:], shared.Residuals, shared.L, shared.Scratch} {
+		for _, buffer := range [][]uint64{scratch, coefficients, w.f[:], w.remainder[:]} {
 			count += int(min(slices.Max(buffer), 1))
 		}
 		return count + int(min(slices.Max(w.salts[:]), 1))
 	}
-	before = countBuffers()
+	var residuals []uint64
+	_ = w.DecodeCiphertext(a.Ciphertext) // the residuals show a failure
+	w.VisitResiduals(scratch, func(chunk []uint64) { residuals = chunk })
+	before = countBuffers() + int(min(slices.Max(residuals), 1))
 	w.release()
-	return before, countBuffers()
+	return before, countBuffers() + int(min(slices.Max(residuals), 1))
 }

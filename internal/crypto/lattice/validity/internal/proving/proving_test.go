@@ -3,6 +3,7 @@ package proving_test
 import (
 	"math"
 	"math/bits"
+	"slices"
 	"testing"
 
 	"blindcohort/internal/crypto/lattice/latticetest"
@@ -54,9 +55,10 @@ func TestMasksCoverTenSigmasOfAnHonestProjection(t *testing.T) {
 			t.Fatal(err)
 		}
 		a.LoadEntries(entries)
-		w.ComputeResiduals(entries)
+		projected := a.System.GetProjected().Slice(slices.Clone(entries))
+		w.VisitResiduals(entries, func(residuals []uint64) { projected = append(projected, residuals...) })
 		var squaredNorm float64
-		for _, element := range append(a.System.GetProjected().Slice(entries), w.Residuals...) {
+		for _, element := range projected {
 			squaredNorm += math.Pow(float64(field.DecodeSigned(element)), 2)
 		}
 		// The squared norm varies by a few percent with the norm of the keys.
@@ -68,7 +70,7 @@ func TestMasksCoverTenSigmasOfAnHonestProjection(t *testing.T) {
 }
 
 func TestPooledMemoryIsErased(t *testing.T) {
-	if before, after := newAttempt(t, 2, 600, 1000, 15.7).CountUsedBuffers(); before != 8 || after != 0 {
-		t.Errorf("%d buffers held data before the release and %d after it, expected 8 and 0", before, after)
+	if before, after := newAttempt(t, 2, 600, 1000, 15.7).CountUsedBuffers(); before != 6 || after != 0 {
+		t.Errorf("%d buffers held data before the release and %d after it, expected 6 and 0", before, after)
 	}
 }

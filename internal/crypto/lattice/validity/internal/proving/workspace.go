@@ -12,26 +12,21 @@ import (
 type workspace struct {
 	*constraint.Workspace
 
-	entries      []uint64 // has the size of the matrix of one coset, as which ComputePolynomials reuses it
-	coefficients []uint64 // the matrix of all P_i and G; the lane of F is zero
-	*fixedBuffers
+	f            [reedsolomon.ProductCoefficientCount]uint64 // F
+	product      [reedsolomon.ProductCoefficientCount]uint64 // f - F
+	onH, onCoset [reedsolomon.RowLength]uint64               // the values of product
+	remainder    [reedsolomon.RowCoefficientCount]uint64
+
+	// These belong to one coset at a time.
+	salts [reedsolomon.RowLength * merkle.SaltSize]byte
+	tree  [2 * reedsolomon.RowLength]merkle.Node
 }
 
-// fixedBuffers have the same size for all parameters.
-type fixedBuffers struct {
-	f         [reedsolomon.ProductCoefficientCount]uint64 // F
-	remainder [reedsolomon.RowCoefficientCount]uint64
-	salts     [reedsolomon.ColumnCount * merkle.SaltSize]byte
-	tree      [2 * reedsolomon.ColumnCount]merkle.Node
-}
-
-var workspacePool = sync.Pool{New: func() any { return &workspace{fixedBuffers: new(fixedBuffers)} }}
+var workspacePool = sync.Pool{New: func() any { return new(workspace) }}
 
 func acquireWorkspace(s *constraint.System) *workspace {
 	w, _ := workspacePool.Get().(*workspace)
 	w.Workspace = s.AcquireWorkspace()
-	constraint.Resize(&w.entries, reedsolomon.RowLength*s.LaneCount)
-	constraint.Resize(&w.coefficients, reedsolomon.RowCoefficientCount*s.LaneCount)
 	return w
 }
 
@@ -39,8 +34,6 @@ func acquireWorkspace(s *constraint.System) *workspace {
 func (w *workspace) release() {
 	w.Erase()
 	w.Release()
-	w.Workspace, *w.fixedBuffers = nil, fixedBuffers{}
-	clear(w.entries)
-	clear(w.coefficients)
+	*w = workspace{}
 	workspacePool.Put(w)
 }

@@ -13,6 +13,7 @@ import (
 	"sync"
 
 	"blindcohort/internal/crypto/lattice/internal/header"
+	"blindcohort/internal/crypto/lattice/internal/polynomial"
 	"blindcohort/internal/crypto/lattice/validity/internal/field"
 )
 
@@ -32,6 +33,8 @@ const (
 	rootOrder = 2 * ColumnCount
 	// nonResidue is the smallest quadratic non-residue. psi is its power of order rootOrder.
 	nonResidue = 11
+
+	inverseRowLength = field.Modulus - (field.Modulus-1)/RowLength
 )
 
 // splittingTree factors X^n - psi^e. The root is node 1. A node with the modulus X^m - w^2 has the
@@ -66,24 +69,40 @@ func newSplittingTree(length, rootExponent int) *splittingTree {
 	return tree
 }
 
-// runForwardLayers replaces polynomials modulo the modulus of node with their values, below 4p.
+// runForwardLayers replaces polynomials modulo the modulus of node with their values.
 func (t *splittingTree) runForwardLayers(matrix []uint64, node int) {
-	if node < len(t.forward) {
-		low, high := matrix[:len(matrix)/2], matrix[len(matrix)/2:]
-		field.RunForwardButterflies(low, high, t.forward[node])
-		t.runForwardLayers(low, 2*node)
-		t.runForwardLayers(high, 2*node+1)
+	partCount := polynomial.Radix
+	switch {
+	case node >= len(t.forward):
+		return
+	case 4*node < len(t.forward):
+		polynomial.RunForwardLayers(matrix, t.forward, node, field.Modulus)
+	default: // fewer than three layers remain
+		low, high, w := matrix[:len(matrix)/2], matrix[len(matrix)/2:], t.constants[2*node]
+		field.MultiplyAdd(low, low, high, t.forward[node])
+		field.MultiplyAdd(high, low, high, field.NewMultiplier(field.Subtract(0, field.Add(w, w))))
+		partCount = 2
+	}
+	for part, length := 0, len(matrix)/partCount; part < partCount; part++ {
+		t.runForwardLayers(matrix[part*length:][:length], partCount*node+part)
 	}
 }
 
-// runInverseLayers inverts runForwardLayers, except for a factor of the number of points.
+// runInverseLayers inverts runForwardLayers, except for a factor of the number of points, which must
+// be a power of polynomial.Radix.
 func (t *splittingTree) runInverseLayers(matrix []uint64, node int) {
 	if node < len(t.inverse) {
-		low, high := matrix[:len(matrix)/2], matrix[len(matrix)/2:]
-		t.runInverseLayers(low, 2*node)
-		t.runInverseLayers(high, 2*node+1)
-		field.RunInverseButterflies(low, high, t.inverse[node])
+		for part, length := 0, len(matrix)/polynomial.Radix; part < polynomial.Radix; part++ {
+			t.runInverseLayers(matrix[part*length:][:length], polynomial.Radix*node+part)
+		}
+		polynomial.RunInverseLayers(matrix, t.inverse, node, field.Modulus)
 	}
+}
+
+// interpolate inverts runForwardLayers for a node of RowLength points.
+func (t *splittingTree) interpolate(matrix []uint64, node int) {
+	t.runInverseLayers(matrix, node)
+	field.ScaleVector(matrix, inverseRowLength)
 }
 
 // Range is Length consecutive columns. Length is a power of two that divides First.
@@ -97,68 +116,26 @@ func GetEnclosingRange(column, length int) Range { return Range{column &^ (lengt
 
 func (r Range) getNode() int { return (ColumnCount + r.First) / r.Length }
 
+// getConstant returns c, where the columns of r are the roots of X^r.Length - c.
+func (r Range) getConstant() uint64 { return getColumnTree().constants[r.getNode()] }
+
 // Reduce sets remainder, a matrix of r.Length coefficients per lane, to the polynomials in
-// coefficients modulo the polynomial whose roots are r. coefficients is at least as long.
+// coefficients modulo the polynomial whose roots are r. coefficients is at least as long, and may
+// start with remainder itself.
 func (r Range) Reduce(remainder, coefficients []uint64) {
-	constant, power := getColumnTree().constants[r.getNode()], uint64(1)
-	copy(remainder, coefficients)
-	for start := len(remainder); start < len(coefficients); start += len(remainder) {
-		power = field.Multiply(power, constant)
-		block := coefficients[start:min(start+len(remainder), len(coefficients))]
-		field.MultiplyAdd(remainder[:len(block)], remainder, block, field.NewMultiplier(power))
+	powers, constant := make([]field.Multiplier, 0, ProductCoefficientCount/CosetCount), r.getConstant()
+	power, rest := constant, coefficients[len(remainder):]
+	for range len(rest) / len(remainder) {
+		powers, power = append(powers, field.NewMultiplier(power)), field.Multiply(power, constant)
 	}
+	copy(remainder, coefficients)
+	field.AddRows(remainder, rest, len(remainder), powers)
+	rest = rest[len(powers)*len(remainder):]
+	field.MultiplyAdd(remainder[:len(rest)], remainder, rest, field.NewMultiplier(power))
 }
 
 // Evaluate replaces the result of Reduce with the values of its polynomials on r.
-func (r Range) Evaluate(remainder []uint64) {
-	getColumnTree().runForwardLayers(remainder, r.getNode())
-	field.ReduceVector(remainder)
-}
-
-// Interpolate inverts Evaluate.
-func (r Range) Interpolate(values []uint64) {
-	getColumnTree().runInverseLayers(values, r.getNode())
-	field.ScaleVector(values, field.Invert(uint64(r.Length)))
-}
+func (r Range) Evaluate(remainder []uint64) { getColumnTree().runForwardLayers(remainder, r.getNode()) }
 
 // GetColumnPoint returns the point at which column evaluates the polynomials.
 func GetColumnPoint(column int) uint64 { return getColumnTree().constants[ColumnCount+column] }
-
-// EvaluateColumn returns the values at column of the laneCount polynomials in coefficients. The
-// result aliases scratch, which has CosetCount*laneCount elements or more.
-func EvaluateColumn(scratch, coefficients []uint64, laneCount, column int) []uint64 {
-	values := scratch[:CosetCount*laneCount]
-	GetEnclosingRange(column, CosetCount).Reduce(values, coefficients)
-	for length := CosetCount / 2; length > 0; length /= 2 {
-		low, high := values[:len(values)/2], values[len(values)/2:]
-		constant := getColumnTree().constants[GetEnclosingRange(column, length).getNode()]
-		field.MultiplyAdd(low, low, high, field.NewMultiplier(constant))
-		values = low
-	}
-	return values
-}
-
-// SumOverH returns the sum of the values on H of one polynomial.
-func SumOverH(coefficients []uint64) (sum uint64) {
-	for index := 0; index < len(coefficients); index += RowLength {
-		sum = field.Add(sum, coefficients[index])
-	}
-	return field.Multiply(sum, RowLength)
-}
-
-// InterpolateRows sets matrix to the polynomials of degree below RowLength whose values on H are
-// the consecutive rows of entries. The other lanes and coefficients of matrix are zero.
-func InterpolateRows(matrix, entries []uint64, laneCount int) {
-	clear(matrix)
-	matrix = matrix[:RowLength*laneCount]
-	for first := 0; first < RowLength; first += field.VectorLength { // one cache line of each row at a time
-		block := matrix[first*laneCount:][:field.VectorLength*laneCount]
-		for row := range len(entries) / RowLength {
-			for offset, value := range entries[row*RowLength+first:][:field.VectorLength] {
-				block[offset*laneCount+row] = value
-			}
-		}
-	}
-	getMessageTree().runInverseLayers(matrix, 1)
-	field.ScaleVector(matrix, field.Invert(RowLength))
-}

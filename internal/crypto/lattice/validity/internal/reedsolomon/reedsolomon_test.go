@@ -10,7 +10,7 @@ import (
 	"blindcohort/internal/crypto/lattice/validity/internal/field"
 )
 
-const laneCount = 11 // one vector and a remainder
+const laneCount = 12 // the rows of the last layers are not whole vectors, and the others are
 
 func sampleElements(length int) []uint64 {
 	elements := make([]uint64, length)
@@ -52,18 +52,11 @@ func TestEncodingMatchesHornersRule(t *testing.T) {
 		for coset := range CosetCount {
 			column := coset*RowLength + rand.IntN(RowLength)
 			expected := evaluateLanes(coefficients, GetColumnPoint(column))
-			if !slices.Equal(EvaluateColumn(scratch, coefficients, laneCount, column), expected) {
-				t.Errorf("EvaluateColumn is wrong at column %d", column)
-			}
 			for _, columns := range []Range{GetCoset(coset), GetEnclosingRange(column, 16)} {
 				values := scratch[:columns.Length*laneCount]
 				columns.Reduce(values, coefficients)
-				remainder := slices.Clone(values)
 				if columns.Evaluate(values); !slices.Equal(values[(column-columns.First)*laneCount:][:laneCount], expected) {
 					t.Errorf("Evaluate on %+v is wrong at column %d", columns, column)
-				}
-				if columns.Interpolate(values); !slices.Equal(values, remainder) {
-					t.Errorf("Interpolate on %+v does not invert Evaluate", columns)
 				}
 			}
 		}
@@ -72,7 +65,8 @@ func TestEncodingMatchesHornersRule(t *testing.T) {
 
 func TestRowsAreTheValuesOnH(t *testing.T) {
 	entries, matrix := sampleElements((laneCount-1)*RowLength), sampleElements(RowCoefficientCount*laneCount)
-	InterpolateRows(matrix, entries, laneCount)
+	TransposeRows(matrix, entries, laneCount)
+	InterpolateOnH(matrix[:RowLength*laneCount])
 	polynomial, sum := sampleElements(ProductCoefficientCount), uint64(0)
 	for index := range RowLength {
 		point, expected := raisePsi(32*(bits.Reverse64(uint64(index))>>55)), make([]uint64, laneCount)
@@ -86,5 +80,36 @@ func TestRowsAreTheValuesOnH(t *testing.T) {
 	}
 	if actual := SumOverH(polynomial); actual != sum {
 		t.Errorf("SumOverH is %d, expected %d", actual, sum)
+	}
+}
+
+func TestRowSumsMatchInterpolation(t *testing.T) {
+	entries, matrix := sampleElements(laneCount*RowLength), make([]uint64, RowLength*laneCount)
+	TransposeRows(matrix, entries, laneCount)
+	InterpolateOnH(matrix)
+	var columns [CosetCount]int
+	var weights [CosetCount][]uint64
+	for coset := range columns {
+		columns[coset], weights[coset] = coset*RowLength+rand.IntN(RowLength), sampleElements(laneCount)
+	}
+	columns[0], columns[CosetCount-1] = 0, ColumnCount-1
+	for coset, actual := range EvaluateRowSums(entries, &columns, &weights, (*[ColumnCount]uint64)(sampleElements(ColumnCount))) {
+		if expected := field.ComputeInnerProduct(weights[coset], evaluateLanes(matrix, GetColumnPoint(columns[coset]))); actual != expected {
+			t.Errorf("the sum at column %d is %d, expected %d", columns[coset], actual, expected)
+		}
+	}
+}
+
+func TestInterpolateProductRestoresTheCoefficients(t *testing.T) {
+	expected := [ProductCoefficientCount]uint64(sampleElements(ProductCoefficientCount))
+	var onH, onCoset [RowLength]uint64
+	for index := range RowLength {
+		onH[index] = field.EvaluatePolynomial(expected[:], getMessageTree().constants[RowLength+index])
+		onCoset[index] = field.EvaluatePolynomial(expected[:], GetColumnPoint(index))
+	}
+	actual := expected
+	clear(actual[:2*RowLength])
+	if InterpolateProduct(&actual, &onH, &onCoset); actual != expected {
+		t.Error("the interpolated polynomial differs from the one that was evaluated")
 	}
 }

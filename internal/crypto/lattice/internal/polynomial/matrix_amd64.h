@@ -1,0 +1,48 @@
+// The addressing of the kernels of matrix.go, which is the same for all instruction sets.
+
+// START_LAYERS takes the matrix in SI, its length in CX, the twiddles in BX and the node in DX. The
+// size of one of the 8 rows in bytes equals the length of the matrix.
+#define START_LAYERS \
+	MOVQ  CX, R8;                \
+	LEAQ  (R8)(R8*2), R9;        \
+	LEAQ  (SI)(R8*4), DI;        \
+	IMULQ $Multiplier__size, DX; \
+	LEAQ  (BX)(DX*1), R10;       \
+	LEAQ  (BX)(DX*2), R11;       \
+	LEAQ  (BX)(DX*4), R12
+
+// VISIT_ROWS applies a macro to the address of the current vector of each row and to its register.
+#define VISIT_ROWS(visit, x0, x1, x2, x3, x4, x5, x6, x7) \
+	visit((SI), x0);       \
+	visit((SI)(R8*1), x1); \
+	visit((SI)(R8*2), x2); \
+	visit((SI)(R9*1), x3); \
+	visit((DI), x4);       \
+	visit((DI)(R8*1), x5); \
+	visit((DI)(R8*2), x6); \
+	visit((DI)(R9*1), x7)
+
+// Each layer applies a butterfly to two registers and to the twiddle with an index from a base.
+#define OUTER_LAYER(butterfly, x0, x1, x2, x3, x4, x5, x6, x7) \
+	butterfly(x0, x4, 0, R10); \
+	butterfly(x1, x5, 0, R10); \
+	butterfly(x2, x6, 0, R10); \
+	butterfly(x3, x7, 0, R10)
+
+#define MIDDLE_LAYER(butterfly, x0, x1, x2, x3, x4, x5, x6, x7) \
+	butterfly(x0, x2, 0, R11); \
+	butterfly(x1, x3, 0, R11); \
+	butterfly(x4, x6, 1, R11); \
+	butterfly(x5, x7, 1, R11)
+
+#define INNER_LAYER(butterfly, x0, x1, x2, x3, x4, x5, x6, x7) \
+	butterfly(x0, x1, 0, R12); \
+	butterfly(x2, x3, 1, R12); \
+	butterfly(x4, x5, 2, R12); \
+	butterfly(x6, x7, 3, R12)
+
+// NEXT_VECTOR advances by size bytes in every row, and sets the zero flag at their end.
+#define NEXT_VECTOR(size) \
+	ADDQ $size, SI; \
+	ADDQ $size, DI; \
+	SUBQ $size, CX

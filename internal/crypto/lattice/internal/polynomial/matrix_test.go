@@ -1,0 +1,103 @@
+package polynomial
+
+import (
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+var matrixModuli = []uint64{FindPrime(1<<37, 4096), FindPrime(1<<50, 8192)}
+
+func multiplyResidues(left, right, modulus uint64) uint64 {
+	high, low := bits.Mul64(left, right)
+	return bits.Rem64(high, low, modulus)
+}
+
+// generateMultipliers returns residues of which most have the smallest or the largest magnitude.
+func generateMultipliers(random *rand.Rand, count int, modulus uint64) (multipliers []Multiplier) {
+	for range count {
+		values := []uint64{0, 1, modulus / 2, modulus/2 + 1, modulus - 1, random.Uint64N(modulus), modulus/2 - random.Uint64N(1<<30)}
+		multipliers = append(multipliers, NewMultiplier(values[random.IntN(len(values))], modulus))
+	}
+	return multipliers
+}
+
+// runLayersByDefinition recurses through the three layers below node.
+func runLayersByDefinition(matrix []uint64, twiddles []Multiplier, node int, modulus uint64, isInverse bool) {
+	if node >= len(twiddles) {
+		return
+	}
+	low, high, w := matrix[:len(matrix)/2], matrix[len(matrix)/2:], twiddles[node].value
+	if !isInverse {
+		for index, x := range low {
+			product := multiplyResidues(w, high[index], modulus)
+			low[index], high[index] = (x+product)%modulus, (x+modulus-product)%modulus
+		}
+	}
+	runLayersByDefinition(low, twiddles, 2*node, modulus, isInverse)
+	runLayersByDefinition(high, twiddles, 2*node+1, modulus, isInverse)
+	if isInverse {
+		for index, x := range low {
+			low[index], high[index] = (x+high[index])%modulus, multiplyResidues(w, x+modulus-high[index], modulus)
+		}
+	}
+}
+
+func TestLayersMatchDefinition(t *testing.T) {
+	random := rand.New(rand.NewPCG(4, 4))
+	for trial := range 2000 {
+		modulus, isInverse, node := matrixModuli[trial%2], trial/2%2 == 1, 2+random.IntN(2)
+		twiddles := generateMultipliers(random, 16, modulus)
+		matrix := generatePolynomial(random, Radix*[]int{1, 12, 8, 256}[random.IntN(4)], modulus)
+		expected := slices.Clone(matrix)
+		runLayersByDefinition(expected, twiddles, node, modulus, isInverse)
+		if isInverse {
+			RunInverseLayers(matrix, twiddles, node, modulus)
+		} else {
+			RunForwardLayers(matrix, twiddles, node, modulus)
+		}
+		if !slices.Equal(matrix, expected) {
+			t.Fatalf("modulus %d, length %d, isInverse %t: the layers differ from their definition", modulus, len(matrix), isInverse)
+		}
+	}
+}
+
+func TestAddRowsMatchesDefinition(t *testing.T) {
+	random := rand.New(rand.NewPCG(5, 5))
+	for trial := range 2000 {
+		modulus, length := matrixModuli[trial%2], random.IntN(70)
+		stride, multipliers := length+random.IntN(3), generateMultipliers(random, 1+random.IntN(20), modulus)
+		addend, matrix := generatePolynomial(random, length, modulus), generatePolynomial(random, stride*len(multipliers), modulus)
+		if trial%5 == 0 { // equal terms give the largest sums
+			multipliers, matrix = slices.Repeat(multipliers[:1], len(multipliers)), slices.Repeat(matrix[:stride], len(multipliers))
+		}
+		output := make([]uint64, length)
+		AddRows(output, addend, matrix, stride, multipliers, modulus)
+		for index, expected := range addend {
+			for term, multiplier := range multipliers {
+				expected = (expected + multiplyResidues(multiplier.value, matrix[term*stride+index], modulus)) % modulus
+			}
+			if output[index] != expected {
+				t.Fatalf("modulus %d, %d terms: element %d is %d, expected %d", modulus, len(multipliers), index, output[index], expected)
+			}
+		}
+	}
+}
+
+// BenchmarkMatrix uses matrices that fit the first-level cache.
+func BenchmarkMatrix(b *testing.B) {
+	random, modulus := rand.New(rand.NewPCG(6, 6)), matrixModuli[1]
+	matrix, twiddles := generatePolynomial(random, Radix*448, modulus), generateMultipliers(random, 8, modulus)
+	for name, run := range map[string]func(){
+		"forward": func() { RunForwardLayers(matrix, twiddles, 1, modulus) },
+		"inverse": func() { RunInverseLayers(matrix, twiddles, 1, modulus) },
+		"rows":    func() { AddRows(matrix[:448], matrix, matrix[448:], 448, twiddles[1:], modulus) },
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				run()
+			}
+		})
+	}
+}
