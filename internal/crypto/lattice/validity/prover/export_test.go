@@ -7,3 +7,6 @@ func (p *Prover) GetPackedEntries() []byte { return p.packedEntries }
 func (p *Prover) IsErased() bool {
 	return p.packedEntries == nil && p.attempt.Randomness == proving.Randomness{}
 }
+
+// GetRandomness returns the keys of the attempt.
+func (p *Prover) GetRandomness() proving.Randomness { return p.attempt.Randomness }
