@@ -1,20 +1,10 @@
-// The routes that a contributor uses (docs/wire/http.md).
+// The routes that a contributor uses before its upload (docs/wire/http.md).
 import { setTimeout as sleep } from "node:timers/promises";
-import { checkAnnouncement, checkReceipt } from "./checks.js";
+import { checkAnnouncement } from "./checks.js";
 import { decodeMessage, type Codec } from "./encoding.js";
 import { checkCondition, checkRange } from "./errors.js";
-import {
-  Announcement,
-  Bundle,
-  CheckIn,
-  RoundKey,
-  Task,
-  UploadRecord,
-  UploadStatus,
-  type Receipt,
-} from "./messages.js";
-import { ReplicaGroup, type Environment } from "./replica-group.js";
-import type { PendingUpload } from "./storage.js";
+import { Announcement, Bundle, CheckIn, RoundKey, Task } from "./messages.js";
+import { ReplicaGroup, type Environment, type Send } from "./replica-group.js";
 
 const WAIT_MS = 20_000;
 const POLL_DELAY_MS = 200;
@@ -55,7 +45,7 @@ export class Api {
   async waitForCursor(cursor: Cursor): Promise<Announcement> {
     const path = `/v2/announcement/${cursor.round}/${cursor.phase}`;
     for (;;) {
-      const announcement = await this.group.retryAttempt(async (send) => {
+      const announcement = await this.group.retryRequests(async (send) => {
         const response = decodeMessage(Announcement, await send({ method: "GET", path, waitMs: WAIT_MS }));
         checkAnnouncement(response);
         return response;
@@ -86,35 +76,15 @@ export class Api {
 
   async postCheckIn(round: bigint, checkIn: CheckIn): Promise<void> {
     const path = `/v2/rounds/${round}/check-ins`;
-    await this.group.retryAttempt((send) => send({ method: "POST", path, body: CheckIn.encode(checkIn) }));
+    await this.group.retryRequests((send) => send({ method: "POST", path, body: CheckIn.encode(checkIn) }));
   }
 
-  /** Sends what the replica lacks of the upload, and returns the verified receipt. */
-  sendUpload({ round, record, ciphertext, receiptKey }: PendingUpload): Promise<Receipt> {
-    const { meterId, ciphertextHash } = record;
-    return this.group.retryAttempt(async (send) => {
-      const body = UploadRecord.encode(record);
-      let status = decodeMessage(
-        UploadStatus,
-        await send({ method: "POST", path: `/v2/rounds/${round}/records`, body }),
-      );
-      if (status.receipt === null) {
-        const { offset } = status;
-        checkRange("offset", offset, 0, ciphertext.length);
-        const path = `/v2/rounds/${round}/ciphertexts/${meterId}/${ciphertextHash.toString("hex")}/${offset}`;
-        status = decodeMessage(
-          UploadStatus,
-          await send({ method: "PUT", path, body: ciphertext.subarray(offset) }),
-        );
-      }
-      checkCondition(status.receipt !== null, `upload status has offset ${status.offset} and no receipt`);
-      checkReceipt(status.receipt, { round, meterId, ciphertextHash }, receiptKey);
-      return status.receipt;
-    });
+  retryRequests<T>(sendRequests: (send: Send) => Promise<T>): Promise<T> {
+    return this.group.retryRequests(sendRequests);
   }
 
   private fetchMessage<T>(codec: Codec<T>, path: string, maxResponseSize: number): Promise<T> {
-    return this.group.retryAttempt(async (send) =>
+    return this.group.retryRequests(async (send) =>
       decodeMessage(codec, await send({ method: "GET", path, maxResponseSize })),
     );
   }

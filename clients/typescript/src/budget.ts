@@ -1,4 +1,5 @@
 // Privacy accounting (docs/wire/meter.md, "Budget").
+import { checkCondition } from "./errors.js";
 import type { Policy } from "./messages.js";
 import {
   CANARY_COUNT,
@@ -81,7 +82,18 @@ function convertToRho(epsilon: number, delta: number): number {
   return evaluateOrder((low + high) / 2);
 }
 
-/** Reports whether a meter that has used `spent` may take part in one more round. */
-export function hasBudget(policy: Policy, spent: number): boolean {
-  return spent + computeCost(policy) <= computeBudget(policy) * (1 + 1e-9);
+export interface Spending {
+  spent: number;
+  spentDelta: number;
+}
+
+/** Returns the spending after one more encryption. It throws if that exceeds either budget. */
+export function chargeEncryption(policy: Policy, before: Spending): Spending {
+  const spent = before.spent + computeCost(policy);
+  const spentDelta = before.spentDelta + computeFailureCost(policy);
+  checkCondition(
+    spent <= computeBudget(policy) * (1 + 1e-9) && spentDelta <= computeFailureBudget(policy) * (1 + 1e-9),
+    `privacy budget is exhausted: spent is ${before.spent} and spent_delta is ${before.spentDelta}`,
+  );
+  return { spent, spentDelta };
 }

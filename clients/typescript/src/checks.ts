@@ -24,6 +24,7 @@ import {
   type Task,
 } from "./messages.js";
 import { createSpec, deriveParameters, type Parameters } from "./parameters.js";
+import { checkProofExistence } from "./proof/layout.js";
 import { checkKeyHolderQuorum, computeRangeLimit, KEY_HOLDER_DRAW, VERIFIER_DRAW } from "./sortition.js";
 import { decodePublicKey } from "./vrf.js";
 
@@ -81,7 +82,7 @@ export function checkTaskSuccession(task: Task, stored: Task): void {
   );
 }
 
-function checkPolicy(policy: Policy): void {
+export function checkPolicy(policy: Policy): void {
   const { minRosterSize, maxRosterSize, minEligibleCount, stolenKeyBound } = policy;
   const rangeLimit = computeRangeLimit(minEligibleCount);
   checkRecipe(policy.recipe);
@@ -106,6 +107,7 @@ function checkPolicy(policy: Policy): void {
   checkRange("committee capture probability", policy.maxRound * captureProbability, 0, 2 ** -20);
   const failureProbability = policy.maxParticipations * computeFailureCost(policy);
   checkRange("max_participations * failure_cost", failureProbability, 0, computeFailureBudget(policy));
+  checkProofExistence(deriveParameters(createSpec(policy, minRosterSize)));
 }
 
 /** Returns the probability of at least `minSuccessCount` successes, which must be 1 or more. */

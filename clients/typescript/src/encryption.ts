@@ -2,11 +2,24 @@
 // computation, so that the test vectors can supply the randomness.
 import { randomInt } from "node:crypto";
 import { mod } from "@noble/curves/abstract/modular.js";
+import { Reader } from "./encoding.js";
 import { sampleGaussians } from "./gaussian.js";
 import type { QuantizedUpdate } from "./learning.js";
-import { countBits, packValues, packWideValues, unpackWideValues } from "./packing.js";
+import {
+  computePackedSize,
+  countBits,
+  packValues,
+  packWideValues,
+  unpackValues,
+  unpackWideValues,
+} from "./packing.js";
 import { CANARY_COUNT, HEADER_DEGREE, KEY_LENGTH, type Parameters } from "./parameters.js";
-import { expandBodyPolynomials, expandHeaderPolynomial, multiplyPolynomials } from "./polynomials.js";
+import {
+  combineResidues,
+  expandBodyPolynomials,
+  expandHeaderPolynomial,
+  multiplyPolynomials,
+} from "./polynomials.js";
 
 const ERROR_SIGMA = 3.2;
 const KEY_SIGMA = 4.6;
@@ -30,6 +43,15 @@ export interface Header {
 export interface UploadRandomness {
   e0: number[];
   keys: number[][];
+}
+
+export interface Ciphertext {
+  c1: bigint[];
+  /** `mask[0..15]`. */
+  canaries: bigint[];
+  /** The encoded counts and then keys, so element `i` is the specification's `c0[16 + i]`. */
+  c0: bigint[];
+  bodies: bigint[][];
 }
 
 export function sampleHeaderRandomness(): { u: number[]; e1: number[] } {
@@ -71,13 +93,19 @@ export function computeHeader(parameters: Parameters, { u, e1 }: { u: number[]; 
   return { u, c1: x.map((value) => (value + 7n + ((value >> 4n) & 1n)) >> 4n) };
 }
 
-function computeKeyMessage({ slotLength, laneRadix }: Parameters, key: number[]): bigint[] {
+export function computeKeyMessage({ slotLength, laneRadix }: Parameters, key: number[]): bigint[] {
   const message = new Array<bigint>(slotLength).fill(0n);
   key.forEach((value, index) => {
     message[index % slotLength] +=
       BigInt(laneRadix) ** BigInt(Math.floor(index / slotLength)) * BigInt(value);
   });
   return message;
+}
+
+/** Returns `b`. */
+export function decodeRoundPublicKey({ p0, p1, modulusBits }: Parameters, publicKey: Buffer): bigint[] {
+  const values = unpackWideValues(publicKey.subarray(1), HEADER_DEGREE, modulusBits - 9);
+  return values.map((value) => (512n * value) % (p0 * p1));
 }
 
 /** Returns the ciphertext and its counts section. `publicKey` must have passed `verifyRoundKey`. */
@@ -90,9 +118,7 @@ export function encryptPlaintext(
 ): { ciphertext: Buffer; counts: Buffer } {
   const { p0, p1, modulusBits, c0Bits, bodyBits, messageScale, slotCount, slotLength } = parameters;
   const q = p0 * p1;
-  const b = unpackWideValues(publicKey.subarray(1), HEADER_DEGREE, modulusBits - 9).map(
-    (value) => 512n * value,
-  );
+  const b = decodeRoundPublicKey(parameters, publicKey);
   const mask = computeLatticeSample(b, header.u, e0, q);
   const encodeMessages = (offset: number, messages: bigint[]): Buffer => {
     const roundMask = (index: number) => ((mask[offset + index] << BigInt(c0Bits)) + q / 2n) / q;
@@ -118,4 +144,20 @@ export function encryptPlaintext(
   });
   const c1 = packWideValues(header.c1, modulusBits - 4);
   return { ciphertext: Buffer.concat([Buffer.of(1), c1, ...canaries, counts, ...slots]), counts };
+}
+
+/** Decodes a result of `encryptPlaintext`. */
+export function decodeCiphertext(parameters: Parameters, ciphertext: Buffer): Ciphertext {
+  const { p0, p1, modulusBits, c0Bits, bodyBits, slotCount, slotLength, dimension } = parameters;
+  const reader = new Reader(ciphertext.subarray(1));
+  const readValues = (count: number, width: number, unpack = unpackValues) =>
+    unpack(reader.readBytes(computePackedSize(count, width)), count, width);
+  const c1 = readValues(HEADER_DEGREE, modulusBits - 4, unpackWideValues);
+  const canaryResidues = [p0, p1].map((prime) => readValues(CANARY_COUNT, countBits(prime)));
+  const c0 = readValues(slotCount, c0Bits);
+  const bodies = Array.from({ length: slotCount }, () => {
+    c0.push(...readValues(slotLength, c0Bits));
+    return readValues(dimension, bodyBits);
+  });
+  return { c1, canaries: combineResidues(parameters, canaryResidues), c0, bodies };
 }

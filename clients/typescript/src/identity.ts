@@ -2,13 +2,17 @@
 import { X509Certificate } from "node:crypto";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { computeHash, computeRoundHash, computeSha256, type RoundContext } from "./digests.js";
-import { u32 } from "./encoding.js";
+import { int, u32 } from "./encoding.js";
 import { checkCondition } from "./errors.js";
 import {
+  AttemptId,
   UnsignedCredential,
   UnsignedRecord,
   type CheckIn,
+  type Commitment,
   type Credential,
+  type PolynomialHash,
+  type Projections,
   type UploadRecord,
 } from "./messages.js";
 
@@ -70,13 +74,42 @@ export function signRecord(
   context: RoundContext,
   certificateDigest: Buffer,
   upload: { headerHash: Buffer; counts: Buffer; ciphertext: Buffer },
-): UploadRecord {
+): { record: UploadRecord; recordDigest: Buffer } {
   const record = {
     meterId: identity.credential.meterId,
     headerHash: upload.headerHash,
     counts: upload.counts,
     ciphertextHash: computeSha256(upload.ciphertext),
   };
-  const digest = computeRoundHash(context, "record", certificateDigest, UnsignedRecord.encode(record));
-  return { ...record, signature: signDigest(identity, digest) };
+  const recordDigest = computeRoundHash(context, "record", certificateDigest, UnsignedRecord.encode(record));
+  return { record: { ...record, signature: signDigest(identity, recordDigest) }, recordDigest };
+}
+
+export function signCommitment(
+  identity: Identity,
+  recordDigest: Buffer,
+  fields: Omit<Commitment, "signature">,
+): Commitment {
+  const { replicaNonce, attemptIndex, commitment } = fields;
+  const digest = computeHash(
+    "proof-commitment",
+    recordDigest,
+    replicaNonce,
+    int.encode(attemptIndex),
+    commitment,
+  );
+  return { ...fields, signature: signDigest(identity, digest) };
+}
+
+export function signProjections(identity: Identity, attempt: AttemptId, projections: Buffer): Projections {
+  const digest = computeHash("proof-projections", AttemptId.encode(attempt), projections);
+  return { attempt, projections, signature: signDigest(identity, digest) };
+}
+
+export function signPolynomialHash(
+  identity: Identity,
+  attempt: AttemptId,
+  { polynomialHash, transcriptHash }: { polynomialHash: Buffer; transcriptHash: Buffer },
+): PolynomialHash {
+  return { attempt, hash: polynomialHash, signature: signDigest(identity, transcriptHash) };
 }

@@ -24,7 +24,7 @@ import {
 const bytes32 = defineFixedBytes(32);
 const signature = defineFixedBytes(64);
 
-export const Phase = { idle: 0, checkIn: 1, upload: 6 } as const;
+export const Phase = { idle: 0, checkIn: 1, upload: 6, seal: 7 } as const;
 
 const credentialFields = {
   meterId: u32,
@@ -137,7 +137,15 @@ export const Receipt = defineStruct({ ...receiptFields, signature });
 export type Receipt = Decoded<typeof Receipt>;
 export const ReceiptFile = defineVersioned(Receipt);
 
-export const UploadStatus = defineStruct({ receipt: defineOptional(Receipt), offset: int });
+export const UploadStatus = defineStruct({
+  receipt: defineOptional(Receipt),
+  attemptCount: int,
+  replicaNonce: bytes32,
+});
+export type UploadStatus = Decoded<typeof UploadStatus>;
+
+export const Seed = bytes32;
+export const Admission = defineStruct({ columnSeed: Seed, offset: int });
 
 const Ticket = defineStruct({ encryptionKey: bytes32, pieceHash: bytes32, vote: Vote });
 export const CheckIn = defineStruct({
@@ -153,3 +161,25 @@ export const UnsignedRecord = defineStruct(recordFields);
 /** The specification's `Record`; that name is a built-in type of TypeScript. */
 export const UploadRecord = defineStruct({ ...recordFields, signature });
 export type UploadRecord = Decoded<typeof UploadRecord>;
+
+export const Commitment = defineStruct({
+  record: UploadRecord,
+  replicaNonce: bytes32,
+  attemptIndex: int,
+  commitment: bytes32,
+  signature,
+});
+export type Commitment = Decoded<typeof Commitment>;
+
+export const AttemptId = defineStruct({ meterId: u32, projectionSeed: Seed });
+export type AttemptId = Decoded<typeof AttemptId>;
+
+export const Projections = defineStruct({
+  attempt: AttemptId,
+  projections: defineFixedBytes(122),
+  signature,
+});
+export type Projections = Decoded<typeof Projections>;
+
+export const PolynomialHash = defineStruct({ attempt: AttemptId, hash: bytes32, signature });
+export type PolynomialHash = Decoded<typeof PolynomialHash>;

@@ -1,6 +1,6 @@
 // The steps of a round (docs/wire/meter.md, "A round").
 import { Api, isBefore } from "./api.js";
-import { computeCost, hasBudget } from "./budget.js";
+import { chargeEncryption } from "./budget.js";
 import {
   checkBundle,
   checkEnrollment,
@@ -18,6 +18,7 @@ import {
   sampleHeaderRandomness,
   sampleUploadRandomness,
   type Contribution,
+  type Header,
   type Plaintext,
 } from "./encryption.js";
 import { checkCondition } from "./errors.js";
@@ -26,10 +27,13 @@ import { checkCredential, deriveKeys, signCheckIn, signRecord, type Identity } f
 import { quantizeUpdate } from "./learning.js";
 import { Phase, type Announcement, type Bundle, type Credential, type Task } from "./messages.js";
 import { createSpec, deriveParameters, type Parameters } from "./parameters.js";
+import { createStatement } from "./proof/statement.js";
+import { computeWitness } from "./proof/witness.js";
 import type { Environment } from "./replica-group.js";
 import { computePartition } from "./sortition.js";
-import type { PendingUpload, Storage } from "./storage.js";
+import type { Storage } from "./storage.js";
 import { FinalStatusError } from "./transport.js";
+import { Uploader } from "./upload.js";
 
 export interface Update {
   slot: number;
@@ -76,17 +80,13 @@ export class Meter {
 
   /** Finishes the pending upload, or else joins rounds until one issues a receipt. */
   async obtainReceipt(): Promise<Outcome> {
-    if (this.storage.state.task?.policy.isVersion1) this.storage.saveState({ pendingUpload: null });
-    const { pendingUpload, lastEncryptedRound } = this.storage.state;
-    if (pendingUpload !== null) {
-      const announcement = await this.api.waitForCursor({ round: pendingUpload.round, phase: Phase.upload });
-      this.api.selectShard(announcement, pendingUpload.shardIndex, this.storage.state.task);
-      const receiptPath = await this.deliverUpload(pendingUpload);
+    if (this.storage.state.pendingUpload !== null) {
+      const receiptPath = await this.deliverUpload();
       if (receiptPath !== null) return { receiptPath, secrets: null };
     }
 
     const generators = deriveGenerators();
-    let lastRound = lastEncryptedRound;
+    let lastRound = this.storage.state.lastEncryptedRound;
     for (;;) {
       this.options.log(`waiting for a round after ${lastRound}`);
       const announcement = await this.api.waitForCursor({ round: lastRound + 1n, phase: Phase.idle });
@@ -145,8 +145,7 @@ export class Meter {
   ): Promise<Outcome | null> {
     const { round } = context;
     const { policy } = context.task;
-    const { spent } = this.storage.state;
-    checkCondition(hasBudget(policy, spent), `privacy budget is exhausted: spent is ${spent}`);
+    const spending = chargeEncryption(policy, this.storage.state);
     const header = computeHeader(
       deriveParameters(createSpec(policy, policy.maxRosterSize)),
       sampleHeaderRandomness(),
@@ -173,20 +172,31 @@ export class Meter {
       this.options.log(
         `uploading weight 0: expected a slot below ${parameters.slotCount} and ${parameters.dimension} finite values`,
       );
-    const plaintext = addNoise(parameters, contribution);
-    const randomness = sampleUploadRandomness(parameters);
-    const { ciphertext, counts } = encryptPlaintext(
-      parameters,
-      roundKey.publicKey,
-      header,
-      randomness,
-      plaintext,
-    );
-    const record = signRecord(this.identity, context, certificateDigest, { headerHash, counts, ciphertext });
-    const pendingUpload = { round, shardIndex, receiptKey: policy.receiptKey, record, ciphertext };
-    this.storage.saveState({ pendingUpload, spent: spent + computeCost(policy), lastEncryptedRound: round });
+    const encrypted = encryptContribution(parameters, roundKey.publicKey, header, contribution);
+    const { plaintext, ciphertext, counts, witness } = encrypted;
+    const charge = { ...spending, lastEncryptedRound: round };
+    if (witness === null) {
+      this.storage.saveState(charge);
+      this.options.log("skipping the round: the witness exceeds a bound");
+      return null;
+    }
+    const pendingUpload = {
+      ...signRecord(this.identity, context, certificateDigest, { headerHash, counts, ciphertext }),
+      round,
+      shardIndex,
+      receiptKey: policy.receiptKey,
+      ciphertext,
+      commitmentCount: 0,
+      proofInputs: {
+        encryptionTimeMs: BigInt(Date.now()),
+        rosterSize: parameters.rosterSize,
+        publicKey: roundKey.publicKey,
+        witness,
+      },
+    };
+    this.storage.saveState({ ...charge, pendingUpload });
 
-    const receiptPath = await this.deliverUpload(pendingUpload);
+    const receiptPath = await this.deliverUpload();
     return receiptPath === null ? null : { receiptPath, secrets: { contribution, plaintext } };
   }
 
@@ -205,9 +215,10 @@ export class Meter {
   }
 
   /** Step 8. Returns the path of the receipt file, or null if the round does not include the upload. */
-  private async deliverUpload(upload: PendingUpload): Promise<string | null> {
+  private async deliverUpload(): Promise<string | null> {
+    const uploader = new Uploader(this.api, this.storage, this.identity, this.options.log);
     try {
-      return this.storage.saveReceipt(await this.api.sendUpload(upload));
+      return this.storage.saveReceipt(await uploader.deliverUpload());
     } catch (error) {
       if (error instanceof FinalStatusError) this.storage.saveState({ pendingUpload: null });
       this.handleExclusion(error);
@@ -220,6 +231,20 @@ export class Meter {
     if (!(error instanceof FinalStatusError && [404, 409, 410, 421].includes(error.status))) throw error;
     this.options.log(`skipping the round after ${error.message}`);
   }
+}
+
+function encryptContribution(
+  parameters: Parameters,
+  publicKey: Buffer,
+  header: Header,
+  contribution: Contribution,
+) {
+  const plaintext = addNoise(parameters, contribution);
+  const randomness = sampleUploadRandomness(parameters);
+  const { ciphertext, counts } = encryptPlaintext(parameters, publicKey, header, randomness, plaintext);
+  const statement = createStatement(parameters, publicKey, ciphertext);
+  const witness = computeWitness(statement, { ...plaintext, ...randomness, u: header.u });
+  return { plaintext, ciphertext, counts, witness };
 }
 
 /** A missing or invalid update becomes zeros with weight 0, so that the traffic does not reveal it. */

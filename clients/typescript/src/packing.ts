@@ -5,8 +5,12 @@ export function countBits(value: bigint): number {
   return value.toString(2).length;
 }
 
+export function computePackedSize(count: number, width: number): number {
+  return 8 * Math.ceil((count * width) / 64);
+}
+
 export function packValues(values: bigint[], width: number): Buffer {
-  const output = Buffer.alloc(8 * Math.ceil((values.length * width) / 64));
+  const output = Buffer.alloc(computePackedSize(values.length, width));
   let [accumulator, bitCount, offset] = [0n, 0, 0];
   for (const value of values) {
     accumulator |= BigInt.asUintN(width, value) << BigInt(bitCount);

@@ -10,7 +10,7 @@ export const HEADER_DEGREE = 4096;
 export const BODY_DEGREE = 1024;
 export const KEY_LENGTH = 1016;
 export const CANARY_COUNT = 16;
-const ROW_LENGTH = 512;
+export const ROW_LENGTH = 512;
 // The most that one upload adds to the rounding error of c0 and to the decryption noise, and that 19
 // deals add to the flooding, in sigmas.
 const UPLOAD_ROUNDING_BOUND = 3961;
@@ -40,6 +40,7 @@ interface Quantization {
 interface HeaderLayout {
   laneCount: number;
   slotLength: number;
+  usedLength: number;
   laneRadix: number;
   messageRange: number;
   headerSigma: number;
@@ -127,6 +128,7 @@ function deriveHeaderLayout(spec: Spec, maxCountBound: number): HeaderLayout {
   let laneCount = 2;
   while (computeUsedLength(laneCount) > HEADER_DEGREE) laneCount++;
   const slotLength = Math.ceil(KEY_LENGTH / laneCount);
+  const usedLength = computeUsedLength(laneCount);
   const laneRadix = 2 * Math.ceil(39.1 * Math.sqrt(n) + 134 * stolenKeyBound) + 1;
   const laneRange = new Array<number>(laneCount)
     .fill(laneRadix)
@@ -143,7 +145,7 @@ function deriveHeaderLayout(spec: Spec, maxCountBound: number): HeaderLayout {
       const flooding = 1.01 * 2 ** 26 * Math.sqrt(20) * headerSigma * 2 ** (c0Bits - modulusBits);
       const room = roundingRoom + noiseRoom * 2 ** (c0Bits - modulusBits);
       const error = 8.5 * Math.sqrt(flooding * flooding + n / 12) + 2 * n * 2 ** (c0Bits - 64) + room + 1;
-      const size = HEADER_DEGREE * modulusBits + computeUsedLength(laneCount) * c0Bits;
+      const size = HEADER_DEGREE * modulusBits + usedLength * c0Bits;
       if (2 * error < messageScale && (best === null || size < best.size)) {
         best = { size, c0Bits, modulusBits, messageScale: BigInt(messageScale) };
       }
@@ -151,7 +153,17 @@ function deriveHeaderLayout(spec: Spec, maxCountBound: number): HeaderLayout {
   }
   checkCondition(best !== null, `no header is feasible for max_roster_size ${n} and slot_count ${slotCount}`);
   const { c0Bits, modulusBits, messageScale } = best;
-  return { laneCount, slotLength, laneRadix, messageRange, headerSigma, c0Bits, modulusBits, messageScale };
+  return {
+    laneCount,
+    slotLength,
+    usedLength,
+    laneRadix,
+    messageRange,
+    headerSigma,
+    c0Bits,
+    modulusBits,
+    messageScale,
+  };
 }
 
 /** Returns the largest prime below `limit` that is 1 modulo 8192. */

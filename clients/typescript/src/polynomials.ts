@@ -1,10 +1,10 @@
 // Negacyclic products and the public polynomials (docs/wire/encryption.md).
-import { createCipheriv } from "node:crypto";
 import { invert, mod } from "@noble/curves/abstract/modular.js";
 import { bytesToNumberLE, numberToBytesLE } from "@noble/curves/utils.js";
 import { computeHash } from "./digests.js";
-import { countBits, packValues, unpackValues } from "./packing.js";
+import { computePackedSize, countBits, packValues, unpackValues } from "./packing.js";
 import { BODY_DEGREE, HEADER_DEGREE, type Parameters } from "./parameters.js";
+import { KeyStream } from "./stream.js";
 
 /**
  * Returns the negacyclic product of `f` and the no longer `g`, modulo `modulus`. Kronecker substitution
@@ -19,33 +19,26 @@ export function multiplyPolynomials(f: bigint[], g: number[], modulus: bigint): 
   };
   const product = numberToBytesLE(
     convertToInteger(f) * convertToInteger(g),
-    8 * Math.ceil((2 * degree * width) / 64),
+    computePackedSize(2 * degree, width),
   );
   const terms = unpackValues(Buffer.from(product), 2 * degree, width);
   return f.map((_, k) => mod(terms[k] - terms[k + degree], modulus));
 }
 
-/** Returns a function that draws `count` times `uniform(modulus)` from the stream of `key`. */
-function createUniformStream(key: Buffer): (count: number, modulus: bigint) => bigint[] {
-  const cipher = createCipheriv("aes-256-ctr", key, Buffer.alloc(16));
-  return (count, modulus) => {
-    const width = countBits(modulus - 1n);
-    const values: bigint[] = [];
-    while (values.length < count) {
-      const value = BigInt.asUintN(width, cipher.update(Buffer.alloc(8)).readBigUInt64LE());
-      if (value < modulus) values.push(value);
-    }
-    return values;
-  };
+/** Returns the values modulo `p0 * p1` that have the given residues modulo each prime. */
+export function combineResidues(
+  { p0, p1 }: Pick<Parameters, "p0" | "p1">,
+  [residues0, residues1]: bigint[][],
+): bigint[] {
+  const inverse = invert(p0, p1);
+  return residues0.map((residue, index) => residue + p0 * mod((residues1[index] - residue) * inverse, p1));
 }
 
 /** Returns `a`, modulo `p0 * p1`. */
 export function expandHeaderPolynomial({ seed, p0, p1 }: Pick<Parameters, "seed" | "p0" | "p1">): bigint[] {
-  const drawUniform = createUniformStream(computeHash("lattice header polynomial", seed));
-  const residues0 = drawUniform(HEADER_DEGREE, p0);
-  const residues1 = drawUniform(HEADER_DEGREE, p1);
-  const inverse = invert(p0, p1);
-  return residues0.map((residue, index) => residue + p0 * mod((residues1[index] - residue) * inverse, p1));
+  const stream = new KeyStream(computeHash("lattice header polynomial", seed));
+  const residues = [p0, p1].map((prime) => stream.drawUniform(HEADER_DEGREE, Number(prime)).map(BigInt));
+  return combineResidues({ p0, p1 }, residues);
 }
 
 /** Returns every `a_j`. */
@@ -54,9 +47,9 @@ export function expandBodyPolynomials({
   dimension,
   bodyBits,
 }: Pick<Parameters, "seed" | "dimension" | "bodyBits">): bigint[][] {
-  const drawUniform = createUniformStream(computeHash("lattice body polynomials", seed));
-  const modulus = 1n << BigInt(bodyBits);
+  const stream = new KeyStream(computeHash("lattice body polynomials", seed));
+  const modulus = 2 ** bodyBits;
   return Array.from({ length: Math.ceil(dimension / BODY_DEGREE) }, () =>
-    drawUniform(BODY_DEGREE, modulus).map((value) => value - modulus / 2n),
+    stream.drawUniform(BODY_DEGREE, modulus).map((value) => BigInt(value - modulus / 2)),
   );
 }

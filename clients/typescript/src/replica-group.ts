@@ -6,7 +6,7 @@ import { RetryableError, type Request, type Transport } from "./transport.js";
 
 const INITIAL_BACKOFF_MS = 20;
 const MAX_BACKOFF_MS = 5000;
-const INITIAL_TIMEOUT_MS = 1500;
+const INITIAL_TIMEOUT_MS = 4000;
 const MAX_TIMEOUT_MS = 60_000;
 
 export interface Environment {
@@ -15,6 +15,9 @@ export interface Environment {
   signal: AbortSignal;
   log: (message: string) => void;
 }
+
+/** Sends a request to the current replica. */
+export type Send = (request: Request) => Promise<Buffer>;
 
 export class ReplicaGroup {
   private replicaIndex = randomInt(2 ** 32);
@@ -25,16 +28,16 @@ export class ReplicaGroup {
   ) {}
 
   /**
-   * Repeats `attempt` until it succeeds or gets a final status. All requests of one attempt go to the
+   * Repeats `sendRequests` until it succeeds or gets a final status. All requests of one call go to the
    * same replica. A response that fails validation moves on to the next one.
    */
-  async retryAttempt<T>(attempt: (send: (request: Request) => Promise<Buffer>) => Promise<T>): Promise<T> {
+  async retryRequests<T>(sendRequests: (send: Send) => Promise<T>): Promise<T> {
     const { transport, signal, log } = this.environment;
     let timeoutMs = INITIAL_TIMEOUT_MS;
     for (let failureCount = 1; ; failureCount++) {
       const address = this.addresses[this.replicaIndex % this.addresses.length];
       try {
-        return await attempt((request) => transport(address, request, timeoutMs));
+        return await sendRequests((request) => transport(address, request, timeoutMs));
       } catch (error) {
         signal.throwIfAborted();
         const failure =

@@ -15,14 +15,19 @@ import { computeSha256 } from "./digests.js";
 import {
   bytes,
   decodeMessage,
+  defineAbsent,
   defineFixedBytes,
+  defineList,
   defineOptional,
   defineStruct,
-  defineVersioned,
+  defineVersion1Or2,
   f64,
+  i32,
+  i64,
   int,
   u32,
   u64,
+  type Codec,
   type Decoded,
 } from "./encoding.js";
 import { checkCondition } from "./errors.js";
@@ -30,28 +35,60 @@ import { Bundle, ReceiptFile, Task, UploadRecord, type Receipt } from "./message
 
 const CHECKSUM_SIZE = 32;
 
-const PendingUpload = defineStruct({
+const Witness: Codec<Int32Array> = {
+  encode: (entries) => defineList(i32).encode([...entries]),
+  read: (reader) => Int32Array.from(defineList(i32).read(reader)),
+};
+
+/** What an attempt needs besides the ciphertext and the stored task, which is that of the upload's round. */
+const ProofInputs = defineStruct({
+  encryptionTimeMs: i64,
+  rosterSize: int,
+  publicKey: bytes,
+  witness: Witness,
+});
+export type ProofInputs = Decoded<typeof ProofInputs>;
+
+const uploadFields = {
   round: u64,
   shardIndex: int,
   receiptKey: defineFixedBytes(32),
   record: UploadRecord,
   ciphertext: bytes,
+};
+const PendingUpload = defineStruct({
+  ...uploadFields,
+  recordDigest: defineFixedBytes(32),
+  commitmentCount: int,
+  proofInputs: defineOptional(ProofInputs),
 });
 export type PendingUpload = Decoded<typeof PendingUpload>;
 
-// The seed shares a file with the budget, so that losing the budget also loses the identity.
-const State = defineVersioned(
-  defineStruct({
+/** An upload of state version 1 has no witness, so it is discarded. Its charge stays. */
+const discardedUpload: Codec<PendingUpload | null> = {
+  encode: () => Buffer.of(0),
+  read(reader) {
+    defineOptional(defineStruct(uploadFields)).read(reader);
+    return null;
+  },
+};
+
+function defineState(spentDelta: Codec<number>, pendingUpload: Codec<PendingUpload | null>) {
+  // The seed shares a file with the budget, so that losing the budget also loses the identity.
+  return defineStruct({
     seed: defineFixedBytes(32),
     task: defineOptional(Task),
     bundle: defineOptional(Bundle),
     budgetEpoch: u32,
     spent: f64,
+    spentDelta,
     lastEncryptedRound: u64,
-    pendingUpload: defineOptional(PendingUpload),
-  }),
-);
-export type State = Decoded<typeof State>;
+    pendingUpload,
+  });
+}
+const version2State = defineState(f64, defineOptional(PendingUpload));
+const StateFile = defineVersion1Or2(defineState(defineAbsent(0), discardedUpload), version2State);
+export type State = Decoded<typeof version2State>;
 
 export class Storage {
   private constructor(
@@ -69,6 +106,7 @@ export class Storage {
       bundle: null,
       budgetEpoch: 0,
       spent: 0,
+      spentDelta: 0,
       lastEncryptedRound: 0n,
       pendingUpload: null,
     });
@@ -84,7 +122,7 @@ export class Storage {
       computeSha256(encoding).equals(content.subarray(0, CHECKSUM_SIZE)),
       `${path} has an invalid checksum`,
     );
-    return new Storage(directory, decodeMessage(State, encoding));
+    return new Storage(directory, decodeMessage(StateFile, encoding));
   }
 
   get state(): Readonly<State> {
@@ -94,15 +132,17 @@ export class Storage {
   /** Applies all of `changes` in one atomic, durable write. */
   saveState(changes: Partial<State>): void {
     const next = { ...this.current, ...changes };
-    const encoding = State.encode(next);
+    const encoding = StateFile.encode({ ...next, isVersion1: false });
     writeFileDurably(join(this.directory, "state"), Buffer.concat([computeSha256(encoding), encoding]));
     this.current = next;
   }
 
-  /** Saves a checked task. Only a higher budget epoch resets `spent`. */
+  /** Saves a checked task. Only a higher budget epoch resets the spending. */
   saveTask(task: Task): void {
     const { budgetEpoch } = task.policy;
-    this.saveState(budgetEpoch > this.current.budgetEpoch ? { task, budgetEpoch, spent: 0 } : { task });
+    this.saveState(
+      budgetEpoch > this.current.budgetEpoch ? { task, budgetEpoch, spent: 0, spentDelta: 0 } : { task },
+    );
   }
 
   /** Writes the receipt file, ends the pending upload, and returns the file's path. */

@@ -1,24 +1,22 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import {
-  addNoise,
-  computeHeader,
-  encryptPlaintext,
-  type Contribution,
-  type Plaintext,
-  type UploadRandomness,
-} from "../src/encryption.js";
+import { addNoise, computeHeader, encryptPlaintext } from "../src/encryption.js";
 import { ValidationError } from "../src/errors.js";
 import { sampleGaussians } from "../src/gaussian.js";
 import { deriveGenerators, hashHeader } from "../src/header-hash.js";
 import { packValues, packWideValues, unpackValues, unpackWideValues } from "../src/packing.js";
-import { deriveParameters, type Spec } from "../src/parameters.js";
 import { expandBodyPolynomials, expandHeaderPolynomial } from "../src/polynomials.js";
-import { assertLongVector, convertToJson, decodeHex, loadVectors, type LongVector } from "./vectors.js";
+import {
+  assertLongVector,
+  convertToJson,
+  decodeHex,
+  deriveFromVector,
+  encryption,
+  loadVectors,
+  type LongVector,
+  type SpecVector,
+} from "./vectors.js";
 
-type SpecVector = Omit<Spec, "seed"> & { seed: string };
-
-const deriveFromVector = (spec: SpecVector) => deriveParameters({ ...spec, seed: decodeHex(spec.seed) });
 const generators = deriveGenerators();
 
 const parameterVectors = loadVectors("parameters") as {
@@ -91,13 +89,6 @@ test("primitives.json: generators and header hashes", () => {
     assert.equal(hashHeader(generators, c1).toString("hex"), headerHash);
   }
 });
-
-const encryption = loadVectors("encryption") as Record<"publicKey" | "headerHash" | "ciphertext", string> & {
-  spec: SpecVector;
-  contribution: Contribution;
-  inputs: Plaintext & UploadRandomness & { u: number[]; e1: number[] };
-  intermediate: { c1: LongVector };
-};
 
 test("encryption.json", () => {
   const { spec, inputs } = encryption;

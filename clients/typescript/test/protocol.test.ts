@@ -4,6 +4,7 @@ import { computeBudget, computeCost, computeFailureCost } from "../src/budget.js
 import {
   checkBundle,
   checkEnrollment,
+  checkPolicy,
   checkReceipt,
   checkRoundId,
   checkTask,
@@ -14,8 +15,17 @@ import {
 import { hashBundle, hashPolicy, hashTask } from "../src/digests.js";
 import { decodeMessage, type Codec } from "../src/encoding.js";
 import { ValidationError } from "../src/errors.js";
-import { checkCredential, deriveKeys, signCheckIn, signRecord } from "../src/identity.js";
+import {
+  checkCredential,
+  deriveKeys,
+  signCheckIn,
+  signCommitment,
+  signPolynomialHash,
+  signProjections,
+  signRecord,
+} from "../src/identity.js";
 import * as messages from "../src/messages.js";
+import { createSpec, deriveParameters } from "../src/parameters.js";
 import { computePartition, computeRangeLimit, computeSortitionInput, isKeyHolder } from "../src/sortition.js";
 import { verifyVrfProof } from "../src/vrf.js";
 import {
@@ -25,6 +35,7 @@ import {
   convertToJson,
   credential,
   decodeHex,
+  encryption,
   loadVectors,
   round,
   roundVectors,
@@ -114,6 +125,15 @@ for (const expected of taskVectors.cases) {
   });
 }
 
+test("a policy whose encryption parameters have no proof is rejected", () => {
+  const policy = { ...task.policy, noiseMultiplier: 2000 };
+  deriveParameters(createSpec(policy, policy.minRosterSize));
+  checkPolicy(task.policy);
+  assert.throws(() => {
+    checkPolicy(policy);
+  }, /candidate_count/);
+});
+
 test("the binomial tail matches a count of outcomes", () => {
   assert.ok(Math.abs(computeBinomialTail(18, 20, 0.5) * 2 ** 20 - (190 + 20 + 1)) < 1e-9);
   assert.equal(computeBinomialTail(18, 17, 0.5), 0);
@@ -171,9 +191,39 @@ test("round.json: the meter's messages", () => {
   assert.equal(certificateDigest.toString("hex"), roundVectors.certificateDigest);
 
   const { counts } = decodeMessage(messages.UploadRecord, decodeHex(roundVectors.record));
-  const ciphertext = decodeHex((loadVectors("encryption") as { ciphertext: string }).ciphertext);
-  const record = signRecord(identity, context, certificateDigest, { headerHash, counts, ciphertext });
+  const ciphertext = decodeHex(encryption.ciphertext);
+  const { record, recordDigest } = signRecord(identity, context, certificateDigest, {
+    headerHash,
+    counts,
+    ciphertext,
+  });
   assert.equal(messages.UploadRecord.encode(record).toString("hex"), roundVectors.record);
+  assert.equal(recordDigest.toString("hex"), roundVectors.recordDigest);
+
+  const { inputs, ...expected } = roundVectors.attempt;
+  const { replicaNonce, attemptCount } = decodeMessage(
+    messages.UploadStatus,
+    decodeHex(expected.uploadStatus),
+  );
+  const fields = {
+    record,
+    replicaNonce,
+    attemptIndex: attemptCount,
+    commitment: decodeHex(inputs.commitment),
+  };
+  const attemptId = { meterId: record.meterId, projectionSeed: decodeHex(expected.projectionSeed) };
+  const hashes = {
+    polynomialHash: decodeHex(inputs.polynomialHash),
+    transcriptHash: decodeHex(expected.transcriptDigest),
+  };
+  assert.deepEqual(
+    convertToJson([
+      messages.Commitment.encode(signCommitment(identity, recordDigest, fields)),
+      messages.Projections.encode(signProjections(identity, attemptId, decodeHex(inputs.projections))),
+      messages.PolynomialHash.encode(signPolynomialHash(identity, attemptId, hashes)),
+    ]),
+    [expected.commitmentMessage, expected.projectionsMessage, expected.polynomialHashMessage],
+  );
 });
 
 for (const { name, edit } of roundVectors.invalidRoundKeys) {

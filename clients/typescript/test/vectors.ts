@@ -3,7 +3,9 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { computeSha256 } from "../src/digests.js";
 import { decodeMessage } from "../src/encoding.js";
+import type { Contribution, Plaintext, UploadRandomness } from "../src/encryption.js";
 import { Bundle, Credential, Task } from "../src/messages.js";
+import { deriveParameters, type Parameters, type Spec } from "../src/parameters.js";
 
 export interface LongVector {
   first: string[];
@@ -34,7 +36,8 @@ export function convertToJson(value: unknown): unknown {
   return Object.fromEntries(Object.entries(value).map(([name, field]) => [name, convertToJson(field)]));
 }
 
-export function assertLongVector(actual: bigint[], expected: LongVector): void {
+export function assertLongVector(values: Iterable<bigint | number>, expected: LongVector): void {
+  const actual = [...values];
   const sha256 = computeSha256(Buffer.from(`${actual.join("\n")}\n`)).toString("hex");
   assert.deepEqual({ first: actual.slice(0, 4).map(String), sha256 }, expected);
 }
@@ -55,12 +58,23 @@ type RoundField =
   | "receipt"
   | "receiptFile"
   | "record"
+  | "recordDigest"
   | "round"
   | "roundKey"
   | "task"
   | "taskDigest";
 
 export const roundVectors = loadVectors("round") as Record<RoundField, string> & {
+  attempt: Record<
+    | "ciphertextPath"
+    | "commitmentMessage"
+    | "polynomialHashMessage"
+    | "projectionSeed"
+    | "projectionsMessage"
+    | "transcriptDigest"
+    | "uploadStatus",
+    string
+  > & { inputs: Record<"commitment" | "polynomialHash" | "projections", string> };
   invalidReceipts: { name: string; receipt: string }[];
   invalidRoundKeys: EditCase[];
 };
@@ -69,3 +83,19 @@ export const task = decodeMessage(Task, decodeHex(roundVectors.task));
 export const bundle = decodeMessage(Bundle, decodeHex(roundVectors.bundle));
 export const credential = decodeMessage(Credential, decodeHex(roundVectors.credential));
 export const round = BigInt(roundVectors.round);
+
+export type SpecVector = Omit<Spec, "seed"> & { seed: string };
+
+export function deriveFromVector(spec: SpecVector): Parameters {
+  return deriveParameters({ ...spec, seed: decodeHex(spec.seed) });
+}
+
+export const encryption = loadVectors("encryption") as Record<
+  "publicKey" | "headerHash" | "ciphertext",
+  string
+> & {
+  spec: SpecVector;
+  contribution: Contribution;
+  inputs: Plaintext & UploadRandomness & { u: number[]; e1: number[] };
+  intermediate: { c1: LongVector };
+};

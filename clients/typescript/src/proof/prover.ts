@@ -1,0 +1,184 @@
+// The computation of each step of an attempt (docs/wire/proof.md). These functions keep no state:
+// `Attempt` enforces that each of them gets only one seed.
+import { computeHash } from "../digests.js";
+import { packValues } from "../packing.js";
+import { ROW_LENGTH } from "../parameters.js";
+import { KeyStream } from "../stream.js";
+import { commitEntries, COSET_COUNT, openColumn, splitRows, type CommittedWitness } from "./commitment.js";
+import {
+  addElements,
+  addMultiple,
+  centerElement,
+  convertToElement,
+  ELEMENT_BITS,
+  evaluatePolynomial,
+  interpolatePolynomial,
+  MODULUS,
+  multiplyElements,
+  subtractElements,
+} from "./field.js";
+import { PROJECTION_COUNT, RESPONSE_BOUND, type BitField, type Layout } from "./layout.js";
+import { addResidualWeights, describeResiduals, evaluateResiduals, type ResidualGroup } from "./residuals.js";
+import type { Statement } from "./statement.js";
+import type { Witness } from "./witness.js";
+
+const SELECTOR_SIZE = 5;
+const RESPONSE_BITS = 23;
+/** The smallest power of two above the degree of `f`. */
+const PRODUCT_POINT_COUNT = 2048;
+
+/** What all attempts for one ciphertext share. */
+export interface Prover {
+  binding: Buffer;
+  layout: Layout;
+  residualGroups: ResidualGroup[];
+  /** The entries before the masks, as elements. */
+  entries: Float64Array;
+  projectedValues: Float64Array;
+}
+
+/** The stream keys from which all randomness of an attempt comes. */
+export type AttemptKeys = Record<"masks" | "polynomials" | "salts", Buffer>;
+
+export interface Committed extends CommittedWitness {
+  prover: Prover;
+  /** The specification's `w`. */
+  entries: Float64Array;
+}
+
+export interface Projected {
+  selectors: Buffer;
+  candidate: number;
+  z: number[];
+  projections: Buffer;
+}
+
+/** The weighted sum of all terms. */
+export interface Constraint {
+  alpha: Float64Array;
+  linear: Float64Array;
+  beta: number[];
+}
+
+export function createProver(statement: Statement, witness: Witness, binding: Buffer): Prover {
+  const { layout } = statement;
+  const residualGroups = describeResiduals(statement);
+  const entries = Float64Array.from(witness, convertToElement);
+  const residuals = evaluateResiduals(residualGroups, entries);
+  const projectedValues = Float64Array.from([...entries.subarray(0, layout.countsOffset), ...residuals]);
+  return { binding, layout, residualGroups, entries, projectedValues };
+}
+
+export function computeCommitment(prover: Prover, keys: AttemptKeys): Committed {
+  const { projectionBound, candidateCount, masksOffset, rowCount } = prover.layout;
+  const maskBound = RESPONSE_BOUND + projectionBound;
+  const masks = new KeyStream(keys.masks)
+    .drawUniform(candidateCount * PROJECTION_COUNT, 2 * maskBound)
+    .map((value) => convertToElement(value - maskBound));
+  const entries = new Float64Array(rowCount * ROW_LENGTH);
+  entries.set(prover.entries);
+  entries.set(masks, masksOffset);
+  const committed = commitEntries(entries, new KeyStream(keys.polynomials), new KeyStream(keys.salts));
+  return { ...committed, prover, entries };
+}
+
+/** The specification's `expand`. */
+export function expandSeed({ prover, commitment }: Committed, label: string, seed: Buffer): KeyStream {
+  return new KeyStream(computeHash(label, prover.binding, commitment, seed));
+}
+
+/** Returns bit `j` minus bit 39 of the selector of projected value `index`. */
+function getSign(selectors: Buffer, index: number, j: number): number {
+  const offset = SELECTOR_SIZE * index;
+  return ((selectors[offset + (j >> 3)] >> (j & 7)) & 1) - (selectors[offset + SELECTOR_SIZE - 1] >> 7);
+}
+
+/** Returns null if no candidate hides the projections. */
+export function computeProjections(committed: Committed, seed: Buffer): Projected | null {
+  const { layout, projectedValues } = committed.prover;
+  const selectors = expandSeed(committed, "validity projections", seed).readBytes(
+    SELECTOR_SIZE * projectedValues.length,
+  );
+  const sums = new Float64Array(PROJECTION_COUNT);
+  for (let index = 0; index < projectedValues.length; index++) {
+    for (let j = 0; j < PROJECTION_COUNT; j++)
+      sums[j] = addElements(sums[j], convertToElement(getSign(selectors, index, j) * projectedValues[index]));
+  }
+  for (let candidate = 0; candidate < layout.candidateCount; candidate++) {
+    const masks = committed.entries.subarray(layout.masksOffset + candidate * PROJECTION_COUNT);
+    const z = Array.from(sums, (sum, j) => centerElement(addElements(sum, masks[j])));
+    if (z.every((value) => value >= -RESPONSE_BOUND && value < RESPONSE_BOUND)) {
+      const shifted = z.map((value) => BigInt(value + RESPONSE_BOUND));
+      const projections = Buffer.concat([Buffer.of(1, candidate), packValues(shifted, RESPONSE_BITS)]);
+      return { selectors, candidate, z, projections };
+    }
+  }
+  return null;
+}
+
+export function computeConstraint(committed: Committed, projected: Projected, seed: Buffer): Constraint {
+  const { layout, residualGroups, projectedValues } = committed.prover;
+  const { boundedBlocks, countBitFields, bitsOffset, countsOffset, masksOffset, rowCount } = layout;
+  const stream = expandSeed(committed, "validity weights", seed);
+  const weightCounts = [PROJECTION_COUNT, boundedBlocks.length, countBitFields.length, 1, rowCount];
+  const [gamma, nu, kappa, [mu], beta] = weightCounts.map((count) => stream.drawUniform(count, MODULUS));
+
+  const omega = new Float64Array(projectedValues.length);
+  for (let index = 0; index < omega.length; index++) {
+    for (let j = 0; j < PROJECTION_COUNT; j++)
+      omega[index] = addElements(
+        omega[index],
+        convertToElement(getSign(projected.selectors, index, j) * gamma[j]),
+      );
+  }
+  const alpha = new Float64Array(rowCount);
+  const linear = new Float64Array(rowCount * ROW_LENGTH);
+  linear.set(omega.subarray(0, countsOffset));
+  linear.set(gamma, masksOffset + projected.candidate * PROJECTION_COUNT);
+  addResidualWeights(linear, residualGroups, omega.subarray(countsOffset));
+
+  const addBitField = ({ offset, bitWeights }: BitField, weight: number) => {
+    addMultiple(linear.subarray(offset), weight, Float64Array.from(bitWeights));
+  };
+  for (const [k, { offset, length, slack }] of boundedBlocks.entries()) {
+    alpha.fill(nu[k], offset / ROW_LENGTH, Math.ceil((offset + length) / ROW_LENGTH));
+    addBitField(slack, nu[k]);
+  }
+  for (const [slot, field] of countBitFields.entries()) {
+    addBitField(field, kappa[slot]);
+    linear[countsOffset + slot] = subtractElements(linear[countsOffset + slot], kappa[slot]);
+  }
+  alpha.fill(mu, bitsOffset / ROW_LENGTH, countsOffset / ROW_LENGTH);
+  for (let index = bitsOffset; index < countsOffset; index++)
+    linear[index] = subtractElements(linear[index], mu);
+  return { alpha, linear, beta };
+}
+
+/** Returns the specification's `polynomials`: the packed coefficients of `g` and `f`. */
+export function computePolynomials(
+  { rowPolynomials, maskG, maskF }: Committed,
+  { alpha, linear, beta }: Constraint,
+): Buffer {
+  const g = maskG.slice();
+  const fValues = evaluatePolynomial(maskF, PRODUCT_POINT_COUNT);
+  for (const [row, linearRow] of splitRows(linear).entries()) {
+    addMultiple(g, beta[row], rowPolynomials[row]);
+    const pValues = evaluatePolynomial(rowPolynomials[row], PRODUCT_POINT_COUNT);
+    const factors = evaluatePolynomial(interpolatePolynomial(linearRow), PRODUCT_POINT_COUNT);
+    addMultiple(factors, alpha[row], pValues);
+    for (let i = 0; i < PRODUCT_POINT_COUNT; i++)
+      fValues[i] = addElements(fValues[i], multiplyElements(pValues[i], factors[i]));
+  }
+  const f = interpolatePolynomial(fValues).subarray(0, maskF.length);
+  return packValues([...g, ...f].map(BigInt), ELEMENT_BITS);
+}
+
+/** Returns the index of the opened column within each coset. */
+export function drawColumns(committed: Committed, seed: Buffer): number[] {
+  return expandSeed(committed, "validity columns", seed).drawUniform(COSET_COUNT, ROW_LENGTH);
+}
+
+export function computeProof(committed: Committed, polynomials: Buffer, seed: Buffer): Buffer {
+  const openings = drawColumns(committed, seed).map((index, c) => openColumn(committed.cosets[c], index));
+  return Buffer.concat([Buffer.of(1), polynomials, ...openings]);
+}

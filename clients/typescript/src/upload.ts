@@ -1,0 +1,213 @@
+// Delivery of the saved upload with its proof (docs/wire/http.md, "Uploads").
+import type { Api } from "./api.js";
+import { checkReceipt } from "./checks.js";
+import { decodeMessage } from "./encoding.js";
+import { checkCondition, checkRange } from "./errors.js";
+import { signCommitment, signPolynomialHash, signProjections, type Identity } from "./identity.js";
+import {
+  Admission,
+  Commitment,
+  Phase,
+  PolynomialHash,
+  Projections,
+  Seed,
+  UploadRecord,
+  UploadStatus,
+  type Receipt,
+} from "./messages.js";
+import { createSpec, deriveParameters } from "./parameters.js";
+import { Attempt, AttemptEndedError } from "./proof/attempt.js";
+import { createProver, type Prover } from "./proof/prover.js";
+import { createStatement } from "./proof/statement.js";
+import type { Send } from "./replica-group.js";
+import type { PendingUpload, ProofInputs, Storage } from "./storage.js";
+import { FinalStatusError, RetryableError } from "./transport.js";
+
+const MAX_COMMITMENT_COUNT = 20;
+const MAX_ATTEMPTS_PER_REPLICA = 3;
+const WITNESS_LIFETIME_MS = 3_600_000;
+/** In an answer to the record or the ciphertext, these say that the round does not include the upload. */
+const EXCLUSION_STATUSES = [404, 409, 410];
+
+/** An attempt at one replica, with the seeds received so far. */
+interface Exchange {
+  attempt: Attempt;
+  commitment: Commitment;
+  projectionSeed?: Buffer;
+  weightSeed?: Buffer;
+}
+
+export class Uploader {
+  /** By `replica_nonce`, in hexadecimal. */
+  private readonly exchanges = new Map<string, Exchange>();
+  private prover: Prover | null = null;
+  /** The status that ended all proving. */
+  private refusal: FinalStatusError | null = null;
+
+  /** `storage` must have a pending upload. */
+  constructor(
+    private readonly api: Api,
+    private readonly storage: Storage,
+    private readonly identity: Identity,
+    private readonly log: (message: string) => void,
+  ) {}
+
+  /** Returns the verified receipt, or throws a FinalStatusError if the round does not include the upload. */
+  async deliverUpload(): Promise<Receipt> {
+    const { round, shardIndex } = this.upload;
+    const timer = this.scheduleWitnessErasure();
+    try {
+      const announcement = await this.api.waitForCursor({ round, phase: Phase.upload });
+      this.api.selectShard(announcement, shardIndex, this.storage.state.task);
+      const receipt = await this.api.retryRequests((send) => this.sendUpload(send));
+      return receipt ?? (await this.recoverReceipt());
+    } finally {
+      clearTimeout(timer);
+    }
+  }
+
+  private get upload(): PendingUpload {
+    const { pendingUpload } = this.storage.state;
+    if (pendingUpload === null) throw new Error("the state has no pending upload");
+    return pendingUpload;
+  }
+
+  private scheduleWitnessErasure(): NodeJS.Timeout | undefined {
+    const { proofInputs } = this.upload;
+    if (proofInputs === null) return undefined;
+    // A clock that was set back must not extend the lifetime.
+    const ageMs = Math.abs(Date.now() - Number(proofInputs.encryptionTimeMs));
+    if (ageMs < WITNESS_LIFETIME_MS)
+      return setTimeout(this.stopProving.bind(this), WITNESS_LIFETIME_MS - ageMs);
+    this.stopProving();
+    return undefined;
+  }
+
+  /** Erases the witness, and the attempts, which contain it. */
+  private stopProving(): void {
+    this.exchanges.clear();
+    this.prover = null;
+    this.storage.saveState({ pendingUpload: { ...this.upload, proofInputs: null } });
+  }
+
+  /** Steps 1 to 5 with one replica. Returns null if no replica can get a proof any more. */
+  private async sendUpload(send: Send): Promise<Receipt | null> {
+    const status = await this.postRecord(send);
+    if (status.receipt !== null) return status.receipt;
+    if (this.upload.proofInputs === null && this.exchanges.size === 0) return null;
+    const nonce = status.replicaNonce.toString("hex");
+    const exchange = this.exchanges.get(nonce) ?? this.startExchange(status);
+    this.exchanges.set(nonce, exchange);
+    try {
+      const { receipt } = await this.sendProof(send, exchange);
+      checkCondition(receipt !== null, "the answer to the ciphertext has no receipt");
+      return receipt;
+    } catch (error) {
+      if (error instanceof AttemptEndedError || (error instanceof FinalStatusError && error.status === 412)) {
+        this.exchanges.delete(nonce);
+        throw new RetryableError(error.message, "unavailable");
+      }
+      if (!(error instanceof FinalStatusError) || EXCLUSION_STATUSES.includes(error.status)) throw error;
+      this.log(`starting no further attempt after ${error.message}`);
+      this.refusal = error;
+      this.stopProving();
+      return null;
+    }
+  }
+
+  /** Commits with fresh randomness, and counts the commitment durably before it can be sent. */
+  private startExchange({ replicaNonce, attemptCount }: UploadStatus): Exchange {
+    const { upload } = this;
+    const { record, recordDigest, proofInputs } = upload;
+    checkCondition(proofInputs !== null, "no commitment is left for this replica");
+    checkRange("attempt_count", attemptCount, 0, MAX_ATTEMPTS_PER_REPLICA - 1);
+    this.prover ??= this.loadProver(proofInputs);
+    const attempt = new Attempt(this.prover);
+    const commitmentCount = upload.commitmentCount + 1;
+    const isLast = commitmentCount >= MAX_COMMITMENT_COUNT;
+    if (isLast) this.prover = null;
+    this.storage.saveState({
+      pendingUpload: { ...upload, commitmentCount, proofInputs: isLast ? null : proofInputs },
+    });
+    const fields = { record, replicaNonce, attemptIndex: attemptCount, commitment: attempt.commitment };
+    return { attempt, commitment: signCommitment(this.identity, recordDigest, fields) };
+  }
+
+  private loadProver({ rosterSize, publicKey, witness }: ProofInputs): Prover {
+    const { task } = this.storage.state;
+    if (task === null) throw new Error("the state has a pending upload and no task");
+    const { ciphertext, recordDigest } = this.upload;
+    const parameters = deriveParameters(createSpec(task.policy, rosterSize));
+    return createProver(createStatement(parameters, publicKey, ciphertext), witness, recordDigest);
+  }
+
+  /** Steps 2 to 5. It skips steps 2 and 3 if they have an answer. */
+  private async sendProof(send: Send, exchange: Exchange): Promise<UploadStatus> {
+    const { round, record, ciphertext } = this.upload;
+    const { meterId, ciphertextHash } = record;
+    const { attempt } = exchange;
+    const postMessage = (route: string, body: Buffer) =>
+      send({ method: "POST", path: `/v2/rounds/${round}/${route}`, body }).catch(deferExclusion);
+
+    exchange.projectionSeed ??= decodeMessage(
+      Seed,
+      await postMessage("commitments", Commitment.encode(exchange.commitment)),
+    );
+    const attemptId = { meterId, projectionSeed: exchange.projectionSeed };
+    const projections = signProjections(
+      this.identity,
+      attemptId,
+      attempt.answerProjectionSeed(exchange.projectionSeed),
+    );
+    exchange.weightSeed ??= decodeMessage(
+      Seed,
+      await postMessage("projections", Projections.encode(projections)),
+    );
+    const hash = signPolynomialHash(this.identity, attemptId, attempt.answerWeightSeed(exchange.weightSeed));
+    const { columnSeed, offset } = decodeMessage(
+      Admission,
+      await postMessage("polynomial-hashes", PolynomialHash.encode(hash)),
+    );
+
+    const content = Buffer.concat([ciphertext, attempt.answerColumnSeed(columnSeed)]);
+    checkRange("offset", offset, 0, content.length);
+    const [hashHex, seedHex] = [ciphertextHash, exchange.projectionSeed].map((value) =>
+      value.toString("hex"),
+    );
+    const path = `/v2/rounds/${round}/ciphertexts/${meterId}/${hashHex}/${seedHex}/${offset}`;
+    return this.verifyStatus(await send({ method: "PUT", path, body: content.subarray(offset) }));
+  }
+
+  /** Asks for the outcome once uploads have closed, because an earlier attempt may have succeeded. */
+  private async recoverReceipt(): Promise<Receipt> {
+    await this.api.waitForCursor({ round: this.upload.round, phase: Phase.seal });
+    try {
+      return await this.api.retryRequests(async (send) => {
+        const { receipt } = await this.postRecord(send);
+        checkCondition(receipt !== null, "the replica still accepts uploads");
+        return receipt;
+      });
+    } catch (error) {
+      throw error instanceof FinalStatusError ? (this.refusal ?? error) : error;
+    }
+  }
+
+  private async postRecord(send: Send): Promise<UploadStatus> {
+    const { round, record } = this.upload;
+    const path = `/v2/rounds/${round}/records`;
+    return this.verifyStatus(await send({ method: "POST", path, body: UploadRecord.encode(record) }));
+  }
+
+  private verifyStatus(response: Buffer): UploadStatus {
+    const { round, record, receiptKey } = this.upload;
+    const status = decodeMessage(UploadStatus, response);
+    if (status.receipt !== null) checkReceipt(status.receipt, { ...record, round }, receiptKey);
+    return status;
+  }
+}
+
+/** Returns to step 1 after an exclusion status in steps 2 to 4, where it does not decide the outcome. */
+function deferExclusion(error: unknown): never {
+  const isExclusion = error instanceof FinalStatusError && EXCLUSION_STATUSES.includes(error.status);
+  throw isExclusion ? new RetryableError(error.message, "unavailable") : error;
+}
