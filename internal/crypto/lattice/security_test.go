@@ -53,11 +53,11 @@ func TestLargestModuliHave128BitSecurity(t *testing.T) {
 	// The body's sigmas are discounted for the disclosure of the summed key and the summed noise.
 	const keySigma, noiseSigma = body.KeySigma / math.Sqrt2, body.MinNoiseSigma / 2
 	for name, instance := range map[string]lweInstance{
-		"body, 20 bits":              {body.KeyLength, 20, keySigma, noiseSigma},
+		"body, 21 bits":              {body.KeyLength, 21, keySigma, noiseSigma},
 		"body, largest modulus":      {body.KeyLength, body.MaxModulusBits, keySigma, noiseSigma},
-		"header, 84 bits":            {header.Degree, 84, ternarySigma, header.ErrorSigma},
-		"header, largest modulus":    {header.Degree, header.MaxModulusBits, ternarySigma, header.ErrorSigma},
-		"one piece, largest modulus": {header.Degree, header.MaxModulusBits, header.SecretSigma, header.ErrorSigma},
+		"header, 93 bits":            {header.Degree, 93, ternarySigma, header.ErrorSigma},
+		"header, largest modulus":    {header.Degree, header.MaxProvedModulusBits, ternarySigma, header.ErrorSigma},
+		"one piece, largest modulus": {header.Degree, header.MaxProvedModulusBits, header.SecretSigma, header.ErrorSigma},
 	} {
 		if securityBits := estimateSecurityBits(t, name, instance); securityBits < 128 {
 			t.Errorf("%s: the estimate is %.0f bits, expected at least 128", name, securityBits)
