@@ -1,0 +1,100 @@
+# Review of the upload proof as built
+
+The reviewer was a language model that wrote none of the code. This is not an outside audit. It read the code at
+commit 868d880, and then the attribution of faults and the faster kernels up to e198075, to which the line numbers refer.
+
+**Verdict: not clean.** The reviewer found no error in the proof's own soundness or zero knowledge. But two stolen keys
+can still void every round, through the header check that precedes the proof.
+
+## Findings
+
+Tests reproduced the first three. The others come from reading the code or its disassembly.
+
+### 1. High: errors in header hashes cancel within a batch
+
+`isSumValid` (`internal/server/shard/headers.go:77`) compares the plain sum of a batch's header hashes with the hash of
+the plain sum of its `c1`. Two meters of one shard each encrypt with the `c1` to which the other committed at check-in,
+and send within the same 30 ms. The batch passes. One of them corrupts a byte of its proof, which gets a 400 and is no
+evidence. The other gets a receipt for a `c1` that differs from its header hash. Every key holder's `VerifyHeaderSum`
+must then refuse the sum, after all homes have paid for the round. The test ended with one receipt and no listed meter.
+
+Checking the proofs first would not help, because the second meter can stay out of the sum in other ways. The smallest
+fix multiplies each `c1` and hash by a fresh secret weight. Weights of 26 bits fit the hash's 128-bit coefficients, with
+96 bits of `c1` and 64 entries.
+
+### 2. Medium: a meter that abandons every permitted attempt is never listed
+
+Only a commitment for a fourth attempt lists a meter (`internal/server/shard/proof.go:48`). A dishonest meter stops at
+three, and so has nine unlisted attempts in every round. A faulty meter does the same: if a bit of its body flips before
+it signs, no mask fits, and the real prover abandons each attempt after the first seed. It pays for every round, and nobody
+learns of it. `docs/validity.md` says that failed attempts identify the meter, which is true of neither.
+
+The smallest fix lists, at the seal, a meter that has used three attempts on a replica and has no receipt. A bad link costs
+only one attempt per replica. Reboots can cost three, so this is weaker evidence and needs its own kind, or several rounds.
+
+### 3. Low: the decoder's integer product has no room for dishonest keys
+
+`ComputeMask` multiplies `a_j` by the summed key modulo a 50-bit prime (`internal/crypto/lattice/internal/body/body.go:33`).
+That width assumes random keys. Valid keys that are parallel to a row of `a_j` add up to about `D * 2^(bodyBits + 10.8)`.
+`policy.Plan` accepts 8 slots of 20,061 values, a roster of 220,000, 100 participations and a `stolen_key_bound` of 4,850.
+With that many valid uploads, one value decrypted to -21,233 instead of -4,850, without an error. It takes a 26-bit body and
+more than about 4,700 stolen keys. `Derive` should refuse a spec whose product can exceed half of the prime.
+
+### 4. Low: the saved witness
+
+The rule is sound. The witness is bound to its ciphertext, the meter checks after a reboot that the round key is the one under
+which it encrypted, each commitment is counted durably before it is sent, and a restored backup repeats no randomness. Its
+erasure is weaker than the documents say:
+
+- A power loss before the rename in the first write leaves the witness in `ledger.tmp`, until the ledger is next saved.
+  The meter should remove that file when it starts.
+- If the upload ends with an error while the meter is a key holder, `participate` waits for that role with no limit on the
+  witness's age (`internal/meter/meter.go:210`). A breached coordinator can extend the hour to the daemon's watchdog of two hours.
+  That wait should also run under `limitWitnessAge`.
+- Replacing a file does not overwrite its blocks. A witness discloses the home's group through the counts, and its noise,
+  which then no longer protects the other homes in that round's totals. `docs/validity.md` says "nothing about other homes".
+  It should say that reading the disk equals a stolen key for every round whose witness can be recovered.
+
+### 5. Low: the ARMv7 binary branches on `u` and the keys
+
+Lattigo's conditional subtractions compile to conditional moves on amd64 and arm64, and to branches on ARMv7: 32 in each
+of its two NTT loops. They depend on `u` and `k`, which decrypt the upload, and not on the update or the slot. Each attempt repeats
+them. The reviewer knows no attack from 20 timings of whole steps. The portable ring should use the project's own butterflies,
+or `docs/cryptography.md` should state this for ARMv7 as a fact.
+
+### 6. Note: a breached replica can exclude a meter, and accuse any
+
+A meter believes a 410 or a 422. A breached replica can also present an honest replica's nonce, and relay the meter's
+commitments to use up its three attempts there. It cannot make the honest replica list the meter. But a fault carries no signed
+message, so an operator cannot check a replica's own list. The threat model should say both.
+
+## What was examined
+
+| Subject | Method | Result |
+|---|---|---|
+| Equations, lifts, levels, layout and bounds | Derived again from the code, and compared with the room in the parameters | Finding 3 |
+| Every section of a ciphertext is proved | 3,000 flipped bits in 150 random shapes: 1 to 16 slots, 1 to 3,072 values, `q` of 80 to 100 bits, bodies of 14 to 26 bits | All refused; all honest uploads accepted |
+| Seeds, attempt limits, resumed transfers, pooled buffers and paths to a receipt | Reading | Findings 1, 2 and 6 |
+| One answer per seed, 20 commitments, fresh keys, reboots | Reading | Finding 4 |
+| Branches | Execution counts of every source block of the prover, for 8 slots and for a zero witness, with and without assembly; disassembly of the arithmetic for three architectures | Counts vary only with the candidate index, the rejection of random words, and Lattigo's subtractions. Finding 5 |
+| Addresses and allocations | Reading, with the assembly of the matrix kernels | None depends on the witness |
+| Decoders | One minute with four workers each: the proof, the witness, the protocol and control messages, and the ledger | No failure |
+
+Elapsed time was not measured, because the machine was overloaded. The rounds of the SHA-256 assembly and the deal proof
+were not reviewed.
+
+## Mutations
+
+Each of 78 mutations removed or weakened one check, bound, challenge or source of randomness. Ten passed every test of the
+proof's packages and the test vectors:
+
+| Surviving mutations | Test that now fails |
+|---|---|
+| `g` is checked in only some cosets (3) | `TestGIsVerifiedInEveryCoset` |
+| A seed has 16 random bits | `TestEveryBitOfASeedAndOfAColumnOffsetVaries` |
+| A modulus just above a level's limit loses that level | `TestEquationHasTheLevelsOfItsWholeModulus` |
+| One of the prover's three keys is constant, or all are equal (4) | `TestEveryAttemptHasThreeFreshKeys` |
+| A saved witness beyond its bounds is proved | `TestSavedWitnessBeyondABoundGetsNoCommitment` |
+
+Seventeen more failed only the test vectors. Ten of those, which weaken the weights or the choice of columns, now also fail
+a direct test. At e198075, 77 of the mutations still apply, and each fails a test.
