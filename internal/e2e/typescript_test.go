@@ -25,7 +25,7 @@ import (
 
 const (
 	typeScriptCommand = "../../clients/typescript/build/src/main.js"
-	// typeScriptDriver runs the contribute command and also prints what it encrypted.
+	// typeScriptDriver runs the contribute command with lost responses, and prints what it encrypted.
 	typeScriptDriver  = "../../clients/typescript/build/test/driver.js"
 	typeScriptMeterID = 20000
 )

@@ -39,8 +39,11 @@ export function runEnroll(args: string[]): string {
   return formatEnrollment(meterId, deriveKeys(storage.state.seed));
 }
 
-/** Contributes to one round. */
-export async function runContribute(args: string[]): Promise<Outcome> {
+/** Contributes to one round. Tests inject faults through `createTransport`. */
+export async function runContribute(
+  args: string[],
+  createTransport = createHttpsTransport,
+): Promise<Outcome> {
   const { values } = parseArgs({
     args,
     options: {
@@ -61,7 +64,7 @@ export async function runContribute(args: string[]): Promise<Outcome> {
     credential: decodeMessage(Credential, Buffer.from(requireOption("credential", values.credential), "hex")),
     addresses: requireOption("server", values.server),
     getUpdate: () => readUpdate(updatePath),
-    transport: createHttpsTransport(trustRoot, signal),
+    transport: createTransport(trustRoot, signal),
     signal,
     log: console.error,
   });
