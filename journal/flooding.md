@@ -114,3 +114,14 @@ epsilon, because it multiplies the earlier rounds' term.
 The last is approximate zCDP, whose failure probabilities simply add, so the meter's ledger tracks them beside
 rho. A policy with a very large rho per round (epsilon 100 in one upload) still amplifies the distance beyond
 delta, and `plan` then adds noise.
+
+### What the independent check found
+
+A language model that had not written the argument recomputed it. It found no attack on epsilon or delta, and three faults in the text.
+
+- "602 exposed frequencies leave 132 bits" was false as stated. An error in `X^256` exposes 512 frequencies, and lattice reduction then
+  recovered 2,976 coefficients of the key in a second. The canaries stop that error, but the argument had not used them below the limit. The assumption is
+  now restricted to errors that pass, and a test covers every subring.
+- The proofs' zero-knowledge error was not charged. Multiplied by e^epsilon, it would have exceeded delta at epsilon 16. It is now part of
+  the noise's distance, and adds 3% to that.
+- The page claimed the 200-contributor gate against breached servers. With one stolen key, a breached replica can move counts between slots.

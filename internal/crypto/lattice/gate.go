@@ -10,15 +10,16 @@ import (
 const gateMargin = 7.1
 
 // ReleaseThreshold returns the noised count, in meters, that a slot needs to pass the gate in a sum
-// of contributorCount ciphertexts. A slot with fewer than MinGroupSize distinct meters behind it
-// reaches it with probability below 2^-40, even if the dishonest ones among them inflate their counts.
+// of contributorCount ciphertexts. If every upload has a valid proof, a slot with fewer than
+// MinGroupSize distinct meters behind it, dishonest ones included, reaches it with probability below 2^-40.
 func (p *Parameters) ReleaseThreshold(contributorCount int) float64 {
 	inflation := min(p.spec.DishonestUploadBound, MinGroupSize-1) * p.GetCountMargin()
 	return MinGroupSize + (float64(inflation)+float64(gateMargin*p.computeTotalSigma(contributorCount)))/float64(p.ClipNorm())
 }
 
 // AreCountsPlausible reports whether contributorCount uploads with valid proofs can produce these
-// noised counts. A breached replica could otherwise admit garbage that carries thin slots past the gate.
+// noised counts. It detects garbage that a breached replica has admitted, but not counts that were
+// moved from one slot to another.
 func (p *Parameters) AreCountsPlausible(counts []int64, contributorCount int) bool {
 	noiseBound, sum := header.TailFactor*p.computeTotalSigma(contributorCount), 0.0
 	dishonestCount, margin := float64(p.spec.DishonestUploadBound), float64(p.GetCountMargin())

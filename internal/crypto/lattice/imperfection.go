@@ -17,17 +17,21 @@ const FloodingRho = 0x1p-36
 // lookups, from the discrete Gaussian.
 const sampleDistance = 16 * 0x1p-79
 
-// ComputeNoiseDistance bounds the statistical distance between one honest meter's noise in two slots
-// and exact Gaussian noise. A meter whose noise exceeds a bound of the validity proof cannot upload,
-// which truncates the noise. A home's data reaches two slots: its own, and the one that it has in the
-// adjacent input.
+// simulationDistance bounds the statistical distance of one meter's 20 proof attempts, at 2^-65 each,
+// from simulated ones. The rest, over a roster, covers a dealer's proof and its flooding sampler.
+const simulationDistance = 0x1p-60
+
+// ComputeNoiseDistance bounds the statistical distance between one honest meter's noise in two slots,
+// with its proofs, and exact Gaussian noise with simulated proofs. A meter whose noise exceeds a bound of
+// the proof cannot upload, which truncates the noise. A home's data reaches two slots: its own, and the
+// one that it has in the adjacent input.
 func (p *Parameters) ComputeNoiseDistance() float64 {
 	bounds := p.getUploadBounds()
 	rowsLength, remaindersLength := p.spec.getBoundedLengths()
 	// A count is nearest to one end of its range if it is 0 or ClipNorm before the noise.
 	countTail := computeGaussianTail(header.TailFactor) + computeGaussianTail(header.TailFactor+bounds.clipNorm/bounds.noiseSigma)
 	perSlot := countTail + bounds.computeValueTail(rowsLength) + float64(p.spec.Dimension+1)*sampleDistance
-	return 2*perSlot + bounds.computeValueTail(remaindersLength)
+	return 2*perSlot + bounds.computeValueTail(remaindersLength) + simulationDistance
 }
 
 // ComputeExposureProbability bounds the probability that a malformed sum of c1 passes the canaries

@@ -100,6 +100,25 @@ func TestExposureProbabilityBoundsEveryBand(t *testing.T) {
 	}
 }
 
+// An error in X^k exposes a coset of frequencies, which discloses far more than as many generic ones.
+// Even the smallest such error must fail the canaries.
+func TestCanariesStopAnErrorInASubring(t *testing.T) {
+	for _, spec := range []lattice.Spec{addRoom(referenceSpec, 500), addRoom(latticetest.NewSpec(8, 4100, 1_200_000), 2800)} {
+		p := latticetest.Derive(t, spec)
+		for k := 8; k <= header.Degree/2; k *= 2 {
+			var coset []int // the positive frequencies at which X^k is the lowest root of the subring, or its conjugate
+			for frequency := range header.Degree / 2 {
+				if residue := frequency % (header.Degree / k); residue == 0 || residue == header.Degree/k-1 {
+					coset = append(coset, frequency)
+				}
+			}
+			if probability := computePassProbability(&p.HeaderScheme().Sizing, coset); !(probability <= p.ComputeExposureProbability()) {
+				t.Errorf("an error in X^%d passes with probability %g, above the charged %g", k, probability, p.ComputeExposureProbability())
+			}
+		}
+	}
+}
+
 func TestNoiseDistanceBoundsTheExactCountTail(t *testing.T) {
 	for _, rosterSize := range []int{300, 3000, 40_000, 1_000_000} {
 		p := latticetest.Derive(t, addRoom(latticetest.NewSpec(8, 4100, rosterSize), rosterSize/400))

@@ -16,7 +16,9 @@ const (
 	remainingSigmaBits = 2
 )
 
-// GetExposureLimit returns the number of exposed frequencies that leave the key 128-bit security.
+// GetExposureLimit returns the number of exposed frequencies that leave the key 128-bit security, if
+// they are generic. A coset of frequencies would split the key into small lattice problems, but such an
+// error makes the canaries independent, and fails them.
 func (s *Sizing) GetExposureLimit() int {
 	return Degree - int(math.Ceil(dimensionsPerBit*float64(s.ModulusBits-remainingSigmaBits)))
 }
