@@ -70,11 +70,12 @@ func addRowsPortable(output, addend, matrix []uint64, stride int, multipliers []
 }
 
 // RunForwardLayers applies three layers of the butterfly (x, y) -> (x + w*y, x - w*y) to the [Radix]
-// rows of matrix. twiddles is a binary tree: the first layer pairs the halves of matrix with the w of
-// node, and each half continues with a child, 2*node or 2*node + 1.
-func RunForwardLayers(matrix []uint64, twiddles []Multiplier, node int, modulus uint64) {
-	twiddles = twiddles[:4*node+4]
-	if runForwardVectors(matrix, twiddles, node, modulus) {
+// rows of matrix, and writes the result to output, which may be matrix itself. twiddles is a binary
+// tree: the first layer pairs the halves of matrix with the w of node, and each half continues with a
+// child, 2*node or 2*node + 1.
+func RunForwardLayers(output, matrix []uint64, twiddles []Multiplier, node int, modulus uint64) {
+	output, twiddles = output[:len(matrix)], twiddles[:4*node+4]
+	if runForwardVectors(output, matrix, twiddles, node, modulus) {
 		return
 	}
 	// Each layer adds at most 2*modulus to the bound of a value.
@@ -95,8 +96,8 @@ func RunForwardLayers(matrix []uint64, twiddles []Multiplier, node int, modulus 
 		x5, x7 = runButterfly(x5, x7, &second[1])
 		storeButterfly := func(row int, x, y uint64) {
 			x, y = runButterfly(x, y, &third[row/2])
-			matrix[index+row*length] = reduceFully(x, modulus, reciprocal)
-			matrix[index+(row+1)*length] = reduceFully(y, modulus, reciprocal)
+			output[index+row*length] = reduceFully(x, modulus, reciprocal)
+			output[index+(row+1)*length] = reduceFully(y, modulus, reciprocal)
 		}
 		storeButterfly(0, x0, x1)
 		storeButterfly(2, x2, x3)
@@ -137,4 +138,21 @@ func RunInverseLayers(matrix []uint64, twiddles []Multiplier, node int, modulus 
 		storeButterfly(2, x2, x6)
 		storeButterfly(3, x3, x7)
 	}
+}
+
+// MaxProductCount is the largest length that [SumProducts] accepts.
+const MaxProductCount = 1 << 10
+
+// SumProducts returns the inner product of values below 2^52 as a 128-bit integer. It sums over the
+// indexes of left.
+func SumProducts(left, right []uint64) (sumHigh, sumLow uint64) {
+	right = right[:len(left)]
+	sumHigh, sumLow, length := sumProductsPrefix(left, right)
+	for index := length; index < len(left); index++ {
+		high, low := bits.Mul64(left[index], right[index])
+		var carry uint64
+		sumLow, carry = bits.Add64(sumLow, low, 0)
+		sumHigh, _ = bits.Add64(sumHigh, high, carry)
+	}
+	return sumHigh, sumLow
 }

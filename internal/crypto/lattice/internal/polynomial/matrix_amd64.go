@@ -2,10 +2,26 @@
 
 package polynomial
 
+import "math/bits"
+
 // These functions call the assembly directly and not through the fields of a kernelSet, because
 // the arguments of an indirect call escape to the heap.
 
-// addRowsPrefix handles as many whole vectors as the processor can and returns the element count.
+// addVectorPrefix handles as many whole vectors as the processor can and returns the element count.
+func addVectorPrefix(sum, addend []uint64, modulus uint64) int {
+	length := len(sum) &^ (VectorLength - 1)
+	switch {
+	case len(supportedKernels) == 0 || length == 0:
+		return 0
+	case supportedKernels[0] == &ifmaKernels:
+		addAVX512(sum[:length], addend, modulus)
+	default:
+		addAVX2(sum[:length], addend, modulus)
+	}
+	return length
+}
+
+// addRowsPrefix returns the number of elements that it handled, like addVectorPrefix.
 func addRowsPrefix(output, addend, matrix []uint64, stride int, multipliers []Multiplier, modulus uint64) int {
 	length := len(output) &^ (VectorLength - 1)
 	switch {
@@ -20,14 +36,14 @@ func addRowsPrefix(output, addend, matrix []uint64, stride int, multipliers []Mu
 }
 
 // runForwardVectors does nothing and returns false unless the rows are whole vectors.
-func runForwardVectors(matrix []uint64, twiddles []Multiplier, node int, modulus uint64) bool {
+func runForwardVectors(output, matrix []uint64, twiddles []Multiplier, node int, modulus uint64) bool {
 	switch {
 	case !hasVectorRows(matrix):
 		return false
 	case supportedKernels[0] == &ifmaKernels:
-		forwardLayersIFMA(matrix, twiddles, node, modulus)
+		forwardLayersIFMA(output, matrix, twiddles, node, modulus)
 	default:
-		forwardLayersFMA(matrix, twiddles, node, modulus)
+		forwardLayersFMA(output, matrix, twiddles, node, modulus)
 	}
 	return true
 }
@@ -45,6 +61,22 @@ func runInverseVectors(matrix []uint64, twiddles []Multiplier, node int, modulus
 	return true
 }
 
+// sumProductsPrefix returns the sum over a prefix of the indexes, and its length.
+func sumProductsPrefix(left, right []uint64) (sumHigh, sumLow uint64, length int) {
+	length = len(left) &^ (VectorLength - 1)
+	switch {
+	case len(supportedKernels) == 0 || length == 0:
+		return 0, 0, 0
+	case supportedKernels[0] == &ifmaKernels:
+		high, low := sumProductsIFMA(left[:length], right)
+		sumLow, carry := bits.Add64(high<<multiplierBits, low, 0)
+		return high>>(64-multiplierBits) + carry, sumLow, length
+	default:
+		sumHigh, sumLow = sumProductsScalar(left[:length], right)
+		return sumHigh, sumLow, length
+	}
+}
+
 func hasVectorRows(matrix []uint64) bool {
 	return len(supportedKernels) > 0 && len(matrix) > 0 && len(matrix)%(Radix*VectorLength) == 0
 }
@@ -56,13 +88,23 @@ func addRowsIFMA(output, addend, matrix []uint64, stride int, multipliers []Mult
 func addRowsFMA(output, addend, matrix []uint64, stride int, multipliers []Multiplier, modulus uint64)
 
 //go:noescape
-func forwardLayersIFMA(matrix []uint64, twiddles []Multiplier, node int, modulus uint64)
+func forwardLayersIFMA(output, matrix []uint64, twiddles []Multiplier, node int, modulus uint64)
 
 //go:noescape
-func forwardLayersFMA(matrix []uint64, twiddles []Multiplier, node int, modulus uint64)
+func forwardLayersFMA(output, matrix []uint64, twiddles []Multiplier, node int, modulus uint64)
 
 //go:noescape
 func inverseLayersIFMA(matrix []uint64, twiddles []Multiplier, node int, modulus uint64)
 
 //go:noescape
 func inverseLayersFMA(matrix []uint64, twiddles []Multiplier, node int, modulus uint64)
+
+// sumProductsIFMA returns the sums of the high and of the low 52 bits of the products.
+//
+//go:noescape
+func sumProductsIFMA(left, right []uint64) (high, low uint64)
+
+// sumProductsScalar is an unrolled loop, since AVX2 has no faster exact product of this width.
+//
+//go:noescape
+func sumProductsScalar(left, right []uint64) (high, low uint64)

@@ -1,26 +1,27 @@
 // The addressing of the kernels of matrix.go, which is the same for all instruction sets.
 
-// START_LAYERS takes the matrix in SI, its length in CX, the twiddles in BX and the node in DX. The
-// size of one of the 8 rows in bytes equals the length of the matrix.
+// START_LAYERS takes the input in SI, the output in DI, their length in CX, the twiddles in BX and
+// the node in DX. The size of one of the 8 rows in bytes equals that length.
 #define START_LAYERS \
 	MOVQ  CX, R8;                \
 	LEAQ  (R8)(R8*2), R9;        \
-	LEAQ  (SI)(R8*4), DI;        \
 	IMULQ $Multiplier__size, DX; \
 	LEAQ  (BX)(DX*1), R10;       \
 	LEAQ  (BX)(DX*2), R11;       \
 	LEAQ  (BX)(DX*4), R12
 
-// VISIT_ROWS applies a macro to the address of the current vector of each row and to its register.
-#define VISIT_ROWS(visit, x0, x1, x2, x3, x4, x5, x6, x7) \
-	visit((SI), x0);       \
-	visit((SI)(R8*1), x1); \
-	visit((SI)(R8*2), x2); \
-	visit((SI)(R9*1), x3); \
-	visit((DI), x4);       \
-	visit((DI)(R8*1), x5); \
-	visit((DI)(R8*2), x6); \
-	visit((DI)(R9*1), x7)
+// VISIT_ROWS applies a macro to the address of one vector of each row and to its register. base is
+// that address for row 0. It uses AX.
+#define VISIT_ROWS(visit, base, x0, x1, x2, x3, x4, x5, x6, x7) \
+	LEAQ (base)(R8*4), AX;   \
+	visit((base), x0);       \
+	visit((base)(R8*1), x1); \
+	visit((base)(R8*2), x2); \
+	visit((base)(R9*1), x3); \
+	visit((AX), x4);         \
+	visit((AX)(R8*1), x5);   \
+	visit((AX)(R8*2), x6);   \
+	visit((AX)(R9*1), x7)
 
 // Each layer applies a butterfly to two registers and to the twiddle with an index from a base.
 #define OUTER_LAYER(butterfly, x0, x1, x2, x3, x4, x5, x6, x7) \

@@ -1,6 +1,7 @@
 package polynomial
 
 import (
+	"math/big"
 	"math/bits"
 	"math/rand/v2"
 	"slices"
@@ -55,7 +56,9 @@ func TestLayersMatchDefinition(t *testing.T) {
 		if isInverse {
 			RunInverseLayers(matrix, twiddles, node, modulus)
 		} else {
-			RunForwardLayers(matrix, twiddles, node, modulus)
+			input := slices.Clone(matrix)
+			clear(matrix)
+			RunForwardLayers(matrix, input, twiddles, node, modulus)
 		}
 		if !slices.Equal(matrix, expected) {
 			t.Fatalf("modulus %d, length %d, isInverse %t: the layers differ from their definition", modulus, len(matrix), isInverse)
@@ -85,12 +88,30 @@ func TestAddRowsMatchesDefinition(t *testing.T) {
 	}
 }
 
+func TestSumProductsMatchesBigIntegers(t *testing.T) {
+	random, largest := rand.New(rand.NewPCG(7, 7)), slices.Repeat([]uint64{1<<52 - 1}, MaxProductCount)
+	for length := range MaxProductCount + 1 {
+		left, right := generatePolynomial(random, length, 1<<52), generatePolynomial(random, length, 1<<52)
+		if length%2 == 0 {
+			left, right = largest[:length], largest
+		}
+		var expected, actual big.Int
+		for index, value := range left {
+			expected.Add(&expected, actual.Mul(big.NewInt(int64(value)), big.NewInt(int64(right[index]))))
+		}
+		high, low := SumProducts(left, right)
+		if actual.Add(actual.Lsh(actual.SetUint64(high), 64), new(big.Int).SetUint64(low)); actual.Cmp(&expected) != 0 {
+			t.Fatalf("length %d: the sum is %v, expected %v", length, &actual, &expected)
+		}
+	}
+}
+
 // BenchmarkMatrix uses matrices that fit the first-level cache.
 func BenchmarkMatrix(b *testing.B) {
 	random, modulus := rand.New(rand.NewPCG(6, 6)), matrixModuli[1]
 	matrix, twiddles := generatePolynomial(random, Radix*448, modulus), generateMultipliers(random, 8, modulus)
 	for name, run := range map[string]func(){
-		"forward": func() { RunForwardLayers(matrix, twiddles, 1, modulus) },
+		"forward": func() { RunForwardLayers(matrix, matrix, twiddles, 1, modulus) },
 		"inverse": func() { RunInverseLayers(matrix, twiddles, 1, modulus) },
 		"rows":    func() { AddRows(matrix[:448], matrix, matrix[448:], 448, twiddles[1:], modulus) },
 	} {

@@ -85,14 +85,12 @@ func TestMultiplyMatchesPortableAndDefinition(t *testing.T) {
 	checkRing(t, NewRing, 37, 42, 50, 51, 55)
 }
 
-// checkAddition compares add with the definition on the first 40 positive multiples of lengthStep.
-func checkAddition(t *testing.T, add func(sum, addend []uint64, modulus uint64), lengthStep int) {
-	t.Helper()
+func TestAddVectorMatchesDefinition(t *testing.T) {
 	random, modulus := rand.New(rand.NewPCG(2, 2)), FindPrime(1<<55, 4096)
-	for length := lengthStep; length <= 40*lengthStep; length += lengthStep {
+	for length := range 100 {
 		left, right := generatePolynomial(random, length, modulus), generatePolynomial(random, length, modulus)
 		sum := slices.Clone(left)
-		add(sum, right, modulus)
+		AddVector(sum, right, modulus)
 		for index, value := range sum {
 			if expected := (left[index] + right[index]) % modulus; value != expected {
 				t.Fatalf("length %d: element %d is %d, expected %d", length, index, value, expected)
@@ -100,8 +98,6 @@ func checkAddition(t *testing.T, add func(sum, addend []uint64, modulus uint64),
 		}
 	}
 }
-
-func TestAddVectorMatchesDefinition(t *testing.T) { checkAddition(t, AddVector, 1) }
 
 func BenchmarkMultiply(b *testing.B) {
 	for _, degree := range []int{1024, 4096} {

@@ -13,7 +13,6 @@ func TestEverySupportedKernelSet(t *testing.T) {
 			checkRing(t, func(degree int, modulus uint64) Ring {
 				return newVectorRing(newPortableRing(degree, modulus), kernels)
 			}, 37, 42, 49, 50)
-			checkAddition(t, kernels.add, kernels.laneCount)
 		})
 	}
 }
@@ -24,6 +23,8 @@ func TestMatrixKernelsOfEveryInstructionSet(t *testing.T) {
 	for range all {
 		supportedKernels = supportedKernels[1:] // the other tests cover the first set
 		t.Run("layers", TestLayersMatchDefinition)
+		t.Run("addition", TestAddVectorMatchesDefinition)
 		t.Run("rows", TestAddRowsMatchesDefinition)
+		t.Run("products", TestSumProductsMatchesBigIntegers)
 	}
 }

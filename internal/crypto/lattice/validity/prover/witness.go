@@ -119,10 +119,12 @@ func (f witnessFormat) getSize() int {
 func (f witnessFormat) appendEntries(buffer []byte, entries []uint64) (_ []byte, excess uint64) {
 	for _, vector := range f {
 		values, width := vector.entries.Slice(entries), uint(vector.Width())&63
-		for index, value := range values {
-			values[index] = field.Add(value, 1<<width/2)
-			excess |= values[index] >> width
+		field.AddConstant(values, 1<<width/2)
+		var usedBits uint64
+		for _, value := range values {
+			usedBits |= value
 		}
+		excess |= usedBits >> width
 		buffer = vector.Append(buffer, values)
 	}
 	return buffer, excess
@@ -132,9 +134,7 @@ func (f witnessFormat) unpackEntries(entries []uint64, packed []byte) {
 	for _, vector := range f {
 		values, offset := vector.entries.Slice(entries), uint64(1)<<vector.Width()/2
 		vector.Unpack(values, packed)
-		for index, value := range values {
-			values[index] = field.Subtract(value, offset)
-		}
+		field.AddConstant(values, field.Modulus-offset)
 		packed = packed[vector.Size():]
 	}
 }

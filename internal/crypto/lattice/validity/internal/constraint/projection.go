@@ -72,10 +72,15 @@ func (s *weightSource) fillWeights(weights []uint64) {
 }
 
 // sumByteWeights sets each weight to the sum of the table's elements for the bytes of its selector.
+// The weights are public.
 func sumByteWeights(weights []uint64, table *selectorTable[uint64], selectors []byte) {
 	for index := range weights {
 		selector := (*[SelectorSize]byte)(selectors[SelectorSize*index:])
-		weights[index] = field.Reduce(table[0][selector[0]] + table[1][selector[1]] + table[2][selector[2]] +
-			table[3][selector[3]] + table[4][selector[4]])
+		sum := table[0][selector[0]] + table[1][selector[1]] + table[2][selector[2]] + table[3][selector[3]] + table[4][selector[4]]
+		sum -= sum >> field.Bits * field.Modulus
+		for sum >= field.Modulus { // with probability 2^-34
+			sum -= field.Modulus
+		}
+		weights[index] = sum
 	}
 }

@@ -1,7 +1,7 @@
 package field
 
 import (
-	"math/bits"
+	"slices"
 
 	"blindcohort/internal/crypto/lattice/internal/polynomial"
 )
@@ -27,26 +27,23 @@ func ScaleVector(values []uint64, scale uint64) {
 	MultiplyAdd(values, values, values, NewMultiplier(Subtract(scale, 1)))
 }
 
-// ComputeInnerProduct sums over the indexes of left. The operands are below 4p.
-func ComputeInnerProduct(left, right []uint64) (total uint64) {
-	const chunkLength = 1 << (114 - 2*52) // keeps a sum within the range of reduceWide
-	for start := 0; start < len(left); start += chunkLength {
-		leftChunk := left[start:min(start+chunkLength, len(left))]
-		total = Add(total, reduceWide(sumProducts(leftChunk, right[start:][:len(leftChunk)])))
+// AddConstant adds constant to each of values.
+func AddConstant(values []uint64, constant uint64) {
+	var constants [128]uint64
+	for index := range constants {
+		constants[index] = constant
 	}
-	return total
+	for chunk := range slices.Chunk(values, len(constants)) {
+		polynomial.AddVector(chunk, constants[:], Modulus)
+	}
 }
 
-// sumProducts returns the inner product as a 128-bit integer.
-//
-//go:noinline
-func sumProducts(left, right []uint64) (sumHigh, sumLow uint64) {
-	right = right[:len(left)]
-	for index, value := range left {
-		high, low := bits.Mul64(value, right[index])
-		var carry uint64
-		sumLow, carry = bits.Add64(sumLow, low, 0)
-		sumHigh, _ = bits.Add64(sumHigh, high, carry)
+// ComputeInnerProduct sums over the indexes of left. The operands are below 4p.
+func ComputeInnerProduct(left, right []uint64) (total uint64) {
+	const _ = uint(1<<(114-2*52) - polynomial.MaxProductCount) // a sum is within the range of reduceWide
+	for start := 0; start < len(left); start += polynomial.MaxProductCount {
+		chunk := left[start:min(start+polynomial.MaxProductCount, len(left))]
+		total = Add(total, reduceWide(polynomial.SumProducts(chunk, right[start:])))
 	}
-	return sumHigh, sumLow
+	return total
 }

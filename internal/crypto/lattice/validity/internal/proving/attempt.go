@@ -100,18 +100,19 @@ func (w *workspace) loadSalts(stream *keystream.Stream) {
 	}
 }
 
-// hashColumns sets a prefix of scratch to the matrix of the committed values on columns, and returns
-// the tree of their leaves, without parents. w.salts must be those of their coset.
-func (a *Attempt) hashColumns(w *workspace, scratch, coefficients []uint64, columns reedsolomon.Range) merkle.Tree {
-	s, tree := a.System, merkle.Tree(w.tree[:2*columns.Length])
-	matrix, remainder := scratch[:columns.Length*s.LaneCount], w.remainder[:columns.Length]
-	columns.Reduce(matrix, coefficients)
+// setLaneOfF completes matrix, a result of [reedsolomon.Range.Reduce] for columns.
+func (a *Attempt) setLaneOfF(w *workspace, matrix []uint64, columns reedsolomon.Range) {
+	remainder := w.remainder[:columns.Length]
 	columns.Reduce(remainder, w.f[:])
-	setLane(matrix, s.LaneCount, s.WitnessRowCount+1, remainder)
-	columns.Evaluate(matrix)
-	salts := w.salts[columns.First%reedsolomon.RowLength*merkle.SaltSize:]
-	merkle.HashLeaves(tree.GetLevel(columns.Length), matrix, s.LaneCount, s.GetColumnLength(), salts)
-	return tree
+	setLane(matrix, a.System.LaneCount, a.System.WitnessRowCount+1, remainder)
+}
+
+// hashLeaves sets the leaves of columns in tree, whose leaves are an enclosing range, from the matrix
+// of their values. w.salts must be those of their coset.
+func (a *Attempt) hashLeaves(w *workspace, tree merkle.Tree, columns reedsolomon.Range, values []uint64) {
+	leaves, salts := tree.GetLevel(len(tree)/2), w.salts[columns.First%reedsolomon.RowLength*merkle.SaltSize:]
+	leaves = leaves[columns.First%len(leaves):][:columns.Length]
+	merkle.HashLeaves(leaves, values, a.System.LaneCount, a.System.GetColumnLength(), salts)
 }
 
 // Commit sets a.Commitment.
@@ -121,11 +122,13 @@ func (a *Attempt) Commit() {
 	defer w.release()
 	defer salts.Erase()
 	coefficients, scratch := a.loadPolynomials(w)
+	encoder, tree := reedsolomon.Encoder{Coefficients: coefficients}, merkle.Tree(w.tree[:])
 	a.upperTree = make(merkle.Tree, 2*reedsolomon.CosetCount*subtreeCount)
 	subtreeRoots := a.upperTree.GetLevel(reedsolomon.CosetCount * subtreeCount)
 	for coset := range reedsolomon.CosetCount {
 		w.loadSalts(salts)
-		tree := a.hashColumns(w, scratch, coefficients, reedsolomon.GetCoset(coset))
+		a.setLaneOfF(w, encoder.SelectCoset(coset), reedsolomon.GetCoset(coset))
+		encoder.VisitValues(scratch, func(columns reedsolomon.Range, values []uint64) { a.hashLeaves(w, tree, columns, values) })
 		tree.FillParents(subtreeCount)
 		copy(subtreeRoots[coset*subtreeCount:], tree.GetLevel(subtreeCount))
 	}
@@ -164,13 +167,18 @@ func (a *Attempt) OpenColumns(polynomials *constraint.Polynomials, seed [32]byte
 	defer salts.Erase()
 	coefficients, scratch := a.loadPolynomials(w)
 	proof := &constraint.Proof{Polynomials: *polynomials}
+	subtree, values := merkle.Tree(w.tree[:2*subtreeWidth]), scratch[:subtreeWidth*s.LaneCount]
 	for coset, column := range a.NewChallenge(seed).DeriveColumns() {
 		w.loadSalts(salts)
-		subtree := a.hashColumns(w, scratch, coefficients, reedsolomon.GetEnclosingRange(column, subtreeWidth))
+		columns := reedsolomon.GetEnclosingRange(column, subtreeWidth)
+		columns.Reduce(values, coefficients)
+		a.setLaneOfF(w, values, columns)
+		columns.Evaluate(values)
+		a.hashLeaves(w, subtree, columns, values)
 		subtree.FillParents(1)
 		offset := column % subtreeWidth
 		proof.Openings[coset] = constraint.Opening{
-			Values: slices.Clone(scratch[offset*s.LaneCount:][:s.GetColumnLength()]),
+			Values: slices.Clone(values[offset*s.LaneCount:][:s.GetColumnLength()]),
 			Salt:   slices.Clone(w.salts[column%reedsolomon.RowLength*merkle.SaltSize:][:merkle.SaltSize]),
 			Path:   a.upperTree.AppendPath(subtree.AppendPath(nil, offset, 1), column/subtreeWidth, reedsolomon.CosetCount),
 		}

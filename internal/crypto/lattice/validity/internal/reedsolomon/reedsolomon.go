@@ -76,7 +76,7 @@ func (t *splittingTree) runForwardLayers(matrix []uint64, node int) {
 	case node >= len(t.forward):
 		return
 	case 4*node < len(t.forward):
-		polynomial.RunForwardLayers(matrix, t.forward, node, field.Modulus)
+		polynomial.RunForwardLayers(matrix, matrix, t.forward, node, field.Modulus)
 	default: // fewer than three layers remain
 		low, high, w := matrix[:len(matrix)/2], matrix[len(matrix)/2:], t.constants[2*node]
 		field.MultiplyAdd(low, low, high, t.forward[node])
@@ -136,6 +136,39 @@ func (r Range) Reduce(remainder, coefficients []uint64) {
 
 // Evaluate replaces the result of Reduce with the values of its polynomials on r.
 func (r Range) Evaluate(remainder []uint64) { getColumnTree().runForwardLayers(remainder, r.getNode()) }
+
+// Encoder evaluates one matrix on several cosets, without a copy for each.
+type Encoder struct {
+	// Coefficients has RowCoefficientCount coefficients per lane. SelectCoset overwrites it.
+	Coefficients []uint64
+
+	coset    Range
+	constant uint64 // of coset, or zero before the first SelectCoset
+}
+
+// SelectCoset returns the result of [Range.Reduce] for coset, as a prefix of e.Coefficients. The caller
+// may set a lane of it whose higher coefficients are zero.
+func (e *Encoder) SelectCoset(coset int) []uint64 {
+	length := len(e.Coefficients) / RowCoefficientCount * RowLength
+	low, high, previous := e.Coefficients[:length], e.Coefficients[length:], e.constant
+	e.coset = GetCoset(coset)
+	e.constant = e.coset.getConstant()
+	field.MultiplyAdd(low[:len(high)], low, high, field.NewMultiplier(field.Subtract(e.constant, previous)))
+	return low
+}
+
+// VisitValues calls visit with the values on consecutive parts of the selected coset, each while it
+// is in the cache. They alias scratch, which has the size of the coset's matrix or more.
+func (e *Encoder) VisitValues(scratch []uint64, visit func(columns Range, values []uint64)) {
+	const partLength = RowLength / polynomial.Radix
+	laneCount := len(e.Coefficients) / RowCoefficientCount
+	polynomial.RunForwardLayers(scratch, e.Coefficients[:RowLength*laneCount], getColumnTree().forward, e.coset.getNode(), field.Modulus)
+	for offset := 0; offset < RowLength; offset += partLength {
+		columns, values := Range{e.coset.First + offset, partLength}, scratch[offset*laneCount:][:partLength*laneCount]
+		columns.Evaluate(values)
+		visit(columns, values)
+	}
+}
 
 // GetColumnPoint returns the point at which column evaluates the polynomials.
 func GetColumnPoint(column int) uint64 { return getColumnTree().constants[ColumnCount+column] }

@@ -113,3 +113,21 @@ func TestInterpolateProductRestoresTheCoefficients(t *testing.T) {
 		t.Error("the interpolated polynomial differs from the one that was evaluated")
 	}
 }
+
+func TestEncoderMatchesHornersRuleOnEveryCoset(t *testing.T) {
+	coefficients := sampleElements(RowCoefficientCount * laneCount)
+	encoder, scratch, nextColumn := Encoder{Coefficients: slices.Clone(coefficients)}, make([]uint64, RowLength*laneCount), 0
+	for coset := range CosetCount {
+		encoder.SelectCoset(coset)
+		encoder.VisitValues(scratch, func(columns Range, values []uint64) {
+			offset := rand.IntN(columns.Length)
+			if !slices.Equal(values[offset*laneCount:][:laneCount], evaluateLanes(coefficients, GetColumnPoint(nextColumn+offset))) {
+				t.Errorf("the values of %+v are wrong at column %d", columns, nextColumn+offset)
+			}
+			nextColumn = columns.First + columns.Length
+		})
+	}
+	if nextColumn != ColumnCount {
+		t.Errorf("the last part ends at column %d, expected %d", nextColumn, ColumnCount)
+	}
+}

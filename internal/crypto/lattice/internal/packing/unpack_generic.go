@@ -1,0 +1,5 @@
+//go:build !amd64 || purego
+
+package packing
+
+func (f Format) unpackPrefix(_ []uint64, _ []byte) int { return 0 }
