@@ -61,6 +61,9 @@ type Round struct {
 	Weather          *weather.Series
 	// Noise is nil for a round without noise, rounding or a release threshold. Updates are still clipped.
 	Noise Noise
+	// SumDishonestUploads, if not nil, returns what dishonest meters add to a slot. honestSum holds the
+	// participants' updates, before scaling and noise.
+	SumDishonestUploads func(input update.Input, slot int, honestSum []int32) optimizer.Total
 }
 
 // RoundObserver receives the result of each round.
@@ -106,9 +109,15 @@ func Train(ctx context.Context, training Training) (*models.Set, error) {
 		if err != nil {
 			return nil, err
 		}
-		sums, err := training.sumContributions(ctx, round, update.Input{Recipe: training.Recipe, Round: number, Models: published, Weather: round.Weather})
+		input := update.Input{Recipe: training.Recipe, Round: number, Models: published, Weather: round.Weather}
+		sums, err := training.sumContributions(ctx, round, input)
 		if err != nil {
 			return nil, err
+		}
+		if round.SumDishonestUploads != nil {
+			for slot := range sums {
+				sums[slot].dishonest = round.SumDishonestUploads(input, slot, sums[slot].values)
+			}
 		}
 		clipNorm, _ := round.getBounds()
 		metrics := state.Apply(number, training.releaseTotals(round, sums, random), clipNorm)
@@ -134,6 +143,8 @@ type slotSum struct {
 	mutex  sync.Mutex
 	values []int32
 	count  int64
+
+	dishonest optimizer.Total // neither scaled nor noised
 }
 
 func (s *slotSum) add(values []int32, count int64) {
@@ -197,13 +208,16 @@ func (t Training) releaseTotals(round Round, sums []slotSum, random *rand.Rand) 
 
 	totals := make([]optimizer.Total, len(sums))
 	for slot := range sums {
-		count := addNoise(float64(sums[slot].count))
+		count := addNoise(float64(sums[slot].count)) + sums[slot].dishonest.Count
 		if count <= 0 || float64(count) < threshold*float64(clipNorm) {
 			continue
 		}
 		totals[slot] = optimizer.Total{Values: sums[slot].values, Count: count}
 		for index, sum := range sums[slot].values {
 			totals[slot].Values[index] = int32(addNoise(float64(sum)))
+		}
+		for index, value := range sums[slot].dishonest.Values {
+			totals[slot].Values[index] += value
 		}
 	}
 	return totals

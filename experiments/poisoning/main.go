@@ -1,0 +1,194 @@
+// Command poisoning measures what valid uploads of dishonest meters can do to the forecast error. It
+// trains without encryption, once per strategy. journal/dishonest-meters.md has the results.
+//
+//	go run ./experiments/poisoning -online-count 40000 -dishonest-count 280
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"log"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/learning/evaluate"
+	"blindcohort/internal/learning/models"
+	"blindcohort/internal/learning/optimizer"
+	"blindcohort/internal/learning/recipe"
+	"blindcohort/internal/learning/rotation"
+	"blindcohort/internal/learning/update"
+	"blindcohort/internal/policy"
+	"blindcohort/internal/privacy"
+	"blindcohort/internal/readings"
+	"blindcohort/internal/synthetic"
+)
+
+const (
+	slotCount        = 8
+	trainingDayCount = 365
+	testDayCount     = 28
+	testHomeCount    = 600
+)
+
+var (
+	onlineCount        = flag.Int("online-count", 40_000, "meters in each round")
+	dishonestCount     = flag.Int("dishonest-count", 280, "dishonest meters in each round, and the stolen-key bound")
+	sampleCount        = flag.Int("sample-count", 1000, "homes that are trained in each round")
+	roundCount         = flag.Int("round-count", 16, "training rounds")
+	participationCount = flag.Int("max-participations", policy.DefaultMaxParticipations, "uploads that the budget pays for")
+	seed               = flag.Uint64("seed", 1, "seed of the initial weights and the noise")
+	strategyNames      = flag.String("strategies", "", "comma-separated strategies (default: all)")
+)
+
+// view is what a strategy knows about one slot. Only the gradient is not public.
+type view struct {
+	round                       uint32
+	weights, lastStep, gradient []float32
+}
+
+// strategy writes the direction of the dishonest gradient, which the optimizer subtracts from the weights.
+type strategy struct {
+	name         string
+	setDirection func(direction *models.Model, v view)
+}
+
+var strategies = []strategy{
+	{"healthy", nil},
+	{"spike", func(direction *models.Model, v view) {
+		values := direction.Weights[:len(direction.Weights)+recipe.MetricCount]
+		values[0] = 1
+		rotation.Unrotate(values, v.round)
+	}},
+	{"against-step", func(direction *models.Model, v view) { copy(direction.Weights, v.lastStep) }},
+	{"ascent", func(direction *models.Model, v view) { setNegatedSigns(direction.Weights, v.gradient) }},
+	{"outward", func(direction *models.Model, v view) { setNegatedSigns(direction.Weights, v.weights) }},
+	{"raise-all", func(direction *models.Model, _ view) { fillValues(direction.Weights, -1) }},
+	{"lower-all", func(direction *models.Model, _ view) { fillValues(direction.Weights, 1) }},
+	{"raise-outputs", func(direction *models.Model, _ view) {
+		fillValues(direction.Output, -1)
+		fillValues(direction.Linear, -1)
+	}},
+	{"raise-biases-and-outputs", func(direction *models.Model, _ view) {
+		fillValues(direction.Hour, -1)
+		fillValues(direction.Output, -1)
+	}},
+}
+
+func fillValues(values []float32, value float32) {
+	for index := range values {
+		values[index] = value
+	}
+}
+
+func setNegatedSigns(signs, values []float32) {
+	for index := range signs {
+		signs[index] = -float32(math.Copysign(1, float64(values[index])))
+	}
+}
+
+type experiment struct {
+	recipe     recipe.Recipe
+	parameters *lattice.Parameters
+	fleet      *synthetic.Fleet
+	homes      []*readings.Hourly // the test homes first
+}
+
+func main() {
+	flag.Parse()
+	e, err := newExperiment()
+	if err != nil {
+		log.Fatal(err)
+	}
+	fmt.Printf("each dishonest meter has a norm of %.1f clip norms per slot\n", e.parameters.GetSlotNormBound()/float64(e.parameters.ClipNorm()))
+	for _, s := range strategies {
+		if *strategyNames != "" && !slices.Contains(strings.Split(*strategyNames, ","), s.name) {
+			continue
+		}
+		mae, err := e.scoreStrategy(context.Background(), s)
+		if err != nil {
+			log.Fatal(err)
+		}
+		fmt.Printf("%-25s %.4f\n", s.name, mae)
+	}
+}
+
+func newExperiment() (e *experiment, err error) {
+	e = &experiment{fleet: synthetic.NewFleet(1, 1, trainingDayCount+testDayCount)}
+	if e.recipe, err = recipe.New(slotCount, *roundCount, 0); err != nil {
+		return nil, err
+	}
+	for id := range uint32(testHomeCount + 2**sampleCount) {
+		dayCount := trainingDayCount
+		if id < testHomeCount {
+			dayCount += testDayCount
+		}
+		e.homes = append(e.homes, e.fleet.Generate(synthetic.Home{MeterID: id, Profile: e.fleet.DrawProfile(id)}, 0, dayCount))
+	}
+	e.parameters, err = lattice.Derive(lattice.Spec{
+		SlotCount: slotCount, Dimension: e.recipe.Dimension(), MaxRosterSize: *onlineCount, RosterSize: *onlineCount,
+		StolenKeyBound: *dishonestCount, DishonestUploadBound: *dishonestCount, MinUploadFraction: policy.DefaultMinUploadFraction,
+		NoiseMultiplier: privacy.NoiseMultiplier(policy.DefaultEpsilon, policy.DefaultDelta, *participationCount),
+	})
+	return e, err
+}
+
+func (e *experiment) scoreStrategy(ctx context.Context, s strategy) (float64, error) {
+	random, lastWeights := rand.New(rand.NewPCG(*seed, 0)), make([][]float32, slotCount)
+	set, err := evaluate.Train(ctx, evaluate.Training{Recipe: e.recipe, Seed: evaluate.NewSeed(*seed), GetRound: func(uint32) (evaluate.Round, error) {
+		order := random.Perm(len(e.homes) - testHomeCount)
+		round := evaluate.Round{
+			ParticipantCount: min(*sampleCount, *onlineCount), ContributorCount: *onlineCount, Weather: e.fleet.Weather(), Noise: e.parameters,
+			GetParticipant: func(index int) evaluate.Participant {
+				return evaluate.Participant{Home: e.homes[testHomeCount+order[index]], Seed: uint64(order[index])}
+			},
+		}
+		if s.setDirection != nil {
+			round.SumDishonestUploads = func(input update.Input, slot int, honestSum []int32) optimizer.Total {
+				v := newView(input, slot, honestSum, lastWeights[slot])
+				lastWeights[slot] = v.weights
+				return e.sumUploads(s, v)
+			}
+		}
+		return round, nil
+	}})
+	if err != nil {
+		return 0, err
+	}
+	errors, err := evaluate.ScoreHomes(ctx, evaluate.Scoring{Models: set, Weather: e.fleet.Weather(), HomeCount: testHomeCount, GetHome: func(index int) evaluate.TestHome {
+		return evaluate.TestHome{Home: e.homes[index], FirstDayIndex: trainingDayCount}
+	}})
+	return errors.MAE(), err
+}
+
+func newView(input update.Input, slot int, honestSum []int32, lastWeights []float32) view {
+	v := view{round: input.Round, weights: input.Models.Models[slot].Weights, lastStep: make([]float32, len(lastWeights))}
+	for index, weight := range lastWeights {
+		v.lastStep[index] = v.weights[index] - weight
+	}
+	for _, value := range honestSum {
+		v.gradient = append(v.gradient, float32(value))
+	}
+	rotation.Unrotate(v.gradient, input.Round)
+	return v
+}
+
+// sumUploads returns the sum of uploads whose norms and counts are at the proof's bounds.
+func (e *experiment) sumUploads(s strategy, v view) optimizer.Total {
+	direction := make([]float32, e.recipe.Dimension())
+	s.setDirection(models.Wrap(e.recipe, direction[:e.recipe.ParameterCount()]), v)
+	rotation.Rotate(direction, v.round)
+	squaredNorm := math.SmallestNonzeroFloat32
+	for _, value := range direction {
+		squaredNorm += float64(value) * float64(value)
+	}
+	scale := float64(*dishonestCount) * e.parameters.GetSlotNormBound() / math.Sqrt(squaredNorm)
+	total := optimizer.Total{Count: int64(*dishonestCount * (e.parameters.ClipNorm() + e.parameters.GetCountMargin()))}
+	for _, value := range direction {
+		total.Values = append(total.Values, int32(scale*float64(value)))
+	}
+	return total
+}
