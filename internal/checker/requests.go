@@ -15,7 +15,7 @@ import (
 // A group is too short to search for. The independence check covers what meters' exchanges record: paths,
 // bodies, sizes and times. This check shows that a request holds nothing else.
 var (
-	requestLinePattern = regexp.MustCompile(`^(GET|POST|PUT) /v2(/[a-z0-9-]+)+$`)
+	requestLinePattern = regexp.MustCompile(`^(GET|POST|PUT) /v([0-9])(/[a-z0-9-]+)+$`)
 	headerPatterns     = map[string]*regexp.Regexp{
 		"Content-Length": regexp.MustCompile(`^[0-9]+$`),
 		"Wait-Ms":        regexp.MustCompile(`^[0-9]+$`),
@@ -30,6 +30,10 @@ func checkRequests(r *run, finding *Finding) error {
 	if err != nil {
 		return err
 	}
+	wireVersion := "2"
+	if r.description.IsWireVersion1 {
+		wireVersion = "1"
+	}
 	for _, path := range paths {
 		if !strings.HasSuffix(path, ".public.in") {
 			continue
@@ -39,7 +43,7 @@ func checkRequests(r *run, finding *Finding) error {
 			return err
 		}
 		finding.location = path
-		checkConnection(bufio.NewReader(file), finding)
+		checkConnection(bufio.NewReader(file), wireVersion, finding)
 		if err := file.Close(); err != nil {
 			return err
 		}
@@ -48,7 +52,7 @@ func checkRequests(r *run, finding *Finding) error {
 }
 
 // checkConnection parses the requests of one connection, which may end at any byte.
-func checkConnection(input *bufio.Reader, finding *Finding) {
+func checkConnection(input *bufio.Reader, wireVersion string, finding *Finding) {
 	for {
 		request, err := http.ReadRequest(input)
 		if err != nil {
@@ -59,7 +63,7 @@ func checkConnection(input *bufio.Reader, finding *Finding) {
 		}
 		finding.addEvidence(1)
 		line := request.Method + " " + request.RequestURI
-		if !requestLinePattern.MatchString(line) {
+		if match := requestLinePattern.FindStringSubmatch(line); match == nil || match[2] != wireVersion {
 			finding.addViolation("request %q has an undocumented form", line)
 		}
 		for name, values := range request.Header {

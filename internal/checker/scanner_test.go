@@ -66,7 +66,7 @@ func TestCheckConnection(t *testing.T) {
 	const valid = "POST /v2/rounds/7/records HTTP/1.1\r\nHost: b\r\nContent-Length: 3\r\n\r\nabc"
 	for size := range 2 * len(valid) {
 		var finding Finding
-		if checkConnection(bufio.NewReader(strings.NewReader((valid + valid)[:size])), &finding); finding.ViolationCount != 0 {
+		if checkConnection(bufio.NewReader(strings.NewReader((valid + valid)[:size])), "2", &finding); finding.ViolationCount != 0 {
 			t.Errorf("connection cut after %d bytes: %v", size, finding.Examples)
 		}
 	}
@@ -76,7 +76,7 @@ func TestCheckConnection(t *testing.T) {
 		"slot 3\r\n" + valid,
 	} {
 		var finding Finding
-		if checkConnection(bufio.NewReader(strings.NewReader(valid+invalid)), &finding); finding.ViolationCount != 1 {
+		if checkConnection(bufio.NewReader(strings.NewReader(valid+invalid)), "2", &finding); finding.ViolationCount != 1 {
 			t.Errorf("%q: %d violations, expected 1", invalid, finding.ViolationCount)
 		}
 	}

@@ -106,7 +106,7 @@ func ListParts(directory string) ([]string, error) {
 }
 
 // Read calls visit with each record of a part, in the order of writing, until visit returns an error.
-// A part that is truncated or damaged is an error.
+// It migrates records of an earlier version. A part that is truncated or damaged is an error.
 func Read(directory, name string, visit func(*Record) error) error {
 	path := filepath.Join(directory, name+partSuffix)
 	file, err := os.Open(path)
@@ -130,15 +130,19 @@ func decodeLines(content io.Reader, visit func(*Record) error) error {
 	if err := decoder.Decode(&first); err != nil {
 		return fmt.Errorf("line 1: %w", err)
 	}
-	if first.Version != formatVersion {
-		return fmt.Errorf("history_version is %d, expected %d: check this history with the build that recorded it", first.Version, formatVersion)
+	if first.Version < 1 || first.Version > formatVersion {
+		return fmt.Errorf("history_version is %d, expected 1 to %d: check this history with the build that recorded it", first.Version, formatVersion)
 	}
 	for lineNumber := 2; ; lineNumber++ {
 		record := new(Record)
 		err := decoder.Decode(record)
 		if errors.Is(err, io.EOF) {
 			return nil
-		} else if err == nil {
+		}
+		if err == nil && first.Version == 1 {
+			err = record.migrateVersion1()
+		}
+		if err == nil {
 			err = visit(record)
 		}
 		if err != nil {

@@ -47,6 +47,9 @@ type Run struct {
 	// IsExternalCluster means that the simulator did not start the servers: the history lacks their
 	// directories, and faults that were injected from outside.
 	IsExternalCluster bool `json:"is_external_cluster"`
+	// IsWireVersion1 is set by [Read] for history_version 1. The records are migrated, but the captured
+	// traffic has the paths of that version.
+	IsWireVersion1 bool `json:"-"`
 }
 
 // Result is what the coordinator reported about a round.

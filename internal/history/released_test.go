@@ -4,13 +4,50 @@ import (
 	"strings"
 	"testing"
 
+	"blindcohort/internal/protocol"
 	"blindcohort/internal/releasedtest"
+	"blindcohort/internal/wire"
 )
 
-// The checker knows only the current routes, and would report violations that did not occur.
-func TestReleasedHistoryIsRefusedWithRemedy(t *testing.T) {
-	err := Read(releasedtest.GetPath("history"), DriverPart, func(*Record) error { return nil })
-	if err == nil || !strings.Contains(err.Error(), "history_version is 1") || !strings.Contains(err.Error(), "the build that recorded it") {
-		t.Errorf("Read returned %v, expected a refusal that names version 1 and the remedy", err)
+func TestReleasedDriverPartOpens(t *testing.T) {
+	var run *Run
+	resultCount := 0
+	err := Read(releasedtest.GetPath("history"), DriverPart, func(record *Record) error {
+		if record.Run != nil {
+			run = record.Run
+		} else if record.Result != nil {
+			resultCount++
+		}
+		return nil
+	})
+	if err != nil || run == nil || !run.IsWireVersion1 || resultCount == 0 {
+		t.Errorf("Read returned %v with run %+v and %d results", err, run, resultCount)
+	}
+}
+
+func TestReleasedUploadsAreMigrated(t *testing.T) {
+	receiptCount := 0
+	err := Read(releasedtest.GetPath("complete-history"), "load-0", func(record *Record) error {
+		exchange := record.Exchange
+		if exchange == nil || exchange.Route != protocol.RouteCiphertext {
+			return nil
+		}
+		if !strings.HasPrefix(exchange.Path, "/v2/") || strings.Count(exchange.Path, "/") != strings.Count(string(exchange.Route), "/") {
+			t.Fatalf("path %s does not fit route %s", exchange.Path, exchange.Route)
+		}
+		var status protocol.UploadStatus
+		if wire.Unmarshal(exchange.Response.Data, &status) == nil && status.Receipt != nil {
+			receiptCount++
+		}
+		return nil
+	})
+	if err != nil || receiptCount < 460 {
+		t.Errorf("Read returned %v with %d receipts, expected at least 460", err, receiptCount)
+	}
+}
+
+func TestLaterVersionIsRefused(t *testing.T) {
+	if err := decodeLines(strings.NewReader(`{"history_version":3}`), nil); err == nil || !strings.Contains(err.Error(), "history_version is 3") {
+		t.Errorf("error = %v, expected a refusal of version 3", err)
 	}
 }

@@ -1,0 +1,14 @@
+package checker
+
+import (
+	"testing"
+
+	"blindcohort/internal/releasedtest"
+)
+
+func TestReleasedHistoryPasses(t *testing.T) {
+	report, err := Check([]string{releasedtest.GetPath("complete-history")})
+	failOnError(t, err)
+	// The fixture is one round without faults, and leaves out the servers' files.
+	failOnError(t, report.Err([]string{"disks", "logs", "metrics", "traffic", "versions", "outage"}))
+}
