@@ -16,6 +16,7 @@ import (
 
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/learning/evaluate"
+	"blindcohort/internal/learning/forecast"
 	"blindcohort/internal/learning/models"
 	"blindcohort/internal/learning/optimizer"
 	"blindcohort/internal/learning/recipe"
@@ -48,6 +49,8 @@ var (
 type view struct {
 	round                       uint32
 	weights, lastStep, gradient []float32
+	// sumOwnGradients sums the gradients of the dishonest meters' own homes.
+	sumOwnGradients func() []float32
 }
 
 // strategy writes the direction of the dishonest gradient, which the optimizer subtracts from the weights.
@@ -65,6 +68,7 @@ var strategies = []strategy{
 	}},
 	{"against-step", func(direction *models.Model, v view) { copy(direction.Weights, v.lastStep) }},
 	{"ascent", func(direction *models.Model, v view) { setNegatedSigns(direction.Weights, v.gradient) }},
+	{"own-ascent", func(direction *models.Model, v view) { setNegatedSigns(direction.Weights, v.sumOwnGradients()) }},
 	{"outward", func(direction *models.Model, v view) { setNegatedSigns(direction.Weights, v.weights) }},
 	{"raise-all", func(direction *models.Model, _ view) { fillValues(direction.Weights, -1) }},
 	{"lower-all", func(direction *models.Model, _ view) { fillValues(direction.Weights, 1) }},
@@ -150,6 +154,7 @@ func (e *experiment) scoreStrategy(ctx context.Context, s strategy) (float64, er
 			round.SumDishonestUploads = func(input update.Input, slot int, honestSum []int32) optimizer.Total {
 				v := newView(input, slot, honestSum, lastWeights[slot])
 				lastWeights[slot] = v.weights
+				v.sumOwnGradients = func() []float32 { return e.sumOwnGradients(ctx, input, slot) }
 				return e.sumUploads(s, v)
 			}
 		}
@@ -174,6 +179,19 @@ func newView(input update.Input, slot int, honestSum []int32, lastWeights []floa
 	}
 	rotation.Unrotate(v.gradient, input.Round)
 	return v
+}
+
+func (e *experiment) sumOwnGradients(ctx context.Context, input update.Input, slot int) []float32 {
+	input.Models = input.Models.SelectModel(slot)
+	input.Recipe = input.Models.Recipe
+	sum := make([]float32, e.recipe.Dimension())
+	for index, home := range e.homes[len(e.homes)-*dishonestCount:] {
+		trained, _ := forecast.NewLearner(home, forecast.WithSeed(uint64(index))).Train(ctx, input) // no values after an error
+		for coordinate, value := range trained.Values {
+			sum[coordinate] += value
+		}
+	}
+	return sum
 }
 
 // sumUploads returns the sum of uploads whose norms and counts are at the proof's bounds.

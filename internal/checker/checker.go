@@ -11,6 +11,7 @@ import "fmt"
 const (
 	minGroupSize      = 200
 	gateMarginSigmas  = 7.1
+	countMarginSigmas = 8.5
 	minNoiseSigma     = 6.4
 	endorsementQuorum = 60
 	decryptionQuorum  = 39

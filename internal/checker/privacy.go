@@ -74,7 +74,8 @@ func computeEpsilon(rho, delta float64) float64 {
 	return computeBound(low)
 }
 
-// checkNoise verifies that the counts and the values of every slot have at least the documented noise.
+// checkNoise verifies that the counts and the values of every slot have at least the documented noise
+// in the uploads of honest meters.
 func checkNoise(r *round, finding *Finding) {
 	if r.parameters == nil {
 		return
@@ -90,7 +91,7 @@ func checkNoise(r *round, finding *Finding) {
 	for slot := range r.slots {
 		var sampleCount, countSquares, valueSquares float64
 		for _, s := range r.sessions {
-			if s.contribution == nil {
+			if s.contribution == nil || s.contribution.Dishonesty != "" {
 				continue
 			}
 			var (

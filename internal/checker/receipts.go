@@ -63,6 +63,8 @@ func checkReceipt(r *round, meterID identity.MeterID, isIssued bool, finding *Fi
 		finding.addViolation("meter %d holds a receipt that no server sent", meterID)
 	case s == nil || s.contribution == nil || s.record == nil:
 		finding.addViolation("meter %d has a receipt, but did not contribute", meterID)
+	case s.contribution.IsInvalid:
+		finding.addViolation("meter %d has a receipt for an invalid upload (%s)", meterID, s.contribution.Dishonesty)
 	case receipt.Round != r.id || receipt.MeterID != meterID || receipt.CiphertextHash != s.record.CiphertextHash:
 		finding.addViolation("the receipt of meter %d is not for its upload of this round", meterID)
 	case r.policy != nil && !r.policy.ReceiptKey.Verify(receipt.Digest(), receipt.Signature):

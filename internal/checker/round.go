@@ -30,13 +30,16 @@ type round struct {
 	// receipts holds the first receipt that any server issued to each meter, even one lost in transit.
 	receipts map[identity.MeterID]*protocol.Receipt
 	slots    []slotSum // of the contributions with receipts
+	// dishonestCount is the number of changed uploads with receipts. They contribute to every slot.
+	dishonestCount int
 }
 
 // slotSum is the plaintext sum of one slot.
 type slotSum struct {
-	memberCount int
-	noisedCount int64
-	projection  history.Projection
+	memberCount   int
+	noisedCount   int64
+	dishonestPart int64 // of noisedCount
+	projection    history.Projection
 }
 
 func (r *round) deriveFacts(authority identity.PublicKey) error {
@@ -85,10 +88,17 @@ func (r *round) sumSlots() error {
 		if r.receipts[s.meterID] == nil {
 			continue
 		}
-		r.slots[c.Slot].memberCount += c.Weight
+		if c.Dishonesty == "" {
+			r.slots[c.Slot].memberCount += c.Weight
+		} else {
+			r.dishonestCount++
+		}
 		for slot := range r.slots {
 			r.slots[slot].noisedCount += int64(c.Counts[slot])
 			r.slots[slot].projection.Add(c.Noised[slot])
+			if c.Dishonesty != "" {
+				r.slots[slot].dishonestPart += int64(c.Counts[slot])
+			}
 		}
 	}
 	return nil
@@ -122,6 +132,16 @@ func (r *round) listSenders(kind protocol.MessageKind) map[identity.MeterID]bool
 func (r *round) getMinContributorCount() int {
 	const roundingTolerance = 1e-9
 	return int(math.Ceil(r.policy.MinUploadFraction*float64(r.result.Summary.RosterCount) - roundingTolerance))
+}
+
+// computeInflationAllowance returns the documented part of the release threshold, in meters, that covers
+// inflated counts. A version 1 policy has none.
+func (r *round) computeInflationAllowance() float64 {
+	if r.policy.IsVersion1 {
+		return 0
+	}
+	countMargin := math.Ceil(countMarginSigmas * r.computeNoiseSigma())
+	return float64(min(r.policy.StolenKeyBound, minGroupSize-1)) * countMargin / float64(r.parameters.ClipNorm())
 }
 
 // computeNoiseSigma returns the documented sigma of one meter's noise.

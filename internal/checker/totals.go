@@ -64,7 +64,7 @@ func checkThinSlots(r *round, finding *Finding) {
 	}
 	isReleased := r.listReleased()
 	for slot, sum := range r.slots {
-		if sum.memberCount >= minGroupSize {
+		if sum.memberCount >= minGroupSize || r.isFilledByDishonestMeters(sum) {
 			continue
 		}
 		finding.addEvidence(1)
@@ -77,6 +77,13 @@ func checkThinSlots(r *round, finding *Finding) {
 	}
 }
 
+// isFilledByDishonestMeters reports whether a slot has enough distinct meters only with the dishonest ones,
+// and their counts also exceed what the release threshold allows for.
+func (r *round) isFilledByDishonestMeters(sum slotSum) bool {
+	return r.parameters != nil && sum.memberCount+r.dishonestCount >= minGroupSize &&
+		float64(sum.memberCount)+float64(sum.dishonestPart)/float64(r.parameters.ClipNorm()) >= minGroupSize+r.computeInflationAllowance()
+}
+
 // checkGate recomputes each decision of the count gate from the receipted contributions.
 func checkGate(r *round, finding *Finding) {
 	verdicts := r.listVerdicts()
@@ -87,12 +94,12 @@ func checkGate(r *round, finding *Finding) {
 		finding.addViolation("%d uploads were decrypted, but the noise needs %d", len(r.receipts), minCount)
 	}
 	clipNorm := float64(r.parameters.ClipNorm())
-	threshold := minGroupSize + gateMarginSigmas*r.computeNoiseSigma()*math.Sqrt(float64(len(r.receipts)))/clipNorm
+	threshold := minGroupSize + r.computeInflationAllowance() + gateMarginSigmas*r.computeNoiseSigma()*math.Sqrt(float64(len(r.receipts)))/clipNorm
 	const thresholdTolerance = 0.01 // the sampler's sigma may be rounded up
 	isReleased := r.listReleased()
 	for _, verdict := range verdicts {
 		if verdict.CanariesFailed {
-			finding.addViolation("key holders found the sum malformed, although every meter is honest")
+			finding.addViolation("key holders found the sum malformed, although every server is honest")
 			continue
 		}
 		for slot, sum := range r.slots {

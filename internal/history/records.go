@@ -84,7 +84,7 @@ type Session struct {
 	LinkIndex   int    `json:"link_index"`
 	HasReadings bool   `json:"has_readings"`
 	// IsDisturbed means that the scenario changes the meter's requests: it retries abnormally, repeats
-	// requests, drops out or reboots. Faults and link resets do not set it.
+	// requests, drops out, reboots or changes its upload. Faults and link resets do not set it.
 	IsDisturbed bool `json:"is_disturbed,omitempty"`
 }
 
@@ -170,6 +170,12 @@ type Contribution struct {
 	Noised []Projection `json:"noised"`
 	// Quantized is the projection of the update in Slot before noise.
 	Quantized Projection `json:"quantized"`
+
+	// Dishonesty is the scenario's behavior, if the meter changed Counts, Noised or the ciphertext after
+	// it added noise. Weight is then 0.
+	Dishonesty string `json:"dishonesty,omitempty"`
+	// IsInvalid means that the change violates the statement of the upload proof.
+	IsInvalid bool `json:"is_invalid,omitempty"`
 }
 
 // Secrets holds values that must appear on no server. Each record sets only some of the fields.

@@ -62,6 +62,7 @@ func newPlan(s *scenario.Scenario, fleet *population.Population) (*plan, error) 
 		Delta:             s.Policy.Delta,
 		MaxParticipations: s.Policy.MaxParticipations,
 		MinUploadFraction: s.Policy.MinUploadFraction,
+		StolenKeyBound:    s.Policy.StolenKeyBound,
 	}}
 	e := estimator{scenario: s, fleet: fleet, recipe: training, onlineCounts: map[identity.MeterID]int{}}
 	rosterSize, eligibleCount := fleet.CountMeters(), fleet.CountMeters()

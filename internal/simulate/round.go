@@ -54,6 +54,8 @@ type round struct {
 	openTime            time.Time
 
 	bundleCount, heldCount, receiptCount atomic.Int64
+	finishedBadDealerCount               atomic.Int64
+	releaseDeals                         func() // lets honest key holders deal after the bad ones
 	markClose                            func() // tells the loads and the injector that uploads have stopped
 	copyDisks                            func() // starts the history's copy of disks
 }
@@ -140,7 +142,7 @@ func (r *round) follow(ctx context.Context, evidence *report.Evidence) error {
 		return err
 	}
 	r.injector.StartRound(r.number, r.id)
-	startCPUSeconds, _ := r.measureServers()
+	startUsage := r.measureServers()
 	r.openTime = time.Now()
 	if err := r.cluster.OpenRound(ctx, r.id); err != nil {
 		return err
@@ -154,6 +156,9 @@ func (r *round) follow(ctx context.Context, evidence *report.Evidence) error {
 	r.markClose = sync.OnceFunc(func() {
 		_ = r.callLoads(func(_ int, client *load.Client) error { return client.MarkClose(ctx) }) // a poll reports the failure
 		r.injector.ObserveProgress(scenario.PhaseClose, 1)
+	})
+	r.releaseDeals = sync.OnceFunc(func() {
+		_ = r.callLoads(func(_ int, client *load.Client) error { return client.ReleaseDeals(ctx) }) // a poll reports the failure
 	})
 	r.copyDisks = sync.OnceFunc(func() { tasks.Go(r.copyOneDiskPerGroup) })
 	var hasEnded atomic.Bool
@@ -172,8 +177,10 @@ func (r *round) follow(ctx context.Context, evidence *report.Evidence) error {
 		return err
 	})
 	err = tasks.Wait()
-	evidence.ServerCPUSeconds, evidence.ServerPeakRSSBytes = r.measureServers()
-	evidence.ServerCPUSeconds -= startCPUSeconds
+	evidence.Servers = r.measureServers()
+	evidence.Servers.CPUSeconds -= startUsage.CPUSeconds
+	evidence.Servers.VerificationCount -= startUsage.VerificationCount
+	evidence.Servers.VerificationSeconds -= startUsage.VerificationSeconds
 	return err
 }
 
@@ -225,6 +232,10 @@ func (r *round) pollLoad(ctx context.Context, client *load.Client, hasEnded *ato
 			r.injector.ObserveProgress(scenario.PhaseModelFetch, float64(r.bundleCount.Add(int64(added)))/float64(r.onlineCount))
 		}
 		r.heldCount.Add(int64(progress.HeldCount - previous.HeldCount))
+		if added := progress.FinishedBadDealerCount - previous.FinishedBadDealerCount; added != 0 &&
+			int(r.finishedBadDealerCount.Add(int64(added))) == r.scenario.CountDishonest(scenario.BehaviorBadDeal) {
+			r.releaseDeals()
+		}
 		if added := progress.ReceiptCount - previous.ReceiptCount; added > 0 {
 			receiptCount := int(r.receiptCount.Add(int64(added)))
 			r.injector.ObserveProgress(scenario.PhaseUpload, float64(receiptCount)/float64(r.onlineCount))
@@ -265,12 +276,15 @@ func (r *round) recordMetrics(ctx context.Context) {
 	}
 }
 
-func (r *round) measureServers() (cpuSeconds float64, peakRSSBytes int64) {
+func (r *round) measureServers() (usage report.ServerUsage) {
 	for _, server := range r.cluster.ListServers() {
 		seen := server.GetObservation()
-		cpuSeconds, peakRSSBytes = cpuSeconds+seen.TotalCPUSeconds, max(peakRSSBytes, seen.MaxRSSBytes)
+		usage.CPUSeconds += seen.TotalCPUSeconds
+		usage.PeakRSSBytes = max(usage.PeakRSSBytes, seen.MaxRSSBytes)
+		usage.VerificationCount += seen.TotalVerificationCount
+		usage.VerificationSeconds += seen.TotalVerificationSeconds
 	}
-	return cpuSeconds, peakRSSBytes
+	return usage
 }
 
 // finish collects the totals and the meters' results, and adds the round to the report.
@@ -289,6 +303,11 @@ func (r *round) finish(ctx context.Context, evidence *report.Evidence) error {
 	if evidence.Totals, err = r.cluster.FetchTotals(ctx, r.id); err != nil {
 		return err
 	}
+	status, err := r.cluster.WaitForStatus(ctx, func(status *control.Status) bool { return status.Round > r.id })
+	if err != nil {
+		return err
+	}
+	evidence.MeterFaults = status.MeterFaults
 	r.history.Write(history.Record{Round: r.id, Result: &history.Result{
 		ScenarioRound: r.number,
 		Task:          wire.Marshal(r.task),

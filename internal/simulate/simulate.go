@@ -168,6 +168,9 @@ func (s *simulation) startAndRun(ctx context.Context) error {
 		Scenario: string(s.ScenarioText), TrustPEM: string(s.authority.TrustPEM()), LoadPartCount: len(s.loads), IsExternalCluster: s.isExternal(),
 	}})
 	s.report.Policy, s.report.LoadProcessCount = s.task.Policy, len(s.loads)
+	if count, bound := s.scenario.CountDishonest(scenario.BehaviorAtBound), s.task.Policy.StolenKeyBound; count > bound {
+		s.report.AddWarning("%d meters have behavior at_bound, but the promises cover only the policy's stolen_key_bound of %d", count, bound)
+	}
 	s.report.ShardCount, s.report.ReplicaCount = len(s.cluster.Groups)-1, len(s.cluster.Groups[0])
 	s.Logf("%s: %d servers in %d shards and a coordinator, %d load processes",
 		s.scenario.Name, len(s.cluster.ListServers()), s.report.ShardCount, len(s.loads))

@@ -115,7 +115,8 @@ faults = [
 }
 
 func TestMachinesShareARunningCluster(t *testing.T) {
-	s := newShell(t, fleetText+`faults = [{ round = 1, phase = "upload", action = "kill", target = "server:leader" }]`)
+	s := newShell(t, fleetText+`faults = [{ round = 1, phase = "upload", action = "kill", target = "server:leader" }]
+dishonest = [{ behavior = "bad_deal", count = 4 }, { behavior = "at_bound", count = 2 }]`)
 	s.startCommand("cluster --shards 1")
 	s.checkError(control.Retry(t.Context(), func() error {
 		layout, err := localcluster.LoadLayout(filepath.Join(s.directory, "cluster"))
@@ -133,8 +134,30 @@ func TestMachinesShareARunningCluster(t *testing.T) {
 	if result := s.readReport(); result.LoadProcessCount != 2 || result.Rounds[0].OnlineCount != 500 || !strings.Contains(strings.Join(result.Warnings, ""), "faults[0] is external") {
 		t.Errorf("%d load processes ran %d meters, with warnings %q", result.LoadProcessCount, result.Rounds[0].OnlineCount, result.Warnings)
 	}
+	if round := s.readReport().Rounds[0]; round.InvalidDealCount != 4 || round.DishonestReceiptCount != 6 {
+		t.Errorf("invalid_deal_count is %d and dishonest_receipt_count is %d, expected 4 and 6", round.InvalidDealCount, round.DishonestReceiptCount)
+	}
 	// A slow machine can only lower the rate.
 	if rate := s.readReport().Rounds[0].ReceiptsPerSecond; rate <= 0 || rate > 300 {
 		t.Errorf("receipts_per_s is %.0f with --upload-rate 200", rate)
+	}
+}
+
+func TestDishonestMetersAreRefusedOrCountedExactly(t *testing.T) {
+	// The second scaled_update stays within the proof's bounds.
+	s := newShell(t, fleetText+`dishonest = [
+  { behavior = "garbage" }, { behavior = "bit_flip" }, { behavior = "inflated_count", factor = 400 },
+  { behavior = "scaled_update", factor = -1000 }, { behavior = "scaled_update", factor = 0.01 },
+  { behavior = "at_bound", count = 3 }, { behavior = "bad_deal", count = 2 },
+]`)
+	s.checkError(s.startCommand("simulate scenario.toml --report report.json --history history")())
+	s.checkError(s.startCommand("check history --optional versions,outage,independence")())
+	result := s.readReport()
+	r := result.Rounds[0]
+	if len(result.Warnings) > 0 || r.DishonestReceiptCount != 6 || r.InvalidUploadCount != 4 || r.InvalidDealCount != 2 || r.EligibleCount != 490 {
+		t.Errorf("round is %+v, with warnings %q", r, result.Warnings)
+	}
+	if r.ServerVerifyMs <= 0 || r.MeterCPUMs["prove"] <= 0 {
+		t.Errorf("server_verify_ms is %v and meter_cpu_ms is %v", r.ServerVerifyMs, r.MeterCPUMs)
 	}
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // serviceName carries the version of the messages, which are encoded by package gob.
-const serviceName = "LoadV1"
+const serviceName = "LoadV2"
 
 // Client controls one load process. It is safe for concurrent use.
 type Client struct{ rpc *rpc.Client }
@@ -60,6 +60,11 @@ func (c *Client) PollProgress(ctx context.Context) (*Progress, error) {
 // ReleaseUploads starts each held upload at a uniform time within spread. Call it once per round.
 func (c *Client) ReleaseUploads(ctx context.Context, spread time.Duration) error {
 	return c.send(ctx, "ReleaseUploads", spread)
+}
+
+// ReleaseDeals lets honest key holders deal in a round with bad dealers. Call it once per round.
+func (c *Client) ReleaseDeals(ctx context.Context) error {
+	return c.send(ctx, "ReleaseDeals", struct{}{})
 }
 
 // MarkClose tells the process that uploads have stopped. Only the first call of a round has an effect.

@@ -47,6 +47,8 @@ type RoundPlan struct {
 type Progress struct {
 	// The counts are of this process's meters, since the round opened.
 	BundleCount, HeldCount, ReceiptCount int
+	// FinishedBadDealerCount counts the bad dealers for which honest deals need not wait any longer.
+	FinishedBadDealerCount int
 	// Events are new since the last poll. Their meters wait until the next one, so that the driver can
 	// start a fault at an exact step.
 	Events []Event
@@ -84,7 +86,11 @@ type MeterResult struct {
 	HasCheckedIn bool // it sent a check-in, which need not have arrived
 	HasEncrypted bool
 	HasReceipt   bool
-	Slot, Weight int // of the encrypted contribution
+	Slot, Weight int // of the encrypted contribution; a changed upload has weight 0
+
+	Dishonesty       scenario.Behavior // empty if the meter is honest
+	HasInvalidUpload bool              // no replica may issue a receipt for it
+	HasStoredDeal    bool
 
 	HasRebootedEarly      bool // before it encrypted
 	IsDisconnectedAtClose bool // by its dropout or a fault, when uploads stopped
@@ -107,7 +113,7 @@ type MeterResult struct {
 type SlotSum struct {
 	Noised    []int64
 	Count     int64   // noised
-	Quantized []int64 // the updates before noise
+	Quantized []int64 // the updates before noise, and the whole values of dishonest meters
 }
 
 // Add adds other to s. An empty sum is zero.

@@ -137,6 +137,11 @@ func (p *process) ReleaseUploads(spread time.Duration, _ *struct{}) error {
 	return nil
 }
 
+func (p *process) ReleaseDeals(_ struct{}, _ *struct{}) error {
+	close(p.round.Load().badDealers.released)
+	return nil
+}
+
 func (p *process) MarkClose(_ struct{}, _ *struct{}) error {
 	p.round.Load().markClose()
 	return nil

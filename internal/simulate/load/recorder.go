@@ -86,7 +86,7 @@ func (r *recorder) recordSession(s *session) {
 		Profile:     s.round.scenario.Groups[behavior.GroupIndex].Profile.String(),
 		LinkIndex:   s.home.LinkIndex,
 		HasReadings: s.home.Defect != population.DefectEmpty,
-		IsDisturbed: behavior.Retries != population.Retries{} || behavior.RequestMultiplier > 1 || behavior.Dropout.Occurs || behavior.Reboot.Occurs,
+		IsDisturbed: behavior.IsDisturbed(),
 	}})
 }
 
@@ -117,6 +117,7 @@ func (r *recorder) recordContribution(s *session) {
 	}
 	contribution, noised := s.plaintext.contribution, s.plaintext.noised
 	record := history.Contribution{Slot: contribution.Slot, Weight: contribution.Weight, Counts: noised.Counts, Quantized: history.Project(contribution.Values)}
+	record.Dishonesty, record.IsInvalid = string(s.behavior.Dishonesty), s.getResult().HasInvalidUpload
 	for _, values := range noised.Values {
 		record.Noised = append(record.Noised, history.Project(values))
 	}

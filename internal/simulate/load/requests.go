@@ -57,6 +57,9 @@ func (s *session) interceptCommittee(ctx context.Context, request *client.Reques
 	switch request.Route {
 	case protocol.RouteMessage:
 		kind = request.Arguments[1].(protocol.MessageKind)
+		if kind == protocol.KindDeal {
+			s.waitForBadDeals(ctx)
+		}
 		s.reportEvent(ctx, Event{Kind: EventMessage, MessageKind: kind})
 		s.updateResult(func(result *MeterResult) {
 			result.IsKeyHolder, result.RepeatsRequests = true, s.behavior.RequestMultiplier > 1
@@ -71,19 +74,30 @@ func (s *session) interceptCommittee(ctx context.Context, request *client.Reques
 	}
 	response, err := s.sendRequest(ctx, request, send)
 	if err == nil && response.Status == http.StatusOK {
-		var committee protocol.Committee
-		if kind == protocol.KindRelease {
+		switch {
+		case kind == protocol.KindDeal:
+			s.updateResult(func(result *MeterResult) { result.HasStoredDeal = true })
+		case kind == protocol.KindRelease:
 			s.updateResult(func(result *MeterResult) { result.HasSentRelease = true })
 			s.reportEvent(ctx, Event{Kind: EventReleaseStored})
-		} else if request.Route == protocol.RouteCommittee && s.round.plan.ReportsCommittee && wire.Unmarshal(response.Body, &committee) == nil {
-			event := Event{Kind: EventCommittee}
-			for index := range committee.Tickets {
-				event.Committee = append(event.Committee, committee.Tickets[index].Vote.Credential.MeterID)
-			}
-			s.reportEvent(ctx, event)
+		case request.Route == protocol.RouteCommittee:
+			s.observeCommittee(ctx, response.Body)
 		}
 	}
 	return s.repeatRequest(ctx, request, send, response, err)
+}
+
+func (s *session) observeCommittee(ctx context.Context, encoded []byte) {
+	var committee protocol.Committee
+	if wire.Unmarshal(encoded, &committee) != nil {
+		return
+	}
+	event := Event{Kind: EventCommittee}
+	for index := range committee.Tickets {
+		event.Committee = append(event.Committee, committee.Tickets[index].Vote.Credential.MeterID)
+	}
+	s.round.selectBadDealers(event.Committee)
+	s.reportEvent(ctx, event)
 }
 
 // reportEvent waits for the driver to handle event. A step of a meter that is cut off is no progress.

@@ -15,6 +15,7 @@ import (
 	"blindcohort/internal/identity"
 	"blindcohort/internal/meter/device"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/simulate/scenario"
 	"blindcohort/internal/wire"
 )
 
@@ -50,6 +51,7 @@ type round struct {
 	events                    eventQueue
 	uploads                   *uploadLimiter
 	gate                      uploadGate
+	badDealers                badDealers
 
 	resultMutex sync.Mutex
 	result      RoundResult
@@ -64,12 +66,16 @@ func (p *process) newRound(plan RoundPlan) (*round, error) {
 	}}
 	var tasks errgroup.Group
 	tasks.SetLimit(p.options.CoreCount)
-	for _, behavior := range p.population.ListSessions(plan.Number) {
+	roundSessions := p.population.ListSessions(plan.Number)
+	if p.scenario.CountDishonest(scenario.BehaviorBadDeal) > 0 {
+		r.badDealers.roundSessions, r.badDealers.released = roundSessions, make(chan struct{})
+	}
+	for _, behavior := range roundSessions {
 		if p.population.SelectProcess(behavior.MeterID, p.processCount) != p.index {
 			continue
 		}
-		s := &session{round: r, home: p.getHome(behavior.MeterID), behavior: behavior, isSample: len(r.sessions) < sampleCount}
-		s.result.MeterID = behavior.MeterID
+		s := &session{round: r, home: p.getHome(behavior.MeterID), behavior: behavior, isSample: len(r.sessions) < sampleCount && behavior.Dishonesty == ""}
+		s.result.MeterID, s.result.Dishonesty = behavior.MeterID, behavior.Dishonesty
 		s.random = *rand.NewPCG(s.home.Seed, uint64(plan.Number))
 		r.sessions = append(r.sessions, s)
 		tasks.Go(func() error { s.home.enroll(p.authority); return nil })
@@ -101,6 +107,8 @@ func (r *round) pollProgress() Progress {
 		HeldCount:    int(r.gate.heldCount.Load()),
 		ReceiptCount: int(r.receiptCount.Load()),
 		Events:       events,
+
+		FinishedBadDealerCount: r.badDealers.countFinished(),
 	}
 }
 
@@ -153,9 +161,12 @@ func (r *round) addPlaintext(plaintext *plaintext) {
 		sum := &r.result.Sums[slot]
 		sum.Noised = addVector(sum.Noised, plaintext.noised.Values[slot])
 		sum.Count += int64(plaintext.noised.Counts[slot])
+		if plaintext.isDishonest {
+			sum.Quantized = addVector(sum.Quantized, plaintext.noised.Values[slot])
+		} else if slot == plaintext.contribution.Slot {
+			sum.Quantized = addVector(sum.Quantized, plaintext.contribution.Values)
+		}
 	}
-	sum := &r.result.Sums[plaintext.contribution.Slot]
-	sum.Quantized = addVector(sum.Quantized, plaintext.contribution.Values)
 }
 
 // checkBundleContent reports a violation if another meter got other content under the same version.

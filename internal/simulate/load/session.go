@@ -57,12 +57,19 @@ type plaintext struct {
 	contribution encrypt.Contribution
 	noised       *encrypt.Noised
 	disk         disk // holds the upload, even if a fault has replaced the meter's disk since
+	isDishonest  bool // noised is not the contribution plus noise
 }
 
 func (s *session) updateResult(update func(*MeterResult)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	update(&s.result)
+}
+
+func (s *session) getResult() MeterResult {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.result
 }
 
 // run waits for the meter's arrival, and runs it until it has finished its part or ctx is done.
@@ -120,7 +127,7 @@ func (s *session) participate(ctx context.Context) (isFinished bool) {
 
 func (s *session) newMeterConfig(storage store.Store, network client.Options) meter.Config {
 	network.TLS = s.round.tls
-	return meter.Config{
+	config := meter.Config{
 		Keys:         s.home.keys,
 		Credential:   s.home.credential,
 		Trust:        s.round.authority.Trust(),
@@ -133,7 +140,13 @@ func (s *session) newMeterConfig(storage store.Store, network client.Options) me
 		Cache:        s.round.cache,
 		OnBundle:     s.checkBundle,
 		OnEncrypt:    s.keepPlaintext,
+
+		EditDealSecrets: s.editDealSecrets,
 	}
+	if s.behavior.Dishonesty != "" {
+		config.Tamper = s.tamperWithUpload
+	}
+	return config
 }
 
 func (s *session) listShardAddresses() []string {
@@ -173,7 +186,11 @@ func (s *session) acceptReceipt(receipt *protocol.Receipt) {
 }
 
 func (s *session) keepPlaintext(_ protocol.RoundID, contribution encrypt.Contribution, noised *encrypt.Noised) {
-	s.plaintext = &plaintext{contribution, noised, s.disk}
+	isDishonest := s.behavior.Dishonesty != ""
+	if isDishonest {
+		contribution.Weight = 0
+	}
+	s.plaintext = &plaintext{contribution, noised, s.disk, isDishonest}
 	s.round.recorder.recordContribution(s)
 	s.updateResult(func(result *MeterResult) {
 		if result.HasEncrypted {

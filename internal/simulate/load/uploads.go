@@ -65,6 +65,9 @@ func (s *session) interceptUpload(ctx context.Context, request *client.Request, 
 		s.completionTime, s.outageStartCount = s.transfer.lastWriteTime, s.home.outageStartCount.Load()
 		s.hasRebooted = false
 	}
+	if response.Status == http.StatusUnprocessableEntity {
+		s.endReservation() // the meter now waits for the seal, which may need other meters to encrypt
+	}
 	if err == nil && parseReceipt(response) != nil && !s.hasSeenReceipt {
 		s.hasSeenReceipt = true
 		s.round.receiptCount.Add(1)

@@ -23,6 +23,7 @@ const (
 	streamReboot
 	streamRetries
 	streamFault
+	streamDishonest
 )
 
 // newRandom returns the generator for one index (a round, a meter) of a stream.

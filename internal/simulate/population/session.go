@@ -24,6 +24,9 @@ type Session struct {
 	Retries           Retries
 	Dropout           Interruption // disconnects until the round ends
 	Reboot            Interruption // loses volatile state and continues
+	// Dishonesty is the meter's change to its upload, if any. Bad dealers are selected from the committee.
+	Dishonesty scenario.Behavior
+	Factor     float64
 }
 
 // Retries holds a meter's retry behaviors, which are drawn independently.
@@ -64,6 +67,7 @@ func (p *Population) ListSessions(round int) []Session {
 	p.applyBursts(round, sessions)
 	p.applyInterruptions(round, sessions)
 	p.applyRetries(round, sessions)
+	p.applyDishonesty(round, sessions)
 	return sessions
 }
 

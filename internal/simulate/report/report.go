@@ -60,6 +60,11 @@ type Round struct {
 	Receipts
 	Links []Link `json:"links"`
 
+	DishonestReceiptCount int `json:"dishonest_receipt_count"`
+	// The dishonest meters that the cluster's status lists for this round.
+	InvalidUploadCount int `json:"invalid_upload_count"`
+	InvalidDealCount   int `json:"invalid_deal_count"`
+
 	ReceiptP50Seconds float64 `json:"receipt_p50_s"`
 	ReceiptP99Seconds float64 `json:"receipt_p99_s"`
 	ReceiptMaxSeconds float64 `json:"receipt_max_s"`
@@ -73,6 +78,7 @@ type Round struct {
 
 	ServerCPUSeconds   float64            `json:"server_cpu_s"`
 	ServerPeakRSSBytes int64              `json:"server_peak_rss_bytes"`
+	ServerVerifyMs     float64            `json:"server_verify_ms"`
 	LoadCPUSeconds     float64            `json:"load_cpu_s"`
 	MeterCPUMs         map[string]float64 `json:"meter_cpu_ms"`
 
@@ -122,6 +128,7 @@ type Builder struct {
 	population          *population.Population
 	participationCounts map[identity.MeterID]int
 	bundleDigests       map[protocol.RoundID]wire.Digest
+	justifiedFaults     map[protocol.RoundID]map[control.MeterFault]bool
 }
 
 // NewBuilder returns the builder of a run of s. Set its Policy before the first round.
@@ -132,6 +139,7 @@ func NewBuilder(s *scenario.Scenario, p *population.Population) *Builder {
 		population:          p,
 		participationCounts: map[identity.MeterID]int{},
 		bundleDigests:       map[protocol.RoundID]wire.Digest{},
+		justifiedFaults:     map[protocol.RoundID]map[control.MeterFault]bool{},
 	}
 }
 

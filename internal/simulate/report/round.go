@@ -23,9 +23,17 @@ type Evidence struct {
 	Summary  control.RoundSummary
 	Totals   control.Totals
 	Loads    []*load.RoundResult
+	Servers  ServerUsage
+	// MeterFaults is the list in the cluster's status after the round.
+	MeterFaults control.MeterFaults
+}
 
-	ServerCPUSeconds   float64
-	ServerPeakRSSBytes int64
+// ServerUsage sums the work of all servers.
+type ServerUsage struct {
+	CPUSeconds          float64
+	PeakRSSBytes        int64 // of the largest process
+	VerificationCount   uint64
+	VerificationSeconds float64
 }
 
 // roundCheck is the evaluation of one round.
@@ -47,8 +55,9 @@ func (b *Builder) AddRound(evidence Evidence) *Round {
 		DurationSeconds:    evidence.Duration.Seconds(),
 		PhaseSeconds:       map[string]float64{},
 		RosterCount:        summary.RosterCount,
-		ServerCPUSeconds:   evidence.ServerCPUSeconds,
-		ServerPeakRSSBytes: evidence.ServerPeakRSSBytes,
+		ServerCPUSeconds:   evidence.Servers.CPUSeconds,
+		ServerPeakRSSBytes: evidence.Servers.PeakRSSBytes,
+		ServerVerifyMs:     1000 * evidence.Servers.VerificationSeconds / float64(max(evidence.Servers.VerificationCount, 1)),
 		Slots:              make([]Slot, b.scenario.SlotCount),
 	})
 	c := &roundCheck{Builder: b, Evidence: evidence, round: &b.Rounds[len(b.Rounds)-1]}
@@ -59,6 +68,7 @@ func (b *Builder) AddRound(evidence Evidence) *Round {
 	c.countReceipts()
 	c.measureMeters()
 	c.measureUploads()
+	c.checkDishonestMeters()
 	c.checkTotals()
 	c.checkPassCriteria()
 	return c.round
@@ -102,7 +112,7 @@ func (c *roundCheck) countReceipts() {
 	for _, meter := range c.meters {
 		attributes := c.population.GetMeter(meter.MeterID)
 		hasBudget := c.participationCounts[meter.MeterID] < c.Policy.MaxParticipations
-		if hasBudget && attributes.Defect != population.DefectEmpty && !meter.HasRebootedEarly && !meter.IsDisconnectedAtClose {
+		if hasBudget && meter.Dishonesty == "" && attributes.Defect != population.DefectEmpty && !meter.HasRebootedEarly && !meter.IsDisconnectedAtClose {
 			eligibleCounts[attributes.LinkIndex]++
 			if meter.HasReceipt {
 				receiptCounts[attributes.LinkIndex]++
@@ -223,7 +233,7 @@ func (c *roundCheck) checkTotals() {
 	// A round that the gate refused has an empty total per slot. One that a check spoiled has none.
 	hasEnoughUploads := float64(summary.ReceiptCount) >= c.Policy.MinUploadFraction*float64(summary.RosterCount)
 	if summary.Outcome == control.Refused && len(c.Totals) == 0 && hasEnoughUploads && !hasOtherMeters {
-		c.addViolation("it was spoiled, although every meter was honest: %s", summary.Reason)
+		c.addViolation("it was spoiled, although every server was honest: %s", summary.Reason)
 	}
 	for index, total := range c.Totals {
 		if len(total.Values) == 0 {
@@ -247,9 +257,6 @@ func (c *roundCheck) checkTotals() {
 }
 
 func (c *roundCheck) checkTotal(index int, slot *Slot, total control.Total) {
-	if slot.TrueCount < lattice.MinGroupSize {
-		c.addViolation("slot %d was released with %d contributors, fewer than %d", index, slot.TrueCount, lattice.MinGroupSize)
-	}
 	expected := load.SlotSum{Noised: make([]int64, len(total.Values)), Quantized: make([]int64, len(total.Values))}
 	for _, result := range c.Loads {
 		expected.Add(result.Sums[index])
@@ -265,6 +272,7 @@ func (c *roundCheck) checkTotal(index int, slot *Slot, total control.Total) {
 		c.addViolation("slot %d was released under no valid parameters: %v", index, err)
 		return
 	}
+	c.checkGroupSize(index, slot, parameters)
 	var sumOfSquares float64
 	for coordinate, value := range total.Values {
 		noise := float64(int64(value) - expected.Quantized[coordinate])

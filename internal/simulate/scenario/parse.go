@@ -76,6 +76,7 @@ func readScenario(root *table) *Scenario {
 	s.readHotRanges(root)
 	s.readRetries(root.readTable("retries"))
 	s.readData(root.readTable("data"))
+	s.readDishonest(root)
 	for _, t := range root.readTables("faults") {
 		s.Faults = append(s.Faults, s.readFault(t))
 	}
@@ -124,6 +125,9 @@ func (s *Scenario) readPolicy(t *table) {
 		Delta:             readValue(t, "delta", newOpenNumberType(0, 1), policy.DefaultDelta),
 		MaxParticipations: readValue(t, "max_participations", newIntegerType(1, math.MaxInt32), defaultParticipations),
 		MinUploadFraction: readValue(t, "min_upload_fraction", fractionType, policy.DefaultMinUploadFraction),
+	}
+	if t.hasKey("stolen_key_bound") {
+		s.Policy.StolenKeyBound = new(readValue(t, "stolen_key_bound", newIntegerType(0, maxMeterCount), 0))
 	}
 	if s.Policy.MinUploadFraction == 0 {
 		t.rejectKey("min_upload_fraction", "expected a number above 0")

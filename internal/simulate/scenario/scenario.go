@@ -44,6 +44,7 @@ type Scenario struct {
 	Churn     Churn
 	Drifts    []Drift
 	Data      Data
+	Dishonest []Dishonest
 	Faults    []Fault
 	Pass      Pass
 }
@@ -101,6 +102,7 @@ type Policy struct {
 	Delta             float64
 	MaxParticipations int
 	MinUploadFraction float64
+	StolenKeyBound    *int // nil leaves the choice to the planner
 }
 
 // Group is the set of meters with one consumption profile.

@@ -38,9 +38,11 @@ type Observation struct {
 	IsReachable bool // the latest poll was answered
 
 	// These figures cover all of the server's processes.
-	TotalCPUSeconds   float64
-	TotalRequestCount uint64
-	MaxRSSBytes       int64
+	TotalCPUSeconds          float64
+	TotalRequestCount        uint64
+	MaxRSSBytes              int64
+	TotalVerificationCount   uint64
+	TotalVerificationSeconds float64
 }
 
 // GetObservation returns the server's last answer.
@@ -57,11 +59,13 @@ func (s *Server) recordObservation(status *control.ReplicaStatus, err error) {
 	if o.IsReachable = err == nil; err != nil {
 		return
 	}
-	if status.CPUSeconds < o.CPUSeconds || status.RequestCount < o.RequestCount {
+	if status.CPUSeconds < o.CPUSeconds || status.RequestCount < o.RequestCount || status.VerificationCount < o.VerificationCount {
 		o.ReplicaStatus = control.ReplicaStatus{} // a new process
 	}
 	o.TotalCPUSeconds += status.CPUSeconds - o.CPUSeconds
 	o.TotalRequestCount += status.RequestCount - o.RequestCount
+	o.TotalVerificationCount += status.VerificationCount - o.VerificationCount
+	o.TotalVerificationSeconds += status.VerificationSeconds - o.VerificationSeconds
 	o.ReplicaStatus, o.Time, o.MaxRSSBytes = *status, time.Now(), max(o.MaxRSSBytes, status.PeakRSSBytes)
 }
 

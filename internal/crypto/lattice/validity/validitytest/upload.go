@@ -64,7 +64,7 @@ func (u *Upload) multiplyU(factor header.Factor) header.Residues {
 // which the meter committed at check-in.
 func (u *Upload) Reencrypt() {
 	system := u.Statement.GetSystem()
-	scheme, bodyScheme := system.Parameters.HeaderScheme(), system.Parameters.BodyScheme()
+	scheme := system.Parameters.HeaderScheme()
 	sections, mask := system.Parameters.SplitCiphertext(u.Ciphertext), u.multiplyU(system.PublicKey)
 	writeMessage := func(section []byte, format packing.Format, offset int, message []int64) {
 		c0 := make([]uint64, len(message))
@@ -72,18 +72,23 @@ func (u *Upload) Reencrypt() {
 		format.Append(section[:0], c0)
 	}
 	var counts []int64
-	for slot, values := range u.Noised.Values {
+	for slot := range u.Noised.Values {
 		counts = append(counts, int64(u.Noised.Counts[slot]))
-		packedKey, masked := make([]int64, scheme.SlotLength()), make([]uint64, len(values))
+		packedKey := make([]int64, scheme.SlotLength())
 		scheme.PackKey(packedKey, &u.Opening.Keys[slot])
 		writeMessage(sections.Keys[slot], scheme.KeyFormat, scheme.KeyOffset(slot), packedKey)
-		bodyScheme.ComputeMask(masked, &u.Opening.Keys[slot], new(body.Scratch))
-		for index, value := range values {
-			masked[index] += uint64(value)
-		}
-		bodyScheme.Format.Append(sections.Bodies[slot][:0], masked)
+		u.encryptBody(sections.Bodies[slot], slot)
 	}
 	writeMessage(sections.Counts, scheme.CountFormat, header.CanaryCount, counts)
+}
+
+func (u *Upload) encryptBody(section []byte, slot int) {
+	scheme, masked := u.Statement.GetSystem().Parameters.BodyScheme(), make([]uint64, len(u.Noised.Values[slot]))
+	scheme.ComputeMask(masked, &u.Opening.Keys[slot], new(body.Scratch))
+	for index, value := range u.Noised.Values[slot] {
+		masked[index] += uint64(value)
+	}
+	scheme.Format.Append(section[:0], masked)
 }
 
 // AddToC0 adds addend to the coefficient of c0 that encrypts element index of the message, which is
