@@ -163,6 +163,8 @@ func (f *fixture) generateTasks(t *testing.T) object {
 		{"participations exceed the budget", "too low", true, func(t *policy.Task) { t.Policy.MaxParticipations++ }},
 		{"min_eligible_count exceeds min_roster_size", "min_eligible_count", true, func(t *policy.Task) { t.Policy.MinEligibleCount++ }},
 		{"max_roster_size needs more ranges", "draws verifiers", true, func(t *policy.Task) { t.Policy.MaxRosterSize = 38_401 }},
+		{"too much noise for an upload proof", "validity proof", true, func(t *policy.Task) { t.Policy.NoiseMultiplier = 500 }},
+		{"failures exceed a tenth of delta", "does not cover", true, func(t *policy.Task) { t.Policy.Delta, t.Policy.NoiseMultiplier = 1e-12, 30 }},
 		{"stolen keys can capture a committee", "captures", true, func(t *policy.Task) { t.Policy.StolenKeyBound = 25 }},
 		{"invalid recipe", "hidden_count", true, func(t *policy.Task) { t.Policy.Recipe.HiddenCount = 0 }},
 		{"no encryption parameters", "encryption parameters", true, func(t *policy.Task) { t.Policy.Recipe.SlotCount = 17 }},
