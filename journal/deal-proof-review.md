@@ -1,0 +1,97 @@
+# Review of the deal proof as built
+
+The reviewer was a language model that wrote none of the code. This is not an outside audit. It read the code at
+commit e198075, to which the line numbers refer: `keyshare`, `dealproof`, `shamir`, the header's deal layout, sizing and
+tolerance, the key holder, the committee's messages, and the coordinator's relay and committee commands. It did not
+read the assembly kernels, and it measured no timing.
+
+**Verdict: not clean.** The reviewer found no error in the proof's soundness or zero knowledge. But one stolen key
+holder can exhaust the coordinator's memory, a few can stall rounds without being listed, and the ARMv7 build branches
+on a dealer's secrets.
+
+## Findings
+
+Tests reproduced findings 1, 2 and 5. The others come from reading the code or its disassembly.
+
+### 1. High: one key holder can exhaust the memory of every coordinator replica
+
+`sendDeals` (`internal/server/coordinator/relay.go:178`) encodes a new copy of the inbox for each request, and holds it
+until the client has read it. Nothing limits a member's concurrent requests. In a test with 2 slots, 100 unread responses
+to one member held 255 MiB. With the reference set an inbox has 4.2 MB, so the default 6,000 connections would hold 25 GB,
+against a budget of 48 KiB each. The threat model says that a server stays within its memory. `complain`, `release` and
+`fetch-tally` have the same fault with smaller buffers.
+
+Fix: in `serveMessage`, allow each member a small constant number of concurrent requests. A new request should cancel
+the oldest one, so that a member with a broken connection is not locked out.
+
+### 2. Medium: a few key holders can stall rounds with complaints, and are not listed
+
+A complaint without proof (`commands_committee.go:132`) withdraws the certificate. No spare deal is kept (line 63), so
+the round waits for another upload of 15.5 MB, and every member downloads and verifies all 20 deals again
+(`internal/meter/keyholder/review.go:26`). A stolen key can do this three times in sequence: twice by complaint, and once
+with its own undecryptable deal. Nineteen keys cause 57 restarts, and 240 MB of downloads per key holder. At an assumed
+1 Mbit/s a restart takes 160 s, so eight keys exceed the default round timeout of one hour. Three such rounds halt
+training. The complainants are not recorded anywhere that an operator can see. Stalling by silence, which the threat
+model describes, needs 41 keys.
+
+Fix: show both parties to each discard without proof as suspects, without calling either faulty, and state the limit.
+Keeping the spare deals, and fetching only the deals that changed, would remove most of the cost.
+
+### 3. Medium: the ARMv7 build branches on the sign of every secret coefficient
+
+`SetLarge` (`internal/crypto/lattice/internal/header/residues.go:52`) calls Lattigo's `BRedAdd`. Its `if r >= q` is a
+conditional move on amd64 and arm64, and a branch on ARMv7, which is a release target. For a small value, that branch is
+taken exactly if the value is negative. It is executed for each coefficient of `s`, and for the flooding and the masks.
+`ComposeInteger` (`scheme.go:127`) also branches, on projections that may be rejected, and the NTT on `s` and on its shares.
+`docs/deals.md` says that no branch depends on a secret, and `docs/cryptography.md` excepts only the NTT.
+
+Fix: use `BRedAddLazy` and `MRedLazy`, followed by `polynomial.Reduce`. Replace the NTT on ARMv7, or state its exception
+in `docs/deals.md`.
+
+### 4. Low: one dealer that cheats the slowest members stalls the round by itself
+
+The threat model says that such a dealer removes the tolerance for dropouts. But the dealer is the 60th member to accept.
+It can then withhold its signature, and the phase cannot return to the deals (`commands_committee.go:93` and `132`).
+Each further stolen or absent member lowers the number of members that it must cheat by one. With undecryptable shares
+it is not listed. It succeeds only if no cheated member complains before the 60th acceptance.
+
+Fix: state this. The suspects of finding 2 should include dealers against whom late complaints arrive.
+
+### 5. Low: a key holder can append to the log without limit
+
+`isComplaintSettled` (`commands_committee.go:149`) is false for a complaint about a signed deal that was never submitted,
+so each repetition is logged. `storeReview`, `storeSignature` and `storeEndorsement` (`relay.go:186`, `220` and `233`) have
+no check for repetitions at all.
+
+Fix: propose only a command that would change the replica's current state, once that state is recent enough to tell.
+
+## What held
+
+**Soundness.**
+
+- The context, the piece and all share hashes precede the selectors. The projections precede the weights. Every mask is
+  inside a share's hash. The constraint masks need no degree check, because they are fixed before the weights.
+- A sweep covered 20,160 layouts: 1 to 16 slots, every `q` from 80 to 100 bits, and every binade of the noise sigma. The
+  largest squared norm that the projections permit is 0.93 `q`, at 80 bits and a range of 2^37. Nineteen deals use at most
+  0.996 of the flooding allowance. No accumulator overflows, and the combinations always have 221 bits. Both margins are
+  thin, and the repository's test checks only three parameter sets.
+- The proved norms of `s` and `e` are those that `computeNoiseAllowance` uses. Nineteen parallel deals at their bounds
+  give a flooding divergence of 2^-36.4, within the 2^-36 of `docs/privacy.md`.
+- A member stores a certificate only together with the sum of 20 shares that it has verified, and signs only the stored
+  one. The certificate covers each commitment and, through the committee, each piece. Reboots, discards and
+  equivocation do not change that.
+
+**Zero knowledge.**
+
+- Given 19 shares, the masks make both kinds of combination uniform. Rejected attempts are not published, and their
+  number does not depend on the witness. Share hashes have no salt, so 19 members can test a guess of the whole witness.
+  That is harmless, because the piece already tests a guess of `s`.
+- A seed is dealt to one committee, which is fixed on disk first. A second deal is identical. Shares are computed on the
+  sender's goroutine, so erasure cannot overlap with it.
+- A member discloses only a plaintext that was sealed under the accused dealer's index. For a malformed commitment,
+  the HPKE `info` is the only thing that keeps an honest dealer's share out of a complaint; a test covers that case.
+- An accusation needs the dealer's signature, and either a malformed commitment or a share with the committed hash.
+  A coordinator that replaces shares, which the envelope no longer covers, causes only complaints without proof.
+
+**Timing.** In the amd64 and arm64 disassembly of the Go code that deals and verifies, no `if` depends on a valid secret,
+except the acceptance of an attempt. Divisions and table addresses depend on no witness.
