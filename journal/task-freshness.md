@@ -22,6 +22,10 @@ Twenty stolen keys are far within a fleet's bound of 332, and a pilot of a few h
 The strict rule therefore applies when an enrollment more than doubles the fleet for which the task was signed.
 Below that, a new meter has the protection of the fleet that it joins. The factor of two is a judgment, not a derived value.
 
+The strict rule first raised the revocation sequence, so that the fleet refused only the pilot's current task *file*. That was
+wrong: any revocation, lease or `cluster init` signs the same policy under a higher sequence, and silently admitted the fleet.
+The floor belongs on the policy. The credential's `first_sequence` now skips a number, and so does the next task, which needs no new field.
+
 A version 1 credential has no revocation floor and needs none: a meter refuses all version 1 tasks, and every
 version 2 policy requires the revocation list of its own signing, which is later than that enrollment.
 
@@ -39,7 +43,8 @@ The lease shares the revocation list's sequence number. One number orders both, 
 Thirty days is a compromise: it is the time for which revoked keys stay useful against a meter that is held back,
 and also the interval between visits to the offline machine. Expiry trusts the meter's clock, as TLS already does.
 
-A meter checks the expiry before check-in and before encryption, and nowhere else. Refusing an expired task when it
+A meter checks the expiry before check-in, before encryption, and before it attests in a round that it has not joined. I had left
+out the last, because an attestation discloses nothing, but it let a new meter serve a task that had expired a year earlier. Refusing an expired task when it
 is fetched would have cut new meters off from the final models of a finished task, and a rebooted key holder off from
 its round. The coordinator applies the clock in its driver only. In a command, it would make replay depend on the date.
 

@@ -67,17 +67,22 @@ func (l *enrollmentList) Code(c *wire.Codec) {
 // invalid key, or an ID or key that another request or an earlier enrollment has, it records none.
 //
 // The meters refuse every task before the latest, and can be drawn from the next task on. If the fleet
-// has more than doubled since the latest policy, they also refuse that one until it is signed again.
+// has more than doubled since the latest policy, they also refuse that one, under any revocation list or lease.
 func (r *Registry) Enroll(requests []Enrollment) ([]identity.Credential, error) {
 	var tasks taskState
 	var enrollments enrollmentList
 	if err := cmp.Or(r.loadState(tasksFileName, &tasks), r.loadState(enrollmentsFileName, &enrollments)); err != nil {
 		return nil, err
 	}
+	firstSequence := tasks.getNextSequence(enrollments)
+	if tasks.isOutgrownBy(enrollments, len(requests)) {
+		// A meter accepts the policy before its first one, so that sequence number is left unused.
+		firstSequence = tasks.policy.Sequence + 2
+	}
 	enrollments = append(enrollments, requests...)
 	added := enrollments[len(enrollments)-len(requests):]
 	for index := range added {
-		added[index].firstSequence = tasks.getNextSequence()
+		added[index].firstSequence, added[index].minRevocationSequence = firstSequence, tasks.revocations.Sequence
 	}
 	if err := checkDistinct(enrollments); err != nil {
 		return nil, err
@@ -85,32 +90,25 @@ func (r *Registry) Enroll(requests []Enrollment) ([]identity.Credential, error) 
 	if err := checkKeys(added); err != nil {
 		return nil, err
 	}
-	if tasks.isOutgrownBy(enrollments) {
-		// Saved first: if the second write fails, a sequence number is skipped and nothing else.
-		tasks.revocations.Sequence++
-		if err := r.saveState(tasksFileName, &tasks); err != nil {
-			return nil, err
-		}
-	}
-	for index := range added {
-		added[index].minRevocationSequence = tasks.revocations.Sequence
-	}
 	if err := r.saveState(enrollmentsFileName, &enrollments); err != nil {
 		return nil, err
 	}
 	return mapInParallel(added, r.authority.signCredential), nil
 }
 
-// isOutgrownBy reports whether most of the enrollments are later than the latest policy. Its bound on
-// stolen keys was then chosen for another fleet, such as a pilot, and would not protect the new one.
-func (s *taskState) isOutgrownBy(enrollments enrollmentList) bool {
-	laterCount := 0
+// isOutgrownBy reports whether, with addedCount more, most enrollments are later than the latest policy. Its
+// bound on stolen keys was then chosen for another fleet, such as a pilot, and would not protect the new one.
+func (s *taskState) isOutgrownBy(enrollments enrollmentList, addedCount int) bool {
+	if s.policy == nil {
+		return false
+	}
+	laterCount := addedCount
 	for index := range enrollments {
-		if enrollments[index].firstSequence == s.getNextSequence() {
+		if enrollments[index].firstSequence > s.policy.Sequence {
 			laterCount++
 		}
 	}
-	return s.policy != nil && 2*laterCount > len(enrollments)
+	return 2*laterCount > len(enrollments)+addedCount
 }
 
 // ListCredentials returns the credential of every meter, revoked or not, in order of enrollment.

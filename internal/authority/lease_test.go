@@ -42,9 +42,20 @@ func TestFleetRefusesPilotTask(t *testing.T) {
 	fleetMeter := mustSucceed(registry.Enroll(newRequests(11, 11)))[0]
 	expectError(t, pilot.CheckEnrollment(&fleetMeter), "is older than")
 	releasedtest.Check(t, pilot.CheckEnrollment(&pilotMeter))
+
+	mustSucceed(registry.Revoke([]identity.MeterID{1}))
+	expectError(t, mustSucceed(registry.CurrentTask()).CheckEnrollment(&fleetMeter), "is older than")
 	releasedtest.Check(t, registry.ChangeLease(LeaseChange{}))
-	releasedtest.Check(t, mustSucceed(registry.CurrentTask()).CheckEnrollment(&fleetMeter))
-	releasedtest.Check(t, startTask(registry).CheckEnrollment(&fleetMeter))
+	laterMeter := mustSucceed(registry.Enroll(newRequests(22, 1)))[0]
+	extended, next := mustSucceed(registry.CurrentTask()), startTask(registry)
+	releasedtest.Check(t, extended.CheckEnrollment(&pilotMeter))
+	for _, credential := range []*identity.Credential{&fleetMeter, &laterMeter} {
+		expectError(t, extended.CheckEnrollment(credential), "is older than")
+		releasedtest.Check(t, next.CheckEnrollment(credential))
+		if credential.FirstSequence != next.Policy.Sequence {
+			t.Errorf("meter %d is drawn from task %d on, expected task %d", credential.MeterID, credential.FirstSequence, next.Policy.Sequence)
+		}
+	}
 }
 
 func TestChangeLeaseKeepsPolicy(t *testing.T) {

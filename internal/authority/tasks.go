@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -49,22 +50,28 @@ func (s *taskState) Code(c *wire.Codec) {
 }
 
 // getNextSequence returns the Sequence of the next policy, whose Seed nobody knows yet.
-func (s *taskState) getNextSequence() uint32 {
-	if s.policy == nil {
-		return 1
+// It skips a number if the last of the enrollments has done so.
+func (s *taskState) getNextSequence(enrollments enrollmentList) uint32 {
+	sequence := uint32(1)
+	if s.policy != nil {
+		sequence += s.policy.Sequence
 	}
-	return s.policy.Sequence + 1
+	if len(enrollments) > 0 {
+		sequence = max(sequence, enrollments[len(enrollments)-1].firstSequence)
+	}
+	return sequence
 }
 
 // StartTask signs p as the next task, with the current revocation list and the changed lease, which
 // lasts [DefaultLeaseDays] by default. It sets Sequence, BudgetEpoch, Seed and ReceiptKey, whatever p holds in them.
 func (r *Registry) StartTask(p policy.Policy, change BudgetChange, leaseChange LeaseChange) (*policy.Task, error) {
 	var state taskState
-	if err := r.loadState(tasksFileName, &state); err != nil {
+	var enrollments enrollmentList
+	if err := cmp.Or(r.loadState(tasksFileName, &state), r.loadState(enrollmentsFileName, &enrollments)); err != nil {
 		return nil, err
 	}
 	previous := state.policy
-	p.IsVersion1, p.Sequence, p.BudgetEpoch = false, state.getNextSequence(), 1
+	p.IsVersion1, p.Sequence, p.BudgetEpoch = false, state.getNextSequence(enrollments), 1
 	if previous != nil {
 		p.BudgetEpoch = previous.BudgetEpoch
 		if change == BudgetReset {

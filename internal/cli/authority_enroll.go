@@ -50,7 +50,7 @@ If any row is invalid, or repeats an ID or a key of this or an earlier file, no 
 		}
 		if current != nil && len(credentials) > 0 && current.CheckEnrollment(&credentials[0]) != nil {
 			fmt.Fprintf(command.OutOrStdout(), "They refuse task %d, which was signed for fewer than half of the fleet. Sign a task for the "+
-				"whole fleet with `authority task`, or admit them to this one with `authority lease`, and publish it.\n", current.Policy.Sequence)
+				"whole fleet with `authority task`, and publish it.\n", current.Policy.Sequence)
 		}
 		return nil
 	})

@@ -46,8 +46,8 @@ type Credential struct {
 	// Eligible meters may be drawn as key holders or range verifiers, under policies whose Sequence
 	// is at least FirstSequence. Ask policy.Policy.IsEligible, which checks both.
 	Eligible bool
-	// FirstSequence is one above the latest policy at enrollment, and MinRevocationSequence is the
-	// revocation list at that time. The meter refuses an older policy or list than those.
+	// FirstSequence is the next policy after the enrollment, and MinRevocationSequence is the revocation
+	// list at that time. The meter refuses a policy before FirstSequence-1, and an older list.
 	FirstSequence         uint32
 	MinRevocationSequence uint32
 	Signature             Signature // the authority's, of Digest

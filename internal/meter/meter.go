@@ -236,7 +236,7 @@ func (m *Meter) waitForRound(ctx context.Context) (*protocol.Round, error) {
 }
 
 // acceptRound returns the context of an open round, or an error if the meter must take no role in it.
-// Expiry is left to the steps that disclose something, so that a key holder finishes its round.
+// Expiry is left to the steps that join a round, so that a key holder finishes one that it has joined.
 func (m *Meter) acceptRound(id protocol.RoundID) (*protocol.Round, error) {
 	task := m.view.task
 	err := cmp.Or(task.CheckEnrollment(&m.config.Credential), m.view.directoryErr)

@@ -39,6 +39,10 @@ func (p *participation) verifyRange(ctx context.Context) error {
 	if err := p.waitForCursor(ctx, protocol.Cursor{Round: p.round.ID, Phase: protocol.PhaseRoster}); err != nil {
 		return err
 	}
+	// After the expiry, a meter only helps to finish a round that it had joined before.
+	if hasJoined := p.checkIn != nil || p.ledger.LastRound == p.round.ID; !hasJoined && p.stopIfExpired() {
+		return nil
+	}
 	if p.announcement.Round != p.round.ID || p.role.RangeIndex >= p.announcement.RangeCount {
 		return nil
 	}

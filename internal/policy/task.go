@@ -133,11 +133,12 @@ func (t *Task) CheckCurrent(now time.Time) error {
 }
 
 // CheckEnrollment returns an error if the authority had already replaced the policy, the revocation
-// list or the lease when it issued credential.
+// list or the lease when it issued credential, or if the fleet had outgrown the policy by then.
 func (t *Task) CheckEnrollment(credential *identity.Credential) error {
 	switch {
 	case credential.FirstSequence > 0 && t.Policy.Sequence < credential.FirstSequence-1:
-		return fmt.Errorf("task %d is older than task %d, under which meter %d was enrolled: the operator must publish the latest task file",
+		return fmt.Errorf("task %d is older than task %d, the earliest that meter %d was enrolled for: the operator must publish the latest task file, "+
+			"or sign a new task if the fleet has outgrown that one",
 			t.Policy.Sequence, credential.FirstSequence-1, credential.MeterID)
 	case t.Revocations.Sequence < credential.MinRevocationSequence:
 		return fmt.Errorf("revocation list %d is older than list %d, under which meter %d was enrolled: the operator must publish the latest task file",
