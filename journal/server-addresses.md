@@ -25,6 +25,10 @@ can obtain another address. It fetches the task first, since the task decides th
 
 An expired lease still allows its addresses; otherwise a meter could not fetch the next one from its shard.
 
+`receipt verify` has no credential and no stored task, and at first took the addresses of any task ever signed. It now takes them
+only from a task at least as late as the receipt's. Requiring an unexpired lease was rejected: receipts outlive the training, and
+nobody extends a finished task. A server can therefore still name an address that a later lease has removed.
+
 A flag on `authority task` alone would have broken the documented deployment, which signs the task before the
 addresses exist. `cluster init` runs at the authority and knows them, so it adds them itself, and deployment has no new step.
 Replacing a replica or adding a shard has two: `authority lease` and `operator task`.

@@ -38,14 +38,20 @@ type auditor struct {
 
 // VerifyReceipt checks the receipt's signature, and then its inclusion in the contributor set that
 // the round's key holders endorsed. With an error, the finding holds what was proved before it.
-// It dials only publicAddresses and the addresses that the served task allows.
+// It dials only publicAddresses and the addresses that the served task allows, if that task is not
+// older than the receipt's.
 func VerifyReceipt(ctx context.Context, trust *identity.Trust, publicAddresses []string, receipt *protocol.Receipt) (Finding, error) {
 	a := &auditor{client.New(client.Options{TLS: trust.ClientTLS()}), trust.Key()}
 	task, err := a.verifySignature(ctx, publicAddresses, receipt)
 	if err != nil {
 		return Finding{}, err
 	}
-	evidence, err := a.verifyInclusion(ctx, publicAddresses, &task.Lease, receipt)
+	// The lease may have expired, since a receipt outlives its task. The receipt bounds its age instead.
+	lease := &task.Lease
+	if task.Policy.Sequence < receipt.Round.Sequence() {
+		lease = new(policy.Lease)
+	}
+	evidence, err := a.verifyInclusion(ctx, publicAddresses, lease, receipt)
 	if err != nil {
 		return Finding{IsSignatureValid: true}, fmt.Errorf("inclusion is not proved: %w", err)
 	}

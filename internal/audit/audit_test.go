@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"blindcohort/internal/authority"
 	"blindcohort/internal/identity"
@@ -51,6 +52,9 @@ func TestVerifyReceiptDialsOnlyAllowedAddresses(t *testing.T) {
 			allowed, expected = nil, "refusing to dial"
 		}
 		task, err := issuer.SignPolicy(terms, allowed...)
+		releasedtest.Check(t, err)
+		// A receipt stays verifiable after its task has expired.
+		task, err = issuer.SignLease(task, authority.LeaseChange{Expiry: time.Now().AddDate(-1, 0, 0)})
 		releasedtest.Check(t, err)
 		configured := startServer(t, node, map[protocol.Route]wire.Message{
 			protocol.RouteTask: task,
