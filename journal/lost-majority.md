@@ -57,5 +57,31 @@ with two false alarms in the code.
 | 2,500 (seed 605) | At a first boot, a slow member combined old reports of freshly bootstrapped members with a new report that had entries | The entries must be in the pass before |
 | 12,000 (seed 4034 and three more) | A replacement starts empty. It was promoted before it had recovered, and counted with one real loss as a majority | A learner has never counted toward a quorum, so it drops the marker |
 
-A member that has never completed its first rejoin cannot be told from one that was bootstrapped again.
-If such members and ones restored to their bootstrap state are a majority, a loss is reported that may not be one.
+A seed loses its meaning with every change of the code, so both cases are now scripted scenarios.
+
+## What a second check found
+
+**Kinds of loss were counted separately.** One empty and one bootstrapped disk were a majority of neither kind, and the
+round was published with 500 of 600 receipted updates. I had kept them apart because a member that has never completed its
+first rejoin looked like one that was bootstrapped again, so their plain union would turn a slow first start and one real loss
+into an alarm. The ambiguity is now removed: a new group holds no election until every member has durably left the bootstrap
+term. That costs one write and a repeated query, once. A member that finds itself bootstrapped beside entries also writes the
+marker, since its rejoin overwrites the term that proves its loss. The simulation runs all nine pairs of kinds.
+
+**I had thought of a loss only as something missing.** A shard that fell back to before the seal lacked nothing in the
+checkpoint, and issued 30 more receipts: `status` counted 600, and 570 were published. The checkpoint now has the shard's
+phase, so a closed roster and a sealed set of receipts may not grow either.
+
+| When the shard falls back | What happens |
+| --- | --- |
+| Before the coordinator has a sealed checkpoint | The new receipts are in the sum. A sum that was fetched earlier differs from the checkpoint and is fetched again |
+| From then until the publication | The round is refused. The coordinator asks every shard once more before it publishes, so it now waits for a shard that is down |
+| After that last check | The result stands. The coordinator keeps each shard's count of the last published round, and reports a difference |
+
+The last case could be prevented if a shard refused uploads after every reboot of a majority until the coordinator confirmed its
+phase. That stops uploads under a tolerated fault, to protect against one that is not, and a rollback of memory would escape it.
+
+**Included, but without a receipt.** In one run with three of five disks lost, a round was published with 400 updates while 348
+homes held a receipt. Six repetitions did not show it again. By the code, a shard gives a final refusal for an included upload only in a round
+that its loss has marked, so those homes had most likely lost their responses with the killed replicas and asked again after the
+loss. The shard is right to sign nothing then: a record in the surviving log may never have been committed in the lost one.

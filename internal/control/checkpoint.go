@@ -15,6 +15,7 @@ const RouteCheckpoint protocol.Route = "POST /v2/rounds/{round}/checkpoint"
 // Checkpoint identifies the check-ins and receipts that a shard had committed in a round at one time.
 // The coordinator stores the latest one, so that it notices when the shard no longer has all of them.
 type Checkpoint struct {
+	Phase        protocol.Phase // of the shard's directive; it says whether the roster and the receipts are final
 	RosterCount  int
 	RosterDigest wire.Digest // of the meter IDs in order of arrival; zero if RosterCount is 0
 	// ReceiptBitmap has bit i%8 of byte i/8 set if the meter at roster index i has a receipt. It has
@@ -24,6 +25,7 @@ type Checkpoint struct {
 
 // Code implements [wire.Message].
 func (p *Checkpoint) Code(c *wire.Codec) {
+	wire.Uint8(c, &p.Phase)
 	c.Int(&p.RosterCount)
 	p.RosterDigest.Code(c)
 	c.Bytes(&p.ReceiptBitmap)
@@ -52,7 +54,14 @@ type Comparison struct {
 	// of the checkpoint then count as missing.
 	LacksCheckIns       bool
 	MissingReceiptCount int
-	Current             Checkpoint // empty unless Round is the requested round
+	// IsReopened means that the shard is in a phase before the checkpoint's, or has added to a roster or
+	// to a set of receipts that was final in the checkpoint.
+	IsReopened bool
+	Current    Checkpoint // empty unless Round is the requested round
+	// LastSealedRound is the shard's latest round that accepts no more uploads, with its number of
+	// receipts. A round without receipts may be skipped.
+	LastSealedRound        protocol.RoundID
+	LastSealedReceiptCount int
 }
 
 // Code implements [wire.Message].
@@ -62,7 +71,10 @@ func (m *Comparison) Code(c *wire.Codec) {
 	wire.List(c, &m.Losses)
 	c.Bool(&m.LacksCheckIns)
 	c.Int(&m.MissingReceiptCount)
+	c.Bool(&m.IsReopened)
 	m.Current.Code(c)
+	m.LastSealedRound.Code(c)
+	c.Int(&m.LastSealedReceiptCount)
 }
 
 // CompareCheckpoint asks a shard whether it still has everything in checkpoint, which is of round.

@@ -47,10 +47,7 @@ func TestLostMajority(t *testing.T) {
 	if testing.Short() {
 		t.Skip("runs two rounds for each of ten faults")
 	}
-	executable := filepath.Join(t.TempDir(), "blindcohort")
-	if output, err := exec.CommandContext(t.Context(), "go", "build", "-o", executable, "../../cmd/blindcohort").CombinedOutput(); err != nil {
-		t.Fatalf("go build: %v\n%s", err, output)
-	}
+	executable := buildServerExecutable(t)
 	const reportedLoss = "shard-0 lost committed state: replicas [1 2], a majority"
 	for name, run := range map[string]func(*processCluster){
 		"two empty disks": func(c *processCluster) {
@@ -100,7 +97,7 @@ func TestLostMajority(t *testing.T) {
 			c.killAndEdit(c.shard[:2], c.eraseDisk)
 			c.start(c.shard...)
 			c.expectResult()
-			c.expectSuccess("status", "shard-0, before round 1.1, so no round was affected")
+			c.expectSuccess("status", "shard-0, before round 1.1, so no round was refused")
 		},
 		"the coordinator returns to a round that it has published": func(c *processCluster) {
 			c.openRound(protocol.RouteRecord)
@@ -129,6 +126,14 @@ func TestLostMajority(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { run(startProcessCluster(t, executable)) })
 	}
+}
+
+func buildServerExecutable(t *testing.T) string {
+	executable := filepath.Join(t.TempDir(), "blindcohort")
+	if output, err := exec.CommandContext(t.Context(), "go", "build", "-o", executable, "../../cmd/blindcohort").CombinedOutput(); err != nil {
+		t.Fatalf("go build: %v\n%s", err, output)
+	}
+	return executable
 }
 
 func startProcessCluster(t *testing.T, executable string) *processCluster {

@@ -45,7 +45,7 @@ func ListReplicas(status *control.Status) (replicas []control.MemberStatus) {
 
 // DescribeLoss says which group lost state, how that is known, and what became of the round.
 func DescribeLoss(record control.LossRecord) string {
-	effect := fmt.Sprintf("before round %v, so no round was affected", record.Round)
+	effect := fmt.Sprintf("before round %v, so no round was refused", record.Round)
 	if record.IsRoundRefused {
 		effect = fmt.Sprintf("in round %v, which was refused", record.Round)
 	}

@@ -128,6 +128,6 @@ type Write struct {
 	// IsRecovered allows the witness to record this write: the disk then lacks nothing that this
 	// replica has ever acknowledged.
 	IsRecovered bool
-	// HasLostState keeps DiskState.HasLostState true for the next start.
+	// HasLostState makes DiskState.HasLostState true for the next start.
 	HasLostState bool
 }

@@ -16,8 +16,11 @@ import (
 //  2. That member repeats step 2 with the StateLoss in its queries. So every member knows of the loss
 //     before the group can commit again.
 //  3. A member that knows of a loss proposes it as a command, and does not serve until it is applied.
+//
+// A disk that was bootstrapped again holds no proof of its loss. But every member leaves bootstrapTerm
+// before the group's first election, so that term on one member and an entry on another are proof.
 
-// bootstrapTerm is the term of a disk that has never completed the rejoin rule.
+// bootstrapTerm is the term of a disk that has never completed step 2 of the rejoin rule.
 const bootstrapTerm = 1
 
 // StateLoss says that a majority of a group had lost state at one time.
@@ -41,15 +44,16 @@ func (l *StateLoss) IsSameEvent(other StateLoss) bool {
 }
 
 type lossState struct {
-	hasLostState bool       // this replica's disk
-	pending      *StateLoss // not applied here yet
-	sequence     uint64     // of the proposal of pending
+	hasLostState   bool       // this replica's disk
+	isBootstrapped bool       // the durable term is bootstrapTerm
+	pending        *StateLoss // not applied here yet
+	sequence       uint64     // of the proposal of pending
 }
 
 // findStateLoss returns the loss that the reports of a complete pass prove, or nil.
 func (c *Core) findStateLoss(membership *Membership) *StateLoss {
-	// Only the previous pass is sure to precede all reports of this one.
-	reports, hadEntries := map[uint64]*Report{}, false
+	// Only the previous pass, and the log from before Raft started, are sure to precede all reports of this one.
+	reports, hadEntries := map[uint64]*Report{}, !c.rejoin.hasPosition && c.log.getLast().Index > BootstrapIndex
 	for _, id := range membership.listIDsExcept(0) {
 		report, previous := c.rejoin.reports[id], c.rejoin.previousReports[id]
 		if id == c.config.ID {
@@ -62,24 +66,37 @@ func (c *Core) findStateLoss(membership *Membership) *StateLoss {
 	if membership.Phase == PhaseJoint {
 		voterSets = append(voterSets, membership.listIDsExcept(membership.LeavingID))
 	}
-	for _, hasLostState := range []func(*Report) bool{
-		func(report *Report) bool { return report.HasLostState },
-		// An entry needs an election by a majority, so a majority in bootstrapTerm was bootstrapped again.
-		func(report *Report) bool { return hadEntries && report.Term == bootstrapTerm },
-	} {
-		for _, voterIDs := range voterSets {
-			var loss StateLoss
-			for _, id := range voterIDs {
-				if report := reports[id]; report != nil && hasLostState(report) {
-					loss.MemberIDs, loss.Incarnations = append(loss.MemberIDs, id), append(loss.Incarnations, report.Incarnation)
-				}
+	for _, voterIDs := range voterSets {
+		var loss StateLoss
+		for _, id := range voterIDs {
+			if report := reports[id]; report != nil && (report.HasLostState || hadEntries && report.IsBootstrapped) {
+				loss.MemberIDs, loss.Incarnations = append(loss.MemberIDs, id), append(loss.Incarnations, report.Incarnation)
 			}
-			if len(loss.MemberIDs) > len(voterIDs)/2 {
-				return &loss
-			}
+		}
+		if len(loss.MemberIDs) > len(voterIDs)/2 {
+			return &loss
 		}
 	}
 	return nil
+}
+
+// leaveBootstrapTerm is called for a complete pass in which no member has entries. It reports whether
+// every member has durably left bootstrapTerm, so that the group may hold its first election.
+func (c *Core) leaveBootstrapTerm() bool {
+	if c.hardState.Term == bootstrapTerm {
+		c.hardState.Term++
+		c.queueWrite(Write{}, func() {
+			if c.loss.isBootstrapped = false; !c.rejoin.hasPosition {
+				c.evaluateReports()
+			}
+		})
+	}
+	for _, report := range c.rejoin.reports {
+		if report.IsBootstrapped {
+			return false
+		}
+	}
+	return !c.loss.isBootstrapped
 }
 
 // adoptStateLoss is steps 2 and 3. It reports whether loss is not nil and no other loss is pending.

@@ -36,9 +36,10 @@ type Report struct {
 	IsRecovered bool
 	Membership  Membership // the last one known to be committed
 	// LoggedVersion is the version of the last membership in the log, committed or not.
-	LoggedVersion uint64
-	FencedCount   int  // the length of the durable HardState.FencedIDs
-	HasLostState  bool // see DiskState
+	LoggedVersion  uint64
+	FencedCount    int  // the length of the durable HardState.FencedIDs
+	HasLostState   bool // see DiskState
+	IsBootstrapped bool // the durable term is bootstrapTerm
 }
 
 // Code implements [wire.Message].
@@ -51,6 +52,7 @@ func (r *Report) Code(c *wire.Codec) {
 	wire.Uint64(c, &r.LoggedVersion)
 	c.Int(&r.FencedCount)
 	c.Bool(&r.HasLostState)
+	c.Bool(&r.IsBootstrapped)
 }
 
 type rejoinState struct {
@@ -99,7 +101,7 @@ func (c *Core) newReport() *Report {
 	return &Report{
 		Incarnation: c.config.Incarnation, Term: c.hardState.Term, Last: c.log.getLast(),
 		IsRecovered: c.rejoin.isRecovered, Membership: c.membership, LoggedVersion: c.getLoggedVersion(),
-		FencedCount: c.rejoin.fencedCount, HasLostState: c.loss.hasLostState,
+		FencedCount: c.rejoin.fencedCount, HasLostState: c.loss.hasLostState, IsBootstrapped: c.loss.isBootstrapped,
 	}
 }
 
@@ -205,8 +207,15 @@ func (c *Core) evaluateReports() {
 			position = report.Last
 		}
 	}
+	hasEntries := position.Index > BootstrapIndex
+	if hasEntries && c.loss.isBootstrapped {
+		c.loss.hasLostState = true // the term that proves it is about to be overwritten
+	}
 	if c.adoptStateLoss(c.findStateLoss(membership)) {
 		return
+	}
+	if !hasEntries && !c.rejoin.hasPosition && !c.leaveBootstrapTerm() {
+		return // the repeated queries update the reports
 	}
 	c.stopQueries()
 	if membership.isLearner(c.config.ID) {
@@ -216,7 +225,10 @@ func (c *Core) evaluateReports() {
 		c.config.Logger.Info("rejoining", "term", term+1, "recovery_position", position.String())
 		c.rejoin.hasPosition, c.rejoin.position = true, position
 		c.hardState.Term, c.hardState.Vote = term+1, 0
-		c.queueWrite(Write{}, c.startRaft)
+		c.queueWrite(Write{}, func() {
+			c.loss.isBootstrapped = false
+			c.startRaft()
+		})
 	} else if position.IsBefore(c.rejoin.position) {
 		c.rejoin.position = position
 	}

@@ -49,6 +49,8 @@ func (c *Core) explainNotServing() string {
 		return "the disk is empty and no member with data has answered"
 	case !membership.HasMember(c.config.ID):
 		return fmt.Sprintf("waiting for ID %d to be added to the group as a replacement", c.config.ID)
+	case !c.rejoin.hasPosition && len(c.listMissingReports()) == 0:
+		return "waiting for the other members to finish their first start"
 	case !c.rejoin.hasPosition:
 		return fmt.Sprintf("waiting for members %v to answer: after this start the disk may be outdated, "+
 			"and any member may have the only copy of a committed command", c.listMissingReports())

@@ -17,9 +17,15 @@ func (l *Log) loadLossMarker(isLossProven bool) error {
 	if err != nil {
 		return err
 	}
-	if l.hasLossMarker = isLossProven || slices.Contains(names, lossMarkerName); !l.hasLossMarker {
+	return l.createLossMarker(isLossProven || slices.Contains(names, lossMarkerName))
+}
+
+// createLossMarker makes the marker durable if hasLostState. It must precede any write that replaces the proof.
+func (l *Log) createLossMarker(hasLostState bool) error {
+	if l.hasLossMarker || !hasLostState {
 		return nil
 	}
+	l.hasLossMarker = true
 	return vfs.WriteFileAtomic(l.options.FS, filepath.Join(l.options.Directory, lossMarkerName))
 }
 

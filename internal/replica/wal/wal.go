@@ -143,6 +143,10 @@ func (l *Log) appendBatch(writes []core.Write) error {
 	for _, write := range writes {
 		compactIndex, snapshotIndex = max(compactIndex, write.CompactIndex), max(snapshotIndex, write.SnapshotIndex)
 	}
+	hasLostState := writes[len(writes)-1].HasLostState
+	if err := l.createLossMarker(hasLostState); err != nil {
+		return err
+	}
 	current := l.segments[len(l.segments)-1]
 	if current.size >= l.options.SegmentBytes || (current.lastIndex > 0 && current.lastIndex <= compactIndex) {
 		if err := l.startSegment(); err != nil {
@@ -168,7 +172,7 @@ func (l *Log) appendBatch(writes []core.Write) error {
 	if err := l.finishBatch(locations, writes[len(writes)-1].IsRecovered); err != nil {
 		return err
 	}
-	if err := l.updateLossMarker(writes[len(writes)-1].HasLostState); err != nil || compactIndex == 0 {
+	if err := l.updateLossMarker(hasLostState); err != nil || compactIndex == 0 {
 		return err
 	}
 	l.release(compactIndex, snapshotIndex)

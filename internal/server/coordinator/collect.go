@@ -106,6 +106,10 @@ func (d *driver) collectSums(ctx context.Context, state *State) (command, string
 	parameters := state.round.session.Parameters
 	total, contributorCount := parameters.NewSum(), 0
 	for index, sum := range sums {
+		// The checkpoint is later than the sum, and differs from it if the shard fell back in between.
+		if checkpoint := d.getState().round.getCheckpoint(index); checkpoint.Phase != protocol.PhaseSeal || checkpoint.CountReceipts() != sum.ContributorCount {
+			return nil, fmt.Sprintf("a sum from %s that matches its sealed checkpoint", control.FormatShardGroup(index))
+		}
 		parsed, err := parameters.ParseSum(sum.Ciphertext)
 		if err != nil {
 			return nil, fmt.Sprintf("a valid sum from %s: %v", control.FormatShardGroup(index), err)

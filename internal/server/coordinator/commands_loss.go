@@ -20,6 +20,10 @@ type lossLedger struct {
 	reported []replica.StateLoss
 	// own holds the coordinator's losses that the driver has not acted on yet.
 	own []replica.StateLoss
+	// publishedReceiptCounts holds, by shard, the receipts of publishedRound, the last round with a result.
+	// A count is 0 once a loss of its shard is recorded.
+	publishedRound         protocol.RoundID
+	publishedReceiptCounts []int
 }
 
 // Code implements [wire.Message].
@@ -27,6 +31,26 @@ func (l *lossLedger) Code(c *wire.Codec) {
 	wire.List(c, &l.records)
 	wire.List(c, &l.reported)
 	wire.List(c, &l.own)
+	l.publishedRound.Code(c)
+	wire.ListFunc(c, &l.publishedReceiptCounts, (*wire.Codec).Int)
+}
+
+// recordPublication keeps the counts of a published round, which the shards must confirm from now on.
+func (l *lossLedger) recordPublication(round protocol.RoundID, checkpoints []shardCheckpoint) {
+	l.publishedRound, l.publishedReceiptCounts = round, nil
+	for index := range checkpoints {
+		l.publishedReceiptCounts = append(l.publishedReceiptCounts, checkpoints[index].CountReceipts())
+	}
+}
+
+// contradictsPublication reports whether a shard lacks the last published round, or has another number
+// of receipts in it.
+func (l *lossLedger) contradictsPublication(shardIndex int, comparison *control.Comparison) bool {
+	if shardIndex >= len(l.publishedReceiptCounts) || l.publishedReceiptCounts[shardIndex] == 0 {
+		return false
+	}
+	return comparison.LastSealedRound < l.publishedRound ||
+		comparison.LastSealedRound == l.publishedRound && comparison.LastSealedReceiptCount != l.publishedReceiptCounts[shardIndex]
 }
 
 func (l *lossLedger) isReported(loss *replica.StateLoss) bool {
@@ -60,7 +84,8 @@ func (r *roundState) countReceipts() (count int) {
 	return count
 }
 
-// advanceCheckpoint replaces a shard's checkpoint with one that was verified to include it.
+// advanceCheckpoint replaces a shard's checkpoint with one that was verified to include it. That of a
+// sealed shard is final.
 type advanceCheckpoint struct {
 	inRound
 	ShardIndex int
@@ -75,7 +100,8 @@ func (a *advanceCheckpoint) Code(c *wire.Codec) {
 
 func (a *advanceCheckpoint) Apply(s *State, _ []byte) error {
 	r := &s.round
-	if a.Round != s.bundle.Version || a.ShardIndex >= r.shardCount || a.Next.Sequence != r.getCheckpoint(a.ShardIndex).Sequence+1 {
+	previous := r.getCheckpoint(a.ShardIndex)
+	if a.Round != s.bundle.Version || a.ShardIndex >= r.shardCount || a.Next.Sequence != previous.Sequence+1 || previous.Phase == protocol.PhaseSeal {
 		return protocol.Errorf(protocol.Conflict, "checkpoint %d of %s in round %v is outdated", a.Next.Sequence, control.FormatShardGroup(a.ShardIndex), a.Round)
 	}
 	checkpoints := make([]shardCheckpoint, r.shardCount)
@@ -126,6 +152,12 @@ func (r *recordLoss) Apply(s *State, _ []byte) error {
 	ledger := &s.losses
 	ledger.records, ledger.reported = append(ledger.records, record), append(ledger.reported, r.Reported...)
 	ledger.own = slices.DeleteFunc(slices.Clone(ledger.own), func(loss replica.StateLoss) bool { return ledger.isReported(&loss) })
+	ledger.publishedReceiptCounts = slices.Clone(ledger.publishedReceiptCounts)
+	for index := range ledger.publishedReceiptCounts {
+		if control.FormatShardGroup(index) == r.Group {
+			ledger.publishedReceiptCounts[index] = 0
+		}
+	}
 	s.bundle.Version = max(s.bundle.Version, r.MinVersion)
 	s.revision++
 	return nil

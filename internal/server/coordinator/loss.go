@@ -16,9 +16,9 @@ import (
 )
 
 // A loss of committed state has three kinds of evidence. A group reports that a majority of its
-// replicas knew of their loss; a shard lacks part of the coordinator's checkpoint; or a shard has a
-// directive that the coordinator has forgotten. The driver looks for all three continuously, and once
-// more before it opens a round, fixes its roster and fixes its sum.
+// replicas knew of their loss; a shard contradicts the coordinator's checkpoint or its last published
+// round; or a shard has a directive that the coordinator has forgotten. The driver looks for all three
+// continuously, and once more before it opens a round, fixes its roster, fixes its sum and publishes it.
 
 // errLossRecorded ends a step whose state a loss has made obsolete.
 var errLossRecorded = errors.New("it has lost committed state")
@@ -101,6 +101,13 @@ func (s *State) findShardLoss(shardIndex int, comparison *control.Comparison) *r
 	}
 	if comparison.MissingReceiptCount > 0 {
 		reasons = append(reasons, fmt.Sprintf("it lacks %d receipted updates", comparison.MissingReceiptCount))
+	}
+	if comparison.IsReopened {
+		reasons = append(reasons, fmt.Sprintf("it has been in an earlier phase since it reached phase %v", s.round.getCheckpoint(shardIndex).Phase))
+	}
+	if s.losses.contradictsPublication(shardIndex, comparison) {
+		reasons = append(reasons, fmt.Sprintf("its receipts of round %v are no longer the %d that were published",
+			s.losses.publishedRound, s.losses.publishedReceiptCounts[shardIndex]))
 	}
 	if loss.Reason = strings.Join(reasons, "; "); loss.Reason == "" {
 		return nil

@@ -57,6 +57,48 @@ func TestCheckpointAdvancesOnlyFromTheVerifiedOne(t *testing.T) {
 	}
 }
 
+func TestSealedCheckpointIsFinal(t *testing.T) {
+	s := newOpenState()
+	newAdvance := func(sequence uint64, bitmap byte) command {
+		checkpoint := control.Checkpoint{Phase: protocol.PhaseSeal, RosterCount: 8, ReceiptBitmap: []byte{bitmap}}
+		return &advanceCheckpoint{inRound{s.bundle.Version}, 0, shardCheckpoint{checkpoint, sequence}}
+	}
+	expectVerdict(t, s, newAdvance(1, 0b11), 0)
+	expectVerdict(t, s, newAdvance(2, 0b111), protocol.Conflict)
+	if s.findShardLoss(0, &control.Comparison{IsReopened: true}) == nil {
+		t.Error("a reopened round is no loss")
+	}
+}
+
+func TestChangeOfPublishedReceiptsIsRecordedOnce(t *testing.T) {
+	published := newOpenState().bundle.Version
+	for name, test := range map[string]struct {
+		comparison control.Comparison
+		isLoss     bool
+	}{
+		"unchanged":        {control.Comparison{LastSealedRound: published, LastSealedReceiptCount: 2}, false},
+		"a later round":    {control.Comparison{LastSealedRound: published + 1, LastSealedReceiptCount: 7}, false},
+		"more receipts":    {control.Comparison{LastSealedRound: published, LastSealedReceiptCount: 3}, true},
+		"fewer receipts":   {control.Comparison{LastSealedRound: published, LastSealedReceiptCount: 1}, true},
+		"the seal is lost": {control.Comparison{LastSealedRound: published - 1, LastSealedReceiptCount: 2}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newOpenState()
+			s.round.checkpoints = []shardCheckpoint{{control.Checkpoint{Phase: protocol.PhaseSeal, RosterCount: 2, ReceiptBitmap: []byte{0b11}}, 1}}
+			expectVerdict(t, s, s.newFinish(control.Published, ""), 0)
+			loss := s.findShardLoss(0, &test.comparison)
+			if (loss != nil) != test.isLoss {
+				t.Fatalf("the loss is %+v, expected one: %v", loss, test.isLoss)
+			} else if loss != nil {
+				expectVerdict(t, s, loss, 0)
+			}
+			if repeated := s.findShardLoss(0, &test.comparison); repeated != nil {
+				t.Errorf("the same loss is found again: %+v", repeated)
+			}
+		})
+	}
+}
+
 func TestOwnLossSkipsEveryVersionThatMayBePublished(t *testing.T) {
 	for name, test := range map[string]struct{ shardRound, expected protocol.RoundID }{
 		"the shard is in the same round": {protocol.NewRoundID(1, 5), protocol.NewRoundID(1, 7)},
@@ -115,10 +157,11 @@ func TestRepeatedOperatorRequestHasNoEffect(t *testing.T) {
 func TestLossesAndCheckpointsSurviveASnapshot(t *testing.T) {
 	s := newState(identity.PublicKey{})
 	s.round.checkpoints = []shardCheckpoint{{control.Checkpoint{RosterCount: 2, ReceiptBitmap: []byte{3}}, 1}}
-	s.losses = lossLedger{[]control.LossRecord{{Group: "shard-0"}}, []replica.StateLoss{testLoss}, []replica.StateLoss{testLoss}}
+	s.losses = lossLedger{[]control.LossRecord{{Group: "shard-0"}}, []replica.StateLoss{testLoss}, []replica.StateLoss{testLoss}, 4, []int{2}}
 	restored := newState(identity.PublicKey{})
 	requireNoError(wire.Unmarshal(wire.Marshal(s), restored))
-	if restored.round.countReceipts() != 2 || len(restored.losses.records) != 1 || !restored.losses.isReported(&testLoss) || len(restored.losses.own) != 1 {
+	if restored.round.countReceipts() != 2 || len(restored.losses.records) != 1 || !restored.losses.isReported(&testLoss) || len(restored.losses.own) != 1 ||
+		!restored.losses.contradictsPublication(0, new(control.Comparison)) {
 		t.Errorf("the restored state has the checkpoints %+v and the losses %+v", restored.round.checkpoints, restored.losses)
 	}
 }

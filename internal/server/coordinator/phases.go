@@ -60,7 +60,10 @@ func (d *driver) decide(ctx context.Context, state *State) (next command, waitin
 		waitingFor = fmt.Sprintf("key holders to decrypt (%d gate shares and %d releases; %d of each must agree)",
 			counts.GateCount, counts.ReleaseCount, lattice.AgreementQuorum)
 		if counts.ReleaseCount >= lattice.AgreementQuorum && counts.ReleaseCount > d.releaseCount {
-			if next = state.prepareResult(); next == nil {
+			// A shard that has forgotten the seal may have issued receipts that the sum lacks.
+			if err := d.verifyShards(ctx, state); err != nil {
+				waitingFor = fmt.Sprintf("a check of %v", err)
+			} else if next = state.prepareResult(); next == nil {
 				d.releaseCount = counts.ReleaseCount
 			}
 		}

@@ -38,7 +38,7 @@ func (s *State) hashRosterPrefix(rosterCount int) wire.Digest {
 }
 
 func (s *State) newCheckpoint() control.Checkpoint {
-	checkpoint := control.Checkpoint{RosterCount: len(s.roster), RosterDigest: s.hashRosterPrefix(len(s.roster))}
+	checkpoint := control.Checkpoint{Phase: s.getCursor().Phase, RosterCount: len(s.roster), RosterDigest: s.hashRosterPrefix(len(s.roster))}
 	bitmap, size := make([]byte, (len(s.roster)+7)/8), 0
 	for index := range s.roster {
 		if s.roster[index].Record != nil {
@@ -53,6 +53,12 @@ func (s *State) newCheckpoint() control.Checkpoint {
 // compareCheckpoint reports what the state lacks of previous, which is a checkpoint of round.
 func (s *State) compareCheckpoint(round protocol.RoundID, previous *control.Checkpoint) *control.Comparison {
 	comparison := &control.Comparison{Round: s.getCursor().Round, Revision: s.directive.Revision, Losses: s.losses}
+	if rounds := s.archive.rounds; s.getCursor().Phase == protocol.PhaseSeal {
+		comparison.LastSealedRound, comparison.LastSealedReceiptCount = comparison.Round, s.receiptCount
+	} else if len(rounds) > 0 {
+		last := &rounds[len(rounds)-1]
+		comparison.LastSealedRound, comparison.LastSealedReceiptCount = last.round, len(last.receipts)
+	}
 	if comparison.Round > round {
 		return comparison
 	}
@@ -64,6 +70,10 @@ func (s *State) compareCheckpoint(round protocol.RoundID, previous *control.Chec
 	} else {
 		comparison.MissingReceiptCount = previous.CountReceiptsAbsentFrom(&comparison.Current)
 	}
+	current := &comparison.Current
+	comparison.IsReopened = current.Phase < previous.Phase ||
+		previous.Phase >= protocol.PhaseRoster && current.RosterCount > previous.RosterCount ||
+		previous.Phase >= protocol.PhaseSeal && current.CountReceiptsAbsentFrom(previous) > 0
 	return comparison
 }
 

@@ -47,6 +47,30 @@ func TestComparisonFindsEveryMissingReceipt(t *testing.T) {
 	}
 }
 
+func TestComparisonFindsAReopenedRound(t *testing.T) {
+	newStateIn := func(phase protocol.Phase, rosterCount int, receiptedIDs ...identity.MeterID) *State {
+		s := newUploadingState(5, []identity.MeterID{0, 1, 2, 3}[:rosterCount], receiptedIDs...)
+		s.directive.Announcement.Phase = phase
+		return s
+	}
+	sealed, closedRoster := newStateIn(protocol.PhaseSeal, 3, 0, 1), newStateIn(protocol.PhaseRoster, 3)
+	for name, test := range map[string]struct {
+		previous, current *State
+		isReopened        bool
+	}{
+		"still sealed":                    {sealed, sealed, false},
+		"sealed since":                    {closedRoster, sealed, false},
+		"the seal is lost":                {sealed, newStateIn(protocol.PhaseUpload, 3, 0, 1), true},
+		"sealed again with more receipts": {sealed, newStateIn(protocol.PhaseSeal, 3, 0, 1, 2), true},
+		"check-in is open again":          {closedRoster, newStateIn(protocol.PhaseCheckIn, 3), true},
+		"closed again with more meters":   {closedRoster, newStateIn(protocol.PhaseRoster, 4), true},
+	} {
+		if actual := test.current.compareCheckpoint(5, new(test.previous.newCheckpoint())); actual.IsReopened != test.isReopened {
+			t.Errorf("%s: IsReopened is %v, expected %v", name, actual.IsReopened, test.isReopened)
+		}
+	}
+}
+
 func TestLossEndsUploadsAndMarksTheArchive(t *testing.T) {
 	s := newUploadingState(5, []identity.MeterID{1})
 	for _, incarnations := range [][]uint64{{11, 12}, {12, 13}} {
