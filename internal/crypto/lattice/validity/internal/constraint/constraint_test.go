@@ -116,3 +116,28 @@ func TestPackedAdditionAgreesWithUnpackingAtEveryWidth(t *testing.T) {
 		}
 	}
 }
+
+func TestSelectorWeightsMatchDefinition(t *testing.T) {
+	const length = 203
+	stream, projectionWeights := keystream.NewRandom(), make([]uint64, ProjectionCount)
+	for trial := range 50 {
+		stream.FillUniform(projectionWeights, field.Modulus)
+		for index := range projectionWeights[:min(trial, ProjectionCount)] { // sums at multiples of p
+			projectionWeights[index] = []uint64{0, 1, field.Modulus - 1}[rand.IntN(3)]
+		}
+		source, selectors := newWeightSource(Challenge{}, projectionWeights), stream.Next(SelectorSize*length)
+		var optimized, portable [length]uint64
+		source.sumWeights(optimized[:], selectors)
+		sumByteWeights(portable[:], &source.byteWeights, selectors)
+		for index := range length {
+			getBit := func(bit int) int64 { return int64(selectors[SelectorSize*index+bit/8] >> (bit % 8) & 1) }
+			var expected uint64
+			for bit, weight := range projectionWeights {
+				expected = field.Add(expected, field.Multiply(weight, field.EncodeSigned(getBit(bit)-getBit(ProjectionCount))))
+			}
+			if optimized[index] != expected || portable[index] != expected {
+				t.Fatalf("weight %d is %d optimized and %d portable, expected %d", index, optimized[index], portable[index], expected)
+			}
+		}
+	}
+}

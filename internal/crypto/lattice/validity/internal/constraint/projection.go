@@ -48,8 +48,9 @@ func addToBuckets(buckets *selectorTable[int64], values []uint64, selectors []by
 // weightSource is the transpose of Project. For each projected value in turn, it gives the
 // coefficient of that value in the weighted sum of the projections.
 type weightSource struct {
-	stream      selectorStream
-	byteWeights selectorTable[uint64]
+	stream        selectorStream
+	byteWeights   selectorTable[uint64]
+	nibbleWeights [2 * SelectorSize][16]uint64 // the same for half bytes, which fit vector registers
 }
 
 func newWeightSource(first Challenge, projectionWeights []uint64) *weightSource {
@@ -64,11 +65,21 @@ func newWeightSource(first Challenge, projectionWeights []uint64) *weightSource 
 			table[step+index] = field.Add(table[index], weight)
 		}
 	}
+	for nibble := range source.nibbleWeights {
+		for value := range 16 {
+			source.nibbleWeights[nibble][value] = source.byteWeights[nibble/2][value<<(nibble%2*4)]
+		}
+	}
 	return source
 }
 
 func (s *weightSource) fillWeights(weights []uint64) {
-	s.stream.visitChunks(weights, func(chunk []uint64, selectors []byte) { sumByteWeights(chunk, &s.byteWeights, selectors) })
+	s.stream.visitChunks(weights, s.sumWeights)
+}
+
+func (s *weightSource) sumWeights(weights []uint64, selectors []byte) {
+	length := s.sumWeightsPrefix(weights, selectors)
+	sumByteWeights(weights[length:], &s.byteWeights, selectors[SelectorSize*length:])
 }
 
 // sumByteWeights sets each weight to the sum of the table's elements for the bytes of its selector.
