@@ -25,12 +25,14 @@ type Multiplier struct {
 	quotient      uint64  // Shoup's floor(w * 2^64 / modulus)
 	shortQuotient uint64  // floor(w * 2^52 / modulus)
 	centered      float64 // the representative of least magnitude
+	fraction      float64 // centered / modulus
 }
 
 // NewMultiplier prepares value, which is in [0, modulus). It does not run in constant time.
 func NewMultiplier(value, modulus uint64) Multiplier {
 	quotient, _ := bits.Div64(value, 0, modulus)
-	return Multiplier{value, quotient, quotient >> (64 - multiplierBits), float64(Center(value, modulus))}
+	centered := float64(Center(value, modulus))
+	return Multiplier{value, quotient, quotient >> (64 - multiplierBits), centered, centered / float64(modulus)}
 }
 
 // multiply maps any factor to a product in [0, 2*modulus).
