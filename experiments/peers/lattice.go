@@ -93,7 +93,6 @@ func (c *latticeContender) add(upload []byte) error { return c.sum.Add(upload) }
 // checkBatch checks the header hashes as a shard does, and times each meter's hash by repeating it.
 func (c *latticeContender) checkBatch() error {
 	p := c.parameters
-	var expected pedersen.Sum
 	for index, upload := range c.batch {
 		stop := c.startTimer(hashTime)
 		p.HashHeaders(upload)
@@ -107,13 +106,8 @@ func (c *latticeContender) checkBatch() error {
 	}
 
 	defer c.startTimer(batchHashTime)()
-	for _, hash := range c.batchHashes {
-		if err := expected.Add(hash); err != nil {
-			return err
-		}
-	}
-	if p.HashHeaders(c.batch...) != expected.Digest() {
-		return errors.New("the hash of a batch's summed c1 differs from the sum of its header hashes")
+	if !p.AreHeaderHashesValid(c.batch, c.batchHashes) {
+		return errors.New("a c1 of the batch differs from its header hash")
 	}
 	c.contributorCount += len(c.batch)
 	c.batch, c.batchHashes = nil, nil

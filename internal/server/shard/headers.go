@@ -10,12 +10,13 @@ import (
 
 // A batch is checked when it is full or has waited this long.
 const (
-	maxHeaderBatchSize  = 64
+	maxHeaderBatchSize  = lattice.MaxHeaderBatchSize
 	maxHeaderBatchDelay = 30 * time.Millisecond
 )
 
-// headerChecker checks that ciphertexts match their header hashes. The hash is additive, so one
-// evaluation checks a whole batch; a mismatch is located by bisection. The zero value is ready.
+// headerChecker checks that ciphertexts match their header hashes. One evaluation checks a whole
+// batch, and a mismatch is located by bisection. An entry is in at most 7 evaluations, so a wrong hash
+// passes with probability below 2^-23, and otherwise ends its attempt. The zero value is ready.
 type headerChecker struct {
 	mutex sync.Mutex
 	open  *headerBatch
@@ -64,7 +65,7 @@ func (h *headerChecker) check(parameters *lattice.Parameters, ciphertext []byte,
 
 // bisect sets isValid for the entries in [start, end).
 func (b *headerBatch) bisect(start, end int) {
-	if b.isSumValid(start, end) {
+	if b.parameters.AreHeaderHashesValid(b.ciphertexts[start:end], b.hashes[start:end]) {
 		for index := start; index < end; index++ {
 			b.isValid[index] = true
 		}
@@ -72,14 +73,4 @@ func (b *headerBatch) bisect(start, end int) {
 		b.bisect(start, middle)
 		b.bisect(middle, end)
 	}
-}
-
-func (b *headerBatch) isSumValid(start, end int) bool {
-	var sum pedersen.Sum
-	for _, hash := range b.hashes[start:end] {
-		if sum.Add(hash) != nil {
-			return false
-		}
-	}
-	return sum.Digest() == b.parameters.HashHeaders(b.ciphertexts[start:end]...)
 }
