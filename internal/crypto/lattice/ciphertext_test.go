@@ -82,33 +82,46 @@ func FuzzDecoders(f *testing.F) {
 	fixture := getFixture(f)
 	p, piece := fixture.Parameters, keyshare.NewPiece(fixture.Parameters, keyshare.Seed{})
 	releaseShares := fixture.ReleaseShares(f, fixture.sum.Header(), fixturePassed)
-	f.Add(uint32(0), []byte{1}, uint8(0))
-	f.Add(uint32(40_000), bytes.Repeat([]byte{0xff}, 9000), uint8(0))
-	f.Add(uint32(0), []byte{}, uint8(3))
-	f.Fuzz(func(t *testing.T, offset uint32, patch []byte, truncatedSize uint8) {
-		mutate := func(message []byte) []byte {
-			return overwriteBytes(message, int(offset%uint32(len(message))), patch)[:len(message)-min(len(message), int(truncatedSize))]
+	scheme := p.HeaderScheme()
+	messages := [][]byte{fixture.Ciphertext, fixture.sum.Marshal(), piece}
+	// The fuzzer changes an integer by small steps, so the seeds start at the ends of the sections. The
+	// arguments have fixed sizes, because minimizing a byte slice would take nearly all of the time.
+	for messageIndex, message := range messages {
+		slotsOffset := len(message) - (p.SumSize() - p.HeaderSumSize())
+		countsOffset := slotsOffset - p.CountsSize()
+		for _, end := range []int{
+			1, countsOffset - scheme.CanaryFormat.Size(), countsOffset, slotsOffset, slotsOffset + scheme.KeyFormat.Size(), len(message) / 2, len(message),
+		} {
+			f.Add(uint8(messageIndex), uint32(max(end-1, 0)), byte(0xff), uint16(8), uint8(0))
 		}
-		ciphertext, sum := mutate(fixture.Ciphertext), p.NewSum()
-		if err := sum.Add(ciphertext); (err == nil) != (p.CheckCiphertext(ciphertext) == nil) {
-			t.Fatalf("Add and CheckCiphertext disagree: %v", err)
-		} else if err == nil {
-			counts := make([]byte, p.CountsSize())
-			requireNoError(t, p.AddCounts(counts, p.Counts(ciphertext)))
-			requireNoError(t, p.VerifyHeaderSum(sum.Header(), 1, p.HashHeaders(ciphertext), counts))
-		}
-
-		encoded := mutate(fixture.sum.Marshal())
-		if parsed, err := p.ParseSum(encoded); err == nil {
-			if !bytes.Equal(parsed.Marshal(), encoded) {
-				t.Fatal("an accepted sum is not canonical")
+		f.Add(uint8(messageIndex), uint32(1), byte(0xff), uint16(9000), uint8(0))
+		f.Add(uint8(messageIndex), uint32(0), byte(0), uint16(0), uint8(3))
+	}
+	f.Fuzz(func(t *testing.T, messageIndex uint8, offset uint32, value byte, length uint16, truncatedSize uint8) {
+		message := messages[int(messageIndex)%len(messages)]
+		message = overwriteBytes(message, int(offset%uint32(len(message))), bytes.Repeat([]byte{value}, int(length)))
+		message = message[:len(message)-int(truncatedSize)]
+		switch int(messageIndex) % len(messages) {
+		case 0:
+			sum := p.NewSum()
+			if err := sum.Add(message); (err == nil) != (p.CheckCiphertext(message) == nil) {
+				t.Fatalf("Add and CheckCiphertext disagree: %v", err)
+			} else if err == nil {
+				counts := make([]byte, p.CountsSize())
+				requireNoError(t, p.AddCounts(counts, p.Counts(message)))
+				requireNoError(t, p.VerifyHeaderSum(sum.Header(), 1, p.HashHeaders(message), counts))
 			}
-			requireNoError(t, getError(p.DecodeTotals(parsed, fixturePassed, releaseShares)))
-		}
-
-		pieces := slices.Repeat([][]byte{mutate(piece)}, lattice.Threshold)
-		if _, err := p.CombinePieces(pieces); (err == nil) != (p.CheckPiece(pieces[0]) == nil) {
-			t.Fatalf("CombinePieces and CheckPiece disagree: %v", err)
+		case 1:
+			if parsed, err := p.ParseSum(message); err == nil {
+				if !bytes.Equal(parsed.Marshal(), message) {
+					t.Fatal("an accepted sum is not canonical")
+				}
+				requireNoError(t, getError(p.DecodeTotals(parsed, fixturePassed, releaseShares)))
+			}
+		default:
+			if _, err := p.CombinePieces(slices.Repeat([][]byte{message}, lattice.Threshold)); (err == nil) != (p.CheckPiece(message) == nil) {
+				t.Fatalf("CombinePieces and CheckPiece disagree: %v", err)
+			}
 		}
 	})
 }
