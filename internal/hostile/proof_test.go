@@ -13,6 +13,7 @@ import (
 
 	"blindcohort/internal/client"
 	"blindcohort/internal/crypto/lattice/validity"
+	"blindcohort/internal/ctxtime"
 	"blindcohort/internal/identity"
 	"blindcohort/internal/meter"
 	"blindcohort/internal/meter/store"
@@ -280,5 +281,31 @@ func TestMeterWithWitnessAboveItsBoundSitsOut(t *testing.T) {
 				u.t.Errorf("outcome is %q with error %v after %d encryptions, expected not_received after one", result.Outcome, err, encryptionCount)
 			}
 		}
+	})
+}
+
+func TestStalledKeyHolderDoesNotKeepTheWitness(t *testing.T) {
+	runUpload(t, func(u *uploadRun) {
+		u.victim = u.listMeters(u.round, protocol.KeyHolderRole)[0]
+		u.disks[u.victim] = u.disk
+		u.dropUploads(u.victim)
+		u.answerUpload = func(*client.Request) (client.Response, error) {
+			return client.Response{Status: int(protocol.Unauthorized)}, nil
+		}
+		u.editConfig = func(config *meter.Config) {
+			var revision uint64
+			config.Network.Intercept = func(ctx context.Context, request *client.Request, send client.Sender) (client.Response, error) {
+				if request.Route != protocol.RouteProgress {
+					return u.interceptRequest(ctx, request, send)
+				}
+				revision++
+				progress := &protocol.Progress{Revision: revision, Phase: protocol.PhaseCheckIn}
+				return newResponse(progress), ctxtime.Sleep(ctx, 5*time.Second) // virtual
+			}
+		}
+		if _, err := u.participate(61 * time.Minute); !errors.Is(err, context.DeadlineExceeded) {
+			u.t.Errorf("the error is %v, expected the key holder to run until the timeout", err)
+		}
+		u.expectErasedWitness()
 	})
 }

@@ -191,23 +191,39 @@ func (m *Meter) participate(ctx context.Context) (Result, error) {
 	err = participation.joinRoster(ctx)
 	// A failure in one role must not interrupt the other, so the group shares no cancellation.
 	var roles errgroup.Group
+	served := make(chan struct{})
 	if m.keyHolder.IsActive(round.ID) {
 		coordinator := m.view.directory.Coordinator
 		m.isHoldingKey.Store(true)
 		roles.Go(func() (err error) {
+			defer close(served)
 			defer m.isHoldingKey.Store(false)
 			participation.WasKeyHolder, err = keyholder.Serve(ctx, &m.device, m.keyHolder, round, coordinator)
 			return err
 		})
+	} else {
+		close(served)
 	}
 	if err == nil {
 		err = participation.contribute(ctx)
 	}
 	if err == nil {
-		err = participation.verifyRange(ctx)
+		err = m.limitWitnessAge(ctx, participation.verifyRange)
 	}
 	m.shard.Close()
-	if err = errors.Join(err, roles.Wait()); err == nil {
+	// An upload that ended with an error is still pending, and a server decides how long the key holder runs.
+	waitErr := m.limitWitnessAge(ctx, func(limited context.Context) error {
+		select {
+		case <-served:
+			return nil
+		case <-limited.Done():
+			if ctx.Err() != nil {
+				return nil // the key holder reports the cancellation
+			}
+			return limited.Err()
+		}
+	})
+	if err = errors.Join(err, waitErr, roles.Wait()); err == nil {
 		m.finishedRound = round.ID
 	}
 	return participation.Result, err

@@ -8,6 +8,7 @@ import {
   openSync,
   readFileSync,
   renameSync,
+  rmSync,
   writeFileSync,
 } from "node:fs";
 import { dirname, join } from "node:path";
@@ -116,6 +117,7 @@ export class Storage {
 
   static open(directory: string): Storage {
     const path = join(directory, "state");
+    rmSync(`${path}.tmp`, { force: true }); // an interrupted write may hold a witness
     const content = readFileSync(path);
     const encoding = content.subarray(CHECKSUM_SIZE);
     checkCondition(

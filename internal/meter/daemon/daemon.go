@@ -68,6 +68,10 @@ func Run(ctx context.Context, options *Options) error {
 		return fmt.Errorf("open the state directory, which `blindcohort meter init` creates: %w", err)
 	}
 	defer lock.Close()
+	storage := store.Directory(options.StateDirectory)
+	if err := storage.RemoveTemporaryFiles(); err != nil {
+		return fmt.Errorf("remove interrupted writes from the state directory: %w", err)
+	}
 	keys, credential, err := loadIdentity(options, trust.Key())
 	if err != nil {
 		return err
@@ -85,7 +89,7 @@ func Run(ctx context.Context, options *Options) error {
 		Credential:   credential,
 		Trust:        trust,
 		Servers:      options.Servers,
-		Store:        store.Directory(options.StateDirectory),
+		Store:        storage,
 		Learner:      d.windows,
 		TrainingTime: options.TrainingTime,
 		Network:      client.Options{Intercept: newFailureLogger(options.Logger)},

@@ -98,6 +98,18 @@ func (d Directory) Save(name string, value []byte) error {
 	return vfs.WriteFileAtomic(vfs.OS, filepath.Join(string(d), name), value, digest[:])
 }
 
+// RemoveTemporaryFiles durably removes what a power loss in Save has left behind, which may hold a secret
+// that the meter would otherwise never erase. No Save may be running.
+func (d Directory) RemoveTemporaryFiles() error {
+	entries, err := os.ReadDir(string(d))
+	for _, entry := range entries {
+		if filepath.Ext(entry.Name()) == vfs.TemporarySuffix {
+			err = errors.Join(err, os.Remove(filepath.Join(string(d), entry.Name())))
+		}
+	}
+	return errors.Join(err, vfs.OS.SyncDirectory(string(d)))
+}
+
 func hashValue(value []byte) wire.Digest {
 	return wire.Hash("meter-state", wire.Func(func(c *wire.Codec) { c.Fixed(value) }))
 }
