@@ -16,14 +16,15 @@ const RouteFaults protocol.Route = "GET /v2/faults"
 // MaxFaultCount bounds every list of faults. The oldest entry is dropped first.
 const MaxFaultCount = 2048
 
-// FaultKind names a signed message that no correct meter sends, whatever its link and however often it reboots.
+// FaultKind names signed messages that no correct meter sends, whatever its link.
 type FaultKind string
 
 // The kinds of fault.
 const (
 	// FaultInvalidUpload is a ciphertext that is malformed or fails an equation of its proof.
 	FaultInvalidUpload FaultKind = "invalid_upload"
-	// FaultAbandonedProofs is a commitment for an attempt after [protocol.MaxMeterAttemptCount] others.
+	// FaultAbandonedProofs is a series of commitments that neither a bad link nor an occasional reboot explains.
+	// docs/operations.md has the rules.
 	FaultAbandonedProofs FaultKind = "abandoned_proofs"
 	// FaultInvalidDeal is a deal that a key holder proved invalid.
 	FaultInvalidDeal FaultKind = "invalid_deal"

@@ -10,12 +10,8 @@ import (
 	"blindcohort/internal/clustertest"
 	"blindcohort/internal/control"
 	"blindcohort/internal/crypto/lattice"
-	"blindcohort/internal/crypto/lattice/validity"
-	"blindcohort/internal/localcluster"
 	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/protocol/uploadtest"
-	realserver "blindcohort/internal/server"
 	"blindcohort/internal/wire"
 )
 
@@ -26,8 +22,9 @@ func newRound(cluster *clustertest.Cluster, id protocol.RoundID) (*protocol.Roun
 	return protocol.NewRound(id, cluster.Task, cluster.Trust.Key())
 }
 
-// uploadForgery takes a stolen meter through a round of the real servers, up to its receipt.
-func uploadForgery(ctx context.Context, cluster *clustertest.Cluster, id protocol.RoundID, stolen enrollee, forge forgery) error {
+// uploadForgery takes a stolen meter through a round of the real servers, and has the breached replica
+// log its ciphertext without a proof.
+func uploadForgery(ctx context.Context, cluster *clustertest.Cluster, breached *breachedReplica, id protocol.RoundID, stolen enrollee, forge forgery) error {
 	round, err := newRound(cluster, id)
 	if err != nil {
 		return err
@@ -55,31 +52,13 @@ func uploadForgery(ctx context.Context, cluster *clustertest.Cluster, id protoco
 	if err := shard.Fetch(ctx, newRequest(protocol.RouteRoundKey, nil), &key); err != nil {
 		return err
 	}
-	sizes, err := validity.ComputeSizes(parameters)
-	if err != nil {
-		return err
-	}
-	certificate := round.HashCertificate(&key.Certificate)
-	attempt := uploadtest.Attempt{
-		Round: id, Signer: stolen.keys.Signer, Record: stolen.newRecord(round, parameters, certificate, ciphertext),
-		Ciphertext: ciphertext, Prover: uploadtest.BlankProver{ProofSize: sizes.ProofSize},
-		Send: func(request client.Request) ([]byte, error) {
-			response, err := shard.Try(ctx, request)
-			return response.Body, err
-		},
-	}
-	attempt.Transcript.Binding = round.HashRecord(certificate, &attempt.Record)
-	return shard.Retry(ctx, func() error { return attempt.RunSteps(uploadtest.RecordStep, uploadtest.CiphertextStep) })
-}
-
-// skipProofs makes a replica admit every upload, as a breached one can.
-func skipProofs(_ *localcluster.Server, environment *realserver.Environment) {
-	environment.VerifyProof = func(*validity.Statement, *validity.Transcript, []byte, []byte) error { return nil }
+	return breached.addUpload(ctx, id, stolen.newRecord(round, parameters, round.HashCertificate(&key.Certificate), ciphertext), ciphertext)
 }
 
 func TestGarbageOfBreachedReplicaPublishesNothingAndHaltsTraining(t *testing.T) {
 	skipIfShort(t)
-	cluster := clustertest.Start(t, clustertest.Options{MeterCount: clusterMeterCount, EditRequest: requireEveryUpload, EditEnvironment: skipProofs})
+	cluster := clustertest.Start(t, clustertest.Options{MeterCount: clusterMeterCount, EditRequest: requireEveryUpload})
+	breached := breachReplica(t, cluster)
 	ctx := cluster.NewContext()
 	stolen := enrollee{cluster.Homes[0].Config.Keys, cluster.Homes[0].Config.Credential}
 	cluster.Homes = cluster.Homes[1:]
@@ -89,7 +68,7 @@ func TestGarbageOfBreachedReplicaPublishesNothingAndHaltsTraining(t *testing.T) 
 			cluster.Check(control.Retry(ctx, func() error { return cluster.AllowRounds(ctx, control.Unlimited) }))
 		}
 		wait := cluster.StartHomes(ctx)
-		cluster.Check(uploadForgery(ctx, cluster, id, stolen, forge))
+		cluster.Check(uploadForgery(ctx, cluster, breached, id, stolen, forge))
 		summary := cluster.WaitForSummary(ctx, id)
 		wait()
 		return summary, fetchBundle(ctx, cluster, id)

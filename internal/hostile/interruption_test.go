@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"blindcohort/internal/client"
+	"blindcohort/internal/control"
 	"blindcohort/internal/meter"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/server/shard/shardtest"
@@ -27,13 +28,7 @@ func runInterruptedUpload(t *testing.T, maxCommitmentCount int, interrupt func(u
 	runUpload(t, func(run *uploadRun) {
 		u := &interruptedUpload{uploadRun: run}
 		u.answerUpload = func(request *client.Request) (client.Response, error) {
-			if u.group == nil {
-				u.group = shardtest.NewGroup(u.t, u.round.Authority, u.server.receiptSigner)
-				u.group.EnterPhase(u.round, protocol.PhaseCheckIn, &u.key)
-				u.group.PostMessage(protocol.RouteCheckIn, new(u.checkIns[u.victim]), u.round.ID)
-				u.group.EnterPhase(u.round, protocol.PhaseUpload, &u.key)
-			}
-			if interrupt(u, request) {
+			if u.startShard(); interrupt(u, request) {
 				return client.Response{}, io.ErrUnexpectedEOF
 			}
 			return u.group.ServeRequest(u.replicaIndex, request, -1), nil
@@ -41,6 +36,7 @@ func runInterruptedUpload(t *testing.T, maxCommitmentCount int, interrupt func(u
 		if result, err := u.participate(30 * time.Minute); result.Outcome != meter.OutcomeReceipted {
 			u.t.Fatalf("outcome is %q with error %v, expected a receipt", result.Outcome, err)
 		}
+		u.group.EnterPhase(u.round, protocol.PhaseSeal, &u.key)
 		if count, faults := u.group.GetStatus(0).ReceiptCount, u.group.ListFaults(); count != 1 || len(faults) > 0 {
 			u.t.Errorf("the shard has %d uploads and the faults %v, expected one and none", count, faults)
 		}
@@ -49,6 +45,16 @@ func runInterruptedUpload(t *testing.T, maxCommitmentCount int, interrupt func(u
 		}
 		u.expectErasedWitness()
 	})
+}
+
+// startShard starts the replicas in the upload phase, unless they are running. The meter must have checked in.
+func (u *interruptedUpload) startShard() {
+	if u.group == nil {
+		u.group = shardtest.NewGroup(u.t, u.round.Authority, u.server.receiptSigner)
+		u.group.EnterPhase(u.round, protocol.PhaseCheckIn, &u.key)
+		u.group.PostMessage(protocol.RouteCheckIn, new(u.checkIns[u.victim]), u.round.ID)
+		u.group.EnterPhase(u.round, protocol.PhaseUpload, &u.key)
+	}
 }
 
 // deliverPart lets the replica receive a fraction of the request's body.
@@ -126,5 +132,29 @@ func TestRebootLoopIsNoEvidence(t *testing.T) {
 		u.deliverPart(request, 1)
 		u.reboot()
 		return true
+	})
+}
+
+func TestMeterWithABitFlippedBeforeSigningIsListed(t *testing.T) {
+	runUpload(t, func(run *uploadRun) {
+		u := &interruptedUpload{uploadRun: run}
+		u.editConfig = func(config *meter.Config) {
+			config.Tamper = func(encryption *meter.Encryption) (meter.ProverFactory, error) {
+				encryption.Ciphertext[len(encryption.Ciphertext)-100] ^= 1
+				return nil, nil
+			}
+		}
+		u.answerUpload = func(request *client.Request) (client.Response, error) {
+			if u.startShard(); request.Route == protocol.RouteRecord {
+				u.failOver()
+			}
+			return u.group.ServeRequest(u.replicaIndex, request, -1), nil
+		}
+		_, _ = u.participate(time.Minute) // waits for the seal
+		u.group.EnterPhase(u.round, protocol.PhaseSeal, &u.key)
+		expected := control.MeterFault{MeterID: u.victim, Kind: control.FaultAbandonedProofs, Round: u.round.ID}
+		if faults := u.group.ListFaults(); len(faults) != 1 || faults[0] != expected {
+			u.t.Errorf("the faults are %v after %d commitments, expected %v", faults, len(u.commitments), expected)
+		}
 	})
 }

@@ -10,7 +10,7 @@ import (
 
 var faultDescriptions = map[control.FaultKind]string{
 	control.FaultInvalidUpload:   "signed an invalid upload",
-	control.FaultAbandonedProofs: "abandoned more proofs than a correct meter can",
+	control.FaultAbandonedProofs: "kept abandoning proofs",
 	control.FaultInvalidDeal:     "signed an invalid deal",
 }
 

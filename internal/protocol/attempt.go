@@ -11,7 +11,7 @@ import (
 
 // MaxMeterAttemptCount is the number of attempts that a meter may start with one replica, which allows
 // one more. A commitment for that one is therefore signed evidence that the meter abandons proofs, which
-// no link failure and no reboot can produce.
+// no link failure and no reboot can produce. A replica judges fewer attempts at the seal.
 const MaxMeterAttemptCount = validity.MaxAttemptCount - 1
 
 // Commitment starts an attempt. The replica answers with [validity.Transcript.ProjectionSeed].

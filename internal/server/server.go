@@ -13,7 +13,6 @@ import (
 
 	"blindcohort/internal/coalesce"
 	"blindcohort/internal/control"
-	"blindcohort/internal/crypto/lattice/validity"
 	"blindcohort/internal/identity"
 	"blindcohort/internal/replica"
 	"blindcohort/internal/server/coordinator"
@@ -33,8 +32,6 @@ type Environment struct {
 	Logger *slog.Logger
 	// DescriptorLimit is how many files and sockets the server can have open.
 	DescriptorLimit int
-	// VerifyProof checks an upload. Only tests of a breached replica replace it.
-	VerifyProof shard.VerifyFunc
 }
 
 // NewEnvironment returns the real environment.
@@ -48,7 +45,6 @@ func NewEnvironment(logger *slog.Logger) Environment {
 		Dial:            control.DialTCP,
 		Logger:          logger,
 		DescriptorLimit: getDescriptorLimit(),
-		VerifyProof:     (*validity.Statement).Verify,
 	}
 }
 
@@ -114,7 +110,7 @@ func Run(ctx context.Context, config *Config, environment Environment) error {
 	s.peers = control.NewClient(s.identity.PeerClientTLS(), environment.Dial)
 	defer s.peers.Close()
 	if index, isShard := control.ParseShardGroup(config.Group); isShard {
-		s.service = shard.NewService(index, trust.Key(), s.identity.ReceiptSigner(), config.UploadBufferMiB<<20, environment.VerifyProof)
+		s.service = shard.NewService(index, trust.Key(), s.identity.ReceiptSigner(), config.UploadBufferMiB<<20)
 	} else {
 		s.service = coordinator.NewService(trust.Key(), s.peers, environment.Logger)
 	}

@@ -33,25 +33,34 @@ type attemptTable struct {
 
 // attempt is one run of the proof. A seed of its transcript is zero until it has been issued.
 type attempt struct {
-	index       int // among the meter's attempts
-	record      protocol.Record
-	signingKey  identity.PublicKey
-	transcript  validity.Transcript
-	hasEnded    bool
-	leaveActive func() // removes the attempt from activeCount; idempotent
+	index            int // among the meter's attempts
+	record           protocol.Record
+	signingKey       identity.PublicKey
+	transcript       validity.Transcript
+	hasEnded         bool
+	hasChangedRecord bool   // since the meter's first attempt
+	leaveActive      func() // removes the attempt from activeCount; idempotent
 }
 
 func (a *attempt) getID() protocol.AttemptID {
 	return protocol.AttemptID{MeterID: a.record.MeterID, ProjectionSeed: a.transcript.ProjectionSeed}
 }
 
-// reset drops all attempts if the shard has moved to another cursor.
-func (t *attemptTable) reset(cursor protocol.Cursor) {
+// reset drops all attempts if the shard has moved to another cursor. If that seals their round, it
+// returns one summary per meter, and isSealed is true.
+func (t *attemptTable) reset(cursor protocol.Cursor) (summaries []attemptSummary, isSealed bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if cursor != t.cursor {
-		t.cursor, t.nonce, t.attempts = cursor, wire.Digest(validity.GenerateSeed()), map[identity.MeterID]*attempt{}
+	if cursor == t.cursor {
+		return nil, false
 	}
+	if isSealed = t.cursor == (protocol.Cursor{Round: cursor.Round, Phase: protocol.PhaseUpload}); isSealed {
+		for _, latest := range t.attempts {
+			summaries = append(summaries, attemptSummary{&latest.record, latest.index + 1, latest.hasChangedRecord})
+		}
+	}
+	t.cursor, t.nonce, t.attempts = cursor, wire.Digest(validity.GenerateSeed()), map[identity.MeterID]*attempt{}
+	return summaries, isSealed
 }
 
 // getStatus returns what the meter's next commitment must name.
@@ -94,6 +103,7 @@ func (t *attemptTable) addCommitment(cursor protocol.Cursor, message *protocol.C
 	}}
 	if latest != nil {
 		latest.leaveActive()
+		started.hasChangedRecord = latest.hasChangedRecord || latest.transcript.Binding != binding
 	}
 	t.activeCount.Add(1)
 	started.leaveActive = sync.OnceFunc(func() { t.activeCount.Add(-1) })

@@ -17,10 +17,10 @@ type faultList struct {
 	revision uint64              // random, so that a restart repeats none; zero while the list is empty
 }
 
-func (l *faultList) addFault(fault control.MeterFault) {
+func (l *faultList) addFaults(faults ...control.MeterFault) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if merged, isChanged := l.faults.Merge(fault); isChanged {
+	if merged, isChanged := l.faults.Merge(faults...); isChanged {
 		l.faults, l.revision = merged, rand.Uint64()|1
 	}
 }

@@ -29,6 +29,7 @@ type uploadRound struct {
 	round        *protocol.Round
 	key          protocol.RoundKey
 	meter, other *testMeter
+	openRound    func(protocol.RoundID) // up to its upload phase, with new uploads
 }
 
 type testMeter struct {
@@ -49,7 +50,6 @@ func runUploadRound(t *testing.T, body func(r *uploadRound)) {
 		r.check(err)
 		r.key = protocol.RoundKey{Certificate: protocol.Certificate{RosterSize: protocoltest.RosterSize}, PublicKey: validitytest.NewPublicKey(parameters, [32]byte{})}
 		fixture := validitytest.NewFixture(t, parameters, r.key.PublicKey)
-		r.EnterPhase(r.round, protocol.PhaseCheckIn, &r.key)
 		checkIn := func(id identity.MeterID) *testMeter {
 			keys := identity.NewMeterKeys([32]byte{byte(id)})
 			m := &testMeter{id, keys.Signer, fixture.Encrypt(t, 0)}
@@ -62,8 +62,14 @@ func runUploadRound(t *testing.T, body func(r *uploadRound)) {
 			r.PostMessage(protocol.RouteCheckIn, &message, r.round.ID)
 			return m
 		}
-		r.meter, r.other = checkIn(7), checkIn(8)
-		r.EnterPhase(r.round, protocol.PhaseUpload, &r.key)
+		r.openRound = func(id protocol.RoundID) {
+			r.round, err = protocol.NewRound(id, r.round.Task, authority.PublicKey())
+			r.check(err)
+			r.EnterPhase(r.round, protocol.PhaseCheckIn, &r.key)
+			r.meter, r.other = checkIn(7), checkIn(8)
+			r.EnterPhase(r.round, protocol.PhaseUpload, &r.key)
+		}
+		r.openRound(r.round.ID)
 		body(r)
 	})
 }

@@ -33,6 +33,7 @@ type Service struct {
 	verifier      *proofVerifier
 	headerChecker headerChecker
 	faults        faultList
+	restartScores restartScores
 	ranges        *memo.Cache[rangeKey, httpapi.Resource]
 }
 
@@ -43,13 +44,14 @@ type rangeKey struct {
 
 // NewService returns the service of shard index. It buffers at most uploadBufferSize bytes of
 // unfinished uploads. Open a log on [Service.GetStateMachine] and pass it to [Service.Attach].
-func NewService(index int, authority identity.PublicKey, receiptSigner *identity.Signer, uploadBufferSize int, verify VerifyFunc) *Service {
+func NewService(index int, authority identity.PublicKey, receiptSigner *identity.Signer, uploadBufferSize int) *Service {
 	s := &Service{
 		board:         httpapi.NewBoard(),
 		receiptSigner: receiptSigner,
 		transfers:     newTransferTable(uploadBufferSize),
 		statements:    memo.New[wire.Digest, *validity.Statement](1),
-		verifier:      newProofVerifier(verify),
+		verifier:      newProofVerifier((*validity.Statement).Verify),
+		restartScores: restartScores{},
 		ranges:        memo.New[rangeKey, httpapi.Resource](16),
 	}
 	s.machine = machine.New(newDefinition(index, authority), s.publishState)
@@ -71,7 +73,9 @@ func (s *Service) publishState(state *State) {
 	if previous == state.directive {
 		return
 	}
-	s.attempts.reset(state.getCursor())
+	if summaries, isSealed := s.attempts.reset(state.getCursor()); isSealed && !state.archive.isInGap(state.getCursor().Round) {
+		s.faults.addFaults(s.restartScores.findAbandoningMeters(state, summaries)...)
+	}
 	s.transfers.reset(state.getCursor())
 	s.board.Publish(state.directive)
 	log := s.log.Load()

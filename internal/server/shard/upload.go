@@ -191,7 +191,7 @@ func (s *Service) verifyUpload(current uploadTerms, running *attempt, transfer *
 func (s *Service) refuseInvalidUpload(round protocol.RoundID, running *attempt, cause error) error {
 	meterID := running.record.MeterID
 	s.attempts.endAttempt(round, running.getID())
-	s.faults.addFault(control.MeterFault{MeterID: meterID, Kind: control.FaultInvalidUpload, Round: round})
+	s.faults.addFaults(control.MeterFault{MeterID: meterID, Kind: control.FaultInvalidUpload, Round: round})
 	return protocol.Errorf(protocol.InvalidUpload, "ciphertext of meter %d: %v", meterID, cause)
 }
 

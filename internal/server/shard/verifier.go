@@ -8,19 +8,19 @@ import (
 	"blindcohort/internal/crypto/lattice/validity"
 )
 
-// VerifyFunc is the type of [validity.Statement.Verify].
-type VerifyFunc func(statement *validity.Statement, transcript *validity.Transcript, ciphertext, proof []byte) error
+// verifyFunc is the type of [validity.Statement.Verify].
+type verifyFunc func(statement *validity.Statement, transcript *validity.Transcript, ciphertext, proof []byte) error
 
 // proofVerifier runs one verification per core. The window bounds the callers on fast links, but slow
 // transfers have left it, and each running verification holds megabytes.
 type proofVerifier struct {
-	verify    VerifyFunc
+	verify    verifyFunc
 	cores     chan struct{}
 	count     atomic.Uint64
 	totalTime atomic.Int64 // nanoseconds, without the wait for a core
 }
 
-func newProofVerifier(verify VerifyFunc) *proofVerifier {
+func newProofVerifier(verify verifyFunc) *proofVerifier {
 	return &proofVerifier{verify: verify, cores: make(chan struct{}, runtime.GOMAXPROCS(0))}
 }
 

@@ -13,7 +13,6 @@ import (
 
 	"blindcohort/internal/client"
 	"blindcohort/internal/control"
-	"blindcohort/internal/crypto/lattice/validity"
 	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/server/httpapi"
@@ -69,7 +68,7 @@ func NewGroup(t testing.TB, authority identity.PublicKey, receiptSigner *identit
 // RestartReplica replaces a replica with one that has only the log. No request may be running.
 func (g *Group) RestartReplica(index int) {
 	const uploadBufferSize = 16 << 20
-	service := shard.NewService(0, g.authority, g.receiptSigner, uploadBufferSize, (*validity.Statement).Verify)
+	service := shard.NewService(0, g.authority, g.receiptSigner, uploadBufferSize)
 	service.Attach(&g.log)
 	for _, entry := range g.log.entries {
 		_ = service.GetStateMachine().Apply(entry) // the verdict was delivered when the entry was new

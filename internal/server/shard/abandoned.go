@@ -1,0 +1,54 @@
+package shard
+
+import (
+	"blindcohort/internal/control"
+	"blindcohort/internal/identity"
+	"blindcohort/internal/protocol"
+)
+
+// A meter that abandons a proof and starts another on the same replica has either rebooted or disliked a
+// seed. A bad link, a failover and a replica's restart never cause that, because a meter continues its attempt.
+const (
+	// A round in which a meter does so and gets no receipt adds restartPenalty to its score, and any other
+	// round subtracts 1. Three such rounds in a row reach the limit, and so does any lasting rate above 1/3.
+	restartPenalty  = 2
+	maxRestartScore = 3 * restartPenalty
+)
+
+// attemptSummary is what one meter did on this replica in one upload phase.
+type attemptSummary struct {
+	latestRecord     *protocol.Record
+	count            int
+	hasChangedRecord bool
+}
+
+// restartScores holds the positive scores. It is soft state, and is guarded by the state machine's lock.
+type restartScores map[identity.MeterID]int
+
+// findAbandoningMeters updates the scores with the attempts of the round that state has just sealed, and
+// returns the faults. A round that ends otherwise says nothing about its meters.
+func (scores restartScores) findAbandoningMeters(state *State, summaries []attemptSummary) (faults control.MeterFaults) {
+	round := state.getCursor().Round
+	for _, summary := range summaries {
+		meterID := summary.latestRecord.MeterID
+		entry := state.findEntry(meterID)
+		if entry == nil { // after a loss of state
+			continue
+		}
+		// A correct meter signs one record, so a receipt for another does not excuse these attempts.
+		isFaulty := summary.hasChangedRecord || entry.Record != nil && entry.Record.CiphertextHash != summary.latestRecord.CiphertextHash
+		if entry.Record == nil && summary.count > 1 {
+			scores[meterID] += restartPenalty + 1 // every score is decremented below
+			isFaulty = isFaulty || summary.count >= protocol.MaxMeterAttemptCount || scores[meterID] > maxRestartScore
+		}
+		if isFaulty {
+			faults = append(faults, control.MeterFault{MeterID: meterID, Kind: control.FaultAbandonedProofs, Round: round})
+		}
+	}
+	for meterID, score := range scores {
+		if scores[meterID] = min(score-1, maxRestartScore); score == 1 {
+			delete(scores, meterID)
+		}
+	}
+	return faults
+}
