@@ -31,3 +31,21 @@ given up a quarter of its chances.
 
 A replica that dies within about 0.4 s of a fault loses it; the meter is listed when it next misbehaves. The coordinator stores
 no evidence and cannot check a report. That would take the ciphertext and the proof, 178 KB per fault.
+
+## Judging attempts at the seal
+
+The [review](upload-proof-review.md) showed that the rule above misses the case that matters most: the real prover abandons all nine
+attempts for an upload with one flipped bit, and never signs a fourth. We had rejected thresholds because a gateway that reboots in
+every proof reaches any of them. That was the wrong trade: such a gateway pays for every round and delivers nothing, so an operator
+should hear of it too. Requiring that the meter has no receipt keeps every working meter off the list.
+
+| Rule for meters without a receipt | Outcome |
+|---|---|
+| Three attempts on one replica | Chosen. It lists the flipped bit in its first round, but a cheater can stop at two. |
+| Two attempts, counted over the meter's lifetime | Rejected. Rare reboots on a bad link add up to any threshold. |
+| Two attempts in three consecutive rounds | Rejected. A cheater skips every third round. |
+| Two attempts add 2 to a score, any other round subtracts 1, and 6 lists the meter | Chosen. Only a rate of a third or less stays unlisted, and the table empties itself. |
+| One attempt, round after round | Rejected. That is a bad link. |
+
+A cheater could also try an invalid upload and then earn a receipt with a valid one, since the check-in fixes only `c1`. A correct meter
+never signs two records in one round, so that is listed whatever the count.

@@ -98,3 +98,30 @@ proof's packages and the test vectors:
 
 Seventeen more failed only the test vectors. Ten of those, which weaken the weights or the choice of columns, now also fail
 a direct test. At e198075, 77 of the mutations still apply, and each fails a test.
+
+## Fixes
+
+The reviewer's three tests are now regression tests.
+
+| Finding | Fix | Test |
+|---|---|---|
+| 1 | `AreHeaderHashesValid` weights each entry with 26 fresh random bits, in every step of the bisection. A `c1` of more than 96 bits gets narrower weights and two passes. A batch of 64 took 2.8 to 3.1 ms instead of 1.5 to 1.6 ms on an overloaded machine, or 22 µs more per upload. | `TestHeaderHashErrorsCannotCancelInABatch`, `TestFullBatchOfTheLargestHeadersDoesNotOverflow` |
+| 2 | Each replica [judges the attempts at the seal](attribution.md#judging-attempts-at-the-seal). | `TestMeterThatAbandonsEveryPermittedAttemptIsListed`, `TestAbandonedAttemptsAreJudgedAtTheSeal` |
+| 3 | The decoder needs the key only modulo 2^26, and multiplies it in two limbs of 13 bits. That is exact for every key, so `Derive` needs no rule. | `TestKeysParallelToThePublicPolynomialDecryptExactly` |
+| 4 | Both clients remove temporary files at start. The waits for the key holder and the verifier run under `limitWitnessAge`. `docs/validity.md` counts a recovered witness as a stolen key. | `TestStartRemovesInterruptedWrites`, `TestStalledKeyHolderDoesNotKeepTheWitness` |
+| 5 | The portable ring has its own butterflies, on Lattigo's tables; the 32-byte multipliers of the matrix kernels would have cost a meter 256 KiB per ring. A product of degree 4,096 took 121 to 156 µs instead of 85 to 120 µs. Two conditional reductions of secrets in package `header` are now masks too. | The ARMv7 disassembly; `TestMultiplyMatchesPortableAndDefinition` |
+
+We compared every later check with the shard's, in search of another way to void a round, and found none:
+
+| Later check | Why a receipted upload passes it |
+|---|---|
+| A verifier's batch of signatures | ZIP 215 makes single and batch verification agree, and both check the same task's revocations. |
+| Order, uniqueness and range of the meters | The shard's state has one entry per meter, and the meter's ID fixes its shard. |
+| Encodings of the header hash and the counts | The batch check decodes the hash. The counts equal the ciphertext's, whose padding is checked. |
+| The roster's commitments | The record must open its commitment. |
+| The limit on the summed `c1` | It holds for any values of that width. |
+| Tickets | The check-in verifies them with the same function. An unusable encryption key gets zeros. |
+
+Two further changes came with these. `server.Environment` no longer lets a test replace the verifier: the hostile test takes over a
+replica's certificate and disk, and proposes its own log entries. The lattice package's `FuzzDecoders` had stalled at 150 executions,
+apparently in minimizing a byte slice through slow decoders. With arguments of fixed size and one decoder per input it made 45,000 in 20 s.
