@@ -10,12 +10,13 @@ import (
 	"blindcohort/internal/simulate/report"
 )
 
-// demoScenario is about the smallest fleet in which several groups exceed the release threshold.
+// demoScenario is about the smallest fleet whose first split leaves all four groups well above the
+// release threshold of 285 meters. Meters may still desert a slot later, which is then refused.
 const demoScenario = `
 name = "demo"
 seed = 1
-enrolled_count = 12_000
-online_count = 2_400
+enrolled_count = 16_000
+online_count = 3_200
 round_count = 10
 slot_count = 4
 assignment = "learned"
