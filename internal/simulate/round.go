@@ -105,6 +105,7 @@ func (r *round) prepare(ctx context.Context, minVersion protocol.RoundID) error 
 	plan := load.RoundPlan{
 		Number:           r.number,
 		ID:               r.id,
+		Step:             bundle.Step,
 		Policy:           r.task.Policy,
 		ReportsCommittee: r.hasFault(func(fault scenario.Fault) bool { return fault.Round == r.number }),
 		CopiesDisks:      needsSnapshot(false),

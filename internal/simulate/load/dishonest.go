@@ -5,7 +5,6 @@ import (
 
 	"blindcohort/internal/crypto/lattice/validity/prover"
 	"blindcohort/internal/crypto/lattice/validity/validitytest"
-	"blindcohort/internal/learning/models"
 	"blindcohort/internal/learning/rotation"
 	"blindcohort/internal/meter"
 	"blindcohort/internal/simulate/scenario"
@@ -38,15 +37,14 @@ func (s *session) tamperWithUpload(encryption *meter.Encryption) (meter.ProverFa
 	}, nil
 }
 
-// computeHarmfulDirection returns the rotated gradient that raised the forecast error most among those
-// that journal/dishonest-meters.md compares. It is the same in every slot and, before rotation, in every round.
+// computeHarmfulDirection returns the rotated gradient that raises every weight. Over a whole task it
+// does the most harm among the strategies that journal/dishonest-meters.md compares.
 func (r *round) computeHarmfulDirection() []float32 {
 	training := r.plan.Policy.Recipe
 	direction := make([]float32, training.Dimension())
-	gradient := models.Wrap(training, direction[:training.ParameterCount()])
-	for index := range gradient.Weights {
-		gradient.Weights[index] = -1
+	for index := range training.ParameterCount() {
+		direction[index] = -1
 	}
-	rotation.Rotate(direction, r.plan.ID.Number())
+	rotation.Rotate(direction, r.plan.Step)
 	return direction
 }

@@ -34,6 +34,7 @@ type Setup struct {
 type RoundPlan struct {
 	Number int // in the scenario
 	ID     protocol.RoundID
+	Step   uint32 // of the training recipe; it determines the rotation
 	Policy policy.Policy
 	// ReportsCommittee makes each step of a key holder an [Event].
 	ReportsCommittee bool
