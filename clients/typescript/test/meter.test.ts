@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { copyFileSync, readFileSync, writeFileSync } from "node:fs";
+import { copyFileSync, existsSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { computeBudget, computeCost, computeFailureBudget, computeFailureCost } from "../src/budget.js";
@@ -26,6 +26,13 @@ test("without an update, the meter saves its charge and witness before it sends,
   assert.deepEqual(records, [records[0], records[0]]);
   const { state } = Storage.open(directory);
   assert.deepEqual([state.pendingUpload, state.spent], [null, computeCost(task.policy)]);
+});
+
+test("opening the state removes an interrupted write", (t) => {
+  const directory = createStateDirectory(t);
+  writeFileSync(join(directory, "state.tmp"), "witness");
+  Storage.open(directory);
+  assert.ok(!existsSync(join(directory, "state.tmp")));
 });
 
 test("an invalid round key stops the meter before it encrypts", async (t) => {
