@@ -14,6 +14,8 @@ const (
 	Radix = 8
 	// MaxTermCount is the number of products that [AddRows] adds before it reduces their sum.
 	MaxTermCount = 8
+	// MaxProductCount is the largest length that [SumProducts] accepts.
+	MaxProductCount = 1 << 10
 
 	// multiplierBits is the width of the operands of an IFMA instruction.
 	multiplierBits = 52
@@ -141,9 +143,6 @@ func RunInverseLayers(matrix []uint64, twiddles []Multiplier, node int, modulus 
 		storeButterfly(3, x3, x7)
 	}
 }
-
-// MaxProductCount is the largest length that [SumProducts] accepts.
-const MaxProductCount = 1 << 10
 
 // SumProducts returns the inner product of values below 2^52 as a 128-bit integer. It sums over the
 // indexes of left.

@@ -61,20 +61,16 @@ func runInverseVectors(matrix []uint64, twiddles []Multiplier, node int, modulus
 	return true
 }
 
-// sumProductsPrefix returns the sum over a prefix of the indexes, and its length.
+// sumProductsPrefix returns the sum over a prefix of the indexes, and its length. AVX2 has no exact
+// product of this width that is faster than the scalar one.
 func sumProductsPrefix(left, right []uint64) (sumHigh, sumLow uint64, length int) {
 	length = len(left) &^ (VectorLength - 1)
-	switch {
-	case len(supportedKernels) == 0 || length == 0:
+	if len(supportedKernels) == 0 || supportedKernels[0] != &ifmaKernels || length == 0 {
 		return 0, 0, 0
-	case supportedKernels[0] == &ifmaKernels:
-		high, low := sumProductsIFMA(left[:length], right)
-		sumLow, carry := bits.Add64(high<<multiplierBits, low, 0)
-		return high>>(64-multiplierBits) + carry, sumLow, length
-	default:
-		sumHigh, sumLow = sumProductsScalar(left[:length], right)
-		return sumHigh, sumLow, length
 	}
+	high, low := sumProductsIFMA(left[:length], right)
+	sumLow, carry := bits.Add64(high<<multiplierBits, low, 0)
+	return high>>(64-multiplierBits) + carry, sumLow, length
 }
 
 func hasVectorRows(matrix []uint64) bool {
@@ -103,8 +99,3 @@ func inverseLayersFMA(matrix []uint64, twiddles []Multiplier, node int, modulus 
 //
 //go:noescape
 func sumProductsIFMA(left, right []uint64) (high, low uint64)
-
-// sumProductsScalar is an unrolled loop, since AVX2 has no faster exact product of this width.
-//
-//go:noescape
-func sumProductsScalar(left, right []uint64) (high, low uint64)

@@ -112,7 +112,6 @@ func hashMessages(digests []Node, data []byte, stride, length int, suffixes []by
 		}
 	}
 	for first := 0; first < len(digests); first += hashLaneCount {
-		// The whole blocks come first, because their kernel brings the tails into the cache.
 		state := initialState
 		kernel.compressBlocks(&state, data[first*stride:], stride, blockCount)
 		for lane := range hashLaneCount {
