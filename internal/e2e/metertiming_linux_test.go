@@ -98,6 +98,13 @@ func TestServerNeverOverlapsWorkOnReadings(t *testing.T) {
 	g.startMeter(addresses, "--refresh-interval", "1s")
 	close(started)
 	g.waitUntil(ctx, "a forecast", func() bool { return g.readFile("meter-state/forecast.csv") != "" })
+	// The forecast appears inside a window, which only the next request accounts for.
+	forecastTime := time.Now()
+	g.waitUntil(ctx, "a request after the forecast", func() bool {
+		mutex.Lock()
+		defer mutex.Unlock()
+		return previousTime.After(forecastTime) || t.Failed()
+	})
 	mutex.Lock()
 	defer mutex.Unlock()
 	if requestCount < 10 || resumptionCount == 0 {
