@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
 	"runtime/debug"
 	"sync"
 	"time"
@@ -38,6 +39,9 @@ type server struct {
 
 // Serve answers the requests of a [Process] until input ends. Work may still be running when it returns.
 func Serve(ctx context.Context, options *Options, input io.Reader, output io.Writer) error {
+	// The worker's memory depends on the readings, so the kernel must kill it instead of the meter, whose exit a
+	// server would see. Raising the score needs no privilege, and fails only on a system without the file.
+	_ = os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0)
 	s := &server{home: newHome(options), output: output}
 	refreshes := make(chan *request, 1)
 	defer close(refreshes)

@@ -1,0 +1,59 @@
+package e2e_test
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"blindcohort/internal/clustertest"
+	"blindcohort/internal/control"
+	"blindcohort/internal/policy"
+)
+
+// Each meter's worker fails in every window, and the round still needs every upload.
+func TestFailingWorkerCostsNoUpload(t *testing.T) {
+	programPath := buildProgram(t)
+	cluster := clustertest.Start(t, clustertest.Options{EditRequest: func(request *policy.Request) {
+		request.MinRosterSize += 3
+		request.MinUploadFraction = 1
+	}})
+	ctx, addresses := cluster.NewContext(), cluster.Layout.ListPublicAddresses()
+	killed := enrollGateway(t, programPath, cluster.Authority, gatewayMeterID)
+	crashing := enrollGateway(t, programPath, cluster.Authority, gatewayMeterID+1)
+	hanging := enrollGateway(t, programPath, cluster.Authority, gatewayMeterID+2)
+	gateways := []*gateway{killed, crashing, hanging}
+	for _, g := range gateways {
+		// Opening a pipe without a writer blocks, so no worker finishes before its signal.
+		g.checkError(syscall.Mkfifo(g.getPath("home.csv"), 0o600))
+		g.startMeter(addresses, "--refresh-interval", "1s", "--training-time", "1s")
+	}
+	for g, signal := range map[*gateway]syscall.Signal{killed: syscall.SIGKILL, crashing: syscall.SIGABRT} {
+		go func() {
+			for ; t.Context().Err() == nil; time.Sleep(50 * time.Millisecond) {
+				if pid, _ := g.readWorkerStatus(); pid != 0 {
+					_ = syscall.Kill(pid, signal) // fails if the worker has exited
+				}
+			}
+		}()
+	}
+	round := cluster.OpenRound(ctx)
+	waitForHomes := cluster.StartHomes(ctx)
+	summary := cluster.WaitForSummary(ctx, round)
+	if waitForHomes(); summary.Outcome != control.Published || summary.ReceiptCount != len(cluster.Homes)+len(gateways) {
+		t.Fatalf("summary is %+v, expected a published round with every receipt", summary)
+	}
+	for _, g := range gateways {
+		g.waitUntil(ctx, "a receipt", func() bool { return strings.Contains(g.readFile("log"), "outcome=receipted") })
+		if hasExited := strings.Contains(g.readFile("log"), "the worker has exited"); hasExited != (g != hanging) {
+			t.Errorf("a worker has exited: %v, expected %v; the meter's log:\n%s", hasExited, g != hanging, g.readFile("log"))
+		}
+	}
+	hanging.waitUntil(ctx, "a worker that the kernel would kill before the meter", func() bool {
+		pid, _ := hanging.readWorkerStatus()
+		score, _ := os.ReadFile(fmt.Sprintf("/proc/%d/oom_score_adj", pid)) // an error is a mismatch
+		return string(score) == "1000\n"
+	})
+}
