@@ -1,5 +1,5 @@
-// Package secret erases the copies of a secret that its owner cannot reach: those on the stack, and
-// those that the standard library leaves on the heap, such as AES key schedules and X25519 keys.
+// Package secret erases the copies of a secret that its owner cannot reach: those on the stack and in
+// registers, and those that the standard library leaves on the heap, such as AES key schedules and X25519 keys.
 //
 // The owner of a secret clears its own buffers, computes with the secret inside [Do], and calls
 // [Collect] when it has dropped the secret. The program calls [EnableHeapErasure] at its start.
@@ -13,9 +13,13 @@ import (
 	"syscall"
 )
 
-// runtimeSettings makes the garbage collector overwrite every object that it frees, and keeps it from
-// moving a stack, which would leave the old one intact. The runtime reads both at start-up only.
-const runtimeSettings = "clobberfree=1,gcshrinkstackoff=1"
+// The runtime reads these settings at start-up only.
+const (
+	// stackSetting keeps the garbage collector from moving a stack, which would leave the old one intact.
+	stackSetting = "gcshrinkstackoff=1"
+	// runtimeSettings also makes it overwrite every object that it frees.
+	runtimeSettings = "clobberfree=1," + stackSetting
+)
 
 // The stack that [Do] clears. It exceeds what the cryptographic packages use.
 const (
@@ -23,8 +27,18 @@ const (
 	frameCount = 4
 )
 
-// isHeapErasureEnabled tests the end of GODEBUG, because the last value of a setting applies.
-var isHeapErasureEnabled = strings.HasSuffix(os.Getenv("GODEBUG"), runtimeSettings)
+// Both test the end of GODEBUG, because the last value of a setting applies.
+var (
+	isStackErasureEnabled = strings.HasSuffix(os.Getenv("GODEBUG"), stackSetting)
+	isHeapErasureEnabled  = strings.HasSuffix(os.Getenv("GODEBUG"), runtimeSettings)
+)
+
+// init keeps [Do] off the main thread, which cannot exit.
+func init() {
+	if isStackErasureEnabled {
+		runtime.LockOSThread()
+	}
+}
 
 // EnableHeapErasure executes the program again, in the same process and with the same arguments, so
 // that the garbage collector overwrites what it frees. It returns nil if that has already happened.
@@ -50,11 +64,28 @@ func Collect() {
 	}
 }
 
-// Do calls work and then clears the stack that work has used.
+// Do calls work, and leaves nothing of it on a stack or in a register. Without [EnableHeapErasure] it only
+// calls work, so a process that simulates many meters pays for neither a thread nor a large stack.
+//
+// The kernel delivers a signal by copying the thread's registers to a stack that no Go code can clear, and
+// the runtime preempts goroutines with signals. work therefore runs on a thread that blocks signals and then
+// exits. A panic of work ends the program. A goroutine that work starts must call Do itself.
 func Do(work func() error) error {
-	clearStack(frameCount) // grows the stack now, so that no secret is left in an outgrown one
-	defer clearStack(frameCount)
-	return work()
+	if !isStackErasureEnabled {
+		return work()
+	}
+	result := make(chan error)
+	go func() {
+		runtime.LockOSThread() // never unlocked, so the thread exits with the goroutine
+		err := blockSignals()
+		if err == nil {
+			clearStack(frameCount) // grows the stack now, so that no secret is left in an outgrown one
+			err = work()
+			clearStack(frameCount)
+		}
+		result <- err
+	}()
+	return <-result
 }
 
 //go:noinline

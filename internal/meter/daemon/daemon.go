@@ -114,8 +114,8 @@ func Run(ctx context.Context, options *Options) error {
 	return err
 }
 
-// runComputation is the [device.Scheduler] of a process with one meter. It leaves no secret on the stack, and
-// frees the header hash's table after the check-in, because the upload's proof needs that memory.
+// runComputation is the [device.Scheduler] of a process with one meter. It leaves no secret on a stack or in
+// a register, and frees the header hash's table after the check-in, because the upload's proof needs that memory.
 func runComputation(_ context.Context, activity device.Activity, work func() error) error {
 	if activity == device.HashHeader {
 		defer erasure.Collect()

@@ -46,10 +46,7 @@ type State struct {
 // LoadState reads the state of the last round in which the meter applied for the committee.
 func LoadState(storage store.Store) (*State, error) {
 	state := &State{store: storage, isErased: true, seed: new(keyshare.Seed)}
-	err := secret.Do(func() error {
-		_, err := store.LoadSecret(storage, stateName, wire.Func(state.code))
-		return err
-	})
+	_, err := store.LoadSecret(storage, stateName, wire.Func(state.code))
 	if err != nil {
 		state.eraseUnshared(new(State))
 	}
@@ -73,7 +70,7 @@ func (s *State) code(c *wire.Codec) {
 // secrets of whichever of the two states it drops.
 func (s *State) replace(next State) error {
 	next.store = s.store
-	if err := secret.Do(func() error { return store.Save(s.store, stateName, wire.Func(next.code)) }); err != nil {
+	if err := store.Save(s.store, stateName, wire.Func(next.code)); err != nil {
 		next.eraseUnshared(s)
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"blindcohort/internal/secret"
 	"blindcohort/internal/vfs"
 	"blindcohort/internal/wire"
 )
@@ -29,33 +30,38 @@ type Store interface {
 
 // Load decodes the named value into message and reports whether it exists.
 func Load(store Store, name string, message wire.Message) (bool, error) {
-	data, err := store.Load(name)
-	return decodeValue(name, data, err, message)
+	return loadValue(store, name, message, func([]byte) {})
 }
 
 // LoadSecret is like [Load], but clears the encoding afterwards. The message must therefore copy the
 // byte slices that it decodes.
 func LoadSecret(store Store, name string, message wire.Message) (bool, error) {
-	data, err := store.Load(name)
-	defer clear(data)
-	return decodeValue(name, data, err, message)
+	return loadValue(store, name, message, func(data []byte) { clear(data) })
 }
 
-func decodeValue(name string, data []byte, err error, message wire.Message) (bool, error) {
-	if err == nil && data != nil {
-		err = wire.Unmarshal(data, withVersion(message))
-	}
+func loadValue(store Store, name string, message wire.Message, release func(data []byte)) (exists bool, err error) {
+	err = secret.Do(func() error {
+		data, err := store.Load(name)
+		defer release(data)
+		if exists = data != nil; err != nil || !exists {
+			return err
+		}
+		return wire.Unmarshal(data, withVersion(message))
+	})
 	if err != nil {
 		return false, fmt.Errorf("load meter state %q: %w", name, err)
 	}
-	return data != nil, nil
+	return exists, nil
 }
 
 // Save encodes message and stores it durably. It clears the encoding, which may be secret.
 func Save(store Store, name string, message wire.Message) error {
-	encoded := wire.Marshal(withVersion(message))
-	defer clear(encoded)
-	if err := store.Save(name, encoded); err != nil {
+	err := secret.Do(func() error {
+		encoded := wire.Marshal(withVersion(message))
+		defer clear(encoded)
+		return store.Save(name, encoded)
+	})
+	if err != nil {
 		return fmt.Errorf("save meter state %q: %w", name, err)
 	}
 	return nil

@@ -13,11 +13,13 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
 	"sync"
 	"syscall"
 	"time"
 
 	"blindcohort/internal/learning/update"
+	"blindcohort/internal/secret"
 	"blindcohort/internal/subprocess"
 	"blindcohort/internal/wire"
 )
@@ -49,7 +51,7 @@ func NewProcess(command []string) *Process { return &Process{command: command} }
 // Train runs the worker until it has trained on publication or ctx is done.
 func (p *Process) Train(ctx context.Context, publication *Publication) (update.Update, error) {
 	result := &response{values: make([]float32, publication.Recipe.Dimension())}
-	err := p.call(ctx, &request{isTraining: true, publication: publication}, result)
+	err := secret.Do(func() error { return p.call(ctx, &request{isTraining: true, publication: publication}, result) })
 	return update.Update{Slot: result.slot, Values: result.values}, err
 }
 
@@ -118,10 +120,17 @@ func startChild(arguments []string) (*child, error) {
 	}
 	defer childOutput.Close()
 	command.Stdin, command.Stdout = childInput, childOutput
-	if err := command.Start(); err != nil {
+	started := make(chan error)
+	go func() {
+		// Linux kills the child when the thread that started it exits, as each thread of secret.Do does.
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		started <- command.Start()
+		_ = command.Wait() // the pipes report the exit
+	}()
+	if err := <-started; err != nil {
 		return nil, errors.Join(err, input.Close(), output.Close())
 	}
-	go func() { _ = command.Wait() }() // the pipes report the exit
 	return &child{process: command.Process, input: input, output: output, responses: frameReader{input: output}}, nil
 }
 

@@ -45,8 +45,8 @@ type Child struct {
 }
 
 // StartChild runs t's top-level test in a new process. The child has no automatic garbage collection,
-// so a buffer that it has dropped without clearing it stays in its memory. It has no preemption by
-// signals either, which copies registers to a stack that no Go code can clear.
+// so a buffer that it has dropped without clearing it stays in its memory. secret.Do is in effect in
+// it. It has no preemption by signals, which would copy the registers of the test's own code to memory.
 func StartChild(t *testing.T, directory string, environment ...string) *Child {
 	t.Helper()
 	if runtime.GOOS != "linux" {
@@ -54,7 +54,7 @@ func StartChild(t *testing.T, directory string, environment ...string) *Child {
 	}
 	name, _, _ := strings.Cut(t.Name(), "/")
 	command := exec.Command(os.Args[0], "-test.run=^"+name+"$")
-	command.Env = slices.Concat(os.Environ(), []string{directoryVariable + "=" + directory, "GOGC=off", "GODEBUG=asyncpreemptoff=1"}, environment)
+	command.Env = slices.Concat(os.Environ(), []string{directoryVariable + "=" + directory, "GOGC=off", "GODEBUG=asyncpreemptoff=1,gcshrinkstackoff=1"}, environment)
 	command.Stderr = os.Stderr
 	input, err := command.StdinPipe()
 	requireNoError(t, err)

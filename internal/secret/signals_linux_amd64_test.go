@@ -1,0 +1,62 @@
+package secret
+
+import (
+	"os"
+	"runtime"
+	"strconv"
+	"syscall"
+	"testing"
+
+	"blindcohort/internal/secret/secrettest"
+)
+
+// registerSize is the size of an SSE register.
+const registerSize = 16
+
+// fillWithKey repeats a key of registerSize bytes. It computes single bytes, so that it makes no copy.
+func fillWithKey(buffer []byte) []byte {
+	for index := range buffer {
+		buffer[index] = byte(index%registerSize*37 + 11)
+	}
+	return buffer
+}
+
+// keyBuffer is a variable, so that copying one half to the other calls memmove, which uses every SSE register.
+var keyBuffer = make([]byte, 2*16*registerSize)
+
+// loadKeyIntoRegisters leaves the key nowhere else.
+func loadKeyIntoRegisters() {
+	copy(keyBuffer, fillWithKey(keyBuffer[len(keyBuffer)/2:]))
+	clear(keyBuffer)
+}
+
+// sendPreemptionSignal returns after the handler has run, unless the calling thread blocks the signal.
+func sendPreemptionSignal() {
+	_ = syscall.Tgkill(syscall.Getpid(), syscall.Gettid(), syscall.SIGURG) // the thread exists
+}
+
+func TestSignalSavesNoSecretRegister(t *testing.T) {
+	const modeVariable = "SECRET_TEST_MODE"
+	if secrettest.GetDirectory() != "" {
+		runtime.LockOSThread()
+		work := func() error {
+			loadKeyIntoRegisters()
+			sendPreemptionSignal()
+			return nil
+		}
+		if isProtected, _ := strconv.ParseBool(os.Getenv(modeVariable)); !isProtected {
+			_ = work()
+		} else if err := Do(work); err != nil {
+			t.Fatal(err)
+		}
+		sendPreemptionSignal()
+		secrettest.Pause()
+		return
+	}
+	for _, isProtected := range []bool{false, true} {
+		child := secrettest.StartChild(t, t.TempDir(), modeVariable+"="+strconv.FormatBool(isProtected))
+		if found := child.Find(map[string][]byte{"key": fillWithKey(make([]byte, registerSize))}); (len(found) == 0) != isProtected {
+			t.Errorf("with isProtected = %v, the search of memory finds %q", isProtected, found)
+		}
+	}
+}
