@@ -82,6 +82,9 @@ func TestServerNeverOverlapsWorkOnReadings(t *testing.T) {
 		for start := time.Now(); len(fields) > 0 && fields[0] != "T" && time.Since(start) < 2*time.Second; time.Sleep(time.Millisecond) {
 			_, fields = g.readWorkerStatus()
 		}
+		if t.Context().Err() != nil {
+			return // the end of the test has killed the meter
+		}
 		if len(fields) == 0 || fields[0] != "T" {
 			t.Errorf("request %d arrived while the worker's status was %q, expected state T", requestCount, fields)
 			return
