@@ -122,16 +122,39 @@ func (c *Call) ReadMessage(ctx context.Context, maxSize int, message wire.Messag
 	return wire.Unmarshal(body, message)
 }
 
+func (c *Call) setBodySize(size int) {
+	c.writer.Header().Set("Content-Length", strconv.Itoa(size))
+	c.writer.Header()["Content-Type"] = nil
+}
+
 // writeBytes sends body as the response.
 func (c *Call) writeBytes(body []byte) error {
-	c.writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
-	c.writer.Header()["Content-Type"] = nil
+	c.setBodySize(len(body))
 	_, _ = c.writer.Write(body) // the client is gone, and there is nobody to tell
 	return nil
 }
 
-// WriteMessage sends the encoding of message as the response.
-func (c *Call) WriteMessage(message wire.Message) error { return c.writeBytes(wire.Marshal(message)) }
+// WriteMessage sends the encoding of message, which must be immutable, as the response. It does not copy
+// message, so a client that does not read holds only the buffers of its connection.
+func (c *Call) WriteMessage(message wire.Message) error {
+	c.setBodySize(wire.MeasureSize(message))
+	_ = wire.Write(c.writer, message) // the client is gone, and there is nobody to tell
+	return nil
+}
+
+// WriteMessageUntil is [Call.WriteMessage], but fails the connection if ctx is done before message is sent.
+func (c *Call) WriteMessageUntil(ctx context.Context, message wire.Message) error {
+	interrupted := make(chan struct{})
+	stop := context.AfterFunc(ctx, func() {
+		_ = http.NewResponseController(c.writer).SetWriteDeadline(time.Unix(1, 0))
+		close(interrupted)
+	})
+	err := c.WriteMessage(message)
+	if !stop() {
+		<-interrupted // the controller must not outlive the handler
+	}
+	return err
+}
 
 // WriteJSON sends value as the response.
 func (c *Call) WriteJSON(value any) error {

@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/netip"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -87,7 +86,9 @@ func (p *Pool) AdoptClient(conn *tls.Conn) {
 // pooledConn is a connection that counts toward one pool until it is closed.
 type pooledConn struct {
 	net.Conn
-	hasWriteDeadline atomic.Bool // the caller's deadline replaces writeTimeout
+
+	deadlineMutex    sync.Mutex
+	hasWriteDeadline bool // the caller's deadline replaces writeTimeout
 
 	mutex    sync.Mutex
 	pool     *Pool
@@ -121,9 +122,11 @@ func (c *pooledConn) Close() error {
 
 func (c *pooledConn) Write(data []byte) (size int, err error) {
 	for size < len(data) && err == nil {
-		if !c.hasWriteDeadline.Load() {
+		c.deadlineMutex.Lock()
+		if !c.hasWriteDeadline {
 			_ = c.Conn.SetWriteDeadline(time.Now().Add(writeTimeout)) // a closed connection fails the write
 		}
+		c.deadlineMutex.Unlock()
 		var count int
 		count, err = c.Conn.Write(data[size:min(size+maxWriteSize, len(data))])
 		size += count
@@ -136,6 +139,8 @@ func (c *pooledConn) SetDeadline(deadline time.Time) error {
 }
 
 func (c *pooledConn) SetWriteDeadline(deadline time.Time) error {
-	c.hasWriteDeadline.Store(!deadline.IsZero())
+	c.deadlineMutex.Lock()
+	defer c.deadlineMutex.Unlock()
+	c.hasWriteDeadline = !deadline.IsZero()
 	return c.Conn.SetWriteDeadline(deadline)
 }
