@@ -65,6 +65,45 @@ no check for repetitions at all.
 
 Fix: propose only a command that would change the replica's current state, once that state is recent enough to tell.
 
+## How the findings were fixed
+
+**1. Memory.** The fault was wider than reported: the committee and the evidence, which need no key, were also encoded
+per request. `Call.WriteMessage` now streams every message from the immutable state through a buffer of 2 KiB
+(`wire.Write`). Streaming alone would have been worse for the inbox, because a blocked response then keeps all 20 deals
+(310 MB) alive after their round. A member's requests therefore end with the round. A member also has one request per
+kind, and a new one cancels the old, which bounds the bodies of `complain`, `gate` and `release`. That replaced the
+refusal of a second deal in transit, which locked a dealer out for a minute after a lost connection. Ranges and
+bundles were already shared among requests; a slow reader still keeps one of them alive after its round.
+
+**2. Restarts.** The number of restarts is unchanged. The coordinator now records each complaint without proof, lists
+a dealer about which 20 members have complained, and names both sides in the reason of a timeout. The review's test
+expected the complainants in the fault list. That list leads to revocation, and cheated honest members send the same
+messages, so the test now expects them in the reason and the list to be empty. These options were analyzed, not built:
+
+| Option | Gain | Why not |
+|---|---|---|
+| Discard nothing until 20 members have complained | False complaints alone restart nothing: about 19 restarts, not 57 | One dealer could deny any 19 members their key shares on any link. With 19 keys, three absent members would stall a round for certain |
+| One restart per complainant | 38 restarts | Bad deals could exhaust the complaints of 19 honest members, not nine |
+| Keep the six spare deals | The first six restarts need no upload | 93 MB more per replica, and a later spare may be a stolen key's |
+| Fetch only the changed deals | 32 of the 160 s | A member would have to keep 20 secret shares, not their sum |
+
+**3. Branches.** `SetLarge`, `ComposeInteger` and the portable NTT now use lazy reductions and a masked correction; that
+change came with the [review of the upload proof](upload-proof-review.md). In the disassembly for ARMv7, arm64 and amd64,
+the first two have only loop conditions, bounds checks and stack checks. The conditional branches that the compiler
+emits for `keyshare`, `dealproof`, `header`, `shamir`, `polynomial` and `packing` were also mapped to their source lines.
+The only branching reduction left is in `Decompress`, whose input is public. No test repeats this check.
+
+**4. Late complaints.** Returning to the deals after the 60th acceptance would not help. Members sign once per round, so
+after 41 signatures no other certificate can be completed, and the dealer decides when the 60th acceptance arrives.
+The 40 cheated members' complaints now list the dealer. `docs/deals.md` states the limit.
+
+**5. Log growth.** The relay applies each command of a member or verifier to a copy of the state, and proposes it only
+if the copy differs. Before it drops one, it waits for a read barrier and tries again, because a lagging replica's state
+is no evidence. This replaced the separate checks for complaints, gate shares and releases, and covers attestations,
+which had none. Repetitions that are in flight before the first is applied can still be logged.
+
+The sweep of 20,160 layouts is now `TestDealBoundsHoldForEveryHeader`.
+
 ## What held
 
 **Soundness.**

@@ -26,7 +26,7 @@ const (
 	// FaultAbandonedProofs is a series of commitments that neither a bad link nor an occasional reboot explains.
 	// docs/operations.md has the rules.
 	FaultAbandonedProofs FaultKind = "abandoned_proofs"
-	// FaultInvalidDeal is a deal that a key holder proved invalid.
+	// FaultInvalidDeal is a deal that a key holder proved invalid, or that 20 key holders complained about.
 	FaultInvalidDeal FaultKind = "invalid_deal"
 )
 

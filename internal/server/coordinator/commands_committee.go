@@ -126,7 +126,7 @@ func (a *addComplaint) Apply(s *State, _ []byte) error {
 		return err
 	}
 	r := &s.round
-	if a.IsProved {
+	if a.IsProved || r.addDispute(dispute{a.MemberIndex, a.DealerIndex}) {
 		s.faults, _ = s.mergeFaults(s.newDealerFault(a.DealerIndex))
 	}
 	if r.phase <= protocol.PhaseReview && r.discardDeal(a.MemberIndex, a.DealerIndex, a.IsProved) {
@@ -134,19 +134,6 @@ func (a *addComplaint) Apply(s *State, _ []byte) error {
 		s.enterPhase(protocol.PhaseDeal)
 	}
 	return nil
-}
-
-// isComplaintSettled reports whether a can change nothing, in this state or in a later one.
-func (s *State) isComplaintSettled(a *addComplaint) bool {
-	r := &s.round
-	if s.bundle.Version != a.Round || r.committee == nil {
-		return false
-	}
-	isFinal := r.phase > protocol.PhaseReview || r.members[a.DealerIndex].isDealDiscarded
-	if a.IsProved {
-		return isFinal && slices.Contains(s.faults, s.newDealerFault(a.DealerIndex))
-	}
-	return isFinal || r.members[a.MemberIndex].complaintCount == maxComplaintCount
 }
 
 func (s *State) newDealerFault(dealerIndex int) control.MeterFault {

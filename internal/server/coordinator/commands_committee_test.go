@@ -36,10 +36,13 @@ func newReviewState() *State {
 func (s *State) applyComplaints(memberIndex int, isProved bool, dealerIndexes ...int) {
 	for _, dealerIndex := range dealerIndexes {
 		complaint := &addComplaint{fromMember{inRound{s.bundle.Version}, memberIndex}, dealerIndex, isProved}
-		isSettled, before := s.isComplaintSettled(complaint), wire.Marshal(s)
+		before := wire.Marshal(s)
+		isChanged, _ := s.previewCommand(complaint)
+		require(slices.Equal(before, wire.Marshal(s)), "the preview of complaint %+v changed the state", complaint)
 		requireNoError(complaint.Apply(s, nil))
-		require(!isSettled || slices.Equal(before, wire.Marshal(s)), "settled complaint %+v changed the state", complaint)
-		require(s.isComplaintSettled(complaint), "complaint %+v would be logged again", complaint)
+		require(isChanged || slices.Equal(before, wire.Marshal(s)), "dropped complaint %+v changed the state", complaint)
+		isChanged, _ = s.previewCommand(complaint)
+		require(!isChanged, "complaint %+v would be logged again", complaint)
 	}
 }
 
@@ -81,6 +84,23 @@ func TestComplaints(t *testing.T) {
 			s.applyComplaints(50, true, 7)
 			s.applyComplaints(50, false, 8)
 		}, nil, []int{7}},
+		{"19 members cannot accuse a dealer without proof", func(s *State) {
+			for memberIndex := 50; memberIndex < 69; memberIndex++ {
+				s.applyComplaints(memberIndex, false, 7, 7)
+			}
+		}, []int{7}, nil},
+		{"20 members accuse a dealer without proof, also after its deal is discarded", func(s *State) {
+			for memberIndex := 50; memberIndex < 70; memberIndex++ {
+				s.applyComplaints(memberIndex, false, 7)
+			}
+		}, []int{7}, []int{7}},
+		{"a dealer that cheats the 40 slowest members is accused", func(s *State) {
+			s.round.phase = protocol.PhaseCertify
+			for memberIndex := 60; memberIndex < 100; memberIndex++ {
+				s.applyComplaints(memberIndex, false, 7)
+			}
+		}, nil, []int{7}},
+		{"a complaint about a deal that was never submitted discards nothing", func(s *State) { s.applyComplaints(50, false, 50) }, nil, nil},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			s := newReviewState()

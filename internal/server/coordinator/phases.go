@@ -69,7 +69,8 @@ func (d *driver) decide(ctx context.Context, state *State) (next command, waitin
 		}
 	}
 	if next == nil && d.roundAge > state.schedule.RoundTimeout {
-		next = state.newFinish(control.Abandoned, fmt.Sprintf("it timed out after %v, waiting for %s", state.schedule.RoundTimeout, waitingFor))
+		next = state.newFinish(control.Abandoned, fmt.Sprintf("it timed out after %v, waiting for %s%s",
+			state.schedule.RoundTimeout, waitingFor, state.round.describeDisputes()))
 	}
 	return next, waitingFor
 }

@@ -71,7 +71,29 @@ func (s *Service) serveMessage(ctx context.Context, call *httpapi.Call) (err err
 	if err := request.session.VerifyMember(request.MemberIndex, digest, request.envelope.Signature); err != nil {
 		return err
 	}
-	return handler.serve(s, ctx, request)
+
+	// A request refers to the state, and so to all deals. It must not keep them in memory after its round.
+	ctx, cancel := s.limitToPhase(ctx, request.Round, protocol.PhaseDecrypt)
+	defer cancel()
+	err = s.memberRequests.runExclusively(ctx, requestKey{request.MemberIndex, kind}, func(ctx context.Context) error {
+		return handler.serve(s, ctx, request)
+	})
+	if err != nil && ctx.Err() != nil {
+		return cmp.Or(s.getState().getCursor().RequireReached(protocol.Cursor{Round: request.Round}), err)
+	}
+	return err
+}
+
+// limitToPhase returns a context that is done when the round has passed lastPhase.
+func (s *Service) limitToPhase(ctx context.Context, round protocol.RoundID, lastPhase protocol.Phase) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		s.progress.WaitUntil(ctx, func(p roundProgress) bool {
+			return protocol.Cursor{Round: round, Phase: lastPhase}.IsBefore(protocol.Cursor{Round: p.round, Phase: p.Phase})
+		})
+		cancel()
+	}()
+	return ctx, cancel
 }
 
 // readBody decodes a body of at most maxSize bytes into message and then suffix, and returns its encoding.
@@ -106,24 +128,14 @@ func (s *Service) storeDealing(ctx context.Context, r *memberRequest) error {
 		return err
 	}
 	r.state = nil // a slow sender must not keep discarded deals in memory
-	if s.isDealing[r.MemberIndex].Swap(true) {
-		return protocol.Errorf(protocol.Overloaded, "a deal of member %d is in transit", r.MemberIndex)
-	}
-	defer s.isDealing[r.MemberIndex].Store(false)
 	if !s.dealTransfers.TryAcquire(1) {
 		return protocol.Errorf(protocol.Overloaded, "%d deals are in transit", maxDealTransferCount)
 	}
 	defer s.dealTransfers.Release(1)
 
-	// A slow sender must not hold its buffer into the next round.
-	readContext, cancel := context.WithCancel(ctx)
+	// A slow sender must not hold its buffer after the deals are fixed.
+	readContext, cancel := s.limitToPhase(ctx, r.Round, protocol.PhaseReview)
 	defer cancel()
-	go func() {
-		s.progress.WaitUntil(readContext, func(p roundProgress) bool {
-			return protocol.Cursor{Round: r.Round, Phase: protocol.PhaseReview}.IsBefore(protocol.Cursor{Round: p.round, Phase: p.Phase})
-		})
-		cancel()
-	}()
 	r.call.InviteBody()
 	var dealing protocol.Dealing
 	encoded, err := r.readBody(readContext, r.session.GetDealingSize(), &dealing.Deal, &dealing.Shares)
@@ -175,7 +187,7 @@ func (s *Service) sendDeals(ctx context.Context, r *memberRequest) error {
 	for _, dealing := range state.round.dealings {
 		inbox = append(inbox, protocol.Dealing{Deal: dealing.Deal, Shares: dealing.Shares[r.MemberIndex : r.MemberIndex+1]})
 	}
-	return r.call.WriteMessage(&inbox)
+	return r.call.WriteMessageUntil(ctx, &inbox)
 }
 
 func (s *Service) storeReview(ctx context.Context, r *memberRequest) error {
@@ -183,7 +195,7 @@ func (s *Service) storeReview(ctx context.Context, r *memberRequest) error {
 	if err := r.readMessage(ctx, maxSmallMessageSize, &command.Certificate); err != nil {
 		return err
 	}
-	return s.propose(ctx, command, nil)
+	return s.proposeChange(ctx, command)
 }
 
 func (s *Service) storeComplaint(ctx context.Context, r *memberRequest) error {
@@ -196,11 +208,7 @@ func (s *Service) storeComplaint(ctx context.Context, r *memberRequest) error {
 	if err != nil {
 		return err
 	}
-	command := &addComplaint{fromMember: r.fromMember, DealerIndex: complaint.Deal.DealerIndex, IsProved: isProved}
-	if s.getState().isComplaintSettled(command) {
-		return nil // a repeated message must not grow the log
-	}
-	return s.propose(ctx, command, nil)
+	return s.proposeChange(ctx, &addComplaint{fromMember: r.fromMember, DealerIndex: complaint.Deal.DealerIndex, IsProved: isProved})
 }
 
 // readSignature reads the member's signature and checks it against digest.
@@ -217,11 +225,11 @@ func (s *Service) storeSignature(ctx context.Context, r *memberRequest) error {
 	if err != nil {
 		return err
 	}
-	return s.propose(ctx, &addSignature{signed}, nil)
+	return s.proposeChange(ctx, &addSignature{signed})
 }
 
-func (s *Service) sendTally(_ context.Context, r *memberRequest) error {
-	return r.call.WriteMessage(r.state.round.tally)
+func (s *Service) sendTally(ctx context.Context, r *memberRequest) error {
+	return r.call.WriteMessageUntil(ctx, r.state.round.tally)
 }
 
 func (s *Service) storeEndorsement(ctx context.Context, r *memberRequest) error {
@@ -230,17 +238,14 @@ func (s *Service) storeEndorsement(ctx context.Context, r *memberRequest) error 
 	if err != nil {
 		return err
 	}
-	return s.propose(ctx, &addEndorsement{signed}, nil)
+	return s.proposeChange(ctx, &addEndorsement{signed})
 }
 
-func (s *Service) sendEndorsements(_ context.Context, r *memberRequest) error {
-	return r.call.WriteMessage(&r.state.round.endorsements)
+func (s *Service) sendEndorsements(ctx context.Context, r *memberRequest) error {
+	return r.call.WriteMessageUntil(ctx, &r.state.round.endorsements)
 }
 
 func (s *Service) storeGate(ctx context.Context, r *memberRequest) error {
-	if hasSentGate(&r.state.round.members[r.MemberIndex]) {
-		return nil // a repeated message must not grow the log
-	}
 	command := &addGate{fromMember: r.fromMember}
 	if err := r.readMessage(ctx, protocol.GetSealedSize(r.session.GetSignedGateShareSize()), &command.Shares); err != nil {
 		return err
@@ -248,7 +253,7 @@ func (s *Service) storeGate(ctx context.Context, r *memberRequest) error {
 	if err := command.Shares.CheckSizes(r.session.GetSignedGateShareSize()); err != nil {
 		return err
 	}
-	return s.propose(ctx, command, nil)
+	return s.proposeChange(ctx, command)
 }
 
 // sendGates includes every share that the member may have been told of. It asks again only after a
@@ -266,16 +271,13 @@ func (s *Service) sendGates(ctx context.Context, r *memberRequest) (err error) {
 			inbox[index] = sender.gate[r.MemberIndex]
 		}
 	}
-	return r.call.WriteMessage(&inbox)
+	return r.call.WriteMessageUntil(ctx, &inbox)
 }
 
 func (s *Service) storeRelease(ctx context.Context, r *memberRequest) error {
-	if hasReleased(&r.state.round.members[r.MemberIndex]) {
-		return nil // a repeated message must not grow the log
-	}
 	command := &addRelease{fromMember: r.fromMember}
 	if err := r.readMessage(ctx, maxReleaseSize, &command.Release); err != nil {
 		return err
 	}
-	return s.propose(ctx, command, nil)
+	return s.proposeChange(ctx, command)
 }

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"log/slog"
+	"reflect"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -10,7 +11,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"blindcohort/internal/control"
-	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/replica"
@@ -28,13 +28,13 @@ type Service struct {
 	peers   *control.Client
 	logger  *slog.Logger
 
-	state         *machine.Watch[*State] // an immutable copy, replaced after every command
-	progress      *machine.Watch[roundProgress]
-	timeline      *machine.Watch[timeline]
-	board         *httpapi.Board
-	dealTransfers *semaphore.Weighted
-	isDealing     [lattice.CommitteeSize]atomic.Bool // limits a member to one of dealTransfers
-	driver        atomic.Pointer[driver]             // nil unless this replica leads
+	state          *machine.Watch[*State] // an immutable copy, replaced after every command
+	progress       *machine.Watch[roundProgress]
+	timeline       *machine.Watch[timeline]
+	board          *httpapi.Board
+	dealTransfers  *semaphore.Weighted
+	memberRequests requestTable
+	driver         atomic.Pointer[driver] // nil unless this replica leads
 }
 
 type roundProgress struct {
@@ -100,6 +100,28 @@ func (s *Service) publishState(state *State) {
 
 func (s *Service) propose(ctx context.Context, command command, payload []byte) error {
 	return s.machine.Propose(ctx, s.getLog(), command, payload)
+}
+
+// proposeChange returns the verdict of a meter's command, but proposes it only if it changes the state, so
+// repeated messages do not grow the log.
+func (s *Service) proposeChange(ctx context.Context, command command) error {
+	if isChanged, _ := s.getState().previewCommand(command); !isChanged {
+		// The command may still change a state that this replica has not reached.
+		if err := s.getLog().Barrier(ctx); err != nil {
+			return machine.ConvertLogError(err)
+		}
+		if isChanged, err := s.getState().previewCommand(command); !isChanged {
+			return err
+		}
+	}
+	return s.propose(ctx, command, nil)
+}
+
+// previewCommand applies command to a copy of s. The comparison skips whatever the two still share.
+func (s *State) previewCommand(command command) (isChanged bool, err error) {
+	next := *s
+	err = command.Apply(&next, nil)
+	return !reflect.DeepEqual(&next, s), err
 }
 
 // FillStatus adds the coordinator's figures to status.
@@ -171,7 +193,7 @@ func (s *Service) serveAttestation(ctx context.Context, call *httpapi.Call) erro
 	if err := state.round.context.VerifyVote(&command.Vote, role, digest); err != nil {
 		return err
 	}
-	return s.propose(ctx, command, nil)
+	return s.proposeChange(ctx, command)
 }
 
 func (s *Service) serveEvidence(_ context.Context, call *httpapi.Call) error {

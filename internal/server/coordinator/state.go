@@ -79,6 +79,7 @@ type roundState struct {
 	verifierCount int
 	dealerCount   int
 	dealings      []protocol.Dealing // by ascending dealer index; at most lattice.Threshold
+	disputes      []dispute          // coded by [State.Code]
 	members       [lattice.CommitteeSize]memberState
 	key           *protocol.RoundKey // from PhaseReview on; complete from PhaseUpload on
 
@@ -111,6 +112,7 @@ func (s *State) Code(c *wire.Codec) {
 	s.losses.Code(c)
 	s.faults.Code(c)
 	wire.ListFunc(c, &s.requestIDs, wire.Uint64)
+	wire.List(c, &s.round.disputes)
 }
 
 // codeVersion1 codes the fields of snapshot format version 1, with which version 2 starts.

@@ -1,0 +1,55 @@
+package coordinator
+
+import (
+	"context"
+	"sync"
+
+	"blindcohort/internal/protocol"
+)
+
+type requestKey struct {
+	memberIndex int
+	kind        protocol.MessageKind
+}
+
+// requestTable runs one request per member and kind at a time, which bounds the buffers and the deal
+// transfers that a member occupies. A correct member repeats a request only when it has given up on the
+// previous one, whose connection may be lost without a trace. The newest request therefore has priority.
+type requestTable struct {
+	mutex sync.Mutex
+	slots map[requestKey]*requestSlot
+}
+
+type requestSlot struct {
+	running      chan struct{} // holds one element while a request runs
+	cancelNewest context.CancelFunc
+}
+
+// runExclusively cancels the other requests with key, and calls serve when they have returned.
+func (t *requestTable) runExclusively(ctx context.Context, key requestKey, serve func(context.Context) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	running := t.replaceNewest(key, cancel)
+	select {
+	case running <- struct{}{}:
+		defer func() { <-running }()
+		return serve(ctx)
+	case <-ctx.Done():
+		return protocol.Errorf(protocol.Unavailable, "the %s request of member %d was canceled or repeated", key.kind, key.memberIndex)
+	}
+}
+
+func (t *requestTable) replaceNewest(key requestKey, cancel context.CancelFunc) (running chan struct{}) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.slots == nil {
+		t.slots = map[requestKey]*requestSlot{}
+	}
+	if slot := t.slots[key]; slot != nil {
+		slot.cancelNewest()
+		slot.cancelNewest = cancel
+	} else {
+		t.slots[key] = &requestSlot{make(chan struct{}, 1), cancel}
+	}
+	return t.slots[key].running
+}
