@@ -46,8 +46,7 @@ func (s *session) interceptUpload(ctx context.Context, request *client.Request, 
 	if request.Route == protocol.RouteRecord {
 		s.upload.round = s.round.plan.ID
 		_ = wire.Unmarshal(request.Body[0], &s.upload.record) // the meter has just encoded it
-		if retries.Duplicate {
-			retries.Duplicate = false
+		if !retries.Truncated {
 			s.startDuplicateUpload(ctx, request.Address)
 		}
 	} else if offset := request.Arguments[len(request.Arguments)-1]; s.upload.ciphertext == nil && offset == 0 {
@@ -103,6 +102,8 @@ func (s *session) precedeUpload(ctx context.Context, request *client.Request, se
 		if response.Status == http.StatusOK {
 			s.round.addViolation(s.home.ID, "sent a truncated upload, which %s accepted", request.Address)
 		}
+		// Started earlier, the duplicate could commit first, and its receipt would answer the truncated upload.
+		s.startDuplicateUpload(ctx, request.Address)
 	}
 	if previous := s.home.previousUpload; retries.StaleRound && previous != nil {
 		replay := *previous
@@ -111,9 +112,13 @@ func (s *session) precedeUpload(ctx context.Context, request *client.Request, se
 	}
 }
 
-// startDuplicateUpload runs a second meter on a copy of the disk. It proves and sends the same upload to a
-// replica other than usedAddress, and stops at its first failure.
+// startDuplicateUpload runs a second meter on a copy of the disk, once, if the scenario asks for it. It
+// proves and sends the same upload to a replica other than usedAddress, and stops at its first failure.
 func (s *session) startDuplicateUpload(ctx context.Context, usedAddress string) {
+	if !s.behavior.Retries.Duplicate {
+		return
+	}
+	s.behavior.Retries.Duplicate = false
 	storage := s.disk.Clone()
 	s.sideRequests.Go(func() {
 		ctx, cancel := context.WithCancel(ctx)
