@@ -108,6 +108,11 @@ func main() {
 		log.Fatal(err)
 	}
 	fmt.Printf("each dishonest meter has a norm of %.1f clip norms per slot\n", e.parameters.GetSlotNormBound()/float64(e.parameters.ClipNorm()))
+	mae, err := e.scoreModels(context.Background(), optimizer.NewState(e.recipe, evaluate.NewSeed(*seed)).CopyModels())
+	if err != nil {
+		log.Fatal(err)
+	}
+	fmt.Printf("%-25s %.4f\n", "untrained", mae)
 	for _, s := range strategies {
 		if *strategyNames != "" && !slices.Contains(strings.Split(*strategyNames, ","), s.name) {
 			continue
@@ -163,6 +168,10 @@ func (e *experiment) scoreStrategy(ctx context.Context, s strategy) (float64, er
 	if err != nil {
 		return 0, err
 	}
+	return e.scoreModels(ctx, set)
+}
+
+func (e *experiment) scoreModels(ctx context.Context, set *models.Set) (float64, error) {
 	errors, err := evaluate.ScoreHomes(ctx, evaluate.Scoring{Models: set, Weather: e.fleet.Weather(), HomeCount: testHomeCount, GetHome: func(index int) evaluate.TestHome {
 		return evaluate.TestHome{Home: e.homes[index], FirstDayIndex: trainingDayCount}
 	}})

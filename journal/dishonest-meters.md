@@ -1,0 +1,69 @@
+# Simulating dishonest meters
+
+## Problem
+
+The validity proofs claim that an invalid upload or deal is refused, and that valid ones do bounded harm. Unit tests
+show the first for single messages. Nothing showed it for whole rounds with faults, and nobody had measured the second.
+
+## Seating a bad dealer
+
+Sortition gives 165 or more tickets. The coordinator seats 100 at random, asks the first 26 to deal, and reviews the
+first 20 deals. A meter chosen before the round would almost never be reviewed.
+
+| Option | Verdict |
+| --- | --- |
+| Choose among the winners of sortition, before check-in | A ticket is among the first 20 with probability 12% or less, so most rounds would test nothing |
+| Give every ticket an oversized key | `count` has no meaning, and no honest deals remain |
+| Tell the coordinator whom to seat | Production code would get a hook that selects the committee |
+| Corrupt members after the draw | Chosen |
+
+A ticket commits to the public key's piece, but not to the flooding noise, so a seated member can still oversize that.
+Every load process derives the same dealers from the published committee. Honest deals wait until the driver has heard
+that the bad ones are stored. The cost is that the simulator never deals an oversized key; the tests of `keyshare` do.
+With 19 bad dealers and random faults, all 19 were refused and listed in each of 6 rounds.
+
+## The most harmful valid upload
+
+A valid upload may replace its noise with any vector of about the same norm, in every slot. That is 9.2 clip norms among
+40,000 meters, and 17.6 among 4,000. `experiments/poisoning` trains without encryption, once per strategy. These are
+errors in kWh per hour for seed 1; untrained models have 0.3309.
+
+| Strategy | 38 of 4,000, 16 rounds | 280 of 40,000, 16 rounds | 280 of 40,000, 240 rounds |
+| --- | --- | --- | --- |
+| None | 0.2791 | 0.2752 | 0.2685 |
+| The whole norm in one encrypted coordinate | 0.2786 | 0.2767 | 0.2699 |
+| Against the last step | 0.2796 | 0.2769 | |
+| Lower every weight | 0.2806 | 0.2781 | |
+| Raise the hidden biases and the output weights | 0.2816 | 0.2769 | |
+| Raise the output and linear weights | 0.2848 | 0.2789 | |
+| Move every weight away from zero | 0.2842 | 0.2818 | 0.2878 |
+| Ascend the signs of the attackers' own gradient | 0.2935 | 0.2821 | 0.2869 |
+| Ascend the signs of the true gradient, which no attacker knows | 0.2980 | 0.2842 | 0.2877 |
+| **Raise every weight** | 0.2940 | 0.2818 | 0.2914 |
+
+The first column used `-max-participations 12`, and the last `-sample-count 400`.
+
+The obvious choice, one coordinate at its bound, is nearly harmless to training: the rotation changes in each round, so it
+acts as more noise. Opposing the last step only slows training. Raising every weight needs no data and no coordination, and
+did most harm over a whole task. The likely reason is that Adam normalizes each coordinate, so a small constant push wins
+wherever the honest gradient is small. `at_bound` uses it when meters train, and one coordinate otherwise, since that is the worst case for decryption.
+Strategies that lower the counts to have groups refused, or that plan over several rounds, were not tried.
+
+docs/simulate.md has the results. The proof bounds the bias, but the whole stolen-key bound still costs about 40% of a long task's gain.
+
+## Mistakes
+
+- The first encrypted run with 28 such meters showed +0.08%, where the experiment predicted several percent. The simulator
+  rotated the direction by the round's number, and meters rotate by the training step, which differs because each weather
+  update uses up a number. The attack was random noise. With the step it gives +1.4%.
+- A meter with both a duplicate and a truncated upload produced a false violation: the duplicate committed first, and the
+  replica answered the truncated request with that receipt. The duplicate now starts afterwards.
+- A larger demo fleet was expected to keep all four groups. From 2,400 to 3,200 meters, the smallest group after the split rose
+  from 288 to 483, against thresholds of 281 and 285. Meters desert one slot two rounds later at either size.
+
+## What counts as a thin release
+
+The promise is 200 distinct meters, dishonest ones included. Counting only honest ones would fail the reference round with 280
+meters at their bounds, which release a group of 110. Counting all would accept a released group of 199 beside 10 dishonest
+meters, although the threshold's allowance should refuse it. So the simulator and the checker excuse fewer than 200 honest
+meters only if the dishonest counts can also fill that allowance. Without dishonest meters the check is unchanged.
