@@ -89,6 +89,28 @@ The variant generator then wrote 345 variants of five readings files, a weather 
 unchanged content gave a different result. It showed that a row of units under the header, and a total under weather, were
 refused; both are now skipped.
 
+## New files of the same kinds
+
+A generator that was written from the manual alone, before reading the code, made 406 readings files with known totals and 58
+weather files. 108 and 23 of them were refused, differed from the expected result or had gaps; 32 and 7 still do, none by a misread. These gave a wrong result with exit status 0:
+
+| File | Misread | Fix |
+|---|---|---|
+| A register replaced halfway; a counter that restarts daily | 720,836 kWh instead of 43; 486 instead of 42. Both had a warning | Refused without `--values`. A sawtooth with even steps still only warns, because generated profiles look like that |
+| End times such as `00:59` | Every interval a minute early | The last minute of an interval counts as its end |
+| `UTC` in a `timezone` column | An hour off, in weather too | The cell gives the offset |
+| Six or eight longer intervals in the middle | Gaps, and 12% of the energy of power values lost | 6 steps prove an interval instead of 13. With 10% loss, that arises by chance about once in 100 years of half-hourly data (an estimate) |
+| A ZIP archive with a `.txt` and a `.csv` table | The first was dropped | A text member is data if a third of its start is digits |
+| Weather with `date` and `hour` columns | All sunshine at midnight | The column is read, and several rows a day without times are refused |
+| Weather with an overlap | The repeated hours weighed double | Rows are averaged by hour first |
+
+Day rows of 92 or 100 values, numbered day columns, NEM12 without a 900 record, irregular registers and Open-Meteo exports with
+several tables had been refused and are now read. For an irregular register, taking the nearest reading to each bound would
+move up to half a step of energy between hours, so it is interpolated.
+
+Still refused, with the cause: a zone's abbreviation after a timestamp (`CET`), hours written as `100` to `2400`, NEM12 rows without
+a quality flag, nested archives, and a temperature without a unit.
+
 ## A growing file
 
 A meter must stop loading when its time ends. Checking the context at each read left stretches of 16 ms, which I had expected
@@ -98,7 +120,9 @@ when it passes 4,096 values. The longest stretch is 1.4 ms for 400 days at 5 min
 A row dated years ahead used to move the 400-day window past every real reading while the file was still being read. The window
 now follows the fourth-latest row until the end of the file shows whether the last three are isolated.
 
-A last line without a line break could be accepted if it parses, but `0.4` may be the start of `0.412`. It is always skipped.
+A last line without a line break could be accepted if it parses, but `0.4` may be the start of `0.412`. At first it was always
+skipped, which cost a file saved by an editor its last reading for good, and started the forecast a day early. It now counts
+once the file has been unchanged for 5 seconds. A writer that pauses longer does little harm, since its next write reloads the file.
 
 Peak resident memory over three loads with `GOGC=25`, of which 15 MiB is the mapped binary: 20 MiB for a year at 30 minutes,
 and with import and export, 23 MiB for two years at 15 minutes, 28 MiB for ten years at 5 minutes and 27 MiB for two years at

@@ -47,6 +47,24 @@ func FindNamedOffset(name string) (minutes int16, isStated bool) {
 	return s.scanOffset()
 }
 
+// FindZoneColumn returns the index of the column that gives each row's time zone, or -1.
+func FindZoneColumn(header []string) int {
+	return slices.IndexFunc(header, func(name string) bool {
+		return slices.Contains([]string{"timezone", "tz", "zeitzone", "tijdzone"}, NormalizeName(name))
+	})
+}
+
+// ParseZoneCell returns the offset that a cell such as UTC or +01:00 states. The name of a region states
+// none, and neither does GMT, which alternates with BST.
+func ParseZoneCell(cell string) (minutes int16, isStated bool) {
+	if cell == "" || cell == "GMT" {
+		return 0, false
+	}
+	s := scanner(strings.Replace(cell, "Etc/UTC", "UTC", 1))
+	minutes, isStated = s.scanOffset()
+	return minutes, isStated && s == ""
+}
+
 // titleZonePattern matches a title such as "Time zone: UTC" or "All times are in UTC".
 var titleZonePattern = regexp.MustCompile(`(?i)(time[ _]?zone|times(tamps)?( are)?( in)?)\W*utc[^\w+-]*$`)
 

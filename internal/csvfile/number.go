@@ -13,7 +13,7 @@ import (
 const maxMagnitude = 1e15
 
 var (
-	missingValueNames = []string{"", "-", "--", "\u2013", "\u2014", "?", "nan", "null", "nil", "none", "na", "n/a", "n.a.", "#n/a", "missing", "unavailable", "unknown"}
+	missingValueNames = []string{"", "-", "--", "\u2013", "\u2014", "?", "nan", "null", "nil", "none", "na", "n/a", "n.a.", "#n/a", "missing", "error", "offline", "unavailable", "unknown"}
 
 	// groupedNumbers matches a number with thousands separators, by decimal mark.
 	groupedNumbers = map[byte]*regexp.Regexp{

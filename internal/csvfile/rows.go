@@ -69,11 +69,16 @@ func (r *Rows) readHeader(titleSize int) error {
 		return err
 	}
 	row, err := r.readRow()
-	for len(row) > 0 && row[len(row)-1] == "" {
-		row = row[:len(row)-1]
-	}
-	r.Header = slices.Clone(row)
+	r.Header = slices.Clone(TrimEmptyCells(row))
 	return err
+}
+
+// TrimEmptyCells returns cells without the empty ones at its end.
+func TrimEmptyCells(cells []string) []string {
+	for len(cells) > 0 && cells[len(cells)-1] == "" {
+		cells = cells[:len(cells)-1]
+	}
+	return cells
 }
 
 // readRow returns io.EOF after the last row. The next call overwrites the result.
@@ -147,7 +152,7 @@ func (r *Rows) IsRepeatedHeader(row []string, index int) (bool, error) {
 	if index >= len(row) || !isSameName(row[index], r.Header[index]) {
 		return false, nil
 	}
-	if !slices.EqualFunc(row[:min(len(row), len(r.Header))], r.Header, isSameName) {
+	if !slices.EqualFunc(TrimEmptyCells(row), r.Header, isSameName) {
 		return true, ErrHeaderChange
 	}
 	return true, nil

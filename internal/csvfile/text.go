@@ -7,7 +7,6 @@
 package csvfile
 
 import (
-	"archive/zip"
 	"bufio"
 	"bytes"
 	"cmp"
@@ -15,9 +14,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"path"
-	"slices"
-	"strings"
 
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/unicode"
@@ -28,8 +24,7 @@ const (
 	// MaxRecordSize is the limit for one row, or for the text between two calls of [Text.StartRecord].
 	MaxRecordSize = 1 << 20
 	// headSize is the length of the prefix in which the header must start.
-	headSize       = 64 << 10
-	maxMemberCount = 1000
+	headSize = 64 << 10
 )
 
 // TextOptions configures [OpenText].
@@ -38,6 +33,8 @@ type TextOptions struct {
 	MaxSize int64
 	// Encoding applies to a file without a byte order mark. The default is UTF-8.
 	Encoding encoding.Encoding
+	// SkipMember, unless it is nil, excludes data files from a ZIP archive that has several.
+	SkipMember func(name string) bool
 	// CheckCanceled, unless it is nil, is called before each read of a few kilobytes and can fail it.
 	CheckCanceled func() error
 }
@@ -63,7 +60,7 @@ func OpenText(input io.Reader, options TextOptions) (*Text, error) {
 	var content io.Reader
 	var err error
 	if magic, _ := buffered.Peek(4); string(magic) == "PK\x03\x04" {
-		content, t.MemberNames, err = openArchive(input, options.Encoding)
+		content, t.MemberNames, err = openArchive(input, options)
 	} else {
 		content, err = decodeStream(buffered, options.Encoding)
 	}
@@ -86,69 +83,6 @@ func decodeStream(buffered *bufio.Reader, fallback encoding.Encoding) (content i
 		}
 	}
 	return transform.NewReader(content, unicode.BOMOverride(fallback.NewDecoder())), nil
-}
-
-func openArchive(input io.Reader, fallback encoding.Encoding) (content io.Reader, names []string, err error) {
-	file, isSeekable := input.(interface {
-		io.ReaderAt
-		io.Seeker
-	})
-	if !isSeekable {
-		return nil, nil, errors.New("the input is a ZIP archive in a stream; extract it")
-	}
-	size, seekErr := file.Seek(0, io.SeekEnd)
-	archive, err := zip.NewReader(file, size)
-	if err = cmp.Or(seekErr, err); err != nil {
-		return nil, nil, fmt.Errorf("the ZIP archive or spreadsheet is unreadable (%w); extract it or save it as CSV", err)
-	}
-	members, err := selectMembers(archive.File)
-	var parts []io.Reader
-	for index, member := range members {
-		if index > 0 {
-			parts = append(parts, strings.NewReader("\n"))
-		}
-		parts, names = append(parts, &memberReader{member: member, fallback: fallback}), append(names, member.Name)
-	}
-	return io.MultiReader(parts...), names, err
-}
-
-// selectMembers returns an archive's data files, without the documents and metadata beside them.
-func selectMembers(files []*zip.File) ([]*zip.File, error) {
-	if slices.ContainsFunc(files, func(f *zip.File) bool { return f.Name == "[Content_Types].xml" || f.Name == "mimetype" }) {
-		return nil, errors.New("the file is a spreadsheet; save it as CSV")
-	}
-	files = slices.DeleteFunc(files, func(f *zip.File) bool {
-		return f.FileInfo().IsDir() || strings.HasPrefix(path.Base(f.Name), ".") || strings.HasPrefix(NormalizeName(path.Base(f.Name)), "readme")
-	})
-	if len(files) > 1 {
-		files = slices.DeleteFunc(files, func(f *zip.File) bool {
-			return !slices.Contains([]string{".csv", ".tsv", ".xml", ".nem12", ".gz"}, strings.ToLower(path.Ext(f.Name)))
-		})
-	}
-	if len(files) == 0 || len(files) > maxMemberCount {
-		return nil, fmt.Errorf("the ZIP archive has %d CSV or XML files, expected 1 to %d; extract the file to read", len(files), maxMemberCount)
-	}
-	return files, nil
-}
-
-// memberReader opens its member at the first read, so that one decompressor is in memory at a time.
-type memberReader struct {
-	member   *zip.File
-	fallback encoding.Encoding
-	content  io.Reader
-}
-
-func (r *memberReader) Read(buffer []byte) (int, error) {
-	if r.content == nil {
-		stream, err := r.member.Open() // It holds no descriptor, so it needs no Close.
-		if err == nil {
-			r.content, err = decodeStream(bufio.NewReader(stream), r.fallback)
-		}
-		if err != nil {
-			return 0, fmt.Errorf("ZIP member %.80q: %w", r.member.Name, err)
-		}
-	}
-	return r.content.Read(buffer)
 }
 
 // lineEndingReader replaces "\r\n" and "\r" with "\n".

@@ -186,6 +186,7 @@ func (p *TimestampParser) parseText(text string, line int) (Timestamp, error) {
 		var offsetMinutes int16
 		offsetMinutes, isValid = s.scanOffset()
 		t.AssumeOffset(offsetMinutes)
+		s.skipPrefix(" UTC") // as in "+0000 UTC"
 	}
 	if !isValid || s != "" {
 		return t, errTimestampSyntax

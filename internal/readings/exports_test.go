@@ -2,6 +2,7 @@ package readings
 
 import (
 	"archive/zip"
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -78,23 +79,27 @@ func TestRegisters(t *testing.T) {
 	declared := Options{Values: Cumulative}
 	daily := "time,kwh\n" + formatRows(monday, time.Hour, 72, time.DateTime, func(index int) float64 { return float64(index % 24) })
 	checkExports(t, map[string]exportCase{
-		"clean":             {formatRegister(8000, nil), Options{}, "48 x 60 = 48 inference"},
-		"zeros":             {formatRegister(8000, map[int]string{5: "0", 20: "0", 21: "0.0"}), Options{}, "43 x 60 = 43 inference register_dropout ignored_data"},
-		"low value":         {formatRegister(8000, map[int]string{5: "80"}), Options{}, "46 x 60 = 46 inference register_dropout ignored_data"},
-		"stale value":       {formatRegister(8000, map[int]string{9: "8006"}), declared, "46 x 60 = 46 register_dropout ignored_data"},
-		"sentinel":          {formatRegister(8000, map[int]string{5: "-1"}), declared, "46 x 60 = 46 register_dropout ignored_data"},
-		"spike":             {formatRegister(8000, map[int]string{5: "8500"}), declared, "46 x 60 = 46 register_dropout ignored_data"},
-		"first is zero":     {formatRegister(200, map[int]string{0: "0"}), declared, "47 x 60 = 47 register_dropout"},
-		"last is zero":      {formatRegister(8000, map[int]string{47: "0", 48: "0"}), declared, "46 x 60 = 46 register_dropout"},
-		"words":             {formatRegister(8000, map[int]string{5: "unknown", 9: "Unavailable"}), declared, "44 x 60 = 44 ignored_data"},
-		"reconnection":      {formatRegister(8000, map[int]string{5: "8005\n2025-01-13 05:13:07,unavailable\n2025-01-13 05:15:02,8005.2"}), declared, "48 x 60 = 48 ignored_data"},
-		"replaced meter":    {formatRegister(8000, map[int]string{46: "1", 47: "2", 48: "3"}), declared, "47 x 60 = 47 register_dropout"},
-		"declared interval": {formatRegister(8000, nil), Options{Values: PerInterval}, "49 x 60 = 393176"},
-		"daily counter":     {daily, declared, "69 x 60 = 69 register_dropout"},
-		"undeclared daily":  {daily, Options{}, "72 x 60 = 828 inference"},
-		"net register":      {"time,kwh\n" + formatRows(monday, time.Hour, 48, time.DateTime, func(index int) float64 { return float64(8000 + index%3) }), Options{}, "error: cumulative register"},
-		"low register":      {formatRegister(3, map[int]string{5: "0", 9: "1"}), Options{}, "error: cumulative register"},
-		"new meter":         {"time,kwh\n" + formatRows(monday, time.Hour, 200, time.DateTime, func(index int) float64 { return float64(index*min(1, index%150)) / 10 }), Options{}, "error: cumulative register"},
+		"clean":                  {formatRegister(8000, nil), Options{}, "48 x 60 = 48 inference"},
+		"zeros":                  {formatRegister(8000, map[int]string{5: "0", 20: "0", 21: "0.0"}), Options{}, "43 x 60 = 43 inference register_dropout ignored_data"},
+		"low value":              {formatRegister(8000, map[int]string{5: "80"}), Options{}, "46 x 60 = 46 inference register_dropout ignored_data"},
+		"stale value":            {formatRegister(8000, map[int]string{9: "8006"}), declared, "46 x 60 = 46 register_dropout ignored_data"},
+		"sentinel":               {formatRegister(8000, map[int]string{5: "-1"}), declared, "46 x 60 = 46 register_dropout ignored_data"},
+		"spike":                  {formatRegister(8000, map[int]string{5: "8500"}), declared, "46 x 60 = 46 register_dropout ignored_data"},
+		"first is zero":          {formatRegister(200, map[int]string{0: "0"}), declared, "47 x 60 = 47 register_dropout"},
+		"last is zero":           {formatRegister(8000, map[int]string{47: "0", 48: "0"}), declared, "46 x 60 = 46 register_dropout"},
+		"words":                  {formatRegister(8000, map[int]string{5: "unknown", 9: "Unavailable"}), declared, "44 x 60 = 44 ignored_data"},
+		"reconnection":           {formatRegister(8000, map[int]string{5: "8005\n2025-01-13 05:13:07,unavailable\n2025-01-13 05:15:02,8005.2"}), declared, "48 x 60 = 48 ignored_data"},
+		"replaced meter":         {formatRegister(8000, map[int]string{46: "1", 47: "2", 48: "3"}), declared, "47 x 60 = 47 register_dropout"},
+		"declared interval":      {formatRegister(8000, nil), Options{Values: PerInterval}, "49 x 60 = 393176"},
+		"daily counter":          {daily, declared, "69 x 60 = 69 register_dropout"},
+		"undeclared daily":       {daily, Options{}, "72 x 60 = 828 inference"},
+		"uneven daily":           {"time,kwh\n" + formatRows(monday, time.Hour, 72, time.DateTime, func(index int) float64 { return float64(index%24) + float64(index%2)/2 }), Options{}, "error: cumulative register"},
+		"restart after midnight": {"time,kwh\n" + formatRows(monday.Add(time.Hour), time.Hour, 72, time.DateTime, func(index int) float64 { return float64(1 + index%24) }), declared, "71 x 60 = 71"},
+		"first two are zero":     {formatRegister(200, map[int]string{0: "0", 1: "0"}), declared, "46 x 60 = 46 register_dropout"},
+		"reset halfway":          {"time,kwh\n" + formatRows(monday, time.Hour, 40, time.DateTime, func(index int) float64 { return float64(index%20 + 8000*(1-index/20)) }), Options{}, "error: cumulative register"},
+		"net register":           {"time,kwh\n" + formatRows(monday, time.Hour, 48, time.DateTime, func(index int) float64 { return float64(8000 + index%3) }), Options{}, "error: cumulative register"},
+		"low register":           {formatRegister(3, map[int]string{5: "0", 9: "1"}), Options{}, "error: cumulative register"},
+		"new meter":              {"time,kwh\n" + formatRows(monday, time.Hour, 200, time.DateTime, func(index int) float64 { return float64(index*min(1, index%150)) / 10 }), Options{}, "error: cumulative register"},
 	})
 }
 
@@ -140,6 +145,7 @@ func TestOtherCommodities(t *testing.T) {
 		"channel":        {formatBoth("register", "grid_consumption", "gas_consumption"), Options{}, expected},
 		"unknown column": {formatBoth("Art", "Strom", "Gas"), Options{}, `error: --channel-column "Art"`},
 		"remedy":         {formatBoth("Art", "Strom", "Gas"), Options{ChannelColumn: "Art"}, expected},
+		"unknown word":   {formatBoth("Fuel", "Electricity", "Kerosene"), Options{}, `error: --channel-column "Fuel"`},
 		"letters":        {formatBoth("Commodity", "E", "G"), Options{}, expected},
 		"meter names":    {formatHourly("time,meter,kwh", ",Gas meter,5") + formatHourly("", ",Electricity,1"), Options{}, `error: --channel-column "meter"`},
 		"meter remedy":   {formatHourly("time,meter,kwh", ",Gas meter,5") + formatHourly("", ",Electricity,1"), Options{ChannelColumn: "meter"}, expected},
@@ -162,16 +168,21 @@ func TestSpellingsOfTime(t *testing.T) {
 		return start.In(time.FixedZone("", offset)).Add(time.Hour).Format(layout)
 	}
 	spellings := map[string]spelling{
-		"end on the same date": {"Date,End Time", func(s, e time.Time, _ int) string { return s.Format(date) + "," + e.Format(clock) }, Options{}},
-		"end on the next date": {"Date,End Time", func(_, e time.Time, _ int) string { return e.Format(date + "," + clock) }, Options{}},
-		"end in one cell":      {"time", func(s, e time.Time, _ int) string { return s.Format(date) + " " + e.Format(clock) }, Options{Timestamps: IntervalEnd}},
-		"end on start's clock": {"end", func(s, _ time.Time, _ int) string { return formatOnStartClock(s, dateAndClock) }, Options{}},
-		"UTC title":            {"All times are in UTC.\ntime", func(s, _ time.Time, _ int) string { return s.UTC().Format(dateAndClock) }, Options{}},
-		"UTC prefix":           {"utc_timestamp", func(s, _ time.Time, _ int) string { return s.UTC().Format(dateAndClock) }, Options{}},
-		"GMT inside":           {"Start (GMT) time", func(s, _ time.Time, _ int) string { return s.UTC().Format(dateAndClock) }, Options{}},
-		"UTC date column":      {"dateUTC,time", func(s, _ time.Time, _ int) string { return s.UTC().Format(date + "," + clock) }, Options{}},
-		"named offset":         {"Time (UTC+01:00)", func(s, _ time.Time, _ int) string { return s.UTC().Add(time.Hour).Format(dateAndClock) }, Options{}},
-		"period with to":       {"Time period", func(s, e time.Time, _ int) string { return s.Format(dateAndClock) + " to " + e.Format(dateAndClock) }, Options{}},
+		"end on the same date":  {"Date,End Time", func(s, e time.Time, _ int) string { return s.Format(date) + "," + e.Format(clock) }, Options{}},
+		"end on the next date":  {"Date,End Time", func(_, e time.Time, _ int) string { return e.Format(date + "," + clock) }, Options{}},
+		"end in one cell":       {"time", func(s, e time.Time, _ int) string { return s.Format(date) + " " + e.Format(clock) }, Options{Timestamps: IntervalEnd}},
+		"end on start's clock":  {"end", func(s, _ time.Time, _ int) string { return formatOnStartClock(s, dateAndClock) }, Options{}},
+		"last minute":           {"Date,End Time", func(s, _ time.Time, _ int) string { return s.Add(59 * time.Minute).Format(date + "," + clock) }, Options{}},
+		"zone column":           {"time,Time zone", func(s, _ time.Time, _ int) string { return s.UTC().Format(dateAndClock + ",MST") }, Options{}},
+		"offset column":         {"time,tz", func(s, _ time.Time, _ int) string { return s.Format(dateAndClock + ",-07:00") }, Options{}},
+		"period without spaces": {"time", func(s, e time.Time, _ int) string { return s.Format(dateAndClock) + "-" + e.Format(dateAndClock) }, Options{}},
+		"prefixed numbers":      {"Fecha,Hora", func(s, _ time.Time, n int) string { return fmt.Sprintf("%s,H%d", s.Format(date), n) }, Options{}},
+		"UTC title":             {"All times are in UTC.\ntime", func(s, _ time.Time, _ int) string { return s.UTC().Format(dateAndClock) }, Options{}},
+		"UTC prefix":            {"utc_timestamp", func(s, _ time.Time, _ int) string { return s.UTC().Format(dateAndClock) }, Options{}},
+		"GMT inside":            {"Start (GMT) time", func(s, _ time.Time, _ int) string { return s.UTC().Format(dateAndClock) }, Options{}},
+		"UTC date column":       {"dateUTC,time", func(s, _ time.Time, _ int) string { return s.UTC().Format(date + "," + clock) }, Options{}},
+		"named offset":          {"Time (UTC+01:00)", func(s, _ time.Time, _ int) string { return s.UTC().Add(time.Hour).Format(dateAndClock) }, Options{}},
+		"period with to":        {"Time period", func(s, e time.Time, _ int) string { return s.Format(dateAndClock) + " to " + e.Format(dateAndClock) }, Options{}},
 		"period with a dash": {"time", func(s, e time.Time, _ int) string {
 			return s.Format(date+" 3:04 PM") + " – " + e.Format(date+" 3:04 PM")
 		}, Options{}},
@@ -246,6 +257,7 @@ func TestIntervals(t *testing.T) {
 		"shorter, ends":      {formatSteps("end,kW", 6, 30, 16, 15), Options{}, "22 x 15 = 7 interval_change"},
 		"there and back":     {formatSteps("end,kW", 24, 10, 24, 60, 24, 5), Options{}, "72 x 5 = 30 interval_change"},
 		"to one minute":      {formatSteps("time,kW", 48, 15, 60, 1), Options{}, "108 x 1 = 13 interval_change"},
+		"six longer steps":   {formatSteps("time,kW", 20, 15, 6, 60, 20, 15), Options{}, "46 x 15 = 16 interval_change"},
 		"a few gaps":         {formatSteps("time,kW", 20, 15, 5, 30, 20, 15), Options{}, "45 x 15 = 11.25"},
 		"declared gaps":      {formatSteps("time,kW", 20, 15, 20, 30), Options{IntervalMinutes: 15}, "40 x 15 = 10"},
 		"ten seconds":        {formatTable("time,kW", monday, 10*time.Second, 60, time.DateTime, ",1"), Options{}, "error: 10 seconds apart"},
@@ -275,6 +287,52 @@ func TestJitter(t *testing.T) {
 				if s.ReadingCount != minutesPerDay/test.minutes || s.MissingHourCount != 0 || !s.Start.Equal(start) {
 					t.Errorf("%+v in %v: summary = %+v", test, zone, s)
 				}
+			}
+		}
+	}
+}
+
+// The register counts hours, so each interpolated hour must have 1 kWh.
+func TestIrregularRegisterIsInterpolated(t *testing.T) {
+	random := rand.New(rand.NewPCG(5, 6))
+	for _, test := range []struct{ minSeconds, maxSeconds int }{{10, 10}, {20, 400}, {5, 3000}} {
+		text := "time,kwh\n"
+		for second := 0; second < 25*3600; second += test.minSeconds + random.IntN(test.maxSeconds-test.minSeconds+1) {
+			instant := monday.Add(time.Duration(second) * time.Second)
+			text += fmt.Sprintf("%s,%v\n", instant.Format(time.RFC3339), 5000+float64(second)/3600)
+			if second%70 == 0 && test.maxSeconds < 3000 {
+				text += instant.Add(time.Second).Format(time.RFC3339) + ",0\n"
+			}
+		}
+		for hour, kWh := range readText(t, text, Options{Values: Cumulative}).Hourly()[0].KWh[:HoursPerDay] {
+			if !(kWh > 0.9999 && kWh < 1.0001) {
+				t.Errorf("%+v: hour %d = %v kWh, expected 1", test, hour, kWh)
+			}
+		}
+	}
+}
+
+func TestDayRowsWhenTheClocksChange(t *testing.T) {
+	options := Options{Unit: "kWh", Values: PerInterval, TimeZone: loadZone(t, "Europe/Rome")}
+	headers := map[string]string{"numbers": "date"}
+	for index := range 96 {
+		start := monday.Add(time.Duration(index) * time.Hour / 4)
+		headers["ranges"] = cmp.Or(headers["ranges"], "date") + start.Format(",15:04-") + start.Add(time.Hour/4).Format("15:04")
+		headers["numbers"] += fmt.Sprintf(",Q%d", index+1)
+	}
+	headers["points"], headers["spare numbers"] = strings.ReplaceAll(headers["ranges"], ":", "."), headers["numbers"]+",Q97,Q98,Q99,Q100"
+	for _, day := range []time.Time{time.Date(2025, 3, 30, 0, 0, 0, 0, options.TimeZone), time.Date(2025, 10, 26, 0, 0, 0, 0, options.TimeZone)} {
+		valueCount, row := int(day.AddDate(0, 0, 1).Sub(day).Minutes())/15, day.Format(time.DateOnly)
+		for index := range valueCount {
+			row += fmt.Sprint(",", index+1)
+		}
+		expected := formatHours(readText(t, "time,kwh\n"+formatRows(day, time.Hour/4, valueCount, time.RFC3339, func(index int) float64 { return float64(index + 1) }), options))
+		for _, header := range headers {
+			checkHours(t, header+"\n"+row, options, expected)
+			checkHours(t, header+"\n"+row+",,,,,", options, expected)
+			checkHours(t, header+",Total\n"+row+",99", options, expected)
+			if valueCount > 96 {
+				checkError(t, header+"\n2025-06-01"+row[len(time.DateOnly):], options, "line 2: the row has")
 			}
 		}
 	}
@@ -353,18 +411,25 @@ func TestContainers(t *testing.T) {
 	}
 	table, nem12 := formatHourly("time,kwh", ",1"), readFixture(t, "nem12.csv")
 	_, withoutHeader, _ := strings.Cut(nem12, "\n")
+	firstChannel, _, _ := strings.Cut(nem12, "500,")
 	monthFirst := formatTable("time,kwh", monday.AddDate(0, 0, -1), time.Hour, 48, "1/2/2006 15:04", ",1")
 	checkExports(t, map[string]exportCase{
-		"one member":          {createArchive("NEM12#1", nem12), Options{}, "94 x 30 = 41"},
-		"documents":           {createArchive("a/", "", "a/b.CSV", monthFirst, "__MACOSX/a/._b.CSV", "x", "README.txt", "x", "terms.pdf", "x"), Options{}, "48 x 60 = 48"},
-		"two periods":         {createArchive("1.csv", table, "2.csv", "\ufeff"+strings.ReplaceAll(table, "01-13", "01-14")), Options{}, "48 x 60 = 48 inference"},
-		"gas member":          {createArchive("power.csv", table, "gas.csv", table), Options{}, `error: "gas.csv"`},
-		"spreadsheet":         {createArchive("[Content_Types].xml", "<Types/>"), Options{}, "error: save it as CSV"},
-		"NEM12 without 100":   {withoutHeader, Options{}, "94 x 30 = 41"},
-		"NEM12 without both":  {"Meter data\n" + strings.TrimSuffix(withoutHeader, "900\n"), Options{}, "94 x 30 = 41"},
-		"units row":           {strings.Replace(table, "\n", "\n,[kWh]\n", 1), Options{}, "24 x 60 = 24"},
-		"other units row":     {strings.Replace(table, "\n", "\n,Wh\n", 1), Options{}, "error: line 2"},
-		"total below a table": {table + "Total,24\n", Options{}, "24 x 60 = 24 ignored_data"},
+		"one member":              {createArchive("NEM12#1", nem12), Options{}, "94 x 30 = 41"},
+		"documents":               {createArchive("a/", "", "a/b.CSV", monthFirst, "__MACOSX/a/._b.CSV", "x", "README.txt", "x", "terms.pdf", "x"), Options{}, "48 x 60 = 48"},
+		"two periods":             {createArchive("1.csv", table, "2.csv", "\ufeff"+strings.ReplaceAll(table, "01-13", "01-14")), Options{}, "48 x 60 = 48 inference"},
+		"gas member":              {createArchive("power.csv", table, "gas.csv", strings.ReplaceAll(table, ",1", ",5")), Options{}, "24 x 60 = 24 ignored_data"},
+		"solar member":            {createArchive("power.csv", table, "solar.csv", table), Options{}, `error: "solar.csv"`},
+		"text members":            {createArchive("1.txt", table, "2.csv", strings.ReplaceAll(table, "01-13", "01-14"), "notes.txt", "Meter 17"), Options{}, "48 x 60 = 48 inference"},
+		"nested archive":          {createArchive("a.zip", createArchive("a.csv", table)), Options{}, `error: "a.zip"; extract it`},
+		"NEM12 without 900":       {firstChannel, Options{}, "error: truncated"},
+		"whole NEM12 without 900": {strings.Replace(firstChannel, "E1B1Q1", "E1Q1", 1), Options{}, "94 x 30 = 47 inference"},
+		"NEM12 with semicolons":   {strings.NewReplacer(",", ";", ".", ",").Replace(nem12), Options{}, "94 x 30 = 41"},
+		"spreadsheet":             {createArchive("[Content_Types].xml", "<Types/>"), Options{}, "error: save it as CSV"},
+		"NEM12 without 100":       {withoutHeader, Options{}, "94 x 30 = 41"},
+		"NEM12 without both":      {"Meter data\n" + strings.TrimSuffix(withoutHeader, "900\n"), Options{}, "94 x 30 = 41"},
+		"units row":               {strings.Replace(table, "\n", "\n,[kWh]\n", 1), Options{}, "24 x 60 = 24"},
+		"other units row":         {strings.Replace(table, "\n", "\n,Wh\n", 1), Options{}, "error: line 2"},
+		"total below a table":     {table + "Total,24\n", Options{}, "24 x 60 = 24 ignored_data"},
 	})
 }
 

@@ -3,6 +3,8 @@ package readings
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"os"
 	"slices"
 	"time"
 
@@ -21,7 +23,9 @@ const (
 	// Up to maxIsolatedRowCount rows that follow all others by more than minIsolationMinutes are
 	// taken for wrong dates. Readings that resume after an outage count as soon as there are more.
 	maxIsolatedRowCount = 3
-	minIsolationMinutes = 2 * minutesPerDay
+	minIsolationMinutes = minutesPerDay
+	// maxWriteDuration is how long a program may pause within a line.
+	maxWriteDuration = 5 * time.Second
 )
 
 // Home is the content of one home's readings file.
@@ -30,24 +34,33 @@ type Home struct {
 	// End is the end of the last interval that has a value.
 	End      time.Time
 	Warnings []Warning
+	// IsProvisional means that loading the file again may give one more row, even if it does not change.
+	IsProvisional bool
 }
 
 // LoadGrowingFile is like [Load] for a file with one meter, or with one that options.MeterID selects,
 // to which another program appends. options.RecentDayCount defaults to 400.
 //
 // A few faulty rows give warnings instead of an error: of two values for one interval the later line
-// wins, and a row is skipped if it is unreadable, lacks its line break, starts after now, or is dated
-// far after all others. A zero now disables the comparison with it.
+// wins, and a row is skipped if it is unreadable, starts after now, or is dated far after all others.
+// So is a last line without a line break, if the file changed just before now. A zero now disables the
+// comparison with the rows, and counts as such a change.
 //
 // The error wraps [ErrNoReadings] if the file has no values yet, and ctx.Err() if ctx is canceled,
 // which stops the work within about a millisecond.
 func LoadGrowingFile(ctx context.Context, path string, options Options, now time.Time) (*Home, error) {
 	options.RecentDayCount = cmp.Or(options.RecentDayCount, homeDayCount)
-	file, err := loadFile(path, settings{Options: options, isGrowing: true, now: now, checkCanceled: ctx.Err})
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, fmt.Errorf("readings: %w", err)
+	}
+	mayBeWriting := now.IsZero() || now.Sub(info.ModTime()).Abs() < maxWriteDuration
+	file, err := loadFile(path, settings{Options: options, isGrowing: true, now: now, mayBeWriting: mayBeWriting, checkCanceled: ctx.Err})
 	if err != nil {
 		return nil, err
 	}
-	return &Home{Hourly: &file.homes[0], End: file.summary.End, Warnings: file.warnings}, nil
+	isProvisional := mayBeWriting && slices.ContainsFunc(file.warnings, func(w Warning) bool { return w.Kind == WarningIncompleteLine })
+	return &Home{Hourly: &file.homes[0], End: file.summary.End, Warnings: file.warnings, IsProvisional: isProvisional}, nil
 }
 
 // reserveHomeCapacity allocates a channel's expected capacity at once, because copying a large slice
@@ -105,8 +118,13 @@ func (l *latestRows) addSample(s *sample) {
 // dropIsolatedRows removes m's isolated rows and sets m.lastMinute to the latest time that remains.
 func (c *collector) dropIsolatedRows(m *meter) {
 	rows, isolatedCount := &m.latestRows, 0
+	threshold := int32(minIsolationMinutes)
+	// Where the format states the interval, one row may hold a whole day.
+	if slices.ContainsFunc(m.channels, func(ch *channel) bool { return len(ch.samples) > 0 && ch.samples[0].intervalMinutes != 0 }) {
+		threshold += minutesPerDay
+	}
 	for index := 1; index < len(rows); index++ {
-		if rows[index].minute != 0 && rows[index-1].minute-rows[index].minute > minIsolationMinutes {
+		if rows[index].minute != 0 && rows[index-1].minute-rows[index].minute > threshold {
 			isolatedCount = index
 		}
 	}
@@ -115,7 +133,7 @@ func (c *collector) dropIsolatedRows(m *meter) {
 		return
 	}
 	for _, row := range rows[:isolatedCount] {
-		c.addWarning(WarningIsolatedRow, row.line, "the row is dated %d days after the other readings and is skipped", (row.minute-m.lastMinute)/minutesPerDay)
+		c.addWarning(WarningIsolatedRow, row.line, "the row is dated %d hours after the other readings and is skipped", (row.minute-m.lastMinute)/60)
 	}
 	for _, existing := range m.channels {
 		existing.samples = slices.DeleteFunc(existing.samples, func(s sample) bool { return s.minute > m.lastMinute })

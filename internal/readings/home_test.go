@@ -54,24 +54,29 @@ func TestGrowingFileSurvivesAppendedRows(t *testing.T) {
 		expectedKWh float32
 		expectedEnd time.Time
 	}{
-		"nothing":           {"", end, "", 72, end},
-		"correction":        {"2025-01-10 05:00,4\n", end, WarningReplacedValue, 75, end},
-		"tomorrow":          {"2025-01-14 05:00,4\n", end, WarningFutureRow, 72, end},
-		"future day":        {formatQuarters(end.AddDate(40, 0, 0), 96), end, WarningFutureRow, 72, end},
-		"isolated row":      {"2025-01-20 00:00,4\n", time.Time{}, WarningIsolatedRow, 72, end},
-		"isolated rows":     {"2052-01-20 00:00,4\n2030-01-20 00:00,4\n", time.Time{}, WarningIsolatedRow, 72, end},
-		"end of an outage":  {formatRows(end.AddDate(0, 0, 9), time.Hour, 4, time.DateTime, getOne), time.Time{}, "", 76, end.Add(220 * time.Hour)},
-		"two shorter rows":  {formatQuarters(end, 2), end.Add(time.Hour), WarningIntervalChange, 72, end.Add(time.Hour / 2)},
-		"shorter interval":  {formatQuarters(end, 8), end.Add(2 * time.Hour), WarningIntervalChange, 80, end.Add(2 * time.Hour)},
-		"off-grid row":      {"2025-01-12 23:07,4\n", end, WarningUnreadableRow, 72, end},
-		"one minute off":    {"2025-01-11 23:01,4\n", end, WarningUnreadableRow, 72, end},
-		"half a timestamp":  {"2025-01-1", end, WarningIncompleteLine, 72, end},
-		"half a value":      {"2025-01-13 00:00,1", end, WarningIncompleteLine, 72, end},
-		"half a quoted row": {`2025-01-13 00:00,"1`, end, WarningIncompleteLine, 72, end},
-		"row after a crash": {"2025-01-12025-01-13 00:00,1\n2025-01-13 01:00,2\n", end.Add(2 * time.Hour), WarningUnreadableRow, 74, end.Add(2 * time.Hour)},
+		"nothing":            {"", end, "", 72, end},
+		"correction":         {"2025-01-10 05:00,4\n", end, WarningReplacedValue, 75, end},
+		"tomorrow":           {"2025-01-14 05:00,4\n", end, WarningFutureRow, 72, end},
+		"future day":         {formatQuarters(end.AddDate(40, 0, 0), 96), end, WarningFutureRow, 72, end},
+		"isolated row":       {"2025-01-20 00:00,4\n", time.Time{}, WarningIsolatedRow, 72, end},
+		"next day, old file": {"2025-01-14 05:00,4\n", end.AddDate(9, 0, 0), WarningIsolatedRow, 72, end},
+		"isolated rows":      {"2052-01-20 00:00,4\n2030-01-20 00:00,4\n", time.Time{}, WarningIsolatedRow, 72, end},
+		"end of an outage":   {formatRows(end.AddDate(0, 0, 9), time.Hour, 4, time.DateTime, getOne), time.Time{}, "", 76, end.Add(220 * time.Hour)},
+		"two shorter rows":   {formatQuarters(end, 2), end.Add(time.Hour), WarningIntervalChange, 72, end.Add(time.Hour / 2)},
+		"shorter interval":   {formatQuarters(end, 8), end.Add(2 * time.Hour), WarningIntervalChange, 80, end.Add(2 * time.Hour)},
+		"off-grid row":       {"2025-01-12 23:07,4\n", end, WarningUnreadableRow, 72, end},
+		"one minute off":     {"2025-01-11 23:01,4\n", end, WarningUnreadableRow, 72, end},
+		"half a timestamp":   {"2025-01-1", end, WarningIncompleteLine, 72, end},
+		"half a value":       {"2025-01-13 00:00,1", end, WarningIncompleteLine, 72, end},
+		"half a quoted row":  {`2025-01-13 00:00,"1`, end, WarningIncompleteLine, 72, end},
+		"row after a crash":  {"2025-01-12025-01-13 00:00,1\n2025-01-13 01:00,2\n", end.Add(2 * time.Hour), WarningUnreadableRow, 74, end.Add(2 * time.Hour)},
 	} {
 		t.Run(name, func(t *testing.T) {
-			home, err := LoadGrowingFile(t.Context(), writeFile(t, base+test.appended), Options{TimeZone: time.UTC}, test.now)
+			path := writeFile(t, base+test.appended)
+			if err := os.Chtimes(path, test.now, test.now); err != nil {
+				t.Fatal(err)
+			}
+			home, err := LoadGrowingFile(t.Context(), path, Options{TimeZone: time.UTC}, test.now)
 			if err != nil {
 				t.Fatal(err)
 			}

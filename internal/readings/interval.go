@@ -13,7 +13,7 @@ const (
 	minInferenceStepCount = 24
 	// A run of minRunLength equal steps is an interval, not a series of gaps. minShortRunLength steps
 	// suffice at either end of a channel, or if they are shorter than the interval before them.
-	minRunLength      = 13
+	minRunLength      = 6
 	minShortRunLength = 3
 	// maxOffGridRowCount is the number of rows between two intervals' bounds that a growing file may have.
 	maxOffGridRowCount = 16
@@ -131,7 +131,7 @@ func checkRegularity(samples []sample) error {
 		}
 	}
 	if gapCount > max(2, len(samples)/3) {
-		return fmt.Errorf("line %d: the timestamps are irregular; export fixed intervals, or pass --interval-minutes if the longer steps are gaps", line)
+		return fmt.Errorf("line %d: the timestamps are irregular; export fixed intervals, pass --values cumulative for a register, or pass --interval-minutes if the longer steps are gaps", line)
 	}
 	return nil
 }

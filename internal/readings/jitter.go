@@ -13,6 +13,8 @@ const (
 	maxJitterSeconds = 5 * 60
 	// jitterSampleCount is the number of timestamps from which the interval and its phase are estimated.
 	jitterSampleCount = 2048
+	// minPatternStepCount is the number of steps from which their distribution counts as evidence.
+	minPatternStepCount = 13
 )
 
 func (s *sample) getSecond() int64 {
@@ -27,8 +29,8 @@ func (c *collector) removeJitter(ch *channel) error {
 		return nil
 	}
 	steps := sampleSteps(samples)
-	if len(steps) >= minRunLength && steps[len(steps)/2] <= 30 && (c.Values != Cumulative || !c.KeepLastDuplicate) {
-		return fmt.Errorf("line %d: the readings are %d seconds apart, expected at least a minute; export longer intervals, or for a register pass --values cumulative --keep-last-duplicate",
+	if len(steps) >= minPatternStepCount && steps[len(steps)/2] <= 30 {
+		return fmt.Errorf("line %d: the readings are %d seconds apart, expected at least a minute; export longer intervals, or for a register pass --values cumulative",
 			samples[0].line, steps[len(steps)/2])
 	}
 	interval := cmp.Or(int64(c.IntervalMinutes)*60, estimateInterval(steps))
@@ -103,7 +105,7 @@ func estimateInterval(steps []int64) int64 {
 	for _, fraction := range []int64{60, 5 * 60, 10 * 60, 15 * 60, 30 * 60} {
 		low, _ := slices.BinarySearch(steps, fraction*3/4)
 		high, _ := slices.BinarySearch(steps, fraction*5/4)
-		if interval%fraction == 0 && high-low >= minRunLength {
+		if interval%fraction == 0 && high-low >= minPatternStepCount {
 			return fraction
 		}
 	}

@@ -17,8 +17,8 @@ const absent = -1
 // layout locates the columns of a table. A column that the table lacks has the index absent.
 type layout struct {
 	// names ends with the last column that has a name.
-	names                            []string
-	meter, date, time, channel, unit int
+	names                                  []string
+	meter, date, time, zone, channel, unit int
 	// net must equal the import minus the export of each row.
 	net     int
 	ignored []int
@@ -28,6 +28,8 @@ type layout struct {
 	values           []valueColumn
 	// intervalMinutes is 0 unless each row holds a whole day.
 	intervalMinutes int
+	// spareColumnCount is the number of columns after those of a day that only a 25-hour day fills.
+	spareColumnCount int
 }
 
 type valueColumn struct {
@@ -44,7 +46,7 @@ func (l *layout) isWide() bool {
 }
 
 func (l *layout) isColumnUsed(index int) bool {
-	return slices.Contains([]int{l.meter, l.date, l.time, l.channel, l.unit, l.net}, index) || slices.Contains(l.ignored, index) ||
+	return slices.Contains([]int{l.meter, l.date, l.time, l.zone, l.channel, l.unit, l.net}, index) || slices.Contains(l.ignored, index) ||
 		slices.ContainsFunc(l.values, func(column valueColumn) bool { return column.index == index })
 }
 
@@ -88,9 +90,7 @@ func (f *columnFinder) findColumn(flag, value string, defaultNames []string) int
 
 // resolveLayout interprets row as a header.
 func resolveLayout(row []string, options *Options) (*layout, error) {
-	for row[len(row)-1] == "" {
-		row = row[:len(row)-1]
-	}
+	row = csvfile.TrimEmptyCells(row)
 	l := &layout{names: slices.Clone(row), date: absent, time: absent, net: absent}
 	labelCount := findTimestampColumns(row)
 	f := newColumnFinder(row[:cmp.Or(labelCount, len(row))])
@@ -105,6 +105,7 @@ func resolveLayout(row []string, options *Options) (*layout, error) {
 	l.meter = f.findColumn("--meter-column", options.MeterColumn, meterColumnNames)
 	l.channel = f.findColumn("--channel-column", options.ChannelColumn, channelColumnNames)
 	l.unit = f.findColumn("", "", unitColumnNames)
+	l.zone = csvfile.FindZoneColumn(row)
 	for _, name := range options.IgnoredColumns {
 		l.ignored = append(l.ignored, f.findColumn("--ignore-column", name, nil))
 	}
@@ -157,42 +158,11 @@ func findTimestampColumns(row []string) (labelCount int) {
 	return labelCount
 }
 
-// findDayColumns recognizes a table with one row per day, whose value columns are named by the starts
-// (0:00, 0:30, ...), the ends (0:30, ..., 0:00) or both bounds (0:00-0:30, ...) of their intervals.
-func (l *layout) findDayColumns() error {
-	if len(l.values) > 0 {
-		return nil
-	}
-	var columns []valueColumn
-	for index, name := range l.names {
-		if start, _, isPeriod := csvfile.SplitPeriod(name); isPeriod {
-			name = start
-		}
-		if minute, isClock := csvfile.ParseClock(name); isClock {
-			columns = append(columns, valueColumn{index: index, direction: directionImport, minuteOfDay: minute})
-		}
-	}
-	if len(columns) < HoursPerDay {
-		return nil
-	}
-	interval, shift := int32(minutesPerDay/len(columns)), columns[0].minuteOfDay
-	for position := range columns {
-		start := int32(position) * interval
-		if !isValidInterval(int(interval)) || len(columns)*int(interval) != minutesPerDay || shift != 0 && shift != interval ||
-			columns[position].minuteOfDay%minutesPerDay != (start+shift)%minutesPerDay {
-			return fmt.Errorf("the %d time-of-day columns do not divide a day evenly, at column %q", len(columns), l.names[columns[position].index])
-		}
-		columns[position].minuteOfDay = start
-	}
-	l.values, l.intervalMinutes, l.isEnd = columns, int(interval), false
-	return nil
-}
-
 // classifyValueColumns returns the unused columns that have a unit or a usual name, by their meaning.
 func (l *layout) classifyValueColumns() (imports, exports, generations, nets []valueColumn) {
 	for index, name := range l.names {
 		column, w := valueColumn{index: index, direction: directionExport, unit: inferUnit(name)}, splitWords(name)
-		isValue := column.unit != unit{} || slices.Contains(valueColumnNames, csvfile.NormalizeName(name)) || w.consistsOf(exportWords, generationWords, netWords)
+		isValue := column.unit != unit{} || slices.Contains(valueColumnNames, csvfile.NormalizeName(name)) || w.consistsOf(importWords, exportWords, generationWords, netWords)
 		if !isValue || l.isColumnUsed(index) || w.namesOtherCommodity() {
 			continue
 		}

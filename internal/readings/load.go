@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -77,6 +78,8 @@ type settings struct {
 	// isGrowing and now are described at LoadGrowingFile.
 	isGrowing bool
 	now       time.Time
+	// mayBeWriting means that a growing file changed just now, so that its last line may be incomplete.
+	mayBeWriting bool
 	// checkCanceled is called at least once per cancellationStride values.
 	checkCanceled func() error
 }
@@ -117,12 +120,22 @@ func readFile(input io.ReadSeeker, s settings) (*File, error) {
 	})
 }
 
+// skipMember reports whether the name of a file in a ZIP archive says that it holds only gas.
+func (c *collector) skipMember(name string) bool {
+	w := splitWords(filepath.Base(name))
+	if !w.containsAny(gasWords) || w.containsAny(electricityWords) {
+		return false
+	}
+	c.addWarning(WarningIgnoredData, 1, "the file %.80q of the ZIP archive is skipped because it is not electricity", name)
+	return true
+}
+
 func readStream(input io.Reader, s settings) (*File, error) {
-	text, err := csvfile.OpenText(input, csvfile.TextOptions{MaxSize: maxFileSize, Encoding: s.Encoding, CheckCanceled: s.checkCanceled})
+	c := newCollector(s)
+	text, err := csvfile.OpenText(input, csvfile.TextOptions{MaxSize: maxFileSize, Encoding: s.Encoding, SkipMember: c.skipMember, CheckCanceled: s.checkCanceled})
 	if err != nil {
 		return nil, err
 	}
-	c := newCollector(s)
 	if names := text.MemberNames; len(names) > 1 {
 		if index := slices.IndexFunc(names, func(name string) bool { return splitWords(name).containsAny(gasWords, waterWords, generationWords) }); index >= 0 {
 			return nil, fmt.Errorf("the ZIP archive has %d files, and %.80q may not be consumption of electricity; extract the file to read", len(names), names[index])

@@ -33,6 +33,9 @@ type nem12Reader struct {
 	direction       direction
 	scale           float64
 	intervalMinutes int
+	// configuration lists the suffixes of the meter, and lastDates has the latest day of each.
+	configuration string
+	lastDates     map[string]string
 
 	// day holds the last 300 record until its 400 records have been read.
 	day []sample
@@ -57,9 +60,23 @@ func readNEM12(rows *csvfile.Rows, c *collector) error {
 		return err
 	}
 	if !r.isEnded && rows.Header[0] == "100" && !c.isGrowing {
-		return fmt.Errorf("line %d: the NEM12 file ends without a 900 record, so it is truncated; download it again, or append the line 900 to read it as it is", rows.Line)
+		if !r.isLastMeterComplete() {
+			return fmt.Errorf("line %d: the NEM12 file ends without a 900 record and inside a meter's channels, so it is truncated; download it again, or append the line 900 to read it as it is", rows.Line)
+		}
+		c.addWarning(WarningInference, uint32(rows.Line), "the NEM12 file ends without a 900 record, so it may be truncated")
 	}
 	return r.flushDay()
+}
+
+// isLastMeterComplete reports whether each import and export channel of the last meter's configuration
+// reaches the same day.
+func (r *nem12Reader) isLastMeterComplete() bool {
+	for index := 0; index+2 <= len(r.configuration); index += 2 {
+		if suffix := r.configuration[index : index+2]; strings.ContainsAny(suffix[:1], "EB") && r.lastDates[suffix] != r.lastDates[r.suffix] {
+			return false
+		}
+	}
+	return r.lastDates[r.suffix] != ""
 }
 
 func (r *nem12Reader) visitRecord(row []string) error {
@@ -110,7 +127,10 @@ func (r *nem12Reader) startChannel(row []string) (err error) {
 	if len(row) < 9 || row[1] == "" || len(row[4]) != 2 {
 		return errors.New("the 200 record needs 9 cells, with an NMI in cell 2 and a two-character suffix in cell 5")
 	}
-	r.meterID, r.suffix = row[1], strings.ToUpper(row[4])
+	if row[1] != r.meterID {
+		r.lastDates = map[string]string{}
+	}
+	r.meterID, r.configuration, r.suffix = row[1], strings.ToUpper(row[2]), strings.ToUpper(row[4])
 	if r.intervalMinutes, err = strconv.Atoi(row[8]); err != nil || !isValidInterval(r.intervalMinutes) {
 		return fmt.Errorf("the interval length is %.40q, expected %s", row[8], expectedIntervals)
 	}
@@ -135,6 +155,9 @@ func (r *nem12Reader) parseDay(row []string) error {
 	if r.intervalMinutes == 0 {
 		return errors.New("a 300 record precedes the first 200 record")
 	}
+	if len(row) > 1 {
+		r.lastDates[r.suffix] = max(r.lastDates[r.suffix], row[1])
+	}
 	if r.direction == directionIgnored {
 		return nil
 	}
@@ -147,6 +170,9 @@ func (r *nem12Reader) parseDay(row []string) error {
 		return fmt.Errorf("the date is %.40q, expected YYYYMMDD", row[1])
 	}
 	for index, cell := range row[2 : 2+valueCount] {
+		if r.rows.Separator == ';' { // A spreadsheet that writes semicolons also writes decimal commas.
+			cell = strings.Replace(cell, ",", ".", 1)
+		}
 		value, isValid := csvfile.ParseDecimal(cell)
 		if cell == "" || strings.EqualFold(row[valueCount+2], "N") {
 			value = math.NaN()

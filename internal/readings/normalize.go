@@ -16,7 +16,7 @@ func (c *collector) normalizeMeters() error {
 	var fileSteps stepSummary
 	for index, m := range c.meters {
 		for _, ch := range m.channels {
-			if err := c.applyStages(ch, c.resolveLocalTimes, c.sortSamples, c.separateRepeatedHour, c.removeJitter, c.removeDuplicates); err != nil {
+			if err := c.applyStages(ch, c.resolveLocalTimes, c.sortSamples, c.separateRepeatedHour, c.resampleRegister, c.removeJitter, c.removeDuplicates); err != nil {
 				return err
 			}
 			meterSteps[index].addSamples(ch.samples)
@@ -103,9 +103,7 @@ func (c *collector) convertToEnergy(ch *channel) error {
 		if s.isPower {
 			s.value *= float64(s.intervalMinutes) / 60
 		}
-		if c.TimeZone != nil {
-			s.offsetMinutes = int16(c.zone.getOffset(s.minute))
-		}
+		s.offsetMinutes = int16(c.getLocalOffset(s))
 	}
 	return nil
 }
@@ -132,7 +130,7 @@ func (c *collector) removeDuplicates(ch *channel) error {
 			return newOverlapError(kept, &s)
 		case s.value != kept.value:
 			if conflictCount++; conflictErr == nil {
-				conflictErr = fmt.Errorf("line %d: the value differs from that of line %d for the same meter and time; pass --meter-column, --channel-column or --time-column if a column distinguishes them, or --keep-last-duplicate if it is a correction", s.line, kept.line)
+				conflictErr = fmt.Errorf("line %d: the value differs from that of line %d for the same meter and time; pass --meter-column, --channel-column or --time-column if a column distinguishes them, --values cumulative if it is a register, or --keep-last-duplicate if it is a correction", s.line, kept.line)
 			}
 			c.addWarning(WarningReplacedValue, s.line, "the value replaces that of line %d for the same time", kept.line)
 			if s.line >= kept.line {
@@ -151,6 +149,12 @@ func (c *collector) removeDuplicates(ch *channel) error {
 // shiftToStart converts end timestamps. An interval that ends at a daylight-saving transition starts
 // with the offset of the timestamp before it.
 func shiftToStart(samples []sample) {
+	for index := range samples {
+		// 00:59 is the last minute of the interval that ends at 01:00.
+		if s := &samples[index]; s.intervalMinutes%5 == 0 && (s.minute+1)%5 == 0 {
+			s.minute++
+		}
+	}
 	for index := len(samples) - 1; index >= 0; index-- {
 		s := &samples[index]
 		s.minute -= int32(s.intervalMinutes)

@@ -8,101 +8,12 @@ import (
 )
 
 const (
-	// minRegisterKWh is above a home's use in one interval.
-	minRegisterKWh = 50
 	// A register that rises faster than maxRegisterKW, or from zero faster than maxStartKW, has jumped.
 	maxRegisterKW = 1000
 	maxStartKW    = 30
 	// maxDropoutLength is the number of nonzero readings after which a low value is a reset.
 	maxDropoutLength = 300
 )
-
-// registerEvidence counts the steps between a channel's values. It leaves out zeros, which is what most
-// loggers record while a meter does not answer.
-type registerEvidence struct {
-	stepCount, increaseCount, decreaseCount int
-	// flatCount counts the steps that are tiny beside their value, which is above minRegisterKWh.
-	flatCount   int
-	first, last float64
-}
-
-func collectRegisterEvidence(samples []sample) (e registerEvidence) {
-	for index := range samples {
-		s := &samples[index]
-		if s.isMissing() || s.value == 0 || s.isPower {
-			continue
-		}
-		if e.last == 0 {
-			e.first, e.last = s.value, s.value
-			continue
-		}
-		e.stepCount++
-		if s.value > e.last {
-			e.increaseCount++
-		} else if s.value < e.last {
-			e.decreaseCount++
-		}
-		if s.value > minRegisterKWh && math.Abs(s.value-e.last) < s.value/100 {
-			e.flatCount++
-		}
-		e.last = s.value
-	}
-	return e
-}
-
-func (e registerEvidence) isFlat() bool {
-	return e.increaseCount > 0 && e.flatCount*3 >= e.stepCount*2
-}
-
-// rarelyDecreases allows for dropouts and resets.
-func (e registerEvidence) rarelyDecreases() bool {
-	return e.decreaseCount <= max(min(2, e.stepCount/4), e.stepCount/10)
-}
-
-// isCertain means that the values cannot be a home's use per interval.
-func (e registerEvidence) isCertain() bool {
-	return e.isFlat() && e.increaseCount >= 12 && e.rarelyDecreases()
-}
-
-func (e registerEvidence) isLikely() bool {
-	return e.isFlat() || e.decreaseCount <= 2 && e.increaseCount >= 100 ||
-		e.decreaseCount <= 1 && e.increaseCount >= 20 && e.last > minRegisterKWh/2 ||
-		e.decreaseCount == 0 && e.increaseCount > 0 && e.first > minRegisterKWh && e.first > 20*(e.last-e.first)/float64(e.stepCount)
-}
-
-// detectRegisters decides whether the values are cumulative, unless the options say so.
-func (c *collector) detectRegisters() error {
-	if c.Values != "" {
-		return nil
-	}
-	var likely, certain *channel
-	isConsistent := true
-	for _, m := range c.meters {
-		for _, ch := range m.channels {
-			if err := c.checkCanceled(); err != nil {
-				return err
-			}
-			e := collectRegisterEvidence(ch.samples)
-			isConsistent = isConsistent && e.rarelyDecreases()
-			switch {
-			case e.isCertain():
-				certain, likely = cmp.Or(certain, ch), cmp.Or(likely, ch)
-			case e.isLikely():
-				likely = cmp.Or(likely, ch)
-			case e.increaseCount >= 20 && e.increaseCount >= 10*e.decreaseCount:
-				c.addWarning(WarningInference, ch.samples[0].line, "the values of %q rarely decrease; if they are a counter that restarts, pass --values cumulative", ch.name)
-			}
-		}
-	}
-	switch {
-	case certain != nil && isConsistent:
-		c.Values = Cumulative
-		c.addWarning(WarningInference, certain.samples[0].line, "the values of %q are read as a cumulative register; pass --values interval if they are not", certain.name)
-	case likely != nil:
-		return fmt.Errorf("line %d: the values of %q look like a cumulative register; pass --values cumulative or --values interval", likely.samples[0].line, likely.name)
-	}
-	return nil
-}
 
 // removeExtraReadings removes a register's missing values, and its single readings between two bounds,
 // which a logger writes when it reconnects. The readings at the bounds include their energy.
@@ -117,7 +28,7 @@ func (c *collector) removeExtraReadings(ch *channel) error {
 		return nil
 	}
 	longest := slices.MaxFunc(runs, func(a, b stepRun) int { return cmp.Compare(a.length, b.length) })
-	if longest.length < minRunLength || !longest.mayBeInterval() {
+	if longest.length < minPatternStepCount || !longest.mayBeInterval() {
 		return nil
 	}
 	bound := ch.samples[longest.firstIndex].minute
@@ -140,6 +51,7 @@ func (c *collector) subtractRegisters(ch *channel) error {
 			ch.samples[0].line, ch.name, e.decreaseCount, e.stepCount)
 	}
 	samples := c.removeDropouts(ch.samples)
+	restartsDaily := c.countMidnightRestarts(samples) > 1
 	ch.samples = samples[:0]
 	for index := 1; index < len(samples); index++ {
 		if index%cancellationStride == 0 && c.checkCanceled() != nil {
@@ -147,6 +59,9 @@ func (c *collector) subtractRegisters(ch *channel) error {
 		}
 		start, end := samples[index-1], samples[index]
 		step, kWh := end.minute-start.minute, end.value-start.value
+		if restartsDaily && c.isMidnightRestart(&start, &end) {
+			kWh = end.value
+		}
 		switch kW := kWh * 60 / float64(step); {
 		case end.isPower:
 			return fmt.Errorf("line %d: --values cumulative requires a unit of energy, not of power", end.line)
@@ -166,8 +81,26 @@ func (c *collector) subtractRegisters(ch *channel) error {
 	return nil
 }
 
+// isMidnightRestart reports whether a counter starts again from zero after its reading at local midnight.
+func (c *collector) isMidnightRestart(start, end *sample) bool {
+	return end.value < start.value && (start.minute+c.getLocalOffset(start))%minutesPerDay == 0
+}
+
+func (c *collector) countMidnightRestarts(samples []sample) (count int) {
+	for index := 1; index < len(samples); index++ {
+		if c.isMidnightRestart(&samples[index-1], &samples[index]) {
+			count++
+		}
+	}
+	return count
+}
+
 // removeDropouts removes the readings after which the register returns to its course.
 func (c *collector) removeDropouts(samples []sample) []sample {
+	// Of the zeros before the first real reading, one stays to report the jump.
+	if index := slices.IndexFunc(samples, func(s sample) bool { return s.value != 0 }); index > 1 && samples[index].value > minRegisterKWh {
+		samples = samples[index-1:]
+	}
 	kept := samples[:0]
 	for index := 0; index < len(samples); index++ {
 		s, last := samples[index], len(kept)-1

@@ -2,7 +2,6 @@ package readings
 
 import (
 	"fmt"
-	"strconv"
 	"strings"
 
 	"blindcohort/internal/csvfile"
@@ -30,6 +29,8 @@ type timeReader struct {
 	firstLine int
 	// lastDate is the date of rows that have none: that of a section row, or of the row above.
 	lastDate string
+	// zoneCell is the time zone that the current row states.
+	zoneCell string
 }
 
 // readSectionRow reports whether row has only a date, which then applies to the rows below it.
@@ -54,6 +55,10 @@ func (r *timeReader) readSample(row []string, line int) (sample, error) {
 	if r.date != absent && row[r.date] != "" {
 		r.lastDate = row[r.date]
 	}
+	r.zoneCell = ""
+	if r.zone != absent && r.zone < len(row) && !r.isWide() {
+		r.zoneCell = row[r.zone]
+	}
 	return r.parseSample(row[r.time], line)
 }
 
@@ -77,7 +82,7 @@ func (r *timeReader) parseSample(text string, line int) (s sample, err error) {
 }
 
 func (r *timeReader) detectForm(text string) timeForm {
-	if _, err := strconv.Atoi(text); err == nil && len(text) <= 3 && r.lastDate != "" {
+	if _, isNumber := parseIntervalNumber(text); isNumber && !csvfile.StartsWithClock(text) && r.lastDate != "" {
 		return formNumber
 	}
 	start, end, isPeriod := csvfile.SplitPeriod(text)
@@ -120,8 +125,8 @@ func (r *timeReader) parsePeriod(text string, line int) (sample, error) {
 // parseNumber leaves the conversion to resolveIntervalNumbers, which needs the whole file. Until then
 // the sample's minute is the day's plus the number, which keeps the order of the rows.
 func (r *timeReader) parseNumber(text string, line int) (sample, error) {
-	number, err := strconv.Atoi(text)
-	if err != nil || number < 0 || number > maxIntervalNumber {
+	number, isNumber := parseIntervalNumber(text)
+	if !isNumber {
 		return sample{}, fmt.Errorf("the interval number is %.40q, expected 0 to %d", text, maxIntervalNumber)
 	}
 	s, err := r.parseInstant(csvfile.JoinDateAndTime(r.lastDate, "00:00"), line)
@@ -135,7 +140,9 @@ func (r *timeReader) parseInstant(text string, line int) (sample, error) {
 		text = csvfile.JoinDateAndTime(r.lastDate, text)
 	}
 	t, err := r.parser.Parse(text, line)
-	if err != nil {
+	if err != nil && r.lastDate == "" && csvfile.StartsWithClock(text) {
+		return sample{}, fmt.Errorf("the time %.40q has no date; pass --date-column", text)
+	} else if err != nil {
 		return sample{}, err
 	}
 	if t.Minute < minReadingMinute {
@@ -143,6 +150,8 @@ func (r *timeReader) parseInstant(text string, line int) (sample, error) {
 	}
 	if r.hasOffset {
 		t.AssumeOffset(r.offsetMinutes)
+	} else if minutes, isStated := csvfile.ParseZoneCell(r.zoneCell); isStated && r.form != formNumber {
+		t.AssumeOffset(minutes)
 	}
 	if r.firstLine == 0 {
 		r.firstLine, r.collector.timeBase = line, t.Base

@@ -68,10 +68,9 @@ func newTableReader(rows *csvfile.Rows, c *collector) (*tableReader, error) {
 		collector:         c,
 		times:             timeReader{layout: l, collector: c, parser: csvfile.TimestampParser{DateOrder: c.DateOrder, Remedy: "pass --date-order dmy or mdy"}},
 		numbers:           csvfile.NewNumberParser(c.DecimalMark, rows.Separator, "pass --decimal-mark point or comma"),
-		minCellCount:      1 + max(l.meter, l.date, l.time, l.channel, l.unit, l.net),
+		minCellCount:      1 + max(l.meter, l.date, l.time, l.zone, l.channel, l.unit, l.net),
 		channelDirections: map[string]direction{},
 		unusedColumns:     findUnusedColumns(l, &c.Options),
-		rowValues:         make([]float64, len(l.values)),
 	}
 	t.optionUnit, _ = parseUnit(c.Unit)
 	c.format = "csv"
@@ -96,8 +95,8 @@ func newTableReader(rows *csvfile.Rows, c *collector) (*tableReader, error) {
 // visitRow adds row, or skips it with a warning if it is a total, or a faulty row of a growing file.
 func (t *tableReader) visitRow(row []string) error {
 	c, line := t.collector, t.rows.Line
-	if c.isGrowing && t.rows.IsUnterminated() {
-		c.addWarning(WarningIncompleteLine, uint32(line), "the last line may be half-written, so it is skipped until it ends with a line break")
+	if c.mayBeWriting && t.rows.IsUnterminated() {
+		c.addWarning(WarningIncompleteLine, uint32(line), "the last line may be half-written, so it is skipped until it ends with a line break or the file stops changing")
 		return nil
 	}
 	t.rowCount++
@@ -135,7 +134,8 @@ func (t *tableReader) addRow(row []string) error {
 	if isHeader, err := t.rows.IsRepeatedHeader(row, max(t.time, 0)); isHeader {
 		return err
 	}
-	if err := t.rows.CheckCellCount(row, t.minCellCount); err != nil {
+	columns, err := t.selectValueColumns(row)
+	if err != nil {
 		return err
 	}
 	rowDirection, err := t.getRowDirection(row)
@@ -157,10 +157,10 @@ func (t *tableReader) addRow(row []string) error {
 			return err
 		}
 	}
-	if err := t.parseValues(row); err != nil {
+	if err := t.parseValues(row, columns); err != nil {
 		return err
 	}
-	return t.addValues(row, meterID, rowDirection, start)
+	return t.addValues(row, columns, meterID, rowDirection, start)
 }
 
 // getRowDirection returns directionIgnored for another commodity than electricity, and otherwise the
@@ -212,11 +212,14 @@ func (t *tableReader) classifyChannel(name string) (direction, error) {
 }
 
 // parseValues fills t.rowValues, and compares them with the net column.
-func (t *tableReader) parseValues(row []string) (err error) {
-	for position, column := range t.values {
-		if t.rowValues[position], err = t.numbers.Parse(row[column.index], t.rows.Line); err != nil {
-			return fmt.Errorf("column %q: %w", t.names[column.index], err)
+func (t *tableReader) parseValues(row []string, columns []valueColumn) error {
+	t.rowValues = t.rowValues[:0]
+	for _, column := range columns {
+		value, err := t.numbers.Parse(row[column.index], t.rows.Line)
+		if err != nil {
+			return fmt.Errorf("column %q: %w", t.names[min(column.index, len(t.names)-1)], err)
 		}
+		t.rowValues = append(t.rowValues, value)
 	}
 	if t.net != absent {
 		// The tolerance allows for rounding. Either sign of the net value confirms the two others.
@@ -229,12 +232,12 @@ func (t *tableReader) parseValues(row []string) (err error) {
 	return t.checkUnusedValues(row)
 }
 
-func (t *tableReader) addValues(row []string, meterID string, rowDirection direction, start sample) error {
+func (t *tableReader) addValues(row []string, columns []valueColumn, meterID string, rowDirection direction, start sample) error {
 	hasImportValue := false
-	for position, column := range t.values {
+	for position, column := range columns {
 		hasImportValue = hasImportValue || column.direction == directionImport && !math.IsNaN(t.rowValues[position])
 	}
-	for position, column := range t.values {
+	for position, column := range columns {
 		// An empty cell beside an import value belongs to a tariff or a direction that was inactive.
 		if row[column.index] == "" && hasImportValue && !t.isWide() {
 			continue

@@ -95,6 +95,8 @@ func (t *tableReader) checkLabels(row []string) (isOtherCommodity bool, err erro
 		}
 		switch cell := row[u.index]; u.classifyCell(cell) {
 		case labelNone:
+			// In a growing file, an unknown word is more likely a damaged row.
+			u.hasOther = u.hasOther || u.givesCommodity && !t.collector.isGrowing
 		case labelElectricity:
 			u.hasElectricity = true
 		case labelOtherCommodity:

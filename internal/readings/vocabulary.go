@@ -16,14 +16,14 @@ var (
 	}
 	startColumnNames = []string{
 		"intervalstart", "start", "starttime", "startdatetime", "periodstart", "hourstart", "from", "fromtime",
-		"timestamp", "tstp", "datetime", "readingdatetime", "moment", "time",
+		"timestamp", "tstp", "datetime", "readingdatetime", "moment", "time", "zeitstempel", "zeit", "uhrzeit", "tijd", "hora",
 	}
 	endColumnNames     = []string{"intervalend", "end", "endtime", "enddatetime", "periodend", "hourending"}
-	dateColumnNames    = []string{"startdate", "fromdate", "date", "readingdate"}
+	dateColumnNames    = []string{"startdate", "fromdate", "date", "readingdate", "readdate", "usagedate", "datum", "fecha"}
 	periodColumnNames  = []string{"timeperiod", "period", "timerange"}
 	channelColumnNames = []string{"register", "channel", "direction", "flowdirection", "consumptioncategory"}
 	unitColumnNames    = []string{"unit", "units", "uom"}
-	valueColumnNames   = []string{"value", "consumption", "usage", "energy", "volume", "import", "export"}
+	valueColumnNames   = []string{"value", "consumption", "usage", "energy", "volume", "import", "export", "verbrauch", "verbruik", "consumo", "consommation", "forbruk"}
 )
 
 // Words in the name of a column or a channel, or in a cell that describes its row.
@@ -35,7 +35,7 @@ var (
 		teruglevering teruggeleverd injectie injectee immessa immissione vertida vertido excedente excedentes surplus`)
 	// generationWords may mean export or gross generation, or depend on whose view the name takes.
 	generationWords = strings.Fields(`generation generated production produced solar pv yield received delivered sold fed feed
-		outflow reverse erzeugung opwek opwekking produzione generacion generada`)
+		outflow reverse erzeugung opwek opwekking produzione generacion generada produksjon produccion`)
 	netWords = strings.Fields("net netto saldo")
 	// derivedWords mark a quantity that overlaps with the grid's import or export.
 	derivedWords = strings.Fields("calculated self device untracked battery solar")
@@ -48,7 +48,7 @@ var (
 	electricityWords = strings.Fields("electricity electric electrical elec elektriciteit stroom strom electricite electricidad elettricita luce luz el power")
 	gasWords         = strings.Fields("gas gaz aardgas erdgas m3 therm therms ccf ft3")
 	// waterWords may also name an electric circuit, as in "hot water".
-	waterWords = strings.Fields("water wasser eau agua acqua heat warmte stadsverwarming warme fernwarme l litres liters gal gallons")
+	waterWords = strings.Fields("water wasser eau agua acqua heat warmte stadsverwarming warme fernwarme fjernvarme fjarrvarme vand vann vatten l litres liters gal gallons")
 	// qualifierWords leave the commodity of a cell such as "Natural gas usage" unchanged.
 	qualifierWords = strings.Fields("natural naturel naturale district cold drinking usage use consumption meter metering smart service supply verbruik verbrauch grid active energy day night")
 	// commodityColumnNames name a column that gives each row's commodity.

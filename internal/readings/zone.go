@@ -33,6 +33,14 @@ func (z *zoneCache) getOffset(utcMinute int32) int32 {
 	return z.offsetMinutes
 }
 
+// getLocalOffset returns the home's UTC offset at s, whose minute is in UTC.
+func (c *collector) getLocalOffset(s *sample) int32 {
+	if c.TimeZone == nil {
+		return int32(s.offsetMinutes)
+	}
+	return c.zone.getOffset(s.minute)
+}
+
 // findInstants returns the earliest and latest UTC minutes at which clocks show wallMinute. They
 // differ in a repeated hour, and exists is false in a skipped one.
 func (z *zoneCache) findInstants(wallMinute int32) (earliest, latest int32, exists bool) {

@@ -14,21 +14,22 @@ const absent = -1
 
 // The patterns match normalized names. The group of a quantity's pattern is its unit.
 var (
-	timeNames = []string{"timestamp", "datetime", "time", "validtime", "start", "starttime"}
-	dateNames = []string{"date", "day"}
+	timeNames = []string{"timestamp", "datetime", "time", "validtime", "start", "starttime", "dtiso", "zeitstempel", "zeit", "uhrzeit", "tijd", "hora"}
+	dateNames = []string{"date", "day", "datum", "fecha"}
+	hourNames = []string{"hour", "hr", "hh", "stunde", "uur", "heure"}
 
-	temperaturePattern = regexp.MustCompile(`^(?:air|outdoor|outside|mean)?(?:temperature?|temp|t2m)(?:air)?(?:2m)?(?:mean)?(?:in)?(?:deg|degrees?|o)?(c|celsius|f|fahrenheit|k|kelvin|)$`)
-	irradiancePattern  = regexp.MustCompile(`^(?:ghi?|globalstrahlung|(?:global|horizontal|solar|shortwave|surface)*(?:irradiance|irradiation|radiation)(?:ghi|instant|mean)?)(?:in)?(k?wh?(?:per)?(?:m2?|sqm)|)$`)
+	temperaturePattern = regexp.MustCompile(`^(?:air|outdoor|outside|mean)?(?:temperatuu?r[ae]?|temp|t2m)(?:air)?(?:2m)?(?:mean)?(?:in)?(?:deg|degrees?|o)?(c|celsius|f|fahrenheit|k|kelvin|)$`)
+	irradiancePattern  = regexp.MustCompile(`^(?:ghi?|irr|solarrad|globalstrahlung|einstrahlung|allskysfcswdwn|(?:global|horizontal|solar|shortwave|surface)*(?:irradiance|irradiancia|irradiation|radiation)(?:ghi|instant|mean)?)(?:in)?(k?wh?(?:per)?(?:m2?|sqm)|)$`)
 	sunlightPattern    = regexp.MustCompile(`^(?:global|solar|sun|sunlight|sunshine|shortwave|sw|swdown|ssrd|rad|irr|rayonnement|straling|strahlung|einstrahlung|radiacion|insolation|power|flux|total)+(wm2)$`)
 	// sunshinePattern matches a column that the user probably expects to be read as irradiance.
-	sunshinePattern = regexp.MustCompile(`rradia|radiat|radiac|insolation|solar|shortwave|stra(h)?l|rayonnement|^ghi|^dni|^ssrd|^sun$|wh?m2$`)
+	sunshinePattern = regexp.MustCompile(`rradia|radiat|radiac|insolation|solar|shortwave|stra(h)?l|rayonnement|^ghi|^dni|^rad$|swdo?wn|^ssrd|^sun$|wh?m2$`)
 )
 
 // columns locates the columns of a weather file. One that the file lacks has the index absent.
 type columns struct {
-	date, time, temperature, irradiance int
-	temperatureUnit                     byte // 'c', 'f' or 'k'
-	irradianceScale                     float64
+	date, time, hour, timeZone, temperature, irradiance int
+	temperatureUnit                                     byte // 'c', 'f' or 'k'
+	irradianceScale                                     float64
 }
 
 var errNoTimeColumn = errors.New("the header has no column timestamp")
@@ -42,8 +43,9 @@ func findColumns(header []string) (c columns, err error) {
 		}
 		return absent
 	}
+	c.hour, c.timeZone = absent, csvfile.FindZoneColumn(header)
 	if c.date, c.time = findTimeColumn(dateNames), findTimeColumn(timeNames); c.time == absent {
-		c.date, c.time = absent, c.date
+		c.date, c.time, c.hour = absent, c.date, findTimeColumn(hourNames)
 	}
 	if c.time == absent {
 		return c, errNoTimeColumn
@@ -121,6 +123,13 @@ func (c *columns) findOffset(rows *csvfile.Rows) (minutes int16, isStated bool) 
 			minutes, isStated = csvfile.FindNamedOffset(rows.Header[index])
 		}
 	}
+	if !isStated {
+		minutes, isStated = findOpenMeteoOffset(rows)
+	}
+	return minutes, isStated || rows.HasUTCTitle()
+}
+
+func findOpenMeteoOffset(rows *csvfile.Rows) (minutes int16, isStated bool) {
 	for rowIndex := 1; rowIndex < len(rows.Titles) && !isStated; rowIndex++ {
 		names, values := rows.Titles[rowIndex-1], rows.Titles[rowIndex]
 		if index := slices.Index(names, "utc_offset_seconds"); index != absent && index < len(values) {
@@ -128,5 +137,5 @@ func (c *columns) findOffset(rows *csvfile.Rows) (minutes int16, isStated bool) 
 			minutes, isStated = int16(seconds/60), err == nil
 		}
 	}
-	return minutes, isStated || rows.HasUTCTitle()
+	return minutes, isStated
 }

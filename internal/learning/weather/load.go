@@ -18,6 +18,8 @@ import (
 const (
 	maxFileSize     = 256 << 20 // after decompression
 	maxFileDayCount = 100 * 366
+	// minHourlyRowCount is the number of rows per day from which they cannot be daily values.
+	minHourlyRowCount = 4
 )
 
 // ErrUnknownTimeZone is the error of [Load] for a file in UTC if the homes' zone is nil.
@@ -73,6 +75,10 @@ type tableReader struct {
 	hasLocalTime bool
 	// hasIrradianceMark means that an irradiance has a point or comma. Only there can it separate thousands.
 	hasIrradianceMark bool
+	// hasClock means that some row is not at the start of its day.
+	hasClock    bool
+	isPastTable bool
+	rowCount    int
 }
 
 func summarizeRows(input io.Reader, zone *time.Location, dateOrder string) (map[Date]*daySummary, error) {
@@ -90,6 +96,8 @@ func summarizeRows(input io.Reader, zone *time.Location, dateOrder string) (map[
 		return nil, errors.New("no rows follow the header")
 	case zone == nil && !r.hasLocalTime:
 		return nil, ErrUnknownTimeZone
+	case r.irradiance != absent && !r.hasClock && r.rowCount >= minHourlyRowCount*len(r.summaries):
+		return nil, errors.New("each day has several rows but no times of day; rename their column time, or hour if it has numbers")
 	case r.hasIrradianceMark:
 		return r.summaries, r.numbers.CheckDecimalMark()
 	}
@@ -116,17 +124,36 @@ func (r *tableReader) readHeader(input io.Reader) error {
 }
 
 func (r *tableReader) visitRow(row []string) error {
-	if err := r.addRow(row); err != nil && !csvfile.IsSummaryRow(row) && !r.isUnitsRow(row) {
+	if r.isPastTable {
+		return nil
+	}
+	err := r.addRow(row)
+	if _, isOpenMeteo := findOpenMeteoOffset(r.rows); isOpenMeteo && errors.Is(err, csvfile.ErrHeaderChange) {
+		return r.changeTable(row)
+	}
+	if err != nil && !csvfile.IsSummaryRow(row) && !r.isUnitsRow(row) {
 		return err
 	}
 	return nil
+}
+
+// changeTable finds the hourly table of an Open-Meteo export. One row of current weather may precede it,
+// and a daily table may follow it.
+func (r *tableReader) changeTable(header []string) (err error) {
+	if r.isPastTable = r.rowCount > 1; r.isPastTable {
+		return nil
+	}
+	clear(r.summaries)
+	r.rows.Header, r.rowCount = slices.Clone(header), 0
+	r.columns, err = findColumns(header)
+	return err
 }
 
 func (r *tableReader) addRow(row []string) error {
 	if isHeader, err := r.rows.IsRepeatedHeader(row, r.time); isHeader {
 		return err
 	}
-	if err := r.rows.CheckCellCount(row, 1+max(r.date, r.time, r.temperature, r.irradiance)); err != nil {
+	if err := r.rows.CheckCellCount(row, 1+max(r.date, r.time, r.hour, r.timeZone, r.temperature, r.irradiance)); err != nil {
 		return err
 	}
 	localTime, timeErr := r.parseLocalTime(row)
@@ -136,12 +163,12 @@ func (r *tableReader) addRow(row []string) error {
 		return err
 	}
 	r.hasIrradianceMark = r.hasIrradianceMark || r.irradiance != absent && strings.ContainsAny(row[r.irradiance], ".,")
+	r.rowCount, r.hasClock = r.rowCount+1, r.hasClock || localTime.Hour() != 0
 	date := DateOf(localTime)
 	if r.summaries[date] == nil {
 		r.summaries[date] = &daySummary{}
 	}
-	r.summaries[date].addTemperature(temperature)
-	r.summaries[date].addIrradiance(float64(localTime.Hour())+0.5, irradiance)
+	r.summaries[date].addObservation(localTime.Hour(), temperature, irradiance)
 	return nil
 }
 
@@ -149,9 +176,16 @@ func (r *tableReader) addRow(row []string) error {
 func (r *tableReader) parseLocalTime(row []string) (time.Time, error) {
 	text := row[r.time]
 	if r.date != absent {
-		text = csvfile.JoinDateAndTime(row[r.date], text)
+		text = csvfile.JoinDateAndTime(row[r.date], formatClock(text))
+	} else if r.hour != absent && !strings.Contains(text, ":") {
+		text = csvfile.JoinDateAndTime(text, formatClock(row[r.hour]))
 	}
 	t, err := r.timestamps.Parse(text, r.rows.Line)
+	if r.timeZone != absent && len(text) > len(time.DateOnly) {
+		if minutes, isStated := csvfile.ParseZoneCell(row[r.timeZone]); isStated {
+			t.AssumeOffset(minutes)
+		}
+	}
 	// A date alone names a local day, whatever the file's offset.
 	if r.hasOffset && len(text) > len(time.DateOnly) {
 		t.AssumeOffset(r.offsetMinutes)
@@ -161,6 +195,14 @@ func (r *tableReader) parseLocalTime(row []string) (time.Time, error) {
 		return time.Unix(int64(t.Minute)*60, 0).In(r.zone), err
 	}
 	return time.Unix((int64(t.Minute)+int64(t.OffsetMinutes))*60, 0).UTC(), err
+}
+
+// formatClock turns the number of an hour into a time of day.
+func formatClock(text string) string {
+	if len(text) <= len("23") {
+		return text + ":00"
+	}
+	return text
 }
 
 // parseValue returns NaN for a missing value or an absent column.

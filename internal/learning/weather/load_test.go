@@ -50,8 +50,16 @@ func TestSpellingsOfOneFile(t *testing.T) {
 		"other offset":      formatInZone(header, time.RFC3339, time.FixedZone("", -3*3600)),
 		"UTC in the name":   formatInZone("time (UTC),temperature_c,irradiance", time.DateTime, time.UTC),
 		"Open-Meteo in GMT": formatInZone(openMeteoTitle+"time,temperature_2m (°C),shortwave_radiation (W/m²)", "2006-01-02T15:04", time.UTC),
-		"month first":       formatInZone(header, "1/2/2006 3:04 PM", zone),
-		"date and time":     formatInZone("date,time,temperature_c,irradiance", "02.01.2006,15:04", zone),
+		"overlap":           plain + strings.Split(plain, "2026-03-11 11")[0],
+		"hour column":       formatInZone("date,hour,temperature_c,irradiance", "2006-01-02,15", zone),
+		"zone column":       formatInZone("time,timezone,temperature_c,irradiance", "2006-01-02 15:04,MST", time.UTC),
+		"NASA POWER name":   rename("time,temp_c,ALLSKY_SFC_SW_DWN"),
+		"German":            formatInZone("Datum,Uhrzeit,Temperatur (°C),Einstrahlung", "02.01.2006,15:04", zone),
+		"offset and UTC":    formatInZone("dt_iso,temp_c,irr", "2006-01-02 15:04:05 -0700 MST", time.UTC),
+		"Open-Meteo tables": formatInZone(openMeteoTitle+"time,temperature_2m (°C)\n2026-03-12T10:15,40\n\ntime,temperature_2m (°C),shortwave_radiation (W/m²)", "2006-01-02T15:04", time.UTC) +
+			"\ntime,temperature_2m_mean (°C)\n2026-03-12,40\n",
+		"month first":   formatInZone(header, "1/2/2006 3:04 PM", zone),
+		"date and time": formatInZone("date,time,temperature_c,irradiance", "02.01.2006,15:04", zone),
 		"other units": formatWeather("time,temperature_2m (°F),irradiance (kW/m2)", func(localTime time.Time, celsius, irradiance float64) string {
 			return fmt.Sprintf("%d,%.4f,%.3f", localTime.Unix(), celsius*1.8+32.001, irradiance/1000)
 		}),
@@ -71,12 +79,13 @@ func TestUTCRequiresTimeZone(t *testing.T) {
 
 func TestAmbiguousColumnsAreRefused(t *testing.T) {
 	for text, expected := range map[string]string{
-		"time,temperature_c\n,°F\n":                  "line 2",
-		"time,temperature\n":                         "has no unit",
-		"time,temperature_c,direct_radiation\n":      `"direct_radiation" is not known`,
-		"time,temperature_c,Irradiance (MJ/m2)\n":    "rename it irradiance",
-		"time,temperature_c,ghi,solar_radiation\n":   "may both be irradiance",
-		"time;temperature_c;ghi\n2026-01-02;3;1,020": "thousands separator",
+		"time,temperature_c\n,°F\n":                                           "line 2",
+		"date,temperature_c,ghi\n" + strings.Repeat("2026-01-02,3,100\n", 24): "no times of day",
+		"time,temperature\n":                                                  "has no unit",
+		"time,temperature_c,direct_radiation\n":                               `"direct_radiation" is not known`,
+		"time,temperature_c,Irradiance (MJ/m2)\n":                             "rename it irradiance",
+		"time,temperature_c,ghi,solar_radiation\n":                            "may both be irradiance",
+		"time;temperature_c;ghi\n2026-01-02;3;1,020":                          "thousands separator",
 	} {
 		if _, err := parseFile(strings.NewReader(text), nil); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%q: error is %v, expected %q", text, err, expected)

@@ -2,40 +2,44 @@ package weather
 
 import "math"
 
-// daySummary accumulates the observations of one day.
-type daySummary struct {
-	temperatureSum, temperatureCount float64
-	irradianceCount                  float64
-	irradianceMoments                [3]float64 // sums of irradiance times hour^0, hour^1 and hour^2
-}
+// mean accumulates values, and ignores NaN.
+type mean struct{ sum, count float64 }
 
-func (s *daySummary) addTemperature(celsius float64) {
-	if !math.IsNaN(celsius) {
-		s.temperatureSum += celsius
-		s.temperatureCount++
+func (m *mean) addValue(value float64) {
+	if !math.IsNaN(value) {
+		m.sum, m.count = m.sum+value, m.count+1
 	}
 }
 
-func (s *daySummary) addIrradiance(hour, irradiance float64) {
-	if math.IsNaN(irradiance) {
-		return
-	}
-	irradiance = max(0, irradiance)
-	s.irradianceCount++
-	s.irradianceMoments[0] += irradiance
-	s.irradianceMoments[1] += irradiance * hour
-	s.irradianceMoments[2] += irradiance * hour * hour
+// getValue returns NaN if there are no values.
+func (m *mean) getValue() float64 { return m.sum / m.count }
+
+// daySummary accumulates the observations of one day by hour, so that repeated rows give an hour no more weight.
+type daySummary [hoursPerDay]struct{ temperature, irradiance mean }
+
+func (s *daySummary) addObservation(hour int, celsius, irradiance float64) {
+	s[hour].temperature.addValue(celsius)
+	s[hour].irradiance.addValue(max(0, irradiance))
 }
 
 func (s *daySummary) encode() dayCode {
-	var code dayCode
-	if s.temperatureCount > 0 {
-		code.temperature = max(1, roundToByte((s.temperatureSum/s.temperatureCount-minCelsius)/celsiusPerCode))
+	var temperature mean
+	var moments [3]mean // of irradiance times hour^0, hour^1 and hour^2
+	for index := range s {
+		hour, irradiance := float64(index)+0.5, s[index].irradiance.getValue()
+		temperature.addValue(s[index].temperature.getValue())
+		moments[0].addValue(irradiance)
+		moments[1].addValue(irradiance * hour)
+		moments[2].addValue(irradiance * hour * hour)
 	}
-	if total := s.irradianceMoments[0]; total > 0 {
-		noon := s.irradianceMoments[1] / total
-		variance := max(0, s.irradianceMoments[2]/total-noon*noon)
-		code.meanIrradiance = roundToByte(total / s.irradianceCount / irradiancePerCode)
+	var code dayCode
+	if temperature.count > 0 {
+		code.temperature = max(1, roundToByte((temperature.getValue()-minCelsius)/celsiusPerCode))
+	}
+	if total := moments[0].sum; total > 0 {
+		noon := moments[1].sum / total
+		variance := max(0, moments[2].sum/total-noon*noon)
+		code.meanIrradiance = roundToByte(moments[0].getValue() / irradiancePerCode)
 		code.noon = roundToByte(noon / hoursPerCode)
 		code.daylight = roundToByte(daylightPerDeviation * math.Sqrt(variance) / hoursPerCode)
 	}

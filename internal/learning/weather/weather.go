@@ -104,9 +104,9 @@ func FromHourly(start time.Time, temperatureC, irradiance []float32) *Series {
 		var summary daySummary
 		for hour := range hoursPerDay {
 			index := dayIndex*hoursPerDay + hour
-			summary.addTemperature(float64(temperatureC[index]))
+			summary[hour].temperature.addValue(float64(temperatureC[index]))
 			if index < len(irradiance) {
-				summary.addIrradiance(float64(hour)+0.5, float64(irradiance[index]))
+				summary[hour].irradiance.addValue(max(0, float64(irradiance[index])))
 			}
 		}
 		codes[dayIndex] = summary.encode()

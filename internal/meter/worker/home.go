@@ -23,7 +23,7 @@ type home struct {
 	current    atomic.Pointer[readings.Home] // nil until the file has been readable
 	hasTried   chan struct{}                 // closed after the first attempt to read the file
 	markTried  func()
-	loadedFile fs.FileInfo // nil if the last attempt failed
+	loadedFile fs.FileInfo // nil if the last attempt failed or was provisional
 
 	forecasted forecastInputs
 	report     Report
@@ -97,7 +97,9 @@ func (h *home) reloadReadings(ctx context.Context, now time.Time) error {
 			h.report.ReadingsWarnings = append(h.report.ReadingsWarnings, warning.String())
 		}
 	}
-	h.loadedFile = info
+	if !h.current.Load().IsProvisional {
+		h.loadedFile = info
+	}
 	return nil
 }
 

@@ -132,6 +132,19 @@ func TestFirstReadingAfterMidnightKeepsTodaysForecast(t *testing.T) {
 	}
 }
 
+func TestLastLineWithoutLineBreakCountsOnceTheFileIsUnchanged(t *testing.T) {
+	f := newHomeFixture(t)
+	f.appendRows(strings.TrimSpace(formatRow(midnight, 1)))
+	requireNoError(t, os.Chtimes(f.ReadingsPath, f.now, f.now))
+	if report := f.expectProblems(); !report.ReadingsEnd.Equal(midnight) {
+		t.Errorf("the readings end at %v while the line may be half-written, expected %v", report.ReadingsEnd, midnight)
+	}
+	f.now = f.now.Add(time.Minute)
+	if report := f.expectProblems(); !report.ReadingsEnd.Equal(midnight.Add(time.Hour)) || len(report.ReadingsWarnings) > 0 {
+		t.Errorf("the readings end at %v with the warnings %v, expected one more hour and none", report.ReadingsEnd, report.ReadingsWarnings)
+	}
+}
+
 func TestForecastFollowsLastOffset(t *testing.T) {
 	f := newHomeFixture(t)
 	zone, err := time.LoadLocation("America/Los_Angeles")

@@ -1,0 +1,97 @@
+package csvfile
+
+import (
+	"archive/zip"
+	"bufio"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"path"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/encoding"
+)
+
+const maxMemberCount = 1000
+
+func openArchive(input io.Reader, options TextOptions) (content io.Reader, names []string, err error) {
+	file, isSeekable := input.(interface {
+		io.ReaderAt
+		io.Seeker
+	})
+	if !isSeekable {
+		return nil, nil, errors.New("the input is a ZIP archive in a stream; extract it")
+	}
+	size, seekErr := file.Seek(0, io.SeekEnd)
+	archive, err := zip.NewReader(file, size)
+	if err = cmp.Or(seekErr, err); err != nil {
+		return nil, nil, fmt.Errorf("the ZIP archive or spreadsheet is unreadable (%w); extract it or save it as CSV", err)
+	}
+	members, err := selectMembers(archive.File, options.SkipMember)
+	var parts []io.Reader
+	for index, member := range members {
+		if index > 0 {
+			parts = append(parts, strings.NewReader("\n"))
+		}
+		parts, names = append(parts, &memberReader{member: member, fallback: options.Encoding}), append(names, member.Name)
+	}
+	return io.MultiReader(parts...), names, err
+}
+
+// selectMembers returns an archive's data files, without the documents and metadata beside them.
+func selectMembers(files []*zip.File, skipMember func(name string) bool) ([]*zip.File, error) {
+	if slices.ContainsFunc(files, func(f *zip.File) bool { return f.Name == "[Content_Types].xml" || f.Name == "mimetype" }) {
+		return nil, errors.New("the file is a spreadsheet; save it as CSV")
+	}
+	files = slices.DeleteFunc(files, func(f *zip.File) bool {
+		return f.FileInfo().IsDir() || strings.HasPrefix(path.Base(f.Name), ".") || strings.HasPrefix(NormalizeName(path.Base(f.Name)), "readme")
+	})
+	if index := slices.IndexFunc(files, func(f *zip.File) bool { return strings.EqualFold(path.Ext(f.Name), ".zip") }); index >= 0 {
+		return nil, fmt.Errorf("the ZIP archive contains the archive %.80q; extract it", files[index].Name)
+	}
+	if len(files) > 1 && len(files) <= maxMemberCount {
+		files = slices.DeleteFunc(files, func(f *zip.File) bool { return !isDataMember(f) })
+	}
+	if len(files) > 1 && skipMember != nil {
+		files = slices.DeleteFunc(files, func(f *zip.File) bool { return skipMember(f.Name) })
+	}
+	if len(files) == 0 || len(files) > maxMemberCount {
+		return nil, fmt.Errorf("the ZIP archive has %d data files, expected 1 to %d; extract the file to read", len(files), maxMemberCount)
+	}
+	return files, nil
+}
+
+// isDataMember goes by the extension. A text file is data, not a document, if a third of its start is digits.
+func isDataMember(member *zip.File) bool {
+	switch strings.ToLower(path.Ext(member.Name)) {
+	case ".csv", ".tsv", ".xml", ".nem12", ".gz":
+		return true
+	case ".txt", ".dat", "":
+		head, err := io.ReadAll(io.LimitReader(&memberReader{member: member, fallback: encoding.Nop}, 4096))
+		size := len(head)
+		return err != nil || 3*len(slices.DeleteFunc(head, func(b byte) bool { return !isDigit(b) })) > size
+	}
+	return false
+}
+
+// memberReader opens its member at the first read, so that one decompressor is in memory at a time.
+type memberReader struct {
+	member   *zip.File
+	fallback encoding.Encoding
+	content  io.Reader
+}
+
+func (r *memberReader) Read(buffer []byte) (int, error) {
+	if r.content == nil {
+		stream, err := r.member.Open() // It holds no descriptor, so it needs no Close.
+		if err == nil {
+			r.content, err = decodeStream(bufio.NewReader(stream), r.fallback)
+		}
+		if err != nil {
+			return 0, fmt.Errorf("ZIP member %.80q: %w", r.member.Name, err)
+		}
+	}
+	return r.content.Read(buffer)
+}

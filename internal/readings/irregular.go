@@ -1,0 +1,71 @@
+package readings
+
+import (
+	"cmp"
+	"slices"
+)
+
+const (
+	// resampledMinutes is the interval of an irregular register, unless the options give one.
+	resampledMinutes = 15
+	// maxInterpolationSeconds is the longest step across which a changing register is interpolated.
+	maxInterpolationSeconds = 60 * 60
+)
+
+// resampleRegister replaces the readings of a register that is logged whenever it changes, or much more
+// often than once per interval, with its values at the intervals' bounds. The samples are sorted.
+func (c *collector) resampleRegister(ch *channel) error {
+	if c.Values != Cumulative || ch.samples[0].intervalMinutes != 0 || !hasJitter(ch.samples) || !c.isIrregular(ch.samples) {
+		return nil
+	}
+	minutes := cmp.Or(c.IntervalMinutes, resampledMinutes)
+	c.addWarning(WarningInference, ch.samples[0].line, "the register's timestamps follow no interval, so it is interpolated every %d minutes", minutes)
+	samples := c.removeDropouts(slices.DeleteFunc(ch.samples, func(s sample) bool { return s.isMissing() }))
+	ch.samples = nil
+	interval := int64(minutes) * 60
+	for index := 1; index < len(samples); index++ {
+		if index%cancellationStride == 0 && c.checkCanceled() != nil {
+			return c.checkCanceled()
+		}
+		start, end := &samples[index-1], &samples[index]
+		step, kWh := end.getSecond()-start.getSecond(), end.value-start.value
+		if step == 0 || kWh < 0 || step > maxInterpolationSeconds && (kWh > 0 || step > minutesPerDay*60) {
+			continue
+		}
+		offset := int64(c.getLocalOffset(start)) * 60
+		for bound := (start.getSecond()+offset+interval-1)/interval*interval - offset; bound <= end.getSecond(); bound += interval {
+			s := *start
+			s.minute, s.second, s.intervalMinutes = int32(bound/60), 0, uint8(minutes)
+			s.value += kWh * float64(bound-start.getSecond()) / float64(step)
+			if last := len(ch.samples) - 1; last >= 0 && ch.samples[last].minute == s.minute {
+				continue
+			}
+			if c.sampleCount++; c.sampleCount > maxSampleCount {
+				return errTooManyValues
+			}
+			ch.samples = append(ch.samples, s)
+		}
+	}
+	return nil
+}
+
+// isIrregular reports whether most steps are much shorter than an interval, or a third of them differ
+// from the step before by more than a factor of two.
+func (c *collector) isIrregular(samples []sample) bool {
+	var stepCount, shortCount, unevenCount int
+	var previousStep int64
+	for index := 1; index < len(samples); index++ {
+		step := samples[index].getSecond() - samples[index-1].getSecond()
+		if step == 0 {
+			continue
+		}
+		if stepCount++; step <= int64(max(c.IntervalMinutes, 1))*30 {
+			shortCount++
+		}
+		if max(step, previousStep) > 2*min(step, previousStep) {
+			unevenCount++
+		}
+		previousStep = step
+	}
+	return stepCount >= minPatternStepCount && (2*shortCount > stepCount || 3*unevenCount > stepCount)
+}
