@@ -35,7 +35,7 @@ var (
 		teruglevering teruggeleverd injectie injectee immessa immissione vertida vertido excedente excedentes surplus`)
 	// generationWords may mean export or gross generation, or depend on whose view the name takes.
 	generationWords = strings.Fields(`generation generated production produced solar pv yield received delivered sold fed feed
-		outflow reverse erzeugung opwek opwekking produzione generacion generada produksjon produccion`)
+		outflow reverse erzeugung opwek opwekking produzione generacion generada produksjon`)
 	netWords = strings.Fields("net netto saldo")
 	// derivedWords mark a quantity that overlaps with the grid's import or export.
 	derivedWords = strings.Fields("calculated self device untracked battery solar")
