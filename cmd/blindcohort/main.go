@@ -2,6 +2,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 
@@ -11,10 +12,19 @@ import (
 
 func main() {
 	if len(os.Args) > 1 && os.Args[1] == "meter" {
-		if err := secret.EnableHeapErasure(); err != nil {
+		if err := restartAsMeter(); err != nil {
 			fmt.Fprintln(os.Stderr, "blindcohort:", err)
 			os.Exit(1)
 		}
 	}
 	os.Exit(cli.Run(os.Args[1:]))
+}
+
+// restartAsMeter applies the settings that the runtime reads at start-up. The meter computes on one core,
+// and the runtime would allocate caches and threads for all of them.
+func restartAsMeter() error {
+	if err := os.Setenv("GOMAXPROCS", cmp.Or(os.Getenv("GOMAXPROCS"), "1")); err != nil {
+		return err
+	}
+	return secret.EnableHeapErasure()
 }

@@ -19,12 +19,8 @@ import (
 	"blindcohort/internal/meter/worker"
 )
 
-// The settings of the garbage collector for a home gateway. The limit is soft: the meter exceeds it while
-// it proves its upload or deals a key. docs/meter.md has the resulting peaks.
-const (
-	meterHeapLimit  = 15 << 20
-	workerGCPercent = 25
-)
+// gatewayGCPercent trades processor time for memory in both of the meter's processes. docs/meter.md has the peaks.
+const gatewayGCPercent = 25
 
 // workerFlag makes a copy of the meter's command line run as its worker.
 const workerFlag = "worker"
@@ -49,9 +45,11 @@ when drawn, keep the receipts in the state directory, and write the day-ahead fo
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		options.ForecastPath = cmp.Or(options.ForecastPath, filepath.Join(options.StateDirectory, daemon.DefaultForecastName))
 		options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+		if os.Getenv("GOGC") == "" {
+			debug.SetGCPercent(gatewayGCPercent)
+		}
 		if isWorker {
 			runtime.GOMAXPROCS(1)
-			debug.SetGCPercent(workerGCPercent)
 			return worker.Serve(command.Context(), &worker.Options{
 				StateDirectory: options.StateDirectory,
 				ReadingsPath:   readingsPath,
@@ -77,9 +75,6 @@ when drawn, keep the receipts in the state directory, and write the day-ahead fo
 			return fmt.Errorf("find the program to run as the worker: %w", err)
 		}
 		options.WorkerCommand = slices.Concat([]string{executable}, os.Args[1:], []string{"--" + workerFlag})
-		if os.Getenv("GOMEMLIMIT") == "" {
-			debug.SetMemoryLimit(meterHeapLimit)
-		}
 		return daemon.Run(command.Context(), &options)
 	}
 	command.PersistentFlags().StringVar(&options.StateDirectory, "state", "meter-state", "the `directory` of the meter's keys, budget and receipts")

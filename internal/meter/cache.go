@@ -19,7 +19,7 @@ import (
 )
 
 // Cache holds the results of verifying public bytes. Meters that share one must trust the same
-// authority.
+// authority. The zero value holds nothing.
 type Cache struct {
 	tasks   *memo.Cache[string, *policy.Task]
 	bundles *memo.Cache[contentKey, *verifiedBundle]

@@ -67,6 +67,9 @@ func repeatDigit(digit uint64) (c Coefficient) {
 func checkAgainstReference(t *testing.T, vector *[Length]Coefficient) {
 	t.Helper()
 	expected := computeReferenceHash(vector)
+	if actual := hashDirectly(vector); actual != expected {
+		t.Errorf("without the table, the hash is %x, expected %x", actual, expected)
+	}
 	for _, e := range getEvaluators() {
 		if actual := hashWith(e.evaluate, vector); actual != expected {
 			t.Errorf("%s evaluator: hash is %x, expected %x", e.name, actual, expected)
@@ -193,6 +196,7 @@ func BenchmarkHash(b *testing.B) {
 			})
 		}
 		run("reference", func(vector *[Length]Coefficient) { computeReferenceHash(vector) })
+		run("direct", func(vector *[Length]Coefficient) { hashDirectly(vector) })
 		run("no-table", func(vector *[Length]Coefficient) { hashWithoutTable(vector) })
 		run("stored-buckets", func(vector *[Length]Coefficient) { hashWithStoredBuckets(vector) })
 		for _, e := range getEvaluators() {

@@ -21,6 +21,7 @@ import (
 	"blindcohort/internal/identity"
 	"blindcohort/internal/meter"
 	"blindcohort/internal/meter/device"
+	"blindcohort/internal/meter/resident"
 	"blindcohort/internal/meter/store"
 	"blindcohort/internal/meter/worker"
 	"blindcohort/internal/protocol"
@@ -79,6 +80,7 @@ func Run(ctx context.Context, options *Options) error {
 	if err := exposeForecast(options); err != nil {
 		options.Logger.Warn("other users cannot read the forecast", "error", err)
 	}
+	pedersen.DisableTable()
 	process := worker.NewProcess(options.WorkerCommand)
 	defer process.Close()
 	ticker := time.NewTicker(cmp.Or(options.RefreshInterval, DefaultRefreshInterval))
@@ -94,6 +96,7 @@ func Run(ctx context.Context, options *Options) error {
 		TrainingTime: options.TrainingTime,
 		Network:      client.Options{Intercept: newFailureLogger(options.Logger)},
 		Compute:      runComputation,
+		Cache:        new(meter.Cache), // a cached round key would keep its statement into the next round
 		OnBundle:     d.windows.setBundle,
 		OnIdle:       d.windows.refreshIfDue,
 	})
@@ -114,13 +117,10 @@ func Run(ctx context.Context, options *Options) error {
 	return err
 }
 
-// runComputation is the [device.Scheduler] of a process with one meter. It leaves no secret on a stack or in
-// a register, and frees the header hash's table after the check-in, because the upload's proof needs that memory.
-func runComputation(_ context.Context, activity device.Activity, work func() error) error {
-	if activity == device.HashHeader {
-		defer erasure.Collect()
-		defer pedersen.ReleaseTable()
-	}
+// runComputation is the [device.Scheduler] of a process with one meter. Each computation starts without the
+// memory of the previous one, and leaves no secret on a stack or in a register.
+func runComputation(_ context.Context, _ device.Activity, work func() error) error {
+	resident.ReleaseMemory()
 	return erasure.Do(work)
 }
 
@@ -138,9 +138,7 @@ func exposeForecast(options *Options) error {
 func (d *daemon) runRounds(ctx context.Context) error {
 	var lastRound protocol.RoundID
 	for roundCount := 0; d.RoundCount == 0 || roundCount < d.RoundCount; {
-		if d.meter.GetLedger().Pending == nil {
-			pedersen.PrepareTable() // now, so that it does not delay the check-in
-		}
+		resident.ReleaseMemory()
 		result, err := d.runRound(ctx)
 		if err != nil {
 			if err := ctxtime.Sleep(ctx, errorDelay); err != nil {

@@ -8,7 +8,6 @@ import (
 	"io"
 	"log/slog"
 	"os"
-	"runtime/debug"
 	"sync"
 	"time"
 
@@ -16,6 +15,7 @@ import (
 	"blindcohort/internal/learning/models"
 	"blindcohort/internal/learning/update"
 	"blindcohort/internal/learning/weather"
+	"blindcohort/internal/meter/resident"
 	"blindcohort/internal/readings"
 	"blindcohort/internal/wire"
 )
@@ -72,7 +72,6 @@ func Serve(ctx context.Context, options *Options, input io.Reader, output io.Wri
 func (s *server) runRefreshes(ctx context.Context, requests <-chan *request) {
 	for message := range requests {
 		err := s.home.refresh(ctx, message, time.Now())
-		debug.FreeOSMemory()
 		s.sendResponse(&response{sequence: message.sequence}, err)
 	}
 }
@@ -103,6 +102,7 @@ func (s *server) sendResponse(result *response, err error) {
 	}
 	frame := appendFrame(make([]byte, 0, result.getFrameSize()), result)
 	clear(result.values)
+	resident.ReleaseMemory() // now, because the meter stops the worker when it has the response
 	s.outputMutex.Lock()
 	defer s.outputMutex.Unlock()
 	_, _ = s.output.Write(frame) // fails only if the meter has exited, which ends the input too

@@ -1,0 +1,46 @@
+package resident
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// mapping is the address range [start, end).
+type mapping struct{ start, end uintptr }
+
+var getProgramMappings = sync.OnceValue(func() []mapping {
+	smaps, _ := os.ReadFile("/proc/self/smaps") // without it, the pages stay mapped
+	return parseCleanMappings(string(smaps))
+})
+
+// unmapProgramPages leaves the pages in the kernel's page cache, from which the next access maps them again.
+func unmapProgramPages() {
+	for _, m := range getProgramMappings() {
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, m.start, m.end-m.start, unix.MADV_DONTNEED) // fails only for locked pages
+	}
+}
+
+// parseCleanMappings returns the read-only file mappings in smaps that equal their files. The loader writes
+// relocations to some before it protects them, and unmapping one of those would discard the relocations.
+func parseCleanMappings(smaps string) (mappings []mapping) {
+	var (
+		current     mapping
+		isCleanFile bool
+	)
+	for line := range strings.Lines(smaps) {
+		switch fields := strings.Fields(line); {
+		case !strings.HasSuffix(fields[0], ":"): // range, permissions, offset, device, inode and path
+			_, err := fmt.Sscanf(fields[0], "%x-%x", &current.start, &current.end)
+			isCleanFile = err == nil && strings.HasPrefix(fields[1], "r-") && fields[4] != "0"
+		case fields[0] == "Anonymous:" && fields[1] != "0":
+			isCleanFile = false
+		case fields[0] == "Swap:" && fields[1] == "0" && isCleanFile: // follows Anonymous
+			mappings = append(mappings, current)
+		}
+	}
+	return mappings
+}
