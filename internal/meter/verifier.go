@@ -39,11 +39,7 @@ func (p *participation) verifyRange(ctx context.Context) error {
 	if err := p.waitForCursor(ctx, protocol.Cursor{Round: p.round.ID, Phase: protocol.PhaseRoster}); err != nil {
 		return err
 	}
-	// After the expiry, a meter only helps to finish a round that it had joined before.
-	if hasJoined := p.checkIn != nil || p.ledger.LastRound == p.round.ID; !hasJoined && p.stopIfExpired() {
-		return nil
-	}
-	if p.announcement.Round != p.round.ID || p.role.RangeIndex >= p.announcement.RangeCount {
+	if p.isAttestationExpired() || p.announcement.Round != p.round.ID || p.role.RangeIndex >= p.announcement.RangeCount {
 		return nil
 	}
 	p.shard.Close()
@@ -68,6 +64,14 @@ func (p *participation) verifyRange(ctx context.Context) error {
 		return fmt.Errorf("verifier of range %d in round %v: %w", p.role.RangeIndex, p.round.ID, err)
 	}
 	return nil
+}
+
+// isAttestationExpired reports whether the task has expired, unless the meter joined the round before
+// that: it then helps to finish the round. A server decides how long each wait takes, so the meter
+// asks again before it signs.
+func (p *participation) isAttestationExpired() bool {
+	hasJoined := p.checkIn != nil || p.ledger.LastRound == p.round.ID
+	return !hasJoined && p.stopIfExpired()
 }
 
 // watchRange sends the expected number of verifiers to sealed once the range can be fetched, and
@@ -105,7 +109,7 @@ func (p *participation) attestRange(ctx context.Context) error {
 		Body:            [][]byte{wire.Marshal(new(p.device.NewVote(p.round, p.round.HashRangeRequest())))},
 		MaxResponseSize: maxRangeSize,
 	}, &content)
-	if err != nil {
+	if err != nil || p.isAttestationExpired() {
 		return err
 	}
 	var attestation protocol.Attestation
