@@ -56,7 +56,7 @@ func (c *latticeContender) setUpKeys(availableHolders []int) error {
 
 	c.keyShares = map[int]*keyshare.KeyShare{}
 	for _, holder := range availableHolders {
-		stop := c.startTimer(dealCheckTime)
+		stop := c.startTimer(receiveTime)
 		c.keyShares[holder] = keyshare.NewKeyShare(p)
 		for dealer, share := range shares[holder] {
 			if err := c.keyShares[holder].AddDeal(context, pieces[dealer], commitments[dealer], holder, share); err != nil {

@@ -18,7 +18,7 @@ const (
 	addTime     metric = "Server: decode and add, ms"
 	combineTime metric = "Server: combine decryption shares, ms"
 	decryptTime metric = "Key holder: decryption share, ms"
-	receiveTime metric = "Key holder: combine key shares, ms"
+	receiveTime metric = "Key holder: receive all deals, ms"
 	dealTime    metric = "Key setup: one dealer, ms"
 	dealSize    metric = "Key setup: sent by one dealer, KB"
 )
@@ -29,7 +29,6 @@ const (
 	hashTime      metric = "Meter: header hash, ms"
 	meterTime     metric = "Meter: encrypt, noise and hash, ms"
 	batchHashTime metric = "Server: header hash per batch of 16, ms"
-	dealCheckTime metric = "Key holder: verify all deals, ms"
 	voteCheckTime metric = "Key holder: verify range attestations, ms"
 	sumCheckTime  metric = "Key holder: verify the header sum, ms"
 	gateTime      metric = "Key holder: gate share and decision, ms"

@@ -19,7 +19,7 @@ import (
 var reportedMetrics = []metric{
 	encryptTime, noiseTime, hashTime, meterTime, prepareTime, uploadSize,
 	addTime, batchHashTime, combineTime,
-	decryptTime, receiveTime, dealCheckTime, voteCheckTime, sumCheckTime, gateTime, rangeTime,
+	decryptTime, receiveTime, voteCheckTime, sumCheckTime, gateTime, rangeTime,
 	dealTime, dealSize,
 }
 
