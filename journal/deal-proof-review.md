@@ -134,3 +134,38 @@ The sweep of 20,160 layouts is now `TestDealBoundsHoldForEveryHeader`.
 
 **Timing.** In the amd64 and arm64 disassembly of the Go code that deals and verifies, no `if` depends on a valid secret,
 except the acceptance of an attempt. Divisions and table addresses depend on no witness.
+
+## Second review
+
+Another language model, which wrote none of the code, reviewed the fixes at commit 3318890. The
+[second review of the upload proof](upload-proof-review.md#second-review) covers the shared kernels.
+
+**Verdict: not clean.** Findings 2 to 5 are closed or stated as limits. Finding 1 remains in a smaller form.
+
+### 6. Low: slow key holders keep discarded deals in memory
+
+A member's request ends with the round, but not with the proposal that it refers to. A review whose body stalls keeps its
+state (`internal/server/coordinator/relay.go:66`), and an unread inbox keeps each deal's whole log entry (line 190). In a
+test, a discarded deal survived garbage collection in both cases, and not without a request. Nineteen keys can discard 57 deals
+and keep all of them: with the 20 current ones that is 1.2 GB, where `docs/operations.md` says under 1 GiB.
+
+Fix: cancel `fetch-deals` and `review` requests when a deal is discarded.
+
+### 7. Low: a listed dealer can have affected its round
+
+`docs/operations.md` says of every listed meter that its deals were refused and the rounds are unaffected. The deal of one
+that 20 late complaints list is part of the key, and may have stalled the round.
+
+### What held
+
+These results come from reading the code and running its tests.
+
+- **Dropped commands.** A command is dropped only if it changes nothing after a read barrier, which is the same as applying it
+  at that point of the log. No previewed command modifies what its copy shares with the state.
+- **One request per member and kind.** Only a signed envelope cancels a request, and no other meter sees an envelope.
+- **Streaming.** Every streamed message is immutable, and none is written under a lock.
+- **Twenty complaints.** Members are counted once each. With honest servers only the dealer can supply its shares, so no honest
+  member complains about an honest deal.
+- **The changed test of finding 2** is right. A cheated honest member sends the same complaint as a stolen one, so the original
+  expectation would have listed honest meters. The new test requires the exact complainants and an empty fault list. It is
+  narrower in one respect, which `docs/deals.md` states: restarts that end before the timeout name nobody.

@@ -125,3 +125,46 @@ We compared every later check with the shard's, in search of another way to void
 Two further changes came with these. `server.Environment` no longer lets a test replace the verifier: the hostile test takes over a
 replica's certificate and disk, and proposes its own log entries. The lattice package's `FuzzDecoders` had stalled at 150 executions,
 apparently in minimizing a byte slice through slow decoders. With arguments of fixed size and one decoder per input it made 45,000 in 20 s.
+
+## Second review
+
+Another language model, which wrote none of the code, reviewed the fixes and the tuned kernels at commit 3318890.
+
+**Verdict: not clean.** The six findings are closed, and the reviewer found no error in soundness, zero knowledge or the
+kernels. It found one further way to void a round, and two statements that are too strong.
+
+### 7. Medium: stolen meters can reserve every upload buffer of a shard
+
+A repeated polynomial hash renews a reservation (`internal/server/shard/transfers.go:137`), and only idle ones are evicted
+(line 175). One small request every 10 s, or one byte of the body per minute, holds a buffer until the seal. That takes one
+attempt per replica, so nobody is listed. Nothing relates `upload_buffer_mib` to `stolen_key_bound`:
+
+| Default policy and buffer size | Stolen keys | Buffers | An honest meter, in a test of the transfer table |
+|---|---|---|---|
+| 40,000 meters | 320 | About 1,860 | Is admitted |
+| 40,000 meters, 45,000 parameters | 320 | 280 | Is refused for the whole upload window |
+| 300,000 meters | 2,400 | 1,676 | Is refused for the whole upload window |
+
+The keys must belong to one shard. In the second row that shard has a quarter of the roster, so 7% of dropouts then leave too
+few uploads, after the homes have paid. A full table should evict its oldest reservation beyond a fixed age, held or not, and
+prefer the waiting meters to the evicted one.
+
+### 8. Low: the documents promise too much
+
+- The gate's 2^-40 in `docs/promises.md`, and "every released total" in the threat model, assume that no invalid upload has
+  passed. The threat model says that one could spoil its round, but not that it could inflate a count.
+- The README says that stolen keys cannot spoil a round, and omits that they can stall one as key holders.
+
+### What held
+
+| Subject | Method | Result |
+|---|---|---|
+| Weighted header batch | Reading: overflow at 128 bits, the fixed first weight, bisection and repeated requests | A failed check ends the attempt, so the bound of 2^-23 holds |
+| Abandoned attempts | Reading every cause of a new attempt, in both clients | Lost responses, late copies, failovers and other meters cause none. Only the documented reboots list an honest meter |
+| Summed key; witness erasure | Reading, and the regression tests | A product stays below 2^48; every wait with a witness has a deadline |
+| IFMA, FMA and portable NTT and matrix kernels | Range invariants derived again; 60,000 matrices and 600 ring products of extreme residues, with a guard page after the matrices | Exact on all three paths |
+| `Unpack`, `Add` and `AddWide` | Widths 1 to 64 and lengths 1 to 1,100, against a bitwise decoder and before a guard page | Equal on all three paths, so the verifier decodes as the sum does |
+| SHA-256 assembly | Reading; columns of 1 to 1,000 words against the standard library, before a guard page | Equal with AVX-512 and the SHA extensions. The verifier does not use it |
+| Constant time | Reading the assembly; the ARMv7 branches of `polynomial` and `field`; the timing test with IFMA | No dependence on the witness |
+
+The reviewer ran no cluster, no mutations and no ARM processor, and did not derive the parameters' room again.
