@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -127,7 +128,12 @@ func (g *gateway) waitForProblems(ctx context.Context, expected string) (status 
 
 // readWorkerStatus returns the fields of /proc/PID/stat that follow the name, or nil if there is no worker.
 func (g *gateway) readWorkerStatus() (pid int, fields []string) {
-	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", g.process.Process.Pid))
+	// A listing can skip a thread while another exits, so it is repeated until it is stable.
+	var paths []string
+	for isStable := false; !isStable; {
+		listed, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", g.process.Process.Pid))
+		paths, isStable = listed, slices.Equal(listed, paths)
+	}
 	for _, path := range paths {
 		children, _ := os.ReadFile(path) // the thread may have exited
 		if pid, err := strconv.Atoi(string(bytes.TrimSpace(children))); err == nil {

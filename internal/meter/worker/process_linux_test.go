@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -114,4 +115,31 @@ func TestWorkerIsReplacedAfterExit(t *testing.T) {
 		time.Sleep(time.Millisecond)
 	}
 	requireNoError(t, process.Refresh(t.Context(), nil, Training{}))
+}
+
+// A call inside secret.Do runs on a thread that exits afterwards.
+func TestWorkerOutlivesThreadOfFirstCall(t *testing.T) {
+	process, threadIDs := startProcess(t, t.TempDir(), "serve"), make(chan int)
+	var startOnExitingThread func()
+	startOnExitingThread = func() {
+		runtime.LockOSThread()
+		if syscall.Gettid() == syscall.Getpid() { // the main thread cannot exit, so it is kept occupied
+			go startOnExitingThread()
+			<-t.Context().Done()
+			runtime.UnlockOSThread()
+			return
+		}
+		if err := process.Refresh(t.Context(), nil, Training{}); err != nil {
+			t.Error(err)
+		}
+		threadIDs <- syscall.Gettid()
+	}
+	go startOnExitingThread()
+	for threadID := <-threadIDs; syscall.Tgkill(syscall.Getpid(), threadID, 0) == nil; {
+		time.Sleep(time.Millisecond)
+	}
+	first := process.child
+	if err := process.Refresh(t.Context(), nil, Training{}); err != nil || process.child != first {
+		t.Errorf("the second call ended with %v, expected success in the first worker", err)
+	}
 }
