@@ -61,7 +61,10 @@ func (l *Lease) Validate() error {
 	return nil
 }
 
-var hostNamePattern = regexp.MustCompile(`^[A-Za-z0-9_.-]{1,253}$`)
+// maxHostNameLength is not part of the pattern, which would then take 200 KiB in every process.
+const maxHostNameLength = 253
+
+var hostNamePattern = regexp.MustCompile(`^[A-Za-z0-9_.-]+$`)
 
 // CheckAddress returns an error unless address has the form of a server's public address.
 func CheckAddress(address string) error {
@@ -69,7 +72,7 @@ func CheckAddress(address string) error {
 		return nil
 	}
 	host, port, _ := strings.Cut(address, ":")
-	if _, err := strconv.ParseUint(port, 10, 16); err != nil || !hostNamePattern.MatchString(host) {
+	if _, err := strconv.ParseUint(port, 10, 16); err != nil || len(host) > maxHostNameLength || !hostNamePattern.MatchString(host) {
 		return fmt.Errorf("address is %q, expected HOST:PORT as in a server's public_address", address)
 	}
 	return nil

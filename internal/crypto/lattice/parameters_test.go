@@ -87,6 +87,14 @@ func TestPieceDependsOnSeedButNotOnRosterSize(t *testing.T) {
 	}
 }
 
+func TestRosterSizesShareHeaderScheme(t *testing.T) {
+	spec := latticetest.NewSpec(8, 1000, 40_000)
+	largest := latticetest.Derive(t, spec)
+	if spec.RosterSize--; latticetest.Derive(t, spec).HeaderScheme() != largest.HeaderScheme() {
+		t.Error("another RosterSize has a header scheme of its own, expected a shared one")
+	}
+}
+
 func TestDeriveRefusesUnsafeSpecs(t *testing.T) {
 	for expectedText, modify := range map[string]func(*lattice.Spec){
 		"SlotCount is 0":           func(s *lattice.Spec) { s.SlotCount = 0 },
