@@ -8,11 +8,15 @@ import (
 	"blindcohort/internal/crypto/pedersen"
 )
 
-// A batch is checked when it is full or has waited this long.
-const (
-	maxHeaderBatchSize  = lattice.MaxHeaderBatchSize
-	maxHeaderBatchDelay = 30 * time.Millisecond
-)
+// A batch is checked when it is full or has waited this long. A check costs as much as a proof's
+// verification, so the delay must gather several uploads at the 70 a second that a replica typically gets.
+const maxHeaderBatchDelay = 100 * time.Millisecond
+
+// getHeaderBatchSize returns the size of a full batch. It is at most half of the admission window, so
+// that a replica at capacity never waits for maxHeaderBatchDelay.
+func getHeaderBatchSize(ciphertextSize int) int {
+	return min(lattice.MaxHeaderBatchSize, windowSize/2/getWindowWeight(ciphertextSize))
+}
 
 // headerChecker checks that ciphertexts match their header hashes. One evaluation checks a whole
 // batch, and a mismatch is located by bisection. An entry is in at most 7 evaluations, so a wrong hash
@@ -39,7 +43,7 @@ func (h *headerChecker) check(parameters *lattice.Parameters, ciphertext []byte,
 	}
 	batch, index := h.open, len(h.open.hashes)
 	batch.ciphertexts, batch.hashes = append(batch.ciphertexts, ciphertext), append(batch.hashes, hash)
-	if index+1 == maxHeaderBatchSize {
+	if index+1 == getHeaderBatchSize(len(ciphertext)) {
 		h.open = nil
 		close(batch.full)
 	}

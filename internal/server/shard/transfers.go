@@ -90,12 +90,17 @@ func (t *transferTable) reset(cursor protocol.Cursor) {
 	t.cursor, t.transfers, t.banned = cursor, map[identity.MeterID]*transfer{}, map[identity.MeterID]bool{}
 }
 
+// getWindowWeight returns how many times one upload counts in the window.
+func getWindowWeight(ciphertextSize int) int {
+	return min(1+ciphertextSize/windowUnitSize, windowSize/8)
+}
+
 // admit waits for room in the window, reserves a buffer for an attempt that has its last seed, and
 // returns how many of its bytes are already here.
 func (t *transferTable) admit(ctx context.Context, cursor protocol.Cursor, running *attempt, sizes transferSizes) (int, error) {
 	ctx, cancel := context.WithTimeout(ctx, maxAdmissionWait)
 	defer cancel()
-	weight := int64(min(1+sizes.ciphertextSize/windowUnitSize, windowSize/8))
+	weight := int64(getWindowWeight(sizes.ciphertextSize))
 	if t.window.Acquire(ctx, weight) != nil {
 		return 0, protocol.Errorf(protocol.Overloaded, "no upload could be admitted within %v", maxAdmissionWait)
 	}

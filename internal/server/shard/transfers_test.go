@@ -9,6 +9,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/crypto/lattice/latticetest"
 	"blindcohort/internal/crypto/lattice/validity"
 	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
@@ -100,12 +102,12 @@ func TestOneMeterCannotFillTheWindow(t *testing.T) {
 func TestHeaderCheckerLocatesMismatchesInABatch(t *testing.T) {
 	var (
 		m          = getMaterial()
-		badIndexes = []int{0, 17, 18, maxHeaderBatchSize + 3}
+		badIndexes = []int{0, 17, 18, lattice.MaxHeaderBatchSize + 3}
 		checker    headerChecker
 		uploads    sync.WaitGroup
 	)
 	hash := m.parameters.HashHeaders(m.ciphertexts[1])
-	for index := range maxHeaderBatchSize + 10 {
+	for index := range lattice.MaxHeaderBatchSize + 10 {
 		ciphertext, isValid := m.ciphertexts[1], !slices.Contains(badIndexes, index)
 		if !isValid {
 			ciphertext = m.ciphertexts[0]
@@ -117,4 +119,27 @@ func TestHeaderCheckerLocatesMismatchesInABatch(t *testing.T) {
 		})
 	}
 	uploads.Wait()
+}
+
+func TestHalfOfTheWindowFillsAHeaderBatch(t *testing.T) {
+	for _, dimension := range []int{4_000, 40_000} {
+		parameters := latticetest.Derive(t, latticetest.NewSpec(8, dimension, 40_000))
+		ciphertext := make([]byte, parameters.CiphertextSize())
+		hash, uploadCount := parameters.HashHeaders(ciphertext), windowSize/getWindowWeight(len(ciphertext))/2
+		synctest.Test(t, func(t *testing.T) {
+			var (
+				start   = time.Now()
+				checker headerChecker
+				uploads sync.WaitGroup
+			)
+			for range uploadCount {
+				uploads.Go(func() {
+					if !checker.check(parameters, ciphertext, hash) || time.Since(start) > 0 {
+						t.Errorf("dimension %d: one of %d uploads was refused or waited %v, expected neither", dimension, uploadCount, time.Since(start))
+					}
+				})
+			}
+			uploads.Wait()
+		})
+	}
 }
