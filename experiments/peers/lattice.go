@@ -11,6 +11,8 @@ import (
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/crypto/lattice/encrypt"
 	"blindcohort/internal/crypto/lattice/keyshare"
+	"blindcohort/internal/crypto/lattice/validity"
+	"blindcohort/internal/crypto/lattice/validity/validitytest"
 	"blindcohort/internal/crypto/pedersen"
 	"blindcohort/internal/wire"
 )
@@ -20,6 +22,7 @@ type latticeContender struct {
 	*recorder
 	parameters *lattice.Parameters
 	publicKey  *encrypt.PublicKey
+	statement  *validity.Statement
 	keyShares  map[int]*keyshare.KeyShare
 	sum        *lattice.Sum
 
@@ -70,6 +73,9 @@ func (c *latticeContender) setUpKeys(availableHolders []int) error {
 	if err != nil {
 		return err
 	}
+	if c.statement, err = validity.NewStatement(p, encodedKey); err != nil {
+		return err
+	}
 	defer c.startTimer(prepareTime)()
 	c.publicKey, err = encrypt.ParsePublicKey(p, encodedKey)
 	return err
@@ -112,6 +118,25 @@ func (c *latticeContender) checkBatch() error {
 	c.contributorCount += len(c.batch)
 	c.batch, c.batchHashes = nil, nil
 	return nil
+}
+
+// measureProof proves and verifies another encryption of noised, which no total includes.
+func (c *latticeContender) measureProof(noised *encrypt.Noised) error {
+	ephemeral, _ := encrypt.NewEphemeral(c.parameters)
+	ciphertext, opening, err := ephemeral.EncryptWithOpening(c.parameters, c.publicKey, noised)
+	if err != nil {
+		return err
+	}
+	upload := validitytest.Upload{Statement: c.statement, Ciphertext: ciphertext, Noised: noised, Opening: opening}
+	stop := c.startTimer(proveTime)
+	transcript, proof, err := upload.Prove(wire.Digest{})
+	stop()
+	if err != nil {
+		return err
+	}
+	c.recordSize(proofSize, len(proof))
+	defer c.startTimer(verifyTime)()
+	return c.statement.Verify(transcript, ciphertext, proof)
 }
 
 // separateHashTime replaces encryptTime, measured with the hash and without the noise, by the time

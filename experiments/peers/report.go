@@ -17,8 +17,8 @@ import (
 
 // reportedMetrics are the lines of the first table, in order.
 var reportedMetrics = []metric{
-	encryptTime, noiseTime, hashTime, meterTime, prepareTime, uploadSize,
-	addTime, batchHashTime, combineTime,
+	encryptTime, noiseTime, hashTime, meterTime, prepareTime, uploadSize, proveTime, proofSize,
+	addTime, verifyTime, batchHashTime, combineTime,
 	decryptTime, receiveTime, voteCheckTime, sumCheckTime, gateTime, rangeTime,
 	dealTime, dealSize,
 }
@@ -101,7 +101,8 @@ func writeReport(output io.Writer, w *workload, repeats [][]*recorder) error {
 	fmt.Fprintf(&report, "BGV packs %d values per coefficient. A range has %d meters; a key holder checks %d attestations.\n",
 		w.bgvScheme.ValuesPerCoefficient(), rangeSize, voteCount)
 	fmt.Fprintf(&report, "Every total was exact, with %d of %d key holders missing.\n", missingHolderCount, lattice.CommitteeSize)
-	report.WriteString("The lattice scheme's first line includes its noise; the peers get the same noised values at no cost.\n\n")
+	report.WriteString("The lattice scheme's first line includes its noise; the peers get the same noised values at no cost.\n")
+	report.WriteString("The peers prove nothing, so the goals leave out the upload proof. The lattice deals include theirs.\n\n")
 
 	for _, r := range repeats[0] {
 		report.WriteString("\t" + r.name)

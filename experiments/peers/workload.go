@@ -3,6 +3,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -118,7 +119,7 @@ func (w *workload) runRound() ([]*recorder, error) {
 		if err := runEach(order, func(c contender) error { return uploadBatch(c, batch) }); err != nil {
 			return nil, err
 		}
-		if err := product.checkBatch(); err != nil {
+		if err := errors.Join(product.checkBatch(), product.measureProof(batch[0].noised)); err != nil {
 			return nil, err
 		}
 	}
