@@ -313,7 +313,13 @@ func (c *cluster) requireAcknowledgedKeys(servers ...*server) {
 	c.Helper()
 	c.waitUntilServing(servers...)
 	for _, s := range servers {
-		c.requireNoError(s.node.Load().Barrier(c.newContext()))
+		// A member that has just resumed may notice its lag only now, and refuses reads until it has caught up.
+		var err error
+		c.waitUntil("the member serves a read", func() bool {
+			err = s.node.Load().Barrier(c.newContext())
+			return !errors.Is(err, replica.ErrUnavailable)
+		})
+		c.requireNoError(err)
 		keys := s.state.listKeys()
 		for _, key := range c.acknowledgedKeys {
 			if _, ok := slices.BinarySearch(keys, key); !ok {

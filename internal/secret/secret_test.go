@@ -27,8 +27,9 @@ func useKeys() error {
 //go:noinline
 func callDeeply(work func() error) error {
 	var padding [8 << 10]byte
-	defer runtime.KeepAlive(&padding)
-	return work()
+	err := work()
+	runtime.KeepAlive(&padding)
+	return err
 }
 
 func TestErasure(t *testing.T) {

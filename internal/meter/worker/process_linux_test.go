@@ -60,13 +60,15 @@ func waitUntilStopped(t *testing.T, process *Process) {
 }
 
 func TestWorkerThatIgnoresRequestsIsStopped(t *testing.T) {
-	process := startProcess(t, t.TempDir(), "spin")
+	process, publication := startProcess(t, t.TempDir(), "spin"), newPublication(t, nil)
 	// The requests exceed the pipe's capacity, so the later calls are interrupted while they write.
-	for range 5 {
-		if _, err := process.Train(newTimeoutContext(t, 20*time.Millisecond), newPublication(t, nil)); !errors.Is(err, ErrUnfinished) {
+	for process.sequence < 5 {
+		if _, err := process.Train(newTimeoutContext(t, 20*time.Millisecond), publication); !errors.Is(err, ErrUnfinished) {
 			t.Fatalf("error is %v, expected %v", err, ErrUnfinished)
 		}
-		waitUntilStopped(t, process)
+		if process.child != nil { // a call whose timeout has passed before it begins starts no worker
+			waitUntilStopped(t, process)
+		}
 	}
 }
 
