@@ -151,10 +151,13 @@ and keep all of them: with the 20 current ones that is 1.2 GB, where `docs/opera
 
 Fix: cancel `fetch-deals` and `review` requests when a deal is discarded.
 
+That is how it was fixed. Both requests watch the number of discarded deals, and an honest member repeats a canceled one. Dropping
+the state, as `deal` and `complain` do, would not have released an inbox. The review's test is `TestSlowMemberDoesNotRetainADiscardedDeal`.
+
 ### 7. Low: a listed dealer can have affected its round
 
 `docs/operations.md` says of every listed meter that its deals were refused and the rounds are unaffected. The deal of one
-that 20 late complaints list is part of the key, and may have stalled the round.
+that 20 late complaints list is part of the key, and may have stalled the round. The manual now says so.
 
 ### What held
 

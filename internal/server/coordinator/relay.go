@@ -75,6 +75,10 @@ func (s *Service) serveMessage(ctx context.Context, call *httpapi.Call) (err err
 	// A request refers to the state, and so to all deals. It must not keep them in memory after its round.
 	ctx, cancel := s.limitToPhase(ctx, request.Round, protocol.PhaseDecrypt)
 	defer cancel()
+	// Nor must it keep a discarded deal. Deals and complaints outlive a discard, and drop their state instead.
+	if kind == protocol.KindFetchDeals || kind == protocol.KindReview {
+		go s.cancelOnDiscard(ctx, cancel, request.state.round.countDiscardedDeals())
+	}
 	err = s.memberRequests.runExclusively(ctx, requestKey{request.MemberIndex, kind}, func(ctx context.Context) error {
 		return handler.serve(s, ctx, request)
 	})
@@ -82,6 +86,21 @@ func (s *Service) serveMessage(ctx context.Context, call *httpapi.Call) (err err
 		return cmp.Or(s.getState().getCursor().RequireReached(protocol.Cursor{Round: request.Round}), err)
 	}
 	return err
+}
+
+// cancelOnDiscard calls cancel when more than discardedCount deals are discarded, or ctx is done.
+func (s *Service) cancelOnDiscard(ctx context.Context, cancel context.CancelFunc, discardedCount int) {
+	s.state.WaitUntil(ctx, func(state *State) bool { return state.round.countDiscardedDeals() > discardedCount })
+	cancel()
+}
+
+func (r *roundState) countDiscardedDeals() (count int) {
+	for index := range r.members {
+		if r.members[index].isDealDiscarded {
+			count++
+		}
+	}
+	return count
 }
 
 // limitToPhase returns a context that is done when the round has passed lastPhase.
