@@ -149,6 +149,18 @@ The keys must belong to one shard. In the second row that shard has a quarter of
 few uploads, after the homes have paid. A full table should evict its oldest reservation beyond a fixed age, held or not, and
 prefer the waiting meters to the evicted one.
 
+**Fix.** Nothing new is evicted. Until its last byte, a stolen meter can behave exactly like a meter that needs the whole upload
+window, so the table needs room for both. It now has `stolen_key_bound` slots in an unlinked file, which it uses when the buffers
+are taken. A spilled upload is in memory only while it is verified and committed, and at most one window of them at a time.
+The review's test now admits the honest meter in all three rows. These options were analyzed, not built:
+
+| Option | Why not |
+|---|---|
+| Evict the oldest transfer, and admit its meter last | An age limit of seconds evicts honest slow links, and one of minutes lets stolen meters hold the table for the window. Unused stolen keys also count as waiting meters |
+| Evict below a minimum rate | Stolen meters send at that rate |
+| Charge only the bytes received | Stolen meters send all bytes but one |
+| Reserve memory for `stolen_key_bound` more transfers | 480 MB more at 300,000 meters, and gigabytes for large models |
+
 ### 8. Low: the documents promise too much
 
 - The gate's 2^-40 in `docs/promises.md`, and "every released total" in the threat model, assume that no invalid upload has

@@ -101,7 +101,7 @@ func (s *Service) servePolynomialHash(ctx context.Context, call *httpapi.Call) e
 	}
 	admission := protocol.Admission{ColumnSeed: running.transcript.ColumnSeed}
 	err = call.SignalDuring(protocol.QueueSignalInterval, func() (err error) {
-		admission.Offset, err = s.transfers.admit(ctx, uploading, &running, current.getSizes())
+		admission.Offset, err = s.transfers.admit(ctx, uploading, &running, current.getSizes(), current.round.Task.Policy.StolenKeyBound)
 		return err
 	})
 	if err != nil {

@@ -169,6 +169,17 @@ func TestProvedUploadIsLoggedWithoutItsProof(t *testing.T) {
 	})
 }
 
+func TestSpilledUploadIsVerifiedAndLogged(t *testing.T) {
+	runUploadRound(t, func(r *uploadRound) {
+		a := r.newAttempt(r.meter, shardtest.SpillingReplicaIndex, validitytest.Strategy{KeepsTrueF: true})
+		r.finishAttempt(a, uploadtest.RecordStep)
+		entries, status := r.GetEntries(), r.GetStatus(shardtest.SpillingReplicaIndex)
+		if !bytes.HasSuffix(entries[len(entries)-1], a.Ciphertext) || status.VerificationCount != 1 {
+			r.t.Errorf("status is %+v, expected one verification and a log entry that ends with the ciphertext", status)
+		}
+	})
+}
+
 func TestInvalidUploadGetsNoReceipt(t *testing.T) {
 	for _, behavior := range []validitytest.Behavior{validitytest.Garbage, validitytest.BitFlip, validitytest.ScaledUpdate, validitytest.InflatedCount} {
 		// Without KeepsTrueF, f has the expected sum and is correct on 1,054 columns.

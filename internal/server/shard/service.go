@@ -43,12 +43,13 @@ type rangeKey struct {
 }
 
 // NewService returns the service of shard index. It buffers at most uploadBufferSize bytes of
-// unfinished uploads. Open a log on [Service.GetStateMachine] and pass it to [Service.Attach].
-func NewService(index int, authority identity.PublicKey, receiptSigner *identity.Signer, uploadBufferSize int) *Service {
+// unfinished uploads in memory, and as many further uploads as the policy has stolen keys in a file in
+// spillDirectory. Open a log on [Service.GetStateMachine] and pass it to [Service.Attach].
+func NewService(index int, authority identity.PublicKey, receiptSigner *identity.Signer, uploadBufferSize int, spillDirectory string) *Service {
 	s := &Service{
 		board:         httpapi.NewBoard(),
 		receiptSigner: receiptSigner,
-		transfers:     newTransferTable(uploadBufferSize),
+		transfers:     newTransferTable(uploadBufferSize, spillDirectory),
 		statements:    memo.New[wire.Digest, *validity.Statement](1),
 		verifier:      newProofVerifier((*validity.Statement).Verify),
 		restartScores: restartScores{},

@@ -32,16 +32,24 @@ const (
 
 // transferTable holds this replica's unfinished uploads, at most one per meter. It is soft state:
 // losing it costs only retransmission.
+//
+// A stolen meter can hold its transfer for the whole phase, and is indistinguishable from a meter on a
+// slow link. No eviction order separates the two, so the table has one slot on disk for each stolen key
+// of the policy in addition to its buffers. Honest meters then always have bufferSize bytes of capacity.
 type transferTable struct {
-	bufferSize  int
-	activeCount atomic.Int64 // transfers that a request holds
-	buffers     sync.Pool
-	window      *semaphore.Weighted
+	spillDirectory string
+	loadWindow     *semaphore.Weighted // bounds the spilled transfers that are in memory
+	bufferSize     int
+	activeCount    atomic.Int64 // transfers that a request holds
+	buffers        sync.Pool
+	window         *semaphore.Weighted
 
 	mutex        sync.Mutex
 	cursor       protocol.Cursor
 	lastEviction time.Time
 	transfers    map[identity.MeterID]*transfer
+	spill        *spillFile                // nil until the buffers of this phase are exhausted
+	spilledCount int                       // transfers in the table that have a slot
 	banned       map[identity.MeterID]bool // sent a wrong header hash, which is expensive to locate
 }
 
@@ -50,13 +58,14 @@ type transferSizes struct{ ciphertextSize, proofSize int }
 
 func (s transferSizes) getTotal() int { return s.ciphertextSize + s.proofSize }
 
-// transfer is one unfinished upload. The request that holds it owns the buffer; the table's mutex
+// transfer is one unfinished upload. The request that holds it owns the buffer and the slot; the table's mutex
 // guards the fields after that.
 type transfer struct {
 	transferSizes
 	meterID        identity.MeterID
 	ciphertextHash wire.Digest
 	buffer         []byte
+	slot           *spillSlot // nil unless the transfer is spilled to disk
 
 	attemptIndex   int
 	projectionSeed validity.Seed
@@ -73,8 +82,11 @@ func (t *transfer) getCiphertext() []byte { return t.buffer[:t.ciphertextSize] }
 
 func (t *transfer) getProof() []byte { return t.buffer[t.ciphertextSize:] }
 
-func newTransferTable(bufferSize int) *transferTable {
-	return &transferTable{bufferSize: bufferSize, window: semaphore.NewWeighted(windowSize)}
+func newTransferTable(bufferSize int, spillDirectory string) *transferTable {
+	return &transferTable{
+		bufferSize: bufferSize, spillDirectory: spillDirectory,
+		window: semaphore.NewWeighted(windowSize), loadWindow: semaphore.NewWeighted(windowSize),
+	}
 }
 
 // reset drops all transfers if the shard has moved to another cursor.
@@ -87,6 +99,10 @@ func (t *transferTable) reset(cursor protocol.Cursor) {
 	for _, entry := range t.transfers {
 		t.removeLocked(entry)
 	}
+	if t.spill != nil {
+		_ = t.spill.file.Close() // its content is obsolete
+		t.spill = nil
+	}
 	t.cursor, t.transfers, t.banned = cursor, map[identity.MeterID]*transfer{}, map[identity.MeterID]bool{}
 }
 
@@ -95,9 +111,9 @@ func getWindowWeight(ciphertextSize int) int {
 	return min(1+ciphertextSize/windowUnitSize, windowSize/8)
 }
 
-// admit waits for room in the window, reserves a buffer for an attempt that has its last seed, and
-// returns how many of its bytes are already here.
-func (t *transferTable) admit(ctx context.Context, cursor protocol.Cursor, running *attempt, sizes transferSizes) (int, error) {
+// admit waits for room in the window, reserves a buffer or one of slotCount slots for an attempt that
+// has its last seed, and returns how many of its bytes are already here.
+func (t *transferTable) admit(ctx context.Context, cursor protocol.Cursor, running *attempt, sizes transferSizes, slotCount int) (int, error) {
 	ctx, cancel := context.WithTimeout(ctx, maxAdmissionWait)
 	defer cancel()
 	weight := int64(getWindowWeight(sizes.ciphertextSize))
@@ -105,7 +121,7 @@ func (t *transferTable) admit(ctx context.Context, cursor protocol.Cursor, runni
 		return 0, protocol.Errorf(protocol.Overloaded, "no upload could be admitted within %v", maxAdmissionWait)
 	}
 	leaveWindow := sync.OnceFunc(func() { t.window.Release(weight) })
-	offset, isNew, err := t.reserve(cursor, &transfer{
+	offset, isNew, err := t.reserve(cursor, slotCount, &transfer{
 		transferSizes: sizes, meterID: running.record.MeterID, ciphertextHash: running.record.CiphertextHash,
 		attemptIndex: running.index, projectionSeed: running.transcript.ProjectionSeed, leaveWindow: leaveWindow,
 	})
@@ -116,7 +132,7 @@ func (t *transferTable) admit(ctx context.Context, cursor protocol.Cursor, runni
 }
 
 // reserve adds candidate to the table, unless the same upload is there already.
-func (t *transferTable) reserve(cursor protocol.Cursor, candidate *transfer) (offset int, isNew bool, err error) {
+func (t *transferTable) reserve(cursor protocol.Cursor, slotCount int, candidate *transfer) (offset int, isNew bool, err error) {
 	meterID := candidate.meterID
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -147,12 +163,31 @@ func (t *transferTable) reserve(cursor protocol.Cursor, candidate *transfer) (of
 			return 0, false, protocol.Errorf(protocol.Overloaded, "meter %d has concurrent uploads", meterID)
 		}
 	}
-	if (len(t.transfers)+1)*candidate.getTotal() > t.bufferSize && !t.evictIdleLocked() {
-		return 0, false, protocol.Errorf(protocol.Overloaded, "all %d upload buffers are in use", len(t.transfers))
+	if err := t.allocateStorageLocked(candidate, slotCount); err != nil {
+		return 0, false, err
 	}
 	candidate.lastUse, candidate.windowTimer = time.Now(), time.AfterFunc(windowTimeout, candidate.leaveWindow)
 	t.transfers[meterID] = candidate
 	return 0, true, nil
+}
+
+// allocateStorageLocked makes room for candidate in a buffer, or else gives it one of slotCount slots.
+func (t *transferTable) allocateStorageLocked(candidate *transfer, slotCount int) (err error) {
+	hasBuffer := func() bool { return (len(t.transfers)-t.spilledCount+1)*candidate.getTotal() <= t.bufferSize }
+	if !hasBuffer() && t.spilledCount >= slotCount && !t.evictIdleLocked() {
+		return protocol.Errorf(protocol.Overloaded, "all %d upload buffers are in use", len(t.transfers))
+	}
+	if hasBuffer() {
+		return nil
+	}
+	if t.spill == nil {
+		if t.spill, err = newSpillFile(t.spillDirectory); err != nil {
+			return err
+		}
+	}
+	candidate.slot = t.spill.allocateSlot(candidate.getTotal())
+	t.spilledCount++
+	return nil
 }
 
 // interruptLocked stops the holder's read, and reports whether the transfer was released soon after.
@@ -193,7 +228,7 @@ func (t *transferTable) acquire(ctx context.Context, id protocol.AttemptID, offs
 	if entry == nil || entry.projectionSeed != id.ProjectionSeed || entry.released != nil || offset > entry.received {
 		return nil, nil, protocol.Errorf(protocol.Unavailable, "no transfer is waiting at offset %d; send the record again", offset)
 	}
-	if entry.buffer == nil {
+	if entry.buffer == nil && entry.slot == nil {
 		if pooled, ok := t.buffers.Get().(*[]byte); ok && len(*pooled) == entry.getTotal() {
 			entry.buffer = *pooled
 		} else {
@@ -243,10 +278,13 @@ func (t *transferTable) remove(entry *transfer) {
 	t.removeLocked(entry)
 }
 
-// removeLocked takes the transfer out of the table. Its buffer is reused once no request holds it.
+// removeLocked takes the transfer out of the table. Its buffer or slot is reused once no request holds it.
 func (t *transferTable) removeLocked(entry *transfer) {
 	if t.transfers[entry.meterID] == entry {
 		delete(t.transfers, entry.meterID)
+		if entry.slot != nil {
+			t.spilledCount--
+		}
 	}
 	entry.isRemoved = true
 	if entry.released != nil {
@@ -254,6 +292,10 @@ func (t *transferTable) removeLocked(entry *transfer) {
 		return
 	}
 	entry.leaveWindow()
+	if entry.slot != nil {
+		entry.slot.freeSlot()
+		entry.slot = nil
+	}
 	if entry.buffer != nil {
 		t.buffers.Put(new(entry.buffer))
 		entry.buffer = nil

@@ -20,11 +20,11 @@ import (
 func TestTransferTableStaysWithinItsBuffer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const size = 100
-		table, cursor := newTransferTable(2*size), protocol.Cursor{Round: 1, Phase: protocol.PhaseUpload}
+		table, cursor := newTransferTable(2*size, t.TempDir()), protocol.Cursor{Round: 1, Phase: protocol.PhaseUpload}
 		table.reset(cursor)
 		expectReservation := func(meterID identity.MeterID, expectedOffset int, expectedCode protocol.Code) {
 			t.Helper()
-			if offset, err := table.admit(context.Background(), cursor, &attempt{record: protocol.Record{MeterID: meterID}}, transferSizes{size, 0}); offset != expectedOffset || protocol.GetCode(err) != expectedCode {
+			if offset, err := table.admit(context.Background(), cursor, &attempt{record: protocol.Record{MeterID: meterID}}, transferSizes{size, 0}, 0); offset != expectedOffset || protocol.GetCode(err) != expectedCode {
 				t.Fatalf("meter %d gets offset %d and error %v, expected offset %d and code %d", meterID, offset, err, expectedOffset, expectedCode)
 			}
 		}
@@ -55,13 +55,13 @@ func TestTransferTableStaysWithinItsBuffer(t *testing.T) {
 
 // Requests of two attempts can pass each other while they wait for the window.
 func TestEarlierAttemptCannotTakeTheTransferOfALaterOne(t *testing.T) {
-	table, cursor := newTransferTable(1000), protocol.Cursor{Round: 1, Phase: protocol.PhaseUpload}
+	table, cursor := newTransferTable(1000, t.TempDir()), protocol.Cursor{Round: 1, Phase: protocol.PhaseUpload}
 	table.reset(cursor)
 	earlier, later := new(attempt), &attempt{index: 1, transcript: validity.Transcript{ProjectionSeed: validity.Seed{1}}}
-	if _, err := table.admit(t.Context(), cursor, later, transferSizes{100, 10}); err != nil {
+	if _, err := table.admit(t.Context(), cursor, later, transferSizes{100, 10}, 0); err != nil {
 		t.Fatal(err)
 	}
-	_, admitErr := table.admit(t.Context(), cursor, earlier, transferSizes{100, 10})
+	_, admitErr := table.admit(t.Context(), cursor, earlier, transferSizes{100, 10}, 0)
 	_, _, acquireErr := table.acquire(t.Context(), earlier.getID(), 0)
 	if protocol.GetCode(admitErr) != protocol.NoAttempt || acquireErr == nil {
 		t.Errorf("the earlier attempt gets the errors %v and %v, expected two refusals", admitErr, acquireErr)
@@ -88,11 +88,11 @@ func TestVerifierRunsOneProofPerCore(t *testing.T) {
 
 func TestOneMeterCannotFillTheWindow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		table, cursor, start := newTransferTable(1000), protocol.Cursor{Round: 1, Phase: protocol.PhaseUpload}, time.Now()
+		table, cursor, start := newTransferTable(1000, t.TempDir()), protocol.Cursor{Round: 1, Phase: protocol.PhaseUpload}, time.Now()
 		table.reset(cursor)
 		for index := range 2 * windowSize {
 			running := &attempt{record: protocol.Record{MeterID: 1, CiphertextHash: wire.Digest{byte(index)}}}
-			if _, err := table.admit(t.Context(), cursor, running, transferSizes{100, 0}); err != nil || time.Since(start) > 0 {
+			if _, err := table.admit(t.Context(), cursor, running, transferSizes{100, 0}, 0); err != nil || time.Since(start) > 0 {
 				t.Fatalf("record %d waited %v with error %v, expected it to replace the previous one at once", index, time.Since(start), err)
 			}
 		}

@@ -150,19 +150,20 @@ func (s *Service) receiveCiphertext(ctx context.Context, call *httpapi.Call, rec
 	}
 	defer s.transfers.release(transfer)
 
-	readSize, err := call.ReadBody(readContext, transfer.buffer[offset:])
-	s.transfers.finishReading(transfer, offset+readSize)
+	received, err := transfer.readBody(readContext, call.ReadBody, offset)
+	s.transfers.finishReading(transfer, received)
 	if err != nil {
 		return err
 	}
-	err = call.SignalDuring(protocol.SignalInterval, func() error {
+	commitUpload := func() error {
 		if err := s.verifyUpload(current, &running, transfer); err != nil {
 			return err
 		}
 		// A follower that abandons a forwarded command makes the leader resend everything in flight after
 		// it, so the proposal outlives the meter's connection. The transfer table bounds their number.
 		return s.propose(context.WithoutCancel(ctx), &addUpload{Round: receipt.Round, Record: running.record}, transfer.getCiphertext())
-	})
+	}
+	err = call.SignalDuring(protocol.SignalInterval, func() error { return s.transfers.runLoaded(ctx, transfer, commitUpload) })
 	if err == nil || protocol.IsFinal(err) {
 		s.transfers.remove(transfer)
 	}

@@ -24,6 +24,9 @@ import (
 // ReplicaCount is the size of a [Group].
 const ReplicaCount = 3
 
+// SpillingReplicaIndex is the replica that has no upload buffer, and so keeps every transfer on disk.
+const SpillingReplicaIndex = ReplicaCount - 1
+
 // Group is shard 0.
 type Group struct {
 	t             testing.TB
@@ -67,8 +70,11 @@ func NewGroup(t testing.TB, authority identity.PublicKey, receiptSigner *identit
 
 // RestartReplica replaces a replica with one that has only the log. No request may be running.
 func (g *Group) RestartReplica(index int) {
-	const uploadBufferSize = 16 << 20
-	service := shard.NewService(0, g.authority, g.receiptSigner, uploadBufferSize)
+	uploadBufferSize := 16 << 20
+	if index == SpillingReplicaIndex {
+		uploadBufferSize = 0
+	}
+	service := shard.NewService(0, g.authority, g.receiptSigner, uploadBufferSize, g.t.TempDir())
 	service.Attach(&g.log)
 	for _, entry := range g.log.entries {
 		_ = service.GetStateMachine().Apply(entry) // the verdict was delivered when the entry was new
