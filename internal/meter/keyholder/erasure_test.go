@@ -156,6 +156,9 @@ func replayService(t *testing.T, directory store.Directory, mode string) {
 }
 
 func TestErasureLeavesNoSecretInMemory(t *testing.T) {
+	if testing.Short() {
+		t.Skip("scans all memory of a process, which takes minutes under the race detector")
+	}
 	if directory := secrettest.GetDirectory(); directory != "" {
 		mode := os.Getenv(modeVariable)
 		if mode == "heap erasure" {
