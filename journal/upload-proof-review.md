@@ -180,3 +180,27 @@ The review's test now admits the honest meter in all three rows. These options w
 | Constant time | Reading the assembly; the ARMv7 branches of `polynomial` and `field`; the timing test with IFMA | No dependence on the witness |
 
 The reviewer ran no cluster, no mutations and no ARM processor, and did not derive the parameters' room again.
+
+## Third review: the fixes
+
+A reviewer who wrote none of the code checked the fixes of the second review, and every later change on the path of the proofs.
+The faults are closed, and no new one was found.
+
+| Subject | Method | Result |
+|---|---|---|
+| Verified bytes are the logged bytes | Reading | A slot is read once, into a private buffer that both the verifier and the log use. A disk that returns another ciphertext fails its hash, which accuses nobody |
+| Slots | 162,000 concurrent requests under the race detector, with resumed, rewound and replaced transfers, phase changes and a failing file | All 29,538 loads from a slot had the meter's own bytes. Slots that overlap by one byte fail the same test |
+| Canceled inbox or review | Reading both sides | The member gets 503 or a broken connection and repeats the request, without resuming the old inbox. After 410 it polls the progress |
+| Header batches | Reading | A full batch has 4 to 64 entries, so the bound of 2^-23 holds |
+| Shared header scheme; hash without a table | Reading | The cache key is every input of an immutable scheme. Only public values are hashed |
+| Three tests with races removed | Reading, and two mutations of the worker | The replica test repeats only a documented refusal, and checks the same keys. The erasure test keeps its control. The worker test now accepts a worker that is killed at its timeout, which `TestWorkContinuesAcrossCalls` does not |
+
+Three limits remain, all found by reading:
+
+- A stolen meter can repeat a complete transfer with a wrong hash, and so take turns in the admission window without being
+  listed. That costs it a whole upload per turn, and delays honest meters.
+- The slots share a disk with the log. Their file is closed while the seal is applied, and that delay was not measured.
+- `reserve` does not check the cursor again after `interruptLocked`. A slot of the last round's size would need a replica to
+  pass a whole round and fill its buffers within 0.5 s, and the overlap would only fail a hash.
+
+The reviewer ran no cluster, and did not fill a real disk.
