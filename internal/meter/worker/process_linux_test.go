@@ -66,7 +66,7 @@ func TestWorkerThatIgnoresRequestsIsStopped(t *testing.T) {
 		if _, err := process.Train(newTimeoutContext(t, 20*time.Millisecond), publication); !errors.Is(err, ErrUnfinished) {
 			t.Fatalf("error is %v, expected %v", err, ErrUnfinished)
 		}
-		if process.child != nil { // a call whose timeout has passed before it begins starts no worker
+		if process.sequence > 0 { // a call whose timeout has passed before it begins starts no worker
 			waitUntilStopped(t, process)
 		}
 	}
