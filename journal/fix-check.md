@@ -54,3 +54,69 @@ strictly without evidence. The remaining cases in that statement look like a pow
 | Old and expired tasks | Not clean: the one finding above |
 | Server addresses | Clean |
 | A lost majority | Clean within the documented limits. Six random rounds are a small sample, and none of them hit the coordinator |
+
+## Timing, erasure and the privacy argument
+
+The fixes for [timing](meter-timing.md), [erasure](erasure.md) and [the flooding](flooding.md) were also checked twice, by two further
+language models that had written none of the code. The machine was heavily loaded both times, which hides small differences.
+
+In the timing experiments a real meter ran on one core against a mock server, which timed the four gaps between requests from each window on.
+The readings file, of 48 rows or a long one, was drawn at random before each refresh. In the memory search, a build that records each secret
+at its creation took part in a real round, and the test then searched the meter, the worker and the state directory for whole and half secrets.
+
+### The first check
+
+It read the argument at 6581595.
+
+| Experiment | Count | Result |
+| --- | --- | --- |
+| Refresh and training windows | About 2,500 and 2,200 | No difference that repeated. One gap had z = 3.3, and a longer run gave it the opposite sign |
+| Noise, encryption and proof, for zeros and for an update | 2,397 pairs | z = 1.1, 2.1 and 1.1 |
+| The systemd unit | | **It lacked `OOMPolicy=continue`**, so a worker that the kernel killed would stop the meter. Fixed in bef2d2c |
+| Memory search | 48 meters, and 72 with `purego` | **Half of a secret in 2 of the 72.** Fixed in 8a518ea |
+| The argument | One reading | No attack, but **four faults**: a false step for errors in a subring, an uncharged simulation error of the proofs, a false claim about the gate under a breached replica, and unstated assumptions |
+
+### The second check
+
+It examined 4ce9bf1, in which the meter also releases memory between computations.
+
+| Experiment | Count | Result |
+| --- | --- | --- |
+| A waiting verifier across the expiry, and the TypeScript meter's expiry | 6 tests | All pass, and the verifier's fails without its fix. Reading the other waits found no second case |
+| Refresh and training windows, 38,400 rows, both builds | 948 and 916 | Each gap's combined z is within 0.9 of zero |
+| Refresh windows, 400,000 rows | 288 | No difference in the window's length |
+| Training windows of 10 ms, which the worker often misses | 1,451 | **The long file's window ends 40 to 220 µs later** in three runs, z = 2.8. The samples are not independent |
+| Refresh windows whose mock worker takes 5.2 or 5.7 ms | 120 pairs | **The second ends about 0.35 ms later, in 118 pairs** |
+| Encryption and proof after a release of memory, for zeros and for an update | 14,126 pairs, and 735 with `purego` | No repeated difference in CPU time or page faults. The largest of 16 z values is 2.4 |
+| Memory search after a published round | 72 meters, and 72 with `purego`; 17 key holders | Nothing found |
+| Memory search after a round abandoned in `certify`, `upload` or `endorse` | 36 meters, and 108 with `purego`; 31 key holders | Nothing found |
+| The argument against the four faults | One reading | All are closed. Its last two assumptions remain estimates |
+
+In all but 72 of those searches, each thread also received a signal, so that its registers were saved in memory. The search is weak evidence,
+because it also found nothing in 72 meters with the fix removed. `TestSignalSavesNoSecretRegister` does fail without the fix.
+
+### The finding
+
+The meter waits for the end of a window with a Go timer, which it starts when the worker responds. The runtime sleeps in `epoll_wait` for whole
+milliseconds from that moment, so the window's end discloses the worker's time modulo 1 ms. A server can collect such samples at no cost in
+budget. The checker did not recover a group or a history's length from them. `train` waits in the same way as `refresh`. A trial that spent the last
+20 ms in `nanosleep` removed the difference: 62 of 120 pairs, with medians within 6 µs.
+
+The first guess was the kernel's timer slack, which grows with the length of a sleep. Workers of 5 and 450 ms showed no difference, but both
+are whole milliseconds, and signals interrupted some of that mock's sleeps, so the slack is not excluded on an idle gateway.
+
+### Three changed tests
+
+| Test | Verdict |
+| --- | --- |
+| `TestServerNeverOverlapsWorkOnReadings` | As strict. It ignores only a request after the test has ended, and fails without `SIGSTOP` and without the window's wait |
+| The simulator's truncated upload | The violation is unchanged, and the earlier report was false: a replica answers any request for a committed upload with its receipt. Only a meter that draws both behaviors, at most 1 in 400 in the scenarios, starts its duplicate later |
+| `TestServerPairsPolicyWithOldRevocations` | As strict. The signature now refuses the pairing first, and the test fails without that. The protocol's vectors cover the earlier refusal |
+
+### Verdict at 4ce9bf1
+
+| Fix | Verdict |
+| --- | --- |
+| Old and expired tasks | Clean |
+| Timing | Not clean: the one finding above |
+| Erasure and the argument | Clean within the documented limits |
