@@ -66,6 +66,12 @@ and whether it has run since the last one.
 Before uploads had a proof, the worker raised the peak of both processes together from 31 or 32 MiB to 34 or 35.5 MiB. Ending an
 idle worker before the upload would save its 4.3 MiB at the peak, at the cost of parsing the file again in every round. That is not built.
 
+## The end of a window
+
+I had assumed that sleeping until a fixed time ends at that time. An independent check showed otherwise: Go's timers wait in `epoll_wait`,
+for whole milliseconds from the moment at which the sleep starts, which is when the worker responds. Work of 5.2 ms against 5.7 ms moved the
+window's end by 0.35 ms in 118 of 120 pairs. A window now spends its last 20 ms in `nanosleep`, and the same test gives 17 of 30 pairs.
+
 ## What remains
 
 - The gateway's kernel answers TCP and ICMP during a window, and a busy processor may answer faster than a sleeping one.

@@ -45,7 +45,7 @@ func (p *participation) train(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return ctxtime.Sleep(ctx, time.Until(endTime))
+	return ctxtime.SleepUntil(ctx, endTime)
 }
 
 // runLearner returns when the learner has, or else halfway through the stop margin.

@@ -89,7 +89,7 @@ func (w *windows) refresh(ctx context.Context, timeout time.Duration) {
 		w.logger.Error("forecast is not current", "error", err)
 	}
 	windowCount := min(time.Since(start), timeout)/windowLength + 1
-	_ = ctxtime.Sleep(ctx, time.Until(start.Add(windowCount*windowLength))) //nolint:durationcheck // windowCount is a count; the caller sees a cancellation
+	_ = ctxtime.SleepUntil(ctx, start.Add(windowCount*windowLength)) //nolint:durationcheck // windowCount is a count; the caller sees a cancellation
 }
 
 // startWatchdog returns a context that ends with [errWindowOverdue] once no window has run for
