@@ -120,3 +120,31 @@ are whole milliseconds, and signals interrupted some of that mock's sleeps, so t
 | Old and expired tasks | Clean |
 | Timing | Not clean: the one finding above |
 | Erasure and the argument | Clean within the documented limits |
+
+## The third check of timing
+
+Another language model that had written none of the code examined 505df18, which ends a window on a kernel timer. The machine was loaded.
+The first four rows ran on one core with `GOMAXPROCS=1`, and the control is the same build with the earlier sleep.
+
+| Experiment | Result | Control |
+| --- | --- | --- |
+| Refresh windows, a mock worker of 5.2 or 5.7 ms | The first is later in 32 of 60 pairs | 8 of 60 |
+| Refresh windows, 5.2 ms or unfinished | 30 of 60 | 33 of 60 |
+| Training windows, 5.2 or 5.7 ms | 99 of 200, medians within 3 µs | 142 of 200 |
+| Training windows, 5.2 ms or unfinished | 91 of 200, medians within 1 µs | 109 of 200 |
+| A real meter with such workers or the real one, 488 refresh and about 1,600 training windows | No difference in a window's length: the largest z is 1.7 | None either, so this is weak evidence |
+| A real meter with `--training-time 60s` on four cores, a mock worker of 0.2 or 50 s, 12 windows | **The first ends about 33 ms later** | |
+| The same with 30 s under `nice` on one core, 0.2 or 26 s, 12 windows | **The first ends 35 to 80 ms later in 4 of 6** | |
+
+Single later gaps of the real meter reached z = 3.6. Those of an unfinished worker changed sign in a second run. The gap after a training window
+was longer for 5.7 ms in all three runs (z = 0.4, 2.5 and 2.0), but consecutive samples there share their class, which inflates z.
+Reading the other timers of the meter, the worker and the client found none whose start depends on the readings.
+
+### The finding
+
+Linux may end `epoll_wait` late by 0.1% of its timeout, or by 0.5% under `nice`. Once that exceeds the last 20 ms, `SleepUntil` never reaches
+`nanosleep`, and the excess falls linearly with the worker's time. By that arithmetic it takes a `--training-time` above about 20 s, or 4 s under `nice`.
+The real meter showed nothing at 30 s, or at 8 s under `nice`, presumably because the check-in's socket deadline of 4 s splits the wait.
+The default of 3 s and the refresh windows are not affected. A trial that slept at most 1 s at a time removed the difference.
+
+The verdict at 505df18 is not clean: the earlier finding is closed, and this one is open.
