@@ -72,6 +72,9 @@ I had assumed that sleeping until a fixed time ends at that time. An independent
 for whole milliseconds from the moment at which the sleep starts, which is when the worker responds. Work of 5.2 ms against 5.7 ms moved the
 window's end by 0.35 ms in 118 of 120 pairs. A window now spends its last 20 ms in `nanosleep`, and the same test gives 17 of 30 pairs.
 
+The next check found the sibling. Linux may end a wait late by 0.1% of its length, or 0.5% under `nice`, so with a `--training-time` of 60 s
+the first sleep overran those 20 ms, by up to 33 ms. It now proceeds in steps of at most a second, which is the fix that the checker had tested.
+
 ## What remains
 
 - The gateway's kernel answers TCP and ICMP during a window, and a busy processor may answer faster than a sleeping one.
