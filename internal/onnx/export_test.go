@@ -74,6 +74,7 @@ func forecastHomes(t *testing.T, set *models.Set) (inputs, forecasts tensors) {
 	inputs, forecasts = tensors{}, tensors{}
 	for profile := range synthetic.Profile(synthetic.ProfileCount) {
 		home := fleet.Generate(synthetic.Home{MeterID: uint32(profile), Profile: profile}, 0, historyDayCount)
+		home.KWh[0] = -0.1 // the meter raises negative forecasts to zero unless the home has exported; the graph does not
 		var example features.Example
 		new(features.Builder).Build(&example, home, fleet.Weather(), historyDayCount, features.WindowDayCount)
 		inputs["context"] = append(inputs["context"], example.Input.Context[:]...)
