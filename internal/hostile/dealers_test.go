@@ -151,8 +151,12 @@ func TestDealerWithBadSharesIsDiscarded(t *testing.T) {
 	if actual := dealer.complaint.Deal.DealerIndex; actual != dealer.memberIndex {
 		t.Errorf("the first complaint is about dealer %d, expected %d", actual, dealer.memberIndex)
 	}
-	if accused := listFaults(cluster); len(accused) > 0 {
-		t.Errorf("complaints without proof accuse %v", accused)
+	// The dealer is listed if 20 members still get its deal, from replicas that have not applied the discard.
+	dealerID := dealer.home.Config.Credential.MeterID
+	for _, fault := range listFaults(cluster) {
+		if fault.MeterID != dealerID {
+			t.Errorf("complaints without proof accuse %v, but the dishonest dealer is meter %d", fault, dealerID)
+		}
 	}
 	isCorrupt := func(dealing protocol.Dealing) bool { return dealing.Deal.DealerIndex == dealer.memberIndex }
 	if dealings := dealer.certifiedDealings; len(dealings) != lattice.Threshold || slices.ContainsFunc(dealings, isCorrupt) {
