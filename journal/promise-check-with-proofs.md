@@ -71,7 +71,8 @@ an injected fault, so I attribute this to the network.
    - An attempt counts as active for at most `maxProvingTime`, 10 s. A meter that still waits for admission is then invisible to
      `hasUploadStalled`, and the coordinator closed the phase. The stall timeout was the simulator's 1 s; the default is 5 s.
 
-   These meters had encrypted, so they spent budget. The fault is not fixed.
+   These meters had encrypted, so they spent budget. A meter that waits for admission now counts as active, so such a queue
+   keeps the phase open. That has a unit test; the run on separate machines was not repeated, and the retry rule is unchanged.
 2. **`disk_faults.toml` hung on 4ce9bf1, and I interrupted it after 15 minutes.** After the power loss, one coordinator replica exited
    with "address already in use". Local clusters use ports up to 31,999, these machines' ephemeral range starts at 16,384, and a socket
    was found connected to itself on that port. The other two replicas waited for it, as they must after a reboot. The simulator names a

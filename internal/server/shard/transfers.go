@@ -40,7 +40,7 @@ type transferTable struct {
 	spillDirectory string
 	loadWindow     *semaphore.Weighted // bounds the spilled transfers that are in memory
 	bufferSize     int
-	activeCount    atomic.Int64 // transfers that a request holds
+	activeCount    atomic.Int64 // transfers that a request holds, and requests that wait for the window
 	buffers        sync.Pool
 	window         *semaphore.Weighted
 
@@ -117,6 +117,8 @@ func (t *transferTable) admit(ctx context.Context, cursor protocol.Cursor, runni
 	ctx, cancel := context.WithTimeout(ctx, maxAdmissionWait)
 	defer cancel()
 	weight := int64(getWindowWeight(sizes.ciphertextSize))
+	t.activeCount.Add(1) // otherwise the coordinator would take a long queue for a stall, and close the uploads
+	defer t.activeCount.Add(-1)
 	if t.window.Acquire(ctx, weight) != nil {
 		return 0, protocol.Errorf(protocol.Overloaded, "no upload could be admitted within %v", maxAdmissionWait)
 	}
