@@ -73,7 +73,8 @@ for whole milliseconds from the moment at which the sleep starts, which is when 
 window's end by 0.35 ms in 118 of 120 pairs. A window now spends its last 20 ms in `nanosleep`, and the same test gives 17 of 30 pairs.
 
 The next check found the sibling. Linux may end a wait late by 0.1% of its length, or 0.5% under `nice`, so with a `--training-time` of 60 s
-the first sleep overran those 20 ms, by up to 33 ms. It now proceeds in steps of at most a second, which is the fix that the checker had tested.
+the first sleep overran those 20 ms, by up to 33 ms. It now proceeds in steps of at most a second, which is the fix that the checker had tested. A further check found the same slack in the learner's own timeout: at 25 s under
+`nice`, 17 of 20 unfinished learners stopped after the window's end. A ticker now bounds every wait during training to a second.
 
 ## What remains
 

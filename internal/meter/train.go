@@ -67,12 +67,17 @@ func (m *Meter) runLearner(ctx context.Context, input update.Input) training {
 			clear(result.update.Values)
 		}
 	}()
-	select {
-	case result := <-results:
-		return result
-	case <-timeout.C:
-		close(abandoned)
-		return training{err: ErrLearnerRunning}
+	ticker := time.NewTicker(time.Second) // bounds Linux's timer slack, which can otherwise reach StopMargin
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+		case result := <-results:
+			return result
+		case <-timeout.C:
+			close(abandoned)
+			return training{err: ErrLearnerRunning}
+		}
 	}
 }
 
