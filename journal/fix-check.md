@@ -148,3 +148,14 @@ The real meter showed nothing at 30 s, or at 8 s under `nice`, presumably becaus
 The default of 3 s and the refresh windows are not affected. A trial that slept at most 1 s at a time removed the difference.
 
 The verdict at 505df18 is not clean: the earlier finding is closed, and this one is open.
+
+## The last two checks of timing
+
+Two further language models, neither of which wrote the code, checked the fixes.
+
+| Commit | Examined | Result |
+|---|---|---|
+| d66b6fd | The sleep in steps of a second | Its test failed 3 of 3 runs without the fix and passed 3 of 3 with it. One new finding: the learner's own timeout had the same slack |
+| 610e6c6 | The ticker during training, and every wait in a window, by reading | Without the fix a learner stopped a median of 97.5 ms late, and with it the test passed. No finding |
+
+The first also confirmed that the changed test of bad shares is right: on 2 cores, 2 of 6 runs listed a meter, both times the dishonest dealer.
