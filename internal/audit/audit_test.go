@@ -41,15 +41,22 @@ func TestVerifyReceiptDialsOnlyAllowedAddresses(t *testing.T) {
 	releasedtest.Check(t, err)
 	terms := protocoltest.NewTask(1).Policy
 	terms.ReceiptKey = issuer.ReceiptKey()
-	receipt := &protocol.Receipt{Round: protocol.NewRoundID(1, 1)}
-	receipt.Signature = node.ReceiptSigner().Sign(receipt.Digest())
 
-	for _, isAllowed := range []bool{true, false} {
+	// The server offers task 1. A task that is older than the receipt's allows no address.
+	for _, test := range []struct {
+		receiptSequence          uint32
+		isListed, isDialExpected bool
+	}{{1, true, true}, {1, false, false}, {7, true, false}} {
+		receipt := &protocol.Receipt{Round: protocol.NewRoundID(test.receiptSequence, 1)}
+		receipt.Signature = node.ReceiptSigner().Sign(receipt.Digest())
 		var isDialed atomic.Bool
 		named := []string{startServer(t, node, nil, func() { isDialed.Store(true) })}
 		allowed, expected := named, "answered 404"
-		if !isAllowed {
-			allowed, expected = nil, "refusing to dial"
+		if !test.isListed {
+			allowed = nil
+		}
+		if !test.isDialExpected {
+			expected = "refusing to dial"
 		}
 		task, err := issuer.SignPolicy(terms, allowed...)
 		releasedtest.Check(t, err)
@@ -63,8 +70,8 @@ func TestVerifyReceiptDialsOnlyAllowedAddresses(t *testing.T) {
 			},
 		}, func() {})
 		_, err = VerifyReceipt(t.Context(), issuer.Trust(), []string{configured}, receipt)
-		if isDialed.Load() != isAllowed || err == nil || !strings.Contains(err.Error(), expected) {
-			t.Errorf("the named address was dialed: %v, with error %v; expected %v and %q", isDialed.Load(), err, isAllowed, expected)
+		if isDialed.Load() != test.isDialExpected || err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%+v: the named address was dialed: %v, with error %v; expected %q", test, isDialed.Load(), err, expected)
 		}
 	}
 }
