@@ -83,3 +83,10 @@ an injected fault, so I attribute this to the network.
    the link to the other had just timed out. Uploads continued, but `status` showed no receipts meanwhile. I did not establish the cause.
 5. **Round 11 of seed 745 gave receipts to only 0.944 of the eligible meters.** The scenario sets no limit. About 38 meters missed a check-in of 1.6 s,
    probably because one replica had been partitioned less than a second before it began. The other 399 rounds are at or above 0.98.
+
+## Repeat after the last fixes
+
+Another language model repeated a short check on one machine, at b470734: 16 random-fault rounds with new seeds and the 5 rounds of
+`disk_faults.toml`, with 33 faults in all. Every round was published, and `check` found no violation. These rounds are too small to show whether the
+queue of finding 1 now keeps the phase open. On the same commit, the reference round was exact in 44.7 s, and in 50.4 s with 280 meters at their
+bounds (one run each, on 32 Zen 5 cores beside that check).
