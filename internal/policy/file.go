@@ -115,6 +115,7 @@ func ParseFile(data []byte) (Policy, error) {
 		MinEligibleCount:  content.MinEligibleCount,
 		StolenKeyBound:    content.StolenKeyBound,
 		MaxRound:          content.MaxRound,
+		ShareLifetime:     DefaultShareLifetime,
 	}
 	if err := convertThroughJSON(content.Recipe, &p.Recipe); err != nil {
 		return Policy{}, fmt.Errorf("recipe: %w", err)

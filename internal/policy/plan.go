@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"sort"
+	"time"
 
 	"blindcohort/internal/identity"
 	"blindcohort/internal/learning/recipe"
@@ -20,6 +21,8 @@ const (
 	DefaultMinUploadFraction = 0.7
 	// DefaultRoundFactor is MaxRound over the recipe's round count: abandoned rounds use up numbers too.
 	DefaultRoundFactor = 4
+	// DefaultShareLifetime also applies to the policy formats that have no such field.
+	DefaultShareLifetime = 2 * time.Hour
 )
 
 const (
@@ -47,6 +50,7 @@ type Request struct {
 	MaxRound                          uint32
 	Epsilon, Delta, MinUploadFraction float64
 	MaxParticipations                 int
+	ShareLifetime                     time.Duration
 	// StolenKeyBound defaults to the largest value that is safe and fits, up to 1% of MinRosterSize.
 	StolenKeyBound *int
 	// Seed defaults to a random value. Set it only to reproduce a simulation.
@@ -72,6 +76,7 @@ func Plan(request Request) (Policy, error) {
 		MaxRosterSize:     request.MaxRosterSize,
 		MinEligibleCount:  int(eligibleMargin * request.EligibleFraction * float64(request.MinRosterSize)),
 		MaxRound:          cmp.Or(request.MaxRound, uint32(DefaultRoundFactor*request.Recipe.RoundCount)),
+		ShareLifetime:     cmp.Or(request.ShareLifetime, DefaultShareLifetime),
 		ReceiptKey:        request.ReceiptKey,
 	}
 	p.NoiseMultiplier = privacy.NoiseMultiplier(p.Epsilon, p.Delta, p.MaxParticipations)

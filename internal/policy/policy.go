@@ -7,6 +7,8 @@
 package policy
 
 import (
+	"time"
+
 	"blindcohort/internal/identity"
 	"blindcohort/internal/learning/recipe"
 	"blindcohort/internal/wire"
@@ -49,6 +51,9 @@ type Policy struct {
 	StolenKeyBound int `json:"stolen_key_bound"`
 	// MaxRound is the highest round number, and so the number of draws that a server can choose from.
 	MaxRound uint32 `json:"max_round"`
+	// ShareLifetime is how long a key holder keeps the secrets of a round, by its own clock. No round
+	// can last longer.
+	ShareLifetime time.Duration `json:"-"`
 
 	// ReceiptKey verifies the servers' receipts.
 	ReceiptKey identity.PublicKey `json:"receipt_key,omitzero"`
@@ -73,6 +78,9 @@ func (p *Policy) Code(c *wire.Codec) {
 	c.Int(&p.StolenKeyBound)
 	wire.Uint32(c, &p.MaxRound)
 	p.ReceiptKey.Code(c)
+	if c.IsDecoding() {
+		p.ShareLifetime = DefaultShareLifetime
+	}
 }
 
 // Digest returns the hash that the authority signs.
