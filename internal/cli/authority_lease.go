@@ -78,9 +78,13 @@ func (a *authorityCommands) changeLease(command *cobra.Command, registry *author
 
 // printLeaseWarnings says what would keep meters from taking part under task.
 func printLeaseWarnings(output io.Writer, task *policy.Task) {
-	if task.Policy.IsVersion1 {
+	if task.Policy.IsObsolete() {
+		var missingAddresses []string
+		if len(task.Lease.Addresses) == 0 {
+			missingAddresses = []string{"PUBLIC_ADDRESSES"}
+		}
 		fmt.Fprintf(output, "Warning: task %d was signed before the upgrade, and rounds need a new one: %s.\n",
-			task.Policy.Sequence, control.FormatVersion1Remedy([]string{"PUBLIC_ADDRESSES"}))
+			task.Policy.Sequence, control.FormatNewTaskRemedy(missingAddresses))
 		return
 	}
 	if task.Lease.IsExpired(time.Now().Add(policy.ExpiryWarningPeriod)) {

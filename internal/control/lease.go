@@ -17,10 +17,14 @@ type LeaseStatus struct {
 // ExpiryRemedy names the commands that extend a task.
 const ExpiryRemedy = "run `blindcohort authority lease`, then `blindcohort operator task`"
 
-// FormatVersion1Remedy returns the commands that replace a version 1 task, given all public addresses.
-func FormatVersion1Remedy(addresses []string) string {
-	return fmt.Sprintf("run `blindcohort authority task POLICY_FILE --add-address %s`, then `blindcohort operator task`; "+
-		"the models and the budgets carry over", strings.Join(addresses, ","))
+// FormatNewTaskRemedy returns the commands that replace an obsolete task, given the public addresses
+// that its lease lacks.
+func FormatNewTaskRemedy(addresses []string) string {
+	command := "blindcohort authority task POLICY_FILE"
+	if len(addresses) > 0 {
+		command += " --add-address " + strings.Join(addresses, ",")
+	}
+	return fmt.Sprintf("run `%s`, then `blindcohort operator task`; the models and the budgets carry over", command)
 }
 
 // FormatAddressRemedy returns the commands that let meters dial addresses.

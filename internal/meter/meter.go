@@ -256,7 +256,7 @@ func (m *Meter) waitForRound(ctx context.Context) (*protocol.Round, error) {
 func (m *Meter) acceptRound(id protocol.RoundID) (*protocol.Round, error) {
 	task := m.view.task
 	err := cmp.Or(task.CheckEnrollment(&m.config.Credential), m.view.directoryErr)
-	if task.Policy.IsVersion1 {
+	if task.Policy.IsObsolete() {
 		err = task.CheckCurrent(time.Now())
 	}
 	if err != nil {

@@ -23,7 +23,7 @@ func (m *Meter) ResolveUpload(ctx context.Context) (*protocol.Receipt, error) {
 }
 
 func (m *Meter) resolveUpload(ctx context.Context) (*protocol.Receipt, error) {
-	if err := m.discardVersion1Upload(); err != nil {
+	if err := m.discardObsoleteUpload(); err != nil {
 		return nil, err
 	}
 	if m.ledger.Pending != nil {
@@ -109,10 +109,10 @@ func (m *Meter) eraseProof() error {
 	return m.saveLedger(ledger)
 }
 
-// discardVersion1Upload drops an upload that was pending at an upgrade, whose task had neither an expiry
-// nor a check against the enrollment. Its charge stays. It must run before the task is replaced.
-func (m *Meter) discardVersion1Upload() error {
-	if m.ledger.Pending == nil || m.view.task == nil || !m.view.task.Policy.IsVersion1 {
+// discardObsoleteUpload drops an upload that was pending at an upgrade, because its committee may be
+// that of a superseded pilot task. Its charge stays. It must run before the task is replaced.
+func (m *Meter) discardObsoleteUpload() error {
+	if m.ledger.Pending == nil || m.view.task == nil || !m.view.task.Policy.IsObsolete() {
 		return nil
 	}
 	ledger := m.ledger

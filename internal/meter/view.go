@@ -140,7 +140,7 @@ func (m *Meter) updateTask(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("refusing the task: %w", err)
 	}
-	if err := m.discardVersion1Upload(); err != nil {
+	if err := m.discardObsoleteUpload(); err != nil {
 		return err
 	}
 	if err := store.Save(m.config.Store, taskName, (*encodedValue)(&encoded)); err != nil {

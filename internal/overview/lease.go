@@ -14,8 +14,8 @@ func (r *Report) listTaskWarnings(now time.Time) (warnings []string) {
 	if r.Lease == nil {
 		return nil
 	}
-	if r.Policy.IsVersion1 {
-		return []string{"the task was signed before the upgrade, and rounds need a new one: " + control.FormatVersion1Remedy(r.Lease.DisallowedAddresses)}
+	if r.Policy.IsObsolete() {
+		return []string{"the task was signed before the upgrade, and rounds need a new one: " + control.FormatNewTaskRemedy(r.Lease.DisallowedAddresses)}
 	}
 	if remaining := r.Lease.Expiry.Sub(now); remaining < policy.ExpiryWarningPeriod && r.State != StateComplete {
 		verb := "expires"

@@ -85,3 +85,7 @@ func (p *Policy) Code(c *wire.Codec) {
 
 // Digest returns the hash that the authority signs.
 func (p *Policy) Digest() wire.Digest { return wire.Hash("policy", p) }
+
+// IsObsolete reports whether p has the format of an earlier release. Such a policy is decoded from stored
+// data, encodes and hashes as it did when it was signed, and permits no further round.
+func (p *Policy) IsObsolete() bool { return p.IsVersion1 }

@@ -14,8 +14,8 @@ import (
 func (s *State) findLeaseObstacle(now time.Time) string {
 	lease, directory := &s.task.Lease, s.newDirectory(s.shards)
 	switch allowed, disallowed := directory.Restrict(lease, nil); {
-	case s.task.Policy.IsVersion1:
-		return "a new task: " + control.FormatVersion1Remedy(disallowed)
+	case s.task.Policy.IsObsolete():
+		return "a new task: " + control.FormatNewTaskRemedy(disallowed)
 	case lease.IsExpired(now.Add(s.schedule.CheckInWindow + s.schedule.UploadWindow)):
 		return fmt.Sprintf("a new lease: the task's expiry %s leaves no time for a round; %s", lease.GetExpiry().Format(time.RFC3339), control.ExpiryRemedy)
 	case len(lease.Addresses) > 0 && !allowed.IsComplete(): // without any, every meter is configured with all addresses
@@ -24,8 +24,8 @@ func (s *State) findLeaseObstacle(now time.Time) string {
 	return ""
 }
 
-// abandonVersion1Round ends a round that was open at an upgrade. It does not count as a failure.
-func (s *State) abandonVersion1Round() command {
+// abandonObsoleteRound ends a round that was open at an upgrade. It does not count as a failure.
+func (s *State) abandonObsoleteRound() command {
 	finish := s.newFinish(control.Abandoned, "the servers were upgraded while it was open")
 	finish.ByOperator = true
 	return finish

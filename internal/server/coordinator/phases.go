@@ -22,8 +22,8 @@ func (d *driver) decide(ctx context.Context, state *State) (next command, waitin
 		return nil, fmt.Sprintf("the coordinator to recover from lost state: %v", d.recordOwnLoss(ctx))
 	}
 	phase, counts := state.round.phase, state.round.countResponses()
-	if phase != protocol.PhaseIdle && state.task.Policy.IsVersion1 {
-		return state.abandonVersion1Round(), ""
+	if phase != protocol.PhaseIdle && state.task.Policy.IsObsolete() {
+		return state.abandonObsoleteRound(), ""
 	}
 	switch phase {
 	case protocol.PhaseIdle:
