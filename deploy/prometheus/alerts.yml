@@ -37,6 +37,12 @@ groups:
         annotations:
           summary: "{{ $value }} unrevoked meters have the fault {{ $labels.fault }}."
 
+      - alert: BlindcohortMeterSuspected
+        expr: max by (suspicion) (blindcohort_suspected_meters) > min by (suspicion) (min_over_time(blindcohort_suspected_meters[1d]))
+        labels: {severity: info}
+        annotations:
+          summary: "More meters are suspected of {{ $labels.suspicion }} than a day ago. They may be honest."
+
       - alert: BlindcohortReplicaDown
         expr: max by (group, replica) (blindcohort_member_serving) == 0
         for: 5m

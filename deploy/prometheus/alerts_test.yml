@@ -56,6 +56,19 @@ tests:
             exp_annotations: {summary: 2 unrevoked meters have the fault invalid_upload.}
       - {alertname: BlindcohortMeterFault, eval_time: 3m, exp_alerts: []}
 
+  - name: a suspicion is reported for a day, and not as a fault
+    interval: 1m
+    input_series:
+      - {series: 'blindcohort_suspected_meters{instance="a", suspicion="disputed_deal"}', values: 0 1x1500}
+    alert_rule_test:
+      - {alertname: BlindcohortMeterFault, eval_time: 2m, exp_alerts: []}
+      - alertname: BlindcohortMeterSuspected
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: info, suspicion: disputed_deal}
+            exp_annotations: {summary: More meters are suspected of disputed_deal than a day ago. They may be honest.}
+      - {alertname: BlindcohortMeterSuspected, eval_time: 1450m, exp_alerts: []}
+
   - name: a change of leader does not restart a timer
     interval: 1m
     input_series:

@@ -90,11 +90,14 @@ func printStatus(output io.Writer, report *overview.Report) {
 	for _, record := range report.ListRecentLosses() {
 		printRow("Lost state", "%s", overview.DescribeLoss(record))
 	}
-	label := "Meter faults"
-	for _, line := range report.DescribeFaults() {
-		printRow(label, "%s", line)
-		label = ""
+	printLines := func(label string, lines []string) {
+		for _, line := range lines {
+			printRow(label, "%s", line)
+			label = ""
+		}
 	}
+	printLines("Meter faults", report.DescribeFaults())
+	printLines("Suspicions", report.DescribeSuspicions())
 	if policy, encryption := report.Policy, report.Encryption; policy != nil {
 		printRow("Privacy", "no home has spent more than epsilon %.2f of %v in this task (delta %v; %d of %d uploads)",
 			report.Privacy.MaxEpsilonSpent, policy.Epsilon, policy.Delta, report.Privacy.MaxUploadCount, policy.MaxParticipations)

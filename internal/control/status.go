@@ -92,6 +92,8 @@ type Status struct {
 
 	// MeterFaults lists the unrevoked meters that have signed something that no correct meter does.
 	MeterFaults MeterFaults `json:"meter_faults"`
+	// MeterSuspicions lists the unrevoked meters that may be faulty. It justifies no revocation.
+	MeterSuspicions MeterFaults `json:"meter_suspicions"`
 
 	Groups      []GroupStatus  `json:"groups"`                 // the coordinator, then the shards
 	History     []RoundSummary `json:"history"`                // oldest first

@@ -152,7 +152,7 @@ func TestMeterWithABitFlippedBeforeSigningIsListed(t *testing.T) {
 		}
 		_, _ = u.participate(time.Minute) // waits for the seal
 		u.group.EnterPhase(u.round, protocol.PhaseSeal, &u.key)
-		expected := control.MeterFault{MeterID: u.victim, Kind: control.FaultAbandonedProofs, Round: u.round.ID}
+		expected := control.MeterFault{MeterID: u.victim, Kind: control.FaultAbandonedAttempts, Round: u.round.ID}
 		if faults := u.group.ListFaults(); len(faults) != 1 || faults[0] != expected {
 			u.t.Errorf("the faults are %v after %d commitments, expected %v", faults, len(u.commitments), expected)
 		}

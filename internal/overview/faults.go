@@ -2,35 +2,42 @@ package overview
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
 	"blindcohort/internal/control"
 )
 
 var faultDescriptions = map[control.FaultKind]string{
-	control.FaultInvalidUpload:   "signed an invalid upload",
-	control.FaultAbandonedProofs: "kept abandoning proofs",
-	control.FaultInvalidDeal:     "signed an invalid deal",
+	control.FaultInvalidUpload:     "signed an invalid upload",
+	control.FaultForbiddenAttempt:  "signed a forbidden proof attempt",
+	control.FaultInvalidDeal:       "signed an invalid deal",
+	control.FaultAbandonedAttempts: "kept abandoning proof attempts",
+	control.FaultDisputedDeal:      "signed a deal that key holders dispute without proof",
+	control.FaultUnclassified:      "abandoned proofs before the upgrade",
 }
 
-// SelectFaults returns the faults of one kind.
-func (r *Report) SelectFaults(kind control.FaultKind) control.MeterFaults {
-	return slices.DeleteFunc(slices.Clone(r.MeterFaults), func(fault control.MeterFault) bool { return fault.Kind != kind })
+// DescribeFaults returns one line per kind of proven fault that has occurred, and then the command that
+// revokes all those meters. It returns nil if there is no such fault.
+func (r *Report) DescribeFaults() []string {
+	return describeKinds(r.MeterFaults, control.ProvenKinds,
+		"to exclude them, run `blindcohort authority revoke "+formatMeterIDs(r.MeterFaults)+"` and then `operator task`")
 }
 
-// DescribeFaults returns one line per kind of fault that has occurred, and then the command that
-// revokes all those meters. It returns nil if there is no fault.
-func (r *Report) DescribeFaults() (lines []string) {
-	for _, kind := range control.FaultKinds {
-		if faults := r.SelectFaults(kind); len(faults) > 0 {
-			lines = append(lines, fmt.Sprintf("%s, last in round %v: %s", faultDescriptions[kind], faults[len(faults)-1].Round, formatMeterIDs(faults)))
+// DescribeSuspicions is like [Report.DescribeFaults] for the suspicions, and names no command.
+func (r *Report) DescribeSuspicions() []string {
+	return describeKinds(r.MeterSuspicions, control.SuspicionKinds, "these meters may be honest; inspect each before you revoke it")
+}
+
+func describeKinds(faults control.MeterFaults, kinds []control.FaultKind, remedy string) (lines []string) {
+	for _, kind := range kinds {
+		if selected := faults.SelectKinds(kind); len(selected) > 0 {
+			lines = append(lines, fmt.Sprintf("%s, last in round %v: %s", faultDescriptions[kind], selected[len(selected)-1].Round, formatMeterIDs(selected)))
 		}
 	}
 	if lines == nil {
 		return nil
 	}
-	return append(lines, "to exclude them, run `blindcohort authority revoke "+formatMeterIDs(r.MeterFaults)+"` and then `operator task`")
+	return append(lines, remedy)
 }
 
 func formatMeterIDs(faults control.MeterFaults) string {

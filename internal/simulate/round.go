@@ -308,7 +308,7 @@ func (r *round) finish(ctx context.Context, evidence *report.Evidence) error {
 	if err != nil {
 		return err
 	}
-	evidence.MeterFaults = status.MeterFaults
+	evidence.MeterFaults = slices.Concat(status.MeterFaults, status.MeterSuspicions)
 	r.history.Write(history.Record{Round: r.id, Result: &history.Result{
 		ScenarioRound: r.number,
 		Task:          wire.Marshal(r.task),

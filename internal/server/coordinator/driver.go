@@ -138,20 +138,21 @@ func (d *driver) newStatus(historyCount int) *control.Status {
 	state := d.getState()
 	shards := d.monitor.addShards(state.round.shardCount, state.bundle.Version)
 	status := &control.Status{
-		Round:        state.bundle.Version,
-		Phase:        state.round.phase.String(),
-		Step:         state.bundle.Step,
-		Allowance:    state.allowance,
-		HaltReason:   state.haltReason,
-		Schedule:     state.schedule,
-		RosterCount:  shards.rosterCount,
-		TicketCount:  shards.ticketCount,
-		ReceiptCount: state.round.countReceipts(),
-		Committee:    state.round.countResponses(),
-		Groups:       []control.GroupStatus{d.monitor.getGroup(control.CoordinatorGroup)},
-		StateLosses:  state.losses.records,
-		MeterFaults:  state.listFaults(),
-		History:      state.history[max(len(state.history)-historyCount, 0):],
+		Round:           state.bundle.Version,
+		Phase:           state.round.phase.String(),
+		Step:            state.bundle.Step,
+		Allowance:       state.allowance,
+		HaltReason:      state.haltReason,
+		Schedule:        state.schedule,
+		RosterCount:     shards.rosterCount,
+		TicketCount:     shards.ticketCount,
+		ReceiptCount:    state.round.countReceipts(),
+		Committee:       state.round.countResponses(),
+		Groups:          []control.GroupStatus{d.monitor.getGroup(control.CoordinatorGroup)},
+		StateLosses:     state.losses.records,
+		MeterFaults:     state.listFaults().SelectKinds(control.ProvenKinds...),
+		MeterSuspicions: state.listFaults().SelectKinds(control.SuspicionKinds...),
+		History:         state.history[max(len(state.history)-historyCount, 0):],
 	}
 	if state.task != nil {
 		status.Policy, status.Lease = &state.task.Policy, state.newLeaseStatus()

@@ -30,7 +30,7 @@ func (s *State) omitRevoked(faults control.MeterFaults) control.MeterFaults {
 	})
 }
 
-// listFaults returns the faults of all meters that the published task does not revoke.
+// listFaults returns the proven faults and the suspicions of all meters that the published task does not revoke.
 func (s *State) listFaults() control.MeterFaults {
 	return s.omitRevoked(s.faults)
 }

@@ -11,7 +11,7 @@ import (
 )
 
 func TestFaultsSurviveASnapshotUntilTheirMeterIsRevoked(t *testing.T) {
-	faults := control.MeterFaults{{MeterID: 1, Kind: control.FaultInvalidUpload, Round: 1}, {MeterID: 2, Kind: control.FaultAbandonedProofs, Round: 1}}
+	faults := control.MeterFaults{{MeterID: 1, Kind: control.FaultInvalidUpload, Round: 1}, {MeterID: 2, Kind: control.FaultUnclassified, Round: 1}}
 	original, s := newState(identity.PublicKey{}), newState(identity.PublicKey{})
 	requireNoError((&recordFaults{faults}).Apply(original, nil))
 	requireNoError(wire.Unmarshal(wire.Marshal(original), s))

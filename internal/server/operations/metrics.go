@@ -132,13 +132,17 @@ func collectCluster(w metricWriter, report *overview.Report) {
 			w.withLabels(formatMemberLabels(&member.ReplicaStatus)).writeFlag("member_serving", "1 if the coordinator reaches the replica and it is serving.", member.IsServing)
 		}
 	}
-	for _, kind := range control.FaultKinds {
-		faults := report.SelectFaults(kind)
-		w.withLabels(prometheus.Labels{"fault": string(kind)}).writeGauge("faulty_meters", "Unrevoked meters with a fault of this kind.", float64(len(faults)))
+	for _, kind := range control.ProvenKinds {
+		faults := report.MeterFaults.SelectKinds(kind)
+		w.withLabels(prometheus.Labels{"fault": string(kind)}).writeGauge("faulty_meters", "Unrevoked meters with a proven fault of this kind.", float64(len(faults)))
 		for _, fault := range faults {
 			w.withLabels(prometheus.Labels{"fault": string(kind), "meter_id": strconv.FormatUint(uint64(fault.MeterID), 10)}).
 				writeFlag("meter_fault", "1 for each unrevoked meter that has signed something that no correct meter does.", true)
 		}
+	}
+	for _, kind := range control.SuspicionKinds {
+		w.withLabels(prometheus.Labels{"suspicion": string(kind)}).
+			writeGauge("suspected_meters", "Unrevoked meters under a suspicion of this kind. They may be honest.", float64(len(report.MeterSuspicions.SelectKinds(kind))))
 	}
 	if report.Policy != nil {
 		w.writeGauge("privacy_epsilon_spent_max", "An upper bound on the epsilon that any home has spent in this task.", report.Privacy.MaxEpsilonSpent)

@@ -6,8 +6,9 @@ import (
 	"blindcohort/internal/protocol"
 )
 
-// A meter that abandons a proof and starts another on the same replica has either rebooted or disliked a
-// seed. A bad link, a failover and a replica's restart never cause that, because a meter continues its attempt.
+// A meter that abandons a proof and starts another on the same replica has rebooted, has found no mask that fits,
+// or has rejected a seed. Only the last is a fault, and a replica cannot tell them apart, so the result is a
+// suspicion. A bad link, a failover and a replica's restart never cause it, because a meter continues its attempt.
 const (
 	// A round in which a meter does so and gets no receipt adds restartPenalty to its score, and any other
 	// round subtracts 1. Three such rounds in a row reach the limit, and so does any lasting rate above 1/3.
@@ -20,13 +21,14 @@ type attemptSummary struct {
 	latestRecord     *protocol.Record
 	count            int
 	hasChangedRecord bool
+	hasProjections   bool // in any attempt
 }
 
 // restartScores holds the positive scores. It is soft state, and is guarded by the state machine's lock.
 type restartScores map[identity.MeterID]int
 
 // findAbandoningMeters updates the scores with the attempts of the round that state has just sealed, and
-// returns the faults. A round that ends otherwise says nothing about its meters.
+// returns the faults and suspicions. A round that ends otherwise says nothing about its meters.
 func (scores restartScores) findAbandoningMeters(state *State, summaries []attemptSummary) (faults control.MeterFaults) {
 	round := state.getCursor().Round
 	for _, summary := range summaries {
@@ -36,13 +38,17 @@ func (scores restartScores) findAbandoningMeters(state *State, summaries []attem
 			continue
 		}
 		// A correct meter signs one record, so a receipt for another does not excuse these attempts.
-		isFaulty := summary.hasChangedRecord || entry.Record != nil && entry.Record.CiphertextHash != summary.latestRecord.CiphertextHash
-		if entry.Record == nil && summary.count > 1 {
-			scores[meterID] += restartPenalty + 1 // every score is decremented below
-			isFaulty = isFaulty || summary.count >= protocol.MaxMeterAttemptCount || scores[meterID] > maxRestartScore
+		if summary.hasChangedRecord || entry.Record != nil && entry.Record.CiphertextHash != summary.latestRecord.CiphertextHash {
+			faults = append(faults, control.MeterFault{MeterID: meterID, Kind: control.FaultForbiddenAttempt, Round: round})
 		}
-		if isFaulty {
-			faults = append(faults, control.MeterFault{MeterID: meterID, Kind: control.FaultAbandonedProofs, Round: round})
+		if entry.Record != nil || summary.count == 1 {
+			continue
+		}
+		scores[meterID] += restartPenalty + 1 // every score is decremented below
+		// In a large fleet, one reboot and one mask that does not fit use up an honest meter's attempts every few
+		// rounds. A ciphertext that differs from its witness has no mask at all, so it never gets to the projections.
+		if summary.count >= protocol.MaxMeterAttemptCount && !summary.hasProjections || scores[meterID] > maxRestartScore {
+			faults = append(faults, control.MeterFault{MeterID: meterID, Kind: control.FaultAbandonedAttempts, Round: round})
 		}
 	}
 	for meterID, score := range scores {

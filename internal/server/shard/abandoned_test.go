@@ -58,26 +58,38 @@ func TestAbandonedAttemptsAreJudgedAtTheSeal(t *testing.T) {
 	for name, test := range map[string]struct {
 		runUploadPhase      func(r *uploadRound, number int)
 		expectedRoundNumber int // in which the meter is first listed; 0 for never
+		expectedKind        control.FaultKind
 	}{
-		"bad link that never delivers": {func(r *uploadRound, _ int) { r.abandonAttempts(0, 1, 2) }, 0},
-		"two reboots and a receipt":    {func(r *uploadRound, _ int) { r.abandonAttempts(0, 0); r.uploadTo(0) }, 0},
-		"three reboots and a receipt":  {func(r *uploadRound, _ int) { r.abandonAttempts(0, 0, 0); r.uploadTo(1) }, 0},
-		"reboot in every third round":  {restartEvery(3), 0},
+		"bad link that never delivers": {func(r *uploadRound, _ int) { r.abandonAttempts(0, 1, 2) }, 0, ""},
+		"two reboots and a receipt":    {func(r *uploadRound, _ int) { r.abandonAttempts(0, 0); r.uploadTo(0) }, 0, ""},
+		"three reboots and a receipt":  {func(r *uploadRound, _ int) { r.abandonAttempts(0, 0, 0); r.uploadTo(1) }, 0, ""},
+		"reboot, mask that does not fit and lost link": {func(r *uploadRound, number int) {
+			if number == 1 {
+				r.abandonAttempts(0, 0)
+				r.check(r.newAttempt(r.meter, 0, validitytest.Strategy{KeepsTrueF: true}).RunSteps(uploadtest.RecordStep, uploadtest.ProjectionsStep))
+			}
+		}, 0, ""},
+		"reboot in every third round": {restartEvery(3), 0, ""},
 		"replica restarts": {func(r *uploadRound, _ int) {
 			for range 3 {
 				r.RestartReplica(0)
 				r.abandonAttempts(0)
 			}
-		}, 0},
+		}, 0, ""},
 		"round that is never sealed": {func(r *uploadRound, _ int) {
 			r.abandonAttempts(0, 0, 0)
 			r.openRound(r.round.ID + 1)
-		}, 0},
-		"three attempts on one replica":      {func(r *uploadRound, _ int) { r.abandonAttempts(1, 1, 1) }, 1},
-		"two attempts in every round":        {restartEvery(1), 3},
-		"two attempts in every second round": {restartEvery(2), 9},
-		"second record on the same replica":  {func(r *uploadRound, _ int) { abandonOtherRecord(r); r.uploadTo(0) }, 1},
-		"second record on another replica":   {func(r *uploadRound, _ int) { abandonOtherRecord(r); r.uploadTo(1) }, 1},
+		}, 0, ""},
+		"three attempts on one replica": {func(r *uploadRound, _ int) { r.abandonAttempts(1, 1, 1) }, 1, control.FaultAbandonedAttempts},
+		"three answered attempts in every round": {func(r *uploadRound, _ int) {
+			for range protocol.MaxMeterAttemptCount {
+				r.check(r.newAttempt(r.meter, 0, validitytest.Strategy{KeepsTrueF: true}).RunSteps(uploadtest.RecordStep, uploadtest.ProjectionsStep))
+			}
+		}, 3, control.FaultAbandonedAttempts},
+		"two attempts in every round":        {restartEvery(1), 3, control.FaultAbandonedAttempts},
+		"two attempts in every second round": {restartEvery(2), 9, control.FaultAbandonedAttempts},
+		"second record on the same replica":  {func(r *uploadRound, _ int) { abandonOtherRecord(r); r.uploadTo(0) }, 1, control.FaultForbiddenAttempt},
+		"second record on another replica":   {func(r *uploadRound, _ int) { abandonOtherRecord(r); r.uploadTo(1) }, 1, control.FaultForbiddenAttempt},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -87,7 +99,7 @@ func TestAbandonedAttemptsAreJudgedAtTheSeal(t *testing.T) {
 					r.EnterPhase(r.round, protocol.PhaseSeal, &r.key)
 					faults := r.ListFaults()
 					if number == test.expectedRoundNumber {
-						if expected := (control.MeterFault{MeterID: r.meter.id, Kind: control.FaultAbandonedProofs, Round: r.round.ID}); len(faults) != 1 || faults[0] != expected {
+						if expected := (control.MeterFault{MeterID: r.meter.id, Kind: test.expectedKind, Round: r.round.ID}); len(faults) != 1 || faults[0] != expected {
 							r.t.Errorf("the faults are %v after round %d, expected %v", faults, number, expected)
 						}
 						return

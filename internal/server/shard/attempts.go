@@ -39,6 +39,7 @@ type attempt struct {
 	transcript       validity.Transcript
 	hasEnded         bool
 	hasChangedRecord bool   // since the meter's first attempt
+	hasProjections   bool   // in this attempt or an earlier one
 	leaveActive      func() // removes the attempt from activeCount; idempotent
 }
 
@@ -56,7 +57,7 @@ func (t *attemptTable) reset(cursor protocol.Cursor) (summaries []attemptSummary
 	}
 	if isSealed = t.cursor == (protocol.Cursor{Round: cursor.Round, Phase: protocol.PhaseUpload}); isSealed {
 		for _, latest := range t.attempts {
-			summaries = append(summaries, attemptSummary{&latest.record, latest.index + 1, latest.hasChangedRecord})
+			summaries = append(summaries, attemptSummary{&latest.record, latest.index + 1, latest.hasChangedRecord, latest.hasProjections})
 		}
 	}
 	t.cursor, t.nonce, t.attempts = cursor, wire.Digest(validity.GenerateSeed()), map[identity.MeterID]*attempt{}
@@ -104,6 +105,7 @@ func (t *attemptTable) addCommitment(cursor protocol.Cursor, message *protocol.C
 	if latest != nil {
 		latest.leaveActive()
 		started.hasChangedRecord = latest.hasChangedRecord || latest.transcript.Binding != binding
+		started.hasProjections = latest.hasProjections
 	}
 	t.activeCount.Add(1)
 	started.leaveActive = sync.OnceFunc(func() { t.activeCount.Add(-1) })
@@ -142,6 +144,7 @@ func (t *attemptTable) endAttempt(round protocol.RoundID, id protocol.AttemptID)
 // addProjections returns the attempt with its second seed.
 func (t *attemptTable) addProjections(round protocol.RoundID, message *protocol.Projections) (attempt, error) {
 	return t.updateAttempt(round, message.Attempt, func(a *attempt) error {
+		a.hasProjections = true
 		return storeAnswer(a, message.Projections, &a.transcript.Projections, &a.transcript.WeightSeed)
 	})
 }

@@ -46,7 +46,7 @@ func (s *Service) serveCommitment(ctx context.Context, call *httpapi.Call) error
 		return err
 	}
 	if message.AttemptIndex >= protocol.MaxMeterAttemptCount {
-		s.faults.addFaults(control.MeterFault{MeterID: message.Record.MeterID, Kind: control.FaultAbandonedProofs, Round: uploading.Round})
+		s.faults.addFaults(control.MeterFault{MeterID: message.Record.MeterID, Kind: control.FaultForbiddenAttempt, Round: uploading.Round})
 	}
 	return call.WriteMessage(&seed)
 }

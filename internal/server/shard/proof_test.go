@@ -416,7 +416,7 @@ func TestReplicaAllowsFourAttemptsUntilTheSeal(t *testing.T) {
 			r.expectFaults()
 		}
 		last := r.startAttempt(uploadtest.PolynomialHashStep)
-		r.expectFaults(control.FaultAbandonedProofs)
+		r.expectFaults(control.FaultForbiddenAttempt)
 		time.Sleep(24 * time.Hour) // virtual
 		r.EnterPhase(r.round, protocol.PhaseUpload, &r.key)
 		r.expectError(r.startAttempt(uploadtest.RecordStep).SendCommitment(), protocol.NoAttempt, "used all 4 attempts")

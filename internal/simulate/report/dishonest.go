@@ -17,11 +17,14 @@ func (c *roundCheck) checkDishonestMeters() {
 		if meter.Dishonesty != "" && meter.HasReceipt {
 			r.DishonestReceiptCount++
 		}
+		// Reboots can make an honest meter a suspect, but never one that has a receipt.
+		if !meter.HasReceipt && c.justifyFault(meter, control.FaultAbandonedAttempts) && !meter.HasInvalidUpload {
+			c.AddWarning("round %d: meter %d has a valid upload and no receipt, and is suspected of %s", r.Round, meter.MeterID, control.FaultAbandonedAttempts)
+		}
 		switch {
 		case meter.HasInvalidUpload && meter.HasReceipt:
 			c.addViolation("meter %d got a receipt for an invalid upload (%s)", meter.MeterID, meter.Dishonesty)
 		case meter.HasInvalidUpload:
-			c.justifyFault(meter, control.FaultAbandonedProofs)
 			if c.justifyFault(meter, control.FaultInvalidUpload) {
 				r.InvalidUploadCount++
 			}
@@ -29,6 +32,7 @@ func (c *roundCheck) checkDishonestMeters() {
 			if meter.HasStoredDeal {
 				storedDealCount++
 			}
+			c.justifyFault(meter, control.FaultDisputedDeal)
 			if c.justifyFault(meter, control.FaultInvalidDeal) {
 				r.InvalidDealCount++
 			} else if meter.HasStoredDeal && r.Outcome == control.Published {

@@ -42,6 +42,15 @@ func TestDishonestMetersAreCountedApart(t *testing.T) {
 	}
 }
 
+func TestSuspicionOfAnHonestMeterWithoutReceiptIsAWarning(t *testing.T) {
+	f := newFixture(t)
+	f.removeReceipts(1)
+	f.MeterFaults = control.MeterFaults{{MeterID: invalidMeterID, Kind: control.FaultAbandonedAttempts}}
+	if report := f.finish(); len(report.Violations) > 0 || !strings.Contains(strings.Join(report.Warnings, "\n"), "is suspected of abandoned_attempts") {
+		t.Errorf("violations are %q and warnings %q, expected only a warning", report.Violations, report.Warnings)
+	}
+}
+
 func TestEachDishonestyCheckCanFail(t *testing.T) {
 	accuse := func(id identity.MeterID, kind control.FaultKind) func(*fixture) {
 		return func(f *fixture) { f.MeterFaults = append(f.MeterFaults, control.MeterFault{MeterID: id, Kind: kind}) }
@@ -49,7 +58,9 @@ func TestEachDishonestyCheckCanFail(t *testing.T) {
 	for expected, edit := range map[string]func(*fixture){
 		"meter 499 got a receipt for an invalid upload":         func(f *fixture) { f.result.Meters[invalidMeterID].HasReceipt = true },
 		"without a proved complaint about the bad deal":         func(f *fixture) { f.MeterFaults = f.MeterFaults[1:] },
-		"meter 7 is falsely accused of abandoned_proofs":        accuse(7, control.FaultAbandonedProofs),
+		"meter 7 is falsely accused of forbidden_attempt":       accuse(7, control.FaultForbiddenAttempt),
+		"meter 7 is falsely accused of abandoned_attempts":      accuse(7, control.FaultAbandonedAttempts),
+		"meter 7 is falsely accused of disputed_deal":           accuse(7, control.FaultDisputedDeal),
 		"meter 101 is falsely accused of invalid_upload":        accuse(101, control.FaultInvalidUpload),
 		"meter 100 is falsely accused of invalid_upload":        accuse(dealerID, control.FaultInvalidUpload),
 		"slot 0 was released with 199 contributors, fewer than": func(f *fixture) { f.editMeters(300, func(m *load.MeterResult) { m.Weight = 0 }) },

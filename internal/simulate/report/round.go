@@ -24,7 +24,7 @@ type Evidence struct {
 	Totals   control.Totals
 	Loads    []*load.RoundResult
 	Servers  ServerUsage
-	// MeterFaults is the list in the cluster's status after the round.
+	// MeterFaults holds the proven faults and the suspicions in the cluster's status after the round.
 	MeterFaults control.MeterFaults
 }
 
