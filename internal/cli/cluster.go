@@ -51,7 +51,8 @@ func newClusterInitCommand(spec *localcluster.Spec) *cobra.Command {
 		Short: "Write the configurations and certificates of a cluster on several machines",
 		Long: `Write the configurations and certificates of a cluster on several machines. Run it where the
 authority is. Each machine then needs trust.pem and the directories of its own replicas, at the same
-relative paths, and nothing else. Operators need operator.pem.
+relative paths, and nothing else. Operators need operator.pem. A replica listens on all interfaces
+if its host is a name, and on that address only if it is an IP address.
 
 The authority records the servers' public addresses as those that meters may dial, and rewrites its
 task file if it has signed a task.`,
@@ -126,7 +127,7 @@ func openOrCreateLayout(command *cobra.Command, spec localcluster.Spec) (layout 
 func printLayout(output io.Writer, layout *localcluster.Layout) error {
 	table := newTable(output, "REPLICA\tPUBLIC ADDRESS\tPEER ADDRESS\tOPERATIONS ADDRESS\tCONFIGURATION")
 	for _, member := range layout.ListServers() {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", member.Name(), member.PublicListenAddress, member.PeerListenAddress, member.OperationsAddress, member.ConfigPath)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", member.Name(), member.GetSelf().PublicAddress, member.GetSelf().PeerAddress, member.OperationsAddress, member.ConfigPath)
 	}
 	return table.Flush()
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -163,7 +164,7 @@ func (l *Layout) CreateServer(issuer *authority.Authority, group string, id uint
 	if len(l.hosts) == 0 {
 		witnessDirectory = filepath.Join("..", "..", "witnesses", fmt.Sprintf("%s.%d", group, id))
 	}
-	config, err := toml.Marshal(&server.Config{
+	config := &server.Config{
 		Group:             group,
 		ID:                id,
 		DataDirectory:     "data",
@@ -172,12 +173,18 @@ func (l *Layout) CreateServer(issuer *authority.Authority, group string, id uint
 		CertificateFile:   "server.pem",
 		OperationsAddress: operationsAddress,
 		Members:           members,
-	})
+	}
+	// A machine may resolve its own name to a loopback address, which no other could reach.
+	self := config.GetSelf()
+	if _, err := netip.ParseAddrPort(self.PeerAddress); err != nil {
+		config.PublicListenAddress, config.PeerListenAddress = server.FormatWildcardAddress(self.PublicAddress), server.FormatWildcardAddress(self.PeerAddress)
+	}
+	encoded, err := toml.Marshal(config)
 	if err != nil {
 		return nil, err
 	}
 	directory := filepath.Join(l.Directory, group, strconv.FormatUint(id, 10))
-	if err := writeFiles(directory, map[string][]byte{configFileName: config, "server.pem": certificate}); err != nil {
+	if err := writeFiles(directory, map[string][]byte{configFileName: encoded, "server.pem": certificate}); err != nil {
 		return nil, err
 	}
 	return loadServer(directory)

@@ -26,10 +26,11 @@ import (
 // Environment is how a server reaches the operating system. Tests and the simulator replace its
 // fields to inject faults; the server itself has no such code.
 type Environment struct {
-	FS     vfs.FS
-	Listen func(address string) (net.Listener, error)
-	Dial   control.Dialer
-	Logger *slog.Logger
+	FS      vfs.FS
+	Listen  func(address string) (net.Listener, error)
+	Dial    control.Dialer
+	Resolve Resolver
+	Logger  *slog.Logger
 	// DescriptorLimit is how many files and sockets the server can have open.
 	DescriptorLimit int
 }
@@ -43,6 +44,7 @@ func NewEnvironment(logger *slog.Logger) Environment {
 			return (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp", address)
 		},
 		Dial:            control.DialTCP,
+		Resolve:         net.DefaultResolver.LookupNetIP,
 		Logger:          logger,
 		DescriptorLimit: getDescriptorLimit(),
 	}
@@ -91,6 +93,9 @@ func Bootstrap(config *Config, environment Environment) error {
 // error if it cannot start or if its disk fails.
 func Run(ctx context.Context, config *Config, environment Environment) error {
 	environment.Logger = environment.Logger.With("group", config.Group, "replica", config.ID)
+	if err := config.checkReachability(ctx, environment.Resolve); err != nil {
+		return err
+	}
 	trust, err := identity.LoadTrust(config.TrustFile)
 	if err != nil {
 		return err

@@ -47,7 +47,7 @@ func Observe(layout *localcluster.Layout) (*Cluster, error) {
 	for _, members := range layout.Groups {
 		var group []*Server
 		for _, member := range members {
-			s := &Server{Server: member, peer: operator.Client.NewGroup(member.PeerListenAddress)}
+			s := &Server{Server: member, peer: operator.Client.NewGroup(member.GetSelf().PeerAddress)}
 			group = append(group, s)
 			c.pollers.Go(func() { c.pollServer(ctx, s) })
 		}
@@ -65,7 +65,7 @@ func (c *Cluster) GetDirectory() protocol.Directory {
 	for _, group := range c.Groups {
 		var addresses []string
 		for _, s := range group {
-			addresses = append(addresses, s.PublicListenAddress)
+			addresses = append(addresses, s.GetSelf().PublicAddress)
 		}
 		groups = append(groups, addresses)
 	}

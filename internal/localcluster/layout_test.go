@@ -1,0 +1,26 @@
+package localcluster
+
+import (
+	"path/filepath"
+	"testing"
+
+	"blindcohort/internal/authority"
+)
+
+func TestServersWithHostNamesListenOnAllInterfaces(t *testing.T) {
+	issuer, err := authority.Create(filepath.Join(t.TempDir(), "authority"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	layout, err := CreateLayout(Spec{
+		Directory: t.TempDir(), Authority: issuer, ShardCount: 1, ReplicaCount: 3, Hosts: []string{"a.example", "192.0.2.2", "2001:db8::3"}, FirstPort: 7400,
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for index, expected := range [][2]string{{":7410", ":7411"}, {"192.0.2.2:7410", "192.0.2.2:7411"}, {"[2001:db8::3]:7410", "[2001:db8::3]:7411"}} {
+		if member := layout.Groups[1][index]; [2]string{member.PublicListenAddress, member.PeerListenAddress} != expected {
+			t.Errorf("%s listens on %s and %s, expected %v", member.Name(), member.PublicListenAddress, member.PeerListenAddress, expected)
+		}
+	}
+}
