@@ -27,17 +27,18 @@ import (
 // fixed ports, so each of those addresses is mapped to a listener on an unused port.
 type releasedCluster struct {
 	*localcluster.Layout
+	release   releasedtest.Release
 	listeners map[string]net.Listener
 }
 
-func startReleasedCluster(t *testing.T) *releasedCluster {
+func startReleasedCluster(t *testing.T, release releasedtest.Release) *releasedCluster {
 	t.Helper()
-	layout, err := localcluster.LoadLayout(releasedtest.ExtractArchive(t, "cluster.zip"))
+	layout, err := localcluster.LoadLayout(release.ExtractArchive(t, "cluster.zip"))
 	releasedtest.Check(t, err)
-	c := &releasedCluster{layout, map[string]net.Listener{}}
-	renewCertificate(t, filepath.Join(layout.Directory, localcluster.OperatorFileName))
+	c := &releasedCluster{layout, release, map[string]net.Listener{}}
+	c.renewCertificate(t, filepath.Join(layout.Directory, localcluster.OperatorFileName))
 	for _, member := range layout.ListServers() {
-		renewCertificate(t, member.CertificateFile)
+		c.renewCertificate(t, member.CertificateFile)
 		member.OperationsAddress = server.OperationsDisabled
 		for _, address := range []string{member.PublicListenAddress, member.PeerListenAddress} {
 			c.listeners[address], err = new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
@@ -60,9 +61,9 @@ func startReleasedCluster(t *testing.T) *releasedCluster {
 }
 
 // renewCertificate replaces a certificate, which may have expired since the release issued it.
-func renewCertificate(t *testing.T, path string) {
+func (c *releasedCluster) renewCertificate(t *testing.T, path string) {
 	t.Helper()
-	issuer, err := authority.Open(releasedtest.GetPath("authority"))
+	issuer, err := authority.Open(c.release.GetPath("authority"))
 	releasedtest.Check(t, err)
 	content, err := os.ReadFile(path)
 	releasedtest.Check(t, err)
@@ -85,49 +86,51 @@ func (c *releasedCluster) fetchMessage(ctx context.Context, t *testing.T, groupI
 	for _, member := range c.Groups[groupIndex] {
 		addresses = append(addresses, member.GetSelf().PublicAddress)
 	}
-	session := client.New(client.Options{TLS: releasedtest.LoadTrust(t).ClientTLS(), Dial: c.dialAddress}).NewSession(addresses)
+	session := client.New(client.Options{TLS: c.release.LoadTrust(t).ClientTLS(), Dial: c.dialAddress}).NewSession(addresses)
 	defer session.Close()
 	request.MaxResponseSize = 1 << 20
 	releasedtest.Check(t, session.Fetch(ctx, request, message))
 }
 
 func TestReleasedClusterKeepsModelsAndProvesReceipts(t *testing.T) {
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-	defer cancel()
-	cluster, trust := startReleasedCluster(t), releasedtest.LoadTrust(t)
-	operator, err := identity.LoadNode(filepath.Join(cluster.Directory, localcluster.OperatorFileName), trust)
-	releasedtest.Check(t, err)
-	peers := control.NewClient(operator.PeerClientTLS(), cluster.dialAddress)
-	defer peers.Close()
-	coordinator := peers.NewGroup(localcluster.ListPeerAddresses(cluster.Groups[0])...)
+	releasedtest.RunForEach(t, func(t *testing.T, release releasedtest.Release) {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer cancel()
+		cluster, trust := startReleasedCluster(t, release), release.LoadTrust(t)
+		operator, err := identity.LoadNode(filepath.Join(cluster.Directory, localcluster.OperatorFileName), trust)
+		releasedtest.Check(t, err)
+		peers := control.NewClient(operator.PeerClientTLS(), cluster.dialAddress)
+		defer peers.Close()
+		coordinator := peers.NewGroup(localcluster.ListPeerAddresses(cluster.Groups[0])...)
 
-	// The snapshots are of round 4.4. Only the log entries after them lead to this round.
-	expectedRound := protocol.NewRoundID(4, 5)
-	var (
-		status *control.Status
-		backup *control.Backup
-	)
-	releasedtest.Check(t, control.Retry(ctx, func() (err error) {
-		if status, err = coordinator.GetStatus(ctx, 10); err != nil {
+		receipt, err := protocol.ParseReceiptFile(release.ReadFile(t, "meter.receipt"))
+		releasedtest.Check(t, err)
+		// The snapshots are of the round after the receipt's. Only the log entries after them lead to this round.
+		expectedRound := receipt.Round + 2
+		var (
+			status *control.Status
+			backup *control.Backup
+		)
+		releasedtest.Check(t, control.Retry(ctx, func() (err error) {
+			if status, err = coordinator.GetStatus(ctx, 10); err != nil {
+				return err
+			} else if status.Round != expectedRound || !localcluster.HasCaughtUp(status) {
+				return fmt.Errorf("the coordinator is at round %v, expected every replica at %v", status.Round, expectedRound)
+			}
+			backup, err = coordinator.GetBackup(ctx)
 			return err
-		} else if status.Round != expectedRound || !localcluster.HasCaughtUp(status) {
-			return fmt.Errorf("the coordinator is at round %v, expected every replica at %v", status.Round, expectedRound)
-		}
-		backup, err = coordinator.GetBackup(ctx)
-		return err
-	}))
-	releasedtest.CheckFields(t, "cluster", releasedtest.Fields{"history": status.History, "backup": backup})
+		}))
+		release.CheckFields(t, "cluster", releasedtest.Fields{"history": status.History, "backup": backup})
 
-	receipt, err := protocol.ParseReceiptFile(releasedtest.ReadFile(t, "meter.receipt"))
-	releasedtest.Check(t, err)
-	var (
-		evidence protocol.Evidence
-		proof    merkle.Proof
-	)
-	cluster.fetchMessage(ctx, t, 0, client.Request{Route: protocol.RouteEvidence, Arguments: []any{receipt.Round}}, &evidence)
-	cluster.fetchMessage(ctx, t, 2, client.Request{Route: protocol.RouteInclusion, Body: [][]byte{wire.Marshal(receipt)}}, &proof)
-	releasedtest.Check(t, evidence.Task.Verify(trust.Key()))
-	round, err := protocol.NewRound(receipt.Round, &evidence.Task, trust.Key())
-	releasedtest.Check(t, err)
-	releasedtest.Check(t, round.VerifyInclusion(receipt, &evidence, &proof))
+		var (
+			evidence protocol.Evidence
+			proof    merkle.Proof
+		)
+		cluster.fetchMessage(ctx, t, 0, client.Request{Route: protocol.RouteEvidence, Arguments: []any{receipt.Round}}, &evidence)
+		cluster.fetchMessage(ctx, t, 2, client.Request{Route: protocol.RouteInclusion, Body: [][]byte{wire.Marshal(receipt)}}, &proof)
+		releasedtest.Check(t, evidence.Task.Verify(trust.Key()))
+		round, err := protocol.NewRound(receipt.Round, &evidence.Task, trust.Key())
+		releasedtest.Check(t, err)
+		releasedtest.Check(t, round.VerifyInclusion(receipt, &evidence, &proof))
+	})
 }

@@ -12,7 +12,7 @@ import (
 func TestReleasedDriverPartOpens(t *testing.T) {
 	var run *Run
 	resultCount := 0
-	err := Read(releasedtest.GetPath("history"), DriverPart, func(record *Record) error {
+	err := Read(releasedtest.First.GetPath("history"), DriverPart, func(record *Record) error {
 		if record.Run != nil {
 			run = record.Run
 		} else if record.Result != nil {
@@ -26,24 +26,26 @@ func TestReleasedDriverPartOpens(t *testing.T) {
 }
 
 func TestReleasedUploadsAreMigrated(t *testing.T) {
-	receiptCount := 0
-	err := Read(releasedtest.GetPath("complete-history"), "load-0", func(record *Record) error {
-		exchange := record.Exchange
-		if exchange == nil || exchange.Route != protocol.RouteCiphertext {
+	releasedtest.RunForEach(t, func(t *testing.T, release releasedtest.Release) {
+		receiptCount := 0
+		err := Read(release.GetPath("complete-history"), "load-0", func(record *Record) error {
+			exchange := record.Exchange
+			if exchange == nil || exchange.Route != protocol.RouteCiphertext {
+				return nil
+			}
+			if !strings.HasPrefix(exchange.Path, "/v2/") || strings.Count(exchange.Path, "/") != strings.Count(string(exchange.Route), "/") {
+				t.Fatalf("path %s does not fit route %s", exchange.Path, exchange.Route)
+			}
+			var status protocol.UploadStatus
+			if wire.Unmarshal(exchange.Response.Data, &status) == nil && status.Receipt != nil {
+				receiptCount++
+			}
 			return nil
+		})
+		if err != nil || receiptCount < 460 {
+			t.Errorf("Read returned %v with %d receipts, expected at least 460", err, receiptCount)
 		}
-		if !strings.HasPrefix(exchange.Path, "/v2/") || strings.Count(exchange.Path, "/") != strings.Count(string(exchange.Route), "/") {
-			t.Fatalf("path %s does not fit route %s", exchange.Path, exchange.Route)
-		}
-		var status protocol.UploadStatus
-		if wire.Unmarshal(exchange.Response.Data, &status) == nil && status.Receipt != nil {
-			receiptCount++
-		}
-		return nil
 	})
-	if err != nil || receiptCount < 460 {
-		t.Errorf("Read returned %v with %d receipts, expected at least 460", err, receiptCount)
-	}
 }
 
 func TestLaterVersionIsRefused(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 )
 
 // openReleasedMeter starts a meter on a copy of the released state directory. It sends no request.
-func openReleasedMeter(t *testing.T, storage store.Directory) *Meter {
+func openReleasedMeter(t *testing.T, release releasedtest.Release, storage store.Directory) *Meter {
 	t.Helper()
 	var (
 		meterID    identity.MeterID
@@ -24,7 +24,7 @@ func openReleasedMeter(t *testing.T, storage store.Directory) *Meter {
 	_, err = store.Load(storage, "credential", &credential)
 	releasedtest.Check(t, err)
 	m, err := New(Config{
-		Keys: identity.NewMeterKeys(seed), Credential: credential, Trust: releasedtest.LoadTrust(t),
+		Keys: identity.NewMeterKeys(seed), Credential: credential, Trust: release.LoadTrust(t),
 		Servers: []string{"server.invalid:1"}, Store: storage,
 	})
 	releasedtest.Check(t, err)
@@ -32,19 +32,23 @@ func openReleasedMeter(t *testing.T, storage store.Directory) *Meter {
 }
 
 func TestReleasedStateDirectory(t *testing.T) {
-	storage := store.Directory(releasedtest.CopyDirectory(t, "meter"))
-	for range 2 { // the second start reads whatever the first one wrote
-		m := openReleasedMeter(t, storage)
-		task, bundle := m.GetBundle()
-		var directory protocol.Directory
-		_, err := store.Load(storage, directoryName, &directory)
-		releasedtest.Check(t, err)
-		if addresses := slices.Concat(append(m.view.directory.Shards, m.view.directory.Coordinator)...); len(addresses) > 0 {
-			t.Errorf("the meter may dial %v, which neither its owner nor the authority allowed", addresses)
+	releasedtest.RunForEach(t, func(t *testing.T, release releasedtest.Release) {
+		storage := store.Directory(release.CopyDirectory(t, "meter"))
+		for range 2 { // the second start reads whatever the first one wrote
+			m := openReleasedMeter(t, release, storage)
+			task, bundle := m.GetBundle()
+			var directory protocol.Directory
+			_, err := store.Load(storage, directoryName, &directory)
+			releasedtest.Check(t, err)
+			// Only a task with a lease allows the addresses of the stored directory.
+			addresses := slices.Concat(append(m.view.directory.Shards, m.view.directory.Coordinator)...)
+			if slices.Sort(addresses); !slices.Equal(addresses, task.Lease.Addresses) {
+				t.Errorf("the meter may dial %v, expected the lease's addresses %v", addresses, task.Lease.Addresses)
+			}
+			release.CheckFields(t, "meter", releasedtest.Fields{
+				"ledger": m.GetLedger(), "task": task, "bundle": bundle, "directory": directory,
+			})
+			releasedtest.Check(t, m.saveLedger(m.GetLedger()))
 		}
-		releasedtest.CheckFields(t, "meter", releasedtest.Fields{
-			"ledger": m.GetLedger(), "task": task, "bundle": bundle, "directory": directory,
-		})
-		releasedtest.Check(t, m.saveLedger(m.GetLedger()))
-	}
+	})
 }

@@ -14,7 +14,7 @@ import (
 )
 
 func TestUploadOfVersion1TaskIsNeverSent(t *testing.T) {
-	issuer, err := authority.Open(releasedtest.GetPath("authority"))
+	issuer, err := authority.Open(releasedtest.First.GetPath("authority"))
 	releasedtest.Check(t, err)
 	for name, run := range map[string]func(*Meter) error{
 		"resolved at once": func(m *Meter) error {
@@ -23,8 +23,8 @@ func TestUploadOfVersion1TaskIsNeverSent(t *testing.T) {
 		},
 		"resolved after the next task": func(m *Meter) error { return m.updateTask(t.Context()) },
 	} {
-		storage := store.Directory(releasedtest.CopyDirectory(t, "meter"))
-		m := openReleasedMeter(t, storage)
+		storage := store.Directory(releasedtest.First.CopyDirectory(t, "meter"))
+		m := openReleasedMeter(t, releasedtest.First, storage)
 		before, terms := m.GetLedger(), m.view.task.Policy
 		terms.IsVersion1, terms.Sequence, terms.NoiseMultiplier = false, terms.Sequence+1, 2*terms.NoiseMultiplier
 		next := *m.view.task
@@ -38,23 +38,23 @@ func TestUploadOfVersion1TaskIsNeverSent(t *testing.T) {
 			return client.Response{Status: http.StatusOK, Body: wire.Marshal(task)}, nil
 		}}).NewSession(m.config.Servers)
 		releasedtest.Check(t, run(m))
-		if after := openReleasedMeter(t, storage).GetLedger(); before.Pending == nil || after.Pending != nil || after.SpentRho != before.SpentRho {
+		if after := openReleasedMeter(t, releasedtest.First, storage).GetLedger(); before.Pending == nil || after.Pending != nil || after.SpentRho != before.SpentRho {
 			t.Errorf("%s: an upload is pending: %v, and rho is %v; expected none, and %v", name, after.Pending != nil, after.SpentRho, before.SpentRho)
 		}
 	}
 }
 
 func TestVersion1TaskLoadsDespiteStricterPolicyCheck(t *testing.T) {
-	issuer, err := authority.Open(releasedtest.GetPath("authority"))
+	issuer, err := authority.Open(releasedtest.First.GetPath("authority"))
 	releasedtest.Check(t, err)
-	storage := store.Directory(releasedtest.CopyDirectory(t, "meter"))
-	stored, _ := openReleasedMeter(t, storage).GetBundle()
+	storage := store.Directory(releasedtest.First.CopyDirectory(t, "meter"))
+	stored, _ := openReleasedMeter(t, releasedtest.First, storage).GetBundle()
 	unsafe := *stored
 	unsafe.Policy.NoiseMultiplier /= 2
 	task, err := issuer.SignRevocations(&unsafe, unsafe.Revocations)
 	releasedtest.Check(t, err)
 	releasedtest.Check(t, store.Save(storage, taskName, new(encodedValue(wire.Marshal(task)))))
-	if loaded, bundle := openReleasedMeter(t, storage).GetBundle(); bundle == nil || loaded.Policy.Validate() == nil {
+	if loaded, bundle := openReleasedMeter(t, releasedtest.First, storage).GetBundle(); bundle == nil || loaded.Policy.Validate() == nil {
 		t.Error("expected the stored bundle, under a policy that the check refuses")
 	}
 }

@@ -8,7 +8,9 @@ import (
 )
 
 func TestReleasedBackup(t *testing.T) {
-	backup, err := operator.LoadBackup(releasedtest.GetPath("models.backup"))
-	releasedtest.Check(t, err)
-	releasedtest.CheckFields(t, "backup", releasedtest.Fields{"backup": backup, "models": backup.Optimizer.EncodeModels()})
+	releasedtest.RunForEach(t, func(t *testing.T, release releasedtest.Release) {
+		backup, err := operator.LoadBackup(release.GetPath("models.backup"))
+		releasedtest.Check(t, err)
+		release.CheckFields(t, "backup", releasedtest.Fields{"backup": backup, "models": backup.Optimizer.EncodeModels()})
+	})
 }

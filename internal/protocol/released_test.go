@@ -9,12 +9,14 @@ import (
 )
 
 func TestReleasedReceiptFile(t *testing.T) {
-	receipt, err := protocol.ParseReceiptFile(releasedtest.ReadFile(t, "meter.receipt"))
-	releasedtest.Check(t, err)
-	releasedtest.CheckFields(t, "receipt", receipt)
-	issuer, err := authority.Open(releasedtest.GetPath("authority"))
-	releasedtest.Check(t, err)
-	if !issuer.ReceiptKey().Verify(receipt.Digest(), receipt.Signature) {
-		t.Error("the receipt's signature is invalid")
-	}
+	releasedtest.RunForEach(t, func(t *testing.T, release releasedtest.Release) {
+		receipt, err := protocol.ParseReceiptFile(release.ReadFile(t, "meter.receipt"))
+		releasedtest.Check(t, err)
+		release.CheckFields(t, "receipt", receipt)
+		issuer, err := authority.Open(release.GetPath("authority"))
+		releasedtest.Check(t, err)
+		if !issuer.ReceiptKey().Verify(receipt.Digest(), receipt.Signature) {
+			t.Error("the receipt's signature is invalid")
+		}
+	})
 }

@@ -9,7 +9,7 @@ import (
 	"testing"
 )
 
-// Fields names several values for [CheckFields].
+// Fields names several values for [Release.CheckFields].
 type Fields map[string]any
 
 // CheckFields compares value with expected/NAME.txt. Each line of that file is "PATH = VALUE", where
@@ -17,10 +17,10 @@ type Fields map[string]any
 // Fields that the file does not list are not compared, so a type may gain fields.
 //
 // renames are pairs of an old and a new substring of PATH, for fields that have been renamed or moved.
-func CheckFields(t testing.TB, name string, value any, renames ...string) {
+func (r Release) CheckFields(t testing.TB, name string, value any, renames ...string) {
 	t.Helper()
 	replacer := strings.NewReplacer(renames...)
-	for line := range strings.Lines(string(ReadFile(t, "expected/"+name+".txt"))) {
+	for line := range strings.Lines(string(r.ReadFile(t, "expected/"+name+".txt"))) {
 		path, expected, _ := strings.Cut(strings.TrimSuffix(line, "\n"), " = ")
 		path = replacer.Replace(path)
 		if actual := formatValue(findValue(reflect.ValueOf(value), path)); actual != expected {

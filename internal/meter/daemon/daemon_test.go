@@ -19,7 +19,7 @@ func TestStartRemovesInterruptedWrites(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if err := Run(t.Context(), &Options{StateDirectory: directory, TrustPath: releasedtest.GetPath("authority/trust.pem")}); err == nil {
+	if err := Run(t.Context(), &Options{StateDirectory: directory, TrustPath: releasedtest.First.GetPath("authority/trust.pem")}); err == nil {
 		t.Fatal("the meter has run without a credential")
 	}
 	if paths, _ := filepath.Glob(filepath.Join(directory, "*")); !slices.Contains(paths, filepath.Join(directory, "secret")) ||

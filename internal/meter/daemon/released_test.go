@@ -7,10 +7,12 @@ import (
 )
 
 func TestReleasedIdentity(t *testing.T) {
-	for _, credentialsPath := range []string{"", releasedtest.GetPath("credentials.csv")} {
-		options := &Options{StateDirectory: releasedtest.CopyDirectory(t, "meter"), CredentialsPath: credentialsPath}
-		keys, credential, err := loadIdentity(options, releasedtest.LoadTrust(t).Key())
-		releasedtest.Check(t, err)
-		releasedtest.CheckFields(t, "meter-identity", releasedtest.Fields{"keys": keys.PublicKeys(), "credential": credential})
-	}
+	releasedtest.RunForEach(t, func(t *testing.T, release releasedtest.Release) {
+		for _, credentialsPath := range []string{"", release.GetPath("credentials.csv")} {
+			options := &Options{StateDirectory: release.CopyDirectory(t, "meter"), CredentialsPath: credentialsPath}
+			keys, credential, err := loadIdentity(options, release.LoadTrust(t).Key())
+			releasedtest.Check(t, err)
+			release.CheckFields(t, "meter-identity", releasedtest.Fields{"keys": keys.PublicKeys(), "credential": credential})
+		}
+	})
 }

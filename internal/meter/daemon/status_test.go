@@ -11,7 +11,7 @@ import (
 )
 
 func TestStatusOfReleasedDirectory(t *testing.T) {
-	directory := releasedtest.CopyDirectory(t, "meter")
+	directory := releasedtest.First.CopyDirectory(t, "meter")
 	status, err := LoadStatus(directory, time.Now())
 	releasedtest.Check(t, err)
 	if status.NeedsAttention || status.BundleVersion == nil || status.SpentEpsilon <= 0 || status.SpentEpsilon > *status.BudgetEpsilon ||

@@ -8,7 +8,9 @@ import (
 )
 
 func TestReleasedState(t *testing.T) {
-	state, err := LoadState(store.Directory(releasedtest.CopyDirectory(t, "meter")))
-	releasedtest.Check(t, err)
-	releasedtest.CheckFields(t, "key-holder", state)
+	releasedtest.RunForEach(t, func(t *testing.T, release releasedtest.Release) {
+		state, err := LoadState(store.Directory(release.CopyDirectory(t, "meter")))
+		releasedtest.Check(t, err)
+		release.CheckFields(t, "key-holder", state)
+	})
 }

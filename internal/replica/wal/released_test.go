@@ -9,24 +9,39 @@ import (
 	"blindcohort/internal/vfs"
 )
 
-// The directory has every record kind, a membership change, fenced IDs and a replaced suffix.
-func TestReleasedDirectory(t *testing.T) {
-	directory := releasedtest.ExtractArchive(t, "replica.zip")
-	options := Options{
+func newReleasedOptions(directory string) Options {
+	return Options{
 		FS: vfs.OS, Directory: filepath.Join(directory, "data"), Identity: Identity{Group: "shard-3", ID: 12},
-		SegmentBytes: vfs.BlockSize, Logger: slog.New(slog.DiscardHandler),
+		Incarnation: 1, SegmentBytes: vfs.BlockSize, Logger: slog.New(slog.DiscardHandler),
 		Witness: WitnessOptions{FS: vfs.OS, Directory: filepath.Join(directory, "witness"), BootID: "boot"},
 	}
-	for options.Incarnation = 1; options.Incarnation <= 2; options.Incarnation++ { // the first Open adds a segment
-		log, state, err := Open(options)
-		releasedtest.Check(t, err)
-		var commands []string
-		for _, entry := range state.Entries {
-			command, err := log.ReadCommand(entry.Position)
+}
+
+// The directory has every record kind, a membership change, fenced IDs and a replaced suffix.
+func TestReleasedDirectory(t *testing.T) {
+	releasedtest.RunForEach(t, func(t *testing.T, release releasedtest.Release) {
+		options := newReleasedOptions(release.ExtractArchive(t, "replica.zip"))
+		for ; options.Incarnation <= 2; options.Incarnation++ { // the first Open adds a segment
+			log, state, err := Open(options)
 			releasedtest.Check(t, err)
-			commands = append(commands, string(command))
+			var commands []string
+			for _, entry := range state.Entries {
+				command, err := log.ReadCommand(entry.Position)
+				releasedtest.Check(t, err)
+				commands = append(commands, string(command))
+			}
+			releasedtest.Check(t, log.Close())
+			release.CheckFields(t, "replica", releasedtest.Fields{"state": state, "commands": commands})
 		}
-		releasedtest.Check(t, log.Close())
-		releasedtest.CheckFields(t, "replica", releasedtest.Fields{"state": state, "commands": commands})
+	})
+}
+
+// The replica started on an empty disk, and has received a snapshot but not recovered yet.
+func TestReleasedLossMarker(t *testing.T) {
+	log, state, err := Open(newReleasedOptions(filepath.Join(releasedtest.Second.ExtractArchive(t, "replica.zip"), "lost")))
+	releasedtest.Check(t, err)
+	releasedtest.Check(t, log.Close())
+	if !state.HasLostState || state.Snapshot.Index != 40 {
+		t.Errorf("HasLostState is %t with a snapshot at index %d, expected true and 40", state.HasLostState, state.Snapshot.Index)
 	}
 }

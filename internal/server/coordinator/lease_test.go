@@ -18,8 +18,8 @@ import (
 func TestUpgradeEndsOpenRoundAndWaitsForTask(t *testing.T) {
 	for _, name := range []string{"1-decrypt", "4-roster"} {
 		var state *State
-		restored := machine.New(newDefinition(releasedtest.LoadTrust(t).Key()), func(published *State) { state = published })
-		releasedtest.Check(t, restored.Restore(releasedtest.ReadFile(t, "coordinator/"+name+".snapshot")))
+		restored := machine.New(newDefinition(releasedtest.First.LoadTrust(t).Key()), func(published *State) { state = published })
+		releasedtest.Check(t, restored.Restore(releasedtest.First.ReadFile(t, "coordinator/"+name+".snapshot")))
 		before := *state
 		next, waitingFor := new(driver).decide(t.Context(), state)
 		if next == nil {

@@ -8,10 +8,13 @@ import (
 )
 
 func TestReleasedLogsAndSnapshots(t *testing.T) {
-	machinetest.Released[*State]{
-		Definition: newDefinition(releasedtest.LoadTrust(t).Key()),
-		Names:      []string{"coordinator/1-decrypt", "coordinator/2-idle", "coordinator/3-halted", "coordinator/4-roster"},
-		Describe:   func(state *State) any { return state },
-		Renames:    []string{".Review.", "."},
-	}.Check(t)
+	releasedtest.RunForEach(t, func(t *testing.T, release releasedtest.Release) {
+		machinetest.Released[*State]{
+			Release:    release,
+			Directory:  "coordinator",
+			Definition: newDefinition(release.LoadTrust(t).Key()),
+			Describe:   func(state *State) any { return state },
+			Renames:    []string{".Review.", "."},
+		}.Check(t)
+	})
 }

@@ -8,15 +8,18 @@ import (
 )
 
 func TestReleasedLogsAndSnapshots(t *testing.T) {
-	machinetest.Released[*State]{
-		Definition: newDefinition(1, releasedtest.LoadTrust(t).Key()),
-		Names:      []string{"shard/1-sealed", "shard/2-idle"},
-		Describe: func(state *State) any {
-			fields := releasedtest.Fields{"state": state}
-			if state.sum != nil {
-				fields["sum"] = state.sum.Marshal()
-			}
-			return fields
-		},
-	}.Check(t)
+	releasedtest.RunForEach(t, func(t *testing.T, release releasedtest.Release) {
+		machinetest.Released[*State]{
+			Release:    release,
+			Directory:  "shard",
+			Definition: newDefinition(1, release.LoadTrust(t).Key()),
+			Describe: func(state *State) any {
+				fields := releasedtest.Fields{"state": state}
+				if state.sum != nil {
+					fields["sum"] = state.sum.Marshal()
+				}
+				return fields
+			},
+		}.Check(t)
+	})
 }

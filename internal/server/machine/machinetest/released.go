@@ -12,11 +12,12 @@ import (
 // Released describes the fixtures of a state machine: consecutive parts of one log, NAME.log, each with
 // the snapshot after it, NAME.snapshot.
 type Released[S wire.Message] struct {
+	Release    releasedtest.Release
+	Directory  string // of the fixtures
 	Definition machine.Definition[S]
-	Names      []string
 	// Describe returns the values of a state that expected/NAME.state.txt lists.
 	Describe func(S) any
-	// Renames is passed to [releasedtest.CheckFields].
+	// Renames is passed to [releasedtest.Release.CheckFields].
 	Renames []string
 }
 
@@ -25,13 +26,13 @@ type Released[S wire.Message] struct {
 func (r Released[S]) Check(t *testing.T) {
 	newMachine := func() *machine.Machine[S] { return machine.New(r.Definition, func(S) {}) }
 	replayed, restored := newMachine(), newMachine()
-	for _, name := range r.Names {
+	for _, name := range r.Release.ListLogs(t, r.Directory) {
 		checkState := func(t *testing.T, m *machine.Machine[S]) {
 			t.Helper()
-			releasedtest.CheckFields(t, name+".state", r.Describe(getState(m)), r.Renames...)
+			r.Release.CheckFields(t, name+".state", r.Describe(getState(m)), r.Renames...)
 		}
 		replay := func(t *testing.T, m *machine.Machine[S]) {
-			for index, entry := range releasedtest.ReadLog(t, name+".log") {
+			for index, entry := range r.Release.ReadLog(t, name+".log") {
 				if err := applyEntry(m, entry); err != nil {
 					t.Fatalf("entry %d, which the release accepted, is refused: %v", index, err)
 				}
@@ -48,7 +49,7 @@ func (r Released[S]) Check(t *testing.T) {
 		isPassed := t.Run(name+"/commands", func(t *testing.T) { r.checkCommands(t, name) }) &&
 			t.Run(name+"/replay", func(t *testing.T) { replay(t, replayed) }) &&
 			t.Run(name+"/replay after snapshot", func(t *testing.T) { replay(t, restored) }) &&
-			t.Run(name+"/snapshot", func(t *testing.T) { restored = restore(t, releasedtest.ReadFile(t, name+".snapshot")) }) &&
+			t.Run(name+"/snapshot", func(t *testing.T) { restored = restore(t, r.Release.ReadFile(t, name+".snapshot")) }) &&
 			t.Run(name+"/new snapshot", func(t *testing.T) { restore(t, restored.Snapshot()) })
 		if !isPassed {
 			return
@@ -59,11 +60,11 @@ func (r Released[S]) Check(t *testing.T) {
 // checkCommands checks the commands of a log, grouped by the name of their type.
 func (r Released[S]) checkCommands(t *testing.T, name string) {
 	decoder, commands := machine.New(r.Definition, func(S) {}), map[string][]any{}
-	for _, entry := range releasedtest.ReadLog(t, name+".log") {
+	for _, entry := range r.Release.ReadLog(t, name+".log") {
 		command, _, err := decoder.Decode(entry)
 		releasedtest.Check(t, err)
 		kind := reflect.TypeOf(command).Elem().Name()
 		commands[kind] = append(commands[kind], command)
 	}
-	releasedtest.CheckFields(t, name+".commands", commands, r.Renames...)
+	r.Release.CheckFields(t, name+".commands", commands, r.Renames...)
 }
