@@ -13,6 +13,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 
 	"blindcohort/internal/protocol"
@@ -35,7 +36,11 @@ func DialTCP(ctx context.Context, address string) (net.Conn, error) {
 }
 
 // Client calls peer listeners. It is safe for concurrent use.
-type Client struct{ http http.Client }
+type Client struct {
+	http http.Client
+	// silentAddresses holds the addresses whose last request timed out. A [Group] tries them last.
+	silentAddresses sync.Map
+}
 
 // NewClient returns a client that presents the certificate in config.
 func NewClient(config *tls.Config, dial Dialer) *Client {
@@ -60,9 +65,10 @@ func (c *Client) Close() { c.http.CloseIdleConnections() }
 // Group calls the first of a group's replicas that can answer. Its methods make one pass over the
 // addresses, and return a [protocol.Error] if a replica refuses.
 type Group struct {
-	client    *Client
-	addresses []string
-	requestID uint64 // 0 gives each call its own
+	client     *Client
+	addresses  []string
+	requestID  uint64 // 0 gives each call its own
+	pathPrefix string // see [Group.RelayTo]
 }
 
 // NewGroup returns a caller of the replicas at the given peer addresses.
@@ -82,8 +88,13 @@ func (g Group) call(ctx context.Context, body wire.Message, route protocol.Route
 	}
 	method, path := route.Expand(arguments...)
 	var failures []error
-	for _, address := range g.addresses {
-		response, err := g.client.send(ctx, method, "https://"+address+path, encoded)
+	for _, address := range g.orderAddresses() {
+		response, err := g.client.send(ctx, method, "https://"+address+g.pathPrefix+path, encoded)
+		if IsTimeout(err) {
+			g.client.silentAddresses.Store(address, true)
+		} else {
+			g.client.silentAddresses.Delete(address)
+		}
 		if err == nil || protocol.IsFinal(err) {
 			return response, err
 		}
@@ -93,6 +104,25 @@ func (g Group) call(ctx context.Context, body wire.Message, route protocol.Route
 		return nil, errors.New("no server address is given")
 	}
 	return nil, errors.Join(failures...)
+}
+
+// orderAddresses returns the group's addresses with the silent ones last.
+func (g Group) orderAddresses() []string {
+	var responsive, silent []string
+	for _, address := range g.addresses {
+		if _, isSilent := g.client.silentAddresses.Load(address); isSilent {
+			silent = append(silent, address)
+		} else {
+			responsive = append(responsive, address)
+		}
+	}
+	return append(responsive, silent...)
+}
+
+// IsTimeout reports whether a call failed because the replica did not answer in time.
+func IsTimeout(err error) bool {
+	failure, ok := errors.AsType[net.Error](err)
+	return ok && failure.Timeout()
 }
 
 func (c *Client) send(ctx context.Context, method, url string, body []byte) ([]byte, error) {

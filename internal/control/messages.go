@@ -27,7 +27,7 @@ const (
 // Routes of the coordinator. All but the first are for operators. A change takes effect at most
 // once per request ID; see [Group.WithNewRequestID].
 const (
-	RouteStatus   protocol.Route = "GET /v2/status/{history}" // answered by the leader
+	RouteStatus   protocol.Route = "GET /v2/status/{history}" // a follower asks the leader
 	RouteTotals   protocol.Route = "GET /v2/rounds/{round}/totals"
 	RouteBackup   protocol.Route = "GET /v2/backup"
 	RouteAllow    protocol.Route = "POST /v2/allowance/{count}/{request}"

@@ -100,6 +100,7 @@ func (s *server) registerRoutes(public, peer httpapi.Router) {
 	public.Require(s.admission.CheckRate)(protocol.RouteVersion1, refuseVersion1)
 	peer(protocol.RouteVersion1, refuseVersion1)
 	anyPeer(control.RouteReplica, func(_ context.Context, call *httpapi.Call) error { return call.WriteJSON(s.getStatus()) })
+	peer.Require(requireRole(identity.RoleServer))(control.RouteRelay, s.serveRelay)
 	routers.Operator(control.RouteReplaceMember, s.serveReplaceMember)
 }
 

@@ -56,6 +56,7 @@ type lagState struct {
 	isWatermarkDue bool   // the running task has advanced the watermark
 
 	leader        LeaderState // from the last heartbeat
+	unheardTerm   uint64      // the term of the last heartbeat if its HearsRecipient was false, or else 0
 	outdatedTicks int64       // since leader.WatermarkIndex was last applied here
 
 	samples     []lagSample // those that are not applied here yet, oldest first
@@ -88,7 +89,8 @@ func (c *Core) recordLeaderState(message *Message) {
 		return
 	}
 	lag := &c.lag
-	if lag.leader = *message.Leader; !lag.leader.HearsRecipient {
+	if lag.leader, lag.unheardTerm = *message.Leader, 0; !lag.leader.HearsRecipient {
+		lag.unheardTerm = message.Term
 		return
 	}
 	if count := len(lag.samples); count == maxSampleCount || (count > 0 && lag.samples[count-1].tick == c.tickCount) {

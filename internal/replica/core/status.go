@@ -10,7 +10,7 @@ import (
 type Status struct {
 	ID, LeaderID, Term        uint64
 	AppliedIndex, CommitIndex uint64
-	// Serving is true if the replica has recovered and knows a leader, and does not lag behind it.
+	// Serving is true if the replica has recovered, knows a leader that hears it, and does not lag behind it.
 	Serving  bool
 	IsLeader bool
 	// Members is shared and must not be modified. During a replacement it has both the joining and
@@ -62,7 +62,7 @@ func (c *Core) explainNotServing() string {
 		return "no leader: an election is in progress, or a majority of the members is unreachable"
 	case !c.rejoin.isCurrent:
 		return fmt.Sprintf("catching up with leader %d: applied up to index %d", c.leaderID, c.applier.applied.Index)
-	case c.isLagging():
+	case c.isLagging(), c.lag.unheardTerm == c.hardState.Term:
 		return c.explainLag()
 	}
 	return ""

@@ -96,7 +96,8 @@ func TestFollowerThatTheLeaderDoesNotHearStopsServing(t *testing.T) {
 		unheard := followers[0]
 		w.blockedLinks[[2]uint64{unheard.id, leader.id}] = true
 		unheard.propose()
-		w.runUntil("the request has failed", 4500*time.Millisecond, func() bool { return len(unheard.process.requests) == 0 })
+		w.runUntil("the status shows the fault", 1200*time.Millisecond, func() bool { return !unheard.process.status.Serving })
+		w.runUntil("the request has failed", 3300*time.Millisecond, func() bool { return len(unheard.process.requests) == 0 })
 		unheard.requireAvailability(false)
 	})
 }

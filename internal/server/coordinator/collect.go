@@ -24,7 +24,7 @@ func fetchFromShards[M wire.Message](ctx context.Context, d *driver, state *Stat
 	answers := make([]M, len(shards))
 	return answers, forEachShard(state, func(index int) (err error) {
 		answers[index], err = fetchFromMajority(ctx, shards[index], func(ctx context.Context, member replica.Member) (M, error) {
-			return fetch(d.peers.NewGroup(member.PeerAddress), ctx, state.bundle.Version)
+			return fetch(d.monitor.getPath(control.FormatShardGroup(index), member.PeerAddress), ctx, state.bundle.Version)
 		})
 		// The verification follows the fetch, so that it notices any loss that has affected the answer.
 		// It also runs after a failure, which a loss can cause.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,6 +21,10 @@ import (
 // round; or a shard has a directive that the coordinator has forgotten. The driver looks for all three
 // continuously, and once more before it opens a round, fixes its roster, fixes its sum and publishes it.
 
+// checkpointInterval is the least time between two checkpoints of a shard in the upload phase. Receipts
+// wait for them.
+const checkpointInterval = 10 * time.Millisecond
+
 // errLossRecorded ends a step whose state a loss has made obsolete.
 var errLossRecorded = errors.New("it has lost committed state")
 
@@ -32,7 +37,7 @@ func (d *driver) compareShard(ctx context.Context, state *State, shardIndex int)
 	}
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	return d.peers.NewGroup(leader.PeerAddress).CompareCheckpoint(ctx, state.bundle.Version, new(state.round.getCheckpoint(shardIndex).Checkpoint))
+	return d.monitor.getPath(group.Name, leader.PeerAddress).CompareCheckpoint(ctx, state.bundle.Version, new(state.round.getCheckpoint(shardIndex).Checkpoint))
 }
 
 // verifyShard returns nil if the shard has lost nothing, and the coordinator has stored its checkpoint.
@@ -59,7 +64,11 @@ func (d *driver) verifyShard(ctx context.Context, shardIndex int) error {
 	if shardIndex >= state.round.shardCount || slices.Equal(wire.Marshal(&previous.Checkpoint), wire.Marshal(&comparison.Current)) {
 		return nil
 	}
-	return d.propose(ctx, &advanceCheckpoint{inRound{state.bundle.Version}, shardIndex, shardCheckpoint{comparison.Current, previous.Sequence + 1}}, nil)
+	err = d.propose(ctx, &advanceCheckpoint{inRound{state.bundle.Version}, shardIndex, shardCheckpoint{comparison.Current, previous.Sequence + 1}}, nil)
+	if err == nil && comparison.Current.Phase == protocol.PhaseSeal {
+		return d.verifyShard(ctx, shardIndex) // tells the shard that its last receipts are in a stored checkpoint
+	}
+	return err
 }
 
 // forEachShard calls visit for the active shards at the same time, and returns the first error.
@@ -84,10 +93,14 @@ func (d *driver) verifyShards(ctx context.Context, state *State) error {
 func (d *driver) watchShard(ctx context.Context, shardIndex int) {
 	for ctx.Err() == nil {
 		directive, superseded := d.board.GetDirective()
-		if state := d.getState(); state.round.phase != protocol.PhaseRoster && state.round.phase != protocol.PhaseSeal && len(state.losses.own) == 0 {
-			_ = d.verifyShard(ctx, shardIndex) // the status shows an unavailable shard
+		state, startTime, delay := d.getState(), time.Now(), getPollInterval(directive)
+		if phase := state.round.phase; phase != protocol.PhaseRoster && phase != protocol.PhaseSeal && len(state.losses.own) == 0 {
+			// The status shows an unavailable shard.
+			if err := d.verifyShard(ctx, shardIndex); err == nil && phase == protocol.PhaseUpload {
+				delay = checkpointInterval - time.Since(startTime)
+			}
 		}
-		waitForChange(ctx, superseded, getPollInterval(directive))
+		waitForChange(ctx, superseded, delay)
 	}
 }
 

@@ -3,7 +3,6 @@ package coordinator
 import (
 	"context"
 	"errors"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -19,8 +18,8 @@ const (
 	pollTimeout  = 2 * time.Second
 )
 
-// monitor is the leader's view of all replicas. It polls each one, and keeps every shard at the
-// latest directive.
+// monitor is the leader's view of all replicas. It polls each one, through another member of its group
+// if the direct link has failed, and keeps every shard at the latest directive.
 type monitor struct {
 	peers *control.Client
 	board *httpapi.Board
@@ -32,8 +31,13 @@ type monitor struct {
 
 type monitoredGroup struct {
 	members  []replica.Member
-	replicas []control.MemberStatus // guarded by the monitor's mutex
+	replicas []monitoredReplica // guarded by the monitor's mutex
 	stop     context.CancelFunc
+}
+
+type monitoredReplica struct {
+	status control.MemberStatus
+	path   replicaPath // on which the last poll succeeded, or else the direct one
 }
 
 // trackGroup starts polling a group, or restarts if its members have changed. Remaining members keep
@@ -49,16 +53,17 @@ func (m *monitor) trackGroup(ctx context.Context, name string, members []replica
 		previous.stop()
 	}
 	ctx, stop := context.WithCancel(ctx)
-	group := &monitoredGroup{members: members, replicas: make([]control.MemberStatus, len(members)), stop: stop}
+	group := &monitoredGroup{members: members, replicas: make([]monitoredReplica, len(members)), stop: stop}
 	m.groups[name] = group
 	for index, member := range members {
-		group.replicas[index] = newMemberStatus(name, member, nil, errors.New("not polled yet"))
+		paths := listPaths(m.peers, members, member)
+		group.replicas[index] = monitoredReplica{newMemberStatus(name, member, nil, errors.New("not polled yet")), paths[0]}
 		if previous != nil {
 			if previousIndex := slices.Index(previous.members, member); previousIndex >= 0 {
 				group.replicas[index] = previous.replicas[previousIndex]
 			}
 		}
-		m.tasks.Go(func() { m.pollReplica(ctx, name, member, &group.replicas[index]) })
+		m.tasks.Go(func() { m.pollReplica(ctx, name, member, paths, &group.replicas[index]) })
 	}
 	if name != control.CoordinatorGroup {
 		m.tasks.Go(func() { m.sendDirectives(ctx, name) })
@@ -74,19 +79,24 @@ func newMemberStatus(group string, member replica.Member, status *control.Replic
 			ReplicaStatus: control.ReplicaStatus{Group: group, ID: member.ID},
 			PeerAddress:   member.PeerAddress,
 			Error:         err.Error(),
-			IsSilent:      errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded),
+			IsSilent:      control.IsTimeout(err),
 		}
 	}
 	return control.MemberStatus{ReplicaStatus: *status, PeerAddress: member.PeerAddress}
 }
 
-func (m *monitor) pollReplica(ctx context.Context, group string, member replica.Member, result *control.MemberStatus) {
+func (m *monitor) pollReplica(ctx context.Context, group string, member replica.Member, paths []replicaPath, result *monitoredReplica) {
+	pathIndex, directTime := 0, time.Now()
 	for ctx.Err() == nil {
-		pollContext, cancel := context.WithTimeout(ctx, pollTimeout)
-		status, err := m.peers.NewGroup(member.PeerAddress).GetReplicaStatus(pollContext)
-		cancel()
+		if pathIndex == 0 || time.Since(directTime) >= directRetryInterval {
+			pathIndex, directTime = 0, time.Now()
+		}
+		status, answeredIndex, err := callFirstPath(ctx, len(paths), pathIndex, func(ctx context.Context, index int) (*control.ReplicaStatus, error) {
+			return paths[index].GetReplicaStatus(ctx)
+		})
+		pathIndex = answeredIndex
 		m.mutex.Lock()
-		*result = newMemberStatus(group, member, status, err)
+		*result = monitoredReplica{newMemberStatus(group, member, status, err), paths[pathIndex]}
 		m.mutex.Unlock()
 
 		directive, superseded := m.board.GetDirective()
@@ -109,11 +119,25 @@ func (m *monitor) sendDirectives(ctx context.Context, name string) {
 		group := m.getGroup(name)
 		if leader := findLeader(&group); leader != nil && directive.Announcement.Round != 0 && directive.IsAfter(leader.Round, leader.Revision) {
 			sendContext, cancel := context.WithTimeout(ctx, pollTimeout)
-			_ = m.peers.NewGroup(leader.PeerAddress).SendDirective(sendContext, directive) // the next poll shows the result
+			_ = m.getPath(name, leader.PeerAddress).SendDirective(sendContext, directive) // the next poll shows the result
 			cancel()
 		}
 		waitForChange(ctx, superseded, 5*pollInterval)
 	}
+}
+
+// getPath returns the caller on which a member of the group was last reached.
+func (m *monitor) getPath(name, peerAddress string) control.Group {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if group := m.groups[name]; group != nil {
+		for index := range group.replicas {
+			if member := &group.replicas[index]; member.status.PeerAddress == peerAddress {
+				return member.path.Group
+			}
+		}
+	}
+	return m.peers.NewGroup(peerAddress)
 }
 
 // getGroup returns the latest observations of a group.
@@ -122,7 +146,9 @@ func (m *monitor) getGroup(name string) control.GroupStatus {
 	defer m.mutex.Unlock()
 	status := control.GroupStatus{Name: name}
 	if group := m.groups[name]; group != nil {
-		status.Replicas = slices.Clone(group.replicas)
+		for index := range group.replicas {
+			status.Replicas = append(status.Replicas, group.replicas[index].status)
+		}
 	}
 	servingCount := 0
 	for index := range status.Replicas {
@@ -174,7 +200,7 @@ func (m *monitor) addShards(shardCount int, round protocol.RoundID) shardTotals 
 		}
 		var furthest control.ReplicaStatus
 		for _, member := range group.Replicas {
-			if member.IsSilent {
+			if !member.IsServing { // its meters are failing over
 				totals.silentCount++
 			}
 			if member.Round == round {

@@ -14,8 +14,8 @@ func TestTrackGroupKeepsTheStatusOfRemainingMembers(t *testing.T) {
 	m, name := &monitor{groups: map[string]*monitoredGroup{}}, control.FormatShardGroup(0)
 	defer m.tasks.Wait()
 	m.trackGroup(ctx, name, []replica.Member{{ID: 1}, {ID: 2}, {ID: 3}})
-	m.groups[name].replicas[0] = control.MemberStatus{ReplicaStatus: control.ReplicaStatus{ID: 1, IsServing: true, IsLeader: true}}
-	m.groups[name].replicas[2] = control.MemberStatus{ReplicaStatus: control.ReplicaStatus{ID: 3, IsServing: true}}
+	m.groups[name].replicas[0].status = control.MemberStatus{ReplicaStatus: control.ReplicaStatus{ID: 1, IsServing: true, IsLeader: true}}
+	m.groups[name].replicas[2].status = control.MemberStatus{ReplicaStatus: control.ReplicaStatus{ID: 3, IsServing: true}}
 
 	m.trackGroup(ctx, name, []replica.Member{{ID: 1}, {ID: 3}, {ID: 4}})
 	if group := m.getGroup(name); !group.IsAvailable || group.Replicas[1].ID != 3 || group.Replicas[2].IsServing {

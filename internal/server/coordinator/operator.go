@@ -10,6 +10,7 @@ import (
 	"blindcohort/internal/control"
 	"blindcohort/internal/learning/weather"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/replica"
 	"blindcohort/internal/server/httpapi"
 	"blindcohort/internal/server/machine"
 	"blindcohort/internal/wire"
@@ -46,15 +47,32 @@ func (s *Service) proposeRequest(ctx context.Context, call *httpapi.Call, change
 	return s.propose(ctx, request, s.machine.Encode(change))
 }
 
-func (s *Service) serveStatus(_ context.Context, call *httpapi.Call) error {
+func (s *Service) serveStatus(ctx context.Context, call *httpapi.Call) error {
 	historyCount, leader := call.GetInt("history"), s.driver.Load()
 	if call.Err() != nil {
 		return call.Err()
 	}
-	if leader == nil {
-		return protocol.Errorf(protocol.Unavailable, "this replica is not the coordinator's leader")
+	if leader != nil {
+		return call.WriteJSON(leader.newStatus(historyCount))
 	}
-	return call.WriteJSON(leader.newStatus(historyCount))
+	status, err := s.fetchLeaderStatus(ctx, historyCount)
+	if err != nil {
+		return protocol.Errorf(protocol.Unavailable, "this replica is not the coordinator's leader: %v", err)
+	}
+	return call.WriteJSON(status)
+}
+
+// fetchLeaderStatus serves a caller whose own link to the leader may have failed. A deposed leader passes
+// the request on only to the leader of a later term, so there is no cycle.
+func (s *Service) fetchLeaderStatus(ctx context.Context, historyCount int) (*control.Status, error) {
+	node := s.getLog().Status()
+	index := slices.IndexFunc(node.Members, func(member replica.Member) bool { return member.ID == node.LeaderID })
+	if index < 0 || node.IsLeader {
+		return nil, errors.New("no leader has taken over yet")
+	}
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	return s.peers.NewGroup(node.Members[index].PeerAddress).GetStatus(ctx, historyCount)
 }
 
 func (s *Service) serveTotals(_ context.Context, call *httpapi.Call, state *State) error {

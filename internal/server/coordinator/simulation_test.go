@@ -62,7 +62,7 @@ func runSchedule(random machinetest.Random, coverage machinetest.Coverage) *simu
 	s.driver.monitor = &monitor{groups: map[string]*monitoredGroup{}}
 	for index := range maxShardCount {
 		leader := control.MemberStatus{ReplicaStatus: control.ReplicaStatus{IsLeader: true, IsServing: true}}
-		s.driver.monitor.groups[control.FormatShardGroup(index)] = &monitoredGroup{replicas: []control.MemberStatus{leader}}
+		s.driver.monitor.groups[control.FormatShardGroup(index)] = &monitoredGroup{replicas: []monitoredReplica{{status: leader}}}
 	}
 	s.createMembers()
 

@@ -29,7 +29,7 @@ func NewResource(body []byte) Resource {
 func (c *Call) WriteResource(resource Resource) error {
 	c.writer.Header().Set("Etag", resource.tag)
 	if c.request.Header.Get("Range") == "" {
-		return c.writeBytes(resource.body)
+		return c.WriteBytes(resource.body)
 	}
 	c.writer.Header()["Content-Type"] = nil
 	http.ServeContent(c.writer, c.request, "", time.Time{}, bytes.NewReader(resource.body))

@@ -35,6 +35,9 @@ func (c *Call) rejectPathValue(name, expected string) {
 	}
 }
 
+// GetMethod returns the request's HTTP method.
+func (c *Call) GetMethod() string { return c.request.Method }
+
 // GetString returns a path wildcard.
 func (c *Call) GetString(name string) string { return c.request.PathValue(name) }
 
@@ -109,14 +112,21 @@ func (c *Call) ReadBody(ctx context.Context, buffer []byte) (size int, err error
 	return size, nil
 }
 
-// ReadMessage decodes a body of at most maxSize bytes. It first returns any error of the path accessors.
-func (c *Call) ReadMessage(ctx context.Context, maxSize int, message wire.Message) error {
+// ReadAll returns a body of at most maxSize bytes. It first returns any error of the path accessors.
+func (c *Call) ReadAll(ctx context.Context, maxSize int) ([]byte, error) {
 	size, err := c.GetBodySize(maxSize)
 	if err = errors.Join(c.err, err); err != nil {
-		return err
+		return nil, err
 	}
 	body := make([]byte, size)
-	if _, err := c.ReadBody(ctx, body); err != nil {
+	_, err = c.ReadBody(ctx, body)
+	return body, err
+}
+
+// ReadMessage decodes the result of [Call.ReadAll].
+func (c *Call) ReadMessage(ctx context.Context, maxSize int, message wire.Message) error {
+	body, err := c.ReadAll(ctx, maxSize)
+	if err != nil {
 		return err
 	}
 	return wire.Unmarshal(body, message)
@@ -127,8 +137,8 @@ func (c *Call) setBodySize(size int) {
 	c.writer.Header()["Content-Type"] = nil
 }
 
-// writeBytes sends body as the response.
-func (c *Call) writeBytes(body []byte) error {
+// WriteBytes sends body as the response.
+func (c *Call) WriteBytes(body []byte) error {
 	c.setBodySize(len(body))
 	_, _ = c.writer.Write(body) // the client is gone, and there is nobody to tell
 	return nil
@@ -162,5 +172,5 @@ func (c *Call) WriteJSON(value any) error {
 	if err != nil {
 		return err
 	}
-	return c.writeBytes(body)
+	return c.WriteBytes(body)
 }

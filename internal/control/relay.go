@@ -1,0 +1,30 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+
+	"blindcohort/internal/protocol"
+)
+
+// RouteRelay is a route of every server, for servers and with any method. The server repeats the request at
+// the member of its own group with the given ID, so that one failed link hides no replica from the caller.
+const RouteRelay protocol.Route = relayPrefix + "{id}/{path...}"
+
+const relayPrefix = "/v2/relay/"
+
+// RelayTo returns a caller whose requests g's replicas pass on to their group's member memberID.
+func (g Group) RelayTo(memberID uint64) Group {
+	g.pathPrefix = relayPrefix + strconv.FormatUint(memberID, 10)
+	return g
+}
+
+// Forward sends a request of [RouteRelay] to peerAddress, and returns the response body.
+func (c *Client) Forward(ctx context.Context, method, peerAddress, path string, body []byte) ([]byte, error) {
+	response, err := c.send(ctx, method, fmt.Sprintf("https://%s/%s", peerAddress, path), body)
+	if err != nil && protocol.GetCode(err) == 0 {
+		return nil, protocol.Errorf(protocol.Unavailable, "relay to %s: %v", peerAddress, err)
+	}
+	return response, err
+}

@@ -1,0 +1,144 @@
+package e2e_test
+
+import (
+	"context"
+	"net"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"blindcohort/internal/client"
+	"blindcohort/internal/clustertest"
+	"blindcohort/internal/control"
+	"blindcohort/internal/localcluster"
+	"blindcohort/internal/overview"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/server"
+	"blindcohort/internal/simulate/link"
+)
+
+// linkRecoveryTimeout bounds the time in which the coordinator must reach every replica again.
+const linkRecoveryTimeout = 15 * time.Second
+
+// machineCluster places replica i+1 of every group on machine i.
+type machineCluster struct {
+	diskCluster
+	links [3][3]*link.Link // by the machine that accepts, and the machine that dials
+}
+
+// machineRoles holds the indexes of the three machines.
+type machineRoles struct{ coordinatorLeader, shardLeader, other int }
+
+func startMachineCluster(t *testing.T) *machineCluster {
+	c := &machineCluster{diskCluster: diskCluster{t: t}}
+	for target := range c.links {
+		for source := range c.links[target] {
+			c.links[target][source] = link.New(link.Config{})
+		}
+	}
+	var linksByAddress sync.Map
+	c.Cluster = clustertest.Start(t, clustertest.Options{EditEnvironment: func(member *localcluster.Server, environment *server.Environment) {
+		environment.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+			value, _ := linksByAddress.Load(address)
+			inbound, hasStarted := value.([3]*link.Link)
+			if !hasStarted {
+				return nil, syscall.ECONNREFUSED
+			}
+			return inbound[member.ID-1].WrapDialer(new(net.Dialer).DialContext)(ctx, "tcp", address)
+		}
+		linksByAddress.Store(member.PeerListenAddress, c.links[member.ID-1])
+	}})
+	c.ctx = c.NewContext()
+	return c
+}
+
+// separateLeaders restarts the shard's leader until it is on another machine than the coordinator's.
+func (c *machineCluster) separateLeaders() machineRoles {
+	for {
+		_, err := c.WaitForStatus(c.ctx, localcluster.HasCaughtUp)
+		c.Check(err)
+		coordinator, shard := c.findLeader(0), c.findLeader(1)
+		if coordinator.ID != shard.ID {
+			return machineRoles{int(coordinator.ID - 1), int(shard.ID - 1), int(5 - coordinator.ID - shard.ID)}
+		}
+		c.StopServer(shard)
+		c.StartServer(shard)
+	}
+}
+
+// expectCompleteStatus requires that an operator who cannot reach the coordinator's leader soon gets a
+// status in which every replica has answered.
+func (c *machineCluster) expectCompleteStatus(roles machineRoles) {
+	ctx, cancel := context.WithTimeout(c.ctx, linkRecoveryTimeout)
+	defer cancel()
+	addresses := slices.Delete(localcluster.ListPeerAddresses(c.Layout.Groups[0]), roles.coordinatorLeader, roles.coordinatorLeader+1)
+	c.Check(control.Retry(ctx, func() error {
+		report, err := overview.Fetch(ctx, c.Client, addresses)
+		if err != nil {
+			return err
+		}
+		for _, member := range overview.ListReplicas(report.Status) {
+			if member.Error != "" {
+				return protocol.Errorf(protocol.Unavailable, "replica %d of %s: %s", member.ID, member.Group, member.Error)
+			}
+		}
+		return nil
+	}))
+}
+
+// TestRoundCompletesDespiteOneFailedLink cuts a link at the first request of a route, and repairs it only
+// after the round.
+func TestRoundCompletesDespiteOneFailedLink(t *testing.T) {
+	if testing.Short() {
+		t.Skip("runs one round for each of seven faults")
+	}
+	betweenLeaders := func(r machineRoles) [][2]int {
+		return [][2]int{{r.coordinatorLeader, r.shardLeader}, {r.shardLeader, r.coordinatorLeader}}
+	}
+	for name, test := range map[string]struct {
+		route     protocol.Route
+		listLinks func(machineRoles) [][2]int // pairs of source and target
+	}{
+		"between the leaders in check-in":       {protocol.RouteCheckIn, betweenLeaders},
+		"between the leaders in key generation": {protocol.RouteMessage, betweenLeaders},
+		"between the leaders in upload":         {protocol.RouteCiphertext, betweenLeaders},
+		"from the coordinator's leader to the shard's in upload": {protocol.RouteCiphertext, func(r machineRoles) [][2]int {
+			return betweenLeaders(r)[:1]
+		}},
+		"from the shard's leader to the coordinator's in upload": {protocol.RouteRecord, func(r machineRoles) [][2]int {
+			return betweenLeaders(r)[1:]
+		}},
+		"between the coordinator's leader and the third machine after the seal": {protocol.RouteRange, func(r machineRoles) [][2]int {
+			return [][2]int{{r.coordinatorLeader, r.other}, {r.other, r.coordinatorLeader}}
+		}},
+		"between the shard's leader and the third machine in upload": {protocol.RouteRecord, func(r machineRoles) [][2]int {
+			return [][2]int{{r.shardLeader, r.other}, {r.other, r.shardLeader}}
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startMachineCluster(t)
+			roles := c.separateLeaders()
+			cutLinks := sync.OnceFunc(func() {
+				for _, pair := range test.listLinks(roles) {
+					t.Cleanup(c.links[pair[1]][pair[0]].Partition())
+				}
+			})
+			for _, home := range c.Homes {
+				home.Config.Network.Intercept = func(ctx context.Context, request *client.Request, send client.Sender) (client.Response, error) {
+					if request.Route == test.route {
+						cutLinks()
+					}
+					return send(ctx, request)
+				}
+			}
+			summary := c.RunRound(c.ctx)
+			if summary.Outcome != control.Published || summary.ReceiptCount != len(c.Homes) {
+				t.Errorf("summary is %+v, expected a result from all %d homes", summary, len(c.Homes))
+			}
+			t.Logf("phases: %v", summary.Phases)
+			c.expectCompleteStatus(roles)
+		})
+	}
+}
