@@ -49,3 +49,25 @@ should hear of it too. Requiring that the meter has no receipt keeps every worki
 
 A cheater could also try an invalid upload and then earn a receipt with a valid one, since the check-in fixes only `c1`. A correct meter
 never signs two records in one round, so that is listed whatever the count.
+
+## Faults and suspicions
+
+In a round of 300,000 meters with 4% rebooting and four of 12 servers off for 25 s, two honest meters were listed under
+`abandoned_proofs`, and the documented script would have revoked them. That run's requests were not kept, so the cause comes from
+reading every path on which a meter drops an attempt. A failover, a replica's restart, a dropped transfer and a 429 all continue the
+attempt or change the nonce. Only a reboot and a mask that does not fit start a second one, and the simulator reboots a meter once.
+
+We had priced three attempts as two reboots. One reboot and one such mask suffice. A meter in a storm moves between replicas, so it
+makes up to three attempts on each side of its reboot, each with a chance of up to 2^-12. For 6,000 meters that reboot during
+their upload this gives up to nine a round, of which those without a receipt are listed. The estimate fits, but the storm
+was not run again. A test with those three attempts listed the meter before the change.
+
+| Option | Outcome |
+|---|---|
+| Let the meter sign why it restarts | Rejected. A cheater signs the same. |
+| Remove the rule for a single round | Rejected. A flipped bit would cost three uploads before anyone hears of it. |
+| **Keep it only if no attempt got to the projections** | Chosen. That is what a flipped bit does, whereas the honest meter's third attempt normally goes on. A cheater that abandons later is suspected in its third round instead of its first. |
+| **Call every rule that an honest meter can meet a suspicion** | Chosen as well. No threshold makes an imitation of reboots a proof. `meter_faults` keeps its name and holds only proven faults, so existing scripts become safe. |
+
+The release stored a fourth attempt, a second record and abandoned attempts under one name. Such entries are shown as suspicions,
+but keep their rank when the list is full. New entries have new names, so an old log replays to the same list.
