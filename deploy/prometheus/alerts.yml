@@ -23,13 +23,13 @@ groups:
         expr: max(blindcohort_training_state{state="halted"}) == 1
         labels: {severity: critical}
         annotations:
-          summary: Training halted itself after three consecutive rounds without a result.
+          summary: Training halted itself, after three consecutive rounds without a result or after the coordinator lost state.
 
       - alert: BlindcohortStateLost
         expr: max by (group) (blindcohort_state_losses_total) > min by (group) (min_over_time(blindcohort_state_losses_total[1d]))
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.group }} has lost a majority of its disks within the last day. A round that was open was refused."
+          summary: "{{ $labels.group }} has lost a majority of its disks within the last day. A round that was open was refused, or its outcome is unknown."
 
       - alert: BlindcohortMeterFault
         expr: max by (fault) (blindcohort_faulty_meters) > 0

@@ -41,7 +41,7 @@ tests:
         eval_time: 4m
         exp_alerts:
           - exp_labels: {severity: critical, group: shard-0}
-            exp_annotations: {summary: shard-0 has lost a majority of its disks within the last day. A round that was open was refused.}
+            exp_annotations: {summary: "shard-0 has lost a majority of its disks within the last day. A round that was open was refused, or its outcome is unknown."}
 
   - name: faulty meters are reported until they are revoked
     interval: 1m

@@ -91,7 +91,8 @@ func (g Group) CompareCheckpoint(ctx context.Context, round protocol.RoundID, ch
 type LossRecord struct {
 	Group  string `json:"group"`
 	Reason string `json:"reason"`
-	// Round is the coordinator's round when it learned of the loss. It was refused if it was open.
+	// Round is the coordinator's round when it learned of the loss. A shard's loss refuses it if it is open.
+	// The coordinator's own loss leaves the outcomes from this round on unknown.
 	Round          protocol.RoundID `json:"round_id"`
 	IsRoundRefused bool             `json:"is_round_refused"`
 }

@@ -109,8 +109,9 @@ type Outcome string
 // The outcomes. Only a published round has a result.
 const (
 	Published Outcome = "published"
-	Refused   Outcome = "refused"   // a check forbade every release, or a group lost committed state
+	Refused   Outcome = "refused"   // a check forbade every release, or a shard lost committed state
 	Abandoned Outcome = "abandoned" // the round could not be completed
+	Unknown   Outcome = "unknown"   // the coordinator lost committed state, and may have published a result
 )
 
 // RoundSummary is the permanent record of a round.

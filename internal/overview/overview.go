@@ -41,7 +41,7 @@ const (
 	StatePaused   State = "paused"   // an operator has paused training, and no round is open
 	StateComplete State = "complete" // every training step of the task is done
 	StateBlocked  State = "blocked"  // a round is due and cannot open
-	StateHalted   State = "halted"   // the coordinator paused itself after repeated failures
+	StateHalted   State = "halted"   // the coordinator paused itself after repeated failures or its own loss of state
 )
 
 // States lists every [State].

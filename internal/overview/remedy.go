@@ -46,7 +46,9 @@ func ListReplicas(status *control.Status) (replicas []control.MemberStatus) {
 // DescribeLoss says which group lost state, how that is known, and what became of the round.
 func DescribeLoss(record control.LossRecord) string {
 	effect := fmt.Sprintf("before round %v, so no round was refused", record.Round)
-	if record.IsRoundRefused {
+	if record.Group == control.CoordinatorGroup {
+		effect = fmt.Sprintf("from round %v on, so the outcome of the rounds that it has forgotten is unknown", record.Round)
+	} else if record.IsRoundRefused {
 		effect = fmt.Sprintf("in round %v, which was refused", record.Round)
 	}
 	return fmt.Sprintf("%s, %s: %s", record.Group, effect, record.Reason)

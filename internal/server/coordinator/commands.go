@@ -21,6 +21,7 @@ func newDefinition(authority identity.PublicKey) machine.Definition[*State] {
 			new(addDealing), new(addReview), new(addSignature), new(addAttestation), new(addEndorsement),
 			new(addGate), new(addRelease),
 			new(advanceCheckpoint), new(noteOwnLoss), new(recordLoss), new(operatorRequest), new(recordFaults), new(addComplaint),
+			new(recordCoordinatorLoss),
 		},
 		OldSnapshotDecoders: []func(*State, *wire.Codec){(*State).codeVersion1},
 		NewStateLossCommand: func(loss replica.StateLoss) command { return &noteOwnLoss{loss} },

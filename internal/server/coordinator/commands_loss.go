@@ -122,7 +122,8 @@ func (n *noteOwnLoss) Apply(s *State, _ []byte) error {
 	return nil
 }
 
-// recordLoss refuses the open round, if there is one, and makes the loss permanent in the status.
+// recordLoss refuses the open round, if there is one, and makes a shard's loss permanent in the status. Logs
+// from before [recordCoordinatorLoss] have it for the coordinator's losses too.
 type recordLoss struct {
 	// Revision is that of the state in which the loss was found.
 	Revision uint64
@@ -141,14 +142,30 @@ func (r *recordLoss) Code(c *wire.Codec) {
 	r.MinVersion.Code(c)
 }
 
-func (r *recordLoss) Apply(s *State, _ []byte) error {
+func (r *recordLoss) checkRevision(s *State) error {
 	if r.Revision != s.revision {
 		return protocol.Errorf(protocol.Conflict, "the loss was found at revision %d, but the state is at %d", r.Revision, s.revision)
 	}
+	return nil
+}
+
+func (r *recordLoss) describe() string {
+	return fmt.Sprintf("%s lost committed state: %s", r.Group, r.Reason)
+}
+
+func (r *recordLoss) Apply(s *State, _ []byte) error {
+	if err := r.checkRevision(s); err != nil {
+		return err
+	}
 	record := control.LossRecord{Group: r.Group, Reason: r.Reason, Round: s.bundle.Version, IsRoundRefused: s.round.phase != protocol.PhaseIdle}
 	if record.IsRoundRefused {
-		s.newFinish(control.Refused, fmt.Sprintf("%s lost committed state: %s", r.Group, r.Reason)).endRound(s)
+		s.newFinish(control.Refused, r.describe()).endRound(s)
 	}
+	r.addRecord(s, record)
+	return nil
+}
+
+func (r *recordLoss) addRecord(s *State, record control.LossRecord) {
 	ledger := &s.losses
 	ledger.records, ledger.reported = append(ledger.records, record), append(ledger.reported, r.Reported...)
 	ledger.own = slices.DeleteFunc(slices.Clone(ledger.own), func(loss replica.StateLoss) bool { return ledger.isReported(&loss) })
@@ -160,5 +177,46 @@ func (r *recordLoss) Apply(s *State, _ []byte) error {
 	}
 	s.bundle.Version = max(s.bundle.Version, r.MinVersion)
 	s.revision++
+}
+
+// lossHaltReason is the halt reason after [recordCoordinatorLoss].
+const lossHaltReason = "training halted because the coordinator has lost committed state; its models, task, revocation list " +
+	"and schedule may be older than those that it had published, so check them and restore what is outdated"
+
+// recordCoordinatorLoss records the coordinator's own loss and halts training. The lost commands may have
+// published the open round and later ones, so their outcome is unknown.
+type recordCoordinatorLoss struct {
+	recordLoss
+	// LastSealedRound is the latest round of the current task that a shard has sealed, or 0.
+	LastSealedRound protocol.RoundID
+}
+
+func (r *recordCoordinatorLoss) Code(c *wire.Codec) {
+	r.recordLoss.Code(c)
+	r.LastSealedRound.Code(c)
+}
+
+func (r *recordCoordinatorLoss) Apply(s *State, _ []byte) error {
+	if err := r.checkRevision(s); err != nil {
+		return err
+	}
+	record := control.LossRecord{Group: r.Group, Reason: r.Reason, Round: s.bundle.Version}
+	if s.task != nil {
+		if r.LastSealedRound > s.bundle.Version+maxHistoryCount {
+			r.endForgottenRound(s)
+			s.bundle.Version = r.LastSealedRound - maxHistoryCount
+		}
+		for s.round.phase != protocol.PhaseIdle || s.bundle.Version <= r.LastSealedRound {
+			r.endForgottenRound(s)
+		}
+	}
+	s.haltReason = lossHaltReason
+	r.addRecord(s, record)
 	return nil
+}
+
+func (r *recordCoordinatorLoss) endForgottenRound(s *State) {
+	finish := s.newFinish(control.Unknown, "it may have been published before the "+r.describe())
+	finish.ByOperator = true
+	finish.endRound(s)
 }

@@ -41,7 +41,7 @@ func (d *driver) collectFaults(ctx context.Context, shardIndex int) {
 	for ctx.Err() == nil {
 		for _, member := range d.monitor.getGroup(control.FormatShardGroup(shardIndex)).Replicas {
 			// After a failure the revision still differs, so the next pass tries again.
-			if member.FaultRevision != 0 && member.FaultRevision != storedRevisions[member.ID] && d.storeFaults(ctx, member.PeerAddress) == nil {
+			if member.FaultRevision != 0 && member.FaultRevision != storedRevisions[member.ID] && d.storeFaults(ctx, &member) == nil {
 				storedRevisions[member.ID] = member.FaultRevision
 			}
 		}
@@ -49,10 +49,10 @@ func (d *driver) collectFaults(ctx context.Context, shardIndex int) {
 	}
 }
 
-func (d *driver) storeFaults(ctx context.Context, peerAddress string) error {
+func (d *driver) storeFaults(ctx context.Context, member *control.MemberStatus) error {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	faults, err := d.peers.NewGroup(peerAddress).GetFaults(ctx)
+	faults, err := d.monitor.getPath(member.Group, member.PeerAddress).GetFaults(ctx)
 	if err != nil {
 		return err
 	}

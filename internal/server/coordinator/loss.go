@@ -161,20 +161,26 @@ func (d *driver) recordOwnLoss(ctx context.Context) error {
 }
 
 // newOwnLoss returns the command that records a loss of the coordinator, given all shards' comparisons.
-func (s *State) newOwnLoss(comparisons []*control.Comparison) (*recordLoss, error) {
+func (s *State) newOwnLoss(comparisons []*control.Comparison) (*recordCoordinatorLoss, error) {
 	lastRound, reasons := s.bundle.Version, describeReportedLosses(s.losses.own)
+	var lastSealedRound protocol.RoundID
 	for _, comparison := range comparisons {
-		lastRound = max(lastRound, comparison.Round)
+		lastRound, lastSealedRound = max(lastRound, comparison.Round), max(lastSealedRound, comparison.LastSealedRound)
 	}
 	if slices.ContainsFunc(comparisons, s.isBehind) {
 		reasons = append(reasons, fmt.Sprintf("the shards had reached round %v by steps that it has no record of", lastRound))
 	}
-	loss := &recordLoss{Revision: s.revision, Group: control.CoordinatorGroup, Reason: strings.Join(reasons, "; "), Reported: s.losses.own}
+	if s.task != nil && lastRound.Sequence() > s.task.Policy.Sequence {
+		reasons = append(reasons, fmt.Sprintf("run `blindcohort operator task` with a later task than %d", lastRound.Sequence()))
+	}
+	loss := &recordCoordinatorLoss{recordLoss: recordLoss{
+		Revision: s.revision, Group: control.CoordinatorGroup, Reason: strings.Join(reasons, "; "), Reported: s.losses.own,
+	}}
 	switch {
 	case s.task != nil && lastRound.Sequence() == s.task.Policy.Sequence:
 		// The coordinator may have served the version after lastRound without any shard learning of it.
-		loss.MinVersion = lastRound + 2
-	case len(s.losses.own) == 0 && s.round.phase == protocol.PhaseIdle:
+		loss.MinVersion, loss.LastSealedRound = lastRound+2, lastSealedRound
+	case len(s.losses.own) == 0 && s.haltReason == lossHaltReason:
 		return nil, fmt.Errorf("it follows task %d, which the coordinator has no record of; run `blindcohort operator task` with a later one", lastRound.Sequence())
 	}
 	if loss.Reason == "" {
@@ -183,12 +189,17 @@ func (s *State) newOwnLoss(comparisons []*control.Comparison) (*recordLoss, erro
 	return loss, nil
 }
 
-func (d *driver) commitLoss(ctx context.Context, loss *recordLoss) error {
+// lossCommand is [recordLoss] or [recordCoordinatorLoss].
+type lossCommand interface {
+	command
+	describe() string
+}
+
+func (d *driver) commitLoss(ctx context.Context, loss lossCommand) error {
 	cursor := d.getState().getCursor()
 	if err := d.propose(ctx, loss, nil); err != nil {
 		return err
 	}
-	d.logger.Error("a group has lost committed state", "lost_group", loss.Group, "reason", loss.Reason,
-		"round", cursor.Round.String(), "is_round_refused", cursor.Phase != protocol.PhaseIdle)
+	d.logger.Error("a group has lost committed state", "reason", loss.describe(), "round", cursor.Round.String(), "phase", cursor.Phase.String())
 	return nil
 }

@@ -112,8 +112,8 @@ func TestOwnLossSkipsEveryVersionThatMayBePublished(t *testing.T) {
 			requireNoError(err)
 			expectVerdict(t, s, loss, 0)
 			expectVerdict(t, s, &noteOwnLoss{testLoss}, 0) // another member's proposal
-			if s.bundle.Version != test.expected || s.history[0].Outcome != control.Refused || len(s.losses.own) > 0 {
-				t.Errorf("version %v, history %+v and pending losses %v; expected %v after a refusal", s.bundle.Version, s.history, s.losses.own, test.expected)
+			if s.bundle.Version != test.expected || s.history[0].Outcome != control.Unknown || len(s.losses.own) > 0 {
+				t.Errorf("version %v, history %+v and pending losses %v; expected %v after an unknown outcome", s.bundle.Version, s.history, s.losses.own, test.expected)
 			}
 		})
 	}
@@ -122,8 +122,54 @@ func TestOwnLossSkipsEveryVersionThatMayBePublished(t *testing.T) {
 func TestForgottenTaskNeedsAnOperator(t *testing.T) {
 	s := newOpenState()
 	s.round = roundState{}
-	if _, err := s.newOwnLoss([]*control.Comparison{{Round: protocol.NewRoundID(2, 1)}}); err == nil || !strings.Contains(err.Error(), "operator task") {
+	comparisons := []*control.Comparison{{Round: protocol.NewRoundID(2, 3), LastSealedRound: protocol.NewRoundID(2, 2)}}
+	loss, err := s.newOwnLoss(comparisons)
+	requireNoError(err)
+	expectVerdict(t, s, loss, 0)
+	if s.haltReason == "" || !strings.Contains(loss.Reason, "operator task") || s.bundle.Version.Sequence() != 1 {
+		t.Errorf("version %v, halt reason %q and loss %+v; expected a halt in task 1 that asks for a later task", s.bundle.Version, s.haltReason, loss)
+	}
+	if _, err := s.newOwnLoss(comparisons); err == nil || !strings.Contains(err.Error(), "operator task") {
 		t.Errorf("the error is %v, expected one that asks for a later task", err)
+	}
+}
+
+func TestOwnLossLeavesOutcomesUnknownAndHaltsTraining(t *testing.T) {
+	for name, test := range map[string]struct {
+		phase           protocol.Phase
+		lastSealedRound uint32
+		expectedCount   int
+	}{
+		"the open round":                 {protocol.PhaseUpload, 5, 1},
+		"the open round and later ones":  {protocol.PhaseUpload, 8, 4},
+		"rounds after an idle state":     {protocol.PhaseIdle, 6, 2},
+		"only changes by an operator":    {protocol.PhaseIdle, 4, 0},
+		"more rounds than the history's": {protocol.PhaseUpload, 3 * maxHistoryCount, maxHistoryCount},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, lastSealedRound := newOpenState(), protocol.NewRoundID(1, test.lastSealedRound)
+			s.round.phase = test.phase
+			loss, err := s.newOwnLoss([]*control.Comparison{{Round: lastSealedRound + 1, Revision: 9, LastSealedRound: lastSealedRound}})
+			requireNoError(err)
+			expectVerdict(t, s, loss, 0)
+			expectVerdict(t, s, loss, protocol.Conflict)
+			if len(s.history) != test.expectedCount {
+				t.Fatalf("the history has %d rounds, expected %d", len(s.history), test.expectedCount)
+			}
+			for index, summary := range s.history {
+				if expected := lastSealedRound - protocol.RoundID(len(s.history)-1-index); summary.Round != expected || summary.Outcome != control.Unknown {
+					t.Fatalf("the summary is %+v, expected round %v with an unknown outcome", summary, expected)
+				}
+			}
+			if explanation := s.explainMissingEvidence(lastSealedRound); !strings.Contains(explanation, "is unknown") {
+				t.Errorf("the explanation is %q, expected an unknown outcome", explanation)
+			}
+			expectVerdict(t, s, &openRound{inRound{s.bundle.Version}}, protocol.Conflict)
+			expectVerdict(t, s, &setAllowance{Count: control.Unlimited}, 0)
+			if obstacle := s.findObstacle(); strings.Contains(obstacle, "resume") {
+				t.Errorf("the obstacle after `operator resume` is %q", obstacle)
+			}
+		})
 	}
 }
 

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"reflect"
 	"slices"
@@ -206,8 +207,21 @@ func (s *Service) serveEvidence(_ context.Context, call *httpapi.Call) error {
 	}
 	index := slices.IndexFunc(state.evidence, func(entry roundEvidence) bool { return entry.round == round })
 	if index < 0 {
-		return protocol.Errorf(protocol.NotFound,
-			"round %v has no endorsed manifest: it ended without a result, or is not among the last %d", round, maxEvidenceCount)
+		return protocol.Errorf(protocol.NotFound, "%s", state.explainMissingEvidence(round))
 	}
 	return call.WriteMessage(&state.evidence[index].evidence)
+}
+
+// explainMissingEvidence claims that a past round has no result only if the history says so.
+func (s *State) explainMissingEvidence(round protocol.RoundID) string {
+	index := slices.IndexFunc(s.history, func(summary control.RoundSummary) bool { return summary.Round == round })
+	switch {
+	case index < 0:
+		return fmt.Sprintf("the outcome of round %v is unknown: the coordinator has lost its record, or it is not among the last %d", round, maxHistoryCount)
+	case s.history[index].Outcome == control.Unknown:
+		return fmt.Sprintf("the outcome of round %v is unknown: the coordinator has lost state since, and may have published it", round)
+	case s.history[index].Outcome == control.Published:
+		return fmt.Sprintf("round %v was published, but only the last %d endorsed manifests are kept", round, maxEvidenceCount)
+	}
+	return fmt.Sprintf("round %v has no endorsed manifest: it ended without a result", round)
 }

@@ -127,7 +127,7 @@ func collectCluster(w metricWriter, report *overview.Report) {
 	for _, group := range report.Groups {
 		w.withLabels(prometheus.Labels{"group": group.Name}).writeFlag("group_available", "1 if a leader and a majority of the group are serving.", group.IsAvailable)
 		w.withLabels(prometheus.Labels{"group": group.Name}).writeSample(prometheus.CounterValue, "state_losses_total",
-			"Times that the group has lost committed state, or may have. Each refuses the round that is open.", float64(report.CountLosses(group.Name)))
+			"Times that the group has lost committed state, or may have. A shard's loss refuses the open round, and the coordinator's halts training.", float64(report.CountLosses(group.Name)))
 		for _, member := range group.Replicas {
 			w.withLabels(formatMemberLabels(&member.ReplicaStatus)).writeFlag("member_serving", "1 if the coordinator reaches the replica and it is serving.", member.IsServing)
 		}
@@ -159,7 +159,7 @@ func collectCluster(w metricWriter, report *overview.Report) {
 }
 
 func collectLastRound(w metricWriter, summary *control.RoundSummary) {
-	for _, outcome := range []control.Outcome{control.Published, control.Refused, control.Abandoned} {
+	for _, outcome := range []control.Outcome{control.Published, control.Refused, control.Abandoned, control.Unknown} {
 		w.withLabels(prometheus.Labels{"outcome": string(outcome)}).writeFlag("last_round_outcome", "1 for the outcome of the last finished round.", outcome == summary.Outcome)
 	}
 	w.writeGauge("last_round_duration_seconds", "The duration of the last finished round.", overview.SumDuration(summary).Seconds())
