@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/charmap"
+	"golang.org/x/text/encoding/unicode"
 
 	"blindcohort/internal/csvfile"
 	"blindcohort/internal/readings"
@@ -20,13 +22,18 @@ func addReadingsFlags(command *cobra.Command) *readings.Options {
 	flags := command.Flags()
 	addTimeZoneFlag(command, &options.TimeZone, "the home's IANA time `zone`, such as Europe/Berlin; required if timestamps have no offset")
 	flags.Func("encoding", "`name` of the readings file's encoding, such as windows-1252 (default UTF-8)", func(name string) error {
-		for _, candidate := range charmap.All {
-			if csvfile.NormalizeName(fmt.Sprint(candidate)) == csvfile.NormalizeName(name) {
-				options.Encoding = candidate
-				return nil
-			}
+		encodings := map[string]encoding.Encoding{
+			"utf8":    encoding.Nop,
+			"utf16le": unicode.UTF16(unicode.LittleEndian, unicode.IgnoreBOM),
+			"utf16be": unicode.UTF16(unicode.BigEndian, unicode.IgnoreBOM),
 		}
-		return errors.New("expected a single-byte encoding, such as windows-1252, iso-8859-1 or macintosh")
+		for _, candidate := range charmap.All {
+			encodings[csvfile.NormalizeName(fmt.Sprint(candidate))] = candidate
+		}
+		if options.Encoding = encodings[csvfile.NormalizeName(name)]; options.Encoding == nil {
+			return errors.New("expected utf-8, utf-16le, utf-16be or a single-byte encoding, such as windows-1252, iso-8859-1 or macintosh")
+		}
+		return nil
 	})
 	flags.StringVar(&options.MeterID, "select-meter", "", "read only the meter with this `ID` from the readings file")
 	flags.IntVar(&options.RecentDayCount, "recent-days", 0, "read only each meter's last `count` days (default: all, or 400 on a meter)")
@@ -36,6 +43,7 @@ func addReadingsFlags(command *cobra.Command) *readings.Options {
 	flags.StringArrayVar(&options.ImportColumns, "import-column", nil, "`name` of a column of consumption or net import (repeatable)")
 	flags.StringArrayVar(&options.ExportColumns, "export-column", nil, "`name` of a column of export or generation (repeatable)")
 	flags.StringArrayVar(&options.IgnoredColumns, "ignore-column", nil, "`name` of a column that only looks like export or a commodity (repeatable)")
+	flags.StringArrayVar(&options.SkippedRows, "skip-rows", nil, "skip the rows that have `COLUMN=VALUE`, such as type=Gas (repeatable)")
 	flags.StringVar(&options.ChannelColumn, "channel-column", "", "`name` of the column that gives each row's register")
 	flags.StringSliceVar(&options.ImportChannels, "import-channel", nil, "`names` of the registers to add")
 	flags.StringSliceVar(&options.ExportChannels, "export-channel", nil, "`names` of the registers to subtract")

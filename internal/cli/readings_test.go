@@ -57,6 +57,9 @@ func checkInspection(t *testing.T, arguments string, expected []string) {
 	if err := json.Unmarshal([]byte(stdout), &s); err != nil {
 		t.Fatal(err)
 	}
+	if s.MissingHourCount != 0 && strings.HasPrefix(arguments, "25-") {
+		t.Errorf("%d hours are missing, expected 0", s.MissingHourCount)
+	}
 	if actual := strings.Fields(fmt.Sprintf("%d %d %d %.3f", s.MeterCount, s.IntervalMinutes, s.ReadingCount, s.TotalKWh)); !slices.Equal(actual, expected) {
 		t.Errorf("meters, interval, readings and total are %v, expected %v", actual, expected)
 	}
@@ -64,24 +67,37 @@ func checkInspection(t *testing.T, arguments string, expected []string) {
 
 func TestFieldReadings(t *testing.T) {
 	t.Chdir(fieldDirectory)
+	// These files are refused with a cause, and are read with the option that the error suggests.
+	refusals := map[string]struct{ cause, option string }{
+		"16-windows-1252-header.csv": {"not UTF-8", "--encoding windows-1252"},
+		"26-hours-1-to-24.csv":       {"24:00", "--timestamps end"},
+		"27-gas-meter-in-kwh.csv":    {"may be a gas meter", `--skip-rows "EAN=540000000000000028"`},
+		"30-utf-16-without-bom.csv":  {"UTF-16", "--encoding utf-16le"},
+	}
 	for _, row := range readExpectedRows(t) {
 		t.Run(row[0], func(t *testing.T) {
-			if row[0] == "16-windows-1252-header.csv" {
-				checkEncodingRemedies(t, row[0], row[1], row[2:6])
-				return
+			arguments := row[0] + " " + row[1]
+			if refusal, isRefused := refusals[row[0]]; isRefused {
+				_, _, err := executeCommandLine("readings inspect " + arguments)
+				if err == nil || !strings.Contains(err.Error(), refusal.cause) || !strings.Contains(err.Error(), refusal.option) {
+					t.Errorf("error = %v, expected %+v", err, refusal)
+				}
+				arguments += " " + strings.ReplaceAll(refusal.option, `"`, "'")
 			}
-			checkInspection(t, row[0]+" "+row[1], row[2:6])
+			checkInspection(t, arguments, row[2:6])
 		})
 	}
 }
 
-func checkEncodingRemedies(t *testing.T, path, arguments string, expected []string) {
-	t.Helper()
-	_, _, err := executeCommandLine("readings inspect " + path + " " + arguments)
-	if err == nil || !strings.Contains(err.Error(), "not UTF-8; save it as UTF-8") || !strings.Contains(err.Error(), "--encoding windows-1252") {
-		t.Errorf("error = %v, expected the cause and both remedies", err)
+func TestSavingAsUTF8IsARemedy(t *testing.T) {
+	t.Chdir(fieldDirectory)
+	const path = "16-windows-1252-header.csv"
+	rows := readExpectedRows(t)
+	row := rows[slices.IndexFunc(rows, func(row []string) bool { return row[0] == path })]
+	arguments, expected := row[1], row[2:6]
+	if _, _, err := executeCommandLine("readings inspect " + path + " " + arguments); err == nil || !strings.Contains(err.Error(), "save it as UTF-8") {
+		t.Errorf("error = %v, expected the remedy", err)
 	}
-	checkInspection(t, path+" --encoding windows-1252 "+arguments, expected)
 	content, err := os.ReadFile(path)
 	if err == nil {
 		content, err = charmap.Windows1252.NewDecoder().Bytes(content)

@@ -41,13 +41,13 @@ func TestParseUint32(t *testing.T) {
 
 func TestFindNamedOffset(t *testing.T) {
 	for name, expected := range map[string]int16{"utc_time": 0, "timeUtc": 0, "datetimeutc": 0, "Start (GMT+10)": 600, "time UTC-03:30": -210} {
-		if actual, isStated := FindNamedOffset(name); actual != expected || !isStated {
-			t.Errorf("FindNamedOffset(%q) = %d, %t, expected %d", name, actual, isStated, expected)
+		if actual, isStated := findNamedOffset(name); actual != expected || !isStated {
+			t.Errorf("findNamedOffset(%q) = %d, %t, expected %d", name, actual, isStated, expected)
 		}
 	}
 	for _, name := range []string{"time", "Dutch time", "Start (GMT/BST)", "mgmt_time"} {
-		if _, isStated := FindNamedOffset(name); isStated {
-			t.Errorf("FindNamedOffset(%q) found an offset", name)
+		if _, isStated := findNamedOffset(name); isStated {
+			t.Errorf("findNamedOffset(%q) found an offset", name)
 		}
 	}
 }

@@ -1,9 +1,12 @@
 package csvfile
 
 import (
+	"fmt"
+	"path"
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 	"unicode"
 
 	"golang.org/x/text/unicode/norm"
@@ -37,8 +40,44 @@ func containsWord(name string, words ...string) bool {
 // zonePattern matches the zone in a name such as utc_timestamp, timeUTC or "Start (GMT+10:00)".
 var zonePattern = regexp.MustCompile(`(?:(?:^|\PL)(?i:utc|gmt)|UTC|GMT|Utc|Gmt|(?i:utc)\b)(?: ?([-+]\d{1,4}(?::\d\d)?))?`)
 
-// FindNamedOffset returns the UTC offset that a column's name states. "GMT/BST" states none.
-func FindNamedOffset(name string) (minutes int16, isStated bool) {
+// regionPattern matches a zone as Windows displays it, such as "(UTC+01:00) Amsterdam, Berlin". The offset
+// is that of the region's winter.
+var regionPattern = regexp.MustCompile(`(?i)\((?:utc|gmt)[-+]\d\d:\d\d\) *(\pL+).*`)
+
+func namesRegion(name string) bool {
+	match := regionPattern.FindStringSubmatch(name)
+	return match != nil && !containsWord(match[1], "coordinated", "time", "start", "end", "from", "to")
+}
+
+// FindHeaderOffset returns the first UTC offset that the name of a column at indexes states. A negative
+// index is skipped. An offset beside zone's city, or beside a region with zone's standard offset, only
+// describes local time. zone may be nil.
+func FindHeaderOffset(header []string, zone *time.Location, indexes ...int) (minutes int16, isStated bool, err error) {
+	getOffset := func(month time.Month) int {
+		_, seconds := time.Date(time.Now().Year(), month, 1, 0, 0, 0, 0, zone).Zone()
+		return seconds / 60
+	}
+	for _, index := range indexes {
+		if index < 0 {
+			continue
+		}
+		name := header[index]
+		area, city := path.Split(zone.String())
+		switch minutes, isStated = findNamedOffset(name); {
+		case !isStated:
+		case area != "" && area != "Etc/" && strings.Contains(NormalizeName(name), NormalizeName(city)):
+			return 0, false, nil
+		case !namesRegion(name):
+			return minutes, true, nil
+		case zone != nil && min(getOffset(time.January), getOffset(time.July)) != int(minutes):
+			return 0, false, fmt.Errorf("column %.80q has the local times of another zone than %s; pass that zone as --time-zone", name, zone)
+		}
+	}
+	return 0, false, nil
+}
+
+// findNamedOffset returns the UTC offset in a column's name. "GMT/BST" has none.
+func findNamedOffset(name string) (minutes int16, isStated bool) {
 	match := zonePattern.FindStringSubmatch(name)
 	if match == nil || containsWord(name, "bst", "local") {
 		return 0, false
@@ -75,6 +114,9 @@ func (r *Rows) HasUTCTitle() bool {
 
 // NormalizeTimeName is like [NormalizeName], but omits the words that state a zone.
 func NormalizeTimeName(name string) string {
+	if namesRegion(name) {
+		name = regionPattern.ReplaceAllString(name, "")
+	}
 	normalized := NormalizeName(zonePattern.ReplaceAllString(name, " "))
 	return strings.TrimPrefix(strings.TrimSuffix(normalized, "local"), "local")
 }

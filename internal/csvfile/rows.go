@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -25,6 +26,9 @@ type Rows struct {
 	// Titles holds the rows above Header.
 	Titles [][]string
 	Header []string
+
+	// headerWidth also counts the unnamed columns at the end of the header, which Header omits.
+	headerWidth int
 
 	text *Text
 	csv  *csv.Reader
@@ -69,7 +73,7 @@ func (r *Rows) readHeader(titleSize int) error {
 		return err
 	}
 	row, err := r.readRow()
-	r.Header = slices.Clone(TrimEmptyCells(row))
+	r.Header, r.headerWidth = slices.Clone(TrimEmptyCells(row)), len(row)
 	return err
 }
 
@@ -94,7 +98,7 @@ func (r *Rows) readRow() ([]string, error) {
 		hasContent := false
 		for index, cell := range row {
 			// Exports for spreadsheets write ="123" to keep a long number from being rounded.
-			if cell = strings.TrimSpace(cell); strings.HasPrefix(cell, `="`) {
+			if cell = strings.TrimSpace(strings.ReplaceAll(cell, "\u00a0", " ")); strings.HasPrefix(cell, `="`) {
 				cell = strings.Trim(cell[1:], `"`)
 			}
 			row[index], hasContent = cell, hasContent || cell != ""
@@ -161,15 +165,29 @@ func (r *Rows) IsRepeatedHeader(row []string, index int) (bool, error) {
 // ErrHeaderChange is the error of [Rows.IsRepeatedHeader].
 var ErrHeaderChange = errors.New("a second header has different columns; split the file")
 
-// CheckCellCount fails if row has fewer than minCount cells, or content beyond the header's columns.
+// CheckCellCount fails if row has fewer than minCount cells, or content after the last named column, except
+// text in a row that is as wide as the header. A number there may be the rest of a value with a decimal comma.
 func (r *Rows) CheckCellCount(row []string, minCount int) error {
 	if len(row) < minCount {
 		return fmt.Errorf("the row %.40q has %d cells, expected %d", strings.Join(row, string(r.Separator)), len(row), len(r.Header))
 	}
-	if slices.ContainsFunc(row[min(len(row), len(r.Header)):], func(cell string) bool { return cell != "" }) {
-		return fmt.Errorf("the row has more cells than the header's %d; a value with a decimal comma needs quotes or another separator", len(r.Header))
+	isExcess := func(cell string) bool {
+		return cell != "" && (len(row) != r.headerWidth || valuePattern.MatchString(cell))
+	}
+	if slices.ContainsFunc(row[min(len(row), len(r.Header)):], isExcess) {
+		return fmt.Errorf("the row has more cells than the header's %d; name every column, and quote a value with a decimal comma", len(r.Header))
 	}
 	return nil
+}
+
+// valuePattern matches a cell that starts with a number, or that has one after a separator.
+var valuePattern = regexp.MustCompile(`(^|[,;\t|])"?[-+.]?\d`)
+
+// IsTitleRow reports whether a row that is unreadable as data repeats a title, or has only one cell of text.
+func (r *Rows) IsTitleRow(row []string) bool {
+	row = TrimEmptyCells(row)
+	return len(row) == 1 && !valuePattern.MatchString(row[0]) ||
+		slices.ContainsFunc(r.Titles, func(title []string) bool { return slices.Equal(TrimEmptyCells(title), row) })
 }
 
 // IsSummaryRow reports whether a row that is unreadable as data is a total or a comment.

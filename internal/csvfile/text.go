@@ -27,6 +27,9 @@ const (
 	headSize = 64 << 10
 )
 
+// ErrUTF16 is the error of [OpenText] for text that starts with zero bytes among its characters.
+var ErrUTF16 = errors.New("the text has zero bytes, as in UTF-16 without a byte order mark; save it as UTF-8")
+
 // TextOptions configures [OpenText].
 type TextOptions struct {
 	// MaxSize limits the bytes after decompression.
@@ -70,6 +73,9 @@ func OpenText(input io.Reader, options TextOptions) (*Text, error) {
 	text := bufio.NewReaderSize(&lineEndingReader{source: content}, headSize)
 	if t.Head, err = text.Peek(headSize); err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
+	}
+	if bytes.IndexByte(t.Head[:min(len(t.Head), 4)], 0) >= 0 {
+		return nil, ErrUTF16
 	}
 	t.source = text
 	return t, nil

@@ -48,6 +48,8 @@ type Timestamp struct {
 	OffsetMinutes int16
 	Second        int8
 	Base          TimeBase
+	// IsDateOnly means that the text has no time of day, and IsEndOfDay that it has 24:00.
+	IsDateOnly, IsEndOfDay bool
 }
 
 // AssumeOffset gives t the offset, unless it states its own relation to UTC.
@@ -67,6 +69,8 @@ type TimestampParser struct {
 
 	ambiguousDate string
 	ambiguousLine int
+	// The first timestamp of ten digits decides whether they all are YYYYMMDDHH or Unix seconds.
+	hasTenDigits, isDateAndHour bool
 }
 
 // RetryMonthFirst calls read, and after [ErrMonthFirst] calls it again from the start of input.
@@ -166,7 +170,7 @@ func (p *TimestampParser) parseText(text string, line int) (Timestamp, error) {
 			s.scanDigits()
 		}
 		if s == "" {
-			return parseUnixTime(digits)
+			return p.parseInteger(digits, line)
 		}
 	}
 	s = scanner(text)
@@ -178,10 +182,11 @@ func (p *TimestampParser) parseText(text string, line int) (Timestamp, error) {
 	}
 	t := Timestamp{Minute: dayMinute, Base: BaseWallClock}
 	if s.skipAny("Tt ,"); s == "" {
+		t.IsDateOnly = true
 		return t, nil
 	}
 	clockMinute, second, isValid := s.scanClock()
-	t.Minute, t.Second = t.Minute+clockMinute, second
+	t.Minute, t.Second, t.IsEndOfDay = t.Minute+clockMinute, second, clockMinute == minutesPerDay && second >= 0
 	if s.skipAny(" "); isValid && s != "" {
 		var offsetMinutes int16
 		offsetMinutes, isValid = s.scanOffset()
@@ -194,7 +199,19 @@ func (p *TimestampParser) parseText(text string, line int) (Timestamp, error) {
 	return t, nil
 }
 
-func parseUnixTime(digits string) (Timestamp, error) {
+// parseInteger reads Unix seconds or milliseconds, or YYYYMMDDHH.
+func (p *TimestampParser) parseInteger(digits string, line int) (Timestamp, error) {
+	if len(digits) == len("YYYYMMDDHH") && (!p.hasTenDigits || p.isDateAndHour) {
+		t, err := p.parseText(digits+"00", line)
+		if !p.hasTenDigits {
+			p.hasTenDigits, p.isDateAndHour = true, err == nil
+		}
+		if err == nil {
+			return t, nil
+		} else if p.isDateAndHour {
+			return t, errors.New("it is not YYYYMMDDHH like the first one; write the timestamps in the form 2026-01-31T18:00:00+01:00")
+		}
+	}
 	seconds, err := strconv.ParseInt(digits[:min(len(digits), 10)], 10, 64)
 	if err != nil {
 		return Timestamp{}, err

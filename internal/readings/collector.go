@@ -62,6 +62,8 @@ type collector struct {
 	format             string
 	timeBase           csvfile.TimeBase
 	hasIntervalNumbers bool
+	// endOfDayLine is the first line with the time 24:00, or 0.
+	endOfDayLine int
 
 	meters      []*meter
 	metersByKey map[string]*meter
@@ -180,6 +182,8 @@ func (c *collector) finish() (*File, error) {
 		return nil, ErrNoReadings
 	case c.TimeZone == nil && c.timeBase != csvfile.BaseOffset:
 		return nil, errors.New("the timestamps have no UTC offset; pass the home's zone, as in --time-zone Europe/Berlin")
+	case c.endOfDayLine != 0 && c.Timestamps == "" && c.Values != Cumulative:
+		return nil, fmt.Errorf("line %d: the time 24:00 shows that the timestamps are the ends of their intervals; pass --timestamps end", c.endOfDayLine)
 	}
 	for _, m := range c.meters {
 		if c.isGrowing {

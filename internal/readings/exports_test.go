@@ -116,7 +116,7 @@ func TestExportColumns(t *testing.T) {
 		"German":           {formatHourly("time,Bezug (kWh),Einspeisung (kWh)", ",3,1"), Options{}, "24 x 60 = 48"},
 		"camel case":       {formatHourly("time,gridImport_kWh,gridExport_kWh", ",3,1"), Options{}, "24 x 60 = 48"},
 		"net confirms":     {formatHourly("time,Delivered kWh,Received kWh,Net kWh", ",3,1,2"), Options{}, "24 x 60 = 48"},
-		"net contradicts":  {formatHourly("time,Consumption,Solar,Net", ",3,1,3"), kWh, `error: "Net" is not`},
+		"net contradicts":  {formatHourly("time,Consumption,Solar,Net", ",3,1,3"), kWh, `error: --import-column "Net"`},
 		"net alone":        {formatHourly("time,Net kWh,Generation", ",2,1"), Options{}, "24 x 60 = 48 ignored_data"},
 		"net named":        {formatHourly("time,Consumption,Export,Net", ",3,1,2"), Options{Unit: "kWh", ImportColumns: []string{"net"}}, "24 x 60 = 48"},
 		"gross generation": {formatHourly("time,Import kWh,Export kWh,Generation kWh", ",3,1,5"), Options{}, "24 x 60 = 48 ignored_data"},
@@ -143,12 +143,8 @@ func TestOtherCommodities(t *testing.T) {
 		"water":          {formatBoth("Sparte", "Strom", "Wasser"), Options{}, expected},
 		"unit":           {formatBoth("unit", "kWh", "m³"), Options{Unit: "kWh"}, expected},
 		"channel":        {formatBoth("register", "grid_consumption", "gas_consumption"), Options{}, expected},
-		"unknown column": {formatBoth("Art", "Strom", "Gas"), Options{}, `error: --channel-column "Art"`},
-		"remedy":         {formatBoth("Art", "Strom", "Gas"), Options{ChannelColumn: "Art"}, expected},
-		"unknown word":   {formatBoth("Fuel", "Electricity", "Kerosene"), Options{}, `error: --channel-column "Fuel"`},
-		"letters":        {formatBoth("Commodity", "E", "G"), Options{}, expected},
-		"meter names":    {formatHourly("time,meter,kwh", ",Gas meter,5") + formatHourly("", ",Electricity,1"), Options{}, `error: --channel-column "meter"`},
-		"meter remedy":   {formatHourly("time,meter,kwh", ",Gas meter,5") + formatHourly("", ",Electricity,1"), Options{ChannelColumn: "meter"}, expected},
+		"channel option": {formatBoth("Stream", "Strom", "Gas"), Options{ChannelColumn: "Stream"}, expected},
+		"meter channel":  {formatHourly("time,meter,kwh", ",Gas meter,5") + formatHourly("", ",Electricity,1"), Options{ChannelColumn: "meter"}, expected},
 		"supplier":       {formatHourly("time,kwh,Supplier", ",1,British Gas"), Options{}, "24 x 60 = 24"},
 		"gas column":     {formatHourly("time,Electricity (kWh),Gas (kWh)", ",1,5"), Options{}, "24 x 60 = 24"},
 		"gas only":       {formatHourly("time,kwh,Type", ",1,Gas"), Options{}, "error: not electricity"},
@@ -309,6 +305,50 @@ func TestIrregularRegisterIsInterpolated(t *testing.T) {
 				t.Errorf("%+v: hour %d = %v kWh, expected 1", test, hour, kWh)
 			}
 		}
+	}
+}
+
+// Two tariff registers log each change. One at a time counts 1 kWh per hour, and an export register rarely moves.
+func TestIdleRegisters(t *testing.T) {
+	const dayCount = 9
+	options := Options{Values: Cumulative, ImportChannels: []string{"day", "night"}}
+	formatLog := func(isOutage func(hour int) bool) string {
+		random, text := rand.New(rand.NewPCG(7, 8)), "time,register,kwh\n"
+		values := map[string]float64{"day": 100, "night": 200, "export": 300}
+		appendRow := func(second int, name string) {
+			text += fmt.Sprintf("%s,%s,%v\n", monday.Add(time.Duration(second)*time.Second).Format(time.RFC3339), name, values[name])
+		}
+		for second, step := 0, 0; second < dayCount*86400; second += step {
+			hour, name := second/3600, "night"
+			if hour%24 >= 7 && hour%24 < 23 && hour/24%7 < 5 {
+				name = "day"
+			}
+			if values[name] += float64(step) / 3600; second == 0 {
+				appendRow(0, "day")
+				appendRow(0, "export")
+			}
+			if !isOutage(hour) {
+				appendRow(second, name)
+			}
+			step = 20 + random.IntN(400)
+		}
+		values["export"] += 0.01
+		for name := range values {
+			appendRow(dayCount*86400, name)
+		}
+		return text
+	}
+	file := readText(t, formatLog(func(int) bool { return false }), options)
+	if s := file.Summary(); s.MissingHourCount != 0 || s.TotalKWh < dayCount*24-0.15 || s.NegativeKWh != 0.01 {
+		t.Errorf("summary = %+v", s)
+	}
+	for hour, kWh := range file.Hourly()[0].KWh {
+		if !(kWh > 0.85 && kWh < 1.15) {
+			t.Errorf("hour %d = %v kWh, expected 1", hour, kWh)
+		}
+	}
+	if s := readText(t, formatLog(func(hour int) bool { return hour >= 10 && hour < 14 }), options).Summary(); s.MissingHourCount < 4 || s.MissingHourCount > 6 {
+		t.Errorf("an outage of 4 hours gives %d missing hours", s.MissingHourCount)
 	}
 }
 

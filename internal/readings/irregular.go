@@ -8,35 +8,37 @@ import (
 const (
 	// resampledMinutes is the interval of an irregular register, unless the options give one.
 	resampledMinutes = 15
-	// maxInterpolationSeconds is the longest step across which a changing register is interpolated.
-	maxInterpolationSeconds = 60 * 60
+	// A longer step than maxActiveSeconds is an outage, unless it adds so little that the register was
+	// idle: at most minIdleLimitKWh, or twice the mean of the shorter steps.
+	maxActiveSeconds = 60 * 60
+	minIdleLimitKWh  = 0.5
+	// maxRampSeconds bounds the samples that one step yields. Before that period the register is constant.
+	maxRampSeconds = minutesPerDay * 60
 )
 
 // resampleRegister replaces the readings of a register that is logged whenever it changes, or much more
 // often than once per interval, with its values at the intervals' bounds. The samples are sorted.
 func (c *collector) resampleRegister(ch *channel) error {
-	if c.Values != Cumulative || ch.samples[0].intervalMinutes != 0 || !hasJitter(ch.samples) || !c.isIrregular(ch.samples) {
-		return nil
-	}
 	minutes := cmp.Or(c.IntervalMinutes, resampledMinutes)
 	c.addWarning(WarningInference, ch.samples[0].line, "the register's timestamps follow no interval, so it is interpolated every %d minutes", minutes)
 	samples := c.removeDropouts(slices.DeleteFunc(ch.samples, func(s sample) bool { return s.isMissing() }))
 	ch.samples = nil
-	interval := int64(minutes) * 60
+	interval, idleLimitKWh := int64(minutes)*60, computeIdleLimit(samples)
 	for index := 1; index < len(samples); index++ {
 		if index%cancellationStride == 0 && c.checkCanceled() != nil {
 			return c.checkCanceled()
 		}
 		start, end := &samples[index-1], &samples[index]
 		step, kWh := end.getSecond()-start.getSecond(), end.value-start.value
-		if step == 0 || kWh < 0 || step > maxInterpolationSeconds && (kWh > 0 || step > minutesPerDay*60) {
+		if step == 0 || kWh < 0 || step > maxActiveSeconds && kWh > idleLimitKWh {
 			continue
 		}
-		offset := int64(c.getLocalOffset(start)) * 60
-		for bound := (start.getSecond()+offset+interval-1)/interval*interval - offset; bound <= end.getSecond(); bound += interval {
+		offset, rampSeconds := int64(c.getLocalOffset(start))*60, min(step, maxRampSeconds)
+		rampStart := end.getSecond() - rampSeconds
+		for bound := (start.getSecond()+offset+interval-1)/interval*interval - offset; bound <= end.getSecond(); bound += max(1, (rampStart-bound)/interval) * interval {
 			s := *start
 			s.minute, s.second, s.intervalMinutes = int32(bound/60), 0, uint8(minutes)
-			s.value += kWh * float64(bound-start.getSecond()) / float64(step)
+			s.value += kWh * float64(max(0, bound-rampStart)) / float64(rampSeconds)
 			if last := len(ch.samples) - 1; last >= 0 && ch.samples[last].minute == s.minute {
 				continue
 			}
@@ -49,9 +51,24 @@ func (c *collector) resampleRegister(ch *channel) error {
 	return nil
 }
 
-// isIrregular reports whether most steps are much shorter than an interval, or a third of them differ
-// from the step before by more than a factor of two.
-func (c *collector) isIrregular(samples []sample) bool {
+func computeIdleLimit(samples []sample) float64 {
+	var totalKWh, stepCount float64
+	for index := 1; index < len(samples); index++ {
+		start, end := &samples[index-1], &samples[index]
+		if kWh := end.value - start.value; kWh > 0 && kWh < maxStartKW && end.getSecond()-start.getSecond() <= maxActiveSeconds {
+			totalKWh, stepCount = totalKWh+kWh, stepCount+1
+		}
+	}
+	return max(minIdleLimitKWh, 2*totalKWh/max(stepCount, 1))
+}
+
+// isIrregularRegister reports whether most steps are much shorter than an interval, or a third of them
+// differ from the step before by more than a factor of two.
+func (c *collector) isIrregularRegister(ch *channel) bool {
+	samples := ch.samples
+	if c.Values != Cumulative || len(samples) == 0 || samples[0].intervalMinutes != 0 || !hasJitter(samples) {
+		return false
+	}
 	var stepCount, shortCount, unevenCount int
 	var previousStep int64
 	for index := 1; index < len(samples); index++ {

@@ -22,6 +22,7 @@ type layout struct {
 	// net must equal the import minus the export of each row.
 	net     int
 	ignored []int
+	filters []rowFilter
 	// isEnd and the offset hold what the time column's name implies.
 	isEnd, hasOffset bool
 	offsetMinutes    int16
@@ -38,6 +39,12 @@ type valueColumn struct {
 	unit      unit // zero if the name has none
 	// minuteOfDay is the start of the column's interval if each row holds a whole day.
 	minuteOfDay int32
+}
+
+// rowFilter matches the rows that have value, in any letter case, at index.
+type rowFilter struct {
+	index int
+	value string
 }
 
 // isWide reports whether the value columns are different times of one channel.
@@ -109,6 +116,10 @@ func resolveLayout(row []string, options *Options) (*layout, error) {
 	for _, name := range options.IgnoredColumns {
 		l.ignored = append(l.ignored, f.findColumn("--ignore-column", name, nil))
 	}
+	for _, filter := range options.SkippedRows {
+		name, value, _ := strings.Cut(filter, "=")
+		l.filters = append(l.filters, rowFilter{f.findColumn("--skip-rows", name, nil), value})
+	}
 	for _, name := range options.ImportColumns {
 		l.values = append(l.values, valueColumn{index: f.findColumn("--import-column", name, nil), direction: directionImport, unit: inferUnit(name)})
 	}
@@ -139,10 +150,9 @@ func (l *layout) findTimeColumns(f *columnFinder, options *Options) error {
 		l.date, l.time = absent, l.date
 	}
 	l.isEnd = slices.Contains(endColumnNames, f.timeNames[l.time]) || splitWords(l.names[l.time]).containsAny(endWords)
-	if l.offsetMinutes, l.hasOffset = csvfile.FindNamedOffset(l.names[l.time]); !l.hasOffset && l.date != absent {
-		l.offsetMinutes, l.hasOffset = csvfile.FindNamedOffset(l.names[l.date])
-	}
-	return nil
+	var err error
+	l.offsetMinutes, l.hasOffset, err = csvfile.FindHeaderOffset(l.names, options.TimeZone, l.time, l.date)
+	return err
 }
 
 // findTimestampColumns recognizes a table with one row per channel, whose value columns are named by
@@ -193,10 +203,13 @@ func (l *layout) findValueColumns() error {
 	switch {
 	case len(imports) == 0:
 		imports = nets
-	case len(nets) == 1 && len(exports) == 1 && !isExportNamed:
+	case len(nets) == 1 && !isExportNamed:
 		l.net = nets[0].index
 	case !isExportNamed:
-		imports = append(imports, slices.DeleteFunc(nets, func(column valueColumn) bool { return column.unit == unit{} })...)
+		imports = append(imports, nets...)
+	}
+	if outputs := slices.Concat(l.values, exports, generations); len(imports) == 0 && len(outputs) > 0 {
+		return fmt.Errorf("column %q is export or generation, and no column is consumption; use a file that has both, and name an unrecognized column of consumption with --import-column", l.names[outputs[0].index])
 	}
 	if len(imports) == 0 {
 		return errors.New("no column of consumption values; pass --import-column, and --export-column if there is one")
@@ -206,7 +219,7 @@ func (l *layout) findValueColumns() error {
 		for _, column := range slices.Concat(imports, exports) {
 			candidateNames = append(candidateNames, l.names[column.index])
 		}
-		return fmt.Errorf("several columns may hold the values (%.200s); pass --import-column and --export-column", strings.Join(candidateNames, ", "))
+		return fmt.Errorf("several columns may hold the values (%.200s); pass --import-column with a total or net column alone, or else --import-column and --export-column for each part", strings.Join(candidateNames, ", "))
 	}
 	l.values = slices.Concat(l.values, imports, exports)
 	return nil

@@ -133,11 +133,15 @@ func (c *collector) skipMember(name string) bool {
 func readStream(input io.Reader, s settings) (*File, error) {
 	c := newCollector(s)
 	text, err := csvfile.OpenText(input, csvfile.TextOptions{MaxSize: maxFileSize, Encoding: s.Encoding, SkipMember: c.skipMember, CheckCanceled: s.checkCanceled})
-	if err != nil {
+	if errors.Is(err, csvfile.ErrUTF16) {
+		return nil, fmt.Errorf("%w, or pass --encoding utf-16le (utf-16be if the first byte is zero)", err)
+	} else if err != nil {
 		return nil, err
 	}
 	if names := text.MemberNames; len(names) > 1 {
-		if index := slices.IndexFunc(names, func(name string) bool { return splitWords(name).containsAny(gasWords, waterWords, generationWords) }); index >= 0 {
+		if index := slices.IndexFunc(names, func(name string) bool {
+			return splitWords(name).containsAny(gasWords, waterWords, heatWords, generationWords)
+		}); index >= 0 {
 			return nil, fmt.Errorf("the ZIP archive has %d files, and %.80q may not be consumption of electricity; extract the file to read", len(names), names[index])
 		}
 		c.addWarning(WarningInference, 1, "the %d files of the ZIP archive are read as one, and their lines are counted together", len(names))

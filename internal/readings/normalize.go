@@ -16,7 +16,17 @@ func (c *collector) normalizeMeters() error {
 	var fileSteps stepSummary
 	for index, m := range c.meters {
 		for _, ch := range m.channels {
-			if err := c.applyStages(ch, c.resolveLocalTimes, c.sortSamples, c.separateRepeatedHour, c.resampleRegister, c.removeJitter, c.removeDuplicates); err != nil {
+			if err := c.applyStages(ch, c.resolveLocalTimes, c.sortSamples, c.separateRepeatedHour); err != nil {
+				return err
+			}
+		}
+		stages := []func(*channel) error{c.removeJitter, c.removeDuplicates}
+		// One logger writes all registers, but one that rarely changes has too few steps to show how.
+		if slices.ContainsFunc(m.channels, c.isIrregularRegister) {
+			stages = slices.Insert(stages, 0, c.resampleRegister)
+		}
+		for _, ch := range m.channels {
+			if err := c.applyStages(ch, stages...); err != nil {
 				return err
 			}
 			meterSteps[index].addSamples(ch.samples)

@@ -55,6 +55,8 @@ type Options struct {
 	ImportColumns, ExportColumns []string
 	// IgnoredColumns do not matter, although their names or cells suggest export or another commodity.
 	IgnoredColumns []string
+	// SkippedRows holds filters of the form COLUMN=VALUE. A row that matches one is not read.
+	SkippedRows []string
 	// Unit is kWh, Wh, MWh, or kW or W for mean power.
 	Unit string
 	// Values is PerInterval or Cumulative.
@@ -83,6 +85,11 @@ func (o *Options) Validate() error {
 	}
 	if _, isKnown := parseUnit(o.Unit); o.Unit != "" && !isKnown {
 		return fmt.Errorf("--unit is %q, expected %s", o.Unit, expectedUnits)
+	}
+	for _, filter := range o.SkippedRows {
+		if strings.Index(filter, "=") < 1 {
+			return fmt.Errorf("--skip-rows is %q, expected COLUMN=VALUE", filter)
+		}
 	}
 	if o.RecentDayCount < 0 {
 		return fmt.Errorf("--recent-days is %d, expected a positive count", o.RecentDayCount)

@@ -1,6 +1,7 @@
 package readings
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -152,6 +153,9 @@ func (r *timeReader) parseInstant(text string, line int) (sample, error) {
 		t.AssumeOffset(r.offsetMinutes)
 	} else if minutes, isStated := csvfile.ParseZoneCell(r.zoneCell); isStated && r.form != formNumber {
 		t.AssumeOffset(minutes)
+	}
+	if t.IsEndOfDay {
+		r.collector.endOfDayLine = cmp.Or(r.collector.endOfDayLine, line)
 	}
 	if r.firstLine == 0 {
 		r.firstLine, r.collector.timeBase = line, t.Base

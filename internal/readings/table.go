@@ -18,8 +18,13 @@ const (
 	minRowsPerSkippedRow = 20
 )
 
+var errSectionChange = errors.New("the title may start a section of other readings; split the file")
+
 // tableErrors concern a whole table, so a growing file does not skip the row that has one.
-var tableErrors = []error{csvfile.ErrMonthFirst, csvfile.ErrHeaderChange, errTooManyValues, errUnusedColumn}
+var tableErrors = []error{csvfile.ErrMonthFirst, csvfile.ErrHeaderChange, errTooManyValues, errUnusedColumn, errSectionChange}
+
+// channelKey identifies a channel by its normalized meter ID and its name.
+type channelKey struct{ meter, channel string }
 
 // tableReader reads the data rows of a CSV table.
 type tableReader struct {
@@ -34,6 +39,8 @@ type tableReader struct {
 	minCellCount      int
 	channelDirections map[string]direction
 	unusedColumns     []unusedColumn
+	// volumeUnits holds the unit of each channel that has a row of gas or water.
+	volumeUnits map[channelKey]string
 	// columnTimes holds the time of each value column, if the header has the timestamps.
 	columnTimes []sample
 	rowValues   []float64
@@ -53,7 +60,7 @@ func readTable(rows *csvfile.Rows, c *collector) error {
 	if t.skippedRowCount*minRowsPerSkippedRow > t.rowCount {
 		return t.firstRowErr
 	}
-	return errors.Join(t.times.parser.CheckDateOrder(), t.numbers.CheckDecimalMark())
+	return errors.Join(t.checkCommodities(), t.times.parser.CheckDateOrder(), t.numbers.CheckDecimalMark())
 }
 
 func newTableReader(rows *csvfile.Rows, c *collector) (*tableReader, error) {
@@ -70,6 +77,7 @@ func newTableReader(rows *csvfile.Rows, c *collector) (*tableReader, error) {
 		numbers:           csvfile.NewNumberParser(c.DecimalMark, rows.Separator, "pass --decimal-mark point or comma"),
 		minCellCount:      1 + max(l.meter, l.date, l.time, l.zone, l.channel, l.unit, l.net),
 		channelDirections: map[string]direction{},
+		volumeUnits:       map[channelKey]string{},
 		unusedColumns:     findUnusedColumns(l, &c.Options),
 	}
 	t.optionUnit, _ = parseUnit(c.Unit)
@@ -109,6 +117,8 @@ func (t *tableReader) visitRow(row []string) error {
 	case csvfile.IsSummaryRow(row):
 		c.addWarning(WarningIgnoredData, uint32(line), "the row is skipped as a total or a comment")
 		return nil
+	case t.rows.IsTitleRow(row):
+		return t.skipTitle(cmp.Or(row...))
 	case !c.isGrowing:
 		return err
 	}
@@ -116,6 +126,18 @@ func (t *tableReader) visitRow(row []string) error {
 		t.firstRowErr = fmt.Errorf("line %d: %w", line, err)
 	}
 	c.addWarning(WarningUnreadableRow, uint32(line), "the row is skipped: %v", err)
+	return nil
+}
+
+// skipTitle fails if title names a commodity or a direction that the titles above the header do not.
+func (t *tableReader) skipTitle(title string) error {
+	w, above := splitWords(title), splitWords(strings.Join(slices.Concat(t.rows.Titles...), " "))
+	for _, subject := range [][]string{electricityWords, gasWords, waterWords, heatWords, importWords, exportWords, generationWords} {
+		if w.containsAny(subject) && !above.containsAny(subject) {
+			return errSectionChange
+		}
+	}
+	t.collector.addWarning(WarningIgnoredData, uint32(t.rows.Line), "the row is skipped as a title")
 	return nil
 }
 
@@ -134,22 +156,28 @@ func (t *tableReader) addRow(row []string) error {
 	if isHeader, err := t.rows.IsRepeatedHeader(row, max(t.time, 0)); isHeader {
 		return err
 	}
+	if slices.ContainsFunc(t.filters, func(f rowFilter) bool { return f.index < len(row) && strings.EqualFold(row[f.index], f.value) }) {
+		return nil
+	}
 	columns, err := t.selectValueColumns(row)
 	if err != nil {
 		return err
 	}
-	rowDirection, err := t.getRowDirection(row)
+	meterID := unnamedMeterID
+	if t.meter != absent {
+		meterID = row[t.meter]
+	}
+	if t.collector.MeterID != "" && meterID != "" {
+		if m, err := t.collector.getMeter(meterID); m == nil {
+			return err // nil for a meter that is not selected
+		}
+	}
+	rowDirection, err := t.getRowDirection(row, meterID)
 	if err != nil || rowDirection == directionIgnored {
 		return err
 	}
-	meterID := unnamedMeterID
-	if t.meter != absent {
-		if meterID = row[t.meter]; meterID == "" {
-			return fmt.Errorf("column %q is empty, expected a meter ID", t.names[t.meter])
-		}
-	}
-	if m, err := t.collector.getMeter(meterID); m == nil {
-		return err // nil for a meter that is not selected
+	if meterID == "" {
+		return fmt.Errorf("column %q is empty, expected a meter ID", t.names[t.meter])
 	}
 	start := sample{}
 	if t.time != absent {
@@ -165,11 +193,15 @@ func (t *tableReader) addRow(row []string) error {
 
 // getRowDirection returns directionIgnored for another commodity than electricity, and otherwise the
 // direction of the row's channel, or directionUnknown if the table has none.
-func (t *tableReader) getRowDirection(row []string) (direction, error) {
-	if isOtherCommodity, err := t.checkLabels(row); isOtherCommodity || err != nil {
+func (t *tableReader) getRowDirection(row []string, meterID string) (direction, error) {
+	if isOtherCommodity, err := t.readLabels(row); isOtherCommodity || err != nil {
 		return directionIgnored, err
 	}
-	if t.unit != absent && slices.ContainsFunc(otherUnits, func(name string) bool { return strings.EqualFold(name, row[t.unit]) }) {
+	isRowUnit := func(name string) bool { return t.unit != absent && strings.EqualFold(name, row[t.unit]) }
+	if isVolume := slices.ContainsFunc(volumeUnits, isRowUnit); isVolume || slices.ContainsFunc(otherUnits, isRowUnit) {
+		if isVolume && len(t.volumeUnits) < maxMeterCount {
+			t.volumeUnits[channelKey{normalizeMeterID(meterID), t.getChannelName(row, t.values[0])}] = row[t.unit]
+		}
 		t.collector.addWarning(WarningIgnoredData, uint32(t.rows.Line), "the row is skipped because its unit is %q, not electric energy", row[t.unit])
 		return directionIgnored, nil
 	}
@@ -222,11 +254,15 @@ func (t *tableReader) parseValues(row []string, columns []valueColumn) error {
 		t.rowValues = append(t.rowValues, value)
 	}
 	if t.net != absent {
-		// The tolerance allows for rounding. Either sign of the net value confirms the two others.
 		net, err := t.numbers.Parse(row[t.net], t.rows.Line)
-		if difference := math.Abs(t.rowValues[0] - t.rowValues[1]); err == nil && math.Abs(difference-math.Abs(net)) > 0.02+0.02*difference {
-			return fmt.Errorf("column %q is not %q minus %q; pass --import-column and --export-column, or %w",
-				t.names[t.net], t.names[t.values[0].index], t.names[t.values[1].index], errUnusedColumn)
+		expected := t.rowValues[0]
+		if len(columns) > 1 {
+			// Either sign of the net value confirms an import and an export.
+			expected, net = math.Abs(expected-t.rowValues[1]), math.Abs(net)
+		}
+		// The tolerance allows for rounding.
+		if name := t.names[t.net]; err == nil && math.Abs(expected-net) > 0.02+0.02*math.Abs(expected) {
+			return newColumnError(name, "it is %.40q, but the other columns give %.6g; if it is the net import of energy, pass --import-column %q", row[t.net], expected, name)
 		}
 	}
 	return t.checkUnusedValues(row)

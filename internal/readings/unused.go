@@ -11,7 +11,12 @@ import (
 )
 
 // errUnusedColumn is the cause of every error about a column that may change what the values mean.
-var errUnusedColumn = errors.New("pass --ignore-column if the column does not matter")
+var errUnusedColumn = errors.New("ambiguous column")
+
+// newColumnError ends problem, which suggests one option, with the alternative of ignoring the column.
+func newColumnError(name, problem string, arguments ...any) error {
+	return fmt.Errorf("%w %q: %s, and otherwise --ignore-column %[2]q", errUnusedColumn, name, fmt.Sprintf(problem, arguments...))
+}
 
 // unusedColumn watches a column that the layout does not use, so that export in it is not dropped, and
 // rows that it marks as gas or as export are not counted as import.
@@ -21,10 +26,11 @@ type unusedColumn struct {
 	// mayBeExport and mayBeValue say what a nonzero number in the column may be.
 	mayBeExport, mayBeValue bool
 	// givesCommodity means that the column's name says so. Of other columns, only the cells can.
-	givesCommodity           bool
-	hasElectricity, hasOther bool
+	givesCommodity bool
 	// labels caches the classification of the first distinct cells.
 	labels map[string]rowLabel
+	// examples holds a cell of each label that has occurred.
+	examples [labelCount]string
 }
 
 // rowLabel is what a cell says about its row.
@@ -34,10 +40,12 @@ const (
 	labelNone rowLabel = iota
 	labelElectricity
 	labelOtherCommodity
+	labelAmbiguous // another commodity or a property of the home, such as "Heat"
 	labelExport
+	labelCount
 )
 
-const maxLabelCount = 256
+const maxCachedCellCount = 256
 
 func findUnusedColumns(l *layout, options *Options) (columns []unusedColumn) {
 	hasExport := slices.ContainsFunc(l.values, func(column valueColumn) bool { return column.direction == directionExport })
@@ -50,16 +58,16 @@ func findUnusedColumns(l *layout, options *Options) (columns []unusedColumn) {
 		if index == l.meter && index != l.channel && options.MeterID == "" && !slices.Contains(l.ignored, index) {
 			columns = append(columns, unusedColumn{index: index, name: name, labels: map[string]rowLabel{}})
 		}
-		if l.isColumnUsed(index) {
+		w := splitWords(name)
+		if l.isColumnUsed(index) || w.containsAny(homeWords) && inferUnit(name).scale == 0 {
 			continue
 		}
-		w := splitWords(name)
 		mayBeEnergy := !l.isWide() && !w.namesOtherCommodity() && !w.containsAny(attributeWords) && !pricePattern.MatchString(name)
 		columns = append(columns, unusedColumn{
 			index:          index,
 			name:           name,
-			mayBeExport:    mayBeEnergy && !isNet && (w.containsAny(exportWords) || !hasExport && w.containsAny(generationWords, netWords)),
-			mayBeValue:     mayBeEnergy && name != "" && !w.containsAny(metadataWords) && len(options.ImportColumns) == 0,
+			mayBeExport:    mayBeEnergy && !isNet && (w.containsAny(exportWords) || !hasExport && w.containsAny(generationWords)),
+			mayBeValue:     mayBeEnergy && name != "" && !w.containsAny(metadataWords) && (len(options.ImportColumns) == 0 || w.containsAny(netWords)),
 			givesCommodity: slices.Contains(commodityColumnNames, csvfile.NormalizeName(name)),
 			labels:         map[string]rowLabel{},
 		})
@@ -69,53 +77,80 @@ func findUnusedColumns(l *layout, options *Options) (columns []unusedColumn) {
 
 func (u *unusedColumn) classifyCell(cell string) rowLabel {
 	label, isCached := u.labels[cell]
-	if isCached || len(cell) > maxNameSize || len(u.labels) == maxLabelCount && !u.givesCommodity {
+	if isCached || len(cell) > maxNameSize || len(u.labels) == maxCachedCellCount && !u.givesCommodity {
 		return label
 	}
 	switch w := splitWords(cell); {
-	case u.givesCommodity && (w.namesOtherCommodity() || strings.EqualFold(cell, "G")), len(cell) > len("m3") && w.consistsOf(gasWords, waterWords):
+	case len(cell) > len("m3") && w.consistsOf(gasWords, waterWords):
 		label = labelOtherCommodity
+	case w.consistsOf(heatWords), u.givesCommodity && strings.EqualFold(cell, "G"):
+		label = labelAmbiguous
 	case w.consistsOf(exportWords, []string{"generation", "production", "solar"}) && w.containsAny(exportWords, []string{"generation", "production"}):
 		label = labelExport
 	case w.consistsOf(electricityWords):
 		label = labelElectricity
 	}
-	if len(u.labels) < maxLabelCount {
+	if len(u.labels) < maxCachedCellCount {
 		u.labels[strings.Clone(cell)] = label
 	}
 	return label
 }
 
-// checkLabels reports whether an unused cell marks row as another commodity than electricity.
-func (t *tableReader) checkLabels(row []string) (isOtherCommodity bool, err error) {
+// readLabels reports whether an unused cell marks row as gas or water. checkCommodities must confirm that.
+func (t *tableReader) readLabels(row []string) (isOtherCommodity bool, err error) {
 	for position := range t.unusedColumns {
 		u := &t.unusedColumns[position]
 		if u.index >= len(row) || row[u.index] == "" || row[u.index][0] < 'A' {
 			continue
 		}
-		switch cell := row[u.index]; u.classifyCell(cell) {
-		case labelNone:
-			// In a growing file, an unknown word is more likely a damaged row.
-			u.hasOther = u.hasOther || u.givesCommodity && !t.collector.isGrowing
-		case labelElectricity:
-			u.hasElectricity = true
-		case labelOtherCommodity:
-			if u.givesCommodity {
-				t.collector.addWarning(WarningIgnoredData, uint32(t.rows.Line), "the row is skipped because column %q is %q, not electricity", u.name, cell)
-				return true, nil
-			}
-			u.hasOther = true
-			t.collector.addWarning(WarningInference, uint32(t.rows.Line), "the row is read as electricity, although column %q is %q; if that is its commodity, pass it as --channel-column", u.name, cell)
-		case labelExport:
-			if t.channel == absent {
-				return false, fmt.Errorf("column %q is %q, so the row may be export; pass --channel-column %[1]q, or %[3]w", u.name, cell, errUnusedColumn)
-			}
-		}
-		if u.hasElectricity && u.hasOther {
-			return false, fmt.Errorf("column %q names electricity and another commodity; pass --channel-column %[1]q to read electricity only, or %w", u.name, errUnusedColumn)
+		cell := row[u.index]
+		label := u.classifyCell(cell)
+		switch u.examples[label] = cell; {
+		case label == labelOtherCommodity && u.givesCommodity:
+			t.collector.addWarning(WarningIgnoredData, uint32(t.rows.Line), "the row is skipped because column %q is %q; if that only describes the home, pass --ignore-column %[1]q", u.name, cell)
+			return true, nil
+		case label == labelOtherCommodity:
+			t.collector.addWarning(WarningInference, uint32(t.rows.Line), "the row is read as electricity; if it is not, pass --skip-rows %q", u.name+"="+cell)
+		case label == labelExport && t.channel == absent:
+			return false, newColumnError(u.name, "it is %q; if it gives each row's direction, pass --channel-column %q", cell, u.name)
 		}
 	}
 	return false, nil
+}
+
+// checkCommodities fails if the file leaves in doubt which rows are electricity. Rows may only have been
+// skipped beside one electricity meter, since among several homes "Gas" may be how a home heats.
+func (t *tableReader) checkCommodities() error {
+	for _, u := range t.unusedColumns {
+		hasElectricity, other, ambiguous := u.examples[labelElectricity] != "", u.examples[labelOtherCommodity], u.examples[labelAmbiguous]
+		// In a growing file, an unknown word is more likely a damaged row.
+		hasUnknown := u.givesCommodity && u.examples[labelNone] != "" && !t.collector.isGrowing
+		var cell string
+		switch {
+		case ambiguous != "" && (u.givesCommodity || hasElectricity):
+			cell = ambiguous
+		case other != "" && u.givesCommodity && (!hasElectricity || hasUnknown || len(t.collector.meters) > 1), other != "" && !u.givesCommodity && hasElectricity:
+			cell = other
+		case hasUnknown && hasElectricity:
+			cell = u.examples[labelNone]
+		default:
+			continue
+		}
+		return newColumnError(u.name, "if the rows with %q are not electricity, pass --skip-rows %q", cell, u.name+"="+cell)
+	}
+	for _, m := range t.collector.meters {
+		for _, ch := range m.channels {
+			if unit, hasVolume := t.volumeUnits[channelKey{normalizeMeterID(m.id), ch.name}]; hasVolume {
+				remedy := "export the electricity meter instead"
+				if t.meter != absent {
+					remedy = fmt.Sprintf("pass --skip-rows %q", t.names[t.meter]+"="+m.id)
+				}
+				return fmt.Errorf("meter %q has values in %s and in a unit of energy, so it may be a gas meter; if so, %s, and otherwise pass --skip-rows %q",
+					m.id, unit, remedy, t.names[t.unit]+"="+unit)
+			}
+		}
+	}
+	return nil
 }
 
 // checkUnusedValues fails if an unused column has export, and warns once of another that has numbers.
@@ -126,10 +161,10 @@ func (t *tableReader) checkUnusedValues(row []string) error {
 			continue
 		}
 		if u.mayBeExport {
-			return fmt.Errorf("column %q has the value %.40q and is not read; pass --export-column %[1]q to subtract it, or --import-column alone with a net column, or %[3]w", u.name, row[u.index], errUnusedColumn)
+			return newColumnError(u.name, "it has the value %.40q; if that is energy that must be subtracted to give the net import, pass --export-column %q", row[u.index], u.name)
 		}
 		u.mayBeValue = false
-		t.collector.addWarning(WarningIgnoredData, uint32(t.rows.Line), "column %q has numbers and is not read; pass it as --import-column, --export-column or --ignore-column", u.name)
+		t.collector.addWarning(WarningIgnoredData, uint32(t.rows.Line), "column %q has numbers and is not read; compare the total with a bill, and pass --ignore-column %[1]q if it is right", u.name)
 	}
 	return nil
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/text/unicode/norm"
+
 	"blindcohort/internal/csvfile"
 )
 
@@ -31,11 +33,11 @@ var (
 	endWords = strings.Fields("end ending until ende bis fin einde")
 
 	importWords = strings.Fields("import imported offtake consumption bezug netzbezug afname levering")
-	exportWords = strings.Fields(`export exported exports injection injected returned return feedin einspeisung netzeinspeisung
-		teruglevering teruggeleverd injectie injectee immessa immissione vertida vertido excedente excedentes surplus`)
+	exportWords = strings.Fields(`export exported exports eksport exportacion exportada injection injected returned return feedin
+		injectie injectee immessa immissione vertida vertido excedente excedentes surplus`)
 	// generationWords may mean export or gross generation, or depend on whose view the name takes.
 	generationWords = strings.Fields(`generation generated production produced solar pv yield received delivered sold fed feed
-		outflow reverse erzeugung opwek opwekking produzione generacion generada produksjon`)
+		outflow reverse erzeugung erzeuger opwek opwekking produzione generacion generada produksjon`)
 	netWords = strings.Fields("net netto saldo")
 	// derivedWords mark a quantity that overlaps with the grid's import or export.
 	derivedWords = strings.Fields("calculated self device untracked battery solar")
@@ -47,16 +49,19 @@ var (
 
 	electricityWords = strings.Fields("electricity electric electrical elec elektriciteit stroom strom electricite electricidad elettricita luce luz el power")
 	gasWords         = strings.Fields("gas gaz aardgas erdgas m3 therm therms ccf ft3")
-	// waterWords may also name an electric circuit, as in "hot water".
-	waterWords = strings.Fields("water wasser eau agua acqua heat warmte stadsverwarming warme fernwarme fjernvarme fjarrvarme vand vann vatten l litres liters gal gallons")
+	waterWords       = strings.Fields("water wasser eau agua acqua vand vann vatten litres liters gal gallons")
+	heatWords        = strings.Fields("heat warmte stadsverwarming warme fernwarme fjernvarme fjarrvarme")
+	// homeWords mark a column that describes the home, such as has_solar or heating.
+	homeWords = strings.Fields("has owns installed size kwp heat heating heater heizung heizart verwarming chauffage cooking boiler")
 	// qualifierWords leave the commodity of a cell such as "Natural gas usage" unchanged.
 	qualifierWords = strings.Fields("natural naturel naturale district cold drinking usage use consumption meter metering smart service supply verbruik verbrauch grid active energy day night")
 	// commodityColumnNames name a column that gives each row's commodity.
 	commodityColumnNames = strings.Fields(`type typ tipo commodity fuel fueltype service servicetype utility utilitytype product producttype
 		medium energy energytype energie energietype energieart metertype usagetype category kind resource soort sparte fluide`)
 
-	// otherUnits are values of a unit column that are not electric energy.
-	otherUnits = strings.Fields("m3 m³ ft3 ft³ ccf therm therms l gal kvarh varh kvah eur usd gbp")
+	// volumeUnits and otherUnits are values of a unit column that are not electric energy.
+	volumeUnits = strings.Fields("m3 m³ ft3 ft³ ccf therm therms l gal")
+	otherUnits  = strings.Fields("kvarh varh kvah eur usd gbp")
 
 	// unitPatterns is ordered so that "k Wh" is not read as Wh, nor "usage w/ losses, kWh" as W.
 	unitPatterns = []*regexp.Regexp{
@@ -66,14 +71,15 @@ var (
 	}
 	pricePattern     = regexp.MustCompile(`(?i)(/|per)[ _]?[km]wh`)
 	camelCasePattern = regexp.MustCompile(`(\p{Ll})(\p{Lu}\p{Ll})`)
-	feedInPattern    = regexp.MustCompile(`(?i)(feed|fed)[-_ ]in\b|\bto[-_ ]grid`)
+	// feedInPattern matches the phrases, and the stems of German and Dutch compounds, that mean export.
+	feedInPattern = regexp.MustCompile(`(?i)(feed|fed)[- ]in\b|\bto[- ]grid|\pL*(ein(ge)?speis|r(ü|ue?)ck(ge)?(liefer|speis)|berschuss|terug(ge)?lever)\pL*`)
 )
 
 // words holds the words of a name.
 type words []string
 
 func splitWords(name string) words {
-	name = feedInPattern.ReplaceAllString(strings.ReplaceAll(name, "_", " "), " feedin ")
+	name = feedInPattern.ReplaceAllString(strings.ReplaceAll(norm.NFC.String(name), "_", " "), " feedin ")
 	return slices.Concat(csvfile.SplitWords(name), csvfile.SplitWords(camelCasePattern.ReplaceAllString(name, "$1 $2")))
 }
 
@@ -91,7 +97,7 @@ func (w words) consistsOf(required ...[]string) bool {
 }
 
 func (w words) namesOtherCommodity() bool {
-	return w.containsAny(gasWords) || w.consistsOf(waterWords)
+	return w.containsAny(gasWords) || w.consistsOf(waterWords, heatWords)
 }
 
 // getDirection returns the direction that w states, if it states exactly one.
@@ -110,8 +116,10 @@ func (w words) getDirection() direction {
 func inferChannelDirection(name string) direction {
 	w := splitWords(name)
 	switch d := w.getDirection(); {
-	case w.namesOtherCommodity(), w.containsAny(priceWords):
+	case w.containsAny(gasWords, priceWords):
 		return directionIgnored
+	case w.namesOtherCommodity(): // Water and heat may be electric circuits.
+		return directionUnknown
 	case w.consistsOf(electricityWords):
 		return directionImport
 	case d == directionImport && w.containsAny(derivedWords):

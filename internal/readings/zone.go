@@ -75,7 +75,7 @@ func (c *collector) convertToUTC(samples []sample) ([]sample, error) {
 		case !exists && s.isPadding():
 			continue
 		case !exists:
-			return nil, fmt.Errorf("line %d: the local time %s does not exist in %s; if the file ignores daylight saving, pass a fixed --time-zone such as UTC or Etc/GMT-1",
+			return nil, fmt.Errorf("line %d: the local time %s does not exist in %s; if the timestamps are the ends of their intervals, pass --timestamps end, and if the file ignores daylight saving, pass a fixed --time-zone such as UTC or Etc/GMT-1",
 				s.line, convertToTime(s.minute, 0).Format("2006-01-02 15:04"), c.TimeZone)
 		case earliest != latest:
 			if repeated.isSecondPass(s, index) {

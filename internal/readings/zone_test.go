@@ -1,6 +1,7 @@
 package readings
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -75,4 +76,28 @@ func TestUTCColumnOverridesTimeZone(t *testing.T) {
 func TestIntervalsThatStraddleLocalHours(t *testing.T) {
 	const text = "time,kwh\n2025-01-13T00:00Z,2\n2025-01-13T01:00Z,6\n2025-01-13T02:00Z,4\n"
 	checkHours(t, text, Options{TimeZone: loadZone(t, "Asia/Kolkata")}, "unnamed 01-13T06=4 01-13T07=5")
+}
+
+func TestOffsetBesideARegionIsLocalTime(t *testing.T) {
+	options := Options{TimeZone: loadZone(t, "Europe/Amsterdam")}
+	const rows = ";kwh\n2025-07-01 12:00;1\n2025-07-01 13:00;2\n"
+	for name, firstHour := range map[string]int{
+		"Time (UTC+01:00) Amsterdam": 12, "Time (GMT+01:00) Brussels, Copenhagen": 12, "Time Europe/Amsterdam UTC+2": 12,
+		"Time (UTC+01:00)": 13, "Time (UTC+01:00) Start": 13, "Time (UTC+00:00) Coordinated Universal Time": 14,
+	} {
+		options.TimeColumn = name
+		checkHours(t, name+rows, options, fmt.Sprintf("unnamed 07-01T%d=1 07-01T%d=2", firstHour, firstHour+1))
+	}
+	const text = "Time (UTC+01:00) Amsterdam" + rows
+	checkHours(t, text, Options{TimeZone: options.TimeZone}, "unnamed 07-01T12=1 07-01T13=2")
+	checkError(t, text, Options{}, "--time-zone")
+	checkError(t, text, Options{TimeZone: loadZone(t, "Europe/London")}, "--time-zone", "Europe/London")
+}
+
+func TestTenDigitTimestamps(t *testing.T) {
+	options := Options{TimeZone: time.UTC}
+	checkHours(t, "time,kwh\n2025061600,1\n2025061601,2\n", options, "unnamed 06-16T00=1 06-16T01=2")
+	// The Unix time 2003011200 also has the form YYYYMMDDHH.
+	checkHours(t, "time,kwh\n2003007600,1\n2003011200,2\n", options, "unnamed 06-21T23=1 06-22T00=2")
+	checkError(t, "time,kwh\n2003011200,1\n2003014800,2\n", options, "line 3", "YYYYMMDDHH")
 }

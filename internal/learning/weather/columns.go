@@ -6,6 +6,8 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
+	"time"
 
 	"blindcohort/internal/csvfile"
 )
@@ -15,6 +17,8 @@ const absent = -1
 // The patterns match normalized names. The group of a quantity's pattern is its unit.
 var (
 	timeNames = []string{"timestamp", "datetime", "time", "validtime", "start", "starttime", "dtiso", "zeitstempel", "zeit", "uhrzeit", "tijd", "hora"}
+	// endNames name a column of times or of hours that are the ends of their intervals.
+	endNames  = []string{"periodend", "intervalend", "end", "endtime", "hourending"}
 	dateNames = []string{"date", "day", "datum", "fecha"}
 	hourNames = []string{"hour", "hr", "hh", "stunde", "uur", "heure"}
 
@@ -30,6 +34,8 @@ type columns struct {
 	date, time, hour, timeZone, temperature, irradiance int
 	temperatureUnit                                     byte // 'c', 'f' or 'k'
 	irradianceScale                                     float64
+	// An irradiance is the mean of the interval that starts at its timestamp, unless one of these is set.
+	isEnd, isInstant bool
 }
 
 var errNoTimeColumn = errors.New("the header has no column timestamp")
@@ -45,6 +51,10 @@ func findColumns(header []string) (c columns, err error) {
 	}
 	c.hour, c.timeZone = absent, csvfile.FindZoneColumn(header)
 	if c.date, c.time = findTimeColumn(dateNames), findTimeColumn(timeNames); c.time == absent {
+		c.time = findTimeColumn(endNames)
+		c.isEnd = c.time != absent
+	}
+	if c.time == absent {
 		c.date, c.time, c.hour = absent, c.date, findTimeColumn(hourNames)
 	}
 	if c.time == absent {
@@ -70,6 +80,11 @@ func findColumns(header []string) (c columns, err error) {
 		if index := slices.IndexFunc(header, func(name string) bool { return sunshinePattern.MatchString(csvfile.NormalizeName(name)) }); index != absent {
 			err = fmt.Errorf("column %.40q is not known to be global irradiance in W/m²; if it is, rename it irradiance, and otherwise convert or delete it", header[index])
 		}
+	}
+	if c.irradiance != absent {
+		// Open-Meteo's shortwave_radiation is the mean of the preceding interval.
+		name := csvfile.NormalizeName(header[c.irradiance])
+		c.isEnd, c.isInstant = c.isEnd || strings.HasPrefix(name, "shortwaveradiation"), strings.Contains(name, "instant")
 	}
 	return c, err
 }
@@ -117,16 +132,11 @@ func (c *columns) convertToCelsius(temperature float64) float64 {
 
 // findOffset returns the UTC offset of timestamps that have none, if a column's name states it or the
 // title rows do, as in an Open-Meteo export.
-func (c *columns) findOffset(rows *csvfile.Rows) (minutes int16, isStated bool) {
-	for _, index := range []int{c.time, c.date} {
-		if index != absent && !isStated {
-			minutes, isStated = csvfile.FindNamedOffset(rows.Header[index])
-		}
-	}
-	if !isStated {
+func (c *columns) findOffset(rows *csvfile.Rows, zone *time.Location) (minutes int16, isStated bool, err error) {
+	if minutes, isStated, err = csvfile.FindHeaderOffset(rows.Header, zone, c.time, c.date); !isStated {
 		minutes, isStated = findOpenMeteoOffset(rows)
 	}
-	return minutes, isStated || rows.HasUTCTitle()
+	return minutes, isStated || rows.HasUTCTitle(), err
 }
 
 func findOpenMeteoOffset(rows *csvfile.Rows) (minutes int16, isStated bool) {

@@ -26,8 +26,9 @@ const (
 var ErrUnknownTimeZone = errors.New("the timestamps are in UTC, so the homes' local days are unknown; pass their zone, as in --time-zone Europe/Berlin or --time-zone UTC")
 
 // Load reads a CSV file with the columns timestamp, temperature_c and optionally irradiance (W/m², the
-// mean of the hour that starts at timestamp). Timestamps that state an offset are converted to zone, the
-// homes' time zone. The others are local time, and so are all if zone is nil.
+// mean of the hour that starts at timestamp, or that ends there if Open-Meteo's names or one such as
+// period_end say so). Timestamps that state an offset are converted to zone, the homes' time zone.
+// The others are local time, and so are all if zone is nil.
 func Load(path string, zone *time.Location) (*Series, error) {
 	file, err := os.Open(path)
 	if err != nil {
@@ -71,6 +72,7 @@ type tableReader struct {
 
 	offsetMinutes int16
 	hasOffset     bool
+	isOpenMeteo   bool
 	// hasLocalTime means that some row is not in UTC.
 	hasLocalTime bool
 	// hasIrradianceMark means that an irradiance has a point or comma. Only there can it separate thousands.
@@ -88,12 +90,18 @@ func summarizeRows(input io.Reader, zone *time.Location, dateOrder string) (map[
 	}
 	r.timestamps = csvfile.TimestampParser{DateOrder: dateOrder, Remedy: "write the dates in the form 2026-01-31"}
 	r.numbers = csvfile.NewNumberParser("", r.rows.Separator, "write the numbers in the form 1234.5")
-	r.offsetMinutes, r.hasOffset = r.findOffset(r.rows)
-	switch err := cmp.Or(r.rows.VisitRows(r.visitRow), r.timestamps.CheckDateOrder()); {
+	_, r.isOpenMeteo = findOpenMeteoOffset(r.rows)
+	var err error
+	if r.offsetMinutes, r.hasOffset, err = r.findOffset(r.rows, zone); err == nil {
+		err = cmp.Or(r.rows.VisitRows(r.visitRow), r.timestamps.CheckDateOrder())
+	}
+	// An interval that ends with the first row may lie in a day of which nothing else is known.
+	maps.DeleteFunc(r.summaries, func(_ Date, s *daySummary) bool { return !s.hasTemperature() })
+	switch {
 	case err != nil:
 		return nil, err
 	case len(r.summaries) == 0:
-		return nil, errors.New("no rows follow the header")
+		return nil, errors.New("no rows with a temperature follow the header")
 	case zone == nil && !r.hasLocalTime:
 		return nil, ErrUnknownTimeZone
 	case r.irradiance != absent && !r.hasClock && r.rowCount >= minHourlyRowCount*len(r.summaries):
@@ -128,10 +136,10 @@ func (r *tableReader) visitRow(row []string) error {
 		return nil
 	}
 	err := r.addRow(row)
-	if _, isOpenMeteo := findOpenMeteoOffset(r.rows); isOpenMeteo && errors.Is(err, csvfile.ErrHeaderChange) {
+	if r.isOpenMeteo && errors.Is(err, csvfile.ErrHeaderChange) {
 		return r.changeTable(row)
 	}
-	if err != nil && !csvfile.IsSummaryRow(row) && !r.isUnitsRow(row) {
+	if err != nil && !csvfile.IsSummaryRow(row) && !r.rows.IsTitleRow(row) && !r.isUnitsRow(row) {
 		return err
 	}
 	return nil
@@ -156,24 +164,39 @@ func (r *tableReader) addRow(row []string) error {
 	if err := r.rows.CheckCellCount(row, 1+max(r.date, r.time, r.hour, r.timeZone, r.temperature, r.irradiance)); err != nil {
 		return err
 	}
-	localTime, timeErr := r.parseLocalTime(row)
+	t, timeErr := r.parseTimestamp(row)
 	temperature, temperatureErr := r.parseValue(row, r.temperature, r.convertToCelsius, -90, 60, "°C")
 	irradiance, irradianceErr := r.parseValue(row, r.irradiance, func(value float64) float64 { return value * r.irradianceScale }, -50, 2000, "W/m²")
 	if err := cmp.Or(timeErr, temperatureErr, irradianceErr); err != nil {
 		return err
 	}
 	r.hasIrradianceMark = r.hasIrradianceMark || r.irradiance != absent && strings.ContainsAny(row[r.irradiance], ".,")
+	localTime, isEnd := r.convertToLocalTime(t), r.isEnd || r.isOpenMeteo
+	if t.IsEndOfDay && !isEnd && !r.isInstant && r.irradiance != absent {
+		return errors.New("the hour 24 shows that the times are the ends of their intervals; rename the column hour_ending or period_end")
+	}
 	r.rowCount, r.hasClock = r.rowCount+1, r.hasClock || localTime.Hour() != 0
+	r.getHour(localTime).temperature.addValue(temperature)
+	// An instant is the bound of two intervals, and counts for both.
+	isBefore := (isEnd || r.isInstant) && !t.IsDateOnly
+	if isBefore {
+		r.getHour(localTime.Add(-time.Minute)).irradiance.addValue(max(0, irradiance))
+	}
+	if !isBefore || r.isInstant {
+		r.getHour(localTime).irradiance.addValue(max(0, irradiance))
+	}
+	return nil
+}
+
+func (r *tableReader) getHour(localTime time.Time) *hourSummary {
 	date := DateOf(localTime)
 	if r.summaries[date] == nil {
 		r.summaries[date] = &daySummary{}
 	}
-	r.summaries[date].addObservation(localTime.Hour(), temperature, irradiance)
-	return nil
+	return &r.summaries[date][localTime.Hour()]
 }
 
-// parseLocalTime returns a time whose date and clock are the homes'.
-func (r *tableReader) parseLocalTime(row []string) (time.Time, error) {
+func (r *tableReader) parseTimestamp(row []string) (csvfile.Timestamp, error) {
 	text := row[r.time]
 	if r.date != absent {
 		text = csvfile.JoinDateAndTime(row[r.date], formatClock(text))
@@ -181,20 +204,25 @@ func (r *tableReader) parseLocalTime(row []string) (time.Time, error) {
 		text = csvfile.JoinDateAndTime(text, formatClock(row[r.hour]))
 	}
 	t, err := r.timestamps.Parse(text, r.rows.Line)
-	if r.timeZone != absent && len(text) > len(time.DateOnly) {
+	// A date alone names a local day, whatever the file's offset.
+	if r.timeZone != absent && !t.IsDateOnly {
 		if minutes, isStated := csvfile.ParseZoneCell(row[r.timeZone]); isStated {
 			t.AssumeOffset(minutes)
 		}
 	}
-	// A date alone names a local day, whatever the file's offset.
-	if r.hasOffset && len(text) > len(time.DateOnly) {
+	if r.hasOffset && !t.IsDateOnly {
 		t.AssumeOffset(r.offsetMinutes)
 	}
-	r.hasLocalTime = r.hasLocalTime || t.Base == csvfile.BaseWallClock || t.OffsetMinutes != 0
+	r.hasLocalTime = r.hasLocalTime || err == nil && (t.Base == csvfile.BaseWallClock || t.OffsetMinutes != 0)
+	return t, err
+}
+
+// convertToLocalTime returns a time whose date and clock are the homes'.
+func (r *tableReader) convertToLocalTime(t csvfile.Timestamp) time.Time {
 	if t.Base != csvfile.BaseWallClock && r.zone != nil {
-		return time.Unix(int64(t.Minute)*60, 0).In(r.zone), err
+		return time.Unix(int64(t.Minute)*60, 0).In(r.zone)
 	}
-	return time.Unix((int64(t.Minute)+int64(t.OffsetMinutes))*60, 0).UTC(), err
+	return time.Unix((int64(t.Minute)+int64(t.OffsetMinutes))*60, 0).UTC()
 }
 
 // formatClock turns the number of an hour into a time of day.

@@ -1,6 +1,9 @@
 package weather
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // mean accumulates values, and ignores NaN.
 type mean struct{ sum, count float64 }
@@ -15,14 +18,19 @@ func (m *mean) addValue(value float64) {
 func (m *mean) getValue() float64 { return m.sum / m.count }
 
 // daySummary accumulates the observations of one day by hour, so that repeated rows give an hour no more weight.
-type daySummary [hoursPerDay]struct{ temperature, irradiance mean }
+type daySummary [hoursPerDay]hourSummary
 
-func (s *daySummary) addObservation(hour int, celsius, irradiance float64) {
-	s[hour].temperature.addValue(celsius)
-	s[hour].irradiance.addValue(max(0, irradiance))
+type hourSummary struct{ temperature, irradiance mean }
+
+func (s *daySummary) hasTemperature() bool {
+	return slices.ContainsFunc(s[:], func(hour hourSummary) bool { return hour.temperature.count > 0 })
 }
 
 func (s *daySummary) encode() dayCode {
+	// With end timestamps, the last hour of the last day is not in the file. Omitting it would raise the mean by 4%.
+	if last := &s[hoursPerDay-1]; last.irradiance.count == 0 {
+		last.irradiance = s[hoursPerDay-2].irradiance
+	}
 	var temperature mean
 	var moments [3]mean // of irradiance times hour^0, hour^1 and hour^2
 	for index := range s {
