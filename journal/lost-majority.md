@@ -85,3 +85,14 @@ phase. That stops uploads under a tolerated fault, to protect against one that i
 homes held a receipt. Six repetitions did not show it again. By the code, a shard gives a final refusal for an included upload only in a round
 that its loss has marked, so those homes had most likely lost their responses with the killed replicas and asked again after the
 loss. The shard is right to sign nothing then: a record in the surviving log may never have been committed in the lost one.
+
+## The coordinator's own loss
+
+The first version treated the coordinator like a shard and refused the open round. That was a wrong answer: a test restored the coordinator's disks from
+the upload phase of a round that it had then published, and the history called that round refused. The older models also got a higher version, and training went on from them.
+
+The forgotten rounds now have the outcome `unknown`, and training halts. Two refinements were considered and not built. A round that no shard has sealed cannot have
+been published, so it could still be called refused, but that trusts the shards' state in a fault that has just destroyed the coordinator's. The shards also hold the newer
+models in their directive, but not the optimizer's state, so only a backup can restore training.
+
+The effect is a new command, because stored logs must keep replaying the old one. `receipt verify` now says that a round had no result only if the history says so.
