@@ -111,12 +111,14 @@ func (a *Authority) SignPolicy(p policy.Policy, addresses ...string) (*policy.Ta
 	if err != nil {
 		return nil, err
 	}
-	return a.signTask(p, policy.Revocations{}, lease)
+	return a.SignTask(policy.Task{Policy: p, Lease: lease})
 }
 
 // SignRevocations returns task with the given revocation list.
 func (a *Authority) SignRevocations(task *policy.Task, revocations policy.Revocations) (*policy.Task, error) {
-	return a.signTask(task.Policy, revocations, task.Lease)
+	next := *task
+	next.Revocations = revocations
+	return a.SignTask(next)
 }
 
 // SignLease returns the successor of task that has the changed lease.
@@ -125,22 +127,24 @@ func (a *Authority) SignLease(task *policy.Task, change LeaseChange) (*policy.Ta
 	if err != nil {
 		return nil, err
 	}
-	revocations := task.Revocations
-	revocations.Sequence++
-	return a.signTask(task.Policy, revocations, lease)
+	next := *task
+	next.Lease = lease
+	next.Revocations.Sequence++
+	return a.SignTask(next)
 }
 
-func (a *Authority) signTask(p policy.Policy, revocations policy.Revocations, lease policy.Lease) (*policy.Task, error) {
-	revocations.MeterIDs = slices.Clone(revocations.MeterIDs)
-	task := &policy.Task{Policy: p, Revocations: revocations}
-	if !p.IsVersion1 {
-		task.Lease = lease
+// SignTask returns task with its signatures, or an error if meters would refuse it. It knows no enrollments,
+// so only a [Registry] checks that the policy protects all meters that the task admits.
+func (a *Authority) SignTask(task policy.Task) (*policy.Task, error) {
+	task.Revocations.MeterIDs = slices.Clone(task.Revocations.MeterIDs)
+	if task.Policy.IsVersion1 {
+		task.Lease = policy.Lease{}
 	}
 	task.Sign(a.signer)
 	if err := task.Verify(a.trust.Key()); err != nil {
 		return nil, err
 	}
-	return task, nil
+	return &task, nil
 }
 
 func encodePEM(blockType string, content []byte) []byte {

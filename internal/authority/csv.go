@@ -10,6 +10,7 @@ import (
 
 	"blindcohort/internal/csvfile"
 	"blindcohort/internal/identity"
+	"blindcohort/internal/policy"
 	"blindcohort/internal/wire"
 )
 
@@ -68,6 +69,20 @@ func ParseMeterID(text string) (identity.MeterID, error) {
 		return 0, fmt.Errorf("%s is %.40q, expected an integer from 0 to %d", meterIDColumn, text, uint32(math.MaxUint32))
 	}
 	return identity.MeterID(id), nil
+}
+
+// ParseMeterRange parses "FIRST-LAST" or a single meter ID.
+func ParseMeterRange(text string) (policy.MeterRange, error) {
+	firstText, lastText, isRange := strings.Cut(text, "-")
+	if !isRange {
+		lastText = firstText
+	}
+	first, firstErr := ParseMeterID(strings.TrimSpace(firstText))
+	last, lastErr := ParseMeterID(strings.TrimSpace(lastText))
+	if firstErr != nil || lastErr != nil || first > last {
+		return policy.MeterRange{}, fmt.Errorf("meter range is %.40q, expected an ID or FIRST-LAST with FIRST at most LAST", text)
+	}
+	return policy.MeterRange{First: first, Last: last}, nil
 }
 
 func parseKey(column, text string) ([32]byte, error) {

@@ -67,7 +67,7 @@ func (l *enrollmentList) Code(c *wire.Codec) {
 // invalid key, or an ID or key that another request or an earlier enrollment has, it records none.
 //
 // The meters refuse every task before the latest, and can be drawn from the next task on. If the fleet
-// has more than doubled since the latest policy, they also refuse that one, under any revocation list or lease.
+// has outgrown the latest policy, they also refuse that one, under any revocation list or lease.
 func (r *Registry) Enroll(requests []Enrollment) ([]identity.Credential, error) {
 	var tasks taskState
 	var enrollments enrollmentList
@@ -75,11 +75,11 @@ func (r *Registry) Enroll(requests []Enrollment) ([]identity.Credential, error) 
 		return nil, err
 	}
 	firstSequence := tasks.getNextSequence(enrollments)
+	enrollments = append(enrollments, requests...)
 	if tasks.isOutgrownBy(enrollments, len(requests)) {
 		// A meter accepts the policy before its first one, so that sequence number is left unused.
 		firstSequence = tasks.policy.Sequence + 2
 	}
-	enrollments = append(enrollments, requests...)
 	added := enrollments[len(enrollments)-len(requests):]
 	for index := range added {
 		added[index].firstSequence, added[index].minRevocationSequence = firstSequence, tasks.revocations.Sequence
@@ -96,19 +96,20 @@ func (r *Registry) Enroll(requests []Enrollment) ([]identity.Credential, error) 
 	return mapInParallel(added, r.authority.signCredential), nil
 }
 
-// isOutgrownBy reports whether, with addedCount more, most enrollments are later than the latest policy. Its
-// bound on stolen keys was then chosen for another fleet, such as a pilot, and would not protect the new one.
+// isOutgrownBy reports whether the latest policy does not protect the fleet with the last addedCount enrollments.
+// That is so above its population limit, and if most meters are later than the policy, because its bound on
+// stolen keys was then chosen for another fleet.
 func (s *taskState) isOutgrownBy(enrollments enrollmentList, addedCount int) bool {
 	if s.policy == nil {
 		return false
 	}
 	laterCount := addedCount
-	for index := range enrollments {
+	for index := range len(enrollments) - addedCount {
 		if enrollments[index].firstSequence > s.policy.Sequence {
 			laterCount++
 		}
 	}
-	return 2*laterCount > len(enrollments)+addedCount
+	return 2*laterCount > len(enrollments) || s.policy.CheckPopulation(s.countPopulation(enrollments, s.pilotMeters)) != nil
 }
 
 // ListCredentials returns the credential of every meter, revoked or not, in order of enrollment.

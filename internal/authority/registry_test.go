@@ -210,11 +210,11 @@ func TestDamagedStateIsNeverTreatedAsEmpty(t *testing.T) {
 
 func TestCheckCapacity(t *testing.T) {
 	p := newPolicy(4, 1e-7)
-	if err := (Summary{EnrolledCount: 450, EligibleCount: 400}).CheckCapacity(&p); err != nil {
+	if err := CheckCapacity(&p, policy.Population{MeterCount: 450, EligibleCount: 400}); err != nil {
 		t.Error(err)
 	}
-	expectError(t, Summary{EnrolledCount: 310, RevokedCount: 11}.CheckCapacity(&p), "fewer than min_roster_size 300")
-	expectError(t, Summary{EnrolledCount: 450, EligibleCount: 225}.CheckCapacity(&p), "eligible fraction of 0.5")
+	expectError(t, CheckCapacity(&p, policy.Population{MeterCount: 299}), "fewer than min_roster_size 300")
+	expectError(t, CheckCapacity(&p, policy.Population{MeterCount: 450, EligibleCount: 225}), "eligible fraction of 0.5")
 }
 
 func FuzzDecodeState(f *testing.F) {

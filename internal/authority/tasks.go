@@ -15,6 +15,9 @@ var (
 	// ErrBudgetRaised is wrapped by the error of [Registry.StartTask] for a policy with a larger
 	// budget than its predecessor's, unless a [BudgetChange] allows it.
 	ErrBudgetRaised = errors.New("the policy raises the privacy budget")
+	// ErrPopulationTooLarge is wrapped by the error of [Registry.StartTask] for a task that admits more meters
+	// than its policy protects.
+	ErrPopulationTooLarge = errors.New("the task admits too many meters for its policy")
 	// ErrNoTask is returned by [Registry.CurrentTask] before the first task.
 	ErrNoTask = errors.New("no task has been signed yet")
 )
@@ -36,17 +39,41 @@ type taskState struct {
 	policy      *policy.Policy // the latest one; nil before the first task
 	revocations policy.Revocations
 	lease       policy.Lease
+	pilotMeters policy.MeterRanges // of the latest policy
 }
 
-// Code implements [wire.Message]. It decodes both format versions, and encodes version 2.
+const taskStateVersion = 3
+
+// Code implements [wire.Message]. It decodes every format version, and encodes the latest.
 func (s *taskState) Code(c *wire.Codec) {
-	var isVersion1 bool
-	c.Version1Or2(&isVersion1)
+	version := uint8(taskStateVersion)
+	c.VersionUpTo(&version, taskStateVersion)
 	wire.Optional(c, &s.policy)
 	s.revocations.Code(c)
-	if !isVersion1 {
+	if version >= 2 {
 		s.lease.Code(c)
 	}
+	if version >= 3 {
+		s.pilotMeters.Code(c)
+	}
+}
+
+// newTask returns the latest task, without signatures.
+func (s *taskState) newTask() policy.Task {
+	return policy.Task{Policy: *s.policy, Revocations: s.revocations, Lease: s.lease, PilotMeters: s.pilotMeters}
+}
+
+// countPopulation counts the enrollments that are not revoked and that pilotMeters admits.
+func (s *taskState) countPopulation(enrollments enrollmentList, pilotMeters policy.MeterRanges) (population policy.Population) {
+	for index := range enrollments {
+		if enrollment := &enrollments[index]; pilotMeters.Admits(enrollment.MeterID) && !s.revocations.Contains(enrollment.MeterID) {
+			population.MeterCount++
+			if enrollment.Eligible {
+				population.EligibleCount++
+			}
+		}
+	}
+	return population
 }
 
 // getNextSequence returns the Sequence of the next policy, whose Seed nobody knows yet.
@@ -64,14 +91,15 @@ func (s *taskState) getNextSequence(enrollments enrollmentList) uint32 {
 
 // StartTask signs p as the next task, with the current revocation list and the changed lease, which
 // lasts [DefaultLeaseDays] by default. It sets Sequence, BudgetEpoch, Seed and ReceiptKey, whatever p holds in them.
-func (r *Registry) StartTask(p policy.Policy, change BudgetChange, leaseChange LeaseChange) (*policy.Task, error) {
+// With pilotMeters, the task admits only those meters, and otherwise the whole fleet.
+func (r *Registry) StartTask(p policy.Policy, change BudgetChange, leaseChange LeaseChange, pilotMeters ...policy.MeterRange) (*policy.Task, error) {
 	var state taskState
 	var enrollments enrollmentList
 	if err := cmp.Or(r.loadState(tasksFileName, &state), r.loadState(enrollmentsFileName, &enrollments)); err != nil {
 		return nil, err
 	}
 	previous := state.policy
-	p.IsVersion1, p.Sequence, p.BudgetEpoch = false, state.getNextSequence(enrollments), 1
+	p.IsVersion1, p.IsVersion2, p.Sequence, p.BudgetEpoch = false, false, state.getNextSequence(enrollments), 1
 	if previous != nil {
 		p.BudgetEpoch = previous.BudgetEpoch
 		if change == BudgetReset {
@@ -84,15 +112,18 @@ func (r *Registry) StartTask(p policy.Policy, change BudgetChange, leaseChange L
 	if err != nil {
 		return nil, err
 	}
-	task, err := r.authority.signTask(p, state.revocations, lease)
+	state.policy, state.lease, state.pilotMeters = &p, lease, policy.MergeMeterRanges(pilotMeters)
+	task, err := r.authority.SignTask(state.newTask())
 	if err != nil {
 		return nil, err
+	}
+	if err := p.CheckPopulation(state.countPopulation(enrollments, state.pilotMeters)); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrPopulationTooLarge, err)
 	}
 	if previous != nil && change == BudgetKeep && p.Budget() > previous.Budget() {
 		return nil, fmt.Errorf("%w of epoch %d from epsilon %v at delta %v to epsilon %v at delta %v",
 			ErrBudgetRaised, p.BudgetEpoch, previous.Epsilon, previous.Delta, p.Epsilon, p.Delta)
 	}
-	state.policy, state.lease = &p, lease
 	if err := r.saveState(tasksFileName, &state); err != nil {
 		return nil, err
 	}
@@ -108,7 +139,7 @@ func (r *Registry) CurrentTask() (*policy.Task, error) {
 	if state.policy == nil {
 		return nil, ErrNoTask
 	}
-	return r.authority.signTask(*state.policy, state.revocations, state.lease)
+	return r.authority.SignTask(state.newTask())
 }
 
 // Revoke adds enrolled meters to the revocation list and returns the list. Its sequence rises

@@ -48,9 +48,15 @@ If any row is invalid, or repeats an ID or a key of this or an earlier file, no 
 			fmt.Fprintf(command.OutOrStdout(), "The eligible ones serve on committees from task %d, which `authority task` signs next.\n",
 				credentials[0].FirstSequence)
 		}
-		if current != nil && len(credentials) > 0 && current.CheckEnrollment(&credentials[0]) != nil {
-			fmt.Fprintf(command.OutOrStdout(), "They refuse task %d, which was signed for fewer than half of the fleet. Sign a task for the "+
-				"whole fleet with `authority task`, and publish it.\n", current.Policy.Sequence)
+		refusingCount := 0
+		for index := range credentials {
+			if current != nil && current.CheckEnrollment(&credentials[index]) != nil {
+				refusingCount++
+			}
+		}
+		if refusingCount > 0 {
+			fmt.Fprintf(command.OutOrStdout(), "%d of them refuse task %d, which was signed for a pilot or a smaller fleet. They take part once "+
+				"you sign a task for the whole fleet with `authority task`, and publish it.\n", refusingCount, current.Policy.Sequence)
 		}
 		return nil
 	})

@@ -3,9 +3,11 @@ package cli
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"blindcohort/internal/authority"
 	"blindcohort/internal/localcluster"
+	"blindcohort/internal/policy"
 )
 
 func newSessionWithTask(t *testing.T) offlineSession {
@@ -42,7 +44,27 @@ func TestAuthorityChangesLease(t *testing.T) {
 func TestEnrollSaysWhenFleetOutgrowsTask(t *testing.T) {
 	s := newSessionWithTask(t)
 	s.writeMeters("fleet.csv", 10, 30)
-	s.expectSuccess("authority enroll fleet.csv -o fleet-credentials.csv", "They refuse task 1")
+	s.expectSuccess("authority enroll fleet.csv -o fleet-credentials.csv", " of them refuse task 1")
+}
+
+func TestAuthoritySignsPilotOnlyWithItsMeters(t *testing.T) {
+	s := newOfflineSession(t)
+	s.writeMeters("fleet.csv", 0, 8000)
+	s.expectSuccess("authority init")
+	s.expectSuccess("authority enroll fleet.csv")
+	s.expectSuccess("plan --fleet-size 8000 --online-count 360 --slot-count 1 --share-lifetime 30m -o policy.toml", "this is a pilot's policy", "erased after 30m")
+	s.expectRefusal("authority task policy.toml", "protects at most 7200 meters, not 8000; name at most that many with --pilot-meters")
+	s.expectRefusal("authority task policy.toml --pilot-meters=", "is empty")
+	for _, text := range []string{"9-1", "1-", "-1", "1-2-3", "a", "1,,2", "4294967296"} {
+		s.expectRefusal("authority task policy.toml --pilot-meters="+text, "expected an ID or FIRST-LAST")
+	}
+	s.expectSuccess("authority task policy.toml --pilot-meters 100-199", "admits 100 meters")
+	s.expectSuccess("authority task policy.toml --pilot-meters 900,100-599,600")
+	s.expectSuccess("authority lease", "Pilot: only 2 ranges of meters take part, from ID 100 to ID 900.")
+	task, expected := s.loadTask(), policy.MeterRanges{{First: 100, Last: 600}, {First: 900, Last: 900}}
+	if !slices.Equal(task.PilotMeters, expected) || task.Policy.ShareLifetime != 30*time.Minute {
+		t.Errorf("PilotMeters is %v and ShareLifetime is %v, expected %v and 30m", task.PilotMeters, task.Policy.ShareLifetime, expected)
+	}
 }
 
 func TestClusterInitAllowsItsAddresses(t *testing.T) {

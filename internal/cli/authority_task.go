@@ -27,12 +27,18 @@ func (a *authorityCommands) newTaskCommand() *cobra.Command {
 revocation list and a new lease to the task file that the servers distribute. The lease holds the
 task's expiry and the server addresses that meters may dial; "cluster init" records those of its cluster.
 
-A new task continues each home's privacy budget: what a meter has spent still counts.`,
+A new task continues each home's privacy budget: what a meter has spent still counts.
+
+A policy whose rosters are too small to protect the whole fleet is a pilot's. Its task needs
+--pilot-meters, and all other meters refuse it.`,
+		Example: `  blindcohort authority task policy.toml
+  blindcohort authority task pilot.toml --pilot-meters 1000-1599,1700`,
 		Args: cobra.ExactArgs(1),
 	}
 	flags := command.Flags()
 	outputPath := flags.StringP("output", "o", "", taskOutputUsage)
 	lease := addLeaseFlags(flags)
+	pilotTexts := flags.StringSlice("pilot-meters", nil, "the only meters that take part, as `IDs` and ranges FIRST-LAST (default: all)")
 	raise := flags.Bool("raise-privacy-budget", false, "allow a larger budget than the previous task's")
 	reset := flags.Bool("reset-privacy-budget", false, "give every home a new budget; its privacy loss adds to the earlier one")
 	command.RunE = a.withRegistry(func(command *cobra.Command, arguments []string, registry *authority.Registry) error {
@@ -48,7 +54,11 @@ A new task continues each home's privacy budget: what a meter has spent still co
 		if err != nil {
 			return err
 		}
-		summary, err := registry.Summarize()
+		pilotMeters, err := parsePilotMeters(*pilotTexts, flags.Changed("pilot-meters"))
+		if err != nil {
+			return err
+		}
+		population, err := registry.CountPopulation(pilotMeters)
 		if err != nil {
 			return err
 		}
@@ -58,18 +68,36 @@ A new task continues each home's privacy budget: what a meter has spent still co
 		} else if *raise {
 			change = authority.BudgetRaise
 		}
-		task, err := registry.StartTask(unsigned, change, leaseChange)
-		if errors.Is(err, authority.ErrBudgetRaised) {
+		task, err := registry.StartTask(unsigned, change, leaseChange, pilotMeters...)
+		switch {
+		case errors.Is(err, authority.ErrBudgetRaised):
 			return fmt.Errorf("%w; if that is intended, pass --raise-privacy-budget", err)
-		} else if err != nil {
+		case errors.Is(err, authority.ErrPopulationTooLarge):
+			return fmt.Errorf("%w; name at most that many with --pilot-meters, or plan with a larger --min-roster-size", err)
+		case err != nil:
 			return err
 		}
-		if err := summary.CheckCapacity(&task.Policy); err != nil {
+		if err := authority.CheckCapacity(&task.Policy, population); err != nil {
 			fmt.Fprintf(command.ErrOrStderr(), "Warning: %v.\n", err)
 		}
 		return writeSignedTask(command, path, task)
 	})
 	return command
+}
+
+// parsePilotMeters refuses a flag that is set but empty, which would otherwise admit the whole fleet.
+func parsePilotMeters(texts []string, isSet bool) (policy.MeterRanges, error) {
+	if isSet && len(texts) == 0 {
+		return nil, errors.New("--pilot-meters is empty, expected meter IDs and ranges FIRST-LAST")
+	}
+	ranges := make([]policy.MeterRange, len(texts))
+	for index, text := range texts {
+		var err error
+		if ranges[index], err = authority.ParseMeterRange(text); err != nil {
+			return nil, fmt.Errorf("--pilot-meters: %w", err)
+		}
+	}
+	return policy.MergeMeterRanges(ranges), nil
 }
 
 func (a *authorityCommands) newRevokeCommand() *cobra.Command {
@@ -133,6 +161,9 @@ func describeSignedTask(task *policy.Task) string {
 		task.Revocations.Sequence, len(task.Revocations.MeterIDs))
 	if p.IsVersion1 {
 		return description
+	}
+	if ranges := task.PilotMeters; len(ranges) > 0 {
+		description += fmt.Sprintf("\nPilot: only %d ranges of meters take part, from ID %d to ID %d.", len(ranges), ranges[0].First, ranges[len(ranges)-1].Last)
 	}
 	description += fmt.Sprintf("\nLease: until %s, for %d server addresses.", task.Lease.GetExpiry().Format(time.RFC3339), len(task.Lease.Addresses))
 	if len(task.Lease.Addresses) == 0 {

@@ -1,45 +1,23 @@
 package hostile
 
 import (
-	"path/filepath"
 	"strings"
 	"testing"
 
 	"blindcohort/internal/authority"
-	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/wire"
 )
 
 // A meter that enrolls after the policy's seed is public can generate keys until one wins a chosen round.
 func TestLateEnrollmentCannotGrindSortition(t *testing.T) {
-	directory := filepath.Join(t.TempDir(), "authority")
-	_, err := authority.Create(directory)
-	requireNoError(t, err)
-	registry, err := authority.OpenRegistry(directory)
-	requireNoError(t, err)
-	defer registry.Close()
-
+	_, registry := newRegistry(t)
 	// A third of the keys win, so a batch has no winner with probability below 2^-38.
 	const batchSize = 64
-	enrollBatch := func(firstID identity.MeterID) (batch []enrollee) {
-		var requests []authority.Enrollment
-		for offset := range identity.MeterID(batchSize) {
-			keys := identity.NewMeterKeys(newSeed())
-			batch = append(batch, enrollee{keys: keys})
-			requests = append(requests, authority.Enrollment{MeterID: firstID + offset, Keys: keys.PublicKeys(), Eligible: true})
-		}
-		credentials, err := registry.Enroll(requests)
-		requireNoError(t, err)
-		for index, credential := range credentials {
-			batch[index].credential = credential
-		}
-		return batch
-	}
-	early := enrollBatch(0)
+	early := enrollBatch(t, registry, 0, batchSize)
 	task, err := registry.StartTask(getRecording(t).attested.task.Policy, authority.BudgetKeep, authority.LeaseChange{})
 	requireNoError(t, err)
-	late := enrollBatch(batchSize)
+	late := enrollBatch(t, registry, batchSize, batchSize)
 	round, err := protocol.NewRound(protocol.NewRoundID(task.Policy.Sequence, 1), task, registry.Trust().Key())
 	requireNoError(t, err)
 

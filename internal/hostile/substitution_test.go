@@ -68,7 +68,8 @@ func TestServerMixesFieldsOfTwoTasks(t *testing.T) {
 	})
 }
 
-// The server names an unlisted address in headers, and in the directory beside an allowed one.
+// The server names an unlisted address in headers, and in the directory beside an allowed one or as
+// another port of its host.
 func TestMeterIgnoresRedirectsAndEmbeddedAddresses(t *testing.T) {
 	const unlistedAddress, requestLimit = "router.invalid:80", 10
 	f := newFleet(t)
@@ -89,7 +90,7 @@ func TestMeterIgnoresRedirectsAndEmbeddedAddresses(t *testing.T) {
 			}
 			var message wire.Message = task
 			if strings.Contains(request.URL.Path, "announcement") {
-				addresses := []string{request.Host + "@" + unlistedAddress, request.Host + "," + unlistedAddress}
+				addresses := []string{request.Host + "@" + unlistedAddress, request.Host + "," + unlistedAddress, request.Host + "0"}
 				message = &protocol.Announcement{
 					Cursor: protocol.Cursor{Round: protocol.NewRoundID(1, 1), Phase: protocol.PhaseCheckIn}, TaskDigest: task.Digest(),
 					Directory: protocol.Directory{Coordinator: addresses, Shards: [][]string{addresses}},

@@ -153,7 +153,14 @@ func TestServerSubstitutesLease(t *testing.T) {
 			task, err := s.authority.SignPolicy(terms)
 			requireNoError(s.t, err)
 			s.openRound(task, 1)
-		}, "format version 1"})
+		}, "format version 1"},
+		attack{"version 2 task, which may be a pilot's", func(s *script) {
+			terms := s.task.Policy
+			terms.IsVersion2 = true
+			task, err := s.authority.SignPolicy(terms)
+			requireNoError(s.t, err)
+			s.openRound(task, 1)
+		}, "format version 2"})
 }
 
 // An honest server publishes the next task between two of the meter's requests.

@@ -10,6 +10,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -18,7 +19,8 @@ import (
 )
 
 const (
-	fileVersion = 2
+	fileVersion               = 3
+	firstShareLifetimeVersion = 3
 	// version1NoiseShortfall is the most by which the noise of a valid version 1 file is too low, because
 	// its budget had no charges for flooding and failures.
 	version1NoiseShortfall = 1.03
@@ -41,6 +43,7 @@ type file struct {
 	MinEligibleCount  int     `toml:"min_eligible_count" comment:"The eligible meters that every roster is expected to have, at least."`
 	StolenKeyBound    int     `toml:"stolen_key_bound" comment:"Privacy holds while at most this many meters collude with breached servers."`
 	MaxRound          uint32  `toml:"max_round" comment:"The highest round number, refused and abandoned rounds included."`
+	ShareLifetime     string  `toml:"share_lifetime" comment:"Key holders erase a round's key shares after this time, so no round lasts longer."`
 	// Recipe has the keys of the recipe's JSON form, so that this package need not list them.
 	Recipe map[string]any `toml:"recipe" comment:"The model and its training schedule."`
 }
@@ -59,6 +62,7 @@ func (p *Policy) FormatFile() ([]byte, error) {
 		MinEligibleCount:  p.MinEligibleCount,
 		StolenKeyBound:    p.StolenKeyBound,
 		MaxRound:          p.MaxRound,
+		ShareLifetime:     p.ShareLifetime.String(),
 	}
 	if err := convertThroughJSON(p.Recipe, &content.Recipe); err != nil {
 		return nil, fmt.Errorf("encode recipe: %w", err)
@@ -101,7 +105,11 @@ func ParseFile(data []byte) (Policy, error) {
 	if content.FormatVersion < 1 || content.FormatVersion > fileVersion {
 		return Policy{}, fmt.Errorf("format_version is %d, this build supports 1 to %d", content.FormatVersion, fileVersion)
 	}
-	if err := checkFileKeys(data); err != nil {
+	if err := checkFileKeys(data, content.FormatVersion); err != nil {
+		return Policy{}, err
+	}
+	shareLifetime, err := content.parseShareLifetime()
+	if err != nil {
 		return Policy{}, err
 	}
 	p := Policy{
@@ -115,7 +123,7 @@ func ParseFile(data []byte) (Policy, error) {
 		MinEligibleCount:  content.MinEligibleCount,
 		StolenKeyBound:    content.StolenKeyBound,
 		MaxRound:          content.MaxRound,
-		ShareLifetime:     DefaultShareLifetime,
+		ShareLifetime:     shareLifetime,
 	}
 	if err := convertThroughJSON(content.Recipe, &p.Recipe); err != nil {
 		return Policy{}, fmt.Errorf("recipe: %w", err)
@@ -132,8 +140,19 @@ func ParseFile(data []byte) (Policy, error) {
 	return p, nil
 }
 
-// checkFileKeys verifies that data has exactly the keys that [Policy.FormatFile] writes.
-func checkFileKeys(data []byte) error {
+func (f *file) parseShareLifetime() (time.Duration, error) {
+	if f.FormatVersion < firstShareLifetimeVersion {
+		return DefaultShareLifetime, nil
+	}
+	lifetime, err := time.ParseDuration(f.ShareLifetime)
+	if err != nil {
+		return 0, fmt.Errorf("share_lifetime is %q, expected a duration such as \"2h\" or \"90m\"", f.ShareLifetime)
+	}
+	return lifetime, nil
+}
+
+// checkFileKeys verifies that data has exactly the keys that [Policy.FormatFile] wrote in formatVersion.
+func checkFileKeys(data []byte, formatVersion int) error {
 	template, err := new(Policy).FormatFile()
 	if err != nil {
 		return err
@@ -141,6 +160,9 @@ func checkFileKeys(data []byte) error {
 	var expected, actual map[string]any
 	if err := errors.Join(tomlfile.Decode(template, &expected), tomlfile.Decode(data, &actual)); err != nil {
 		return err
+	}
+	if formatVersion < firstShareLifetimeVersion {
+		delete(expected, "share_lifetime")
 	}
 	return compareKeys("", expected, actual)
 }

@@ -4,6 +4,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"blindcohort/internal/identity"
 )
@@ -19,6 +20,7 @@ func formatPolicy(t testing.TB, p Policy) string {
 
 func TestFileHoldsEveryFieldThatTheAuthorityDoesNotSet(t *testing.T) {
 	expected := newPolicy(t, 28_000)
+	expected.ShareLifetime = 90 * time.Minute
 	text := formatPolicy(t, expected)
 	expected.Sequence, expected.BudgetEpoch, expected.Seed, expected.ReceiptKey = 0, 0, [32]byte{}, identity.PublicKey{}
 	for name, variant := range map[string]string{
@@ -29,6 +31,14 @@ func TestFileHoldsEveryFieldThatTheAuthorityDoesNotSet(t *testing.T) {
 		if actual, err := ParseFile([]byte(variant)); err != nil || actual != expected {
 			t.Errorf("%s: parsed %+v (error %v), expected %+v", name, actual, err, expected)
 		}
+	}
+}
+
+func TestFileOfVersion2HasDefaultShareLifetime(t *testing.T) {
+	text := strings.Replace(formatPolicy(t, newPolicy(t, 450)), "format_version = 3", "format_version = 2", 1)
+	p, err := ParseFile([]byte(strings.Replace(text, "share_lifetime", "# share_lifetime", 1)))
+	if err != nil || p.ShareLifetime != 2*time.Hour || p.IsObsolete() {
+		t.Errorf("parsed %+v (error %v), expected a policy of the current format with a share lifetime of 2h", p, err)
 	}
 }
 
@@ -43,13 +53,17 @@ func TestEveryKeyIsRequired(t *testing.T) {
 func TestParseFileNamesTheCause(t *testing.T) {
 	text := formatPolicy(t, newPolicy(t, 28_000))
 	for expected, variant := range map[string]string{
-		`unknown key "epsilom"`:      strings.Replace(text, "epsilon =", "epsilom =", 1),
-		`unknown key "recipe.depth"`: text + "depth = 3\n",
-		"format_version is 3":        strings.Replace(text, "format_version = 2", "format_version = 3", 1),
-		"line 3":                     strings.Replace(text, "format_version = 2", "format_version = one", 1),
-		"slot_count":                 strings.Replace(text, "slot_count = 8", "slot_count = 8.5", 1),
-		"is too low":                 strings.Replace(text, "epsilon = 4.0", "epsilon = 2", 1),
-		"at most 65536 bytes":        text + strings.Repeat("\n", maxFileSize),
+		`unknown key "epsilom"`:        strings.Replace(text, "epsilon =", "epsilom =", 1),
+		`unknown key "recipe.depth"`:   text + "depth = 3\n",
+		"format_version is 4":          strings.Replace(text, "format_version = 3", "format_version = 4", 1),
+		`unknown key "share_lifetime"`: strings.Replace(text, "format_version = 3", "format_version = 2", 1),
+		"expected a duration":          strings.Replace(text, "2h0m0s", "2", 1),
+		"share_lifetime is 59s":        strings.Replace(text, "2h0m0s", "59s", 1),
+		"share_lifetime is 25h":        strings.Replace(text, "2h0m0s", "25h", 1),
+		"line 3":                       strings.Replace(text, "format_version = 3", "format_version = one", 1),
+		"slot_count":                   strings.Replace(text, "slot_count = 8", "slot_count = 8.5", 1),
+		"is too low":                   strings.Replace(text, "epsilon = 4.0", "epsilon = 2", 1),
+		"at most 65536 bytes":          text + strings.Repeat("\n", maxFileSize),
 	} {
 		_, err := ParseFile([]byte(variant))
 		expectError(t, err, expected)

@@ -16,9 +16,10 @@ import (
 
 // Policy holds the parameters of one training task.
 type Policy struct {
-	// IsVersion1 marks a policy of format version 1, whose task has no expiry. It is decoded from stored
-	// data, encodes and hashes as it did when it was signed, and permits no further round.
+	// IsVersion1 and IsVersion2 mark the formats of earlier releases; see [Policy.IsObsolete]. A version 1
+	// task has no expiry. A version 2 task names no meters, and so may be a pilot's that the whole fleet accepts.
 	IsVersion1 bool `json:"is_version_1,omitzero"`
+	IsVersion2 bool `json:"is_version_2,omitzero"`
 	// Sequence rises with every policy that the authority signs.
 	Sequence uint32 `json:"sequence,omitzero"`
 	// BudgetEpoch names the privacy budget. A meter keeps the rho that it spent per epoch, so only
@@ -53,15 +54,22 @@ type Policy struct {
 	MaxRound uint32 `json:"max_round"`
 	// ShareLifetime is how long a key holder keeps the secrets of a round, by its own clock. No round
 	// can last longer.
-	ShareLifetime time.Duration `json:"-"`
+	ShareLifetime time.Duration `json:"share_lifetime"`
 
 	// ReceiptKey verifies the servers' receipts.
 	ReceiptKey identity.PublicKey `json:"receipt_key,omitzero"`
 }
 
+// FormatVersion is the version of the policies that this build signs.
+const FormatVersion = 3
+
 // Code implements [wire.Message].
 func (p *Policy) Code(c *wire.Codec) {
-	c.Version1Or2(&p.IsVersion1)
+	version := p.GetFormatVersion()
+	c.VersionUpTo(&version, FormatVersion)
+	if c.IsDecoding() {
+		p.IsVersion1, p.IsVersion2 = version == 1, version == 2
+	}
 	wire.Uint32(c, &p.Sequence)
 	wire.Uint32(c, &p.BudgetEpoch)
 	wire.Uint32(c, &p.MinRevocationSequence)
@@ -78,9 +86,22 @@ func (p *Policy) Code(c *wire.Codec) {
 	c.Int(&p.StolenKeyBound)
 	wire.Uint32(c, &p.MaxRound)
 	p.ReceiptKey.Code(c)
-	if c.IsDecoding() {
+	if !p.IsObsolete() {
+		wire.Uint64(c, &p.ShareLifetime)
+	} else if c.IsDecoding() {
 		p.ShareLifetime = DefaultShareLifetime
 	}
+}
+
+// GetFormatVersion returns the version in which p is encoded.
+func (p *Policy) GetFormatVersion() uint8 {
+	switch {
+	case p.IsVersion1:
+		return 1
+	case p.IsVersion2:
+		return 2
+	}
+	return FormatVersion
 }
 
 // Digest returns the hash that the authority signs.
@@ -88,4 +109,4 @@ func (p *Policy) Digest() wire.Digest { return wire.Hash("policy", p) }
 
 // IsObsolete reports whether p has the format of an earlier release. Such a policy is decoded from stored
 // data, encodes and hashes as it did when it was signed, and permits no further round.
-func (p *Policy) IsObsolete() bool { return p.IsVersion1 }
+func (p *Policy) IsObsolete() bool { return p.GetFormatVersion() < FormatVersion }

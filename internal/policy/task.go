@@ -56,7 +56,9 @@ type Task struct {
 	PolicySignature identity.Signature
 	Revocations     Revocations
 	Lease           Lease // absent if Policy.IsVersion1
-	// RevocationsSignature covers the whole task, so that neither the list nor the lease can be paired
+	// PilotMeters, unless empty, are the only meters that take part. It is absent if Policy.IsObsolete.
+	PilotMeters MeterRanges
+	// RevocationsSignature covers the whole task, so that none of its parts can be paired
 	// with another policy. In version 1 it covers only the list.
 	RevocationsSignature identity.Signature
 }
@@ -74,9 +76,12 @@ func (t *Task) codeReissuedFields(c *wire.Codec) {
 	if !t.Policy.IsVersion1 {
 		t.Lease.Code(c)
 	}
+	if !t.Policy.IsObsolete() {
+		t.PilotMeters.Code(c)
+	}
 }
 
-// Digest identifies the policy together with the revocation list and the lease.
+// Digest identifies the policy together with the revocation list, the lease and the pilot's meters.
 func (t *Task) Digest() wire.Digest {
 	return wire.Hash("task", &t.Policy, wire.Func(t.codeReissuedFields))
 }
@@ -107,7 +112,7 @@ func (t *Task) Verify(authority identity.PublicKey) error {
 		return fmt.Errorf("policy %d needs revocation list %d or later, not %d", t.Policy.Sequence, t.Policy.MinRevocationSequence, t.Revocations.Sequence)
 	}
 	validate := t.Policy.Validate
-	if t.Policy.IsVersion1 {
+	if t.Policy.IsObsolete() {
 		// Nothing is disclosed under it, and its models and receipts must outlive a stricter policy check.
 		validate = t.Policy.Recipe.Validate
 	}
@@ -117,14 +122,15 @@ func (t *Task) Verify(authority identity.PublicKey) error {
 	if err := t.Policy.ReceiptKey.Validate(); err != nil {
 		return fmt.Errorf("invalid receipt key: %w", err)
 	}
-	return cmp.Or(t.Revocations.Validate(), t.Lease.Validate())
+	return cmp.Or(t.Revocations.Validate(), t.Lease.Validate(), t.PilotMeters.Validate())
 }
 
 // CheckCurrent returns an error unless meters may check in and encrypt under the task at now.
 func (t *Task) CheckCurrent(now time.Time) error {
 	switch {
-	case t.Policy.IsVersion1:
-		return fmt.Errorf("task %d has format version 1, which permits no further round: `blindcohort authority task` signs a new one", t.Policy.Sequence)
+	case t.Policy.IsObsolete():
+		return fmt.Errorf("task %d has format version %d, which permits no further round: `blindcohort authority task` signs a new one",
+			t.Policy.Sequence, t.Policy.GetFormatVersion())
 	case t.Lease.IsExpired(now):
 		return fmt.Errorf("task %d expired at %s and the clock reads %s: `blindcohort authority lease` extends it",
 			t.Policy.Sequence, t.Lease.GetExpiry().Format(time.RFC3339), now.UTC().Format(time.RFC3339))
@@ -132,10 +138,14 @@ func (t *Task) CheckCurrent(now time.Time) error {
 	return nil
 }
 
-// CheckEnrollment returns an error if the authority had already replaced the policy, the revocation
-// list or the lease when it issued credential, or if the fleet had outgrown the policy by then.
+// CheckEnrollment returns an error unless the task is meant for the holder of credential: if it is a pilot
+// of other meters, if the authority had already replaced the policy, the revocation list or the lease when it
+// issued credential, or if the fleet had outgrown the policy by then. That meter refuses the task, and no
+// other party counts it as a contributor or a voter.
 func (t *Task) CheckEnrollment(credential *identity.Credential) error {
 	switch {
+	case !t.PilotMeters.Admits(credential.MeterID):
+		return fmt.Errorf("task %d is a pilot that does not name meter %d, which waits for a task that does", t.Policy.Sequence, credential.MeterID)
 	case credential.FirstSequence > 0 && t.Policy.Sequence < credential.FirstSequence-1:
 		return fmt.Errorf("task %d is older than task %d, the earliest that meter %d was enrolled for: the operator must publish the latest task file, "+
 			"or sign a new task if the fleet has outgrown that one",

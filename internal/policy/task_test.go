@@ -2,9 +2,11 @@ package policy
 
 import (
 	"bytes"
+	"cmp"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"blindcohort/internal/identity"
 	"blindcohort/internal/wire"
@@ -16,6 +18,7 @@ var testAuthority = identity.NewSigner([32]byte{1})
 func signTask(p Policy, revokedIDs ...identity.MeterID) *Task {
 	task := &Task{Policy: p, Revocations: Revocations{Sequence: 1, MeterIDs: revokedIDs}}
 	task.Lease = Lease{ExpiryUnix: 1_800_000_000, Addresses: []string{"a.example:7400", "b.example:7400"}}
+	task.PilotMeters = MeterRanges{{First: 1, Last: 600}, {First: 700, Last: 700}}
 	task.Sign(testAuthority)
 	return task
 }
@@ -45,6 +48,27 @@ func TestVerifyRefusesSignedButInvalidTasks(t *testing.T) {
 	} {
 		expectError(t, task.Verify(testAuthority.PublicKey()), expected)
 	}
+}
+
+func TestTaskOfVersion2KeepsItsEncodingAndPermitsNoRound(t *testing.T) {
+	current := newPolicy(t, 450)
+	released := current
+	released.IsVersion2, released.ShareLifetime = true, time.Minute
+	encoded, currentEncoded := wire.Marshal(&released), wire.Marshal(&current)
+	if expected := append([]byte{2}, currentEncoded[1:len(currentEncoded)-8]...); !bytes.Equal(encoded, expected) {
+		t.Errorf("encoding is %x, expected %x", encoded, expected)
+	}
+	if released.LatticeSpec(450) != current.LatticeSpec(450) {
+		t.Error("versions 2 and 3 have different encryption parameters")
+	}
+	var task Task
+	if err := cmp.Or(wire.Unmarshal(wire.Marshal(signTask(released)), &task), task.Verify(testAuthority.PublicKey())); err != nil {
+		t.Fatal(err)
+	}
+	if task.Policy.ShareLifetime != 2*time.Hour || task.PilotMeters != nil {
+		t.Errorf("ShareLifetime is %v and PilotMeters is %v, expected 2h and none", task.Policy.ShareLifetime, task.PilotMeters)
+	}
+	expectError(t, task.CheckCurrent(time.Unix(0, 0)), "format version 2, which permits no further round")
 }
 
 func TestLoadTask(t *testing.T) {

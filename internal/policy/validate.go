@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"sort"
+	"time"
 
 	"blindcohort/internal/crypto/lattice"
 )
@@ -18,6 +19,8 @@ const (
 	minDelta, maxDelta     = 1e-30, 1e-3
 	maxNoiseMultiplier     = 1e6
 	minUploadFraction      = 0.01
+	// Servers know the key holders, and have ShareLifetime to steal enough of their shares.
+	minShareLifetime, maxShareLifetime = time.Minute, 24 * time.Hour
 	// minEligibleCount leaves room for the key holders and for the verifiers of one range.
 	minEligibleCount = ExpectedKeyHolderCount + ExpectedVerifierCount
 )
@@ -50,6 +53,7 @@ func (p *Policy) checkRanges() error {
 		CheckRange("min_eligible_count", p.MinEligibleCount, minEligibleCount, p.MinRosterSize),
 		CheckRange("stolen_key_bound", p.StolenKeyBound, 0, lattice.RosterSizeLimit),
 		CheckRange("max_round", p.MaxRound, 1, math.MaxUint32),
+		CheckRange("share_lifetime", p.ShareLifetime, minShareLifetime, maxShareLifetime),
 	)
 }
 

@@ -77,7 +77,7 @@ func (r *Round) verifyQuorum(votes []Vote, role policy.Role, quorum int, digest 
 	return nil
 }
 
-// verifySigner checks that a certified, unrevoked meter signed digest.
+// verifySigner checks that a certified, unrevoked meter that the task admits signed digest.
 func (r *Round) verifySigner(credential *identity.Credential, digest wire.Digest, signature identity.Signature) error {
 	var batch identity.Batch
 	if err := r.addSigner(&batch, credential, digest, signature); err != nil {
@@ -93,6 +93,9 @@ func (r *Round) verifySigner(credential *identity.Credential, digest wire.Digest
 func (r *Round) addSigner(batch *identity.Batch, credential *identity.Credential, digest wire.Digest, signature identity.Signature) error {
 	if r.Task.Revocations.Contains(credential.MeterID) {
 		return Errorf(Unauthorized, "meter %d is revoked", credential.MeterID)
+	}
+	if err := r.Task.CheckEnrollment(credential); err != nil {
+		return Errorf(Unauthorized, "%v", err)
 	}
 	batch.Add(r.Authority, credential.Digest(), credential.Signature)
 	batch.Add(credential.SigningKey, digest, signature)

@@ -17,7 +17,8 @@ import {
   UnsignedReceipt,
   type Announcement,
   type Bundle,
-  type Credential,
+  getPolicyVersion,
+  POLICY_VERSION,
   type Policy,
   type Receipt,
   type RoundKey,
@@ -38,8 +39,8 @@ export function checkAnnouncement({ directory }: Announcement): void {
 }
 
 export function checkTask(task: Task, authorityKey: Buffer): void {
-  const { policy, revocations, lease } = task;
-  checkCondition(!policy.isVersion1, `task ${policy.sequence} has format version 1, expected 2`);
+  const { policy, revocations, lease, pilotMeters } = task;
+  checkRange("policy format version", getPolicyVersion(policy), POLICY_VERSION, POLICY_VERSION);
   checkSignature("policy", authorityKey, hashPolicy(policy), task.policySignature);
   checkSignature("revocation list", authorityKey, hashTask(task), task.revocationsSignature);
   checkRange("revocations.sequence", revocations.sequence, policy.minRevocationSequence, Infinity);
@@ -47,6 +48,11 @@ export function checkTask(task: Task, authorityKey: Buffer): void {
   checkAscending("revocations.meter_ids", revocations.meterIds);
   checkRange("lease address count", lease.addresses.length, 0, 2048);
   checkAscending("lease.addresses", lease.addresses);
+  checkRange("pilot range count", pilotMeters.length, 0, 16_384);
+  checkAscending(
+    "pilot_meters",
+    pilotMeters.flatMap(({ first, last }) => (first === last ? [first] : [first, last])),
+  );
   decodePublicKey("receipt_key", policy.receiptKey);
   checkPolicy(policy);
 }
@@ -56,12 +62,6 @@ function checkAscending(name: string, values: number[] | string[]): void {
     values.every((value, index) => index === 0 || values[index - 1] < value),
     `${name} is not strictly ascending`,
   );
-}
-
-/** Rejects a task that the authority had replaced when it issued `credential`. */
-export function checkEnrollment({ policy, revocations }: Task, credential: Credential): void {
-  checkRange("policy.sequence", policy.sequence, credential.firstSequence - 1, Infinity);
-  checkRange("revocations.sequence", revocations.sequence, credential.minRevocationSequence, Infinity);
 }
 
 export function checkExpiry({ policy, lease }: Task): void {
@@ -101,6 +101,7 @@ export function checkPolicy(policy: Policy): void {
   checkRange("max_roster_size", maxRosterSize, minRosterSize, Math.min(4_000_000, 19_200 * rangeLimit));
   checkRange("stolen_key_bound", stolenKeyBound, 0, Math.floor(policy.minUploadFraction * minRosterSize) - 1);
   checkRange("max_round", policy.maxRound, 1, Infinity);
+  checkRange("share_lifetime in seconds", Number(policy.shareLifetime) / 1e9, 60, 86_400);
   const captureProbability =
     computeBinomialTail(20, stolenKeyBound, KEY_HOLDER_DRAW / minEligibleCount) +
     rangeLimit * computeBinomialTail(18, stolenKeyBound, VERIFIER_DRAW / minEligibleCount);

@@ -1,7 +1,7 @@
 // Domain-separated hashes (docs/wire.md and docs/wire/messages.md).
 import { createHash } from "node:crypto";
 import { u64 } from "./encoding.js";
-import { Bundle, Lease, Policy, Revocations, type Task } from "./messages.js";
+import { Bundle, Lease, MeterRanges, Policy, Revocations, type Task } from "./messages.js";
 
 /** A round and the task that governs it. */
 export interface RoundContext {
@@ -40,8 +40,14 @@ export function hashPolicy(policy: Policy): Buffer {
 }
 
 export function hashTask(task: Task): Buffer {
-  const { policy, revocations, lease } = task;
-  return computeHash("task", Policy.encode(policy), Revocations.encode(revocations), Lease.encode(lease));
+  const { policy, revocations, lease, pilotMeters } = task;
+  return computeHash(
+    "task",
+    Policy.encode(policy),
+    Revocations.encode(revocations),
+    Lease.encode(lease),
+    MeterRanges.encode(pilotMeters),
+  );
 }
 
 export function hashBundle(bundle: Bundle): Buffer {

@@ -10,10 +10,6 @@ export class Reader {
     return this.input.length - this.offset;
   }
 
-  peekByte(): number | undefined {
-    return this.input.at(this.offset);
-  }
-
   readBytes(length: number): Buffer {
     checkRange("field length", length, 0, this.remainingLength);
     this.offset += length;
@@ -183,6 +179,20 @@ export function defineVersion1Or2<T extends object>(
       const isVersion1 = versionByte.read(reader) === 1;
       return { isVersion1, ...(isVersion1 ? version1Body : version2Body).read(reader) };
     },
+  };
+}
+
+/** Prefixes the body with a format version from 1 to `latestVersion`, which selects it. */
+export function defineVersions<T>(
+  latestVersion: number,
+  defineBody: (version: number) => Codec<T>,
+  getVersion: (value: T) => number,
+): Codec<T> {
+  const versionByte = restrictRange("version", u8, 1, latestVersion);
+  return {
+    encode: (value) =>
+      Buffer.concat([versionByte.encode(getVersion(value)), defineBody(getVersion(value)).encode(value)]),
+    read: (reader) => defineBody(versionByte.read(reader)).read(reader),
   };
 }
 

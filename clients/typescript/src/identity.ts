@@ -3,7 +3,7 @@ import { X509Certificate } from "node:crypto";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { computeHash, computeRoundHash, computeSha256, type RoundContext } from "./digests.js";
 import { int, u32 } from "./encoding.js";
-import { checkCondition } from "./errors.js";
+import { checkCondition, checkRange } from "./errors.js";
 import {
   AttemptId,
   UnsignedCredential,
@@ -13,6 +13,7 @@ import {
   type Credential,
   type PolynomialHash,
   type Projections,
+  type Task,
   type UploadRecord,
 } from "./messages.js";
 
@@ -112,4 +113,15 @@ export function signPolynomialHash(
   { polynomialHash, transcriptHash }: { polynomialHash: Buffer; transcriptHash: Buffer },
 ): PolynomialHash {
   return { attempt, hash: polynomialHash, signature: signDigest(identity, transcriptHash) };
+}
+
+/** Rejects a pilot of other meters, and a task that the authority had replaced when it issued `credential`. */
+export function checkEnrollment({ policy, revocations, pilotMeters }: Task, credential: Credential): void {
+  const { meterId } = credential;
+  checkCondition(
+    pilotMeters.length === 0 || pilotMeters.some(({ first, last }) => first <= meterId && meterId <= last),
+    `task ${policy.sequence} is a pilot that does not name meter ${meterId}`,
+  );
+  checkRange("policy.sequence", policy.sequence, credential.firstSequence - 1, Infinity);
+  checkRange("revocations.sequence", revocations.sequence, credential.minRevocationSequence, Infinity);
 }

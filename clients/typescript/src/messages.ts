@@ -9,6 +9,7 @@ import {
   defineStruct,
   defineVersion1Or2,
   defineVersioned,
+  defineVersions,
   f32,
   f64,
   i64,
@@ -17,7 +18,6 @@ import {
   u32,
   u64,
   u8,
-  type Codec,
   type Decoded,
 } from "./encoding.js";
 
@@ -57,7 +57,7 @@ export const Recipe = defineVersioned(
 );
 export type Recipe = Decoded<typeof Recipe>;
 
-const policyBody = defineStruct({
+const policyFields = {
   sequence: u32,
   budgetEpoch: u32,
   minRevocationSequence: u32,
@@ -74,9 +74,26 @@ const policyBody = defineStruct({
   stolenKeyBound: int,
   maxRound: u32,
   receiptKey: bytes32,
-});
-export const Policy = defineVersion1Or2(policyBody, policyBody);
-export type Policy = Decoded<typeof Policy>;
+};
+
+/** Only the state of an earlier release holds a policy or a task of a lower version. */
+export const POLICY_VERSION = 3;
+const DEFAULT_SHARE_LIFETIME_NS = 7_200_000_000_000n;
+
+function definePolicy(version: number) {
+  return defineStruct({
+    isVersion1: defineAbsent(version === 1),
+    isVersion2: defineAbsent(version === 2),
+    ...policyFields,
+    shareLifetime: version >= 3 ? i64 : defineAbsent(DEFAULT_SHARE_LIFETIME_NS),
+  });
+}
+export type Policy = Decoded<ReturnType<typeof definePolicy>>;
+
+export function getPolicyVersion({ isVersion1, isVersion2 }: Policy): number {
+  return isVersion1 ? 1 : isVersion2 ? 2 : POLICY_VERSION;
+}
+export const Policy = defineVersions(POLICY_VERSION, definePolicy, getPolicyVersion);
 
 export const Revocations = defineVersioned(defineStruct({ sequence: u32, meterIds: defineList(u32) }));
 export type Revocations = Decoded<typeof Revocations>;
@@ -84,23 +101,22 @@ export type Revocations = Decoded<typeof Revocations>;
 export const Lease = defineStruct({ expiryUnix: i64, addresses: defineList(string) });
 export type Lease = Decoded<typeof Lease>;
 
-function defineTask(lease: Codec<Lease>) {
+export const MeterRanges = defineList(defineStruct({ first: u32, last: u32 }));
+export type MeterRanges = Decoded<typeof MeterRanges>;
+
+/** A task starts with the version of its policy. */
+function defineTask(version: number) {
   return defineStruct({
-    policy: Policy,
+    policy: definePolicy(version),
     policySignature: signature,
     revocations: Revocations,
-    lease,
+    lease: version >= 2 ? Lease : defineAbsent<Lease>({ expiryUnix: 0n, addresses: [] }),
+    pilotMeters: version >= 3 ? MeterRanges : defineAbsent<MeterRanges>([]),
     revocationsSignature: signature,
   });
 }
-/** Only the state of an earlier release holds such a task. */
-const version1Task = defineTask(defineAbsent<Lease>({ expiryUnix: 0n, addresses: [] }));
-const version2Task = defineTask(Lease);
-export type Task = Decoded<typeof version2Task>;
-export const Task: Codec<Task> = {
-  encode: (task) => (task.policy.isVersion1 ? version1Task : version2Task).encode(task),
-  read: (reader) => (reader.peekByte() === 1 ? version1Task : version2Task).read(reader),
-};
+export const Task = defineVersions(POLICY_VERSION, defineTask, (task) => getPolicyVersion(task.policy));
+export type Task = Decoded<typeof Task>;
 
 export const Announcement = defineStruct({
   round: u64,

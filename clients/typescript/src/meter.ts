@@ -3,7 +3,6 @@ import { Api, isBefore } from "./api.js";
 import { chargeEncryption } from "./budget.js";
 import {
   checkBundle,
-  checkEnrollment,
   checkExpiry,
   checkRoundId,
   checkTask,
@@ -23,7 +22,14 @@ import {
 } from "./encryption.js";
 import { checkCondition } from "./errors.js";
 import { deriveGenerators, hashHeader, type Generators } from "./header-hash.js";
-import { checkCredential, deriveKeys, signCheckIn, signRecord, type Identity } from "./identity.js";
+import {
+  checkEnrollment,
+  checkCredential,
+  deriveKeys,
+  signCheckIn,
+  signRecord,
+  type Identity,
+} from "./identity.js";
 import { quantizeUpdate } from "./learning.js";
 import { Phase, type Announcement, type Bundle, type Credential, type Task } from "./messages.js";
 import { createSpec, deriveParameters, type Parameters } from "./parameters.js";

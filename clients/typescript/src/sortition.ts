@@ -2,7 +2,7 @@
 import { computeHash, computeSha256, type RoundContext } from "./digests.js";
 import { u32, u64 } from "./encoding.js";
 import { checkCondition, checkRange } from "./errors.js";
-import { checkCredential, checkSignature } from "./identity.js";
+import { checkCredential, checkEnrollment, checkSignature } from "./identity.js";
 import type { Policy, Vote } from "./messages.js";
 import { verifyVrfProof } from "./vrf.js";
 
@@ -43,6 +43,7 @@ export function checkKeyHolderQuorum(
     voterIds.add(credential.meterId);
     checkCredential(credential, authorityKey);
     checkCondition(!revocations.meterIds.includes(credential.meterId), `${voter} is revoked`);
+    checkEnrollment(context.task, credential);
     checkCondition(
       credential.eligible && credential.firstSequence <= policy.sequence,
       `${voter} is not eligible`,

@@ -3,7 +3,6 @@ import { test } from "node:test";
 import { computeBudget, computeCost, computeFailureCost } from "../src/budget.js";
 import {
   checkBundle,
-  checkEnrollment,
   checkPolicy,
   checkReceipt,
   checkRoundId,
@@ -17,6 +16,7 @@ import { decodeMessage, type Codec } from "../src/encoding.js";
 import { ValidationError } from "../src/errors.js";
 import {
   checkCredential,
+  checkEnrollment,
   deriveKeys,
   signCheckIn,
   signCommitment,
@@ -173,6 +173,12 @@ test("a task older than the enrollment is rejected", () => {
       checkEnrollment(task, { ...current, [field]: current[field] + 1 });
     }, ValidationError);
   }
+});
+
+test("a pilot of other meters is rejected", () => {
+  assert.throws(() => {
+    checkEnrollment(task, { ...credential, meterId: credential.meterId + 1 });
+  }, /does not name/);
 });
 
 test("round.json: the meter's messages", () => {

@@ -34,12 +34,14 @@ type Report struct {
 	FleetSize      int           `json:"fleet_size"`
 	OnlineCount    int           `json:"online_count"`
 	LastRosterSize int           `json:"last_roster_size"` // online meters with budget in the last round
-	Noise          Noise         `json:"noise"`
-	Committee      Committee     `json:"committee"`
-	BytesPerMeter  Traffic       `json:"bytes_per_meter"`
-	ShardCount     int           `json:"shard_count"`  // for the largest roster
-	ServerCount    int           `json:"server_count"` // the shards' and the coordinator's replicas
-	Warnings       []string      `json:"warnings"`
+	// PopulationLimit is the most meters that the policy's task may admit.
+	PopulationLimit policy.Population `json:"population_limit"`
+	Noise           Noise             `json:"noise"`
+	Committee       Committee         `json:"committee"`
+	BytesPerMeter   Traffic           `json:"bytes_per_meter"`
+	ShardCount      int               `json:"shard_count"`  // for the largest roster
+	ServerCount     int               `json:"server_count"` // the shards' and the coordinator's replicas
+	Warnings        []string          `json:"warnings"`
 }
 
 // Noise describes the noise on a slot's total when the whole roster uploads.
@@ -88,21 +90,27 @@ func newReport(request *Request, p policy.Policy) (*Report, error) {
 	shardCapacity := min(ShardMeterLimit, ShardUploadsPerSecond*request.UploadWindow.Seconds())
 	shardCount := int(math.Ceil(float64(min(p.MaxRosterSize, request.FleetSize)) / shardCapacity))
 	report := &Report{
-		Policy:         p,
-		FleetSize:      request.FleetSize,
-		OnlineCount:    request.OnlineCount,
-		LastRosterSize: request.estimateLastRosterSize(),
-		Noise:          estimateNoise(parameters, rosterSize),
-		Committee:      estimateCommittee(&p, request.Policy.EligibleFraction, request.DropoutFraction),
-		BytesPerMeter:  estimateTraffic(&p, parameters, proof),
-		ShardCount:     shardCount,
-		ServerCount:    (shardCount + 1) * ReplicaCount,
+		Policy:          p,
+		FleetSize:       request.FleetSize,
+		OnlineCount:     request.OnlineCount,
+		LastRosterSize:  request.estimateLastRosterSize(),
+		PopulationLimit: p.ComputePopulationLimit(),
+		Noise:           estimateNoise(parameters, rosterSize),
+		Committee:       estimateCommittee(&p, request.Policy.EligibleFraction, request.DropoutFraction),
+		BytesPerMeter:   estimateTraffic(&p, parameters, proof),
+		ShardCount:      shardCount,
+		ServerCount:     (shardCount + 1) * ReplicaCount,
 	}
 	if threshold := report.Noise.ReleaseThreshold; threshold > float64(rosterSize) {
 		return nil, fmt.Errorf("the release threshold %.0f is above the roster of %d meters, so every group would be refused: "+
 			"raise epsilon %v, lower max_participations %d, or have more meters online", threshold, rosterSize, p.Epsilon, p.MaxParticipations)
 	}
 	report.Warnings = report.listWarnings()
+	fleet := policy.Population{MeterCount: request.FleetSize, EligibleCount: int(request.Policy.EligibleFraction * float64(request.FleetSize))}
+	if err := p.CheckPopulation(fleet); err != nil {
+		report.Warnings = append(report.Warnings, fmt.Sprintf("%v, so this is a pilot's policy: "+
+			"name its meters with `authority task --pilot-meters`, or raise min_roster_size", err))
+	}
 	return report, nil
 }
 

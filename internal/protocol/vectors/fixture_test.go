@@ -22,7 +22,8 @@ import (
 
 const (
 	contributorID  = 20000
-	revokedMeterID = 5000 // the first of revokedMeterCount consecutive IDs
+	outsiderID     = 10000 // the first ID that the task does not name
+	revokedMeterID = 5000  // the first of revokedMeterCount consecutive IDs
 	// revokedMeterCount is enough for one of them to draw the key holder role.
 	revokedMeterCount = 8
 	rosterSize        = 400
@@ -83,6 +84,7 @@ func newFixture(t *testing.T) *fixture {
 		},
 		Revocations: policy.Revocations{Sequence: 2},
 		Lease:       policy.Lease{ExpiryUnix: 4_000_000_000, Addresses: []string{"192.0.2.1:7400", "[2001:db8::1]:7400", "a.example:7400", "c.example:7400"}},
+		PilotMeters: policy.MeterRanges{{First: 0, Last: outsiderID - 1}, {First: contributorID, Last: contributorID}},
 	}
 	for index := range identity.MeterID(revokedMeterCount) {
 		task.Revocations.MeterIDs = append(task.Revocations.MeterIDs, revokedMeterID+index)

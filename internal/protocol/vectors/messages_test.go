@@ -35,6 +35,9 @@ func (f *fixture) generateMessages(t *testing.T) object {
 	version1Credential := *credential
 	version1Credential.IsVersion1 = true
 	version1Credential.Signature = f.authority.Sign(version1Credential.Digest())
+	version2Task := *f.round.Task
+	version2Task.Policy.IsVersion2, version2Task.PilotMeters = true, nil
+	version2Task.Sign(f.authority)
 	var cases []object
 	for _, c := range []struct {
 		name    string
@@ -44,6 +47,7 @@ func (f *fixture) generateMessages(t *testing.T) object {
 		{"credential", credential},
 		{"credential of version 1", &version1Credential},
 		{"task", f.round.Task},
+		{"task of version 2", &version2Task},
 		{"bundle", f.bundle},
 		{"certificate", &f.roundKey.Certificate},
 		{"vote", &f.roundKey.Votes[0]},
@@ -151,6 +155,9 @@ func (f *fixture) generateTasks(t *testing.T) object {
 		{"revocations are not signed", "not signed", false, func(t *policy.Task) { t.Revocations.MeterIDs = nil }},
 		{"expiry is not signed", "not signed", false, func(t *policy.Task) { t.Lease.ExpiryUnix++ }},
 		{"addresses are not signed", "not signed", false, func(t *policy.Task) { t.Lease.Addresses[0] = "192.0.2.0:7400" }},
+		{"pilot_meters are not signed", "not signed", false, func(t *policy.Task) { t.PilotMeters = nil }},
+		{"pilot_meters overlap", "ascending", true, func(t *policy.Task) { t.PilotMeters[1].First = t.PilotMeters[0].Last }},
+		{"share_lifetime is above a day", "share_lifetime", true, func(t *policy.Task) { t.Policy.ShareLifetime = 24*time.Hour + 1 }},
 		{"lease is signed for another policy", "not signed", false, func(t *policy.Task) {
 			t.Policy.Sequence--
 			t.PolicySignature = f.authority.Sign(t.Policy.Digest())

@@ -75,6 +75,7 @@ func (f *fixture) generateInvalidRoundKeys(t *testing.T) (cases []object) {
 		{"invalid VRF proof", "sortition proof", func(key *protocol.RoundKey) { key.Votes[0].Proof = key.Votes[1].Proof }},
 		{"voter drew another role", "did not draw", replaceVoter(f.findMeter(1, protocol.NewVerifierRole(0)))},
 		{"voter is revoked", "revoked", replaceVoter(f.findMeter(revokedMeterID, protocol.KeyHolderRole))},
+		{"voter is outside the pilot", "does not name", replaceVoter(f.findMeter(outsiderID, protocol.KeyHolderRole))},
 		{"voter is not eligible", "not eligible", replaceVoter(f.enrollMeter(voterID, false, 1))},
 		{"voter enrolled after the policy", "not eligible", replaceVoter(f.enrollMeter(voterID, true, sequence+1))},
 		{"certified for another bundle", "another bundle", func(key *protocol.RoundKey) { key.Certificate.BundleDigest[0] ^= 1; recertify(key) }},

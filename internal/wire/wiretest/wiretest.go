@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"errors"
 	"reflect"
+	"strings"
 	"testing"
 
 	"blindcohort/internal/wire"
@@ -41,7 +42,7 @@ func Fuzz(f *testing.F, samples ...wire.Message) {
 }
 
 // Fill gives every exported field of *pointer that is zero a small value that is not. It leaves
-// fields named IsVersion1 alone, because the older format lacks some of the other fields.
+// fields named IsVersion1, IsVersion2 and so on alone, because an older format lacks some of the other fields.
 func Fill(pointer any) {
 	var counter uint8
 	fillValue(reflect.ValueOf(pointer).Elem(), &counter)
@@ -53,7 +54,7 @@ func fillValue(value reflect.Value, counter *uint8) {
 	case reflect.Struct:
 		for index := range value.NumField() {
 			field, declaration := value.Field(index), value.Type().Field(index)
-			if field.IsZero() && (field.CanSet() || declaration.Anonymous) && declaration.Name != "IsVersion1" {
+			if field.IsZero() && (field.CanSet() || declaration.Anonymous) && !strings.HasPrefix(declaration.Name, "IsVersion") {
 				fillValue(field, counter)
 			}
 		}
