@@ -19,12 +19,19 @@ type Ledger struct {
 	SpentDelta  float64 // failure probability within BudgetEpoch
 	LifetimeRho float64 // zCDP cost over all epochs
 
+	// TaskChargeCount is the number of charges under the policy of LastRound. A ledger of version 1 or 2
+	// has not counted them.
+	TaskChargeCount int
+
 	LastRound protocol.RoundID  // the last round in which the meter encrypted
 	Pending   *PendingUpload    // the upload of LastRound, until its outcome is known
 	Receipt   *protocol.Receipt // the most recent receipt
 
-	isVersion1 bool // which has no SpentDelta and no state of the proof
+	isVersion1, isVersion2 bool // the formats of earlier releases
 }
+
+// Version 2 added SpentDelta and the state of the proof, and version 3 TaskChargeCount.
+const ledgerVersion = 3
 
 // PendingUpload is an upload whose outcome is unknown. The meter resends exactly these bytes.
 type PendingUpload struct {
@@ -42,14 +49,21 @@ func (*Ledger) MarkVersioned() {}
 
 // Code implements [wire.Message].
 func (l *Ledger) Code(c *wire.Codec) {
-	c.Version1Or2(&l.isVersion1)
+	version := uint8(ledgerVersion)
+	if l.isVersion1 {
+		version = 1
+	} else if l.isVersion2 {
+		version = 2
+	}
+	c.VersionUpTo(&version, ledgerVersion)
+	l.isVersion1, l.isVersion2 = version == 1, version == 2
 	wire.Uint32(c, &l.BudgetEpoch)
 	c.Float64(&l.SpentRho)
 	c.Float64(&l.LifetimeRho)
 	l.LastRound.Code(c)
 	wire.Optional(c, &l.Pending)
 	wire.Optional(c, &l.Receipt)
-	if l.isVersion1 {
+	if version < 2 {
 		return
 	}
 	c.Float64(&l.SpentDelta)
@@ -58,6 +72,10 @@ func (l *Ledger) Code(c *wire.Codec) {
 		c.Int(&pending.CommitmentCount)
 		wire.Optional(c, &pending.Witness)
 	}
+	if version < 3 {
+		return
+	}
+	c.Int(&l.TaskChargeCount)
 }
 
 // Code implements [wire.Message] for the fields of version 1. [Ledger.Code] codes the others.
@@ -79,6 +97,12 @@ func (l Ledger) charge(round protocol.RoundID, terms *policy.Policy) (Ledger, er
 	if terms.BudgetEpoch > l.BudgetEpoch {
 		l.BudgetEpoch, l.SpentRho, l.SpentDelta = terms.BudgetEpoch, 0, 0
 	}
+	if round.Sequence() > l.LastRound.Sequence() {
+		l.TaskChargeCount = 0
+	}
+	if l.TaskChargeCount >= terms.MaxParticipations {
+		return l, fmt.Errorf("the meter has taken part in max_participations %d rounds of task %d", terms.MaxParticipations, terms.Sequence)
+	}
 	cost := terms.ParticipationCost()
 	if l.SpentRho+cost > terms.Budget()*(1+budgetTolerance) {
 		return l, fmt.Errorf("privacy budget is spent: rho %.4g of %.4g, and a round costs %.4g", l.SpentRho, terms.Budget(), cost)
@@ -93,6 +117,7 @@ func (l Ledger) charge(round protocol.RoundID, terms *policy.Policy) (Ledger, er
 	l.SpentDelta += failureCost
 	l.SpentRho += cost
 	l.LifetimeRho += cost
+	l.TaskChargeCount++
 	l.LastRound = round
 	return l, nil
 }
@@ -106,7 +131,7 @@ func (l *Ledger) getWitness() *prover.Witness {
 
 // saveLedger replaces the ledger, and erases a witness that the new one does not have.
 func (m *Meter) saveLedger(ledger Ledger) error {
-	ledger.isVersion1 = false
+	ledger.isVersion1, ledger.isVersion2 = false, false
 	if err := store.Save(m.config.Store, ledgerName, &ledger); err != nil {
 		return err
 	}

@@ -70,6 +70,17 @@ func TestLessNoiseCostsMoreOfTheBudget(t *testing.T) {
 	}
 }
 
+func TestMaxParticipationsLimitsEachTask(t *testing.T) {
+	storage, terms := new(store.Memory), protocoltest.NewTask(1).Policy
+	terms.MaxParticipations = 3 // the budget pays for 8
+	for _, expected := range []int{3, 3, 2} {
+		if count := spendBudget(t, storage, &terms, 100); count != expected {
+			t.Errorf("the ledger allowed %d rounds of task %d, expected %d", count, terms.Sequence, expected)
+		}
+		terms.Sequence++
+	}
+}
+
 func TestFailureBudgetIsChargedAndRenewed(t *testing.T) {
 	terms := protocoltest.NewTask(1).Policy
 	cost, err := terms.ComputeFailureCost()

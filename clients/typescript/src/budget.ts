@@ -85,15 +85,23 @@ function convertToRho(epsilon: number, delta: number): number {
 export interface Spending {
   spent: number;
   spentDelta: number;
+  lastEncryptedRound: bigint;
+  taskChargeCount: number;
 }
 
-/** Returns the spending after one more encryption. It throws if that exceeds either budget. */
-export function chargeEncryption(policy: Policy, before: Spending): Spending {
+/** Returns the spending after an encryption in `round`. It throws if that exceeds a budget or max_participations. */
+export function chargeEncryption(policy: Policy, round: bigint, before: Spending): Spending {
+  const isSameTask = before.lastEncryptedRound >> 32n === round >> 32n;
+  const taskChargeCount = (isSameTask ? before.taskChargeCount : 0) + 1;
+  checkCondition(
+    taskChargeCount <= policy.maxParticipations,
+    `the meter has taken part in max_participations ${policy.maxParticipations} rounds of the task`,
+  );
   const spent = before.spent + computeCost(policy);
   const spentDelta = before.spentDelta + computeFailureCost(policy);
   checkCondition(
     spent <= computeBudget(policy) * (1 + 1e-9) && spentDelta <= computeFailureBudget(policy) * (1 + 1e-9),
     `privacy budget is exhausted: spent is ${before.spent} and spent_delta is ${before.spentDelta}`,
   );
-  return { spent, spentDelta };
+  return { spent, spentDelta, lastEncryptedRound: round, taskChargeCount };
 }

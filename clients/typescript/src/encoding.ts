@@ -47,7 +47,12 @@ function defineScalar<T>(
   };
 }
 
-function restrictRange(name: string, codec: Codec<number>, minimum: number, maximum: number): Codec<number> {
+export function restrictRange(
+  name: string,
+  codec: Codec<number>,
+  minimum: number,
+  maximum: number,
+): Codec<number> {
   return {
     encode: (value) => codec.encode(value),
     read(reader) {

@@ -151,7 +151,7 @@ export class Meter {
   ): Promise<Outcome | null> {
     const { round } = context;
     const { policy } = context.task;
-    const spending = chargeEncryption(policy, this.storage.state);
+    const charge = chargeEncryption(policy, round, this.storage.state);
     const header = computeHeader(
       deriveParameters(createSpec(policy, policy.maxRosterSize)),
       sampleHeaderRandomness(),
@@ -180,7 +180,6 @@ export class Meter {
       );
     const encrypted = encryptContribution(parameters, roundKey.publicKey, header, contribution);
     const { plaintext, ciphertext, counts, witness } = encrypted;
-    const charge = { ...spending, lastEncryptedRound: round };
     if (witness === null) {
       this.storage.saveState(charge);
       this.options.log("skipping the round: the witness exceeds a bound");

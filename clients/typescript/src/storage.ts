@@ -21,13 +21,14 @@ import {
   defineList,
   defineOptional,
   defineStruct,
-  defineVersion1Or2,
   f64,
   i32,
   i64,
   int,
+  restrictRange,
   u32,
   u64,
+  u8,
   type Codec,
   type Decoded,
 } from "./encoding.js";
@@ -74,7 +75,7 @@ const discardedUpload: Codec<PendingUpload | null> = {
   },
 };
 
-function defineState(spentDelta: Codec<number>, pendingUpload: Codec<PendingUpload | null>) {
+function defineState(version: number) {
   // The seed shares a file with the budget, so that losing the budget also loses the identity.
   return defineStruct({
     seed: defineFixedBytes(32),
@@ -82,14 +83,20 @@ function defineState(spentDelta: Codec<number>, pendingUpload: Codec<PendingUplo
     bundle: defineOptional(Bundle),
     budgetEpoch: u32,
     spent: f64,
-    spentDelta,
+    spentDelta: version >= 2 ? f64 : defineAbsent(0),
     lastEncryptedRound: u64,
-    pendingUpload,
+    pendingUpload: version >= 2 ? defineOptional(PendingUpload) : discardedUpload,
+    /** Encryptions under the policy of lastEncryptedRound. */
+    taskChargeCount: version >= 3 ? int : defineAbsent(0),
   });
 }
-const version2State = defineState(f64, defineOptional(PendingUpload));
-const StateFile = defineVersion1Or2(defineState(defineAbsent(0), discardedUpload), version2State);
-export type State = Decoded<typeof version2State>;
+export type State = Decoded<ReturnType<typeof defineState>>;
+
+const STATE_VERSION = 3;
+const StateFile: Codec<State> = {
+  encode: (state) => Buffer.concat([u8.encode(STATE_VERSION), defineState(STATE_VERSION).encode(state)]),
+  read: (reader) => defineState(restrictRange("version", u8, 1, STATE_VERSION).read(reader)).read(reader),
+};
 
 export class Storage {
   private constructor(
@@ -110,6 +117,7 @@ export class Storage {
       spentDelta: 0,
       lastEncryptedRound: 0n,
       pendingUpload: null,
+      taskChargeCount: 0,
     });
     storage.saveState({});
     return storage;
@@ -134,7 +142,7 @@ export class Storage {
   /** Applies all of `changes` in one atomic, durable write. */
   saveState(changes: Partial<State>): void {
     const next = { ...this.current, ...changes };
-    const encoding = StateFile.encode({ ...next, isVersion1: false });
+    const encoding = StateFile.encode(next);
     writeFileDurably(join(this.directory, "state"), Buffer.concat([computeSha256(encoding), encoding]));
     this.current = next;
   }

@@ -5,9 +5,9 @@ import { test } from "node:test";
 import { computeBudget, computeCost, computeFailureBudget, computeFailureCost } from "../src/budget.js";
 import { runEnroll } from "../src/commands.js";
 import { Storage } from "../src/storage.js";
-import { classifyStatus } from "../src/transport.js";
+import { classifyStatus, type Request } from "../src/transport.js";
 import { crash, createStateDirectory, runMeter } from "./scripted-round.js";
-import { applyEdit, credential, decodeHex, roundVectors, task } from "./vectors.js";
+import { applyEdit, credential, decodeHex, round, roundVectors, task } from "./vectors.js";
 
 test("without an update, the meter saves its charge and witness before it sends, and resends the same record after a crash", async (t) => {
   const directory = createStateDirectory(t);
@@ -63,6 +63,20 @@ for (const spending of [
   });
 }
 
+test("max_participations prevents check-in, and counts each task separately", async (t) => {
+  const taskChargeCount = task.policy.maxParticipations;
+  const handleRequest = ({ path }: Request) => {
+    if (path.endsWith("/records")) throw crash;
+    return null;
+  };
+  const spentDirectory = createStateDirectory(t, { lastEncryptedRound: round - 1n, taskChargeCount });
+  await assert.rejects(runMeter(spentDirectory, handleRequest), /max_participations/);
+
+  const directory = createStateDirectory(t, { lastEncryptedRound: round - (1n << 32n), taskChargeCount });
+  await assert.rejects(runMeter(directory, handleRequest), crash);
+  assert.equal(Storage.open(directory).state.taskChargeCount, 1);
+});
+
 test("an expired task prevents check-in, and also encryption after a check-in", async (t) => {
   for (const lastPath of ["/task/", "/check-ins"]) {
     const directory = createStateDirectory(t);
@@ -96,6 +110,18 @@ test("state of version 1 keeps its keys and its budget, and its pending upload i
   assert.deepEqual(
     [state.seed, state.task, state.budgetEpoch, state.spent, state.spentDelta, state.lastEncryptedRound],
     [before.seed, task, 1, 0.26, 0, lastRound],
+  );
+});
+
+test("state of version 2 keeps its keys and its budget", (t) => {
+  // The storage code of the second release wrote this file.
+  const directory = createStateDirectory(t);
+  copyFileSync(new URL("../../test/state-version-2.bin", import.meta.url), join(directory, "state"));
+  Storage.open(directory).saveState({});
+  const { state } = Storage.open(directory);
+  assert.deepEqual(
+    [state.seed, state.task?.policy.sequence, state.spent, state.spentDelta, state.taskChargeCount],
+    [Buffer.alloc(32, 7), task.policy.sequence, 0.25, 1e-10, 0],
   );
 });
 
