@@ -11,7 +11,7 @@ import (
 )
 
 func main() {
-	if len(os.Args) > 1 && os.Args[1] == "meter" {
+	if cli.IsMeterCommand(os.Args[1:]) {
 		if err := restartAsMeter(); err != nil {
 			fmt.Fprintln(os.Stderr, "blindcohort:", err)
 			os.Exit(1)

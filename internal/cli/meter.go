@@ -2,13 +2,16 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"log/slog"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -24,6 +27,28 @@ const gatewayGCPercent = 25
 
 // workerFlag makes a copy of the meter's command line run as its worker.
 const workerFlag = "worker"
+
+// IsMeterCommand reports whether arguments select the meter command or one of its subcommands. Flags may
+// precede the command's name.
+func IsMeterCommand(arguments []string) bool {
+	command, _, _ := NewRootCommand().Find(arguments) // returns the root command with an error
+	for command.HasParent() && command.Parent().HasParent() {
+		command = command.Parent()
+	}
+	return command.Name() == "meter"
+}
+
+// getWorkerCommand returns the program and the arguments of this process, for its worker.
+func getWorkerCommand() ([]string, error) {
+	// This link stays valid after an upgrade has replaced or removed the program's file.
+	executable := "/proc/self/exe"
+	if _, err := os.Stat(executable); err != nil {
+		if executable, err = os.Executable(); err != nil {
+			return nil, fmt.Errorf("find the program to run as the worker: %w", err)
+		}
+	}
+	return slices.Concat([]string{executable, "--" + workerFlag + "=true"}, os.Args[1:]), nil
+}
 
 func newMeterCommand() *cobra.Command {
 	var (
@@ -50,7 +75,9 @@ when drawn, keep the receipts in the state directory, and write the day-ahead fo
 		}
 		if isWorker {
 			runtime.GOMAXPROCS(1)
-			return worker.Serve(command.Context(), &worker.Options{
+			// These signals must end the worker, so that the meter replaces it.
+			signal.Reset(os.Interrupt, syscall.SIGTERM)
+			return worker.Serve(context.WithoutCancel(command.Context()), &worker.Options{
 				StateDirectory: options.StateDirectory,
 				ReadingsPath:   readingsPath,
 				Readings:       *readingsOptions,
@@ -70,11 +97,9 @@ when drawn, keep the receipts in the state directory, and write the day-ahead fo
 		if err := readingsOptions.Validate(); err != nil {
 			return err
 		}
-		executable, err := os.Executable()
-		if err != nil {
-			return fmt.Errorf("find the program to run as the worker: %w", err)
+		if options.WorkerCommand, err = getWorkerCommand(); err != nil {
+			return err
 		}
-		options.WorkerCommand = slices.Concat([]string{executable}, os.Args[1:], []string{"--" + workerFlag})
 		return daemon.Run(command.Context(), &options)
 	}
 	command.PersistentFlags().StringVar(&options.StateDirectory, "state", "meter-state", "the `directory` of the meter's keys, budget and receipts")

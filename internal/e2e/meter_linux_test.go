@@ -80,14 +80,19 @@ func (g *gateway) writeReadings(rowCount int, interval time.Duration) {
 }
 
 func (g *gateway) startMeter(addresses []string, flags ...string) {
+	arguments := strings.Fields("meter --trust trust.pem --credentials credentials.csv --readings home.csv --server " + strings.Join(addresses, ","))
+	g.startProgram(append(arguments, flags...))
+}
+
+func (g *gateway) startProgram(arguments []string) {
 	log, err := os.Create(g.getPath("log"))
 	g.checkError(err)
 	defer log.Close()
-	arguments := strings.Fields("meter --trust trust.pem --credentials credentials.csv --readings home.csv --server " + strings.Join(addresses, ","))
-	g.process = exec.CommandContext(g.t.Context(), g.programPath, append(arguments, flags...)...)
-	g.process.Dir, g.process.Stderr = g.directory, log
-	g.checkError(g.process.Start())
-	g.t.Cleanup(func() { _ = g.process.Wait() })
+	process := exec.CommandContext(g.t.Context(), g.programPath, arguments...)
+	process.Dir, process.Stderr = g.directory, log
+	g.checkError(process.Start())
+	g.process = process
+	g.t.Cleanup(func() { _ = process.Wait() })
 }
 
 // getStatus runs `meter status`, whose exit code must agree with its output.

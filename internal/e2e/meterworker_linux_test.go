@@ -3,6 +3,7 @@ package e2e_test
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"blindcohort/internal/clustertest"
 	"blindcohort/internal/control"
+	"blindcohort/internal/identity"
 	"blindcohort/internal/policy"
 )
 
@@ -56,4 +58,54 @@ func TestFailingWorkerCostsNoUpload(t *testing.T) {
 		score, _ := os.ReadFile(fmt.Sprintf("/proc/%d/oom_score_adj", pid)) // an error is a mismatch
 		return string(score) == "1000\n"
 	})
+}
+
+// Every meter loses its worker just before the round, and has no refresh window in which to replace it.
+func TestMeterTrainsAfterLosingItsWorker(t *testing.T) {
+	programPath := buildProgram(t)
+	cluster := clustertest.Start(t, clustertest.Options{EditRequest: func(request *policy.Request) {
+		request.MinRosterSize += 4
+		request.MinUploadFraction = 1
+	}})
+	ctx, addresses := cluster.NewContext(), cluster.Layout.ListPublicAddresses()
+	// An upgrade that installs each version in its own directory removes the path of the running program.
+	removedPath := filepath.Join(t.TempDir(), "blindcohort")
+	cluster.Check(os.Link(programPath, removedPath))
+	var gateways []*gateway
+	for index, test := range []struct {
+		programPath string
+		signals     []syscall.Signal
+	}{
+		{programPath, []syscall.Signal{syscall.SIGKILL}},
+		{programPath, []syscall.Signal{syscall.SIGTERM}}, // stays pending until the training window
+		{programPath, []syscall.Signal{syscall.SIGTERM, syscall.SIGCONT}},
+		{removedPath, []syscall.Signal{syscall.SIGKILL}},
+	} {
+		g := enrollGateway(t, test.programPath, cluster.Authority, identity.MeterID(gatewayMeterID+index))
+		g.writeReadings(92*24, time.Hour)
+		g.startMeter(addresses, "--rounds", "1", "--refresh-interval", "1h")
+		g.programPath, gateways = programPath, append(gateways, g)
+		g.waitUntil(ctx, "the first bundle", func() bool { return g.readFile("meter-state/bundle") != "" })
+		if test.programPath == removedPath {
+			g.checkError(os.Remove(removedPath))
+		}
+		pid, _ := g.readWorkerStatus()
+		if pid == 0 {
+			t.Fatal("the meter has no worker")
+		}
+		for _, signal := range test.signals {
+			g.checkError(syscall.Kill(pid, signal))
+		}
+	}
+
+	round := cluster.OpenRound(ctx)
+	waitForHomes := cluster.StartHomes(ctx)
+	cluster.WaitForSummary(ctx, round)
+	waitForHomes()
+	for index, g := range gateways {
+		g.checkError(g.process.Wait())
+		if status, codes := g.getStatus(ctx); codes != "" || status.LastTraining == nil {
+			t.Errorf("meter %d has the problems %v and the last training %+v, expected a training without problems", index, status.Problems, status.LastTraining)
+		}
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,6 +17,9 @@ import (
 	"blindcohort/internal/vfs"
 )
 
+// futureRowInterval is how often an unchanged file is read again while it has rows dated in the future.
+const futureRowInterval = 10 * time.Minute
+
 // home holds the readings and keeps the forecast and the report current. Only waitForReadings may be
 // called concurrently with refresh.
 type home struct {
@@ -24,6 +28,9 @@ type home struct {
 	hasTried   chan struct{}                 // closed after the first attempt to read the file
 	markTried  func()
 	loadedFile fs.FileInfo // nil if the last attempt failed or was provisional
+	// The time of the last load decided which rows were skipped as dated in the future.
+	loadTime      time.Time
+	hasFutureRows bool
 
 	forecasted forecastInputs
 	report     Report
@@ -62,13 +69,17 @@ func (h *home) waitForReadings(ctx context.Context) *readings.Hourly {
 
 // refresh goes on after a failed step with what it has. It returns an error only if it cannot report.
 func (h *home) refresh(ctx context.Context, message *request, now time.Time) error {
-	h.report.ReadingsError = formatError(catchPanic(func() error { return h.reloadReadings(ctx, now) }))
-	h.markTried()
+	h.loadReadings(ctx, now)
 	h.report.ForecastError = formatError(catchPanic(func() error { return h.updateForecast(message.publication, now) }))
 	if message.trainingRound != 0 {
 		h.report.Training = &TrainingReport{Round: message.trainingRound.String(), Error: message.trainingError}
 	}
 	return h.reporter.publishReport(h.report, now)
+}
+
+func (h *home) loadReadings(ctx context.Context, now time.Time) {
+	h.report.ReadingsError = formatError(catchPanic(func() error { return h.reloadReadings(ctx, now) }))
+	h.markTried()
 }
 
 func formatError(err error) string {
@@ -78,7 +89,8 @@ func formatError(err error) string {
 	return err.Error()
 }
 
-// reloadReadings reads the file if it has changed. After an error the previous readings stay in use.
+// reloadReadings reads the file if it has changed, or if the clock now selects other rows. After an error the
+// previous readings stay in use.
 func (h *home) reloadReadings(ctx context.Context, now time.Time) error {
 	previous := h.loadedFile
 	h.loadedFile = nil
@@ -86,14 +98,17 @@ func (h *home) reloadReadings(ctx context.Context, now time.Time) error {
 	if err != nil {
 		return err
 	}
-	if previous == nil || !os.SameFile(info, previous) || info.Size() != previous.Size() || !info.ModTime().Equal(previous.ModTime()) {
+	isOutdated := now.Before(h.loadTime) || h.hasFutureRows && now.Sub(h.loadTime) >= futureRowInterval
+	if previous == nil || isOutdated || !os.SameFile(info, previous) || info.Size() != previous.Size() || !info.ModTime().Equal(previous.ModTime()) {
 		loaded, err := readings.LoadGrowingFile(ctx, h.ReadingsPath, h.Readings, now)
 		if err != nil {
 			return err
 		}
 		h.current.Store(loaded)
 		h.report.ReadingsEnd, h.report.ReadingsWarnings = loaded.End, nil
+		h.loadTime, h.hasFutureRows = now, false
 		for _, warning := range loaded.Warnings {
+			h.hasFutureRows = h.hasFutureRows || warning.Kind == readings.WarningFutureRow
 			h.report.ReadingsWarnings = append(h.report.ReadingsWarnings, warning.String())
 		}
 	}
@@ -126,7 +141,9 @@ func (h *home) updateForecast(publication *Publication, now time.Time) error {
 		return fmt.Errorf("write the forecast: %w", err)
 	}
 	h.forecasted = inputs
+	path, _ := filepath.Abs(h.ForecastPath) // empty after an error, as in the report of an earlier release
 	written := &ForecastReport{
+		Path:          path,
 		IssuedAt:      now,
 		FirstDay:      days[0].Start.Format(time.DateOnly),
 		LastDay:       days[len(days)-1].Start.Format(time.DateOnly),

@@ -27,6 +27,8 @@ import (
 // ErrUnfinished means that the worker was stopped before it responded.
 var ErrUnfinished = errors.New("the worker did not finish in time")
 
+var errExited = errors.New("the worker has exited")
+
 // Process runs a worker on demand, and starts a new one after it has exited. It is safe for concurrent use.
 type Process struct {
 	command []string
@@ -80,14 +82,24 @@ func (p *Process) killChild() {
 	}
 }
 
-func (p *Process) call(ctx context.Context, message *request, result *response) (err error) {
+// call repeats the request once if the worker of an earlier call exits. A stopped process receives a
+// signal such as SIGTERM only when it continues, which must not cost an update.
+func (p *Process) call(ctx context.Context, message *request, result *response) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	hadChild := p.child != nil
+	err := p.tryCall(ctx, message, result)
+	if hadChild && errors.Is(err, errExited) {
+		if retryErr := p.tryCall(ctx, message, result); !errors.Is(retryErr, ErrUnfinished) {
+			return retryErr
+		}
+	}
+	return err
+}
+
+func (p *Process) tryCall(ctx context.Context, message *request, result *response) (err error) {
 	if ctx.Err() != nil {
 		return ErrUnfinished
-	}
-	if p.child != nil && p.child.process.Signal(syscall.Signal(0)) != nil {
-		p.killChild() // it has exited since the last call
 	}
 	if p.child == nil {
 		if p.child, err = startChild(p.command); err != nil {
@@ -101,7 +113,7 @@ func (p *Process) call(ctx context.Context, message *request, result *response) 
 		return ErrUnfinished
 	case err != nil:
 		p.killChild()
-		return fmt.Errorf("the worker has exited: %w", err)
+		return fmt.Errorf("%w: %w", errExited, err)
 	}
 	return result.getError()
 }

@@ -145,3 +145,19 @@ func TestWorkerOutlivesThreadOfFirstCall(t *testing.T) {
 		t.Errorf("the second call ended with %v, expected success in the first worker", err)
 	}
 }
+
+// A stopped process receives SIGTERM only when it continues, so it exits in the next call.
+func TestCallReplacesTerminatedWorker(t *testing.T) {
+	directory := t.TempDir()
+	writeReadings(t, directory, time.Now().Truncate(time.Hour), 30)
+	process, publication := startProcess(t, directory, "serve"), newPublication(t, nil)
+	for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL} {
+		requireNoError(t, process.Refresh(t.Context(), publication, Training{}))
+		waitUntilStopped(t, process)
+		requireNoError(t, process.child.process.Signal(signal))
+		trained, err := process.Train(newTimeoutContext(t, 20*time.Second), publication)
+		if err != nil || slices.Max(trained.Values) <= 0 {
+			t.Errorf("after signal %q the training ended with %v, expected a gradient", signal, err)
+		}
+	}
+}

@@ -33,6 +33,7 @@ type Report struct {
 
 // ForecastReport describes the last forecast that was written.
 type ForecastReport struct {
+	Path              string    `json:"path,omitempty"`
 	IssuedAt          time.Time `json:"issued_at"`
 	FirstDay          string    `json:"first_day"`
 	LastDay           string    `json:"last_day"`
@@ -114,7 +115,7 @@ func (r *reporter) publishReport(report Report, now time.Time) error {
 
 	unchanged := r.saved
 	unchanged.CheckedAt = now
-	if reflect.DeepEqual(report, unchanged) && now.Sub(r.saved.CheckedAt) < heartbeatInterval {
+	if reflect.DeepEqual(report, unchanged) && now.Sub(r.saved.CheckedAt).Abs() < heartbeatInterval {
 		return nil
 	}
 	if err := store.SaveJSON(filepath.Join(r.StateDirectory, reportName), &report); err != nil {

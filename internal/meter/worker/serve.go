@@ -48,7 +48,7 @@ func Serve(ctx context.Context, options *Options, input io.Reader, output io.Wri
 	go s.runRefreshes(ctx, refreshes)
 
 	cancelTraining := func() {}
-	for requests := (frameReader{input: input}); ; {
+	for requests, isFirst := (frameReader{input: input}), true; ; isFirst = false {
 		message := new(request)
 		err := requests.readFrame(func(encoded []byte) error { return wire.Unmarshal(bytes.Clone(encoded), message) })
 		cancelTraining() // the meter no longer waits for it
@@ -58,7 +58,9 @@ func Serve(ctx context.Context, options *Options, input io.Reader, output io.Wri
 			return fmt.Errorf("read the meter's request: %w", err)
 		}
 		if message.isTraining {
-			cancelTraining = s.startTraining(ctx, message)
+			if cancelTraining = s.startTraining(ctx, message); isFirst {
+				refreshes <- message // the training waits for the readings
+			}
 			continue
 		}
 		select {
@@ -69,10 +71,15 @@ func Serve(ctx context.Context, options *Options, input io.Reader, output io.Wri
 	}
 }
 
+// runRefreshes answers each request, except one for a training, for which it only loads the readings.
 func (s *server) runRefreshes(ctx context.Context, requests <-chan *request) {
 	for message := range requests {
-		err := s.home.refresh(ctx, message, time.Now())
-		s.sendResponse(&response{sequence: message.sequence}, err)
+		now := time.Now().Round(0) // without the monotonic reading, so that differences include a clock step
+		if message.isTraining {
+			s.home.loadReadings(ctx, now)
+		} else {
+			s.sendResponse(&response{sequence: message.sequence}, s.home.refresh(ctx, message, now))
+		}
 	}
 }
 
