@@ -58,6 +58,8 @@ type Config struct {
 	// OnIdle is called repeatedly while the meter waits for a phase. No part of the meter runs or has a
 	// request open until it returns.
 	OnIdle func(ctx context.Context)
+	// OnWait is called when the meter has the current task and bundle, and starts to wait for a round to open.
+	OnWait func()
 	// OnEncrypt is called with the plaintext of each upload, after the upload is durable.
 	OnEncrypt func(round protocol.RoundID, contribution encrypt.Contribution, noised *encrypt.Noised)
 	// Tamper makes the meter dishonest, for tests and the simulator. It may edit and retain the encryption,
@@ -74,7 +76,8 @@ const (
 	OutcomeNotReceived Outcome = "not_received" // the round was sealed without the upload
 	OutcomeMissed      Outcome = "missed"       // too late for a phase, or rebooted between check-in and encryption
 	OutcomeSlowLink    Outcome = "slow_link"    // the upload could not have finished in time
-	OutcomeBudgetSpent Outcome = "budget_spent"
+	OutcomeBudgetSpent Outcome = "budget_spent" // or the task's max_participations is reached
+	OutcomeRevoked     Outcome = "revoked"
 	OutcomeTaskExpired Outcome = "task_expired" // by the meter's clock
 )
 
@@ -246,6 +249,9 @@ func (m *Meter) waitForRound(ctx context.Context) (*protocol.Round, error) {
 		}
 		if current.Phase != protocol.PhaseIdle {
 			return m.acceptRound(current.Round)
+		}
+		if m.config.OnWait != nil {
+			m.config.OnWait()
 		}
 		target = protocol.Cursor{Round: current.Round, Phase: protocol.PhaseCheckIn}
 	}

@@ -12,7 +12,7 @@ import (
 // Summary is the part of a meter's stored state that its owner asks about.
 type Summary struct {
 	Ledger        Ledger
-	Policy        *policy.Policy   // of the newest task; nil before the first
+	Task          *policy.Task     // the newest; nil before the first
 	BundleVersion protocol.RoundID // zero before the first bundle
 }
 
@@ -28,8 +28,8 @@ func LoadSummary(storage store.Store) (*Summary, error) {
 	hasBundle, bundleErr := store.Load(storage, bundleName, &bundle)
 	err := errors.Join(ledgerErr, taskErr, bundleErr)
 	if err == nil && hasTask {
-		decoded := new(policy.Task)
-		summary.Policy, err = &decoded.Policy, wire.Unmarshal(task, decoded)
+		summary.Task = new(policy.Task)
+		err = wire.Unmarshal(task, summary.Task)
 	}
 	if err == nil && hasBundle {
 		_, err = wire.UnmarshalPrefix(bundle, &summary.BundleVersion)

@@ -85,7 +85,8 @@ func Run(ctx context.Context, options *Options) error {
 	defer process.Close()
 	ticker := time.NewTicker(cmp.Or(options.RefreshInterval, DefaultRefreshInterval))
 	defer ticker.Stop()
-	d := &daemon{Options: options, windows: &windows{process: process, logger: options.Logger, ticks: ticker.C}}
+	health := newHealthReporter(options.StateDirectory, options.Logger)
+	d := &daemon{Options: options, windows: &windows{process: process, reportWorker: health.reportWorker, ticks: ticker.C}}
 	d.meter, err = meter.New(meter.Config{
 		Keys:         keys,
 		Credential:   credential,
@@ -94,11 +95,12 @@ func Run(ctx context.Context, options *Options) error {
 		Store:        storage,
 		Learner:      d.windows,
 		TrainingTime: options.TrainingTime,
-		Network:      client.Options{Intercept: newFailureLogger(options.Logger)},
+		Network:      client.Options{Intercept: health.observeRequest},
 		Compute:      runComputation,
 		Cache:        new(meter.Cache), // a cached round key would keep its statement into the next round
 		OnBundle:     d.windows.setBundle,
 		OnIdle:       d.windows.refreshIfDue,
+		OnWait:       d.resolveFailure,
 	})
 	if err != nil {
 		return err
@@ -181,6 +183,13 @@ func (d *daemon) runRound(ctx context.Context) (meter.Result, error) {
 		d.Logger.Warn("`meter status` will not list the round", "error", err)
 	}
 	return result, err
+}
+
+// resolveFailure records that the meter works again, which it may do for weeks without a round.
+func (d *daemon) resolveFailure() {
+	if err := resolveLastFailure(d.StateDirectory); err != nil {
+		d.Logger.Warn("`meter status` will still report the last failure", "error", err)
+	}
 }
 
 // saveReceipt writes the latest receipt to a file of its own, if it is new.

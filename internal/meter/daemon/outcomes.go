@@ -22,7 +22,11 @@ type RoundOutcome struct {
 	Round   string        `json:"round,omitempty"`
 	Outcome meter.Outcome `json:"outcome"`
 	Error   string        `json:"error,omitempty"`
+	// IsResolved says that the meter has worked again since the error.
+	IsResolved bool `json:"is_resolved,omitempty"`
 }
+
+func (o *RoundOutcome) isOpenFailure() bool { return o.Outcome == outcomeFailed && !o.IsResolved }
 
 // loadOutcomes returns the last outcomes, the oldest first.
 func loadOutcomes(stateDirectory string) ([]RoundOutcome, error) {
@@ -33,15 +37,26 @@ func loadOutcomes(stateDirectory string) ([]RoundOutcome, error) {
 	return *outcomes, nil
 }
 
-// saveOutcome appends outcome, unless it repeats the last one: a failure recurs every few seconds.
+// saveOutcome appends outcome, unless it repeats the last one, or only says that a failure has lasted until
+// the end of its round's check-in.
 func saveOutcome(stateDirectory string, outcome RoundOutcome) error {
 	outcomes, _ := loadOutcomes(stateDirectory) // a damaged list starts again
 	if count := len(outcomes); count > 0 {
 		last := outcomes[count-1]
-		if last.Time = outcome.Time; last == outcome {
+		if last.Time = outcome.Time; last == outcome || last.isOpenFailure() && last.Round == outcome.Round && outcome.Outcome == meter.OutcomeMissed {
 			return nil
 		}
 	}
 	outcomes = append(outcomes[max(len(outcomes)+1-maxOutcomeCount, 0):], outcome)
+	return store.SaveJSON(filepath.Join(stateDirectory, outcomesName), &outcomes)
+}
+
+// resolveLastFailure marks the last outcome as resolved, if it is a failure.
+func resolveLastFailure(stateDirectory string) error {
+	outcomes, _ := loadOutcomes(stateDirectory) // a damaged list has no failure
+	if len(outcomes) == 0 || !outcomes[len(outcomes)-1].isOpenFailure() {
+		return nil
+	}
+	outcomes[len(outcomes)-1].IsResolved = true
 	return store.SaveJSON(filepath.Join(stateDirectory, outcomesName), &outcomes)
 }

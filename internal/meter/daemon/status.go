@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"blindcohort/internal/identity"
@@ -36,6 +37,10 @@ type Status struct {
 // LoadStatus describes the meter in stateDirectory at the time now. It writes nothing and takes no lock:
 // every file is replaced atomically.
 func LoadStatus(stateDirectory string, now time.Time) (*Status, error) {
+	return loadStatus(stateDirectory, now, measureFreeSpace)
+}
+
+func loadStatus(stateDirectory string, now time.Time, measureFreeSpace func(path string) (uint64, error)) (*Status, error) {
 	storage := store.Directory(stateDirectory)
 	stored, err := loadSecret(storage)
 	if err != nil {
@@ -44,21 +49,23 @@ func LoadStatus(stateDirectory string, now time.Time) (*Status, error) {
 	summary, summaryErr := meter.LoadSummary(storage)
 	outcomes, outcomesErr := loadOutcomes(stateDirectory)
 	report, reportErr := worker.LoadReport(stateDirectory)
-	if err := errors.Join(summaryErr, outcomesErr, reportErr); err != nil {
+	freeSize, spaceErr := measureFreeSpace(stateDirectory)
+	if err := errors.Join(summaryErr, outcomesErr, reportErr, spaceErr); err != nil {
 		return nil, err
 	}
 	s := &Status{MeterID: stored.meterID, LastOutcomes: append([]RoundOutcome{}, outcomes...), Problems: []worker.Problem{}, Warnings: []string{}}
 	s.addSummary(summary)
+	s.addProblemIf(freeSize < minFreeSize, "disk_full",
+		fmt.Sprintf("the file system of the state directory has %d KiB free, and a round needs up to %d KiB", freeSize>>10, minFreeSize>>10))
+	s.addHealth(loadHealth(stateDirectory))
 	if report != nil {
 		s.addReport(report, now)
 	} else {
 		s.addProblemIf(len(outcomes) > 0, "not_running", "the readings have never been checked; read the meter's log")
-		if info, err := os.Stat(filepath.Join(stateDirectory, DefaultForecastName)); err == nil {
-			s.ForecastIssuedAt = new(info.ModTime())
-		}
 	}
+	s.checkForecast(stateDirectory, report)
 	if count := len(outcomes); count > 0 {
-		s.addProblemIf(outcomes[count-1].Outcome == outcomeFailed, "round_failed", outcomes[count-1].Error)
+		s.addProblemIf(outcomes[count-1].isOpenFailure(), "round_failed", outcomes[count-1].Error)
 		s.addProblemIf(outcomes[count-1].Outcome == meter.OutcomeTaskExpired, "task_expired",
 			"the task has expired by the meter's clock; check the clock, or else tell the operator")
 	}
@@ -68,7 +75,10 @@ func LoadStatus(stateDirectory string, now time.Time) (*Status, error) {
 }
 
 func (s *Status) addSummary(summary *meter.Summary) {
-	if terms := summary.Policy; terms != nil {
+	if task := summary.Task; task != nil {
+		s.addProblemIf(task.Revocations.Contains(s.MeterID), "revoked",
+			"the authority has revoked the meter, which takes part in no further round; enroll it with new keys under a new ID")
+		terms := &task.Policy
 		s.BudgetEpsilon = &terms.Epsilon
 		if summary.Ledger.BudgetEpoch >= terms.BudgetEpoch { // otherwise the next charge starts a new budget
 			s.SpentEpsilon = privacy.Epsilon(summary.Ledger.SpentRho, terms.Delta)
@@ -81,6 +91,33 @@ func (s *Status) addSummary(summary *meter.Summary) {
 	if receipt := summary.Ledger.Receipt; receipt != nil && len(s.LastOutcomes) == 0 {
 		s.LastOutcomes = []RoundOutcome{{Round: receipt.Round.String(), Outcome: meter.OutcomeReceipted}}
 	}
+}
+
+func (s *Status) addHealth(h health) {
+	s.addProblemIf(h.RequestError != "", "unreachable",
+		fmt.Sprintf("no server has answered since %s: %s", h.FailingSince.Format(time.RFC3339), h.RequestError))
+	s.addProblemIf(h.WorkerError != "", "worker_failed", "the meter can neither train nor forecast: "+h.WorkerError)
+}
+
+// forecastProblemCodes are the problems that explain a missing forecast.
+var forecastProblemCodes = []string{"no_models", "not_running", "worker_failed", "readings_unreadable", "forecast_failed"}
+
+// checkForecast reports a missing forecast, unless another problem names the cause. report may be nil.
+func (s *Status) checkForecast(stateDirectory string, report *worker.Report) {
+	var err error
+	switch {
+	case report == nil:
+		var info os.FileInfo
+		if info, err = os.Stat(filepath.Join(stateDirectory, DefaultForecastName)); err == nil {
+			s.ForecastIssuedAt = new(info.ModTime())
+		}
+	case report.Forecast == nil:
+		err = errors.New("none has been written yet")
+	case report.Forecast.Path != "":
+		_, err = os.Stat(report.Forecast.Path)
+	}
+	isExplained := slices.ContainsFunc(s.Problems, func(p worker.Problem) bool { return slices.Contains(forecastProblemCodes, p.Code) })
+	s.addProblemIf(err != nil && !isExplained, "no_forecast", fmt.Sprint("there is no forecast: ", err))
 }
 
 func (s *Status) addReport(report *worker.Report, now time.Time) {

@@ -2,16 +2,27 @@ package daemon
 
 import (
 	"fmt"
+	"log/slog"
+	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"blindcohort/internal/meter"
+	"blindcohort/internal/meter/worker"
 	"blindcohort/internal/releasedtest"
 )
 
-func TestStatusOfReleasedDirectory(t *testing.T) {
+// copyHealthyDirectory returns a released state directory with a forecast, which the sample lacks.
+func copyHealthyDirectory(t *testing.T) string {
 	directory := releasedtest.First.CopyDirectory(t, "meter")
+	releasedtest.Check(t, os.WriteFile(filepath.Join(directory, DefaultForecastName), nil, 0o600))
+	return directory
+}
+
+func TestStatusOfReleasedDirectory(t *testing.T) {
+	directory := copyHealthyDirectory(t)
 	status, err := LoadStatus(directory, time.Now())
 	releasedtest.Check(t, err)
 	if status.NeedsAttention || status.BundleVersion == nil || status.SpentEpsilon <= 0 || status.SpentEpsilon > *status.BudgetEpsilon ||
@@ -47,4 +58,55 @@ func TestStatusListsLastOutcomes(t *testing.T) {
 	if status, err = LoadStatus(directory, time.Now()); err != nil || status.Problems[2].Code != "task_expired" {
 		t.Errorf("status is %+v with error %v, expected task_expired in place of round_failed", status, err)
 	}
+}
+
+func listProblemCodes(t *testing.T, directory string, freeSize uint64) (codes []string) {
+	t.Helper()
+	status, err := loadStatus(directory, time.Now(), func(string) (uint64, error) { return freeSize, nil })
+	releasedtest.Check(t, err)
+	for _, problem := range status.Problems {
+		codes = append(codes, problem.Code)
+	}
+	return codes
+}
+
+func TestStatusReportsFullDisk(t *testing.T) {
+	if codes := listProblemCodes(t, copyHealthyDirectory(t), minFreeSize-1); !slices.Equal(codes, []string{"disk_full"}) {
+		t.Errorf("the problems are %v, expected disk_full", codes)
+	}
+}
+
+func TestStatusReportsWorkerThatCannotStart(t *testing.T) {
+	directory := copyHealthyDirectory(t)
+	reporter := newHealthReporter(directory, slog.New(slog.DiscardHandler))
+	for _, step := range []struct {
+		process  workerProcess
+		expected []string
+	}{
+		{worker.NewProcess([]string{filepath.Join(directory, "missing")}), []string{"worker_failed"}},
+		{&fakeProcess{workTime: time.Hour}, []string{"worker_failed"}},
+		{new(fakeProcess), nil},
+	} {
+		(&windows{process: step.process, reportWorker: reporter.reportWorker}).refresh(t.Context(), refreshTime)
+		if codes := listProblemCodes(t, directory, minFreeSize); !slices.Equal(codes, step.expected) {
+			t.Errorf("the problems are %v after a refresh by %+v, expected %v", codes, step.process, step.expected)
+		}
+	}
+}
+
+func TestFailureLastsUntilMeterWorksAgain(t *testing.T) {
+	directory := copyHealthyDirectory(t)
+	checkFailure := func(err error, expected bool) {
+		t.Helper()
+		releasedtest.Check(t, err)
+		if codes := listProblemCodes(t, directory, minFreeSize); slices.Contains(codes, "round_failed") != expected {
+			t.Errorf("the problems are %v, expected round_failed: %v", codes, expected)
+		}
+	}
+	failure := RoundOutcome{Round: "1.5", Outcome: outcomeFailed, Error: "the server answered 403"}
+	checkFailure(saveOutcome(directory, failure), true)
+	checkFailure(saveOutcome(directory, RoundOutcome{Round: "1.5", Outcome: meter.OutcomeMissed}), true)
+	checkFailure(resolveLastFailure(directory), false)
+	checkFailure(saveOutcome(directory, failure), true)
+	checkFailure(saveOutcome(directory, RoundOutcome{Round: "1.5", Outcome: meter.OutcomeReceipted}), false)
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"sync/atomic"
 	"time"
 
@@ -43,12 +42,12 @@ type workerProcess interface {
 
 // windows decides when the worker runs. Only Train may be called concurrently with the other methods.
 type windows struct {
-	process     workerProcess
-	logger      *slog.Logger
-	ticks       <-chan time.Time // a refresh is due
-	watchdog    *time.Timer      // of the current round; nil outside one
-	publication atomic.Pointer[worker.Publication]
-	training    worker.Training
+	process      workerProcess
+	reportWorker func(err error)  // receives the result of each refresh that has ended
+	ticks        <-chan time.Time // a refresh is due
+	watchdog     *time.Timer      // of the current round; nil outside one
+	publication  atomic.Pointer[worker.Publication]
+	training     worker.Training
 }
 
 // setBundle only records the bundle: its forecast waits for the next refresh.
@@ -85,8 +84,8 @@ func (w *windows) refresh(ctx context.Context, timeout time.Duration) {
 	workContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	err := w.process.Refresh(workContext, w.publication.Load(), w.training)
-	if err != nil && !errors.Is(err, worker.ErrUnfinished) {
-		w.logger.Error("forecast is not current", "error", err)
+	if !errors.Is(err, worker.ErrUnfinished) && ctx.Err() == nil {
+		w.reportWorker(err)
 	}
 	windowCount := min(time.Since(start), timeout)/windowLength + 1
 	_ = ctxtime.SleepUntil(ctx, start.Add(windowCount*windowLength)) //nolint:durationcheck // windowCount is a count; the caller sees a cancellation

@@ -3,7 +3,6 @@ package daemon
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -31,7 +30,7 @@ func (p *fakeProcess) Refresh(ctx context.Context, _ *worker.Publication, _ work
 }
 
 func newWindows(process *fakeProcess) *windows {
-	return &windows{process: process, logger: slog.New(slog.DiscardHandler), ticks: time.Tick(DefaultRefreshInterval)}
+	return &windows{process: process, reportWorker: func(error) {}, ticks: time.Tick(DefaultRefreshInterval)}
 }
 
 func TestWindowLengthDoesNotDependOnWork(t *testing.T) {

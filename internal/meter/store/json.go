@@ -38,9 +38,27 @@ func LoadJSON[T any](path string) (*T, error) {
 
 // SaveJSON atomically replaces the file at path, which other processes may be reading.
 func SaveJSON[T any](path string, content *T) error {
-	data, err := json.MarshalIndent(jsonFile[T]{jsonVersion, content}, "", "  ")
+	data, err := marshalJSON(content)
 	if err != nil {
 		return err
 	}
-	return vfs.WriteFileAtomic(vfs.OS, path, data, []byte("\n"))
+	return vfs.WriteFileAtomic(vfs.OS, path, data)
+}
+
+// SaveJSONWithoutSync is [SaveJSON] for a caller that must not wait for the disk. A power loss may damage
+// the file.
+func SaveJSONWithoutSync[T any](path string, content *T) error {
+	data, err := marshalJSON(content)
+	if err != nil {
+		return err
+	}
+	if err := os.WriteFile(path+vfs.TemporarySuffix, data, 0o600); err != nil {
+		return err
+	}
+	return os.Rename(path+vfs.TemporarySuffix, path)
+}
+
+func marshalJSON[T any](content *T) ([]byte, error) {
+	data, err := json.MarshalIndent(jsonFile[T]{jsonVersion, content}, "", "  ")
+	return append(data, '\n'), err
 }

@@ -1,0 +1,44 @@
+package e2e_test
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"blindcohort/internal/clustertest"
+	"blindcohort/internal/control"
+	"blindcohort/internal/identity"
+	"blindcohort/internal/policy"
+)
+
+// No round opens, so every problem must appear and clear without one.
+func TestMeterStatusReportsOutageAndRevocation(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{})
+	ctx := cluster.NewContext()
+	g := enrollGateway(t, buildProgram(t), cluster.Authority, gatewayMeterID)
+	g.writeReadings(92*24, time.Hour)
+	g.writeFile("meter-state/rounds.json", []byte(`{"version": 1, "content": [{"outcome": "failed", "error": "refusing the task"}]}`))
+	g.startMeter(cluster.Layout.ListPublicAddresses(), "--refresh-interval", "1s")
+	g.waitForProblems(ctx, "")
+
+	for _, member := range cluster.Layout.ListServers() {
+		cluster.StopServer(member)
+	}
+	g.waitForProblems(ctx, "unreachable")
+	for _, member := range cluster.Layout.ListServers() {
+		cluster.StartServer(member)
+	}
+	g.waitForProblems(ctx, "")
+
+	task, err := cluster.Authority.SignRevocations(cluster.Task, policy.Revocations{Sequence: 1, MeterIDs: []identity.MeterID{gatewayMeterID}})
+	cluster.Check(err)
+	cluster.Check(cluster.Configure(ctx, clustertest.Schedule, &control.TaskChange{Task: *task}))
+	cluster.OpenRound(ctx)
+	g.waitForProblems(ctx, "revoked")
+
+	g.checkError(g.process.Process.Kill())
+	g.checkError(os.Remove(g.getPath("meter-state/forecast.csv")))
+	if _, codes := g.getStatus(ctx); codes != "revoked no_forecast" {
+		t.Errorf("the problems are %q, expected revoked and no_forecast", codes)
+	}
+}

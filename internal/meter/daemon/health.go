@@ -1,0 +1,113 @@
+package daemon
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"blindcohort/internal/client"
+	"blindcohort/internal/meter/store"
+)
+
+const (
+	healthName = "health.json"
+	// minOutageTime is how long every request must have failed before `meter status` reports it. A
+	// failover and an election take less.
+	minOutageTime = 10 * time.Second
+)
+
+// health holds the failures that last while no round ends, and that the worker cannot report.
+type health struct {
+	FailingSince time.Time `json:"failing_since,omitzero"`
+	RequestError string    `json:"request_error,omitempty"`
+	WorkerError  string    `json:"worker_error,omitempty"`
+}
+
+// loadHealth returns the zero value for a file that is missing or that a power loss has damaged.
+func loadHealth(stateDirectory string) health {
+	if saved, _ := store.LoadJSON[health](filepath.Join(stateDirectory, healthName)); saved != nil {
+		return *saved
+	}
+	return health{}
+}
+
+// healthReporter logs those failures, and saves each change for `meter status`. It is safe for concurrent use.
+type healthReporter struct {
+	stateDirectory string
+	logger         *slog.Logger
+	logThrottle    rate.Sometimes
+
+	mutex            sync.Mutex
+	current, saved   health
+	firstFailureTime time.Time // zero if the last request was answered
+}
+
+func newHealthReporter(stateDirectory string, logger *slog.Logger) *healthReporter {
+	saved := loadHealth(stateDirectory)
+	return &healthReporter{
+		stateDirectory: stateDirectory, logger: logger, logThrottle: rate.Sometimes{Interval: 30 * time.Second}, current: saved, saved: saved,
+	}
+}
+
+// observeRequest is a [client.Interceptor]. The meter retries a failed request without end, and would
+// otherwise seem to hang.
+func (r *healthReporter) observeRequest(ctx context.Context, request *client.Request, send client.Sender) (client.Response, error) {
+	response, err := send(ctx, request)
+	switch {
+	case ctx.Err() != nil:
+	case err != nil:
+		r.reportFailure(request.Address, err.Error())
+	case response.Status >= http.StatusInternalServerError:
+		r.reportFailure(request.Address, strings.TrimSpace(string(response.Body)))
+	default:
+		r.reportAnswer()
+	}
+	return response, err
+}
+
+func (r *healthReporter) reportAnswer() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.firstFailureTime = (time.Time{}); r.current.RequestError != "" {
+		r.current.FailingSince, r.current.RequestError = time.Time{}, ""
+		r.saveChange()
+	}
+}
+
+func (r *healthReporter) reportFailure(address, cause string) {
+	r.logThrottle.Do(func() { r.logger.Warn("request failed; retrying", "address", address, "cause", cause) })
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.firstFailureTime.IsZero() {
+		r.firstFailureTime = time.Now()
+	} else if r.current.RequestError == "" && time.Since(r.firstFailureTime) >= minOutageTime {
+		r.current.FailingSince, r.current.RequestError = r.firstFailureTime, address+": "+cause
+		r.saveChange()
+	}
+}
+
+// reportWorker records the result of a refresh. A crash may depend on the readings, so it is called inside
+// the refresh window.
+func (r *healthReporter) reportWorker(err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.current.WorkerError = ""; err != nil {
+		r.current.WorkerError = err.Error()
+		r.logger.Error("forecast is not current", "error", err)
+	}
+	r.saveChange()
+}
+
+// saveChange does not sync the file, which could outlast a window. After an error, such as a full disk, the
+// next refresh window tries again.
+func (r *healthReporter) saveChange() {
+	if r.current != r.saved && store.SaveJSONWithoutSync(filepath.Join(r.stateDirectory, healthName), &r.current) == nil {
+		r.saved = r.current
+	}
+}
