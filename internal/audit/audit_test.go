@@ -20,7 +20,7 @@ import (
 func startServer(t *testing.T, node *identity.Node, responses map[protocol.Route]wire.Message, onRequest func()) string {
 	mux := http.NewServeMux()
 	for route, message := range responses {
-		mux.HandleFunc(string(route), func(writer http.ResponseWriter, _ *http.Request) { _, _ = writer.Write(wire.Marshal(message)) })
+		mux.HandleFunc(route.FormatPattern(), func(writer http.ResponseWriter, _ *http.Request) { _, _ = writer.Write(wire.Marshal(message)) })
 	}
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		onRequest()

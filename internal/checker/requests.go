@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"regexp"
+	"strconv"
 	"strings"
 
 	"blindcohort/internal/history"
@@ -30,10 +31,7 @@ func checkRequests(r *run, finding *Finding) error {
 	if err != nil {
 		return err
 	}
-	wireVersion := "2"
-	if r.description.IsWireVersion1 {
-		wireVersion = "1"
-	}
+	wireVersion := strconv.Itoa(r.description.WireVersion)
 	for _, path := range paths {
 		if !strings.HasSuffix(path, ".public.in") {
 			continue

@@ -63,20 +63,20 @@ func TestSecretsAreFoundInCommonEncodings(t *testing.T) {
 }
 
 func TestCheckConnection(t *testing.T) {
-	const valid = "POST /v2/rounds/7/records HTTP/1.1\r\nHost: b\r\nContent-Length: 3\r\n\r\nabc"
+	const valid = "POST /v3/rounds/7/records HTTP/1.1\r\nHost: b\r\nContent-Length: 3\r\n\r\nabc"
 	for size := range 2 * len(valid) {
 		var finding Finding
-		if checkConnection(bufio.NewReader(strings.NewReader((valid + valid)[:size])), "2", &finding); finding.ViolationCount != 0 {
+		if checkConnection(bufio.NewReader(strings.NewReader((valid + valid)[:size])), "3", &finding); finding.ViolationCount != 0 {
 			t.Errorf("connection cut after %d bytes: %v", size, finding.Examples)
 		}
 	}
 	for _, invalid := range []string{
-		"GET /v2/bundle/after/7?slot=3 HTTP/1.1\r\n\r\n",
-		"GET /v2/bundle/after/7 HTTP/1.1\r\nSlot: 3\r\n\r\n",
+		"GET /v3/bundle/after/7?slot=3 HTTP/1.1\r\n\r\n",
+		"GET /v3/bundle/after/7 HTTP/1.1\r\nSlot: 3\r\n\r\n",
 		"slot 3\r\n" + valid,
 	} {
 		var finding Finding
-		if checkConnection(bufio.NewReader(strings.NewReader(valid+invalid)), "2", &finding); finding.ViolationCount != 1 {
+		if checkConnection(bufio.NewReader(strings.NewReader(valid+invalid)), "3", &finding); finding.ViolationCount != 1 {
 			t.Errorf("%q: %d violations, expected 1", invalid, finding.ViolationCount)
 		}
 	}

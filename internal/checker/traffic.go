@@ -61,7 +61,8 @@ type attestation struct {
 
 // addRoundTraffic decodes an upload, a key holder's message or an attestation.
 func (p *loadPart) addRoundTraffic(s *session, exchange *history.Exchange, endTime time.Time) error {
-	rest, isForRound := strings.CutPrefix(exchange.Path, "/v2/rounds/")
+	_, path := protocol.CutVersion(exchange.Path)
+	rest, isForRound := strings.CutPrefix(path, "/rounds/")
 	if !isForRound {
 		return nil
 	}

@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"blindcohort/internal/ctxtime"
@@ -105,8 +104,8 @@ func (s *Session) Try(ctx context.Context, request Request) (Response, error) {
 	if response.Status == http.StatusOK || response.Status == http.StatusPartialContent {
 		return response, nil
 	}
-	code := protocol.Code(response.Status)
-	err = protocol.Errorf(code, "%s answered %d: %q", request.Address, code, strings.TrimSpace(string(response.Body)))
+	code, text := protocol.ParseRefusal(response.Status, response.Body)
+	err = protocol.Errorf(code, "%s answered %d: %q", request.Address, response.Status, text)
 	if !protocol.IsFinal(err) {
 		err = &transientError{cause: err, retryAfter: response.RetryAfter, isReplicaFault: code != protocol.Overloaded}
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 // RouteCheckpoint is a shard's route that compares its state with the [Checkpoint] in the body.
-const RouteCheckpoint protocol.Route = "POST /v2/rounds/{round}/checkpoint"
+const RouteCheckpoint protocol.Route = "POST /rounds/{round}/checkpoint"
 
 // Checkpoint identifies the check-ins and receipts that a shard had committed in a round at one time.
 // The coordinator stores the latest one, so that it notices when the shard no longer has all of them.

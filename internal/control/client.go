@@ -12,7 +12,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"strings"
 	"sync"
 	"time"
 
@@ -139,7 +138,8 @@ func (c *Client) send(ctx context.Context, method, url string, body []byte) ([]b
 	defer func() { _ = response.Body.Close() }()
 	content, err := io.ReadAll(io.LimitReader(response.Body, MaxMessageSize))
 	if err == nil && response.StatusCode != http.StatusOK {
-		return nil, protocol.Errorf(protocol.Code(response.StatusCode), "%s", strings.TrimSpace(string(content)))
+		code, text := protocol.ParseRefusal(response.StatusCode, content)
+		return nil, protocol.Errorf(code, "%s", text)
 	}
 	return content, err
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // RouteFaults returns the [MeterFaults] that one replica of a shard has observed since it started.
-const RouteFaults protocol.Route = "GET /v2/faults"
+const RouteFaults protocol.Route = "GET /faults"
 
 // MaxFaultCount bounds every list of faults. See [MeterFaults.Merge].
 const MaxFaultCount = 2048

@@ -13,29 +13,29 @@ import (
 
 // Routes of every server.
 const (
-	RouteReplica       protocol.Route = "GET /v2/replica"
-	RouteReplaceMember protocol.Route = "POST /v2/members/{id}/replace" // operator
+	RouteReplica       protocol.Route = "GET /replica"
+	RouteReplaceMember protocol.Route = "POST /members/{id}/replace" // operator
 )
 
 // Routes of a shard, for the coordinator.
 const (
-	RouteDirective protocol.Route = "POST /v2/directive"
-	RouteRoster    protocol.Route = "GET /v2/rounds/{round}/roster"
-	RouteSum       protocol.Route = "GET /v2/rounds/{round}/sum"
+	RouteDirective protocol.Route = "POST /directive"
+	RouteRoster    protocol.Route = "GET /rounds/{round}/roster"
+	RouteSum       protocol.Route = "GET /rounds/{round}/sum"
 )
 
 // Routes of the coordinator. All but the first are for operators. A change takes effect at most
 // once per request ID; see [Group.WithNewRequestID].
 const (
-	RouteStatus   protocol.Route = "GET /v2/status/{history}" // a follower asks the leader
-	RouteTotals   protocol.Route = "GET /v2/rounds/{round}/totals"
-	RouteBackup   protocol.Route = "GET /v2/backup"
-	RouteAllow    protocol.Route = "POST /v2/allowance/{count}/{request}"
-	RouteAbandon  protocol.Route = "POST /v2/rounds/{round}/abandon/{request}"
-	RouteSchedule protocol.Route = "POST /v2/schedule/{request}"
-	RouteTask     protocol.Route = "POST /v2/task/{request}"
-	RouteWeather  protocol.Route = "POST /v2/weather/{request}"
-	RouteShard    protocol.Route = "POST /v2/shards/{shard}/{request}"
+	RouteStatus   protocol.Route = "GET /status/{history}" // a follower asks the leader
+	RouteTotals   protocol.Route = "GET /rounds/{round}/totals"
+	RouteBackup   protocol.Route = "GET /backup"
+	RouteAllow    protocol.Route = "POST /allowance/{count}/{request}"
+	RouteAbandon  protocol.Route = "POST /rounds/{round}/abandon/{request}"
+	RouteSchedule protocol.Route = "POST /schedule/{request}"
+	RouteTask     protocol.Route = "POST /task/{request}"
+	RouteWeather  protocol.Route = "POST /weather/{request}"
+	RouteShard    protocol.Route = "POST /shards/{shard}/{request}"
 )
 
 // CoordinatorGroup is the name of the coordinator's replica group.

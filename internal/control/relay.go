@@ -3,20 +3,19 @@ package control
 import (
 	"context"
 	"fmt"
-	"strconv"
 
 	"blindcohort/internal/protocol"
 )
 
 // RouteRelay is a route of every server, for servers and with any method. The server repeats the request at
 // the member of its own group with the given ID, so that one failed link hides no replica from the caller.
-const RouteRelay protocol.Route = relayPrefix + "{id}/{path...}"
+const RouteRelay protocol.Route = routeRelayPrefix + "/{path...}"
 
-const relayPrefix = "/v2/relay/"
+const routeRelayPrefix protocol.Route = "/relay/{id}"
 
 // RelayTo returns a caller whose requests g's replicas pass on to their group's member memberID.
 func (g Group) RelayTo(memberID uint64) Group {
-	g.pathPrefix = relayPrefix + strconv.FormatUint(memberID, 10)
+	_, g.pathPrefix = ("GET " + routeRelayPrefix).Expand(memberID)
 	return g
 }
 

@@ -1,13 +1,15 @@
 package e2e_test
 
 import (
+	"errors"
+	"io"
+	"net/http"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"blindcohort/internal/authority"
-	"blindcohort/internal/client"
 	"blindcohort/internal/clustertest"
 	"blindcohort/internal/control"
 	"blindcohort/internal/meter"
@@ -70,14 +72,22 @@ func TestLeaseDecidesWhetherRoundsOpen(t *testing.T) {
 	}
 }
 
-func TestVersion1RequestIsToldToUpgrade(t *testing.T) {
+func TestOlderRequestIsToldToUpgrade(t *testing.T) {
 	s := newOperatorShell(t, clustertest.Options{})
-	session := client.New(client.Options{TLS: s.Trust.ClientTLS()}).NewSession(s.Layout.ListPublicAddresses())
-	defer session.Close()
-	for _, route := range []protocol.Route{"GET /v1/announcement/1/0", "POST /v1/rounds/1/records"} {
-		_, err := session.Send(s.NewContext(), client.Request{Route: route})
-		if protocol.GetCode(err) != protocol.Malformed || !strings.Contains(err.Error(), "upgrade blindcohort") {
-			t.Errorf("%s: error is %v, expected code %d and the upgrade step", route, err, protocol.Malformed)
+	transport := &http.Transport{TLSClientConfig: s.Trust.ClientTLS()}
+	defer transport.CloseIdleConnections()
+	for path, method := range map[string]string{
+		"/v1/announcement/1/0": http.MethodGet, "/v1/rounds/1/records": http.MethodPost,
+		"/v2/announcement/1/0": http.MethodGet, "/v2/rounds/1/records": http.MethodPost,
+	} {
+		request, err := http.NewRequestWithContext(s.NewContext(), method, "https://"+s.Layout.ListPublicAddresses()[0]+path, nil)
+		s.Check(err)
+		response, err := transport.RoundTrip(request)
+		s.Check(err)
+		text, err := io.ReadAll(response.Body)
+		s.Check(errors.Join(err, response.Body.Close()))
+		if protocol.Code(response.StatusCode) != protocol.Malformed || !strings.Contains(string(text), "upgrade blindcohort") {
+			t.Errorf("%s: response is %d %q, expected code %d and the upgrade step", path, response.StatusCode, text, protocol.Malformed)
 		}
 	}
 }

@@ -13,6 +13,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"blindcohort/internal/protocol"
 )
 
 // The entries of a history's directory.
@@ -30,7 +32,7 @@ const (
 
 	partSuffix = ".jsonl.gz"
 	// formatVersion rises with the wire version, because a history holds routes and messages verbatim.
-	formatVersion = 2
+	formatVersion = protocol.WireVersion
 )
 
 // header is the first line of a part.
@@ -139,8 +141,8 @@ func decodeLines(content io.Reader, visit func(*Record) error) error {
 		if errors.Is(err, io.EOF) {
 			return nil
 		}
-		if err == nil && first.Version == 1 {
-			err = record.migrateVersion1()
+		if err == nil {
+			err = record.migrate(first.Version)
 		}
 		if err == nil {
 			err = visit(record)

@@ -47,9 +47,8 @@ type Run struct {
 	// IsExternalCluster means that the simulator did not start the servers: the history lacks their
 	// directories, and faults that were injected from outside.
 	IsExternalCluster bool `json:"is_external_cluster"`
-	// IsWireVersion1 is set by [Read] for history_version 1. The records are migrated, but the captured
-	// traffic has the paths of that version.
-	IsWireVersion1 bool `json:"-"`
+	// WireVersion is that of the paths and of the captured traffic. [Read] sets it to the history_version.
+	WireVersion int `json:"-"`
 }
 
 // Result is what the coordinator reported about a round.

@@ -20,7 +20,7 @@ func TestReleasedDriverPartOpens(t *testing.T) {
 		}
 		return nil
 	})
-	if err != nil || run == nil || !run.IsWireVersion1 || resultCount == 0 {
+	if err != nil || run == nil || run.WireVersion != 1 || resultCount == 0 {
 		t.Errorf("Read returned %v with run %+v and %d results", err, run, resultCount)
 	}
 }
@@ -33,7 +33,7 @@ func TestReleasedUploadsAreMigrated(t *testing.T) {
 			if exchange == nil || exchange.Route != protocol.RouteCiphertext {
 				return nil
 			}
-			if !strings.HasPrefix(exchange.Path, "/v2/") || strings.Count(exchange.Path, "/") != strings.Count(string(exchange.Route), "/") {
+			if _, path := protocol.CutVersion(exchange.Path); strings.Count(path, "/") != strings.Count(string(exchange.Route), "/") {
 				t.Fatalf("path %s does not fit route %s", exchange.Path, exchange.Route)
 			}
 			var status protocol.UploadStatus
@@ -49,7 +49,7 @@ func TestReleasedUploadsAreMigrated(t *testing.T) {
 }
 
 func TestLaterVersionIsRefused(t *testing.T) {
-	if err := decodeLines(strings.NewReader(`{"history_version":3}`), nil); err == nil || !strings.Contains(err.Error(), "history_version is 3") {
-		t.Errorf("error = %v, expected a refusal of version 3", err)
+	if err := decodeLines(strings.NewReader(`{"history_version":200}`), nil); err == nil || !strings.Contains(err.Error(), "history_version is 200") {
+		t.Errorf("error = %v, expected a refusal of version 200", err)
 	}
 }

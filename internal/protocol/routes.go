@@ -7,40 +7,40 @@ import (
 	"time"
 )
 
-// Route is a method and a path pattern, in the syntax of [net/http.ServeMux]. The "v2" in the path
-// versions every message of this package.
+// Route is a method and a path pattern, in the syntax of [net/http.ServeMux]. On the wire, the path
+// starts with [WireVersion].
 type Route string
 
 // Routes of every server.
 const (
-	RouteAnnouncement Route = "GET /v2/announcement/{round}/{phase}" // held until that cursor is reached
-	RouteTask         Route = "GET /v2/task/since/{round}"           // the current task, once the server has reached that round
-	RouteBundle       Route = "GET /v2/bundle/after/{round}"         // the current bundle, if its version is higher
-	RouteRoundKey     Route = "GET /v2/rounds/{round}/key"
+	RouteAnnouncement Route = "GET /announcement/{round}/{phase}" // held until that cursor is reached
+	RouteTask         Route = "GET /task/since/{round}"           // the current task, once the server has reached that round
+	RouteBundle       Route = "GET /bundle/after/{round}"         // the current bundle, if its version is higher
+	RouteRoundKey     Route = "GET /rounds/{round}/key"
 )
 
-// RouteVersion1 matches every request of wire version 1, which servers refuse.
-const RouteVersion1 Route = "/v1/"
+// RouteUnknown matches every request that no other route does; see [RefusePath].
+const RouteUnknown Route = "/"
 
 // Routes of a shard.
 const (
-	RouteCheckIn        Route = "POST /v2/rounds/{round}/check-ins"
-	RouteRecord         Route = "POST /v2/rounds/{round}/records"
-	RouteCommitment     Route = "POST /v2/rounds/{round}/commitments"
-	RouteProjections    Route = "POST /v2/rounds/{round}/projections"
-	RoutePolynomialHash Route = "POST /v2/rounds/{round}/polynomial-hashes"
-	RouteCiphertext     Route = "PUT /v2/rounds/{round}/ciphertexts/{meter}/{hash}/{seed}/{offset}" // the ciphertext, then its proof
-	RouteRange          Route = "POST /v2/rounds/{round}/ranges/{range}"
-	RouteInclusion      Route = "POST /v2/inclusion-proofs"
+	RouteCheckIn        Route = "POST /rounds/{round}/check-ins"
+	RouteRecord         Route = "POST /rounds/{round}/records"
+	RouteCommitment     Route = "POST /rounds/{round}/commitments"
+	RouteProjections    Route = "POST /rounds/{round}/projections"
+	RoutePolynomialHash Route = "POST /rounds/{round}/polynomial-hashes"
+	RouteCiphertext     Route = "PUT /rounds/{round}/ciphertexts/{meter}/{hash}/{seed}/{offset}" // the ciphertext, then its proof
+	RouteRange          Route = "POST /rounds/{round}/ranges/{range}"
+	RouteInclusion      Route = "POST /inclusion-proofs"
 )
 
 // Routes of the coordinator.
 const (
-	RouteProgress    Route = "GET /v2/rounds/{round}/progress/after/{revision}" // held until the revision is higher
-	RouteCommittee   Route = "GET /v2/rounds/{round}/committee"
-	RouteMessage     Route = "POST /v2/rounds/{round}/messages/{kind}"
-	RouteAttestation Route = "POST /v2/rounds/{round}/attestations"
-	RouteEvidence    Route = "GET /v2/rounds/{round}/evidence"
+	RouteProgress    Route = "GET /rounds/{round}/progress/after/{revision}" // held until the revision is higher
+	RouteCommittee   Route = "GET /rounds/{round}/committee"
+	RouteMessage     Route = "POST /rounds/{round}/messages/{kind}"
+	RouteAttestation Route = "POST /rounds/{round}/attestations"
+	RouteEvidence    Route = "GET /rounds/{round}/evidence"
 )
 
 const (
@@ -56,6 +56,14 @@ const (
 	// QueueSignalInterval is the same for the other requests, of which thousands may wait at once.
 	QueueSignalInterval = 2 * time.Second
 )
+
+// FormatPattern returns the route's pattern for [net/http.ServeMux], with the wire version.
+func (r Route) FormatPattern() string {
+	if r == RouteUnknown {
+		return string(r)
+	}
+	return strings.Replace(string(r), "/", pathPrefix+"/", 1)
+}
 
 // Expand returns the route's method, and its path with the wildcards replaced by arguments.
 func (r Route) Expand(arguments ...any) (method, path string) {
@@ -75,5 +83,5 @@ func (r Route) Expand(arguments ...any) (method, path string) {
 		}
 		arguments = arguments[1:]
 	}
-	return method, strings.Join(segments, "/")
+	return method, pathPrefix + strings.Join(segments, "/")
 }

@@ -97,18 +97,11 @@ func (s *server) registerRoutes(public, peer httpapi.Router) {
 		Peer:     anyPeer.RequireAvailable(s.node),
 	}
 	s.service.Register(routers)
-	public.Require(s.admission.CheckRate)(protocol.RouteVersion1, refuseVersion1)
-	peer(protocol.RouteVersion1, refuseVersion1)
+	public.Require(s.admission.CheckRate)(protocol.RouteUnknown, httpapi.RefuseUnknownRoute)
+	peer(protocol.RouteUnknown, httpapi.RefuseUnknownRoute)
 	anyPeer(control.RouteReplica, func(_ context.Context, call *httpapi.Call) error { return call.WriteJSON(s.getStatus()) })
 	peer.Require(requireRole(identity.RoleServer))(control.RouteRelay, s.serveRelay)
 	routers.Operator(control.RouteReplaceMember, s.serveReplaceMember)
-}
-
-// refuseVersion1 answers with a code that a version 1 client neither retries nor takes for the end of
-// a phase, so that it reports the text and keeps its state.
-func refuseVersion1(context.Context, *httpapi.Call) error {
-	return protocol.Errorf(protocol.Malformed, "this server speaks wire version 2, and the request has version 1: "+
-		"upgrade blindcohort on this device; its keys and stored state stay valid")
 }
 
 func requireRole(roles ...identity.Role) func(*http.Request) error {

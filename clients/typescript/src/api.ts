@@ -43,7 +43,7 @@ export class Api {
 
   /** Returns the first announcement that is before neither `cursor` nor one already seen. */
   async waitForCursor(cursor: Cursor): Promise<Announcement> {
-    const path = `/v2/announcement/${cursor.round}/${cursor.phase}`;
+    const path = `/announcement/${cursor.round}/${cursor.phase}`;
     for (;;) {
       const announcement = await this.group.retryRequests(async (send) => {
         const response = decodeMessage(Announcement, await send({ method: "GET", path, waitMs: WAIT_MS }));
@@ -63,19 +63,19 @@ export class Api {
   }
 
   fetchTask(round: bigint): Promise<Task> {
-    return this.fetchMessage(Task, `/v2/task/since/${round}`, 1 << 20);
+    return this.fetchMessage(Task, `/task/since/${round}`, 1 << 20);
   }
 
   fetchBundle(round: bigint): Promise<Bundle> {
-    return this.fetchMessage(Bundle, `/v2/bundle/after/${round - 1n}`, 4 << 20);
+    return this.fetchMessage(Bundle, `/bundle/after/${round - 1n}`, 4 << 20);
   }
 
   fetchRoundKey(round: bigint): Promise<RoundKey> {
-    return this.fetchMessage(RoundKey, `/v2/rounds/${round}/key`, 256 << 10);
+    return this.fetchMessage(RoundKey, `/rounds/${round}/key`, 256 << 10);
   }
 
   async postCheckIn(round: bigint, checkIn: CheckIn): Promise<void> {
-    const path = `/v2/rounds/${round}/check-ins`;
+    const path = `/rounds/${round}/check-ins`;
     await this.group.retryRequests((send) => send({ method: "POST", path, body: CheckIn.encode(checkIn) }));
   }
 

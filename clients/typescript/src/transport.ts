@@ -1,6 +1,9 @@
 // One HTTPS request, and the classification of its failures (docs/wire/http.md).
 import { Agent, request } from "node:https";
 
+/** The wire version, with which every path starts. */
+const PATH_PREFIX = "/v3";
+
 export interface Request {
   method: "GET" | "POST" | "PUT";
   path: string;
@@ -50,10 +53,11 @@ export function createHttpsTransport(trustRoot: Buffer, signal: AbortSignal): Tr
   });
   return (address, { method, path, body, waitMs = 0, maxResponseSize = 64 << 10 }, inactivityTimeoutMs) =>
     new Promise((resolve, reject) => {
-      const description = `${method} ${address}${path}`;
+      const description = `${method} ${address}${PATH_PREFIX}${path}`;
       const headers = { "Wait-Ms": waitMs, ...(body && { "Content-Length": body.length }) };
       const timeout = waitMs + inactivityTimeoutMs;
-      const outgoing = request(`https://${address}${path}`, { agent, method, headers, timeout, signal });
+      const url = `https://${address}${PATH_PREFIX}${path}`;
+      const outgoing = request(url, { agent, method, headers, timeout, signal });
       let isConnected = false;
       const abortRequest = (reason: string, kind: RetryableError["kind"]) => {
         reject(new RetryableError(`${description}: ${reason}`, kind));
@@ -80,7 +84,10 @@ export function createHttpsTransport(trustRoot: Buffer, signal: AbortSignal): Tr
             abortRequest(`response exceeds ${maxResponseSize} bytes`, "unavailable");
         });
         response.on("end", () => {
-          if (response.statusCode === 200) resolve(Buffer.concat(chunks));
+          const content = Buffer.concat(chunks);
+          if (response.statusCode === 200) resolve(content);
+          else if (response.statusCode === 404 && content.toString().trim() === "404 page not found")
+            reject(new RetryableError(`${description}: upgrade blindcohort on the server`, "unavailable"));
           else
             reject(classifyStatus(description, response.statusCode ?? 500, response.headers["retry-after"]));
         });

@@ -147,7 +147,7 @@ export class Uploader {
     const { meterId, ciphertextHash } = record;
     const { attempt } = exchange;
     const postMessage = (route: string, body: Buffer) =>
-      send({ method: "POST", path: `/v2/rounds/${round}/${route}`, body }).catch(deferExclusion);
+      send({ method: "POST", path: `/rounds/${round}/${route}`, body }).catch(deferExclusion);
 
     exchange.projectionSeed ??= decodeMessage(
       Seed,
@@ -174,7 +174,7 @@ export class Uploader {
     const [hashHex, seedHex] = [ciphertextHash, exchange.projectionSeed].map((value) =>
       value.toString("hex"),
     );
-    const path = `/v2/rounds/${round}/ciphertexts/${meterId}/${hashHex}/${seedHex}/${offset}`;
+    const path = `/rounds/${round}/ciphertexts/${meterId}/${hashHex}/${seedHex}/${offset}`;
     return this.verifyStatus(await send({ method: "PUT", path, body: content.subarray(offset) }));
   }
 
@@ -194,7 +194,7 @@ export class Uploader {
 
   private async postRecord(send: Send): Promise<UploadStatus> {
     const { round, record } = this.upload;
-    const path = `/v2/rounds/${round}/records`;
+    const path = `/rounds/${round}/records`;
     return this.verifyStatus(await send({ method: "POST", path, body: UploadRecord.encode(record) }));
   }
 

@@ -11,7 +11,7 @@ function createLossyTransport(trustRoot: Buffer, signal: AbortSignal): Transport
   const transport = createHttpsTransport(trustRoot, signal);
   return async (address, request, timeoutMs) => {
     const response = await transport(address, request, timeoutMs);
-    const route = request.path.split("/")[4];
+    const route = request.path.split("/")[3];
     if (lossyRoutes.delete(route))
       throw new RetryableError(`${address}: lost response to ${route}`, "broken");
     return response;

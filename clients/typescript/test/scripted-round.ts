@@ -28,8 +28,8 @@ export function createStateDirectory(t: TestContext, changes: Partial<State> = {
 }
 
 function getDefaultResponse({ path }: Request): Buffer {
-  if (path.startsWith(`/v2/announcement/${round + 1n}/`)) throw new Error("waiting for the next round");
-  if (path.startsWith("/v2/announcement/")) {
+  if (path.startsWith(`/announcement/${round + 1n}/`)) throw new Error("waiting for the next round");
+  if (path.startsWith("/announcement/")) {
     const phase = Number(path.split("/").at(-1));
     const directory = { coordinator: shard, shards: [[...shard, ...homeAddresses]] };
     return Announcement.encode({
@@ -41,8 +41,8 @@ function getDefaultResponse({ path }: Request): Buffer {
       uploadTime: 0n,
     });
   }
-  if (path.startsWith("/v2/task/")) return decodeHex(roundVectors.task);
-  if (path.startsWith("/v2/bundle/")) return decodeHex(roundVectors.bundle);
+  if (path.startsWith("/task/")) return decodeHex(roundVectors.task);
+  if (path.startsWith("/bundle/")) return decodeHex(roundVectors.bundle);
   if (path.endsWith("/key")) return decodeHex(roundVectors.roundKey);
   if (path.endsWith("/check-ins")) return Buffer.alloc(0);
   throw new Error(`unexpected request ${path}`);

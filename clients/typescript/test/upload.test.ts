@@ -82,7 +82,7 @@ async function runScript(directory: string, script: Step[], expectedError?: RegE
   const outcome = runMeter(directory, (request, address) => {
     if (request.method === "GET") return null;
     const upload = Storage.open(directory).state.pendingUpload;
-    const route = request.path.split("/")[4];
+    const route = request.path.split("/")[3];
     const [expectedRoute, replicaStep, response] = script[sent.length];
     sent.push({
       ...request,
@@ -130,7 +130,7 @@ test("a broken link repeats unanswered requests and resumes the transfer, within
   const [whole, rest] = getRequests("ciphertexts");
   assert.deepEqual(whole.body?.subarray(0, ciphertext.length), ciphertext);
   assert.deepEqual(
-    [rest.path, rest.body],
+    [`/v3${rest.path}`, rest.body],
     [roundVectors.attempt.ciphertextPath, whole.body.subarray(16_384)],
   );
   const polynomials = whole.body.subarray(ciphertext.length + 1).subarray(0, 9896);

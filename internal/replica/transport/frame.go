@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	protocolVersion = 2
+	// protocolVersion rises with the wire version, so that no replica receives a command that it cannot apply.
+	protocolVersion = 3
 	maxFrameSize    = 4 << 20
 	// maxCommandBytes limits the commands of one message: a full batch plus the largest command.
 	maxCommandBytes = 2 * core.MaxCommandSize
@@ -28,7 +29,10 @@ type hello struct {
 }
 
 func (h *hello) Code(c *wire.Codec) {
-	c.Version(protocolVersion)
+	version := uint8(protocolVersion)
+	if wire.Uint8(c, &version); version != protocolVersion {
+		c.Failf("the peer speaks wire version %d, and this server version %d: upgrade blindcohort on the older of the two", version, protocolVersion)
+	}
 	c.String(&h.group)
 	wire.Uint64(c, &h.from)
 	wire.Uint64(c, &h.to)

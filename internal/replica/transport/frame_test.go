@@ -5,8 +5,10 @@ import (
 	"errors"
 	"io"
 	"reflect"
+	"strings"
 	"testing"
 
+	"blindcohort/internal/protocol"
 	"blindcohort/internal/replica/core"
 	"blindcohort/internal/wire"
 )
@@ -100,4 +102,15 @@ func FuzzReadFrame(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestHelloOfAnotherWireVersionIsRefused(t *testing.T) {
+	encoded := wire.Marshal(&hello{group: "shard-0", from: 1, to: 2})
+	if encoded[0] != protocol.WireVersion {
+		t.Fatalf("hello has version %d, expected protocol.WireVersion %d", encoded[0], protocol.WireVersion)
+	}
+	encoded[0]--
+	if err := wire.Unmarshal(encoded, new(hello)); err == nil || !strings.Contains(err.Error(), "upgrade blindcohort") {
+		t.Errorf("error is %v, expected the upgrade step", err)
+	}
 }

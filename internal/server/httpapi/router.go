@@ -22,13 +22,18 @@ type Router func(route protocol.Route, handler Handler)
 // NewRouter returns a router that adds to mux.
 func NewRouter(mux *http.ServeMux) Router {
 	return func(route protocol.Route, handler Handler) {
-		mux.HandleFunc(string(route), func(writer http.ResponseWriter, request *http.Request) {
+		mux.HandleFunc(route.FormatPattern(), func(writer http.ResponseWriter, request *http.Request) {
 			writer.Header()["Date"] = nil // 37 bytes per response on a metered link
 			if err := handler(request.Context(), &Call{writer: writer, request: request, availability: context.Background()}); err != nil {
 				writeError(writer, err)
 			}
 		})
 	}
+}
+
+// RefuseUnknownRoute is the handler of [protocol.RouteUnknown].
+func RefuseUnknownRoute(_ context.Context, call *Call) error {
+	return protocol.RefusePath(call.request.URL.Path)
 }
 
 // Require returns a router whose handlers run only if check returns nil.

@@ -8,22 +8,32 @@ import (
 	"blindcohort/internal/wire"
 )
 
-const routeCiphertextVersion1 protocol.Route = "PUT /v1/rounds/{round}/ciphertexts/{meter}/{hash}/{offset}"
+const routeCiphertextVersion1 protocol.Route = "PUT /rounds/{round}/ciphertexts/{meter}/{hash}/{offset}"
 
-// migrateVersion1 rewrites a record of history_version 1 with today's routes and upload status.
-func (r *Record) migrateVersion1() error {
+// migrate rewrites a record of the given history_version with today's routes and upload status. Paths keep
+// their wire version.
+func (r *Record) migrate(version int) error {
 	switch {
 	case r.Run != nil:
-		r.Run.IsWireVersion1 = true
+		r.Run.WireVersion = version
 	case r.Resource != nil:
-		r.Resource.Route = migratePrefix(r.Resource.Route)
+		r.Resource.Route = migrateRoute(r.Resource.Route)
 	case r.Exchange != nil:
-		return r.Exchange.migrateVersion1()
+		if r.Exchange.Route = migrateRoute(r.Exchange.Route); version == 1 {
+			return r.Exchange.migrateVersion1()
+		}
 	}
 	return nil
 }
 
-func migratePrefix[T ~string](path T) T { return T(strings.Replace(string(path), "/v1/", "/v2/", 1)) }
+// migrateRoute removes the wire version, which a route included before history_version 3.
+func migrateRoute(route protocol.Route) protocol.Route {
+	method, pattern, _ := strings.Cut(string(route), " ")
+	if version, rest := protocol.CutVersion(pattern); version != 0 {
+		return protocol.Route(method + " " + rest)
+	}
+	return route
+}
 
 func (e *Exchange) migrateVersion1() error {
 	if e.Route == routeCiphertextVersion1 {
@@ -31,7 +41,6 @@ func (e *Exchange) migrateVersion1() error {
 		offsetStart := strings.LastIndexByte(e.Path, '/') + 1
 		e.Route, e.Path = protocol.RouteCiphertext, e.Path[:offsetStart]+strings.Repeat("00", len(wire.Digest{}))+"/"+e.Path[offsetStart:]
 	}
-	e.Route, e.Path = migratePrefix(e.Route), migratePrefix(e.Path)
 	if e.Route != protocol.RouteRecord && e.Route != protocol.RouteCiphertext || e.Status != http.StatusOK || e.Error != "" {
 		return nil
 	}
