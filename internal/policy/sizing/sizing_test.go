@@ -1,12 +1,15 @@
 package sizing
 
 import (
+	"cmp"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
 
+	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/policy"
 )
 
@@ -108,6 +111,36 @@ func TestSizeExplainsRefusalsAndWarnings(t *testing.T) {
 		}
 		if (err != nil) != test.isRefused || !strings.Contains(message, test.expected) {
 			t.Errorf("message is %q (refused: %t), expected %q (refused: %t)", message, err != nil, test.expected, test.isRefused)
+		}
+	}
+}
+
+// docs/validity.md states these figures.
+func TestLargestSlotOfValidUpload(t *testing.T) {
+	for _, test := range []struct {
+		fleetSize, onlineCount, stolenKeyBound, rosterSize int
+		noiseMultiplier                                    float64 // 0 for the planned one
+		expected                                           string
+	}{
+		{300_000, 40_000, 154, 40_000, 0, "norm 1168, or 9.2 meters"},
+		{300_000, 40_000, 154, 15_407, 0, "norm 1863, or 14.7 meters"},
+		{600, 600, 4, 600, 0, "norm 9285, or 73.1 meters"},
+		{40_000, 40_000, 500, 40_000, 15.7, "norm 1180, or 9.3 meters"},
+	} {
+		request := newRequest(test.fleetSize, test.onlineCount)
+		request.Policy.StolenKeyBound = &test.stolenKeyBound
+		report, err := Size(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		report.Policy.NoiseMultiplier = cmp.Or(test.noiseMultiplier, report.Policy.NoiseMultiplier)
+		parameters, err := lattice.Derive(report.Policy.LatticeSpec(test.rosterSize))
+		if err != nil {
+			t.Fatal(err)
+		}
+		norm := parameters.GetSlotNormBound()
+		if actual := fmt.Sprintf("norm %.0f, or %.1f meters", norm, norm/float64(parameters.ClipNorm())); actual != test.expected {
+			t.Errorf("%+v: one slot reaches %s", test, actual)
 		}
 	}
 }
