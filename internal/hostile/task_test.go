@@ -126,9 +126,12 @@ func TestServerHoldsMeterOnExpiredTask(t *testing.T) {
 	}
 }
 
+// Member 0 has got its ticket a minute before the task expires.
 func TestKeyHolderFinishesRoundAfterExpiry(t *testing.T) {
 	getRecording(t).endorsed.resume(t, func(s *script) {
-		time.Sleep(time.Until(s.task.Lease.GetExpiry()))
+		time.Sleep(time.Until(s.task.Lease.GetExpiry()) - time.Minute)
+		s.restartShareLifetime(s.listMembers(0, 1)[0])
+		time.Sleep(time.Minute)
 		if isObtained, err := probeGateShare(s); !isObtained || err != nil {
 			s.t.Errorf("the key holder sent its gate share: %v, error: %v; expected true and no error", isObtained, err)
 		}

@@ -144,6 +144,9 @@ func New(config Config) (*Meter, error) {
 	if m.keyHolder, err = keyholder.LoadState(config.Store); err != nil {
 		return nil, err
 	}
+	if err := m.keyHolder.EraseIfExpired(); err != nil {
+		return nil, err
+	}
 	if _, err := store.Load(config.Store, ledgerName, &m.ledger); err != nil {
 		return nil, err
 	}
@@ -171,7 +174,11 @@ func (m *Meter) GetBundle() (*policy.Task, *protocol.Bundle) {
 // the call can be repeated.
 func (m *Meter) Participate(ctx context.Context) (Result, error) {
 	defer m.shard.Close()
-	result, err := m.participate(ctx)
+	var result Result
+	err := m.keyHolder.LimitLifetime(ctx, func(ctx context.Context) (err error) {
+		result, err = m.participate(ctx)
+		return err
+	})
 	if err == nil {
 		m.shard.DrawReplica()
 	} else if errors.Is(err, client.ErrUnreachable) {
@@ -275,5 +282,5 @@ func (m *Meter) acceptRound(id protocol.RoundID) (*protocol.Round, error) {
 // minVersion.
 func (m *Meter) Refresh(ctx context.Context, minVersion protocol.RoundID) error {
 	defer m.shard.Close()
-	return m.synchronize(ctx, protocol.Cursor{Round: minVersion})
+	return m.keyHolder.LimitLifetime(ctx, func(ctx context.Context) error { return m.synchronize(ctx, protocol.Cursor{Round: minVersion}) })
 }

@@ -17,9 +17,13 @@ const maxWitnessAge = time.Hour
 
 // ResolveUpload finishes the meter's last upload, or learns that its round ended without it. It
 // returns that upload's receipt, or nil if there is none. [Meter.Participate] does this by itself.
-func (m *Meter) ResolveUpload(ctx context.Context) (*protocol.Receipt, error) {
+func (m *Meter) ResolveUpload(ctx context.Context) (receipt *protocol.Receipt, err error) {
 	defer m.shard.Close()
-	return m.resolveUpload(ctx)
+	err = m.keyHolder.LimitLifetime(ctx, func(ctx context.Context) (err error) {
+		receipt, err = m.resolveUpload(ctx)
+		return err
+	})
+	return receipt, err
 }
 
 func (m *Meter) resolveUpload(ctx context.Context) (*protocol.Receipt, error) {

@@ -234,7 +234,7 @@ func (r *round) pollLoad(ctx context.Context, client *load.Client, hasEnded *ato
 		}
 		r.heldCount.Add(int64(progress.HeldCount - previous.HeldCount))
 		if added := progress.FinishedBadDealerCount - previous.FinishedBadDealerCount; added != 0 &&
-			int(r.finishedBadDealerCount.Add(int64(added))) == r.scenario.CountDishonest(scenario.BehaviorBadDeal) {
+			int(r.finishedBadDealerCount.Add(int64(added))) == r.scenario.CountBadDealers() {
 			r.releaseDeals()
 		}
 		if added := progress.ReceiptCount - previous.ReceiptCount; added > 0 {

@@ -143,6 +143,17 @@ dishonest = [{ behavior = "bad_deal", count = 4 }, { behavior = "at_bound", coun
 	}
 }
 
+func TestSelectiveDealerIsSuspectedAndTheRoundIsPublished(t *testing.T) {
+	s := newShell(t, fleetText+`dishonest = [{ behavior = "selective_deal" }]
+faults = [{ round = 1, phase = "close", action = "committee_loss", fraction = 0.3 }]`)
+	s.checkError(s.startCommand("simulate scenario.toml --report report.json --history history")())
+	s.checkError(s.startCommand("check history --optional versions,outage,independence")())
+	// A dealer that is not suspected gives a warning, and one that is listed as faulty a violation.
+	if result := s.readReport(); len(result.Warnings) > 0 || result.Rounds[0].Outcome != control.Published || result.Rounds[0].DishonestReceiptCount != 1 {
+		t.Errorf("round is %+v, with warnings %q", result.Rounds[0], result.Warnings)
+	}
+}
+
 func TestDishonestMetersAreRefusedOrCountedExactly(t *testing.T) {
 	// The second scaled_update stays within the proof's bounds.
 	s := newShell(t, fleetText+`dishonest = [

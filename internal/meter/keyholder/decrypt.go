@@ -14,22 +14,22 @@ import (
 	"blindcohort/internal/wire"
 )
 
-// loadManifest fetches and verifies the tally, once per run. A verified tally fixes the certificate
-// too, so that a member that missed the signing cannot be moved to another key afterwards.
-func (h *holder) loadManifest(ctx context.Context) error {
+// loadManifest fetches the tally and verifies it against certificate, once per run. A verified tally fixes
+// the certificate too, so that a member that missed the signing cannot be moved to another key afterwards.
+func (h *holder) loadManifest(ctx context.Context, certificate wire.Digest) error {
 	if h.manifest != nil {
-		return nil
+		return h.state.Decide(DecisionCertificate, certificate)
 	}
 	var tally protocol.Tally
 	if err := h.fetch(ctx, protocol.KindFetchTally, &tally); err != nil {
 		return err
 	}
 	return h.Compute(ctx, device.HoldKey, func() error {
-		manifest, err := h.session.VerifyTally(&tally, h.state.certificate)
+		manifest, err := h.session.VerifyTally(&tally, certificate)
 		if err != nil {
 			return fmt.Errorf("refusing the tally: %w", err)
 		}
-		if err := h.state.Decide(DecisionCertificate, h.state.certificate); err != nil {
+		if err := h.state.Decide(DecisionCertificate, certificate); err != nil {
 			return err
 		}
 		h.manifest, h.headerSum = manifest, tally.HeaderSum
@@ -37,8 +37,8 @@ func (h *holder) loadManifest(ctx context.Context) error {
 	})
 }
 
-func (h *holder) endorseManifest(ctx context.Context) error {
-	if err := h.loadManifest(ctx); err != nil || h.hasEndorsed {
+func (h *holder) endorseManifest(ctx context.Context, certificate wire.Digest) error {
+	if err := h.loadManifest(ctx, certificate); err != nil || h.hasEndorsed {
 		return err
 	}
 	digest := h.session.HashManifest(h.manifest)
@@ -86,7 +86,7 @@ func (h *holder) hashGateShare(manifest wire.Digest, senderIndex int, share []by
 // sendGateShare sends the other members this member's decryption share of the canaries and the
 // counts, after it has verified that a quorum endorsed the same manifest as it derived.
 func (h *holder) sendGateShare(ctx context.Context) error {
-	if err := h.loadManifest(ctx); err != nil {
+	if err := h.loadManifest(ctx, h.state.certificate); err != nil {
 		return err
 	}
 	var endorsements protocol.Endorsements

@@ -39,7 +39,7 @@ func buildTicket(meter *device.Device, state *State, round *protocol.Round) (*pr
 	var seed keyshare.Seed
 	defer clear(seed[:])
 	_, _ = rand.Read(seed[:]) // never fails
-	if err := state.Begin(round.ID, seed); err != nil || !state.IsActive(round.ID) {
+	if err := state.Begin(round.ID, seed, round.Task.Policy.ShareLifetime); err != nil || !state.IsActive(round.ID) {
 		return nil, err
 	}
 	parameters, err := round.DeriveHeaderParameters()
@@ -129,14 +129,18 @@ func (h *holder) step(ctx context.Context, progress *protocol.Progress) (bool, e
 	if progress.Certificate == (wire.Digest{}) {
 		return false, fmt.Errorf("the coordinator is in phase %v without a certificate", progress.Phase)
 	}
+	// An endorsement needs no key share, so a dealer cannot withhold those of the members that it cheats.
+	if progress.Phase == protocol.PhaseEndorse {
+		if err := h.endorseManifest(ctx, progress.Certificate); err != nil && protocol.GetCode(err) != protocol.Closed {
+			return false, err
+		}
+	}
 	if err := h.reviewDeals(ctx, progress); err != nil || h.state.certificate != progress.Certificate {
 		return false, err
 	}
 	switch progress.Phase { //nolint:exhaustive // the other phases need nothing from a member
 	case protocol.PhaseCertify:
 		return false, h.signCertificate(ctx)
-	case protocol.PhaseEndorse:
-		return false, h.endorseManifest(ctx)
 	case protocol.PhaseDecrypt:
 		return h.decrypt(ctx, progress)
 	}

@@ -3,6 +3,7 @@ package keyholder
 import (
 	"bytes"
 	"fmt"
+	"time"
 
 	"blindcohort/internal/crypto/lattice/keyshare"
 	"blindcohort/internal/meter/store"
@@ -33,6 +34,7 @@ var decisionNames = [decisionCount]string{"committee", "signed certificate", "en
 // Copies of a State share its secrets, so that memory holds each of them once.
 type State struct {
 	store store.Store
+	age   *ageTracker
 
 	round     protocol.RoundID
 	isErased  bool           // the round is over for this holder; only the round ID remains
@@ -45,7 +47,7 @@ type State struct {
 
 // LoadState reads the state of the last round in which the meter applied for the committee.
 func LoadState(storage store.Store) (*State, error) {
-	state := &State{store: storage, isErased: true, seed: new(keyshare.Seed)}
+	state := &State{store: storage, age: loadAgeTracker(storage), isErased: true, seed: new(keyshare.Seed)}
 	_, err := store.LoadSecret(storage, stateName, wire.Func(state.code))
 	if err != nil {
 		state.eraseUnshared(new(State))
@@ -69,7 +71,7 @@ func (s *State) code(c *wire.Codec) {
 // replace saves next and then adopts it, so that memory never runs ahead of the disk. It erases the
 // secrets of whichever of the two states it drops.
 func (s *State) replace(next State) error {
-	next.store = s.store
+	next.store, next.age = s.store, s.age
 	if err := store.Save(s.store, stateName, wire.Func(next.code)); err != nil {
 		next.eraseUnshared(s)
 		return err
@@ -93,12 +95,16 @@ func (s *State) eraseUnshared(kept *State) {
 // IsActive reports whether the state holds secrets for round.
 func (s *State) IsActive(round protocol.RoundID) bool { return s.round == round && !s.isErased }
 
-// Begin replaces the state of an earlier round with seed. It changes nothing if round has begun
-// before, or if a later one has.
-func (s *State) Begin(round protocol.RoundID, seed keyshare.Seed) error {
+// Begin replaces the state of an earlier round with seed, which expires after lifetime. It changes nothing
+// if round has begun before, or if a later one has.
+func (s *State) Begin(round protocol.RoundID, seed keyshare.Seed, lifetime time.Duration) error {
 	if round <= s.round {
 		clear(seed[:])
 		return nil
+	}
+	if err := s.age.start(round, lifetime); err != nil {
+		clear(seed[:])
+		return err
 	}
 	return s.replace(State{round: round, seed: &seed})
 }
@@ -135,5 +141,9 @@ func (s *State) EraseThrough(round protocol.RoundID) error {
 	if s.isErased || s.round > round {
 		return nil
 	}
-	return s.replace(State{round: s.round, isErased: true, seed: new(keyshare.Seed)})
+	err := s.replace(State{round: s.round, isErased: true, seed: new(keyshare.Seed)})
+	if err == nil {
+		s.age.stop()
+	}
+	return err
 }

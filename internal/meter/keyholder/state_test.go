@@ -92,7 +92,7 @@ func runSchedule(random machinetest.Random, coverage machinetest.Coverage, rollb
 }
 
 func (h *simulatedHolder) serveRound(random machinetest.Random, coverage machinetest.Coverage, round protocol.RoundID, preferred uint8, canRollBack bool) {
-	for h.state.Begin(round, keyshare.Seed{1}) != nil {
+	for h.state.Begin(round, keyshare.Seed{1}, policy.DefaultShareLifetime) != nil {
 		coverage["failed saves"]++
 	}
 	h.backup = h.storage.Clone()
@@ -102,7 +102,7 @@ func (h *simulatedHolder) serveRound(random machinetest.Random, coverage machine
 			case draw < 0.2:
 				h.reboot()
 			case draw < 0.3: // a replayed announcement
-				_ = h.state.Begin(round-protocol.RoundID(random.IntN(2)), keyshare.Seed{2})
+				_ = h.state.Begin(round-protocol.RoundID(random.IntN(2)), keyshare.Seed{2}, policy.DefaultShareLifetime)
 			case draw < 0.4 && choice != preferred && !canRollBack: // a false end of the round
 				_ = h.state.EraseThrough(round)
 			default:
@@ -135,10 +135,10 @@ func TestTwentyRollbacksAllowConflictingQuorums(t *testing.T) {
 func TestErasureRemovesSecretsFromTheStore(t *testing.T) {
 	storage, secret := new(store.Memory), bytes.Repeat([]byte{0xA5}, 32)
 	state, err := LoadState(storage)
-	if err = errors.Join(err, state.Begin(2, keyshare.Seed(secret)), state.setKeyShare(wire.Digest{1}, bytes.Clone(secret)), state.EraseThrough(1)); err != nil || !state.IsActive(2) {
+	if err = errors.Join(err, state.Begin(2, keyshare.Seed(secret), policy.DefaultShareLifetime), state.setKeyShare(wire.Digest{1}, bytes.Clone(secret)), state.EraseThrough(1)); err != nil || !state.IsActive(2) {
 		t.Fatalf("round 2 is not active after round 1 was erased; error is %v", err)
 	}
-	err = errors.Join(state.EraseThrough(2), state.Begin(2, keyshare.Seed(secret)))
+	err = errors.Join(state.EraseThrough(2), state.Begin(2, keyshare.Seed(secret), policy.DefaultShareLifetime))
 	if stored, _ := storage.Load(stateName); err != nil || state.IsActive(2) || bytes.Contains(stored, secret) {
 		t.Errorf("the erased state is %x, with error %v", stored, err)
 	}

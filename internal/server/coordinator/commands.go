@@ -22,8 +22,9 @@ func newDefinition(authority identity.PublicKey) machine.Definition[*State] {
 			new(addGate), new(addRelease),
 			new(advanceCheckpoint), new(noteOwnLoss), new(recordLoss), new(operatorRequest), new(recordFaults), new(addComplaint),
 			new(recordCoordinatorLoss),
+			new(addDispute), new(recordOpeningTime),
 		},
-		OldSnapshotDecoders: []func(*State, *wire.Codec){(*State).codeVersion1},
+		OldSnapshotDecoders: []func(*State, *wire.Codec){(*State).codeVersion1, (*State).codeVersion2},
 		NewStateLossCommand: func(loss replica.StateLoss) command { return &noteOwnLoss{loss} },
 	}
 }

@@ -110,7 +110,9 @@ func (a *addReview) Apply(s *State, _ []byte) error {
 type addComplaint struct {
 	fromMember
 	DealerIndex int
-	IsProved    bool // the member's share showed the dealer to be faulty; the share is not stored
+	// IsProved says that the member's share, which is not stored, showed the dealer to be faulty. Other
+	// complaints are logged as [addDispute], except in logs of wire version 2.
+	IsProved bool
 }
 
 func (a *addComplaint) Code(c *wire.Codec) {
@@ -126,8 +128,8 @@ func (a *addComplaint) Apply(s *State, _ []byte) error {
 		return err
 	}
 	r := &s.round
-	if a.IsProved || r.addDispute(dispute{a.MemberIndex, a.DealerIndex}) {
-		s.faults, _ = s.mergeFaults(s.newDealerFault(a.DealerIndex))
+	if a.IsProved || r.recordDispute(dispute{a.MemberIndex, a.DealerIndex}) >= lattice.Threshold {
+		s.faults, _ = s.mergeFaults(s.newDealerFault(a.DealerIndex, control.FaultInvalidDeal))
 	}
 	if r.phase <= protocol.PhaseReview && r.discardDeal(a.MemberIndex, a.DealerIndex, a.IsProved) {
 		r.dealerCount = min(r.dealerCount+1, lattice.CommitteeSize)
@@ -136,9 +138,9 @@ func (a *addComplaint) Apply(s *State, _ []byte) error {
 	return nil
 }
 
-func (s *State) newDealerFault(dealerIndex int) control.MeterFault {
+func (s *State) newDealerFault(dealerIndex int, kind control.FaultKind) control.MeterFault {
 	meterID := s.round.committee.Tickets[dealerIndex].Vote.Credential.MeterID
-	return control.MeterFault{MeterID: meterID, Kind: control.FaultInvalidDeal, Round: s.bundle.Version}
+	return control.MeterFault{MeterID: meterID, Kind: kind, Round: s.bundle.Version}
 }
 
 // discardDeal drops the dealer's deal and the proposed key, if the complaint permits it.

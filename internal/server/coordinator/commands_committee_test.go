@@ -35,7 +35,7 @@ func newReviewState() *State {
 // applyComplaints also checks that a complaint which the relay would drop has no effect.
 func (s *State) applyComplaints(memberIndex int, isProved bool, dealerIndexes ...int) {
 	for _, dealerIndex := range dealerIndexes {
-		complaint := &addComplaint{fromMember{inRound{s.bundle.Version}, memberIndex}, dealerIndex, isProved}
+		complaint := newComplaint(fromMember{inRound{s.bundle.Version}, memberIndex}, dealerIndex, isProved)
 		before := wire.Marshal(s)
 		isChanged, _ := s.previewCommand(complaint)
 		require(slices.Equal(before, wire.Marshal(s)), "the preview of complaint %+v changed the state", complaint)
@@ -111,7 +111,7 @@ func TestComplaints(t *testing.T) {
 				expectedFaults = append(expectedFaults, control.MeterFault{MeterID: identity.MeterID(firstMeterID + index), Kind: control.FaultInvalidDeal, Round: s.bundle.Version})
 			}
 			discarded, r := s.listDiscardedDealers(), &s.round
-			if !slices.Equal(discarded, test.expectedDiscarded) || !slices.Equal(s.faults, expectedFaults) {
+			if !slices.Equal(discarded, test.expectedDiscarded) || !slices.Equal(s.faults.SelectKinds(control.ProvenKinds...), expectedFaults) {
 				t.Errorf("discarded deals are %d and bad dealers %v, expected %d and %v", discarded, s.faults, test.expectedDiscarded, expectedFaults)
 			}
 			isWithdrawn := len(discarded) > 0

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"blindcohort/internal/control"
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/identity"
 	"blindcohort/internal/wire"
@@ -18,20 +19,48 @@ func (d *dispute) Code(c *wire.Codec) {
 	c.Int(&d.DealerIndex)
 }
 
-// addDispute records a dispute, and reports whether so many members have complained about its dealer that
-// one of them is honest. Further disputes with that dealer are not recorded.
-func (r *roundState) addDispute(added dispute) (isDealerFaulty bool) {
-	memberCount := 0
+// suspicionThreshold is how many members must dispute a deal before its dealer is suspected. One stolen key
+// then makes nobody a suspect, and dealers that stay below it cannot stall a round; see docs/deals.md.
+const suspicionThreshold = 2
+
+// addDispute is a complaint without proof. It also lists the dealer as suspected.
+type addDispute struct{ addComplaint }
+
+func (a *addDispute) Apply(s *State, _ []byte) error {
+	if err := a.addComplaint.Apply(s, nil); err != nil {
+		return err
+	}
+	if s.round.countDisputes(a.DealerIndex) >= suspicionThreshold {
+		s.faults, _ = s.mergeFaults(s.newDealerFault(a.DealerIndex, control.FaultDisputedDeal))
+	}
+	return nil
+}
+
+// newComplaint returns the command for a verified complaint.
+func newComplaint(sender fromMember, dealerIndex int, isProved bool) command {
+	complaint := addComplaint{sender, dealerIndex, isProved}
+	if isProved {
+		return &complaint
+	}
+	return &addDispute{complaint}
+}
+
+// recordDispute returns the number of members that have disputed the deal. It stops recording at
+// [lattice.Threshold] members, one of which is honest.
+func (r *roundState) recordDispute(added dispute) (memberCount int) {
+	if r.countDisputes(added.DealerIndex) < lattice.Threshold && !slices.Contains(r.disputes, added) {
+		r.disputes = append(slices.Clip(r.disputes), added)
+	}
+	return r.countDisputes(added.DealerIndex)
+}
+
+func (r *roundState) countDisputes(dealerIndex int) (count int) {
 	for _, known := range r.disputes {
-		if known.DealerIndex == added.DealerIndex {
-			memberCount++
+		if known.DealerIndex == dealerIndex {
+			count++
 		}
 	}
-	if memberCount < lattice.Threshold && !slices.Contains(r.disputes, added) {
-		r.disputes = append(slices.Clip(r.disputes), added)
-		memberCount++
-	}
-	return memberCount == lattice.Threshold
+	return count
 }
 
 // describeDisputes returns a clause that names the parties to all disputes, or "" if there is none.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"blindcohort/internal/control"
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/protocoltest"
@@ -33,6 +34,29 @@ func TestTimeoutNamesTheMembersThatRestartedTheReview(t *testing.T) {
 	expected := fmt.Sprintf("meters %d complained without proof about the deals of meters [%d ", complainants, firstMeterID)
 	if finish, ok := next.(*finishRound); !ok || !strings.Contains(finish.Summary.Reason, expected) || len(s.faults) > 0 {
 		t.Errorf("the round ends with %+v and the faults %v, expected the reason %q and no fault", next, s.faults, expected)
+	}
+}
+
+func TestDealerIsSuspectedFromTheSecondDispute(t *testing.T) {
+	s := newReviewState()
+	s.round.phase = protocol.PhaseUpload
+	suspicion := control.MeterFault{MeterID: firstMeterID + 7, Kind: control.FaultDisputedDeal, Round: s.bundle.Version}
+	var expected control.MeterFaults
+	for memberIndex := 81; memberIndex < lattice.CommitteeSize; memberIndex++ {
+		if s.applyComplaints(memberIndex, false, 7, 7); !slices.Equal(s.faults, expected) {
+			t.Fatalf("after the dispute of member %d the faults are %v, expected %v", memberIndex, s.faults, expected)
+		}
+		expected = control.MeterFaults{suspicion}
+	}
+}
+
+func TestReleasedComplaintSuspectsNobody(t *testing.T) {
+	s := newReviewState()
+	for memberIndex := 81; memberIndex < lattice.CommitteeSize; memberIndex++ {
+		requireNoError((&addComplaint{fromMember{inRound{s.bundle.Version}, memberIndex}, 7, false}).Apply(s, nil))
+	}
+	if len(s.faults) > 0 {
+		t.Errorf("the faults are %v, expected none", s.faults)
 	}
 }
 

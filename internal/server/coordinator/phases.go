@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -21,11 +22,28 @@ func (d *driver) decide(ctx context.Context, state *State) (next command, waitin
 	if len(state.losses.own) > 0 {
 		return nil, fmt.Sprintf("the coordinator to recover from lost state: %v", d.recordOwnLoss(ctx))
 	}
-	phase, counts := state.round.phase, state.round.countResponses()
-	if phase != protocol.PhaseIdle && state.task.Policy.IsObsolete() {
+	if state.round.phase == protocol.PhaseIdle {
+		return d.decidePhase(ctx, state)
+	}
+	if state.task.Policy.IsObsolete() {
 		return state.abandonObsoleteRound(), ""
 	}
-	switch phase {
+	if finish := state.abandonIfExpired(time.Now(), d.roundAge); finish != nil {
+		return finish, ""
+	}
+	next, waitingFor = d.decidePhase(ctx, state)
+	if next == nil && d.roundAge > state.schedule.RoundTimeout {
+		next = state.newFinish(control.Abandoned, fmt.Sprintf("it timed out after %v, waiting for %s%s",
+			state.schedule.RoundTimeout, waitingFor, state.round.describeDisputes()))
+	}
+	if next == nil && state.round.openingUnixNano == 0 {
+		next = &recordOpeningTime{inRound{state.bundle.Version}, time.Now().Add(-d.roundAge).UnixNano()}
+	}
+	return next, waitingFor
+}
+
+func (d *driver) decidePhase(ctx context.Context, state *State) (next command, waitingFor string) {
+	switch counts := state.round.countResponses(); state.round.phase {
 	case protocol.PhaseIdle:
 		next, waitingFor = d.decideIdle(state)
 		// A loss that precedes a round must not refuse it.
@@ -34,7 +52,6 @@ func (d *driver) decide(ctx context.Context, state *State) (next command, waitin
 				return nil, fmt.Sprintf("a check of %v", err)
 			}
 		}
-		return next, waitingFor
 	case protocol.PhaseCheckIn:
 		next, waitingFor = d.decideCheckIn(state)
 	case protocol.PhaseRoster:
@@ -68,10 +85,6 @@ func (d *driver) decide(ctx context.Context, state *State) (next command, waitin
 			}
 		}
 	}
-	if next == nil && d.roundAge > state.schedule.RoundTimeout {
-		next = state.newFinish(control.Abandoned, fmt.Sprintf("it timed out after %v, waiting for %s%s",
-			state.schedule.RoundTimeout, waitingFor, state.round.describeDisputes()))
-	}
 	return next, waitingFor
 }
 
@@ -90,7 +103,7 @@ func (d *driver) decideIdle(state *State) (command, string) {
 	if obstacle := state.findObstacle(); obstacle != "" {
 		return nil, obstacle
 	}
-	if obstacle := state.findLeaseObstacle(time.Now()); obstacle != "" {
+	if obstacle := cmp.Or(state.findLeaseObstacle(time.Now()), state.findLifetimeObstacle()); obstacle != "" {
 		return nil, obstacle
 	}
 	if shards := d.monitor.addShards(len(state.shards), state.bundle.Version); len(shards.unavailable) > 0 {

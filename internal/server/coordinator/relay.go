@@ -227,7 +227,7 @@ func (s *Service) storeComplaint(ctx context.Context, r *memberRequest) error {
 	if err != nil {
 		return err
 	}
-	return s.proposeChange(ctx, &addComplaint{fromMember: r.fromMember, DealerIndex: complaint.Deal.DealerIndex, IsProved: isProved})
+	return s.proposeChange(ctx, newComplaint(r.fromMember, complaint.Deal.DealerIndex, isProved))
 }
 
 // readSignature reads the member's signature and checks it against digest.

@@ -114,7 +114,7 @@ func (s *simulation) stepMember(meterID int) {
 		return
 	}
 	m.run.revision = state.round.progress
-	err := m.state.Begin(round, keyshare.Seed{1})
+	err := m.state.Begin(round, keyshare.Seed{1}, policy.DefaultShareLifetime)
 	if err == nil && m.state.IsActive(round) {
 		index := slices.IndexFunc(state.round.committee.Tickets, func(ticket protocol.Ticket) bool {
 			return int(ticket.Vote.Credential.MeterID) == meterID
@@ -166,7 +166,7 @@ func (s *simulation) serveProgress(m *member, sender fromMember, state *State) e
 func (s *simulation) reviewDeals(m *member, sender fromMember, r *roundState) {
 	if m.isDishonest && s.random.DrawEvent(0.3) {
 		for range 1 + s.random.IntN(2*maxComplaintCount) {
-			s.group.Propose(&addComplaint{sender, r.dealings[s.random.IntN(len(r.dealings))].Deal.DealerIndex, false}, nil, nil)
+			s.group.Propose(newComplaint(sender, r.dealings[s.random.IntN(len(r.dealings))].Deal.DealerIndex, false), nil, nil)
 		}
 	}
 	s.sendMessage(m.run, &addReview{fromMember: sender, Certificate: r.hashCertificate()}, nil, nil)

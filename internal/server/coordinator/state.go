@@ -75,6 +75,8 @@ type roundState struct {
 	rangeCount  int
 	checkpoints []shardCheckpoint // by shard, or empty; coded by [State.Code]
 
+	openingUnixNano int64 // zero until it is recorded; coded by [State.Code]
+
 	committee     *protocol.Committee
 	verifierCount int
 	dealerCount   int
@@ -107,6 +109,12 @@ func newState(authority identity.PublicKey) *State {
 
 // Code implements [wire.Message].
 func (s *State) Code(c *wire.Codec) {
+	s.codeVersion2(c)
+	wire.Uint64(c, &s.round.openingUnixNano)
+}
+
+// codeVersion2 codes the fields of snapshot format version 2, with which version 3 starts.
+func (s *State) codeVersion2(c *wire.Codec) {
 	s.codeVersion1(c)
 	wire.List(c, &s.round.checkpoints)
 	s.losses.Code(c)

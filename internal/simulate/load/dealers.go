@@ -6,16 +6,27 @@ import (
 	"sync"
 	"time"
 
+	"blindcohort/internal/client"
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/crypto/lattice/keyshare"
 	"blindcohort/internal/crypto/lattice/keyshare/keysharetest"
 	"blindcohort/internal/identity"
+	"blindcohort/internal/meter/keyholder/keyholdertest"
+	"blindcohort/internal/policy"
+	"blindcohort/internal/protocol"
 	"blindcohort/internal/simulate/population"
 	"blindcohort/internal/simulate/scenario"
+	"blindcohort/internal/wire"
 )
 
-// badDealTimeout limits how long an honest deal waits for the bad ones.
-const badDealTimeout = time.Minute
+const (
+	// badDealTimeout limits how long an honest deal waits for the bad ones, and a late review for the key.
+	badDealTimeout = time.Minute
+	// cheatedCount is the most members that a selective dealer can cheat without being proved faulty.
+	cheatedCount = lattice.Threshold - 1
+	// maxCheatedSetCount disjoint sets of cheated members fit outside the quorum that fixes the deals.
+	maxCheatedSetCount = (lattice.CommitteeSize - policy.Quorum) / cheatedCount
+)
 
 // badDealers corrupts key holders once the coordinator has drawn the committee. A ticket commits to its
 // key but not to its flooding noise, so they can still choose that. The coordinator reviews the first
@@ -23,10 +34,15 @@ const badDealTimeout = time.Minute
 type badDealers struct {
 	roundSessions []population.Session // of all processes; nil if the scenario has no bad dealer
 	released      chan struct{}        // closed by the driver
+	certified     chan struct{}        // closed when a meter of this process has the round key
 
 	mutex    sync.Mutex
 	sessions []*session // this process's bad dealers
 	isKnown  bool
+}
+
+func (d *badDealers) start(roundSessions []population.Session) {
+	d.roundSessions, d.released, d.certified = roundSessions, make(chan struct{}), make(chan struct{})
 }
 
 // selectBadDealers marks this process's bad dealers in committee. All processes select the same meters.
@@ -40,8 +56,12 @@ func (r *round) selectBadDealers(committee []identity.MeterID) {
 	dealers.isKnown = true
 	selected := r.population.SelectBadDealers(dealers.roundSessions, committee)
 	for _, s := range r.sessions {
-		if slices.Contains(selected, s.home.ID) {
-			s.updateResult(func(result *MeterResult) { result.Dishonesty = scenario.BehaviorBadDeal })
+		if rank := slices.Index(selected, s.home.ID); rank >= 0 {
+			behavior := scenario.BehaviorBadDeal
+			if rank < r.scenario.CountDishonest(scenario.BehaviorSelectiveDeal) {
+				behavior, s.cheatedSetIndex = scenario.BehaviorSelectiveDeal, rank%maxCheatedSetCount
+			}
+			s.updateResult(func(result *MeterResult) { result.Dishonesty = behavior })
 			dealers.sessions = append(dealers.sessions, s)
 		}
 	}
@@ -59,22 +79,42 @@ func (d *badDealers) countFinished() (count int) {
 	return count
 }
 
-func (s *session) isBadDealer() bool { return s.getResult().Dishonesty == scenario.BehaviorBadDeal }
-
 // editDealSecrets is the meter's EditDealSecrets.
 func (s *session) editDealSecrets(parameters *lattice.Parameters, secrets *keyshare.Secrets) {
-	if s.isBadDealer() {
+	if s.getResult().Dishonesty == scenario.BehaviorBadDeal {
 		keysharetest.OversizeFlooding(parameters, secrets)
 	}
 }
 
-// waitForBadDeals delays the deal of an honest key holder.
-func (s *session) waitForBadDeals(ctx context.Context) {
-	if dealers := &s.round.badDealers; dealers.roundSessions != nil && !s.isBadDealer() {
-		select {
-		case <-dealers.released:
-		case <-time.After(badDealTimeout):
-		case <-ctx.Done():
+// applyBadDealers delays or edits the request of a key holder. It returns nil if the member withholds it.
+// Selective dealers cheat the last members of the committee, which review after the key is certified.
+func (s *session) applyBadDealers(ctx context.Context, kind protocol.MessageKind, request *client.Request) *client.Request {
+	dealers, behavior := &s.round.badDealers, s.getResult().Dishonesty
+	if dealers.roundSessions == nil {
+		return request
+	}
+	switch isSelective := behavior == scenario.BehaviorSelectiveDeal; {
+	case kind == protocol.KindDeal && isSelective:
+		end := lattice.CommitteeSize - s.cheatedSetIndex*cheatedCount
+		return keyholdertest.CorruptShares(request, end-cheatedCount, end)
+	case kind == protocol.KindDeal && !behavior.ChangesDeal():
+		waitForSignal(ctx, dealers.released)
+	case kind == protocol.KindFetchDeals:
+		setCount := min(s.round.scenario.CountDishonest(scenario.BehaviorSelectiveDeal), maxCheatedSetCount)
+		var envelope protocol.Envelope
+		if wire.Unmarshal(request.Body[0], &envelope) == nil && envelope.MemberIndex >= lattice.CommitteeSize-setCount*cheatedCount {
+			waitForSignal(ctx, dealers.certified)
 		}
+	case isSelective && (kind == protocol.KindEndorse || kind == protocol.KindGate || kind == protocol.KindRelease):
+		return nil
+	}
+	return request
+}
+
+func waitForSignal(ctx context.Context, signal <-chan struct{}) {
+	select {
+	case <-signal:
+	case <-time.After(badDealTimeout):
+	case <-ctx.Done():
 	}
 }

@@ -57,8 +57,8 @@ func (s *session) interceptCommittee(ctx context.Context, request *client.Reques
 	switch request.Route {
 	case protocol.RouteMessage:
 		kind = request.Arguments[1].(protocol.MessageKind)
-		if kind == protocol.KindDeal {
-			s.waitForBadDeals(ctx)
+		if request = s.applyBadDealers(ctx, kind, request); request == nil {
+			return client.Response{Status: http.StatusOK}, nil
 		}
 		s.reportEvent(ctx, Event{Kind: EventMessage, MessageKind: kind})
 		s.updateResult(func(result *MeterResult) {
@@ -165,6 +165,8 @@ func (r *round) learnCertificate(response client.Response) {
 	var key protocol.RoundKey
 	if terms := r.protocolRound.Load(); terms != nil && r.certificateDigest.Load() == nil &&
 		response.Status == http.StatusOK && wire.Unmarshal(response.Body, &key) == nil {
-		r.certificateDigest.Store(new(terms.HashCertificate(&key.Certificate)))
+		if r.certificateDigest.CompareAndSwap(nil, new(terms.HashCertificate(&key.Certificate))) && r.badDealers.certified != nil {
+			close(r.badDealers.certified)
+		}
 	}
 }

@@ -15,7 +15,6 @@ import (
 	"blindcohort/internal/identity"
 	"blindcohort/internal/meter/device"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/simulate/scenario"
 	"blindcohort/internal/wire"
 )
 
@@ -67,8 +66,8 @@ func (p *process) newRound(plan RoundPlan) (*round, error) {
 	var tasks errgroup.Group
 	tasks.SetLimit(p.options.CoreCount)
 	roundSessions := p.population.ListSessions(plan.Number)
-	if p.scenario.CountDishonest(scenario.BehaviorBadDeal) > 0 {
-		r.badDealers.roundSessions, r.badDealers.released = roundSessions, make(chan struct{})
+	if p.scenario.CountBadDealers() > 0 {
+		r.badDealers.start(roundSessions)
 	}
 	for _, behavior := range roundSessions {
 		if p.population.SelectProcess(behavior.MeterID, p.processCount) != p.index {

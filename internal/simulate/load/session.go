@@ -37,6 +37,8 @@ type session struct {
 	behavior population.Session
 	isSample bool // the history holds its secrets
 
+	cheatedSetIndex int // of a selective dealer; set when the committee is known
+
 	hasDroppedOut atomic.Bool
 	sideRequests  sync.WaitGroup
 

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"blindcohort/internal/identity"
-	"blindcohort/internal/simulate/scenario"
 )
 
 // IsDisturbed reports whether the scenario changes the meter's requests.
@@ -69,5 +68,5 @@ func (p *Population) SelectBadDealers(sessions []Session, committee []identity.M
 		}
 	}
 	candidates := slices.Concat(undisturbed, disturbed)
-	return candidates[:min(p.scenario.CountDishonest(scenario.BehaviorBadDeal), len(candidates))]
+	return candidates[:min(p.scenario.CountBadDealers(), len(candidates))]
 }

@@ -28,6 +28,14 @@ func (c *roundCheck) checkDishonestMeters() {
 			if c.justifyFault(meter, control.FaultInvalidUpload) {
 				r.InvalidUploadCount++
 			}
+		case meter.Dishonesty == scenario.BehaviorSelectiveDeal:
+			if meter.HasStoredDeal {
+				storedDealCount++
+			}
+			// Faults may leave too few of the cheated members to complain before the round ends.
+			if !c.justifyFault(meter, control.FaultDisputedDeal) && meter.HasStoredDeal {
+				c.AddWarning("round %d: meter %d corrupted shares of its deal, and is not suspected", r.Round, meter.MeterID)
+			}
 		case meter.Dishonesty == scenario.BehaviorBadDeal:
 			if meter.HasStoredDeal {
 				storedDealCount++
@@ -40,7 +48,7 @@ func (c *roundCheck) checkDishonestMeters() {
 			}
 		}
 	}
-	if expectedCount := c.scenario.CountDishonest(scenario.BehaviorBadDeal); storedDealCount < expectedCount {
+	if expectedCount := c.scenario.CountBadDealers(); storedDealCount < expectedCount {
 		c.AddWarning("round %d: only %d of %d bad deals reached the coordinator", r.Round, storedDealCount, expectedCount)
 	}
 	c.checkAccusations()

@@ -17,15 +17,19 @@ const (
 	BehaviorInflatedCount Behavior = "inflated_count" // adds Factor meters to every count
 	BehaviorAtBound       Behavior = "at_bound"       // sends a valid upload with every count and norm at its bound
 	BehaviorBadDeal       Behavior = "bad_deal"       // deals oversized flooding noise, and uploads honestly
+	BehaviorSelectiveDeal Behavior = "selective_deal" // corrupts the shares of members that review late, and withholds its endorsement
 )
 
-var behaviorType = newEnumType(BehaviorGarbage, BehaviorBitFlip, BehaviorScaledUpdate, BehaviorInflatedCount, BehaviorAtBound, BehaviorBadDeal)
+var behaviorType = newEnumType(BehaviorGarbage, BehaviorBitFlip, BehaviorScaledUpdate, BehaviorInflatedCount, BehaviorAtBound, BehaviorBadDeal, BehaviorSelectiveDeal)
 
 // HasFactor reports whether the behavior uses [Dishonest.Factor].
 func (b Behavior) HasFactor() bool { return b == BehaviorScaledUpdate || b == BehaviorInflatedCount }
 
+// ChangesDeal reports whether the behavior is that of a key holder.
+func (b Behavior) ChangesDeal() bool { return b == BehaviorBadDeal || b == BehaviorSelectiveDeal }
+
 // ChangesUpload is false for a bad dealer, and for the empty behavior of an honest meter.
-func (b Behavior) ChangesUpload() bool { return b != "" && b != BehaviorBadDeal }
+func (b Behavior) ChangesUpload() bool { return b != "" && !b.ChangesDeal() }
 
 // Dishonest gives Count online meters of every round a behavior.
 type Dishonest struct {
@@ -44,6 +48,11 @@ func (s *Scenario) CountDishonest(behavior Behavior) (count int) {
 	return count
 }
 
+// CountBadDealers returns the number of meters per round whose behavior changes their deal.
+func (s *Scenario) CountBadDealers() int {
+	return s.CountDishonest(BehaviorBadDeal) + s.CountDishonest(BehaviorSelectiveDeal)
+}
+
 func (s *Scenario) readDishonest(root *table) {
 	totalCount := 0
 	for _, t := range root.readTables("dishonest") {
@@ -60,8 +69,8 @@ func (s *Scenario) readDishonest(root *table) {
 			}
 		}
 		s.Dishonest, totalCount = append(s.Dishonest, dishonest), totalCount+dishonest.Count
-		if count := s.CountDishonest(BehaviorBadDeal); count > maxBadDealerCount {
-			t.rejectKey("count", "%d meters have behavior bad_deal, but a committee tolerates %d dishonest key holders", count, maxBadDealerCount)
+		if count := s.CountBadDealers(); count > maxBadDealerCount {
+			t.rejectKey("count", "%d meters have behavior bad_deal or selective_deal, but a committee tolerates %d dishonest key holders", count, maxBadDealerCount)
 		}
 		for index, onlineCount := range s.OnlineCount {
 			if totalCount > onlineCount {

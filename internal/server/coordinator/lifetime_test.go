@@ -1,0 +1,60 @@
+package coordinator
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"blindcohort/internal/control"
+	"blindcohort/internal/policy"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/protocoltest"
+	"blindcohort/internal/wire"
+)
+
+func checkExpiry(t *testing.T, next command, expected bool) {
+	t.Helper()
+	finish, ok := next.(*finishRound)
+	if isExpired := ok && finish.Summary.Outcome == control.Abandoned && strings.Contains(finish.Summary.Reason, "share_lifetime"); isExpired != expected {
+		t.Errorf("the next command is %+v, expected the round to be abandoned at its share lifetime: %v", next, expected)
+	}
+}
+
+func TestShareLifetimeBoundsTheRoundTimeout(t *testing.T) {
+	s := newReviewState()
+	s.task, s.schedule.RoundTimeout = protocoltest.NewTask(1), 24*time.Hour
+	for roundAge, expected := range map[time.Duration]bool{policy.DefaultShareLifetime - time.Second: false, policy.DefaultShareLifetime: true} {
+		next, _ := (&driver{roundAge: roundAge}).decide(t.Context(), s)
+		checkExpiry(t, next, expected)
+	}
+}
+
+// All replicas restart from a snapshot, so the new leader's own age of the round is zero.
+func TestOutageBeyondTheShareLifetimeAbandonsTheRound(t *testing.T) {
+	for outage, expected := range map[time.Duration]bool{policy.DefaultShareLifetime - time.Minute: false, policy.DefaultShareLifetime: true} {
+		s := newReviewState()
+		s.task, s.round.phase, s.round.committee = protocoltest.NewTask(1), protocol.PhaseCertify, nil
+		next, _ := new(driver).decide(t.Context(), s)
+		opening, ok := next.(*recordOpeningTime)
+		if !ok {
+			t.Fatalf("the next command is %+v, expected the opening time", next)
+		}
+		opening.UnixNano -= int64(outage)
+		requireNoError(opening.Apply(s, nil))
+		restored := newState(s.authority)
+		requireNoError(wire.Unmarshal(wire.Marshal(s), restored))
+		next, _ = new(driver).decide(t.Context(), restored)
+		checkExpiry(t, next, expected)
+	}
+}
+
+func TestNoRoundOpensWhoseWindowsOutlastItsKey(t *testing.T) {
+	s := newReviewState()
+	s.task = protocoltest.NewTask(1)
+	if obstacle := s.findLifetimeObstacle(); obstacle != "" {
+		t.Errorf("the default schedule waits for %s", obstacle)
+	}
+	if s.schedule.UploadWindow = policy.DefaultShareLifetime; !strings.Contains(s.findLifetimeObstacle(), "share_lifetime of 2h0m0s") {
+		t.Errorf("an upload window of %v waits for %q, expected the share lifetime", s.schedule.UploadWindow, s.findLifetimeObstacle())
+	}
+}
