@@ -47,12 +47,7 @@ function defineScalar<T>(
   };
 }
 
-export function restrictRange(
-  name: string,
-  codec: Codec<number>,
-  minimum: number,
-  maximum: number,
-): Codec<number> {
+function restrictRange(name: string, codec: Codec<number>, minimum: number, maximum: number): Codec<number> {
   return {
     encode: (value) => codec.encode(value),
     read(reader) {

@@ -21,14 +21,13 @@ import {
   defineList,
   defineOptional,
   defineStruct,
+  defineVersions,
   f64,
   i32,
   i64,
   int,
-  restrictRange,
   u32,
   u64,
-  u8,
   type Codec,
   type Decoded,
 } from "./encoding.js";
@@ -93,10 +92,7 @@ function defineState(version: number) {
 export type State = Decoded<ReturnType<typeof defineState>>;
 
 const STATE_VERSION = 3;
-const StateFile: Codec<State> = {
-  encode: (state) => Buffer.concat([u8.encode(STATE_VERSION), defineState(STATE_VERSION).encode(state)]),
-  read: (reader) => defineState(restrictRange("version", u8, 1, STATE_VERSION).read(reader)).read(reader),
-};
+const StateFile = defineVersions(STATE_VERSION, defineState, () => STATE_VERSION);
 
 export class Storage {
   private constructor(
