@@ -109,6 +109,21 @@ func TestSavingAsUTF8IsARemedy(t *testing.T) {
 	checkInspection(t, "'"+converted+"' "+arguments, expected)
 }
 
+func TestBigEndianUTF16WithoutByteOrderMark(t *testing.T) {
+	t.Chdir(t.TempDir())
+	var content []byte
+	for _, character := range []byte("time,kwh\n2025-01-13T00:00Z,1\n2025-01-13T01:00Z,2\n") {
+		content = append(content, 0, character)
+	}
+	if err := os.WriteFile("home.csv", content, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if _, _, err := executeCommandLine("readings inspect home.csv"); err == nil || !strings.Contains(err.Error(), "utf-16be") {
+		t.Errorf("error = %v, expected the remedy", err)
+	}
+	checkInspection(t, "home.csv --encoding utf-16be", []string{"1", "60", "2", "3.000"})
+}
+
 func TestInspectPrintsWarnings(t *testing.T) {
 	t.Chdir(fieldDirectory)
 	_, stderr, err := executeCommandLine("readings inspect 01-undetected-register.csv")

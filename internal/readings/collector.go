@@ -38,9 +38,10 @@ func (s *sample) isMissing() bool {
 
 // channel holds the samples of one register of one meter.
 type channel struct {
-	name     string
-	isExport bool
-	samples  []sample
+	// name is the first spelling in the file, and key its normalized form.
+	name, key string
+	isExport  bool
+	samples   []sample
 	// gaps are the spans in which a register changed by an amount that no interval has.
 	gaps []period
 }
@@ -51,6 +52,18 @@ type meter struct {
 	// lastMinute is the latest time with a value, except one that may prove to be isolated.
 	lastMinute int32
 	latestRows latestRows // only of a growing file
+}
+
+// findChannel returns nil if m has no such channel. It tries the exact name first, which is faster.
+func (m *meter) findChannel(name string, isExport bool) *channel {
+	index := slices.IndexFunc(m.channels, func(ch *channel) bool { return ch.name == name })
+	if index == absent {
+		key := normalizeChannelName(name)
+		if index = slices.IndexFunc(m.channels, func(ch *channel) bool { return ch.key == key && ch.isExport == isExport }); index == absent {
+			return nil
+		}
+	}
+	return m.channels[index]
 }
 
 // collector receives the samples of a file from the reader of its format.
@@ -107,19 +120,17 @@ func (c *collector) add(meterID, channelName string, isExport bool, s sample) er
 	default:
 		m.lastMinute = max(m.lastMinute, s.minute)
 	}
-	for _, existing := range m.channels {
-		if existing.name == channelName {
-			if len(existing.samples) == cap(existing.samples) {
-				c.reserveCapacity(m, existing)
-			}
-			existing.samples = append(existing.samples, s)
-			return nil
+	if existing := m.findChannel(channelName, isExport); existing != nil {
+		if len(existing.samples) == cap(existing.samples) {
+			c.reserveCapacity(m, existing)
 		}
+		existing.samples = append(existing.samples, s)
+		return nil
 	}
 	if len(m.channels) == maxChannelCount {
 		return fmt.Errorf("meter %q exceeds the limit of %d channels", m.id, maxChannelCount)
 	}
-	m.channels = append(m.channels, &channel{name: strings.Clone(channelName), isExport: isExport, samples: []sample{s}})
+	m.channels = append(m.channels, &channel{name: strings.Clone(channelName), key: normalizeChannelName(channelName), isExport: isExport, samples: []sample{s}})
 	return nil
 }
 

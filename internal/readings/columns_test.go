@@ -145,3 +145,14 @@ func TestEndOfDayNeedsTimestampsOption(t *testing.T) {
 		t.Errorf("summary = %+v", s)
 	}
 }
+
+func TestSpellingsOfChannels(t *testing.T) {
+	signed := formatHourly("time,register,kwh", ",A+,3") + formatHourly("", ",A-,1")
+	register := "time,register,kwh\n2025-01-13 00:00,import,10\n2025-01-13 01:00,IMPORT.,11\n2025-01-13 02:00,import,13\n"
+	checkExports(t, map[string]exportCase{
+		"signs":         {signed, Options{ImportChannels: []string{"a+"}, ExportChannels: []string{"a-"}}, "24 x 60 = 48"},
+		"one sign":      {signed, Options{ImportChannels: []string{"A+"}}, `error: channel "A-"`},
+		"register":      {register, Options{Values: Cumulative}, "2 x 60 = 3"},
+		"repeated rows": {formatHourly("time,register,kwh", ",Import,1") + formatHourly("", ",import,1"), Options{}, "24 x 60 = 24"},
+	})
+}

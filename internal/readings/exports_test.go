@@ -352,6 +352,23 @@ func TestIdleRegisters(t *testing.T) {
 	}
 }
 
+// A logger polls two tariff registers every 15 minutes, and writes the one that has changed.
+func TestIdleRegistersAtRegularTimes(t *testing.T) {
+	text, values := "time,register,kwh\n2025-01-13 00:00:00,day,100\n2025-01-13 00:00:00,night,200\n", map[string]float64{"day": 100, "night": 200}
+	for quarter := range 96 {
+		name := "night"
+		if quarter >= 7*4 && quarter < 21*4 {
+			name = "day"
+		}
+		values[name] += 0.25
+		text += fmt.Sprintf("%s,%s,%v\n", monday.Add(time.Duration(quarter+1)*time.Hour/4).Format(time.DateTime), name, values[name])
+	}
+	file := readText(t, text, Options{TimeZone: time.UTC, Values: Cumulative, ImportChannels: []string{"day", "night"}})
+	if kWh := file.Hourly()[0].KWh; !slices.Equal(kWh, slices.Repeat([]float32{1}, HoursPerDay)) {
+		t.Errorf("hours = %v, expected 1 kWh in each", kWh)
+	}
+}
+
 func TestDayRowsWhenTheClocksChange(t *testing.T) {
 	options := Options{Unit: "kWh", Values: PerInterval, TimeZone: loadZone(t, "Europe/Rome")}
 	headers := map[string]string{"numbers": "date"}

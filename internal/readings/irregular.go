@@ -51,6 +51,7 @@ func (c *collector) resampleRegister(ch *channel) error {
 	return nil
 }
 
+// computeIdleLimit returns the largest increase in kWh with which a register can end an idle period.
 func computeIdleLimit(samples []sample) float64 {
 	var totalKWh, stepCount float64
 	for index := 1; index < len(samples); index++ {

@@ -116,11 +116,16 @@ const (
 	directionIgnored
 )
 
+// normalizeChannelName gives the spellings of one channel the same key, but keeps A+ and A- distinct.
+func normalizeChannelName(name string) string {
+	return csvfile.NormalizeName(strings.ReplaceAll(name, "+", "plus"))
+}
+
 // classifyChannel returns the direction that the options give the channel, or else the one that its
 // format implies.
 func (o *Options) classifyChannel(name string, implied direction) (direction, error) {
-	normalized := csvfile.NormalizeName(name)
-	isNamed := func(option string) bool { return csvfile.NormalizeName(option) == normalized }
+	normalized := normalizeChannelName(name)
+	isNamed := func(option string) bool { return normalizeChannelName(option) == normalized }
 	switch {
 	case slices.ContainsFunc(o.IgnoredChannels, isNamed):
 		return directionIgnored, nil

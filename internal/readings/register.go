@@ -51,7 +51,7 @@ func (c *collector) subtractRegisters(ch *channel) error {
 			ch.samples[0].line, ch.name, e.decreaseCount, e.stepCount)
 	}
 	samples := c.removeDropouts(ch.samples)
-	restartsDaily := c.countMidnightRestarts(samples) > 1
+	restartsDaily, idleLimitKWh := c.countMidnightRestarts(samples) > 1, computeIdleLimit(samples)
 	ch.samples = samples[:0]
 	for index := 1; index < len(samples); index++ {
 		if index%cancellationStride == 0 && c.checkCanceled() != nil {
@@ -72,6 +72,10 @@ func (c *collector) subtractRegisters(ch *channel) error {
 			ch.gaps = append(ch.gaps, period{first: start, last: end})
 		case step == int32(start.intervalMinutes):
 			start.value = kWh
+			ch.samples = append(ch.samples, start)
+		case kWh > 0 && kWh <= idleLimitKWh && step >= minRunLength*int32(start.intervalMinutes):
+			// The register was idle until its last interval, and its logger omits unchanged readings.
+			start.minute, start.offsetMinutes, start.value = end.minute-int32(start.intervalMinutes), end.offsetMinutes, kWh
 			ch.samples = append(ch.samples, start)
 		case kWh > 0:
 			c.addWarning(WarningIgnoredData, end.line, "the %.6g kWh of a gap of %d minutes in the register are left out", kWh, step)

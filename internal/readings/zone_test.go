@@ -62,7 +62,10 @@ func TestSkippedHour(t *testing.T) {
 	options := Options{TimeZone: loadZone(t, "Europe/Berlin")}
 	const text = "time,kwh\n2025-03-30 01:00,1\n2025-03-30 02:00,0\n2025-03-30 03:00,2\n"
 	checkHours(t, text, options, "unnamed 03-30T01=1 03-30T03=2")
-	checkError(t, strings.Replace(text, ",0\n", ",4\n", 1), options, "line 3", "does not exist in Europe/Berlin")
+	checkError(t, strings.Replace(text, ",0\n", ",4\n", 1), options, "line 3", "does not exist in Europe/Berlin", "--timestamps end", "Etc/GMT-1")
+	checkHours(t, strings.Replace(text, ",0\n", ",4\n", 1), Options{TimeZone: loadZone(t, "Etc/GMT-1")}, "unnamed 03-30T01=1 03-30T02=4 03-30T03=2")
+	options.Timestamps = IntervalEnd
+	checkHours(t, "time,kwh\n2025-03-30 01:00,1\n2025-03-30 02:00,4\n2025-03-30 04:00,2\n", options, "unnamed 03-30T00=1 03-30T01=4 03-30T03=2")
 }
 
 func TestTimeZoneIsRequiredWithoutOffsets(t *testing.T) {
