@@ -111,6 +111,38 @@ move up to half a step of energy between hours, so it is interpolated.
 Still refused, with the cause: a zone's abbreviation after a timestamp (`CET`), hours written as `100` to `2400`, NEM12 rows without
 a quality flag, nested archives, and a temperature without a unit.
 
+## Guesses that misread files
+
+Six more field files (25 to 30) and six reported inputs were misread or refused. Most misreads came from the rules in the two sections
+above: each had been written for one file and matched others. The rule since then is that a word alone never drops a row.
+
+| Kind | Options | Choice |
+|---|---|---|
+| `type=L`, `Heat` or `G` dropped homes | Removing the skip would refuse file 03, whose `Type` is `Elektriciteit` or `Gas`. Keeping a list of safe words fails for `type=Gas` as a home's heating | Skip only if one electricity meter remains and the column has no other word. Refuse the rest. Two homes, `Electric` and `Gas`, still cannot be told from file 03, and get a warning |
+| The remedy `--channel-column heating` dropped homes | It also displaced a real channel column, and left `E` without a direction | A new option, `--skip-rows COLUMN=VALUE`. Each message states when its options apply, and a table test runs each one and checks the total |
+| `--export-column Net` gave 0 kWh | A net column is never export | It only confirms the other columns, and a difference suggests `--import-column Net` |
+| `has_solar` refused as generation | "Constant per meter" would identify a property, but needs state per meter and also matches generated profiles | A short list of words for columns about the home. A name with a unit of energy is never exempt |
+| Gas meter with rows in m³ and in kWh | Skipping such a meter drops the electricity of a file whose ID is the customer's | Refused, with `--skip-rows` for both cases |
+| Idle tariff register: 18 hours missing, 0.259 kWh lost | Interpolating every step hides outages. The largest short step as a limit grows with one fast charge of a car | A long step is idle time up to 0.5 kWh or twice the mean step. The same fault at regular timestamps lost 22 of 24 hours in a test |
+| Hours 1:00 to 24:00 | Without a change of the clocks these were read an hour late, silently. Inferring end timestamps lets one stray row shift a growing file | Refused with `--timestamps end`; in weather, with a column name |
+| `Time (UTC+01:00) Amsterdam` | Reading every named offset as local time breaks files in Australian market time | Local only if the name has a place, whose standard offset must be the zone's |
+| `2025061600` | Every such date is also a Unix time between 2030 and 2036 | The first timestamp decides. A Unix file of those years whose first value is also a date is refused at the first that is not |
+| UTF-16 without a byte order mark | Detection | Refused, and `--encoding` accepts it |
+
+Open-Meteo's documentation says that radiation "is averaged over the past hour", and its maintainer confirms that 08:00 is the mean of
+07:00 to 08:00 (open-meteo/open-meteo, issue 959). Field file 22 had been written with the opposite convention, so its radiation was
+moved by one row. After the shift the last day, which is tomorrow's forecast, has only 23 hours. Its mean would be 4% high, so the last
+hour repeats the one before.
+
+The variant generator wrote 1,637 variants of 32 files. Three with unchanged content gave a different total, 100.750 kWh instead of
+100.905: a channel spelled `ELLM` in one row became a second register. With interval values, a repeated row then counted twice. While
+normalizing the names I found a worse fault that no variant shows: the normalized forms of `A+` and `A-` were equal, so
+`--import-channel A+ --export-channel A-` added the export (96 kWh instead of 48).
+
+The aim was to end with no more code than before. It was missed by about 300 lines, since the remaining guesses are each needed by a
+field file or by files that are read today. Speed is unchanged: 932,154 rows take 0.79-0.91 s of user time against 0.89-0.92 s (three
+alternating runs).
+
 ## A growing file
 
 A meter must stop loading when its time ends. Checking the context at each read left stretches of 16 ms, which I had expected
