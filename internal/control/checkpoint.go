@@ -31,6 +31,11 @@ func (p *Checkpoint) Code(c *wire.Codec) {
 	c.Bytes(&p.ReceiptBitmap)
 }
 
+// HasReceipt reports whether the meter at a roster index has a receipt.
+func (p *Checkpoint) HasReceipt(rosterIndex int) bool {
+	return rosterIndex/8 < len(p.ReceiptBitmap) && p.ReceiptBitmap[rosterIndex/8]&(1<<(rosterIndex%8)) != 0
+}
+
 // CountReceipts returns the number of receipts.
 func (p *Checkpoint) CountReceipts() int { return p.CountReceiptsAbsentFrom(new(Checkpoint)) }
 
@@ -77,7 +82,9 @@ func (m *Comparison) Code(c *wire.Codec) {
 	c.Int(&m.LastSealedReceiptCount)
 }
 
-// CompareCheckpoint asks a shard whether it still has everything in checkpoint, which is of round.
+// CompareCheckpoint asks a shard whether it still has everything in checkpoint, which is of round. The
+// coordinator must have committed checkpoint, because the shard now issues its receipts. In the upload
+// phase, the shard holds its answer for up to 200 ms until it has further uploads.
 func (g Group) CompareCheckpoint(ctx context.Context, round protocol.RoundID, checkpoint *Checkpoint) (*Comparison, error) {
 	body, err := g.call(ctx, checkpoint, RouteCheckpoint, round)
 	if err != nil {

@@ -19,6 +19,7 @@ import (
 	"blindcohort/internal/localcluster"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/server"
+	"blindcohort/internal/wire"
 )
 
 // processCluster is a cluster of real server processes, whose meters pass one route in batches.
@@ -72,7 +73,7 @@ func TestLostMajority(t *testing.T) {
 			c.kill(c.coordinator...)
 			c.killAndEdit(c.shard[:2], c.restoreDisk, c.eraseWitness)
 			c.start(c.shard...)
-			c.completeBatch()
+			c.commitBatch(500)
 			c.expectRefusal("shard-0 lost committed state: it lacks 100 receipted updates")
 		},
 		"three bootstrapped disks after a reboot": func(c *processCluster) {
@@ -205,10 +206,7 @@ func (c *processCluster) restoreDisk(member *localcluster.Server) {
 
 // openRound starts the homes, each of which waits for its batch before it calls heldRoute.
 func (c *processCluster) openRound(heldRoute protocol.Route) {
-	completingRoute, homes := heldRoute, c.Homes
-	if heldRoute == protocol.RouteRecord {
-		completingRoute = protocol.RouteCiphertext
-	}
+	homes := c.Homes
 	for _, size := range batchSizes {
 		batch := &meterBatch{size: size, released: make(chan struct{})}
 		batch.completed.Add(size)
@@ -222,7 +220,8 @@ func (c *processCluster) openRound(heldRoute protocol.Route) {
 					}
 				}
 				response, err := send(ctx, request)
-				if request.Route == completingRoute && err == nil && response.Status == http.StatusOK {
+				isAnswered := request.Route == heldRoute && err == nil && response.Status == http.StatusOK
+				if heldRoute == protocol.RouteRecord && hasReceipt(request, response) || heldRoute != protocol.RouteRecord && isAnswered {
 					complete()
 				}
 				return response, err
@@ -234,6 +233,12 @@ func (c *processCluster) openRound(heldRoute protocol.Route) {
 	c.waitForHomes = c.StartHomes(c.ctx)
 }
 
+func hasReceipt(request *client.Request, response client.Response) bool {
+	var status protocol.UploadStatus
+	return (request.Route == protocol.RouteRecord || request.Route == protocol.RouteCiphertext) &&
+		response.Status == http.StatusOK && wire.Unmarshal(response.Body, &status) == nil && status.Receipt != nil
+}
+
 func (c *processCluster) releaseBatch() *meterBatch {
 	batch := c.batches[0]
 	c.batches, c.releasedMeterCount = c.batches[1:], c.releasedMeterCount+batch.size
@@ -243,6 +248,21 @@ func (c *processCluster) releaseBatch() *meterBatch {
 
 func (c *processCluster) completeBatch() { c.releaseBatch().completed.Wait() }
 
+// commitBatch replaces completeBatch while the coordinator is down, when no receipt is issued. It
+// returns once the shard's first two replicas have applied uploadCount uploads.
+func (c *processCluster) commitBatch(uploadCount int) {
+	c.releaseBatch()
+	for _, member := range c.shard[:2] {
+		c.Check(control.Retry(c.ctx, func() error {
+			status, err := c.Client.NewGroup(member.GetSelf().PeerAddress).GetReplicaStatus(c.ctx)
+			if err == nil && status.ReceiptCount < uploadCount {
+				err = fmt.Errorf("%s has %d uploads, expected %d", member.Name(), status.ReceiptCount, uploadCount)
+			}
+			return err
+		}))
+	}
+}
+
 // leaveThirdReplicaBehind commits the second batch on the shard's first two replicas alone, after
 // copying their disks. The third replica and absentMembers are down during that batch, and stay down.
 func (c *processCluster) leaveThirdReplicaBehind(heldRoute protocol.Route, absentMembers []*localcluster.Server) {
@@ -251,7 +271,11 @@ func (c *processCluster) leaveThirdReplicaBehind(heldRoute protocol.Route, absen
 	c.kill(absentMembers...)
 	c.killAndEdit(c.shard, c.copyDisk)
 	c.start(c.shard[:2]...)
-	c.completeBatch()
+	if len(absentMembers) > 0 {
+		c.commitBatch(batchSizes[0] + batchSizes[1])
+	} else {
+		c.completeBatch()
+	}
 }
 
 func (c *processCluster) waitForReceipts() {

@@ -2,7 +2,6 @@ package e2e_test
 
 import (
 	"context"
-	"net/http"
 	"sync"
 	"testing"
 
@@ -31,6 +30,23 @@ func TestPublishedRoundHasEveryReceipt(t *testing.T) {
 	}
 	executable := buildServerExecutable(t)
 	for name, run := range map[string]func(*processCluster){
+		"two old disks after a reboot, while the coordinator is down": func(c *processCluster) {
+			c.leaveThirdReplicaBehind(protocol.RouteRecord, c.coordinator)
+			c.killAndEdit(c.shard[:2], c.restoreDisk, c.eraseWitness)
+			summary := c.finishRound()
+			c.requireEveryReceipt(summary)
+			c.CheckTotals(c.ctx, summary)
+			if summary.Outcome != control.Published {
+				c.t.Errorf("summary is %+v, expected a result, since the lost uploads had no receipts", summary)
+			}
+		},
+		"two old disks after a power cut that follows the receipts at once": func(c *processCluster) {
+			c.leaveThirdReplicaBehind(protocol.RouteRecord, nil)
+			c.killAndEdit(c.Layout.ListServers(), c.eraseWitness)
+			c.restoreDisk(c.shard[0])
+			c.restoreDisk(c.shard[1])
+			c.expectRefusal("shard-0 lost committed state: it lacks 100 receipted updates")
+		},
 		"one empty and one bootstrapped disk": func(c *processCluster) {
 			c.leaveThirdReplicaBehind(protocol.RouteRecord, c.coordinator)
 			c.killAndEdit(c.shard[:2], c.eraseDisk, c.eraseWitness)
@@ -48,7 +64,7 @@ func TestPublishedRoundHasEveryReceipt(t *testing.T) {
 			c.killAndEdit(c.shard[1:2], c.restoreDisk)
 			c.requireEveryReceipt(c.finishRound())
 		},
-		"the shard forgets the seal and issues more receipts": func(c *processCluster) {
+		"the shard forgets the seal and commits more uploads": func(c *processCluster) {
 			canEndorse := make(chan struct{})
 			c.sealWithoutLastBatch(canEndorse)
 			c.reopenShard()
@@ -68,7 +84,7 @@ func TestPublishedRoundHasEveryReceipt(t *testing.T) {
 			close(canEndorse)
 			c.WaitForSummary(c.ctx, c.round)
 			c.reopenShard()
-			c.finishRound()
+			c.requireEveryReceipt(c.finishRound())
 			c.expectResult()
 			c.expectSuccess("status", "Lost state", "its receipts of round 1.1 are no longer the 570 that were published")
 		},
@@ -94,7 +110,7 @@ func (c *processCluster) sealWithoutLastBatch(canEndorse <-chan struct{}) {
 					<-canEndorse
 				}
 				response, err := send(ctx, request)
-				if request.Route == protocol.RouteCiphertext && err == nil && response.Status == http.StatusOK {
+				if hasReceipt(request, response) {
 					complete()
 				}
 				return response, err
@@ -105,7 +121,7 @@ func (c *processCluster) sealWithoutLastBatch(canEndorse <-chan struct{}) {
 	c.waitForHomes = c.StartHomes(c.ctx)
 	c.completeBatch()
 	c.kill(c.coordinator...)
-	c.completeBatch()
+	c.commitBatch(570)
 	c.killAndEdit(c.shard, c.copyDisk)
 	c.start(c.Layout.ListServers()...)
 	c.waitForPhase(protocol.PhaseEndorse)
@@ -116,5 +132,5 @@ func (c *processCluster) reopenShard() {
 	c.kill(c.coordinator...)
 	c.killAndEdit(c.shard, c.restoreDisk, c.eraseWitness)
 	c.start(c.shard...)
-	c.completeBatch()
+	c.commitBatch(600)
 }

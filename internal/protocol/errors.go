@@ -20,6 +20,7 @@ const (
 	TooLarge      Code = http.StatusRequestEntityTooLarge // the body exceeds its limit
 	Misdirected   Code = http.StatusMisdirectedRequest    // the subject belongs to another shard
 	InvalidUpload Code = http.StatusUnprocessableEntity   // the signed ciphertext is malformed or fails its proof
+	LimitReached  Code = http.StatusLocked                // the meter has used the task's max_participations
 	Overloaded    Code = http.StatusTooManyRequests       // retry after the Retry-After header
 	Unavailable   Code = http.StatusServiceUnavailable    // retry on another replica
 )

@@ -79,17 +79,17 @@ func (a *archive) Code(c *wire.Codec) {
 	})
 }
 
-// addRound archives the receipts of the state's round, which nextRound follows.
+// addRound archives the confirmed uploads of the state's round, which nextRound follows.
 func (a *archive) addRound(s *State, nextRound protocol.RoundID) {
 	if a.firstRound == 0 {
 		a.firstRound = nextRound
 	}
-	if s.receiptCount == 0 {
+	if s.receiptCount == len(s.unconfirmed) {
 		return
 	}
 	receipts := make([]archivedReceipt, 0, s.receiptCount)
 	for _, entry := range s.roster {
-		if entry.Record != nil {
+		if entry.Record != nil && !s.unconfirmed[entry.Record.MeterID] {
 			receipts = append(receipts, archivedReceipt{entry.Record.MeterID, entry.Record.CiphertextHash})
 		}
 	}

@@ -2,18 +2,12 @@ package shard
 
 import (
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"blindcohort/internal/crypto/lattice/validity"
 	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/wire"
 )
-
-// maxProvingTime is how long an attempt counts as an upload in transit before its last seed. The
-// coordinator would otherwise take meters with slow links or processors for absent, and seal the round.
-const maxProvingTime = 10 * time.Second
 
 // attemptTable holds each meter's latest proof attempt on this replica. The proof is sound only if
 //
@@ -23,8 +17,6 @@ const maxProvingTime = 10 * time.Second
 // The table is therefore never evicted during the upload phase. A restart loses it, and the new nonce
 // then invalidates every earlier commitment. Callers verify the signatures of all messages.
 type attemptTable struct {
-	activeCount atomic.Int64 // attempts before their last seed and within maxProvingTime
-
 	mutex    sync.Mutex
 	cursor   protocol.Cursor
 	nonce    wire.Digest
@@ -38,9 +30,8 @@ type attempt struct {
 	signingKey       identity.PublicKey
 	transcript       validity.Transcript
 	hasEnded         bool
-	hasChangedRecord bool   // since the meter's first attempt
-	hasProjections   bool   // in this attempt or an earlier one
-	leaveActive      func() // removes the attempt from activeCount; idempotent
+	hasChangedRecord bool // since the meter's first attempt
+	hasProjections   bool // in this attempt or an earlier one
 }
 
 func (a *attempt) getID() protocol.AttemptID {
@@ -103,13 +94,9 @@ func (t *attemptTable) addCommitment(cursor protocol.Cursor, message *protocol.C
 		Binding: binding, CiphertextHash: message.Record.CiphertextHash, Commitment: message.Commitment, ProjectionSeed: validity.GenerateSeed(),
 	}}
 	if latest != nil {
-		latest.leaveActive()
 		started.hasChangedRecord = latest.hasChangedRecord || latest.transcript.Binding != binding
 		started.hasProjections = latest.hasProjections
 	}
-	t.activeCount.Add(1)
-	started.leaveActive = sync.OnceFunc(func() { t.activeCount.Add(-1) })
-	time.AfterFunc(maxProvingTime, started.leaveActive)
 	t.attempts[meterID] = started
 	return started.transcript.ProjectionSeed, nil
 }
@@ -155,7 +142,6 @@ func (t *attemptTable) addPolynomialHash(round protocol.RoundID, message *protoc
 		if a.transcript.WeightSeed == (validity.Seed{}) {
 			return protocol.Errorf(protocol.NoAttempt, "the polynomial hash precedes the projections")
 		}
-		a.leaveActive()
 		return storeAnswer(a, message.Hash, &a.transcript.PolynomialHash, &a.transcript.ColumnSeed)
 	})
 }

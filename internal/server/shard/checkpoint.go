@@ -3,14 +3,18 @@ package shard
 import (
 	"context"
 	"slices"
+	"time"
 
 	"blindcohort/internal/control"
+	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/replica"
 	"blindcohort/internal/server/httpapi"
 	"blindcohort/internal/server/machine"
 	"blindcohort/internal/wire"
 )
+
+const maxCheckpointWait = 200 * time.Millisecond
 
 // recordStateLoss notes that the state before it may lack acknowledged commands. The round of that
 // state may have been sealed since, so it accepts no further upload.
@@ -35,6 +39,11 @@ func (s *State) hashRosterPrefix(rosterCount int) wire.Digest {
 			s.roster[index].Credential.MeterID.Code(c)
 		}
 	}))
+}
+
+// hasRosterOf reports whether the roster starts with the checkpoint's.
+func (s *State) hasRosterOf(checkpoint *control.Checkpoint) bool {
+	return checkpoint.RosterCount <= len(s.roster) && checkpoint.RosterDigest == s.hashRosterPrefix(checkpoint.RosterCount)
 }
 
 func (s *State) newCheckpoint() control.Checkpoint {
@@ -65,7 +74,7 @@ func (s *State) compareCheckpoint(round protocol.RoundID, previous *control.Chec
 	if comparison.Round == round {
 		comparison.Current = s.newCheckpoint()
 	}
-	if previous.RosterCount > comparison.Current.RosterCount || previous.RosterDigest != s.hashRosterPrefix(previous.RosterCount) {
+	if previous.RosterCount > comparison.Current.RosterCount || !s.hasRosterOf(previous) {
 		comparison.LacksCheckIns, comparison.MissingReceiptCount = true, previous.CountReceipts()
 	} else {
 		comparison.MissingReceiptCount = previous.CountReceiptsAbsentFrom(&comparison.Current)
@@ -77,6 +86,8 @@ func (s *State) compareCheckpoint(round protocol.RoundID, previous *control.Chec
 	return comparison
 }
 
+// serveCheckpoint confirms the uploads in the checkpoint that the coordinator has stored, and answers with
+// the next one.
 func (s *Service) serveCheckpoint(ctx context.Context, call *httpapi.Call) error {
 	var previous control.Checkpoint
 	round := call.GetRound()
@@ -86,6 +97,19 @@ func (s *Service) serveCheckpoint(ctx context.Context, call *httpapi.Call) error
 	// Without the barrier, a replica that lags would look like one that has lost state.
 	if err := (*s.log.Load()).Barrier(ctx); err != nil {
 		return machine.ConvertLogError(err)
+	}
+	meterIDs := machine.Query(s.machine, func(state *State) []identity.MeterID { return state.listConfirmable(round, &previous) })
+	if len(meterIDs) > 0 {
+		if err := s.propose(ctx, &confirmUploads{meterList{round, meterIDs}}, nil); err != nil {
+			return err
+		}
+	}
+	// Holding the answer while it has nothing new spares the next receipt a poll interval.
+	if previous.Phase == protocol.PhaseUpload {
+		unchanged := progress{protocol.Cursor{Round: round, Phase: previous.Phase}, previous.CountReceipts()}
+		ctx, cancel := context.WithTimeout(ctx, maxCheckpointWait)
+		defer cancel()
+		s.committedProgress.WaitUntil(ctx, func(current progress) bool { return current != unchanged })
 	}
 	return call.WriteMessage(machine.Query(s.machine, func(state *State) *control.Comparison {
 		return state.compareCheckpoint(round, &previous)

@@ -13,9 +13,12 @@ import (
 
 func newDefinition(index int, authority identity.PublicKey) machine.Definition[*State] {
 	return machine.Definition[*State]{
-		NewState:            func() *State { return newState(index, authority) },
-		Commands:            []machine.Command[*State]{new(followDirective), new(addCheckIn), new(addUpload), new(recordStateLoss)},
-		OldSnapshotDecoders: []func(*State, *wire.Codec){(*State).codeVersion1},
+		NewState: func() *State { return newState(index, authority) },
+		Commands: []machine.Command[*State]{
+			new(followDirective), new(addCheckIn), new(addUpload), new(recordStateLoss),
+			new(confirmUploads), new(countParticipations), new(addUnconfirmedUpload),
+		},
+		OldSnapshotDecoders: []func(*State, *wire.Codec){(*State).codeVersion1, (*State).codeVersion2},
 		NewStateLossCommand: func(loss replica.StateLoss) machine.Command[*State] { return &recordStateLoss{loss} },
 	}
 }
@@ -42,7 +45,10 @@ func (*followDirective) Apply(s *State, payload []byte) error {
 	if next.Round > current.Round {
 		s.archive.addRound(s, next.Round)
 		s.roster, s.tickets, s.sum, s.receiptCount = nil, nil, nil, 0
-		s.rosterIndexes = map[identity.MeterID]int{}
+		s.unconfirmed, s.rosterIndexes = meterSet{}, map[identity.MeterID]int{}
+	}
+	if next.Round.Sequence() > current.Round.Sequence() {
+		s.participations = participationTable{}
 	}
 	if next.Round > current.Round || current.Phase == protocol.PhaseIdle && next.Phase != protocol.PhaseIdle {
 		s.archive.closeGap(next.Round)
@@ -78,7 +84,7 @@ func (a *addCheckIn) Apply(s *State, _ []byte) error {
 }
 
 // addUpload adds the verified ciphertext in its payload to the sum, unless the meter already has one
-// there. A receipt is issued if and only if it returns nil.
+// there. Only released logs have it: their receipts were issued at once, and counted toward no limit.
 type addUpload struct {
 	Round  protocol.RoundID
 	Record protocol.Record
@@ -101,4 +107,17 @@ func (a *addUpload) Apply(s *State, ciphertext []byte) error {
 	s.findEntry(record.MeterID).Record = &record
 	s.receiptCount++
 	return nil
+}
+
+// addUnconfirmedUpload is [addUpload] for an upload whose receipt waits for [confirmUploads].
+type addUnconfirmedUpload struct{ addUpload }
+
+func (a *addUnconfirmedUpload) Apply(s *State, ciphertext []byte) error {
+	previousCount := s.receiptCount
+	err := a.addUpload.Apply(s, ciphertext)
+	if s.receiptCount > previousCount {
+		s.unconfirmed[a.Record.MeterID] = true
+		s.participations.addRound(a.Record.MeterID, a.Round)
+	}
+	return err
 }

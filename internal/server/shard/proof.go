@@ -41,6 +41,7 @@ func (s *Service) serveCommitment(ctx context.Context, call *httpapi.Call) error
 	if !signingKey.Verify(message.Hash(binding), message.Signature) {
 		return protocol.Errorf(protocol.Unauthorized, "the commitment is not signed by meter %d", message.Record.MeterID)
 	}
+	defer s.activity.startRequest(uploading.Round, message.Record.MeterID)(maxProvingTime)
 	seed, err := s.attempts.addCommitment(uploading, &message, binding, signingKey)
 	if err != nil {
 		return err
@@ -64,6 +65,7 @@ func (s *Service) serveProjections(ctx context.Context, call *httpapi.Call) erro
 	if !running.signingKey.Verify(message.Hash(), message.Signature) {
 		return protocol.Errorf(protocol.Unauthorized, "the projections are not signed by meter %d", message.Attempt.MeterID)
 	}
+	defer s.activity.startRequest(round, message.Attempt.MeterID)(maxProvingTime)
 	current, err := s.getUploadTerms(ctx, round)
 	if err != nil {
 		return err
@@ -92,6 +94,7 @@ func (s *Service) servePolynomialHash(ctx context.Context, call *httpapi.Call) e
 	if !running.signingKey.Verify(signed.Hash(), message.Signature) {
 		return protocol.Errorf(protocol.Unauthorized, "the transcript is not signed by meter %d", message.Attempt.MeterID)
 	}
+	defer s.activity.startRequest(uploading.Round, message.Attempt.MeterID)(0)
 	current, err := s.getUploadTerms(ctx, uploading.Round)
 	if err != nil {
 		return err

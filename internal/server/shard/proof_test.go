@@ -26,10 +26,11 @@ import (
 type uploadRound struct {
 	*shardtest.Group
 	t            *testing.T
+	authority    *identity.Signer
 	round        *protocol.Round
 	key          protocol.RoundKey
+	fixture      *validitytest.Fixture
 	meter, other *testMeter
-	openRound    func(protocol.RoundID) // up to its upload phase, with new uploads
 }
 
 type testMeter struct {
@@ -41,37 +42,55 @@ type testMeter struct {
 func runUploadRound(t *testing.T, body func(r *uploadRound)) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
-		authority := identity.NewSigner([32]byte{1})
-		r := &uploadRound{Group: shardtest.NewGroup(t, authority.PublicKey(), identity.NewSigner([32]byte{2})), t: t}
+		r := &uploadRound{t: t, authority: identity.NewSigner([32]byte{1})}
+		r.Group = shardtest.NewGroup(t, r.authority.PublicKey(), identity.NewSigner([32]byte{2}))
+		task := protocoltest.NewTask(1)
+		task.Policy.MaxParticipations = 16
 		var err error
-		r.round, err = protocol.NewRound(protocol.NewRoundID(1, 1), protocoltest.NewTask(1), authority.PublicKey())
+		r.round, err = protocol.NewRound(protocol.NewRoundID(1, 1), task, r.authority.PublicKey())
 		r.check(err)
 		parameters, err := r.round.DeriveParameters(protocoltest.RosterSize)
 		r.check(err)
 		r.key = protocol.RoundKey{Certificate: protocol.Certificate{RosterSize: protocoltest.RosterSize}, PublicKey: validitytest.NewPublicKey(parameters, [32]byte{})}
-		fixture := validitytest.NewFixture(t, parameters, r.key.PublicKey)
-		checkIn := func(id identity.MeterID) *testMeter {
-			keys := identity.NewMeterKeys([32]byte{byte(id)})
-			m := &testMeter{id, keys.Signer, fixture.Encrypt(t, 0)}
-			message := protocol.CheckIn{
-				Credential: identity.Credential{MeterID: id, SigningKey: keys.Signer.PublicKey(), VRFKey: keys.VRF.PublicKey(), FirstSequence: 1},
-				Commitment: r.round.HashCommitment(id, parameters.HashHeaders(m.upload.Ciphertext)),
-			}
-			message.Credential.Signature = authority.Sign(message.Credential.Digest())
-			message.Signature = m.signer.Sign(r.round.HashCheckIn(message.Commitment))
-			r.PostMessage(protocol.RouteCheckIn, &message, r.round.ID)
-			return m
-		}
-		r.openRound = func(id protocol.RoundID) {
-			r.round, err = protocol.NewRound(id, r.round.Task, authority.PublicKey())
-			r.check(err)
-			r.EnterPhase(r.round, protocol.PhaseCheckIn, &r.key)
-			r.meter, r.other = checkIn(7), checkIn(8)
-			r.EnterPhase(r.round, protocol.PhaseUpload, &r.key)
-		}
+		r.fixture = validitytest.NewFixture(t, parameters, r.key.PublicKey)
 		r.openRound(r.round.ID)
 		body(r)
 	})
+}
+
+func (r *uploadRound) openCheckIn(id protocol.RoundID) {
+	var err error
+	r.round, err = protocol.NewRound(id, r.round.Task, r.authority.PublicKey())
+	r.check(err)
+	r.EnterPhase(r.round, protocol.PhaseCheckIn, &r.key)
+	synctest.Wait()
+}
+
+// checkIn returns a meter with a new upload, and the replica's answer to its check-in.
+func (r *uploadRound) checkIn(id identity.MeterID) (*testMeter, error) {
+	parameters, err := r.round.DeriveParameters(protocoltest.RosterSize)
+	r.check(err)
+	keys := identity.NewMeterKeys([32]byte{byte(id)})
+	m := &testMeter{id, keys.Signer, r.fixture.Encrypt(r.t, 0)}
+	message := protocol.CheckIn{
+		Credential: identity.Credential{MeterID: id, SigningKey: keys.Signer.PublicKey(), VRFKey: keys.VRF.PublicKey(), FirstSequence: 1},
+		Commitment: r.round.HashCommitment(id, parameters.HashHeaders(m.upload.Ciphertext)),
+	}
+	message.Credential.Signature = r.authority.Sign(message.Credential.Digest())
+	message.Signature = m.signer.Sign(r.round.HashCheckIn(message.Commitment))
+	_, err = r.SendRequest(0, client.Request{Route: protocol.RouteCheckIn, Arguments: []any{r.round.ID}, Body: [][]byte{wire.Marshal(&message)}})
+	return m, err
+}
+
+// openRound takes a round to its upload phase, with new uploads.
+func (r *uploadRound) openRound(id protocol.RoundID) {
+	r.t.Helper()
+	r.openCheckIn(id)
+	var meterErr, otherErr error
+	r.meter, meterErr = r.checkIn(7)
+	r.other, otherErr = r.checkIn(8)
+	r.check(errors.Join(meterErr, otherErr))
+	r.EnterPhase(r.round, protocol.PhaseUpload, &r.key)
 }
 
 func (r *uploadRound) check(err error) {
@@ -159,7 +178,7 @@ func TestProvedUploadIsLoggedWithoutItsProof(t *testing.T) {
 		a := r.startAttempt(uploadtest.RecordStep)
 		r.finishAttempt(a, uploadtest.CommitmentStep)
 		entries := r.GetEntries()
-		if entry := entries[len(entries)-1]; !bytes.HasSuffix(entry, slices.Concat(wire.Marshal(&a.Record), a.Ciphertext)) {
+		if entry := entries[len(entries)-2]; !bytes.HasSuffix(entry, slices.Concat(wire.Marshal(&a.Record), a.Ciphertext)) {
 			r.t.Errorf("the log entry has %d bytes, expected it to end with the record and the ciphertext", len(entry))
 		}
 		if status := r.GetStatus(0); status.VerificationCount != 1 || status.ReceiptCount != 1 {
@@ -174,7 +193,7 @@ func TestSpilledUploadIsVerifiedAndLogged(t *testing.T) {
 		a := r.newAttempt(r.meter, shardtest.SpillingReplicaIndex, validitytest.Strategy{KeepsTrueF: true})
 		r.finishAttempt(a, uploadtest.RecordStep)
 		entries, status := r.GetEntries(), r.GetStatus(shardtest.SpillingReplicaIndex)
-		if !bytes.HasSuffix(entries[len(entries)-1], a.Ciphertext) || status.VerificationCount != 1 {
+		if !bytes.HasSuffix(entries[len(entries)-2], a.Ciphertext) || status.VerificationCount != 1 {
 			r.t.Errorf("status is %+v, expected one verification and a log entry that ends with the ciphertext", status)
 		}
 	})
@@ -462,26 +481,5 @@ func TestLaterAttemptKeepsTheCiphertextButNotTheProof(t *testing.T) {
 			r.t.Fatalf("offsets are %d and %d, expected %d and %d", a.Offset, later.Offset, sentSize, len(a.Ciphertext))
 		}
 		r.finishAttempt(later, uploadtest.CiphertextStep)
-	})
-}
-
-func TestProvingMeterCountsAsTransmitting(t *testing.T) {
-	runUploadRound(t, func(r *uploadRound) {
-		var counts []int
-		observeCount := func(err error) {
-			r.check(err)
-			synctest.Wait()
-			counts = append(counts, r.GetStatus(0).ActiveUploadCount)
-		}
-		a := r.startAttempt(uploadtest.RecordStep)
-		observeCount(a.SendCommitment())
-		observeCount(errors.Join(a.SendRecord(), a.SendCommitment())) // replaces the attempt
-		observeCount(a.RunSteps(uploadtest.ProjectionsStep, uploadtest.PolynomialHashStep))
-		observeCount(a.RunSteps(uploadtest.RecordStep, uploadtest.CommitmentStep))
-		time.Sleep(time.Minute) // virtual
-		observeCount(nil)
-		if expected := []int{1, 1, 0, 1, 0}; !slices.Equal(counts, expected) {
-			r.t.Errorf("active upload counts are %v, expected %v", counts, expected)
-		}
 	})
 }

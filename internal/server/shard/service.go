@@ -28,6 +28,7 @@ type Service struct {
 	board         *httpapi.Board
 	receiptSigner *identity.Signer
 	attempts      attemptTable
+	activity      activityTable
 	transfers     *transferTable
 	statements    *memo.Cache[wire.Digest, *validity.Statement] // by certificate digest
 	verifier      *proofVerifier
@@ -35,6 +36,9 @@ type Service struct {
 	faults        faultList
 	restartScores restartScores
 	ranges        *memo.Cache[rangeKey, httpapi.Resource]
+
+	committedProgress, confirmedProgress *machine.Watch[progress]
+	participationReports                 chan *countParticipations
 }
 
 type rangeKey struct {
@@ -54,6 +58,10 @@ func NewService(index int, authority identity.PublicKey, receiptSigner *identity
 		verifier:      newProofVerifier((*validity.Statement).Verify),
 		restartScores: restartScores{},
 		ranges:        memo.New[rangeKey, httpapi.Resource](16),
+
+		committedProgress:    machine.NewWatch(progress{}),
+		confirmedProgress:    machine.NewWatch(progress{}),
+		participationReports: make(chan *countParticipations, maxQueuedReportCount),
 	}
 	s.machine = machine.New(newDefinition(index, authority), s.publishState)
 	return s
@@ -65,11 +73,10 @@ func (s *Service) GetStateMachine() replica.StateMachine { return s.machine }
 // Attach gives the service its log. It must precede the first request.
 func (s *Service) Attach(log machine.Log) { s.log.Store(&log) }
 
-// Run does nothing until ctx is done: a shard acts only on requests.
-func (s *Service) Run(ctx context.Context) { <-ctx.Done() }
-
 // publishState runs after every change of the state.
 func (s *Service) publishState(state *State) {
+	publishProgress(s.committedProgress, progress{state.getCursor(), state.receiptCount})
+	publishProgress(s.confirmedProgress, progress{state.getCursor(), state.receiptCount - len(state.unconfirmed)})
 	previous, _ := s.board.GetDirective()
 	if previous == state.directive {
 		return
@@ -77,6 +84,7 @@ func (s *Service) publishState(state *State) {
 	if summaries, isSealed := s.attempts.reset(state.getCursor()); isSealed && !state.archive.isInGap(state.getCursor().Round) {
 		s.faults.addFaults(s.restartScores.findAbandoningMeters(state, summaries)...)
 	}
+	s.queueParticipations(state, s.activity.reset(state.getCursor()))
 	s.transfers.reset(state.getCursor())
 	s.board.Publish(state.directive)
 	log := s.log.Load()
@@ -102,7 +110,7 @@ func (s *Service) FillStatus(status *control.ReplicaStatus) {
 		status.RosterCount, status.TicketCount, status.ReceiptCount = len(state.roster), len(state.tickets), state.receiptCount
 		return nil
 	})
-	status.ActiveUploadCount = int(s.transfers.activeCount.Load() + s.attempts.activeCount.Load())
+	status.ActiveUploadCount = s.activity.countActive()
 	_, status.FaultRevision = s.faults.getFaults()
 	status.VerificationCount, status.VerificationSeconds = s.verifier.count.Load(), time.Duration(s.verifier.totalTime.Load()).Seconds()
 }

@@ -86,6 +86,10 @@ type simulation struct {
 	rosters    map[protocol.RoundID]*control.Roster
 	sums       map[protocol.RoundID]*control.Sum
 	rangeCount map[protocol.RoundID]int
+
+	checkpoints map[protocol.RoundID]control.Checkpoint // that the coordinator has stored
+	// isPublishable says that the sealed round has no unconfirmed upload, which the coordinator waits for.
+	isPublishable map[protocol.RoundID]bool
 }
 
 func TestSimulation(t *testing.T) {
@@ -102,6 +106,7 @@ func runSchedule(random machinetest.Random, coverage machinetest.Coverage) *simu
 		random: random, coverage: coverage,
 		isAccepted: map[request]bool{}, rosters: map[protocol.RoundID]*control.Roster{},
 		sums: map[protocol.RoundID]*control.Sum{}, rangeCount: map[protocol.RoundID]int{},
+		checkpoints: map[protocol.RoundID]control.Checkpoint{}, isPublishable: map[protocol.RoundID]bool{},
 	}
 	s.group = machinetest.NewGroup(random, coverage, newDefinition(0, identity.PublicKey{}), s.observeLeader)
 	s.issueDirective(protocol.Cursor{Round: protocol.NewRoundID(1, 1)})
@@ -113,6 +118,8 @@ func runSchedule(random machinetest.Random, coverage machinetest.Coverage) *simu
 			s.sendDirective(&s.directives[random.IntN(len(s.directives))])
 		case draw < 0.1:
 			s.recordSummaries(s.group.DrawState())
+		case draw < 0.2:
+			s.exchangeCheckpoint(s.group.DrawState())
 		case draw < 0.7:
 			s.sendRequest(s.drawRequest(), s.group.DrawState())
 		}
@@ -188,11 +195,15 @@ func (s *simulation) drawRequest() request {
 func (s *simulation) sendRequest(r request, state *State) {
 	onAnswer := func(err error) { s.recordAnswer(r, err) }
 	if r.isUpload {
-		command := &addUpload{r.round, r.newRecord()}
-		if isCommitted, err := state.checkUpload(command.Record.NewReceipt(r.round)); isCommitted || err != nil {
+		command := &addUnconfirmedUpload{addUpload{r.round, r.newRecord()}}
+		if isCommitted, isConfirmed, err := state.checkReceipt(command.Record.NewReceipt(r.round)); isConfirmed || err != nil {
 			onAnswer(err)
-		} else {
-			s.group.Propose(command, getMaterial().ciphertexts[r.getCiphertextIndex()], onAnswer)
+		} else if !isCommitted {
+			s.group.Propose(command, getMaterial().ciphertexts[r.getCiphertextIndex()], func(err error) {
+				if err != nil { // a receipt needs a later request
+					onAnswer(err)
+				}
+			})
 		}
 		return
 	}
@@ -204,6 +215,16 @@ func (s *simulation) sendRequest(r request, state *State) {
 		onAnswer(err)
 	} else {
 		s.group.Propose(command, nil, onAnswer)
+	}
+}
+
+// exchangeCheckpoint confirms the stored checkpoint through a replica, and stores that replica's.
+func (s *simulation) exchangeCheckpoint(state *State) {
+	round := state.getCursor().Round
+	stored := s.checkpoints[round]
+	s.group.Propose(&confirmUploads{meterList{round, slices.Sorted(slices.Values(state.listConfirmable(round, &stored)))}}, nil, nil)
+	if next := state.newCheckpoint(); stored.CountReceiptsAbsentFrom(&next) == 0 {
+		s.checkpoints[round] = next
 	}
 }
 
@@ -226,7 +247,13 @@ func (s *simulation) observeLeader(state *State) {
 	previous := s.cursor
 	s.cursor = state.getCursor()
 	require(!s.cursor.IsBefore(previous), "the shard moved back from %v to %v", previous, s.cursor)
-	for _, entry := range state.roster {
+	if s.cursor.Phase == protocol.PhaseSeal && len(state.unconfirmed) == 0 {
+		s.isPublishable[s.cursor.Round] = true
+	}
+	stored := s.checkpoints[s.cursor.Round]
+	for index, entry := range state.roster {
+		require(entry.Record == nil || state.unconfirmed[entry.Record.MeterID] || stored.HasReceipt(index),
+			"the upload of meter %d is confirmed, but in no stored checkpoint", entry.Credential.MeterID)
 		require(entry.Record == nil || bytes.Equal(entry.Record.Counts, recordCounts), "the record of meter %d aliases its log entry", entry.Credential.MeterID)
 	}
 	if s.cursor != previous {
@@ -259,7 +286,12 @@ func (s *simulation) checkProgress() {
 		s.group.Step()
 		r := request{isUpload: phase == protocol.PhaseUpload, round: round, meterID: meterID}
 		s.sendRequest(r, s.group.DrawState())
+		for range 2 {
+			s.group.Step()
+			s.exchangeCheckpoint(s.group.DrawState())
+		}
 		s.group.Step()
+		s.sendRequest(r, s.group.DrawState())
 		require(s.isAccepted[r], "%+v is not accepted after the faults have stopped", r)
 	}
 	s.issueDirective(protocol.Cursor{Round: round + 1})
@@ -299,7 +331,7 @@ func (s *simulation) checkRound(round protocol.RoundID) {
 		require(checkInCount <= roster.Size && len(receipts) <= roster.Size,
 			"round %v has %d check-ins, %d receipts and a roster of %d", round, checkInCount, len(receipts), roster.Size)
 	}
-	if sum := s.sums[round]; sum != nil {
+	if sum := s.sums[round]; s.isPublishable[round] {
 		require(sum.ContributorCount == len(receipts) && bytes.Equal(sum.Ciphertext, expected.Marshal()),
 			"the sum of round %v, with %d contributors, is not the sum of its %d receipted uploads", round, sum.ContributorCount, len(receipts))
 		s.coverage["sealed rounds"]++

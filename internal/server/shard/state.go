@@ -33,8 +33,11 @@ type State struct {
 	archive   archive
 	losses    []replica.StateLoss
 
+	unconfirmed    meterSet // uploads in the sum whose receipts wait for the coordinator; see receipts.go
+	participations participationTable
+
 	rosterIndexes map[identity.MeterID]int
-	receiptCount  int
+	receiptCount  int // of the uploads in the sum, confirmed or not
 }
 
 // terms is what a directive implies for checking requests. It is immutable.
@@ -46,7 +49,10 @@ type terms struct {
 }
 
 func newState(index int, authority identity.PublicKey) *State {
-	return &State{index: index, authority: authority, directive: new(control.Directive), rosterIndexes: map[identity.MeterID]int{}}
+	return &State{
+		index: index, authority: authority, directive: new(control.Directive),
+		unconfirmed: meterSet{}, participations: participationTable{}, rosterIndexes: map[identity.MeterID]int{},
+	}
 }
 
 func deriveTerms(directive *control.Directive, authority identity.PublicKey) (derived terms, err error) {
@@ -72,6 +78,13 @@ func deriveTerms(directive *control.Directive, authority identity.PublicKey) (de
 
 // Code implements [wire.Message].
 func (s *State) Code(c *wire.Codec) {
+	s.codeVersion2(c)
+	s.unconfirmed.Code(c)
+	s.participations.Code(c)
+}
+
+// codeVersion2 codes the fields of snapshot format version 2, with which version 3 starts.
+func (s *State) codeVersion2(c *wire.Codec) {
 	s.codeVersion1(c)
 	wire.List(c, &s.losses)
 	wire.List(c, &s.archive.gaps)
@@ -140,6 +153,9 @@ func (s *State) checkCheckIn(round protocol.RoundID, checkIn *protocol.CheckIn) 
 	shardCount := len(s.directive.Announcement.Directory.Shards)
 	if owner := protocol.AssignPartition(meterID, shardCount); owner != s.index {
 		return false, protocol.Errorf(protocol.Misdirected, "meter %d belongs to shard %d, not %d", meterID, owner, s.index)
+	}
+	if limit := s.terms.round.Task.Policy.MaxParticipations; s.participations[meterID].count >= limit {
+		return false, protocol.Errorf(protocol.LimitReached, "meter %d has taken part in max_participations %d rounds of this task", meterID, limit)
 	}
 	if capacity := s.terms.round.Task.Policy.MaxRosterSize / shardCount; len(s.roster) >= capacity {
 		return false, protocol.Errorf(protocol.Closed, "the roster of shard %d is full at %d meters", s.index, capacity)

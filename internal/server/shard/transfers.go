@@ -3,7 +3,6 @@ package shard
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -40,7 +39,6 @@ type transferTable struct {
 	spillDirectory string
 	loadWindow     *semaphore.Weighted // bounds the spilled transfers that are in memory
 	bufferSize     int
-	activeCount    atomic.Int64 // transfers that a request holds, and requests that wait for the window
 	buffers        sync.Pool
 	window         *semaphore.Weighted
 
@@ -117,8 +115,6 @@ func (t *transferTable) admit(ctx context.Context, cursor protocol.Cursor, runni
 	ctx, cancel := context.WithTimeout(ctx, maxAdmissionWait)
 	defer cancel()
 	weight := int64(getWindowWeight(sizes.ciphertextSize))
-	t.activeCount.Add(1) // otherwise the coordinator would take a long queue for a stall, and close the uploads
-	defer t.activeCount.Add(-1)
 	if t.window.Acquire(ctx, weight) != nil {
 		return 0, protocol.Errorf(protocol.Overloaded, "no upload could be admitted within %v", maxAdmissionWait)
 	}
@@ -239,7 +235,6 @@ func (t *transferTable) acquire(ctx context.Context, id protocol.AttemptID, offs
 	}
 	ctx, entry.cancelReading = context.WithCancel(ctx)
 	entry.released = make(chan struct{})
-	t.activeCount.Add(1)
 	return ctx, entry, nil
 }
 
@@ -257,7 +252,6 @@ func (t *transferTable) finishReading(entry *transfer, received int) {
 func (t *transferTable) release(entry *transfer) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.activeCount.Add(-1)
 	entry.leaveWindow()
 	close(entry.released)
 	entry.released, entry.lastUse = nil, time.Now()

@@ -17,22 +17,6 @@ import (
 	"blindcohort/internal/wire"
 )
 
-func TestQueuedUploadCountsAsActive(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		table := newTransferTable(100, t.TempDir())
-		if !table.window.TryAcquire(windowSize) {
-			t.Fatal("the window of a new table is not empty")
-		}
-		go func() { _, _ = table.admit(t.Context(), protocol.Cursor{}, new(attempt), transferSizes{100, 0}, 0) }()
-		time.Sleep(maxAdmissionWait - time.Millisecond)
-		waitingCount := table.activeCount.Load()
-		time.Sleep(time.Second)
-		if finalCount := table.activeCount.Load(); waitingCount != 1 || finalCount != 0 {
-			t.Errorf("activeCount is %d during the wait and %d after it, expected 1 and 0", waitingCount, finalCount)
-		}
-	})
-}
-
 func TestTransferTableStaysWithinItsBuffer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const size = 100

@@ -41,20 +41,6 @@ func (s *Service) getUploadTerms(ctx context.Context, round protocol.RoundID) (c
 	return current, err
 }
 
-// serveReceipt writes the receipt if its upload is committed, and reports whether it did.
-func (s *Service) serveReceipt(call *httpapi.Call, receipt *protocol.Receipt) (isServed bool, err error) {
-	err = s.machine.Read(func(state *State) (err error) {
-		isServed, err = state.checkUpload(receipt)
-		return err
-	})
-	if !isServed {
-		return false, err
-	}
-	receipt.Signature = s.receiptSigner.Sign(receipt.Digest())
-	call.ReleaseIfCrowded()
-	return true, call.WriteMessage(&protocol.UploadStatus{Receipt: receipt})
-}
-
 func (s *Service) serveRecord(ctx context.Context, call *httpapi.Call) error {
 	var record protocol.Record
 	uploading := protocol.Cursor{Round: call.GetRound(), Phase: protocol.PhaseUpload}
@@ -62,7 +48,7 @@ func (s *Service) serveRecord(ctx context.Context, call *httpapi.Call) error {
 		return err
 	}
 	current, termsErr := s.getTerms(ctx, uploading)
-	isServed, err := s.serveReceipt(call, record.NewReceipt(uploading.Round))
+	isServed, err := s.serveReceipt(ctx, call, record.NewReceipt(uploading.Round))
 	if isServed {
 		return err
 	} else if termsErr != nil {
@@ -74,6 +60,7 @@ func (s *Service) serveRecord(ctx context.Context, call *httpapi.Call) error {
 	} else if err != nil {
 		return err
 	}
+	defer s.activity.startRequest(uploading.Round, record.MeterID)(maxProvingTime)
 	status, err := s.attempts.getStatus(uploading, record.MeterID)
 	if err != nil {
 		return err
@@ -116,7 +103,7 @@ func (s *Service) serveCiphertext(ctx context.Context, call *httpapi.Call) error
 	}
 	err := s.receiveCiphertext(ctx, call, receipt, id, offset)
 	// Whatever happened to this request, the state decides: another may have committed the upload.
-	isServed, stateErr := s.serveReceipt(call, receipt)
+	isServed, stateErr := s.serveReceipt(ctx, call, receipt)
 	if isServed || protocol.GetCode(stateErr) == protocol.Closed {
 		return stateErr
 	}
@@ -144,6 +131,7 @@ func (s *Service) receiveCiphertext(ctx context.Context, call *httpapi.Call, rec
 	if running.record.CiphertextHash != receipt.CiphertextHash {
 		return protocol.Errorf(protocol.NoAttempt, "the attempt is for ciphertext %v", running.record.CiphertextHash)
 	}
+	defer s.activity.startRequest(receipt.Round, id.MeterID)(0)
 	readContext, transfer, err := s.transfers.acquire(ctx, id, offset)
 	if err != nil {
 		return err
@@ -161,7 +149,7 @@ func (s *Service) receiveCiphertext(ctx context.Context, call *httpapi.Call, rec
 		}
 		// A follower that abandons a forwarded command makes the leader resend everything in flight after
 		// it, so the proposal outlives the meter's connection. The transfer table bounds their number.
-		return s.propose(context.WithoutCancel(ctx), &addUpload{Round: receipt.Round, Record: running.record}, transfer.getCiphertext())
+		return s.propose(context.WithoutCancel(ctx), &addUnconfirmedUpload{addUpload{receipt.Round, running.record}}, transfer.getCiphertext())
 	}
 	err = call.SignalDuring(protocol.SignalInterval, func() error { return s.transfers.runLoaded(ctx, transfer, commitUpload) })
 	if err == nil || protocol.IsFinal(err) {
@@ -192,6 +180,7 @@ func (s *Service) verifyUpload(current uploadTerms, running *attempt, transfer *
 func (s *Service) refuseInvalidUpload(round protocol.RoundID, running *attempt, cause error) error {
 	meterID := running.record.MeterID
 	s.attempts.endAttempt(round, running.getID())
+	s.activity.endUpload(round, meterID)
 	s.faults.addFaults(control.MeterFault{MeterID: meterID, Kind: control.FaultInvalidUpload, Round: round})
 	return protocol.Errorf(protocol.InvalidUpload, "ciphertext of meter %d: %v", meterID, cause)
 }

@@ -1,9 +1,10 @@
 // Package shardtest runs the replicas of one shard on a log that commits at once, and serves their HTTP
-// routes without a network.
+// routes without a network. A stand-in for the coordinator exchanges checkpoints with it.
 package shardtest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"net/http"
 	"net/http/httptest"
@@ -34,6 +35,13 @@ type Group struct {
 	receiptSigner *identity.Signer
 	log           log
 	muxes         [ReplicaCount]*http.ServeMux
+	stops         [ReplicaCount]func()
+
+	// StopCoordinator leaves the exchange of checkpoints to the test.
+	StopCoordinator  func()
+	coordinatorMutex sync.Mutex
+	round            protocol.RoundID
+	checkpoint       control.Checkpoint // the stored one of round
 }
 
 // log applies each entry to every replica before it returns.
@@ -43,6 +51,7 @@ type log struct {
 	mutex    sync.Mutex
 	entries  [][]byte
 	services [ReplicaCount]*shard.Service
+	changed  chan struct{} // has an element if an entry was applied since the last receive
 }
 
 func (l *log) Propose(_ context.Context, parts ...[]byte) (verdict error) {
@@ -53,19 +62,77 @@ func (l *log) Propose(_ context.Context, parts ...[]byte) (verdict error) {
 	for _, service := range l.services {
 		verdict = service.GetStateMachine().Apply(entry)
 	}
+	select {
+	case l.changed <- struct{}{}:
+	default:
+	}
 	return verdict
 }
 
-func (*log) RequestSnapshot()  {}
-func (*log) AdvanceWatermark() {}
+func (*log) Barrier(context.Context) error { return nil }
+func (*log) RequestSnapshot()              {}
+func (*log) AdvanceWatermark()             {}
 
 // NewGroup returns a shard that has no directive yet.
 func NewGroup(t testing.TB, authority identity.PublicKey, receiptSigner *identity.Signer) *Group {
-	g := &Group{t: t, authority: authority, receiptSigner: receiptSigner}
+	g := &Group{t: t, authority: authority, receiptSigner: receiptSigner, log: log{changed: make(chan struct{}, 1)}}
 	for index := range ReplicaCount {
 		g.RestartReplica(index)
 	}
+	g.StopCoordinator = start(t, g.runCoordinator)
+	t.Cleanup(func() {
+		g.StopCoordinator()
+		for _, stop := range g.stops {
+			stop()
+		}
+	})
 	return g
+}
+
+// start runs work in a goroutine until stop is called.
+func start(t testing.TB, work func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var task sync.WaitGroup
+	task.Go(func() { work(ctx) })
+	return func() { cancel(); task.Wait() }
+}
+
+// runCoordinator stores and returns a checkpoint whenever the shard has more uploads than the stored one.
+func (g *Group) runCoordinator(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-g.log.changed:
+		}
+		g.coordinatorMutex.Lock()
+		isOutdated := g.GetStatus(0).ReceiptCount > g.checkpoint.CountReceipts()
+		g.coordinatorMutex.Unlock()
+		for isOutdated && ctx.Err() == nil {
+			isOutdated = g.ExchangeCheckpoint(1)
+		}
+	}
+}
+
+// ExchangeCheckpoint sends the stored checkpoint to a replica, stores the one in its answer, and reports
+// whether that has further uploads.
+func (g *Group) ExchangeCheckpoint(index int) (isChanged bool) {
+	g.coordinatorMutex.Lock()
+	round, previous := g.round, wire.Marshal(&g.checkpoint)
+	g.coordinatorMutex.Unlock()
+	var comparison control.Comparison
+	body, err := g.SendRequest(index, client.Request{Route: control.RouteCheckpoint, Arguments: []any{round}, Body: [][]byte{previous}})
+	if err = cmp.Or(err, wire.Unmarshal(body, &comparison)); err != nil && g.t.Context().Err() == nil {
+		g.t.Errorf("checkpoint of round %v: %v", round, err)
+	}
+	g.coordinatorMutex.Lock()
+	defer g.coordinatorMutex.Unlock()
+	if err != nil || g.round != round {
+		return false
+	}
+	isChanged = comparison.Current.CountReceiptsAbsentFrom(&g.checkpoint) > 0
+	g.checkpoint = comparison.Current
+	return isChanged
 }
 
 // RestartReplica replaces a replica with one that has only the log. No request may be running.
@@ -76,20 +143,37 @@ func (g *Group) RestartReplica(index int) {
 	}
 	service := shard.NewService(0, g.authority, g.receiptSigner, uploadBufferSize, g.t.TempDir())
 	service.Attach(&g.log)
+	if stop := g.stops[index]; stop != nil {
+		stop()
+	}
+	g.log.mutex.Lock()
+	defer g.log.mutex.Unlock()
 	for _, entry := range g.log.entries {
 		_ = service.GetStateMachine().Apply(entry) // the verdict was delivered when the entry was new
 	}
 	g.log.services[index], g.muxes[index] = service, http.NewServeMux()
 	router := httpapi.NewRouter(g.muxes[index])
 	service.Register(httpapi.Routers{Public: router, Server: router})
+	g.stops[index] = start(g.t, service.Run)
+}
+
+// GetService returns a replica.
+func (g *Group) GetService(index int) *shard.Service {
+	g.log.mutex.Lock()
+	defer g.log.mutex.Unlock()
+	return g.log.services[index]
 }
 
 // GetEntries returns the log.
-func (g *Group) GetEntries() [][]byte { return g.log.entries }
+func (g *Group) GetEntries() [][]byte {
+	g.log.mutex.Lock()
+	defer g.log.mutex.Unlock()
+	return g.log.entries
+}
 
 // GetStatus returns the shard's part of a replica's status.
 func (g *Group) GetStatus(index int) (status control.ReplicaStatus) {
-	g.log.services[index].FillStatus(&status)
+	g.GetService(index).FillStatus(&status)
 	return status
 }
 
@@ -112,7 +196,10 @@ func (g *Group) ServeRequest(index int, request *client.Request, bodySize int) c
 	}
 	received := httptest.NewRequestWithContext(g.t.Context(), method, path, bytes.NewReader(body[:bodySize]))
 	received.ContentLength = int64(len(body))
-	g.muxes[index].ServeHTTP(recorder, received)
+	g.log.mutex.Lock()
+	mux := g.muxes[index]
+	g.log.mutex.Unlock()
+	mux.ServeHTTP(recorder, received)
 	return client.Response{Status: recorder.Code, Body: recorder.Body.Bytes()}
 }
 
@@ -136,8 +223,13 @@ func (g *Group) PostMessage(route protocol.Route, message wire.Message, argument
 // EnterPhase sends the directive for a phase of round. key is used from the upload phase on.
 func (g *Group) EnterPhase(round *protocol.Round, phase protocol.Phase, key *protocol.RoundKey) {
 	g.t.Helper()
+	g.coordinatorMutex.Lock()
+	if round.ID != g.round {
+		g.round, g.checkpoint = round.ID, control.Checkpoint{}
+	}
+	g.coordinatorMutex.Unlock()
 	g.PostMessage(control.RouteDirective, &control.Directive{
-		Revision: uint64(len(g.log.entries) + 1), Task: wire.Marshal(round.Task), RoundKey: wire.Marshal(key),
+		Revision: uint64(len(g.GetEntries()) + 1), Task: wire.Marshal(round.Task), RoundKey: wire.Marshal(key),
 		Announcement: protocol.Announcement{
 			Cursor:    protocol.Cursor{Round: round.ID, Phase: phase},
 			Directory: protocol.Directory{Coordinator: []string{"coordinator.invalid:1"}, Shards: [][]string{{"shard.invalid:1"}}},

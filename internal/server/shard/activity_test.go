@@ -1,0 +1,72 @@
+package shard_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"blindcohort/internal/client"
+	"blindcohort/internal/crypto/lattice/validity/validitytest"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/uploadtest"
+)
+
+func (r *uploadRound) expectActiveCount(expected int, situation string) {
+	r.t.Helper()
+	synctest.Wait()
+	if count := r.GetStatus(0).ActiveUploadCount; count != expected {
+		r.t.Errorf("%s: ActiveUploadCount is %d, expected %d", situation, count, expected)
+	}
+}
+
+func TestMeterIsActiveFromItsRecordToItsReceipt(t *testing.T) {
+	runUploadRound(t, func(r *uploadRound) {
+		r.startAttempt(uploadtest.CommitmentStep) // the second attempt must not count twice
+		a := r.newAttempt(r.meter, 0, validitytest.Strategy{KeepsTrueF: true})
+		for step := uploadtest.RecordStep; step < uploadtest.CiphertextStep; step++ {
+			r.check(a.RunSteps(step, step))
+			time.Sleep(2 * time.Second) // virtual
+			r.expectActiveCount(1, "between two requests")
+		}
+		r.finishAttempt(a, uploadtest.CiphertextStep)
+		r.expectActiveCount(0, "after the receipt")
+	})
+}
+
+func TestSilentMeterStopsCountingAsActive(t *testing.T) {
+	for step := uploadtest.RecordStep; step < uploadtest.CiphertextStep; step++ {
+		runUploadRound(t, func(r *uploadRound) {
+			r.startAttempt(step)
+			time.Sleep(11 * time.Second) // virtual
+			r.expectActiveCount(0, "11 s after the last request")
+		})
+	}
+}
+
+func TestMeterIsActiveUntilItRetries(t *testing.T) {
+	runUploadRound(t, func(r *uploadRound) {
+		start, a := time.Now(), r.startAttempt(uploadtest.ProjectionsStep)
+		sleepLongestBackoff := func() {
+			var backoff time.Duration
+			for range 1000 {
+				backoff = max(backoff, client.ComputeBackoff(100, time.Since(start), time.Second))
+			}
+			time.Sleep(backoff) // virtual
+		}
+		release := r.GetService(0).FillWindow()
+		for range 20 {
+			result := make(chan error)
+			go func() { result <- a.SendPolynomialHash() }()
+			time.Sleep(9 * time.Second) // virtual
+			r.expectActiveCount(1, "in the queue")
+			r.expectError(<-result, protocol.Overloaded, "")
+			sleepLongestBackoff()
+			r.expectActiveCount(1, "after a 429")
+		}
+		release()
+		r.check(a.SendPolynomialHash())
+		r.ServeRequest(0, new(a.NewCiphertextRequest(0)), 100)
+		sleepLongestBackoff()
+		r.expectActiveCount(1, "after an interrupted transfer")
+	})
+}

@@ -1,0 +1,141 @@
+package shard
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"blindcohort/internal/control"
+	"blindcohort/internal/identity"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/server/httpapi"
+	"blindcohort/internal/server/machine"
+	"blindcohort/internal/wire"
+)
+
+// A receipt follows three commits:
+//
+//  1. The shard commits the upload. It is then in the sum, and unconfirmed.
+//  2. The coordinator commits a checkpoint that has the upload. It refuses the round if the shard ever lacks it.
+//  3. The coordinator sends that checkpoint to any replica, which commits [confirmUploads].
+//
+// The coordinator publishes a round only after step 3 for the sealed checkpoint, so every upload in a result
+// has a receipt. An upload that is unconfirmed when its round ends is in no result, and never gets one.
+
+// maxConfirmationWait bounds how long a request waits for step 3.
+const maxConfirmationWait = 5 * time.Second
+
+// confirmUploads says that the coordinator has stored a checkpoint with the uploads of these meters.
+type confirmUploads struct{ meterList }
+
+// meterList names some meters of one round.
+type meterList struct {
+	Round    protocol.RoundID
+	MeterIDs []identity.MeterID
+}
+
+// Code implements [wire.Message].
+func (l *meterList) Code(c *wire.Codec) {
+	l.Round.Code(c)
+	wire.List(c, &l.MeterIDs)
+}
+
+func (u *confirmUploads) Apply(s *State, _ []byte) error {
+	if u.Round == s.getCursor().Round {
+		for _, meterID := range u.MeterIDs {
+			delete(s.unconfirmed, meterID)
+		}
+	}
+	return nil
+}
+
+// meterSet is a set with a canonical encoding.
+type meterSet map[identity.MeterID]bool
+
+// Code implements [wire.Message]. The set must not be nil.
+func (m meterSet) Code(c *wire.Codec) {
+	codeMeterMap(c, m, func(_ *wire.Codec, isMember *bool) { *isMember = true })
+}
+
+// codeMeterMap codes a map that is not nil as a list in ascending order of meter IDs.
+func codeMeterMap[V any](c *wire.Codec, values map[identity.MeterID]V, codeValue func(*wire.Codec, *V)) {
+	meterIDs := slices.Sorted(maps.Keys(values))
+	var previous *identity.MeterID
+	wire.ListFunc(c, &meterIDs, func(c *wire.Codec, meterID *identity.MeterID) {
+		meterID.Code(c)
+		value := values[*meterID]
+		if codeValue(c, &value); !c.IsDecoding() {
+			return
+		}
+		if previous != nil && *meterID <= *previous {
+			c.Failf("meter %d follows meter %d, expected ascending IDs", *meterID, *previous)
+		}
+		values[*meterID], previous = value, new(*meterID)
+	})
+}
+
+// listConfirmable returns the unconfirmed uploads that a stored checkpoint of round has.
+func (s *State) listConfirmable(round protocol.RoundID, stored *control.Checkpoint) (meterIDs []identity.MeterID) {
+	if s.getCursor().Round != round || len(s.unconfirmed) == 0 || !s.hasRosterOf(stored) {
+		return nil
+	}
+	for meterID := range s.unconfirmed {
+		if stored.HasReceipt(s.rosterIndexes[meterID]) {
+			meterIDs = append(meterIDs, meterID)
+		}
+	}
+	return meterIDs
+}
+
+// checkReceipt is [State.checkUpload], but also reports whether the receipt may be signed.
+func (s *State) checkReceipt(receipt *protocol.Receipt) (isCommitted, isConfirmed bool, err error) {
+	isCommitted, err = s.checkUpload(receipt)
+	return isCommitted, isCommitted && (receipt.Round < s.getCursor().Round || !s.unconfirmed[receipt.MeterID]), err
+}
+
+// progress changes whenever a request that waits for a count of uploads must look at the state again.
+type progress struct {
+	cursor      protocol.Cursor
+	uploadCount int
+}
+
+func publishProgress(watch *machine.Watch[progress], next progress) {
+	if current, _ := watch.Get(); current != next {
+		watch.Set(next)
+	}
+}
+
+// serveReceipt answers the call if the receipt's upload is committed, and reports whether it is.
+func (s *Service) serveReceipt(ctx context.Context, call *httpapi.Call, receipt *protocol.Receipt) (isCommitted bool, err error) {
+	var isConfirmed bool
+	isDecided := func(progress) bool {
+		err = s.machine.Read(func(state *State) (err error) {
+			isCommitted, isConfirmed, err = state.checkReceipt(receipt)
+			return err
+		})
+		return isConfirmed || !isCommitted
+	}
+	if !isDecided(progress{}) {
+		ctx, cancel := call.LimitToAvailability(ctx)
+		defer cancel()
+		ctx, cancel = context.WithTimeout(ctx, maxConfirmationWait)
+		defer cancel()
+		endRequest := s.activity.startRequest(receipt.Round, receipt.MeterID)
+		_ = call.SignalDuring(protocol.SignalInterval, func() error {
+			s.confirmedProgress.WaitUntil(ctx, isDecided)
+			return nil
+		})
+		endRequest(0)
+	}
+	if !isCommitted {
+		return false, err
+	}
+	call.ReleaseIfCrowded()
+	if !isConfirmed {
+		return true, protocol.Errorf(protocol.Overloaded, "the upload of meter %d is stored, and its receipt waits for the coordinator's checkpoint", receipt.MeterID)
+	}
+	s.activity.endUpload(receipt.Round, receipt.MeterID)
+	receipt.Signature = s.receiptSigner.Sign(receipt.Digest())
+	return true, call.WriteMessage(&protocol.UploadStatus{Receipt: receipt})
+}
