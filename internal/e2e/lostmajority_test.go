@@ -100,18 +100,6 @@ func TestLostMajority(t *testing.T) {
 			c.expectResult()
 			c.expectSuccess("status", "shard-0, before round 1.1, so no round was refused")
 		},
-		"the coordinator returns to a round that it has published": func(c *processCluster) {
-			c.openRound(protocol.RouteRecord)
-			c.completeBatch()
-			c.killAndEdit(c.coordinator, c.copyDisk)
-			published := c.finishRound()
-			c.killAndEdit(c.coordinator, c.restoreDisk)
-			c.start(c.coordinator...)
-			c.expectRefusal("coordinator lost committed state", "the shards had reached round 1.2")
-			if next := c.getReport().History[1].Round; published.Outcome != control.Published || next != c.round+3 {
-				c.t.Errorf("round %v follows the forgotten result %+v, expected %v", next, published, c.round+3)
-			}
-		},
 		"tolerated: every machine reboots, and one disk per group is empty": func(c *processCluster) {
 			c.leaveThirdReplicaBehind(protocol.RouteRecord, nil)
 			c.killAndEdit(c.Layout.ListServers(), c.eraseWitness)

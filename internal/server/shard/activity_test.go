@@ -23,7 +23,7 @@ func TestMeterIsActiveFromItsRecordToItsReceipt(t *testing.T) {
 	runUploadRound(t, func(r *uploadRound) {
 		r.startAttempt(uploadtest.CommitmentStep) // the second attempt must not count twice
 		a := r.newAttempt(r.meter, 0, validitytest.Strategy{KeepsTrueF: true})
-		for step := uploadtest.RecordStep; step < uploadtest.CiphertextStep; step++ {
+		for step := range uploadtest.CiphertextStep {
 			r.check(a.RunSteps(step, step))
 			time.Sleep(2 * time.Second) // virtual
 			r.expectActiveCount(1, "between two requests")
@@ -34,7 +34,7 @@ func TestMeterIsActiveFromItsRecordToItsReceipt(t *testing.T) {
 }
 
 func TestSilentMeterStopsCountingAsActive(t *testing.T) {
-	for step := uploadtest.RecordStep; step < uploadtest.CiphertextStep; step++ {
+	for step := range uploadtest.CiphertextStep {
 		runUploadRound(t, func(r *uploadRound) {
 			r.startAttempt(step)
 			time.Sleep(11 * time.Second) // virtual

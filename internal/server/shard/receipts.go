@@ -107,7 +107,7 @@ func publishProgress(watch *machine.Watch[progress], next progress) {
 }
 
 // serveReceipt answers the call if the receipt's upload is committed, and reports whether it is.
-func (s *Service) serveReceipt(ctx context.Context, call *httpapi.Call, receipt *protocol.Receipt) (isCommitted bool, err error) {
+func (s *Service) serveReceipt(ctx context.Context, call *httpapi.Call, receipt *protocol.Receipt, signalInterval time.Duration) (isCommitted bool, err error) {
 	var isConfirmed bool
 	isDecided := func(progress) bool {
 		err = s.machine.Read(func(state *State) (err error) {
@@ -122,7 +122,7 @@ func (s *Service) serveReceipt(ctx context.Context, call *httpapi.Call, receipt 
 		ctx, cancel = context.WithTimeout(ctx, maxConfirmationWait)
 		defer cancel()
 		endRequest := s.activity.startRequest(receipt.Round, receipt.MeterID)
-		_ = call.SignalDuring(protocol.SignalInterval, func() error {
+		_ = call.SignalDuring(signalInterval, func() error {
 			s.confirmedProgress.WaitUntil(ctx, isDecided)
 			return nil
 		})

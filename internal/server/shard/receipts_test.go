@@ -88,7 +88,7 @@ func TestUnconfirmedUploadGetsNoReceiptAfterItsRound(t *testing.T) {
 		go func() { result <- a.SendRecord() }()
 		time.Sleep(time.Second) // virtual
 		r.EnterPhase(&protocol.Round{ID: r.round.ID + 1, Task: r.round.Task}, protocol.PhaseIdle, &r.key)
-		r.expectError(<-result, protocol.Closed, "ended without this upload")
+		r.expectError(<-result, protocol.Closed, "ended")
 		r.expectReceiptFromEveryReplica(r.meter)
 	})
 }

@@ -48,7 +48,7 @@ func (s *Service) serveRecord(ctx context.Context, call *httpapi.Call) error {
 		return err
 	}
 	current, termsErr := s.getTerms(ctx, uploading)
-	isServed, err := s.serveReceipt(ctx, call, record.NewReceipt(uploading.Round))
+	isServed, err := s.serveReceipt(ctx, call, record.NewReceipt(uploading.Round), protocol.QueueSignalInterval)
 	if isServed {
 		return err
 	} else if termsErr != nil {
@@ -103,7 +103,7 @@ func (s *Service) serveCiphertext(ctx context.Context, call *httpapi.Call) error
 	}
 	err := s.receiveCiphertext(ctx, call, receipt, id, offset)
 	// Whatever happened to this request, the state decides: another may have committed the upload.
-	isServed, stateErr := s.serveReceipt(ctx, call, receipt)
+	isServed, stateErr := s.serveReceipt(ctx, call, receipt, protocol.SignalInterval)
 	if isServed || protocol.GetCode(stateErr) == protocol.Closed {
 		return stateErr
 	}
