@@ -49,7 +49,28 @@ did most harm over a whole task. The likely reason is that Adam normalizes each 
 wherever the honest gradient is small. `at_bound` uses it when meters train, and one coordinate otherwise, since that is the worst case for decryption.
 Strategies that lower the counts to have groups refused, or that plan over several rounds, were not tried.
 
-docs/simulate.md has the results. The proof bounds the bias, but the whole stolen-key bound still costs about 40% of a long task's gain.
+The proof bounds the bias per round, but without a further limit the whole stolen-key bound cost about 40% of a long task's gain.
+
+## With the limit on participations
+
+Those runs let a stolen key upload in all 240 rounds, which the servers then allowed. They now refuse a meter after `max_participations`,
+so an attacker must choose 32 rounds per key. These are the errors of "raise every weight" for 280 of 40,000 meters, with
+`-round-count 240 -sample-count 400`. Healthy training has 0.2685 under both seeds.
+
+| Rounds in which the keys spend their uploads | Seed 1 | Seed 2 |
+| --- | --- | --- |
+| All, without the limit (`-unlimited`) | 0.2914 | 0.2855 |
+| Spread over all 240 | 0.2706 | 0.2711 |
+| Spread over 121 to 240 | 0.2725 | 0.2724 |
+| 105 to 136 | 0.2710 | 0.2712 |
+| 209 to 240 | 0.2725 | 0.2728 |
+| **1 to 32** | 0.2751 | 0.2739 |
+
+The limit lowers the worst case from 8.5% to 2.5%. The first rounds are the worst, although training has 208 rounds left to recover; why
+was not investigated. With the attack in rounds 1 to 32, 357 keys give 0.2753 against 0.2681, and 28 keys 0.2686 against 0.2678.
+
+The experiment gives every slot the largest norm of one slot, 9.2 clip norms. One upload reaches only 6.8 in all eight at once, because
+the slots' remainders share a bound, so these figures are somewhat high.
 
 ## Mistakes
 
