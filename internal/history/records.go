@@ -74,6 +74,10 @@ type Fault struct {
 	// Peer is the other side of a partition: "servers", "meters" or "all". It is empty for other
 	// actions. A partition without one counts as "all".
 	Peer string `json:"peer,omitempty"`
+	// PeerServers is the other end of a cut link: no server in Servers reaches any of these.
+	PeerServers []string `json:"peer_servers,omitempty"`
+	// IsOneWay means that a partition or a cut link drops only what Servers or MeterIDs send.
+	IsOneWay bool `json:"is_one_way,omitempty"`
 }
 
 // Session says that a meter is online in the round. It precedes the meter's other records.

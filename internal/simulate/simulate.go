@@ -41,6 +41,8 @@ const (
 	shutdownTimeout = 30 * time.Second
 )
 
+var errServerEnded = errors.New("a server ended by itself")
+
 // Options configures a simulation. Only ScenarioText and Logf are required.
 type Options struct {
 	ScenarioText []byte
@@ -143,17 +145,26 @@ func (s *simulation) isExternal() bool { return s.ClusterDirectory != "" }
 
 // startAndRun returns an error only if no round could be attempted. It stops every process that it starts.
 func (s *simulation) startAndRun(ctx context.Context) error {
+	// A server that ends by itself aborts the run, and closing the cluster reports it.
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
 	addFailure := func(err error) {
 		if err != nil {
 			s.report.AddViolation("%v", err)
 		}
 	}
 	defer func() { addFailure(s.history.Close()) }()
-	err := s.openCluster(ctx)
+	err := s.openCluster(ctx, func(failure error) {
+		s.Logf("%v", failure)
+		abort(errServerEnded)
+	})
 	if s.cluster != nil {
 		defer func() { addFailure(s.cluster.Close()) }()
 	}
 	if err != nil {
+		return err
+	}
+	if err := faults.CheckTargets(s.scenario.Faults, s.cluster); err != nil {
 		return err
 	}
 	stopLoads, err := s.startLoads(ctx)
@@ -203,7 +214,7 @@ func (s *simulation) reportFaults(summary faults.Summary) {
 }
 
 // openCluster observes the running cluster, or starts one.
-func (s *simulation) openCluster(ctx context.Context) (err error) {
+func (s *simulation) openCluster(ctx context.Context, onServerFailure func(error)) (err error) {
 	authorityDirectory := filepath.Join(s.directory, localcluster.AuthorityDirectoryName)
 	if s.isExternal() {
 		layout, layoutErr := localcluster.LoadLayout(s.directory)
@@ -211,7 +222,7 @@ func (s *simulation) openCluster(ctx context.Context) (err error) {
 		if err = errors.Join(layoutErr, err); err != nil {
 			return fmt.Errorf("open the cluster in %s: %w", s.directory, err)
 		}
-		if s.cluster, err = servers.Observe(layout); err != nil {
+		if s.cluster, err = servers.Observe(layout, s.Logf); err != nil {
 			return err
 		}
 		if hostCount, limit := countHosts(layout), s.scenario.MaxServerCount; limit > 0 && hostCount > limit {
@@ -237,13 +248,13 @@ func (s *simulation) openCluster(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	if s.cluster, err = servers.Observe(layout); err != nil {
+	if s.cluster, err = servers.Observe(layout, s.Logf); err != nil {
 		return err
 	}
 	if err := s.signTask(nil); err != nil {
 		return err
 	}
-	return s.cluster.StartProcesses(s.chooseFaultServer(layout), s.scenario.CoresPerServer)
+	return s.cluster.StartProcesses(s.chooseFaultServer(layout), s.scenario.CoresPerServer, onServerFailure)
 }
 
 func countHosts(layout *localcluster.Layout) int {
@@ -271,7 +282,7 @@ func (s *simulation) chooseFaultServer(layout *localcluster.Layout) *faultserver
 		options.TrafficDirectory = filepath.Join(s.HistoryDirectory, history.TrafficDirectory)
 		options.OperatorFile = filepath.Join(layout.Directory, localcluster.OperatorFileName)
 	}
-	if options == (faultserver.Options{}) && !hasServerFault(scenario.ActionPartition) && !profiling.IsEnabled() {
+	if options == (faultserver.Options{}) && !hasServerFault(scenario.ActionPartition, scenario.ActionCutLink) && !profiling.IsEnabled() {
 		return nil
 	}
 	return &options

@@ -3,11 +3,15 @@ package simulate_test
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"blindcohort/internal/control"
 	"blindcohort/internal/history"
@@ -170,5 +174,60 @@ func TestDishonestMetersAreRefusedOrCountedExactly(t *testing.T) {
 	}
 	if r.ServerVerifyMs <= 0 || r.MeterCPUMs["prove"] <= 0 {
 		t.Errorf("server_verify_ms is %v and meter_cpu_ms is %v", r.ServerVerifyMs, r.MeterCPUMs)
+	}
+}
+
+func TestCutLinksAreRecorded(t *testing.T) {
+	s := newShell(t, fleetText+`faults = [
+  { round = 1, phase = "model_fetch", action = "cut_link", target = "leader:coordinator", peer = "leader:shard-0", one_way = true },
+  { round = 1, phase = "upload", action = "cut_link", target = "member:shard-0.2", peer = "member:coordinator.2", between = "machines", duration_s = 1 },
+]`)
+	s.checkError(s.startCommand("simulate scenario.toml --report report.json --history history")())
+	s.readReport()
+	var cuts []string
+	s.checkError(history.Read(filepath.Join(s.directory, "history"), history.DriverPart, func(record *history.Record) error {
+		if fault := record.Fault; fault != nil && !fault.IsEnd {
+			cuts = append(cuts, fmt.Sprint(fault.Servers, fault.PeerServers, fault.IsOneWay))
+		}
+		return nil
+	}))
+	expected := regexp.MustCompile(`^\[coordinator.\d\] \[shard-0.\d\] true; \[coordinator.2 shard-0.2\] \[coordinator.3 shard-0.3\] false$`)
+	if actual := strings.Join(cuts, "; "); !expected.MatchString(actual) {
+		t.Errorf("the history has the cuts %q, expected %v", actual, expected)
+	}
+}
+
+// A shard that the coordinator cannot reach by any link cannot take part, which shows that cuts take effect.
+func TestCutsOfAllLinksToAShardDelayTheRound(t *testing.T) {
+	const cutSeconds = 20
+	faults := ""
+	for pair := range 9 {
+		faults += fmt.Sprintf(`{ round = 1, phase = "upload", action = "cut_link", target = "member:shard-0.%d", peer = "member:coordinator.%d", one_way = true, duration_s = %d },`,
+			1+pair/3, 1+pair%3, cutSeconds)
+	}
+	s := newShell(t, fleetText+"faults = ["+faults+"]")
+	s.checkError(s.startCommand("simulate scenario.toml --report report.json")())
+	if seconds := s.readReport().Rounds[0].DurationSeconds; seconds < cutSeconds {
+		t.Errorf("the round took %.1f s, expected at least the %d s of the cuts", seconds, cutSeconds)
+	}
+}
+
+func TestServerThatEndsByItselfEndsTheRun(t *testing.T) {
+	s := newShell(t, fleetText+`faults = [{ round = 1, phase = "model_fetch", action = "kill", target = "member:shard-0.1", duration_s = 5 }]
+arrival = { distribution = "uniform", median_s = 600 }`)
+	wait := s.startCommand("simulate scenario.toml --report report.json --history history")
+	serverDirectory := filepath.Join(s.directory, "history", history.ClusterDirectory, "shard-0", "1")
+	s.checkError(control.Retry(t.Context(), func() error {
+		log, _ := os.ReadFile(filepath.Join(serverDirectory, localcluster.LogFileName))
+		if len(log) == 0 {
+			return errors.New("the server has not started")
+		}
+		return os.WriteFile(filepath.Join(serverDirectory, "server.toml"), []byte("unknown_key = 1"), 0o600) // its restart fails
+	}))
+	start := time.Now()
+	err := wait()
+	content, _ := os.ReadFile(filepath.Join(s.directory, "report.json"))
+	if err == nil || !bytes.Contains(content, []byte("server shard-0.1 ended by itself")) || time.Since(start) > 2*time.Minute {
+		t.Errorf("the command returned %v after %v, expected an early failure with the server's name in the report:\n%s", err, time.Since(start), content)
 	}
 }

@@ -46,10 +46,11 @@ const (
 
 type fault struct {
 	scenario.Fault
-	index    int
-	state    state
-	servers  []*servers.Server
-	meterIDs []identity.MeterID
+	index     int
+	state     state
+	servers   []*servers.Server
+	linkPeers []*servers.Server // the other end of a cut link
+	meterIDs  []identity.MeterID
 }
 
 // Injector applies faults. It is safe for concurrent use. A method that starts a fault returns only
@@ -126,12 +127,10 @@ func (i *Injector) startFault(f *fault) {
 	switch {
 	case i.isClosed:
 		return
-	case f.Target.IsServer() && i.IsExternal:
-		f.state = stateExternal
-		i.Logf("faults[%d] is due and must be injected from outside: %s of %v, now %s", f.index, f.Action, f.Target, listNames(i.selectServers(f)))
-		return
+	case f.Action == scenario.ActionCutLink:
+		f.servers, f.linkPeers = i.selectLink(f)
 	case f.Target.IsServer():
-		f.servers = i.selectServers(f)
+		f.servers = i.selectServers(f.Target, f.Phase)
 	case f.Target.Kind == scenario.TargetMeters:
 		f.meterIDs = i.Population.SelectFaultMeters(f.index)
 	case f.Round != i.round.number:
@@ -142,6 +141,11 @@ func (i *Injector) startFault(f *fault) {
 	default:
 		f.meterIDs = i.selectKeyHolders(f)
 	}
+	if f.Target.IsServer() && i.IsExternal {
+		f.state = stateExternal
+		i.Logf("faults[%d] is due and must be injected from outside: %s of %v, now %s", f.index, f.Action, f.Target, f.describeSubject())
+		return
+	}
 	if f.Target.IsServer() && len(f.servers) == 0 {
 		f.state = stateBlocked
 		return
@@ -151,14 +155,22 @@ func (i *Injector) startFault(f *fault) {
 		return client.StartFault(i.ctx, load.Fault{Index: f.index, Spec: f.Fault, MeterIDs: f.meterIDs})
 	})
 	i.recordFault(f)
-	subject := fmt.Sprint(listNames(f.servers))
-	if !f.Target.IsServer() {
-		subject = fmt.Sprintf("(%d)", len(f.meterIDs))
-	}
-	i.Logf("faults[%d] started in %s: %s of %v %s", f.index, f.Phase, f.Action, f.Target, subject)
+	i.Logf("faults[%d] started in %s: %s of %v %s", f.index, f.Phase, f.Action, f.Target, f.describeSubject())
 	if !f.Permanent {
 		i.runLater(f.Duration, func() { i.endFault(f) })
 	}
+}
+
+func (f *fault) describeSubject() string {
+	switch {
+	case !f.Target.IsServer():
+		return fmt.Sprintf("(%d)", len(f.meterIDs))
+	case f.Action != scenario.ActionCutLink:
+		return fmt.Sprint(listNames(f.servers))
+	case f.OneWay:
+		return fmt.Sprint(listNames(f.servers), " -> ", listNames(f.linkPeers))
+	}
+	return fmt.Sprint(listNames(f.servers), " <-> ", listNames(f.linkPeers))
 }
 
 func (i *Injector) endFault(f *fault) {
@@ -177,8 +189,12 @@ func (i *Injector) endFault(f *fault) {
 // applyFault changes all of the fault's servers, or all load processes, at the same time.
 func (i *Injector) applyFault(f *fault, changeServer func(*servers.Server, *scenario.Fault) error, changeLoad func(*load.Client) error) {
 	var tasks errgroup.Group
-	for _, s := range f.servers {
-		tasks.Go(func() error { return changeServer(s, &f.Fault) })
+	if f.Action == scenario.ActionCutLink {
+		tasks.Go(func() error { return f.applyCut(f.state == stateActive) })
+	} else {
+		for _, s := range f.servers {
+			tasks.Go(func() error { return changeServer(s, &f.Fault) })
+		}
 	}
 	if len(f.meterIDs) > 0 {
 		for _, client := range i.Loads {
@@ -192,14 +208,16 @@ func (i *Injector) applyFault(f *fault, changeServer func(*servers.Server, *scen
 
 func (i *Injector) recordFault(f *fault) {
 	i.History.Write(history.Record{Round: i.round.id, Fault: &history.Fault{
-		Index:    f.index,
-		IsEnd:    f.state == stateEnded,
-		Action:   string(f.Action),
-		Target:   f.Target.String(),
-		Phase:    string(f.Phase),
-		Peer:     string(f.Peer),
-		Servers:  listNames(f.servers),
-		MeterIDs: f.meterIDs,
+		Index:       f.index,
+		IsEnd:       f.state == stateEnded,
+		Action:      string(f.Action),
+		Target:      f.Target.String(),
+		Phase:       string(f.Phase),
+		Peer:        string(f.Peer),
+		Servers:     listNames(f.servers),
+		MeterIDs:    f.meterIDs,
+		PeerServers: listNames(f.linkPeers),
+		IsOneWay:    f.OneWay,
 	}})
 }
 
@@ -210,14 +228,14 @@ func listNames(targets []*servers.Server) (names []string) {
 	return names
 }
 
-// EndRound starts the faults that wait for the publication, and ends the round's committee losses. It
-// returns an error if any fault so far could not be applied.
+// EndRound starts the faults that wait for the publication, and ends the round's committee losses and
+// cuts. It returns an error if any fault so far could not be applied.
 func (i *Injector) EndRound() error {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	i.triggerFaults(scenario.PhasePublish, 1)
 	for _, f := range i.faults {
-		if f.Action == scenario.ActionCommitteeLoss {
+		if f.Action == scenario.ActionCommitteeLoss || f.Action == scenario.ActionCutLink {
 			i.endFault(f)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"blindcohort/internal/control"
 	"blindcohort/internal/simulate/scenario"
 )
 
@@ -23,7 +24,7 @@ var (
 )
 
 // DrawRandom returns faults for every round, as a function of seed: one or two of servers, and in half
-// of the rounds one of key holders. All of them end, so every round must still be published. A round
+// of the rounds one of key holders, and in half of them a cut link. All of them end, so every round must still be published. A round
 // in which a server loses its disk has no other server fault, since a second loss in the same group
 // could destroy a majority.
 func DrawRandom(seed uint64, roundCount int) []scenario.Fault {
@@ -48,6 +49,35 @@ func DrawRandom(seed uint64, roundCount int) []scenario.Fault {
 			fault.Target = scenario.Target{Kind: scenario.TargetKeyHolders, Fraction: drawElement(random, []float64{0.1, 0.3, 0.4, 0.7, 1})}
 			faults = append(faults, fault)
 		}
+	}
+	return append(faults, drawLinkFaults(seed, faults, roundCount)...)
+}
+
+// drawLinkFaults cuts links in the rounds in which no server loses its disk. Most start at the coordinator's
+// leader, which alone talks to other groups.
+func drawLinkFaults(seed uint64, others []scenario.Fault, roundCount int) (faults []scenario.Fault) {
+	const stream = 3
+	var (
+		random            = rand.New(rand.NewPCG(seed, stream))
+		coordinatorLeader = scenario.Target{Kind: scenario.TargetGroupLeader, Group: control.CoordinatorGroup}
+		hasLostDisk       = map[int]bool{}
+	)
+	for _, other := range others {
+		hasLostDisk[other.Round] = hasLostDisk[other.Round] || LosesDisk(other)
+	}
+	for round := 1; round <= roundCount; round++ {
+		if hasLostDisk[round] || random.IntN(3) == 0 {
+			continue
+		}
+		fault := drawFault(random, round, []scenario.Action{scenario.ActionCutLink})
+		fault.Duration *= 4 // beyond the timeouts after which a server looks for another path
+		fault.Target = drawElement(random, []scenario.Target{coordinatorLeader, coordinatorLeader, {Kind: scenario.TargetReplica, ReplicaIndex: random.IntN(3)}})
+		fault.LinkPeer = scenario.Target{Kind: scenario.TargetReplica}
+		if random.IntN(2) == 0 {
+			fault.Target, fault.LinkPeer = fault.LinkPeer, fault.Target
+		}
+		fault.OneWay, fault.IsBetweenMachines = random.IntN(2) == 0, random.IntN(2) == 0
+		faults = append(faults, fault)
 	}
 	return faults
 }

@@ -2,6 +2,7 @@ package faults
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"blindcohort/internal/simulate/scenario"
@@ -9,9 +10,9 @@ import (
 )
 
 // selectServers resolves a fault's target. Targets of one server avoid those that already have a fault.
-func (i *Injector) selectServers(f *fault) []*servers.Server {
+func (i *Injector) selectServers(target scenario.Target, phase scenario.Phase) []*servers.Server {
 	healthy := listHealthy(i.Cluster.ListServers())
-	switch f.Target.Kind {
+	switch target.Kind {
 	case scenario.TargetAllServers:
 		return i.Cluster.ListServers()
 	case scenario.TargetMinority:
@@ -25,19 +26,42 @@ func (i *Injector) selectServers(f *fault) []*servers.Server {
 		if i.round.replicas == nil {
 			i.round.replicas = sortLeaderFirst(i.findBusiestShard())
 		}
-		return selectOne(i.round.replicas, f.Target.ReplicaIndex)
+		return selectOne(i.round.replicas, target.ReplicaIndex)
 	case scenario.TargetLeader:
 		group := i.Cluster.Groups[0]
-		if f.Phase == scenario.PhaseModelFetch || f.Phase == scenario.PhaseUpload || f.Phase == scenario.PhaseClose {
+		if phase == scenario.PhaseModelFetch || phase == scenario.PhaseUpload || phase == scenario.PhaseClose {
 			group = i.findBusiestShard()
 		}
 		return selectOne(sortLeaderFirst(listHealthy(group)), 0)
+	case scenario.TargetGroupLeader, scenario.TargetMember:
+		return selectNamed(i.Cluster, target)
 	case scenario.TargetBusiest:
 		slices.SortStableFunc(healthy, func(a, b *servers.Server) int { return cmp.Compare(i.countRequests(b), i.countRequests(a)) })
 		return selectOne(healthy, 0)
 	default:
 		return selectOne(healthy, i.random.IntN(max(len(healthy), 1)))
 	}
+}
+
+// selectNamed resolves a target that names its group. It returns nil if the cluster has no such server.
+func selectNamed(cluster *servers.Cluster, target scenario.Target) []*servers.Server {
+	group := cluster.FindGroup(target.Group)
+	if target.Kind == scenario.TargetGroupLeader {
+		return selectOne(sortLeaderFirst(group), 0)
+	}
+	return slices.DeleteFunc(slices.Clone(group), func(s *servers.Server) bool { return s.ID != target.MemberID })
+}
+
+// CheckTargets returns an error if a fault names a group or a server that the cluster lacks.
+func CheckTargets(faults []scenario.Fault, cluster *servers.Cluster) error {
+	for index, fault := range faults {
+		for _, target := range []scenario.Target{fault.Target, fault.LinkPeer} {
+			if target.Group != "" && len(selectNamed(cluster, target)) == 0 {
+				return fmt.Errorf("faults[%d] names %v, but the cluster has %d shards of %d replicas", index, target, len(cluster.Groups)-1, len(cluster.Groups[0]))
+			}
+		}
+	}
+	return nil
 }
 
 func selectOne(candidates []*servers.Server, index int) []*servers.Server {

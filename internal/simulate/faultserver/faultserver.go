@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"sync"
 	"time"
 
 	"blindcohort/internal/server"
@@ -29,10 +30,11 @@ type Options struct {
 // Outage says which directions of some traffic are dropped.
 type Outage uint8
 
-// The outages, from mildest to worst.
+// The outages, which combine by bitwise OR.
 const (
 	OutageNone Outage = iota
 	OutageOutbound
+	OutageInbound
 	OutageBoth
 )
 
@@ -41,12 +43,15 @@ type Conditions struct {
 	Meters      Outage        `json:"meters"`
 	Servers     Outage        `json:"servers"`
 	SyncLatency time.Duration `json:"sync_latency_ns"`
+	// Peers holds the outages of the connections that the server dials, by peer address.
+	Peers map[string]Outage `json:"peers,omitempty"`
 }
 
 // Run serves until ctx is done. It reads [Conditions] as JSON values from commands, and writes one byte
 // to acknowledgments when each is in effect. The server starts after the first.
 func Run(ctx context.Context, config *server.Config, base server.Environment, options Options, commands io.Reader, acknowledgments io.Writer) error {
 	meters, servers, disk := newNetwork(), newNetwork(), faultfs.New(base.FS)
+	peers := &peerNetworks{byAddress: map[string]*network{}}
 	decoder := json.NewDecoder(commands)
 	applyNext := func() error {
 		var conditions Conditions
@@ -55,6 +60,7 @@ func Run(ctx context.Context, config *server.Config, base server.Environment, op
 		}
 		meters.setOutage(conditions.Meters)
 		servers.setOutage(conditions.Servers)
+		peers.setOutages(conditions.Peers)
 		disk.SetSyncLatency(conditions.SyncLatency)
 		_, err := acknowledgments.Write([]byte{'\n'})
 		return err
@@ -75,7 +81,9 @@ func Run(ctx context.Context, config *server.Config, base server.Environment, op
 		environment.FS = disk
 	}
 	environment.Dial = func(ctx context.Context, address string) (net.Conn, error) {
-		return servers.wrap(ctx, func(ctx context.Context) (net.Conn, error) { return base.Dial(ctx, address) })
+		return servers.wrap(ctx, func(ctx context.Context) (net.Conn, error) {
+			return peers.getNetwork(address).wrap(ctx, func(ctx context.Context) (net.Conn, error) { return base.Dial(ctx, address) })
+		})
 	}
 	environment.Listen = func(address string) (net.Listener, error) {
 		listener, err := base.Listen(address)
@@ -112,6 +120,8 @@ func (n *network) setOutage(outage Outage) {
 		n.restore = func() {}
 	case OutageOutbound:
 		n.restore = n.link.PartitionUplink()
+	case OutageInbound:
+		n.restore = n.link.PartitionDownlink()
 	case OutageBoth:
 		n.restore = n.link.Partition()
 	}
@@ -127,6 +137,33 @@ func (n *network) wrapListener(listener net.Listener) net.Listener {
 	return &filteredListener{listener, cancel, func() (net.Conn, error) {
 		return n.wrap(ctx, func(context.Context) (net.Conn, error) { return listener.Accept() })
 	}}
+}
+
+// peerNetworks has one network per dialed address. It is safe for concurrent use.
+type peerNetworks struct {
+	mutex     sync.Mutex
+	byAddress map[string]*network
+}
+
+func (p *peerNetworks) getNetwork(address string) *network {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.byAddress[address] == nil {
+		p.byAddress[address] = newNetwork()
+	}
+	return p.byAddress[address]
+}
+
+// setOutages ends the outages of all other addresses.
+func (p *peerNetworks) setOutages(outages map[string]Outage) {
+	for address := range outages {
+		p.getNetwork(address)
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for address, peer := range p.byAddress {
+		peer.setOutage(outages[address])
+	}
 }
 
 type filteredListener struct {

@@ -24,7 +24,7 @@ func TestOutageStallsItsDirections(t *testing.T) {
 	for _, test := range []struct {
 		outage            Outage
 		canRead, canWrite bool
-	}{{OutageOutbound, true, false}, {OutageBoth, false, false}, {OutageNone, true, true}} {
+	}{{OutageOutbound, true, false}, {OutageInbound, false, true}, {OutageBoth, false, false}, {OutageNone, true, true}} {
 		peers.setOutage(test.outage)
 		checkOperation := func(name string, operation func([]byte) (int, error), isPossible bool) {
 			timeout := 50 * time.Millisecond

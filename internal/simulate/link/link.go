@@ -120,6 +120,9 @@ func (l *Link) waitForHandshake(ctx context.Context) error {
 	}
 	for {
 		outageChanged, err := l.checkOutage(&l.uplink)
+		if outageChanged == nil && err == nil {
+			outageChanged, err = l.checkOutage(&l.downlink)
+		}
 		if outageChanged == nil {
 			return err
 		}
@@ -211,6 +214,11 @@ func (l *Link) Partition() (restore func()) {
 // PartitionUplink is like Partition, but open connections continue to receive.
 func (l *Link) PartitionUplink() (restore func()) {
 	return l.startOutage(&l.uplink.partitionCount)
+}
+
+// PartitionDownlink is like Partition, but open connections continue to send.
+func (l *Link) PartitionDownlink() (restore func()) {
+	return l.startOutage(&l.downlink.partitionCount)
 }
 
 // startOutage increments the outage counts and returns a function that undoes it.

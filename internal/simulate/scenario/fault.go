@@ -1,9 +1,12 @@
 package scenario
 
 import (
+	"cmp"
 	"strconv"
 	"strings"
 	"time"
+
+	"blindcohort/internal/control"
 )
 
 // Fault is an action on a target. It starts Delay after Phase of Round
@@ -18,10 +21,12 @@ type Fault struct {
 	Action    Action
 	Target    Target
 
-	Peer          Peer          // only with ActionPartition
-	OneWay        bool          // only with ActionPartition: drops only what the target sends
-	SnapshotRound int           // only with ActionStaleDisk; at most Round
-	Latency       time.Duration // only with ActionSlowDisk: per fsync
+	Peer              Peer          // only with ActionPartition
+	LinkPeer          Target        // only with ActionCutLink: the other end
+	IsBetweenMachines bool          // only with ActionCutLink: each end is the replica with its ID in every group
+	OneWay            bool          // with ActionPartition or ActionCutLink: drops only what the target sends
+	SnapshotRound     int           // only with ActionStaleDisk; at most Round
+	Latency           time.Duration // only with ActionSlowDisk: per fsync
 }
 
 // Phase is the part of a round that triggers a fault.
@@ -45,6 +50,7 @@ const (
 	ActionKill          Action = "kill"
 	ActionPause         Action = "pause"
 	ActionPartition     Action = "partition"
+	ActionCutLink       Action = "cut_link"
 	ActionPowerLoss     Action = "power_loss"
 	ActionEmptyDisk     Action = "empty_disk"
 	ActionStaleDisk     Action = "stale_disk"
@@ -62,19 +68,21 @@ const (
 	PeerAll     Peer = "all"
 )
 
-// TargetKind is the value of the target key, without a replica's index.
+// TargetKind is the value of the target key, with placeholders for its index, group and ID.
 type TargetKind string
 
 // The kinds of target.
 const (
-	TargetLeader     TargetKind = "server:leader"
-	TargetBusiest    TargetKind = "server:busiest"
-	TargetRandom     TargetKind = "server:random"
-	TargetMinority   TargetKind = "server:minority"
-	TargetAllServers TargetKind = "server:all"
-	TargetReplica    TargetKind = "replica:N"
-	TargetKeyHolders TargetKind = "key_holders"
-	TargetMeters     TargetKind = "meters"
+	TargetLeader      TargetKind = "server:leader"
+	TargetBusiest     TargetKind = "server:busiest"
+	TargetRandom      TargetKind = "server:random"
+	TargetMinority    TargetKind = "server:minority"
+	TargetAllServers  TargetKind = "server:all"
+	TargetReplica     TargetKind = "replica:N"
+	TargetGroupLeader TargetKind = "leader:GROUP"
+	TargetMember      TargetKind = "member:GROUP.ID"
+	TargetKeyHolders  TargetKind = "key_holders"
+	TargetMeters      TargetKind = "meters"
 )
 
 // Target selects the servers or meters that a fault affects.
@@ -82,6 +90,9 @@ type Target struct {
 	Kind TargetKind
 	// ReplicaIndex is the N of TargetReplica; 0 is the leader.
 	ReplicaIndex int
+	// Group applies to TargetGroupLeader and TargetMember, and MemberID to the latter.
+	Group    string
+	MemberID uint64
 	// Fraction applies to TargetMeters, and to TargetKeyHolders unless
 	// QuorumMinusOne is true.
 	Fraction float64
@@ -93,6 +104,10 @@ type Target struct {
 
 // IsServer reports whether the target consists of servers.
 func (t Target) IsServer() bool { return t.Kind != TargetKeyHolders && t.Kind != TargetMeters }
+
+func (t Target) isOneServer() bool {
+	return t.IsServer() && t.Kind != TargetMinority && t.Kind != TargetAllServers
+}
 
 // CountKeyHolders returns how many members a TargetKeyHolders selects from a
 // committee of committeeSize, in a phase that requires quorum members.
@@ -106,31 +121,38 @@ func (t Target) CountKeyHolders(committeeSize, quorum int) int {
 
 // String returns the value of the target key.
 func (t Target) String() string {
-	if t.Kind == TargetReplica {
-		return replicaPrefix + strconv.Itoa(t.ReplicaIndex)
-	}
-	return string(t.Kind)
+	return strings.NewReplacer("N", strconv.Itoa(t.ReplicaIndex), "GROUP", t.Group, "ID", strconv.FormatUint(t.MemberID, 10)).Replace(string(t.Kind))
 }
-
-const replicaPrefix = "replica:"
 
 var (
 	phaseType  = newEnumType(PhaseKeyRotation, PhaseModelFetch, PhaseUpload, PhaseClose, PhaseDecrypt, PhasePublish)
-	actionType = newEnumType(ActionKill, ActionPause, ActionPartition, ActionPowerLoss,
+	actionType = newEnumType(ActionKill, ActionPause, ActionPartition, ActionCutLink, ActionPowerLoss,
 		ActionEmptyDisk, ActionStaleDisk, ActionSlowDisk, ActionCommitteeLoss)
 	targetKindType = newEnumType(TargetLeader, TargetBusiest, TargetRandom, TargetMinority,
-		TargetAllServers, TargetReplica, TargetKeyHolders, TargetMeters)
+		TargetAllServers, TargetReplica, TargetGroupLeader, TargetMember, TargetKeyHolders, TargetMeters)
 	targetType = valueType[Target]{targetKindType.description, convertTarget}
 )
 
 func convertTarget(value any) (Target, bool) {
 	name, _ := value.(string)
-	if suffix, ok := strings.CutPrefix(name, replicaPrefix); ok {
+	switch prefix, suffix, _ := strings.Cut(name, ":"); prefix {
+	case "replica":
 		index, err := strconv.ParseUint(suffix, 10, 16)
 		return Target{Kind: TargetReplica, ReplicaIndex: int(index)}, err == nil
+	case "leader":
+		return Target{Kind: TargetGroupLeader, Group: suffix}, isGroupName(suffix)
+	case "member":
+		group, digits, _ := strings.Cut(suffix, ".")
+		id, err := strconv.ParseUint(digits, 10, 64)
+		return Target{Kind: TargetMember, Group: group, MemberID: id}, err == nil && isGroupName(group)
 	}
 	kind, ok := targetKindType.convert(value)
 	return Target{Kind: kind}, ok
+}
+
+func isGroupName(name string) bool {
+	_, isShard := control.ParseShardGroup(name)
+	return isShard || name == control.CoordinatorGroup
 }
 
 func (s *Scenario) readFault(t *table) Fault {
@@ -146,13 +168,24 @@ func (s *Scenario) readFault(t *table) Fault {
 	}
 	fault.Target = s.readTarget(t, fault.Action)
 
-	t.restrictKeys(fault.Action == ActionPartition, `action = "partition"`, "peer", "one_way")
+	t.restrictKeys(fault.Action == ActionPartition || fault.Action == ActionCutLink, `action = "partition" or "cut_link"`, "peer", "one_way")
+	t.restrictKeys(fault.Action == ActionCutLink, `action = "cut_link"`, "between")
 	t.restrictKeys(fault.Action == ActionStaleDisk, `action = "stale_disk"`, "snapshot_round")
 	t.restrictKeys(fault.Action == ActionSlowDisk, `action = "slow_disk"`, "latency_ms")
 	switch fault.Action {
 	case ActionPartition:
 		fault.Peer = readValue(t, "peer", newEnumType(PeerServers, PeerMeters, PeerAll), PeerAll)
 		fault.OneWay = readValue(t, "one_way", booleanType, false)
+	case ActionCutLink:
+		t.requireKeys("peer")
+		fault.LinkPeer = s.readTargetValue(t, "peer", Target{Kind: TargetRandom})
+		fault.IsBetweenMachines = readValue(t, "between", newEnumType("servers", "machines"), "servers") == "machines"
+		fault.OneWay = readValue(t, "one_way", booleanType, false)
+		if !fault.Target.isOneServer() {
+			t.rejectKey("target", `action = "cut_link" requires one server`)
+		} else if !fault.LinkPeer.isOneServer() {
+			t.rejectKey("peer", `action = "cut_link" requires one server`)
+		}
 	case ActionStaleDisk:
 		t.requireKeys("snapshot_round")
 		fault.SnapshotRound = readValue(t, "snapshot_round", newIntegerType(1, fault.Round), 1)
@@ -164,19 +197,20 @@ func (s *Scenario) readFault(t *table) Fault {
 	return fault
 }
 
+func (s *Scenario) readTargetValue(t *table, key string, defaultValue Target) Target {
+	target := readValue(t, key, targetType, defaultValue)
+	if replicaCount := cmp.Or(s.ReplicaCount, maxReplicaCount); target.ReplicaIndex >= replicaCount {
+		t.rejectKey(key, "expected a replica index from 0 (the leader) to %d", replicaCount-1)
+	}
+	return target
+}
+
 func (s *Scenario) readTarget(t *table, action Action) Target {
-	target := readValue(t, "target", targetType, Target{Kind: TargetKeyHolders})
+	target := s.readTargetValue(t, "target", Target{Kind: TargetKeyHolders})
 	if action != ActionCommitteeLoss {
 		t.requireKeys("target")
 	} else if target.Kind != TargetKeyHolders {
 		t.rejectKey("target", `action = "committee_loss" requires "key_holders"`)
-	}
-	replicaCount := s.ReplicaCount
-	if replicaCount == 0 {
-		replicaCount = maxReplicaCount
-	}
-	if target.ReplicaIndex >= replicaCount {
-		t.rejectKey("target", "expected a replica index from 0 (the leader) to %d", replicaCount-1)
 	}
 
 	t.restrictKeys(!target.IsServer(), `target = "key_holders" or "meters"`, "fraction")

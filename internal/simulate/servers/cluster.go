@@ -19,6 +19,7 @@ const (
 	coordinatorPollInterval = 20 * time.Millisecond
 	shardPollInterval       = 100 * time.Millisecond
 	pollTimeout             = 2 * time.Second
+	silenceLogDelay         = 5 * time.Second
 	retryInterval           = 5 * time.Millisecond
 )
 
@@ -27,6 +28,7 @@ type Cluster struct {
 	Operator *localcluster.Operator
 	Groups   [][]*Server // the coordinator, then the shards
 
+	logf        func(format string, arguments ...any)
 	stopPolling context.CancelFunc
 	pollers     sync.WaitGroup
 
@@ -36,18 +38,19 @@ type Cluster struct {
 	term   uint64
 }
 
-// Observe starts polling the servers of layout, which need not be running.
-func Observe(layout *localcluster.Layout) (*Cluster, error) {
+// Observe starts polling the servers of layout, which need not be running. It logs each server that
+// does not answer for [silenceLogDelay] without an injected fault, and its return.
+func Observe(layout *localcluster.Layout, logf func(format string, arguments ...any)) (*Cluster, error) {
 	operator, err := layout.NewOperator()
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	c := &Cluster{Operator: operator, stopPolling: cancel}
+	c := &Cluster{Operator: operator, logf: logf, stopPolling: cancel}
 	for _, members := range layout.Groups {
 		var group []*Server
 		for _, member := range members {
-			s := &Server{Server: member, peer: operator.Client.NewGroup(member.GetSelf().PeerAddress)}
+			s := &Server{Server: member, peer: operator.Client.NewGroup(member.GetSelf().PeerAddress), cuts: map[int]cut{}}
 			group = append(group, s)
 			c.pollers.Go(func() { c.pollServer(ctx, s) })
 		}
@@ -58,6 +61,14 @@ func Observe(layout *localcluster.Layout) (*Cluster, error) {
 
 // ListServers returns the servers of all groups.
 func (c *Cluster) ListServers() []*Server { return slices.Concat(c.Groups...) }
+
+// FindGroup returns the servers of the named group, or nil.
+func (c *Cluster) FindGroup(name string) []*Server {
+	if index := slices.IndexFunc(c.Groups, func(group []*Server) bool { return group[0].Group == name }); index >= 0 {
+		return c.Groups[index]
+	}
+	return nil
+}
 
 // GetDirectory returns the public addresses of all servers.
 func (c *Cluster) GetDirectory() protocol.Directory {
@@ -92,7 +103,8 @@ func (c *Cluster) pollServer(ctx context.Context, s *Server) {
 	if isCoordinator {
 		interval = coordinatorPollInterval
 	}
-	for ; ctx.Err() == nil; time.Sleep(interval) {
+	isSilenceLogged := false
+	for excusedTime := time.Now(); ctx.Err() == nil; time.Sleep(interval) {
 		attempt, cancel := context.WithTimeout(ctx, pollTimeout)
 		replica, err := s.peer.GetReplicaStatus(attempt)
 		s.recordObservation(replica, err)
@@ -102,6 +114,16 @@ func (c *Cluster) pollServer(ctx context.Context, s *Server) {
 			}
 		}
 		cancel()
+		switch isFaulty, _ := s.DescribeFaults(); {
+		case err == nil && isSilenceLogged:
+			c.logf("server %s answers again", s.Name())
+			excusedTime, isSilenceLogged = time.Now(), false
+		case err == nil || isFaulty || ctx.Err() != nil:
+			excusedTime = time.Now()
+		case !isSilenceLogged && time.Since(excusedTime) > silenceLogDelay:
+			c.logf("server %s does not answer: %v", s.Name(), err)
+			isSilenceLogged = true
+		}
 	}
 }
 

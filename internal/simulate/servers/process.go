@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"reflect"
 	"syscall"
 
 	"blindcohort/internal/localcluster"
@@ -32,11 +33,12 @@ type process struct {
 
 // StartProcesses starts every server: with the plain server command if options is nil, and otherwise
 // in a fault server. Each server's traffic goes to its own subdirectory. A positive coreCount limits
-// each server's parallelism.
-func (c *Cluster) StartProcesses(options *faultserver.Options, coreCount int) error {
+// each server's parallelism. onFailure is called as soon as a process ends by itself.
+func (c *Cluster) StartProcesses(options *faultserver.Options, coreCount int, onFailure func(error)) error {
 	for _, s := range c.ListServers() {
 		s.mutex.Lock()
 		s.newProcess = func() (*process, error) { return s.startProcess(options, coreCount) }
+		s.onFailure = onFailure
 		err := s.reconcileProcess()
 		s.mutex.Unlock()
 		if err != nil {
@@ -73,6 +75,12 @@ func (s *Server) startProcess(options *faultserver.Options, coreCount int) (*pro
 	if err != nil {
 		return nil, err
 	}
+	go func() {
+		<-p.Done()
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.collectFailure()
+	}()
 	return p, nil
 }
 
@@ -90,13 +98,19 @@ func (s *Server) summarizeFaults() (isDown, isPaused bool, conditions faultserve
 				outage = faultserver.OutageOutbound
 			}
 			if fault.Peer != scenario.PeerServers {
-				conditions.Meters = max(conditions.Meters, outage)
+				conditions.Meters |= outage
 			}
 			if fault.Peer != scenario.PeerMeters {
-				conditions.Servers = max(conditions.Servers, outage)
+				conditions.Servers |= outage
 			}
 		default:
 			isDown = true
+		}
+	}
+	conditions.Peers = map[string]faultserver.Outage{}
+	for _, cut := range s.cuts {
+		for _, peer := range cut.peers {
+			conditions.Peers[peer.GetSelf().PeerAddress] |= cut.outage
 		}
 	}
 	return isDown, isPaused, conditions
@@ -123,7 +137,7 @@ func (s *Server) reconcileProcess() (err error) {
 		}
 	}
 	p := s.process
-	if p.commands != nil && (p.conditions == nil || *p.conditions != conditions) && (!p.isPaused || !isPaused) {
+	if p.commands != nil && !reflect.DeepEqual(p.conditions, &conditions) && (!p.isPaused || !isPaused) {
 		err = errors.Join(json.NewEncoder(p.commands).Encode(conditions), p.setPaused(false))
 		if p.conditions = &conditions; err == nil {
 			_, err = io.ReadFull(p.acknowledgments, make([]byte, 1))
@@ -159,6 +173,7 @@ func (s *Server) collectFailure() {
 		log, _ := os.ReadFile(filepath.Join(s.Directory, localcluster.LogFileName)) // unreadable: nothing to quote
 		s.failure = cmp.Or(s.failure, fmt.Errorf("server %s ended by itself (%v); its log ends with %q", s.Name(), state, log[max(len(log)-quotedSize, 0):]))
 		s.process = nil
+		s.onFailure(s.failure)
 	default:
 	}
 }
@@ -168,7 +183,7 @@ func (s *Server) stopProcess() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.collectFailure()
-	if p := s.process; p != nil && len(s.faults) > 0 {
+	if p := s.process; p != nil && len(s.faults)+len(s.cuts) > 0 {
 		_ = p.Kill() // a paused or partitioned server cannot shut down in order
 		<-p.Done()
 	} else if p != nil {

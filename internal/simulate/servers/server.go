@@ -13,6 +13,7 @@ import (
 
 	"blindcohort/internal/control"
 	"blindcohort/internal/localcluster"
+	"blindcohort/internal/simulate/faultserver"
 	"blindcohort/internal/simulate/scenario"
 )
 
@@ -28,7 +29,15 @@ type Server struct {
 	newProcess func() (*process, error) // nil unless the simulator runs the server
 	process    *process                 // nil while the server is down
 	faults     []*scenario.Fault
+	cuts       map[int]cut // by fault index
+	onFailure  func(error)
 	failure    error // of a process that ended by itself
+}
+
+// cut is an outage of the links from a server to some peers.
+type cut struct {
+	peers  []*Server
+	outage faultserver.Outage
 }
 
 // Observation is a server's last answer to a poll.
@@ -102,6 +111,15 @@ func (s *Server) EndFault(fault *scenario.Fault) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.faults = slices.DeleteFunc(s.faults, func(other *scenario.Fault) bool { return other == fault })
+	return s.reconcileProcess()
+}
+
+// SetCut sets the outage that a fault causes on the connections that the server dials to peers. A cut is no
+// fault of the server itself, which can still be the target of another.
+func (s *Server) SetCut(faultIndex int, peers []*Server, outage faultserver.Outage) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.cuts[faultIndex] = cut{peers, outage}
 	return s.reconcileProcess()
 }
 
