@@ -30,7 +30,7 @@ The first five were rejected by analysis.
 | **The coordinator commits a bitmap of receipts over the roster** | Blind to receipts since the last poll |
 | **The coordinator compares the shards' directives with its own** | Only for losses of the coordinator |
 
-The three chosen ones are combined, since each covers what another cannot see. docs/operations.md states
+The fifth was [adopted later](receipt-after-checkpoint.md). The three chosen ones are combined, since each covers what another cannot see. docs/operations.md states
 what is left. The bitmap needs no new shard state, because the roster is stored in order of arrival, and has
 one bit per meter. A checkpoint replaces its predecessor only after the shard has confirmed, behind a read
 barrier, that it still has all of that one. `status` shows the checkpoint's count, so every receipt that an
