@@ -23,12 +23,20 @@ type ReplicaStatus struct {
 	LogBytes     int64            `json:"log_bytes"`
 	Members      []replica.Member `json:"members,omitempty"`
 
-	Round             protocol.RoundID `json:"round_id"`
-	Revision          uint64           `json:"revision"` // of the last directive
-	RosterCount       int              `json:"roster_count"`
-	TicketCount       int              `json:"ticket_count"`
-	ReceiptCount      int              `json:"receipt_count"`
-	ActiveUploadCount int              `json:"active_upload_count"`
+	Round        protocol.RoundID `json:"round_id"`
+	Revision     uint64           `json:"revision"` // of the last directive
+	RosterCount  int              `json:"roster_count"`
+	TicketCount  int              `json:"ticket_count"`
+	ReceiptCount int              `json:"receipt_count"`
+
+	// StartedUploadCount is the number of meters whose records the replica has verified in this upload phase.
+	StartedUploadCount int `json:"started_upload_count"`
+	// ActiveUploadCount is the number of those that are proving, queued, told to return, transmitting, about
+	// to retry or waiting for their receipts.
+	ActiveUploadCount int `json:"active_upload_count"`
+	// FinishingUploadCount leaves out the active meters whose transfer has broken, or at its mean rate
+	// needs more than 5 s and more than a quarter of the phase so far.
+	FinishingUploadCount int `json:"finishing_upload_count"`
 
 	// The upload proofs that the process has verified, valid or not, and the time that they took.
 	VerificationCount   uint64  `json:"verification_count"`

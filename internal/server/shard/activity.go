@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"blindcohort/internal/control"
 	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
 )
@@ -15,22 +16,26 @@ const (
 	maxProvingTime = 10 * time.Second
 	// minRetryTime covers a meter's first backoff and its next handshake.
 	minRetryTime = 3 * time.Second
+	// A transfer is finishing if it is due within minFinishingTime or a quarter of the phase's age.
+	minFinishingTime = 5 * time.Second
 )
 
 // activityTable knows which meters are uploading to this replica. The coordinator would take any that it
 // misses for absent, and seal the round after they have paid for it. A meter is active during each of its
 // requests, and then until the next one is overdue. Callers have verified its signature.
 type activityTable struct {
-	mutex   sync.Mutex
-	cursor  protocol.Cursor
-	started meterSet // every meter that has been active in this phase
-	active  map[identity.MeterID]*activity
+	mutex      sync.Mutex
+	cursor     protocol.Cursor
+	phaseStart time.Time
+	started    meterSet // every meter that has been active in this phase
+	active     map[identity.MeterID]*activity
 }
 
 type activity struct {
 	start        time.Time
 	requestCount int       // that are running
-	deadline     time.Time // for the next request
+	expectedBy   time.Time // the next request, if nothing has failed
+	deadline     time.Time // for the next request after a failure
 }
 
 // reset starts a new table if the shard has moved to another cursor, and returns the meters of the old one.
@@ -41,7 +46,7 @@ func (t *activityTable) reset(cursor protocol.Cursor) meterList {
 		return meterList{}
 	}
 	started := meterList{t.cursor.Round, slices.Collect(maps.Keys(t.started))}
-	t.cursor, t.started, t.active = cursor, meterSet{}, map[identity.MeterID]*activity{}
+	t.cursor, t.phaseStart, t.started, t.active = cursor, time.Now(), meterSet{}, map[identity.MeterID]*activity{}
 	return started
 }
 
@@ -65,6 +70,7 @@ func (t *activityTable) startRequest(round protocol.RoundID, meterID identity.Me
 		now := time.Now()
 		// The backoff grows to 3/16 of the time since the first failure; see client.ComputeBackoff.
 		entry.deadline = now.Add(max(computeTime, minRetryTime+now.Sub(entry.start)*3/16))
+		entry.expectedBy = now.Add(computeTime)
 		entry.requestCount--
 	}
 }
@@ -78,13 +84,19 @@ func (t *activityTable) endUpload(round protocol.RoundID, meterID identity.Meter
 	}
 }
 
-// countActive returns the number of active meters, and forgets the others.
-func (t *activityTable) countActive() int {
+// fillStatus sets the counts of uploads, and forgets the meters that are no longer active.
+func (t *activityTable) fillStatus(status *control.ReplicaStatus, countSlowTransfers func(maxRemainingTime time.Duration) int) {
 	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	now := time.Now()
-	maps.DeleteFunc(t.active, func(_ identity.MeterID, entry *activity) bool {
-		return entry.requestCount == 0 && now.After(entry.deadline)
-	})
-	return len(t.active)
+	now, expectedCount := time.Now(), 0
+	for meterID, entry := range t.active {
+		if entry.requestCount > 0 || now.Before(entry.expectedBy) {
+			expectedCount++
+		} else if now.After(entry.deadline) {
+			delete(t.active, meterID)
+		}
+	}
+	status.StartedUploadCount, status.ActiveUploadCount = len(t.started), len(t.active)
+	finishingTime := max(minFinishingTime, now.Sub(t.phaseStart)/4)
+	t.mutex.Unlock()
+	status.FinishingUploadCount = max(expectedCount-countSlowTransfers(finishingTime), 0)
 }

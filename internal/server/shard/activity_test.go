@@ -27,6 +27,9 @@ func TestMeterIsActiveFromItsRecordToItsReceipt(t *testing.T) {
 			r.check(a.RunSteps(step, step))
 			time.Sleep(2 * time.Second) // virtual
 			r.expectActiveCount(1, "between two requests")
+			if count := r.GetStatus(0).FinishingUploadCount; count != 1 {
+				r.t.Errorf("FinishingUploadCount is %d after step %d, expected 1", count, step)
+			}
 		}
 		r.finishAttempt(a, uploadtest.CiphertextStep)
 		r.expectActiveCount(0, "after the receipt")
@@ -68,5 +71,8 @@ func TestMeterIsActiveUntilItRetries(t *testing.T) {
 		r.ServeRequest(0, new(a.NewCiphertextRequest(0)), 100)
 		sleepLongestBackoff()
 		r.expectActiveCount(1, "after an interrupted transfer")
+		if status := r.GetStatus(0); status.StartedUploadCount != 1 || status.FinishingUploadCount != 0 {
+			r.t.Errorf("status is %+v, expected one started upload that is not finishing", status)
+		}
 	})
 }

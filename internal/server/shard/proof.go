@@ -94,7 +94,7 @@ func (s *Service) servePolynomialHash(ctx context.Context, call *httpapi.Call) e
 	if !running.signingKey.Verify(signed.Hash(), message.Signature) {
 		return protocol.Errorf(protocol.Unauthorized, "the transcript is not signed by meter %d", message.Attempt.MeterID)
 	}
-	defer s.activity.startRequest(uploading.Round, message.Attempt.MeterID)(0)
+	defer s.activity.startRequest(uploading.Round, message.Attempt.MeterID)(maxProvingTime)
 	current, err := s.getUploadTerms(ctx, uploading.Round)
 	if err != nil {
 		return err

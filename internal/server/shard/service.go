@@ -110,7 +110,7 @@ func (s *Service) FillStatus(status *control.ReplicaStatus) {
 		status.RosterCount, status.TicketCount, status.ReceiptCount = len(state.roster), len(state.tickets), state.receiptCount
 		return nil
 	})
-	status.ActiveUploadCount = s.activity.countActive()
+	s.activity.fillStatus(status, s.transfers.countSlow)
 	_, status.FaultRevision = s.faults.getFaults()
 	status.VerificationCount, status.VerificationSeconds = s.verifier.count.Load(), time.Duration(s.verifier.totalTime.Load()).Seconds()
 }

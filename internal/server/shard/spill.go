@@ -8,8 +8,9 @@ import (
 	"blindcohort/internal/protocol"
 )
 
-// spillChunkSize is the memory that a spilled transfer uses while its body is read.
-const spillChunkSize = 16 << 10
+// readChunkSize is the step in which a transfer reports its progress, and the memory that a spilled one
+// uses while its body is read.
+const readChunkSize = 16 << 10
 
 // spillFile stores the transfers of one upload phase that found no buffer, in slots of equal size. It
 // is unlinked and never synced, so its content ends with the process. The table's mutex guards the slots.
@@ -58,18 +59,22 @@ func (s *spillSlot) freeSlot() { s.owner.freeOffsets = append(s.owner.freeOffset
 // readBody stores the transfer's bytes from offset on, and returns the offset after the last valid one.
 // The caller holds the transfer.
 func (t *transfer) readBody(ctx context.Context, read readFunc, offset int) (received int, err error) {
-	if t.slot == nil {
-		readSize, err := read(ctx, t.buffer[offset:])
-		return offset + readSize, err
+	var chunk []byte
+	if t.slot != nil {
+		chunk = make([]byte, readChunkSize)
 	}
-	chunk := make([]byte, spillChunkSize)
 	for offset < t.getTotal() && err == nil {
+		if t.slot == nil {
+			chunk = t.buffer[offset:]
+		}
 		var readSize int
-		readSize, err = read(ctx, chunk[:min(len(chunk), t.getTotal()-offset)])
-		if _, err := t.slot.owner.file.WriteAt(chunk[:readSize], t.slot.offset+int64(offset)); err != nil {
-			return offset, convertSpillError(err)
+		if readSize, err = read(ctx, chunk[:min(readChunkSize, t.getTotal()-offset)]); t.slot != nil {
+			if _, err := t.slot.owner.file.WriteAt(chunk[:readSize], t.slot.offset+int64(offset)); err != nil {
+				return offset, convertSpillError(err)
+			}
 		}
 		offset += readSize
+		t.readOffset.Store(int64(offset))
 	}
 	return offset, err
 }

@@ -67,7 +67,7 @@ func TestStolenMetersCannotReserveEveryUploadBuffer(t *testing.T) {
 // Stolen meters hold every buffer and all slots but one. Slow honest meters use that one in turn.
 func TestSlowUploadsFinishWhileStolenMetersHoldTransfers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const stolenKeyBound, pieceSize = 5, spillChunkSize + 1000
+		const stolenKeyBound, pieceSize = 5, readChunkSize + 1000
 		sizes := transferSizes{3 * pieceSize, pieceSize}
 		table, cursor := newTransferTable(sizes.getTotal(), t.TempDir()), protocol.Cursor{Round: 1, Phase: protocol.PhaseUpload}
 		table.reset(cursor)
