@@ -114,7 +114,7 @@ func (h *home) startFault(fault *scenario.Fault) (lift func()) {
 	case scenario.ActionStaleDisk:
 		restore = h.link.Disconnect()
 		h.reboot(h.getDiskCopy(fault.SnapshotRound))
-	case scenario.ActionPause, scenario.ActionPartition:
+	default: // a pause or a partition
 		switch {
 		case fault.Peer == scenario.PeerMeters:
 			return func() {} // meters exchange no traffic
