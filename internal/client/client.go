@@ -34,6 +34,14 @@ type Request struct {
 	AwaitsSignal bool
 	// MaxResponseSize limits the response body. Zero selects a limit for small messages.
 	MaxResponseSize int
+	// IsPinned says that the current replica has state for the request, such as a proof attempt. Otherwise
+	// a session whose connection is deferred returns to a random replica, so that the least busy one gains.
+	IsPinned bool
+	// IdleSince, unless zero, is when the meter began to wait for a round to open; see [protocol.IdleHeader].
+	IdleSince time.Time
+	// OnIdle, unless nil, is called before each attempt, and every second of a longer delay or of a hold
+	// beyond Wait. The session neither reads nor writes during the call.
+	OnIdle func(ctx context.Context)
 
 	// Address is the replica of this attempt. The session sets it.
 	Address string
@@ -60,12 +68,24 @@ func (r *Request) GetBodySize() (size int) {
 	return size
 }
 
+// getIdleTime returns the value of [protocol.IdleHeader], or zero if the request has none.
+func (r *Request) getIdleTime() time.Duration {
+	if r.IdleSince.IsZero() || time.Since(r.IdleSince) < minWait {
+		return 0
+	}
+	return min(time.Since(r.IdleSince), protocol.MaxIdleDelay)
+}
+
 // Response is an HTTP response. With an error, Body holds the bytes that arrived before it.
 type Response struct {
 	Status     int
 	Body       []byte
 	Tag        string // ETag
 	RetryAfter time.Duration
+	// ReturnDelay is the value of [protocol.ReturnHeader], or of a [protocol.ConnectionDeferral].
+	ReturnDelay time.Duration
+	// IsConnectionDeferred says that it was the latter. Status is then 429, and no request was sent.
+	IsConnectionDeferred bool
 }
 
 // Sender performs one attempt of a request.
@@ -82,13 +102,14 @@ type Options struct {
 	// Intercept wraps every attempt, to log, record or disturb it.
 	Intercept Interceptor
 	// Backoff returns the delay after the given number of consecutive failures, which began elapsed
-	// ago. retryAfter is the server's hint, or zero.
+	// ago. retryAfter is the server's hint, or zero. A failureCount of zero means that it is a return time.
 	Backoff func(failureCount int, elapsed, retryAfter time.Duration) time.Duration
 }
 
-// Client holds what the sessions of one device share: its options and the measurements of its link.
+// Client holds what the sessions of one device share: its options, its TLS sessions and the measurements of its link.
 type Client struct {
 	options       Options
+	tickets       ticketStore
 	handshakeTime atomic.Int64 // nanoseconds; the shortest seen
 	byteTime      atomic.Int64 // nanoseconds per byte in the last large download
 }
@@ -121,6 +142,9 @@ func (c *Client) EstimateTransferTime(size int) time.Duration {
 // the length of the outage, so that a short outage is followed by a quick return and a long one
 // costs little traffic.
 func ComputeBackoff(failureCount int, elapsed, retryAfter time.Duration) time.Duration {
+	if failureCount == 0 {
+		return retryAfter
+	}
 	ceiling := min(max(time.Second, elapsed/8), time.Minute)
 	delay := min(10*time.Millisecond<<min(failureCount, 16), ceiling)
 	delay = max(delay, retryAfter)

@@ -53,7 +53,7 @@ func (c *Client) connect(ctx context.Context, address string, timeout time.Durat
 	}
 	conn := &connection{client: c, socket: &socket{Conn: raw, timeout: timeout + 2*time.Since(start)}}
 	conn.coalescer = coalesce.Wrap(conn.socket)
-	conn.tls = tls.Client(conn.coalescer, c.options.TLS)
+	conn.tls = tls.Client(conn.coalescer, c.tickets.newConfig(c.options.TLS, address))
 	if err := conn.tls.HandshakeContext(ctx); err != nil {
 		conn.close()
 		return nil, fmt.Errorf("TLS handshake with %s: %w", address, err)
@@ -91,6 +91,8 @@ func (c *connection) exchange(ctx context.Context, request *Request, timeout tim
 		Body:       make([]byte, header.ContentLength),
 		Tag:        header.Header.Get("Etag"),
 		RetryAfter: time.Duration(retrySeconds) * time.Second,
+
+		ReturnDelay: parseMilliseconds(header, protocol.ReturnHeader),
 	}
 	start := time.Now()
 	size, err := io.ReadFull(header.Body, response.Body)
@@ -108,7 +110,7 @@ func (c *connection) sendRequest(ctx context.Context, request *Request) (header 
 	if request.AwaitsSignal {
 		parts, withheld = parts[:2], parts[2:]
 	}
-	for stream := request.Stream; ; {
+	for stream, holdTime := request.Stream, time.Duration(0); ; {
 		size, err := c.writeParts(parts)
 		if err == nil && withheld == nil && stream != nil {
 			size, err, stream = size+stream.Size, stream.WriteTo(ctx, c), nil
@@ -117,8 +119,12 @@ func (c *connection) sendRequest(ctx context.Context, request *Request) (header 
 			return nil, false, err
 		}
 		// The bytes may still be in the kernel's send buffer.
-		c.socket.grace = request.Wait + c.client.EstimateTransferTime(2*size)
-		if header, err = http.ReadResponse(c.reader, nil); err != nil {
+		c.socket.grace = max(request.Wait, holdTime) + c.client.EstimateTransferTime(2*size)
+		if holdTime > request.Wait && request.OnIdle != nil {
+			c.socket.onIdle = func() { request.OnIdle(ctx) }
+		}
+		header, err = http.ReadResponse(c.reader, nil)
+		if c.socket.onIdle = nil; err != nil {
 			if c.socket.timedOut {
 				err = fmt.Errorf("%w from %s: %w", errNoResponse, request.Address, err)
 			}
@@ -128,7 +134,14 @@ func (c *connection) sendRequest(ctx context.Context, request *Request) (header 
 			return header, withheld == nil, nil
 		}
 		parts, withheld = withheld, nil
+		holdTime = min(parseMilliseconds(header, protocol.WaitHeader), request.getIdleTime())
 	}
+}
+
+// parseMilliseconds returns zero if the header is absent or invalid.
+func parseMilliseconds(response *http.Response, name string) time.Duration {
+	milliseconds, _ := strconv.ParseUint(response.Header.Get(name), 10, 32)
+	return time.Duration(milliseconds) * time.Millisecond
 }
 
 func formatHeader(request *Request) []byte {
@@ -139,6 +152,9 @@ func formatHeader(request *Request) []byte {
 	}
 	if request.Wait > 0 {
 		header = fmt.Appendf(header, "%s: %d\r\n", protocol.WaitHeader, request.Wait.Milliseconds())
+	}
+	if idleTime := request.getIdleTime(); idleTime > 0 {
+		header = fmt.Appendf(header, "%s: %d\r\n", protocol.IdleHeader, idleTime/time.Second)
 	}
 	if request.ResumeOffset > 0 {
 		header = fmt.Appendf(header, "Range: bytes=%d-\r\nIf-Range: %s\r\n", request.ResumeOffset, request.ResumeTag)
@@ -171,11 +187,22 @@ type socket struct {
 	net.Conn
 	timeout  time.Duration
 	grace    time.Duration // added to the timeout of the next read
+	onIdle   func()        // unless nil, is called between the slices of a long read
 	timedOut bool
 }
 
 func (s *socket) Read(buffer []byte) (int, error) {
-	if err := s.SetReadDeadline(time.Now().Add(s.timeout + s.grace)); err != nil {
+	for end := time.Now().Add(s.grace); s.onIdle != nil && time.Until(end) > 0; s.onIdle() {
+		if size, err := s.readWithin(buffer, idleCallInterval); size > 0 || !s.timedOut {
+			return size, err
+		}
+	}
+	return s.readWithin(buffer, s.timeout+s.grace)
+}
+
+func (s *socket) readWithin(buffer []byte, timeout time.Duration) (int, error) {
+	if err := s.SetReadDeadline(time.Now().Add(timeout)); err != nil {
+		s.timedOut = false
 		return 0, err
 	}
 	s.grace = 0

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -25,6 +26,9 @@ const (
 	maxTimeoutDoublings = 6
 	maxOutage           = 10 * time.Minute
 	minWait             = 3 * time.Second
+	// Each consecutive deferral raises the shortest delay by deferralStep, up to a second, so that a server
+	// cannot cause a busy loop.
+	deferralStep = 20 * time.Millisecond
 )
 
 // ErrUnreachable is wrapped by the error of a request that has failed for ten minutes.
@@ -36,13 +40,15 @@ type Session struct {
 	client       *Client
 	addresses    []string
 	index        int
+	isDescending bool // the order of failover, which is random so that a replica's meters split among the others
 	connection   *connection
 	timeoutCount int
+	returnTime   time.Time // of the last successful response, if it had one
 }
 
 // NewSession returns a session that starts at a random one of addresses, which must not be empty.
 func (c *Client) NewSession(addresses []string) *Session {
-	return &Session{client: c, addresses: addresses, index: rand.IntN(len(addresses))}
+	return &Session{client: c, addresses: addresses, index: rand.IntN(len(addresses)), isDescending: rand.IntN(2) == 0}
 }
 
 // SetAddresses moves the session to another group. It keeps its connection if that replica is a member.
@@ -73,13 +79,27 @@ func (s *Session) DrawReplica() {
 // SwitchReplica makes the next request go to the next replica.
 func (s *Session) SwitchReplica() {
 	s.Close()
+	if s.isDescending {
+		s.index += len(s.addresses) - 2
+	}
 	s.index = (s.index + 1) % len(s.addresses)
+}
+
+// WaitForReturnTime sleeps until the return time that came with the last response, if it had one. Call it
+// before a poll whose condition is not known to be met. onIdle may be nil.
+func (s *Session) WaitForReturnTime(ctx context.Context, onIdle func(context.Context)) error {
+	if delay := time.Until(s.returnTime); delay > 0 {
+		return Sleep(ctx, delay, onIdle)
+	}
+	return nil
 }
 
 // transientError is a failure after which the same request may succeed.
 type transientError struct {
 	cause          error
 	retryAfter     time.Duration
+	isDeferral     bool // retryAfter is a return time
+	isAnswer       bool // of the replica itself, which a deferred connection does not prove
 	isReplicaFault bool // as opposed to a fault of the link, after which the same replica can resume
 }
 
@@ -92,7 +112,10 @@ func NewReplicaError(err error) error { return &transientError{cause: err, isRep
 
 // Try makes one attempt. A refusal is returned as a [protocol.Error].
 func (s *Session) Try(ctx context.Context, request Request) (Response, error) {
-	request.Address = s.addresses[s.index]
+	if request.OnIdle != nil {
+		request.OnIdle(ctx)
+	}
+	request.Address, s.returnTime = s.addresses[s.index], time.Time{}
 	response, err := s.client.options.Intercept(ctx, &request, s.send)
 	if err != nil {
 		s.Close()
@@ -102,11 +125,23 @@ func (s *Session) Try(ctx context.Context, request Request) (Response, error) {
 		return response, err
 	}
 	if response.Status == http.StatusOK || response.Status == http.StatusPartialContent {
+		if response.ReturnDelay > 0 {
+			s.returnTime = time.Now().Add(min(response.ReturnDelay, protocol.MaxReturnDelay))
+		}
 		return response, nil
 	}
 	code, text := protocol.ParseRefusal(response.Status, response.Body)
 	err = protocol.Errorf(code, "%s answered %d: %q", request.Address, response.Status, text)
-	if !protocol.IsFinal(err) {
+	if code == protocol.Overloaded && response.ReturnDelay > 0 {
+		maxDelay := protocol.MaxReturnDelay
+		if request.getIdleTime() > 0 {
+			maxDelay = protocol.MaxIdleDelay
+		}
+		if response.IsConnectionDeferred && !request.IsPinned {
+			s.DrawReplica()
+		}
+		err = &transientError{cause: err, retryAfter: min(response.ReturnDelay, maxDelay), isDeferral: true, isAnswer: !response.IsConnectionDeferred}
+	} else if !protocol.IsFinal(err) {
 		err = &transientError{cause: err, retryAfter: response.RetryAfter, isReplicaFault: code != protocol.Overloaded}
 	}
 	return Response{}, err
@@ -128,7 +163,7 @@ func (s *Session) send(ctx context.Context, request *Request) (response Response
 	}()
 	if s.connection == nil {
 		if s.connection, err = s.client.connect(ctx, request.Address, timeout); err != nil {
-			return Response{}, NewReplicaError(err)
+			return convertConnectError(err)
 		}
 	}
 	response, keepAlive, err := s.connection.exchange(ctx, request, timeout)
@@ -138,24 +173,50 @@ func (s *Session) send(ctx context.Context, request *Request) (response Response
 	return response, err
 }
 
+// convertConnectError returns a [protocol.ConnectionDeferral] as a response, and anything else as an error.
+func convertConnectError(err error) (Response, error) {
+	if unexpected, ok := errors.AsType[tls.RecordHeaderError](err); ok {
+		if delay := protocol.ConnectionDeferral(unexpected.RecordHeader).GetDelay(); delay > 0 {
+			return Response{Status: int(protocol.Overloaded), RetryAfter: delay, ReturnDelay: delay, IsConnectionDeferred: true}, nil
+		}
+	}
+	return Response{}, NewReplicaError(err)
+}
+
 // Retry calls attempt until it succeeds, fails permanently or ctx is done. After a fault of the link
-// it returns to the same replica, which may hold part of an upload; otherwise it switches.
+// it returns to the same replica, which may hold part of an upload; otherwise it switches. A deferral is
+// no failure: the session returns to the same replica at the time that it was given.
 func (s *Session) Retry(ctx context.Context, attempt func() error) error {
-	start := time.Now()
-	for failureCount := 1; ; failureCount++ {
+	return s.retry(ctx, attempt, nil)
+}
+
+func (s *Session) retry(ctx context.Context, attempt func() error, onIdle func(context.Context)) error {
+	var (
+		outageStart                 time.Time
+		failureCount, deferralCount int
+	)
+	for {
 		err := attempt()
 		failure, ok := errors.AsType[*transientError](err)
 		if !ok {
 			return err
 		}
-		if time.Since(start) > maxOutage {
+		if outageStart.IsZero() {
+			outageStart = time.Now()
+		} else if !failure.isAnswer && time.Since(outageStart) > maxOutage {
 			return fmt.Errorf("%w of %v: %s", ErrUnreachable, s.addresses, err.Error())
 		}
-		if failure.isReplicaFault || failureCount%3 == 0 {
+		if failure.isDeferral {
+			failure.retryAfter = max(failure.retryAfter, min(time.Duration(deferralCount)*deferralStep, time.Second))
+			failureCount, deferralCount = 0, deferralCount+1
+		} else if failureCount++; failure.isReplicaFault || failureCount%3 == 0 {
 			s.SwitchReplica()
 		}
-		if sleepErr := ctxtime.Sleep(ctx, s.client.options.Backoff(failureCount, time.Since(start), failure.retryAfter)); sleepErr != nil {
+		if sleepErr := Sleep(ctx, s.client.options.Backoff(failureCount, time.Since(outageStart), failure.retryAfter), onIdle); sleepErr != nil {
 			return fmt.Errorf("%w; the last attempt failed: %s", sleepErr, err.Error())
+		}
+		if failure.isAnswer {
+			outageStart = time.Time{}
 		}
 	}
 }
@@ -164,7 +225,7 @@ func (s *Session) Retry(ctx context.Context, attempt func() error) error {
 // continues where it stopped, on any replica that has the same content.
 func (s *Session) Send(ctx context.Context, request Request) ([]byte, error) {
 	var body []byte
-	err := s.Retry(ctx, func() error {
+	err := s.retry(ctx, func() error {
 		response, err := s.Try(ctx, request)
 		switch response.Status {
 		case http.StatusOK:
@@ -179,7 +240,7 @@ func (s *Session) Send(ctx context.Context, request Request) ([]byte, error) {
 			request.ResumeOffset = len(body)
 		}
 		return err
-	})
+	}, request.OnIdle)
 	return body, err
 }
 
@@ -196,7 +257,7 @@ func (s *Session) Fetch(ctx context.Context, request Request, message wire.Messa
 // time grows with the time waited: a short wait detects a silent replica early, and a long one costs
 // few bytes.
 func (s *Session) Poll(ctx context.Context, request Request, message wire.Message, isDone func() bool) error {
-	for start := time.Now(); ; {
+	for start := cmp.Or(request.IdleSince, time.Now()); ; {
 		request.Wait = min(max(minWait, time.Since(start)/3), protocol.MaxWait)
 		sent := time.Now()
 		if err := s.Fetch(ctx, request, message); err != nil || isDone() {

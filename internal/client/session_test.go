@@ -78,7 +78,7 @@ func (g *scriptedGroup) dial(_ context.Context, address string) (net.Conn, error
 // newSession returns a session that starts at replica "a".
 func (g *scriptedGroup) newSession() *Session {
 	session := New(Options{TLS: g.clientTLS, Dial: g.dial}).NewSession([]string{"a", "b", "c"})
-	session.index = 0
+	session.index, session.isDescending = 0, false
 	return session
 }
 
@@ -86,6 +86,7 @@ var testRequest = Request{Route: protocol.RouteBundle, Arguments: []any{0}}
 
 func TestSendFailsOverAndResumes(t *testing.T) {
 	succeed := respondStatus(200, "", "abcdef")
+	deferRequest := respondStatus(429, "Retry-After: 2\r\nReturn-Ms: 1500\r\n", "")
 	interrupt := func(header string) responder {
 		return respondWith("HTTP/1.1 200 X\r\n" + header + "Content-Length: 6\r\n\r\nabc")
 	}
@@ -107,6 +108,8 @@ func TestSendFailsOverAndResumes(t *testing.T) {
 		"refused connection": {[]responder{nil, nil, succeed}, "abc", "abcdef", 0, 0, 100 * time.Millisecond},
 		"unavailable":        {[]responder{respondStatus(503, "", ""), succeed}, "ab", "abcdef", 0, 0, 100 * time.Millisecond},
 		"overloaded":         {[]responder{respondStatus(429, "Retry-After: 2\r\n", ""), succeed}, "aa", "abcdef", 0, time.Second, 3 * time.Second},
+		"return time":        {[]responder{deferRequest, deferRequest, deferRequest, succeed}, "aaaa", "abcdef", 0, 4500 * time.Millisecond, 4500 * time.Millisecond},
+		"excessive delay":    {[]responder{respondStatus(429, "Return-Ms: 9999999\r\n", ""), succeed}, "aa", "abcdef", 0, time.Minute, time.Minute},
 		"final refusal":      {[]responder{respondStatus(410, "", "ended")}, "a", "", protocol.Closed, 0, 0},
 		"redirect":           {[]responder{respondStatus(307, "Location: https://router.invalid/\r\n", ""), succeed}, "a", "", 307, 0, 0},
 		"silent replicas":    {[]responder{staySilent, staySilent, succeed}, "abc", "abcdef", 0, 3 * baseTimeout, 3*baseTimeout + time.Second},

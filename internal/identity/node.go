@@ -94,8 +94,15 @@ func (n *Node) Expiry() time.Time { return n.certificate.Leaf.NotAfter }
 // an operator.
 func (n *Node) ReceiptSigner() *Signer { return n.receiptSigner }
 
-// PublicTLS returns a new configuration for the listener that meters connect to.
+// PublicTLS returns a new configuration for the listener that meters connect to. It issues session tickets,
+// under keys that exist only in the process's memory.
 func (n *Node) PublicTLS() *tls.Config {
+	config := n.newServerTLS()
+	config.SessionTicketsDisabled = false
+	return config
+}
+
+func (n *Node) newServerTLS() *tls.Config {
 	config := newTLSConfig()
 	config.Certificates = []tls.Certificate{n.certificate}
 	return config
@@ -104,7 +111,7 @@ func (n *Node) PublicTLS() *tls.Config {
 // PeerServerTLS returns a new configuration for a listener that requires a client certificate of
 // the authority. It admits servers and operators: authorize each request with [PeerRole].
 func (n *Node) PeerServerTLS() *tls.Config {
-	config := n.PublicTLS()
+	config := n.newServerTLS()
 	config.ClientAuth = tls.RequireAndVerifyClientCert
 	config.ClientCAs = n.trust.roots
 	return config

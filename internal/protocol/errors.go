@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"time"
 )
 
 // Code classifies a refused request. Its value is the HTTP status of the response.
@@ -29,6 +30,8 @@ const (
 type Error struct {
 	Code    Code
 	Message string
+	// ReturnDelay is positive in the result of [NewDeferral].
+	ReturnDelay time.Duration
 }
 
 // Errorf returns an [Error] with a formatted message.

@@ -6,6 +6,8 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"strconv"
+	"time"
 
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/replica"
@@ -82,7 +84,21 @@ func writeError(writer http.ResponseWriter, err error) {
 	if code == protocol.Overloaded {
 		writer.Header().Set("Retry-After", "1")
 	}
+	if refusal, ok := errors.AsType[*protocol.Error](err); ok && refusal.ReturnDelay > 0 {
+		writer.Header().Set("Retry-After", strconv.FormatInt(int64((refusal.ReturnDelay+time.Second-1)/time.Second), 10))
+		setReturnTime(writer.Header(), refusal.ReturnDelay)
+	}
 	http.Error(writer, err.Error(), int(code))
+}
+
+// maxConnectedDelay is the longest delay for which a deferred meter keeps its connection.
+const maxConnectedDelay = time.Second
+
+func setReturnTime(header http.Header, delay time.Duration) {
+	header.Set(protocol.ReturnHeader, strconv.FormatInt(max(delay.Milliseconds(), 1), 10))
+	if delay > maxConnectedDelay {
+		header.Set("Connection", "close")
+	}
 }
 
 // Routers holds a server's routers, by who may call.

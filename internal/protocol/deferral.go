@@ -1,0 +1,51 @@
+package protocol
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+)
+
+// A server that has no room for a meter defers it: it names a return time, and the meter disconnects until
+// then. Return times are spaced, so a meter adds no jitter.
+const (
+	// ReturnHeader is the response header with the milliseconds until the return time. With status 429 the
+	// meter then repeats the request. With a success it applies to the meter's next poll.
+	ReturnHeader = "Return-Ms"
+	// MaxReturnDelay caps ReturnHeader, unless the request has IdleHeader.
+	MaxReturnDelay = time.Minute
+
+	// IdleHeader is the request header with the seconds for which a meter has waited for a round to open.
+	// While none can open, the server may hold the request for that long, which it announces with
+	// [WaitHeader] in an interim response, or defer it by up to MaxIdleDelay.
+	IdleHeader = "Idle-Seconds"
+	// MaxIdleDelay caps IdleHeader. A new connection at this interval costs less than 1 MB a month.
+	MaxIdleDelay = 150 * time.Minute
+)
+
+// NewDeferral returns an error of code [Overloaded] that tells the client to repeat its request after delay.
+func NewDeferral(delay time.Duration, format string, arguments ...any) error {
+	return &Error{Code: Overloaded, Message: fmt.Sprintf(format, arguments...), ReturnDelay: max(delay, time.Millisecond)}
+}
+
+// ConnectionDeferral is what a server sends in place of its TLS handshake to defer a new connection: the
+// byte 'R' and the big-endian milliseconds until the return time. It has the size of a TLS record's header.
+// It is not authenticated, and lets its sender do no more than dropping the connection would.
+type ConnectionDeferral [5]byte
+
+const connectionDeferralType = 'R'
+
+// NewConnectionDeferral encodes delay.
+func NewConnectionDeferral(delay time.Duration) ConnectionDeferral {
+	deferral := ConnectionDeferral{connectionDeferralType}
+	binary.BigEndian.PutUint32(deferral[1:], uint32(min(delay, MaxReturnDelay).Milliseconds()))
+	return deferral
+}
+
+// GetDelay returns the positive delay, or zero if the bytes are no deferral.
+func (d ConnectionDeferral) GetDelay() time.Duration {
+	if d[0] != connectionDeferralType {
+		return 0
+	}
+	return min(time.Duration(max(binary.BigEndian.Uint32(d[1:]), 1))*time.Millisecond, MaxReturnDelay)
+}

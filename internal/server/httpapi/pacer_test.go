@@ -1,0 +1,68 @@
+package httpapi
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+var testPacerOptions = PacerOptions{Headroom: 1.25, MinRate: 10, InitialRate: 500, MaxDelay: 20 * time.Second}
+
+// The server has 100 slots and completes 200 meters a second. All meters arrive at once.
+func TestPacerKeepsServerBusyWithFewReturns(t *testing.T) {
+	const slotCount, serviceTime = 100, 500 * time.Millisecond
+	for _, meterCount := range []int{100, 200, 2000, 10_000} {
+		synctest.Test(t, func(t *testing.T) {
+			var (
+				pacer, start  = NewPacer(testPacerOptions), time.Now()
+				slots         = make(chan struct{}, slotCount)
+				meters        sync.WaitGroup
+				deferralCount atomic.Int64
+			)
+			for range meterCount {
+				meters.Go(func() {
+					for {
+						select {
+						case slots <- struct{}{}:
+							time.Sleep(serviceTime)
+							<-slots
+							pacer.RecordCompletion()
+							return
+						default:
+							deferralCount.Add(1)
+							time.Sleep(pacer.ScheduleReturn(0))
+						}
+					}
+				})
+			}
+			meters.Wait()
+			elapsed, idealTime := time.Since(start), time.Duration(meterCount/slotCount)*serviceTime
+			t.Logf("%d meters: %v, ideal %v, %d deferrals", meterCount, elapsed, idealTime, deferralCount.Load())
+			if elapsed > idealTime*13/10+time.Second || int(deferralCount.Load()) > 4*meterCount {
+				t.Errorf("%d meters took %v with %d deferrals, expected about %v and at most 4 each", meterCount, elapsed, deferralCount.Load(), idealTime)
+			}
+		})
+	}
+}
+
+func TestPacerCountsMetersUntilTheyReturn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pacer, start := NewPacer(testPacerOptions), time.Now()
+		var delays []time.Duration
+		for range 20_000 {
+			delays = append(delays, pacer.ScheduleReturn(3*time.Second))
+		}
+		if slices.Sort(delays); delays[0] < 3*time.Second || delays[len(delays)-1] > testPacerOptions.MaxDelay {
+			t.Errorf("the delays are %v to %v, expected 3s to %v", delays[0], delays[len(delays)-1], testPacerOptions.MaxDelay)
+		}
+		for ; time.Since(start) <= testPacerOptions.MaxDelay+time.Second; time.Sleep(time.Second) {
+			returnedCount, _ := slices.BinarySearch(delays, time.Since(start))
+			if count := pacer.CountDeferred(); count != len(delays)-returnedCount {
+				t.Errorf("%d meters are deferred after %v, expected %d", count, time.Since(start), len(delays)-returnedCount)
+			}
+		}
+	})
+}
