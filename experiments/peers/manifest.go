@@ -4,6 +4,7 @@ package main
 
 import (
 	"fmt"
+	"slices"
 
 	"blindcohort/internal/crypto/pedersen"
 	"blindcohort/internal/identity"
@@ -24,7 +25,8 @@ const (
 type manifestFixture struct {
 	round *protocol.Round
 	// content is range 0. The votes sign its CertificateDigest in place of a summary.
-	content   protocol.Range
+	header    protocol.RangeHeader
+	entries   []protocol.RangeEntry
 	votes     []protocol.Vote
 	voteRoles []policy.Role
 }
@@ -55,9 +57,9 @@ func newManifestFixture() (*manifestFixture, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &manifestFixture{round: round, content: protocol.Range{RangeCount: rangeCount}}
+	f := &manifestFixture{round: round, header: protocol.RangeHeader{RangeCount: rangeCount, EntryCount: rangeSize}}
 	headerHash := pedersen.Hash(&[pedersen.Length]pedersen.Coefficient{{Low: 1}})
-	for meterID := identity.MeterID(1); len(f.content.Entries) < rangeSize; meterID++ {
+	for meterID := identity.MeterID(1); len(f.entries) < rangeSize; meterID++ {
 		if protocol.AssignPartition(meterID, rangeCount) != 0 {
 			continue
 		}
@@ -65,8 +67,8 @@ func newManifestFixture() (*manifestFixture, error) {
 		credential := identity.Credential{MeterID: meterID, SigningKey: keys.Signer.PublicKey(), VRFKey: keys.VRF.PublicKey(), Eligible: true}
 		credential.Signature = authority.Sign(credential.Digest())
 		record := &protocol.Record{MeterID: meterID, HeaderHash: headerHash, Counts: make([]byte, parameters.CountsSize())}
-		record.Signature = keys.Signer.Sign(round.HashRecord(f.content.CertificateDigest, record))
-		f.content.Entries = append(f.content.Entries, protocol.RosterEntry{Credential: credential, Record: record})
+		record.Signature = keys.Signer.Sign(round.HashRecord(f.header.CertificateDigest, record))
+		f.entries = append(f.entries, protocol.RangeEntry{Index: len(f.entries), RosterEntry: protocol.RosterEntry{Credential: credential, Record: record}})
 		if len(f.votes) < voteCount {
 			f.addVoteIfDrawn(keys, credential)
 		}
@@ -80,27 +82,39 @@ func newManifestFixture() (*manifestFixture, error) {
 func (f *manifestFixture) addVoteIfDrawn(keys *identity.MeterKeys, credential identity.Credential) {
 	plan := &f.round.Task.Policy
 	if role := plan.DrawRole(keys.VRF.Evaluate(plan.SortitionInput(f.round.ID.Number()))); role.Kind == policy.RoleVerifier {
-		f.votes = append(f.votes, f.round.NewVote(keys, credential, f.content.CertificateDigest))
+		f.votes = append(f.votes, f.round.NewVote(keys, credential, f.header.CertificateDigest))
 		f.voteRoles = append(f.voteRoles, role)
 	}
 }
 
 // verify does the work of one range verifier, from the encoded range, and of one key holder.
 func (f *manifestFixture) verify(r *recorder) error {
-	encoded := wire.Marshal(&f.content)
+	var encodedPages [][]byte
+	for entries := range slices.Chunk(f.entries, protocol.MaxRangePageCount) {
+		encodedPages = append(encodedPages, wire.Marshal(&protocol.RangePage{RangeHeader: f.header, Entries: entries}))
+	}
 	stop := r.startTimer(rangeTime)
-	var content protocol.Range
-	if err := wire.Unmarshal(encoded, &content); err != nil {
+	verifier, err := f.round.NewRangeVerifier(0)
+	if err != nil {
 		return err
 	}
-	if _, err := f.round.VerifyRange(0, &content); err != nil {
+	for _, encoded := range encodedPages {
+		var page protocol.RangePage
+		if err := wire.Unmarshal(encoded, &page); err != nil {
+			return err
+		}
+		if err := verifier.AddPage(&page, true); err != nil {
+			return err
+		}
+	}
+	if _, err := verifier.Summarize(); err != nil {
 		return err
 	}
 	stop()
 
 	defer r.startTimer(voteCheckTime)()
 	for index := range f.votes {
-		if err := f.round.VerifyVote(&f.votes[index], f.voteRoles[index], content.CertificateDigest); err != nil {
+		if err := f.round.VerifyVote(&f.votes[index], f.voteRoles[index], f.header.CertificateDigest); err != nil {
 			return err
 		}
 	}

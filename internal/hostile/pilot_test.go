@@ -132,7 +132,12 @@ func TestOutsiderIsNotCounted(t *testing.T) {
 		checkIn := &protocol.CheckIn{Credential: signer.credential, Signature: signer.keys.Signer.Sign(round.HashCheckIn(wire.Digest{}))}
 		record := &protocol.Record{MeterID: signer.credential.MeterID, Counts: make([]byte, parameters.CountsSize())}
 		record.Signature = signer.keys.Signer.Sign(round.HashRecord(wire.Digest{}, record))
-		_, rangeErr := round.VerifyRange(0, &protocol.Range{RangeCount: 1, Entries: []protocol.RosterEntry{{Credential: signer.credential, Record: record}}})
+		verifier, err := round.NewRangeVerifier(0)
+		requireNoError(t, err)
+		rangeErr := verifier.AddPage(&protocol.RangePage{
+			RangeHeader: protocol.RangeHeader{RangeCount: 1, EntryCount: 1},
+			Entries:     []protocol.RangeEntry{{RosterEntry: protocol.RosterEntry{Credential: signer.credential, Record: record}}},
+		}, true)
 		for _, err := range []error{round.VerifyCheckIn(checkIn), rangeErr} {
 			if (err == nil) != (refusal == "") || err != nil && !strings.Contains(err.Error(), refusal) {
 				t.Errorf("meter %d: error is %v, expected %q", signer.credential.MeterID, err, refusal)

@@ -28,7 +28,7 @@ type responses struct {
 	committee    protocol.Committee
 	dealings     []protocol.Dealing
 	key          protocol.RoundKey
-	ranges       [rangeCount]protocol.Range
+	ranges       [rangeCount]rangeContent
 	tally        protocol.Tally
 	endorsements protocol.Endorsements
 	gates        map[int]protocol.Sealed // by sender
@@ -160,8 +160,8 @@ func (s *server) answer(request *client.Request, body []byte) (wire.Message, err
 		return &s.key, nil
 	case protocol.RouteCommittee:
 		return &s.committee, nil
-	case protocol.RouteRange:
-		return &s.ranges[getArgument[int](request, 1)], nil
+	case protocol.RouteRangeRecords, protocol.RouteRange:
+		return s.ranges[getArgument[int](request, 1)].selectPage(body, request.Route == protocol.RouteRange)
 	case protocol.RouteProgress:
 		return &s.progress, s.announcement.RequireReached(protocol.Cursor{Round: getArgument[protocol.RoundID](request, 0)})
 	case protocol.RouteCheckIn:

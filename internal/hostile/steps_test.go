@@ -203,7 +203,7 @@ func (s *script) dropUploads(meterIDs ...identity.MeterID) {
 // buildRanges derives the ranges from the check-ins and the records.
 func (s *script) buildRanges() {
 	for index := range s.ranges {
-		s.ranges[index] = protocol.Range{CertificateDigest: s.progress.Certificate, RangeCount: rangeCount}
+		s.ranges[index] = rangeContent{CertificateDigest: s.progress.Certificate}
 	}
 	for _, meterID := range slices.Sorted(maps.Keys(s.checkIns)) {
 		entry := protocol.RosterEntry{Credential: s.checkIns[meterID].Credential, Commitment: s.checkIns[meterID].Commitment}

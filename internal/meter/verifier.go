@@ -19,19 +19,28 @@ import (
 )
 
 const (
-	maxRangeSize = 16 << 20
+	maxRangePageSize = 1 << 20
 	// Sortition draws several times more verifiers than a range needs. Those expected among the first
-	// promptVerifierCount start at once, and one more starts per verifierInterval until the range has
-	// its quorum.
-	promptVerifierCount = policy.AttestationQuorum + 7
+	// promptVerifierCount verify the records during the uploads, and attest at once after the seal. If 6% of
+	// them have left, 99.3% of the ranges need no other. Then one more starts per verifierInterval until the
+	// range has its quorum.
+	promptVerifierCount = policy.AttestationQuorum + 14
 	verifierInterval    = 250 * time.Millisecond
+	// The time between two downloads during the uploads is minRecordInterval, or the time so far divided by
+	// recordIntervalDivisor if that is longer. Uploads close only after a longer stall, so little remains for the seal.
+	minRecordInterval     = time.Second
+	recordIntervalDivisor = 20
 )
 
-// errRangeAttested ends a verifier's tasks once it has attested, or its range has a quorum without it.
-var errRangeAttested = errors.New("range is attested")
+var (
+	// errRangeAttested ends a verifier's tasks once it has attested, or its range has a quorum without it.
+	errRangeAttested = errors.New("range is attested")
+	errInvalidRange  = errors.New("refusing the range")
+)
 
 // verifyRange attests to the records of one range, if the meter drew that role and the range still
-// needs it. An attestation is a true statement about public data, so it needs no durable state.
+// needs it. An attestation is a true statement about public data, so it needs no durable state. It
+// runs after the meter's own training and upload, so it disturbs neither the silent window nor the link.
 func (p *participation) verifyRange(ctx context.Context) error {
 	if p.role.Kind != policy.RoleVerifier || p.Outcome == OutcomeSlowLink {
 		return nil
@@ -46,16 +55,15 @@ func (p *participation) verifyRange(ctx context.Context) error {
 
 	// The watcher cancels the work as soon as it is no longer needed.
 	tasks, ctx := errgroup.WithContext(ctx)
-	sealed := make(chan int, 1)
-	tasks.Go(func() error { return p.watchRange(ctx, sealed) })
+	uploading, endUploads := context.WithCancel(ctx)
+	defer endUploads()
+	verifierCounts := make(chan int, 1)
+	tasks.Go(func() error { return p.watchRange(ctx, verifierCounts, endUploads) })
 	tasks.Go(func() error {
 		select {
-		case verifierCount := <-sealed:
+		case verifierCount := <-verifierCounts:
 			rank := int(p.priority) * verifierCount / (math.MaxUint8 + 1)
-			if err := ctxtime.Sleep(ctx, time.Duration(rank-promptVerifierCount)*verifierInterval); err != nil {
-				return err
-			}
-			return cmp.Or(p.attestRange(ctx), errRangeAttested)
+			return cmp.Or(p.attestRange(ctx, uploading, rank), errRangeAttested)
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -74,9 +82,9 @@ func (p *participation) isAttestationExpired() bool {
 	return !hasJoined && p.stopIfExpired()
 }
 
-// watchRange sends the expected number of verifiers to sealed once the range can be fetched, and
-// returns errRangeAttested when the range has its quorum.
-func (p *participation) watchRange(ctx context.Context, sealed chan<- int) error {
+// watchRange sends the expected number of verifiers to verifierCounts once uploads have opened, and calls
+// endUploads once they are sealed. It returns errRangeAttested when the range has its quorum.
+func (p *participation) watchRange(ctx context.Context, verifierCounts chan<- int, endUploads func()) error {
 	coordinator := p.device.Client.NewSession(p.view.directory.Coordinator)
 	defer coordinator.Close()
 	for revision := uint64(0); ; {
@@ -85,38 +93,52 @@ func (p *participation) watchRange(ctx context.Context, sealed chan<- int) error
 			return err
 		}
 		revision = progress.Revision
-		if progress.Phase < protocol.PhaseAttest {
-			continue
+		if progress.Phase >= protocol.PhaseAttest {
+			if p.role.RangeIndex >= len(progress.Attested) || progress.Attested[p.role.RangeIndex] {
+				return errRangeAttested
+			}
+			endUploads()
 		}
-		if p.role.RangeIndex >= len(progress.Attested) || progress.Attested[p.role.RangeIndex] {
-			return errRangeAttested
-		}
-		if sealed != nil {
-			sealed <- progress.VerifierCount
-			sealed = nil
+		if progress.Phase >= protocol.PhaseUpload && verifierCounts != nil {
+			verifierCounts <- progress.VerifierCount
+			verifierCounts = nil
 		}
 	}
 }
 
-func (p *participation) attestRange(ctx context.Context) error {
-	shards := p.view.directory.Shards
-	shard := p.device.Client.NewSession(shards[p.role.RangeIndex%len(shards)])
-	defer shard.Close()
-	var content protocol.Range
-	err := shard.Fetch(ctx, client.Request{
-		Route:           protocol.RouteRange,
-		Arguments:       []any{p.round.ID, p.role.RangeIndex},
-		Body:            [][]byte{wire.Marshal(new(p.device.NewVote(p.round, p.round.HashRangeRequest())))},
-		MaxResponseSize: maxRangeSize,
-	}, &content)
-	if err != nil || p.isAttestationExpired() {
+// attestRange verifies the range and signs its summary. The context uploading, a child of ctx, is done at the seal.
+func (p *participation) attestRange(ctx, uploading context.Context, rank int) error {
+	download, err := p.newRangeDownload()
+	if err != nil {
 		return err
+	}
+	defer download.shard.Close()
+	if rank < promptVerifierCount {
+		if err := download.followUploads(uploading); err != nil {
+			return err
+		}
+	}
+	<-uploading.Done()
+	if err := ctxtime.Sleep(ctx, time.Duration(rank-promptVerifierCount+1)*verifierInterval); err != nil {
+		return err
+	}
+	// One answer must come from a sealed replica, even if every meter of the range has a record.
+	for isComplete := false; !isComplete; isComplete = download.verifier.IsComplete() {
+		if p.isAttestationExpired() {
+			return nil
+		}
+		if _, err := download.addPage(ctx, protocol.RouteRange); err != nil {
+			return err
+		}
+	}
+	if p.isAttestationExpired() {
+		return nil
 	}
 	var attestation protocol.Attestation
 	err = p.device.Compute(ctx, device.VerifyRange, func() error {
-		summary, err := p.round.VerifyRange(p.role.RangeIndex, &content)
+		summary, err := download.verifier.Summarize()
 		if err != nil {
-			return fmt.Errorf("refusing the range: %w", err)
+			return fmt.Errorf("%w: %w", errInvalidRange, err)
 		}
 		attestation = protocol.Attestation{Summary: *summary, Votes: []protocol.Vote{p.device.NewVote(p.round, p.round.HashRangeSummary(summary))}}
 		return nil
@@ -129,4 +151,59 @@ func (p *participation) attestRange(ctx context.Context) error {
 	defer coordinator.Close()
 	_, err = coordinator.Send(ctx, client.Request{Route: protocol.RouteAttestation, Arguments: []any{p.round.ID}, Body: [][]byte{wire.Marshal(&attestation)}})
 	return err
+}
+
+// rangeDownload is a verifier's transfer of its range.
+type rangeDownload struct {
+	*participation
+	shard    *client.Session // of the range, which need not be the meter's
+	vote     *protocol.Vote  // nil before the first request
+	verifier *protocol.RangeVerifier
+}
+
+func (p *participation) newRangeDownload() (_ *rangeDownload, err error) {
+	shards := p.view.directory.Shards
+	download := &rangeDownload{participation: p, shard: p.device.Client.NewSession(shards[p.role.RangeIndex%len(shards)])}
+	download.verifier, err = p.round.NewRangeVerifier(p.role.RangeIndex)
+	return download, err
+}
+
+// followUploads verifies records as they are committed, until uploading is done. It is only a head start: after
+// a refusal or an invalid page it forgets everything, and the verifier begins again on another replica after the seal.
+func (d *rangeDownload) followUploads(uploading context.Context) (err error) {
+	for start := time.Now(); uploading.Err() == nil && !d.isAttestationExpired() && !d.verifier.IsComplete(); {
+		entryCount, pageErr := d.addPage(uploading, protocol.RouteRangeRecords)
+		if errors.Is(pageErr, errInvalidRange) || pageErr != nil && uploading.Err() == nil {
+			d.shard.SwitchReplica()
+			d.verifier, err = d.round.NewRangeVerifier(d.role.RangeIndex)
+			break
+		}
+		if entryCount < protocol.MaxRangePageCount {
+			_ = ctxtime.Sleep(uploading, max(minRecordInterval, time.Since(start)/recordIntervalDivisor)) // the loop sees the cancellation
+		}
+	}
+	return err
+}
+
+// addPage fetches and verifies one page, and returns the number of its entries.
+func (d *rangeDownload) addPage(ctx context.Context, route protocol.Route) (entryCount int, err error) {
+	if d.vote == nil {
+		d.vote = new(d.device.NewVote(d.round, d.round.HashRangeRequest()))
+	}
+	var page protocol.RangePage
+	err = d.shard.Fetch(ctx, client.Request{
+		Route:           route,
+		Arguments:       []any{d.round.ID, d.role.RangeIndex},
+		Body:            [][]byte{wire.Marshal(&protocol.RangeRequest{Vote: *d.vote, KnownEntries: d.verifier.GetKnownEntries()})},
+		MaxResponseSize: maxRangePageSize,
+	}, &page)
+	if err != nil {
+		return 0, err
+	}
+	return len(page.Entries), d.device.Compute(ctx, device.VerifyRange, func() error {
+		if err := d.verifier.AddPage(&page, route == protocol.RouteRange); err != nil {
+			return fmt.Errorf("%w: %w", errInvalidRange, err)
+		}
+		return nil
+	})
 }

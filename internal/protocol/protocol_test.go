@@ -13,15 +13,15 @@ import (
 
 func FuzzMessages(f *testing.F) {
 	// An entry encodes either its commitment, or its credential and record.
-	entries := []protocol.RosterEntry{
-		{Credential: identity.Credential{MeterID: 1}, Commitment: wire.Digest{1}},
-		{Credential: identity.Credential{MeterID: 2, Eligible: true}, Record: &protocol.Record{MeterID: 2}},
+	entries := []protocol.RangeEntry{
+		{RosterEntry: protocol.RosterEntry{Credential: identity.Credential{MeterID: 1}, Commitment: wire.Digest{1}}},
+		{Index: 1, RosterEntry: protocol.RosterEntry{Credential: identity.Credential{MeterID: 2, Eligible: true}, Record: &protocol.Record{MeterID: 2}}},
 	}
 	wiretest.Fuzz(f,
 		new(protocol.Announcement), new(protocol.Bundle), new(protocol.CheckIn), new(protocol.Record), new(protocol.UploadStatus),
 		new(protocol.Commitment), new(protocol.Projections), new(protocol.PolynomialHash), new(protocol.Admission),
 		new(protocol.Progress), new(protocol.Committee), new(protocol.Envelope), new(protocol.Dealing), new(protocol.DealInbox),
-		new(protocol.Complaint), new(protocol.RoundKey), &protocol.Range{Entries: entries}, new(protocol.Attestation), new(protocol.Tally),
+		new(protocol.Complaint), new(protocol.RoundKey), &protocol.RangePage{Entries: entries}, new(protocol.RangeRequest), new(protocol.Attestation), new(protocol.Tally),
 		new(protocol.Endorsements), new(protocol.Sealed), new(protocol.Release), &protocol.Evidence{Task: *protocoltest.NewTask(1)})
 }
 

@@ -30,7 +30,8 @@ const (
 	RouteProjections    Route = "POST /rounds/{round}/projections"
 	RoutePolynomialHash Route = "POST /rounds/{round}/polynomial-hashes"
 	RouteCiphertext     Route = "PUT /rounds/{round}/ciphertexts/{meter}/{hash}/{seed}/{offset}" // the ciphertext, then its proof
-	RouteRange          Route = "POST /rounds/{round}/ranges/{range}"
+	RouteRangeRecords   Route = "POST /rounds/{round}/ranges/{range}/records"                    // from the upload phase on
+	RouteRange          Route = "POST /rounds/{round}/ranges/{range}"                            // from the seal on
 	RouteInclusion      Route = "POST /inclusion-proofs"
 )
 

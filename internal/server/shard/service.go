@@ -35,15 +35,10 @@ type Service struct {
 	headerChecker headerChecker
 	faults        faultList
 	restartScores restartScores
-	ranges        *memo.Cache[rangeKey, httpapi.Resource]
+	ranges        *memo.Cache[wire.Digest, rangeMembers] // by certificate digest
 
 	committedProgress, confirmedProgress *machine.Watch[progress]
 	participationReports                 chan *countParticipations
-}
-
-type rangeKey struct {
-	round protocol.RoundID
-	index int
 }
 
 // NewService returns the service of shard index. It buffers at most uploadBufferSize bytes of
@@ -57,7 +52,7 @@ func NewService(index int, authority identity.PublicKey, receiptSigner *identity
 		statements:    memo.New[wire.Digest, *validity.Statement](1),
 		verifier:      newProofVerifier((*validity.Statement).Verify),
 		restartScores: restartScores{},
-		ranges:        memo.New[rangeKey, httpapi.Resource](16),
+		ranges:        memo.New[wire.Digest, rangeMembers](1),
 
 		committedProgress:    machine.NewWatch(progress{}),
 		confirmedProgress:    machine.NewWatch(progress{}),
@@ -124,7 +119,8 @@ func (s *Service) Register(routers httpapi.Routers) {
 	routers.Public(protocol.RouteProjections, hideEndOfRound(s.serveProjections))
 	routers.Public(protocol.RoutePolynomialHash, hideEndOfRound(s.servePolynomialHash))
 	routers.Public(protocol.RouteCiphertext, s.serveCiphertext)
-	routers.Public(protocol.RouteRange, s.serveRange)
+	routers.Public(protocol.RouteRangeRecords, s.newRangeHandler(protocol.PhaseUpload))
+	routers.Public(protocol.RouteRange, s.newRangeHandler(protocol.PhaseSeal))
 	routers.Public(protocol.RouteInclusion, s.serveInclusion)
 	routers.Server(control.RouteDirective, s.serveDirective)
 	routers.Server(control.RouteCheckpoint, s.serveCheckpoint)
@@ -165,42 +161,6 @@ func (s *Service) serveCheckIn(ctx context.Context, call *httpapi.Call) error {
 		return err
 	}
 	return call.SignalDuring(protocol.QueueSignalInterval, func() error { return s.propose(ctx, command, nil) })
-}
-
-func (s *Service) serveRange(ctx context.Context, call *httpapi.Call) error {
-	key := rangeKey{call.GetRound(), call.GetInt("range")}
-	var vote protocol.Vote
-	if err := call.ReadMessage(ctx, maxSmallMessageSize, &vote); err != nil {
-		return err
-	}
-	sealed := protocol.Cursor{Round: key.round, Phase: protocol.PhaseSeal}
-	current, err := s.getTerms(ctx, sealed)
-	if err != nil {
-		return err
-	}
-	if err := current.round.VerifyVote(&vote, protocol.NewVerifierRole(key.index), current.round.HashRangeRequest()); err != nil {
-		return err
-	}
-	// The round is sealed, so the result is final, and so is an error.
-	resource, err := s.ranges.Get(key, func() (httpapi.Resource, error) {
-		content := protocol.Range{CertificateDigest: current.certificateDigest}
-		err := s.machine.Read(func(state *State) error {
-			if err := state.getCursor().Require(sealed); err != nil {
-				return err
-			}
-			announcement := &state.directive.Announcement
-			if key.index >= announcement.RangeCount || key.index%len(announcement.Directory.Shards) != state.index {
-				return protocol.Errorf(protocol.Misdirected, "range %d does not belong to shard %d", key.index, state.index)
-			}
-			content.RangeCount, content.Entries = announcement.RangeCount, state.listRange(key.index)
-			return nil
-		})
-		return httpapi.NewResource(wire.Marshal(&content)), err
-	})
-	if err != nil {
-		return err
-	}
-	return call.WriteResource(resource)
 }
 
 func (s *Service) serveInclusion(ctx context.Context, call *httpapi.Call) error {
