@@ -80,7 +80,7 @@ by the cost of one field multiplication, and only the last was built:
 | **FMA, 6 limbs of 42.5 bits, products split in two** | 179, without loads | 4 | 12.5 |
 
 Six limbs leave room to add two elements without a carry pass, and to fold the factor 19 into an
-operand. Five limbs of 51 bits have room for neither. The arithmetic is exact; `asmgen/fma.go` derives
+operand. Five limbs of 51 bits have room for neither. The arithmetic is exact; `internal/crypto/asmgen/fma.go` derives
 the bounds, and a test multiplies operands at those bounds with every combination of signs.
 
 Only three operations are assembly: multiplication, sum and difference, and loading table entries.

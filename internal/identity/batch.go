@@ -8,20 +8,22 @@ import (
 
 	"filippo.io/edwards25519"
 
+	"blindcohort/internal/crypto/multiscalar"
 	"blindcohort/internal/wire"
 )
 
 const (
-	// batchChunkSize is the number of signatures per multiscalar multiplication. The library
-	// allocates about 2 KB per point, and larger chunks are no faster.
-	batchChunkSize = 64
+	// batchChunkSize is the number of signatures per multiscalar multiplication. Its fixed cost is
+	// that of about ten signatures.
+	batchChunkSize = 512
 
 	// weightSize is the length of a random weight in bytes. A chunk with an invalid signature is
 	// accepted with probability at most 2^-128.
 	weightSize = 16
 )
 
-// Batch verifies many signatures, in constant memory and at under half the cost of verifying each.
+// Batch verifies many signatures, in constant memory and at under half the cost of verifying each,
+// or a sixth with vector instructions.
 // The zero value is an empty batch.
 //
 // A signature (R, S) by the key A is valid under ZIP 215 if 8*(R + k*A - S*B) is the identity, where
@@ -29,11 +31,10 @@ const (
 // z. Signatures by one key share the term of A, which matters because the authority's key signs
 // every credential.
 type Batch struct {
-	// The pending equation is the sum of scalars[i]*points[i], less baseScalar*B.
-	scalars    []*edwards25519.Scalar
-	points     []*edwards25519.Point
+	// The pending equation is the sum of terms, less baseScalar*B.
+	terms      []multiscalar.Term
 	baseScalar edwards25519.Scalar
-	keyScalars map[PublicKey]*edwards25519.Scalar // elements of scalars
+	keyIndexes map[PublicKey]int // into terms
 
 	pendingCount int
 	failed       bool
@@ -61,7 +62,7 @@ func (b *Batch) Verify() bool {
 	return !b.failed
 }
 
-// addEquation fails if A or R is not a curve point, or if S is not reduced.
+// addEquation fails if S is not reduced.
 func (b *Batch) addEquation(key PublicKey, digest wire.Digest, signature Signature) error {
 	var weight [32]byte
 	_, weightErr := rand.Read(weight[:weightSize])
@@ -70,41 +71,35 @@ func (b *Batch) addEquation(key PublicKey, digest wire.Digest, signature Signatu
 	z, zErr := edwards25519.NewScalar().SetCanonicalBytes(weight[:])
 	k, kErr := edwards25519.NewScalar().SetUniformBytes(challenge[:])
 	s, sErr := edwards25519.NewScalar().SetCanonicalBytes(signature[32:])
-	r, rErr := new(edwards25519.Point).SetBytes(signature[:32])
-	keyScalar, keyErr := b.getKeyScalar(key)
-	if err := errors.Join(weightErr, zErr, kErr, sErr, rErr, keyErr); err != nil {
+	if err := errors.Join(weightErr, zErr, kErr, sErr); err != nil {
 		return err
 	}
-	b.addTerm(z, r)
+	b.terms = append(b.terms, multiscalar.Term{Scalar: *z, Point: [32]byte(signature[:32])})
+	keyScalar := b.getKeyScalar(key)
 	keyScalar.MultiplyAdd(z, k, keyScalar)
 	b.baseScalar.MultiplyAdd(z, s, &b.baseScalar)
 	return nil
 }
 
 // getKeyScalar returns the scalar of key's term. It adds the term at the key's first occurrence.
-func (b *Batch) getKeyScalar(key PublicKey) (*edwards25519.Scalar, error) {
-	if scalar, exists := b.keyScalars[key]; exists {
-		return scalar, nil
+func (b *Batch) getKeyScalar(key PublicKey) *edwards25519.Scalar {
+	index, exists := b.keyIndexes[key]
+	if !exists {
+		if b.keyIndexes == nil {
+			b.keyIndexes = make(map[PublicKey]int)
+		}
+		index = len(b.terms)
+		b.keyIndexes[key], b.terms = index, append(b.terms, multiscalar.Term{Point: key})
 	}
-	point, err := new(edwards25519.Point).SetBytes(key[:])
-	if err != nil {
-		return nil, err
-	}
-	if b.keyScalars == nil {
-		b.keyScalars = make(map[PublicKey]*edwards25519.Scalar)
-	}
-	scalar := edwards25519.NewScalar()
-	b.keyScalars[key] = scalar
-	b.addTerm(scalar, point)
-	return scalar, nil
+	return &b.terms[index].Scalar
 }
 
-func (b *Batch) addTerm(scalar *edwards25519.Scalar, point *edwards25519.Point) {
-	b.scalars, b.points = append(b.scalars, scalar), append(b.points, point)
-}
+var encodedGenerator = [32]byte(edwards25519.NewGeneratorPoint().Bytes())
 
+// verifyChunk also fails if a key or an R is not a curve point.
 func (b *Batch) verifyChunk() {
-	b.addTerm(edwards25519.NewScalar().Negate(&b.baseScalar), edwards25519.NewGeneratorPoint())
-	sum := new(edwards25519.Point).VarTimeMultiScalarMult(b.scalars, b.points)
-	*b = Batch{failed: !hasSmallOrder(sum)}
+	baseTerm := multiscalar.Term{Scalar: *b.baseScalar.Negate(&b.baseScalar), Point: encodedGenerator}
+	sum, err := multiscalar.SumTerms(append(b.terms, baseTerm))
+	clear(b.keyIndexes)
+	*b = Batch{terms: b.terms[:0], keyIndexes: b.keyIndexes, failed: err != nil || !hasSmallOrder(sum)}
 }

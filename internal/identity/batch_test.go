@@ -75,7 +75,7 @@ func verifyBatch(entries ...signedDigest) bool {
 }
 
 func TestBatchChecksEverySignatureOfSharedAndDistinctKeys(t *testing.T) {
-	entries := newRecordSignatures(batchChunkSize/2 + 2)
+	entries := newRecordSignatures(34)
 	if !verifyBatch(entries...) {
 		t.Fatal("valid signatures were rejected")
 	}
@@ -104,7 +104,7 @@ func TestBatchRejectsErrorsThatCancel(t *testing.T) {
 // FuzzBatchAgreesWithVerify has seeds for the edge cases of ZIP 215: points of small order,
 // non-canonical point encodings, encodings that are not points, and an unreduced S.
 func FuzzBatchAgreesWithVerify(f *testing.F) {
-	valid := newRecordSignatures(1)
+	valid := newRecordSignatures(5) // enough terms for the vector code
 	newEncoding := func(first, middle, last byte) []byte {
 		return append(append([]byte{first}, bytes.Repeat([]byte{middle}, 30)...), last)
 	}
@@ -131,7 +131,7 @@ func FuzzBatchAgreesWithVerify(f *testing.F) {
 		copy(entry.signature[:32], r)
 		copy(entry.signature[32:], s)
 		expected := entry.key.Verify(entry.digest, entry.signature)
-		if actual := verifyBatch(valid[0], entry, valid[1], entry); actual != expected {
+		if actual := verifyBatch(slices.Concat(valid[:1], []signedDigest{entry, entry}, valid[1:])...); actual != expected {
 			t.Errorf("key %v, signature %x: the batch returned %t, expected %t", entry.key, entry.signature, actual, expected)
 		}
 	})

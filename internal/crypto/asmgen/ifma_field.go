@@ -71,17 +71,28 @@ var (
 	looseModulus = element{"Z28", "Z29", "Z29", "Z29", "Z29"} // 2^11 * p, above any loose element
 )
 
+const looseModulusShift = 11
+
+func (a *assembler) broadcast(value uint64, register string) {
+	a.emit("MOVQ", fmt.Sprintf("$%#x", value), "AX")
+	a.emit("VPBROADCASTQ", "AX", register)
+}
+
+func (a *assembler) loadCarryConstants() {
+	a.broadcast(1<<limbBits-1, limbMask)
+	a.broadcast(19, nineteen)
+}
+
+// loadModulus sets registers to 2^shift * p.
+func (a *assembler) loadModulus(registers element, shift int) {
+	a.broadcast((1<<limbBits-19)<<shift, registers[0])
+	a.broadcast((1<<limbBits-1)<<shift, registers[1])
+}
+
 func (a *assembler) loadConstants() {
-	broadcast := func(value uint64, register string) {
-		a.emit("MOVQ", fmt.Sprintf("$%#x", value), "AX")
-		a.emit("VPBROADCASTQ", "AX", register)
-	}
-	broadcast(1<<limbBits-1, limbMask)
-	broadcast(19, nineteen)
-	broadcast((1<<limbBits-19)<<1, twiceModulus[0])
-	broadcast((1<<limbBits-1)<<1, twiceModulus[1])
-	broadcast((1<<limbBits-19)<<11, looseModulus[0])
-	broadcast((1<<limbBits-1)<<11, looseModulus[1])
+	a.loadCarryConstants()
+	a.loadModulus(twiceModulus, 1)
+	a.loadModulus(looseModulus, looseModulusShift)
 }
 
 func (a *assembler) move(source, destination element) {
@@ -148,4 +159,28 @@ func (a *assembler) multiply(x, y, destination element) {
 func (a *assembler) multiplyByMemory(x, y, destination element) {
 	a.move(y, carries)
 	a.multiply(x, carries, destination)
+}
+
+func (a *assembler) writeMultiplyIFMA() {
+	a.beginFunction("multiplyIFMA", [2]string{"product", "DI"}, [2]string{"x", "SI"}, [2]string{"y", "DX"})
+	a.loadCarryConstants()
+	a.loadTight(newMemoryElement("SI", 0), left)
+	a.loadTight(newMemoryElement("DX", 0), right)
+	a.multiply(left, right, newMemoryElement("DI", 0))
+	a.endFunction()
+}
+
+// writeAddAndSubtractIFMA takes loose elements. Its limbs stay below 2^63, and the carries are left to the multiplication.
+func (a *assembler) writeAddAndSubtractIFMA() {
+	a.beginFunction("addAndSubtractIFMA",
+		[2]string{"sum", "DI"}, [2]string{"difference", "BX"}, [2]string{"x", "SI"}, [2]string{"y", "DX"})
+	a.loadModulus(looseModulus, looseModulusShift)
+	a.move(newMemoryElement("SI", 0), left)
+	a.move(newMemoryElement("DX", 0), right)
+	a.emitLimbwise("VPADDQ", left, right, carries)
+	a.move(carries, newMemoryElement("DI", 0))
+	a.emitLimbwise("VPADDQ", left, looseModulus, left)
+	a.emitLimbwise("VPSUBQ", right, left, left)
+	a.move(left, newMemoryElement("BX", 0))
+	a.endFunction()
 }

@@ -33,37 +33,31 @@ func getFloatLimb(base string, limb int) string {
 	return fmt.Sprintf("%d(%s)", limb*floatVectorSize, base)
 }
 
-func (a *assembler) writeFloatConstants() {
-	writeTable := func(name string, length int, getValue func(limb int) uint64) {
-		a.writeLine("")
-		for limb := range length {
-			a.writeLine("DATA %s<>+%d(SB)/8, $%#x", name, 8*limb, getValue(limb))
-		}
-		a.writeLine("GLOBL %s<>(SB), RODATA|NOPTR, $%d", name, 8*length)
+func (a *assembler) writeLimbTable(name string, length int, getValue func(limb int) uint64) {
+	a.writeLine("")
+	for limb := range length {
+		a.writeLine("DATA %s<>+%d(SB)/8, $%#x", name, 8*limb, getValue(limb))
 	}
-	encodeFloat := func(fraction float64, exponent int) uint64 { return math.Float64bits(math.Ldexp(fraction, exponent)) }
-	writeTable("wrapFactor", 1, func(int) uint64 { return encodeFloat(19, -255) })
-	writeTable("rounding", floatLimbCount, func(limb int) uint64 { return encodeFloat(1.5, 52+floatLimbOffsets[limb+1]) })
-	writeTable("exponent", floatLimbCount, func(limb int) uint64 { return encodeFloat(1, 52+floatLimbOffsets[limb]) })
-	writeTable("mask", floatLimbCount, func(limb int) uint64 { return 1<<(floatLimbOffsets[limb+1]-floatLimbOffsets[limb]) - 1 })
+	a.writeLine("GLOBL %s<>(SB), RODATA|NOPTR, $%d", name, 8*length)
 }
 
-// broadcastConstant loads one element of a table from writeFloatConstants into every lane.
+func encodeFloat(fraction float64, exponent int) uint64 {
+	return math.Float64bits(math.Ldexp(fraction, exponent))
+}
+
+func (a *assembler) writeRoundingConstants() {
+	a.writeLimbTable("wrapFactor", 1, func(int) uint64 { return encodeFloat(19, -255) })
+	a.writeLimbTable("rounding", floatLimbCount, func(limb int) uint64 { return encodeFloat(1.5, 52+floatLimbOffsets[limb+1]) })
+}
+
+func (a *assembler) writeUnpackingConstants() {
+	a.writeLimbTable("exponent", floatLimbCount, func(limb int) uint64 { return encodeFloat(1, 52+floatLimbOffsets[limb]) })
+	a.writeLimbTable("mask", floatLimbCount, func(limb int) uint64 { return 1<<(floatLimbOffsets[limb+1]-floatLimbOffsets[limb]) - 1 })
+}
+
+// broadcastConstant loads one element of a table from writeLimbTable into every lane.
 func (a *assembler) broadcastConstant(name string, index int, register string) {
 	a.emit("VBROADCASTSD", fmt.Sprintf("%s<>+%d(SB)", name, 8*index), register)
-}
-
-// beginFloatKernel starts a function and loads its word-sized arguments, given as name and register.
-func (a *assembler) beginFloatKernel(name string, arguments ...[2]string) {
-	a.writeLine("\nTEXT ·%s(SB), NOSPLIT, $0-%d", name, 8*len(arguments))
-	for index, argument := range arguments {
-		a.emit("MOVQ", fmt.Sprintf("%s+%d(FP)", argument[0], 8*index), argument[1])
-	}
-}
-
-func (a *assembler) endFloatKernel() {
-	a.emit("VZEROUPPER")
-	a.emit("RET")
 }
 
 func (a *assembler) writeMultiplyFloats() {
@@ -72,7 +66,7 @@ func (a *assembler) writeMultiplyFloats() {
 	low := [floatLimbCount]string{"Y6", "Y7", "Y8", "Y9", "Y10", "Y11"}
 	spare := "Y15"
 
-	a.beginFloatKernel("multiplyFloats", [2]string{"product", "DI"}, [2]string{"x", "SI"}, [2]string{"y", "DX"})
+	a.beginFunction("MultiplyFloats", [2]string{"product", "DI"}, [2]string{"x", "SI"}, [2]string{"y", "DX"})
 	a.broadcastConstant("wrapFactor", 0, wrapFactor)
 	for column := range high {
 		a.broadcastConstant("rounding", column, high[column])
@@ -126,11 +120,11 @@ func (a *assembler) writeMultiplyFloats() {
 	for limb := range low {
 		a.emit("VMOVUPD", low[limb], getFloatLimb("DI", limb))
 	}
-	a.endFloatKernel()
+	a.endFunction()
 }
 
 func (a *assembler) writeAddAndSubtractFloats() {
-	a.beginFloatKernel("addAndSubtractFloats",
+	a.beginFunction("AddAndSubtractFloats",
 		[2]string{"sum", "DI"}, [2]string{"difference", "BX"}, [2]string{"x", "SI"}, [2]string{"y", "DX"})
 	for limb := range floatLimbCount {
 		a.emit("VMOVUPD", getFloatLimb("SI", limb), "Y0")
@@ -139,14 +133,14 @@ func (a *assembler) writeAddAndSubtractFloats() {
 		a.emit("VMOVUPD", "Y1", getFloatLimb("DI", limb))
 		a.emit("VMOVUPD", "Y0", getFloatLimb("BX", limb))
 	}
-	a.endFloatKernel()
+	a.endFunction()
 }
 
 func (a *assembler) writeLoadEntries() {
 	const encodingSize = 32
 	offsets := [floatLaneCount]string{"R8", "R9", "R10", "R11"} // of each lane's encoding in the table
 
-	a.beginFloatKernel("loadEntries",
+	a.beginFunction("loadEntries",
 		[2]string{"entries", "DI"}, [2]string{"table", "BX"}, [2]string{"terms", "SI"}, [2]string{"segmentLength", "DX"})
 	loadEntryOffset := func(stepOffset int, register string) {
 		a.emit("MOVL", fmt.Sprintf("%d(SI)", 4*stepOffset), register)
@@ -177,7 +171,7 @@ func (a *assembler) writeLoadEntries() {
 		a.unpackHalfEncodings(offsets, 0, fieldName)
 		a.unpackHalfEncodings(offsets, 1, fieldName)
 	}
-	a.endFloatKernel()
+	a.endFunction()
 }
 
 // unpackHalfEncodings converts 128 bits of each lane's encoding to three limbs of the field fieldName.

@@ -13,7 +13,7 @@ func TestCommittedAssemblyIsCurrent(t *testing.T) {
 			t.Fatal(err)
 		}
 		if string(committed) != expected {
-			t.Errorf("%s differs from the generator's output: run go generate ./internal/crypto/pedersen", fileName)
+			t.Errorf("%s differs from the generator's output: run go generate ./internal/crypto/vectorfield", fileName)
 		}
 	}
 }

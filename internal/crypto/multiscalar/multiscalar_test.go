@@ -1,0 +1,113 @@
+package multiscalar
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"filippo.io/edwards25519"
+)
+
+// generateTerms returns points of any order, with scalars of many lengths and with extreme digits.
+func generateTerms(seed byte, termCount int) []Term {
+	source := rand.NewChaCha8([32]byte{seed})
+	random, terms := rand.New(source), make([]Term, termCount)
+	for index := range terms {
+		term := &terms[index]
+		for isValid := false; !isValid; {
+			_, _ = source.Read(term.Point[:])
+			_, err := new(edwards25519.Point).SetBytes(term.Point[:])
+			isValid = err == nil
+		}
+		wide := make([]byte, 64)
+		scalar := wide[:[]int{0, 1, 16, 16, 17, 31, 64, 64}[random.IntN(8)]]
+		if _, _ = source.Read(scalar); random.IntN(3) == 0 {
+			copy(scalar, bytes.Repeat([]byte{[]byte{0x77, 0x88, 0xff}[random.IntN(3)]}, len(scalar)))
+		}
+		_, _ = term.Scalar.SetUniformBytes(wide)
+	}
+	return terms
+}
+
+// checkAgainstDefinition compares every implementation with one library multiplication per term.
+func checkAgainstDefinition(t *testing.T, terms []Term) {
+	t.Helper()
+	expected, expectedErr := edwards25519.NewIdentityPoint(), error(nil)
+	for index := range terms {
+		point, err := new(edwards25519.Point).SetBytes(terms[index].Point[:])
+		if err != nil {
+			expectedErr = ErrInvalidPoint
+			break
+		}
+		expected.Add(expected, point.ScalarMult(&terms[index].Scalar, point))
+	}
+	implementations := map[string]func([]Term) (*edwards25519.Point, error){"portable": sumPortably, "default": SumTerms}
+	for _, kernel := range kernels {
+		implementations[kernel.Name] = func(terms []Term) (*edwards25519.Point, error) { return sumInLanes(kernel, terms) }
+	}
+	for name, sumTerms := range implementations {
+		if actual, err := sumTerms(terms); !errors.Is(err, expectedErr) || err == nil && actual.Equal(expected) != 1 {
+			t.Fatalf("%s: the sum of %d terms differs from its definition, with error %v; expected the error %v", name, len(terms), err, expectedErr)
+		}
+	}
+}
+
+func TestSumMatchesDefinition(t *testing.T) {
+	for termCount := range 40 {
+		checkAgainstDefinition(t, generateTerms(byte(termCount), termCount))
+	}
+	terms := generateTerms(0, 2*portableChunkLength+1)
+	terms[0].Scalar.Negate(newScalar(1)) // the largest scalar
+	checkAgainstDefinition(t, terms)
+}
+
+func newScalar(value byte) *edwards25519.Scalar {
+	scalar, _ := edwards25519.NewScalar().SetCanonicalBytes(append([]byte{value}, make([]byte, 31)...))
+	return scalar
+}
+
+func TestInvalidPointIsFoundInEveryLane(t *testing.T) {
+	for index := range 21 {
+		terms := generateTerms(1, 21)
+		terms[index].Point = [32]byte{2}
+		if _, err := SumTerms(terms); err == nil {
+			t.Fatalf("the invalid point of term %d is accepted", index)
+		}
+		checkAgainstDefinition(t, terms)
+	}
+}
+
+// FuzzDecoding has seeds for every y from p - 1 to 2^255 - 1 and for its canonical form, with both signs.
+func FuzzDecoding(f *testing.F) {
+	for _, signBit := range []byte{0, 0x80} {
+		for y := range byte(20) {
+			f.Add(append(append([]byte{y}, make([]byte, 30)...), signBit))
+			f.Add(append(append([]byte{0xec + y}, bytes.Repeat([]byte{0xff}, 30)...), 0x7f|signBit))
+		}
+	}
+	f.Fuzz(func(t *testing.T, encoding []byte) {
+		terms := []Term{{Scalar: *newScalar(1)}}
+		copy(terms[0].Point[:], encoding)
+		checkAgainstDefinition(t, terms)
+	})
+}
+
+func BenchmarkSum(b *testing.B) {
+	for _, termCount := range []int{5, 8, 16, 96, 1536} {
+		terms := generateTerms(0, termCount)
+		b.Run(fmt.Sprint("portable/", termCount), func(b *testing.B) {
+			for b.Loop() {
+				_, _ = sumPortably(terms)
+			}
+		})
+		for _, kernel := range kernels {
+			b.Run(fmt.Sprint(kernel.Name, "/", termCount), func(b *testing.B) {
+				for b.Loop() {
+					_, _ = sumInLanes(kernel, terms)
+				}
+			})
+		}
+	}
+}
