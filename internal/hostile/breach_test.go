@@ -31,7 +31,7 @@ func breachReplica(t *testing.T, cluster *clustertest.Cluster) *breachedReplica 
 	clientTLS, serverTLS := stolen.PeerClientTLS(), stolen.PeerServerTLS()
 	clientTLS.NextProtos, serverTLS.NextProtos = []string{"blindcohort-raft/1"}, []string{"blindcohort-raft/1"}
 
-	service := shard.NewService(0, cluster.Trust.Key(), stolen.ReceiptSigner(), 0, member.DataDirectory)
+	service := shard.NewService(0, cluster.Trust.Key(), stolen.ReceiptSigner(), 0, member.DataDirectory, slog.New(slog.DiscardHandler))
 	config := replica.Config{
 		FS: vfs.OS, Directory: member.DataDirectory, WitnessDirectory: member.WitnessDirectory, Group: member.Group, ID: member.ID,
 		Logger: slog.New(slog.DiscardHandler), StateMachine: service.GetStateMachine(),

@@ -115,7 +115,7 @@ func Run(ctx context.Context, config *Config, environment Environment) error {
 	s.peers = control.NewClient(s.identity.PeerClientTLS(), environment.Dial)
 	defer s.peers.Close()
 	if index, isShard := control.ParseShardGroup(config.Group); isShard {
-		s.service = shard.NewService(index, trust.Key(), s.identity.ReceiptSigner(), config.UploadBufferMiB<<20, config.DataDirectory)
+		s.service = shard.NewService(index, trust.Key(), s.identity.ReceiptSigner(), config.UploadBufferMiB<<20, config.DataDirectory, environment.Logger)
 	} else {
 		s.service = coordinator.NewService(trust.Key(), s.peers, environment.Logger)
 	}

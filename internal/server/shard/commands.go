@@ -16,7 +16,7 @@ func newDefinition(index int, authority identity.PublicKey) machine.Definition[*
 		NewState: func() *State { return newState(index, authority) },
 		Commands: []machine.Command[*State]{
 			new(followDirective), new(addCheckIn), new(addUpload), new(recordStateLoss),
-			new(confirmUploads), new(countParticipations), new(addUnconfirmedUpload),
+			new(confirmUploads), new(countParticipations), new(addBatch),
 		},
 		OldSnapshotDecoders: []func(*State, *wire.Codec){(*State).codeVersion1, (*State).codeVersion2},
 		NewStateLossCommand: func(loss replica.StateLoss) machine.Command[*State] { return &recordStateLoss{loss} },
@@ -102,22 +102,6 @@ func (a *addUpload) Apply(s *State, ciphertext []byte) error {
 	if err := s.sum.Add(ciphertext); err != nil {
 		return protocol.Errorf(protocol.Malformed, "ciphertext of meter %d: %v", a.Record.MeterID, err)
 	}
-	record := a.Record
-	record.Counts = slices.Clone(record.Counts)
-	s.findEntry(record.MeterID).Record = &record
-	s.receiptCount++
+	s.addRecord(a.Record)
 	return nil
-}
-
-// addUnconfirmedUpload is [addUpload] for an upload whose receipt waits for [confirmUploads].
-type addUnconfirmedUpload struct{ addUpload }
-
-func (a *addUnconfirmedUpload) Apply(s *State, ciphertext []byte) error {
-	previousCount := s.receiptCount
-	err := a.addUpload.Apply(s, ciphertext)
-	if s.receiptCount > previousCount {
-		s.unconfirmed[a.Record.MeterID] = true
-		s.participations.addRound(a.Record.MeterID, a.Round)
-	}
-	return err
 }

@@ -5,3 +5,11 @@ func (s *Service) FillWindow() (release func()) {
 	require(s.transfers.window.TryAcquire(windowSize), "the window is in use")
 	return func() { s.transfers.window.Release(windowSize) }
 }
+
+// CorruptOpenBatch flips a bit in the body of the first ciphertext that waits for its batch.
+func (s *Service) CorruptOpenBatch() {
+	s.uploadBatcher.mutex.Lock()
+	defer s.uploadBatcher.mutex.Unlock()
+	ciphertext := s.uploadBatcher.open.items[0].ciphertext
+	ciphertext[len(ciphertext)-100] ^= 1
+}

@@ -10,7 +10,7 @@ import (
 )
 
 // Two meters encrypt with the c1 to which the other committed at check-in, so the errors of their header
-// hashes cancel in one batch. The second then corrupts its proof, which keeps it out of the sum.
+// hashes cancel in one batch. Either could then leave the batch, by committing through another replica.
 func TestHeaderHashErrorsCannotCancelInABatch(t *testing.T) {
 	runUploadRound(t, func(r *uploadRound) {
 		parameters, err := r.round.DeriveParameters(r.key.Certificate.RosterSize)
@@ -25,9 +25,9 @@ func TestHeaderHashErrorsCannotCancelInABatch(t *testing.T) {
 			a.Prover, err = validitytest.NewProver(upload, a.Transcript.Binding, validitytest.Strategy{KeepsTrueF: true})
 			r.check(err)
 			r.check(a.RunSteps(uploadtest.RecordStep, uploadtest.PolynomialHashStep))
+			r.skipUnlessMaskFits(a)
 			attempts = append(attempts, a)
 		}
-		attempts[1].Proof[len(attempts[1].Proof)-1] ^= 1
 
 		var group sync.WaitGroup
 		for _, a := range attempts {

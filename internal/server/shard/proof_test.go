@@ -127,13 +127,18 @@ func (r *uploadRound) startAttempt(lastStep int) *uploadtest.Attempt {
 	return a
 }
 
-// finishAttempt expects a receipt. An honest attempt has no fitting mask with probability below 2^-12.
-func (r *uploadRound) finishAttempt(a *uploadtest.Attempt, firstStep int) {
-	r.t.Helper()
-	err := a.RunSteps(firstStep, uploadtest.CiphertextStep)
+// skipUnlessMaskFits skips the test if an honest attempt has no fitting mask, with probability below 2^-12.
+func (r *uploadRound) skipUnlessMaskFits(a *uploadtest.Attempt) {
 	if !a.Prover.(*validitytest.Prover).AreProjectionsInRange {
 		r.t.Skip("no candidate mask fits the random seed")
 	}
+}
+
+// finishAttempt expects a receipt.
+func (r *uploadRound) finishAttempt(a *uploadtest.Attempt, firstStep int) {
+	r.t.Helper()
+	err := a.RunSteps(firstStep, uploadtest.CiphertextStep)
+	r.skipUnlessMaskFits(a)
 	r.check(err)
 }
 
@@ -178,8 +183,8 @@ func TestProvedUploadIsLoggedWithoutItsProof(t *testing.T) {
 		a := r.startAttempt(uploadtest.RecordStep)
 		r.finishAttempt(a, uploadtest.CommitmentStep)
 		entries := r.GetEntries()
-		if entry := entries[len(entries)-2]; !bytes.HasSuffix(entry, slices.Concat(wire.Marshal(&a.Record), a.Ciphertext)) {
-			r.t.Errorf("the log entry has %d bytes, expected it to end with the record and the ciphertext", len(entry))
+		if entry := entries[len(entries)-2]; !bytes.Contains(entry, wire.Marshal(&a.Record)) || bytes.Contains(entry, a.Proof[:32]) || !bytes.HasSuffix(entry, r.addUploads(r.meter)) {
+			r.t.Errorf("the log entry has %d bytes, expected the record, no proof, and the sum at its end", len(entry))
 		}
 		if status := r.GetStatus(0); status.VerificationCount != 1 || status.ReceiptCount != 1 {
 			r.t.Errorf("status is %+v, expected one verification and one receipt", status)
@@ -193,8 +198,8 @@ func TestSpilledUploadIsVerifiedAndLogged(t *testing.T) {
 		a := r.newAttempt(r.meter, shardtest.SpillingReplicaIndex, validitytest.Strategy{KeepsTrueF: true})
 		r.finishAttempt(a, uploadtest.RecordStep)
 		entries, status := r.GetEntries(), r.GetStatus(shardtest.SpillingReplicaIndex)
-		if !bytes.HasSuffix(entries[len(entries)-2], a.Ciphertext) || status.VerificationCount != 1 {
-			r.t.Errorf("status is %+v, expected one verification and a log entry that ends with the ciphertext", status)
+		if !bytes.HasSuffix(entries[len(entries)-2], r.addUploads(r.meter)) || status.VerificationCount != 1 {
+			r.t.Errorf("status is %+v, expected one verification and a log entry that ends with the sum", status)
 		}
 	})
 }

@@ -15,9 +15,7 @@ func (r *uploadRound) commitWithoutReceipt(m *testMeter) *uploadtest.Attempt {
 	r.t.Helper()
 	a := r.newAttempt(m, 0, validitytest.Strategy{KeepsTrueF: true})
 	err := a.RunSteps(uploadtest.RecordStep, uploadtest.CiphertextStep)
-	if !a.Prover.(*validitytest.Prover).AreProjectionsInRange {
-		r.t.Skip("no candidate mask fits the random seed")
-	}
+	r.skipUnlessMaskFits(a)
 	r.expectError(err, protocol.Overloaded, "checkpoint")
 	return a
 }

@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"sync/atomic"
 	"time"
 
@@ -26,13 +27,14 @@ type Service struct {
 	machine       *machine.Machine[*State]
 	log           atomic.Pointer[machine.Log]
 	board         *httpapi.Board
+	logger        *slog.Logger
 	receiptSigner *identity.Signer
 	attempts      attemptTable
 	activity      activityTable
 	transfers     *transferTable
 	statements    *memo.Cache[wire.Digest, *validity.Statement] // by certificate digest
 	verifier      *proofVerifier
-	headerChecker headerChecker
+	uploadBatcher batcher[wire.Digest, *verifiedUpload] // by certificate digest
 	faults        faultList
 	restartScores restartScores
 	ranges        *memo.Cache[wire.Digest, rangeMembers] // by certificate digest
@@ -44,8 +46,9 @@ type Service struct {
 // NewService returns the service of shard index. It buffers at most uploadBufferSize bytes of
 // unfinished uploads in memory, and as many further uploads as the policy has stolen keys in a file in
 // spillDirectory. Open a log on [Service.GetStateMachine] and pass it to [Service.Attach].
-func NewService(index int, authority identity.PublicKey, receiptSigner *identity.Signer, uploadBufferSize int, spillDirectory string) *Service {
+func NewService(index int, authority identity.PublicKey, receiptSigner *identity.Signer, uploadBufferSize int, spillDirectory string, logger *slog.Logger) *Service {
 	s := &Service{
+		logger:        logger,
 		board:         httpapi.NewBoard(),
 		receiptSigner: receiptSigner,
 		transfers:     newTransferTable(uploadBufferSize, spillDirectory),

@@ -18,7 +18,7 @@ func (w *watermarkCounter) AdvanceWatermark() { w.count++ }
 func (w *watermarkCounter) RequestSnapshot()  {}
 
 func TestOnlyANewPhaseAdvancesTheWatermark(t *testing.T) {
-	service, log := NewService(0, identity.PublicKey{}, nil, 0, t.TempDir()), new(watermarkCounter)
+	service, log := NewService(0, identity.PublicKey{}, nil, 0, t.TempDir(), nil), new(watermarkCounter)
 	service.Attach(log)
 	for index, step := range []struct {
 		cursor        protocol.Cursor

@@ -94,7 +94,7 @@ type simulation struct {
 
 func TestSimulation(t *testing.T) {
 	machinetest.RunSeeds(t, func(random machinetest.Random, coverage machinetest.Coverage) { runSchedule(random, coverage) },
-		"restores", "receipts", "refusals", "sealed rounds", "inclusion proofs")
+		"restores", "batches of several uploads", "receipts", "refusals", "sealed rounds", "inclusion proofs")
 }
 
 func FuzzEntriesAndSnapshots(f *testing.F) {
@@ -195,15 +195,10 @@ func (s *simulation) drawRequest() request {
 func (s *simulation) sendRequest(r request, state *State) {
 	onAnswer := func(err error) { s.recordAnswer(r, err) }
 	if r.isUpload {
-		command := &addUnconfirmedUpload{addUpload{r.round, r.newRecord()}}
-		if isCommitted, isConfirmed, err := state.checkReceipt(command.Record.NewReceipt(r.round)); isConfirmed || err != nil {
+		if isCommitted, isConfirmed, err := state.checkReceipt(new(r.newRecord()).NewReceipt(r.round)); isConfirmed || err != nil {
 			onAnswer(err)
 		} else if !isCommitted {
-			s.group.Propose(command, getMaterial().ciphertexts[r.getCiphertextIndex()], func(err error) {
-				if err != nil { // a receipt needs a later request
-					onAnswer(err)
-				}
-			})
+			s.proposeBatch(r)
 		}
 		return
 	}
@@ -216,6 +211,32 @@ func (s *simulation) sendRequest(r request, state *State) {
 	} else {
 		s.group.Propose(command, nil, onAnswer)
 	}
+}
+
+// proposeBatch adds r, with up to two other uploads that may be duplicates. It may corrupt the sum. The
+// verdict answers no request, since a meter learns its own from the state.
+func (s *simulation) proposeBatch(r request) {
+	requests := []request{r}
+	for s.group.IsFaulty && len(requests) < 3 && s.random.DrawEvent(0.4) {
+		requests = append(requests, request{true, r.round, identity.MeterID(s.random.IntN(meterCount)), s.random.IntN(variantCount)})
+	}
+	slices.SortFunc(requests, func(a, b request) int { return cmp.Compare(a.meterID, b.meterID) })
+	command, sum := &addBatch{Round: r.round}, getMaterial().parameters.NewSum()
+	for _, member := range requests {
+		if sum.Add(getMaterial().ciphertexts[member.getCiphertextIndex()]) != nil {
+			return
+		}
+		command.Records = append(command.Records, member.newRecord())
+	}
+	payload := sum.Marshal()
+	if command.Digest = command.hash(payload); s.group.IsFaulty && s.random.DrawEvent(0.05) {
+		payload[s.random.IntN(len(payload))] ^= 1
+	}
+	s.group.Propose(command, payload, func(verdict error) {
+		if verdict == nil && len(requests) > 1 {
+			s.coverage["batches of several uploads"]++
+		}
+	})
 }
 
 // exchangeCheckpoint confirms the stored checkpoint through a replica, and stores that replica's.

@@ -1,5 +1,5 @@
-// Package shard is one replica of an aggregator shard. It admits meters to the roster, stores their
-// ciphertexts in the replicated log, issues receipts and sums for itself.
+// Package shard is one replica of an aggregator shard. It admits meters to the roster, verifies their
+// uploads, commits sums of them to the replicated log, and issues receipts.
 //
 // [State] and its commands are the replicated state machine, free of I/O. [Service] verifies
 // requests before it proposes them, so that applying an entry needs no signature check.
@@ -136,6 +136,13 @@ func (s *State) findEntry(meterID identity.MeterID) *protocol.RosterEntry {
 		return &s.roster[index]
 	}
 	return nil
+}
+
+// addRecord stores a copy of the record of an upload that has been added to the sum.
+func (s *State) addRecord(record protocol.Record) {
+	record.Counts = slices.Clone(record.Counts)
+	s.findEntry(record.MeterID).Record = &record
+	s.receiptCount++
 }
 
 // checkCheckIn reports whether checkIn is already in the roster, or returns why it cannot be added.

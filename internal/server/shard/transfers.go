@@ -19,12 +19,12 @@ const (
 	transferIdleTimeout = 10 * time.Second
 	evictionInterval    = time.Second
 
-	// At most windowSize uploads are between their admission and their commit. A burst then waits at the
+	// At most windowSize uploads are between their admission and their batch. A burst then waits at the
 	// meters, where it costs no memory and delays no receipt. An upload that is still in transit after
 	// windowTimeout is limited by its link, and leaves the window.
 	windowSize    = 128
 	windowTimeout = 500 * time.Millisecond
-	// An upload counts once per windowUnitSize bytes, so that large models do not overrun the log.
+	// An upload counts once per windowUnitSize bytes, so that large models need no more memory.
 	windowUnitSize = 192 << 10
 	// maxAdmissionWait bounds the wait for the window.
 	maxAdmissionWait = 10 * time.Second

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"fmt"
 	"runtime"
 	"slices"
 	"sync"
@@ -10,7 +11,6 @@ import (
 	"time"
 
 	"blindcohort/internal/crypto/lattice"
-	"blindcohort/internal/crypto/lattice/latticetest"
 	"blindcohort/internal/crypto/lattice/validity"
 	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
@@ -128,47 +128,41 @@ func TestOneMeterCannotFillTheWindow(t *testing.T) {
 	})
 }
 
-func TestHeaderCheckerLocatesMismatchesInABatch(t *testing.T) {
+func TestHeaderMismatchesAreLocatedInABatch(t *testing.T) {
 	var (
-		m          = getMaterial()
-		badIndexes = []int{0, 17, 18, lattice.MaxHeaderBatchSize + 3}
-		checker    headerChecker
-		uploads    sync.WaitGroup
+		m                 = getMaterial()
+		record            = &protocol.Record{HeaderHash: m.parameters.HashHeaders(m.ciphertexts[1])}
+		uploads, expected []*verifiedUpload
 	)
-	hash := m.parameters.HashHeaders(m.ciphertexts[1])
-	for index := range lattice.MaxHeaderBatchSize + 10 {
-		ciphertext, isValid := m.ciphertexts[1], !slices.Contains(badIndexes, index)
-		if !isValid {
-			ciphertext = m.ciphertexts[0]
-		}
-		uploads.Go(func() {
-			if checker.check(m.parameters, ciphertext, hash) != isValid {
-				t.Errorf("the verdict on upload %d is %v", index, !isValid)
-			}
-		})
+	for range lattice.MaxHeaderBatchSize + 10 {
+		uploads = append(uploads, &verifiedUpload{record: record, ciphertext: m.ciphertexts[1]})
 	}
-	uploads.Wait()
+	for _, index := range []int{0, 17, 18, lattice.MaxHeaderBatchSize + 3} {
+		uploads[index].ciphertext, expected = m.ciphertexts[0], append(expected, uploads[index])
+	}
+	if mismatches := findHeaderMismatches(m.parameters, uploads); !slices.Equal(mismatches, expected) {
+		t.Errorf("the mismatches are %p, expected %p", mismatches, expected)
+	}
 }
 
-func TestHalfOfTheWindowFillsAHeaderBatch(t *testing.T) {
-	for _, dimension := range []int{4_000, 40_000} {
-		parameters := latticetest.Derive(t, latticetest.NewSpec(8, dimension, 40_000))
-		ciphertext := make([]byte, parameters.CiphertextSize())
-		hash, uploadCount := parameters.HashHeaders(ciphertext), windowSize/getWindowWeight(len(ciphertext))/2
-		synctest.Test(t, func(t *testing.T) {
-			var (
-				start   = time.Now()
-				checker headerChecker
-				uploads sync.WaitGroup
-			)
-			for range uploadCount {
-				uploads.Go(func() {
-					if !checker.check(parameters, ciphertext, hash) || time.Since(start) > 0 {
-						t.Errorf("dimension %d: one of %d uploads was refused or waited %v, expected neither", dimension, uploadCount, time.Since(start))
-					}
-				})
-			}
-			uploads.Wait()
-		})
-	}
+func TestBatchIsProcessedWhenFullOrAfterItsDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var (
+			b       batcher[int, int]
+			callers sync.WaitGroup
+			start   = time.Now()
+			batches = make(chan string, 3)
+		)
+		for item, key := range []int{1, 1, 1, 1, 2} {
+			callers.Go(func() {
+				b.addItem(key, item, 3, time.Second, func(items []int) { batches <- fmt.Sprint(items, time.Since(start)) })
+			})
+			synctest.Wait()
+		}
+		callers.Wait()
+		actual := slices.Sorted(slices.Values([]string{<-batches, <-batches, <-batches}))
+		if expected := []string{"[0 1 2] 0s", "[3] 1s", "[4] 1s"}; !slices.Equal(actual, expected) {
+			t.Errorf("the batches are %q, expected %q", actual, expected)
+		}
+	})
 }

@@ -143,38 +143,38 @@ func (s *Service) receiveCiphertext(ctx context.Context, call *httpapi.Call, rec
 	if err != nil {
 		return err
 	}
-	commitUpload := func() error {
-		if err := s.verifyUpload(current, &running, transfer); err != nil {
-			return err
-		}
-		// A follower that abandons a forwarded command makes the leader resend everything in flight after
-		// it, so the proposal outlives the meter's connection. The transfer table bounds their number.
-		return s.propose(context.WithoutCancel(ctx), &addUnconfirmedUpload{addUpload{receipt.Round, running.record}}, transfer.getCiphertext())
-	}
-	err = call.SignalDuring(protocol.SignalInterval, func() error { return s.transfers.runLoaded(ctx, transfer, commitUpload) })
-	if err == nil || protocol.IsFinal(err) {
+	err = call.SignalDuring(protocol.SignalInterval, func() error {
+		return s.transfers.runLoaded(ctx, transfer, func() error { return s.acceptUpload(ctx, current, &running, transfer) })
+	})
+	if err == nil || protocol.IsFinal(err) || errors.Is(err, errCorruptedCiphertext) {
 		s.transfers.remove(transfer)
 	}
 	return err
 }
 
-// verifyUpload accuses the meter only if the fault is in bytes that it signed. Any other bytes may come
-// from a third party, and are only discarded.
-func (s *Service) verifyUpload(current uploadTerms, running *attempt, transfer *transfer) error {
-	meterID, ciphertext := running.record.MeterID, transfer.getCiphertext()
-	if sha256.Sum256(ciphertext) != running.record.CiphertextHash {
-		return protocol.Errorf(protocol.Malformed, "ciphertext of meter %d: its hash differs from the record's", meterID)
+// acceptUpload verifies and commits a complete transfer. It accuses the meter only if the fault is in bytes
+// that it signed. Any other bytes may come from a third party, and are only discarded.
+func (s *Service) acceptUpload(ctx context.Context, current uploadTerms, running *attempt, transfer *transfer) error {
+	record, ciphertext := &running.record, transfer.getCiphertext()
+	if sha256.Sum256(ciphertext) != record.CiphertextHash {
+		return protocol.Errorf(protocol.Malformed, "ciphertext of meter %d: its hash differs from the record's", record.MeterID)
 	}
-	if err := s.verifyCiphertext(current.terms, &running.record, transfer); err != nil {
+	if err := checkCiphertext(current.terms, record, ciphertext); err != nil {
 		return s.refuseInvalidUpload(current.round.ID, running, err)
 	}
 	switch err := s.verifier.verifyProof(current.statement, &running.transcript, ciphertext, transfer.getProof()); {
 	case errors.Is(err, validity.ErrEquation):
 		return s.refuseInvalidUpload(current.round.ID, running, err)
 	case err != nil:
-		return protocol.Errorf(protocol.Malformed, "proof of meter %d: %v", meterID, err)
+		return protocol.Errorf(protocol.Malformed, "proof of meter %d: %v", record.MeterID, err)
 	}
-	return nil
+	transfer.leaveWindow()
+	err := s.commitUpload(ctx, current.terms, record, ciphertext)
+	if errors.Is(err, errHeaderMismatch) {
+		s.transfers.ban(transfer)
+		return s.refuseInvalidUpload(current.round.ID, running, err)
+	}
+	return err
 }
 
 func (s *Service) refuseInvalidUpload(round protocol.RoundID, running *attempt, cause error) error {
@@ -185,17 +185,12 @@ func (s *Service) refuseInvalidUpload(round protocol.RoundID, running *attempt, 
 	return protocol.Errorf(protocol.InvalidUpload, "ciphertext of meter %d: %v", meterID, cause)
 }
 
-func (s *Service) verifyCiphertext(current terms, record *protocol.Record, transfer *transfer) error {
-	ciphertext := transfer.getCiphertext()
+func checkCiphertext(current terms, record *protocol.Record, ciphertext []byte) error {
 	if err := current.parameters.CheckCiphertext(ciphertext); err != nil {
 		return err
 	}
 	if !bytes.Equal(current.parameters.Counts(ciphertext), record.Counts) {
 		return errors.New("its count coefficients differ from the record's")
-	}
-	if !s.headerChecker.check(current.parameters, ciphertext, record.HeaderHash) {
-		s.transfers.ban(transfer)
-		return errors.New("its header does not match the record's header hash")
 	}
 	return nil
 }

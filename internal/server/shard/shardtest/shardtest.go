@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -48,16 +49,22 @@ type Group struct {
 type log struct {
 	machine.Log // the services call no other method
 
-	mutex    sync.Mutex
-	entries  [][]byte
-	services [ReplicaCount]*shard.Service
-	changed  chan struct{} // has an element if an entry was applied since the last receive
+	mutex     sync.Mutex
+	entries   [][]byte
+	services  [ReplicaCount]*shard.Service
+	intercept func(entry []byte) error
+	changed   chan struct{} // has an element if an entry was applied since the last receive
 }
 
 func (l *log) Propose(_ context.Context, parts ...[]byte) (verdict error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	entry := slices.Concat(parts...)
+	if l.intercept != nil {
+		if err := l.intercept(entry); err != nil {
+			return err
+		}
+	}
 	l.entries = append(l.entries, entry)
 	for _, service := range l.services {
 		verdict = service.GetStateMachine().Apply(entry)
@@ -141,7 +148,7 @@ func (g *Group) RestartReplica(index int) {
 	if index == SpillingReplicaIndex {
 		uploadBufferSize = 0
 	}
-	service := shard.NewService(0, g.authority, g.receiptSigner, uploadBufferSize, g.t.TempDir())
+	service := shard.NewService(0, g.authority, g.receiptSigner, uploadBufferSize, g.t.TempDir(), slog.New(slog.DiscardHandler))
 	service.Attach(&g.log)
 	if stop := g.stops[index]; stop != nil {
 		stop()
@@ -163,6 +170,16 @@ func (g *Group) GetService(index int) *shard.Service {
 	defer g.log.mutex.Unlock()
 	return g.log.services[index]
 }
+
+// InterceptEntries passes every later proposal to intercept, which may edit it. An error discards it.
+func (g *Group) InterceptEntries(intercept func(entry []byte) error) {
+	g.log.mutex.Lock()
+	defer g.log.mutex.Unlock()
+	g.log.intercept = intercept
+}
+
+// GetLog returns the log that every replica is attached to.
+func (g *Group) GetLog() machine.Log { return &g.log }
 
 // GetEntries returns the log.
 func (g *Group) GetEntries() [][]byte {

@@ -1,0 +1,191 @@
+package shard
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"slices"
+	"time"
+
+	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/wire"
+)
+
+// The log holds sums, not ciphertexts. The replica that has verified some uploads adds them, and commits
+// their sum with their records as one entry. It keeps the ciphertexts until then, because a sum cannot be
+// split: if one record is a duplicate or late, the entry has no effect, and the others are added again.
+//
+// No other replica sees the ciphertexts, so a fault of this replica's memory could change a total. Therefore:
+//
+//  1. The sum is computed twice, into separate buffers.
+//  2. Each ciphertext is then compared with its signed hash once more.
+//  3. The entry has the digest of one copy and the bytes of the other, and every replica compares them.
+
+const (
+	// A batch is committed when it is full or has waited this long. Its entry is as large as one ciphertext,
+	// and its check of the headers costs as much as one proof.
+	maxUploadBatchDelay = 200 * time.Millisecond
+	maxUploadBatchSize  = 256
+	// maxCorruptionCount is how often a batch may be found corrupted before its meters are sent elsewhere.
+	maxCorruptionCount = 3
+)
+
+var (
+	errHeaderMismatch      = errors.New("its header does not match the record's header hash")
+	errCorruptedCiphertext = protocol.Errorf(protocol.Unavailable, "the ciphertext has changed in the replica's memory; send it again")
+	errCorruptedBatch      = protocol.Errorf(protocol.Unavailable, "the sum of a batch has changed in a replica's memory")
+)
+
+// addBatch adds the sum in its payload, which is that of the records' verified ciphertexts. The uploads are
+// unconfirmed. If any of them cannot be added, or already has been, the verdict is Conflict.
+type addBatch struct {
+	Round   protocol.RoundID
+	Records []protocol.Record // in ascending order of meter IDs
+	Digest  wire.Digest       // see [addBatch.hash]
+}
+
+func (a *addBatch) Code(c *wire.Codec) {
+	a.codeContent(c)
+	a.Digest.Code(c)
+}
+
+func (a *addBatch) codeContent(c *wire.Codec) {
+	a.Round.Code(c)
+	wire.List(c, &a.Records)
+}
+
+func (a *addBatch) hash(sum []byte) wire.Digest {
+	return wire.Hash("batch", wire.Func(a.codeContent), new(wire.Digest(sha256.Sum256(sum))))
+}
+
+func (a *addBatch) Apply(s *State, payload []byte) error {
+	if len(a.Records) == 0 || a.hash(payload) != a.Digest {
+		return errCorruptedBatch
+	}
+	for index := range a.Records {
+		record := &a.Records[index]
+		if isCommitted, err := s.checkUpload(record.NewReceipt(a.Round)); isCommitted || err != nil || index > 0 && record.MeterID <= a.Records[index-1].MeterID {
+			return protocol.Errorf(protocol.Conflict, "the upload of meter %d is a duplicate or late", record.MeterID)
+		}
+	}
+	sum, err := s.terms.parameters.ParseSum(payload)
+	if err != nil {
+		return protocol.Errorf(protocol.Malformed, "sum of a batch: %v", err)
+	}
+	s.sum.Merge(sum)
+	for _, record := range a.Records {
+		s.addRecord(record)
+		s.unconfirmed[record.MeterID] = true
+		s.participations.addRound(record.MeterID, a.Round)
+	}
+	return nil
+}
+
+// verifiedUpload has passed every check but that of its header hash.
+type verifiedUpload struct {
+	record     *protocol.Record
+	ciphertext []byte
+	isDecided  bool
+	verdict    error // nil if the upload is committed
+}
+
+func (u *verifiedUpload) decide(verdict error) { u.isDecided, u.verdict = true, verdict }
+
+func (u *verifiedUpload) matchesHash() bool {
+	return sha256.Sum256(u.ciphertext) == u.record.CiphertextHash
+}
+
+// commitUpload returns nil once the upload is in the shard's sum. It does not retain its arguments.
+func (s *Service) commitUpload(ctx context.Context, current terms, record *protocol.Record, ciphertext []byte) error {
+	upload := &verifiedUpload{record: record, ciphertext: ciphertext}
+	maxSize := maxUploadBatchSize / getWindowWeight(len(ciphertext))
+	s.uploadBatcher.addItem(current.certificateDigest, upload, maxSize, maxUploadBatchDelay, func(uploads []*verifiedUpload) {
+		// A follower that abandons a forwarded command makes the leader resend everything in flight after
+		// it, so the proposal outlives the meter's connection. The transfer table bounds their number.
+		s.commitBatch(context.WithoutCancel(ctx), current, uploads)
+	})
+	return upload.verdict
+}
+
+// commitBatch decides every upload.
+func (s *Service) commitBatch(ctx context.Context, current terms, uploads []*verifiedUpload) {
+	for _, upload := range findHeaderMismatches(current.parameters, uploads) {
+		if upload.matchesHash() { // otherwise proposeSum finds it corrupted
+			upload.decide(errHeaderMismatch)
+		}
+	}
+	slices.SortFunc(uploads, func(a, b *verifiedUpload) int { return cmp.Compare(a.record.MeterID, b.record.MeterID) })
+	var err error
+	// The verdict Conflict follows from entries that this replica has applied, so listUndecided then removes
+	// an upload. The other uploads wait for one more commit, but for no further batch.
+	for corruptionCount, previousCount := 0, 0; corruptionCount < maxCorruptionCount; previousCount = len(uploads) {
+		if uploads = s.listUndecided(current.round.ID, uploads); len(uploads) == 0 {
+			return
+		} else if len(uploads) == previousCount {
+			corruptionCount++
+		}
+		if err = s.proposeSum(ctx, current, uploads); errors.Is(err, errCorruptedBatch) {
+			s.logger.Error("a batch of uploads was corrupted and is added again; check the memory of this shard's servers", "round", current.round.ID.String())
+		} else if !protocol.IsFinal(err) {
+			break
+		}
+	}
+	if err != nil {
+		err = protocol.Errorf(protocol.Unavailable, "the batch was not committed: %v", err)
+	}
+	for _, upload := range uploads {
+		if !upload.isDecided {
+			upload.decide(err)
+		}
+	}
+}
+
+// listUndecided decides the sorted uploads that the state has or refuses, and returns the others.
+func (s *Service) listUndecided(round protocol.RoundID, uploads []*verifiedUpload) (undecided []*verifiedUpload) {
+	_ = s.machine.Read(func(state *State) error {
+		for _, upload := range uploads {
+			switch isCommitted, err := state.checkUpload(upload.record.NewReceipt(round)); {
+			case upload.isDecided:
+			case isCommitted || err != nil:
+				upload.decide(err)
+			case len(undecided) > 0 && undecided[len(undecided)-1].record.MeterID == upload.record.MeterID:
+				upload.decide(protocol.Errorf(protocol.Overloaded, "meter %d has concurrent uploads", upload.record.MeterID))
+			default:
+				undecided = append(undecided, upload)
+			}
+		}
+		return nil
+	})
+	return undecided
+}
+
+// proposeSum returns the verdict of one [addBatch]. It decides the uploads whose ciphertexts are corrupted.
+func (s *Service) proposeSum(ctx context.Context, current terms, uploads []*verifiedUpload) error {
+	hashed, sent := addCiphertexts(current.parameters, uploads), addCiphertexts(current.parameters, uploads)
+	command, isIntact := &addBatch{Round: current.round.ID}, hashed != nil && bytes.Equal(hashed, sent)
+	for _, upload := range uploads {
+		if command.Records = append(command.Records, *upload.record); !upload.matchesHash() {
+			upload.decide(errCorruptedCiphertext)
+			isIntact = false
+		}
+	}
+	if !isIntact {
+		return errCorruptedBatch
+	}
+	command.Digest = command.hash(hashed)
+	return s.propose(ctx, command, sent)
+}
+
+// addCiphertexts returns the encoded sum, or nil if a ciphertext is no longer well-formed.
+func addCiphertexts(parameters *lattice.Parameters, uploads []*verifiedUpload) []byte {
+	sum := parameters.NewSum()
+	for _, upload := range uploads {
+		if sum.Add(upload.ciphertext) != nil {
+			return nil
+		}
+	}
+	return sum.Marshal()
+}
