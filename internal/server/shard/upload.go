@@ -162,14 +162,18 @@ func (s *Service) acceptUpload(ctx context.Context, current uploadTerms, running
 	if err := checkCiphertext(current.terms, record, ciphertext); err != nil {
 		return s.refuseInvalidUpload(current.round.ID, running, err)
 	}
-	switch err := s.verifier.verifyProof(current.statement, &running.transcript, ciphertext, transfer.getProof()); {
+	err := s.verifier.verifyProof(current.statement, &running.transcript, ciphertext, transfer.getProof())
+	switch {
+	case err == nil:
+		transfer.leaveWindow()
+		err = s.commitUpload(ctx, current.terms, record, ciphertext)
 	case errors.Is(err, validity.ErrEquation):
 		return s.refuseInvalidUpload(current.round.ID, running, err)
-	case err != nil:
+	case current.parameters.HashHeaders(ciphertext) != record.HeaderHash:
+		err = errHeaderMismatch
+	default:
 		return protocol.Errorf(protocol.Malformed, "proof of meter %d: %v", record.MeterID, err)
 	}
-	transfer.leaveWindow()
-	err := s.commitUpload(ctx, current.terms, record, ciphertext)
 	if errors.Is(err, errHeaderMismatch) {
 		s.transfers.ban(transfer)
 		return s.refuseInvalidUpload(current.round.ID, running, err)
