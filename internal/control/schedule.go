@@ -12,20 +12,19 @@ import (
 type Schedule struct {
 	RoundInterval  time.Duration `json:"round_interval_ns"`   // from the end of a round to the start of the next
 	CheckInMinimum time.Duration `json:"check_in_minimum_ns"` // check-in stays open at least this long
-	CheckInWindow  time.Duration `json:"check_in_window_ns"`  // and at most this long
-	UploadWindow   time.Duration `json:"upload_window_ns"`
-	StallTimeout   time.Duration `json:"stall_timeout_ns"` // a phase closes early after this long with almost no arrivals
-	RoundTimeout   time.Duration `json:"round_timeout_ns"` // an unfinished round is then abandoned
+	CheckInWindow  time.Duration `json:"check_in_window_ns"`  // and at most this long, once it has the minimum roster
+	UploadWindow   time.Duration `json:"upload_window_ns"`    // after it, slow uploads no longer hold the phase open
+	StallTimeout   time.Duration `json:"stall_timeout_ns"`    // a phase closes early after this long with almost no arrivals
+	RoundTimeout   time.Duration `json:"round_timeout_ns"`    // an unfinished round is then abandoned
 }
 
 // DefaultSchedule suits meters on cellular links, and rounds of at most ten minutes.
 var DefaultSchedule = Schedule{
-	RoundInterval:  10 * time.Second,
-	CheckInMinimum: 10 * time.Second,
-	CheckInWindow:  2 * time.Minute,
-	UploadWindow:   5 * time.Minute,
-	StallTimeout:   5 * time.Second,
-	RoundTimeout:   time.Hour,
+	RoundInterval: 10 * time.Second,
+	CheckInWindow: 4 * time.Minute,
+	UploadWindow:  5 * time.Minute,
+	StallTimeout:  time.Second,
+	RoundTimeout:  time.Hour,
 }
 
 // Code implements [wire.Message].

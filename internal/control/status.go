@@ -1,6 +1,7 @@
 package control
 
 import (
+	"strings"
 	"time"
 
 	"blindcohort/internal/policy"
@@ -37,6 +38,14 @@ type ReplicaStatus struct {
 	// FinishingUploadCount leaves out the active meters whose transfer has broken, or at its mean rate
 	// needs more than 5 s and more than a quarter of the phase so far.
 	FinishingUploadCount int `json:"finishing_upload_count"`
+
+	// BundleRequestCount is the number of meters that have asked the replica for the round's bundle, or were
+	// told to return for it.
+	BundleRequestCount int `json:"bundle_request_count"`
+
+	// The requests of key holders to a coordinator's process: since its start, and those that are open.
+	MemberRequestCount     int `json:"member_request_count"`
+	OpenMemberRequestCount int `json:"open_member_request_count"`
 
 	// The upload proofs that the process has verified, valid or not, and the time that they took.
 	VerificationCount   uint64  `json:"verification_count"`
@@ -139,6 +148,15 @@ const OperatorReason = "an operator abandoned it"
 // IsAbandonedByOperator reports whether `operator abandon` ended the round.
 func (s *RoundSummary) IsAbandonedByOperator() bool {
 	return s.Outcome == Abandoned && s.Reason == OperatorReason
+}
+
+// ReplacementReason starts the reason of a round that was abandoned before any upload, so that the next
+// round draws another committee.
+const ReplacementReason = "its key holders were replaced"
+
+// IsCommitteeReplaced reports whether the round ended for [ReplacementReason]. It cost no privacy budget.
+func (s *RoundSummary) IsCommitteeReplaced() bool {
+	return s.Outcome == Abandoned && strings.HasPrefix(s.Reason, ReplacementReason)
 }
 
 // SlotSummary holds a slot's noised figures, which are zero if it was refused.

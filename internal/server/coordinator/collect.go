@@ -6,16 +6,29 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 
 	"blindcohort/internal/control"
-	"blindcohort/internal/crypto/lattice"
-	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/replica"
 	"blindcohort/internal/wire"
 )
+
+// fetch adds the shards' answers to seen, or else the obstacle.
+func (d *driver) fetch(ctx context.Context, state *State, kind fetchKind, seen *observations) {
+	var err error
+	switch kind {
+	case fetchNothing:
+	case fetchRosters:
+		if seen.rosters, err = fetchFromShards(ctx, d, state, control.Group.GetRoster); err != nil {
+			seen.obstacle = fmt.Sprintf("a majority's roster from %v", err)
+		}
+	case fetchSums:
+		if seen.sums, err = fetchFromShards(ctx, d, state, control.Group.GetSum); err != nil {
+			seen.obstacle = fmt.Sprintf("a majority's sum from %v", err)
+		}
+	}
+}
 
 // fetchFromShards returns, for every shard of the round, the answer on which a majority of its
 // replicas agree. Each replica computes its answer from its own copy of the log.
@@ -66,61 +79,4 @@ func fetchFromMajority[M wire.Message](ctx context.Context, members []replica.Me
 		}
 	}
 	return *new(M), failure
-}
-
-// collectRosters fixes the roster and draws the committee from its tickets.
-func (d *driver) collectRosters(ctx context.Context, state *State) (command, string) {
-	rosters, err := fetchFromShards(ctx, d, state, control.Group.GetRoster)
-	if err != nil {
-		return nil, fmt.Sprintf("a majority's roster from %v", err)
-	}
-	committee := protocol.Committee{BundleDigest: state.bundle.Digest(), RosterDigests: make([]wire.Digest, state.round.rangeCount)}
-	for shardIndex, roster := range rosters {
-		committee.RosterSize += roster.Size
-		committee.Tickets = append(committee.Tickets, roster.Tickets...)
-		for index, digest := range roster.Digests {
-			committee.RosterDigests[shardIndex+index*len(rosters)] = digest
-		}
-	}
-	tickets, minRosterSize := committee.Tickets, state.task.Policy.MinRosterSize
-	if committee.RosterSize < minRosterSize || len(tickets) < lattice.CommitteeSize {
-		finish := state.newFinish(control.Abandoned, fmt.Sprintf(
-			"%d meters checked in with %d committee tickets, and it needs %d and %d; meters are offline, or their privacy budgets are spent",
-			committee.RosterSize, len(tickets), minRosterSize, lattice.CommitteeSize))
-		finish.Summary.RosterCount = committee.RosterSize
-		return finish, ""
-	}
-	// Privacy holds for any choice. A random one keeps the dealers from sharing a shard or a region.
-	rand.Shuffle(len(tickets), func(i, j int) { tickets[i], tickets[j] = tickets[j], tickets[i] })
-	committee.Tickets = tickets[:lattice.CommitteeSize]
-	verifierCount := len(tickets) * policy.ExpectedVerifierCount / policy.ExpectedKeyHolderCount
-	return &fixCommittee{inRound{state.bundle.Version}, committee, verifierCount}, ""
-}
-
-// collectSums adds up the sealed shards.
-func (d *driver) collectSums(ctx context.Context, state *State) (command, string) {
-	sums, err := fetchFromShards(ctx, d, state, control.Group.GetSum)
-	if err != nil {
-		return nil, fmt.Sprintf("a majority's sum from %v", err)
-	}
-	parameters := state.round.session.Parameters
-	total, contributorCount := parameters.NewSum(), 0
-	for index, sum := range sums {
-		// The checkpoint is later than the sum, and differs from it if the shard fell back in between.
-		if checkpoint := d.getState().round.getCheckpoint(index); checkpoint.Phase != protocol.PhaseSeal || checkpoint.CountReceipts() != sum.ContributorCount {
-			return nil, fmt.Sprintf("a sum from %s that matches its sealed checkpoint", control.FormatShardGroup(index))
-		}
-		parsed, err := parameters.ParseSum(sum.Ciphertext)
-		if err != nil {
-			return nil, fmt.Sprintf("a valid sum from %s: %v", control.FormatShardGroup(index), err)
-		}
-		total.Merge(parsed)
-		contributorCount += sum.ContributorCount
-	}
-	if minCount := parameters.MinContributorCount(); contributorCount < minCount {
-		finish := state.newFinish(control.Refused, fmt.Sprintf("%d meters uploaded, and the noise needs %d", contributorCount, minCount))
-		finish.Summary.ReceiptCount = contributorCount
-		return finish, ""
-	}
-	return &fixSum{inRound{state.bundle.Version}, control.Sum{ContributorCount: contributorCount, Ciphertext: total.Marshal()}}, ""
 }

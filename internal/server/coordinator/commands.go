@@ -23,6 +23,7 @@ func newDefinition(authority identity.PublicKey) machine.Definition[*State] {
 			new(advanceCheckpoint), new(noteOwnLoss), new(recordLoss), new(operatorRequest), new(recordFaults), new(addComplaint),
 			new(recordCoordinatorLoss),
 			new(addDispute), new(recordOpeningTime),
+			new(chooseSchedule), new(replaceCommittee),
 		},
 		OldSnapshotDecoders: []func(*State, *wire.Codec){(*State).codeVersion1, (*State).codeVersion2},
 		NewStateLossCommand: func(loss replica.StateLoss) command { return &noteOwnLoss{loss} },

@@ -262,6 +262,8 @@ func (f *finishRound) Code(c *wire.Codec) {
 	wire.Optional(c, &f.Result)
 }
 
+func (f *finishRound) getSummary() *control.RoundSummary { return &f.Summary }
+
 func (f *finishRound) Apply(s *State, _ []byte) error {
 	earliest := protocol.Cursor{Round: f.Summary.Round, Phase: protocol.PhaseCheckIn}
 	if f.Result != nil {

@@ -64,16 +64,6 @@ func countOpenedRounds(cursor protocol.Cursor) protocol.RoundID {
 	return cursor.Round + 1
 }
 
-type setSchedule struct{ control.Schedule }
-
-func (m *setSchedule) Apply(s *State, _ []byte) error {
-	if s.schedule != m.Schedule {
-		s.schedule = m.Schedule
-		s.revision++
-	}
-	return nil
-}
-
 // setMembers adds a shard, or records a change of a group's replicas.
 type setMembers struct {
 	Group   string

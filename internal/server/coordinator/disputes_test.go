@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"blindcohort/internal/control"
 	"blindcohort/internal/crypto/lattice"
@@ -30,7 +29,7 @@ func TestTimeoutNamesTheMembersThatRestartedTheReview(t *testing.T) {
 			r.phase, r.key = protocol.PhaseReview, new(protocol.RoundKey)
 		}
 	}
-	next, _ := (&driver{roundAge: s.schedule.RoundTimeout + time.Second}).decide(t.Context(), s)
+	next := chooseCommand(s, s.schedule.RoundTimeout+1)
 	expected := fmt.Sprintf("meters %d complained without proof about the deals of meters [%d ", complainants, firstMeterID)
 	if finish, ok := next.(*finishRound); !ok || !strings.Contains(finish.Summary.Reason, expected) || len(s.faults) > 0 {
 		t.Errorf("the round ends with %+v and the faults %v, expected the reason %q and no fault", next, s.faults, expected)

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -24,18 +25,12 @@ func (s *Service) Run(ctx context.Context) {
 	}
 }
 
-// driver proposes the transitions that depend on time or on the shards. Everything that it remembers
-// is timing, so a new leader starts the current phase's window again and loses nothing else.
+// driver is the planner's access to the clock, the shards and the log.
 type driver struct {
 	*Service
 	monitor           *monitor
 	watchedShardCount int
-
-	cursor             protocol.Cursor
-	roundAge, phaseAge time.Duration
-	arrivals           arrivalTracker
-	askCount           int // times that more dealers were asked in this phase
-	releaseCount       int // releases at the last attempt to decode
+	planner           planner
 
 	mutex      sync.Mutex // guards what the status reads
 	waitingFor string
@@ -43,7 +38,11 @@ type driver struct {
 
 // lead drives the rounds for one term.
 func (s *Service) lead(ctx context.Context, term uint64) {
-	d := &driver{Service: s, monitor: &monitor{peers: s.peers, board: s.board, groups: map[string]*monitoredGroup{}}}
+	d := &driver{
+		Service: s,
+		monitor: &monitor{peers: s.peers, board: s.board, groups: map[string]*monitoredGroup{}},
+		planner: planner{random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), crypto: latticeCrypto{}},
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer d.monitor.tasks.Wait()
 	defer cancel()
@@ -52,55 +51,91 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 		return
 	}
 	s.logger.Info("leading the coordinator", "term", term)
-	for ctx.Err() == nil {
+	for loggedCursor := (protocol.Cursor{}); ctx.Err() == nil; {
 		status := s.getLog().Status()
 		if !status.IsLeader || status.Term != term {
 			return
 		}
 		state, superseded := s.state.Get()
-		d.observeCursor(state.getCursor())
-		next, waitingFor := d.trackMembers(ctx, state, status.Members), ""
-		if next == nil {
-			next, waitingFor = d.decide(ctx, state)
+		if cursor := state.getCursor(); cursor != loggedCursor {
+			loggedCursor = cursor
+			d.logger.Info("phase started", "round", cursor.Round.String(), "phase", cursor.Phase.String())
 		}
-		if next != nil {
-			waitingFor = d.commit(ctx, next)
+		next := transition{command: d.trackMembers(ctx, state, status.Members)}
+		if next.command == nil {
+			next = d.decide(ctx, state)
+		}
+		if next.command != nil {
+			next.waitingFor = d.commit(ctx, next.command)
 		}
 		d.mutex.Lock()
-		d.waitingFor = waitingFor
+		d.waitingFor = next.waitingFor
 		d.mutex.Unlock()
 		s.driver.Store(d)
 		waitForChange(ctx, superseded, stepInterval)
 	}
 }
 
+// decide returns a transition that is ready to be proposed, or what the round is waiting for.
+func (d *driver) decide(ctx context.Context, state *State) transition {
+	if len(state.losses.own) > 0 {
+		return newWait("the coordinator to recover from lost state: %v", d.recordOwnLoss(ctx))
+	}
+	clock, now := d.getTimeline(), time.Now()
+	return resolveTransition(ctx, &d.planner, d, state, &observations{
+		now:      now,
+		roundAge: clock.getRoundAge(now),
+		phaseAge: clock.getPhaseAge(now),
+		shards:   d.monitor.addShards(len(state.listActiveShards()), state.bundle.Version, now),
+		members:  d.monitor.addMemberRequests(),
+	})
+}
+
+// shardAccess is the I/O that a transition may need. The simulation has its own.
+type shardAccess interface {
+	// fetch adds the shards' answers to seen, or else the obstacle. It stores the shards' checkpoints.
+	fetch(ctx context.Context, state *State, kind fetchKind, seen *observations)
+	verifyShards(ctx context.Context, state *State) error
+	getState() *State
+}
+
+// resolveTransition asks the planner, and performs the fetch and then the shard check that it requires.
+func resolveTransition(ctx context.Context, p *planner, shards shardAccess, state *State, seen *observations) transition {
+	next := p.chooseTransition(state, seen)
+	if next.fetch != fetchNothing {
+		cursor := state.getCursor()
+		shards.fetch(ctx, state, next.fetch, seen)
+		if state = shards.getState(); state.getCursor() != cursor {
+			return transition{}
+		}
+		next = p.chooseTransition(state, seen)
+	}
+	if next.needsShardCheck {
+		if err := shards.verifyShards(ctx, state); err != nil {
+			seen.obstacle = fmt.Sprintf("a check of %v", err)
+			return p.chooseTransition(state, seen)
+		}
+	}
+	return next
+}
+
 // commit proposes a command, and says what the round is waiting for if that fails.
 func (d *driver) commit(ctx context.Context, next command) (waitingFor string) {
-	finish, isFinish := next.(*finishRound)
-	if isFinish {
-		finish.Summary.Phases = d.getTimeline().listDurations(time.Now())
+	var summary *control.RoundSummary
+	if finish, ok := next.(interface{ getSummary() *control.RoundSummary }); ok {
+		summary = finish.getSummary()
+		summary.Phases = d.getTimeline().listDurations(time.Now())
 	}
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
 	if err := d.propose(ctx, next, nil); err != nil {
 		return fmt.Sprintf("the coordinator to commit its next step: %v", err)
 	}
-	if isFinish {
-		summary := &finish.Summary
+	if summary != nil {
 		d.logger.Info("round finished", "round", summary.Round.String(), "outcome", summary.Outcome, "reason", summary.Reason,
 			"roster_count", summary.RosterCount, "receipt_count", summary.ReceiptCount)
 	}
 	return ""
-}
-
-// observeCursor reads the clocks, and restarts the windows when the phase or the round has changed.
-func (d *driver) observeCursor(cursor protocol.Cursor) {
-	clock, now := d.getTimeline(), time.Now()
-	d.roundAge, d.phaseAge = clock.getRoundAge(now), clock.getPhaseAge(now)
-	if cursor != d.cursor {
-		d.cursor, d.arrivals, d.askCount, d.releaseCount = cursor, arrivalTracker{}, 0, 0
-		d.logger.Info("phase started", "round", cursor.Round.String(), "phase", cursor.Phase.String())
-	}
 }
 
 // trackMembers keeps the monitor on the known replicas, and returns a command if a group's leader
@@ -136,14 +171,14 @@ func (d *driver) trackMembers(ctx context.Context, state *State, coordinator []r
 // newStatus describes the cluster.
 func (d *driver) newStatus(historyCount int) *control.Status {
 	state := d.getState()
-	shards := d.monitor.addShards(state.round.shardCount, state.bundle.Version)
+	shards := d.monitor.addShards(state.round.shardCount, state.bundle.Version, time.Now())
 	status := &control.Status{
 		Round:           state.bundle.Version,
 		Phase:           state.round.phase.String(),
 		Step:            state.bundle.Step,
 		Allowance:       state.allowance,
 		HaltReason:      state.haltReason,
-		Schedule:        state.schedule,
+		Schedule:        state.getSchedule(),
 		RosterCount:     shards.rosterCount,
 		TicketCount:     shards.ticketCount,
 		ReceiptCount:    state.round.countReceipts(),

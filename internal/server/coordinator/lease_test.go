@@ -21,9 +21,9 @@ func TestUpgradeEndsOpenRoundAndWaitsForTask(t *testing.T) {
 		restored := machine.New(newDefinition(releasedtest.First.LoadTrust(t).Key()), func(published *State) { state = published })
 		releasedtest.Check(t, restored.Restore(releasedtest.First.ReadFile(t, "coordinator/"+name+".snapshot")))
 		before := *state
-		next, waitingFor := new(driver).decide(t.Context(), state)
+		next := chooseCommand(state, 0)
 		if next == nil {
-			t.Fatalf("%s: the coordinator waits for %s, expected it to end the round", name, waitingFor)
+			t.Fatalf("%s: the coordinator waits, expected it to end the round", name)
 		}
 		releasedtest.Check(t, next.Apply(state, nil))
 		if state.history[len(state.history)-1].Outcome != control.Abandoned || state.round.phase != protocol.PhaseIdle ||
@@ -32,8 +32,8 @@ func TestUpgradeEndsOpenRoundAndWaitsForTask(t *testing.T) {
 				name, state.getCursor(), state.failureCount, before.failureCount)
 		}
 		state.allowance, state.haltReason, state.pending = control.Unlimited, "", pendingChanges{}
-		if next, waitingFor = new(driver).decide(t.Context(), state); next != nil || !strings.Contains(waitingFor, "authority task POLICY_FILE --add-address "+state.coordinator[0].PublicAddress) {
-			t.Errorf("%s: the next command is %T, waiting for %q; expected none, and the remedy", name, next, waitingFor)
+		if next := new(planner).chooseTransition(state, &observations{now: time.Now()}); next.command != nil || !strings.Contains(next.waitingFor, "authority task POLICY_FILE --add-address "+state.coordinator[0].PublicAddress) {
+			t.Errorf("%s: the next command is %T, waiting for %q; expected none, and the remedy", name, next.command, next.waitingFor)
 		}
 	}
 }

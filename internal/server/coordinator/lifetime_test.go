@@ -12,6 +12,11 @@ import (
 	"blindcohort/internal/wire"
 )
 
+func chooseCommand(s *State, roundAge time.Duration) command {
+	s.isScheduleChosen = true
+	return new(planner).chooseTransition(s, &observations{now: time.Now(), roundAge: roundAge}).command
+}
+
 func checkExpiry(t *testing.T, next command, expected bool) {
 	t.Helper()
 	finish, ok := next.(*finishRound)
@@ -24,7 +29,7 @@ func TestShareLifetimeBoundsTheRoundTimeout(t *testing.T) {
 	s := newReviewState()
 	s.task, s.schedule.RoundTimeout = protocoltest.NewTask(1), 24*time.Hour
 	for roundAge, expected := range map[time.Duration]bool{policy.DefaultShareLifetime - time.Second: false, policy.DefaultShareLifetime: true} {
-		next, _ := (&driver{roundAge: roundAge}).decide(t.Context(), s)
+		next := chooseCommand(s, roundAge)
 		checkExpiry(t, next, expected)
 	}
 }
@@ -34,7 +39,7 @@ func TestOutageBeyondTheShareLifetimeAbandonsTheRound(t *testing.T) {
 	for outage, expected := range map[time.Duration]bool{policy.DefaultShareLifetime - time.Minute: false, policy.DefaultShareLifetime: true} {
 		s := newReviewState()
 		s.task, s.round.phase, s.round.committee = protocoltest.NewTask(1), protocol.PhaseCertify, nil
-		next, _ := new(driver).decide(t.Context(), s)
+		next := chooseCommand(s, 0)
 		opening, ok := next.(*recordOpeningTime)
 		if !ok {
 			t.Fatalf("the next command is %+v, expected the opening time", next)
@@ -43,7 +48,7 @@ func TestOutageBeyondTheShareLifetimeAbandonsTheRound(t *testing.T) {
 		requireNoError(opening.Apply(s, nil))
 		restored := newState(s.authority)
 		requireNoError(wire.Unmarshal(wire.Marshal(s), restored))
-		next, _ = new(driver).decide(t.Context(), restored)
+		next = chooseCommand(restored, 0)
 		checkExpiry(t, next, expected)
 	}
 }

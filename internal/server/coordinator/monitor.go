@@ -36,8 +36,9 @@ type monitoredGroup struct {
 }
 
 type monitoredReplica struct {
-	status control.MemberStatus
-	path   replicaPath // on which the last poll succeeded, or else the direct one
+	status   control.MemberStatus
+	path     replicaPath // on which the last poll succeeded, or else the direct one
+	failover failoverTimer
 }
 
 // trackGroup starts polling a group, or restarts if its members have changed. Remaining members keep
@@ -57,7 +58,7 @@ func (m *monitor) trackGroup(ctx context.Context, name string, members []replica
 	m.groups[name] = group
 	for index, member := range members {
 		paths := listPaths(m.peers, members, member)
-		group.replicas[index] = monitoredReplica{newMemberStatus(name, member, nil, errors.New("not polled yet")), paths[0]}
+		group.replicas[index] = monitoredReplica{newMemberStatus(name, member, nil, errors.New("not polled yet")), paths[0], failoverTimer{servingTime: time.Now()}}
 		if previous != nil {
 			if previousIndex := slices.Index(previous.members, member); previousIndex >= 0 {
 				group.replicas[index] = previous.replicas[previousIndex]
@@ -96,7 +97,8 @@ func (m *monitor) pollReplica(ctx context.Context, group string, member replica.
 		})
 		pathIndex = answeredIndex
 		m.mutex.Lock()
-		*result = monitoredReplica{newMemberStatus(group, member, status, err), paths[pathIndex]}
+		result.status, result.path = newMemberStatus(group, member, status, err), paths[pathIndex]
+		result.failover.observe(time.Now(), &result.status)
 		m.mutex.Unlock()
 
 		directive, superseded := m.board.GetDirective()
@@ -116,13 +118,15 @@ func getPollInterval(directive *control.Directive) time.Duration {
 func (m *monitor) sendDirectives(ctx context.Context, name string) {
 	for ctx.Err() == nil {
 		directive, superseded := m.board.GetDirective()
-		group := m.getGroup(name)
+		group, delay := m.getGroup(name), pollInterval
 		if leader := findLeader(&group); leader != nil && directive.Announcement.Round != 0 && directive.IsAfter(leader.Round, leader.Revision) {
 			sendContext, cancel := context.WithTimeout(ctx, pollTimeout)
-			_ = m.getPath(name, leader.PeerAddress).SendDirective(sendContext, directive) // the next poll shows the result
+			if m.getPath(name, leader.PeerAddress).SendDirective(sendContext, directive) == nil {
+				delay = 5 * pollInterval // by when a poll shows the result
+			}
 			cancel()
 		}
-		waitForChange(ctx, superseded, 5*pollInterval)
+		waitForChange(ctx, superseded, delay)
 	}
 }
 
@@ -180,41 +184,6 @@ func findLeader(group *control.GroupStatus) *control.MemberStatus {
 		return nil
 	}
 	return leader
-}
-
-// shardTotals adds up the shards' figures for one round.
-type shardTotals struct {
-	rosterCount, ticketCount, receiptCount, activeUploadCount int
-
-	silentCount int
-	unavailable []string // names of the shards that cannot take requests for the round
-}
-
-// addShards observes the first shardCount shards.
-func (m *monitor) addShards(shardCount int, round protocol.RoundID) shardTotals {
-	var totals shardTotals
-	for index := range shardCount {
-		group := m.getGroup(control.FormatShardGroup(index))
-		if !group.IsAvailable {
-			totals.unavailable = append(totals.unavailable, group.Name)
-		}
-		var furthest control.ReplicaStatus
-		for _, member := range group.Replicas {
-			if !member.IsServing { // its meters are failing over
-				totals.silentCount++
-			}
-			if member.Round == round {
-				totals.activeUploadCount += member.ActiveUploadCount
-				if member.AppliedIndex > furthest.AppliedIndex {
-					furthest = member.ReplicaStatus
-				}
-			}
-		}
-		totals.rosterCount += furthest.RosterCount
-		totals.ticketCount += furthest.TicketCount
-		totals.receiptCount += furthest.ReceiptCount
-	}
-	return totals
 }
 
 // waitForChange returns when changed is closed, timeout has passed or ctx is done.

@@ -109,11 +109,11 @@ func (s *Service) serveAbandon(ctx context.Context, call *httpapi.Call, state *S
 }
 
 func (s *Service) serveSchedule(ctx context.Context, call *httpapi.Call, _ *State) error {
-	command := new(setSchedule)
-	if err := call.ReadMessage(ctx, maxSmallMessageSize, command); err != nil {
+	command := new(chooseSchedule)
+	if err := call.ReadMessage(ctx, maxSmallMessageSize, &command.Schedule); err != nil {
 		return err
 	}
-	if err := command.Validate(); err != nil {
+	if err := command.Schedule.Validate(); err != nil {
 		return protocol.Errorf(protocol.Malformed, "%v", err)
 	}
 	return s.proposeRequest(ctx, call, command)

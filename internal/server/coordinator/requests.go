@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"blindcohort/internal/protocol"
 )
@@ -18,6 +19,13 @@ type requestKey struct {
 type requestTable struct {
 	mutex sync.Mutex
 	slots map[requestKey]*requestSlot
+
+	startedCount, openCount atomic.Int64
+}
+
+// countRequests returns how many requests have started, and how many of them are open.
+func (t *requestTable) countRequests() (startedCount, openCount int) {
+	return int(t.startedCount.Load()), int(t.openCount.Load())
 }
 
 type requestSlot struct {
@@ -29,6 +37,9 @@ type requestSlot struct {
 func (t *requestTable) runExclusively(ctx context.Context, key requestKey, serve func(context.Context) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	t.startedCount.Add(1)
+	t.openCount.Add(1)
+	defer t.openCount.Add(-1)
 	running := t.replaceNewest(key, cancel)
 	select {
 	case running <- struct{}{}:

@@ -35,21 +35,55 @@ func (s *State) newSpoiledFinish(cause error) *finishRound {
 		"a meter sent a malformed ciphertext or deal, so it is faulty or its key is stolen: %v", cause))
 }
 
-// prepareTally returns the tally for the key holders, after running their checks on it.
-func (s *State) prepareTally() command {
-	r := &s.round
-	sum, err := r.session.Parameters.ParseSum(r.sum.Ciphertext)
+// chooseSum adds up the sealed shards.
+func (p *planner) chooseSum(state *State, seen *observations) transition {
+	if seen.sums == nil {
+		return transition{fetch: fetchSums}
+	}
+	for index, sum := range seen.sums {
+		// The checkpoint is later than the sum, and differs from it if the shard fell back in between.
+		if checkpoint := state.round.getCheckpoint(index); checkpoint.Phase != protocol.PhaseSeal || checkpoint.CountReceipts() != sum.ContributorCount {
+			return newWait("a sum from %s that matches its sealed checkpoint", control.FormatShardGroup(index))
+		}
+	}
+	total, err := p.crypto.addSums(&state.round, seen.sums)
 	if err != nil {
-		return s.newFinish(control.Abandoned, fmt.Sprintf("its sum is unreadable: %v", err))
+		return newWait("a valid sum from %v", err)
 	}
-	tally := protocol.Tally{HeaderSum: sum.Header()}
+	if minCount := state.round.session.Parameters.MinContributorCount(); total.ContributorCount < minCount {
+		return transition{command: state.newFinish(control.Refused, fmt.Sprintf("%d meters uploaded, and the noise needs %d", total.ContributorCount, minCount))}
+	}
+	return transition{command: &fixSum{inRound{state.bundle.Version}, *total}}
+}
+
+// prepareTally returns the tally for the key holders, after running their checks on it.
+func (p *planner) prepareTally(state *State) command {
+	tally, err := p.crypto.buildTally(&state.round)
+	if err != nil {
+		return state.newFinish(control.Refused, fmt.Sprintf("its sum does not match its records: %v", err))
+	}
+	return &fixTally{inRound{state.bundle.Version}, *tally}
+}
+
+// chooseResult tries to decode once per number of releases.
+func (p *planner) chooseResult(state *State, counts control.CommitteeStatus) transition {
+	if p.result == nil && counts.ReleaseCount >= lattice.AgreementQuorum && counts.ReleaseCount > p.releaseCount {
+		p.result, p.releaseCount = p.prepareResult(state), counts.ReleaseCount
+	}
+	if p.result == nil {
+		return newWait("key holders to decrypt (%d gate shares and %d releases; %d of each must agree)",
+			counts.GateCount, counts.ReleaseCount, lattice.AgreementQuorum)
+	}
+	// A shard that has forgotten the seal may have issued receipts that the sum lacks.
+	return transition{command: p.result, needsShardCheck: true}
+}
+
+// listAttestations returns the attestation with a quorum of each range. Every range must have one.
+func (r *roundState) listAttestations() (attestations []protocol.Attestation) {
 	for index := range r.attestations {
-		tally.Attestations = append(tally.Attestations, *r.findQuorum(index))
+		attestations = append(attestations, *r.findQuorum(index))
 	}
-	if _, err := r.session.VerifyTally(&tally, r.hashCertificate()); err != nil {
-		return s.newFinish(control.Refused, fmt.Sprintf("its sum does not match its records: %v", err))
-	}
-	return &fixTally{inRound{s.bundle.Version}, tally}
+	return attestations
 }
 
 // findAgreement returns the verdict on which enough key holders agree, and their shares.
@@ -77,7 +111,7 @@ func (r *roundState) findAgreement() (*protocol.Verdict, map[int][]byte) {
 
 // prepareResult decodes the released totals and applies the optimizer. It returns nil if it needs
 // more releases.
-func (s *State) prepareResult() command {
+func (p *planner) prepareResult(s *State) *finishRound {
 	verdict, shares := s.round.findAgreement()
 	if verdict == nil {
 		return nil
@@ -85,7 +119,7 @@ func (s *State) prepareResult() command {
 	if verdict.CanariesFailed {
 		return s.newSpoiledFinish(fmt.Errorf("%w, or the counts are impossible", lattice.ErrCanary))
 	}
-	totals, err := s.round.decodeTotals(verdict, shares)
+	totals, err := p.crypto.decodeTotals(&s.round, verdict, shares)
 	if errors.Is(err, lattice.ErrNeedMoreShares) {
 		return nil
 	} else if err != nil {
@@ -107,34 +141,4 @@ func (s *State) prepareResult() command {
 	}
 	finish.Result = &roundResult{Totals: totals, Optimizer: *next, Models: next.EncodeModels()}
 	return finish
-}
-
-// decodeTotals opens the slots that passed the gate and checks their norms.
-func (r *roundState) decodeTotals(verdict *protocol.Verdict, shares map[int][]byte) (control.Totals, error) {
-	parameters := r.session.Parameters
-	totals := make(control.Totals, parameters.Spec().SlotCount)
-	if len(verdict.Passed) != len(totals) || len(verdict.Counts) != len(totals) {
-		return nil, fmt.Errorf("the verdict has %d slots and %d counts, expected %d", len(verdict.Passed), len(verdict.Counts), len(totals))
-	}
-	if !slices.Contains(verdict.Passed, true) {
-		return totals, nil
-	}
-	sum, err := parameters.ParseSum(r.sum.Ciphertext)
-	if err != nil {
-		return nil, err
-	}
-	values, err := parameters.DecodeTotals(sum, verdict.Passed, shares)
-	if err != nil {
-		return nil, err
-	}
-	for slot, hasPassed := range verdict.Passed {
-		if !hasPassed {
-			continue
-		}
-		totals[slot] = control.Total{Values: values[slot], Count: verdict.Counts[slot]}
-		if err := parameters.CheckTotalNorm(values[slot], verdict.Counts[slot], r.sum.ContributorCount); err != nil {
-			return nil, fmt.Errorf("slot %d: %w", slot, err)
-		}
-	}
-	return totals, nil
 }

@@ -129,6 +129,7 @@ func (s *State) previewCommand(command command) (isChanged bool, err error) {
 func (s *Service) FillStatus(status *control.ReplicaStatus) {
 	state := s.getState()
 	status.Round, status.Revision = state.bundle.Version, state.revision
+	status.MemberRequestCount, status.OpenMemberRequestCount = s.memberRequests.countRequests()
 }
 
 // Register adds the coordinator's routes.

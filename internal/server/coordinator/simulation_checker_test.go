@@ -3,6 +3,7 @@ package coordinator
 import (
 	"bytes"
 	"reflect"
+	"strings"
 
 	"blindcohort/internal/control"
 	"blindcohort/internal/crypto/lattice"
@@ -89,14 +90,22 @@ func (c *checker) checkNewVersion(previous, state *State) {
 	require(summary.Round == cursor.Round && state.task == previous.task, "%v ended with the summary of round %v, or with another task", cursor, summary.Round)
 	c.coverage[string(summary.Outcome)]++
 	if summary.Outcome != control.Published {
-		require(summary.Outcome == control.Abandoned, "a minority's verdict decided %v: %s", cursor, summary.Reason)
+		isShardsFault := strings.Contains(summary.Reason, "lost committed state") || strings.Contains(summary.Reason, "meters uploaded")
+		require(summary.Outcome == control.Abandoned || isShardsFault, "a minority's verdict decided %v: %s", cursor, summary.Reason)
+		if summary.IsCommitteeReplaced() {
+			c.coverage["replaced committees"]++
+			require(cursor.Phase < protocol.PhaseUpload && state.failureCount == previous.failureCount, "the committee of %v is replaced at a cost", cursor)
+		}
 		require(state.optimizer == previous.optimizer && state.bundle.Step == previous.bundle.Step && state.totals == nil, "abandoned %v has a result", cursor)
 		return
 	}
 	c.resultCount++
 	releaseCount := previous.round.countMembers(func(m *memberState) bool { return hasReleased(m) && !m.release.Verdict.CanariesFailed })
 	require(releaseCount >= lattice.AgreementQuorum, "%v has a result from %d honest releases", cursor, releaseCount)
-	require(state.bundle.Step == previous.bundle.Step+1 && bytes.Equal(state.bundle.Models, wire.Marshal(&cursor.Round)), "%v published another round's models", cursor)
+	require(state.bundle.Step == previous.bundle.Step+1 && bytes.Equal(state.bundle.Models, state.optimizer.EncodeModels()), "%v published other models than the optimizer's", cursor)
+	require(state.totals[0].Count == int64(cursor.Round) && summary.Slots[0].Released, "%v published another round's totals", cursor)
+	require(state.totals[1].Values == nil && !summary.Slots[1].Released, "%v released a slot that did not pass the gate", cursor)
+	c.coverage["released slots"]++
 	evidence := &state.evidence[len(state.evidence)-1].evidence
 	checkQuorum(evidence.Endorsements, policy.Quorum, previous.round.context.HashManifest(&evidence.Manifest))
 }

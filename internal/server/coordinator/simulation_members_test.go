@@ -179,7 +179,7 @@ func (s *simulation) decryptTotals(m *member, sender fromMember, r *roundState) 
 	}
 	sendRelease := func() {
 		if hasEnoughGates {
-			verdict := protocol.Verdict{CanariesFailed: m.isDishonest, Passed: make([]bool, 2), Counts: make([]int64, 2)}
+			verdict := protocol.Verdict{CanariesFailed: m.isDishonest, Passed: []bool{true, false}, Counts: make([]int64, 2)}
 			s.sendMessage(run, &addRelease{sender, protocol.Release{Verdict: verdict}}, nil, func() { run.isDone = true })
 		}
 	}

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"testing"
 	"time"
@@ -18,7 +17,7 @@ import (
 	"blindcohort/internal/wire"
 )
 
-// The simulation runs the real state, commands and key holder state. Commands verify no cryptography, so
+// The simulation runs the real state, commands, planner and key holder state. Commands verify no cryptography, so
 // a signature is the digest that it signs, deals and sums are placeholders, and the shards are modelled.
 
 const (
@@ -40,14 +39,14 @@ type simulation struct {
 	checker  checker
 
 	members     [lattice.CommitteeSize]member
-	driver      driver
-	isDriving   bool   // the driver is waiting for a verdict
+	leaders     leaders
 	taskVersion uint32 // of the authority's latest policy or revocation list
 }
 
 func TestSimulation(t *testing.T) {
 	machinetest.RunSeeds(t, func(random machinetest.Random, coverage machinetest.Coverage) { runSchedule(random, coverage) },
-		"restores", "complaints", "reboots", "failed saves", "outages", "added shards", "task changes", "published", "abandoned")
+		"restores", "complaints", "reboots", "failed saves", "outages", "added shards", "task changes", "published", "abandoned", "refused",
+		"released slots", "replaced committees", "shard losses", "too few uploads", "new leaders")
 }
 
 func FuzzEntriesAndSnapshots(f *testing.F) {
@@ -58,12 +57,7 @@ func runSchedule(random machinetest.Random, coverage machinetest.Coverage) *simu
 	s := &simulation{random: random, coverage: coverage, checker: newChecker(random, coverage), taskVersion: 1}
 	s.group = machinetest.NewGroup(random, coverage, newDefinition(identity.PublicKey{}), s.checker.observeLeader)
 	s.group.SnapshotRate = 0.004
-	s.driver.phaseAge = math.MaxInt64 // every round interval has passed
-	s.driver.monitor = &monitor{groups: map[string]*monitoredGroup{}}
-	for index := range maxShardCount {
-		leader := control.MemberStatus{ReplicaStatus: control.ReplicaStatus{IsLeader: true, IsServing: true}}
-		s.driver.monitor.groups[control.FormatShardGroup(index)] = &monitoredGroup{replicas: []monitoredReplica{{status: leader}}}
-	}
+	s.createLeaders()
 	s.createMembers()
 
 	s.configureCluster()
@@ -71,7 +65,8 @@ func runSchedule(random machinetest.Random, coverage machinetest.Coverage) *simu
 		s.step()
 	}
 
-	// Lost and dishonest members stay so. The round that is open, or else the next, must get its result.
+	// Lost and dishonest members stay so. The round that is open must get its result, unless it has lost a
+	// shard's state or closed with too few meters; then the next one must.
 	s.group.StopFaults()
 	s.configureCluster()
 	s.group.StopFaults()
@@ -81,7 +76,9 @@ func runSchedule(random machinetest.Random, coverage machinetest.Coverage) *simu
 			state := s.group.GetLeaderState()
 			panic(fmt.Sprintf("no progress at %v with responses %+v %s", state.getCursor(), state.round.countResponses(), state.findObstacle()))
 		}
-		s.step()
+		if s.step(); s.group.GetLeaderState().haltReason != "" {
+			s.group.Propose(&setAllowance{Count: control.Unlimited}, nil, nil)
+		}
 	}
 	s.group.StopFaults()
 	s.checker.checkPublishedCopy()
@@ -114,6 +111,9 @@ func (s *simulation) configureCluster() {
 	s.group.Propose(&setMembers{control.FormatShardGroup(0), s.drawReplicas()}, nil, nil)
 	s.group.Propose(&queueTask{control.TaskChange{Task: *protocoltest.NewTask(1)}}, nil, nil)
 	s.group.Propose(&setAllowance{Count: control.Unlimited}, nil, nil)
+	if !s.group.IsFaulty {
+		s.group.Propose(&chooseSchedule{Schedule: control.DefaultSchedule}, nil, nil)
+	}
 }
 
 func (s *simulation) stepOperator() {
@@ -123,9 +123,8 @@ func (s *simulation) stepOperator() {
 	case 0:
 		next = &setAllowance{state.getCursor(), []int{0, 1, control.Unlimited, control.Unlimited}[s.random.IntN(4)]}
 	case 1:
-		schedule := control.DefaultSchedule
-		schedule.UploadWindow += time.Duration(s.random.IntN(3))
-		next = &setSchedule{schedule}
+		window := time.Duration(1+s.random.IntN(10)) * time.Second
+		next = &chooseSchedule{Schedule: control.Schedule{CheckInWindow: window, UploadWindow: window, StallTimeout: time.Second, RoundTimeout: 30 * window}}
 	case 2:
 		next = &setMembers{control.CoordinatorGroup, s.drawReplicas()}
 	case 3, 4:
@@ -138,8 +137,8 @@ func (s *simulation) stepOperator() {
 		if state.round.phase == protocol.PhaseIdle {
 			return
 		}
-		finish := state.newFinish(control.Abandoned, "by an operator or a timeout")
-		finish.ByOperator = s.random.DrawEvent(0.5)
+		finish := state.newFinish(control.Abandoned, control.OperatorReason)
+		finish.ByOperator = true
 		next = finish
 	}
 	s.group.Propose(next, nil, nil)
@@ -159,80 +158,6 @@ func (s *simulation) drawTaskChange(state *State) command {
 	}
 	change.Task.Revocations.Sequence = s.taskVersion
 	return &queueTask{change}
-}
-
-// stepDriver acts as the leader or, on a lagging replica's state, as a deposed one.
-func (s *simulation) stepDriver() {
-	state := s.group.GetLeaderState()
-	if s.group.IsFaulty && s.random.DrawEvent(0.2) {
-		state = s.group.DrawState()
-	} else if s.isDriving {
-		return
-	}
-	if next := s.decideTransition(state); next != nil {
-		s.isDriving = true
-		s.group.Propose(next, nil, func(error) { s.isDriving = false })
-	}
-}
-
-// decideTransition is driver.decide with random timing, and with placeholders for the shards' answers and
-// the key. Two leaders choose different range counts and committees for the same round.
-func (s *simulation) decideTransition(state *State) (next command) {
-	r, id := &state.round, inRound{state.bundle.Version}
-	switch r.phase {
-	case protocol.PhaseIdle:
-		next, _ = s.driver.decideIdle(state)
-	case protocol.PhaseCheckIn:
-		next = &closeCheckIn{id, r.shardCount * min(1+s.random.IntN(2), state.task.Policy.RangeLimit()/r.shardCount)}
-	case protocol.PhaseRoster:
-		committee := protocol.Committee{
-			BundleDigest:  state.bundle.Digest(),
-			RosterSize:    protocoltest.RosterSize,
-			RosterDigests: make([]wire.Digest, r.rangeCount),
-			Tickets:       make([]protocol.Ticket, lattice.CommitteeSize),
-		}
-		for index, meterID := range s.random.Perm(lattice.CommitteeSize) {
-			committee.Tickets[index].Vote.Credential.MeterID = identity.MeterID(meterID)
-		}
-		next = &fixCommittee{id, committee, verifierCount}
-	case protocol.PhaseDeal:
-		if len(r.dealings) == lattice.Threshold {
-			next = newKeyProposal(state)
-		} else if s.random.DrawEvent(0.2) {
-			// No deal has arrived for dealerTimeout.
-			s.driver.askCount, s.driver.arrivals = 0, arrivalTracker{openTime: dealerTimeout, samples: []arrivalSample{{count: len(r.dealings)}}}
-			next, _ = s.driver.decideDeal(state)
-		}
-	case protocol.PhaseUpload:
-		next = &closeUpload{id}
-	case protocol.PhaseSeal:
-		next = &fixSum{id, control.Sum{ContributorCount: protocoltest.RosterSize, Ciphertext: []byte{1}}}
-	case protocol.PhaseAttest:
-		if r.countResponses().AttestedRangeCount == r.rangeCount {
-			tally := protocol.Tally{HeaderSum: r.sum.Ciphertext}
-			for index := range r.attestations {
-				tally.Attestations = append(tally.Attestations, *r.findQuorum(index))
-			}
-			next = &fixTally{id, tally}
-		}
-	case protocol.PhaseDecrypt:
-		// Honest members pass no slot, which prepareResult handles without real shares.
-		next = state.prepareResult()
-		if finish, ok := next.(*finishRound); ok && finish.Result != nil {
-			finish.Summary.Outcome, finish.Result.Models = control.Published, wire.Marshal(&id)
-		}
-	default: // the members advance the other phases
-	}
-	return next
-}
-
-func newKeyProposal(state *State) *proposeKey {
-	proposal := &proposeKey{inRound: inRound{state.bundle.Version}}
-	for _, deal := range state.round.listDeals() {
-		proposal.Dealers = append(proposal.Dealers, deal.DealerIndex)
-	}
-	proposal.Key.Certificate = newCertificate(&state.round)
-	return proposal
 }
 
 // newCertificate returns the certificate that a member derives from the stored deals.

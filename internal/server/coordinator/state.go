@@ -3,8 +3,8 @@
 // not a key holder or verifier of the current round, except for proved faults.
 //
 // [State] and its commands are the replicated state machine, free of I/O and of clocks. [Service]
-// verifies requests before it proposes them. On the leader, a driver proposes the transitions that
-// depend on time or on the shards.
+// verifies requests before it proposes them. On the leader, a planner that is equally free of I/O chooses the
+// transitions that depend on time or on the shards, and a driver observes and proposes for it.
 package coordinator
 
 import (
@@ -51,7 +51,8 @@ type State struct {
 	losses   lossLedger
 	faults   control.MeterFaults
 
-	requestIDs []uint64 // of the latest operator requests that took effect
+	requestIDs       []uint64 // of the latest operator requests that took effect
+	isScheduleChosen bool     // see [chooseSchedule]
 }
 
 // pendingChanges holds an operator's changes until no round is open.
@@ -104,13 +105,14 @@ type memberState struct {
 }
 
 func newState(authority identity.PublicKey) *State {
-	return &State{authority: authority, schedule: control.DefaultSchedule, allowance: control.Unlimited}
+	return &State{authority: authority, schedule: releasedSchedule, allowance: control.Unlimited}
 }
 
 // Code implements [wire.Message].
 func (s *State) Code(c *wire.Codec) {
 	s.codeVersion2(c)
 	wire.Uint64(c, &s.round.openingUnixNano)
+	c.Bool(&s.isScheduleChosen)
 }
 
 // codeVersion2 codes the fields of snapshot format version 2, with which version 3 starts.

@@ -1,0 +1,108 @@
+package coordinator
+
+import (
+	"time"
+
+	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/protocol"
+)
+
+// This file holds the rules that close check-in and upload. The coordinator does not know how many meters
+// are online, so the rules use only what the shards see. docs/architecture.md states them, and
+// journal/closing-rules.md says where the constants come from.
+
+const (
+	// usualMissingFraction is the part of the meters that dropouts explain.
+	usualMissingFraction = 0.035
+	// maxQuietPeriod bounds the wait for missing meters, whose count includes unauthenticated requests.
+	maxQuietPeriod = 30 * time.Second
+
+	stalledCheckInFraction = 0.003 // of the check-ins
+	stalledUploadFraction  = 0.001 // of the roster
+	maxActiveFraction      = 0.03  // of the roster
+	// minFinishingPeriod is the least period without progress after which uploads that seem about to end are cut off.
+	minFinishingPeriod = 5 * time.Second
+)
+
+// computeQuietPeriod returns how long missingCount of totalCount meters get to appear. The more are missing
+// beyond the usual dropouts, the likelier it is that they are only slow.
+func computeQuietPeriod(stallTimeout time.Duration, missingCount, totalCount int) time.Duration {
+	excess := max(float64(missingCount)/float64(max(totalCount, 1))/usualMissingFraction, 1)
+	return max(stallTimeout, time.Duration(min(float64(stallTimeout)*excess*excess, float64(maxQuietPeriod))))
+}
+
+// observeArrivals feeds the arrival tracker, and returns how long the phase has been open. A new leader
+// cannot tell how much of the phase's age was an outage, so it counts at most half of the window.
+func (p *planner) observeArrivals(seen *observations, count int, window time.Duration) time.Duration {
+	if p.arrivals.lastTime.IsZero() {
+		p.arrivals.openTime = min(seen.phaseAge, window/2)
+	}
+	p.arrivals.observe(seen.now, count, len(seen.shards.unavailable) == 0)
+	return p.arrivals.openTime
+}
+
+func (p *planner) chooseCheckInEnd(state *State, seen *observations) transition {
+	terms, schedule, shards := &state.task.Policy, &state.schedule, &seen.shards
+	age := p.observeArrivals(seen, shards.rosterCount, schedule.CheckInWindow)
+	minAge := max(schedule.CheckInMinimum, computeQuietPeriod(schedule.StallTimeout, shards.bundleRequestCount-shards.rosterCount, shards.bundleRequestCount))
+	if shards.hasSilentReplica { // meters that have drawn it have sent nothing yet
+		minAge = max(minAge, silenceGrace)
+	}
+	isEnough, isOverdue := shards.rosterCount >= terms.MinRosterSize && shards.ticketCount >= lattice.CommitteeSize, age >= schedule.CheckInWindow
+	// A fleet that takes a minute to arrive has longer gaps than one that takes a second.
+	period := max(limitIfOverdue(schedule.StallTimeout, isOverdue), age/10)
+	hasStalled := !shards.isFailingOver && p.arrivals.hasStalled(period, stalledCheckInFraction*float64(shards.rosterCount))
+	switch {
+	case len(shards.unavailable) > 0:
+		return waitForShards(shards)
+	case isOverdue && (isEnough || hasStalled):
+	case !isEnough:
+		return newWait("meters to check in (%d of at least %d, with %d of %d committee tickets)",
+			shards.rosterCount, terms.MinRosterSize, shards.ticketCount, lattice.CommitteeSize)
+	case age < minAge || !hasStalled:
+		return newWait("check-ins to stall (%d so far)", shards.rosterCount)
+	}
+	shardCount := state.round.shardCount
+	rangesPerShard := min(shards.rosterCount/shardCount/protocol.TargetRangeSize+1, terms.RangeLimit()/shardCount)
+	return transition{command: &closeCheckIn{inRound{state.bundle.Version}, rangesPerShard * shardCount}}
+}
+
+// limitIfOverdue keeps a long stall timeout from extending a phase far beyond its window.
+func limitIfOverdue(period time.Duration, isOverdue bool) time.Duration {
+	if isOverdue {
+		return min(period, maxQuietPeriod)
+	}
+	return period
+}
+
+// chooseUploadEnd never ends a phase in which receipts are flowing and the minimum is not reached: every
+// meter has spent privacy budget on the round.
+func (p *planner) chooseUploadEnd(state *State, seen *observations) transition {
+	schedule, shards := &state.schedule, &seen.shards
+	rosterSize, minCount := state.round.committee.RosterSize, state.round.session.Parameters.MinContributorCount()
+	age := p.observeArrivals(seen, shards.receiptCount+shards.startedUploadCount, schedule.UploadWindow)
+	isEnough, isOverdue := shards.receiptCount >= minCount, age >= schedule.UploadWindow
+
+	quietPeriod := computeQuietPeriod(schedule.StallTimeout, rosterSize-shards.receiptCount-shards.activeUploadCount, rosterSize)
+	period, stalledCount := max(limitIfOverdue(quietPeriod, isOverdue), age/20), stalledUploadFraction*float64(rosterSize)
+	if float64(shards.finishingUploadCount) > stalledCount {
+		period = max(period, minFinishingPeriod, age/4)
+	}
+	if !isEnough {
+		stalledCount = 0
+	}
+	hasStalled := !shards.isFailingOver && p.arrivals.hasStalled(period, stalledCount)
+	hasFewActive := float64(shards.activeUploadCount) <= maxActiveFraction*float64(rosterSize)
+	switch {
+	case shards.receiptCount == rosterSize:
+	case len(shards.unavailable) > 0:
+		return waitForShards(shards)
+	case !isEnough && isOverdue && hasStalled && hasFewActive:
+	case !isEnough:
+		return newWait("meters to upload (%d of at least %d)", shards.receiptCount, minCount)
+	case isOverdue && seen.roundAge >= min(schedule.RoundTimeout, state.task.Policy.ShareLifetime)/4*3: // the rest is for decryption
+	case !hasStalled || !hasFewActive && !isOverdue:
+		return newWait("uploads to stall (%d of %d so far, and %d in progress)", shards.receiptCount, rosterSize, shards.activeUploadCount)
+	}
+	return transition{command: &closeUpload{inRound{state.bundle.Version}}}
+}

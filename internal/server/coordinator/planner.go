@@ -1,0 +1,216 @@
+package coordinator
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"blindcohort/internal/control"
+	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/policy"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/wire"
+)
+
+// planner chooses the transitions that depend on time or on the shards. It is free of I/O and of clocks:
+// the driver, or the simulation, passes in what it observes and carries out what is chosen.
+type planner struct {
+	random *rand.Rand
+	crypto roundCrypto
+
+	cursor protocol.Cursor
+	phaseMemory
+}
+
+// phaseMemory is what a planner remembers within one phase. A new leader starts without it.
+type phaseMemory struct {
+	arrivals     arrivalTracker
+	members      memberTracker
+	askCount     int          // times that more dealers were asked
+	releaseCount int          // releases at the last attempt to decode
+	result       *finishRound // of that attempt
+}
+
+// observations is what the leader knows besides the replicated state.
+type observations struct {
+	now                time.Time
+	roundAge, phaseAge time.Duration
+	shards             shardTotals
+	members            memberActivity
+
+	// These are nil until a transition has asked for them.
+	rosters []*control.Roster
+	sums    []*control.Sum
+	// obstacle is what a failed fetch or shard check makes the round wait for.
+	obstacle string
+}
+
+// fetchKind names the answers of all shards that a decision needs.
+type fetchKind uint8
+
+const (
+	fetchNothing fetchKind = iota
+	fetchRosters
+	fetchSums
+)
+
+// transition is a command to propose, a request for more observations, or a reason to wait.
+type transition struct {
+	command command
+	// needsShardCheck permits the proposal only after a check, begun after this decision, that no shard
+	// has lost state. An earlier check could publish a round that has lost receipts since.
+	needsShardCheck bool
+	fetch           fetchKind
+	waitingFor      string
+}
+
+func newWait(format string, arguments ...any) transition {
+	return transition{waitingFor: fmt.Sprintf(format, arguments...)}
+}
+
+// chooseTransition returns the next step. After a fetch, or a failed shard check, the caller adds the
+// result to seen and calls it again.
+func (p *planner) chooseTransition(state *State, seen *observations) transition {
+	if cursor := state.getCursor(); cursor != p.cursor {
+		p.cursor, p.phaseMemory = cursor, phaseMemory{}
+	}
+	switch {
+	case state.hasReleasedDefaults():
+		return transition{command: &chooseSchedule{control.DefaultSchedule, true}}
+	case state.round.phase == protocol.PhaseIdle:
+		return p.chooseInPhase(state, seen)
+	case state.task.Policy.IsObsolete():
+		return transition{command: state.abandonObsoleteRound()}
+	}
+	if finish := state.abandonIfExpired(seen.now, seen.roundAge); finish != nil {
+		return transition{command: finish}
+	}
+	next := p.chooseInPhase(state, seen)
+	switch {
+	case next.command != nil || next.fetch != fetchNothing:
+	case seen.roundAge > state.schedule.RoundTimeout:
+		next.command = state.newFinish(control.Abandoned, fmt.Sprintf("it timed out after %v, waiting for %s%s",
+			state.schedule.RoundTimeout, next.waitingFor, state.round.describeDisputes()))
+	case state.round.openingUnixNano == 0:
+		next.command = &recordOpeningTime{inRound{state.bundle.Version}, seen.now.Add(-seen.roundAge).UnixNano()}
+	}
+	return next
+}
+
+func (p *planner) chooseInPhase(state *State, seen *observations) transition {
+	if seen.obstacle != "" {
+		return transition{waitingFor: seen.obstacle}
+	}
+	switch counts := state.round.countResponses(); state.round.phase {
+	case protocol.PhaseIdle:
+		return chooseOpening(state, seen)
+	case protocol.PhaseCheckIn:
+		return p.chooseCheckInEnd(state, seen)
+	case protocol.PhaseRoster:
+		return p.chooseCommittee(state, seen)
+	case protocol.PhaseDeal:
+		return p.replaceIfSilent(state, seen, p.chooseKey(state, seen))
+	case protocol.PhaseReview:
+		return p.replaceIfSilent(state, seen, newWait("key holders to accept the deals (%d of %d)", counts.ReviewCount, policy.Quorum))
+	case protocol.PhaseCertify:
+		return p.replaceIfSilent(state, seen, newWait("key holders to sign the certificate (%d of %d)", counts.SignatureCount, policy.Quorum))
+	case protocol.PhaseUpload:
+		return p.chooseUploadEnd(state, seen)
+	case protocol.PhaseSeal:
+		return p.chooseSum(state, seen)
+	case protocol.PhaseAttest:
+		if counts.AttestedRangeCount < counts.RangeCount {
+			return newWait("verifiers to attest to the ranges (%d of %d)", counts.AttestedRangeCount, counts.RangeCount)
+		}
+		return transition{command: p.prepareTally(state)}
+	case protocol.PhaseEndorse:
+		return newWait("key holders to endorse the manifest (%d of %d)", counts.EndorsementCount, policy.Quorum)
+	default:
+		return p.chooseResult(state, counts)
+	}
+}
+
+func waitForShards(shards *shardTotals) transition {
+	return newWait("a leader and a majority of replicas in %s", strings.Join(shards.unavailable, ", "))
+}
+
+func chooseOpening(state *State, seen *observations) transition {
+	if state.pending.task != nil || state.pending.hasWeather && state.task != nil {
+		publication, err := state.preparePublication()
+		if err != nil {
+			return newWait("a usable task: %v", err)
+		}
+		return transition{command: publication}
+	}
+	if obstacle := state.findObstacle(); obstacle != "" {
+		return transition{waitingFor: obstacle}
+	}
+	if obstacle := cmp.Or(state.findLeaseObstacle(seen.now), state.findLifetimeObstacle()); obstacle != "" {
+		return transition{waitingFor: obstacle}
+	}
+	if len(seen.shards.unavailable) > 0 {
+		return waitForShards(&seen.shards)
+	}
+	if remaining := state.schedule.RoundInterval - seen.phaseAge; remaining > 0 && state.countReplacements() == 0 {
+		return newWait("the next round, in %v", remaining.Round(time.Second))
+	}
+	// A loss that precedes a round must not refuse it.
+	return transition{command: &openRound{inRound{state.bundle.Version}}, needsShardCheck: true}
+}
+
+// chooseCommittee fixes the roster and draws the committee from its tickets.
+func (p *planner) chooseCommittee(state *State, seen *observations) transition {
+	if seen.rosters == nil {
+		return transition{fetch: fetchRosters}
+	}
+	committee := protocol.Committee{BundleDigest: state.bundle.Digest(), RosterDigests: make([]wire.Digest, state.round.rangeCount)}
+	for shardIndex, roster := range seen.rosters {
+		committee.RosterSize += roster.Size
+		committee.Tickets = append(committee.Tickets, roster.Tickets...)
+		for index, digest := range roster.Digests {
+			committee.RosterDigests[shardIndex+index*len(seen.rosters)] = digest
+		}
+	}
+	tickets, minRosterSize := committee.Tickets, state.task.Policy.MinRosterSize
+	if committee.RosterSize < minRosterSize || len(tickets) < lattice.CommitteeSize {
+		finish := state.newFinish(control.Abandoned, fmt.Sprintf(
+			"%d meters checked in with %d committee tickets, and it needs %d and %d; meters are offline, or their privacy budgets are spent",
+			committee.RosterSize, len(tickets), minRosterSize, lattice.CommitteeSize))
+		finish.Summary.RosterCount = committee.RosterSize
+		return transition{command: finish}
+	}
+	// Privacy holds for any choice. A random one keeps the dealers from sharing a shard or a region.
+	p.random.Shuffle(len(tickets), func(i, j int) { tickets[i], tickets[j] = tickets[j], tickets[i] })
+	committee.Tickets = tickets[:lattice.CommitteeSize]
+	verifierCount := len(tickets) * policy.ExpectedVerifierCount / policy.ExpectedKeyHolderCount
+	return transition{command: &fixCommittee{inRound{state.bundle.Version}, committee, verifierCount}}
+}
+
+// dealerTimeout is how long no deal may arrive before more members are asked. It doubles each time.
+// While deals do arrive, asking more members would only compete with them.
+const dealerTimeout = 1500 * time.Millisecond
+
+// chooseKey asks for deals until there are enough, and then proposes their key.
+func (p *planner) chooseKey(state *State, seen *observations) transition {
+	r, id := &state.round, inRound{state.bundle.Version}
+	if missingCount := lattice.Threshold - len(r.dealings); missingCount > 0 {
+		p.arrivals.observe(seen.now, len(r.dealings), true)
+		if r.dealerCount < lattice.CommitteeSize && p.arrivals.hasStalled(dealerTimeout<<p.askCount, 0) {
+			p.askCount++
+			p.arrivals = arrivalTracker{}
+			return transition{command: &askDealers{id, min(r.dealerCount+missingCount+spareDealerCount, lattice.CommitteeSize)}}
+		}
+		return newWait("key holders to deal (%d of %d; %d were asked)", len(r.dealings), lattice.Threshold, r.dealerCount)
+	}
+	key, err := p.crypto.combineDeals(r)
+	if err != nil {
+		return transition{command: state.newFinish(control.Abandoned, fmt.Sprintf("its deals give no key: %v", err))}
+	}
+	proposal := &proposeKey{inRound: id, Key: *key}
+	for _, deal := range r.listDeals() {
+		proposal.Dealers = append(proposal.Dealers, deal.DealerIndex)
+	}
+	return transition{command: proposal}
+}

@@ -1,0 +1,75 @@
+package coordinator
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"blindcohort/internal/control"
+	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/protocol"
+)
+
+// This file replaces a committee that loses its quorum before any upload. The replacement is the next
+// round: its new number gives new tickets, seeds and commitments, and counts toward the task's capture bound.
+
+const (
+	// memberSilenceTimeout is how long no key holder may have a request before the committee is replaced.
+	// It doubles with each consecutive replacement, so that a slow committee gets its time in the end, and
+	// a long outage uses up few round numbers.
+	memberSilenceTimeout = 15 * time.Second
+	maxSilenceDoublings  = 16
+)
+
+// memberActivity adds up the requests of key holders at all replicas of the coordinator.
+type memberActivity struct{ requestCount, openRequestCount int }
+
+// memberTracker tells for how long the key holders have been silent.
+type memberTracker struct {
+	requestCount int
+	progress     uint64
+	activeTime   time.Time
+}
+
+// measureSilence returns the time since a member had a request or was given a new task.
+func (m *memberTracker) measureSilence(now time.Time, activity memberActivity, progress uint64) time.Duration {
+	if m.activeTime.IsZero() || activity.openRequestCount > 0 || activity.requestCount != m.requestCount || progress != m.progress {
+		*m = memberTracker{activity.requestCount, progress, now}
+	}
+	return now.Sub(m.activeTime)
+}
+
+// replaceIfSilent returns next, unless that waits for key holders who are all silent.
+func (p *planner) replaceIfSilent(state *State, seen *observations, next transition) transition {
+	r, timeout := &state.round, memberSilenceTimeout<<min(state.countReplacements(), maxSilenceDoublings)
+	silence := p.members.measureSilence(seen.now, seen.members, r.progress)
+	hasUnaskedDealers := r.phase == protocol.PhaseDeal && r.dealerCount < lattice.CommitteeSize
+	if next.command != nil || hasUnaskedDealers || silence < timeout {
+		return next
+	}
+	finish := state.newFinish(control.Abandoned, fmt.Sprintf("%s: none was active for %v while it waited for %s%s",
+		control.ReplacementReason, timeout, next.waitingFor, r.describeDisputes()))
+	// The check notices a coordinator that has returned to this phase with old disks.
+	return transition{command: &replaceCommittee{*finish}, needsShardCheck: true}
+}
+
+// countReplacements returns how many of the latest rounds in a row had their committee replaced.
+func (s *State) countReplacements() int {
+	for index := range slices.Backward(s.history) {
+		if !s.history[index].IsCommitteeReplaced() {
+			return len(s.history) - 1 - index
+		}
+	}
+	return len(s.history)
+}
+
+// replaceCommittee abandons a round in which no meter can have spent privacy budget. That does not count
+// toward the halt.
+type replaceCommittee struct{ finishRound }
+
+func (r *replaceCommittee) Apply(s *State, _ []byte) error {
+	if s.bundle.Version == r.Summary.Round && s.round.phase >= protocol.PhaseUpload {
+		return protocol.Errorf(protocol.Conflict, "the committee of round %v has opened the uploads", r.Summary.Round)
+	}
+	return (&finishRound{Summary: r.Summary, ByOperator: true}).Apply(s, nil)
+}

@@ -1,0 +1,62 @@
+package coordinator
+
+import (
+	"testing"
+
+	"blindcohort/internal/control"
+	"blindcohort/internal/protocol"
+)
+
+func TestSilentCommitteeIsReplacedWithBackoff(t *testing.T) {
+	s := newPhaseState(protocol.PhaseReview)
+	for _, expected := range []float64{15, 30, 60, 120} {
+		round := s.round
+		next, actual := findCommand(s, 0, func(float64, *observations) {})
+		checkClosingTime(t, actual, expected)
+		expectVerdict(t, s, next, 0)
+		opening, delay := findCommand(s, 0, func(float64, *observations) {})
+		if _, ok := opening.(*openRound); !ok || delay != 0 || s.failureCount != 0 {
+			t.Fatalf("%+v follows after %g s and %d failures, expected the next round at once and no failure", opening, delay, s.failureCount)
+		}
+		s.round = round
+	}
+}
+
+func TestActiveCommitteeIsKept(t *testing.T) {
+	for name, observe := range map[string]func(float64, *observations){
+		"one long request": func(_ float64, seen *observations) { seen.members.openRequestCount = 1 },
+		"rare requests":    func(seconds float64, seen *observations) { seen.members.requestCount = int(seconds / 14) },
+	} {
+		if next, seconds := findCommand(newPhaseState(protocol.PhaseReview), 0, observe); next != nil {
+			t.Errorf("%s: the command is %+v after %g s, expected none", name, next, seconds)
+		}
+	}
+}
+
+func TestCommitteeIsNotReplacedOnceUploadsAreOpen(t *testing.T) {
+	s := newPhaseState(protocol.PhaseCertify)
+	next, _ := findCommand(s, 0, func(float64, *observations) {})
+	s.round.phase = protocol.PhaseUpload
+	expectVerdict(t, s, next, protocol.Conflict)
+}
+
+func TestDefaultScheduleReplacesOnlyTheReleasedOne(t *testing.T) {
+	custom := releasedSchedule
+	custom.RoundInterval++
+	for name, test := range map[string]struct {
+		previous command
+		expected control.Schedule
+	}{
+		"no operator's schedule":             {&setAllowance{}, control.DefaultSchedule},
+		"a schedule from before the upgrade": {&setSchedule{custom}, custom},
+		"the released values, chosen again":  {&chooseSchedule{Schedule: releasedSchedule}, releasedSchedule},
+	} {
+		s := newState([32]byte{})
+		next := new(planner).chooseTransition(s, new(observations)).command
+		expectVerdict(t, s, test.previous, 0)
+		expectVerdict(t, s, next, 0)
+		if s.schedule != test.expected || s.hasReleasedDefaults() {
+			t.Errorf("%s: the schedule is %+v, expected %+v", name, s.schedule, test.expected)
+		}
+	}
+}

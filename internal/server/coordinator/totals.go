@@ -1,0 +1,104 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"blindcohort/internal/control"
+	"blindcohort/internal/protocol"
+)
+
+// How long after a replica last served its meters may need to appear on another one.
+const (
+	// refusalGrace applies to a process that has ended. Its meters notice at once.
+	refusalGrace = retryGrace
+	// unreadyGrace applies to a replica that answers but does not serve. It holds requests for up to 3 s.
+	unreadyGrace = 3*time.Second + retryGrace
+	// silenceGrace covers the timeouts after which meters leave a replica that does not answer.
+	silenceGrace = 8 * time.Second
+	// staleAge is the age at which a status suggests silence, well before the poll's timeout shows it.
+	staleAge = 700 * time.Millisecond
+)
+
+// failoverTimer tells whether a replica's meters may be moving to another one. It runs from the failure, so
+// a replica that stays down delays no later phase, and one that is back after an election delays nothing.
+type failoverTimer struct {
+	pollTime, servingTime time.Time
+	grace                 time.Duration // the longest that applied since servingTime
+}
+
+func (f *failoverTimer) observe(now time.Time, member *control.MemberStatus) {
+	switch f.pollTime = now; {
+	case member.IsServing:
+		f.servingTime, f.grace = now, 0
+	case member.IsSilent:
+		f.grace = silenceGrace
+	case member.Error == "":
+		f.grace = max(f.grace, unreadyGrace)
+	default:
+		f.grace = max(f.grace, refusalGrace)
+	}
+}
+
+func (f *failoverTimer) isRunning(now time.Time) bool {
+	grace := f.grace
+	if now.Sub(f.pollTime) > staleAge {
+		grace = silenceGrace
+	}
+	return now.Sub(f.servingTime) < grace
+}
+
+// shardTotals adds up the shards' figures for one round.
+type shardTotals struct {
+	bundleRequestCount, rosterCount, ticketCount                              int
+	startedUploadCount, activeUploadCount, finishingUploadCount, receiptCount int
+
+	isFailingOver    bool // see [failoverTimer]
+	hasSilentReplica bool
+	unavailable      []string // names of the shards that cannot take requests for the round
+}
+
+// addShards observes the first shardCount shards.
+func (m *monitor) addShards(shardCount int, round protocol.RoundID, now time.Time) shardTotals {
+	var totals shardTotals
+	for index := range shardCount {
+		group := m.getGroup(control.FormatShardGroup(index))
+		if !group.IsAvailable {
+			totals.unavailable = append(totals.unavailable, group.Name)
+		}
+		totals.isFailingOver = totals.isFailingOver || m.isFailingOver(group.Name, now)
+		var furthest control.ReplicaStatus
+		for _, member := range group.Replicas {
+			totals.hasSilentReplica = totals.hasSilentReplica || member.IsSilent
+			if member.Round != round {
+				continue
+			}
+			totals.bundleRequestCount += member.BundleRequestCount
+			totals.startedUploadCount += member.StartedUploadCount
+			totals.activeUploadCount += member.ActiveUploadCount
+			totals.finishingUploadCount += member.FinishingUploadCount
+			if member.AppliedIndex > furthest.AppliedIndex {
+				furthest = member.ReplicaStatus
+			}
+		}
+		totals.rosterCount += furthest.RosterCount
+		totals.ticketCount += furthest.TicketCount
+		totals.receiptCount += furthest.ReceiptCount
+	}
+	return totals
+}
+
+func (m *monitor) isFailingOver(name string, now time.Time) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	group := m.groups[name]
+	return group != nil && slices.ContainsFunc(group.replicas, func(member monitoredReplica) bool { return member.failover.isRunning(now) })
+}
+
+func (m *monitor) addMemberRequests() (total memberActivity) {
+	for _, member := range m.getGroup(control.CoordinatorGroup).Replicas {
+		total.requestCount += member.MemberRequestCount
+		total.openRequestCount += member.OpenMemberRequestCount
+	}
+	return total
+}
