@@ -42,6 +42,8 @@ type ReplicaStatus struct {
 	// BundleRequestCount is the number of meters that have asked the replica for the round's bundle, or were
 	// told to return for it.
 	BundleRequestCount int `json:"bundle_request_count"`
+	// DeferredCount is the number of meters that the replica has told to return, and that the current phase needs.
+	DeferredCount int `json:"deferred_count"`
 
 	// The requests of key holders to a coordinator's process: since its start, and those that are open.
 	MemberRequestCount     int `json:"member_request_count"`
@@ -94,6 +96,9 @@ type Status struct {
 	PhaseSeconds float64          `json:"phase_s"`
 	WaitingFor   string           `json:"waiting_for"`
 	Step         uint32           `json:"step"` // of the training recipe
+	// HasComparedShard means that a shard has shown this leader no step that the coordinator has forgotten.
+	// Until then the open round may be one that was published, so nothing ends it.
+	HasComparedShard bool `json:"has_compared_shard"`
 
 	// Allowance is the number of rounds that may still open: 0 if paused, or [Unlimited].
 	Allowance  int      `json:"allowance"`

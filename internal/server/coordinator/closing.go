@@ -51,7 +51,8 @@ func (p *planner) chooseCheckInEnd(state *State, seen *observations) transition 
 	isEnough, isOverdue := shards.rosterCount >= terms.MinRosterSize && shards.ticketCount >= lattice.CommitteeSize, age >= schedule.CheckInWindow
 	// A fleet that takes a minute to arrive has longer gaps than one that takes a second.
 	period := max(limitIfOverdue(schedule.StallTimeout, isOverdue), age/10)
-	hasStalled := !shards.isFailingOver && p.arrivals.hasStalled(period, stalledCheckInFraction*float64(shards.rosterCount))
+	stalledCount := stalledCheckInFraction * float64(shards.rosterCount)
+	hasStalled := !shards.isFailingOver && float64(shards.deferredCount) <= stalledCount && p.arrivals.hasStalled(period, stalledCount)
 	switch {
 	case len(shards.unavailable) > 0:
 		return waitForShards(shards)
@@ -83,16 +84,17 @@ func (p *planner) chooseUploadEnd(state *State, seen *observations) transition {
 	age := p.observeArrivals(seen, shards.receiptCount+shards.startedUploadCount, schedule.UploadWindow)
 	isEnough, isOverdue := shards.receiptCount >= minCount, age >= schedule.UploadWindow
 
-	quietPeriod := computeQuietPeriod(schedule.StallTimeout, rosterSize-shards.receiptCount-shards.activeUploadCount, rosterSize)
+	activeCount := shards.activeUploadCount + shards.deferredCount
+	quietPeriod := computeQuietPeriod(schedule.StallTimeout, rosterSize-shards.receiptCount-activeCount, rosterSize)
 	period, stalledCount := max(limitIfOverdue(quietPeriod, isOverdue), age/20), stalledUploadFraction*float64(rosterSize)
-	if float64(shards.finishingUploadCount) > stalledCount {
+	if float64(shards.finishingUploadCount+shards.deferredCount) > stalledCount {
 		period = max(period, minFinishingPeriod, age/4)
 	}
 	if !isEnough {
 		stalledCount = 0
 	}
 	hasStalled := !shards.isFailingOver && p.arrivals.hasStalled(period, stalledCount)
-	hasFewActive := float64(shards.activeUploadCount) <= maxActiveFraction*float64(rosterSize)
+	hasFewActive := float64(activeCount) <= maxActiveFraction*float64(rosterSize)
 	switch {
 	case shards.receiptCount == rosterSize:
 	case len(shards.unavailable) > 0:
@@ -102,7 +104,7 @@ func (p *planner) chooseUploadEnd(state *State, seen *observations) transition {
 		return newWait("meters to upload (%d of at least %d)", shards.receiptCount, minCount)
 	case isOverdue && seen.roundAge >= min(schedule.RoundTimeout, state.task.Policy.ShareLifetime)/4*3: // the rest is for decryption
 	case !hasStalled || !hasFewActive && !isOverdue:
-		return newWait("uploads to stall (%d of %d so far, and %d in progress)", shards.receiptCount, rosterSize, shards.activeUploadCount)
+		return newWait("uploads to stall (%d of %d so far, and %d in progress)", shards.receiptCount, rosterSize, activeCount)
 	}
 	return transition{command: &closeUpload{inRound{state.bundle.Version}}}
 }

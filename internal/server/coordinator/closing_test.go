@@ -33,7 +33,7 @@ func newPhaseState(phase protocol.Phase) *State {
 func findCommand(s *State, startSeconds float64, observe func(seconds float64, seen *observations)) (command, float64) {
 	p, startTime := new(planner), time.Now()
 	for age := time.Duration(startSeconds) * time.Second; age < 20*time.Minute; age += 50 * time.Millisecond {
-		seen := &observations{now: startTime.Add(age), roundAge: age, phaseAge: age}
+		seen := &observations{now: startTime.Add(age), roundAge: age, phaseAge: age, hasComparedShard: true}
 		observe(age.Seconds(), seen)
 		if next := p.chooseTransition(s, seen).command; next != nil {
 			return next, age.Seconds()
@@ -78,6 +78,9 @@ func TestCheckInCloses(t *testing.T) {
 		}},
 		"a flood of bundle requests": {duration: 1, count: fleetSize, expected: 30, edit: func(seconds float64, shards *shardTotals) {
 			shards.bundleRequestCount = int(1e6 * seconds)
+		}},
+		"meters that were told to return": {duration: 1, count: fleetSize, expected: 20, edit: func(seconds float64, shards *shardTotals) {
+			shards.deferredCount = 10 - countArrivals(seconds, 20, 1)*10
 		}},
 		"an election": {duration: 5, count: fleetSize, expected: 6.2, edit: func(seconds float64, shards *shardTotals) {
 			setOutage(shards, seconds > 5 && seconds <= 5.2)
@@ -128,7 +131,8 @@ func TestUploadCloses(t *testing.T) {
 		"1% have weak uplinks":               {duration: 5, count: 970, others: shardTotals{activeUploadCount: 10}, expected: 6},
 		"10% have weak uplinks":              {duration: 5, count: 900, others: shardTotals{activeUploadCount: 100}, expected: 300},
 		"1% withhold their last byte":        {duration: 5, count: 970, others: shardTotals{activeUploadCount: 10, finishingUploadCount: 10}, expected: 10},
-		"the same in a long phase":           {duration: 60, count: 970, others: shardTotals{activeUploadCount: 10, finishingUploadCount: 10}, expected: 80},
+		"1% were told to return":             {duration: 5, count: 970, others: shardTotals{deferredCount: 10}, expected: 10},
+		"1% withhold in a long phase":        {duration: 60, count: 970, others: shardTotals{activeUploadCount: 10, finishingUploadCount: 10}, expected: 80},
 		"too few, after the window":          {duration: 5, count: 100, expected: 300},
 		"too few, while receipts trickle in": {duration: 1000, count: 40, expected: 1052.6},
 		"too few, while many are active":     {duration: 5, count: 100, others: shardTotals{activeUploadCount: 800}, expected: isNeverClosed},

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"blindcohort/internal/control"
@@ -31,6 +32,7 @@ type driver struct {
 	monitor           *monitor
 	watchedShardCount int
 	planner           planner
+	hasComparedShard  atomic.Bool // see [control.Status]
 
 	mutex      sync.Mutex // guards what the status reads
 	waitingFor string
@@ -83,11 +85,12 @@ func (d *driver) decide(ctx context.Context, state *State) transition {
 	}
 	clock, now := d.getTimeline(), time.Now()
 	return resolveTransition(ctx, &d.planner, d, state, &observations{
-		now:      now,
-		roundAge: clock.getRoundAge(now),
-		phaseAge: clock.getPhaseAge(now),
-		shards:   d.monitor.addShards(len(state.listActiveShards()), state.bundle.Version, now),
-		members:  d.monitor.addMemberRequests(),
+		now:              now,
+		roundAge:         clock.getRoundAge(now),
+		phaseAge:         clock.getPhaseAge(now),
+		shards:           d.monitor.addShards(len(state.listActiveShards()), state.bundle.Version, now),
+		members:          d.monitor.addMemberRequests(),
+		hasComparedShard: d.hasComparedShard.Load(),
 	})
 }
 
@@ -122,7 +125,7 @@ func resolveTransition(ctx context.Context, p *planner, shards shardAccess, stat
 // commit proposes a command, and says what the round is waiting for if that fails.
 func (d *driver) commit(ctx context.Context, next command) (waitingFor string) {
 	var summary *control.RoundSummary
-	if finish, ok := next.(interface{ getSummary() *control.RoundSummary }); ok {
+	if finish, ok := next.(roundEnding); ok {
 		summary = finish.getSummary()
 		summary.Phases = d.getTimeline().listDurations(time.Now())
 	}
@@ -173,21 +176,22 @@ func (d *driver) newStatus(historyCount int) *control.Status {
 	state := d.getState()
 	shards := d.monitor.addShards(state.round.shardCount, state.bundle.Version, time.Now())
 	status := &control.Status{
-		Round:           state.bundle.Version,
-		Phase:           state.round.phase.String(),
-		Step:            state.bundle.Step,
-		Allowance:       state.allowance,
-		HaltReason:      state.haltReason,
-		Schedule:        state.getSchedule(),
-		RosterCount:     shards.rosterCount,
-		TicketCount:     shards.ticketCount,
-		ReceiptCount:    state.round.countReceipts(),
-		Committee:       state.round.countResponses(),
-		Groups:          []control.GroupStatus{d.monitor.getGroup(control.CoordinatorGroup)},
-		StateLosses:     state.losses.records,
-		MeterFaults:     state.listFaults().SelectKinds(control.ProvenKinds...),
-		MeterSuspicions: state.listFaults().SelectKinds(control.SuspicionKinds...),
-		History:         state.history[max(len(state.history)-historyCount, 0):],
+		Round:            state.bundle.Version,
+		Phase:            state.round.phase.String(),
+		Step:             state.bundle.Step,
+		HasComparedShard: d.hasComparedShard.Load(),
+		Allowance:        state.allowance,
+		HaltReason:       state.haltReason,
+		Schedule:         state.getSchedule(),
+		RosterCount:      shards.rosterCount,
+		TicketCount:      shards.ticketCount,
+		ReceiptCount:     state.round.countReceipts(),
+		Committee:        state.round.countResponses(),
+		Groups:           []control.GroupStatus{d.monitor.getGroup(control.CoordinatorGroup)},
+		StateLosses:      state.losses.records,
+		MeterFaults:      state.listFaults().SelectKinds(control.ProvenKinds...),
+		MeterSuspicions:  state.listFaults().SelectKinds(control.SuspicionKinds...),
+		History:          state.history[max(len(state.history)-historyCount, 0):],
 	}
 	if state.task != nil {
 		status.Policy, status.Lease = &state.task.Policy, state.newLeaseStatus()

@@ -14,7 +14,7 @@ import (
 
 func chooseCommand(s *State, roundAge time.Duration) command {
 	s.isScheduleChosen = true
-	return new(planner).chooseTransition(s, &observations{now: time.Now(), roundAge: roundAge}).command
+	return new(planner).chooseTransition(s, &observations{now: time.Now(), roundAge: roundAge, hasComparedShard: true}).command
 }
 
 func checkExpiry(t *testing.T, next command, expected bool) {
@@ -61,5 +61,18 @@ func TestNoRoundOpensWhoseWindowsOutlastItsKey(t *testing.T) {
 	}
 	if s.schedule.UploadWindow = policy.DefaultShareLifetime; !strings.Contains(s.findLifetimeObstacle(), "share_lifetime of 2h0m0s") {
 		t.Errorf("an upload window of %v waits for %q, expected the share lifetime", s.schedule.UploadWindow, s.findLifetimeObstacle())
+	}
+}
+
+// The leader may have returned with old disks, from a round that it has published since.
+func TestNoRoundEndsBeforeAShardIsCompared(t *testing.T) {
+	for name, roundAge := range map[string]time.Duration{"timeout": control.DefaultSchedule.RoundTimeout + 1, "expiry": policy.DefaultShareLifetime} {
+		s := newPhaseState(protocol.PhaseEndorse)
+		if next := new(planner).chooseTransition(s, &observations{now: time.Now(), roundAge: roundAge}); next.command != nil || !next.needsShardCheck {
+			t.Errorf("%s: the transition is %+v, expected only a check of the shards", name, next)
+		}
+		if _, ok := chooseCommand(s, roundAge).(*finishRound); !ok {
+			t.Errorf("%s: the round does not end after the check", name)
+		}
 	}
 }

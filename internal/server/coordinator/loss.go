@@ -60,6 +60,7 @@ func (d *driver) verifyShard(ctx context.Context, shardIndex int) error {
 		}
 		return d.recordOwnLoss(ctx)
 	}
+	d.hasComparedShard.Store(true)
 	previous := state.round.getCheckpoint(shardIndex)
 	if shardIndex >= state.round.shardCount || slices.Equal(wire.Marshal(&previous.Checkpoint), wire.Marshal(&comparison.Current)) {
 		return nil

@@ -48,18 +48,26 @@ func (s *Service) proposeRequest(ctx context.Context, call *httpapi.Call, change
 }
 
 func (s *Service) serveStatus(ctx context.Context, call *httpapi.Call) error {
-	historyCount, leader := call.GetInt("history"), s.driver.Load()
+	historyCount := call.GetInt("history")
 	if call.Err() != nil {
 		return call.Err()
 	}
-	if leader != nil {
-		return call.WriteJSON(leader.newStatus(historyCount))
+	status, err := s.getLeaderStatus(ctx, historyCount)
+	if err != nil {
+		return err
+	}
+	return call.WriteJSON(status)
+}
+
+func (s *Service) getLeaderStatus(ctx context.Context, historyCount int) (*control.Status, error) {
+	if leader := s.driver.Load(); leader != nil {
+		return leader.newStatus(historyCount), nil
 	}
 	status, err := s.fetchLeaderStatus(ctx, historyCount)
 	if err != nil {
-		return protocol.Errorf(protocol.Unavailable, "this replica is not the coordinator's leader: %v", err)
+		return nil, protocol.Errorf(protocol.Unavailable, "this replica is not the coordinator's leader: %v", err)
 	}
-	return call.WriteJSON(status)
+	return status, nil
 }
 
 // fetchLeaderStatus serves a caller whose own link to the leader may have failed. A deposed leader passes
@@ -102,6 +110,11 @@ func (s *Service) serveAbandon(ctx context.Context, call *httpapi.Call, state *S
 	}
 	if round != state.bundle.Version || state.round.phase == protocol.PhaseIdle {
 		return errors.Join(call.Err(), protocol.Errorf(protocol.Conflict, "round %v is not open; the coordinator is at %v", round, state.getCursor()))
+	}
+	if status, err := s.getLeaderStatus(ctx, 0); err != nil {
+		return err
+	} else if !status.HasComparedShard {
+		return protocol.Errorf(protocol.Unavailable, "round %v cannot end yet: it waits for %s", round, firstComparison)
 	}
 	command := state.newFinish(control.Abandoned, control.OperatorReason)
 	command.ByOperator, command.Summary.Phases = true, s.getTimeline().listDurations(time.Now())

@@ -39,6 +39,7 @@ type observations struct {
 	roundAge, phaseAge time.Duration
 	shards             shardTotals
 	members            memberActivity
+	hasComparedShard   bool // see [control.Status]
 
 	// These are nil until a transition has asked for them.
 	rosters []*control.Roster
@@ -76,6 +77,20 @@ func (p *planner) chooseTransition(state *State, seen *observations) transition 
 	if cursor := state.getCursor(); cursor != p.cursor {
 		p.cursor, p.phaseMemory = cursor, phaseMemory{}
 	}
+	next := p.chooseInRound(state, seen)
+	if _, isEnding := next.command.(roundEnding); isEnding && !seen.hasComparedShard {
+		return transition{needsShardCheck: true, waitingFor: firstComparison}
+	}
+	return next
+}
+
+// firstComparison is what the end of a round waits for on a leader that may have returned with old disks.
+const firstComparison = "a shard to confirm that the coordinator has not lost state"
+
+// roundEnding is a command that gives a round its outcome.
+type roundEnding interface{ getSummary() *control.RoundSummary }
+
+func (p *planner) chooseInRound(state *State, seen *observations) transition {
 	switch {
 	case state.hasReleasedDefaults():
 		return transition{command: &chooseSchedule{control.DefaultSchedule, true}}

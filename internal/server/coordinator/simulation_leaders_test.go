@@ -27,7 +27,8 @@ type leader struct {
 	planner
 	// rosterScale multiplies a full roster in this leader's observations, so that two leaders choose
 	// different range counts for one round.
-	rosterScale int
+	rosterScale      int
+	hasComparedShard bool
 }
 
 // shardRound is what all shards together have of one round.
@@ -44,7 +45,7 @@ func (s *simulation) createLeaders() {
 }
 
 func (s *simulation) newLeader() leader {
-	return leader{planner{random: s.random.Rand, crypto: placeholderCrypto{}}, 1 + s.random.IntN(2)*protocol.TargetRangeSize/protocoltest.RosterSize}
+	return leader{planner{random: s.random.Rand, crypto: placeholderCrypto{}}, 1 + s.random.IntN(2)*protocol.TargetRangeSize/protocoltest.RosterSize, false}
 }
 
 func (s *simulation) getShardRound(id protocol.RoundID) *shardRound {
@@ -95,8 +96,9 @@ func (s *simulation) newObservations(state *State, observer *leader) *observatio
 	l, round, counts := &s.leaders, s.getShardRound(state.bundle.Version), state.round.countResponses()
 	seen := &observations{
 		now: l.now, roundAge: l.timeline.getRoundAge(l.now), phaseAge: l.timeline.getPhaseAge(l.now),
-		shards:  shardTotals{rosterCount: round.rosterCount, ticketCount: round.rosterCount, receiptCount: round.receiptCount},
-		members: memberActivity{requestCount: counts.DealCount + counts.ReviewCount + counts.SignatureCount},
+		shards:           shardTotals{rosterCount: round.rosterCount, ticketCount: round.rosterCount, receiptCount: round.receiptCount},
+		members:          memberActivity{requestCount: counts.DealCount + counts.ReviewCount + counts.SignatureCount},
+		hasComparedShard: observer.hasComparedShard,
 	}
 	if round.rosterCount == protocoltest.RosterSize {
 		seen.shards.rosterCount *= observer.rosterScale * state.round.shardCount
@@ -120,7 +122,7 @@ func (s *simulation) stepDriver() {
 	} else if l.isProposing {
 		return
 	}
-	next := resolveTransition(context.Background(), &actor.planner, simulatedShards{s, state}, state, s.newObservations(state, actor))
+	next := resolveTransition(context.Background(), &actor.planner, simulatedShards{s, actor, state}, state, s.newObservations(state, actor))
 	if next.command == nil {
 		return
 	}
@@ -146,7 +148,8 @@ func (s *simulation) checkProposal(state *State, next command) {
 // simulatedShards implements [shardAccess] for a leader that has the given state.
 type simulatedShards struct {
 	*simulation
-	state *State
+	caller *leader
+	state  *State
 }
 
 func (s simulatedShards) getState() *State { return s.state }
@@ -160,6 +163,7 @@ func (s simulatedShards) verifyShards(_ context.Context, state *State) error {
 		s.group.Propose(state.findShardLoss(0, &control.Comparison{MissingReceiptCount: 1}), nil, nil)
 		return errLossRecorded
 	}
+	s.caller.hasComparedShard = true
 	return nil
 }
 

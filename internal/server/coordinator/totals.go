@@ -52,6 +52,7 @@ func (f *failoverTimer) isRunning(now time.Time) bool {
 type shardTotals struct {
 	bundleRequestCount, rosterCount, ticketCount                              int
 	startedUploadCount, activeUploadCount, finishingUploadCount, receiptCount int
+	deferredCount                                                             int
 
 	isFailingOver    bool // see [failoverTimer]
 	hasSilentReplica bool
@@ -74,6 +75,7 @@ func (m *monitor) addShards(shardCount int, round protocol.RoundID, now time.Tim
 				continue
 			}
 			totals.bundleRequestCount += member.BundleRequestCount
+			totals.deferredCount += member.DeferredCount
 			totals.startedUploadCount += member.StartedUploadCount
 			totals.activeUploadCount += member.ActiveUploadCount
 			totals.finishingUploadCount += member.FinishingUploadCount
