@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -29,7 +30,8 @@ type link struct {
 	transport   *Transport
 	queue       *queue.Queue[core.Message]
 	queuedBytes atomic.Int64
-	isFailing   bool // a failure has been logged, and the peer has not answered since
+	term        atomic.Uint64 // of the latest append or snapshot in the queue
+	isFailing   bool          // a failure has been logged, and the peer has not answered since
 }
 
 func newLink(transport *Transport, id linkID) *link {
@@ -45,6 +47,9 @@ func measureMessage(message *core.Message) int64 {
 }
 
 func (l *link) enqueue(message core.Message) {
+	if l.isBulk && message.Term != 0 {
+		l.term.Store(message.Term)
+	}
 	// The leader waits for the outcome of a snapshot, whose data is not loaded yet.
 	if l.queuedBytes.Load() < maxQueuedBytes || message.Snapshot != nil {
 		l.queuedBytes.Add(measureMessage(&message))
@@ -101,14 +106,14 @@ func (l *link) connectAndSend(messages []core.Message) (unsent []core.Message, e
 		}
 		_ = connection.Close()
 	})
-	hasAnswered := make(chan bool)
+	hasAnswered, limit := make(chan bool), newWindow()
 	go func() {
-		keepaliveCount, err := readKeepalives(connection)
+		answerCount, err := readAnswers(connection, limit)
 		cancel(err)
-		hasAnswered <- keepaliveCount > 0
+		hasAnswered <- answerCount > 0
 	}()
 
-	output := newEncoder(connection)
+	output := newEncoder(&windowWriter{ctx: ctx, connection: connection, coalescer: coalescer, window: limit})
 	output.writeFrame(&hello{
 		group: config.Group, from: config.ID, to: l.peerID, address: l.transport.getAddress(config.ID), isBulk: l.isBulk,
 	})
@@ -119,6 +124,7 @@ func (l *link) connectAndSend(messages []core.Message) (unsent []core.Message, e
 			l.release(&messages[index])
 			switch {
 			case ctx.Err() != nil:
+			case message.Term != 0 && message.Term < l.term.Load(): // the recipient would discard it, and the new term waits
 			case config.Load(&message):
 				output.writeMessage(&message)
 				hasSnapshot = hasSnapshot || message.Snapshot != nil
@@ -155,15 +161,18 @@ func (l *link) dial() (net.Conn, error) {
 	return connection, err
 }
 
-// readKeepalives returns when the connection fails or is silent for silenceTimeout.
-func readKeepalives(connection net.Conn) (keepaliveCount int, err error) {
+// readAnswers passes acknowledgements to limit. It returns when the connection fails or is silent for silenceTimeout.
+func readAnswers(connection net.Conn, limit *window) (answerCount int, err error) {
 	var buffer [16]byte
 	for err == nil {
 		if err = connection.SetReadDeadline(time.Now().Add(silenceTimeout)); err == nil {
 			var count int
 			count, err = connection.Read(buffer[:])
-			keepaliveCount += count
+			answerCount += count
+			for range bytes.Count(buffer[:count], []byte{acknowledgementByte}) {
+				limit.recordAcknowledgement()
+			}
 		}
 	}
-	return keepaliveCount, err
+	return answerCount, err
 }

@@ -2,7 +2,8 @@
 //
 // A replica dials two connections to each peer and only sends on them: a bulk connection for
 // entries and snapshots, and a control connection for everything else, so that heartbeats and votes
-// never wait behind a large message. The recipient returns one keepalive byte at a fixed interval.
+// never wait behind a large message. The recipient returns one keepalive byte at a fixed interval,
+// and acknowledges what it has read; see window.go.
 package transport
 
 import (
@@ -40,7 +41,7 @@ type Config struct {
 	// ReportLoss is called when bulk messages to the peer id may have been lost.
 	ReportLoss func(id uint64)
 	// ReportSnapshotSent is called when a snapshot has been written to the connection to the peer id. Every
-	// snapshot leads to this call or to ReportLoss.
+	// snapshot leads to this call or to ReportLoss, unless the sender leads a later term by then.
 	ReportSnapshotSent func(id uint64)
 	// ReportDisconnect is called when the control connection to the peer id ends or is refused.
 	ReportDisconnect func(id uint64)
@@ -111,7 +112,7 @@ func (t *Transport) Serve(connection net.Conn) {
 	ctx, cancel := context.WithCancel(t.ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = connection.Close() })
-	reader := bufio.NewReaderSize(connection, bufferSize)
+	reader := bufio.NewReaderSize(&acknowledgingReader{connection: connection}, bufferSize)
 	greeting, err := t.acceptHello(connection, reader)
 	if err != nil {
 		if ctx.Err() == nil {
@@ -161,7 +162,7 @@ func (t *Transport) acceptHello(connection net.Conn, reader *bufio.Reader) (hell
 
 func sendKeepalives(ctx context.Context, connection net.Conn) {
 	for {
-		if _, err := connection.Write([]byte{0}); err != nil || ctxtime.Sleep(ctx, keepaliveInterval) != nil {
+		if _, err := connection.Write([]byte{keepaliveByte}); err != nil || ctxtime.Sleep(ctx, keepaliveInterval) != nil {
 			return
 		}
 	}
