@@ -24,6 +24,7 @@ const (
 	cacheBytes             = 32 << 20
 	// segmentsPerSnapshot sets the segment size, and so how much of the log outlives a compaction.
 	segmentsPerSnapshot = 8
+	maxSegmentBytes     = 32 << 20
 
 	bootIDPath = "/proc/sys/kernel/random/boot_id"
 )
@@ -92,7 +93,7 @@ func (c *Config) getLimits() core.Limits {
 func (c *Config) getLogOptions() wal.Options {
 	return wal.Options{
 		FS: c.FS, Directory: c.Directory, Identity: wal.Identity{Group: c.Group, ID: c.ID},
-		SegmentBytes: max(c.SnapshotBytes/segmentsPerSnapshot, vfs.BlockSize), Logger: c.Logger,
+		SegmentBytes: min(max(c.SnapshotBytes/segmentsPerSnapshot, vfs.BlockSize), maxSegmentBytes), Logger: c.Logger,
 	}
 }
 

@@ -6,13 +6,8 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 )
 
-const (
-	// maxPendingTasks bounds the commands that the driver holds for a slow state machine.
-	maxPendingTasks = 8
-	// maxRetainedSnapshotIntervals bounds, in units of Limits.SnapshotBytes, the log that a leader
-	// retains for a lagging follower.
-	maxRetainedSnapshotIntervals = 4
-)
+// maxPendingTasks bounds the commands that the driver holds for a slow state machine.
+const maxPendingTasks = 8
 
 // StateMachine is the replicated state. All its methods are called from one goroutine.
 type StateMachine interface {
@@ -201,19 +196,20 @@ func (c *Core) FinishSnapshot(snapshot Snapshot) {
 	}
 }
 
-// compactLog drops the entries that the snapshot covers and that no active follower still needs.
+// compactLog drops the entries that the snapshot covers, unless an active follower lacks some and gets them
+// sooner than the snapshot.
 func (c *Core) compactLog() {
 	index := c.snapshot.Index
 	if index <= c.log.getBaseIndex() {
 		return
 	}
-	maxWeight := maxRetainedSnapshotIntervals * c.getSnapshotInterval()
+	maxWeight := int64(c.snapshot.Size) + c.config.Limits.InflightBytes // those in flight are sent either way
 	c.visitActiveFollowers(func(_ uint64, progress tracker.Progress) {
 		neededIndex := progress.Match
 		if progress.State != tracker.StateReplicate {
 			neededIndex = progress.Next - 1 // after a snapshot in transit, its index
 		}
-		if neededIndex >= c.log.getBaseIndex() && c.log.sumWeightAfter(neededIndex) < maxWeight {
+		if neededIndex >= c.log.getBaseIndex() && c.log.sumWeightAfter(neededIndex)-c.log.sumWeightAfter(c.snapshot.Index) <= maxWeight {
 			index = min(index, neededIndex)
 		}
 	})

@@ -111,3 +111,23 @@ func TestFollowersServeWhileTheWholeGroupIsSlow(t *testing.T) {
 		leader.runLoad(12*time.Second, func() { followers[0].requireAvailability(true) })
 	})
 }
+
+// The follower would need 100 s for entries that a small snapshot replaces.
+func TestFollowerSkipsABacklogThatIsLargerThanTheSnapshot(t *testing.T) {
+	runScenario(t, 3, func(w *world, leader *machine, followers []*machine) {
+		for _, m := range w.machines {
+			m.kill()
+		}
+		w.limits.SnapshotBytes = 1 << 30
+		leader.start()
+		followers[1].start()
+		w.runUntil("a leader serves", 3*time.Second, func() bool { return leader.process.status.Serving })
+		behind := followers[0]
+		behind.linkStepsPerEntry = stepsPerSecond / 4
+		leader.runLoad(40*time.Second, nil)
+		behind.start()
+		w.runFor(time.Second)
+		w.findLeader().process.core.RequestSnapshot()
+		w.runUntil("the follower serves", 10*time.Second, func() bool { return behind.process.status.Serving })
+	})
+}
