@@ -3,6 +3,8 @@ package server
 import (
 	"os"
 	"runtime/debug"
+
+	"blindcohort/internal/control"
 )
 
 // TuneRuntime makes the garbage collector keep a process that runs one server near its memory
@@ -11,12 +13,18 @@ func TuneRuntime(config *Config) {
 	const (
 		baseSize       = 300 << 20 // the log's buffers and the replicated state
 		connectionSize = 48 << 10
+		// coordinatorSize holds the 385 MiB of a round's sealed shares, stored or in transit, and the log's buffers.
+		coordinatorSize = 576 << 20
 	)
+	memoryLimit := baseSize + int64(config.UploadBufferMiB)<<20 + int64(config.MaxConnectionCount)*connectionSize
+	if config.Group == control.CoordinatorGroup {
+		memoryLimit = coordinatorSize
+	}
 	// Most of the heap is short-lived buffers, so the default setting collects many times a second.
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(300)
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(baseSize + int64(config.UploadBufferMiB)<<20 + int64(config.MaxConnectionCount)*connectionSize)
+		debug.SetMemoryLimit(memoryLimit)
 	}
 }
