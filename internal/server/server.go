@@ -72,7 +72,7 @@ type server struct {
 }
 
 func (c *Config) newReplicaConfig(environment Environment) replica.Config {
-	return replica.Config{
+	config := replica.Config{
 		FS:               environment.FS,
 		Directory:        c.DataDirectory,
 		WitnessDirectory: c.WitnessDirectory,
@@ -81,6 +81,10 @@ func (c *Config) newReplicaConfig(environment Environment) replica.Config {
 		Members:          c.listMembers(),
 		Logger:           environment.Logger,
 	}
+	if c.Group == control.CoordinatorGroup {
+		config.SnapshotBytes = coordinator.SnapshotBytes
+	}
+	return config
 }
 
 // Bootstrap initializes the data directory of a member of a new group. It must run once for each

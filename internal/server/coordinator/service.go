@@ -93,9 +93,8 @@ func (s *Service) publishState(state *State) {
 	if log := s.log.Load(); log != nil && state.getCursor() != previous.getCursor() {
 		(*log).AdvanceWatermark()
 	}
-	// The snapshot lets the log delete the committee's messages.
-	if log := s.log.Load(); log != nil && hasRoundEnded {
-		(*log).RequestSnapshot()
+	if log := s.log.Load(); log != nil {
+		scheduleCompaction(*log, previous.getCursor(), state.getCursor())
 	}
 }
 
