@@ -278,6 +278,13 @@ func (r *round) recordMetrics(ctx context.Context) {
 }
 
 func (r *round) measureServers() (usage report.ServerUsage) {
+	for _, machine := range r.cluster.ListMachines() {
+		var size int64
+		for _, server := range machine {
+			size += server.GetObservation().MaxRSSBytes
+		}
+		usage.MachinePeakRSSBytes = max(usage.MachinePeakRSSBytes, size)
+	}
 	for _, server := range r.cluster.ListServers() {
 		seen := server.GetObservation()
 		usage.CPUSeconds += seen.TotalCPUSeconds

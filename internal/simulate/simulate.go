@@ -10,7 +10,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -225,7 +224,7 @@ func (s *simulation) openCluster(ctx context.Context, onServerFailure func(error
 		if s.cluster, err = servers.Observe(layout, s.Logf); err != nil {
 			return err
 		}
-		if hostCount, limit := countHosts(layout), s.scenario.MaxServerCount; limit > 0 && hostCount > limit {
+		if hostCount, limit := len(s.cluster.ListMachines()), s.scenario.MaxServerCount; limit > 0 && hostCount > limit {
 			s.report.AddViolation("the cluster runs on %d machines, above max_server_count %d", hostCount, limit)
 		}
 		return s.signNextTask(ctx)
@@ -255,15 +254,6 @@ func (s *simulation) openCluster(ctx context.Context, onServerFailure func(error
 		return err
 	}
 	return s.cluster.StartProcesses(s.chooseFaultServer(layout), s.scenario.CoresPerServer, onServerFailure)
-}
-
-func countHosts(layout *localcluster.Layout) int {
-	hosts := map[string]bool{}
-	for _, address := range layout.ListPublicAddresses() {
-		host, _, _ := net.SplitHostPort(address) // the configuration is validated
-		hosts[host] = true
-	}
-	return len(hosts)
 }
 
 // chooseFaultServer returns nil if the plain server command suffices.

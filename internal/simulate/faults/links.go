@@ -16,19 +16,19 @@ func (i *Injector) selectLink(f *fault) (targets, peers []*servers.Server) {
 		return nil, nil
 	}
 	target, peer := targets[0], peers[0]
-	if target == peer || f.IsBetweenMachines && target.ID == peer.ID {
+	listEnd := func(s *servers.Server) []*servers.Server {
+		for _, machine := range i.Cluster.ListMachines() {
+			if f.IsBetweenMachines && slices.Contains(machine, s) {
+				return machine
+			}
+		}
+		return []*servers.Server{s}
+	}
+	if slices.Contains(listEnd(target), peer) {
 		group := i.Cluster.FindGroup(peer.Group)
 		peer = group[(slices.Index(group, peer)+1)%len(group)]
 	}
-	if f.IsBetweenMachines {
-		return i.listMachine(target), i.listMachine(peer)
-	}
-	return []*servers.Server{target}, []*servers.Server{peer}
-}
-
-// listMachine returns the replica of every group that has the member's ID.
-func (i *Injector) listMachine(member *servers.Server) []*servers.Server {
-	return slices.DeleteFunc(i.Cluster.ListServers(), func(s *servers.Server) bool { return s.ID != member.ID })
+	return listEnd(target), listEnd(peer)
 }
 
 // applyCut cuts or restores the fault's links. Each end filters the connections that it dials.

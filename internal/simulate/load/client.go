@@ -9,7 +9,7 @@ import (
 )
 
 // serviceName carries the version of the messages, which are encoded by package gob.
-const serviceName = "LoadV2"
+const serviceName = "LoadV3"
 
 // Client controls one load process. It is safe for concurrent use.
 type Client struct{ rpc *rpc.Client }

@@ -14,6 +14,7 @@ import (
 	"blindcohort/internal/client"
 	"blindcohort/internal/crypto/lattice/encrypt"
 	"blindcohort/internal/history"
+	"blindcohort/internal/meter/device"
 	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/simulate/link"
@@ -110,20 +111,21 @@ func TestReceiptForAnotherUploadIsAViolation(t *testing.T) {
 func TestSchedulerServesUrgentWorkFirstAndEachKindInOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cores := newScheduler(1)
-		cores.acquireCore(false)
+		released := make(chan struct{})
+		cores.submitJob(priorityEncryption, func() { <-released })
 		var (
 			order   []int
 			waiters sync.WaitGroup
 		)
-		for index := range 4 {
+		for index, activity := range []device.Activity{device.Encrypt, device.HoldKey, device.Train, device.Prove, device.Encrypt, device.VerifyRange, device.HashHeader} {
 			waiters.Go(func() {
-				_, _ = cores.run(t.Context(), index%2 == 1, func() error { order = append(order, index); return nil })
+				_, _, _ = cores.run(t.Context(), choosePriority(activity, false), func() error { order = append(order, index); return nil })
 			})
 			synctest.Wait()
 		}
-		cores.releaseCore()
+		close(released)
 		waiters.Wait()
-		if expected := []int{1, 3, 0, 2}; !slices.Equal(order, expected) {
+		if expected := []int{1, 5, 3, 6, 2, 0, 4}; !slices.Equal(order, expected) {
 			t.Errorf("order is %v, expected %v", order, expected)
 		}
 	})
@@ -133,11 +135,11 @@ func TestEventHoldsItsMeterUntilTheNextPoll(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		queue, released := eventQueue{arrived: make(chan struct{}, 1)}, make(chan struct{}, 1)
 		go func() { queue.report(t.Context(), Event{MeterID: 7}); released <- struct{}{} }()
-		events := queue.poll()
+		events := queue.poll(minPollInterval)
 		if synctest.Wait(); len(events) != 1 || len(released) != 0 {
 			t.Fatalf("the first poll returned %v and released %d meters, expected one event and none", events, len(released))
 		}
-		events = queue.poll()
+		events = queue.poll(minPollInterval)
 		if synctest.Wait(); len(events) != 0 || len(released) != 1 {
 			t.Fatalf("the second poll returned %v and released %d meters, expected no event and one", events, len(released))
 		}

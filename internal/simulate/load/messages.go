@@ -36,6 +36,8 @@ type RoundPlan struct {
 	ID     protocol.RoundID
 	Step   uint32 // of the training recipe; it determines the rotation
 	Policy policy.Policy
+	// Elapsed is the time since the first opening of a round that is reopened under a new ID. Arrivals count from then.
+	Elapsed time.Duration
 	// ReportsCommittee makes each step of a key holder an [Event].
 	ReportsCommittee bool
 	// CopiesDisks keeps every meter's disk, as it is now, for a later stale_disk fault.
@@ -102,9 +104,12 @@ type MeterResult struct {
 	// ReceiptWait is the time from the last byte of the first complete upload to the receipt. It is zero
 	// if the meter was disconnected, paused or rebooted in between.
 	ReceiptWait time.Duration
-	// UploadStart and ReceiptTime are when the meter began to send its record, and when its receipt arrived,
-	// since the round opened. ReceiptTime is zero if none arrived during the round.
-	UploadStart, ReceiptTime time.Duration
+	// Arrival, UploadStart and ReceiptTime are when the meter was due to send its first request, when it began to
+	// send its record, and when its receipt arrived, since the round opened. ReceiptTime is zero if none arrived
+	// during the round.
+	Arrival, UploadStart, ReceiptTime time.Duration
+	// LoadWait is how long the meter waited for its process's cores and memory before its receipt arrived.
+	LoadWait time.Duration
 
 	ByteCount  int64 // both directions, TLS included
 	UploadSize int   // the ciphertext and its record
@@ -147,6 +152,7 @@ type RoundResult struct {
 	BundleDigests map[protocol.RoundID]wire.Digest
 	Usage         map[device.Activity]Usage
 	CPUTime       time.Duration // of the whole process
+	MemoryBytes   int64         // that the process has obtained from the system so far
 	// Violations are broken promises that one meter can see. Warnings are meters' other errors.
 	Violations, Warnings []string
 }

@@ -32,6 +32,10 @@ var stages = [...]protocol.Route{
 func (s *session) interceptRequest(ctx context.Context, request *client.Request, send client.Sender) (client.Response, error) {
 	// After a lagging replica's announcement, or from an old disk, a meter finishes an earlier round.
 	if strings.Contains(string(request.Route), "/rounds/") && request.Arguments[0] != s.round.plan.ID {
+		if round, _ := request.Arguments[0].(protocol.RoundID); round > s.round.plan.ID {
+			<-ctx.Done() // the round was reopened, and the meter's next session takes part in it
+			return client.Response{}, context.Cause(ctx)
+		}
 		response, err := s.round.recorder.recordExchange(ctx, s, history.PurposeMeter, request, send)
 		return s.repeatRequest(ctx, request, send, response, err)
 	}
@@ -41,7 +45,11 @@ func (s *session) interceptRequest(ctx context.Context, request *client.Request,
 	case protocol.RouteCommittee, protocol.RouteMessage, protocol.RouteRange:
 		return s.interceptCommittee(ctx, request, send)
 	case protocol.RouteCheckIn:
+		var checkIn protocol.CheckIn
+		s.hasTicket.Store(wire.Unmarshal(request.Body[0], &checkIn) == nil && checkIn.Ticket != nil)
 		s.updateResult(func(result *MeterResult) { result.HasCheckedIn = true })
+	case protocol.RouteRoundKey:
+		s.addLoadWait(s.round.scheduler.waitForTurn())
 	default:
 	}
 	response, err := s.sendRequest(ctx, request, send)

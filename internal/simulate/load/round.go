@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,7 +20,9 @@ import (
 )
 
 const (
-	pollInterval = 10 * time.Millisecond
+	// A poll without events returns after minPollInterval, or later if the driver would get over maxPollsPerSecond.
+	minPollInterval   = 10 * time.Millisecond
+	maxPollsPerSecond = 1000
 	// resolveTimeout is how long meters may ask for their receipts after the round.
 	resolveTimeout = 2 * time.Minute
 	// resolveConcurrency keeps those requests below the servers' connection limits.
@@ -74,7 +77,7 @@ func (p *process) newRound(plan RoundPlan) (*round, error) {
 			continue
 		}
 		s := &session{round: r, home: p.getHome(behavior.MeterID), behavior: behavior, isSample: len(r.sessions) < sampleCount && behavior.Dishonesty == ""}
-		s.result.MeterID, s.result.Dishonesty = behavior.MeterID, behavior.Dishonesty
+		s.result = MeterResult{MeterID: behavior.MeterID, Dishonesty: behavior.Dishonesty, Arrival: behavior.Arrival}
 		s.random = *rand.NewPCG(s.home.Seed, uint64(plan.Number))
 		r.sessions = append(r.sessions, s)
 		tasks.Go(func() error { s.home.enroll(p.authority); return nil })
@@ -93,14 +96,14 @@ func (r *round) open() {
 	var ctx context.Context
 	ctx, r.stop = context.WithCancel(context.Background())
 	r.startCPU = readClock(unix.CLOCK_PROCESS_CPUTIME_ID)
-	r.openTime = time.Now()
+	r.openTime = time.Now().Add(-r.plan.Elapsed)
 	for _, s := range r.sessions {
 		r.running.Go(func() { s.run(ctx) })
 	}
 }
 
 func (r *round) pollProgress() Progress {
-	events := r.events.poll()
+	events := r.events.poll(max(minPollInterval, time.Duration(r.processCount)*time.Second/maxPollsPerSecond))
 	return Progress{
 		BundleCount:  int(r.bundleCount.Load()),
 		HeldCount:    int(r.gate.heldCount.Load()),
@@ -126,6 +129,9 @@ func (r *round) finish() RoundResult {
 	r.stop()
 	r.running.Wait()
 	r.result.CPUTime = readClock(unix.CLOCK_PROCESS_CPUTIME_ID) - r.startCPU
+	var memory runtime.MemStats
+	runtime.ReadMemStats(&memory)
+	r.result.MemoryBytes = int64(memory.Sys)
 
 	ctx, cancel := context.WithTimeout(context.Background(), resolveTimeout)
 	defer cancel()
@@ -218,14 +224,14 @@ func (q *eventQueue) report(ctx context.Context, event Event) {
 	}
 }
 
-func (q *eventQueue) poll() (events []Event) {
+func (q *eventQueue) poll(timeout time.Duration) (events []Event) {
 	if q.delivered != nil {
 		close(q.delivered)
 		q.delivered = nil
 	}
 	select {
 	case <-q.arrived:
-	case <-time.After(pollInterval):
+	case <-time.After(timeout):
 		return nil
 	}
 	q.mutex.Lock()

@@ -7,55 +7,103 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"blindcohort/internal/meter/device"
 )
 
-// scheduler is a semaphore for the cores. It serves urgent waiters first, and each kind in order.
+// priority orders computations, the most urgent first. Real meters each have a processor, so a shared one
+// must first do the work that others wait for.
+type priority int
+
+const (
+	priorityCommittee priority = iota // key holders and verifiers, for which every meter waits
+	priorityProof                     // a server waits for each step, and finished uploads free memory
+	priorityCheckIn                   // key generation waits for the roster
+	priorityTraining                  // fills the time of key generation
+	priorityEncryption
+	priorityCount
+)
+
+// choosePriority returns the priority of a meter's activity. A key holder starts only after it has trained.
+func choosePriority(activity device.Activity, hasTicket bool) priority {
+	switch {
+	case activity == device.HoldKey || activity == device.VerifyRange || activity == device.Train && hasTicket:
+		return priorityCommittee
+	case activity == device.HashHeader:
+		return priorityCheckIn
+	case activity == device.Train:
+		return priorityTraining
+	case activity == device.Encrypt:
+		return priorityEncryption
+	}
+	return priorityProof
+}
+
+// scheduler runs computations on one goroutine per core, by priority and then in order. A worker goes from one
+// to the next without sleeping, so the kernel need not wake a core for it, and only workers grow large stacks.
 type scheduler struct {
-	mutex          sync.Mutex
-	freeCount      int
-	urgent, normal []chan struct{}
+	mutex     sync.Mutex
+	freeCount int
+	queues    [priorityCount][]func()
+
+	turn sync.Mutex // see waitForTurn
 }
 
 func newScheduler(coreCount int) *scheduler { return &scheduler{freeCount: coreCount} }
 
-// run calls work once a core is free, unless ctx is done by then, and returns its CPU time.
-func (s *scheduler) run(ctx context.Context, isUrgent bool, work func() error) (cpuTime time.Duration, err error) {
-	s.acquireCore(isUrgent)
-	defer s.releaseCore()
-	if ctx.Err() != nil {
-		return 0, context.Cause(ctx)
-	}
-	return measureCPUTime(func() { err = work() }), err
+// run calls work once a core is free, unless ctx is done by then. It returns the time until work started,
+// and its CPU time.
+func (s *scheduler) run(ctx context.Context, level priority, work func() error) (queueTime, cpuTime time.Duration, err error) {
+	done, submitTime := make(chan struct{}), time.Now()
+	s.submitJob(level, func() {
+		defer close(done)
+		if queueTime, err = time.Since(submitTime), context.Cause(ctx); err == nil {
+			cpuTime = measureCPUTime(func() { err = work() })
+		}
+	})
+	<-done
+	return queueTime, cpuTime, err
 }
 
-func (s *scheduler) acquireCore(isUrgent bool) {
-	s.mutex.Lock()
-	if s.freeCount > 0 {
-		s.freeCount--
-		s.mutex.Unlock()
-		return
-	}
-	granted := make(chan struct{})
-	if isUrgent {
-		s.urgent = append(s.urgent, granted)
-	} else {
-		s.normal = append(s.normal, granted)
-	}
-	s.mutex.Unlock()
-	<-granted
-}
-
-func (s *scheduler) releaseCore() {
+func (s *scheduler) submitJob(level priority, job func()) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, queue := range []*[]chan struct{}{&s.urgent, &s.normal} {
-		if len(*queue) > 0 {
-			close((*queue)[0])
-			*queue = (*queue)[1:]
-			return
+	if s.freeCount == 0 {
+		s.queues[level] = append(s.queues[level], job)
+		return
+	}
+	s.freeCount--
+	go func() {
+		for ; job != nil; job = s.takeJob() {
+			job()
+		}
+	}()
+}
+
+// takeJob returns the next job, or else frees the caller's core and returns nil.
+func (s *scheduler) takeJob() func() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for level, queue := range &s.queues {
+		if len(queue) > 0 {
+			job := queue[0]
+			queue[0], s.queues[level] = nil, queue[1:]
+			return job
 		}
 	}
 	s.freeCount++
+	return nil
+}
+
+// waitForTurn lets callers pass one at a time, each behind the goroutines that are ready to run, and returns
+// how long that took. Meters that wake together then start their requests only as fast as the process serves
+// the open ones, so none times out for lack of a core. A process with an idle core delays nobody.
+func (s *scheduler) waitForTurn() time.Duration {
+	start := time.Now()
+	s.turn.Lock()
+	defer s.turn.Unlock()
+	runtime.Gosched()
+	return time.Since(start)
 }
 
 // measureCPUTime returns the CPU time of work, without any goroutines that it starts.

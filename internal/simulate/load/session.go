@@ -39,6 +39,7 @@ type session struct {
 
 	cheatedSetIndex int // of a selective dealer; set when the committee is known
 
+	hasTicket     atomic.Bool // it has applied for the committee
 	hasDroppedOut atomic.Bool
 	sideRequests  sync.WaitGroup
 
@@ -80,6 +81,7 @@ func (s *session) run(ctx context.Context) {
 	if ctxtime.Sleep(ctx, time.Until(s.round.openTime.Add(s.behavior.Arrival))) != nil {
 		return
 	}
+	s.addLoadWait(s.round.scheduler.waitForTurn())
 	before := s.home.link.GetCounters()
 	for bootCount := 0; ; bootCount++ {
 		bootContext, disk, isDiskReplaced := s.home.boot(ctx)
@@ -245,17 +247,27 @@ func (s *session) addCPUTime(activity device.Activity, cpuTime time.Duration) ti
 	return s.cpuTimes[activity]
 }
 
-// runComputation is the meter's [device.Scheduler]. Every meter waits for the key holders and the
-// verifiers, so their work goes first. So do proofs, or they would wait behind every encryption.
-func (s *session) runComputation(ctx context.Context, activity device.Activity, work func() error) error {
+// addLoadWait counts time in which the meter waited for a resource of the load process.
+func (s *session) addLoadWait(wait time.Duration) {
+	s.updateResult(func(result *MeterResult) {
+		if result.ReceiptTime == 0 {
+			result.LoadWait += wait
+		}
+	})
+}
+
+// runComputation is the meter's [device.Scheduler].
+func (s *session) runComputation(ctx context.Context, activity device.Activity, work func() error) (err error) {
 	r := s.round
 	if activity == device.Encrypt && s.releaseReservation == nil && !r.plan.HoldsUploads {
-		var err error
+		start := time.Now()
 		if s.releaseReservation, err = r.uploads.reserve(ctx, func() bool { return s.home.outageCount.Load() > 0 }); err != nil {
 			return err
 		}
+		s.addLoadWait(time.Since(start))
 	}
-	cpuTime, err := r.scheduler.run(ctx, activity == device.HoldKey || activity == device.VerifyRange || activity == device.Prove, work)
+	queueTime, cpuTime, err := r.scheduler.run(ctx, choosePriority(activity, s.hasTicket.Load()), work)
+	s.addLoadWait(queueTime)
 	if cpuTime == 0 {
 		return err
 	}

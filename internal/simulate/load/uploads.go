@@ -137,7 +137,7 @@ func (s *session) startDuplicateUpload(ctx context.Context, usedAddress string) 
 			},
 		})
 		config.Compute = func(ctx context.Context, _ device.Activity, work func() error) error {
-			_, err := s.round.scheduler.run(ctx, true, work)
+			_, _, err := s.round.scheduler.run(ctx, priorityProof, work)
 			return err
 		}
 		if duplicate, err := meter.New(config); err == nil {

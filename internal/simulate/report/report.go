@@ -54,6 +54,8 @@ type Round struct {
 	DurationSeconds float64            `json:"duration_s"`
 	PhaseSeconds    map[string]float64 `json:"phase_s"`
 
+	ReplacedCommitteeCount int `json:"replaced_committee_count"`
+
 	OnlineCount  int `json:"online_count"`
 	RosterCount  int `json:"roster_count"`
 	ReceiptCount int `json:"receipt_count"`
@@ -65,22 +67,28 @@ type Round struct {
 	InvalidUploadCount int `json:"invalid_upload_count"`
 	InvalidDealCount   int `json:"invalid_deal_count"`
 
-	ReceiptP50Seconds float64 `json:"receipt_p50_s"`
-	ReceiptP99Seconds float64 `json:"receipt_p99_s"`
-	ReceiptMaxSeconds float64 `json:"receipt_max_s"`
-	UploadP50Seconds  float64 `json:"upload_p50_s"`
-	UploadP99Seconds  float64 `json:"upload_p99_s"`
-	ReceiptsPerSecond float64 `json:"receipts_per_s"`
+	ReceiptP50Seconds  float64 `json:"receipt_p50_s"`
+	ReceiptP99Seconds  float64 `json:"receipt_p99_s"`
+	ReceiptMaxSeconds  float64 `json:"receipt_max_s"`
+	UploadP50Seconds   float64 `json:"upload_p50_s"`
+	UploadP99Seconds   float64 `json:"upload_p99_s"`
+	SessionP50Seconds  float64 `json:"session_p50_s"`
+	SessionP99Seconds  float64 `json:"session_p99_s"`
+	LoadWaitP50Seconds float64 `json:"load_wait_p50_s"`
+	LoadWaitP99Seconds float64 `json:"load_wait_p99_s"`
+	ReceiptsPerSecond  float64 `json:"receipts_per_s"`
 
 	UploadBytes       int   `json:"upload_bytes"`
 	BytesPerMeter     int64 `json:"bytes_per_meter"`
 	KeyHolderBytesMax int64 `json:"key_holder_bytes_max"`
 
-	ServerCPUSeconds   float64            `json:"server_cpu_s"`
-	ServerPeakRSSBytes int64              `json:"server_peak_rss_bytes"`
-	ServerVerifyMs     float64            `json:"server_verify_ms"`
-	LoadCPUSeconds     float64            `json:"load_cpu_s"`
-	MeterCPUMs         map[string]float64 `json:"meter_cpu_ms"`
+	ServerCPUSeconds    float64            `json:"server_cpu_s"`
+	ServerPeakRSSBytes  int64              `json:"server_peak_rss_bytes"`
+	MachinePeakRSSBytes int64              `json:"machine_peak_rss_bytes"`
+	ServerVerifyMs      float64            `json:"server_verify_ms"`
+	LoadCPUSeconds      float64            `json:"load_cpu_s"`
+	LoadMemoryBytes     int64              `json:"load_memory_bytes"`
+	MeterCPUMs          map[string]float64 `json:"meter_cpu_ms"`
 
 	FaultsStarted int     `json:"faults_started"`
 	Slots         []Slot  `json:"slots"`

@@ -26,12 +26,21 @@ type Evidence struct {
 	Servers  ServerUsage
 	// MeterFaults holds the proven faults and the suspicions in the cluster's status after the round.
 	MeterFaults control.MeterFaults
+	// Replaced holds the round's earlier openings, each of which ended with the replacement of its committee.
+	Replaced []Opening
+}
+
+// Opening is one round of the coordinator. A round of a scenario has several if a committee is replaced.
+type Opening struct {
+	Summary control.RoundSummary
+	Loads   []*load.RoundResult
 }
 
 // ServerUsage sums the work of all servers.
 type ServerUsage struct {
 	CPUSeconds          float64
 	PeakRSSBytes        int64 // of the largest process
+	MachinePeakRSSBytes int64 // the largest sum over the processes of one machine
 	VerificationCount   uint64
 	VerificationSeconds float64
 }
@@ -48,22 +57,30 @@ type roundCheck struct {
 func (b *Builder) AddRound(evidence Evidence) *Round {
 	summary := &evidence.Summary
 	b.Rounds = append(b.Rounds, Round{
-		Round:              len(b.Rounds) + 1,
-		RoundID:            summary.Round,
-		Outcome:            summary.Outcome,
-		Reason:             summary.Reason,
-		DurationSeconds:    evidence.Duration.Seconds(),
-		PhaseSeconds:       map[string]float64{},
-		RosterCount:        summary.RosterCount,
-		ServerCPUSeconds:   evidence.Servers.CPUSeconds,
-		ServerPeakRSSBytes: evidence.Servers.PeakRSSBytes,
-		ServerVerifyMs:     1000 * evidence.Servers.VerificationSeconds / float64(max(evidence.Servers.VerificationCount, 1)),
-		Slots:              make([]Slot, b.scenario.SlotCount),
+		Round:                  len(b.Rounds) + 1,
+		RoundID:                summary.Round,
+		Outcome:                summary.Outcome,
+		Reason:                 summary.Reason,
+		DurationSeconds:        evidence.Duration.Seconds(),
+		PhaseSeconds:           map[string]float64{},
+		RosterCount:            summary.RosterCount,
+		ServerCPUSeconds:       evidence.Servers.CPUSeconds,
+		ServerPeakRSSBytes:     evidence.Servers.PeakRSSBytes,
+		MachinePeakRSSBytes:    evidence.Servers.MachinePeakRSSBytes,
+		ReplacedCommitteeCount: len(evidence.Replaced),
+		ServerVerifyMs:         1000 * evidence.Servers.VerificationSeconds / float64(max(evidence.Servers.VerificationCount, 1)),
+		Slots:                  make([]Slot, b.scenario.SlotCount),
 	})
 	c := &roundCheck{Builder: b, Evidence: evidence, round: &b.Rounds[len(b.Rounds)-1]}
-	for _, phase := range summary.Phases {
-		c.round.PhaseSeconds[phase.Phase] += phase.Seconds
+	for _, opening := range evidence.Replaced {
+		c.addOpening(opening)
+		for _, result := range opening.Loads {
+			if index := slices.IndexFunc(result.Meters, func(meter load.MeterResult) bool { return meter.HasEncrypted }); index >= 0 {
+				c.addViolation("the committee of round %v was replaced after meter %d had spent budget in it", opening.Summary.Round, result.Meters[index].MeterID)
+			}
+		}
 	}
+	c.addOpening(Opening{evidence.Summary, evidence.Loads})
 	c.mergeLoads()
 	c.countReceipts()
 	c.measureMeters()
@@ -78,14 +95,14 @@ func (c *roundCheck) addViolation(format string, arguments ...any) {
 	c.AddViolation("round %d: %s", c.round.Round, fmt.Sprintf(format, arguments...))
 }
 
-func (c *roundCheck) mergeLoads() {
-	usages := map[device.Activity]load.Usage{device.Train: {}, device.Encrypt: {}, device.Prove: {}, device.HashHeader: {}, device.VerifyKey: {}}
-	for _, result := range c.Loads {
-		c.meters = append(c.meters, result.Meters...)
+// addOpening adds what counts for every opening of the round: its time, and what its meters reported.
+func (c *roundCheck) addOpening(opening Opening) {
+	for _, phase := range opening.Summary.Phases {
+		c.round.PhaseSeconds[phase.Phase] += phase.Seconds
+	}
+	for _, result := range opening.Loads {
 		c.round.LoadCPUSeconds += result.CPUTime.Seconds()
-		for activity, usage := range result.Usage {
-			usages[activity] = load.Usage{Time: usages[activity].Time + usage.Time, MeterCount: usages[activity].MeterCount + usage.MeterCount}
-		}
+		c.round.LoadMemoryBytes = max(c.round.LoadMemoryBytes, result.MemoryBytes)
 		for version, digest := range result.BundleDigests {
 			if known, isKnown := c.bundleDigests[version]; isKnown && known != digest {
 				c.addViolation("bundle %v has two contents, with digests %v and %v", version, known, digest)
@@ -97,6 +114,16 @@ func (c *roundCheck) mergeLoads() {
 		}
 		for _, warning := range result.Warnings {
 			c.AddWarning("round %d: %s", c.round.Round, warning)
+		}
+	}
+}
+
+func (c *roundCheck) mergeLoads() {
+	usages := map[device.Activity]load.Usage{device.Train: {}, device.Encrypt: {}, device.Prove: {}, device.HashHeader: {}, device.VerifyKey: {}}
+	for _, result := range c.Loads {
+		c.meters = append(c.meters, result.Meters...)
+		for activity, usage := range result.Usage {
+			usages[activity] = load.Usage{Time: usages[activity].Time + usage.Time, MeterCount: usages[activity].MeterCount + usage.MeterCount}
 		}
 	}
 	c.round.MeterCPUMs = map[string]float64{}
@@ -167,14 +194,19 @@ func (c *roundCheck) measureMeters() {
 
 // measureUploads takes the rate over the middle 80% of the receipts, which leaves out the ramp and the stragglers.
 func (c *roundCheck) measureUploads() {
-	var durations, receiptTimes []time.Duration
+	var durations, receiptTimes, sessionTimes, loadWaits []time.Duration
 	for _, meter := range c.meters {
 		if meter.ReceiptTime > 0 {
 			durations, receiptTimes = append(durations, meter.ReceiptTime-meter.UploadStart), append(receiptTimes, meter.ReceiptTime)
+			sessionTimes, loadWaits = append(sessionTimes, meter.ReceiptTime-meter.Arrival), append(loadWaits, meter.LoadWait)
 		}
 	}
 	c.round.UploadP50Seconds = ComputeQuantile(durations, 0.5).Seconds()
 	c.round.UploadP99Seconds = ComputeQuantile(durations, 0.99).Seconds()
+	c.round.SessionP50Seconds = ComputeQuantile(sessionTimes, 0.5).Seconds()
+	c.round.SessionP99Seconds = ComputeQuantile(sessionTimes, 0.99).Seconds()
+	c.round.LoadWaitP50Seconds = ComputeQuantile(loadWaits, 0.5).Seconds()
+	c.round.LoadWaitP99Seconds = ComputeQuantile(loadWaits, 0.99).Seconds()
 	if period := ComputeQuantile(receiptTimes, 0.9) - ComputeQuantile(receiptTimes, 0.1); period > 0 {
 		c.round.ReceiptsPerSecond = 0.8 * float64(len(receiptTimes)) / period.Seconds()
 	}

@@ -6,6 +6,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -16,11 +18,12 @@ import (
 )
 
 const (
-	coordinatorPollInterval = 20 * time.Millisecond
-	shardPollInterval       = 100 * time.Millisecond
-	pollTimeout             = 2 * time.Second
-	silenceLogDelay         = 5 * time.Second
-	retryInterval           = 5 * time.Millisecond
+	pollInterval = 250 * time.Millisecond
+	// shortPollInterval is for the coordinator's leader, which has the round's status, and for a server that is starting.
+	shortPollInterval = 40 * time.Millisecond
+	pollTimeout       = 2 * time.Second
+	silenceLogDelay   = 5 * time.Second
+	retryInterval     = 5 * time.Millisecond
 )
 
 // Cluster is a running cluster. It is safe for concurrent use.
@@ -62,6 +65,20 @@ func Observe(layout *localcluster.Layout, logf func(format string, arguments ...
 // ListServers returns the servers of all groups.
 func (c *Cluster) ListServers() []*Server { return slices.Concat(c.Groups...) }
 
+// ListMachines returns the servers of each host. If all share one host, the replicas with the same ID count
+// as a machine.
+func (c *Cluster) ListMachines() [][]*Server {
+	byHost, byID := map[string][]*Server{}, map[uint64][]*Server{}
+	for _, s := range c.ListServers() {
+		host, _, _ := net.SplitHostPort(s.GetSelf().PublicAddress) // the configuration is validated
+		byHost[host], byID[s.ID] = append(byHost[host], s), append(byID[s.ID], s)
+	}
+	if len(byHost) > 1 {
+		return slices.Collect(maps.Values(byHost))
+	}
+	return slices.Collect(maps.Values(byID))
+}
+
 // FindGroup returns the servers of the named group, or nil.
 func (c *Cluster) FindGroup(name string) []*Server {
 	if index := slices.IndexFunc(c.Groups, func(group []*Server) bool { return group[0].Group == name }); index >= 0 {
@@ -99,12 +116,8 @@ func (c *Cluster) Close() error {
 }
 
 func (c *Cluster) pollServer(ctx context.Context, s *Server) {
-	isCoordinator, interval := s.Group == control.CoordinatorGroup, shardPollInterval
-	if isCoordinator {
-		interval = coordinatorPollInterval
-	}
-	isSilenceLogged := false
-	for excusedTime := time.Now(); ctx.Err() == nil; time.Sleep(interval) {
+	isCoordinator, isSilenceLogged, excusedTime := s.Group == control.CoordinatorGroup, false, time.Now()
+	for ctx.Err() == nil {
 		attempt, cancel := context.WithTimeout(ctx, pollTimeout)
 		replica, err := s.peer.GetReplicaStatus(attempt)
 		s.recordObservation(replica, err)
@@ -123,6 +136,11 @@ func (c *Cluster) pollServer(ctx context.Context, s *Server) {
 		case !isSilenceLogged && time.Since(excusedTime) > silenceLogDelay:
 			c.logf("server %s does not answer: %v", s.Name(), err)
 			isSilenceLogged = true
+		}
+		if err != nil || !replica.IsServing || isCoordinator && replica.IsLeader {
+			time.Sleep(shortPollInterval)
+		} else {
+			time.Sleep(pollInterval)
 		}
 	}
 }
