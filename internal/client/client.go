@@ -118,7 +118,8 @@ type Client struct {
 func New(options Options) *Client {
 	if options.Dial == nil {
 		options.Dial = func(ctx context.Context, address string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "tcp", address)
+			// Keep-alive probes would cost 18 MB a month on an idle connection. Every request has a timeout instead.
+			return (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", address)
 		}
 	}
 	if options.Intercept == nil {

@@ -25,12 +25,12 @@ type addressTickets struct {
 	address string
 }
 
-// Get removes the ticket: a second use would let an observer of the network link two connections.
+// Get keeps the ticket, which the next handshake replaces. Only a connection that was deferred or has failed
+// is followed by another with the same ticket.
 func (a addressTickets) Get(string) (*tls.ClientSessionState, bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	ticket := a.tickets[a.address]
-	delete(a.tickets, a.address)
 	return ticket, ticket != nil
 }
 

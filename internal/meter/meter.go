@@ -55,8 +55,8 @@ type Config struct {
 	EditDealSecrets func(*lattice.Parameters, *keyshare.Secrets)
 	// OnBundle is called with each new bundle, after it is durable and before training on it.
 	OnBundle func(task *policy.Task, bundle *protocol.Bundle)
-	// OnIdle is called repeatedly while the meter waits for a phase. No part of the meter runs or has a
-	// request open until it returns.
+	// OnIdle is called repeatedly while the meter waits for a phase. No part of the meter runs, sends or
+	// reads until it returns.
 	OnIdle func(ctx context.Context)
 	// OnWait is called when the meter has the current task and bundle, and starts to wait for a round to open.
 	OnWait func()
@@ -107,6 +107,7 @@ type Meter struct {
 	isTraining    atomic.Bool           // a late learner may outlive its round
 	isHoldingKey  atomic.Bool           // a key holder runs beside the contribution
 	finishedRound protocol.RoundID      // the last round that Participate returned
+	idleSince     time.Time             // when the meter began to wait for a round; zero in one
 }
 
 // New returns a meter that continues from the state in config.Store.
@@ -128,9 +129,6 @@ func New(config Config) (*Meter, error) {
 		config.Cache = NewCache()
 	}
 	m := &Meter{config: config}
-	if config.OnIdle != nil {
-		config.Network.Intercept = m.addIdleCalls(config.Network.Intercept)
-	}
 	m.device = device.Device{
 		Keys:       config.Keys,
 		Credential: config.Credential,
@@ -241,6 +239,7 @@ func (m *Meter) participate(ctx context.Context) (Result, error) {
 
 // waitForRound follows the announcements until a new round is open, and returns it.
 func (m *Meter) waitForRound(ctx context.Context) (*protocol.Round, error) {
+	m.idleSince = cmp.Or(m.idleSince, time.Now())
 	for target := (protocol.Cursor{Round: m.finishedRound + 1}); ; {
 		if err := m.limitWitnessAge(ctx, func(ctx context.Context) error { return m.synchronize(ctx, target) }); err != nil {
 			return nil, err
@@ -255,6 +254,7 @@ func (m *Meter) waitForRound(ctx context.Context) (*protocol.Round, error) {
 			}
 		}
 		if current.Phase != protocol.PhaseIdle {
+			m.idleSince = time.Time{}
 			return m.acceptRound(current.Round)
 		}
 		if m.config.OnWait != nil {

@@ -6,11 +6,9 @@ import (
 	"fmt"
 	"time"
 
-	"blindcohort/internal/client"
 	"blindcohort/internal/ctxtime"
 	"blindcohort/internal/learning/update"
 	"blindcohort/internal/meter/device"
-	"blindcohort/internal/protocol"
 )
 
 // StopMargin follows the training time. In it the learner stops, and the meter normalizes the update.
@@ -96,18 +94,4 @@ func callLearner(ctx context.Context, learner update.Learner, input update.Input
 	}()
 	result.update, result.err = learner.Train(ctx, input)
 	return result
-}
-
-// addIdleCalls returns an interceptor that calls [Config.OnIdle] before each poll of the announcement,
-// unless a key holder is running beside the poll. intercept may be nil.
-func (m *Meter) addIdleCalls(intercept client.Interceptor) client.Interceptor {
-	return func(ctx context.Context, request *client.Request, send client.Sender) (client.Response, error) {
-		if request.Route == protocol.RouteAnnouncement && !m.isHoldingKey.Load() {
-			m.config.OnIdle(ctx)
-		}
-		if intercept == nil {
-			return send(ctx, request)
-		}
-		return intercept(ctx, request, send)
-	}
 }

@@ -147,6 +147,7 @@ func (m *Meter) postMessage(ctx context.Context, route protocol.Route, message, 
 }
 
 func (m *Meter) tryRequest(ctx context.Context, request client.Request, answer wire.Message) error {
+	request.IsPinned = len(m.proof.attempts) > 0
 	response, err := m.shard.Try(ctx, request)
 	if err != nil {
 		return err

@@ -45,8 +45,10 @@ func (p *participation) verifyRange(ctx context.Context) error {
 	if p.role.Kind != policy.RoleVerifier || p.Outcome == OutcomeSlowLink {
 		return nil
 	}
-	if err := p.waitForCursor(ctx, protocol.Cursor{Round: p.round.ID, Phase: protocol.PhaseRoster}); err != nil {
-		return err
+	if roster := (protocol.Cursor{Round: p.round.ID, Phase: protocol.PhaseRoster}); p.announcement.IsBefore(roster) {
+		if err := p.waitForCursor(ctx, roster); err != nil {
+			return err
+		}
 	}
 	if p.isAttestationExpired() || p.announcement.Round != p.round.ID || p.role.RangeIndex >= p.announcement.RangeCount {
 		return nil

@@ -68,7 +68,14 @@ func (m *Meter) waitForCursor(ctx context.Context, target protocol.Cursor) error
 		}
 	}
 	var announcement protocol.Announcement
-	request := client.Request{Route: protocol.RouteAnnouncement, Arguments: []any{target.Round, target.Phase}}
+	request := client.Request{
+		Route: protocol.RouteAnnouncement, Arguments: []any{target.Round, target.Phase}, IdleSince: m.idleSince, OnIdle: m.getIdleHandler(),
+	}
+	if m.announcement.IsBefore(target) {
+		if err := m.shard.WaitForReturnTime(ctx, request.OnIdle); err != nil {
+			return err
+		}
+	}
 	if err := m.shard.Poll(ctx, request, &announcement, func() bool { return !announcement.IsBefore(target) }); err != nil {
 		return err
 	}

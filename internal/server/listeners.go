@@ -54,7 +54,6 @@ func (s *server) openListeners() ([]listener, error) {
 	s.registerRoutes(s.newCountingRouter(publicMux, "public"), s.newCountingRouter(peerMux, "peer"))
 
 	public := s.newHTTPServer(publicMux)
-	public.ConnContext = s.admission.NewConnectionContext
 	publicSocket, err := s.environment.Listen(s.config.PublicListenAddress)
 	if err != nil {
 		return nil, fmt.Errorf("public listener: %w", err)
@@ -83,7 +82,7 @@ func (s *server) openListeners() ([]listener, error) {
 		return nil, fmt.Errorf("peer listener: %w", err)
 	}
 	return []listener{
-		{public, tls.NewListener(s.admission.WrapListener(publicSocket, s.environment.Logger), s.identity.PublicTLS())},
+		{public, s.admission.NewListener(public, publicSocket, s.identity.PublicTLS(), s.environment.Logger)},
 		{peer, tls.NewListener(anonymous.WrapListener(peerSocket, s.environment.Logger), peerTLS)},
 	}, nil
 }

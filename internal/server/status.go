@@ -23,6 +23,7 @@ func (s *server) getStatus() *control.ReplicaStatus {
 		LogBytes:          node.LogBytes,
 		Members:           node.Members,
 		ConnectionCount:   s.admission.CountConnections(),
+		DeferredCount:     s.admission.CountDeferred(),
 		RequestCount:      s.admission.CountRequests(),
 		CertificateExpiry: s.identity.Expiry(),
 	}

@@ -2,16 +2,17 @@ package httpapi
 
 import (
 	"context"
+	"crypto/tls"
+	"log/slog"
 	"net"
 	"net/http"
-	"strconv"
+	"runtime"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/server/machine"
 )
 
 // A meter makes about ten requests per round, and a key holder about a hundred.
@@ -20,79 +21,193 @@ const (
 	connectionRequestBurst = 200
 )
 
-// meterConnectionCount is the most connections that one meter opens to a server.
-const meterConnectionCount = 3
+const (
+	// meterConnectionCount is the most connections that one meter opens to a server.
+	meterConnectionCount = 3
+	// maxComputeQueueLength is how many computations may wait per slot before new connections are deferred.
+	// That many handshakes take 0.15 s, and stay within a meter's timeout on a tenth of a core.
+	maxComputeQueueLength = 512
+	// deferralWriteTimeout matters only for a connection without a send buffer.
+	deferralWriteTimeout = 10 * time.Millisecond
+)
 
-// Admission bounds what meters can make a server hold. Memory is proportional to the number of
-// connections, so that is the limit: above three quarters of it the server stops holding requests
-// and asks their senders to come back, and at the limit it closes connections; see
-// [Pool].
+// A deferred connection costs about a tenth of a handshake, so it is cheaper to have meters return early than late.
+var connectionPacing = PacerOptions{Headroom: 1.5, MinRate: 200, InitialRate: 4000, MaxDelay: 20 * time.Second}
+
+// Admission bounds what meters can make a server hold and compute, so that its throughput does not depend on
+// how many of them want to be served. journal/admission.md has the measurements.
+//
+//   - Memory is proportional to the number of connections. At their limit a new one is deferred before its TLS
+//     handshake, unless it may replace another; see [Pool].
+//   - Above three quarters of the limit the server is crowded, and holds no further request; see [Board].
+//   - Handshakes and [Call.Compute] share one slot fewer than the process has cores. The goroutines that wait for
+//     a slot are not runnable, so those of Raft and of the peer listener never queue behind them.
 type Admission struct {
-	*Pool
+	pool         *Pool
+	pacer        *Pacer
+	computeSlots chan struct{}
+	waitingCount atomic.Int64 // for a compute slot
 	requestCount atomic.Uint64
 }
 
 // NewAdmission returns an admission control for at most maxConnectionCount connections.
 func NewAdmission(maxConnectionCount int) *Admission {
-	return &Admission{Pool: newPool(maxConnectionCount, meterConnectionCount)}
+	a := &Admission{pool: NewPool(maxConnectionCount), pacer: NewPacer(connectionPacing), computeSlots: make(chan struct{}, max(runtime.GOMAXPROCS(0)-1, 1))}
+	a.pool.gate = a
+	return a
 }
 
 // CountConnections returns the number of open connections.
-func (a *Admission) CountConnections() int { return int(a.connectionCount.Load()) }
+func (a *Admission) CountConnections() int { return int(a.pool.connectionCount.Load()) }
 
 // CountRequests returns the number of requests so far.
 func (a *Admission) CountRequests() uint64 { return a.requestCount.Load() }
 
-type connectionKey struct{}
+// CountDeferred returns the number of deferred connections whose return time has not come.
+func (a *Admission) CountDeferred() int { return a.pacer.CountDeferred() }
 
-type connectionLimits struct {
-	admission *Admission
-	limiter   *rate.Limiter
+func (a *Admission) isBusy() bool {
+	return a.waitingCount.Load() > int64(maxComputeQueueLength*cap(a.computeSlots))
 }
 
-// NewConnectionContext is an [http.Server.ConnContext] that attaches the connection's limits.
-func (a *Admission) NewConnectionContext(ctx context.Context, _ net.Conn) context.Context {
-	return context.WithValue(ctx, connectionKey{}, connectionLimits{a, rate.NewLimiter(connectionRequestRate, connectionRequestBurst)})
+func (a *Admission) isCrowded() bool {
+	return a.pool.connectionCount.Load() > a.pool.maxConnectionCount*3/4
+}
+
+func (a *Admission) refuseConnection(conn *pooledConn) {
+	deferral := protocol.NewConnectionDeferral(a.pacer.ScheduleReturn(0))
+	if conn.SetWriteDeadline(time.Now().Add(deferralWriteTimeout)) == nil {
+		_, _ = conn.Write(deferral[:]) // without it, the meter backs off as after any failed connection
+	}
+}
+
+func (a *Admission) recordRelease() { a.pacer.RecordCompletion() }
+
+func (a *Admission) acquireComputeSlot() {
+	a.waitingCount.Add(1)
+	a.computeSlots <- struct{}{}
+	a.waitingCount.Add(-1)
+}
+
+func (a *Admission) releaseComputeSlot() { <-a.computeSlots }
+
+// NewListener makes server serve meters under the admission control, and returns the listener to pass to it.
+func (a *Admission) NewListener(server *http.Server, socket net.Listener, config *tls.Config, logger *slog.Logger) net.Listener {
+	limitUnsentBytes(socket)
+	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
+		return context.WithValue(ctx, connectionKey{}, findMeterConn(conn))
+	}
+	server.ConnState = func(conn net.Conn, state http.ConnState) {
+		if state == http.StateIdle || state == http.StateActive {
+			a.pool.markIdle(findMeterConn(conn).entry, state == http.StateIdle)
+		}
+	}
+	return tls.NewListener(meterListener{a.pool.WrapListener(socket, logger), a}, config)
+}
+
+type meterListener struct {
+	net.Listener
+	admission *Admission
+}
+
+func (l meterListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if pooled, ok := conn.(*pooledConn); ok {
+		return l.admission.newMeterConn(pooled), nil
+	}
+	return nil, err
+}
+
+type connectionKey struct{}
+
+// meterConn is a connection of the public listener. It holds a compute slot from the arrival of the client's
+// first bytes until the server's first answer, which is the time of the key exchange and the signature.
+type meterConn struct {
+	*pooledConn
+	admission   *Admission
+	limiter     *rate.Limiter
+	hasAnswered atomic.Bool
+	holdsSlot   atomic.Bool
+	// onNextRequest, unless nil, is called once. Only the connection's handlers use it.
+	onNextRequest func()
+}
+
+func (a *Admission) newMeterConn(conn *pooledConn) *meterConn {
+	return &meterConn{pooledConn: conn, admission: a, limiter: rate.NewLimiter(connectionRequestRate, connectionRequestBurst)}
+}
+
+// findMeterConn returns the connection beneath one from [Admission.NewListener].
+func findMeterConn(conn net.Conn) (found *meterConn) {
+	if secure, ok := conn.(*tls.Conn); ok {
+		found, _ = secure.NetConn().(*meterConn)
+	}
+	return found
+}
+
+// getMeterConn returns the connection of request, or nil if it is not from [Admission.NewListener].
+func getMeterConn(request *http.Request) *meterConn {
+	conn, _ := request.Context().Value(connectionKey{}).(*meterConn)
+	return conn
+}
+
+func (c *meterConn) Read(buffer []byte) (int, error) {
+	if c.hasAnswered.Load() {
+		return c.pooledConn.Read(buffer)
+	}
+	c.releaseSlot()
+	size, err := c.pooledConn.Read(buffer)
+	if err == nil {
+		c.admission.acquireComputeSlot()
+		c.holdsSlot.Store(true)
+	}
+	return size, err
+}
+
+func (c *meterConn) Write(data []byte) (int, error) {
+	c.hasAnswered.Store(true)
+	c.releaseSlot()
+	return c.pooledConn.Write(data)
+}
+
+func (c *meterConn) Close() error {
+	c.releaseSlot()
+	return c.pooledConn.Close()
+}
+
+func (c *meterConn) releaseSlot() {
+	if c.holdsSlot.Swap(false) {
+		c.admission.releaseComputeSlot()
+	}
 }
 
 // CheckRate refuses a request whose connection exceeds its request rate.
 func (a *Admission) CheckRate(request *http.Request) error {
 	a.requestCount.Add(1)
-	if limits, ok := request.Context().Value(connectionKey{}).(connectionLimits); ok && !limits.limiter.Allow() {
+	conn := getMeterConn(request)
+	if conn == nil {
+		return nil
+	}
+	if notify := conn.onNextRequest; notify != nil {
+		conn.onNextRequest = nil
+		notify()
+	}
+	if !conn.limiter.Allow() {
 		return protocol.Errorf(protocol.Overloaded, "the connection exceeds %d requests per second", connectionRequestRate)
 	}
 	return nil
 }
 
-// ReleaseIfCrowded closes the connection after the response if the server is short of connections,
-// and reports whether it is. Handlers call it when the client's next request is not imminent.
-func (c *Call) ReleaseIfCrowded() bool {
-	limits, ok := c.request.Context().Value(connectionKey{}).(connectionLimits)
-	isCrowded := ok && limits.admission.connectionCount.Load() > limits.admission.maxConnectionCount*3/4
-	if isCrowded {
-		c.writer.Header().Set("Connection", "close")
+// Compute calls work, which must not block, in one of the server's compute slots; see [Admission].
+func (c *Call) Compute(work func() error) error {
+	if conn := getMeterConn(c.request); conn != nil {
+		conn.admission.acquireComputeSlot()
+		defer conn.admission.releaseComputeSlot()
 	}
-	return isCrowded
+	return work()
 }
 
-// Hold returns the watched value once isReady accepts it, or when the time that the client allows in
-// [protocol.WaitHeader] has passed. It fails as soon as the replica becomes unavailable, since the value may
-// then change everywhere else.
-func Hold[T any](ctx context.Context, call *Call, watch *machine.Watch[T], isReady func(T) bool) (T, error) {
-	value, _ := watch.Get()
-	if call.Err() != nil || isReady(value) {
-		return value, call.Err()
-	}
-	if call.ReleaseIfCrowded() {
-		return value, protocol.Errorf(protocol.Overloaded, "the server has too many connections to hold this request")
-	}
-	milliseconds, _ := strconv.ParseUint(call.request.Header.Get(protocol.WaitHeader), 10, 31) // absent: zero
-	ctx, cancel := context.WithTimeout(ctx, min(time.Duration(milliseconds)*time.Millisecond, protocol.MaxWait))
-	defer cancel()
-	defer context.AfterFunc(call.availability, cancel)()
-	value = watch.WaitUntil(ctx, isReady)
-	if call.availability.Err() != nil {
-		return value, protocol.Errorf(protocol.Unavailable, "the replica has stopped serving")
-	}
-	return value, nil
+// isCrowded reports whether the server is short of connections.
+func (c *Call) isCrowded() bool {
+	conn := getMeterConn(c.request)
+	return conn != nil && conn.admission.isCrowded()
 }

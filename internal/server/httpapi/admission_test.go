@@ -15,7 +15,7 @@ import (
 func newConnection(ctx context.Context, admission *Admission) func(wait string) (*httptest.ResponseRecorder, time.Duration) {
 	mux := http.NewServeMux()
 	NewBoard().Register(NewRouter(mux).Require(admission.CheckRate))
-	ctx = admission.NewConnectionContext(ctx, nil)
+	ctx = context.WithValue(ctx, connectionKey{}, admission.newMeterConn(new(pooledConn)))
 	return func(wait string) (*httptest.ResponseRecorder, time.Duration) {
 		method, path := protocol.RouteAnnouncement.Expand(1, 0)
 		request, response, start := httptest.NewRequestWithContext(ctx, method, path, nil), httptest.NewRecorder(), time.Now()
@@ -29,11 +29,11 @@ func TestCrowdedServerRefusesInsteadOfHolding(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		admission := NewAdmission(100)
 		send := newConnection(t.Context(), admission)
-		admission.connectionCount.Store(75)
+		admission.pool.connectionCount.Store(75)
 		if response, elapsed := send("999999"); response.Code != http.StatusOK || elapsed != protocol.MaxWait {
 			t.Errorf("status is %d after %v, expected 200 after %v", response.Code, elapsed, protocol.MaxWait)
 		}
-		admission.connectionCount.Store(76)
+		admission.pool.connectionCount.Store(76)
 		response, elapsed := send("999999")
 		if header := response.Header(); response.Code != http.StatusTooManyRequests || elapsed > 0 || header.Get("Retry-After") == "" || header.Get("Connection") != "close" {
 			t.Errorf("status is %d with header %v after %v, expected 429 with a retry hint at once", response.Code, header, elapsed)

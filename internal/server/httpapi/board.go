@@ -6,7 +6,10 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"net/http"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"blindcohort/internal/control"
 	"blindcohort/internal/protocol"
@@ -37,17 +40,27 @@ func (c *Call) WriteResource(resource Resource) error {
 }
 
 // Board publishes the latest directive to meters.
-type Board struct{ watch *machine.Watch[*publication] }
+type Board struct {
+	watch     *machine.Watch[*publication]
+	downloads *semaphore.Weighted
+	waiting   *waitingMeters
+}
 
 type publication struct {
 	directive              *control.Directive
 	task, bundle, roundKey Resource
 	phaseStart             time.Time
+	openingTime            time.Time
+	bundleRequestCount     *atomic.Int64 // of the round
 }
 
 // NewBoard returns a board with an empty directive.
 func NewBoard() *Board {
-	return &Board{machine.NewWatch(&publication{directive: new(control.Directive)})}
+	return &Board{
+		watch:     machine.NewWatch(&publication{directive: new(control.Directive), phaseStart: time.Now(), bundleRequestCount: new(atomic.Int64)}),
+		downloads: semaphore.NewWeighted(downloadWindowSize),
+		waiting:   newWaitingMeters(),
+	}
 }
 
 // GetDirective returns the published directive and a channel that is closed when it is replaced.
@@ -59,11 +72,22 @@ func (b *Board) GetDirective() (*control.Directive, <-chan struct{}) {
 // Publish replaces the directive, which must not change afterwards. Calls must not be concurrent.
 func (b *Board) Publish(directive *control.Directive) {
 	previous, _ := b.watch.Get()
-	next := &publication{directive, NewResource(directive.Task), NewResource(directive.Bundle), NewResource(directive.RoundKey), time.Now()}
-	if previous.directive.Announcement.Cursor == directive.Announcement.Cursor {
-		next.phaseStart = previous.phaseStart
+	next := *previous
+	next.directive, next.task, next.bundle, next.roundKey = directive, NewResource(directive.Task), NewResource(directive.Bundle), NewResource(directive.RoundKey)
+	if previous.directive.Announcement.Cursor != directive.Announcement.Cursor {
+		next.phaseStart = time.Now()
 	}
-	b.watch.Set(next)
+	if previous.directive.Announcement.Round != directive.Announcement.Round {
+		next.bundleRequestCount = new(atomic.Int64)
+	}
+	b.watch.Set(&next)
+}
+
+// FillStatus adds the counts of the board's meters to status.
+func (b *Board) FillStatus(status *control.ReplicaStatus) {
+	current, _ := b.watch.Get()
+	status.BundleRequestCount = int(current.bundleRequestCount.Load())
+	status.DeferredCount += b.waiting.countDeferred(current.directive.Announcement.Phase)
 }
 
 // WaitForCursor returns once the published cursor has reached target, or after a short time.
@@ -86,14 +110,19 @@ func (b *Board) Register(route Router) {
 		if named+1 < named {
 			return protocol.Errorf(protocol.Malformed, "no bundle version is higher than %d", uint64(named))
 		}
-		return b.serveSince(ctx, call, named+1, func(p *publication) Resource { return p.bundle })
+		return b.serveSince(ctx, call, named+1, func(p *publication) Resource {
+			if call.request.Header.Get("Range") == "" { // otherwise the meter has been counted
+				p.bundleRequestCount.Add(1)
+			}
+			return p.bundle
+		})
 	})
 	route(protocol.RouteRoundKey, b.serveRoundKey)
 }
 
 func (b *Board) serveAnnouncement(ctx context.Context, call *Call) error {
 	target := protocol.Cursor{Round: call.GetRound(), Phase: protocol.Phase(call.GetUint("phase", 8))}
-	current, err := Hold(ctx, call, b.watch, hasReached(target))
+	current, err := b.holdAnnouncement(ctx, call, target)
 	if err != nil {
 		return err
 	}
@@ -103,6 +132,20 @@ func (b *Board) serveAnnouncement(ctx context.Context, call *Call) error {
 		announcement.UploadTime = max(announcement.UploadTime-time.Since(current.phaseStart), announcement.UploadTime/20)
 	}
 	return call.WriteMessage(&announcement)
+}
+
+// holdAnnouncement returns the publication once it has reached target or the client's time has passed, or defers the meter.
+func (b *Board) holdAnnouncement(ctx context.Context, call *Call, target protocol.Cursor) (*publication, error) {
+	current, _ := b.watch.Get()
+	if call.Err() != nil || hasReached(target)(current) {
+		return current, call.Err()
+	}
+	if call.isCrowded() {
+		return nil, protocol.NewDeferral(b.waiting.scheduleReturn(call, current, target), "too many connections")
+	}
+	b.waiting.heldCount.Add(1)
+	defer b.waiting.heldCount.Add(-1)
+	return holdFor(ctx, call, call.getWait(), b.watch, hasReached(target))
 }
 
 // serveSince serves a resource of the current round, provided that it is at least minRound.
@@ -115,8 +158,7 @@ func (b *Board) serveSince(ctx context.Context, call *Call, minRound protocol.Ro
 	if round := current.directive.Announcement.Round; round < minRound {
 		return protocol.Errorf(protocol.Unavailable, "version %v is not published here; the latest is %v", minRound, round)
 	}
-	call.ReleaseIfCrowded()
-	return call.WriteResource(selectResource(current))
+	return b.serveDownload(ctx, call, selectResource(current))
 }
 
 func (b *Board) serveRoundKey(ctx context.Context, call *Call) error {
@@ -128,6 +170,5 @@ func (b *Board) serveRoundKey(ctx context.Context, call *Call) error {
 	if err := current.directive.Announcement.Require(uploading); err != nil {
 		return err
 	}
-	call.ReleaseIfCrowded()
-	return call.WriteResource(current.roundKey)
+	return b.serveDownload(ctx, call, current.roundKey)
 }

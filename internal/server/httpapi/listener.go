@@ -48,7 +48,7 @@ func (l *pooledListener) Accept() (net.Conn, error) {
 		raw, err := l.Listener.Accept()
 		switch {
 		case err == nil:
-			if conn := (&pooledConn{Conn: raw, release: func() {}}); conn.moveTo(l.pool, getSource(raw.RemoteAddr()).String()) {
+			if conn := (&pooledConn{Conn: raw}); conn.moveTo(l.pool, getSource(raw.RemoteAddr()).String()) {
 				return conn, nil
 			}
 		case errors.Is(err, net.ErrClosed) || ctxtime.Sleep(l.ctx, acceptRetryInterval) != nil:
@@ -92,7 +92,7 @@ type pooledConn struct {
 
 	mutex    sync.Mutex
 	pool     *Pool
-	release  func()
+	entry    *poolEntry // nil until a pool has admitted the connection
 	isClosed bool
 }
 
@@ -101,21 +101,32 @@ func (c *pooledConn) moveTo(pool *Pool, owner string) bool {
 	var evicted *pooledConn
 	c.mutex.Lock()
 	if c.pool != pool && !c.isClosed {
-		c.release()
+		c.leavePool()
 		c.pool = pool
-		c.release, evicted = pool.add(c, owner)
+		c.entry, evicted = pool.add(c, owner)
 	}
+	isAdmitted := c.entry != nil
 	c.mutex.Unlock()
+	if !isAdmitted {
+		pool.gate.refuseConnection(c)
+		evicted = c
+	}
 	if evicted != nil {
 		_ = evicted.Close()
 	}
-	return evicted != c
+	return isAdmitted
+}
+
+func (c *pooledConn) leavePool() {
+	if c.entry != nil {
+		c.pool.remove(c.entry)
+	}
 }
 
 func (c *pooledConn) Close() error {
 	c.mutex.Lock()
 	c.isClosed = true
-	c.release()
+	c.leavePool()
 	c.mutex.Unlock()
 	return c.Conn.Close()
 }

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 	"testing"
+	"time"
 )
 
 type fakeConn struct {
@@ -17,6 +18,10 @@ type fakeConn struct {
 func (c *fakeConn) RemoteAddr() net.Addr {
 	return net.TCPAddrFromAddrPort(netip.MustParseAddrPort(c.address))
 }
+
+func (c *fakeConn) SetWriteDeadline(time.Time) error { return nil }
+
+func (c *fakeConn) Write(data []byte) (int, error) { return len(data), nil }
 
 func (c *fakeConn) Close() error {
 	c.isClosed = true
@@ -56,7 +61,7 @@ func TestConnectionLimitIsSharedAmongSources(t *testing.T) {
 		}
 		var (
 			admission = NewAdmission(6)
-			listener  = admission.WrapListener(&fakeListener{backlog: conns}, slog.New(slog.DiscardHandler))
+			listener  = admission.pool.WrapListener(&fakeListener{backlog: conns}, slog.New(slog.DiscardHandler))
 			accepted  []net.Conn
 			closed    []int
 		)

@@ -4,83 +4,160 @@ import (
 	"container/list"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
+// minIdleTime is how long a connection between two requests is safe from replacement.
+const minIdleTime = 3 * time.Second
+
 // A Pool limits a number of connections, and shares it fairly among their owners. At the limit, a new
-// connection replaces the oldest one of the owner that has the most. A few owners therefore cannot lock
-// the others out, whether their connections are idle, slow or busy.
+// connection replaces one that is marked as idle, or else the oldest one of the owner that has the most. A few
+// owners therefore cannot lock the others out, whether their connections are idle, slow or busy.
 type Pool struct {
 	maxConnectionCount int64
-	// margin is how many more connections than the new one's owner that owner must have. Otherwise the
-	// new connection is closed. With a negative margin it never is.
-	margin          int
-	connectionCount atomic.Int64
+	connectionCount    atomic.Int64
+	gate               gate // nil if every new connection is admitted
 
 	mutex  sync.Mutex
-	owners map[string]*list.List // of *pooledConn, oldest first; never empty
+	owners map[string]*owner
+	// ownersBySize has the owners of n connections at index n-1. Its last list is not empty.
+	ownersBySize []*list.List
+	idle         list.List // of *poolEntry, longest idle first
+}
+
+// A gate lets a pool refuse new connections. It refuses only an owner that has about its share.
+type gate interface {
+	// isBusy reports whether the pool must refuse them even below its limit.
+	isBusy() bool
+	// refuseConnection is called before such a connection is closed.
+	refuseConnection(conn *pooledConn)
+	// recordRelease is called when an admitted connection has ended.
+	recordRelease()
+}
+
+type owner struct {
+	name    string
+	entries list.List     // of *poolEntry, oldest first; never empty
+	element *list.Element // in ownersBySize
+}
+
+// poolEntry is a connection's membership in a pool, whose mutex guards it.
+type poolEntry struct {
+	conn        *pooledConn
+	owner       *owner // nil once removed
+	element     *list.Element
+	idleElement *list.Element // nil unless idle
+	idleSince   time.Time
 }
 
 // NewPool returns a pool that admits every new connection, at the expense of an old one if it has
 // maxConnectionCount, which must be positive.
-func NewPool(maxConnectionCount int) *Pool { return newPool(maxConnectionCount, -1) }
-
-func newPool(maxConnectionCount, margin int) *Pool {
-	return &Pool{maxConnectionCount: int64(maxConnectionCount), margin: margin, owners: map[string]*list.List{}}
+func NewPool(maxConnectionCount int) *Pool {
+	return &Pool{maxConnectionCount: int64(maxConnectionCount), owners: map[string]*owner{}}
 }
 
-// add counts conn until release is called. The caller must close evicted, which may be nil or conn itself.
-func (p *Pool) add(conn *pooledConn, owner string) (release func(), evicted *pooledConn) {
+// add returns the entry of conn, or nil if the gate refuses it. The caller must close evicted, which may be nil.
+func (p *Pool) add(conn *pooledConn, ownerName string) (entry *poolEntry, evicted *pooledConn) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if p.gate != nil && p.gate.isBusy() && !p.isBelowShare(ownerName) {
+		return nil, nil
+	}
 	if p.connectionCount.Load() >= p.maxConnectionCount {
-		if evicted = p.evict(owner); evicted == nil {
-			return func() {}, conn
+		replaced := p.findReplaceable(ownerName)
+		if replaced == nil {
+			return nil, nil
 		}
+		evicted = replaced.conn
+		p.removeLocked(replaced)
 	}
-	if p.owners[owner] == nil {
-		p.owners[owner] = list.New()
+	if p.owners[ownerName] == nil {
+		p.owners[ownerName] = &owner{name: ownerName}
 	}
-	element := p.owners[owner].PushBack(conn)
+	entry = &poolEntry{conn: conn, owner: p.owners[ownerName]}
+	p.resizeOwner(entry.owner, func() { entry.element = entry.owner.entries.PushBack(entry) })
 	p.connectionCount.Add(1)
-	return func() {
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		p.remove(owner, element)
-	}, evicted
+	return entry, evicted
 }
 
-// evict removes and returns the connection that a new one of newOwner may replace, or returns nil.
-func (p *Pool) evict(newOwner string) *pooledConn {
-	var (
-		oldest      *list.Element
-		oldestOwner string
-		maxCount    = p.margin
-	)
-	if own := p.owners[newOwner]; own != nil {
-		maxCount += own.Len()
+// isBelowShare reports whether another owner has far more connections than the named one. Gateways that
+// translate the addresses of many meters differ by less, and must not interrupt each other's uploads.
+func (p *Pool) isBelowShare(ownerName string) bool {
+	ownCount := 0
+	if own := p.owners[ownerName]; own != nil {
+		ownCount = own.entries.Len()
 	}
-	for owner, connections := range p.owners {
-		if connections.Len() > maxCount {
-			oldest, oldestOwner, maxCount = connections.Front(), owner, connections.Len()
-		}
+	return len(p.ownersBySize) > 2*ownCount+meterConnectionCount
+}
+
+// findReplaceable returns the entry of a full pool that a new connection of ownerName may replace, or nil.
+func (p *Pool) findReplaceable(ownerName string) *poolEntry {
+	if idle := getFront[poolEntry](&p.idle); idle != nil && time.Since(idle.idleSince) >= minIdleTime {
+		return idle
 	}
-	if oldest == nil {
+	if p.gate != nil && !p.isBelowShare(ownerName) {
 		return nil
 	}
-	conn, _ := oldest.Value.(*pooledConn)
-	p.remove(oldestOwner, oldest)
-	return conn
+	return getFront[poolEntry](&getFront[owner](p.ownersBySize[len(p.ownersBySize)-1]).entries)
 }
 
-// remove does nothing if element has been removed already.
-func (p *Pool) remove(owner string, element *list.Element) {
-	if element.Value == nil {
-		return
+func getFront[T any](values *list.List) (front *T) {
+	if element := values.Front(); element != nil {
+		front, _ = element.Value.(*T)
 	}
-	element.Value = nil
+	return front
+}
+
+// resizeOwner calls resize, which adds or removes one entry of o, and moves o to its new size.
+func (p *Pool) resizeOwner(o *owner, resize func()) {
+	if size := o.entries.Len(); size > 0 {
+		p.ownersBySize[size-1].Remove(o.element)
+	}
+	resize()
+	if size := o.entries.Len(); size == 0 {
+		delete(p.owners, o.name)
+	} else {
+		if size > len(p.ownersBySize) {
+			p.ownersBySize = append(p.ownersBySize, list.New())
+		}
+		o.element = p.ownersBySize[size-1].PushBack(o)
+	}
+	if last := len(p.ownersBySize) - 1; p.ownersBySize[last].Len() == 0 {
+		p.ownersBySize = p.ownersBySize[:last]
+	}
+}
+
+// markIdle records whether the connection of entry is between two requests.
+func (p *Pool) markIdle(entry *poolEntry, isIdle bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.clearIdle(entry); isIdle && entry.owner != nil {
+		entry.idleElement, entry.idleSince = p.idle.PushBack(entry), time.Now()
+	}
+}
+
+func (p *Pool) clearIdle(entry *poolEntry) {
+	if entry.idleElement != nil {
+		p.idle.Remove(entry.idleElement)
+		entry.idleElement = nil
+	}
+}
+
+// remove does nothing if entry has been removed already.
+func (p *Pool) remove(entry *poolEntry) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if entry.owner != nil {
+		p.removeLocked(entry)
+	}
+}
+
+func (p *Pool) removeLocked(entry *poolEntry) {
+	p.clearIdle(entry)
+	p.resizeOwner(entry.owner, func() { entry.owner.entries.Remove(entry.element) })
+	entry.owner = nil
 	p.connectionCount.Add(-1)
-	connections := p.owners[owner]
-	if connections.Remove(element); connections.Len() == 0 {
-		delete(p.owners, owner)
+	if p.gate != nil {
+		p.gate.recordRelease()
 	}
 }

@@ -131,11 +131,11 @@ func (s *Service) serveReceipt(ctx context.Context, call *httpapi.Call, receipt 
 	if !isCommitted {
 		return false, err
 	}
-	call.ReleaseIfCrowded()
 	if !isConfirmed {
 		return true, protocol.Errorf(protocol.Overloaded, "the upload of meter %d is stored, and its receipt waits for the coordinator's checkpoint", receipt.MeterID)
 	}
 	s.activity.endUpload(receipt.Round, receipt.MeterID)
 	receipt.Signature = s.receiptSigner.Sign(receipt.Digest())
+	s.board.ReleaseIfCrowded(call, protocol.Cursor{Round: receipt.Round + 1})
 	return true, call.WriteMessage(&protocol.UploadStatus{Receipt: receipt})
 }

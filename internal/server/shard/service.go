@@ -109,6 +109,7 @@ func (s *Service) FillStatus(status *control.ReplicaStatus) {
 		return nil
 	})
 	s.activity.fillStatus(status, s.transfers.countSlow)
+	s.board.FillStatus(status)
 	_, status.FaultRevision = s.faults.getFaults()
 	status.VerificationCount, status.VerificationSeconds = s.verifier.count.Load(), time.Duration(s.verifier.totalTime.Load()).Seconds()
 }
@@ -147,12 +148,11 @@ func (s *Service) serveCheckIn(ctx context.Context, call *httpapi.Call) error {
 	if err := call.ReadMessage(ctx, maxSmallMessageSize, &command.CheckIn); err != nil {
 		return err
 	}
-	call.ReleaseIfCrowded()
 	current, err := s.getTerms(ctx, protocol.Cursor{Round: command.Round, Phase: protocol.PhaseCheckIn})
 	if err != nil {
 		return err
 	}
-	if err := current.round.VerifyCheckIn(&command.CheckIn); err != nil {
+	if err := call.Compute(func() error { return current.round.VerifyCheckIn(&command.CheckIn) }); err != nil {
 		return err
 	}
 	var isPresent bool
@@ -160,10 +160,13 @@ func (s *Service) serveCheckIn(ctx context.Context, call *httpapi.Call) error {
 		isPresent, err = state.checkCheckIn(command.Round, &command.CheckIn)
 		return err
 	})
-	if isPresent || err != nil {
-		return err
+	if err == nil && !isPresent {
+		err = call.SignalDuring(protocol.QueueSignalInterval, func() error { return s.propose(ctx, command, nil) })
 	}
-	return call.SignalDuring(protocol.QueueSignalInterval, func() error { return s.propose(ctx, command, nil) })
+	if err == nil {
+		s.board.ReleaseIfCrowded(call, protocol.Cursor{Round: command.Round, Phase: protocol.PhaseUpload})
+	}
+	return err
 }
 
 func (s *Service) serveInclusion(ctx context.Context, call *httpapi.Call) error {

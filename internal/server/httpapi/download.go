@@ -1,0 +1,48 @@
+package httpapi
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"blindcohort/internal/protocol"
+)
+
+const (
+	// downloadWindowSize bounds the bytes of downloads that clients have not acknowledged. A fleet that wakes
+	// at once then waits on its connections, and neither fills the socket buffers nor the network's queues,
+	// which heartbeats share.
+	downloadWindowSize = 16 << 20
+	// A download that is still in transit after downloadTimeout is limited by its link, and leaves the window.
+	downloadTimeout = 500 * time.Millisecond
+	// A response of at most smallResponseSize needs no window. So much may also await a delayed acknowledgment.
+	smallResponseSize  = 20 << 10
+	drainCheckInterval = 10 * time.Millisecond
+)
+
+// serveDownload sends resource once the window has room for it.
+func (b *Board) serveDownload(ctx context.Context, call *Call, resource Resource) error {
+	size := int64(min(len(resource.body), downloadWindowSize))
+	if size <= smallResponseSize {
+		return call.WriteResource(resource)
+	}
+	if !b.downloads.TryAcquire(size) {
+		if err := call.SignalDuring(protocol.QueueSignalInterval, func() error { return b.downloads.Acquire(ctx, size) }); err != nil {
+			return protocol.Errorf(protocol.Unavailable, "the request ended while it waited for the download window: %v", err)
+		}
+	}
+	leaveWindow, deadline := sync.OnceFunc(func() { b.downloads.Release(size) }), time.Now().Add(downloadTimeout)
+	timer, conn := time.AfterFunc(downloadTimeout, leaveWindow), getMeterConn(call.request)
+	err := call.WriteResource(resource)
+	timer.Stop()
+	var checkDrained func()
+	checkDrained = func() {
+		if conn != nil && time.Now().Before(deadline) && countUnacknowledgedBytes(conn.Conn) > smallResponseSize {
+			time.AfterFunc(drainCheckInterval, checkDrained)
+		} else {
+			leaveWindow()
+		}
+	}
+	checkDrained()
+	return err
+}

@@ -1,0 +1,47 @@
+package httpapi
+
+import (
+	"context"
+	"strconv"
+	"time"
+
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/server/machine"
+)
+
+// Hold returns the watched value once isReady accepts it, or when the time that the client allows in
+// [protocol.WaitHeader] has passed. It fails as soon as the replica becomes unavailable, since the value may
+// then change everywhere else.
+func Hold[T any](ctx context.Context, call *Call, watch *machine.Watch[T], isReady func(T) bool) (T, error) {
+	value, _ := watch.Get()
+	if call.Err() != nil || isReady(value) {
+		return value, call.Err()
+	}
+	if call.isCrowded() {
+		call.writer.Header().Set("Connection", "close")
+		return value, protocol.Errorf(protocol.Overloaded, "the server has too many connections to hold this request")
+	}
+	return holdFor(ctx, call, call.getWait(), watch, isReady)
+}
+
+func holdFor[T any](ctx context.Context, call *Call, duration time.Duration, watch *machine.Watch[T], isReady func(T) bool) (T, error) {
+	ctx, cancel := context.WithTimeout(ctx, duration)
+	defer cancel()
+	defer context.AfterFunc(call.availability, cancel)()
+	value := watch.WaitUntil(ctx, isReady)
+	if call.availability.Err() != nil {
+		return value, protocol.Errorf(protocol.Unavailable, "the replica has stopped serving")
+	}
+	return value, nil
+}
+
+// getWait returns the value of [protocol.WaitHeader].
+func (c *Call) getWait() time.Duration {
+	return min(c.parseDuration(protocol.WaitHeader, time.Millisecond), protocol.MaxWait)
+}
+
+// parseDuration returns zero if the header is absent or invalid.
+func (c *Call) parseDuration(name string, unit time.Duration) time.Duration {
+	count, _ := strconv.ParseUint(c.request.Header.Get(name), 10, 31)
+	return time.Duration(count) * unit
+}

@@ -1,0 +1,66 @@
+package httpapi
+
+import (
+	"sync/atomic"
+	"time"
+
+	"blindcohort/internal/protocol"
+)
+
+// A crowded server defers the meters that wait for a phase. It cannot know when that phase starts, so they
+// return at a steady rate, and are deferred again if they are early. Those that it holds cover the first seconds
+// of the phase, and the rate keeps it busy from then on.
+const (
+	// waitingReturnRate is about what one replica's network can serve. A replica that completes less defers
+	// the excess at its listener, which costs no handshake.
+	waitingReturnRate = 1500
+	// The meters that a crowded server holds are work for at least minWaitingDelay.
+	minWaitingDelay = 2 * time.Second
+	// A round lasts at least minResultDelay beyond a meter's upload, if the pause before the next one counts.
+	minResultDelay = 10 * time.Second
+)
+
+// waitingMeters holds the meters that a board has deferred or holds.
+type waitingMeters struct {
+	forKey, forOpening *Pacer
+	heldCount          atomic.Int64 // of the requests that are held briefly
+}
+
+func newWaitingMeters() *waitingMeters {
+	return &waitingMeters{
+		forKey:     NewPacer(PacerOptions{MinRate: waitingReturnRate, MaxDelay: protocol.MaxReturnDelay / 2}),
+		forOpening: NewPacer(PacerOptions{MinRate: waitingReturnRate, MaxDelay: protocol.MaxReturnDelay}),
+	}
+}
+
+// scheduleReturn returns the delay of a meter that waits for target, which current has not reached. The shortest
+// delay grows with the age of the phase, so a long phase costs a meter few connections.
+func (w *waitingMeters) scheduleReturn(call *Call, current *publication, target protocol.Cursor) time.Duration {
+	cursor, age := current.directive.Announcement.Cursor, time.Since(current.phaseStart)
+	// No phase ends before the meters that were deferred at the listener have had their turn.
+	backlogTime := getMeterConn(call.request).admission.pacer.GetBacklogTime()
+	switch {
+	case cursor.Phase == protocol.PhaseIdle:
+		return w.forOpening.ScheduleReturn(max(age/4, minWaitingDelay, time.Until(current.openingTime)))
+	case target.Round == cursor.Round && target.Phase <= protocol.PhaseUpload:
+		return w.forKey.ScheduleReturn(max(age/4, minWaitingDelay, backlogTime))
+	default:
+		return w.forOpening.ScheduleReturn(max(age, backlogTime, w.forKey.GetBacklogTime(), minResultDelay))
+	}
+}
+
+// ReleaseIfCrowded adds a return time to the successful response of a meter that will next wait for target, if
+// the server is short of connections. That saves the connection on which its poll would be deferred.
+func (b *Board) ReleaseIfCrowded(call *Call, target protocol.Cursor) {
+	if current, _ := b.watch.Get(); call.isCrowded() && !hasReached(target)(current) {
+		setReturnTime(call.writer.Header(), b.waiting.scheduleReturn(call, current, target))
+	}
+}
+
+// countDeferred returns the number of deferred meters that phase needs.
+func (w *waitingMeters) countDeferred(phase protocol.Phase) int {
+	if phase <= protocol.PhaseCheckIn {
+		return w.forOpening.CountDeferred()
+	}
+	return w.forKey.CountDeferred()
+}
