@@ -185,6 +185,11 @@ func (g Group) SendDirective(ctx context.Context, directive *Directive) error {
 	return g.post(ctx, directive, RouteDirective)
 }
 
+// GetTickets returns the tickets of a shard's check-ins so far.
+func (g Group) GetTickets(ctx context.Context, round protocol.RoundID) (*Tickets, error) {
+	return fetch[Tickets](ctx, g, RouteTickets, round)
+}
+
 // GetRoster returns a shard's closed roster.
 func (g Group) GetRoster(ctx context.Context, round protocol.RoundID) (*Roster, error) {
 	return fetch[Roster](ctx, g, RouteRoster, round)

@@ -20,6 +20,7 @@ const (
 // Routes of a shard, for the coordinator.
 const (
 	RouteDirective protocol.Route = "POST /directive"
+	RouteTickets   protocol.Route = "GET /rounds/{round}/tickets"
 	RouteRoster    protocol.Route = "GET /rounds/{round}/roster"
 	RouteSum       protocol.Route = "GET /rounds/{round}/sum"
 )
@@ -75,6 +76,12 @@ func (d *Directive) Code(c *wire.Codec) {
 func (d *Directive) IsAfter(round protocol.RoundID, revision uint64) bool {
 	return d.Announcement.Round > round || d.Announcement.Round == round && d.Revision > revision
 }
+
+// Tickets holds the committee tickets that a replica of a shard has so far.
+type Tickets []protocol.Ticket
+
+// Code implements [wire.Message].
+func (t *Tickets) Code(c *wire.Codec) { wire.List(c, (*[]protocol.Ticket)(t)) }
 
 // Roster is a shard's summary of a closed check-in.
 type Roster struct {

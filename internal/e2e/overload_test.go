@@ -142,7 +142,7 @@ func (o *overload) newInterceptor(homeIndex int) func(context.Context, *client.R
 		if request.Route == protocol.RouteCiphertext {
 			time.Sleep(500 * time.Millisecond) // the link's latency, during which the buffer is reserved
 		}
-		if request.Route == protocol.RouteMessage && request.Arguments[1] == protocol.KindDeal {
+		if request.Route == protocol.RouteMessage && request.Stream != nil {
 			o.slowDeals.Do(func() {
 				stalled := *request
 				for _, member := range o.Layout.Groups[0] {

@@ -1,9 +1,7 @@
 package hostile
 
 import (
-	"bytes"
 	"context"
-	"errors"
 	"net/http"
 	"slices"
 	"sync"
@@ -15,6 +13,7 @@ import (
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/crypto/lattice/keyshare"
 	"blindcohort/internal/crypto/lattice/keyshare/keysharetest"
+	"blindcohort/internal/meter/keyholder/keyholdertest"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/wire"
 )
@@ -52,17 +51,15 @@ func TestOversizedDealsAreDiscardedAndAttributed(t *testing.T) {
 	}
 }
 
-// dishonestDealer corrupts all shares of the round's first deal. It also delays every other member's
+// dishonestDealer is the first member to send anything, and corrupts all its shares. It also delays every other member's
 // download of the deals until that dealer's own complaint is stored: members that ask for a proposal
 // which no longer exists must still be able to deal its replacement.
 type dishonestDealer struct {
-	complained chan struct{}
+	stored, complained chan struct{}
 
-	dealOnce, complaintOnce sync.Once
-	// The next three are written once, in dealOnce.
-	home        *clustertest.Home
-	memberIndex int
-	err         error
+	selectOnce, storedOnce, complaintOnce sync.Once
+	home                                  *clustertest.Home // written in selectOnce
+	memberIndex                           int               // written in storedOnce
 
 	mutex             sync.Mutex
 	complaint         protocol.Complaint
@@ -73,23 +70,16 @@ func (d *dishonestDealer) intercept(ctx context.Context, home *clustertest.Home,
 	if request.Route != protocol.RouteMessage {
 		return send(ctx, request)
 	}
-	kind, isFirstDeal := getArgument[protocol.MessageKind](request, 1), false
-	if kind != protocol.KindDeal && kind != protocol.KindFetchDeals && kind != protocol.KindComplain {
-		return send(ctx, request)
-	}
-	// Other requests wait here until the corrupt deal is stored, so it is among the first 20.
-	d.dealOnce.Do(func() {
-		isFirstDeal, d.home = true, home
-		d.err = control.Retry(ctx, func() error { return d.sendCorruptDeal(ctx, *request, send) })
-	})
-	if isFirstDeal {
-		return client.Response{Status: http.StatusOK}, nil
+	kind := getArgument[protocol.MessageKind](request, 1)
+	d.selectOnce.Do(func() { d.home = home })
+	switch {
+	case home == d.home && (kind == protocol.KindShares || kind == protocol.KindDeal):
+		request = keyholdertest.CorruptShares(request, 0, lattice.CommitteeSize)
+	case kind == protocol.KindDeal: // so that the corrupt deal is among the first 20
+		waitForSignal(ctx, d.stored)
 	}
 	if kind == protocol.KindFetchDeals && home != d.home {
-		select {
-		case <-d.complained:
-		case <-ctx.Done():
-		}
+		waitForSignal(ctx, d.complained)
 	}
 	response, err := send(ctx, request)
 	if err == nil && response.Status == http.StatusOK {
@@ -104,6 +94,14 @@ func (d *dishonestDealer) observe(kind protocol.MessageKind, request *client.Req
 	if kind == protocol.KindFetchDeals {
 		return wire.Unmarshal(response.Body, &d.certifiedDealings)
 	}
+	if kind == protocol.KindDeal {
+		d.storedOnce.Do(func() {
+			var deal protocol.Deal
+			err = wire.Unmarshal(request.Body[1], &deal)
+			d.memberIndex = deal.DealerIndex
+			close(d.stored)
+		})
+	}
 	if kind == protocol.KindComplain {
 		d.complaintOnce.Do(func() {
 			err = wire.Unmarshal(request.Body[1], &d.complaint)
@@ -113,38 +111,16 @@ func (d *dishonestDealer) observe(kind protocol.MessageKind, request *client.Req
 	return err
 }
 
-func (d *dishonestDealer) sendCorruptDeal(ctx context.Context, request client.Request, send client.Sender) error {
-	var (
-		encoded bytes.Buffer
-		shares  protocol.Sealed
-		deal    protocol.Deal
-	)
-	if err := errors.Join(request.Stream.WriteTo(ctx, &encoded), wire.Unmarshal(encoded.Bytes(), &shares), wire.Unmarshal(request.Body[1], &deal)); err != nil {
-		return err
-	}
-	for _, share := range shares {
-		share[len(share)/2]++
-	}
-	d.memberIndex = deal.DealerIndex
-	request.Body, request.Stream = append(slices.Clip(request.Body), wire.Marshal(&shares)), nil
-	response, err := send(ctx, &request)
-	if err == nil && response.Status != http.StatusOK {
-		return protocol.Errorf(protocol.Code(response.Status), "corrupt deal: %s", response.Body)
-	}
-	return err
-}
-
 func TestDealerWithBadSharesIsDiscarded(t *testing.T) {
 	skipIfShort(t)
 	cluster := clustertest.Start(t, clustertest.Options{MeterCount: clusterMeterCount})
-	dealer := &dishonestDealer{complained: make(chan struct{})}
+	dealer := &dishonestDealer{stored: make(chan struct{}), complained: make(chan struct{})}
 	for _, home := range cluster.Homes {
 		home.Config.Network.Intercept = func(ctx context.Context, request *client.Request, send client.Sender) (client.Response, error) {
 			return dealer.intercept(ctx, home, request, send)
 		}
 	}
 	summary := cluster.RunRound(cluster.NewContext())
-	cluster.Check(dealer.err)
 	if summary.Outcome != control.Published || !summary.Slots[0].Released {
 		t.Errorf("summary is %+v, expected slot 0 to be released", summary)
 	}

@@ -43,9 +43,9 @@ func (d *selectiveDealer) intercept(ctx context.Context, home *clustertest.Home,
 	}
 	firstCheatedIndex := lattice.CommitteeSize - d.cheatedCount
 	switch kind, index := getArgument[protocol.MessageKind](request, 1), envelope.MemberIndex; {
-	case kind == protocol.KindDeal && index == 0:
+	case index == 0 && (kind == protocol.KindShares || kind == protocol.KindDeal):
 		response, err := send(ctx, keyholdertest.CorruptShares(request, firstCheatedIndex, lattice.CommitteeSize))
-		if response.Status == http.StatusOK {
+		if kind == protocol.KindDeal && response.Status == http.StatusOK {
 			d.storedOnce.Do(func() { d.home = home; close(d.stored) })
 		}
 		return response, err

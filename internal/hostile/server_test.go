@@ -158,6 +158,8 @@ func (s *server) answer(request *client.Request, body []byte) (wire.Message, err
 		return &s.bundle, nil
 	case protocol.RouteRoundKey:
 		return &s.key, nil
+	case protocol.RouteMembers:
+		return &protocol.Members{BundleDigest: s.committee.BundleDigest, Tickets: s.committee.Tickets}, nil
 	case protocol.RouteCommittee:
 		return &s.committee, nil
 	case protocol.RouteRangeRecords, protocol.RouteRange:

@@ -134,16 +134,31 @@ func (s *script) listMembers(start, end int) (meterIDs []identity.MeterID) {
 	return meterIDs
 }
 
-// collectDeals asks the first members to deal and proposes their key.
+// collectDeals asks the first members to deal, half of them with early shares, and proposes their key.
 func (s *script) collectDeals() {
+	s.t.Helper()
+	earlyShares := s.collectShares(lattice.Threshold / 2)
+	s.dealings = s.requestDealings()
+	for dealerIndex, shares := range earlyShares {
+		if s.dealings[dealerIndex].Shares != nil {
+			s.t.Fatalf("member %d sent its shares twice", dealerIndex)
+		}
+		s.dealings[dealerIndex].Shares = shares
+	}
+	s.progress.HasShares = nil
+	s.proposeKey()
+}
+
+// requestDealings returns what the first members send in the deal phase.
+func (s *script) requestDealings() (dealings []protocol.Dealing) {
 	s.t.Helper()
 	s.progress.DealerCount = lattice.Threshold
 	s.enterPhase(protocol.PhaseDeal)
 	messages := s.takeMessages(protocol.KindDeal)
 	for _, dealerIndex := range slices.Sorted(maps.Keys(messages)) {
-		s.dealings = append(s.dealings, decode[protocol.Dealing](s.t, messages[dealerIndex]))
+		dealings = append(dealings, decode[protocol.Dealing](s.t, messages[dealerIndex]))
 	}
-	s.proposeKey()
+	return dealings
 }
 
 func (s *script) proposeKey() {

@@ -16,12 +16,13 @@ import (
 	"blindcohort/internal/protocol"
 )
 
-// On one core, a request that is open while the learner runs lets the server measure the learner.
+// On one core, a request that is open while the learner runs lets the server measure the learner. This
+// server asks for the member's shares at once.
 func TestKeyHolderIsSilentDuringPrivateWork(t *testing.T) {
 	getRecording(t).attested.resume(t, func(s *script) {
 		meterID := s.listMembers(0, 1)[0]
 		s.disks[meterID] = new(store.Memory)
-		s.announcement.Phase, s.progress = protocol.PhaseCheckIn, protocol.Progress{}
+		s.announcement.Phase, s.progress = protocol.PhaseCheckIn, protocol.Progress{Phase: protocol.PhaseCheckIn, Revision: 1, HasMembers: true, DealerCount: 1}
 		var openCount, progressCount, workCount atomic.Int32
 		checkSilence := func(ctx context.Context) {
 			workCount.Add(1)
@@ -44,6 +45,9 @@ func TestKeyHolderIsSilentDuringPrivateWork(t *testing.T) {
 			if request.Route == protocol.RouteProgress {
 				progressCount.Add(1)
 			}
+			if request.Route == protocol.RouteMembers { // the empty disk gives the member a new ticket
+				s.committee.Tickets[0] = *s.checkIns[meterID].Ticket
+			}
 			openCount.Add(1)
 			defer openCount.Add(-1)
 			return s.serve(ctx, request, send)
@@ -51,6 +55,9 @@ func TestKeyHolderIsSilentDuringPrivateWork(t *testing.T) {
 		ctx, cancel := context.WithTimeout(s.t.Context(), time.Minute)
 		defer cancel()
 		(&clustertest.Home{Config: config}).Participate(ctx)
+		if len(s.takeMessages(protocol.KindShares)) != 1 {
+			s.t.Error("the member sent no shares during check-in")
+		}
 		if progressCount.Load() == 0 || workCount.Load() != 2 {
 			s.t.Errorf("the meter polled the progress %d times and did private work %d times, expected a poll, one idle call and one training",
 				progressCount.Load(), workCount.Load())

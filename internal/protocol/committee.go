@@ -13,8 +13,7 @@ import (
 // SealOverhead is the number of bytes that HPKE adds to a message for one key holder.
 const SealOverhead = 32 + 16
 
-// Committee fixes the roster and the key holders of a round. A member's index is the index of its
-// ticket.
+// Committee repeats the [Members] of a round, and fixes its roster.
 type Committee struct {
 	BundleDigest  wire.Digest
 	RosterSize    int
@@ -37,19 +36,20 @@ func (m *Committee) NewVote(memberIndex int, signature identity.Signature) Vote 
 	return vote
 }
 
-// Session is a round with its committee: the context of the key holders' messages.
+// Session is a round with its committee: the context of everything that follows the roster.
 type Session struct {
-	*Round
-	Committee  *Committee
-	Digest     wire.Digest // of the committee
-	Parameters *lattice.Parameters
+	*Membership // derived from Committee
+	Committee   *Committee
+	Digest      wire.Digest // of the committee
+	Parameters  *lattice.Parameters
 }
 
 // NewSession checks the committee's sizes against the policy. A key holder must also call
-// [Session.VerifyTickets].
+// [Membership.VerifyTickets].
 func (r *Round) NewSession(committee *Committee) (*Session, error) {
-	if len(committee.Tickets) != lattice.CommitteeSize {
-		return nil, fmt.Errorf("committee has %d tickets, expected %d", len(committee.Tickets), lattice.CommitteeSize)
+	membership, err := r.NewMembership(&Members{BundleDigest: committee.BundleDigest, Tickets: committee.Tickets})
+	if err != nil {
+		return nil, err
 	}
 	if count, limit := len(committee.RosterDigests), r.Task.Policy.RangeLimit(); count < 1 || count > limit {
 		return nil, fmt.Errorf("roster has %d ranges, expected 1 to %d", count, limit)
@@ -58,45 +58,11 @@ func (r *Round) NewSession(committee *Committee) (*Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Session{Round: r, Committee: committee, Digest: r.Hash("committee", committee), Parameters: parameters}, nil
+	return &Session{Membership: membership, Committee: committee, Digest: r.Hash("committee", committee), Parameters: parameters}, nil
 }
 
-// VerifyTickets checks that all tickets are valid and belong to distinct meters.
-func (s *Session) VerifyTickets() error {
-	members := make(meterSet, lattice.CommitteeSize)
-	for index := range s.Committee.Tickets {
-		ticket := &s.Committee.Tickets[index]
-		if err := members.add(ticket.Vote.Credential.MeterID); err != nil {
-			return err
-		}
-		if err := s.verifyTicket(ticket); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// VerifyMember checks that the member with the given index signed digest.
-func (s *Session) VerifyMember(memberIndex int, digest wire.Digest, signature identity.Signature) error {
-	if memberIndex < 0 || memberIndex >= lattice.CommitteeSize {
-		return Errorf(Malformed, "member index %d is not below %d", memberIndex, lattice.CommitteeSize)
-	}
-	if !s.Committee.Tickets[memberIndex].Vote.Credential.SigningKey.Verify(digest, signature) {
-		return Errorf(Unauthorized, "signature of member %d is invalid", memberIndex)
-	}
-	return nil
-}
-
-// HashSender binds a label to the committee and to one of its members.
-func (s *Session) HashSender(label string, memberIndex int, messages ...wire.Message) wire.Digest {
-	sender := wire.Func(func(c *wire.Codec) {
-		s.Digest.Code(c)
-		c.Int(&memberIndex)
-	})
-	return s.Hash(label, append([]wire.Message{sender}, messages...)...)
-}
-
-// Deal is the public part of a dealer's contribution to the round key.
+// Deal is the public part of a dealer's contribution to the round key. A dealer reveals it only after it has
+// fixed the roster, so every c1 is committed before the key exists.
 type Deal struct {
 	DealerIndex int
 	Piece       []byte             // opens the PieceHash of the dealer's ticket
@@ -112,10 +78,10 @@ func (d *Deal) Code(c *wire.Codec) {
 	d.Signature.Code(c)
 }
 
-// HashDeal returns the digest that a dealer signs. The committee's digest covers the piece.
+// HashDeal returns the digest that a dealer signs. The committee's digest covers the piece and the roster.
 func (s *Session) HashDeal(deal *Deal) wire.Digest {
 	commitmentHash := wire.Digest(sha256.Sum256(deal.Commitment))
-	return s.HashSender("deal", deal.DealerIndex, &commitmentHash)
+	return s.HashSender("deal", deal.DealerIndex, &s.Digest, &commitmentHash)
 }
 
 // VerifyDeal checks the public part of a deal.
@@ -130,11 +96,6 @@ func (s *Session) VerifyDeal(deal *Deal) error {
 		return Errorf(Malformed, "piece of dealer %d: %v", deal.DealerIndex, err)
 	}
 	return nil
-}
-
-// HashDealContext returns what a deal's shares and proof are bound to.
-func (s *Session) HashDealContext(dealerIndex int) wire.Digest {
-	return s.HashSender("deal-context", dealerIndex)
 }
 
 // VerifyComplaint returns an error unless the dealer signed the complaint's deal. It reports whether the

@@ -13,7 +13,9 @@ import (
 type Progress struct {
 	Phase         Phase
 	Revision      uint64      // rises when there may be new work
+	HasMembers    bool        // [Members] is fixed, which it may be from PhaseCheckIn on
 	DealerCount   int         // members with a lower index are asked to deal
+	HasShares     []bool      // by member: the coordinator has its encrypted shares, and needs only its [Deal]
 	Certificate   wire.Digest // from PhaseReview on: digest of the proposed certificate
 	GateCount     int         // members that have sent gate shares
 	VerifierCount int         // expected number of verifiers per range
@@ -24,11 +26,19 @@ type Progress struct {
 func (p *Progress) Code(c *wire.Codec) {
 	wire.Uint8(c, &p.Phase)
 	wire.Uint64(c, &p.Revision)
+	c.Bool(&p.HasMembers)
 	c.Int(&p.DealerCount)
+	c.LimitList(lattice.CommitteeSize)
+	wire.ListFunc(c, &p.HasShares, (*wire.Codec).Bool)
 	p.Certificate.Code(c)
 	c.Int(&p.GateCount)
 	c.Int(&p.VerifierCount)
 	wire.ListFunc(c, &p.Attested, (*wire.Codec).Bool)
+}
+
+// HasSharesOf reports whether the coordinator has the encrypted shares of a dealer.
+func (p *Progress) HasSharesOf(dealerIndex int) bool {
+	return dealerIndex < len(p.HasShares) && p.HasShares[dealerIndex]
 }
 
 // MessageKind names a key holder's request. The request body is an [Envelope] and then the message.
@@ -36,7 +46,8 @@ type MessageKind string
 
 // The key holders' requests, in the order of a round, with their messages and responses.
 const (
-	KindDeal        MessageKind = "deal"         // [Dealing]
+	KindShares      MessageKind = "shares"       // no message, and then [Sealed] shares; also before the roster
+	KindDeal        MessageKind = "deal"         // [Dealing]; without shares if the coordinator has them
 	KindFetchDeals  MessageKind = "fetch-deals"  // the uint64 [Progress.Revision] seen; the response is [DealInbox]
 	KindReview      MessageKind = "review"       // the digest of the certificate whose deals the member accepts
 	KindComplain    MessageKind = "complain"     // [Complaint]
@@ -55,8 +66,8 @@ const EnvelopeSize = 4 + sha256.Size + len(identity.Signature{})
 // Envelope authenticates a key holder's request before the coordinator reads its message.
 type Envelope struct {
 	MemberIndex int
-	MessageHash wire.Digest        // SHA-256 of the message; of a [Dealing], only of its [Deal]
-	Signature   identity.Signature // over [Session.HashEnvelope]
+	MessageHash wire.Digest        // SHA-256 of the message; a dealer's shares are not part of it
+	Signature   identity.Signature // over [Membership.HashEnvelope]
 }
 
 // Code implements [wire.Message].
@@ -67,8 +78,8 @@ func (e *Envelope) Code(c *wire.Codec) {
 }
 
 // HashEnvelope returns the digest that a key holder signs to send a message.
-func (s *Session) HashEnvelope(kind MessageKind, envelope *Envelope) wire.Digest {
-	return s.HashSender("envelope/"+string(kind), envelope.MemberIndex, &envelope.MessageHash)
+func (m *Membership) HashEnvelope(kind MessageKind, envelope *Envelope) wire.Digest {
+	return m.HashSender("envelope/"+string(kind), envelope.MemberIndex, &envelope.MessageHash)
 }
 
 // Sealed holds one HPKE ciphertext per member index. In an inbox, absent senders have empty entries.
@@ -168,10 +179,11 @@ func (s *Session) getDealSize() int {
 	return 3*integerSize + s.Parameters.PieceSize() + s.Parameters.DealCommitmentSize() + len(identity.Signature{})
 }
 
-// GetDealingSize returns the encoded size of a dealer's [Dealing].
-func (s *Session) GetDealingSize() int {
-	return s.getDealSize() + GetSealedSize(s.Parameters.DealShareSize())
-}
+// GetSharesSize returns the encoded size of a dealer's [Sealed] shares.
+func (m *Membership) GetSharesSize() int { return GetSealedSize(m.HeaderParameters.DealShareSize()) }
+
+// GetDealingSize returns the encoded size of a dealer's [Dealing] with its shares.
+func (s *Session) GetDealingSize() int { return s.getDealSize() + s.GetSharesSize() }
 
 // GetComplaintSize returns the encoded size of a [Complaint] with a share.
 func (s *Session) GetComplaintSize() int {

@@ -20,7 +20,7 @@ func FuzzMessages(f *testing.F) {
 	wiretest.Fuzz(f,
 		new(protocol.Announcement), new(protocol.Bundle), new(protocol.CheckIn), new(protocol.Record), new(protocol.UploadStatus),
 		new(protocol.Commitment), new(protocol.Projections), new(protocol.PolynomialHash), new(protocol.Admission),
-		new(protocol.Progress), new(protocol.Committee), new(protocol.Envelope), new(protocol.Dealing), new(protocol.DealInbox),
+		new(protocol.Progress), new(protocol.Members), new(protocol.Committee), new(protocol.Envelope), new(protocol.Dealing), new(protocol.DealInbox),
 		new(protocol.Complaint), new(protocol.RoundKey), &protocol.RangePage{Entries: entries}, new(protocol.RangeRequest), new(protocol.Attestation), new(protocol.Tally),
 		new(protocol.Endorsements), new(protocol.Sealed), new(protocol.Release), &protocol.Evidence{Task: *protocoltest.NewTask(1)})
 }

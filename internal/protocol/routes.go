@@ -38,6 +38,7 @@ const (
 // Routes of the coordinator.
 const (
 	RouteProgress    Route = "GET /rounds/{round}/progress/after/{revision}" // held until the revision is higher
+	RouteMembers     Route = "GET /rounds/{round}/members"
 	RouteCommittee   Route = "GET /rounds/{round}/committee"
 	RouteMessage     Route = "POST /rounds/{round}/messages/{kind}"
 	RouteAttestation Route = "POST /rounds/{round}/attestations"

@@ -12,44 +12,6 @@ import (
 	"blindcohort/internal/wire"
 )
 
-// dealer sends the member's deal in the background. The upload can be slow, and becomes unnecessary
-// as soon as 20 other deals have arrived; the member must be free to review those.
-type dealer struct {
-	cancel   context.CancelFunc
-	done     chan struct{} // nil unless started
-	isStored bool          // written before done is closed
-}
-
-func (d *dealer) start(ctx context.Context, h *holder) {
-	if d.done != nil {
-		select {
-		case <-d.done:
-			d.stop()
-		default:
-			return
-		}
-	}
-	if d.isStored {
-		return
-	}
-	ctx, d.cancel = context.WithCancel(ctx)
-	done, seed := make(chan struct{}), h.state.seed
-	d.done = done
-	go func() {
-		defer close(done)
-		// After a failure the coordinator asks other members, or this one again.
-		d.isStored = h.sendDeal(ctx, seed) == nil
-	}()
-}
-
-func (d *dealer) stop() {
-	if d.done != nil {
-		d.cancel()
-		<-d.done
-		d.done = nil
-	}
-}
-
 // sampleSecrets returns the secrets behind a ticket's piece, which the caller must erase.
 func sampleSecrets(meter *device.Device, parameters *lattice.Parameters, seed *keyshare.Seed) *keyshare.Secrets {
 	secrets := keyshare.SampleSecrets(parameters, seed)
@@ -59,32 +21,73 @@ func sampleSecrets(meter *device.Device, parameters *lattice.Parameters, seed *k
 	return secrets
 }
 
-// sendDeal sends the member's deal. The seed and the committee determine it, and both are fixed for
-// the round, so sending it again is not a second deal.
-func (h *holder) sendDeal(ctx context.Context, seed *keyshare.Seed) error {
-	var deal *keyshare.Deal
-	err := h.computeWithSecrets(ctx, func() (err error) {
-		secrets := sampleSecrets(h.Device, h.session.Parameters, seed)
+// computeDeal returns the member's deal, which the caller must erase, and keeps its public part. The seed
+// and the members determine it, and both are fixed for the round, so computing it again is not a second deal.
+func (h *holder) computeDeal(ctx context.Context) (deal *keyshare.Deal, err error) {
+	err = h.computeWithSecrets(ctx, func() (err error) {
+		secrets := sampleSecrets(h.Device, h.membership.HeaderParameters, h.state.seed)
 		defer secrets.Erase()
-		deal, err = keyshare.NewDeal(secrets, h.session.HashDealContext(h.index))
+		deal, err = keyshare.NewDeal(secrets, h.membership.HashDealContext(h.MemberIndex))
 		return err
 	})
+	if err == nil {
+		h.deal = &protocol.Deal{DealerIndex: h.MemberIndex, Piece: deal.Piece, Commitment: deal.Commitment}
+	}
+	return deal, err
+}
+
+// sendShares sends the encrypted shares without the piece and the commitment. Those of 19 members are
+// uniform, so they say nothing about the key.
+func (h *holder) sendShares(ctx context.Context) error {
+	deal, err := h.computeDeal(ctx)
 	if err != nil {
 		return err
 	}
 	defer deal.Erase()
-	public := protocol.Deal{DealerIndex: h.index, Piece: deal.Piece, Commitment: deal.Commitment}
+	return h.sendDealerRequest(ctx, h.appendShares(h.newRequest(protocol.KindShares, nil), deal))
+}
+
+// sendDeal reveals the piece and the commitment, under a signature that covers the roster.
+func (h *holder) sendDeal(ctx context.Context, progress *protocol.Progress) error {
+	hasShares := progress.HasSharesOf(h.MemberIndex)
+	var deal *keyshare.Deal
+	if h.deal == nil || !hasShares {
+		var err error
+		if deal, err = h.computeDeal(ctx); err != nil {
+			return err
+		}
+		defer deal.Erase()
+	}
+	public := *h.deal
 	public.Signature = h.Keys.Signer.Sign(h.session.HashDeal(&public))
 	request := h.newRequest(protocol.KindDeal, wire.Marshal(&public))
+	if !hasShares {
+		return h.sendDealerRequest(ctx, h.appendShares(request, deal))
+	}
+	request.Body = append(request.Body, wire.Marshal(new(protocol.Sealed)))
+	return h.sendDealerRequest(ctx, request)
+}
+
+func (h *holder) appendShares(request client.Request, deal *keyshare.Deal) client.Request {
 	request.AwaitsSignal = true // a refusal must not cost the whole upload
 	request.Stream = &client.Stream{
-		Size:    protocol.GetSealedSize(h.session.Parameters.DealShareSize()),
+		Size:    h.membership.GetSharesSize(),
 		WriteTo: func(ctx context.Context, writer io.Writer) error { return h.writeShares(ctx, writer, deal) },
 	}
-	connection := h.Client.NewSession(h.coordinator)
-	defer connection.Close()
-	_, err = connection.Send(ctx, request)
-	return err
+	return request
+}
+
+// sendDealerRequest also succeeds if the deal has been discarded, since the member must not send it again.
+func (h *holder) sendDealerRequest(ctx context.Context, request client.Request) error {
+	connection := h.connection
+	if request.Stream != nil { // the member polls meanwhile
+		connection = h.Client.NewSession(h.coordinator)
+		defer connection.Close()
+	}
+	if _, err := connection.Send(ctx, request); protocol.GetCode(err) != protocol.Conflict {
+		return err
+	}
+	return nil
 }
 
 // writeShares writes the encoding of a [protocol.Sealed] with the deal's shares. They would fill half of

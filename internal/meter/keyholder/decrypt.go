@@ -38,32 +38,21 @@ func (h *holder) loadManifest(ctx context.Context, certificate wire.Digest) erro
 }
 
 func (h *holder) endorseManifest(ctx context.Context, certificate wire.Digest) error {
-	if err := h.loadManifest(ctx, certificate); err != nil || h.hasEndorsed {
+	if err := h.loadManifest(ctx, certificate); err != nil {
 		return err
 	}
 	digest := h.session.HashManifest(h.manifest)
 	if err := h.state.Decide(DecisionEndorsement, digest); err != nil {
 		return err
 	}
-	h.hasEndorsed = true
 	return h.send(ctx, protocol.KindEndorse, new(h.Keys.Signer.Sign(digest)))
 }
 
-// decrypt advances through the gate and the release as far as the other members' shares allow, and
-// reports whether the release is stored.
-func (h *holder) decrypt(ctx context.Context, progress *protocol.Progress) (bool, error) {
-	if h.gateShares == nil {
-		if err := h.sendGateShare(ctx); err != nil {
-			return false, err
-		}
-		h.gateShares = make(map[int][]byte)
-	}
-	if progress.GateCount < lattice.AgreementQuorum {
-		return false, nil
-	}
+// sendRelease applies the gate and sends the release, if enough of the other members' gate shares agree.
+func (h *holder) sendRelease(ctx context.Context) error {
 	var inbox protocol.Sealed
 	if err := h.fetch(ctx, protocol.KindFetchGates, &inbox); err != nil {
-		return false, err
+		return err
 	}
 	var release *protocol.Release
 	err := h.computeWithSecrets(ctx, func() (err error) {
@@ -71,11 +60,11 @@ func (h *holder) decrypt(ctx context.Context, progress *protocol.Progress) (bool
 		return err
 	})
 	if errors.Is(err, lattice.ErrNeedMoreShares) {
-		return false, nil
+		return errDeferred
 	} else if err != nil {
-		return false, err
+		return err
 	}
-	return true, h.send(ctx, protocol.KindRelease, release)
+	return h.send(ctx, protocol.KindRelease, release)
 }
 
 // hashGateShare returns the digest that a member signs for its gate share.
@@ -124,7 +113,7 @@ func (h *holder) sealGateShare() (protocol.Sealed, error) {
 		return nil, err
 	}
 	defer clear(share)
-	signature := h.Keys.Signer.Sign(h.hashGateShare(manifest, h.index, share))
+	signature := h.Keys.Signer.Sign(h.hashGateShare(manifest, h.MemberIndex, share))
 	plaintext := slices.Concat(signature[:], share)
 	defer clear(plaintext)
 	sealed := make(protocol.Sealed, lattice.CommitteeSize)

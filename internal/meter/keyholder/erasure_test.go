@@ -61,7 +61,7 @@ func recordService(t *testing.T, directory store.Directory) (secrets, libraryKey
 	storage := new(store.Memory)
 	holders := newCommittee(t, storage)
 	member, scheme := holders[0], holders[0].session.Parameters.HeaderScheme()
-	requireNoError(t, store.Save(directory, stateName, wire.Func(member.state.code)))
+	requireNoError(t, store.Save(directory, stateName, (*storedState)(member.state)))
 	var dealings []protocol.Dealing
 	for _, h := range holders[:lattice.Threshold] {
 		dealings = append(dealings, h.makeDealing(t))
@@ -142,7 +142,7 @@ func replayService(t *testing.T, directory store.Directory, mode string) {
 	}
 	h.makeGateShares(t, messages.deals)
 	requireNoError(t, h.state.Decide(DecisionCertificate, h.state.certificate))
-	if h.state.setKeyShare(wire.Digest{1}, bytes.Clone(h.state.keyShare)) == nil {
+	if h.state.SetKeyShare(wire.Digest{1}, bytes.Clone(h.state.keyShare)) == nil {
 		t.Fatal("the share of a signed certificate was replaced")
 	}
 	requireNoError(t, h.computeWithSecrets(t.Context(), func() error {

@@ -37,7 +37,7 @@ func newHolder(t *testing.T, index int, storage store.Store) (*holder, *protocol
 	credential := identity.Credential{MeterID: identity.MeterID(index), SigningKey: keys.Signer.PublicKey()}
 	state, err := LoadState(storage)
 	requireNoError(t, err)
-	h := &holder{Device: &device.Device{Keys: keys, Credential: credential, Compute: device.RunDirectly}, state: state, index: index}
+	h := &holder{Device: &device.Device{Keys: keys, Credential: credential, Compute: device.RunDirectly}, state: state, round: newRound(t), RunState: RunState{MemberIndex: index}}
 	ticket, err := NewTicket(h.Device, state, newRound(t))
 	requireNoError(t, err)
 	return h, ticket
@@ -49,6 +49,7 @@ func (h *holder) joinCommittee(t *testing.T, committee *protocol.Committee) {
 	var err error
 	h.session, err = newRound(t).NewSession(committee)
 	requireNoError(t, err)
+	h.membership = h.session.Membership
 }
 
 // newCommittee returns all members of a committee. Member 0 has firstStorage.
@@ -69,13 +70,13 @@ func newCommittee(t *testing.T, firstStorage store.Store) (holders []*holder) {
 func (h *holder) makeDealing(t *testing.T) (dealing protocol.Dealing) {
 	t.Helper()
 	var body bytes.Buffer
-	h.coordinator = []string{"coordinator.invalid:1"}
 	h.Client = client.New(client.Options{Intercept: func(ctx context.Context, request *client.Request, _ client.Sender) (client.Response, error) {
 		body.Grow(request.GetBodySize())
 		body.Write(request.Body[1])
 		return client.Response{Status: http.StatusOK}, request.Stream.WriteTo(ctx, &body)
 	}})
-	requireNoError(t, h.sendDeal(t.Context(), h.state.seed))
+	h.coordinator = []string{"coordinator.invalid:1"}
+	requireNoError(t, h.sendDeal(t.Context(), new(protocol.Progress)))
 	requireNoError(t, wire.Unmarshal(body.Bytes(), &dealing))
 	if body.Len() != h.session.GetDealingSize() {
 		t.Fatalf("dealing has %d bytes, expected %d", body.Len(), h.session.GetDealingSize())

@@ -12,7 +12,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"slices"
 
 	"blindcohort/internal/client"
 	"blindcohort/internal/crypto/lattice/keyshare"
@@ -60,122 +59,130 @@ func buildTicket(meter *device.Device, state *State, round *protocol.Round) (*pr
 // holder is one run of a member. Its fields are progress that a reboot may lose.
 type holder struct {
 	*device.Device
+	RunState
 	state       *State
+	round       *protocol.Round
 	coordinator []string
 	connection  *client.Session
+	progress    protocol.Progress // the latest
 
-	session *protocol.Session
-	index   int
-
-	dealer                 dealer
-	reviewed               wire.Digest // the last certificate reviewed
-	hasSigned, hasEndorsed bool
+	membership *protocol.Membership // nil until its digest is the stored decision
+	session    *protocol.Session    // likewise
+	deal       *protocol.Deal       // this member's, unsigned; nil until it is computed
 
 	manifest   *protocol.Manifest
 	headerSum  []byte
-	gateShares map[int][]byte // verified, by member index; nil until this member has sent its own
+	gateShares map[int][]byte // verified, by member index
 }
 
 // Serve acts as a member of round's committee, if the ticket in state was selected, until its
 // release is stored or the round ends. It then erases the secrets. It reports whether the meter was
 // a member. After an error the secrets remain, and Serve may be called again.
 func Serve(ctx context.Context, meter *device.Device, state *State, round *protocol.Round, coordinator []string) (bool, error) {
-	h := &holder{Device: meter, state: state, coordinator: coordinator, connection: meter.Client.NewSession(coordinator)}
+	h := &holder{
+		Device: meter, state: state, round: round, gateShares: map[int][]byte{},
+		coordinator: coordinator, connection: meter.Client.NewSession(coordinator),
+	}
 	defer h.connection.Close()
-
-	err := h.run(ctx, round)
-	h.dealer.stop()
+	err := h.run(ctx)
 	h.eraseGateShares()
 	if err != nil && protocol.GetCode(err) != protocol.Closed && !errors.Is(err, errNotSelected) {
-		return h.session != nil, fmt.Errorf("key holder in round %v: %w", round.ID, err)
+		return h.membership != nil, fmt.Errorf("key holder in round %v: %w", round.ID, err)
 	}
-	return h.session != nil, state.EraseThrough(round.ID)
+	return h.membership != nil, state.EraseThrough(round.ID)
 }
 
-var errNotSelected = errors.New("ticket was not selected")
+var (
+	errNotSelected = errors.New("ticket was not selected")
+	// errDeferred means that an action may succeed after the progress has changed.
+	errDeferred = errors.New("the action is deferred")
+)
 
-func (h *holder) run(ctx context.Context, round *protocol.Round) error {
-	for revision := uint64(0); ; {
-		progress, err := device.WaitForProgress(ctx, h.connection, round.ID, revision)
-		if err != nil {
-			return err
-		}
-		revision = progress.Revision
-		if progress.Phase < protocol.PhaseDeal {
-			continue
-		}
-		if h.session == nil {
-			if err := h.join(ctx, round); err != nil {
-				return err
-			}
-		}
-		// Closed may only mean that the round has moved on to a later phase. If the round has
-		// ended, the next poll says so.
-		if isDone, err := h.step(ctx, progress); isDone || err != nil && protocol.GetCode(err) != protocol.Closed {
-			return err
+// run returns nil when the release is stored, and an error with code [protocol.Closed] if the round ends first.
+func (h *holder) run(ctx context.Context) (err error) {
+	for err == nil {
+		progress := h.progress
+		switch action := ChooseAction(h.state, &h.RunState, &progress); {
+		case action == ActionFinish:
+			return nil
+		case action == ActionWait:
+			err = h.waitForProgress(ctx)
+		case action == ActionSendShares || action == ActionSendDeal && !progress.HasSharesOf(h.MemberIndex):
+			err = h.runTransfer(ctx, action, &progress)
+		default:
+			err = h.recordResult(action, &progress, h.performAction(ctx, action, &progress))
 		}
 	}
+	return err
 }
 
-// step does the work that progress asks for, and reports whether the service is complete.
-func (h *holder) step(ctx context.Context, progress *protocol.Progress) (bool, error) {
-	if progress.Phase == protocol.PhaseDeal {
-		if h.index < progress.DealerCount {
-			h.dealer.start(ctx, h)
-		}
-		return false, nil
-	}
-	h.dealer.stop()
-	if progress.Certificate == (wire.Digest{}) {
-		return false, fmt.Errorf("the coordinator is in phase %v without a certificate", progress.Phase)
-	}
-	// An endorsement needs no key share, so a dealer cannot withhold those of the members that it cheats.
-	if progress.Phase == protocol.PhaseEndorse {
-		if err := h.endorseManifest(ctx, progress.Certificate); err != nil && protocol.GetCode(err) != protocol.Closed {
-			return false, err
-		}
-	}
-	if err := h.reviewDeals(ctx, progress); err != nil || h.state.certificate != progress.Certificate {
-		return false, err
-	}
-	switch progress.Phase { //nolint:exhaustive // the other phases need nothing from a member
-	case protocol.PhaseCertify:
-		return false, h.signCertificate(ctx)
-	case protocol.PhaseDecrypt:
-		return h.decrypt(ctx, progress)
-	}
-	return false, nil
-}
-
-// join verifies the committee and binds this member to it.
-func (h *holder) join(ctx context.Context, round *protocol.Round) error {
-	var committee protocol.Committee
-	request := client.Request{Route: protocol.RouteCommittee, Arguments: []any{round.ID}}
-	if err := h.connection.Fetch(ctx, request, &committee); err != nil {
-		return err
-	}
-	encryptionKey, err := deriveEncryptionKey(h.state.seed)
+func (h *holder) waitForProgress(ctx context.Context) error {
+	progress, err := device.WaitForProgress(ctx, h.connection, h.round.ID, h.progress.Revision)
 	if err != nil {
 		return err
 	}
-	index := slices.IndexFunc(committee.Tickets, func(ticket protocol.Ticket) bool {
-		return ticket.Vote.Credential == h.Credential && ticket.EncryptionKey == encryptionKey
-	})
-	if index < 0 {
-		return errNotSelected
+	if progress.Phase > protocol.PhaseDeal && progress.Certificate == (wire.Digest{}) {
+		return fmt.Errorf("the coordinator is in phase %v without a certificate", progress.Phase)
 	}
-	session, err := round.NewSession(&committee)
-	if err != nil {
-		return err
-	}
-	if err := h.Compute(ctx, device.HoldKey, session.VerifyTickets); err != nil {
-		return err
-	}
-	if err := h.state.Decide(DecisionCommittee, session.Digest); err != nil {
-		return err
-	}
-	h.session, h.index = session, index
+	h.progress = *progress
 	return nil
+}
+
+// recordResult returns err if it ends the service. [protocol.Closed] may only mean that the round has moved on
+// to a later phase; if it has ended, the next poll says so.
+func (h *holder) recordResult(action Action, progress *protocol.Progress, err error) error {
+	switch {
+	case err == nil:
+		h.Complete(action, progress)
+	case errors.Is(err, errDeferred) || protocol.GetCode(err) == protocol.Closed:
+		h.Defer(progress)
+	default:
+		return err
+	}
+	return nil
+}
+
+// runTransfer performs an action that uploads the shares, and follows the progress meanwhile. The upload can
+// take minutes, and is interrupted as soon as enough others have arrived.
+func (h *holder) runTransfer(ctx context.Context, action Action, progress *protocol.Progress) (err error) {
+	transferContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	result := make(chan error, 1)
+	go func() { result <- h.performAction(transferContext, action, progress) }()
+	for err == nil && len(result) == 0 && h.IsDealNeeded(&h.progress) && !h.progress.HasSharesOf(h.MemberIndex) {
+		err = h.waitForProgress(ctx)
+	}
+	if cancel(); <-result == nil {
+		h.Complete(action, progress)
+	} else {
+		h.Defer(progress) // the coordinator has the shares, or asks other members, or this one again
+	}
+	return err
+}
+
+func (h *holder) performAction(ctx context.Context, action Action, progress *protocol.Progress) error {
+	switch action {
+	case ActionJoinMembers:
+		return h.fetchMembers(ctx)
+	case ActionSendShares:
+		return h.sendShares(ctx)
+	case ActionJoinCommittee:
+		return h.fetchCommittee(ctx)
+	case ActionSendDeal:
+		return h.sendDeal(ctx, progress)
+	case ActionReview:
+		return h.reviewDeals(ctx, progress)
+	case ActionSign:
+		return h.signCertificate(ctx)
+	case ActionEndorse:
+		return h.endorseManifest(ctx, progress.Certificate)
+	case ActionSendGate:
+		return h.sendGateShare(ctx)
+	case ActionRelease:
+		return h.sendRelease(ctx)
+	default:
+		return fmt.Errorf("action %d has nothing to perform", action)
+	}
 }
 
 // computeWithSecrets schedules work, and clears the stack that it has used.
@@ -185,11 +192,11 @@ func (h *holder) computeWithSecrets(ctx context.Context, work func() error) erro
 
 // newRequest wraps message in a signed envelope.
 func (h *holder) newRequest(kind protocol.MessageKind, message []byte) client.Request {
-	envelope := protocol.Envelope{MemberIndex: h.index, MessageHash: sha256.Sum256(message)}
-	envelope.Signature = h.Keys.Signer.Sign(h.session.HashEnvelope(kind, &envelope))
+	envelope := protocol.Envelope{MemberIndex: h.MemberIndex, MessageHash: sha256.Sum256(message)}
+	envelope.Signature = h.Keys.Signer.Sign(h.membership.HashEnvelope(kind, &envelope))
 	return client.Request{
 		Route:           protocol.RouteMessage,
-		Arguments:       []any{h.session.ID, kind},
+		Arguments:       []any{h.round.ID, kind},
 		Body:            [][]byte{wire.Marshal(&envelope), message},
 		MaxResponseSize: maxResponseSize,
 	}

@@ -12,13 +12,9 @@ import (
 	"blindcohort/internal/wire"
 )
 
-// reviewDeals obtains this member's share of the proposed key, unless it has it. It complains about
-// invalid deals in any phase, so that their dealers are known, and accepts valid ones while the
-// coordinator is collecting reviews.
+// reviewDeals obtains this member's share of the proposed key, unless it has it. It reports the result in any
+// phase: a complaint makes the dealer known, and an acceptance lets the coordinator drop the member's shares.
 func (h *holder) reviewDeals(ctx context.Context, progress *protocol.Progress) error {
-	if h.reviewed == progress.Certificate {
-		return nil
-	}
 	certificate, complaints := progress.Certificate, []protocol.Complaint(nil)
 	if h.state.certificate != progress.Certificate {
 		var inbox protocol.DealInbox
@@ -34,16 +30,21 @@ func (h *holder) reviewDeals(ctx context.Context, progress *protocol.Progress) e
 			return err
 		}
 	}
-	h.reviewed = certificate
 	for index := range complaints {
 		if err := h.send(ctx, protocol.KindComplain, &complaints[index]); err != nil {
 			return err
 		}
 	}
-	if len(complaints) > 0 || progress.Phase != protocol.PhaseReview {
+	if certificate != progress.Certificate {
+		return errDeferred // the replica has a later proposal
+	}
+	if len(complaints) > 0 {
 		return nil
 	}
-	return h.send(ctx, protocol.KindReview, &certificate)
+	if err := h.send(ctx, protocol.KindReview, &certificate); protocol.GetCode(err) != protocol.Closed {
+		return err
+	}
+	return nil
 }
 
 // combineDeals verifies the deals and returns the digest of their certificate. If all of this member's
@@ -77,7 +78,7 @@ func (h *holder) combineDeals(inbox protocol.DealInbox) (certificate wire.Digest
 	if len(complaints) > 0 {
 		return certificate, complaints, nil
 	}
-	return certificate, nil, h.state.setKeyShare(certificate, keyShare.Marshal())
+	return certificate, nil, h.state.SetKeyShare(certificate, keyShare.Marshal())
 }
 
 // addDeal adds this member's share of dealing to keyShare, or returns a complaint. Only a share that
@@ -87,7 +88,7 @@ func (h *holder) addDeal(keyShare *keyshare.KeyShare, decryptionKey hpke.Private
 	if len(dealing.Shares) == 1 {
 		share, _ = h.openFromMember(decryptionKey, protocol.KindDeal, deal.DealerIndex, dealing.Shares[0]) // nil fails below
 	}
-	err := keyShare.AddDeal(h.session.HashDealContext(deal.DealerIndex), deal.Piece, deal.Commitment, h.index, share)
+	err := keyShare.AddDeal(h.session.HashDealContext(deal.DealerIndex), deal.Piece, deal.Commitment, h.MemberIndex, share)
 	if errors.Is(err, lattice.ErrInvalidDeal) && len(share) == h.session.Parameters.DealShareSize() {
 		return &protocol.Complaint{Deal: *deal, Share: share}
 	}
@@ -99,12 +100,8 @@ func (h *holder) addDeal(keyShare *keyshare.KeyShare, decryptionKey hpke.Private
 
 // signCertificate signs the certificate that this member derived from the deals itself.
 func (h *holder) signCertificate(ctx context.Context) error {
-	if h.hasSigned {
-		return nil
-	}
 	if err := h.state.Decide(DecisionCertificate, h.state.certificate); err != nil {
 		return err
 	}
-	h.hasSigned = true
 	return h.send(ctx, protocol.KindCertify, new(h.Keys.Signer.Sign(h.state.certificate)))
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // Messages between members use HPKE (RFC 9180) in base mode with X25519, HKDF-SHA256 and
-// AES-128-GCM. The info string binds the kind of message, the committee and the sender.
+// AES-128-GCM. The info string binds the kind of message, the members and the sender.
 var (
 	kem  = hpke.DHKEM(ecdh.X25519())
 	kdf  = hpke.HKDFSHA256()
@@ -41,8 +41,8 @@ func deriveEncryptionKey(seed *keyshare.Seed) (encryptionKey [32]byte, err error
 // sealForMember encrypts plaintext to a member. One whose ticket holds an unusable key gets zeros of the
 // same length, so that one bad ticket cannot stop the round.
 func (h *holder) sealForMember(kind protocol.MessageKind, memberIndex int, plaintext []byte) (sealed []byte) {
-	info := h.session.HashSender("seal/"+string(kind), h.index)
-	key, err := kem.NewPublicKey(h.session.Committee.Tickets[memberIndex].EncryptionKey[:])
+	info := h.membership.HashSender("seal/"+string(kind), h.MemberIndex)
+	key, err := kem.NewPublicKey(h.membership.Members.Tickets[memberIndex].EncryptionKey[:])
 	if err == nil {
 		sealed, err = hpke.Seal(key, kdf, aead, info[:], plaintext)
 	}
@@ -54,7 +54,7 @@ func (h *holder) sealForMember(kind protocol.MessageKind, memberIndex int, plain
 
 // openFromMember returns a plaintext that the caller must clear.
 func (h *holder) openFromMember(key hpke.PrivateKey, kind protocol.MessageKind, senderIndex int, ciphertext []byte) ([]byte, error) {
-	info := h.session.HashSender("seal/"+string(kind), senderIndex)
+	info := h.membership.HashSender("seal/"+string(kind), senderIndex)
 	plaintext, err := hpke.Open(key, kdf, aead, info[:], ciphertext)
 	if err != nil {
 		return nil, fmt.Errorf("%s message of member %d: %w", kind, senderIndex, err)

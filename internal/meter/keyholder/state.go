@@ -19,14 +19,15 @@ type Decision int
 
 // The decisions, each of which fixes a digest.
 const (
-	DecisionCommittee   Decision = iota // the committee that it deals to and serves on
+	DecisionCommittee   Decision = iota // the committee that it serves on, with the roster for which it reveals its piece
 	DecisionCertificate                 // the certificate that it signs
 	DecisionEndorsement                 // the manifest that it endorses
 	DecisionDecryption                  // the manifest that it decrypts
+	DecisionMembers                     // the members that it deals to, and whose shares it opens
 	decisionCount
 )
 
-var decisionNames = [decisionCount]string{"committee", "signed certificate", "endorsed manifest", "decrypted manifest"}
+var decisionNames = [decisionCount]string{"committee", "signed certificate", "endorsed manifest", "decrypted manifest", "committee's members"}
 
 // State is a key holder's durable state. Every change is saved before any message that depends on it
 // is sent, so a reboot at any point loses nothing and repeats no decision.
@@ -48,19 +49,29 @@ type State struct {
 // LoadState reads the state of the last round in which the meter applied for the committee.
 func LoadState(storage store.Store) (*State, error) {
 	state := &State{store: storage, age: loadAgeTracker(storage), isErased: true, seed: new(keyshare.Seed)}
-	_, err := store.LoadSecret(storage, stateName, wire.Func(state.code))
+	_, err := store.LoadSecret(storage, stateName, (*storedState)(state))
 	if err != nil {
 		state.eraseUnshared(new(State))
 	}
 	return state, err
 }
 
-func (s *State) code(c *wire.Codec) {
+// storedState keeps the encoding, which holds the secrets, out of the methods of [State].
+type storedState State
+
+// MarkVersioned implements [store.Versioned].
+func (*storedState) MarkVersioned() {}
+
+func (s *storedState) Code(c *wire.Codec) {
+	var isVersion1 bool
+	c.Version1Or2(&isVersion1)
 	s.round.Code(c)
 	c.Bool(&s.isErased)
 	c.Fixed(s.seed[:])
-	for index := range s.decisions {
-		s.decisions[index].Code(c)
+	for decision := range decisionCount {
+		if decision != DecisionMembers || !isVersion1 {
+			s.decisions[decision].Code(c)
+		}
 	}
 	s.certificate.Code(c)
 	if c.Bytes(&s.keyShare); c.IsDecoding() {
@@ -72,7 +83,7 @@ func (s *State) code(c *wire.Codec) {
 // secrets of whichever of the two states it drops.
 func (s *State) replace(next State) error {
 	next.store, next.age = s.store, s.age
-	if err := store.Save(s.store, stateName, wire.Func(next.code)); err != nil {
+	if err := store.Save(s.store, stateName, (*storedState)(&next)); err != nil {
 		next.eraseUnshared(s)
 		return err
 	}
@@ -124,9 +135,9 @@ func (s *State) Decide(decision Decision, digest wire.Digest) error {
 	return s.replace(next)
 }
 
-// setKeyShare stores the share of the key that certificate describes. Once a certificate is signed,
+// SetKeyShare stores the share of the key that certificate describes. Once a certificate is signed,
 // its share cannot be replaced. The state takes ownership of keyShare, also if it returns an error.
-func (s *State) setKeyShare(certificate wire.Digest, keyShare []byte) error {
+func (s *State) SetKeyShare(certificate wire.Digest, keyShare []byte) error {
 	if signed := s.decisions[DecisionCertificate]; signed != (wire.Digest{}) && signed != certificate {
 		clear(keyShare)
 		return fmt.Errorf("refusing the deals of certificate %v: certificate %v is signed", certificate, signed)

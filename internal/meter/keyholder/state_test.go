@@ -50,7 +50,7 @@ func (h *simulatedHolder) reboot() {
 // so a rollback to before the ticket ends its service.
 func (h *simulatedHolder) serveRequest(round protocol.RoundID, decision Decision, choice uint8) {
 	digest := wire.Digest{choice}
-	if !h.state.IsActive(round) || decision == DecisionCertificate && h.state.setKeyShare(digest, []byte{choice}) != nil {
+	if !h.state.IsActive(round) || decision == DecisionCertificate && h.state.SetKeyShare(digest, []byte{choice}) != nil {
 		return
 	}
 	if h.state.Decide(decision, digest) == nil {
@@ -135,7 +135,7 @@ func TestTwentyRollbacksAllowConflictingQuorums(t *testing.T) {
 func TestErasureRemovesSecretsFromTheStore(t *testing.T) {
 	storage, secret := new(store.Memory), bytes.Repeat([]byte{0xA5}, 32)
 	state, err := LoadState(storage)
-	if err = errors.Join(err, state.Begin(2, keyshare.Seed(secret), policy.DefaultShareLifetime), state.setKeyShare(wire.Digest{1}, bytes.Clone(secret)), state.EraseThrough(1)); err != nil || !state.IsActive(2) {
+	if err = errors.Join(err, state.Begin(2, keyshare.Seed(secret), policy.DefaultShareLifetime), state.SetKeyShare(wire.Digest{1}, bytes.Clone(secret)), state.EraseThrough(1)); err != nil || !state.IsActive(2) {
 		t.Fatalf("round 2 is not active after round 1 was erased; error is %v", err)
 	}
 	err = errors.Join(state.EraseThrough(2), state.Begin(2, keyshare.Seed(secret), policy.DefaultShareLifetime))
@@ -145,7 +145,7 @@ func TestErasureRemovesSecretsFromTheStore(t *testing.T) {
 }
 
 func FuzzLoadState(f *testing.F) {
-	f.Add(append([]byte{1}, wire.Marshal(wire.Func((&State{round: 7, seed: new(keyshare.Seed), keyShare: []byte{1, 2}}).code))...))
+	f.Add(wire.Marshal(&storedState{round: 7, seed: new(keyshare.Seed), keyShare: []byte{1, 2}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		storage := new(store.Memory)
 		_ = storage.Save(stateName, data) // never fails
@@ -154,7 +154,7 @@ func FuzzLoadState(f *testing.F) {
 			return
 		}
 		err = state.replace(*state)
-		if saved, _ := storage.Load(stateName); err != nil || !bytes.Equal(saved, data) {
+		if saved, _ := storage.Load(stateName); err != nil || data[0] == saved[0] && !bytes.Equal(saved, data) {
 			t.Errorf("state %x is saved as %x, with error %v", data, saved, err)
 		}
 	})

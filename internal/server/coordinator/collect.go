@@ -19,6 +19,10 @@ func (d *driver) fetch(ctx context.Context, state *State, kind fetchKind, seen *
 	var err error
 	switch kind {
 	case fetchNothing:
+	case fetchTickets:
+		if seen.tickets, err = d.fetchTickets(ctx, state); err != nil {
+			seen.obstacle = fmt.Sprintf("the tickets from %v", err)
+		}
 	case fetchRosters:
 		if seen.rosters, err = fetchFromShards(ctx, d, state, control.Group.GetRoster); err != nil {
 			seen.obstacle = fmt.Sprintf("a majority's roster from %v", err)
@@ -28,6 +32,18 @@ func (d *driver) fetch(ctx context.Context, state *State, kind fetchKind, seen *
 			seen.obstacle = fmt.Sprintf("a majority's sum from %v", err)
 		}
 	}
+}
+
+// fetchTickets takes the first answer of each shard. Tickets are signed, so they need no majority.
+func (d *driver) fetchTickets(ctx context.Context, state *State) ([]*control.Tickets, error) {
+	shards := state.listActiveShards()
+	answers := make([]*control.Tickets, len(shards))
+	return answers, forEachShard(state, func(index int) (err error) {
+		answers[index], err = fetchFromQuorum(ctx, shards[index], 1, func(ctx context.Context, member replica.Member) (*control.Tickets, error) {
+			return d.monitor.getPath(control.FormatShardGroup(index), member.PeerAddress).GetTickets(ctx, state.bundle.Version)
+		})
+		return err
+	})
 }
 
 // fetchFromShards returns, for every shard of the round, the answer on which a majority of its
@@ -45,8 +61,12 @@ func fetchFromShards[M wire.Message](ctx context.Context, d *driver, state *Stat
 	})
 }
 
-// fetchFromMajority asks all members at once, and returns as soon as a majority has given one answer.
 func fetchFromMajority[M wire.Message](ctx context.Context, members []replica.Member, fetch func(context.Context, replica.Member) (M, error)) (M, error) {
+	return fetchFromQuorum(ctx, members, len(members)/2+1, fetch)
+}
+
+// fetchFromQuorum asks all members at once, and returns as soon as quorum of them have given one answer.
+func fetchFromQuorum[M wire.Message](ctx context.Context, members []replica.Member, quorum int, fetch func(context.Context, replica.Member) (M, error)) (M, error) {
 	type reply struct {
 		answer M
 		err    error
@@ -74,7 +94,7 @@ func fetchFromMajority[M wire.Message](ctx context.Context, members []replica.Me
 		encoding := wire.Marshal(next.answer)
 		encodings = append(encodings, encoding)
 		agreeing := slices.DeleteFunc(slices.Clone(encodings), func(other []byte) bool { return !bytes.Equal(other, encoding) })
-		if len(agreeing) > len(members)/2 {
+		if len(agreeing) >= quorum {
 			return next.answer, nil
 		}
 	}

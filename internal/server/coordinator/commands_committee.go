@@ -34,39 +34,7 @@ func (f *fromMember) Code(c *wire.Codec) {
 	}
 }
 
-// addDealing stores the dealing in its payload.
-type addDealing struct{ fromMember }
-
-func (a *addDealing) Apply(s *State, payload []byte) error {
-	index, isPresent, err := s.checkDealing(a.Round, a.MemberIndex)
-	if isPresent || err != nil {
-		return err
-	}
-	var dealing protocol.Dealing
-	if err := wire.Unmarshal(payload, &dealing); err != nil {
-		return protocol.Errorf(protocol.Malformed, "%v", err)
-	}
-	s.round.dealings = slices.Insert(slices.Clone(s.round.dealings), index, dealing)
-	return nil
-}
-
-// checkDealing returns the index of the member's dealing, or why it is not needed.
-func (s *State) checkDealing(round protocol.RoundID, memberIndex int) (index int, isPresent bool, err error) {
-	if err := s.require(round, protocol.PhaseDeal); err != nil {
-		return 0, false, err
-	}
-	r := &s.round
-	index, isPresent = slices.BinarySearchFunc(r.dealings, memberIndex, func(d protocol.Dealing, target int) int { return d.Deal.DealerIndex - target })
-	switch {
-	case r.members[memberIndex].isDealDiscarded:
-		err = protocol.Errorf(protocol.Conflict, "the deal of member %d was discarded after a complaint", memberIndex)
-	case !isPresent && len(r.dealings) == lattice.Threshold:
-		err = protocol.Errorf(protocol.Closed, "round %v has its %d deals", round, lattice.Threshold)
-	}
-	return index, isPresent, err
-}
-
-// addReview stores a member's acceptance of the proposed deals.
+// addReview stores a member's acceptance of the proposed deals. After they are fixed, it only frees memory.
 type addReview struct {
 	fromMember
 	Certificate wire.Digest
@@ -85,13 +53,20 @@ func (a *addReview) Apply(s *State, _ []byte) error {
 		return err
 	}
 	r := &s.round
-	if r.phase != protocol.PhaseReview || a.Certificate != r.hashCertificate() {
+	dropsShares := r.memberList != nil
+	if r.key == nil || r.phase != protocol.PhaseReview && !dropsShares || a.Certificate != r.hashCertificate() {
 		return protocol.Errorf(protocol.Closed, "certificate %v is not under review", a.Certificate)
 	}
 	if len(a.InvalidDealers) == 0 {
+		if r.members[a.MemberIndex].hasAccepted {
+			return nil
+		}
 		r.members[a.MemberIndex].hasAccepted = true
-		if r.countMembers(hasAccepted) >= policy.Quorum {
+		if r.phase == protocol.PhaseReview && r.countMembers(hasAccepted) >= policy.Quorum {
 			s.enterPhase(protocol.PhaseCertify)
+		}
+		if r.phase > protocol.PhaseReview && dropsShares {
+			r.dropAcceptedShares()
 		}
 		return nil
 	}

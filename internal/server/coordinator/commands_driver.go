@@ -138,7 +138,10 @@ func (f *fixCommittee) Apply(s *State, _ []byte) error {
 		return protocol.Errorf(protocol.Malformed, "%v", err)
 	}
 	r := &s.round
-	r.committee, r.session, r.verifierCount, r.dealerCount = &f.Committee, session, f.VerifierCount, initialDealerCount
+	if r.memberList != nil && session.MembersDigest != r.membership.MembersDigest {
+		return protocol.Errorf(protocol.Conflict, "the committee has other members than round %v", f.Round)
+	}
+	r.committee, r.session, r.verifierCount, r.dealerCount = &f.Committee, session, f.VerifierCount, max(r.dealerCount, initialDealerCount)
 	s.enterPhase(protocol.PhaseDeal)
 	return nil
 }
@@ -154,11 +157,15 @@ func (a *askDealers) Code(c *wire.Codec) {
 }
 
 func (a *askDealers) Apply(s *State, _ []byte) error {
-	if err := s.require(a.Round, protocol.PhaseDeal); err != nil || a.DealerCount <= s.round.dealerCount {
+	r, cursor := &s.round, protocol.Cursor{Round: a.Round, Phase: protocol.PhaseDeal}
+	if r.memberList != nil {
+		cursor.Phase = min(cursor.Phase, r.phase)
+	}
+	if err := s.getCursor().Require(cursor); err != nil || a.DealerCount <= r.dealerCount && !r.isDealingPaused {
 		return err
 	}
-	s.round.dealerCount = a.DealerCount
-	s.round.progress++
+	r.dealerCount, r.isDealingPaused = max(r.dealerCount, a.DealerCount), r.isDealingPaused && r.phase < protocol.PhaseDeal
+	r.progress++
 	return nil
 }
 

@@ -28,7 +28,7 @@ type planner struct {
 type phaseMemory struct {
 	arrivals     arrivalTracker
 	members      memberTracker
-	askCount     int          // times that more dealers were asked
+	dealers      dealerTimer
 	releaseCount int          // releases at the last attempt to decode
 	result       *finishRound // of that attempt
 }
@@ -42,6 +42,7 @@ type observations struct {
 	hasComparedShard   bool // see [control.Status]
 
 	// These are nil until a transition has asked for them.
+	tickets []*control.Tickets
 	rosters []*control.Roster
 	sums    []*control.Sum
 	// obstacle is what a failed fetch or shard check makes the round wait for.
@@ -53,6 +54,7 @@ type fetchKind uint8
 
 const (
 	fetchNothing fetchKind = iota
+	fetchTickets
 	fetchRosters
 	fetchSums
 )
@@ -122,7 +124,7 @@ func (p *planner) chooseInPhase(state *State, seen *observations) transition {
 	case protocol.PhaseIdle:
 		return chooseOpening(state, seen)
 	case protocol.PhaseCheckIn:
-		return p.chooseCheckInEnd(state, seen)
+		return p.prepareDealers(state, seen, p.chooseCheckInEnd(state, seen))
 	case protocol.PhaseRoster:
 		return p.chooseCommittee(state, seen)
 	case protocol.PhaseDeal:
@@ -175,7 +177,7 @@ func chooseOpening(state *State, seen *observations) transition {
 	return transition{command: &openRound{inRound{state.bundle.Version}}, needsShardCheck: true}
 }
 
-// chooseCommittee fixes the roster and draws the committee from its tickets.
+// chooseCommittee fixes the roster.
 func (p *planner) chooseCommittee(state *State, seen *observations) transition {
 	if seen.rosters == nil {
 		return transition{fetch: fetchRosters}
@@ -196,28 +198,21 @@ func (p *planner) chooseCommittee(state *State, seen *observations) transition {
 		finish.Summary.RosterCount = committee.RosterSize
 		return transition{command: finish}
 	}
-	// Privacy holds for any choice. A random one keeps the dealers from sharing a shard or a region.
-	p.random.Shuffle(len(tickets), func(i, j int) { tickets[i], tickets[j] = tickets[j], tickets[i] })
-	committee.Tickets = tickets[:lattice.CommitteeSize]
+	if state.round.memberList == nil {
+		return transition{command: state.drawMembers(tickets, p.random)}
+	}
+	committee.Tickets = state.round.memberList.Tickets
 	verifierCount := len(tickets) * policy.ExpectedVerifierCount / policy.ExpectedKeyHolderCount
 	return transition{command: &fixCommittee{inRound{state.bundle.Version}, committee, verifierCount}}
 }
 
-// dealerTimeout is how long no deal may arrive before more members are asked. It doubles each time.
-// While deals do arrive, asking more members would only compete with them.
-const dealerTimeout = 1500 * time.Millisecond
-
 // chooseKey asks for deals until there are enough, and then proposes their key.
 func (p *planner) chooseKey(state *State, seen *observations) transition {
 	r, id := &state.round, inRound{state.bundle.Version}
-	if missingCount := lattice.Threshold - len(r.dealings); missingCount > 0 {
-		p.arrivals.observe(seen.now, len(r.dealings), true)
-		if r.dealerCount < lattice.CommitteeSize && p.arrivals.hasStalled(dealerTimeout<<p.askCount, 0) {
-			p.askCount++
-			p.arrivals = arrivalTracker{}
-			return transition{command: &askDealers{id, min(r.dealerCount+missingCount+spareDealerCount, lattice.CommitteeSize)}}
-		}
-		return newWait("key holders to deal (%d of %d; %d were asked)", len(r.dealings), lattice.Threshold, r.dealerCount)
+	if len(r.dealings) < lattice.Threshold {
+		next := newWait("key holders to deal (%d of %d; %d were asked)", len(r.dealings), lattice.Threshold, r.dealerCount)
+		next.command = p.dealers.askIfStalled(state, seen.now)
+		return next
 	}
 	key, err := p.crypto.combineDeals(r)
 	if err != nil {

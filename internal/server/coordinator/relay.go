@@ -5,10 +5,8 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
-	"time"
 
 	"blindcohort/internal/crypto/lattice"
-	"blindcohort/internal/ctxtime"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/server/httpapi"
 	"blindcohort/internal/server/machine"
@@ -18,16 +16,16 @@ import (
 const (
 	maxSmallMessageSize = 1024
 	maxReleaseSize      = 128 << 10
-	dealRetryInterval   = 500 * time.Millisecond
 )
 
 // memberRequest is an authenticated request of a key holder whose message is not read yet.
 type memberRequest struct {
 	fromMember
-	call     *httpapi.Call
-	state    *State
-	session  *protocol.Session
-	envelope protocol.Envelope
+	call       *httpapi.Call
+	state      *State
+	membership *protocol.Membership
+	session    *protocol.Session // nil before the roster
+	envelope   protocol.Envelope
 }
 
 // memberHandlers maps each kind of request to the earliest phase that can serve it, and its handler.
@@ -35,6 +33,7 @@ var memberHandlers = map[protocol.MessageKind]struct {
 	phase protocol.Phase
 	serve func(*Service, context.Context, *memberRequest) error
 }{
+	protocol.KindShares:      {protocol.PhaseCheckIn, (*Service).storeShares},
 	protocol.KindDeal:        {protocol.PhaseDeal, (*Service).storeDealing},
 	protocol.KindFetchDeals:  {protocol.PhaseDeal, (*Service).sendDeals},
 	protocol.KindReview:      {protocol.PhaseDeal, (*Service).storeReview},
@@ -63,12 +62,12 @@ func (s *Service) serveMessage(ctx context.Context, call *httpapi.Call) (err err
 	if err := errors.Join(call.Err(), wire.Unmarshal(prefix, &request.envelope)); err != nil {
 		return err
 	}
-	if request.state, err = s.waitForState(ctx, request.Round, handler.phase); err != nil {
+	if request.state, err = s.waitForMembers(ctx, request.Round, handler.phase); err != nil {
 		return err
 	}
-	request.session, request.MemberIndex = request.state.round.session, request.envelope.MemberIndex
-	digest := request.session.HashEnvelope(kind, &request.envelope)
-	if err := request.session.VerifyMember(request.MemberIndex, digest, request.envelope.Signature); err != nil {
+	request.membership, request.session, request.MemberIndex = request.state.round.membership, request.state.round.session, request.envelope.MemberIndex
+	digest := request.membership.HashEnvelope(kind, &request.envelope)
+	if err := request.membership.VerifyMember(request.MemberIndex, digest, request.envelope.Signature); err != nil {
 		return err
 	}
 
@@ -79,7 +78,11 @@ func (s *Service) serveMessage(ctx context.Context, call *httpapi.Call) (err err
 	if kind == protocol.KindFetchDeals || kind == protocol.KindReview {
 		go s.cancelOnDiscard(ctx, cancel, request.state.round.countDiscardedDeals())
 	}
-	err = s.memberRequests.runExclusively(ctx, requestKey{request.MemberIndex, kind}, func(ctx context.Context) error {
+	key := requestKey{request.MemberIndex, kind}
+	if kind == protocol.KindShares {
+		key.kind = protocol.KindDeal // a member occupies at most one transfer
+	}
+	err = s.memberRequests.runExclusively(ctx, key, func(ctx context.Context) error {
 		return handler.serve(s, ctx, request)
 	})
 	if err != nil && ctx.Err() != nil {
@@ -115,6 +118,8 @@ func (s *Service) limitToPhase(ctx context.Context, round protocol.RoundID, last
 	return ctx, cancel
 }
 
+var emptyMessage = wire.Func(func(*wire.Codec) {})
+
 // readBody decodes a body of at most maxSize bytes into message and then suffix, and returns its encoding.
 // The envelope authenticates the message only.
 func (r *memberRequest) readBody(ctx context.Context, maxSize int, message, suffix wire.Message) ([]byte, error) {
@@ -138,78 +143,12 @@ func (r *memberRequest) readBody(ctx context.Context, maxSize int, message, suff
 
 // readMessage decodes a message of at most maxSize bytes.
 func (r *memberRequest) readMessage(ctx context.Context, maxSize int, message wire.Message) error {
-	_, err := r.readBody(ctx, maxSize, message, wire.Func(func(*wire.Codec) {}))
+	_, err := r.readBody(ctx, maxSize, message, emptyMessage)
 	return err
 }
 
-func (s *Service) storeDealing(ctx context.Context, r *memberRequest) error {
-	if _, isPresent, err := r.state.checkDealing(r.Round, r.MemberIndex); isPresent || err != nil {
-		return err
-	}
-	r.state = nil // a slow sender must not keep discarded deals in memory
-	if !s.dealTransfers.TryAcquire(1) {
-		return protocol.Errorf(protocol.Overloaded, "%d deals are in transit", maxDealTransferCount)
-	}
-	defer s.dealTransfers.Release(1)
-
-	// A slow sender must not hold its buffer after the deals are fixed.
-	readContext, cancel := s.limitToPhase(ctx, r.Round, protocol.PhaseReview)
-	defer cancel()
-	r.call.InviteBody()
-	var dealing protocol.Dealing
-	encoded, err := r.readBody(readContext, r.session.GetDealingSize(), &dealing.Deal, &dealing.Shares)
-	if err != nil {
-		return err
-	}
-	if dealing.Deal.DealerIndex != r.MemberIndex {
-		return protocol.Errorf(protocol.Unauthorized, "member %d sent the deal of member %d", r.MemberIndex, dealing.Deal.DealerIndex)
-	}
-	if err := errors.Join(dealing.Shares.CheckSizes(r.session.Parameters.DealShareSize()), r.session.VerifyDeal(&dealing.Deal)); err != nil {
-		return err
-	}
-	if _, isPresent, err := s.getState().checkDealing(r.Round, r.MemberIndex); isPresent || err != nil {
-		return err
-	}
-	return r.call.SignalDuring(protocol.QueueSignalInterval, func() error { return s.proposeDealing(ctx, r.fromMember, encoded) })
-}
-
-// proposeDealing waits for room in the log, which holds fewer pending deals than arrive at once. A
-// refusal would make the dealer send its megabytes again.
-func (s *Service) proposeDealing(ctx context.Context, sender fromMember, encoded []byte) error {
-	for {
-		err := s.propose(ctx, &addDealing{sender}, encoded)
-		if protocol.GetCode(err) != protocol.Overloaded || ctxtime.Sleep(ctx, dealRetryInterval) != nil {
-			return err
-		}
-		if _, isPresent, err := s.getState().checkDealing(sender.Round, sender.MemberIndex); isPresent || err != nil {
-			return err
-		}
-	}
-}
-
-// sendDeals answers from a state at least as recent as the progress that the member acts on. The phase
-// cannot tell, because a complaint moves it backward.
-func (s *Service) sendDeals(ctx context.Context, r *memberRequest) error {
-	var revision uint64
-	if err := r.readMessage(ctx, maxSmallMessageSize, wire.Func(func(c *wire.Codec) { wire.Uint64(c, &revision) })); err != nil {
-		return err
-	}
-	isRecent := func(state *State) bool { return state.bundle.Version > r.Round || state.round.progress >= revision }
-	state := s.state.WaitBriefly(ctx, isRecent)
-	if !isRecent(state) {
-		return protocol.Errorf(protocol.Unavailable, "this replica has not reached revision %d of round %v", revision, r.Round)
-	}
-	if state.bundle.Version > r.Round || state.round.key == nil {
-		return protocol.Errorf(protocol.Closed, "the deals of revision %d are no longer proposed", revision)
-	}
-	var inbox protocol.DealInbox
-	for _, dealing := range state.round.dealings {
-		inbox = append(inbox, protocol.Dealing{Deal: dealing.Deal, Shares: dealing.Shares[r.MemberIndex : r.MemberIndex+1]})
-	}
-	return r.call.WriteMessageUntil(ctx, &inbox)
-}
-
 func (s *Service) storeReview(ctx context.Context, r *memberRequest) error {
+	r.state = nil // a slow sender must not keep dropped shares in memory
 	command := &addReview{fromMember: r.fromMember}
 	if err := r.readMessage(ctx, maxSmallMessageSize, &command.Certificate); err != nil {
 		return err

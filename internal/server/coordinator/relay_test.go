@@ -49,7 +49,7 @@ func newRelayFixture(t *testing.T) *relayFixture {
 	r.committee.Tickets[testMemberIndex].Vote.Credential.SigningKey = f.signer.PublicKey()
 	session, err := r.context.NewSession(r.committee)
 	requireNoError(err)
-	r.session = session
+	r.session, r.membership, r.memberList = session, session.Membership, session.Members
 	share := make([]byte, session.Parameters.DealShareSize()+protocol.SealOverhead)
 	for index := range r.dealings {
 		r.dealings[index].Shares = slices.Repeat(protocol.Sealed{share}, lattice.CommitteeSize)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"blindcohort/internal/control"
-	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/protocol"
 )
 
@@ -43,7 +42,7 @@ func (m *memberTracker) measureSilence(now time.Time, activity memberActivity, p
 func (p *planner) replaceIfSilent(state *State, seen *observations, next transition) transition {
 	r, timeout := &state.round, memberSilenceTimeout<<min(state.countReplacements(), maxSilenceDoublings)
 	silence := p.members.measureSilence(seen.now, seen.members, r.progress)
-	hasUnaskedDealers := r.phase == protocol.PhaseDeal && r.dealerCount < lattice.CommitteeSize
+	hasUnaskedDealers := r.phase == protocol.PhaseDeal && r.canAskDealers()
 	if next.command != nil || hasUnaskedDealers || silence < timeout {
 		return next
 	}

@@ -34,6 +34,7 @@ type Service struct {
 	timeline       *machine.Watch[timeline]
 	board          *httpapi.Board
 	dealTransfers  *semaphore.Weighted
+	dealProposals  *semaphore.Weighted
 	memberRequests requestTable
 	driver         atomic.Pointer[driver] // nil unless this replica leads
 }
@@ -54,6 +55,7 @@ func NewService(authority identity.PublicKey, peers *control.Client, logger *slo
 		timeline:      machine.NewWatch(timeline{{time: time.Now()}}),
 		board:         httpapi.NewBoard(),
 		dealTransfers: semaphore.NewWeighted(maxDealTransferCount),
+		dealProposals: semaphore.NewWeighted(maxDealProposalCount),
 	}
 	s.machine = machine.New(newDefinition(authority), s.publishState)
 	return s
@@ -135,6 +137,7 @@ func (s *Service) FillStatus(status *control.ReplicaStatus) {
 func (s *Service) Register(routers httpapi.Routers) {
 	s.board.Register(routers.Public)
 	routers.Public(protocol.RouteProgress, s.serveProgress)
+	routers.Public(protocol.RouteMembers, s.serveMembers)
 	routers.Public(protocol.RouteCommittee, s.serveCommittee)
 	routers.Public(protocol.RouteMessage, s.serveMessage)
 	routers.Public(protocol.RouteAttestation, s.serveAttestation)

@@ -69,6 +69,9 @@ func (c *checker) checkSameVersion(previous, state *State) {
 		require(after.phase == before.phase || after.phase == before.phase+1, "%v follows phase %v", cursor, before.phase)
 	}
 	require(before.phase == protocol.PhaseIdle || len(state.listActiveShards()) == len(previous.listActiveShards()), "the shard count changed in %v", cursor)
+	require(before.memberList == nil || before.memberList == after.memberList, "%v has a second list of members", cursor)
+	require(after.countShareSets() <= maxShareSetCount, "%v has the shares of %d dealers", cursor, after.countShareSets())
+	require(after.committee != nil || len(after.dealings) == 0, "%v has a deal before its roster", cursor)
 	require(before.committee == nil || before.committee == after.committee, "%v has a second committee", cursor)
 	require(before.phase < protocol.PhaseCertify || before.key.Certificate == after.key.Certificate, "%v has a second certificate", cursor)
 	require(before.sum == nil || before.sum == after.sum, "%v has a second sum", cursor)

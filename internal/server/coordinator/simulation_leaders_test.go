@@ -175,9 +175,12 @@ func (s simulatedShards) fetch(ctx context.Context, state *State, kind fetchKind
 	}
 	r, round := &state.round, *s.getShardRound(state.bundle.Version)
 	for index := range r.shardCount {
-		if kind == fetchRosters {
-			seen.rosters = append(seen.rosters, newRoster(round.rosterCount, r.rangeCount/r.shardCount))
-		} else {
+		switch roster := newRoster(round.rosterCount, r.rangeCount/r.shardCount); kind {
+		case fetchTickets:
+			seen.tickets = append(seen.tickets, (*control.Tickets)(&roster.Tickets))
+		case fetchRosters:
+			seen.rosters = append(seen.rosters, roster)
+		default:
 			seen.sums = append(seen.sums, &control.Sum{ContributorCount: round.receiptCount})
 			s.storeSealedCheckpoint(state, index, round.receiptCount)
 		}

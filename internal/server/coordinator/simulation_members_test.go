@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 
@@ -15,8 +17,8 @@ import (
 
 var errSaveFailed = errors.New("injected save failure")
 
-// member is a simulated key holder. Like the real one, it acts only when the progress revision rises,
-// so a transition that omits the increment shows as a lack of progress.
+// member is a simulated key holder. It runs the real [keyholder.ChooseAction] and [keyholder.State], and sees
+// new progress only when the revision rises, so a transition that omits the increment shows as a lack of progress.
 type member struct {
 	store.Memory
 	failsNextSave bool
@@ -32,12 +34,35 @@ type member struct {
 
 // memberRun is what a reboot loses.
 type memberRun struct {
+	keyholder.RunState
 	round    protocol.RoundID
-	revision uint64
-	isBusy   bool // it is waiting for a verdict
-	hasDealt bool
-	hasGated bool
-	isDone   bool
+	progress protocol.Progress
+	polled   *State // the state that progress came from; it answers the member's fetches
+	isBusy   bool   // it is waiting for a verdict
+}
+
+// selectiveDealer describes a dishonest member 0. It corrupts the shares of the last members, which review
+// only after the deals are fixed, and sends nothing after its signature. Nor do lostCount members that follow it.
+type selectiveDealer struct{ cheatedCount, lostCount int }
+
+func (d selectiveDealer) isCheated(memberIndex int) bool {
+	return memberIndex >= lattice.CommitteeSize-d.cheatedCount
+}
+
+// isSilent reports whether a member ignores the progress of a phase.
+func (d selectiveDealer) isSilent(memberIndex int, phase protocol.Phase) bool {
+	return d.isCheated(memberIndex) && phase == protocol.PhaseReview || d.cheatedCount > 0 && memberIndex <= d.lostCount && phase > protocol.PhaseCertify
+}
+
+// newShares returns one byte per member, which is 1 if the share is valid.
+func (d selectiveDealer) newShares(dealerIndex int) protocol.Sealed {
+	shares := slices.Repeat(protocol.Sealed{{1}}, lattice.CommitteeSize)
+	for memberIndex := range shares {
+		if dealerIndex == 0 && d.isCheated(memberIndex) {
+			shares[memberIndex] = []byte{0}
+		}
+	}
+	return shares
 }
 
 // Save implements [store.Store].
@@ -61,11 +86,14 @@ func (s *simulation) createMembers() {
 	const maxLostCount = lattice.CommitteeSize - policy.Quorum
 	lostCount := min(s.random.IntN(2*maxLostCount), maxLostCount)
 	dishonestCount, lateLossCount := 0, 0
-	switch s.random.IntN(3) {
+	switch s.random.IntN(4) {
 	case 0:
 		dishonestCount = 1 + s.random.IntN(s.random.IntN(lattice.Threshold-1)+1)
 	case 1:
 		lateLossCount = lattice.CommitteeSize - lattice.AgreementQuorum - lostCount
+	case 2: // exactly the quorum of 39 has a share and answers
+		lostCount, s.dealer.cheatedCount = 0, 21+s.random.IntN(maxLostCount-20)
+		s.dealer.lostCount = lattice.CommitteeSize - lattice.AgreementQuorum - 1 - s.dealer.cheatedCount
 	}
 	for rank, index := range s.random.Perm(len(s.members)) {
 		m := &s.members[index]
@@ -110,16 +138,31 @@ func (s *simulation) stepMember(meterID int) {
 	if round > m.run.round {
 		m.run = &memberRun{round: round}
 	}
-	if round < m.run.round || m.run.isDone || state.round.progress <= m.run.revision || state.round.phase < protocol.PhaseDeal {
+	if round < m.run.round || state.round.progress <= m.run.progress.Revision || state.round.memberList == nil {
 		return
 	}
-	m.run.revision = state.round.progress
-	err := m.state.Begin(round, keyshare.Seed{1}, policy.DefaultShareLifetime)
-	if err == nil && m.state.IsActive(round) {
-		index := slices.IndexFunc(state.round.committee.Tickets, func(ticket protocol.Ticket) bool {
-			return int(ticket.Vote.Credential.MeterID) == meterID
-		})
-		err = s.serveProgress(m, fromMember{inRound{round}, index}, state)
+	m.run.progress, m.run.polled = state.newProgress(), state
+	m.run.MemberIndex = slices.IndexFunc(state.round.memberList.Tickets, func(ticket protocol.Ticket) bool {
+		return int(ticket.Vote.Credential.MeterID) == meterID
+	})
+	if phase := state.round.phase; !s.dealer.isSilent(m.run.MemberIndex, phase) && (!m.isLostAfterEndorsing || phase < protocol.PhaseDecrypt) {
+		s.runMember(m)
+	}
+}
+
+// runMember performs the member's actions until it waits for a verdict or for further progress.
+func (s *simulation) runMember(m *member) {
+	run := m.run
+	err := m.state.Begin(run.round, keyshare.Seed{1}, policy.DefaultShareLifetime)
+	for err == nil && !run.isBusy && m.state.IsActive(run.round) {
+		switch action := keyholder.ChooseAction(m.state, &run.RunState, &run.progress); action {
+		case keyholder.ActionWait:
+			return
+		case keyholder.ActionFinish:
+			err = m.state.EraseThrough(run.round)
+		default:
+			err = s.performAction(m, action)
+		}
 	}
 	if errors.Is(err, errSaveFailed) {
 		s.coverage["failed saves"]++
@@ -129,80 +172,89 @@ func (s *simulation) stepMember(meterID int) {
 	requireNoError(err) // an honest coordinator never asks for a second decision
 }
 
-// serveProgress follows holder.step.
-func (s *simulation) serveProgress(m *member, sender fromMember, state *State) error {
-	run, r, progress := m.run, &state.round, state.newProgress()
-	if err := m.state.Decide(keyholder.DecisionCommittee, r.session.Digest); err != nil {
-		return err
-	}
-	if progress.Phase > protocol.PhaseDeal {
-		require(progress.Certificate == r.context.HashCertificate(new(newCertificate(r))), "the key of %v is not that of its deals", state.getCursor())
-	}
-	switch progress.Phase {
-	case protocol.PhaseDeal:
-		if sender.MemberIndex < progress.DealerCount && !run.hasDealt {
-			dealing := wire.Marshal(&protocol.Dealing{Deal: protocol.Deal{DealerIndex: sender.MemberIndex, Piece: []byte{1}}})
-			s.sendMessage(run, &addDealing{sender}, dealing, func() { run.hasDealt = true })
+// performAction stores the decisions of an action, and sends a placeholder for its message.
+func (s *simulation) performAction(m *member, action keyholder.Action) (err error) {
+	run, r := m.run, &m.run.polled.round
+	sender, certificate := fromMember{inRound{run.round}, run.MemberIndex}, run.progress.Certificate
+	var message command
+	var payload []byte
+	switch action {
+	case keyholder.ActionJoinMembers:
+		err = m.state.Decide(keyholder.DecisionMembers, r.membership.MembersDigest)
+	case keyholder.ActionSendShares:
+		message, payload = &addShares{sender}, wire.Marshal(new(s.dealer.newShares(run.MemberIndex)))
+	case keyholder.ActionJoinCommittee:
+		err = cmp.Or(m.state.Decide(keyholder.DecisionMembers, r.session.MembersDigest), m.state.Decide(keyholder.DecisionCommittee, r.session.Digest))
+	case keyholder.ActionSendDeal:
+		deal := protocol.Deal{DealerIndex: run.MemberIndex, Piece: []byte{1}}
+		if message = (&addDeal{sender, deal}); run.progress.HasSharesOf(run.MemberIndex) {
+			s.coverage["early shares"]++
+		} else {
+			message, payload = &addDealing{sender}, wire.Marshal(&protocol.Dealing{Deal: deal, Shares: s.dealer.newShares(run.MemberIndex)})
 		}
-	case protocol.PhaseReview:
-		s.reviewDeals(m, sender, r)
-	case protocol.PhaseCertify:
-		if err := m.state.Decide(keyholder.DecisionCertificate, progress.Certificate); err != nil {
-			return err
-		}
-		s.sendMessage(run, &addSignature{signedByMember{sender, newSignature(progress.Certificate)}}, nil, nil)
-	case protocol.PhaseEndorse:
-		if err := m.state.Decide(keyholder.DecisionEndorsement, hashManifest(r)); err != nil {
-			return err
-		}
-		s.sendMessage(run, &addEndorsement{signedByMember{sender, newSignature(hashManifest(r))}}, nil, nil)
-	case protocol.PhaseDecrypt:
-		return s.decryptTotals(m, sender, r)
-	default: // nothing is needed from a member
+	case keyholder.ActionReview:
+		message, err = s.reviewDeals(m, sender)
+	case keyholder.ActionSign:
+		message, err = &addSignature{signedByMember{sender, newSignature(certificate)}}, m.state.Decide(keyholder.DecisionCertificate, certificate)
+	case keyholder.ActionEndorse:
+		message = &addEndorsement{signedByMember{sender, newSignature(hashManifest(r))}}
+		err = cmp.Or(m.state.Decide(keyholder.DecisionCertificate, certificate), m.state.Decide(keyholder.DecisionEndorsement, hashManifest(r)))
+	case keyholder.ActionSendGate:
+		_, keyShare := m.state.GetSecrets()
+		require(bytes.Equal(keyShare, certificate[:]), "member %d decrypts without a share of the certified key", run.MemberIndex)
+		message, err = &addGate{sender, protocol.Sealed{{1}}}, m.state.Decide(keyholder.DecisionDecryption, hashManifest(r))
+	default:
+		verdict := protocol.Verdict{CanariesFailed: m.isDishonest, Passed: []bool{true, false}, Counts: make([]int64, 2)}
+		message = &addRelease{sender, protocol.Release{Verdict: verdict}}
 	}
-	return nil
+	if err == nil && message == nil {
+		run.Complete(action, &run.progress)
+	} else if err == nil {
+		s.sendMessage(m, run, action, message, payload)
+	}
+	return err
 }
 
-func (s *simulation) reviewDeals(m *member, sender fromMember, r *roundState) {
+// reviewDeals stores the certificate's digest as the key share, and returns the acceptance or a complaint.
+func (s *simulation) reviewDeals(m *member, sender fromMember) (command, error) {
+	r, certificate := &m.run.polled.round, m.run.progress.Certificate
+	require(certificate == r.context.HashCertificate(new(newCertificate(r))), "the key of %v is not that of its deals", m.run.polled.getCursor())
 	if m.isDishonest && s.random.DrawEvent(0.3) {
 		for range 1 + s.random.IntN(2*maxComplaintCount) {
 			s.group.Propose(newComplaint(sender, r.dealings[s.random.IntN(len(r.dealings))].Deal.DealerIndex, false), nil, nil)
 		}
 	}
-	s.sendMessage(m.run, &addReview{fromMember: sender, Certificate: r.hashCertificate()}, nil, nil)
-}
-
-func (s *simulation) decryptTotals(m *member, sender fromMember, r *roundState) error {
-	run, hasEnoughGates := m.run, r.countMembers(hasSentGate) >= lattice.AgreementQuorum
-	if m.isLostAfterEndorsing {
-		return nil
+	acceptance := &addReview{fromMember: sender, Certificate: certificate}
+	if _, keyShare := m.state.GetSecrets(); bytes.Equal(keyShare, certificate[:]) {
+		return acceptance, nil
 	}
-	sendRelease := func() {
-		if hasEnoughGates {
-			verdict := protocol.Verdict{CanariesFailed: m.isDishonest, Passed: []bool{true, false}, Counts: make([]int64, 2)}
-			s.sendMessage(run, &addRelease{sender, protocol.Release{Verdict: verdict}}, nil, func() { run.isDone = true })
+	for _, dealing := range r.dealings {
+		share := dealing.Shares[sender.MemberIndex]
+		require(len(share) > 0, "the shares of member %d were dropped before it had stored their sum", sender.MemberIndex)
+		if share[0] == 0 {
+			s.coverage["cheated members"]++
+			return newComplaint(sender, dealing.Deal.DealerIndex, false), nil
 		}
 	}
-	if run.hasGated {
-		sendRelease()
-		return nil
-	}
-	if err := m.state.Decide(keyholder.DecisionDecryption, hashManifest(r)); err != nil {
-		return err
-	}
-	s.sendMessage(run, &addGate{sender, protocol.Sealed{{1}}}, nil, func() { run.hasGated = true; sendRelease() })
-	return nil
+	return acceptance, m.state.SetKeyShare(certificate, certificate[:])
 }
 
-// sendMessage retries until the verdict is final, and calls onStored, unless nil, if that is a success.
-func (s *simulation) sendMessage(run *memberRun, message command, payload []byte, onStored func()) {
+// sendMessage retries until the verdict is final, and then lets the member continue, unless it has rebooted.
+func (s *simulation) sendMessage(m *member, run *memberRun, action keyholder.Action, message command, payload []byte) {
 	run.isBusy = true
 	s.group.Propose(message, payload, func(err error) {
-		if run.isBusy = false; err == nil && onStored != nil {
-			onStored()
-		} else if err != nil && !protocol.IsFinal(err) {
+		switch code := protocol.GetCode(err); {
+		case err == nil || code == protocol.Conflict || code == protocol.Closed && action == keyholder.ActionReview:
+			run.Complete(action, &run.progress)
+		case protocol.IsFinal(err):
+			run.Defer(&run.progress)
+		default:
 			require(s.group.IsFaulty, "a %T of a phase that has started is refused with %q", message, err)
-			s.sendMessage(run, message, payload, onStored)
+			s.sendMessage(m, run, action, message, payload)
+			return
+		}
+		if run.isBusy = false; m.run == run {
+			s.runMember(m)
 		}
 	})
 }

@@ -39,6 +39,7 @@ type simulation struct {
 	checker  checker
 
 	members     [lattice.CommitteeSize]member
+	dealer      selectiveDealer
 	leaders     leaders
 	taskVersion uint32 // of the authority's latest policy or revocation list
 }
@@ -46,7 +47,7 @@ type simulation struct {
 func TestSimulation(t *testing.T) {
 	machinetest.RunSeeds(t, func(random machinetest.Random, coverage machinetest.Coverage) { runSchedule(random, coverage) },
 		"restores", "complaints", "reboots", "failed saves", "outages", "added shards", "task changes", "published", "abandoned", "refused",
-		"released slots", "replaced committees", "shard losses", "too few uploads", "new leaders")
+		"released slots", "replaced committees", "shard losses", "too few uploads", "new leaders", "early shares", "cheated members")
 }
 
 func FuzzEntriesAndSnapshots(f *testing.F) {

@@ -78,6 +78,9 @@ type roundState struct {
 
 	openingUnixNano int64 // zero until it is recorded; coded by [State.Code]
 
+	memberList      *protocol.Members // coded by [roundState.codeShares], like the next
+	isDealingPaused bool              // enough shares are stored, until their dealers turn out to be lost
+
 	committee     *protocol.Committee
 	verifierCount int
 	dealerCount   int
@@ -91,12 +94,14 @@ type roundState struct {
 	tally        *protocol.Tally          // from PhaseEndorse on
 	endorsements protocol.Endorsements
 
-	context *protocol.Round   // derived; nil while idle
-	session *protocol.Session // derived; nil before PhaseDeal
+	context    *protocol.Round      // derived; nil while idle
+	membership *protocol.Membership // derived; nil without memberList
+	session    *protocol.Session    // derived; nil before PhaseDeal
 }
 
 // memberState is what one key holder has sent.
 type memberState struct {
+	shares          protocol.Sealed // until its deal follows; coded by [roundState.codeShares]
 	isDealDiscarded bool
 	complaintCount  int
 	hasAccepted     bool // the deals of the proposed key
@@ -113,6 +118,7 @@ func (s *State) Code(c *wire.Codec) {
 	s.codeVersion2(c)
 	wire.Uint64(c, &s.round.openingUnixNano)
 	c.Bool(&s.isScheduleChosen)
+	s.round.codeShares(c)
 }
 
 // codeVersion2 codes the fields of snapshot format version 2, with which version 3 starts.
@@ -263,9 +269,13 @@ func (s *State) newProgress() protocol.Progress {
 	progress := protocol.Progress{
 		Phase:         r.phase,
 		Revision:      r.progress,
-		DealerCount:   r.dealerCount,
+		HasMembers:    r.memberList != nil,
+		HasShares:     r.listShareSets(),
 		GateCount:     r.countMembers(hasSentGate),
 		VerifierCount: r.verifierCount,
+	}
+	if !r.isDealingPaused {
+		progress.DealerCount = r.dealerCount
 	}
 	if r.key != nil {
 		progress.Certificate = r.hashCertificate()

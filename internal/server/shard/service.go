@@ -129,6 +129,7 @@ func (s *Service) Register(routers httpapi.Routers) {
 	routers.Server(control.RouteDirective, s.serveDirective)
 	routers.Server(control.RouteCheckpoint, s.serveCheckpoint)
 	routers.Server(control.RouteFaults, s.serveFaults)
+	routers.Server(control.RouteTickets, s.serveTickets)
 	routers.Server(control.RouteRoster, serveSummary(s, protocol.PhaseRoster, (*State).summarizeRoster))
 	routers.Server(control.RouteSum, serveSummary(s, protocol.PhaseSeal, (*State).summarizeSum))
 }

@@ -28,7 +28,7 @@ const (
 	maxCheatedSetCount = (lattice.CommitteeSize - policy.Quorum) / cheatedCount
 )
 
-// badDealers corrupts key holders once the coordinator has drawn the committee. A ticket commits to its
+// badDealers corrupts key holders once the coordinator has drawn the members. A ticket commits to its
 // key but not to its flooding noise, so they can still choose that. The coordinator reviews the first
 // 20 deals that arrive, so honest deals wait until it has stored the bad ones.
 type badDealers struct {
@@ -94,7 +94,7 @@ func (s *session) applyBadDealers(ctx context.Context, kind protocol.MessageKind
 		return request
 	}
 	switch isSelective := behavior == scenario.BehaviorSelectiveDeal; {
-	case kind == protocol.KindDeal && isSelective:
+	case (kind == protocol.KindShares || kind == protocol.KindDeal) && isSelective:
 		end := lattice.CommitteeSize - s.cheatedSetIndex*cheatedCount
 		return keyholdertest.CorruptShares(request, end-cheatedCount, end)
 	case kind == protocol.KindDeal && !behavior.ChangesDeal():

@@ -10,6 +10,7 @@ import (
 	"blindcohort/internal/client"
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/history"
+	"blindcohort/internal/identity"
 	"blindcohort/internal/learning/models"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/simulate/population"
@@ -42,7 +43,7 @@ func (s *session) interceptRequest(ctx context.Context, request *client.Request,
 	switch request.Route {
 	case protocol.RouteRecord, protocol.RouteCiphertext:
 		return s.interceptUpload(ctx, request, send)
-	case protocol.RouteCommittee, protocol.RouteMessage, protocol.RouteRange:
+	case protocol.RouteMembers, protocol.RouteCommittee, protocol.RouteMessage, protocol.RouteRange:
 		return s.interceptCommittee(ctx, request, send)
 	case protocol.RouteCheckIn:
 		var checkIn protocol.CheckIn
@@ -88,6 +89,10 @@ func (s *session) interceptCommittee(ctx context.Context, request *client.Reques
 		case kind == protocol.KindRelease:
 			s.updateResult(func(result *MeterResult) { result.HasSentRelease = true })
 			s.reportEvent(ctx, Event{Kind: EventReleaseStored})
+		case request.Route == protocol.RouteMembers:
+			if members := new(protocol.Members); wire.Unmarshal(response.Body, members) == nil {
+				s.round.selectBadDealers(listMeterIDs(members.Tickets))
+			}
 		case request.Route == protocol.RouteCommittee:
 			s.observeCommittee(ctx, response.Body)
 		}
@@ -100,12 +105,16 @@ func (s *session) observeCommittee(ctx context.Context, encoded []byte) {
 	if wire.Unmarshal(encoded, &committee) != nil {
 		return
 	}
-	event := Event{Kind: EventCommittee}
-	for index := range committee.Tickets {
-		event.Committee = append(event.Committee, committee.Tickets[index].Vote.Credential.MeterID)
-	}
+	event := Event{Kind: EventCommittee, Committee: listMeterIDs(committee.Tickets)}
 	s.round.selectBadDealers(event.Committee)
 	s.reportEvent(ctx, event)
+}
+
+func listMeterIDs(tickets []protocol.Ticket) (meterIDs []identity.MeterID) {
+	for index := range tickets {
+		meterIDs = append(meterIDs, tickets[index].Vote.Credential.MeterID)
+	}
+	return meterIDs
 }
 
 // reportEvent waits for the driver to handle event. A step of a meter that is cut off is no progress.

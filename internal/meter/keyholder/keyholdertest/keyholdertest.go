@@ -11,8 +11,11 @@ import (
 )
 
 // CorruptShares returns a copy of a dealer's request in which the members with the indexes in [start, end)
-// cannot decrypt their shares.
+// cannot decrypt their shares. A request without shares stays as it is.
 func CorruptShares(request *client.Request, start, end int) *client.Request {
+	if request.Stream == nil {
+		return request
+	}
 	edited, stream := *request, *request.Stream
 	// The stream is a count that is shorter than the committee, and then one entry of equal size per member.
 	entrySize, countSize := stream.Size/lattice.CommitteeSize, stream.Size%lattice.CommitteeSize

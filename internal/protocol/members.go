@@ -1,0 +1,82 @@
+package protocol
+
+import (
+	"fmt"
+
+	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/identity"
+	"blindcohort/internal/wire"
+)
+
+// Members fixes the key holders of a round while check-in is still open, so that they can send each other
+// their encrypted shares. A member's index is the index of its ticket.
+type Members struct {
+	BundleDigest wire.Digest
+	Tickets      []Ticket
+}
+
+// Code implements [wire.Message].
+func (m *Members) Code(c *wire.Codec) {
+	m.BundleDigest.Code(c)
+	wire.List(c, &m.Tickets)
+}
+
+// Membership is a round with its members: the context of everything that does not depend on the roster.
+type Membership struct {
+	*Round
+	Members          *Members
+	MembersDigest    wire.Digest
+	HeaderParameters *lattice.Parameters // see [Round.DeriveHeaderParameters]
+}
+
+// NewMembership checks the number of members. A key holder must also call [Membership.VerifyTickets].
+func (r *Round) NewMembership(members *Members) (*Membership, error) {
+	if len(members.Tickets) != lattice.CommitteeSize {
+		return nil, fmt.Errorf("committee has %d tickets, expected %d", len(members.Tickets), lattice.CommitteeSize)
+	}
+	parameters, err := r.DeriveHeaderParameters()
+	if err != nil {
+		return nil, err
+	}
+	return &Membership{Round: r, Members: members, MembersDigest: r.Hash("members", members), HeaderParameters: parameters}, nil
+}
+
+// VerifyTickets checks that all tickets are valid and belong to distinct meters.
+func (m *Membership) VerifyTickets() error {
+	meters := make(meterSet, lattice.CommitteeSize)
+	for index := range m.Members.Tickets {
+		ticket := &m.Members.Tickets[index]
+		if err := meters.add(ticket.Vote.Credential.MeterID); err != nil {
+			return err
+		}
+		if err := m.verifyTicket(ticket); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// VerifyMember checks that the member with the given index signed digest.
+func (m *Membership) VerifyMember(memberIndex int, digest wire.Digest, signature identity.Signature) error {
+	if memberIndex < 0 || memberIndex >= lattice.CommitteeSize {
+		return Errorf(Malformed, "member index %d is not below %d", memberIndex, lattice.CommitteeSize)
+	}
+	if !m.Members.Tickets[memberIndex].Vote.Credential.SigningKey.Verify(digest, signature) {
+		return Errorf(Unauthorized, "signature of member %d is invalid", memberIndex)
+	}
+	return nil
+}
+
+// HashSender binds a label to the members and to one of them.
+func (m *Membership) HashSender(label string, memberIndex int, messages ...wire.Message) wire.Digest {
+	sender := wire.Func(func(c *wire.Codec) {
+		m.MembersDigest.Code(c)
+		c.Int(&memberIndex)
+	})
+	return m.Hash(label, append([]wire.Message{sender}, messages...)...)
+}
+
+// HashDealContext returns what a deal's shares and proof are bound to.
+func (m *Membership) HashDealContext(dealerIndex int) wire.Digest {
+	return m.HashSender("deal-context", dealerIndex)
+}

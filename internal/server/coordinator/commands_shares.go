@@ -1,0 +1,222 @@
+package coordinator
+
+import (
+	"bytes"
+	"slices"
+
+	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/wire"
+)
+
+// This file holds the commands that store the dealers' encrypted shares, which are nearly all of the
+// state: 15.5 MB per dealer. They arrive during check-in, and the deals that they belong to after it.
+// Each share has its own buffer, so that it can be freed as soon as its recipient has accepted it.
+//
+// Logs of wire version 2 have no [fixMembers]. Their rounds keep every share until they end.
+
+// maxShareSetCount bounds the number of dealers whose shares are stored, with or without their deal.
+const maxShareSetCount = initialDealerCount
+
+// fixMembers draws the key holders, as soon as the shards have enough tickets.
+type fixMembers struct {
+	inRound
+	Members protocol.Members
+}
+
+func (f *fixMembers) Code(c *wire.Codec) {
+	f.inRound.Code(c)
+	f.Members.Code(c)
+}
+
+func (f *fixMembers) Apply(s *State, _ []byte) error {
+	if err := s.getCursor().RequireReached(protocol.Cursor{Round: f.Round, Phase: protocol.PhaseCheckIn}); err != nil {
+		return err
+	}
+	r := &s.round
+	if r.memberList != nil || r.committee != nil {
+		return protocol.Errorf(protocol.Closed, "round %v has its members", f.Round)
+	}
+	membership, err := r.context.NewMembership(&f.Members)
+	if err != nil {
+		return protocol.Errorf(protocol.Malformed, "%v", err)
+	}
+	r.memberList, r.membership, r.dealerCount = &f.Members, membership, initialDealerCount
+	r.progress++
+	return nil
+}
+
+// requireMembers returns an error unless the round is open and has its members.
+func (s *State) requireMembers(round protocol.RoundID) error {
+	if err := s.getCursor().RequireReached(protocol.Cursor{Round: round, Phase: protocol.PhaseCheckIn}); err != nil || s.round.memberList != nil {
+		return err
+	}
+	return protocol.Errorf(protocol.Unavailable, "round %v has no members yet", round)
+}
+
+// addShares stores the encrypted shares in its payload, until their deal follows.
+type addShares struct{ fromMember }
+
+func (a *addShares) Apply(s *State, payload []byte) error {
+	if isPresent, err := s.checkShares(a.Round, a.MemberIndex); isPresent || err != nil {
+		return err
+	}
+	var shares protocol.Sealed
+	if err := wire.Unmarshal(payload, &shares); err != nil || len(shares) == 0 {
+		return protocol.Errorf(protocol.Malformed, "the payload has %d shares, with error %v", len(shares), err)
+	}
+	r := &s.round
+	r.members[a.MemberIndex].shares = cloneShares(shares)
+	r.isDealingPaused = r.isDealingPaused || r.countShareSets() == maxShareSetCount
+	r.progress++
+	return nil
+}
+
+// checkShares reports whether the member's shares are stored, or why they are not needed.
+func (s *State) checkShares(round protocol.RoundID, memberIndex int) (isPresent bool, err error) {
+	if err := s.requireMembers(round); err != nil {
+		return false, err
+	}
+	r := &s.round
+	if r.phase >= protocol.PhaseDeal {
+		if _, isPresent, err := s.checkDealing(round, memberIndex); isPresent || err != nil {
+			return isPresent, err
+		}
+	}
+	if isPresent = hasEarlyShares(&r.members[memberIndex]); !isPresent && r.countShareSets() >= maxShareSetCount {
+		err = protocol.Errorf(protocol.Closed, "round %v has the shares of %d dealers", round, maxShareSetCount)
+	}
+	return isPresent, err
+}
+
+// addDeal completes a dealing whose shares are stored.
+type addDeal struct {
+	fromMember
+	Deal protocol.Deal
+}
+
+func (a *addDeal) Code(c *wire.Codec) {
+	a.fromMember.Code(c)
+	a.Deal.Code(c)
+}
+
+func (a *addDeal) Apply(s *State, _ []byte) error {
+	index, isPresent, err := s.checkDealing(a.Round, a.MemberIndex)
+	if isPresent || err != nil {
+		return err
+	}
+	shares := s.round.members[a.MemberIndex].shares
+	if shares == nil {
+		return protocol.Errorf(protocol.Closed, "the shares of member %d are not stored", a.MemberIndex)
+	}
+	s.round.insertDealing(index, a.MemberIndex, protocol.Dealing{Deal: a.Deal, Shares: shares})
+	return nil
+}
+
+// addDealing stores the dealing in its payload: a deal together with its shares.
+type addDealing struct{ fromMember }
+
+func (a *addDealing) Apply(s *State, payload []byte) error {
+	index, isPresent, err := s.checkDealing(a.Round, a.MemberIndex)
+	if isPresent || err != nil {
+		return err
+	}
+	var dealing protocol.Dealing
+	if err := wire.Unmarshal(payload, &dealing); err != nil {
+		return protocol.Errorf(protocol.Malformed, "%v", err)
+	}
+	deal := &dealing.Deal
+	deal.Piece, deal.Commitment, dealing.Shares = bytes.Clone(deal.Piece), bytes.Clone(deal.Commitment), cloneShares(dealing.Shares)
+	s.round.insertDealing(index, a.MemberIndex, dealing)
+	return nil
+}
+
+// checkDealing returns the index of the member's dealing, or why it is not needed.
+func (s *State) checkDealing(round protocol.RoundID, memberIndex int) (index int, isPresent bool, err error) {
+	if err := s.require(round, protocol.PhaseDeal); err != nil {
+		return 0, false, err
+	}
+	r := &s.round
+	index, isPresent = slices.BinarySearchFunc(r.dealings, memberIndex, func(d protocol.Dealing, target int) int { return d.Deal.DealerIndex - target })
+	switch {
+	case r.members[memberIndex].isDealDiscarded:
+		err = protocol.Errorf(protocol.Conflict, "the deal of member %d was discarded after a complaint", memberIndex)
+	case !isPresent && len(r.dealings) == lattice.Threshold:
+		err = protocol.Errorf(protocol.Closed, "round %v has its %d deals", round, lattice.Threshold)
+	}
+	return index, isPresent, err
+}
+
+// insertDealing makes room, if necessary, by dropping shares whose deal has not followed. Their dealer may be
+// lost; if not, it sends both.
+func (r *roundState) insertDealing(index, memberIndex int, dealing protocol.Dealing) {
+	r.members[memberIndex].shares = nil
+	r.dealings = slices.Insert(slices.Clone(r.dealings), index, dealing)
+	if r.countShareSets() > maxShareSetCount {
+		r.members[slices.IndexFunc(r.members[:], func(member memberState) bool { return hasEarlyShares(&member) })].shares = nil
+		r.progress++
+	}
+}
+
+// dropAcceptedShares frees the spare dealers' shares, and those of the members that have stored their key
+// share. It requires that the deals are fixed. The other members can still catch up.
+func (r *roundState) dropAcceptedShares() {
+	r.dealings = slices.Clone(r.dealings)
+	for index := range r.dealings {
+		r.dealings[index].Shares = slices.Clone(r.dealings[index].Shares)
+		for memberIndex := range r.dealings[index].Shares {
+			if r.members[memberIndex].hasAccepted {
+				r.dealings[index].Shares[memberIndex] = nil
+			}
+		}
+	}
+	for index := range r.members {
+		r.members[index].shares = nil
+	}
+}
+
+// hasDroppedShares reports whether [roundState.dropAcceptedShares] has dropped a member's shares.
+func (r *roundState) hasDroppedShares(memberIndex int) bool {
+	return r.phase > protocol.PhaseReview && r.members[memberIndex].hasAccepted
+}
+
+func hasEarlyShares(member *memberState) bool { return member.shares != nil }
+
+func (r *roundState) countShareSets() int { return len(r.dealings) + r.countMembers(hasEarlyShares) }
+
+// listShareSets returns [protocol.Progress.HasShares].
+func (r *roundState) listShareSets() []bool {
+	if r.memberList == nil || r.phase > protocol.PhaseDeal {
+		return nil
+	}
+	hasShares := make([]bool, lattice.CommitteeSize)
+	for index := range r.members {
+		hasShares[index] = hasEarlyShares(&r.members[index])
+	}
+	for _, deal := range r.listDeals() {
+		hasShares[deal.DealerIndex] = true
+	}
+	return hasShares
+}
+
+func cloneShares(shares protocol.Sealed) (clones protocol.Sealed) {
+	for _, share := range shares {
+		clones = append(clones, bytes.Clone(share))
+	}
+	return clones
+}
+
+// codeShares codes the fields that snapshot format version 3 has for this file.
+func (r *roundState) codeShares(c *wire.Codec) {
+	wire.Optional(c, &r.memberList)
+	c.Bool(&r.isDealingPaused)
+	for index := range r.members {
+		r.members[index].shares.Code(c)
+	}
+	if c.IsDecoding() && r.memberList != nil && r.context != nil {
+		var err error
+		if r.membership, err = r.context.NewMembership(r.memberList); err != nil {
+			c.Failf("%w", err)
+		}
+	}
+}

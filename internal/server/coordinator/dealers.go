@@ -1,0 +1,82 @@
+package coordinator
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/protocol"
+)
+
+// This file holds the planner's choice of the members, and of how many of them deal.
+
+const (
+	// sharesTimeout is how long no dealer's shares may arrive before more members are asked. It doubles each
+	// time. While shares do arrive, asking more members would only compete with them.
+	sharesTimeout = 1500 * time.Millisecond
+	// dealTimeout replaces it while enough shares are stored, and only their small deals are missing.
+	dealTimeout = 500 * time.Millisecond
+)
+
+// prepareDealers draws the members and asks for their shares, unless next ends the check-in.
+func (p *planner) prepareDealers(state *State, seen *observations, next transition) transition {
+	switch {
+	case next.command != nil:
+	case state.round.memberList != nil:
+		next.command = p.dealers.askIfStalled(state, seen.now)
+	case seen.shards.ticketCount < lattice.CommitteeSize || len(seen.shards.unavailable) > 0:
+	case seen.tickets == nil:
+		next.fetch = fetchTickets
+	default:
+		var tickets []protocol.Ticket
+		for _, shardTickets := range seen.tickets {
+			tickets = append(tickets, *shardTickets...)
+		}
+		next.command = state.drawMembers(tickets, p.random)
+	}
+	return next
+}
+
+// drawMembers returns the command that fixes the members, or nil if there are too few tickets. Privacy holds
+// for any choice. A random one keeps the dealers from sharing a shard or a region.
+func (s *State) drawMembers(tickets []protocol.Ticket, random *rand.Rand) command {
+	if len(tickets) < lattice.CommitteeSize {
+		return nil
+	}
+	tickets = slices.Clone(tickets)
+	random.Shuffle(len(tickets), func(i, j int) { tickets[i], tickets[j] = tickets[j], tickets[i] })
+	return &fixMembers{inRound{s.bundle.Version}, protocol.Members{BundleDigest: s.bundle.Digest(), Tickets: tickets[:lattice.CommitteeSize]}}
+}
+
+// dealerTimer measures for how long nothing has arrived from a dealer, within one phase.
+type dealerTimer struct {
+	arrivalCount int
+	startTime    time.Time
+	askCount     int
+}
+
+// askIfStalled returns the command that asks more members to deal, or nil.
+func (t *dealerTimer) askIfStalled(state *State, now time.Time) command {
+	r := &state.round
+	setCount := r.countShareSets()
+	if arrivalCount := setCount + len(r.dealings); t.startTime.IsZero() || arrivalCount != t.arrivalCount {
+		t.arrivalCount, t.startTime = arrivalCount, now
+	}
+	missingCount, timeout := lattice.Threshold-setCount, sharesTimeout
+	if r.phase == protocol.PhaseDeal {
+		if missingCount = lattice.Threshold - len(r.dealings); setCount >= lattice.Threshold {
+			timeout = dealTimeout
+		}
+	}
+	if missingCount <= 0 || !r.canAskDealers() || now.Sub(t.startTime) < timeout<<t.askCount {
+		return nil
+	}
+	t.startTime = now
+	t.askCount++
+	return &askDealers{inRound{state.bundle.Version}, min(r.dealerCount+missingCount+spareDealerCount, lattice.CommitteeSize)}
+}
+
+func (r *roundState) canAskDealers() bool {
+	return r.dealerCount < lattice.CommitteeSize || r.isDealingPaused
+}
