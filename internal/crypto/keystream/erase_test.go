@@ -22,10 +22,15 @@ func isStateZero(state reflect.Value) bool {
 	}
 }
 
-func TestEraseClearsTheKeySchedules(t *testing.T) {
+func TestEraseClearsTheKeySchedules(t *testing.T) { runWithEachImplementation(t, checkErasure) }
+
+func checkErasure(t *testing.T) {
 	stream := NewRandom()
 	stream.Next(100)
-	states := map[string]any{"stream": stream, "block": stream.block, "counterMode": stream.counterMode}
+	states := map[string]any{"stream": stream}
+	if !stream.isVectorized {
+		states["block"], states["counterMode"] = stream.block, stream.counterMode
+	}
 	for _, isErased := range []bool{false, true} {
 		for name, state := range states {
 			if isZero := isStateZero(reflect.ValueOf(state)); isZero != isErased {

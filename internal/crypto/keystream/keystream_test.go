@@ -2,8 +2,11 @@ package keystream
 
 import (
 	"bytes"
+	"crypto/aes"
+	"crypto/cipher"
 	"encoding/hex"
 	"math"
+	"math/rand/v2"
 	"testing"
 )
 
@@ -15,6 +18,33 @@ func TestStreamIsAES256InCounterMode(t *testing.T) {
 	if actual += hex.EncodeToString(stream.Next(27)); actual != expected {
 		t.Fatalf("stream starts with %s, expected %s", actual, expected)
 	}
+}
+
+func runWithEachImplementation(t *testing.T, test func(*testing.T)) {
+	t.Helper()
+	if hasVectorKernel {
+		t.Run("vector", test)
+		hasVectorKernel = false
+		defer func() { hasVectorKernel = true }()
+	}
+	t.Run("library", test)
+}
+
+func TestReadsOfAnySizeMatchTheStandardLibrary(t *testing.T) {
+	runWithEachImplementation(t, func(t *testing.T) {
+		key := GenerateKey()
+		block, err := aes.NewCipher(key[:])
+		if err != nil {
+			t.Fatal(err)
+		}
+		stream, reference := New(key), cipher.NewCTR(block, make([]byte, aes.BlockSize))
+		for index := range 2000 {
+			expected := make([]byte, []int{0, MaxReadSize, rand.IntN(40), rand.IntN(MaxReadSize)}[index%4])
+			if reference.XORKeyStream(expected, expected); !bytes.Equal(stream.Next(len(expected)), expected) {
+				t.Fatalf("read %d of %d bytes differs from AES-256 in counter mode", index, len(expected))
+			}
+		}
+	})
 }
 
 func TestRandomStreamsDiffer(t *testing.T) {

@@ -99,18 +99,14 @@ func (s *Statement) checkEquations(w *constraint.Workspace, t *Transcript, proje
 	if reedsolomon.SumOverH(f) != w.CombineWithConstant(linear, t.newChallenge(t.ProjectionSeed), projections, weights) {
 		return errSum
 	}
-	var openedValues [reedsolomon.CosetCount][]uint64
-	for coset := range openedValues {
-		openedValues[coset] = proof.Openings[coset].Values
-	}
-	columns := t.newChallenge(t.ColumnSeed).DeriveColumns()
-	linearTerms := reedsolomon.EvaluateRowSums(linear, &columns, &openedValues, &w.Scratch)
+	columns, linearValues := t.newChallenge(t.ColumnSeed).DeriveColumns(), s.system.NewColumns()
+	reedsolomon.EvaluateRows(&linearValues, linear, &columns, &w.Scratch)
 	for coset, column := range columns {
-		values, point := openedValues[coset], reedsolomon.GetColumnPoint(column)
+		values, point := proof.Openings[coset].Values, reedsolomon.GetColumnPoint(column)
 		if field.EvaluatePolynomial(g, point) != weights.ComputeG(values) {
 			return fmt.Errorf("%w at column %d", errColumnG, column)
 		}
-		if field.EvaluatePolynomial(f, point) != w.ComputeF(values, linearTerms[coset]) {
+		if field.EvaluatePolynomial(f, point) != w.ComputeF(values, linearValues[coset]) {
 			return fmt.Errorf("%w at column %d", errColumnF, column)
 		}
 	}

@@ -1,10 +1,14 @@
 package polynomial
 
-import "math/bits"
+import (
+	"fmt"
+	"math/bits"
+)
 
 // The kernels of this file apply one multiplier to whole rows of a matrix, so they need no shuffles.
-// The modulus is odd and below 2^50. Every input and output is in [0, modulus), which makes the
-// results of all instruction sets identical. The kernels run in constant time in the matrix.
+// The modulus is odd and below 2^50. Except between forward passes, every input and output is in [0, modulus),
+// which makes the results of all instruction sets identical.
+// The kernels run in constant time in the matrix.
 
 const (
 	// VectorLength is the number of elements in the widest vector. Rows whose length is a multiple of
@@ -73,13 +77,29 @@ func addRowsPortable(output, addend, matrix []uint64, stride int, multipliers []
 	}
 }
 
-// RunForwardLayers applies three layers of the butterfly (x, y) -> (x + w*y, x - w*y) to the [Radix]
+// Pass is one of three consecutive calls of [RunForwardPass] on the same elements.
+type Pass int
+
+// The passes, in order.
+const (
+	FirstPass Pass = iota
+	MiddlePass
+	LastPass
+)
+
+// RunForwardPass applies three layers of the butterfly (x, y) -> (x + w*y, x - w*y) to the [Radix]
 // rows of matrix, and writes the result to output, which may be matrix itself. twiddles is a binary
 // tree: the first layer pairs the halves of matrix with the w of node, and each half continues with a
 // child, 2*node or 2*node + 1.
-func RunForwardLayers(output, matrix []uint64, twiddles []Multiplier, node int, modulus uint64) {
+//
+// Between the passes the elements are not reduced, and their encoding depends on the instruction set. The
+// length of a row must be a positive multiple of VectorLength.
+func RunForwardPass(pass Pass, output, matrix []uint64, twiddles []Multiplier, node int, modulus uint64) {
+	if len(matrix) == 0 || len(matrix)%(Radix*VectorLength) != 0 {
+		panic(fmt.Sprintf("polynomial: matrix has %d elements, expected a positive multiple of %d", len(matrix), Radix*VectorLength))
+	}
 	output, twiddles = output[:len(matrix)], twiddles[:4*node+4]
-	if runForwardVectors(output, matrix, twiddles, node, modulus) {
+	if runForwardVectors(pass, output, matrix, twiddles, node, modulus) {
 		return
 	}
 	// Each layer adds at most 2*modulus to the bound of a value.
@@ -111,7 +131,7 @@ func RunForwardLayers(output, matrix []uint64, twiddles []Multiplier, node int, 
 }
 
 // RunInverseLayers applies three layers of the butterfly (x, y) -> (x + y, w*(x - y)). With the
-// inverses of the twiddles, it inverts [RunForwardLayers] except for a factor of [Radix].
+// inverses of the twiddles, it inverts [RunForwardPass] except for a factor of [Radix].
 func RunInverseLayers(matrix []uint64, twiddles []Multiplier, node int, modulus uint64) {
 	twiddles = twiddles[:4*node+4]
 	if runInverseVectors(matrix, twiddles, node, modulus) {
@@ -141,6 +161,15 @@ func RunInverseLayers(matrix []uint64, twiddles []Multiplier, node int, modulus 
 		storeButterfly(1, x1, x5)
 		storeButterfly(2, x2, x6)
 		storeButterfly(3, x3, x7)
+	}
+}
+
+// TransposeColumns copies the first VectorLength columns of rowCount rows of input to rows of output.
+func TransposeColumns(output, input []uint64, outputStride, inputStride, rowCount int) {
+	for row := transposePrefix(output, input, outputStride, inputStride, rowCount); row < rowCount; row++ {
+		for column, value := range (*[VectorLength]uint64)(input[row*inputStride:]) {
+			output[column*outputStride+row] = value
+		}
 	}
 }
 

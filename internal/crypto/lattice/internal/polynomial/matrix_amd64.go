@@ -35,15 +35,15 @@ func addRowsPrefix(output, addend, matrix []uint64, stride int, multipliers []Mu
 	return length
 }
 
-// runForwardVectors does nothing and returns false unless the rows are whole vectors.
-func runForwardVectors(output, matrix []uint64, twiddles []Multiplier, node int, modulus uint64) bool {
+// runForwardVectors does nothing and returns false if the CPU has no kernels.
+func runForwardVectors(pass Pass, output, matrix []uint64, twiddles []Multiplier, node int, modulus uint64) bool {
 	switch {
-	case !hasVectorRows(matrix):
+	case len(supportedKernels) == 0:
 		return false
 	case supportedKernels[0] == &ifmaKernels:
-		forwardLayersIFMA(output, matrix, twiddles, node, modulus)
+		forwardPassIFMA(output, matrix, twiddles, node, modulus, pass)
 	default:
-		forwardLayersFMA(output, matrix, twiddles, node, modulus)
+		forwardPassFMA(output, matrix, twiddles, node, modulus, pass)
 	}
 	return true
 }
@@ -61,16 +61,31 @@ func runInverseVectors(matrix []uint64, twiddles []Multiplier, node int, modulus
 	return true
 }
 
-// sumProductsPrefix returns the sum over a prefix of the indexes, and its length. AVX2 has no exact
-// product of this width that is faster than the scalar one.
+// sumProductsPrefix returns the sum over a prefix of the indexes, and its length.
 func sumProductsPrefix(left, right []uint64) (sumHigh, sumLow uint64, length int) {
-	length = len(left) &^ (VectorLength - 1)
-	if len(supportedKernels) == 0 || supportedKernels[0] != &ifmaKernels || length == 0 {
+	const halfBits = multiplierBits / 2
+	var high, middle, low uint64
+	switch length = len(left) &^ (VectorLength - 1); {
+	case len(supportedKernels) == 0 || length == 0:
 		return 0, 0, 0
+	case supportedKernels[0] == &ifmaKernels:
+		high, low = sumProductsIFMA(left[:length], right)
+	default:
+		high, middle, low = sumProductsAVX2(left[:length], right)
+		high, low = high+middle>>halfBits, low+middle&(1<<halfBits-1)<<halfBits
 	}
-	high, low := sumProductsIFMA(left[:length], right)
 	sumLow, carry := bits.Add64(high<<multiplierBits, low, 0)
 	return high>>(64-multiplierBits) + carry, sumLow, length
+}
+
+// transposePrefix returns the number of input rows that it handled.
+func transposePrefix(output, input []uint64, outputStride, inputStride, rowCount int) int {
+	if rowCount &^= 3; len(supportedKernels) == 0 || rowCount == 0 {
+		return 0
+	}
+	_, _ = output[(VectorLength-1)*outputStride+rowCount-1], input[(rowCount-1)*inputStride+VectorLength-1]
+	transposeAVX2(&output[0], &input[0], outputStride, inputStride, rowCount)
+	return rowCount
 }
 
 func hasVectorRows(matrix []uint64) bool {
@@ -84,10 +99,10 @@ func addRowsIFMA(output, addend, matrix []uint64, stride int, multipliers []Mult
 func addRowsFMA(output, addend, matrix []uint64, stride int, multipliers []Multiplier, modulus uint64)
 
 //go:noescape
-func forwardLayersIFMA(output, matrix []uint64, twiddles []Multiplier, node int, modulus uint64)
+func forwardPassIFMA(output, matrix []uint64, twiddles []Multiplier, node int, modulus uint64, pass Pass)
 
 //go:noescape
-func forwardLayersFMA(output, matrix []uint64, twiddles []Multiplier, node int, modulus uint64)
+func forwardPassFMA(output, matrix []uint64, twiddles []Multiplier, node int, modulus uint64, pass Pass)
 
 //go:noescape
 func inverseLayersIFMA(matrix []uint64, twiddles []Multiplier, node int, modulus uint64)
@@ -99,3 +114,11 @@ func inverseLayersFMA(matrix []uint64, twiddles []Multiplier, node int, modulus 
 //
 //go:noescape
 func sumProductsIFMA(left, right []uint64) (high, low uint64)
+
+// sumProductsAVX2 returns the sums of the partial products with the weights 2^52, 2^26 and 1.
+//
+//go:noescape
+func sumProductsAVX2(left, right []uint64) (high, middle, low uint64)
+
+//go:noescape
+func transposeAVX2(output, input *uint64, outputStride, inputStride, rowCount int)

@@ -45,23 +45,39 @@ func runLayersByDefinition(matrix []uint64, twiddles []Multiplier, node int, mod
 	}
 }
 
-func TestLayersMatchDefinition(t *testing.T) {
+func TestInverseLayersMatchDefinition(t *testing.T) {
 	random := rand.New(rand.NewPCG(4, 4))
-	for trial := range 2000 {
-		modulus, isInverse, node := matrixModuli[trial%2], trial/2%2 == 1, 2+random.IntN(2)
+	for trial := range 1000 {
+		modulus, node := matrixModuli[trial%2], 2+random.IntN(2)
 		twiddles := generateMultipliers(random, 16, modulus)
 		matrix := generatePolynomial(random, Radix*[]int{1, 12, 8, 256}[random.IntN(4)], modulus)
 		expected := slices.Clone(matrix)
-		runLayersByDefinition(expected, twiddles, node, modulus, isInverse)
-		if isInverse {
-			RunInverseLayers(matrix, twiddles, node, modulus)
-		} else {
-			input := slices.Clone(matrix)
-			clear(matrix)
-			RunForwardLayers(matrix, input, twiddles, node, modulus)
+		runLayersByDefinition(expected, twiddles, node, modulus, true)
+		if RunInverseLayers(matrix, twiddles, node, modulus); !slices.Equal(matrix, expected) {
+			t.Fatalf("modulus %d, length %d: the layers differ from their definition", modulus, len(matrix))
+		}
+	}
+}
+
+// Each pass has twiddles of its own. The rows are shuffled between the passes, so that the largest value
+// of one can be any operand of the next.
+func TestForwardPassesMatchDefinition(t *testing.T) {
+	random := rand.New(rand.NewPCG(8, 8))
+	for trial := range 2000 {
+		modulus := matrixModuli[min(trial%4, 1)]
+		matrix := generatePolynomial(random, Radix*[]int{8, 24, 256}[random.IntN(3)], modulus)
+		expected, output := slices.Clone(matrix), make([]uint64, len(matrix))
+		for pass := FirstPass; pass <= LastPass; pass++ {
+			twiddles, node := generateMultipliers(random, 16, modulus), 2+random.IntN(2)
+			runLayersByDefinition(expected, twiddles, node, modulus, false)
+			RunForwardPass(pass, output, matrix, twiddles, node, modulus)
+			matrix = output
+			random.Shuffle(len(matrix), func(i, j int) {
+				matrix[i], matrix[j], expected[i], expected[j] = matrix[j], matrix[i], expected[j], expected[i]
+			})
 		}
 		if !slices.Equal(matrix, expected) {
-			t.Fatalf("modulus %d, length %d, isInverse %t: the layers differ from their definition", modulus, len(matrix), isInverse)
+			t.Fatalf("modulus %d, length %d: the passes differ from their definition", modulus, len(matrix))
 		}
 	}
 }
@@ -88,6 +104,22 @@ func TestAddRowsMatchesDefinition(t *testing.T) {
 	}
 }
 
+func TestTransposeColumnsWritesOnlyItsElements(t *testing.T) {
+	random := rand.New(rand.NewPCG(9, 9))
+	for rowCount := range 20 {
+		inputStride, outputStride := VectorLength+random.IntN(3), rowCount+random.IntN(3)
+		input, output := generatePolynomial(random, rowCount*inputStride, 1<<50), generatePolynomial(random, VectorLength*outputStride, 1<<50)
+		expected := slices.Clone(output)
+		for index := range rowCount * VectorLength {
+			row, column := index/VectorLength, index%VectorLength
+			expected[column*outputStride+row] = input[row*inputStride+column]
+		}
+		if TransposeColumns(output, input, outputStride, inputStride, rowCount); !slices.Equal(output, expected) {
+			t.Fatalf("%d rows: the output is %d, expected %d", rowCount, output, expected)
+		}
+	}
+}
+
 func TestSumProductsMatchesBigIntegers(t *testing.T) {
 	random, largest := rand.New(rand.NewPCG(7, 7)), slices.Repeat([]uint64{1<<52 - 1}, MaxProductCount)
 	for length := range MaxProductCount + 1 {
@@ -110,8 +142,9 @@ func TestSumProductsMatchesBigIntegers(t *testing.T) {
 func BenchmarkMatrix(b *testing.B) {
 	random, modulus := rand.New(rand.NewPCG(6, 6)), matrixModuli[1]
 	matrix, twiddles := generatePolynomial(random, Radix*448, modulus), generateMultipliers(random, 8, modulus)
+	output := make([]uint64, len(matrix))
 	for name, run := range map[string]func(){
-		"forward": func() { RunForwardLayers(matrix, matrix, twiddles, 1, modulus) },
+		"forward": func() { RunForwardPass(FirstPass, output, matrix, twiddles, 1, modulus) },
 		"inverse": func() { RunInverseLayers(matrix, twiddles, 1, modulus) },
 		"rows":    func() { AddRows(matrix[:448], matrix, matrix[448:], 448, twiddles[1:], modulus) },
 	} {

@@ -56,7 +56,7 @@ func checkSumOfProducts(t *testing.T, r Ring, left, right, product []uint64, mod
 func checkRing(t *testing.T, newRing func(degree int, modulus uint64) Ring, modulusWidths ...int) {
 	t.Helper()
 	random := rand.New(rand.NewPCG(1, 1))
-	for _, degree := range []int{16, 32, 1024, 4096} {
+	for _, degree := range []int{16, 32, 64, 256, 1024, 4096} {
 		for _, modulusBits := range modulusWidths {
 			modulus := FindPrime(1<<modulusBits, degree)
 			r, portable := newRing(degree, modulus), newPortableRing(degree, modulus)

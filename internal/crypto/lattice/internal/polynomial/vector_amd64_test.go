@@ -22,9 +22,11 @@ func TestMatrixKernelsOfEveryInstructionSet(t *testing.T) {
 	defer func() { supportedKernels = all }()
 	for range all {
 		supportedKernels = supportedKernels[1:] // the other tests cover the first set
-		t.Run("layers", TestLayersMatchDefinition)
+		t.Run("forward", TestForwardPassesMatchDefinition)
+		t.Run("inverse", TestInverseLayersMatchDefinition)
 		t.Run("addition", TestAddVectorMatchesDefinition)
 		t.Run("rows", TestAddRowsMatchesDefinition)
+		t.Run("transposition", TestTransposeColumnsWritesOnlyItsElements)
 		t.Run("products", TestSumProductsMatchesBigIntegers)
 	}
 }

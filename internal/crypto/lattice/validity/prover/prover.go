@@ -36,8 +36,8 @@ const (
 )
 
 // Prover is one attempt. It answers one seed per step, and repeats that answer for the same seed. It
-// cannot be saved, and is safe for concurrent use. Between steps it holds about twice the size of
-// the witness.
+// cannot be saved, and is safe for concurrent use. Between steps it holds a copy of the witness
+// and 216 KiB of its Merkle tree.
 type Prover struct {
 	mutex         sync.Mutex
 	attempt       proving.Attempt

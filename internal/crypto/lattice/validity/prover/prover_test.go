@@ -187,8 +187,8 @@ func TestWaitingProverHoldsLittleMemory(t *testing.T) {
 		provers = append(provers, p)
 	}
 	waitingSize := (measureLiveHeap() - before) / proverCount
-	if waitingSize > 160<<10 {
-		t.Errorf("a waiting prover holds %d bytes, expected at most 160 KiB", waitingSize)
+	if waitingSize > 320<<10 {
+		t.Errorf("a waiting prover holds %d bytes, expected at most 320 KiB", waitingSize)
 	}
 	runtime.KeepAlive(provers)
 }

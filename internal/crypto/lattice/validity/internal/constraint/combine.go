@@ -81,12 +81,11 @@ func (w *Workspace) MultiplyByAlpha(products, column []uint64) {
 	}
 }
 
-// ComputeF returns F + sum(P_i * (alpha_i*P_i + L_i)) at one column, where linearTerm is the sum of
-// P_i * L_i.
-func (w *Workspace) ComputeF(column []uint64, linearTerm uint64) uint64 {
-	value := field.Add(column[len(w.Alpha)+1], linearTerm)
+// ComputeF returns F + sum(P_i * (alpha_i*P_i + L_i)) at one column, given the values of all L_i there.
+func (w *Workspace) ComputeF(column, linearValues []uint64) uint64 {
+	value := column[len(w.Alpha)+1]
 	for row, alpha := range w.Alpha {
-		value = field.Add(value, field.Multiply(alpha, field.Multiply(column[row], column[row])))
+		value = field.Add(value, field.Multiply(column[row], field.Multiply(alpha, column[row])+linearValues[row]))
 	}
 	return value
 }

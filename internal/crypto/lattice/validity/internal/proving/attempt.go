@@ -13,7 +13,7 @@ import (
 	"blindcohort/internal/wire"
 )
 
-// subtreeWidth is the number of leaves below a node of the lowest level that an attempt retains.
+// subtreeWidth is the number of leaves below a node of the lowest level of upperTree.
 const subtreeWidth = 16
 
 // Randomness holds the keys of the three streams from which an attempt draws its random values.
@@ -25,8 +25,8 @@ func GenerateRandomness() Randomness {
 }
 
 // Attempt is one commitment. An attempt spends most of its life waiting for seeds, and a process may
-// hold thousands, so it retains only the upper levels of its Merkle tree. Each step borrows pooled
-// memory, and recomputes the entries and polynomials in it.
+// hold thousands, so it retains only the leaves and the upper levels of its Merkle tree. Each step borrows
+// pooled memory, and recomputes the entries and polynomials in it.
 type Attempt struct {
 	System     *constraint.System
 	Binding    wire.Digest
@@ -38,6 +38,7 @@ type Attempt struct {
 
 	// Commit sets these.
 	Commitment wire.Digest
+	leaves     []merkle.Node
 	upperTree  merkle.Tree
 }
 
@@ -63,21 +64,26 @@ func (a *Attempt) loadPolynomials(w *workspace) (coefficients, scratch []uint64)
 	return coefficients, scratch
 }
 
+// drawBlinding sets w.g and w.f, and the first lanes of padding to the random coefficients of all P_i.
+func (a *Attempt) drawBlinding(w *workspace, padding []uint64) {
+	stream := keystream.New(a.Randomness.Polynomials)
+	defer stream.Erase()
+	for coefficients := range slices.Chunk(padding, a.System.LaneCount) {
+		stream.FillUniform(coefficients[:a.System.WitnessRowCount], field.Modulus)
+	}
+	stream.FillUniform(w.g[:], field.Modulus)
+	stream.FillUniform(w.f[1:], field.Modulus)
+	w.f[0] = field.Subtract(0, field.Add(w.f[reedsolomon.RowLength], w.f[2*reedsolomon.RowLength])) // the sum over H is zero
+}
+
 // interpolateRows replaces the transposed entries in matrix with the coefficients of all P_i and of
 // G, and sets w.f. The lane of F stays zero.
 func (a *Attempt) interpolateRows(w *workspace, matrix []uint64) {
-	s, stream := a.System, keystream.New(a.Randomness.Polynomials)
-	defer stream.Erase()
+	s := a.System
 	reedsolomon.InterpolateOnH(matrix[:reedsolomon.RowLength*s.LaneCount])
-	for index := reedsolomon.RowLength; index < reedsolomon.RowCoefficientCount; index++ {
-		stream.FillUniform(matrix[index*s.LaneCount:][:s.WitnessRowCount], field.Modulus)
-	}
+	a.drawBlinding(w, matrix[reedsolomon.RowLength*s.LaneCount:])
 	completeBlinding(matrix, s.LaneCount)
-	stream.FillUniform(w.remainder[:], field.Modulus)
-	setLane(matrix, s.LaneCount, s.WitnessRowCount, w.remainder[:]) // G
-
-	stream.FillUniform(w.f[1:], field.Modulus)
-	w.f[0] = field.Subtract(0, field.Add(w.f[reedsolomon.RowLength], w.f[2*reedsolomon.RowLength])) // the sum over H is zero
+	setLane(matrix, s.LaneCount, s.WitnessRowCount, w.g[:])
 }
 
 // completeBlinding turns the term X^512 * b of each polynomial into (X^512 - 1) * b. A random b then
@@ -100,36 +106,25 @@ func (w *workspace) loadSalts(stream *keystream.Stream) {
 	}
 }
 
-// setLaneOfF completes matrix, a result of [reedsolomon.Range.Reduce] for columns.
-func (a *Attempt) setLaneOfF(w *workspace, matrix []uint64, columns reedsolomon.Range) {
-	remainder := w.remainder[:columns.Length]
-	columns.Reduce(remainder, w.f[:])
-	setLane(matrix, a.System.LaneCount, a.System.WitnessRowCount+1, remainder)
-}
-
-// hashLeaves sets the leaves of columns in tree, whose leaves are an enclosing range, from the matrix
-// of their values. w.salts must be those of their coset.
-func (a *Attempt) hashLeaves(w *workspace, tree merkle.Tree, columns reedsolomon.Range, values []uint64) {
-	leaves, salts := tree.GetLevel(len(tree)/2), w.salts[columns.First%reedsolomon.RowLength*merkle.SaltSize:]
-	leaves = leaves[columns.First%len(leaves):][:columns.Length]
-	merkle.HashLeaves(leaves, values, a.System.LaneCount, a.System.GetColumnLength(), salts)
-}
-
 // Commit sets a.Commitment.
 func (a *Attempt) Commit() {
 	const subtreeCount = reedsolomon.RowLength / subtreeWidth // of one coset
-	w, salts := acquireWorkspace(a.System), keystream.New(a.Randomness.Salts)
+	s, w, salts := a.System, acquireWorkspace(a.System), keystream.New(a.Randomness.Salts)
 	defer w.release()
 	defer salts.Erase()
 	coefficients, scratch := a.loadPolynomials(w)
 	encoder, tree := reedsolomon.Encoder{Coefficients: coefficients}, merkle.Tree(w.tree[:])
-	a.upperTree = make(merkle.Tree, 2*reedsolomon.CosetCount*subtreeCount)
-	subtreeRoots := a.upperTree.GetLevel(reedsolomon.CosetCount * subtreeCount)
+	a.leaves, a.upperTree = make([]merkle.Node, 0, reedsolomon.ColumnCount), make(merkle.Tree, 2*reedsolomon.CosetCount*subtreeCount)
+	leaves, subtreeRoots := tree.GetLevel(reedsolomon.RowLength), a.upperTree.GetLevel(reedsolomon.CosetCount*subtreeCount)
 	for coset := range reedsolomon.CosetCount {
 		w.loadSalts(salts)
-		a.setLaneOfF(w, encoder.SelectCoset(coset), reedsolomon.GetCoset(coset))
-		encoder.VisitValues(scratch, func(columns reedsolomon.Range, values []uint64) { a.hashLeaves(w, tree, columns, values) })
+		reedsolomon.ReduceForCoset(w.remainder[:], w.f[:], coset)
+		setLane(encoder.SelectCoset(coset), s.LaneCount, s.WitnessRowCount+1, w.remainder[:])
+		encoder.VisitValues(scratch, func(offset int, values []uint64) {
+			merkle.HashLeaves(leaves[offset:][:len(values)/s.LaneCount], values, s.LaneCount, s.GetColumnLength(), w.salts[offset*merkle.SaltSize:])
+		})
 		tree.FillParents(subtreeCount)
+		a.leaves = append(a.leaves, leaves...)
 		copy(subtreeRoots[coset*subtreeCount:], tree.GetLevel(subtreeCount))
 	}
 	a.upperTree.FillParents(reedsolomon.CosetCount)
@@ -165,23 +160,36 @@ func (a *Attempt) OpenColumns(polynomials *constraint.Polynomials, seed [32]byte
 	s, w, salts := a.System, acquireWorkspace(a.System), keystream.New(a.Randomness.Salts)
 	defer w.release()
 	defer salts.Erase()
-	coefficients, scratch := a.loadPolynomials(w)
-	proof := &constraint.Proof{Polynomials: *polynomials}
-	subtree, values := merkle.Tree(w.tree[:2*subtreeWidth]), scratch[:subtreeWidth*s.LaneCount]
-	for coset, column := range a.NewChallenge(seed).DeriveColumns() {
+	columns, values := a.NewChallenge(seed).DeriveColumns(), s.NewColumns()
+	matrix := w.AcquireMatrix()
+	reedsolomon.EvaluateRows(&values, a.loadEntries(matrix), &columns, &w.Scratch)
+	padding := matrix[reedsolomon.RowLength*s.LaneCount:]
+	a.drawBlinding(w, padding)
+
+	proof, subtree := &constraint.Proof{Polynomials: *polynomials}, merkle.Tree(w.tree[:2*subtreeWidth])
+	for coset, column := range columns {
+		a.addBlinding(w, values[coset], padding, reedsolomon.GetColumnPoint(column))
 		w.loadSalts(salts)
-		columns := reedsolomon.GetEnclosingRange(column, subtreeWidth)
-		columns.Reduce(values, coefficients)
-		a.setLaneOfF(w, values, columns)
-		columns.Evaluate(values)
-		a.hashLeaves(w, subtree, columns, values)
+		copy(subtree.GetLevel(subtreeWidth), a.leaves[column&^(subtreeWidth-1):])
 		subtree.FillParents(1)
-		offset := column % subtreeWidth
 		proof.Openings[coset] = constraint.Opening{
-			Values: slices.Clone(values[offset*s.LaneCount:][:s.GetColumnLength()]),
+			Values: values[coset],
 			Salt:   slices.Clone(w.salts[column%reedsolomon.RowLength*merkle.SaltSize:][:merkle.SaltSize]),
-			Path:   a.upperTree.AppendPath(subtree.AppendPath(nil, offset, 1), column/subtreeWidth, reedsolomon.CosetCount),
+			Path:   a.upperTree.AppendPath(subtree.AppendPath(nil, column%subtreeWidth, 1), column/subtreeWidth, reedsolomon.CosetCount),
 		}
 	}
 	return s.EncodeProof(proof)
+}
+
+// addBlinding completes the column at point, which holds the values of the interpolated rows: it adds
+// (X^512 - 1) * padding to each, and sets G and F.
+func (a *Attempt) addBlinding(w *workspace, column, padding []uint64, point uint64) {
+	var powers [reedsolomon.RowCoefficientCount - reedsolomon.RowLength]field.Multiplier
+	power := field.Subtract(field.Raise(point, reedsolomon.RowLength), 1)
+	for index := range powers {
+		powers[index], power = field.NewMultiplier(power), field.Multiply(power, point)
+	}
+	rowCount := a.System.WitnessRowCount
+	field.AddRows(column[:rowCount], padding, a.System.LaneCount, powers[:])
+	column[rowCount], column[rowCount+1] = field.EvaluatePolynomial(w.g[:], point), field.EvaluatePolynomial(w.f[:], point)
 }

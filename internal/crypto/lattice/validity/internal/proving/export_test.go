@@ -13,9 +13,10 @@ var EncodeBits = encodeBits
 func (a *Attempt) CountUsedBuffers() (before, after int) {
 	w := acquireWorkspace(a.System)
 	coefficients, scratch := a.loadPolynomials(w)
+	copy(w.remainder[:], w.f[:])
 	w.loadSalts(keystream.New(a.Randomness.Salts))
 	countBuffers := func() (count int) {
-		for _, buffer := range [][]uint64{scratch, coefficients, w.f[:], w.remainder[:]} {
+		for _, buffer := range [][]uint64{scratch, coefficients, w.f[:], w.g[:], w.remainder[:]} {
 			count += int(min(slices.Max(buffer), 1))
 		}
 		return count + int(min(slices.Max(w.salts[:]), 1))

@@ -49,8 +49,8 @@ func (a *Attempt) ComputePolynomials(firstSeed [32]byte, candidate int, secondSe
 
 	for _, matrix := range [][]uint64{rows, factors} {
 		values := matrix[:reedsolomon.RowLength*s.LaneCount]
-		reedsolomon.GetCoset(0).Reduce(values, matrix)
-		reedsolomon.GetCoset(0).Evaluate(values)
+		reedsolomon.ReduceForCoset(values, matrix, 0)
+		reedsolomon.EvaluateOnCoset(values, 0)
 	}
 	for index := range w.onCoset {
 		w.onCoset[index] = sumProducts(index, index)

@@ -70,7 +70,7 @@ func TestMasksCoverTenSigmasOfAnHonestProjection(t *testing.T) {
 }
 
 func TestPooledMemoryIsErased(t *testing.T) {
-	if before, after := newAttempt(t, 2, 600, 1000, 15.7).CountUsedBuffers(); before != 6 || after != 0 {
-		t.Errorf("%d buffers held data before the release and %d after it, expected 6 and 0", before, after)
+	if before, after := newAttempt(t, 2, 600, 1000, 15.7).CountUsedBuffers(); before != 7 || after != 0 {
+		t.Errorf("%d buffers held data before the release and %d after it, expected 7 and 0", before, after)
 	}
 }

@@ -12,14 +12,15 @@ import (
 type workspace struct {
 	*constraint.Workspace
 
+	g            [reedsolomon.RowCoefficientCount]uint64     // G
 	f            [reedsolomon.ProductCoefficientCount]uint64 // F
 	product      [reedsolomon.ProductCoefficientCount]uint64 // f - F
 	onH, onCoset [reedsolomon.RowLength]uint64               // the values of product
-	remainder    [reedsolomon.RowCoefficientCount]uint64
 
 	// These belong to one coset at a time.
-	salts [reedsolomon.RowLength * merkle.SaltSize]byte
-	tree  [2 * reedsolomon.RowLength]merkle.Node
+	remainder [reedsolomon.RowLength]uint64 // of F
+	salts     [reedsolomon.RowLength * merkle.SaltSize]byte
+	tree      [2 * reedsolomon.RowLength]merkle.Node
 }
 
 var workspacePool = sync.Pool{New: func() any { return new(workspace) }}

@@ -2,7 +2,7 @@
 //
 // A row of the witness gives the values of a polynomial on H, the roots of X^512 - 1. Its codeword
 // is the values at the columns, the roots of X^8192 + 1. Both sets are in bit-reversed order, so
-// that every aligned power-of-two range of columns is the set of roots of some X^n - c.
+// that every aligned power-of-two range of columns, such as a coset, is the set of roots of some X^n - c.
 //
 // A matrix holds several polynomials, one per lane: element index*laneCount + lane is a coefficient
 // or a value. All butterflies are therefore vertical, and a column is contiguous. Every function
@@ -10,6 +10,7 @@
 package reedsolomon
 
 import (
+	"slices"
 	"sync"
 
 	"blindcohort/internal/crypto/lattice/internal/header"
@@ -69,27 +70,8 @@ func newSplittingTree(length, rootExponent int) *splittingTree {
 	return tree
 }
 
-// runForwardLayers replaces polynomials modulo the modulus of node with their values.
-func (t *splittingTree) runForwardLayers(matrix []uint64, node int) {
-	partCount := polynomial.Radix
-	switch {
-	case node >= len(t.forward):
-		return
-	case 4*node < len(t.forward):
-		polynomial.RunForwardLayers(matrix, matrix, t.forward, node, field.Modulus)
-	default: // fewer than three layers remain
-		low, high, w := matrix[:len(matrix)/2], matrix[len(matrix)/2:], t.constants[2*node]
-		field.MultiplyAdd(low, low, high, t.forward[node])
-		field.MultiplyAdd(high, low, high, field.NewMultiplier(field.Subtract(0, field.Add(w, w))))
-		partCount = 2
-	}
-	for part, length := 0, len(matrix)/partCount; part < partCount; part++ {
-		t.runForwardLayers(matrix[part*length:][:length], partCount*node+part)
-	}
-}
-
-// runInverseLayers inverts runForwardLayers, except for a factor of the number of points, which must
-// be a power of polynomial.Radix.
+// runInverseLayers replaces the values at the points below node with the polynomials that have them, times
+// the number of points, which must be a power of polynomial.Radix.
 func (t *splittingTree) runInverseLayers(matrix []uint64, node int) {
 	if node < len(t.inverse) {
 		for part, length := 0, len(matrix)/polynomial.Radix; part < polynomial.Radix; part++ {
@@ -99,75 +81,79 @@ func (t *splittingTree) runInverseLayers(matrix []uint64, node int) {
 	}
 }
 
-// interpolate inverts runForwardLayers for a node of RowLength points.
+// interpolate is runInverseLayers without that factor, for a node of RowLength points.
 func (t *splittingTree) interpolate(matrix []uint64, node int) {
 	t.runInverseLayers(matrix, node)
 	field.ScaleVector(matrix, inverseRowLength)
 }
 
-// Range is Length consecutive columns. Length is a power of two that divides First.
-type Range struct{ First, Length int }
+func getCosetNode(coset int) int { return CosetCount + coset }
 
-// GetCoset returns the columns of one coset.
-func GetCoset(coset int) Range { return Range{coset * RowLength, RowLength} }
+// getCosetConstant returns c, where the columns of coset are the roots of X^RowLength - c.
+func getCosetConstant(coset int) uint64 { return getColumnTree().constants[getCosetNode(coset)] }
 
-// GetEnclosingRange returns the range of length columns that contains column.
-func GetEnclosingRange(column, length int) Range { return Range{column &^ (length - 1), length} }
-
-func (r Range) getNode() int { return (ColumnCount + r.First) / r.Length }
-
-// getConstant returns c, where the columns of r are the roots of X^r.Length - c.
-func (r Range) getConstant() uint64 { return getColumnTree().constants[r.getNode()] }
-
-// Reduce sets remainder, a matrix of r.Length coefficients per lane, to the polynomials in
-// coefficients modulo the polynomial whose roots are r. coefficients is at least as long, and may
+// ReduceForCoset sets remainder, a matrix of RowLength coefficients per lane, to the polynomials in
+// coefficients modulo the polynomial whose roots are coset. coefficients is at least as long, and may
 // start with remainder itself.
-func (r Range) Reduce(remainder, coefficients []uint64) {
-	powers, constant := make([]field.Multiplier, 0, ProductCoefficientCount/CosetCount), r.getConstant()
-	power, rest := constant, coefficients[len(remainder):]
-	for range len(rest) / len(remainder) {
-		powers, power = append(powers, field.NewMultiplier(power)), field.Multiply(power, constant)
-	}
+func ReduceForCoset(remainder, coefficients []uint64, coset int) {
 	copy(remainder, coefficients)
-	field.AddRows(remainder, rest, len(remainder), powers)
-	rest = rest[len(powers)*len(remainder):]
-	field.MultiplyAdd(remainder[:len(rest)], remainder, rest, field.NewMultiplier(power))
+	power := uint64(1)
+	for part := range slices.Chunk(coefficients[len(remainder):], len(remainder)) {
+		power = field.Multiply(power, getCosetConstant(coset))
+		field.MultiplyAdd(remainder[:len(part)], remainder, part, field.NewMultiplier(power))
+	}
 }
 
-// Evaluate replaces the result of Reduce with the values of its polynomials on r.
-func (r Range) Evaluate(remainder []uint64) { getColumnTree().runForwardLayers(remainder, r.getNode()) }
+// EvaluateOnCoset replaces the result of [ReduceForCoset] with the values of its polynomials on coset.
+// The number of lanes must be a multiple of [polynomial.VectorLength].
+func EvaluateOnCoset(remainder []uint64, coset int) {
+	visitValues(remainder, remainder, coset, func(int, []uint64) {})
+}
+
+// visitValues is EvaluateOnCoset with the values in output. It calls visit with each part of them while that is
+// in the cache, and with the offset of its first column in the coset.
+func visitValues(output, remainder []uint64, coset int, visit func(offset int, values []uint64)) {
+	const radix = polynomial.Radix
+	twiddles, node, partLength := getColumnTree().forward, getCosetNode(coset), len(remainder)/radix
+	polynomial.RunForwardPass(polynomial.FirstPass, output, remainder, twiddles, node, field.Modulus)
+	for partIndex := range radix {
+		part, partNode := output[partIndex*partLength:][:partLength], radix*node+partIndex
+		polynomial.RunForwardPass(polynomial.MiddlePass, part, part, twiddles, partNode, field.Modulus)
+		for index := range radix {
+			rows := part[index*partLength/radix:][:partLength/radix]
+			polynomial.RunForwardPass(polynomial.LastPass, rows, rows, twiddles, radix*partNode+index, field.Modulus)
+		}
+		visit(partIndex*RowLength/radix, part)
+	}
+}
 
 // Encoder evaluates one matrix on several cosets, without a copy for each.
 type Encoder struct {
 	// Coefficients has RowCoefficientCount coefficients per lane. SelectCoset overwrites it.
 	Coefficients []uint64
 
-	coset    Range
+	coset    int
 	constant uint64 // of coset, or zero before the first SelectCoset
 }
 
-// SelectCoset returns the result of [Range.Reduce] for coset, as a prefix of e.Coefficients. The caller
+// SelectCoset returns the result of [ReduceForCoset], as a prefix of e.Coefficients. The caller
 // may set a lane of it whose higher coefficients are zero.
 func (e *Encoder) SelectCoset(coset int) []uint64 {
-	length := len(e.Coefficients) / RowCoefficientCount * RowLength
-	low, high, previous := e.Coefficients[:length], e.Coefficients[length:], e.constant
-	e.coset = GetCoset(coset)
-	e.constant = e.coset.getConstant()
+	low, previous := e.getRemainder(), e.constant
+	high := e.Coefficients[len(low):]
+	e.coset, e.constant = coset, getCosetConstant(coset)
 	field.MultiplyAdd(low[:len(high)], low, high, field.NewMultiplier(field.Subtract(e.constant, previous)))
 	return low
 }
 
-// VisitValues calls visit with the values on consecutive parts of the selected coset, each while it
-// is in the cache. They alias scratch, which has the size of the coset's matrix or more.
-func (e *Encoder) VisitValues(scratch []uint64, visit func(columns Range, values []uint64)) {
-	const partLength = RowLength / polynomial.Radix
-	laneCount := len(e.Coefficients) / RowCoefficientCount
-	polynomial.RunForwardLayers(scratch, e.Coefficients[:RowLength*laneCount], getColumnTree().forward, e.coset.getNode(), field.Modulus)
-	for offset := 0; offset < RowLength; offset += partLength {
-		columns, values := Range{e.coset.First + offset, partLength}, scratch[offset*laneCount:][:partLength*laneCount]
-		columns.Evaluate(values)
-		visit(columns, values)
-	}
+func (e *Encoder) getRemainder() []uint64 {
+	return e.Coefficients[:len(e.Coefficients)/RowCoefficientCount*RowLength]
+}
+
+// VisitValues calls visit with the values on consecutive parts of the selected coset, and with the offset of
+// each part's first column in the coset. They alias scratch, which has the size of the coset's matrix or more.
+func (e *Encoder) VisitValues(scratch []uint64, visit func(offset int, values []uint64)) {
+	visitValues(scratch, e.getRemainder(), e.coset, visit)
 }
 
 // GetColumnPoint returns the point at which column evaluates the polynomials.

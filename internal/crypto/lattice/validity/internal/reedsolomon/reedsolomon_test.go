@@ -10,7 +10,7 @@ import (
 	"blindcohort/internal/crypto/lattice/validity/internal/field"
 )
 
-const laneCount = 12 // the rows of the last layers are not whole vectors, and the others are
+const laneCount = 16
 
 func sampleElements(length int) []uint64 {
 	elements := make([]uint64, length)
@@ -52,12 +52,9 @@ func TestEncodingMatchesHornersRule(t *testing.T) {
 		for coset := range CosetCount {
 			column := coset*RowLength + rand.IntN(RowLength)
 			expected := evaluateLanes(coefficients, GetColumnPoint(column))
-			for _, columns := range []Range{GetCoset(coset), GetEnclosingRange(column, 16)} {
-				values := scratch[:columns.Length*laneCount]
-				columns.Reduce(values, coefficients)
-				if columns.Evaluate(values); !slices.Equal(values[(column-columns.First)*laneCount:][:laneCount], expected) {
-					t.Errorf("Evaluate on %+v is wrong at column %d", columns, column)
-				}
+			ReduceForCoset(scratch, coefficients, coset)
+			if EvaluateOnCoset(scratch, coset); !slices.Equal(scratch[column%RowLength*laneCount:][:laneCount], expected) {
+				t.Errorf("%d coefficients: the values of column %d are wrong", coefficientCount, column)
 			}
 		}
 	}
@@ -83,19 +80,20 @@ func TestRowsAreTheValuesOnH(t *testing.T) {
 	}
 }
 
-func TestRowSumsMatchInterpolation(t *testing.T) {
+func TestEvaluateRowsMatchesInterpolation(t *testing.T) {
 	entries, matrix := sampleElements(laneCount*RowLength), make([]uint64, RowLength*laneCount)
 	TransposeRows(matrix, entries, laneCount)
 	InterpolateOnH(matrix)
 	var columns [CosetCount]int
-	var weights [CosetCount][]uint64
+	var values [CosetCount][]uint64
 	for coset := range columns {
-		columns[coset], weights[coset] = coset*RowLength+rand.IntN(RowLength), sampleElements(laneCount)
+		columns[coset], values[coset] = coset*RowLength+rand.IntN(RowLength), sampleElements(laneCount)
 	}
 	columns[0], columns[CosetCount-1] = 0, ColumnCount-1
-	for coset, actual := range EvaluateRowSums(entries, &columns, &weights, (*[ColumnCount]uint64)(sampleElements(ColumnCount))) {
-		if expected := field.ComputeInnerProduct(weights[coset], evaluateLanes(matrix, GetColumnPoint(columns[coset]))); actual != expected {
-			t.Errorf("the sum at column %d is %d, expected %d", columns[coset], actual, expected)
+	EvaluateRows(&values, entries, &columns, (*[ColumnCount]uint64)(sampleElements(ColumnCount)))
+	for coset, column := range columns {
+		if expected := evaluateLanes(matrix, GetColumnPoint(column)); !slices.Equal(values[coset], expected) {
+			t.Errorf("the values at column %d are %d, expected %d", column, values[coset], expected)
 		}
 	}
 }
@@ -119,12 +117,12 @@ func TestEncoderMatchesHornersRuleOnEveryCoset(t *testing.T) {
 	encoder, scratch, nextColumn := Encoder{Coefficients: slices.Clone(coefficients)}, make([]uint64, RowLength*laneCount), 0
 	for coset := range CosetCount {
 		encoder.SelectCoset(coset)
-		encoder.VisitValues(scratch, func(columns Range, values []uint64) {
-			offset := rand.IntN(columns.Length)
+		encoder.VisitValues(scratch, func(firstOffset int, values []uint64) {
+			offset := rand.IntN(len(values) / laneCount)
 			if !slices.Equal(values[offset*laneCount:][:laneCount], evaluateLanes(coefficients, GetColumnPoint(nextColumn+offset))) {
-				t.Errorf("the values of %+v are wrong at column %d", columns, nextColumn+offset)
+				t.Errorf("the values of column %d are wrong", nextColumn+offset)
 			}
-			nextColumn = columns.First + columns.Length
+			nextColumn = coset*RowLength + firstOffset + len(values)/laneCount
 		})
 	}
 	if nextColumn != ColumnCount {

@@ -14,13 +14,9 @@ import (
 // other elements of matrix.
 func TransposeRows(matrix, entries []uint64, laneCount int) {
 	rowCount := len(entries) / RowLength
-	for first := 0; first < RowLength; first += 8 { // one cache line of each row at a time
-		block := matrix[first*laneCount:][:8*laneCount]
-		for row := range rowCount {
-			line := (*[8]uint64)(entries[row*RowLength+first:])
-			block[row], block[row+laneCount], block[row+2*laneCount], block[row+3*laneCount] = line[0], line[1], line[2], line[3]
-			block[row+4*laneCount], block[row+5*laneCount], block[row+6*laneCount], block[row+7*laneCount] = line[4], line[5], line[6], line[7]
-		}
+	for first := 0; first < RowLength; first += polynomial.VectorLength { // one cache line of each row at a time
+		block := matrix[first*laneCount:][:polynomial.VectorLength*laneCount]
+		polynomial.TransposeColumns(block, entries[first:], laneCount, RowLength, rowCount)
 		for ; len(block) > 0; block = block[laneCount:] {
 			clear(block[rowCount:laneCount])
 		}
@@ -49,9 +45,9 @@ func InterpolateProduct(product *[ProductCoefficientCount]uint64, onH, onCoset *
 	copy(low, onH[:])
 	copy(middle, onCoset[:])
 	InterpolateOnH(low)
-	getColumnTree().interpolate(middle, GetCoset(0).getNode())
+	getColumnTree().interpolate(middle, getCosetNode(0))
 
-	c, minusOne := GetCoset(0).getConstant(), field.NewMultiplier(field.Modulus-1)
+	c, minusOne := getCosetConstant(0), field.NewMultiplier(field.Modulus-1)
 	field.MultiplyAdd(low[:len(top)], low, top, minusOne)
 	field.MultiplyAdd(middle[:len(top)], middle, top, field.NewMultiplier(field.Subtract(0, field.Multiply(c, c))))
 	field.MultiplyAdd(middle, middle, low, minusOne)
@@ -62,15 +58,17 @@ func InterpolateProduct(product *[ProductCoefficientCount]uint64, onH, onCoset *
 // getLagrangeTable returns (y^512 - 1) / (512 * (y - 1)) for y = psi^(2*index + 1). The Lagrange
 // polynomial of h in H has that value at x = y*h.
 var getLagrangeTable = sync.OnceValue(func() *[ColumnCount]uint64 {
-	// The quotient is the sum of the powers of y below 512, so one transform evaluates it everywhere.
-	values := make([]uint64, ColumnCount)
-	for index := range RowLength {
-		values[index] = inverseRowLength
-	}
-	Range{Length: ColumnCount}.Evaluate(values)
-	table := new([ColumnCount]uint64)
-	for column, value := range values {
-		table[reverseIndex(column, ColumnCount)] = value
+	// The quotient is the sum of the powers of y below 512, so one transform per coset evaluates it.
+	const laneCount = polynomial.VectorLength
+	table, values := new([ColumnCount]uint64), make([]uint64, RowLength*laneCount)
+	for coset := range CosetCount {
+		for index := range values {
+			values[index] = inverseRowLength
+		}
+		EvaluateOnCoset(values, coset)
+		for offset := range RowLength {
+			table[reverseIndex(coset*RowLength+offset, ColumnCount)] = values[offset*laneCount]
+		}
 	}
 	return table
 })
@@ -80,34 +78,27 @@ func reverseIndex(index, length int) int {
 	return int(bits.Reverse16(uint16(index)) >> bits.LeadingZeros16(uint16(length-1)))
 }
 
-// EvaluateRowSums returns, for each of columns, the value there of the sum of weights[i] * L_i, where
-// L_i is the polynomial of degree below RowLength whose values on H are row i of entries. It combines
-// the rows first, and so interpolates none of them. The weights are public.
-func EvaluateRowSums(entries []uint64, columns *[CosetCount]int, weights *[CosetCount][]uint64, scratch *[ColumnCount]uint64) (values [CosetCount]uint64) {
-	clear(scratch[:])
-	// A block of rows stays in the cache while it is added to the sums of all columns.
-	var multipliers [polynomial.MaxTermCount]field.Multiplier
-	for first, rowCount := 0, len(entries)/RowLength; first < rowCount; first += len(multipliers) {
-		block := multipliers[:min(len(multipliers), rowCount-first)]
-		for index := range columns {
-			for offset := range block {
-				block[offset] = field.NewMultiplier(weights[index][first+offset])
-			}
-			field.AddRows(scratch[index*RowLength:][:RowLength], entries[first*RowLength:], RowLength, block)
-		}
-	}
-	var lagrange [RowLength]uint64
+// EvaluateRows sets values[k][i] to the value at columns[k] of the polynomial of degree below RowLength whose
+// values on H are row i of entries. That is the row's inner product with the Lagrange polynomials' values at
+// the column, so no row is interpolated. scratch receives only those public values.
+func EvaluateRows(values *[CosetCount][]uint64, entries []uint64, columns *[CosetCount]int, scratch *[ColumnCount]uint64) {
 	var exponents [RowLength]uint16 // point i of H is psi^(2*exponents[i])
 	for point := range exponents {
 		exponents[point] = uint16(CosetCount * reverseIndex(point, RowLength))
 	}
 	table := getLagrangeTable()
 	for index, column := range columns {
-		columnExponent := uint16(reverseIndex(column, ColumnCount))
+		lagrange, columnExponent := (*[RowLength]uint64)(scratch[index*RowLength:]), uint16(reverseIndex(column, ColumnCount))
 		for point, exponent := range &exponents {
 			lagrange[point] = table[(columnExponent-exponent)%ColumnCount]
 		}
-		values[index] = field.ComputeInnerProduct(lagrange[:], scratch[index*RowLength:])
 	}
-	return values
+	const blockLength = 4 // columns whose Lagrange values stay in the first-level cache
+	for first := 0; first < CosetCount; first += blockLength {
+		for row := range len(entries) / RowLength {
+			for index := first; index < first+blockLength; index++ {
+				values[index][row] = field.ComputeInnerProduct(entries[row*RowLength:][:RowLength], scratch[index*RowLength:])
+			}
+		}
+	}
 }
