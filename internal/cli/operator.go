@@ -100,8 +100,8 @@ func newScheduleCommand(connection *operatorConnection) *cobra.Command {
 	}{
 		{"round-interval", "from the end of a round to the start of the next", &schedule.RoundInterval},
 		{"check-in-minimum", "check-in stays open at least this long", &schedule.CheckInMinimum},
-		{"check-in-window", "check-in stays open at most this long", &schedule.CheckInWindow},
-		{"upload-window", "uploads are accepted for at most this long", &schedule.UploadWindow},
+		{"check-in-window", "check-in stays open at most this long, once it has the minimum roster", &schedule.CheckInWindow},
+		{"upload-window", "meters upload only if they can finish in this time; after it, slow uploads no longer hold the phase open", &schedule.UploadWindow},
 		{"stall-timeout", "a phase that has enough meters closes after this long with almost no arrivals", &schedule.StallTimeout},
 		{"round-timeout", "an unfinished round is then abandoned", &schedule.RoundTimeout},
 	}
