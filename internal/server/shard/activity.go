@@ -34,6 +34,7 @@ type activityTable struct {
 type activity struct {
 	start        time.Time
 	requestCount int       // that are running
+	returnTime   time.Time // zero unless the meter has been deferred
 	expectedBy   time.Time // the next request, if nothing has failed
 	deadline     time.Time // for the next request after a failure
 }
@@ -68,11 +69,28 @@ func (t *activityTable) startRequest(round protocol.RoundID, meterID identity.Me
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		now := time.Now()
+		if entry.returnTime.After(now) {
+			computeTime = entry.returnTime.Sub(now) + minRetryTime
+		}
 		// The backoff grows to 3/16 of the time since the first failure; see client.ComputeBackoff.
 		entry.deadline = now.Add(max(computeTime, minRetryTime+now.Sub(entry.start)*3/16))
 		entry.expectedBy = now.Add(computeTime)
 		entry.requestCount--
 	}
+}
+
+// reserveReturn returns the time until the meter's return, which schedule chooses unless one lies ahead.
+func (t *activityTable) reserveReturn(meterID identity.MeterID, schedule func() time.Duration) time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	entry, now := t.active[meterID], time.Now()
+	if entry == nil { // the phase has ended, or another request has got the receipt
+		return minReturnDelay
+	}
+	if !entry.returnTime.After(now) {
+		entry.returnTime = now.Add(schedule())
+	}
+	return entry.returnTime.Sub(now)
 }
 
 // endUpload makes a meter inactive that has its receipt, or can get none.

@@ -76,3 +76,22 @@ func TestMeterIsActiveUntilItRetries(t *testing.T) {
 		}
 	})
 }
+
+func TestLongQueueDefersOnlyVerifiedRecordsOfNewUploads(t *testing.T) {
+	runUploadRound(t, func(r *uploadRound) {
+		started := r.startAttempt(uploadtest.CommitmentStep)
+		r.GetService(0).FillQueue()
+		r.check(started.SendRecord())
+		r.finishAttempt(started, uploadtest.ProjectionsStep)
+		r.check(started.SendRecord())
+
+		a := r.newAttempt(r.other, 0, validitytest.Strategy{})
+		forged := *a
+		forged.Record.Signature[0] ^= 1
+		r.expectError(forged.SendRecord(), protocol.Unauthorized, "not signed")
+		r.expectActiveCount(0, "after a forged record")
+		r.expectError(a.SendRecord(), protocol.Overloaded, "too many uploads")
+		time.Sleep(3 * time.Second) // virtual
+		r.expectActiveCount(1, "just after the return time")
+	})
+}

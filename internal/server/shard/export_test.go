@@ -13,3 +13,6 @@ func (s *Service) CorruptOpenBatch() {
 	ciphertext := s.uploadBatcher.open.items[0].ciphertext
 	ciphertext[len(ciphertext)-100] ^= 1
 }
+
+// FillQueue makes the queue for the window look long.
+func (s *Service) FillQueue() { s.transfers.queueWeight.Add(maxQueueWeight) }

@@ -126,7 +126,7 @@ func (s *Service) serveReceipt(ctx context.Context, call *httpapi.Call, receipt 
 			s.confirmedProgress.WaitUntil(ctx, isDecided)
 			return nil
 		})
-		endRequest(minRetryTime)
+		endRequest(0)
 	}
 	if !isCommitted {
 		return false, err

@@ -11,6 +11,7 @@ import (
 	"blindcohort/internal/crypto/lattice/validity"
 	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/server/httpapi"
 	"blindcohort/internal/wire"
 )
 
@@ -19,13 +20,14 @@ const (
 	transferIdleTimeout = 10 * time.Second
 	evictionInterval    = time.Second
 
-	// At most windowSize uploads are between their admission and their batch. A burst then waits at the
-	// meters, where it costs no memory and delays no receipt. An upload that is still in transit after
-	// windowTimeout is limited by its link, and leaves the window.
-	windowSize    = 128
+	// At most windowSize uploads are between their admission and their batch; see admission.go. An upload
+	// that is still in transit after windowTimeout is limited by its link, and leaves the window. Slow links
+	// alone therefore limit a replica to windowSize/windowTimeout uploads.
+	windowSize    = 512
 	windowTimeout = 500 * time.Millisecond
 	// An upload counts once per windowUnitSize bytes, so that large models need no more memory.
-	windowUnitSize = 192 << 10
+	windowUnitSize  = 192 << 10
+	maxWindowWeight = 64
 	// maxAdmissionWait bounds the wait for the window.
 	maxAdmissionWait = 10 * time.Second
 )
@@ -42,6 +44,8 @@ type transferTable struct {
 	bufferSize     int
 	buffers        sync.Pool
 	window         *semaphore.Weighted
+	queueWeight    atomic.Int64 // of the requests that wait for the window
+	pacer          *httpapi.Pacer
 
 	mutex        sync.Mutex
 	cursor       protocol.Cursor
@@ -85,7 +89,8 @@ func (t *transfer) getProof() []byte { return t.buffer[t.ciphertextSize:] }
 func newTransferTable(bufferSize int, spillDirectory string) *transferTable {
 	return &transferTable{
 		bufferSize: bufferSize, spillDirectory: spillDirectory,
-		window: semaphore.NewWeighted(windowSize), loadWindow: semaphore.NewWeighted(windowSize),
+		window: semaphore.NewWeighted(windowSize), loadWindow: semaphore.NewWeighted(maxUploadBatchSize),
+		pacer: httpapi.NewPacer(uploadPacing),
 	}
 }
 
@@ -108,7 +113,7 @@ func (t *transferTable) reset(cursor protocol.Cursor) {
 
 // getWindowWeight returns how many times one upload counts in the window.
 func getWindowWeight(ciphertextSize int) int {
-	return min(1+ciphertextSize/windowUnitSize, windowSize/8)
+	return min(1+ciphertextSize/windowUnitSize, maxWindowWeight)
 }
 
 // admit waits for room in the window, reserves a buffer or one of slotCount slots for an attempt that
@@ -117,7 +122,9 @@ func (t *transferTable) admit(ctx context.Context, cursor protocol.Cursor, runni
 	ctx, cancel := context.WithTimeout(ctx, maxAdmissionWait)
 	defer cancel()
 	weight := int64(getWindowWeight(sizes.ciphertextSize))
-	if t.window.Acquire(ctx, weight) != nil {
+	t.queueWeight.Add(weight)
+	err := t.window.Acquire(ctx, weight)
+	if t.queueWeight.Add(-weight); err != nil {
 		return 0, protocol.Errorf(protocol.Overloaded, "no upload could be admitted within %v", maxAdmissionWait)
 	}
 	leaveWindow := sync.OnceFunc(func() { t.window.Release(weight) })

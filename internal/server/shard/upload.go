@@ -62,6 +62,9 @@ func (s *Service) serveRecord(ctx context.Context, call *httpapi.Call) error {
 	}
 	defer s.activity.startRequest(uploading.Round, record.MeterID)(maxProvingTime)
 	status, err := s.attempts.getStatus(uploading, record.MeterID)
+	if err == nil && status.AttemptCount == 0 {
+		err = s.checkQueue(record.MeterID)
+	}
 	if err != nil {
 		return err
 	}
@@ -166,6 +169,7 @@ func (s *Service) acceptUpload(ctx context.Context, current uploadTerms, running
 	switch {
 	case err == nil:
 		transfer.leaveWindow()
+		s.transfers.pacer.RecordCompletion()
 		err = s.commitUpload(ctx, current.terms, record, ciphertext)
 	case errors.Is(err, validity.ErrEquation):
 		return s.refuseInvalidUpload(current.round.ID, running, err)

@@ -1,0 +1,50 @@
+package shard
+
+import (
+	"context"
+	"time"
+
+	"blindcohort/internal/identity"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/server/httpapi"
+)
+
+// A meter queues before it sends its ciphertext, so a burst costs no upload buffer and delays no receipt:
+//
+//  1. While the queue is long, the answer to a record is a return time, and the meter disconnects.
+//  2. The queue is of the proof's last request, which waits on its connection for the transfer table's window.
+//
+// Return times are spaced at the rate of verifications. Only a meter with a verified signature gets one, and it has
+// one at a time. journal/upload-admission.md has the measurements.
+
+const (
+	// maxQueueWeight is the length of a long queue, in units of the window. It covers minReturnDelay.
+	maxQueueWeight = 4 * windowSize
+	// minReturnDelay keeps a meter from spending the replica's time on its returns.
+	minReturnDelay = time.Second
+)
+
+// A replica on 8 cores verifies about InitialRate uploads a second.
+var uploadPacing = httpapi.PacerOptions{Headroom: 1.25, MinRate: 100, InitialRate: 2500, MaxDelay: 20 * time.Second}
+
+// deferUpload returns the refusal with the meter's return time. The meter must be in a request.
+func (s *Service) deferUpload(meterID identity.MeterID, cause string) error {
+	delay := s.activity.reserveReturn(meterID, func() time.Duration { return s.transfers.pacer.ScheduleReturn(minReturnDelay) })
+	return protocol.NewDeferral(delay, "%s", cause)
+}
+
+// checkQueue defers a meter that has yet to start its proof, if the queue is long.
+func (s *Service) checkQueue(meterID identity.MeterID) error {
+	if s.transfers.queueWeight.Load() < maxQueueWeight {
+		return nil
+	}
+	return s.deferUpload(meterID, "too many uploads are waiting")
+}
+
+// admitUpload is [transferTable.admit] with a return time for a meter that finds no room.
+func (s *Service) admitUpload(ctx context.Context, cursor protocol.Cursor, running *attempt, sizes transferSizes, slotCount int) (offset int, err error) {
+	if offset, err = s.transfers.admit(ctx, cursor, running, sizes, slotCount); protocol.GetCode(err) == protocol.Overloaded && ctx.Err() == nil {
+		err = s.deferUpload(running.record.MeterID, err.Error())
+	}
+	return offset, err
+}

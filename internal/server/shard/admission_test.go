@@ -1,0 +1,103 @@
+package shard
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"blindcohort/internal/identity"
+	"blindcohort/internal/protocol"
+)
+
+var uploadCursor = protocol.Cursor{Round: 1, Phase: protocol.PhaseUpload}
+
+func newUploadingService(t *testing.T) *Service {
+	s := NewService(0, identity.PublicKey{}, nil, 320<<20, t.TempDir(), nil)
+	s.activity.reset(uploadCursor)
+	s.transfers.reset(uploadCursor)
+	return s
+}
+
+// runRequest returns the delay with which step defers the meter, or zero.
+func (s *Service) runRequest(meterID identity.MeterID, step func() error) time.Duration {
+	defer s.activity.startRequest(uploadCursor.Round, meterID)(0)
+	if refusal, ok := errors.AsType[*protocol.Error](step()); ok {
+		require(refusal.ReturnDelay > 0, "refusal %v has no return time", refusal)
+		return refusal.ReturnDelay
+	}
+	return 0
+}
+
+// The replica's cores are a model in virtual time, and its admission is real.
+func TestThroughputIsFlatAtTenTimesTheCapacity(t *testing.T) {
+	const coreCount, workTime = 8, 30 * time.Second
+	for _, test := range []struct{ capacity, loadFactor int }{{300, 1}, {300, 10}, {1500, 2}, {1500, 10}} {
+		synctest.Test(t, func(t *testing.T) {
+			var (
+				s, start, cores           = newUploadingService(t), time.Now(), make(chan struct{}, coreCount)
+				meterCount                = test.capacity * int(workTime.Seconds())
+				meters                    sync.WaitGroup
+				deferralCount, queuedTime atomic.Int64
+			)
+			upload := func(meterID identity.MeterID) (delay time.Duration) {
+				running := &attempt{record: protocol.Record{MeterID: meterID}}
+				if delay = s.runRequest(meterID, func() error { return s.checkQueue(meterID) }); delay > 0 {
+					return delay
+				}
+				time.Sleep(100 * time.Millisecond) // the proof's round trips
+				return s.runRequest(meterID, func() error {
+					queueStart := time.Now()
+					_, err := s.admitUpload(t.Context(), uploadCursor, running, transferSizes{100, 0}, 0)
+					if queuedTime.Add(int64(time.Since(queueStart))); err != nil {
+						return err
+					}
+					_, entry, err := s.transfers.acquire(t.Context(), running.getID(), 0)
+					requireNoError(err)
+					s.transfers.finishReading(entry, entry.getTotal())
+					cores <- struct{}{}
+					time.Sleep(coreCount * time.Second / time.Duration(test.capacity))
+					<-cores
+					s.transfers.pacer.RecordCompletion()
+					s.transfers.remove(entry)
+					s.transfers.release(entry)
+					return nil
+				})
+			}
+			for meterID := range identity.MeterID(meterCount) {
+				time.Sleep(time.Second / time.Duration(test.capacity*test.loadFactor))
+				meters.Go(func() {
+					for delay := upload(meterID); delay > 0; delay = upload(meterID) {
+						deferralCount.Add(1)
+						time.Sleep(delay)
+					}
+				})
+			}
+			meters.Wait()
+			elapsed, meanDeferralCount := time.Since(start), float64(deferralCount.Load())/float64(meterCount)
+			t.Logf("%+v: %v, %.2f deferrals and %v in the queue per meter", test, elapsed, meanDeferralCount, time.Duration(queuedTime.Load())/time.Duration(meterCount))
+			if elapsed > workTime*11/10 || meanDeferralCount > 2 {
+				t.Errorf("%+v: %v of work took %v, with %.2f deferrals per meter", test, workTime, elapsed, meanDeferralCount)
+			}
+		})
+	}
+}
+
+func TestMeterHasOneReturnTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newUploadingService(t)
+		s.transfers.queueWeight.Store(maxQueueWeight)
+		sendRecord := func(meterID identity.MeterID) time.Duration {
+			return s.runRequest(meterID, func() error { return s.checkQueue(meterID) })
+		}
+		first := sendRecord(1)
+		for range 10_000 {
+			sendRecord(1)
+		}
+		if repeated, other := sendRecord(1), sendRecord(2); repeated != first || other > first+time.Second/100 {
+			t.Errorf("after %v and its repetitions, the meter's delay is %v and another's is %v", first, repeated, other)
+		}
+	})
+}
