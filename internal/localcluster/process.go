@@ -42,7 +42,7 @@ func (s *Server) Start(command *exec.Cmd) (*Process, error) {
 	command.Stderr, command.SysProcAttr = logFile, subprocess.NewAttributes()
 	// Many processes share this machine. With a thread per core each, their idle threads would spin.
 	command.Env = append([]string{fmt.Sprintf("GOMAXPROCS=%d", max(2, runtime.NumCPU()/5))}, command.Environ()...)
-	if err := command.Start(); err != nil {
+	if err := subprocess.Start(command); err != nil {
 		return nil, fmt.Errorf("start server %s: %w", s.Name(), err)
 	}
 	process := &Process{Process: command.Process, done: make(chan struct{})}

@@ -98,7 +98,7 @@ func startLoadProcesses(clusterDirectory, historyDirectory string, processCount 
 		input, inputErr := command.StdinPipe()
 		output, outputErr := command.StdoutPipe()
 		if err = errors.Join(inputErr, outputErr); err == nil {
-			err = command.Start()
+			err = subprocess.Start(command)
 		}
 		if err != nil {
 			return streams, fmt.Errorf("start a load process: %w", err)
