@@ -126,14 +126,16 @@ func printPlanReport(output io.Writer, report *sizing.Report, policyPath string)
 	printRow("capture", "%.2g in %d rounds, by %d stolen keys (limit %.2g)",
 		committee.CaptureProbability, p.MaxRound, p.StolenKeyBound, policy.MaxCaptureProbability)
 	printRow("too few tickets", "%.2g per round, in the smallest roster", committee.TicketShortfallProbability)
-	printRow("quorum lost", "%.2g per round, if %.4g%% of meters drop out", committee.QuorumLossProbability, 100*committee.DropoutFraction)
-	printRow("too few verifiers", "%.2g per range and round, at the same dropout", committee.AttestationShortfallProbability)
+	printRow("quorum lost", "%.2g per round if %.4g%% of meters drop out, and %.2g if %.4g%% do", committee.QuorumLossProbability,
+		100*committee.DropoutFraction, committee.SevereQuorumLossProbability, 100*sizing.SevereDropoutFraction)
+	printRow("too few verifiers", "%.2g per range and round, if %.4g%% drop out", committee.AttestationShortfallProbability, 100*committee.DropoutFraction)
 	fmt.Fprintln(output, "Resources")
 	printRow("bytes per meter", "%d KB per round: ciphertext %d, proof %d, public key %d, certificate %d, models %d, overhead %d",
 		kilobytes(traffic.Total), kilobytes(traffic.Ciphertext), kilobytes(traffic.Proof), kilobytes(traffic.PublicKey),
 		kilobytes(traffic.Certificate), kilobytes(traffic.Models), kilobytes(traffic.Overhead))
 	printRow("shards", "%d", report.ShardCount)
-	printRow("servers", "%d: %d replicas of each shard and of the coordinator", report.ServerCount, sizing.ReplicaCount)
+	printRow("servers", "%d of %d cores: each runs one shard replica, and %d of them also the coordinator",
+		report.ServerCount, sizing.ServerCoreCount, sizing.ReplicaCount)
 
 	for _, warning := range report.Warnings {
 		fmt.Fprintf(output, "Warning: %s.\n", warning)

@@ -12,7 +12,7 @@ const referencePlanCommand = "plan --fleet-size 300000 --online-count 40000 "
 
 func TestPlanPrintsTheEstimates(t *testing.T) {
 	s := newOfflineSession(t)
-	s.expectSuccess(referencePlanCommand, "15.64 guaranteed", "a noised count of 457", "capture", "KB per round", "18: 3 replicas")
+	s.expectSuccess(referencePlanCommand, "15.64 guaranteed", "a noised count of 457", "capture", "KB per round", "3 of 8 cores", "and 0.012 if 30% do")
 	s.expectSuccess("plan --fleet-size 450 --online-count 450", "Warning: an average group")
 	if files := s.readAllFiles(); len(files) > 0 {
 		t.Errorf("plan wrote %d files without --output", len(files))

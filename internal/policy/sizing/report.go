@@ -12,14 +12,19 @@ import (
 
 // The assumptions about servers and messages.
 const (
-	// ShardUploadsPerSecond is the sustained rate of one shard of ReplicaCount replicas, measured with
-	// about 60 MB/s between them; see journal/scale.md.
-	ShardUploadsPerSecond = 350
-	// ShardMeterLimit is the most meters per round that one shard should serve. With the default connection
-	// limit, its replicas can then hold all of them at once.
-	ShardMeterLimit = 12_500
-	// ReplicaCount is the number of servers in a shard, and in the coordinator.
+	// ServerCoreCount is the size of the machines to which the capacities apply. Each runs one replica of one
+	// shard, and the first three also run the coordinator.
+	ServerCoreCount = 8
+	// ShardUploadsPerSecond is the rate that one shard sustains while one of its replicas is down; see
+	// docs/performance.md.
+	ShardUploadsPerSecond = 2000
+	// ShardMeterLimit is the most meters per round that one shard should serve, which bounds its memory.
+	ShardMeterLimit = 300_000
+	// ReplicaCount is the number of replicas of a shard, and of the coordinator.
 	ReplicaCount = 3
+
+	// SevereDropoutFraction is the loss of key holders that rounds are designed to survive.
+	SevereDropoutFraction = 0.3
 
 	certificateBytes = 17_000 // a round certificate with a quorum of votes
 	overheadBytes    = 9_000  // TLS, HTTP, the task, the check-in, the record, the challenges and the receipt
@@ -40,7 +45,7 @@ type Report struct {
 	Committee       Committee         `json:"committee"`
 	BytesPerMeter   Traffic           `json:"bytes_per_meter"`
 	ShardCount      int               `json:"shard_count"`  // for the largest roster
-	ServerCount     int               `json:"server_count"` // the shards' and the coordinator's replicas
+	ServerCount     int               `json:"server_count"` // machines of ServerCoreCount cores
 	Warnings        []string          `json:"warnings"`
 }
 
@@ -63,6 +68,7 @@ type Committee struct {
 	TicketShortfallProbability      float64 `json:"ticket_shortfall_probability"`
 	DropoutFraction                 float64 `json:"dropout_fraction"`
 	QuorumLossProbability           float64 `json:"quorum_loss_probability"`
+	SevereQuorumLossProbability     float64 `json:"severe_quorum_loss_probability"`    // at SevereDropoutFraction
 	AttestationShortfallProbability float64 `json:"attestation_shortfall_probability"` // per range
 }
 
@@ -99,7 +105,7 @@ func newReport(request *Request, p policy.Policy) (*Report, error) {
 		Committee:       estimateCommittee(&p, request.Policy.EligibleFraction, request.DropoutFraction),
 		BytesPerMeter:   estimateTraffic(&p, parameters, proof),
 		ShardCount:      shardCount,
-		ServerCount:     (shardCount + 1) * ReplicaCount,
+		ServerCount:     shardCount * ReplicaCount,
 	}
 	if threshold := report.Noise.ReleaseThreshold; threshold > float64(rosterSize) {
 		return nil, fmt.Errorf("the release threshold %.0f is above the roster of %d meters, so every group would be refused: "+
@@ -131,6 +137,7 @@ func estimateCommittee(p *policy.Policy, eligibleFraction, dropoutFraction float
 		TicketShortfallProbability:      p.TicketShortfallProbability(p.MinRosterSize, eligibleFraction),
 		DropoutFraction:                 dropoutFraction,
 		QuorumLossProbability:           policy.QuorumLossProbability(dropoutFraction),
+		SevereQuorumLossProbability:     policy.QuorumLossProbability(SevereDropoutFraction),
 		AttestationShortfallProbability: p.AttestationShortfallProbability(p.MinRosterSize, eligibleFraction, dropoutFraction),
 	}
 }

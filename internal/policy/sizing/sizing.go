@@ -16,8 +16,9 @@ import (
 
 // The values that [Size] uses for a zero field of [Request].
 const (
-	DefaultSlotCount    = 8
-	DefaultUploadWindow = time.Minute
+	DefaultSlotCount = 8
+	// DefaultUploadWindow is half of the default schedule's window, which leaves time for an outage.
+	DefaultUploadWindow = 150 * time.Second
 	// DefaultRoundCount is reduced to the number of rounds that the fleet's budgets pay for.
 	DefaultRoundCount = 240
 )

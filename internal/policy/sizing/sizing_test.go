@@ -28,7 +28,7 @@ func sizeRequest(t *testing.T, request Request) *Report {
 
 func TestReferenceFleet(t *testing.T) {
 	report := sizeRequest(t, newRequest(300_000, 40_000))
-	if report.Policy.Recipe.RoundCount != 240 || report.ServerCount != 18 || len(report.Warnings) > 0 {
+	if report.Policy.Recipe.RoundCount != 240 || report.ServerCount != 3 || len(report.Warnings) > 0 {
 		t.Errorf("report is %+v", report)
 	}
 	// 200 + 7.1 * 15.50 / sqrt(0.7), with a little more for the stolen keys.
@@ -46,12 +46,18 @@ func TestReferenceFleet(t *testing.T) {
 }
 
 func TestShardCountFollowsRosterAndUploadWindow(t *testing.T) {
-	for window, expected := range map[time.Duration]int{time.Hour: 24, 40 * time.Second: 24, 10 * time.Second: 86} {
-		request := newRequest(300_000, 300_000)
+	for window, expected := range map[time.Duration]int{time.Hour: 4, DefaultUploadWindow: 4, 10 * time.Second: 50} {
+		request := newRequest(1_000_000, 1_000_000)
 		request.UploadWindow = window
-		if report := sizeRequest(t, request); report.ShardCount != expected || report.ServerCount != 3*expected+3 {
+		if report := sizeRequest(t, request); report.ShardCount != expected || report.ServerCount != 3*expected {
 			t.Errorf("window %v: %d shards on %d servers, expected %d shards", window, report.ShardCount, report.ServerCount, expected)
 		}
+	}
+}
+
+func TestWholeFleetFitsThreeServers(t *testing.T) {
+	if report := sizeRequest(t, newRequest(300_000, 300_000)); report.ShardCount != 1 || report.ServerCount != 3 {
+		t.Errorf("%d shards on %d servers, expected 1 on 3", report.ShardCount, report.ServerCount)
 	}
 }
 
