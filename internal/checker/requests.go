@@ -20,6 +20,7 @@ var (
 	headerPatterns     = map[string]*regexp.Regexp{
 		"Content-Length": regexp.MustCompile(`^[0-9]+$`),
 		"Wait-Ms":        regexp.MustCompile(`^[0-9]+$`),
+		"Idle-Seconds":   regexp.MustCompile(`^[0-9]+$`),
 		"Range":          regexp.MustCompile(`^bytes=[0-9]+-$`),
 		"If-Range":       regexp.MustCompile(`^"[0-9a-f]+"$`),
 	}

@@ -45,6 +45,9 @@ type Request struct {
 
 	// Address is the replica of this attempt. The session sets it.
 	Address string
+	// OnLongHold is called when the replica announces a hold beyond Wait, which shows that it serves. The
+	// session sets it, and an interceptor may wrap it.
+	OnLongHold func()
 	// ResumeOffset and ResumeTag continue an interrupted download. The session sets them.
 	ResumeOffset int
 	ResumeTag    string
@@ -73,7 +76,7 @@ func (r *Request) getIdleTime() time.Duration {
 	if r.IdleSince.IsZero() || time.Since(r.IdleSince) < minWait {
 		return 0
 	}
-	return min(time.Since(r.IdleSince), protocol.MaxIdleDelay)
+	return time.Since(r.IdleSince)
 }
 
 // Response is an HTTP response. With an error, Body holds the bytes that arrived before it.

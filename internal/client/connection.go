@@ -134,7 +134,10 @@ func (c *connection) sendRequest(ctx context.Context, request *Request) (header 
 			return header, withheld == nil, nil
 		}
 		parts, withheld = withheld, nil
-		holdTime = min(parseMilliseconds(header, protocol.WaitHeader), request.getIdleTime())
+		holdTime = min(parseMilliseconds(header, protocol.WaitHeader), request.getIdleTime(), protocol.MaxIdleDelay)
+		if holdTime > request.Wait {
+			request.OnLongHold()
+		}
 	}
 }
 

@@ -99,7 +99,7 @@ type transientError struct {
 	cause          error
 	retryAfter     time.Duration
 	isDeferral     bool // retryAfter is a return time
-	isAnswer       bool // of the replica itself, which a deferred connection does not prove
+	isAnswer       bool // the replica has shown that it serves, which a deferred connection does not
 	isReplicaFault bool // as opposed to a fault of the link, after which the same replica can resume
 }
 
@@ -116,11 +116,13 @@ func (s *Session) Try(ctx context.Context, request Request) (Response, error) {
 		request.OnIdle(ctx)
 	}
 	request.Address, s.returnTime = s.addresses[s.index], time.Time{}
+	wasHeld := false
+	request.OnLongHold = func() { wasHeld = true }
 	response, err := s.client.options.Intercept(ctx, &request, s.send)
 	if err != nil {
 		s.Close()
 		if _, ok := errors.AsType[*transientError](err); !ok {
-			err = &transientError{cause: err, isReplicaFault: errors.Is(err, errNoResponse)}
+			err = &transientError{cause: err, isReplicaFault: errors.Is(err, errNoResponse) && !wasHeld, isAnswer: wasHeld}
 		}
 		return response, err
 	}

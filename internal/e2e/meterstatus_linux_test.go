@@ -33,7 +33,6 @@ func TestMeterStatusReportsOutageAndRevocation(t *testing.T) {
 	task, err := cluster.Authority.SignRevocations(cluster.Task, policy.Revocations{Sequence: 1, MeterIDs: []identity.MeterID{gatewayMeterID}})
 	cluster.Check(err)
 	cluster.Check(cluster.Configure(ctx, clustertest.Schedule, &control.TaskChange{Task: *task}))
-	cluster.OpenRound(ctx)
 	g.waitForProblems(ctx, "revoked")
 
 	g.checkError(g.process.Process.Kill())

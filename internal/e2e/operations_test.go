@@ -74,7 +74,7 @@ func TestMaintenanceKeepsTotalsExact(t *testing.T) {
 	s.expectFailure("operator task "+s.writeFile(wire.Marshal(s.Task)), "revocation list 0 is older")
 
 	round := s.OpenRound(ctx)
-	s.expectRevokedCheckIn(ctx, stolen)
+	s.expectRevokedCheckIn(ctx, stolen, round, revoking)
 	wait := s.StartHomes(ctx)
 	summary := s.WaitForSummary(ctx, round)
 	wait()
@@ -90,26 +90,25 @@ func TestMaintenanceKeepsTotalsExact(t *testing.T) {
 	}
 }
 
-// expectRevokedCheckIn runs the home until a server has answered its check-in. It stops the home there,
-// because one that is drawn as a key holder would wait for the rest of the round.
-func (s operatorShell) expectRevokedCheckIn(ctx context.Context, home *clustertest.Home) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var answer client.Response
-	home.Config.Network.Intercept = func(ctx context.Context, request *client.Request, send client.Sender) (client.Response, error) {
-		response, err := send(ctx, request)
-		if request.Route == protocol.RouteCheckIn && err == nil && response.Status != int(protocol.Unavailable) {
-			answer = response
-			cancel()
-		}
-		return response, err
+// expectRevokedCheckIn checks that the home stays out of the open round, and that a server refuses the check-in
+// that a thief of its key would send.
+func (s operatorShell) expectRevokedCheckIn(ctx context.Context, home *clustertest.Home, id protocol.RoundID, task *policy.Task) {
+	if home.Participate(ctx); home.Err != nil || home.Result.Outcome != meter.OutcomeRevoked {
+		s.t.Errorf("the revoked meter has outcome %q and error %v, expected %q", home.Result.Outcome, home.Err, meter.OutcomeRevoked)
 	}
-	home.Participate(ctx)
-	if answer.Status != int(protocol.Unauthorized) || !bytes.Contains(answer.Body, []byte("revoked")) {
-		s.t.Errorf("the revoked meter's check-in has status %d with %q, expected %d", answer.Status, answer.Body, protocol.Unauthorized)
+	round, err := protocol.NewRound(id, task, s.Trust.Key())
+	s.Check(err)
+	checkIn := protocol.CheckIn{Credential: home.Config.Credential, Signature: home.Config.Keys.Signer.Sign(round.HashCheckIn(wire.Digest{}))}
+	shards := s.Layout.Groups[1:]
+	var addresses []string
+	for _, member := range shards[protocol.AssignPartition(checkIn.Credential.MeterID, len(shards))] {
+		addresses = append(addresses, member.PublicListenAddress)
 	}
-	if protocol.GetCode(home.Err) != protocol.Unauthorized || !strings.Contains(home.Err.Error(), "revoked") {
-		s.t.Errorf("the revoked meter has error %v, expected the server's refusal", home.Err)
+	session := client.New(client.Options{TLS: s.Trust.ClientTLS()}).NewSession(addresses)
+	defer session.Close()
+	_, err = session.Send(ctx, client.Request{Route: protocol.RouteCheckIn, Arguments: []any{id}, Body: [][]byte{wire.Marshal(&checkIn)}})
+	if protocol.GetCode(err) != protocol.Unauthorized || !strings.Contains(err.Error(), "revoked") {
+		s.t.Errorf("the revoked key's check-in ended with %v, expected status %d", err, protocol.Unauthorized)
 	}
 }
 

@@ -1,6 +1,37 @@
 package meter
 
-import "context"
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"blindcohort/internal/client"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/wire"
+)
+
+const (
+	minBackoffDelay = 5 * time.Second
+	// A failure that comes more than maxBackoffGap after the last pause starts a new series.
+	maxBackoffGap = time.Hour
+	// maxTaskWait is how often a meter that has refused a task asks whether it was reissued. It learns of a
+	// new task sooner.
+	maxTaskWait = 24 * time.Hour
+)
+
+// backoffState describes a series of failures. The zero value means that there is none.
+type backoffState struct {
+	start time.Time // of the first pause
+	end   time.Time // of the last
+}
+
+// refusedTask is a task that the authority signed, and that the meter may never accept.
+type refusedTask struct {
+	digest   wire.Digest
+	sequence uint32
+	err      error // nil if there is no such task
+}
 
 // getIdleHandler returns a function that calls [Config.OnIdle] unless another role is running, or nil if
 // there is nothing to call.
@@ -13,4 +44,44 @@ func (m *Meter) getIdleHandler() func(context.Context) {
 			m.config.OnIdle(ctx)
 		}
 	}
+}
+
+// BackOff pauses after [Meter.Participate] has failed with cause, or has returned [OutcomeRevoked]. The pause
+// grows with the time for which that has gone on, so a meter that is refused for good uses less than 1 MB a
+// month besides its models. Secrets still expire meanwhile, and [Config.OnIdle] is called.
+func (m *Meter) BackOff(ctx context.Context, cause error) error {
+	defer m.shard.Close()
+	if m.backoff.start.IsZero() || time.Since(m.backoff.end) > maxBackoffGap || errors.Is(cause, client.ErrUnreachable) {
+		m.backoff.start = time.Now() // the session has its own backoff for an outage
+	}
+	awaitsTask, maxDelay := m.refusedTask.err != nil && errors.Is(cause, m.refusedTask.err), protocol.MaxIdleDelay
+	if awaitsTask {
+		maxDelay = maxTaskWait
+	}
+	delay := min(max(time.Since(m.backoff.start), minBackoffDelay), maxDelay)
+	end := time.Now().Add(delay - rand.N(delay/8))
+	defer func() { m.backoff.end = time.Now() }()
+	return m.keyHolder.LimitLifetime(ctx, func(ctx context.Context) error {
+		return m.limitWitnessAge(ctx, func(ctx context.Context) error {
+			if awaitsTask && delay > protocol.MaxWait && m.waitForNextTask(ctx, end) == nil {
+				return nil
+			}
+			return client.Sleep(ctx, time.Until(end), m.getIdleHandler())
+		})
+	})
+}
+
+// waitForNextTask returns nil once a server announces a task after the refused one. The fleet outside a pilot
+// waits here, so that the first round of the next task finds it, or knows to wait for it.
+func (m *Meter) waitForNextTask(ctx context.Context, deadline time.Time) error {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	if err := m.waitForCursor(ctx, protocol.Cursor{Round: protocol.NewRoundID(m.refusedTask.sequence+1, 0)}); err != nil {
+		return err
+	}
+	if m.announcement.TaskDigest == m.refusedTask.digest {
+		m.announcement = protocol.Announcement{}
+		return errors.New("the announcement has the refused task for a later round")
+	}
+	return nil
 }

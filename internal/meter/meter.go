@@ -108,6 +108,8 @@ type Meter struct {
 	isHoldingKey  atomic.Bool           // a key holder runs beside the contribution
 	finishedRound protocol.RoundID      // the last round that Participate returned
 	idleSince     time.Time             // when the meter began to wait for a round; zero in one
+	backoff       backoffState
+	refusedTask   refusedTask
 }
 
 // New returns a meter that continues from the state in config.Store.
@@ -179,6 +181,9 @@ func (m *Meter) Participate(ctx context.Context) (Result, error) {
 	})
 	if err == nil {
 		m.shard.DrawReplica()
+		if result.Outcome != OutcomeMissed && result.Outcome != OutcomeRevoked { // a refused check-in ends as the former
+			m.backoff = backoffState{}
+		}
 	} else if errors.Is(err, client.ErrUnreachable) {
 		// The directory is not signed, and may be false or outdated. Ask any server for a new one.
 		m.shard.SetAddresses(slices.Concat(m.config.Servers, m.view.directory.Coordinator))

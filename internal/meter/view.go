@@ -133,6 +133,9 @@ func (m *Meter) updateTask(ctx context.Context) error {
 	if current != nil && current.Digest() == m.announcement.TaskDigest {
 		return nil
 	}
+	if m.refusedTask.err != nil && m.refusedTask.digest == m.announcement.TaskDigest {
+		return m.refusedTask.err
+	}
 	encoded, err := m.shard.Send(ctx, client.Request{Route: protocol.RouteTask, Arguments: []any{m.announcement.Round}, MaxResponseSize: maxTaskSize})
 	if err != nil {
 		return err
@@ -145,7 +148,8 @@ func (m *Meter) updateTask(ctx context.Context) error {
 		err = protocol.CheckTaskSuccession(current, task)
 	}
 	if err != nil {
-		return fmt.Errorf("refusing the task: %w", err)
+		m.refusedTask = refusedTask{task.Digest(), task.Policy.Sequence, fmt.Errorf("refusing the task: %w", err)}
+		return m.refusedTask.err
 	}
 	if err := m.discardObsoleteUpload(); err != nil {
 		return err

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"time"
 )
@@ -19,13 +20,21 @@ const (
 	// While none can open, the server may hold the request for that long, which it announces with
 	// [WaitHeader] in an interim response, or defer it by up to MaxIdleDelay.
 	IdleHeader = "Idle-Seconds"
-	// MaxIdleDelay caps IdleHeader. A new connection at this interval costs less than 1 MB a month.
-	MaxIdleDelay = 150 * time.Minute
+	// MaxIdleDelay caps both. A new connection at this interval costs less than 1 MB a month.
+	MaxIdleDelay = 3 * time.Hour
 )
 
 // NewDeferral returns an error of code [Overloaded] that tells the client to repeat its request after delay.
 func NewDeferral(delay time.Duration, format string, arguments ...any) error {
 	return &Error{Code: Overloaded, Message: fmt.Sprintf(format, arguments...), ReturnDelay: max(delay, time.Millisecond)}
+}
+
+// GetReturnDelay returns the delay of the deferral in err's chain, or 0 if there is none.
+func GetReturnDelay(err error) time.Duration {
+	if refusal, ok := errors.AsType[*Error](err); ok {
+		return refusal.ReturnDelay
+	}
+	return 0
 }
 
 // ConnectionDeferral is what a server sends in place of its TLS handshake to defer a new connection: the

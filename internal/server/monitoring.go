@@ -66,7 +66,7 @@ func (s *server) newCountingRouter(mux *http.ServeMux, listenerName string) http
 	return func(route protocol.Route, handler httpapi.Handler) {
 		addRoute(route, func(ctx context.Context, call *httpapi.Call) error {
 			err := handler(ctx, call)
-			if err != nil {
+			if err != nil && protocol.GetReturnDelay(err) == 0 { // a deferral is normal, and has a gauge
 				s.refusals.CountRefusal(listenerName, httpapi.ClassifyError(err))
 			}
 			return err

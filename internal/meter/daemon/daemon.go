@@ -17,7 +17,6 @@ import (
 
 	"blindcohort/internal/client"
 	"blindcohort/internal/crypto/pedersen"
-	"blindcohort/internal/ctxtime"
 	"blindcohort/internal/identity"
 	"blindcohort/internal/meter"
 	"blindcohort/internal/meter/device"
@@ -31,9 +30,6 @@ import (
 
 // DefaultForecastName is the forecast's file in the state directory, unless the owner chose another path.
 const DefaultForecastName = "forecast.csv"
-
-// errorDelay is the pause after the meter has refused something that a server sent.
-const errorDelay = 5 * time.Second
 
 // Options configures [Run].
 type Options struct {
@@ -142,16 +138,16 @@ func (d *daemon) runRounds(ctx context.Context) error {
 	for roundCount := 0; d.RoundCount == 0 || roundCount < d.RoundCount; {
 		resident.ReleaseMemory()
 		result, err := d.runRound(ctx)
-		if err != nil {
-			if err := ctxtime.Sleep(ctx, errorDelay); err != nil {
+		if err == nil {
+			if lastRound = result.Round; result.Outcome != meter.OutcomeMissed {
+				roundCount++
+			}
+		}
+		if err != nil || result.Outcome == meter.OutcomeRevoked {
+			if err := d.meter.BackOff(ctx, err); err != nil {
 				return err
 			}
-			continue
 		}
-		if result.Outcome != meter.OutcomeMissed {
-			roundCount++
-		}
-		lastRound = result.Round
 	}
 	return d.meter.Refresh(ctx, lastRound+1)
 }

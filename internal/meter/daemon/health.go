@@ -58,6 +58,8 @@ func newHealthReporter(stateDirectory string, logger *slog.Logger) *healthReport
 // observeRequest is a [client.Interceptor]. The meter retries a failed request without end, and would
 // otherwise seem to hang.
 func (r *healthReporter) observeRequest(ctx context.Context, request *client.Request, send client.Sender) (client.Response, error) {
+	onLongHold := request.OnLongHold
+	request.OnLongHold = func() { onLongHold(); r.reportAnswer() }
 	response, err := send(ctx, request)
 	switch {
 	case ctx.Err() != nil:

@@ -84,14 +84,16 @@ func (d *driver) decide(ctx context.Context, state *State) transition {
 		return newWait("the coordinator to recover from lost state: %v", d.recordOwnLoss(ctx))
 	}
 	clock, now := d.getTimeline(), time.Now()
-	return resolveTransition(ctx, &d.planner, d, state, &observations{
+	seen := &observations{
 		now:              now,
 		roundAge:         clock.getRoundAge(now),
 		phaseAge:         clock.getPhaseAge(now),
 		shards:           d.monitor.addShards(len(state.listActiveShards()), state.bundle.Version, now),
 		members:          d.monitor.addMemberRequests(),
 		hasComparedShard: d.hasComparedShard.Load(),
-	})
+	}
+	d.monitor.outlook.Store(new(predictOpening(state, seen)))
+	return resolveTransition(ctx, &d.planner, d, state, seen)
 }
 
 // shardAccess is the I/O that a transition may need. The simulation has its own.

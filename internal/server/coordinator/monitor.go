@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"blindcohort/internal/control"
@@ -21,9 +22,10 @@ const (
 // monitor is the leader's view of all replicas. It polls each one, through another member of its group
 // if the direct link has failed, and keeps every shard at the latest directive.
 type monitor struct {
-	peers *control.Client
-	board *httpapi.Board
-	tasks sync.WaitGroup
+	peers   *control.Client
+	board   *httpapi.Board
+	tasks   sync.WaitGroup
+	outlook atomic.Pointer[control.Outlook] // nil until the driver has predicted one
 
 	mutex  sync.Mutex
 	groups map[string]*monitoredGroup
@@ -100,6 +102,9 @@ func (m *monitor) pollReplica(ctx context.Context, group string, member replica.
 		result.status, result.path = newMemberStatus(group, member, status, err), paths[pathIndex]
 		result.failover.observe(time.Now(), &result.status)
 		m.mutex.Unlock()
+		if err == nil {
+			m.correctOutlook(ctx, paths[pathIndex], status)
+		}
 
 		directive, superseded := m.board.GetDirective()
 		waitForChange(ctx, superseded, getPollInterval(directive))

@@ -173,6 +173,9 @@ func chooseOpening(state *State, seen *observations) transition {
 	if remaining := state.schedule.RoundInterval - seen.phaseAge; remaining > 0 && state.countReplacements() == 0 {
 		return newWait("the next round, in %v", remaining.Round(time.Second))
 	}
+	if needsSleepingMeters(&seen.shards, state.task.Policy.MinRosterSize) {
+		return newWait("idle meters to return, within %v (%d are back, and %d are not)", protocol.MaxIdleDelay, seen.shards.waitingCount, seen.shards.sleepingCount)
+	}
 	// A loss that precedes a round must not refuse it.
 	return transition{command: &openRound{inRound{state.bundle.Version}}, needsShardCheck: true}
 }

@@ -52,7 +52,7 @@ func (f *failoverTimer) isRunning(now time.Time) bool {
 type shardTotals struct {
 	bundleRequestCount, rosterCount, ticketCount                              int
 	startedUploadCount, activeUploadCount, finishingUploadCount, receiptCount int
-	deferredCount                                                             int
+	deferredCount, waitingCount, sleepingCount                                int
 
 	isFailingOver    bool // see [failoverTimer]
 	hasSilentReplica bool
@@ -71,6 +71,8 @@ func (m *monitor) addShards(shardCount int, round protocol.RoundID, now time.Tim
 		var furthest control.ReplicaStatus
 		for _, member := range group.Replicas {
 			totals.hasSilentReplica = totals.hasSilentReplica || member.IsSilent
+			totals.waitingCount += member.WaitingCount
+			totals.sleepingCount += member.SleepingCount
 			if member.Round != round {
 				continue
 			}

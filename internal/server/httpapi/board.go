@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -44,13 +45,15 @@ type Board struct {
 	watch     *machine.Watch[*publication]
 	downloads *semaphore.Weighted
 	waiting   *waitingMeters
+	sleeping  sleepingMeters
+	mutex     sync.Mutex // orders the changes of watch
 }
 
 type publication struct {
 	directive              *control.Directive
 	task, bundle, roundKey Resource
 	phaseStart             time.Time
-	openingTime            time.Time
+	outlook                control.Outlook
 	bundleRequestCount     *atomic.Int64 // of the round
 }
 
@@ -69,17 +72,26 @@ func (b *Board) GetDirective() (*control.Directive, <-chan struct{}) {
 	return current.directive, superseded
 }
 
-// Publish replaces the directive, which must not change afterwards. Calls must not be concurrent.
+// Publish replaces the directive, which must not change afterwards.
 func (b *Board) Publish(directive *control.Directive) {
+	b.updatePublication(func(p *publication) {
+		if p.directive.Announcement.Cursor != directive.Announcement.Cursor {
+			p.phaseStart = time.Now()
+		}
+		if p.directive.Announcement.Round != directive.Announcement.Round {
+			p.bundleRequestCount = new(atomic.Int64)
+		}
+		p.directive, p.task, p.bundle, p.roundKey = directive, NewResource(directive.Task), NewResource(directive.Bundle), NewResource(directive.RoundKey)
+	})
+}
+
+// updatePublication publishes an edited copy of the publication.
+func (b *Board) updatePublication(edit func(*publication)) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
 	previous, _ := b.watch.Get()
 	next := *previous
-	next.directive, next.task, next.bundle, next.roundKey = directive, NewResource(directive.Task), NewResource(directive.Bundle), NewResource(directive.RoundKey)
-	if previous.directive.Announcement.Cursor != directive.Announcement.Cursor {
-		next.phaseStart = time.Now()
-	}
-	if previous.directive.Announcement.Round != directive.Announcement.Round {
-		next.bundleRequestCount = new(atomic.Int64)
-	}
+	edit(&next)
 	b.watch.Set(&next)
 }
 
@@ -88,6 +100,8 @@ func (b *Board) FillStatus(status *control.ReplicaStatus) {
 	current, _ := b.watch.Get()
 	status.BundleRequestCount = int(current.bundleRequestCount.Load())
 	status.DeferredCount += b.waiting.countDeferred(current.directive.Announcement.Phase)
+	status.WaitingCount = int(b.waiting.heldCount.Load()) + b.waiting.forOpening.CountDeferred()
+	status.SleepingCount, status.Outlook = b.sleeping.count(current.directive.Announcement.Round.Sequence()), current.outlook
 }
 
 // WaitForCursor returns once the published cursor has reached target, or after a short time.
@@ -140,8 +154,16 @@ func (b *Board) holdAnnouncement(ctx context.Context, call *Call, target protoco
 	if call.Err() != nil || hasReached(target)(current) {
 		return current, call.Err()
 	}
-	if call.isCrowded() {
+	poll, isCrowded := idlePoll{target, call.parseDuration(protocol.IdleHeader, time.Second)}, call.isCrowded()
+	if delay := poll.computeSleepTime(current, isCrowded); delay > 0 {
+		b.sleeping.add(poll.getSequence(current), delay)
+		return nil, protocol.NewDeferral(delay, "no round can open")
+	}
+	if isCrowded {
 		return nil, protocol.NewDeferral(b.waiting.scheduleReturn(call, current, target), "too many connections")
+	}
+	if poll.isPaused(current) && poll.idleTime > call.getWait() {
+		return b.holdDuringPause(ctx, call, poll, min(poll.idleTime, protocol.MaxIdleDelay), poll.getSequence(current))
 	}
 	b.waiting.heldCount.Add(1)
 	defer b.waiting.heldCount.Add(-1)

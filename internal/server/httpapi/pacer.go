@@ -128,6 +128,14 @@ func (c *returnCounter) add(now time.Time, delay time.Duration) {
 	c.totalCount++
 }
 
+// remove reverts the addition of returnTime, unless that has passed.
+func (c *returnCounter) remove(returnTime time.Time) {
+	if index := int(returnTime.Sub(c.start) / returnTick); !returnTime.Before(c.start) && index < len(c.tickCounts) && c.tickCounts[index] > 0 {
+		c.tickCounts[index]--
+		c.totalCount--
+	}
+}
+
 func (c *returnCounter) count(now time.Time) int {
 	for len(c.tickCounts) > 0 && now.Sub(c.start) >= returnTick {
 		c.totalCount -= c.tickCounts[0]

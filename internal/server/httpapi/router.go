@@ -84,9 +84,9 @@ func writeError(writer http.ResponseWriter, err error) {
 	if code == protocol.Overloaded {
 		writer.Header().Set("Retry-After", "1")
 	}
-	if refusal, ok := errors.AsType[*protocol.Error](err); ok && refusal.ReturnDelay > 0 {
-		writer.Header().Set("Retry-After", strconv.FormatInt(int64((refusal.ReturnDelay+time.Second-1)/time.Second), 10))
-		setReturnTime(writer.Header(), refusal.ReturnDelay)
+	if delay := protocol.GetReturnDelay(err); delay > 0 {
+		writer.Header().Set("Retry-After", strconv.FormatInt(int64((delay+time.Second-1)/time.Second), 10))
+		setReturnTime(writer.Header(), delay)
 	}
 	http.Error(writer, err.Error(), int(code))
 }

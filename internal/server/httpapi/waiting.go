@@ -40,8 +40,10 @@ func (w *waitingMeters) scheduleReturn(call *Call, current *publication, target 
 	// No phase ends before the meters that were deferred at the listener have had their turn.
 	backlogTime := getMeterConn(call.request).admission.pacer.GetBacklogTime()
 	switch {
+	case current.getOpeningDelay() > 0:
+		return w.forOpening.ScheduleReturn(max(current.getOpeningDelay(), minWaitingDelay))
 	case cursor.Phase == protocol.PhaseIdle:
-		return w.forOpening.ScheduleReturn(max(age/4, minWaitingDelay, time.Until(current.openingTime)))
+		return w.forOpening.ScheduleReturn(max(age/4, minWaitingDelay))
 	case target.Round == cursor.Round && target.Phase <= protocol.PhaseUpload:
 		return w.forKey.ScheduleReturn(max(age/4, minWaitingDelay, backlogTime))
 	default:

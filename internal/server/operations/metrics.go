@@ -104,6 +104,7 @@ func collectReplica(w metricWriter, status *control.ReplicaStatus) {
 	w.writeSample(prometheus.CounterValue, "replica_verifications_total", "Upload proofs that this replica has verified, valid or not.", float64(status.VerificationCount))
 	w.writeSample(prometheus.CounterValue, "replica_verification_seconds_total", "The time of those verifications.", status.VerificationSeconds)
 	w.writeGauge("replica_connections", "Open connections on the public listener.", float64(status.ConnectionCount))
+	w.writeGauge("replica_deferred_meters", "Meters that the current phase needs, and that were told to return.", float64(status.DeferredCount))
 	w.writeSample(prometheus.CounterValue, "replica_requests_total", "Requests on the public listener.", float64(status.RequestCount))
 	w.writeGauge("certificate_expiry_timestamp_seconds", "When the server's certificate expires.", float64(status.CertificateExpiry.Unix()))
 }

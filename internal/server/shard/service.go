@@ -127,6 +127,7 @@ func (s *Service) Register(routers httpapi.Routers) {
 	routers.Public(protocol.RouteRange, s.newRangeHandler(protocol.PhaseSeal))
 	routers.Public(protocol.RouteInclusion, s.serveInclusion)
 	routers.Server(control.RouteDirective, s.serveDirective)
+	routers.Server(control.RouteOutlook, s.board.ServeOutlook)
 	routers.Server(control.RouteCheckpoint, s.serveCheckpoint)
 	routers.Server(control.RouteFaults, s.serveFaults)
 	routers.Server(control.RouteTickets, s.serveTickets)

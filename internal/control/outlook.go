@@ -1,0 +1,35 @@
+package control
+
+import (
+	"context"
+
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/wire"
+)
+
+// RouteOutlook is a route of a shard, for the coordinator.
+const RouteOutlook protocol.Route = "POST /outlook"
+
+// Outlook says when the coordinator expects to open a round, so that a shard can spare idle meters their
+// polls. It is not replicated: each replica reports its own in its status, and the coordinator corrects it.
+// The zero value says that a round may open at any moment.
+type Outlook struct {
+	// Round is the round that has not opened. The outlook ends with its idle phase.
+	Round protocol.RoundID `json:"round_id"`
+	// IsPaused says that the round waits for the operator.
+	IsPaused bool `json:"is_paused,omitzero"`
+	// OpeningUnix is otherwise the second before which the schedule does not open it.
+	OpeningUnix int64 `json:"opening_unix,omitzero"`
+}
+
+// Code implements [wire.Message].
+func (o *Outlook) Code(c *wire.Codec) {
+	o.Round.Code(c)
+	c.Bool(&o.IsPaused)
+	wire.Uint64(c, &o.OpeningUnix)
+}
+
+// SendOutlook replaces a replica's outlook.
+func (g Group) SendOutlook(ctx context.Context, outlook Outlook) error {
+	return g.post(ctx, &outlook, RouteOutlook)
+}

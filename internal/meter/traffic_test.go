@@ -1,0 +1,310 @@
+package meter_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"blindcohort/internal/authority"
+	"blindcohort/internal/client"
+	"blindcohort/internal/control"
+	"blindcohort/internal/identity"
+	"blindcohort/internal/learning/optimizer"
+	"blindcohort/internal/meter"
+	"blindcohort/internal/meter/store"
+	"blindcohort/internal/policy"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/protocoltest"
+	"blindcohort/internal/releasedtest"
+	"blindcohort/internal/server/httpapi"
+	"blindcohort/internal/wire"
+)
+
+const (
+	day, month      = 24 * time.Hour, 30 * 24 * time.Hour
+	maxMonthlyBytes = 1_000_000
+	// The IPv4 and TCP headers of a segment and its acknowledgment, and of opening and closing a connection.
+	segmentOverhead, connectionOverhead = 2 * 52, 2*60 + 5*52
+)
+
+// countingNetwork is a listener in memory that counts the bytes of its connections.
+type countingNetwork struct {
+	accepted  chan net.Conn
+	closed    chan struct{}
+	byteCount atomic.Int64
+	// dropTime, unless zero, is the silence after which a router discards a connection's bytes.
+	dropTime time.Duration
+}
+
+func (n *countingNetwork) Addr() net.Addr { return new(net.TCPAddr) }
+
+func (n *countingNetwork) Close() error {
+	close(n.closed)
+	return nil
+}
+
+func (n *countingNetwork) Accept() (net.Conn, error) {
+	select {
+	case conn := <-n.accepted:
+		return conn, nil
+	case <-n.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (n *countingNetwork) dial(context.Context, string) (net.Conn, error) {
+	local, localRelay := net.Pipe()
+	remote, remoteRelay := net.Pipe()
+	var lastUnix atomic.Int64
+	lastUnix.Store(time.Now().Unix())
+	relay := func(destination, source net.Conn) {
+		defer destination.Close()
+		for buffer := make([]byte, 1448); ; {
+			size, err := source.Read(buffer)
+			if err != nil {
+				return
+			}
+			n.byteCount.Add(int64(size + segmentOverhead))
+			if n.dropTime == 0 || time.Since(time.Unix(lastUnix.Load(), 0)) < n.dropTime {
+				lastUnix.Store(time.Now().Unix())
+				_, _ = destination.Write(buffer[:size]) // the next read fails too
+			}
+		}
+	}
+	go relay(localRelay, remoteRelay)
+	go relay(remoteRelay, localRelay)
+	n.byteCount.Add(connectionOverhead)
+	n.accepted <- remote
+	return local, nil
+}
+
+// idleOptions describes a server without an open round, and its one meter.
+type idleOptions struct {
+	isCrowded             bool
+	dropTime              time.Duration
+	isRefusing            bool // as a server of another wire version does
+	isEnrolledForNextTask bool
+	onIdle                func(context.Context)
+}
+
+type idleFixture struct {
+	*countingNetwork
+	t         *testing.T
+	issuer    *authority.Authority
+	board     *httpapi.Board
+	mux       *http.ServeMux
+	round     protocol.RoundID
+	checkedIn chan struct{}
+}
+
+// startIdleFixture runs the meter as the meter command does, in a bubble.
+func startIdleFixture(t *testing.T, options idleOptions) *idleFixture {
+	issuer, err := authority.New()
+	releasedtest.Check(t, err)
+	certificate, err := issuer.IssueServer("test")
+	releasedtest.Check(t, err)
+	node, err := identity.ParseNode(certificate, issuer.Trust())
+	releasedtest.Check(t, err)
+	f := &idleFixture{
+		countingNetwork: &countingNetwork{accepted: make(chan net.Conn), closed: make(chan struct{}), dropTime: options.dropTime},
+		t:               t, issuer: issuer, board: httpapi.NewBoard(), mux: http.NewServeMux(), checkedIn: make(chan struct{}, 1),
+	}
+	admission := httpapi.NewAdmission(100)
+	if options.isCrowded {
+		admission = httpapi.NewAdmission(1)
+	}
+	route := httpapi.NewRouter(f.mux).Require(admission.CheckRate)
+	route(protocol.RouteUnknown, func(context.Context, *httpapi.Call) error { return protocol.RefusePath("/v2/announcement") })
+	if !options.isRefusing {
+		f.board.Register(route)
+	}
+	route(control.RouteOutlook, f.board.ServeOutlook)
+	route(protocol.RouteCheckIn, func(context.Context, *httpapi.Call) error {
+		f.checkedIn <- struct{}{}
+		return protocol.Errorf(protocol.Closed, "the roster is full")
+	})
+	f.publishPhase(1, protocol.PhaseIdle)
+	server := &http.Server{Handler: f.mux, IdleTimeout: time.Minute, ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelDebug)}
+	listener := admission.NewListener(server, f, node.PublicTLS(), slog.New(slog.DiscardHandler))
+
+	keys := identity.NewMeterKeys([32]byte{})
+	credential := issuer.Enroll(7, keys.PublicKeys(), false)
+	if options.isEnrolledForNextTask {
+		credential.FirstSequence = 3 // which the mock does not verify
+	}
+	m, err := meter.New(meter.Config{
+		Keys: keys, Credential: credential, Trust: issuer.Trust(), Servers: []string{"shard-0-0.example:7400"}, Store: new(store.Memory),
+		Network: client.Options{Dial: f.dial}, OnIdle: options.onIdle,
+	})
+	releasedtest.Check(t, err)
+	var running sync.WaitGroup
+	running.Go(func() { _ = server.Serve(listener) })
+	running.Go(func() {
+		for ctx := t.Context(); ctx.Err() == nil; {
+			if _, err := m.Participate(ctx); err != nil {
+				if ctx.Err() == nil && !options.isRefusing && !options.isEnrolledForNextTask {
+					t.Errorf("the meter has failed: %v", err)
+				}
+				_ = m.BackOff(ctx, err) // fails only with ctx
+			}
+		}
+	})
+	t.Cleanup(func() { _ = server.Close(); running.Wait() })
+	return f
+}
+
+// publishPhase announces the first round of a task, in a directory of four shards.
+func (f *idleFixture) publishPhase(sequence uint32, phase protocol.Phase) {
+	task := protocoltest.NewTask(sequence)
+	task.Policy.ReceiptKey, task.Lease = f.issuer.ReceiptKey(), policy.Lease{}
+	var groups [][]string
+	for index := range 5 {
+		groups = append(groups, nil)
+		for replica := range 3 {
+			address := fmt.Sprintf("shard-%d-%d.example:7400", index, replica)
+			groups[index], task.Lease.Addresses = append(groups[index], address), append(task.Lease.Addresses, address)
+		}
+	}
+	task.Lease.ExpiryUnix = time.Date(2010, 1, 1, 0, 0, 0, 0, time.UTC).Unix()
+	task, err := f.issuer.SignTask(*task)
+	releasedtest.Check(f.t, err)
+	f.round = protocol.NewRoundID(sequence, 1)
+	bundle := protocol.Bundle{Version: f.round, Step: 1, Models: optimizer.NewState(task.Policy.Recipe, [32]byte{}).EncodeModels()}
+	f.board.Publish(&control.Directive{
+		Announcement: protocol.Announcement{
+			Cursor: protocol.Cursor{Round: f.round, Phase: phase}, TaskDigest: task.Digest(), UploadTime: time.Hour,
+			Directory: protocol.Directory{Coordinator: groups[0], Shards: groups[1:]},
+		},
+		Task: wire.Marshal(task), Bundle: wire.Marshal(&bundle),
+	})
+}
+
+func (f *idleFixture) setOutlook(outlook control.Outlook) {
+	outlook.Round = f.round
+	method, path := control.RouteOutlook.Expand()
+	f.mux.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(f.t.Context(), method, path, bytes.NewReader(wire.Marshal(&outlook))))
+}
+
+func (f *idleFixture) getStatus() (status control.ReplicaStatus) {
+	synctest.Wait()
+	f.board.FillStatus(&status)
+	return status
+}
+
+// checkMonthlyTraffic waits for a month. It does not count the first second, in which the meter gets its models.
+func (f *idleFixture) checkMonthlyTraffic() {
+	f.t.Helper()
+	time.Sleep(time.Second)
+	f.byteCount.Store(0)
+	time.Sleep(month)
+	byteCount := f.byteCount.Load()
+	if f.t.Logf("%d bytes in a month", byteCount); byteCount > maxMonthlyBytes {
+		f.t.Errorf("the meter used %d bytes in a month, expected at most %d", byteCount, maxMonthlyBytes)
+	}
+}
+
+// checkStartTime opens a round, whose check-in must arrive within maxDelay.
+func (f *idleFixture) checkStartTime(sequence uint32, maxDelay time.Duration) {
+	f.t.Helper()
+	f.publishPhase(sequence, protocol.PhaseCheckIn)
+	select {
+	case <-f.checkedIn:
+	case <-time.After(maxDelay):
+		f.t.Errorf("the meter has not checked in %v after the opening", maxDelay)
+	}
+}
+
+func TestPausedMeterUsesOneMegabyteAMonth(t *testing.T) {
+	for name, test := range map[string]struct {
+		options idleOptions
+		// maxWakeTime is how long the meter may count as sleeping after the pause.
+		maxWakeTime, maxStartDelay time.Duration
+	}{
+		"held":                            {idleOptions{}, time.Second, time.Second},
+		"crowded server":                  {idleOptions{isCrowded: true}, protocol.MaxIdleDelay + time.Minute, protocol.MaxReturnDelay},
+		"router drops silent connections": {idleOptions{dropTime: 5 * time.Minute}, protocol.MaxIdleDelay + time.Minute, 10 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := startIdleFixture(t, test.options)
+				f.setOutlook(control.Outlook{IsPaused: true})
+				f.checkMonthlyTraffic()
+				if status := f.getStatus(); status.SleepingCount != 1 || status.WaitingCount != 0 {
+					t.Errorf("%d meters sleep and %d wait, expected 1 and 0", status.SleepingCount, status.WaitingCount)
+				}
+				f.setOutlook(control.Outlook{})
+				resumeTime := time.Now()
+				for f.getStatus().SleepingCount > 0 {
+					time.Sleep(time.Second)
+				}
+				if wakeTime := time.Since(resumeTime); wakeTime > test.maxWakeTime {
+					t.Errorf("the meter slept for %v after the pause, expected at most %v", wakeTime, test.maxWakeTime)
+				}
+				f.checkStartTime(1, test.maxStartDelay)
+			})
+		})
+	}
+}
+
+func TestMeterSleepsUntilScheduledOpening(t *testing.T) {
+	for _, options := range []idleOptions{{dropTime: time.Minute}, {isCrowded: true}} {
+		synctest.Test(t, func(t *testing.T) {
+			f, openingTime := startIdleFixture(t, options), time.Now().Add(month+day)
+			f.setOutlook(control.Outlook{OpeningUnix: openingTime.Unix()})
+			f.checkMonthlyTraffic()
+			time.Sleep(time.Until(openingTime))
+			f.checkStartTime(1, 3*time.Second)
+		})
+	}
+}
+
+func TestRefusedMeterBacksOff(t *testing.T) {
+	for name, options := range map[string]idleOptions{
+		"by a server of another version":   {isRefusing: true},
+		"by the task":                      {isEnrolledForNextTask: true},
+		"by the task, on a crowded server": {isEnrolledForNextTask: true, isCrowded: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := startIdleFixture(t, options)
+				f.checkMonthlyTraffic()
+				if count := f.getStatus().SleepingCount; count != 0 {
+					t.Errorf("the rounds of the refused task would wait for %d meters, expected none", count)
+				}
+				switch {
+				case options.isCrowded:
+					if f.publishPhase(2, protocol.PhaseIdle); f.getStatus().SleepingCount == 0 {
+						t.Error("the first round of the next task would not wait for the meter")
+					}
+				case !options.isRefusing:
+					f.checkStartTime(2, time.Second)
+				}
+			})
+		})
+	}
+}
+
+// The meter command updates its forecast in these calls.
+func TestIdleCallsContinueDuringLongWaits(t *testing.T) {
+	for _, options := range []idleOptions{{}, {isCrowded: true}, {isRefusing: true}} {
+		synctest.Test(t, func(t *testing.T) {
+			var callCount atomic.Int64
+			options.onIdle = func(context.Context) { callCount.Add(1) }
+			startIdleFixture(t, options).setOutlook(control.Outlook{IsPaused: true})
+			for start := time.Now(); time.Since(start) < 6*time.Hour; {
+				if time.Sleep(protocol.MaxWait + time.Second); callCount.Swap(0) == 0 {
+					t.Fatalf("OnIdle was not called for %v, after %v with %+v", protocol.MaxWait, time.Since(start), options)
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,54 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"blindcohort/internal/control"
+	"blindcohort/internal/protocol"
+)
+
+func newIdleState(allowance int) *State {
+	s := newPhaseState(protocol.PhaseIdle)
+	s.allowance, s.schedule.RoundInterval = allowance, time.Hour
+	return s
+}
+
+func TestOutlookFollowsPauseAndSchedule(t *testing.T) {
+	now, round := time.Now(), newIdleState(0).bundle.Version
+	for name, test := range map[string]struct {
+		state    *State
+		phaseAge time.Duration
+		expected control.Outlook
+	}{
+		"paused":     {newIdleState(0), 0, control.Outlook{Round: round, IsPaused: true}},
+		"scheduled":  {newIdleState(1), 20 * time.Minute, control.Outlook{Round: round, OpeningUnix: now.Add(40 * time.Minute).Unix()}},
+		"due":        {newIdleState(1), time.Hour, control.Outlook{}},
+		"last round": {newPhaseState(protocol.PhaseUpload), 0, control.Outlook{}},
+	} {
+		if outlook := predictOpening(test.state, &observations{now: now, phaseAge: test.phaseAge}); outlook != test.expected {
+			t.Errorf("%s: the outlook is %+v, expected %+v", name, outlook, test.expected)
+		}
+	}
+}
+
+func TestOpeningWaitsOnlyForSleepingMetersThatItNeeds(t *testing.T) {
+	s := newIdleState(1)
+	for name, test := range map[string]struct {
+		waitingPercent, sleepingPercent int // of the minimum roster
+		isOpening                       bool
+	}{
+		"no meter is known":       {0, 0, true},
+		"the fleet sleeps":        {30, 500, false},
+		"barely enough are awake": {100, 500, false},
+		"enough are awake":        {130, 500, true},
+		"nearly all are awake":    {100, 2, true},
+		"too few even with them":  {10, 50, true},
+	} {
+		size := s.task.Policy.MinRosterSize
+		shards := shardTotals{waitingCount: size * test.waitingPercent / 100, sleepingCount: size * test.sleepingPercent / 100}
+		if next := chooseOpening(s, &observations{now: time.Now(), phaseAge: time.Hour, shards: shards}); (next.command != nil) != test.isOpening {
+			t.Errorf("%s: the transition is %+v, expected an opening: %v", name, next, test.isOpening)
+		}
+	}
+}

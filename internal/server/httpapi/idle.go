@@ -1,0 +1,145 @@
+package httpapi
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	"blindcohort/internal/control"
+	"blindcohort/internal/protocol"
+)
+
+// While no round can open, a meter that sends [protocol.IdleHeader] is spared its polls:
+//
+//   - Before a scheduled opening it sleeps, without a connection, until shortly before that time.
+//   - During a pause the server holds its request for as long as it has waited so far, and answers at once when the
+//     pause ends. A crowded server has it sleep for a quarter of that time instead.
+//
+// journal/idle-traffic.md has the byte counts.
+const (
+	// A meter returns minOpeningLead to maxOpeningLead before a scheduled opening, which also covers the clocks' errors.
+	minOpeningLead = 5 * time.Second
+	maxOpeningLead = 55 * time.Second
+	// minSleepTime is the time in which polls cost as much as a new connection.
+	minSleepTime = 90 * time.Second
+)
+
+// ServeOutlook is the handler of [control.RouteOutlook].
+func (b *Board) ServeOutlook(ctx context.Context, call *Call) error {
+	var outlook control.Outlook
+	if err := call.ReadMessage(ctx, 64, &outlook); err != nil {
+		return err
+	}
+	b.updatePublication(func(p *publication) { p.outlook = outlook })
+	return nil
+}
+
+// getOutlook returns the zero value if the outlook is of another round, or its round has opened.
+func (p *publication) getOutlook() control.Outlook {
+	if p.directive.Announcement.Cursor != (protocol.Cursor{Round: p.outlook.Round, Phase: protocol.PhaseIdle}) {
+		return control.Outlook{}
+	}
+	return p.outlook
+}
+
+// getOpeningDelay returns the time until the scheduled opening, which is negative if there is none.
+func (p *publication) getOpeningDelay() time.Duration {
+	return time.Until(time.Unix(p.getOutlook().OpeningUnix, 0))
+}
+
+// idlePoll is the poll of a meter that has waited idleTime for target.
+type idlePoll struct {
+	target   protocol.Cursor
+	idleTime time.Duration
+}
+
+// awaitsTask reports whether the meter takes no part in the published task, and waits for the next.
+func (i idlePoll) awaitsTask(p *publication) bool {
+	return i.target.Round.Number() == 0 && i.target.Round.Sequence() > p.directive.Announcement.Round.Sequence()
+}
+
+func (i idlePoll) isPaused(p *publication) bool { return i.awaitsTask(p) || p.getOutlook().IsPaused }
+
+// getSequence returns the first task whose rounds need the meter.
+func (i idlePoll) getSequence(p *publication) uint32 {
+	sequence := p.directive.Announcement.Round.Sequence()
+	if i.awaitsTask(p) {
+		return sequence + 1
+	}
+	return sequence
+}
+
+// computeSleepTime returns how long the meter should stay away, or zero.
+func (i idlePoll) computeSleepTime(p *publication, isCrowded bool) time.Duration {
+	// The jitter keeps a fleet that began to wait together from returning together.
+	addJitter := func(limit time.Duration) time.Duration { return limit - rand.N(limit/4) }
+	switch openingDelay := p.getOpeningDelay(); {
+	case i.idleTime == 0:
+	case isCrowded && (i.awaitsTask(p) || i.isPaused(p) && i.idleTime/4 > protocol.MaxReturnDelay):
+		return addJitter(min(max(i.idleTime/4, protocol.MaxReturnDelay), protocol.MaxIdleDelay))
+	case !i.isPaused(p) && openingDelay > minSleepTime:
+		return min(openingDelay-minOpeningLead-rand.N(maxOpeningLead-minOpeningLead), addJitter(protocol.MaxIdleDelay))
+	}
+	return 0
+}
+
+// holdDuringPause holds the poll for holdTime, or until the pause ends. The meter counts as sleeping until its
+// next request: a router on its path may have dropped so silent a connection, and it then misses the answer.
+func (b *Board) holdDuringPause(ctx context.Context, call *Call, poll idlePoll, holdTime time.Duration, sequence uint32) (*publication, error) {
+	call.writer.Header().Set(protocol.WaitHeader, strconv.FormatInt(holdTime.Milliseconds(), 10))
+	call.writer.WriteHeader(http.StatusProcessing)
+	call.writer.Header().Del(protocol.WaitHeader)
+	forget := b.sleeping.add(sequence, holdTime)
+	current, err := holdFor(ctx, call, holdTime, b.watch, func(p *publication) bool { return hasReached(poll.target)(p) || !poll.isPaused(p) })
+	if conn := getMeterConn(call.request); conn != nil && err == nil && ctx.Err() == nil {
+		conn.onNextRequest = forget
+	} else {
+		forget()
+	}
+	if err == nil && !hasReached(poll.target)(current) {
+		return nil, protocol.NewDeferral(0, "poll again") // shorter than an announcement, which lists every server
+	}
+	return current, err
+}
+
+// sleepingMeters counts the meters that may miss the opening of a round, by the first task that needs them.
+type sleepingMeters struct {
+	mutex    sync.Mutex
+	counters map[uint32]*returnCounter
+}
+
+// add counts a meter until delay has passed or forget is called.
+func (s *sleepingMeters) add(sequence uint32, delay time.Duration) (forget func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.counters == nil {
+		s.counters = map[uint32]*returnCounter{}
+	}
+	if s.counters[sequence] == nil {
+		s.counters[sequence] = new(returnCounter)
+	}
+	counter, now := s.counters[sequence], time.Now()
+	counter.add(now, delay)
+	return func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		counter.remove(now.Add(delay))
+	}
+}
+
+// count returns the number of sleeping meters that the task with the given sequence needs.
+func (s *sleepingMeters) count(sequence uint32) (totalCount int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for firstSequence, counter := range s.counters {
+		if count := counter.count(time.Now()); count == 0 {
+			delete(s.counters, firstSequence)
+		} else if firstSequence <= sequence {
+			totalCount += count
+		}
+	}
+	return totalCount
+}
