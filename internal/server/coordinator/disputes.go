@@ -7,6 +7,7 @@ import (
 	"blindcohort/internal/control"
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/identity"
+	"blindcohort/internal/protocol"
 	"blindcohort/internal/wire"
 )
 
@@ -61,6 +62,11 @@ func (r *roundState) countDisputes(dealerIndex int) (count int) {
 		}
 	}
 	return count
+}
+
+// hasDisputedDeal reports whether a member has disputed one of the stored deals.
+func (r *roundState) hasDisputedDeal() bool {
+	return slices.ContainsFunc(r.listDeals(), func(deal *protocol.Deal) bool { return r.countDisputes(deal.DealerIndex) > 0 })
 }
 
 // describeDisputes returns a clause that names the parties to all disputes, or "" if there is none.

@@ -41,7 +41,13 @@ func (m *memberTracker) measureSilence(now time.Time, activity memberActivity, p
 // replaceIfSilent returns next, unless that waits for key holders who are all silent.
 func (p *planner) replaceIfSilent(state *State, seen *observations, next transition) transition {
 	r, timeout := &state.round, memberSilenceTimeout<<min(state.countReplacements(), maxSilenceDoublings)
-	silence := p.members.measureSilence(seen.now, seen.members, r.progress)
+	activity := seen.members
+	if r.phase == protocol.PhaseCertify && r.hasDisputedDeal() {
+		// A dealer that has cheated the other possible signers could keep its own requests going instead of signing.
+		counts := r.countResponses()
+		activity = memberActivity{requestCount: counts.ReviewCount + counts.SignatureCount}
+	}
+	silence := p.members.measureSilence(seen.now, activity, r.progress)
 	hasUnaskedDealers := r.phase == protocol.PhaseDeal && r.canAskDealers()
 	if next.command != nil || hasUnaskedDealers || silence < timeout {
 		return next

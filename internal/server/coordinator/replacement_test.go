@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"blindcohort/internal/control"
+	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/protocol"
 )
 
@@ -31,6 +32,23 @@ func TestActiveCommitteeIsKept(t *testing.T) {
 			t.Errorf("%s: the command is %+v after %g s, expected none", name, next, seconds)
 		}
 	}
+}
+
+// The dealer has cheated the members that could sign in its place. It withholds its signature, and keeps a request open.
+func TestRequestsOfADisputedDealerDoNotKeepTheCommittee(t *testing.T) {
+	s := newPhaseState(protocol.PhaseCertify)
+	s.round.committee.Tickets = make([]protocol.Ticket, lattice.CommitteeSize)
+	s.round.dealings, s.round.disputes = []protocol.Dealing{{Deal: protocol.Deal{DealerIndex: 7}}}, []dispute{{MemberIndex: 99, DealerIndex: 8}}
+	keepRequestOpen := func(_ float64, seen *observations) { seen.members.openRequestCount = 1 }
+	if next, seconds := findCommand(s, 0, keepRequestOpen); next != nil {
+		t.Errorf("the command is %+v after %g s, expected none while only a discarded deal is disputed", next, seconds)
+	}
+	s.round.disputes[0].DealerIndex = 7
+	next, seconds := findCommand(s, 0, keepRequestOpen)
+	if _, ok := next.(*replaceCommittee); !ok {
+		t.Fatalf("the command is %+v, expected a replacement", next)
+	}
+	checkClosingTime(t, seconds, memberSilenceTimeout.Seconds())
 }
 
 func TestCommitteeIsNotReplacedOnceUploadsAreOpen(t *testing.T) {
