@@ -138,7 +138,7 @@ func checkOutages(r *round, finding *Finding) {
 }
 
 // checkCompletion verifies that each round ended once, and that it reached the count gate unless too few
-// meters uploaded or its committee never returned.
+// meters uploaded or its committee never returned. A round whose committee was replaced must have cost nothing.
 func checkCompletion(r *round, finding *Finding) {
 	finding.addEvidence(1)
 	if r.resultCount != 1 {
@@ -148,6 +148,9 @@ func checkCompletion(r *round, finding *Finding) {
 	summary := &r.result.Summary
 	if summary.Round != r.id {
 		finding.addViolation("the result is that of round %v", summary.Round)
+	}
+	if summary.IsCommitteeReplaced() && slices.ContainsFunc(r.sessions, func(s *session) bool { return s.contribution != nil }) {
+		finding.addViolation("the committee was replaced after a meter had encrypted")
 	}
 	if r.isPublished() || len(r.receipts) == 0 || len(r.receipts) < r.getMinContributorCount() {
 		return

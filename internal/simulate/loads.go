@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -35,7 +36,7 @@ const (
 
 // countLoadProcesses returns how many load processes each machine runs.
 func (s *simulation) countLoadProcesses() int {
-	meterCount := int(float64(s.plan.request.MaxRosterSize)/rosterHeadroom) / max(s.MachineCount, 1)
+	meterCount := slices.Max(s.scenario.OnlineCount) / max(s.MachineCount, 1)
 	return max(1+meterCount/maxMetersPerProcess, min(runtime.NumCPU()/coresPerProcess, meterCount/minMetersPerProcess))
 }
 

@@ -4,209 +4,113 @@ import (
 	"cmp"
 	"fmt"
 	"runtime"
+	"slices"
 	"time"
 
 	"blindcohort/internal/control"
-	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/identity"
-	"blindcohort/internal/learning/models"
-	"blindcohort/internal/learning/recipe"
 	"blindcohort/internal/policy"
-	"blindcohort/internal/simulate/faults"
-	"blindcohort/internal/simulate/population"
-	"blindcohort/internal/simulate/report"
+	"blindcohort/internal/policy/sizing"
 	"blindcohort/internal/simulate/scenario"
 	"blindcohort/internal/wire"
 )
 
-const (
-	metersPerShard = 10_000
-	// rosterMargin is the minimum roster over the fewest meters that are expected to check in.
-	rosterMargin = 0.95
-	// rosterHeadroom is the maximum roster over the most online meters. Each shard has an equal part.
-	rosterHeadroom = 1.25
+// This file configures a cluster as an operator would: with the defaults of the plan command and of the
+// schedule. It uses the fleet's size, its eligible share and the planned online counts, and nothing about
+// arrivals, links, dropouts or faults.
 
-	// Estimates of what a meter moves and computes, from which the operator's timing is derived.
-	handshakeSize       = 8 << 10 // TLS, the announcement, the task and the weather
-	keyAndHeaderSize    = 140 << 10
-	checkInRoundTrips   = 6
-	checkInCPUTime      = 2 * time.Millisecond
-	uploadBytesPerValue = 2.5
+// raisedRosterFractions are the minimum rosters, over the online count, that are tried in turn if the fleet is
+// so small that the default has too few eligible meters. Zero is the default.
+var raisedRosterFractions = []float64{0, 0.85, 0.9, 0.95}
 
-	// checkInQuantile is the share of the capable meters for which check-in stays open.
-	checkInQuantile = 0.998
-	minStallTimeout = time.Second
-)
-
-// plan is what an operator who knows the fleet would configure.
-type plan struct {
-	request   policy.Request
-	schedules []control.Schedule // by round, from 0
-}
-
-// roundEstimate describes the meters that a round can rely on.
-type roundEstimate struct {
-	rosterSize, eligibleCount int
-	checkInTime               time.Duration // by which nearly all of them have checked in
-	stallTimeout              time.Duration
-}
-
-func newPlan(s *scenario.Scenario, fleet *population.Population) (*plan, error) {
-	training, err := recipe.New(s.SlotCount, s.RoundCount, s.ParameterCount)
-	if err != nil {
-		return nil, err
+// sizeFleet returns the plan for onlineCount meters on at least shardCount shards. A maxRosterSize of 0 is the default.
+func sizeFleet(s *scenario.Scenario, onlineCount, maxRosterSize, shardCount int) (sized *sizing.Report, err error) {
+	request := sizing.Request{
+		FleetSize:      max(s.EnrolledCount, onlineCount),
+		OnlineCount:    onlineCount,
+		SlotCount:      s.SlotCount,
+		RoundCount:     s.RoundCount,
+		ParameterCount: s.ParameterCount,
+		Policy: policy.Request{
+			MaxRosterSize:     maxRosterSize,
+			EligibleFraction:  min(s.Links[0].Share, 1),
+			Epsilon:           s.Policy.Epsilon,
+			Delta:             s.Policy.Delta,
+			MaxParticipations: s.Policy.MaxParticipations,
+			MinUploadFraction: s.Policy.MinUploadFraction,
+			StolenKeyBound:    s.Policy.StolenKeyBound,
+		},
 	}
-	p := &plan{request: policy.Request{
-		Recipe:            training,
-		Epsilon:           s.Policy.Epsilon,
-		Delta:             s.Policy.Delta,
-		MaxParticipations: s.Policy.MaxParticipations,
-		MinUploadFraction: s.Policy.MinUploadFraction,
-		StolenKeyBound:    s.Policy.StolenKeyBound,
-	}}
-	e := estimator{scenario: s, fleet: fleet, recipe: training, onlineCounts: map[identity.MeterID]int{}}
-	rosterSize, eligibleCount := fleet.CountMeters(), fleet.CountMeters()
-	for round := 1; round <= s.RoundCount; round++ {
-		onlineCount := len(fleet.GetRound(round).Online)
-		// Without a limit in the scenario, the window must not be what ends a phase on a small machine.
-		defaultWindow := 10*time.Minute + time.Duration(onlineCount)*50*time.Millisecond/time.Duration(runtime.NumCPU())
-		window := cmp.Or(s.UploadWindow.GetValue(round), defaultWindow)
-		estimate := e.estimateRound(round, window)
-		rosterSize, eligibleCount = min(rosterSize, estimate.rosterSize), min(eligibleCount, estimate.eligibleCount)
-		p.request.MaxRosterSize = max(p.request.MaxRosterSize, int(rosterHeadroom*float64(onlineCount)))
-		p.schedules = append(p.schedules, newSchedule(s, window, estimate))
-	}
-	p.request.MinRosterSize = int(rosterMargin * float64(rosterSize))
-	p.request.EligibleFraction = float64(max(eligibleCount, 1)) / float64(max(rosterSize, 1))
-	return p, nil
-}
-
-// newSchedule divides window between check-in and upload. The coordinator closes either phase earlier
-// when its arrivals stall.
-func newSchedule(s *scenario.Scenario, window time.Duration, estimate roundEstimate) control.Schedule {
-	schedule := control.Schedule{
-		CheckInMinimum: estimate.checkInTime,
-		CheckInWindow:  max(window/2, estimate.checkInTime),
-		UploadWindow:   max(window/2, window-estimate.checkInTime),
-		StallTimeout:   estimate.stallTimeout,
-	}
-	var longestFault time.Duration
-	for _, fault := range s.Faults {
-		longestFault = max(longestFault, fault.Delay+fault.Duration)
-	}
-	const committeeTime = 3 * time.Minute
-	schedule.RoundTimeout = schedule.CheckInWindow + schedule.UploadWindow + committeeTime + 2*longestFault
-	return schedule
-}
-
-// estimator predicts the rounds of a scenario, in order.
-type estimator struct {
-	scenario     *scenario.Scenario
-	fleet        *population.Population
-	recipe       recipe.Recipe
-	onlineCounts map[identity.MeterID]int // rounds so far
-}
-
-func (e *estimator) estimateRound(round int, window time.Duration) roundEstimate {
-	var (
-		estimate      = roundEstimate{stallTimeout: minStallTimeout}
-		sessions      = e.fleet.ListSessions(round)
-		segmentCounts = map[int]int{}
-		checkInTimes  []time.Duration
-		checkInSize   = float64(handshakeSize + models.EncodedSize(e.recipe))
-		uploadSize    = keyAndHeaderSize + uploadBytesPerValue*float64(e.recipe.SlotCount*e.recipe.Dimension())
-	)
-	faulty, lostCount := e.findFaultyMeters(round, window/4)
-	estimate.rosterSize, estimate.eligibleCount = -lostCount, -lostCount
-	for _, session := range sessions {
-		segmentCounts[e.fleet.GetMeter(session.MeterID).SegmentIndex]++
-	}
-	for _, session := range sessions {
-		meter := e.fleet.GetMeter(session.MeterID)
-		link, segmentRate := &e.scenario.Links[meter.LinkIndex], meter.SegmentBytesPerS/float64(segmentCounts[meter.SegmentIndex])
-		checkInTime := session.Arrival + checkInRoundTrips*link.RTT + time.Duration(link.CPUSlowdown*float64(checkInCPUTime)) +
-			estimateTransferTime(checkInSize, meter.DownlinkBytesPerS, segmentRate)
-		e.onlineCounts[meter.ID]++
-		if e.onlineCounts[meter.ID] > e.scenario.Policy.MaxParticipations ||
-			checkInTime+estimateTransferTime(uploadSize, meter.UplinkBytesPerS, segmentRate) > window {
-			continue
-		}
-		checkInTimes = append(checkInTimes, checkInTime)
-		estimate.stallTimeout = max(estimate.stallTimeout, minStallTimeout+checkInRoundTrips*link.RTT)
-		if !session.Dropout.Occurs && !faulty[meter.ID] {
-			estimate.rosterSize++
-			if meter.Eligible {
-				estimate.eligibleCount++
-			}
+	for _, fraction := range raisedRosterFractions {
+		request.Policy.MinRosterSize = int(fraction * float64(onlineCount))
+		if sized, err = sizing.Size(request); err != nil {
+			err = fmt.Errorf("no safe policy fits %d online meters: %w", onlineCount, err)
+		} else if sized.LastRosterSize < sized.Policy.MinRosterSize {
+			return nil, fmt.Errorf("only %d of %d online meters have privacy budget in round %d: raise max_participations", sized.LastRosterSize, onlineCount, s.RoundCount)
+		} else if limit := sized.Policy.RangeLimit(); shardCount > limit {
+			err = fmt.Errorf("the cluster has %d shards, but %d online meters have verifiers for at most %d", shardCount, onlineCount, limit)
+		} else {
+			return sized, nil
 		}
 	}
-	estimate.checkInTime = report.ComputeQuantile(checkInTimes, checkInQuantile)
-	return estimate
-}
-
-// estimateTransferTime returns the time for size bytes at the lowest of the rates that is not zero.
-func estimateTransferTime(size float64, bytesPerS ...float64) (duration time.Duration) {
-	for _, rate := range bytesPerS {
-		if rate > 0 {
-			duration = max(duration, time.Duration(size/rate*float64(time.Second)))
-		}
-	}
-	return duration
-}
-
-// findFaultyMeters returns the meters that a fault may keep from checking in to round for longer than
-// maxOutage, and how many more, as yet unknown, such a fault takes from earlier committees.
-func (e *estimator) findFaultyMeters(round int, maxOutage time.Duration) (faulty map[identity.MeterID]bool, keyHolderCount int) {
-	faulty = map[identity.MeterID]bool{}
-	for index, fault := range e.scenario.Faults {
-		isLong := fault.Permanent && !faults.LosesDisk(fault) || fault.Duration > maxOutage
-		switch {
-		case !isLong || fault.Round > round || fault.Action == scenario.ActionSlowDisk || fault.Action == scenario.ActionCommitteeLoss:
-		case fault.Target.Kind == scenario.TargetKeyHolders && fault.Round < round:
-			keyHolderCount += fault.Target.CountKeyHolders(lattice.CommitteeSize, lattice.AgreementQuorum)
-		case fault.Target.Kind == scenario.TargetMeters && (fault.Round < round || fault.Phase == scenario.PhaseModelFetch):
-			for _, id := range e.fleet.SelectFaultMeters(index) {
-				faulty[id] = true
-			}
-		}
-	}
-	return faulty, keyHolderCount
+	return nil, err
 }
 
 // derivePolicy returns the policy of the task that follows previous, which is nil in a new cluster. The
 // simulated meters are new, so the task starts a budget epoch.
-func (p *plan) derivePolicy(seed uint64, receiptKey identity.PublicKey, previous *policy.Policy) (policy.Policy, error) {
-	request := p.request
-	request.ReceiptKey, request.Sequence = receiptKey, 1
-	if previous != nil {
-		request.Sequence, request.BudgetEpoch = previous.Sequence+1, previous.BudgetEpoch+1
-	}
-	request.Seed = wire.Hash("simulated-task", wire.Func(func(c *wire.Codec) {
-		wire.Uint64(c, &seed)
-		wire.Uint32(c, &request.Sequence)
-	}))
-	planned, err := policy.Plan(request)
+func derivePolicy(s *scenario.Scenario, shardCount int, receiptKey identity.PublicKey, previous *policy.Policy) (policy.Policy, error) {
+	largest, err := sizeFleet(s, slices.Max(s.OnlineCount), 0, 1)
 	if err != nil {
-		return planned, fmt.Errorf("no safe policy fits the scenario, whose smallest round has about %d meters with privacy budget: %w", request.MinRosterSize, err)
+		return policy.Policy{}, err
 	}
+	sized, err := sizeFleet(s, slices.Min(s.OnlineCount), largest.Policy.MaxRosterSize, shardCount)
+	if err != nil {
+		return policy.Policy{}, err
+	}
+	planned := sized.Policy
+	planned.ReceiptKey, planned.Sequence = receiptKey, 1
+	if previous != nil {
+		planned.Sequence, planned.BudgetEpoch = previous.Sequence+1, previous.BudgetEpoch+1
+	}
+	planned.Seed = wire.Hash("simulated-task", wire.Func(func(c *wire.Codec) {
+		wire.Uint64(c, &s.Seed)
+		wire.Uint32(c, &planned.Sequence)
+	}))
 	return planned, nil
 }
 
 // chooseShape returns the size of a local cluster.
-func chooseShape(s *scenario.Scenario, terms *policy.Policy) (shardCount, replicaCount int, err error) {
-	replicaCount = cmp.Or(s.ReplicaCount, 3)
+func chooseShape(s *scenario.Scenario) (shardCount, replicaCount int, err error) {
+	replicaCount = cmp.Or(s.ReplicaCount, sizing.ReplicaCount)
 	if replicaCount != 3 && replicaCount != 5 {
 		return 0, 0, fmt.Errorf("replica_count is %d, expected 3 or 5", replicaCount)
 	}
-	onlineCount := int(float64(terms.MaxRosterSize) / rosterHeadroom)
-	shardCount = min(max(2, (onlineCount+metersPerShard/2)/metersPerShard), terms.RangeLimit())
-	if s.MaxServerCount > 0 {
-		// A machine holds one replica of a shard, and perhaps one of the coordinator.
-		shardCount = min(shardCount, max(s.MaxServerCount/replicaCount, 1))
+	sized, err := sizeFleet(s, slices.Max(s.OnlineCount), 0, 1)
+	if err != nil {
+		return 0, 0, err
 	}
-	shardCount = cmp.Or(s.ShardCount, shardCount)
-	if shardCount > terms.RangeLimit() {
-		return 0, 0, fmt.Errorf("shard_count is %d, but the smallest round has verifiers for at most %d shards", shardCount, terms.RangeLimit())
+	return cmp.Or(s.ShardCount, sized.ShardCount), replicaCount, nil
+}
+
+// newSchedule returns the default schedule, with the scenario's window if it has one. The driver opens each
+// round itself, so there is no interval between them.
+func newSchedule(s *scenario.Scenario, round int) control.Schedule {
+	schedule := control.DefaultSchedule
+	schedule.RoundInterval = 0
+	if window := s.UploadWindow.GetValue(round); window > 0 {
+		schedule.CheckInWindow, schedule.UploadWindow = min(schedule.CheckInWindow, window), window
+		schedule.RoundTimeout = max(schedule.RoundTimeout, 3*window)
 	}
-	return shardCount, replicaCount, nil
+	return schedule
+}
+
+// computeRoundTimeout returns the time after which the driver abandons a round. The servers do not know it.
+func computeRoundTimeout(s *scenario.Scenario, round int) time.Duration {
+	const committeeTime, maxMeterCPUTime = 3 * time.Minute, 50 * time.Millisecond
+	var longestFault time.Duration
+	for _, fault := range s.Faults {
+		longestFault = max(longestFault, fault.Delay+fault.Duration)
+	}
+	schedule, computeTime := newSchedule(s, round), time.Duration(s.OnlineCount.GetValue(round))*maxMeterCPUTime/time.Duration(runtime.NumCPU())
+	return schedule.CheckInWindow + schedule.UploadWindow + committeeTime + computeTime + 2*longestFault
 }

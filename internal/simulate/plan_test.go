@@ -3,23 +3,27 @@ package simulate
 import (
 	"os"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"testing"
-	"time"
 
+	"blindcohort/internal/control"
 	"blindcohort/internal/identity"
+	"blindcohort/internal/policy"
+	"blindcohort/internal/simulate/scenario"
 )
 
-func planScenario(text []byte) (*simulation, error) {
-	s, err := newSimulation(Options{ScenarioText: text})
+func planScenario(text []byte) (*scenario.Scenario, policy.Policy, error) {
+	s, err := scenario.Parse(text)
 	if err != nil {
-		return nil, err
+		return nil, policy.Policy{}, err
 	}
-	terms, err := s.plan.derivePolicy(s.scenario.Seed, identity.PublicKey{}, nil)
-	if err == nil {
-		_, _, err = chooseShape(s.scenario, &terms)
+	shardCount, _, err := chooseShape(s)
+	if err != nil {
+		return nil, policy.Policy{}, err
 	}
-	return s, err
+	terms, err := derivePolicy(s, shardCount, identity.PublicKey{}, nil)
+	return s, terms, err
 }
 
 func TestEveryIncludedScenarioHasAPlan(t *testing.T) {
@@ -32,11 +36,12 @@ func TestEveryIncludedScenarioHasAPlan(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		s, err := planScenario(text)
+		s, _, err := planScenario(text)
 		if err != nil {
 			t.Fatalf("%s: %v", path, err)
 		}
-		for _, schedule := range s.plan.schedules {
+		for round := 1; round <= s.RoundCount; round++ {
+			schedule := newSchedule(s, round)
 			if err := schedule.Validate(); err != nil {
 				t.Errorf("%s: %v", path, err)
 			}
@@ -44,23 +49,36 @@ func TestEveryIncludedScenarioHasAPlan(t *testing.T) {
 	}
 }
 
-func TestCheckInWaitsForABurst(t *testing.T) {
-	s, err := planScenario([]byte("online_count = 1000\nround_count = 2\nbursts = [{ round = 2, fraction = 0.1, at_s = 20 }]"))
+func TestServersAreToldNothingAboutTheTraffic(t *testing.T) {
+	const fleet = "enrolled_count = 300_000\nonline_count = 40_000\n"
+	_, expected, err := planScenario([]byte(fleet))
 	if err != nil {
 		t.Fatal(err)
 	}
-	if first, second := s.plan.schedules[0].CheckInMinimum, s.plan.schedules[1].CheckInMinimum; first > time.Second || second < 20*time.Second {
-		t.Errorf("check-in stays open for %v and %v, expected a moment and 20 s", first, second)
+	s, terms, err := planScenario([]byte(fleet + `
+bursts = [{ round = 1, fraction = 0.1, at_s = 20 }]
+links = [{ uplink_kbit_s = 50, rtt_ms = 900 }]
+churn = { dropout_fraction = 0.1 }
+faults = [{ round = 1, phase = "model_fetch", action = "kill", target = "meters", fraction = 0.05, duration_s = 5000 }]`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !reflect.DeepEqual(terms, expected) {
+		t.Errorf("policy is %+v, expected that of a healthy fleet, %+v", terms, expected)
+	}
+	schedule := newSchedule(s, 1)
+	if schedule.RoundInterval = control.DefaultSchedule.RoundInterval; schedule != control.DefaultSchedule {
+		t.Errorf("schedule is %+v, expected the default", schedule)
 	}
 }
 
 func TestImpossibleScenariosAreRefused(t *testing.T) {
 	for text, expected := range map[string]string{
-		"online_count = 100": "about 95 meters",
-		"online_count = 1000\nround_count = 2\npolicy = { max_participations = 1 }": "about 0 meters with privacy budget",
-		"online_count = 600\nshard_count = 20":                                      "shard_count is 20",
+		"online_count = 100": "no safe policy fits 100 online meters",
+		"online_count = 1000\nround_count = 2\npolicy = { max_participations = 1 }": "only 0 of 1000 online meters have privacy budget",
+		"online_count = 600\nshard_count = 20":                                      "has 20 shards",
 	} {
-		if _, err := planScenario([]byte(text)); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, _, err := planScenario([]byte(text)); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%q: error is %v, expected %q", text, err, expected)
 		}
 	}

@@ -36,22 +36,36 @@ var errTimeout = errors.New("timed out")
 func (s *simulation) runRounds(ctx context.Context) error {
 	minVersion := protocol.NewRoundID(s.task.Policy.Sequence, 1)
 	for number := 1; number <= s.scenario.RoundCount; number++ {
-		r := &round{simulation: s, number: number, onlineCount: len(s.population.GetRound(number).Online)}
-		if err := r.run(ctx, minVersion); err != nil {
-			return fmt.Errorf("round %d: %w", number, err)
+		scheduled := &scenarioRound{number: number, onlineCount: len(s.population.GetRound(number).Online)}
+		for isReplaced := true; isReplaced; {
+			r := &round{simulation: s, scenarioRound: scheduled}
+			if err := r.run(ctx, minVersion); err != nil {
+				return fmt.Errorf("round %d: %w", number, err)
+			}
+			isReplaced, minVersion = r.evidence.Summary.IsCommitteeReplaced(), r.id+1
 		}
-		minVersion = r.id + 1
 	}
 	s.injector.WaitForDelays()
 	return nil
 }
 
-// round is the driver's state in one round.
+// scenarioRound is a round of the scenario. Whenever the coordinator replaces its committee, it is reopened
+// under a new ID, and its clock, its arrivals and its faults continue.
+type scenarioRound struct {
+	number, onlineCount int
+	firstOpenTime       time.Time
+	startUsage          report.ServerUsage
+	evidence            report.Evidence
+}
+
+func (r *scenarioRound) isReopened() bool { return len(r.evidence.Replaced) > 0 }
+
+// round is the driver's state in one round of the coordinator.
 type round struct {
 	*simulation
-	number, onlineCount int
-	id                  protocol.RoundID
-	openTime            time.Time
+	*scenarioRound
+	id       protocol.RoundID
+	openTime time.Time
 
 	bundleCount, heldCount, receiptCount atomic.Int64
 	finishedBadDealerCount               atomic.Int64
@@ -61,19 +75,10 @@ type round struct {
 }
 
 func (r *round) run(ctx context.Context, minVersion protocol.RoundID) error {
-	timeout := r.plan.schedules[r.number-1].RoundTimeout + setupTimeout
-	runWithTimeout := func(step func(context.Context) error) error {
-		ctx, cancel := context.WithTimeoutCause(ctx, timeout, errTimeout)
-		defer cancel()
-		return step(ctx)
-	}
-	var evidence report.Evidence
-	for _, step := range []func(context.Context) error{
-		func(ctx context.Context) error { return r.prepare(ctx, minVersion) },
-		func(ctx context.Context) error { return r.follow(ctx, &evidence) },
-		func(ctx context.Context) error { return r.finish(ctx, &evidence) },
-	} {
-		if err := runWithTimeout(step); err != nil {
+	for _, step := range []func(context.Context) error{func(ctx context.Context) error { return r.prepare(ctx, minVersion) }, r.follow, r.finish} {
+		ctx, cancel := context.WithTimeoutCause(ctx, computeRoundTimeout(r.scenario, r.number)+setupTimeout, errTimeout)
+		err := step(ctx)
+		if cancel(); err != nil {
 			return err
 		}
 	}
@@ -86,6 +91,9 @@ func (r *round) hasFault(isMatch func(scenario.Fault) bool) bool {
 
 // prepare does everything that precedes the round's clock.
 func (r *round) prepare(ctx context.Context, minVersion protocol.RoundID) error {
+	if r.isReopened() {
+		return r.prepareReopening(ctx, minVersion)
+	}
 	bundle, err := r.publishChanges(ctx, r.number, minVersion)
 	if err != nil {
 		return err
@@ -102,16 +110,7 @@ func (r *round) prepare(ctx context.Context, minVersion protocol.RoundID) error 
 			return fault.Action == scenario.ActionStaleDisk && fault.SnapshotRound == r.number && fault.Target.IsServer() == isServer
 		})
 	}
-	plan := load.RoundPlan{
-		Number:           r.number,
-		ID:               r.id,
-		Step:             bundle.Step,
-		Policy:           r.task.Policy,
-		ReportsCommittee: r.hasFault(func(fault scenario.Fault) bool { return fault.Round == r.number }),
-		CopiesDisks:      needsSnapshot(false),
-		HoldsUploads:     r.UploadRate > 0,
-	}
-	if err := r.callLoads(func(_ int, client *load.Client) error { return client.PrepareRound(ctx, plan) }); err != nil || r.isExternal() {
+	if err := r.prepareLoads(ctx, bundle, needsSnapshot(false)); err != nil || r.isExternal() {
 		return err
 	}
 	if needsSnapshot(true) {
@@ -133,8 +132,37 @@ func (r *round) prepare(ctx context.Context, minVersion protocol.RoundID) error 
 	return nil
 }
 
+func (r *round) prepareReopening(ctx context.Context, minVersion protocol.RoundID) error {
+	if time.Since(r.firstOpenTime) > computeRoundTimeout(r.scenario, r.number) {
+		return fmt.Errorf("%w after %d committees were replaced", errTimeout, len(r.evidence.Replaced))
+	}
+	bundle, err := r.fetchBundle(ctx, minVersion)
+	if err != nil {
+		return err
+	}
+	r.id = bundle.Version
+	return r.prepareLoads(ctx, bundle, false)
+}
+
+func (r *round) prepareLoads(ctx context.Context, bundle *protocol.Bundle, copiesDisks bool) error {
+	plan := load.RoundPlan{
+		Number:           r.number,
+		ID:               r.id,
+		Step:             bundle.Step,
+		Policy:           r.task.Policy,
+		ReportsCommittee: r.hasFault(func(fault scenario.Fault) bool { return fault.Round == r.number }),
+		CopiesDisks:      copiesDisks,
+		HoldsUploads:     r.UploadRate > 0,
+	}
+	if r.isReopened() {
+		plan.Elapsed = time.Since(r.firstOpenTime)
+	}
+	return r.callLoads(func(_ int, client *load.Client) error { return client.PrepareRound(ctx, plan) })
+}
+
 // follow opens the round, feeds its progress to the injector, and returns when it has ended.
-func (r *round) follow(ctx context.Context, evidence *report.Evidence) error {
+func (r *round) follow(ctx context.Context) error {
+	evidence := &r.evidence
 	// An outage from an earlier round's fault is not this round's time.
 	_, err := r.cluster.WaitForStatus(ctx, func(status *control.Status) bool {
 		return !slices.ContainsFunc(status.Groups, func(group control.GroupStatus) bool { return !group.IsAvailable })
@@ -143,8 +171,9 @@ func (r *round) follow(ctx context.Context, evidence *report.Evidence) error {
 		return err
 	}
 	r.injector.StartRound(r.number, r.id)
-	startUsage := r.measureServers()
-	r.openTime = time.Now()
+	if r.openTime = time.Now(); !r.isReopened() {
+		r.firstOpenTime, r.startUsage = r.openTime, r.measureServers()
+	}
 	if err := r.cluster.OpenRound(ctx, r.id); err != nil {
 		return err
 	}
@@ -173,20 +202,20 @@ func (r *round) follow(ctx context.Context, evidence *report.Evidence) error {
 		defer hasEnded.Store(true)
 		status, err := r.waitForEnd(tasksContext)
 		if err == nil {
-			evidence.Duration, evidence.Summary = time.Since(r.openTime), status.History[0]
+			evidence.Duration, evidence.Summary = time.Since(r.firstOpenTime), status.History[0]
 		}
 		return err
 	})
 	err = tasks.Wait()
 	evidence.Servers = r.measureServers()
-	evidence.Servers.CPUSeconds -= startUsage.CPUSeconds
-	evidence.Servers.VerificationCount -= startUsage.VerificationCount
-	evidence.Servers.VerificationSeconds -= startUsage.VerificationSeconds
+	evidence.Servers.CPUSeconds -= r.startUsage.CPUSeconds
+	evidence.Servers.VerificationCount -= r.startUsage.VerificationCount
+	evidence.Servers.VerificationSeconds -= r.startUsage.VerificationSeconds
 	return err
 }
 
 func (r *round) waitForEnd(ctx context.Context) (*control.Status, error) {
-	logTime := time.Now()
+	logTime, deadline := time.Now(), r.firstOpenTime.Add(computeRoundTimeout(r.scenario, r.number))
 	return r.cluster.WaitForStatus(ctx, func(status *control.Status) bool {
 		if status.Round != r.id {
 			return status.Round > r.id
@@ -202,6 +231,10 @@ func (r *round) waitForEnd(ctx context.Context) (*control.Status, error) {
 		if time.Since(logTime) > progressLogInterval {
 			logTime = time.Now()
 			r.Logf("round %d, %.0f s: waiting for %s", r.number, time.Since(r.openTime).Seconds(), status.WaitingFor)
+			if logTime.After(deadline) {
+				r.Logf("round %d: abandoning it", r.number)
+				_ = r.cluster.CallLeader(ctx, func(ctx context.Context, leader control.Group) error { return leader.AbandonRound(ctx, r.id) }) // repeated with the next message
+			}
 		}
 		return false
 	})
@@ -245,7 +278,7 @@ func (r *round) pollLoad(ctx context.Context, client *load.Client, hasEnded *ato
 			}
 		}
 		for _, event := range progress.Events {
-			if event.Kind == load.EventRange {
+			if event.Kind == load.EventAttestation {
 				r.markClose()
 			}
 			r.injector.HandleEvent(event)
@@ -295,10 +328,13 @@ func (r *round) measureServers() (usage report.ServerUsage) {
 	return usage
 }
 
-// finish collects the totals and the meters' results, and adds the round to the report.
-func (r *round) finish(ctx context.Context, evidence *report.Evidence) error {
-	if err := r.injector.EndRound(); err != nil {
-		return err
+// finish collects the totals and the meters' results, and adds the round to the report unless it is reopened.
+func (r *round) finish(ctx context.Context) error {
+	evidence := &r.evidence
+	if !evidence.Summary.IsCommitteeReplaced() {
+		if err := r.injector.EndRound(); err != nil {
+			return err
+		}
 	}
 	evidence.Loads = make([]*load.RoundResult, len(r.loads))
 	err := r.callLoads(func(index int, client *load.Client) (err error) {
@@ -320,10 +356,15 @@ func (r *round) finish(ctx context.Context, evidence *report.Evidence) error {
 		ScenarioRound: r.number,
 		Task:          wire.Marshal(r.task),
 		OpenTime:      r.openTime,
-		EndTime:       r.openTime.Add(evidence.Duration),
+		EndTime:       r.firstOpenTime.Add(evidence.Duration),
 		Summary:       evidence.Summary,
 		Totals:        evidence.Totals,
 	}})
+	if evidence.Summary.IsCommitteeReplaced() {
+		r.Logf("round %d, %.0f s: reopening it, since %s", r.number, evidence.Duration.Seconds(), evidence.Summary.Reason)
+		evidence.Replaced = append(evidence.Replaced, report.Opening{Summary: evidence.Summary, Loads: evidence.Loads})
+		return nil
+	}
 	r.recordMetrics(ctx)
 	result := r.report.AddRound(*evidence)
 	if r.scoresForecasts() {

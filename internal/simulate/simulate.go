@@ -73,7 +73,6 @@ type simulation struct {
 	scenario   *scenario.Scenario
 	population *population.Population
 	homes      *homes.Homes
-	plan       *plan
 	report     *report.Builder
 	history    *history.Writer
 
@@ -120,9 +119,6 @@ func newSimulation(options Options) (s *simulation, err error) {
 		s.scenario.Faults = append(s.scenario.Faults, faults.DrawRandom(s.scenario.Seed, s.scenario.RoundCount)...)
 	}
 	if s.population, err = population.New(s.scenario); err != nil {
-		return nil, err
-	}
-	if s.plan, err = newPlan(s.scenario, s.population); err != nil {
 		return nil, err
 	}
 	s.homes, s.report = homes.New(s.scenario, s.population), report.NewBuilder(s.scenario, s.population)
@@ -232,12 +228,8 @@ func (s *simulation) openCluster(ctx context.Context, onServerFailure func(error
 	if s.authority, err = authority.Create(authorityDirectory); err != nil {
 		return err
 	}
-	planned, err := s.plan.derivePolicy(s.scenario.Seed, s.authority.ReceiptKey(), nil)
-	if err != nil {
-		return err
-	}
 	spec := localcluster.Spec{Directory: s.directory, Authority: s.authority}
-	if spec.ShardCount, spec.ReplicaCount, err = chooseShape(s.scenario, &planned); err != nil {
+	if spec.ShardCount, spec.ReplicaCount, err = chooseShape(s.scenario); err != nil {
 		return err
 	}
 	if s.scenario.Deployment == scenario.DeploymentCluster {
@@ -281,7 +273,7 @@ func (s *simulation) chooseFaultServer(layout *localcluster.Layout) *faultserver
 func (s *simulation) configureTask(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
-	if err := s.cluster.ConfigureTask(ctx, s.plan.schedules[0], &control.TaskChange{Task: *s.task, DiscardModels: true}); err != nil {
+	if err := s.cluster.ConfigureTask(ctx, newSchedule(s.scenario, 1), &control.TaskChange{Task: *s.task, DiscardModels: true}); err != nil {
 		return fmt.Errorf("configure the cluster: %w", err)
 	}
 	return nil

@@ -231,3 +231,16 @@ arrival = { distribution = "uniform", median_s = 600 }`)
 		t.Errorf("the command returned %v after %v, expected an early failure with the server's name in the report:\n%s", err, time.Since(start), content)
 	}
 }
+
+func TestRoundIsReopenedAfterItsCommitteeIsReplaced(t *testing.T) {
+	s := newShell(t, strings.Replace(fleetText, "500", "1000", 1)+`faults = [
+  { round = 1, phase = "key_rotation", action = "committee_loss", fraction = 0.5 },
+  { round = 1, phase = "decrypt", progress = 0.3, action = "committee_loss", fraction = 0.3 },
+]`)
+	s.checkError(s.startCommand("simulate scenario.toml --report report.json --history history")())
+	s.checkError(s.startCommand("check history --optional independence")())
+	r := s.readReport().Rounds[0]
+	if r.ReplacedCommitteeCount != 1 || r.ReceiptCount != 950 || r.FaultsStarted != 2 || r.SessionP50Seconds < r.DurationSeconds/2 {
+		t.Errorf("round is %+v, expected one replacement, 950 receipts, 2 faults, and sessions from the first opening", r)
+	}
+}

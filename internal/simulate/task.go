@@ -48,13 +48,7 @@ func (s *simulation) signNextTask(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := s.signTask(previous); err != nil {
-		return err
-	}
-	if shardCount, limit := len(s.cluster.Groups)-1, s.task.Policy.RangeLimit(); shardCount > limit {
-		return fmt.Errorf("the cluster has %d shards, but the scenario's smallest round has verifiers for at most %d", shardCount, limit)
-	}
-	return nil
+	return s.signTask(previous)
 }
 
 // signTask signs the scenario's task. previous is nil if the cluster has none.
@@ -63,7 +57,7 @@ func (s *simulation) signTask(previous *policy.Task) error {
 	if previous != nil {
 		previousPolicy = &previous.Policy
 	}
-	planned, err := s.plan.derivePolicy(s.scenario.Seed, s.authority.ReceiptKey(), previousPolicy)
+	planned, err := derivePolicy(s.scenario, len(s.cluster.Groups)-1, s.authority.ReceiptKey(), previousPolicy)
 	if err != nil {
 		return err
 	}
@@ -95,7 +89,7 @@ func (s *simulation) publishChanges(ctx context.Context, number int, minVersion 
 		s.task, minVersion = task, minVersion+1
 	}
 	err := s.cluster.CallLeader(ctx, func(ctx context.Context, leader control.Group) error {
-		err := errors.Join(leader.SetSchedule(ctx, s.plan.schedules[number-1]), leader.SetWeather(ctx, series))
+		err := errors.Join(leader.SetSchedule(ctx, newSchedule(s.scenario, number)), leader.SetWeather(ctx, series))
 		if len(removed) > 0 {
 			err = errors.Join(err, leader.ChangeTask(ctx, &control.TaskChange{Task: *s.task}))
 		}

@@ -63,7 +63,7 @@ func (i *Injector) HandleEvent(event load.Event) {
 		if i.round.storedCount++; i.round.storedCount >= lattice.AgreementQuorum {
 			i.triggerFaults(scenario.PhasePublish, 0)
 		}
-	case load.EventRange:
+	case load.EventAttestation:
 		i.triggerFaults(scenario.PhaseClose, 1)
 	}
 }

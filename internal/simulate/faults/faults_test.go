@@ -73,7 +73,7 @@ func TestQuorumMinusOneCountsEarlierLosses(t *testing.T) {
 	injector := startRound(t, `
 		{ round = 1, phase = "model_fetch", action = "committee_loss", fraction = 0.1 },
 		{ round = 1, phase = "close", action = "committee_loss", remaining = "quorum_minus_one" }`)
-	injector.HandleEvent(load.Event{Kind: load.EventRange})
+	injector.HandleEvent(load.Event{Kind: load.EventAttestation})
 	lost := slices.Concat(injector.faults[0].meterIDs, injector.faults[1].meterIDs)
 	slices.Sort(lost)
 	if count := len(slices.Compact(lost)); len(injector.faults[0].meterIDs) != 10 || count != 41 {

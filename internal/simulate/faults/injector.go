@@ -85,7 +85,7 @@ func LosesDisk(fault scenario.Fault) bool {
 	return fault.Action == scenario.ActionEmptyDisk || fault.Action == scenario.ActionStaleDisk
 }
 
-// StartRound must precede the opening of each round.
+// StartRound must precede each opening of a round. The faults of an earlier opening continue.
 func (i *Injector) StartRound(number int, id protocol.RoundID) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()

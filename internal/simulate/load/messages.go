@@ -65,7 +65,7 @@ const (
 	EventCommittee     EventKind = iota // a meter has fetched the committee
 	EventMessage                        // a key holder is about to send a message
 	EventReleaseStored                  // the coordinator has confirmed a key holder's release
-	EventRange                          // a verifier is about to fetch its range
+	EventAttestation                    // a verifier is about to send its attestation, so uploads have stopped
 )
 
 // Event is a step of a key holder or a verifier.

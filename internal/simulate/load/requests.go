@@ -43,7 +43,7 @@ func (s *session) interceptRequest(ctx context.Context, request *client.Request,
 	switch request.Route {
 	case protocol.RouteRecord, protocol.RouteCiphertext:
 		return s.interceptUpload(ctx, request, send)
-	case protocol.RouteMembers, protocol.RouteCommittee, protocol.RouteMessage, protocol.RouteRange:
+	case protocol.RouteMembers, protocol.RouteCommittee, protocol.RouteMessage, protocol.RouteAttestation:
 		return s.interceptCommittee(ctx, request, send)
 	case protocol.RouteCheckIn:
 		var checkIn protocol.CheckIn
@@ -77,8 +77,8 @@ func (s *session) interceptCommittee(ctx context.Context, request *client.Reques
 		if kind == protocol.KindReview || kind == protocol.KindFetchTally {
 			s.round.recorder.recordKeyMaterial(s)
 		}
-	case protocol.RouteRange:
-		s.reportEvent(ctx, Event{Kind: EventRange})
+	case protocol.RouteAttestation:
+		s.reportEvent(ctx, Event{Kind: EventAttestation})
 	default:
 	}
 	response, err := s.sendRequest(ctx, request, send)
