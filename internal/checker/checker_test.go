@@ -92,6 +92,9 @@ func TestEachViolationIsReported(t *testing.T) {
 		{"completion", "ended 2 times", func(f *fixture) { f.driver = append(f.driver, f.driver[3]) }},
 		{"completion", "ended 0 times", func(f *fixture) { f.driver = f.driver[:3] }},
 		{"completion", "was abandoned", func(f *fixture) { f.result.Summary.Outcome, f.result.Totals = control.Abandoned, nil }},
+		{"completion", "replaced after a meter had encrypted", func(f *fixture) {
+			f.result.Summary.Outcome, f.result.Summary.Reason, f.result.Totals = control.Abandoned, control.ReplacementReason, nil
+		}},
 		{"budget", "above the budget", func(f *fixture) {
 			f.addRecord(0, *f.findRecord(func(r history.Record) bool { return r.Contribution != nil }))
 		}},

@@ -91,9 +91,11 @@ func newFixture(t testing.TB) *fixture {
 	ciphertext, seed := sha256.Sum256([]byte("ciphertext")), sha256.Sum256([]byte("seed"))
 	f.addRecord(0, history.Record{Secrets: &history.Secrets{KeyHolderSeed: seed[:]}})
 	f.addExchange(0, protocol.RouteCiphertext, []any{fixtureRound, 0, wire.Digest{}, wire.Digest{}, 0}, ciphertext[:], nil).Status = 0
+	var record protocol.Record
+	failOnError(t, wire.Unmarshal(f.findRecord(func(r history.Record) bool { return r.Exchange != nil && r.Exchange.Route == protocol.RouteRecord }).Exchange.Request.Data, &record))
 	f.files = map[string]string{
 		"cluster/shard-0/1/server.log":  "server started",
-		"disks/shard-0.1/log":           string(ciphertext[:]),
+		"disks/shard-0.1/log":           string(record.CiphertextHash[:]),
 		"metrics/shard-0.1":             "receipts 450",
 		"traffic/shard-0.1/1.public.in": "PUT /v3/rounds HTTP/1.1\r\nContent-Length: 32\r\n\r\n" + string(ciphertext[:]),
 	}

@@ -20,14 +20,14 @@ func newSecretScanner(r *run) (result *scanner, needleCount int) {
 	result = newScanner()
 	for _, part := range r.parts {
 		for _, control := range part.controls {
-			result.add(&needle{content: control})
+			result.add(control)
 		}
 		for _, s := range part.secrets {
 			for name, encodings := range encodeSecret(s) {
 				description := fmt.Sprintf("the %s of meter %d in round %v", name, s.meterID, s.roundID)
 				for _, encoding := range encodings {
 					if len(encoding) >= needleSize && countDistinctBytes(encoding[:needleSize]) >= minDistinctByteCount {
-						result.add(&needle{encoding[:needleSize], description})
+						result.add(&needle{content: encoding[:needleSize], description: description})
 						needleCount++
 					}
 				}

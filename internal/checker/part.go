@@ -14,16 +14,15 @@ import (
 	"blindcohort/internal/wire"
 )
 
-// maxControlCount limits the ciphertext prefixes that one part keeps as positive controls.
+// maxControlCount limits the positive controls that one part keeps.
 const maxControlCount = 2000
 
 // loadPart is what one load process observed.
 type loadPart struct {
-	meters  map[identity.MeterID]*meter
-	traffic map[protocol.RoundID]*roundTraffic // by the round in the request's path
-	secrets []secret
-	// controls are prefixes of uploaded ciphertexts, which a search of disks or traffic must find.
-	controls [][]byte
+	meters   map[identity.MeterID]*meter
+	traffic  map[protocol.RoundID]*roundTraffic // by the round in the request's path
+	secrets  []secret
+	controls []*needle
 	// bundles holds each bundle that the part downloaded whole.
 	bundles []history.Bundle
 }
@@ -161,12 +160,22 @@ func (p *loadPart) addExchange(m *meter, s *session, exchange *history.Exchange,
 				m.events = append(m.events, event{kind: bundleReceived, roundID: version})
 			}
 		}
-		if exchange.Route == protocol.RouteCiphertext && len(exchange.Request.Data) >= needleSize && len(p.controls) < maxControlCount {
-			p.controls = append(p.controls, exchange.Request.Data[:needleSize])
-		}
+		p.addControl(exchange)
 	}
 	if err := p.addRoundTraffic(s, exchange, endTime); err != nil {
 		return fmt.Errorf("meter %d, %s: %w", s.meterID, exchange.Path, err)
 	}
 	return nil
+}
+
+// addControl keeps the value of an upload request that a search of traffic or disks must find.
+func (p *loadPart) addControl(exchange *history.Exchange) {
+	var record protocol.Record
+	switch data := exchange.Request.Data; {
+	case len(p.controls) == maxControlCount:
+	case exchange.Route == protocol.RouteCiphertext && len(data) >= needleSize:
+		p.controls = append(p.controls, &needle{content: data[:needleSize], control: controlCiphertext})
+	case exchange.Route == protocol.RouteRecord && wire.Unmarshal(data, &record) == nil:
+		p.controls = append(p.controls, &needle{content: record.CiphertextHash[:needleSize], control: controlCiphertextHash})
+	}
 }

@@ -18,7 +18,8 @@ const (
 // needle is a byte string to search for.
 type needle struct {
 	content     []byte
-	description string // empty for a positive control
+	description string // of a secret
+	control     controlKind
 }
 
 // anchor is the offset of one word in a needle.

@@ -11,20 +11,28 @@ import (
 	"blindcohort/internal/history"
 )
 
+// controlKind names a public value that a surface must hold. The surface counts as evidence only if the search
+// finds one, which shows that it can read the format.
+type controlKind int
+
+const (
+	controlNone controlKind = iota
+	controlCiphertext
+	controlCiphertextHash // servers store an upload's record, but only sums of ciphertexts
+)
+
 // surface is a set of files in which servers could keep or see a secret.
 type surface struct {
 	entryNames []string // of the history's directory
 	isLogs     bool     // whether it consists of the logs under these entries, or of all other files
-	// hasCiphertexts means that the files count as evidence only if the search finds an uploaded
-	// ciphertext in them, which shows that it can read their format.
-	hasCiphertexts bool
+	control    controlKind
 }
 
 var (
-	diskSurface    = surface{entryNames: []string{history.ClusterDirectory, history.DiskCopyDirectory}, hasCiphertexts: true}
+	diskSurface    = surface{entryNames: []string{history.ClusterDirectory, history.DiskCopyDirectory}, control: controlCiphertextHash}
 	logSurface     = surface{entryNames: []string{history.ClusterDirectory}, isLogs: true}
 	metricSurface  = surface{entryNames: []string{history.MetricsDirectory}}
-	trafficSurface = surface{entryNames: []string{history.TrafficDirectory}, hasCiphertexts: true}
+	trafficSurface = surface{entryNames: []string{history.TrafficDirectory}, control: controlCiphertext}
 )
 
 // listFiles returns the regular files under the given entries of the history, which may be absent.
@@ -72,8 +80,8 @@ func (s surface) searchSecrets(r *run, finding *Finding) error {
 		totalSize += size
 		var descriptions []string
 		for match := range found {
-			if match.description == "" {
-				hasControl = true
+			if match.control != controlNone {
+				hasControl = hasControl || match.control == s.control
 			} else {
 				descriptions = append(descriptions, match.description)
 			}
@@ -83,7 +91,7 @@ func (s surface) searchSecrets(r *run, finding *Finding) error {
 			finding.addViolation("%s holds %s", path, description)
 		}
 	}
-	if r.needleCount > 0 && (hasControl || !s.hasCiphertexts) {
+	if r.needleCount > 0 && (hasControl || s.control == controlNone) {
 		finding.EvidenceCount += totalSize
 	}
 	return nil
