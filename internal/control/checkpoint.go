@@ -41,13 +41,28 @@ func (p *Checkpoint) CountReceipts() int { return p.CountReceiptsAbsentFrom(new(
 
 // CountReceiptsAbsentFrom returns the number of receipts that other, of the same roster, lacks.
 func (p *Checkpoint) CountReceiptsAbsentFrom(other *Checkpoint) (count int) {
-	for index, absentBits := range p.ReceiptBitmap {
-		if index < len(other.ReceiptBitmap) {
-			absentBits &^= other.ReceiptBitmap[index]
-		}
-		count += bits.OnesCount8(absentBits)
+	for index := range p.ReceiptBitmap {
+		count += bits.OnesCount8(p.maskAbsentBits(other, index))
 	}
 	return count
+}
+
+// ListReceiptsAbsentFrom returns the roster indexes of the receipts that other, of the same roster, lacks.
+func (p *Checkpoint) ListReceiptsAbsentFrom(other *Checkpoint) (rosterIndexes []int) {
+	for index := range p.ReceiptBitmap {
+		for absentBits := p.maskAbsentBits(other, index); absentBits != 0; absentBits &= absentBits - 1 {
+			rosterIndexes = append(rosterIndexes, 8*index+bits.TrailingZeros8(absentBits))
+		}
+	}
+	return rosterIndexes
+}
+
+// maskAbsentBits returns the bits of one byte of the bitmap that other lacks.
+func (p *Checkpoint) maskAbsentBits(other *Checkpoint, index int) byte {
+	if index < len(other.ReceiptBitmap) {
+		return p.ReceiptBitmap[index] &^ other.ReceiptBitmap[index]
+	}
+	return p.ReceiptBitmap[index]
 }
 
 // Comparison is a shard's answer to a [Checkpoint]. It reflects every command committed before the request.

@@ -25,6 +25,7 @@ func newDefinition(authority identity.PublicKey) machine.Definition[*State] {
 			new(addDispute), new(recordOpeningTime),
 			new(chooseSchedule), new(replaceCommittee),
 			new(fixMembers), new(addShares), new(addDeal),
+			new(extendCheckpoint),
 		},
 		OldSnapshotDecoders: []func(*State, *wire.Codec){(*State).codeVersion1, (*State).codeVersion2},
 		NewStateLossCommand: func(loss replica.StateLoss) command { return &noteOwnLoss{loss} },

@@ -85,7 +85,7 @@ func (r *roundState) countReceipts() (count int) {
 }
 
 // advanceCheckpoint replaces a shard's checkpoint with one that was verified to include it. That of a
-// sealed shard is final.
+// sealed shard is final. The driver proposes it as an [extendCheckpoint].
 type advanceCheckpoint struct {
 	inRound
 	ShardIndex int
@@ -109,6 +109,39 @@ func (a *advanceCheckpoint) Apply(s *State, _ []byte) error {
 	checkpoints[a.ShardIndex] = a.Next
 	r.checkpoints = checkpoints
 	return nil
+}
+
+// extendCheckpoint is an [advanceCheckpoint] that lists only the new receipts. With the whole bitmap in every
+// entry, a round's log would grow with the square of its roster.
+type extendCheckpoint struct {
+	advanceCheckpoint       // without the bitmap
+	AddedIndexes      []int // in the shard's roster
+}
+
+// newExtension returns the command that stores next, which must include the shard's checkpoint.
+func (s *State) newExtension(shardIndex int, next control.Checkpoint) *extendCheckpoint {
+	previous := s.round.getCheckpoint(shardIndex)
+	addedIndexes := next.ListReceiptsAbsentFrom(&previous.Checkpoint)
+	next.ReceiptBitmap = nil
+	return &extendCheckpoint{advanceCheckpoint{inRound{s.bundle.Version}, shardIndex, shardCheckpoint{next, previous.Sequence + 1}}, addedIndexes}
+}
+
+func (e *extendCheckpoint) Code(c *wire.Codec) {
+	e.advanceCheckpoint.Code(c)
+	wire.ListFunc(c, &e.AddedIndexes, (*wire.Codec).Int)
+}
+
+func (e *extendCheckpoint) Apply(s *State, _ []byte) error {
+	advance, bitmap := e.advanceCheckpoint, slices.Clone(s.round.getCheckpoint(e.ShardIndex).ReceiptBitmap)
+	for _, index := range e.AddedIndexes {
+		if s.task == nil || index >= s.task.Policy.MaxRosterSize {
+			return protocol.Errorf(protocol.Conflict, "roster index %d of round %v exceeds the task's largest roster", index, e.Round)
+		}
+		bitmap = append(bitmap, make([]byte, max(index/8+1-len(bitmap), 0))...)
+		bitmap[index/8] |= 1 << (index % 8)
+	}
+	advance.Next.ReceiptBitmap = bitmap
+	return advance.Apply(s, nil)
 }
 
 // noteOwnLoss is how the log reports a loss of the coordinator itself. The round cannot end here, since

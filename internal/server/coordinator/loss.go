@@ -65,7 +65,7 @@ func (d *driver) verifyShard(ctx context.Context, shardIndex int) error {
 	if shardIndex >= state.round.shardCount || slices.Equal(wire.Marshal(&previous.Checkpoint), wire.Marshal(&comparison.Current)) {
 		return nil
 	}
-	err = d.propose(ctx, &advanceCheckpoint{inRound{state.bundle.Version}, shardIndex, shardCheckpoint{comparison.Current, previous.Sequence + 1}}, nil)
+	err = d.propose(ctx, state.newExtension(shardIndex, comparison.Current), nil)
 	if err == nil && comparison.Current.Phase == protocol.PhaseSeal {
 		return d.verifyShard(ctx, shardIndex) // tells the shard that its last receipts are in a stored checkpoint
 	}

@@ -2,6 +2,8 @@ package coordinator
 
 import (
 	"bytes"
+	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -11,6 +13,7 @@ import (
 	"blindcohort/internal/protocol/protocoltest"
 	"blindcohort/internal/replica"
 	"blindcohort/internal/server/machine"
+	"blindcohort/internal/server/machine/machinetest"
 	"blindcohort/internal/wire"
 )
 
@@ -54,6 +57,24 @@ func TestCheckpointAdvancesOnlyFromTheVerifiedOne(t *testing.T) {
 	expectVerdict(t, s, newAdvance(3, 0b1111), protocol.Conflict)
 	if count := s.round.countReceipts(); count != 3 {
 		t.Errorf("the checkpoint has %d receipts, expected 3", count)
+	}
+}
+
+func TestExtensionsRebuildTheCheckpointFromFourBytesPerReceipt(t *testing.T) {
+	const batchSize = 7
+	s, next := newOpenState(), control.Checkpoint{RosterCount: protocoltest.RosterSize}
+	emptySize := wire.MeasureSize(s.newExtension(0, next))
+	for batch := range slices.Chunk(machinetest.NewRandom(1).Perm(next.RosterCount), batchSize) {
+		for _, index := range batch {
+			next.ReceiptBitmap = append(next.ReceiptBitmap, make([]byte, max(index/8+1-len(next.ReceiptBitmap), 0))...)
+			next.ReceiptBitmap[index/8] |= 1 << (index % 8)
+		}
+		extension := s.newExtension(0, next)
+		expectVerdict(t, s, extension, 0)
+		expectVerdict(t, s, extension, protocol.Conflict)
+		if stored := s.round.getCheckpoint(0).Checkpoint; !reflect.DeepEqual(stored, next) || wire.MeasureSize(extension) != emptySize+4*len(batch) {
+			t.Fatalf("an entry of %d bytes for %d receipts stored %+v, expected %+v", wire.MeasureSize(extension), len(batch), stored, next)
+		}
 	}
 }
 
