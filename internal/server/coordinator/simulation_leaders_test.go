@@ -34,7 +34,7 @@ type leader struct {
 // shardRound is what all shards together have of one round.
 type shardRound struct {
 	rosterCount, receiptCount       int
-	maxRosterCount, maxReceiptCount int // until the faults stop
+	maxRosterCount, maxReceiptCount int // while there are faults
 	receiptTime                     time.Time
 	hasLostState                    bool
 }
@@ -51,7 +51,7 @@ func (s *simulation) newLeader() leader {
 func (s *simulation) getShardRound(id protocol.RoundID) *shardRound {
 	if s.leaders.rounds[id] == nil {
 		drawLimit := func() int {
-			if s.random.DrawEvent(0.15) {
+			if s.random.DrawEvent(0.25) {
 				return s.random.IntN(protocoltest.RosterSize)
 			}
 			return protocoltest.RosterSize
@@ -68,8 +68,8 @@ func (s *simulation) advanceShards() {
 	round := s.getShardRound(state.bundle.Version)
 	switch draw := s.random.Float64(); {
 	case !s.group.IsFaulty:
-		l.isShardDown, round.maxRosterCount, round.maxReceiptCount = false, protocoltest.RosterSize, protocoltest.RosterSize
-	case draw < 0.03:
+		l.isShardDown = false
+	case draw < 0.03, draw > 0.8 && state.round.phase == protocol.PhaseUpload: // its window is minutes long
 		l.now = l.now.Add(time.Duration(s.random.IntN(120)) * time.Second)
 	case draw < 0.04:
 		l.isShardDown = true
@@ -83,12 +83,16 @@ func (s *simulation) advanceShards() {
 	}
 	l.timeline = l.timeline.advance(state.getCursor(), l.now)
 	arrivalCount := s.random.IntN(s.random.IntN(protocoltest.RosterSize) + 1)
+	maxRosterCount, maxReceiptCount := protocoltest.RosterSize, protocoltest.RosterSize
+	if s.group.IsFaulty {
+		maxRosterCount, maxReceiptCount = max(round.maxRosterCount, round.rosterCount), round.maxReceiptCount
+	}
 	switch {
 	case l.isShardDown:
 	case state.round.phase == protocol.PhaseCheckIn:
-		round.rosterCount = min(round.rosterCount+arrivalCount, round.maxRosterCount)
-	case state.round.phase == protocol.PhaseUpload && round.receiptCount < round.maxReceiptCount && arrivalCount > 0:
-		round.receiptCount, round.receiptTime = min(round.receiptCount+arrivalCount, round.maxReceiptCount), l.now
+		round.rosterCount = min(round.rosterCount+arrivalCount, maxRosterCount)
+	case state.round.phase == protocol.PhaseUpload && round.receiptCount < maxReceiptCount && arrivalCount > 0:
+		round.receiptCount, round.receiptTime = min(round.receiptCount+arrivalCount, maxReceiptCount), l.now
 	}
 }
 
@@ -204,7 +208,7 @@ func (s simulatedShards) storeSealedCheckpoint(state *State, shardIndex, receipt
 	for index := range receiptCount {
 		checkpoint.ReceiptBitmap[index/8] |= 1 << (index % 8)
 	}
-	s.group.Propose(&advanceCheckpoint{inRound{state.bundle.Version}, shardIndex, shardCheckpoint{checkpoint, 1}}, nil, nil)
+	s.group.Propose(state.newExtension(shardIndex, checkpoint), nil, nil)
 }
 
 // placeholderCrypto implements [roundCrypto].

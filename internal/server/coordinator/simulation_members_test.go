@@ -141,7 +141,7 @@ func (s *simulation) stepMember(meterID int) {
 	if round < m.run.round || state.round.progress <= m.run.progress.Revision || state.round.memberList == nil {
 		return
 	}
-	m.run.progress, m.run.polled = state.newProgress(), state
+	m.run.progress, m.run.polled = state.newProgress(), new(*state)
 	m.run.MemberIndex = slices.IndexFunc(state.round.memberList.Tickets, func(ticket protocol.Ticket) bool {
 		return int(ticket.Vote.Credential.MeterID) == meterID
 	})

@@ -47,7 +47,7 @@ type simulation struct {
 func TestSimulation(t *testing.T) {
 	machinetest.RunSeeds(t, func(random machinetest.Random, coverage machinetest.Coverage) { runSchedule(random, coverage) },
 		"restores", "complaints", "reboots", "failed saves", "outages", "added shards", "task changes", "published", "abandoned", "refused",
-		"released slots", "replaced committees", "shard losses", "too few uploads", "new leaders", "early shares", "cheated members")
+		"results under faults", "released slots", "replaced committees", "shard losses", "too few uploads", "new leaders", "early shares", "cheated members")
 }
 
 func FuzzEntriesAndSnapshots(f *testing.F) {
@@ -62,9 +62,16 @@ func runSchedule(random machinetest.Random, coverage machinetest.Coverage) *simu
 	s.createMembers()
 
 	s.configureCluster()
-	for range random.IntN(1500) {
+	// Faults end most rounds early, so they start in a random phase of the first one.
+	if firstPhase := protocol.Phase(random.IntN(int(protocol.PhaseDecrypt) + 1)); firstPhase > protocol.PhaseIdle {
+		s.group.StopFaults()
+		s.runUntil(func(state *State) bool { return state.round.phase >= firstPhase })
+		s.group.IsFaulty = true
+	}
+	for range random.IntN(1000) {
 		s.step()
 	}
+	s.coverage["results under faults"] += s.checker.resultCount
 
 	// Lost and dishonest members stay so. The round that is open must get its result, unless it has lost a
 	// shard's state or closed with too few meters; then the next one must.
@@ -72,7 +79,15 @@ func runSchedule(random machinetest.Random, coverage machinetest.Coverage) *simu
 	s.configureCluster()
 	s.group.StopFaults()
 	resultCount := s.checker.resultCount
-	for stepCount := 0; s.checker.resultCount == resultCount; stepCount++ {
+	s.runUntil(func(*State) bool { return s.checker.resultCount > resultCount })
+	s.group.StopFaults()
+	s.checker.checkPublishedCopy()
+	return s
+}
+
+// runUntil steps without faults, and resumes training if earlier ones have halted it.
+func (s *simulation) runUntil(isDone func(*State) bool) {
+	for stepCount := 0; !isDone(s.group.GetLeaderState()); stepCount++ {
 		if stepCount == maxStepCount {
 			state := s.group.GetLeaderState()
 			panic(fmt.Sprintf("no progress at %v with responses %+v %s", state.getCursor(), state.round.countResponses(), state.findObstacle()))
@@ -81,9 +96,6 @@ func runSchedule(random machinetest.Random, coverage machinetest.Coverage) *simu
 			s.group.Propose(&setAllowance{Count: control.Unlimited}, nil, nil)
 		}
 	}
-	s.group.StopFaults()
-	s.checker.checkPublishedCopy()
-	return s
 }
 
 func (s *simulation) step() {
