@@ -7,6 +7,7 @@ import (
 	"blindcohort/internal/ctxtime"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/server/httpapi"
+	"blindcohort/internal/server/machine"
 	"blindcohort/internal/wire"
 )
 
@@ -133,19 +134,19 @@ func (s *Service) storeTransfer(ctx context.Context, r *memberRequest, command c
 	})
 }
 
-// sendDeals answers from a state at least as recent as the progress that the member acts on. The phase
-// cannot tell, because a complaint moves it backward.
+// sendDeals answers with the latest proposal. An earlier one would make a member that has rebooted replace
+// the key share that it has accepted, whose shares the coordinator then drops.
 func (s *Service) sendDeals(ctx context.Context, r *memberRequest) error {
 	r.state = nil // a slow reader must keep only its own shares in memory
 	var revision uint64
 	if err := r.readMessage(ctx, maxSmallMessageSize, wire.Func(func(c *wire.Codec) { wire.Uint64(c, &revision) })); err != nil {
 		return err
 	}
-	isRecent := func(state *State) bool { return state.bundle.Version > r.Round || state.round.progress >= revision }
-	state := s.state.WaitBriefly(ctx, isRecent)
+	if err := s.getLog().Barrier(ctx); err != nil {
+		return machine.ConvertLogError(err)
+	}
+	state := s.getState()
 	switch {
-	case !isRecent(state):
-		return protocol.Errorf(protocol.Unavailable, "this replica has not reached revision %d of round %v", revision, r.Round)
 	case state.bundle.Version > r.Round || state.round.key == nil:
 		return protocol.Errorf(protocol.Closed, "the deals of revision %d are no longer proposed", revision)
 	case state.round.hasDroppedShares(r.MemberIndex):

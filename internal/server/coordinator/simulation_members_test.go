@@ -193,6 +193,11 @@ func (s *simulation) performAction(m *member, action keyholder.Action) (err erro
 			message, payload = &addDealing{sender}, wire.Marshal(&protocol.Dealing{Deal: deal, Shares: s.dealer.newShares(run.MemberIndex)})
 		}
 	case keyholder.ActionReview:
+		// The deals come from the latest state, as in [Service.sendDeals].
+		if run.polled = new(*s.group.GetLeaderState()); run.polled.newProgress().Certificate != certificate || run.polled.bundle.Version != run.round {
+			run.Defer(&run.progress)
+			return nil
+		}
 		message, err = s.reviewDeals(m, sender)
 	case keyholder.ActionSign:
 		message, err = &addSignature{signedByMember{sender, newSignature(certificate)}}, m.state.Decide(keyholder.DecisionCertificate, certificate)
