@@ -50,6 +50,8 @@ linters:
       disable:
         - fieldalignment
         - shadow
+    misspell:
+      ignore-rules: [produktion] # German, in the vocabulary of column names
     nolintlint:
       require-explanation: true
       require-specific: true

@@ -143,6 +143,12 @@ The aim was to end with no more code than before. It was missed by about 300 lin
 field file or by files that are read today. Speed is unchanged: 932,154 rows take 0.79-0.91 s of user time against 0.89-0.92 s (three
 alternating runs).
 
+An independent check then found that the rule for `Time (UTC+01:00) Amsterdam` was itself a guess: it took any word after the offset for
+a place, so `Time (UTC+01:00) no DST` was read as local time, an hour early in summer. Only the city of `--time-zone` now means local
+time, and other text is refused. The check also read `2506160000` as a Unix time in 2049, and lone columns named `2.8.0`, `A-` or
+`Ertrag` as consumption. All of these are refused now. A word list cannot cover every language, and refusing every unknown name would
+break files that are read correctly today, so a name that is recognized only by its unit gets a warning.
+
 ## A growing file
 
 A meter must stop loading when its time ends. Checking the context at each read left stretches of 16 ms, which I had expected

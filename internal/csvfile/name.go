@@ -40,22 +40,24 @@ func containsWord(name string, words ...string) bool {
 // zonePattern matches the zone in a name such as utc_timestamp, timeUTC or "Start (GMT+10:00)".
 var zonePattern = regexp.MustCompile(`(?:(?:^|\PL)(?i:utc|gmt)|UTC|GMT|Utc|Gmt|(?i:utc)\b)(?: ?([-+]\d{1,4}(?::\d\d)?))?`)
 
-// regionPattern matches a zone as Windows displays it, such as "(UTC+01:00) Amsterdam, Berlin". The offset
-// is that of the region's winter.
-var regionPattern = regexp.MustCompile(`(?i)\((?:utc|gmt)[-+]\d\d:\d\d\) *(\pL+).*`)
+// suffixPattern matches an offset and the text after it, such as "(UTC+01:00) Amsterdam, Berlin" or
+// "(UTC+1 with DST)".
+var suffixPattern = regexp.MustCompile(`(?i)\(?(?:utc|gmt) ?[-+]\d[\d:]*(.*)`)
 
-func namesRegion(name string) bool {
-	match := regionPattern.FindStringSubmatch(name)
-	return match != nil && !containsWord(match[1], "coordinated", "time", "start", "end", "from", "to")
+// hasQualifiedOffset reports whether the offset in name is followed by text that may change its meaning.
+func hasQualifiedOffset(name string) bool {
+	neutralWords := []string{"coordinated", "universal", "date", "datetime", "time", "timestamp", "start", "end", "from", "to"}
+	match := suffixPattern.FindStringSubmatch(name)
+	return match != nil && slices.ContainsFunc(SplitWords(match[1]), func(word string) bool { return !slices.Contains(neutralWords, word) })
 }
 
 // FindHeaderOffset returns the first UTC offset that the name of a column at indexes states. A negative
-// index is skipped. An offset beside zone's city, or beside a region with zone's standard offset, only
-// describes local time. zone may be nil.
+// index is skipped. An offset beside zone's city only describes local time. Any other text after an offset
+// may imply daylight saving time or exclude it, and is an error if that matters in zone. zone may be nil.
 func FindHeaderOffset(header []string, zone *time.Location, indexes ...int) (minutes int16, isStated bool, err error) {
-	getOffset := func(month time.Month) int {
+	getOffset := func(month time.Month) int16 {
 		_, seconds := time.Date(time.Now().Year(), month, 1, 0, 0, 0, 0, zone).Zone()
-		return seconds / 60
+		return int16(seconds / 60)
 	}
 	for _, index := range indexes {
 		if index < 0 {
@@ -67,10 +69,11 @@ func FindHeaderOffset(header []string, zone *time.Location, indexes ...int) (min
 		case !isStated:
 		case area != "" && area != "Etc/" && strings.Contains(NormalizeName(name), NormalizeName(city)):
 			return 0, false, nil
-		case !namesRegion(name):
+		case !hasQualifiedOffset(name):
 			return minutes, true, nil
-		case zone != nil && min(getOffset(time.January), getOffset(time.July)) != int(minutes):
-			return 0, false, fmt.Errorf("column %.80q has the local times of another zone than %s; pass that zone as --time-zone", name, zone)
+		case zone != nil && (getOffset(time.January) != minutes || getOffset(time.July) != minutes):
+			return 0, false, fmt.Errorf("column %.80q may have local times or a fixed offset, and names no city of the zone %s; "+
+				"for local times pass a --time-zone whose city it names, or remove the offset from its name, and otherwise remove the text after the offset", name, zone)
 		}
 	}
 	return 0, false, nil
@@ -114,8 +117,8 @@ func (r *Rows) HasUTCTitle() bool {
 
 // NormalizeTimeName is like [NormalizeName], but omits the words that state a zone.
 func NormalizeTimeName(name string) string {
-	if namesRegion(name) {
-		name = regionPattern.ReplaceAllString(name, "")
+	if hasQualifiedOffset(name) {
+		name = suffixPattern.ReplaceAllString(name, "")
 	}
 	normalized := NormalizeName(zonePattern.ReplaceAllString(name, " "))
 	return strings.TrimPrefix(strings.TrimSuffix(normalized, "local"), "local")

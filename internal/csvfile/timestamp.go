@@ -216,6 +216,10 @@ func (p *TimestampParser) parseInteger(digits string, line int) (Timestamp, erro
 	if err != nil {
 		return Timestamp{}, err
 	}
+	const firstDateOf2021 = 21_01_01_00_00 // as Unix time, in July 2036
+	if len(digits) == len("YYMMDDHHMM") && seconds >= firstDateOf2021 {
+		return Timestamp{}, errors.New("it may be YYMMDDHHMM or a Unix time after 2035; write the timestamps in the form 2026-01-31T18:00:00+01:00")
+	}
 	return ConvertUnixTime(seconds)
 }
 

@@ -19,10 +19,21 @@ func TestFileWithoutConsumptionIsRefused(t *testing.T) {
 	cases := map[string]exportCase{
 		"beside import": {formatHourly("time,Verbraucher [kWh],Einspeiser [kWh]", ",3,1"), Options{}, "24 x 60 = 48"},
 	}
-	for _, name := range []string{"Einspeiser", "Einspeisemenge", "Überschusseinspeisung", "Eingespeiste Energie", "Rücklieferung", "Erzeuger", "Feed-in", "Eksport", "Solar"} {
+	for _, name := range []string{
+		"Einspeiser", "Einspeisemenge", "Überschusseinspeisung", "Eingespeiste Energie", "Rücklieferung", "Erzeuger", "Feed-in", "Eksport", "Solar",
+		"2.8.0", "1-0:2.8.1", "A-", "Energia oddana", "Produktion", "Ertrag",
+	} {
 		cases[name] = exportCase{formatHourly("time,"+name+" [kWh]", ",1"), Options{}, "error: is export or generation, and no column is consumption"}
 	}
 	checkExports(t, cases)
+}
+
+func TestUnknownValueColumnIsReported(t *testing.T) {
+	text := formatHourly("time,Wärme [kWh]", ",1")
+	checkExports(t, map[string]exportCase{
+		"inferred": {text, Options{}, "24 x 60 = 24 inference"},
+		"named":    {text, Options{ImportColumns: []string{"Wärme [kWh]"}}, "24 x 60 = 24"},
+	})
 }
 
 func TestColumnsThatDescribeHomes(t *testing.T) {

@@ -89,6 +89,9 @@ func newTableReader(rows *csvfile.Rows, c *collector) (*tableReader, error) {
 	}
 	for _, column := range l.values {
 		t.minCellCount = max(t.minCellCount, column.index+1)
+		if name := l.names[column.index]; len(c.ImportColumns) == 0 && !l.isWide() && column.direction == directionImport && !splitWords(name).namesConsumption() {
+			c.addWarning(WarningInference, uint32(rows.Line), "column %q is read as consumed electricity only because of its unit; if that is right, pass --import-column %[1]q", name)
+		}
 		if l.time == absent {
 			s, err := t.times.parseSample(l.names[column.index], rows.Line)
 			if err = cmp.Or(c.checkCanceled(), err); err != nil {

@@ -34,10 +34,10 @@ var (
 
 	importWords = strings.Fields("import imported offtake consumption bezug netzbezug afname levering")
 	exportWords = strings.Fields(`export exported exports eksport exportacion exportada injection injected returned return feedin
-		injectie injectee immessa immissione vertida vertido excedente excedentes surplus`)
+		injectie injectee immessa immissione vertida vertido excedente excedentes surplus oddana`)
 	// generationWords may mean export or gross generation, or depend on whose view the name takes.
 	generationWords = strings.Fields(`generation generated production produced solar pv yield received delivered sold fed feed
-		outflow reverse erzeugung erzeuger opwek opwekking produzione generacion generada produksjon`)
+		outflow reverse erzeugung erzeuger ertrag produktion opwek opwekking produzione generacion generada produksjon`)
 	netWords = strings.Fields("net netto saldo")
 	// derivedWords mark a quantity that overlaps with the grid's import or export.
 	derivedWords = strings.Fields("calculated self device untracked battery solar")
@@ -71,8 +71,9 @@ var (
 	}
 	pricePattern     = regexp.MustCompile(`(?i)(/|per)[ _]?[km]wh`)
 	camelCasePattern = regexp.MustCompile(`(\p{Ll})(\p{Lu}\p{Ll})`)
-	// feedInPattern matches the phrases, and the stems of German and Dutch compounds, that mean export.
-	feedInPattern = regexp.MustCompile(`(?i)(feed|fed)[- ]in\b|\bto[- ]grid|\pL*(ein(ge)?speis|r(ü|ue?)ck(ge)?(liefer|speis)|berschuss|terug(ge)?lever)\pL*`)
+	// feedInPattern matches what means export: phrases, the register names 2.8.x and A-, and the stems of
+	// German and Dutch compounds.
+	feedInPattern = regexp.MustCompile(`(?i)(^|[ :(])(2\.8\.\d[ *)]|A- *[(\[])|(feed|fed)[- ]in\b|\bto[- ]grid|\pL*(ein(ge)?speis|r(ü|ue?)ck(ge)?(liefer|speis)|berschuss|terug(ge)?lever)\pL*`)
 )
 
 // words holds the words of a name.
@@ -94,6 +95,12 @@ func (w words) consistsOf(required ...[]string) bool {
 	return w.containsAny(required...) && !slices.ContainsFunc(w, func(word string) bool {
 		return !words{word}.containsAny(required...) && !slices.Contains(qualifierWords, word)
 	})
+}
+
+// namesConsumption reports whether w says that a column is consumption, or says nothing but a unit.
+func (w words) namesConsumption() bool {
+	return w.containsAny(importWords, netWords, valueColumnNames, electricityWords, []string{"delivered", "verbraucher"}) ||
+		w.consistsOf(strings.Fields("k m w h kw wh kwh mwh hh per half hour"))
 }
 
 func (w words) namesOtherCommodity() bool {

@@ -85,7 +85,7 @@ func TestOffsetBesideARegionIsLocalTime(t *testing.T) {
 	options := Options{TimeZone: loadZone(t, "Europe/Amsterdam")}
 	const rows = ";kwh\n2025-07-01 12:00;1\n2025-07-01 13:00;2\n"
 	for name, firstHour := range map[string]int{
-		"Time (UTC+01:00) Amsterdam": 12, "Time (GMT+01:00) Brussels, Copenhagen": 12, "Time Europe/Amsterdam UTC+2": 12,
+		"Time (UTC+01:00) Amsterdam": 12, "Time (GMT+01:00) Berlin, Amsterdam": 12, "Time Europe/Amsterdam UTC+2": 12,
 		"Time (UTC+01:00)": 13, "Time (UTC+01:00) Start": 13, "Time (UTC+00:00) Coordinated Universal Time": 14,
 	} {
 		options.TimeColumn = name
@@ -97,10 +97,24 @@ func TestOffsetBesideARegionIsLocalTime(t *testing.T) {
 	checkError(t, text, Options{TimeZone: loadZone(t, "Europe/London")}, "--time-zone", "Europe/London")
 }
 
+func TestOffsetBeforeUnknownTextIsRefused(t *testing.T) {
+	const rows = ";kwh\n2025-07-01 12:00;1\n2025-07-01 13:00;2\n"
+	options := Options{TimeZone: loadZone(t, "Europe/Amsterdam")}
+	for _, name := range []string{
+		"Time (GMT+01:00) Brussels", "Time (UTC+01:00) no DST", "Time (UTC+01:00) yyyy-mm-dd hh:mm", "Time (UTC+1/UTC+2)", "Time (UTC+1 with DST)",
+	} {
+		checkError(t, name+rows, options, "local times or a fixed offset")
+	}
+	checkHours(t, "Time (GMT+01:00) Brussels"+rows, Options{TimeZone: loadZone(t, "Europe/Brussels")}, "unnamed 07-01T12=1 07-01T13=2")
+	checkHours(t, "Time"+rows, options, "unnamed 07-01T12=1 07-01T13=2")
+	checkHours(t, "Time (UTC+01:00)"+rows, options, "unnamed 07-01T13=1 07-01T14=2")
+}
+
 func TestTenDigitTimestamps(t *testing.T) {
 	options := Options{TimeZone: time.UTC}
 	checkHours(t, "time,kwh\n2025061600,1\n2025061601,2\n", options, "unnamed 06-16T00=1 06-16T01=2")
 	// The Unix time 2003011200 also has the form YYYYMMDDHH.
 	checkHours(t, "time,kwh\n2003007600,1\n2003011200,2\n", options, "unnamed 06-21T23=1 06-22T00=2")
 	checkError(t, "time,kwh\n2003011200,1\n2003014800,2\n", options, "line 3", "YYYYMMDDHH")
+	checkError(t, "time,kwh\n2506160000,1\n2506160100,2\n", options, "line 2", "YYMMDDHHMM")
 }
