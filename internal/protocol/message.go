@@ -48,7 +48,7 @@ type MessageKind string
 const (
 	KindShares      MessageKind = "shares"       // no message, and then [Sealed] shares; also before the roster
 	KindDeal        MessageKind = "deal"         // [Dealing]; without shares if the coordinator has them
-	KindFetchDeals  MessageKind = "fetch-deals"  // the uint64 [Progress.Revision] seen; the response is [DealInbox]
+	KindFetchDeals  MessageKind = "fetch-deals"  // no message; the response is the latest proposal's [DealInbox]
 	KindReview      MessageKind = "review"       // the digest of the certificate whose deals the member accepts
 	KindComplain    MessageKind = "complain"     // [Complaint]
 	KindCertify     MessageKind = "certify"      // a signature over [Round.HashCertificate]

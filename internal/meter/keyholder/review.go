@@ -18,8 +18,7 @@ func (h *holder) reviewDeals(ctx context.Context, progress *protocol.Progress) e
 	certificate, complaints := progress.Certificate, []protocol.Complaint(nil)
 	if h.state.certificate != progress.Certificate {
 		var inbox protocol.DealInbox
-		revision := wire.Marshal(wire.Func(func(c *wire.Codec) { wire.Uint64(c, &progress.Revision) }))
-		if err := h.connection.Fetch(ctx, h.newRequest(protocol.KindFetchDeals, revision), &inbox); err != nil {
+		if err := h.fetch(ctx, protocol.KindFetchDeals, &inbox); err != nil {
 			return err
 		}
 		err := h.computeWithSecrets(ctx, func() (err error) {

@@ -8,7 +8,6 @@ import (
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/server/httpapi"
 	"blindcohort/internal/server/machine"
-	"blindcohort/internal/wire"
 )
 
 // This file relays the dealers' shares.
@@ -138,17 +137,13 @@ func (s *Service) storeTransfer(ctx context.Context, r *memberRequest, command c
 // the key share that it has accepted, whose shares the coordinator then drops.
 func (s *Service) sendDeals(ctx context.Context, r *memberRequest) error {
 	r.state = nil // a slow reader must keep only its own shares in memory
-	var revision uint64
-	if err := r.readMessage(ctx, maxSmallMessageSize, wire.Func(func(c *wire.Codec) { wire.Uint64(c, &revision) })); err != nil {
-		return err
-	}
 	if err := s.getLog().Barrier(ctx); err != nil {
 		return machine.ConvertLogError(err)
 	}
 	state := s.getState()
 	switch {
 	case state.bundle.Version > r.Round || state.round.key == nil:
-		return protocol.Errorf(protocol.Closed, "the deals of revision %d are no longer proposed", revision)
+		return protocol.Errorf(protocol.Closed, "no deals of round %v are proposed", r.Round)
 	case state.round.hasDroppedShares(r.MemberIndex):
 		return protocol.Errorf(protocol.Closed, "the shares of member %d were dropped after it had accepted them", r.MemberIndex)
 	}

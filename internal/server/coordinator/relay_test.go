@@ -90,7 +90,7 @@ func (f *relayFixture) newRequest(kind protocol.MessageKind, message []byte) *ht
 }
 
 func (f *relayFixture) newInboxRequest() *http.Request {
-	return f.newRequest(protocol.KindFetchDeals, make([]byte, 8))
+	return f.newRequest(protocol.KindFetchDeals, nil)
 }
 
 func (f *relayFixture) serveRequest(request *http.Request) *httptest.ResponseRecorder {
@@ -265,5 +265,16 @@ func TestLaggingReplicaDoesNotDropAMessage(t *testing.T) {
 	f.serveRequest(f.newRequest(protocol.KindReview, wire.Marshal(new(f.state.round.hashCertificate()))))
 	if !f.state.round.members[testMemberIndex].hasAccepted {
 		t.Error("the review was dropped because it did not change an outdated state")
+	}
+}
+
+func TestLaggingReplicaSendsNoOutdatedDeals(t *testing.T) {
+	f := newRelayFixture(t)
+	f.onBarrier = func() {
+		f.state.applyComplaints(testMemberIndex+1, true, f.state.round.dealings[0].Deal.DealerIndex)
+		f.publishState()
+	}
+	if response := f.serveRequest(f.newInboxRequest()); response.Code != int(protocol.Closed) {
+		t.Errorf("the response has status %d, expected %d for a proposal that a committed complaint has ended", response.Code, protocol.Closed)
 	}
 }
