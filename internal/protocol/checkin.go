@@ -48,6 +48,23 @@ func (r *Round) VerifyCheckIn(checkIn *CheckIn) error {
 	return r.verifyTicket(checkIn.Ticket)
 }
 
+// VerifyCheckIns returns the result of [Round.VerifyCheckIn] for each check-in. It is several times faster
+// if all signatures are valid.
+func (r *Round) VerifyCheckIns(checkIns []*CheckIn) []error {
+	var signatures identity.Batch
+	verdicts := make([]error, len(checkIns))
+	for index, checkIn := range checkIns {
+		verdicts[index] = r.addSigner(&signatures, &checkIn.Credential, r.HashCheckIn(checkIn.Commitment), checkIn.Signature)
+	}
+	areValid := signatures.Verify()
+	for index, checkIn := range checkIns {
+		if !areValid || checkIn.Ticket != nil {
+			verdicts[index] = r.VerifyCheckIn(checkIn)
+		}
+	}
+	return verdicts
+}
+
 // Ticket is a meter's application for the committee. It fixes the meter's piece of the public key
 // before any piece is revealed.
 type Ticket struct {

@@ -14,7 +14,7 @@ import (
 //   - each seed is drawn after the message that it challenges is stored, and neither is replaced, and
 //   - a meter gets at most [validity.MaxAttemptCount] first seeds.
 //
-// The table is therefore never evicted during the upload phase. A restart loses it, and the new nonce
+// The table therefore evicts no meter whose upload is uncommitted. A restart loses it, and the new nonce
 // then invalidates every earlier commitment. Callers verify the signatures of all messages.
 type attemptTable struct {
 	mutex    sync.Mutex
@@ -124,6 +124,17 @@ func (t *attemptTable) getAttempt(round protocol.RoundID, id protocol.AttemptID)
 func (t *attemptTable) endAttempt(round protocol.RoundID, id protocol.AttemptID) {
 	_, _ = t.updateAttempt(round, id, func(a *attempt) error { // fails only if it has already ended
 		a.hasEnded = true
+		return nil
+	})
+}
+
+// forgetCommitted frees the attempt whose upload the shard has, unless the seal would find a fault in it. The
+// meter's further attempts need no limit, since none can be committed.
+func (t *attemptTable) forgetCommitted(round protocol.RoundID, committed *attempt) {
+	_, _ = t.updateAttempt(round, committed.getID(), func(a *attempt) error { // fails if a later one has started
+		if !a.hasChangedRecord {
+			delete(t.attempts, a.record.MeterID)
+		}
 		return nil
 	})
 }

@@ -34,11 +34,17 @@ func (s *State) hashRosterPrefix(rosterCount int) wire.Digest {
 	if rosterCount == 0 {
 		return wire.Digest{}
 	}
-	return wire.Hash("checkpoint", wire.Func(func(c *wire.Codec) {
-		for index := range s.roster[:rosterCount] {
-			s.roster[index].Credential.MeterID.Code(c)
-		}
-	}))
+	if rosterCount == len(s.roster) && s.closedRosterDigest != (wire.Digest{}) {
+		return s.closedRosterDigest
+	}
+	meterIDSize := len(s.encodedMeterIDs) / len(s.roster)
+	return wire.Hash("checkpoint", wire.Func(func(c *wire.Codec) { c.Fixed(s.encodedMeterIDs[:rosterCount*meterIDSize]) }))
+}
+
+func (s *State) indexClosedRoster() {
+	if s.getCursor().Phase >= protocol.PhaseRoster {
+		s.closedRosterDigest = s.hashRosterPrefix(len(s.roster))
+	}
 }
 
 // hasRosterOf reports whether the roster starts with the checkpoint's.
@@ -47,16 +53,9 @@ func (s *State) hasRosterOf(checkpoint *control.Checkpoint) bool {
 }
 
 func (s *State) newCheckpoint() control.Checkpoint {
-	checkpoint := control.Checkpoint{Phase: s.getCursor().Phase, RosterCount: len(s.roster), RosterDigest: s.hashRosterPrefix(len(s.roster))}
-	bitmap, size := make([]byte, (len(s.roster)+7)/8), 0
-	for index := range s.roster {
-		if s.roster[index].Record != nil {
-			bitmap[index/8] |= 1 << (index % 8)
-			size = index/8 + 1
-		}
+	return control.Checkpoint{
+		Phase: s.getCursor().Phase, RosterCount: len(s.roster), RosterDigest: s.hashRosterPrefix(len(s.roster)), ReceiptBitmap: slices.Clone(s.receiptBitmap),
 	}
-	checkpoint.ReceiptBitmap = bitmap[:size]
-	return checkpoint
 }
 
 // compareCheckpoint reports what the state lacks of previous, which is a checkpoint of round.

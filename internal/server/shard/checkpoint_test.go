@@ -8,16 +8,17 @@ import (
 	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/replica"
+	"blindcohort/internal/wire"
 )
 
 // newUploadingState returns a state in the upload phase of round, with meterIDs in order of arrival.
 func newUploadingState(round protocol.RoundID, meterIDs []identity.MeterID, receiptedIDs ...identity.MeterID) *State {
 	s := newState(0, identity.PublicKey{})
 	s.directive.Announcement.Cursor = protocol.Cursor{Round: round, Phase: protocol.PhaseUpload}
-	for index, meterID := range meterIDs {
-		s.roster, s.rosterIndexes[meterID] = append(s.roster, protocol.RosterEntry{Credential: identity.Credential{MeterID: meterID}}), index
+	for _, meterID := range meterIDs {
+		s.addRosterEntry(protocol.RosterEntry{Credential: identity.Credential{MeterID: meterID}})
 		if slices.Contains(receiptedIDs, meterID) {
-			s.roster[index].Record = &protocol.Record{MeterID: meterID}
+			s.addRecord(protocol.Record{MeterID: meterID})
 		}
 	}
 	return s
@@ -86,6 +87,20 @@ func TestLossEndsUploadsAndMarksTheArchive(t *testing.T) {
 	for round, isLost := range map[protocol.RoundID]bool{4: false, 5: true, 6: true, 7: false} {
 		if _, err := s.archive.findReceipt(&protocol.Receipt{Round: round}); strings.Contains(err.Error(), "were lost") != isLost {
 			t.Errorf("the error for round %v is %v", round, err)
+		}
+	}
+}
+
+// A coordinator's released log holds digests in this format.
+func TestRosterDigestCoversTheMeterIDsInOrder(t *testing.T) {
+	s := newUploadingState(5, []identity.MeterID{9, 1 << 20, 4})
+	s.indexClosedRoster()
+	for count, expected := range []wire.Digest{
+		{}, wire.Hash("checkpoint", new(identity.MeterID(9))), wire.Hash("checkpoint", new(identity.MeterID(9)), new(identity.MeterID(1<<20))),
+		wire.Hash("checkpoint", new(identity.MeterID(9)), new(identity.MeterID(1<<20)), new(identity.MeterID(4))),
+	} {
+		if actual := s.hashRosterPrefix(count); actual != expected {
+			t.Errorf("the digest of %d check-ins is %v, expected %v", count, actual, expected)
 		}
 	}
 }

@@ -16,7 +16,7 @@ func newDefinition(index int, authority identity.PublicKey) machine.Definition[*
 		NewState: func() *State { return newState(index, authority) },
 		Commands: []machine.Command[*State]{
 			new(followDirective), new(addCheckIn), new(addUpload), new(recordStateLoss),
-			new(confirmUploads), new(countParticipations), new(addBatch),
+			new(confirmUploads), new(countParticipations), new(addBatch), new(addCheckIns),
 		},
 		OldSnapshotDecoders: []func(*State, *wire.Codec){(*State).codeVersion1, (*State).codeVersion2},
 		NewStateLossCommand: func(loss replica.StateLoss) machine.Command[*State] { return &recordStateLoss{loss} },
@@ -44,8 +44,7 @@ func (*followDirective) Apply(s *State, payload []byte) error {
 	}
 	if next.Round > current.Round {
 		s.archive.addRound(s, next.Round)
-		s.roster, s.tickets, s.sum, s.receiptCount = nil, nil, nil, 0
-		s.unconfirmed, s.rosterIndexes = meterSet{}, map[identity.MeterID]int{}
+		s.roster, s.tickets, s.sum, s.unconfirmed, s.rosterIndex = nil, nil, nil, meterSet{}, newRosterIndex()
 	}
 	if next.Round.Sequence() > current.Round.Sequence() {
 		s.participations = participationTable{}
@@ -54,13 +53,14 @@ func (*followDirective) Apply(s *State, payload []byte) error {
 		s.archive.closeGap(next.Round)
 	}
 	s.directive, s.terms = directive, derived
+	s.indexClosedRoster()
 	if s.sum == nil && derived.parameters != nil {
 		s.sum = derived.parameters.NewSum()
 	}
 	return nil
 }
 
-// addCheckIn adds a verified check-in to the roster.
+// addCheckIn adds a verified check-in to the roster. Only released logs have it as an entry of its own.
 type addCheckIn struct {
 	Round   protocol.RoundID
 	CheckIn protocol.CheckIn
@@ -75,8 +75,7 @@ func (a *addCheckIn) Apply(s *State, _ []byte) error {
 	if isPresent, err := s.checkCheckIn(a.Round, &a.CheckIn); isPresent || err != nil {
 		return err
 	}
-	s.rosterIndexes[a.CheckIn.Credential.MeterID] = len(s.roster)
-	s.roster = append(s.roster, protocol.RosterEntry{Credential: a.CheckIn.Credential, Commitment: a.CheckIn.Commitment})
+	s.addRosterEntry(protocol.RosterEntry{Credential: a.CheckIn.Credential, Commitment: a.CheckIn.Commitment})
 	if a.CheckIn.Ticket != nil {
 		s.tickets = append(s.tickets, *a.CheckIn.Ticket)
 	}

@@ -68,6 +68,16 @@ func (r *uploadRound) openCheckIn(id protocol.RoundID) {
 
 // checkIn returns a meter with a new upload, and the replica's answer to its check-in.
 func (r *uploadRound) checkIn(id identity.MeterID) (*testMeter, error) {
+	m, message := r.newCheckIn(id)
+	return m, r.sendCheckIn(&message)
+}
+
+func (r *uploadRound) sendCheckIn(message *protocol.CheckIn) error {
+	_, err := r.SendRequest(0, client.Request{Route: protocol.RouteCheckIn, Arguments: []any{r.round.ID}, Body: [][]byte{wire.Marshal(message)}})
+	return err
+}
+
+func (r *uploadRound) newCheckIn(id identity.MeterID) (*testMeter, protocol.CheckIn) {
 	parameters, err := r.round.DeriveParameters(protocoltest.RosterSize)
 	r.check(err)
 	keys := identity.NewMeterKeys([32]byte{byte(id)})
@@ -78,8 +88,7 @@ func (r *uploadRound) checkIn(id identity.MeterID) (*testMeter, error) {
 	}
 	message.Credential.Signature = r.authority.Sign(message.Credential.Digest())
 	message.Signature = m.signer.Sign(r.round.HashCheckIn(message.Commitment))
-	_, err = r.SendRequest(0, client.Request{Route: protocol.RouteCheckIn, Arguments: []any{r.round.ID}, Body: [][]byte{wire.Marshal(&message)}})
-	return m, err
+	return m, message
 }
 
 // openRound takes a round to its upload phase, with new uploads.

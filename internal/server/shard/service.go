@@ -24,20 +24,22 @@ const maxSmallMessageSize = 1024
 // Service serves one replica of a shard. Any replica accepts any request; followers forward their
 // proposals to the leader.
 type Service struct {
-	machine       *machine.Machine[*State]
-	log           atomic.Pointer[machine.Log]
-	board         *httpapi.Board
-	logger        *slog.Logger
-	receiptSigner *identity.Signer
-	attempts      attemptTable
-	activity      activityTable
-	transfers     *transferTable
-	statements    *memo.Cache[wire.Digest, *validity.Statement] // by certificate digest
-	verifier      *proofVerifier
-	uploadBatcher batcher[wire.Digest, *verifiedUpload] // by certificate digest
-	faults        faultList
-	restartScores restartScores
-	ranges        *memo.Cache[wire.Digest, rangeMembers] // by certificate digest
+	machine          *machine.Machine[*State]
+	log              atomic.Pointer[machine.Log]
+	board            *httpapi.Board
+	logger           *slog.Logger
+	receiptSigner    *identity.Signer
+	attempts         attemptTable
+	activity         activityTable
+	transfers        *transferTable
+	statements       *memo.Cache[wire.Digest, *validity.Statement] // by certificate digest
+	verifier         *proofVerifier
+	recordSignatures signatureCache
+	checkInBatcher   batcher[protocol.RoundID, *pendingCheckIn]
+	uploadBatcher    batcher[wire.Digest, *verifiedUpload] // by certificate digest
+	faults           faultList
+	restartScores    restartScores
+	ranges           *memo.Cache[wire.Digest, rangeMembers] // by certificate digest
 
 	committedProgress, confirmedProgress *machine.Watch[progress]
 	participationReports                 chan *countParticipations
@@ -143,32 +145,6 @@ func (s *Service) getTerms(ctx context.Context, cursor protocol.Cursor) (current
 		return state.getCursor().RequireReached(cursor)
 	})
 	return current, err
-}
-
-func (s *Service) serveCheckIn(ctx context.Context, call *httpapi.Call) error {
-	command := &addCheckIn{Round: call.GetRound()}
-	if err := call.ReadMessage(ctx, maxSmallMessageSize, &command.CheckIn); err != nil {
-		return err
-	}
-	current, err := s.getTerms(ctx, protocol.Cursor{Round: command.Round, Phase: protocol.PhaseCheckIn})
-	if err != nil {
-		return err
-	}
-	if err := call.Compute(func() error { return current.round.VerifyCheckIn(&command.CheckIn) }); err != nil {
-		return err
-	}
-	var isPresent bool
-	err = s.machine.Read(func(state *State) (err error) {
-		isPresent, err = state.checkCheckIn(command.Round, &command.CheckIn)
-		return err
-	})
-	if err == nil && !isPresent {
-		err = call.SignalDuring(protocol.QueueSignalInterval, func() error { return s.propose(ctx, command, nil) })
-	}
-	if err == nil {
-		s.board.ReleaseIfCrowded(call, protocol.Cursor{Round: command.Round, Phase: protocol.PhaseUpload})
-	}
-	return err
 }
 
 func (s *Service) serveInclusion(ctx context.Context, call *httpapi.Call) error {

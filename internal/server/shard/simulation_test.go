@@ -208,8 +208,12 @@ func (s *simulation) sendRequest(r request, state *State) {
 	}
 	if isPresent, err := state.checkCheckIn(r.round, &command.CheckIn); isPresent || err != nil {
 		onAnswer(err)
-	} else {
+	} else if s.random.DrawEvent(0.2) {
 		s.group.Propose(command, nil, onAnswer)
+	} else { // the meter learns the verdict from a later request
+		conflicting := command.CheckIn
+		conflicting.Commitment[0] ^= 1
+		s.group.Propose(&addCheckIns{r.round, []protocol.CheckIn{command.CheckIn, conflicting}}, nil, nil)
 	}
 }
 

@@ -6,7 +6,6 @@
 package shard
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -36,8 +35,28 @@ type State struct {
 	unconfirmed    meterSet // uploads in the sum whose receipts wait for the coordinator; see receipts.go
 	participations participationTable
 
-	rosterIndexes map[identity.MeterID]int
-	receiptCount  int // of the uploads in the sum, confirmed or not
+	rosterIndex
+}
+
+// rosterIndex is derived from the roster, so that no frequent request has to iterate over it.
+type rosterIndex struct {
+	rosterIndexes      map[identity.MeterID]int
+	encodedMeterIDs    []byte      // in order of arrival
+	closedRosterDigest wire.Digest // see [State.hashRosterPrefix]; zero until check-in has closed
+	receiptBitmap      []byte      // see [control.Checkpoint]
+	receiptCount       int         // of the uploads in the sum, confirmed or not
+}
+
+func newRosterIndex() rosterIndex { return rosterIndex{rosterIndexes: map[identity.MeterID]int{}} }
+
+func (r *rosterIndex) indexMeter(meterID identity.MeterID, index int) {
+	r.rosterIndexes[meterID], r.encodedMeterIDs = index, wire.Append(r.encodedMeterIDs, &meterID)
+}
+
+func (r *rosterIndex) indexRecord(index int) {
+	r.receiptBitmap = append(r.receiptBitmap, make([]byte, max(index/8+1-len(r.receiptBitmap), 0))...)
+	r.receiptBitmap[index/8] |= 1 << (index % 8)
+	r.receiptCount++
 }
 
 // terms is what a directive implies for checking requests. It is immutable.
@@ -51,7 +70,7 @@ type terms struct {
 func newState(index int, authority identity.PublicKey) *State {
 	return &State{
 		index: index, authority: authority, directive: new(control.Directive),
-		unconfirmed: meterSet{}, participations: participationTable{}, rosterIndexes: map[identity.MeterID]int{},
+		unconfirmed: meterSet{}, participations: participationTable{}, rosterIndex: newRosterIndex(),
 	}
 }
 
@@ -115,11 +134,12 @@ func (s *State) codeVersion1(c *wire.Codec) {
 // rebuild derives the fields that a snapshot omits.
 func (s *State) rebuild(sum []byte) (err error) {
 	for index, entry := range s.roster {
-		s.rosterIndexes[entry.Credential.MeterID] = index
+		s.indexMeter(entry.Credential.MeterID, index)
 		if entry.Record != nil {
-			s.receiptCount++
+			s.indexRecord(index)
 		}
 	}
+	s.indexClosedRoster()
 	if s.terms, err = deriveTerms(s.directive, s.authority); err == nil && s.terms.parameters != nil {
 		s.sum, err = s.terms.parameters.ParseSum(sum)
 	} else if err == nil && len(sum) > 0 {
@@ -138,11 +158,17 @@ func (s *State) findEntry(meterID identity.MeterID) *protocol.RosterEntry {
 	return nil
 }
 
+func (s *State) addRosterEntry(entry protocol.RosterEntry) {
+	s.indexMeter(entry.Credential.MeterID, len(s.roster))
+	s.roster = append(s.roster, entry)
+}
+
 // addRecord stores a copy of the record of an upload that has been added to the sum.
 func (s *State) addRecord(record protocol.Record) {
 	record.Counts = slices.Clone(record.Counts)
-	s.findEntry(record.MeterID).Record = &record
-	s.receiptCount++
+	index := s.rosterIndexes[record.MeterID]
+	s.roster[index].Record = &record
+	s.indexRecord(index)
 }
 
 // checkCheckIn reports whether checkIn is already in the roster, or returns why it cannot be added.
@@ -196,18 +222,6 @@ func (s *State) checkUpload(receipt *protocol.Receipt) (isCommitted bool, err er
 	return true, nil
 }
 
-// listRange returns a copy of the roster entries of one range, sorted by meter ID.
-func (s *State) listRange(rangeIndex int) []protocol.RosterEntry {
-	var entries []protocol.RosterEntry
-	for _, entry := range s.roster {
-		if protocol.AssignPartition(entry.Credential.MeterID, s.directive.Announcement.RangeCount) == rangeIndex {
-			entries = append(entries, entry)
-		}
-	}
-	slices.SortFunc(entries, func(a, b protocol.RosterEntry) int { return cmp.Compare(a.Credential.MeterID, b.Credential.MeterID) })
-	return entries
-}
-
 // summarizeRoster returns the closed roster of round.
 func (s *State) summarizeRoster(round protocol.RoundID) (*control.Roster, error) {
 	if err := s.getCursor().RequireReached(protocol.Cursor{Round: round, Phase: protocol.PhaseRoster}); err != nil {
@@ -215,8 +229,16 @@ func (s *State) summarizeRoster(round protocol.RoundID) (*control.Roster, error)
 	}
 	announcement := &s.directive.Announcement
 	roster := &control.Roster{Size: len(s.roster), Tickets: s.tickets}
-	for rangeIndex := s.index; rangeIndex < announcement.RangeCount; rangeIndex += len(announcement.Directory.Shards) {
-		roster.Digests = append(roster.Digests, s.terms.round.HashRoster(s.listRange(rangeIndex)))
+	if announcement.RangeCount == 0 {
+		return roster, nil
+	}
+	ranges := s.listRangeMembers()
+	for rangeIndex := s.index; rangeIndex < len(ranges); rangeIndex += len(announcement.Directory.Shards) {
+		entries := make([]protocol.RosterEntry, len(ranges[rangeIndex]))
+		for index, meterID := range ranges[rangeIndex] {
+			entries[index] = *s.findEntry(meterID)
+		}
+		roster.Digests = append(roster.Digests, s.terms.round.HashRoster(entries))
 	}
 	return roster, nil
 }

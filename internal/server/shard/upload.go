@@ -84,7 +84,7 @@ func (s *Service) verifyRecord(current terms, record *protocol.Record) (signingK
 	if err != nil {
 		return signingKey, err
 	}
-	if entry == nil || !entry.Credential.SigningKey.Verify(current.round.HashRecord(current.certificateDigest, record), record.Signature) {
+	if entry == nil || !s.recordSignatures.verifySignature(entry.Credential.SigningKey, current.round.HashRecord(current.certificateDigest, record), record.Signature) {
 		return signingKey, protocol.Errorf(protocol.Unauthorized,
 			"the record is not signed for the certificate of round %v by meter %d of this shard's roster", current.round.ID, record.MeterID)
 	}
@@ -155,34 +155,49 @@ func (s *Service) receiveCiphertext(ctx context.Context, call *httpapi.Call, rec
 	return err
 }
 
-// acceptUpload verifies and commits a complete transfer. It accuses the meter only if the fault is in bytes
-// that it signed. Any other bytes may come from a third party, and are only discarded.
+// acceptUpload verifies and commits a complete transfer.
 func (s *Service) acceptUpload(ctx context.Context, current uploadTerms, running *attempt, transfer *transfer) error {
+	record, ciphertext := &running.record, transfer.getCiphertext()
+	// A valid proof implies that the ciphertext has the record's hash and is well-formed.
+	err := s.verifier.verifyProof(current.statement, &running.transcript, ciphertext, transfer.getProof())
+	if err == nil && !bytes.Equal(current.parameters.Counts(ciphertext), record.Counts) {
+		err = errCountMismatch
+	}
+	if err != nil {
+		return s.diagnoseFailure(current.terms, running, transfer, err)
+	}
+	transfer.leaveWindow()
+	s.transfers.pacer.RecordCompletion()
+	switch err = s.commitUpload(ctx, current.terms, record, ciphertext); {
+	case err == nil:
+		s.attempts.forgetCommitted(current.round.ID, running)
+	case errors.Is(err, errHeaderMismatch):
+		return s.diagnoseFailure(current.terms, running, transfer, err)
+	}
+	return err
+}
+
+var errCountMismatch = errors.New("its count coefficients differ from the record's")
+
+// diagnoseFailure returns the refusal of a transfer that has failed a check. It accuses the meter only if the
+// fault is in bytes that it signed. Any other bytes may come from a third party, and are only discarded.
+func (s *Service) diagnoseFailure(current terms, running *attempt, transfer *transfer, failure error) error {
 	record, ciphertext := &running.record, transfer.getCiphertext()
 	if sha256.Sum256(ciphertext) != record.CiphertextHash {
 		return protocol.Errorf(protocol.Malformed, "ciphertext of meter %d: its hash differs from the record's", record.MeterID)
 	}
-	if err := checkCiphertext(current.terms, record, ciphertext); err != nil {
-		return s.refuseInvalidUpload(current.round.ID, running, err)
-	}
-	err := s.verifier.verifyProof(current.statement, &running.transcript, ciphertext, transfer.getProof())
-	switch {
-	case err == nil:
-		transfer.leaveWindow()
-		s.transfers.pacer.RecordCompletion()
-		err = s.commitUpload(ctx, current.terms, record, ciphertext)
-	case errors.Is(err, validity.ErrEquation):
-		return s.refuseInvalidUpload(current.round.ID, running, err)
-	case current.parameters.HashHeaders(ciphertext) != record.HeaderHash:
-		err = errHeaderMismatch
-	default:
-		return protocol.Errorf(protocol.Malformed, "proof of meter %d: %v", record.MeterID, err)
-	}
-	if errors.Is(err, errHeaderMismatch) {
+	switch err := current.parameters.CheckCiphertext(ciphertext); {
+	case err != nil:
+		failure = err
+	case !bytes.Equal(current.parameters.Counts(ciphertext), record.Counts):
+		failure = errCountMismatch
+	case errors.Is(failure, errHeaderMismatch) || current.parameters.HashHeaders(ciphertext) != record.HeaderHash:
 		s.transfers.ban(transfer)
-		return s.refuseInvalidUpload(current.round.ID, running, err)
+		failure = errHeaderMismatch
+	case !errors.Is(failure, validity.ErrEquation):
+		return protocol.Errorf(protocol.Malformed, "proof of meter %d: %v", record.MeterID, failure)
 	}
-	return err
+	return s.refuseInvalidUpload(current.round.ID, running, failure)
 }
 
 func (s *Service) refuseInvalidUpload(round protocol.RoundID, running *attempt, cause error) error {
@@ -191,14 +206,4 @@ func (s *Service) refuseInvalidUpload(round protocol.RoundID, running *attempt, 
 	s.activity.endUpload(round, meterID)
 	s.faults.addFaults(control.MeterFault{MeterID: meterID, Kind: control.FaultInvalidUpload, Round: round})
 	return protocol.Errorf(protocol.InvalidUpload, "ciphertext of meter %d: %v", meterID, cause)
-}
-
-func checkCiphertext(current terms, record *protocol.Record, ciphertext []byte) error {
-	if err := current.parameters.CheckCiphertext(ciphertext); err != nil {
-		return err
-	}
-	if !bytes.Equal(current.parameters.Counts(ciphertext), record.Counts) {
-		return errors.New("its count coefficients differ from the record's")
-	}
-	return nil
 }
