@@ -80,7 +80,7 @@ an injected fault, so I attribute this to the network.
 3. **With seed 702, `simulate` failed because one fault never started.** It was due at 52% of the releases. All key holders were paused for
    0.6 s then, and the injector ignores the messages of paused members although they arrive later. The run was not repeated.
 4. **A re-elected coordinator leader needed 26 s to lead again**, in the third round on 4ce9bf1. One follower needed a 277 MB snapshot, and
-   the link to the other had just timed out. Uploads continued, but `status` showed no receipts meanwhile. I did not establish the cause.
+   the link to the other had just timed out. Uploads continued, but `status` showed no receipts meanwhile. I did not establish the cause; [a later experiment](coordinator-recovery.md) found a likely one.
 5. **Round 11 of seed 745 gave receipts to only 0.944 of the eligible meters.** The scenario sets no limit. About 38 meters missed a check-in of 1.6 s,
    probably because one replica had been partitioned less than a second before it began. The other 399 rounds are at or above 0.98.
 
