@@ -20,6 +20,9 @@ import (
 const (
 	// maxQueueWeight is the length of a long queue, in units of the window. It covers minReturnDelay.
 	maxQueueWeight = 4 * windowSize
+	// slotsPerBuffer lets uploads on slow links, which hold their buffers for many seconds, overflow to disk.
+	// With the default limits, a replica then has about as many transfers as connections.
+	slotsPerBuffer = 2
 	// minReturnDelay keeps a meter from spending the replica's time on its returns.
 	minReturnDelay = time.Second
 )
@@ -42,7 +45,8 @@ func (s *Service) checkQueue(meterID identity.MeterID) error {
 }
 
 // admitUpload is [transferTable.admit] with a return time for a meter that finds no room.
-func (s *Service) admitUpload(ctx context.Context, cursor protocol.Cursor, running *attempt, sizes transferSizes, slotCount int) (offset int, err error) {
+func (s *Service) admitUpload(ctx context.Context, cursor protocol.Cursor, running *attempt, sizes transferSizes, stolenKeyBound int) (offset int, err error) {
+	slotCount := stolenKeyBound + slotsPerBuffer*(s.transfers.bufferSize/sizes.getTotal())
 	if offset, err = s.transfers.admit(ctx, cursor, running, sizes, slotCount); protocol.GetCode(err) == protocol.Overloaded && ctx.Err() == nil {
 		err = s.deferUpload(running.record.MeterID, err.Error())
 	}

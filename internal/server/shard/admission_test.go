@@ -15,9 +15,10 @@ import (
 var uploadCursor = protocol.Cursor{Round: 1, Phase: protocol.PhaseUpload}
 
 func newUploadingService(t *testing.T) *Service {
-	s := NewService(0, identity.PublicKey{}, nil, 320<<20, t.TempDir(), nil)
+	s := NewService(0, identity.PublicKey{}, nil, 1600*100, t.TempDir(), nil) // as many buffers as by default
 	s.activity.reset(uploadCursor)
 	s.transfers.reset(uploadCursor)
+	t.Cleanup(func() { s.transfers.reset(protocol.Cursor{}) })
 	return s
 }
 
@@ -33,8 +34,8 @@ func (s *Service) runRequest(meterID identity.MeterID, step func() error) time.D
 
 // The replica's cores are a model in virtual time, and its admission is real.
 func TestThroughputIsFlatAtTenTimesTheCapacity(t *testing.T) {
-	const coreCount, workTime = 8, 30 * time.Second
-	for _, test := range []struct{ capacity, loadFactor int }{{300, 1}, {300, 10}, {1500, 2}, {1500, 10}} {
+	const coreCount, workTime, slowTransferTime = 8, 30 * time.Second, 15 * time.Second
+	for _, test := range []struct{ capacity, loadFactor, slowPercent int }{{300, 1, 0}, {300, 10, 0}, {1500, 2, 0}, {1500, 10, 0}, {1500, 10, 15}} {
 		synctest.Test(t, func(t *testing.T) {
 			var (
 				s, start, cores           = newUploadingService(t), time.Now(), make(chan struct{}, coreCount)
@@ -56,6 +57,9 @@ func TestThroughputIsFlatAtTenTimesTheCapacity(t *testing.T) {
 					}
 					_, entry, err := s.transfers.acquire(t.Context(), running.getID(), 0)
 					requireNoError(err)
+					if int(meterID%100) < test.slowPercent {
+						time.Sleep(slowTransferTime)
+					}
 					s.transfers.finishReading(entry, entry.getTotal())
 					cores <- struct{}{}
 					time.Sleep(coreCount * time.Second / time.Duration(test.capacity))
@@ -78,7 +82,7 @@ func TestThroughputIsFlatAtTenTimesTheCapacity(t *testing.T) {
 			meters.Wait()
 			elapsed, meanDeferralCount := time.Since(start), float64(deferralCount.Load())/float64(meterCount)
 			t.Logf("%+v: %v, %.2f deferrals and %v in the queue per meter", test, elapsed, meanDeferralCount, time.Duration(queuedTime.Load())/time.Duration(meterCount))
-			if elapsed > workTime*11/10 || meanDeferralCount > 2 {
+			if elapsed > workTime*11/10+time.Duration(min(test.slowPercent, 1))*slowTransferTime || meanDeferralCount > 2 {
 				t.Errorf("%+v: %v of work took %v, with %.2f deferrals per meter", test, workTime, elapsed, meanDeferralCount)
 			}
 		})

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"runtime"
 	"testing"
 
 	"blindcohort/internal/identity"
@@ -28,6 +29,10 @@ func BenchmarkLargeRoster(b *testing.B) {
 	}
 	s.indexClosedRoster()
 	checkpoint := s.newCheckpoint()
+	var memory runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&memory)
+	b.Logf("the state takes %d MiB, and its snapshot %d MiB", memory.HeapAlloc>>20, wire.MeasureSize(s)>>20)
 	for name, operation := range map[string]func(){
 		"checkpoint": func() { s.compareCheckpoint(id, &checkpoint) },
 		"roster":     func() { _, _ = s.summarizeRoster(id) },

@@ -36,8 +36,8 @@ const (
 // losing it costs only retransmission.
 //
 // A stolen meter can hold its transfer for the whole phase, and is indistinguishable from a meter on a
-// slow link. No eviction order separates the two, so the table has one slot on disk for each stolen key
-// of the policy in addition to its buffers. Honest meters then always have bufferSize bytes of capacity.
+// slow link. No eviction order separates the two, so the table has one more slot on disk for each stolen
+// key of the policy. Honest meters then always have all buffers and the other slots.
 type transferTable struct {
 	spillDirectory string
 	loadWindow     *semaphore.Weighted // bounds the spilled transfers that are in memory
