@@ -11,7 +11,7 @@ import (
 // budget, which follows from the configured limits. GOGC and GOMEMLIMIT override it.
 func TuneRuntime(config *Config) {
 	const (
-		baseSize       = 300 << 20 // the log's buffers and the replicated state
+		baseSize       = 400 << 20 // the log's buffers, and the state and snapshot of a roster of 300,000
 		connectionSize = 48 << 10
 		// coordinatorSize holds the 385 MiB of a round's sealed shares, stored or in transit, and the log's buffers.
 		coordinatorSize = 576 << 20
