@@ -38,6 +38,7 @@ Three smaller faults had the same cause:
 ## Result
 
 `TestRoundCompletesDespiteOneFailedLink` ran once, with 600 meters and one shard, on a machine shared with other jobs. Every round had all 600 receipts and exact totals.
+The two long ones include a fixed delay of 8 s, which was [shortened later](closing-rules.md#delays-after-faults).
 
 | Cut | Round |
 | --- | --- |

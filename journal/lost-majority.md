@@ -96,3 +96,8 @@ been published, so it could still be called refused, but that trusts the shards'
 models in their directive, but not the optimizer's state, so only a backup can restore training.
 
 The effect is a new command, because stored logs must keep replaying the old one. `receipt verify` now says that a round had no result only if the history says so.
+
+An independent test then found the same wrong answer by another path. With copies older than the share lifetime, the new leader abandoned the round as expired
+before it had asked any shard. Relabeling the outcome afterwards would not have been enough, because the abandonment also gives the old models a version that
+the lost state had used. A leader now ends no round, by timeout, expiry, replacement or an operator's request, before one shard has passed a comparison in its term. Waiting for
+all shards was rejected, since a dead shard would then make a round impossible to abandon.

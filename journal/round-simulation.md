@@ -26,7 +26,7 @@ a restored replica equals the original, and a refused or repeated command change
 
 Commands verify no cryptography, so in the coordinator's simulation a signature is the digest that it
 signs. Not covered: the HTTP handlers, the real key holder loop (it is modelled) and the driver's timing.
-Most of the bugs below were in exactly those parts.
+Most of the bugs below were in exactly those parts. The last two were [covered later](planner.md).
 
 ## Results
 

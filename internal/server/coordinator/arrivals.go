@@ -56,3 +56,12 @@ func (a *arrivalTracker) hasStalled(period time.Duration, maxCount float64) bool
 	}
 	return false
 }
+
+// hasStopped notices an abrupt end, such as that of a queue, sooner than [arrivalTracker.hasStalled] does. It
+// takes the part of period, but at least minPeriod, in which hasStalled would permit 8 arrivals, and permits a
+// quarter of them.
+func (a *arrivalTracker) hasStopped(minPeriod, period time.Duration, maxCount float64) bool {
+	const significantCount = 8
+	part := min(max(float64(minPeriod)/float64(period), significantCount/maxCount), 1)
+	return a.hasStalled(time.Duration(part*float64(period)), part*maxCount/4)
+}

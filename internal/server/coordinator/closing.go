@@ -85,15 +85,17 @@ func (p *planner) chooseUploadEnd(state *State, seen *observations) transition {
 	isEnough, isOverdue := shards.receiptCount >= minCount, age >= schedule.UploadWindow
 
 	activeCount := shards.activeUploadCount + shards.deferredCount
-	quietPeriod := computeQuietPeriod(schedule.StallTimeout, rosterSize-shards.receiptCount-activeCount, rosterSize)
-	period, stalledCount := max(limitIfOverdue(quietPeriod, isOverdue), age/20), stalledUploadFraction*float64(rosterSize)
-	if float64(shards.finishingUploadCount+shards.deferredCount) > stalledCount {
+	quietPeriod := limitIfOverdue(computeQuietPeriod(schedule.StallTimeout, rosterSize-shards.receiptCount-activeCount, rosterSize), isOverdue)
+	period, stalledCount := max(quietPeriod, age/20), stalledUploadFraction*float64(rosterSize)
+	areManyFinishing := float64(shards.finishingUploadCount+shards.deferredCount) > stalledCount
+	if areManyFinishing {
 		period = max(period, minFinishingPeriod, age/4)
 	}
-	if !isEnough {
-		stalledCount = 0
+	hasStalled := p.arrivals.hasStalled(period, 0)
+	if isEnough {
+		hasStalled = p.arrivals.hasStalled(period, stalledCount) || !areManyFinishing && p.arrivals.hasStopped(quietPeriod, period, stalledCount)
 	}
-	hasStalled := !shards.isFailingOver && p.arrivals.hasStalled(period, stalledCount)
+	hasStalled = hasStalled && !shards.isFailingOver
 	hasFewActive := float64(activeCount) <= maxActiveFraction*float64(rosterSize)
 	switch {
 	case shards.receiptCount == rosterSize:

@@ -44,7 +44,7 @@ func findCommand(s *State, startSeconds float64, observe func(seconds float64, s
 
 func checkClosingTime(t *testing.T, actual, expected float64) {
 	t.Helper()
-	if math.Abs(actual-expected) > 0.2+expected/100 {
+	if math.Abs(actual-expected) > 0.2+expected/500 {
 		t.Errorf("the phase ends after %g s, expected %g s", actual, expected)
 	}
 }
@@ -198,6 +198,28 @@ func TestFailoverTimer(t *testing.T) {
 			if age != test.expected {
 				t.Errorf("the failover lasts %v, expected %v", age, test.expected)
 			}
+		})
+	}
+}
+
+func TestLargeUploadClosesSoonAfterAnAbruptEnd(t *testing.T) {
+	const rosterSize = 300_000
+	for name, test := range map[string]struct {
+		stragglersPerSecond float64
+		expected            float64
+	}{
+		"no stragglers":                     {0, 101},
+		"a few stragglers":                  {10, 101},
+		"stragglers near the stalled rate":  {30, 105.2},
+		"stragglers above the stalled rate": {100, 130.8},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newPhaseState(protocol.PhaseUpload)
+			s.round.committee.RosterSize = rosterSize
+			_, actual := findCommand(s, 0, func(seconds float64, seen *observations) {
+				seen.shards.receiptCount = countArrivals(seconds, 100, rosterSize*97/100) + int(min(max(seconds-100, 0), 30)*test.stragglersPerSecond)
+			})
+			checkClosingTime(t, actual, test.expected)
 		})
 	}
 }
