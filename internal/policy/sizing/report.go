@@ -15,8 +15,8 @@ const (
 	// ServerCoreCount is the size of the machines to which the capacities apply. Each runs one replica of one
 	// shard, and the first three also run the coordinator.
 	ServerCoreCount = 8
-	// ShardUploadsPerSecond is the rate that one shard sustains while one of its replicas is down; see
-	// docs/performance.md.
+	// ShardUploadsPerSecond is a tenth below the rate that one shard sustained while one of its servers was
+	// down. A second shard on the same servers added nothing; see docs/performance.md.
 	ShardUploadsPerSecond = 2000
 	// ShardMeterLimit is the most meters per round that one shard should serve, which bounds its memory.
 	ShardMeterLimit = 300_000
