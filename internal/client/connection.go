@@ -13,10 +13,12 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"blindcohort/internal/coalesce"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/sendqueue"
 )
 
 const (
@@ -68,7 +70,10 @@ func (c *Client) connect(ctx context.Context, address string, timeout time.Durat
 
 // close drops the connection without a TLS close_notify, which could block. Every body has a length,
 // so truncation is detected without it.
-func (c *connection) close() { _ = c.socket.Close() }
+func (c *connection) close() {
+	c.socket.lostSize.CompareAndSwap(0, int64(sendqueue.CountUnacknowledgedBytes(c.socket.Conn)))
+	_ = c.socket.Close()
+}
 
 // exchange sends request and reads its response. The connection is reusable if keepAlive is true.
 func (c *connection) exchange(ctx context.Context, request *Request, timeout time.Duration) (response Response, keepAlive bool, err error) {
@@ -192,6 +197,9 @@ type socket struct {
 	grace    time.Duration // added to the timeout of the next read
 	onIdle   func()        // unless nil, is called between the slices of a long read
 	timedOut bool
+
+	writtenSize int
+	lostSize    atomic.Int64 // the part of writtenSize that was not acknowledged when the socket was closed
 }
 
 func (s *socket) Read(buffer []byte) (int, error) {
@@ -220,7 +228,7 @@ func (s *socket) Write(buffer []byte) (int, error) {
 			return written, err
 		}
 		size, err := s.Conn.Write(buffer[written:])
-		written += size
+		written, s.writtenSize = written+size, s.writtenSize+size
 		if size == 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
 			return written, err
 		}

@@ -43,6 +43,7 @@ type Session struct {
 	isDescending bool // the order of failover, which is random so that a replica's meters split among the others
 	connection   *connection
 	timeoutCount int
+	sentSize     int       // over the closed connections
 	returnTime   time.Time // of the last successful response, if it had one
 }
 
@@ -65,8 +66,18 @@ func (s *Session) SetAddresses(addresses []string) {
 func (s *Session) Close() {
 	if s.connection != nil {
 		s.connection.close()
+		s.sentSize += s.connection.socket.writtenSize - int(s.connection.socket.lostSize.Load())
 		s.connection = nil
 	}
+}
+
+// CountSentBytes returns the bytes that the session has sent since it moved to its group. Those of a closed
+// connection count only if the replica's side had acknowledged them.
+func (s *Session) CountSentBytes() int {
+	if s.connection == nil {
+		return s.sentSize
+	}
+	return s.sentSize + s.connection.socket.writtenSize
 }
 
 // DrawReplica makes the next request go to a random replica. Without it, the sessions that left a

@@ -47,7 +47,8 @@ type proofState struct {
 	isNextCounted bool
 	// attempts holds the running attempt on each replica, by its nonce. A meter that returns to a replica
 	// continues there, so a bad link costs one attempt per replica however often it fails.
-	attempts map[wire.Digest]*attempt
+	attempts  map[wire.Digest]*attempt
+	transfers transferTotals
 }
 
 // attempt is one run of the proof with one replica.
@@ -222,10 +223,11 @@ func (m *Meter) runAttempt(ctx context.Context, a *attempt) (*protocol.UploadSta
 	ciphertextOffset := min(admission.Offset, len(pending.Ciphertext))
 	proofOffset := min(admission.Offset-ciphertextOffset, len(proof))
 	status := new(protocol.UploadStatus)
-	return status, m.tryRequest(ctx, client.Request{
+	request := client.Request{
 		Route:      protocol.RouteCiphertext,
 		Arguments:  []any{m.ledger.LastRound, id.MeterID, pending.Record.CiphertextHash, wire.Digest(id.ProjectionSeed), ciphertextOffset + proofOffset},
 		Body:       [][]byte{pending.Ciphertext[ciphertextOffset:], proof[proofOffset:]},
 		IsSignaled: true,
-	}, status)
+	}
+	return status, m.measureUplink(func() error { return m.tryRequest(ctx, request, status) })
 }

@@ -26,11 +26,12 @@ type Ledger struct {
 	LastRound protocol.RoundID  // the last round in which the meter encrypted
 	Pending   *PendingUpload    // the upload of LastRound, until its outcome is known
 	Receipt   *protocol.Receipt // the most recent receipt
+	Uplink    *Uplink           // of the upload of LastRound, or nil
 
 	isVersion1, isVersion2 bool // the formats of earlier releases
 }
 
-// Version 2 added SpentDelta and the state of the proof, and version 3 TaskChargeCount.
+// Version 2 added SpentDelta and the state of the proof, and version 3 TaskChargeCount and Uplink.
 const ledgerVersion = 3
 
 // PendingUpload is an upload whose outcome is unknown. The meter resends exactly these bytes.
@@ -76,6 +77,7 @@ func (l *Ledger) Code(c *wire.Codec) {
 		return
 	}
 	c.Int(&l.TaskChargeCount)
+	wire.Optional(c, &l.Uplink)
 }
 
 // Code implements [wire.Message] for the fields of version 1. [Ledger.Code] codes the others.
@@ -118,7 +120,7 @@ func (l Ledger) charge(round protocol.RoundID, terms *policy.Policy) (Ledger, er
 	l.SpentRho += cost
 	l.LifetimeRho += cost
 	l.TaskChargeCount++
-	l.LastRound = round
+	l.LastRound, l.Uplink = round, nil
 	return l, nil
 }
 

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"sync"
@@ -21,6 +20,7 @@ import (
 	"blindcohort/internal/learning/optimizer"
 	"blindcohort/internal/meter"
 	"blindcohort/internal/meter/store"
+	"blindcohort/internal/nettest"
 	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/protocoltest"
@@ -32,60 +32,7 @@ import (
 const (
 	day, month      = 24 * time.Hour, 30 * 24 * time.Hour
 	maxMonthlyBytes = 1_000_000
-	// The IPv4 and TCP headers of a segment and its acknowledgment, and of opening and closing a connection.
-	segmentOverhead, connectionOverhead = 2 * 52, 2*60 + 5*52
 )
-
-// countingNetwork is a listener in memory that counts the bytes of its connections.
-type countingNetwork struct {
-	accepted  chan net.Conn
-	closed    chan struct{}
-	byteCount atomic.Int64
-	// dropTime, unless zero, is the silence after which a router discards a connection's bytes.
-	dropTime time.Duration
-}
-
-func (n *countingNetwork) Addr() net.Addr { return new(net.TCPAddr) }
-
-func (n *countingNetwork) Close() error {
-	close(n.closed)
-	return nil
-}
-
-func (n *countingNetwork) Accept() (net.Conn, error) {
-	select {
-	case conn := <-n.accepted:
-		return conn, nil
-	case <-n.closed:
-		return nil, net.ErrClosed
-	}
-}
-
-func (n *countingNetwork) dial(context.Context, string) (net.Conn, error) {
-	local, localRelay := net.Pipe()
-	remote, remoteRelay := net.Pipe()
-	var lastUnix atomic.Int64
-	lastUnix.Store(time.Now().Unix())
-	relay := func(destination, source net.Conn) {
-		defer destination.Close()
-		for buffer := make([]byte, 1448); ; {
-			size, err := source.Read(buffer)
-			if err != nil {
-				return
-			}
-			n.byteCount.Add(int64(size + segmentOverhead))
-			if n.dropTime == 0 || time.Since(time.Unix(lastUnix.Load(), 0)) < n.dropTime {
-				lastUnix.Store(time.Now().Unix())
-				_, _ = destination.Write(buffer[:size]) // the next read fails too
-			}
-		}
-	}
-	go relay(localRelay, remoteRelay)
-	go relay(remoteRelay, localRelay)
-	n.byteCount.Add(connectionOverhead)
-	n.accepted <- remote
-	return local, nil
-}
 
 // idleOptions describes a server without an open round, and its one meter.
 type idleOptions struct {
@@ -97,7 +44,7 @@ type idleOptions struct {
 }
 
 type idleFixture struct {
-	*countingNetwork
+	*nettest.Network
 	t         *testing.T
 	issuer    *authority.Authority
 	board     *httpapi.Board
@@ -115,8 +62,8 @@ func startIdleFixture(t *testing.T, options idleOptions) *idleFixture {
 	node, err := identity.ParseNode(certificate, issuer.Trust())
 	releasedtest.Check(t, err)
 	f := &idleFixture{
-		countingNetwork: &countingNetwork{accepted: make(chan net.Conn), closed: make(chan struct{}), dropTime: options.dropTime},
-		t:               t, issuer: issuer, board: httpapi.NewBoard(), mux: http.NewServeMux(), checkedIn: make(chan struct{}, 1),
+		Network: nettest.NewNetwork(options.dropTime),
+		t:       t, issuer: issuer, board: httpapi.NewBoard(), mux: http.NewServeMux(), checkedIn: make(chan struct{}, 1),
 	}
 	admission := httpapi.NewAdmission(100)
 	if options.isCrowded {
@@ -143,7 +90,7 @@ func startIdleFixture(t *testing.T, options idleOptions) *idleFixture {
 	}
 	m, err := meter.New(meter.Config{
 		Keys: keys, Credential: credential, Trust: issuer.Trust(), Servers: []string{"shard-0-0.example:7400"}, Store: new(store.Memory),
-		Network: client.Options{Dial: f.dial}, OnIdle: options.onIdle,
+		Network: client.Options{Dial: f.Dial}, OnIdle: options.onIdle,
 	})
 	releasedtest.Check(t, err)
 	var running sync.WaitGroup
@@ -204,9 +151,9 @@ func (f *idleFixture) getStatus() (status control.ReplicaStatus) {
 func (f *idleFixture) checkMonthlyTraffic() {
 	f.t.Helper()
 	time.Sleep(time.Second)
-	f.byteCount.Store(0)
+	startCount := f.CountBytes()
 	time.Sleep(month)
-	byteCount := f.byteCount.Load()
+	byteCount := f.CountBytes() - startCount
 	if f.t.Logf("%d bytes in a month", byteCount); byteCount > maxMonthlyBytes {
 		f.t.Errorf("the meter used %d bytes in a month, expected at most %d", byteCount, maxMonthlyBytes)
 	}

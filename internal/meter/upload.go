@@ -69,14 +69,11 @@ func (m *Meter) finishUpload(ctx context.Context) error {
 		}
 		err = sendUpload(ctx)
 	}
-	ledger := m.ledger
-	switch code := protocol.GetCode(err); {
-	case err == nil:
-		ledger.Receipt = receipt
-	case code != protocol.Closed && code != protocol.NotFound && code != protocol.Conflict:
+	if code := protocol.GetCode(err); err != nil && code != protocol.Closed && code != protocol.NotFound && code != protocol.Conflict {
 		return err // only those codes say that the round does not include this upload
 	}
-	ledger.Pending = nil
+	ledger := m.ledger
+	ledger.endUpload(receipt)
 	m.proof.erase()
 	return m.saveLedger(ledger)
 }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/sendqueue"
 )
 
 // A meter makes about ten requests per round, and a key holder about a hundred.
@@ -27,6 +28,8 @@ const (
 	// maxComputeQueueLength is how many computations may wait per slot before new connections are deferred.
 	// That many handshakes take 0.15 s, and stay within a meter's timeout on a tenth of a core.
 	maxComputeQueueLength = 512
+	// maxUnsentSize keeps the kernel from buffering megabytes for each client that reads slowly.
+	maxUnsentSize = 32 << 10
 	// deferralWriteTimeout matters only for a connection without a send buffer.
 	deferralWriteTimeout = 10 * time.Millisecond
 )
@@ -93,7 +96,7 @@ func (a *Admission) releaseComputeSlot() { <-a.computeSlots }
 
 // NewListener makes server serve meters under the admission control, and returns the listener to pass to it.
 func (a *Admission) NewListener(server *http.Server, socket net.Listener, config *tls.Config, logger *slog.Logger) net.Listener {
-	limitUnsentBytes(socket)
+	sendqueue.LimitUnsentBytes(socket, maxUnsentSize)
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		return context.WithValue(ctx, connectionKey{}, findMeterConn(conn))
 	}

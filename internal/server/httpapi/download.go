@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/sendqueue"
 )
 
 const (
@@ -37,7 +38,7 @@ func (b *Board) serveDownload(ctx context.Context, call *Call, resource Resource
 	timer.Stop()
 	var checkDrained func()
 	checkDrained = func() {
-		if conn != nil && time.Now().Before(deadline) && countUnacknowledgedBytes(conn.Conn) > smallResponseSize {
+		if conn != nil && time.Now().Before(deadline) && sendqueue.CountUnacknowledgedBytes(conn.Conn) > smallResponseSize {
 			time.AfterFunc(drainCheckInterval, checkDrained)
 		} else {
 			leaveWindow()

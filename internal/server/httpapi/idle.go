@@ -33,7 +33,11 @@ func (b *Board) ServeOutlook(ctx context.Context, call *Call) error {
 	if err := call.ReadMessage(ctx, 64, &outlook); err != nil {
 		return err
 	}
-	b.updatePublication(func(p *publication) { p.outlook = outlook })
+	b.updatePublication(func(p *publication) {
+		if p.outlook = outlook; p.directive.Announcement.Phase == protocol.PhaseIdle {
+			p.phaseStart = time.Now() // the time waited so far says nothing about the time to come
+		}
+	})
 	return nil
 }
 

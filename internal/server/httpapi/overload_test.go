@@ -5,28 +5,29 @@ import (
 	"crypto/tls"
 	"errors"
 	"log/slog"
-	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"blindcohort/internal/authority"
 	"blindcohort/internal/client"
 	"blindcohort/internal/control"
 	"blindcohort/internal/identity"
+	"blindcohort/internal/nettest"
 	"blindcohort/internal/protocol"
 )
 
 var testRound = protocol.NewRoundID(1, 1)
 
-// testServer is a board behind the admission control, on a loopback socket.
+// testServer is a board behind the admission control, on a network in memory.
 type testServer struct {
 	*Board
 	admission                       *Admission
 	route                           Router
-	address                         string
+	network                         *nettest.Network
 	clientTLS                       *tls.Config
 	handshakeCount, resumptionCount atomic.Int64
 }
@@ -39,12 +40,6 @@ func requireNoError(t *testing.T, err error) {
 }
 
 func startTestServer(t *testing.T, maxConnectionCount int) *testServer {
-	socket, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-	requireNoError(t, err)
-	return serveTestListener(t, maxConnectionCount, socket)
-}
-
-func serveTestListener(t *testing.T, maxConnectionCount int, socket net.Listener) *testServer {
 	issuer, err := authority.New()
 	requireNoError(t, err)
 	certificate, err := issuer.IssueServer("test")
@@ -53,7 +48,7 @@ func serveTestListener(t *testing.T, maxConnectionCount int, socket net.Listener
 	requireNoError(t, err)
 
 	mux, config, logger := http.NewServeMux(), node.PublicTLS(), slog.New(slog.DiscardHandler)
-	s := &testServer{Board: NewBoard(), admission: NewAdmission(maxConnectionCount), address: socket.Addr().String(), clientTLS: issuer.Trust().ClientTLS()}
+	s := &testServer{Board: NewBoard(), admission: NewAdmission(maxConnectionCount), network: nettest.NewNetwork(0), clientTLS: issuer.Trust().ClientTLS()}
 	s.route = NewRouter(mux).Require(s.admission.CheckRate)
 	s.Register(s.route)
 	s.publishPhase(protocol.PhaseCheckIn)
@@ -64,7 +59,7 @@ func serveTestListener(t *testing.T, maxConnectionCount int, socket net.Listener
 		return nil
 	}
 	server := &http.Server{Handler: mux, ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug)}
-	listener := s.admission.NewListener(server, socket, config, logger)
+	listener := s.admission.NewListener(server, s.network, config, logger)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(func() { _ = server.Close() })
 	return s
@@ -77,7 +72,7 @@ func (s *testServer) publishPhase(phase protocol.Phase) {
 }
 
 func (s *testServer) newSession(t *testing.T, intercept client.Interceptor) *client.Session {
-	session := client.New(client.Options{TLS: s.clientTLS, Intercept: intercept}).NewSession([]string{s.address})
+	session := client.New(client.Options{TLS: s.clientTLS, Dial: s.network.Dial, Intercept: intercept}).NewSession([]string{"replica.invalid:1"})
 	t.Cleanup(session.Close)
 	return session
 }
@@ -96,7 +91,7 @@ var (
 // The server has 40 connections and needs 400 ms per check-in, so it completes 100 meters a second.
 func TestThroughputStaysFlatAtTenTimesCapacity(t *testing.T) {
 	const maxConnectionCount, serviceTime, capacity = 40, 400 * time.Millisecond, 100
-	measureThroughput := func(arrivalRate int) float64 {
+	measureThroughput := func(t *testing.T, arrivalRate int) float64 {
 		const meterCount = 8 * capacity
 		s := startTestServer(t, maxConnectionCount)
 		s.route(protocol.RouteCheckIn, func(context.Context, *Call) error { time.Sleep(serviceTime); return nil })
@@ -125,67 +120,73 @@ func TestThroughputStaysFlatAtTenTimesCapacity(t *testing.T) {
 		}
 		meters.Wait()
 		// A deferral must cost no handshake, and must not look like a failure of the replica.
-		if handshakeCount, status := s.handshakeCount.Load(), s.getStatus(); handshakeCount > meterCount*21/20 || failureCount.Load() > meterCount/20 ||
+		if handshakeCount, status := s.handshakeCount.Load(), s.getStatus(); handshakeCount != meterCount || failureCount.Load() > 0 ||
 			status.BundleRequestCount != meterCount {
 			t.Errorf("%d meters at %d a second caused %d handshakes, %d failed attempts and %d bundle requests",
 				meterCount, arrivalRate, handshakeCount, failureCount.Load(), status.BundleRequestCount)
 		}
 		return meterCount / time.Since(start).Seconds()
 	}
-	atCapacity, overloaded := measureThroughput(capacity), measureThroughput(10*capacity)
+	var atCapacity, overloaded float64
+	synctest.Test(t, func(t *testing.T) { atCapacity = measureThroughput(t, capacity) })
+	synctest.Test(t, func(t *testing.T) { overloaded = measureThroughput(t, 10*capacity) })
 	t.Logf("%.0f meters a second at capacity, and %.0f at ten times that", atCapacity, overloaded)
-	if overloaded < 0.8*atCapacity {
+	if overloaded < 0.9*atCapacity {
 		t.Errorf("the throughput fell from %.0f to %.0f meters a second", atCapacity, overloaded)
 	}
 }
 
 // Most of the meters have no connection when the key appears.
 func TestDeferredMetersReturnForTheKey(t *testing.T) {
-	const maxConnectionCount, meterCount = 40, 200
-	s := startTestServer(t, maxConnectionCount)
-	uploading := protocol.Cursor{Round: testRound, Phase: protocol.PhaseUpload}
-	var checkedIn, meters sync.WaitGroup
-	s.route(protocol.RouteCheckIn, func(_ context.Context, call *Call) error {
-		s.ReleaseIfCrowded(call, uploading)
-		return nil
-	})
-	for range meterCount {
-		session := s.newSession(t, nil)
-		checkedIn.Add(1)
-		meters.Go(func() {
-			defer session.Close()
-			_, checkInErr := session.Send(t.Context(), checkInRequest)
-			checkedIn.Done()
-			var announcement protocol.Announcement
-			request := client.Request{Route: protocol.RouteAnnouncement, Arguments: []any{uploading.Round, uploading.Phase}}
-			if err := errors.Join(checkInErr, session.WaitForReturnTime(t.Context(), nil),
-				session.Poll(t.Context(), request, &announcement, func() bool { return announcement.Cursor == uploading })); err != nil {
-				t.Error(err)
-			}
+	synctest.Test(t, func(t *testing.T) {
+		const maxConnectionCount, meterCount = 40, 200
+		s := startTestServer(t, maxConnectionCount)
+		uploading := protocol.Cursor{Round: testRound, Phase: protocol.PhaseUpload}
+		var checkedIn, meters sync.WaitGroup
+		s.route(protocol.RouteCheckIn, func(_ context.Context, call *Call) error {
+			s.ReleaseIfCrowded(call, uploading)
+			return nil
 		})
-	}
-	checkedIn.Wait()
-	time.Sleep(3 * time.Second)
-	s.publishPhase(protocol.PhaseUpload)
-	if count := s.getStatus().DeferredCount; count == 0 {
-		t.Errorf("the status counts no deferred meter, expected about %d", meterCount-maxConnectionCount*3/4)
-	}
-	meters.Wait()
-	if fullCount := s.handshakeCount.Load() - s.resumptionCount.Load(); fullCount > meterCount*21/20 || s.resumptionCount.Load() == 0 {
-		t.Errorf("%d handshakes were full and %d resumed, expected one full one per meter", fullCount, s.resumptionCount.Load())
-	}
+		for range meterCount {
+			session := s.newSession(t, nil)
+			checkedIn.Add(1)
+			meters.Go(func() {
+				defer session.Close()
+				_, checkInErr := session.Send(t.Context(), checkInRequest)
+				checkedIn.Done()
+				var announcement protocol.Announcement
+				request := client.Request{Route: protocol.RouteAnnouncement, Arguments: []any{uploading.Round, uploading.Phase}}
+				if err := errors.Join(checkInErr, session.WaitForReturnTime(t.Context(), nil),
+					session.Poll(t.Context(), request, &announcement, func() bool { return announcement.Cursor == uploading })); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		checkedIn.Wait()
+		time.Sleep(3 * time.Second)
+		s.publishPhase(protocol.PhaseUpload)
+		if count := s.getStatus().DeferredCount; count == 0 {
+			t.Errorf("the status counts no deferred meter, expected about %d", meterCount-maxConnectionCount*3/4)
+		}
+		meters.Wait()
+		if fullCount := s.handshakeCount.Load() - s.resumptionCount.Load(); fullCount != meterCount || s.resumptionCount.Load() > 3*meterCount {
+			t.Errorf("%d handshakes were full and %d resumed, expected one and at most three per meter", fullCount, s.resumptionCount.Load())
+		}
+	})
 }
 
 func TestIdleConnectionMakesRoomAtTheLimit(t *testing.T) {
-	s := startTestServer(t, 1)
-	_, err := s.newSession(t, nil).Send(t.Context(), bundleRequest)
-	requireNoError(t, err)
-	start, second := time.Now(), s.newSession(t, nil)
-	if _, err := second.Try(t.Context(), bundleRequest); protocol.GetCode(err) != protocol.Overloaded {
-		t.Errorf("the second connection ended with %v, expected a deferral", err)
-	}
-	_, err = second.Send(t.Context(), bundleRequest)
-	if elapsed := time.Since(start); err != nil || elapsed < minIdleTime/2 {
-		t.Errorf("the second meter ended with %v after %v, expected success after about %v", err, elapsed, minIdleTime)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		s := startTestServer(t, 1)
+		_, err := s.newSession(t, nil).Send(t.Context(), bundleRequest)
+		requireNoError(t, err)
+		start, second := time.Now(), s.newSession(t, nil)
+		if _, err := second.Try(t.Context(), bundleRequest); protocol.GetCode(err) != protocol.Overloaded {
+			t.Errorf("the second connection ended with %v, expected a deferral", err)
+		}
+		_, err = second.Send(t.Context(), bundleRequest)
+		if elapsed := time.Since(start); err != nil || elapsed < minIdleTime/2 {
+			t.Errorf("the second meter ended with %v after %v, expected success after about %v", err, elapsed, minIdleTime)
+		}
+	})
 }

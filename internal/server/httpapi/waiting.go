@@ -40,7 +40,7 @@ func (w *waitingMeters) scheduleReturn(call *Call, current *publication, target 
 	// No phase ends before the meters that were deferred at the listener have had their turn.
 	backlogTime := getMeterConn(call.request).admission.pacer.GetBacklogTime()
 	switch {
-	case current.getOpeningDelay() > 0:
+	case current.getOutlook().OpeningUnix != 0:
 		return w.forOpening.ScheduleReturn(max(current.getOpeningDelay(), minWaitingDelay))
 	case cursor.Phase == protocol.PhaseIdle:
 		return w.forOpening.ScheduleReturn(max(age/4, minWaitingDelay))

@@ -1,0 +1,92 @@
+package meter
+
+import (
+	"context"
+	"crypto/tls"
+	"io"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"blindcohort/internal/authority"
+	"blindcohort/internal/client"
+	"blindcohort/internal/identity"
+	"blindcohort/internal/meter/store"
+	"blindcohort/internal/nettest"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/releasedtest"
+)
+
+const testUploadSize = 180 << 10
+
+// newSlowSession returns a session whose server reads bytesPerSecond, and closes the connection after transferTime.
+func newSlowSession(t *testing.T, bytesPerSecond int64, transferTime time.Duration) *client.Session {
+	issuer, err := authority.New()
+	releasedtest.Check(t, err)
+	certificate, err := issuer.IssueServer("test")
+	releasedtest.Check(t, err)
+	node, err := identity.ParseNode(certificate, issuer.Trust())
+	releasedtest.Check(t, err)
+	network := nettest.NewNetwork(0)
+	go func() {
+		conn, _ := network.Accept() // the network is never closed
+		defer conn.Close()
+		if tls.Server(conn, node.PublicTLS()).HandshakeContext(t.Context()) == nil {
+			for end := time.Now().Add(transferTime); time.Now().Before(end); time.Sleep(time.Second) {
+				_, _ = io.CopyN(io.Discard, conn, bytesPerSecond)
+			}
+		}
+	}()
+	dial := func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := network.Dial(ctx, address)
+		time.AfterFunc(transferTime, func() { _ = conn.Close() })
+		return conn, err
+	}
+	return client.New(client.Options{TLS: issuer.Trust().ClientTLS(), Dial: dial}).NewSession([]string{"replica.invalid:1"})
+}
+
+func TestMeterRemembersWeakUplink(t *testing.T) {
+	const window = 5 * time.Minute
+	round := protocol.NewRoundID(1, 1)
+	for name, test := range map[string]struct {
+		bytesPerSecond           int64
+		transferTime, outageTime time.Duration
+		hasReceipt, isTooSlow    bool
+	}{
+		"weak uplink":               {500, 30 * time.Second, 0, false, true},
+		"far slower than the fleet": {1500, 30 * time.Second, 0, false, true},
+		"nearly finished":           {5000, 30 * time.Second, 0, false, false},
+		"outage":                    {1500, 30 * time.Second, 2 * time.Minute, false, false},
+		"too short to tell":         {500, 5 * time.Second, 0, false, false},
+		"receipt after all":         {500, 30 * time.Second, 0, true, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			m := &Meter{config: Config{Store: new(store.Memory)}, shard: newSlowSession(t, test.bytesPerSecond, test.transferTime), ledger: Ledger{LastRound: round}}
+			if m.measureUplink(func() error {
+				request := client.Request{Route: protocol.RouteRecord, Arguments: []any{round}, Body: [][]byte{make([]byte, testUploadSize)}}
+				return m.tryRequest(t.Context(), request, new(protocol.UploadStatus))
+			}) == nil {
+				t.Fatalf("%s: the transfer has succeeded", name)
+			}
+			time.Sleep(test.outageTime + time.Second)
+			var ledger Ledger // as after a reboot
+			_, err := store.Load(m.config.Store, ledgerName, &ledger)
+			releasedtest.Check(t, err)
+			if test.hasReceipt {
+				ledger.endUpload(new(protocol.Receipt))
+			} else {
+				ledger.endUpload(nil)
+			}
+			if isTooSlow := ledger.isUplinkTooSlow(round+1, testUploadSize, window); isTooSlow != test.isTooSlow {
+				t.Errorf("%s: the meter stays out: %v, with %+v", name, isTooSlow, ledger.Uplink)
+			}
+			if ledger.isUplinkTooSlow(protocol.NewRoundID(2, 1), testUploadSize, window) {
+				t.Errorf("%s: the meter stays out of a new task", name)
+			}
+			if time.Sleep(maxUplinkAge); ledger.isUplinkTooSlow(round+1, testUploadSize, window) {
+				t.Errorf("%s: the meter stays out after %v", name, maxUplinkAge)
+			}
+		})
+	}
+}

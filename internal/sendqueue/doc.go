@@ -1,0 +1,3 @@
+// Package sendqueue limits and measures the kernel's send queue of a TCP socket. It does nothing on systems
+// other than Linux, and for connections that are no sockets.
+package sendqueue
