@@ -19,7 +19,7 @@ import (
 
 const (
 	// maxQueueWeight is the length of a long queue, in units of the window. It covers minReturnDelay.
-	maxQueueWeight = 4 * windowSize
+	maxQueueWeight = 8 * windowSize
 	// slotsPerBuffer lets uploads on slow links, which hold their buffers for many seconds, overflow to disk.
 	// With the default limits, a replica then has about as many transfers as connections.
 	slotsPerBuffer = 2

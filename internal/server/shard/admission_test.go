@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -34,14 +35,17 @@ func (s *Service) runRequest(meterID identity.MeterID, step func() error) time.D
 
 // The replica's cores are a model in virtual time, and its admission is real.
 func TestThroughputIsFlatAtTenTimesTheCapacity(t *testing.T) {
-	const coreCount, workTime, slowTransferTime = 8, 30 * time.Second, 15 * time.Second
-	for _, test := range []struct{ capacity, loadFactor, slowPercent int }{{300, 1, 0}, {300, 10, 0}, {1500, 2, 0}, {1500, 10, 0}, {1500, 10, 15}} {
+	const coreCount, workTime, slowTransferTime, maxWaitTime = 8, 30 * time.Second, 15 * time.Second, 4 * time.Second
+	for _, test := range []struct {
+		capacity, loadFactor, slowPercent int
+		transitTime                       time.Duration
+	}{{300, 1, 0, 0}, {300, 10, 0, 0}, {300, 10, 0, 2 * windowTimeout}, {1500, 10, 0, 0}, {1500, 10, 15, 0}} {
 		synctest.Test(t, func(t *testing.T) {
 			var (
-				s, start, cores           = newUploadingService(t), time.Now(), make(chan struct{}, coreCount)
-				meterCount                = test.capacity * int(workTime.Seconds())
-				meters                    sync.WaitGroup
-				deferralCount, queuedTime atomic.Int64
+				s, start, cores                      = newUploadingService(t), time.Now(), make(chan struct{}, coreCount)
+				meterCount                           = test.capacity * int(workTime.Seconds())
+				meters                               sync.WaitGroup
+				deferralCount, queuedTime, lateCount atomic.Int64
 			)
 			upload := func(meterID identity.MeterID) (delay time.Duration) {
 				running := &attempt{record: protocol.Record{MeterID: meterID}}
@@ -60,10 +64,20 @@ func TestThroughputIsFlatAtTenTimesTheCapacity(t *testing.T) {
 					if int(meterID%100) < test.slowPercent {
 						time.Sleep(slowTransferTime)
 					}
-					s.transfers.finishReading(entry, entry.getTotal())
-					cores <- struct{}{}
-					time.Sleep(coreCount * time.Second / time.Duration(test.capacity))
-					<-cores
+					time.Sleep(test.transitTime)
+					received, err := entry.readBody(t.Context(), func(_ context.Context, chunk []byte) (int, error) { return len(chunk), nil }, 0)
+					requireNoError(err)
+					s.transfers.finishReading(entry, received)
+					lastByteTime := time.Now()
+					requireNoError(s.transfers.runLoaded(t.Context(), entry, func() error {
+						cores <- struct{}{}
+						time.Sleep(coreCount * time.Second / time.Duration(test.capacity))
+						<-cores
+						return nil
+					}))
+					if time.Since(lastByteTime) > maxWaitTime {
+						lateCount.Add(1)
+					}
 					s.transfers.pacer.RecordCompletion()
 					s.transfers.remove(entry)
 					s.transfers.release(entry)
@@ -82,6 +96,9 @@ func TestThroughputIsFlatAtTenTimesTheCapacity(t *testing.T) {
 			meters.Wait()
 			elapsed, meanDeferralCount := time.Since(start), float64(deferralCount.Load())/float64(meterCount)
 			t.Logf("%+v: %v, %.2f deferrals and %v in the queue per meter", test, elapsed, meanDeferralCount, time.Duration(queuedTime.Load())/time.Duration(meterCount))
+			if count := lateCount.Load(); count > 0 {
+				t.Errorf("%+v: %d uploads waited more than %v after their last byte", test, count, maxWaitTime)
+			}
 			if elapsed > workTime*11/10+time.Duration(min(test.slowPercent, 1))*slowTransferTime || meanDeferralCount > 2 {
 				t.Errorf("%+v: %v of work took %v, with %.2f deferrals per meter", test, workTime, elapsed, meanDeferralCount)
 			}

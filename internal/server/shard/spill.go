@@ -79,17 +79,18 @@ func (t *transfer) readBody(ctx context.Context, read readFunc, offset int) (rec
 	return offset, err
 }
 
-// runLoaded calls work while the complete transfer is in its buffer. A spilled transfer borrows one for
-// that time, which does not depend on the meter's link. The caller holds the transfer.
+// runLoaded calls work within the commit window, while the complete transfer is in its buffer. A spilled
+// transfer borrows one for that time, which does not depend on the meter's link. The caller holds the transfer.
 func (t *transferTable) runLoaded(ctx context.Context, entry *transfer, work func() error) error {
+	weight := int64(getWindowWeight(entry.ciphertextSize))
+	if err := t.commitWindow.Acquire(ctx, weight); err != nil {
+		return protocol.Errorf(protocol.Unavailable, "the upload of meter %d was not verified: %v", entry.meterID, err)
+	}
+	defer t.commitWindow.Release(weight)
+	entry.leaveWindow()
 	if entry.slot == nil {
 		return work()
 	}
-	weight := int64(getWindowWeight(entry.ciphertextSize))
-	if err := t.loadWindow.Acquire(ctx, weight); err != nil {
-		return protocol.Errorf(protocol.Unavailable, "the upload of meter %d was not loaded: %v", entry.meterID, err)
-	}
-	defer t.loadWindow.Release(weight)
 	entry.buffer = make([]byte, entry.getTotal())
 	defer func() { entry.buffer = nil }()
 	if _, err := entry.slot.owner.file.ReadAt(entry.buffer, entry.slot.offset); err != nil {

@@ -20,14 +20,16 @@ const (
 	transferIdleTimeout = 10 * time.Second
 	evictionInterval    = time.Second
 
-	// At most windowSize uploads are between their admission and their batch; see admission.go. An upload
-	// that is still in transit after windowTimeout is limited by its link, and leaves the window. Slow links
-	// alone therefore limit a replica to windowSize/windowTimeout uploads.
-	windowSize    = 512
+	// At most windowSize uploads are between their admission and their verification; see admission.go. An
+	// upload that is still in transit after windowTimeout is limited by its link, and leaves the window.
+	windowSize    = 256
 	windowTimeout = 500 * time.Millisecond
+	// At most commitWindowSize uploads are between the start of their verification and their commit. None is
+	// admitted while others wait for that window, so the wait after the last byte is short.
+	commitWindowSize = 2 * maxUploadBatchSize
 	// An upload counts once per windowUnitSize bytes, so that large models need no more memory.
 	windowUnitSize  = 192 << 10
-	maxWindowWeight = 64
+	maxWindowWeight = 32
 	// maxAdmissionWait bounds the wait for the window.
 	maxAdmissionWait = 10 * time.Second
 )
@@ -40,10 +42,10 @@ const (
 // key of the policy. Honest meters then always have all buffers and the other slots.
 type transferTable struct {
 	spillDirectory string
-	loadWindow     *semaphore.Weighted // bounds the spilled transfers that are in memory
 	bufferSize     int
 	buffers        sync.Pool
 	window         *semaphore.Weighted
+	commitWindow   *semaphore.Weighted
 	queueWeight    atomic.Int64 // of the requests that wait for the window
 	pacer          *httpapi.Pacer
 
@@ -89,7 +91,7 @@ func (t *transfer) getProof() []byte { return t.buffer[t.ciphertextSize:] }
 func newTransferTable(bufferSize int, spillDirectory string) *transferTable {
 	return &transferTable{
 		bufferSize: bufferSize, spillDirectory: spillDirectory,
-		window: semaphore.NewWeighted(windowSize), loadWindow: semaphore.NewWeighted(maxUploadBatchSize),
+		window: semaphore.NewWeighted(windowSize), commitWindow: semaphore.NewWeighted(commitWindowSize),
 		pacer: httpapi.NewPacer(uploadPacing),
 	}
 }
@@ -123,7 +125,7 @@ func (t *transferTable) admit(ctx context.Context, cursor protocol.Cursor, runni
 	defer cancel()
 	weight := int64(getWindowWeight(sizes.ciphertextSize))
 	t.queueWeight.Add(weight)
-	err := t.window.Acquire(ctx, weight)
+	err := t.enterWindow(ctx, weight)
 	if t.queueWeight.Add(-weight); err != nil {
 		return 0, protocol.Errorf(protocol.Overloaded, "no upload could be admitted within %v", maxAdmissionWait)
 	}
@@ -136,6 +138,19 @@ func (t *transferTable) admit(ctx context.Context, cursor protocol.Cursor, runni
 		leaveWindow()
 	}
 	return offset, err
+}
+
+// enterWindow also waits until the commit window has room, because slow uploads reach that from outside the window.
+func (t *transferTable) enterWindow(ctx context.Context, weight int64) error {
+	if err := t.window.Acquire(ctx, weight); err != nil {
+		return err
+	}
+	if err := t.commitWindow.Acquire(ctx, weight); err != nil {
+		t.window.Release(weight)
+		return err
+	}
+	t.commitWindow.Release(weight)
+	return nil
 }
 
 // reserve adds candidate to the table, unless the same upload is there already.

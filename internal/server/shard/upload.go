@@ -166,7 +166,6 @@ func (s *Service) acceptUpload(ctx context.Context, current uploadTerms, running
 	if err != nil {
 		return s.diagnoseFailure(current.terms, running, transfer, err)
 	}
-	transfer.leaveWindow()
 	s.transfers.pacer.RecordCompletion()
 	switch err = s.commitUpload(ctx, current.terms, record, ciphertext); {
 	case err == nil:

@@ -26,6 +26,9 @@ func newProofVerifier(verify verifyFunc) *proofVerifier {
 
 func (v *proofVerifier) verifyProof(statement *validity.Statement, transcript *validity.Transcript, ciphertext, proof []byte) error {
 	v.cores <- struct{}{}
+	// Each verification wakes the next on its own processor, which would then almost never look at the global run
+	// queue. Raft and every request that the network wakes wait there, so they go first.
+	runtime.Gosched()
 	defer func(start time.Time) {
 		v.totalTime.Add(int64(time.Since(start)))
 		v.count.Add(1)
