@@ -52,6 +52,9 @@ would need four columns per opening, which on paper costs more than it saves.
 **A wrong step.** With scalar inner products, that change made the AVX2 verifier 30% slower. A comment said that AVX2 has no faster exact
 product. That holds for one product; a sum of products can keep three sums of 26-bit halves and combine them once, which turned the loss into a gain of 4%.
 
+**Pooled memory in the verifier** came last, and is not in the table. On three real servers, collecting garbage took 16% of the shards' CPU time. A verification
+allocated 106 KB, and now 26. Its own time fell by 4% with IFMA and 1% with AVX2, partly because the 16 leaves are now hashed together. The effect on the collector was not measured.
+
 **What gained nothing** is in [experiments/prover-kernels](../experiments/prover-kernels/README.md). I expected 2 to 4% from cheaper copies around the SHA-256
 kernel, because the profile charges that loop 4.5%, and measured none.
 

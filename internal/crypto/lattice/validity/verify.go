@@ -56,35 +56,34 @@ func (s *Statement) Verify(t *Transcript, ciphertext, proof []byte) error {
 	if err != nil {
 		return err
 	}
-	parsed, err := s.system.ParseProof(proof)
+	w := s.system.AcquireWorkspace()
+	defer w.Release()
+	parsed, err := w.ParseProof(proof)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
 	if err := checkHashes(t, ciphertext, parsed); err != nil {
 		return err
 	}
-	w := s.system.AcquireWorkspace()
-	defer w.Release()
 	if err := w.DecodeCiphertext(ciphertext); err != nil {
 		return fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
-	return s.checkEquations(w, t, projections, parsed)
+	return s.checkEquations(w, t, projections, &parsed.Proof)
 }
 
 // checkHashes ties everything that arrives after the last seed to what arrived before the seeds.
-func checkHashes(t *Transcript, ciphertext []byte, proof *constraint.Proof) error {
+func checkHashes(t *Transcript, ciphertext []byte, proof *constraint.ParsedProof) error {
 	if sha256.Sum256(ciphertext) != t.CiphertextHash {
 		return fmt.Errorf("%w: the ciphertext differs from CiphertextHash", ErrHashMismatch)
 	}
-	if proof.Polynomials.Hash() != t.PolynomialHash {
+	if sha256.Sum256(proof.EncodedPolynomials) != t.PolynomialHash {
 		return fmt.Errorf("%w: g and f differ from PolynomialHash", ErrHashMismatch)
 	}
-	var roots [reedsolomon.CosetCount]merkle.Node
+	var leaves, roots [reedsolomon.CosetCount]merkle.Node
+	columnLength := len(proof.Openings[0].Values)
+	merkle.HashLeaves(leaves[:], proof.Values, columnLength, columnLength, proof.Salts[:])
 	for coset, column := range t.newChallenge(t.ColumnSeed).DeriveColumns() {
-		var leaf [1]merkle.Node
-		opening := &proof.Openings[coset]
-		merkle.HashLeaves(leaf[:], opening.Values, len(opening.Values), len(opening.Values), opening.Salt)
-		roots[coset] = merkle.ComputeRoot(leaf[0], column, opening.Path)
+		roots[coset] = merkle.ComputeRoot(leaves[coset], column, proof.Openings[coset].Path)
 	}
 	if merkle.HashRoots(roots[:]) != t.Commitment {
 		return fmt.Errorf("%w: the opened columns differ from Commitment", ErrHashMismatch)
@@ -99,7 +98,7 @@ func (s *Statement) checkEquations(w *constraint.Workspace, t *Transcript, proje
 	if reedsolomon.SumOverH(f) != w.CombineWithConstant(linear, t.newChallenge(t.ProjectionSeed), projections, weights) {
 		return errSum
 	}
-	columns, linearValues := t.newChallenge(t.ColumnSeed).DeriveColumns(), s.system.NewColumns()
+	columns, linearValues := t.newChallenge(t.ColumnSeed).DeriveColumns(), w.GetColumns()
 	reedsolomon.EvaluateRows(&linearValues, linear, &columns, &w.Scratch)
 	for coset, column := range columns {
 		values, point := proof.Openings[coset].Values, reedsolomon.GetColumnPoint(column)

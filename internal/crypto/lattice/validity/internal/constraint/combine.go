@@ -34,7 +34,8 @@ func (w *Workspace) CombineWithConstant(linear []uint64, first Challenge, projec
 
 // combine returns the result of substituteResiduals.
 func (w *Workspace) combine(linear []uint64, first Challenge, candidate int, weights *Weights, weighsCiphertext bool) uint64 {
-	s, source := w.system, newWeightSource(first, weights.Projections)
+	s, source := w.system, &w.weights
+	source.reset(first, weights.Projections)
 	projected := s.GetProjected().Slice(linear)
 	source.fillWeights(projected)
 	clear(linear[len(projected):])

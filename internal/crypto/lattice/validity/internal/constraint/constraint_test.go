@@ -125,7 +125,8 @@ func TestSelectorWeightsMatchDefinition(t *testing.T) {
 		for index := range projectionWeights[:min(trial, ProjectionCount)] { // sums at multiples of p
 			projectionWeights[index] = []uint64{0, 1, field.Modulus - 1}[rand.IntN(3)]
 		}
-		source, selectors := newWeightSource(Challenge{}, projectionWeights), stream.Next(SelectorSize*length)
+		source, selectors := new(weightSource), stream.Next(SelectorSize*length)
+		source.reset(Challenge{}, projectionWeights)
 		var optimized, portable [length]uint64
 		source.sumWeights(optimized[:], selectors)
 		sumByteWeights(portable[:], &source.byteWeights, selectors)

@@ -125,24 +125,33 @@ func (s *Shape) EncodeProof(proof *Proof) []byte {
 	return message
 }
 
-// ParseProof decodes an untrusted message. The salts and paths of the result alias it.
-func (s *Shape) ParseProof(message []byte) (*Proof, error) {
-	payload, err := packing.OpenMessage("proof", message, s.GetProofSize())
+// ParsedProof is a [Proof] with the forms of it that a verifier hashes.
+type ParsedProof struct {
+	Proof
+	EncodedPolynomials []byte
+	// Values and Salts are those of all openings, in order.
+	Values []uint64
+	Salts  [reedsolomon.CosetCount * merkle.SaltSize]byte
+}
+
+// ParseProof decodes an untrusted message. The result aliases it, and is valid until Release.
+func (w *Workspace) ParseProof(message []byte) (*ParsedProof, error) {
+	payload, err := packing.OpenMessage("proof", message, w.system.GetProofSize())
 	if err != nil {
 		return nil, err
 	}
-	proof, columnFormat := new(Proof), s.newColumnFormat()
+	proof, columnFormat := &w.proof, w.system.newColumnFormat()
 	if err := unpackElements(polynomialFormat, proof.Polynomials[:], payload); err != nil {
 		return nil, fmt.Errorf("polynomials of proof: %w", err)
 	}
-	payload = payload[polynomialFormat.Size():]
-	for coset := range proof.Openings {
-		values := make([]uint64, columnFormat.Length())
+	proof.EncodedPolynomials, payload = payload[:polynomialFormat.Size()], payload[polynomialFormat.Size():]
+	for coset, values := range w.system.splitIntoColumns(&proof.Values) {
 		if err := unpackElements(columnFormat, values, payload); err != nil {
 			return nil, fmt.Errorf("column of coset %d: %w", coset, err)
 		}
 		payload = payload[columnFormat.Size():]
 		proof.Openings[coset] = Opening{values, payload[:merkle.SaltSize], payload[merkle.SaltSize:][:pathSize]}
+		copy(proof.Salts[coset*merkle.SaltSize:], proof.Openings[coset].Salt)
 		payload = payload[merkle.SaltSize+pathSize:]
 	}
 	return proof, nil

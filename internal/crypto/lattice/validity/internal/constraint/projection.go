@@ -53,24 +53,24 @@ type weightSource struct {
 	nibbleWeights [2 * SelectorSize][16]uint64 // the same for half bytes, which fit vector registers
 }
 
-func newWeightSource(first Challenge, projectionWeights []uint64) *weightSource {
+// reset starts s at the first projected value.
+func (s *weightSource) reset(first Challenge, projectionWeights []uint64) {
 	var bitWeights [ProjectionCount + 1]uint64
 	for bit, weight := range projectionWeights {
 		bitWeights[bit], bitWeights[ProjectionCount] = weight, field.Subtract(bitWeights[ProjectionCount], weight)
 	}
-	source := &weightSource{stream: first.newSelectorStream()}
+	s.stream = first.newSelectorStream()
 	for bit, weight := range bitWeights {
-		table, step := &source.byteWeights[bit/8], 1<<(bit%8)
+		table, step := &s.byteWeights[bit/8], 1<<(bit%8)
 		for index := range step {
 			table[step+index] = field.Add(table[index], weight)
 		}
 	}
-	for nibble := range source.nibbleWeights {
+	for nibble := range s.nibbleWeights {
 		for value := range 16 {
-			source.nibbleWeights[nibble][value] = source.byteWeights[nibble/2][value<<(nibble%2*4)]
+			s.nibbleWeights[nibble][value] = s.byteWeights[nibble/2][value<<(nibble%2*4)]
 		}
 	}
-	return source
 }
 
 func (s *weightSource) fillWeights(weights []uint64) {

@@ -160,7 +160,7 @@ func (a *Attempt) OpenColumns(polynomials *constraint.Polynomials, seed [32]byte
 	s, w, salts := a.System, acquireWorkspace(a.System), keystream.New(a.Randomness.Salts)
 	defer w.release()
 	defer salts.Erase()
-	columns, values := a.NewChallenge(seed).DeriveColumns(), s.NewColumns()
+	columns, values := a.NewChallenge(seed).DeriveColumns(), w.GetColumns()
 	matrix := w.AcquireMatrix()
 	reedsolomon.EvaluateRows(&values, a.loadEntries(matrix), &columns, &w.Scratch)
 	padding := matrix[reedsolomon.RowLength*s.LaneCount:]
