@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"crypto/sha256"
-	"slices"
 
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/identity"
@@ -161,16 +160,27 @@ func (r *Release) Code(c *wire.Codec) {
 // integerSize is the encoded size of an index, a length or an element count.
 const integerSize = 4
 
-// GetSealedSize returns the encoded size of a sender's [Sealed] whose plaintexts have plaintextSize bytes.
-func GetSealedSize(plaintextSize int) int {
-	return integerSize + lattice.CommitteeSize*(integerSize+plaintextSize+SealOverhead)
+// PlaintextSizes returns the size of the plaintext that a sender encrypts to a member.
+type PlaintextSizes func(memberIndex int) int
+
+// GetSealedSize returns the encoded size of a sender's [Sealed].
+func GetSealedSize(getSize PlaintextSizes) int {
+	size := integerSize
+	for memberIndex := range lattice.CommitteeSize {
+		size += integerSize + getSize(memberIndex) + SealOverhead
+	}
+	return size
 }
 
-// CheckSizes returns an error unless every member has a ciphertext of a plaintextSize-byte plaintext.
-func (s *Sealed) CheckSizes(plaintextSize int) error {
-	expectedSize := plaintextSize + SealOverhead
-	if len(*s) != lattice.CommitteeSize || slices.ContainsFunc(*s, func(share []byte) bool { return len(share) != expectedSize }) {
-		return Errorf(Malformed, "expected %d encrypted shares of %d bytes each", lattice.CommitteeSize, expectedSize)
+// CheckSizes returns an error unless every member has a ciphertext of the expected size.
+func (s *Sealed) CheckSizes(getSize PlaintextSizes) error {
+	if len(*s) != lattice.CommitteeSize {
+		return Errorf(Malformed, "the message has %d encrypted shares, expected %d", len(*s), lattice.CommitteeSize)
+	}
+	for memberIndex, share := range *s {
+		if expectedSize := getSize(memberIndex) + SealOverhead; len(share) != expectedSize {
+			return Errorf(Malformed, "the encrypted share of member %d has %d bytes, expected %d", memberIndex, len(share), expectedSize)
+		}
 	}
 	return nil
 }
@@ -180,7 +190,7 @@ func (s *Session) getDealSize() int {
 }
 
 // GetSharesSize returns the encoded size of a dealer's [Sealed] shares.
-func (m *Membership) GetSharesSize() int { return GetSealedSize(m.HeaderParameters.DealShareSize()) }
+func (m *Membership) GetSharesSize() int { return GetSealedSize(m.HeaderParameters.CompactShareSize) }
 
 // GetDealingSize returns the encoded size of a dealer's [Dealing] with its shares.
 func (s *Session) GetDealingSize() int { return s.getDealSize() + s.GetSharesSize() }
@@ -190,7 +200,7 @@ func (s *Session) GetComplaintSize() int {
 	return s.getDealSize() + integerSize + s.Parameters.DealShareSize()
 }
 
-// GetSignedGateShareSize returns the size of a gate message's plaintext: a signature, then the share.
-func (s *Session) GetSignedGateShareSize() int {
+// GetSignedGateShareSize is the [PlaintextSizes] of a gate message: a signature, then the share.
+func (s *Session) GetSignedGateShareSize(_ int) int {
 	return len(identity.Signature{}) + s.Parameters.GateShareSize()
 }

@@ -16,6 +16,18 @@ func (p *Parameters) DealCommitmentSize() int { return p.header.Deal.GetCommitme
 // DealShareSize returns the size of one member's plaintext share of a deal.
 func (p *Parameters) DealShareSize() int { return p.header.Deal.GetShareSize() }
 
+// SeededShareCount is the number of members, from index 0 on, whose share of a deal is mostly derived from a seed.
+const SeededShareCount = Threshold - 1
+
+// CompactShareSize returns the size in which a dealer sends a member's share, before encryption.
+func (p *Parameters) CompactShareSize(memberIndex int) int {
+	const seedSize = 32
+	if memberIndex < SeededShareCount {
+		return seedSize + p.header.Deal.MaskFormat.Size()
+	}
+	return p.DealShareSize()
+}
+
 // VerifyDealShare returns an error unless share is the share of memberIndex that commitment describes,
 // and satisfies the deal's proof. context identifies the round, the committee and the dealer.
 //

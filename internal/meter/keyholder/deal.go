@@ -91,12 +91,12 @@ func (h *holder) sendDealerRequest(ctx context.Context, request client.Request) 
 }
 
 // writeShares writes the encoding of a [protocol.Sealed] with the deal's shares. They would fill half of
-// a gateway's memory, so it computes and encrypts one at a time.
+// a gateway's memory, so it computes, encrypts and writes one at a time.
 func (h *holder) writeShares(ctx context.Context, writer io.Writer, deal *keyshare.Deal) error {
 	buffer := wire.Marshal(wire.Func(func(c *wire.Codec) { c.Int(new(lattice.CommitteeSize)) }))
 	for memberIndex := range lattice.CommitteeSize {
 		err := h.computeWithSecrets(ctx, func() error {
-			sealed := h.sealForMember(protocol.KindDeal, memberIndex, deal.EncodeShare(memberIndex))
+			sealed := h.sealForMember(protocol.KindDeal, memberIndex, deal.EncodeCompactShare(memberIndex))
 			buffer = wire.Append(buffer, wire.Func(func(c *wire.Codec) { c.Bytes(&sealed) }))
 			return nil
 		})

@@ -86,7 +86,9 @@ func recordService(t *testing.T, directory store.Directory) (secrets, libraryKey
 	secrets.addDecoded(t, "key share", keyShare[1])
 	for _, indexes := range [][2]int{{0, 1}, {0, lattice.CommitteeSize - 1}, {1, 0}, {lattice.Threshold - 1, 0}} {
 		name := fmt.Sprintf("deal share from %d to %d", indexes[0], indexes[1])
-		share := openMessage(protocol.KindDeal, indexes[0], indexes[1], dealings[indexes[0]].Shares[indexes[1]])
+		compact := openMessage(protocol.KindDeal, indexes[0], indexes[1], dealings[indexes[0]].Shares[indexes[1]])
+		share := keyshare.ExpandShare(member.session.Parameters, indexes[1], compact)
+		secrets["start of the compact "+name] = compact[:len(keyshare.Seed{})]
 		secrets.addEncoded(name, share)
 		values := [2][]uint64{make([]uint64, scheme.Deal.WitnessFormat.Length()), make([]uint64, scheme.Deal.WitnessFormat.Length())}
 		requireNoError(t, scheme.Deal.WitnessFormat.Unpack(values, share[1:]))

@@ -85,10 +85,12 @@ func (h *holder) combineDeals(inbox protocol.DealInbox) (certificate wire.Digest
 func (h *holder) addDeal(keyShare *keyshare.KeyShare, decryptionKey hpke.PrivateKey, dealing *protocol.Dealing) *protocol.Complaint {
 	deal, share := &dealing.Deal, []byte(nil)
 	if len(dealing.Shares) == 1 {
-		share, _ = h.openFromMember(decryptionKey, protocol.KindDeal, deal.DealerIndex, dealing.Shares[0]) // nil fails below
+		compact, _ := h.openFromMember(decryptionKey, protocol.KindDeal, deal.DealerIndex, dealing.Shares[0]) // nil fails below
+		share = keyshare.ExpandShare(h.session.Parameters, h.MemberIndex, compact)
+		clear(compact)
 	}
 	err := keyShare.AddDeal(h.session.HashDealContext(deal.DealerIndex), deal.Piece, deal.Commitment, h.MemberIndex, share)
-	if errors.Is(err, lattice.ErrInvalidDeal) && len(share) == h.session.Parameters.DealShareSize() {
+	if errors.Is(err, lattice.ErrInvalidDeal) && share != nil {
 		return &protocol.Complaint{Deal: *deal, Share: share}
 	}
 	if clear(share); err != nil {

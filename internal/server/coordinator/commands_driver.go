@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"blindcohort/internal/control"
-	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/learning/optimizer"
 	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
@@ -16,9 +15,6 @@ import (
 // in one phase only, so a repeated or outdated one changes nothing.
 
 const (
-	// spareDealerCount leaves room for members that have dropped out since check-in.
-	spareDealerCount   = 6
-	initialDealerCount = lattice.Threshold + spareDealerCount
 	// maxFailureCount consecutive rounds without a result halt training, so that a stolen key or a
 	// shrinking fleet cannot drain the privacy budgets.
 	maxFailureCount = 3
@@ -141,7 +137,9 @@ func (f *fixCommittee) Apply(s *State, _ []byte) error {
 	if r.memberList != nil && session.MembersDigest != r.membership.MembersDigest {
 		return protocol.Errorf(protocol.Conflict, "the committee has other members than round %v", f.Round)
 	}
-	r.committee, r.session, r.verifierCount, r.dealerCount = &f.Committee, session, f.VerifierCount, max(r.dealerCount, initialDealerCount)
+	if r.committee, r.session, r.verifierCount = &f.Committee, session, f.VerifierCount; r.memberList == nil {
+		r.dealerCount = releasedDealerCount
+	}
 	s.enterPhase(protocol.PhaseDeal)
 	return nil
 }

@@ -10,13 +10,21 @@ import (
 )
 
 // This file holds the commands that store the dealers' encrypted shares, which are nearly all of the
-// state: 15.5 MB per dealer. They arrive during check-in, and the deals that they belong to after it.
+// state: 12.6 MB per dealer. They arrive during check-in, and the deals that they belong to after it.
 // Each share has its own buffer, so that it can be freed as soon as its recipient has accepted it.
 //
 // Logs of wire version 2 have no [fixMembers]. Their rounds keep every share until they end.
 
-// maxShareSetCount bounds the number of dealers whose shares are stored, with or without their deal.
-const maxShareSetCount = initialDealerCount
+const (
+	// spareDealerCount leaves room for members that have dropped out since check-in. Each costs the coordinator's
+	// leader 25 MB of replication, which competes with the check-ins.
+	spareDealerCount   = 2
+	initialDealerCount = lattice.Threshold + spareDealerCount
+	// maxShareSetCount bounds the number of dealers whose shares are stored, with or without their deal.
+	maxShareSetCount = initialDealerCount
+	// releasedDealerCount members were asked first in a round without [fixMembers].
+	releasedDealerCount = 26
+)
 
 // fixMembers draws the key holders, as soon as the shards have enough tickets.
 type fixMembers struct {

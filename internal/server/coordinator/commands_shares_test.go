@@ -52,10 +52,10 @@ func TestSharesOfLostDealersMakeRoomForOthers(t *testing.T) {
 	}
 	s.round.phase = protocol.PhaseDeal
 	timer, start := new(dealerTimer), time.Now()
-	if next := timer.askIfStalled(s, start); next != nil {
+	if next := timer.askIfStalled(s, &observations{now: start}); next != nil {
 		t.Fatalf("the command is %+v, expected to wait for the deals of the stored shares", next)
 	}
-	if expectVerdict(t, s, timer.askIfStalled(s, start.Add(dealTimeout)), 0); s.newProgress().DealerCount < maxShareSetCount+lattice.Threshold {
+	if expectVerdict(t, s, timer.askIfStalled(s, &observations{now: start.Add(dealTimeout)}), 0); s.newProgress().DealerCount < maxShareSetCount+lattice.Threshold {
 		t.Fatalf("%d members are asked to deal, expected %d further ones", s.newProgress().DealerCount, lattice.Threshold)
 	}
 	for index := maxShareSetCount; index < maxShareSetCount+lattice.Threshold-1; index++ {
@@ -68,6 +68,33 @@ func TestSharesOfLostDealersMakeRoomForOthers(t *testing.T) {
 		t.Error("member 0 is not told that its shares were dropped")
 	}
 	expectVerdict(t, s, s.newDeal(maxShareSetCount-1), 0)
+}
+
+// Further dealers would add to the load of a coordinator that is merely slow.
+func TestNoDealerIsAskedWhileOthersStartOrSendTheirDeals(t *testing.T) {
+	for name, test := range map[string]struct {
+		phase          protocol.Phase
+		storedCount    int
+		countOpen      func(seconds int) int
+		expectedSecond int
+	}{
+		"nobody starts":              {protocol.PhaseCheckIn, 0, func(int) int { return 0 }, 3},
+		"dealers start for 4 s":      {protocol.PhaseCheckIn, 0, func(seconds int) int { return 5 * min(seconds, 4) }, 7},
+		"requests that come and go":  {protocol.PhaseCheckIn, 0, func(seconds int) int { return 1 - seconds%2 }, 3},
+		"the deals wait for the log": {protocol.PhaseDeal, maxShareSetCount, func(int) int { return 20 }, 3},
+		"the dealers have been lost": {protocol.PhaseDeal, maxShareSetCount, func(int) int { return 0 }, 1},
+	} {
+		s, timer, start, seconds := newCheckInState(t, test.storedCount), new(dealerTimer), time.Now(), 0
+		s.round.phase = test.phase
+		for seconds < 60 && timer.askIfStalled(s, &observations{
+			now: start.Add(time.Duration(seconds) * time.Second), members: memberActivity{openRequestCount: test.countOpen(seconds)},
+		}) == nil {
+			seconds++
+		}
+		if seconds != test.expectedSecond {
+			t.Errorf("%s: more dealers are asked after %d s, expected %d s", name, seconds, test.expectedSecond)
+		}
+	}
 }
 
 func TestSharesAreDroppedOnceTheirRecipientHasAFixedKey(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// SnapshotBytes is the log growth after which a replica takes a snapshot by itself. It exceeds the 400 MB of a
+	// SnapshotBytes is the log growth after which a replica takes a snapshot by itself. It exceeds the 280 MB of a
 	// round's sealed shares. A snapshot of those would free nothing, double their memory, and make a follower that
 	// lacks one of them fetch them all, in one transfer that any election restarts.
 	SnapshotBytes = 1 << 30

@@ -12,11 +12,13 @@ import (
 // This file holds the planner's choice of the members, and of how many of them deal.
 
 const (
-	// sharesTimeout is how long no dealer's shares may arrive before more members are asked. It doubles each
+	// sharesTimeout is how long no dealer may start or finish before more members are asked. It doubles each
 	// time. While shares do arrive, asking more members would only compete with them.
-	sharesTimeout = 1500 * time.Millisecond
-	// dealTimeout replaces it while enough shares are stored, and only their small deals are missing.
-	dealTimeout = 500 * time.Millisecond
+	sharesTimeout = 3 * time.Second
+	// dealTimeout replaces it while enough shares are stored, and no member is sending the small deal that they lack.
+	dealTimeout = time.Second
+	// dealersPerMissingDeal further members are asked. On slow links the fastest of them then set the time.
+	dealersPerMissingDeal = 3
 )
 
 // prepareDealers draws the members and asks for their shares, unless next ends the check-in.
@@ -24,7 +26,7 @@ func (p *planner) prepareDealers(state *State, seen *observations, next transiti
 	switch {
 	case next.command != nil:
 	case state.round.memberList != nil:
-		next.command = p.dealers.askIfStalled(state, seen.now)
+		next.command = p.dealers.askIfStalled(state, seen)
 	case seen.shards.ticketCount < lattice.CommitteeSize || len(seen.shards.unavailable) > 0:
 	case seen.tickets == nil:
 		next.fetch = fetchTickets
@@ -49,32 +51,33 @@ func (s *State) drawMembers(tickets []protocol.Ticket, random *rand.Rand) comman
 	return &fixMembers{inRound{s.bundle.Version}, protocol.Members{BundleDigest: s.bundle.Digest(), Tickets: tickets[:lattice.CommitteeSize]}}
 }
 
-// dealerTimer measures for how long nothing has arrived from a dealer, within one phase.
+// dealerTimer measures for how long no dealer has started or finished, within one phase.
 type dealerTimer struct {
 	arrivalCount int
+	maxOpenCount int // of requests, up to the number of dealers
 	startTime    time.Time
 	askCount     int
 }
 
 // askIfStalled returns the command that asks more members to deal, or nil.
-func (t *dealerTimer) askIfStalled(state *State, now time.Time) command {
+func (t *dealerTimer) askIfStalled(state *State, seen *observations) command {
 	r := &state.round
-	setCount := r.countShareSets()
-	if arrivalCount := setCount + len(r.dealings); t.startTime.IsZero() || arrivalCount != t.arrivalCount {
-		t.arrivalCount, t.startTime = arrivalCount, now
+	setCount, openCount := r.countShareSets(), min(seen.members.openRequestCount, r.dealerCount)
+	if arrivalCount := setCount + len(r.dealings); t.startTime.IsZero() || arrivalCount != t.arrivalCount || openCount > t.maxOpenCount {
+		t.arrivalCount, t.maxOpenCount, t.startTime = arrivalCount, max(t.maxOpenCount, openCount), seen.now
 	}
 	missingCount, timeout := lattice.Threshold-setCount, sharesTimeout
 	if r.phase == protocol.PhaseDeal {
-		if missingCount = lattice.Threshold - len(r.dealings); setCount >= lattice.Threshold {
+		if missingCount = lattice.Threshold - len(r.dealings); setCount >= lattice.Threshold && openCount == 0 {
 			timeout = dealTimeout
 		}
 	}
-	if missingCount <= 0 || !r.canAskDealers() || now.Sub(t.startTime) < timeout<<t.askCount {
+	if missingCount <= 0 || !r.canAskDealers() || seen.now.Sub(t.startTime) < timeout<<t.askCount {
 		return nil
 	}
-	t.startTime = now
+	t.startTime = seen.now
 	t.askCount++
-	return &askDealers{inRound{state.bundle.Version}, min(r.dealerCount+missingCount+spareDealerCount, lattice.CommitteeSize)}
+	return &askDealers{inRound{state.bundle.Version}, min(r.dealerCount+dealersPerMissingDeal*missingCount+spareDealerCount, lattice.CommitteeSize)}
 }
 
 func (r *roundState) canAskDealers() bool {

@@ -214,7 +214,7 @@ func (p *planner) chooseKey(state *State, seen *observations) transition {
 	r, id := &state.round, inRound{state.bundle.Version}
 	if len(r.dealings) < lattice.Threshold {
 		next := newWait("key holders to deal (%d of %d; %d were asked)", len(r.dealings), lattice.Threshold, r.dealerCount)
-		next.command = p.dealers.askIfStalled(state, seen.now)
+		next.command = p.dealers.askIfStalled(state, seen)
 		return next
 	}
 	key, err := p.crypto.combineDeals(r)

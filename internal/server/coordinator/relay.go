@@ -205,10 +205,10 @@ func (s *Service) sendEndorsements(ctx context.Context, r *memberRequest) error 
 
 func (s *Service) storeGate(ctx context.Context, r *memberRequest) error {
 	command := &addGate{fromMember: r.fromMember}
-	if err := r.readMessage(ctx, protocol.GetSealedSize(r.session.GetSignedGateShareSize()), &command.Shares); err != nil {
+	if err := r.readMessage(ctx, protocol.GetSealedSize(r.session.GetSignedGateShareSize), &command.Shares); err != nil {
 		return err
 	}
-	if err := command.Shares.CheckSizes(r.session.GetSignedGateShareSize()); err != nil {
+	if err := command.Shares.CheckSizes(r.session.GetSignedGateShareSize); err != nil {
 		return err
 	}
 	return s.proposeChange(ctx, command)

@@ -47,7 +47,7 @@ func (s *Service) storeShares(ctx context.Context, r *memberRequest) error {
 		if err != nil {
 			return nil, err
 		}
-		return encoded, shares.CheckSizes(r.membership.HeaderParameters.DealShareSize())
+		return encoded, shares.CheckSizes(r.membership.HeaderParameters.CompactShareSize)
 	})
 }
 
@@ -77,7 +77,7 @@ func (s *Service) storeDealing(ctx context.Context, r *memberRequest) error {
 		if err != nil {
 			return nil, err
 		}
-		return encoded, dealing.Shares.CheckSizes(r.session.Parameters.DealShareSize())
+		return encoded, dealing.Shares.CheckSizes(r.session.Parameters.CompactShareSize)
 	})
 }
 

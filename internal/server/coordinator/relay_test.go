@@ -232,7 +232,7 @@ func TestRepeatedMessagesAreLoggedOnce(t *testing.T) {
 	deal.Piece[0] = 1 // the format version
 	deal.Signature = f.signer.Sign(r.session.HashDeal(&deal))
 	r.committee.Tickets[testMemberIndex].PieceHash = sha256.Sum256(deal.Piece)
-	gate := slices.Repeat(protocol.Sealed{make([]byte, r.session.GetSignedGateShareSize()+protocol.SealOverhead)}, lattice.CommitteeSize)
+	gate := slices.Repeat(protocol.Sealed{make([]byte, r.session.GetSignedGateShareSize(0)+protocol.SealOverhead)}, lattice.CommitteeSize)
 	for _, test := range []struct {
 		phase   protocol.Phase
 		kind    protocol.MessageKind

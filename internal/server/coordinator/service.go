@@ -19,7 +19,7 @@ import (
 	"blindcohort/internal/server/machine"
 )
 
-// maxDealTransferCount bounds the memory of deals in transit, which have about 16 MB each.
+// maxDealTransferCount bounds the memory of deals in transit, which have about 13 MB each.
 const maxDealTransferCount = 24
 
 // Service serves one replica of the coordinator.

@@ -53,7 +53,7 @@ func newHonestDeal(tb testing.TB, p *lattice.Parameters, seed Seed) *Deal {
 
 // A dealer that restarts, even on other hardware, must compute the same piece and deal.
 func TestPieceAndDealArePinned(t *testing.T) {
-	const expected = "93882472ea4d9a4381246e7590902357a7d3207525fd2eb154731b96f5b36142"
+	const expected = "bc4b23e8dfb8f1ad6e7d3505d8ded9b587bf983ea79bc6055fae73868f447338"
 	p := deriveParameters(t, smallSpec)
 	deal := newHonestDeal(t, p, Seed{1})
 	if actual := fmt.Sprintf("%x", sha256.Sum256(append(NewPiece(p, Seed{1}), deal.Commitment...))); actual != expected {
@@ -89,6 +89,27 @@ func TestEveryMemberAcceptsAnHonestDeal(t *testing.T) {
 }
 
 // The errors that a member can cause for an honest deal must not be evidence against its dealer.
+func TestCompactSharesExpandToTheShares(t *testing.T) {
+	p := deriveParameters(t, referenceSpec)
+	deal := newHonestDeal(t, p, Seed{1})
+	t.Logf("a share has %d bytes, and a seeded one %d", p.DealShareSize(), p.CompactShareSize(0))
+	prefixes := map[Seed]bool{}
+	for memberIndex := range lattice.CommitteeSize {
+		compact := bytes.Clone(deal.EncodeCompactShare(memberIndex))
+		prefixes[Seed(compact)] = true
+		if share := ExpandShare(p, memberIndex, compact); !bytes.Equal(share, deal.EncodeShare(memberIndex)) {
+			t.Fatalf("the compact share of member %d has %d bytes, and expands to %d other ones than its share", memberIndex, len(compact), len(share))
+		}
+		if ExpandShare(p, memberIndex, compact[1:]) != nil || ExpandShare(p, memberIndex, nil) != nil {
+			t.Errorf("a truncated share of member %d is expanded", memberIndex)
+		}
+	}
+	other, err := NewDeal(SampleSecrets(p, &Seed{1}), wire.Digest{3})
+	if err != nil || len(prefixes) != lattice.CommitteeSize || prefixes[Seed(other.EncodeCompactShare(0))] || prefixes[Seed{1}] {
+		t.Errorf("a seed is repeated between members or contexts, or is the dealer's own; the error is %v", err)
+	}
+}
+
 func TestVerifyDealShareAcceptsOnlyTheCommittedShare(t *testing.T) {
 	p := deriveParameters(t, smallSpec)
 	unprovableSpec := smallSpec

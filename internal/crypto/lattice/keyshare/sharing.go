@@ -40,6 +40,15 @@ func (s *sharing) sample(stream *keystream.Stream) {
 	}
 }
 
+// interpolate sets the polynomials, at point 0, from their values. The caller has stored those at point j in
+// place of the differences of order j.
+func (s *sharing) interpolate() {
+	s.point = 0
+	for primeIndex, prime := range s.primes {
+		shamir.Field(prime).ConvertToDifferences(s.differences[primeIndex])
+	}
+}
+
 // advanceTo moves forward to point and returns the values there, which are valid until the next call.
 func (s *sharing) advanceTo(point int) header.Residues {
 	for ; s.point < point; s.point++ {

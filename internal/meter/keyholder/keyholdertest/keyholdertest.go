@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"blindcohort/internal/client"
-	"blindcohort/internal/crypto/lattice"
 )
 
 // CorruptShares returns a copy of a dealer's request in which the members with the indexes in [start, end)
@@ -17,31 +16,24 @@ func CorruptShares(request *client.Request, start, end int) *client.Request {
 		return request
 	}
 	edited, stream := *request, *request.Stream
-	// The stream is a count that is shorter than the committee, and then one entry of equal size per member.
-	entrySize, countSize := stream.Size/lattice.CommitteeSize, stream.Size%lattice.CommitteeSize
 	stream.WriteTo = func(ctx context.Context, writer io.Writer) error {
-		corrupter := &corruptingWriter{writer: writer}
-		for memberIndex := start; memberIndex < end; memberIndex++ {
-			corrupter.offsets = append(corrupter.offsets, countSize+(memberIndex+1)*entrySize-1)
-		}
-		return request.Stream.WriteTo(ctx, corrupter)
+		return request.Stream.WriteTo(ctx, &corruptingWriter{writer: writer, start: start, end: end})
 	}
 	edited.Stream = &stream
 	return &edited
 }
 
-// corruptingWriter inverts the bytes at the given ascending offsets.
+// corruptingWriter relies on the dealer calling Write once per member. It inverts the last byte of a share.
 type corruptingWriter struct {
-	writer      io.Writer
-	offsets     []int
-	writtenSize int
+	writer                  io.Writer
+	start, end, memberIndex int
 }
 
 func (w *corruptingWriter) Write(data []byte) (int, error) {
-	data = slices.Clone(data)
-	for ; len(w.offsets) > 0 && w.offsets[0] < w.writtenSize+len(data); w.offsets = w.offsets[1:] {
-		data[w.offsets[0]-w.writtenSize] ^= 0xFF
+	if w.start <= w.memberIndex && w.memberIndex < w.end {
+		data = slices.Clone(data)
+		data[len(data)-1] ^= 0xFF
 	}
-	w.writtenSize += len(data)
+	w.memberIndex++
 	return w.writer.Write(data)
 }
