@@ -45,12 +45,21 @@ func (r *uploadRound) expectSealedSum(meters ...*testMeter) {
 	r.expectFaults()
 }
 
-// startUpload returns when the upload waits for its batch. waitForAnswer returns nil after a receipt.
-func (r *uploadRound) startUpload(m *testMeter, replicaIndex int) (waitForAnswer func() error) {
+func (r *uploadRound) admitUpload(m *testMeter, replicaIndex int) *uploadtest.Attempt {
 	r.t.Helper()
 	a := r.newAttempt(m, replicaIndex, validitytest.Strategy{KeepsTrueF: true})
 	r.check(a.RunSteps(uploadtest.RecordStep, uploadtest.PolynomialHashStep))
 	r.skipUnlessMaskFits(a)
+	return a
+}
+
+// startUpload returns when the upload waits for its batch. waitForAnswer returns nil after a receipt.
+func (r *uploadRound) startUpload(m *testMeter, replicaIndex int) (waitForAnswer func() error) {
+	r.t.Helper()
+	return startCiphertext(r.admitUpload(m, replicaIndex))
+}
+
+func startCiphertext(a *uploadtest.Attempt) (waitForAnswer func() error) {
 	answer := make(chan error, 1)
 	go func() { answer <- a.SendCiphertext() }()
 	synctest.Wait()
@@ -92,8 +101,11 @@ func TestMeterThatUploadsToAllReplicasDelaysNoOther(t *testing.T) {
 		r.GetService(0).Attach(delayedLog{r.GetLog(), 10 * time.Millisecond})
 		r.GetService(1).Attach(delayedLog{r.GetLog(), time.Millisecond})
 		r.GetService(2).Attach(delayedLog{r.GetLog(), 2 * time.Millisecond})
-		start := time.Now()
-		answers := []func() error{r.startUpload(r.other, 0), r.startUpload(r.meter, 0), r.startUpload(r.meter, 1), r.startUpload(r.meter, 2)}
+		attempts := []*uploadtest.Attempt{r.admitUpload(r.other, 0), r.admitUpload(r.meter, 0), r.admitUpload(r.meter, 1), r.admitUpload(r.meter, 2)}
+		start, answers := time.Now(), []func() error(nil)
+		for _, a := range attempts {
+			answers = append(answers, startCiphertext(a))
+		}
 		for _, waitForAnswer := range answers {
 			r.check(waitForAnswer())
 		}

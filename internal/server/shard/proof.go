@@ -38,7 +38,7 @@ func (s *Service) serveCommitment(ctx context.Context, call *httpapi.Call) error
 		return err
 	}
 	binding := current.round.HashRecord(current.certificateDigest, &message.Record)
-	if !signingKey.Verify(message.Hash(binding), message.Signature) {
+	if !s.signatures.verifySignature(signingKey, message.Hash(binding), message.Signature) {
 		return protocol.Errorf(protocol.Unauthorized, "the commitment is not signed by meter %d", message.Record.MeterID)
 	}
 	defer s.activity.startRequest(uploading.Round, message.Record.MeterID)(maxProvingTime)
@@ -62,7 +62,7 @@ func (s *Service) serveProjections(ctx context.Context, call *httpapi.Call) erro
 	if err != nil {
 		return err
 	}
-	if !running.signingKey.Verify(message.Hash(), message.Signature) {
+	if !s.signatures.verifySignature(running.signingKey, message.Hash(), message.Signature) {
 		return protocol.Errorf(protocol.Unauthorized, "the projections are not signed by meter %d", message.Attempt.MeterID)
 	}
 	defer s.activity.startRequest(round, message.Attempt.MeterID)(maxProvingTime)
@@ -91,7 +91,7 @@ func (s *Service) servePolynomialHash(ctx context.Context, call *httpapi.Call) e
 	}
 	signed := running.transcript
 	signed.PolynomialHash = message.Hash
-	if !running.signingKey.Verify(signed.Hash(), message.Signature) {
+	if !s.signatures.verifySignature(running.signingKey, signed.Hash(), message.Signature) {
 		return protocol.Errorf(protocol.Unauthorized, "the transcript is not signed by meter %d", message.Attempt.MeterID)
 	}
 	defer s.activity.startRequest(uploading.Round, message.Attempt.MeterID)(maxProvingTime)

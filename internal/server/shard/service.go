@@ -24,22 +24,22 @@ const maxSmallMessageSize = 1024
 // Service serves one replica of a shard. Any replica accepts any request; followers forward their
 // proposals to the leader.
 type Service struct {
-	machine          *machine.Machine[*State]
-	log              atomic.Pointer[machine.Log]
-	board            *httpapi.Board
-	logger           *slog.Logger
-	receiptSigner    *identity.Signer
-	attempts         attemptTable
-	activity         activityTable
-	transfers        *transferTable
-	statements       *memo.Cache[wire.Digest, *validity.Statement] // by certificate digest
-	verifier         *proofVerifier
-	recordSignatures signatureCache
-	checkInBatcher   batcher[protocol.RoundID, *pendingCheckIn]
-	uploadBatcher    batcher[wire.Digest, *verifiedUpload] // by certificate digest
-	faults           faultList
-	restartScores    restartScores
-	ranges           *memo.Cache[wire.Digest, rangeMembers] // by certificate digest
+	machine        *machine.Machine[*State]
+	log            atomic.Pointer[machine.Log]
+	board          *httpapi.Board
+	logger         *slog.Logger
+	receiptSigner  *identity.Signer
+	attempts       attemptTable
+	activity       activityTable
+	transfers      *transferTable
+	statements     *memo.Cache[wire.Digest, *validity.Statement] // by certificate digest
+	verifier       *proofVerifier
+	signatures     signatureVerifier
+	checkInBatcher batcher[protocol.RoundID, *pendingCheckIn]
+	uploadBatcher  batcher[wire.Digest, *verifiedUpload] // by certificate digest
+	faults         faultList
+	restartScores  restartScores
+	ranges         *memo.Cache[wire.Digest, rangeMembers] // by certificate digest
 
 	committedProgress, confirmedProgress *machine.Watch[progress]
 	participationReports                 chan *countParticipations

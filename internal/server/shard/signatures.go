@@ -2,18 +2,26 @@ package shard
 
 import (
 	"sync"
+	"time"
 
 	"blindcohort/internal/identity"
 	"blindcohort/internal/wire"
 )
 
-// signatureGenerationSize exceeds the records that a replica gets between one meter's record and its commitment.
-const signatureGenerationSize = 8192
+const (
+	// An upload has four signatures, so a busy replica gets dozens within maxSignatureBatchDelay.
+	maxSignatureBatchDelay = 10 * time.Millisecond
+	maxSignatureBatchSize  = 128
+	// signatureGenerationSize exceeds the records that a replica gets between one meter's record and its commitment.
+	signatureGenerationSize = 8192
+)
 
-// signatureCache remembers recent valid signatures. A record is sent at least twice. The zero value is ready.
-type signatureCache struct {
+// signatureVerifier verifies the signatures of concurrent requests together. The zero value is ready.
+type signatureVerifier struct {
+	batcher batcher[struct{}, *signatureCheck]
+
 	mutex             sync.Mutex
-	current, previous map[signedDigest]bool
+	current, previous map[signedDigest]bool // the latest valid ones of verifyRepeated
 }
 
 type signedDigest struct {
@@ -22,20 +30,43 @@ type signedDigest struct {
 	signature identity.Signature
 }
 
+type signatureCheck struct {
+	signedDigest
+	isValid bool
+}
+
 // verifySignature is [identity.PublicKey.Verify].
-func (c *signatureCache) verifySignature(key identity.PublicKey, digest wire.Digest, signature identity.Signature) bool {
+func (v *signatureVerifier) verifySignature(key identity.PublicKey, digest wire.Digest, signature identity.Signature) bool {
+	check := &signatureCheck{signedDigest: signedDigest{key, digest, signature}}
+	v.batcher.addItem(struct{}{}, check, maxSignatureBatchSize, maxSignatureBatchDelay, runSignatureChecks)
+	return check.isValid
+}
+
+func runSignatureChecks(checks []*signatureCheck) {
+	var signatures identity.Batch
+	for _, check := range checks {
+		signatures.Add(check.key, check.digest, check.signature)
+	}
+	areValid := len(checks) > 1 && signatures.Verify()
+	for _, check := range checks {
+		check.isValid = areValid || check.key.Verify(check.digest, check.signature)
+	}
+}
+
+// verifyRepeated is verifySignature for a signature that is likely to be sent again.
+func (v *signatureVerifier) verifyRepeated(key identity.PublicKey, digest wire.Digest, signature identity.Signature) bool {
 	signed := signedDigest{key, digest, signature}
-	c.mutex.Lock()
-	isKnown := c.current[signed] || c.previous[signed]
-	c.mutex.Unlock()
-	if isKnown || !key.Verify(digest, signature) {
+	v.mutex.Lock()
+	isKnown := v.current[signed] || v.previous[signed]
+	v.mutex.Unlock()
+	if isKnown || !v.verifySignature(key, digest, signature) {
 		return isKnown
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.current == nil || len(c.current) == signatureGenerationSize {
-		c.current, c.previous = map[signedDigest]bool{}, c.current
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.current == nil || len(v.current) == signatureGenerationSize {
+		v.current, v.previous = map[signedDigest]bool{}, v.current
 	}
-	c.current[signed] = true
+	v.current[signed] = true
 	return true
 }

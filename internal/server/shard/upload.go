@@ -84,7 +84,7 @@ func (s *Service) verifyRecord(current terms, record *protocol.Record) (signingK
 	if err != nil {
 		return signingKey, err
 	}
-	if entry == nil || !s.recordSignatures.verifySignature(entry.Credential.SigningKey, current.round.HashRecord(current.certificateDigest, record), record.Signature) {
+	if entry == nil || !s.signatures.verifyRepeated(entry.Credential.SigningKey, current.round.HashRecord(current.certificateDigest, record), record.Signature) {
 		return signingKey, protocol.Errorf(protocol.Unauthorized,
 			"the record is not signed for the certificate of round %v by meter %d of this shard's roster", current.round.ID, record.MeterID)
 	}

@@ -1,0 +1,54 @@
+package shard
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+	"testing/synctest"
+
+	"blindcohort/internal/identity"
+	"blindcohort/internal/wire"
+)
+
+func newSignatureChecks(count int) (checks []*signatureCheck) {
+	for index := range count {
+		signer, digest := identity.NewSigner([32]byte{byte(index)}), wire.Digest{byte(index)}
+		checks = append(checks, &signatureCheck{signedDigest: signedDigest{signer.PublicKey(), digest, signer.Sign(digest)}})
+	}
+	return checks
+}
+
+func TestEachSignatureOfABatchHasItsOwnVerdict(t *testing.T) {
+	const invalidIndex = 17
+	synctest.Test(t, func(t *testing.T) {
+		var verifier signatureVerifier
+		checks := newSignatureChecks(maxSignatureBatchSize + 30)
+		checks[invalidIndex].digest[1] ^= 1
+		for range 2 { // the second time from the cache
+			var requests sync.WaitGroup
+			for index, check := range checks {
+				requests.Go(func() {
+					if isValid := verifier.verifyRepeated(check.key, check.digest, check.signature); isValid != (index != invalidIndex) {
+						t.Errorf("the verdict on signature %d is %v", index, isValid)
+					}
+				})
+			}
+			requests.Wait()
+		}
+		if verifier.verifyRepeated(checks[1].key, checks[0].digest, checks[0].signature) {
+			t.Error("a cached signature is valid under another key")
+		}
+	})
+}
+
+func BenchmarkSignatureChecks(b *testing.B) {
+	for _, count := range []int{1, 4, 16, 48, maxSignatureBatchSize} {
+		checks := newSignatureChecks(count)
+		b.Run(fmt.Sprint(count), func(b *testing.B) {
+			for b.Loop() {
+				runSignatureChecks(checks)
+			}
+			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*count), "us/signature")
+		})
+	}
+}
