@@ -39,7 +39,7 @@ func (u *Uplink) getAge() time.Duration { return time.Since(time.Unix(u.StartUni
 func (l *Ledger) isUplinkTooSlow(round protocol.RoundID, size int, window time.Duration) bool {
 	u := l.Uplink
 	return u != nil && round.Sequence() == l.LastRound.Sequence() && u.getAge() < maxUplinkAge &&
-		u.ByteTime*time.Duration(size) > min(window, 2*u.PhaseTime) //nolint:durationcheck // size is a count
+		u.ByteTime*time.Duration(size) > min(window, 2*u.PhaseTime)
 }
 
 // endUpload removes the pending upload. receipt is nil if its round does not include it.
