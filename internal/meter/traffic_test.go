@@ -74,7 +74,7 @@ func startIdleFixture(t *testing.T, options idleOptions) *idleFixture {
 	if !options.isRefusing {
 		f.board.Register(route)
 	}
-	route(control.RouteOutlook, f.board.ServeOutlook)
+	httpapi.NewRouter(f.mux)(control.RouteOutlook, f.board.ServeOutlook)
 	route(protocol.RouteCheckIn, func(context.Context, *httpapi.Call) error {
 		f.checkedIn <- struct{}{}
 		return protocol.Errorf(protocol.Closed, "the roster is full")

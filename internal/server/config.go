@@ -15,9 +15,9 @@ import (
 	"blindcohort/internal/tomlfile"
 )
 
-// Defaults that keep a server process under 1 GiB at any load.
+// Defaults that keep a server process under 1.4 GiB at any load.
 const (
-	defaultMaxConnectionCount = 6000
+	defaultMaxConnectionCount = 17_600 // with the other listeners, just below an open-file limit of 20,000
 	defaultUploadBufferMiB    = 320
 )
 

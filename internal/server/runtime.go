@@ -5,18 +5,22 @@ import (
 	"runtime/debug"
 
 	"blindcohort/internal/control"
+	"blindcohort/internal/server/httpapi"
 )
 
 // TuneRuntime makes the garbage collector keep a process that runs one server near its memory
 // budget, which follows from the configured limits. GOGC and GOMEMLIMIT override it.
 func TuneRuntime(config *Config) {
 	const (
-		baseSize       = 400 << 20 // the log's buffers, and the state and snapshot of a roster of 300,000
-		connectionSize = 48 << 10
+		baseSize = 400 << 20 // the log's buffers, and the state and snapshot of a roster of 300,000
+		// A connection is parked or active. These sizes include room for garbage: a heap near its limit is collected
+		// continuously.
+		connectionSize, activeSize = 12 << 10, 64 << 10
 		// coordinatorSize holds the 385 MiB of a round's sealed shares, stored or in transit, and the log's buffers.
 		coordinatorSize = 576 << 20
 	)
-	memoryLimit := baseSize + int64(config.UploadBufferMiB)<<20 + int64(config.MaxConnectionCount)*connectionSize
+	memoryLimit := baseSize + int64(config.UploadBufferMiB)<<20 +
+		int64(config.MaxConnectionCount)*connectionSize + int64(min(config.MaxConnectionCount, httpapi.MaxActiveCount))*activeSize
 	if config.Group == control.CoordinatorGroup {
 		memoryLimit = coordinatorSize
 	}

@@ -23,6 +23,10 @@ const (
 )
 
 const (
+	// MaxActiveCount bounds the connections that are not parked, which take about 50 KB each.
+	MaxActiveCount = 6000
+	// minActiveReserve is the room that parked connections leave for them, or a quarter of the limit if that is less.
+	minActiveReserve = 3000
 	// meterConnectionCount is the most connections that one meter opens to a server.
 	meterConnectionCount = 3
 	// maxComputeQueueLength is how many computations may wait per slot before new connections are deferred.
@@ -40,14 +44,17 @@ var connectionPacing = PacerOptions{Headroom: 1.5, MinRate: 200, InitialRate: 40
 // Admission bounds what meters can make a server hold and compute, so that its throughput does not depend on
 // how many of them want to be served. journal/admission.md has the measurements.
 //
-//   - Memory is proportional to the number of connections. At their limit a new one is deferred before its TLS
-//     handshake, unless it may replace another; see [Pool].
-//   - Above three quarters of the limit the server is crowded, and holds no further request; see [Board].
+//   - Descriptors limit all connections, and memory the active ones. At either limit a new one is deferred before
+//     its TLS handshake, unless it may replace another; see [Pool].
+//   - A meter that waits for a phase is parked, and becomes active in turn; see parking.go. Once parked
+//     connections fill most of the limit the server is crowded, and defers such meters instead; see waiting.go.
 //   - Handshakes and [Call.Compute] share one slot fewer than the process has cores. The goroutines that wait for
 //     a slot are not runnable, so those of Raft and of the peer listener never queue behind them.
 type Admission struct {
 	pool         *Pool
 	pacer        *Pacer
+	queue        *resumeQueue
+	resumed      *resumedListener
 	computeSlots chan struct{}
 	waitingCount atomic.Int64 // for a compute slot
 	requestCount atomic.Uint64
@@ -56,7 +63,7 @@ type Admission struct {
 // NewAdmission returns an admission control for at most maxConnectionCount connections.
 func NewAdmission(maxConnectionCount int) *Admission {
 	a := &Admission{pool: NewPool(maxConnectionCount), pacer: NewPacer(connectionPacing), computeSlots: make(chan struct{}, max(runtime.GOMAXPROCS(0)-1, 1))}
-	a.pool.gate = a
+	a.pool.gate, a.pool.maxActiveCount, a.queue = a, min(a.pool.maxConnectionCount, MaxActiveCount), newResumeQueue(a.pool)
 	return a
 }
 
@@ -66,16 +73,19 @@ func (a *Admission) CountConnections() int { return int(a.pool.connectionCount.L
 // CountRequests returns the number of requests so far.
 func (a *Admission) CountRequests() uint64 { return a.requestCount.Load() }
 
-// CountDeferred returns the number of deferred connections whose return time has not come.
-func (a *Admission) CountDeferred() int { return a.pacer.CountDeferred() }
+// CountDeferred returns the number of meters that wait for room, whether they are parked or were told to return.
+func (a *Admission) CountDeferred() int { return a.pacer.CountDeferred() + a.queue.countRequests() }
 
 func (a *Admission) isBusy() bool {
 	return a.waitingCount.Load() > int64(maxComputeQueueLength*cap(a.computeSlots))
 }
 
 func (a *Admission) isCrowded() bool {
-	return a.pool.connectionCount.Load() > a.pool.maxConnectionCount*3/4
+	return a.pool.parkedCount.Load() >= max(a.pool.maxConnectionCount*3/4, a.pool.maxConnectionCount-minActiveReserve)
 }
+
+// isNearlyFull reports whether a request must not be held on an active connection.
+func (a *Admission) isNearlyFull() bool { return a.pool.countActive() > a.pool.maxActiveCount*3/4 }
 
 func (a *Admission) refuseConnection(conn *pooledConn) {
 	deferral := protocol.NewConnectionDeferral(a.pacer.ScheduleReturn(0))
@@ -84,7 +94,10 @@ func (a *Admission) refuseConnection(conn *pooledConn) {
 	}
 }
 
-func (a *Admission) recordRelease() { a.pacer.RecordCompletion() }
+func (a *Admission) recordRelease() {
+	a.pacer.RecordCompletion()
+	a.queue.signalRelease()
+}
 
 func (a *Admission) acquireComputeSlot() {
 	a.waitingCount.Add(1)
@@ -105,18 +118,23 @@ func (a *Admission) NewListener(server *http.Server, socket net.Listener, config
 			a.pool.markIdle(findMeterConn(conn).entry, state == http.StateIdle)
 		}
 	}
-	return tls.NewListener(meterListener{a.pool.WrapListener(socket, logger), a}, config)
+	a.resumed = &resumedListener{address: socket.Addr(), conns: make(chan net.Conn), closed: make(chan struct{})}
+	go func() { _ = server.Serve(a.resumed) }() // until the server is closed
+	return meterListener{a.pool.WrapListener(socket, logger), a, config}
 }
 
 type meterListener struct {
 	net.Listener
 	admission *Admission
+	config    *tls.Config
 }
 
 func (l meterListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	if pooled, ok := conn.(*pooledConn); ok {
-		return l.admission.newMeterConn(pooled), nil
+		meter := l.admission.newMeterConn(pooled)
+		meter.secure = tls.Server(meter, l.config)
+		return meter.secure, nil
 	}
 	return nil, err
 }
@@ -131,8 +149,12 @@ type meterConn struct {
 	limiter     *rate.Limiter
 	hasAnswered atomic.Bool
 	holdsSlot   atomic.Bool
-	// onNextRequest, unless nil, is called once. Only the connection's handlers use it.
-	onNextRequest func()
+	secure      *tls.Conn // above this connection
+
+	// These belong to the connection's handler, or to its parked request.
+	hasReplay     bool   // the next request is the copy of a parked one
+	isResumed     bool   // the current one is
+	onNextRequest func() // unless nil, is called once, at the client's next request
 }
 
 func (a *Admission) newMeterConn(conn *pooledConn) *meterConn {
@@ -141,8 +163,11 @@ func (a *Admission) newMeterConn(conn *pooledConn) *meterConn {
 
 // findMeterConn returns the connection beneath one from [Admission.NewListener].
 func findMeterConn(conn net.Conn) (found *meterConn) {
-	if secure, ok := conn.(*tls.Conn); ok {
-		found, _ = secure.NetConn().(*meterConn)
+	switch conn := conn.(type) {
+	case *tls.Conn:
+		found, _ = conn.NetConn().(*meterConn)
+	case *resumedConn:
+		found = conn.meter
 	}
 	return found
 }
@@ -183,13 +208,14 @@ func (c *meterConn) releaseSlot() {
 	}
 }
 
-// CheckRate refuses a request whose connection exceeds its request rate.
+// CheckRate refuses a request whose connection exceeds its request rate. It must precede every handler of
+// [Admission.NewListener].
 func (a *Admission) CheckRate(request *http.Request) error {
-	a.requestCount.Add(1)
 	conn := getMeterConn(request)
-	if conn == nil {
+	if conn.isResumed, conn.hasReplay = conn.hasReplay, false; conn.isResumed {
 		return nil
 	}
+	a.requestCount.Add(1)
 	if notify := conn.onNextRequest; notify != nil {
 		conn.onNextRequest = nil
 		notify()
@@ -207,10 +233,4 @@ func (c *Call) Compute(work func() error) error {
 		defer conn.admission.releaseComputeSlot()
 	}
 	return work()
-}
-
-// isCrowded reports whether the server is short of connections.
-func (c *Call) isCrowded() bool {
-	conn := getMeterConn(c.request)
-	return conn != nil && conn.admission.isCrowded()
 }

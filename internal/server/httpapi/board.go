@@ -46,7 +46,8 @@ type Board struct {
 	downloads *semaphore.Weighted
 	waiting   *waitingMeters
 	sleeping  sleepingMeters
-	mutex     sync.Mutex // orders the changes of watch
+	mutex     sync.Mutex                                 // orders the changes of watch, and guards parked
+	parked    map[*parkedRequest]func(*publication) bool // the requests that are not queued yet, with their conditions
 }
 
 type publication struct {
@@ -63,6 +64,7 @@ func NewBoard() *Board {
 		watch:     machine.NewWatch(&publication{directive: new(control.Directive), phaseStart: time.Now(), bundleRequestCount: new(atomic.Int64)}),
 		downloads: semaphore.NewWeighted(downloadWindowSize),
 		waiting:   newWaitingMeters(),
+		parked:    map[*parkedRequest]func(*publication) bool{},
 	}
 }
 
@@ -93,6 +95,12 @@ func (b *Board) updatePublication(edit func(*publication)) {
 	next := *previous
 	edit(&next)
 	b.watch.Set(&next)
+	for request, isReady := range b.parked {
+		if isReady(&next) {
+			delete(b.parked, request)
+			request.enqueue()
+		}
+	}
 }
 
 // FillStatus adds the counts of the board's meters to status.
@@ -132,42 +140,6 @@ func (b *Board) Register(route Router) {
 		})
 	})
 	route(protocol.RouteRoundKey, b.serveRoundKey)
-}
-
-func (b *Board) serveAnnouncement(ctx context.Context, call *Call) error {
-	target := protocol.Cursor{Round: call.GetRound(), Phase: protocol.Phase(call.GetUint("phase", 8))}
-	current, err := b.holdAnnouncement(ctx, call, target)
-	if err != nil {
-		return err
-	}
-	announcement := current.directive.Announcement
-	if announcement.Phase == protocol.PhaseUpload {
-		// The coordinator extends the window during outages, so some of it may always be left.
-		announcement.UploadTime = max(announcement.UploadTime-time.Since(current.phaseStart), announcement.UploadTime/20)
-	}
-	return call.WriteMessage(&announcement)
-}
-
-// holdAnnouncement returns the publication once it has reached target or the client's time has passed, or defers the meter.
-func (b *Board) holdAnnouncement(ctx context.Context, call *Call, target protocol.Cursor) (*publication, error) {
-	current, _ := b.watch.Get()
-	if call.Err() != nil || hasReached(target)(current) {
-		return current, call.Err()
-	}
-	poll, isCrowded := idlePoll{target, call.parseDuration(protocol.IdleHeader, time.Second)}, call.isCrowded()
-	if delay := poll.computeSleepTime(current, isCrowded); delay > 0 {
-		b.sleeping.add(poll.getSequence(current), delay)
-		return nil, protocol.NewDeferral(delay, "no round can open")
-	}
-	if isCrowded {
-		return nil, protocol.NewDeferral(b.waiting.scheduleReturn(call, current, target), "too many connections")
-	}
-	if poll.isPaused(current) && poll.idleTime > call.getWait() {
-		return b.holdDuringPause(ctx, call, poll, min(poll.idleTime, protocol.MaxIdleDelay), poll.getSequence(current))
-	}
-	b.waiting.heldCount.Add(1)
-	defer b.waiting.heldCount.Add(-1)
-	return holdFor(ctx, call, call.getWait(), b.watch, hasReached(target))
 }
 
 // serveSince serves a resource of the current round, provided that it is at least minRound.

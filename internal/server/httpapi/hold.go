@@ -17,18 +17,14 @@ func Hold[T any](ctx context.Context, call *Call, watch *machine.Watch[T], isRea
 	if call.Err() != nil || isReady(value) {
 		return value, call.Err()
 	}
-	if call.isCrowded() {
+	if conn := getMeterConn(call.request); conn != nil && conn.admission.isNearlyFull() {
 		call.writer.Header().Set("Connection", "close")
 		return value, protocol.Errorf(protocol.Overloaded, "the server has too many connections to hold this request")
 	}
-	return holdFor(ctx, call, call.getWait(), watch, isReady)
-}
-
-func holdFor[T any](ctx context.Context, call *Call, duration time.Duration, watch *machine.Watch[T], isReady func(T) bool) (T, error) {
-	ctx, cancel := context.WithTimeout(ctx, duration)
+	ctx, cancel := context.WithTimeout(ctx, call.getWait())
 	defer cancel()
 	defer context.AfterFunc(call.availability, cancel)()
-	value := watch.WaitUntil(ctx, isReady)
+	value = watch.WaitUntil(ctx, isReady)
 	if call.availability.Err() != nil {
 		return value, protocol.Errorf(protocol.Unavailable, "the replica has stopped serving")
 	}

@@ -54,59 +54,54 @@ func (p *publication) getOpeningDelay() time.Duration {
 	return time.Until(time.Unix(p.getOutlook().OpeningUnix, 0))
 }
 
-// idlePoll is the poll of a meter that has waited idleTime for target.
-type idlePoll struct {
-	target   protocol.Cursor
-	idleTime time.Duration
-}
-
 // awaitsTask reports whether the meter takes no part in the published task, and waits for the next.
-func (i idlePoll) awaitsTask(p *publication) bool {
-	return i.target.Round.Number() == 0 && i.target.Round.Sequence() > p.directive.Announcement.Round.Sequence()
+func (a announcementPoll) awaitsTask(p *publication) bool {
+	return a.target.Round.Number() == 0 && a.target.Round.Sequence() > p.directive.Announcement.Round.Sequence()
 }
 
-func (i idlePoll) isPaused(p *publication) bool { return i.awaitsTask(p) || p.getOutlook().IsPaused }
+func (a announcementPoll) isPaused(p *publication) bool {
+	return a.awaitsTask(p) || p.getOutlook().IsPaused
+}
 
 // getSequence returns the first task whose rounds need the meter.
-func (i idlePoll) getSequence(p *publication) uint32 {
+func (a announcementPoll) getSequence(p *publication) uint32 {
 	sequence := p.directive.Announcement.Round.Sequence()
-	if i.awaitsTask(p) {
+	if a.awaitsTask(p) {
 		return sequence + 1
 	}
 	return sequence
 }
 
 // computeSleepTime returns how long the meter should stay away, or zero.
-func (i idlePoll) computeSleepTime(p *publication, isCrowded bool) time.Duration {
+func (a announcementPoll) computeSleepTime(p *publication, isCrowded bool) time.Duration {
 	// The jitter keeps a fleet that began to wait together from returning together.
 	addJitter := func(limit time.Duration) time.Duration { return limit - rand.N(limit/4) }
 	switch openingDelay := p.getOpeningDelay(); {
-	case i.idleTime == 0:
-	case isCrowded && (i.awaitsTask(p) || i.isPaused(p) && i.idleTime/4 > protocol.MaxReturnDelay):
-		return addJitter(min(max(i.idleTime/4, protocol.MaxReturnDelay), protocol.MaxIdleDelay))
-	case !i.isPaused(p) && openingDelay > minSleepTime:
+	case a.idleTime == 0:
+	case isCrowded && (a.awaitsTask(p) || a.isPaused(p) && a.idleTime/4 > protocol.MaxReturnDelay):
+		return addJitter(min(max(a.idleTime/4, protocol.MaxReturnDelay), protocol.MaxIdleDelay))
+	case !a.isPaused(p) && openingDelay > minSleepTime:
 		return min(openingDelay-minOpeningLead-rand.N(maxOpeningLead-minOpeningLead), addJitter(protocol.MaxIdleDelay))
 	}
 	return 0
 }
 
-// holdDuringPause holds the poll for holdTime, or until the pause ends. The meter counts as sleeping until its
-// next request: a router on its path may have dropped so silent a connection, and it then misses the answer.
-func (b *Board) holdDuringPause(ctx context.Context, call *Call, poll idlePoll, holdTime time.Duration, sequence uint32) (*publication, error) {
+// holdDuringPause holds the poll for as long as the meter has waited, or until the pause ends. The meter counts as
+// sleeping until its next request: a router on its path may have dropped so silent a connection.
+func (b *Board) holdDuringPause(call *Call, poll announcementPoll, sequence uint32) error {
+	conn, holdTime := getMeterConn(call.request), min(poll.idleTime, protocol.MaxIdleDelay)
 	call.writer.Header().Set(protocol.WaitHeader, strconv.FormatInt(holdTime.Milliseconds(), 10))
 	call.writer.WriteHeader(http.StatusProcessing)
-	call.writer.Header().Del(protocol.WaitHeader)
-	forget := b.sleeping.add(sequence, holdTime)
-	current, err := holdFor(ctx, call, holdTime, b.watch, func(p *publication) bool { return hasReached(poll.target)(p) || !poll.isPaused(p) })
-	if conn := getMeterConn(call.request); conn != nil && err == nil && ctx.Err() == nil {
-		conn.onNextRequest = forget
-	} else {
-		forget()
+	availability, forget := call.availability, b.sleeping.add(sequence, holdTime)
+	onEnd := func(isClosed bool) {
+		if isClosed || availability.Err() != nil {
+			forget()
+		} else {
+			conn.onNextRequest = forget
+		}
 	}
-	if err == nil && !hasReached(poll.target)(current) {
-		return nil, protocol.NewDeferral(0, "poll again") // shorter than an announcement, which lists every server
-	}
-	return current, err
+	return b.parkUntil(call, parkingOptions{duration: holdTime, interval: protocol.MaxWait, onEnd: onEnd},
+		func(p *publication) bool { return poll.isReached(p) || !poll.isPaused(p) })
 }
 
 // sleepingMeters counts the meters that may miss the opening of a round, by the first task that needs them.

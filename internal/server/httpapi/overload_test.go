@@ -18,6 +18,7 @@ import (
 	"blindcohort/internal/identity"
 	"blindcohort/internal/nettest"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/replica"
 )
 
 var testRound = protocol.NewRoundID(1, 1)
@@ -25,6 +26,8 @@ var testRound = protocol.NewRoundID(1, 1)
 // testServer is a board behind the admission control, on a network in memory.
 type testServer struct {
 	*Board
+	availability                    context.Context
+	stopServing                     context.CancelFunc
 	admission                       *Admission
 	route                           Router
 	network                         *nettest.Network
@@ -49,7 +52,8 @@ func startTestServer(t *testing.T, maxConnectionCount int) *testServer {
 
 	mux, config, logger := http.NewServeMux(), node.PublicTLS(), slog.New(slog.DiscardHandler)
 	s := &testServer{Board: NewBoard(), admission: NewAdmission(maxConnectionCount), network: nettest.NewNetwork(0), clientTLS: issuer.Trust().ClientTLS()}
-	s.route = NewRouter(mux).Require(s.admission.CheckRate)
+	s.availability, s.stopServing = context.WithCancel(t.Context())
+	s.route = NewRouter(mux).Require(s.admission.CheckRate).RequireAvailable(s)
 	s.Register(s.route)
 	s.publishPhase(protocol.PhaseCheckIn)
 	config.VerifyConnection = func(state tls.ConnectionState) error {
@@ -64,6 +68,10 @@ func startTestServer(t *testing.T, maxConnectionCount int) *testServer {
 	t.Cleanup(func() { _ = server.Close() })
 	return s
 }
+
+func (s *testServer) WatchAvailability() context.Context { return s.availability }
+
+func (s *testServer) Status() replica.Status { return replica.Status{} }
 
 func (s *testServer) publishPhase(phase protocol.Phase) {
 	s.Publish(&control.Directive{

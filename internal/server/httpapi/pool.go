@@ -8,15 +8,16 @@ import (
 )
 
 // minIdleTime is how long a connection between two requests is safe from replacement.
-const minIdleTime = 3 * time.Second
+const minIdleTime = 10 * time.Second
 
 // A Pool limits a number of connections, and shares it fairly among their owners. At the limit, a new
 // connection replaces one that is marked as idle, or else the oldest one of the owner that has the most. A few
 // owners therefore cannot lock the others out, whether their connections are idle, slow or busy.
 type Pool struct {
-	maxConnectionCount int64
-	connectionCount    atomic.Int64
-	gate               gate // nil if every new connection is admitted
+	maxConnectionCount           int64
+	maxActiveCount               int64 // of the connections that are not parked
+	connectionCount, parkedCount atomic.Int64
+	gate                         gate // nil if every new connection is admitted
 
 	mutex  sync.Mutex
 	owners map[string]*owner
@@ -31,7 +32,7 @@ type gate interface {
 	isBusy() bool
 	// refuseConnection is called before such a connection is closed.
 	refuseConnection(conn *pooledConn)
-	// recordRelease is called when an admitted connection has ended.
+	// recordRelease is called when an active connection has ended or was parked.
 	recordRelease()
 }
 
@@ -48,12 +49,13 @@ type poolEntry struct {
 	element     *list.Element
 	idleElement *list.Element // nil unless idle
 	idleSince   time.Time
+	isParked    bool
 }
 
 // NewPool returns a pool that admits every new connection, at the expense of an old one if it has
 // maxConnectionCount, which must be positive.
 func NewPool(maxConnectionCount int) *Pool {
-	return &Pool{maxConnectionCount: int64(maxConnectionCount), owners: map[string]*owner{}}
+	return &Pool{maxConnectionCount: int64(maxConnectionCount), maxActiveCount: int64(maxConnectionCount), owners: map[string]*owner{}}
 }
 
 // add returns the entry of conn, or nil if the gate refuses it. The caller must close evicted, which may be nil.
@@ -63,7 +65,7 @@ func (p *Pool) add(conn *pooledConn, ownerName string) (entry *poolEntry, evicte
 	if p.gate != nil && p.gate.isBusy() && !p.isBelowShare(ownerName) {
 		return nil, nil
 	}
-	if p.connectionCount.Load() >= p.maxConnectionCount {
+	if p.connectionCount.Load() >= p.maxConnectionCount || p.countActive() >= p.maxActiveCount {
 		replaced := p.findReplaceable(ownerName)
 		if replaced == nil {
 			return nil, nil
@@ -92,13 +94,64 @@ func (p *Pool) isBelowShare(ownerName string) bool {
 
 // findReplaceable returns the entry of a full pool that a new connection of ownerName may replace, or nil.
 func (p *Pool) findReplaceable(ownerName string) *poolEntry {
-	if idle := getFront[poolEntry](&p.idle); idle != nil && time.Since(idle.idleSince) >= minIdleTime {
+	if idle := p.findIdle(); idle != nil {
 		return idle
 	}
 	if p.gate != nil && !p.isBelowShare(ownerName) {
 		return nil
 	}
 	return getFront[poolEntry](&getFront[owner](p.ownersBySize[len(p.ownersBySize)-1]).entries)
+}
+
+// findIdle returns an entry that has been idle for minIdleTime, or nil.
+func (p *Pool) findIdle() *poolEntry {
+	if idle := getFront[poolEntry](&p.idle); idle != nil && time.Since(idle.idleSince) >= minIdleTime {
+		return idle
+	}
+	return nil
+}
+
+func (p *Pool) countActive() int64 { return p.connectionCount.Load() - p.parkedCount.Load() }
+
+// park stops counting entry as active.
+func (p *Pool) park(entry *poolEntry) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if entry.owner != nil {
+		entry.isParked = true
+		p.parkedCount.Add(1)
+		p.gate.recordRelease()
+	}
+}
+
+// unpark counts entry as active again, even beyond the limit. It does nothing unless entry is parked.
+func (p *Pool) unpark(entry *poolEntry) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.unparkLocked(entry)
+}
+
+// tryUnpark is unpark within the limit. The caller must close evicted, which may be nil.
+func (p *Pool) tryUnpark(entry *poolEntry) (hasRoom bool, evicted *pooledConn) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if entry.isParked && p.countActive() >= p.maxActiveCount {
+		idle := p.findIdle()
+		if idle == nil {
+			return false, nil
+		}
+		evicted = idle.conn
+		p.removeLocked(idle)
+	}
+	p.unparkLocked(entry)
+	return true, evicted
+}
+
+func (p *Pool) unparkLocked(entry *poolEntry) {
+	if entry.isParked {
+		entry.isParked = false
+		p.parkedCount.Add(-1)
+	}
 }
 
 func getFront[T any](values *list.List) (front *T) {
@@ -154,6 +207,7 @@ func (p *Pool) remove(entry *poolEntry) {
 
 func (p *Pool) removeLocked(entry *poolEntry) {
 	p.clearIdle(entry)
+	p.unparkLocked(entry)
 	p.resizeOwner(entry.owner, func() { entry.owner.entries.Remove(entry.element) })
 	entry.owner = nil
 	p.connectionCount.Add(-1)

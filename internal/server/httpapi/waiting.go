@@ -54,7 +54,8 @@ func (w *waitingMeters) scheduleReturn(call *Call, current *publication, target 
 // ReleaseIfCrowded adds a return time to the successful response of a meter that will next wait for target, if
 // the server is short of connections. That saves the connection on which its poll would be deferred.
 func (b *Board) ReleaseIfCrowded(call *Call, target protocol.Cursor) {
-	if current, _ := b.watch.Get(); call.isCrowded() && !hasReached(target)(current) {
+	current, _ := b.watch.Get()
+	if conn := getMeterConn(call.request); conn != nil && conn.admission.isCrowded() && !hasReached(target)(current) {
 		setReturnTime(call.writer.Header(), b.waiting.scheduleReturn(call, current, target))
 	}
 }

@@ -1,0 +1,89 @@
+package httpapi
+
+import (
+	"context"
+	"time"
+
+	"blindcohort/internal/protocol"
+)
+
+// serveAnnouncement answers once the target is reached or the client's time has passed, or defers the meter.
+func (b *Board) serveAnnouncement(_ context.Context, call *Call) error {
+	poll := announcementPoll{
+		target:   protocol.Cursor{Round: call.GetRound(), Phase: protocol.Phase(call.GetUint("phase", 8))},
+		idleTime: call.parseDuration(protocol.IdleHeader, time.Second),
+	}
+	current, _ := b.watch.Get()
+	conn, wait := getMeterConn(call.request), call.getWait()
+	switch {
+	case call.Err() != nil:
+		return call.Err()
+	case poll.isReached(current) || conn == nil:
+		return writeAnnouncement(call, current)
+	case conn.isResumed && conn.onNextRequest != nil:
+		return protocol.NewDeferral(0, "poll again") // after a long hold; shorter than an announcement, which lists every server
+	case wait == 0:
+		return writeAnnouncement(call, current)
+	}
+	isCrowded := conn.admission.isCrowded()
+	if delay := poll.computeSleepTime(current, isCrowded); delay > 0 {
+		b.sleeping.add(poll.getSequence(current), delay)
+		return protocol.NewDeferral(delay, "no round can open")
+	}
+	if isCrowded {
+		return protocol.NewDeferral(b.waiting.scheduleReturn(call, current, poll.target), "too many connections")
+	}
+	if poll.isPaused(current) && poll.idleTime > wait {
+		return b.holdDuringPause(call, poll, poll.getSequence(current))
+	}
+	options := parkingOptions{duration: wait, interval: wait, onEnd: func(bool) { b.waiting.heldCount.Add(-1) }}
+	if poll.target.Phase == protocol.PhaseUpload {
+		// The whole roster waits for the key, and an interim response costs far less than another poll.
+		options.duration, options.interval, options.isSignaled = protocol.MaxWait, max(wait, protocol.QueueSignalInterval), true
+	}
+	b.waiting.heldCount.Add(1)
+	return b.parkUntil(call, options, poll.isReached)
+}
+
+func writeAnnouncement(call *Call, current *publication) error {
+	announcement := current.directive.Announcement
+	if announcement.Phase == protocol.PhaseUpload {
+		// The coordinator extends the window during outages, so some of it may always be left.
+		announcement.UploadTime = max(announcement.UploadTime-time.Since(current.phaseStart), announcement.UploadTime/20)
+	}
+	return call.WriteMessage(&announcement)
+}
+
+// parkUntil parks call, and queues it as soon as isReady accepts the publication.
+func (b *Board) parkUntil(call *Call, options parkingOptions, isReady func(*publication) bool) error {
+	var parked *parkedRequest
+	onEnd := options.onEnd
+	options.onEnd = func(isClosed bool) {
+		b.mutex.Lock()
+		delete(b.parked, parked)
+		b.mutex.Unlock()
+		onEnd(isClosed)
+	}
+	err := call.park(options, func(p *parkedRequest) {
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		parked = p
+		if current, _ := b.watch.Get(); isReady(current) {
+			p.enqueue()
+		} else {
+			b.parked[p] = isReady
+		}
+	})
+	if err != nil {
+		onEnd(true)
+	}
+	return err
+}
+
+// announcementPoll is the request of a meter that has waited idleTime for target; see [protocol.IdleHeader].
+type announcementPoll struct {
+	target   protocol.Cursor
+	idleTime time.Duration
+}
+
+func (a announcementPoll) isReached(p *publication) bool { return hasReached(a.target)(p) }

@@ -1,0 +1,264 @@
+package httpapi
+
+import (
+	"container/list"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"strings"
+	"sync"
+	"time"
+)
+
+// A request that net/http holds keeps two goroutines and their buffers, about 40 KB, whose stacks every garbage
+// collection scans. A parked one keeps only its TLS state and a timer: the connection is taken from the server,
+// and is later given back to it with a copy of the request in front.
+//
+// Parked connections do not count as active. When their condition is met they queue for the active limit, so
+// a phase starts at the rate at which the server completes its work, and no meter has to reconnect for that.
+const (
+	// queueRetryInterval is how often a full server looks for an idle connection to replace.
+	queueRetryInterval = 100 * time.Millisecond
+	// probeTimeout is the length of the read that tells whether a parked client has closed its connection.
+	probeTimeout = time.Millisecond
+)
+
+// parkingOptions describes the wait of a parked request.
+type parkingOptions struct {
+	duration time.Duration // after which the request is served again, unless it is queued
+	// Every interval, the request gets an interim response if it is queued or isSignaled is set.
+	interval   time.Duration
+	isSignaled bool
+	// onEnd is called once, before the request is served again or its connection is closed.
+	onEnd func(isClosed bool)
+}
+
+type parkedRequest struct {
+	parkingOptions
+	conn    *meterConn
+	replay  string // the request, without its headers
+	endTime time.Time
+
+	mutex            sync.Mutex
+	timer            *time.Timer
+	stopAvailability func() bool
+	hasEnded         bool
+}
+
+// park takes the call's connection from the server. The handler must then return nil, and write nothing. It is
+// called again, with meterConn.isResumed set, after options.duration, when the replica stops serving, or in turn after
+// [parkedRequest.enqueue]. register is called before any of that.
+func (c *Call) park(options parkingOptions, register func(*parkedRequest)) error {
+	conn := getMeterConn(c.request)
+	_, buffers, err := http.NewResponseController(c.writer).Hijack()
+	if err != nil {
+		return fmt.Errorf("park the request: %w", err)
+	}
+	pipelined, _ := buffers.Peek(buffers.Reader.Buffered()) // cannot fail
+	p := &parkedRequest{
+		parkingOptions: options, conn: conn, endTime: time.Now().Add(options.duration),
+		replay: fmt.Sprintf("GET %s HTTP/1.1\r\nHost: parked\r\n\r\n%s", c.request.URL.EscapedPath(), pipelined),
+	}
+	conn.admission.pool.park(conn.entry)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.timer = time.AfterFunc(min(options.interval, options.duration), p.handleTimer)
+	p.stopAvailability = context.AfterFunc(c.availability, p.resume)
+	register(p)
+	return nil
+}
+
+// enqueue resumes the request once the server has room. It does not block.
+func (p *parkedRequest) enqueue() { p.conn.admission.queue.add(p) }
+
+func (p *parkedRequest) handleTimer() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	var err error
+	switch isQueued := p.conn.admission.queue.contains(p); {
+	case p.hasEnded:
+		return
+	case isQueued:
+		err = p.sendSignal()
+		p.timer.Reset(p.interval)
+	case time.Until(p.endTime) <= 0:
+		p.endLocked(false)
+	case p.isSignaled:
+		err = p.sendSignal()
+		p.timer.Reset(min(p.interval, time.Until(p.endTime)))
+	default:
+		err = p.probeClient()
+		p.timer.Reset(min(p.interval, time.Until(p.endTime)))
+	}
+	if err != nil {
+		p.endLocked(true)
+	}
+}
+
+func (p *parkedRequest) sendSignal() error {
+	_, err := io.WriteString(p.conn.secure, "HTTP/1.1 102 Processing\r\n\r\n")
+	return err
+}
+
+// probeClient returns an error if the client has closed the connection, or has sent a request out of turn.
+func (p *parkedRequest) probeClient() error {
+	_ = p.conn.SetReadDeadline(time.Now().Add(probeTimeout)) // a closed connection fails the read
+	if _, err := p.conn.secure.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
+		return errors.Join(err, errors.New("the client has stopped waiting"))
+	}
+	return nil
+}
+
+func (p *parkedRequest) resume() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.endLocked(false)
+}
+
+func (p *parkedRequest) endLocked(isClosed bool) {
+	if p.hasEnded {
+		return
+	}
+	p.hasEnded = true
+	p.timer.Stop()
+	p.stopAvailability()
+	admission := p.conn.admission
+	p.onEnd(isClosed)
+	admission.queue.remove(p)
+	admission.pool.unpark(p.conn.entry)
+	p.conn.hasReplay = true
+	if isClosed || !admission.resumed.send(&resumedConn{p.conn.secure, p.conn, strings.NewReader(p.replay)}) {
+		_ = p.conn.Close()
+	}
+}
+
+// resumeQueue holds the parked requests whose condition is met, in order.
+type resumeQueue struct {
+	pool     *Pool
+	released chan struct{} // signals that the pool may have room
+
+	mutex     sync.Mutex
+	requests  list.List // of *parkedRequest
+	elements  map[*parkedRequest]*list.Element
+	isRunning bool
+}
+
+func newResumeQueue(pool *Pool) *resumeQueue {
+	return &resumeQueue{pool: pool, released: make(chan struct{}, 1), elements: map[*parkedRequest]*list.Element{}}
+}
+
+func (q *resumeQueue) add(p *parkedRequest) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.elements[p] = q.requests.PushBack(p); !q.isRunning {
+		q.isRunning = true
+		go q.resumeRequests()
+	}
+}
+
+func (q *resumeQueue) remove(p *parkedRequest) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if element := q.elements[p]; element != nil {
+		q.requests.Remove(element)
+		delete(q.elements, p)
+	}
+}
+
+func (q *resumeQueue) contains(p *parkedRequest) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.elements[p] != nil
+}
+
+func (q *resumeQueue) countRequests() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.requests.Len()
+}
+
+func (q *resumeQueue) signalRelease() {
+	select {
+	case q.released <- struct{}{}:
+	default:
+	}
+}
+
+// resumeRequests runs until the queue is empty.
+func (q *resumeQueue) resumeRequests() {
+	for {
+		q.mutex.Lock()
+		next := getFront[parkedRequest](&q.requests)
+		q.isRunning = next != nil
+		q.mutex.Unlock()
+		if next == nil {
+			return
+		}
+		hasRoom, evicted := q.pool.tryUnpark(next.conn.entry)
+		if evicted != nil {
+			_ = evicted.Close()
+		}
+		if hasRoom {
+			q.remove(next)
+			go next.resume() // which may wait for a signal that the client does not read
+			continue
+		}
+		select {
+		case <-q.released:
+		case <-time.After(queueRetryInterval):
+		}
+	}
+}
+
+// resumedConn is a connection that was parked. It first reads the copy of its request.
+type resumedConn struct {
+	*tls.Conn
+	meter  *meterConn
+	replay *strings.Reader
+}
+
+func (c *resumedConn) Read(buffer []byte) (int, error) {
+	if c.replay.Len() > 0 {
+		return c.replay.Read(buffer)
+	}
+	return c.Conn.Read(buffer)
+}
+
+// resumedListener gives parked connections back to the server.
+type resumedListener struct {
+	address   net.Addr
+	conns     chan net.Conn
+	closed    chan struct{}
+	closeOnce sync.Once
+}
+
+// send reports whether the server has taken conn.
+func (l *resumedListener) send(conn net.Conn) bool {
+	select {
+	case l.conns <- conn:
+		return true
+	case <-l.closed:
+		return false
+	}
+}
+
+func (l *resumedListener) Accept() (net.Conn, error) {
+	select {
+	case conn := <-l.conns:
+		return conn, nil
+	case <-l.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *resumedListener) Addr() net.Addr { return l.address }
+
+func (l *resumedListener) Close() error {
+	l.closeOnce.Do(func() { close(l.closed) })
+	return nil
+}
