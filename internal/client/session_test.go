@@ -109,7 +109,7 @@ func TestSendFailsOverAndResumes(t *testing.T) {
 		"unavailable":        {[]responder{respondStatus(503, "", ""), succeed}, "ab", "abcdef", 0, 0, 100 * time.Millisecond},
 		"overloaded":         {[]responder{respondStatus(429, "Retry-After: 2\r\n", ""), succeed}, "aa", "abcdef", 0, time.Second, 3 * time.Second},
 		"return time":        {[]responder{deferRequest, deferRequest, deferRequest, succeed}, "aaaa", "abcdef", 0, 4500 * time.Millisecond, 4500 * time.Millisecond},
-		"excessive delay":    {[]responder{respondStatus(429, "Return-Ms: 9999999\r\n", ""), succeed}, "aa", "abcdef", 0, time.Minute, time.Minute},
+		"excessive delay":    {[]responder{respondStatus(429, "Return-Ms: 9999999\r\n", ""), succeed}, "aa", "abcdef", 0, protocol.MaxReturnDelay, protocol.MaxReturnDelay},
 		"final refusal":      {[]responder{respondStatus(410, "", "ended")}, "a", "", protocol.Closed, 0, 0},
 		"redirect":           {[]responder{respondStatus(307, "Location: https://router.invalid/\r\n", ""), succeed}, "a", "", 307, 0, 0},
 		"silent replicas":    {[]responder{staySilent, staySilent, succeed}, "abc", "abcdef", 0, 3 * baseTimeout, 3*baseTimeout + time.Second},

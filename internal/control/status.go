@@ -44,7 +44,7 @@ type ReplicaStatus struct {
 	BundleRequestCount int `json:"bundle_request_count"`
 	// DeferredCount is the number of meters that the replica has told to return, and that the current phase needs.
 	DeferredCount int `json:"deferred_count"`
-	// The meters that wait for a round to open: those that would notice within a minute, and the others.
+	// The meters that wait for a round to open: those that would notice within two minutes, and the others.
 	WaitingCount  int     `json:"waiting_count"`
 	SleepingCount int     `json:"sleeping_count"`
 	Outlook       Outlook `json:"outlook,omitzero"`

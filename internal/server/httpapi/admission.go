@@ -38,8 +38,8 @@ const (
 	deferralWriteTimeout = 10 * time.Millisecond
 )
 
-// A deferred connection costs about a tenth of a handshake, so it is cheaper to have meters return early than late.
-var connectionPacing = PacerOptions{Headroom: 1.5, MinRate: 200, InitialRate: 4000, MaxDelay: 20 * time.Second}
+// A deferred connection costs little processor time, but a fifth of the packets of a whole check-in.
+var connectionPacing = PacerOptions{Headroom: 1.25, MinRate: 500, InitialRate: 3000, MaxDelay: protocol.MaxReturnDelay}
 
 // Admission bounds what meters can make a server hold and compute, so that its throughput does not depend on
 // how many of them want to be served. journal/admission.md has the measurements.

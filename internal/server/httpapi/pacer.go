@@ -11,7 +11,7 @@ const (
 	// The rate of completion is the highest of rateSampleCount consecutive samples, so that a pause such
 	// as an election does not leave the server idle afterwards.
 	rateSampleTime  = 500 * time.Millisecond
-	rateSampleCount = 8
+	rateSampleCount = 30
 	// initialRateTime is how long a new backlog is paced at [PacerOptions.InitialRate] or more.
 	initialRateTime = time.Second
 )
@@ -25,7 +25,8 @@ type PacerOptions struct {
 	MinRate float64
 	// InitialRate is the lowest rate of returns at the start of a backlog, before completions show the capacity.
 	InitialRate float64
-	// MaxDelay caps a delay. The meters beyond it are spread over its second half.
+	// MaxDelay caps a delay. The meters beyond it are spread over its second half, and so return faster than
+	// the server completes them. It should cover the longest queue.
 	MaxDelay time.Duration
 }
 
@@ -65,7 +66,10 @@ func (p *Pacer) ScheduleReturn(minDelay time.Duration) time.Duration {
 	if now.Sub(p.lastReturn) > initialRateTime {
 		p.backlogStart = now
 	}
-	delay := max(p.lastReturn.Sub(now), minDelay, 0) + time.Duration(float64(time.Second)/p.computeReturnRate(now))
+	// The queue may have been spaced at a lower rate. Its gaps are then filled, instead of adding to its end.
+	interval, minDelay := float64(time.Second)/p.computeReturnRate(now), max(minDelay, 0)
+	backlogTime := min(p.lastReturn.Sub(now), minDelay+time.Duration(interval*float64(p.deferred.count(now))))
+	delay := max(backlogTime, minDelay) + time.Duration(interval)
 	if limit := p.options.MaxDelay; delay > limit {
 		delay = limit - rand.N(limit/2)
 	} else {

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -63,6 +64,37 @@ func TestPacerCountsMetersUntilTheyReturn(t *testing.T) {
 			if count := pacer.CountDeferred(); count != len(delays)-returnedCount {
 				t.Errorf("%d meters are deferred after %v, expected %d", count, time.Since(start), len(delays)-returnedCount)
 			}
+		}
+	})
+}
+
+// A third of 300,000 meters waits at one replica. Their polls would otherwise take the capacity that the others need.
+func TestWaitingFleetReturnsAtBoundedRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pacer, returnCounts := newWaitingMeters().forKey, map[time.Duration]int{}
+		for range 100_000 {
+			returnCounts[pacer.ScheduleReturn(30*time.Second)/time.Second]++
+		}
+		if count := slices.Max(slices.Collect(maps.Values(returnCounts))); count > waitingReturnRate+1 {
+			t.Errorf("%d meters return in one second, expected at most %d", count, waitingReturnRate)
+		}
+	})
+}
+
+// A long stall has spaced the queue at the lowest rate.
+func TestPacerFillsGapsAfterAStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		options := testPacerOptions
+		options.InitialRate = 0
+		pacer := NewPacer(options)
+		for range 150 {
+			pacer.ScheduleReturn(0)
+		}
+		for range 100 {
+			pacer.RecordCompletion()
+		}
+		if delay := pacer.ScheduleReturn(0); delay > time.Second {
+			t.Errorf("the delay is %v, expected the time for 150 meters at 250 a second", delay)
 		}
 	})
 }

@@ -14,8 +14,9 @@ const (
 	// waitingReturnRate is about what one replica's network can serve. A replica that completes less defers
 	// the excess at its listener, which costs no handshake.
 	waitingReturnRate = 1500
-	// The meters that a crowded server holds are work for at least minWaitingDelay.
-	minWaitingDelay = 2 * time.Second
+	minWaitingDelay   = 2 * time.Second
+	// maxPhaseAge caps the age by which a delay grows.
+	maxPhaseAge = 2 * time.Minute
 	// A round lasts at least minResultDelay beyond a meter's upload, if the pause before the next one counts.
 	minResultDelay = 10 * time.Second
 )
@@ -28,7 +29,7 @@ type waitingMeters struct {
 
 func newWaitingMeters() *waitingMeters {
 	return &waitingMeters{
-		forKey:     NewPacer(PacerOptions{MinRate: waitingReturnRate, MaxDelay: protocol.MaxReturnDelay / 2}),
+		forKey:     NewPacer(PacerOptions{MinRate: waitingReturnRate, MaxDelay: protocol.MaxReturnDelay}),
 		forOpening: NewPacer(PacerOptions{MinRate: waitingReturnRate, MaxDelay: protocol.MaxReturnDelay}),
 	}
 }
@@ -36,18 +37,21 @@ func newWaitingMeters() *waitingMeters {
 // scheduleReturn returns the delay of a meter that waits for target, which current has not reached. The shortest
 // delay grows with the age of the phase, so a long phase costs a meter few connections.
 func (w *waitingMeters) scheduleReturn(call *Call, current *publication, target protocol.Cursor) time.Duration {
-	cursor, age := current.directive.Announcement.Cursor, time.Since(current.phaseStart)
+	cursor, age := current.directive.Announcement.Cursor, min(time.Since(current.phaseStart), maxPhaseAge)
 	// No phase ends before the meters that were deferred at the listener have had their turn.
-	backlogTime := getMeterConn(call.request).admission.pacer.GetBacklogTime()
+	admission := getMeterConn(call.request).admission
+	backlogTime := admission.pacer.GetBacklogTime()
+	// The parked meters then keep the server busy for at least this long.
+	parkedTime := max(time.Duration(admission.pool.parkedCount.Load())*time.Second/(2*waitingReturnRate), minWaitingDelay)
 	switch {
 	case current.getOutlook().OpeningUnix != 0:
-		return w.forOpening.ScheduleReturn(max(current.getOpeningDelay(), minWaitingDelay))
+		return w.forOpening.ScheduleReturn(max(current.getOpeningDelay(), 0) + parkedTime)
 	case cursor.Phase == protocol.PhaseIdle:
-		return w.forOpening.ScheduleReturn(max(age/4, minWaitingDelay))
+		return w.forOpening.ScheduleReturn(max(age/4, parkedTime))
 	case target.Round == cursor.Round && target.Phase <= protocol.PhaseUpload:
-		return w.forKey.ScheduleReturn(max(age/4, minWaitingDelay, backlogTime))
+		return w.forKey.ScheduleReturn(max(age/4, backlogTime+parkedTime))
 	default:
-		return w.forOpening.ScheduleReturn(max(age, backlogTime, w.forKey.GetBacklogTime(), minResultDelay))
+		return w.forOpening.ScheduleReturn(max(age/2, backlogTime, w.forKey.GetBacklogTime(), minResultDelay))
 	}
 }
 
