@@ -32,6 +32,12 @@ the certified key B, which it now endorses, and then asks it to decrypt with the
 flooding shares 19 deals with B's. The member therefore checks the stored certificate decision again when it reuses its
 manifest. `TestMemberDecryptsOnlyWithTheKeyOfTheManifest` runs that sequence.
 
+## Losses before the certificate
+
+The independent check then lost the 30 members between the 60th acceptance and the 60th signature. The cheated members cannot sign, so the round waited at 59
+signatures until it was stopped after 140 s. Nobody is charged at that point, and replacing the committee covers it: the same scenario now publishes after 22 s, of which 15 are
+the replacement's timeout. A dealer could have kept a request open to look active, so while a used deal is disputed only signatures and acceptances count as activity.
+
 ## The bound, and whom to suspect
 
 A round completes if `d + l <= 40` and `d + c + l <= 61`; [deals.md](../docs/deals.md#members-without-a-share) has the cases. Both

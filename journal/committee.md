@@ -33,6 +33,8 @@ setting, 100 ms, started nearly twice the needed verifiers whenever the machine 
 
 ## Relaying
 
+The sizes here are those of the first release; [early-shares.md](early-shares.md) has the later changes.
+
 The deals are 20 times 8 MB. Keeping them only in the leader's memory, with members resending after a
 failover, would save two copies. But a member that returns late needs deals whose dealers may be gone
 by then, together with that leader. They go through the log like everything else: one rule, "an
