@@ -35,6 +35,7 @@ On unlimited links the old figures are mostly contention for the machine, and pa
 |---|---|---|
 | Progress was polled on a second connection, so that any action could be interrupted | A test's request reached another replica than its poll. Reading on from there, the idle connection would find a dead replica only at the endorsement | One connection, as before. Only an upload of shares gets its own |
 | A rebooted member fetched an older proposal from a lagging replica, and replaced the key share whose inputs the coordinator then dropped | The simulation, at seed 511 | The replica reads through a barrier |
+| A repeated request for more dealers raised the progress revision while dealing was paused | The simulation, at seed 4,214 | It changes nothing unless the count rises or the pause ends |
 | On three servers, 26 sets of shares saturated the leader's link for 5 to 10 s | Roster, deal and review took 3.2 to 4.8 s together in three runs of `reference.toml` | The next section |
 | A slow log looked like lost dealers, so more were asked after 0.5 s and some started again | One key holder moved 20, 24 and 39 MB in those runs | A dealer's start counts as progress, and the short timeout applies only while no request is open |
 

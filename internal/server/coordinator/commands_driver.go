@@ -159,10 +159,12 @@ func (a *askDealers) Apply(s *State, _ []byte) error {
 	if r.memberList != nil {
 		cursor.Phase = min(cursor.Phase, r.phase)
 	}
-	if err := s.getCursor().Require(cursor); err != nil || a.DealerCount <= r.dealerCount && !r.isDealingPaused {
+	// Before the roster there is no room for further shares, so a pause lasts.
+	isPaused := r.isDealingPaused && r.phase < protocol.PhaseDeal
+	if err := s.getCursor().Require(cursor); err != nil || a.DealerCount <= r.dealerCount && isPaused == r.isDealingPaused {
 		return err
 	}
-	r.dealerCount, r.isDealingPaused = max(r.dealerCount, a.DealerCount), r.isDealingPaused && r.phase < protocol.PhaseDeal
+	r.dealerCount, r.isDealingPaused = max(r.dealerCount, a.DealerCount), isPaused
 	r.progress++
 	return nil
 }

@@ -70,6 +70,17 @@ func TestSharesOfLostDealersMakeRoomForOthers(t *testing.T) {
 	expectVerdict(t, s, s.newDeal(maxShareSetCount-1), 0)
 }
 
+func TestRepeatedRequestForDealersChangesNothing(t *testing.T) {
+	s := newCheckInState(t, maxShareSetCount)
+	request := &askDealers{inRound{s.bundle.Version}, lattice.CommitteeSize}
+	for _, s.round.phase = range []protocol.Phase{protocol.PhaseCheckIn, protocol.PhaseDeal} {
+		expectVerdict(t, s, request, 0)
+		if isChanged, err := s.previewCommand(request); isChanged || err != nil {
+			t.Errorf("in phase %v the repetition changes the state: %v, with error %v", s.round.phase, isChanged, err)
+		}
+	}
+}
+
 // Further dealers would add to the load of a coordinator that is merely slow.
 func TestNoDealerIsAskedWhileOthersStartOrSendTheirDeals(t *testing.T) {
 	for name, test := range map[string]struct {
