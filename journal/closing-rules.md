@@ -16,20 +16,21 @@ finish, so the coordinator can tell a dropout from a slow meter. The constants c
 pauses, resets or return times, and its processor rates are those of the released code on one machine.
 
     go run ./experiments/closing -rules released
-    go run ./experiments/closing -rules new -stall 2 -pending 0.05 -stop=false
-    go run ./experiments/closing -rules new -stop=false
+    go run ./experiments/closing -rules new -stall 2 -pending 0.05 -stop=false -finishing 0.001 -upload 0.001
+    go run ./experiments/closing -rules new -stop=false -finishing 0.001 -upload 0.001
+    go run ./experiments/closing -rules new -finishing 0.001 -upload 0.001
     go run ./experiments/closing -rules new
 
 The table gives the second at which uploads close, over three seeds, and the lowest percentage of the meters without a dropout or NB-IoT that got a receipt. The new rules'
 columns include the early sealed shares.
 
-| Fleet | Released defaults | Stall timeout of 2 s | Of 1 s | With the abrupt end (shipped) |
-| --- | --- | --- | --- | --- |
-| `reference` | 70.8-71.1; 100 | 64.4-64.7; 100 | 63.7-64.0; 100 | 62.4-62.6; 100 |
-| `uneven`, round 1 | 351.1-356.8; 98.76 | 53.9-57.6; 97.92 | 53.0-56.6; 97.92 | 53.0-56.6; 97.92 |
-| `field` | 256.4-264.5; 99.56 | 239.6-245.4; 99.56 | 239.6-245.4; 99.56 | 231.9-237.5; 99.53 |
-| Uniform over 5 s, on fast servers | 26.0-26.1; 100 | 19.2-19.3; 100 | 17.2-17.3; 100 | 17.2-17.3; 100 |
-| Uniform over 180 s | Abandoned | 227.8-228.2; 98.98 | 226.9-227.2; 98.97 | 226.9-227.2; 98.97 |
+| Fleet | Released defaults | Stall timeout of 2 s | Of 1 s | With the abrupt end | With looser limits (shipped) |
+| --- | --- | --- | --- | --- | --- |
+| `reference` | 70.8-71.1; 100 | 64.4-64.7; 100 | 63.7-64.0; 100 | 62.4-62.6; 100 | 62.3-62.6; 100 |
+| `uneven`, round 1 | 351.1-356.8; 98.76 | 53.9-57.6; 97.92 | 53.0-56.6; 97.92 | 53.0-56.6; 97.92 | 52.3-55.7; 97.86 |
+| `field` | 256.4-264.5; 99.56 | 239.6-245.4; 99.56 | 239.6-245.4; 99.56 | 231.9-237.5; 99.53 | 222.5-225.4; 99.13 |
+| Uniform over 5 s, on fast servers | 26.0-26.1; 100 | 19.2-19.3; 100 | 17.2-17.3; 100 | 17.2-17.3; 100 | 17.2-17.3; 100 |
+| Uniform over 180 s | Abandoned | 227.8-228.2; 98.98 | 226.9-227.2; 98.97 | 226.9-227.2; 98.97 | 225.9-226.1; 98.89 |
 
 **A stall timeout of 1 s.** The first design had 2 s, and let the quiet period grow from 5% of missing meters on. Starting at 1 s and 3.5% gives the same period above 5%, and
 saves 1 s in each phase of a short round. No fleet of the model lost more than 0.02% of its receipts.
@@ -37,6 +38,13 @@ saves 1 s in each phase of a short round. No fleet of the model lost more than 0
 **The abrupt end.** A trace of the reference round on an overloaded machine showed the last receipt after 105 s and the close after 110 s, because the period is a twentieth of the
 phase. That period suits the long tail of slow links, but a drained queue ends at once, and a large roster shows that within a second. Check-in did not get this rule: there,
 meters that have not yet asked for the bundle are invisible, so a pause of one second could cost up to a fifth of the roster.
+
+**Looser limits.** On three separate servers, whose network drops packets under load, one run kept its uploads open for 5 s after 98% of its receipts. A few hundred stragglers
+exceeded the 0.1% that could be finishing, and their trickle exceeded the 0.1% of a stall. With 0.5% and 0.3%, two traced runs closed about 1 s after that point, and three runs had receipt fractions of
+0.997 to 0.998. Other changes lay between those runs. In the model the price is at most 0.4% of the receipts, from meters that have already paid.
+
+**A wrong guess about check-in.** It took 8.6 to 8.9 s on those servers although 90% of the meters had checked in by 5.3 s, and the stall rule was the suspect. A trace showed that the rule
+added under 1 s. The rest were real arrivals, most of them after a TLS handshake that had timed out, so the rule was left alone.
 
 **What it still misses.** If 7% of a fleet are much slower than the rest and all start at once, check-in closes without them. Such a fleet needs `check-in-minimum`.
 
@@ -54,6 +62,9 @@ A status older than 0.7 s already counts as silence, because the poll's timeout 
 
 The reference round with 6,000 meters, with a server killed halfway through the uploads, ran alternately on both commits. The machine was heavily loaded by other jobs, so only
 the last pair is informative: the upload phase took 15.6, 19.9 and 13.7 s before, and 16.1, 17.9 and 9.4 s after. A trace of a quiet run after the change showed the delay ending before the last receipt.
+
+When a whole server was killed, the coordinator had a new leader 0.1 s after its connections closed. The shard's connection to the same machine was reset 1 s later, and its receipts paused for 1.3 s. An election
+timeout below 0.9 s could save part of that. It was not tried, because two lost packets in a row would then cause an election under load.
 
 A new leader used to restart the phase's window, so repeated elections could extend it without limit. It now inherits the phase's age, but at most half of the window, because
 it cannot tell how much of that age was an outage.

@@ -26,7 +26,8 @@ Four bugs were then seeded, one at a time, with `go test -overlay`.
 
     GOGC=400 go test ./internal/server/coordinator -run TestSimulation -seeds 100000 -timeout 0
 
-A schedule takes about 77 ms of processor time.
+A schedule takes about 77 ms of processor time. Seeds 5,000 to 34,999 took 590 s on four cores and found no violation, in 24 million log entries with 32,969 results that
+released a slot, 9,016 refused rounds and 1,940 replaced committees.
 
 ## The coordinator's work at scale
 

@@ -17,9 +17,10 @@ const (
 	// maxQuietPeriod bounds the wait for missing meters, whose count includes unauthenticated requests.
 	maxQuietPeriod = 30 * time.Second
 
-	stalledCheckInFraction = 0.003 // of the check-ins
-	stalledUploadFraction  = 0.001 // of the roster
-	maxActiveFraction      = 0.03  // of the roster
+	// Fractions of the roster.
+	stalledFraction      = 0.003 // may arrive in a period that counts as a stall
+	maxActiveFraction    = 0.03
+	maxFinishingFraction = 0.005
 	// minFinishingPeriod is the least period without progress after which uploads that seem about to end are cut off.
 	minFinishingPeriod = 5 * time.Second
 )
@@ -51,7 +52,7 @@ func (p *planner) chooseCheckInEnd(state *State, seen *observations) transition 
 	isEnough, isOverdue := shards.rosterCount >= terms.MinRosterSize && shards.ticketCount >= lattice.CommitteeSize, age >= schedule.CheckInWindow
 	// A fleet that takes a minute to arrive has longer gaps than one that takes a second.
 	period := max(limitIfOverdue(schedule.StallTimeout, isOverdue), age/10)
-	stalledCount := stalledCheckInFraction * float64(shards.rosterCount)
+	stalledCount := stalledFraction * float64(shards.rosterCount)
 	hasStalled := !shards.isFailingOver && float64(shards.deferredCount) <= stalledCount && p.arrivals.hasStalled(period, stalledCount)
 	switch {
 	case len(shards.unavailable) > 0:
@@ -86,8 +87,8 @@ func (p *planner) chooseUploadEnd(state *State, seen *observations) transition {
 
 	activeCount := shards.activeUploadCount + shards.deferredCount
 	quietPeriod := limitIfOverdue(computeQuietPeriod(schedule.StallTimeout, rosterSize-shards.receiptCount-activeCount, rosterSize), isOverdue)
-	period, stalledCount := max(quietPeriod, age/20), stalledUploadFraction*float64(rosterSize)
-	areManyFinishing := float64(shards.finishingUploadCount+shards.deferredCount) > stalledCount
+	period, stalledCount := max(quietPeriod, age/20), stalledFraction*float64(rosterSize)
+	areManyFinishing := float64(shards.finishingUploadCount+shards.deferredCount) > maxFinishingFraction*float64(rosterSize)
 	if areManyFinishing {
 		period = max(period, minFinishingPeriod, age/4)
 	}

@@ -209,9 +209,9 @@ func TestLargeUploadClosesSoonAfterAnAbruptEnd(t *testing.T) {
 		expected            float64
 	}{
 		"no stragglers":                     {0, 101},
-		"a few stragglers":                  {10, 101},
-		"stragglers near the stalled rate":  {30, 105.2},
-		"stragglers above the stalled rate": {100, 130.8},
+		"a few stragglers":                  {30, 101},
+		"stragglers near the stalled rate":  {90, 105.2},
+		"stragglers above the stalled rate": {250, 130.8},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newPhaseState(protocol.PhaseUpload)
