@@ -55,7 +55,10 @@ func (c *Client) connect(ctx context.Context, address string, timeout time.Durat
 	}
 	conn := &connection{client: c, socket: &socket{Conn: raw, timeout: timeout + 2*time.Since(start)}}
 	conn.coalescer = coalesce.Wrap(conn.socket)
-	conn.tls = tls.Client(conn.coalescer, c.tickets.newConfig(c.options.TLS, address))
+	config := c.tickets.newConfig(c.options.TLS, address)
+	// This runs before the handshake's last message, which then shares a packet with the first request.
+	config.VerifyConnection = func(tls.ConnectionState) error { conn.coalescer.Hold(); return nil }
+	conn.tls = tls.Client(conn.coalescer, config)
 	if err := conn.tls.HandshakeContext(ctx); err != nil {
 		conn.close()
 		return nil, fmt.Errorf("TLS handshake with %s: %w", address, err)
@@ -139,7 +142,7 @@ func (c *connection) sendRequest(ctx context.Context, request *Request) (header 
 			return header, withheld == nil, nil
 		}
 		parts, withheld = withheld, nil
-		holdTime = min(parseMilliseconds(header, protocol.WaitHeader), request.getIdleTime(), protocol.MaxIdleDelay)
+		holdTime = min(parseMilliseconds(header, protocol.WaitHeader), max(request.getIdleTime(), protocol.MaxWait), protocol.MaxIdleDelay)
 		if holdTime > request.Wait {
 			request.OnLongHold()
 		}

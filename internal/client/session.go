@@ -7,9 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"os"
 	"slices"
+	"syscall"
 	"time"
 
 	"blindcohort/internal/ctxtime"
@@ -26,6 +28,7 @@ const (
 	maxTimeoutDoublings = 6
 	maxOutage           = 10 * time.Minute
 	minWait             = 3 * time.Second
+	maxCongestionDelay  = 30 * time.Second
 	// Each consecutive deferral raises the shortest delay by deferralStep, up to a second, so that a server
 	// cannot cause a busy loop.
 	deferralStep = 20 * time.Millisecond
@@ -111,6 +114,7 @@ type transientError struct {
 	retryAfter     time.Duration
 	isDeferral     bool // retryAfter is a return time
 	isAnswer       bool // the replica has shown that it serves, which a deferred connection does not
+	isCongestion   bool // a connection attempt was neither answered nor refused
 	isReplicaFault bool // as opposed to a fault of the link, after which the same replica can resume
 }
 
@@ -193,7 +197,19 @@ func convertConnectError(err error) (Response, error) {
 			return Response{Status: int(protocol.Overloaded), RetryAfter: delay, ReturnDelay: delay, IsConnectionDeferred: true}, nil
 		}
 	}
-	return Response{}, NewReplicaError(err)
+	isRefused := errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.EHOSTUNREACH) || errors.Is(err, syscall.ENETUNREACH)
+	_, isNetworkError := errors.AsType[net.Error](err)
+	return Response{}, &transientError{cause: err, isReplicaFault: true, isCongestion: isNetworkError && !isRefused}
+}
+
+// computeCongestionDelay returns the least mean delay after count such connection attempts in a row, which began elapsed
+// ago. One may be a silent replica, so the next is tried at once. More mean that the network drops packets, perhaps
+// because the whole fleet is connecting, and only a steep backoff lets some of it through.
+func computeCongestionDelay(count int, elapsed time.Duration) time.Duration {
+	if count < 2 {
+		return 0
+	}
+	return min(max(250*time.Millisecond<<min(count-2, 8), elapsed), maxCongestionDelay)
 }
 
 // Retry calls attempt until it succeeds, fails permanently or ctx is done. After a fault of the link
@@ -205,8 +221,8 @@ func (s *Session) Retry(ctx context.Context, attempt func() error) error {
 
 func (s *Session) retry(ctx context.Context, attempt func() error, onIdle func(context.Context)) error {
 	var (
-		outageStart                 time.Time
-		failureCount, deferralCount int
+		outageStart                                  time.Time
+		failureCount, deferralCount, congestionCount int
 	)
 	for {
 		err := attempt()
@@ -218,6 +234,12 @@ func (s *Session) retry(ctx context.Context, attempt func() error, onIdle func(c
 			outageStart = time.Now()
 		} else if !failure.isAnswer && time.Since(outageStart) > maxOutage {
 			return fmt.Errorf("%w of %v: %s", ErrUnreachable, s.addresses, err.Error())
+		}
+		if failure.isCongestion {
+			congestionCount++
+			failure.retryAfter = computeCongestionDelay(congestionCount, time.Since(outageStart))
+		} else {
+			congestionCount = 0
 		}
 		if failure.isDeferral {
 			failure.retryAfter = max(failure.retryAfter, min(time.Duration(deferralCount)*deferralStep, time.Second))

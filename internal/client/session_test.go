@@ -153,6 +153,22 @@ func TestSlowResponseDoesNotTimeOut(t *testing.T) {
 	})
 }
 
+func TestUnansweredConnectionsBackOffSteeply(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var delays []time.Duration
+		lastEnd := time.Now()
+		session := New(Options{Dial: func(ctx context.Context, _ string) (net.Conn, error) {
+			delays = append(delays, time.Since(lastEnd))
+			<-ctx.Done()
+			lastEnd = time.Now()
+			return nil, ctx.Err()
+		}}).NewSession([]string{"a", "b", "c"})
+		if _, err := session.Send(t.Context(), testRequest); !errors.Is(err, ErrUnreachable) || delays[1] > 100*time.Millisecond || slices.Min(delays[2:]) < baseTimeout {
+			t.Errorf("error is %v after the delays %v, expected one quick failover and then seconds", err, delays)
+		}
+	})
+}
+
 func TestLongOutageCostsFewAttemptsAndEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		group := newScriptedGroup(t)

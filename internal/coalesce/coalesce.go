@@ -8,20 +8,31 @@ import (
 	"sync"
 )
 
-// flushSize is the number of held bytes at which a [Conn] writes.
-const flushSize = 256 << 10
+// bufferPool has buffers for the connections that write at flushSize held bytes.
+type bufferPool struct {
+	sync.Pool
+	flushSize int
+}
 
-var buffers = sync.Pool{New: func() any { return new(make([]byte, 0, flushSize+32<<10)) }}
+func newBufferPool(flushSize int) *bufferPool {
+	return &bufferPool{sync.Pool{New: func() any { return new(make([]byte, 0, flushSize+32<<10)) }}, flushSize}
+}
+
+var largeBuffers, smallBuffers = newBufferPool(256 << 10), newBufferPool(56 << 10)
 
 // Conn lies beneath a TLS connection. It writes through unless it is held.
 type Conn struct {
 	net.Conn
-	mutex  sync.Mutex
-	buffer *[]byte // nil unless held
+	buffers *bufferPool
+	mutex   sync.Mutex
+	buffer  *[]byte // nil unless held
 }
 
 // Wrap wraps a connection that is about to be passed to [tls.Client].
-func Wrap(connection net.Conn) *Conn { return &Conn{Conn: connection} }
+func Wrap(connection net.Conn) *Conn { return &Conn{Conn: connection, buffers: largeBuffers} }
+
+// WrapSmall is [Wrap] for a server, which may hold thousands of connections at once.
+func WrapSmall(connection net.Conn) *Conn { return &Conn{Conn: connection, buffers: smallBuffers} }
 
 // Find returns the Conn beneath a TLS connection, or nil.
 func Find(connection net.Conn) *Conn {
@@ -38,7 +49,7 @@ func (c *Conn) Write(data []byte) (int, error) {
 	if c.buffer == nil {
 		return c.Conn.Write(data)
 	}
-	if *c.buffer = append(*c.buffer, data...); len(*c.buffer) >= flushSize {
+	if *c.buffer = append(*c.buffer, data...); len(*c.buffer) >= c.buffers.flushSize {
 		if err := c.flush(); err != nil {
 			return 0, err
 		}
@@ -62,7 +73,7 @@ func (c *Conn) Hold() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.buffer == nil {
-		c.buffer, _ = buffers.Get().(*[]byte)
+		c.buffer, _ = c.buffers.Get().(*[]byte)
 	}
 }
 
@@ -77,7 +88,7 @@ func (c *Conn) Release() error {
 		return nil
 	}
 	err := c.flush()
-	buffers.Put(c.buffer)
+	c.buffers.Put(c.buffer)
 	c.buffer = nil
 	return err
 }

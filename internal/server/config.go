@@ -17,7 +17,7 @@ import (
 
 // Defaults that keep a server process under 1.4 GiB at any load.
 const (
-	defaultMaxConnectionCount = 17_600 // with the other listeners, just below an open-file limit of 20,000
+	defaultMaxConnectionCount = 17_000 // with the other listeners, just below an open-file limit of 20,000
 	defaultUploadBufferMiB    = 320
 )
 

@@ -3,6 +3,8 @@ package server
 import (
 	"math"
 	"syscall"
+
+	"blindcohort/internal/server/httpapi"
 )
 
 // connectionLimits divides the process's file descriptors among its listeners, so that no number of
@@ -20,7 +22,7 @@ func newConnectionLimits(descriptorLimit, maxPublicCount int) connectionLimits {
 	limits := connectionLimits{anonymousCount: 2 * shareSize, peerCount: 2 * shareSize, operationsCount: shareSize}
 	reservedCount := 4 * shareSize // for files and outbound connections
 	remainingCount := descriptorLimit - reservedCount - limits.anonymousCount - limits.peerCount - limits.operationsCount
-	limits.publicCount = min(maxPublicCount, remainingCount)
+	limits.publicCount = min(maxPublicCount, remainingCount*httpapi.RefusalShare/(httpapi.RefusalShare+1))
 	return limits
 }
 

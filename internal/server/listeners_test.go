@@ -157,8 +157,8 @@ func TestConnectionIsNotReusedAfterAnInterruptedRead(t *testing.T) {
 
 func TestConnectionLimitsLeaveDescriptorsForFiles(t *testing.T) {
 	for descriptorLimit, expected := range map[int]connectionLimits{
-		256:   {publicCount: 112, anonymousCount: 32, peerCount: 32, operationsCount: 16},
-		1024:  {publicCount: 448, anonymousCount: 128, peerCount: 128, operationsCount: 64},
+		256:   {publicCount: 108, anonymousCount: 32, peerCount: 32, operationsCount: 16},
+		1024:  {publicCount: 434, anonymousCount: 128, peerCount: 128, operationsCount: 64},
 		65536: {publicCount: defaultMaxConnectionCount, anonymousCount: 512, peerCount: 512, operationsCount: 256},
 	} {
 		if actual := newConnectionLimits(descriptorLimit, defaultMaxConnectionCount); actual != expected {

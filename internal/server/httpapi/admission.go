@@ -3,14 +3,16 @@ package httpapi
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
 	"runtime"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
+	"golang.org/x/sync/semaphore"
 
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/sendqueue"
@@ -33,13 +35,17 @@ const (
 	// That many handshakes take 0.15 s, and stay within a meter's timeout on a tenth of a core.
 	maxComputeQueueLength = 512
 	// maxUnsentSize keeps the kernel from buffering megabytes for each client that reads slowly.
-	maxUnsentSize = 32 << 10
+	maxUnsentSize = 64 << 10
+	// RefusalShare is the connection limit over the further connections that may be open while they are deferred.
+	RefusalShare = 32
+	helloTimeout = time.Second
+	maxHelloSize = 2 << 10
 	// deferralWriteTimeout matters only for a connection without a send buffer.
 	deferralWriteTimeout = 10 * time.Millisecond
 )
 
 // A deferred connection costs little processor time, but a fifth of the packets of a whole check-in.
-var connectionPacing = PacerOptions{Headroom: 1.25, MinRate: 500, InitialRate: 3000, MaxDelay: protocol.MaxReturnDelay}
+var connectionPacing = PacerOptions{Headroom: 1.1, MinRate: 500, InitialRate: 3000, MaxDelay: protocol.MaxReturnDelay}
 
 // Admission bounds what meters can make a server hold and compute, so that its throughput does not depend on
 // how many of them want to be served. journal/admission.md has the measurements.
@@ -56,6 +62,7 @@ type Admission struct {
 	queue        *resumeQueue
 	resumed      *resumedListener
 	computeSlots chan struct{}
+	refusalSlots *semaphore.Weighted
 	waitingCount atomic.Int64 // for a compute slot
 	requestCount atomic.Uint64
 }
@@ -63,6 +70,7 @@ type Admission struct {
 // NewAdmission returns an admission control for at most maxConnectionCount connections.
 func NewAdmission(maxConnectionCount int) *Admission {
 	a := &Admission{pool: NewPool(maxConnectionCount), pacer: NewPacer(connectionPacing), computeSlots: make(chan struct{}, max(runtime.GOMAXPROCS(0)-1, 1))}
+	a.refusalSlots = semaphore.NewWeighted(int64(maxConnectionCount / RefusalShare))
 	a.pool.gate, a.pool.maxActiveCount, a.queue = a, min(a.pool.maxConnectionCount, MaxActiveCount), newResumeQueue(a.pool)
 	return a
 }
@@ -87,22 +95,50 @@ func (a *Admission) isCrowded() bool {
 // isNearlyFull reports whether a request must not be held on an active connection.
 func (a *Admission) isNearlyFull() bool { return a.pool.countActive() > a.pool.maxActiveCount*3/4 }
 
+// refuseConnection first reads the client's hello, if it has a descriptor to spare for that. Closing a socket
+// with unread bytes resets it, and a deferral that the network has dropped would then never be sent again.
 func (a *Admission) refuseConnection(conn *pooledConn) {
-	deferral := protocol.NewConnectionDeferral(a.pacer.ScheduleReturn(0))
-	if conn.SetWriteDeadline(time.Now().Add(deferralWriteTimeout)) == nil {
-		_, _ = conn.Write(deferral[:]) // without it, the meter backs off as after any failed connection
+	sendDeferral := func() {
+		deferral := protocol.NewConnectionDeferral(a.pacer.ScheduleReturn(0))
+		if conn.SetWriteDeadline(time.Now().Add(deferralWriteTimeout)) == nil {
+			_, _ = conn.Write(deferral[:]) // without it, the meter backs off as after any failed connection
+		}
 	}
+	if !a.refusalSlots.TryAcquire(1) {
+		sendDeferral()
+		_ = conn.Close()
+		return
+	}
+	go func() {
+		defer a.refusalSlots.Release(1)
+		defer func() { _ = conn.Close() }()
+		_ = conn.SetReadDeadline(time.Now().Add(helloTimeout)) // a closed connection fails the read
+		if _, err := conn.Read(make([]byte, maxHelloSize)); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
+			sendDeferral()
+		}
+	}()
 }
 
-func (a *Admission) recordRelease() {
-	a.pacer.RecordCompletion()
+// recordRelease counts no connection that only polled or failed. The rate of returns would otherwise rise as
+// the useful work falls.
+func (a *Admission) recordRelease(conn *pooledConn) {
+	if conn.isProductive.Swap(false) {
+		a.pacer.RecordCompletion()
+	}
 	a.queue.signalRelease()
 }
 
 func (a *Admission) acquireComputeSlot() {
+	select {
+	case a.computeSlots <- struct{}{}:
+		return
+	default:
+	}
 	a.waitingCount.Add(1)
 	a.computeSlots <- struct{}{}
 	a.waitingCount.Add(-1)
+	// The runtime runs a woken waiter next, so a chain of them would starve the goroutines that the network has woken.
+	runtime.Gosched()
 }
 
 func (a *Admission) releaseComputeSlot() { <-a.computeSlots }
@@ -121,91 +157,6 @@ func (a *Admission) NewListener(server *http.Server, socket net.Listener, config
 	a.resumed = &resumedListener{address: socket.Addr(), conns: make(chan net.Conn), closed: make(chan struct{})}
 	go func() { _ = server.Serve(a.resumed) }() // until the server is closed
 	return meterListener{a.pool.WrapListener(socket, logger), a, config}
-}
-
-type meterListener struct {
-	net.Listener
-	admission *Admission
-	config    *tls.Config
-}
-
-func (l meterListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if pooled, ok := conn.(*pooledConn); ok {
-		meter := l.admission.newMeterConn(pooled)
-		meter.secure = tls.Server(meter, l.config)
-		return meter.secure, nil
-	}
-	return nil, err
-}
-
-type connectionKey struct{}
-
-// meterConn is a connection of the public listener. It holds a compute slot from the arrival of the client's
-// first bytes until the server's first answer, which is the time of the key exchange and the signature.
-type meterConn struct {
-	*pooledConn
-	admission   *Admission
-	limiter     *rate.Limiter
-	hasAnswered atomic.Bool
-	holdsSlot   atomic.Bool
-	secure      *tls.Conn // above this connection
-
-	// These belong to the connection's handler, or to its parked request.
-	hasReplay     bool   // the next request is the copy of a parked one
-	isResumed     bool   // the current one is
-	onNextRequest func() // unless nil, is called once, at the client's next request
-}
-
-func (a *Admission) newMeterConn(conn *pooledConn) *meterConn {
-	return &meterConn{pooledConn: conn, admission: a, limiter: rate.NewLimiter(connectionRequestRate, connectionRequestBurst)}
-}
-
-// findMeterConn returns the connection beneath one from [Admission.NewListener].
-func findMeterConn(conn net.Conn) (found *meterConn) {
-	switch conn := conn.(type) {
-	case *tls.Conn:
-		found, _ = conn.NetConn().(*meterConn)
-	case *resumedConn:
-		found = conn.meter
-	}
-	return found
-}
-
-// getMeterConn returns the connection of request, or nil if it is not from [Admission.NewListener].
-func getMeterConn(request *http.Request) *meterConn {
-	conn, _ := request.Context().Value(connectionKey{}).(*meterConn)
-	return conn
-}
-
-func (c *meterConn) Read(buffer []byte) (int, error) {
-	if c.hasAnswered.Load() {
-		return c.pooledConn.Read(buffer)
-	}
-	c.releaseSlot()
-	size, err := c.pooledConn.Read(buffer)
-	if err == nil {
-		c.admission.acquireComputeSlot()
-		c.holdsSlot.Store(true)
-	}
-	return size, err
-}
-
-func (c *meterConn) Write(data []byte) (int, error) {
-	c.hasAnswered.Store(true)
-	c.releaseSlot()
-	return c.pooledConn.Write(data)
-}
-
-func (c *meterConn) Close() error {
-	c.releaseSlot()
-	return c.pooledConn.Close()
-}
-
-func (c *meterConn) releaseSlot() {
-	if c.holdsSlot.Swap(false) {
-		c.admission.releaseComputeSlot()
-	}
 }
 
 // CheckRate refuses a request whose connection exceeds its request rate. It must precede every handler of

@@ -28,9 +28,11 @@ func (b *Board) serveAnnouncement(_ context.Context, call *Call) error {
 	isCrowded := conn.admission.isCrowded()
 	if delay := poll.computeSleepTime(current, isCrowded); delay > 0 {
 		b.sleeping.add(poll.getSequence(current), delay)
+		call.disconnect()
 		return protocol.NewDeferral(delay, "no round can open")
 	}
 	if isCrowded {
+		call.disconnect()
 		return protocol.NewDeferral(b.waiting.scheduleReturn(call, current, poll.target), "too many connections")
 	}
 	if poll.isPaused(current) && poll.idleTime > wait {

@@ -2,6 +2,8 @@ package httpapi
 
 import (
 	"context"
+	"errors"
+	"net/http"
 	"sync"
 	"time"
 
@@ -34,7 +36,7 @@ func (b *Board) serveDownload(ctx context.Context, call *Call, resource Resource
 	}
 	leaveWindow, deadline := sync.OnceFunc(func() { b.downloads.Release(size) }), time.Now().Add(downloadTimeout)
 	timer, conn := time.AfterFunc(downloadTimeout, leaveWindow), getMeterConn(call.request)
-	err := call.WriteResource(resource)
+	err := call.writeCoalesced(resource)
 	timer.Stop()
 	var checkDrained func()
 	checkDrained = func() {
@@ -45,5 +47,20 @@ func (b *Board) serveDownload(ctx context.Context, call *Call, resource Resource
 		}
 	}
 	checkDrained()
+	return err
+}
+
+// writeCoalesced is [Call.WriteResource] with one write for several TLS records, which saves packets and their
+// acknowledgments.
+func (c *Call) writeCoalesced(resource Resource) error {
+	conn := getMeterConn(c.request)
+	if conn == nil {
+		return c.WriteResource(resource)
+	}
+	conn.coalescer.Hold()
+	err := c.WriteResource(resource)
+	if errors.Join(http.NewResponseController(c.writer).Flush(), conn.coalescer.Release()) == nil {
+		conn.isProductive.Store(true)
+	}
 	return err
 }

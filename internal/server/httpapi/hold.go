@@ -18,7 +18,7 @@ func Hold[T any](ctx context.Context, call *Call, watch *machine.Watch[T], isRea
 		return value, call.Err()
 	}
 	if conn := getMeterConn(call.request); conn != nil && conn.admission.isNearlyFull() {
-		call.writer.Header().Set("Connection", "close")
+		call.disconnect()
 		return value, protocol.Errorf(protocol.Overloaded, "the server has too many connections to hold this request")
 	}
 	ctx, cancel := context.WithTimeout(ctx, call.getWait())

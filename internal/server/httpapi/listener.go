@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -87,6 +88,9 @@ func (p *Pool) AdoptClient(conn *tls.Conn) {
 type pooledConn struct {
 	net.Conn
 
+	// isProductive says that the connection has completed a step of a round since it last became active.
+	isProductive atomic.Bool
+
 	deadlineMutex    sync.Mutex
 	hasWriteDeadline bool // the caller's deadline replaces writeTimeout
 
@@ -96,7 +100,7 @@ type pooledConn struct {
 	isClosed bool
 }
 
-// moveTo reports whether pool has admitted the connection. Otherwise the connection is closed.
+// moveTo reports whether pool has admitted the connection. Otherwise its gate closes the connection.
 func (c *pooledConn) moveTo(pool *Pool, owner string) bool {
 	var evicted *pooledConn
 	c.mutex.Lock()
@@ -109,7 +113,6 @@ func (c *pooledConn) moveTo(pool *Pool, owner string) bool {
 	c.mutex.Unlock()
 	if !isAdmitted {
 		pool.gate.refuseConnection(c)
-		evicted = c
 	}
 	if evicted != nil {
 		_ = evicted.Close()

@@ -3,16 +3,15 @@ package httpapi
 import (
 	"container/list"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"os"
-	"strings"
 	"sync"
 	"time"
+
+	"blindcohort/internal/protocol"
 )
 
 // A request that net/http holds keeps two goroutines and their buffers, about 40 KB, whose stacks every garbage
@@ -84,13 +83,12 @@ func (p *parkedRequest) handleTimer() {
 	case p.hasEnded:
 		return
 	case isQueued:
-		err = p.sendSignal()
-		p.timer.Reset(p.interval)
+		err = p.sendSignal(p.interval)
 	case time.Until(p.endTime) <= 0:
 		p.endLocked(false)
 	case p.isSignaled:
-		err = p.sendSignal()
-		p.timer.Reset(min(p.interval, time.Until(p.endTime)))
+		// No phase starts before the meters that were deferred at the listener have had their turn.
+		err = p.sendSignal(min(max(p.interval, p.conn.admission.pacer.GetBacklogTime()/2), time.Until(p.endTime)))
 	default:
 		err = p.probeClient()
 		p.timer.Reset(min(p.interval, time.Until(p.endTime)))
@@ -100,8 +98,10 @@ func (p *parkedRequest) handleTimer() {
 	}
 }
 
-func (p *parkedRequest) sendSignal() error {
-	_, err := io.WriteString(p.conn.secure, "HTTP/1.1 102 Processing\r\n\r\n")
+// sendSignal tells the client that the next response comes within delay.
+func (p *parkedRequest) sendSignal(delay time.Duration) error {
+	p.timer.Reset(delay)
+	_, err := fmt.Fprintf(p.conn.secure, "HTTP/1.1 102 Processing\r\n%s: %d\r\n\r\n", protocol.WaitHeader, max(delay.Milliseconds(), 0))
 	return err
 }
 
@@ -132,7 +132,7 @@ func (p *parkedRequest) endLocked(isClosed bool) {
 	admission.queue.remove(p)
 	admission.pool.unpark(p.conn.entry)
 	p.conn.hasReplay = true
-	if isClosed || !admission.resumed.send(&resumedConn{p.conn.secure, p.conn, strings.NewReader(p.replay)}) {
+	if isClosed || !admission.resumed.send(p.conn.newSecureConn(p.replay)) {
 		_ = p.conn.Close()
 	}
 }
@@ -213,20 +213,6 @@ func (q *resumeQueue) resumeRequests() {
 		case <-time.After(queueRetryInterval):
 		}
 	}
-}
-
-// resumedConn is a connection that was parked. It first reads the copy of its request.
-type resumedConn struct {
-	*tls.Conn
-	meter  *meterConn
-	replay *strings.Reader
-}
-
-func (c *resumedConn) Read(buffer []byte) (int, error) {
-	if c.replay.Len() > 0 {
-		return c.replay.Read(buffer)
-	}
-	return c.Conn.Read(buffer)
 }
 
 // resumedListener gives parked connections back to the server.

@@ -30,10 +30,10 @@ type Pool struct {
 type gate interface {
 	// isBusy reports whether the pool must refuse them even below its limit.
 	isBusy() bool
-	// refuseConnection is called before such a connection is closed.
+	// refuseConnection closes such a connection, soon.
 	refuseConnection(conn *pooledConn)
 	// recordRelease is called when an active connection has ended or was parked.
-	recordRelease()
+	recordRelease(conn *pooledConn)
 }
 
 type owner struct {
@@ -120,7 +120,7 @@ func (p *Pool) park(entry *poolEntry) {
 	if entry.owner != nil {
 		entry.isParked = true
 		p.parkedCount.Add(1)
-		p.gate.recordRelease()
+		p.gate.recordRelease(entry.conn)
 	}
 }
 
@@ -212,6 +212,6 @@ func (p *Pool) removeLocked(entry *poolEntry) {
 	entry.owner = nil
 	p.connectionCount.Add(-1)
 	if p.gate != nil {
-		p.gate.recordRelease()
+		p.gate.recordRelease(entry.conn)
 	}
 }

@@ -91,15 +91,13 @@ func writeError(writer http.ResponseWriter, err error) {
 	http.Error(writer, err.Error(), int(code))
 }
 
-// maxConnectedDelay is the longest delay for which a deferred meter keeps its connection.
-const maxConnectedDelay = time.Second
-
 func setReturnTime(header http.Header, delay time.Duration) {
 	header.Set(protocol.ReturnHeader, strconv.FormatInt(max(delay.Milliseconds(), 1), 10))
-	if delay > maxConnectedDelay {
-		header.Set("Connection", "close")
-	}
 }
+
+// disconnect closes the connection after the response. A deferred meter that keeps its connection stays active, and
+// so keeps further meters from being admitted to a queue that is already long.
+func (c *Call) disconnect() { c.writer.Header().Set("Connection", "close") }
 
 // Routers holds a server's routers, by who may call.
 type Routers struct {

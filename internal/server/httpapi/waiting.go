@@ -49,18 +49,23 @@ func (w *waitingMeters) scheduleReturn(call *Call, current *publication, target 
 	case cursor.Phase == protocol.PhaseIdle:
 		return w.forOpening.ScheduleReturn(max(age/4, parkedTime))
 	case target.Round == cursor.Round && target.Phase <= protocol.PhaseUpload:
-		return w.forKey.ScheduleReturn(max(age/4, backlogTime+parkedTime))
+		return w.forKey.ScheduleReturn(max(age/4, backlogTime*5/4+parkedTime))
 	default:
 		return w.forOpening.ScheduleReturn(max(age/2, backlogTime, w.forKey.GetBacklogTime(), minResultDelay))
 	}
 }
 
-// ReleaseIfCrowded adds a return time to the successful response of a meter that will next wait for target, if
-// the server is short of connections. That saves the connection on which its poll would be deferred.
+// ReleaseIfCrowded records that a meter has completed a step, and will next wait for target. If the server is
+// crowded, the response gets a return time, which saves the connection on which the meter's poll would be deferred.
 func (b *Board) ReleaseIfCrowded(call *Call, target protocol.Cursor) {
-	current, _ := b.watch.Get()
-	if conn := getMeterConn(call.request); conn != nil && conn.admission.isCrowded() && !hasReached(target)(current) {
+	conn := getMeterConn(call.request)
+	if conn == nil {
+		return
+	}
+	conn.isProductive.Store(true)
+	if current, _ := b.watch.Get(); conn.admission.isCrowded() && !hasReached(target)(current) {
 		setReturnTime(call.writer.Header(), b.waiting.scheduleReturn(call, current, target))
+		call.disconnect()
 	}
 }
 

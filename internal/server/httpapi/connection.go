@@ -1,0 +1,116 @@
+package httpapi
+
+import (
+	"crypto/tls"
+	"net"
+	"net/http"
+	"strings"
+	"sync/atomic"
+
+	"golang.org/x/time/rate"
+
+	"blindcohort/internal/coalesce"
+)
+
+type meterListener struct {
+	net.Listener
+	admission *Admission
+	config    *tls.Config
+}
+
+func (l meterListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if pooled, ok := conn.(*pooledConn); ok {
+		meter := l.admission.newMeterConn(pooled)
+		meter.coalescer = coalesce.WrapSmall(meter)
+		meter.secure = tls.Server(meter.coalescer, l.config)
+		return meter.newSecureConn(""), nil
+	}
+	return nil, err
+}
+
+type connectionKey struct{}
+
+// meterConn is a connection of the public listener. It holds a compute slot from the arrival of the client's
+// first bytes until the server's first answer, which is the time of the key exchange and the signature.
+type meterConn struct {
+	*pooledConn
+	admission   *Admission
+	limiter     *rate.Limiter
+	hasAnswered atomic.Bool
+	holdsSlot   atomic.Bool
+	secure      *tls.Conn // above coalescer, which is above this connection
+	coalescer   *coalesce.Conn
+
+	// These belong to the connection's handler, or to its parked request.
+	hasReplay     bool   // the next request is the copy of a parked one
+	isResumed     bool   // the current one is
+	onNextRequest func() // unless nil, is called once, at the client's next request
+}
+
+func (a *Admission) newMeterConn(conn *pooledConn) *meterConn {
+	return &meterConn{pooledConn: conn, admission: a, limiter: rate.NewLimiter(connectionRequestRate, connectionRequestBurst)}
+}
+
+// findMeterConn returns the connection beneath one from [Admission.NewListener].
+func findMeterConn(conn net.Conn) *meterConn {
+	secure, _ := conn.(*secureConn)
+	return secure.meter
+}
+
+// getMeterConn returns the connection of request, or nil if it is not from [Admission.NewListener].
+func getMeterConn(request *http.Request) *meterConn {
+	conn, _ := request.Context().Value(connectionKey{}).(*meterConn)
+	return conn
+}
+
+func (c *meterConn) Read(buffer []byte) (int, error) {
+	if c.hasAnswered.Load() {
+		return c.pooledConn.Read(buffer)
+	}
+	c.releaseSlot()
+	size, err := c.pooledConn.Read(buffer)
+	if err == nil {
+		c.admission.acquireComputeSlot()
+		c.holdsSlot.Store(true)
+	}
+	return size, err
+}
+
+func (c *meterConn) Write(data []byte) (int, error) {
+	c.hasAnswered.Store(true)
+	c.releaseSlot()
+	return c.pooledConn.Write(data)
+}
+
+func (c *meterConn) Close() error {
+	c.releaseSlot()
+	return c.pooledConn.Close()
+}
+
+func (c *meterConn) releaseSlot() {
+	if c.holdsSlot.Swap(false) {
+		c.admission.releaseComputeSlot()
+	}
+}
+
+// secureConn is the connection that the HTTP server sees. Its first read performs the handshake.
+type secureConn struct {
+	*tls.Conn
+	meter  *meterConn
+	replay *strings.Reader // the copy of a parked request, which is read first; otherwise empty
+}
+
+func (c *meterConn) newSecureConn(replay string) *secureConn {
+	return &secureConn{c.secure, c, strings.NewReader(replay)}
+}
+
+func (c *secureConn) Read(buffer []byte) (int, error) {
+	if c.replay.Len() > 0 {
+		return c.replay.Read(buffer)
+	}
+	return c.Conn.Read(buffer)
+}
+
+// Close sends no close_notify, which would cost a packet and usually a reset. Every body has a length.
+func (c *secureConn) Close() error { return c.meter.Close() }
