@@ -5,6 +5,7 @@ import {
   defineFixedBytes,
   defineList,
   defineStruct,
+  defineVersion1Or2,
   defineVersioned,
   i32,
 } from "./encoding.js";
@@ -41,23 +42,49 @@ export function checkRecipe(recipe: Recipe): void {
 }
 
 export function decodeModels(encoding: Buffer, recipe: Recipe): Models {
-  const parameterCount = countParameters(recipe);
-  const slotSize = parameterCount + Math.ceil(parameterCount / BLOCK_LENGTH);
-  const codec = defineVersioned(
-    defineStruct({ isShared: bool, blocks: defineFixedBytes(recipe.slotCount * slotSize) }),
-  );
-  const { isShared, blocks } = decodeMessage(codec, encoding);
-  const decodeWeight = (slot: number, index: number): number => {
-    const blockOffset = slot * slotSize + Math.floor(index / BLOCK_LENGTH) * (BLOCK_LENGTH + 1);
-    const code = blocks[blockOffset];
-    return (
-      blocks.readInt8(blockOffset + 1 + (index % BLOCK_LENGTH)) * (8 + (code % 8)) * 2 ** ((code >> 3) - 31)
+  const count = countParameters(recipe);
+  const computeSize = (bitCount: number) =>
+    Math.ceil(count / BLOCK_LENGTH) + Math.ceil((count * bitCount) / 8);
+  const defineSet = (meanSize: number, slotSize: number) =>
+    defineStruct({
+      isShared: bool,
+      mean: defineFixedBytes(meanSize),
+      slots: defineFixedBytes(recipe.slotCount * slotSize),
+    });
+  const codec = defineVersion1Or2(defineSet(0, computeSize(8)), defineSet(computeSize(8), computeSize(5)));
+  const { isVersion1, isShared, mean, slots } = decodeMessage(codec, encoding);
+  const weights = Array.from({ length: recipe.slotCount }, (_, slot) => {
+    const blocks = slots.subarray((slot * slots.length) / recipe.slotCount);
+    return Array.from({ length: count }, (_, index) =>
+      isVersion1
+        ? decodeAbsolute(blocks, index)
+        : Math.fround(decodeAbsolute(mean, index) + decodeDifference(blocks, index)),
     );
-  };
-  const weights = Array.from({ length: recipe.slotCount }, (_, slot) =>
-    Array.from({ length: parameterCount }, (_, index) => decodeWeight(slot, index)),
-  );
+  });
   return { isShared, weights };
+}
+
+/** Returns the step and the level of the weight at `index`, in blocks with `bitCount` bits per level. */
+function readLevel(blocks: Buffer, index: number, bitCount: number): { step: number; level: number } {
+  const blockOffset = Math.floor(index / BLOCK_LENGTH) * (1 + (BLOCK_LENGTH * bitCount) / 8);
+  const code = blocks[blockOffset];
+  const bitOffset = (index % BLOCK_LENGTH) * bitCount;
+  const byteOffset = blockOffset + 1 + (bitOffset >> 3);
+  const bits = blocks[byteOffset] | ((blocks.at(byteOffset + 1) ?? 0) << 8);
+  return {
+    step: (8 + (code % 8)) * 2 ** ((code >> 3) - 31),
+    level: (bits >> (bitOffset % 8)) % 2 ** bitCount,
+  };
+}
+
+function decodeAbsolute(blocks: Buffer, index: number): number {
+  const { step, level } = readLevel(blocks, index, 8);
+  return (level < 128 ? level : level - 256) * step;
+}
+
+function decodeDifference(blocks: Buffer, index: number): number {
+  const { step, level } = readLevel(blocks, index, 5);
+  return (level - 15.5) * step;
 }
 
 export function checkWeather(encoding: Buffer): void {

@@ -13,7 +13,7 @@ import type { Recipe } from "../src/messages.js";
 import { decodeHex, loadVectors } from "./vectors.js";
 
 const { models, rotations, quantizations } = loadVectors("learning") as {
-  models: Models & { encoding: string; recipe: Recipe };
+  models: (Models & { name: string; encoding: string; recipe: Recipe })[];
   rotations: { input: number[]; output: number[]; step: number }[];
   quantizations: (QuantizedUpdate & { name: string; update: number[] } & Record<
       "step" | "clipNorm" | "coordinateBound",
@@ -21,11 +21,13 @@ const { models, rotations, quantizations } = loadVectors("learning") as {
     >)[];
 };
 
-test("learning.json: models", () => {
-  const { isShared, weights, recipe } = models;
-  assert.deepEqual(decodeModels(decodeHex(models.encoding), recipe), { isShared, weights });
-  assert.throws(() => decodeModels(decodeHex(`${models.encoding}00`), recipe), ValidationError);
-});
+for (const { name, encoding, recipe, isShared, weights } of models) {
+  test(`learning.json: models, ${name}`, () => {
+    assert.deepEqual(decodeModels(decodeHex(encoding), recipe), { isShared, weights });
+    assert.throws(() => decodeModels(decodeHex(`${encoding}00`), recipe), ValidationError);
+    assert.throws(() => decodeModels(decodeHex(`03${encoding.slice(2)}`), recipe), ValidationError);
+  });
+}
 
 test("learning.json: rotations", () => {
   for (const { input, output, step } of rotations) {

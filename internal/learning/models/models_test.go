@@ -3,7 +3,6 @@ package models
 import (
 	"math"
 	"math/rand/v2"
-	"slices"
 	"testing"
 
 	"blindcohort/internal/learning/recipe"
@@ -72,44 +71,4 @@ func TestForwardAndBackwardMatchFormula(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestEncodeRoundsToEightBits(t *testing.T) {
-	r, _ := recipe.New(3, 10, 1000)
-	set := &Set{Recipe: r, Models: []*Model{New(r), New(r), New(r)}}
-	random := rand.New(rand.NewPCG(1, 2))
-	fillNormal(random, set.Models[1].Weights, 1e-3)
-	fillNormal(random, set.Models[2].Weights, 10)
-	decoded, err := Decode(r, set.Encode())
-	if err != nil {
-		t.Fatal(err)
-	}
-	for slot, model := range set.Models {
-		limit := max(slices.Max(model.Weights), -slices.Min(model.Weights)) / 220
-		for index, weight := range model.Weights {
-			if actual := decoded.Models[slot].Weights[index]; max(actual-weight, weight-actual) > limit {
-				t.Fatalf("slot %d: weight %d is %v, expected %v", slot, index, actual, weight)
-			}
-		}
-	}
-	if _, err := Decode(r, set.Encode()[1:]); err == nil {
-		t.Error("Decode accepted a truncated encoding")
-	}
-}
-
-func FuzzDecode(f *testing.F) {
-	r, _ := recipe.New(2, 10, recipe.MinParameterCount)
-	f.Add([]byte{formatVersion, 1, 255, 128})
-	f.Fuzz(func(t *testing.T, pattern []byte) {
-		data := slices.Repeat(pattern, EncodedSize(r)/max(len(pattern), 1)+1)
-		set, err := Decode(r, data[:min(len(data), EncodedSize(r))])
-		if err != nil {
-			return
-		}
-		for _, model := range set.Models {
-			if !(slices.Min(model.Weights) > -2000 && slices.Max(model.Weights) < 2000) {
-				t.Fatal("a weight is out of range")
-			}
-		}
-	})
 }

@@ -1,18 +1,18 @@
 package vectors
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"blindcohort/internal/learning/models"
+	"blindcohort/internal/learning/recipe"
 	"blindcohort/internal/learning/rotation"
 	"blindcohort/internal/learning/update"
 )
 
 func (f *fixture) generateLearning(t *testing.T) object {
 	p, schedule := f.parameters, f.round.Task.Policy.Recipe
-	set, err := models.Decode(schedule, f.bundle.Models)
-	requireNoError(t, err)
 
 	var rotations, quantizations []object
 	for _, dimension := range []int{8, 13, 37} {
@@ -38,12 +38,36 @@ func (f *fixture) generateLearning(t *testing.T) object {
 		})
 	}
 	return object{
-		"models": object{
-			"recipe": schedule, "parameter_count": schedule.ParameterCount(), "dimension": schedule.Dimension(), "encoding": f.bundle.Models,
-			"is_shared": set.IsShared, "weights": mapValues(set.Models, func(model *models.Model) []float32 { return model.Weights }),
-		},
+		"models":    []object{describeModels(t, "version 1", schedule, f.bundle.Models), generateDifferences(t, schedule)},
 		"rotations": rotations, "quantizations": quantizations,
 	}
+}
+
+func describeModels(t *testing.T, name string, r recipe.Recipe, encoding []byte) object {
+	set, err := models.Decode(r, encoding)
+	requireNoError(t, err)
+	return object{
+		"name": name, "recipe": r, "parameter_count": r.ParameterCount(), "dimension": r.Dimension(), "encoding": encoding,
+		"is_shared": set.IsShared, "weights": mapValues(set.Models, func(model *models.Model) []float32 { return model.Weights }),
+	}
+}
+
+// generateDifferences describes four similar models whose last block has padding bits.
+func generateDifferences(t *testing.T, r recipe.Recipe) object {
+	r.SlotCount, r.HiddenCount, r.ContextCount = 4, 1, 3
+	set := &models.Set{Recipe: r}
+	for slot := range r.SlotCount {
+		weights := drawFloats("common weights", r.ParameterCount(), 1.0/256)
+		for index, offset := range drawFloats(fmt.Sprint("offsets ", slot), len(weights), 1.0/1024) {
+			weights[index] += offset
+		}
+		set.Models = append(set.Models, models.Wrap(r, weights))
+	}
+	encoding := set.Encode()
+	if encoding[0] != 2 {
+		t.Fatalf("version of the model set is %d, expected 2", encoding[0])
+	}
+	return describeModels(t, "version 2", r, encoding)
 }
 
 // newRoundingUpdate returns an update of norm below 1 whose scaled and rotated values are 0 or 1.6.
