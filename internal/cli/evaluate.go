@@ -60,6 +60,7 @@ days than it was trained on. It prints a table and writes a JSON report and an H
 	flags.IntVar(&o.MaxParticipations, "max-participations", o.MaxParticipations, "number of rounds to which one meter contributes")
 	flags.IntVar(&o.SampleCount, "sample-count", o.SampleCount, "largest number of homes to train in a round; their sums are scaled up")
 	flags.Uint64Var(&o.Seed, "seed", o.Seed, "seed of the initial weights, the noise and the synthetic fleet")
+	flags.IntVar(&o.SeedCount, "seed-count", o.SeedCount, "number of trainings, with consecutive seeds from --seed; the report gives their mean and range")
 	command.MarkFlagsOneRequired("readings", "synthetic")
 	command.MarkFlagsMutuallyExclusive("readings", "synthetic")
 	command.MarkFlagsMutuallyExclusive("weather", "synthetic")

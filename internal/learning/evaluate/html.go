@@ -22,9 +22,10 @@ var palette = []string{"#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#
 // The plot area of a line chart, in the units of its view box.
 const plotLeft, plotRight, plotTop, plotBottom = 60.0, 630.0, 12.0, 290.0
 
+// bar shows by how much a method's error exceeds the best one. Its lengths are percentages of the track.
 type bar struct {
-	Label, Value, Color string
-	Percent             float64
+	Label, Value, Color             string
+	Length, RangeStart, RangeLength float64
 }
 
 type point struct{ X, Y float64 }
@@ -33,6 +34,8 @@ type line struct {
 	Label, Color string
 	IsDashed     bool
 	Points       []point
+	// Ranges holds the two ends of each vertical bar.
+	Ranges [][2]point
 }
 
 type tick struct {
@@ -54,6 +57,9 @@ func (r *Report) WriteHTML(w io.Writer) error {
 		"Dataset":      r.Dataset,
 		"Summary":      r.summarize(),
 		"Method":       r.describeMethod(),
+		"Terms":        r.listTerms(),
+		"HasRanges":    r.SeedCount > 1,
+		"NoiseNote":    r.describeNoiseGain(),
 		"Tables":       r.buildTables(),
 		"Bars":         r.buildBars(),
 		"EpsilonChart": r.buildEpsilonChart(),
@@ -62,37 +68,53 @@ func (r *Report) WriteHTML(w io.Writer) error {
 }
 
 func (r *Report) buildBars() (bars []bar) {
-	largest := math.SmallestNonzeroFloat64
-	for _, result := range r.Methods {
-		largest = max(largest, result.MAE)
+	names := r.rankMethods()
+	best := r.Methods[names[0]].MAE
+	low, high := best, best
+	for _, name := range names {
+		span := r.computeMAERange(name)
+		low, high = min(low, span.low), max(high, span.high)
 	}
-	for _, name := range r.listMethods() {
+	toPercent := func(mae float64) float64 { return 100 * (mae - low) / max(high-low, 1e-9) }
+	for _, name := range names {
 		color := palette[len(palette)-1]
 		if strings.HasPrefix(name, MethodClustered) {
 			color = palette[0]
 		} else if strings.HasPrefix(name, MethodShared) {
 			color = palette[1]
 		}
-		mae := r.Methods[name].MAE
-		bars = append(bars, bar{Label: name, Value: formatKWh(mae), Color: color, Percent: 100 * mae / largest})
+		mae, span := r.Methods[name].MAE, r.computeMAERange(name)
+		value := formatDifference(-computeGain(best, mae))
+		if name == names[0] {
+			value = "best"
+		}
+		bars = append(bars, bar{name, value, color, toPercent(mae), toPercent(span.low), toPercent(span.high) - toPercent(span.low)})
 	}
 	return bars
 }
 
 func (r *Report) buildEpsilonChart() *lineChart {
+	const rangeOffset = 0.04 // keeps the bars of two lines apart
 	chart := &lineChart{XLabel: "epsilon (logarithmic)", YLabel: "mae, kWh per hour", HasMarkers: true}
 	shared, clustered := line{Label: MethodSharedPrivate, Color: palette[1]}, line{Label: MethodClusteredPrivate, Color: palette[0]}
-	for _, result := range r.Epsilons {
+	for index, result := range r.Epsilons {
 		x := math.Log2(result.Epsilon)
 		chart.XTicks = append(chart.XTicks, tick{x, fmt.Sprint(result.Epsilon)})
 		shared.Points = append(shared.Points, point{x, result.SharedMAE})
 		clustered.Points = append(clustered.Points, point{x, result.ClusteredMAE})
+		addRange := func(l *line, x float64, selectMAE func(Pair) float64) {
+			span := r.computeRange(func(e Errors) float64 { return selectMAE(e.Epsilons[index].Pair) })
+			l.Ranges = append(l.Ranges, [2]point{{x, span.low}, {x, span.high}})
+		}
+		addRange(&shared, x-rangeOffset, func(p Pair) float64 { return p.SharedMAE })
+		addRange(&clustered, x+rangeOffset, func(p Pair) float64 { return p.ClusteredMAE })
 	}
 	left, right := shared.Points[0].X-0.5, shared.Points[len(shared.Points)-1].X+0.5
-	newLevel := func(name, color string) line {
-		return line{Label: name + " (no noise)", Color: color, IsDashed: true, Points: []point{{left, r.Methods[name].MAE}, {right, r.Methods[name].MAE}}}
+	newLevel := func(name, color string, rangeX float64) line {
+		mae, span := r.Methods[name].MAE, r.computeMAERange(name)
+		return line{name + " (no noise)", color, true, []point{{left, mae}, {right, mae}}, [][2]point{{{rangeX, span.low}, {rangeX, span.high}}}}
 	}
-	chart.Lines = []line{shared, newLevel(MethodShared, shared.Color), clustered, newLevel(MethodClustered, clustered.Color)}
+	chart.Lines = []line{shared, newLevel(MethodShared, shared.Color, right-2*rangeOffset), clustered, newLevel(MethodClustered, clustered.Color, right)}
 	chart.project(left, right)
 	return chart
 }
@@ -123,6 +145,9 @@ func (c *lineChart) project(left, right float64) {
 		for _, p := range l.Points {
 			low, high = min(low, p.Y), max(high, p.Y)
 		}
+		for _, ends := range l.Ranges {
+			low, high = min(low, ends[0].Y), max(high, ends[1].Y)
+		}
 	}
 	step, decimalCount := selectTickStep(max(high-low, 1e-4))
 	first, last := math.Floor(low/step), math.Floor(high/step)+1
@@ -139,6 +164,10 @@ func (c *lineChart) project(left, right float64) {
 	for _, l := range c.Lines {
 		for index, p := range l.Points {
 			l.Points[index] = point{projectX(p.X), projectY(p.Y)}
+		}
+		for index, ends := range l.Ranges {
+			x := projectX(ends[0].X)
+			l.Ranges[index] = [2]point{{x, projectY(ends[0].Y)}, {x, projectY(ends[1].Y)}}
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"sync"
+	"sync/atomic"
 
 	"blindcohort/internal/learning/features"
 	"blindcohort/internal/learning/forecast"
@@ -42,24 +43,50 @@ func newAverageMethod(dayCount int) method {
 func newLocalMethod(untrained *models.Set, series *weather.Series) method {
 	return func(_ int, test TestHome) predictor {
 		trained := forecast.TrainLocally(untrained, sliceDays(test.Home, 0, test.FirstDayIndex), series)
-		return newModelMethod([]*models.Set{trained}, series, false, false)(0, test)
+		return newModelMethod([]*models.Set{trained}, series, false)(0, test)
 	}
 }
 
-// newModelMethod forecasts as a meter does, with one set of models per fold.
-func newModelMethod(sets []*models.Set, series *weather.Series, useTrueGroups, fineTune bool) method {
+// newModelMethod forecasts as a meter does without fine-tuning, with one set of models per fold.
+func newModelMethod(sets []*models.Set, series *weather.Series, useTrueGroups bool) method {
 	return func(foldIndex int, test TestHome) predictor {
 		forecaster := forecast.NewForecaster(test.selectModels(sets[foldIndex], useTrueGroups), test.Home, series)
-		forecaster.FineTune, forecaster.CorrectBias = fineTune, true
+		forecaster.CorrectBias = true
 		return forecaster.Predict
 	}
 }
 
-// limitHistory makes each forecast of m see only the last historyDayCount days, like a new meter.
+// fineTuningCounter counts forecasts, and those of them for which the home had enough days to fine-tune.
+type fineTuningCounter struct{ forecastCount, fineTunedCount atomic.Int64 }
+
+// newMethod forecasts as a meter does, with one set of models per fold.
+func (c *fineTuningCounter) newMethod(sets []*models.Set, series *weather.Series) method {
+	return func(foldIndex int, test TestHome) predictor {
+		forecaster := forecast.NewForecaster(sets[foldIndex], test.Home, series)
+		forecaster.FineTune, forecaster.CorrectBias = true, true
+		return func(dayIndex int) (forecast.Day, error) {
+			day, err := forecaster.Predict(dayIndex)
+			if c.forecastCount.Add(1); forecaster.HasLocalModel() {
+				c.fineTunedCount.Add(1)
+			}
+			return day, err
+		}
+	}
+}
+
+func (c *fineTuningCounter) computeFraction() float64 {
+	return float64(c.fineTunedCount.Load()) / float64(max(c.forecastCount.Load(), 1))
+}
+
+// limitHistory makes each forecast of m see only the last historyDayCount days, like a new meter. If those
+// have too few readings it reaches further back, so that m is scored on the same days as with a full history.
 func limitHistory(m method, historyDayCount int) method {
 	return func(foldIndex int, test TestHome) predictor {
 		return func(dayIndex int) (forecast.Day, error) {
 			home := sliceDays(test.Home, dayIndex-historyDayCount, dayIndex)
+			for dayCount := historyDayCount + 1; dayCount <= dayIndex && !features.HasHistory(home, home.DayCount()); dayCount++ {
+				home = sliceDays(test.Home, dayIndex-dayCount, dayIndex)
+			}
 			return m(foldIndex, TestHome{Home: home, Group: test.Group})(home.DayCount())
 		}
 	}
@@ -74,17 +101,20 @@ type tally struct {
 	expectedSums, actualSums []float64
 }
 
-// scoreMethod scores m on every dayStride-th test day of all folds. All methods are scored on the
+// scoreMethod scores m on every test day of all folds. All methods are scored on the
 // same hours: those with a reading, on days that a meter can forecast.
-func (d *Dataset) scoreMethod(ctx context.Context, m method, dayStride int) (Result, error) {
+func (d *Dataset) scoreMethod(ctx context.Context, m method) (Result, error) {
 	hourCount := d.countTestDays() * readings.HoursPerDay
 	t := &tally{byGroup: make([]forecast.Errors, max(len(d.groupNames), 1)), expectedSums: make([]float64, hourCount), actualSums: make([]float64, hourCount)}
 	for foldIndex, f := range d.folds {
 		err := runParallel(ctx, len(f.test), func(index int) error {
 			test := f.test[index]
 			predict := m(foldIndex, test)
-			for dayIndex := max(test.FirstDayIndex, 0) + index%dayStride; dayIndex < test.Home.DayCount(); dayIndex += dayStride {
-				if day, err := predict(dayIndex); err == nil && features.HasHistory(test.Home, dayIndex) {
+			for dayIndex := max(test.FirstDayIndex, 0); dayIndex < test.Home.DayCount(); dayIndex++ {
+				if !features.HasHistory(test.Home, dayIndex) {
+					continue
+				}
+				if day, err := predict(dayIndex); err == nil {
 					t.addDay(test, dayIndex, &day)
 				}
 			}

@@ -38,6 +38,8 @@ type Options struct {
 	// SweepEpsilons lists more budgets at which the private methods are trained.
 	SweepEpsilons []float64 `json:"-"`
 	Seed          uint64    `json:"seed"`
+	// SeedCount is the number of times that every method is trained, with consecutive seeds from Seed.
+	SeedCount int `json:"seed_count"`
 	// OnProgress, if not nil, is called after each round.
 	OnProgress func(method string, finishedRoundCount, totalRoundCount int) `json:"-"`
 }
@@ -55,6 +57,7 @@ func NewOptions() Options {
 		SampleCount:       1000,
 		SweepEpsilons:     []float64{1, 16},
 		Seed:              1,
+		SeedCount:         3,
 	}
 }
 
@@ -67,6 +70,8 @@ func (o Options) Validate() error {
 	switch {
 	case o.SampleCount < 1:
 		return fmt.Errorf("sample_count is %d, expected at least 1", o.SampleCount)
+	case o.SeedCount < 1:
+		return fmt.Errorf("seed_count is %d, expected at least 1", o.SeedCount)
 	case o.MaxParticipations < 1:
 		return fmt.Errorf("max_participations is %d, expected at least 1", o.MaxParticipations)
 	case o.OnlineCount < lattice.MinGroupSize || o.OnlineCount > o.FleetSize:

@@ -2,9 +2,6 @@ package evaluate
 
 import (
 	"fmt"
-	"io"
-	"strings"
-	"text/tabwriter"
 
 	"blindcohort/internal/learning/optimizer"
 	"blindcohort/internal/readings"
@@ -32,7 +29,7 @@ var methodOrder = []string{
 	MethodOracle, MethodClustered, MethodClusteredPrivate, MethodClusteredFineTuned,
 }
 
-// Report is the result of [Run]. Errors are in kWh per hour and home.
+// Report is the result of [Run]. Errors are in kWh per hour and home, and are means over the seeds.
 type Report struct {
 	Version int    `json:"version"`
 	Dataset string `json:"dataset"`
@@ -50,13 +47,23 @@ type Report struct {
 	FirstTestDate     string `json:"first_test_date"`
 	TestDayCount      int    `json:"test_day_count"`
 	WeatherDayCount   int    `json:"weather_day_count"` // among the test days
+	// FineTunedFraction is the fraction of forecasts for which the home had enough days to fine-tune. At 0,
+	// the fine-tuned methods equal the others.
+	FineTunedFraction float64 `json:"fine_tuned_fraction"`
 
+	Errors
+	// Slots and Rounds describe the clustered_private models of the first fold and seed.
+	Slots  []SlotProfile `json:"slots"`
+	Rounds []RoundResult `json:"rounds"`
+	// Seeds holds the errors with each seed.
+	Seeds []Errors `json:"seeds"`
+}
+
+// Errors is the errors of all methods and cases. Every one of them is measured on the same hours.
+type Errors struct {
 	Methods   map[string]Result `json:"methods"`
 	Epsilons  []EpsilonResult   `json:"epsilons"`
 	NewMeters []NewMeterResult  `json:"new_meters"`
-	// Slots and Rounds describe the first fold's clustered_private models.
-	Slots  []SlotProfile `json:"slots"`
-	Rounds []RoundResult `json:"rounds"`
 }
 
 // Result is the errors of one method.
@@ -130,7 +137,7 @@ func newReport(d *Dataset, o Options) *Report {
 		FirstTestDate:     d.firstTestDate.String(),
 		TestDayCount:      d.countTestDays(),
 		WeatherDayCount:   d.countWeatherDays(),
-		Methods:           map[string]Result{},
+		Errors:            Errors{Methods: map[string]Result{}},
 	}
 	for _, f := range d.folds {
 		r.TestHomeCount += len(f.test)
@@ -146,98 +153,4 @@ func computeGain(baseline, value float64) float64 {
 		return 0
 	}
 	return 1 - value/baseline
-}
-
-// table is a titled grid of text, for the terminal and the HTML report alike.
-type table struct {
-	Title  string
-	Header []string
-	Rows   [][]string
-}
-
-func formatKWh(value float64) string        { return fmt.Sprintf("%.4f", value) }
-func formatPercent(value float64) string    { return fmt.Sprintf("%.1f%%", 100*value) }
-func formatDifference(value float64) string { return fmt.Sprintf("%+.1f%%", 100*value) }
-
-// listMethods returns the names in r.Methods, in the order of the table.
-func (r *Report) listMethods() (names []string) {
-	for _, name := range methodOrder {
-		if _, ok := r.Methods[name]; ok {
-			names = append(names, name)
-		}
-	}
-	return names
-}
-
-func (r *Report) buildTables() []table {
-	methods := table{Title: "Day-ahead error (kWh per hour)", Header: []string{"method", "mae", "rmse", "fleet_mape", "fleet_bias", "pinball", "coverage"}}
-	for _, name := range r.listMethods() {
-		m := r.Methods[name]
-		pinball, coverage := formatKWh(m.Pinball), formatPercent(m.Coverage)
-		if name == MethodYesterday || name == MethodMean7Days {
-			pinball, coverage = "-", "-" // these have no quantiles
-		}
-		methods.Rows = append(methods.Rows, []string{name, formatKWh(m.MAE), formatKWh(m.RMSE), formatPercent(m.FleetMAPE), formatDifference(m.FleetBias), pinball, coverage})
-	}
-
-	gains := table{Title: "Where grouping helps (mae)", Header: []string{"case", MethodSharedPrivate, MethodClusteredPrivate, "gain"}}
-	addGain := func(name string, p Pair) {
-		gains.Rows = append(gains.Rows, []string{name, formatKWh(p.SharedMAE), formatKWh(p.ClusteredMAE), formatDifference(p.ComputeGain())})
-	}
-	for _, result := range r.Epsilons {
-		addGain(fmt.Sprintf("epsilon %v", result.Epsilon), result.Pair)
-	}
-	addGain("fine-tuned", Pair{r.Methods[MethodSharedFineTuned].MAE, r.Methods[MethodClusteredFineTuned].MAE})
-	for _, result := range r.NewMeters {
-		addGain(fmt.Sprintf("%d-day history", result.HistoryDayCount), result.Pair)
-	}
-	for index, group := range r.Methods[MethodSharedPrivate].Groups {
-		addGain(group.Name, Pair{group.MAE, r.Methods[MethodClusteredPrivate].Groups[index].MAE})
-	}
-	return []table{methods, gains}
-}
-
-// summarize states the result in a few sentences.
-func (r *Report) summarize() []string {
-	compare := func(name, baseline string) string {
-		gain := computeGain(r.Methods[baseline].MAE, r.Methods[name].MAE)
-		if gain < 0 {
-			return formatPercent(-gain) + " above"
-		}
-		return formatPercent(gain) + " below"
-	}
-	return []string{
-		fmt.Sprintf("At epsilon %v the error of the %d blind group models is %s the 7-day mean's, and %s that of the same models without noise.",
-			r.Epsilon, r.SlotCount, compare(MethodClusteredPrivate, MethodMean7Days), compare(MethodClusteredPrivate, MethodClustered)),
-		fmt.Sprintf("It is %s the private shared model's, or %s when meters fine-tune both.",
-			compare(MethodClusteredPrivate, MethodSharedPrivate), compare(MethodClusteredFineTuned, MethodSharedFineTuned)),
-	}
-}
-
-// describeMethod states what was measured.
-func (r *Report) describeMethod() []string {
-	return []string{
-		fmt.Sprintf("Tested on %d homes and %d days from %s (%d with weather); no model was trained on its test homes or on these days.",
-			r.TestHomeCount, r.TestDayCount, r.FirstTestDate, r.WeatherDayCount),
-		fmt.Sprintf("Trained for %d rounds on %d homes, at %.2f times the recipe's learning rates; epsilon %v, delta %v, noise multiplier %.2f.",
-			r.RoundCount, r.TrainingHomeCount, r.RateFactor, r.Epsilon, r.Delta, r.NoiseMultiplier),
-		r.NoiseScaling,
-	}
-}
-
-// WriteText writes the report's tables and summary for a terminal.
-func (r *Report) WriteText(w io.Writer) error {
-	lines := r.describeMethod()
-	for _, t := range r.buildTables() {
-		lines = append(lines, "", t.Title, strings.Join(t.Header, "\t"))
-		for _, row := range t.Rows {
-			lines = append(lines, strings.Join(row, "\t"))
-		}
-	}
-	lines = append(append(lines, ""), r.summarize()...)
-	aligned := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	if _, err := fmt.Fprintln(aligned, strings.Join(lines, "\n")); err != nil {
-		return err
-	}
-	return aligned.Flush()
 }

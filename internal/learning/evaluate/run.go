@@ -17,31 +17,33 @@ import (
 // newMeterDayCounts lists the lengths of history at which new meters are scored.
 var newMeterDayCounts = []int{1, 3, 7, 14}
 
-// newMeterDayStride thins the test days of new meters, whose forecasts share no work.
-const newMeterDayStride = 8
-
-// comparison is one call of [Run].
+// comparison trains and scores every method with one seed.
 type comparison struct {
 	Options
-	dataset *Dataset
-	report  *Report
+	seedIndex int
+	dataset   *Dataset
+	report    *Report
 	// trained holds one set of models per fold.
-	trained                             map[variant][]*models.Set
-	finishedRoundCount, totalRoundCount int
+	trained map[variant][]*models.Set
 }
 
-// Run trains every method on each fold of d and scores it on that fold's test homes.
+// Run trains every method on each fold of d and scores it on that fold's test homes, once per seed.
 func Run(ctx context.Context, d *Dataset, options Options) (*Report, error) {
 	if err := options.Validate(); err != nil {
 		return nil, err
 	}
-	c := &comparison{Options: options, dataset: d, report: newReport(d, options), trained: map[variant][]*models.Set{}}
-	for _, step := range []func(context.Context) error{c.scoreBaselines, c.trainVariants, c.scoreModels, c.scoreEpsilons, c.scoreNewMeters, c.describeSlots} {
-		if err := step(ctx); err != nil {
-			return nil, err
+	reports := make([]*Report, options.SeedCount)
+	for index := range reports {
+		c := &comparison{Options: options, seedIndex: index, dataset: d, report: newReport(d, options), trained: map[variant][]*models.Set{}}
+		c.Seed += uint64(index)
+		for _, step := range []func(context.Context) error{c.scoreBaselines, c.trainVariants, c.scoreModels, c.scoreEpsilons, c.scoreNewMeters, c.describeSlots} {
+			if err := step(ctx); err != nil {
+				return nil, err
+			}
 		}
+		reports[index] = c.report
 	}
-	return c.report, nil
+	return averageReports(reports), nil
 }
 
 // listVariants returns the variants that the report's table names.
@@ -67,7 +69,8 @@ func (c *comparison) trainVariants(ctx context.Context) error {
 	for name, v := range c.listVariants() {
 		names[v] = name
 	}
-	c.totalRoundCount = len(names) * len(c.dataset.folds) * c.RoundCount
+	seedRoundCount := len(names) * len(c.dataset.folds) * c.RoundCount
+	finishedRoundCount := c.seedIndex * seedRoundCount
 	for v, name := range names {
 		for foldIndex, f := range c.dataset.folds {
 			isReported := foldIndex == 0 && v == c.listVariants()[MethodClusteredPrivate]
@@ -75,8 +78,8 @@ func (c *comparison) trainVariants(ctx context.Context) error {
 				if isReported {
 					c.report.Rounds = append(c.report.Rounds, RoundResult{Round: round, Slots: metrics})
 				}
-				if c.finishedRoundCount++; c.OnProgress != nil {
-					c.OnProgress(name, c.finishedRoundCount, c.totalRoundCount)
+				if finishedRoundCount++; c.OnProgress != nil {
+					c.OnProgress(name, finishedRoundCount, c.SeedCount*seedRoundCount)
 				}
 			})
 			if err != nil {
@@ -90,7 +93,7 @@ func (c *comparison) trainVariants(ctx context.Context) error {
 
 func (c *comparison) scoreMethods(ctx context.Context, methods map[string]method) (err error) {
 	for name, m := range methods {
-		if c.report.Methods[name], err = c.dataset.scoreMethod(ctx, m, 1); err != nil {
+		if c.report.Methods[name], err = c.dataset.scoreMethod(ctx, m); err != nil {
 			return err
 		}
 	}
@@ -113,20 +116,23 @@ func (c *comparison) scoreBaselines(ctx context.Context) error {
 	return err
 }
 
-func (c *comparison) newMethod(v variant, fineTune bool) method {
-	return newModelMethod(c.trained[v], c.dataset.weather, v.useTrueGroups, fineTune)
+func (c *comparison) newMethod(v variant) method {
+	return newModelMethod(c.trained[v], c.dataset.weather, v.useTrueGroups)
 }
 
 func (c *comparison) scoreModels(ctx context.Context) error {
 	variants := c.listVariants()
+	var counter fineTuningCounter
 	methods := map[string]method{
-		MethodSharedFineTuned:    c.newMethod(variants[MethodSharedPrivate], true),
-		MethodClusteredFineTuned: c.newMethod(variants[MethodClusteredPrivate], true),
+		MethodSharedFineTuned:    counter.newMethod(c.trained[variants[MethodSharedPrivate]], c.dataset.weather),
+		MethodClusteredFineTuned: counter.newMethod(c.trained[variants[MethodClusteredPrivate]], c.dataset.weather),
 	}
 	for name, v := range variants {
-		methods[name] = c.newMethod(v, false)
+		methods[name] = c.newMethod(v)
 	}
-	return c.scoreMethods(ctx, methods)
+	err := c.scoreMethods(ctx, methods)
+	c.report.FineTunedFraction = counter.computeFraction()
+	return err
 }
 
 // scorePair returns the MAE of the shared and the clustered models at epsilon. historyDayCount
@@ -136,11 +142,11 @@ func (c *comparison) scorePair(ctx context.Context, epsilon float64, historyDayC
 		slotCount int
 		mae       *float64
 	}{{1, &pair.SharedMAE}, {c.SlotCount, &pair.ClusteredMAE}} {
-		m, dayStride := c.newMethod(variant{slotCount: part.slotCount, epsilon: epsilon}, false), 1
+		m := c.newMethod(variant{slotCount: part.slotCount, epsilon: epsilon})
 		if historyDayCount > 0 {
-			m, dayStride = limitHistory(m, historyDayCount), min(newMeterDayStride, c.dataset.countTestDays())
+			m = limitHistory(m, historyDayCount)
 		}
-		result, err := c.dataset.scoreMethod(ctx, m, dayStride)
+		result, err := c.dataset.scoreMethod(ctx, m)
 		if err != nil {
 			return Pair{}, err
 		}

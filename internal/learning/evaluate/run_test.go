@@ -25,7 +25,7 @@ func newPilotHomes(count int) (homes []readings.Hourly) {
 
 func newQuickOptions() Options {
 	options := NewOptions()
-	options.RoundCount, options.SweepEpsilons = 10, nil
+	options.RoundCount, options.SweepEpsilons, options.SeedCount = 10, nil, 1
 	return options
 }
 
@@ -73,6 +73,7 @@ func TestValidateNamesOption(t *testing.T) {
 		"delta is 0":                  func(o *Options) { o.Delta = 0 },
 		"online_count is 40000":       func(o *Options) { o.FleetSize = 1000 },
 		"sample_count is 0":           func(o *Options) { o.SampleCount = 0 },
+		"seed_count is 0":             func(o *Options) { o.SeedCount = 0 },
 		"slot_count is 0":             func(o *Options) { o.SlotCount = 0 },
 	} {
 		options := NewOptions()
@@ -103,7 +104,7 @@ func TestBaselineErrorsMatchDefinitions(t *testing.T) {
 	}
 	const meanLoad = 58.5 // of the test days 51 to 66
 	for dayCount, lag := range map[int]float64{1: 1, 7: 4} {
-		result, err := d.scoreMethod(t.Context(), newAverageMethod(dayCount), 1)
+		result, err := d.scoreMethod(t.Context(), newAverageMethod(dayCount))
 		if err != nil || result.MAE != lag || result.RMSE != lag || math.Abs(result.FleetBias+lag/meanLoad) > 1e-9 || result.FleetMAPE != -result.FleetBias {
 			t.Errorf("mean of %d days: result is %+v, error %v", dayCount, result, err)
 		}
@@ -172,8 +173,8 @@ func TestGroupsBeatWeeklyMeanOnRealHomes(t *testing.T) {
 			}
 			sets = append(sets, set)
 		}
-		actual, modelErr := d.scoreMethod(t.Context(), newModelMethod(sets, series, false, false), 1)
-		baseline, baselineErr := d.scoreMethod(t.Context(), newAverageMethod(7), 1)
+		actual, modelErr := d.scoreMethod(t.Context(), newModelMethod(sets, series, false))
+		baseline, baselineErr := d.scoreMethod(t.Context(), newAverageMethod(7))
 		if err := errors.Join(modelErr, baselineErr); err != nil || actual.MAE >= baseline.MAE {
 			t.Errorf("%s: MAE is %v, that of the 7-day mean is %v; error %v", name, actual.MAE, baseline.MAE, err)
 		}

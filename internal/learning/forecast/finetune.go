@@ -45,6 +45,9 @@ func (f *Forecaster) refreshLocalModel(dayIndex int) {
 	}
 }
 
+// HasLocalModel reports whether the home had enough days to fine-tune a model for the last forecast.
+func (f *Forecaster) HasLocalModel() bool { return len(f.candidates) > len(f.set.ListCandidates()) }
+
 // buildExamples returns the usable days of the year before endDayIndex.
 func (f *Forecaster) buildExamples(endDayIndex int) (examples []*features.Example) {
 	for dayIndex := max(endDayIndex-trainingDayCount, 1); dayIndex < endDayIndex; dayIndex++ {
