@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"blindcohort/internal/localcluster"
+	"blindcohort/internal/policy"
 )
 
 // publicConnection holds the flags with which `meter` and `receipt verify` reach the public listeners.
@@ -36,6 +37,11 @@ func (c *publicConnection) resolveFlags() (trustPath string, addresses []string,
 	}
 	if c.trustPath == "" || len(c.addresses) == 0 {
 		return "", nil, errors.New("give --trust and --server, or --cluster")
+	}
+	for _, address := range c.addresses {
+		if err := policy.CheckAddress(address); err != nil {
+			return "", nil, fmt.Errorf("--server: %w; the default port is 7400", err)
+		}
 	}
 	return c.trustPath, c.addresses, nil
 }

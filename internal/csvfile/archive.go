@@ -14,7 +14,11 @@ import (
 	"golang.org/x/text/encoding"
 )
 
-const maxMemberCount = 1000
+const (
+	maxMemberCount = 1000
+	// encryptedFlag is bit 0 of a member's general purpose flags, which every ZIP encryption method sets.
+	encryptedFlag = 1
+)
 
 func openArchive(input io.Reader, options TextOptions) (content io.Reader, names []string, err error) {
 	file, isSeekable := input.(interface {
@@ -59,6 +63,9 @@ func selectMembers(files []*zip.File, skipMember func(name string) bool) ([]*zip
 	}
 	if len(files) == 0 || len(files) > maxMemberCount {
 		return nil, fmt.Errorf("the ZIP archive has %d data files, expected 1 to %d; extract the file to read", len(files), maxMemberCount)
+	}
+	if index := slices.IndexFunc(files, func(f *zip.File) bool { return f.Flags&encryptedFlag != 0 }); index >= 0 {
+		return nil, fmt.Errorf("ZIP member %.80q is encrypted; extract it with its password", files[index].Name)
 	}
 	return files, nil
 }

@@ -11,11 +11,13 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 
 	"blindcohort/internal/authority"
 	"blindcohort/internal/control"
+	"blindcohort/internal/policy"
 	"blindcohort/internal/server"
 	"blindcohort/internal/vfs"
 )
@@ -70,7 +72,11 @@ func CreateLayout(spec Spec) (*Layout, error) {
 	if len(spec.Hosts) > 0 && len(spec.Hosts) < spec.ReplicaCount {
 		return nil, fmt.Errorf("%d hosts cannot hold %d replicas of a group: each needs its own machine", len(spec.Hosts), spec.ReplicaCount)
 	}
-	layout := &Layout{Directory: directory, hosts: spec.Hosts, firstPort: spec.FirstPort}
+	hosts, err := normalizeHosts(spec.Hosts)
+	if err != nil {
+		return nil, err
+	}
+	layout := &Layout{Directory: directory, hosts: hosts, firstPort: spec.FirstPort}
 	operator, err := spec.Authority.IssueOperator("operator")
 	if err != nil {
 		return nil, err
@@ -134,6 +140,18 @@ func (l *Layout) AddGroup(issuer *authority.Authority, replicaCount int) ([]*Ser
 	}
 	l.Groups = append(l.Groups, group)
 	return group, nil
+}
+
+// normalizeHosts removes the brackets of IPv6 addresses, and refuses a host that cannot be part of an address.
+func normalizeHosts(hosts []string) (normalized []string, err error) {
+	for _, host := range hosts {
+		bare := strings.TrimSuffix(strings.TrimPrefix(strings.TrimSpace(host), "["), "]")
+		if policy.CheckAddress(net.JoinHostPort(bare, "1")) != nil {
+			return nil, fmt.Errorf("host is %q, expected a host name or an IP address without a port", host)
+		}
+		normalized = append(normalized, bare)
+	}
+	return normalized, nil
 }
 
 // assignMember returns a replica of the next group. Consecutive replicas go to consecutive hosts.
