@@ -58,11 +58,11 @@ groups:
           summary: The operations listener at {{ $labels.instance }} does not answer.
 
       - alert: BlindcohortTrainingBlocked
-        expr: max(blindcohort_training_state{state="blocked"}) == 1
+        expr: max(blindcohort_training_state{state=~"blocked|setup"}) == 1
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: A round is due and cannot open.
+          summary: A round is due and cannot open, or the cluster has no task or no shard.
 
       # Above the default upload window of 5 minutes, the longest regular phase.
       - alert: BlindcohortRoundWaiting
@@ -97,7 +97,7 @@ groups:
           summary: The certificate of replica {{ $labels.replica }} of {{ $labels.group }} expires within 30 days.
 
       - alert: BlindcohortTaskExpiring
-        expr: max(blindcohort_task_expiry_timestamp_seconds) - time() < 7 * 86400 unless max(blindcohort_training_state{state="complete"}) == 1
+        expr: max(blindcohort_task_expiry_timestamp_seconds) - time() < 7 * 86400 unless max(blindcohort_training_state{state=~"complete|untrained"}) == 1
         labels: {severity: warning}
         annotations:
           summary: The task expires within 7 days, or has expired.
@@ -108,6 +108,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The task does not allow meters to dial every replica.
+
+      - alert: BlindcohortNothingTrained
+        expr: max(blindcohort_training_state{state="untrained"}) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: The task's steps are used up, and none of them released a slot.
 
       - alert: BlindcohortTrainingComplete
         expr: max(blindcohort_training_state{state="complete"}) == 1

@@ -106,3 +106,22 @@ tests:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: "The task expires within 7 days, or has expired."}
       - {alertname: BlindcohortTaskExpiring, eval_time: 8m, exp_alerts: []}
+
+  - name: a cluster without a task warns after five minutes, and a task that trained nothing at once
+    interval: 1m
+    input_series:
+      - {series: 'blindcohort_training_state{state="setup"}', values: 1x6 0x3}
+      - {series: 'blindcohort_training_state{state="untrained"}', values: 0x7 1x2}
+    alert_rule_test:
+      - {alertname: BlindcohortTrainingBlocked, eval_time: 4m, exp_alerts: []}
+      - alertname: BlindcohortTrainingBlocked
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "A round is due and cannot open, or the cluster has no task or no shard."}
+      - {alertname: BlindcohortNothingTrained, eval_time: 6m, exp_alerts: []}
+      - alertname: BlindcohortNothingTrained
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "The task's steps are used up, and none of them released a slot."}

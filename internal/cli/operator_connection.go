@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"regexp"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -31,6 +33,26 @@ func addConnectionFlags(flags *pflag.FlagSet, defaultTimeout time.Duration) *ope
 	flags.StringVar(&c.settings.CertificatePath, "certificate", "", "the operator's certificate and key `file`")
 	flags.DurationVar(&c.timeout, "timeout", 0, fmt.Sprintf("how long to retry (default %v)", defaultTimeout))
 	return c
+}
+
+var shellWordPattern = regexp.MustCompile(`^[\w@%+=:,./-]+$`)
+
+// formatConnectionFlags returns the connection flags that the user gave, quoted for a POSIX shell.
+func formatConnectionFlags(flags *pflag.FlagSet) string {
+	var words []string
+	for _, name := range []string{"cluster", "coordinator", "trust", "certificate"} {
+		if flag := flags.Lookup(name); flag.Changed {
+			value := flag.Value.String()
+			if list, ok := flag.Value.(pflag.SliceValue); ok {
+				value = strings.Join(list.GetSlice(), ",")
+			}
+			if !shellWordPattern.MatchString(value) {
+				value = "'" + strings.ReplaceAll(value, "'", `'\''`) + "'"
+			}
+			words = append(words, "--"+name, value)
+		}
+	}
+	return strings.Join(words, " ")
 }
 
 // resolveSettings fills in what the flags omit from the cluster's directory.

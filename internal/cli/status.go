@@ -40,7 +40,7 @@ privacy spent. If the coordinator has no leader, show what each replica says and
 	isJSON := command.Flags().Bool("json", false, "print JSON")
 	historyCount := command.Flags().Uint8("history", 5, "the `number` of finished rounds to show")
 	command.RunE = connection.withSession(func(ctx context.Context, session *operator.Session, command *cobra.Command, _ []string) error {
-		output := command.OutOrStdout()
+		output, connectionFlags := command.OutOrStdout(), formatConnectionFlags(command.Flags())
 		report, err := session.GetReport(ctx)
 		if protocol.IsFinal(err) || errors.Is(err, context.Canceled) {
 			return err
@@ -49,7 +49,7 @@ privacy spent. If the coordinator has no leader, show what each replica says and
 			if *isJSON {
 				return printJSON(output, report)
 			}
-			printStatus(output, report)
+			printStatus(output, report, connectionFlags)
 			return nil
 		}
 
@@ -63,20 +63,23 @@ privacy spent. If the coordinator has no leader, show what each replica says and
 			return errors.Join(printJSON(output, outage), err)
 		}
 		printReplicaTable(output, outage.Replicas)
-		fmt.Fprintf(output, "\n%s\n", outage.Remedy)
+		fmt.Fprintf(output, "\n%s\n", overview.CompleteCommands(outage.Remedy, connectionFlags))
 		return errors.New("no replica answers as the coordinator's leader")
 	})
 	return command
 }
 
-func printStatus(output io.Writer, report *overview.Report) {
+func printStatus(output io.Writer, report *overview.Report, connectionFlags string) {
 	printRow := func(label, format string, arguments ...any) {
-		fmt.Fprintf(output, "%-12s %s\n", label, fmt.Sprintf(format, arguments...))
+		fmt.Fprintf(output, "%-12s %s\n", label, overview.CompleteCommands(fmt.Sprintf(format, arguments...), connectionFlags))
 	}
 	printRow("State", "%s; %s", report.State, report.DescribeAllowance())
+	for _, outage := range report.Outages {
+		printRow("Outage", "%s", outage)
+	}
 	if report.Policy != nil {
-		printRow("Round", "%v, in phase %s for %v; %d of %d training steps done",
-			report.Round, report.Phase, report.GetPhaseAge(), report.CountCompletedSteps(), report.Policy.Recipe.RoundCount)
+		printRow("Round", "%d of task %d, in phase %s for %v; %d of %d training steps used",
+			report.Round.Number(), report.Round.Sequence(), report.Phase, report.GetPhaseAge(), report.CountCompletedSteps(), report.Policy.Recipe.RoundCount)
 	}
 	if report.WaitingFor != "" {
 		printRow("Waiting for", "%s", report.WaitingFor)
@@ -99,7 +102,13 @@ func printStatus(output io.Writer, report *overview.Report) {
 	printLines("Meter faults", report.DescribeFaults())
 	printLines("Suspicions", report.DescribeSuspicions())
 	if policy, encryption := report.Policy, report.Encryption; policy != nil {
-		printRow("Privacy", "no home has spent more than epsilon %.2f of %v in this task (delta %v; %d of %d uploads)",
+		if trend := report.Training.DescribeTrend(); trend != "" {
+			printRow("Loss", "%s", trend)
+		}
+		if turnout := report.DescribeTurnout(); turnout != "" {
+			printRow("Meters", "%s", turnout)
+		}
+		printRow("Privacy", "a home that uploaded in every round of this task has spent epsilon %.2f of %v, and others less (delta %v; %d of %d uploads)",
 			report.Privacy.MaxEpsilonSpent, policy.Epsilon, policy.Delta, report.Privacy.MaxUploadCount, policy.MaxParticipations)
 		if policy.Sequence > 1 {
 			printRow("", "earlier tasks are not included; each meter keeps its own total")
@@ -114,7 +123,7 @@ func printStatus(output io.Writer, report *overview.Report) {
 	fmt.Fprintln(output)
 	printReplicaTable(output, overview.ListReplicas(report.Status))
 	for _, remedy := range report.Remedies {
-		fmt.Fprintf(output, "\n%s\n", remedy)
+		fmt.Fprintf(output, "\n%s\n", overview.CompleteCommands(remedy, connectionFlags))
 	}
 	if len(report.History) > 0 {
 		fmt.Fprintln(output)
@@ -130,7 +139,11 @@ func printProgressTable(output io.Writer, counters []overview.Counter) {
 		if counter.RequiredCount > 0 {
 			required = fmt.Sprint(counter.RequiredCount)
 		}
-		fmt.Fprintf(table, "%s\t%d\t%s\n", counter.GetLabel(), counter.Count, required)
+		received := fmt.Sprint(counter.Count)
+		if counter.IsPartial {
+			received += " (partial)"
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\n", counter.GetLabel(), received, required)
 	}
 }
 
@@ -152,7 +165,7 @@ func printReplicaTable(output io.Writer, members []control.MemberStatus) {
 }
 
 func printHistoryTable(output io.Writer, history []control.RoundSummary) {
-	table := newTable(output, "ROUND\tOUTCOME\tTIME\tRECEIPTS\tSLOTS: NOISED SIZE (NOISED LOSS)")
+	table := newTable(output, "TASK\tROUND\tOUTCOME\tTIME\tRECEIPTS\tSLOTS: NOISED SIZE (NOISED LOSS)")
 	defer table.Flush()
 	for _, summary := range history {
 		details := summary.Reason
@@ -165,7 +178,7 @@ func printHistoryTable(output io.Writer, history []control.RoundSummary) {
 			}
 			details = strings.Join(slots, ", ")
 		}
-		fmt.Fprintf(table, "%v\t%s\t%s\t%d of %d\t%s\n",
-			summary.Round, summary.Outcome, overview.FormatDuration(summary), summary.ReceiptCount, summary.RosterCount, details)
+		fmt.Fprintf(table, "%d\t%d\t%s\t%s\t%d of %d\t%s\n",
+			summary.Round.Sequence(), summary.Round.Number(), summary.Outcome, overview.FormatDuration(summary), summary.ReceiptCount, summary.RosterCount, details)
 	}
 }

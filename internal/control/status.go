@@ -59,6 +59,9 @@ type ReplicaStatus struct {
 	// FaultRevision changes with the answer to [RouteFaults], and is zero while that is empty.
 	FaultRevision uint64 `json:"fault_revision,omitempty,string"`
 
+	// OperationsAddress is where a replica of the coordinator serves the dashboard, if it does.
+	OperationsAddress string `json:"operations_address,omitempty"`
+
 	ConnectionCount   int       `json:"connection_count"`
 	RequestCount      uint64    `json:"request_count"` // from meters, since the process started
 	CPUSeconds        float64   `json:"cpu_s"`

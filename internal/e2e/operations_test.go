@@ -221,7 +221,7 @@ func TestRestoreIntoEmptyCluster(t *testing.T) {
 	s.expectSuccess("operator pause")
 	s.expectSuccess("operator schedule --round-interval 0s --check-in-minimum 0s --check-in-window 5m --stall-timeout 1s")
 	s.expectSuccess("operator add-shard")
-	s.expectSuccess("status", "blocked", "a task: run `blindcohort operator task`")
+	s.expectSuccess("status", "setup", "a task: run `blindcohort operator task authority/task.bin --c")
 
 	restore := " --restore " + backupPath
 	s.expectFailure("operator task "+s.writeFile(wire.Marshal(s.Task))+restore, "needs a later task")
@@ -271,7 +271,7 @@ func TestOperatorSteersRounds(t *testing.T) {
 	for _, member := range s.Layout.Groups[0] {
 		s.waitForPage(member, "/", http.StatusOK, "meters to check in (0 of at least 600")
 	}
-	s.expectSuccess("operator abandon", "Round 1.1 is abandoned")
+	s.expectSuccess("operator abandon", "Round 1 of task 1 is abandoned")
 	s.waitForRound(ctx, protocol.NewRoundID(1, 2))
 	s.expectSuccess("status", "paused", "an operator abandoned it")
 

@@ -26,7 +26,7 @@ func TestRetriedOperatorRequestsTakeEffectOnce(t *testing.T) {
 		s.Check(control.Retry(ctx, func() error { return s.AbandonRound(ctx, round) }))
 	}
 	s.WaitForSummary(ctx, round)
-	s.expectSuccess("operator abandon", "Round 1.1 is abandoned")
+	s.expectSuccess("operator abandon", "Round 1 of task 1 is abandoned")
 	if report := s.getReport(); len(report.History) != 1 {
 		t.Errorf("the history is %+v, expected one round", report.History)
 	}

@@ -6,12 +6,18 @@ import (
 	"time"
 
 	"blindcohort/internal/control"
+	"blindcohort/internal/protocol"
 )
 
 // NoLeaderRemedy tells an operator what to do when [Fetch] fails.
 const NoLeaderRemedy = "Start the coordinator's replicas that are unreachable, or restore their network: a leader needs a majority, " +
-	"and a replica that has rebooted may need every member. In a new cluster, run `blindcohort server --bootstrap` once per replica first. " +
+	"and a replica that has rebooted may need every member. In a new cluster, run `blindcohort server --config CONFIG_FILE --bootstrap` once per replica first. " +
 	"Meters retry by themselves, and no receipt is lost."
+
+// FormatRound spells out a round's ID, because "1.10" reads as a decimal number.
+func FormatRound(round protocol.RoundID) string {
+	return fmt.Sprintf("round %d of task %d", round.Number(), round.Sequence())
+}
 
 // DescribeRole returns "leader", "follower", "unready" or "unreachable", and the cause of the last two.
 func DescribeRole(member *control.MemberStatus) (role, cause string) {
@@ -45,8 +51,13 @@ func FormatDuration(summary control.RoundSummary) string {
 	return fmt.Sprintf("%.1f s", SumDuration(&summary).Seconds())
 }
 
+func (r *Report) isFinished() bool { return r.State == StateComplete || r.State == StateUntrained }
+
 // DescribeAllowance says how many more rounds may open.
 func (r *Report) DescribeAllowance() string {
+	if r.isFinished() {
+		return "the task has no steps left"
+	}
 	switch r.Allowance {
 	case control.Unlimited:
 		return "rounds open until the task is complete"

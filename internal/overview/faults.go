@@ -20,7 +20,7 @@ var faultDescriptions = map[control.FaultKind]string{
 // revokes all those meters. It returns nil if there is no such fault.
 func (r *Report) DescribeFaults() []string {
 	return describeKinds(r.MeterFaults, control.ProvenKinds,
-		"to exclude them, run `blindcohort authority revoke "+formatMeterIDs(r.MeterFaults)+"` and then `operator task`")
+		"to exclude them, run `blindcohort authority revoke "+formatMeterIDs(r.MeterFaults)+"` and then `blindcohort operator task`")
 }
 
 // DescribeSuspicions is like [Report.DescribeFaults] for the suspicions, and names no command.
@@ -31,7 +31,7 @@ func (r *Report) DescribeSuspicions() []string {
 func describeKinds(faults control.MeterFaults, kinds []control.FaultKind, remedy string) (lines []string) {
 	for _, kind := range kinds {
 		if selected := faults.SelectKinds(kind); len(selected) > 0 {
-			lines = append(lines, fmt.Sprintf("%s, last in round %v: %s", faultDescriptions[kind], selected[len(selected)-1].Round, formatMeterIDs(selected)))
+			lines = append(lines, fmt.Sprintf("%s, last in %s: %s", faultDescriptions[kind], FormatRound(selected[len(selected)-1].Round), formatMeterIDs(selected)))
 		}
 	}
 	if lines == nil {

@@ -17,7 +17,7 @@ func (r *Report) listTaskWarnings(now time.Time) (warnings []string) {
 	if r.Policy.IsObsolete() {
 		return []string{"the task was signed before the upgrade, and rounds need a new one: " + control.FormatNewTaskRemedy(r.Lease.DisallowedAddresses)}
 	}
-	if remaining := r.Lease.Expiry.Sub(now); remaining < policy.ExpiryWarningPeriod && r.State != StateComplete {
+	if remaining := r.Lease.Expiry.Sub(now); remaining < policy.ExpiryWarningPeriod && !r.isFinished() {
 		verb := "expires"
 		if remaining <= 0 {
 			verb = "expired"

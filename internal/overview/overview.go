@@ -23,11 +23,13 @@ const HistoryCount = 256
 type Report struct {
 	*control.Status
 	State    State    `json:"state"`
+	Outages  []string `json:"outages,omitempty"`  // each ends with its remedy
 	Warnings []string `json:"warnings,omitempty"` // each ends with its remedy
 	// Remedies says what to do about replicas that wait for absent members.
 	Remedies []string `json:"remedies,omitempty"`
 	// The other fields are empty until the cluster has a task.
 	Progress   []Counter   `json:"progress,omitempty"`
+	Training   *Training   `json:"training,omitempty"`
 	Privacy    *Privacy    `json:"privacy,omitempty"`
 	Encryption *Encryption `json:"encryption,omitempty"`
 }
@@ -35,17 +37,20 @@ type Report struct {
 // State classifies what training is doing.
 type State string
 
-// The states. StateBlocked and StateHalted need an operator.
+// The states. All but StateRunning, StatePaused and StateComplete need an operator.
 const (
-	StateRunning  State = "running"  // a round is open, or the next one is scheduled
-	StatePaused   State = "paused"   // an operator has paused training, and no round is open
-	StateComplete State = "complete" // every training step of the task is done
-	StateBlocked  State = "blocked"  // a round is due and cannot open
-	StateHalted   State = "halted"   // the coordinator paused itself after repeated failures or its own loss of state
+	StateSetup     State = "setup"     // the cluster has no task or no shard yet
+	StateRunning   State = "running"   // a round is open, or the next one is scheduled
+	StateOutage    State = "outage"    // training would run, but a group lacks a leader or a majority
+	StatePaused    State = "paused"    // an operator has paused training, and no round is open
+	StateComplete  State = "complete"  // every training step of the task is done
+	StateUntrained State = "untrained" // the task's steps are used up, and none of them released a slot
+	StateBlocked   State = "blocked"   // a round is due and cannot open
+	StateHalted    State = "halted"    // the coordinator paused itself after repeated failures or its own loss of state
 )
 
 // States lists every [State].
-var States = []State{StateRunning, StatePaused, StateComplete, StateBlocked, StateHalted}
+var States = []State{StateSetup, StateRunning, StateOutage, StatePaused, StateComplete, StateUntrained, StateBlocked, StateHalted}
 
 // openingTimeout is how long a round may be overdue before training counts as blocked.
 const openingTimeout = 3 * time.Second
@@ -55,6 +60,8 @@ type Counter struct {
 	Name          string `json:"name"`
 	Count         int    `json:"count"`
 	RequiredCount int    `json:"required_count"` // zero while it is unknown
+	// IsPartial means that Count may lack the responses of a shard that is unavailable.
+	IsPartial bool `json:"is_partial,omitempty"`
 }
 
 // Privacy bounds what the current task has cost the most exposed home. Servers keep no per-home
@@ -104,16 +111,22 @@ func Fetch(ctx context.Context, client *control.Client, peerAddresses []string) 
 
 // NewReport derives a report from a status that was requested with [HistoryCount] rounds.
 func NewReport(status *control.Status) (*Report, error) {
-	report := &Report{Status: status, State: classifyState(status), Remedies: ListRemedies(ListReplicas(status))}
+	report := &Report{Status: status, State: classifyState(status), Outages: listOutages(status), Remedies: ListRemedies(ListReplicas(status))}
+	if report.State == StateRunning && len(report.Outages) > 0 {
+		report.State = StateOutage
+	}
 	if status.Policy == nil {
 		return report, nil
 	}
-	report.Warnings = report.listTaskWarnings(time.Now())
 	rosterSize := findLatestRosterSize(status)
 	parameters, err := lattice.Derive(status.Policy.LatticeSpec(rosterSize))
 	if err != nil {
 		return nil, fmt.Errorf("parameters of task %d: %w", status.Policy.Sequence, err)
 	}
+	if report.Training = summarizeTraining(status, parameters); report.State == StateComplete && report.Training.hasReleasedNothing() {
+		report.State = StateUntrained
+	}
+	report.Warnings = append(report.Training.listWarnings(), report.listTaskWarnings(time.Now())...)
 	report.Progress, report.Privacy = report.listCounters(parameters), report.boundPrivacy()
 	report.Encryption = &Encryption{
 		RosterSize:       rosterSize,
@@ -151,11 +164,13 @@ func classifyState(status *control.Status) State {
 	case HasReached(status, protocol.PhaseCheckIn):
 		return StateRunning
 	case status.Policy == nil:
-		return StateBlocked
+		return StateSetup
 	case int(status.Step) > status.Policy.Recipe.RoundCount:
 		return StateComplete
 	case status.HaltReason != "":
 		return StateHalted
+	case len(status.Groups) == 1: // the coordinator alone
+		return StateSetup
 	case status.Allowance == 0:
 		return StatePaused
 	case status.PhaseSeconds > (status.Schedule.RoundInterval + openingTimeout).Seconds():
@@ -188,17 +203,18 @@ func (r *Report) listCounters(parameters *lattice.Parameters) []Counter {
 	if HasReached(r.Status, protocol.PhaseDeal) {
 		requiredReceiptCount = parameters.MinContributorCount()
 	}
+	isPartial := HasReached(r.Status, protocol.PhaseCheckIn) && hasUnavailableShard(r.Status)
 	return []Counter{
-		{"check_ins", r.RosterCount, r.Policy.MinRosterSize},
-		{"committee_tickets", r.TicketCount, lattice.CommitteeSize},
-		{"deals", r.Committee.DealCount, lattice.Threshold},
-		{"reviews", r.Committee.ReviewCount, policy.Quorum},
-		{"signatures", r.Committee.SignatureCount, policy.Quorum},
-		{"receipts", r.ReceiptCount, requiredReceiptCount},
-		{"attested_ranges", r.Committee.AttestedRangeCount, r.Committee.RangeCount},
-		{"endorsements", r.Committee.EndorsementCount, policy.Quorum},
-		{"gate_shares", r.Committee.GateCount, lattice.AgreementQuorum},
-		{"release_shares", r.Committee.ReleaseCount, lattice.AgreementQuorum},
+		{"check_ins", r.RosterCount, r.Policy.MinRosterSize, isPartial},
+		{"committee_tickets", r.TicketCount, lattice.CommitteeSize, isPartial},
+		{"deals", r.Committee.DealCount, lattice.Threshold, false},
+		{"reviews", r.Committee.ReviewCount, policy.Quorum, false},
+		{"signatures", r.Committee.SignatureCount, policy.Quorum, false},
+		{"receipts", r.ReceiptCount, requiredReceiptCount, false}, // from the coordinator's own checkpoints
+		{"attested_ranges", r.Committee.AttestedRangeCount, r.Committee.RangeCount, false},
+		{"endorsements", r.Committee.EndorsementCount, policy.Quorum, false},
+		{"gate_shares", r.Committee.GateCount, lattice.AgreementQuorum, false},
+		{"release_shares", r.Committee.ReleaseCount, lattice.AgreementQuorum, false},
 	}
 }
 

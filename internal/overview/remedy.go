@@ -18,7 +18,7 @@ func ListRemedies(replicas []control.MemberStatus) (remedies []string) {
 				"If it is gone for good, start a server with its ID and addresses on an empty data_directory, without --bootstrap",
 				waiting.ID, waiting.Group, absent.ID, absent.PeerAddress)
 			if countServing(replicas, waiting.Group) > len(waiting.Members)/2 {
-				remedy += ", or run `blindcohort operator replace-replica`"
+				remedy += fmt.Sprintf(", or run `blindcohort operator replace-replica %d NEW_CONFIG_FILE`", absent.ID)
 			}
 			remedies = append(remedies, remedy+".")
 		}
@@ -45,11 +45,11 @@ func ListReplicas(status *control.Status) (replicas []control.MemberStatus) {
 
 // DescribeLoss says which group lost state, how that is known, and what became of the round.
 func DescribeLoss(record control.LossRecord) string {
-	effect := fmt.Sprintf("before round %v, so no round was refused", record.Round)
+	effect := fmt.Sprintf("before %s, so no round was refused", FormatRound(record.Round))
 	if record.Group == control.CoordinatorGroup {
-		effect = fmt.Sprintf("from round %v on, so the outcome of the rounds that it has forgotten is unknown", record.Round)
+		effect = fmt.Sprintf("from %s on, so the outcome of the rounds that it has forgotten is unknown", FormatRound(record.Round))
 	} else if record.IsRoundRefused {
-		effect = fmt.Sprintf("in round %v, which was refused", record.Round)
+		effect = fmt.Sprintf("in %s, which was refused", FormatRound(record.Round))
 	}
 	return fmt.Sprintf("%s, %s: %s", record.Group, effect, record.Reason)
 }

@@ -27,6 +27,9 @@ func (s *server) getStatus() *control.ReplicaStatus {
 		RequestCount:      s.admission.CountRequests(),
 		CertificateExpiry: s.identity.Expiry(),
 	}
+	if s.config.Group == control.CoordinatorGroup && s.config.OperationsAddress != OperationsDisabled {
+		status.OperationsAddress = s.config.OperationsAddress
+	}
 	var usage syscall.Rusage
 	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) == nil {
 		status.CPUSeconds = time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()

@@ -14,3 +14,6 @@ func EncodeLoss(loss float32) float32 { return lossFactor * (min(loss, maxLoss) 
 
 // DecodeLoss maps the mean of encoded losses to the mean loss.
 func DecodeLoss(value float32) float32 { return min(max(value/lossFactor+typicalLoss, 0), maxLoss) }
+
+// DecodeLossSigma maps the standard deviation of a mean of encoded losses to that of the mean loss.
+func DecodeLossSigma(sigma float64) float64 { return sigma / lossFactor }

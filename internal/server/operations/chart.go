@@ -3,24 +3,24 @@ package operations
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 
 	"blindcohort/internal/control"
+	"blindcohort/internal/overview"
+	"blindcohort/internal/protocol"
 )
 
-// The plot area, in the coordinates of the chart's view box in dashboard.html.
 const (
-	plotLeft, plotRight = 52.0, 548.0
-	plotTop, plotBottom = 10.0, 196.0
-	maxRoundTickCount   = 8
+	maxRoundTickCount = 7
 	// paletteSize is the number of slot colors in dashboard.css.
 	paletteSize = 8
 )
 
-// chart is a line chart of one noised figure, with a series per slot and a column per round.
+// chart is a line chart with a column per round. Its positions are percentages of the plot area.
 type chart struct {
-	Title, Caption         string
+	Label                  string
 	ValueTicks, RoundTicks []tick
 	Series                 []series
 }
@@ -31,58 +31,91 @@ type tick struct {
 }
 
 type series struct {
+	Label string
 	Color int
-	Path  string // SVG path data, with a gap wherever the slot was refused
+	Path  string // SVG path data, with a gap wherever a round has no sample
 	// Markers has a segment of length zero per point, which a round line cap turns into a dot.
 	Markers string
+	Margins string // a vertical segment per point
 }
 
-// newChart plots selectValue of the released slots. It has no series if none was released.
-func newChart(title, caption string, history []control.RoundSummary, selectValue func(control.SlotSummary) float64) chart {
-	c := chart{Title: title, Caption: caption}
-	low, high, slotCount := math.Inf(1), math.Inf(-1), 0
-	for _, summary := range history {
+// sample is a noised figure of one round, with the margin of its noise if that is known.
+type sample struct{ value, margin float64 }
+
+// samples is the input of one series.
+type samples struct {
+	label   string
+	color   int
+	byRound map[protocol.RoundID]sample
+}
+
+// newLossChart plots one line for all slots: that of a single slot is mostly noise, and jumps when meters change slots.
+func newLossChart(training *overview.Training) chart {
+	line := samples{"Mean of the released slots; bars hold 95% of the privacy noise", 0, map[protocol.RoundID]sample{}}
+	for _, estimate := range training.Losses {
+		line.byRound[estimate.Round] = sample{estimate.Loss, estimate.Margin}
+	}
+	return newChart("Noised loss by round", training.Rounds, []samples{line})
+}
+
+func newSizeChart(rounds []control.RoundSummary) chart {
+	var lines []samples
+	for _, summary := range rounds {
 		for index, slot := range summary.Slots {
+			if index == len(lines) {
+				lines = append(lines, samples{fmt.Sprintf("Slot %d", index), index % paletteSize, map[protocol.RoundID]sample{}})
+			}
 			if slot.Released {
-				low, high, slotCount = min(low, selectValue(slot)), max(high, selectValue(slot)), max(slotCount, index+1)
+				lines[index].byRound[summary.Round] = sample{value: slot.Size}
 			}
 		}
 	}
-	if slotCount == 0 {
+	return newChart("Noised size of each slot by round", rounds, lines)
+}
+
+// newChart leaves out the lines without samples.
+func newChart(label string, rounds []control.RoundSummary, lines []samples) chart {
+	c := chart{Label: label}
+	if lines = slices.DeleteFunc(lines, func(line samples) bool { return len(line.byRound) == 0 }); len(lines) == 0 {
 		return c
+	}
+	low, high := math.Inf(1), math.Inf(-1)
+	for _, line := range lines {
+		for _, s := range line.byRound {
+			low, high = min(low, s.value-s.margin), max(high, s.value+s.margin)
+		}
 	}
 	step := chooseTickStep(max(high-low, math.Abs(high)/10, 1e-3))
 	firstTick := math.Floor(low / step)
 	intervalCount := max(math.Ceil(high/step)-firstTick, 1)
-	toY := func(value float64) float64 {
-		return plotBottom - (value/step-firstTick)/intervalCount*(plotBottom-plotTop)
-	}
-	toX := func(index int) float64 {
-		return plotLeft + (float64(index)+0.5)/float64(len(history))*(plotRight-plotLeft)
-	}
+	toY := func(value float64) float64 { return math.Round(1000*(1-(value/step-firstTick)/intervalCount)) / 10 }
+	toX := func(index int) float64 { return math.Round(1000*(float64(index)+0.5)/float64(len(rounds))) / 10 }
 
 	decimalCount := max(0, -int(math.Floor(math.Log10(step))))
 	for index := range int(intervalCount) + 1 {
 		value := (firstTick + float64(index)) * step
-		c.ValueTicks = append(c.ValueTicks, tick{math.Round(toY(value)), strconv.FormatFloat(value, 'f', decimalCount, 64)})
+		c.ValueTicks = append(c.ValueTicks, tick{toY(value), strconv.FormatFloat(value, 'f', decimalCount, 64)})
 	}
-	for index := len(history) - 1; index >= 0; index -= (len(history) + maxRoundTickCount - 1) / maxRoundTickCount {
-		c.RoundTicks = append(c.RoundTicks, tick{math.Round(toX(index)), history[index].Round.String()})
+	for index := len(rounds) - 1; index >= 0; index -= (len(rounds) + maxRoundTickCount - 1) / maxRoundTickCount {
+		c.RoundTicks = append(c.RoundTicks, tick{toX(index), fmt.Sprint(rounds[index].Round.Number())})
 	}
-	for slot := range slotCount {
-		var path, markers strings.Builder
+	for _, line := range lines {
+		var path, markers, margins strings.Builder
 		command := 'M'
-		for index, summary := range history {
-			if slot >= len(summary.Slots) || !summary.Slots[slot].Released {
+		for index, summary := range rounds {
+			s, ok := line.byRound[summary.Round]
+			if !ok {
 				command = 'M'
 				continue
 			}
-			point := fmt.Sprintf("%.1f %.1f", toX(index), toY(selectValue(summary.Slots[slot])))
-			fmt.Fprintf(&path, "%c%s", command, point)
-			fmt.Fprintf(&markers, "M%sh0", point)
+			fmt.Fprintf(&path, "%c%v %v", command, toX(index), toY(s.value))
+			fmt.Fprintf(&markers, "M%v %vh0", toX(index), toY(s.value))
+			if s.margin > 0 {
+				fmt.Fprintf(&margins, "M%v %vV%v", toX(index), toY(s.value-s.margin), toY(s.value+s.margin))
+			}
 			command = 'L'
 		}
-		c.Series = append(c.Series, series{slot % paletteSize, path.String(), markers.String()})
+		c.Series = append(c.Series, series{line.label, line.color, path.String(), markers.String(), margins.String()})
 	}
 	return c
 }

@@ -14,12 +14,10 @@ import (
 	"blindcohort/internal/overview"
 )
 
-const (
-	chartRoundCount = 100 // the latest rounds in the charts
-	tableRoundCount = 8   // and in the table
-)
+// tableRoundCount is the number of latest rounds in the table.
+const tableRoundCount = 8
 
-//go:embed dashboard.html dashboard.css
+//go:embed dashboard.html dashboard.css dashboard.js
 var assets embed.FS
 
 // getTemplate parses on first use, so that meters, which run the same binary, spend no memory on it.
@@ -27,6 +25,7 @@ var getTemplate = sync.OnceValue(func() *template.Template {
 	return template.Must(template.New("dashboard.html").Funcs(template.FuncMap{
 		"formatDuration": overview.FormatDuration,
 		"describeLoss":   overview.DescribeLoss,
+		"splitCommands":  splitCommands,
 		"describeMember": newMemberView,
 		"selectColor":    func(slot int) int { return slot % paletteSize },
 	}).ParseFS(assets, "dashboard.html"))
@@ -37,14 +36,15 @@ type page struct {
 	Self         *control.ReplicaStatus
 	Time         string
 	IsRefreshing bool
+	Alternatives []alternative
 
 	Failure, Remedy string
 
 	*overview.Report
-	Phases       []phaseView
-	Charts       []chart
-	RecentRounds []control.RoundSummary // newest first
-	SlotIndexes  []int
+	Phases               []phaseView
+	LossChart, SizeChart chart
+	RecentRounds         []control.RoundSummary // newest first
+	SlotIndexes          []int
 }
 
 type phaseView struct {
@@ -62,6 +62,20 @@ func newMemberView(member control.MemberStatus) memberView {
 	return memberView{member, role, cause}
 }
 
+// textPart is a run of a message that is either a command or prose.
+type textPart struct {
+	Text      string
+	IsCommand bool
+}
+
+// splitCommands splits message at its backticks, after completing the commands between them.
+func splitCommands(message string) (parts []textPart) {
+	for index, text := range strings.Split(overview.CompleteCommands(message, overview.DefaultConnectionFlags), "`") {
+		parts = append(parts, textPart{text, index%2 == 1})
+	}
+	return parts
+}
+
 func (s *Source) serveDashboard(writer http.ResponseWriter, request *http.Request) {
 	p := &page{Self: s.GetReplicaStatus(), Time: time.Now().UTC().Format(time.DateTime), IsRefreshing: !request.URL.Query().Has("static")}
 	if report, err := s.fetchReport(request.Context()); err != nil {
@@ -69,6 +83,7 @@ func (s *Source) serveDashboard(writer http.ResponseWriter, request *http.Reques
 	} else {
 		p.setReport(report)
 	}
+	p.Alternatives = listAlternatives(p.Self, p.Report)
 	var body bytes.Buffer
 	if err := getTemplate().Execute(&body, p); err != nil {
 		http.Error(writer, err.Error(), http.StatusInternalServerError)
@@ -89,14 +104,10 @@ func (p *page) setReport(report *overview.Report) {
 		}
 		p.Phases = append(p.Phases, view)
 	}
-	selectLatest := func(count int) []control.RoundSummary { return report.History[max(len(report.History)-count, 0):] }
-	p.Charts = []chart{
-		newChart("Group sizes", "Noised number of meters per released slot", selectLatest(chartRoundCount),
-			func(slot control.SlotSummary) float64 { return slot.Size }),
-		newChart("Loss", "Noised mean absolute error, as a fraction of mean load", selectLatest(chartRoundCount),
-			func(slot control.SlotSummary) float64 { return slot.Loss }),
+	if report.Training != nil {
+		p.LossChart, p.SizeChart = newLossChart(report.Training), newSizeChart(report.Training.Rounds)
 	}
-	p.RecentRounds = slices.Clone(selectLatest(tableRoundCount))
+	p.RecentRounds = slices.Clone(report.History[max(len(report.History)-tableRoundCount, 0):])
 	slices.Reverse(p.RecentRounds)
 	for _, summary := range p.RecentRounds {
 		for len(p.SlotIndexes) < len(summary.Slots) {

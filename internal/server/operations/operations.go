@@ -43,13 +43,14 @@ func NewHandler(source *Source) http.Handler {
 	if source.FetchReport != nil {
 		mux.HandleFunc("GET /{$}", source.serveDashboard)
 		mux.Handle("GET /dashboard.css", http.FileServerFS(assets))
+		mux.Handle("GET /dashboard.js", http.FileServerFS(assets))
 	} else {
 		mux.HandleFunc("GET /{$}", func(writer http.ResponseWriter, _ *http.Request) {
 			fmt.Fprintln(writer, "This replica of a shard serves /healthz, /readyz and /metrics. The coordinator's replicas serve the dashboard.")
 		})
 	}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		writer.Header().Set("Content-Security-Policy", "default-src 'none'; style-src 'self'; img-src data:; frame-ancestors 'none'")
+		writer.Header().Set("Content-Security-Policy", "default-src 'none'; style-src 'self'; script-src 'self'; connect-src 'self'; img-src data:; frame-ancestors 'none'")
 		writer.Header().Set("X-Content-Type-Options", "nosniff")
 		writer.Header().Set("Cache-Control", "no-store")
 		if err := checkHost(request); err != nil {

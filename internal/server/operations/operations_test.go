@@ -35,13 +35,18 @@ type fixture struct {
 	*httptest.Server
 	replica atomic.Pointer[control.ReplicaStatus]
 	status  atomic.Pointer[control.Status] // nil: no leader
+	// isPaused leaves requests unanswered, as a stopped process does.
+	isPaused atomic.Bool
 }
 
 func newFixture(t *testing.T) *fixture {
 	f := new(fixture)
-	f.replica.Store(&control.ReplicaStatus{Group: control.CoordinatorGroup, ID: 1, IsLeader: true, IsServing: true})
+	f.replica.Store(&control.ReplicaStatus{
+		Group: control.CoordinatorGroup, ID: 1, IsLeader: true, IsServing: true,
+		Members: []replica.Member{{ID: 1, PeerAddress: "a.invalid:7401"}, {ID: 2, PeerAddress: "b.invalid:7401"}},
+	})
 	f.status.Store(newStatus(t))
-	f.Server = httptest.NewServer(NewHandler(&Source{
+	handler := NewHandler(&Source{
 		GetReplicaStatus: f.replica.Load,
 		Refusals:         NewRefusalCounter(),
 		FetchReport: func(context.Context) (*overview.Report, error) {
@@ -50,8 +55,15 @@ func newFixture(t *testing.T) *fixture {
 			}
 			return nil, errors.New("connection refused")
 		},
+	})
+	f.Server = httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if f.isPaused.Load() {
+			<-request.Context().Done()
+			return
+		}
+		handler.ServeHTTP(writer, request)
 	}))
-	t.Cleanup(f.Close)
+	t.Cleanup(func() { f.Close() })
 	return f
 }
 
@@ -169,7 +181,7 @@ func TestLostStateAndRemediesAreShown(t *testing.T) {
 	waiting.IsServing, waiting.AwaitedIDs, waiting.Members = false, []uint64{3}, []replica.Member{{ID: 1}, {ID: 2}, {ID: 3}}
 	f.status.Store(status)
 	f.expectPage(t, "/metrics", http.StatusOK, `blindcohort_state_losses_total{group="shard-0"} 1`)
-	f.expectPage(t, "/", http.StatusOK, "shard-0, in round 1.2, which was refused: it lacks 3 receipted updates", "Replica 2 of shard-0 has rebooted")
+	f.expectPage(t, "/", http.StatusOK, "shard-0, in round 2 of task 1, which was refused: it lacks 3 receipted updates", "Replica 2 of shard-0 has rebooted")
 }
 
 func readText(t *testing.T, path string) string {
@@ -222,17 +234,18 @@ func TestPromtoolAcceptsRulesAndMetrics(t *testing.T) {
 func TestDashboardRendersWithoutTask(t *testing.T) {
 	f := newFixture(t)
 	f.status.Store(&control.Status{Phase: "idle", WaitingFor: "a task"})
-	f.expectPage(t, "/", http.StatusOK, "No task yet", "blocked")
-	f.expectPage(t, "/metrics", http.StatusOK, `blindcohort_training_state{state="blocked"} 1`)
+	f.expectPage(t, "/", http.StatusOK, "No task yet", "badge setup")
+	f.expectPage(t, "/metrics", http.StatusOK, `blindcohort_training_state{state="setup"} 1`)
 }
 
 func TestChartKeepsValuesInsidePlot(t *testing.T) {
 	for _, values := range [][]float64{{0}, {500}, {0.41, 0.41}, {-0.02, 0.7}, {230, 38000}, {0.3999, 0.4001}} {
 		history := make([]control.RoundSummary, len(values))
 		for index, value := range values {
+			history[index].Round = protocol.RoundID(index)
 			history[index].Slots = []control.SlotSummary{{Released: true, Size: value}}
 		}
-		c := newChart("", "", history, func(slot control.SlotSummary) float64 { return slot.Size })
+		c := newSizeChart(history)
 		labels := map[string]bool{}
 		for _, tick := range c.ValueTicks {
 			labels[tick.Label] = true
@@ -245,8 +258,8 @@ func TestChartKeepsValuesInsidePlot(t *testing.T) {
 			t.Errorf("values %v have %d markers", values, len(points))
 		}
 		for _, point := range points {
-			if y, err := strconv.ParseFloat(point[1], 64); err != nil || math.IsNaN(y) || y < plotTop || y > plotBottom {
-				t.Errorf("values %v have a point at y = %s, expected %v to %v", values, point[1], plotTop, plotBottom)
+			if y, err := strconv.ParseFloat(point[1], 64); err != nil || math.IsNaN(y) || y < 0 || y > 100 {
+				t.Errorf("values %v have a point at y = %s, expected 0 to 100", values, point[1])
 			}
 		}
 	}
