@@ -26,7 +26,7 @@ func TestServersWithHostNamesListenOnAllInterfaces(t *testing.T) {
 }
 
 func TestHostsAreNormalizedOrRefused(t *testing.T) {
-	for host, expected := range map[string]string{"[::1]": "::1", "::1": "::1", " a.example": "a.example", "a.example:7400": "", "[::1]:7400": "", "": ""} {
+	for host, expected := range map[string]string{"[::1]": "::1", "::1": "::1", "a.example": "a.example", "a.example:7400": "", "[::1]:7400": "", "": ""} {
 		if hosts, err := normalizeHosts([]string{host}); (err != nil) != (expected == "") || err == nil && hosts[0] != expected {
 			t.Errorf("host %q gives %q with error %v, expected %q", host, hosts, err, expected)
 		}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"blindcohort/internal/control"
 	"blindcohort/internal/crypto/lattice"
@@ -17,6 +18,8 @@ const (
 	marginFactor = 1.96
 	// trendRoundCount is the most rounds that are averaged at each end of a trend.
 	trendRoundCount = 3
+	// checkInGrace is how long a roster may be too small before spent budgets are named as a possible cause.
+	checkInGrace = 15 * time.Second
 )
 
 // Training describes the current task's rounds, as far as the history has them.
@@ -51,10 +54,12 @@ func summarizeTraining(status *control.Status, parameters *lattice.Parameters) *
 	})}
 	for index := range t.Rounds {
 		summary := &t.Rounds[index]
-		if summary.Outcome == control.Refused {
+		switch summary.Outcome {
+		case control.Refused:
 			t.RefusedRoundCount++
-		} else if summary.Outcome == control.Published {
+		case control.Published:
 			t.PublishedRoundCount++
+		case control.Abandoned, control.Unknown:
 		}
 		if estimate, ok := estimateLoss(summary, parameters); ok {
 			t.Losses = append(t.Losses, estimate)
@@ -131,16 +136,23 @@ func averageLosses(estimates []LossEstimate) (mean LossEstimate) {
 	return mean
 }
 
-// DescribeTurnout says whether enough meters still have privacy budget. It returns "" before the first roster.
+// DescribeTurnout says whether enough meters still have privacy budget. It returns "" if no round has shown that yet.
 func (r *Report) DescribeTurnout() string {
-	turnout := r.Training.Turnout
-	if turnout == nil {
+	turnout, requiredCount := r.Training.Turnout, r.Policy.MinRosterSize
+	isLimitReached := r.Privacy.MaxUploadCount >= r.Policy.MaxParticipations
+	isCheckInShort := r.Phase == protocol.PhaseCheckIn.String() && r.GetPhaseAge() >= checkInGrace && r.RosterCount < requiredCount && len(r.Outages) == 0
+	switch {
+	case isCheckInShort && (isLimitReached || r.Policy.Sequence > 1):
+		return fmt.Sprintf("Budgets may have run out: %d meters have checked in to round %d so far, and it needs %d.", r.RosterCount, r.Round.Number(), requiredCount)
+	case turnout == nil:
 		return ""
+	case turnout.RosterCount < requiredCount:
+		return fmt.Sprintf("Too few meters were online and had budget in round %d: %d checked in, and a round needs %d.", turnout.Round.Number(), turnout.RosterCount, requiredCount)
 	}
-	verdict := "Enough meters still had budget"
-	if turnout.RosterCount < r.Policy.MinRosterSize {
-		verdict = "Too few meters were online and had budget"
+	text := fmt.Sprintf("Enough meters had budget in round %d: %d checked in (at most %d so far), and a round needs %d.",
+		turnout.Round.Number(), turnout.RosterCount, turnout.PeakRosterCount, requiredCount)
+	if isLimitReached {
+		text += " The most active ones now stop, so the next roster may be smaller."
 	}
-	return fmt.Sprintf("%s in round %d: %d checked in, and a round needs %d. The most so far was %d.",
-		verdict, turnout.Round.Number(), turnout.RosterCount, r.Policy.MinRosterSize, turnout.PeakRosterCount)
+	return text
 }

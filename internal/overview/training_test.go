@@ -75,7 +75,7 @@ func TestLossMarginMatchesDecodedNoise(t *testing.T) {
 
 func TestTurnoutSaysWhetherTrainingCanGoOn(t *testing.T) {
 	for expected, last := range map[string]control.RoundSummary{
-		"Enough meters still had budget in round 1: 10000":        {Outcome: control.Abandoned, Reason: control.OperatorReason},
+		"Enough meters had budget in round 1: 10000":              {Outcome: control.Abandoned, Reason: control.OperatorReason},
 		"Too few meters were online and had budget in round 2: 0": {Outcome: control.Abandoned, Reason: "too few meters checked in"},
 	} {
 		status := newIdleStatus(t)
@@ -84,6 +84,14 @@ func TestTurnoutSaysWhetherTrainingCanGoOn(t *testing.T) {
 		if text := mustNewReport(t, status).DescribeTurnout(); !strings.HasPrefix(text, expected) {
 			t.Errorf("the turnout is %q, expected %q", text, expected)
 		}
+	}
+}
+
+func TestEmptyCheckInOverridesLastRoster(t *testing.T) {
+	status := newIdleStatus(t)
+	status.Phase, status.PhaseSeconds, status.History = "check_in", 30, []control.RoundSummary{newPublishedRound(1, 0.5)}
+	if text, expected := mustNewReport(t, status).DescribeTurnout(), "Budgets may have run out: 0 meters"; !strings.HasPrefix(text, expected) {
+		t.Errorf("the turnout is %q, expected %q", text, expected)
 	}
 }
 

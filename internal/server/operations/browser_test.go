@@ -70,7 +70,7 @@ func TestDashboardInBrowser(t *testing.T) {
 	b.runAction(chromedp.Navigate(f.URL + "/?static"))
 	for _, expected := range []string{
 		"Round 4 of task 1", "meters to upload (300 of at least 840)", "300 / 840", "bytes per ciphertext", "degree 4096",
-		"3 of 32 uploads", "812 0.410", "refused", "connection refused", markupReason,
+		"3 of 32 uploads", "812 (0.410)", "refused", "connection refused", markupReason,
 	} {
 		b.waitForText(expected)
 	}
