@@ -9,13 +9,14 @@ import "fmt"
 
 // The documented thresholds, restated so that a change to the product's constants is a violation.
 const (
-	minGroupSize      = 200
-	gateMarginSigmas  = 7.1
-	countMarginSigmas = 8.5
-	minNoiseSigma     = 6.4
-	endorsementQuorum = 60
-	decryptionQuorum  = 39
-	attestationQuorum = 18
+	minGroupSize       = 200
+	gateMarginSigmas   = 7.1
+	countMarginSigmas  = 8.5
+	minNoiseSigma      = 6.4
+	endorsementQuorum  = 60
+	confirmationQuorum = 20
+	decryptionQuorum   = 39
+	attestationQuorum  = 18
 )
 
 // check verifies one promise on one run.

@@ -85,6 +85,7 @@ func TestEachViolationIsReported(t *testing.T) {
 		{"versions", "accepted content", func(f *fixture) {
 			f.findRecord(func(r history.Record) bool { return r.Bundle != nil }).Bundle.Hash = []byte{3}
 		}},
+		{"quorum", "19 confirm", func(f *fixture) { f.removeExchanges("confirm") }},
 		{"quorum", "59 endorse", func(f *fixture) { f.removeExchanges("endorse") }},
 		{"quorum", "38 release", func(f *fixture) { f.removeExchanges("release") }},
 		{"quorum", "17 attestations", func(f *fixture) { f.removeExchanges("attestations") }},

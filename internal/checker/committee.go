@@ -23,7 +23,7 @@ func checkContributorSet(r *round, finding *Finding) {
 			if message.answerHash != "" {
 				tallyHashes[message.answerHash] = true
 			}
-		case protocol.KindCertify, protocol.KindEndorse, protocol.KindRelease: // deterministic messages
+		case protocol.KindCertify, protocol.KindConfirm, protocol.KindEndorse, protocol.KindRelease: // deterministic messages
 			key := decision{message.meterID, message.kind}
 			if previous, ok := decisions[key]; ok && previous != message.messageHash {
 				finding.addViolation("meter %d sent two different %s messages", message.meterID, message.kind)
@@ -43,15 +43,24 @@ func checkContributorSet(r *round, finding *Finding) {
 	}
 }
 
-// quorumSteps lists the messages that a result needs, in order, with the number of senders of each.
-var quorumSteps = []struct {
+// quorumStep is a message that a result needs, with the number of its senders.
+type quorumStep struct {
 	kind   protocol.MessageKind
 	quorum int
-}{
+}
+
+var quorumSteps = []quorumStep{
 	{protocol.KindCertify, endorsementQuorum},
+	{protocol.KindConfirm, confirmationQuorum},
 	{protocol.KindEndorse, endorsementQuorum},
 	{protocol.KindGate, decryptionQuorum},
 	{protocol.KindRelease, decryptionQuorum},
+}
+
+// listQuorumSteps returns the round's steps in order. Rounds under policy versions 1 and 2 had no confirmations.
+func (r *round) listQuorumSteps() []quorumStep {
+	isObsolete := r.policy == nil || r.policy.IsObsolete() // a round that never ended has no policy
+	return slices.DeleteFunc(slices.Clone(quorumSteps), func(step quorumStep) bool { return isObsolete && step.kind == protocol.KindConfirm })
 }
 
 // checkQuorum verifies that every step had its quorum if a later step, or the result, followed.
@@ -60,7 +69,7 @@ func checkQuorum(r *round, finding *Finding) {
 	if isNeeded {
 		finding.addEvidence(1)
 	}
-	for _, step := range slices.Backward(quorumSteps) {
+	for _, step := range slices.Backward(r.listQuorumSteps()) {
 		senderCount := len(r.listSenders(step.kind))
 		if isNeeded && senderCount < step.quorum {
 			finding.addViolation("the round went on after %d %s messages, below the quorum of %d", senderCount, step.kind, step.quorum)
@@ -108,7 +117,7 @@ func (f *fault) canSilenceMeters() bool {
 
 // isBelowQuorum reports whether some step lacks its quorum if lostIDs send nothing from lossTime on.
 func (r *round) isBelowQuorum(lostIDs []identity.MeterID, lossTime time.Time) bool {
-	for _, step := range quorumSteps {
+	for _, step := range r.listQuorumSteps() {
 		available := map[identity.MeterID]bool{}
 		for _, meterID := range r.memberIDs {
 			if !slices.Contains(lostIDs, meterID) {

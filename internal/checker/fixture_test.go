@@ -179,6 +179,9 @@ func (f *fixture) addCommittee() {
 			f.addMessage(id, protocol.KindFetchTally, nil, []byte("tally"))
 			f.addMessage(id, protocol.KindEndorse, nil, nil)
 		}
+		if id < confirmationQuorum {
+			f.addMessage(id, protocol.KindConfirm, nil, nil)
+		}
 		if id < decryptionQuorum {
 			f.addMessage(id, protocol.KindGate, nil, nil)
 			f.addRelease(id, 0, true, false)

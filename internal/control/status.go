@@ -89,6 +89,7 @@ type CommitteeStatus struct {
 	DealCount          int `json:"deal_count"`
 	ReviewCount        int `json:"review_count"`
 	SignatureCount     int `json:"signature_count"`
+	ConfirmationCount  int `json:"confirmation_count"`
 	RangeCount         int `json:"range_count"`
 	AttestedRangeCount int `json:"attested_range_count"`
 	EndorsementCount   int `json:"endorsement_count"`

@@ -165,11 +165,6 @@ func TestServerSubstitutesKey(t *testing.T) {
 			replaceKey(s)
 			s.key.Certificate.PublicKeyHash = sha256.Sum256(s.key.PublicKey)
 		}, "is invalid"},
-		attack{"59 signatures", func(s *script) { s.key.Votes = s.key.Votes[1:] }, "vote count is 59"},
-		attack{"repeated signature", func(s *script) { s.key.Votes[0] = s.key.Votes[1] }, "listed twice"},
-		attack{"signer that was not drawn", func(s *script) {
-			s.key.Votes[0] = s.meters[s.findVictim()].newVote(s.round, s.progress.Certificate)
-		}, "did not draw"},
 		attack{"larger roster, for less noise", func(s *script) { s.key.Certificate.RosterSize *= 2 }, "is invalid"},
 		attack{"bundle made for one meter", func(s *script) { s.bundle.Step++ }, "another bundle"})
 }

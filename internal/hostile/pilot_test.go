@@ -60,7 +60,7 @@ func (s *script) certifyWithStolenKeys(task *policy.Task, stolen []enrollee, vic
 		PublicKeyHash: sha256.Sum256(publicKey), BundleDigest: s.bundle.Digest(), RosterSize: task.Policy.MaxRosterSize,
 	}}
 	for _, holder := range ticketHolders[:policy.Quorum] {
-		s.key.Votes = append(s.key.Votes, holder.newVote(s.round, s.round.HashCertificate(&s.key.Certificate)))
+		s.key.Confirmations = append(s.key.Confirmations, s.newConfirmation(holder))
 	}
 }
 

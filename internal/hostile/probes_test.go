@@ -20,10 +20,11 @@ func newMemberProbe(phase protocol.Phase, kind protocol.MessageKind) probe {
 }
 
 var (
-	probeDeal        = newMemberProbe(protocol.PhaseDeal, protocol.KindDeal)
-	probeSignature   = newMemberProbe(protocol.PhaseCertify, protocol.KindCertify)
-	probeEndorsement = newMemberProbe(protocol.PhaseEndorse, protocol.KindEndorse)
-	probeGateShare   = newMemberProbe(protocol.PhaseDecrypt, protocol.KindGate)
+	probeDeal         = newMemberProbe(protocol.PhaseDeal, protocol.KindDeal)
+	probeSignature    = newMemberProbe(protocol.PhaseCertify, protocol.KindCertify)
+	probeConfirmation = newMemberProbe(protocol.PhaseCertify, protocol.KindConfirm)
+	probeEndorsement  = newMemberProbe(protocol.PhaseEndorse, protocol.KindEndorse)
+	probeGateShare    = newMemberProbe(protocol.PhaseDecrypt, protocol.KindGate)
 )
 
 // probeAttestation asks a verifier of range 0 for its attestation.

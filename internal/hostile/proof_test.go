@@ -247,8 +247,8 @@ func TestMeterProvesOnlyUnderTheKeyOfItsCiphertext(t *testing.T) {
 		u.answerUpload = func(*client.Request) (client.Response, error) {
 			if other := (wire.Digest{1}); u.key.Certificate.DealsDigest != other {
 				u.key.Certificate.DealsDigest = other
-				for index, vote := range u.key.Votes { // as if the whole committee were stolen
-					u.key.Votes[index] = u.meters[vote.Credential.MeterID].newVote(u.round, u.round.HashCertificate(&u.key.Certificate))
+				for index, vote := range u.key.Confirmations { // as if the whole committee were stolen
+					u.key.Confirmations[index] = u.newConfirmation(u.meters[vote.Credential.MeterID])
 				}
 				u.reboot()
 				return client.Response{}, io.ErrUnexpectedEOF

@@ -181,14 +181,35 @@ func (s *script) takeVotes(kind protocol.MessageKind) (votes []protocol.Vote) {
 	return votes
 }
 
-func (s *script) certifyKey() {
+// collectSignatures puts a quorum of the members' signatures of the certificate into the progress.
+func (s *script) collectSignatures() {
 	s.t.Helper()
 	s.enterPhase(protocol.PhaseCertify)
-	votes := s.takeVotes(protocol.KindCertify)
-	if len(votes) < policy.Quorum {
-		s.t.Fatalf("%d members signed the certificate, expected at least %d", len(votes), policy.Quorum)
+	var signatures []protocol.MemberSignature
+	for memberIndex, message := range s.takeMessages(protocol.KindCertify) {
+		signatures = append(signatures, protocol.MemberSignature{MemberIndex: memberIndex, Signature: decode[identity.Signature](s.t, message)})
 	}
-	s.key.Votes = votes[:policy.Quorum]
+	if len(signatures) < policy.Quorum {
+		s.t.Fatalf("%d members signed the certificate, expected at least %d", len(signatures), policy.Quorum)
+	}
+	s.progress.Signatures = signatures[:policy.Quorum]
+}
+
+// certifyKey collects the signatures of the certificate, and then the confirmations.
+func (s *script) certifyKey() {
+	s.t.Helper()
+	s.collectSignatures()
+	s.enterPhase(protocol.PhaseCertify)
+	confirmations := s.takeVotes(protocol.KindConfirm)
+	if len(confirmations) < policy.ConfirmationQuorum {
+		s.t.Fatalf("%d members confirmed the certificate, expected at least %d", len(confirmations), policy.ConfirmationQuorum)
+	}
+	s.key.Confirmations, s.progress.Signatures = confirmations[:policy.ConfirmationQuorum], nil
+}
+
+// newConfirmation lets a meter whose key is stolen confirm the server's certificate.
+func (s *script) newConfirmation(signer enrollee) protocol.Vote {
+	return signer.newVote(s.round, s.round.HashConfirmation(s.round.HashCertificate(&s.key.Certificate)))
 }
 
 // collectUploads opens the upload phase, seals it, and leaves only the members running.

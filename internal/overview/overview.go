@@ -210,6 +210,7 @@ func (r *Report) listCounters(parameters *lattice.Parameters) []Counter {
 		{"deals", r.Committee.DealCount, lattice.Threshold, false},
 		{"reviews", r.Committee.ReviewCount, policy.Quorum, false},
 		{"signatures", r.Committee.SignatureCount, policy.Quorum, false},
+		{"confirmations", r.Committee.ConfirmationCount, policy.ConfirmationQuorum, false},
 		{"receipts", r.ReceiptCount, requiredReceiptCount, false}, // from the coordinator's own checkpoints
 		{"attested_ranges", r.Committee.AttestedRangeCount, r.Committee.RangeCount, false},
 		{"endorsements", r.Committee.EndorsementCount, policy.Quorum, false},

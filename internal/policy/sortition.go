@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 
+	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/crypto/vrf"
 	"blindcohort/internal/identity"
 	"blindcohort/internal/wire"
@@ -14,6 +15,9 @@ const (
 	Quorum = 60
 	// AttestationQuorum is the number of a range's verifiers that must attest to its records.
 	AttestationQuorum = 18
+	// ConfirmationQuorum is the number of key holders that must confirm to a meter that a Quorum has signed
+	// the certificate. It exceeds the stolen tickets of a round that is not captured.
+	ConfirmationQuorum = lattice.Threshold
 	// MaxRangeCount is the most ranges that a roster is split into.
 	MaxRangeCount = 256
 	// MaxRangeSize is the most roster entries that a verifier accepts in one range.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/identity"
 	"blindcohort/internal/policy"
 	"blindcohort/internal/wire"
 )
@@ -34,18 +35,55 @@ func (r *Round) HashCertificate(certificate *Certificate) wire.Digest {
 	return r.Hash("certificate", certificate)
 }
 
+// HashConfirmation returns the digest that a member signs after [Membership.VerifyCertification].
+func (r *Round) HashConfirmation(certificateDigest wire.Digest) wire.Digest {
+	return r.Hash("confirmation", &certificateDigest)
+}
+
+// MemberSignature is a [Vote] for a reader that has verified the members' tickets.
+type MemberSignature struct {
+	MemberIndex int
+	Signature   identity.Signature
+}
+
+// Code implements [wire.Message].
+func (m *MemberSignature) Code(c *wire.Codec) {
+	c.Int(&m.MemberIndex)
+	m.Signature.Code(c)
+}
+
+// VerifyCertification checks that [policy.Quorum] distinct members signed certificateDigest. The caller must
+// have called [Membership.VerifyTickets].
+func (m *Membership) VerifyCertification(certificateDigest wire.Digest, signatures []MemberSignature) error {
+	if len(signatures) != policy.Quorum {
+		return fmt.Errorf("signature count is %d, expected %d", len(signatures), policy.Quorum)
+	}
+	signers := make(meterSet, len(signatures))
+	for _, signed := range signatures {
+		if err := m.VerifyMember(signed.MemberIndex, certificateDigest, signed.Signature); err != nil {
+			return err
+		}
+		if err := signers.add(m.Members.Tickets[signed.MemberIndex].Vote.Credential.MeterID); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // RoundKey is what a meter needs in order to encrypt.
 type RoundKey struct {
 	Certificate Certificate
 	PublicKey   []byte
-	Votes       []Vote // over [Round.HashCertificate]
+	// Confirmations are over [Round.HashConfirmation]. A key stored under wire version 1 or 2 has the
+	// certificate's own votes here, and does not verify.
+	Confirmations []Vote
 }
 
 // Code implements [wire.Message].
 func (k *RoundKey) Code(c *wire.Codec) {
 	k.Certificate.Code(c)
 	c.Bytes(&k.PublicKey)
-	wire.List(c, &k.Votes)
+	wire.List(c, &k.Confirmations)
 }
 
 // NewRoundKey combines verified deals into the round's key and its unsigned certificate. The deals
@@ -78,12 +116,14 @@ func (s *Session) NewRoundKey(deals []*Deal) (*RoundKey, error) {
 	}, nil
 }
 
-// VerifyRoundKey checks that a quorum of key holders certified the public key.
+// VerifyRoundKey checks that a quorum of key holders certified the public key. One of the confirming key
+// holders is honest, and has verified that quorum.
 func (r *Round) VerifyRoundKey(key *RoundKey) error {
 	if sha256.Sum256(key.PublicKey) != key.Certificate.PublicKeyHash {
 		return errors.New("public key does not match the round certificate")
 	}
-	if err := r.verifyQuorum(key.Votes, KeyHolderRole, policy.Quorum, r.HashCertificate(&key.Certificate)); err != nil {
+	digest := r.HashConfirmation(r.HashCertificate(&key.Certificate))
+	if err := r.verifyQuorum(key.Confirmations, KeyHolderRole, policy.ConfirmationQuorum, digest); err != nil {
 		return fmt.Errorf("round certificate: %w", err)
 	}
 	return nil

@@ -17,7 +17,7 @@ const (
 	PhaseRoster               // shards close check-in
 	PhaseDeal                 // key holders deal shares
 	PhaseReview               // key holders verify the 20 deals
-	PhaseCertify              // key holders sign the round certificate
+	PhaseCertify              // key holders sign the round certificate, and confirm its quorum
 	PhaseUpload               // meters upload ciphertexts
 	PhaseSeal                 // shards close uploads and agree on their sums
 	PhaseAttest               // verifiers check the records of each range

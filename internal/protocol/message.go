@@ -5,6 +5,7 @@ import (
 
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/identity"
+	"blindcohort/internal/policy"
 	"blindcohort/internal/wire"
 )
 
@@ -19,6 +20,9 @@ type Progress struct {
 	GateCount     int         // members that have sent gate shares
 	VerifierCount int         // expected number of verifiers per range
 	Attested      []bool      // by range: it has a quorum of attestations
+
+	// Signatures is empty, except in PhaseCertify once a quorum has signed Certificate. It asks for confirmations.
+	Signatures []MemberSignature
 }
 
 // Code implements [wire.Message].
@@ -33,6 +37,8 @@ func (p *Progress) Code(c *wire.Codec) {
 	c.Int(&p.GateCount)
 	c.Int(&p.VerifierCount)
 	wire.ListFunc(c, &p.Attested, (*wire.Codec).Bool)
+	c.LimitList(policy.Quorum)
+	wire.List(c, &p.Signatures)
 }
 
 // HasSharesOf reports whether the coordinator has the encrypted shares of a dealer.
@@ -51,6 +57,7 @@ const (
 	KindReview      MessageKind = "review"       // the digest of the certificate whose deals the member accepts
 	KindComplain    MessageKind = "complain"     // [Complaint]
 	KindCertify     MessageKind = "certify"      // a signature over [Round.HashCertificate]
+	KindConfirm     MessageKind = "confirm"      // a signature over [Round.HashConfirmation]
 	KindFetchTally  MessageKind = "fetch-tally"  // no message; the response is [Tally]
 	KindEndorse     MessageKind = "endorse"      // a signature over [Round.HashManifest]
 	KindFetchQuorum MessageKind = "fetch-quorum" // no message; the response is [Endorsements]

@@ -26,7 +26,7 @@ import {
 } from "./messages.js";
 import { createSpec, deriveParameters, type Parameters } from "./parameters.js";
 import { checkProofExistence } from "./proof/layout.js";
-import { checkKeyHolderQuorum, computeRangeLimit, KEY_HOLDER_DRAW, VERIFIER_DRAW } from "./sortition.js";
+import { checkConfirmations, computeRangeLimit, KEY_HOLDER_DRAW, VERIFIER_DRAW } from "./sortition.js";
 import { decodePublicKey } from "./vrf.js";
 
 export function checkAnnouncement({ directory }: Announcement): void {
@@ -149,7 +149,7 @@ export function checkBundle(bundle: Bundle, policy: Policy, stored: Bundle | nul
 
 /** Checks the round key, and returns what the upload needs from its certificate. */
 export function verifyRoundKey(
-  { certificate, publicKey, votes }: RoundKey,
+  { certificate, publicKey, confirmations }: RoundKey,
   context: RoundContext,
   bundle: Bundle,
   authorityKey: Buffer,
@@ -160,7 +160,8 @@ export function verifyRoundKey(
     computeSha256(publicKey).equals(certificate.publicKeyHash),
     "public_key does not match public_key_hash",
   );
-  checkKeyHolderQuorum(votes, certificateDigest, context, authorityKey);
+  const confirmationDigest = computeRoundHash(context, "confirmation", certificateDigest);
+  checkConfirmations(confirmations, confirmationDigest, context, authorityKey);
   checkCondition(
     hashBundle(bundle).equals(certificate.bundleDigest),
     `bundle_digest is not that of bundle ${bundle.version}`,

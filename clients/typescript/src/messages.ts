@@ -143,7 +143,11 @@ export type Certificate = Decoded<typeof Certificate>;
 export const Vote = defineStruct({ credential: Credential, proof: defineFixedBytes(80), signature });
 export type Vote = Decoded<typeof Vote>;
 
-export const RoundKey = defineStruct({ certificate: Certificate, publicKey: bytes, votes: defineList(Vote) });
+export const RoundKey = defineStruct({
+  certificate: Certificate,
+  publicKey: bytes,
+  confirmations: defineList(Vote),
+});
 export type RoundKey = Decoded<typeof RoundKey>;
 
 const receiptFields = { round: u64, meterId: u32, ciphertextHash: bytes32 };

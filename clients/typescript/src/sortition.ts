@@ -27,8 +27,8 @@ export function isKeyHolder(vrfOutput: Buffer, minEligibleCount: number): boolea
   return (vrfOutput.readBigUInt64BE() * BigInt(minEligibleCount)) >> 64n < KEY_HOLDER_DRAW;
 }
 
-export function checkKeyHolderQuorum(
-  votes: Vote[],
+export function checkConfirmations(
+  confirmations: Vote[],
   digest: Buffer,
   context: RoundContext,
   authorityKey: Buffer,
@@ -36,8 +36,8 @@ export function checkKeyHolderQuorum(
   const { policy, revocations } = context.task;
   const input = computeSortitionInput(policy, context.round);
   const voterIds = new Set<number>();
-  checkRange("vote count", votes.length, 60, 100);
-  for (const { credential, proof, signature } of votes) {
+  checkRange("confirmation count", confirmations.length, 20, 100);
+  for (const { credential, proof, signature } of confirmations) {
     const voter = `voter ${credential.meterId}`;
     checkCondition(!voterIds.has(credential.meterId), `${voter} is repeated`);
     voterIds.add(credential.meterId);

@@ -21,6 +21,7 @@ const (
 	ActionSendDeal                    // reveal the piece; send the shares too, unless the coordinator has them
 	ActionReview                      // verify the proposed deals; store the key share and accept them, or complain
 	ActionSign                        // fix [DecisionCertificate], and sign it
+	ActionConfirm                     // verify the quorum of signatures in the progress, and sign a confirmation
 	ActionEndorse                     // verify the tally, fix [DecisionCertificate] and [DecisionEndorsement], and sign
 	ActionSendGate                    // verify the endorsements, fix [DecisionDecryption], and send the gate share
 	ActionRelease                     // apply the gate, and send the release
@@ -90,15 +91,17 @@ func chooseBeforeRoster(run *RunState, progress *protocol.Progress) Action {
 }
 
 func chooseAfterDeals(state *State, run *RunState, progress *protocol.Progress) Action {
-	switch phase := progress.Phase; {
-	// An endorsement needs no key share, so a dealer cannot withhold those of the members that it cheats.
+	switch phase, isCertified := progress.Phase, len(progress.Signatures) > 0; {
+	// Confirmations and endorsements need no key share, so a dealer cannot withhold those of the members that it cheats.
+	case phase == protocol.PhaseCertify && isCertified && !run.hasCompleted(ActionConfirm):
+		return ActionConfirm
 	case phase == protocol.PhaseEndorse && !run.hasCompleted(ActionEndorse):
 		return ActionEndorse
 	case run.reviewed != progress.Certificate:
 		return ActionReview
 	case state.certificate != progress.Certificate || len(state.keyShare) == 0:
 		return ActionWait
-	case phase == protocol.PhaseCertify && !run.hasCompleted(ActionSign):
+	case phase == protocol.PhaseCertify && !isCertified && !run.hasCompleted(ActionSign):
 		return ActionSign
 	case phase == protocol.PhaseDecrypt && !run.hasCompleted(ActionSendGate):
 		return ActionSendGate

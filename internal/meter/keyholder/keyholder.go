@@ -174,6 +174,8 @@ func (h *holder) performAction(ctx context.Context, action Action, progress *pro
 		return h.reviewDeals(ctx, progress)
 	case ActionSign:
 		return h.signCertificate(ctx)
+	case ActionConfirm:
+		return h.confirmCertificate(ctx, progress)
 	case ActionEndorse:
 		return h.endorseManifest(ctx, progress.Certificate)
 	case ActionSendGate:

@@ -8,6 +8,7 @@ import (
 
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/crypto/lattice/keyshare"
+	"blindcohort/internal/meter/device"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/wire"
 )
@@ -105,4 +106,14 @@ func (h *holder) signCertificate(ctx context.Context) error {
 		return err
 	}
 	return h.send(ctx, protocol.KindCertify, new(h.Keys.Signer.Sign(h.state.certificate)))
+}
+
+// confirmCertificate tells the meters that a quorum of this member's committee has signed the certificate.
+// That is a fact and not a decision, so nothing is stored.
+func (h *holder) confirmCertificate(ctx context.Context, progress *protocol.Progress) error {
+	err := h.Compute(ctx, device.HoldKey, func() error { return h.session.VerifyCertification(progress.Certificate, progress.Signatures) })
+	if err != nil {
+		return fmt.Errorf("round certificate: %w", err)
+	}
+	return h.send(ctx, protocol.KindConfirm, new(h.Keys.Signer.Sign(h.session.HashConfirmation(progress.Certificate))))
 }

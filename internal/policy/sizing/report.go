@@ -26,8 +26,8 @@ const (
 	// SevereDropoutFraction is the loss of key holders that rounds are designed to survive.
 	SevereDropoutFraction = 0.3
 
-	certificateBytes = 17_000 // a round certificate with a quorum of votes
-	overheadBytes    = 9_000  // TLS, HTTP, the task, the check-in, the record, the challenges and the receipt
+	certificateBytes = 5_900 // a round certificate with its confirmations
+	overheadBytes    = 9_000 // TLS, HTTP, the task, the check-in, the record, the challenges and the receipt
 
 	// warningProbability is the chance of a stalled round from which a report warns.
 	warningProbability = 0.05

@@ -39,7 +39,7 @@ func TestReferenceFleet(t *testing.T) {
 	if probability := report.Committee.QuorumLossProbability; math.Abs(probability-0.0125) > 0.0001 {
 		t.Errorf("QuorumLossProbability is %v, expected 0.0125", probability)
 	}
-	expected := Traffic{Ciphertext: 149_553, Proof: 24_617, PublicKey: 41_985, Certificate: 17_000, Models: 25_529, Overhead: 9_000, Total: 267_684}
+	expected := Traffic{Ciphertext: 149_553, Proof: 24_617, PublicKey: 41_985, Certificate: 5_900, Models: 25_529, Overhead: 9_000, Total: 256_584}
 	if report.BytesPerMeter != expected {
 		t.Errorf("a meter moves %+v, expected %+v", report.BytesPerMeter, expected)
 	}

@@ -38,7 +38,7 @@ type fixture struct {
 	parameters *lattice.Parameters
 	committee  *latticetest.Committee
 	roundKey   *protocol.RoundKey
-	keyHolders []meter // those that voted for roundKey
+	keyHolders []meter // a quorum
 
 	contributor meter
 	encryption  *encryption
@@ -161,7 +161,11 @@ func (f *fixture) certifyKey() {
 			PublicKeyHash: sha256.Sum256(f.committee.EncodedPublicKey), BundleDigest: f.bundle.Digest(), RosterSize: rosterSize,
 		},
 	}
-	f.roundKey.Votes = f.collectVotes(f.hashCertificate())
+	f.confirmKey(f.roundKey)
+}
+
+func (f *fixture) confirmKey(key *protocol.RoundKey) {
+	key.Confirmations = f.collectVotes(f.round.HashConfirmation(f.round.HashCertificate(&key.Certificate)))[:policy.ConfirmationQuorum]
 }
 
 func (f *fixture) hashCertificate() wire.Digest {

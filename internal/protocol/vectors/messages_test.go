@@ -50,7 +50,7 @@ func (f *fixture) generateMessages(t *testing.T) object {
 		{"task of version 2", &version2Task},
 		{"bundle", f.bundle},
 		{"certificate", &f.roundKey.Certificate},
-		{"vote", &f.roundKey.Votes[0]},
+		{"vote", &f.roundKey.Confirmations[0]},
 		{"check-in without a ticket", f.checkIn},
 		{"record", f.record},
 		{"commitment", &attempt.commitment},
@@ -107,7 +107,7 @@ func (f *fixture) generateIdentity(t *testing.T) object {
 			"proof": proof, "output": output, "role": c.roleName, "range_index": c.role.RangeIndex,
 		})
 	}
-	vote, otherVote := f.roundKey.Votes[0], f.roundKey.Votes[1]
+	vote, otherVote := f.roundKey.Confirmations[0], f.roundKey.Confirmations[1]
 	for _, c := range []struct {
 		name, cause string
 		key         vrf.PublicKey

@@ -20,7 +20,7 @@ func (f *fixture) generateRound(t *testing.T) object {
 		"bundle": wire.Marshal(f.bundle), "bundle_digest": f.bundle.Digest(),
 		"meter_seed": f.contributor.seed, "credential": wire.Marshal(&f.contributor.credential), "header_hash": f.record.HeaderHash,
 		"commitment": f.checkIn.Commitment, "check_in_digest": f.round.HashCheckIn(f.checkIn.Commitment), "check_in": wire.Marshal(f.checkIn),
-		"round_key": wire.Marshal(f.roundKey), "certificate_digest": f.hashCertificate(),
+		"round_key": wire.Marshal(f.roundKey), "certificate_digest": f.hashCertificate(), "confirmation_digest": f.round.HashConfirmation(f.hashCertificate()),
 		"record_digest": f.round.HashRecord(f.hashCertificate(), f.record), "record": wire.Marshal(f.record),
 		"receipt_digest": f.receipt.Digest(), "receipt": wire.Marshal(f.receipt), "receipt_file": protocol.MarshalReceiptFile(f.receipt),
 		"attempt":            f.generateAttempt(),
@@ -57,10 +57,9 @@ func (f *fixture) verifyReceipt(receipt *protocol.Receipt) error {
 func (f *fixture) generateInvalidRoundKeys(t *testing.T) (cases []object) {
 	replaceVoter := func(m meter) func(*protocol.RoundKey) {
 		return func(key *protocol.RoundKey) {
-			key.Votes[0] = f.round.NewVote(m.keys, m.credential, f.hashCertificate())
+			key.Confirmations[0] = f.round.NewVote(m.keys, m.credential, f.round.HashConfirmation(f.hashCertificate()))
 		}
 	}
-	recertify := func(key *protocol.RoundKey) { key.Votes = f.collectVotes(f.round.HashCertificate(&key.Certificate)) }
 	voterID, sequence := f.keyHolders[0].credential.MeterID, f.round.Task.Policy.Sequence
 	for _, c := range []struct {
 		name, cause string
@@ -68,18 +67,21 @@ func (f *fixture) generateInvalidRoundKeys(t *testing.T) (cases []object) {
 	}{
 		{"public key does not match its hash", "does not match", func(key *protocol.RoundKey) { key.PublicKey[1] ^= 1 }},
 		{"certificate is not the signed one", "signature", func(key *protocol.RoundKey) { key.Certificate.RosterSize++ }},
-		{"59 votes", "vote count", func(key *protocol.RoundKey) { key.Votes = key.Votes[1:] }},
-		{"repeated voter", "twice", func(key *protocol.RoundKey) { key.Votes[0] = key.Votes[1] }},
-		{"credential is not the authority's", "credential", func(key *protocol.RoundKey) { key.Votes[0].Credential.Signature[0] ^= 1 }},
-		{"invalid vote signature", "signature", func(key *protocol.RoundKey) { key.Votes[0].Signature = key.Votes[1].Signature }},
-		{"invalid VRF proof", "sortition proof", func(key *protocol.RoundKey) { key.Votes[0].Proof = key.Votes[1].Proof }},
+		{"19 confirmations", "vote count", func(key *protocol.RoundKey) { key.Confirmations = key.Confirmations[1:] }},
+		{"vote for the certificate instead of a confirmation", "signature", func(key *protocol.RoundKey) {
+			key.Confirmations[0] = f.collectVotes(f.hashCertificate())[0]
+		}},
+		{"repeated voter", "twice", func(key *protocol.RoundKey) { key.Confirmations[0] = key.Confirmations[1] }},
+		{"credential is not the authority's", "credential", func(key *protocol.RoundKey) { key.Confirmations[0].Credential.Signature[0] ^= 1 }},
+		{"invalid vote signature", "signature", func(key *protocol.RoundKey) { key.Confirmations[0].Signature = key.Confirmations[1].Signature }},
+		{"invalid VRF proof", "sortition proof", func(key *protocol.RoundKey) { key.Confirmations[0].Proof = key.Confirmations[1].Proof }},
 		{"voter drew another role", "did not draw", replaceVoter(f.findMeter(1, protocol.NewVerifierRole(0)))},
 		{"voter is revoked", "revoked", replaceVoter(f.findMeter(revokedMeterID, protocol.KeyHolderRole))},
 		{"voter is outside the pilot", "does not name", replaceVoter(f.findMeter(outsiderID, protocol.KeyHolderRole))},
 		{"voter is not eligible", "not eligible", replaceVoter(f.enrollMeter(voterID, false, 1))},
 		{"voter enrolled after the policy", "not eligible", replaceVoter(f.enrollMeter(voterID, true, sequence+1))},
-		{"certified for another bundle", "another bundle", func(key *protocol.RoundKey) { key.Certificate.BundleDigest[0] ^= 1; recertify(key) }},
-		{"certified roster_size is below the minimum", "roster size", func(key *protocol.RoundKey) { key.Certificate.RosterSize = 299; recertify(key) }},
+		{"certified for another bundle", "another bundle", func(key *protocol.RoundKey) { key.Certificate.BundleDigest[0] ^= 1; f.confirmKey(key) }},
+		{"certified roster_size is below the minimum", "roster size", func(key *protocol.RoundKey) { key.Certificate.RosterSize = 299; f.confirmKey(key) }},
 	} {
 		var key protocol.RoundKey
 		requireNoError(t, wire.Unmarshal(wire.Marshal(f.roundKey), &key))

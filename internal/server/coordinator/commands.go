@@ -26,6 +26,7 @@ func newDefinition(authority identity.PublicKey) machine.Definition[*State] {
 			new(chooseSchedule), new(replaceCommittee),
 			new(fixMembers), new(addShares), new(addDeal),
 			new(extendCheckpoint),
+			new(addCertification), new(addConfirmation),
 		},
 		OldSnapshotDecoders: []func(*State, *wire.Codec){(*State).codeVersion1, (*State).codeVersion2},
 		NewStateLossCommand: func(loss replica.StateLoss) command { return &noteOwnLoss{loss} },

@@ -158,19 +158,56 @@ func hasVoted(votes []protocol.Vote, meterID identity.MeterID) bool {
 	return slices.ContainsFunc(votes, func(vote protocol.Vote) bool { return vote.Credential.MeterID == meterID })
 }
 
-// addSignature adds a signature to the round certificate.
+// addCertification stores a signature of the round certificate. The quorum's are then sent to the members.
+type addCertification struct{ signedByMember }
+
+func (a *addCertification) Apply(s *State, _ []byte) error {
+	r := &s.round
+	isSender := func(signed protocol.MemberSignature) bool { return signed.MemberIndex == a.MemberIndex }
+	if err := s.require(a.Round, protocol.PhaseCertify); err != nil || r.isCertified() || slices.ContainsFunc(r.signatures, isSender) {
+		return err
+	}
+	r.signatures = append(slices.Clip(r.signatures), protocol.MemberSignature{MemberIndex: a.MemberIndex, Signature: a.Signature})
+	if r.isCertified() {
+		r.progress++
+	}
+	return nil
+}
+
+func (r *roundState) isCertified() bool { return len(r.signatures) == policy.Quorum }
+
+// addConfirmation adds a confirmation to the round key.
+type addConfirmation struct{ signedByMember }
+
+func (a *addConfirmation) Apply(s *State, _ []byte) error {
+	if err := s.require(a.Round, protocol.PhaseCertify); err != nil {
+		return err
+	}
+	if !s.round.isCertified() {
+		return protocol.Errorf(protocol.Conflict, "the certificate has %d signatures, and a confirmation needs %d", len(s.round.signatures), policy.Quorum)
+	}
+	s.addKeyVote(&a.signedByMember, policy.ConfirmationQuorum)
+	return nil
+}
+
+// addSignature adds a signature of the certificate to the round key itself. Only logs of wire versions 1 and 2 have it.
 type addSignature struct{ signedByMember }
 
 func (a *addSignature) Apply(s *State, _ []byte) error {
 	if err := s.require(a.Round, protocol.PhaseCertify); err != nil {
 		return err
 	}
+	s.addKeyVote(&a.signedByMember, policy.Quorum)
+	return nil
+}
+
+// addKeyVote opens the uploads when the round key has quorum votes.
+func (s *State) addKeyVote(signed *signedByMember, quorum int) {
 	key := *s.round.key
-	key.Votes = addVote(key.Votes, s.round.committee.NewVote(a.MemberIndex, a.Signature))
-	if s.round.key = &key; len(key.Votes) == policy.Quorum {
+	key.Confirmations = addVote(key.Confirmations, s.round.committee.NewVote(signed.MemberIndex, signed.Signature))
+	if s.round.key = &key; len(key.Confirmations) == quorum {
 		s.enterPhase(protocol.PhaseUpload)
 	}
-	return nil
 }
 
 type addEndorsement struct{ signedByMember }

@@ -7,6 +7,7 @@ import (
 	"blindcohort/internal/control"
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/identity"
+	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/protocoltest"
 	"blindcohort/internal/wire"
@@ -143,5 +144,36 @@ func TestReleasedReviewKeepsItsEffect(t *testing.T) {
 	review.MemberIndex++
 	if err := review.Apply(s, nil); err == nil || !slices.Equal(s.listDiscardedDealers(), []int{2, 5}) || s.round.dealerCount != initialDealerCount {
 		t.Errorf("discarded deals are %d, and the second review has the error %v", s.listDiscardedDealers(), err)
+	}
+}
+
+func TestUploadsOpenAfterSignaturesAndConfirmations(t *testing.T) {
+	s := newReviewState()
+	s.round.phase = protocol.PhaseCertify
+	newSigned := func(memberIndex int) signedByMember {
+		return signedByMember{fromMember: fromMember{inRound{s.bundle.Version}, memberIndex}}
+	}
+	for memberIndex := range policy.Quorum - 1 {
+		expectVerdict(t, s, &addCertification{newSigned(memberIndex)}, 0)
+		expectVerdict(t, s, &addCertification{newSigned(memberIndex)}, 0)
+	}
+	expectVerdict(t, s, &addConfirmation{newSigned(0)}, protocol.Conflict)
+	before := s.newProgress()
+	for memberIndex := policy.Quorum - 1; memberIndex < lattice.CommitteeSize; memberIndex++ {
+		expectVerdict(t, s, &addCertification{newSigned(memberIndex)}, 0)
+	}
+	if after := s.newProgress(); len(before.Signatures) != 0 || len(after.Signatures) != policy.Quorum || after.Revision != before.Revision+1 {
+		t.Fatalf("revision %d has %d signatures and revision %d has %d, expected the quorum in the next revision",
+			before.Revision, len(before.Signatures), after.Revision, len(after.Signatures))
+	}
+	for count := range policy.ConfirmationQuorum {
+		if s.round.phase != protocol.PhaseCertify {
+			t.Fatalf("phase is %v after %d confirmations", s.round.phase, count)
+		}
+		expectVerdict(t, s, &addConfirmation{newSigned(lattice.CommitteeSize - 1)}, 0) // counts once
+		expectVerdict(t, s, &addConfirmation{newSigned(lattice.CommitteeSize - 1 - count)}, 0)
+	}
+	if progress := s.newProgress(); progress.Phase != protocol.PhaseUpload || len(progress.Signatures) != 0 || len(s.round.key.Confirmations) != policy.ConfirmationQuorum {
+		t.Errorf("phase is %v with %d signatures in the progress and %d confirmations", progress.Phase, len(progress.Signatures), len(s.round.key.Confirmations))
 	}
 }

@@ -211,13 +211,14 @@ func (r *roundState) countResponses() control.CommitteeStatus {
 	counts := control.CommitteeStatus{
 		DealCount:        len(r.dealings),
 		ReviewCount:      r.countMembers(hasAccepted),
+		SignatureCount:   len(r.signatures),
 		RangeCount:       r.rangeCount,
 		EndorsementCount: len(r.endorsements),
 		GateCount:        r.countMembers(hasSentGate),
 		ReleaseCount:     r.countMembers(hasReleased),
 	}
 	if r.key != nil {
-		counts.SignatureCount = len(r.key.Votes)
+		counts.ConfirmationCount = len(r.key.Confirmations)
 	}
 	for index := range r.attestations {
 		if r.findQuorum(index) != nil {

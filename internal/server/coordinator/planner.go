@@ -132,6 +132,9 @@ func (p *planner) chooseInPhase(state *State, seen *observations) transition {
 	case protocol.PhaseReview:
 		return p.replaceIfSilent(state, seen, newWait("key holders to accept the deals (%d of %d)", counts.ReviewCount, policy.Quorum))
 	case protocol.PhaseCertify:
+		if state.round.isCertified() {
+			return p.replaceIfSilent(state, seen, newWait("key holders to confirm the certificate (%d of %d)", counts.ConfirmationCount, policy.ConfirmationQuorum))
+		}
 		return p.replaceIfSilent(state, seen, newWait("key holders to sign the certificate (%d of %d)", counts.SignatureCount, policy.Quorum))
 	case protocol.PhaseUpload:
 		return p.chooseUploadEnd(state, seen)

@@ -39,6 +39,7 @@ var memberHandlers = map[protocol.MessageKind]struct {
 	protocol.KindReview:      {protocol.PhaseDeal, (*Service).storeReview},
 	protocol.KindComplain:    {protocol.PhaseDeal, (*Service).storeComplaint},
 	protocol.KindCertify:     {protocol.PhaseCertify, (*Service).storeSignature},
+	protocol.KindConfirm:     {protocol.PhaseCertify, (*Service).storeConfirmation},
 	protocol.KindFetchTally:  {protocol.PhaseEndorse, (*Service).sendTally},
 	protocol.KindEndorse:     {protocol.PhaseEndorse, (*Service).storeEndorsement},
 	protocol.KindFetchQuorum: {protocol.PhaseDecrypt, (*Service).sendEndorsements},
@@ -183,7 +184,15 @@ func (s *Service) storeSignature(ctx context.Context, r *memberRequest) error {
 	if err != nil {
 		return err
 	}
-	return s.proposeChange(ctx, &addSignature{signed})
+	return s.proposeChange(ctx, &addCertification{signed})
+}
+
+func (s *Service) storeConfirmation(ctx context.Context, r *memberRequest) error {
+	signed, err := r.readSignature(ctx, r.session.HashConfirmation(r.state.round.hashCertificate()))
+	if err != nil {
+		return err
+	}
+	return s.proposeChange(ctx, &addConfirmation{signed})
 }
 
 func (s *Service) sendTally(ctx context.Context, r *memberRequest) error {

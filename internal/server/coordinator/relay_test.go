@@ -19,6 +19,7 @@ import (
 	"blindcohort/internal/control"
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/identity"
+	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/protocoltest"
 	"blindcohort/internal/server/httpapi"
@@ -226,6 +227,8 @@ func TestRepeatedMessagesAreLoggedOnce(t *testing.T) {
 	f := newRelayFixture(t)
 	r := &f.state.round
 	r.tally = new(protocol.Tally)
+	// The member's signature completes the quorum.
+	r.signatures = slices.Repeat([]protocol.MemberSignature{{MemberIndex: testMemberIndex + 1}}, policy.Quorum-1)
 	certificate := r.hashCertificate()
 	// A stolen member can sign a deal that it never submits.
 	deal := protocol.Deal{DealerIndex: testMemberIndex, Piece: make([]byte, r.session.Parameters.PieceSize()), Commitment: make([]byte, r.session.Parameters.DealCommitmentSize())}
@@ -241,6 +244,7 @@ func TestRepeatedMessagesAreLoggedOnce(t *testing.T) {
 		{protocol.PhaseReview, protocol.KindReview, &certificate},
 		{protocol.PhaseReview, protocol.KindComplain, &protocol.Complaint{Deal: deal}},
 		{protocol.PhaseCertify, protocol.KindCertify, new(f.signer.Sign(certificate))},
+		{protocol.PhaseCertify, protocol.KindConfirm, new(f.signer.Sign(r.session.HashConfirmation(certificate)))},
 		{protocol.PhaseEndorse, protocol.KindEndorse, new(f.signer.Sign(r.session.HashManifest(r.tally.NewManifest(certificate))))},
 		{protocol.PhaseDecrypt, protocol.KindGate, &gate},
 		{protocol.PhaseDecrypt, protocol.KindRelease, new(protocol.Release)},
@@ -253,6 +257,17 @@ func TestRepeatedMessagesAreLoggedOnce(t *testing.T) {
 				t.Errorf("%s in phase %v has the response %q and %d log entries, expected 1", test.kind, r.phase, response.Body, f.entryCount)
 			}
 		}
+	}
+}
+
+func TestSignatureOfTheCertificateIsNoConfirmation(t *testing.T) {
+	f := newRelayFixture(t)
+	r := &f.state.round
+	r.phase, r.signatures = protocol.PhaseCertify, make([]protocol.MemberSignature, policy.Quorum)
+	f.publishState()
+	response := f.serveRequest(f.newRequest(protocol.KindConfirm, wire.Marshal(new(f.signer.Sign(r.hashCertificate())))))
+	if response.Code != int(protocol.Unauthorized) || f.entryCount != 0 {
+		t.Errorf("the response has status %d after %d log entries, expected %d and none", response.Code, f.entryCount, protocol.Unauthorized)
 	}
 }
 

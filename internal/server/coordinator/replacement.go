@@ -45,7 +45,7 @@ func (p *planner) replaceIfSilent(state *State, seen *observations, next transit
 	if r.phase == protocol.PhaseCertify && r.hasDisputedDeal() {
 		// A dealer that has cheated the other possible signers could keep its own requests going instead of signing.
 		counts := r.countResponses()
-		activity = memberActivity{requestCount: counts.ReviewCount + counts.SignatureCount}
+		activity = memberActivity{requestCount: counts.ReviewCount + counts.SignatureCount + counts.ConfirmationCount}
 	}
 	silence := p.members.measureSilence(seen.now, activity, r.progress)
 	hasUnaskedDealers := r.phase == protocol.PhaseDeal && r.canAskDealers()

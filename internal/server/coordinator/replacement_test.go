@@ -1,10 +1,12 @@
 package coordinator
 
 import (
+	"strings"
 	"testing"
 
 	"blindcohort/internal/control"
 	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
 )
 
@@ -47,6 +49,16 @@ func TestRequestsOfADisputedDealerDoNotKeepTheCommittee(t *testing.T) {
 	next, seconds := findCommand(s, 0, keepRequestOpen)
 	if _, ok := next.(*replaceCommittee); !ok {
 		t.Fatalf("the command is %+v, expected a replacement", next)
+	}
+	checkClosingTime(t, seconds, memberSilenceTimeout.Seconds())
+}
+
+func TestCommitteeThatDoesNotConfirmIsReplaced(t *testing.T) {
+	s := newPhaseState(protocol.PhaseCertify)
+	s.round.signatures = make([]protocol.MemberSignature, policy.Quorum)
+	next, seconds := findCommand(s, 0, func(float64, *observations) {})
+	if replacement, ok := next.(*replaceCommittee); !ok || !strings.Contains(replacement.Summary.Reason, "confirm the certificate (0 of 20)") {
+		t.Fatalf("the command is %+v, expected a replacement for a lack of confirmations", next)
 	}
 	checkClosingTime(t, seconds, memberSilenceTimeout.Seconds())
 }

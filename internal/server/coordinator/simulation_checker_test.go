@@ -124,7 +124,8 @@ func (c *checker) checkNewPhase(previous, state *State) {
 			require(!r.members[deal.DealerIndex].isDealDiscarded, "the discarded deal of member %d is under review", deal.DealerIndex)
 		}
 	case protocol.PhaseUpload:
-		checkQuorum(r.key.Votes, policy.Quorum, r.hashCertificate())
+		checkCertification(r, r.signatures)
+		checkQuorum(r.key.Confirmations, policy.ConfirmationQuorum, r.context.HashConfirmation(r.hashCertificate()))
 	case protocol.PhaseEndorse:
 		for _, attestation := range r.tally.Attestations {
 			require(attestation.Summary.ContributorCount == 0, "a false summary has a quorum in %v", state.getCursor())
@@ -144,6 +145,15 @@ func checkQuorum(votes []protocol.Vote, quorum int, digest wire.Digest) {
 		signers[vote.Credential.MeterID] = true
 	}
 	require(len(signers) == len(votes) && len(votes) >= quorum, "%d votes have %d signers, expected at least %d", len(votes), len(signers), quorum)
+}
+
+// checkCertification requires that signatures are a quorum for the round's certificate.
+func checkCertification(r *roundState, signatures []protocol.MemberSignature) {
+	var votes []protocol.Vote
+	for _, signed := range signatures {
+		votes = append(votes, r.committee.NewVote(signed.MemberIndex, signed.Signature))
+	}
+	checkQuorum(votes, policy.Quorum, r.hashCertificate())
 }
 
 // checkDirective checks what shards rely on: a revision has one directive, and cursors never move back.

@@ -200,7 +200,13 @@ func (s *simulation) performAction(m *member, action keyholder.Action) (err erro
 		}
 		message, err = s.reviewDeals(m, sender)
 	case keyholder.ActionSign:
-		message, err = &addSignature{signedByMember{sender, newSignature(certificate)}}, m.state.Decide(keyholder.DecisionCertificate, certificate)
+		message, err = &addCertification{signedByMember{sender, newSignature(certificate)}}, m.state.Decide(keyholder.DecisionCertificate, certificate)
+	case keyholder.ActionConfirm:
+		checkCertification(r, run.progress.Signatures)
+		if _, keyShare := m.state.GetSecrets(); len(keyShare) == 0 {
+			s.coverage["confirmations without a share"]++
+		}
+		message = &addConfirmation{signedByMember{sender, newSignature(r.context.HashConfirmation(certificate))}}
 	case keyholder.ActionEndorse:
 		message = &addEndorsement{signedByMember{sender, newSignature(hashManifest(r))}}
 		err = cmp.Or(m.state.Decide(keyholder.DecisionCertificate, certificate), m.state.Decide(keyholder.DecisionEndorsement, hashManifest(r)))

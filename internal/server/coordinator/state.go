@@ -87,7 +87,8 @@ type roundState struct {
 	dealings      []protocol.Dealing // by ascending dealer index; at most lattice.Threshold
 	disputes      []dispute          // coded by [State.Code]
 	members       [lattice.CommitteeSize]memberState
-	key           *protocol.RoundKey // from PhaseReview on; complete from PhaseUpload on
+	signatures    []protocol.MemberSignature // of the certificate; coded by [State.Code]
+	key           *protocol.RoundKey         // from PhaseReview on; complete from PhaseUpload on
 
 	sum          *control.Sum             // from PhaseAttest on
 	attestations [][]protocol.Attestation // by range: one entry per distinct summary
@@ -119,6 +120,7 @@ func (s *State) Code(c *wire.Codec) {
 	wire.Uint64(c, &s.round.openingUnixNano)
 	c.Bool(&s.isScheduleChosen)
 	s.round.codeShares(c)
+	wire.List(c, &s.round.signatures)
 }
 
 // codeVersion2 codes the fields of snapshot format version 2, with which version 3 starts.
@@ -279,6 +281,9 @@ func (s *State) newProgress() protocol.Progress {
 	}
 	if r.key != nil {
 		progress.Certificate = r.hashCertificate()
+	}
+	if r.phase == protocol.PhaseCertify && r.isCertified() {
+		progress.Signatures = r.signatures
 	}
 	for rangeIndex := range r.attestations {
 		progress.Attested = append(progress.Attested, r.findQuorum(rangeIndex) != nil)
