@@ -26,7 +26,7 @@ adds the variance of an upload whose four low bits are dropped, because the two 
 
 | Variant | Seeds 1 to 3 | Change of the mean |
 |---|---|---|
-| Version 1 * | 0.2632, 0.2636, 0.2634 | |
+| Version 1 | 0.2632, 0.2636, 0.2634 | |
 | Rounded body * | 0.2633, 0.2637, 0.2631 | 0.0% |
 | **Rounded body and version 2** | 0.2636, 0.2638, 0.2637 | +0.1% |
 | The same with 4 bits, 4 KB less * | 0.2637, 0.2637, 0.2645 | +0.2% |
