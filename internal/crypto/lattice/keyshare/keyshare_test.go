@@ -88,7 +88,6 @@ func TestEveryMemberAcceptsAnHonestDeal(t *testing.T) {
 	}
 }
 
-// The errors that a member can cause for an honest deal must not be evidence against its dealer.
 func TestCompactSharesExpandToTheShares(t *testing.T) {
 	p := deriveParameters(t, referenceSpec)
 	deal := newHonestDeal(t, p, Seed{1})
@@ -108,8 +107,12 @@ func TestCompactSharesExpandToTheShares(t *testing.T) {
 	if err != nil || len(prefixes) != lattice.CommitteeSize || prefixes[Seed(other.EncodeCompactShare(0))] || prefixes[Seed{1}] {
 		t.Errorf("a seed is repeated between members or contexts, or is the dealer's own; the error is %v", err)
 	}
+	if prefixes[Seed(newHonestDeal(t, p, Seed{2}).EncodeCompactShare(0))] {
+		t.Error("the seed of member 0 does not depend on the dealer's seed, so the context alone determines it")
+	}
 }
 
+// The errors that a member can cause for an honest deal must not be evidence against its dealer.
 func TestVerifyDealShareAcceptsOnlyTheCommittedShare(t *testing.T) {
 	p := deriveParameters(t, smallSpec)
 	unprovableSpec := smallSpec
