@@ -11,7 +11,7 @@ import (
 
 // A meter queues before it sends its ciphertext, so a burst costs no upload buffer and delays no receipt:
 //
-//  1. While the queue is long, the answer to a record is a return time, and the meter disconnects.
+//  1. While the queue is long, the answer to a record is a return time.
 //  2. The queue is of the proof's last request, which waits on its connection for the transfer table's window.
 //
 // Return times are spaced at the rate of verifications. Only a meter with a verified signature gets one, and it has
