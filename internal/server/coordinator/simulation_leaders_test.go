@@ -144,7 +144,12 @@ func (s *simulation) checkProposal(state *State, next command) {
 			s.coverage["too few uploads"]++
 			require(s.leaders.now.Sub(round.receiptTime) >= state.schedule.StallTimeout, "%v is refused while receipts are flowing", state.getCursor())
 		}
+	case *fixSum:
+		require(round.receiptCount >= state.round.session.Parameters.MinContributorCount(), "%v continues with too few uploads", state.getCursor())
 	case *finishRound:
+		if next.Summary.Outcome == control.Refused {
+			require(round.receiptCount < state.round.session.Parameters.MinContributorCount(), "%v is refused with enough uploads", state.getCursor())
+		}
 		require(next.Result == nil || !round.hasLostState, "%v gets a result although a shard has lost state", state.getCursor())
 	}
 }
