@@ -76,6 +76,10 @@ The next check found the sibling. Linux may end a wait late by 0.1% of its lengt
 the first sleep overran those 20 ms, by up to 33 ms. It now proceeds in steps of at most a second, which is the fix that the checker had tested. A further check found the same slack in the learner's own timeout: at 25 s under
 `nice`, 17 of 20 unfinished learners stopped after the window's end. A ticker now bounds every wait during training to a second.
 
+A review then found a third way to move the end. The expiry of a key share, the witness's timeout and the watchdog cancel the round's context, which ended a window as
+soon as the learner had stopped. A server knows those times and can hold a check-in until just before one. It then saw the next request after 1.000 s if the learner had
+finished, and after 1.005 s if it had not. A window that has started now always runs to its end, so a shutdown may take that much longer.
+
 ## What remains
 
 - The gateway's kernel answers TCP and ICMP during a window, and a busy processor may answer faster than a sleeping one.

@@ -25,8 +25,8 @@ type training struct {
 	err    error
 }
 
-// train returns exactly the training time plus [StopMargin] after the learner started. Nothing else
-// of the meter may run meanwhile, because on a shared core its timing would measure the learner.
+// train returns exactly the training time plus [StopMargin] after the learner started, even if ctx
+// ends. Nothing else of the meter may run meanwhile, because on a shared core its timing would measure the learner.
 //
 // Whatever the learner does, the meter then goes on to upload: a bundle that made one group's model
 // fail would otherwise show a server who is in that group.
@@ -43,7 +43,13 @@ func (p *participation) train(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return ctxtime.SleepUntil(ctx, endTime)
+	// A server can choose when ctx ends, and an early return would show it whether the learner was still running.
+	_ = ctxtime.SleepUntil(context.WithoutCancel(ctx), endTime) // cannot fail
+	if ctx.Err() != nil {
+		p.trained.Erase()
+		p.ephemeral.Erase()
+	}
+	return context.Cause(ctx)
 }
 
 // runLearner returns when the learner has, or else halfway through the stop margin.

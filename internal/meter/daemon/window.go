@@ -75,7 +75,8 @@ func (w *windows) refreshIfDue(ctx context.Context) {
 }
 
 // refresh lets the worker run for at most timeout, and returns after the smallest whole number of windows
-// that covers its work. That is exactly one if timeout is refreshTime.
+// that covers its work. That is exactly one if timeout is refreshTime, even if ctx ends, whose time a server
+// may have chosen.
 func (w *windows) refresh(ctx context.Context, timeout time.Duration) {
 	start := time.Now()
 	if w.watchdog != nil {
@@ -88,7 +89,7 @@ func (w *windows) refresh(ctx context.Context, timeout time.Duration) {
 		w.reportWorker(err)
 	}
 	windowCount := min(time.Since(start), timeout)/windowLength + 1
-	_ = ctxtime.SleepUntil(ctx, start.Add(windowCount*windowLength)) //nolint:durationcheck // windowCount is a count; the caller sees a cancellation
+	_ = ctxtime.SleepUntil(context.WithoutCancel(ctx), start.Add(windowCount*windowLength)) //nolint:durationcheck // windowCount is a count
 }
 
 // startWatchdog returns a context that ends with [errWindowOverdue] once no window has run for

@@ -44,6 +44,17 @@ func TestWindowLengthDoesNotDependOnWork(t *testing.T) {
 	}
 }
 
+func TestCancellationDoesNotShortenWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), refreshTime/2)
+		defer cancel()
+		start := time.Now()
+		if newWindows(&fakeProcess{workTime: time.Hour}).refresh(ctx, refreshTime); time.Since(start) != windowLength {
+			t.Errorf("the window took %v, expected %v", time.Since(start), windowLength)
+		}
+	})
+}
+
 func TestFinalRefreshTakesWholeWindows(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		start := time.Now()
