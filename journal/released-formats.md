@@ -52,3 +52,14 @@ can make again. The history's version now rises with the wire version, and an ol
 
 Server certificates last 365 days. One test parses them under the simulated clock of `testing/synctest`. The
 cluster test renews them first, as an operator would. The root lasts until 2056.
+
+## The second release
+
+The generator of the first release applied to `80f7871` with one change, since complaints had become a command of their own. A healthy
+run leaves most fields of the version 2 snapshots empty, so added commands fill them with distinct values: losses of a shard and of
+the coordinator, a pending loss, faults of each kind, a dispute, and gaps in a shard's archive. The set takes 5.5 MB.
+
+Wire version 3 followed. Raising the version used to mean editing 30 route constants, so routes now leave it out, and one
+constant adds it. The harder direction was a new client against a released server, which answers an unknown path with a plain 404. For an
+upload, 404 is final and means that the meter is not in the roster. Clients therefore recognize the default text of Go's router, and treat
+it as a replica that is unavailable until its upgrade.

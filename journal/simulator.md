@@ -47,3 +47,11 @@ With seven scenarios running at once, all totals stayed exact, but two feedback 
 | --- | --- |
 | A meter that waits too long for its receipt uploads again, to another replica | The median meter moved 280 KB instead of 138 KB in rounds whose median receipt wait was 8 s or more |
 | A slow deal phase asks more dealers, which slows it further | All 100 were asked, and the phase took 10 to 20 s instead of 1 s; servers peaked at 1.0 GiB with 1,200 meters |
+
+## Cutting one link
+
+A server cannot tell which peer an accepted connection comes from before the TLS handshake, but it knows the address that it dials. Every
+connection between two servers is dialed by one of them, so each end stalls the connections that it dials to the other. For a cut in one
+direction, the sender stalls its writes and the receiver its reads. A cut ends with its round at the latest: with a fixed duration,
+the cuts of short rounds would overlap, and the scenario would no longer test a single link. Random cuts use their own random
+stream, so the other faults of a seed are unchanged.
