@@ -44,7 +44,6 @@ const (
 	deferralWriteTimeout = 10 * time.Millisecond
 )
 
-// A deferred connection costs little processor time, but a fifth of the packets of a whole check-in.
 var connectionPacing = PacerOptions{Headroom: 1.1, MinRate: 500, InitialRate: 3000, MaxDelay: protocol.MaxReturnDelay}
 
 // Admission bounds what meters can make a server hold and compute, so that its throughput does not depend on
@@ -65,6 +64,7 @@ type Admission struct {
 	refusalSlots *semaphore.Weighted
 	waitingCount atomic.Int64 // for a compute slot
 	requestCount atomic.Uint64
+	board        atomic.Pointer[Board] // nil until one has deferred a meter
 }
 
 // NewAdmission returns an admission control for at most maxConnectionCount connections.
@@ -99,7 +99,7 @@ func (a *Admission) isNearlyFull() bool { return a.pool.countActive() > a.pool.m
 // with unread bytes resets it, and a deferral that the network has dropped would then never be sent again.
 func (a *Admission) refuseConnection(conn *pooledConn) {
 	sendDeferral := func() {
-		deferral := protocol.NewConnectionDeferral(a.pacer.ScheduleReturn(0))
+		deferral := protocol.NewConnectionDeferral(a.scheduleReturn())
 		if conn.SetWriteDeadline(time.Now().Add(deferralWriteTimeout)) == nil {
 			_, _ = conn.Write(deferral[:]) // without it, the meter backs off as after any failed connection
 		}
@@ -117,6 +117,15 @@ func (a *Admission) refuseConnection(conn *pooledConn) {
 			sendDeferral()
 		}
 	}()
+}
+
+// scheduleReturn returns the delay of a deferred connection.
+func (a *Admission) scheduleReturn() time.Duration {
+	var minDelay time.Duration
+	if board := a.board.Load(); board != nil {
+		minDelay = board.getUploadBacklogTime()
+	}
+	return a.pacer.ScheduleReturn(minDelay)
 }
 
 // recordRelease counts no connection that only polled or failed. The rate of returns would otherwise rise as

@@ -33,7 +33,7 @@ func (b *Board) serveAnnouncement(_ context.Context, call *Call) error {
 	}
 	if isCrowded {
 		call.disconnect()
-		return protocol.NewDeferral(b.waiting.scheduleReturn(call, current, poll.target), "too many connections")
+		return protocol.NewDeferral(b.scheduleReturn(call, current, poll.target), "too many connections")
 	}
 	if poll.isPaused(current) && poll.idleTime > wait {
 		return b.holdDuringPause(call, poll, poll.getSequence(current))

@@ -10,10 +10,13 @@ import (
 const (
 	// The rate of completion is the highest of rateSampleCount consecutive samples, so that a pause such
 	// as an election does not leave the server idle afterwards.
-	rateSampleTime  = 500 * time.Millisecond
-	rateSampleCount = 30
+	rateSampleTime  = time.Second
+	rateSampleCount = 15
 	// initialRateTime is how long a new backlog is paced at [PacerOptions.InitialRate] or more.
 	initialRateTime = time.Second
+	// While a whole fleet connects at once, the server completes a fraction of what it can. Near returns at that rate
+	// let the surge end. During surgeTime, those beyond surgeHorizon are spaced for the time after it.
+	surgeTime, surgeHorizon = 30 * time.Second, 15 * time.Second
 )
 
 // PacerOptions configures a [Pacer]. Rates are per second.
@@ -68,7 +71,10 @@ func (p *Pacer) ScheduleReturn(minDelay time.Duration) time.Duration {
 	}
 	// The queue may have been spaced at a lower rate. Its gaps are then filled, instead of adding to its end.
 	interval, minDelay := float64(time.Second)/p.computeReturnRate(now), max(minDelay, 0)
-	backlogTime := min(p.lastReturn.Sub(now), minDelay+time.Duration(interval*float64(p.deferred.count(now))))
+	backlogTime := p.lastReturn.Sub(now)
+	if now.Sub(p.backlogStart) >= surgeTime || backlogTime <= surgeHorizon {
+		backlogTime = min(backlogTime, minDelay+time.Duration(interval*float64(p.deferred.count(now))))
+	}
 	delay := max(backlogTime, minDelay) + time.Duration(interval)
 	if limit := p.options.MaxDelay; delay > limit {
 		delay = limit - rand.N(limit/2)
@@ -96,7 +102,7 @@ func (p *Pacer) GetBacklogTime() time.Duration {
 func (p *Pacer) computeReturnRate(now time.Time) float64 {
 	p.shiftSamples(now)
 	rate := max(p.options.Headroom*float64(slices.Max(p.samples[:]))/rateSampleTime.Seconds(), p.options.MinRate)
-	if now.Sub(p.backlogStart) < initialRateTime {
+	if age := now.Sub(p.backlogStart); age < initialRateTime || age < surgeTime && p.lastReturn.Sub(now) > surgeHorizon {
 		return max(rate, p.options.InitialRate)
 	}
 	return rate

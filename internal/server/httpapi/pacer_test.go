@@ -90,11 +90,30 @@ func TestPacerFillsGapsAfterAStall(t *testing.T) {
 		for range 150 {
 			pacer.ScheduleReturn(0)
 		}
-		for range 100 {
+		for range 200 {
 			pacer.RecordCompletion()
 		}
 		if delay := pacer.ScheduleReturn(0); delay > time.Second {
 			t.Errorf("the delay is %v, expected the time for 150 meters at 250 a second", delay)
+		}
+	})
+}
+
+// A surge leaves the server a fifth of its capacity, and brings 4,000 meters a second for 20 s.
+func TestPacerSpacesNearReturnsOfASurgeWidely(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const completionRate, arrivalRate = 600, 4000
+		pacer, start, returnCounts := NewPacer(connectionPacing), time.Now(), map[time.Duration]int{}
+		for ; time.Since(start) < 20*time.Second; time.Sleep(time.Second / 100) {
+			for range completionRate / 100 {
+				pacer.RecordCompletion()
+			}
+			for range arrivalRate / 100 {
+				returnCounts[(time.Since(start)+pacer.ScheduleReturn(0))/time.Second]++
+			}
+		}
+		if near, end := returnCounts[10], slices.Max(slices.Collect(maps.Keys(returnCounts))); near > 2*completionRate || end > 45 {
+			t.Errorf("%d meters return in the 10th second and the last in the %dth, expected at most %d and the 45th", near, end, 2*completionRate)
 		}
 	})
 }

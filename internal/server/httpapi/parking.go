@@ -23,6 +23,10 @@ import (
 const (
 	// queueRetryInterval is how often a full server looks for an idle connection to replace.
 	queueRetryInterval = 100 * time.Millisecond
+	// The queue pauses for resumeInterval after each resumeBurstCount requests. Thousands of answers at once would
+	// overflow the network's queue, and each lost one costs a retransmission timeout.
+	resumeBurstCount = 64
+	resumeInterval   = 10 * time.Millisecond
 	// probeTimeout is the length of the read that tells whether a parked client has closed its connection.
 	probeTimeout = time.Millisecond
 )
@@ -191,7 +195,7 @@ func (q *resumeQueue) signalRelease() {
 
 // resumeRequests runs until the queue is empty.
 func (q *resumeQueue) resumeRequests() {
-	for {
+	for burstCount := 0; ; {
 		q.mutex.Lock()
 		next := getFront[parkedRequest](&q.requests)
 		q.isRunning = next != nil
@@ -206,8 +210,12 @@ func (q *resumeQueue) resumeRequests() {
 		if hasRoom {
 			q.remove(next)
 			go next.resume() // which may wait for a signal that the client does not read
+			if burstCount++; burstCount%resumeBurstCount == 0 {
+				time.Sleep(resumeInterval)
+			}
 			continue
 		}
+		burstCount = 0
 		select {
 		case <-q.released:
 		case <-time.After(queueRetryInterval):

@@ -13,7 +13,7 @@ import (
 const (
 	// waitingReturnRate is about what one replica's network can serve. A replica that completes less defers
 	// the excess at its listener, which costs no handshake.
-	waitingReturnRate = 1500
+	waitingReturnRate = 2000
 	minWaitingDelay   = 2 * time.Second
 	// maxPhaseAge caps the age by which a delay grows.
 	maxPhaseAge = 2 * time.Minute
@@ -36,13 +36,14 @@ func newWaitingMeters() *waitingMeters {
 
 // scheduleReturn returns the delay of a meter that waits for target, which current has not reached. The shortest
 // delay grows with the age of the phase, so a long phase costs a meter few connections.
-func (w *waitingMeters) scheduleReturn(call *Call, current *publication, target protocol.Cursor) time.Duration {
+func (b *Board) scheduleReturn(call *Call, current *publication, target protocol.Cursor) time.Duration {
 	cursor, age := current.directive.Announcement.Cursor, min(time.Since(current.phaseStart), maxPhaseAge)
 	// No phase ends before the meters that were deferred at the listener have had their turn.
-	admission := getMeterConn(call.request).admission
+	w, admission := b.waiting, getMeterConn(call.request).admission
+	admission.board.Store(b)
 	backlogTime := admission.pacer.GetBacklogTime()
 	// The parked meters then keep the server busy for at least this long.
-	parkedTime := max(time.Duration(admission.pool.parkedCount.Load())*time.Second/(2*waitingReturnRate), minWaitingDelay)
+	parkedTime := max(time.Duration(admission.pool.parkedCount.Load())*time.Second/waitingReturnRate, minWaitingDelay)
 	switch {
 	case current.getOutlook().OpeningUnix != 0:
 		return w.forOpening.ScheduleReturn(max(current.getOpeningDelay(), 0) + parkedTime)
@@ -55,6 +56,15 @@ func (w *waitingMeters) scheduleReturn(call *Call, current *publication, target 
 	}
 }
 
+// getUploadBacklogTime returns for how long the meters that wait for the key keep returning, once it exists. They
+// alone keep the server busy, so the connections that it defers meanwhile belong at the end of their queue.
+func (b *Board) getUploadBacklogTime() time.Duration {
+	if current, _ := b.watch.Get(); current.directive.Announcement.Phase != protocol.PhaseUpload {
+		return 0
+	}
+	return b.waiting.forKey.GetBacklogTime()
+}
+
 // ReleaseIfCrowded records that a meter has completed a step, and will next wait for target. If the server is
 // crowded, the response gets a return time, which saves the connection on which the meter's poll would be deferred.
 func (b *Board) ReleaseIfCrowded(call *Call, target protocol.Cursor) {
@@ -64,7 +74,7 @@ func (b *Board) ReleaseIfCrowded(call *Call, target protocol.Cursor) {
 	}
 	conn.isProductive.Store(true)
 	if current, _ := b.watch.Get(); conn.admission.isCrowded() && !hasReached(target)(current) {
-		setReturnTime(call.writer.Header(), b.waiting.scheduleReturn(call, current, target))
+		setReturnTime(call.writer.Header(), b.scheduleReturn(call, current, target))
 		call.disconnect()
 	}
 }
