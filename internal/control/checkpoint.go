@@ -18,9 +18,8 @@ type Checkpoint struct {
 	Phase        protocol.Phase // of the shard's directive; it says whether the roster and the receipts are final
 	RosterCount  int
 	RosterDigest wire.Digest // of the meter IDs in order of arrival; zero if RosterCount is 0
-	// ReceiptBitmap has bit i%8 of byte i/8 set if the meter at roster index i has a receipt. It has
-	// no trailing zero bytes.
-	ReceiptBitmap []byte
+	// ReceiptBitmap has the roster indexes of the meters with a receipt. It has no trailing zero bytes.
+	ReceiptBitmap protocol.Bitmap
 }
 
 // Code implements [wire.Message].
@@ -28,13 +27,11 @@ func (p *Checkpoint) Code(c *wire.Codec) {
 	wire.Uint8(c, &p.Phase)
 	c.Int(&p.RosterCount)
 	p.RosterDigest.Code(c)
-	c.Bytes(&p.ReceiptBitmap)
+	c.Bytes((*[]byte)(&p.ReceiptBitmap))
 }
 
 // HasReceipt reports whether the meter at a roster index has a receipt.
-func (p *Checkpoint) HasReceipt(rosterIndex int) bool {
-	return rosterIndex/8 < len(p.ReceiptBitmap) && p.ReceiptBitmap[rosterIndex/8]&(1<<(rosterIndex%8)) != 0
-}
+func (p *Checkpoint) HasReceipt(rosterIndex int) bool { return p.ReceiptBitmap.Contains(rosterIndex) }
 
 // CountReceipts returns the number of receipts.
 func (p *Checkpoint) CountReceipts() int { return p.CountReceiptsAbsentFrom(new(Checkpoint)) }

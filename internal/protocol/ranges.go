@@ -38,12 +38,6 @@ func (m *RangeRequest) Code(c *wire.Codec) {
 	c.Bytes((*[]byte)(&m.KnownEntries))
 }
 
-// Bitmap is a set of indexes. Index i is bit i mod 8 of byte i/8, counted from the least significant.
-type Bitmap []byte
-
-// Contains is false for an index beyond the end of b.
-func (b Bitmap) Contains(index int) bool { return index/8 < len(b) && b[index/8]>>(index%8)&1 == 1 }
-
 // SelectEntries returns the first entries of a range that the verifier lacks. Before the seal, it omits
 // those that may still get a record.
 func (m *RangeRequest) SelectEntries(entries iter.Seq2[int, *RosterEntry], isSealed bool) (selected []RangeEntry) {
@@ -182,7 +176,7 @@ func (v *RangeVerifier) addEntry(entry *RangeEntry, signatures *identity.Batch) 
 	case record != nil && record.MeterID != meterID:
 		return fmt.Errorf("entry of meter %d has the record of meter %d", meterID, record.MeterID)
 	}
-	v.knownEntries[entry.Index/8] |= 1 << (entry.Index % 8)
+	v.knownEntries = v.knownEntries.Add(entry.Index)
 	v.knownCount++
 	if record == nil {
 		v.entries[entry.Index] = verifiedEntry{meterID: meterID, commitment: entry.Commitment}

@@ -137,8 +137,7 @@ func (e *extendCheckpoint) Apply(s *State, _ []byte) error {
 		if s.task == nil || index >= s.task.Policy.MaxRosterSize {
 			return protocol.Errorf(protocol.Conflict, "roster index %d of round %v exceeds the task's largest roster", index, e.Round)
 		}
-		bitmap = append(bitmap, make([]byte, max(index/8+1-len(bitmap), 0))...)
-		bitmap[index/8] |= 1 << (index % 8)
+		bitmap = bitmap.Add(index)
 	}
 	advance.Next.ReceiptBitmap = bitmap
 	return advance.Apply(s, nil)

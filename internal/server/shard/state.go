@@ -41,10 +41,10 @@ type State struct {
 // rosterIndex is derived from the roster, so that no frequent request has to iterate over it.
 type rosterIndex struct {
 	rosterIndexes      map[identity.MeterID]int
-	encodedMeterIDs    []byte      // in order of arrival
-	closedRosterDigest wire.Digest // see [State.hashRosterPrefix]; zero until check-in has closed
-	receiptBitmap      []byte      // see [control.Checkpoint]
-	receiptCount       int         // of the uploads in the sum, confirmed or not
+	encodedMeterIDs    []byte          // in order of arrival
+	closedRosterDigest wire.Digest     // see [State.hashRosterPrefix]; zero until check-in has closed
+	receiptBitmap      protocol.Bitmap // see [control.Checkpoint]
+	receiptCount       int             // of the uploads in the sum, confirmed or not
 }
 
 func newRosterIndex() rosterIndex { return rosterIndex{rosterIndexes: map[identity.MeterID]int{}} }
@@ -54,8 +54,7 @@ func (r *rosterIndex) indexMeter(meterID identity.MeterID, index int) {
 }
 
 func (r *rosterIndex) indexRecord(index int) {
-	r.receiptBitmap = append(r.receiptBitmap, make([]byte, max(index/8+1-len(r.receiptBitmap), 0))...)
-	r.receiptBitmap[index/8] |= 1 << (index % 8)
+	r.receiptBitmap = r.receiptBitmap.Add(index)
 	r.receiptCount++
 }
 
