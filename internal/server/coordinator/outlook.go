@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"cmp"
 	"context"
 
 	"blindcohort/internal/control"
@@ -10,18 +9,17 @@ import (
 
 // predictOpening returns the outlook of the shards' replicas.
 func predictOpening(state *State, seen *observations) control.Outlook {
-	remaining := state.schedule.RoundInterval - seen.phaseAge
-	switch {
-	case state.round.phase != protocol.PhaseIdle || state.pending.task != nil || state.pending.hasWeather && state.task != nil:
-	case state.findObstacle() != "" || cmp.Or(state.findLeaseObstacle(seen.now), state.findLifetimeObstacle()) != "":
+	switch delay := state.computeOpeningDelay(seen.phaseAge); {
+	case state.round.phase != protocol.PhaseIdle || state.hasPublishableChanges():
+	case state.findOpeningObstacle(seen.now) != "":
 		return control.Outlook{Round: state.bundle.Version, IsPaused: true}
-	case remaining > 0 && state.countReplacements() == 0:
-		return control.Outlook{Round: state.bundle.Version, OpeningUnix: seen.now.Add(remaining).Unix()}
+	case delay > 0:
+		return control.Outlook{Round: state.bundle.Version, OpeningUnix: seen.now.Add(delay).Unix()}
 	}
 	return control.Outlook{}
 }
 
-// needsSleepingMeters reports whether a round that opened now could fail for want of the meters that the
+// needsSleepingMeters reports whether a round that opened now could fail without the meters that the
 // shards have sent to sleep. Three such rounds would halt the training before those meters return, which takes
 // at most [protocol.MaxIdleDelay].
 func needsSleepingMeters(shards *shardTotals, minRosterSize int) bool {

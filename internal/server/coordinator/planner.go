@@ -157,30 +157,48 @@ func waitForShards(shards *shardTotals) transition {
 }
 
 func chooseOpening(state *State, seen *observations) transition {
-	if state.pending.task != nil || state.pending.hasWeather && state.task != nil {
+	if state.hasPublishableChanges() {
 		publication, err := state.preparePublication()
 		if err != nil {
 			return newWait("a usable task: %v", err)
 		}
 		return transition{command: publication}
 	}
-	if obstacle := state.findObstacle(); obstacle != "" {
-		return transition{waitingFor: obstacle}
-	}
-	if obstacle := cmp.Or(state.findLeaseObstacle(seen.now), state.findLifetimeObstacle()); obstacle != "" {
+	if obstacle := state.findOpeningObstacle(seen.now); obstacle != "" {
 		return transition{waitingFor: obstacle}
 	}
 	if len(seen.shards.unavailable) > 0 {
 		return waitForShards(&seen.shards)
 	}
-	if remaining := state.schedule.RoundInterval - seen.phaseAge; remaining > 0 && state.countReplacements() == 0 {
-		return newWait("the next round, in %v", remaining.Round(time.Second))
+	if delay := state.computeOpeningDelay(seen.phaseAge); delay > 0 {
+		return newWait("the next round, in %v", delay.Round(time.Second))
 	}
 	if needsSleepingMeters(&seen.shards, state.task.Policy.MinRosterSize) {
 		return newWait("idle meters to return, within %v (%d are back, and %d are not)", protocol.MaxIdleDelay, seen.shards.waitingCount, seen.shards.sleepingCount)
 	}
 	// A loss that precedes a round must not refuse it.
 	return transition{command: &openRound{inRound{state.bundle.Version}}, needsShardCheck: true}
+}
+
+// hasPublishableChanges reports whether an operator's changes must be published before the next round.
+func (s *State) hasPublishableChanges() bool {
+	return s.pending.task != nil || s.pending.hasWeather && s.task != nil
+}
+
+// findOpeningObstacle is [State.findObstacle] with the conditions that only the leader checks.
+func (s *State) findOpeningObstacle(now time.Time) string {
+	if obstacle := s.findObstacle(); obstacle != "" {
+		return obstacle
+	}
+	return cmp.Or(s.findLeaseObstacle(now), s.findLifetimeObstacle())
+}
+
+// computeOpeningDelay returns the rest of the round interval after idleTime. A replacement of the committee has none.
+func (s *State) computeOpeningDelay(idleTime time.Duration) time.Duration {
+	if s.countReplacements() > 0 {
+		return 0
+	}
+	return s.schedule.RoundInterval - idleTime
 }
 
 // chooseCommittee fixes the roster.
