@@ -57,7 +57,13 @@ func (c *Client) connect(ctx context.Context, address string, timeout time.Durat
 	conn.coalescer = coalesce.Wrap(conn.socket)
 	config := c.tickets.newConfig(c.options.TLS, address)
 	// This runs before the handshake's last message, which then shares a packet with the first request.
-	config.VerifyConnection = func(tls.ConnectionState) error { conn.coalescer.Hold(); return nil }
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		conn.coalescer.Hold()
+		if verify := c.options.TLS.VerifyConnection; verify != nil {
+			return verify(state)
+		}
+		return nil
+	}
 	conn.tls = tls.Client(conn.coalescer, config)
 	if err := conn.tls.HandshakeContext(ctx); err != nil {
 		conn.close()

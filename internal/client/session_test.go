@@ -179,6 +179,17 @@ func TestLongOutageCostsFewAttemptsAndEnds(t *testing.T) {
 	})
 }
 
+func TestConfiguredConnectionCheckIsApplied(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		group, errRejected := newScriptedGroup(t), errors.New("the server is rejected")
+		group.responders = []responder{respondStatus(http.StatusOK, "", "")}
+		group.clientTLS.VerifyConnection = func(tls.ConnectionState) error { return errRejected }
+		if _, err := group.newSession().Try(t.Context(), testRequest); !errors.Is(err, errRejected) {
+			t.Errorf("error is %v, expected %v", err, errRejected)
+		}
+	})
+}
+
 func FuzzResponse(f *testing.F) {
 	f.Add([]byte("HTTP/1.1 200 OK\r\nEtag: 1\r\nRetry-After: 1\r\nContent-Length: 2\r\n\r\nab"))
 	f.Add([]byte("HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nab\r\n0\r\n\r\n"))
