@@ -21,14 +21,21 @@ func Hold[T any](ctx context.Context, call *Call, watch *machine.Watch[T], isRea
 		call.disconnect()
 		return value, protocol.Errorf(protocol.Overloaded, "the server has too many connections to hold this request")
 	}
-	ctx, cancel := context.WithTimeout(ctx, call.getWait())
+	ctx, cancel := call.LimitWait(ctx, call.getWait())
 	defer cancel()
-	defer context.AfterFunc(call.availability, cancel)()
 	value = watch.WaitUntil(ctx, isReady)
 	if call.availability.Err() != nil {
 		return value, protocol.Errorf(protocol.Unavailable, "the replica has stopped serving")
 	}
 	return value, nil
+}
+
+// LimitWait returns a context that ends after timeout, or when the replica stops serving. A handler waits
+// under it for a change of the replica's state, which may then happen everywhere else.
+func (c *Call) LimitWait(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	stop := context.AfterFunc(c.availability, cancel)
+	return ctx, func() { stop(); cancel() }
 }
 
 // getWait returns the value of [protocol.WaitHeader].

@@ -77,9 +77,7 @@ func (s *Service) serveReceipt(ctx context.Context, call *httpapi.Call, receipt 
 		return isConfirmed || !isCommitted
 	}
 	if !isDecided(progress{}) {
-		ctx, cancel := call.LimitToAvailability(ctx)
-		defer cancel()
-		ctx, cancel = context.WithTimeout(ctx, maxConfirmationWait)
+		ctx, cancel := call.LimitWait(ctx, maxConfirmationWait)
 		defer cancel()
 		endRequest := s.activity.startRequest(receipt.Round, receipt.MeterID)
 		_ = call.SignalDuring(signalInterval, func() error {
