@@ -39,10 +39,10 @@ type ReplicaStatus struct {
 	// needs more than 5 s and more than a quarter of the phase so far.
 	FinishingUploadCount int `json:"finishing_upload_count"`
 
-	// BundleRequestCount is the number of meters that have asked the replica for the round's bundle, or were
-	// told to return for it.
+	// BundleRequestCount is the number of downloads of the round's bundle that have started at the replica.
 	BundleRequestCount int `json:"bundle_request_count"`
-	// DeferredCount is the number of meters that the replica has told to return, and that the current phase needs.
+	// DeferredCount is the number of meters that the current phase needs, and that are queued at the replica or
+	// were told to return.
 	DeferredCount int `json:"deferred_count"`
 	// The meters that wait for a round to open: those that would notice within two minutes, and the others.
 	WaitingCount  int     `json:"waiting_count"`

@@ -25,8 +25,8 @@ type training struct {
 	err    error
 }
 
-// train returns exactly the training time plus [StopMargin] after the learner started, even if ctx
-// ends. Nothing else of the meter may run meanwhile, because on a shared core its timing would measure the learner.
+// train returns exactly the training time plus [StopMargin] after the learner started, even if ctx ends.
+// Nothing else of the meter may run meanwhile, because on a shared core its timing would measure the learner.
 //
 // Whatever the learner does, the meter then goes on to upload: a bundle that made one group's model
 // fail would otherwise show a server who is in that group.

@@ -17,8 +17,9 @@ const (
 	compactionDelay = 2 * time.Second
 )
 
-// scheduleCompaction requests a snapshot at the two points where the state is small: once the committee no longer needs its
-// sealed shares, and at the end of the round. A replica that restarts or is empty then never reads those shares.
+// scheduleCompaction requests a snapshot at the two points where the state is small: once the committee no
+// longer needs its sealed shares, and at the end of the round. A replica that restarts or is empty then never
+// reads those shares.
 func scheduleCompaction(log machine.Log, previous, current protocol.Cursor) {
 	switch uploading := (protocol.Cursor{Round: current.Round, Phase: protocol.PhaseUpload}); {
 	case current.Round != previous.Round:

@@ -23,10 +23,10 @@ var (
 	serverTargets = append([]scenario.TargetKind{scenario.TargetLeader, scenario.TargetMinority, scenario.TargetAllServers}, singleTargets...)
 )
 
-// DrawRandom returns faults for every round, as a function of seed: one or two of servers, and in half
-// of the rounds one of key holders, and in half of them a cut link. All of them end, so every round must still be published. A round
-// in which a server loses its disk has no other server fault, since a second loss in the same group
-// could destroy a majority.
+// DrawRandom returns faults for every round, as a function of seed: one or two of servers, in half of
+// the rounds one of key holders, and in two thirds of those without a lost disk a cut link. All of them end, so
+// every round must still be published. A round in which a server loses its disk has no other server fault, since
+// a second loss in the same group could destroy a majority.
 func DrawRandom(seed uint64, roundCount int) []scenario.Fault {
 	const stream = 2
 	random := rand.New(rand.NewPCG(seed, stream))
