@@ -149,7 +149,7 @@ func TestBudgetChangesOnlyOnRequest(t *testing.T) {
 		{4, 1e-7, BudgetKeep, nil, 2, 1},
 		{5, 1e-7, BudgetKeep, ErrBudgetRaised, 2, 1},
 		{4, 1e-5, BudgetKeep, ErrBudgetRaised, 2, 1},
-		{2, 1e-7, BudgetKeep, nil, 3, 1},
+		{3, 1e-7, BudgetKeep, nil, 3, 1},
 		{4, 1e-7, BudgetKeep, ErrBudgetRaised, 3, 1},
 		{5, 1e-7, BudgetRaise, nil, 4, 1},
 		{6, 1e-7, BudgetReset, nil, 5, 2},

@@ -102,7 +102,7 @@ func TestEachViolationIsReported(t *testing.T) {
 		{"noise", "0.0 on its values", func(f *fixture) {
 			for _, record := range f.load {
 				if record.Contribution != nil {
-					record.Contribution.Noised[1] = history.Projection{}
+					record.Contribution.Unrounded[1] = history.Projection{}
 				}
 			}
 		}},

@@ -43,8 +43,8 @@ func TestVerdictsWithDishonestMeters(t *testing.T) {
 		{"counts within the allowance", "thin-slots", "from 150 contributors", releaseThinSlot(50, 1)},
 		{"200 distinct meters", "thin-slots", "", releaseThinSlot(50, 1.5)},
 		{"large values hide no missing noise", "noise", "0.0 on its values", func(f *fixture) {
-			f.editContributions(0, fixtureMeterCount, func(c *history.Contribution) { c.Noised[1] = history.Projection{} })
-			f.editContributions(1, fixtureMeterCount, func(c *history.Contribution) { c.Dishonesty, c.Noised[1][0] = "at_bound", 1<<40 })
+			f.editContributions(0, fixtureMeterCount, func(c *history.Contribution) { c.Unrounded[1] = history.Projection{} })
+			f.editContributions(1, fixtureMeterCount, func(c *history.Contribution) { c.Dishonesty, c.Unrounded[1][0] = "at_bound", 1<<40 })
 		}},
 	} {
 		t.Run(test.name, func(t *testing.T) {

@@ -132,6 +132,7 @@ func (f *fixture) addContributor(id identity.MeterID) {
 			total.Values[index] += values[index]
 		}
 		contribution.Noised = append(contribution.Noised, history.Project(values))
+		contribution.Unrounded = append(contribution.Unrounded, history.Project(values))
 		if contribution.Counts = append(contribution.Counts, f.drawNoise()); slot == contribution.Slot {
 			contribution.Counts[slot] += int32(f.parameters.ClipNorm())
 		}

@@ -75,7 +75,7 @@ func computeEpsilon(rho, delta float64) float64 {
 }
 
 // checkNoise verifies that the counts and the values of every slot have at least the documented noise
-// in the uploads of honest meters.
+// in the uploads of honest meters. It measures the values before rounding, whose error would hide a deficit.
 func checkNoise(r *round, finding *Finding) {
 	if r.parameters == nil {
 		return
@@ -103,7 +103,7 @@ func checkNoise(r *round, finding *Finding) {
 			}
 			sampleCount++
 			countSquares += math.Pow(float64(int(s.contribution.Counts[slot])-cleanCount), 2)
-			for row, value := range s.contribution.Noised[slot] {
+			for row, value := range r.getUnrounded(s.contribution)[slot] {
 				valueSquares += math.Pow(float64(value-cleanProjection[row]), 2) / projectionVariance / float64(len(cleanProjection))
 			}
 		}
@@ -117,4 +117,12 @@ func checkNoise(r *round, finding *Finding) {
 				slot, math.Sqrt(countSquares/sampleCount), math.Sqrt(valueSquares/sampleCount), sigma)
 		}
 	}
+}
+
+// getUnrounded returns the projections of the noised values of c without any rounding error.
+func (r *round) getUnrounded(c *history.Contribution) []history.Projection {
+	if r.parameters != nil && r.parameters.GetRoundingVariance() > 0 {
+		return c.Unrounded
+	}
+	return c.Noised
 }

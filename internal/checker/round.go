@@ -82,7 +82,7 @@ func (r *round) sumSlots() error {
 		if c == nil {
 			continue
 		}
-		if len(c.Counts) != slotCount || len(c.Noised) != slotCount || c.Slot < 0 || c.Slot >= slotCount {
+		if len(c.Counts) != slotCount || len(c.Noised) != slotCount || len(r.getUnrounded(c)) != slotCount || c.Slot < 0 || c.Slot >= slotCount {
 			return fmt.Errorf("the contribution of meter %d does not fit slot_count %d", s.meterID, slotCount)
 		}
 		if r.receipts[s.meterID] == nil {

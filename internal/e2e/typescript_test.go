@@ -44,11 +44,17 @@ func TestTypeScriptClientContributes(t *testing.T) {
 		}
 		t.Skip("the TypeScript client is not built; run `npm ci && npm run build` in clients/typescript")
 	}
+	for name, slotCount := range map[string]int{"independent keys": 2, "common key": 3} {
+		t.Run(name, func(t *testing.T) { checkTypeScriptRounds(t, slotCount) })
+	}
+}
+
+func checkTypeScriptRounds(t *testing.T, slotCount int) {
 	var dimension int
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2, EditRequest: func(request *policy.Request) {
 		// Neither check-in nor upload can close without the client, however slow it is.
 		request.MinRosterSize++
-		request.MinUploadFraction = 1
+		request.MinUploadFraction, request.Recipe.SlotCount = 1, slotCount
 		dimension = request.Recipe.Dimension()
 	}})
 	ctx := cluster.NewContext()

@@ -171,6 +171,9 @@ type Contribution struct {
 	Counts []int32 `json:"counts"` // noised, by slot
 	// Noised holds the projection of the noised values of each slot.
 	Noised []Projection `json:"noised"`
+	// Unrounded is Noised before encryption added the rounding errors of the body. Histories of
+	// policies without rounding may omit it.
+	Unrounded []Projection `json:"unrounded,omitempty"`
 	// Quantized is the projection of the update in Slot before noise.
 	Quantized Projection `json:"quantized"`
 

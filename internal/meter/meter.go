@@ -60,6 +60,8 @@ type Config struct {
 	OnIdle func(ctx context.Context)
 	// OnWait is called when the meter has the current task and bundle, and starts to wait for a round to open.
 	OnWait func()
+	// OnNoise is called with the noised contribution of each upload, before encryption adds rounding errors to it.
+	OnNoise func(unrounded *encrypt.Noised)
 	// OnEncrypt is called with the plaintext of each upload, after the upload is durable.
 	OnEncrypt func(round protocol.RoundID, contribution encrypt.Contribution, noised *encrypt.Noised)
 	// Tamper makes the meter dishonest, for tests and the simulator. It may edit and retain the encryption,

@@ -58,8 +58,12 @@ func TestTaskOfVersion2KeepsItsEncodingAndPermitsNoRound(t *testing.T) {
 	if expected := append([]byte{2}, currentEncoded[1:len(currentEncoded)-8]...); !bytes.Equal(encoded, expected) {
 		t.Errorf("encoding is %x, expected %x", encoded, expected)
 	}
-	if released.LatticeSpec(450) != current.LatticeSpec(450) {
-		t.Error("versions 2 and 3 have different encryption parameters")
+	expectedSpec := current.LatticeSpec(450)
+	if !expectedSpec.IsCompact || expectedSpec.MinRosterSize != current.MinRosterSize {
+		t.Errorf("version 3 has the spec %+v, expected a compact one", expectedSpec)
+	}
+	if expectedSpec.IsCompact, expectedSpec.MinRosterSize = false, 0; released.LatticeSpec(450) != expectedSpec {
+		t.Errorf("version 2 has the spec %+v, expected %+v", released.LatticeSpec(450), expectedSpec)
 	}
 	var task Task
 	if err := cmp.Or(wire.Unmarshal(wire.Marshal(signTask(released)), &task), task.Verify(testAuthority.PublicKey())); err != nil {

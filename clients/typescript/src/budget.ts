@@ -9,7 +9,7 @@ import {
   deriveParameters,
   getBoundedLengths,
   HEADER_DEGREE,
-  UPLOAD_NOISE_BOUND,
+  UPLOAD_NOISE_BOUNDS,
   type Parameters,
 } from "./parameters.js";
 
@@ -41,12 +41,12 @@ export function computeFailureCost(policy: Policy): number {
 }
 
 function computeNoiseDistance(parameters: Parameters): number {
-  const { clipNorm, noiseSigma, dimension } = parameters;
+  const { clipNorm, noiseSigma, valueSigma, dimension } = parameters;
   const computeGaussianTail = (x: number) => Math.exp((-x * x) / 2) / (x * Math.sqrt(2 * Math.PI));
   const [rowsTail, remaindersTail] = getBoundedLengths(parameters).map((length) => {
     if (length === 0) return 0;
-    const noncentrality = (clipNorm / noiseSigma) ** 2;
-    const limit = computeValueBound(parameters, length) / noiseSigma ** 2;
+    const noncentrality = (clipNorm / valueSigma) ** 2;
+    const limit = computeValueBound(parameters, length) / valueSigma ** 2;
     const tilt = (2 * limit) / (length + Math.sqrt(length ** 2 + 4 * noncentrality * limit));
     return Math.exp((length * Math.log(tilt) - (1 - 1 / tilt) * (limit - noncentrality * tilt)) / 2);
   });
@@ -54,9 +54,15 @@ function computeNoiseDistance(parameters: Parameters): number {
   return 2 * (countTail + rowsTail + (dimension + 1) * 2 ** -75) + remaindersTail + 2 ** -60;
 }
 
-function computeExposureProbability({ modulusBits, headerSigma, stolenKeyBound }: Parameters): number {
+function computeExposureProbability({
+  modulusBits,
+  extraBits,
+  headerSigma,
+  stolenKeyBound,
+}: Parameters): number {
   const canaryBound = Math.floor(
-    (8.5 * Math.sqrt(81_921) + 64 * DEAL_FLOODING_BOUND) * headerSigma + stolenKeyBound * UPLOAD_NOISE_BOUND,
+    (8.5 * Math.sqrt(81_921) + 64 * DEAL_FLOODING_BOUND) * headerSigma +
+      stolenKeyBound * UPLOAD_NOISE_BOUNDS[extraBits],
   );
   let probability = 1;
   for (let j = 0; j < CANARY_COUNT; j++) {
@@ -65,7 +71,7 @@ function computeExposureProbability({ modulusBits, headerSigma, stolenKeyBound }
     const sigma = 2 ** 30 * headerSigma * Math.sqrt(fraction / (2 * j + 1)) * capacity ** j;
     probability *= Math.min(1, (2 * canaryBound) / (sigma * Math.sqrt(2 * Math.PI)));
   }
-  return probability;
+  return Math.max(probability, 2 ** -48);
 }
 
 function convertToRho(epsilon: number, delta: number): number {

@@ -13,7 +13,7 @@ import {
   unpackValues,
   unpackWideValues,
 } from "./packing.js";
-import { CANARY_COUNT, HEADER_DEGREE, KEY_LENGTH, type Parameters } from "./parameters.js";
+import { BODY_DEGREE, CANARY_COUNT, HEADER_DEGREE, type Parameters } from "./parameters.js";
 import {
   combineResidues,
   expandBodyPolynomials,
@@ -23,6 +23,8 @@ import {
 
 const ERROR_SIGMA = 3.2;
 const KEY_SIGMA = 4.6;
+/** The distance between the coefficients of a slot key that is added to a common key. */
+export const SLOT_KEY_STRIDE = 4;
 
 export interface Contribution extends QuantizedUpdate {
   slot: number;
@@ -42,6 +44,8 @@ export interface Header {
 
 export interface UploadRandomness {
   e0: number[];
+  /** Empty if the slots have independent keys. */
+  commonKey: number[];
   keys: number[][];
 }
 
@@ -61,10 +65,15 @@ export function sampleHeaderRandomness(): { u: number[]; e1: number[] } {
   };
 }
 
-export function sampleUploadRandomness({ slotCount }: Parameters): UploadRandomness {
+export function sampleUploadRandomness({
+  slotCount,
+  commonLength,
+  slotKeyLength,
+}: Parameters): UploadRandomness {
   return {
     e0: sampleGaussians(HEADER_DEGREE, ERROR_SIGMA),
-    keys: Array.from({ length: slotCount }, () => sampleGaussians(KEY_LENGTH, KEY_SIGMA)),
+    commonKey: sampleGaussians(commonLength, KEY_SIGMA),
+    keys: Array.from({ length: slotCount }, () => sampleGaussians(slotKeyLength, KEY_SIGMA)),
   };
 }
 
@@ -89,11 +98,16 @@ function computeLatticeSample(f: bigint[], secret: number[], error: number[], mo
 
 export function computeHeader(parameters: Parameters, { u, e1 }: { u: number[]; e1: number[] }): Header {
   const x = computeLatticeSample(expandHeaderPolynomial(parameters), u, e1, parameters.p0 * parameters.p1);
-  // Adding 7 and the low bit of the quotient rounds ties to even.
-  return { u, c1: x.map((value) => (value + 7n + ((value >> 4n) & 1n)) >> 4n) };
+  return { u, c1: x.map((value) => shiftRounded(value, 4 + parameters.extraBits)) };
 }
 
-export function computeKeyMessage({ slotLength, laneRadix }: Parameters, key: number[]): bigint[] {
+/** Returns `value / 2^bitCount`, rounded to the nearest integer with ties to even. `bitCount` is positive. */
+function shiftRounded(value: bigint, bitCount: number): bigint {
+  const shift = BigInt(bitCount);
+  return (value + (1n << (shift - 1n)) - 1n + ((value >> shift) & 1n)) >> shift;
+}
+
+function computeKeyMessage({ slotLength, laneRadix }: Parameters, key: number[]): bigint[] {
   const message = new Array<bigint>(slotLength).fill(0n);
   key.forEach((value, index) => {
     message[index % slotLength] +=
@@ -102,31 +116,61 @@ export function computeKeyMessage({ slotLength, laneRadix }: Parameters, key: nu
   return message;
 }
 
-/** Returns `b`. */
-export function decodeRoundPublicKey({ p0, p1, modulusBits }: Parameters, publicKey: Buffer): bigint[] {
-  const values = unpackWideValues(publicKey.subarray(1), HEADER_DEGREE, modulusBits - 9);
-  return values.map((value) => (512n * value) % (p0 * p1));
+/** Returns `scaled_message` from index 16 on. */
+export function computeScaledMessage(
+  parameters: Parameters,
+  { commonKey, keys }: UploadRandomness,
+  noisedCounts: number[],
+): bigint[] {
+  const { commonLength, messageScale, coarseScale } = parameters;
+  const counts = noisedCounts.map(BigInt);
+  const keyMessages = [
+    ...commonKey.map(BigInt),
+    ...keys.flatMap((key) => computeKeyMessage(parameters, key)),
+  ];
+  return [
+    ...counts.map((count) => count * messageScale),
+    ...(commonLength > 0 ? counts.map((count) => count * coarseScale) : []),
+    ...keyMessages.map((message) => message * messageScale),
+  ];
 }
 
-/** Returns the ciphertext and its counts section. `publicKey` must have passed `verifyRoundKey`. */
+/** Returns `body_key[slot]`. */
+function composeBodyKey({ commonKey, keys }: UploadRandomness, slot: number): number[] {
+  if (commonKey.length === 0) return keys[slot];
+  const key = Array.from({ length: BODY_DEGREE }, (_, index) => commonKey.at(index) ?? 0);
+  for (const [index, value] of keys[slot].entries()) key[SLOT_KEY_STRIDE * index] += value;
+  return key;
+}
+
+/** Returns `b`. */
+export function decodeRoundPublicKey(
+  { p0, p1, modulusBits, extraBits }: Parameters,
+  publicKey: Buffer,
+): bigint[] {
+  const values = unpackWideValues(publicKey.subarray(1), HEADER_DEGREE, modulusBits - 9 - extraBits);
+  return values.map((value) => (value << BigInt(9 + extraBits)) % (p0 * p1));
+}
+
+/**
+ * Returns the ciphertext, its counts section, and what it adds to the total: `plaintext` plus the rounding
+ * errors of the body. `publicKey` must have passed `verifyRoundKey`.
+ */
 export function encryptPlaintext(
   parameters: Parameters,
   publicKey: Buffer,
   header: Header,
-  { e0, keys }: UploadRandomness,
+  randomness: UploadRandomness,
   { noisedValues, noisedCounts }: Plaintext,
-): { ciphertext: Buffer; counts: Buffer } {
-  const { p0, p1, modulusBits, c0Bits, bodyBits, messageScale, slotCount, slotLength } = parameters;
+): { ciphertext: Buffer; counts: Buffer; rounded: Plaintext } {
+  const { p0, p1, modulusBits, extraBits, c0Bits, bodyBits, droppedBits } = parameters;
   const q = p0 * p1;
   const b = decodeRoundPublicKey(parameters, publicKey);
-  const mask = computeLatticeSample(b, header.u, e0, q);
-  const encodeMessages = (offset: number, messages: bigint[]): Buffer => {
-    const roundMask = (index: number) => ((mask[offset + index] << BigInt(c0Bits)) + q / 2n) / q;
-    return packValues(
-      messages.map((message, index) => roundMask(index) + message * messageScale),
-      c0Bits,
-    );
-  };
+  const mask = computeLatticeSample(b, header.u, randomness.e0, q);
+  const remainingC0 = computeScaledMessage(parameters, randomness, noisedCounts).map(
+    (message, index) => ((mask[CANARY_COUNT + index] << BigInt(c0Bits)) + q / 2n) / q + message,
+  );
+  const packNextC0 = (length: number) => packValues(remainingC0.splice(0, length), c0Bits);
 
   const canaries = [p0, p1].map((prime) =>
     packValues(
@@ -134,30 +178,35 @@ export function encryptPlaintext(
       countBits(prime),
     ),
   );
-  const counts = encodeMessages(CANARY_COUNT, noisedCounts.map(BigInt));
-  const bodyPolynomials = expandBodyPolynomials(parameters);
-  const slots = keys.flatMap((key, slot) => {
-    const bodyMask = bodyPolynomials.flatMap((a) => multiplyPolynomials(a, key, 1n << BigInt(bodyBits)));
-    const body = noisedValues[slot].map((value, index) => bodyMask[index] + BigInt(value));
-    const keyOffset = CANARY_COUNT + slotCount + slot * slotLength;
-    return [encodeMessages(keyOffset, computeKeyMessage(parameters, key)), packValues(body, bodyBits)];
+  const counts = packNextC0(parameters.countsLength);
+  const commonKey = packNextC0(parameters.commonLength);
+  const roundedValues: number[][] = [];
+  const slots = expandBodyPolynomials(parameters).flatMap((polynomials, slot) => {
+    const key = composeBodyKey(randomness, slot);
+    const bodyMask = polynomials.flatMap((a) => multiplyPolynomials(a, key, 1n << BigInt(bodyBits)));
+    const body = noisedValues[slot].map((value, index) =>
+      shiftRounded(bodyMask[index] + BigInt(value), droppedBits),
+    );
+    roundedValues.push(body.map((value, index) => Number((value << BigInt(droppedBits)) - bodyMask[index])));
+    return [packNextC0(parameters.slotLength), packValues(body, bodyBits - droppedBits)];
   });
-  const c1 = packWideValues(header.c1, modulusBits - 4);
-  return { ciphertext: Buffer.concat([Buffer.of(1), c1, ...canaries, counts, ...slots]), counts };
+  const c1 = packWideValues(header.c1, modulusBits - 4 - extraBits);
+  const ciphertext = Buffer.concat([Buffer.of(1), c1, ...canaries, counts, commonKey, ...slots]);
+  return { ciphertext, counts, rounded: { noisedValues: roundedValues, noisedCounts } };
 }
 
 /** Decodes a result of `encryptPlaintext`. */
 export function decodeCiphertext(parameters: Parameters, ciphertext: Buffer): Ciphertext {
-  const { p0, p1, modulusBits, c0Bits, bodyBits, slotCount, slotLength, dimension } = parameters;
+  const { p0, p1, modulusBits, extraBits, c0Bits, bodyBits, droppedBits, slotCount, dimension } = parameters;
   const reader = new Reader(ciphertext.subarray(1));
   const readValues = (count: number, width: number, unpack = unpackValues) =>
     unpack(reader.readBytes(computePackedSize(count, width)), count, width);
-  const c1 = readValues(HEADER_DEGREE, modulusBits - 4, unpackWideValues);
+  const c1 = readValues(HEADER_DEGREE, modulusBits - 4 - extraBits, unpackWideValues);
   const canaryResidues = [p0, p1].map((prime) => readValues(CANARY_COUNT, countBits(prime)));
-  const c0 = readValues(slotCount, c0Bits);
+  const c0 = [...readValues(parameters.countsLength, c0Bits), ...readValues(parameters.commonLength, c0Bits)];
   const bodies = Array.from({ length: slotCount }, () => {
-    c0.push(...readValues(slotLength, c0Bits));
-    return readValues(dimension, bodyBits);
+    c0.push(...readValues(parameters.slotLength, c0Bits));
+    return readValues(dimension, bodyBits - droppedBits);
   });
   return { c1, canaries: combineResidues(parameters, canaryResidues), c0, bodies };
 }

@@ -244,12 +244,12 @@ function encryptContribution(
   header: Header,
   contribution: Contribution,
 ) {
-  const plaintext = addNoise(parameters, contribution);
+  const noised = addNoise(parameters, contribution);
   const randomness = sampleUploadRandomness(parameters);
-  const { ciphertext, counts } = encryptPlaintext(parameters, publicKey, header, randomness, plaintext);
+  const { ciphertext, counts, rounded } = encryptPlaintext(parameters, publicKey, header, randomness, noised);
   const statement = createStatement(parameters, publicKey, ciphertext);
-  const witness = computeWitness(statement, { ...plaintext, ...randomness, u: header.u });
-  return { plaintext, ciphertext, counts, witness };
+  const witness = computeWitness(statement, { ...rounded, ...randomness, u: header.u });
+  return { plaintext: rounded, ciphertext, counts, witness };
 }
 
 /** A missing or invalid update becomes zeros with weight 0, so that the traffic does not reveal it. */

@@ -41,15 +41,21 @@ export function expandHeaderPolynomial({ seed, p0, p1 }: Pick<Parameters, "seed"
   return combineResidues({ p0, p1 }, residues);
 }
 
-/** Returns every `a_j`. */
+/** Returns every `a[s][j]`. Only with a common key do they differ between slots. */
 export function expandBodyPolynomials({
   seed,
+  slotCount,
   dimension,
   bodyBits,
-}: Pick<Parameters, "seed" | "dimension" | "bodyBits">): bigint[][] {
+  commonLength,
+}: Pick<Parameters, "seed" | "slotCount" | "dimension" | "bodyBits" | "commonLength">): bigint[][][] {
   const stream = new KeyStream(computeHash("lattice body polynomials", seed));
   const modulus = 2 ** bodyBits;
-  return Array.from({ length: Math.ceil(dimension / BODY_DEGREE) }, () =>
-    stream.drawUniform(BODY_DEGREE, modulus).map((value) => BigInt(value - modulus / 2)),
-  );
+  const drawPolynomials = () =>
+    Array.from({ length: Math.ceil(dimension / BODY_DEGREE) }, () =>
+      stream.drawUniform(BODY_DEGREE, modulus).map((value) => BigInt(value - modulus / 2)),
+    );
+  return commonLength > 0
+    ? Array.from({ length: slotCount }, drawPolynomials)
+    : new Array<bigint[][]>(slotCount).fill(drawPolynomials());
 }

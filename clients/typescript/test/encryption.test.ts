@@ -35,7 +35,11 @@ for (const { name, valid, spec, parameters: expected } of parameterVectors.cases
       parameters,
       Buffer.alloc(parameters.publicKeySize),
       { u: [], c1: createZeros(4096).map(BigInt) },
-      { e0: createZeros(4096), keys: createSlots(1016) },
+      {
+        e0: createZeros(4096),
+        commonKey: createZeros(parameters.commonLength),
+        keys: createSlots(parameters.slotKeyLength),
+      },
       { noisedValues: createSlots(spec.dimension), noisedCounts: createZeros(spec.slotCount) },
     );
     const actual = convertToJson({
@@ -52,7 +56,8 @@ const primitives = loadVectors("primitives") as {
   generators: { index: number; encoding: string }[];
   headerHashes: { leadingCoefficients: string[]; headerHash: string }[];
   polynomials: Record<"seed" | "p0" | "p1", string> &
-    Record<"aModP0" | "aModP1", LongVector> & { aJ: LongVector[]; bodyBits: number; dimension: number };
+    Record<"aModP0" | "aModP1", LongVector> &
+    Record<"bodyBits" | "slotCount" | "dimension" | "commonLength", number> & { aJ: LongVector[] };
 };
 
 test("primitives.json: packing", () => {
@@ -78,7 +83,7 @@ test("primitives.json: public polynomials", () => {
     a.map((value) => value % p1),
     expected.aModP1,
   );
-  const bodyPolynomials = expandBodyPolynomials({ ...expected, seed });
+  const bodyPolynomials = expandBodyPolynomials({ ...expected, seed }).flat();
   for (const [j, vector] of expected.aJ.entries()) assertLongVector(bodyPolynomials[j], vector);
 });
 
@@ -95,7 +100,7 @@ test("encryption.json", () => {
   const header = computeHeader(deriveFromVector({ ...spec, rosterSize: spec.maxRosterSize }), inputs);
   assertLongVector(header.c1, encryption.intermediate.c1);
   assert.equal(hashHeader(generators, header.c1).toString("hex"), encryption.headerHash);
-  const { ciphertext } = encryptPlaintext(
+  const { ciphertext, rounded } = encryptPlaintext(
     deriveFromVector(spec),
     decodeHex(encryption.publicKey),
     header,
@@ -103,6 +108,8 @@ test("encryption.json", () => {
     inputs,
   );
   assert.equal(ciphertext.toString("hex"), encryption.ciphertext);
+  for (const [slot, vector] of encryption.intermediate.roundedValues.entries())
+    assertLongVector(rounded.noisedValues[slot], vector);
 });
 
 test("every slot gets noise of noise_sigma, and only the meter's own slot gets the contribution", () => {

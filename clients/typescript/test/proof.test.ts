@@ -28,6 +28,7 @@ import { KeyStream } from "../src/stream.js";
 import {
   assertLongVector,
   convertToJson,
+  computeRoundedInputs,
   decodeHex,
   deriveFromVector,
   encryption,
@@ -55,7 +56,7 @@ const statement = createStatement(
   decodeHex(encryption.ciphertext),
 );
 const { layout } = statement;
-const witness = computeWitness(statement, encryption.inputs);
+const witness = computeWitness(statement, computeRoundedInputs());
 assert.ok(witness !== null);
 const prover = createProver(statement, witness, decodeHex(transcript.binding));
 
@@ -183,7 +184,7 @@ test("a witness exists exactly up to its bounds", () => {
     encryptAndProve(parameters, { ...inputs, ...changes }) !== null;
   const counts = [minimum - 1, minimum, maximum, maximum + 1];
   assert.deepEqual(
-    counts.map((count) => hasWitness({ noisedCounts: [0, count] })),
+    counts.map((count) => hasWitness({ noisedCounts: [0, count, 0] })),
     [false, true, true, false],
   );
   assert.deepEqual(
@@ -213,8 +214,14 @@ for (const shape of [
 /** Encrypts under an arbitrary public key. Returns null if there is no witness. */
 function encryptAndProve(shaped: typeof parameters, inputs: typeof encryption.inputs) {
   const publicKey = new KeyStream(keys.salts).readBytes(shaped.publicKeySize);
-  const { ciphertext } = encryptPlaintext(shaped, publicKey, computeHeader(shaped, inputs), inputs, inputs);
+  const { ciphertext, rounded: plaintext } = encryptPlaintext(
+    shaped,
+    publicKey,
+    computeHeader(shaped, inputs),
+    inputs,
+    inputs,
+  );
   const shapedStatement = createStatement(shaped, publicKey, ciphertext);
-  const shapedWitness = computeWitness(shapedStatement, inputs);
+  const shapedWitness = computeWitness(shapedStatement, { ...inputs, ...plaintext });
   return shapedWitness && createProver(shapedStatement, shapedWitness, prover.binding);
 }

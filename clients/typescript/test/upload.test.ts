@@ -11,7 +11,15 @@ import { computeWitness } from "../src/proof/witness.js";
 import { Storage } from "../src/storage.js";
 import { classifyStatus, RetryableError, type Request } from "../src/transport.js";
 import { crash, createStateDirectory, runMeter, shard } from "./scripted-round.js";
-import { decodeHex, deriveFromVector, encryption, round, roundVectors, task } from "./vectors.js";
+import {
+  computeRoundedInputs,
+  decodeHex,
+  deriveFromVector,
+  encryption,
+  round,
+  roundVectors,
+  task,
+} from "./vectors.js";
 
 /** The expected route, how many replicas after the first it is sent to, and the response or failure. */
 type Step = [route: string, replicaStep: number, response: Buffer | Error | (() => Buffer)];
@@ -19,7 +27,7 @@ type Step = [route: string, replicaStep: number, response: Buffer | Error | (() 
 const HOUR_MS = 3_600_000;
 const [ciphertext, publicKey] = [encryption.ciphertext, encryption.publicKey].map(decodeHex);
 const parameters = deriveFromVector(encryption.spec);
-const witness = computeWitness(createStatement(parameters, publicKey, ciphertext), encryption.inputs);
+const witness = computeWitness(createStatement(parameters, publicKey, ciphertext), computeRoundedInputs());
 const seed = decodeHex(roundVectors.attempt.projectionSeed);
 const broken = new RetryableError("connection reset", "broken");
 const receiptStatus = encodeReceiptStatus(roundVectors.receipt);

@@ -3,7 +3,13 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { computeSha256 } from "../src/digests.js";
 import { decodeMessage } from "../src/encoding.js";
-import type { Contribution, Plaintext, UploadRandomness } from "../src/encryption.js";
+import {
+  computeHeader,
+  encryptPlaintext,
+  type Contribution,
+  type Plaintext,
+  type UploadRandomness,
+} from "../src/encryption.js";
 import { Bundle, Credential, Task } from "../src/messages.js";
 import { deriveParameters, type Parameters, type Spec } from "../src/parameters.js";
 
@@ -97,5 +103,13 @@ export const encryption = loadVectors("encryption") as Record<
   spec: SpecVector;
   contribution: Contribution;
   inputs: Plaintext & UploadRandomness & { u: number[]; e1: number[] };
-  intermediate: { c1: LongVector };
+  intermediate: { c1: LongVector; roundedValues: LongVector[] };
 };
+
+/** Returns the inputs of `encryption.json` with `rounded_values` for `noised_values`, as the witness has them. */
+export function computeRoundedInputs(): typeof encryption.inputs {
+  const { spec, publicKey, inputs } = encryption;
+  const parameters = deriveFromVector(spec);
+  const header = computeHeader(parameters, inputs);
+  return { ...inputs, ...encryptPlaintext(parameters, decodeHex(publicKey), header, inputs, inputs).rounded };
+}

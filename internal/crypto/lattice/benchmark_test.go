@@ -20,7 +20,7 @@ func runBenchmark(b *testing.B, name string, operation func() error) {
 }
 
 func BenchmarkRound(b *testing.B) {
-	p := latticetest.Derive(b, referenceSpec)
+	p := latticetest.Derive(b, compactReferenceSpec)
 	committee, contribution := latticetest.NewCommittee(b, p), newExtremeContribution(p, 0)
 	upload, sum := committee.Encrypt(b, contribution), p.NewSum()
 	requireNoError(b, sum.Add(upload.Ciphertext))
@@ -28,7 +28,7 @@ func BenchmarkRound(b *testing.B) {
 	gateShares, releaseShares := committee.GateShares(b, headerSum), committee.ReleaseShares(b, headerSum, passed)
 	batch := slices.Repeat([][]byte{upload.Ciphertext}, 1001)
 
-	runBenchmark(b, "Derive", func() error { return getError(lattice.Derive(referenceSpec)) })
+	runBenchmark(b, "Derive", func() error { return getError(lattice.Derive(compactReferenceSpec)) })
 	runBenchmark(b, "NewEphemeral", func() error { encrypt.NewEphemeral(p); return nil })
 	runBenchmark(b, "AddNoise", func() error { return getError(encrypt.AddNoise(p, contribution)) })
 	b.Run("Encrypt", func(b *testing.B) {

@@ -17,13 +17,30 @@ func addRoom(spec lattice.Spec, stolenKeyBound int) lattice.Spec {
 	return spec
 }
 
+var compactReferenceSpec = latticetest.MakeCompact(addRoom(referenceSpec, 500))
+
 func TestFloodingRhoCoversParallelDealsAtTheirBounds(t *testing.T) {
-	const maxOrder, largestKeyRounding = 100_000, 256
-	scheme := latticetest.Derive(t, addRoom(referenceSpec, 500)).HeaderScheme()
+	checkFloodingRho(t, &latticetest.Derive(t, addRoom(referenceSpec, 500)).HeaderScheme().Sizing)
+	sizing := &latticetest.Derive(t, compactReferenceSpec).HeaderScheme().Sizing
+	if sizing.ExtraDroppedBits != 4 {
+		t.Errorf("ExtraDroppedBits is %d, expected the maximum of 4", sizing.ExtraDroppedBits)
+	}
+	checkFloodingRho(t, sizing)
+}
+
+func checkFloodingRho(t *testing.T, scheme *header.Sizing) {
+	t.Helper()
+	const maxOrder = 100_000
+	largestKeyRounding := math.Ldexp(1, scheme.GetPublicKeyDroppedBits()-1)
 	secretNorm := lattice.Threshold * math.Sqrt(header.ComputeSquaredNormBound(header.Degree, header.SecretSigma*header.SecretSigma))
 	keyErrorNorm := secretNorm + largestKeyRounding*math.Sqrt(header.Degree)
+	// The attacker gets c0 with 4 more bits dropped than the public key has. The rest counts as noise.
+	lowBitsVariance := math.Ldexp(1.0/3, 2*(scheme.GetPublicKeyDroppedBits()+4))
+	if scheme.ModulusBits-scheme.C0Bits < scheme.GetPublicKeyDroppedBits()+4 {
+		t.Errorf("%+v: c0 drops fewer than 4 bits more than the public key", *scheme)
+	}
 	variance := float64(scheme.MaxRosterSize) *
-		(secretNorm*secretNorm*header.C1Variance + keyErrorNorm*keyErrorNorm*2/3 + header.ErrorSigma*header.ErrorSigma)
+		(secretNorm*secretNorm*scheme.GetC1Variance() + keyErrorNorm*keyErrorNorm*2/3 + header.ErrorSigma*header.ErrorSigma + lowBitsVariance)
 	floodingSigma := header.FloodingFactor * scheme.NoiseSigma
 	meanRho := header.Degree * variance / (2 * floodingSigma * floodingSigma)
 	// The moment generating function of the noise's squared norm is largest if the noise has rank 1.
@@ -75,6 +92,7 @@ func computePassProbability(sizing *header.Sizing, frequencies []int) float64 {
 func TestExposureProbabilityBoundsEveryBand(t *testing.T) {
 	for _, spec := range []lattice.Spec{
 		addRoom(latticetest.NewSpec(8, 4100, 720), 4), addRoom(referenceSpec, 500), addRoom(latticetest.NewSpec(8, 4100, 1_200_000), 2800),
+		compactReferenceSpec,
 	} {
 		p := latticetest.Derive(t, spec)
 		sizing, bound := &p.HeaderScheme().Sizing, p.ComputeExposureProbability()
@@ -103,7 +121,7 @@ func TestExposureProbabilityBoundsEveryBand(t *testing.T) {
 // An error in X^k exposes a coset of frequencies, which discloses far more than as many generic ones.
 // Even the smallest such error must fail the canaries.
 func TestCanariesStopAnErrorInASubring(t *testing.T) {
-	for _, spec := range []lattice.Spec{addRoom(referenceSpec, 500), addRoom(latticetest.NewSpec(8, 4100, 1_200_000), 2800)} {
+	for _, spec := range []lattice.Spec{addRoom(referenceSpec, 500), addRoom(latticetest.NewSpec(8, 4100, 1_200_000), 2800), compactReferenceSpec} {
 		p := latticetest.Derive(t, spec)
 		for k := 8; k <= header.Degree/2; k *= 2 {
 			var coset []int // the positive frequencies at which X^k is the lowest root of the subring, or its conjugate
@@ -130,6 +148,49 @@ func TestNoiseDistanceBoundsTheExactCountTail(t *testing.T) {
 		}
 		if distance := p.ComputeNoiseDistance(); !(distance >= 2*tail && distance < 0x1p-51) {
 			t.Errorf("roster %d: the distance is %g, expected from %g to 2^-51", rosterSize, distance, 2*tail)
+		}
+	}
+}
+
+// computeWorstLogMoment returns the largest ln E[exp(exponent * v^2)] of a rounded value v, over all masks.
+func computeWorstLogMoment(p *lattice.Parameters, update int, exponent float64) float64 {
+	sigma, scheme := p.NoiseSigma(), p.BodyScheme()
+	radius, worst := int(20*sigma), 0.0
+	for mask := range uint64(2) << scheme.DroppedBits {
+		var moment, totalWeight float64
+		for noise := -radius; noise <= radius; noise++ {
+			value, weight := []int32{int32(update + noise)}, math.Exp(-float64(noise*noise)/(2*sigma*sigma))
+			scheme.AddAndRound([]uint64{mask}, value)
+			moment += weight * math.Exp(exponent*float64(value[0])*float64(value[0]))
+			totalWeight += weight
+		}
+		worst = max(worst, moment/totalWeight)
+	}
+	return math.Log(worst)
+}
+
+// The exact Chernoff bound under the worst mask and update must stay below the one that is charged. The
+// rosters cover sigmas from 6.4 to 45, with those just above 2^d / 1.5, whose step is relatively largest.
+func TestChargedTailCoversRoundedNoiseUnderAnyMask(t *testing.T) {
+	for _, dimension := range []int{516, 1017, 4065, 100_000} {
+		for _, sigma := range []float64{6.4, 8, 10.66, 10.667, 12, 16, 21.32, 21.334, 42.667} {
+			spec := latticetest.MakeCompact(latticetest.NewSpec(8, dimension, 10_000))
+			spec.NoiseMultiplier = sigma * math.Sqrt(7000) / math.Floor(2*math.Sqrt(float64(dimension)))
+			p := latticetest.Derive(t, spec)
+			variance, squaredClipNorm := p.GetValueSigma()*p.GetValueSigma(), float64(p.ClipNorm()*p.ClipNorm())
+			for _, length := range []int{dimension / 512 * 512, dimension % 512 * 8} {
+				n, noncentrality, limit := float64(length), squaredClipNorm/variance, p.ComputeValueBound(length)/variance
+				tilt := 2 * limit / (n + math.Sqrt(n*n+4*noncentrality*limit))
+				exponent := (1 - 1/tilt) / (2 * variance)
+				baseMoment, slope := computeWorstLogMoment(p, 0, exponent), 0.0
+				for update := 1; update <= p.CoordinateBound(); update++ {
+					slope = max(slope, (computeWorstLogMoment(p, update, exponent)-baseMoment)/float64(update*update))
+				}
+				exact := math.Exp(n*baseMoment + slope*squaredClipNorm - exponent*p.ComputeValueBound(length))
+				if charged := p.ComputeValueTail(length); !(exact <= charged) {
+					t.Errorf("sigma %.2f, %d values: the tail is 2^%.1f, above the charged 2^%.1f", p.NoiseSigma(), length, math.Log2(exact), math.Log2(charged))
+				}
+			}
 		}
 	}
 }

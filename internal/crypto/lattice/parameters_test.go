@@ -17,7 +17,8 @@ var referenceSpec = lattice.Spec{
 }
 
 // The values are part of the wire format: every platform must derive exactly these. Specs without room
-// for dishonest meters are those of version 1 policies, whose ciphertexts stored logs hold.
+// for dishonest meters are those of version 1 policies, and the others that are not compact those of version 2.
+// Stored logs hold the ciphertexts of both.
 func TestDerivedParametersArePinned(t *testing.T) {
 	type summary struct{ clipNorm, coordinateBound, bodyBits, headerBits, c0Bits, ciphertextSize, publicKeySize int }
 	for _, test := range []struct {
@@ -40,14 +41,23 @@ func TestDerivedParametersArePinned(t *testing.T) {
 		{addRoom(latticetest.NewSpec(8, 4100, 1_000_000), 2800), summary{352, 22, 26, 100, 59, 186065, 46593}},
 		{addRoom(latticetest.NewSpec(12, 4100, 4000), 30), summary{128, 8, 19, 99, 52, 192353, 46081}},
 		{addRoom(latticetest.NewSpec(8, 45_000, 50_000), 500), summary{424, 8, 24, 93, 50, 1151225, 43009}},
+		{latticetest.MakeCompact(addRoom(latticetest.NewSpec(1, 300, 300), 3)), summary{34, 8, 15, 80, 30, 41369, 36353}},
+		{latticetest.MakeCompact(addRoom(latticetest.NewSpec(8, 4100, 600), 4)), summary{128, 8, 17, 80, 20, 85753, 34305}},
+		{latticetest.MakeCompact(addRoom(latticetest.NewSpec(8, 4100, 4000), 30)), summary{128, 8, 19, 80, 24, 103673, 34305}},
+		{compactReferenceSpec, summary{128, 8, 21, 80, 33, 119497, 34305}},
+		{latticetest.MakeCompact(addRoom(latticetest.NewSpec(8, 4100, 300_000), 2400)), summary{192, 12, 24, 99, 57, 164049, 46081}},
+		{latticetest.MakeCompact(addRoom(latticetest.NewSpec(8, 4100, 1_000_000), 2800)), summary{352, 22, 26, 100, 59, 173777, 46593}},
+		{latticetest.MakeCompact(addRoom(latticetest.NewSpec(12, 4100, 4000), 30)), summary{128, 8, 19, 99, 52, 161537, 46081}},
+		{latticetest.MakeCompact(addRoom(latticetest.NewSpec(8, 45_000, 50_000), 500)), summary{424, 8, 24, 93, 50, 926265, 43009}},
 	} {
 		p := latticetest.Derive(t, test.spec)
 		actual := summary{
-			p.ClipNorm(), p.CoordinateBound(), p.BodyScheme().Format.Width(), p.HeaderScheme().ModulusBits,
+			p.ClipNorm(), p.CoordinateBound(), p.BodyScheme().ModulusBits, p.HeaderScheme().ModulusBits,
 			p.HeaderScheme().C0Bits, p.CiphertextSize(), p.PublicKeySize(),
 		}
-		t.Logf("%d slots, dimension %d, roster %d: sigma %.1f, release threshold %.0f, %+v", test.spec.SlotCount,
-			test.spec.Dimension, test.spec.RosterSize, p.NoiseSigma(), p.ReleaseThreshold(test.spec.RosterSize), actual)
+		t.Logf("%d slots, dimension %d, roster %d: sigma %.1f, %d dropped bits, common key of %d, release threshold %.0f, %+v", test.spec.SlotCount,
+			test.spec.Dimension, test.spec.RosterSize, p.NoiseSigma(), p.BodyScheme().DroppedBits, p.HeaderScheme().CommonLength(),
+			p.ReleaseThreshold(test.spec.RosterSize), actual)
 		if actual != test.expected {
 			t.Errorf("parameters are %v, expected %v", actual, test.expected)
 		}
@@ -146,11 +156,11 @@ func TestThresholdHoldsAgainstInflatedCounts(t *testing.T) {
 }
 
 func TestBodyHoldsEveryStolenKeyInOneCoordinate(t *testing.T) {
-	for _, spec := range []lattice.Spec{addRoom(latticetest.NewSpec(8, 4100, 600), 19), addRoom(referenceSpec, 500)} {
+	for _, spec := range []lattice.Spec{addRoom(latticetest.NewSpec(8, 4100, 600), 19), addRoom(referenceSpec, 500), compactReferenceSpec} {
 		p := latticetest.Derive(t, spec)
-		largest := float64(spec.RosterSize*p.CoordinateBound()) + 8.5*p.NoiseSigma()*math.Sqrt(float64(spec.RosterSize)) +
+		largest := float64(spec.RosterSize*p.CoordinateBound()) + 8.5*p.GetValueSigma()*math.Sqrt(float64(spec.RosterSize)) +
 			float64(spec.StolenKeyBound)*p.GetSlotNormBound()
-		if limit := math.Ldexp(1, p.BodyScheme().Format.Width()-1); largest >= limit {
+		if limit := math.Ldexp(1, p.BodyScheme().ModulusBits-1); largest >= limit {
 			t.Errorf("roster %d: a total can reach %.0f, but the body wraps at %.0f", spec.RosterSize, largest, limit)
 		}
 	}

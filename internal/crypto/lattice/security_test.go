@@ -17,7 +17,7 @@ type lweInstance struct{ dimension, modulusBits, secretSigma, errorSigma float64
 func estimatePrimalAttack(instance lweInstance) (blockSize, latticeDimension float64) {
 	for blockSize = 50; ; blockSize++ {
 		logHermiteFactor := math.Log2(math.Pow(math.Pi*blockSize, 1/blockSize)*blockSize/(2*math.Pi*math.E)) / (2 * (blockSize - 1))
-		for sampleCount := instance.dimension / 2; sampleCount <= 2*instance.dimension; sampleCount += 4 {
+		for sampleCount := instance.dimension / 2; sampleCount <= max(2*instance.dimension, 1536); sampleCount += 4 {
 			latticeDimension = instance.dimension + sampleCount + 1
 			logVolume := sampleCount*instance.modulusBits + instance.dimension*math.Log2(instance.errorSigma/instance.secretSigma)
 			if math.Log2(instance.errorSigma*math.Sqrt(blockSize)) <= (2*blockSize-latticeDimension)*logHermiteFactor+logVolume/latticeDimension {
@@ -27,11 +27,15 @@ func estimatePrimalAttack(instance lweInstance) (blockSize, latticeDimension flo
 	}
 }
 
-// estimateSecurityBits uses the classical sieving cost of the Homomorphic Encryption Standard.
+// computeAttackBits uses the classical sieving cost of the Homomorphic Encryption Standard.
+func computeAttackBits(blockSize, latticeDimension float64) float64 {
+	return 0.292*blockSize + 16.4 + math.Log2(8*latticeDimension)
+}
+
 func estimateSecurityBits(t *testing.T, name string, instance lweInstance) float64 {
 	t.Helper()
 	blockSize, latticeDimension := estimatePrimalAttack(instance)
-	securityBits := 0.292*blockSize + 16.4 + math.Log2(8*latticeDimension)
+	securityBits := computeAttackBits(blockSize, latticeDimension)
 	t.Logf("%-28s block size %4.0f, core-SVP %3.0f bits, with overheads %3.0f bits", name, blockSize, 0.292*blockSize, securityBits)
 	return securityBits
 }
@@ -55,6 +59,7 @@ func TestLargestModuliHave128BitSecurity(t *testing.T) {
 	for name, instance := range map[string]lweInstance{
 		"body, 21 bits":              {body.KeyLength, 21, keySigma, noiseSigma},
 		"body, largest modulus":      {body.KeyLength, body.MaxModulusBits, keySigma, noiseSigma},
+		"header, 80 bits":            {header.Degree, 80, ternarySigma, header.ErrorSigma},
 		"header, 93 bits":            {header.Degree, 93, ternarySigma, header.ErrorSigma},
 		"header, largest modulus":    {header.Degree, header.MaxProvedModulusBits, ternarySigma, header.ErrorSigma},
 		"one piece, largest modulus": {header.Degree, header.MaxProvedModulusBits, header.SecretSigma, header.ErrorSigma},

@@ -122,6 +122,8 @@ func (o Options) deriveNoise(r recipe.Recipe, epsilon float64, rosterSize int) (
 	return lattice.Derive(lattice.Spec{
 		SlotCount:            r.SlotCount,
 		Dimension:            r.Dimension(),
+		IsCompact:            true,
+		MinRosterSize:        rosterSize,
 		MaxRosterSize:        o.OnlineCount,
 		RosterSize:           rosterSize,
 		StolenKeyBound:       rosterSize / stolenKeyDivisor,

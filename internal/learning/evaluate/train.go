@@ -46,6 +46,8 @@ type Noise interface {
 	CoordinateBound() int
 	// NoiseSigma is the deviation of the noise that each meter adds to each value.
 	NoiseSigma() float64
+	// GetRoundingVariance is the variance that encryption adds to each value of a meter, but not to its counts.
+	GetRoundingVariance() float64
 	// ReleaseThreshold is the noised group size from which a slot is released.
 	ReleaseThreshold(contributorCount int) float64
 }
@@ -195,26 +197,27 @@ func (t Training) trainParticipant(ctx context.Context, participant Participant,
 func (t Training) releaseTotals(round Round, sums []slotSum, random *rand.Rand) []optimizer.Total {
 	clipNorm, _ := round.getBounds()
 	contributorCount, multiplier := round.ParticipantCount, 1.0
-	var sigma, threshold float64
+	var countSigma, valueSigma, threshold float64
 	if round.Noise != nil {
 		contributorCount = max(contributorCount, round.ContributorCount)
 		multiplier = float64(contributorCount) / float64(max(round.ParticipantCount, 1))
 		threshold = round.Noise.ReleaseThreshold(contributorCount)
 		if t.addNoise == nil {
-			sigma = round.Noise.NoiseSigma() * math.Sqrt(float64(contributorCount))
+			countSigma = round.Noise.NoiseSigma() * math.Sqrt(float64(contributorCount))
+			valueSigma = math.Sqrt(countSigma*countSigma + round.Noise.GetRoundingVariance()*float64(contributorCount))
 		}
 	}
-	addNoise := func(sum float64) int64 { return int64(math.Round(sum*multiplier + sigma*random.NormFloat64())) }
+	addNoise := func(sum, sigma float64) int64 { return int64(math.Round(sum*multiplier + sigma*random.NormFloat64())) }
 
 	totals := make([]optimizer.Total, len(sums))
 	for slot := range sums {
-		count := addNoise(float64(sums[slot].count)) + sums[slot].dishonest.Count
+		count := addNoise(float64(sums[slot].count), countSigma) + sums[slot].dishonest.Count
 		if count <= 0 || float64(count) < threshold*float64(clipNorm) {
 			continue
 		}
 		totals[slot] = optimizer.Total{Values: sums[slot].values, Count: count}
 		for index, sum := range sums[slot].values {
-			totals[slot].Values[index] = int32(addNoise(float64(sum)))
+			totals[slot].Values[index] = int32(addNoise(float64(sum), valueSigma))
 		}
 		for index, value := range sums[slot].dishonest.Values {
 			totals[slot].Values[index] += value

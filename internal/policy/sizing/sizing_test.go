@@ -39,7 +39,7 @@ func TestReferenceFleet(t *testing.T) {
 	if probability := report.Committee.QuorumLossProbability; math.Abs(probability-0.0125) > 0.0001 {
 		t.Errorf("QuorumLossProbability is %v, expected 0.0125", probability)
 	}
-	expected := Traffic{Ciphertext: 149_553, Proof: 24_617, PublicKey: 41_985, Certificate: 5_900, Models: 25_529, Overhead: 9_000, Total: 256_584}
+	expected := Traffic{Ciphertext: 117_321, Proof: 23_593, PublicKey: 34_305, Certificate: 5_900, Models: 25_529, Overhead: 9_000, Total: 215_648}
 	if report.BytesPerMeter != expected {
 		t.Errorf("a meter moves %+v, expected %+v", report.BytesPerMeter, expected)
 	}
@@ -128,10 +128,10 @@ func TestLargestSlotOfValidUpload(t *testing.T) {
 		noiseMultiplier                                    float64 // 0 for the planned one
 		expected                                           string
 	}{
-		{300_000, 40_000, 154, 40_000, 0, "norm 1168, or 9.2 meters"},
-		{300_000, 40_000, 154, 15_407, 0, "norm 1863, or 14.7 meters"},
-		{600, 600, 4, 600, 0, "norm 9285, or 73.1 meters"},
-		{40_000, 40_000, 500, 40_000, 15.7, "norm 1180, or 9.3 meters"},
+		{300_000, 40_000, 154, 40_000, 0, "norm 1276, or 10.0 meters"},
+		{300_000, 40_000, 154, 15_407, 0, "norm 1932, or 15.2 meters"},
+		{600, 600, 4, 600, 0, "norm 10135, or 79.8 meters"},
+		{40_000, 40_000, 500, 40_000, 15.7, "norm 1286, or 10.1 meters"},
 	} {
 		request := newRequest(test.fleetSize, test.onlineCount)
 		request.Policy.StolenKeyBound = &test.stolenKeyBound

@@ -27,12 +27,12 @@ func (f *fixture) newEncryption(t *testing.T) *encryption {
 	e := &encryption{
 		slot: 1, u: mapValues(ternary, func(value uint64) int32 { return int32(value) - 1 }),
 		e0: drawGaussian(3.2, headerDegree), e1: drawGaussian(3.2, headerDegree),
-		noisedCounts: drawGaussian(p.NoiseSigma(), p.Spec().SlotCount),
+		noisedCounts: drawGaussian(p.NoiseSigma(), p.Spec().SlotCount), commonKey: drawGaussian(4.6, p.BodyScheme().GetCommonKeyLength()),
 	}
 	trained := update.Update{Values: drawFloats("update", p.Spec().Dimension, 1.0/1024)}
 	e.values, e.weight = update.Quantize(trained, f.round.Task.Policy.Recipe, f.bundle.Step, p.ClipNorm(), p.CoordinateBound())
 	for range p.Spec().SlotCount {
-		e.keys = append(e.keys, drawGaussian(4.6, keyLength))
+		e.keys = append(e.keys, drawGaussian(4.6, p.BodyScheme().GetSlotKeyLength()))
 		e.noisedValues = append(e.noisedValues, drawGaussian(p.NoiseSigma(), p.Spec().Dimension))
 	}
 	e.noisedCounts[e.slot] += int32(e.weight * p.ClipNorm())
@@ -50,8 +50,8 @@ func (f *fixture) checkDecryption(t *testing.T) {
 	sum := p.NewSum()
 	requireNoError(t, sum.Add(e.ciphertext))
 	totals := f.committee.DecryptSlots(t, sum, slices.Repeat([]bool{true}, p.Spec().SlotCount))
-	if !slices.EqualFunc(totals, e.noisedValues, slices.Equal) {
-		t.Error("the reference ciphertext does not decrypt to its noised values")
+	if !slices.EqualFunc(totals, e.roundedValues, slices.Equal) {
+		t.Error("the reference ciphertext does not decrypt to its rounded values")
 	}
 	if actual := hashCoefficients(e.c1); !bytes.Equal(actual, f.record.HeaderHash[:]) {
 		t.Errorf("reference header hash is %x, the product's is %x", actual, f.record.HeaderHash)
@@ -61,7 +61,7 @@ func (f *fixture) checkDecryption(t *testing.T) {
 	// counts of the rest of the roster.
 	counts := make([]int32, p.Spec().SlotCount)
 	counts[e.slot] = int32((rosterSize - 1) * p.ClipNorm())
-	filler := &encryption{u: e.u, e0: e.e0, e1: e.e1, keys: e.keys, noisedValues: e.noisedValues, noisedCounts: counts}
+	filler := &encryption{u: e.u, e0: e.e0, e1: e.e1, commonKey: e.commonKey, keys: e.keys, noisedValues: e.noisedValues, noisedCounts: counts}
 	newReference(p).encrypt(filler, f.committee.EncodedPublicKey)
 	requireNoError(t, sum.Add(filler.ciphertext))
 	gate, err := keyshare.DecodeGate(p, sum.Header(), rosterSize, f.committee.GateShares(t, sum.Header()))
@@ -93,10 +93,13 @@ func (f *fixture) generateEncryption(t *testing.T) object {
 	return object{
 		"spec": p.Spec(), "parameters": describeParameters(p), "public_key": f.committee.EncodedPublicKey,
 		"contribution": object{"slot": e.slot, "weight": e.weight, "values": e.values},
-		"inputs":       object{"u": e.u, "e0": e.e0, "e1": e.e1, "keys": e.keys, "noised_values": e.noisedValues, "noised_counts": e.noisedCounts},
+		"inputs": object{
+			"u": e.u, "e0": e.e0, "e1": e.e1, "common_key": e.commonKey, "keys": e.keys, "noised_values": e.noisedValues, "noised_counts": e.noisedCounts,
+		},
 		"intermediate": object{
 			"b": summarizeVector(e.b), "c1": summarizeVector(e.c1), "mask": summarizeVector(e.mask), "counts": mapValues(e.counts, (*big.Int).String),
 			"key_message": mapValues(e.keyMessages, summarizeVector), "key_c0": mapValues(e.keyC0, summarizeVector), "body": mapValues(e.body, summarizeVector),
+			"common_c0": summarizeVector(e.commonC0), "rounded_values": mapValues(e.roundedValues, summarizeVector),
 		},
 		"header_hash": f.record.HeaderHash, "ciphertext": e.ciphertext, "ciphertext_hash": f.record.CiphertextHash,
 		"malformed_ciphertexts": malformed,
@@ -107,7 +110,8 @@ func describeParameters(p *lattice.Parameters) object {
 	header := p.HeaderScheme()
 	return object{
 		"min_contributor_count": p.MinContributorCount(), "coordinate_bound": p.CoordinateBound(), "clip_norm": p.ClipNorm(),
-		"noise_sigma": p.NoiseSigma(), "body_bits": p.BodyScheme().Format.Width(),
+		"noise_sigma": p.NoiseSigma(), "value_sigma": p.GetValueSigma(), "body_bits": p.BodyScheme().ModulusBits, "dropped_bits": p.BodyScheme().DroppedBits,
+		"common_length": header.CommonLength(), "extra_bits": header.ExtraDroppedBits, "coarse_scale": header.CoarseScale,
 		"lane_count": header.LaneCount, "lane_radix": int(header.LaneRadix), "slot_length": header.SlotLength(), "header_sigma": header.NoiseSigma,
 		"modulus_bits": header.ModulusBits, "c0_bits": header.C0Bits, "message_scale": header.MessageScale,
 		"p0": header.Primes[0], "p1": header.Primes[1],
@@ -118,31 +122,37 @@ func describeParameters(p *lattice.Parameters) object {
 func (f *fixture) generateParameters(t *testing.T) object {
 	var cases []object
 	for _, c := range []struct {
-		name                                                            string
-		slotCount, dimension, rosterSize, maxRosterSize, stolenKeyBound int
-		noiseMultiplier, minUploadFraction                              float64
-		cause                                                           string // empty if valid
+		name                                                                           string
+		slotCount, dimension, minRosterSize, rosterSize, maxRosterSize, stolenKeyBound int
+		noiseMultiplier, minUploadFraction                                             float64
+		cause                                                                          string // empty if valid
 	}{
-		{"one slot, equal prime widths", 1, 300, 300, 300, 0, 15.7, 0.7, ""},
-		{"small fleet", 8, 4100, 4000, 4000, 0, 15.7, 0.7, ""},
-		{"reference", 8, 4100, 40_000, 50_000, 500, 15.7, 0.7, ""},
-		{"reference, at check-in", 8, 4100, 50_000, 50_000, 500, 15.7, 0.7, ""},
-		{"coordinate_bound above 8", 8, 4100, 300_000, 300_000, 2400, 15.7, 0.7, ""},
-		{"body_bits at its limit", 8, 4100, 3_000_000, 4_000_000, 0, 15.7, 0.7, ""},
-		{"three lanes", 12, 4100, 4000, 4000, 30, 15.7, 0.7, ""},
-		{"four lanes", 16, 1000, 400, 600, 1, 15.7, 0.7, ""},
-		{"large model", 8, 45_000, 50_000, 50_000, 280, 15.7, 0.7, ""},
-		{"counts set message_range", 2, 100_000, 1000, 1000, 0, 400, 0.5, ""},
-		{"inexact product in min_contributor_count", 2, 1000, 100, 100, 0, 15.7, 0.07, ""},
-		{"no honest contributor", 8, 4100, 1000, 1000, 700, 15.7, 0.7, "no honest contributor"},
-		{"no feasible header", 16, 4100, 50_000, 50_000, 0, 15.7, 0.7, "does not fit a header"},
-		{"body modulus too large", 8, 4100, 1000, 1000, 0, 1e6, 0.7, "body modulus"},
-		{"too many slots", 17, 4100, 1000, 1000, 0, 15.7, 0.7, "SlotCount"},
+		{"one slot, equal prime widths", 1, 300, 300, 300, 300, 0, 15.7, 0.7, ""},
+		{"small fleet", 8, 4100, 4000, 4000, 4000, 0, 15.7, 0.7, ""},
+		{"reference", 8, 4100, 40_000, 40_000, 50_000, 500, 15.7, 0.7, ""},
+		{"reference, at check-in", 8, 4100, 40_000, 50_000, 50_000, 500, 15.7, 0.7, ""},
+		{"just enough noise for a common key", 8, 4100, 1250, 40_000, 50_000, 50, 15.7, 0.7, ""},
+		{"too little noise for a common key", 8, 4100, 1200, 40_000, 50_000, 50, 15.7, 0.7, ""},
+		{"extra_bits of 2", 8, 4100, 100_000, 100_000, 120_000, 1200, 15.7, 0.7, ""},
+		{"extra_bits of 1", 8, 500, 200_000, 200_000, 200_000, 3500, 200, 1, ""},
+		{"no feasible coarse_scale", 3, 20_000, 300, 300, 300, 0, 400, 0.7, ""},
+		{"too many blocks for a common key", 8, 8193, 4000, 4000, 4000, 30, 15.7, 0.7, ""},
+		{"coordinate_bound above 8", 8, 4100, 300_000, 300_000, 300_000, 2400, 15.7, 0.7, ""},
+		{"body_bits at its limit", 8, 4100, 3_000_000, 3_000_000, 4_000_000, 0, 15.7, 0.7, ""},
+		{"three lanes", 12, 4100, 4000, 4000, 4000, 30, 15.7, 0.7, ""},
+		{"four lanes", 16, 1000, 400, 400, 600, 1, 15.7, 0.7, ""},
+		{"large model", 8, 45_000, 50_000, 50_000, 50_000, 280, 15.7, 0.7, ""},
+		{"counts set message_range", 2, 100_000, 1000, 1000, 1000, 0, 400, 0.5, ""},
+		{"inexact product in min_contributor_count", 2, 1000, 100, 100, 100, 0, 15.7, 0.07, ""},
+		{"no honest contributor", 8, 4100, 1000, 1000, 1000, 700, 15.7, 0.7, "no honest contributor"},
+		{"no feasible header", 16, 4100, 50_000, 50_000, 50_000, 0, 15.7, 0.7, "does not fit a header"},
+		{"body modulus too large", 8, 4100, 1000, 1000, 1000, 0, 1e6, 0.7, "body modulus"},
+		{"too many slots", 17, 4100, 1000, 1000, 1000, 0, 15.7, 0.7, "SlotCount"},
 	} {
 		spec := lattice.Spec{
 			Seed: f.parameters.Spec().Seed, SlotCount: c.slotCount, Dimension: c.dimension, RosterSize: c.rosterSize, MaxRosterSize: c.maxRosterSize,
 			StolenKeyBound: c.stolenKeyBound, NoiseMultiplier: c.noiseMultiplier, MinUploadFraction: c.minUploadFraction,
-			DishonestUploadBound: c.stolenKeyBound, DishonestDealBound: lattice.Threshold - 1,
+			DishonestUploadBound: c.stolenKeyBound, DishonestDealBound: lattice.Threshold - 1, IsCompact: true, MinRosterSize: c.minRosterSize,
 		}
 		p, err := lattice.Derive(spec)
 		if c.cause != "" {
@@ -188,7 +198,9 @@ func (f *fixture) generatePrimitives(t *testing.T) object {
 		"packing": packings, "generators": generators, "header_hashes": hashes,
 		"polynomials": object{
 			"seed": r.Spec().Seed, "p0": primes[0], "p1": primes[1], "body_bits": r.bodyBits, "dimension": r.Spec().Dimension,
-			"a_mod_p0": summarizeVector(r.a[0]), "a_mod_p1": summarizeVector(r.a[1]), "a_j": mapValues(r.bodyPolynomials, summarizeVector),
+			"a_mod_p0": summarizeVector(r.a[0]), "a_mod_p1": summarizeVector(r.a[1]),
+			"slot_count": r.Spec().SlotCount, "common_length": r.HeaderScheme().CommonLength(),
+			"a_j": mapValues(slices.Concat(r.bodyPolynomials...), summarizeVector),
 		},
 	}
 }

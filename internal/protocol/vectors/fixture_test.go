@@ -69,9 +69,10 @@ func drawFloats(name string, count int, step float32) []float32 {
 
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{authority: identity.NewSigner(deriveSeed("authority", 0)), receiptSigner: identity.NewSigner(deriveSeed("receipt", 0))}
-	// Not the default recipe, whose tuning is no format change. The dimension spans two body blocks.
+	// Not the default recipe, whose tuning is no format change. The dimension spans two body blocks,
+	// and three slots are the fewest that have a common key.
 	schedule := recipe.Recipe{
-		SlotCount: 2, RoundCount: 20, SharedRoundCount: 6, HiddenCount: 9, ContextCount: 65,
+		SlotCount: 3, RoundCount: 20, SharedRoundCount: 6, HiddenCount: 9, ContextCount: 65,
 		SharedRate: 0.04, GroupRate: 0.02, LocalRate: 0.1,
 	}
 	task := &policy.Task{

@@ -115,6 +115,7 @@ type referenceProof struct {
 	blocks                                             []block
 	countBits                                          []linearTerm
 	valueStarts, remainderStarts, keyStarts            []int // by slot
+	commonStart                                        int
 	uStart, e1Start, rStart, bitStart, countStart      int
 	roundedKey, c0                                     []*big.Int // b', and c0 from index 16 on
 	residuals                                          []affineForm
@@ -137,13 +138,21 @@ type block struct {
 
 func countLevels(modulusBits int) int { return 1 + int(math.Ceil(float64(max(modulusBits-26, 0))/25)) }
 
+func (r *referenceProof) getC1Variance() float64 {
+	return 31.74 + float64(64*(int(1)<<(2*r.extraBits)-1)/3)
+}
+
 func (r *referenceProof) deriveMaskParameters() {
-	header, slotCount, sigma, clipNorm := r.HeaderScheme(), float64(r.Spec().SlotCount), r.NoiseSigma(), float64(r.ClipNorm())
+	header, slotCount, sigma, clipNorm := r.HeaderScheme(), float64(r.Spec().SlotCount), r.GetValueSigma(), float64(r.ClipNorm())
 	lq, lc := float64(countLevels(header.ModulusBits)), float64(countLevels(header.C0Bits+8))
-	values := float64(slotCount * float64(r.Spec().Dimension) * (float64(1.25*(sigma*sigma)) + 1791.5466666666666))
+	keyTerm, keyCount := 1791.5466666666666, slotCount*1016
+	if r.hasCommonKey {
+		keyTerm, keyCount = 2242.96, 1016+slotCount*256
+	}
+	values := float64(slotCount * float64(r.Spec().Dimension) * (float64(1.25*(sigma*sigma)) + keyTerm))
 	update := float64(clipNorm * clipNorm * (1.25 + lc/4))
-	keys := float64(slotCount * 1016 * 21.16 * (1 + lc/4))
-	first := 4096 * (32.74 + float64(lq*235.49055555555555))
+	keys := float64(keyCount * 21.16 * (1 + lc/4))
+	first := 4096 * (1 + r.getC1Variance() + float64(lq*(227.55555555555554+r.getC1Variance()/4)))
 	second := 4096 * (5688.888888888889 + float64(lc*1649.7777777777778))
 	bound, acceptance := math.Ceil(10*math.Sqrt((values+update+keys+first+second)/2)), 1.0
 	for range projectionCount {
@@ -161,11 +170,19 @@ func centerValue(value, modulus *big.Int) int32 {
 	return int32(shifted.Sub(shifted.Mod(shifted, modulus), half).Int64())
 }
 
+// getScale returns the multiplier of the message in r.c0[index].
+func (r *referenceProof) getScale(index int) int64 {
+	if index >= len(r.keys) && index < len(r.counts) {
+		return r.HeaderScheme().CoarseScale
+	}
+	return r.HeaderScheme().MessageScale
+}
+
 // computeErrorTerms returns E1 and r.
 func (r *referenceProof) computeErrorTerms() (e1, errors []int32) {
 	header := r.HeaderScheme()
 	for index, product := range r.computeSample(r.a, r.u, make([]int32, headerDegree)) {
-		e1 = append(e1, centerValue(product.Sub(new(big.Int).Lsh(r.c1[index], 4), product), r.q))
+		e1 = append(e1, centerValue(product.Sub(new(big.Int).Lsh(r.c1[index], uint(4+r.extraBits)), product), r.q))
 	}
 	modulus := getPowerOfTwo(header.C0Bits + 8)
 	r.roundedKey = mapValues(r.b, func(b *big.Int) *big.Int {
@@ -174,10 +191,10 @@ func (r *referenceProof) computeErrorTerms() (e1, errors []int32) {
 	})
 	lowProduct := multiplyNegacyclic(mapValues(reduceValues(r.roundedKey, getPowerOfTwo(40)), (*big.Int).Int64), r.u)
 	highProduct := multiplyNegacyclic(mapValues(r.roundedKey, func(b *big.Int) int64 { return new(big.Int).Rsh(b, 40).Int64() }), r.u)
-	r.c0, errors = slices.Concat(r.counts, slices.Concat(r.keyC0...)), slices.Clone(r.e0[:canaryCount])
-	messages := slices.Concat(mapValues(r.noisedCounts, func(count int32) int64 { return int64(count) }), slices.Concat(r.keyMessages...))
-	for index, message := range messages {
-		value := new(big.Int).Sub(r.c0[index], big.NewInt(message*header.MessageScale))
+	r.c0, errors = slices.Concat(r.counts, r.commonC0, slices.Concat(r.keyC0...)), slices.Clone(r.e0[:canaryCount])
+	counts := slices.Repeat(r.noisedCounts, len(r.counts)/len(r.keys))
+	for index, message := range slices.Concat(widenValues(counts), widenValues(r.commonKey), slices.Concat(r.keyMessages...)) {
+		value := new(big.Int).Sub(r.c0[index], big.NewInt(message*r.getScale(index)))
 		value.Lsh(value, 8).Sub(value, big.NewInt(lowProduct[canaryCount+index]))
 		errors = append(errors, centerValue(value.Sub(value, new(big.Int).Lsh(big.NewInt(highProduct[canaryCount+index]), 40)), modulus))
 	}
@@ -207,7 +224,7 @@ func (r *referenceProof) appendBits(value, maximum int) linearTerm {
 }
 
 func (r *referenceProof) buildWitness() {
-	sigma, clipNorm, whole := r.NoiseSigma(), float64(r.ClipNorm()), r.Spec().Dimension/rowLength*rowLength
+	sigma, clipNorm, whole := r.GetValueSigma(), float64(r.ClipNorm()), r.Spec().Dimension/rowLength*rowLength
 	boundNorm := func(n int, variance float64) int {
 		return int(math.Ceil(variance * (float64(n) + float64(8.5*math.Sqrt(2*float64(n))) + 72.25)))
 	}
@@ -215,18 +232,29 @@ func (r *referenceProof) buildWitness() {
 		return boundNorm(n, sigma*sigma) + int(math.Ceil(clipNorm*(clipNorm+float64(17*sigma))))
 	}
 	var remainders []int32
-	for _, values := range r.noisedValues {
+	for _, values := range r.roundedValues {
 		r.valueStarts = append(r.valueStarts, r.appendBlock(values[:whole], boundValues(whole)))
 		r.remainderStarts = append(r.remainderStarts, len(r.noisedValues)*whole+len(remainders))
 		remainders = append(remainders, values[whole:]...)
 	}
 	r.appendBlock(remainders, boundValues(len(remainders)))
-	for _, key := range r.keys {
-		r.keyStarts = append(r.keyStarts, r.appendBlock(key[:rowLength], boundNorm(rowLength, 21.16)))
-		r.appendBlock(key[rowLength:], boundNorm(rowLength, 21.16))
+	appendKeyRows := func(values []int32) (start int) {
+		start = len(r.entries)
+		for row := range slices.Chunk(values, rowLength) {
+			r.appendBlock(row, boundNorm(rowLength, 21.16))
+		}
+		return start
+	}
+	if r.commonStart = appendKeyRows(r.commonKey); r.hasCommonKey {
+		start := appendKeyRows(slices.Concat(r.keys...))
+		for slot, key := range r.keys {
+			r.keyStarts = append(r.keyStarts, start+slot*len(key))
+		}
+	} else {
+		r.keyStarts = mapValues(r.keys, appendKeyRows)
 	}
 	e1, errors := r.computeErrorTerms()
-	r.uStart, r.e1Start = r.appendBlock(r.u, 3003), r.appendBlock(e1, boundNorm(headerDegree, 31.74))
+	r.uStart, r.e1Start = r.appendBlock(r.u, 3003), r.appendBlock(e1, boundNorm(headerDegree, r.getC1Variance()))
 	r.rStart = len(r.entries)
 	for row := range slices.Chunk(errors, rowLength) {
 		r.appendBlock(row, boundNorm(rowLength, 5688.888888888889))
@@ -237,7 +265,7 @@ func (r *referenceProof) buildWitness() {
 		values := r.entries[b.start:b.end]
 		r.blocks[index].slackBits = r.appendBits(b.bound-int(sumProducts(values, values)), b.bound)
 	}
-	margin := int(math.Ceil(8.5 * sigma))
+	margin := int(math.Ceil(8.5 * r.NoiseSigma()))
 	for _, count := range r.noisedCounts {
 		r.countBits = append(r.countBits, r.appendBits(int(count)+margin, r.ClipNorm()+2*margin))
 	}
@@ -303,7 +331,7 @@ func (r *referenceProof) buildResiduals() {
 		scale        int64
 		errorStart   int
 	}{
-		{r.computeSample(r.a, []int32{1}, make([]int32, headerDegree)), r.c1, 16, r.e1Start},
+		{r.computeSample(r.a, []int32{1}, make([]int32, headerDegree)), r.c1, 16 << r.extraBits, r.e1Start},
 		{r.b, r.mask[:canaryCount], 1, r.rStart},
 	} {
 		for level := range countLevels(header.ModulusBits) {
@@ -319,11 +347,14 @@ func (r *referenceProof) buildResiduals() {
 		getProduct := l.liftProduct(r.roundedKey, r.uStart, headerDegree)
 		for index, value := range r.c0 {
 			terms := []linearTerm{getProduct(canaryCount + index), l.newTerm(r.rStart+canaryCount+index, one)}
-			scale := new(big.Int).Lsh(big.NewInt(header.MessageScale), 8)
-			if offset := index - len(r.keys); offset < 0 {
-				terms = append(terms, l.newTerm(r.countStart+index, scale))
-			} else {
-				for k := offset % header.SlotLength(); k < keyLength; k += header.SlotLength() {
+			scale := new(big.Int).Lsh(big.NewInt(r.getScale(index)), 8)
+			switch offset := index - len(r.counts) - len(r.commonKey); {
+			case index < len(r.counts):
+				terms = append(terms, l.newTerm(r.countStart+index%len(r.keys), scale))
+			case offset < 0:
+				terms = append(terms, l.newTerm(r.commonStart+index-len(r.counts), scale))
+			default:
+				for k := offset % header.SlotLength(); k < len(r.keys[0]); k += header.SlotLength() {
 					terms = append(terms, l.newTerm(r.keyStarts[offset/header.SlotLength()]+k, scale))
 					scale.Mul(scale, big.NewInt(header.LaneRadix))
 				}
@@ -331,18 +362,28 @@ func (r *referenceProof) buildResiduals() {
 			addResidual(l.liftValue(256, value), terms...)
 		}
 	}
+	r.buildBodyResiduals()
+}
+
+func (r *referenceProof) buildBodyResiduals() {
 	l, whole := lifter{getPowerOfTwo(r.bodyBits), 0}, r.Spec().Dimension/rowLength*rowLength
 	for slot, body := range r.body {
 		var getProduct func(int) linearTerm
 		for i, value := range body {
 			if i%bodyDegree == 0 {
-				getProduct = l.liftProduct(mapValues(r.bodyPolynomials[i/bodyDegree], big.NewInt), r.keyStarts[slot], keyLength)
+				getProduct = l.liftProduct(mapValues(r.bodyPolynomials[slot][i/bodyDegree], big.NewInt), 0, bodyDegree)
 			}
 			entry := r.valueStarts[slot] + i
 			if i >= whole {
 				entry = r.remainderStarts[slot] + i - whole
 			}
-			addResidual(l.liftValue(1, value), getProduct(i%bodyDegree), l.newTerm(entry, one))
+			coefficients := getProduct(i % bodyDegree).coefficients
+			terms := []linearTerm{{r.keyStarts[slot], coefficients[:keyLength]}}
+			if r.hasCommonKey {
+				strided := mapValues(slices.Collect(slices.Chunk(coefficients, slotKeyStride)), func(chunk []uint64) uint64 { return chunk[0] })
+				terms = []linearTerm{{r.commonStart, coefficients[:keyLength]}, {r.keyStarts[slot], strided}}
+			}
+			r.residuals = append(r.residuals, affineForm{append(terms, l.newTerm(entry, big.NewInt(1))), l.liftValue(1<<r.droppedBits, value)})
 		}
 	}
 }

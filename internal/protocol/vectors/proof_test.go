@@ -35,9 +35,13 @@ func (f *fixture) newReferenceProof() *referenceProof {
 // checkProductProver expects the reference's messages from the product, with the same randomness.
 // That covers the random values on which only zero knowledge depends.
 func (r *referenceProof) checkProductProver(t *testing.T, statement *validity.Statement) {
+	padKey := func(key []int32) (padded [keyLength]int32) {
+		copy(padded[:], key)
+		return padded
+	}
 	upload := &validitytest.Upload{
-		Statement: statement, Ciphertext: r.ciphertext, Noised: &encrypt.Noised{Values: r.noisedValues, Counts: r.noisedCounts},
-		Opening: &encrypt.Opening{U: [headerDegree]int32(r.u), Keys: mapValues(r.keys, func(key []int32) [keyLength]int32 { return [keyLength]int32(key) })},
+		Statement: statement, Ciphertext: r.ciphertext, Noised: &encrypt.Noised{Values: r.roundedValues, Counts: r.noisedCounts},
+		Opening: &encrypt.Opening{U: [headerDegree]int32(r.u), CommonKey: padKey(r.commonKey), Keys: mapValues(r.keys, padKey)},
 	}
 	prover, err := validitytest.NewProver(upload, r.Binding, validitytest.Strategy{KeepsTrueF: true, Randomness: &r.randomness})
 	requireNoError(t, err)

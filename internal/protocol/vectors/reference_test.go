@@ -19,10 +19,11 @@ import (
 // product and shares none of its arithmetic.
 
 const (
-	headerDegree = 4096
-	bodyDegree   = 1024
-	keyLength    = 1016
-	canaryCount  = 16
+	headerDegree  = 4096
+	bodyDegree    = 1024
+	keyLength     = 1016
+	canaryCount   = 16
+	slotKeyStride = 4
 )
 
 func getPowerOfTwo(exponent int) *big.Int { return new(big.Int).Lsh(big.NewInt(1), uint(exponent)) }
@@ -128,24 +129,35 @@ func hashCoefficients(coefficients []*big.Int) []byte {
 // reference holds the modulus and the public polynomials of one parameter set.
 type reference struct {
 	*lattice.Parameters
-	primes          [2]*big.Int
-	q               *big.Int
-	bodyBits        int
-	a               [2][]int64 // by prime
-	bodyPolynomials [][]int64
+	primes                           [2]*big.Int
+	q                                *big.Int
+	bodyBits, droppedBits, extraBits int
+	hasCommonKey                     bool
+	a                                [2][]int64  // by prime
+	bodyPolynomials                  [][][]int64 // by slot and block
 }
 
 func newReference(p *lattice.Parameters) *reference {
-	r := &reference{Parameters: p, bodyBits: p.BodyScheme().Format.Width()}
+	r := &reference{
+		Parameters: p, bodyBits: p.BodyScheme().ModulusBits, droppedBits: p.BodyScheme().DroppedBits,
+		extraBits: p.HeaderScheme().ExtraDroppedBits, hasCommonKey: p.HeaderScheme().CommonLength() > 0,
+	}
 	drawUniform := newUniformSampler("lattice header polynomial", p.Spec().Seed)
 	for index, prime := range p.HeaderScheme().Primes {
 		r.primes[index], r.a[index] = big.NewInt(int64(prime)), drawUniform(headerDegree, int64(prime))
 	}
 	r.q = new(big.Int).Mul(r.primes[0], r.primes[1])
 	drawUniform = newUniformSampler("lattice body polynomials", p.Spec().Seed)
-	for len(r.bodyPolynomials)*bodyDegree < p.Spec().Dimension {
-		center := func(value int64) int64 { return value - 1<<(r.bodyBits-1) }
-		r.bodyPolynomials = append(r.bodyPolynomials, mapValues(drawUniform(bodyDegree, 1<<r.bodyBits), center))
+	var polynomials [][]int64
+	for range p.Spec().SlotCount {
+		if r.hasCommonKey {
+			polynomials = nil
+		}
+		for len(polynomials)*bodyDegree < p.Spec().Dimension {
+			center := func(value int64) int64 { return value - 1<<(r.bodyBits-1) }
+			polynomials = append(polynomials, mapValues(drawUniform(bodyDegree, 1<<r.bodyBits), center))
+		}
+		r.bodyPolynomials = append(r.bodyPolynomials, polynomials)
 	}
 	return r
 }
@@ -166,50 +178,67 @@ func (r *reference) computeSample(factor [2][]int64, u, e []int32) []*big.Int {
 
 // encryption is the input, the intermediate values and the result of one encryption.
 type encryption struct {
-	slot, weight       int
-	values             []int32
-	u, e0, e1          []int32
-	keys, noisedValues [][]int32
-	noisedCounts       []int32
+	slot, weight         int
+	values               []int32
+	u, e0, e1, commonKey []int32
+	keys, noisedValues   [][]int32
+	noisedCounts         []int32
 
-	b, c1, mask []*big.Int
-	counts      []*big.Int
-	keyMessages [][]int64
-	keyC0, body [][]*big.Int
-	ciphertext  []byte
+	b, c1, mask      []*big.Int
+	counts, commonC0 []*big.Int
+	roundedValues    [][]int32
+	keyMessages      [][]int64
+	keyC0, body      [][]*big.Int
+	ciphertext       []byte
+}
+
+// shiftRounded returns value / 2^bitCount, rounded to the nearest integer with ties to even. bitCount is positive.
+func shiftRounded(value *big.Int, bitCount int) *big.Int {
+	rounded := new(big.Int).Add(value, big.NewInt(1<<(bitCount-1)-1+int64(value.Bit(bitCount))))
+	return rounded.Rsh(rounded, uint(bitCount))
+}
+
+func widenValues(values []int32) []int64 {
+	return mapValues(values, func(value int32) int64 { return int64(value) })
 }
 
 func (r *reference) encrypt(e *encryption, publicKey []byte) {
 	header := r.HeaderScheme()
 	e.c1 = mapValues(r.computeSample(r.a, e.u, e.e1), func(x *big.Int) *big.Int {
-		rounded := new(big.Int).Add(x, big.NewInt(7+int64(x.Bit(4)))) // ties to even
-		return rounded.Rsh(rounded, 4)
+		return shiftRounded(x, 4+r.extraBits)
 	})
-	e.b = reduceValues(mapValues(unpackWideValues(publicKey[1:], header.ModulusBits-9), func(x *big.Int) *big.Int { return x.Lsh(x, 9) }), r.q)
+	e.b = reduceValues(mapValues(unpackWideValues(publicKey[1:], header.ModulusBits-9-r.extraBits), func(x *big.Int) *big.Int {
+		return x.Lsh(x, uint(9+r.extraBits))
+	}), r.q)
 	getResidues := func(prime *big.Int) []int64 { return mapValues(reduceValues(e.b, prime), (*big.Int).Int64) }
 	e.mask = r.computeSample([2][]int64{getResidues(r.primes[0]), getResidues(r.primes[1])}, e.u, e.e0)
 
-	e.ciphertext = append([]byte{1}, packWideValues(e.c1, header.ModulusBits-4)...)
+	e.ciphertext = append([]byte{1}, packWideValues(e.c1, header.ModulusBits-4-r.extraBits)...)
 	for _, prime := range r.primes {
 		e.ciphertext = append(e.ciphertext, packValues(reduceValues(e.mask[:canaryCount], prime), prime.BitLen())...)
 	}
-	e.counts = r.encodeMessage(e.mask[canaryCount:], mapValues(e.noisedCounts, func(count int32) int64 { return int64(count) }))
-	e.ciphertext = append(e.ciphertext, packValues(e.counts, header.C0Bits)...)
+	e.counts = r.encodeMessage(e.mask[canaryCount:], widenValues(e.noisedCounts), header.MessageScale)
+	if r.hasCommonKey {
+		e.counts = append(e.counts, r.encodeMessage(e.mask[canaryCount+len(e.counts):], widenValues(e.noisedCounts), header.CoarseScale)...)
+	}
+	e.commonC0 = r.encodeMessage(e.mask[canaryCount+len(e.counts):], widenValues(e.commonKey), header.MessageScale)
+	e.ciphertext = slices.Concat(e.ciphertext, packValues(e.counts, header.C0Bits), packValues(e.commonC0, header.C0Bits))
 	for slot, key := range e.keys {
 		message := r.packKey(key)
-		keyC0 := r.encodeMessage(e.mask[canaryCount+len(e.keys)+slot*len(message):], message)
-		body := r.encryptBody(key, e.noisedValues[slot])
-		e.keyMessages, e.keyC0, e.body = append(e.keyMessages, message), append(e.keyC0, keyC0), append(e.body, body)
-		e.ciphertext = slices.Concat(e.ciphertext, packValues(keyC0, header.C0Bits), packValues(body, r.bodyBits))
+		keyC0 := r.encodeMessage(e.mask[canaryCount+len(e.counts)+len(e.commonC0)+slot*len(message):], message, header.MessageScale)
+		body, roundedValues := r.encryptBody(e, slot)
+		e.keyMessages, e.keyC0 = append(e.keyMessages, message), append(e.keyC0, keyC0)
+		e.body, e.roundedValues = append(e.body, body), append(e.roundedValues, roundedValues)
+		e.ciphertext = slices.Concat(e.ciphertext, packValues(keyC0, header.C0Bits), packValues(body, r.bodyBits-r.droppedBits))
 	}
 }
 
-func (r *reference) encodeMessage(mask []*big.Int, message []int64) []*big.Int {
+func (r *reference) encodeMessage(mask []*big.Int, message []int64, scale int64) []*big.Int {
 	header, c0 := r.HeaderScheme(), make([]*big.Int, len(message))
 	for index, value := range message {
 		rounded := new(big.Int).Lsh(mask[index], uint(header.C0Bits))
 		rounded.Add(rounded, new(big.Int).Rsh(r.q, 1)).Div(rounded, r.q)
-		c0[index] = rounded.Add(rounded, big.NewInt(value*header.MessageScale))
+		c0[index] = rounded.Add(rounded, big.NewInt(value*scale))
 	}
 	return reduceValues(c0, getPowerOfTwo(header.C0Bits))
 }
@@ -226,14 +255,22 @@ func (r *reference) packKey(key []int32) []int64 {
 	return message
 }
 
-func (r *reference) encryptBody(key, noisedValues []int32) []*big.Int {
+func (r *reference) encryptBody(e *encryption, slot int) (body []*big.Int, roundedValues []int32) {
+	key := e.keys[slot]
+	if r.hasCommonKey {
+		key = make([]int32, bodyDegree)
+		copy(key, e.commonKey)
+		for index, value := range e.keys[slot] {
+			key[slotKeyStride*index] += value
+		}
+	}
 	var mask []int64
-	for _, polynomial := range r.bodyPolynomials {
+	for _, polynomial := range r.bodyPolynomials[slot] {
 		mask = append(mask, multiplyNegacyclic(polynomial, key)...)
 	}
-	body := make([]*big.Int, len(noisedValues))
-	for index, value := range noisedValues {
-		body[index] = big.NewInt(mask[index] + int64(value))
+	for index, value := range e.noisedValues[slot] {
+		rounded := shiftRounded(big.NewInt(mask[index]+int64(value)), r.droppedBits)
+		body, roundedValues = append(body, rounded), append(roundedValues, int32(rounded.Int64()<<r.droppedBits-mask[index]))
 	}
-	return reduceValues(body, getPowerOfTwo(r.bodyBits))
+	return reduceValues(body, getPowerOfTwo(r.bodyBits-r.droppedBits)), roundedValues
 }

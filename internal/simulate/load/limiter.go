@@ -22,11 +22,12 @@ const (
 type uploadLimiter struct{ slots *semaphore.Weighted }
 
 func newUploadLimiter(parameters *lattice.Parameters, memoryLimit int64) *uploadLimiter {
-	// A meter holds its noised plaintext, its ciphertext and the stored copy of that. Its proof and the three
-	// copies of its witness are about twice the ciphertext. Between proof steps it keeps its Merkle leaves.
+	// A meter holds its noised plaintext before and after rounding, its ciphertext and the stored copy of that.
+	// Its proof and the three copies of its witness are about twice the ciphertext. Between proof steps it
+	// keeps its Merkle leaves.
 	const leavesSize = 192 << 10
 	spec := parameters.Spec()
-	size := int64(4*spec.SlotCount*spec.Dimension + 4*parameters.CiphertextSize() + leavesSize)
+	size := int64(8*spec.SlotCount*spec.Dimension + 4*parameters.CiphertextSize() + leavesSize)
 	return &uploadLimiter{semaphore.NewWeighted(max(memoryLimit/uploadMemoryDivisor/size, 1))}
 }
 

@@ -117,14 +117,14 @@ type MeterResult struct {
 
 // SlotSum is the sum of the receipted plaintexts of one slot.
 type SlotSum struct {
-	Noised    []int64
-	Count     int64   // noised
-	Quantized []int64 // the updates before noise, and the whole values of dishonest meters
+	Noised []int64
+	Count  int64   // noised
+	Noise  []int64 // the privacy noise of the honest meters, without the rounding errors of the body
 }
 
 // Add adds other to s. An empty sum is zero.
 func (s *SlotSum) Add(other SlotSum) {
-	s.Noised, s.Quantized = addVector(s.Noised, other.Noised), addVector(s.Quantized, other.Quantized)
+	s.Noised, s.Noise = addVector(s.Noised, other.Noised), addVector(s.Noise, other.Noise)
 	s.Count += other.Count
 }
 

@@ -121,6 +121,9 @@ func (r *recorder) recordContribution(s *session) {
 	for _, values := range noised.Values {
 		record.Noised = append(record.Noised, history.Project(values))
 	}
+	for _, values := range s.plaintext.unrounded.Values {
+		record.Unrounded = append(record.Unrounded, history.Project(values))
+	}
 	r.write(s, history.Record{Contribution: &record})
 	if s.isSample {
 		r.write(s, history.Record{Secrets: &history.Secrets{Quantized: contribution.Values, Noised: noised.Values}})

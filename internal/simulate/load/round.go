@@ -167,9 +167,13 @@ func (r *round) addPlaintext(plaintext *plaintext) {
 		sum.Noised = addVector(sum.Noised, plaintext.noised.Values[slot])
 		sum.Count += int64(plaintext.noised.Counts[slot])
 		if plaintext.isDishonest {
-			sum.Quantized = addVector(sum.Quantized, plaintext.noised.Values[slot])
-		} else if slot == plaintext.contribution.Slot {
-			sum.Quantized = addVector(sum.Quantized, plaintext.contribution.Values)
+			continue
+		}
+		sum.Noise = addVector(sum.Noise, plaintext.unrounded.Values[slot])
+		if slot == plaintext.contribution.Slot {
+			for index, value := range plaintext.contribution.Values {
+				sum.Noise[index] -= int64(value)
+			}
 		}
 	}
 }

@@ -45,7 +45,8 @@ type session struct {
 
 	// Only the goroutine that contributes uses these.
 	disk      disk
-	plaintext *plaintext // from encryption until the upload's outcome is known
+	plaintext *plaintext      // from encryption until the upload's outcome is known
+	unrounded *encrypt.Noised // of the encryption in progress
 	receipt   *protocol.Receipt
 	random    rand.PCG
 	uploadState
@@ -59,8 +60,9 @@ type session struct {
 type plaintext struct {
 	contribution encrypt.Contribution
 	noised       *encrypt.Noised
-	disk         disk // holds the upload, even if a fault has replaced the meter's disk since
-	isDishonest  bool // noised is not the contribution plus noise
+	unrounded    *encrypt.Noised // noised, without the rounding errors of the body and without any dishonest change
+	disk         disk            // holds the upload, even if a fault has replaced the meter's disk since
+	isDishonest  bool            // noised is not the contribution plus noise
 }
 
 func (s *session) updateResult(update func(*MeterResult)) {
@@ -143,6 +145,7 @@ func (s *session) newMeterConfig(storage store.Store, network client.Options) me
 		Compute:      s.runComputation,
 		Cache:        s.round.cache,
 		OnBundle:     s.checkBundle,
+		OnNoise:      func(unrounded *encrypt.Noised) { s.unrounded = unrounded },
 		OnEncrypt:    s.keepPlaintext,
 
 		EditDealSecrets: s.editDealSecrets,
@@ -194,7 +197,7 @@ func (s *session) keepPlaintext(_ protocol.RoundID, contribution encrypt.Contrib
 	if isDishonest {
 		contribution.Weight = 0
 	}
-	s.plaintext = &plaintext{contribution, noised, s.disk, isDishonest}
+	s.plaintext, s.unrounded = &plaintext{contribution, noised, s.unrounded, s.disk, isDishonest}, nil
 	s.round.recorder.recordContribution(s)
 	s.updateResult(func(result *MeterResult) {
 		if result.HasEncrypted {

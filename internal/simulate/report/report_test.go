@@ -74,7 +74,7 @@ func newFixture(t *testing.T) *fixture {
 	random, total, sum := rand.New(rand.NewPCG(1, 2)), control.Total{Count: 77}, load.SlotSum{Count: 77}
 	for index := range training.Dimension() {
 		value := int64(index) + int64(random.NormFloat64()*f.Policy.NoiseMultiplier*float64(parameters.ClipNorm()))
-		total.Values, sum.Noised, sum.Quantized = append(total.Values, int32(value)), append(sum.Noised, value), append(sum.Quantized, int64(index))
+		total.Values, sum.Noised, sum.Noise = append(total.Values, int32(value)), append(sum.Noised, value), append(sum.Noise, value-int64(index))
 	}
 	f.result.Sums = []load.SlotSum{sum, {}}
 	f.Evidence = Evidence{

@@ -289,7 +289,7 @@ func (c *roundCheck) checkTotals() {
 }
 
 func (c *roundCheck) checkTotal(index int, slot *Slot, total control.Total) {
-	expected := load.SlotSum{Noised: make([]int64, len(total.Values)), Quantized: make([]int64, len(total.Values))}
+	expected := load.SlotSum{Noised: make([]int64, len(total.Values)), Noise: make([]int64, len(total.Values))}
 	for _, result := range c.Loads {
 		expected.Add(result.Sums[index])
 	}
@@ -306,9 +306,8 @@ func (c *roundCheck) checkTotal(index int, slot *Slot, total control.Total) {
 	}
 	c.checkGroupSize(index, slot, parameters)
 	var sumOfSquares float64
-	for coordinate, value := range total.Values {
-		noise := float64(int64(value) - expected.Quantized[coordinate])
-		sumOfSquares += noise * noise
+	for _, noise := range expected.Noise { // the total's rounding errors would hide a deficit of noise
+		sumOfSquares += float64(noise) * float64(noise)
 	}
 	requiredSigma, sampleCount := c.Policy.NoiseMultiplier*float64(parameters.ClipNorm()), float64(len(total.Values))
 	slot.NoiseVarianceRatio = sumOfSquares / sampleCount / (requiredSigma * requiredSigma)

@@ -3,11 +3,11 @@
 import { checkRange } from "../errors.js";
 import { countBits } from "../packing.js";
 import {
+  computeExtraRounding,
   computeSquaredNormBound,
   computeValueBound,
   getBoundedLengths,
   HEADER_DEGREE,
-  KEY_LENGTH,
   ROW_LENGTH,
   type Parameters,
 } from "../parameters.js";
@@ -47,6 +47,7 @@ export interface Layout {
   boundedBlocks: BoundedBlock[];
   countBitFields: BitField[];
   getValueIndex: (slot: number, index: number) => number;
+  commonKeyOffset: number;
   keyOffsets: number[];
   uOffset: number;
   e1Offset: number;
@@ -63,13 +64,21 @@ export function countLevels(bitCount: number): number {
   return 1 + Math.ceil(Math.max(bitCount - 26, 0) / 25);
 }
 
+function computeC1Variance({ extraBits }: Parameters): number {
+  return 31.74 + 64 * computeExtraRounding(extraBits);
+}
+
 function computeProjectionBound(parameters: Parameters, sigma: number, clipNorm: number): number {
-  const { slotCount, dimension } = parameters;
+  const { slotCount, dimension, commonLength, slotKeyLength } = parameters;
+  const [keyTerm, c1Variance] = [
+    commonLength > 0 ? 2242.96 : 1791.5466666666666,
+    computeC1Variance(parameters),
+  ];
   const [lq, lc] = [countLevels(parameters.modulusBits), countLevels(parameters.c0Bits + 8)];
-  const values = slotCount * dimension * (1.25 * (sigma * sigma) + 1791.5466666666666);
+  const values = slotCount * dimension * (1.25 * (sigma * sigma) + keyTerm);
   const update = clipNorm * clipNorm * (1.25 + lc / 4);
-  const keys = slotCount * KEY_LENGTH * KEY_VARIANCE * (1 + lc / 4);
-  const first = HEADER_DEGREE * (32.74 + lq * 235.49055555555555);
+  const keys = (commonLength + slotCount * slotKeyLength) * KEY_VARIANCE * (1 + lc / 4);
+  const first = HEADER_DEGREE * (1 + c1Variance + lq * (227.55555555555554 + c1Variance / 4));
   const second = HEADER_DEGREE * (R_VARIANCE + lc * 1649.7777777777778);
   return Math.ceil(10 * Math.sqrt((values + update + keys + first + second) / 2));
 }
@@ -87,10 +96,10 @@ function countCandidates(projectionBound: number): number {
 
 /** Throws a ValidationError unless this roster, and so every larger one, has a proof. */
 export function checkProofExistence(parameters: Parameters): void {
-  const { noiseSigma, clipNorm, maxRosterSize, noiseMultiplier } = parameters;
+  const { valueSigma, clipNorm, maxRosterSize, noiseMultiplier } = parameters;
   const projectionBound = computeProjectionBound(
     parameters,
-    Math.max(noiseSigma, 9.6),
+    Math.max(valueSigma, 10),
     Math.max(clipNorm, (9.6 * Math.sqrt(maxRosterSize)) / noiseMultiplier),
   );
   checkRange("candidate_count of the proof", countCandidates(projectionBound), 1, MAX_CANDIDATE_COUNT);
@@ -98,9 +107,10 @@ export function checkProofExistence(parameters: Parameters): void {
 
 export function deriveLayout(parameters: Parameters): Layout {
   checkProofExistence(parameters);
-  const { slotCount, dimension, usedLength, noiseSigma, clipNorm } = parameters;
+  const { slotCount, dimension, usedLength, commonLength, slotKeyLength, noiseSigma, valueSigma, clipNorm } =
+    parameters;
   const [wholeLength, restLength] = getBoundedLengths(parameters);
-  const projectionBound = computeProjectionBound(parameters, noiseSigma, clipNorm);
+  const projectionBound = computeProjectionBound(parameters, valueSigma, clipNorm);
   const candidateCount = countCandidates(projectionBound);
   const countNoiseBound = Math.ceil(8.5 * noiseSigma);
 
@@ -129,9 +139,21 @@ export function deriveLayout(parameters: Parameters): Layout {
   const valueOffsets = mapSlots(() => appendBlocks(wholeLength, computeValueBound(parameters, wholeLength)));
   const restOffset = appendBlocks(restLength, computeValueBound(parameters, restLength));
   const keyBound = computeSquaredNormBound(ROW_LENGTH, KEY_VARIANCE);
-  const keyOffsets = mapSlots(() => appendBlocks(KEY_LENGTH, keyBound, ROW_LENGTH));
+  const appendKeyRows = (length: number) => appendBlocks(length, keyBound, ROW_LENGTH);
+  const commonKeyOffset = entryCount;
+  let keyOffsets: number[];
+  if (commonLength > 0) {
+    appendKeyRows(commonLength);
+    const firstOffset = appendKeyRows(slotCount * slotKeyLength);
+    keyOffsets = Array.from({ length: slotCount }, (_, slot) => firstOffset + slot * slotKeyLength);
+  } else {
+    keyOffsets = mapSlots(() => appendKeyRows(slotKeyLength));
+  }
   const uOffset = appendBlocks(HEADER_DEGREE, 3003);
-  const e1Offset = appendBlocks(HEADER_DEGREE, computeSquaredNormBound(HEADER_DEGREE, 31.74));
+  const e1Offset = appendBlocks(
+    HEADER_DEGREE,
+    computeSquaredNormBound(HEADER_DEGREE, computeC1Variance(parameters)),
+  );
   const rOffset = appendBlocks(usedLength, computeSquaredNormBound(ROW_LENGTH, R_VARIANCE), ROW_LENGTH);
   const bitsOffset = entryCount;
   const boundedBlocks = blocks.map(({ bound, ...range }) => ({ ...range, slack: appendBitField(bound) }));
@@ -148,6 +170,7 @@ export function deriveLayout(parameters: Parameters): Layout {
       index < wholeLength
         ? valueOffsets[slot] + index
         : restOffset + slot * (dimension - wholeLength) + index - wholeLength,
+    commonKeyOffset,
     keyOffsets,
     uOffset,
     e1Offset,

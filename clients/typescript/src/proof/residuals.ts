@@ -1,7 +1,8 @@
 // The residuals, an affine function of the entries (docs/wire/proof.md, "Residuals"). They are described
 // once, and the description gives both their values and their contribution to `linear`.
 import { mod } from "@noble/curves/abstract/modular.js";
-import { BODY_DEGREE, CANARY_COUNT, HEADER_DEGREE, KEY_LENGTH } from "../parameters.js";
+import { SLOT_KEY_STRIDE } from "../encryption.js";
+import { BODY_DEGREE, CANARY_COUNT, HEADER_DEGREE } from "../parameters.js";
 import { expandBodyPolynomials } from "../polynomials.js";
 import { addElements, MODULUS, multiplyElements, multiplyNegacyclic, subtractElements } from "./field.js";
 import { countLevels, type EntryRange } from "./layout.js";
@@ -9,10 +10,15 @@ import type { Statement } from "./statement.js";
 
 type Term = [entryIndex: number, coefficient: number];
 
+/** Coefficient `stride * k` of a secret polynomial gains entry `offset + k`. */
+interface SecretPart extends EntryRange {
+  stride: number;
+}
+
 /** Residual `i` is `(polynomial * secret)[firstIndex + i]`, plus `getTerms(i)`, minus `constants[i]`. */
 export interface ResidualGroup {
   polynomial: Float64Array;
-  secret: EntryRange;
+  secret: SecretPart[];
   firstIndex: number;
   getTerms: (index: number) => Term[];
   constants: Float64Array;
@@ -40,7 +46,9 @@ export function describeResiduals(statement: Statement): ResidualGroup[] {
   const listLevels = (bitCount: number) => Array.from({ length: countLevels(bitCount) }, (_, level) => level);
   const qLevels = listLevels(parameters.modulusBits);
   return [
-    ...qLevels.map((level) => describeSample(statement, level, a, layout.e1Offset, 16n, c1)),
+    ...qLevels.map((level) =>
+      describeSample(statement, level, a, layout.e1Offset, 16n << BigInt(parameters.extraBits), c1),
+    ),
     ...qLevels.map((level) => describeSample(statement, level, b, layout.rOffset, 1n, canaries)),
     ...listLevels(parameters.c0Bits + 8).map((level) => describeMessages(statement, level)),
     ...describeBodies(statement),
@@ -59,7 +67,7 @@ function describeSample(
   const unit = liftOne(q, level);
   return {
     polynomial: createLift(q, level)(polynomial),
-    secret: { offset: layout.uOffset, length: HEADER_DEGREE },
+    secret: [{ offset: layout.uOffset, length: HEADER_DEGREE, stride: 1 }],
     firstIndex: 0,
     getTerms: (index) => [[errorOffset + index, unit]],
     constants: createLift(q, level, scale)(sample),
@@ -69,24 +77,26 @@ function describeSample(
 /** Describes `c0`, which encrypts the counts and the keys. */
 function describeMessages(statement: Statement, level: number): ResidualGroup {
   const { parameters, layout, roundedModulus, roundedKey, c0 } = statement;
-  const { slotCount, slotLength, laneCount, laneRadix, messageScale } = parameters;
+  const { slotCount, countsLength, commonLength, slotLength, laneCount, laneRadix, messageScale } =
+    parameters;
+  const coarseWeight = liftOne(roundedModulus, level, 256n * parameters.coarseScale);
   const unit = liftOne(roundedModulus, level);
   const laneWeights = Array.from({ length: laneCount }, (_, lane) =>
     liftOne(roundedModulus, level, 256n * messageScale * BigInt(laneRadix) ** BigInt(lane)),
   );
   const getMessageTerms = (index: number): Term[] => {
     if (index < slotCount) return [[layout.countsOffset + index, laneWeights[0]]];
-    const keyOffset = layout.keyOffsets[Math.floor((index - slotCount) / slotLength)];
+    if (index < countsLength) return [[layout.countsOffset + index - slotCount, coarseWeight]];
+    const keyIndex = index - countsLength - commonLength;
+    if (keyIndex < 0) return [[layout.commonKeyOffset + index - countsLength, laneWeights[0]]];
+    const keyOffset = layout.keyOffsets[Math.floor(keyIndex / slotLength)];
     return laneWeights
-      .map((weight, lane): Term => [
-        keyOffset + lane * slotLength + ((index - slotCount) % slotLength),
-        weight,
-      ])
-      .filter(([entryIndex]) => entryIndex < keyOffset + KEY_LENGTH);
+      .map((weight, lane): Term => [keyOffset + lane * slotLength + (keyIndex % slotLength), weight])
+      .filter(([entryIndex]) => entryIndex < keyOffset + parameters.slotKeyLength);
   };
   return {
     polynomial: createLift(roundedModulus, level)(roundedKey.map((value) => value % roundedModulus)),
-    secret: { offset: layout.uOffset, length: HEADER_DEGREE },
+    secret: [{ offset: layout.uOffset, length: HEADER_DEGREE, stride: 1 }],
     firstIndex: CANARY_COUNT,
     getTerms: (index) => [[layout.rOffset + CANARY_COUNT + index, unit], ...getMessageTerms(index)],
     constants: createLift(roundedModulus, level, 256n)(c0),
@@ -94,29 +104,35 @@ function describeMessages(statement: Statement, level: number): ResidualGroup {
 }
 
 function describeBodies({ parameters, layout, bodies }: Statement): ResidualGroup[] {
-  const modulus = 1n << BigInt(parameters.bodyBits);
-  const liftValues = createLift(modulus, 0);
+  const { bodyBits, droppedBits, commonLength, slotKeyLength } = parameters;
+  const modulus = 1n << BigInt(bodyBits);
+  const [liftValues, liftBody] = [0, droppedBits].map((shift) => createLift(modulus, 0, 1n << BigInt(shift)));
   const unit = liftOne(modulus, 0);
-  const polynomials = expandBodyPolynomials(parameters).map((polynomial) =>
-    liftValues(polynomial.map((value) => mod(value, modulus))),
-  );
-  return bodies.flatMap((body, slot) =>
+  return expandBodyPolynomials(parameters).flatMap((polynomials, slot) =>
     polynomials.map((polynomial, j) => ({
-      polynomial,
-      secret: { offset: layout.keyOffsets[slot], length: KEY_LENGTH },
+      polynomial: liftValues(polynomial.map((value) => mod(value, modulus))),
+      secret: [
+        { offset: layout.commonKeyOffset, length: commonLength, stride: 1 },
+        {
+          offset: layout.keyOffsets[slot],
+          length: slotKeyLength,
+          stride: commonLength > 0 ? SLOT_KEY_STRIDE : 1,
+        },
+      ],
       firstIndex: 0,
       getTerms: (index): Term[] => [[layout.getValueIndex(slot, BODY_DEGREE * j + index), unit]],
-      constants: liftValues(body.slice(BODY_DEGREE * j, BODY_DEGREE * (j + 1))),
+      constants: liftBody(bodies[slot].slice(BODY_DEGREE * j, BODY_DEGREE * (j + 1))),
     })),
   );
 }
 
 export function evaluateResiduals(groups: ResidualGroup[], entries: Float64Array): number[] {
   return groups.flatMap(({ polynomial, secret, firstIndex, getTerms, constants }) => {
-    const product = multiplyNegacyclic(
-      polynomial,
-      entries.subarray(secret.offset, secret.offset + secret.length),
-    );
+    const coefficients = new Float64Array(polynomial.length);
+    for (const { offset, length, stride } of secret)
+      for (let k = 0; k < length; k++)
+        coefficients[stride * k] = addElements(coefficients[stride * k], entries[offset + k]);
+    const product = multiplyNegacyclic(polynomial, coefficients);
     return Array.from(constants, (constant, index) =>
       getTerms(index).reduce(
         (sum, [entryIndex, coefficient]) =>
@@ -143,7 +159,8 @@ export function addResidualWeights(linear: Float64Array, groups: ResidualGroup[]
       i === 0 ? value : subtractElements(0, polynomial[degree - i]),
     );
     const gains = multiplyNegacyclic(adjoint, weights);
-    for (let k = 0; k < secret.length; k++)
-      linear[secret.offset + k] = addElements(linear[secret.offset + k], gains[k]);
+    for (const { offset, length, stride } of secret)
+      for (let k = 0; k < length; k++)
+        linear[offset + k] = addElements(linear[offset + k], gains[stride * k]);
   }
 }

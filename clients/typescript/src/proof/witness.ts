@@ -1,6 +1,6 @@
 // The witness (docs/wire/proof.md, "Witness").
 import { mod } from "@noble/curves/abstract/modular.js";
-import { computeKeyMessage, type Plaintext, type UploadRandomness } from "../encryption.js";
+import { computeScaledMessage, type Plaintext, type UploadRandomness } from "../encryption.js";
 import { CANARY_COUNT } from "../parameters.js";
 import { multiplyPolynomials } from "../polynomials.js";
 import type { BitField } from "./layout.js";
@@ -9,19 +9,20 @@ import type { Statement } from "./statement.js";
 /** The entries of `w` before the masks, as signed integers. They disclose the update. */
 export type Witness = Int32Array;
 
-/** Returns null if an entry exceeds a bound, in which case the meter must skip the round. */
+/**
+ * Takes the rounded plaintext that `encryptPlaintext` returns. Returns null if an entry exceeds a bound, in
+ * which case the meter must skip the round.
+ */
 export function computeWitness(
   { parameters, layout, q, roundedModulus, a, roundedKey, c1, c0 }: Statement,
-  { u, e0, keys, noisedValues, noisedCounts }: Plaintext & UploadRandomness & { u: number[] },
+  { u, e0, commonKey, keys, noisedValues, noisedCounts }: Plaintext & UploadRandomness & { u: number[] },
 ): Witness | null {
-  const e1 = multiplyPolynomials(a, u, q).map((product, i) => centerResidue(16n * c1[i] - product, q));
+  const e1 = multiplyPolynomials(a, u, q).map((product, i) =>
+    centerResidue((c1[i] << BigInt(4 + parameters.extraBits)) - product, q),
+  );
   const keyProduct = multiplyPolynomials(roundedKey, u, roundedModulus).slice(CANARY_COUNT);
-  const messages = [
-    ...noisedCounts.map(BigInt),
-    ...keys.flatMap((key) => computeKeyMessage(parameters, key)),
-  ];
-  const r = messages.map((message, i) =>
-    centerResidue(256n * (c0[i] - message * parameters.messageScale) - keyProduct[i], roundedModulus),
+  const r = computeScaledMessage(parameters, { e0, commonKey, keys }, noisedCounts).map((message, i) =>
+    centerResidue(256n * (c0[i] - message) - keyProduct[i], roundedModulus),
   );
 
   const entries = new Float64Array(layout.masksOffset);
@@ -29,6 +30,7 @@ export function computeWitness(
     for (const [index, value] of values.entries()) entries[layout.getValueIndex(slot, index)] = value;
     entries.set(keys[slot], layout.keyOffsets[slot]);
   }
+  entries.set(commonKey, layout.commonKeyOffset);
   entries.set(u, layout.uOffset);
   entries.set(e1, layout.e1Offset);
   entries.set([...e0.slice(0, CANARY_COUNT), ...r], layout.rOffset);

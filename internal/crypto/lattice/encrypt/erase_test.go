@@ -17,7 +17,9 @@ func isZero[T comparable](vectors ...[]T) bool {
 }
 
 func TestEraseClearsEverySecretOfAnEncryption(t *testing.T) {
-	p, err := lattice.Derive(lattice.Spec{SlotCount: 2, Dimension: 3, MaxRosterSize: 300, RosterSize: 300, NoiseMultiplier: 15.7, MinUploadFraction: 1})
+	p, err := lattice.Derive(lattice.Spec{
+		SlotCount: 3, Dimension: 3, IsCompact: true, MinRosterSize: 3000, MaxRosterSize: 3000, RosterSize: 3000, NoiseMultiplier: 150, MinUploadFraction: 1,
+	})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -26,7 +28,7 @@ func TestEraseClearsEverySecretOfAnEncryption(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	key, opening := &PublicKey{factor: p.HeaderScheme().PublicFactor()}, &Opening{Keys: make([][body.KeyLength]int32, 2)}
+	key, opening := &PublicKey{factor: p.HeaderScheme().PublicFactor()}, &Opening{Keys: make([][body.KeyLength]int32, 3)}
 	e := newEncryptor(p, keystream.GenerateKey())
 	e.encrypt(key, noised, opening)
 	contributionClone, noisedClone, ephemeral := contribution.Clone(), noised.Clone(), generateEphemeral()
@@ -36,6 +38,7 @@ func TestEraseClearsEverySecretOfAnEncryption(t *testing.T) {
 			"contribution": isZero(contribution.Values, []int32{int32(contribution.Slot), int32(contribution.Weight)}),
 			"noised":       isZero(noised.Counts, noised.Values[0], noised.Values[1]),
 			"opening":      isZero(opening.U[:], opening.Keys[0][:], opening.Keys[1][:]),
+			"common key":   isZero(opening.CommonKey[:]),
 			"ephemeral":    isZero(ephemeral.seed[:]),
 			"pooled memory": isZero(e.u[0], e.u[1], e.product[0], e.product[1], e.slotValues) &&
 				e.c1 == header.Wide{} && reflect.ValueOf(*e.secrets).IsZero() && reflect.ValueOf(*e.stream).IsZero(),

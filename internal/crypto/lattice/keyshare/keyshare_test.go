@@ -26,7 +26,7 @@ var (
 	}
 	referenceSpec = lattice.Spec{
 		SlotCount: 8, Dimension: 4100, MaxRosterSize: 50_000, RosterSize: 40_000, StolenKeyBound: 500,
-		DishonestUploadBound: 500, DishonestDealBound: 19, NoiseMultiplier: 15.7, MinUploadFraction: 0.7,
+		DishonestUploadBound: 500, DishonestDealBound: 19, NoiseMultiplier: 15.7, MinUploadFraction: 0.7, IsCompact: true, MinRosterSize: 40_000,
 	}
 )
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/crypto/lattice/latticetest"
 	"blindcohort/internal/crypto/lattice/validity"
 	"blindcohort/internal/crypto/lattice/validity/validitytest"
 )
@@ -34,7 +35,7 @@ func BenchmarkProof(b *testing.B) {
 		{"pilot", newSpec(8, 4100, 600)}, {"reference", newReferenceSpec()}, {"million", million}, {"large", newSpec(8, 45_000, 40_000)},
 	} {
 		b.Run(c.name, func(b *testing.B) {
-			f := newFixture(b, c.spec)
+			f := newFixture(b, latticetest.MakeCompact(c.spec))
 			u, key := f.Encrypt(b, 0), validitytest.NewPublicKey(f.Parameters, binding)
 			transcript, proof, err := u.Prove(binding)
 			requireNoError(b, err)

@@ -5,6 +5,7 @@ import (
 	"runtime/debug"
 	"testing"
 
+	"blindcohort/internal/crypto/lattice/latticetest"
 	"blindcohort/internal/crypto/lattice/validity"
 	"blindcohort/internal/crypto/lattice/validity/validitytest"
 )
@@ -29,8 +30,8 @@ func TestWorkingMemoryIsBounded(t *testing.T) {
 	for _, c := range []struct {
 		dimension                            int
 		statementMiB, proverMiB, verifierMiB float64
-	}{{4100, 4, 3, 1}, {45_000, 7, 14, 4.5}} {
-		f := newFixture(t, newSpec(8, c.dimension, 40_000))
+	}{{4100, 3.2, 3, 1}, {45_000, 4, 14, 4.5}} {
+		f := newFixture(t, latticetest.MakeCompact(newSpec(8, c.dimension, 40_000)))
 		u, key := f.Encrypt(t, 0), validitytest.NewPublicKey(f.Parameters, binding)
 		requireNoError(t, proveAndVerify(u)) // builds the tables of the process
 		var transcript *validity.Transcript

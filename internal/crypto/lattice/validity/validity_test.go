@@ -28,6 +28,8 @@ func newReferenceSpec() lattice.Spec {
 	return spec
 }
 
+func newCompactReferenceSpec() lattice.Spec { return latticetest.MakeCompact(newReferenceSpec()) }
+
 func newFixture(tb testing.TB, spec lattice.Spec) *validitytest.Fixture {
 	tb.Helper()
 	p := latticetest.Derive(tb, spec)
@@ -58,13 +60,18 @@ func proveAndVerify(u *validitytest.Upload) error {
 }
 
 func TestHonestAndAtBoundUploadsAreAccepted(t *testing.T) {
+	var specs []lattice.Spec
 	for _, shape := range [][3]int{
 		{8, 4100, 40_000}, {1, 1, 300}, {1, 300, 300}, {3, 1024, 4000}, {8, 1600, 600}, {12, 513, 3000}, {8, 4100, 300_000},
 	} {
-		t.Run(fmt.Sprint(shape), func(t *testing.T) {
+		spec := newSpec(shape[0], shape[1], shape[2])
+		specs = append(specs, spec, latticetest.MakeCompact(spec))
+	}
+	for _, spec := range specs {
+		t.Run(fmt.Sprint(spec.SlotCount, spec.Dimension, spec.RosterSize, spec.IsCompact), func(t *testing.T) {
 			t.Parallel()
-			f := newFixture(t, newSpec(shape[0], shape[1], shape[2]))
-			u := f.Encrypt(t, shape[0]-1)
+			f := newFixture(t, spec)
+			u := f.Encrypt(t, spec.SlotCount-1)
 			requireNoError(t, proveAndVerify(u))
 			hash := f.Parameters.HashHeaders(u.Ciphertext)
 			requireNoError(t, u.Apply(validitytest.AtBound, 0))
@@ -77,7 +84,7 @@ func TestHonestAndAtBoundUploadsAreAccepted(t *testing.T) {
 }
 
 func TestStatementsShareThePoolsAmongGoroutines(t *testing.T) {
-	fixtures := []*validitytest.Fixture{newFixture(t, newSpec(2, 700, 1000)), newFixture(t, newSpec(3, 100, 5000))}
+	fixtures := []*validitytest.Fixture{newFixture(t, newSpec(2, 700, 1000)), newFixture(t, latticetest.MakeCompact(newSpec(3, 100, 5000)))}
 	var group sync.WaitGroup
 	for index := range 8 {
 		u := fixtures[index%2].Encrypt(t, 0)
@@ -93,7 +100,7 @@ func TestStatementsShareThePoolsAmongGoroutines(t *testing.T) {
 }
 
 func TestScenarioBehaviorsAreEvidence(t *testing.T) {
-	f := newFixture(t, newSpec(2, 700, 1000))
+	f := newFixture(t, latticetest.MakeCompact(newSpec(3, 700, 1000)))
 	for behavior, factor := range map[validitytest.Behavior]float64{
 		validitytest.Garbage: 0, validitytest.BitFlip: 0, validitytest.ScaledUpdate: -1000, validitytest.InflatedCount: 334,
 	} {
@@ -112,10 +119,14 @@ func TestScenarioBehaviorsAreEvidence(t *testing.T) {
 }
 
 func TestReferenceSizes(t *testing.T) {
-	sizes, err := validity.ComputeSizes(latticetest.Derive(t, newReferenceSpec()))
-	requireNoError(t, err)
-	if expected := (validity.Sizes{ProofSize: 24_617, RowCount: 108, CandidateCount: 12}); sizes != expected {
-		t.Errorf("sizes are %+v, expected %+v", sizes, expected)
+	for spec, expected := range map[lattice.Spec]validity.Sizes{
+		newReferenceSpec():        {ProofSize: 24_617, RowCount: 108, CandidateCount: 12},
+		newCompactReferenceSpec(): {ProofSize: 23_721, RowCount: 98, CandidateCount: 15},
+	} {
+		sizes, err := validity.ComputeSizes(latticetest.Derive(t, spec))
+		if requireNoError(t, err); sizes != expected {
+			t.Errorf("sizes are %+v, expected %+v", sizes, expected)
+		}
 	}
 }
 
@@ -124,7 +135,7 @@ func TestProofExistsForEveryLargerRoster(t *testing.T) {
 	for _, dimension := range []int{1, 5, 300, 4100, 45_000, 58_000, 100_000} {
 		for _, multiplier := range []float64{0.05, 1, 15.7, 56.3} {
 			spec := latticetest.NewSpec(8, dimension, 300_000)
-			spec.NoiseMultiplier, spec.StolenKeyBound = multiplier, 100
+			spec.NoiseMultiplier, spec.StolenKeyBound, spec.IsCompact, spec.MinRosterSize = multiplier, 100, true, 204
 			var hasProof, wasRefused bool
 			for spec.RosterSize = 204; spec.RosterSize <= spec.MaxRosterSize; spec.RosterSize += spec.RosterSize / 8 {
 				p, err := lattice.Derive(spec)

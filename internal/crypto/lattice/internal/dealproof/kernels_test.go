@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"blindcohort/internal/crypto/keystream"
+	"blindcohort/internal/crypto/lattice/internal/body"
 	"blindcohort/internal/crypto/lattice/internal/header"
 	"blindcohort/internal/crypto/lattice/internal/shamir"
 	"blindcohort/internal/wire"
@@ -79,7 +80,7 @@ func TestCombinationsMatchTheDefinition(t *testing.T) {
 
 // A dealer that knew the coefficients before it fixed its shares could choose an error in their kernel.
 func TestProjectionsDependOnTheShareHashes(t *testing.T) {
-	sizing, err := header.ComputeSizing(1, 1000, 1e6, header.Tolerance{DealCount: 19})
+	sizing, err := header.ComputeSizing(1, 1000, 1e6, header.Tolerance{DealCount: 19}, body.IndependentKeys)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -4,6 +4,7 @@ import (
 	"math"
 	"testing"
 
+	"blindcohort/internal/crypto/lattice/internal/body"
 	"blindcohort/internal/wire"
 )
 
@@ -15,17 +16,29 @@ func TestDealBoundsHoldForEveryHeader(t *testing.T) {
 	if testing.Short() {
 		slotStep = MaxSlotCount - 1
 	}
+	var sizings []Sizing
 	for slotCount := 1; slotCount <= MaxSlotCount; slotCount += slotStep {
-		for modulusBits := MinProvedModulusBits; modulusBits <= MaxProvedModulusBits; modulusBits++ {
-			sizing, err := ComputeSizing(slotCount, 1, 1, Tolerance{DealCount: Threshold - 1})
+		for _, keys := range []body.KeyLayout{body.IndependentKeys, body.CommonKey} {
+			if keys == body.CommonKey && slotCount > 8 {
+				continue
+			}
+			sizing, err := ComputeSizing(slotCount, 1, 1, Tolerance{DealCount: Threshold - 1}, keys)
 			if err != nil {
 				t.Fatal(err)
 			}
+			sizings = append(sizings, sizing)
+		}
+	}
+	// A roster of 4,000,000 has 2,000 times the NoiseSigma of one meter, and each extra dropped bit doubles it.
+	minSigma := sizings[0].NoiseSigma
+	maxSigma := 2000 * minSigma * (1 << maxExtraDroppedBits)
+	for _, sizing := range sizings {
+		for modulusBits := MinProvedModulusBits; modulusBits <= MaxProvedModulusBits; modulusBits++ {
 			sizing.ModulusBits = modulusBits
 			scheme := NewScheme(wire.Digest{}, sizing)
 			modulus := float64(scheme.Primes[0]) * float64(scheme.Primes[1])
 			// Only the mantissa of NoiseSigma changes the high digits, so both ends of each binade are tested.
-			for exponent := math.Ilogb(sizing.NoiseSigma); exponent <= math.Ilogb(2000*sizing.NoiseSigma); exponent++ {
+			for exponent := math.Ilogb(minSigma); exponent <= math.Ilogb(maxSigma); exponent++ {
 				for _, mantissa := range []float64{1, 1.25, 1.5, 1.75, math.Nextafter(2, 0)} {
 					scheme.NoiseSigma = math.Ldexp(mantissa, exponent)
 					layout := scheme.newDealLayout()
@@ -43,7 +56,7 @@ func TestDealBoundsHoldForEveryHeader(t *testing.T) {
 					combinationStrength := float64(layout.CombinationCount) * math.Log2(float64(scheme.Primes[0]))
 					if termCount >= 1<<14 || scheme.Primes[1] >= 1<<50 || combinationStrength < combinationBits || layout.FloodingParts[0].Shift < 1 {
 						t.Fatalf("%d slots and %d bits: %d terms, %.1f bits of combinations, canary shift %d",
-							slotCount, modulusBits, termCount, combinationStrength, layout.FloodingParts[0].Shift)
+							sizing.SlotCount, modulusBits, termCount, combinationStrength, layout.FloodingParts[0].Shift)
 					}
 				}
 			}

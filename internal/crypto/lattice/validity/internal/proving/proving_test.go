@@ -18,7 +18,7 @@ import (
 func newAttempt(t *testing.T, slotCount, dimension, rosterSize int, noiseMultiplier float64) *proving.Attempt {
 	spec := latticetest.NewSpec(slotCount, dimension, rosterSize)
 	spec.NoiseMultiplier, spec.DishonestUploadBound, spec.DishonestDealBound = noiseMultiplier, rosterSize/100, 19
-	p := latticetest.Derive(t, spec)
+	p := latticetest.Derive(t, latticetest.MakeCompact(spec))
 	u := validitytest.NewFixture(t, p, validitytest.NewPublicKey(p, validity.GenerateSeed())).Encrypt(t, 0)
 	prover, err := validitytest.NewProver(u, wire.Digest{}, validitytest.Strategy{})
 	if err != nil {
@@ -48,7 +48,7 @@ func TestMasksCoverTenSigmasOfAnHonestProjection(t *testing.T) {
 	for _, c := range []struct {
 		slotCount, dimension, rosterSize int
 		noiseMultiplier                  float64
-	}{{8, 4100, 40_000, 15.7}, {8, 4100, 600, 15.7}, {1, 300, 300, 15.7}, {12, 1000, 3000, 15.7}, {1, 4100, 4000, 0.1}} {
+	}{{8, 4100, 40_000, 15.7}, {8, 4100, 600, 15.7}, {1, 300, 300, 15.7}, {12, 1000, 3000, 15.7}, {1, 4100, 4000, 0.1}, {3, 1, 4000, 15.7}} {
 		a := newAttempt(t, c.slotCount, c.dimension, c.rosterSize, c.noiseMultiplier)
 		w, entries := a.System.AcquireWorkspace(), make([]uint64, a.System.EntryCount)
 		if err := w.DecodeCiphertext(a.Ciphertext); err != nil {
