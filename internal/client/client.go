@@ -36,6 +36,7 @@ type Request struct {
 	MaxResponseSize int
 	// IsPinned says that the current replica has state for the request, such as a proof attempt. Otherwise
 	// a session whose connection is deferred returns to a random replica, so that the least busy one gains.
+	// A pinned one returns to the same replica, and early.
 	IsPinned bool
 	// IdleSince, unless zero, is when the meter began to wait for a round to open; see [protocol.IdleHeader].
 	IdleSince time.Time

@@ -32,6 +32,9 @@ const (
 	// Each consecutive deferral raises the shortest delay by deferralStep, up to a second, so that a server
 	// cannot cause a busy loop.
 	deferralStep = 20 * time.Millisecond
+	// A meter that has lost its connection during a proof or an upload does not wait for the end of the whole queue.
+	// It returns after about urgentReturnStep, and that much later after each further deferral.
+	urgentReturnStep = 2 * time.Second
 )
 
 // ErrUnreachable is wrapped by the error of a request that has failed for ten minutes.
@@ -113,6 +116,7 @@ type transientError struct {
 	cause          error
 	retryAfter     time.Duration
 	isDeferral     bool // retryAfter is a return time
+	isUrgent       bool // the replica deferred the connection, and could not know that it has state for the request
 	isAnswer       bool // the replica has shown that it serves, which a deferred connection does not
 	isCongestion   bool // a connection attempt was neither answered nor refused
 	isReplicaFault bool // as opposed to a fault of the link, after which the same replica can resume
@@ -157,7 +161,8 @@ func (s *Session) Try(ctx context.Context, request Request) (Response, error) {
 		if response.IsConnectionDeferred && !request.IsPinned {
 			s.DrawReplica()
 		}
-		err = &transientError{cause: err, retryAfter: min(response.ReturnDelay, maxDelay), isDeferral: true, isAnswer: !response.IsConnectionDeferred}
+		err = &transientError{cause: err, retryAfter: min(response.ReturnDelay, maxDelay), isDeferral: true, isAnswer: !response.IsConnectionDeferred,
+			isUrgent: response.IsConnectionDeferred && request.IsPinned}
 	} else if !protocol.IsFinal(err) {
 		err = &transientError{cause: err, retryAfter: response.RetryAfter, isReplicaFault: code != protocol.Overloaded}
 	}
@@ -240,6 +245,10 @@ func (s *Session) retry(ctx context.Context, attempt func() error, onIdle func(c
 			failure.retryAfter = computeCongestionDelay(congestionCount, time.Since(outageStart))
 		} else {
 			congestionCount = 0
+		}
+		if failure.isUrgent {
+			limit := time.Duration(deferralCount+1) * urgentReturnStep
+			failure.retryAfter = min(failure.retryAfter, limit/2+rand.N(limit))
 		}
 		if failure.isDeferral {
 			failure.retryAfter = max(failure.retryAfter, min(time.Duration(deferralCount)*deferralStep, time.Second))

@@ -153,6 +153,25 @@ func TestSlowResponseDoesNotTimeOut(t *testing.T) {
 	})
 }
 
+func TestOnlyPinnedRequestReturnsEarlyFromDeferredConnection(t *testing.T) {
+	for isPinned, expected := range map[bool]time.Duration{false: time.Minute, true: urgentReturnStep} {
+		synctest.Test(t, func(t *testing.T) {
+			var addresses []string
+			start, request := time.Now(), testRequest
+			request.IsPinned = isPinned
+			_, err := New(Options{Intercept: func(_ context.Context, request *Request, _ Sender) (Response, error) {
+				if addresses = append(addresses, request.Address); len(addresses) > 1 {
+					return Response{Status: http.StatusOK}, nil
+				}
+				return convertConnectError(tls.RecordHeaderError{RecordHeader: protocol.NewConnectionDeferral(time.Minute)})
+			}}).NewSession([]string{"a", "b", "c"}).Send(t.Context(), request)
+			if elapsed := time.Since(start); err != nil || (elapsed-expected).Abs() > time.Second || isPinned && addresses[0] != addresses[1] {
+				t.Errorf("the request went to %v in %v with error %v, expected %v", addresses, elapsed, err, expected)
+			}
+		})
+	}
+}
+
 func TestUnansweredConnectionsBackOffSteeply(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var delays []time.Duration

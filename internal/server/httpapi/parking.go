@@ -25,7 +25,7 @@ const (
 	queueRetryInterval = 100 * time.Millisecond
 	// The queue pauses for resumeInterval after each resumeBurstCount requests. Thousands of answers at once would
 	// overflow the network's queue, and each lost one costs a retransmission timeout.
-	resumeBurstCount = 64
+	resumeBurstCount = 25
 	resumeInterval   = 10 * time.Millisecond
 	// probeTimeout is the length of the read that tells whether a parked client has closed its connection.
 	probeTimeout = time.Millisecond
