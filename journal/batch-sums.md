@@ -28,11 +28,18 @@ Both had the window of 512 that suits batch sums. The ciphertext log does better
 | A batch with a duplicate or late record | It has no effect. The proposer removes what its state now has, and proposes the rest at once | Joining the next batch, or falling back to single ciphertexts: a meter that uploads to all replicas would cost the others 200 ms, or bring the ciphertext log back. A meter can cause a conflict only until its own upload is committed |
 | When the headers are checked | In the same batch, after the proofs | In a batch of their own before the proofs, as before: two delays in a row |
 | Size and delay | 256 uploads or 200 ms | 50 ms holds four uploads at 70 a second, and an entry is as large as a ciphertext |
-| Where a replica compares the sum with its digest | In `Apply` | Before it acknowledges the entry to Raft. The leader would then hold an entry that can never commit, ahead of all later ones. In `Apply` the entry is committed but has no effect, and the proposer sums again |
+| Where a replica compares the sum with its digest | At every hop: proposal, reception, sending and application | Only in `Apply`, as a verdict. That forked the state; see below |
 | A ciphertext that no longer has its hash | That meter gets 503 and sends it again; the others are summed again | Accusing the meter, whose bytes were correct when the proof was verified |
 
-The digest covers the records too. If only one replica's copy of an entry is corrupted, that replica alone refuses it. It then differs from the
-others, as after any fault of its state, and the coordinator takes the sum on which a majority agrees.
+The first version compared the digest only in `Apply`, and refused a mismatch like any other command. The reason was that a leader must not
+hold an entry that can never commit, and the guess was that a replica with a bad copy would simply be outvoted. An independent check seeded a
+bit flip in one replica's copy of 5% of the batches. That replica alone skipped the records and kept serving, so it told 17 meters that their
+uploads were not in the round, which was published with 1,200 contributors and 1,183 receipts. With such a replica as the leader, a round stalled.
+
+A verdict must not depend on local bytes. The replica layer now has the state machine check each command where it enters or leaves memory. A bad
+proposal is refused, a bad message closes its connection, and a replica whose own copy is bad stops, which also removes a leader with an entry
+that cannot commit. The same check found that a record which changed before the digest was computed stalled the round at its range verifiers. The
+records' signatures are now verified again after the digest, in one batch.
 
 The second sum and the second hash cost about 0.05 and 0.15 ms per upload in a profile, of 4.8 ms for the whole shard.
 

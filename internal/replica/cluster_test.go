@@ -33,6 +33,17 @@ type keySet struct {
 	mutex        sync.Mutex // a test holds it to stall Apply
 	keys         map[uint64]bool
 	restoreCount atomic.Int64
+	// checkCountdown makes the check that lowers it to zero fail.
+	checkCountdown atomic.Int64
+}
+
+var errCorrupted = errors.New("corrupted command")
+
+func (s *keySet) CheckCommand([]byte) error {
+	if s.checkCountdown.Add(-1) == 0 {
+		return errCorrupted
+	}
+	return nil
 }
 
 func (s *keySet) Apply(command []byte) error {

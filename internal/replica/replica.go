@@ -33,6 +33,9 @@ type (
 		// EncodeStateLoss returns the command that records loss. The group commits it, possibly more
 		// than once, before any member serves again. It may be called concurrently with the other methods.
 		EncodeStateLoss(loss StateLoss) []byte
+		// CheckCommand returns an error if command is corrupted; see integrity.go. It must not depend on
+		// the state, and may be called concurrently with the other methods.
+		CheckCommand(command []byte) error
 	}
 	// StateLoss says that a majority of the group had lost state, so acknowledged commands may be lost.
 	StateLoss = core.StateLoss
@@ -149,7 +152,8 @@ func (n *Node) ServeConn(connection net.Conn) { n.transport.Serve(connection) }
 
 // Propose replicates the concatenation of parts, which it does not retain. It returns the verdict of
 // StateMachine.Apply once the command is durable on a majority and applied on this replica. After
-// ErrUnavailable, ErrOverloaded or the end of ctx, the command may or may not take effect later.
+// ErrUnavailable, ErrOverloaded or the end of ctx, the command may or may not take effect later. After an
+// error of StateMachine.CheckCommand it does not.
 func (n *Node) Propose(ctx context.Context, parts ...[]byte) error {
 	var size int64
 	for _, part := range parts {
@@ -163,6 +167,9 @@ func (n *Node) Propose(ctx context.Context, parts ...[]byte) error {
 		return fmt.Errorf("%w: %d bytes of proposals are pending", ErrOverloaded, total-size)
 	}
 	command := bytes.Join(parts, nil)
+	if err := n.config.StateMachine.CheckCommand(command); err != nil {
+		return err
+	}
 	return n.runRequest(ctx, func() uint64 { return n.core.Propose(command) })
 }
 

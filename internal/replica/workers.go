@@ -110,7 +110,7 @@ func (n *Node) runFileRemover() error {
 func (n *Node) runStateMachine() error {
 	for n.ctx.Err() == nil {
 		for _, task := range n.tasks.Wait(n.ctx.Done()) {
-			result, err := task.Run(n.config.StateMachine, n.log.ReadCommand)
+			result, err := task.Run(checkedMachine{n.config.StateMachine, n}, n.log.ReadCommand)
 			if err != nil || n.ctx.Err() != nil {
 				return err
 			}
@@ -139,7 +139,7 @@ func (n *Node) newTransport() *transport.Transport {
 	result := transport.New(transport.Config{
 		Group: n.config.Group, ID: n.config.ID, Dial: n.config.Dial, Logger: n.config.Logger,
 		Load:               n.loadMessage,
-		Receive:            func(message core.Message) { n.post(func() { n.core.Step(message) }) },
+		Receive:            n.receiveMessage,
 		ReportLoss:         func(id uint64) { n.post(func() { n.core.ReportLoss(id) }) },
 		ReportSnapshotSent: func(id uint64) { n.post(func() { n.core.ReportSnapshotSent(id) }) },
 		ReportDisconnect:   func(id uint64) { n.post(func() { n.core.ReportDisconnect(id) }) },
@@ -148,8 +148,19 @@ func (n *Node) newTransport() *transport.Transport {
 	return result
 }
 
+func (n *Node) receiveMessage(message core.Message) error {
+	if err := n.checkCommands(&message); err != nil {
+		return err
+	}
+	n.post(func() { n.core.Step(message) })
+	return nil
+}
+
 func (n *Node) loadMessage(message *core.Message) bool {
 	err := n.log.LoadMessage(message)
+	if err == nil {
+		err = n.checkCommands(message)
+	}
 	if err != nil && !errors.Is(err, wal.ErrReleased) {
 		n.stop(fmt.Errorf("read the log for member %d: %w", message.To, err))
 	}

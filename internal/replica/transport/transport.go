@@ -36,8 +36,8 @@ type Config struct {
 	Logger *slog.Logger
 	// Load adds the payloads that a message lacks, and returns false to drop it.
 	Load func(*core.Message) bool
-	// Receive handles an inbound message.
-	Receive func(core.Message)
+	// Receive handles an inbound message. An error closes the connection, so the sender reports a loss.
+	Receive func(core.Message) error
 	// ReportLoss is called when bulk messages to the peer id may have been lost.
 	ReportLoss func(id uint64)
 	// ReportSnapshotSent is called when a snapshot has been written to the connection to the peer id. Every
@@ -130,7 +130,10 @@ func (t *Transport) Serve(connection net.Conn) {
 			return
 		}
 		message.From, message.To = greeting.from, greeting.to
-		t.config.Receive(message)
+		if err := t.config.Receive(message); err != nil {
+			t.config.Logger.Error("refused a message", "peer", greeting.from, "error", err)
+			return
+		}
 	}
 }
 

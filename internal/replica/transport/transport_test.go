@@ -31,7 +31,7 @@ func newEndpoint(t *testing.T, group string, id uint64, accept func(net.Conn), l
 			go accept(remote)
 			return local, nil
 		},
-		Receive:            func(message core.Message) { e.received <- message },
+		Receive:            func(message core.Message) error { e.received <- message; return nil },
 		ReportLoss:         func(id uint64) { e.losses <- id },
 		ReportSnapshotSent: func(id uint64) { e.sentSnapshots <- id },
 		ReportDisconnect:   func(id uint64) { e.disconnects <- id },

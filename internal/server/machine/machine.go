@@ -26,6 +26,11 @@ type Command[S any] interface {
 	Apply(state S, payload []byte) error
 }
 
+// A checkedCommand carries a digest of itself and its payload. No replica applies it unless they match.
+type checkedCommand interface {
+	CheckDigest(payload []byte) error
+}
+
 // Log is the replicated log that delivers commands to a machine: a [replica.Node].
 type Log interface {
 	Propose(ctx context.Context, parts ...[]byte) error
@@ -92,6 +97,18 @@ func (m *Machine[S]) EncodeStateLoss(loss replica.StateLoss) []byte {
 	return m.Encode(m.definition.NewStateLossCommand(loss))
 }
 
+// CheckCommand implements [replica.StateMachine].
+func (m *Machine[S]) CheckCommand(entry []byte) error {
+	command, payload, err := m.Decode(entry)
+	if err != nil {
+		return fmt.Errorf("the log entry is corrupted, or a later build wrote it: %w", err)
+	}
+	if checked, ok := command.(checkedCommand); ok {
+		return checked.CheckDigest(payload)
+	}
+	return nil
+}
+
 // Propose returns command's verdict once it is durable on a majority and applied to this machine.
 func (m *Machine[S]) Propose(ctx context.Context, log Log, command Command[S], payload []byte) error {
 	return ConvertLogError(log.Propose(ctx, m.Encode(command), payload))
@@ -108,8 +125,8 @@ func ConvertLogError(err error) error {
 	return protocol.Errorf(protocol.Unavailable, "%v", err)
 }
 
-// Apply implements [replica.StateMachine]. It panics on an entry that it cannot decode: the entry is
-// committed and passed its checksum, so a newer build wrote it, and skipping it would fork the state.
+// Apply implements [replica.StateMachine]. The entry must have passed [Machine.CheckCommand]. It panics
+// on one that it cannot decode, because skipping it would fork the state.
 func (m *Machine[S]) Apply(entry []byte) error {
 	if m.definition.RetainsEntries {
 		entry = slices.Clone(entry)

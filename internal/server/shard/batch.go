@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/wire"
 )
@@ -21,8 +22,9 @@ import (
 // No other replica sees the ciphertexts, so a fault of this replica's memory could change a total. Therefore:
 //
 //  1. The sum is computed twice, into separate buffers.
-//  2. Each ciphertext is then compared with its signed hash once more.
-//  3. The entry has the digest of one copy and the bytes of the other, and every replica compares them.
+//  2. The entry has the digest of the records and one copy, and the bytes of the other. Every replica compares
+//     them before it acknowledges the entry.
+//  3. After the digest is computed, each record's signature and each ciphertext's hash are verified once more.
 
 const (
 	// A batch is committed when it is full or has waited this long. Its entry is as large as one ciphertext,
@@ -34,9 +36,9 @@ const (
 )
 
 var (
-	errHeaderMismatch      = errors.New("its header does not match the record's header hash")
-	errCorruptedCiphertext = protocol.Errorf(protocol.Unavailable, "the ciphertext has changed in the replica's memory; send it again")
-	errCorruptedBatch      = protocol.Errorf(protocol.Unavailable, "the sum of a batch has changed in a replica's memory")
+	errHeaderMismatch  = errors.New("its header does not match the record's header hash")
+	errCorruptedUpload = protocol.Errorf(protocol.Unavailable, "the upload has changed in the replica's memory; send it again")
+	errCorruptedBatch  = protocol.Errorf(protocol.Unavailable, "the sum of a batch has changed in a replica's memory")
 )
 
 // addBatch adds the sum in its payload, which is that of the records' verified ciphertexts. The uploads are
@@ -61,9 +63,16 @@ func (a *addBatch) hash(sum []byte) wire.Digest {
 	return wire.Hash("batch", wire.Func(a.codeContent), new(wire.Digest(sha256.Sum256(sum))))
 }
 
-func (a *addBatch) Apply(s *State, payload []byte) error {
-	if len(a.Records) == 0 || a.hash(payload) != a.Digest {
+func (a *addBatch) CheckDigest(payload []byte) error {
+	if a.hash(payload) != a.Digest {
 		return errCorruptedBatch
+	}
+	return nil
+}
+
+func (a *addBatch) Apply(s *State, payload []byte) error {
+	if len(a.Records) == 0 {
+		return protocol.Errorf(protocol.Malformed, "the batch has no records")
 	}
 	for index := range a.Records {
 		record := &a.Records[index]
@@ -87,6 +96,7 @@ func (a *addBatch) Apply(s *State, payload []byte) error {
 // verifiedUpload has passed every check but that of its header hash.
 type verifiedUpload struct {
 	record     *protocol.Record
+	signingKey identity.PublicKey
 	ciphertext []byte
 	isDecided  bool
 	verdict    error // nil if the upload is committed
@@ -99,8 +109,8 @@ func (u *verifiedUpload) matchesHash() bool {
 }
 
 // commitUpload returns nil once the upload is in the shard's sum. It does not retain its arguments.
-func (s *Service) commitUpload(ctx context.Context, current terms, record *protocol.Record, ciphertext []byte) error {
-	upload := &verifiedUpload{record: record, ciphertext: ciphertext}
+func (s *Service) commitUpload(ctx context.Context, current terms, running *attempt, ciphertext []byte) error {
+	upload := &verifiedUpload{record: &running.record, signingKey: running.signingKey, ciphertext: ciphertext}
 	maxSize := maxUploadBatchSize / getWindowWeight(len(ciphertext))
 	s.uploadBatcher.addItem(current.certificateDigest, upload, maxSize, maxUploadBatchDelay, func(uploads []*verifiedUpload) {
 		// A follower that abandons a forwarded command makes the leader resend everything in flight after
@@ -162,20 +172,29 @@ func (s *Service) listUndecided(round protocol.RoundID, uploads []*verifiedUploa
 	return undecided
 }
 
-// proposeSum returns the verdict of one [addBatch]. It decides the uploads whose ciphertexts are corrupted.
+// proposeSum returns the verdict of one [addBatch]. It decides the uploads that are corrupted.
 func (s *Service) proposeSum(ctx context.Context, current terms, uploads []*verifiedUpload) error {
 	hashed, sent := addCiphertexts(current.parameters, uploads), addCiphertexts(current.parameters, uploads)
 	command, isIntact := &addBatch{Round: current.round.ID}, hashed != nil && bytes.Equal(hashed, sent)
 	for _, upload := range uploads {
-		if command.Records = append(command.Records, *upload.record); !upload.matchesHash() {
-			upload.decide(errCorruptedCiphertext)
+		command.Records = append(command.Records, *upload.record)
+	}
+	command.Digest = command.hash(hashed)
+	checks := make([]*signatureCheck, len(uploads))
+	for index, upload := range uploads {
+		record := &command.Records[index]
+		checks[index] = &signatureCheck{signedDigest: signedDigest{upload.signingKey, current.round.HashRecord(current.certificateDigest, record), record.Signature}}
+	}
+	runSignatureChecks(checks)
+	for index, upload := range uploads {
+		if !checks[index].isValid || !upload.matchesHash() {
+			upload.decide(errCorruptedUpload)
 			isIntact = false
 		}
 	}
 	if !isIntact {
 		return errCorruptedBatch
 	}
-	command.Digest = command.hash(hashed)
 	return s.propose(ctx, command, sent)
 }
 

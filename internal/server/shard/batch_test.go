@@ -196,6 +196,17 @@ func TestReplicaThatCorruptsEveryBatchSendsItsMetersElsewhere(t *testing.T) {
 	})
 }
 
+func TestRecordThatChangesAfterItsVerificationIsSentAgain(t *testing.T) {
+	runUploadRound(t, func(r *uploadRound) {
+		corrupted, intact := r.startUpload(r.meter, 0), r.startUpload(r.other, 0)
+		r.GetService(0).CorruptOpenRecord()
+		r.expectError(corrupted(), protocol.Unavailable, "send it again")
+		r.check(intact())
+		r.uploadTo(1)
+		r.expectSealedSum(r.meter, r.other)
+	})
+}
+
 func TestCiphertextThatChangesAfterItsVerificationIsSentAgain(t *testing.T) {
 	runUploadRound(t, func(r *uploadRound) {
 		corrupted, intact := r.startUpload(r.meter, 0), r.startUpload(r.other, 0)

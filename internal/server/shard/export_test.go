@@ -14,5 +14,12 @@ func (s *Service) CorruptOpenBatch() {
 	ciphertext[len(ciphertext)-100] ^= 1
 }
 
+// CorruptOpenRecord flips a bit in the record of the first upload that waits for its batch.
+func (s *Service) CorruptOpenRecord() {
+	s.uploadBatcher.mutex.Lock()
+	defer s.uploadBatcher.mutex.Unlock()
+	s.uploadBatcher.open.items[0].record.Signature[40] ^= 1
+}
+
 // FillQueue makes the queue for the window look long.
 func (s *Service) FillQueue() { s.transfers.queueWeight.Add(maxQueueWeight) }

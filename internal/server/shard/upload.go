@@ -149,7 +149,7 @@ func (s *Service) receiveCiphertext(ctx context.Context, call *httpapi.Call, rec
 	err = call.SignalDuring(protocol.SignalInterval, func() error {
 		return s.transfers.runLoaded(ctx, transfer, func() error { return s.acceptUpload(ctx, current, &running, transfer) })
 	})
-	if err == nil || protocol.IsFinal(err) || errors.Is(err, errCorruptedCiphertext) {
+	if err == nil || protocol.IsFinal(err) || errors.Is(err, errCorruptedUpload) {
 		s.transfers.remove(transfer)
 	}
 	return err
@@ -167,7 +167,7 @@ func (s *Service) acceptUpload(ctx context.Context, current uploadTerms, running
 		return s.diagnoseFailure(current.terms, running, transfer, err)
 	}
 	s.transfers.pacer.RecordCompletion()
-	switch err = s.commitUpload(ctx, current.terms, record, ciphertext); {
+	switch err = s.commitUpload(ctx, current.terms, running, ciphertext); {
 	case err == nil:
 		s.attempts.forgetCommitted(current.round.ID, running)
 	case errors.Is(err, errHeaderMismatch):

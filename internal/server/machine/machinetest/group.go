@@ -129,6 +129,9 @@ func applyEntry[S wire.Message](m *machine.Machine[S], entry []byte) error {
 }
 
 func (g *Group[S]) commitEntry(entry []byte) error {
+	if err := g.leader.CheckCommand(entry); err != nil {
+		return err
+	}
 	var before []byte
 	if g.random.DrawEvent(g.SnapshotRate) {
 		before = g.leader.Snapshot()

@@ -65,6 +65,9 @@ func (l *log) Propose(_ context.Context, parts ...[]byte) (verdict error) {
 			return err
 		}
 	}
+	if err := l.services[0].GetStateMachine().CheckCommand(entry); err != nil {
+		return err
+	}
 	l.entries = append(l.entries, entry)
 	for _, service := range l.services {
 		verdict = service.GetStateMachine().Apply(entry)

@@ -1,0 +1,43 @@
+package replica
+
+import (
+	"fmt"
+
+	"blindcohort/internal/replica/core"
+)
+
+// Checksums protect a command on a disk and TLS does on a link, but neither covers a replica's memory. A
+// command may therefore carry its own digest, which StateMachine.CheckCommand compares at every hop:
+//
+//   - A corrupted proposal is refused.
+//   - A corrupted message closes its connection before it is acknowledged, so the sender repeats it.
+//   - A replica stops if its own copy is corrupted when it sends or applies it. To skip the command instead
+//     would fork the state, because the other replicas' copies are intact.
+
+// checkCommands checks the commands that message carries.
+func (n *Node) checkCommands(message *core.Message) error {
+	for index := range message.Entries {
+		if entry := &message.Entries[index]; entry.Size > 0 && message.CarriesCommand(entry) {
+			if err := n.config.StateMachine.CheckCommand(entry.Command); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// checkedMachine stops its node at the first corrupted command, and applies nothing from then on.
+type checkedMachine struct {
+	StateMachine
+	node *Node
+}
+
+func (m checkedMachine) Apply(command []byte) error {
+	if err := m.CheckCommand(command); err != nil {
+		m.node.stop(fmt.Errorf("apply a committed command: %w", err))
+	}
+	if m.node.ctx.Err() != nil {
+		return ErrUnavailable // the result of the task is discarded
+	}
+	return m.StateMachine.Apply(command)
+}

@@ -1,0 +1,68 @@
+package replica_test
+
+import (
+	"errors"
+	"testing"
+)
+
+func TestCorruptedProposalIsRefused(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, nil)
+	leader, _ := c.findRoles()
+	leader.state.checkCountdown.Store(1)
+	if err := c.propose(c.newContext(), leader, nil); !errors.Is(err, errCorrupted) {
+		t.Fatalf("the proposal returned %v, expected %v", err, errCorrupted)
+	}
+	c.proposeMany(leader, 1, 100)
+	c.requireAcknowledgedKeys(c.servers...)
+	if keys := leader.state.listKeys(); len(keys) != 1 {
+		t.Errorf("the state has the keys %v, expected only the second proposal's", keys)
+	}
+}
+
+func TestCorruptedMessageIsSentAgain(t *testing.T) {
+	t.Parallel()
+	for name, isForward := range map[string]bool{"append": false, "forward": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 3, nil)
+			sender, followers := c.findRoles()
+			recipient := followers[0]
+			if isForward {
+				sender, recipient = recipient, sender
+			}
+			recipient.state.checkCountdown.Store(1)
+			c.proposeMany(sender, 1, 100)
+			c.requireAcknowledgedKeys(c.servers...)
+			if countdown := recipient.state.checkCountdown.Load(); countdown > -2 {
+				t.Errorf("the recipient checked the command %d times, expected two receptions and an application", 1-countdown)
+			}
+		})
+	}
+}
+
+func TestReplicaStopsIfItsOwnCopyIsCorrupted(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, nil)
+	leader, followers := c.findRoles()
+	faulty := followers[0]
+	faulty.state.checkCountdown.Store(2) // the first check is that of the reception
+	c.proposeMany(leader, 1, 100)
+	c.waitUntil("the replica stops", func() bool { return faulty.node.Load().Err() != nil })
+	if err, keys := faulty.node.Load().Err(), faulty.state.listKeys(); !errors.Is(err, errCorrupted) || len(keys) != 0 {
+		t.Errorf("the replica stopped with %v and the keys %v, expected %v and none", err, keys, errCorrupted)
+	}
+	c.proposeMany(leader, 1, 100)
+	c.start(faulty)
+	c.requireAcknowledgedKeys(c.servers...)
+}
+
+func TestLeaderStopsInsteadOfSendingACorruptedCommand(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, nil)
+	leader, followers := c.findRoles()
+	leader.state.checkCountdown.Store(2) // the first check is that of the reception
+	c.proposeMany(followers[0], 1, 100)
+	c.waitUntil("the leader stops", func() bool { return errors.Is(leader.node.Load().Err(), errCorrupted) })
+	c.requireAcknowledgedKeys(followers...)
+}
