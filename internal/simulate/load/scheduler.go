@@ -97,7 +97,7 @@ func (s *scheduler) takeJob() func() {
 
 // waitForTurn lets callers pass one at a time, each behind the goroutines that are ready to run, and returns
 // how long that took. Meters that wake together then start their requests only as fast as the process serves
-// the open ones, so none times out for lack of a core. A process with an idle core delays nobody.
+// the open ones, so few time out for lack of a core. A process with an idle core delays nobody.
 func (s *scheduler) waitForTurn() time.Duration {
 	start := time.Now()
 	s.turn.Lock()
