@@ -7,8 +7,8 @@ import (
 	"time"
 )
 
-// A server that has no room for a meter defers it: it names a return time, and the meter disconnects until
-// then. Return times are spaced, so a meter adds no jitter.
+// A server that has no room for a meter defers it: it names a return time, until which the meter needs no
+// connection. Return times are spaced, so a meter adds no jitter.
 const (
 	// ReturnHeader is the response header with the milliseconds until the return time. With status 429 the
 	// meter then repeats the request. With a success it applies to the meter's next poll.

@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"net/http"
 	"path/filepath"
-	"strings"
 	"sync"
 	"time"
 
@@ -13,6 +12,7 @@ import (
 
 	"blindcohort/internal/client"
 	"blindcohort/internal/meter/store"
+	"blindcohort/internal/protocol"
 )
 
 const (
@@ -65,10 +65,14 @@ func (r *healthReporter) observeRequest(ctx context.Context, request *client.Req
 	case ctx.Err() != nil:
 	case err != nil:
 		r.reportFailure(request.Address, err.Error())
-	case response.Status >= http.StatusInternalServerError:
-		r.reportFailure(request.Address, strings.TrimSpace(string(response.Body)))
-	default:
+	case response.Status < http.StatusBadRequest:
 		r.reportAnswer()
+	default:
+		if code, text := protocol.ParseRefusal(response.Status, response.Body); code >= http.StatusInternalServerError {
+			r.reportFailure(request.Address, text)
+		} else {
+			r.reportAnswer()
+		}
 	}
 	return response, err
 }

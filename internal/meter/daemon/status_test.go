@@ -1,14 +1,19 @@
 package daemon
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"blindcohort/internal/client"
 	"blindcohort/internal/meter"
 	"blindcohort/internal/meter/worker"
 	"blindcohort/internal/releasedtest"
@@ -109,4 +114,22 @@ func TestFailureLastsUntilMeterWorksAgain(t *testing.T) {
 	checkFailure(resolveLastFailure(directory), false)
 	checkFailure(saveOutcome(directory, failure), true)
 	checkFailure(saveOutcome(directory, RoundOutcome{Round: "1.5", Outcome: meter.OutcomeReceipted}), false)
+}
+
+// A server of an earlier wire version knows none of the meter's routes.
+func TestStatusReportsOutdatedServer(t *testing.T) {
+	directory := copyHealthyDirectory(t)
+	synctest.Test(t, func(t *testing.T) {
+		reporter := newHealthReporter(directory, slog.New(slog.DiscardHandler))
+		for range 2 {
+			_, _ = reporter.observeRequest(t.Context(), new(client.Request), func(context.Context, *client.Request) (client.Response, error) {
+				return client.Response{Status: http.StatusNotFound, Body: []byte("404 page not found\n")}, nil
+			})
+			time.Sleep(minOutageTime)
+		}
+	})
+	if codes := listProblemCodes(t, directory, minFreeSize); !slices.Equal(codes, []string{"unreachable"}) ||
+		!strings.Contains(loadHealth(directory).RequestError, "upgrade") {
+		t.Errorf("the problems are %v with %+v, expected unreachable and the advice to upgrade", codes, loadHealth(directory))
+	}
 }
