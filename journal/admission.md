@@ -49,6 +49,7 @@ about 21.7 s, with 191 CPU seconds on the three servers; the upload's window and
 | 6 | As 4, with [short first dials](../experiments/first-dials/README.md) | Half done after 63 s; stopped | | | |
 | 7 | As 3, with one queue, and returns at two rates during a surge | 60.7 | 111 | 173.8 | 57 |
 | 8 | Parked meters resume at 2,500 a second instead of 6,400 | 63.6 | 94 | 159.2 | 15 |
+| 9 | A meter with a proof in progress returns early | 61.5 | 92 | 155.1 | 5.1 |
 
 From run 3 on, every finished round was published with eight exact totals and a receipt for every meter that stayed online, with one server killed for 30 s at half of the receipts. Servers used
 4.9 to 5.3 ms per meter, and at most 1.85 GiB a machine.
@@ -71,7 +72,7 @@ is expected afterwards (run 7).
 
 **One queue.** During uploads the waiting meters return at 2,000 a second, and the listener's own queue added as much again, which cost 2.6 deferrals per receipt. A deferred connection now goes to the end of the
 first queue. In run 7 that also sent there the meters that had lost a connection in the first seconds of the phase, hence its receipt wait. Those losses came from resuming 6,000 parked meters in one second, which overflowed the network's queue
-for 15 s; a slower start ended that (run 8). A meter with a proof in progress now also returns after about 2 s.
+for 15 s; a slower start ended that (run 8). A meter with a proof in progress now also returns after about 2 s (run 9). The build of run 9 took 19.7 s for `reference.toml`, with a server killed for 10 s.
 
 ## Not measured alone
 
