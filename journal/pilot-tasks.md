@@ -17,8 +17,8 @@ The cause is that a task's stolen-key bound was chosen for its roster, while the
 | Short leases for pilots | Shortens the window, and leaves the attack. |
 | Every task lists all its meters | A meter could check the rule itself. But IDs are arbitrary, so 300,000 of them can need 2.4 MB, and every new meter would wait for a task. |
 | A pilot is a task whose largest roster is under a fixed number | A roster of 20,000 among 10,000,000 has the same flaw. |
-| A task must tolerate 1% of its meters, the default bound of a fleet that is all online | Refuses the main job: 40,000 online of 300,000 tolerate 332 keys, or 0.11%. |
-| It must tolerate half the square root of its meters | Stricter on pilots, but a fleet of 30,000 with the main job's online fraction would need 87 keys and could never run. Naming a part of it makes that worse. |
+| A task must tolerate 1% of its meters, the default bound of a fleet that is all online | Refuses the reference fleet: 40,000 online of 300,000 tolerate 332 keys, or 0.11%. |
+| It must tolerate half the square root of its meters | Stricter on pilots, but a fleet of 30,000 with the reference fleet's online fraction would need 87 keys and could never run. Naming a part of it makes that worse. |
 | **It must tolerate one stolen key per 1,000 meters that it admits** | Chosen. It holds at every scale, and applies to a pilot's named meters too. |
 
 The capture bound alone separates the two examples by little. Fewer than 18 keys can capture nothing, so even a roster of 450 tolerates
@@ -26,8 +26,8 @@ The capture bound alone separates the two examples by little. Fewer than 18 keys
 fill the roster and withhold the noise. The second limit, 25 meters per meter of the smallest roster, covers both: a largest roster of
 900 is a pilot among more than 22,500 meters, whatever its other values.
 
-The figure of 1,000 is a judgment: it is the strictest round number that the main job passes. It does not make a replaced task as strong
-as its successor. A task for 5,000 of 40,000 meters is a normal one, like the main job, and tolerates far fewer keys than one for all 40,000.
+The figure of 1,000 is a judgment: it is the strictest round number that the reference fleet passes. It does not make a replaced task as strong
+as its successor. A task for 5,000 of 40,000 meters is a normal one, like the reference fleet's, and tolerates far fewer keys than one for all 40,000.
 
 ## Where the rule lives
 
