@@ -50,6 +50,7 @@ about 21.7 s, with 191 CPU seconds on the three servers; the upload's window and
 | 7 | As 3, with one queue, and returns at two rates during a surge | 60.7 | 111 | 173.8 | 57 |
 | 8 | Parked meters resume at 2,500 a second instead of 6,400 | 63.6 | 94 | 159.2 | 15 |
 | 9 | A meter with a proof in progress returns early | 61.5 | 92 | 155.1 | 5.1 |
+| 10 | Returns after a surge at 3,800 a second instead of 3,000 | 58.4 | 90 | 150.1 | 2.5 |
 
 From run 3 on, every finished round was published with eight exact totals and a receipt for every meter that stayed online, with one server killed for 30 s at half of the receipts. Servers used
 4.9 to 5.3 ms per meter, and at most 1.85 GiB a machine.
@@ -65,7 +66,7 @@ From run 3 on, every finished round was published with eight exact totals and a 
 - A download is one write instead of five, the last message of the handshake shares a packet with the first request, and no `close_notify` is sent.
 
 **The surge.** When 100,000 meters connect to a replica in the same second, the network's queue grows to seconds. Packet samples showed repeated SYNs, repeated answers to them, and resets for dials
-that had been given up. A replica then completes about 500 check-ins a second instead of 3,000. I guessed that its returns should be paced for the capacity after the surge (run 4). That was wrong:
+that had been given up. A replica then completes about 500 check-ins a second instead of over 3,000. I guessed that its returns should be paced for the capacity after the surge (run 4). That was wrong:
 the returning meters fed the surge, which lasted 45 s instead of 24. Nor did a steeper backoff in the client help. The surge was as long, and a tail of meters that no server knew of kept check-in open for another 30 s (run 5).
 Dials too short for a second SYN made it worse (run 6). What ends a surge is a server that takes meters out of it. So near returns follow the low measured rate, and only those more than 15 s ahead follow the rate that
 is expected afterwards (run 7).
