@@ -75,6 +75,20 @@ is expected afterwards (run 7).
 first queue. In run 7 that also sent there the meters that had lost a connection in the first seconds of the phase, hence its receipt wait. Those losses came from resuming 6,000 parked meters in one second, which overflowed the network's queue
 for 15 s; a slower start ended that (run 8). A meter with a proof in progress now also returns after about 2 s (run 9). The build of run 9 took 19.7 s for `reference.toml`, with a server killed for 10 s.
 
+### 5. A short surge
+
+On one machine, `reference.toml` left 60% of the cores idle for ten seconds of its check-in. Each replica had deferred about 7,500 meters during the
+first seconds, and had spaced them at the 1,000 a second that it completed then. The surge was over long before they returned. A queue of fewer than 10,000
+meters is now spaced at 3,800 a second during the first 5 s. The first attempt allowed 10 s and applied to the uploads' queue too. It failed two tests: a long surge
+got twice the early returns that it can take, and uploads at ten times the capacity were deferred 3.2 times each.
+
+| Alternating runs of `reference.toml` on three servers, s | Before | After |
+|---|---|---|
+| The first attempt | 21.5, 19.4, 21.2 | 19.3, 19.2, 19.9 |
+| As built, on other and slower machines | 23.8, 25.0 | 22.9, 22.1 |
+
+The round of 300,000 took 141 s in one run with it, against 150 in run 10; the smaller upload came in between.
+
 ## Not measured alone
 
 The download window, the limit on unsent bytes and the compute slots were in every run. I have no figure for any of them by itself.

@@ -44,7 +44,7 @@ const (
 	deferralWriteTimeout = 10 * time.Millisecond
 )
 
-var connectionPacing = PacerOptions{Headroom: 1.1, MinRate: 500, InitialRate: 3800, MaxDelay: protocol.MaxReturnDelay}
+var connectionPacing = PacerOptions{Headroom: 1.1, MinRate: 500, InitialRate: 3800, ShortQueueLength: 10_000, MaxDelay: protocol.MaxReturnDelay}
 
 // Admission bounds what meters can make a server hold and compute, so that its throughput does not depend on
 // how many of them want to be served. journal/admission.md has the measurements.

@@ -17,6 +17,8 @@ const (
 	// While a whole fleet connects at once, the server completes a fraction of what it can. Near returns at that rate
 	// let the surge end. During surgeTime, those beyond surgeHorizon are spaced for the time after it.
 	surgeTime, surgeHorizon = 30 * time.Second, 15 * time.Second
+	// shortSurgeTime limits [PacerOptions.ShortQueueLength].
+	shortSurgeTime = 5 * time.Second
 )
 
 // PacerOptions configures a [Pacer]. Rates are per second.
@@ -28,6 +30,9 @@ type PacerOptions struct {
 	MinRate float64
 	// InitialRate is the lowest rate of returns at the start of a backlog, before completions show the capacity.
 	InitialRate float64
+	// ShortQueueLength is the number of meters up to which InitialRate applies for shortSurgeTime. The surge of so few
+	// ends before they return, so its low rate of completions would leave the server idle.
+	ShortQueueLength int
 	// MaxDelay caps a delay. The meters beyond it are spread over its second half, and so return faster than
 	// the server completes them. It should cover the longest queue.
 	MaxDelay time.Duration
@@ -102,7 +107,9 @@ func (p *Pacer) GetBacklogTime() time.Duration {
 func (p *Pacer) computeReturnRate(now time.Time) float64 {
 	p.shiftSamples(now)
 	rate := max(p.options.Headroom*float64(slices.Max(p.samples[:]))/rateSampleTime.Seconds(), p.options.MinRate)
-	if age := now.Sub(p.backlogStart); age < initialRateTime || age < surgeTime && p.lastReturn.Sub(now) > surgeHorizon {
+	age := now.Sub(p.backlogStart)
+	isShortSurge := age < shortSurgeTime && p.deferred.count(now) < p.options.ShortQueueLength
+	if age < initialRateTime || isShortSurge || age < surgeTime && p.lastReturn.Sub(now) > surgeHorizon {
 		return max(rate, p.options.InitialRate)
 	}
 	return rate

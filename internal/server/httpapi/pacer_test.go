@@ -99,6 +99,25 @@ func TestPacerFillsGapsAfterAStall(t *testing.T) {
 	})
 }
 
+// A surge of 3 s leaves the server a fifth of its capacity, and defers 9,000 meters.
+func TestPacerEmptiesTheQueueOfAShortSurgeQuickly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const completionRate, arrivalRate = 600, 3000
+		pacer := NewPacer(connectionPacing)
+		for start := time.Now(); time.Since(start) < 3*time.Second; time.Sleep(time.Second / 100) {
+			for range completionRate / 100 {
+				pacer.RecordCompletion()
+			}
+			for range arrivalRate / 100 {
+				pacer.ScheduleReturn(0)
+			}
+		}
+		if backlogTime := pacer.GetBacklogTime(); backlogTime > time.Second {
+			t.Errorf("the last meter returns %v after the surge, expected at most 1s", backlogTime)
+		}
+	})
+}
+
 // A surge leaves the server a fifth of its capacity, and brings 4,000 meters a second for 20 s.
 func TestPacerSpacesNearReturnsOfASurgeWidely(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
