@@ -69,7 +69,7 @@ func TestAuthoritySignsPilotOnlyWithItsMeters(t *testing.T) {
 
 func TestClusterInitAllowsItsAddresses(t *testing.T) {
 	s := newSessionWithTask(t)
-	s.expectSuccess("cluster init --hosts a.example,b.example,c.example", "for 9 server addresses", "Wrote authority/task.bin")
+	s.expectSuccess("cluster init --hosts a.example,b.example,c.example --shards 2", "for 9 server addresses", "Wrote authority/task.bin")
 	layout, err := localcluster.LoadLayout("cluster")
 	s.requireNoError(err)
 	if actual, expected := s.loadTask().Lease.Addresses, slices.Sorted(slices.Values(layout.ListPublicAddresses())); !slices.Equal(actual, expected) {

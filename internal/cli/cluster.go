@@ -38,7 +38,7 @@ Later runs continue with its data.`,
 	}
 	flags := command.PersistentFlags()
 	flags.StringVarP(&spec.Directory, "directory", "d", "cluster", "the cluster's directory")
-	flags.IntVar(&spec.ShardCount, "shards", 2, "shards of a new cluster")
+	flags.IntVar(&spec.ShardCount, "shards", 1, "shards of a new cluster; plan prints how many a fleet needs")
 	flags.IntVar(&spec.ReplicaCount, "replicas", 3, "replicas per group of a new cluster: 3 or 5")
 	command.AddCommand(newClusterInitCommand(&spec))
 	return command
@@ -56,7 +56,7 @@ if its host is a name, and on that address only if it is an IP address.
 
 The authority records the servers' public addresses as those that meters may dial, and rewrites its
 task file if it has signed a task.`,
-		Example: "  blindcohort cluster init --hosts a.example,b.example,c.example --shards 2",
+		Example: "  blindcohort cluster init --hosts a.example,b.example,c.example",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if err := checkNewLayout(*spec); err != nil {

@@ -121,7 +121,8 @@ func printPlanReport(output io.Writer, report *sizing.Report, policyPath string)
 	printRow("release threshold", "a noised count of %.0f: groups under %d are refused, groups from %d are released",
 		noise.ReleaseThreshold, lattice.MinGroupSize, noise.ReliableGroupSize)
 	printRow("key shares", "erased after %v at the latest", p.ShareLifetime)
-	printRow("admitted meters", "at most %d, of which at most %d eligible", report.PopulationLimit.MeterCount, report.PopulationLimit.EligibleCount)
+	limit := report.PopulationLimit
+	printRow("admitted meters", "at most %d, of which at most %d eligible", limit.MeterCount, min(limit.EligibleCount, limit.MeterCount))
 	fmt.Fprintln(output, "Committee failure probabilities")
 	printRow("capture", "%.2g in %d rounds, by %d stolen keys (limit %.2g)",
 		committee.CaptureProbability, p.MaxRound, p.StolenKeyBound, policy.MaxCaptureProbability)

@@ -16,7 +16,7 @@ func TuneRuntime(config *Config) {
 		// A connection is parked or active. These sizes include room for garbage: a heap near its limit is collected
 		// continuously.
 		connectionSize, activeSize = 12 << 10, 64 << 10
-		// coordinatorSize holds the 385 MiB of a round's sealed shares, stored or in transit, and the log's buffers.
+		// coordinatorSize holds a round's sealed shares of up to 277 MB, those in transit, and the log's buffers.
 		coordinatorSize = 576 << 20
 	)
 	memoryLimit := baseSize + int64(config.UploadBufferMiB)<<20 +
