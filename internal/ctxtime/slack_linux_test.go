@@ -14,7 +14,7 @@ const workTimeVariable = "CTXTIME_TEST_WORK_TIME"
 
 // Linux may end epoll_wait late by 0.1% of its timeout, or by 0.5% in a process with a positive nice value.
 // A window of 8 s under nice thus stands for one of 40 s. Each sample has a process of its own, because
-// another timer would split the wait.
+// another timer would split the wait. The nice value is 1, since a higher one starves it on a busy machine.
 func TestSleepUntilHidesWorkTimeInLongWindow(t *testing.T) {
 	if testing.Short() {
 		t.Skip("waits for windows of 8 s")
@@ -34,7 +34,7 @@ func TestSleepUntilHidesWorkTimeInLongWindow(t *testing.T) {
 		for class, workTime := range workTimes {
 			group.Go(func() {
 				time.Sleep(time.Duration(2*index+class) * 100 * time.Millisecond) // the windows must not end together
-				command := exec.CommandContext(t.Context(), "nice", os.Args[0], "-test.run=^"+t.Name()+"$")
+				command := exec.CommandContext(t.Context(), "nice", "-n", "1", os.Args[0], "-test.run=^"+t.Name()+"$")
 				command.Env = append(os.Environ(), "GOMAXPROCS=1", workTimeVariable+"="+workTime.String())
 				output, err := command.Output()
 				if _, scanErr := fmt.Sscan(string(output), &excesses[class][index]); err != nil || scanErr != nil {

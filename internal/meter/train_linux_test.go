@@ -41,7 +41,7 @@ func TestLearnerStopsOnTimeInLongWindow(t *testing.T) {
 	for index := range excesses {
 		group.Go(func() {
 			time.Sleep(time.Duration(index) * 2 * StopMargin) // the windows must not end together
-			command := exec.CommandContext(t.Context(), "nice", os.Args[0], "-test.run=^"+t.Name()+"$")
+			command := exec.CommandContext(t.Context(), "nice", "-n", "1", os.Args[0], "-test.run=^"+t.Name()+"$")
 			command.Env = append(os.Environ(), "GOMAXPROCS=1", childVariable+"=1")
 			output, err := command.Output()
 			if _, scanErr := fmt.Sscan(string(output), &excesses[index]); err != nil || scanErr != nil {
