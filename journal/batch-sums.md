@@ -41,6 +41,9 @@ proposal is refused, a bad message closes its connection, and a replica whose ow
 that cannot commit. The same check found that a record which changed before the digest was computed stalled the round at its range verifiers. The
 records' signatures are now verified again after the digest, in one batch.
 
+A later pass flipped a bit of the round key on its way to one replica. That replica failed 31 honest meters' proofs and listed them as faulty. A replica
+now compares the key with the certificate, which the meters have signed, before it verifies any proof. Other kinds of entry still have no digest of their own.
+
 The second sum and the second hash cost about 0.05 and 0.15 ms per upload in a profile, of 4.8 ms for the whole shard.
 
 ## Wrong guesses

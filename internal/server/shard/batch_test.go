@@ -207,6 +207,16 @@ func TestRecordThatChangesAfterItsVerificationIsSentAgain(t *testing.T) {
 	})
 }
 
+func TestReplicaWithACorruptedKeyAccusesNobody(t *testing.T) {
+	runUploadRound(t, func(r *uploadRound) {
+		r.GetService(0).CorruptPublicKey()
+		attempt := r.newAttempt(r.meter, 0, validitytest.Strategy{KeepsTrueF: true})
+		r.expectError(attempt.RunSteps(uploadtest.RecordStep, uploadtest.PolynomialHashStep), protocol.Unavailable, "public key")
+		r.uploadTo(1)
+		r.expectSealedSum(r.meter)
+	})
+}
+
 func TestCiphertextThatChangesAfterItsVerificationIsSentAgain(t *testing.T) {
 	runUploadRound(t, func(r *uploadRound) {
 		corrupted, intact := r.startUpload(r.meter, 0), r.startUpload(r.other, 0)

@@ -21,5 +21,13 @@ func (s *Service) CorruptOpenRecord() {
 	s.uploadBatcher.open.items[0].record.Signature[40] ^= 1
 }
 
+// CorruptPublicKey flips a bit in the replica's copy of the round's public key.
+func (s *Service) CorruptPublicKey() {
+	_ = s.machine.Read(func(state *State) error {
+		state.terms.publicKey[100] ^= 1
+		return nil
+	})
+}
+
 // FillQueue makes the queue for the window look long.
 func (s *Service) FillQueue() { s.transfers.queueWeight.Add(maxQueueWeight) }

@@ -52,6 +52,7 @@ func runUploadRound(t *testing.T, body func(r *uploadRound)) {
 		parameters, err := r.round.DeriveParameters(protocoltest.RosterSize)
 		r.check(err)
 		r.key = protocol.RoundKey{Certificate: protocol.Certificate{RosterSize: protocoltest.RosterSize}, PublicKey: validitytest.NewPublicKey(parameters, [32]byte{})}
+		r.key.Certificate.PublicKeyHash = sha256.Sum256(r.key.PublicKey)
 		r.fixture = validitytest.NewFixture(t, parameters, r.key.PublicKey)
 		r.openRound(r.round.ID)
 		body(r)

@@ -64,6 +64,7 @@ type terms struct {
 	certificateDigest wire.Digest     // from the upload phase on
 	parameters        *lattice.Parameters
 	publicKey         []byte
+	publicKeyHash     wire.Digest // from the certificate
 }
 
 func newState(index int, authority identity.PublicKey) *State {
@@ -90,6 +91,7 @@ func deriveTerms(directive *control.Directive, authority identity.PublicKey) (de
 		return derived, err
 	}
 	derived.certificateDigest, derived.publicKey = derived.round.HashCertificate(&key.Certificate), key.PublicKey
+	derived.publicKeyHash = key.Certificate.PublicKeyHash
 	derived.parameters, err = derived.round.DeriveParameters(key.Certificate.RosterSize)
 	return derived, err
 }

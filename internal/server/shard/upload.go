@@ -36,6 +36,11 @@ func (s *Service) getUploadTerms(ctx context.Context, round protocol.RoundID) (c
 		return current, err
 	}
 	current.statement, err = s.statements.Get(current.certificateDigest, func() (*validity.Statement, error) {
+		// Meters sign the certificate, but not the key. A corrupted key would fail their proofs, and accuse them.
+		if sha256.Sum256(current.publicKey) != current.publicKeyHash {
+			s.logger.Error("the round key is corrupted; check the memory of this shard's servers", "round", round.String())
+			return nil, protocol.Errorf(protocol.Unavailable, "this replica's public key does not match the certificate of round %v", round)
+		}
 		return validity.NewStatement(current.parameters, current.publicKey)
 	})
 	return current, err
