@@ -8,7 +8,7 @@ against every row of [the promises](../docs/promises.md), and read the changed t
 no honest meter was listed or suspected. **Availability was not clean:** two rounds fell below their share of receipts (findings 5 and 6).
 Earlier commits had one broken promise and one false accusation, both under seeded memory faults. No limit or seed of a failed run was changed.
 
-All machines were virtual, with 8 cores each.
+All machines were virtual, with 8 cores each, except one of 32 for the failover to a corrupted round key.
 
 ## Runs on one machine each, on 72b26fb
 
