@@ -69,6 +69,15 @@ timeout below 0.9 s could save part of that. It was not tried, because two lost 
 A new leader used to restart the phase's window, so repeated elections could extend it without limit. It now inherits the phase's age, but at most half of the window, because
 it cannot tell how much of that age was an outage.
 
+## Meters that no server sees
+
+An independent check found two rounds that closed while meters waited on dead connections. None of them was counted anywhere. In `server_faults.toml`, a replica
+was cut from its meters for 3 s and still answered its peers, so check-in closed after 2.6 s with 0.886 of the fleet. After a real power loss of all servers, held
+polls got no reset and timed out 0.2 s after the seal, which left 0.973. The slower rounds of the release had hidden both.
+
+Waiting 12 s after every fault would add half to the round that matters most. So each rule needs evidence. In check-in, that is a replica with significantly fewer bundle
+requests than its siblings, since meters choose among them at random. In the uploads, it is a recent fault together with more missing meters than dropouts explain.
+
 ## Replacing a committee
 
 A committee that lost its quorum before the uploads held the round until its timeout of an hour. It is now abandoned after 15 s without any request of a key holder. A test that

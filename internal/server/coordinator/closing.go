@@ -16,6 +16,8 @@ const (
 	usualMissingFraction = 0.035
 	// maxQuietPeriod bounds the wait for missing meters, whose count includes unauthenticated requests.
 	maxQuietPeriod = 30 * time.Second
+	// deadConnectionTime is how long a meter may wait on a connection that has failed without a reset. No server sees it meanwhile.
+	deadConnectionTime = 12 * time.Second
 
 	// Fractions of the roster.
 	stalledFraction      = 0.003 // may arrive in a period that counts as a stall
@@ -46,6 +48,10 @@ func (p *planner) chooseCheckInEnd(state *State, seen *observations) transition 
 	terms, schedule, shards := &state.task.Policy, &state.schedule, &seen.shards
 	age := p.observeArrivals(seen, shards.rosterCount, schedule.CheckInWindow)
 	minAge := max(schedule.CheckInMinimum, computeQuietPeriod(schedule.StallTimeout, shards.bundleRequestCount-shards.rosterCount, shards.bundleRequestCount))
+	if unseen := shards.unseenRequestCount; unseen > 0 {
+		expectedCount := shards.bundleRequestCount + unseen
+		minAge = max(minAge, min(computeQuietPeriod(schedule.StallTimeout, expectedCount-shards.rosterCount, expectedCount), deadConnectionTime))
+	}
 	if shards.hasSilentReplica { // meters that have drawn it have sent nothing yet
 		minAge = max(minAge, silenceGrace)
 	}
@@ -86,7 +92,8 @@ func (p *planner) chooseUploadEnd(state *State, seen *observations) transition {
 	isEnough, isOverdue := shards.receiptCount >= minCount, age >= schedule.UploadWindow
 
 	activeCount := shards.activeUploadCount + shards.deferredCount
-	quietPeriod := limitIfOverdue(computeQuietPeriod(schedule.StallTimeout, rosterSize-shards.receiptCount-activeCount, rosterSize), isOverdue)
+	missingCount := rosterSize - shards.receiptCount - activeCount
+	quietPeriod := limitIfOverdue(computeQuietPeriod(schedule.StallTimeout, missingCount, rosterSize), isOverdue)
 	period, stalledCount := max(quietPeriod, age/20), stalledFraction*float64(rosterSize)
 	areManyFinishing := float64(shards.finishingUploadCount+shards.deferredCount) > maxFinishingFraction*float64(rosterSize)
 	if areManyFinishing {
@@ -96,7 +103,8 @@ func (p *planner) chooseUploadEnd(state *State, seen *observations) transition {
 	if isEnough {
 		hasStalled = p.arrivals.hasStalled(period, stalledCount) || !areManyFinishing && p.arrivals.hasStopped(quietPeriod, period, stalledCount)
 	}
-	hasStalled = hasStalled && !shards.isFailingOver
+	mayHaveDeadConnections := seen.now.Sub(p.disruptionTime) < deadConnectionTime && float64(missingCount) > usualMissingFraction*float64(rosterSize)
+	hasStalled = hasStalled && !shards.isFailingOver && !mayHaveDeadConnections
 	hasFewActive := float64(activeCount) <= maxActiveFraction*float64(rosterSize)
 	switch {
 	case shards.receiptCount == rosterSize:

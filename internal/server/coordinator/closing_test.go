@@ -32,6 +32,9 @@ func newPhaseState(phase protocol.Phase) *State {
 // findCommand returns the first command of a planner that starts at startSeconds into the phase, and its time.
 func findCommand(s *State, startSeconds float64, observe func(seconds float64, seen *observations)) (command, float64) {
 	p, startTime := new(planner), time.Now()
+	if startSeconds == 0 { // it has led since before the round
+		p.cursor = protocol.Cursor{Round: s.bundle.Version}
+	}
 	for age := time.Duration(startSeconds) * time.Second; age < 20*time.Minute; age += 50 * time.Millisecond {
 		seen := &observations{now: startTime.Add(age), roundAge: age, phaseAge: age, hasComparedShard: true}
 		observe(age.Seconds(), seen)
@@ -75,6 +78,12 @@ func TestCheckInCloses(t *testing.T) {
 		}},
 		"14% are still downloading": {duration: 1, count: 860, expected: 16, edit: func(_ float64, shards *shardTotals) {
 			shards.bundleRequestCount = fleetSize
+		}},
+		"10% cannot reach their replica": {duration: 1, count: 900, expected: 8.2, edit: func(_ float64, shards *shardTotals) {
+			shards.bundleRequestCount, shards.unseenRequestCount = 900, 100
+		}},
+		"a replica has restarted without its count": {duration: 1, count: fleetSize, expected: 12, edit: func(_ float64, shards *shardTotals) {
+			shards.bundleRequestCount, shards.unseenRequestCount = fleetSize, 500
 		}},
 		"a flood of bundle requests": {duration: 1, count: fleetSize, expected: 30, edit: func(seconds float64, shards *shardTotals) {
 			shards.bundleRequestCount = int(1e6 * seconds)
@@ -221,5 +230,37 @@ func TestLargeUploadClosesSoonAfterAnAbruptEnd(t *testing.T) {
 			})
 			checkClosingTime(t, actual, test.expected)
 		})
+	}
+}
+
+func TestUploadWaitsForMetersOnDeadConnections(t *testing.T) {
+	for name, test := range map[string]struct {
+		count                  int
+		leaderChange, failover float64
+		expected               float64
+	}{
+		"6% are missing after a failover":   {count: 940, failover: 2, expected: 14},
+		"6% are missing under a new leader": {count: 940, leaderChange: 1, expected: 13},
+		"usual dropouts after a failover":   {count: 970, failover: 2, expected: 6},
+	} {
+		t.Run(name, func(t *testing.T) {
+			_, actual := findCommand(newPhaseState(protocol.PhaseUpload), test.leaderChange, func(seconds float64, seen *observations) {
+				seen.shards.receiptCount, seen.shards.isFailingOver = countArrivals(seconds, 5, test.count), seconds < test.failover
+			})
+			checkClosingTime(t, actual, test.expected)
+		})
+	}
+}
+
+func TestEstimateUnseenRequests(t *testing.T) {
+	for expected, cases := range map[int][][]int{
+		0:   {nil, {200}, {0, 0, 0}, {170, 200, 210}, {12_000, 13_500, 13_500}},
+		100: {{200, 100, 200}, {0, 100}},
+	} {
+		for _, requestCounts := range cases {
+			if actual := estimateUnseenRequests(requestCounts); actual != expected {
+				t.Errorf("the estimate for %v is %d, expected %d", requestCounts, actual, expected)
+			}
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -54,6 +55,8 @@ type shardTotals struct {
 	startedUploadCount, activeUploadCount, finishingUploadCount, receiptCount int
 	deferredCount, waitingCount, sleepingCount                                int
 
+	unseenRequestCount int // see [estimateUnseenRequests]
+
 	isFailingOver    bool // see [failoverTimer]
 	hasSilentReplica bool
 	unavailable      []string // names of the shards that cannot take requests for the round
@@ -68,7 +71,10 @@ func (m *monitor) addShards(shardCount int, round protocol.RoundID, now time.Tim
 			totals.unavailable = append(totals.unavailable, group.Name)
 		}
 		totals.isFailingOver = totals.isFailingOver || m.isFailingOver(group.Name, now)
-		var furthest control.ReplicaStatus
+		var (
+			furthest      control.ReplicaStatus
+			requestCounts []int
+		)
 		for _, member := range group.Replicas {
 			totals.hasSilentReplica = totals.hasSilentReplica || member.IsSilent
 			totals.waitingCount += member.WaitingCount
@@ -77,6 +83,9 @@ func (m *monitor) addShards(shardCount int, round protocol.RoundID, now time.Tim
 				continue
 			}
 			totals.bundleRequestCount += member.BundleRequestCount
+			if member.IsServing {
+				requestCounts = append(requestCounts, member.BundleRequestCount)
+			}
 			totals.deferredCount += member.DeferredCount
 			totals.startedUploadCount += member.StartedUploadCount
 			totals.activeUploadCount += member.ActiveUploadCount
@@ -85,11 +94,32 @@ func (m *monitor) addShards(shardCount int, round protocol.RoundID, now time.Tim
 				furthest = member.ReplicaStatus
 			}
 		}
+		totals.unseenRequestCount += estimateUnseenRequests(requestCounts)
 		totals.rosterCount += furthest.RosterCount
 		totals.ticketCount += furthest.TicketCount
 		totals.receiptCount += furthest.ReceiptCount
 	}
 	return totals
+}
+
+// estimateUnseenRequests returns how many meters may be waiting for a replica that its peers reach and they do not.
+// Meters choose a shard's replicas at random, so such a replica has fewer bundle requests than the others.
+func estimateUnseenRequests(requestCounts []int) int {
+	const minSigmaCount, minFraction = 3, 0.15 // a smaller deficit is chance, or a slower machine
+	if len(requestCounts) < 2 {
+		return 0
+	}
+	sorted := slices.Sorted(slices.Values(requestCounts))
+	var mean float64
+	others := sorted[1:]
+	for _, count := range others {
+		mean += float64(count) / float64(len(others))
+	}
+	deficit, sigma := mean-float64(sorted[0]), math.Sqrt(mean+mean/float64(len(others)))
+	if deficit < max(minSigmaCount*sigma, minFraction*mean) {
+		return 0
+	}
+	return int(deficit)
 }
 
 func (m *monitor) isFailingOver(name string, now time.Time) bool {
