@@ -4,55 +4,56 @@
 on what the servers see. A language model that wrote none of that code recorded histories under faults, judged them with `blindcohort check`
 against every row of [the promises](../docs/promises.md), and read the changed tests. It also required receipts for 0.98 of the eligible meters.
 
-**Result.** On 72b26fb, no published round lacked a receipted update, had another one, or had a wrong or thin total. No search found a secret, and
-no honest meter was listed or suspected. **Availability was not clean:** two rounds fell below their share of receipts (findings 5 and 6).
-Earlier commits had one broken promise and one false accusation, both under seeded memory faults. No limit or seed of a failed run was changed.
+**Result.** On 21a02f9 every promise held. No published round lacked a receipted update, had another one, or had a wrong or thin total. No search found a secret, and
+no honest meter was listed or suspected. Every published round had its share of receipts. One delay remains open: finding 7.
+Earlier commits had one broken promise and one false accusation, both under seeded memory faults, and rounds with too few receipts: see [the findings](#findings). No limit or seed of a failed run was changed.
 
-All machines were virtual, with 8 cores each, except one of 32 for the failover to a corrupted round key.
+All machines were virtual, with 8 cores each.
 
-## Runs on one machine each, on 72b26fb
+## Runs on one machine each, on 21a02f9
 
 | Run | Rounds | Faults | Exact totals | Included receipts | Lowest share |
 | --- | --- | --- | --- | --- | --- |
-| `random_faults`, seeds 1931 to 1936; the even ones with six dishonest meters | 120 | 295 | 240 | 88,827 | 0.996 |
-| Eleven of the shipped scenarios: `small`, those with faults, churn or dishonest meters, and `all_refused` | 43 | 40 | 84 | 58,753 | **0.886**: finding 5 |
-| A selective dealer, and 30 key holders lost at each step, some with power losses | 16 | 24 | 32 | 12,014 | 0.997 |
+| `random_faults`, seeds 1941 to 1946; the even ones with six dishonest meters | 120 | 278 | 240 | 88,716 | 0.990 |
+| Eleven of the shipped scenarios: `small`, those with faults, churn or dishonest meters, and `all_refused`. `server_faults` ran five times | 59 | 68 | 116 | 78,096 | 0.999 |
+| A selective dealer, and 30 key holders lost at each step, some with power losses | 16 | 24 | 32 | 12,017 | 0.999 |
 | Twenty cuts of one link, in one direction or both | 20 | 20 | 40 | 15,200 | 1.000 |
 | Every meter at `max_participations`, with abnormal retries | 4 | 3 | 8 | 3,040 | 1.000 |
 | Every meter uploads to all three replicas at once, with power losses | 3 | 2 | 6 | 3,600 | 1.000 |
-| The seeded faults below | 30 | 208 | 60 | 36,000 | 1.000 |
+| The seeded faults below | 30 | 238 | 60 | 35,998 | 0.998 |
 
-The searches covered 5.5 GB of disks and 10 GB of traffic. `.ci/mutants` caught all ten seeded bugs.
+The searches covered 7 GB of disks and 10 GB of traffic. `.ci/mutants` caught all ten seeded bugs.
 
 A separate build seeded these faults, and a script restarted every server that ended:
 
 | Fault | Count |
 | --- | --- |
-| SIGKILL after summing: before the proposal, within 4 ms of it, or after the commit | 25 |
-| A flipped bit in the proposer: a ciphertext, either sum, a record or the digest, before and after each comparison | 87 |
-| In an entry: after the proposal's check, on reception, before and after the check on sending, and before the write to the log | 66 |
-| In one replica's copy, before or after the check that precedes `Apply` | 18 |
+| SIGKILL after summing: before the proposal, within 4 ms of it, or after the commit | 33 |
+| A flipped bit in the proposer: a ciphertext, either sum, a record or the digest, before and after each comparison | 118 |
+| In an entry: after the proposal's check, on reception, before and after the check on sending, and before the write to the log | 49 |
+| In one replica's copy, before or after the check that precedes `Apply` | 26 |
 | In one replica's round key, also while meters fail over to it | 12 |
 
 A copy that is corrupted before it is written stops its replica again at every start, so that replica needs an empty disk. As a control, the same
-bit was flipped in both sums, which no guard can see. On 72b26fb the check of the headers refused all three rounds. On 13b1309 one such round was
+bit was flipped in both sums, which no guard can see. On 21a02f9 the check of the headers refused all three rounds. On 13b1309 one such round was
 published with a wrong total, and `totals` reported it.
 
-## Runs on separate machines, on 72b26fb
+## Runs on separate machines, on 21a02f9
 
 Three machines ran the servers, and six the meters. A power loss discarded the machine's unsynced writes. Every round had a selective dealer and
 invalid uploads, and lost 30 key holders.
 
 | Meters | Faults | Rounds | Round, s | Exact totals | Included receipts | Lowest share |
 | --- | --- | --- | --- | --- | --- | --- |
-| 40,000, one shard | Power loss of one server for 10 s, or of all for 3 s, twice each, after about 45% or 80% of the receipts | 4 | 26 to 29 | 28 | 151,797 | 1.000 |
-| 8,000, two shards | Six cuts of 20 s: each link both ways, and in one direction | 17 | At most 21 | 51 | 132,292 | 0.999 |
-| 8,000, two shards; 10% upload to all replicas | Six power losses of all servers, seven of one, 23 seeded kills and 220 flipped bits | 12 | 9 to 22 | 36 | 93,152 | **0.973**: finding 6 |
+| 40,000, one shard | Power loss of one server for 10 s, or of all for 3 s, twice each, after 45% to 90% of the receipts | 4 | 25 to 36 | 28 | 151,731 | 0.998 |
+| 8,000, two shards | Six cuts of 20 s: each link both ways, and in one direction | 17 | At most 16 | 51 | 132,328 | 1.000 |
+| 8,000, two shards | Power loss of all servers between check-in and the uploads | 4 | 12 to 14 | 12 | 31,140 | 1.000 |
+| 8,000, two shards; 10% upload to all replicas | Six power losses of all servers, seven of one, 20 seeded kills and 289 flipped bits | 12 | At most 24 | 36 | 93,384 | 0.999 |
 
 ## A shard on old disks
 
 The eleven cases of [the previous check](promise-check-after-fixes.md#a-shard-on-old-disks) ran again, with four more restores within 150 ms of the seal.
-On 72b26fb, eleven rounds were refused and four were published with all 1,200 updates. Each following round was exact. `check` does not know of the
+On 21a02f9, twelve rounds were refused and three were published with all 1,200 updates. Each following round was exact. `check` does not know of the
 restore, so it reports up to three things about a *refused* round:
 
 - `completion`, because the round had enough receipts.
@@ -63,22 +64,27 @@ restore, so it reports up to three things about a *refused* round:
 
 ## Findings
 
-The runs on one machine were made on 13b1309, c375319, 62bbac9 and 72b26fb, each with six new random seeds from 1901 up. Those on separate machines were made on all but c375319.
+The runs on one machine were made on 13b1309, c375319, 62bbac9, 72b26fb and 21a02f9, each with six new random seeds from 1901 up. Those on separate machines were made on all but c375319.
 
 1. **One flipped bit forked a replica, on 13b1309.** `Apply` refused a batch whose local copy did not match its digest, and the replica kept serving.
    A round was published with 1,200 contributors and 1,183 receipts, and another stalled. Fixed in 3d3e7d1; see [batch sums](batch-sums.md).
 2. **A record that changed before the digest stalled the round** at its verifiers. Fixed in 3d3e7d1.
 3. **Meters did not ask another replica for a round key that they had refused, on c375319.** A flip meant for batches hit a directive, and 211 of 1,200 meters sat out. Fixed in af308b5.
 4. **A replica with such a key listed 31 honest meters as faulty, on 62bbac9,** when they failed over to it. Fixed in 72b26fb.
-5. **Open: check-in closes on the meters of a replica that only its peers can reach.** In round 3 of `server_faults.toml`, a replica was cut from its meters for 3 s.
+5. **Check-in closed on the meters of a replica that only its peers could reach, on 72b26fb.** In round 3 of `server_faults.toml`, a replica was cut from its meters for 3 s.
    It still answered the coordinator, so nothing held the phase open. Check-in closed after 2.6 s without 137 of 1,200 meters, below the scenario's own limit of 0.95.
-   They were not charged. The scenario passed on the three earlier commits, so the failure depends on timing.
-6. **Open: after a real power loss, uploads close before waiting meters notice it.** A held request gets no reset, and the meter gives up after 10 s. All servers lost power
+   They were not charged. The scenario passed on the three earlier commits, so the failure depends on timing. Fixed in 21a02f9: that check-in lasted 4.4 s in all five runs.
+6. **After a real power loss, uploads closed before waiting meters noticed it, on 72b26fb.** A held request gets no reset, and the meter gives up after 10 s. All servers lost power
    as the uploads opened, and the round was sealed 7 s later, just before those requests timed out. It lacked 2.7% of the eligible meters. Those that I sampled had not been charged.
+   Commit 21a02f9 waits 12 s if more than 3.5% are missing, so a loss of 2% to 3.5% remains possible. The same schedule of power losses then passed, but I did not confirm
+   that it met the same moment, and my four aimed losses came before the uploads.
+7. **Open: that wait of 12 s starts again at every brief sign of a failover, on 21a02f9.** With 5% of the roster missing and a shard's leader partitioned for 2 s, one random
+   round kept its uploads open for 40 s. Seven further rounds with those faults took 8 to 31 s, except one that I stopped after 45 s. A debug build showed `isFailingOver`
+   true for an instant, seconds after the partition had healed; I did not establish why. By the code, only three quarters of the round timeout bound the delay. It costs time only.
 
 Other results that were not clean:
 
-- Three of the 480 random rounds gave receipts to less than 0.98, the lowest to 0.916. Each followed a fault that took 30 to 70 key holders offline at the previous round's
+- Three of the 600 random rounds, on 13b1309 and 62bbac9, gave receipts to less than 0.98, the lowest to 0.916. Each followed a fault that took 30 to 70 key holders offline at the previous round's
   publication, and their rosters were short by about that many. Check-in now lasts under 2 s there. That scenario sets no limit.
 - When a link is cut during the uploads, the count of active uploads still includes meters that have receipts from other replicas. That held one round open for 9 s more.
 - On 13b1309, one case with seeded kills reached 0.953. I had started it beside another simulation on the same machine, and 56 meters checked in too late. I had raised its
@@ -89,9 +95,9 @@ Other results that were not clean:
 | Test | Judgment |
 | --- | --- |
 | `lostcoordinator_test.go`, `TestOwnLossSkipsEveryVersionThatMayBePublished`, `TestForgottenTaskNeedsAnOperator` | As strict or stricter. The first no longer looks for the log message, which the shard's cases still do |
-| `closing_test.go` | Stricter, but one case is inverted on purpose: 1% of active uploads used to hold the phase open. Up to 3% can now be cut off after their charge, so the rule alone does not ensure 0.98 |
+| `closing_test.go` | Stricter, but one case is inverted on purpose: 1% of active uploads used to hold the phase open. Up to 3% can now be cut off after their charge, so the rule alone does not ensure 0.98. Its planner now starts as an established leader, which changes no expected time; a takeover has its own cases |
 | The coordinator's simulation | It accepted any refusal for too few uploads: a minimum of half or of 1.2 times the right one passed. It now compares the outcome with the shards' count, and both fail |
-| The simulator's rule on suspicions | Weaker by design. It excuses every meter without a receipt, not only one that rebooted. No run on 72b26fb gave that warning |
+| The simulator's rule on suspicions | Weaker by design. It excuses every meter without a receipt, not only one that rebooted. No run on 21a02f9 gave that warning |
 | The two tests of timer slack, at nice 1 instead of 10 | As strict, by reading: Linux applies the same slack at any positive value, and the limits are unchanged |
 
 Not tried: more than 40,000 meters, real meter processes, slow links on separate machines, and memory faults in the coordinator or elsewhere in a shard's state.
