@@ -78,6 +78,9 @@ polls got no reset and timed out 0.2 s after the seal, which left 0.973. The slo
 Waiting 12 s after every fault would add half to the round that matters most. So each rule needs evidence. In check-in, that is a replica with significantly fewer bundle
 requests than its siblings, since meters choose among them at random. In the uploads, it is a recent fault together with more missing meters than dropouts explain.
 
+The first version restarted the 12 s at every sign of a failover. The same check found that a healed partition gives such signs for a while, which held uploads open for
+over 45 s. The wait now also ends 12 s after the last arrival.
+
 ## Replacing a committee
 
 A committee that lost its quorum before the uploads held the round until its timeout of an hour. It is now abandoned after 15 s without any request of a key holder. A test that

@@ -31,7 +31,7 @@ Three guesses were wrong.
 ## Every run of the last builds
 
 Commits 72b26fb and 21a02f9 follow 62bbac9. They add one hash per round, and [two closing rules](closing-rules.md#meters-that-no-server-sees) that hold a phase for at most 12 s.
-Each letter is a set of machines.
+One later commit only bounds the second of these rules. Each letter is a set of machines.
 
 | Scenario | Commit | Machines | Round, s |
 |---|---|---|---|

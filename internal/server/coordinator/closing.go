@@ -103,7 +103,9 @@ func (p *planner) chooseUploadEnd(state *State, seen *observations) transition {
 	if isEnough {
 		hasStalled = p.arrivals.hasStalled(period, stalledCount) || !areManyFinishing && p.arrivals.hasStopped(quietPeriod, period, stalledCount)
 	}
-	mayHaveDeadConnections := seen.now.Sub(p.disruptionTime) < deadConnectionTime && float64(missingCount) > usualMissingFraction*float64(rosterSize)
+	// The last condition keeps a series of faults from holding the phase open without limit.
+	mayHaveDeadConnections := seen.now.Sub(p.disruptionTime) < deadConnectionTime && float64(missingCount) > usualMissingFraction*float64(rosterSize) &&
+		!p.arrivals.hasStalled(deadConnectionTime, 0)
 	hasStalled = hasStalled && !shards.isFailingOver && !mayHaveDeadConnections
 	hasFewActive := float64(activeCount) <= maxActiveFraction*float64(rosterSize)
 	switch {

@@ -252,6 +252,13 @@ func TestUploadWaitsForMetersOnDeadConnections(t *testing.T) {
 	}
 }
 
+func TestRepeatedFailoversDoNotHoldTheUploadsOpen(t *testing.T) {
+	_, actual := findCommand(newPhaseState(protocol.PhaseUpload), 0, func(seconds float64, seen *observations) {
+		seen.shards.receiptCount, seen.shards.isFailingOver = countArrivals(seconds, 5, 940), int(seconds)%5 == 0
+	})
+	checkClosingTime(t, actual, 17)
+}
+
 func TestEstimateUnseenRequests(t *testing.T) {
 	for expected, cases := range map[int][][]int{
 		0:   {nil, {200}, {0, 0, 0}, {170, 200, 210}, {12_000, 13_500, 13_500}},
