@@ -5,7 +5,7 @@ on what the servers see. A language model that wrote none of that code recorded 
 against every row of [the promises](../docs/promises.md), and read the changed tests. It also required receipts for 0.98 of the eligible meters.
 
 **Result.** On 21a02f9 every promise held. No published round lacked a receipted update, had another one, or had a wrong or thin total. No search found a secret, and
-no honest meter was listed or suspected. Every published round had its share of receipts. One delay remains open: finding 7.
+no honest meter was listed or suspected. Every published round had its share of receipts. One delay, finding 7, was bounded in 906f23a, and [the check was repeated](#the-check-repeated-on-906f23a) on that commit.
 Earlier commits had one broken promise and one false accusation, both under seeded memory faults, and rounds with too few receipts: see [the findings](#findings). No limit or seed of a failed run was changed.
 
 All machines were virtual, with 8 cores each.
@@ -78,9 +78,10 @@ The runs on one machine were made on 13b1309, c375319, 62bbac9, 72b26fb and 21a0
    as the uploads opened, and the round was sealed 7 s later, just before those requests timed out. It lacked 2.7% of the eligible meters. Those that I sampled had not been charged.
    Commit 21a02f9 waits 12 s if more than 3.5% are missing, so a loss of 2% to 3.5% remains possible. The same schedule of power losses then passed, but I did not confirm
    that it met the same moment, and my four aimed losses came before the uploads.
-7. **Open: that wait of 12 s starts again at every brief sign of a failover, on 21a02f9.** With 5% of the roster missing and a shard's leader partitioned for 2 s, one random
+7. **That wait of 12 s started again at every brief sign of a failover, on 21a02f9.** With 5% of the roster missing and a shard's leader partitioned for 2 s, one random
    round kept its uploads open for 40 s. Seven further rounds with those faults took 8 to 31 s, except one that I stopped after 45 s. A debug build showed `isFailingOver`
-   true for an instant, seconds after the partition had healed; I did not establish why. By the code, only three quarters of the round timeout bound the delay. It costs time only.
+   true for an instant, seconds after the partition had healed; I did not establish why. By the code, only three quarters of the round timeout bounded the delay. It cost time only.
+   Fixed in 906f23a, which ends the wait 12 s after the last arrival. The cause of the brief signs is still unknown.
 
 Other results that were not clean:
 
@@ -89,6 +90,28 @@ Other results that were not clean:
 - When a link is cut during the uploads, the count of active uploads still includes meters that have receipts from other replicas. That held one round open for 9 s more.
 - On 13b1309, one case with seeded kills reached 0.953. I had started it beside another simulation on the same machine, and 56 meters checked in too late. I had raised its
   rate of kills, because the first run had only one. `.ci/mutants` failed once there on a port in use, on a machine whose ephemeral ports had been extended down to 16,384.
+
+## The check repeated on 906f23a
+
+Commit 906f23a adds one condition to the rule that closes the uploads. A second language model, which wrote none of the code, repeated the runs once,
+with the same limits and new random seeds. No published round broke a promise or had receipts for less than 0.98 of the eligible meters.
+
+| Run | Rounds published | Exact totals | Included receipts | Lowest share |
+| --- | --- | --- | --- | --- |
+| One machine each: the runs of the first table, with `random_faults` at seeds 1951 to 1955 | 230 of 232; `all_refused` has the other two | 462 | 222,189 | 0.982 |
+| The faults of finding 7, 16 times, on machines that also ran meters of another run | 16 | 32 | 11,436 | 1.000 |
+| Separate machines, 40,000 meters: power loss of one server, or of all, twice each during the uploads | 4 | 28 | 151,784 | 0.999 |
+| Separate machines, 8,000 meters: six link cuts of 20 s | 17 | 51 | 132,309 | 1.000 |
+| The same fleet: power loss of all servers shortly before the uploads or as they opened, twice each | 4 | 12 | 31,129 | 1.000 |
+| The same fleet: four power losses of all servers, three of one, 23 seeded kills and 357 flipped bits | 12 | 36 | 93,422 | 1.000 |
+
+- **Finding 7.** The uploads closed 11.6 to 12.1 s after the last receipted upload in 15 rounds, and 3.3 s after it in one. The phase lasted at most 18.1 s.
+- **Old disks.** Twelve rounds were refused and three were published with all 1,200 updates. Each following round was exact. About the refused rounds, `check` reported
+  `completion` six times, `inclusion` twice and `receipts` once. That receipt had answered a duplicate request of the simulator; the shard then lost the upload, and the meter later got 410.
+- **The lowest share.** In the first round of one run with seeded faults, 22 of 1,200 meters got 410 at check-in, within 0.2 s of its close. They belonged to a group that arrived
+  about 1 s after the rest, for a reason that I did not establish. The commit does not change check-in.
+- `.ci/mutants` caught all ten seeded bugs, and all three rounds of the control with both sums flipped were refused.
+- The run of `random_faults` with seed 1956 had not finished when I stopped collecting, and is not counted.
 
 ## Changed tests
 
