@@ -21,6 +21,10 @@ const (
 	runtimeSettings = "clobberfree=1," + stackSetting
 )
 
+// bindingVariable makes the dynamic linker of a program with cgo bind all functions at start-up. Binding one at its first
+// call saves the registers on the thread's stack, and an exiting thread of [Do] can make such a call.
+const bindingVariable = "LD_BIND_NOW"
+
 // The stack that [Do] clears. It exceeds what the cryptographic packages use.
 const (
 	frameSize  = 32 << 10
@@ -30,7 +34,7 @@ const (
 // Both test the end of GODEBUG, because the last value of a setting applies.
 var (
 	isStackErasureEnabled = strings.HasSuffix(os.Getenv("GODEBUG"), stackSetting)
-	isHeapErasureEnabled  = strings.HasSuffix(os.Getenv("GODEBUG"), runtimeSettings)
+	isHeapErasureEnabled  = strings.HasSuffix(os.Getenv("GODEBUG"), runtimeSettings) && os.Getenv(bindingVariable) != ""
 )
 
 // init keeps [Do] off the main thread, which cannot exit.
@@ -49,6 +53,9 @@ func EnableHeapErasure() error {
 	executable, err := os.Executable()
 	if err == nil {
 		err = os.Setenv("GODEBUG", strings.TrimPrefix(os.Getenv("GODEBUG")+","+runtimeSettings, ","))
+	}
+	if err == nil {
+		err = os.Setenv(bindingVariable, "1")
 	}
 	if err == nil {
 		err = syscall.Exec(executable, os.Args, os.Environ())

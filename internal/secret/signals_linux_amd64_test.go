@@ -1,11 +1,13 @@
 package secret
 
 import (
+	_ "net" // links the C library wherever the meter's build does
 	"os"
 	"runtime"
 	"strconv"
 	"syscall"
 	"testing"
+	"time"
 
 	"blindcohort/internal/secret/secrettest"
 )
@@ -57,6 +59,42 @@ func TestSignalSavesNoSecretRegister(t *testing.T) {
 		child := secrettest.StartChild(t, t.TempDir(), modeVariable+"="+strconv.FormatBool(isProtected))
 		if found := child.Find(map[string][]byte{"key": fillWithKey(make([]byte, registerSize))}); (len(found) == 0) != isProtected {
 			t.Errorf("with isProtected = %v, the search of memory finds %q", isProtected, found)
+		}
+	}
+}
+
+// In a program with cgo, the exiting thread that first overflows glibc's cache of stacks calls a function that is not
+// bound yet. The dynamic linker then saves that thread's registers on its stack, which stays in the cache.
+func TestExitingThreadSavesNoSecretRegister(t *testing.T) {
+	const threadCount = 16
+	if secrettest.GetDirectory() != "" {
+		if err := EnableHeapErasure(); err != nil {
+			t.Fatal(err)
+		}
+		started, exiting := make(chan struct{}), make(chan int)
+		for range threadCount {
+			go func() {
+				_ = Do(func() error {
+					started <- struct{}{}
+					exiting <- syscall.Gettid()
+					loadKeyIntoRegisters()
+					return nil
+				})
+			}()
+			<-started
+		}
+		for range threadCount {
+			for threadID := <-exiting; syscall.Tgkill(syscall.Getpid(), threadID, 0) == nil; {
+				time.Sleep(time.Millisecond)
+			}
+			secrettest.Pause()
+		}
+		return
+	}
+	child := secrettest.StartChild(t, t.TempDir(), "LD_BIND_NOW=")
+	for index := range threadCount {
+		if found := child.Find(map[string][]byte{"key": fillWithKey(make([]byte, registerSize))}); len(found) > 0 {
+			t.Fatalf("after %d threads have exited, the search of memory finds %q", index+1, found)
 		}
 	}
 }

@@ -55,7 +55,7 @@ func StartChild(t *testing.T, directory string, environment ...string) *Child {
 	}
 	name, _, _ := strings.Cut(t.Name(), "/")
 	command := exec.Command(os.Args[0], "-test.run=^"+name+"$")
-	command.Env = slices.Concat(os.Environ(), []string{directoryVariable + "=" + directory, "GOGC=off", "GODEBUG=asyncpreemptoff=1,gcshrinkstackoff=1"}, environment)
+	command.Env = slices.Concat(os.Environ(), []string{directoryVariable + "=" + directory, "GOGC=off", "GODEBUG=asyncpreemptoff=1,gcshrinkstackoff=1", "LD_BIND_NOW=1"}, environment)
 	command.Stderr = os.Stderr
 	input, err := command.StdinPipe()
 	requireNoError(t, err)
