@@ -252,7 +252,7 @@ func (r *round) releaseUploads(ctx context.Context, hasEnded *atomic.Bool) error
 		}
 	}
 	spread := time.Duration(float64(heldCount) / r.UploadRate * float64(time.Second))
-	r.Logf("round %d, %.0f s: releasing %d uploads over %.1f s", r.number, time.Since(r.openTime).Seconds(), heldCount, spread.Seconds())
+	r.Logf("round %d, %.2f s: releasing %d uploads over %.1f s", r.number, time.Since(r.openTime).Seconds(), heldCount, spread.Seconds())
 	return r.callLoads(func(_ int, client *load.Client) error { return client.ReleaseUploads(ctx, spread) })
 }
 

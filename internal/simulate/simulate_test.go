@@ -56,14 +56,17 @@ func (s shell) checkError(err error) {
 
 // startCommand returns a function that waits for the command. The end of the test interrupts it.
 func (s shell) startCommand(commandLine string) (wait func() error) {
-	var output bytes.Buffer
+	return s.startCommandWithOutput(commandLine, new(bytes.Buffer))
+}
+
+func (s shell) startCommandWithOutput(commandLine string, output *bytes.Buffer) (wait func() error) {
 	command := exec.CommandContext(s.Context(), filepath.Join(s.directory, "blindcohort"), strings.Fields(commandLine)...)
-	command.Dir, command.Stdout, command.Stderr = s.directory, &output, &output
+	command.Dir, command.Stdout, command.Stderr = s.directory, output, output
 	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
 	s.checkError(command.Start())
 	s.Cleanup(func() {
 		_ = command.Wait()
-		s.Logf("%s:\n%s", commandLine, &output)
+		s.Logf("%s:\n%s", commandLine, output)
 	})
 	return command.Wait
 }
@@ -132,8 +135,9 @@ dishonest = [{ behavior = "bad_deal", count = 4 }, { behavior = "at_bound", coun
 	}))
 	unused, err := localcluster.NewMember(1)
 	s.checkError(err)
-	waitForJoiner := s.startCommand("simulate scenario.toml --cluster cluster --join " + unused.PeerAddress)
-	s.checkError(s.startCommand("simulate scenario.toml --cluster cluster --report report.json --upload-rate 100 --machines 2 --listen " + unused.PeerAddress)())
+	waitForJoiner := s.startCommand("simulate scenario.toml --cluster cluster --history history --join " + unused.PeerAddress)
+	var output bytes.Buffer
+	s.checkError(s.startCommandWithOutput("simulate scenario.toml --cluster cluster --history history --report report.json --upload-rate 200 --machines 2 --listen "+unused.PeerAddress, &output)())
 	s.checkError(waitForJoiner())
 	s.checkError(s.startCommand("plan --fleet-size 600 --online-count 600 --slot-count 1 --output policy.toml")())
 	s.checkError(s.startCommand("authority task policy.toml --directory cluster/authority")())
@@ -144,10 +148,7 @@ dishonest = [{ behavior = "bad_deal", count = 4 }, { behavior = "at_bound", coun
 	if round := s.readReport().Rounds[0]; round.InvalidDealCount != 4 || round.DishonestReceiptCount != 6 {
 		t.Errorf("invalid_deal_count is %d and dishonest_receipt_count is %d, expected 4 and 6", round.InvalidDealCount, round.DishonestReceiptCount)
 	}
-	// The uploads are held for 3 s and then spread over 5 s. The rate itself has no bound, since receipts bunch after a stall.
-	if round := s.readReport().Rounds[0]; round.ReceiptsPerSecond <= 0 || round.PhaseSeconds["upload"] < 7.9 {
-		t.Errorf("receipts_per_s is %.0f and the uploads took %.1f s, expected at least 8 s with --upload-rate 100", round.ReceiptsPerSecond, round.PhaseSeconds["upload"])
-	}
+	s.checkUploadRate(output.String(), 300)
 }
 
 func TestSelectiveDealerIsSuspectedAndTheRoundIsPublished(t *testing.T) {

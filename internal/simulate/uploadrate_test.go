@@ -1,0 +1,64 @@
+package simulate_test
+
+import (
+	"fmt"
+	"maps"
+	"net/http"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"time"
+
+	"blindcohort/internal/history"
+	"blindcohort/internal/identity"
+	"blindcohort/internal/protocol"
+)
+
+// checkUploadRate checks that the round in the directory "history" stayed within maxRate uploads per second.
+// Uploads bunch after a stall of the machine, so the rate counts from their release: a stall can only lower that one.
+func (s shell) checkUploadRate(driverOutput string, maxRate float64) {
+	var (
+		releaseSeconds float64
+		heldCount      int
+		openTime       time.Time
+	)
+	_, err := fmt.Sscanf(regexp.MustCompile(`[0-9.]+ s: releasing \d+`).FindString(driverOutput), "%f s: releasing %d", &releaseSeconds, &heldCount)
+	s.checkError(err)
+	directory := filepath.Join(s.directory, "history")
+	parts, err := history.ListParts(directory)
+	s.checkError(err)
+	startTimes, receiptTimes := map[identity.MeterID]time.Time{}, map[identity.MeterID]time.Time{}
+	for _, part := range parts {
+		s.checkError(history.Read(directory, part, func(record *history.Record) error {
+			switch exchange := record.Exchange; {
+			case record.Result != nil:
+				openTime = record.Result.OpenTime
+			case exchange == nil:
+			case exchange.Route == protocol.RouteRecord && startTimes[record.MeterID].IsZero():
+				startTimes[record.MeterID] = exchange.StartTime
+			case exchange.Route == protocol.RouteCiphertext && exchange.Status == http.StatusOK:
+				receiptTimes[record.MeterID] = record.Time
+			}
+			return nil
+		}))
+	}
+	starts, receipts := slices.SortedFunc(maps.Values(startTimes), time.Time.Compare), slices.SortedFunc(maps.Values(receiptTimes), time.Time.Compare)
+	round := s.readReport().Rounds[0]
+	if len(starts) < round.ReceiptCount || len(receipts) < round.ReceiptCount*9/10 {
+		s.Fatalf("the history has %d uploads and %d receipts, and the report has %d receipts", len(starts), len(receipts), round.ReceiptCount)
+	}
+	// The start times are random, so small counts have no bound. The rate does not apply to meters that were not held.
+	for count := 200; count <= heldCount; count++ {
+		if seconds := starts[len(starts)-heldCount+count-1].Sub(openTime).Seconds() - releaseSeconds; float64(count) > maxRate*seconds {
+			s.Fatalf("%d uploads started within %.2f s of their release, expected at most %.0f per second", count, seconds, maxRate)
+		}
+	}
+	// The report leaves out 10% at each end. A stall can separate neighbouring receipts, so the bounds leave out 5 and 15%.
+	computeRate := func(percent int) float64 {
+		return 0.8 * float64(len(receipts)) / receipts[len(receipts)*(100-percent)/100].Sub(receipts[len(receipts)*percent/100]).Seconds()
+	}
+	if rate := round.ReceiptsPerSecond; rate < computeRate(5) || rate > computeRate(15) {
+		s.Errorf("receipts_per_s is %.0f, expected %.0f to %.0f by the history", rate, computeRate(5), computeRate(15))
+	}
+	s.Logf("%d of %d uploads were held, and receipts_per_s is %.0f", heldCount, len(starts), round.ReceiptsPerSecond)
+}
