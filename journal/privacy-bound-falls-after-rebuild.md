@@ -5,7 +5,13 @@ bounded epsilon by 0.00 while a meter had spent 4.08. The meters still enforced 
 
 **Cause.** A coordinator without a task assumed that no earlier task shared the budget epoch of its first one.
 
-**Fix.** It learns of earlier tasks from [the shards](rebuilt-coordinator-reuses-version.md) or from the restored backup. If one may share the epoch,
-the bound is the whole budget until the next epoch. A cluster that is rebuilt with neither has no evidence, and its bound covers only its own rounds.
+**Fix.** Each task raises the budget epoch by at most 1, so a cluster's first task may continue an epoch whenever its sequence number exceeds its epoch.
+`status` then bounds only the current task, and says that the whole budget may be spent, until the next epoch.
 
-**Test.** `TestRestoredBackupMayHaveSpentItsBudgetEpoch`.
+**Failed attempt.** The first fix learned of earlier tasks from [the shards](rebuilt-coordinator-reuses-version.md) or from the restored backup, so a cluster that
+was rebuilt with neither still showed 0.00. It also gave the current budget as the bound, which is false if an earlier task had a larger one.
+
+**Cost.** One byte of the snapshot. A new deployment that never published the authority's first task has no bound for its first epoch either, and neither has
+a rebuilt cluster whose first task resets the budgets. Telling those apart would need another signed field in the policy.
+
+**Tests.** `TestFirstTaskOfRebuiltClusterMayFollowUnknownTasks`, `TestUnknownTasksLeaveTheEpochWithoutABound` and `TestRestoredBackupMayHaveSpentItsBudgetEpoch`.

@@ -112,8 +112,8 @@ func printStatus(output io.Writer, report *overview.Report, completeCommands fun
 		if turnout := report.DescribeTurnout(); turnout != "" {
 			printRow("Meters", "%s", turnout)
 		}
-		printRow("Privacy", "a home that uploaded in every round has spent at most epsilon %.2f of %v, this cluster's earlier tasks included (delta %v; %d of %d uploads in this task)",
-			report.Privacy.MaxEpochEpsilonSpent, policy.Epsilon, policy.Delta, report.Privacy.MaxUploadCount, policy.MaxParticipations)
+		printRow("Privacy", "a home that uploaded in every round has spent at most epsilon %s (delta %v; %d of %d uploads in this task)",
+			report.DescribeSpending(), policy.Delta, report.Privacy.MaxUploadCount, policy.MaxParticipations)
 		printRow("Encryption", "Ring-LWE, header degree %d with %d bits, body degree %d with %d bits; %d bytes per ciphertext",
 			encryption.Header.RingDegree, encryption.Header.ModulusBits, encryption.Body.RingDegree, encryption.Body.ModulusBits, encryption.CiphertextBytes)
 	}

@@ -12,12 +12,16 @@ type Spending struct {
 	EarlierRho float64 `json:"earlier_rho"`
 	// UploadRoundCount is the number of the current task's finished rounds that may have opened their uploads.
 	UploadRoundCount int `json:"upload_round_count"`
+	// HasUnknownTasks means that the epoch may have had tasks of which the cluster has no account. EarlierRho is then
+	// at least a whole budget, but no bound, because their budget may have been larger.
+	HasUnknownTasks bool `json:"has_unknown_tasks"`
 }
 
 // Code implements [wire.Message].
 func (s *Spending) Code(c *wire.Codec) {
 	c.Float64(&s.EarlierRho)
 	c.Int(&s.UploadRoundCount)
+	c.Bool(&s.HasUnknownTasks)
 }
 
 // BoundRho returns the most that a home has spent in the budget epoch of current, the current task's policy.

@@ -69,8 +69,8 @@ type Privacy struct {
 	// MaxUploadCount and MaxEpsilonSpent cover the current task.
 	MaxUploadCount  int     `json:"max_upload_count"`
 	MaxEpsilonSpent float64 `json:"max_epsilon_spent"`
-	// MaxEpochEpsilonSpent includes the cluster's earlier tasks that had the same budget.
-	MaxEpochEpsilonSpent float64 `json:"max_epoch_epsilon_spent"`
+	// MaxEpochEpsilonSpent includes the earlier tasks of the budget epoch. It is nil if the cluster may not know them all.
+	MaxEpochEpsilonSpent *float64 `json:"max_epoch_epsilon_spent"`
 }
 
 // Encryption holds the lattice parameters of the latest roster, or of the largest permitted one
@@ -233,11 +233,22 @@ func (r *Report) boundPrivacy() *Privacy {
 		}
 		return 0
 	}
-	return &Privacy{
-		MaxUploadCount:       min(epoch.UploadRoundCount, r.Policy.MaxParticipations),
-		MaxEpsilonSpent:      computeEpsilon(control.Spending{UploadRoundCount: epoch.UploadRoundCount}),
-		MaxEpochEpsilonSpent: computeEpsilon(epoch),
+	bound := &Privacy{
+		MaxUploadCount:  min(epoch.UploadRoundCount, r.Policy.MaxParticipations),
+		MaxEpsilonSpent: computeEpsilon(control.Spending{UploadRoundCount: epoch.UploadRoundCount}),
 	}
+	if !epoch.HasUnknownTasks {
+		bound.MaxEpochEpsilonSpent = new(computeEpsilon(epoch))
+	}
+	return bound
+}
+
+// DescribeSpending returns the bound on the spent epsilon, and the tasks that it covers.
+func (r *Report) DescribeSpending() string {
+	if spent := r.Privacy.MaxEpochEpsilonSpent; spent != nil {
+		return fmt.Sprintf("%.2f of %v, earlier tasks included", *spent, r.Policy.Epsilon)
+	}
+	return fmt.Sprintf("%.2f of %v in this task, and possibly its whole budget in tasks of which this cluster has no account", r.Privacy.MaxEpsilonSpent, r.Policy.Epsilon)
 }
 
 // listBudgetWarnings says when a task may wait for meters that cannot come, until a round has shown that enough can.

@@ -84,7 +84,17 @@ func TestNewTaskDoesNotPresentSpentBudgetsAsFresh(t *testing.T) {
 	status := newIdleStatus(t)
 	status.Spending.EarlierRho = status.Policy.Budget()
 	report := mustNewReport(t, status)
-	if spent := report.Privacy.MaxEpochEpsilonSpent; math.Abs(spent-status.Policy.Epsilon) > 0.01 || !strings.Contains(strings.Join(report.Warnings, ""), "--reset-privacy-budget") {
+	if spent := *report.Privacy.MaxEpochEpsilonSpent; math.Abs(spent-status.Policy.Epsilon) > 0.01 || !strings.Contains(strings.Join(report.Warnings, ""), "--reset-privacy-budget") {
 		t.Errorf("the spent epsilon is %v with warnings %q, expected the whole budget and its remedy", spent, report.Warnings)
+	}
+}
+
+// An unknown task may have had a larger budget than the current one.
+func TestUnknownTasksLeaveTheEpochWithoutABound(t *testing.T) {
+	status := newIdleStatus(t)
+	status.Spending = control.Spending{EarlierRho: status.Policy.Budget(), HasUnknownTasks: true}
+	report := mustNewReport(t, status)
+	if text := report.DescribeSpending(); report.Privacy.MaxEpochEpsilonSpent != nil || !strings.Contains(text, "possibly its whole budget") {
+		t.Errorf("the bound is %+v with the text %q, expected none for the epoch", report.Privacy, text)
 	}
 }

@@ -53,3 +53,29 @@ func TestRestoredBackupMayHaveSpentItsBudgetEpoch(t *testing.T) {
 		}
 	}
 }
+
+func TestFirstTaskOfRebuiltClusterMayFollowUnknownTasks(t *testing.T) {
+	for _, test := range []struct {
+		sequence, epoch uint32
+		isUnknown       bool
+	}{{1, 0, false}, {1, 1, false}, {2, 1, true}, {2, 2, false}, {3, 2, true}} {
+		s := newPhaseState(protocol.PhaseIdle)
+		next := *s.task
+		next.Policy.Sequence, next.Policy.BudgetEpoch, s.task = test.sequence, test.epoch, nil
+		var expected control.Spending
+		if test.isUnknown {
+			expected = control.Spending{EarlierRho: next.Policy.Budget(), HasUnknownTasks: true}
+		}
+		for range 2 {
+			if s.carrySpendingInto(&next.Policy); s.spending != expected {
+				t.Errorf("%+v: the spending is %+v in task %d, expected %+v", test, s.spending, next.Policy.Sequence, expected)
+			}
+			s.task = new(next)
+			next.Policy.Sequence++
+		}
+		next.Policy.BudgetEpoch++
+		if s.carrySpendingInto(&next.Policy); s.spending != (control.Spending{}) {
+			t.Errorf("%+v: the spending is %+v in the next budget epoch, expected none", test, s.spending)
+		}
+	}
+}

@@ -14,8 +14,8 @@ func (s *State) estimateReleasedSpending() (spending control.Spending) {
 		return spending
 	}
 	terms := &s.task.Policy
-	if terms.Sequence > terms.BudgetEpoch { // an earlier task may share the epoch
-		spending.EarlierRho = terms.Budget()
+	if mayContinueEpoch(terms) {
+		spending.EarlierRho, spending.HasUnknownTasks = terms.Budget(), true
 	}
 	for index, summary := range s.history {
 		if summary.Round.Sequence() != terms.Sequence {
@@ -41,7 +41,7 @@ func (s *State) recordRoundSpending(outcome control.Outcome) {
 // recordUnknownSpending accounts for forgotten rounds whose number no shard can bound.
 func (s *State) recordUnknownSpending() {
 	if s.task != nil {
-		s.spending = control.Spending{EarlierRho: max(s.spending.EarlierRho, s.task.Policy.Budget()), UploadRoundCount: s.task.Policy.MaxParticipations}
+		s.spending = control.Spending{EarlierRho: max(s.spending.EarlierRho, s.task.Policy.Budget()), UploadRoundCount: s.task.Policy.MaxParticipations, HasUnknownTasks: true}
 	}
 }
 
@@ -51,18 +51,18 @@ func (s *State) carrySpendingInto(next *policy.Policy) {
 	case s.task == nil || next.BudgetEpoch != s.task.Policy.BudgetEpoch:
 		s.spending = control.Spending{}
 	case next.Sequence != s.task.Policy.Sequence:
-		s.spending = control.Spending{EarlierRho: s.spending.BoundRho(&s.task.Policy)}
+		s.spending.EarlierRho, s.spending.UploadRoundCount = s.spending.BoundRho(&s.task.Policy), 0
 	}
-	if s.mayHaveForgottenTaskIn(next.BudgetEpoch) {
-		s.spending.EarlierRho = max(s.spending.EarlierRho, next.Budget())
+	// A cluster without a task cannot tell whether it has been rebuilt.
+	if s.task == nil && mayContinueEpoch(next) || s.mayHaveForgottenTaskIn(next.BudgetEpoch) {
+		s.spending.EarlierRho, s.spending.HasUnknownTasks = max(s.spending.EarlierRho, next.Budget()), true
 	}
 }
 
-// mayHaveForgottenTaskIn reports whether a recorded loss, or the backup that a rebuilt cluster restores, shows a task
-// that may share budgetEpoch and is not in State.spending.
+// mayContinueEpoch reports whether an earlier task may have the budget epoch of terms. Each task raises the epoch by at most 1.
+func mayContinueEpoch(terms *policy.Policy) bool { return terms.Sequence > max(terms.BudgetEpoch, 1) }
+
+// mayHaveForgottenTaskIn reports whether a recorded loss shows a task that may share budgetEpoch and is not in State.spending.
 func (s *State) mayHaveForgottenTaskIn(budgetEpoch uint32) bool {
-	if queued := s.pending.task; s.task == nil && queued != nil && queued.Backup != nil && budgetEpoch <= queued.Backup.Version.Sequence() {
-		return true
-	}
 	return !s.mayPublishTask(s.task) && budgetEpoch < s.minTaskSequence
 }

@@ -57,7 +57,7 @@ func TestSpendingOfEarlierReleaseFollowsFromItsHistory(t *testing.T) {
 		"rounds before the history": {listRounds(2, 11, maxHistoryCount, rosterSize), 10 + maxHistoryCount},
 	} {
 		s.history, s.hasVersion4Rules = test.history, false
-		expected := control.Spending{EarlierRho: s.task.Policy.Budget(), UploadRoundCount: test.expected}
+		expected := control.Spending{EarlierRho: s.task.Policy.Budget(), UploadRoundCount: test.expected, HasUnknownTasks: true}
 		if requireNoError(new(adoptVersion4Rules).Apply(s, nil)); s.spending != expected {
 			t.Errorf("%s: the spending is %+v, expected %+v", name, s.spending, expected)
 		}
