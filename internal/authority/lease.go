@@ -57,5 +57,5 @@ func (r *Registry) ChangeLease(change LeaseChange) error {
 	if state.policy != nil {
 		state.revocations.Sequence++
 	}
-	return r.saveState(tasksFileName, &state)
+	return r.saveTasks(&state)
 }

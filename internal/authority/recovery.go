@@ -11,22 +11,26 @@ import (
 
 // RecoverTask records a task that the authority signed and that the directory does not know, because it is an
 // older copy. [Registry.CurrentTask] may then replace signed. Revocations of both are kept, and the later policy
-// with its expiry; of two policies with one sequence number, that of signed. The addresses are always those of signed,
-// and so is the policy if the later one does not keep its budget.
-// It reports whether it changed anything.
+// with its expiry; of two policies with one sequence number, that of signed. The addresses are those of signed unless
+// the directory has superseded it, and so is the policy if the later one does not keep its budget.
+// It reports whether it changed the latest task.
 func (r *Registry) RecoverTask(signed *policy.Task) (isChanged bool, err error) {
 	var state taskState
 	if err := cmp.Or(signed.Verify(r.Trust().Key()), r.loadState(tasksFileName, &state)); err != nil {
 		return false, err
 	}
-	if state.isSuccessorOf(signed, r.Trust().GetKeyring()) {
-		return false, nil
+	isKnown, isSuccessor := state.history.containsTask(signed), state.isSuccessorOf(signed, r.Trust().GetKeyring())
+	if !isKnown {
+		state.history.addTaskAndPredecessors(signed)
+		state.lease.Addresses = signed.Lease.Addresses
+	}
+	if isSuccessor {
+		return false, r.saveTasks(&state)
 	}
 	state.revocations.Sequence = max(state.revocations.Sequence, signed.Revocations.Sequence) + 1
 	state.revocations.MeterIDs = mergeMeterIDs(state.revocations.MeterIDs, signed.Revocations.MeterIDs)
-	state.lease.Addresses = signed.Lease.Addresses
 	if state.policy == nil || state.policy.Sequence <= signed.Policy.Sequence {
-		state.policy, state.lease, state.pilotMeters = new(signed.Policy), signed.Lease, signed.PilotMeters
+		state.policy, state.lease.ExpiryUnix, state.pilotMeters = new(signed.Policy), signed.Lease.ExpiryUnix, signed.PilotMeters
 	} else if own := state.policy; !keepsBudget(own, &signed.Policy) {
 		state.policy, state.pilotMeters = new(signed.Policy), signed.PilotMeters
 		state.policy.Sequence, state.policy.ReceiptKey = own.Sequence, own.ReceiptKey
@@ -47,7 +51,7 @@ func (r *Registry) RecoverTask(signed *policy.Task) (isChanged bool, err error) 
 	if err := r.saveAuthority(next); err != nil {
 		return false, err
 	}
-	return true, r.saveState(tasksFileName, &state)
+	return true, r.saveTasks(&state)
 }
 
 // keepsBudget reports whether next starts a later budget epoch than previous, or continues its epoch without a larger budget.
@@ -80,9 +84,13 @@ func (a *Authority) recoverKeyring(signed *policy.Task, latestKey identity.Publi
 	return a.signKeyring(mergeKeyrings(own, other, added))
 }
 
-// isSuccessorOf reports whether the latest task equals signed, or may replace it and continues its budgets and addresses.
+// isSuccessorOf reports whether the latest task equals signed, or may replace it. Unless it descends from signed,
+// it must also continue its budgets and addresses.
 func (s *taskState) isSuccessorOf(signed *policy.Task, keyring *identity.Keyring) bool {
-	if s.policy == nil || !keepsBudget(s.policy, &signed.Policy) || !slices.Equal(s.lease.Addresses, signed.Lease.Addresses) {
+	if s.policy == nil {
+		return false
+	}
+	if isContinued := keepsBudget(s.policy, &signed.Policy) && slices.Equal(s.lease.Addresses, signed.Lease.Addresses); !isContinued && !s.history.containsTask(signed) {
 		return false
 	}
 	latest := s.newTask()

@@ -64,3 +64,16 @@ func TestReleasedPilot(t *testing.T) {
 	releasedtest.Check(t, err)
 	release.CheckFields(t, "pilot", releasedtest.Fields{"tasks": tasks, "task": task, "digest": task.Digest()})
 }
+
+func TestReleasedTaskIsSupersededAfterTheUpgrade(t *testing.T) {
+	release := releasedtest.Third
+	registry, err := OpenRegistry(release.CopyDirectory(t, "authority"))
+	releasedtest.Check(t, err)
+	defer registry.Close()
+	task, err := policy.LoadTask(release.GetPath("authority/"+TaskFileName), registry.Trust().Key())
+	releasedtest.Check(t, err)
+	releasedtest.Check(t, registry.ChangeLease(LeaseChange{AddedAddresses: []string{"new.example:1"}}))
+	if isChanged, err := registry.RecoverTask(task); isChanged || err != nil {
+		t.Errorf("isChanged is %v with error %v, expected no change", isChanged, err)
+	}
+}

@@ -40,9 +40,10 @@ type taskState struct {
 	revocations policy.Revocations
 	lease       policy.Lease
 	pilotMeters policy.MeterRanges // of the latest policy
+	history     taskHistory
 }
 
-const taskStateVersion = 3
+const taskStateVersion = 4
 
 // Code implements [wire.Message]. It decodes every format version, and encodes the latest.
 func (s *taskState) Code(c *wire.Codec) {
@@ -55,6 +56,11 @@ func (s *taskState) Code(c *wire.Codec) {
 	}
 	if version >= 3 {
 		s.pilotMeters.Code(c)
+	}
+	if version >= 4 {
+		s.history.Code(c)
+	} else if s.policy != nil {
+		s.history.addTaskAndPredecessors(new(s.newTask()))
 	}
 }
 
@@ -125,7 +131,7 @@ func (r *Registry) StartTask(p policy.Policy, change BudgetChange, leaseChange L
 		return nil, fmt.Errorf("%w of epoch %d from epsilon %v at delta %v to epsilon %v at delta %v",
 			ErrBudgetRaised, p.BudgetEpoch, previous.Epsilon, previous.Delta, p.Epsilon, p.Delta)
 	}
-	if err := r.saveState(tasksFileName, &state); err != nil {
+	if err := r.saveTasks(&state); err != nil {
 		return nil, err
 	}
 	return task, nil
@@ -161,7 +167,7 @@ func (r *Registry) Revoke(ids []identity.MeterID) (policy.Revocations, error) {
 	if err := state.revocations.Validate(); err != nil {
 		return policy.Revocations{}, err
 	}
-	if err := r.saveState(tasksFileName, &state); err != nil {
+	if err := r.saveTasks(&state); err != nil {
 		return policy.Revocations{}, err
 	}
 	return state.revocations, nil

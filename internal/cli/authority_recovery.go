@@ -63,7 +63,7 @@ meters accept after it. "operator save-task" writes the cluster's newest task.`,
 			fmt.Fprintf(command.OutOrStdout(), "Recorded %s. Enroll the meters again that the directory lacks, repeat the command "+
 				"whose task was refused, and run `blindcohort operator task`.\n", arguments[0])
 		default:
-			fmt.Fprintf(command.OutOrStdout(), "The directory already has everything in %s.\n", arguments[0])
+			fmt.Fprintf(command.OutOrStdout(), "The directory already has everything in %s, or has superseded it.\n", arguments[0])
 		}
 		task, err := registry.CurrentTask()
 		if err != nil {

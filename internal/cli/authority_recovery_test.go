@@ -157,3 +157,36 @@ func TestRotationByOlderCopyKeepsReceiptsValid(t *testing.T) {
 	}
 	t.Run("equal keyrings", func(t *testing.T) { recoverFromOlderCopy(t, []string{rotate}, []string{rotate, newTask}) })
 }
+
+func TestRecoverFromSupersededTaskChangesNothing(t *testing.T) {
+	for name, commands := range map[string][]string{
+		"signed by the directory":               nil,
+		"older than a recovered task":           {"recover lost/task.bin"},
+		"older than a task that was not needed": {"lease --add-address d.example:1", "lease", "lease", "task policy.toml", "task policy.toml", "task policy.toml", "recover lost/task.bin"},
+		"recovered before":                      {"recover superseded.bin", "lease --add-address d.example:1 --remove-address b.example:1", "task policy.toml --raise-privacy-budget"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSessionWithTask(t)
+			s.requireNoError(os.CopyFS("copy", os.DirFS("authority")))
+			s.expectSuccess("plan --fleet-size 600 --online-count 600 --slot-count 1 --epsilon 3 --output lower.toml")
+			for _, command := range []string{
+				"task lower.toml", "lease --add-address b.example:1 -o superseded.bin",
+				"lease --add-address d.example:1 --remove-address b.example:1", "task policy.toml --raise-privacy-budget",
+			} {
+				s.expectSuccess("authority " + command)
+			}
+			if commands != nil {
+				s.requireNoError(errors.Join(os.Rename("authority", "lost"), os.Rename("copy", "authority")))
+			}
+			for _, command := range commands {
+				s.expectSuccess("authority " + command)
+			}
+			expected := s.loadTask()
+			s.expectSuccess("authority recover superseded.bin", "already has everything")
+			if actual := s.loadTask(); actual.Digest() != expected.Digest() {
+				t.Errorf("the task has the addresses %v and epsilon %v, expected the unchanged task with %v and %v",
+					actual.Lease.Addresses, actual.Policy.Epsilon, expected.Lease.Addresses, expected.Policy.Epsilon)
+			}
+		})
+	}
+}
