@@ -22,25 +22,18 @@ effect as soon as no round is open. A new task continues from the published mode
 needs a new task, so that the versions that meters see keep rising.
 
 Revoked certificates stop working at once, on every replica that the command reaches and in the
-operator's trust file, which it updates.`,
+operator's trust file, which it updates. The command first asks the coordinator, and changes nothing
+if that would refuse the task.`,
 		Example: `  blindcohort operator task authority/task.bin --cluster cluster
   blindcohort operator task authority/task.bin --restore models.backup --cluster cluster`,
 		Args: cobra.ExactArgs(1),
 	}
 	backupPath := command.Flags().String("restore", "", "continue from the models in this backup `file`")
 	discardModels := command.Flags().Bool("discard-models", false, "start from untrained models")
+	forceKeyring := command.Flags().Bool("force-keyring", false, "apply the task's revocations of certificates and receipt keys even if the coordinator refuses the task")
 	command.MarkFlagsMutuallyExclusive("restore", "discard-models")
 	command.RunE = connection.withSession(func(ctx context.Context, session *operator.Session, command *cobra.Command, arguments []string) error {
 		task, err := policy.LoadTask(arguments[0], session.Trust.Key())
-		if err != nil {
-			return err
-		}
-		if err := session.CheckTask(ctx, task); err != nil {
-			return err
-		}
-		err = session.PublishKeyring(ctx, &task.Keyring, func(subject string, problem error) {
-			command.PrintErrf("Warning: %s: %v.\n", subject, problem)
-		})
 		if err != nil {
 			return err
 		}
@@ -50,9 +43,22 @@ operator's trust file, which it updates.`,
 				return err
 			}
 		}
+		if refusal, err := session.CheckTask(ctx, change); err != nil {
+			return err
+		} else if refusal != nil && !*forceKeyring {
+			return fmt.Errorf("%w; nothing was changed (--force-keyring applies the task's revocations of certificates and receipt keys despite this refusal)", refusal)
+		}
+		err = session.PublishKeyring(ctx, &task.Keyring, func(subject string, problem error) {
+			command.PrintErrf("Warning: %s: %v.\n", subject, problem)
+		})
+		if err != nil {
+			return err
+		}
 		err = session.CallCoordinator(ctx, func(coordinator control.Group) error { return coordinator.ChangeTask(ctx, change) })
 		if err == nil {
 			printLeaseWarnings(command.ErrOrStderr(), task)
+		} else if task.Keyring.Sequence > 0 {
+			return fmt.Errorf("%w; keyring %d was already sent to the replicas, and stays in effect", err, task.Keyring.Sequence)
 		}
 		return printIfDone(command, err, "%s\nThe task takes effect as soon as no round is open.", describeSignedTask(task))
 	})

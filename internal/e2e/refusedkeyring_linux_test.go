@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"blindcohort/internal/control"
 	"blindcohort/internal/localcluster"
 )
 
@@ -29,4 +30,45 @@ func TestRefusedTaskDoesNotPublishItsKeyring(t *testing.T) {
 	}
 	r.runLine("blindcohort authority lease")
 	r.expectSuccess(publishCurrent)
+}
+
+func TestRefusedTaskCommandHasNoEffect(t *testing.T) {
+	if testing.Short() {
+		t.Skip("builds the binary")
+	}
+	r := newRecoveryShell(t)
+	getPath := func(name string) string { return filepath.Join(r.directory, name) }
+	r.runLine("blindcohort plan --fleet-size 600 --online-count 600 --slot-count 1 --output one.toml && " +
+		"blindcohort plan --fleet-size 2000 --online-count 2000 --slot-count 2 --output two.toml && cp -R authority copy && " +
+		"blindcohort authority task one.toml --reset-privacy-budget && blindcohort operator task authority/task.bin --discard-models --cluster cluster")
+	_, err := r.WaitForStatus(r.NewContext(), func(status *control.Status) bool { return status.Round.Sequence() == 2 })
+	r.Check(err)
+	r.runLine("for command in 'task one.toml --raise-privacy-budget' 'task one.toml' 'revoke-certificate a'; do blindcohort authority $command -d copy || exit; done && " +
+		"blindcohort operator backup models.backup --cluster cluster && blindcohort authority revoke-certificate b && " +
+		"cp authority/task.bin same.bin && blindcohort authority task two.toml")
+	trust := r.readFile(r.Layout.Directory, localcluster.TrustFileName)
+	countAdoptions := func() int {
+		paths, err := filepath.Glob(filepath.Join(r.Layout.Directory, "*", "*", "data", "adopted-trust.pem"))
+		r.Check(err)
+		return len(paths)
+	}
+	expectNoEffect := func(arguments, expectedText string) {
+		t.Helper()
+		r.expectFailure("operator task "+arguments, expectedText)
+		if count := countAdoptions(); count > 0 || !bytes.Equal(r.readFile(r.Layout.Directory, localcluster.TrustFileName), trust) {
+			t.Fatalf("the refused `operator task %s` has changed the trust file or the keyring of %d replicas", arguments, count)
+		}
+	}
+	expectNoEffect(getPath("copy/task.bin")+" --force-keyring", "budget epoch")
+	expectNoEffect(getPath("same.bin")+" --restore "+getPath("missing"), "no such file")
+	expectNoEffect(getPath("same.bin")+" --restore "+getPath("models.backup"), "already runs this task")
+	expectNoEffect(getPath("authority/task.bin"), "cannot continue from the models")
+	r.runLine("cp authority/trust.pem cluster/trust.pem")
+	trust = r.readFile(r.Layout.Directory, localcluster.TrustFileName)
+	expectNoEffect(getPath("authority/task.bin"), "--force-keyring")
+
+	r.expectFailure("operator task "+getPath("authority/task.bin")+" --force-keyring", "stays in effect")
+	if countAdoptions() == 0 {
+		t.Error("no replica has adopted the keyring after --force-keyring")
+	}
 }

@@ -21,35 +21,48 @@ import (
 // keyringTimeout is how long a replica may take to confirm a keyring.
 const keyringTimeout = 5 * time.Second
 
-// CheckTask refuses a task with a new keyring if it cannot follow the cluster's newest task, because [Session.PublishKeyring]
-// cannot be undone. Only a signed task causes a refusal, so that an absent or breached leader cannot prevent a revocation.
-func (s *Session) CheckTask(ctx context.Context, task *policy.Task) error {
-	if task.Keyring.Sequence <= s.Trust.GetKeyring().Sequence {
-		return nil
+// CheckTask refuses a task with a keyring if it cannot follow the cluster's newest task, because [Session.PublishKeyring]
+// cannot be undone. It also returns the coordinator's verdict on change, which has no signature: a breached leader can
+// forge that refusal to prevent its own revocation. Both are nil if no replica answers, or if one accepts change.
+func (s *Session) CheckTask(ctx context.Context, change *control.TaskChange) (refusal, err error) {
+	// The trust file may have come from the authority, so it does not show which keyring the replicas have.
+	if change.Task.Keyring.Sequence == 0 {
+		return nil, nil
 	}
 	ctx, cancel := withKeyringTimeout(ctx)
 	defer cancel()
 	// All replicas are asked at once, because a silent one would use up the timeout.
-	answers := make(chan *policy.Task, len(s.settings.CoordinatorAddresses))
+	answers := make(chan taskCheck, len(s.settings.CoordinatorAddresses))
 	for _, address := range s.settings.CoordinatorAddresses {
-		go func() {
-			var newest *policy.Task
-			err := control.Retry(ctx, func() (err error) {
-				newest, err = s.client.NewGroup(address).GetNewestTask(ctx)
-				return err
-			})
-			if err != nil || newest.Verify(s.Trust.Key()) != nil {
-				newest = nil
-			}
-			answers <- newest
-		}()
+		go func() { answers <- s.checkTaskAt(ctx, s.client.NewGroup(address), change) }()
 	}
 	for range s.settings.CoordinatorAddresses {
-		if newest := <-answers; newest != nil {
-			return protocol.CheckTaskPublication(newest, task)
+		switch answer := <-answers; {
+		case answer.successionErr != nil || answer.previewErr == nil:
+			return nil, answer.successionErr
+		case protocol.GetCode(answer.previewErr) == protocol.Conflict || protocol.GetCode(answer.previewErr) == protocol.Malformed:
+			refusal = answer.previewErr
 		}
 	}
-	return nil
+	return refusal, nil
+}
+
+// taskCheck is the result of [Session.CheckTask] at one replica.
+type taskCheck struct{ successionErr, previewErr error }
+
+func (s *Session) checkTaskAt(ctx context.Context, member control.Group, change *control.TaskChange) (check taskCheck) {
+	var newest *policy.Task
+	err := control.Retry(ctx, func() (err error) {
+		newest, err = member.GetNewestTask(ctx)
+		return err
+	})
+	if err == nil && newest.Verify(s.Trust.Key()) == nil {
+		check.successionErr = protocol.CheckTaskPublication(newest, &change.Task)
+	}
+	if check.successionErr == nil {
+		check.previewErr = control.Retry(ctx, func() error { return member.PreviewTaskChange(ctx, change) })
+	}
+	return check
 }
 
 // withKeyringTimeout makes a replica that is down leave time for the caller's next request.

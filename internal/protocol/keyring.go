@@ -18,11 +18,14 @@ func (r *Receipt) IsSignedUnder(task *policy.Task) bool {
 	return task.Policy.ReceiptKey.Verify(digest, r.Signature) || slices.ContainsFunc(task.Keyring.ReceiptKeys, isSignedBy)
 }
 
-// CheckTaskPublication is [CheckTaskReplacement], and also requires that the receipts of current stay valid under next.
-// Meters do not apply that rule: if no copy of current is left, the authority cannot learn its receipt key.
+// CheckTaskPublication is [CheckTaskReplacement], and also requires that the budget epoch does not fall and that the receipts of
+// current stay valid under next. Meters do not apply those rules: if no copy of current is left, the authority cannot learn its receipt key.
 func CheckTaskPublication(current, next *policy.Task) error {
 	if err := CheckTaskReplacement(current, next); err != nil {
 		return err
+	}
+	if next.Policy.BudgetEpoch < current.Policy.BudgetEpoch {
+		return fmt.Errorf("budget epoch %d is older than epoch %d; %s", next.Policy.BudgetEpoch, current.Policy.BudgetEpoch, ReplacedTaskRemedy)
 	}
 	latest := identity.RetiredReceiptKey{Key: current.Policy.ReceiptKey, LastTaskSequence: current.Policy.Sequence}
 	for _, used := range append(slices.Clip(current.Keyring.ReceiptKeys), latest) {

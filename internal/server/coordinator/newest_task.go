@@ -1,8 +1,11 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
+	"time"
 
+	"blindcohort/internal/control"
 	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/server/httpapi"
@@ -22,9 +25,6 @@ func (s *State) checkTaskReplacement(next *policy.Task) error {
 		if err := protocol.CheckTaskPublication(newest, next); err != nil {
 			return protocol.Errorf(protocol.Conflict, "%v", err)
 		}
-		if next.Policy.BudgetEpoch < newest.Policy.BudgetEpoch {
-			return protocol.Errorf(protocol.Conflict, "budget epoch %d is older than epoch %d; %s", next.Policy.BudgetEpoch, newest.Policy.BudgetEpoch, protocol.ReplacedTaskRemedy)
-		}
 	}
 	return nil
 }
@@ -35,4 +35,24 @@ func (s *Service) serveNewestTask(_ context.Context, call *httpapi.Call, state *
 		return protocol.Errorf(protocol.NotFound, "the cluster has no task")
 	}
 	return call.WriteMessage(task)
+}
+
+// readTaskChange returns the command for the call's task, which is verified and current.
+func readTaskChange(ctx context.Context, call *httpapi.Call, state *State) (*queueTask, error) {
+	command := new(queueTask)
+	if err := call.ReadMessage(ctx, control.MaxMessageSize, command); err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(command.Task.Verify(state.authority), command.Task.CheckCurrent(time.Now())); err != nil {
+		return nil, protocol.Errorf(protocol.Malformed, "%v", err)
+	}
+	return command, nil
+}
+
+func (s *Service) serveTaskPreview(ctx context.Context, call *httpapi.Call, state *State) error {
+	command, err := readTaskChange(ctx, call, state)
+	if err == nil {
+		_, err = state.previewCommand(command)
+	}
+	return err
 }

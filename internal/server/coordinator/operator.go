@@ -32,6 +32,7 @@ func (s *Service) registerOperatorRoutes(routers httpapi.Routers) {
 		control.RouteReplaceShard: s.serveReplaceShard,
 		control.RouteLastRequest:  s.serveLastRequest,
 		control.RouteNewestTask:   s.serveNewestTask,
+		control.RouteTaskPreview:  s.serveTaskPreview,
 	} {
 		routers.Operator(route, func(ctx context.Context, call *httpapi.Call) error {
 			if err := s.synchronizeState(ctx); err != nil {
@@ -154,12 +155,9 @@ func (s *Service) serveSchedule(ctx context.Context, call *httpapi.Call, _ *Stat
 }
 
 func (s *Service) serveTask(ctx context.Context, call *httpapi.Call, state *State) error {
-	command := new(queueTask)
-	if err := call.ReadMessage(ctx, control.MaxMessageSize, command); err != nil {
+	command, err := readTaskChange(ctx, call, state)
+	if err != nil {
 		return err
-	}
-	if err := cmp.Or(command.Task.Verify(state.authority), command.Task.CheckCurrent(time.Now())); err != nil {
-		return protocol.Errorf(protocol.Malformed, "%v", err)
 	}
 	return s.proposeRequest(ctx, call, command)
 }
