@@ -72,9 +72,12 @@ type TimestampParser struct {
 	ambiguousLine int
 	// The first timestamp of ten digits decides whether they all are YYYYMMDDHH or Unix seconds.
 	hasTenDigits, isDateAndHour bool
-	// shortDate is the last date with a two-digit year. yearStepBalance counts the changes of only the year, minus all others.
+	// shortDate is the last date with a two-digit year. yearStepBalance counts the changes of date that keep
+	// the first field but not the last, minus those that keep the last.
 	shortDate       [3]int
 	yearStepBalance int
+	// mayBeYearFirst means that the first such date is also a different, plausible date with its year first.
+	mayBeYearFirst bool
 }
 
 // RetryMonthFirst calls read, and after [ErrMonthFirst] calls it again from the start of input.
@@ -92,6 +95,9 @@ func RetryMonthFirst[T any](input io.Seeker, dateOrder string, read func(dateOrd
 func (p *TimestampParser) CheckDateOrder() error {
 	if p.yearStepBalance > 0 {
 		return fmt.Errorf("the last field of the dates changes most often, so the two-digit year seems to be first; %s", p.Remedy)
+	}
+	if p.yearStepBalance == 0 && p.mayBeYearFirst {
+		return fmt.Errorf("the two-digit year of the date %02d/%02d/%02d may be first or last, and no other date decides; %s", p.shortDate[0], p.shortDate[1], p.shortDate[2], p.Remedy)
 	}
 	if p.DateOrder == "" && p.ambiguousDate != "" {
 		return fmt.Errorf("line %d: date %q may be day-first or month-first, and no other date decides; %s", p.ambiguousLine, p.ambiguousDate, p.Remedy)
@@ -267,6 +273,10 @@ func (p *TimestampParser) scanDate(s *scanner, line int) (int32, error) {
 		if p.DateOrder == "" && !isFirstName && !isSecondName && separator == "-" {
 			return 0, fmt.Errorf("the position of the two-digit year is ambiguous; %s", p.Remedy)
 		}
+		if p.shortDate[0] == 0 && p.DateOrder == "" && !isFirstName && !isSecondName && separator != "." {
+			_, err := convertDate(2000+first, second, year)
+			p.mayBeYearFirst = err == nil && first != year && 2000+first <= time.Now().Year()+1
+		}
 		p.observeShortDate([3]int{first, second, year})
 		year += 2000
 	}
@@ -286,9 +296,11 @@ func (p *TimestampParser) scanDate(s *scanner, line int) (int32, error) {
 }
 
 func (p *TimestampParser) observeShortDate(date [3]int) {
-	if [2]int(date[:2]) != [2]int(p.shortDate[:2]) && p.shortDate[0] != 0 {
+	switch {
+	case date == p.shortDate:
+	case date[2] == p.shortDate[2]:
 		p.yearStepBalance--
-	} else if date != p.shortDate && p.shortDate[0] != 0 {
+	case date[0] == p.shortDate[0]:
 		p.yearStepBalance++
 	}
 	p.shortDate = date

@@ -9,6 +9,8 @@ import (
 	"unicode"
 )
 
+const daylightSavingNames = `daylight[ _-]?savings?|(\b|_)dst(\b|_)|summer[ _-]?time|sommerzeit|zomertijd`
+
 var (
 	// titleZonePattern matches a title such as "Time zone: UTC" or "All times are in UTC".
 	titleZonePattern = regexp.MustCompile(`(?i)(time[ _]?zone|times(tamps)?( are)?( in)?)\W*utc[^\w+-]*$`)
@@ -16,7 +18,12 @@ var (
 	zoneNamePattern = regexp.MustCompile(`\b([A-Z][a-z]+(?:/[A-Z][\w+-]*)+)|` +
 		`(?i:(?:time[ _]?zone|zeitzone|tijdzone|tz|utc|gmt)(?:[ _]?offset)?[ :=]*([-+]\d{1,4}(?::\d\d)?)|([-+]\d\d:\d\d)|(?:\b|_)(?:utc|gmt)(?:\b|_))`)
 	// titleClockPattern matches a time of day with its own offset, if any.
-	titleClockPattern = regexp.MustCompile(`(?i)(^|[^-+\d])\d\d?:\d\d[\d:.]*( ?[ap]m)? ?\(?(utc|gmt)?([-+][\d:]+)?`)
+	titleClockPattern = regexp.MustCompile(`(?i)(^|[^-+\d])\d\d?:\d\d[\d:.]*( ?[ap]m)? ?\(?(utc|gmt|\w\w?st\b)?([-+][\d:]+)?`)
+	// standardTimePattern matches text that may say that the timestamps ignore daylight saving time, and
+	// localTimePattern the uses of the same words that cannot.
+	standardTimePattern = regexp.MustCompile(`(?i:` + daylightSavingNames + `|(standard|winter)[ _-]?time|(winter|normal)zeit|wintertijd)|\b(A[CE]|NZ|[CEMP])ST\b`)
+	localTimePattern    = regexp.MustCompile(`(?i)(^|[,;])\W*(` + daylightSavingNames + `)([ _]?(time|enabled|adjusted|applied|observed))*\W+(yes|true|on)\W*($|[,;])|` +
+		`(british|european) summer time|time[ -]of[ -](use|day)|\w+st ?/ ?\w+dt`)
 	// variablePattern matches what differs between the titles of a file's sections: dates, times, totals and page numbers.
 	variablePattern = regexp.MustCompile(`(?i)\b\d{4}([-/.]\d\d?){2}|\b(\d\d?[-/.]){2}\d{2,4}\b|\b20\d\d-\d\d\b|\d\d?:\d\d(:\d\d)?|\b(page|day|week|rows|records|total[\pL ]*)\W*\d[\d.,]*|` +
 		`(\b\d\d?\w{0,2}[ .-]+)?\b(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(tember)?|oct(ober)?|(nov|dec)(ember)?)\b(\W+\d\d?(st|nd|rd|th)?\b)?(\W+20\d\d\b)?|` +
@@ -36,23 +43,45 @@ type TitleZone struct {
 	text     string
 }
 
-// ListTitleZones returns the zones in the titles, except the offset of a time of day, as in "Created 10:00 UTC".
-func (r *Rows) ListTitleZones() (zones []TitleZone) {
+// ListTitleZones returns the zones in the titles that are not skipped, except the offset of a time of day, as in "Created 10:00 UTC".
+// A title that may deny daylight saving time names the standard time of homeZone, if that is not nil, and reduces each region to its own.
+func (r *Rows) ListTitleZones(homeZone *time.Location, isSkipped func(title []string) bool) []TitleZone {
+	var standardZones, zones []TitleZone
 	for index, title := range r.Titles {
+		if isSkipped(title) {
+			continue
+		}
+		text := localTimePattern.ReplaceAllString(titleClockPattern.ReplaceAllString(strings.Join(title, ","), " "), " ")
+		if text = standardTimePattern.FindString(text); text != "" && homeZone != nil {
+			standardZones = append(standardZones, TitleZone{Location: homeZone, Title: title, line: r.titleLines[index], text: text})
+		}
 		for _, match := range zoneNamePattern.FindAllStringSubmatch(titleClockPattern.ReplaceAllString(strings.Join(title, " "), " "), maxTitleRowCount) {
 			s := scanner("UTC" + match[2] + match[3])
 			location, err := time.LoadLocation(match[1]) // The empty name is UTC.
-			if minutes, _ := s.scanOffset(); minutes%60 != 0 {
-				location = time.FixedZone("with a region that has this offset all year", int(minutes)*60)
-			} else if minutes != 0 {
-				location, err = time.LoadLocation(fmt.Sprintf("Etc/GMT%+d", -minutes/60))
+			if minutes, _ := s.scanOffset(); minutes != 0 {
+				location = getFixedZone(int(minutes))
 			}
 			if err == nil {
 				zones = append(zones, TitleZone{Location: location, Title: title, line: r.titleLines[index], text: match[0]})
 			}
 		}
 	}
+	if zones = slices.Concat(standardZones, zones); len(standardZones) > 0 {
+		for index, z := range zones {
+			_, january := time.Date(time.Now().Year(), time.January, 1, 0, 0, 0, 0, z.Location).Zone()
+			_, july := time.Date(time.Now().Year(), time.July, 1, 0, 0, 0, 0, z.Location).Zone()
+			zones[index].Location = getFixedZone(min(january, july) / 60)
+		}
+	}
 	return zones
+}
+
+// getFixedZone returns a zone whose name completes the advice "pass --time-zone".
+func getFixedZone(offsetMinutes int) *time.Location {
+	if location, err := time.LoadLocation(fmt.Sprintf("Etc/GMT%+d", -offsetMinutes/60)); err == nil && offsetMinutes%60 == 0 {
+		return location
+	}
+	return time.FixedZone("with a region that has this offset all year", offsetMinutes*60)
 }
 
 // FindZoneConflict returns the first of zones in which t is another instant than in zone, or nil. A nil zone conflicts only with UTC.

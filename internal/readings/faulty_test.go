@@ -163,3 +163,35 @@ func TestEarlyAndDuplicateRowsWhenTheClocksChange(t *testing.T) {
 		}
 	}
 }
+
+func TestTruncatedValueBeforeLaterRowsIsMissing(t *testing.T) {
+	formatFile := func(suffix, value string) string {
+		return formatDays("time,kwh"+selectText(suffix == "", "", ",quality"), func(day, hour int) string {
+			return selectText(day == 1 && hour == 5, ","+value, fmt.Sprintf(",1.4%02d%s", hour, suffix))
+		})
+	}
+	for name, test := range map[string]struct {
+		text        string
+		expectedKWh float64
+	}{
+		"no mark":         {formatFile("", "1"), math.NaN()},
+		"no decimals":     {formatFile("", "1."), math.NaN()},
+		"two decimals":    {formatFile("", "1.40"), math.NaN()},
+		"lost last cell":  {formatFile(",A", "1.4"), math.NaN()},
+		"whole row":       {formatFile(",A", "1.4,A"), 1.4},
+		"plain zero":      {formatFile("", "0"), 0},
+		"unpadded values": {strings.ReplaceAll(formatFile("", "1.4"), "0\n", "1\n"), 1.4},
+		"repeated append": {formatFile("", "1.4\n2025-01-14 05:00:00,1.405"), 1.405},
+		"correction":      {formatFile("", "1.405\n2025-01-14 05:00:00,2"), 2},
+	} {
+		home, err := loadGrowingText(t, test.text, time.UTC)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, series := range []Hourly{*home.Hourly, readText(t, test.text, Options{TimeZone: time.UTC, KeepLastDuplicate: true}).Hourly()[0]} {
+			if kWh := series.KWh[HoursPerDay+5]; fmt.Sprint(kWh) != fmt.Sprint(test.expectedKWh) {
+				t.Errorf("%s: the hour has %v kWh, expected %v", name, kWh, test.expectedKWh)
+			}
+		}
+	}
+}

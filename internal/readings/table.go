@@ -60,6 +60,7 @@ func readTable(rows *csvfile.Rows, c *collector) error {
 	if err := c.checkFaultyRows(); err != nil {
 		return err
 	}
+	t.voidTruncatedRows()
 	return errors.Join(t.checkTitleZones(), t.checkCommodities(), t.times.parser.CheckDateOrder(), t.numbers.CheckDecimalMark())
 }
 
@@ -83,7 +84,7 @@ func newTableReader(rows *csvfile.Rows, c *collector) (*tableReader, error) {
 	t.optionUnit, _ = parseUnit(c.Unit)
 	c.format, c.hasInferredChannels = "csv", l.channel != absent && len(c.ImportChannels)+len(c.ExportChannels) == 0
 	l.hasOffset = l.hasOffset || rows.HasUTCTitle()
-	t.times.titleZones = slices.DeleteFunc(rows.ListTitleZones(), func(z csvfile.TitleZone) bool { return t.matchesFilter(z.Title) })
+	t.times.titleZones = rows.ListTitleZones(c.TimeZone, t.matchesFilter)
 	if !l.isWide() && !l.isEnd && (splitWords(l.names[l.time]).containsAny(startWords) || strings.Contains(strings.ToLower(l.names[l.time]), "start")) {
 		c.startColumn = l.names[l.time]
 	}

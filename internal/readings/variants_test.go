@@ -48,9 +48,49 @@ func TestOnlyUTCTitleSetsTheOffset(t *testing.T) {
 	}
 }
 
-// The right result is an hour later, or a refusal.
-func TestKnownIssueDenialOfDaylightSavingIsIgnored(t *testing.T) {
-	checkHours(t, "Time zone: Europe/Berlin\nDaylight saving,No"+summerRows, Options{TimeZone: loadZone(t, "Europe/Berlin")}, "unnamed 07-14T10=1 07-14T11=2")
+func TestDenialOfDaylightSavingNeedsAnOption(t *testing.T) {
+	const local = "unnamed 07-14T10=1 07-14T11=2"
+	berlin := loadZone(t, "Europe/Berlin")
+	for _, title := range []string{
+		"Daylight saving,No", "dst_enabled,false", "Ignore DST,Yes", "Times are not adjusted for daylight savings", "Local standard time", "Sommerzeit: nein",
+	} {
+		t.Run(title, func(t *testing.T) {
+			firstCell, _, _ := strings.Cut(title, ",")
+			text := "Time zone: Europe/Berlin\n" + title + summerRows
+			checkError(t, text, Options{TimeZone: berlin}, "title in line 2", "--time-zone Etc/GMT-1;", fmt.Sprintf("--skip-rows %q", "time="+firstCell))
+			checkHours(t, text, Options{TimeZone: berlin, SkippedRows: []string{"time=" + firstCell}}, local)
+			checkHours(t, strings.ReplaceAll(text, "-07-", "-01-"), Options{TimeZone: berlin}, "unnamed 01-14T10=1 01-14T11=2")
+			if start := readText(t, text, Options{TimeZone: loadZone(t, "Etc/GMT-1")}).Summary().Start; start.UTC().Hour() != 9 {
+				t.Errorf("start = %s, expected 09:00 in UTC", start)
+			}
+		})
+	}
+	checkError(t, "Times in AEST"+strings.ReplaceAll(summerRows, "-07-", "-01-"), Options{TimeZone: loadZone(t, "Australia/Sydney")}, "Etc/GMT-10")
+	for _, title := range []string{"Daylight saving,Yes", "Meter,1,dst_enabled,true", "Central European Summer Time", "Standard time-of-use tariff", "Created 10:00 EST"} {
+		checkHours(t, title+summerRows, Options{TimeZone: berlin}, local)
+	}
+}
+
+func TestShortFileWithTwoDigitYearNeedsDateOrder(t *testing.T) {
+	formatDates := func(dates ...string) string {
+		text := "time,kwh\n"
+		for _, date := range dates {
+			text += date + " 10:00,1\n"
+		}
+		return text
+	}
+	options := Options{TimeZone: time.UTC, IntervalMinutes: 60}
+	for _, dates := range [][]string{{"26/03/10"}, {"26/02/28", "26/03/01"}, {"26/02/27", "26/02/28", "26/03/01"}, {"25/12/31", "26/01/01"}} {
+		checkError(t, formatDates(dates...), options, "two-digit year", "--date-order")
+	}
+	for date, expected := range map[string]string{"3/26/10": "03-26", "26.03.10": "03-26", "26-Mar-10": "03-26", "26/03/26": "03-26"} {
+		checkHours(t, formatDates(date), options, "unnamed "+expected+"T10=1")
+	}
+	checkHours(t, formatDates("25/03/10", "26/03/10"), options, "unnamed 03-25T10=1 03-26T10=1")
+	for order, expected := range map[string]string{"ymd": "03-10", "dmy": "03-26"} {
+		options.DateOrder = order
+		checkHours(t, formatDates("26/03/10"), options, "unnamed "+expected+"T10=1")
+	}
 }
 
 func TestSecondChannelIsNotReadSilently(t *testing.T) {

@@ -84,7 +84,7 @@ func readSamples(input io.Reader, zone *time.Location, dateOrder string) (*table
 	r.timestamps = csvfile.TimestampParser{DateOrder: dateOrder, Remedy: "write the dates in the form 2026-01-31"}
 	r.numbers = csvfile.NewNumberParser("", r.rows.Separator, "write the numbers in the form 1234.5")
 	_, r.isOpenMeteo = findOpenMeteoOffset(r.rows)
-	r.titleZones = r.rows.ListTitleZones()
+	r.titleZones = r.rows.ListTitleZones(zone, func([]string) bool { return false })
 	var err error
 	if r.offsetMinutes, r.hasOffset, err = r.findOffset(r.rows, zone); err == nil {
 		err = cmp.Or(r.rows.VisitRows(r.visitRow), r.timestamps.CheckDateOrder())
