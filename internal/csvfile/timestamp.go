@@ -73,7 +73,7 @@ type TimestampParser struct {
 	// The first timestamp of ten digits decides whether they all are YYYYMMDDHH or Unix seconds.
 	hasTenDigits, isDateAndHour bool
 	// shortDate is the last date with a two-digit year. yearStepBalance counts the changes of date that keep
-	// the first field but not the last, minus those that keep the last.
+	// the first field but not the last, minus those that keep the last and the dates that end with a four-digit year.
 	shortDate       [3]int
 	yearStepBalance int
 	// mayBeYearFirst means that the first such date is also a different, plausible date with its year first.
@@ -279,6 +279,8 @@ func (p *TimestampParser) scanDate(s *scanner, line int) (int32, error) {
 		}
 		p.observeShortDate([3]int{first, second, year})
 		year += 2000
+	} else {
+		p.yearStepBalance--
 	}
 	switch {
 	case isFirstName:

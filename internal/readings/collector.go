@@ -89,7 +89,7 @@ type collector struct {
 	// startColumn is the name of the time column if it holds the starts of intervals, and
 	// declaredTimestamps is the option before a format overrides it.
 	startColumn, declaredTimestamps string
-	// changeMinutes is the result of listChangeMinutes for the meter that resolveMeter is working on.
+	// changeMinutes is the result of listChangeMinutes for the meter that normalizeMeters is working on.
 	changeMinutes []int32
 	// numberCounts counts the rows with the interval numbers 0 and 1.
 	numberCounts [2]int

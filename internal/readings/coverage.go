@@ -59,7 +59,8 @@ func (ch *channel) alternatesWithChannel(other *channel) bool {
 
 // channelActivity tells a channel that reports every interval from one that reports only while it is active.
 type channelActivity struct {
-	valueCount, zeroCount int
+	// dayCount is the number of days with a value.
+	valueCount, zeroCount, dayCount int
 	// density is the part of the time with a value, on the days that have any.
 	density float64
 }
@@ -76,11 +77,69 @@ func (ch *channel) measureActivity(meterPeriod period) (a channelActivity) {
 		if valueMinutes += int32(s.intervalMinutes); s.minute >= dayEnd {
 			dayStart := s.minute - (s.minute+int32(s.offsetMinutes))%minutesPerDay
 			dayMinutes += min(dayStart+minutesPerDay, meterPeriod.last.getEndMinute()) - max(dayStart, dayEnd, meterPeriod.first.minute)
-			dayEnd = dayStart + minutesPerDay
+			dayEnd, a.dayCount = dayStart+minutesPerDay, a.dayCount+1
 		}
 	}
 	a.density = float64(valueMinutes) / float64(max(dayMinutes, 1))
 	return a
+}
+
+// visitGaps yields the start and the end of each time between two of ch's values.
+func (ch *channel) visitGaps(yield func(start, end int32) bool) {
+	var start int32
+	for _, s := range ch.samples {
+		if s.isMissing() {
+			continue
+		}
+		if start != 0 && start < s.minute && !yield(start, s.minute) {
+			return
+		}
+		start = s.getEndMinute()
+	}
+}
+
+// spansGap reports whether ch has values in the first and the last minute of a gap.
+func (ch *channel) spansGap(start, end int32) bool {
+	return ch.findValue(start) != nil && ch.findValue(end-1) != nil
+}
+
+// explainsGaps reports whether ch has values in nearly all of other's gaps. Dropouts would also occur while ch is inactive.
+func (ch *channel) explainsGaps(other *channel) bool {
+	gapCount, spannedCount := 0, 0
+	for start, end := range other.visitGaps {
+		if gapCount++; ch.spansGap(start, end) {
+			spannedCount++
+		}
+	}
+	return spannedCount > maxIsolatedRowCount && 10*spannedCount >= 9*gapCount
+}
+
+// resolveReplacedImport recognizes a file that omits the zeros of both directions, so that an interval with only export has no import.
+func (c *collector) resolveReplacedImport(m *meter, ch *channel) {
+	if !ch.isExport || c.Values == Cumulative || c.format == "nem12" {
+		return
+	}
+	imports := slices.DeleteFunc(slices.Clone(m.channels), func(other *channel) bool { return other.isExport })
+	meterPeriod := m.findPeriod()
+	omitsZeros := func(other *channel) bool { return other.measureActivity(meterPeriod).zeroCount == 0 }
+	switch a := ch.measureActivity(meterPeriod); {
+	case a.density > maxActiveDensity || a.zeroCount > 0 || a.valueCount < minRunLength:
+	case !slices.ContainsFunc(imports, func(other *channel) bool { return !ch.alternatesWithChannel(other) }):
+		ch.replacesImport = true
+	case slices.ContainsFunc(imports, func(other *channel) bool { return ch.explainsGaps(other) && omitsZeros(other) }):
+		ch.replacesImport = true
+		c.addWarning(WarningInference, ch.samples[0].line, "the import is never 0 and lacks values when %q has them, so it counts as zero there", ch.name)
+	}
+	for _, other := range imports {
+		isReplaced := ch.replacesImport && omitsZeros(other)
+		other.samples = slices.DeleteFunc(other.samples, func(s sample) bool {
+			hasOnlyExport := s.isMissing() && ch.findValue(s.minute) != nil
+			if hasOnlyExport && !isReplaced && len(imports) == 1 {
+				c.addWarning(WarningIgnoredData, s.line, "%q is missing beside an export value, so that hour is missing; if there was no import, write 0", other.name)
+			}
+			return hasOnlyExport && isReplaced
+		})
+	}
 }
 
 // resolveCoverage decides whether a channel that lacks a value beside the others was inactive or has a gap.
@@ -95,15 +154,13 @@ func (c *collector) resolveCoverage(m *meter, ch *channel) {
 	meterPeriod := m.findPeriod()
 	a := ch.measureActivity(meterPeriod)
 	isContinuous := c.format == "nem12" || a.density > maxActiveDensity || !ch.isExport && a.density > 0.5
-	ch.replacesImport = ch.isExport && !isContinuous && a.zeroCount == 0 && a.valueCount >= minRunLength &&
-		!slices.ContainsFunc(m.channels, func(other *channel) bool { return !other.isExport && !ch.alternatesWithChannel(other) })
 	isRequired := isContinuous || 4*a.zeroCount > a.valueCount || !ch.isExport && len(tariffs) > 0 && a.valueCount > 0
 	c.removeInactiveSamples(ch, tariffs, isRequired)
 	if len(tariffs) > 0 || a.valueCount == 0 {
 		return
 	}
 	if isContinuous && (!ch.isExport || c.format == "nem12") {
-		c.addChannelGaps(m, ch, meterPeriod)
+		c.addChannelGaps(m, ch, meterPeriod, a.zeroCount == 0 && m.isIrregularCircuit(ch, a.dayCount))
 	} else if !ch.isExport {
 		c.addWarning(WarningInference, ch.samples[0].line, "channel %q has values for at most half of the day, so it counts as zero where it has none", ch.name)
 	}
@@ -131,14 +188,11 @@ func (c *collector) listChangeMinutes(m *meter) (minutes []int32) {
 		return nil
 	}
 	for _, ch := range m.channels {
-		repeatCount := 0
+		if !rarelyRepeats(ch.samples) {
+			return nil
+		}
 		for index, s := range ch.samples {
-			if index > 0 && s.value == ch.samples[index-1].value {
-				repeatCount++
-			}
-			if repeatCount > maxIsolatedRowCount {
-				return nil
-			} else if !s.isMissing() {
+			if !s.isMissing() && (index == 0 || s.minute != ch.samples[index-1].minute) {
 				minutes = append(minutes, s.minute)
 			}
 		}
@@ -175,16 +229,40 @@ func (m *meter) isScheduledOff(ch *channel, minute, start, end int32) bool {
 	return balance > 0
 }
 
-// addChannelGaps voids the times for which ch has no sample, unless its schedule explains that.
-func (c *collector) addChannelGaps(m *meter, ch *channel, meterPeriod period) {
+// isIrregularCircuit reports whether ch is off on most days while another import channel runs, often outside any schedule.
+// A channel that loses rows has most of its missing time in short gaps instead.
+func (m *meter) isIrregularCircuit(ch *channel, dayCount int) bool {
+	offDays, unscheduledCount, balanceMinutes := map[int32]bool{}, 0, int32(0)
+	for start, end := range ch.visitGaps {
+		switch {
+		case end-start >= minutesPerDay || !slices.ContainsFunc(m.channels, func(other *channel) bool { return !other.isExport && other.spansGap(start, end) }):
+		case end-start <= maxDropoutMinutes:
+			balanceMinutes -= end - start
+		default:
+			offDays[start/minutesPerDay], balanceMinutes = true, balanceMinutes+end-start
+			if !m.isScheduledOff(ch, start, start, end) || !m.isScheduledOff(ch, end-1, start, end) {
+				unscheduledCount++
+			}
+		}
+	}
+	return len(offDays) > max(1, dayCount/2) && 5*unscheduledCount > dayCount && balanceMinutes > 0
+}
+
+// addChannelGaps voids the times for which ch has no sample, unless it was off or export replaces it.
+func (c *collector) addChannelGaps(m *meter, ch *channel, meterPeriod period, isIrregular bool) {
 	addGap := func(s sample, start, end int32) {
 		step, missingMinutes := max(int32(s.intervalMinutes), minScheduleStepMinutes), int32(0)
 		if end-start >= minutesPerDay {
 			step = end - start
 		}
 		for minute := start; minute < end; minute += step {
-			if m.isScheduledOff(ch, minute, start, end) {
-				c.addWarning(WarningInference, s.line, "channel %q lacks the same time of day on most days, so it counts as zero there", ch.name)
+			if slices.ContainsFunc(m.channels, func(other *channel) bool {
+				return other.replacesImport && step < minutesPerDay && other.spansGap(minute, min(minute+step, end))
+			}) {
+				continue
+			}
+			if isIrregular && step < minutesPerDay || m.isScheduledOff(ch, minute, start, end) {
+				c.addWarning(WarningInference, s.line, "channel %q lacks a part of most days, so it counts as zero there", ch.name)
 				continue
 			}
 			gap := period{first: s, last: s}

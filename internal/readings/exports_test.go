@@ -370,6 +370,61 @@ func TestIdleRegistersAtRegularTimes(t *testing.T) {
 	}
 }
 
+// formatChanges returns two days of a register that is polled every 15 minutes and written if it has changed.
+func formatChanges(getIncreaseWh func(index int) int) string {
+	totalWh := 100_000
+	return formatLines("time,Wh", time.Hour/4, 193, func(start time.Time, index int) string {
+		totalWh += getIncreaseWh(index)
+		return selectText(getIncreaseWh(index) == 0, "", fmt.Sprint(start.Format(time.DateTime), ",", totalWh))
+	})
+}
+
+func TestCoarseRegisterThatIsLoggedOnChange(t *testing.T) {
+	options := Options{Values: Cumulative}
+	lostRows := formatChanges(func(index int) int { return []int{100, 100, 0, 200, 100, 100, 100, 100}[index%8] })
+	checkExports(t, map[string]exportCase{
+		"idle": {formatChanges(func(index int) int { return []int{100, 0, 100, 0, 0, 100, 0, 400, 400, 0, 100, 100}[index%12] }), options, "192 x 15 = 20.8"},
+		"lost": {lostRows, options, "144 x 15 = 14.4 ignored_data"},
+	})
+}
+
+// The right result is 192 intervals with 15.36 kWh. The file equals one that lost a row every two hours.
+func TestKnownIssueBrieflyIdleRegisterHasGaps(t *testing.T) {
+	text := formatChanges(func(index int) int { return []int{10, 30, 0, 200, 100, 100, 100, 100}[index%8] })
+	checkExports(t, map[string]exportCase{"gaps": {text, Options{Values: Cumulative}, "144 x 15 = 10.56 ignored_data"}})
+}
+
+// Two tariff registers count 12 kW in turn, so the first step of each exceeds the limit of idle time.
+func TestIrregularTariffRegistersKeepTheirEnergy(t *testing.T) {
+	text, values := "time,register,kwh\n", map[string]float64{"import a": 100, "import b": 200}
+	for second, step, index := 0, 0, 0; second <= 2*86400; second, index = second+step, index+1 {
+		// The tariff changes at 06:10 and 18:10.
+		name := selectText((second+6*3600-601)/(12*3600)%2 == 0, "import a", "import b")
+		if second == 6*3600+600 {
+			text += "2025-01-13T06:10:00Z,import b,200\n"
+		}
+		values[name] += float64(step) / 300
+		text += fmt.Sprintf("%s,%s,%v\n", monday.Add(time.Duration(second)*time.Second).Format(time.RFC3339), name, values[name])
+		step = []int{450, 30, 120}[index%3]
+	}
+	for hour, kWh := range readText(t, text, Options{Values: Cumulative}).Hourly()[0].KWh {
+		if !(kWh > 11.99 && kWh < 12.01) {
+			t.Errorf("hour %d = %v kWh, expected 12", hour, kWh)
+		}
+	}
+}
+
+func TestRefusalOfARegisterNamesThePollingInterval(t *testing.T) {
+	text := "time,kwh\n"
+	for index := range 41 {
+		text += fmt.Sprintf("%s,%d\n", monday.Add(time.Duration(45*index+7*(index%2))*time.Minute).Format(time.DateTime), 100+index)
+	}
+	checkExports(t, map[string]exportCase{
+		"refused":  {text, Options{Values: Cumulative}, "error: polling interval as --interval-minutes"},
+		"declared": {text, Options{Values: Cumulative, IntervalMinutes: 1}, "1800 x 1 = 40"},
+	})
+}
+
 func TestDayRowsWhenTheClocksChange(t *testing.T) {
 	options := Options{Unit: "kWh", Values: PerInterval, TimeZone: loadZone(t, "Europe/Rome")}
 	headers := map[string]string{"numbers": "date"}

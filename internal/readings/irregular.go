@@ -24,16 +24,21 @@ func (c *collector) resampleRegister(ch *channel) error {
 	samples := c.removeDropouts(slices.DeleteFunc(ch.samples, func(s sample) bool { return s.isMissing() }))
 	ch.samples = nil
 	interval, idleLimitKWh := int64(minutes)*60, computeIdleLimit(samples)
+	samples = c.extendRegister(samples, int32(minutes))
 	for index := 1; index < len(samples); index++ {
 		if index%cancellationStride == 0 && c.checkCanceled() != nil {
 			return c.checkCanceled()
 		}
 		start, end := &samples[index-1], &samples[index]
 		step, kWh := end.getSecond()-start.getSecond(), end.value-start.value
-		if step == 0 || kWh < 0 || step > maxActiveSeconds && kWh > idleLimitKWh {
+		offset, rampSeconds := int64(c.getLocalOffset(start))*60, min(step, maxRampSeconds)
+		if changeIndex, _ := slices.BinarySearch(c.changeMinutes, end.minute); changeIndex > 0 && step > maxActiveSeconds && kWh > idleLimitKWh {
+			// This register had not changed when the logger last wrote another.
+			rampSeconds = min(step, end.getSecond()-int64(c.changeMinutes[changeIndex-1])*60)
+		}
+		if step == 0 || kWh < 0 || rampSeconds > maxActiveSeconds && kWh > idleLimitKWh {
 			continue
 		}
-		offset, rampSeconds := int64(c.getLocalOffset(start))*60, min(step, maxRampSeconds)
 		rampStart := end.getSecond() - rampSeconds
 		for bound := (start.getSecond()+offset+interval-1)/interval*interval - offset; bound <= end.getSecond(); bound += max(1, (rampStart-bound)/interval) * interval {
 			s := *start
@@ -49,6 +54,22 @@ func (c *collector) resampleRegister(ch *channel) error {
 		}
 	}
 	return nil
+}
+
+// extendRegister repeats the outer readings up to an interval further out, as long as the logger wrote other
+// registers. The intervals that contain those readings would otherwise lack their energy.
+func (c *collector) extendRegister(samples []sample, intervalMinutes int32) []sample {
+	if len(c.changeMinutes) == 0 || len(samples) == 0 {
+		return samples
+	}
+	first, last := samples[0], samples[len(samples)-1]
+	if minute := max(first.minute-intervalMinutes, c.changeMinutes[0]); minute < first.minute {
+		first.minute, first.second = minute, 0
+	}
+	if minute := min(last.minute+intervalMinutes, c.changeMinutes[len(c.changeMinutes)-1]); minute > last.minute {
+		last.minute, last.second = minute, 0
+	}
+	return append(slices.Insert(samples, 0, first), last)
 }
 
 // computeIdleLimit returns the largest increase in kWh with which a register can end an idle period.

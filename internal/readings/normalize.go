@@ -23,7 +23,7 @@ func (c *collector) normalizeMeters() error {
 		stages := []func(*channel) error{c.removeJitter, c.removeDuplicates}
 		// One logger writes all registers, but one that rarely changes has too few steps to show how.
 		if slices.ContainsFunc(m.channels, c.isIrregularRegister) {
-			stages = slices.Insert(stages, 0, c.resampleRegister)
+			stages, c.changeMinutes = slices.Insert(stages, 0, c.resampleRegister), c.listChangeMinutes(m)
 		}
 		for _, ch := range m.channels {
 			if err := c.applyStages(ch, stages...); err != nil {
@@ -56,7 +56,7 @@ func (c *collector) resolveMeter(m *meter, steps stepSummary) error {
 		func(ch *channel) error { return c.resolveIntervals(ch, steps) },
 		func(ch *channel) error { c.alignSparseIntervals(m, ch); return nil },
 		c.resolveValues, c.convertToEnergy, c.removeOutliers, c.checkChannel,
-		func(ch *channel) error { return c.checkChannelPart(m, ch) },
+		func(ch *channel) error { c.resolveReplacedImport(m, ch); return c.checkChannelPart(m, ch) },
 		func(ch *channel) error { c.resolveCoverage(m, ch); return c.checkChannelSum(m, ch) },
 	} {
 		for _, ch := range m.channels {
@@ -111,6 +111,8 @@ func (c *collector) resolveIntervals(ch *channel, steps stepSummary) (err error)
 			c.applyStatedIntervals(ch.samples)
 			c.reportIntervalChanges(ch.samples)
 			err = c.checkLongerSteps(ch)
+		} else if c.Values == Cumulative && steps.count > 0 {
+			err = fmt.Errorf("%w; if the register is logged only when it changes, pass the logger's polling interval as --interval-minutes", err)
 		}
 	}
 	return err

@@ -71,6 +71,7 @@ func (c *collector) subtractRegisters(ch *channel) error {
 	}
 	samples := c.removeDropouts(ch.samples)
 	restartsDaily, idleLimitKWh := c.countMidnightRestarts(samples) > 1, computeIdleLimit(samples)
+	isOftenIdle := hasShortIdleSteps(samples)
 	ch.samples = samples[:0]
 	for index := 1; index < len(samples); index++ {
 		if index%cancellationStride == 0 && c.checkCanceled() != nil {
@@ -94,7 +95,7 @@ func (c *collector) subtractRegisters(ch *channel) error {
 		case step == int32(start.intervalMinutes):
 			start.value = kWh
 			ch.samples = append(ch.samples, start)
-		case kWh == 0, wasIdle, kWh <= idleLimitKWh && step >= minRunLength*int32(start.intervalMinutes):
+		case kWh == 0, wasIdle, kWh <= idleLimitKWh && (isOftenIdle || step >= minRunLength*int32(start.intervalMinutes)):
 			// The register was idle until its last interval, and its logger omits unchanged readings.
 			end.minute, end.intervalMinutes, end.value = end.minute-int32(start.intervalMinutes), start.intervalMinutes, kWh
 			ch.samples, ch.idlePeriods = append(ch.samples, end), append(ch.idlePeriods, period{first: start, last: end})
@@ -104,6 +105,37 @@ func (c *collector) subtractRegisters(ch *channel) error {
 		}
 	}
 	return nil
+}
+
+// rarelyRepeats reports whether a register's logger may write only changes.
+func rarelyRepeats(samples []sample) bool {
+	repeatCount := 0
+	for index := 1; index < len(samples); index++ {
+		if samples[index].value == samples[index-1].value {
+			repeatCount++
+		}
+	}
+	return repeatCount <= maxIsolatedRowCount
+}
+
+// hasShortIdleSteps reports whether most steps of a few intervals add too little to be lost rows, each of which
+// would have added at least the register's smallest increase.
+func hasShortIdleSteps(samples []sample) bool {
+	minKWh, stepCount, idleCount := math.Inf(1), 0, 0
+	for index := 1; index < len(samples); index++ {
+		if kWh := samples[index].value - samples[index-1].value; kWh > 0 {
+			minKWh = min(minKWh, kWh)
+		}
+	}
+	for index := 1; index < len(samples); index++ {
+		start, end := &samples[index-1], &samples[index]
+		if length := float64(end.minute-start.minute) / float64(start.intervalMinutes); length > 1 && length < minRunLength {
+			if stepCount++; end.value-start.value < (length-0.5)*minKWh {
+				idleCount++
+			}
+		}
+	}
+	return idleCount > max(maxIsolatedRowCount, stepCount/2) && rarelyRepeats(samples)
 }
 
 // isMidnightRestart reports whether a counter starts again from zero after its reading at local midnight.

@@ -105,17 +105,8 @@ func TestSecondChannelIsNotReadSilently(t *testing.T) {
 	})
 }
 
-// The right result is no missing hour, because export replaces the general import.
-func TestKnownIssueExportBesideNightCircuitHasGaps(t *testing.T) {
-	text := formatDays("time,channel,kwh", func(day, hour int) string { return selectText(hour/2 == 5+day, ",export,1", ",import a,1") }) +
-		formatDays("", func(_, hour int) string { return selectText(hour < 4, ",import b,2", "") })
-	if s := readText(t, text, Options{TimeZone: time.UTC}).Summary(); s.MissingHourCount != 8 {
-		t.Errorf("the known issue no longer shows: summary = %+v", s)
-	}
-}
-
-// The right result is 72 kWh. The file equals one with a second channel of 1 kWh per hour.
-func TestKnownIssueNumericFlagColumnsAreRefused(t *testing.T) {
+// The file equals one with a second channel of 1 kWh per hour.
+func TestNumericFlagColumnsNeedAnOption(t *testing.T) {
 	text := formatDayRow(1, [2]string{"H%d", "3"}, [2]string{"Q%d", "1"})
 	checkExports(t, map[string]exportCase{
 		"refused": {text, Options{Unit: "kWh"}, "error: --ignore-channel"},
@@ -150,18 +141,32 @@ func TestScheduledChannelsHaveNoGaps(t *testing.T) {
 	}
 }
 
-// The right result is no missing hour. The file equals one whose second phase lost rows.
-func TestKnownIssueIrregularCircuitWithoutZerosHasGaps(t *testing.T) {
-	for expected, isOff := range map[int]func(day, hour int) bool{
-		16: func(day, hour int) bool { return hour/4 == day+1 },
-		3:  func(day, hour int) bool { return hour/3 == 2+day/3 }, // another schedule on one day, as on a weekend
-	} {
-		text := formatDays("time,channel,kwh", func(_, _ int) string { return ",import a,1" }) +
-			formatDays("", func(day, hour int) string { return selectText(isOff(day, hour), "", ",import b,2") })
-		if s := readText(t, text, Options{TimeZone: time.UTC}).Summary(); s.MissingHourCount != expected {
-			t.Errorf("the known issue no longer shows: summary = %+v", s)
-		}
+// formatCircuit returns a channel of 1 kWh per hour and one of 2 kWh that has no rows while it is off.
+func formatCircuit(isOff func(day, hour int) bool) string {
+	return formatDays("time,channel,kwh", func(_, _ int) string { return ",import a,1" }) +
+		formatDays("", func(day, hour int) string { return selectText(isOff(day, hour), "", ",import b,2") })
+}
+
+func checkMissingHours(t *testing.T, text string, expectedCount int, expectedWarning string) {
+	t.Helper()
+	file := readText(t, text, Options{TimeZone: time.UTC})
+	if count := file.Summary().MissingHourCount; count != expectedCount || !strings.Contains(fmt.Sprint(file.Warnings()), expectedWarning) {
+		t.Errorf("%d hours are missing with the warnings %v, expected %d and %q", count, file.Warnings(), expectedCount, expectedWarning)
 	}
+}
+
+func TestIrregularCircuitHasNoGaps(t *testing.T) {
+	checkMissingHours(t, formatCircuit(func(day, hour int) bool { return hour/4 == day+1 }), 0, "counts as zero")
+	checkMissingHours(t, formatCircuit(func(day, hour int) bool { return hour/3 == 2+day/3 }), 0, "counts as zero")
+	// A phase that loses single rows more often than pairs is not off.
+	checkMissingHours(t, formatCircuit(func(day, hour int) bool { return hour < 6 && hour%2 == 1 || hour/2 == 5+day }), 20, "write 0")
+}
+
+// The right result is no missing hour. Each file equals one whose second phase lost rows.
+func TestKnownIssueRarelyIdleCircuitWithoutZerosHasGaps(t *testing.T) {
+	checkMissingHours(t, formatCircuit(func(_, hour int) bool { return hour == 12 }), 4, "write 0")
+	checkMissingHours(t, formatCircuit(func(day, hour int) bool { return day == 1 && hour/4 == 2 }), 4, "write 0")
+	checkMissingHours(t, formatCircuit(func(day, _ int) bool { return day == 1 }), 24, "write 0")
 }
 
 func TestUnambiguousVariantsAreRead(t *testing.T) {
@@ -204,12 +209,21 @@ func TestFaultyOuterExportRecordVoidsItsDay(t *testing.T) {
 	}
 }
 
-// The right result has no missing hour. The import cell is empty at noon, and the hours around it have both directions.
-func TestKnownIssueEmptyImportBesideExportIsAGap(t *testing.T) {
-	text := formatDays("time,import_kwh,export_kwh", func(_, hour int) string {
-		return selectText(hour >= 10 && hour <= 14, ",", ",1") + selectText(hour >= 7 && hour <= 18, ",2", ",")
-	})
-	if s := readText(t, text, Options{TimeZone: time.UTC}).Summary(); 24*s.MissingHourCount != 5*int(s.End.Sub(s.Start).Hours()) {
-		t.Errorf("the known issue no longer shows: summary = %+v", s)
+func TestExportReplacesOmittedImport(t *testing.T) {
+	const header = "time,import_kwh,export_kwh"
+	checkMissingHours(t, formatDays("time,channel,kwh", func(day, hour int) string { return selectText(hour/2 == 5+day, ",export,1", ",import a,1") })+
+		formatDays("", func(_, hour int) string { return selectText(hour < 4, ",import b,2", "") }), 0, "")
+	checkMissingHours(t, formatDays(header, func(_, hour int) string { return selectText(hour/8 == 1, ",,2", ",1,") }), 0, "")
+	formatSolarHome := func(isEmpty func(day, hour int) bool) string {
+		return formatDays(header, func(day, hour int) string {
+			return selectText(isEmpty(day, hour), ",", ",1") + selectText(hour >= 7 && hour <= 18, ",2", ",")
+		})
 	}
+	text := formatSolarHome(func(_, hour int) bool { return hour >= 10 && hour <= 14 })
+	checkMissingHours(t, text, 0, "counts as zero")
+	checkHours(t, text, Options{TimeZone: time.UTC}, formatHours(readText(t, strings.ReplaceAll(text, ",,", ",0,"), Options{TimeZone: time.UTC})))
+	// These are dropouts: the file writes zeros, has a single gap, or also has gaps at night.
+	checkMissingHours(t, strings.Replace(text, ",,", ",0,", 1), 19, "write 0")
+	checkMissingHours(t, formatSolarHome(func(day, hour int) bool { return day == 1 && hour/8 == 1 }), 8, "write 0")
+	checkMissingHours(t, formatSolarHome(func(_, hour int) bool { return hour%12 == 2 }), 8, "write 0")
 }

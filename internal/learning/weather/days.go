@@ -13,7 +13,7 @@ const (
 	maxListedDateCount = 5
 
 	incompleteDayCause = "over 6 consecutive hours of temperature or a quarter of the sunshine is missing; " +
-		"add the missing hours, or delete the irradiance column if only its values are missing"
+		"add the missing hours, write 0 for the irradiance at night, or delete the irradiance column if only its values are missing"
 )
 
 // summaryTable holds the days of which a file has any value.

@@ -147,10 +147,16 @@ func TestIrradianceThatEndsAtItsPeakIsIncomplete(t *testing.T) {
 	checkIncompleteDay(t, 0, "0,0,0,150,330,,,")
 }
 
-// The right result is a day whose empty cells count as 0.
-func TestKnownIssueCoarseWeatherWithEmptyNightsIsRefused(t *testing.T) {
-	checkIncompleteDay(t, 1, ",,500,831,883,636,176,")
-	checkIncompleteDay(t, 1, ",,,87,119,,,")
+// Each file equals one that lacks a daylight value.
+func TestAmbiguousEmptyNightNeedsZeros(t *testing.T) {
+	for cells, filled := range map[string]string{",,500,831,883,636,176,": "0,0,500,831,883,636,176,0", ",,,87,119,,,": "0,0,0,87,119,0,0,0"} {
+		if _, err := parseFile(strings.NewReader(formatCoarseDay(1, cells)), nil); err == nil || !strings.Contains(err.Error(), "write 0 for the irradiance at night") {
+			t.Errorf("%s: error = %v, expected the advice to write 0", cells, err)
+		}
+		if _, err := parseFile(strings.NewReader(formatCoarseDay(1, filled)), nil); err != nil {
+			t.Errorf("%s: %v", filled, err)
+		}
+	}
 }
 
 func TestConflictingTitleIsRefused(t *testing.T) {
