@@ -15,4 +15,4 @@ A first attempt ranked statements about regions, timestamps and daylight saving 
 ## Test and cost
 
 `TestConflictingTitleNeedsAnOption` and `TestOnlyUTCTitleSetsTheOffset` in `internal/readings`. Files in local time whose title names an offset need an option.
-`Daylight saving,No` without an offset is still ignored (`TestKnownIssueDenialOfDaylightSavingIsIgnored`).
+[A title without an offset](denied-daylight-saving-ignored.md) needed another fix.

@@ -18,8 +18,7 @@ but no available specification confirmed that offset. The state's NMI ranges wer
 
 ## Cost
 
-A register beside a start column now needs `--timestamps`. A file of one day with a leading two-digit year is still read with the year
-last, since refusing it would refuse every such short date.
+A register beside a start column now needs `--timestamps`. [Short files with a leading two-digit year](short-file-year-first.md) needed another fix.
 
 ## Test
 

@@ -195,3 +195,8 @@ func TestTruncatedValueBeforeLaterRowsIsMissing(t *testing.T) {
 		}
 	}
 }
+
+// The right result has a missing hour. The file equals one whose value is 0.4, because its other values are not padded.
+func TestKnownIssueUndetectableTruncatedValueCounts(t *testing.T) {
+	checkHours(t, "time,kwh\n2025-01-13T00:00Z,0.4\n2025-01-13T01:00Z,0.388\n", Options{}, "unnamed 01-13T00=0.4 01-13T01=0.388")
+}
