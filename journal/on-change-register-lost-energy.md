@@ -16,4 +16,4 @@ Judging each short step alone still lost 17 kWh. Counting every small step as id
 ## Test and cost
 
 `TestCoarseRegisterThatIsLoggedOnChange`, `TestIrregularTariffRegistersKeepTheirEnergy` and `TestRefusalOfARegisterNamesThePollingInterval` in `internal/readings`.
-Of the 45 logs, 20 had gaps and 6 still have, with a warning. Their idle steps end with as much energy as an outage would (`TestKnownIssueBrieflyIdleRegisterHasGaps`).
+Of the 45 logs, 18 had gaps and 6 still have, with a warning. Their idle steps end with as much energy as an outage would (`TestKnownIssueBrieflyIdleRegisterHasGaps`).

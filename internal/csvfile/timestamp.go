@@ -273,11 +273,7 @@ func (p *TimestampParser) scanDate(s *scanner, line int) (int32, error) {
 		if p.DateOrder == "" && !isFirstName && !isSecondName && separator == "-" {
 			return 0, fmt.Errorf("the position of the two-digit year is ambiguous; %s", p.Remedy)
 		}
-		if p.shortDate[0] == 0 && p.DateOrder == "" && !isFirstName && !isSecondName && separator != "." {
-			_, err := convertDate(2000+first, second, year)
-			p.mayBeYearFirst = err == nil && first != year && 2000+first <= time.Now().Year()+1
-		}
-		p.observeShortDate([3]int{first, second, year})
+		p.observeShortDate([3]int{first, second, year}, isFirstName || isSecondName || separator == ".")
 		year += 2000
 	} else {
 		p.yearStepBalance--
@@ -297,7 +293,12 @@ func (p *TimestampParser) scanDate(s *scanner, line int) (int32, error) {
 	return convertDate(year, second, first)
 }
 
-func (p *TimestampParser) observeShortDate(date [3]int) {
+// observeShortDate collects evidence on the position of a two-digit year. isConventional marks a form whose year is usually last.
+func (p *TimestampParser) observeShortDate(date [3]int, isConventional bool) {
+	if p.shortDate[0] == 0 && p.DateOrder == "" && !isConventional {
+		_, err := convertDate(2000+date[0], date[1], date[2])
+		p.mayBeYearFirst = err == nil && date[0] != date[2] && 2000+date[0] <= time.Now().Year()+1
+	}
 	switch {
 	case date == p.shortDate:
 	case date[2] == p.shortDate[2]:
