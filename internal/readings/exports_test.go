@@ -543,6 +543,7 @@ func TestContainers(t *testing.T) {
 		"NEM12 without 100":       {withoutHeader, Options{}, "94 x 30 = 41"},
 		"NEM12 without both":      {"Meter data\n" + strings.TrimSuffix(withoutHeader, "900\n"), Options{}, "94 x 30 = 41"},
 		"units row":               {strings.Replace(table, "\n", "\n,[kWh]\n", 1), Options{}, "24 x 60 = 24"},
+		"dash as a unit":          {strings.Replace(table, "\n", "\n,-\n", 1), Options{}, "24 x 60 = 24"},
 		"other units row":         {strings.Replace(table, "\n", "\n,Wh\n", 1), Options{}, "error: line 2"},
 		"total below a table":     {table + "Total,24\n", Options{}, "24 x 60 = 24 ignored_data"},
 	})

@@ -139,7 +139,7 @@ func (t *tableReader) visitRow(row []string, err error) error {
 func (t *tableReader) isUnitsRow(row []string) bool {
 	return len(row) >= t.minCellCount && !slices.ContainsFunc(row, csvfile.StartsWithDate) && !slices.ContainsFunc(t.values, func(column valueColumn) bool {
 		u, _ := t.getUnit(row, column)
-		return row[column.index] != "" && inferUnit(row[column.index]) != u
+		return strings.Trim(row[column.index], "-") != "" && inferUnit(row[column.index]) != u
 	})
 }
 

@@ -1,0 +1,15 @@
+# A dash in a row of units was refused
+
+A model that generated variants of readings files found this. The row `,,-` below the header was refused for its empty meter ID.
+
+## Cause
+
+Only an empty cell counted as stating no unit.
+
+## Fix
+
+A dash does too.
+
+## Test and cost
+
+The case "dash as a unit" in `internal/readings/exports_test.go`. The fix costs nothing.
