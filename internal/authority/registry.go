@@ -36,6 +36,7 @@ func OpenRegistry(directory string) (*Registry, error) {
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
+	vfs.RemoveAbandonedFiles(filepath.Join(directory, keyFileName))          // few commands write it again
 	originalTasks, _ := os.ReadFile(filepath.Join(directory, tasksFileName)) // loadState reports the error
 	return &Registry{authority: authority, directory: directory, lock: lock, originalTasks: originalTasks}, nil
 }

@@ -231,3 +231,15 @@ func FuzzDecodeState(f *testing.F) {
 		}
 	})
 }
+
+func TestOpeningRemovesAnAbandonedCopyOfTheKeys(t *testing.T) {
+	directory := t.TempDir()
+	mustSucceed(Create(directory))
+	path := vfs.NewTemporaryPath(filepath.Join(directory, keyFileName))
+	if err := errors.Join(os.WriteFile(path, nil, 0o600), mustSucceed(OpenRegistry(directory)).Close()); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("the error is %v, expected a missing file", err)
+	}
+}

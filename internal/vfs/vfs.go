@@ -92,6 +92,7 @@ func ReadFile(fs FS, path string) ([]byte, error) {
 }
 
 // TemporarySuffix ends the name of the file that an interrupted [WriteFileAtomic] leaves behind.
+// On [OS], the next call for the same path removes it.
 const TemporarySuffix = ".tmp"
 
 // NewTemporaryPath returns an unpredictable path in the directory of path, so that no two writers share
@@ -106,7 +107,19 @@ func WriteFileAtomic(fs FS, path string, parts ...[]byte) error {
 
 // ReplaceFile is [WriteFileAtomic] for a caller that writes and syncs the new content itself.
 func ReplaceFile(fs FS, path string, mode Mode, writeContent func(File) error) error {
-	temporaryPath := NewTemporaryPath(path)
+	if fs != OS {
+		return writeAndRename(fs, NewTemporaryPath(path), path, mode, writeContent)
+	}
+	RemoveAbandonedFiles(path)
+	temporaryPath, lock, err := createLockedFile(path)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	return writeAndRename(fs, temporaryPath, path, mode, writeContent)
+}
+
+func writeAndRename(fs FS, temporaryPath, path string, mode Mode, writeContent func(File) error) error {
 	file, err := fs.Create(temporaryPath, mode)
 	if err != nil {
 		return err

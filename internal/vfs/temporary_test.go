@@ -1,0 +1,54 @@
+package vfs_test
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+
+	"blindcohort/internal/vfs"
+)
+
+func TestReplacementRemovesTheFileOfAKilledWriter(t *testing.T) {
+	const pathVariable = "BLINDCOHORT_TEST_KILLED_WRITER_PATH"
+	if path := os.Getenv(pathVariable); path != "" {
+		t.Fatal(vfs.ReplaceFile(vfs.OS, path, vfs.Buffered, func(vfs.File) error { return syscall.Kill(os.Getpid(), syscall.SIGKILL) }))
+	}
+	directory := t.TempDir()
+	path := filepath.Join(directory, "key")
+	writer := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+	writer.Env = append(os.Environ(), pathVariable+"="+path)
+	output, _ := writer.CombinedOutput()
+	if names, err := vfs.OS.ListDirectory(directory); len(names) != 1 {
+		t.Fatalf("the killed writer has left %q with error %v, expected its temporary file; it printed %s", names, err, output)
+	}
+	expected := []string{"key", "key.OLD.tmp", "key.tmp", vfs.NewTemporaryPath("other")}
+	for _, name := range expected[1:] {
+		if err := os.WriteFile(filepath.Join(directory, name), nil, 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	writeErr := vfs.WriteFileAtomic(vfs.OS, path, []byte("secret"))
+	if names, err := vfs.OS.ListDirectory(directory); !slices.Equal(names, expected) {
+		t.Errorf("the directory has %q with error %v, expected %q", names, errors.Join(writeErr, err), expected)
+	}
+}
+
+func TestReplacementKeepsTheFilesOfRunningWriters(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "key")
+	var writers sync.WaitGroup
+	for range 8 {
+		writers.Go(func() {
+			for range 20 {
+				if err := vfs.ReplaceFile(vfs.OS, path, vfs.Buffered, func(vfs.File) error { return vfs.WriteFileAtomic(vfs.OS, path) }); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	writers.Wait()
+}
