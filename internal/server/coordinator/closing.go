@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"time"
 
 	"blindcohort/internal/crypto/lattice"
@@ -53,12 +54,14 @@ func scaleStallTimeout(stallTimeout, maxPeriod time.Duration, missingCount int, 
 	return max(stallTimeout, time.Duration(min(float64(stallTimeout)*excess*excess, float64(maxPeriod))))
 }
 
-// getPreviousRosterCount returns the size of the last round's roster, or zero.
+// getPreviousRosterCount returns the size of the last roster, or zero. A round that ended during check-in has none.
 func (s *State) getPreviousRosterCount() int {
-	if len(s.history) == 0 {
-		return 0
+	for index := range slices.Backward(s.history) {
+		if count := s.history[index].RosterCount; count > 0 {
+			return count
+		}
 	}
-	return s.history[len(s.history)-1].RosterCount
+	return 0
 }
 
 // observeArrivals feeds the arrival tracker, and returns how long the phase has been open. A new leader

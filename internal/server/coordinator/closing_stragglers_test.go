@@ -98,3 +98,20 @@ func TestReplicaThatIsCutOffHasNoActiveUploads(t *testing.T) {
 		t.Errorf("%d uploads are active and %d finishing, expected 2 and 1", totals.activeUploadCount, totals.finishingUploadCount)
 	}
 }
+
+func TestRoundWithoutRosterDoesNotShortenTheNextCheckIn(t *testing.T) {
+	findClosingTime := func(history ...control.RoundSummary) float64 {
+		s := newPhaseState(protocol.PhaseCheckIn)
+		s.history, s.round.memberList, s.round.dealerCount = history, new(protocol.Members), lattice.CommitteeSize
+		next, seconds := findCommand(s, 0, func(seconds float64, seen *observations) {
+			count := countArrivals(seconds, 3, fleetSize*97/100)
+			seen.shards = shardTotals{bundleRequestCount: count, rosterCount: count, ticketCount: count}
+		})
+		if _, ok := next.(*closeCheckIn); !ok {
+			t.Fatalf("the command is %T, expected the end of check-in", next)
+		}
+		return seconds
+	}
+	published := control.RoundSummary{RosterCount: fleetSize}
+	checkClosingTime(t, findClosingTime(published, control.RoundSummary{Outcome: control.Abandoned}), findClosingTime(published))
+}
