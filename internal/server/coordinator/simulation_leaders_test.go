@@ -20,6 +20,7 @@ type leaders struct {
 	current, deposed leader
 	isProposing      bool // the current leader is waiting for a verdict
 	isShardDown      bool
+	storedVersion    protocol.RoundID // of the last directive that has reached the shards
 	rounds           map[protocol.RoundID]*shardRound
 }
 
@@ -29,6 +30,7 @@ type leader struct {
 	// different range counts for one round.
 	rosterScale      int
 	hasComparedShard bool
+	storedVersion    protocol.RoundID // at this leader's last comparison
 }
 
 // shardRound is what all shards together have of one round.
@@ -45,7 +47,7 @@ func (s *simulation) createLeaders() {
 }
 
 func (s *simulation) newLeader() leader {
-	return leader{planner{random: s.random.Rand, crypto: placeholderCrypto{}}, 1 + s.random.IntN(2)*protocol.TargetRangeSize/protocoltest.RosterSize, false}
+	return leader{planner{random: s.random.Rand, crypto: placeholderCrypto{}}, 1 + s.random.IntN(2)*protocol.TargetRangeSize/protocoltest.RosterSize, false, 0}
 }
 
 func (s *simulation) getShardRound(id protocol.RoundID) *shardRound {
@@ -103,6 +105,8 @@ func (s *simulation) newObservations(state *State, observer *leader) *observatio
 		shards:           shardTotals{rosterCount: round.rosterCount, ticketCount: round.rosterCount, receiptCount: round.receiptCount},
 		members:          memberActivity{requestCount: counts.DealCount + counts.ReviewCount + counts.SignatureCount + counts.ConfirmationCount},
 		hasComparedShard: observer.hasComparedShard,
+
+		isVersionUnstored: len(state.shards) > 0 && state.task != nil && observer.storedVersion != state.bundle.Version,
 	}
 	if round.rosterCount == protocoltest.RosterSize {
 		seen.shards.rosterCount *= observer.rosterScale * state.round.shardCount
@@ -120,6 +124,7 @@ func (s *simulation) newObservations(state *State, observer *leader) *observatio
 func (s *simulation) stepDriver() {
 	s.advanceShards()
 	l := &s.leaders
+	defer s.sendDirective() // after the decision, so that a leader sees each version unstored at first
 	state, actor := s.group.GetLeaderState(), &l.current
 	if s.group.IsFaulty && s.random.DrawEvent(0.2) {
 		state, actor = s.group.DrawState(), &l.deposed
@@ -127,6 +132,9 @@ func (s *simulation) stepDriver() {
 		return
 	}
 	next := resolveTransition(context.Background(), &actor.planner, simulatedShards{s, actor, state}, state, s.newObservations(state, actor))
+	if next.waitingFor == waitForStoredVersion(state).waitingFor {
+		s.coverage["unstored versions"]++
+	}
 	if next.command == nil {
 		return
 	}
@@ -135,10 +143,18 @@ func (s *simulation) stepDriver() {
 	s.group.Propose(next.command, nil, func(error) { l.isProposing = false })
 }
 
+func (s *simulation) sendDirective() {
+	if l := &s.leaders; !l.isShardDown {
+		l.storedVersion = max(l.storedVersion, s.group.GetLeaderState().bundle.Version)
+	}
+}
+
 // checkProposal checks a command against the shards, of which the replicated state knows too little.
 func (s *simulation) checkProposal(state *State, next command) {
 	round := s.getShardRound(state.bundle.Version)
 	switch next := next.(type) {
+	case *openRound, *publishChanges:
+		require(len(state.shards) == 0 || s.leaders.storedVersion >= state.bundle.Version, "%T leaves %v before a shard has stored that version", next, state.getCursor())
 	case *closeUpload:
 		if round.receiptCount < state.round.session.Parameters.MinContributorCount() {
 			s.coverage["too few uploads"]++
@@ -172,7 +188,7 @@ func (s simulatedShards) verifyShards(_ context.Context, state *State) error {
 		s.group.Propose(state.findShardLoss(0, &control.Comparison{MissingReceiptCount: 1}), nil, nil)
 		return errLossRecorded
 	}
-	s.caller.hasComparedShard = true
+	s.caller.hasComparedShard, s.caller.storedVersion = true, s.leaders.storedVersion
 	return nil
 }
 

@@ -46,7 +46,7 @@ type simulation struct {
 
 func TestSimulation(t *testing.T) {
 	machinetest.RunSeeds(t, func(random machinetest.Random, coverage machinetest.Coverage) { runSchedule(random, coverage) },
-		"restores", "complaints", "reboots", "failed saves", "outages", "added shards", "task changes", "published", "abandoned", "refused",
+		"unstored versions", "restores", "complaints", "reboots", "failed saves", "outages", "added shards", "task changes", "published", "abandoned", "refused",
 		"results under faults", "released slots", "replaced committees", "shard losses", "too few uploads", "new leaders", "early shares", "cheated members",
 		"confirmations without a share")
 }
