@@ -7,4 +7,8 @@ next hint created a second authority.
 
 **Fix.** `status` and the dashboard name that directory where it exists. It costs one `stat` per message.
 
-**Test.** `TestSuggestedCommandsFindTheAuthorityInBothLayouts` runs the authority's commands, and checks the path in `operator task`.
+The first fix left out the errors of `operator` commands, and its test ran no command against a cluster. One that does showed that four commands lacked a required
+argument. Those errors now get the same flags and paths as `status`, and a placeholder for each argument.
+
+**Tests.** `TestSuggestedCommandsFindTheAuthorityInBothLayouts`, and `TestEverySuggestedCommandRunsInBothLayouts`. The second collects the `authority`, `operator`, `server` and `status`
+commands that the source quotes, and runs all but `authority init` against a cluster of each layout. The offline commands' own messages name a command without its arguments.

@@ -102,8 +102,17 @@ func (c *operatorConnection) withSession(action operatorAction) func(*cobra.Comm
 			return nil
 		}
 		if remedy := overview.FindRemedy(err.Error()); remedy != "" {
-			return fmt.Errorf("%w\n%s", err, remedy)
+			err = fmt.Errorf("%w\n%s", err, remedy)
 		}
-		return err
+		return completedError{err, overview.CompleteCommands(err.Error(), formatConnectionFlags(command.Flags()), c.clusterDirectory)}
 	}
 }
+
+// completedError is cause with the message from [overview.CompleteCommands].
+type completedError struct {
+	cause   error
+	message string
+}
+
+func (e completedError) Error() string { return e.message }
+func (e completedError) Unwrap() error { return e.cause }

@@ -11,9 +11,17 @@ import (
 const DefaultConnectionFlags = "--cluster cluster"
 
 var (
-	operatorCommandPattern  = regexp.MustCompile("`blindcohort operator [^`]+")
+	operatorCommandPattern  = regexp.MustCompile("`blindcohort (operator [^`]+|status)")
 	authorityCommandPattern = regexp.MustCompile("`blindcohort authority [^`]+")
 	shellWordPattern        = regexp.MustCompile(`^[\w@%+=:,./-]+$`)
+)
+
+// placeholderReplacer adds the arguments that only the reader knows.
+var placeholderReplacer = strings.NewReplacer(
+	"`blindcohort authority task`", "`blindcohort authority task POLICY_FILE`",
+	"`blindcohort authority recover`", "`blindcohort authority recover TASK_FILE`",
+	"`blindcohort authority renew`", "`blindcohort authority renew CERTIFICATE_FILE`",
+	"`blindcohort operator task --restore`", "`blindcohort operator task --restore BACKUP_FILE`",
 )
 
 // QuoteShellWord quotes word for a POSIX shell, if it needs that.
@@ -27,6 +35,7 @@ func QuoteShellWord(word string) string {
 // CompleteCommands adds to each command in text what the coordinator cannot know: connectionFlags, and the
 // paths of the authority and its task file. A test cluster has its authority inside clusterDirectory, which may be "".
 func CompleteCommands(text, connectionFlags, clusterDirectory string) string {
+	text = placeholderReplacer.Replace(text)
 	authorityDirectory := "authority"
 	if _, err := os.Stat(filepath.Join(clusterDirectory, authorityDirectory)); err == nil && clusterDirectory != "" {
 		authorityDirectory = filepath.Join(clusterDirectory, authorityDirectory)
@@ -35,7 +44,7 @@ func CompleteCommands(text, connectionFlags, clusterDirectory string) string {
 		})
 	}
 	return operatorCommandPattern.ReplaceAllStringFunc(text, func(command string) string {
-		if strings.HasSuffix(command, " task") {
+		if strings.HasSuffix(command, " task") || strings.HasSuffix(command, " --restore BACKUP_FILE") {
 			command += " " + QuoteShellWord(filepath.Join(authorityDirectory, "task.bin"))
 		} else if strings.HasSuffix(command, " add-shard") && !strings.HasPrefix(connectionFlags, "--cluster") {
 			command += " SHARD_PEER_ADDRESS"
