@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"context"
+	"errors"
 	"net"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 	"testing"
 
 	"blindcohort/internal/replica"
+	"blindcohort/internal/replica/core"
 )
 
 func TestCopyOfAGroupIsRefusedOnOtherAddresses(t *testing.T) {
@@ -60,21 +62,46 @@ func TestAddressOfAReplacementIsCheckedAndTheWitnessKept(t *testing.T) {
 	c.requireAcknowledgedKeys(s, joining)
 }
 
-// The copy has run in a network of its own, where the original's addresses lead to the copy's servers.
-func TestKnownIssueDiskOfACopyWithTheSameAddressesIsAccepted(t *testing.T) {
+// runCopy returns a stopped copy of c whose first server has a further command. The copy has run in a network
+// of its own, where the addresses of c lead to the copy's servers.
+func (c *cluster) runCopy() *cluster {
+	clone := c.stopAndCopy()
+	members := c.getConfig(c.servers[0]).Members
+	clone.configure = func(config *replica.Config) { clone.mapAddresses(config, members) }
+	clone.lastKey.Store(1 << 32)
+	clone.startServers()
+	clone.kill(clone.servers[2])
+	clone.waitUntil("the copy commits a command", func() bool { return clone.propose(clone.newContext(), clone.servers[0], nil) == nil })
+	clone.powerOffServers()
+	return clone
+}
+
+func TestDiskOfACopyWithTheSameAddressesIsRefused(t *testing.T) {
 	t.Parallel()
 	original := startCluster(t, 3, nil)
-	clone := original.stopAndCopy()
-	members := original.getConfig(original.servers[0]).Members
-	clone.configure = func(config *replica.Config) { clone.mapAddresses(config, members) }
-	clone.startServers()
-	foreign, s := clone.servers[0], original.servers[0]
-	clone.kill(clone.servers[2]) // so that the command is durable on foreign
-	clone.waitUntil("the copy commits a command", func() bool { return clone.propose(clone.newContext(), foreign, nil) == nil })
-	clone.powerOffServers()
-
-	s.directory = foreign.directory
+	clone := original.runCopy()
 	original.startServers()
+	s := original.servers[0]
+	original.waitUntil("the original commits a command", func() bool { return original.propose(original.newContext(), s, nil) == nil })
+	original.powerOffServers()
+
+	s.directory = clone.servers[0].directory
+	for _, member := range original.servers {
+		original.start(member)
+	}
+	original.waitUntil("the copy's disk is refused", func() bool { return errors.Is(s.node.Load().Err(), core.ErrForeignHistory) })
+	original.requireAcknowledgedKeys(original.servers[1:]...)
+}
+
+// The disks are those of one group whose members 2 and 3 have rebooted onto old copies.
+func TestKnownIssueStoppedGroupAdoptsTheCommandsOfItsCopy(t *testing.T) {
+	t.Parallel()
+	original := startCluster(t, 3, nil)
+	original.waitUntil("the original commits a command", func() bool { return original.propose(original.newContext(), original.servers[0], nil) == nil })
+	clone := original.runCopy()
+	original.servers[0].directory = clone.servers[0].directory
+	original.startServers()
+	original.requireAcknowledgedKeys(original.servers...)
 	clone.requireAcknowledgedKeys(original.servers...)
 }
 

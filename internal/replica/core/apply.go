@@ -2,6 +2,7 @@ package core
 
 import (
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3/tracker"
 )
@@ -49,7 +50,7 @@ func (t Task) Run(machine StateMachine, readCommand func(Position) ([]byte, erro
 		if err := entry.CheckDigest(entry.Command); err != nil {
 			return result, fmt.Errorf("apply a committed command: %w", err)
 		}
-		if entry.Request != (RequestID{}) {
+		if entry.Request.Sequence != 0 {
 			result.verdicts[index] = machine.Apply(entry.Command)
 		}
 	}
@@ -63,7 +64,8 @@ func (t Task) Run(machine StateMachine, readCommand func(Position) ([]byte, erro
 		if len(data) > MaxSnapshotSize {
 			return result, fmt.Errorf("snapshot size %d exceeds %d", len(data), MaxSnapshotSize)
 		}
-		result.Snapshot = &Snapshot{Position: t.Take.Position, Membership: t.Take.Membership, History: t.Take.History, Size: len(data), Data: data}
+		result.Snapshot = new(*t.Take)
+		result.Snapshot.Size, result.Snapshot.Data = len(data), data
 	}
 	return result, nil
 }
@@ -99,6 +101,7 @@ func (c *Core) installSnapshot(snapshot Snapshot) func() {
 	c.snapshot = snapshot
 	c.snapshot.Data = nil
 	c.log, c.stableIndex, c.membership = newMemoryLog(snapshot.Position), snapshot.Index, snapshot.Membership
+	c.lineage = snapshot.getLineage()
 	c.applier.installCount++
 	return func() {
 		c.applier.installCount--
@@ -113,7 +116,8 @@ func (c *Core) dispatchTasks() {
 		switch {
 		case c.isSnapshotDue():
 			applier.isSnapshotRequested, applier.isSnapshotPending = false, true
-			c.queueTask(Task{Take: &Snapshot{Position: applier.dispatched, Membership: applier.membership, History: c.hardState.History}})
+			origins := slices.DeleteFunc(slices.Clone(c.lineage.Origins), func(origin Origin) bool { return origin.Index > applier.dispatched.Index })
+			c.queueTask(Task{Take: &Snapshot{Position: applier.dispatched, Membership: applier.membership, Origins: origins, History: c.hardState.History}})
 		case applier.dispatched.Index < c.stableIndex:
 			c.dispatchEntries()
 		default:

@@ -69,6 +69,7 @@ type Core struct {
 	// stableIndex is the last index that is both committed and durable here.
 	stableIndex   uint64
 	membership    Membership // as of stableIndex
+	lineage       Lineage    // ends at stableIndex
 	snapshot      Snapshot   // the newest one, without Data
 	pendingWrites []pendingWrite
 
@@ -90,6 +91,7 @@ func New(config Config, state DiskState) *Core {
 		log:         newMemoryLog(state.Snapshot.Position),
 		stableIndex: state.CommitIndex,
 		membership:  state.Snapshot.Membership,
+		lineage:     state.Snapshot.getLineage(),
 		snapshot:    state.Snapshot,
 		election:    electionState{random: rand.New(rand.NewPCG(config.Incarnation, config.ID))},
 		rejoin:      rejoinState{fencedCount: len(state.FencedIDs)},
@@ -99,7 +101,9 @@ func New(config Config, state DiskState) *Core {
 	}
 	c.snapshot.Data = nil
 	for _, entry := range state.Entries {
-		c.log.append(logEntry{Entry: entry})
+		if c.log.append(logEntry{Entry: entry}); entry.Index <= c.stableIndex {
+			c.lineage.addEntry(&entry)
+		}
 	}
 	if membership := c.log.findMembership(c.snapshot.Index, c.stableIndex); membership != nil {
 		c.membership = *membership
@@ -134,7 +138,7 @@ func (c *Core) Step(message Message) {
 	case message.Kind == KindQuery:
 		c.handleQuery(&message)
 	case message.Kind == KindReport:
-		message.Report.history = message.History
+		message.Report.history, message.Report.lineage = message.History, message.Lineage
 		c.handleReport(message.From, message.Request, message.Report)
 	case c.raft == nil || c.output.Err != nil: // rejoin rule, step 1
 	case !c.acceptHistory(&message):
@@ -185,6 +189,9 @@ func (c *Core) stepRaft(message Message) {
 	if c.isVoteForbidden(&message) || c.isFenced(&message) {
 		return
 	}
+	if message.isVoteRequest() && !message.Lineage.mayContain(&c.lineage) {
+		return // within one history, such a candidate cannot win anyway
+	}
 	if message.Kind == KindHeartbeat && message.Term >= c.hardState.Term && message.CommitIndex > c.log.getLast().Index {
 		c.output.Err = fmt.Errorf("%w: leader %d has its acknowledgement of index %d, but the log ends at index %d",
 			ErrStateLost, message.From, message.CommitIndex, c.log.getLast().Index)
@@ -211,8 +218,13 @@ func (c *Core) stepRaft(message Message) {
 }
 
 func (c *Core) send(message Message) {
-	if message.From, message.History = c.config.ID, c.hardState.History; message.Kind == KindQuery {
-		message.History = *c.getQueryHistory()
+	switch message.From, message.History = c.config.ID, c.hardState.History; {
+	case message.Kind == KindQuery:
+		message.History, message.Lineage = *c.getQueryHistory(), c.lineage
+	case message.Kind == KindReport:
+		message.Lineage = message.Report.lineage
+	case message.isVoteRequest():
+		message.Lineage = c.getLogLineage()
 	}
 	c.output.Messages = append(c.output.Messages, message)
 }

@@ -64,7 +64,7 @@ func TestRejoinVotesOnlyForLogsThatReachTheRecoveryPosition(t *testing.T) {
 		}
 	}
 	for position, expected := range map[Position]bool{{4, 8}: false, {3, 20}: false, {4, 9}: true, {5, 2}: true} {
-		c.Step(Message{Kind: KindPreVote, From: 2, To: 1, Term: 7, Position: position})
+		c.Step(Message{Kind: KindPreVote, From: 2, To: 1, Term: 7, Position: position, Lineage: Lineage{End: position}})
 		if actual := hasKind(c.Flush(), KindPreVoteResponse); actual != expected {
 			t.Errorf("answered a candidate at %s: %t, expected %t", position, actual, expected)
 		}

@@ -22,7 +22,7 @@ func ChecksumCommand(parts ...[]byte) (checksum uint32) {
 }
 
 // ComputeDigest returns the value of Digest for an entry whose command has commandChecksum. It leaves out
-// the position, which the leader assigns later. The digest of a no-op is 0.
+// the position, which the leader assigns later.
 func (e *Entry) ComputeDigest(commandChecksum uint32) uint32 {
 	digest := commandChecksum
 	if e.Request != (RequestID{}) {

@@ -51,7 +51,7 @@ func (r *RequestID) Code(c *wire.Codec) {
 // Entry is a log entry: a command, a membership change, or the no-op of a new leader.
 type Entry struct {
 	Position
-	Request    RequestID   // zero unless the entry is a command
+	Request    RequestID   // Sequence is 0 unless the entry is a command; a no-op has its leader's Incarnation
 	Membership *Membership // nil unless the entry is a membership change
 	Size       int         // of the command, in bytes
 	Digest     uint32      // set where the entry is created; see [Entry.ComputeDigest]
@@ -89,9 +89,10 @@ func (e *Entry) getWeight() int64 { return int64(e.Size) + entryOverhead }
 type Snapshot struct {
 	Position
 	Membership Membership
-	History    History // of the replica that stores it
-	Size       int     // of Data, in bytes
-	Data       []byte  // nil while it is only on disk
+	Origins    []Origin // of the Lineage that ends at Position; empty in format version 1
+	History    History  // of the replica that stores it
+	Size       int      // of Data, in bytes
+	Data       []byte   // nil while it is only on disk
 }
 
 // Code implements [wire.Message] for all fields but History and Data.
@@ -101,11 +102,15 @@ func (s *Snapshot) Code(c *wire.Codec) { s.CodeVersion(c, false) }
 func (s *Snapshot) CodeVersion(c *wire.Codec, isVersion1 bool) {
 	s.Position.Code(c)
 	s.Membership.codeVersion(c, isVersion1)
-	c.Int(&s.Size)
+	if c.Int(&s.Size); !isVersion1 {
+		wire.List(c, &s.Origins)
+	}
 	if s.Size > MaxSnapshotSize {
 		c.Failf("snapshot size %d exceeds %d", s.Size, MaxSnapshotSize)
 	}
 }
+
+func (s *Snapshot) getLineage() Lineage { return Lineage{Origins: s.Origins, End: s.Position} }
 
 // HardState is the state that is stored beside the entries.
 type HardState struct {

@@ -9,8 +9,8 @@ import (
 	"slices"
 )
 
-// The reports that a replica collects may show several histories; see history.go. These rules, in this
-// order, narrow them down to the group's:
+// The reports that a replica collects may show several histories; see history.go and lineage.go. These
+// rules, in this order, narrow them down to the group's:
 //
 //  1. A history is over if one of its voters has recovered in another.
 //  2. A history is over if another has continued it after a lost majority.
@@ -32,7 +32,8 @@ type comparison struct {
 	isComplete   bool     // every voter has answered, and there is no conflict
 }
 
-// historyClass is a set of reporting members with one history.
+// historyClass is a set of reporting members with one history. If two classes differ only in their logs, a
+// member whose committed entries end before that difference is in both.
 type historyClass struct {
 	confirmedIDs            []uint64
 	memberIDs, recoveredIDs []uint64
@@ -47,6 +48,10 @@ func (m *Membership) hasMajority(ids []uint64) bool {
 
 func intersectIDs(ids, otherIDs []uint64) []uint64 {
 	return slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool { return !slices.Contains(otherIDs, id) })
+}
+
+func subtractIDs(ids, excludedIDs []uint64) []uint64 {
+	return slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool { return slices.Contains(excludedIDs, id) })
 }
 
 // classifyReports returns the classes, the members without a history, and the confirmed IDs of all.
@@ -67,22 +72,62 @@ func classifyReports(reports map[uint64]*Report) (classes []*historyClass, empty
 		} else {
 			classes = append(classes, class)
 		}
-		if class.memberIDs = append(class.memberIDs, id); report.IsRecovered {
-			class.recoveredIDs = append(class.recoveredIDs, id)
+		class.memberIDs = append(class.memberIDs, id)
+	}
+	for _, id := range slices.Sorted(maps.Keys(reports)) {
+		classes = splitClasses(classes, id, listConflictingIDs(reports[id], reports))
+	}
+	for _, class := range classes {
+		for _, id := range class.memberIDs {
+			if class.membership.adoptIfNewer(&reports[id].Membership); reports[id].IsRecovered {
+				class.recoveredIDs = append(class.recoveredIDs, id)
+			}
 		}
-		class.membership.adoptIfNewer(&report.Membership)
 	}
 	return classes, emptyIDs, confirmedIDs
+}
+
+// listConflictingIDs returns the members whose logs cannot belong to the same history as that of report.
+func listConflictingIDs(report *Report, reports map[uint64]*Report) []uint64 {
+	var conflictingIDs, laggingIDs []uint64
+	for id, other := range reports {
+		if report.lineage.conflictsWith(&other.lineage) {
+			conflictingIDs = append(conflictingIDs, id)
+		}
+		if other.IsRecovered && other.Last.Index < report.lineage.End.Index {
+			laggingIDs = append(laggingIDs, id)
+		}
+	}
+	// An entry that was committed before a member started is on one of any majority of recovered voters.
+	if !report.HasPosition && report.Membership.hasMajority(laggingIDs) {
+		return mergeIDs(conflictingIDs, laggingIDs)
+	}
+	return conflictingIDs
+}
+
+// splitClasses returns the largest subsets of classes that do not have both id and one of conflictingIDs.
+func splitClasses(classes []*historyClass, id uint64, conflictingIDs []uint64) []*historyClass {
+	var result []*historyClass
+	for _, class := range classes {
+		for _, excludedIDs := range [][]uint64{conflictingIDs, {id}} {
+			ids := subtractIDs(class.memberIDs, excludedIDs)
+			if !slices.ContainsFunc(result, func(other *historyClass) bool { return isSubset(ids, other.memberIDs) }) {
+				result = slices.DeleteFunc(result, func(other *historyClass) bool { return isSubset(other.memberIDs, ids) })
+				result = append(result, &historyClass{confirmedIDs: class.confirmedIDs, memberIDs: ids})
+			}
+		}
+	}
+	return result
 }
 
 // selectClass returns the class with the group's history, or nil if the rules do not determine one.
 func selectClass(classes []*historyClass) *historyClass {
 	for _, isEndedBy := range []func(class, other *historyClass) bool{
 		func(class, other *historyClass) bool {
-			return slices.ContainsFunc(other.recoveredIDs, class.membership.isVoter)
+			return slices.ContainsFunc(subtractIDs(other.recoveredIDs, class.memberIDs), class.membership.isVoter)
 		},
 		func(class, other *historyClass) bool {
-			return len(class.confirmedIDs) > 0 && isSubset(class.confirmedIDs, other.confirmedIDs)
+			return len(class.confirmedIDs) > 0 && len(class.confirmedIDs) < len(other.confirmedIDs) && isSubset(class.confirmedIDs, other.confirmedIDs)
 		},
 	} {
 		classes = slices.DeleteFunc(slices.Clone(classes), func(class *historyClass) bool {
@@ -108,15 +153,14 @@ func (c *Core) compareHistories() {
 	classes, emptyIDs, confirmedIDs := classifyReports(reports)
 	selected := selectClass(classes)
 	own := cmp.Or(selected, new(historyClass))
-	if index := slices.IndexFunc(classes, func(class *historyClass) bool { return slices.Contains(class.memberIDs, c.config.ID) }); index >= 0 {
+	hasOwnID := func(class *historyClass) bool { return slices.Contains(class.memberIDs, c.config.ID) }
+	if index := slices.IndexFunc(classes, hasOwnID); index >= 0 && !hasOwnID(own) {
 		own = classes[index]
 	}
 
 	result := comparison{confirmedIDs: confirmedIDs}
 	for _, class := range classes {
-		if class != own {
-			result.foreignIDs = mergeIDs(result.foreignIDs, class.memberIDs)
-		}
+		result.foreignIDs = mergeIDs(result.foreignIDs, subtractIDs(class.memberIDs, own.memberIDs))
 	}
 	if !isSubset(result.foreignIDs, c.history.comparison.foreignIDs) {
 		c.rejoin.membership = Membership{} // it may have come from a foreign member
@@ -132,7 +176,7 @@ func (c *Core) compareHistories() {
 	switch {
 	case len(result.foreignIDs) == 0:
 	case selected != nil && selected != own:
-		result.conflict = fmt.Errorf("%w than those of members %v: it is from another deployment, or from before a rebuild, "+
+		result.conflict = fmt.Errorf("%w than those of members %v: it is from another deployment or a copy of this one, or from before a rebuild, "+
 			"a lost majority or an upgrade; move it away, and start the replica on an empty one if it is still a member",
 			ErrForeignHistory, selected.memberIDs)
 		isAwaited := len(emptyIDs) > 0 || len(selected.recoveredIDs) < len(selected.memberIDs)

@@ -82,7 +82,7 @@ func (c *Core) getQueryHistory() *History {
 // isQueryTrusted reports whether query may change this replica's state. A replica without a history
 // first needs the answers of all voters to know which history is the group's.
 func (c *Core) isQueryTrusted(query *Message) bool {
-	return c.getQueryHistory().isCompatible(query.History) &&
+	return c.getQueryHistory().isCompatible(query.History) && !c.lineage.conflictsWith(&query.Lineage) &&
 		(c.hasHistory() || c.history.comparison.isComplete && c.getNewestMembership().HasMember(query.From))
 }
 

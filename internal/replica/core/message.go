@@ -60,6 +60,8 @@ type Message struct {
 	Replacement      *Replacement
 	StateLoss        *StateLoss   // of a query: the loss that its sender has not applied yet
 	Leader           *LeaderState // of a heartbeat
+	// Lineage is that of the sender's committed entries in a query or report, and of its whole log in a vote request.
+	Lineage Lineage
 	// RecipientIncarnation, unless 0, asks that incarnation to store the Request.Incarnation of a query as a history ID.
 	RecipientIncarnation uint64
 }
@@ -84,6 +86,7 @@ func (m *Message) Code(c *wire.Codec) {
 	wire.Optional(c, &m.Leader)
 	m.History.Code(c)
 	wire.Uint64(c, &m.RecipientIncarnation)
+	m.Lineage.Code(c)
 	if c.IsDecoding() && !m.isWellFormed() {
 		c.Failf("message of kind %d has an unknown kind or inconsistent fields", m.Kind)
 	}
@@ -102,6 +105,8 @@ func (m *Message) IsBulk() bool {
 func (m *Message) isFromLeader() bool {
 	return m.Kind == KindHeartbeat || m.Kind == KindAppend || m.Kind == KindSnapshot
 }
+
+func (m *Message) isVoteRequest() bool { return m.Kind == KindVote || m.Kind == KindPreVote }
 
 // isWellFormed checks the conditions under which [Core.Step] accepts m.
 func (m *Message) isWellFormed() bool {

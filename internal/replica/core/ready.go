@@ -63,7 +63,7 @@ func (c *Core) updateState(ready *raft.Ready, input readyInput) {
 		write.Snapshot, onDurable = input.snapshot, c.installSnapshot(*input.snapshot)
 	}
 	for _, placeholder := range ready.Entries {
-		entry := resolvePlaceholder(placeholder, input.entries)
+		entry := c.resolvePlaceholder(placeholder, input.entries)
 		c.log.append(entry)
 		c.markProposalLogged(&entry.Entry)
 		write.Entries = append(write.Entries, entry.Entry)
@@ -73,11 +73,14 @@ func (c *Core) updateState(ready *raft.Ready, input readyInput) {
 	}
 }
 
-func resolvePlaceholder(placeholder *raftpb.Entry, candidates []logEntry) logEntry {
+func (c *Core) resolvePlaceholder(placeholder *raftpb.Entry, candidates []logEntry) logEntry {
 	var entry logEntry
 	// An empty normal entry is a no-op that the library has created.
 	if len(placeholder.GetData()) > 0 || placeholder.GetType() != raftpb.EntryNormal {
 		entry = candidates[placeholder.GetIndex()-candidates[0].Index]
+	} else {
+		entry.Request.Incarnation = c.config.Incarnation
+		entry.Digest = entry.ComputeDigest(ChecksumCommand())
 	}
 	entry.Position = Position{Term: placeholder.GetTerm(), Index: placeholder.GetIndex()}
 	return entry
@@ -206,6 +209,7 @@ func (c *Core) advanceStableIndex(index uint64) {
 	for c.stableIndex < index {
 		c.stableIndex++
 		entry := c.log.getEntry(c.stableIndex)
+		c.lineage.addEntry(&entry.Entry)
 		if next := entry.Membership; next != nil {
 			if err := entry.CheckDigest(nil); err != nil {
 				c.output.Err = fmt.Errorf("apply a membership change: %w", err)

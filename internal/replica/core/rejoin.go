@@ -33,6 +33,7 @@ type Report struct {
 	// Last includes entries that are not durable yet: a leader can still commit them with the help of
 	// an acknowledgement that the querying replica has forgotten.
 	Last        Position
+	HasPosition bool // step 2 is complete
 	IsRecovered bool
 	Membership  Membership // the last one known to be committed
 	// LoggedVersion is the version of the last membership in the log, committed or not.
@@ -47,7 +48,9 @@ type Report struct {
 	// Contacts are the members of the newest membership that the sender knows, also from the reports of others.
 	Contacts []Member
 
-	history History // not encoded: it is that of the Message
+	// These are not encoded: they are those of the Message.
+	history History
+	lineage Lineage
 }
 
 // Code implements [wire.Message].
@@ -55,6 +58,7 @@ func (r *Report) Code(c *wire.Codec) {
 	wire.Uint64(c, &r.Incarnation)
 	wire.Uint64(c, &r.Term)
 	r.Last.Code(c)
+	c.Bool(&r.HasPosition)
 	c.Bool(&r.IsRecovered)
 	r.Membership.Code(c)
 	wire.Uint64(c, &r.LoggedVersion)
@@ -139,7 +143,7 @@ func (c *Core) newReport() *Report {
 		Incarnation: c.config.Incarnation, Term: c.hardState.Term, Last: c.log.getLast(),
 		IsRecovered: c.rejoin.isRecovered, Membership: c.membership, LoggedVersion: c.getLoggedVersion(),
 		FencedCount: c.rejoin.fencedCount, HasLostState: c.loss.hasLostState, IsBootstrapped: c.loss.isBootstrapped,
-		PromotionVersion: c.getPromotionVersion(), history: c.hardState.History,
+		PromotionVersion: c.getPromotionVersion(), HasPosition: c.rejoin.hasPosition, history: c.hardState.History, lineage: c.lineage,
 	}
 }
 
@@ -153,8 +157,7 @@ func (c *Core) fenceMembers(retiredIDs []uint64) {
 
 // isFenced reports whether message is a fenced member's attempt to lead. That member may still vote.
 func (c *Core) isFenced(message *Message) bool {
-	return slices.Contains(c.hardState.FencedIDs, message.From) &&
-		(message.isFromLeader() || message.Kind == KindVote || message.Kind == KindPreVote)
+	return slices.Contains(c.hardState.FencedIDs, message.From) && (message.isFromLeader() || message.isVoteRequest())
 }
 
 func (c *Core) startQueryPass() {
@@ -334,8 +337,7 @@ func (c *Core) stopQueries() {
 
 // isVoteForbidden is step 4.
 func (c *Core) isVoteForbidden(message *Message) bool {
-	return (message.Kind == KindVote || message.Kind == KindPreVote) &&
-		!c.rejoin.isRecovered && message.Position.IsBefore(c.rejoin.position)
+	return message.isVoteRequest() && !c.rejoin.isRecovered && message.Position.IsBefore(c.rejoin.position)
 }
 
 // checkRecovery is step 5. The empty write creates the witness before the replica serves.

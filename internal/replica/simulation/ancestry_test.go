@@ -82,7 +82,7 @@ func (m *machine) requireDiskRefusal(disk *memfs.FS) {
 	m.rebootWithDisk(disk)
 	m.disk = m.cloneAsForeign()
 	m.start()
-	m.runUntil("the foreign member stops", 5*time.Second, func() bool { return m.process == nil })
+	m.runUntilStopped()
 }
 
 func TestCopyFromBeforeTheMigrationIsRefusedAfterALoss(t *testing.T) {

@@ -70,7 +70,10 @@ func (w *world) bootstrapWithoutHistory() {
 	w.mayAddHistoryID = true
 	w.lastCommandNumber++
 	command := newCommand(w.lastCommandNumber)
-	entry := core.Entry{Position: core.Position{Term: 3, Index: 2}, Request: core.RequestID{Sequence: 1}, Size: len(command), Command: command}
+	entry := core.Entry{
+		Position: core.Position{Term: 3, Index: 2}, Request: core.RequestID{Incarnation: w.random.Uint64() | 1, Sequence: 1},
+		Size: len(command), Command: command,
+	}
 	entry.Digest = entry.ComputeDigest(core.ChecksumCommand(command))
 	for _, m := range w.machines {
 		requireNoError(wal.Bootstrap(m.getLogOptions(), w.members))
@@ -127,6 +130,12 @@ func (w *world) forkHistory() map[uint64]*memfs.FS {
 var foreignDiskSources = map[string]func(*world) map[uint64]*memfs.FS{
 	"rebuild":       func(w *world) map[uint64]*memfs.FS { return w.runOtherGroup((*world).bootstrap) },
 	"lost majority": (*world).forkHistory,
+	"copy": func(w *world) map[uint64]*memfs.FS {
+		disks := w.runCopy(func(clone *world) { clone.changeLeaders(3) })
+		w.commitCommands(1)
+		w.compactLogs()
+		return disks
+	},
 	"no history ID": func(w *world) map[uint64]*memfs.FS {
 		return w.runOtherGroup(func(other *world) {
 			other.usesWitness = true
@@ -337,20 +346,6 @@ func TestSchedulesWithForeignDisks(t *testing.T) {
 				w.checkRecovery()
 			})
 		})
-	}
-}
-
-// Nothing on two disks without a history ID shows that they belong to different groups.
-func TestKnownIssueForeignDiskIsAcceptedBeforeTheMigration(t *testing.T) {
-	w := newWorld(0, 3, newLogger(t))
-	err := catchViolation(func() {
-		w.bootstrapWithoutHistory()
-		w.machines[0].rebootWithDisk(foreignDiskSources["no history ID"](w)[1])
-		w.machines[0].start()
-		w.runFor(5 * time.Second)
-	})
-	if err == nil || !strings.HasPrefix(err.Error(), "a foreign member neither votes nor acknowledges") {
-		t.Errorf("error = %v, expected that the foreign member takes part", err)
 	}
 }
 
