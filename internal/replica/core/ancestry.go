@@ -85,7 +85,11 @@ func (c *Core) advanceDiskVersion() {
 // inheritHistory takes over the confirmed IDs of other if this disk lacks them only because it precedes the migration.
 func (c *Core) inheritHistory(other History) {
 	if history := &c.hardState.History; !history.Includes(other) && history.isAncestorOf(other) {
-		c.config.Logger.Info("the data directory is an earlier state of the group", "history", other.ConfirmedIDs)
-		c.storeConfirmedIDs(other)
+		c.storeInheritedIDs(other)
 	}
+}
+
+func (c *Core) storeInheritedIDs(other History) {
+	c.config.Logger.Info("the data directory is an earlier state of the group", "history", other.ConfirmedIDs)
+	c.storeConfirmedIDs(other)
 }

@@ -141,6 +141,9 @@ func (c *Core) Step(message Message) {
 		message.Report.history, message.Report.lineage = message.History, message.Lineage
 		c.handleReport(message.From, message.Request, message.Report)
 	case c.raft == nil || c.output.Err != nil: // rejoin rule, step 1
+		if message.Kind == KindHeartbeat && !c.rejoin.hasPosition && !c.hardState.History.isCompatible(message.History) && c.hasHistory() {
+			c.history.hasForeignLeader = true
+		}
 	case !c.acceptHistory(&message):
 	case message.Kind == KindForward:
 		c.handleForward(message.From, message.Entries)

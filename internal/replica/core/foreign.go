@@ -18,7 +18,8 @@ import (
 //     disks without one may be copies from before the migration of another remaining history.
 //
 // A member with any other history is foreign. The others count it as an empty disk. It never starts Raft,
-// and keeps its data. It answers their queries until they have recovered, and then stops.
+// and keeps its data. It answers their queries until they have recovered, and then stops, unless they
+// have committed its whole log.
 
 // ErrForeignHistory is wrapped by Output.Err if the group has recovered in another history than the disk's.
 var ErrForeignHistory = errors.New("the data directory belongs to another history of the group")
@@ -29,6 +30,7 @@ type comparison struct {
 	foreignIDs   []uint64 // the members whose history is not this replica's, or the one selected for it
 	confirmedIDs []uint64 // of all histories
 	conflict     error    // why the replica cannot rejoin, or nil
+	hasMajority  bool     // a majority of the voters has reported that history
 	isComplete   bool     // every voter has answered, and there is no conflict
 }
 
@@ -44,6 +46,10 @@ type historyClass struct {
 func (m *Membership) hasMajority(ids []uint64) bool {
 	voterIDs := m.listIDsExcept(m.JoiningID)
 	return len(intersectIDs(voterIDs, ids)) > len(voterIDs)/2
+}
+
+func (m *Membership) hasAllVoters(ids []uint64) bool {
+	return isSubset(m.listIDsExcept(m.JoiningID), ids)
 }
 
 func intersectIDs(ids, otherIDs []uint64) []uint64 {
@@ -171,7 +177,9 @@ func (c *Core) compareHistories() {
 		c.rejoin.membership.adoptIfNewer(&reports[id].Membership)
 	}
 	membership := c.getNewestMembership()
-	hasAllVoters := isSubset(membership.listIDsExcept(membership.JoiningID), slices.Concat(compatibleIDs, result.foreignIDs))
+	reportingIDs := slices.Concat(compatibleIDs, result.foreignIDs)
+	hasAllVoters := membership.hasAllVoters(reportingIDs)
+	result.hasMajority = membership.hasMajority(own.memberIDs)
 
 	switch {
 	case len(result.foreignIDs) == 0:
@@ -179,8 +187,12 @@ func (c *Core) compareHistories() {
 		result.conflict = fmt.Errorf("%w than those of members %v: it is from another deployment or a copy of this one, or from before a rebuild, "+
 			"a lost majority or an upgrade; move it away, and start the replica on an empty one if it is still a member",
 			ErrForeignHistory, selected.memberIDs)
-		isAwaited := len(emptyIDs) > 0 || len(selected.recoveredIDs) < len(selected.memberIDs)
-		if hasAllVoters && !isAwaited && selected.membership.hasMajority(selected.recoveredIDs) {
+		isAwaited := slices.ContainsFunc(slices.Concat(emptyIDs, subtractIDs(selected.memberIDs, selected.recoveredIDs)), selected.membership.HasMember)
+		if selected.membership.hasAllVoters(reportingIDs) && !isAwaited && selected.membership.hasMajority(selected.recoveredIDs) {
+			if slices.ContainsFunc(selected.memberIDs, func(id uint64) bool { return c.inheritContinuedHistory(reports[id]) }) {
+				c.compareHistories()
+				return
+			}
 			c.output.Err = result.conflict
 		}
 	case selected == nil || hasAllVoters && !membership.hasMajority(compatibleIDs):
@@ -193,6 +205,24 @@ func (c *Core) compareHistories() {
 	}
 	result.isComplete = hasAllVoters && result.conflict == nil
 	c.history.comparison = result
+}
+
+// inheritContinuedHistory reports whether this disk has taken over the confirmed IDs of report. It does if the
+// sender has committed its whole log, which makes it an ordinary old disk.
+func (c *Core) inheritContinuedHistory(report *Report) bool {
+	history, lineage := &c.hardState.History, c.getLogLineage()
+	if c.rejoin.hasPosition || !report.Membership.HasMember(c.config.ID) ||
+		history.Includes(report.history) || !report.history.Includes(*history) || !lineage.isPrefixOf(&report.lineage) {
+		return false
+	}
+	c.loss.hasLostState = true
+	c.storeInheritedIDs(report.history)
+	return true
+}
+
+// isHistoryDisputed reports whether the membership on this disk may be that of another group.
+func (c *Core) isHistoryDisputed() bool {
+	return c.history.hasForeignLeader || errors.Is(c.history.comparison.conflict, ErrForeignHistory)
 }
 
 // isComparisonOutdated reports whether a member may look foreign only because its report precedes an ID.

@@ -64,6 +64,8 @@ type historyState struct {
 	comparison comparison
 	// earlierConfirmedIDs are those of the comparison that preceded the current pass of queries.
 	earlierConfirmedIDs []uint64
+	// hasForeignLeader is true if a leader of another history has sent a heartbeat during the current queries.
+	hasForeignLeader bool
 }
 
 // hasHistory is false for a replica without entries until the rejoin rule has selected a history for it.

@@ -173,7 +173,7 @@ func (c *Core) sendQueries() {
 	membership := c.getNewestMembership()
 	ids := membership.listIDsExcept(c.config.ID)
 	for _, contact := range c.config.Contacts {
-		if contact.ID != c.config.ID && !membership.HasMember(contact.ID) && !membership.isRetired(contact.ID) {
+		if contact.ID != c.config.ID && (!membership.isRetired(contact.ID) || c.needsContacts()) {
 			ids = append(ids, contact.ID)
 		}
 	}
@@ -189,7 +189,7 @@ func (c *Core) tickRejoin() {
 	// A learner never campaigns, so only a query can tell it that it has been superseded.
 	needsReports := c.getNewestMembership().isLearner(c.config.ID) || !c.rejoin.isRecovered && c.log.getLast().IsBefore(c.rejoin.position)
 	switch {
-	case c.getNewestMembership().isRetired(c.config.ID):
+	case c.isReplaced():
 	case c.rejoin.query != RequestID{}:
 		if c.tickCount%queryRetryTicks == 0 {
 			c.sendQueries()
@@ -215,10 +215,20 @@ func (c *Core) handleReport(from uint64, query RequestID, report *Report) {
 	}
 }
 
-// addContacts extends Config.Contacts until this replica knows a membership that includes it. All of its
-// configured contacts may have lost their disks.
+// needsContacts is true until this replica knows an undisputed membership that includes it.
+func (c *Core) needsContacts() bool {
+	return !c.getNewestMembership().HasMember(c.config.ID) || c.isHistoryDisputed()
+}
+
+// isReplaced reports whether the group has removed this member. For a replica without a history, that takes the
+// reports of a majority: a single one may be from a foreign disk.
+func (c *Core) isReplaced() bool {
+	return c.getNewestMembership().isRetired(c.config.ID) && !c.isHistoryDisputed() && (c.hasHistory() || c.history.comparison.hasMajority)
+}
+
+// addContacts extends Config.Contacts while needsContacts is true. All configured contacts may have lost their disks.
 func (c *Core) addContacts(members []Member) {
-	if c.getNewestMembership().HasMember(c.config.ID) {
+	if !c.needsContacts() {
 		return
 	}
 	for _, member := range members {
@@ -332,7 +342,7 @@ func (c *Core) finishQueries(term uint64, position Position) {
 
 func (c *Core) stopQueries() {
 	c.rejoin.query, c.rejoin.reports, c.rejoin.previousReports = RequestID{}, nil, nil
-	c.history.comparison = comparison{}
+	c.history.comparison, c.history.hasForeignLeader = comparison{}, false
 }
 
 // isVoteForbidden is step 4.

@@ -53,14 +53,20 @@ func (c *Core) explainNotServing() string {
 	switch membership := c.getNewestMembership(); {
 	case c.history.comparison.conflict != nil && c.leaderID == 0:
 		return c.history.comparison.conflict.Error()
-	case membership.isRetired(c.config.ID):
+	case c.isReplaced():
 		return fmt.Sprintf("member %d has been replaced and is no longer part of the group", c.config.ID)
+	case membership.isRetired(c.config.ID):
+		return fmt.Sprintf("waiting for more members to answer whether member %d is still part of the group", c.config.ID)
 	case membership.Version == 0:
 		return "the disk is empty and no member with data has answered"
 	case !membership.HasMember(c.config.ID):
 		return fmt.Sprintf("waiting for ID %d to be added to the group as a replacement", c.config.ID)
 	case !c.rejoin.hasPosition && len(c.listMissingReports()) == 0:
 		return "waiting for the other members to finish their first start"
+	case !c.rejoin.hasPosition && slices.Equal(c.listMissingReports(), []uint64{membership.JoiningID}):
+		return fmt.Sprintf("waiting for members [%d] to answer: this replacement may have the only copy of a committed command; "+
+			"if it has never run, start it on an empty directory at the peer address %s",
+			membership.JoiningID, membership.Members[len(membership.Members)-1].PeerAddress)
 	case !c.rejoin.hasPosition:
 		return fmt.Sprintf("waiting for members %v to answer: after this start the disk may be outdated, "+
 			"and any member may have the only copy of a committed command", c.listMissingReports())

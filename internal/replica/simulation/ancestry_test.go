@@ -85,15 +85,51 @@ func (m *machine) requireDiskRefusal(disk *memfs.FS) {
 	m.runUntilStopped()
 }
 
-func TestCopyFromBeforeTheMigrationIsRefusedAfterALoss(t *testing.T) {
+// requireDiskRepair reboots the machine onto disk, from which it must serve.
+func (m *machine) requireDiskRepair(disk *memfs.FS) {
+	m.rebootWithDisk(disk)
+	m.checkRecovery()
+	m.requireOneHistory()
+}
+
+func TestCopyFromBeforeTheMigrationIsRepairedAfterALoss(t *testing.T) {
 	runSeeds(t, 10, func(w *world) {
 		w.migrateWithBackups()
 		w.forkHistory()
-		w.machines[0].requireDiskRefusal(w.machines[0].backups[0])
+		w.machines[0].requireDiskRepair(w.machines[0].backups[0])
 	})
 }
 
-// The copy has a batch that the member's disk had lost before the migration.
+// loseMajorityAfterBackups gives each machine a backup whose commands all survive the loss. It returns the disks that have lost commands.
+func (w *world) loseMajorityAfterBackups() map[uint64]*memfs.FS {
+	w.bootstrap()
+	w.runUntilServing()
+	w.commitCommands(2)
+	for _, m := range w.machines {
+		m.backups = append(m.backups, m.disk.CloneAfterPowerLoss(w.random))
+	}
+	return w.forkHistory()
+}
+
+func TestCopyFromBeforeALossIsRefusedOnlyWithLostCommands(t *testing.T) {
+	runSeeds(t, 10, func(w *world) {
+		w.machines[0].requireDiskRefusal(w.loseMajorityAfterBackups()[1])
+		for _, m := range w.machines {
+			m.requireDiskRepair(m.backups[0])
+		}
+	})
+}
+
+func TestSchedulesWithDisksFromBeforeALoss(t *testing.T) {
+	runSeeds(t, getSeedCount()/10, func(w *world) {
+		w.loseMajorityAfterBackups()
+		w.runFaults(append(slices.Repeat([]fault{(*machine).restoreBackup}, 4), faults...))
+		w.checkRecovery()
+		w.requireOneHistory()
+	})
+}
+
+// The copy has an entry that the member's disk had lost before the migration.
 func TestCopyThatNoMemberHasContinuedIsRefused(t *testing.T) {
 	runSeeds(t, 2, func(w *world) {
 		w.migrateWithBackups()
@@ -103,7 +139,8 @@ func TestCopyThatNoMemberHasContinuedIsRefused(t *testing.T) {
 		log, state, err := wal.Open(options)
 		requireNoError(err)
 		state.History.Ancestry.OwnVersion.Sequence++
-		requireNoError(log.Append([]core.Write{{State: state.HardState}}))
+		entry := core.Entry{Position: core.Position{Term: state.Term, Index: getLastIndex(&state) + 1}}
+		requireNoError(log.Append([]core.Write{{Entries: []core.Entry{entry}, State: state.HardState}}))
 		requireNoError(log.Close())
 		m.requireDiskRefusal(m.backups[0])
 	})
@@ -118,15 +155,32 @@ func TestSchedulesWithDisksFromBeforeTheMigration(t *testing.T) {
 	})
 }
 
-// No disk that took part in the migration has a batch of the copy's writer, as for another deployment's disk.
-func TestKnownIssueCopyWithoutARecordedAncestorIsRefused(t *testing.T) {
-	runSeeds(t, 2, func(w *world) {
+// No disk that took part in the migration has a batch of the copy's writer, but their logs have its last command.
+func TestCopyOfADiskLostBeforeTheMigrationIsRepaired(t *testing.T) {
+	runSeeds(t, 10, func(w *world) {
 		w.bootstrapWithoutHistory()
 		m := w.machines[0]
 		backup := m.disk.CloneAfterPowerLoss(w.random)
-		m.rebootWithDisk(memfs.New())
-		w.runUntilServing()
-		w.requireOneHistory()
-		m.requireDiskRefusal(backup)
+		m.requireDiskRepair(memfs.New())
+		m.requireDiskRepair(backup)
+	})
+}
+
+// Snapshots of format version 1 have also replaced the copy's commands, so it shares as little with the group as
+// another deployment's disk.
+func TestKnownIssueCopyWithoutARecordedAncestorIsRefused(t *testing.T) {
+	runSeeds(t, 2, func(w *world) {
+		w.bootstrapWithoutHistory()
+		backup := w.machines[0].disk.CloneAfterPowerLoss(w.random)
+		for _, m := range w.machines {
+			m.cutPower()
+			log, state, err := wal.Open(m.getLogOptions())
+			requireNoError(err)
+			data := (&sequence{numbers: []uint32{w.lastCommandNumber}}).Snapshot()
+			requireNoError(log.SaveSnapshot(&core.Snapshot{Position: state.Entries[0].Position, Membership: state.Snapshot.Membership, Size: len(data), Data: data}))
+			requireNoError(log.Close())
+		}
+		w.machines[0].requireDiskRepair(memfs.New())
+		w.machines[0].requireDiskRefusal(backup)
 	})
 }

@@ -349,31 +349,67 @@ func TestSchedulesWithForeignDisks(t *testing.T) {
 	}
 }
 
-// The foreign member waits for the answers of members 4 and 5, which only its own group had.
-func TestKnownIssueForeignDiskWithOtherMembersDoesNotStop(t *testing.T) {
+// Members 4 and 5 exist only in the foreign member's own group.
+func TestForeignDiskWithMoreMembersStops(t *testing.T) {
 	runScenario(t, 3, func(w *world, _ *machine, followers []*machine) {
-		foreign := followers[0]
 		w.addMachine() // members 4 and 5 are down
 		w.addMachine()
-		foreign.rebootWithDisk(newWorld(0, 5, w.logger).runOtherGroup((*world).bootstrap)[foreign.id])
-		foreign.start()
-		w.runFor(10 * time.Second)
-		require(foreign.process != nil, "the known issue shows", "member %d has stopped", foreign.id)
-		foreign.requireReason("belongs to another history")
+		followers[0].requireDiskRefusal(newWorld(0, 5, w.logger).runOtherGroup((*world).bootstrap)[followers[0].id])
 		w.eraseForeignDisks()
 	})
 }
 
-// The first report that member 2 receives is from a group that has replaced its own member 2.
-func TestKnownIssueEmptyDiskAdoptsAForeignRetirement(t *testing.T) {
-	runScenario(t, 5, func(w *world, _ *machine, _ []*machine) {
-		disks := w.runOtherGroup(func(other *world) {
-			other.bootstrap()
-			other.runUntilServing()
-			other.findLeader().requestReplacement(other.machines[1]).start()
+// runGroupWithReplacements returns the disks of another group that has replaced the members oldIDs. Their
+// successors are down in w.
+func (w *world) runGroupWithReplacements(oldIDs ...uint64) map[uint64]*memfs.FS {
+	return w.runOtherGroup(func(other *world) {
+		other.bootstrap()
+		other.runUntilServing()
+		for _, id := range oldIDs {
+			other.findLeader().requestReplacement(other.machines[id-1]).start()
 			other.runFor(5 * time.Second)
-		})
-		w.addMachine() // member 6 is down
+			w.addMachine()
+		}
+	})
+}
+
+func TestForeignDiskWithReplacedMembersStops(t *testing.T) {
+	for _, oldIDs := range [][]uint64{{1}, {2}, {2, 3}} {
+		for _, isRebooted := range []bool{false, true} {
+			t.Run(fmt.Sprint(oldIDs, isRebooted), func(t *testing.T) {
+				t.Parallel()
+				runScenario(t, 3, func(w *world, _ *machine, _ []*machine) {
+					disks := w.runGroupWithReplacements(oldIDs...)
+					if isRebooted {
+						for _, m := range w.machines[1:3] {
+							m.cutPower()
+							m.start()
+						}
+					}
+					w.machines[0].requireDiskRefusal(disks[1])
+					w.eraseForeignDisks()
+				})
+			})
+		}
+	}
+}
+
+func TestReplacedMemberWithAnEmptyDiskSaysSo(t *testing.T) {
+	runScenario(t, 3, func(w *world, leader *machine, followers []*machine) {
+		leader.requestReplacement(followers[0]).start()
+		w.runFor(5 * time.Second)
+		followers[0].contacts = []core.Member{newMember(leader.id)}
+		followers[0].rebootWithDisk(memfs.New())
+		followers[0].start()
+		w.runFor(time.Second)
+		followers[0].requireReason("has been replaced")
+	})
+}
+
+// The first report that member 2 receives is from a group that has replaced its own member 2.
+func TestEmptyDiskIgnoresAForeignRetirement(t *testing.T) {
+	runScenario(t, 5, func(w *world, _ *machine, _ []*machine) {
+		disks := w.runGroupWithReplacements(2)
 		foreign, empty := w.machines[0], w.machines[1]
 		foreign.rebootWithDisk(disks[foreign.id])
 		foreign.start()
@@ -383,10 +419,10 @@ func TestKnownIssueEmptyDiskAdoptsAForeignRetirement(t *testing.T) {
 		}
 		empty.start()
 		w.runFor(time.Second)
+		empty.requireReason("waiting for more members")
 		clear(w.blockedLinks)
-		w.runFor(5 * time.Second)
-		empty.requireReason("has been replaced")
+		w.runUntil("the empty member serves", 5*time.Second, func() bool { return empty.process.status.Serving })
+		foreign.runUntilStopped()
 		w.eraseForeignDisks()
-		empty.kill()
 	})
 }

@@ -124,6 +124,28 @@ func TestKnownIssueLostMajorityWaitsForAnAbsentLearner(t *testing.T) {
 		}
 		w.runFor(5 * time.Second)
 		followers[0].requireReason("waiting for members [4]")
+		followers[0].requireReason("at the peer address peer-4")
+	})
+}
+
+// Members 1 to 3 have the same disks as in the test above, but only a minority of the current voters has lost state.
+func TestWaitForALearnerPreservesItsCommands(t *testing.T) {
+	runScenario(t, 3, func(w *world, leader *machine, followers []*machine) {
+		learner := leader.addAbsentLearner(followers[0])
+		leader.kill()
+		w.runFor(3 * time.Second)
+		learner.start()
+		requireNoError(followers[1].runReplacement(followers[0], learner))
+		w.runFor(3 * time.Second)
+		learner.requireCommit(time.Second)
+		learner.kill()
+		leader.start()
+		for _, m := range followers {
+			m.rebootWithDisk(memfs.New())
+			m.start()
+		}
+		w.runFor(5 * time.Second)
+		followers[1].requireReason("waiting for members [4]")
 	})
 }
 
