@@ -12,4 +12,4 @@ Trusting a disk that knows of its own loss would admit foreign disks, which also
 
 **Tests.** `ancestry_test.go` in `internal/replica/simulation` and `internal/replica/wal`, and `TestReleasedGroupGetsAHistory`.
 
-**Cost.** Each message and batch grows by 24 bytes, and in a migrated group by 8 for the ID and 16 for each ancestor. A copy whose writer is in no member's log at the upgrade is still refused.
+**Cost.** Each message and batch grows by 24 bytes, and in a migrated group by 8 for the ID and 16 for each ancestor. A copy whose writer is in no member's log at the upgrade needs [other evidence](own-old-disk-refused.md).

@@ -1,6 +1,6 @@
 # A foreign disk was accepted during the upgrade
 
-**Found by** the model that added the history IDs, in the simulation.
+**Found by** a scenario of the simulation, and then shown on the real programs.
 
 **Symptom.** A group was upgraded with one replica on another deployment's directory of format version 1. That replica voted and acknowledged.
 

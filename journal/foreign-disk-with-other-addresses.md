@@ -15,5 +15,6 @@
 
 **Cost.** The refused replica answers no queries, so members that have rebooted wait until an operator follows the remedy.
 
-**Still open.** A foreign disk with the same addresses and other members takes no part, but may never exit, and can tell an empty replica that it has been replaced.
-See `TestKnownIssueForeignDiskWithOtherMembersDoesNotStop` and `TestKnownIssueEmptyDiskAdoptsAForeignRetirement`.
+**Still open.** `TestKnownIssueRebootedMembersWaitForARefusedDisk` shows that wait. The replica cannot answer as an empty disk, because the configuration may be what is wrong.
+Its disk is then intact and may have the only copy of a command, and with one really lost disk the group would record a loss and go on without that command.
+Only a comparison of the histories could tell the cases apart. For that, a replica with contradictory addresses would have to keep running and dial its peers, which was not tried again.

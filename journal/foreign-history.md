@@ -18,7 +18,7 @@
 that the replicas do not read, and requires that such a member never votes, acknowledges or serves.
 
 **Cost.** Disk format 2, about 64 more bytes in each message and batch, one more fsync and round trip at a group's first start, and one snapshot after a loss or the migration.
-A copy of a directory from before a recorded loss is now refused, and an operator must move it away.
+A directory from before a recorded loss is refused if it has [an entry that the group lacks](own-old-disk-refused.md), and an operator must move it away.
 
 ## Designs that were rejected
 
@@ -37,4 +37,4 @@ These were rejected on paper.
 ## What remains
 
 The group's history cannot be decided if a majority of the disks is foreign and every member has rebooted. A loss that nobody
-notices starts no new history. Both exceed the tolerated minority.
+notices adds no ID, and shows only in the logs. Both exceed the tolerated minority.

@@ -1,6 +1,6 @@
 # The membership on a foreign disk was believed
 
-**Found by** an independent model that tested the history IDs.
+**Found by** scenarios of the simulation, after a [related bug](foreign-disk-with-other-addresses.md).
 
 **Symptoms.** A replica on a foreign disk with other members took no part, but never exited. An empty replica beside it said that it had been replaced,
 and never joined, if the foreign group had replaced that ID.

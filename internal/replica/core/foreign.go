@@ -12,7 +12,7 @@ import (
 // The reports that a replica collects may show several histories; see history.go and lineage.go. These
 // rules, in this order, narrow them down to the group's:
 //
-//  1. A history is over if one of its voters has recovered in another.
+//  1. A history is over if one of its voters has recovered only in another.
 //  2. A history is over if another has continued it after a lost majority.
 //  3. Of several remaining ones, only a history that a majority of its voters have counts. It must have an ID:
 //     disks without one may be copies from before the migration of another remaining history.

@@ -109,7 +109,7 @@ func TestLaggingMemberDoesNotChooseBetweenAGroupAndItsCopy(t *testing.T) {
 
 // The copy's only entry has a higher term than the group's, and is not known to be committed.
 func TestUncommittedEntryOfACopyDoesNotReplaceCommands(t *testing.T) {
-	runScenario(t, 3, func(w *world, _ *machine, followers []*machine) {
+	runScenario(t, 3, func(w *world, leader *machine, followers []*machine) {
 		m := followers[0]
 		disk, options := m.disk.CloneAfterPowerLoss(w.random), m.getLogOptions()
 		options.FS, options.Witness = disk, wal.WitnessOptions{}
@@ -121,6 +121,11 @@ func TestUncommittedEntryOfACopyDoesNotReplaceCommands(t *testing.T) {
 		requireNoError(log.Close())
 		w.commitCommands(2)
 		m.rebootWithDisk(disk)
+		m.start()
+		w.runUntil("the member has its recovery position", time.Second, func() bool { return m.process.status.Term > state.Term })
+		leader.kill()
+		w.runFor(5 * time.Second)
+		require(w.findLeader() != m, "a leader has every committed command", "member %d leads", m.id)
 	})
 }
 
