@@ -12,12 +12,14 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"blindcohort/internal/client"
 	"blindcohort/internal/clustertest"
 	"blindcohort/internal/control"
 	"blindcohort/internal/localcluster"
 	"blindcohort/internal/meter"
+	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/server"
 	"blindcohort/internal/wire"
@@ -35,6 +37,7 @@ type processCluster struct {
 	batches            []*meterBatch
 	releasedMeterCount int
 	pollsForResult     bool // each home waits for the end of the round, as the meter command does
+	isOverlapping      bool // see startOverlappingCluster
 }
 
 type meterBatch struct {
@@ -115,7 +118,7 @@ func TestLostMajority(t *testing.T) {
 			c.expectTexts("metrics", c.readLeaderMetrics(), []string{`state_losses_total{group="shard-0"} 0`, `state_losses_total{group="coordinator"} 0`})
 		},
 	} {
-		t.Run(name, func(t *testing.T) { run(startProcessCluster(t, executable)) })
+		t.Run(name, func(t *testing.T) { run(startOverlappingCluster(t, executable)) })
 	}
 }
 
@@ -138,6 +141,26 @@ func startProcessCluster(t *testing.T, executable string) *processCluster {
 	}
 	t.Cleanup(func() { c.kill(c.Layout.ListServers()...) })
 	c.start(c.Layout.ListServers()...)
+	return c
+}
+
+// overlappingClusterSlots bounds the clusters that exist at once, and activeClusterMutex is held by the one that is not idle.
+var (
+	overlappingClusterSlots = make(chan struct{}, 5)
+	activeClusterMutex      sync.Mutex
+)
+
+// startOverlappingCluster is startProcessCluster for a subtest that lets the next one run while its rebooted shard waits for receipts.
+func startOverlappingCluster(t *testing.T, executable string) *processCluster {
+	t.Parallel()
+	overlappingClusterSlots <- struct{}{}
+	activeClusterMutex.Lock()
+	t.Cleanup(func() {
+		activeClusterMutex.Unlock()
+		<-overlappingClusterSlots
+	})
+	c := startProcessCluster(t, executable)
+	c.isOverlapping = true
 	return c
 }
 
@@ -331,6 +354,12 @@ func (c *processCluster) expectRefusal(expectedReasons ...string) {
 }
 
 func (c *processCluster) expectResult() {
+	if c.isOverlapping { // only saves time: the round would wait as long
+		activeClusterMutex.Unlock()
+		time.Sleep(protocol.ComputePresentationWindow(new(policy.Policy)))
+		activeClusterMutex.Lock()
+		c.ctx = c.NewContext()
+	}
 	if summary := c.RunRound(c.ctx); summary.Outcome != control.Published {
 		c.t.Errorf("summary is %+v, expected a result", summary)
 	}

@@ -99,7 +99,7 @@ func TestPublishedRoundHasEveryReceipt(t *testing.T) {
 			c.expectSuccess("status", "Lost state", "its receipts of round 1.1 are no longer the 570 that were published")
 		},
 	} {
-		t.Run(name, func(t *testing.T) { run(startProcessCluster(t, executable)) })
+		t.Run(name, func(t *testing.T) { run(startOverlappingCluster(t, executable)) })
 	}
 }
 

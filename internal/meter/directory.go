@@ -35,6 +35,7 @@ func (m *Meter) updateDirectory() error {
 	previous := wire.Marshal(&m.view.directory)
 	m.setDirectory(&m.announcement.Directory)
 	m.shard.SetAddresses(m.listShardAddresses())
+	m.updatePresenter()
 	if bytes.Equal(previous, wire.Marshal(&m.view.directory)) {
 		return nil
 	}

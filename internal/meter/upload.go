@@ -88,6 +88,7 @@ func (m *Meter) finishUpload(ctx context.Context) error {
 	ledger.endUpload(receipt)
 	ledger.IsOutcomeUnknown = protocol.GetCode(err) == protocol.NotFound || err != nil && index >= len(shards)
 	m.proof.erase()
+	defer m.updatePresenter()
 	return m.saveLedger(ledger)
 }
 

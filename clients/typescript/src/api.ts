@@ -21,6 +21,12 @@ export function isBefore(left: Cursor, right: Cursor): boolean {
   return left.round < right.round || (left.round === right.round && left.phase < right.phase);
 }
 
+/** Returns those of `announced` that are configured or in `task`'s lease. */
+export function listAllowedAddresses(announced: string[], configured: string[], task: Task | null): string[] {
+  const allowed = new Set([...configured, ...(task?.lease.addresses ?? [])]);
+  return announced.filter((address) => allowed.has(address));
+}
+
 export class Api {
   private readonly group: ReplicaGroup;
 
@@ -34,8 +40,7 @@ export class Api {
   /** Directs all further requests to the addresses of one shard that are configured or in `task`'s lease. */
   selectShard({ directory }: Announcement, shardIndex: number, task: Task | null): void {
     checkRange("shard index", shardIndex, 0, directory.shards.length - 1);
-    const allowed = new Set([...this.configuredAddresses, ...(task?.lease.addresses ?? [])]);
-    const addresses = directory.shards[shardIndex].filter((address) => allowed.has(address));
+    const addresses = listAllowedAddresses(directory.shards[shardIndex], this.configuredAddresses, task);
     checkCondition(
       addresses.length > 0,
       `shard ${shardIndex} has no address that the task allows or that --server names`,

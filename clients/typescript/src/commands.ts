@@ -40,7 +40,7 @@ export function runEnroll(args: string[]): string {
   return formatEnrollment(meterId, deriveKeys(storage.state.seed));
 }
 
-/** Contributes to one round. Tests inject faults through `createTransport`. */
+/** Contributes to one round, and returns when that ends. Tests inject faults through `createTransport`. */
 export async function runContribute(
   args: string[],
   createTransport = createHttpsTransport,
@@ -72,9 +72,15 @@ export async function runContribute(
     signal,
     log: console.error,
   });
+  let outcome: Outcome | undefined;
   try {
-    return await meter.obtainReceipt();
+    await meter.presentReceipt(); // of a run that was interrupted
+    outcome = await meter.obtainReceipt();
+    await meter.presentReceipt();
   } catch (error) {
-    throw signal.aborted ? new Error(`no receipt within --timeout ${values.timeout} seconds`) : error;
+    if (!signal.aborted) throw error;
+    checkCondition(outcome !== undefined, `no receipt within --timeout ${values.timeout} seconds`);
+    console.error(`the receipt's round has not ended within --timeout ${values.timeout} seconds`);
   }
+  return outcome;
 }

@@ -35,6 +35,7 @@ import {
 import { quantizeUpdate } from "./learning.js";
 import { Phase, type Announcement, type Bundle, type Credential, type Task } from "./messages.js";
 import { createSpec, deriveParameters, type Parameters } from "./parameters.js";
+import { presentReceipt } from "./presentation.js";
 import { createStatement } from "./proof/statement.js";
 import { computeWitness } from "./proof/witness.js";
 import { UnreachableError, type Environment } from "./replica-group.js";
@@ -96,6 +97,14 @@ export class Meter {
         this.options.log(`asking the configured servers again after ${error.message}`);
       }
     }
+  }
+
+  /** Presents the stored receipt of the newest bundle's round, if there is one, until that round ends. */
+  async presentReceipt(): Promise<void> {
+    const receipt = this.storage.loadCurrentReceipt();
+    if (receipt === null) return;
+    this.options.log(`presenting the receipt until round ${receipt.round} ends`);
+    await presentReceipt(receipt, this.storage.state.task, this.options.addresses, this.options);
   }
 
   private async runRounds(): Promise<Outcome> {

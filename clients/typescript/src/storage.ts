@@ -182,6 +182,12 @@ export class Storage {
     this.saveState({ pendingUpload: null });
     return path;
   }
+
+  /** Returns the receipt of the newest bundle's round, or null. */
+  loadCurrentReceipt(): Receipt | null {
+    const path = join(this.directory, `${this.state.bundle?.version ?? 0n}${RECEIPT_SUFFIX}`);
+    return existsSync(path) ? decodeMessage(ReceiptFile, readFileSync(path)) : null;
+  }
 }
 
 function writeFileDurably(path: string, content: Buffer): void {

@@ -15,6 +15,8 @@ export interface Request {
   body?: Buffer;
   /** How long the server may hold the request. */
   waitMs?: number;
+  /** The encoded receipt that a poll presents. */
+  receipt?: Buffer;
   /** Default: 64 KiB. */
   maxResponseSize?: number;
 }
@@ -61,10 +63,18 @@ export function createHttpsTransport(
     minVersion: "TLSv1.3",
     keepAlive: true,
   });
-  return (address, { method, path, body, waitMs = 0, maxResponseSize = 64 << 10 }, inactivityTimeoutMs) =>
+  return (
+    address,
+    { method, path, body, receipt, waitMs = 0, maxResponseSize = 64 << 10 },
+    inactivityTimeoutMs,
+  ) =>
     new Promise((resolve, reject) => {
       const description = `${method} ${address}${PATH_PREFIX}${path}`;
-      const headers = { "Wait-Ms": waitMs, ...(body && { "Content-Length": body.length }) };
+      const headers = {
+        "Wait-Ms": waitMs,
+        ...(body && { "Content-Length": body.length }),
+        ...(receipt && { Receipt: receipt.toString("base64") }),
+      };
       const timeout = waitMs + inactivityTimeoutMs;
       const url = `https://${address}${PATH_PREFIX}${path}`;
       const outgoing = request(url, { agent, method, headers, timeout, signal });

@@ -49,6 +49,10 @@ function getDefaultResponse({ path }: Request): Buffer {
 }
 
 export function runMeter(directory: string, handleRequest: Handler): Promise<Outcome> {
+  return createMeter(directory, handleRequest).obtainReceipt();
+}
+
+export function createMeter(directory: string, handleRequest: Handler): Meter {
   return new Meter({
     storage: Storage.open(directory),
     authorityKey,
@@ -63,5 +67,5 @@ export function runMeter(directory: string, handleRequest: Handler): Promise<Out
     },
     signal: AbortSignal.timeout(60_000),
     log: () => undefined,
-  }).obtainReceipt();
+  });
 }

@@ -135,7 +135,9 @@ func runLocked(ctx context.Context, options *Options) error {
 	}
 
 	d.windows.refresh(ctx, refreshTime)
+	stopPresenting := d.meter.StartPresenting(ctx, d.windows.runOutsideWindow)
 	err = d.runRounds(ctx)
+	stopPresenting()
 	if ctx.Err() != nil {
 		return nil
 	}

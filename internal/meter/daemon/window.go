@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -40,7 +41,7 @@ type workerProcess interface {
 	Refresh(ctx context.Context, publication *worker.Publication, training worker.Training) error
 }
 
-// windows decides when the worker runs. Only Train may be called concurrently with the other methods.
+// windows decides when the worker runs. Only Train and runOutsideWindow may be called concurrently with the other methods.
 type windows struct {
 	process      workerProcess
 	reportWorker func(err error) // receives the result of each refresh that has ended
@@ -50,6 +51,14 @@ type windows struct {
 	watchdog       *time.Timer      // of the current round; nil outside one
 	publication    atomic.Pointer[worker.Publication]
 	training       worker.Training
+	refreshMutex   sync.Mutex // held during a refresh, and by runOutsideWindow
+}
+
+// runOutsideWindow calls work, which another goroutine than the meter's uses to send, while no refresh runs.
+func (w *windows) runOutsideWindow(work func()) {
+	w.refreshMutex.Lock()
+	defer w.refreshMutex.Unlock()
+	work()
 }
 
 // setBundle only records the bundle: its forecast waits for the next refresh.
@@ -82,6 +91,8 @@ func (w *windows) refreshIfDue(ctx context.Context) {
 // that covers its work. That is exactly one if timeout is refreshTime, even if ctx ends, whose time a server
 // may have chosen.
 func (w *windows) refresh(ctx context.Context, timeout time.Duration) {
+	w.refreshMutex.Lock()
+	defer w.refreshMutex.Unlock()
 	start := time.Now()
 	if w.watchdog != nil {
 		w.watchdog.Reset(maxWindowDelay)

@@ -94,3 +94,16 @@ func TestWatchdogEndsOnlyRoundWithoutWindows(t *testing.T) {
 		}
 	})
 }
+
+func TestNothingIsSentDuringAWindow(t *testing.T) {
+	w, isWorking := newWindows(new(fakeProcess)), make(chan struct{})
+	w.reportWorker = func(error) { close(isWorking) }
+	start := time.Now()
+	go w.refresh(t.Context(), refreshTime)
+	<-isWorking
+	w.runOutsideWindow(func() {
+		if elapsed := time.Since(start); elapsed < windowLength {
+			t.Errorf("the work ran %v into a window of %v", elapsed, windowLength)
+		}
+	})
+}

@@ -37,6 +37,7 @@ type Log interface {
 	Barrier(ctx context.Context) error
 	RequestSnapshot()
 	AdvanceWatermark()
+	AcknowledgeReboot() error
 	Status() replica.Status
 }
 

@@ -47,7 +47,9 @@ func (a *archive) openGap(cursor protocol.Cursor) {
 // closeGap ends any open gap before round, which the shard starts now.
 func (a *archive) closeGap(round protocol.RoundID) {
 	for index := range a.gaps {
-		a.gaps[index].end = min(a.gaps[index].end, round)
+		if a.gaps[index].end == openGapEnd {
+			a.gaps[index].end = round
+		}
 	}
 }
 

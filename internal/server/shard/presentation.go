@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -9,87 +10,136 @@ import (
 	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/server/machine"
+	"blindcohort/internal/wire"
 )
 
 // If majorities of a shard and of the coordinator reboot onto old disks, only the meters know of the lost receipts.
 //
-//  1. A meter presents its receipt in every poll until the round ends; see [protocol.ReceiptHeader].
+//  1. A meter presents its receipt until the round ends; see [protocol.ComputePresentationInterval].
 //  2. A shard that lacks a presented receipt commits [recordMissingReceipt], and the coordinator refuses the round.
-//  3. A replica that has rebooted during a round withholds that round's sum until it has served for presentationWindow.
-//     The coordinator needs the sum from a majority, so the reboot of a minority delays nothing.
+//  3. A rebooted replica withholds rosters and sums until it has served for [protocol.ComputePresentationWindow] without
+//     interruption. The coordinator needs both from a majority, so the reboot of a minority delays nothing.
 const (
-	// presentationWindow exceeds the timeout of a meter's poll, and equals its longest mean backoff.
-	presentationWindow  = time.Minute
 	servingPollInterval = 20 * time.Millisecond
+	// maxServingPollGap is the time between two polls above which the process counts as having been paused.
+	maxServingPollGap = 3 * time.Second
 )
 
-// recordMissingReceipt marks the open round as lost if the state lacks a receipt, whose signature is verified.
+// recordMissingReceipt marks the rounds up to that of a receipt as lost, if the state lacks the receipt. Its signature is verified.
 type recordMissingReceipt struct{ protocol.Receipt }
 
 func (r *recordMissingReceipt) Apply(s *State, _ []byte) error {
-	if s.lacksReceipt(&r.Receipt) {
-		s.archive.gaps = append(s.archive.gaps, roundGap{r.Round, openGapEnd})
+	if cursor := s.getCursor(); s.lacksReceipt(&r.Receipt) {
+		gap := roundGap{cursor.Round, r.Round + 1}
+		if cursor.Phase == protocol.PhaseSeal && cursor.Round < r.Round {
+			gap.first++ // that round is complete
+		}
+		s.archive.gaps = append(s.archive.gaps, gap)
 	}
 	return nil
 }
 
-// lacksReceipt reports whether a valid receipt would prove a loss in the open round that is not recorded yet.
+// lacksReceipt reports whether a valid receipt would prove a loss that is not recorded yet. The shard may have fallen back to
+// before the receipt's round, which it would then run again. A receipt of a later task does not count, so that a new task ends
+// the effect of a stolen receipt key.
 func (s *State) lacksReceipt(receipt *protocol.Receipt) bool {
-	if s.terms.round == nil || receipt.Round != s.getCursor().Round || s.archive.isInGap(receipt.Round) ||
+	round := s.getCursor().Round
+	if round == 0 || receipt.Round < round || receipt.Round.Sequence() != round.Sequence() ||
 		protocol.AssignPartition(receipt.MeterID, len(s.directive.Announcement.Directory.Shards)) != s.index {
 		return false
+	}
+	// An open gap ends when the next round opens, so it records only a round that is already open.
+	isRoundOpen := receipt.Round == round && s.terms.round != nil
+	for _, gap := range s.archive.gaps {
+		if gap.first <= receipt.Round && receipt.Round < gap.end && (isRoundOpen || gap.end != openGapEnd) {
+			return false
+		}
 	}
 	isCommitted, _ := s.checkUpload(receipt)
 	return !isCommitted
 }
 
+// getPolicy returns the policy of the directive, or nil if there is none.
+func (s *State) getPolicy() *policy.Policy {
+	terms := new(policy.Policy)
+	if _, err := wire.UnmarshalPrefix(s.directive.Task, terms); err != nil {
+		return nil
+	}
+	return terms
+}
+
 // checkPresentedReceipt returns nil once the shard has the receipt or has recorded its loss, or if it is irrelevant or invalid.
 func (s *Service) checkPresentedReceipt(ctx context.Context, receipt *protocol.Receipt) error {
-	findTaskIfMissing := func(state *State) *policy.Task {
+	findPolicyIfMissing := func(state *State) *policy.Policy {
 		if !state.lacksReceipt(receipt) {
 			return nil
 		}
-		return state.terms.round.Task
+		return state.getPolicy()
 	}
-	if task := machine.Query(s.machine, findTaskIfMissing); task == nil || !task.Policy.ReceiptKey.Verify(receipt.Digest(), receipt.Signature) {
+	if terms := machine.Query(s.machine, findPolicyIfMissing); terms == nil || !terms.ReceiptKey.Verify(receipt.Digest(), receipt.Signature) {
 		return nil
 	}
 	// Usually this replica only lags behind the one that issued the receipt, which needs no log entry.
 	if err := (*s.log.Load()).Barrier(ctx); err != nil {
 		return machine.ConvertLogError(err)
 	}
-	if machine.Query(s.machine, findTaskIfMissing) == nil {
+	if machine.Query(s.machine, findPolicyIfMissing) == nil {
 		return nil
 	}
 	return s.propose(ctx, &recordMissingReceipt{*receipt}, nil)
 }
 
-// awaitPresentations ends the window once the replica has served for that long, or has left the round of its reboot.
+// awaitPresentations acknowledges a reboot once the replica has served for the window, or has another task than at its start.
 func (s *Service) awaitPresentations(ctx context.Context) {
 	log := *s.log.Load()
-	var rebootRound protocol.RoundID
-	for servingTime := time.Duration(0); log.Status().HasRebooted && servingTime < presentationWindow; {
-		if log.Status().Serving {
-			cursor := machine.Query(s.machine, (*State).getCursor)
-			if servingTime == 0 {
-				rebootRound = cursor.Round
-			}
-			if cursor.Phase == protocol.PhaseIdle || cursor.Round != rebootRound {
+	var (
+		firstTerms                *policy.Policy
+		windowStart, lastPollTime time.Time
+	)
+	for {
+		status, terms := log.Status(), machine.Query(s.machine, (*State).getPolicy)
+		if status.Serving && !status.HasRebooted {
+			return
+		}
+		checksReceipts := status.Serving && terms != nil
+		if !checksReceipts || time.Since(lastPollTime) > maxServingPollGap {
+			windowStart = time.Now()
+		}
+		if lastPollTime = time.Now(); checksReceipts {
+			firstTerms = cmp.Or(firstTerms, terms)
+			if terms.Sequence != firstTerms.Sequence || time.Since(windowStart) >= protocol.ComputePresentationWindow(terms) {
 				break
 			}
-			servingTime += servingPollInterval
 		}
 		if ctxtime.Sleep(ctx, servingPollInterval) != nil {
 			return
 		}
 	}
-	s.hasAwaitedPresentations.Store(true)
+	if err := log.AcknowledgeReboot(); err != nil {
+		s.logger.Warn("the next start will wait for the meters' receipts again", "error", err)
+	}
 }
 
-// summarizeSum is [State.summarizeSum] after the window. A roster that has all its uploads needs none.
+// checkPresentationWindow returns an error until [Service.awaitPresentations] has acknowledged the last reboot.
+func (s *Service) checkPresentationWindow(state *State) error {
+	if terms := state.getPolicy(); terms != nil && (*s.log.Load()).Status().HasRebooted {
+		return protocol.Errorf(protocol.Unavailable, "the replica has rebooted, and gives the meters %v to present their receipts", protocol.ComputePresentationWindow(terms))
+	}
+	return nil
+}
+
+// summarizeRoster is [State.summarizeRoster] after the window. A roster that closes after the reboot may lack the holders of lost receipts.
+func (s *Service) summarizeRoster(state *State, round protocol.RoundID) (*control.Roster, error) {
+	if err := s.checkPresentationWindow(state); err != nil {
+		return nil, err
+	}
+	return state.summarizeRoster(round)
+}
+
+// summarizeSum is [State.summarizeSum] after the window. A roster that has all its uploads needs none, since it closed before the reboot.
 func (s *Service) summarizeSum(state *State, round protocol.RoundID) (*control.Sum, error) {
-	if state.receiptCount < len(state.roster) && !s.hasAwaitedPresentations.Load() && (*s.log.Load()).Status().HasRebooted {
-		return nil, protocol.Errorf(protocol.Unavailable, "the replica has rebooted in this round, and gives the meters %v to present their receipts", presentationWindow)
+	if err := s.checkPresentationWindow(state); err != nil && state.receiptCount < len(state.roster) {
+		return nil, err
 	}
 	return state.summarizeSum(round)
 }

@@ -67,20 +67,37 @@ func TestKnownIssueLostReceiptOfAnAbsentMeterGoesUnnoticed(t *testing.T) {
 	})
 }
 
-// Only the first process after a reboot lacks a witness, so the second one does not withhold the sum.
-func TestKnownIssueRestartAfterARebootSkipsThePresentationWindow(t *testing.T) {
-	runUploadRound(t, func(r *uploadRound) {
-		r.uploadTo(0)
-		lost := r.signReceipt(r.round.ID)
-		r.EnterPhase(r.round, protocol.PhaseSeal, &r.key)
-		r.RebootReplicas()
-		r.expectRefusal(client.Request{Route: control.RouteSum, Arguments: []any{r.round.ID}}, protocol.Unavailable, "present their receipts")
-		r.RestartProcesses()
-		r.expectSealedSum(r.meter)
-		if !r.presentReceipt(lost) {
-			r.t.Error("expected that the served sum lacks a receipted update")
-		}
-	})
+func (r *uploadRound) expectWithheld(route protocol.Route) {
+	r.t.Helper()
+	r.expectRefusal(client.Request{Route: route, Arguments: []any{r.round.ID}}, protocol.Unavailable, "present their receipts")
+}
+
+// A meter that tries during the interruption returns only after a whole interval.
+func TestInterruptionRestartsThePresentationWindow(t *testing.T) {
+	for name, interrupt := range map[string]func(*uploadRound){
+		"restart": func(r *uploadRound) { r.RestartProcesses() },
+		"reboot":  func(r *uploadRound) { r.RebootReplicas() },
+		"election": func(r *uploadRound) {
+			r.SetServing(false)
+			time.Sleep(time.Second) // virtual, like the others
+			r.SetServing(true)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runUploadRound(t, func(r *uploadRound) {
+				r.uploadTo(0)
+				r.EnterPhase(r.round, protocol.PhaseSeal, &r.key)
+				r.RebootReplicas()
+				time.Sleep(50 * time.Second)
+				interrupt(r)
+				time.Sleep(58 * time.Second)
+				r.expectWithheld(control.RouteSum)
+				time.Sleep(3 * time.Second)
+				r.RestartProcesses()
+				r.expectSealedSum(r.meter)
+			})
+		})
+	}
 }
 
 func TestRebootedShardWithholdsOnlyASumThatMayLackReceipts(t *testing.T) {
@@ -89,9 +106,13 @@ func TestRebootedShardWithholdsOnlyASumThatMayLackReceipts(t *testing.T) {
 		r.EnterPhase(r.round, protocol.PhaseSeal, &r.key)
 		r.RebootReplicas()
 		time.Sleep(58 * time.Second) // virtual
-		r.expectRefusal(client.Request{Route: control.RouteSum, Arguments: []any{r.round.ID}}, protocol.Unavailable, "present their receipts")
+		r.expectWithheld(control.RouteSum)
 
+		// The disks may be from before the round of the lost receipts.
 		r.openRound(r.round.ID + 1)
+		time.Sleep(time.Second)
+		r.expectWithheld(control.RouteRoster)
+		time.Sleep(2 * time.Second)
 		r.uploadTo(0)
 		r.expectSealedSum(r.meter)
 
@@ -101,5 +122,26 @@ func TestRebootedShardWithholdsOnlyASumThatMayLackReceipts(t *testing.T) {
 		r.uploadTo(0)
 		r.check(r.startUpload(r.other, 0)())
 		r.expectSealedSum(r.meter, r.other)
+	})
+}
+
+func TestReceiptOfARoundThatHasNotOpenedProvesItsLoss(t *testing.T) {
+	runUploadRound(t, func(r *uploadRound) {
+		r.uploadTo(0)
+		r.EnterPhase(r.round, protocol.PhaseSeal, &r.key)
+		r.presentReceipt(r.signReceipt(protocol.NewRoundID(r.round.ID.Sequence()+1, 1)))
+		if r.presentReceipt(r.signReceipt(r.round.ID + 2)) {
+			r.t.Error("a later receipt proves a loss in the sealed round")
+		}
+		for _, expected := range []bool{true, true, false} {
+			next, err := protocol.NewRound(r.round.ID+1, r.round.Task, identity.PublicKey{})
+			r.check(err)
+			r.round = next
+			r.EnterPhase(next, protocol.PhaseIdle, &r.key)
+			r.EnterPhase(next, protocol.PhaseCheckIn, &r.key)
+			if isLost := r.presentReceipt(nil); isLost != expected {
+				r.t.Errorf("IsRoundLost is %t in round %v, expected %t", isLost, next.ID, expected)
+			}
+		}
 	})
 }

@@ -46,7 +46,6 @@ type Service struct {
 
 	committedProgress, confirmedProgress *machine.Watch[progress]
 	participationReports                 chan *countParticipations
-	hasAwaitedPresentations              atomic.Bool
 }
 
 // NewService returns the service of shard index. It buffers at most uploadBufferSize bytes of
@@ -145,7 +144,7 @@ func (s *Service) Register(routers httpapi.Routers) {
 	routers.Server(control.RouteCheckpoint, s.serveCheckpoint)
 	routers.Server(control.RouteFaults, s.serveFaults)
 	routers.Server(control.RouteTickets, s.serveTickets)
-	routers.Server(control.RouteRoster, serveSummary(s, protocol.PhaseRoster, (*State).summarizeRoster))
+	routers.Server(control.RouteRoster, serveSummary(s, protocol.PhaseRoster, s.summarizeRoster))
 	routers.Server(control.RouteSum, serveSummary(s, protocol.PhaseSeal, s.summarizeSum))
 }
 

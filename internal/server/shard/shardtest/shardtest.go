@@ -52,7 +52,7 @@ type Group struct {
 
 // log applies each entry to every replica before it returns.
 type log struct {
-	hasRebooted atomic.Bool
+	hasRebooted, isUnavailable atomic.Bool
 
 	mutex     sync.Mutex
 	entries   [][]byte
@@ -89,7 +89,12 @@ func (*log) RequestSnapshot()              {}
 func (*log) AdvanceWatermark()             {}
 
 func (l *log) Status() replica.Status {
-	return replica.Status{Serving: true, HasRebooted: l.hasRebooted.Load()}
+	return replica.Status{Serving: !l.isUnavailable.Load(), HasRebooted: l.hasRebooted.Load()}
+}
+
+func (l *log) AcknowledgeReboot() error {
+	l.hasRebooted.Store(false)
+	return nil
 }
 
 // NewGroup returns a shard that has no directive yet.
@@ -177,13 +182,16 @@ func (g *Group) RestartReplica(index int) {
 }
 
 // RebootReplicas restarts every replica without its witness.
-func (g *Group) RebootReplicas() { g.restartReplicas(true) }
+func (g *Group) RebootReplicas() {
+	g.log.hasRebooted.Store(true)
+	g.RestartProcesses()
+}
+
+// SetServing sets that field of every replica's status.
+func (g *Group) SetServing(isServing bool) { g.log.isUnavailable.Store(!isServing) }
 
 // RestartProcesses restarts every replica with its witness.
-func (g *Group) RestartProcesses() { g.restartReplicas(false) }
-
-func (g *Group) restartReplicas(hasRebooted bool) {
-	g.log.hasRebooted.Store(hasRebooted)
+func (g *Group) RestartProcesses() {
 	for index := range ReplicaCount {
 		g.RestartReplica(index)
 	}
