@@ -14,6 +14,8 @@ func newDefinition(authority identity.PublicKey) machine.Definition[*State] {
 	return machine.Definition[*State]{
 		NewState:       func() *State { return newState(authority) },
 		RetainsEntries: true,
+		UpdateDigest:   (*State).updateDigest,
+		RequireIntact:  (*State).requireIntact,
 		Commands: []command{
 			new(setAllowance), new(setSchedule), new(setMembers), new(queueTask), new(queueWeather),
 			new(publishChanges), new(openRound), new(closeCheckIn), new(fixCommittee), new(askDealers),

@@ -144,6 +144,7 @@ func (d *driver) commit(ctx context.Context, next command) (waitingFor string) {
 	if needsRecomputation(next) && !d.confirmComputation(next, entry) {
 		return "the coordinator to confirm its arithmetic by a second computation"
 	}
+	d.getState().requireIntact()
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
 	if err := machine.ConvertLogError(d.getLog().Propose(ctx, entry)); err != nil {

@@ -6,8 +6,8 @@ import (
 	"blindcohort/internal/protocol"
 )
 
-// Only the leader adds the shards' sums and decodes the totals. To guard against faults of its memory, it proposes
-// such a command only after two consecutive steps of the driver have computed the same log entry.
+// Only the leader adds the shards' sums, decodes the totals and copies the models into a new task. To guard against faults
+// of its memory, it proposes such a command only after two consecutive steps of the driver have computed the same log entry.
 
 // computation is a command that the driver has computed at cursor.
 type computation struct {
@@ -15,11 +15,12 @@ type computation struct {
 	command command
 }
 
-// needsRecomputation reports whether next contains a sum or totals.
+// needsRecomputation reports whether next contains a sum, totals or models.
 func needsRecomputation(next command) bool {
 	_, isSum := next.(*fixSum)
 	finish, isFinish := next.(*finishRound)
-	return isSum || isFinish && finish.Result != nil
+	_, isPublication := next.(*publishChanges)
+	return isSum || isPublication || isFinish && finish.Result != nil
 }
 
 // confirmComputation reports whether entry, the encoding of next, is also that of the previous computation.
@@ -34,7 +35,7 @@ func (d *driver) confirmComputation(next command, entry []byte) bool {
 		if bytes.Equal(d.machine.Encode(previous.command), entry) {
 			return true
 		}
-		d.logger.Error("two computations of the round's sum or totals differ; repeating them; check this machine's memory",
+		d.logger.Error("two computations of a sum, of totals or of models differ; repeating them; check this machine's memory",
 			"round", cursor.Round.String(), "phase", cursor.Phase.String())
 	}
 	d.lastComputation, d.planner.phaseMemory = computation{cursor, next}, phaseMemory{}

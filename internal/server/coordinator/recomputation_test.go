@@ -1,11 +1,14 @@
 package coordinator
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"blindcohort/internal/control"
 	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/learning/optimizer"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/server/machine"
 )
@@ -36,9 +39,8 @@ func (c *faultyCrypto) decodeTotals(r *roundState, verdict *protocol.Verdict, sh
 }
 
 // publishSealedRound lets a driver add and decode correctTotal, and returns the published total. In between, it
-// flips the bits of stateMask in the sum that the leader's state holds.
-func publishSealedRound(t *testing.T, faultyCallNumber int, stateMask byte) int32 {
-	f, _ := newTrainedFixture(t)
+// passes the leader's state to corruptState.
+func publishSealedRound(t *testing.T, f *operatorFixture, faultyCallNumber int, corruptState func(*State)) int32 {
 	f.runPlanner(&observations{now: time.Now(), isVersionUnstored: true})
 	f.openRound()
 	leader := f.service.driver.Load()
@@ -64,7 +66,7 @@ func publishSealedRound(t *testing.T, faultyCallNumber int, stateMask byte) int3
 		r.checkpoints = []shardCheckpoint{{Checkpoint: control.Checkpoint{Phase: protocol.PhaseSeal}}}
 	})
 	runPhase(protocol.PhaseDecrypt, func(r *roundState) {
-		r.sum.Ciphertext[0] ^= stateMask
+		corruptState(f.service.getState())
 		for index := range lattice.AgreementQuorum {
 			r.members[index].release = &protocol.Release{Verdict: protocol.Verdict{Passed: []bool{true}}}
 		}
@@ -74,15 +76,49 @@ func publishSealedRound(t *testing.T, faultyCallNumber int, stateMask byte) int3
 
 func TestFaultInOneComputationDoesNotChangeTheTotal(t *testing.T) {
 	for faultyCallNumber := range 5 {
-		if total := publishSealedRound(t, faultyCallNumber, 0); total != correctTotal {
+		f, _ := newTrainedFixture(t)
+		if total := publishSealedRound(t, f, faultyCallNumber, func(*State) {}); total != correctTotal {
 			t.Errorf("the total is %d after a fault in call %d, expected %d", total, faultyCallNumber, correctTotal)
 		}
 	}
 }
 
-// Both computations read the committed sum from the leader's copy of the replicated state.
-func TestKnownIssueFaultInTheLeadersStateChangesTheTotal(t *testing.T) {
-	if total := publishSealedRound(t, 0, flippedBit); total != correctTotal^flippedBit {
-		t.Errorf("the known issue is fixed: the total is %d", total)
+func expectCorruptionPanic(t *testing.T, name string, call func()) {
+	t.Helper()
+	defer func() {
+		if cause := recover(); !strings.Contains(fmt.Sprint(cause), "corrupted in memory") {
+			t.Errorf("%s: the panic is %v, expected one for the corrupted state", name, cause)
+		}
+	}()
+	call()
+}
+
+func corruptOptimizer(s *State) {
+	*s.optimizer = *optimizer.NewState(s.task.Policy.Recipe, [32]byte{1})
+}
+
+// Both computations read the leader's copy of the replicated state.
+func TestFaultInTheLeadersStateIsNeverPublished(t *testing.T) {
+	for name, corruptState := range map[string]func(*State){
+		"sum":       func(s *State) { s.round.sum.Ciphertext[0] ^= flippedBit },
+		"optimizer": corruptOptimizer,
+		"task":      func(s *State) { s.task.Policy.NoiseMultiplier *= 2 },
+	} {
+		f, _ := newTrainedFixture(t)
+		expectCorruptionPanic(t, name, func() {
+			publishSealedRound(t, f, 0, func(s *State) { corruptState(s); f.firstEntry.Store(nil) })
+		})
+		if f.firstEntry.Load() != nil {
+			t.Errorf("%s: the leader has proposed a command after the fault", name)
+		}
+	}
+}
+
+func TestFaultInTheStateReachesNoSnapshotAndNoLaterDigest(t *testing.T) {
+	for name, corruptState := range map[string]func(*State){"optimizer": corruptOptimizer, "bundle": func(s *State) { s.bundle.Models[9] ^= flippedBit }} {
+		f, _ := newTrainedFixture(t)
+		corruptState(f.service.getState())
+		expectCorruptionPanic(t, name+" in a snapshot", func() { f.service.machine.Snapshot() })
+		expectCorruptionPanic(t, name+" at the next round", func() { f.openRound() })
 	}
 }

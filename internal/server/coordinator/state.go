@@ -30,6 +30,7 @@ const (
 // append to them, but never modify them in place. A shallow copy is therefore a consistent snapshot.
 type State struct {
 	authority identity.PublicKey
+	digest    *stateDigest // derived; see integrity.go
 
 	revision     uint64 // rises with every change that meters or shards can observe
 	schedule     control.Schedule

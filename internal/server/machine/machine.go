@@ -53,6 +53,10 @@ type Definition[S wire.Message] struct {
 	OldSnapshotDecoders []func(S, *wire.Codec)
 	// NewStateLossCommand returns the command that records loss; see [replica.StateMachine].
 	NewStateLossCommand func(loss replica.StateLoss) Command[S]
+	// UpdateDigest, unless nil, is called after every command and restore.
+	UpdateDigest func(S)
+	// RequireIntact, unless nil, is called after a snapshot is encoded. It panics if the state is corrupted.
+	RequireIntact func(S)
 }
 
 func (d *Definition[S]) getSnapshotVersion() uint8 { return uint8(len(d.OldSnapshotDecoders) + 1) }
@@ -139,8 +143,15 @@ func (m *Machine[S]) Apply(entry []byte) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	verdict := command.Apply(m.state, payload)
-	m.onChange(m.state)
+	m.finishChange()
 	return verdict
+}
+
+func (m *Machine[S]) finishChange() {
+	if m.definition.UpdateDigest != nil {
+		m.definition.UpdateDigest(m.state)
+	}
+	m.onChange(m.state)
 }
 
 // Decode parses a log entry.
@@ -169,7 +180,11 @@ func (m *Machine[S]) Snapshot() []byte {
 	return Query(m, func(state S) []byte {
 		// During a round the coordinator's state holds 300 MB of deals, which a growing buffer would hold twice.
 		buffer := make([]byte, 0, 1+wire.MeasureSize(state))
-		return wire.Append(append(buffer, m.definition.getSnapshotVersion()), state)
+		buffer = wire.Append(append(buffer, m.definition.getSnapshotVersion()), state)
+		if m.definition.RequireIntact != nil {
+			m.definition.RequireIntact(state)
+		}
+		return buffer
 	})
 }
 
@@ -193,6 +208,6 @@ func (m *Machine[S]) Restore(snapshot []byte) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.state = state
-	m.onChange(state)
+	m.finishChange()
 	return nil
 }

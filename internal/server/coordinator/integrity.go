@@ -1,0 +1,73 @@
+package coordinator
+
+import (
+	"fmt"
+
+	"blindcohort/internal/control"
+	"blindcohort/internal/learning/optimizer"
+	"blindcohort/internal/policy"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/wire"
+)
+
+// The leader computes results from its own copy of the replicated state, which may have been in memory for weeks. Every replica
+// therefore keeps a digest of those inputs. It compares the digest after it has computed a proposal or a snapshot, and before
+// it builds a directive. On a mismatch it panics, and the next start rebuilds the state from the disk.
+
+// guardedValues are the parts of a [State] that a result consists of or depends on. The key holders'
+// verdicts and shares are not among them, because decoding tolerates wrong ones.
+type guardedValues struct {
+	task      *policy.Task
+	optimizer *optimizer.State
+	bundle    protocol.Bundle
+	pending   pendingChanges
+	sum       *control.Sum
+	totals    control.Totals
+}
+
+func (s *State) getGuardedValues() guardedValues {
+	return guardedValues{s.task, s.optimizer, s.bundle, s.pending, s.round.sum, s.totals}
+}
+
+func (v guardedValues) computeDigest() wire.Digest {
+	return wire.Hash("coordinator state", wire.Func(func(c *wire.Codec) {
+		wire.Optional(c, &v.task)
+		wire.Optional(c, &v.optimizer)
+		v.bundle.Code(c)
+		v.pending.Code(c)
+		wire.Optional(c, &v.sum)
+		v.totals.Code(c)
+	}))
+}
+
+// stateDigest is the digest of a state's guarded values. A command that changes them also changes one of the last three fields.
+type stateDigest struct {
+	values guardedValues
+	digest wire.Digest
+
+	cursor                    protocol.Cursor
+	revision, pendingRevision uint64
+}
+
+func (d *stateDigest) requireMatch(values guardedValues) {
+	if d != nil && values.computeDigest() != d.digest {
+		panic(fmt.Sprintf("the coordinator's state at %v is corrupted in memory; check this machine's memory, "+
+			"and restart the replica, which rebuilds its state from the log", d.cursor))
+	}
+}
+
+// updateDigest runs after every command and restore.
+func (s *State) updateDigest() {
+	previous := s.digest
+	if previous != nil && previous.cursor == s.getCursor() && previous.revision == s.revision && previous.pendingRevision == s.pending.revision {
+		return
+	}
+	values := s.getGuardedValues()
+	s.digest = &stateDigest{values, values.computeDigest(), s.getCursor(), s.revision, s.pending.revision}
+	if previous != nil {
+		previous.requireMatch(previous.values) // the new digest includes those that the command has kept
+	}
+}
+
+// requireIntact panics if a guarded value has changed since the command that set it.
+func (s *State) requireIntact() { s.digest.requireMatch(s.getGuardedValues()) }
