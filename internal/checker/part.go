@@ -25,6 +25,8 @@ type loadPart struct {
 	controls []*needle
 	// bundles holds each bundle that the part downloaded whole.
 	bundles []history.Bundle
+	// presentationCounts holds how many exchanges had each receipt header.
+	presentationCounts map[presentation]int
 }
 
 // meter is one meter's life across rounds.
@@ -72,7 +74,7 @@ type secret struct {
 }
 
 func newLoadPart() *loadPart {
-	return &loadPart{meters: map[identity.MeterID]*meter{}, traffic: map[protocol.RoundID]*roundTraffic{}}
+	return &loadPart{meters: map[identity.MeterID]*meter{}, traffic: map[protocol.RoundID]*roundTraffic{}, presentationCounts: map[presentation]int{}}
 }
 
 func (p *loadPart) listMeterIDs() []identity.MeterID { return slices.Sorted(maps.Keys(p.meters)) }
@@ -161,6 +163,9 @@ func (p *loadPart) addExchange(m *meter, s *session, exchange *history.Exchange,
 			}
 		}
 		p.addControl(exchange)
+	}
+	if exchange.Receipt != "" {
+		p.presentationCounts[presentation{s.meterID, exchange.Receipt}]++
 	}
 	if err := p.addRoundTraffic(s, exchange, endTime); err != nil {
 		return fmt.Errorf("meter %d, %s: %w", s.meterID, exchange.Path, err)

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"blindcohort/internal/history"
+	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
 )
 
@@ -31,11 +32,12 @@ var (
 
 // checkRequests parses everything that the servers' public listeners received.
 func checkRequests(r *run, finding *Finding) error {
+	checkPresenters(r, finding)
 	paths, err := listFiles(r, history.TrafficDirectory)
 	if err != nil {
 		return err
 	}
-	wireVersion, issuedReceipts := strconv.Itoa(r.description.WireVersion), collectIssuedReceipts(r)
+	wireVersion, remainingCounts := strconv.Itoa(r.description.WireVersion), countOwnPresentations(r)
 	for _, path := range paths {
 		if !strings.HasSuffix(path, ".public.in") {
 			continue
@@ -45,7 +47,7 @@ func checkRequests(r *run, finding *Finding) error {
 			return err
 		}
 		finding.location = path
-		checkConnection(bufio.NewReader(file), wireVersion, issuedReceipts, finding)
+		checkConnection(bufio.NewReader(file), wireVersion, remainingCounts, finding)
 		if err := file.Close(); err != nil {
 			return err
 		}
@@ -53,19 +55,40 @@ func checkRequests(r *run, finding *Finding) error {
 	return nil
 }
 
-// collectIssuedReceipts returns the set of receipts that meters got, as values of [protocol.ReceiptHeader].
-func collectIssuedReceipts(r *run) map[string]bool {
-	issuedReceipts := map[string]bool{}
-	for _, current := range r.rounds {
-		for _, receipt := range current.receipts {
-			issuedReceipts[protocol.FormatReceiptHeader(receipt)] = true
-		}
-	}
-	return issuedReceipts
+// presentation is a value of [protocol.ReceiptHeader] with a meter.
+type presentation struct {
+	meterID identity.MeterID
+	receipt string
 }
 
-// checkConnection parses the requests of one connection, which may end at any byte.
-func checkConnection(input *bufio.Reader, wireVersion string, issuedReceipts map[string]bool, finding *Finding) {
+// countOwnPresentations returns, for each issued receipt, how many exchanges of the meter that got it had it as their header. A captured
+// connection does not name its meter, but a receipt that the servers received more often than that was sent by another.
+func countOwnPresentations(r *run) map[string]int {
+	counts := map[string]int{}
+	for _, current := range r.rounds {
+		for meterID, receipt := range current.receipts {
+			value := protocol.FormatReceiptHeader(receipt)
+			for _, part := range r.parts {
+				counts[value] += part.presentationCounts[presentation{meterID, value}]
+			}
+		}
+	}
+	return counts
+}
+
+// checkPresenters reports each meter whose exchanges have the receipt of another.
+func checkPresenters(r *run, finding *Finding) {
+	for _, part := range r.parts {
+		for presented := range part.presentationCounts {
+			if receipt, err := protocol.ParseReceiptHeader(presented.receipt); err != nil || receipt.MeterID != presented.meterID {
+				finding.addViolation("meter %d presented a receipt that is not its own", presented.meterID)
+			}
+		}
+	}
+}
+
+// checkConnection parses the requests of one connection, which may end at any byte. It deducts each presented receipt from remainingCounts.
+func checkConnection(input *bufio.Reader, wireVersion string, remainingCounts map[string]int, finding *Finding) {
 	for {
 		request, err := http.ReadRequest(input)
 		if err != nil {
@@ -84,8 +107,10 @@ func checkConnection(input *bufio.Reader, wireVersion string, issuedReceipts map
 				finding.addViolation("request %q has the undocumented header %s", line, name)
 			}
 		}
-		if value := request.Header.Get(protocol.ReceiptHeader); value != "" && (!issuedReceipts[value] || !pollLinePattern.MatchString(line)) {
-			finding.addViolation("request %q has the header %s, but is not an announcement poll with an issued receipt", line, protocol.ReceiptHeader)
+		if value := request.Header.Get(protocol.ReceiptHeader); value != "" {
+			if remainingCounts[value]--; remainingCounts[value] < 0 || !pollLinePattern.MatchString(line) {
+				finding.addViolation("request %q has the header %s, but is not an announcement poll by the meter that got that receipt", line, protocol.ReceiptHeader)
+			}
 		}
 		if _, err := io.Copy(io.Discard, request.Body); err != nil {
 			return

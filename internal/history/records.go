@@ -113,6 +113,7 @@ type Exchange struct {
 	Address      string         `json:"address"`
 	StartTime    time.Time      `json:"start_time"`
 	ResumeOffset int            `json:"resume_offset,omitempty"` // of a continued download
+	Receipt      string         `json:"receipt,omitempty"`       // the value of [protocol.ReceiptHeader]
 	Request      Body           `json:"request,omitzero"`
 	Status       int            `json:"status,omitempty"` // zero if no response header arrived
 	Response     Body           `json:"response,omitzero"`

@@ -52,6 +52,9 @@ func (r *recorder) recordExchange(ctx context.Context, s *session, purpose histo
 	endTime := time.Now()
 
 	_, exchange.Path = request.Route.Expand(request.Arguments...)
+	if request.Receipt != nil {
+		exchange.Receipt = protocol.FormatReceiptHeader(request.Receipt)
+	}
 	maxDataSize := smallBodySize
 	if request.Route == protocol.RouteRecord || request.Route == protocol.RouteCommitment {
 		maxDataSize = protocol.MaxRecordSize
