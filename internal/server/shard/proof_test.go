@@ -293,12 +293,16 @@ func TestValuesChosenAfterTheirSeedAreRefused(t *testing.T) {
 		a.Transcript.Projections, err = a.Prover.ComputeProjections(a.Transcript.ProjectionSeed)
 		r.check(err)
 		r.expectError(a.RunSteps(uploadtest.ProjectionsStep, uploadtest.CiphertextStep), protocol.Malformed, "differ from Commitment")
-
-		a = r.startAttempt(uploadtest.ProjectionsStep)
-		a.Prover.(*prover.Repeated).Repetitions[0].(*validitytest.Prover).Polynomials.GetF()[1] ^= 1
-		r.expectError(a.RunSteps(uploadtest.PolynomialHashStep, uploadtest.CiphertextStep), protocol.Malformed, "differ from PolynomialHash")
-		r.expectStatus(2)
+		r.expectStatus(1)
 	})
+	for index := range validity.RepetitionCount {
+		runUploadRound(t, func(r *uploadRound) {
+			a := r.startAttempt(uploadtest.ProjectionsStep)
+			a.Prover.(*prover.Repeated).Repetitions[index].(*validitytest.Prover).Polynomials.GetF()[1] ^= 1
+			r.expectError(a.RunSteps(uploadtest.PolynomialHashStep, uploadtest.CiphertextStep), protocol.Malformed, "differ from PolynomialHash")
+			r.expectStatus(1)
+		})
+	}
 }
 
 // The copier knows a valid transcript, and signs its answers for the seeds of its own attempt.
