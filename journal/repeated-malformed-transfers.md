@@ -7,8 +7,12 @@
 **Fix.** After three such transfers in a round, the meter no longer counts as active on that replica, so it cannot hold the phase open. A correct meter stops
 at the first refusal. Even after three, it is not listed and can still upload.
 
-**What remains.** The transfers still take turns in the admission window. An attempt to end the proof attempt from the third transfer on limited them to six per replica, but failed
-`TestOnlyTheMeterAffectsItsAttempts`: whoever has seen a meter's messages could then use up its attempts. A limit needs a signature on the transfer itself.
-Stolen meters that are more than 1.5% of the roster can also hold the uploads open until `upload-window` ends by sending slowly, because a replica cannot tell them from meters with weak uplinks.
+All such meters also share one admission per second on that replica, which they wait for outside the admission window. They are not listed, because no signature can
+attribute the bytes: a stolen meter would send an invalid one.
 
-**Test.** `TestMeterWithCorruptedTransfersIsInactiveButMayUpload`, and `TestKnownIssueTransfersWithAWrongHashAreUnlimited` for what remains.
+An attempt to end the proof attempt from the third transfer on limited them to six per replica, but failed
+`TestOnlyTheMeterAffectsItsAttempts`: whoever has seen a meter's messages could then use up its attempts.
+
+**Cost.** None for a correct meter.
+
+**Tests.** `TestMeterWithCorruptedTransfersIsInactiveButMayUpload` and `TestTransfersWithAWrongHashAreRateLimited`.

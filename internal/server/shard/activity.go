@@ -120,6 +120,13 @@ func (t *activityTable) recordMalformedTransfer(round protocol.RoundID, meterID 
 	}
 }
 
+// hasMaxMalformedCount reports whether the meter has sent maxMalformedCount such transfers in this phase.
+func (t *activityTable) hasMaxMalformedCount(meterID identity.MeterID) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.malformedCounts[meterID] >= maxMalformedCount
+}
+
 // fillStatus sets the counts of uploads, and forgets the meters that are no longer active.
 func (t *activityTable) fillStatus(status *control.ReplicaStatus, countSlowTransfers func(maxRemainingTime time.Duration) int) {
 	t.mutex.Lock()

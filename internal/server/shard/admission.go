@@ -25,6 +25,9 @@ const (
 	slotsPerBuffer = 2
 	// minReturnDelay keeps a meter from spending the replica's time on its returns.
 	minReturnDelay = time.Second
+	// malformedAdmissionRate admissions per second are shared by all meters that have reached maxMalformedCount. They
+	// have not signed the wrong bytes, so they may still upload.
+	malformedAdmissionRate = 1
 )
 
 // A replica on 8 cores verifies about InitialRate uploads a second.
@@ -46,6 +49,13 @@ func (s *Service) checkQueue(meterID identity.MeterID) error {
 
 // admitUpload is [transferTable.admit] with a return time for a meter that finds no room.
 func (s *Service) admitUpload(ctx context.Context, cursor protocol.Cursor, running *attempt, sizes transferSizes, stolenKeyBound int) (offset int, err error) {
+	if s.activity.hasMaxMalformedCount(running.record.MeterID) {
+		waitContext, cancel := context.WithTimeout(ctx, maxAdmissionWait)
+		defer cancel()
+		if s.transfers.malformedLimiter.Wait(waitContext) != nil {
+			return 0, protocol.NewDeferral(maxAdmissionWait, "meter %d has sent %d or more transfers with a wrong hash", running.record.MeterID, maxMalformedCount)
+		}
+	}
 	slotCount := stolenKeyBound + slotsPerBuffer*(s.transfers.bufferSize/sizes.getTotal())
 	if offset, err = s.transfers.admit(ctx, cursor, running, sizes, slotCount); protocol.GetCode(err) == protocol.Overloaded && ctx.Err() == nil {
 		err = s.deferUpload(running.record.MeterID, err.Error())

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"blindcohort/internal/crypto/lattice/validity"
 	"blindcohort/internal/identity"
@@ -41,13 +42,14 @@ const (
 // slow link. No eviction order separates the two, so the table has one more slot on disk for each stolen
 // key of the policy. Honest meters then always have all buffers and the other slots.
 type transferTable struct {
-	spillDirectory string
-	bufferSize     int
-	buffers        sync.Pool
-	window         *semaphore.Weighted
-	commitWindow   *semaphore.Weighted
-	queueWeight    atomic.Int64 // of the requests that wait for the window
-	pacer          *httpapi.Pacer
+	spillDirectory   string
+	bufferSize       int
+	buffers          sync.Pool
+	window           *semaphore.Weighted
+	commitWindow     *semaphore.Weighted
+	queueWeight      atomic.Int64 // of the requests that wait for the window
+	pacer            *httpapi.Pacer
+	malformedLimiter *rate.Limiter // see malformedAdmissionRate
 
 	mutex        sync.Mutex
 	cursor       protocol.Cursor
@@ -92,7 +94,7 @@ func newTransferTable(bufferSize int, spillDirectory string) *transferTable {
 	return &transferTable{
 		bufferSize: bufferSize, spillDirectory: spillDirectory,
 		window: semaphore.NewWeighted(windowSize), commitWindow: semaphore.NewWeighted(commitWindowSize),
-		pacer: httpapi.NewPacer(uploadPacing),
+		pacer: httpapi.NewPacer(uploadPacing), malformedLimiter: rate.NewLimiter(malformedAdmissionRate, 1),
 	}
 }
 

@@ -2,7 +2,9 @@ package shard_test
 
 import (
 	"testing"
+	"time"
 
+	"blindcohort/internal/crypto/lattice/validity/validitytest"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/uploadtest"
 )
@@ -38,11 +40,25 @@ func TestMeterWithCorruptedTransfersIsInactiveButMayUpload(t *testing.T) {
 	}
 }
 
-// The test passes only while the bug shows. The meter has not signed the wrong bytes, so they cannot accuse it.
-func TestKnownIssueTransfersWithAWrongHashAreUnlimited(t *testing.T) {
+// The meter has not signed the wrong bytes, so they cannot accuse it.
+func TestTransfersWithAWrongHashAreRateLimited(t *testing.T) {
 	runUploadRound(t, func(r *uploadRound) {
-		a := r.startAttempt(uploadtest.ProjectionsStep)
-		r.sendCorruptedTransfers(a, 0, 3*protocol.MaxMeterAttemptCount)
+		const unlimitedCount, limitedCount = 3, 6
+		a, start := r.startAttempt(uploadtest.ProjectionsStep), time.Now()
+		r.sendCorruptedTransfers(a, 0, unlimitedCount+limitedCount)
+		if elapsed, expected := time.Since(start).Round(time.Second/4), (limitedCount-1)*time.Second; elapsed != expected {
+			r.t.Errorf("%d corrupted transfers took %v, expected %v", unlimitedCount+limitedCount, elapsed, expected)
+		}
 		r.expectFaults()
+
+		other, start := r.newAttempt(r.other, 0, validitytest.Strategy{KeepsTrueF: true}), time.Now()
+		r.check(other.RunSteps(uploadtest.RecordStep, uploadtest.PolynomialHashStep))
+		if elapsed := time.Since(start).Round(time.Second / 4); elapsed != 0 {
+			r.t.Errorf("another meter waited %v for its admission, expected no wait", elapsed)
+		}
+		r.sendCorruptedTransfers(other, 0, unlimitedCount+1)
+		if elapsed := time.Since(start).Round(time.Second / 4); elapsed != time.Second {
+			r.t.Errorf("its first limited transfer ended after %v, expected the shared interval of 1s", elapsed)
+		}
 	})
 }
