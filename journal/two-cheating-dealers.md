@@ -26,7 +26,7 @@ The cost is the review's time, here for 1,000 meters on household links (three r
 | None | 0.93 to 1.00 | 0.98 to 1.03 |
 | 30 | 1.24 to 1.40 | 2.67 to 2.77 |
 
-The second row waits for the slowest survivor. The attack remains if more than 30 members are over twice as slow as the 60th, as in
-`selective_deal`, which holds them back until the key is certified.
+The second row waits for the slowest survivor. The attack remained if more than 30 members were over twice as slow as the 60th, so the review now
+[waits for running downloads](slow-members-were-cheated.md).
 
 **Tests.** `TestComplaintAfterTheQuorumDiscardsTheDeal` and `TestReviewEndsWithAQuorumAfterItsExtension`. The runs above used a development build with the same rule.

@@ -21,4 +21,15 @@ A fleet of 300,000 needs 300, so a task could last little more than a month. Eac
 Longer periods keep N small, but a replaced committee, new weather and a revocation each use a number, and would each delay the next round by a period. That breaks the limit of ten minutes for a round that loses its committee.
 Either variant also needs every meter's clock to be right within minutes, where the lease needs only days.
 
+## The two effects separately
+
+Neither of these designs adds a draw, and neither was built.
+
+**An upper bound on the round number**, `burst + elapsed / period` since the task was signed, addresses the second effect. A meter that was offline cannot tell a breached server from a fast cluster, so the bound must admit
+the fastest honest one. With the default interval of 10 s and reference rounds of 90 s, that cluster uses all 960 numbers in 27 hours of a lease of 30 days, and the bound then excludes nothing. After 7 hours it already admits round 240, the end of the training.
+A period of 45 minutes lasts for the lease, but helps only if the coordinator also skips to the current number, because a paused cluster stays behind the bound. That limits the cluster to one round in 45 minutes, and a lease could not be extended.
+
+**Forward-secure signatures** would end the first effect for any fleet. A server learns a ticket only when its meter joins the round, and that meter would erase its signing key for the round along with its share.
+But the credential must then certify the evolving key instead of the permanent one, or the thief could certify a new key. Every installed meter would have to be enrolled again.
+
 The lease bounds the first effect, and a new task ends both. The [recovery from a breach](../docs/recovery.md) signs one.

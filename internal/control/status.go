@@ -54,6 +54,7 @@ type ReplicaStatus struct {
 	// The requests of key holders to a coordinator's process: since its start, and those that are open.
 	MemberRequestCount     int `json:"member_request_count"`
 	OpenMemberRequestCount int `json:"open_member_request_count"`
+	DealDownloadCount      int `json:"deal_download_count"` // the key holders that are downloading the deals
 
 	// The upload proofs that the process has verified, valid or not, and the time that they took.
 	VerificationCount   uint64  `json:"verification_count"`

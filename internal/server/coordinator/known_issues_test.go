@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"blindcohort/internal/crypto/lattice"
-	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
 )
 
@@ -29,22 +28,23 @@ func TestKnownIssueFirstRoundOpensWithoutForgottenMeters(t *testing.T) {
 	}
 }
 
-func TestKnownIssueComplaintsWithoutProofRestartTheReview(t *testing.T) {
-	s := newAcceptedState(t, reviewTarget-1)
-	s.applyComplaints(reviewTarget, false, 0)
-	if acceptedCount := s.round.countMembers(hasAccepted); s.round.phase != protocol.PhaseDeal || acceptedCount != 0 || len(s.listFaults()) != 0 {
-		t.Errorf("the phase is %v with %d acceptances and the faults %v, expected the known restart that lists nobody", s.round.phase, acceptedCount, s.listFaults())
-	}
-}
-
-func TestKnownIssueDealThatCheatsSlowMembersIsKept(t *testing.T) {
+func TestKnownIssueDealThatCheatsMembersBeyondTheReviewTimeoutIsKept(t *testing.T) {
 	const lostCount = 30
-	s := newAcceptedState(t, policy.Quorum)
-	expectVerdict(t, s, &endReview{inRound{s.bundle.Version}, s.round.hashCertificate()}, 0)
-	for memberIndex := policy.Quorum; memberIndex < lattice.CommitteeSize; memberIndex++ {
-		s.applyComplaints(memberIndex, false, 0)
-	}
+	s := reviewWithCheatedMembers(t, 6*time.Minute)
 	if shareCount := s.round.countMembers(hasAccepted) - lostCount; s.round.phase != protocol.PhaseCertify || shareCount >= lattice.AgreementQuorum {
 		t.Errorf("the phase is %v, and %d shares survive %d losses; expected the known certification with too few", s.round.phase, shareCount, lostCount)
 	}
+}
+
+// All other meters have their receipts after 5 s. A replica cannot tell the 1.6% from meters with weak uplinks.
+func TestKnownIssueSlowStolenMetersHoldUploadsOpen(t *testing.T) {
+	const stolenCount = 16
+	s := newPhaseState(protocol.PhaseUpload)
+	next, seconds := findCommand(s, 0, func(seconds float64, seen *observations) {
+		seen.shards = shardTotals{receiptCount: countArrivals(seconds, 5, fleetSize-stolenCount), activeUploadCount: stolenCount}
+	})
+	if _, ok := next.(*closeUpload); !ok {
+		t.Fatalf("the command is %T, expected the uploads to close", next)
+	}
+	checkClosingTime(t, seconds, s.schedule.UploadWindow.Seconds())
 }

@@ -26,12 +26,13 @@ type planner struct {
 
 // phaseMemory is what a planner remembers within one phase. A new leader starts without it.
 type phaseMemory struct {
-	arrivals       arrivalTracker
-	members        memberTracker
-	dealers        dealerTimer
-	reviewDeadline time.Time    // zero without a quorum of acceptances
-	releaseCount   int          // releases at the last attempt to decode
-	result         *finishRound // of that attempt
+	arrivals        arrivalTracker
+	members         memberTracker
+	dealers         dealerTimer
+	reviewDeadline  time.Time     // zero until a quorum has answered
+	reviewQuorumAge time.Duration // the phase's age at that time
+	releaseCount    int           // releases at the last attempt to decode
+	result          *finishRound  // of that attempt
 }
 
 // observations is what the leader knows besides the replicated state.

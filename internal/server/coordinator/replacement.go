@@ -21,7 +21,7 @@ const (
 )
 
 // memberActivity adds up the requests of key holders at all replicas of the coordinator.
-type memberActivity struct{ requestCount, openRequestCount int }
+type memberActivity struct{ requestCount, openRequestCount, dealDownloadCount int }
 
 // memberTracker tells for how long the key holders have been silent.
 type memberTracker struct {

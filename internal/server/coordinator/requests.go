@@ -22,7 +22,7 @@ type requestTable struct {
 	slots map[requestKey]*requestSlot
 
 	startedCount atomic.Int64
-	openCalls    sync.Map // with keys of type *httpapi.Call
+	openCalls    sync.Map // with keys of type *httpapi.Call, and values of type requestKey
 }
 
 // countRequests returns how many requests have started, and how many of them are open and not stalled.
@@ -35,6 +35,18 @@ func (t *requestTable) countRequests() (startedCount, openCount int) {
 	return int(t.startedCount.Load()), openCount
 }
 
+// countDealDownloads returns the number of members whose download of the deals has progressed within [reviewExtension].
+func (t *requestTable) countDealDownloads() int {
+	members := map[int]bool{}
+	for key, value := range t.openCalls.Range {
+		call, _ := key.(*httpapi.Call)
+		if request, _ := value.(requestKey); request.kind == protocol.KindFetchDeals && call.GetBlockedTime() <= reviewExtension {
+			members[request.memberIndex] = true
+		}
+	}
+	return len(members)
+}
+
 type requestSlot struct {
 	running      chan struct{} // holds one element while a request runs
 	cancelNewest context.CancelFunc
@@ -45,7 +57,7 @@ func (t *requestTable) runExclusively(ctx context.Context, key requestKey, call 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	t.startedCount.Add(1)
-	t.openCalls.Store(call, nil)
+	t.openCalls.Store(call, key)
 	defer t.openCalls.Delete(call)
 	running := t.replaceNewest(key, cancel)
 	select {

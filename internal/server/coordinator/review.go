@@ -10,24 +10,32 @@ import (
 
 // This file ends the review. Members that have not accepted by then may turn out to have invalid shares, when
 // no deal can be replaced any more. A quorum suffices for the certificate, but leaves too few valid shares if
-// 30 members are lost later, so the review waits briefly for a margin.
+// 30 members are lost later, so the review waits for a margin while enough members are downloading.
 
 const (
 	// reviewTarget acceptances end the review at once. It is the most that remain when 30 members are lost early.
 	reviewTarget = 70
-	// With fewer, the review continues after the quorum for as long as the quorum took, within these limits.
-	minReviewExtension, maxReviewExtension = 250 * time.Millisecond, 10 * time.Second
+	// reviewExtension is how long the review continues without enough downloads to reach reviewTarget. It covers a
+	// member's socket buffers and its verification. A download that is blocked for longer does not count.
+	reviewExtension = 10 * time.Second
+	// Downloads extend the review until the round has this age, or to twice the time of a quorum's answers. A stolen key
+	// can download at any rate, so a limit that began anew with each review would be multiplied by the restarts.
+	slowReviewRoundAge = 5 * time.Minute
 )
 
-// chooseReviewEnd fixes the deals once a quorum has accepted them and the extension has passed.
+// chooseReviewEnd ends a review that a quorum has answered, and that is not expected to reach reviewTarget.
 func (p *planner) chooseReviewEnd(state *State, seen *observations) transition {
 	acceptedCount := state.round.countMembers(hasAccepted)
-	if acceptedCount < policy.Quorum {
+	if acceptedCount+state.round.countComplainants() < policy.Quorum {
 		p.reviewDeadline = time.Time{}
 		return p.replaceIfSilent(state, seen, newWait("key holders to accept the deals (%d of %d)", acceptedCount, policy.Quorum))
 	}
 	if p.reviewDeadline.IsZero() {
-		p.reviewDeadline = seen.now.Add(min(max(seen.phaseAge, minReviewExtension), maxReviewExtension))
+		p.reviewDeadline, p.reviewQuorumAge = seen.now.Add(reviewExtension), seen.phaseAge
+	}
+	canReachTarget := acceptedCount+seen.members.dealDownloadCount >= reviewTarget
+	if canReachTarget && (seen.roundAge < slowReviewRoundAge || seen.phaseAge < 2*p.reviewQuorumAge) {
+		p.reviewDeadline = seen.now.Add(reviewExtension)
 	}
 	if seen.now.Before(p.reviewDeadline) {
 		return newWait("further key holders to accept the deals (%d of %d; %d suffice)", acceptedCount, reviewTarget, policy.Quorum)
@@ -35,7 +43,8 @@ func (p *planner) chooseReviewEnd(state *State, seen *observations) transition {
 	return transition{command: &endReview{inRound{state.bundle.Version}, state.round.hashCertificate()}}
 }
 
-// endReview fixes the deals with fewer than [reviewTarget] acceptances.
+// endReview ends a review with fewer than [reviewTarget] acceptances. It discards the deals of the pending
+// disputes, and fixes the deals if there are none.
 type endReview struct {
 	inRound
 	Certificate wire.Digest
@@ -51,7 +60,16 @@ func (e *endReview) Apply(s *State, _ []byte) error {
 		return err
 	}
 	r := &s.round
-	if e.Certificate != r.hashCertificate() || r.countMembers(hasAccepted) < policy.Quorum {
+	if e.Certificate != r.hashCertificate() {
+		return protocol.Errorf(protocol.Closed, "certificate %v is not under review", e.Certificate)
+	}
+	if pending := r.listPendingDisputes(); len(pending) > 0 {
+		for _, known := range pending {
+			s.replaceDeal(known.MemberIndex, known.DealerIndex, false)
+		}
+		return nil
+	}
+	if r.countMembers(hasAccepted) < policy.Quorum {
 		return protocol.Errorf(protocol.Closed, "certificate %v has no quorum of acceptances", e.Certificate)
 	}
 	s.enterPhase(protocol.PhaseCertify)

@@ -1,9 +1,12 @@
 package coordinator
 
 import (
+	"net/http/httptest"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"blindcohort/internal/control"
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
@@ -19,9 +22,7 @@ func newAcceptedState(t *testing.T, acceptedCount int) *State {
 		expectVerdict(t, s, s.newDeal(index), 0)
 	}
 	s.round.phase, s.round.key = protocol.PhaseReview, new(protocol.RoundKey)
-	for index := range acceptedCount {
-		expectVerdict(t, s, &addReview{fromMember: s.newSender(index), Certificate: s.round.hashCertificate()}, 0)
-	}
+	s.acceptDeals(t, acceptedCount)
 	return s
 }
 
@@ -35,17 +36,154 @@ func TestComplaintAfterTheQuorumDiscardsTheDeal(t *testing.T) {
 	expectVerdict(t, s, end, protocol.Closed)
 }
 
-func TestReviewEndsWithAQuorumAfterItsExtension(t *testing.T) {
-	for quorumAge, extension := range map[time.Duration]time.Duration{0: minReviewExtension, 2 * time.Second: 2 * time.Second, time.Hour: maxReviewExtension} {
-		s, p, start := newAcceptedState(t, policy.Quorum), new(planner), time.Now()
-		chooseAfter := func(delay time.Duration) command {
-			return p.chooseReviewEnd(s, &observations{now: start.Add(delay), phaseAge: quorumAge + delay}).command
+// findReviewEnd returns the command that ends a review which has had its quorum at quorumAge, and the delay since then.
+func findReviewEnd(s *State, quorumAge time.Duration, countDownloads func(delay time.Duration) int) (command, time.Duration) {
+	p, start := new(planner), time.Now()
+	for delay := time.Duration(0); delay < time.Hour; delay += time.Second {
+		seen := &observations{now: start.Add(delay), roundAge: quorumAge + delay, phaseAge: quorumAge + delay}
+		if seen.members.dealDownloadCount = countDownloads(delay); s.round.phase != protocol.PhaseReview {
+			break
 		}
-		if chooseAfter(0) != nil || chooseAfter(extension-time.Millisecond) != nil {
-			t.Fatalf("with a quorum after %v, the review ends less than %v later", quorumAge, extension)
-		}
-		if expectVerdict(t, s, chooseAfter(extension), 0); s.round.phase != protocol.PhaseCertify {
-			t.Errorf("with a quorum after %v, the phase is %v, expected %v", quorumAge, s.round.phase, protocol.PhaseCertify)
+		if next := p.chooseReviewEnd(s, seen).command; next != nil {
+			return next, delay
 		}
 	}
+	return nil, 0
+}
+
+func TestReviewEndsWithAQuorumAfterItsExtension(t *testing.T) {
+	for name, test := range map[string]struct {
+		downloadCount       int
+		quorumAge, expected time.Duration
+	}{
+		"40 lost members":                  {0, 0, reviewExtension},
+		"40 lost members on slow links":    {0, time.Hour, reviewExtension},
+		"31 lost members":                  {9, 2 * time.Second, reviewExtension},
+		"downloads without an end":         {10, time.Minute, 4*time.Minute - time.Second + reviewExtension},
+		"the same after a slow quorum too": {10, 4 * time.Minute, 4*time.Minute - time.Second + reviewExtension},
+	} {
+		s := newAcceptedState(t, policy.Quorum)
+		end, delay := findReviewEnd(s, test.quorumAge, func(time.Duration) int { return test.downloadCount })
+		if delay != test.expected {
+			t.Fatalf("%s: the review ends %v after its quorum, expected %v", name, delay, test.expected)
+		}
+		if expectVerdict(t, s, end, 0); s.round.phase != protocol.PhaseCertify {
+			t.Errorf("%s: the phase is %v, expected %v", name, s.round.phase, protocol.PhaseCertify)
+		}
+	}
+}
+
+// reviewWithCheatedMembers returns the state after a quorum has accepted within 2 s, and the other members have
+// complained about deal 0 after downloadTime.
+func reviewWithCheatedMembers(t *testing.T, downloadTime time.Duration) *State {
+	t.Helper()
+	s := newAcceptedState(t, policy.Quorum)
+	sendComplaints := func() {
+		for memberIndex := policy.Quorum; memberIndex < lattice.CommitteeSize; memberIndex++ {
+			s.applyComplaints(memberIndex, false, 0)
+		}
+	}
+	end, _ := findReviewEnd(s, 2*time.Second, func(delay time.Duration) int {
+		if delay == downloadTime {
+			sendComplaints()
+		}
+		return lattice.CommitteeSize - policy.Quorum
+	})
+	if end != nil {
+		expectVerdict(t, s, end, 0)
+		sendComplaints()
+	}
+	return s
+}
+
+// The deals take 272 s at 100 kbit/s.
+func TestDealThatCheatsSlowMembersIsDiscarded(t *testing.T) {
+	if s := reviewWithCheatedMembers(t, 272*time.Second); !s.round.members[0].isDealDiscarded {
+		t.Errorf("the phase is %v, expected deal 0 to be discarded", s.round.phase)
+	}
+}
+
+// proposeReplacements completes the deals with those of unused dealers, and reports whether that restarts the review.
+func (s *State) proposeReplacements() (isRestarted bool) {
+	r := &s.round
+	for len(r.dealings) < lattice.Threshold {
+		r.dealings = append(r.dealings, protocol.Dealing{Deal: protocol.Deal{DealerIndex: len(r.dealings) + r.countDiscardedDeals()}})
+	}
+	isRestarted = r.phase == protocol.PhaseDeal
+	r.phase, r.key = protocol.PhaseReview, new(protocol.RoundKey)
+	return isRestarted
+}
+
+func (s *State) acceptDeals(t *testing.T, acceptedCount int) {
+	t.Helper()
+	for index := range acceptedCount {
+		expectVerdict(t, s, &addReview{fromMember: s.newSender(index), Certificate: s.round.hashCertificate()}, 0)
+	}
+}
+
+// Nineteen members send each of their complaints in a review of its own.
+func TestFalseComplaintsRestartTheReviewTwice(t *testing.T) {
+	s, restartCount := newAcceptedState(t, 0), 0
+	for memberIndex := lattice.CommitteeSize - (lattice.Threshold - 1); memberIndex < lattice.CommitteeSize; memberIndex++ {
+		for range maxComplaintCount {
+			if s.applyComplaints(memberIndex, false, s.round.dealings[0].Deal.DealerIndex); s.proposeReplacements() {
+				restartCount++
+			}
+		}
+	}
+	if s.acceptDeals(t, reviewTarget); restartCount != 2 || s.round.phase != protocol.PhaseCertify {
+		t.Errorf("the phase is %v after %d restarts, expected %v after 2", s.round.phase, restartCount, protocol.PhaseCertify)
+	}
+}
+
+// False complaints use up the immediate discards first. Each dealer cheats its own members.
+func TestDealersThatCheatTooManyAreDiscardedAfterFalseComplaints(t *testing.T) {
+	for _, test := range []struct{ dealerCount, cheatedCount int }{{1, 20}, {2, 19}, {4, 19}} {
+		s, validCount := newAcceptedState(t, 0), lattice.CommitteeSize
+		s.applyComplaints(0, false, 18, 19)
+		s.proposeReplacements()
+		for dealerIndex := range test.dealerCount {
+			for range test.cheatedCount {
+				validCount--
+				s.applyComplaints(validCount, false, dealerIndex)
+			}
+		}
+		if test.cheatedCount < lattice.Threshold {
+			s.acceptDeals(t, validCount)
+			end, _ := findReviewEnd(s, 0, func(time.Duration) int { return 0 })
+			expectVerdict(t, s, end, 0)
+		}
+		if count := s.round.countDiscardedDeals(); s.round.phase != protocol.PhaseDeal || count != 2+test.dealerCount {
+			t.Errorf("%+v: the phase is %v with %d discarded deals, expected %v with %d", test, s.round.phase, count, protocol.PhaseDeal, 2+test.dealerCount)
+		}
+	}
+}
+
+// cellularWriter accepts 50 kbit/s, at which a call usually counts as stalled.
+type cellularWriter struct{ *httptest.ResponseRecorder }
+
+func (cellularWriter) Write(data []byte) (int, error) {
+	time.Sleep(time.Duration(len(data)) * 8 * time.Second / 50_000)
+	return len(data), nil
+}
+
+func TestDealDownloadCountsWhileItProgresses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newRelayFixture(t)
+		expectCountAfter := func(delay time.Duration, expected int) {
+			t.Helper()
+			time.Sleep(delay)
+			var status control.ReplicaStatus
+			if f.service.FillStatus(&status); status.DealDownloadCount != expected {
+				t.Errorf("%d downloads count, expected %d", status.DealDownloadCount, expected)
+			}
+		}
+		go f.mux.ServeHTTP(cellularWriter{httptest.NewRecorder()}, f.newInboxRequest())
+		for range 60 {
+			expectCountAfter(time.Second, 1)
+		}
+		expectCountAfter(time.Hour, 0)
+		f.startUnreadRequest(f.newInboxRequest())
+		expectCountAfter(reviewExtension+time.Second, 0)
+	})
 }

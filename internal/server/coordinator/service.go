@@ -131,6 +131,7 @@ func (s *Service) FillStatus(status *control.ReplicaStatus) {
 	state := s.getState()
 	status.Round, status.Revision = state.bundle.Version, state.revision
 	status.MemberRequestCount, status.OpenMemberRequestCount = s.memberRequests.countRequests()
+	status.DealDownloadCount = s.memberRequests.countDealDownloads()
 	s.board.FillStatus(status)
 }
 

@@ -157,6 +157,7 @@ func (m *monitor) addMemberRequests() (total memberActivity) {
 	for _, member := range m.getGroup(control.CoordinatorGroup).Replicas {
 		total.requestCount += member.MemberRequestCount
 		total.openRequestCount += member.OpenMemberRequestCount
+		total.dealDownloadCount += member.DealDownloadCount
 	}
 	return total
 }

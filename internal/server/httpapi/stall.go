@@ -14,9 +14,14 @@ const (
 
 // IsStalled reports whether [Call.ReadBody] or [Call.WriteMessage] waits for a client that transfers nothing.
 // Any goroutine may call it.
-func (c *Call) IsStalled() bool {
-	start := c.transfer.start.Load()
-	return start != nil && time.Since(*start) > maxBlockedTime
+func (c *Call) IsStalled() bool { return c.GetBlockedTime() > maxBlockedTime }
+
+// GetBlockedTime returns the age of the read or write that is in progress, or zero. Any goroutine may call it.
+func (c *Call) GetBlockedTime() time.Duration {
+	if start := c.transfer.start.Load(); start != nil {
+		return time.Since(*start)
+	}
+	return 0
 }
 
 // transferTimer holds the start time of the read or write that is in progress, or nil.
