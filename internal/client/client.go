@@ -59,6 +59,8 @@ type Request struct {
 	// ResumeOffset and ResumeTag continue an interrupted download. The session sets them.
 	ResumeOffset int
 	ResumeTag    string
+
+	queueTimeout time.Duration // see baseQueueTimeout; zero disables it
 }
 
 // Stream is data that each attempt computes while it sends it, so that it is never in memory at once.

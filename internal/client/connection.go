@@ -35,6 +35,9 @@ const (
 // link, is the likely cause.
 var errNoResponse = errors.New("no response")
 
+// errQueueTimeout marks a replica that has sent only interim responses for the request's queueTimeout.
+var errQueueTimeout = errors.New("queue timeout")
+
 // connection is one TLS connection.
 type connection struct {
 	client    *Client
@@ -126,6 +129,7 @@ func (c *connection) sendRequest(ctx context.Context, request *Request) (header 
 	if request.AwaitsSignal {
 		parts, withheld = parts[:2], parts[2:]
 	}
+	start, queueDeadline := time.Now(), time.Time{}
 	for stream, holdTime := request.Stream, time.Duration(0); ; {
 		size, err := c.writeParts(parts)
 		if err == nil && withheld == nil && stream != nil {
@@ -148,6 +152,13 @@ func (c *connection) sendRequest(ctx context.Context, request *Request) (header 
 		}
 		if header.StatusCode >= http.StatusOK {
 			return header, withheld == nil, nil
+		}
+		if header.StatusCode == http.StatusProcessing && request.queueTimeout > 0 {
+			if queueDeadline.IsZero() { // the time so far is what another replica would cost again
+				queueDeadline = time.Now().Add(request.queueTimeout + time.Since(start))
+			} else if time.Now().After(queueDeadline) {
+				return nil, false, fmt.Errorf("%w at %s after %v", errQueueTimeout, request.Address, time.Since(start).Round(time.Second))
+			}
 		}
 		parts, withheld = withheld, nil
 		holdTime = min(parseMilliseconds(header, protocol.WaitHeader), max(request.getIdleTime(), protocol.MaxWait), protocol.MaxIdleDelay)

@@ -36,13 +36,16 @@ const (
 	// A meter that has lost its connection during a proof or an upload does not wait for the end of the whole queue.
 	// It returns after about urgentReturnStep, and that much later after each further deferral.
 	urgentReturnStep = 2 * time.Second
+	// baseQueueTimeout is how long a replica may queue or defer a request, other than a held one, before the session
+	// tries another. It doubles with each such switch, so a request that is slow on every replica is still served.
+	baseQueueTimeout = 30 * time.Second
 )
 
 // ErrUnreachable is wrapped by the error of a request that has failed for ten minutes.
 var ErrUnreachable = errors.New("no replica is reachable")
 
-// Session sends requests to one replica group. It stays with one replica until that one fails. It is
-// not safe for concurrent use.
+// Session sends requests to one replica group. It stays with one replica until that one fails or is slow.
+// It is not safe for concurrent use.
 type Session struct {
 	// HasGroupMoved, unless nil, is called with the session's addresses every two minutes of an outage. If it returns
 	// true, the request fails with [ErrUnreachable] at once.
@@ -54,6 +57,7 @@ type Session struct {
 	isDescending bool // the order of failover, which is random so that a replica's meters split among the others
 	connection   *connection
 	timeoutCount int
+	slowCount    int           // queue timeouts within the current call of Retry or Send
 	sentSize     int           // over the closed connections
 	silentTime   time.Duration // likewise
 	returnTime   time.Time     // of the last successful response, if it had one
@@ -131,11 +135,12 @@ func (s *Session) WaitForReturnTime(ctx context.Context, onIdle func(context.Con
 type transientError struct {
 	cause          error
 	retryAfter     time.Duration
-	isDeferral     bool // retryAfter is a return time
-	isUrgent       bool // the replica deferred the connection, and could not know that it has state for the request
-	isAnswer       bool // the replica has shown that it serves, which a deferred connection does not
-	isCongestion   bool // a connection attempt was neither answered nor refused
-	isReplicaFault bool // as opposed to a fault of the link, after which the same replica can resume
+	queueTimeout   time.Duration // of a deferred request
+	isDeferral     bool          // retryAfter is a return time
+	isUrgent       bool          // the replica deferred the connection, and could not know that it has state for the request
+	isAnswer       bool          // the replica has shown that it serves, which a deferred connection does not
+	isCongestion   bool          // a connection attempt was neither answered nor refused
+	isReplicaFault bool          // as opposed to a fault of the link, after which the same replica can resume
 }
 
 func (e *transientError) Error() string { return e.cause.Error() }
@@ -153,10 +158,16 @@ func (s *Session) Try(ctx context.Context, request Request) (Response, error) {
 	request.Address, s.returnTime = s.addresses[s.index], time.Time{}
 	wasHeld := false
 	request.OnLongHold = func() { wasHeld = true }
+	if request.Wait == 0 && len(s.addresses) > 1 {
+		request.queueTimeout = baseQueueTimeout << min(s.slowCount, maxTimeoutDoublings)
+	}
 	response, err := s.client.options.Intercept(ctx, &request, s.send)
 	if err != nil {
 		s.Close()
-		if _, ok := errors.AsType[*transientError](err); !ok {
+		if errors.Is(err, errQueueTimeout) {
+			s.slowCount++
+			err = &transientError{cause: err, isReplicaFault: true, isAnswer: true}
+		} else if _, ok := errors.AsType[*transientError](err); !ok {
 			err = &transientError{cause: err, isReplicaFault: errors.Is(err, errNoResponse) && !wasHeld, isAnswer: wasHeld}
 		}
 		return response, err
@@ -178,7 +189,7 @@ func (s *Session) Try(ctx context.Context, request Request) (Response, error) {
 			s.DrawReplica()
 		}
 		err = &transientError{cause: err, retryAfter: min(response.ReturnDelay, maxDelay), isDeferral: true, isAnswer: !response.IsConnectionDeferred,
-			isUrgent: response.IsConnectionDeferred && request.IsPinned}
+			isUrgent: response.IsConnectionDeferred && request.IsPinned, queueTimeout: request.queueTimeout}
 	} else if !protocol.IsFinal(err) {
 		err = &transientError{cause: err, retryAfter: response.RetryAfter, isReplicaFault: code != protocol.Overloaded}
 	}
@@ -238,8 +249,8 @@ func computeCongestionDelay(count int, elapsed time.Duration) time.Duration {
 
 // Retry calls attempt until it succeeds, fails permanently or ctx is done. After a fault of the link
 // it returns to the same replica, which may hold part of an upload; otherwise it switches. A deferral is
-// no failure: the session returns to the same replica at the time that it was given. onIdle, unless nil, is
-// called during the delays, as [Request.OnIdle] is.
+// no failure: the session returns at the time that it was given, and to the same replica until its queue timeout.
+// onIdle, unless nil, is called during the delays, as [Request.OnIdle] is.
 func (s *Session) Retry(ctx context.Context, attempt func() error, onIdle func(context.Context)) error {
 	return s.retryWithin(ctx, maxOutage, attempt, onIdle)
 }
@@ -248,10 +259,12 @@ func (s *Session) retryWithin(ctx context.Context, outageLimit time.Duration, at
 	var (
 		outageStart                                  time.Time
 		failureCount, deferralCount, congestionCount int
-		moveCheckTime                                time.Time
+		moveCheckTime, deferralStart                 time.Time
 		previousErr                                  error
 	)
+	defer func() { s.slowCount = 0 }()
 	for {
+		index := s.index
 		err := attempt()
 		failure, ok := errors.AsType[*transientError](err)
 		// An attempt that the deadline of ctx has cut short says less than the one before it.
@@ -279,8 +292,17 @@ func (s *Session) retryWithin(ctx context.Context, outageLimit time.Duration, at
 		if failure.isDeferral {
 			failure.retryAfter = max(failure.retryAfter, min(time.Duration(deferralCount)*deferralStep, time.Second))
 			failureCount, deferralCount = 0, deferralCount+1
+			if deferralStart.IsZero() {
+				deferralStart = time.Now()
+			} else if s.index == index && failure.queueTimeout > 0 && time.Since(deferralStart)+failure.retryAfter > failure.queueTimeout {
+				s.slowCount++
+				s.SwitchReplica()
+			}
 		} else if failureCount++; failure.isReplicaFault || failureCount%3 == 0 {
 			s.SwitchReplica()
+		}
+		if s.index != index || !failure.isDeferral {
+			deferralStart = time.Time{}
 		}
 		if sleepErr := Sleep(ctx, s.client.options.Backoff(failureCount, time.Since(outageStart), failure.retryAfter), onIdle); sleepErr != nil {
 			return fmt.Errorf("%w; the last attempt failed: %s", sleepErr, err.Error())
