@@ -14,6 +14,7 @@ committed entries in the rejoin rule, and a conflict separates two histories jus
 `TestCopyOfAGroupIsRefusedOnOtherAddresses`. The schedules with foreign disks also use those of a copy.
 
 **Cost.** Every message grows by 20 bytes. Queries, reports, vote requests and snapshots grow by 24 bytes per origin, up to 12 KiB.
+A replica that falls idle writes one more batch, for its commit index.
 If a copy's disk, one that has continued the original and one that precedes both all reboot, they wait for an operator.
 
 ## Designs that were rejected
@@ -32,6 +33,6 @@ These were rejected on paper.
 The original may have stored no commit since the copy was taken, and then reboot with one of the copy's disks. Its disks then equal, byte for byte, those of
 a group that went on and of which a majority has rebooted onto old copies. No rule can tell the two apart. The newest disk holds confirmed commands in
 the second case, and replaces none that is known to be committed in the first, so it is accepted: `TestKnownIssueStoppedGroupAdoptsTheCommandsOfItsCopy`.
-A commit index is stored with the next batch, so this includes an original that lost power right after its only batch.
+A commit index is stored with the next batch or within a second. An original that loses power sooner after its only batch therefore loses that batch to the copy.
 
 A lineage is bounded. Logs cannot be compared if one has gained 512 origins, which takes about 100 elections, after the index at which the other ends.

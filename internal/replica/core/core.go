@@ -72,6 +72,8 @@ type Core struct {
 	lineage       Lineage    // ends at stableIndex
 	snapshot      Snapshot   // the newest one, without Data
 	pendingWrites []pendingWrite
+	// writtenCommitIndex is the HardState.CommitIndex of the last queued write.
+	writtenCommitIndex uint64
 
 	rejoin    rejoinState
 	history   historyState
@@ -99,7 +101,7 @@ func New(config Config, state DiskState) *Core {
 		requests:    requestState{proposals: map[uint64]*proposal{}},
 		followers:   followerState{lastHeardTicks: map[uint64]int64{}, lastAppends: map[uint64]appendID{}},
 	}
-	c.snapshot.Data = nil
+	c.snapshot.Data, c.writtenCommitIndex = nil, state.CommitIndex
 	for _, entry := range state.Entries {
 		if c.log.append(logEntry{Entry: entry}); entry.Index <= c.stableIndex {
 			c.lineage.addEntry(&entry)
@@ -129,6 +131,7 @@ func (c *Core) Tick() {
 	c.tickRequests()
 	c.tickReplacement()
 	c.compactLog()
+	c.storeCommitIndex()
 }
 
 // Step handles a message from another replica.

@@ -90,8 +90,18 @@ func (c *Core) queueWrite(write Write, onDurable func()) {
 	write.State, write.IsRecovered = c.hardState, c.isDiskComplete()
 	c.loss.hasLostState = c.loss.hasLostState && !write.IsRecovered
 	write.HasLostState = c.loss.hasLostState
+	c.writtenCommitIndex = write.State.CommitIndex
 	c.output.Writes = append(c.output.Writes, write)
 	c.pendingWrites = append(c.pendingWrites, pendingWrite{onDurable: onDurable, historyIDs: write.State.History.StoredIDs})
+}
+
+// storeCommitIndex periodically writes a commit index that no later batch has stored. After a reboot, only
+// committed entries distinguish this log from that of a copy of the group; see lineage.go.
+func (c *Core) storeCommitIndex() {
+	const intervalTicks = 20
+	if c.tickCount%intervalTicks == 0 && c.hardState.CommitIndex > c.writtenCommitIndex && len(c.pendingWrites) == 0 {
+		c.queueWrite(Write{}, nil)
+	}
 }
 
 // FinishWrites tells the Core that the oldest writeCount unfinished writes are durable.

@@ -91,6 +91,18 @@ func TestIdleGroupRefusesTheDiskOfACopy(t *testing.T) {
 	})
 }
 
+// No later batch of entries stores the commit index of the group's only command.
+func TestDiskOfACopyDoesNotReplaceASingleCommand(t *testing.T) {
+	runScenario(t, 3, func(w *world, leader *machine, _ []*machine) {
+		disks := w.runCopy(func(clone *world) { clone.commitCommands(1) })
+		leader.requireCommit(time.Second)
+		w.runFor(1200 * time.Millisecond)
+		w.rebootWithFirstDisk(disks[1])
+		w.machines[0].runUntilStopped()
+		w.eraseForeignDisks()
+	})
+}
+
 // The log of member 2 is a prefix of both others.
 func TestLaggingMemberDoesNotChooseBetweenAGroupAndItsCopy(t *testing.T) {
 	runScenario(t, 3, func(w *world, _ *machine, _ []*machine) {
