@@ -35,6 +35,4 @@ publications during any shard's outage. Every copy that knows a shard knows `sha
 
 ## What remains
 
-If no surviving server knows that a task was published, its file is accepted again, as it is by a rebuilt cluster. A task has no
-signing time, so the servers cannot tell it from one that was signed after the loss. The message tells the operator to sign a new
-task. `TestKnownIssueForgottenTaskFileReusesItsVersions` shows the case.
+A task that no surviving server knows is [a bug of its own](forgotten-task-reused-versions.md).

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"blindcohort/internal/identity"
 	"blindcohort/internal/policy"
@@ -114,6 +115,7 @@ func (r *Registry) StartTask(p policy.Policy, change BudgetChange, leaseChange L
 		}
 	}
 	p.Seed, p.ReceiptKey, p.MinRevocationSequence = policy.NewSeed(), r.authority.ReceiptKey(), state.revocations.Sequence
+	p.SigningUnixNano = time.Now().UnixNano()
 	state.lease.ExpiryUnix = ComputeExpiry(DefaultLeaseDays).Unix()
 	lease, err := leaseChange.applyTo(state.lease)
 	if err != nil {

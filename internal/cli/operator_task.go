@@ -54,8 +54,10 @@ if that would refuse the task.`,
 		if err != nil {
 			return err
 		}
-		err = session.CallCoordinator(ctx, func(coordinator control.Group) error { return coordinator.ChangeTask(ctx, change) })
-		if err == nil {
+		if err = session.ChangeTask(ctx, change); err == nil {
+			if err := session.RecordPublication(task); err != nil {
+				command.PrintErrf("Warning: nothing will keep a rebuilt cluster from reusing this task's bundle versions: %v.\n", err)
+			}
 			printLeaseWarnings(command.ErrOrStderr(), task)
 		} else if task.Keyring.Sequence > 0 {
 			return fmt.Errorf("%w; keyring %d was already sent to the replicas, and stays in effect", err, task.Keyring.Sequence)

@@ -109,6 +109,7 @@ func (c *Cluster) SignTask(sequence uint32) *policy.Task {
 	}
 	planned, err := policy.Plan(request)
 	c.Check(err)
+	planned.SigningUnixNano = time.Now().UnixNano()
 	task, err := c.Authority.SignPolicy(planned, c.Layout.ListPublicAddresses()...)
 	c.Check(err)
 	return task

@@ -3,6 +3,7 @@ package e2e_test
 import (
 	"log/slog"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -19,7 +20,7 @@ func TestLossOfBothMajoritiesNeedsANewTask(t *testing.T) {
 	for name, isShardBootstrapped := range map[string]bool{"one shard replica survives": false, "the shard is bootstrapped again": true} {
 		t.Run(name, func(t *testing.T) {
 			s := newOperatorShell(t, clustertest.Options{})
-			ctx := s.NewContext()
+			ctx, earlierTask := s.NewContext(), s.SignTask(2)
 			for _, member := range s.Layout.ListServers() {
 				s.StopServer(member)
 			}
@@ -43,6 +44,7 @@ func TestLossOfBothMajoritiesNeedsANewTask(t *testing.T) {
 			}
 			s.expectSuccess("status", "sign a later task than 1")
 			s.expectFailure("operator task "+s.writeFile(wire.Marshal(s.Task)), "sign a later task than 1")
+			s.expectFailure("operator task "+s.writeFile(wire.Marshal(earlierTask)), "sign a later task than 2")
 			s.expectSuccess("operator task " + s.writeFile(wire.Marshal(s.SignTask(2))))
 			s.expectSuccess("operator resume --rounds 1")
 			_, err = s.WaitForStatus(ctx, func(status *control.Status) bool {
@@ -51,4 +53,38 @@ func TestLossOfBothMajoritiesNeedsANewTask(t *testing.T) {
 			s.Check(err)
 		})
 	}
+}
+
+// rebuildAfterSecondTask publishes task 2, bootstraps every server again, and returns the path of that task's file.
+func rebuildAfterSecondTask(s operatorShell) (taskPath string) {
+	taskPath = s.writeFile(wire.Marshal(s.SignTask(2)))
+	s.expectSuccess("operator task " + taskPath)
+	s.waitForRound(s.NewContext(), protocol.NewRoundID(2, 1))
+	s.expectSuccess("operator task " + taskPath)
+	for _, member := range s.Layout.ListServers() {
+		s.StopServer(member)
+	}
+	for _, member := range s.Layout.ListServers() {
+		s.Check(os.RemoveAll(member.DataDirectory))
+		s.Check(os.RemoveAll(member.WitnessDirectory))
+		s.Check(server.Bootstrap(member.Config, server.NewEnvironment(slog.New(slog.DiscardHandler))))
+		s.StartServer(member)
+	}
+	s.expectSuccess("operator add-shard")
+	return taskPath
+}
+
+func TestRebuiltClusterNeedsANewTask(t *testing.T) {
+	s := newOperatorShell(t, clustertest.Options{})
+	s.expectFailure("operator task "+rebuildAfterSecondTask(s), "task 2 was published before")
+	s.expectSuccess("operator task " + s.writeFile(wire.Marshal(s.SignTask(3))))
+}
+
+// Neither a server nor the operator has a trace of the task, as in a first deployment.
+func TestKnownIssueForgottenTaskFileReusesItsVersions(t *testing.T) {
+	s := newOperatorShell(t, clustertest.Options{})
+	taskPath := rebuildAfterSecondTask(s)
+	s.Check(os.RemoveAll(filepath.Join(s.Layout.Directory, "published-tasks")))
+	s.expectSuccess("operator task " + taskPath)
+	s.waitForRound(s.NewContext(), protocol.NewRoundID(2, 1))
 }

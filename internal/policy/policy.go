@@ -24,6 +24,9 @@ type Policy struct {
 	IsVersion3 bool `json:"is_version_3,omitzero"`
 	// Sequence rises with every policy that the authority signs.
 	Sequence uint32 `json:"sequence,omitzero"`
+	// SigningUnixNano is the authority's time when it first signed the policy. A coordinator that has lost state since then may
+	// have published the policy and forgotten it. It is absent before version 4.
+	SigningUnixNano int64 `json:"signing_unix_nano,omitzero"`
 	// BudgetEpoch names the privacy budget. A meter keeps the rho that it spent per epoch, so only
 	// a higher epoch resets a budget.
 	BudgetEpoch uint32 `json:"budget_epoch,omitzero"`
@@ -92,6 +95,9 @@ func (p *Policy) Code(c *wire.Codec) {
 		wire.Uint64(c, &p.ShareLifetime)
 	} else if c.IsDecoding() {
 		p.ShareLifetime = DefaultShareLifetime
+	}
+	if version >= 4 {
+		wire.Uint64(c, &p.SigningUnixNano)
 	}
 }
 

@@ -88,6 +88,7 @@ function definePolicy(version: number) {
     isVersion3: defineAbsent(version === 3),
     ...policyFields,
     shareLifetime: version >= 3 ? i64 : defineAbsent(DEFAULT_SHARE_LIFETIME_NS),
+    signingUnixNano: version >= 4 ? i64 : defineAbsent(0n),
   });
 }
 export type Policy = Decoded<ReturnType<typeof definePolicy>>;

@@ -36,10 +36,10 @@ func (f *fixture) generateMessages(t *testing.T) object {
 	version1Credential.IsVersion1 = true
 	version1Credential.Signature = f.authority.Sign(version1Credential.Digest())
 	version2Task := *f.round.Task
-	version2Task.Policy.IsVersion2, version2Task.PilotMeters = true, nil
+	version2Task.Policy.IsVersion2, version2Task.Policy.SigningUnixNano, version2Task.PilotMeters = true, 0, nil
 	version2Task.Sign(f.authority)
 	version3Task := *f.round.Task
-	version3Task.Policy.IsVersion3 = true
+	version3Task.Policy.IsVersion3, version3Task.Policy.SigningUnixNano = true, 0
 	version3Task.Sign(f.authority)
 	var cases []object
 	for _, c := range []struct {

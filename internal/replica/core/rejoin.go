@@ -77,7 +77,6 @@ type rejoinState struct {
 	membership      Membership // the newest one reported
 	fencedCount     int        // the length of the durable HardState.FencedIDs
 
-	hasRebooted bool // see [Status]
 	hasPosition bool
 	position    Position // the recovery position
 	isRecovered bool     // an entry at or after position is committed and durable here
@@ -86,7 +85,6 @@ type rejoinState struct {
 
 func (c *Core) startRejoin(isWitnessed bool) {
 	if !isWitnessed {
-		c.rejoin.hasRebooted = true
 		c.startQueryPass()
 		return
 	}

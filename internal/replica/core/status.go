@@ -22,7 +22,7 @@ type Status struct {
 	Reason string
 	// AwaitedIDs are the members whose answers the rejoin rule needs before this replica can start.
 	AwaitedIDs []uint64
-	// HasRebooted is true if the replica has started without a witness of its disk, as it does after a reboot.
+	// HasRebooted is true from a start without a witness, as after a reboot, until Node.AcknowledgeReboot. A Core leaves it false.
 	HasRebooted bool
 	// LogBytes is the size of the log on disk. A Core leaves it 0.
 	LogBytes int64
@@ -42,7 +42,7 @@ func (c *Core) GetStatus() Status {
 	}
 	return Status{
 		ID: c.config.ID, LeaderID: c.leaderID, Term: c.hardState.Term,
-		AppliedIndex: c.applier.applied.Index, CommitIndex: c.hardState.CommitIndex, HasRebooted: c.rejoin.hasRebooted,
+		AppliedIndex: c.applier.applied.Index, CommitIndex: c.hardState.CommitIndex,
 		Serving: reason == "", IsLeader: c.role == raft.StateLeader, Reason: reason, AwaitedIDs: awaitedIDs,
 		Members: membership.Members, JoiningID: membership.JoiningID, LeavingID: membership.LeavingID,
 	}

@@ -80,7 +80,7 @@ func (o *openRound) Apply(s *State, _ []byte) error {
 func (s *State) findObstacle() string {
 	switch {
 	case !s.mayPublishTask(s.getNewestTask()):
-		return "a new task: " + formatLostVersionsRemedy(s.minTaskSequence)
+		return "a new task: " + s.formatLostVersionsRemedy(s.getNewestTask())
 	case s.pending.task != nil || s.pending.hasWeather && s.task != nil:
 		return "the operator's changes to be published"
 	case s.task == nil:

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"blindcohort/internal/control"
 	"blindcohort/internal/policy"
@@ -264,18 +265,21 @@ func (r *recordCoordinatorLoss) endForgottenRound(s *State) {
 type recordLossOfVersions struct {
 	recordCoordinatorLoss
 	MinTaskSequence uint32 // 0 if MinVersion is above every forgotten version
+	// UnixNano is the leader's time. A later task that was signed before it may have been published and forgotten.
+	UnixNano int64
 }
 
 func (r *recordLossOfVersions) Code(c *wire.Codec) {
 	r.recordCoordinatorLoss.Code(c)
 	wire.Uint32(c, &r.MinTaskSequence)
+	wire.Uint64(c, &r.UnixNano)
 }
 
 func (r *recordLossOfVersions) Apply(s *State, _ []byte) error {
 	if err := r.recordCoordinatorLoss.Apply(s, nil); err != nil {
 		return err
 	}
-	s.minTaskSequence = max(s.minTaskSequence, r.MinTaskSequence)
+	s.minTaskSequence, s.lossUnixNano = max(s.minTaskSequence, r.MinTaskSequence), max(s.lossUnixNano, r.UnixNano)
 	if r.MinTaskSequence > 0 {
 		s.recordUnknownSpending()
 	}
@@ -290,11 +294,23 @@ func getTaskSequence(task *policy.Task) uint32 {
 	return task.Policy.Sequence
 }
 
+// mayPublishTask reports whether task can have no bundle version that the coordinator has used and forgotten.
 func (s *State) mayPublishTask(task *policy.Task) bool {
-	return getTaskSequence(task) >= s.minTaskSequence
+	return getTaskSequence(task) >= s.minTaskSequence && !s.mayHaveForgottenTask(task)
 }
 
-func formatLostVersionsRemedy(minTaskSequence uint32) string {
-	return fmt.Sprintf("the coordinator cannot tell which bundle versions it has used, so do not publish an existing task file; "+
-		"sign a later task than %d now: %s", minTaskSequence-1, control.FormatNewTaskRemedy(nil))
+func (s *State) mayHaveForgottenTask(task *policy.Task) bool {
+	return getTaskSequence(task) > getTaskSequence(s.task) && task.Policy.SigningUnixNano < s.lossUnixNano
+}
+
+// formatLostVersionsRemedy explains why task may not be published.
+func (s *State) formatLostVersionsRemedy(task *policy.Task) string {
+	var times string
+	if s.mayHaveForgottenTask(task) {
+		formatTime := func(unixNano int64) string { return time.Unix(0, unixNano).UTC().Format(time.RFC3339) }
+		times = fmt.Sprintf(" (it recorded a loss at %s, and the authority's clock read %s when it signed task %d)",
+			formatTime(s.lossUnixNano), formatTime(task.Policy.SigningUnixNano), task.Policy.Sequence)
+	}
+	return fmt.Sprintf("the coordinator cannot tell which bundle versions it has used%s, so do not publish an existing task file; "+
+		"sign a later task than %d now: %s", times, max(s.minTaskSequence, getTaskSequence(task)+1)-1, control.FormatNewTaskRemedy(nil))
 }

@@ -170,6 +170,7 @@ func (d *driver) recordOwnLoss(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	loss.UnixNano = time.Now().UnixNano()
 	return errors.Join(errLossRecorded, d.commitLoss(ctx, loss))
 }
 
@@ -187,7 +188,7 @@ func (s *State) newOwnLoss(comparisons []*control.Comparison) (*recordLossOfVers
 	}
 	if len(reasons) == 0 {
 		if !s.mayPublishTask(s.task) {
-			return nil, errors.New(formatLostVersionsRemedy(s.minTaskSequence))
+			return nil, errors.New(s.formatLostVersionsRemedy(s.task))
 		}
 		return nil, errors.New("the shards no longer show a loss")
 	}

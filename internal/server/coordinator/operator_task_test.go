@@ -3,6 +3,7 @@ package coordinator
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"blindcohort/internal/control"
 	"blindcohort/internal/learning/optimizer"
@@ -16,6 +17,7 @@ import (
 func (f *operatorFixture) signTask(sequence uint32) policy.Task {
 	terms := protocoltest.NewTask(sequence).Policy
 	terms.Seed, terms.ReceiptKey = policy.NewSeed(), f.authority.ReceiptKey()
+	terms.SigningUnixNano = time.Now().UnixNano()
 	task, err := f.authority.SignPolicy(terms)
 	requireNoError(err)
 	return *task

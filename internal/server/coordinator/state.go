@@ -59,6 +59,7 @@ type State struct {
 	hasVersion4Rules bool          // see [adoptVersion4Rules]
 	ancestors        []wire.Digest // of the models; see [control.Backup]
 	minTaskSequence  uint32        // see [recordLossOfVersions]
+	lossUnixNano     int64         // likewise
 	publication      control.Publication
 }
 
@@ -134,6 +135,7 @@ func (s *State) Code(c *wire.Codec) {
 	c.Bool(&s.round.hasUsedAllowance)
 	s.spending.Code(c)
 	s.publication.Code(c)
+	wire.Uint64(c, &s.lossUnixNano)
 }
 
 // codeVersion3 codes the fields of snapshot format version 3, with which version 4 starts.

@@ -14,6 +14,7 @@ func (f *operatorFixture) recordOwnLoss(comparisons ...*control.Comparison) {
 	requireNoError(f.applyCommand(&noteOwnLoss{replica.StateLoss{MemberIDs: []uint64{2, 3}, Incarnations: []uint64{22, 23}}}))
 	loss, err := f.service.getState().newOwnLoss(comparisons)
 	requireNoError(err)
+	loss.UnixNano = time.Now().UnixNano()
 	requireNoError(f.applyCommand(loss))
 	requireNoError(f.service.machine.Restore(f.service.machine.Snapshot()))
 }
@@ -78,18 +79,17 @@ func TestCoordinatorStaysWithinOneVersionOfTheShard(t *testing.T) {
 	f.expectServedVersion(trained.Version + 1)
 }
 
-// No server remembers task 2, and a task has no signing time, so its file cannot be told from a new one.
-func TestKnownIssueForgottenTaskFileReusesItsVersions(t *testing.T) {
-	f, _ := newTrainedFixture(t)
-	survivingCopy, change := f.service.machine.Snapshot(), control.TaskChange{Task: f.signTask(2)}
-	f.trainModels(2)
-	forgotten := f.publishChanges(change)
-	requireNoError(f.service.machine.Restore(survivingCopy))
-	f.recordOwnLoss(&control.Comparison{Round: protocol.NewRoundID(1, 2), Losses: []replica.StateLoss{testLoss}})
-	if err := f.queueChange(change); err != nil {
-		t.Fatalf("the known issue is fixed: %v", err)
-	}
-	if repeated := f.publishChanges(); repeated.Version != forgotten.Version || repeated.DescendsFrom(forgotten) {
-		t.Errorf("the known issue is fixed: version %v follows the forgotten %v", repeated.Version, forgotten.Version)
+// No server remembers task 2. An intact shard lacks it if it was down while the coordinator served version 2.1.
+func TestTaskSignedBeforeALossIsRefused(t *testing.T) {
+	for _, shardLosses := range [][]replica.StateLoss{{testLoss}, nil} {
+		f, _ := newTrainedFixture(t)
+		survivingCopy, change := f.service.machine.Snapshot(), control.TaskChange{Task: f.signTask(2)}
+		f.trainModels(2)
+		f.publishChanges(change)
+		requireNoError(f.service.machine.Restore(survivingCopy))
+		f.recordOwnLoss(&control.Comparison{Round: protocol.NewRoundID(1, 2), Losses: shardLosses})
+		expectConflict(t, f.queueChange(change), "sign a later task than 2")
+		f.publishChanges(control.TaskChange{Task: f.signTask(3)})
+		f.expectServedVersion(protocol.NewRoundID(3, 1))
 	}
 }
