@@ -112,6 +112,7 @@ func (s *Service) serveTotals(_ context.Context, call *httpapi.Call, state *Stat
 	if round := call.GetRound(); len(state.history) == 0 || state.history[len(state.history)-1].Round != round {
 		return errors.Join(call.Err(), protocol.Errorf(protocol.NotFound, "round %v is not the last finished round", round))
 	}
+	state.requireIntact()
 	return call.WriteMessage(&state.totals)
 }
 
@@ -119,6 +120,7 @@ func (s *Service) serveBackup(_ context.Context, call *httpapi.Call, state *Stat
 	if state.task == nil {
 		return protocol.Errorf(protocol.NotFound, "there are no models, because there is no task")
 	}
+	state.requireIntact()
 	return call.WriteMessage(state.newBackup())
 }
 

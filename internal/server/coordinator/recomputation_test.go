@@ -119,6 +119,7 @@ func TestFaultInTheStateReachesNoSnapshotAndNoLaterDigest(t *testing.T) {
 		f, _ := newTrainedFixture(t)
 		corruptState(f.service.getState())
 		expectCorruptionPanic(t, name+" in a snapshot", func() { f.service.machine.Snapshot() })
+		expectCorruptionPanic(t, name+" in a backup", func() { _ = f.service.serveBackup(t.Context(), nil, f.service.getState()) })
 		expectCorruptionPanic(t, name+" at the next round", func() { f.openRound() })
 	}
 }
