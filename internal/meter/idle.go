@@ -27,8 +27,8 @@ const (
 
 // backoffState describes a series of failures. The zero value means that there is none.
 type backoffState struct {
-	start time.Time // of the first pause
-	end   time.Time // of the last
+	duration time.Duration // of all pauses; between them the meter may have worked
+	end      time.Time     // of the last pause
 }
 
 // refusedTask is a task that the authority signed, and that the meter may never accept.
@@ -114,8 +114,8 @@ func (l idleLock) yieldToHandler(context.Context) {
 // month besides its models. Secrets still expire meanwhile, and [Config.OnIdle] is called.
 func (m *Meter) BackOff(ctx context.Context, cause error) error {
 	defer m.shard.Close()
-	if m.backoff.start.IsZero() || time.Since(m.backoff.end) > maxBackoffGap || errors.Is(cause, client.ErrUnreachable) {
-		m.backoff.start = time.Now() // the session has its own backoff for an outage
+	if time.Since(m.backoff.end) > maxBackoffGap || errors.Is(cause, client.ErrUnreachable) {
+		m.backoff.duration = 0 // the session has its own backoff for an outage
 	}
 	awaitsTask, maxDelay, waitForChange := m.refusedTask.err != nil && errors.Is(cause, m.refusedTask.err), protocol.MaxIdleDelay, m.waitForReissuedTask
 	if awaitsTask {
@@ -124,9 +124,9 @@ func (m *Meter) BackOff(ctx context.Context, cause error) error {
 	if m.refusedTask.needsNextTask {
 		waitForChange = m.waitForNextTask
 	}
-	delay := min(max(time.Since(m.backoff.start), minBackoffDelay), maxDelay)
+	delay := min(max(m.backoff.duration, minBackoffDelay), maxDelay)
 	end := time.Now().Add(delay - rand.N(delay/8))
-	defer func() { m.backoff.end = time.Now() }()
+	defer func(start time.Time) { m.backoff = backoffState{m.backoff.duration + time.Since(start), time.Now()} }(time.Now())
 	return m.keyHolder.LimitLifetime(ctx, func(ctx context.Context) error {
 		return m.limitWitnessAge(ctx, func(ctx context.Context) error {
 			if awaitsTask && delay > protocol.MaxWait && waitForChange(ctx, end) == nil {

@@ -260,11 +260,11 @@ export class Meter {
 
   /** Step 8. Returns the path of the receipt file, or null if no receipt will come. */
   private async deliverUpload(): Promise<string | null> {
-    const uploader = new Uploader(this.api, this.storage, this.identity, this.options.log);
+    const uploader = new Uploader(this.api, this.storage, this.identity, this.options.log, (announcement) =>
+      this.fetchLeaseTask(announcement),
+    );
     try {
-      return this.storage.saveReceipt(
-        await uploader.deliverUpload((announcement) => this.fetchLeaseTask(announcement)),
-      );
+      return this.storage.saveReceipt(await uploader.deliverUpload());
     } catch (error) {
       if (this.storage.state.pendingUpload !== null) throw error;
       this.handleExclusion(error);

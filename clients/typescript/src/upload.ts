@@ -1,6 +1,7 @@
 // Delivery of the saved upload with its proof (docs/wire/http.md, "Uploads").
 import type { Api } from "./api.js";
 import { checkReceipt } from "./checks.js";
+import { computePartition } from "./sortition.js";
 import { decodeMessage } from "./encoding.js";
 import { checkCondition, checkRange } from "./errors.js";
 import { signCommitment, signPolynomialHash, signProjections, type Identity } from "./identity.js";
@@ -57,29 +58,35 @@ export class Uploader {
     private readonly storage: Storage,
     private readonly identity: Identity,
     private readonly log: (message: string) => void,
+    private readonly fetchLeaseTask: (announcement: Announcement) => Promise<Task | null>,
   ) {}
 
   /**
    * Returns the verified receipt. If no receipt will come, it removes the upload from the
    * state and throws a FinalStatusError. After any other error the upload is still pending.
    */
-  async deliverUpload(
-    fetchLeaseTask: (announcement: Announcement) => Promise<Task | null>,
-  ): Promise<Receipt> {
-    const { round, shardIndex } = this.upload;
+  async deliverUpload(): Promise<Receipt> {
     const { task } = this.storage.state;
     // An upload of an earlier release only recovers its receipt.
     if (task !== null && getPolicyVersion(task.policy) < POLICY_VERSION) this.stopProving();
     const timer = this.scheduleWitnessErasure();
     try {
-      const announcement = await this.api.waitForCursor({ round, phase: Phase.upload });
-      this.leaseTask = await fetchLeaseTask(announcement);
-      this.api.selectShard(announcement, shardIndex, this.leaseTask);
+      await this.refreshLease();
       const receipt = await this.requestOutcome((send) => this.sendUpload(send));
       return receipt ?? (await this.recoverReceipt());
     } finally {
       clearTimeout(timer);
     }
+  }
+
+  /** Fetches the newest task, and selects the upload's shard. Only a loss of state removes a shard. */
+  private async refreshLease(): Promise<void> {
+    const { round, record, shardIndex } = this.upload;
+    const announcement = await this.api.waitForCursor({ round, phase: Phase.upload });
+    this.leaseTask = await this.fetchLeaseTask(announcement);
+    const shardCount = announcement.directory.shards.length;
+    const index = shardIndex < shardCount ? shardIndex : computePartition(record.meterId, shardCount);
+    this.api.selectShard(announcement, index, this.leaseTask);
   }
 
   private get upload(): PendingUpload {
@@ -221,13 +228,14 @@ export class Uploader {
     return this.verifyStatus(await send({ method: "POST", path, body: UploadRecord.encode(record) }));
   }
 
-  private verifyStatus(response: Buffer): UploadStatus {
+  private async verifyStatus(response: Buffer): Promise<UploadStatus> {
     const { round, record, receiptKey } = this.upload;
     const status = decodeMessage(UploadStatus, response);
     if (status.receipt === null) return status;
     try {
       checkReceipt(status.receipt, { ...record, round }, receiptKey);
     } catch (error) {
+      await this.refreshLease();
       if (this.leaseTask === null) throw error;
       checkReceipt(status.receipt, { ...record, round }, this.leaseTask.policy.receiptKey);
     }

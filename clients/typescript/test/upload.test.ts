@@ -3,15 +3,24 @@ import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { test, type TestContext } from "node:test";
-import { computeHash, computeSha256 } from "../src/digests.js";
+import { computeHash, computeSha256, hashTask } from "../src/digests.js";
 import { decodeMessage } from "../src/encoding.js";
-import { Admission, Commitment, Receipt, UploadRecord, UploadStatus } from "../src/messages.js";
+import {
+  Admission,
+  Announcement,
+  Commitment,
+  Phase,
+  Receipt,
+  UploadRecord,
+  UploadStatus,
+} from "../src/messages.js";
 import { createStatement } from "../src/proof/statement.js";
 import { computeWitness } from "../src/proof/witness.js";
 import { Storage } from "../src/storage.js";
 import { classifyStatus, RetryableError, type Request } from "../src/transport.js";
 import { crash, createStateDirectory, runMeter, shard } from "./scripted-round.js";
 import {
+  authorityKey,
   computeRoundedInputs,
   decodeHex,
   deriveFromVector,
@@ -266,4 +275,37 @@ test("a long series of broken transfers stays within one attempt", async (t) => 
     ["polynomial-hashes", 0, encodeAdmission()],
     ["ciphertexts", 0, receiptStatus],
   ]);
+});
+
+test("an upload whose shard is no longer in the directory ends at another shard", async (t) => {
+  const directory = saveUpload(t);
+  const storage = Storage.open(directory);
+  assert.ok(storage.state.pendingUpload !== null);
+  storage.saveState({ pendingUpload: { ...storage.state.pendingUpload, shardIndex: 1 } });
+  await runScript(directory, [["records", 0, createFailure(404)]], /waiting for the next round/);
+});
+
+test("a receipt is accepted under the key of a task that is published during the upload", async (t) => {
+  const directory = saveUpload(t);
+  const [storage, receiptKey] = [Storage.open(directory), authorityKey];
+  assert.ok(storage.state.pendingUpload !== null);
+  const earlier = { ...task, policy: { ...task.policy, sequence: task.policy.sequence - 1, receiptKey } };
+  storage.saveState({ task: earlier, pendingUpload: { ...storage.state.pendingUpload, receiptKey } });
+  let recordCount = 0;
+  const { receiptPath } = await runMeter(directory, ({ path }) => {
+    if (path.endsWith("/records")) {
+      assert.ok(recordCount++ < 3, "the meter still refuses the receipt");
+      return receiptStatus;
+    }
+    if (recordCount > 0 || !path.startsWith("/announcement/")) return null;
+    return Announcement.encode({
+      round,
+      phase: Phase.upload,
+      taskDigest: hashTask(earlier),
+      directory: { coordinator: shard, shards: [shard] },
+      rangeCount: 0,
+      uploadTime: 0n,
+    });
+  });
+  assert.equal(readFileSync(receiptPath, "hex"), roundVectors.receiptFile);
 });
