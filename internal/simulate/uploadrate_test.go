@@ -15,12 +15,12 @@ import (
 )
 
 // checkUploadRate checks that the round in the directory "history" stayed within maxRate uploads per second.
-// Uploads bunch after a stall of the machine, so the rate counts from their release: a stall can only lower that one.
 func (s shell) checkUploadRate(driverOutput string, maxRate float64) {
 	var (
-		releaseSeconds float64
-		heldCount      int
-		openTime       time.Time
+		releaseSeconds  float64
+		heldCount       int
+		openTime        time.Time
+		encryptionTimes []time.Time
 	)
 	_, err := fmt.Sscanf(regexp.MustCompile(`[0-9.]+ s: releasing \d+`).FindString(driverOutput), "%f s: releasing %d", &releaseSeconds, &heldCount)
 	s.checkError(err)
@@ -33,6 +33,8 @@ func (s shell) checkUploadRate(driverOutput string, maxRate float64) {
 			switch exchange := record.Exchange; {
 			case record.Result != nil:
 				openTime = record.Result.OpenTime
+			case record.Contribution != nil:
+				encryptionTimes = append(encryptionTimes, record.Time)
 			case exchange == nil:
 			case exchange.Route == protocol.RouteRecord && startTimes[record.MeterID].IsZero():
 				startTimes[record.MeterID] = exchange.StartTime
@@ -47,6 +49,16 @@ func (s shell) checkUploadRate(driverOutput string, maxRate float64) {
 	if len(starts) < round.ReceiptCount || len(receipts) < round.ReceiptCount*9/10 {
 		s.Fatalf("the history has %d uploads and %d receipts, and the report has %d receipts", len(starts), len(receipts), round.ReceiptCount)
 	}
+	// The release follows the last held upload by 3 s. Its time is rounded, and the driver may lag behind by a few meters.
+	slices.SortFunc(encryptionTimes, time.Time.Compare)
+	readyCount, _ := slices.BinarySearchFunc(encryptionTimes, openTime.Add(time.Duration((releaseSeconds-2.9)*float64(time.Second))), time.Time.Compare)
+	if heldCount == 0 || heldCount > readyCount || heldCount < readyCount*9/10 {
+		s.Fatalf("the driver held %d uploads, and %d meters had encrypted 3 s before the release", heldCount, readyCount)
+	}
+	// Unlike the receipts, the starts do not bunch after a stall of the servers.
+	if rate := computeCentralRate(starts, 10); heldCount == len(starts) && rate > maxRate {
+		s.Errorf("the uploads started at %.0f per second, expected at most %.0f", rate, maxRate)
+	}
 	// The start times are random, so small counts have no bound. The rate does not apply to meters that were not held.
 	for count := 200; count <= heldCount; count++ {
 		if seconds := starts[len(starts)-heldCount+count-1].Sub(openTime).Seconds() - releaseSeconds; float64(count) > maxRate*seconds {
@@ -54,11 +66,13 @@ func (s shell) checkUploadRate(driverOutput string, maxRate float64) {
 		}
 	}
 	// The report leaves out 10% at each end. A stall can separate neighbouring receipts, so the bounds leave out 5 and 15%.
-	computeRate := func(percent int) float64 {
-		return 0.8 * float64(len(receipts)) / receipts[len(receipts)*(100-percent)/100].Sub(receipts[len(receipts)*percent/100]).Seconds()
+	if rate := round.ReceiptsPerSecond; rate < computeCentralRate(receipts, 5) || rate > computeCentralRate(receipts, 15) {
+		s.Errorf("receipts_per_s is %.0f, expected %.0f to %.0f by the history", rate, computeCentralRate(receipts, 5), computeCentralRate(receipts, 15))
 	}
-	if rate := round.ReceiptsPerSecond; rate < computeRate(5) || rate > computeRate(15) {
-		s.Errorf("receipts_per_s is %.0f, expected %.0f to %.0f by the history", rate, computeRate(5), computeRate(15))
-	}
-	s.Logf("%d of %d uploads were held, and receipts_per_s is %.0f", heldCount, len(starts), round.ReceiptsPerSecond)
+	s.Logf("%d of %d uploads were held, they started at %.0f per second, and receipts_per_s is %.0f", heldCount, len(starts), computeCentralRate(starts, 10), round.ReceiptsPerSecond)
+}
+
+// computeCentralRate divides 80% of the count of the sorted times by their period without trimPercent at each end.
+func computeCentralRate(times []time.Time, trimPercent int) float64 {
+	return 0.8 * float64(len(times)) / times[len(times)*(100-trimPercent)/100].Sub(times[len(times)*trimPercent/100]).Seconds()
 }
