@@ -1,6 +1,7 @@
 package csvfile
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -9,7 +10,19 @@ import (
 	"unicode"
 )
 
-const daylightSavingNames = `daylight[ _-]?savings?|(\b|_)dst(\b|_)|summer[ _-]?time|sommerzeit|zomertijd`
+const (
+	daylightSavingName = `((british|european) )?(daylight[ -]?savings?|dst|summer[ -]?time|sommerzeit|zomertijd)( ?(time|is|enabled|active|adjusted|adjustments?|applied|observed))*`
+	// A statement fills a cell, a sentence or a pair of parentheses, which excludes names and addresses with the same words.
+	statementStart = `(?i)(?:^|[,;:.(]| - )\W*`
+	statementEnd   = ` *(?:$|[,;.()])`
+	timesSubject   = `(?:(?:all|the|dates|and|interval|reading) )*(?:times|timestamps?|(?:readings|intervals|data) (?:are|is|in))(?: (?:are|is|shown|given|recorded|reported|in|use))*[ ,:=]+`
+	allYearSuffix  = ` \(?(?:all year(?: round)?|year[ -]round)`
+)
+
+// standardOffsetMinutes holds the offsets that the abbreviation of a standard time can mean, the usual one first.
+var standardOffsetMinutes = map[string][]int{
+	"EST": {-300, 600}, "CST": {-360, -300, 480}, "MST": {-420}, "PST": {-480, 480}, "CET": {60}, "AWST": {480}, "ACST": {570}, "AEST": {600}, "NZST": {720},
+}
 
 var (
 	// titleZonePattern matches a title such as "Time zone: UTC" or "All times are in UTC".
@@ -18,12 +31,14 @@ var (
 	zoneNamePattern = regexp.MustCompile(`\b([A-Z][a-z]+(?:/[A-Z][\w+-]*)+)|` +
 		`(?i:(?:time[ _]?zone|zeitzone|tijdzone|tz|utc|gmt)(?:[ _]?offset)?[ :=]*([-+]\d{1,4}(?::\d\d)?)|([-+]\d\d:\d\d)|(?:\b|_)(?:utc|gmt)(?:\b|_))`)
 	// titleClockPattern matches a time of day with its own offset, if any.
-	titleClockPattern = regexp.MustCompile(`(?i)(^|[^-+\d])\d\d?:\d\d[\d:.]*( ?[ap]m)? ?\(?(utc|gmt|\w\w?st\b)?([-+][\d:]+)?`)
-	// standardTimePattern matches text that may say that the timestamps ignore daylight saving time, and
-	// localTimePattern the uses of the same words that cannot.
-	standardTimePattern = regexp.MustCompile(`(?i:` + daylightSavingNames + `|(standard|winter)[ _-]?time|(winter|normal)zeit|wintertijd)|\b(A[CE]|NZ|[CEMP])ST\b`)
-	localTimePattern    = regexp.MustCompile(`(?i)(^|[,;])\W*(` + daylightSavingNames + `)([ _]?(time|enabled|adjusted|applied|observed))*\W+(yes|true|on)\W*($|[,;])|` +
-		`(british|european) summer time|time[ -]of[ -](use|day)|\w+st ?/ ?\w+dt`)
+	titleClockPattern = regexp.MustCompile(`(?i)(^|[^-+\d])\d\d?:\d\d[\d:.]*( ?[ap]m)? ?\(?(utc|gmt)?([-+][\d:]+)?`)
+	// denialPattern matches a statement such as "DST,No", "Ignore DST,Yes" or "Not adjusted for daylight saving".
+	denialPattern = regexp.MustCompile(statementStart + `((adjust(ed)? for |observes? |uses? )?` + daylightSavingName + `\W+(no|none|false|off|disabled|nein|nee|not (applied|observed|used))` + statementEnd +
+		`|ignore ` + daylightSavingName + `\W+(yes|true)|([a-z]+ )*(no|without|(not|never|no) (adjusted|adjustments?|corrected) for|not (observe|use|include)) ` + daylightSavingName + `(\W+(yes|true)|\W*$| *[;.()]))`)
+	// standardTimePattern matches a statement such as "Times in EST", and captures the zone's abbreviation or name, if any.
+	// "Time zone: Eastern Standard Time" and "Time zone: CET" do not match, because Windows and IANA give those names to zones with daylight saving time.
+	standardTimePattern = regexp.MustCompile(statementStart + `(?:(?:` + timesSubject + `|time ?zone\W+)(?:((?:a[cew]|nz|[cemp])st)|(cet)` + allYearSuffix + `)|` +
+		timesSubject + `((?:australian )?(?:eastern|central|western|mountain|pacific|new zealand) standard time)|(?:` + timesSubject + `(?:local )?|local )(?:standard|winter) time)(?:` + allYearSuffix + `)?` + statementEnd)
 	// variablePattern matches what differs between the titles of a file's sections: dates, times, totals and page numbers.
 	variablePattern = regexp.MustCompile(`(?i)\b\d{4}([-/.]\d\d?){2}|\b(\d\d?[-/.]){2}\d{2,4}\b|\b20\d\d-\d\d\b|\d\d?:\d\d(:\d\d)?|\b(page|day|week|rows|records|total[\pL ]*)\W*\d[\d.,]*|` +
 		`(\b\d\d?\w{0,2}[ .-]+)?\b(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(tember)?|oct(ober)?|(nov|dec)(ember)?)\b(\W+\d\d?(st|nd|rd|th)?\b)?(\W+20\d\d\b)?|` +
@@ -44,16 +59,16 @@ type TitleZone struct {
 }
 
 // ListTitleZones returns the zones in the titles that are not skipped, except the offset of a time of day, as in "Created 10:00 UTC".
-// A title that may deny daylight saving time names the standard time of homeZone, if that is not nil, and reduces each region to its own.
+// If homeZone is not nil, a title that states standard time or denies daylight saving time is a zone too, and reduces each region to its standard time.
 func (r *Rows) ListTitleZones(homeZone *time.Location, isSkipped func(title []string) bool) []TitleZone {
 	var standardZones, zones []TitleZone
 	for index, title := range r.Titles {
 		if isSkipped(title) {
 			continue
 		}
-		text := localTimePattern.ReplaceAllString(titleClockPattern.ReplaceAllString(strings.Join(title, ","), " "), " ")
-		if text = standardTimePattern.FindString(text); text != "" && homeZone != nil {
-			standardZones = append(standardZones, TitleZone{Location: homeZone, Title: title, line: r.titleLines[index], text: text})
+		text := strings.ReplaceAll(strings.Join(title, ","), "_", " ")
+		if statement := cmp.Or(standardTimePattern.FindString(text), denialPattern.FindString(text)); statement != "" && homeZone != nil {
+			standardZones = append(standardZones, TitleZone{Location: findStandardZone(text, homeZone), Title: title, line: r.titleLines[index], text: strings.Trim(statement, " ,;:.()")})
 		}
 		for _, match := range zoneNamePattern.FindAllStringSubmatch(titleClockPattern.ReplaceAllString(strings.Join(title, " "), " "), maxTitleRowCount) {
 			s := scanner("UTC" + match[2] + match[3])
@@ -67,13 +82,47 @@ func (r *Rows) ListTitleZones(homeZone *time.Location, isSkipped func(title []st
 		}
 	}
 	if zones = slices.Concat(standardZones, zones); len(standardZones) > 0 {
+		// A statement without a zone refers to the first zone that a title names.
+		if index := slices.IndexFunc(zones, func(z TitleZone) bool { return z.Location != nil }); index >= 0 {
+			homeZone = zones[index].Location
+		}
 		for index, z := range zones {
-			_, january := time.Date(time.Now().Year(), time.January, 1, 0, 0, 0, 0, z.Location).Zone()
-			_, july := time.Date(time.Now().Year(), time.July, 1, 0, 0, 0, 0, z.Location).Zone()
-			zones[index].Location = getFixedZone(min(january, july) / 60)
+			_, seconds := getStandardTime(cmp.Or(z.Location, homeZone))
+			zones[index].Location = getFixedZone(seconds / 60)
 		}
 	}
 	return zones
+}
+
+// findStandardZone returns the zone that text names as the standard time of the timestamps, or nil.
+// homeZone resolves abbreviations with several meanings, such as CST in China and EST in Australia.
+func findStandardZone(text string, homeZone *time.Location) *time.Location {
+	name := standardTimePattern.ReplaceAllString(standardTimePattern.FindString(text), "$1$2$3")
+	if words := strings.Fields(name); len(words) > 1 {
+		name = ""
+		for _, word := range words {
+			name += word[:1]
+		}
+	}
+	if name = strings.ToUpper(name); strings.HasPrefix(homeZone.String(), "Australia/") && standardOffsetMinutes["A"+name] != nil {
+		name = "A" + name
+	}
+	offsets := standardOffsetMinutes[name]
+	homeName, homeSeconds := getStandardTime(homeZone)
+	if offsets == nil || name == homeName || strings.HasPrefix(homeZone.String(), "Etc/") && slices.Contains(offsets, homeSeconds/60) {
+		return nil
+	}
+	return getFixedZone(offsets[0])
+}
+
+// getStandardTime returns the abbreviation and the offset of location in this year's winter.
+func getStandardTime(location *time.Location) (name string, offsetSeconds int) {
+	january := time.Date(time.Now().Year(), time.January, 1, 0, 0, 0, 0, location)
+	name, offsetSeconds = january.Zone()
+	if julyName, julySeconds := january.AddDate(0, 6, 0).Zone(); julySeconds < offsetSeconds {
+		return julyName, julySeconds
+	}
+	return name, offsetSeconds
 }
 
 // getFixedZone returns a zone whose name completes the advice "pass --time-zone".

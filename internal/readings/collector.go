@@ -48,6 +48,8 @@ type channel struct {
 	gaps []period
 	// idlePeriods run from the start of first to the start of last. The register did not change in them.
 	idlePeriods []period
+	// isResampled means that resampleRegister has filled the idle time, so each remaining gap is an outage.
+	isResampled bool
 	// replacesImport marks an export channel whose intervals have no import row, because the import is zero.
 	replacesImport bool
 }

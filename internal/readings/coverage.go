@@ -59,8 +59,7 @@ func (ch *channel) alternatesWithChannel(other *channel) bool {
 
 // channelActivity tells a channel that reports every interval from one that reports only while it is active.
 type channelActivity struct {
-	// dayCount is the number of days with a value.
-	valueCount, zeroCount, dayCount int
+	valueCount, zeroCount int
 	// density is the part of the time with a value, on the days that have any.
 	density float64
 }
@@ -77,25 +76,11 @@ func (ch *channel) measureActivity(meterPeriod period) (a channelActivity) {
 		if valueMinutes += int32(s.intervalMinutes); s.minute >= dayEnd {
 			dayStart := s.minute - (s.minute+int32(s.offsetMinutes))%minutesPerDay
 			dayMinutes += min(dayStart+minutesPerDay, meterPeriod.last.getEndMinute()) - max(dayStart, dayEnd, meterPeriod.first.minute)
-			dayEnd, a.dayCount = dayStart+minutesPerDay, a.dayCount+1
+			dayEnd = dayStart + minutesPerDay
 		}
 	}
 	a.density = float64(valueMinutes) / float64(max(dayMinutes, 1))
 	return a
-}
-
-// visitGaps yields the start and the end of each time between two of ch's values.
-func (ch *channel) visitGaps(yield func(start, end int32) bool) {
-	var start int32
-	for _, s := range ch.samples {
-		if s.isMissing() {
-			continue
-		}
-		if start != 0 && start < s.minute && !yield(start, s.minute) {
-			return
-		}
-		start = s.getEndMinute()
-	}
 }
 
 // spansGap reports whether ch has values in the first and the last minute of a gap.
@@ -103,35 +88,18 @@ func (ch *channel) spansGap(start, end int32) bool {
 	return ch.findValue(start) != nil && ch.findValue(end-1) != nil
 }
 
-// explainsGaps reports whether ch has values in nearly all of other's gaps. Dropouts would also occur while ch is inactive.
-func (ch *channel) explainsGaps(other *channel) bool {
-	gapCount, spannedCount := 0, 0
-	for start, end := range other.visitGaps {
-		if gapCount++; ch.spansGap(start, end) {
-			spannedCount++
-		}
-	}
-	return spannedCount > maxIsolatedRowCount && 10*spannedCount >= 9*gapCount
-}
-
-// resolveReplacedImport recognizes a file that omits the zeros of both directions, so that an interval with only export has no import.
+// resolveReplacedImport recognizes a file that lists one direction per interval, so that an interval with only export has no import.
 func (c *collector) resolveReplacedImport(m *meter, ch *channel) {
 	if !ch.isExport || c.Values == Cumulative || c.format == "nem12" {
 		return
 	}
 	imports := slices.DeleteFunc(slices.Clone(m.channels), func(other *channel) bool { return other.isExport })
 	meterPeriod := m.findPeriod()
-	omitsZeros := func(other *channel) bool { return other.measureActivity(meterPeriod).zeroCount == 0 }
-	switch a := ch.measureActivity(meterPeriod); {
-	case a.density > maxActiveDensity || a.zeroCount > 0 || a.valueCount < minRunLength:
-	case !slices.ContainsFunc(imports, func(other *channel) bool { return !ch.alternatesWithChannel(other) }):
-		ch.replacesImport = true
-	case slices.ContainsFunc(imports, func(other *channel) bool { return ch.explainsGaps(other) && omitsZeros(other) }):
-		ch.replacesImport = true
-		c.addWarning(WarningInference, ch.samples[0].line, "the import is never 0 and lacks values when %q has them, so it counts as zero there", ch.name)
-	}
+	a := ch.measureActivity(meterPeriod)
+	ch.replacesImport = a.density <= maxActiveDensity && a.zeroCount == 0 && a.valueCount >= minRunLength &&
+		!slices.ContainsFunc(imports, func(other *channel) bool { return !ch.alternatesWithChannel(other) })
 	for _, other := range imports {
-		isReplaced := ch.replacesImport && omitsZeros(other)
+		isReplaced := ch.replacesImport && other.measureActivity(meterPeriod).zeroCount == 0
 		other.samples = slices.DeleteFunc(other.samples, func(s sample) bool {
 			hasOnlyExport := s.isMissing() && ch.findValue(s.minute) != nil
 			if hasOnlyExport && !isReplaced && len(imports) == 1 {
@@ -160,7 +128,7 @@ func (c *collector) resolveCoverage(m *meter, ch *channel) {
 		return
 	}
 	if isContinuous && (!ch.isExport || c.format == "nem12") {
-		c.addChannelGaps(m, ch, meterPeriod, a.zeroCount == 0 && m.isIrregularCircuit(ch, a.dayCount))
+		c.addChannelGaps(m, ch, meterPeriod)
 	} else if !ch.isExport {
 		c.addWarning(WarningInference, ch.samples[0].line, "channel %q has values for at most half of the day, so it counts as zero where it has none", ch.name)
 	}
@@ -229,27 +197,8 @@ func (m *meter) isScheduledOff(ch *channel, minute, start, end int32) bool {
 	return balance > 0
 }
 
-// isIrregularCircuit reports whether ch is off on most days while another import channel runs, often outside any schedule.
-// A channel that loses rows has most of its missing time in short gaps instead.
-func (m *meter) isIrregularCircuit(ch *channel, dayCount int) bool {
-	offDays, unscheduledCount, balanceMinutes := map[int32]bool{}, 0, int32(0)
-	for start, end := range ch.visitGaps {
-		switch {
-		case end-start >= minutesPerDay || !slices.ContainsFunc(m.channels, func(other *channel) bool { return !other.isExport && other.spansGap(start, end) }):
-		case end-start <= maxDropoutMinutes:
-			balanceMinutes -= end - start
-		default:
-			offDays[start/minutesPerDay], balanceMinutes = true, balanceMinutes+end-start
-			if !m.isScheduledOff(ch, start, start, end) || !m.isScheduledOff(ch, end-1, start, end) {
-				unscheduledCount++
-			}
-		}
-	}
-	return len(offDays) > max(1, dayCount/2) && 5*unscheduledCount > dayCount && balanceMinutes > 0
-}
-
-// addChannelGaps voids the times for which ch has no sample, unless it was off or export replaces it.
-func (c *collector) addChannelGaps(m *meter, ch *channel, meterPeriod period, isIrregular bool) {
+// addChannelGaps voids the times for which ch has no sample, unless its schedule explains that or export replaces it.
+func (c *collector) addChannelGaps(m *meter, ch *channel, meterPeriod period) {
 	addGap := func(s sample, start, end int32) {
 		step, missingMinutes := max(int32(s.intervalMinutes), minScheduleStepMinutes), int32(0)
 		if end-start >= minutesPerDay {
@@ -261,8 +210,8 @@ func (c *collector) addChannelGaps(m *meter, ch *channel, meterPeriod period, is
 			}) {
 				continue
 			}
-			if isIrregular && step < minutesPerDay || m.isScheduledOff(ch, minute, start, end) {
-				c.addWarning(WarningInference, s.line, "channel %q lacks a part of most days, so it counts as zero there", ch.name)
+			if m.isScheduledOff(ch, minute, start, end) {
+				c.addWarning(WarningInference, s.line, "channel %q lacks the same time of day on most days, so it counts as zero there", ch.name)
 				continue
 			}
 			gap := period{first: s, last: s}

@@ -379,23 +379,46 @@ func formatChanges(getIncreaseWh func(index int) int) string {
 	})
 }
 
-func TestCoarseRegisterThatIsLoggedOnChange(t *testing.T) {
+func TestLostRowsOfACoarseRegisterAreGaps(t *testing.T) {
+	text := formatChanges(func(index int) int { return []int{100, 100, 0, 200, 100, 100, 100, 100}[index%8] })
+	checkExports(t, map[string]exportCase{"lost": {text, Options{Values: Cumulative}, "144 x 15 = 14.4 ignored_data"}})
+}
+
+// The right results are 192 intervals with 15.36 and 20.8 kWh. Each file equals one that lost rows.
+func TestKnownIssueBrieflyIdleRegisterHasGaps(t *testing.T) {
 	options := Options{Values: Cumulative}
-	lostRows := formatChanges(func(index int) int { return []int{100, 100, 0, 200, 100, 100, 100, 100}[index%8] })
 	checkExports(t, map[string]exportCase{
-		"idle": {formatChanges(func(index int) int { return []int{100, 0, 100, 0, 0, 100, 0, 400, 400, 0, 100, 100}[index%12] }), options, "192 x 15 = 20.8"},
-		"lost": {lostRows, options, "144 x 15 = 14.4 ignored_data"},
+		"fine":   {formatChanges(func(index int) int { return []int{10, 30, 0, 200, 100, 100, 100, 100}[index%8] }), options, "144 x 15 = 10.56 ignored_data"},
+		"coarse": {formatChanges(func(index int) int { return []int{100, 0, 100, 0, 0, 100, 0, 400, 400, 0, 100, 100}[index%12] }), options, "48 x 15 = 9.6 ignored_data"},
 	})
 }
 
-// The right result is 192 intervals with 15.36 kWh. The file equals one that lost a row every two hours.
-func TestKnownIssueBrieflyIdleRegisterHasGaps(t *testing.T) {
-	text := formatChanges(func(index int) int { return []int{10, 30, 0, 200, 100, 100, 100, 100}[index%8] })
-	checkExports(t, map[string]exportCase{"gaps": {text, Options{Values: Cumulative}, "144 x 15 = 10.56 ignored_data"}})
+// Both registers count 0.6 kW, and the second has no rows from hour 30 to hour 48.
+func TestOutageOfOneRegisterIsAGap(t *testing.T) {
+	for name, stepSeconds := range map[string][2][]int{"regular": {{900}, {3600}}, "irregular": {{450, 70, 1010}, {1130, 190, 530}}} {
+		text := "time,register,kwh\n"
+		for register, steps := range stepSeconds {
+			for second, index := 0, 0; second <= 72*3600; second, index = second+steps[index%len(steps)], index+1 {
+				if register == 0 || second <= 30*3600 || second >= 48*3600 {
+					text += fmt.Sprintf("%s,import %s,%.4f\n", monday.Add(time.Duration(second)*time.Second).Format(time.RFC3339), []string{"house", "annex"}[register], 100+float64(second)/6000)
+				}
+			}
+		}
+		file := readText(t, text, Options{Values: Cumulative, ImportChannels: []string{"import house", "import annex"}})
+		for hour, kWh := range file.Hourly()[0].KWh {
+			if isOutage := hour >= 30 && hour < 48; isOutage && kWh >= 0 || kWh < 1.19 || kWh > 1.21 {
+				t.Errorf("%s: hour %d = %v kWh, expected no value in the outage and 1.2 outside it", name, hour, kWh)
+			}
+		}
+		if count := file.Summary().MissingHourCount; count > 21 || !strings.Contains(fmt.Sprint(file.Warnings()), "left out") {
+			t.Errorf("%s: %d hours are missing with the warnings %v, expected at most 21 and a gap", name, count, file.Warnings())
+		}
+	}
 }
 
-// Two tariff registers count 12 kW in turn, so the first step of each exceeds the limit of idle time.
-func TestIrregularTariffRegistersKeepTheirEnergy(t *testing.T) {
+// The right result is 12 kWh in every hour. Two tariff registers count 12 kW in turn, so the first step of each
+// exceeds the limit of idle time, as it would after an outage.
+func TestKnownIssueIdleRegisterThatResumesAtHighPowerHasGaps(t *testing.T) {
 	text, values := "time,register,kwh\n", map[string]float64{"import a": 100, "import b": 200}
 	for second, step, index := 0, 0, 0; second <= 2*86400; second, index = second+step, index+1 {
 		// The tariff changes at 06:10 and 18:10.
@@ -408,8 +431,8 @@ func TestIrregularTariffRegistersKeepTheirEnergy(t *testing.T) {
 		step = []int{450, 30, 120}[index%3]
 	}
 	for hour, kWh := range readText(t, text, Options{Values: Cumulative}).Hourly()[0].KWh {
-		if !(kWh > 11.99 && kWh < 12.01) {
-			t.Errorf("hour %d = %v kWh, expected 12", hour, kWh)
+		if isGap := hour >= 6 && hour <= 42; isGap == (kWh >= 0) || kWh < 11.99 || kWh > 12.01 {
+			t.Errorf("hour %d = %v kWh, expected no value in hours 6 to 42 and 12 in the others", hour, kWh)
 		}
 	}
 }

@@ -164,39 +164,25 @@ func TestEarlyAndDuplicateRowsWhenTheClocksChange(t *testing.T) {
 	}
 }
 
-func TestTruncatedValueBeforeLaterRowsIsMissing(t *testing.T) {
-	formatFile := func(suffix, value string) string {
-		return formatDays("time,kwh"+selectText(suffix == "", "", ",quality"), func(day, hour int) string {
-			return selectText(day == 1 && hour == 5, ","+value, fmt.Sprintf(",1.4%02d%s", hour, suffix))
-		})
-	}
-	for name, test := range map[string]struct {
-		text        string
-		expectedKWh float64
-	}{
-		"no mark":         {formatFile("", "1"), math.NaN()},
-		"no decimals":     {formatFile("", "1."), math.NaN()},
-		"two decimals":    {formatFile("", "1.40"), math.NaN()},
-		"lost last cell":  {formatFile(",A", "1.4"), math.NaN()},
-		"whole row":       {formatFile(",A", "1.4,A"), 1.4},
-		"plain zero":      {formatFile("", "0"), 0},
-		"unpadded values": {strings.ReplaceAll(formatFile("", "1.4"), "0\n", "1\n"), 1.4},
-		"repeated append": {formatFile("", "1.4\n2025-01-14 05:00:00,1.405"), 1.405},
-		"correction":      {formatFile("", "1.405\n2025-01-14 05:00:00,2"), 2},
-	} {
-		home, err := loadGrowingText(t, test.text, time.UTC)
-		if err != nil {
-			t.Fatal(err)
-		}
-		for _, series := range []Hourly{*home.Hourly, readText(t, test.text, Options{TimeZone: time.UTC, KeepLastDuplicate: true}).Hourly()[0]} {
-			if kWh := series.KWh[HoursPerDay+5]; fmt.Sprint(kWh) != fmt.Sprint(test.expectedKWh) {
-				t.Errorf("%s: the hour has %v kWh, expected %v", name, kWh, test.expectedKWh)
-			}
-		}
+// checkValueAmongPadded checks the hour of cell in a file whose other cells have the format paddedFormat.
+func checkValueAmongPadded(t *testing.T, unit, paddedFormat, cell string, expectedKWh float32) {
+	t.Helper()
+	text := formatDays("time,"+unit, func(day, hour int) string {
+		return "," + selectText(day == 1 && hour == 5, cell, fmt.Sprintf(paddedFormat, hour*11%24))
+	})
+	file := readText(t, text, Options{TimeZone: time.UTC, DecimalMark: "point"})
+	if kWh := file.Hourly()[0].KWh[HoursPerDay+5]; kWh != expectedKWh || len(file.Warnings()) > 0 {
+		t.Errorf("%s is read as %v kWh with the warnings %v, expected %v and none", cell, kWh, file.Warnings(), expectedKWh)
 	}
 }
 
-// The right result has a missing hour. The file equals one whose value is 0.4, because its other values are not padded.
+func TestCompleteValueWithFewerDecimalsCounts(t *testing.T) {
+	checkValueAmongPadded(t, "kwh", "1.4%02d", "11.25", 11.25)
+	checkValueAmongPadded(t, "kwh", "1.4%02d", "0.0", 0)
+	checkValueAmongPadded(t, "wh", `"1,4%02d"`, `"750"`, 0.75)
+}
+
+// The right result has a missing hour, because 1.405 was cut off. The file equals one whose value is 1.4.
 func TestKnownIssueUndetectableTruncatedValueCounts(t *testing.T) {
-	checkHours(t, "time,kwh\n2025-01-13T00:00Z,0.4\n2025-01-13T01:00Z,0.388\n", Options{}, "unnamed 01-13T00=0.4 01-13T01=0.388")
+	checkValueAmongPadded(t, "kwh", "1.4%02d", "1.4", 1.4)
 }

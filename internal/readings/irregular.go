@@ -22,7 +22,7 @@ func (c *collector) resampleRegister(ch *channel) error {
 	minutes := cmp.Or(c.IntervalMinutes, resampledMinutes)
 	c.addWarning(WarningInference, ch.samples[0].line, "the register's timestamps follow no interval, so it is interpolated every %d minutes", minutes)
 	samples := c.removeDropouts(slices.DeleteFunc(ch.samples, func(s sample) bool { return s.isMissing() }))
-	ch.samples = nil
+	ch.samples, ch.isResampled = nil, true
 	interval, idleLimitKWh := int64(minutes)*60, computeIdleLimit(samples)
 	samples = c.extendRegister(samples, int32(minutes))
 	for index := 1; index < len(samples); index++ {
@@ -31,14 +31,10 @@ func (c *collector) resampleRegister(ch *channel) error {
 		}
 		start, end := &samples[index-1], &samples[index]
 		step, kWh := end.getSecond()-start.getSecond(), end.value-start.value
-		offset, rampSeconds := int64(c.getLocalOffset(start))*60, min(step, maxRampSeconds)
-		if changeIndex, _ := slices.BinarySearch(c.changeMinutes, end.minute); changeIndex > 0 && step > maxActiveSeconds && kWh > idleLimitKWh {
-			// This register had not changed when the logger last wrote another.
-			rampSeconds = min(step, end.getSecond()-int64(c.changeMinutes[changeIndex-1])*60)
-		}
-		if step == 0 || kWh < 0 || rampSeconds > maxActiveSeconds && kWh > idleLimitKWh {
+		if step == 0 || kWh < 0 || step > maxActiveSeconds && kWh > idleLimitKWh {
 			continue
 		}
+		offset, rampSeconds := int64(c.getLocalOffset(start))*60, min(step, maxRampSeconds)
 		rampStart := end.getSecond() - rampSeconds
 		for bound := (start.getSecond()+offset+interval-1)/interval*interval - offset; bound <= end.getSecond(); bound += max(1, (rampStart-bound)/interval) * interval {
 			s := *start

@@ -50,7 +50,6 @@ func (c *collector) normalizeMeters() error {
 
 // resolveMeter completes each stage for all channels before the next, because some stages compare them.
 func (c *collector) resolveMeter(m *meter, steps stepSummary) error {
-	c.changeMinutes = c.listChangeMinutes(m)
 	for _, stage := range []func(*channel) error{
 		c.removeExtraReadings,
 		func(ch *channel) error { return c.resolveIntervals(ch, steps) },

@@ -71,7 +71,6 @@ func (c *collector) subtractRegisters(ch *channel) error {
 	}
 	samples := c.removeDropouts(ch.samples)
 	restartsDaily, idleLimitKWh := c.countMidnightRestarts(samples) > 1, computeIdleLimit(samples)
-	isOftenIdle := hasShortIdleSteps(samples)
 	ch.samples = samples[:0]
 	for index := 1; index < len(samples); index++ {
 		if index%cancellationStride == 0 && c.checkCanceled() != nil {
@@ -82,8 +81,6 @@ func (c *collector) subtractRegisters(ch *channel) error {
 		if restartsDaily && c.isMidnightRestart(&start, &end) {
 			kWh = end.value
 		}
-		// Another register shows that the logger ran one interval earlier, and this one had not changed.
-		_, wasIdle := slices.BinarySearch(c.changeMinutes, end.minute-int32(start.intervalMinutes))
 		switch kW := kWh * 60 / float64(step); {
 		case end.isPower:
 			return fmt.Errorf("line %d: --values cumulative requires a unit of energy, not of power", end.line)
@@ -95,7 +92,7 @@ func (c *collector) subtractRegisters(ch *channel) error {
 		case step == int32(start.intervalMinutes):
 			start.value = kWh
 			ch.samples = append(ch.samples, start)
-		case kWh == 0, wasIdle, kWh <= idleLimitKWh && (isOftenIdle || step >= minRunLength*int32(start.intervalMinutes)):
+		case kWh == 0, !ch.isResampled && kWh <= idleLimitKWh && step >= minRunLength*int32(start.intervalMinutes):
 			// The register was idle until its last interval, and its logger omits unchanged readings.
 			end.minute, end.intervalMinutes, end.value = end.minute-int32(start.intervalMinutes), start.intervalMinutes, kWh
 			ch.samples, ch.idlePeriods = append(ch.samples, end), append(ch.idlePeriods, period{first: start, last: end})
@@ -116,26 +113,6 @@ func rarelyRepeats(samples []sample) bool {
 		}
 	}
 	return repeatCount <= maxIsolatedRowCount
-}
-
-// hasShortIdleSteps reports whether most steps of a few intervals add too little to be lost rows, each of which
-// would have added at least the register's smallest increase.
-func hasShortIdleSteps(samples []sample) bool {
-	minKWh, stepCount, idleCount := math.Inf(1), 0, 0
-	for index := 1; index < len(samples); index++ {
-		if kWh := samples[index].value - samples[index-1].value; kWh > 0 {
-			minKWh = min(minKWh, kWh)
-		}
-	}
-	for index := 1; index < len(samples); index++ {
-		start, end := &samples[index-1], &samples[index]
-		if length := float64(end.minute-start.minute) / float64(start.intervalMinutes); length > 1 && length < minRunLength {
-			if stepCount++; end.value-start.value < (length-0.5)*minKWh {
-				idleCount++
-			}
-		}
-	}
-	return idleCount > max(maxIsolatedRowCount, stepCount/2) && rarelyRepeats(samples)
 }
 
 // isMidnightRestart reports whether a counter starts again from zero after its reading at local midnight.

@@ -60,7 +60,6 @@ func readTable(rows *csvfile.Rows, c *collector) error {
 	if err := c.checkFaultyRows(); err != nil {
 		return err
 	}
-	t.voidTruncatedRows()
 	return errors.Join(t.checkTitleZones(), t.checkCommodities(), t.times.parser.CheckDateOrder(), t.numbers.CheckDecimalMark())
 }
 

@@ -65,9 +65,42 @@ func TestDenialOfDaylightSavingNeedsAnOption(t *testing.T) {
 			}
 		})
 	}
-	checkError(t, "Times in AEST"+strings.ReplaceAll(summerRows, "-07-", "-01-"), Options{TimeZone: loadZone(t, "Australia/Sydney")}, "Etc/GMT-10")
-	for _, title := range []string{"Daylight saving,Yes", "Meter,1,dst_enabled,true", "Central European Summer Time", "Standard time-of-use tariff", "Created 10:00 EST"} {
-		checkHours(t, title+summerRows, Options{TimeZone: berlin}, local)
+}
+
+func TestHarmlessTitlesReadLikeACleanFile(t *testing.T) {
+	options := Options{TimeZone: loadZone(t, "America/New_York")}
+	clean := readText(t, summerRows, options)
+	for _, title := range []string{
+		"Daylight saving,Yes", "Meter,1,dst_enabled,true", "Central European Summer Time", "Standard time-of-use tariff", "Created 10:00 EST",
+		"Adresse,1200 RUE SHERBROOKE EST", "Region,EST", "Costs exclude GST and PST", "Meter,DST-4411", "Meter no DST-0", "Adjusted for daylight saving,Yes",
+		"DST,Enabled", "DST,1", "Sommerzeit,Ja", "Ignore DST,No", "Time zone,EDT/EST", "Time zone,EST or EDT", "Time zone,Eastern Standard Time", "Time zone,CET",
+		"Generated 2025-12-01 10:00 AM Eastern Standard Time", "All times are local time (including daylight saving)", "Tariff,Standard time", "Readings,EST",
+		"Office hours are in EST", "No DST,False",
+	} {
+		t.Run(title, func(t *testing.T) {
+			if file := readText(t, title+summerRows, options); formatHours(file) != formatHours(clean) || len(file.Warnings()) != len(clean.Warnings()) {
+				t.Errorf("hours = %s with the warnings %v, expected %s", formatHours(file), file.Warnings(), formatHours(clean))
+			}
+		})
+	}
+}
+
+func TestStandardTimeTitleAdvisesItsOwnOffset(t *testing.T) {
+	for _, test := range []struct{ title, homeZone, month, expectedZone string }{
+		{"Times in EST", "America/Chicago", "-01-", "Etc/GMT+5"},
+		{"DST,No\nTime zone,EST", "America/Chicago", "-01-", "Etc/GMT+5"},
+		{"All times are Eastern Standard Time", "America/Chicago", "-01-", "Etc/GMT+5"},
+		{"DST,No\nTime zone,America/New_York", "America/Denver", "-07-", "Etc/GMT+5"},
+		{"Times in EST", "Australia/Sydney", "-01-", "Etc/GMT-10"},
+		{"Times in AEST", "Australia/Sydney", "-01-", "Etc/GMT-10"},
+		{"Times in AEST", "Australia/Darwin", "-07-", "Etc/GMT-10"},
+		{"Times in CST", "America/Havana", "-07-", "Etc/GMT+5"},
+		{"Times in CET all year", "Europe/Berlin", "-07-", "Etc/GMT-1"},
+		{"Not adjusted for British Summer Time", "Europe/London", "-07-", "Etc/GMT+0"},
+	} {
+		text := test.title + strings.ReplaceAll(summerRows, "-07-", test.month)
+		checkError(t, text, Options{TimeZone: loadZone(t, test.homeZone)}, "--time-zone "+test.expectedZone+";")
+		readText(t, text, Options{TimeZone: loadZone(t, test.expectedZone)})
 	}
 }
 
@@ -155,15 +188,15 @@ func checkMissingHours(t *testing.T, text string, expectedCount int, expectedWar
 	}
 }
 
-func TestIrregularCircuitHasNoGaps(t *testing.T) {
-	checkMissingHours(t, formatCircuit(func(day, hour int) bool { return hour/4 == day+1 }), 0, "counts as zero")
-	checkMissingHours(t, formatCircuit(func(day, hour int) bool { return hour/3 == 2+day/3 }), 0, "counts as zero")
-	// A phase that loses single rows more often than pairs is not off.
+func TestFrequentDropoutsOfAPhaseAreGaps(t *testing.T) {
+	checkMissingHours(t, formatCircuit(func(day, hour int) bool { return day != 2 && hour/3 == 2*day+1 }), 9, "write 0")
 	checkMissingHours(t, formatCircuit(func(day, hour int) bool { return hour < 6 && hour%2 == 1 || hour/2 == 5+day }), 20, "write 0")
 }
 
 // The right result is no missing hour. Each file equals one whose second phase lost rows.
-func TestKnownIssueRarelyIdleCircuitWithoutZerosHasGaps(t *testing.T) {
+func TestKnownIssueIrregularCircuitWithoutZerosHasGaps(t *testing.T) {
+	checkMissingHours(t, formatCircuit(func(day, hour int) bool { return hour/4 == day+1 }), 16, "write 0")
+	checkMissingHours(t, formatCircuit(func(day, hour int) bool { return hour/3 == 2+day/3 }), 3, "write 0")
 	checkMissingHours(t, formatCircuit(func(_, hour int) bool { return hour == 12 }), 4, "write 0")
 	checkMissingHours(t, formatCircuit(func(day, hour int) bool { return day == 1 && hour/4 == 2 }), 4, "write 0")
 	checkMissingHours(t, formatCircuit(func(day, _ int) bool { return day == 1 }), 24, "write 0")
@@ -214,15 +247,23 @@ func TestExportReplacesOmittedImport(t *testing.T) {
 	checkMissingHours(t, formatDays("time,channel,kwh", func(day, hour int) string { return selectText(hour/2 == 5+day, ",export,1", ",import a,1") })+
 		formatDays("", func(_, hour int) string { return selectText(hour < 4, ",import b,2", "") }), 0, "")
 	checkMissingHours(t, formatDays(header, func(_, hour int) string { return selectText(hour/8 == 1, ",,2", ",1,") }), 0, "")
-	formatSolarHome := func(isEmpty func(day, hour int) bool) string {
-		return formatDays(header, func(day, hour int) string {
-			return selectText(isEmpty(day, hour), ",", ",1") + selectText(hour >= 7 && hour <= 18, ",2", ",")
-		})
-	}
+}
+
+// formatSolarHome returns a file with export from 07:00 to 19:00, and with import unless isEmpty.
+func formatSolarHome(isEmpty func(day, hour int) bool) string {
+	return formatDays("time,import_kwh,export_kwh", func(day, hour int) string {
+		return selectText(isEmpty(day, hour), ",", ",1") + selectText(hour >= 7 && hour <= 18, ",2", ",")
+	})
+}
+
+// The right result is no missing hour. The file equals one with gross metering whose import fails at noon.
+func TestKnownIssueEmptyImportBesideExportIsAGap(t *testing.T) {
+	checkMissingHours(t, formatSolarHome(func(_, hour int) bool { return hour >= 10 && hour <= 14 }), 20, "write 0")
+}
+
+func TestImportDropoutsBesideExportAreGaps(t *testing.T) {
 	text := formatSolarHome(func(_, hour int) bool { return hour >= 10 && hour <= 14 })
-	checkMissingHours(t, text, 0, "counts as zero")
-	checkHours(t, text, Options{TimeZone: time.UTC}, formatHours(readText(t, strings.ReplaceAll(text, ",,", ",0,"), Options{TimeZone: time.UTC})))
-	// These are dropouts: the file writes zeros, has a single gap, or also has gaps at night.
+	checkMissingHours(t, formatSolarHome(func(day, hour int) bool { return hour/2 == 4+day }), 8, "write 0")
 	checkMissingHours(t, strings.Replace(text, ",,", ",0,", 1), 19, "write 0")
 	checkMissingHours(t, formatSolarHome(func(day, hour int) bool { return day == 1 && hour/8 == 1 }), 8, "write 0")
 	checkMissingHours(t, formatSolarHome(func(_, hour int) bool { return hour%12 == 2 }), 8, "write 0")

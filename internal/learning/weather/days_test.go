@@ -166,6 +166,26 @@ func TestConflictingTitleIsRefused(t *testing.T) {
 	}
 }
 
+func TestOnlyAStatementOfStandardTimeIsRefused(t *testing.T) {
+	zone, err := time.LoadLocation("America/Toronto")
+	if err != nil {
+		t.Fatal(err)
+	}
+	rows := ",temperature_c\n"
+	for hour := range 48 {
+		rows += fmt.Sprintf("2026-07-%02d %02d:00,20\n", 1+hour/24, hour%24)
+	}
+	const advisedName = "time (UTC-05:00)"
+	if _, err := parseFile(strings.NewReader("Times in EST\ntime"+rows), zone); err == nil || !strings.Contains(err.Error(), advisedName) {
+		t.Errorf("error = %v, expected the advice %q", err, advisedName)
+	}
+	for _, header := range []string{"Station,MONTREAL EST\ntime", "DST,Enabled\ntime", "Times in EST\n" + advisedName} {
+		if _, err := parseFile(strings.NewReader(header+rows), zone); err != nil {
+			t.Errorf("%q: %v", header, err)
+		}
+	}
+}
+
 func TestDailyTemperaturesAreWholeDays(t *testing.T) {
 	for name, rows := range map[string]string{
 		"dates":              "2026-03-01,10,\n2026-03-02,10,\n",
