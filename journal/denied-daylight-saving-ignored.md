@@ -8,9 +8,9 @@ Only offsets and regions in a title were compared with `--time-zone`. Beside a t
 
 ## Fix
 
-A title that mentions daylight saving or standard time names the standard offset, and so does each region beside it. The existing check then refuses the file.
-Listing the words of a denial was rejected, because `Ignore DST,Yes` has none. Only a plain confirmation is exempt.
+A title that denies daylight saving or states standard time names the standard offset, and so does each region beside it. The existing check then refuses the file.
+A first version took every mention for a denial, and [refused harmless titles](harmless-titles-refused.md).
 
 ## Test and cost
 
-`TestDenialOfDaylightSavingNeedsAnOption` in `internal/readings`. Local times below a title such as `Pacific Standard Time` need `--skip-rows`.
+`TestDenialOfDaylightSavingNeedsAnOption` in `internal/readings`. A denial in an unlisted wording is not recognized.

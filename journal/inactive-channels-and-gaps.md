@@ -29,3 +29,5 @@ A circuit with rows for more than half of the day, and none while it is off, los
 ## Test
 
 `TestInactiveChannelsDifferFromGaps` and `TestOverlappingChannels` in `internal/readings`.
+
+The rule for briefly idle registers [hid outages and was undone](register-outage-became-a-spike.md).

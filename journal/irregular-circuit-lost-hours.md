@@ -6,12 +6,8 @@ The model that fixed the gaps in channels left this as a known issue. A circuit 
 
 Only a time of day that the channel lacked on most days counted as off.
 
-## Fix
+## Failed attempt
 
-A channel is also off in its gaps if it is never 0, lacks over an hour on most days while another runs, and has most of its missing time in such gaps.
-Replacing the schedule with this rule was shorter, but it turned the outage of a timed circuit into zeros, so both remain.
-
-## Test and cost
-
-`TestIrregularCircuitHasNoGaps` in `internal/readings`. A phase that fails for hours on most days counts as 0, with a warning. A circuit that is off rarely, briefly or for whole days
-equals one that lost rows, and keeps its gaps (`TestKnownIssueRarelyIdleCircuitWithoutZerosHasGaps`).
+A channel counted as off in its gaps if it was never 0, lacked over an hour on most days while another ran, and had most of its missing time in such gaps.
+That [turned the dropouts of a phase into zeros](dropouts-counted-as-zero.md), and was undone. The two files are equal, so the hours stay missing, with a warning
+(`TestKnownIssueIrregularCircuitWithoutZerosHasGaps` in `internal/readings`).

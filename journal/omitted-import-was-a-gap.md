@@ -8,9 +8,10 @@ Export stood in only for an absent row of the only import channel, and only if t
 
 ## Fix
 
-Export also replaces an empty cell, and a gap in one of several channels. The two may share most intervals if neither is ever 0 and export spans nearly all gaps in the import.
+Export also replaces an empty cell, and a gap in one of several channels.
 Counting every such cell as 0 was rejected, because it would hide the dropouts of a home with gross metering. A cell that stays missing gives a warning.
 
 ## Test and cost
 
-`TestExportReplacesOmittedImport` in `internal/readings`. Four or more dropouts that all fall into export hours of a file without zeros count as 0, with a warning.
+`TestExportReplacesOmittedImport` in `internal/readings`. Extending the rule to files in which both directions share most intervals [hid dropouts](dropouts-counted-as-zero.md), and was undone
+(`TestKnownIssueEmptyImportBesideExportIsAGap`).

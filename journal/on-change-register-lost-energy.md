@@ -10,10 +10,11 @@ and the intervals with a register's first and last reading silently lacked its e
 
 ## Fix
 
-Short steps are idle time if most of them add less than lost rows would. The interpolation uses the other registers' times. A log whose steps show no interval is still refused, but the message now names `--interval-minutes`.
-Judging each short step alone still lost 17 kWh. Counting every small step as idle time was rejected, because it would move the energy of lost rows to another hour.
+The interpolation repeats a register's outer readings while the logger wrote others. A log whose steps show no interval is still refused, but the message now names `--interval-minutes`
+(`TestRefusalOfARegisterNamesThePollingInterval` in `internal/readings`).
 
-## Test and cost
+## Failed attempts
 
-`TestCoarseRegisterThatIsLoggedOnChange`, `TestIrregularTariffRegistersKeepTheirEnergy` and `TestRefusalOfARegisterNamesThePollingInterval` in `internal/readings`.
-Of the 45 logs, 18 had gaps and 6 still have, with a warning. Their idle steps end with as much energy as an outage would (`TestKnownIssueBrieflyIdleRegisterHasGaps`).
+Judging each short step alone still lost 17 kWh. Counting short steps as idle time if most of them added less than lost rows would, and any step that ended just after another register's row, reduced the logs with gaps from 18 to 6.
+Both rules were undone, because they [moved the energy of an outage](register-outage-became-a-spike.md) to its end. The gaps remain, with a warning
+(`TestKnownIssueBrieflyIdleRegisterHasGaps` and `TestKnownIssueIdleRegisterThatResumesAtHighPowerHasGaps`).

@@ -391,6 +391,13 @@ func TestKnownIssueBrieflyIdleRegisterHasGaps(t *testing.T) {
 		"fine":   {formatChanges(func(index int) int { return []int{10, 30, 0, 200, 100, 100, 100, 100}[index%8] }), options, "144 x 15 = 10.56 ignored_data"},
 		"coarse": {formatChanges(func(index int) int { return []int{100, 0, 100, 0, 0, 100, 0, 400, 400, 0, 100, 100}[index%12] }), options, "48 x 15 = 9.6 ignored_data"},
 	})
+	// The import is idle during two hours of export, so the right result is no missing hour.
+	text := formatDays("time,channel,kwh", func(day, hour int) string {
+		return selectText(hour/2 == 6, fmt.Sprint(",export,", 100+day*2+hour), fmt.Sprint(",import,", 500+day*22+hour-hour/14*2))
+	})
+	if count := readText(t, text, Options{Values: Cumulative, TimeZone: time.UTC}).Summary().MissingHourCount; count != 12 {
+		t.Errorf("%d hours are missing, expected the 12 of the known issue", count)
+	}
 }
 
 // Both registers count 0.6 kW, and the second has no rows from hour 30 to hour 48.

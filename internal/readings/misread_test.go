@@ -60,12 +60,6 @@ func TestInactiveChannelsDifferFromGaps(t *testing.T) {
 		"absent last day":       {formatNEM12("E1", 3), Options{}, 24},
 		"absent export day":     {formatNEM12("B1", 1), Options{}, 24},
 		"one direction per row": {formatDays(channels, func(_, hour int) string { return selectText(hour/8 == 1, ",export,2", ",import,1") }), Options{}, 0},
-		"briefly idle register": {formatDays(channels, func(day, hour int) string {
-			if hour/2 == 6 {
-				return fmt.Sprint(",export,", 100+day*2+hour)
-			}
-			return fmt.Sprint(",import,", 500+day*22+hour-hour/14*2)
-		}), Options{Values: Cumulative}, 0},
 		"idle register": {formatDays(channels, func(day, hour int) string {
 			if hour/8 == 1 {
 				return fmt.Sprint(",export,", 100+day*8+hour)
