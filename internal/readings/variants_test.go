@@ -189,7 +189,7 @@ func checkMissingHours(t *testing.T, text string, expectedCount int, expectedWar
 }
 
 func TestFrequentDropoutsOfAPhaseAreGaps(t *testing.T) {
-	checkMissingHours(t, formatCircuit(func(day, hour int) bool { return day != 2 && hour/3 == 2*day+1 }), 9, "write 0")
+	checkMissingHours(t, formatCircuit(func(day, hour int) bool { return day != 2 && hour/3 == day+1 }), 9, "write 0")
 	checkMissingHours(t, formatCircuit(func(day, hour int) bool { return hour < 6 && hour%2 == 1 || hour/2 == 5+day }), 20, "write 0")
 }
 
