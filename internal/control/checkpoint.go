@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"math/bits"
+	"slices"
 
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/replica"
@@ -145,4 +146,9 @@ func (r *LossRecord) Code(c *wire.Codec) {
 	c.String(&r.Reason)
 	r.Round.Code(c)
 	c.Bool(&r.IsRoundRefused)
+}
+
+// HasUnrecordedLoss reports whether member knows of a loss of its group that StateLosses does not list yet.
+func (s *Status) HasUnrecordedLoss(member MemberStatus) bool {
+	return slices.ContainsFunc(member.OwnLosses, func(loss replica.StateLoss) bool { return !slices.ContainsFunc(s.RecordedOwnLosses, loss.IsSameEvent) })
 }

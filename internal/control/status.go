@@ -50,6 +50,13 @@ type ReplicaStatus struct {
 	WaitingCount  int     `json:"waiting_count"`
 	SleepingCount int     `json:"sleeping_count"`
 	Outlook       Outlook `json:"outlook,omitzero"`
+	// NextTaskSleepingCount is the number of further sleeping meters, which wait for a later task.
+	NextTaskSleepingCount int `json:"next_task_sleeping_count,omitempty"`
+
+	// FirstObservedRound is the first round that can have opened since a coordinator's process caught up, or 0 until it has.
+	FirstObservedRound protocol.RoundID `json:"first_observed_round_id,omitzero"`
+	// OwnLosses holds the losses that the group has found in itself. The coordinator omits those that it has recorded.
+	OwnLosses []replica.StateLoss `json:"own_losses,omitempty"`
 
 	// The requests of key holders to a coordinator's process: since its start, and those that are open.
 	MemberRequestCount     int `json:"member_request_count"`
@@ -136,6 +143,8 @@ type Status struct {
 	Groups      []GroupStatus  `json:"groups"`                 // the coordinator, then the shards
 	History     []RoundSummary `json:"history"`                // oldest first
 	StateLosses []LossRecord   `json:"state_losses,omitempty"` // oldest first
+	// RecordedOwnLosses holds those of the replicas' OwnLosses that StateLosses covers.
+	RecordedOwnLosses []replica.StateLoss `json:"recorded_own_losses,omitempty"`
 }
 
 // Unlimited is the allowance of a coordinator that opens rounds until training ends.

@@ -189,7 +189,8 @@ func findGroup(report *overview.Report, name string) *control.GroupStatus {
 }
 
 // WaitUntilHealthy returns once every replica of every group says that it is serving. It asks them
-// directly, because the coordinator's observation of a replica may predate its restart.
+// directly, because the coordinator's observation of a replica may predate its restart. It also waits until the
+// status lists every loss of state that a replica knows of.
 func (s *Session) WaitUntilHealthy(ctx context.Context) error {
 	_, err := s.waitForReport(ctx, func(report *overview.Report) error {
 		var addresses []string
@@ -201,6 +202,9 @@ func (s *Session) WaitUntilHealthy(ctx context.Context) error {
 		for _, member := range s.probeAddresses(ctx, addresses) {
 			if role, cause := overview.DescribeRole(&member); !member.IsServing {
 				return fmt.Errorf("the replica at %s is %s: %s", member.PeerAddress, role, cause)
+			}
+			if report.HasUnrecordedLoss(member) {
+				return fmt.Errorf("%s has lost state, which the coordinator has not recorded yet", member.Group)
 			}
 		}
 		return nil

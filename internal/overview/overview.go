@@ -131,6 +131,7 @@ func NewReport(status *control.Status) (*Report, error) {
 	report.Warnings = append(report.Training.listWarnings(), report.listTaskWarnings(time.Now())...)
 	report.Progress, report.Privacy = report.listCounters(parameters), report.boundPrivacy()
 	report.Warnings = append(report.Warnings, report.listBudgetWarnings()...)
+	report.Warnings = append(report.Warnings, report.listLossWarnings()...)
 	report.Encryption = &Encryption{
 		RosterSize:       rosterSize,
 		CiphertextBytes:  parameters.CiphertextSize(),

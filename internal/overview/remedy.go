@@ -99,3 +99,13 @@ func (r *Report) CountLosses(group string) (count int) {
 	}
 	return count
 }
+
+// listLossWarnings names the groups whose loss is not among the records yet.
+func (r *Report) listLossWarnings() (warnings []string) {
+	for _, group := range r.Groups {
+		if slices.ContainsFunc(group.Replicas, r.HasUnrecordedLoss) {
+			warnings = append(warnings, group.Name+" has lost committed state. The coordinator records the effect once the shards have answered, so start any that is down")
+		}
+	}
+	return warnings
+}

@@ -31,6 +31,7 @@ func newDefinition(authority identity.PublicKey) machine.Definition[*State] {
 			new(addCertification), new(addConfirmation),
 			new(adoptVersion4Rules), new(orderedRequest), new(emptyChange), new(changeSchedule), new(addShard),
 			new(recordLossOfVersions), new(recordIdleStart), new(endReview),
+			new(recordSleepingMeters),
 		},
 		OldSnapshotDecoders: []func(*State, *wire.Codec){(*State).codeVersion1, (*State).codeVersion2, (*State).codeVersion3},
 		NewStateLossCommand: func(loss replica.StateLoss) command { return &noteOwnLoss{loss} },

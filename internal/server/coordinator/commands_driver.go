@@ -48,6 +48,7 @@ func (p *publishChanges) Apply(s *State, _ []byte) error {
 	}
 	s.setOptimizer(&p.Optimizer, s.findModelSource())
 	s.carrySpendingInto(&p.Task.Policy)
+	s.carrySleepingMetersInto(&p.Task.Policy)
 	s.task, s.bundle = &p.Task, p.Bundle
 	s.pending = pendingChanges{revision: s.pending.revision}
 	s.revision++

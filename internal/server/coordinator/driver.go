@@ -20,6 +20,9 @@ const stepInterval = 20 * time.Millisecond
 
 // Run drives the rounds whenever this replica is the leader, until ctx is done.
 func (s *Service) Run(ctx context.Context) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { s.findFirstObservedRound(ctx) })
 	for ctx.Err() == nil {
 		if status := s.getLog().Status(); status.IsLeader && status.Serving {
 			s.lead(ctx, status.Term)
@@ -225,6 +228,7 @@ func (d *driver) newStatus(historyCount int) *control.Status {
 	for index := range state.shards {
 		status.Groups = append(status.Groups, d.monitor.getGroup(control.FormatShardGroup(index)))
 	}
+	status.RecordedOwnLosses = state.losses.reported
 	status.IdleSeconds = state.measureIdleTime(&observations{now: time.Now()}).Seconds()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

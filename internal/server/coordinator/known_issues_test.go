@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -10,23 +9,6 @@ import (
 )
 
 // Each of these tests passes only while its bug shows.
-
-func TestKnownIssueNewLeaderCannotAbandonWithoutAShard(t *testing.T) {
-	f, s := newOperatorFixture(t), newPhaseState(protocol.PhaseUpload)
-	requireNoError(f.service.machine.Read(func(state *State) error { *state = *s; return nil }))
-	f.service.driver.Load().hasComparedShard.Store(false)
-	if err := f.AbandonRound(t.Context(), s.bundle.Version); err == nil || !strings.Contains(err.Error(), firstComparison) {
-		t.Errorf("the error is %v, expected the known refusal", err)
-	}
-}
-
-func TestKnownIssueFirstRoundOpensWithoutForgottenMeters(t *testing.T) {
-	seen := &observations{now: time.Now(), phaseAge: 24 * time.Hour, shards: shardTotals{lastStartTime: time.Now().Add(-time.Minute)}}
-	next := new(planner).chooseTransition(newIdleState(1), seen).command
-	if _, ok := next.(*openRound); !ok {
-		t.Errorf("the command is %T, expected the known opening without any waiting meter", next)
-	}
-}
 
 func TestKnownIssueDealThatCheatsMembersBeyondTheReviewTimeoutIsKept(t *testing.T) {
 	const lostCount = 30

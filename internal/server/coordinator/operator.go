@@ -140,7 +140,7 @@ func (s *Service) serveAbandon(ctx context.Context, call *httpapi.Call, state *S
 	}
 	if status, err := s.getLeaderStatus(ctx, 0); err != nil {
 		return err
-	} else if !status.HasComparedShard {
+	} else if !status.HasComparedShard && !hasMajorityObserved(&status.Groups[0], round) {
 		return protocol.Errorf(protocol.Unavailable, "round %v cannot end yet: it waits for %s", round, firstComparison)
 	}
 	command := state.newFinish(control.Abandoned, control.OperatorReason)

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"slices"
+	"time"
 
 	"blindcohort/internal/control"
 	"blindcohort/internal/protocol"
@@ -27,12 +28,18 @@ func needsSleepingMeters(shards *shardTotals, minRosterSize int) bool {
 	return shards.waitingCount < minRosterSize*5/4 && shards.sleepingCount > shards.waitingCount/20
 }
 
-// addForgottenMeters counts the absent meters of the task's last roster as sleeping, for as long as a replica may have
-// forgotten them in a restart. They may also be offline, so they count only while less than the minimum roster is waiting.
+// addForgottenMeters counts the absent meters of the [sleepRecord] or of the task's last roster as sleeping, for as long as
+// a replica may have forgotten them in a restart. The roster covers the meters of a replica that the coordinator could not poll.
+// They may also be offline, so they count only while less than the minimum roster is waiting.
 func addForgottenMeters(state *State, seen *observations) {
 	uptime, shards := seen.now.Sub(seen.shards.lastStartTime), &seen.shards
-	mayHaveForgotten := state.measureIdleTime(seen)-uptime > protocol.MaxReturnDelay && uptime < protocol.MaxIdleDelay
-	if !mayHaveForgotten || state.task == nil || shards.waitingCount >= state.task.Policy.MinRosterSize {
+	if state.task == nil || shards.waitingCount >= state.task.Policy.MinRosterSize {
+		return
+	}
+	for _, startTime := range []time.Time{shards.lastStartTime, shards.lastCoordinatorStartTime} {
+		shards.sleepingCount = max(shards.sleepingCount, state.round.sleeping.countForgotten(startTime, seen.now)-shards.waitingCount)
+	}
+	if state.measureIdleTime(seen)-uptime <= protocol.MaxReturnDelay || uptime >= protocol.MaxIdleDelay {
 		return
 	}
 	for _, summary := range slices.Backward(state.history) {

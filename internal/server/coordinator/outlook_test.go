@@ -126,13 +126,6 @@ func TestRestartDoesNotDelayARoundThatHasItsMinimumRoster(t *testing.T) {
 	}
 }
 
-// Every replica has restarted within 2 minutes of a round's end, after sending its meters to sleep for a longer round interval.
-func TestKnownIssueRestartsJustAfterARoundForgetSleepingMeters(t *testing.T) {
-	s := newIdleState(1)
-	s.history = []control.RoundSummary{{Round: s.bundle.Version, RosterCount: fleetSize}}
-	expectOpeningAfterRestart(t, s, 59*time.Minute, 0)
-}
-
 // expectOpeningAfterRestart requires a round to open after an idle hour, although a replica has the given uptime.
 func expectOpeningAfterRestart(t *testing.T, s *State, uptime time.Duration, waitingCount int) {
 	t.Helper()

@@ -125,9 +125,7 @@ func (p *planner) chooseInPhase(state *State, seen *observations) transition {
 	}
 	switch counts := state.round.countResponses(); state.round.phase {
 	case protocol.PhaseIdle:
-		addForgottenMeters(state, seen)
-		p.discountSleepingMeters(state, seen)
-		return chooseOpening(state, seen)
+		return p.chooseInIdlePhase(state, seen)
 	case protocol.PhaseCheckIn:
 		return p.prepareDealers(state, seen, p.chooseCheckInEnd(state, seen))
 	case protocol.PhaseRoster:

@@ -37,6 +37,8 @@ type Service struct {
 	dealProposals  *semaphore.Weighted
 	memberRequests requestTable
 	driver         atomic.Pointer[driver] // nil unless this replica leads
+
+	firstObservedRound atomic.Uint64 // see [control.ReplicaStatus]
 }
 
 type roundProgress struct {
@@ -132,6 +134,7 @@ func (s *Service) FillStatus(status *control.ReplicaStatus) {
 	status.Round, status.Revision = state.bundle.Version, state.revision
 	status.MemberRequestCount, status.OpenMemberRequestCount = s.memberRequests.countRequests()
 	status.DealDownloadCount = s.memberRequests.countDealDownloads()
+	status.FirstObservedRound, status.OwnLosses = protocol.RoundID(s.firstObservedRound.Load()), state.losses.own
 	s.board.FillStatus(status)
 }
 

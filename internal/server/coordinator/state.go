@@ -61,6 +61,8 @@ type State struct {
 	minTaskSequence  uint32        // see [recordLossOfVersions]
 	lossUnixNano     int64         // likewise
 	publication      control.Publication
+
+	sleepingForNextTask sleepRecord
 }
 
 // pendingChanges holds an operator's changes until no round is open.
@@ -87,7 +89,8 @@ type roundState struct {
 	openingUnixNano int64 // zero until it is recorded; coded by [State.Code]
 	// idleStartUnixNano is zero until it is recorded, and while a round is open; coded by [State.Code], like the next.
 	idleStartUnixNano int64
-	hasUsedAllowance  bool // the round has lowered the current allowance
+	hasUsedAllowance  bool        // the round has lowered the current allowance
+	sleeping          sleepRecord // while the round is idle; coded by [State.Code]
 
 	memberList      *protocol.Members // coded by [roundState.codeShares], like the next
 	isDealingPaused bool              // enough shares are stored, until their dealers turn out to be lost
@@ -136,6 +139,8 @@ func (s *State) Code(c *wire.Codec) {
 	s.spending.Code(c)
 	s.publication.Code(c)
 	wire.Uint64(c, &s.lossUnixNano)
+	s.round.sleeping.Code(c)
+	s.sleepingForNextTask.Code(c)
 }
 
 // codeVersion3 codes the fields of snapshot format version 3, with which version 4 starts.

@@ -71,17 +71,29 @@ type shardTotals struct {
 	lastStartTime      time.Time // of the replica that has started last
 	unseenRequestCount int       // see [estimateUnseenRequests]
 
+	nextTaskSleepingCount    int
+	lastCoordinatorStartTime time.Time
+
 	isFailingOver    bool // see [failoverTimer]
 	hasSilentReplica bool
 	unavailable      []string // names of the shards that cannot take requests for the round
+}
+
+// addIdleMeters adds the meters that wait at member, and advances lastStartTime to its start.
+func (t *shardTotals) addIdleMeters(member *control.MemberStatus, lastStartTime *time.Time, now time.Time) {
+	t.waitingCount += member.WaitingCount
+	t.sleepingCount += member.SleepingCount
+	t.nextTaskSleepingCount += member.NextTaskSleepingCount
+	if startTime := now.Add(-time.Duration(member.UptimeSeconds * float64(time.Second))); member.Error == "" && startTime.After(*lastStartTime) {
+		*lastStartTime = startTime
+	}
 }
 
 // addShards observes the first shardCount shards.
 func (m *monitor) addShards(shardCount int, round protocol.RoundID, now time.Time) shardTotals {
 	var totals shardTotals
 	for _, member := range m.getGroup(control.CoordinatorGroup).Replicas { // meters that have accepted no task wait there
-		totals.waitingCount += member.WaitingCount
-		totals.sleepingCount += member.SleepingCount
+		totals.addIdleMeters(&member, &totals.lastCoordinatorStartTime, now)
 	}
 	for index := range shardCount {
 		group := m.getGroup(control.FormatShardGroup(index))
@@ -96,11 +108,7 @@ func (m *monitor) addShards(shardCount int, round protocol.RoundID, now time.Tim
 		)
 		for _, member := range group.Replicas {
 			totals.hasSilentReplica = totals.hasSilentReplica || member.IsSilent
-			totals.waitingCount += member.WaitingCount
-			totals.sleepingCount += member.SleepingCount
-			if startTime := now.Add(-time.Duration(member.UptimeSeconds * float64(time.Second))); member.Error == "" && startTime.After(totals.lastStartTime) {
-				totals.lastStartTime = startTime
-			}
+			totals.addIdleMeters(&member, &totals.lastStartTime, now)
 			if member.Round != round {
 				continue
 			}

@@ -117,7 +117,8 @@ func (b *Board) FillStatus(status *control.ReplicaStatus) {
 	status.BundleRequestCount = int(current.bundleRequestCount.Load())
 	status.DeferredCount += b.waiting.countDeferred(current.directive.Announcement.Phase)
 	status.WaitingCount = int(b.waiting.heldCount.Load()) + b.waiting.forOpening.CountDeferred()
-	status.SleepingCount, status.Outlook = b.sleeping.count(current.directive.Announcement.Round.Sequence()), current.outlook
+	status.SleepingCount, status.NextTaskSleepingCount = b.sleeping.count(current.directive.Announcement.Round.Sequence())
+	status.Outlook = current.outlook
 }
 
 // WaitForCursor returns once the published cursor has reached target, or after a short time.

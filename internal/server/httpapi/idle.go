@@ -130,8 +130,8 @@ func (s *sleepingMeters) add(sequence uint32, delay time.Duration) (forget func(
 	})
 }
 
-// count returns the number of sleeping meters that the task with the given sequence needs.
-func (s *sleepingMeters) count(sequence uint32) (totalCount int) {
+// count returns the number of sleeping meters that the task with the given sequence needs, and that of the others.
+func (s *sleepingMeters) count(sequence uint32) (totalCount, laterCount int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for firstSequence, counter := range s.counters {
@@ -139,7 +139,9 @@ func (s *sleepingMeters) count(sequence uint32) (totalCount int) {
 			delete(s.counters, firstSequence)
 		} else if firstSequence <= sequence {
 			totalCount += count
+		} else {
+			laterCount += count
 		}
 	}
-	return totalCount
+	return totalCount, laterCount
 }

@@ -1,0 +1,50 @@
+package e2e_test
+
+import (
+	"slices"
+	"testing"
+
+	"blindcohort/internal/clustertest"
+	"blindcohort/internal/control"
+	"blindcohort/internal/protocol"
+)
+
+func TestAbandonWithoutAShardNeedsAMajorityThatHasNotRestarted(t *testing.T) {
+	for name, restartCount := range map[string]int{"the leader restarts": 1, "a majority restarts": 2} {
+		t.Run(name, func(t *testing.T) {
+			s := newOperatorShell(t, clustertest.Options{})
+			ctx := s.NewContext()
+			_, err := s.WaitForStatus(ctx, func(status *control.Status) bool {
+				return !slices.ContainsFunc(status.Groups[0].Replicas, func(member control.MemberStatus) bool { return member.FirstObservedRound == 0 })
+			})
+			s.Check(err)
+			round := s.OpenRound(ctx)
+			_, err = s.WaitForStatus(ctx, func(status *control.Status) bool { return status.Phase == protocol.PhaseCheckIn.String() })
+			s.Check(err)
+			for _, member := range s.Layout.Groups[1] {
+				s.StopServer(member)
+			}
+			var leaderIndex int
+			_, err = s.WaitForStatus(ctx, func(status *control.Status) bool {
+				leaderIndex = slices.IndexFunc(status.Groups[0].Replicas, func(member control.MemberStatus) bool { return member.IsLeader })
+				return leaderIndex >= 0
+			})
+			s.Check(err)
+			for offset := range restartCount {
+				member := s.Layout.Groups[0][(leaderIndex+offset)%3]
+				s.StopServer(member)
+				s.StartServer(member)
+			}
+			_, err = s.WaitForStatus(ctx, func(status *control.Status) bool { return !status.HasComparedShard })
+			s.Check(err)
+			if restartCount > 1 {
+				s.expectFailure("operator abandon --timeout 3s", "timed out")
+				return
+			}
+			s.expectSuccess("operator abandon --timeout 1m")
+			if summary := s.WaitForSummary(ctx, round); !summary.IsAbandonedByOperator() {
+				t.Errorf("the summary is %+v, expected an abandoned round", summary)
+			}
+		})
+	}
+}
