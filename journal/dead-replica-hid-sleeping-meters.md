@@ -10,8 +10,6 @@ their count. It also assumed that no meter sleeps for longer than it has waited,
 
 **Cost.** If the fleet is really too small, its rounds fail up to three hours later.
 
-**What remains.** A restart within 2 minutes of a round's end adds no forgotten meters. If every replica restarts that early and the operator then shortens
-the interval, no sleeping meter is known.
+A restart within 2 minutes of a round's end still added no forgotten meters, until the coordinator [stored their number](restart-forgot-sleeping-meters.md).
 
 **Test.** `TestOpeningWaitsOnlyForSleepingMetersThatItNeeds` and `TestOpeningWaitsForMetersThatARestartedReplicaHasForgotten`.
-`TestKnownIssueRestartsJustAfterARoundForgetSleepingMeters` shows what remains.
