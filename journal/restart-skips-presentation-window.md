@@ -2,7 +2,7 @@
 
 **Finder.** The model that made [rebooted shards wait for the meters' receipts](loss-in-both-groups.md), by reading the code. If majorities of a shard and
 of the coordinator rebooted onto old disks, and the shard's processes restarted within the next minute, the round could be published before any meter
-had presented a lost receipt.
+had presented a lost receipt. An independent model that tested the core got the same result from disks that were copied before the round opened.
 
 **Cause.** A replica inferred a reboot from its missing witness, which the first process after the reboot writes again. The fix showed two more gaps. The
 minute was a sum of periods of service, although a meter that tries between two of them returns much later. And a disk from before the roster had closed

@@ -34,16 +34,21 @@ func (p *Checkpoint) Code(c *wire.Codec) {
 // ComputeDigest returns a digest of the phase, the roster and the meters with a receipt.
 func (p *Checkpoint) ComputeDigest() wire.Digest { return wire.Hash("whole checkpoint", p) }
 
-// Publication identifies the receipts of the last round with a result.
+// Publication identifies the receipts of the last round with a result, and of the last later one without.
 type Publication struct {
 	Round             protocol.RoundID
 	CheckpointDigests []wire.Digest // of the sealed checkpoints, by shard
+	// The summary of UnpublishedRound counts the uploads in FinalCheckpoints, which the shards may not have been sent yet.
+	UnpublishedRound protocol.RoundID
+	FinalCheckpoints []Checkpoint // by shard, or empty
 }
 
 // Code implements [wire.Message].
 func (p *Publication) Code(c *wire.Codec) {
 	p.Round.Code(c)
 	wire.List(c, &p.CheckpointDigests)
+	p.UnpublishedRound.Code(c)
+	wire.List(c, &p.FinalCheckpoints)
 }
 
 // HasReceipt reports whether the meter at a roster index has a receipt.

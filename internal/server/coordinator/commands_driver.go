@@ -312,6 +312,7 @@ func (f *finishRound) endRound(s *State) {
 		s.totals, s.bundle.Models = f.Result.Totals, f.Result.Models
 		s.bundle.Step++
 	}
+	s.recordFinalCheckpoints()
 	if f.Summary.Outcome == control.Published {
 		s.failureCount = 0
 		s.recordPublication(f.Summary.Round)

@@ -50,6 +50,17 @@ func (s *State) recordPublication(round protocol.RoundID) {
 	}
 }
 
+// recordFinalCheckpoints keeps the checkpoints of the round that ends now, unless [State.recordPublication] follows.
+func (s *State) recordFinalCheckpoints() {
+	if !s.hasVersion4Rules {
+		return
+	}
+	s.publication.UnpublishedRound, s.publication.FinalCheckpoints = s.bundle.Version, nil
+	for _, checkpoint := range s.round.checkpoints {
+		s.publication.FinalCheckpoints = append(s.publication.FinalCheckpoints, checkpoint.Checkpoint)
+	}
+}
+
 // contradictsPublication reports whether a shard lacks the last published round, or has other receipts in it.
 func (l *lossLedger) contradictsPublication(shardIndex int, comparison *control.Comparison) bool {
 	if shardIndex >= len(l.publishedReceiptCounts) || l.publishedReceiptCounts[shardIndex] == 0 {

@@ -32,3 +32,17 @@ func TestPresentedReceiptRefusesOnlyAnOpenRound(t *testing.T) {
 		t.Errorf("the history is %+v, expected a refusal and no further loss", s.history)
 	}
 }
+
+func TestDirectiveHasTheLastCheckpointsOfARoundWithoutAResult(t *testing.T) {
+	for outcome, expectedCount := range map[control.Outcome]int{control.Abandoned: 1, control.Refused: 1, control.Published: 0} {
+		s := newOpenState()
+		round := s.bundle.Version
+		s.hasVersion4Rules, s.round.checkpoints = true, []shardCheckpoint{{control.Checkpoint{RosterCount: 3, ReceiptBitmap: []byte{0b11}}, 1}}
+		expectVerdict(t, s, s.newFinish(outcome, ""), 0)
+		sent := s.newDirective().Publication
+		if len(sent.FinalCheckpoints) != expectedCount ||
+			expectedCount > 0 && (sent.UnpublishedRound != round || sent.FinalCheckpoints[0].CountReceipts() != s.history[0].ReceiptCount) {
+			t.Errorf("the directive after a round that is %s has %+v", outcome, sent)
+		}
+	}
+}

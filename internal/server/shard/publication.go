@@ -12,6 +12,11 @@ type followPublication struct{ control.Publication }
 
 func (f *followPublication) Apply(s *State, payload []byte) error {
 	firstLost, hasLoss := s.findFirstLostRound(&f.Publication)
+	if s.index < len(f.FinalCheckpoints) {
+		for _, meterID := range s.listConfirmable(f.UnpublishedRound, &f.FinalCheckpoints[s.index]) {
+			delete(s.unconfirmed, meterID)
+		}
+	}
 	err := new(followDirective).Apply(s, payload)
 	if next := s.getCursor().Round; hasLoss && next > f.Round {
 		s.archive.gaps = append(s.archive.gaps, roundGap{firstLost, next})

@@ -18,7 +18,8 @@ import (
 //  3. The coordinator sends that checkpoint to any replica, which commits [confirmUploads].
 //
 // The coordinator publishes a round only after step 3 for the sealed checkpoint, so every upload in a result
-// has a receipt. An upload that is unconfirmed when its round ends is in no result, and never gets one.
+// has a receipt. If a round ends without a result, the next directive is step 3 for its last checkpoint. An upload that is
+// still unconfirmed then is not counted, and never gets a receipt.
 
 // maxConfirmationWait bounds how long a request waits for step 3.
 const maxConfirmationWait = 5 * time.Second

@@ -4,10 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"blindcohort/internal/client"
+	"blindcohort/internal/control"
 	"blindcohort/internal/crypto/lattice/validity/validitytest"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/uploadtest"
 	"blindcohort/internal/server/shard/shardtest"
+	"blindcohort/internal/wire"
 )
 
 // commitWithoutReceipt uploads to replica 0 while the coordinator is stopped.
@@ -88,5 +91,22 @@ func TestUnconfirmedUploadGetsNoReceiptAfterItsRound(t *testing.T) {
 		r.EnterPhase(&protocol.Round{ID: r.round.ID + 1, Task: r.round.Task}, protocol.PhaseIdle, &r.key)
 		r.expectError(<-result, protocol.Closed, "ended")
 		r.expectReceiptFromEveryReplica(r.meter)
+	})
+}
+
+// The coordinator has stored a checkpoint, and abandons the round before it sends that back.
+func TestUploadThatAnAbandonedRoundCountsGetsItsReceipt(t *testing.T) {
+	runUploadRound(t, func(r *uploadRound) {
+		r.StopCoordinator()
+		r.commitWithoutReceipt(r.meter)
+		body, err := r.SendRequest(1, client.Request{Route: control.RouteCheckpoint, Arguments: []any{r.round.ID}, Body: [][]byte{wire.Marshal(new(control.Checkpoint))}})
+		r.check(err)
+		var comparison control.Comparison
+		r.check(wire.Unmarshal(body, &comparison))
+		uncounted := r.commitWithoutReceipt(r.other)
+		r.Publication = control.Publication{UnpublishedRound: r.round.ID, FinalCheckpoints: []control.Checkpoint{comparison.Current}}
+		r.EnterPhase(&protocol.Round{ID: r.round.ID + 1, Task: r.round.Task}, protocol.PhaseIdle, &r.key)
+		r.expectReceiptFromEveryReplica(r.meter)
+		r.expectError(uncounted.SendRecord(), protocol.Closed, "ended")
 	})
 }
