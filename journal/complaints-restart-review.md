@@ -1,20 +1,11 @@
 # Complaints without proof restart the review
 
-**Finder.** A model that [reviewed the deal proof](deal-proof-review.md). Each stolen key holder could restart the review three times. At 100 s per restart on
+**Finder.** A model that [reviewed the deal proof](deal-proof-review.md). Each stolen key holder can restart the review three times. At 100 s per restart on
 links of 1 Mbit/s, 36 restarts use up the round's hour, before any meter is charged.
 
 **Cause.** A member that cannot decrypt its share has no proof of that, so the coordinator discards the deal on its word, twice per member. The member's own bad deal is the third restart.
 
-**Fix.** Only the first two deals of a round are discarded on one member's word. Later complaints stay pending, and discard their deals only if the review misses its 70 acceptances, or if 20 members
-complain about one deal. A false complaint then does no more than its sender's silence. While stolen and lost members together are at most 30, a further restart needs a cheated
-honest member, whose complaint discards a stolen key's one deal. Nineteen keys cause 2 restarts by false complaints instead of 38, and about 21 in all instead of 57.
-
-**Cost.** After two discards, dealers can cheat any 30 members instead of only the 30 slowest. The round still completes if the silent and the lost members are at most 31, and the
-[probabilities for 70 acceptances](two-cheating-dealers.md) apply beyond that. A restart for a pending complaint comes at least 10 s later.
-
-**What remains.** If stolen and lost members exceed 30 before the review, each false complaint still restarts it. That is more than the 30% whose loss a round must survive.
-
-These options were analyzed in addition to that review's, and not built:
+**Fix.** None. These options were analyzed in addition to that review's, and not built:
 
 | Option | Why not |
 |---|---|
@@ -23,6 +14,11 @@ These options were analyzed in addition to that review's, and not built:
 | Discard the complainant's own deal too | The key lets others complain about its deal first, and still causes three restarts |
 | Collect complaints before a restart | Stolen keys send one per review |
 
-A complaint that proves a failed decryption would change the encryption of shares, and would also leave 19 restarts.
+One option was built and undone. After two discards in a round, a complaint stayed pending, and counted only if the review missed its 70 acceptances or 20 members
+made it. That cut the restarts by 19 keys' false complaints from 38 to 2. But dealers could then cheat any 30 members, and not only the slowest. An independent model that tested the
+change stalled 2 of 2 rounds after the charge, with four dealers and 30 chosen losses, and both were published without it. A stall after the charge with four keys is worse than
+one before it with thirteen. `TestComplaintDiscardsADealAfterEarlierDiscards` guards against that rule.
 
-**Tests.** `TestFalseComplaintsRestartTheReviewTwice` and `TestDealersThatCheatTooManyAreDiscardedAfterFalseComplaints`.
+A fix needs a complaint that proves a failed decryption, which changes the encryption of shares. It would leave 19 restarts.
+
+**Test.** `TestKnownIssueComplaintsWithoutProofRestartTheReview`.

@@ -80,8 +80,8 @@ func (a *addReview) Apply(s *State, _ []byte) error {
 	return nil
 }
 
-// addComplaint discards a deal, unless the deals are fixed or [maxImmediateDiscardCount] applies. It names no
-// certificate, so the complaints of one review all count, although the first withdraws the proposal.
+// addComplaint discards a deal, unless the deals are fixed. It names no certificate, so the complaints of
+// one review all count, although the first withdraws the proposal.
 type addComplaint struct {
 	fromMember
 	DealerIndex int
@@ -103,23 +103,14 @@ func (a *addComplaint) Apply(s *State, _ []byte) error {
 		return err
 	}
 	r := &s.round
-	isFaulty := a.IsProved || r.recordDispute(dispute{a.MemberIndex, a.DealerIndex}) >= lattice.Threshold
-	if isFaulty {
+	if a.IsProved || r.recordDispute(dispute{a.MemberIndex, a.DealerIndex}) >= lattice.Threshold {
 		s.faults, _ = s.mergeFaults(s.newDealerFault(a.DealerIndex, control.FaultInvalidDeal))
 	}
-	isPending := s.hasVersion4Rules && !isFaulty && r.countUnprovedDiscards() >= maxImmediateDiscardCount
-	if r.phase <= protocol.PhaseReview && !isPending {
-		s.replaceDeal(a.MemberIndex, a.DealerIndex, a.IsProved)
-	}
-	return nil
-}
-
-// replaceDeal discards the dealer's deal and asks for another, if the member's complaint permits it.
-func (s *State) replaceDeal(memberIndex, dealerIndex int, isProved bool) {
-	if r := &s.round; r.discardDeal(memberIndex, dealerIndex, isProved) {
+	if r.phase <= protocol.PhaseReview && r.discardDeal(a.MemberIndex, a.DealerIndex, a.IsProved) {
 		r.dealerCount = min(r.dealerCount+1, lattice.CommitteeSize)
 		s.enterPhase(protocol.PhaseDeal)
 	}
+	return nil
 }
 
 func (s *State) newDealerFault(dealerIndex int, kind control.FaultKind) control.MeterFault {
@@ -127,21 +118,17 @@ func (s *State) newDealerFault(dealerIndex int, kind control.FaultKind) control.
 	return control.MeterFault{MeterID: meterID, Kind: kind, Round: s.bundle.Version}
 }
 
-func (r *roundState) canDiscardDeal(memberIndex, dealerIndex int, isProved bool) bool {
-	isDealer := func(dealing protocol.Dealing) bool { return dealing.Deal.DealerIndex == dealerIndex }
-	return slices.ContainsFunc(r.dealings, isDealer) && (isProved || r.members[memberIndex].complaintCount < maxComplaintCount)
-}
-
 // discardDeal drops the dealer's deal and the proposed key, if the complaint permits it.
 func (r *roundState) discardDeal(memberIndex, dealerIndex int, isProved bool) bool {
-	if !r.canDiscardDeal(memberIndex, dealerIndex, isProved) {
+	isDealer := func(dealing protocol.Dealing) bool { return dealing.Deal.DealerIndex == dealerIndex }
+	if !slices.ContainsFunc(r.dealings, isDealer) || !isProved && r.members[memberIndex].complaintCount == maxComplaintCount {
 		return false
 	}
 	if !isProved {
 		r.members[memberIndex].complaintCount++
 	}
 	r.members[dealerIndex].isDealDiscarded, r.key = true, nil
-	r.dealings = slices.DeleteFunc(slices.Clone(r.dealings), func(dealing protocol.Dealing) bool { return dealing.Deal.DealerIndex == dealerIndex })
+	r.dealings = slices.DeleteFunc(slices.Clone(r.dealings), isDealer)
 	for index := range r.members {
 		r.members[index].hasAccepted = false
 	}

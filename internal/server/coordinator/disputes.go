@@ -24,10 +24,6 @@ func (d *dispute) Code(c *wire.Codec) {
 // then makes nobody a suspect, and dealers that stay below it cannot stall a round; see docs/deals.md.
 const suspicionThreshold = 2
 
-// maxImmediateDiscardCount deals of a round, which the spare dealers replace, are discarded at their first dispute.
-// Later disputes stay pending until [endReview], so a false one has no effect on a review that reaches [reviewTarget].
-const maxImmediateDiscardCount = spareDealerCount
-
 // addDispute is a complaint without proof. It also lists the dealer as suspected.
 type addDispute struct{ addComplaint }
 
@@ -66,29 +62,6 @@ func (r *roundState) countDisputes(dealerIndex int) (count int) {
 		}
 	}
 	return count
-}
-
-func (r *roundState) countUnprovedDiscards() (count int) {
-	for index := range r.members {
-		count += r.members[index].complaintCount
-	}
-	return count
-}
-
-// listPendingDisputes returns the disputes of stored deals by members that can still have a deal discarded.
-func (r *roundState) listPendingDisputes() []dispute {
-	return slices.DeleteFunc(slices.Clone(r.disputes), func(known dispute) bool { return !r.canDiscardDeal(known.MemberIndex, known.DealerIndex, false) })
-}
-
-// countComplainants returns the number of members that have a pending dispute and have not accepted.
-func (r *roundState) countComplainants() int {
-	complainants := map[int]bool{}
-	for _, known := range r.listPendingDisputes() {
-		if !r.members[known.MemberIndex].hasAccepted {
-			complainants[known.MemberIndex] = true
-		}
-	}
-	return len(complainants)
 }
 
 // hasDisputedDeal reports whether a member has disputed one of the stored deals.

@@ -30,3 +30,11 @@ func TestKnownIssueSlowStolenMetersHoldUploadsOpen(t *testing.T) {
 	}
 	checkClosingTime(t, seconds, s.schedule.UploadWindow.Seconds())
 }
+
+func TestKnownIssueComplaintsWithoutProofRestartTheReview(t *testing.T) {
+	s := newAcceptedState(t, reviewTarget-1)
+	s.applyComplaints(reviewTarget, false, 0)
+	if acceptedCount := s.round.countMembers(hasAccepted); s.round.phase != protocol.PhaseDeal || acceptedCount != 0 || len(s.listFaults()) != 0 {
+		t.Errorf("the phase is %v with %d acceptances and the faults %v, expected the known restart that lists nobody", s.round.phase, acceptedCount, s.listFaults())
+	}
+}

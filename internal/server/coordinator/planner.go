@@ -29,7 +29,7 @@ type phaseMemory struct {
 	arrivals        arrivalTracker
 	members         memberTracker
 	dealers         dealerTimer
-	reviewDeadline  time.Time     // zero until a quorum has answered
+	reviewDeadline  time.Time     // zero until a quorum has accepted
 	reviewQuorumAge time.Duration // the phase's age at that time
 	releaseCount    int           // releases at the last attempt to decode
 	result          *finishRound  // of that attempt

@@ -18,15 +18,15 @@ const (
 	// reviewExtension is how long the review continues without enough downloads to reach reviewTarget. It covers a
 	// member's socket buffers and its verification. A download that is blocked for longer does not count.
 	reviewExtension = 10 * time.Second
-	// Downloads extend the review until the round has this age, or to twice the time of a quorum's answers. A stolen key
+	// Downloads extend the review until the round has this age, or to twice the time of a quorum's acceptances. A stolen key
 	// can download at any rate, so a limit that began anew with each review would be multiplied by the restarts.
 	slowReviewRoundAge = 5 * time.Minute
 )
 
-// chooseReviewEnd ends a review that a quorum has answered, and that is not expected to reach reviewTarget.
+// chooseReviewEnd ends a review that a quorum has accepted, and that is not expected to reach reviewTarget.
 func (p *planner) chooseReviewEnd(state *State, seen *observations) transition {
 	acceptedCount := state.round.countMembers(hasAccepted)
-	if acceptedCount+state.round.countComplainants() < policy.Quorum {
+	if acceptedCount < policy.Quorum {
 		p.reviewDeadline = time.Time{}
 		return p.replaceIfSilent(state, seen, newWait("key holders to accept the deals (%d of %d)", acceptedCount, policy.Quorum))
 	}
@@ -43,8 +43,7 @@ func (p *planner) chooseReviewEnd(state *State, seen *observations) transition {
 	return transition{command: &endReview{inRound{state.bundle.Version}, state.round.hashCertificate()}}
 }
 
-// endReview ends a review with fewer than [reviewTarget] acceptances. It discards the deals of the pending
-// disputes, and fixes the deals if there are none.
+// endReview fixes the deals with fewer than [reviewTarget] acceptances.
 type endReview struct {
 	inRound
 	Certificate wire.Digest
@@ -60,16 +59,7 @@ func (e *endReview) Apply(s *State, _ []byte) error {
 		return err
 	}
 	r := &s.round
-	if e.Certificate != r.hashCertificate() {
-		return protocol.Errorf(protocol.Closed, "certificate %v is not under review", e.Certificate)
-	}
-	if pending := r.listPendingDisputes(); len(pending) > 0 {
-		for _, known := range pending {
-			s.replaceDeal(known.MemberIndex, known.DealerIndex, false)
-		}
-		return nil
-	}
-	if r.countMembers(hasAccepted) < policy.Quorum {
+	if e.Certificate != r.hashCertificate() || r.countMembers(hasAccepted) < policy.Quorum {
 		return protocol.Errorf(protocol.Closed, "certificate %v has no quorum of acceptances", e.Certificate)
 	}
 	s.enterPhase(protocol.PhaseCertify)

@@ -39,7 +39,7 @@ func TestComplaintAfterTheQuorumDiscardsTheDeal(t *testing.T) {
 // findReviewEnd returns the command that ends a review which has had its quorum at quorumAge, and the delay since then.
 func findReviewEnd(s *State, quorumAge time.Duration, countDownloads func(delay time.Duration) int) (command, time.Duration) {
 	p, start := new(planner), time.Now()
-	for delay := time.Duration(0); delay < time.Hour; delay += time.Second {
+	for delay := time.Duration(0); delay < time.Hour; delay += time.Millisecond {
 		seen := &observations{now: start.Add(delay), roundAge: quorumAge + delay, phaseAge: quorumAge + delay}
 		if seen.members.dealDownloadCount = countDownloads(delay); s.round.phase != protocol.PhaseReview {
 			break
@@ -59,8 +59,8 @@ func TestReviewEndsWithAQuorumAfterItsExtension(t *testing.T) {
 		"40 lost members":                  {0, 0, reviewExtension},
 		"40 lost members on slow links":    {0, time.Hour, reviewExtension},
 		"31 lost members":                  {9, 2 * time.Second, reviewExtension},
-		"downloads without an end":         {10, time.Minute, 4*time.Minute - time.Second + reviewExtension},
-		"the same after a slow quorum too": {10, 4 * time.Minute, 4*time.Minute - time.Second + reviewExtension},
+		"downloads without an end":         {10, time.Minute, 4*time.Minute - time.Millisecond + reviewExtension},
+		"the same after a slow quorum too": {10, 4 * time.Minute, 4*time.Minute - time.Millisecond + reviewExtension},
 	} {
 		s := newAcceptedState(t, policy.Quorum)
 		end, delay := findReviewEnd(s, test.quorumAge, func(time.Duration) int { return test.downloadCount })
@@ -103,15 +103,13 @@ func TestDealThatCheatsSlowMembersIsDiscarded(t *testing.T) {
 	}
 }
 
-// proposeReplacements completes the deals with those of unused dealers, and reports whether that restarts the review.
-func (s *State) proposeReplacements() (isRestarted bool) {
+// proposeReplacements completes the deals with those of unused dealers.
+func (s *State) proposeReplacements() {
 	r := &s.round
 	for len(r.dealings) < lattice.Threshold {
 		r.dealings = append(r.dealings, protocol.Dealing{Deal: protocol.Deal{DealerIndex: len(r.dealings) + r.countDiscardedDeals()}})
 	}
-	isRestarted = r.phase == protocol.PhaseDeal
 	r.phase, r.key = protocol.PhaseReview, new(protocol.RoundKey)
-	return isRestarted
 }
 
 func (s *State) acceptDeals(t *testing.T, acceptedCount int) {
@@ -121,41 +119,16 @@ func (s *State) acceptDeals(t *testing.T, acceptedCount int) {
 	}
 }
 
-// Nineteen members send each of their complaints in a review of its own.
-func TestFalseComplaintsRestartTheReviewTwice(t *testing.T) {
-	s, restartCount := newAcceptedState(t, 0), 0
-	for memberIndex := lattice.CommitteeSize - (lattice.Threshold - 1); memberIndex < lattice.CommitteeSize; memberIndex++ {
-		for range maxComplaintCount {
-			if s.applyComplaints(memberIndex, false, s.round.dealings[0].Deal.DealerIndex); s.proposeReplacements() {
-				restartCount++
-			}
-		}
+// Two bad deals use up the spare dealers. A third that cheats 15 members must not reach its 70 acceptances.
+func TestComplaintDiscardsADealAfterEarlierDiscards(t *testing.T) {
+	s := newAcceptedState(t, 0)
+	s.applyComplaints(0, false, 18, 19)
+	s.proposeReplacements()
+	for memberIndex := 85; memberIndex < lattice.CommitteeSize; memberIndex++ {
+		s.applyComplaints(memberIndex, false, 0)
 	}
-	if s.acceptDeals(t, reviewTarget); restartCount != 2 || s.round.phase != protocol.PhaseCertify {
-		t.Errorf("the phase is %v after %d restarts, expected %v after 2", s.round.phase, restartCount, protocol.PhaseCertify)
-	}
-}
-
-// False complaints use up the immediate discards first. Each dealer cheats its own members.
-func TestDealersThatCheatTooManyAreDiscardedAfterFalseComplaints(t *testing.T) {
-	for _, test := range []struct{ dealerCount, cheatedCount int }{{1, 20}, {2, 19}, {4, 19}} {
-		s, validCount := newAcceptedState(t, 0), lattice.CommitteeSize
-		s.applyComplaints(0, false, 18, 19)
-		s.proposeReplacements()
-		for dealerIndex := range test.dealerCount {
-			for range test.cheatedCount {
-				validCount--
-				s.applyComplaints(validCount, false, dealerIndex)
-			}
-		}
-		if test.cheatedCount < lattice.Threshold {
-			s.acceptDeals(t, validCount)
-			end, _ := findReviewEnd(s, 0, func(time.Duration) int { return 0 })
-			expectVerdict(t, s, end, 0)
-		}
-		if count := s.round.countDiscardedDeals(); s.round.phase != protocol.PhaseDeal || count != 2+test.dealerCount {
-			t.Errorf("%+v: the phase is %v with %d discarded deals, expected %v with %d", test, s.round.phase, count, protocol.PhaseDeal, 2+test.dealerCount)
-		}
+	if !s.round.members[0].isDealDiscarded {
+		t.Errorf("the phase is %v, expected deal 0 to be discarded", s.round.phase)
 	}
 }
 
