@@ -27,6 +27,13 @@ func (r *Registry) Summarize() (Summary, error) {
 	}, nil
 }
 
+// GetPilotMeters returns the PilotMeters of the latest task, which are empty before the first one.
+func (r *Registry) GetPilotMeters() (policy.MeterRanges, error) {
+	var tasks taskState
+	err := r.loadState(tasksFileName, &tasks)
+	return tasks.pilotMeters, err
+}
+
 // CountPopulation counts the unrevoked meters that a task with pilotMeters admits.
 func (r *Registry) CountPopulation(pilotMeters policy.MeterRanges) (policy.Population, error) {
 	var tasks taskState

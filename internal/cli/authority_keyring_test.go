@@ -44,5 +44,5 @@ func TestRotationKeepsBudgetLeaseAndPilot(t *testing.T) {
 
 	s.expectSuccess("authority recover authority/task.bin -d copy")
 	s.expectRefusal("authority renew a.pem -d copy", "rotate-receipt-key")
-	s.expectRefusal("authority task policy.toml -d copy", "rotate-receipt-key")
+	s.expectRefusal("authority task policy.toml --pilot-meters 1-5 -d copy", "rotate-receipt-key")
 }

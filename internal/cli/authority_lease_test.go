@@ -98,3 +98,15 @@ func TestClusterInitAllowsItsAddresses(t *testing.T) {
 		t.Errorf("the task allows %v, expected %v", actual, expected)
 	}
 }
+
+func TestPilotEndsOnlyOnRequest(t *testing.T) {
+	s := newSessionWithTask(t)
+	s.expectSuccess("authority task policy.toml --pilot-meters 1-5,7")
+	s.expectRefusal("authority task policy.toml", "--pilot-meters 1-5,7-7")
+	s.expectSuccess("authority task policy.toml --pilot-meters 1-5,7-7")
+	s.expectSuccess("authority task policy.toml --all-meters")
+	if task := s.loadTask(); len(task.PilotMeters) > 0 || task.Policy.Sequence != 4 {
+		t.Errorf("task %d has PilotMeters %v, expected task 4 with none", task.Policy.Sequence, task.PilotMeters)
+	}
+	s.expectSuccess("authority task policy.toml")
+}

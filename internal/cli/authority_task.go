@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -31,7 +32,8 @@ task's expiry and the server addresses that meters may dial; "cluster init" reco
 A new task continues each home's privacy budget: what a meter has spent still counts.
 
 A policy whose rosters are too small to protect the whole fleet is a pilot's. Its task needs
---pilot-meters, and all other meters refuse it.`,
+--pilot-meters, and all other meters refuse it. The task after a pilot's needs --pilot-meters
+again, or --all-meters.`,
 		Example: `  blindcohort authority task policy.toml
   blindcohort authority task pilot.toml --pilot-meters 1000-1599,1700`,
 		Args: cobra.ExactArgs(1),
@@ -39,7 +41,9 @@ A policy whose rosters are too small to protect the whole fleet is a pilot's. It
 	flags := command.Flags()
 	outputPath := flags.StringP("output", "o", "", taskOutputUsage)
 	lease := addLeaseFlags(flags)
-	pilotTexts := flags.StringSlice("pilot-meters", nil, "the only meters that take part, as `IDs` and ranges FIRST-LAST (default: all)")
+	pilotTexts := flags.StringSlice("pilot-meters", nil, "the only meters that take part, as `IDs` and ranges FIRST-LAST")
+	admitsAllMeters := flags.Bool("all-meters", false, "end a pilot, and admit the whole fleet")
+	command.MarkFlagsMutuallyExclusive("pilot-meters", "all-meters")
 	raise := flags.Bool("raise-privacy-budget", false, "allow a larger budget than the previous task's")
 	reset := flags.Bool("reset-privacy-budget", false, "give every home a new budget; its privacy loss adds to the earlier one")
 	command.RunE = a.withRegistry(func(command *cobra.Command, arguments []string, registry *authority.Registry) error {
@@ -58,6 +62,11 @@ A policy whose rosters are too small to protect the whole fleet is a pilot's. It
 		pilotMeters, err := parsePilotMeters(*pilotTexts, flags.Changed("pilot-meters"))
 		if err != nil {
 			return err
+		}
+		if len(pilotMeters) == 0 && !*admitsAllMeters {
+			if err := checkNoPilot(registry); err != nil {
+				return err
+			}
 		}
 		population, err := registry.CountPopulation(pilotMeters)
 		if err != nil {
@@ -84,6 +93,20 @@ A policy whose rosters are too small to protect the whole fleet is a pilot's. It
 		return writeSignedTask(command, registry, path, task)
 	})
 	return command
+}
+
+// checkNoPilot returns an error that names the pilot's meters if the latest task has any.
+func checkNoPilot(registry *authority.Registry) error {
+	ranges, err := registry.GetPilotMeters()
+	if err != nil || len(ranges) == 0 {
+		return err
+	}
+	texts := make([]string, len(ranges))
+	for index, meters := range ranges {
+		texts[index] = fmt.Sprintf("%d-%d", meters.First, meters.Last)
+	}
+	return fmt.Errorf("the previous task is a pilot's; pass --all-meters to admit the whole fleet, "+
+		"or continue the pilot with its remaining --days and --pilot-meters %s", strings.Join(texts, ","))
 }
 
 // parsePilotMeters refuses a flag that is set but empty, which would otherwise admit the whole fleet.

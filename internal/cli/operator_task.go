@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -33,6 +34,9 @@ if that would refuse the task.`,
 	forceKeyring := command.Flags().Bool("force-keyring", false, "apply the task's revocations of certificates and receipt keys even if the coordinator refuses the task")
 	command.MarkFlagsMutuallyExclusive("restore", "discard-models")
 	command.RunE = connection.withSession(func(ctx context.Context, session *operator.Session, command *cobra.Command, arguments []string) error {
+		if command.Flags().Changed("restore") && *backupPath == "" {
+			return errors.New("--restore is empty, expected a backup file")
+		}
 		task, err := policy.LoadTask(arguments[0], session.Trust.Key())
 		if err != nil {
 			return err

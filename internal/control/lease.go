@@ -17,6 +17,10 @@ type LeaseStatus struct {
 // ExpiryRemedy names the commands that extend a task.
 const ExpiryRemedy = "run `blindcohort authority lease`, then `blindcohort operator task`"
 
+// LostModelsRemedy names the command that publishes a new task on a cluster that has lost its models.
+const LostModelsRemedy = "the cluster has lost its models, so publish the new task with `blindcohort operator task --restore`, " +
+	"or pass --discard-models instead to start from untrained models"
+
 // FormatNewTaskRemedy returns the commands that replace an obsolete task, given the public addresses
 // that its lease lacks.
 func FormatNewTaskRemedy(addresses []string) string {

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"blindcohort/internal/control"
 	"blindcohort/internal/policy"
@@ -33,21 +34,26 @@ func (s *Session) RecordPublication(task *policy.Task) error {
 }
 
 // ChangeTask queues change, unless [Session.RecordPublication] has noted its policy and the cluster has forgotten that since.
+// A cluster that has forgotten all noted tasks has lost its models, so change must then replace them.
 func (s *Session) ChangeTask(ctx context.Context, change *control.TaskChange) error {
 	path, sequence := s.formatPublicationPath(&change.Task), change.Task.Policy.Sequence
-	_, err := os.Stat(path)
+	records, err := os.ReadDir(filepath.Dir(path))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	wasPublished := err == nil
+	wasPublished := slices.ContainsFunc(records, func(record fs.DirEntry) bool { return record.Name() == filepath.Base(path) })
 	return s.CallCoordinator(ctx, func(coordinator control.Group) error {
-		if wasPublished {
+		if len(records) > 0 {
 			newest, err := coordinator.GetNewestTask(ctx)
-			if protocol.GetCode(err) == protocol.NotFound || err == nil && newest.Policy.Sequence < sequence {
-				return protocol.Errorf(protocol.Conflict, "task %d was published before, as %s records, and the cluster no longer has it, "+
-					"so its bundle versions would be used again; sign a new task: %s", sequence, path, control.FormatNewTaskRemedy(nil))
-			} else if err != nil {
+			switch hasNoTask := protocol.GetCode(err) == protocol.NotFound; {
+			case err != nil && !hasNoTask:
 				return err
+			case wasPublished && (hasNoTask || newest.Policy.Sequence < sequence):
+				return protocol.Errorf(protocol.Conflict, "task %d was published before, as %s records, and the cluster no longer has it, "+
+					"so its bundle versions would be used again; sign a new task with `blindcohort authority task`, "+
+					"and publish it with the newest backup: `blindcohort operator task --restore`", sequence, path)
+			case hasNoTask && !change.ReplacesModels():
+				return protocol.Errorf(protocol.Conflict, "%s records earlier tasks, but %s", filepath.Dir(path), control.LostModelsRemedy)
 			}
 		}
 		return coordinator.ChangeTask(ctx, change)

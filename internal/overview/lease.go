@@ -14,11 +14,12 @@ func (r *Report) listTaskWarnings(now time.Time) (warnings []string) {
 	if r.Lease == nil {
 		return nil
 	}
-	if r.Policy.IsObsolete() {
-		return []string{"the task was signed before the upgrade, and rounds need a new one: " + control.FormatNewTaskRemedy(r.Lease.DisallowedAddresses)}
-	}
 	for _, change := range r.QueuedChanges {
 		warnings = append(warnings, "a change is queued, and is published between rounds: "+change)
+	}
+	if r.Policy.IsObsolete() {
+		return append(warnings, "the task was signed before the upgrade, and rounds need a new one; unless one is queued, "+
+			control.FormatNewTaskRemedy(r.Lease.DisallowedAddresses))
 	}
 	if remaining := r.Lease.Expiry.Sub(now); remaining < policy.ExpiryWarningPeriod && !r.isFinished() {
 		verb := "expires"

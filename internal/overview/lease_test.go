@@ -32,3 +32,10 @@ func TestTaskWarnings(t *testing.T) {
 		}
 	}
 }
+
+func TestObsoleteTaskDoesNotHideQueuedChanges(t *testing.T) {
+	status := &control.Status{Policy: &policy.Policy{IsVersion3: true}, Lease: new(control.LeaseStatus), QueuedChanges: []string{"task 2"}}
+	if warnings := (&Report{Status: status}).listTaskWarnings(time.Now()); !strings.Contains(warnings[0], "task 2") {
+		t.Errorf("warnings are %q, expected the queued task first", warnings)
+	}
+}

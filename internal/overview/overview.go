@@ -247,7 +247,7 @@ func (r *Report) boundPrivacy() *Privacy {
 // DescribeSpending returns the bound on the spent epsilon, and the tasks that it covers.
 func (r *Report) DescribeSpending() string {
 	if spent := r.Privacy.MaxEpochEpsilonSpent; spent != nil {
-		return fmt.Sprintf("%.2f of %v, earlier tasks included", *spent, r.Policy.Epsilon)
+		return fmt.Sprintf("%.2f of %v, earlier tasks included back to the last reset of the budget", *spent, r.Policy.Epsilon)
 	}
 	return fmt.Sprintf("%.2f of %v in this task, and possibly its whole budget in tasks of which this cluster has no account", r.Privacy.MaxEpsilonSpent, r.Policy.Epsilon)
 }

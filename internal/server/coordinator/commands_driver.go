@@ -82,6 +82,8 @@ func (s *State) findObstacle() string {
 	switch {
 	case !s.mayPublishTask(s.getNewestTask()):
 		return "a new task: " + s.formatLostVersionsRemedy(s.getNewestTask())
+	case s.lacksModelsFor(s.pending.task):
+		return "a task: " + control.LostModelsRemedy
 	case s.pending.task != nil || s.pending.hasWeather && s.task != nil:
 		return "the operator's changes to be published"
 	case s.task == nil:

@@ -322,6 +322,15 @@ func (s *State) formatLostVersionsRemedy(task *policy.Task) string {
 		times = fmt.Sprintf(" (it recorded a loss at %s, and the authority's clock read %s when it signed task %d)",
 			formatTime(s.lossUnixNano), formatTime(task.Policy.SigningUnixNano), task.Policy.Sequence)
 	}
+	publication := "publish it with `blindcohort operator task`, and add --restore if a backup is newer than the remaining models"
+	if s.task == nil {
+		publication = control.LostModelsRemedy
+	}
 	return fmt.Sprintf("the coordinator cannot tell which bundle versions it has used%s, so do not publish an existing task file; "+
-		"sign a later task than %d now: %s", times, max(s.minTaskSequence, getTaskSequence(task)+1)-1, control.FormatNewTaskRemedy(nil))
+		"sign a later task than %d now with `blindcohort authority task`; %s", times, max(s.minTaskSequence, getTaskSequence(task)+1)-1, publication)
+}
+
+// lacksModelsFor reports whether change would replace lost models with untrained ones without DiscardModels.
+func (s *State) lacksModelsFor(change *control.TaskChange) bool {
+	return s.task == nil && s.minTaskSequence > 0 && change != nil && !change.ReplacesModels()
 }

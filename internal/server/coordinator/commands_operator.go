@@ -135,6 +135,9 @@ func (q *queueTask) Apply(s *State, _ []byte) error {
 	if queued := s.pending.task; queued != nil && !change.ReplacesModels() && (!s.hasVersion4Rules || queued.Task.Policy.Sequence == change.Task.Policy.Sequence) {
 		change.Backup, change.DiscardModels = queued.Backup, queued.DiscardModels
 	}
+	if s.lacksModelsFor(&change) {
+		return protocol.Errorf(protocol.Conflict, "task %d is refused: %s", change.Task.Policy.Sequence, control.LostModelsRemedy)
+	}
 	if queued := s.pending.task; queued != nil && slices.Equal(wire.Marshal(queued), wire.Marshal(&change)) {
 		return nil
 	}

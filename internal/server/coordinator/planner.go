@@ -210,7 +210,7 @@ func chooseNextRound(state *State, seen *observations) transition {
 
 // hasPublishableChanges reports whether an operator's changes must be published before the next round.
 func (s *State) hasPublishableChanges() bool {
-	return (s.pending.task != nil || s.pending.hasWeather && s.task != nil) && s.mayPublishTask(s.getNewestTask())
+	return (s.pending.task != nil || s.pending.hasWeather && s.task != nil) && s.mayPublishTask(s.getNewestTask()) && !s.lacksModelsFor(s.pending.task)
 }
 
 // findOpeningObstacle is [State.findObstacle] with the conditions that only the leader checks.

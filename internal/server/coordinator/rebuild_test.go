@@ -31,7 +31,7 @@ func TestRebuiltCoordinatorRefusesTheTaskOfItsShard(t *testing.T) {
 	for sequence, expectedVersion := range map[uint32]protocol.RoundID{1: 0, 2: protocol.NewRoundID(2, 1)} {
 		f := newOperatorFixture(t)
 		f.addFirstShard()
-		requireNoError(f.queueChange(control.TaskChange{Task: f.signTask(sequence)}))
+		requireNoError(f.queueChange(control.TaskChange{Task: f.signTask(sequence), DiscardModels: true}))
 		loss, err := f.service.getState().newOwnLoss([]*control.Comparison{{Round: protocol.NewRoundID(1, 1)}})
 		if err != nil {
 			t.Fatalf("the shard's version proves no loss: %v", err)
@@ -77,5 +77,23 @@ func TestFirstTaskOfRebuiltClusterMayFollowUnknownTasks(t *testing.T) {
 		if s.carrySpendingInto(&next.Policy); s.spending != (control.Spending{}) {
 			t.Errorf("%+v: the spending is %+v in the next budget epoch, expected none", test, s.spending)
 		}
+	}
+}
+
+func TestLostModelsAreDiscardedOnlyOnRequest(t *testing.T) {
+	_, backup := newTrainedFixture(t)
+	for _, change := range []control.TaskChange{{Backup: backup}, {DiscardModels: true}} {
+		f := newOperatorFixture(t)
+		f.addFirstShard()
+		change.Task = f.signTask(2)
+		requireNoError(f.queueChange(control.TaskChange{Task: change.Task}))
+		loss, err := f.service.getState().newOwnLoss([]*control.Comparison{{Round: backup.Version}})
+		requireNoError(err)
+		requireNoError(f.applyCommand(loss))
+		f.runPlanner(&observations{now: time.Now()})
+		f.expectServedVersion(0)
+		expectConflict(t, f.queueChange(control.TaskChange{Task: change.Task}), "has lost its models")
+		f.publishChanges(change)
+		f.expectServedVersion(protocol.NewRoundID(2, 1))
 	}
 }
