@@ -26,7 +26,10 @@ groups:
           summary: Training halted itself, after three consecutive rounds without a result or after the coordinator lost state.
 
       - alert: BlindcohortStateLost
-        expr: max by (group) (blindcohort_state_losses_total) > min by (group) (min_over_time(blindcohort_state_losses_total[1d]))
+        # A coordinator that loses everything loses its count too, hence the timestamp.
+        expr: >-
+          max by (group) (blindcohort_state_losses_total) > min by (group) (min_over_time(blindcohort_state_losses_total[1d]))
+          or label_replace(time() - max(blindcohort_coordinator_loss_timestamp_seconds > 0) < 86400, "group", "coordinator", "", "")
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.group }} has lost a majority of its disks within the last day. A round that was open was refused, or its outcome is unknown."
@@ -66,7 +69,12 @@ groups:
 
       # Above the default upload window of 5 minutes, the longest regular phase.
       - alert: BlindcohortRoundWaiting
-        expr: max by (phase) ((blindcohort_round_phase{phase!="idle"} == 1) * ignoring (phase) group_left () blindcohort_round_phase_age_seconds) > 420
+        # A restart of every replica resets the age, so the second term reads the scraped history.
+        expr: >-
+          max by (phase) ((blindcohort_round_phase{phase!="idle"} == 1) * ignoring (phase) group_left () blindcohort_round_phase_age_seconds) > 420
+          or (min by (phase) (min_over_time(blindcohort_round_phase{phase!="idle"}[7m])) == 1
+          and max by (phase) (max_over_time(blindcohort_round_phase[5m] offset 7m)) == 1
+          and on () max(max_over_time(blindcohort_round_number[7m])) == min(min_over_time(blindcohort_round_number[7m])))
         labels: {severity: warning}
         annotations:
           summary: The round has been in phase {{ $labels.phase }} for more than 7 minutes.

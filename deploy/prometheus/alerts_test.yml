@@ -30,6 +30,34 @@ tests:
           - exp_labels: {severity: warning, phase: endorse}
             exp_annotations: {summary: The round has been in phase endorse for more than 7 minutes.}
 
+  - name: a rolling restart does not resolve a waiting round, and the next round does
+    interval: 1m
+    input_series:
+      - {series: 'blindcohort_round_phase{phase="endorse"}', values: 1x14}
+      - {series: blindcohort_round_number, values: 1x11 2x2}
+      - {series: blindcohort_round_phase_age_seconds, values: 0+60x8 0+60x2 0+60x2}
+    alert_rule_test:
+      - {alertname: BlindcohortRoundWaiting, eval_time: 6m, exp_alerts: []}
+      - alertname: BlindcohortRoundWaiting
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: warning, phase: endorse}
+            exp_annotations: {summary: The round has been in phase endorse for more than 7 minutes.}
+      - {alertname: BlindcohortRoundWaiting, eval_time: 13m, exp_alerts: []}
+
+  - name: a second total loss of the coordinator is reported although the count stays 1
+    interval: 1m
+    input_series:
+      - {series: 'blindcohort_state_losses_total{group="coordinator"}', values: 1x4}
+      - {series: blindcohort_coordinator_loss_timestamp_seconds, values: 0 0 0 180 180}
+    alert_rule_test:
+      - {alertname: BlindcohortStateLost, eval_time: 2m, exp_alerts: []}
+      - alertname: BlindcohortStateLost
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: critical, group: coordinator}
+            exp_annotations: {summary: "coordinator has lost a majority of its disks within the last day. A round that was open was refused, or its outcome is unknown."}
+
   - name: lost state is reported although another leader exports it
     interval: 1m
     input_series:

@@ -15,6 +15,7 @@ import (
 	"blindcohort/internal/authority"
 	"blindcohort/internal/control"
 	"blindcohort/internal/localcluster"
+	"blindcohort/internal/vfs"
 )
 
 func newClusterCommand() *cobra.Command {
@@ -80,10 +81,23 @@ task file if it has signed a task.`,
 	return command
 }
 
+// initMarkerName is a file that holds [formatInitArguments] until the cluster's files and its lease are complete.
+const initMarkerName = "init-in-progress"
+
+func formatInitArguments(spec localcluster.Spec) string {
+	return fmt.Sprintln(spec.Hosts, spec.FirstPort, spec.ShardCount, spec.ReplicaCount)
+}
+
+// isInterruptedInit reports whether a killed `cluster init` with the same arguments wrote spec.Directory.
+func isInterruptedInit(spec localcluster.Spec) bool {
+	content, err := os.ReadFile(filepath.Join(spec.Directory, initMarkerName))
+	return err == nil && string(content) == formatInitArguments(spec)
+}
+
 // checkNewLayout refuses a spec before anything is written.
 func checkNewLayout(spec localcluster.Spec) error {
 	switch _, err := os.Stat(filepath.Join(spec.Directory, localcluster.TrustFileName)); {
-	case err == nil:
+	case err == nil && !isInterruptedInit(spec):
 		return fmt.Errorf("%s already holds a cluster", spec.Directory)
 	case spec.ShardCount < 1 || spec.ShardCount > 256:
 		return fmt.Errorf("--shards is %d, expected 1 to 256", spec.ShardCount)
@@ -106,7 +120,13 @@ func createAllowedLayout(command *cobra.Command, spec localcluster.Spec, authori
 	if _, err := commands.checkTaskOutputPath(""); err != nil {
 		return nil, err
 	}
-	newPaths := spec.ListMissingPaths()
+	newPaths, markerPath := spec.ListMissingPaths(), filepath.Join(spec.Directory, initMarkerName)
+	if !isInterruptedInit(spec) {
+		newPaths = append(newPaths, markerPath)
+	}
+	if err := errors.Join(vfs.OS.MakeDirectory(spec.Directory), vfs.WritePublicFile(markerPath, []byte(formatInitArguments(spec)))); err != nil {
+		return nil, err
+	}
 	layout, err := localcluster.CreateLayout(spec)
 	if err == nil {
 		err = commands.changeLease(command, registry, authority.LeaseChange{AddedAddresses: layout.ListPublicAddresses()}, "")
@@ -115,8 +135,9 @@ func createAllowedLayout(command *cobra.Command, spec localcluster.Spec, authori
 		for _, path := range newPaths { // they would block a repetition
 			err = errors.Join(err, os.RemoveAll(path))
 		}
+		return nil, err
 	}
-	return layout, err
+	return layout, errors.Join(os.Remove(markerPath), vfs.OS.SyncDirectory(spec.Directory))
 }
 
 func openOrCreateLayout(command *cobra.Command, spec localcluster.Spec) (layout *localcluster.Layout, err error) {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -57,7 +56,11 @@ func printMeterStatus(output io.Writer, status *daemon.Status) error {
 	fmt.Fprintf(table, "readings_end\t%s\n", formatAge(status.ReadingsEnd, status.ReadingsAgeSeconds))
 	fmt.Fprintf(table, "forecast_issued_at\t%s\n", formatAge(status.ForecastIssuedAt, status.ForecastAgeSeconds))
 	for _, outcome := range status.LastOutcomes {
-		fmt.Fprintf(table, "%s\t%s\n", strings.TrimSpace("round "+outcome.Round), outcome.Outcome)
+		label := "round " + outcome.Round
+		if outcome.Round == "" {
+			label = "outside a round"
+		}
+		fmt.Fprintf(table, "%s\t%s\n", label, outcome.Outcome)
 	}
 	for _, warning := range status.Warnings {
 		fmt.Fprintf(table, "warning\t%s\n", warning)

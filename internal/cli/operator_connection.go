@@ -92,13 +92,13 @@ func (c *operatorConnection) withSession(action operatorAction) func(*cobra.Comm
 			return err
 		}
 		session, err := operator.Connect(c.settings)
-		if err != nil {
-			return err
+		if err == nil {
+			defer session.Close()
+			ctx, cancel := c.newContext(command)
+			defer cancel()
+			err = action(ctx, session, command, arguments)
 		}
-		defer session.Close()
-		ctx, cancel := c.newContext(command)
-		defer cancel()
-		if err = action(ctx, session, command, arguments); err == nil {
+		if err == nil {
 			return nil
 		}
 		if remedy := overview.FindRemedy(err.Error()); remedy != "" {

@@ -29,10 +29,15 @@ if that would refuse the task.`,
   blindcohort operator task authority/task.bin --restore models.backup --cluster cluster`,
 		Args: cobra.ExactArgs(1),
 	}
-	backupPath := command.Flags().String("restore", "", "continue from the models in this backup `file`")
+	backupPath := command.Flags().String("restore", "", "continue from the models in this backup `file`; the default --timeout is then 10m")
 	discardModels := command.Flags().Bool("discard-models", false, "start from untrained models")
 	forceKeyring := command.Flags().Bool("force-keyring", false, "apply the task's revocations of certificates and receipt keys even if the coordinator refuses the task")
 	command.MarkFlagsMutuallyExclusive("restore", "discard-models")
+	command.PreRun = func(*cobra.Command, []string) {
+		if *backupPath != "" { // a replica that falls silent holds an attempt for as long as a slow upload would take
+			connection.defaultTimeout = 10 * time.Minute
+		}
+	}
 	command.RunE = connection.withSession(func(ctx context.Context, session *operator.Session, command *cobra.Command, arguments []string) error {
 		if command.Flags().Changed("restore") && *backupPath == "" {
 			return errors.New("--restore is empty, expected a backup file")

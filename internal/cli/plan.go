@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -13,6 +12,7 @@ import (
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/policy"
 	"blindcohort/internal/policy/sizing"
+	"blindcohort/internal/vfs"
 )
 
 func newPlanCommand() *cobra.Command {
@@ -100,7 +100,7 @@ func writePlannedPolicy(path string, p *policy.Policy) error {
 	if err := checkNewOutputPath(path); err != nil {
 		return err
 	}
-	return os.WriteFile(path, content, 0o644)
+	return vfs.WritePublicFile(path, content)
 }
 
 func printPlanReport(output io.Writer, report *sizing.Report, policyPath string) {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -52,8 +53,9 @@ privacy spent. If the coordinator has no leader, show what each replica says and
 			if *isJSON {
 				return printJSON(output, report)
 			}
-			printStatus(output, report, completeCommands)
-			return nil
+			buffered := bufio.NewWriter(output) // keeps the first write error
+			printStatus(buffered, report, completeCommands)
+			return buffered.Flush()
 		}
 
 		ctx, cancel := context.WithTimeout(command.Context(), probeTimeout)

@@ -67,10 +67,11 @@ func (c *Client) Close() { c.http.CloseIdleConnections() }
 // Group calls the first of a group's replicas that can answer. Its methods make one pass over the
 // addresses, and return a [protocol.Error] if a replica refuses.
 type Group struct {
-	client     *Client
-	addresses  []string
-	requestID  uint64 // 0 gives each call its own
-	pathPrefix string // see [Group.RelayTo]
+	client         *Client
+	addresses      []string
+	requestID      uint64 // 0 gives each call its own
+	pathPrefix     string // see [Group.RelayTo]
+	splitsDeadline bool   // see [Group.WithSplitDeadline]
 }
 
 // NewGroup returns a caller of the replicas at the given peer addresses.
@@ -83,6 +84,20 @@ func (g Group) WithNewRequestID() Group {
 	return g
 }
 
+// WithSplitDeadline returns a caller whose deadline no silent replica can use up at the start of a change.
+func (g Group) WithSplitDeadline() Group {
+	g.splitsDeadline = true
+	return g
+}
+
+// newAttemptContext limits the short read that precedes each change to one replica's share of the remaining time.
+func (g Group) newAttemptContext(ctx context.Context, route protocol.Route) (context.Context, context.CancelFunc) {
+	if deadline, ok := ctx.Deadline(); ok && g.splitsDeadline && (route == RouteLastRequest || route == RouteReplica) {
+		return context.WithTimeout(ctx, max(time.Second, time.Until(deadline)/time.Duration(len(g.addresses))))
+	}
+	return ctx, func() {}
+}
+
 func (g Group) call(ctx context.Context, body wire.Message, route protocol.Route, arguments ...any) ([]byte, error) {
 	var encoded []byte
 	if body != nil {
@@ -91,7 +106,9 @@ func (g Group) call(ctx context.Context, body wire.Message, route protocol.Route
 	method, path := route.Expand(arguments...)
 	var failures []error
 	for _, address := range g.orderAddresses() {
-		response, err := g.client.send(ctx, method, "https://"+address+g.pathPrefix+path, encoded)
+		attemptContext, cancel := g.newAttemptContext(ctx, route)
+		response, err := g.client.send(attemptContext, method, "https://"+address+g.pathPrefix+path, encoded)
+		cancel()
 		if IsTimeout(err) {
 			g.client.silentAddresses.Store(address, true)
 		} else {
@@ -101,6 +118,9 @@ func (g Group) call(ctx context.Context, body wire.Message, route protocol.Route
 			return response, err
 		}
 		failures = append(failures, fmt.Errorf("%s: %w", address, err))
+		if ctx.Err() != nil && g.splitsDeadline {
+			break // the remaining replicas were not asked
+		}
 	}
 	if len(failures) == 0 {
 		return nil, errors.New("no server address is given")

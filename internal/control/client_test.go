@@ -31,3 +31,21 @@ func TestPollsOfASilentReplicaDoNotAccumulateDials(t *testing.T) {
 		}
 	})
 }
+
+func TestSilentFirstReplicaDoesNotUseUpTheDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+		defer cancel()
+		var dialCount atomic.Int64
+		client := control.NewClient(nil, func(context.Context, string) (net.Conn, error) {
+			dialCount.Add(1)
+			<-ctx.Done()
+			return nil, ctx.Err()
+		})
+		defer client.Close()
+		err := client.NewGroup("127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3").WithSplitDeadline().AllowRounds(ctx, 0)
+		if count := dialCount.Load(); count != 3 {
+			t.Errorf("%d replicas were dialed, expected 3: %v", count, err)
+		}
+	})
+}

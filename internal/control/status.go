@@ -143,6 +143,8 @@ type Status struct {
 	Groups      []GroupStatus  `json:"groups"`                 // the coordinator, then the shards
 	History     []RoundSummary `json:"history"`                // oldest first
 	StateLosses []LossRecord   `json:"state_losses,omitempty"` // oldest first
+	// LossUnixNano is when the coordinator last recorded a loss of its own, or 0.
+	LossUnixNano int64 `json:"loss_unix_nano,omitempty"`
 	// RecordedOwnLosses holds those of the replicas' OwnLosses that StateLosses covers.
 	RecordedOwnLosses []replica.StateLoss `json:"recorded_own_losses,omitempty"`
 }

@@ -218,6 +218,7 @@ func (d *driver) newStatus(historyCount int) *control.Status {
 		Committee:        state.round.countResponses(),
 		Groups:           []control.GroupStatus{d.monitor.getGroup(control.CoordinatorGroup)},
 		StateLosses:      state.losses.records,
+		LossUnixNano:     state.lossUnixNano,
 		MeterFaults:      state.listFaults().SelectKinds(control.ProvenKinds...),
 		MeterSuspicions:  state.listFaults().SelectKinds(control.SuspicionKinds...),
 		History:          state.history[max(len(state.history)-historyCount, 0):],

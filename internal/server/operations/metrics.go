@@ -117,6 +117,7 @@ func collectCluster(w metricWriter, report *overview.Report) {
 		w.withLabels(prometheus.Labels{"phase": phase.String()}).writeFlag("round_phase", "1 for the current phase.", phase.String() == report.Phase)
 	}
 	w.writeGauge("round_phase_age_seconds", "How long the leader has observed the current phase.", report.PhaseSeconds)
+	w.writeGauge("coordinator_loss_timestamp_seconds", "When the coordinator last recorded a loss of its own state, or 0.", float64(report.LossUnixNano)/1e9)
 	w.writeGauge("round_number", "The current round's number within its task.", float64(report.Round.Number()))
 	w.writeGauge("task_sequence", "The current task's sequence number.", float64(report.Round.Sequence()))
 	w.writeGauge("training_steps_completed", "Training steps of the task that are done.", float64(report.CountCompletedSteps()))
