@@ -125,3 +125,13 @@ func TestLaggingFollowerDoesNotRepeatAForwardedCommand(t *testing.T) {
 		t.Errorf("forwarded %d times after the log stopped growing, expected once", count)
 	}
 }
+
+func TestOwnNoOpDoesNotTruncateAnAppend(t *testing.T) {
+	c, command := newTestCore(true), []byte("command")
+	noOpID := RequestID{Incarnation: c.config.Incarnation}
+	commandID := RequestID{Incarnation: c.config.Incarnation, Sequence: c.addProposal(command, ChecksumCommand(command))}
+	message := Message{OmitsOwnCommands: true, Request: noOpID, Entries: []Entry{{Request: noOpID}, {Request: commandID, Size: len(command)}}}
+	if c.restoreOwnCommands(&message); len(message.Entries) != 2 || !slices.Equal(message.Entries[1].Command, command) {
+		t.Fatalf("entries = %+v, expected the no-op and the restored command", message.Entries)
+	}
+}

@@ -98,9 +98,26 @@ func (c *Core) acceptHistory(message *Message) bool {
 		return false
 	}
 	if !isSubset(message.History.ConfirmedIDs, history.ConfirmedIDs) {
+		if c.getNewestMembership().isLearner(c.config.ID) {
+			return false // without a leader, it starts the queries that mayAdoptHistory needs
+		}
 		c.storeConfirmedIDs(message.History)
 	}
 	return true
+}
+
+// mayAdoptHistory is false for a learner that would confirm a new ID before a member with that ID has committed
+// the learner's committed entries. The recovery position ignores learners, so a lost majority may have discarded
+// those entries, and Raft never truncates them. The lineages then conflict at the group's next commit.
+func (c *Core) mayAdoptHistory() bool {
+	membership, history := c.getNewestMembership(), c.history.comparison.history
+	if !membership.isLearner(c.config.ID) || isSubset(history.ConfirmedIDs, c.hardState.History.ConfirmedIDs) {
+		return true
+	}
+	return slices.ContainsFunc(membership.listIDsExcept(c.config.ID), func(id uint64) bool {
+		report, _ := c.getReports(id) // masked if the lineages conflict
+		return report != nil && report.history.Includes(history) && report.lineage.End.Index >= c.hardState.CommitIndex
+	})
 }
 
 func (c *Core) storeConfirmedIDs(other History) {

@@ -153,7 +153,7 @@ func (c *Core) handleRefusal(kind Kind, id RequestID) {
 // entries at the first canceled proposal; the leader then retransmits the rest in full.
 func (c *Core) restoreOwnCommands(message *Message) {
 	for index := range message.Entries {
-		if entry := &message.Entries[index]; !message.CarriesCommand(entry) {
+		if entry := &message.Entries[index]; entry.Request.Sequence != 0 && !message.CarriesCommand(entry) {
 			p := c.findProposal(entry.Request)
 			if p == nil {
 				message.Entries = message.Entries[:index]

@@ -294,7 +294,7 @@ func (c *Core) evaluateReports() {
 			return
 		}
 		term = max(term, report.Term)
-		// A learner cannot be elected, and every committed entry that it has is also on a voter.
+		// A learner cannot be elected. Its committed entries are also on a voter, unless a majority has lost state.
 		if report.Membership.isVoter(id) && position.IsBefore(report.Last) {
 			position = report.Last
 		}
@@ -309,7 +309,7 @@ func (c *Core) evaluateReports() {
 	}
 	mayElect := hasEntries || c.rejoin.hasPosition || c.leaveBootstrapTerm()
 	needsHistoryID := c.needsHistoryID(hasEntries, loss != nil)
-	if needsHistoryID && !c.proposeHistoryID(hasEntries) || !mayElect {
+	if needsHistoryID && !c.proposeHistoryID(hasEntries) || !mayElect || !c.mayAdoptHistory() {
 		return // the repeated queries update the reports
 	}
 	c.adoptHistory(needsHistoryID)

@@ -100,6 +100,36 @@ func TestCopyFromBeforeTheMigrationIsRepairedAfterALoss(t *testing.T) {
 	})
 }
 
+// The copy does not know that its last command was committed, so its lineage does not conflict with the group's.
+func TestCopyFromBeforeTheMigrationIsRefusedWithALostCommand(t *testing.T) {
+	for seed := range uint64(10) {
+		w := newWorld(seed, 3, newLogger(t))
+		err := catchViolation(func() {
+			w.mutation.changeMessage = func(message *core.Message) { message.RecipientIncarnation = 0 } // prevents the migration
+			w.bootstrapWithoutHistory()
+			w.runUntilServing()
+			w.runFor(time.Second)
+			leader, keptLength := w.findLeader(), len(w.history)
+			m, survivor := w.machines[leader.id%3], w.machines[(leader.id+1)%3]
+			survivor.linkBusyUntil = never // it receives queries, but no appends
+			leader.requireCommit(time.Second)
+			backup := m.disk.CloneAfterPowerLoss(w.random)
+			state := m.readDisk(backup)
+			require(getLastIndex(&state) == state.CommitIndex+1 && len(state.History.ConfirmedIDs) == 0, "the scenario", "the copy has %v", state.HardState)
+			w.mutation.changeMessage = nil
+			w.runFor(time.Second)
+			require(len(survivor.readDisk(survivor.disk).History.Ancestry.MigrationIDs) > 0, "the scenario", "the survivor has no migration ID")
+			w.eraseMajority([]*machine{leader, m}, keptLength)
+			survivor.linkBusyUntil = 0
+			w.checkRecovery()
+			m.requireDiskRefusal(backup)
+		})
+		if err != nil {
+			t.Fatalf("seed %d, step %d: %v", seed, w.step, err)
+		}
+	}
+}
+
 // loseMajorityAfterBackups gives each machine a backup whose commands all survive the loss. It returns the disks that have lost commands.
 func (w *world) loseMajorityAfterBackups() map[uint64]*memfs.FS {
 	w.bootstrap()

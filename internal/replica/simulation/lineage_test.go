@@ -1,12 +1,14 @@
 package simulation
 
 import (
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"blindcohort/internal/replica/core"
 	"blindcohort/internal/replica/wal"
+	"blindcohort/internal/vfs"
 	"blindcohort/internal/vfs/memfs"
 )
 
@@ -201,4 +203,46 @@ func TestKnownIssueDisjointForeignLogIsAcceptedBeforeTheMigration(t *testing.T) 
 	if err == nil || !strings.HasPrefix(err.Error(), "a foreign member neither votes nor acknowledges") {
 		t.Errorf("error = %v, expected that the foreign member takes part", err)
 	}
+}
+
+// Each election adds one origin here, so the copy's lineage begins after the end of the original's.
+func TestKnownIssueCopyWithADisjointLineageIsAccepted(t *testing.T) {
+	w := newWorld(0, 3, newLogger(t))
+	err := catchViolation(func() {
+		w.bootstrap()
+		w.runUntilServing()
+		disks := w.runCopy(func(clone *world) { clone.changeLeaders(600) })
+		w.commitCommands(2)
+		w.rebootWithFirstDisk(disks[1])
+		w.runFor(5 * time.Second)
+	})
+	if err == nil || !strings.HasPrefix(err.Error(), "a foreign member neither votes nor acknowledges") {
+		t.Errorf("error = %v, expected that the foreign member takes part", err)
+	}
+}
+
+// An isolated command counts as at least 1 KiB, and takes one block for its entry and one for its commit index.
+func TestCommitIndexBatchesKeepTheLogBounded(t *testing.T) {
+	const snapshotBytes = 32 << 10
+	const maxBytes = 8*snapshotBytes*9/4 + 16*vfs.BlockSize // a segment of 4 blocks is preallocated to 9
+	runSeeds(t, 2, func(w *world) {
+		w.limits.SnapshotBytes = snapshotBytes
+		w.bootstrap()
+		w.runUntilServing()
+		for second := range 400 {
+			if second < 200 { // then the group is idle
+				w.findLeader().requireCommit(time.Second)
+			}
+			w.runFor(time.Second)
+			disk, byteCount := w.machines[0].disk, 0
+			names, err := disk.ListDirectory(dataDirectory)
+			requireNoError(err)
+			for _, name := range names {
+				data, err := vfs.ReadFile(disk, filepath.Join(dataDirectory, name))
+				requireNoError(err)
+				byteCount += len(data)
+			}
+			require(byteCount <= maxBytes, "bounded disk use", "%d bytes, expected at most %d", byteCount, maxBytes)
+		}
+	})
 }
