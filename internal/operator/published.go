@@ -27,10 +27,13 @@ func (s *Session) formatPublicationPath(task *policy.Task) string {
 // RecordPublication notes that the cluster has accepted task.
 func (s *Session) RecordPublication(task *policy.Task) error {
 	path := s.formatPublicationPath(task)
-	if err := os.MkdirAll(filepath.Dir(path), 0o777); err != nil { //nolint:gosec // it is public, and other operators may share it
+	directory := filepath.Dir(path)
+	parent, err := os.Stat(filepath.Dir(directory))
+	if err := errors.Join(err, vfs.OS.MakeDirectory(directory)); err != nil {
 		return err
 	}
-	return errors.Join(vfs.WritePublicFile(path, nil), vfs.OS.SyncDirectory(filepath.Dir(s.settings.TrustPath)))
+	_ = os.Chmod(directory, parent.Mode()) // for operators that share the parent; fails if another of them owns directory
+	return vfs.WritePublicFile(path, nil)
 }
 
 // ChangeTask queues change, unless [Session.RecordPublication] has noted its policy and the cluster has forgotten that since.
