@@ -268,3 +268,11 @@ func TestImportDropoutsBesideExportAreGaps(t *testing.T) {
 	checkMissingHours(t, formatSolarHome(func(day, hour int) bool { return day == 1 && hour/8 == 1 }), 8, "write 0")
 	checkMissingHours(t, formatSolarHome(func(_, hour int) bool { return hour%12 == 2 }), 8, "write 0")
 }
+
+// The right result is a refusal, as in [TestDenialOfDaylightSavingNeedsAnOption].
+func TestKnownIssueUnusualDenialOfDaylightSavingIsIgnored(t *testing.T) {
+	text := "The logger's clock is never changed in summer" + summerRows
+	if start := readText(t, text, Options{TimeZone: loadZone(t, "Europe/Berlin")}).Summary().Start; start.UTC().Hour() != 8 {
+		t.Errorf("start = %s, expected the known error of 08:00 instead of 09:00 in UTC", start)
+	}
+}
