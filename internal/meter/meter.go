@@ -219,24 +219,31 @@ func (m *Meter) participate(ctx context.Context) (Result, error) {
 		return participation.Result, err
 	}
 	// The key holder starts after training, which must have the processor to itself.
-	err = participation.joinRoster(ctx)
+	if err = participation.joinRoster(ctx); errors.Is(err, client.ErrUnreachable) {
+		// The next call repeats the check-in, or starts the key holder if check-in has closed.
+		return participation.Result, err
+	}
 	// A failure in one role must not interrupt the other, so the group shares no cancellation.
 	var roles errgroup.Group
-	served := make(chan struct{})
+	serving, endService := context.WithCancel(ctx)
+	defer endService()
 	if m.keyHolder.IsActive(round.ID) {
 		coordinator := m.view.directory.Coordinator
 		m.isHoldingKey.Store(true)
 		roles.Go(func() (err error) {
-			defer close(served)
+			defer endService()
 			defer m.isHoldingKey.Store(false)
 			participation.WasKeyHolder, err = keyholder.Serve(ctx, &m.device, m.keyHolder, round, coordinator)
 			return err
 		})
 	} else {
-		close(served)
+		endService()
 	}
 	if err == nil {
 		err = participation.contribute(ctx)
+	}
+	if errors.Is(err, client.ErrUnreachable) && participation.Outcome == OutcomePending {
+		err = participation.retryUpload(serving, err)
 	}
 	if err == nil {
 		err = m.limitWitnessAge(ctx, participation.verifyRange)
@@ -245,7 +252,7 @@ func (m *Meter) participate(ctx context.Context) (Result, error) {
 	// An upload that ended with an error is still pending, and a server decides how long the key holder runs.
 	waitErr := m.limitWitnessAge(ctx, func(limited context.Context) error {
 		select {
-		case <-served:
+		case <-serving.Done():
 			return nil
 		case <-limited.Done():
 			if ctx.Err() != nil {
