@@ -315,9 +315,12 @@ func (f *finishRound) endRound(s *State) {
 		s.bundle.Step++
 	}
 	s.recordFinalCheckpoints()
+	// The evidence of an endorsed round is served whatever its outcome, so the shards must keep its receipts.
+	if f.Summary.Outcome == control.Published || s.hasVersion4Rules && s.round.phase == protocol.PhaseDecrypt {
+		s.recordPublication(f.Summary.Round)
+	}
 	if f.Summary.Outcome == control.Published {
 		s.failureCount = 0
-		s.recordPublication(f.Summary.Round)
 	} else if !f.ByOperator {
 		if s.failureCount++; s.failureCount >= maxFailureCount {
 			s.haltReason = fmt.Sprintf("training halted after %d consecutive rounds without a result; in the last, %s", s.failureCount, f.Summary.Reason)

@@ -22,7 +22,7 @@ type lossLedger struct {
 	reported []replica.StateLoss
 	// own holds the coordinator's losses that the driver has not acted on yet.
 	own []replica.StateLoss
-	// publishedReceiptCounts holds, by shard, the receipts of publishedRound, the last round with a result.
+	// publishedReceiptCounts holds, by shard, the receipts of publishedRound, the last endorsed round.
 	// A count is 0 once a loss of its shard is recorded.
 	publishedRound         protocol.RoundID
 	publishedReceiptCounts []int
@@ -37,7 +37,7 @@ func (l *lossLedger) Code(c *wire.Codec) {
 	wire.ListFunc(c, &l.publishedReceiptCounts, (*wire.Codec).Int)
 }
 
-// recordPublication keeps the counts and digests of a published round's receipts, which the shards must confirm from now on.
+// recordPublication keeps the counts and digests of an endorsed round's receipts, which the shards must confirm from now on.
 func (s *State) recordPublication(round protocol.RoundID) {
 	var counts []int
 	publication := control.Publication{Round: round}
@@ -61,7 +61,7 @@ func (s *State) recordFinalCheckpoints() {
 	}
 }
 
-// contradictsPublication reports whether a shard lacks the last published round, or has other receipts in it.
+// contradictsPublication reports whether a shard lacks the last endorsed round, or has other receipts in it.
 func (l *lossLedger) contradictsPublication(shardIndex int, comparison *control.Comparison) bool {
 	if shardIndex >= len(l.publishedReceiptCounts) || l.publishedReceiptCounts[shardIndex] == 0 {
 		return false

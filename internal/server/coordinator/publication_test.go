@@ -46,3 +46,22 @@ func TestDirectiveHasTheLastCheckpointsOfARoundWithoutAResult(t *testing.T) {
 		}
 	}
 }
+
+func TestShardMustKeepTheReceiptsOfAnEndorsedRoundWithoutAResult(t *testing.T) {
+	for _, outcome := range []control.Outcome{control.Refused, control.Abandoned} {
+		s, sealed := newOpenState(), control.Checkpoint{Phase: protocol.PhaseSeal, RosterCount: 3, ReceiptBitmap: []byte{0b11}}
+		round := s.bundle.Version
+		s.hasVersion4Rules, s.round.checkpoints = true, []shardCheckpoint{{sealed, 1}}
+		s.round.phase, s.round.tally, s.round.certificate = protocol.PhaseDecrypt, new(protocol.Tally), new(protocol.Certificate)
+		expectVerdict(t, s, s.newFinish(outcome, ""), 0)
+		if sent := s.newDirective().Publication; sent.Round != round || !slices.Equal(sent.CheckpointDigests, []wire.Digest{sealed.ComputeDigest()}) {
+			t.Errorf("%s: the directive has %+v, expected the digest of round %v", outcome, sent, round)
+		}
+		if loss := s.findShardLoss(0, &control.Comparison{LastSealedRound: round, LastSealedReceiptCount: 2}); loss != nil {
+			t.Errorf("%s: an intact shard has the loss %+v", outcome, loss)
+		}
+		if s.findShardLoss(0, &control.Comparison{LastSealedRound: round - 1}) == nil {
+			t.Errorf("%s: a shard without round %v has no loss", outcome, round)
+		}
+	}
+}
