@@ -34,7 +34,14 @@ func (s *Session) CheckTask(ctx context.Context, change *control.TaskChange) (re
 	// All replicas are asked at once, because a silent one would use up the timeout.
 	answers := make(chan taskCheck, len(s.settings.CoordinatorAddresses))
 	for _, address := range s.settings.CoordinatorAddresses {
-		go func() { answers <- s.checkTaskAt(ctx, s.client.NewGroup(address), change) }()
+		go func() {
+			replica := s.client.NewGroup(address)
+			answer := s.checkTaskAt(ctx, replica, change)
+			if answer.previewErr == nil {
+				answer.previewErr = s.checkPublications(ctx, replica, change)
+			}
+			answers <- answer
+		}()
 	}
 	for range s.settings.CoordinatorAddresses {
 		switch answer := <-answers; {

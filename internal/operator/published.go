@@ -36,29 +36,37 @@ func (s *Session) RecordPublication(task *policy.Task) error {
 	return vfs.WritePublicFile(path, nil)
 }
 
-// ChangeTask queues change, unless [Session.RecordPublication] has noted its policy and the cluster has forgotten that since.
-// A cluster that has forgotten all noted tasks has lost its models, so change must then replace them.
+// ChangeTask queues change, unless [Session.checkPublications] refuses it.
 func (s *Session) ChangeTask(ctx context.Context, change *control.TaskChange) error {
+	return s.CallCoordinator(ctx, func(coordinator control.Group) error {
+		if err := s.checkPublications(ctx, coordinator, change); err != nil {
+			return err
+		}
+		return coordinator.ChangeTask(ctx, change)
+	})
+}
+
+// checkPublications refuses change if [Session.RecordPublication] has noted its policy and the cluster has forgotten that since.
+// A cluster that has forgotten all noted tasks has lost its models, so change must then replace them.
+func (s *Session) checkPublications(ctx context.Context, coordinator control.Group, change *control.TaskChange) error {
 	path, sequence := s.formatPublicationPath(&change.Task), change.Task.Policy.Sequence
 	records, err := os.ReadDir(filepath.Dir(path))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	wasPublished := slices.ContainsFunc(records, func(record fs.DirEntry) bool { return record.Name() == filepath.Base(path) })
-	return s.CallCoordinator(ctx, func(coordinator control.Group) error {
-		if len(records) > 0 {
-			newest, err := coordinator.GetNewestTask(ctx)
-			switch hasNoTask := protocol.GetCode(err) == protocol.NotFound; {
-			case err != nil && !hasNoTask:
-				return err
-			case wasPublished && (hasNoTask || newest.Policy.Sequence < sequence):
-				return protocol.Errorf(protocol.Conflict, "task %d was published before, as %s records, and the cluster no longer has it, "+
-					"so its bundle versions would be used again; sign a new task with `blindcohort authority task`, "+
-					"and publish it with the newest backup: `blindcohort operator task --restore`", sequence, path)
-			case hasNoTask && !change.ReplacesModels():
-				return protocol.Errorf(protocol.Conflict, "%s records earlier tasks, but %s", filepath.Dir(path), control.LostModelsRemedy)
-			}
+	if len(records) > 0 {
+		newest, err := coordinator.GetNewestTask(ctx)
+		switch hasNoTask := protocol.GetCode(err) == protocol.NotFound; {
+		case err != nil && !hasNoTask:
+			return err
+		case wasPublished && (hasNoTask || newest.Policy.Sequence < sequence):
+			return protocol.Errorf(protocol.Conflict, "task %d was published before, as %s records, and the cluster no longer has it, "+
+				"so its bundle versions would be used again; sign a new task with `blindcohort authority task`, "+
+				"and publish it with the newest backup: `blindcohort operator task --restore`", sequence, path)
+		case hasNoTask && !change.ReplacesModels():
+			return protocol.Errorf(protocol.Conflict, "%s records earlier tasks, but %s", filepath.Dir(path), control.LostModelsRemedy)
 		}
-		return coordinator.ChangeTask(ctx, change)
-	})
+	}
+	return nil
 }

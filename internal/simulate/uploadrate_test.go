@@ -52,7 +52,7 @@ func (s shell) checkUploadRate(driverOutput string, maxRate float64) {
 	// The release follows the last held upload by 3 s. Its time is rounded, and the driver may lag behind by a few meters.
 	slices.SortFunc(encryptionTimes, time.Time.Compare)
 	readyCount, _ := slices.BinarySearchFunc(encryptionTimes, openTime.Add(time.Duration((releaseSeconds-2.9)*float64(time.Second))), time.Time.Compare)
-	if heldCount == 0 || heldCount > readyCount || heldCount < readyCount*9/10 {
+	if heldCount < 200 || heldCount > readyCount || heldCount < readyCount*9/10 {
 		s.Fatalf("the driver held %d uploads, and %d meters had encrypted 3 s before the release", heldCount, readyCount)
 	}
 	// Unlike the receipts, the starts do not bunch after a stall of the servers.

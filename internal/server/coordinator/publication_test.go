@@ -38,6 +38,7 @@ func TestDirectiveHasTheLastCheckpointsOfARoundWithoutAResult(t *testing.T) {
 		s := newOpenState()
 		round := s.bundle.Version
 		s.hasVersion4Rules, s.round.checkpoints = true, []shardCheckpoint{{control.Checkpoint{RosterCount: 3, ReceiptBitmap: []byte{0b11}}, 1}}
+		s.round.context = new(protocol.Round)
 		expectVerdict(t, s, s.newFinish(outcome, ""), 0)
 		sent := s.newDirective().Publication
 		if len(sent.FinalCheckpoints) != expectedCount ||
@@ -52,7 +53,8 @@ func TestShardMustKeepTheReceiptsOfAnEndorsedRoundWithoutAResult(t *testing.T) {
 		s, sealed := newOpenState(), control.Checkpoint{Phase: protocol.PhaseSeal, RosterCount: 3, ReceiptBitmap: []byte{0b11}}
 		round := s.bundle.Version
 		s.hasVersion4Rules, s.round.checkpoints = true, []shardCheckpoint{{sealed, 1}}
-		s.round.phase, s.round.tally, s.round.certificate = protocol.PhaseDecrypt, new(protocol.Tally), new(protocol.Certificate)
+		s.round.phase, s.round.tally, s.round.key = protocol.PhaseDecrypt, new(protocol.Tally), new(protocol.RoundKey)
+		s.round.context = new(protocol.Round)
 		expectVerdict(t, s, s.newFinish(outcome, ""), 0)
 		if sent := s.newDirective().Publication; sent.Round != round || !slices.Equal(sent.CheckpointDigests, []wire.Digest{sealed.ComputeDigest()}) {
 			t.Errorf("%s: the directive has %+v, expected the digest of round %v", outcome, sent, round)
