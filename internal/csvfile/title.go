@@ -15,8 +15,8 @@ const (
 	// A statement fills a cell, a sentence or a pair of parentheses, which excludes names and addresses with the same words.
 	statementStart = `(?i)(?:^|[,;:.(]| - )\W*`
 	statementEnd   = ` *(?:$|[,;.()])`
-	timesSubject   = `(?:(?:all|the|dates|and|interval|reading) )*(?:times|timestamps?|(?:readings|intervals|data) (?:are|is|in))(?: (?:are|is|shown|given|recorded|reported|in|use))*[ ,:=]+`
-	allYearSuffix  = ` \(?(?:all year(?: round)?|year[ -]round)`
+	timesSubject   = `(?:(?:all|the|dates|and|interval|reading) )*(?:times|timestamps?|(?:time|readings|intervals|data) (?:are|is|in))(?: (?:are|is|always|shown|given|[a-z]+ed|in|use))*[ ,:=]+`
+	allYearSuffix  = ` \(?(?:all year(?: round)?|year[ -]round|throughout the year)`
 )
 
 // standardOffsetMinutes holds the offsets that the abbreviation of a standard time can mean, the usual one first.
@@ -33,12 +33,14 @@ var (
 	// titleClockPattern matches a time of day with its own offset, if any.
 	titleClockPattern = regexp.MustCompile(`(?i)(^|[^-+\d])\d\d?:\d\d[\d:.]*( ?[ap]m)? ?\(?(utc|gmt)?([-+][\d:]+)?`)
 	// denialPattern matches a statement such as "DST,No", "Ignore DST,Yes" or "Not adjusted for daylight saving".
-	denialPattern = regexp.MustCompile(statementStart + `((adjust(ed)? for |observes? |uses? )?` + daylightSavingName + `\W+(no|none|false|off|disabled|nein|nee|not (applied|observed|used))` + statementEnd +
+	denialPattern = regexp.MustCompile(statementStart + `((adjust(ed)? for |observes? |uses? )?` + daylightSavingName + `\W+(no|none|false|off|disabled|ignored|nein|nee|not (applied|observed|used))` + statementEnd +
 		`|ignore ` + daylightSavingName + `\W+(yes|true)|([a-z]+ )*(no|without|(not|never|no) (adjusted|adjustments?|corrected) for|not (observe|use|include)) ` + daylightSavingName + `(\W+(yes|true)|\W*$| *[;.()]))`)
 	// standardTimePattern matches a statement such as "Times in EST", and captures the zone's abbreviation or name, if any.
 	// "Time zone: Eastern Standard Time" and "Time zone: CET" do not match, because Windows and IANA give those names to zones with daylight saving time.
 	standardTimePattern = regexp.MustCompile(statementStart + `(?:(?:` + timesSubject + `|time ?zone\W+)(?:((?:a[cew]|nz|[cemp])st)|(cet)` + allYearSuffix + `)|` +
 		timesSubject + `((?:australian )?(?:eastern|central|western|mountain|pacific|new zealand) standard time)|(?:` + timesSubject + `(?:local )?|local )(?:standard|winter) time)(?:` + allYearSuffix + `)?` + statementEnd)
+	// summerZonePattern matches the part of a title such as "Times in EST (EDT in summer)" that says that the clocks change.
+	summerZonePattern = regexp.MustCompile(`(?i)\w+ ?[,;(] ?(?:a[ce]|nz|[cemp])dt (?:in|during) (?:the )?(?:summer|daylight|dst)`)
 	// variablePattern matches what differs between the titles of a file's sections: dates, times, totals and page numbers.
 	variablePattern = regexp.MustCompile(`(?i)\b\d{4}([-/.]\d\d?){2}|\b(\d\d?[-/.]){2}\d{2,4}\b|\b20\d\d-\d\d\b|\d\d?:\d\d(:\d\d)?|\b(page|day|week|rows|records|total[\pL ]*)\W*\d[\d.,]*|` +
 		`(\b\d\d?\w{0,2}[ .-]+)?\b(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(tember)?|oct(ober)?|(nov|dec)(ember)?)\b(\W+\d\d?(st|nd|rd|th)?\b)?(\W+20\d\d\b)?|` +
@@ -66,7 +68,7 @@ func (r *Rows) ListTitleZones(homeZone *time.Location, isSkipped func(title []st
 		if isSkipped(title) {
 			continue
 		}
-		text := strings.ReplaceAll(strings.Join(title, ","), "_", " ")
+		text := summerZonePattern.ReplaceAllString(strings.ReplaceAll(strings.Join(title, ","), "_", " "), "")
 		if statement := cmp.Or(standardTimePattern.FindString(text), denialPattern.FindString(text)); statement != "" && homeZone != nil {
 			standardZones = append(standardZones, TitleZone{Location: findStandardZone(text, homeZone), Title: title, line: r.titleLines[index], text: strings.Trim(statement, " ,;:.()")})
 		}

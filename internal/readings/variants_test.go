@@ -53,6 +53,7 @@ func TestDenialOfDaylightSavingNeedsAnOption(t *testing.T) {
 	berlin := loadZone(t, "Europe/Berlin")
 	for _, title := range []string{
 		"Daylight saving,No", "dst_enabled,false", "Ignore DST,Yes", "Times are not adjusted for daylight savings", "Local standard time", "Sommerzeit: nein",
+		"Daylight saving time is ignored", "Times are always in standard time", "Times are in standard time throughout the year",
 	} {
 		t.Run(title, func(t *testing.T) {
 			firstCell, _, _ := strings.Cut(title, ",")
@@ -75,7 +76,8 @@ func TestHarmlessTitlesReadLikeACleanFile(t *testing.T) {
 		"Adresse,1200 RUE SHERBROOKE EST", "Region,EST", "Costs exclude GST and PST", "Meter,DST-4411", "Meter no DST-0", "Adjusted for daylight saving,Yes",
 		"DST,Enabled", "DST,1", "Sommerzeit,Ja", "Ignore DST,No", "Time zone,EDT/EST", "Time zone,EST or EDT", "Time zone,Eastern Standard Time", "Time zone,CET",
 		"Generated 2025-12-01 10:00 AM Eastern Standard Time", "All times are local time (including daylight saving)", "Tariff,Standard time", "Readings,EST",
-		"Office hours are in EST", "No DST,False",
+		"Office hours are in EST", "No DST,False", "Times in EST (EDT in summer)", "Times in EST, EDT in summer", "Times are EST (EDT during daylight saving time)",
+		"Opening time in EST", "DST is not ignored",
 	} {
 		t.Run(title, func(t *testing.T) {
 			if file := readText(t, title+summerRows, options); formatHours(file) != formatHours(clean) || len(file.Warnings()) != len(clean.Warnings()) {
@@ -91,6 +93,10 @@ func TestStandardTimeTitleAdvisesItsOwnOffset(t *testing.T) {
 		{"DST,No\nTime zone,EST", "America/Chicago", "-01-", "Etc/GMT+5"},
 		{"All times are Eastern Standard Time", "America/Chicago", "-01-", "Etc/GMT+5"},
 		{"DST,No\nTime zone,America/New_York", "America/Denver", "-07-", "Etc/GMT+5"},
+		{"Time in EST", "America/New_York", "-07-", "Etc/GMT+5"},
+		{"Times in EST (not EDT in summer)", "America/New_York", "-07-", "Etc/GMT+5"},
+		{"All times are displayed in EST", "America/New_York", "-07-", "Etc/GMT+5"},
+		{"Times are expressed in Eastern Standard Time", "America/New_York", "-07-", "Etc/GMT+5"},
 		{"Times in EST", "Australia/Sydney", "-01-", "Etc/GMT-10"},
 		{"Times in AEST", "Australia/Sydney", "-01-", "Etc/GMT-10"},
 		{"Times in AEST", "Australia/Darwin", "-07-", "Etc/GMT-10"},
