@@ -16,6 +16,7 @@ import (
 	"blindcohort/internal/control"
 	"blindcohort/internal/history"
 	"blindcohort/internal/localcluster"
+	"blindcohort/internal/protocol"
 	"blindcohort/internal/simulate/report"
 )
 
@@ -71,6 +72,18 @@ func (s shell) startCommandWithOutput(commandLine string, output *bytes.Buffer) 
 	return command.Wait
 }
 
+// startCluster returns once the servers of a cluster with one shard are starting.
+func (s shell) startCluster() (layout *localcluster.Layout) {
+	s.startCommand("cluster --shards 1")
+	s.checkError(control.Retry(s.Context(), func() (err error) {
+		if layout, err = localcluster.LoadLayout(filepath.Join(s.directory, "cluster")); err == nil {
+			_, err = os.Stat(filepath.Join(layout.ListServers()[0].Directory, localcluster.LogFileName))
+		}
+		return err
+	}))
+	return layout
+}
+
 // readReport checks the only round of report.json, and returns the report.
 func (s shell) readReport() (result report.Report) {
 	content, err := os.ReadFile(filepath.Join(s.directory, "report.json"))
@@ -124,15 +137,7 @@ faults = [
 func TestMachinesShareARunningCluster(t *testing.T) {
 	s := newShell(t, fleetText+`faults = [{ round = 1, phase = "upload", action = "kill", target = "server:leader" }]
 dishonest = [{ behavior = "bad_deal", count = 4 }, { behavior = "at_bound", count = 2 }]`)
-	s.startCommand("cluster --shards 1")
-	s.checkError(control.Retry(t.Context(), func() error {
-		layout, err := localcluster.LoadLayout(filepath.Join(s.directory, "cluster"))
-		if err == nil {
-			servers := layout.ListServers()
-			_, err = os.Stat(filepath.Join(servers[0].Directory, localcluster.LogFileName))
-		}
-		return err
-	}))
+	s.startCluster()
 	unused, err := localcluster.NewMember(1)
 	s.checkError(err)
 	waitForJoiner := s.startCommand("simulate scenario.toml --cluster cluster --history history --join " + unused.PeerAddress)
@@ -247,4 +252,24 @@ func TestRoundIsReopenedAfterItsCommitteeIsReplaced(t *testing.T) {
 	if r.ReplacedCommitteeCount != 1 || r.ReceiptCount != 950 || r.FaultsStarted != 2 || r.SessionP50Seconds < r.DurationSeconds/2 {
 		t.Errorf("round is %+v, expected one replacement, 950 receipts, 2 faults, and sessions from the first opening", r)
 	}
+}
+
+func TestSimulationFollowsAQueuedTask(t *testing.T) {
+	s := newShell(t, fleetText)
+	operator, err := s.startCluster().NewOperator()
+	s.checkError(err)
+	defer operator.Client.Close()
+	publishTask := func() {
+		s.checkError(s.startCommand("authority task policy.toml --directory cluster/authority")())
+		s.checkError(s.startCommand("operator task cluster/authority/task.bin --cluster cluster --timeout 5m")())
+	}
+	s.checkError(s.startCommand("plan --fleet-size 600 --online-count 600 --slot-count 1 --output policy.toml")())
+	publishTask()
+	s.checkError(s.startCommand("operator resume --cluster cluster --timeout 5m")())
+	// Without meters, the round stays open and holds the next task in the queue.
+	_, err = operator.WaitForStatus(t.Context(), func(status *control.Status) bool { return status.Phase == protocol.PhaseCheckIn.String() })
+	s.checkError(err)
+	publishTask()
+	s.checkError(s.startCommand("simulate scenario.toml --cluster cluster --report report.json")())
+	s.readReport()
 }

@@ -36,20 +36,19 @@ func (s *simulation) fetchBundle(ctx context.Context, minVersion protocol.RoundI
 	return bundle, s.fetchPublic(ctx, protocol.RouteBundle, minVersion-1, bundle)
 }
 
-// signNextTask signs the successor of a running cluster's task, if it has one.
+// signNextTask signs the successor of a running cluster's queued or published task, if it has one.
 func (s *simulation) signNextTask(ctx context.Context) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, setupTimeout, errors.New("the cluster does not answer"))
 	defer cancel()
-	status, err := s.cluster.WaitForStatus(ctx, func(*control.Status) bool { return true })
+	var previous *policy.Task
+	err := s.cluster.CallLeader(ctx, func(ctx context.Context, leader control.Group) (err error) {
+		if previous, err = leader.GetNewestTask(ctx); protocol.GetCode(err) == protocol.NotFound {
+			previous, err = nil, nil
+		}
+		return err
+	})
 	if err != nil {
 		return err
-	}
-	var previous *policy.Task
-	if status.Policy != nil {
-		previous = new(policy.Task)
-		if err := s.fetchPublic(ctx, protocol.RouteTask, status.Round, previous); err != nil {
-			return err
-		}
 	}
 	if err := s.signTask(previous); err != nil {
 		return err
