@@ -10,16 +10,15 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"blindcohort/internal/client"
 	"blindcohort/internal/clustertest"
 	"blindcohort/internal/control"
 	"blindcohort/internal/localcluster"
 	"blindcohort/internal/meter"
-	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/server"
 	"blindcohort/internal/wire"
@@ -36,8 +35,8 @@ type processCluster struct {
 	waitForHomes       func()
 	batches            []*meterBatch
 	releasedMeterCount int
-	pollsForResult     bool // each home waits for the end of the round, as the meter command does
-	isOverlapping      bool // see startOverlappingCluster
+	pollsForResult     bool   // each home waits for the end of the round, as the meter command does
+	startNextCluster   func() // see startOverlappingCluster
 }
 
 type meterBatch struct {
@@ -144,23 +143,24 @@ func startProcessCluster(t *testing.T, executable string) *processCluster {
 	return c
 }
 
-// overlappingClusterSlots bounds the clusters that exist at once, and activeClusterMutex is held by the one that is not idle.
+// overlappingClusterSlots bounds the clusters that exist at once, and activeClusterMutex is held by the one whose fault is in progress.
 var (
 	overlappingClusterSlots = make(chan struct{}, 5)
 	activeClusterMutex      sync.Mutex
 )
 
-// startOverlappingCluster is startProcessCluster for a subtest that lets the next one run while its rebooted shard waits for receipts.
+// startOverlappingCluster is startProcessCluster for a subtest that lets the next one start once its last round waits for presented receipts.
 func startOverlappingCluster(t *testing.T, executable string) *processCluster {
 	t.Parallel()
 	overlappingClusterSlots <- struct{}{}
 	activeClusterMutex.Lock()
+	startNextCluster := sync.OnceFunc(activeClusterMutex.Unlock)
 	t.Cleanup(func() {
-		activeClusterMutex.Unlock()
+		startNextCluster()
 		<-overlappingClusterSlots
 	})
 	c := startProcessCluster(t, executable)
-	c.isOverlapping = true
+	c.startNextCluster = startNextCluster
 	return c
 }
 
@@ -354,13 +354,18 @@ func (c *processCluster) expectRefusal(expectedReasons ...string) {
 }
 
 func (c *processCluster) expectResult() {
-	if c.isOverlapping { // only saves time: the round would wait as long
-		activeClusterMutex.Unlock()
-		time.Sleep(protocol.ComputePresentationWindow(new(policy.Policy)))
-		activeClusterMutex.Lock()
-		c.ctx = c.NewContext()
-	}
-	if summary := c.RunRound(c.ctx); summary.Outcome != control.Published {
+	round := c.OpenRound(c.ctx)
+	waitForHomes := c.StartHomes(c.ctx)
+	_, err := c.WaitForStatus(c.ctx, func(status *control.Status) bool {
+		if c.startNextCluster != nil && strings.Contains(status.WaitingFor, "present their receipts") {
+			c.startNextCluster()
+		}
+		return status.Round > round
+	})
+	c.Check(err)
+	summary := c.WaitForSummary(c.ctx, round)
+	waitForHomes()
+	if c.CheckTotals(c.ctx, summary); summary.Outcome != control.Published {
 		c.t.Errorf("summary is %+v, expected a result", summary)
 	}
 }
