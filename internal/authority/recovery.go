@@ -3,6 +3,7 @@ package authority
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"blindcohort/internal/identity"
 	"blindcohort/internal/policy"
@@ -63,6 +64,9 @@ func keepsBudget(next, previous *policy.Policy) bool {
 // advancePolicy makes the latest policy the next task's, and returns it.
 func (s *taskState) advancePolicy() *policy.Policy {
 	s.policy.Sequence, s.policy.Seed, s.policy.MinRevocationSequence = s.policy.Sequence+1, policy.NewSeed(), s.revocations.Sequence
+	if !s.policy.IsObsolete() { // the earlier formats have no signing time
+		s.policy.SigningUnixNano = time.Now().UnixNano()
+	}
 	return s.policy
 }
 

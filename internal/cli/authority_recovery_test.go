@@ -97,6 +97,22 @@ func TestRecoverDoesNotRaiseThePublishedBudget(t *testing.T) {
 	}
 }
 
+// A coordinator that has recorded a loss refuses a later task with an earlier signing time.
+func TestTaskThatRecoverCreatesHasItsOwnSigningTime(t *testing.T) {
+	s := newSessionWithTask(t)
+	s.requireNoError(os.CopyFS("other", os.DirFS("authority")))
+	s.expectSuccess("plan --fleet-size 600 --online-count 600 --slot-count 1 --epsilon 3 --output lower.toml")
+	for _, command := range []string{"task lower.toml -d other", "task policy.toml", "task policy.toml"} {
+		s.expectSuccess("authority " + command)
+	}
+	previous := s.loadTask().Policy
+	s.expectSuccess("authority recover other/task.bin")
+	if next := s.loadTask().Policy; next.Sequence != previous.Sequence+1 || next.SigningUnixNano <= previous.SigningUnixNano {
+		t.Errorf("task %d has SigningUnixNano %d, expected a later task and time than %d and %d",
+			next.Sequence, next.SigningUnixNano, previous.Sequence, previous.SigningUnixNano)
+	}
+}
+
 // The holder of the lock may be about to change the keys, so another command must not have read them.
 func TestAuthorityLocksBeforeItReadsItsKeys(t *testing.T) {
 	s := newSessionWithTask(t)
