@@ -51,3 +51,6 @@ func (n *Node) AcknowledgeReboot() error {
 	}
 	return vfs.WriteFileAtomic(vfs.OS, n.acknowledgementPath)
 }
+
+// RevokeRebootAcknowledgement sets Status.HasRebooted again. After an error, the next process may find it cleared.
+func (n *Node) RevokeRebootAcknowledgement() error { return n.recordReboot() }

@@ -33,6 +33,9 @@ func TestRebootIsReportedUntilItIsAcknowledged(t *testing.T) {
 	restart("a reboot and a restart", true, func() {})
 	c.requireNoError(s.node.Load().AcknowledgeReboot())
 	restart("an acknowledged reboot and a restart", false, func() {})
+	c.requireNoError(s.node.Load().RevokeRebootAcknowledgement())
+	restart("a revoked acknowledgement and a restart", true, func() {})
+	c.requireNoError(s.node.Load().AcknowledgeReboot())
 	restart("a bootstrap in a group that has entries", true, func() {
 		removeWitnessFiles()
 		c.requireNoError(os.RemoveAll(s.directory))

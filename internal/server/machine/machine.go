@@ -38,6 +38,7 @@ type Log interface {
 	RequestSnapshot()
 	AdvanceWatermark()
 	AcknowledgeReboot() error
+	RevokeRebootAcknowledgement() error
 	Status() replica.Status
 }
 

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -19,6 +18,8 @@ import (
 //  2. A shard that lacks a presented receipt commits [recordMissingReceipt], and the coordinator refuses the round.
 //  3. A rebooted replica withholds rosters and sums until it has served for [protocol.ComputePresentationWindow] without
 //     interruption. The coordinator needs both from a majority, so the reboot of a minority delays nothing.
+//  4. A task that was signed before the process started gets a window of its own when it arrives. The disks may be from
+//     before an earlier run of that task, whose receipts the shard ignores until it has the task.
 const (
 	servingPollInterval = 20 * time.Millisecond
 	// maxServingPollGap is the time between two polls above which the process counts as having been paused.
@@ -89,41 +90,55 @@ func (s *Service) checkPresentedReceipt(ctx context.Context, receipt *protocol.R
 	return s.propose(ctx, &recordMissingReceipt{*receipt}, nil)
 }
 
-// awaitPresentations acknowledges a reboot once the replica has served for the window, or has another task than at its start.
+// awaitPresentations keeps the replica's reboot unacknowledged during each window. It returns once no task can have lost receipts.
 func (s *Service) awaitPresentations(ctx context.Context) {
-	log := *s.log.Load()
+	log, startTime := *s.log.Load(), time.Now()
 	var (
-		firstTerms                *policy.Policy
+		previousTerms             *policy.Policy
 		windowStart, lastPollTime time.Time
 	)
-	for {
-		status, terms := log.Status(), machine.Query(s.machine, (*State).getPolicy)
-		if status.Serving && !status.HasRebooted {
-			return
+	warnOfError := func(err error) {
+		if err != nil {
+			s.logger.Warn("the next start will not know whether the meters have had time to present their receipts", "error", err)
 		}
+	}
+	for ctx.Err() == nil {
+		_, superseded := s.board.GetDirective()
+		status, terms := log.Status(), machine.Query(s.machine, (*State).getPolicy)
 		checksReceipts := status.Serving && terms != nil
-		if !checksReceipts || time.Since(lastPollTime) > maxServingPollGap {
+		hasTaskChanged := checksReceipts && previousTerms != nil && terms.Sequence != previousTerms.Sequence
+		if !checksReceipts || hasTaskChanged || time.Since(lastPollTime) > maxServingPollGap {
 			windowStart = time.Now()
 		}
 		if lastPollTime = time.Now(); checksReceipts {
-			firstTerms = cmp.Or(firstTerms, terms)
-			if terms.Sequence != firstTerms.Sequence || time.Since(windowStart) >= protocol.ComputePresentationWindow(terms) {
-				break
-			}
+			previousTerms = terms
 		}
-		if ctxtime.Sleep(ctx, servingPollInterval) != nil {
+		switch {
+		case status.Serving && terms == nil && !status.HasRebooted: // a new group
 			return
+		case hasTaskChanged && terms.SigningUnixNano > startTime.UnixNano():
+			warnOfError(log.AcknowledgeReboot())
+			return
+		case hasTaskChanged:
+			warnOfError(log.RevokeRebootAcknowledgement())
+		case checksReceipts && !status.HasRebooted:
+			select {
+			case <-ctx.Done():
+			case <-superseded:
+			}
+		case checksReceipts && time.Since(windowStart) >= protocol.ComputePresentationWindow(terms):
+			warnOfError(log.AcknowledgeReboot())
+		default:
+			_ = ctxtime.Sleep(ctx, servingPollInterval) // fails only when ctx is done
 		}
-	}
-	if err := log.AcknowledgeReboot(); err != nil {
-		s.logger.Warn("the next start will wait for the meters' receipts again", "error", err)
 	}
 }
 
 // checkPresentationWindow returns an error until [Service.awaitPresentations] has acknowledged the last reboot.
 func (s *Service) checkPresentationWindow(state *State) error {
 	if terms := state.getPolicy(); terms != nil && (*s.log.Load()).Status().HasRebooted {
-		return protocol.Errorf(protocol.Unavailable, "the replica has rebooted, and gives the meters %v to present their receipts", protocol.ComputePresentationWindow(terms))
+		return protocol.Errorf(protocol.Unavailable, "the replica may have rebooted onto an old disk, and gives the meters %v to present their receipts",
+			protocol.ComputePresentationWindow(terms))
 	}
 	return nil
 }

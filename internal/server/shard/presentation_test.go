@@ -145,3 +145,77 @@ func TestReceiptOfARoundThatHasNotOpenedProvesItsLoss(t *testing.T) {
 		}
 	})
 }
+
+// startNextTask opens the uploads of the next task's first round.
+func (r *uploadRound) startNextTask(signingTime time.Time) {
+	task := *r.round.Task
+	task.Policy.Sequence, task.Policy.SigningUnixNano = task.Policy.Sequence+1, signingTime.UnixNano()
+	var err error
+	r.round, err = protocol.NewRound(protocol.NewRoundID(task.Policy.Sequence, 1), &task, r.authority.PublicKey())
+	r.check(err)
+	r.openRound(r.round.ID)
+}
+
+// The disks are from before the task, so the shard has ignored its receipts until the task was published again.
+func TestTaskSignedBeforeTheStartGetsAWholePresentationWindow(t *testing.T) {
+	for name, steps := range map[string]struct{ before, after func(*uploadRound) }{
+		"published during the window": {before: func(*uploadRound) { time.Sleep(50 * time.Second) }}, // virtual, like the others
+		"published after the window":  {before: func(*uploadRound) { time.Sleep(time.Hour) }},
+		"published after a restart":   {before: func(r *uploadRound) { time.Sleep(time.Hour); r.RestartProcesses(); synctest.Wait() }},
+		"published before a restart":  {before: func(*uploadRound) { time.Sleep(time.Hour) }, after: func(r *uploadRound) { r.RestartProcesses() }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runUploadRound(t, func(r *uploadRound) {
+				signingTime := time.Now().Add(-time.Minute)
+				r.RebootReplicas()
+				steps.before(r)
+				r.startNextTask(signingTime)
+				r.uploadTo(0)
+				if r.EnterPhase(r.round, protocol.PhaseSeal, &r.key); steps.after != nil {
+					steps.after(r)
+				}
+				time.Sleep(58 * time.Second)
+				r.expectWithheld(control.RouteRoster)
+				r.expectWithheld(control.RouteSum)
+				time.Sleep(3 * time.Second)
+				r.expectSealedSum(r.meter)
+			})
+		})
+	}
+}
+
+func TestTaskSignedAfterTheStartEndsThePresentationWindow(t *testing.T) {
+	runUploadRound(t, func(r *uploadRound) {
+		r.RebootReplicas()
+		time.Sleep(time.Second) // virtual, like the next
+		r.startNextTask(time.Now())
+		time.Sleep(time.Second)
+		r.uploadTo(0)
+		r.expectSealedSum(r.meter)
+	})
+}
+
+// A receipt key belongs to a task, so a shard needs another key only once it has the task.
+func TestReceiptUnderARotatedKeyProvesALossOnceItsTaskIsPublished(t *testing.T) {
+	runUploadRound(t, func(r *uploadRound) {
+		signer, task := identity.NewSigner([32]byte{2}), *r.round.Task
+		task.Policy.Sequence, task.Policy.ReceiptKey = 2, signer.PublicKey()
+		receipt := &protocol.Receipt{Round: protocol.NewRoundID(2, 1), MeterID: r.other.id}
+		receipt.Signature = signer.Sign(receipt.Digest())
+		r.RebootReplicas()
+		time.Sleep(time.Hour) // virtual, like the next
+		if r.presentReceipt(receipt) {
+			r.t.Error("the receipt proves a loss in the earlier task")
+		}
+		var err error
+		r.round, err = protocol.NewRound(receipt.Round, &task, r.authority.PublicKey())
+		r.check(err)
+		r.openCheckIn(r.round.ID)
+		r.EnterPhase(r.round, protocol.PhaseRoster, &r.key)
+		time.Sleep(58 * time.Second)
+		r.expectWithheld(control.RouteRoster)
+		if r.presentReceipt(r.signReceipt(r.round.ID)) || !r.presentReceipt(receipt) {
+			r.t.Error("expected that only the receipt under the task's key proves a loss")
+		}
+	})
+}

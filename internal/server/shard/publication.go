@@ -5,7 +5,7 @@ import (
 	"blindcohort/internal/protocol"
 )
 
-// followPublication is [followDirective] with the coordinator's last published round. A shard that has fallen back
+// followPublication is [followDirective] with the coordinator's last endorsed round. A shard that has fallen back
 // onto old disks does not know of its loss. It finds the loss here, in the same entry that archives the round, so it
 // never denies an upload that was counted.
 type followPublication struct{ control.Publication }
@@ -24,7 +24,7 @@ func (f *followPublication) Apply(s *State, payload []byte) error {
 	return err
 }
 
-// findFirstLostRound reports whether the state, which has not archived the published round yet, lacks its receipts.
+// findFirstLostRound reports whether the state, which has not archived the endorsed round yet, lacks its receipts.
 func (s *State) findFirstLostRound(published *control.Publication) (first protocol.RoundID, hasLoss bool) {
 	cursor := s.getCursor()
 	if s.index >= len(published.CheckpointDigests) || cursor.Round > published.Round {

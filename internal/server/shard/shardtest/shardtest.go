@@ -97,6 +97,11 @@ func (l *log) AcknowledgeReboot() error {
 	return nil
 }
 
+func (l *log) RevokeRebootAcknowledgement() error {
+	l.hasRebooted.Store(true)
+	return nil
+}
+
 // NewGroup returns a shard that has no directive yet.
 func NewGroup(t testing.TB, authority identity.PublicKey, receiptSigner *identity.Signer) *Group {
 	g := &Group{t: t, authority: authority, receiptSigner: receiptSigner, log: log{changed: make(chan struct{}, 1)}}
