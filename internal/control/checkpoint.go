@@ -34,7 +34,7 @@ func (p *Checkpoint) Code(c *wire.Codec) {
 // ComputeDigest returns a digest of the phase, the roster and the meters with a receipt.
 func (p *Checkpoint) ComputeDigest() wire.Digest { return wire.Hash("whole checkpoint", p) }
 
-// Publication identifies the receipts of the last endorsed round, and of the last later one that was not endorsed.
+// Publication identifies the receipts of the last endorsed round, and of the last later one that had receipts.
 type Publication struct {
 	Round             protocol.RoundID
 	CheckpointDigests []wire.Digest // of the sealed checkpoints, by shard

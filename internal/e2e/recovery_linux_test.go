@@ -49,6 +49,8 @@ func newRecoveryShell(t *testing.T) *recoveryShell {
 			r.steps[section[:1]] = strings.Split(block[1], "\n")
 		}
 	}
+	policyFile, err := r.Task.Policy.FormatFile()
+	r.Check(errors.Join(err, os.WriteFile(filepath.Join(r.directory, "policy.toml"), policyFile, 0o600)))
 	r.runLine("blindcohort operator save-task --cluster cluster && blindcohort authority recover cluster-task.bin")
 	return r
 }
@@ -179,7 +181,7 @@ func TestRecoveryFromBreach(t *testing.T) {
 	r.Operator, err = r.Layout.NewOperator()
 	r.Check(err)
 	defer r.Client.Close()
-	round := protocol.NewRoundID(2, 1)
+	round := protocol.NewRoundID(3, 1)
 	r.waitForRound(ctx, round)
 	wait := r.StartHomes(ctx)
 	summary := r.WaitForSummary(ctx, round)
@@ -200,4 +202,27 @@ func TestRecoveryFromBreach(t *testing.T) {
 	r.expectSuccess(verify+r.writeFile(protocol.MarshalReceiptFile(&firstReceipt)), "it is among the 400")
 	r.expectSuccess(verify+r.writeFile(protocol.MarshalReceiptFile(home.Result.Receipt)), "it is among the 400")
 	r.expectFailure(verify+r.writeFile(protocol.MarshalReceiptFile(&forged)), "signature is invalid")
+}
+
+// The emptied majority records a loss after step 3 has signed its task.
+func TestRecoveryFromBreachOfAMajority(t *testing.T) {
+	if testing.Short() {
+		t.Skip("builds the program")
+	}
+	r := newRecoveryShell(t)
+	r.runLine("blindcohort operator backup models.backup --cluster cluster")
+	breached := slices.DeleteFunc(r.Layout.ListServers(), func(member *localcluster.Server) bool { return member.ID == 1 })
+	for _, member := range breached {
+		r.StopServer(member)
+	}
+	r.runLine("blindcohort authority rotate-receipt-key && blindcohort authority renew cluster/*/*/server.pem")
+	for _, member := range breached {
+		r.Check(errors.Join(os.RemoveAll(member.DataDirectory), os.RemoveAll(member.WitnessDirectory)))
+		r.StartServer(member)
+	}
+	ctx := r.NewContext()
+	_, err := r.WaitForStatus(ctx, func(status *control.Status) bool { return status.LossUnixNano != 0 })
+	r.Check(err)
+	r.runStep("4")
+	r.waitForRound(ctx, protocol.NewRoundID(3, 1))
 }

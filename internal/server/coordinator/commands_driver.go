@@ -81,13 +81,13 @@ func (o *openRound) Apply(s *State, _ []byte) error {
 func (s *State) findObstacle() string {
 	switch {
 	case !s.mayPublishTask(s.getNewestTask()):
-		return "a new task: " + s.formatLostVersionsRemedy(s.getNewestTask())
+		return "a new task: " + s.formatLostVersionsRemedy(s.pending.task)
 	case s.lacksModelsFor(s.pending.task):
 		return "a task: " + control.LostModelsRemedy
 	case s.pending.task != nil || s.pending.hasWeather && s.task != nil:
 		return "the operator's changes to be published"
 	case s.task == nil:
-		return "a task: run `blindcohort operator task`"
+		return "a task: run `blindcohort operator task`; a rebuilt cluster needs a new task, with --restore or, without a backup, --discard-models"
 	case len(s.shards) == 0:
 		return missingShardObstacle
 	case int(s.bundle.Step) > s.task.Policy.Recipe.RoundCount:

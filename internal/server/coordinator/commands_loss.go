@@ -51,8 +51,10 @@ func (s *State) recordPublication(round protocol.RoundID) {
 }
 
 // recordFinalCheckpoints keeps the checkpoints of the round that ends now, unless [State.recordPublication] follows.
+// Only a round with receipts proves that every shard has been sent the previous ones.
 func (s *State) recordFinalCheckpoints() {
-	if !s.hasVersion4Rules {
+	hasReceipts := func(checkpoint control.Checkpoint) bool { return checkpoint.CountReceipts() > 0 }
+	if !s.hasVersion4Rules || s.round.countReceipts() == 0 && slices.ContainsFunc(s.publication.FinalCheckpoints, hasReceipts) {
 		return
 	}
 	s.publication.UnpublishedRound, s.publication.FinalCheckpoints = s.bundle.Version, nil
@@ -172,6 +174,9 @@ func (n *noteOwnLoss) Apply(s *State, _ []byte) error {
 	return nil
 }
 
+// presentedReceiptReason is the whole Reason of a [recordLoss] whose only evidence is a meter's receipt.
+const presentedReceiptReason = "a meter has presented a receipt that it lacks"
+
 // recordLoss refuses the open round, if there is one, and makes a shard's loss permanent in the status. Logs
 // from before [recordCoordinatorLoss] have it for the coordinator's losses too.
 type recordLoss struct {
@@ -209,6 +214,9 @@ func (r *recordLoss) Apply(s *State, _ []byte) error {
 	}
 	record := control.LossRecord{Group: r.Group, Reason: r.Reason, Round: s.bundle.Version, IsRoundRefused: s.round.phase != protocol.PhaseIdle}
 	if record.IsRoundRefused {
+		if r.Reason == presentedReceiptReason {
+			s.recordForgottenUploads()
+		}
 		s.newFinish(control.Refused, r.describe()).endRound(s)
 	}
 	r.addRecord(s, record)
@@ -237,7 +245,7 @@ const lossHaltReason = "training halted because the coordinator has lost committ
 // published the open round and later ones, so their outcome is unknown.
 type recordCoordinatorLoss struct {
 	recordLoss
-	// LastSealedRound is the latest round of the current task that a shard has sealed, or 0.
+	// LastSealedRound is the latest round of the current task that may have had uploads, or 0; see [findLastUploadRound].
 	LastSealedRound protocol.RoundID
 }
 
@@ -314,16 +322,25 @@ func (s *State) mayHaveForgottenTask(task *policy.Task) bool {
 	return getTaskSequence(task) > getTaskSequence(s.task) && task.Policy.SigningUnixNano < s.lossUnixNano
 }
 
-// formatLostVersionsRemedy explains why task may not be published.
-func (s *State) formatLostVersionsRemedy(task *policy.Task) string {
+// formatLostVersionsRemedy explains why the task of change may not be published, or the current task if change is nil.
+func (s *State) formatLostVersionsRemedy(change *control.TaskChange) string {
+	task := s.task
+	if change != nil {
+		task = &change.Task
+	}
 	var times string
 	if s.mayHaveForgottenTask(task) {
 		formatTime := func(unixNano int64) string { return time.Unix(0, unixNano).UTC().Format(time.RFC3339) }
 		times = fmt.Sprintf(" (it recorded a loss at %s, and the authority's clock read %s when it signed task %d)",
 			formatTime(s.lossUnixNano), formatTime(task.Policy.SigningUnixNano), task.Policy.Sequence)
 	}
-	publication := "publish it with `blindcohort operator task`, and add --restore if a backup is newer than the remaining models"
-	if s.task == nil {
+	publication := "publish it with `blindcohort operator task`, and add --restore if a backup is newer than the remaining models, or after a breach"
+	switch {
+	case change != nil && change.Backup != nil:
+		publication = "publish it with `blindcohort operator task --restore` and the same backup"
+	case change != nil && change.DiscardModels:
+		publication = "publish it with `blindcohort operator task`, and pass --discard-models again"
+	case s.task == nil:
 		publication = control.LostModelsRemedy
 	}
 	return fmt.Sprintf("the coordinator cannot tell which bundle versions it has used%s, so do not publish an existing task file; "+

@@ -156,7 +156,7 @@ func (s *State) checkTaskChange(change *control.TaskChange) error {
 	case change.Backup != nil && change.DiscardModels:
 		return protocol.Errorf(protocol.Malformed, "a task cannot both restore and discard the models")
 	case !s.mayPublishTask(&change.Task):
-		return protocol.Errorf(protocol.Conflict, "task %d is refused: %s", sequence, s.formatLostVersionsRemedy(&change.Task))
+		return protocol.Errorf(protocol.Conflict, "task %d is refused: %s", sequence, s.formatLostVersionsRemedy(change))
 	case change.ReplacesModels() && s.task != nil && sequence == s.task.Policy.Sequence:
 		return protocol.Errorf(protocol.Conflict, "the cluster already runs this task; to replace its models, sign a new one with `blindcohort authority task`")
 	case change.ReplacesModels() || queued == nil || !queued.ReplacesModels():

@@ -17,7 +17,7 @@ import (
 )
 
 // A loss of committed state has three kinds of evidence. A group reports that a majority of its
-// replicas knew of their loss; a shard contradicts the coordinator's checkpoint or its last published
+// replicas knew of their loss; a shard contradicts the coordinator's checkpoint or its last endorsed
 // round; or a shard has a directive that the coordinator has forgotten. The driver looks for all three
 // continuously, and once more before it opens a round, fixes its roster, fixes its sum and publishes it.
 
@@ -34,6 +34,10 @@ var errLossRecorded = errors.New("it has lost committed state")
 
 // compareShard returns a shard's comparison with its checkpoint in state.
 func (d *driver) compareShard(ctx context.Context, state *State, shardIndex int) (*control.Comparison, error) {
+	return d.compareCheckpoint(ctx, shardIndex, state.bundle.Version, new(state.round.getCheckpoint(shardIndex).Checkpoint))
+}
+
+func (d *driver) compareCheckpoint(ctx context.Context, shardIndex int, round protocol.RoundID, checkpoint *control.Checkpoint) (*control.Comparison, error) {
 	group := d.monitor.getGroup(control.FormatShardGroup(shardIndex))
 	leader := findLeader(&group)
 	if leader == nil {
@@ -41,7 +45,23 @@ func (d *driver) compareShard(ctx context.Context, state *State, shardIndex int)
 	}
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	return d.monitor.getPath(group.Name, leader.PeerAddress).CompareCheckpoint(ctx, state.bundle.Version, new(state.round.getCheckpoint(shardIndex).Checkpoint))
+	return d.monitor.getPath(group.Name, leader.PeerAddress).CompareCheckpoint(ctx, round, checkpoint)
+}
+
+// addLaterCheckpoint sets comparison.Current if the shard is in a later round than state.
+func (d *driver) addLaterCheckpoint(ctx context.Context, state *State, shardIndex int, comparison *control.Comparison) error {
+	if comparison.Round <= state.bundle.Version {
+		return nil
+	}
+	later, err := d.compareCheckpoint(ctx, shardIndex, comparison.Round, new(control.Checkpoint))
+	if err != nil {
+		return err
+	}
+	if later.Round != comparison.Round {
+		return errors.New("the round has advanced meanwhile")
+	}
+	comparison.Current = later.Current
+	return nil
 }
 
 // verifyShard returns nil if the shard has lost nothing, and the coordinator has stored its checkpoint.
@@ -128,11 +148,11 @@ func (s *State) findShardLoss(shardIndex int, comparison *control.Comparison) *r
 		reasons = append(reasons, fmt.Sprintf("it has been in an earlier phase since it reached phase %v", s.round.getCheckpoint(shardIndex).Phase))
 	}
 	if s.losses.contradictsPublication(shardIndex, comparison) {
-		reasons = append(reasons, fmt.Sprintf("its receipts of round %v are no longer the %d that were published",
+		reasons = append(reasons, fmt.Sprintf("its receipts of round %v are no longer the %d that were endorsed",
 			s.losses.publishedRound, s.losses.publishedReceiptCounts[shardIndex]))
 	}
 	if comparison.IsRoundLost && len(reasons) == 0 && shardIndex < s.round.shardCount {
-		reasons = append(reasons, "a meter has presented a receipt that it lacks")
+		reasons = append(reasons, presentedReceiptReason)
 	}
 	if loss.Reason = strings.Join(reasons, "; "); loss.Reason == "" {
 		return nil
@@ -160,8 +180,10 @@ func (d *driver) recordOwnLoss(ctx context.Context) error {
 	state := d.getState()
 	comparisons := make([]*control.Comparison, len(state.listActiveShards()))
 	err := forEachShard(state, func(index int) (err error) {
-		comparisons[index], err = d.compareShard(ctx, state, index)
-		return err
+		if comparisons[index], err = d.compareShard(ctx, state, index); err != nil {
+			return err
+		}
+		return d.addLaterCheckpoint(ctx, state, index, comparisons[index])
 	})
 	if err != nil {
 		return err
@@ -177,18 +199,18 @@ func (d *driver) recordOwnLoss(ctx context.Context) error {
 // newOwnLoss returns the command that records a loss of the coordinator, given all shards' comparisons.
 func (s *State) newOwnLoss(comparisons []*control.Comparison) (*recordLossOfVersions, error) {
 	lastRound, reasons := s.bundle.Version, describeReportedLosses(s.losses.own)
-	var lastSealedRound protocol.RoundID
+	var lastUploadRound protocol.RoundID
 	shardCount := 0
 	for _, comparison := range comparisons {
 		shardCount = max(shardCount, comparison.ShardCount)
-		lastRound, lastSealedRound = max(lastRound, comparison.Round), max(lastSealedRound, comparison.LastSealedRound)
+		lastRound, lastUploadRound = max(lastRound, comparison.Round), max(lastUploadRound, findLastUploadRound(comparison))
 	}
 	if slices.ContainsFunc(comparisons, s.isBehind) {
 		reasons = append(reasons, fmt.Sprintf("the shards had reached round %v by steps that it has no record of", lastRound))
 	}
 	if len(reasons) == 0 {
 		if !s.mayPublishTask(s.task) {
-			return nil, errors.New(s.formatLostVersionsRemedy(s.task))
+			return nil, errors.New(s.formatLostVersionsRemedy(nil))
 		}
 		return nil, errors.New("the shards no longer show a loss")
 	}
@@ -198,7 +220,7 @@ func (s *State) newOwnLoss(comparisons []*control.Comparison) (*recordLossOfVers
 	loss := new(recordLossOfVersions)
 	loss.recordLoss = recordLoss{Revision: s.revision, Group: control.CoordinatorGroup, Reported: s.losses.own}
 	if s.task != nil && lastRound.Sequence() == s.task.Policy.Sequence {
-		loss.LastSealedRound = lastSealedRound
+		loss.LastSealedRound = lastUploadRound
 	}
 	lastSequence := lastRound.Sequence()
 	// A queued task may have been published, unless it was queued after a new bootstrap of the whole coordinator.
@@ -214,6 +236,15 @@ func (s *State) newOwnLoss(comparisons []*control.Comparison) (*recordLossOfVers
 	}
 	loss.Reason = strings.Join(reasons, "; ")
 	return loss, nil
+}
+
+// findLastUploadRound returns the latest round that may have charged meters, judging by one shard. The coordinator needs only the
+// shard's roster to open the uploads, and a shard keeps no trace of a round that ended without a receipt.
+func findLastUploadRound(comparison *control.Comparison) protocol.RoundID {
+	if comparison.Round == 0 || comparison.Current.Phase >= protocol.PhaseRoster {
+		return comparison.Round
+	}
+	return comparison.Round - 1
 }
 
 // hasVersionBound reports whether the shard at [versionShardIndex] still has the last version that it stored.

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"blindcohort/internal/control"
@@ -62,8 +63,26 @@ func TestShardMustKeepTheReceiptsOfAnEndorsedRoundWithoutAResult(t *testing.T) {
 		if loss := s.findShardLoss(0, &control.Comparison{LastSealedRound: round, LastSealedReceiptCount: 2}); loss != nil {
 			t.Errorf("%s: an intact shard has the loss %+v", outcome, loss)
 		}
-		if s.findShardLoss(0, &control.Comparison{LastSealedRound: round - 1}) == nil {
-			t.Errorf("%s: a shard without round %v has no loss", outcome, round)
+		if loss := s.findShardLoss(0, &control.Comparison{LastSealedRound: round - 1}); loss == nil || !strings.HasSuffix(loss.Reason, "that were endorsed") {
+			t.Errorf("%s: a shard without round %v has the loss %+v, expected one of endorsed receipts", outcome, round, loss)
+		}
+	}
+}
+
+// A round can open and end while a shard other than the first misses every directive.
+func TestRoundWithoutReceiptsKeepsTheLastCheckpointsOfItsPredecessor(t *testing.T) {
+	s, roster := newOpenState(), control.Checkpoint{RosterCount: 3}
+	receipted := control.Checkpoint{RosterCount: 3, ReceiptBitmap: []byte{0b11}}
+	s.hasVersion4Rules = true
+	var expectedRound protocol.RoundID
+	for _, checkpoints := range [][]shardCheckpoint{{{receipted, 1}}, nil, {{roster, 1}}, {{receipted, 1}}} {
+		if s.round = (roundState{phase: protocol.PhaseUpload, checkpoints: checkpoints}); s.round.countReceipts() > 0 {
+			expectedRound = s.bundle.Version
+		}
+		expectVerdict(t, s, s.newFinish(control.Abandoned, ""), 0)
+		sent := s.newDirective().Publication
+		if sent.UnpublishedRound != expectedRound || len(sent.FinalCheckpoints) != 1 || sent.FinalCheckpoints[0].CountReceipts() != 2 {
+			t.Errorf("the directive of round %v has %+v, expected the 2 receipts of round %v", s.bundle.Version, sent, expectedRound)
 		}
 	}
 }

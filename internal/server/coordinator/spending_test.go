@@ -79,3 +79,43 @@ func TestForgottenRoundsMayHaveSpentTheWholeBudget(t *testing.T) {
 		}
 	}
 }
+
+func TestSpendingCountsForgottenRoundsThatNoShardHasSealed(t *testing.T) {
+	for name, test := range map[string]struct {
+		shardRound    uint32
+		shardPhase    protocol.Phase
+		expectedCount int
+	}{
+		"no round has opened":                        {5, protocol.PhaseIdle, 0},
+		"check-in is open":                           {5, protocol.PhaseCheckIn, 0},
+		"the shard may have missed the upload phase": {5, protocol.PhaseRoster, 1},
+		"the uploads are open":                       {5, protocol.PhaseUpload, 1},
+		"two rounds have ended without a receipt":    {7, protocol.PhaseIdle, 2},
+		"the uploads are open after two such rounds": {7, protocol.PhaseUpload, 3},
+	} {
+		s := newOpenState()
+		s.round = roundState{}
+		loss, err := s.newOwnLoss([]*control.Comparison{{
+			Round: protocol.NewRoundID(1, test.shardRound), Revision: 9, Current: control.Checkpoint{Phase: test.shardPhase},
+		}})
+		requireNoError(err)
+		if requireNoError(loss.Apply(s, nil)); s.spending.UploadRoundCount != test.expectedCount || len(s.history) != test.expectedCount {
+			t.Errorf("%s: UploadRoundCount is %d with %d summaries, expected %d", name, s.spending.UploadRoundCount, len(s.history), test.expectedCount)
+		}
+	}
+}
+
+// Both groups have fallen back by three rounds, and a meter has presented a receipt of the third.
+func TestRoundsThatAPresentedReceiptRefusesCountAsSpent(t *testing.T) {
+	f, _ := newTrainedFixture(t)
+	expectedCount := f.service.getState().spending.UploadRoundCount + maxFailureCount
+	for range maxFailureCount {
+		f.openRound()
+		requireNoError(f.applyCommand(f.service.getState().findShardLoss(0, &control.Comparison{IsRoundLost: true})))
+	}
+	if s := f.service.getState(); s.spending.UploadRoundCount != expectedCount || s.haltReason == "" {
+		t.Errorf("UploadRoundCount is %d and the halt reason is %q, expected %d and a halt", s.spending.UploadRoundCount, s.haltReason, expectedCount)
+	}
+	requireNoError(f.AllowRounds(t.Context(), 1))
+	f.trainModels(2)
+}

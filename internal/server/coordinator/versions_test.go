@@ -93,3 +93,32 @@ func TestTaskSignedBeforeALossIsRefused(t *testing.T) {
 		f.expectServedVersion(protocol.NewRoundID(3, 1))
 	}
 }
+
+// After a breach, the remaining models are newer than the backup, and must not be kept.
+func TestRemedyForATaskSignedBeforeALossKeepsItsFlag(t *testing.T) {
+	_, backup := newTrainedFixture(t)
+	for expected, change := range map[string]control.TaskChange{
+		"`blindcohort operator task --restore` and the same backup": {Backup: backup},
+		"pass --discard-models again":                               {DiscardModels: true},
+	} {
+		for _, isQueued := range []bool{false, true} {
+			f, _ := newTrainedFixture(t)
+			if change.Task = f.signTask(2); isQueued {
+				requireNoError(f.queueChange(change))
+			}
+			f.recordOwnLoss(&control.Comparison{Round: backup.Version})
+			expectConflict(t, f.queueChange(change), expected)
+			if obstacle := f.service.getState().findObstacle(); isQueued && !strings.Contains(obstacle, expected) {
+				t.Errorf("the obstacle is %q, expected %q", obstacle, expected)
+			}
+		}
+	}
+}
+
+// The coordinator cannot tell a first deployment from a rebuild, after which `operator task` needs one of the flags.
+func TestObstacleOfAClusterWithoutATaskCoversARebuild(t *testing.T) {
+	obstacle := newOperatorFixture(t).service.getState().findObstacle()
+	if !strings.Contains(obstacle, "--restore") || !strings.Contains(obstacle, "--discard-models") {
+		t.Errorf("the obstacle is %q, expected --restore and --discard-models", obstacle)
+	}
+}
