@@ -4,7 +4,9 @@ import (
 	"context"
 	"net"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -28,6 +30,8 @@ type machineCluster struct {
 	links [3][3]*link.Link // by the machine that accepts, and the machine that dials
 	// shardLinks carry the connections from the coordinator to the shard, by the machine that dials.
 	shardLinks [3]*link.Link
+	// dropsLargeWrites applies to the connections from the coordinator to the shard, and is indexed like links.
+	dropsLargeWrites [3][3]atomic.Bool
 }
 
 // machineRoles holds the indexes of the three machines.
@@ -51,7 +55,11 @@ func startMachineCluster(t *testing.T) *machineCluster {
 			}
 			dial := c.links[target.ID-1][member.ID-1].WrapDialer(new(net.Dialer).DialContext)
 			if member.Group == control.CoordinatorGroup && target.Group != member.Group {
-				dial = c.shardLinks[member.ID-1].WrapDialer(dial)
+				conn, err := c.shardLinks[member.ID-1].WrapDialer(dial)(ctx, "tcp", address)
+				if err != nil {
+					return nil, err
+				}
+				return &sizeLimitedConn{Conn: conn, dropsLargeWrites: &c.dropsLargeWrites[target.ID-1][member.ID-1]}, nil
 			}
 			return dial(ctx, "tcp", address)
 		}
@@ -161,4 +169,54 @@ func TestRoundCompletesWhileTheLeaderCannotReachTheShard(t *testing.T) {
 		t.Errorf("summary is %+v, expected a result", summary)
 	}
 	c.expectCompleteStatus(machineRoles{coordinatorLeader: leaderIndex})
+}
+
+// sizeLimitedConn simulates an MTU black hole: after a write that needs a full packet, the peer receives nothing more.
+type sizeLimitedConn struct {
+	net.Conn
+	dropsLargeWrites *atomic.Bool
+	isStalled        atomic.Bool
+}
+
+func (c *sizeLimitedConn) Write(data []byte) (int, error) {
+	const maxPacketSize = 1400
+	if c.isStalled.Load() || len(data) > maxPacketSize && c.dropsLargeWrites.Load() {
+		c.isStalled.Store(true)
+		return len(data), nil
+	}
+	return c.Conn.Write(data)
+}
+
+// Every path drops large packets at first, which the status must report. Then only the link between the leaders does.
+func TestRoundCompletesDespiteALinkThatDropsLargePackets(t *testing.T) {
+	if testing.Short() {
+		t.Skip("runs a round")
+	}
+	c := startMachineCluster(t)
+	roles := c.separateLeaders()
+	for target := range c.dropsLargeWrites {
+		for source := range c.dropsLargeWrites[target] {
+			c.dropsLargeWrites[target][source].Store(true)
+		}
+	}
+	var repair sync.WaitGroup
+	repair.Go(func() {
+		ctx, cancel := context.WithTimeout(c.ctx, time.Minute)
+		defer cancel()
+		_, err := c.WaitForStatus(ctx, func(status *control.Status) bool {
+			return strings.Contains(status.WaitingFor, "the leader of shard-0 has not accepted")
+		})
+		if err != nil {
+			t.Errorf("the status does not report the failed directive: %v", err)
+		}
+		for target := range c.dropsLargeWrites {
+			for source := range c.dropsLargeWrites[target] {
+				c.dropsLargeWrites[target][source].Store(target == roles.shardLeader && source == roles.coordinatorLeader)
+			}
+		}
+	})
+	defer repair.Wait()
+	if summary := c.RunRound(c.ctx); summary.Outcome != control.Published || summary.ReceiptCount != len(c.Homes) {
+		t.Errorf("summary is %+v, expected a result from all %d homes", summary, len(c.Homes))
+	}
 }

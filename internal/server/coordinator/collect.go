@@ -40,7 +40,9 @@ func (d *driver) fetchTickets(ctx context.Context, state *State) ([]*control.Tic
 	answers := make([]*control.Tickets, len(shards))
 	return answers, forEachShard(state, func(index int) (err error) {
 		answers[index], err = fetchFromQuorum(ctx, shards[index], 1, func(ctx context.Context, member replica.Member) (*control.Tickets, error) {
-			return d.monitor.getPath(control.FormatShardGroup(index), member.PeerAddress).GetTickets(ctx, state.bundle.Version)
+			return callReplica(ctx, d.monitor, control.FormatShardGroup(index), member.PeerAddress, func(ctx context.Context, path control.Group) (*control.Tickets, error) {
+				return path.GetTickets(ctx, state.bundle.Version)
+			})
 		})
 		return err
 	})
@@ -53,7 +55,9 @@ func fetchFromShards[M wire.Message](ctx context.Context, d *driver, state *Stat
 	answers := make([]M, len(shards))
 	return answers, forEachShard(state, func(index int) (err error) {
 		answers[index], err = fetchFromMajority(ctx, shards[index], func(ctx context.Context, member replica.Member) (M, error) {
-			return fetch(d.monitor.getPath(control.FormatShardGroup(index), member.PeerAddress), ctx, state.bundle.Version)
+			return callReplica(ctx, d.monitor, control.FormatShardGroup(index), member.PeerAddress, func(ctx context.Context, path control.Group) (M, error) {
+				return fetch(path, ctx, state.bundle.Version)
+			})
 		})
 		// The verification follows the fetch, so that it notices any loss that has affected the answer.
 		// It also runs after a failure, which a loss can cause.

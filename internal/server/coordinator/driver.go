@@ -231,9 +231,13 @@ func (d *driver) newStatus(historyCount int) *control.Status {
 	}
 	status.RecordedOwnLosses = state.losses.reported
 	status.IdleSeconds = state.measureIdleTime(&observations{now: time.Now()}).Seconds()
+	directiveFailure := d.monitor.describeDirectiveFailure(len(state.shards))
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	status.WaitingFor, status.PhaseSeconds = d.waitingFor, d.getTimeline().getPhaseAge(time.Now()).Seconds()
+	if status.WaitingFor != "" {
+		status.WaitingFor += directiveFailure
+	}
 	return status
 }
 

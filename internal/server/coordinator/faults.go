@@ -52,7 +52,9 @@ func (d *driver) collectFaults(ctx context.Context, shardIndex int) {
 func (d *driver) storeFaults(ctx context.Context, member *control.MemberStatus) error {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	faults, err := d.monitor.getPath(member.Group, member.PeerAddress).GetFaults(ctx)
+	faults, err := callReplica(ctx, d.monitor, member.Group, member.PeerAddress, func(ctx context.Context, path control.Group) (*control.MeterFaults, error) {
+		return path.GetFaults(ctx)
+	})
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -34,14 +35,17 @@ type monitor struct {
 }
 
 type monitoredGroup struct {
-	members  []replica.Member
-	replicas []monitoredReplica // guarded by the monitor's mutex
-	stop     context.CancelFunc
+	members []replica.Member
+	stop    context.CancelFunc
+
+	// These are guarded by the monitor's mutex.
+	replicas     []monitoredReplica
+	directiveErr error // nil unless the shard's leader has not accepted a directive for [pollTimeout]
 }
 
 type monitoredReplica struct {
 	status   control.MemberStatus
-	path     replicaPath // on which the last poll succeeded, or else the direct one
+	paths    *pathSelector // guarded by the monitor's mutex
 	failover failoverTimer
 }
 
@@ -61,8 +65,8 @@ func (m *monitor) trackGroup(ctx context.Context, name string, members []replica
 	group := &monitoredGroup{members: members, replicas: make([]monitoredReplica, len(members)), stop: stop}
 	m.groups[name] = group
 	for index, member := range members {
-		path := replicaPath{Group: m.peers.NewGroup(member.PeerAddress)}
-		group.replicas[index] = monitoredReplica{newMemberStatus(name, member, nil, errors.New("not polled yet")), path, failoverTimer{servingTime: time.Now()}}
+		paths := newPathSelector(replicaPath{Group: m.peers.NewGroup(member.PeerAddress)})
+		group.replicas[index] = monitoredReplica{newMemberStatus(name, member, nil, errors.New("not polled yet")), paths, failoverTimer{servingTime: time.Now()}}
 		if previous != nil {
 			if previousIndex := slices.Index(previous.members, member); previousIndex >= 0 {
 				group.replicas[index] = previous.replicas[previousIndex]
@@ -71,7 +75,7 @@ func (m *monitor) trackGroup(ctx context.Context, name string, members []replica
 		m.tasks.Go(func() { m.pollReplica(ctx, name, member, members, &group.replicas[index]) })
 	}
 	if name != control.CoordinatorGroup {
-		m.tasks.Go(func() { m.sendDirectives(ctx, name) })
+		m.tasks.Go(func() { m.sendDirectives(ctx, name, group) })
 	}
 }
 
@@ -103,7 +107,8 @@ func (m *monitor) pollReplica(ctx context.Context, group string, member replica.
 		})
 		relayAddress = paths[pathIndex].relayAddress
 		m.mutex.Lock()
-		result.status, result.path = newMemberStatus(group, member, status, err), paths[pathIndex]
+		result.status = newMemberStatus(group, member, status, err)
+		result.paths.recordPoll(paths, pathIndex, err)
 		result.failover.observe(time.Now(), &result.status)
 		m.mutex.Unlock()
 		if err == nil {
@@ -124,33 +129,42 @@ func getPollInterval(directive *control.Directive) time.Duration {
 }
 
 // sendDirectives sends the latest directive whenever the shard's leader reports an earlier one.
-func (m *monitor) sendDirectives(ctx context.Context, name string) {
-	for ctx.Err() == nil {
+func (m *monitor) sendDirectives(ctx context.Context, name string, result *monitoredGroup) {
+	for successTime := time.Now(); ctx.Err() == nil; {
 		directive, superseded := m.board.GetDirective()
 		group, delay := m.getGroup(name), pollInterval
+		var err error
 		if leader := findLeader(&group); leader != nil && !m.hasUnrecordedLoss() && directive.Announcement.Round != 0 && directive.IsAfter(leader.Round, leader.Revision) {
-			sendContext, cancel := context.WithTimeout(ctx, pollTimeout)
-			if m.getPath(name, leader.PeerAddress).SendDirective(sendContext, directive) == nil {
+			_, err = callReplica(ctx, m, name, leader.PeerAddress, func(ctx context.Context, path control.Group) (struct{}, error) {
+				return struct{}{}, path.SendDirective(ctx, directive)
+			})
+			if err == nil {
 				delay = 5 * pollInterval // by when a poll shows the result
 			}
-			cancel()
+		}
+		if err == nil {
+			successTime = time.Now()
+		}
+		if err == nil || time.Since(successTime) >= pollTimeout {
+			m.mutex.Lock()
+			result.directiveErr = err
+			m.mutex.Unlock()
 		}
 		waitForChange(ctx, superseded, delay)
 	}
 }
 
-// getPath returns the caller on which a member of the group was last reached.
-func (m *monitor) getPath(name, peerAddress string) control.Group {
+// describeDirectiveFailure returns a suffix for [control.Status.WaitingFor], which is empty unless directives fail.
+func (m *monitor) describeDirectiveFailure(shardCount int) string {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if group := m.groups[name]; group != nil {
-		for index := range group.replicas {
-			if member := &group.replicas[index]; member.status.PeerAddress == peerAddress {
-				return member.path.Group
-			}
+	for index := range shardCount {
+		name := control.FormatShardGroup(index)
+		if group := m.groups[name]; group != nil && group.directiveErr != nil {
+			return fmt.Sprintf("; the leader of %s has not accepted the round's current phase: %v", name, group.directiveErr)
 		}
 	}
-	return m.peers.NewGroup(peerAddress)
+	return ""
 }
 
 // getGroup returns the latest observations of a group.

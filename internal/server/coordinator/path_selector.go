@@ -1,0 +1,90 @@
+package coordinator
+
+import (
+	"context"
+	"time"
+
+	"blindcohort/internal/control"
+	"blindcohort/internal/protocol"
+)
+
+// pathFailureLifetime is how long requests avoid a path on which one has failed although the polls succeed.
+const pathFailureLifetime = time.Minute
+
+// pathSelector selects the path for the requests to one replica. A poll is small, so its success does not show
+// that a path carries larger messages: the link may drop packets above a size, or be slow or lossy.
+type pathSelector struct {
+	paths        []replicaPath        // of the last poll
+	polledPath   replicaPath          // on which the last poll succeeded, or else the direct one
+	failureTimes map[string]time.Time // by relayAddress
+}
+
+func newPathSelector(directPath replicaPath) *pathSelector {
+	return &pathSelector{polledPath: directPath, failureTimes: map[string]time.Time{}}
+}
+
+// recordPoll takes the result of [callFirstPath].
+func (s *pathSelector) recordPoll(paths []replicaPath, pathIndex int, err error) {
+	s.paths, s.polledPath = paths, paths[pathIndex]
+	if err != nil { // the replica has failed, not a path
+		clear(s.failureTimes)
+	}
+}
+
+// selectPath returns the polled path, unless it has failed recently. It then returns the path whose last failure is oldest.
+func (s *pathSelector) selectPath(now time.Time) replicaPath {
+	selected := s.polledPath
+	if now.Sub(s.failureTimes[selected.relayAddress]) < pathFailureLifetime {
+		for _, path := range s.paths {
+			if s.failureTimes[path.relayAddress].Before(s.failureTimes[selected.relayAddress]) {
+				selected = path
+			}
+		}
+	}
+	return selected
+}
+
+// recordRequest takes the result of a request on path. Only a timeout counts against the polled path. Any other path
+// is untested, and its relay may be down.
+func (s *pathSelector) recordRequest(now time.Time, path replicaPath, err error) {
+	switch {
+	case err == nil || protocol.IsFinal(err):
+		delete(s.failureTimes, path.relayAddress)
+	case control.IsTimeout(err) || path.relayAddress != s.polledPath.relayAddress:
+		s.failureTimes[path.relayAddress] = now
+	}
+}
+
+// callReplica makes one request of at most [pollTimeout] to a member of a group, on the path that its [pathSelector] selects.
+func callReplica[T any](ctx context.Context, m *monitor, group, peerAddress string, call func(context.Context, control.Group) (T, error)) (T, error) {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	m.mutex.Lock()
+	selector := m.findPathSelector(group, peerAddress)
+	path := selector.selectPath(time.Now())
+	m.mutex.Unlock()
+	answer, err := call(ctx, path.Group)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	selector.recordRequest(time.Now(), path, err)
+	return answer, err
+}
+
+// findPathSelector requires the monitor's mutex. A replica that is not polled has only the direct path.
+func (m *monitor) findPathSelector(name, peerAddress string) *pathSelector {
+	if group := m.groups[name]; group != nil {
+		for index := range group.replicas {
+			if member := &group.replicas[index]; member.status.PeerAddress == peerAddress {
+				return member.paths
+			}
+		}
+	}
+	return newPathSelector(replicaPath{Group: m.peers.NewGroup(peerAddress)})
+}
+
+// getPath returns the selected path to a member of the group, for a request that is as small as a poll.
+func (m *monitor) getPath(name, peerAddress string) control.Group {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.findPathSelector(name, peerAddress).selectPath(time.Now()).Group
+}
