@@ -3,15 +3,18 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
 	"blindcohort/internal/client"
 	"blindcohort/internal/crypto/merkle"
+	"blindcohort/internal/ctxtime"
 	"blindcohort/internal/identity"
 	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
@@ -19,8 +22,10 @@ import (
 )
 
 const (
-	// requestTimeout bounds one request with its retries on the other replicas of the group.
-	requestTimeout  = 10 * time.Second
+	// requestTimeout bounds one request to one replica, with its retries.
+	requestTimeout = 10 * time.Second
+	// hedgeDelay is how long a replica may take before the next one is asked too.
+	hedgeDelay      = 500 * time.Millisecond
 	maxResponseSize = 4 << 20
 	// announcementGracePeriod is how long the other servers may take once one has announced a later round.
 	announcementGracePeriod = time.Second
@@ -67,13 +72,44 @@ func VerifyReceipt(ctx context.Context, trust *identity.Trust, publicAddresses [
 	return Finding{true, len(evidence.Endorsements), evidence.Manifest.CountContributors()}, nil
 }
 
+// fetch asks the replicas in random order, and returns the first answer or refusal.
 func (a *auditor) fetch(ctx context.Context, addresses []string, request client.Request, message wire.Message) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type reply struct {
+		body []byte
+		err  error
+	}
+	replies := make(chan reply, len(addresses))
+	for order, index := range rand.Perm(len(addresses)) {
+		go func() {
+			next := reply{err: ctxtime.Sleep(ctx, time.Duration(order)*hedgeDelay)}
+			if next.err == nil {
+				next.body, next.err = a.sendToReplica(ctx, addresses[index], request)
+			}
+			replies <- next
+		}()
+	}
+	var failures []error
+	for range addresses {
+		next := <-replies
+		if next.err == nil {
+			return wire.Unmarshal(next.body, message)
+		} else if protocol.IsFinal(next.err) {
+			return next.err
+		}
+		failures = append(failures, next.err)
+	}
+	return cmp.Or(errors.Join(failures...), errors.New("no server address is known"))
+}
+
+func (a *auditor) sendToReplica(ctx context.Context, address string, request client.Request) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	session := a.client.NewSession(addresses)
+	session := a.client.NewSession([]string{address})
 	defer session.Close()
 	request.MaxResponseSize = maxResponseSize
-	return session.Fetch(ctx, request, message)
+	return session.Send(ctx, request)
 }
 
 // fetchLatestAnnouncement asks every address, because a shard that the coordinator does not list stays behind.

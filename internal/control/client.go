@@ -65,13 +65,12 @@ func NewClient(config *tls.Config, dial Dialer) *Client {
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 
 // Group calls the first of a group's replicas that can answer. Its methods make one pass over the
-// addresses, and return a [protocol.Error] if a replica refuses.
+// addresses, and return a [protocol.Error] if a replica refuses. A silent replica costs at most [SplitDeadline].
 type Group struct {
-	client         *Client
-	addresses      []string
-	requestID      uint64 // 0 gives each call its own
-	pathPrefix     string // see [Group.RelayTo]
-	splitsDeadline bool   // see [Group.WithSplitDeadline]
+	client     *Client
+	addresses  []string
+	requestID  uint64 // 0 gives each call its own
+	pathPrefix string // see [Group.RelayTo]
 }
 
 // NewGroup returns a caller of the replicas at the given peer addresses.
@@ -84,18 +83,14 @@ func (g Group) WithNewRequestID() Group {
 	return g
 }
 
-// WithSplitDeadline returns a caller whose deadline no silent replica can use up at the start of a change.
-func (g Group) WithSplitDeadline() Group {
-	g.splitsDeadline = true
-	return g
-}
-
-// newAttemptContext limits the short read that precedes each change to one replica's share of the remaining time.
-func (g Group) newAttemptContext(ctx context.Context, route protocol.Route) (context.Context, context.CancelFunc) {
-	if deadline, ok := ctx.Deadline(); ok && g.splitsDeadline && (route == RouteLastRequest || route == RouteReplica) {
-		return context.WithTimeout(ctx, max(time.Second, time.Until(deadline)/time.Duration(len(g.addresses))))
+// SplitDeadline returns how long one of replicaCount replicas may delay its response, so that the deadline of ctx
+// leaves time to ask the others.
+func SplitDeadline(ctx context.Context, replicaCount int) time.Duration {
+	deadline, ok := ctx.Deadline()
+	if !ok || replicaCount <= 1 {
+		return math.MaxInt64
 	}
-	return ctx, func() {}
+	return max(time.Second, time.Until(deadline)/time.Duration(replicaCount))
 }
 
 func (g Group) call(ctx context.Context, body wire.Message, route protocol.Route, arguments ...any) ([]byte, error) {
@@ -106,19 +101,17 @@ func (g Group) call(ctx context.Context, body wire.Message, route protocol.Route
 	method, path := route.Expand(arguments...)
 	var failures []error
 	for _, address := range g.orderAddresses() {
-		attemptContext, cancel := g.newAttemptContext(ctx, route)
-		response, err := g.client.send(attemptContext, method, "https://"+address+g.pathPrefix+path, encoded)
-		cancel()
+		response, err := g.client.sendWithin(ctx, SplitDeadline(ctx, len(g.addresses)), method, "https://"+address+g.pathPrefix+path, encoded)
 		if IsTimeout(err) {
 			g.client.silentAddresses.Store(address, true)
-		} else {
+		} else if ctx.Err() == nil {
 			g.client.silentAddresses.Delete(address)
 		}
 		if err == nil || protocol.IsFinal(err) {
 			return response, err
 		}
 		failures = append(failures, fmt.Errorf("%s: %w", address, err))
-		if ctx.Err() != nil && g.splitsDeadline {
+		if ctx.Err() != nil {
 			break // the remaining replicas were not asked
 		}
 	}
@@ -148,9 +141,14 @@ func IsTimeout(err error) bool {
 }
 
 func (c *Client) send(ctx context.Context, method, url string, body []byte) ([]byte, error) {
+	return c.sendWithin(ctx, math.MaxInt64, method, url, body)
+}
+
+// sendWithin times out if the response does not start, or pauses, for maxSilence or for the attempt's own timeout.
+func (c *Client) sendWithin(ctx context.Context, maxSilence time.Duration, method, url string, body []byte) ([]byte, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	timer := time.AfterFunc(attemptTimeout+time.Duration(len(body))*time.Second/minUploadRate, func() { cancel(context.DeadlineExceeded) })
+	timer := time.AfterFunc(min(maxSilence, attemptTimeout+time.Duration(len(body))*time.Second/minUploadRate), func() { cancel(context.DeadlineExceeded) })
 	defer timer.Stop()
 	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
 	if err != nil {
@@ -161,7 +159,7 @@ func (c *Client) send(ctx context.Context, method, url string, body []byte) ([]b
 		return nil, errors.Unwrap(err) // the caller adds the address
 	}
 	defer func() { _ = response.Body.Close() }()
-	content, err := io.ReadAll(io.LimitReader(progressReader{response.Body, timer}, MaxMessageSize))
+	content, err := io.ReadAll(io.LimitReader(progressReader{response.Body, timer, min(maxSilence, attemptTimeout)}, MaxMessageSize))
 	if err == nil && response.StatusCode != http.StatusOK {
 		code, text := protocol.ParseRefusal(response.StatusCode, content)
 		return nil, protocol.Errorf(code, "%s", text)
@@ -171,12 +169,13 @@ func (c *Client) send(ctx context.Context, method, url string, body []byte) ([]b
 
 // progressReader restarts an attempt's timer after each read.
 type progressReader struct {
-	reader io.Reader
-	timer  *time.Timer
+	reader  io.Reader
+	timer   *time.Timer
+	timeout time.Duration
 }
 
 func (r progressReader) Read(buffer []byte) (int, error) {
-	defer r.timer.Reset(attemptTimeout)
+	defer r.timer.Reset(r.timeout)
 	return r.reader.Read(buffer)
 }
 

@@ -53,7 +53,7 @@ func (s *Session) Close() { s.client.Close() }
 // CallCoordinator repeats call until a replica of the coordinator accepts or refuses it. The call may
 // make one change, which takes effect once even if a response is lost.
 func (s *Session) CallCoordinator(ctx context.Context, call func(control.Group) error) error {
-	coordinator := s.client.NewGroup(s.settings.CoordinatorAddresses...).WithNewRequestID().WithSplitDeadline()
+	coordinator := s.client.NewGroup(s.settings.CoordinatorAddresses...).WithNewRequestID()
 	return control.Retry(ctx, func() error { return call(coordinator) })
 }
 

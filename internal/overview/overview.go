@@ -87,7 +87,8 @@ type Encryption struct {
 }
 
 // Fetch asks all of the coordinator's replicas at once, so that a silent one costs no time, and
-// returns the leader's report.
+// returns the leader's report. Once a majority has failed, it waits for the others only for [control.SplitDeadline],
+// so that a silent former leader leaves time to ask again.
 func Fetch(ctx context.Context, client *control.Client, peerAddresses []string) (*Report, error) {
 	type reply struct {
 		status *control.Status
@@ -100,15 +101,23 @@ func Fetch(ctx context.Context, client *control.Client, peerAddresses []string) 
 			replies <- reply{status, err}
 		}()
 	}
-	var failures []error
-	for range peerAddresses {
-		next := <-replies
-		if next.err == nil {
-			return NewReport(next.status)
+	failures := []error{errors.New("no replica answers as the coordinator's leader")}
+	var expired <-chan time.Time
+	for index := range peerAddresses {
+		if index == len(peerAddresses)/2+1 {
+			expired = time.After(control.SplitDeadline(ctx, len(peerAddresses)))
 		}
-		failures = append(failures, next.err)
+		select {
+		case next := <-replies:
+			if next.err == nil {
+				return NewReport(next.status)
+			}
+			failures = append(failures, next.err)
+		case <-expired:
+			return nil, errors.Join(failures...)
+		}
 	}
-	return nil, errors.Join(append([]error{errors.New("no replica answers as the coordinator's leader")}, failures...)...)
+	return nil, errors.Join(failures...)
 }
 
 // NewReport derives a report from a status that was requested with [HistoryCount] rounds.
