@@ -33,7 +33,8 @@ type keyringState struct {
 	savedSequence uint32
 }
 
-// loadKeyringState updates trust from the saved keyring, if that is newer.
+// loadKeyringState updates trust from the saved keyring, if that is newer. It refuses a damaged file, whose
+// revocations trust may lack.
 func loadKeyringState(trust *identity.Trust, fileSystem vfs.FS, dataDirectory string) (*keyringState, error) {
 	k := &keyringState{trust: trust, path: filepath.Join(dataDirectory, savedTrustName), adopted: make(chan struct{}, 1)}
 	var saved *identity.Trust
@@ -41,12 +42,15 @@ func loadKeyringState(trust *identity.Trust, fileSystem vfs.FS, dataDirectory st
 	if err == nil {
 		saved, err = identity.ParseTrust(data)
 	}
-	if err == nil {
+	if err == nil && saved.GetKeyring().Sequence == 0 { // the file is written only with a keyring, so it is truncated
+		err = errors.New("it has no keyring")
+	} else if err == nil {
 		k.savedSequence = saved.GetKeyring().Sequence
 		_, err = trust.AdoptKeyring(saved.GetKeyring())
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, identity.ErrKeyringOutdated) {
-		return nil, fmt.Errorf("%s: %w; install the authority's latest trust file, and delete this one", k.path, err)
+		return nil, fmt.Errorf("%s: %w; overwrite it with the trust file that the latest `operator task` has updated, and restart; "+
+			"do not delete it, or this replica may accept revoked certificates", k.path, err)
 	}
 	return k, nil
 }
