@@ -64,8 +64,9 @@ func (r *recordSleepingMeters) Apply(s *State, _ []byte) error {
 // carrySleepingMetersInto accounts for the start of a task with the policy next.
 func (s *State) carrySleepingMetersInto(next *policy.Policy) {
 	if next.Sequence != getTaskSequence(s.task) {
+		totalCount := s.round.sleeping.Count + s.sleepingForNextTask.Count // the records count different meters
 		s.round.sleeping.mergeRecord(s.sleepingForNextTask)
-		s.sleepingForNextTask = sleepRecord{}
+		s.round.sleeping.Count, s.sleepingForNextTask = totalCount, sleepRecord{}
 	}
 }
 

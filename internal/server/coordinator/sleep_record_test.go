@@ -65,3 +65,22 @@ func TestOpeningWaitsForRecordedSleepingMeters(t *testing.T) {
 		})
 	}
 }
+
+// The pilot's meters and as many others sleep. The shard restarts before the next task, and one half returns.
+func TestTaskAfterAPilotWaitsForBothSetsOfSleepingMeters(t *testing.T) {
+	f, now := newOperatorFixture(t), time.Now()
+	f.addFirstShard()
+	f.publishChanges(control.TaskChange{Task: f.signTask(1)})
+	half := sleepRecord{fleetSize / 2, now.UnixNano()}
+	requireNoError(f.applyCommand(&recordSleepingMeters{inRound{f.service.getState().bundle.Version}, half, half}))
+	f.publishChanges(control.TaskChange{Task: f.signTask(2)})
+	m, seen := &monitor{groups: map[string]*monitoredGroup{}}, &observations{now: now.Add(2 * time.Minute)}
+	for group, count := range map[string]int{control.CoordinatorGroup: 0, "shard-0": half.Count} {
+		m.groups[group] = newShardMonitor(control.ReplicaStatus{IsServing: true, IsLeader: true, UptimeSeconds: 60, WaitingCount: count}).groups["shard-0"]
+	}
+	seen.shards = m.addShards(1, 0, seen.now)
+	state := f.service.getState()
+	if addForgottenMeters(state, seen); seen.shards.sleepingCount != half.Count || !needsSleepingMeters(&seen.shards, state.task.Policy.MinRosterSize) {
+		t.Errorf("%d meters count as sleeping, expected the round to wait for %d", seen.shards.sleepingCount, half.Count)
+	}
+}
