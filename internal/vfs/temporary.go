@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
+	"time"
 )
 
 // A writer holds a lock on its temporary file until the rename. The kernel releases the lock of a killed process,
@@ -19,22 +20,30 @@ const (
 	minRandomTextLength = 26
 )
 
-// RemoveAbandonedFiles removes the temporary files that killed writers of path have left on [OS]. It ignores
-// errors, because another user's file or an unreadable directory must not prevent a write.
+// abandonedAge is the age from which the temporary file of any path is abandoned, although not every writer takes the lock.
+const abandonedAge = time.Hour
+
+// RemoveAbandonedFiles removes the temporary files that killed writers of path have left on [OS], and the old ones of
+// other paths in its directory, which may never be written again. It ignores errors, because another user's file or
+// an unreadable directory must not prevent a write.
 func RemoveAbandonedFiles(path string) {
 	directory := filepath.Dir(path)
 	entries, _ := os.ReadDir(directory)
 	for _, entry := range entries {
-		if entry.Type().IsRegular() && isTemporaryName(entry.Name(), filepath.Base(path)) {
-			removeIfUnlocked(filepath.Join(directory, entry.Name()))
+		if targetName, ok := parseTemporaryName(entry.Name()); ok && entry.Type().IsRegular() {
+			if info, err := entry.Info(); err == nil && (targetName == filepath.Base(path) || time.Since(info.ModTime()) > abandonedAge) {
+				removeIfUnlocked(filepath.Join(directory, entry.Name()))
+			}
 		}
 	}
 }
 
-func isTemporaryName(name, targetName string) bool {
-	text, hasPrefix := strings.CutPrefix(name, targetName+".")
-	text, hasSuffix := strings.CutSuffix(text, TemporarySuffix)
-	return hasPrefix && hasSuffix && len(text) >= minRandomTextLength && strings.Trim(text, randomTextAlphabet) == ""
+// parseTemporaryName is the inverse of [NewTemporaryPath].
+func parseTemporaryName(name string) (targetName string, ok bool) {
+	name, hasSuffix := strings.CutSuffix(name, TemporarySuffix)
+	extension := filepath.Ext(name)
+	text := strings.TrimPrefix(extension, ".")
+	return strings.TrimSuffix(name, extension), hasSuffix && len(text) >= minRandomTextLength && strings.Trim(text, randomTextAlphabet) == ""
 }
 
 func removeIfUnlocked(path string) {

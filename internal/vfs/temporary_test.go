@@ -9,6 +9,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"blindcohort/internal/vfs"
 )
@@ -51,4 +52,19 @@ func TestReplacementKeepsTheFilesOfRunningWriters(t *testing.T) {
 		})
 	}
 	writers.Wait()
+}
+
+// A timer that names each backup by its date never writes a path again.
+func TestReplacementRemovesOldTemporaryFilesOfOtherPaths(t *testing.T) {
+	directory, oldTime := t.TempDir(), time.Now().Add(-2*time.Hour)
+	for _, name := range []string{vfs.NewTemporaryPath("monday.backup"), "notes.OLD.tmp"} {
+		path := filepath.Join(directory, name)
+		if err := errors.Join(os.WriteFile(path, nil, 0o600), os.Chtimes(path, oldTime, oldTime)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	writeErr, expected := vfs.WriteFileAtomic(vfs.OS, filepath.Join(directory, "tuesday.backup")), []string{"notes.OLD.tmp", "tuesday.backup"}
+	if names, err := vfs.OS.ListDirectory(directory); !slices.Equal(names, expected) {
+		t.Errorf("the directory has %q with error %v, expected %q", names, errors.Join(writeErr, err), expected)
+	}
 }

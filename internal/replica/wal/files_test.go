@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -88,5 +89,15 @@ func TestMissingFileIsNotTakenForReleased(t *testing.T) {
 		if err := f.log.LoadMessage(&test.message); !errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrReleased) != test.isReleased {
 			t.Errorf("%s: error = %v, expected a missing file and ErrReleased %t", name, err, test.isReleased)
 		}
+	}
+}
+
+func TestWitnessRemovesTheTemporaryFileOfAKilledProcess(t *testing.T) {
+	w := newWitness(WitnessOptions{FS: vfs.OS, Directory: t.TempDir()}, Identity{})
+	if err := errors.Join(os.WriteFile(vfs.NewTemporaryPath(w.path), nil, 0o600), w.update(batchID{}), w.close()); err != nil {
+		t.Fatal(err)
+	}
+	if names, err := vfs.OS.ListDirectory(w.Directory); len(names) != 1 {
+		t.Errorf("the directory has %q with error %v, expected only the witness", names, err)
 	}
 }

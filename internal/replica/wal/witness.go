@@ -59,6 +59,9 @@ func (w *witness) update(batch batchID) (err error) {
 	if err := w.FS.MakeDirectory(w.Directory); err != nil {
 		return err
 	}
+	if w.FS == vfs.OS {
+		vfs.RemoveAbandonedFiles(w.path)
+	}
 	temporaryPath := vfs.NewTemporaryPath(w.path)
 	if w.file, err = w.FS.Create(temporaryPath, vfs.Buffered); err != nil {
 		return err

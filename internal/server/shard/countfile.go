@@ -63,7 +63,7 @@ func (f *countFile) addRecord(roster []protocol.RosterEntry, index int) {
 
 func (f *countFile) moveOldestCounts(roster []protocol.RosterEntry) (err error) {
 	if f.file == nil {
-		if f.file, err = createUnlinkedFile(f.directory, "counts-*.tmp"); err != nil {
+		if f.file, err = createUnlinkedFile(f.directory, "counts"); err != nil {
 			return err
 		}
 	}

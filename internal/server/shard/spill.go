@@ -1,11 +1,15 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"io/fs"
 	"os"
+	"path/filepath"
 
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/vfs"
 )
 
 // readChunkSize is the step in which a transfer reports its progress, and the memory that a spilled one
@@ -30,19 +34,22 @@ type spillSlot struct {
 type readFunc func(ctx context.Context, buffer []byte) (int, error)
 
 func newSpillFile(directory string) (*spillFile, error) {
-	file, err := createUnlinkedFile(directory, "transfers-*.tmp")
+	file, err := createUnlinkedFile(directory, "transfers")
 	if err != nil {
 		return nil, convertSpillError(err)
 	}
 	return &spillFile{file: file}, nil
 }
 
-func createUnlinkedFile(directory, pattern string) (*os.File, error) {
-	file, err := os.CreateTemp(directory, pattern)
+// createUnlinkedFile also removes the files of processes that were killed before the unlink.
+func createUnlinkedFile(directory, name string) (*os.File, error) {
+	path := filepath.Join(cmp.Or(directory, os.TempDir()), name)
+	vfs.RemoveAbandonedFiles(path)
+	file, err := os.OpenFile(vfs.NewTemporaryPath(path), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	if err := os.Remove(file.Name()); err != nil {
+	if err := os.Remove(file.Name()); err != nil && !errors.Is(err, fs.ErrNotExist) { // an overlapping call may have removed it
 		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil
