@@ -10,6 +10,7 @@ import (
 
 	"blindcohort/internal/authority"
 	"blindcohort/internal/identity"
+	"blindcohort/internal/overview"
 )
 
 // authorityCommands holds the flag that all subcommands of `authority` share.
@@ -48,7 +49,22 @@ network, never on a server, and back up its directory after every change.`,
 		commands.newRotateReceiptKeyCommand(),
 		commands.newRecoverCommand(),
 	)
+	for _, subcommand := range command.Commands() {
+		run := subcommand.RunE
+		subcommand.RunE = func(command *cobra.Command, arguments []string) error {
+			if err := run(command, arguments); err != nil {
+				return completedError{err, commands.completeCommands(err.Error(), "")}
+			}
+			return nil
+		}
+	}
 	return command
+}
+
+// completeCommands adds the arguments to each command that text suggests. taskPath is the task file just written, or "".
+// The authority does not know the operator's connection flags, so it assumes the defaults.
+func (a *authorityCommands) completeCommands(text, taskPath string) string {
+	return overview.CompleteCommandsWithPaths(text, overview.DefaultConnectionFlags, a.directory, taskPath)
 }
 
 func (a *authorityCommands) newInitCommand() *cobra.Command {
@@ -93,7 +109,7 @@ func (a *authorityCommands) newShowCommand() *cobra.Command {
 			for _, address := range task.Lease.Addresses {
 				fmt.Fprintf(output, "  %s\n", address)
 			}
-			printLeaseWarnings(command.ErrOrStderr(), task)
+			command.PrintErr(a.completeCommands(formatLeaseWarning(task), ""))
 			return nil
 		}),
 	}

@@ -74,14 +74,14 @@ func (a *authorityCommands) setKeyringAction(
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(command.OutOrStdout(), "%s\nWrote %s.\n", text, filepath.Join(a.directory, authority.TrustFileName))
+		fmt.Fprintf(command.OutOrStdout(), "%s\nWrote %s.\n", a.completeCommands(text, path), filepath.Join(a.directory, authority.TrustFileName))
 		task, err := signTask(registry)
 		if errors.Is(err, authority.ErrNoTask) {
 			return nil
 		} else if err != nil {
 			return fmt.Errorf("the change is recorded, but needs a new task from `blindcohort authority task`: %w", err)
 		}
-		return writeSignedTask(command, registry, path, task)
+		return a.writeSignedTask(command, registry, path, task)
 	})
 }
 

@@ -3,7 +3,6 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"io"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -80,21 +79,22 @@ func (a *authorityCommands) changeLease(command *cobra.Command, registry *author
 	} else if err != nil {
 		return err
 	}
-	return writeSignedTask(command, registry, path, task)
+	return a.writeSignedTask(command, registry, path, task)
 }
 
 // printLeaseWarnings says what would keep meters from taking part under task.
-func printLeaseWarnings(output io.Writer, task *policy.Task) {
+// formatLeaseWarning returns a line, or "".
+func formatLeaseWarning(task *policy.Task) string {
 	if task.Policy.IsObsolete() {
 		var missingAddresses []string
 		if len(task.Lease.Addresses) == 0 {
 			missingAddresses = []string{"PUBLIC_ADDRESSES"}
 		}
-		fmt.Fprintf(output, "Warning: task %d was signed before the upgrade, and rounds need a new one: %s.\n",
+		return fmt.Sprintf("Warning: task %d was signed before the upgrade, and rounds need a new one: %s.\n",
 			task.Policy.Sequence, control.FormatNewTaskRemedy(missingAddresses))
-		return
 	}
 	if task.Lease.IsExpired(time.Now().Add(policy.ExpiryWarningPeriod)) {
-		fmt.Fprintf(output, "Warning: no round runs after %s; to extend the task, %s.\n", task.Lease.GetExpiry().Format(time.RFC3339), control.ExpiryRemedy)
+		return fmt.Sprintf("Warning: no round runs after %s; to extend the task, %s.\n", task.Lease.GetExpiry().Format(time.RFC3339), control.ExpiryRemedy)
 	}
+	return ""
 }

@@ -61,7 +61,7 @@ meters accept after it. "operator save-task" writes the cluster's newest task.`,
 			return err
 		case isChanged:
 			fmt.Fprintf(command.OutOrStdout(), "Recorded %s. Enroll the meters again that the directory lacks, repeat the command "+
-				"whose task was refused, and run `blindcohort operator task`.\n", arguments[0])
+				"whose task was refused, and run %s.\n", arguments[0], a.completeCommands("`blindcohort operator task`", ""))
 		default:
 			fmt.Fprintf(command.OutOrStdout(), "The directory already has everything in %s, or has superseded it.\n", arguments[0])
 		}
@@ -69,7 +69,7 @@ meters accept after it. "operator save-task" writes the cluster's newest task.`,
 		if err != nil {
 			return err
 		}
-		return writeSignedTask(command, registry, path, task)
+		return a.writeSignedTask(command, registry, path, task)
 	})
 	return command
 }

@@ -90,7 +90,7 @@ again, or --all-meters.`,
 		if err := authority.CheckCapacity(&task.Policy, population); err != nil {
 			fmt.Fprintf(command.ErrOrStderr(), "Warning: %v.\n", err)
 		}
-		return writeSignedTask(command, registry, path, task)
+		return a.writeSignedTask(command, registry, path, task)
 	})
 	return command
 }
@@ -152,7 +152,7 @@ A revocation is permanent: enroll the repaired meter with new keys under a new I
 		if errors.Is(err, authority.ErrNoTask) {
 			err = printIfDone(command, nil, "%d meters are revoked. The first task will carry the list.", len(revocations.MeterIDs))
 		} else if err == nil {
-			err = writeSignedTask(command, registry, path, task)
+			err = a.writeSignedTask(command, registry, path, task)
 		}
 		return printIfDone(command, err, "Revoked the meters %v.", ids)
 	})
@@ -169,7 +169,7 @@ func (a *authorityCommands) checkTaskOutputPath(outputPath string) (string, erro
 }
 
 // writeSignedTask undoes the registry's change if the task does not reach the file.
-func writeSignedTask(command *cobra.Command, registry *authority.Registry, path string, task *policy.Task) error {
+func (a *authorityCommands) writeSignedTask(command *cobra.Command, registry *authority.Registry, path string, task *policy.Task) error {
 	if err := vfs.WriteFileAtomic(vfs.OS, path, wire.Marshal(task)); err != nil {
 		if content, _ := os.ReadFile(path); !bytes.Equal(content, wire.Marshal(task)) && registry.UndoTaskChanges() == nil {
 			return fmt.Errorf("the task file is not written, and nothing has changed: %w", err)
@@ -177,7 +177,7 @@ func writeSignedTask(command *cobra.Command, registry *authority.Registry, path 
 		return fmt.Errorf("the change is recorded, but the task file is not written; repeat the command: %w", err)
 	}
 	fmt.Fprintf(command.OutOrStdout(), "%s\nWrote %s.\n", describeSignedTask(task), path)
-	printLeaseWarnings(command.ErrOrStderr(), task)
+	command.PrintErr(a.completeCommands(formatLeaseWarning(task), ""))
 	return nil
 }
 

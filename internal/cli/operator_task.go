@@ -11,6 +11,7 @@ import (
 	"blindcohort/internal/control"
 	"blindcohort/internal/learning/weather"
 	"blindcohort/internal/operator"
+	"blindcohort/internal/overview"
 	"blindcohort/internal/policy"
 )
 
@@ -24,14 +25,14 @@ needs a new task, so that the versions that meters see keep rising.
 
 Revoked certificates stop working at once, on every replica that the command reaches and in the
 operator's trust file, which it updates. The command first asks the coordinator, and changes nothing
-if that would refuse the task.`,
+unless that would accept the task. Without a leader, a revocation therefore needs --force-keyring.`,
 		Example: `  blindcohort operator task authority/task.bin --cluster cluster
   blindcohort operator task authority/task.bin --restore models.backup --cluster cluster`,
 		Args: cobra.ExactArgs(1),
 	}
 	backupPath := command.Flags().String("restore", "", "continue from the models in this backup `file`; the default --timeout is then 10m")
 	discardModels := command.Flags().Bool("discard-models", false, "start from untrained models")
-	forceKeyring := command.Flags().Bool("force-keyring", false, "apply the task's revocations of certificates and receipt keys even if the coordinator refuses the task")
+	forceKeyring := command.Flags().Bool("force-keyring", false, "apply the task's revocations of certificates and receipt keys even if the coordinator refuses the task or does not answer")
 	command.MarkFlagsMutuallyExclusive("restore", "discard-models")
 	command.PreRun = func(*cobra.Command, []string) {
 		if *backupPath != "" { // a replica that falls silent holds an attempt for as long as a slow upload would take
@@ -52,10 +53,10 @@ if that would refuse the task.`,
 				return err
 			}
 		}
-		if refusal, err := session.CheckTask(ctx, change); err != nil {
+		if refusal, err := session.CheckTask(ctx, change, *forceKeyring); err != nil {
 			return err
 		} else if refusal != nil && !*forceKeyring {
-			return fmt.Errorf("%w; nothing was changed (--force-keyring applies the task's revocations of certificates and receipt keys despite this refusal)", refusal)
+			return fmt.Errorf("%w; nothing was changed (--force-keyring applies the task's revocations of certificates and receipt keys anyway)", refusal)
 		}
 		err = session.PublishKeyring(ctx, &task.Keyring, func(subject string, problem error) {
 			command.PrintErrf("Warning: %s: %v.\n", subject, problem)
@@ -67,7 +68,7 @@ if that would refuse the task.`,
 			if err := session.RecordPublication(task); err != nil {
 				command.PrintErrf("Warning: nothing will keep a rebuilt cluster from reusing this task's bundle versions: %v.\n", err)
 			}
-			printLeaseWarnings(command.ErrOrStderr(), task)
+			command.PrintErr(overview.CompleteCommands(formatLeaseWarning(task), formatConnectionFlags(command.Flags()), connection.clusterDirectory))
 		} else if task.Keyring.Sequence > 0 {
 			return fmt.Errorf("%w; keyring %d was already sent to the replicas, and stays in effect", err, task.Keyring.Sequence)
 		}

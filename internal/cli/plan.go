@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/overview"
 	"blindcohort/internal/policy"
 	"blindcohort/internal/policy/sizing"
 	"blindcohort/internal/vfs"
@@ -142,6 +143,6 @@ func printPlanReport(output io.Writer, report *sizing.Report, policyPath string)
 		fmt.Fprintf(output, "Warning: %s.\n", warning)
 	}
 	if policyPath != "" {
-		fmt.Fprintf(output, "Wrote %s. Sign it with `blindcohort authority task`.\n", policyPath)
+		fmt.Fprintf(output, "Wrote %s. Sign it with `blindcohort authority task %s`.\n", policyPath, overview.QuoteShellWord(policyPath))
 	}
 }

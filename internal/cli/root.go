@@ -10,6 +10,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"blindcohort/internal/overview"
 )
 
 // commandConstructors lists the top-level commands.
@@ -55,7 +57,7 @@ func Run(arguments []string) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	if err := root.ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "blindcohort:", err)
+		fmt.Fprintln(os.Stderr, "blindcohort:", overview.AddPlaceholders(err.Error()))
 		return 1
 	}
 	return 0

@@ -29,6 +29,7 @@ func TestRefusedTaskDoesNotPublishItsKeyring(t *testing.T) {
 	defer silent.Close()
 	addresses := append([]string{silent.Addr().String()}, localcluster.ListPeerAddresses(r.Layout.Groups[0])...)
 	r.expectFailure("operator task "+filepath.Join(r.directory, "copy", "task.bin")+" --coordinator "+strings.Join(addresses, ","), "authority recover")
+	r.runLine("! blindcohort operator task copy/task.bin --cluster=cluster --timeout 1s --coordinator " + silent.Addr().String())
 	if !bytes.Equal(r.readFile(r.Layout.Directory, localcluster.TrustFileName), trust) {
 		t.Error("the trust file has the keyring of the refused task")
 	}

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,15 +23,19 @@ import (
 const keyringTimeout = 5 * time.Second
 
 // CheckTask refuses a task with a keyring if it cannot follow the cluster's newest task, because [Session.PublishKeyring]
-// cannot be undone. It also returns the coordinator's verdict on change, which has no signature: a breached leader can
-// forge that refusal to prevent its own revocation. Both are nil if no replica answers, or if one accepts change.
-func (s *Session) CheckTask(ctx context.Context, change *control.TaskChange) (refusal, err error) {
+// cannot be undone. It also returns a refusal unless a replica accepts change. That verdict has no signature: a breached
+// leader can forge or withhold it to prevent its own revocation. If isForced, the caller will ignore it, so the wait is short.
+func (s *Session) CheckTask(ctx context.Context, change *control.TaskChange, isForced bool) (refusal, err error) {
 	// The trust file may have come from the authority, so it does not show which keyring the replicas have.
 	if change.Task.Keyring.Sequence == 0 {
 		return nil, nil
 	}
-	ctx, cancel := withKeyringTimeout(ctx)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	limitWait := sync.OnceFunc(func() { time.AfterFunc(computeKeyringTimeout(ctx), cancel) })
+	if isForced {
+		limitWait()
+	}
 	// All replicas are asked at once, because a silent one would use up the timeout.
 	answers := make(chan taskCheck, len(s.settings.CoordinatorAddresses))
 	for _, address := range s.settings.CoordinatorAddresses {
@@ -38,20 +43,24 @@ func (s *Session) CheckTask(ctx context.Context, change *control.TaskChange) (re
 			replica := s.client.NewGroup(address)
 			answer := s.checkTaskAt(ctx, replica, change)
 			if answer.previewErr == nil {
-				answer.previewErr = s.checkPublications(ctx, replica, change)
+				answer.previewErr = control.Retry(ctx, func() error { return s.checkPublications(ctx, replica, change) })
 			}
 			answers <- answer
 		}()
 	}
+	var failures []error
 	for range s.settings.CoordinatorAddresses {
 		switch answer := <-answers; {
 		case answer.successionErr != nil || answer.previewErr == nil:
 			return nil, answer.successionErr
 		case protocol.GetCode(answer.previewErr) == protocol.Conflict || protocol.GetCode(answer.previewErr) == protocol.Malformed:
 			refusal = answer.previewErr
+			limitWait()
+		default:
+			failures = append(failures, answer.previewErr)
 		}
 	}
-	return refusal, nil
+	return cmp.Or(refusal, fmt.Errorf("no replica of the coordinator has checked the task: %w", errors.Join(failures...))), nil
 }
 
 // taskCheck is the result of [Session.CheckTask] at one replica.
@@ -63,7 +72,9 @@ func (s *Session) checkTaskAt(ctx context.Context, member control.Group, change 
 		newest, err = member.GetNewestTask(ctx)
 		return err
 	})
-	if err == nil && newest.Verify(s.Trust.Key()) == nil {
+	if err != nil && !protocol.IsFinal(err) {
+		return taskCheck{previewErr: err}
+	} else if err == nil && newest.Verify(s.Trust.Key()) == nil {
 		check.successionErr = protocol.CheckTaskPublication(newest, &change.Task)
 	}
 	if check.successionErr == nil {
@@ -72,13 +83,12 @@ func (s *Session) checkTaskAt(ctx context.Context, member control.Group, change 
 	return check
 }
 
-// withKeyringTimeout makes a replica that is down leave time for the caller's next request.
-func withKeyringTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
-	timeout := keyringTimeout
+// computeKeyringTimeout makes a replica that is down leave time for the caller's next request.
+func computeKeyringTimeout(ctx context.Context) time.Duration {
 	if deadline, ok := ctx.Deadline(); ok {
-		timeout = min(timeout, time.Until(deadline)/3)
+		return min(keyringTimeout, time.Until(deadline)/3)
 	}
-	return context.WithTimeout(ctx, timeout)
+	return keyringTimeout
 }
 
 // PublishKeyring sends keyring to each replica directly, so that its revocations need neither a leader nor the end
@@ -134,7 +144,7 @@ func (s *Session) saveTrust() error {
 }
 
 func (s *Session) sendKeyring(ctx context.Context, addresses []string, keyring *identity.Keyring, warn func(string, error)) {
-	ctx, cancel := withKeyringTimeout(ctx)
+	ctx, cancel := context.WithTimeout(ctx, computeKeyringTimeout(ctx))
 	defer cancel()
 	problems := make([]error, len(addresses))
 	var requests sync.WaitGroup

@@ -14,6 +14,7 @@ import (
 	"blindcohort/internal/authority"
 	"blindcohort/internal/control"
 	"blindcohort/internal/identity"
+	"blindcohort/internal/policy"
 	"blindcohort/internal/releasedtest"
 )
 
@@ -71,5 +72,21 @@ func TestSaveTrustKeepsTheOwner(t *testing.T) {
 	var status syscall.Stat_t
 	if releasedtest.Check(t, syscall.Stat("trust.pem", &status)); int(status.Uid) != ownerID {
 		t.Errorf("the owner is %d, expected %d", status.Uid, ownerID)
+	}
+}
+
+func TestUncheckedTaskCountsAsRefused(t *testing.T) {
+	const timeout = time.Minute
+	for isForced, expectedDuration := range map[bool]time.Duration{false: timeout, true: keyringTimeout} {
+		synctest.Test(t, func(t *testing.T) {
+			session, keyring := newUnreachableSession(t)
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			defer cancel()
+			startTime := time.Now()
+			refusal, err := session.CheckTask(ctx, &control.TaskChange{Task: policy.Task{Keyring: *keyring}}, isForced)
+			if elapsed := time.Since(startTime); !errors.Is(refusal, syscall.ECONNREFUSED) || err != nil || elapsed != expectedDuration {
+				t.Errorf("with isForced %t, the refusal is %v and the error %v after %v, expected a refusal after %v", isForced, refusal, err, elapsed, expectedDuration)
+			}
+		})
 	}
 }
