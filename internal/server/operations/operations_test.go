@@ -217,6 +217,14 @@ func TestAlertsNameExportedMetricsAndAreDocumented(t *testing.T) {
 	}
 }
 
+// A revoked or foreign meter sends no request that gets status 403, so the alert is not harmless.
+func TestUnauthorizedRequestsRemedyNamesAModifiedClient(t *testing.T) {
+	row := regexp.MustCompile("(?m)^\\| `UnauthorizedRequests` .*").FindString(readText(t, "../../../docs/operations.md"))
+	if !strings.Contains(row, "modified client") || strings.Contains(row, "Revoked meters") {
+		t.Errorf("the remedy is %q, expected a modified client as the cause", row)
+	}
+}
+
 func TestPromtoolAcceptsRulesAndMetrics(t *testing.T) {
 	if _, err := exec.LookPath("promtool"); err != nil {
 		t.Skip("promtool is not installed")

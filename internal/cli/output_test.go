@@ -1,0 +1,58 @@
+package cli
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+
+	"blindcohort/internal/meter/daemon"
+)
+
+type fullDiskWriter struct{}
+
+func (fullDiskWriter) Write([]byte) (int, error) { return 0, syscall.ENOSPC }
+
+func TestStatusReturnsAWriteError(t *testing.T) {
+	if testing.Short() {
+		t.Skip("starts a cluster")
+	}
+	newClusterSession(t, "authority")
+	root := NewRootCommand()
+	root.SetOut(fullDiskWriter{})
+	root.SetArgs(strings.Fields("status --cluster cluster --timeout 5m"))
+	if err := root.ExecuteContext(t.Context()); !errors.Is(err, syscall.ENOSPC) {
+		t.Errorf("the error is %v, expected ENOSPC", err)
+	}
+}
+
+// The limit on file sizes applies to a whole process, so the test runs in a child.
+func TestFailedPlanOutputCanBeRepeated(t *testing.T) {
+	const childVariable = "BLINDCOHORT_TEST_FILE_SIZE_LIMIT"
+	if os.Getenv(childVariable) == "" {
+		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+		child.Env = append(os.Environ(), childVariable+"=1")
+		if output, err := child.CombinedOutput(); err != nil {
+			t.Errorf("%v: %s", err, output)
+		}
+		return
+	}
+	const commandLine = "plan --fleet-size 600 --online-count 600 --slot-count 1 --output policy.toml"
+	s := newOfflineSession(t)
+	var original syscall.Rlimit
+	s.requireNoError(syscall.Getrlimit(syscall.RLIMIT_FSIZE, &original))
+	s.requireNoError(syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Max: original.Max}))
+	s.expectRefusal(commandLine, syscall.EFBIG.Error())
+	s.requireNoError(syscall.Setrlimit(syscall.RLIMIT_FSIZE, &original))
+	s.expectSuccess(commandLine, "Wrote policy.toml")
+}
+
+func TestMeterStatusLabelsAFailureWithoutARound(t *testing.T) {
+	var output strings.Builder
+	err := printMeterStatus(&output, &daemon.Status{LastOutcomes: []daemon.RoundOutcome{{Outcome: "failed"}, {Round: "1.2", Outcome: "failed"}}})
+	if expected := "outside a round failed round 1.2 failed"; err != nil || !strings.Contains(strings.Join(strings.Fields(output.String()), " "), expected) {
+		t.Errorf("the output is %q with error %v, expected %q", output.String(), err, expected)
+	}
+}
