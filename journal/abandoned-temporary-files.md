@@ -6,8 +6,7 @@
 **Cause.** Only a meter's state directory and a server's snapshots were cleaned.
 
 **Fix.** A writer locks its temporary file until the rename, and first removes the unlocked temporary files of the same path. Every command that locks the
-authority's directory does that for `authority.pem`. The file of a path that is never written again stays, with the mode of its target. So does that of a
-witness, which has no secret and is in tmpfs.
+authority's directory does that for `authority.pem`. The files of a witness, and of a path that is never written again, were [handled later](remaining-temporary-files.md).
 
 **Rejected.** An age limit would keep the file after an immediate retry, and could remove that of a paused writer. Cleaning a whole output directory could remove
 another program's files.

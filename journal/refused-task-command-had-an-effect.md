@@ -12,6 +12,6 @@ arrange it to prevent its own revocation. The error therefore names `--force-key
 **Rejected.** Repeating all rules in the command: those about the models, the queued task and lost versions need state that nobody has signed.
 
 **Cost.** One route. Once a deployment has a keyring, the task and its backup are sent once more to each replica, and a refusal takes up to 5 s while a replica is down.
-If no replica answers in that time, or another command intervenes, the keyring can still precede a refusal. The error then says so.
+The command went on if no replica answered in that time, which was [fixed later](keyring-sent-without-a-verdict.md).
 
 **Test.** `TestRefusedTaskCommandHasNoEffect`.

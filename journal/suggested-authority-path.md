@@ -11,4 +11,4 @@ The first fix left out the errors of `operator` commands, and its test ran no co
 argument. Those errors now get the same flags and paths as `status`, and a placeholder for each argument.
 
 **Tests.** `TestSuggestedCommandsFindTheAuthorityInBothLayouts`, and `TestEverySuggestedCommandRunsInBothLayouts`. The second collects the `authority`, `operator`, `server` and `status`
-commands that the source quotes, and runs all but `authority init` against a cluster of each layout. The offline commands' own messages name a command without its arguments.
+commands that the source quotes, and runs all but `authority init` against a cluster of each layout. The offline commands' own messages were [completed later](offline-hints-without-arguments.md).

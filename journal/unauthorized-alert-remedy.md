@@ -4,4 +4,6 @@
 
 **Cause.** A revoked meter reads the task and never checks in, and a foreign one ends the TLS handshake.
 
-**Fix.** The manual names the real cause, which is less harmless: a modified or faulty client. The code is unchanged, and no test is added.
+**Fix.** The manual names the real cause, which is less harmless: a modified or faulty client. The code is unchanged.
+
+**Test.** `TestUnauthorizedRequestsRemedyNamesAModifiedClient`, which checks only the manual's text.
