@@ -1,7 +1,7 @@
 # The task after a pilot waited for too few sleeping meters
 
 **Finder.** An independent model that tested the fixes of the operator's tools, by reading. A unit test confirmed it: with 500 meters in the pilot and 500 outside it, a restarted shard and 500 meters back,
-none counted as sleeping, so the round would have opened without its minimum roster.
+none counted as sleeping, so the round did not wait for the other half.
 
 **Cause.** The two stored counts cover different meters, but a new task kept the larger one.
 
