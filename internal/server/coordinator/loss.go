@@ -43,9 +43,9 @@ func (d *driver) compareCheckpoint(ctx context.Context, shardIndex int, round pr
 	if leader == nil {
 		return nil, errors.New("it has no leader")
 	}
-	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
-	defer cancel()
-	return d.monitor.getPath(group.Name, leader.PeerAddress).CompareCheckpoint(ctx, round, checkpoint)
+	return callReplica(ctx, d.monitor, group.Name, leader.PeerAddress, func(ctx context.Context, path control.Group) (*control.Comparison, error) {
+		return path.CompareCheckpoint(ctx, round, checkpoint)
+	})
 }
 
 // addLaterCheckpoint sets comparison.Current if the shard is in a later round than state.

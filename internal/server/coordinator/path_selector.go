@@ -81,10 +81,3 @@ func (m *monitor) findPathSelector(name, peerAddress string) *pathSelector {
 	}
 	return newPathSelector(replicaPath{Group: m.peers.NewGroup(peerAddress)})
 }
-
-// getPath returns the selected path to a member of the group, for a request that is as small as a poll.
-func (m *monitor) getPath(name, peerAddress string) control.Group {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.findPathSelector(name, peerAddress).selectPath(time.Now()).Group
-}
