@@ -10,8 +10,9 @@ import (
 	"blindcohort/internal/vfs"
 )
 
-// Status.HasRebooted outlives the process: it is false only while an empty file beside the witness exists. A start without
-// a witness removes that file before it writes a new witness.
+// Status.HasRebooted outlives the process: it is false only while a file beside the witness has the data directory's
+// absolute path, which no other deployment on the machine shares. A start without a witness removes that file before
+// it writes a new witness.
 
 // loadRebootState sets Status.HasRebooted at a start from state. The first start of a new group is no reboot. If the group
 // turns out not to be new, the replica has lost state, and the log writer calls recordReboot.
@@ -21,9 +22,10 @@ func (n *Node) loadRebootState(state *core.DiskState, witnessDirectory string) e
 	}
 	switch {
 	case state.IsWitnessed:
-		_, err := vfs.ReadFile(vfs.OS, n.acknowledgementPath)
-		n.hasRebooted.Store(err != nil)
-		return nil
+		acknowledged, _ := vfs.ReadFile(vfs.OS, n.acknowledgementPath) // an unreadable file acknowledges nothing
+		directory, err := filepath.Abs(n.config.Directory)
+		n.hasRebooted.Store(string(acknowledged) != directory)
+		return err
 	case state.Snapshot.Index == core.BootstrapIndex && len(state.Entries) == 0 && !state.HasLostState:
 		return n.AcknowledgeReboot()
 	default:
@@ -46,10 +48,11 @@ func (n *Node) AcknowledgeReboot() error {
 	if n.hasRebooted.Store(false); n.acknowledgementPath == "" {
 		return nil
 	}
-	if err := vfs.OS.MakeDirectory(n.config.WitnessDirectory); err != nil {
+	directory, err := filepath.Abs(n.config.Directory)
+	if err := errors.Join(err, vfs.OS.MakeDirectory(n.config.WitnessDirectory)); err != nil {
 		return err
 	}
-	return vfs.WriteFileAtomic(vfs.OS, n.acknowledgementPath)
+	return vfs.WriteFileAtomic(vfs.OS, n.acknowledgementPath, []byte(directory))
 }
 
 // RevokeRebootAcknowledgement sets Status.HasRebooted again. After an error, the next process may find it cleared.
