@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -143,6 +144,7 @@ func printPlanReport(output io.Writer, report *sizing.Report, policyPath string)
 		fmt.Fprintf(output, "Warning: %s.\n", warning)
 	}
 	if policyPath != "" {
-		fmt.Fprintf(output, "Wrote %s. Sign it with `blindcohort authority task %s`.\n", policyPath, overview.QuoteShellWord(policyPath))
+		signCommand := strings.Replace("`blindcohort authority task FILE`", "FILE", overview.QuoteShellWord(policyPath), 1)
+		fmt.Fprintf(output, "Wrote %s. Sign it with %s.\n", policyPath, signCommand)
 	}
 }
