@@ -203,6 +203,9 @@ func (c *Core) compareHistories() {
 		result.conflict = fmt.Errorf("the data directories of the member sets %v belong to different histories of the group: "+
 			"keep those of one set, move the others away, and start their replicas on empty ones", memberIDs)
 	}
+	if result.conflict == nil {
+		result.conflict = findDisputedLog(own.memberIDs, reports)
+	}
 	result.isComplete = hasAllVoters && result.conflict == nil
 	c.history.comparison = result
 }

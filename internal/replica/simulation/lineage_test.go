@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -190,35 +189,6 @@ func TestWitnessedMajorityRefusesALongerLogBeforeTheMigration(t *testing.T) {
 		w.eraseForeignDisks()
 		w.checkRecovery()
 	})
-}
-
-// The disks are those of one group in which member 2 had fallen behind and member 3 has rebooted onto an old copy.
-func TestKnownIssueDisjointForeignLogIsAcceptedBeforeTheMigration(t *testing.T) {
-	w := newWorld(0, 3, newLogger(t))
-	err := catchViolation(func() {
-		w.bootstrapWithoutHistory()
-		w.rebootWithFirstDisk(w.newCompactedDiskWithoutHistory())
-		w.runFor(5 * time.Second)
-	})
-	if err == nil || !strings.HasPrefix(err.Error(), "a foreign member neither votes nor acknowledges") {
-		t.Errorf("error = %v, expected that the foreign member takes part", err)
-	}
-}
-
-// Each election adds one origin here, so the copy's lineage begins after the end of the original's.
-func TestKnownIssueCopyWithADisjointLineageIsAccepted(t *testing.T) {
-	w := newWorld(0, 3, newLogger(t))
-	err := catchViolation(func() {
-		w.bootstrap()
-		w.runUntilServing()
-		disks := w.runCopy(func(clone *world) { clone.changeLeaders(600) })
-		w.commitCommands(2)
-		w.rebootWithFirstDisk(disks[1])
-		w.runFor(5 * time.Second)
-	})
-	if err == nil || !strings.HasPrefix(err.Error(), "a foreign member neither votes nor acknowledges") {
-		t.Errorf("error = %v, expected that the foreign member takes part", err)
-	}
 }
 
 // An isolated command counts as at least 1 KiB, and takes one block for its entry and one for its commit index.

@@ -1,0 +1,57 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+)
+
+// A committed entry is on a majority of the voters. If one starts with committed entries that a majority lacks, then either
+// its disk is foreign, or one of theirs is an old copy. The second is a tolerated fault, so the longer log is accepted if it
+// provably continues theirs. Otherwise each choice may lose acknowledged commands, and the group waits for an operator.
+
+// findDisputedLog returns an error if a majority neither has the committed entries of one of memberIDs, nor vouches for its log.
+func findDisputedLog(memberIDs []uint64, reports map[uint64]*Report) error {
+	for _, id := range memberIDs {
+		report := reports[id]
+		if report.HasPosition || !report.Membership.isVoter(id) {
+			continue // it has passed this check, or cannot be elected
+		}
+		laggingIDs := slices.DeleteFunc(slices.Clone(memberIDs), func(otherID uint64) bool {
+			other := reports[otherID]
+			// A known loss explains the missing entries.
+			return other.HasLostState || other.lineage.End.Index <= BootstrapIndex || other.Last.Index >= report.lineage.End.Index
+		})
+		isContinued := func(otherID uint64) bool { return reports[otherID].lineage.isPrefixOf(&report.lineage) }
+		if report.Membership.hasMajority(laggingIDs) && !slices.ContainsFunc(laggingIDs, isContinued) {
+			return newDisputeError(id, laggingIDs, "cannot be compared with")
+		}
+		for _, otherID := range memberIDs {
+			if holderIDs := listAcknowledgingIDs(reports[otherID].Last, memberIDs, reports); reports[otherID].Membership.hasMajority(holderIDs) &&
+				report.lineage.hasLaterTermAt(reports[otherID].Last) {
+				return newDisputeError(id, holderIDs, "replaces an entry in")
+			}
+		}
+	}
+	return nil
+}
+
+// listAcknowledgingIDs returns those of memberIDs that have received the entry at position from the leader that created it. If they
+// are a majority, that leader may have committed the entry, although no disk has stored its commit index.
+func listAcknowledgingIDs(position Position, memberIDs []uint64, reports map[uint64]*Report) []uint64 {
+	return slices.DeleteFunc(slices.Clone(memberIDs), func(id uint64) bool {
+		report := reports[id]
+		return report.Term != position.Term || report.Last.IsBefore(position)
+	})
+}
+
+// hasLaterTermAt reports whether l proves that its entry at position.Index has a higher term than position.Term.
+func (l *Lineage) hasLaterTermAt(position Position) bool {
+	offset := l.findTerm(position.Term + 1)
+	return offset < len(l.Origins) && l.Origins[offset].Index <= position.Index
+}
+
+func newDisputeError(id uint64, otherIDs []uint64, relation string) error {
+	return fmt.Errorf("the committed log of member %d %s the logs of members %v, so they may belong to different histories of the group: "+
+		"if the data directory of member %d is from another deployment or a copy of this one, move it away; otherwise move away those of "+
+		"members %v that were restored from an old copy; then start each such replica on an empty directory", id, relation, otherIDs, id, otherIDs)
+}
