@@ -1,12 +1,18 @@
-# The disk of a copy is accepted after very many elections
+# The disk of a copy was accepted after very many elections
 
-**Found by** a review of the limits in docs/replication.md, and shown in the simulation only. It is open.
+**Found by** a review of the limits in docs/replication.md, and shown in the simulation only.
 
-**Symptom.** A copy of a group runs under the original's addresses for 600 elections. The original commits commands, and then reboots with one of the copy's disks. That disk takes part in the group.
+**Symptom.** A copy of a group ran under the original's addresses for 600 elections. The original committed commands, and then rebooted with one of the copy's disks. That disk took part in the group.
 
-**Cause.** Both have the same history IDs, and a lineage keeps 512 origins. The copy's lineage begins after the end of the original's, so nothing conflicts.
+**Cause.** Both have the same history IDs, and a lineage keeps 512 origins. The copy's lineage began after the end of the original's, and the absence of a conflict counted as agreement.
 
-**Why it is open.** No fix was implemented. The reports equal those of one current member, one that was down for long, and one on an old disk. That is a tolerated
-fault, in which a refusal would discard confirmed commands. A larger limit only moves the boundary, and no limit lets snapshots and vote requests grow without bound.
+**Fix.** A voter that starts with committed entries which a majority lacks must be shown to continue the log of one of that majority. Otherwise all rejoining members
+wait, and their status gives the remedy. Without a foreign or an old disk, a committed entry is on a majority, so a lagging member or a power cut never causes that wait.
 
-**Test.** `TestKnownIssueCopyWithADisjointLineageIsAccepted` in `internal/replica/simulation`.
+**Rejected.** The reports equal those of one current member, one that was down for long, and one on an old disk. Refusing the longer log would discard confirmed commands there.
+A larger limit only moves the boundary, and no limit lets snapshots and vote requests grow without bound.
+
+**Tests.** `TestCopyWithADisjointLineageIsRefused` and `TestOwnDisjointLogSurvivesALaggingMemberAndAnOldDisk` in `internal/replica/simulation`.
+
+**Cost.** That tolerated fault now needs an operator if both logs are more than 512 origins behind, or share no command with a log of format version 1. Emptying the old disk ends the wait
+without a loss. No message or file has changed.

@@ -30,9 +30,21 @@ These were rejected on paper.
 
 ## What remains
 
-The original may have stored no commit since the copy was taken, and then reboot with one of the copy's disks. Its disks then equal, byte for byte, those of
-a group that went on and of which a majority has rebooted onto old copies. No rule can tell the two apart. The newest disk holds confirmed commands in
-the second case, and replaces none that is known to be committed in the first, so it is accepted: `TestKnownIssueStoppedGroupAdoptsTheCommandsOfItsCopy`.
-A commit index is stored with the next batch or within a second. An original that loses power sooner after its only batch therefore loses that batch to the copy.
+The original may have stored no commit since the copy was taken, and then reboot with one of the copy's disks: `TestKnownIssueStoppedGroupAdoptsTheCommandsOfItsCopy`.
+No member can tell that disk from its group's newest one. Take a stopped group with the disks D1, D2 and D3, and this run from them: all three boot, member 2 answers the
+queries and loses power before its first write, and members 1 and 3 commit commands, which leaves D1'. Then compare two executions:
 
-A lineage is bounded. Logs cannot be compared if one has gained 512 origins, which takes about 100 elections, after the index at which the other ends.
+| | The run is that of | Then | The right outcome |
+|---|---|---|---|
+| A | A copy | The original boots on D1', D2 and D3 | D1' is refused |
+| B | The group itself | Member 3 is restored to D3, and all boot | D1' is accepted, because it has the only copy of confirmed commands |
+
+Only one disk is wrong in each. The disks, the configurations and the certificates are equal byte for byte, and a reboot has removed every witness. The digests of the task, the round and the
+models are functions of those disks, so they are equal too, and so is any field that a later format could add. Every rule therefore acts alike in both: acceptance is wrong in A, and refusal loses
+commands in B. Only an identity that cannot be copied with a machine's files would separate them.
+
+A rule that always waits for an operator is wrong in neither, and was tried: it dropped the exception for a log that provably continues the majority's.
+Three of the 300 default schedules, which have no foreign disk, then never recovered, and neither did `TestCopiesFromBeforeTheMigrationAreRepaired`. That breaks the promise that an old
+disk is repaired without an operator. So the disk is accepted. It only extends the original's committed log.
+
+Related cases make the group wait: a copy that would [replace a fresh command](copy-replaced-a-fresh-command.md), and one whose [lineage is disjoint](copy-with-a-disjoint-lineage.md).

@@ -47,6 +47,9 @@ type Config struct {
 	// peer addresses, Open fails.
 	Members      []Member
 	StateMachine StateMachine
+	// CheckSnapshot, unless nil, returns an error if a snapshot's data, which it must neither retain nor modify, is from
+	// another deployment. Open calls it for a disk without a history ID, before it changes that disk.
+	CheckSnapshot func(data []byte) error
 	// Dial connects to a PeerAddress. The caller adds TLS, best over coalesce.Wrap. The other end
 	// passes the connection to Node.ServeConn.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
@@ -82,6 +85,15 @@ func (c Config) resolve() (Config, error) {
 	c.MaxPendingBytes = cmp.Or(c.MaxPendingBytes, defaultMaxPendingBytes)
 	c.SnapshotBytes = cmp.Or(c.SnapshotBytes, defaultSnapshotBytes)
 	return c, nil
+}
+
+// checkDiskState returns an error if state is from another deployment.
+func (c *Config) checkDiskState(state *core.DiskState) error {
+	err := c.checkPeerAddresses(state)
+	if err != nil || c.CheckSnapshot == nil || len(state.History.ConfirmedIDs) > 0 || state.Snapshot.Index <= core.BootstrapIndex {
+		return err
+	}
+	return c.CheckSnapshot(state.Snapshot.Data)
 }
 
 // checkPeerAddresses returns an error if Members and the last committed membership of state give a member different peer

@@ -124,7 +124,7 @@ func Open(config Config) (*Node, error) {
 	}
 	options := config.getLogOptions()
 	options.Incarnation, options.Witness = 1+rand.Uint64N(math.MaxUint64), config.getWitnessOptions()
-	options.CheckCommand, options.CheckState = config.StateMachine.CheckCommand, config.checkPeerAddresses
+	options.CheckCommand, options.CheckState = config.StateMachine.CheckCommand, config.checkDiskState
 	log, state, err := wal.Open(options)
 	if err != nil {
 		return nil, err

@@ -15,6 +15,7 @@ import (
 	"blindcohort/internal/coalesce"
 	"blindcohort/internal/control"
 	"blindcohort/internal/identity"
+	"blindcohort/internal/policy"
 	"blindcohort/internal/replica"
 	"blindcohort/internal/server/coordinator"
 	"blindcohort/internal/server/httpapi"
@@ -57,6 +58,7 @@ func NewEnvironment(logger *slog.Logger) Environment {
 type service interface {
 	GetStateMachine() replica.StateMachine
 	GetBoard() *httpapi.Board
+	ReadSnapshotTask(snapshot []byte) (*policy.Task, error)
 	Attach(log machine.Log)
 	Register(routers httpapi.Routers)
 	FillStatus(status *control.ReplicaStatus)
@@ -138,6 +140,7 @@ func Run(ctx context.Context, config *Config, environment Environment) error {
 
 	replicaConfig := config.newReplicaConfig(environment)
 	replicaConfig.StateMachine, replicaConfig.Dial = s.service.GetStateMachine(), s.dialReplica
+	replicaConfig.CheckSnapshot = func(snapshot []byte) error { return s.checkSnapshotAuthority(snapshot, trust.Key()) }
 	if s.node, err = replica.Open(replicaConfig); err != nil {
 		return err
 	}

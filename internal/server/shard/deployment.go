@@ -1,0 +1,18 @@
+package shard
+
+import (
+	"blindcohort/internal/policy"
+	"blindcohort/internal/server/machine"
+	"blindcohort/internal/wire"
+)
+
+// ReadSnapshotTask returns the task in snapshot, or nil if it has none. It does not change the service.
+func (s *Service) ReadSnapshotTask(snapshot []byte) (*policy.Task, error) {
+	var encoded []byte
+	definition := machine.Query(s.machine, func(state *State) machine.Definition[*State] { return newDefinition(state.index, state.authority) })
+	if err := machine.New(definition, func(state *State) { encoded = state.directive.Task }).Restore(snapshot); err != nil || encoded == nil {
+		return nil, err
+	}
+	task := new(policy.Task)
+	return task, wire.Unmarshal(encoded, task)
+}
