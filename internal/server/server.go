@@ -164,6 +164,14 @@ func (s *server) serve(ctx context.Context) error {
 	tasks.Go(func() error {
 		select {
 		case <-ctx.Done():
+			return nil
+		case <-s.service.GetBoard().WatchCorruption():
+			return httpapi.ErrCorruptedBundle
+		}
+	})
+	tasks.Go(func() error {
+		select {
+		case <-ctx.Done():
 		case <-s.node.Done():
 		}
 		// The listeners outlive the replica, whose handover needs its peers' connections.

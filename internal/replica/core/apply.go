@@ -52,6 +52,9 @@ func (t Task) Run(machine StateMachine, readCommand func(Position) ([]byte, erro
 		}
 		if entry.Request.Sequence != 0 {
 			result.verdicts[index] = machine.Apply(entry.Command)
+			if err := entry.CheckDigest(entry.Command); err != nil {
+				return result, fmt.Errorf("a command has changed while it was applied: %w", err)
+			}
 		}
 	}
 	if t.Restore != nil && t.Restore.Index > BootstrapIndex {

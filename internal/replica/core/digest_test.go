@@ -25,3 +25,19 @@ func TestCorruptedMembershipIsNotApplied(t *testing.T) {
 		t.Errorf("error = %v with LeavingID %d, expected ErrCorruptEntry and 0", err, c.GetStatus().LeavingID)
 	}
 }
+
+// corruptingMachine flips a bit of each command while it applies it.
+type corruptingMachine struct{ StateMachine }
+
+func (corruptingMachine) Apply(command []byte) error {
+	command[1] ^= 1
+	return nil
+}
+
+func TestCommandCorruptedDuringApplyStopsTheReplica(t *testing.T) {
+	entry := Entry{Request: RequestID{1, 2}, Size: 2, Command: []byte("hi")}
+	entry.Digest = entry.ComputeDigest(ChecksumCommand(entry.Command))
+	if _, err := (Task{Entries: []Entry{entry}}).Run(corruptingMachine{}, nil); !errors.Is(err, ErrCorruptEntry) {
+		t.Errorf("error = %v, expected ErrCorruptEntry", err)
+	}
+}

@@ -14,7 +14,7 @@ func newDefinition(authority identity.PublicKey) machine.Definition[*State] {
 	return machine.Definition[*State]{
 		NewState:       func() *State { return newState(authority) },
 		RetainsEntries: true,
-		UpdateDigest:   (*State).updateDigest,
+		RunChange:      (*State).runChange,
 		RequireIntact:  (*State).requireIntact,
 		Commands: []command{
 			new(setAllowance), new(setSchedule), new(setMembers), new(queueTask), new(queueWeather),

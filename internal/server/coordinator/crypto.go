@@ -52,7 +52,7 @@ func (latticeCrypto) buildTally(r *roundState) (*protocol.Tally, error) {
 }
 
 func (latticeCrypto) decodeTotals(r *roundState, verdict *protocol.Verdict, shares map[int][]byte) (control.Totals, error) {
-	parameters := r.session.Parameters
+	parameters := r.deriveParameters()
 	totals := make(control.Totals, parameters.Spec().SlotCount)
 	if len(verdict.Passed) != len(totals) || len(verdict.Counts) != len(totals) {
 		return nil, fmt.Errorf("the verdict has %d slots and %d counts, expected %d", len(verdict.Passed), len(verdict.Counts), len(totals))

@@ -1,9 +1,11 @@
 package coordinator
 
 import (
+	"bytes"
 	"fmt"
 
 	"blindcohort/internal/control"
+	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/learning/optimizer"
 	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
@@ -51,12 +53,27 @@ type stateDigest struct {
 
 func (d *stateDigest) requireMatch(values guardedValues) {
 	if d != nil && values.computeDigest() != d.digest {
-		panic(fmt.Sprintf("the coordinator's state at %v is corrupted in memory; check this machine's memory, "+
-			"and restart the replica, which rebuilds its state from the log", d.cursor))
+		panicOnCorruption(d.cursor)
 	}
 }
 
-// updateDigest runs after every command and restore.
+func panicOnCorruption(cursor protocol.Cursor) {
+	panic(fmt.Sprintf("the coordinator's state at %v is corrupted in memory; check this machine's memory, "+
+		"and restart the replica, which rebuilds its state from the log", cursor))
+}
+
+// runChange runs every command and restore. A digest cannot show a fault that precedes it, so a change that renews
+// the digest is repeated on a copy of the earlier state, and must give the same guarded values.
+func (s *State) runChange(change func(*State) error) error {
+	repeated := *s
+	err := change(s)
+	if s.updateDigest(); s.digest != repeated.digest {
+		_ = change(&repeated) // another verdict leaves other values
+		s.digest.requireMatch(repeated.getGuardedValues())
+	}
+	return err
+}
+
 func (s *State) updateDigest() {
 	previous := s.digest
 	if previous != nil && previous.cursor == s.getCursor() && previous.revision == s.revision && previous.pendingRevision == s.pending.revision {
@@ -71,3 +88,22 @@ func (s *State) updateDigest() {
 
 // requireIntact panics if a guarded value has changed since the command that set it.
 func (s *State) requireIntact() { s.digest.requireMatch(s.getGuardedValues()) }
+
+// deriveParameters returns new parameters for the round's totals. Those of the session, with their tables, may have been in
+// memory for weeks. It panics if their clip norm, which scales the models' step, differs.
+func (r *roundState) deriveParameters() *lattice.Parameters {
+	parameters, err := lattice.Derive(r.context.Task.Policy.LatticeSpec(r.committee.RosterSize))
+	if err != nil || parameters.ClipNorm() != r.session.Parameters.ClipNorm() {
+		panicOnCorruption(protocol.Cursor{Round: r.context.ID, Phase: r.phase})
+	}
+	return parameters
+}
+
+// newCheckedDirective is [State.newDirective] with a second encoding of the bundle, which must match the first.
+func (s *State) newCheckedDirective() *control.Directive {
+	directive := s.newDirective()
+	if directive.Bundle != nil && !bytes.Equal(directive.Bundle, wire.Marshal(&s.bundle)) {
+		panicOnCorruption(s.getCursor())
+	}
+	return directive
+}

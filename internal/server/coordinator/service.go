@@ -87,7 +87,7 @@ func (s *Service) publishState(state *State) {
 	s.timeline.Set(s.getTimeline().advance(state.getCursor(), time.Now()))
 	s.state.Set(new(*state))
 	if state.revision != previous.revision {
-		s.board.Publish(state.newDirective())
+		s.board.Publish(state.newCheckedDirective())
 	}
 	hasRoundEnded := state.bundle.Version != previous.bundle.Version
 	if hasRoundEnded || state.round.progress != previous.round.progress {

@@ -46,6 +46,8 @@ type Board struct {
 	OnReceipt func(context.Context, *protocol.Receipt) error
 
 	coordinatorPolls chan struct{} // has an element if a poll has arrived since the last receive
+	corrupted        chan struct{} // see integrity.go
+	corruptionOnce   sync.Once
 
 	watch     *machine.Watch[*publication]
 	downloads *semaphore.Weighted
@@ -58,6 +60,7 @@ type Board struct {
 type publication struct {
 	directive              *control.Directive
 	task, bundle, roundKey Resource
+	bundleChecksum         uint32
 	phaseStart             time.Time
 	outlook                control.Outlook
 	bundleRequestCount     *atomic.Int64 // of the round
@@ -73,6 +76,7 @@ func NewBoard() *Board {
 		parked:    map[*parkedRequest]func(*publication) bool{},
 
 		coordinatorPolls: make(chan struct{}, 1),
+		corrupted:        make(chan struct{}),
 	}
 }
 
@@ -91,6 +95,7 @@ func (b *Board) Publish(directive *control.Directive) {
 		if p.directive.Announcement.Round != directive.Announcement.Round {
 			p.bundleRequestCount = new(atomic.Int64)
 		}
+		p.bundleChecksum = ChecksumBundle(directive.Bundle)
 		p.directive, p.task, p.bundle, p.roundKey = directive, NewResource(directive.Task), NewResource(directive.Bundle), NewResource(directive.RoundKey)
 	})
 }
@@ -162,6 +167,9 @@ func (b *Board) serveSince(ctx context.Context, call *Call, minRound protocol.Ro
 	current := b.watch.WaitBriefly(ctx, hasReached(protocol.Cursor{Round: minRound}))
 	if round := current.directive.Announcement.Round; round < minRound {
 		return protocol.Errorf(protocol.Unavailable, "version %v is not published here; the latest is %v", minRound, round)
+	}
+	if err := b.checkBundle(current); err != nil {
+		return err
 	}
 	return b.serveDownload(ctx, call, selectResource(current))
 }

@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"reflect"
 	"slices"
 	"sync"
@@ -54,8 +55,9 @@ type Definition[S wire.Message] struct {
 	OldSnapshotDecoders []func(S, *wire.Codec)
 	// NewStateLossCommand returns the command that records loss; see [replica.StateMachine].
 	NewStateLossCommand func(loss replica.StateLoss) Command[S]
-	// UpdateDigest, unless nil, is called after every command and restore.
-	UpdateDigest func(S)
+	// RunChange, unless nil, runs every command and restore by calling change with state. It may repeat change on
+	// a copy of the earlier state, to find a memory fault. Each call of change decodes its input again.
+	RunChange func(state S, change func(S) error) error
 	// RequireIntact, unless nil, is called after a snapshot is encoded. It panics if the state is corrupted.
 	RequireIntact func(S)
 }
@@ -134,6 +136,22 @@ func ConvertLogError(err error) error {
 // Apply implements [replica.StateMachine]. The entry must have passed [Machine.CheckCommand]. It panics
 // on one that it cannot decode, because skipping it would fork the state.
 func (m *Machine[S]) Apply(entry []byte) error {
+	next := m.prepareCommand(entry) // without the lock
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	verdict := m.runChange(m.state, func(state S) error {
+		apply := next
+		if next = nil; apply == nil {
+			apply = m.prepareCommand(entry)
+		}
+		return apply(state)
+	})
+	m.onChange(m.state)
+	return verdict
+}
+
+// prepareCommand decodes entry, and returns the function that applies it.
+func (m *Machine[S]) prepareCommand(entry []byte) func(S) error {
 	if m.definition.RetainsEntries {
 		entry = slices.Clone(entry)
 	}
@@ -141,18 +159,14 @@ func (m *Machine[S]) Apply(entry []byte) error {
 	if err != nil {
 		panic(fmt.Sprintf("cannot apply a committed log entry; run the build that wrote it: %v", err))
 	}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	verdict := command.Apply(m.state, payload)
-	m.finishChange()
-	return verdict
+	return func(state S) error { return command.Apply(state, payload) }
 }
 
-func (m *Machine[S]) finishChange() {
-	if m.definition.UpdateDigest != nil {
-		m.definition.UpdateDigest(m.state)
+func (m *Machine[S]) runChange(state S, change func(S) error) error {
+	if m.definition.RunChange == nil {
+		return change(state)
 	}
-	m.onChange(m.state)
+	return m.definition.RunChange(state, change)
 }
 
 // Decode parses a log entry.
@@ -176,12 +190,16 @@ func (d *Definition[S]) Decode(entry []byte) (command Command[S], payload []byte
 	return command, payload, err
 }
 
-// Snapshot implements [replica.StateMachine].
+// Snapshot implements [replica.StateMachine]. It panics unless a second encoding has the checksum of the first.
 func (m *Machine[S]) Snapshot() []byte {
 	return Query(m, func(state S) []byte {
 		// During a round the coordinator's state holds 300 MB of deals, which a growing buffer would hold twice.
 		buffer := make([]byte, 0, 1+wire.MeasureSize(state))
 		buffer = wire.Append(append(buffer, m.definition.getSnapshotVersion()), state)
+		checksum := crc32.NewIEEE()
+		if err := wire.Write(checksum, state); err != nil || checksum.Sum32() != crc32.ChecksumIEEE(buffer[1:]) {
+			panic("a snapshot is corrupted in memory; check this machine's memory, and restart the replica, which rebuilds its state from the log")
+		}
 		if m.definition.RequireIntact != nil {
 			m.definition.RequireIntact(state)
 		}
@@ -192,7 +210,18 @@ func (m *Machine[S]) Snapshot() []byte {
 // Restore implements [replica.StateMachine].
 func (m *Machine[S]) Restore(snapshot []byte) error {
 	state := m.definition.NewState()
-	err := wire.Unmarshal(snapshot, wire.Func(func(c *wire.Codec) {
+	if err := m.runChange(state, func(state S) error { return m.decodeSnapshot(snapshot, state) }); err != nil {
+		return fmt.Errorf("decode snapshot: %w", err)
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.state = state
+	m.onChange(state)
+	return nil
+}
+
+func (m *Machine[S]) decodeSnapshot(snapshot []byte, state S) error {
+	return wire.Unmarshal(snapshot, wire.Func(func(c *wire.Codec) {
 		var version uint8
 		switch wire.Uint8(c, &version); {
 		case version == m.definition.getSnapshotVersion():
@@ -203,12 +232,4 @@ func (m *Machine[S]) Restore(snapshot []byte) error {
 			c.Failf("format version is %d, this build supports 1 to %d", version, m.definition.getSnapshotVersion())
 		}
 	}))
-	if err != nil {
-		return fmt.Errorf("decode snapshot: %w", err)
-	}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.state = state
-	m.finishChange()
-	return nil
 }

@@ -84,10 +84,12 @@ func (a *addBatch) Apply(s *State, payload []byte) error {
 		}
 	}
 	sum, err := s.terms.parameters.ParseSum(payload)
-	if err != nil {
+	duplicate, duplicateErr := s.terms.parameters.ParseSum(payload)
+	if err := cmp.Or(err, duplicateErr); err != nil {
 		return protocol.Errorf(protocol.Malformed, "sum of a batch: %v", err)
 	}
 	s.sum.Merge(sum)
+	s.duplicateSum.Merge(duplicate)
 	for _, record := range a.Records {
 		s.addRecord(record)
 		s.unconfirmed[record.MeterID] = true

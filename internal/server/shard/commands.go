@@ -1,12 +1,14 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 
 	"blindcohort/internal/control"
 	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/replica"
+	"blindcohort/internal/server/httpapi"
 	"blindcohort/internal/server/machine"
 	"blindcohort/internal/wire"
 )
@@ -20,6 +22,7 @@ func newDefinition(index int, authority identity.PublicKey) machine.Definition[*
 			new(followPublication), new(recordMissingReceipt),
 		},
 		OldSnapshotDecoders: []func(*State, *wire.Codec){(*State).codeVersion1, (*State).codeVersion2},
+		RequireIntact:       (*State).requireIntact,
 		NewStateLossCommand: func(loss replica.StateLoss) machine.Command[*State] { return &recordStateLoss{loss} },
 	}
 }
@@ -32,8 +35,8 @@ type followDirective struct{}
 func (*followDirective) Code(*wire.Codec) {}
 
 func (*followDirective) Apply(s *State, payload []byte) error {
-	directive := new(control.Directive)
-	if err := wire.Unmarshal(slices.Clone(payload), wire.Func(directive.CodeStored)); err != nil {
+	directive, logged := new(control.Directive), new(control.Directive)
+	if err := cmp.Or(wire.Unmarshal(slices.Clone(payload), wire.Func(directive.CodeStored)), wire.Unmarshal(payload, wire.Func(logged.CodeStored))); err != nil {
 		return protocol.Errorf(protocol.Malformed, "directive: %v", err)
 	}
 	current, next := s.getCursor(), directive.Announcement.Cursor
@@ -46,7 +49,7 @@ func (*followDirective) Apply(s *State, payload []byte) error {
 	}
 	if next.Round > current.Round {
 		s.archive.addRound(s, next.Round)
-		s.roster, s.tickets, s.sum, s.unconfirmed, s.rosterIndex = nil, nil, nil, meterSet{}, newRosterIndex()
+		s.roster, s.tickets, s.sum, s.duplicateSum, s.unconfirmed, s.rosterIndex = nil, nil, nil, nil, meterSet{}, newRosterIndex()
 		s.counts.reset()
 	}
 	if next.Round.Sequence() > current.Round.Sequence() {
@@ -55,11 +58,12 @@ func (*followDirective) Apply(s *State, payload []byte) error {
 	if next.Round > current.Round || current.Phase == protocol.PhaseIdle && next.Phase != protocol.PhaseIdle {
 		s.archive.closeGap(next.Round)
 	}
-	s.directive, s.terms = directive, derived
+	s.directive, s.terms, s.bundleChecksum = directive, derived, httpapi.ChecksumBundle(logged.Bundle)
 	s.indexClosedRoster()
 	if s.sum == nil && derived.parameters != nil {
-		s.sum = derived.parameters.NewSum()
+		s.sum, s.duplicateSum = derived.parameters.NewSum(), derived.parameters.NewSum()
 	}
+	s.requireIntact()
 	return nil
 }
 
@@ -101,7 +105,7 @@ func (a *addUpload) Apply(s *State, ciphertext []byte) error {
 	if isCommitted, err := s.checkUpload(a.Record.NewReceipt(a.Round)); isCommitted || err != nil {
 		return err
 	}
-	if err := s.sum.Add(ciphertext); err != nil {
+	if err := cmp.Or(s.sum.Add(ciphertext), s.duplicateSum.Add(ciphertext)); err != nil {
 		return protocol.Errorf(protocol.Malformed, "ciphertext of meter %d: %v", a.Record.MeterID, err)
 	}
 	s.addRecord(a.Record)

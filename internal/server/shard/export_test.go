@@ -60,3 +60,14 @@ func (s *Service) CorruptNextSums(sumCount int) {
 		return sum
 	}
 }
+
+// CorruptSum flips a bit in a body of the replica's sum.
+func (s *Service) CorruptSum() {
+	_ = s.machine.Read(func(state *State) (err error) {
+		sum := state.sum.Marshal()
+		sum[len(sum)-100] ^= 1
+		state.sum, err = state.terms.parameters.ParseSum(sum)
+		require(err == nil, "the corrupted sum is malformed")
+		return nil
+	})
+}

@@ -15,6 +15,7 @@ import (
 	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/replica"
+	"blindcohort/internal/server/httpapi"
 	"blindcohort/internal/wire"
 )
 
@@ -39,6 +40,9 @@ type State struct {
 
 	unconfirmed    meterSet // uploads in the sum whose receipts wait for the coordinator; see receipts.go
 	participations participationTable
+
+	duplicateSum   *lattice.Sum // see integrity.go, also for the next
+	bundleChecksum uint32
 
 	rosterIndex
 }
@@ -150,14 +154,20 @@ func (s *State) rebuild(sum []byte) (err error) {
 		}
 	}
 	// Like the records, the directive must not keep the snapshot in memory.
+	s.bundleChecksum = httpapi.ChecksumBundle(s.directive.Bundle)
 	if err := wire.Unmarshal(wire.Marshal(s.directive), s.directive); err != nil {
 		return err
 	}
 	s.indexClosedRoster()
 	if s.terms, err = deriveTerms(s.directive, s.authority); err == nil && s.terms.parameters != nil {
-		s.sum, err = s.terms.parameters.ParseSum(sum)
+		if s.sum, err = s.terms.parameters.ParseSum(sum); err == nil {
+			s.duplicateSum, err = s.terms.parameters.ParseSum(sum)
+		}
 	} else if err == nil && len(sum) > 0 {
 		err = fmt.Errorf("%v has a sum", s.getCursor())
+	}
+	if err == nil {
+		s.requireIntact()
 	}
 	return err
 }
