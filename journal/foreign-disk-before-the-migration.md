@@ -14,6 +14,6 @@ snapshot on. Two logs that overlap are compared by it. A log that has committed 
 **Cost.** If every member has rebooted, the group waits until an operator moves the foreign directory away, because disks without an ID never win by majority.
 
 **Disjoint logs.** A snapshot of version 1 names no incarnation, so two logs without a common index cannot be compared. A foreign log that ends before the group's begin
-looks like a lagging member's, and is overwritten by a snapshot. One that began after the group's end was accepted by a group that had rebooted, and replaced its log. The group now
+looks like a lagging member's, and is overwritten by a snapshot. One that began after the group's end was accepted by a group that had rebooted, and replaced its log, also on the real programs with a disk from before a rebuild. The group now
 [waits for an operator](copy-with-a-disjoint-lineage.md): `TestDisjointForeignLogIsRefusedBeforeTheMigration`. For logs that end at the same position, only
 [the state machines' data](foreign-snapshot-without-origins.md) is evidence.

@@ -1,11 +1,18 @@
 package coordinator
 
 import (
+	"context"
+	"crypto/tls"
+	"net"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"blindcohort/internal/control"
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/server/httpapi"
 	"blindcohort/internal/server/machine"
 	"blindcohort/internal/wire"
 )
@@ -74,4 +81,31 @@ func TestFaultInTheCachedParametersDecodesNoTotal(t *testing.T) {
 	r.session.Parameters, err = lattice.Derive(spec)
 	requireNoError(err)
 	expectCorruptionPanic(t, "clip norm", func() { _, _ = latticeCrypto{}.decodeTotals(r, verdict, nil) })
+}
+
+func TestCorruptedBundleIsSentToNoShard(t *testing.T) {
+	for _, isCorrupted := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			var hasDialed atomic.Bool
+			peers := control.NewClient(new(tls.Config), func(context.Context, string) (net.Conn, error) {
+				hasDialed.Store(true)
+				return nil, net.ErrClosed
+			})
+			defer peers.Close()
+			leader := control.MemberStatus{ReplicaStatus: control.ReplicaStatus{IsServing: true, IsLeader: true}, PeerAddress: "shard.invalid:1"}
+			name, group := control.FormatShardGroup(0), &monitoredGroup{
+				replicas: []monitoredReplica{{status: leader, paths: newPathSelector(replicaPath{Group: peers.NewGroup(leader.PeerAddress)})}},
+			}
+			m := &monitor{peers: peers, board: httpapi.NewBoard(), groups: map[string]*monitoredGroup{name: group}, hasUnrecordedLoss: func() bool { return false }}
+			directive := &control.Directive{Announcement: protocol.Announcement{Cursor: protocol.Cursor{Round: 1}}, Bundle: []byte("models")}
+			if m.board.Publish(directive); isCorrupted {
+				directive.Bundle[0] ^= flippedBit
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			if m.sendDirectives(ctx, name, group); hasDialed.Load() == isCorrupted {
+				t.Errorf("hasDialed is %t with isCorrupted %t", hasDialed.Load(), isCorrupted)
+			}
+		})
+	}
 }

@@ -135,6 +135,9 @@ func (m *monitor) sendDirectives(ctx context.Context, name string, result *monit
 		group, delay := m.getGroup(name), pollInterval
 		var err error
 		if leader := findLeader(&group); leader != nil && !m.hasUnrecordedLoss() && directive.Announcement.Round != 0 && directive.IsAfter(leader.Round, leader.Revision) {
+			if m.board.CheckBundle() != nil {
+				return // the server is about to exit
+			}
 			_, err = callReplica(ctx, m, name, leader.PeerAddress, func(ctx context.Context, path control.Group) (struct{}, error) {
 				return struct{}{}, path.SendDirective(ctx, directive)
 			})
