@@ -43,6 +43,7 @@ type proofState struct {
 	// continues there, so a bad link costs one attempt per replica however often it fails.
 	attempts  map[wire.Digest]*attempt
 	transfers transferTotals
+	timing    uploadTiming
 }
 
 // attempt is one run of the proof with one replica.

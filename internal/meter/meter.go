@@ -116,6 +116,8 @@ type Meter struct {
 	witnessLocation string // the name of the stored value that may hold a witness; empty if none does
 	witnessDeadline witnessDeadline
 
+	totalLateWeight int // of the late uploads since the last receipt; see [maxLateWeight]
+
 	shard         *client.Session
 	announcement  protocol.Announcement // the most advanced one seen
 	isTraining    atomic.Bool           // a late learner may outlive its round
@@ -164,6 +166,7 @@ func New(config Config) (*Meter, error) {
 	if m.ledger, m.witnessLocation, err = loadLedger(config.Store); err != nil {
 		return nil, err
 	}
+	m.totalLateWeight = m.ledger.estimateLateWeight()
 	if err := m.loadView(); err != nil {
 		return nil, err
 	}

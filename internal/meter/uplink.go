@@ -22,6 +22,7 @@ type Uplink struct {
 	StartUnix int64         // of the first transfer of the ciphertext
 	ByteTime  time.Duration // per byte that the server's side acknowledged
 	// PhaseTime is the time from StartUnix until the meter learned that the round had gone on without it.
+	// It stays zero after repeated late uploads; see [Meter.recordLateness].
 	PhaseTime time.Duration
 }
 

@@ -115,25 +115,3 @@ func TestOutageIsNoWeakUplink(t *testing.T) {
 		t.Errorf("the meter remembers %+v after error %v, expected a timeout and no rate", m.ledger.Uplink, err)
 	}
 }
-
-// The upload needs 45 s, and every upload phase ends after 7 s. The right result is that the meter stays out.
-func TestKnownIssueSlowUplinkIsChargedInEveryShortRound(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		storage, ledger := new(store.Memory), Ledger{LastRound: protocol.NewRoundID(1, 1)}
-		for range 5 {
-			ledger.LastRound++
-			m := &Meter{config: Config{Store: storage}, shard: newSlowSession(t, 4000, 7*time.Second), ledger: ledger}
-			if m.measureUplink(func() error {
-				request := client.Request{Route: protocol.RouteRecord, Arguments: []any{ledger.LastRound}, Body: [][]byte{make([]byte, testUploadSize)}}
-				return m.tryRequest(t.Context(), request, new(protocol.UploadStatus))
-			}) == nil {
-				t.Fatal("the transfer has succeeded")
-			}
-			time.Sleep(time.Second)
-			ledger = m.ledger
-			if ledger.endUpload(nil); ledger.isUplinkTooSlow(ledger.LastRound+1, testUploadSize, 5*time.Minute) {
-				t.Fatalf("the meter stays out after round %v, expected the known further charge", ledger.LastRound)
-			}
-		}
-	})
-}

@@ -66,7 +66,9 @@ func (m *Meter) finishUpload(ctx context.Context) error {
 	sendUpload := func(ctx context.Context) error {
 		onIdle := newStallHandler(m.getIdleHandler())
 		return m.shard.Retry(ctx, func() (err error) {
-			receipt, err = m.tryUpload(ctx, onIdle)
+			if receipt, err = m.tryUpload(ctx, onIdle); err != nil {
+				m.proof.timing.failureCount++
+			}
 			return err
 		}, onIdle)
 	}
@@ -86,6 +88,7 @@ func (m *Meter) finishUpload(ctx context.Context) error {
 	}
 	ledger := m.ledger
 	ledger.endUpload(receipt)
+	m.recordLateness(&ledger, err)
 	ledger.IsOutcomeUnknown = protocol.GetCode(err) == protocol.NotFound || err != nil && index >= len(shards)
 	m.proof.erase()
 	defer m.updatePresenter()

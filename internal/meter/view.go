@@ -263,6 +263,9 @@ func (m *Meter) updateBundle(ctx context.Context) error {
 	if bundle.Version <= m.view.version {
 		return fmt.Errorf("refusing bundle version %v: the meter already has %v", bundle.Version, m.view.version)
 	}
+	if err := m.discardFalseLateness(&bundle.Bundle); err != nil {
+		return err
+	}
 	if err := store.Save(m.config.Store, bundleName, (*encodedValue)(&encoded)); err != nil {
 		return err
 	}

@@ -1,0 +1,71 @@
+package meter
+
+import (
+	"time"
+
+	"blindcohort/internal/protocol"
+)
+
+// An upload is late if its phase closed without it before the announced deadline, which means that the rest of the
+// fleet had finished. That needs no rate, so it also covers a phase that is too short for an [Uplink] measurement
+// and a meter that never reaches its ciphertext. None of its inputs depends on the readings or the group.
+const (
+	// The meter stays out once the late uploads since its last receipt have a total weight of maxLateWeight.
+	maxLateWeight = 4
+	// An interrupted upload says less about the link's rate, but a very slow link also causes timeouts.
+	lateWeight, interruptedLateWeight = 2, 1
+	// An upload counts as interrupted after minInterruptionTime without an acknowledgment, or after more than
+	// maxClosingFailureCount failed attempts. The end of the phase alone breaks a connection and refuses a request.
+	minInterruptionTime    = 2 * time.Second
+	maxClosingFailureCount = 3
+)
+
+// uploadTiming describes the pending upload from the announcement of its phase on. It is zero after a reboot.
+type uploadTiming struct {
+	deadline          time.Time
+	initialSilentTime time.Duration // of the shard's session
+	failureCount      int
+}
+
+// estimateLateWeight returns the weight with which a meter starts. The ledger has only the last outcome.
+func (l *Ledger) estimateLateWeight() int {
+	if l.LastRound != 0 && l.GetLastResult().Outcome == OutcomeNotReceived {
+		return lateWeight
+	}
+	return 0
+}
+
+// recordLateness updates the weight for an upload that has ended with uploadErr. At maxLateWeight, it sets ledger.Uplink.
+func (m *Meter) recordLateness(ledger *Ledger, uploadErr error) {
+	timing := m.proof.timing
+	if uploadErr == nil {
+		m.totalLateWeight = 0
+		return
+	}
+	if protocol.GetCode(uploadErr) != protocol.Closed || time.Now().After(timing.deadline) || m.view.version != ledger.LastRound {
+		return
+	}
+	if m.shard.GetSilentTime()-timing.initialSilentTime >= minInterruptionTime || timing.failureCount > maxClosingFailureCount {
+		m.totalLateWeight += interruptedLateWeight
+	} else {
+		m.totalLateWeight += lateWeight
+	}
+	if m.totalLateWeight >= maxLateWeight {
+		ledger.Uplink = &Uplink{StartUnix: time.Now().Unix(), ByteTime: time.Nanosecond} // any rate is too slow for a PhaseTime of zero
+	}
+}
+
+// discardFalseLateness forgets the late uploads if next, the bundle that replaces the meter's, shows that the round of
+// the last one has decrypted nothing. An abandoned round also closes early, and for the whole fleet.
+func (m *Meter) discardFalseLateness(next *protocol.Bundle) error {
+	ledger, current := m.ledger, m.view.bundle
+	if current == nil || current.Version != ledger.LastRound || next.Step != current.Step || ledger.Pending != nil {
+		return nil
+	}
+	m.totalLateWeight = 0
+	if ledger.Uplink == nil || ledger.Uplink.PhaseTime != 0 {
+		return nil
+	}
+	ledger.Uplink = nil
+	return m.saveLedger(ledger)
+}
