@@ -10,6 +10,6 @@ when its role ends, which is after the seal. A failed check-in was held back in 
 `ErrUnreachable` returns before the role starts. Range verification is not affected, because a verifier is never a key holder in the same round.
 The cost is that key holders keep retrying during an outage, as other meters do.
 
-A meter of any role that waits ten minutes for the upload phase or the round's key still erases its update and misses the round, without a charge.
+An outage [before the upload](long-outage-before-upload.md) and a [storage error](key-holder-upload-after-storage-error.md) needed fixes of their own.
 
 **Test.** `TestKeyHolderUploadsAfterALongShardOutage`.

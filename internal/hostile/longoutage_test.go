@@ -1,6 +1,7 @@
 package hostile
 
 import (
+	"bytes"
 	"context"
 	"syscall"
 	"testing"
@@ -67,4 +68,87 @@ func TestKeyHolderUploadsAfterALongShardOutage(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The server handles the first request to route, but its response is lost with the start of the outage.
+func TestMeterStaysInItsRoundDuringALongOutage(t *testing.T) {
+	const shardAddress = retiredAddress
+	for name, test := range map[string]struct {
+		route                protocol.Route
+		isKeyHolder, isTotal bool
+	}{
+		"check-in":               {route: protocol.RouteCheckIn},
+		"wait for the key":       {route: protocol.RouteAnnouncement},
+		"round key":              {route: protocol.RouteRoundKey},
+		"key holder":             {route: protocol.RouteAnnouncement, isKeyHolder: true},
+		"outage of every server": {route: protocol.RouteAnnouncement, isTotal: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			getRecording(t).attested.resume(t, func(s *script) {
+				const outageDuration = 25 * time.Minute
+				meterID := s.findVictim()
+				if test.isKeyHolder {
+					meterID = s.listMembers(0, 1)[0]
+				}
+				s.disks[meterID], s.progress = new(store.Memory), protocol.Progress{}
+				s.announcement.Phase, s.announcement.Directory.Shards = protocol.PhaseCheckIn, [][]string{{shardAddress}}
+				s.announcement.UploadTime, s.opensUploadAtOnce = 5*time.Minute, test.route != protocol.RouteCheckIn
+				config, outageStart, checkInBody := s.newConfig(meterID), time.Time{}, []byte(nil)
+				config.Network.Intercept = func(ctx context.Context, request *client.Request, send client.Sender) (client.Response, error) {
+					isAffected := request.Address == shardAddress || test.isTotal
+					if request.Address = serverAddress; !isAffected {
+						return s.serve(ctx, request, send)
+					} else if time.Since(outageStart) < outageDuration {
+						return client.Response{}, syscall.ECONNREFUSED
+					}
+					if request.Route == protocol.RouteCheckIn {
+						if checkInBody != nil && !bytes.Equal(checkInBody, request.Body[0]) {
+							return client.Response{Status: int(protocol.Conflict)}, nil
+						}
+						s.opensUploadAtOnce, checkInBody = s.opensUploadAtOnce || checkInBody != nil, request.Body[0]
+					}
+					response, err := s.serve(ctx, request, send)
+					if request.Route == test.route && checkInBody != nil && outageStart.IsZero() {
+						outageStart = time.Now()
+						return client.Response{}, syscall.ECONNRESET
+					}
+					return response, err
+				}
+				booted, err := meter.New(config)
+				requireNoError(s.t, err)
+				s.runMeterFor(booted, outageDuration+2*time.Minute)
+				ledger := booted.GetLedger()
+				if outageStart.IsZero() || ledger.Receipt == nil {
+					s.t.Errorf("the ledger has no receipt after an outage that began at %v", outageStart)
+				}
+			})
+		})
+	}
+}
+
+// The shard never returns, and the configured server announces the next round on another one.
+func TestMeterLeavesItsRoundForAReplacedShard(t *testing.T) {
+	getRecording(t).attested.resume(t, func(s *script) {
+		meterID := s.findVictim()
+		s.disks[meterID], s.transcript = new(store.Memory), newTranscript()
+		s.announcement.Phase, s.announcement.Directory = protocol.PhaseCheckIn, protocol.Directory{Coordinator: []string{retiredAddress}, Shards: [][]string{{retiredAddress}}}
+		config, isLost := s.newConfig(meterID), false
+		config.Network.Intercept = func(ctx context.Context, request *client.Request, send client.Sender) (client.Response, error) {
+			if isLost {
+				return s.serve(ctx, request, send)
+			}
+			request.Address = serverAddress
+			response, err := s.serve(ctx, request, send)
+			if isLost = request.Route == protocol.RouteCheckIn; isLost {
+				s.openRound(&s.task, s.round.ID.Number()+1)
+			}
+			return response, err
+		}
+		booted, err := meter.New(config)
+		requireNoError(s.t, err)
+		s.runMeterFor(booted, 15*time.Minute)
+		if _, hasCheckedIn := s.checkIns[meterID]; !isLost || !hasCheckedIn {
+			s.t.Errorf("the meter has checked in to the first round: %v, and to the next: %v; expected both", isLost, hasCheckedIn)
+		}
+	})
 }

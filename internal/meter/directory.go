@@ -63,16 +63,22 @@ func (m *Meter) hasShardMoved(ctx context.Context, addresses []string) bool {
 	if !m.view.directory.IsComplete() {
 		return false
 	}
+	announcement := m.probeAnnouncement(ctx, m.view.directory.Coordinator)
+	return announcement != nil && !hasShardAddress(&announcement.Directory, addresses)
+}
+
+// probeAnnouncement returns the announcement of one of addresses, or nil if none sends a complete one within directoryTimeout.
+func (m *Meter) probeAnnouncement(ctx context.Context, addresses []string) *protocol.Announcement {
 	ctx, cancel := context.WithTimeout(ctx, directoryTimeout)
 	defer cancel()
-	coordinator := m.device.Client.NewSession(m.view.directory.Coordinator)
-	defer coordinator.Close()
+	session := m.device.Client.NewSession(addresses)
+	defer session.Close()
 	var announcement protocol.Announcement
 	request := client.Request{Route: protocol.RouteAnnouncement, Arguments: []any{m.view.version, protocol.PhaseIdle}, OnIdle: m.getIdleHandler()}
-	if coordinator.Fetch(ctx, request, &announcement) != nil || !announcement.Directory.IsComplete() {
-		return false
+	if session.Fetch(ctx, request, &announcement) != nil || !announcement.Directory.IsComplete() {
+		return nil
 	}
-	return !hasShardAddress(&announcement.Directory, addresses)
+	return &announcement
 }
 
 // hasShardAddress reports whether directory lists any of addresses as a shard's.

@@ -245,7 +245,7 @@ func (m *Meter) participate(ctx context.Context) (Result, error) {
 	if err == nil {
 		err = participation.contribute(ctx)
 	}
-	if errors.Is(err, client.ErrUnreachable) && participation.Outcome == OutcomePending {
+	if err != nil {
 		err = participation.retryUpload(serving, err)
 	}
 	if err == nil {
