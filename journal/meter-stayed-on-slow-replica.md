@@ -17,6 +17,5 @@ the meter's readings or group.
 Each figure is one run on a heavily loaded machine. Only the first pair ran at the same time. The other load varied between the runs of the other pairs, so they show no effect either way. The round of 300,000 was not run again.
 
 **Cost.** A move costs a handshake and the meter's position in the queue, and at worst one proof and one transfer. The slow replica counts a meter that has left as active until it has finished the work that it had begun.
-The TypeScript example does not move.
 
 **Test.** `TestMeterLeavesASlowReplica`.

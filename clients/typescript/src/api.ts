@@ -48,6 +48,11 @@ export class Api {
     this.group.addresses = addresses;
   }
 
+  /** Returns the addresses of the selected shard, or none while requests go to the configured servers. */
+  getShardAddresses(): string[] {
+    return this.group.addresses === this.configuredAddresses ? [] : this.group.addresses;
+  }
+
   /** Returns the first announcement that is not before `cursor`. */
   async waitForCursor(cursor: Cursor): Promise<Announcement> {
     const path = `/announcement/${cursor.round}/${cursor.phase}`;

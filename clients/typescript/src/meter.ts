@@ -104,7 +104,13 @@ export class Meter {
     const receipt = this.storage.loadCurrentReceipt();
     if (receipt === null) return;
     this.options.log(`presenting the receipt until round ${receipt.round} ends`);
-    await presentReceipt(receipt, this.storage.state.task, this.options.addresses, this.options);
+    await presentReceipt(
+      receipt,
+      this.storage.state.task,
+      this.options.addresses,
+      this.api.getShardAddresses(),
+      this.options,
+    );
   }
 
   private async runRounds(): Promise<Outcome> {
@@ -195,11 +201,14 @@ export class Meter {
     this.options.log(`ready to check in to round ${round}`);
     if (!(await this.waitForPhase(round, Phase.checkIn))) return null;
     checkExpiry(context.task);
-    await this.api.postCheckIn(round, signCheckIn(this.identity, context, headerHash));
+    const checkIn = signCheckIn(this.identity, context, headerHash);
+    await this.retryDuringOutage(context, shardIndex, () => this.api.postCheckIn(round, checkIn));
 
     const update = this.loadUpdate();
-    if (!(await this.waitForPhase(round, Phase.upload))) return null;
-    const roundKey = await this.api.fetchRoundKey(round);
+    const roundKey = await this.retryDuringOutage(context, shardIndex, async () =>
+      (await this.waitForPhase(round, Phase.upload)) ? this.api.fetchRoundKey(round) : null,
+    );
+    if (roundKey === null) return null;
     const { certificateDigest, parameters, latticeKey, countKey } = verifyRoundKey(
       roundKey,
       context,
@@ -242,6 +251,32 @@ export class Meter {
 
     const receiptPath = await this.deliverUpload();
     return receiptPath === null ? null : { receiptPath, secrets: { contribution, plaintext } };
+  }
+
+  /**
+   * Repeats `send` after an UnreachableError while the configured servers announce the same round and shard index.
+   * Starting the round again would lose the randomness to which the check-in commits.
+   */
+  private async retryDuringOutage<T>(
+    { task, round }: RoundContext,
+    shardIndex: number,
+    send: () => Promise<T>,
+  ): Promise<T> {
+    for (;;) {
+      try {
+        return await send();
+      } catch (error) {
+        if (!(error instanceof UnreachableError)) throw error;
+        const announcement = await this.api.waitForCursor({ round, phase: Phase.idle });
+        const announcedIndex = computePartition(
+          this.identity.credential.meterId,
+          announcement.directory.shards.length,
+        );
+        const isSameRound = announcement.round === round && announcement.taskDigest.equals(hashTask(task));
+        if (!isSameRound || announcedIndex !== shardIndex) throw error;
+        this.api.selectShard(announcement, shardIndex, task);
+      }
+    }
   }
 
   /** Returns false if the round has already passed `phase`. */

@@ -9,6 +9,8 @@ const MAX_BACKOFF_MS = 5000;
 const INITIAL_TIMEOUT_MS = 4000;
 const MAX_TIMEOUT_MS = 60_000;
 const MAX_OUTAGE_MS = 30_000;
+/** How long a replica may queue or defer a request that is not held. It doubles with each move to the next one. */
+const INITIAL_QUEUE_TIMEOUT_MS = 30_000;
 
 /** The shard has not served for MAX_OUTAGE_MS, and the group has returned to its first addresses. */
 export class UnreachableError extends Error {}
@@ -42,11 +44,19 @@ export class ReplicaGroup {
     const { transport, signal, log } = this.environment;
     let timeoutMs = INITIAL_TIMEOUT_MS;
     let outageStartMs = Infinity;
+    let queueTimeoutMs = INITIAL_QUEUE_TIMEOUT_MS;
+    let deferralStartMs = Infinity;
     for (let failureCount = 1; ; failureCount++) {
       const address = this.addresses[this.replicaIndex % this.addresses.length];
+      let requestQueueTimeoutMs = Infinity;
       try {
         return await sendRequests(async (request) => {
-          const response = await transport(address, request, timeoutMs);
+          requestQueueTimeoutMs = request.waitMs || this.addresses.length === 1 ? Infinity : queueTimeoutMs;
+          const response = await transport(
+            address,
+            { ...request, queueTimeoutMs: requestQueueTimeoutMs },
+            timeoutMs,
+          );
           outageStartMs = Infinity;
           return response;
         });
@@ -58,14 +68,19 @@ export class ReplicaGroup {
             : error;
         if (!(failure instanceof RetryableError)) throw failure;
         const nowMs = performance.now();
-        outageStartMs = failure.kind === "overloaded" ? Infinity : Math.min(outageStartMs, nowMs);
+        const isDeferral = failure.kind === "overloaded";
+        outageStartMs = isDeferral || failure.kind === "queued" ? Infinity : Math.min(outageStartMs, nowMs);
         if (nowMs - outageStartMs > MAX_OUTAGE_MS && this.addresses !== this.firstAddresses) {
           this.addresses = this.firstAddresses; // the directory is not signed, and may be false or outdated
           throw new UnreachableError(failure.message);
         }
         log(`retrying after ${failure.message}`);
-        const keepsReplica =
-          failure.kind === "overloaded" || (failure.kind === "broken" && failureCount % 3 !== 0);
+        const isSlow =
+          failure.kind === "queued" ||
+          (isDeferral && nowMs + failure.retryAfterMs - deferralStartMs > requestQueueTimeoutMs);
+        if (isSlow) queueTimeoutMs *= 2;
+        deferralStartMs = isDeferral && !isSlow ? Math.min(deferralStartMs, nowMs) : Infinity;
+        const keepsReplica = (isDeferral && !isSlow) || (failure.kind === "broken" && failureCount % 3 !== 0);
         if (!keepsReplica) this.replicaIndex++;
         if (failure.kind === "timeout") timeoutMs = Math.min(2 * timeoutMs, MAX_TIMEOUT_MS);
         const backoffMs = Math.min(INITIAL_BACKOFF_MS * 2 ** (failureCount - 1), MAX_BACKOFF_MS);

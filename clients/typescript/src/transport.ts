@@ -1,5 +1,6 @@
 // One HTTPS request, and the classification of its failures (docs/wire/http.md).
 import { X509Certificate } from "node:crypto";
+import type { ClientRequest } from "node:http";
 import { Agent, request } from "node:https";
 import { TLSSocket } from "node:tls";
 import { checkCondition } from "./errors.js";
@@ -15,6 +16,8 @@ export interface Request {
   body?: Buffer;
   /** How long the server may hold the request. */
   waitMs?: number;
+  /** How long the server may queue the request. Default: without a limit. */
+  queueTimeoutMs?: number;
   /** The encoded receipt that a poll presents. */
   receipt?: Buffer;
   /** Default: 64 KiB. */
@@ -37,7 +40,7 @@ export class FinalStatusError extends Error {
 export class RetryableError extends Error {
   constructor(
     message: string,
-    readonly kind: "unavailable" | "timeout" | "broken" | "overloaded",
+    readonly kind: "unavailable" | "timeout" | "broken" | "overloaded" | "queued",
     readonly retryAfterMs = 0,
   ) {
     super(message);
@@ -49,6 +52,18 @@ export function classifyStatus(description: string, status: number, retryAfter: 
   if (status === 429)
     return new RetryableError(message, "overloaded", 1000 * Math.min(Number(retryAfter) || 1, 60));
   return status >= 500 ? new RetryableError(message, "unavailable") : new FinalStatusError(message, status);
+}
+
+/** Calls `onTimeout` once status 102 has continued for `timeoutMs` plus the time that it took to receive the first. */
+export function limitQueueTime(outgoing: ClientRequest, timeoutMs: number, onTimeout: () => void): void {
+  const startMs = performance.now();
+  let deadlineMs: number | undefined;
+  outgoing.on("information", ({ statusCode }) => {
+    if (statusCode !== 102) return;
+    const nowMs = performance.now();
+    deadlineMs ??= nowMs + timeoutMs + (nowMs - startMs);
+    if (nowMs > deadlineMs) onTimeout();
+  });
 }
 
 export function createHttpsTransport(
@@ -65,7 +80,7 @@ export function createHttpsTransport(
   });
   return (
     address,
-    { method, path, body, receipt, waitMs = 0, maxResponseSize = 64 << 10 },
+    { method, path, body, receipt, waitMs = 0, queueTimeoutMs = Infinity, maxResponseSize = 64 << 10 },
     inactivityTimeoutMs,
   ) =>
     new Promise((resolve, reject) => {
@@ -104,6 +119,9 @@ export function createHttpsTransport(
       outgoing.on("error", handleError);
       outgoing.on("timeout", () => {
         abortRequest(`inactive for ${timeout} ms`, "timeout");
+      });
+      limitQueueTime(outgoing, queueTimeoutMs, () => {
+        abortRequest(`queued for more than ${queueTimeoutMs} ms`, "queued");
       });
       outgoing.on("response", (response) => {
         const chunks: Buffer[] = [];

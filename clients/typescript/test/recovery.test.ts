@@ -102,3 +102,19 @@ test("the meter returns to its configured servers when its shard stays unreachab
   });
   await assert.rejects(outcome, crash);
 });
+
+for (const suffix of ["/check-ins", `/${Phase.upload}`, "/key"]) {
+  test(`the meter keeps its check-in during a shard outage that starts at ${suffix}`, async (t) => {
+    let [nowMs, failureCount] = [0, 0];
+    t.mock.method(performance, "now", () => nowMs);
+    const checkIns = new Set<string | undefined>();
+    const outcome = runMeter(createStateDirectory(t), (request, address) => {
+      if (request.path.endsWith("/check-ins")) checkIns.add(request.body?.toString("hex"));
+      if (!request.path.endsWith(suffix) || failureCount++ >= 4) return crashAtRecord(request, address);
+      nowMs += 40_000;
+      throw classifyStatus(request.path, 503, undefined);
+    });
+    await assert.rejects(outcome, crash);
+    assert.equal(checkIns.size, 1, "number of distinct check-ins");
+  });
+}

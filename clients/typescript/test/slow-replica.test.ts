@@ -1,0 +1,65 @@
+// Leaving a replica that queues or defers a request.
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer, get } from "node:http";
+import type { AddressInfo } from "node:net";
+import { test, type TestContext } from "node:test";
+import { ReplicaGroup } from "../src/replica-group.js";
+import { limitQueueTime, RetryableError, type Request } from "../src/transport.js";
+
+/** Fails `failureCount` attempts, each after 20 s, and returns the queue timeout and the replica of every attempt. */
+async function listAttempts(t: TestContext, kind: RetryableError["kind"], failureCount: number, waitMs = 0) {
+  let nowMs = 0;
+  t.mock.method(performance, "now", () => nowMs);
+  const [addresses, timeouts]: [string[], Request["queueTimeoutMs"][]] = [[], []];
+  const group = new ReplicaGroup([], {
+    transport: (address, { queueTimeoutMs }) => {
+      nowMs += 20_000;
+      timeouts.push(queueTimeoutMs);
+      return addresses.push(address) > failureCount
+        ? Promise.resolve(Buffer.alloc(0))
+        : Promise.reject(new RetryableError("busy", kind));
+    },
+    signal: AbortSignal.timeout(60_000),
+    log: () => undefined,
+  });
+  group.addresses = ["a.invalid:1", "b.invalid:1", "c.invalid:1"];
+  await group.retryRequests((send) => send({ method: "GET", path: "/", waitMs }));
+  const distinctAddresses = [...new Set(addresses)];
+  return { timeouts, replicaIndexes: addresses.map((address) => distinctAddresses.indexOf(address)) };
+}
+
+test("a request leaves a replica that has deferred it for 30 s, and the next after 60 s", async (t) => {
+  const { replicaIndexes } = await listAttempts(t, "overloaded", 8);
+  assert.deepEqual(replicaIndexes, [0, 0, 0, 1, 1, 1, 1, 1, 2]);
+});
+
+test("a held request stays with a replica that defers it", async (t) => {
+  const { timeouts, replicaIndexes } = await listAttempts(t, "overloaded", 3, 20_000);
+  assert.deepEqual([replicaIndexes, timeouts[0]], [[0, 0, 0, 0], Infinity]);
+});
+
+test("a queue timeout moves the request with twice the timeout, and is no outage", async (t) => {
+  assert.deepEqual(await listAttempts(t, "queued", 3), {
+    timeouts: [30_000, 60_000, 120_000, 240_000],
+    replicaIndexes: [0, 1, 2, 0],
+  });
+});
+
+test("the queue timeout starts at the first status 102, and grows by the time until then", async (t) => {
+  let nowMs = 0;
+  t.mock.method(performance, "now", () => nowMs);
+  const server = createServer((_, response) => {
+    for (let count = 0; count < 5; count++) response.writeProcessing();
+    response.end();
+  }).listen(0, "127.0.0.1");
+  t.after(() => server.close());
+  await once(server, "listening");
+  const outgoing = get({ host: "127.0.0.1", port: (server.address() as AddressInfo).port, agent: false });
+  outgoing.on("information", () => (nowMs += 15_000));
+  const timeoutTimes: number[] = [];
+  limitQueueTime(outgoing, 30_000, () => timeoutTimes.push(nowMs));
+  await once(outgoing, "response");
+  outgoing.destroy();
+  assert.deepEqual(timeoutTimes, [75_000]);
+});
