@@ -80,3 +80,27 @@ func TestRestartedMeterLeavesOutdatedDirectory(t *testing.T) {
 		}
 	})
 }
+
+// damagedDirectoryStore reports the value "directory" as damaged.
+type damagedDirectoryStore struct{ store.Store }
+
+func (s damagedDirectoryStore) Load(name string) ([]byte, error) {
+	if name == "directory" {
+		return nil, store.ErrDamaged
+	}
+	return s.Store.Load(name)
+}
+
+func TestMeterFetchesADamagedDirectoryAgain(t *testing.T) {
+	getRecording(t).attested.resume(t, func(s *script) {
+		config := s.newConfig(s.findVictim())
+		config.Store = damagedDirectoryStore{config.Store}
+		s.openRound(s.signTask(s.t, s.task.Policy.Sequence+1), 1)
+		booted, err := meter.New(config)
+		requireNoError(s.t, err)
+		s.runMeterFor(booted, time.Minute)
+		if _, bundle := booted.GetBundle(); bundle.Version != s.round.ID {
+			s.t.Errorf("the meter has bundle %v, expected %v", bundle.Version, s.round.ID)
+		}
+	})
+}

@@ -54,6 +54,9 @@ func (m *Meter) loadView() error {
 	var task, bundle encodedValue
 	var directory protocol.Directory
 	_, directoryErr := store.Load(m.config.Store, directoryName, &directory)
+	if errors.Is(directoryErr, store.ErrDamaged) {
+		directoryErr = nil // The configured servers announce it again.
+	}
 	hasTask, taskErr := store.Load(m.config.Store, taskName, &task)
 	hasBundle, bundleErr := store.Load(m.config.Store, bundleName, &bundle)
 	err := errors.Join(directoryErr, taskErr, bundleErr)

@@ -451,7 +451,7 @@ func TestRefusalOfARegisterNamesThePollingInterval(t *testing.T) {
 	}
 	checkExports(t, map[string]exportCase{
 		"refused":  {text, Options{Values: Cumulative}, "error: polling interval as --interval-minutes"},
-		"declared": {text, Options{Values: Cumulative, IntervalMinutes: 1}, "1800 x 1 = 40"},
+		"declared": {text, Options{Values: Cumulative, IntervalMinutes: 1}, "1800 x 1 = 40 inference"},
 	})
 }
 

@@ -80,8 +80,8 @@ func computeIdleLimit(samples []sample) float64 {
 	return max(minIdleLimitKWh, 2*totalKWh/max(stepCount, 1))
 }
 
-// isIrregularRegister reports whether most steps are much shorter than an interval, or a third of them
-// differ from the step before by more than a factor of two.
+// isIrregularRegister reports whether most steps are much shorter than an interval, a third of them
+// differ from the step before by more than a factor of two, or the timestamps drift.
 func (c *collector) isIrregularRegister(ch *channel) bool {
 	samples := ch.samples
 	if c.Values != Cumulative || len(samples) == 0 || samples[0].intervalMinutes != 0 || !hasJitter(samples) {
@@ -102,5 +102,9 @@ func (c *collector) isIrregularRegister(ch *channel) bool {
 		}
 		previousStep = step
 	}
-	return stepCount >= minPatternStepCount && (2*shortCount > stepCount || 3*unevenCount > stepCount)
+	if stepCount >= minPatternStepCount && (2*shortCount > stepCount || 3*unevenCount > stepCount) {
+		return true
+	}
+	steps := sampleSteps(samples)
+	return findDriftingStep(samples, steps, estimateInterval(steps)) != 0
 }

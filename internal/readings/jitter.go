@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/cmplx"
+	"math/rand/v2"
 	"slices"
 )
 
@@ -34,6 +35,13 @@ func (c *collector) removeJitter(ch *channel) error {
 			samples[0].line, steps[len(steps)/2])
 	}
 	interval := cmp.Or(int64(c.IntervalMinutes)*60, estimateInterval(steps))
+	if step := findDriftingStep(samples, steps, estimateInterval(steps)); step != 0 {
+		// A much longer interval would skip many rows, and a much shorter one would repeat them.
+		if samples[0].isPower && 10*step >= 9*interval && step <= 2*interval {
+			return c.resampleDriftingPower(ch, step, interval)
+		}
+		c.addWarning(WarningInference, samples[0].line, "the rows are about %d seconds apart and drift against the intervals, so hours may be missing; log at fixed times, or log the register", step)
+	}
 	tolerance, minDistance := min(interval/4, maxJitterSeconds), interval/2
 	if interval <= 2*60 {
 		tolerance, minDistance = interval/2, 0
@@ -112,13 +120,20 @@ func estimateInterval(steps []int64) int64 {
 	return interval
 }
 
+// computeMeanPhase returns the mean of the timestamps modulo interval, each as a point on the unit circle.
+func computeMeanPhase(samples []sample, interval int64) complex128 {
+	var sum, count complex128
+	random := rand.New(rand.NewPCG(0, 0)) // A constant stride could be a multiple of a drift's period.
+	for index := 0; index < len(samples); index += 1 + random.IntN(1+len(samples)/jitterSampleCount*2) {
+		sum += cmplx.Rect(1, 2*math.Pi*float64(samples[index].getSecond()%interval)/float64(interval))
+		count++
+	}
+	return sum / count
+}
+
 // estimatePhase returns the circular mean of the timestamps modulo interval. It prefers late to early.
 func estimatePhase(samples []sample, interval int64) int64 {
-	var sum complex128
-	for index := 0; index < len(samples); index += 1 + len(samples)/jitterSampleCount {
-		sum += cmplx.Rect(1, 2*math.Pi*float64(samples[index].getSecond()%interval)/float64(interval))
-	}
-	phase := int64(math.Round(cmplx.Phase(sum) / (2 * math.Pi) * float64(interval)))
+	phase := int64(math.Round(cmplx.Phase(computeMeanPhase(samples, interval)) / (2 * math.Pi) * float64(interval)))
 	if phase < -interval/4 {
 		phase += interval
 	}

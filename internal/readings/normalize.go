@@ -23,6 +23,7 @@ func (c *collector) normalizeMeters() error {
 		stages := []func(*channel) error{c.removeJitter, c.removeDuplicates}
 		// One logger writes all registers, but one that rarely changes has too few steps to show how.
 		if slices.ContainsFunc(m.channels, c.isIrregularRegister) {
+			c.removeEarlyReadings(m)
 			stages, c.changeMinutes = slices.Insert(stages, 0, c.resampleRegister), c.listChangeMinutes(m)
 		}
 		for _, ch := range m.channels {
@@ -50,6 +51,7 @@ func (c *collector) normalizeMeters() error {
 
 // resolveMeter completes each stage for all channels before the next, because some stages compare them.
 func (c *collector) resolveMeter(m *meter, steps stepSummary) error {
+	c.removeEarlyReadings(m)
 	for _, stage := range []func(*channel) error{
 		c.removeExtraReadings,
 		func(ch *channel) error { return c.resolveIntervals(ch, steps) },

@@ -15,6 +15,34 @@ const (
 	maxDropoutLength = 300
 )
 
+// removeEarlyReadings removes the few readings that precede all others of m by more than a day. A logger writes them
+// before its clock is set, and the time after them would count as idle. The samples are sorted.
+func (c *collector) removeEarlyReadings(m *meter) {
+	if c.Values != Cumulative {
+		return
+	}
+	var minutes []int32
+	for _, ch := range m.channels {
+		for _, s := range ch.samples[:min(len(ch.samples), maxIsolatedRowCount+1)] {
+			minutes = append(minutes, s.minute)
+		}
+	}
+	slices.Sort(minutes)
+	minutes = slices.Compact(minutes)
+	for index := min(len(minutes)-1, maxIsolatedRowCount); index > 0; index-- {
+		if minutes[index]-minutes[index-1] <= minIsolationMinutes {
+			continue
+		}
+		for _, ch := range m.channels {
+			for len(ch.samples) > 0 && ch.samples[0].minute < minutes[index] {
+				c.addWarning(WarningIsolatedRow, ch.samples[0].line, "the row is dated %d hours before the other readings and is skipped", (minutes[index]-ch.samples[0].minute)/60)
+				ch.samples = ch.samples[1:]
+			}
+		}
+		return
+	}
+}
+
 // removeExtraReadings removes a register's missing values, and its single readings between two bounds,
 // which a logger writes when it reconnects. The readings at the bounds include their energy.
 func (c *collector) removeExtraReadings(ch *channel) error {
@@ -77,6 +105,7 @@ func (c *collector) subtractRegisters(ch *channel) error {
 			return c.checkCanceled()
 		}
 		start, end := samples[index-1], samples[index]
+		start.offsetMinutes, end.offsetMinutes = int16(c.getLocalOffset(&start)), int16(c.getLocalOffset(&end))
 		step, kWh := end.minute-start.minute, end.value-start.value
 		if restartsDaily && c.isMidnightRestart(&start, &end) {
 			kWh = end.value
@@ -94,6 +123,9 @@ func (c *collector) subtractRegisters(ch *channel) error {
 			ch.samples = append(ch.samples, start)
 		case kWh == 0, !ch.isResampled && kWh <= idleLimitKWh && step >= minRunLength*int32(start.intervalMinutes):
 			// The register was idle until its last interval, and its logger omits unchanged readings.
+			if kWh > 0 {
+				c.addWarning(WarningInference, end.line, "the register adds only %.6g kWh in %d minutes without rows, so it counts as idle until the last interval", kWh, step)
+			}
 			end.minute, end.intervalMinutes, end.value = end.minute-int32(start.intervalMinutes), start.intervalMinutes, kWh
 			ch.samples, ch.idlePeriods = append(ch.samples, end), append(ch.idlePeriods, period{first: start, last: end})
 		default:

@@ -1,0 +1,83 @@
+package readings
+
+import (
+	"fmt"
+	"math"
+	"strings"
+	"testing"
+	"time"
+)
+
+// formatDriftingLog returns three days of a home that uses 0.6 kW, with a row after each step.
+func formatDriftingLog(column string, step time.Duration, isLost func(elapsed time.Duration) bool) string {
+	return formatLines("time,"+column, step, int(72*time.Hour/step), func(start time.Time, _ int) string {
+		value := map[string]float64{"power_w": 600, "kwh": 0.6 * step.Hours(), "import_kwh": 900 + 0.6*start.Sub(monday).Hours()}[column]
+		return selectText(isLost(start.Sub(monday)), "", fmt.Sprint(start.Format(time.RFC3339), ",", value))
+	})
+}
+
+func TestDriftingLoggerLosesOnlyItsOutage(t *testing.T) {
+	isLost := func(elapsed time.Duration) bool { return elapsed >= 30*time.Hour && elapsed < 36*time.Hour }
+	for column, options := range map[string]Options{"power_w": {}, "import_kwh": {Values: Cumulative}} {
+		for _, stepMilliseconds := range []time.Duration{59_500, 60_200, 61_000, 90_000, 150_000, 302_000, 905_000} {
+			step := stepMilliseconds * time.Millisecond
+			for hour, kWh := range readText(t, formatDriftingLog(column, step, isLost), options).Hourly()[0].KWh[:71] {
+				isMissing := math.IsNaN(float64(kWh))
+				if isMissing && (hour < 29 || hour > 36) || !isMissing && (hour > 30 && hour < 36 || math.Abs(float64(kWh)-0.6) > 0.002) {
+					t.Errorf("%s every %v: hour %d = %v kWh, expected 0.6 outside the outage and no value in it", column, step, hour, kWh)
+					break
+				}
+			}
+		}
+	}
+}
+
+func TestDriftingPowerKeepsItsHours(t *testing.T) {
+	text := formatLines("time,power_w", 61*time.Second, 1500, func(start time.Time, _ int) string {
+		return fmt.Sprint(start.Format(time.RFC3339), ",", 1000*(start.Hour()%3))
+	})
+	for hour, kWh := range readText(t, text, Options{}).Hourly()[0].KWh[:24] {
+		if !(math.Abs(float64(kWh)-float64(hour%3)) < 0.04) {
+			t.Errorf("hour %d = %v kWh, expected %d", hour, kWh, hour%3)
+		}
+	}
+}
+
+// The right result is no missing hour.
+func TestKnownIssueDriftingEnergyRowsHaveGaps(t *testing.T) {
+	checkMissingHours(t, formatDriftingLog("kwh", 61*time.Second, func(time.Duration) bool { return false }), 70, "drift")
+}
+
+func TestRegisterReadingBeforeTheClockWasSetIsSkipped(t *testing.T) {
+	for name, jitterSeconds := range map[string][]int{"regular": {0}, "irregular": {7, 1300, 100}} {
+		text := formatLines("time,kwh", 30*time.Minute, 97, func(start time.Time, index int) string {
+			start = start.Add(time.Duration(jitterSeconds[index%len(jitterSeconds)]) * time.Second)
+			return fmt.Sprint(start.AddDate(0, 0, -60*max(0, 1-index)).Format(time.RFC3339), ",", 900+0.2*start.Sub(monday).Hours())
+		})
+		file := readText(t, text, Options{Values: Cumulative})
+		if start := file.Summary().Start; start.Before(monday) || !strings.Contains(fmt.Sprint(file.Warnings()), "before the other readings") {
+			t.Errorf("%s: start = %v with the warnings %v, expected %v or later and a skipped row", name, start, file.Warnings(), monday)
+		}
+	}
+}
+
+// The right result has no value from hour 2 to hour 5. The file equals one of an idle register that is logged only when it changes.
+func TestKnownIssueOutageOfARegisterAtLowPowerCountsAsIdle(t *testing.T) {
+	text := formatLines("time,kwh", 30*time.Minute, 49, func(start time.Time, index int) string {
+		return selectText(index > 4 && index < 12, "", fmt.Sprint(start.Format(time.RFC3339), ",", 900+0.05*float64(index)))
+	})
+	file := readText(t, text, Options{Values: Cumulative})
+	if hours := formatHours(file); !strings.Contains(hours, "T04=0 01-13T05=0.4 ") || !strings.Contains(fmt.Sprint(file.Warnings()), "idle") {
+		t.Errorf("hours = %s with the warnings %v, expected the known zeros and a warning", hours, file.Warnings())
+	}
+}
+
+func TestRegisterGapVoidsItsOwnHourInAnyZone(t *testing.T) {
+	text := formatLines("time,day_kwh,night_kwh", 15*time.Minute, 13, func(start time.Time, index int) string {
+		return selectText(index == 5, "", fmt.Sprint(start.Format(time.DateTime), ",", 900+0.25*float64(index), ",500"))
+	})
+	for _, zone := range []string{"Australia/Brisbane", "Australia/Darwin", "Asia/Kathmandu", "America/St_Johns"} {
+		options := Options{TimeZone: loadZone(t, zone), Values: Cumulative, ImportColumns: []string{"day_kwh", "night_kwh"}}
+		checkHours(t, text, options, "unnamed 01-13T00=1 01-13T02=1")
+	}
+}
