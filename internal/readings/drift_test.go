@@ -19,8 +19,8 @@ func formatDriftingLog(column string, step time.Duration, isLost func(elapsed ti
 func TestDriftingLoggerLosesOnlyItsOutage(t *testing.T) {
 	isLost := func(elapsed time.Duration) bool { return elapsed >= 30*time.Hour && elapsed < 36*time.Hour }
 	for column, options := range map[string]Options{"power_w": {}, "import_kwh": {Values: Cumulative}} {
-		for _, stepMilliseconds := range []time.Duration{59_500, 60_200, 61_000, 90_000, 150_000, 302_000, 905_000} {
-			step := stepMilliseconds * time.Millisecond
+		for _, stepMilliseconds := range []int{59_500, 60_200, 61_000, 90_000, 150_000, 302_000, 905_000} {
+			step := time.Duration(stepMilliseconds) * time.Millisecond
 			for hour, kWh := range readText(t, formatDriftingLog(column, step, isLost), options).Hourly()[0].KWh[:71] {
 				isMissing := math.IsNaN(float64(kWh))
 				if isMissing && (hour < 29 || hour > 36) || !isMissing && (hour > 30 && hour < 36 || math.Abs(float64(kWh)-0.6) > 0.002) {
