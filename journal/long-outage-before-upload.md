@@ -11,6 +11,8 @@ The test showed a second cause: after an outage during the download of the round
 **Fix.** After each ten minutes, the meter asks the coordinator and its configured servers. It keeps waiting unless one announces that the phase is over or that the shard has moved, for at most
 the task's `share_lifetime`. Before it reports `slow_link` for the round key, it fetches the deadline again.
 
+On the real programs, the shard was killed for 680 s after the check-in. Before the fix, 2 of 421 meters got a receipt; after it, all did, and the round was published (one run each).
+
 **Cost.** The update stays in memory during the outage. A meter that is too slow sends one more request.
 
 **Tests.** `TestMeterStaysInItsRoundDuringALongOutage`. `TestMeterLeavesItsRoundForAReplacedShard` checks that the meter still gives up.
