@@ -1,7 +1,7 @@
 # Alert rules for a scrape job named "blindcohort". docs/operations.md has the remedy for each alert.
 #
-# Only the coordinator's leader exports the cluster's metrics. Rules aggregate them with max, so that
-# a change of leader does not restart an alert's timer.
+# Only the coordinator's leader exports the cluster's metrics. Rules with a timer take the max of the
+# last minute's leaders, so that a change of leader does not restart it.
 groups:
   - name: blindcohort
     rules:
@@ -13,7 +13,7 @@ groups:
           summary: No replica reports as the coordinator's leader.
 
       - alert: BlindcohortGroupUnavailable
-        expr: max by (group) (blindcohort_group_available) == 0
+        expr: max by (group) (last_over_time(blindcohort_group_available[1m])) == 0
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -47,7 +47,7 @@ groups:
           summary: "More meters are suspected of {{ $labels.suspicion }} than a day ago. They may be honest."
 
       - alert: BlindcohortReplicaDown
-        expr: max by (group, replica) (blindcohort_member_serving) == 0
+        expr: max by (group, replica) (last_over_time(blindcohort_member_serving[1m])) == 0
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -61,7 +61,7 @@ groups:
           summary: The operations listener at {{ $labels.instance }} does not answer.
 
       - alert: BlindcohortTrainingBlocked
-        expr: max(blindcohort_training_state{state=~"blocked|setup"}) == 1
+        expr: max(last_over_time(blindcohort_training_state{state=~"blocked|setup"}[1m])) == 1
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -111,7 +111,7 @@ groups:
           summary: The task expires within 7 days, or has expired.
 
       - alert: BlindcohortAddressDisallowed
-        expr: max(blindcohort_task_disallowed_addresses) > 0
+        expr: max(last_over_time(blindcohort_task_disallowed_addresses[1m])) > 0
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -153,3 +153,15 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: "The task's steps are used up, and none of them released a slot."}
+
+  - name: an evaluation between the scrapes of two leaders restarts no timer
+    interval: 30s
+    input_series:
+      - {series: 'blindcohort_member_serving{instance="a", group="shard-0", replica="3"}', values: 0x5 stale}
+      - {series: 'blindcohort_member_serving{instance="b", group="shard-0", replica="3"}', values: _x7 0x7}
+      - {series: 'blindcohort_training_state{instance="a", state="blocked"}', values: 1x5 stale}
+      - {series: 'blindcohort_training_state{instance="b", state="blocked"}', values: _x7 1x7}
+      - {series: 'blindcohort_task_disallowed_addresses{instance="a"}', values: 1x5 stale}
+      - {series: 'blindcohort_task_disallowed_addresses{instance="b"}', values: _x7 1x7}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 6m, exp_samples: [{labels: "{}", value: 3}]}

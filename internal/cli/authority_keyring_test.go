@@ -46,3 +46,18 @@ func TestRotationKeepsBudgetLeaseAndPilot(t *testing.T) {
 	s.expectRefusal("authority renew a.pem -d copy", "rotate-receipt-key")
 	s.expectRefusal("authority task policy.toml --pilot-meters 1-5 -d copy", "rotate-receipt-key")
 }
+
+func TestChangeThatCannotBeSignedIsUndone(t *testing.T) {
+	s := newSessionWithTask(t)
+	s.writeMeters("later.csv", 10, 20)
+	s.expectSuccess("authority task policy.toml --pilot-meters 1-2")
+	s.expectSuccess("authority enroll later.csv -o later-credentials.csv")
+	s.expectRefusal("authority rotate-receipt-key", "authority task")
+	for _, command := range []string{"revoke 1", "lease --add-address b.example:7400"} {
+		s.expectRefusal("authority "+command, "nothing has changed")
+	}
+	s.expectSuccess("authority task policy.toml --pilot-meters 1-2")
+	if task := s.loadTask(); len(task.Revocations.MeterIDs) > 0 || slices.Contains(task.Lease.Addresses, "b.example:7400") {
+		t.Errorf("the task has the revocations %v and the addresses %v of refused commands", task.Revocations.MeterIDs, task.Lease.Addresses)
+	}
+}

@@ -77,7 +77,7 @@ func (a *authorityCommands) changeLease(command *cobra.Command, registry *author
 		fmt.Fprintln(command.OutOrStdout(), "The authority has recorded the servers' addresses. The first task will carry them.")
 		return nil
 	} else if err != nil {
-		return err
+		return undoUnsignedChange(registry, err)
 	}
 	return a.writeSignedTask(command, registry, path, task)
 }

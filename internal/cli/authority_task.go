@@ -153,10 +153,20 @@ A revocation is permanent: enroll the repaired meter with new keys under a new I
 			err = printIfDone(command, nil, "%d meters are revoked. The first task will carry the list.", len(revocations.MeterIDs))
 		} else if err == nil {
 			err = a.writeSignedTask(command, registry, path, task)
+		} else {
+			err = undoUnsignedChange(registry, err)
 		}
 		return printIfDone(command, err, "Revoked the meters %v.", ids)
 	})
 	return command
+}
+
+// undoUnsignedChange undoes the registry's change after signErr, and returns the error for the user.
+func undoUnsignedChange(registry *authority.Registry, signErr error) error {
+	if registry.UndoTaskChanges() != nil {
+		return fmt.Errorf("the change is recorded, but no task is signed: %w", signErr)
+	}
+	return fmt.Errorf("no task is signed, and nothing has changed: %w", signErr)
 }
 
 // checkTaskOutputPath resolves --output. The only kind of file that it may replace is a task file.

@@ -127,7 +127,8 @@ func (t *Task) Verify(authority identity.PublicKey) error {
 		return fmt.Errorf("invalid receipt key: %w", err)
 	}
 	if t.Keyring.IsReceiptKeyRetired(t.Policy.ReceiptKey) {
-		return fmt.Errorf("keyring %d retires the receipt key of policy %d: `blindcohort authority rotate-receipt-key` signs a task with a new one",
+		return fmt.Errorf("keyring %d retires the receipt key of policy %d: `blindcohort authority rotate-receipt-key` signs a task with a new one; "+
+			"if it has already asked for `blindcohort authority task`, run that instead",
 			t.Keyring.Sequence, t.Policy.Sequence)
 	}
 	return cmp.Or(t.Revocations.Validate(), t.Lease.Validate(), t.PilotMeters.Validate(), t.Keyring.Verify(authority))
