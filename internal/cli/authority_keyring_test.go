@@ -49,14 +49,15 @@ func TestRotationKeepsBudgetLeaseAndPilot(t *testing.T) {
 
 func TestChangeThatCannotBeSignedIsUndone(t *testing.T) {
 	s := newSessionWithTask(t)
-	s.writeMeters("later.csv", 10, 20)
-	s.expectSuccess("authority task policy.toml --pilot-meters 1-2")
+	s.writeMeters("later.csv", 10, 30)
 	s.expectSuccess("authority enroll later.csv -o later-credentials.csv")
-	s.expectRefusal("authority rotate-receipt-key", "authority task")
+	if _, err := s.execute("authority rotate-receipt-key"); err == nil {
+		t.Fatal("the rotation signed a task for a fleet that has outgrown its policy")
+	}
 	for _, command := range []string{"revoke 1", "lease --add-address b.example:7400"} {
 		s.expectRefusal("authority "+command, "nothing has changed")
 	}
-	s.expectSuccess("authority task policy.toml --pilot-meters 1-2")
+	s.expectSuccess("authority task policy.toml")
 	if task := s.loadTask(); len(task.Revocations.MeterIDs) > 0 || slices.Contains(task.Lease.Addresses, "b.example:7400") {
 		t.Errorf("the task has the revocations %v and the addresses %v of refused commands", task.Revocations.MeterIDs, task.Lease.Addresses)
 	}
