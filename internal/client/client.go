@@ -37,6 +37,8 @@ type Request struct {
 	// MaxUnavailableCount, unless zero, makes [Session.Send] return the answer [protocol.Unavailable] once it has
 	// received that many.
 	MaxUnavailableCount int
+	// RetryArguments, unless nil, replace Arguments once an attempt of [Session.Send] has failed or was deferred.
+	RetryArguments []any
 	// MaxOutage, unless zero, replaces the ten minutes after which [Session.Send] returns [ErrUnreachable].
 	MaxOutage time.Duration
 	// IsPinned says that the current replica has state for the request, such as a proof attempt. Otherwise

@@ -338,6 +338,9 @@ func (s *Session) Send(ctx context.Context, request Request) ([]byte, error) {
 	unavailableCount := 0
 	err := s.retryWithin(ctx, cmp.Or(request.MaxOutage, maxOutage), func() error {
 		response, err := s.Try(ctx, request)
+		if err != nil && request.RetryArguments != nil {
+			request.Arguments = request.RetryArguments
+		}
 		if protocol.GetCode(err) == protocol.Unavailable {
 			if unavailableCount++; unavailableCount == request.MaxUnavailableCount {
 				return errors.Unwrap(err) // no longer a transientError

@@ -3,6 +3,7 @@ package meter
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -13,13 +14,54 @@ import (
 	"blindcohort/internal/wire"
 )
 
-// getLease returns the lease of the meter's task, which is empty if there is none. An expired lease
+// getLease returns the lease of the newest task, accepted or not, which is empty if there is none. An expired lease
 // still allows its addresses, since the meter needs them to fetch the next one.
 func (m *Meter) getLease() *policy.Lease {
-	if m.view.task == nil {
-		return new(policy.Lease)
+	if task := m.getNewestTask(); task != nil {
+		return &task.Lease
 	}
-	return &m.view.task.Lease
+	return new(policy.Lease)
+}
+
+// getNewestTask returns the refused task if it succeeds the accepted one, or else the latter, which may be nil.
+func (m *Meter) getNewestTask() *policy.Task {
+	accepted, refused := m.view.task, m.view.newestRefusedTask
+	if accepted == nil || refused != nil && protocol.CheckTaskSuccession(accepted, refused) == nil {
+		return refused
+	}
+	return accepted
+}
+
+// saveRefusedTask adopts the lease of a verified task that excludes the meter, unless the meter knows of a newer
+// lease or keyring, from another task or from its credential.
+func (m *Meter) saveRefusedTask(task *policy.Task, encoded encodedValue) error {
+	newest := m.getNewestTask()
+	if task.Revocations.Sequence < m.config.Credential.MinRevocationSequence || m.checkKeyring(task) != nil ||
+		newest != nil && (newest.Digest() == task.Digest() || protocol.CheckTaskReplacement(newest, task) != nil) {
+		return nil //nolint:nilerr // the caller reports the refusal
+	}
+	if err := store.Save(m.config.Store, refusedTaskName, &encoded); err != nil {
+		return err
+	}
+	m.view.newestRefusedTask = task
+	return nil
+}
+
+func (m *Meter) loadRefusedTask() error {
+	var encoded encodedValue
+	isStored, err := store.Load(m.config.Store, refusedTaskName, &encoded)
+	if errors.Is(err, store.ErrDamaged) {
+		return nil // The configured servers announce it again.
+	} else if err == nil && isStored {
+		m.view.newestRefusedTask, err = m.config.Cache.verifyTask(encoded, m.config.Trust.Key())
+	}
+	return err
+}
+
+// hasOtherDirectory reports whether [Meter.updateDirectory] would change the meter's addresses for announcement.
+func (m *Meter) hasOtherDirectory(announcement *protocol.Announcement) bool {
+	allowed, _ := announcement.Directory.Restrict(m.getLease(), m.config.Servers)
+	return !bytes.Equal(wire.Marshal(&allowed), wire.Marshal(&m.view.directory))
 }
 
 // setDirectory is the only writer of view.directory, from which every session of the meter takes the

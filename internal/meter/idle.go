@@ -18,9 +18,9 @@ const (
 	minBackoffDelay = 5 * time.Second
 	// A failure that comes more than maxBackoffGap after the last pause starts a new series.
 	maxBackoffGap = time.Hour
-	// maxTaskWait is how often a meter that a task excludes asks whether it was reissued. It learns of a
-	// new task sooner.
-	maxTaskWait = 24 * time.Hour
+	// maxTaskWait limits one wait of a meter that a task excludes. It learns of another task file or directory
+	// within [protocol.MaxIdleDelay].
+	maxTaskWait = 7 * 24 * time.Hour
 	// minStallTime is how long a request, an upload or a verifier runs before [Config.OnIdle] may delay it.
 	minStallTime = 10 * time.Second
 )
@@ -132,7 +132,7 @@ func (m *Meter) BackOff(ctx context.Context, cause error) error {
 			if awaitsTask && delay > protocol.MaxWait && waitForChange(ctx, end) == nil {
 				return nil
 			}
-			if limit := time.Now().Add(protocol.MaxIdleDelay); !m.refusedTask.needsNextTask && end.After(limit) {
+			if limit := time.Now().Add(protocol.MaxIdleDelay); end.After(limit) {
 				end = limit // after a failed request
 			}
 			return client.Sleep(ctx, time.Until(end), m.getIdleHandler())
@@ -140,19 +140,24 @@ func (m *Meter) BackOff(ctx context.Context, cause error) error {
 	})
 }
 
-// waitForNextTask returns nil once a server announces a task after the refused one. The fleet outside a pilot
-// waits here, so that the first round of the next task finds it, or knows to wait for it.
+// waitForNextTask returns nil once a server announces another task file than the refused one, or other addresses. The fleet
+// outside a pilot waits here, so that the first round of the next task finds it, or knows to wait for it.
 func (m *Meter) waitForNextTask(ctx context.Context, deadline time.Time) error {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	if err := m.waitForCursor(ctx, protocol.Cursor{Round: protocol.NewRoundID(m.refusedTask.sequence+1, 0)}); err != nil {
-		return err
-	}
-	if m.announcement.TaskDigest == m.refusedTask.digest {
-		m.announcement = protocol.Announcement{}
+	nextTaskStart := protocol.NewRoundID(m.refusedTask.sequence+1, 0)
+	request := m.newAnnouncementRequest(protocol.Cursor{Round: nextTaskStart}, 0)
+	// A long hold or a sleep ends without an announcement, so the meter then asks for the current one.
+	request.RetryArguments, request.Receipt = []any{protocol.NewRoundID(m.refusedTask.sequence, 0), protocol.PhaseIdle}, m.getCurrentReceipt()
+	var announcement protocol.Announcement
+	err := m.shard.Poll(ctx, request, &announcement, func() bool {
+		isChanged := announcement.TaskDigest != m.refusedTask.digest || m.hasOtherDirectory(&announcement)
+		return announcement.Round >= nextTaskStart || announcement.Round >= m.refusedTask.round && isChanged
+	})
+	if err == nil && announcement.Round >= nextTaskStart && announcement.TaskDigest == m.refusedTask.digest {
 		return errors.New("the announcement has the refused task for a later round")
 	}
-	return nil
+	return err
 }
 
 // waitForReissuedTask returns nil once a server announces another task file than the refused one. The server holds the

@@ -56,7 +56,9 @@ type idleFixture struct {
 	mux       *http.ServeMux
 	round     protocol.RoundID
 	checkedIn chan struct{}
+	config    meter.Config
 
+	domain      string // of the servers; "example" if empty
 	roundIndex  uint32 // within the task
 	revocations policy.Revocations
 	uploadTime  time.Duration // an hour if zero
@@ -123,10 +125,11 @@ func startIdleFixture(t *testing.T, options idleOptions) *idleFixture {
 		}
 		return conn, err
 	}
-	m, err := meter.New(meter.Config{
+	f.config = meter.Config{
 		Keys: keys, Credential: credential, Trust: issuer.Trust(), Servers: []string{"shard-0-0.example:7400"}, Store: new(store.Memory),
 		Network: client.Options{Dial: dial}, OnIdle: options.onIdle,
-	})
+	}
+	m, err := meter.New(f.config)
 	releasedtest.Check(t, err)
 	var running sync.WaitGroup
 	running.Go(func() { _ = server.Serve(listener) })
@@ -152,7 +155,7 @@ func (f *idleFixture) publishPhase(sequence uint32, phase protocol.Phase) {
 	for index := range 5 {
 		groups = append(groups, nil)
 		for replica := range 3 {
-			address := fmt.Sprintf("shard-%d-%d.example:7400", index, replica)
+			address := fmt.Sprintf("shard-%d-%d.%s:7400", index, replica, cmp.Or(f.domain, "example"))
 			groups[index], task.Lease.Addresses = append(groups[index], address), append(task.Lease.Addresses, address)
 		}
 	}

@@ -17,10 +17,11 @@ import (
 
 // Names of the stored values. The key holder's state has its own.
 const (
-	ledgerName    = "ledger"
-	directoryName = "directory"
-	taskName      = "task"
-	bundleName    = "bundle"
+	ledgerName      = "ledger"
+	directoryName   = "directory"
+	taskName        = "task"
+	bundleName      = "bundle"
+	refusedTaskName = "refused-task"
 )
 
 const (
@@ -37,12 +38,13 @@ const (
 
 // view is the meter's durable copy of public data. The task and the version never move backward.
 type view struct {
-	directory     protocol.Directory // only addresses that the meter may dial
-	directoryErr  error              // why directory is not complete
-	firstPollTime time.Time          // zero until the meter has asked for an announcement
-	task          *policy.Task
-	version       protocol.RoundID // of the newest bundle saved
-	bundle        *verifiedBundle  // nil if that bundle belongs to an earlier task
+	directory         protocol.Directory // only addresses that the meter may dial
+	directoryErr      error              // why directory is not complete
+	firstPollTime     time.Time          // zero until the meter has asked for an announcement
+	task              *policy.Task
+	newestRefusedTask *policy.Task     // used only for its lease; nil if there is none
+	version           protocol.RoundID // of the newest bundle saved
+	bundle            *verifiedBundle  // nil if that bundle belongs to an earlier task
 }
 
 // encodedValue is a value that the meter stores as it received it.
@@ -59,7 +61,7 @@ func (m *Meter) loadView() error {
 	}
 	hasTask, taskErr := store.Load(m.config.Store, taskName, &task)
 	hasBundle, bundleErr := store.Load(m.config.Store, bundleName, &bundle)
-	err := errors.Join(directoryErr, taskErr, bundleErr)
+	err := errors.Join(directoryErr, taskErr, bundleErr, m.loadRefusedTask())
 	if err == nil && hasTask {
 		m.view.task, err = m.config.Cache.verifyTask(task, m.config.Trust.Key())
 	}
@@ -187,7 +189,10 @@ func (m *Meter) updateView(ctx context.Context) error {
 		// A meter that stays out may download nothing large, so an earlier round's rate would never be replaced.
 		m.device.Client.ExpireRate()
 	}
-	if err := m.updateTask(ctx); err != nil {
+	if err := m.updateTask(ctx); m.refusedTask.err != nil && errors.Is(err, m.refusedTask.err) {
+		// The servers may move before they publish a task that the meter accepts.
+		return errors.Join(err, m.updateDirectory())
+	} else if err != nil {
 		return err
 	}
 	if err := m.updateDirectory(); err != nil {
@@ -233,6 +238,9 @@ func (m *Meter) updateTask(ctx context.Context) error {
 		err = protocol.CheckTaskReplacement(current, task)
 	}
 	if err != nil {
+		if saveErr := m.saveRefusedTask(task, encoded); saveErr != nil {
+			return saveErr
+		}
 		return m.refuseTask(task, err)
 	}
 	if err := m.discardObsoleteUpload(); err != nil {

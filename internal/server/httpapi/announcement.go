@@ -41,7 +41,7 @@ func (b *Board) serveAnnouncement(ctx context.Context, call *Call) error {
 		return protocol.NewDeferral(b.scheduleReturn(call, current, poll.target), "too many connections")
 	}
 	if poll.isPaused(current) && poll.idleTime > wait {
-		return b.holdDuringPause(call, poll, poll.getSequence(current))
+		return b.holdDuringPause(call, poll, current)
 	}
 	options := parkingOptions{duration: wait, interval: wait, onEnd: func(bool) { b.waiting.heldCount.Add(-1) }}
 	if poll.target.Phase == protocol.PhaseUpload {

@@ -86,13 +86,13 @@ func (a announcementPoll) computeSleepTime(p *publication, isCrowded bool) time.
 	return 0
 }
 
-// holdDuringPause holds the poll for as long as the meter has waited, or until the pause ends. The meter counts as
+// holdDuringPause holds the poll for as long as the meter has waited, or until the pause ends or the task file changes. The meter counts as
 // sleeping until it sends a request or disconnects: a router on its path may have dropped so silent a connection.
-func (b *Board) holdDuringPause(call *Call, poll announcementPoll, sequence uint32) error {
+func (b *Board) holdDuringPause(call *Call, poll announcementPoll, current *publication) error {
 	conn, holdTime := getMeterConn(call.request), min(poll.idleTime, protocol.MaxIdleDelay)
 	call.writer.Header().Set(protocol.WaitHeader, strconv.FormatInt(holdTime.Milliseconds(), 10))
 	call.writer.WriteHeader(http.StatusProcessing)
-	availability, forget := call.availability, b.sleeping.add(sequence, holdTime)
+	availability, forget := call.availability, b.sleeping.add(poll.getSequence(current), holdTime)
 	onEnd := func(isClosed bool) {
 		if isClosed || availability.Err() != nil {
 			forget()
@@ -101,8 +101,10 @@ func (b *Board) holdDuringPause(call *Call, poll announcementPoll, sequence uint
 			conn.onDisconnect.Store(&forget)
 		}
 	}
-	return b.parkUntil(call, parkingOptions{duration: holdTime, interval: protocol.MaxWait, onEnd: onEnd},
-		func(p *publication) bool { return poll.isReached(p) || !poll.isPaused(p) })
+	taskDigest := current.directive.Announcement.TaskDigest
+	return b.parkUntil(call, parkingOptions{duration: holdTime, interval: protocol.MaxWait, onEnd: onEnd}, func(p *publication) bool {
+		return poll.isReached(p) || !poll.isPaused(p) || p.directive.Announcement.TaskDigest != taskDigest
+	})
 }
 
 // sleepingMeters counts the meters that may miss the opening of a round, by the first task that needs them.
