@@ -54,7 +54,9 @@ configures. That file names the group, has an id that the group has never used, 
 member instead of the old. Start the new replica on an empty directory, without --bootstrap.
 
 The command returns when the new replica has caught up and votes. The replacement continues if the
-command is interrupted, and repeating it is harmless. The default --timeout is 10m.`,
+command is interrupted, and repeating it is harmless. The default --timeout is 10m.
+
+It refuses to remove a running replica while meters may be asleep that know no other of its group.`,
 		Example: "  blindcohort operator replace-replica 2 cluster/shard-0/4/server.toml --cluster cluster",
 		Args:    cobra.ExactArgs(2),
 		PreRun:  func(*cobra.Command, []string) { connection.defaultTimeout = catchUpTimeout },
@@ -69,7 +71,9 @@ command is interrupted, and repeating it is harmless. The default --timeout is 1
 			}
 			replacement := replica.Member(config.GetSelf())
 			fmt.Fprintf(command.ErrOrStderr(), "Waiting for replica %d of %s at %s to catch up.\n", config.ID, config.Group, replacement.PeerAddress)
-			err = session.ReplaceReplica(ctx, config.Group, oldID, replacement)
+			err = session.ReplaceReplica(ctx, config.Group, oldID, replacement, func() {
+				fmt.Fprintln(command.ErrOrStderr(), "The group has accepted the replacement.")
+			})
 			return printIfDone(command, err, "Replica %d has replaced replica %d of %s.", config.ID, oldID, config.Group)
 		}),
 	}

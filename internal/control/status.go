@@ -4,6 +4,7 @@ import (
 	"strings"
 	"time"
 
+	"blindcohort/internal/identity"
 	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/replica"
@@ -25,6 +26,11 @@ type ReplicaStatus struct {
 	Members      []replica.Member `json:"members,omitempty"` // without the joining member of a pending replacement
 	JoiningID    uint64           `json:"joining_id,omitempty"`
 	LeavingID    uint64           `json:"leaving_id,omitempty"`
+	// IsReplacement says that the replica is not one of those with which the group was bootstrapped.
+	IsReplacement bool `json:"is_replacement,omitempty"`
+
+	// ReceiptKey verifies the receipts that a shard's replica signs. It is zero for the coordinator's.
+	ReceiptKey identity.PublicKey `json:"receipt_key,omitzero"`
 
 	Round        protocol.RoundID `json:"round_id"`
 	Revision     uint64           `json:"revision"` // of the last directive
@@ -79,6 +85,15 @@ type ReplicaStatus struct {
 	PeakRSSBytes      int64     `json:"peak_rss_bytes"`
 	CertificateExpiry time.Time `json:"certificate_expiry"`
 }
+
+// LacksReceiptKey reports whether the replica is known to sign receipts with another key than that of terms.
+func (s *ReplicaStatus) LacksReceiptKey(terms *policy.Policy) bool {
+	return s.ReceiptKey != identity.PublicKey{} && s.ReceiptKey != terms.ReceiptKey
+}
+
+// ReceiptKeyRemedy says what to do about replicas for which [ReplicaStatus.LacksReceiptKey] holds.
+const ReceiptKeyRemedy = "after a rotation, publish its task with `blindcohort operator task`; " +
+	"otherwise renew the replicas' files with `blindcohort authority renew` in the authority's latest directory, and restart them"
 
 // MemberStatus is the coordinator's last observation of a replica.
 type MemberStatus struct {

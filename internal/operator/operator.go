@@ -160,9 +160,8 @@ func (s *Session) AddShard(ctx context.Context, peerAddresses []string, mayRepla
 }
 
 // ReplaceReplica replaces member oldID of a group, and returns when the replacement has caught up and
-// votes. That can take longer than one request may, so the request is repeated; the group continues
-// the replacement in between.
-func (s *Session) ReplaceReplica(ctx context.Context, groupName string, oldID uint64, replacement replica.Member) error {
+// votes. It calls onAccepted if it finds the replacement pending, after which a call with another oldID makes it fail.
+func (s *Session) ReplaceReplica(ctx context.Context, groupName string, oldID uint64, replacement replica.Member, onAccepted func()) error {
 	report, err := s.GetReport(ctx)
 	if err != nil {
 		return err
@@ -177,7 +176,11 @@ func (s *Session) ReplaceReplica(ctx context.Context, groupName string, oldID ui
 			addresses = append(addresses, member.PeerAddress)
 		}
 	}
-	return control.Retry(ctx, func() error { return s.client.NewGroup(addresses...).ReplaceMember(ctx, oldID, replacement) })
+	if err := s.checkSleepingMeters(ctx, report, group, oldID, replacement.ID); err != nil {
+		return err
+	}
+	request := &replacementRequest{session: s, addresses: addresses, oldID: oldID, replacement: replacement, onAccepted: sync.OnceFunc(onAccepted)}
+	return control.Retry(ctx, func() error { return request.advanceReplacement(ctx) })
 }
 
 func findGroup(report *overview.Report, name string) *control.GroupStatus {

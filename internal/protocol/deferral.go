@@ -22,6 +22,8 @@ const (
 	IdleHeader = "Idle-Seconds"
 	// MaxIdleDelay caps both. A new connection at this interval costs less than 1 MB a month.
 	MaxIdleDelay = 3 * time.Hour
+	// MinSleepTime is the time in which polls cost as much as a new connection. Meters do not sleep through a shorter round interval.
+	MinSleepTime = 90 * time.Second
 )
 
 // NewDeferral returns an error of code [Overloaded] that tells the client to repeat its request after delay.

@@ -25,6 +25,7 @@ func (s *server) getStatus() *control.ReplicaStatus {
 		Members:           node.ListVoters(),
 		JoiningID:         node.JoiningID,
 		LeavingID:         node.LeavingID,
+		IsReplacement:     node.IsReplacement,
 		ConnectionCount:   s.admission.CountConnections(),
 		DeferredCount:     s.admission.CountDeferred(),
 		RequestCount:      s.admission.CountRequests(),

@@ -18,6 +18,8 @@ type Status struct {
 	// the leaving member.
 	Members              []Member
 	JoiningID, LeavingID uint64
+	// IsReplacement says that this replica has joined the group through a completed replacement.
+	IsReplacement bool
 	// Reason says why the replica is not serving.
 	Reason string
 	// AwaitedIDs are the members whose answers the rejoin rule needs before this replica can start.
@@ -45,6 +47,7 @@ func (c *Core) GetStatus() Status {
 		AppliedIndex: c.applier.applied.Index, CommitIndex: c.hardState.CommitIndex,
 		Serving: reason == "", IsLeader: c.role == raft.StateLeader, Reason: reason, AwaitedIDs: awaitedIDs,
 		Members: membership.Members, JoiningID: membership.JoiningID, LeavingID: membership.LeavingID,
+		IsReplacement: slices.ContainsFunc(membership.Replacements, func(r Replacement) bool { return r.New.ID == c.config.ID }),
 	}
 }
 

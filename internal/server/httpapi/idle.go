@@ -23,8 +23,6 @@ const (
 	// A meter returns minOpeningLead to maxOpeningLead before a scheduled opening, which also covers the clocks' errors.
 	minOpeningLead = 5 * time.Second
 	maxOpeningLead = 55 * time.Second
-	// minSleepTime is the time in which polls cost as much as a new connection.
-	minSleepTime = 90 * time.Second
 )
 
 // ServeOutlook is the handler of [control.RouteOutlook].
@@ -80,7 +78,7 @@ func (a announcementPoll) computeSleepTime(p *publication, isCrowded bool) time.
 	case a.idleTime == 0:
 	case isCrowded && (a.awaitsTask(p) || a.isPaused(p) && a.idleTime/4 > protocol.MaxReturnDelay):
 		return addJitter(min(max(a.idleTime/4, protocol.MaxReturnDelay), protocol.MaxIdleDelay))
-	case !a.isPaused(p) && openingDelay > minSleepTime:
+	case !a.isPaused(p) && openingDelay > protocol.MinSleepTime:
 		return min(openingDelay-minOpeningLead-rand.N(maxOpeningLead-minOpeningLead), addJitter(protocol.MaxIdleDelay))
 	}
 	return 0

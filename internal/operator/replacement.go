@@ -1,0 +1,133 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"blindcohort/internal/control"
+	"blindcohort/internal/ctxtime"
+	"blindcohort/internal/overview"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/replica"
+)
+
+const (
+	membershipPollInterval = 250 * time.Millisecond
+	membershipPollTimeout  = 2 * time.Second
+)
+
+// replacementRequest is one call of [Session.ReplaceReplica]. A group cannot tell a repeated request from a
+// correction of the old ID, so the request is not open or repeated while its new replica is known to be joining.
+type replacementRequest struct {
+	session     *Session
+	addresses   []string
+	oldID       uint64
+	replacement replica.Member
+	onAccepted  func()
+
+	accepted *control.ReplicaStatus // the status that showed the replacement pending, or nil
+}
+
+// advanceReplacement returns nil once the replacement is complete.
+func (r *replacementRequest) advanceReplacement(ctx context.Context) error {
+	if r.accepted != nil {
+		switch status := r.getNewestStatus(ctx); {
+		case status == nil || status.Term <= r.accepted.Term && status.CommitIndex < r.accepted.CommitIndex:
+			return fmt.Errorf("none of the replicas at %v is serving and up to date", r.addresses)
+		case status.JoiningID == r.replacement.ID && status.LeavingID != r.oldID && status.CommitIndex > r.accepted.CommitIndex:
+			return protocol.Errorf(protocol.Conflict, "another command has corrected the replacement: replica %d now replaces replica %d, not %d",
+				status.JoiningID, status.LeavingID, r.oldID)
+		case status.JoiningID == r.replacement.ID:
+			return r.newPendingError()
+		}
+	}
+	return r.sendUntilPending(ctx)
+}
+
+// sendUntilPending returns the group's answer, unless it first finds the replacement pending.
+func (r *replacementRequest) sendUntilPending(ctx context.Context) error {
+	requestContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	pending := make(chan *control.ReplicaStatus, 1)
+	go func() {
+		defer close(pending)
+		for ctxtime.Sleep(requestContext, membershipPollInterval) == nil {
+			if status := r.getNewestStatus(requestContext); status != nil && r.isPendingIn(status) {
+				pending <- status
+				cancel()
+			}
+		}
+	}()
+	err := r.session.client.NewGroup(r.addresses...).ReplaceMember(requestContext, r.oldID, r.replacement)
+	cancel()
+	if status := <-pending; status != nil && err != nil && !protocol.IsFinal(err) {
+		r.accepted = status
+		r.onAccepted()
+		return r.newPendingError()
+	}
+	return err
+}
+
+func (r *replacementRequest) isPendingIn(status *control.ReplicaStatus) bool {
+	return status.JoiningID == r.replacement.ID && status.LeavingID == r.oldID
+}
+
+func (r *replacementRequest) newPendingError() error {
+	return fmt.Errorf("replica %d has not caught up; the replacement continues", r.replacement.ID)
+}
+
+// getNewestStatus returns that of the serving replica that has the highest commit index, or nil.
+func (r *replacementRequest) getNewestStatus(ctx context.Context) (newest *control.ReplicaStatus) {
+	ctx, cancel := context.WithTimeout(ctx, membershipPollTimeout)
+	defer cancel()
+	for _, member := range r.session.probeAddresses(ctx, r.addresses) {
+		if member.IsServing && (newest == nil || member.CommitIndex > newest.CommitIndex) {
+			newest = &member.ReplicaStatus
+		}
+	}
+	return newest
+}
+
+// checkSleepingMeters refuses to remove a serving replica if meters may be asleep that know no other of its group.
+// It asks the replicas directly, because the report may predate the operator's last step.
+func (s *Session) checkSleepingMeters(ctx context.Context, report *overview.Report, group *control.GroupStatus, oldID, newID uint64) error {
+	hasSleepingMeters := func(member control.MemberStatus) bool { return member.SleepingCount+member.NextTaskSleepingCount > 0 }
+	if report.Policy == nil || report.Schedule.RoundInterval <= protocol.MinSleepTime && !slices.ContainsFunc(overview.ListReplicas(report.Status), hasSleepingMeters) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, computeKeyringTimeout(ctx))
+	defer cancel()
+	var addresses []string
+	for _, member := range group.Replicas {
+		addresses = append(addresses, member.PeerAddress)
+	}
+	// A new address is published after the open round, and a meter may then sleep for MaxIdleDelay.
+	return checkRemainingReplicas(s.probeAddresses(ctx, addresses), oldID, newID, protocol.MaxIdleDelay+min(report.Schedule.RoundTimeout, report.Policy.ShareLifetime))
+}
+
+// checkRemainingReplicas returns an error if oldID serves, and every other member that answers has replaced another
+// and has run for less than minUptime. It accepts a replacement that has already begun.
+func checkRemainingReplicas(members []control.MemberStatus, oldID, newID uint64, minUptime time.Duration) error {
+	isOldServing, delay := false, minUptime
+	for _, member := range members {
+		switch {
+		case member.ID == newID || member.JoiningID == newID:
+			return nil
+		case member.ID == oldID:
+			isOldServing = member.IsServing
+		case member.Error != "":
+		case !member.IsReplacement:
+			return nil
+		default:
+			delay = min(delay, minUptime-time.Duration(member.UptimeSeconds*float64(time.Second)))
+		}
+	}
+	if !isOldServing || delay <= 0 {
+		return nil
+	}
+	return fmt.Errorf("meters may be asleep that know no running replica of this group but %d, and would never find the others: publish the lease with "+
+		"their addresses, and repeat the command in %v. If the machine cannot wait, stop replica %[1]d first, and forward its public address to a new replica",
+		oldID, delay.Truncate(time.Minute)+time.Minute)
+}
