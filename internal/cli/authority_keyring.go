@@ -54,7 +54,8 @@ valid, and homes keep the budget that they have spent. See docs/recovery.md.`,
 		Args: cobra.NoArgs,
 	}
 	a.setKeyringAction(command, (*authority.Registry).RepeatTask, func(registry *authority.Registry, _ []string) (string, error) {
-		return "Replaced the receipt key. Next, renew every server's file, restart the servers, and run `blindcohort operator task`.",
+		return "Replaced the receipt key. Next, run `blindcohort operator pause`, and wait until `blindcohort status` shows no open round. " +
+				"Then renew every server's file, restart the servers, and run `blindcohort operator task` and `blindcohort operator resume`.",
 			registry.RotateReceiptKey()
 	})
 	return command

@@ -62,3 +62,7 @@ func TestChangeThatCannotBeSignedIsUndone(t *testing.T) {
 		t.Errorf("the task has the revocations %v and the addresses %v of refused commands", task.Revocations.MeterIDs, task.Lease.Addresses)
 	}
 }
+
+func TestRotationSaysToPauseBeforeTheRestarts(t *testing.T) {
+	newSessionWithTask(t).expectSuccess("authority rotate-receipt-key", "Next, run `blindcohort operator pause")
+}

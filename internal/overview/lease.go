@@ -31,5 +31,20 @@ func (r *Report) listTaskWarnings(now time.Time) (warnings []string) {
 	if addresses := r.Lease.DisallowedAddresses; len(addresses) > 0 {
 		warnings = append(warnings, fmt.Sprintf("the task does not allow meters to dial %d of the replicas: %s", len(addresses), control.FormatAddressRemedy(addresses)))
 	}
+	return append(warnings, r.listReceiptKeyWarnings()...)
+}
+
+func (r *Report) listReceiptKeyWarnings() (warnings []string) {
+	for _, group := range r.Groups {
+		var replicaIDs []uint64
+		for _, member := range group.Replicas {
+			if member.LacksReceiptKey(r.Policy) {
+				replicaIDs = append(replicaIDs, member.ID)
+			}
+		}
+		if len(replicaIDs) > 0 {
+			warnings = append(warnings, fmt.Sprintf("replicas %v of %s lack the task's receipt key, and admit no meter: %s", replicaIDs, group.Name, control.ReceiptKeyRemedy))
+		}
+	}
 	return warnings
 }

@@ -39,3 +39,15 @@ func TestObsoleteTaskDoesNotHideQueuedChanges(t *testing.T) {
 		t.Errorf("warnings are %q, expected the queued task first", warnings)
 	}
 }
+
+func TestWarningNamesReplicasWithAnotherReceiptKey(t *testing.T) {
+	group := control.GroupStatus{Name: "shard-0", Replicas: make([]control.MemberStatus, 3)} // the third is unreachable
+	group.Replicas[0].ReplicaStatus = control.ReplicaStatus{ID: 1, ReceiptKey: [32]byte{1}}
+	group.Replicas[1].ReplicaStatus = control.ReplicaStatus{ID: 2, ReceiptKey: [32]byte{2}}
+	status := &control.Status{
+		Policy: &policy.Policy{ReceiptKey: [32]byte{1}}, Lease: &control.LeaseStatus{Expiry: time.Now().AddDate(1, 0, 0)}, Groups: []control.GroupStatus{group},
+	}
+	if warnings := (&Report{Status: status}).listTaskWarnings(time.Now()); len(warnings) != 1 || !strings.Contains(warnings[0], "replicas [2] of shard-0") {
+		t.Errorf("warnings are %q, expected one that names replica 2", warnings)
+	}
+}

@@ -48,9 +48,8 @@ func (s *Service) serveCheckIn(ctx context.Context, call *httpapi.Call) error {
 	if err != nil {
 		return err
 	}
-	if s.receiptSigner.PublicKey() != current.round.Task.Policy.ReceiptKey {
-		// The meter would be charged for an upload whose receipt it cannot verify.
-		return protocol.Errorf(protocol.Unavailable, "this replica lacks the receipt key of task %d", round.Sequence())
+	if err := s.checkReceiptKey(current); err != nil {
+		return err
 	}
 	err = call.SignalDuring(protocol.QueueSignalInterval, func() error {
 		err := s.checkInBatcher.addItem(round, pending, maxCheckInBatchSize, maxCheckInBatchDelay, func(batch []*pendingCheckIn) {

@@ -3,9 +3,12 @@ package shard_test
 import (
 	"testing"
 
+	"blindcohort/internal/client"
 	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/protocoltest"
+	"blindcohort/internal/protocol/uploadtest"
+	"blindcohort/internal/wire"
 )
 
 func TestReplicaWithoutTheReceiptKeyRefusesCheckIns(t *testing.T) {
@@ -19,5 +22,26 @@ func TestReplicaWithoutTheReceiptKeyRefusesCheckIns(t *testing.T) {
 		if _, err := r.checkIn(r.meter.id); protocol.GetCode(err) != protocol.Unavailable {
 			r.t.Errorf("error is %v, expected status %d", err, protocol.Unavailable)
 		}
+	})
+}
+
+// A meter is charged when it encrypts, for which it needs the round key.
+func TestReplicaWhoseReceiptKeyChangesDuringARoundRefusesKeyAndUploads(t *testing.T) {
+	runUploadRound(t, func(r *uploadRound) {
+		keyRequest := client.Request{Route: protocol.RouteRoundKey, Arguments: []any{r.round.ID}}
+		record := r.startAttempt(uploadtest.RecordStep).Record
+		recordRequest := client.Request{Route: protocol.RouteRecord, Arguments: []any{r.round.ID}, Body: [][]byte{wire.Marshal(&record)}}
+		rotated := identity.NewSigner([32]byte{2})
+		r.RestartWithReceiptKey(0, rotated)
+		for _, request := range []client.Request{keyRequest, recordRequest} {
+			r.expectRefusal(request, protocol.Unavailable, "lacks the receipt key")
+			_, err := r.SendRequest(1, request)
+			r.check(err)
+		}
+		if key := r.GetStatus(0).ReceiptKey; key != rotated.PublicKey() {
+			r.t.Errorf("the status has receipt key %v, expected %v", key, rotated.PublicKey())
+		}
+		r.EnterPhase(r.round, protocol.PhaseSeal, &r.key)
+		r.expectRefusal(recordRequest, protocol.Closed, "")
 	})
 }

@@ -125,13 +125,19 @@ func (s *Service) FillStatus(status *control.ReplicaStatus) {
 	})
 	s.activity.fillStatus(status, s.transfers.countSlow)
 	s.board.FillStatus(status)
+	status.ReceiptKey = s.receiptSigner.PublicKey()
 	_, status.FaultRevision = s.faults.getFaults()
 	status.VerificationCount, status.VerificationSeconds = s.verifier.count.Load(), time.Duration(s.verifier.totalTime.Load()).Seconds()
 }
 
 // Register adds the shard's routes.
 func (s *Service) Register(routers httpapi.Routers) {
-	s.board.Register(routers.Public)
+	s.board.Register(func(route protocol.Route, handler httpapi.Handler) {
+		if route == protocol.RouteRoundKey {
+			handler = s.requireReceiptKey(handler)
+		}
+		routers.Public(route, handler)
+	})
 	routers.Public(protocol.RouteCheckIn, s.serveCheckIn)
 	routers.Public(protocol.RouteRecord, s.serveRecord)
 	routers.Public(protocol.RouteCommitment, hideEndOfRound(s.serveCommitment))

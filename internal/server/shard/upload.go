@@ -80,7 +80,7 @@ func (s *Service) serveRecord(ctx context.Context, call *httpapi.Call) error {
 		return err
 	} else if verifyErr != nil {
 		return verifyErr
-	} else if err != nil {
+	} else if err = cmp.Or(err, s.checkReceiptKey(current)); err != nil {
 		return err
 	}
 	defer s.activity.startRequest(uploading.Round, record.MeterID)(maxProvingTime)

@@ -186,6 +186,12 @@ func (g *Group) RestartReplica(index int) {
 	g.stops[index] = start(g.t, service.Run)
 }
 
+// RestartWithReceiptKey is [Group.RestartReplica] with another receipt key, which later restarts of any replica also use.
+func (g *Group) RestartWithReceiptKey(index int, receiptSigner *identity.Signer) {
+	g.receiptSigner = receiptSigner
+	g.RestartReplica(index)
+}
+
 // RebootReplicas restarts every replica without its witness.
 func (g *Group) RebootReplicas() {
 	g.log.hasRebooted.Store(true)
