@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -65,7 +66,11 @@ have expired; if it has not, it stays valid, so servers can be restarted one at 
 			}
 		}
 		for index, path := range paths {
-			if err := writeNodeFile(command, root.Trust(), path, contents[index]); err != nil {
+			target, err := filepath.EvalSymlinks(path) // a rename would replace a link itself
+			if err != nil {
+				return err
+			}
+			if err := writeNodeFile(command, root.Trust(), target, contents[index]); err != nil {
 				return err
 			}
 		}

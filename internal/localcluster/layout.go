@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -118,6 +119,7 @@ func LoadLayout(directory string) (*Layout, error) {
 		} else if err != nil {
 			return nil, err
 		}
+		entries = slices.DeleteFunc(entries, func(entry os.DirEntry) bool { return entry.Type().IsRegular() })
 		group := make([]*Server, len(entries))
 		for index, entry := range entries {
 			if group[index], err = loadServer(filepath.Join(directory, layout.formatNextGroup(), entry.Name())); err != nil {

@@ -1,10 +1,12 @@
 package localcluster
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 
 	"blindcohort/internal/authority"
+	"blindcohort/internal/releasedtest"
 )
 
 func TestServersWithHostNamesListenOnAllInterfaces(t *testing.T) {
@@ -30,5 +32,22 @@ func TestHostsAreNormalizedOrRefused(t *testing.T) {
 		if hosts, err := normalizeHosts([]string{host}); (err != nil) != (expected == "") || err == nil && hosts[0] != expected {
 			t.Errorf("host %q gives %q with error %v, expected %q", host, hosts, err, expected)
 		}
+	}
+}
+
+func TestLoadLayoutIgnoresFilesBesideTheReplicas(t *testing.T) {
+	issuer, err := authority.Create(filepath.Join(t.TempDir(), "authority"))
+	releasedtest.Check(t, err)
+	directory := t.TempDir()
+	_, err = CreateLayout(Spec{Directory: directory, Authority: issuer, ShardCount: 1, ReplicaCount: 3, Hosts: []string{"a.example", "b.example", "c.example"}, FirstPort: 7400})
+	releasedtest.Check(t, err)
+	releasedtest.Check(t, os.WriteFile(filepath.Join(directory, "shard-0", "README"), nil, 0o600))
+	linkPath, targetPath := filepath.Join(directory, "shard-0", "3"), filepath.Join(directory, "moved")
+	releasedtest.Check(t, os.Rename(linkPath, targetPath))
+	releasedtest.Check(t, os.Symlink(targetPath, linkPath))
+	layout, err := LoadLayout(directory)
+	releasedtest.Check(t, err)
+	if replicaCount := len(layout.Groups[1]); replicaCount != 3 {
+		t.Errorf("the shard has %d replicas, expected 3", replicaCount)
 	}
 }

@@ -51,7 +51,8 @@ func SaveBackup(ctx context.Context, path string, backup *control.Backup) error 
 		return fmt.Errorf("%s holds version %v, which is newer than the cluster's %v; it was not overwritten", path, previous.Version, backup.Version)
 	case !backup.DescendsFrom(previous):
 		return fmt.Errorf("%s holds models of version %v, and the cluster has no record that its models of version %v descend from them; "+
-			"it was not overwritten: restore it with `blindcohort operator task --restore`, move it away, or name another file", path, previous.Version, backup.Version)
+			"it was not overwritten: move it away, or name another file. To restore it, sign a new task with `blindcohort authority task`, "+
+			"and publish that with `blindcohort operator task --restore`", path, previous.Version, backup.Version)
 	}
 	return vfs.WriteFileAtomic(vfs.OS, path, wire.Marshal(backup))
 }

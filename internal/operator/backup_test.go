@@ -91,6 +91,7 @@ func TestSaveBackupReplacesOnlyAnAncestor(t *testing.T) {
 		next := newBackup(t, 2, 1)
 		for _, next.Version = range []protocol.RoundID{released.Version, protocol.NewRoundID(released.Version.Sequence()+1, 77)} {
 			expectRefusal(t, SaveBackup(t.Context(), path, next), "no record that its models")
+			expectRefusal(t, SaveBackup(t.Context(), path, next), "sign a new task with `blindcohort authority task`")
 		}
 		releasedtest.Check(t, SaveBackup(t.Context(), path, released))
 		next.Ancestors = []wire.Digest{control.HashModels(&released.Optimizer)}

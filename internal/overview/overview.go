@@ -186,7 +186,7 @@ func classifyState(status *control.Status) State {
 		return StateSetup
 	case status.Allowance == 0:
 		return StatePaused
-	case max(status.PhaseSeconds, status.IdleSeconds) > (status.Schedule.RoundInterval + openingTimeout).Seconds():
+	case max(status.PhaseSeconds, status.IdleSeconds) > status.Schedule.RoundInterval.Seconds()+openingTimeout.Seconds():
 		return StateBlocked
 	}
 	return StateRunning
