@@ -16,7 +16,12 @@ import (
 	"blindcohort/internal/server/machine"
 )
 
-const stepInterval = 20 * time.Millisecond
+const (
+	stepInterval = 20 * time.Millisecond
+	// maxObservationGap is the longest time between two decisions that counts as observed. After a shorter
+	// pause of this process, each [failoverTimer] still runs until its replica has been polled again.
+	maxObservationGap = silenceGrace / 2
+)
 
 // Run drives the rounds whenever this replica is the leader, until ctx is done.
 func (s *Service) Run(ctx context.Context) {
@@ -37,7 +42,9 @@ type driver struct {
 	monitor           *monitor
 	watchedShardCount int
 	planner           planner
+	term              uint64
 	startTime         time.Time
+	decisionTime      time.Time     // of the last call of decide
 	hasComparedShard  atomic.Bool   // see [control.Status]
 	storedVersion     atomic.Uint64 // the round of the shard at [versionShardIndex]
 	lastComputation   computation
@@ -50,6 +57,7 @@ type driver struct {
 func (s *Service) lead(ctx context.Context, term uint64) {
 	d := &driver{
 		Service:   s,
+		term:      term,
 		startTime: time.Now(),
 		monitor:   &monitor{peers: s.peers, board: s.board, groups: map[string]*monitoredGroup{}},
 		planner:   planner{random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), crypto: latticeCrypto{}},
@@ -94,6 +102,10 @@ func (d *driver) decide(ctx context.Context, state *State) transition {
 		return newWait("the coordinator to recover from lost state: %v", d.recordOwnLoss(ctx))
 	}
 	clock, now := d.getTimeline(), time.Now()
+	if !d.decisionTime.IsZero() && now.Sub(d.decisionTime) > maxObservationGap {
+		d.planner.discountGap(now)
+	}
+	d.decisionTime = now
 	seen := &observations{
 		now:              now,
 		roundAge:         clock.getRoundAge(now),
@@ -150,7 +162,7 @@ func (d *driver) commit(ctx context.Context, next command) (waitingFor string) {
 	d.getState().requireIntact()
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
-	if err := machine.ConvertLogError(d.getLog().Propose(ctx, entry)); err != nil {
+	if err := machine.ConvertLogError(d.proposeAsLeader(ctx, entry)); err != nil {
 		return fmt.Sprintf("the coordinator to commit its next step: %v", err)
 	}
 	if summary != nil {
@@ -158,6 +170,18 @@ func (d *driver) commit(ctx context.Context, next command) (waitingFor string) {
 			"roster_count", summary.RosterCount, "receipt_count", summary.ReceiptCount)
 	}
 	return ""
+}
+
+// proposeAsLeader proposes entry once a majority has confirmed the driver's term. The log would otherwise forward
+// a deposed leader's decision to its successor.
+func (d *driver) proposeAsLeader(ctx context.Context, entry []byte) error {
+	if err := d.getLog().Barrier(ctx); err != nil {
+		return err
+	}
+	if status := d.getLog().Status(); !status.IsLeader || status.Term != d.term {
+		return fmt.Errorf("the leader of term %d has been deposed", d.term)
+	}
+	return d.getLog().Propose(ctx, entry)
 }
 
 // trackMembers keeps the monitor on the known replicas, and returns a command if a group's leader

@@ -35,6 +35,15 @@ type phaseMemory struct {
 	result          *finishRound  // of that attempt
 }
 
+// discountGap accounts for the time since the last decision, in which the leader has observed nothing. The
+// shards may have been paused with it, so that time counts as their outage, and not as a stall or as silence.
+func (m *phaseMemory) discountGap(now time.Time) {
+	if !m.arrivals.lastTime.IsZero() {
+		m.arrivals.observe(now, m.arrivals.lastCount, false)
+	}
+	m.members, m.dealers, m.reviewDeadline = memberTracker{}, dealerTimer{askCount: m.dealers.askCount}, time.Time{}
+}
+
 // observations is what the leader knows besides the replicated state.
 type observations struct {
 	now                time.Time
