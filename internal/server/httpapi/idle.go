@@ -78,6 +78,8 @@ func (a announcementPoll) computeSleepTime(p *publication, isCrowded bool) time.
 	case a.idleTime == 0:
 	case isCrowded && (a.awaitsTask(p) || a.isPaused(p) && a.idleTime/4 > protocol.MaxReturnDelay):
 		return addJitter(min(max(a.idleTime/4, protocol.MaxReturnDelay), protocol.MaxIdleDelay))
+	case time.Since(p.phaseStart) <= protocol.MinSleepTime:
+		// openingDelay includes the error of this replica's wall clock. Only the monotonic clock shows that the interval is long.
 	case !a.isPaused(p) && openingDelay > protocol.MinSleepTime:
 		return min(openingDelay-minOpeningLead-rand.N(maxOpeningLead-minOpeningLead), addJitter(protocol.MaxIdleDelay))
 	}
