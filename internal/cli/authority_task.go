@@ -149,11 +149,12 @@ A revocation is permanent: enroll the repaired meter with new keys under a new I
 			return fmt.Errorf("%w; no meter was revoked", err)
 		}
 		task, err := registry.CurrentTask()
-		if errors.Is(err, authority.ErrNoTask) {
+		switch {
+		case errors.Is(err, authority.ErrNoTask):
 			err = printIfDone(command, nil, "%d meters are revoked. The first task will carry the list.", len(revocations.MeterIDs))
-		} else if err == nil {
+		case err == nil:
 			err = a.writeSignedTask(command, registry, path, task)
-		} else {
+		default:
 			err = undoUnsignedChange(registry, err)
 		}
 		return printIfDone(command, err, "Revoked the meters %v.", ids)
