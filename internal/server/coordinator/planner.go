@@ -116,6 +116,9 @@ func (p *planner) chooseInRound(state *State, seen *observations) transition {
 	if finish := state.abandonIfExpired(seen.now, seen.roundAge); finish != nil {
 		return transition{command: finish}
 	}
+	if finish := state.abandonWithoutReceiptKey(&seen.shards); finish != nil {
+		return transition{command: finish}
+	}
 	next := p.chooseInPhase(state, seen)
 	switch _, isEnding := next.command.(roundEnding); {
 	case isEnding || next.fetch != fetchNothing:
@@ -203,6 +206,9 @@ func chooseNextRound(state *State, seen *observations) transition {
 	}
 	if len(seen.shards.unavailable) > 0 {
 		return waitForShards(&seen.shards)
+	}
+	if name := state.findShardWithoutReceiptKey(&seen.shards); name != "" {
+		return newWait("a replica of %s with the task's receipt key: %s", name, control.ReceiptKeyRemedy)
 	}
 	if delay := state.computeOpeningDelay(state.measureIdleTime(seen)); delay > 0 {
 		return newWait("the next round, in %v", delay.Round(time.Second))

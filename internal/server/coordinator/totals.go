@@ -76,7 +76,8 @@ type shardTotals struct {
 
 	isFailingOver    bool // see [failoverTimer]
 	hasSilentReplica bool
-	unavailable      []string // names of the shards that cannot take requests for the round
+	unavailable      []string              // names of the shards that cannot take requests for the round
+	available        []control.GroupStatus // the others
 }
 
 // addIdleMeters adds the meters that wait at member, and advances lastStartTime to its start.
@@ -99,6 +100,8 @@ func (m *monitor) addShards(shardCount int, round protocol.RoundID, now time.Tim
 		group := m.getGroup(control.FormatShardGroup(index))
 		if !group.IsAvailable {
 			totals.unavailable = append(totals.unavailable, group.Name)
+		} else {
+			totals.available = append(totals.available, group)
 		}
 		totals.isFailingOver = totals.isFailingOver || m.hasReplica(group.Name, (*failoverTimer).isRunning, now)
 		totals.hasSilentReplica = totals.hasSilentReplica || m.hasReplica(group.Name, (*failoverTimer).hasJustReturned, now)

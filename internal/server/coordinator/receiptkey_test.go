@@ -1,0 +1,65 @@
+package coordinator
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"blindcohort/internal/control"
+	"blindcohort/internal/identity"
+	"blindcohort/internal/policy"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/protocoltest"
+	"blindcohort/internal/replica"
+)
+
+// observeRotation returns the observations of a shard of three replicas, of which rotatedCount have a new receipt key.
+func observeRotation(s *State, rotatedCount int) *observations {
+	group := control.GroupStatus{Name: "shard-0", IsAvailable: true, Replicas: make([]control.MemberStatus, 3)}
+	for index := range group.Replicas {
+		member := &group.Replicas[index]
+		if member.IsServing, member.ReceiptKey = true, s.task.Policy.ReceiptKey; index < rotatedCount {
+			member.ReceiptKey = identity.NewSigner([32]byte{2}).PublicKey()
+		}
+	}
+	return &observations{now: time.Now(), hasComparedShard: true, shards: shardTotals{available: []control.GroupStatus{group}}}
+}
+
+func TestRoundIsAbandonedIfAShardLacksTheReceiptKeyBeforeAnyUpload(t *testing.T) {
+	for name, test := range map[string]struct {
+		phase                      protocol.Phase
+		rotatedCount, receiptCount int
+		isAbandoned                bool
+	}{
+		"before the uploads":      {protocol.PhaseReview, 3, 0, true},
+		"one replica has the key": {protocol.PhaseReview, 2, 0, false},
+		"no upload so far":        {protocol.PhaseUpload, 3, 0, true},
+		"after an upload":         {protocol.PhaseUpload, 3, 1, false},
+		"after the seal":          {protocol.PhaseEndorse, 3, 0, false},
+	} {
+		s := newReviewState()
+		s.task, s.round.phase, s.isScheduleChosen = protocoltest.NewTask(1), test.phase, true
+		parameters, err := s.round.context.DeriveParameters(protocoltest.RosterSize)
+		requireNoError(err)
+		s.round.session, s.round.committee.RosterSize = &protocol.Session{Parameters: parameters}, protocoltest.RosterSize
+		seen := observeRotation(s, test.rotatedCount)
+		seen.shards.receiptCount = test.receiptCount
+		finish, isFinish := new(planner).chooseTransition(s, seen).command.(*finishRound)
+		if isAbandoned := isFinish && strings.Contains(finish.Summary.Reason, "receipt key"); isAbandoned != test.isAbandoned {
+			t.Errorf("%s: the command is %+v, expected an abandoned round: %t", name, finish, test.isAbandoned)
+		}
+	}
+}
+
+func TestNoRoundOpensWhileAShardLacksTheReceiptKey(t *testing.T) {
+	s := newReviewState()
+	s.task, s.round, s.allowance, s.shards = protocoltest.NewTask(1), roundState{}, 1, [][]replica.Member{{{ID: 1}}}
+	s.schedule.RoundInterval = 0
+	s.task.Lease = policy.Lease{ExpiryUnix: time.Now().Add(24 * time.Hour).Unix()}
+	if next := chooseNextRound(s, observeRotation(s, 2)); next.command == nil {
+		t.Errorf("the round waits for %q, although one replica has the key", next.waitingFor)
+	}
+	if next := chooseNextRound(s, observeRotation(s, 3)); next.command != nil || !strings.Contains(next.waitingFor, control.ReceiptKeyRemedy) {
+		t.Errorf("the command is %T, waiting for %q; expected none, and the remedy", next.command, next.waitingFor)
+	}
+}
