@@ -76,11 +76,14 @@ func rebuildAfterSecondTask(s operatorShell) (taskPath string) {
 
 func TestRebuiltClusterNeedsANewTask(t *testing.T) {
 	s := newOperatorShell(t, clustertest.Options{})
-	s.expectFailure("operator task "+rebuildAfterSecondTask(s), "task 2 was published before")
+	repetition := "operator task " + rebuildAfterSecondTask(s)
+	s.expectFailure(repetition, "task 2 was published before")
+	s.expectFailure(repetition+" --discard-models", "task 2 was published before")
 	command := "operator task " + s.writeFile(wire.Marshal(s.SignTask(3)))
 	s.expectFailure(command, "has lost its models")
 	s.expectFailure(command+" --restore=", "--restore is empty")
 	s.expectSuccess(command + " --discard-models")
+	s.waitForRound(s.NewContext(), protocol.NewRoundID(3, 1))
 }
 
 // Neither a server nor the operator has a trace of the task, as in a first deployment.

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -191,28 +192,42 @@ func TestWitnessedMajorityRefusesALongerLogBeforeTheMigration(t *testing.T) {
 	})
 }
 
-// An isolated command counts as at least 1 KiB, and takes one block for its entry and one for its commit index.
+// An isolated command takes one block for its entry and one for its commit index, and an idle group writes nothing.
 func TestCommitIndexBatchesKeepTheLogBounded(t *testing.T) {
-	const snapshotBytes = 32 << 10
-	const maxBytes = 8*snapshotBytes*9/4 + 16*vfs.BlockSize // a segment of 4 blocks is preallocated to 9
+	const (
+		snapshotBytes = 32 << 10
+		// A command counts as more than 1 KiB. The numbers below avoid the large commands, which would shorten the log.
+		maxCommandCount = snapshotBytes >> 10
+		// A segment of 4 blocks is preallocated to 9. One more segment has the snapshot's batches, and the snapshot takes a block.
+		maxBytes = ((2*maxCommandCount/4+1)*9 + 1) * vfs.BlockSize
+	)
 	runSeeds(t, 2, func(w *world) {
 		w.limits.SnapshotBytes = snapshotBytes
 		w.bootstrap()
 		w.runUntilServing()
-		for second := range 400 {
-			if second < 200 { // then the group is idle
-				w.findLeader().requireCommit(time.Second)
-			}
-			w.runFor(time.Second)
-			disk, byteCount := w.machines[0].disk, 0
+		readFiles := func() (content []byte) {
+			disk := w.machines[0].disk
 			names, err := disk.ListDirectory(dataDirectory)
 			requireNoError(err)
-			for _, name := range names {
+			for _, name := range slices.Sorted(slices.Values(names)) {
 				data, err := vfs.ReadFile(disk, filepath.Join(dataDirectory, name))
 				requireNoError(err)
-				byteCount += len(data)
+				content = append(content, data...)
 			}
+			return content
+		}
+		for range 200 {
+			if (w.lastCommandNumber+1)%16 == 0 { // see newCommand
+				w.lastCommandNumber++
+			}
+			w.findLeader().requireCommit(time.Second)
+			w.runFor(time.Second)
+			byteCount := len(readFiles())
 			require(byteCount <= maxBytes, "bounded disk use", "%d bytes, expected at most %d", byteCount, maxBytes)
 		}
+		w.runFor(2 * time.Second)
+		expected := readFiles()
+		w.runFor(200 * time.Second)
+		require(slices.Equal(readFiles(), expected), "bounded disk use", "the files of an idle replica have changed")
 	})
 }

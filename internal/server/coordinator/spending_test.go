@@ -119,3 +119,15 @@ func TestRoundsThatAPresentedReceiptRefusesCountAsSpent(t *testing.T) {
 	requireNoError(f.AllowRounds(t.Context(), 1))
 	f.trainModels(2)
 }
+
+func TestFirstTaskOfAnEpochHasNoUnknownTasksAfterTheUpgrade(t *testing.T) {
+	for _, sequence := range []uint32{1, 2} {
+		s := newPhaseState(protocol.PhaseIdle)
+		s.task = new(*s.task)
+		s.task.Policy.Sequence, s.task.Policy.BudgetEpoch = sequence, sequence
+		s.history, s.hasVersion4Rules = nil, false
+		if requireNoError(new(adoptVersion4Rules).Apply(s, nil)); s.spending != (control.Spending{}) {
+			t.Errorf("the spending is %+v in task and budget epoch %d, expected none", s.spending, sequence)
+		}
+	}
+}
