@@ -5,7 +5,7 @@ A shard that was killed between creating and unlinking an overflow file also lef
 
 **Cause.** A writer removed only the files of its own path, and the witness and the shard did not use that writer.
 
-**Fix.** Both now call the cleanup. It also removes the unlocked temporary files of other paths in the directory once they are an hour old. It recognizes them by their 26 random characters.
+**Fix.** Both now call the cleanup. It also removes the unlocked temporary files of other paths in the directory once they are an hour old. It recognizes them [by their suffix](cleanup-removed-foreign-files.md).
 The age protects the few writers that take no lock. A file stays if the program never writes to its directory again.
 
 **Cost.** One more directory listing for each start and each overflow file.

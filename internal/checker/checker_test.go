@@ -85,6 +85,7 @@ func TestEachViolationIsReported(t *testing.T) {
 		{"thin-slots", "from 150 contributors", func(f *fixture) { f.result.Summary.Slots[1].Size = 150 }},
 		{"thin-slots", "from 150 contributors", func(f *fixture) { f.result.Summary.Slots[1].Loss = 1 }},
 		{"totals", "outcome is refused", func(f *fixture) { f.result.Summary.Outcome = control.Refused }},
+		{"totals", "noised_size 250", func(f *fixture) { f.result.Summary.Slots[0].Size = 250 }},
 		{"totals", "roster_count is 0", func(f *fixture) { f.result.Summary.RosterCount = 0 }},
 		{"gate", "passed is false", func(f *fixture) { f.addRelease(50, 0, false, false) }},
 		{"gate", "sent a share of", func(f *fixture) { f.addRelease(50, f.parameters.MaxReleaseShareSize(), true, false) }},

@@ -138,6 +138,7 @@ func (f *fixture) addContributor(id identity.MeterID) {
 		}
 	}
 	f.result.Totals[0].Count += int64(contribution.Counts[0])
+	f.result.Summary.Slots[0].Size = float64(f.result.Totals[0].Count) / float64(f.parameters.ClipNorm())
 	f.addRecord(id, history.Record{Session: &history.Session{GroupIndex: contribution.Slot}})
 	f.addRecord(id, history.Record{Bundle: &history.Bundle{Version: fixtureRound - 1, Hash: []byte{1}}})
 	f.addRecord(id, history.Record{Bundle: &history.Bundle{Version: fixtureRound, Hash: []byte{2}}})

@@ -2,7 +2,6 @@ package vfs
 
 import (
 	"errors"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -14,11 +13,8 @@ import (
 // A writer holds a lock on its temporary file until the rename. The kernel releases the lock of a killed process,
 // so an unlocked file is abandoned.
 
-// The random part of a [NewTemporaryPath].
-const (
-	randomTextAlphabet  = "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567"
-	minRandomTextLength = 26
-)
+// ownerSuffix ends a [NewTemporaryPath], and distinguishes it from the temporary files of other programs.
+const ownerSuffix = ".blindcohort" + TemporarySuffix
 
 // abandonedAge is the age from which the temporary file of any path is abandoned, although not every writer takes the lock.
 const abandonedAge = time.Hour
@@ -40,10 +36,8 @@ func RemoveAbandonedFiles(path string) {
 
 // parseTemporaryName is the inverse of [NewTemporaryPath].
 func parseTemporaryName(name string) (targetName string, ok bool) {
-	name, hasSuffix := strings.CutSuffix(name, TemporarySuffix)
-	extension := filepath.Ext(name)
-	text := strings.TrimPrefix(extension, ".")
-	return strings.TrimSuffix(name, extension), hasSuffix && len(text) >= minRandomTextLength && strings.Trim(text, randomTextAlphabet) == ""
+	name, ok = strings.CutSuffix(name, ownerSuffix)
+	return strings.TrimSuffix(name, filepath.Ext(name)), ok
 }
 
 func removeIfUnlocked(path string) {
@@ -57,16 +51,16 @@ func removeIfUnlocked(path string) {
 	}
 }
 
-// createLockedFile creates an empty temporary file for path, which [RemoveAbandonedFiles] keeps until lock is closed.
-func createLockedFile(path string) (temporaryPath string, lock io.Closer, err error) {
+// createLockedFile creates an empty temporary file for path, which [RemoveAbandonedFiles] keeps until it is closed.
+// The writer must use this file, because a lock on an SMB mount refuses the writes of any other.
+func createLockedFile(path string, mode Mode) (temporaryPath string, file File, err error) {
 	for {
 		temporaryPath = NewTemporaryPath(path)
-		file, err := os.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-		if err != nil {
+		if file, err = OS.Create(temporaryPath, mode); err != nil {
 			return "", nil, err
 		}
 		// Another writer may find the file before it is locked. On a file system without locks, none removes it.
-		lockErr := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+		lockErr := syscall.Flock(int(file.(osFile).Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
 		if _, err := os.Lstat(temporaryPath); !errors.Is(lockErr, syscall.EWOULDBLOCK) && !errors.Is(err, fs.ErrNotExist) {
 			return temporaryPath, file, nil
 		}

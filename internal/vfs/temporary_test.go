@@ -56,15 +56,28 @@ func TestReplacementKeepsTheFilesOfRunningWriters(t *testing.T) {
 
 // A timer that names each backup by its date never writes a path again.
 func TestReplacementRemovesOldTemporaryFilesOfOtherPaths(t *testing.T) {
+	const otherName = "other-program.ABCDEFGHIJKLMNOPQRSTUVWXYZ.tmp"
 	directory, oldTime := t.TempDir(), time.Now().Add(-2*time.Hour)
-	for _, name := range []string{vfs.NewTemporaryPath("monday.backup"), "notes.OLD.tmp"} {
+	for _, name := range []string{vfs.NewTemporaryPath("monday.backup"), "notes.OLD.tmp", otherName} {
 		path := filepath.Join(directory, name)
 		if err := errors.Join(os.WriteFile(path, nil, 0o600), os.Chtimes(path, oldTime, oldTime)); err != nil {
 			t.Fatal(err)
 		}
 	}
-	writeErr, expected := vfs.WriteFileAtomic(vfs.OS, filepath.Join(directory, "tuesday.backup")), []string{"notes.OLD.tmp", "tuesday.backup"}
+	writeErr, expected := vfs.WriteFileAtomic(vfs.OS, filepath.Join(directory, "tuesday.backup")), []string{"notes.OLD.tmp", otherName, "tuesday.backup"}
 	if names, err := vfs.OS.ListDirectory(directory); !slices.Equal(names, expected) {
 		t.Errorf("the directory has %q with error %v, expected %q", names, errors.Join(writeErr, err), expected)
+	}
+}
+
+// On an SMB mount, a lock refuses the writes of every other open file description.
+func TestReplacementWritesThroughTheLockedFile(t *testing.T) {
+	for _, mode := range []vfs.Mode{vfs.Buffered, vfs.Direct} {
+		err := vfs.ReplaceFile(vfs.OS, filepath.Join(t.TempDir(), "backup"), mode, func(file vfs.File) error {
+			return syscall.Flock(int(file.(interface{ Fd() uintptr }).Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+		})
+		if err != nil {
+			t.Errorf("mode %d: another file description holds the lock: %v", mode, err)
+		}
 	}
 }

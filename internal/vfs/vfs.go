@@ -97,7 +97,7 @@ const TemporarySuffix = ".tmp"
 
 // NewTemporaryPath returns an unpredictable path in the directory of path, so that no two writers share
 // a file, and no existing file or link lends its permissions or its target.
-func NewTemporaryPath(path string) string { return path + "." + rand.Text() + TemporarySuffix }
+func NewTemporaryPath(path string) string { return path + "." + rand.Text() + ownerSuffix }
 
 // WriteFileAtomic durably replaces the file at path with the concatenation of parts. After a power
 // loss the file has either its previous or its new content. Of overlapping calls, the last to finish wins.
@@ -108,24 +108,25 @@ func WriteFileAtomic(fs FS, path string, parts ...[]byte) error {
 // ReplaceFile is [WriteFileAtomic] for a caller that writes and syncs the new content itself.
 func ReplaceFile(fs FS, path string, mode Mode, writeContent func(File) error) error {
 	if fs != OS {
-		return writeAndRename(fs, NewTemporaryPath(path), path, mode, writeContent)
+		temporaryPath := NewTemporaryPath(path)
+		file, err := fs.Create(temporaryPath, mode)
+		if err != nil {
+			return err
+		}
+		return renameIfWritten(fs, temporaryPath, path, errors.Join(writeContent(file), file.Close()))
 	}
 	RemoveAbandonedFiles(path)
-	temporaryPath, lock, err := createLockedFile(path)
+	temporaryPath, file, err := createLockedFile(path, mode)
 	if err != nil {
 		return err
 	}
-	defer lock.Close()
-	return writeAndRename(fs, temporaryPath, path, mode, writeContent)
+	defer file.Close() // The lock must last until the rename, and the sync has reported any failed write.
+	return renameIfWritten(fs, temporaryPath, path, writeContent(file))
 }
 
-func writeAndRename(fs FS, temporaryPath, path string, mode Mode, writeContent func(File) error) error {
-	file, err := fs.Create(temporaryPath, mode)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(writeContent(file), file.Close()); err != nil {
-		return errors.Join(err, fs.Remove(temporaryPath))
+func renameIfWritten(fs FS, temporaryPath, path string, writeErr error) error {
+	if writeErr != nil {
+		return errors.Join(writeErr, fs.Remove(temporaryPath))
 	}
 	if err := fs.Rename(temporaryPath, path); err != nil {
 		return errors.Join(err, fs.Remove(temporaryPath))
