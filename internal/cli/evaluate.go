@@ -108,17 +108,17 @@ func printEvaluateProgress(w io.Writer, method string, finishedRoundCount, total
 // checkOutputPaths refuses, before the training starts, a report that would overwrite another file
 // of this command or whose directory is missing.
 func (f *evaluateFlags) checkOutputPaths() error {
-	flagsByPath := map[string]string{filepath.Clean(f.readingsPath): "--readings", filepath.Clean(f.weatherPath): "--weather"}
-	for _, output := range []struct{ flag, path string }{{"--report", f.reportPath}, {"--html", f.htmlPath}} {
+	others := []pathArgument{{"--readings", f.readingsPath}, {"--weather", f.weatherPath}}
+	for _, output := range []pathArgument{{"--report", f.reportPath}, {"--html", f.htmlPath}} {
 		if info, err := os.Stat(output.path); output.path == "" || err == nil && info.IsDir() {
-			return fmt.Errorf("%s is %q, expected the path of a file", output.flag, output.path)
+			return fmt.Errorf("%s is %q, expected the path of a file", output.name, output.path)
 		}
-		if other, ok := flagsByPath[filepath.Clean(output.path)]; ok {
-			return fmt.Errorf("%s and %s are both %s, expected different files", other, output.flag, output.path)
+		if err := checkDistinctFile(output, others...); err != nil {
+			return err
 		}
-		flagsByPath[filepath.Clean(output.path)] = output.flag
+		others = append(others, output)
 		if _, err := os.Stat(filepath.Dir(output.path)); err != nil {
-			return fmt.Errorf("directory of %s: %w", output.flag, err)
+			return fmt.Errorf("directory of %s: %w", output.name, err)
 		}
 	}
 	return nil

@@ -101,6 +101,9 @@ when drawn, keep the receipts in the state directory, and write the day-ahead fo
 		if options.RefreshInterval < time.Second {
 			return fmt.Errorf("--refresh-interval is %v, expected at least 1s", options.RefreshInterval)
 		}
+		if err := checkDistinctFile(pathArgument{"--forecast", options.ForecastPath}, pathArgument{"--readings", readingsPath}); err != nil {
+			return err
+		}
 		if err := readingsOptions.Validate(); err != nil {
 			return err
 		}
@@ -117,7 +120,7 @@ when drawn, keep the receipts in the state directory, and write the day-ahead fo
 	flags.StringVar(&options.ForecastPath, "forecast", "", "the CSV `file` to write (default: forecast.csv in the state directory)")
 	flags.IntVar(&options.RoundCount, "rounds", 0, "exit after this many rounds, not counting those it was too late for (default: never)")
 	flags.DurationVar(&options.TrainingTime, "training-time", meter.DefaultTrainingTime, "fixed time allowed for training; a late update counts as zero")
-	flags.DurationVar(&options.RefreshInterval, "refresh-interval", daemon.DefaultRefreshInterval, "how often to check the readings and update the forecast")
+	flags.DurationVar(&options.RefreshInterval, "refresh-interval", daemon.DefaultRefreshInterval, "how often to check the readings and update the forecast; a value above 1h counts as 1h")
 	flags.BoolVar(&isWorker, workerFlag, false, "handle the readings for the parent process")
 	_ = flags.MarkHidden(workerFlag)
 	_ = command.MarkFlagRequired("readings")

@@ -44,6 +44,9 @@ If ` + profiling.DirectoryVariable + ` is set, each subprocess writes a CPU prof
 			if command.Flags().Changed("upload-rate") && !(options.UploadRate >= 1) {
 				return fmt.Errorf("--upload-rate is %g, expected at least 1, or inf", options.UploadRate)
 			}
+			if err := checkDistinctFile(pathArgument{"--report", reportPath}, pathArgument{"the scenario", arguments[0]}); err != nil {
+				return err
+			}
 			// Loading it first puts the file's name in the message of a mistake.
 			if _, err := scenario.Load(arguments[0]); err != nil {
 				return err

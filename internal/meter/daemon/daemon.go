@@ -6,7 +6,6 @@
 package daemon
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -99,7 +98,7 @@ func runLocked(ctx context.Context, options *Options) error {
 	pedersen.DisableTable()
 	process := worker.NewProcess(options.WorkerCommand)
 	defer process.Close()
-	ticker := time.NewTicker(cmp.Or(options.RefreshInterval, DefaultRefreshInterval))
+	ticker := newRefreshTicker(options.RefreshInterval)
 	defer ticker.Stop()
 	health := newHealthReporter(options.StateDirectory, options.Logger)
 	d := &daemon{Options: options, windows: &windows{process: process, reportWorker: health.reportWorker, ticks: ticker.C}}

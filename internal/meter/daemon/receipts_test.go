@@ -16,6 +16,7 @@ import (
 	"blindcohort/internal/meter/store"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/releasedtest"
+	"blindcohort/internal/vfs"
 )
 
 // newSilentOptions returns the options of a meter of release whose server never answers.
@@ -73,5 +74,17 @@ func TestEveryChargedRoundIsListedOnce(t *testing.T) {
 	receipts, _ := os.ReadDir(filepath.Join(options.StateDirectory, receiptsName))
 	if listed != "1.9 receipted;1.10 not_received;1.11 receipted;" || len(receipts) != 2 || strings.Count(log.String(), "round done") != 3 {
 		t.Errorf("outcomes are %q with receipts %v, expected three rounds and two receipts; the log:\n%s", listed, receipts, &log)
+	}
+}
+
+// The ledger keeps a receipt until its file is saved, so a restarted meter repeats the interrupted write.
+func TestSavingAReceiptRemovesItsInterruptedWrite(t *testing.T) {
+	d := &daemon{Options: &Options{StateDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}}
+	receipt, directory := &protocol.Receipt{Round: protocol.NewRoundID(1, 9)}, filepath.Join(d.StateDirectory, receiptsName)
+	releasedtest.Check(t, os.Mkdir(directory, 0o700))
+	releasedtest.Check(t, os.WriteFile(vfs.NewTemporaryPath(filepath.Join(directory, "1.9.receipt")), nil, 0o600))
+	releasedtest.Check(t, d.saveReceipt(receipt))
+	if entries, err := os.ReadDir(directory); len(entries) != 1 || entries[0].Name() != "1.9.receipt" {
+		t.Errorf("the directory has %v with error %v, expected only the receipt", entries, err)
 	}
 }

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,6 +28,8 @@ const (
 	windowLength = refreshTime + meter.StopMargin
 	// maxWindowDelay is how long a round may postpone a window. It is twice the default round timeout.
 	maxWindowDelay = 2 * time.Hour
+	// maxRefreshInterval leaves half of maxWindowDelay to a round. It also keeps the worker's report from expiring.
+	maxRefreshInterval = maxWindowDelay / 2
 	// finalRefreshTimeout bounds the work after the last round.
 	finalRefreshTimeout = 10 * time.Minute
 )
@@ -34,6 +37,11 @@ const (
 // errWindowOverdue interrupts a round, so that a server cannot freeze the forecast by holding the meter in
 // one. The meter continues as after a reboot.
 var errWindowOverdue = fmt.Errorf("the round has kept the meter from its forecast for %v", maxWindowDelay)
+
+// newRefreshTicker returns the source of [windows.ticks]. An interval of zero selects the default.
+func newRefreshTicker(interval time.Duration) *time.Ticker {
+	return time.NewTicker(min(cmp.Or(interval, DefaultRefreshInterval), maxRefreshInterval))
+}
 
 // workerProcess is the part of [worker.Process] that the windows use.
 type workerProcess interface {

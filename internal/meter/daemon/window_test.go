@@ -55,6 +55,20 @@ func TestCancellationDoesNotShortenWindow(t *testing.T) {
 	})
 }
 
+// A supervisor that restarts the meter at once shows the number of windows to a server.
+func TestKnownIssueExitTimeDependsOnTheLastForecast(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		measureExitTime := func(workTime time.Duration) time.Duration {
+			start := time.Now()
+			newWindows(&fakeProcess{workTime: workTime}).refresh(t.Context(), finalRefreshTimeout)
+			return time.Since(start)
+		}
+		if difference := measureExitTime(windowLength+1) - measureExitTime(0); difference != windowLength {
+			t.Errorf("the exit times differ by %v, expected the known issue's %v", difference, windowLength)
+		}
+	})
+}
+
 func TestFinalRefreshTakesWholeWindows(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		start := time.Now()
@@ -106,4 +120,20 @@ func TestNothingIsSentDuringAWindow(t *testing.T) {
 			t.Errorf("the work ran %v into a window of %v", elapsed, windowLength)
 		}
 	})
+}
+
+func TestLongRefreshIntervalDoesNotTriggerWatchdog(t *testing.T) {
+	for _, interval := range []time.Duration{maxWindowDelay - time.Second, 24 * time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWindows(new(fakeProcess))
+			w.ticks = newRefreshTicker(interval).C
+			ctx, stop := w.startWatchdog(t.Context())
+			defer stop()
+			for start := time.Now(); time.Since(start) < 48*time.Hour; w.refreshIfDue(ctx) {
+				if time.Sleep(7 * time.Minute); ctx.Err() != nil {
+					t.Fatalf("with an interval of %v, the wait ended after %v with %v", interval, time.Since(start), context.Cause(ctx))
+				}
+			}
+		})
+	}
 }

@@ -29,7 +29,7 @@ var ErrUnfinished = errors.New("the worker did not finish in time")
 
 var errExited = errors.New("the worker has exited")
 
-// maxUnansweredTime is the running time without any response after which a worker counts as hung.
+// maxUnansweredTime is the running time without a response to a refresh after which a worker counts as hung.
 const maxUnansweredTime = 10 * time.Minute
 
 // Process runs a worker on demand, and starts a new one after it has exited or hung. It is safe for concurrent use.
@@ -133,7 +133,7 @@ func (p *Process) explainTimeout(message *request) error {
 	switch {
 	case p.child.unansweredTime > maxUnansweredTime:
 		p.killChild()
-		return fmt.Errorf("the worker has run for %v without a response, and is replaced", maxUnansweredTime)
+		return fmt.Errorf("the worker has run for %v without finishing a refresh, and is replaced", maxUnansweredTime)
 	case p.child.hasLateRefresh && !message.isTraining:
 		p.child.hasLateRefresh = false
 		return p.child.lateRefresh.getError()
@@ -201,10 +201,14 @@ func (c *child) exchange(ctx context.Context, message *request, result *response
 		err := c.responses.readFrame(func(encoded []byte) error {
 			var sequence uint64
 			_, err := wire.UnmarshalPrefix(encoded, wire.Func(func(c *wire.Codec) { wire.Uint64(c, &sequence) }))
+			isRefresh := len(encoded) == wire.MeasureSize(&c.lateRefresh)
+			if isRefresh { // a training runs beside the refresh, so its response shows no progress of that
+				c.unansweredTime = 0
+			}
 			switch {
 			case err == nil && sequence == message.sequence:
 				return wire.Unmarshal(encoded, result)
-			case len(encoded) == wire.MeasureSize(&c.lateRefresh):
+			case isRefresh:
 				c.hasLateRefresh = true
 				return wire.Unmarshal(encoded, &c.lateRefresh)
 			default: // it answers a training that timed out
@@ -214,7 +218,7 @@ func (c *child) exchange(ctx context.Context, message *request, result *response
 		if err != nil {
 			return err
 		}
-		c.unansweredTime, start = 0, time.Now()
+		start = time.Now()
 	}
 	return nil
 }

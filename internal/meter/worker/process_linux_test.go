@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"blindcohort/internal/wire"
 )
 
 // TestMain makes the test program a worker if its arguments are a mode and a directory.
@@ -30,6 +33,13 @@ func TestMain(m *testing.M) {
 	case "late": // answers each request when it gets the next
 		for requests, sequence := (frameReader{input: os.Stdin}), uint64(0); requests.readFrame(func([]byte) error { return nil }) == nil; sequence++ {
 			_, _ = os.Stdout.Write(appendFrame(nil, &response{sequence: sequence})) // fails only if the test has ended
+		}
+	case "train": // answers only trainings
+		for requests, message := (frameReader{input: os.Stdin}), new(request); requests.readFrame(func(encoded []byte) error { return wire.Unmarshal(bytes.Clone(encoded), message) }) == nil; {
+			if message.isTraining {
+				result := &response{sequence: message.sequence, values: make([]float32, message.publication.Recipe.Dimension())}
+				_, _ = os.Stdout.Write(appendFrame(nil, result)) // fails only if the test has ended
+			}
 		}
 	case "exit":
 	default:
@@ -181,6 +191,21 @@ func TestHungWorkerIsReplaced(t *testing.T) {
 	}
 	process.child.unansweredTime = maxUnansweredTime
 	var err error
+	for sequence := process.sequence; process.sequence == sequence; {
+		err = process.Refresh(newTimeoutContext(t, 20*time.Millisecond), nil, Training{})
+	}
+	if err == nil || errors.Is(err, ErrUnfinished) || process.child != nil {
+		t.Errorf("error is %v, expected the replacement of the worker", err)
+	}
+}
+
+func TestWorkerThatAnswersOnlyTrainingsIsReplaced(t *testing.T) {
+	process, publication := startProcess(t, t.TempDir(), "train"), newPublication(t, nil)
+	_, err := process.Train(t.Context(), publication)
+	requireNoError(t, err)
+	process.child.unansweredTime = maxUnansweredTime
+	_, err = process.Train(t.Context(), publication)
+	requireNoError(t, err)
 	for sequence := process.sequence; process.sequence == sequence; {
 		err = process.Refresh(newTimeoutContext(t, 20*time.Millisecond), nil, Training{})
 	}

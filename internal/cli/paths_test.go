@@ -1,0 +1,43 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestOutputThatNamesAnInputIsRefused(t *testing.T) {
+	scenarioText, err := os.ReadFile("../../scenarios/learned.toml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	directory := t.TempDir()
+	t.Chdir(directory)
+	if err := errors.Join(os.WriteFile("input", scenarioText, 0o600), os.Symlink("input", "symbolic"), os.Link("input", "hard"), os.Symlink(".", "alias")); err != nil {
+		t.Fatal(err)
+	}
+	commandLines := []string{"evaluate --readings input --report out.json --html alias/out.json"}
+	for _, path := range []string{filepath.Join(directory, "input"), "symbolic", "hard", "alias/input"} {
+		for _, prefix := range []string{
+			"evaluate --readings input --report", "evaluate --readings input --report out.json --html", "evaluate --readings pilot.csv --weather input --report",
+			"meter --trust trust.pem --server 127.0.0.1:1 --readings input --forecast", "simulate input --cluster missing --report",
+		} {
+			commandLines = append(commandLines, prefix+" "+path)
+		}
+	}
+	for _, commandLine := range commandLines {
+		root := NewRootCommand()
+		root.SetErr(io.Discard)
+		root.SetArgs(strings.Fields(commandLine))
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		if err := root.ExecuteContext(ctx); err == nil || !strings.Contains(err.Error(), "expected different files") {
+			t.Errorf("%s: error is %.100v, expected a refusal of the paths", commandLine, err)
+		}
+		cancel()
+	}
+}
