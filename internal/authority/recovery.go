@@ -2,6 +2,8 @@ package authority
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -14,7 +16,7 @@ import (
 // older copy. [Registry.CurrentTask] may then replace signed. Revocations of both are kept, and the later policy
 // with its expiry; of two policies with one sequence number, that of signed. The addresses are those of signed unless
 // the directory has superseded it, and so is the policy if the later one does not keep its budget.
-// It reports whether it changed the latest task.
+// It refuses a superseded task that would reset or raise the budget, and reports whether it changed the latest task.
 func (r *Registry) RecoverTask(signed *policy.Task) (isChanged bool, err error) {
 	var state taskState
 	if err := cmp.Or(signed.Verify(r.Trust().Key()), r.loadState(tasksFileName, &state)); err != nil {
@@ -28,6 +30,7 @@ func (r *Registry) RecoverTask(signed *policy.Task) (isChanged bool, err error) 
 	if isSuccessor {
 		return false, r.saveTasks(&state)
 	}
+	previous := state.policy
 	state.revocations.Sequence = max(state.revocations.Sequence, signed.Revocations.Sequence) + 1
 	state.revocations.MeterIDs = mergeMeterIDs(state.revocations.MeterIDs, signed.Revocations.MeterIDs)
 	if state.policy == nil || state.policy.Sequence <= signed.Policy.Sequence {
@@ -36,6 +39,11 @@ func (r *Registry) RecoverTask(signed *policy.Task) (isChanged bool, err error) 
 		state.policy, state.pilotMeters = new(signed.Policy), signed.PilotMeters
 		state.policy.Sequence, state.policy.ReceiptKey = own.Sequence, own.ReceiptKey
 		state.advancePolicy()
+	}
+	if isKnown && previous != nil {
+		if err := checkNoBudgetIncrease(state.policy, previous); err != nil {
+			return false, fmt.Errorf("the directory has superseded task %d, which %w, and then repeat this command", signed.Policy.Sequence, err)
+		}
 	}
 	next, err := r.authority.recoverKeyring(signed, state.policy.ReceiptKey)
 	if err != nil {
@@ -53,6 +61,31 @@ func (r *Registry) RecoverTask(signed *policy.Task) (isChanged bool, err error) 
 		return false, err
 	}
 	return true, r.saveTasks(&state)
+}
+
+// checkNoBudgetIncrease returns an error that names the flag which signing next after previous would need.
+func checkNoBudgetIncrease(next, previous *policy.Policy) error {
+	const remedy = "if the cluster runs that task, sign its policy with `blindcohort authority task` and"
+	switch {
+	case next.BudgetEpoch > previous.BudgetEpoch:
+		return fmt.Errorf("would reset every privacy budget, from epoch %d to %d; %s --reset-privacy-budget", previous.BudgetEpoch, next.BudgetEpoch, remedy)
+	case next.BudgetEpoch == previous.BudgetEpoch && !keepsBudget(next, previous):
+		return fmt.Errorf("would raise the privacy budget; %s --raise-privacy-budget", remedy)
+	}
+	return nil
+}
+
+// RecoverKeyring merges the keyring of another copy's trust file into the directory's, and reports whether that changed.
+func (r *Registry) RecoverKeyring(trust *identity.Trust) (isChanged bool, err error) {
+	own, other := r.Trust().GetKeyring(), trust.GetKeyring()
+	if trust.Key() != r.Trust().Key() {
+		return false, errors.New("the trust file has the root key of another authority")
+	} else if other.CheckSuccessor(own) == nil {
+		return false, nil
+	}
+	added := *other
+	added.RevokedNames = slices.Concat(other.RevokedNames, extendRevokedNames(own, other))
+	return true, r.extendKeyring(&added, r.authority.receiptSeed)
 }
 
 // keepsBudget reports whether next starts a later budget epoch than previous, or continues its epoch without a larger budget.
@@ -80,12 +113,18 @@ func (a *Authority) recoverKeyring(signed *policy.Task, latestKey identity.Publi
 	} else if own.ComputeDigest() == other.ComputeDigest() {
 		return a, nil
 	}
+	added.RevokedNames = extendRevokedNames(own, other)
+	return a.signKeyring(mergeKeyrings(own, other, added))
+}
+
+// extendRevokedNames repeats each revocation of own that misses the certificates issued under other.
+func extendRevokedNames(own, other *identity.Keyring) (extended []identity.RevokedName) {
 	for _, revoked := range own.RevokedNames {
-		if revoked.Sequence <= other.Sequence && !other.IncludesRevocation(revoked) { // it misses the certificates issued under other
-			added.RevokedNames = append(added.RevokedNames, newRevokedName(revoked.Name, other))
+		if revoked.Sequence <= other.Sequence && !other.IncludesRevocation(revoked) {
+			extended = append(extended, newRevokedName(revoked.Name, other))
 		}
 	}
-	return a.signKeyring(mergeKeyrings(own, other, added))
+	return extended
 }
 
 // isSuccessorOf reports whether the latest task equals signed, or may replace it. Unless it descends from signed,

@@ -3,11 +3,13 @@ package cli
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"blindcohort/internal/authority"
 	"blindcohort/internal/control"
+	"blindcohort/internal/identity"
 	"blindcohort/internal/operator"
 	"blindcohort/internal/policy"
 	"blindcohort/internal/vfs"
@@ -43,7 +45,8 @@ func (a *authorityCommands) newRecoverCommand() *cobra.Command {
 		Use:   "recover TASK_FILE",
 		Short: "Update an older copy of the authority's directory from a task that it signed later",
 		Long: `Records the revocations, the policy and the lease of TASK_FILE, and writes a task file that servers and
-meters accept after it. "operator save-task" writes the cluster's newest task.`,
+meters accept after it. "operator save-task" writes the cluster's newest task. If no such task is left,
+TASK_FILE may be a trust file, whose name ends in .pem. That recovers only the keyring.`,
 		Args: cobra.ExactArgs(1),
 	}
 	outputPath := command.Flags().StringP("output", "o", "", taskOutputUsage)
@@ -52,11 +55,7 @@ meters accept after it. "operator save-task" writes the cluster's newest task.`,
 		if err != nil {
 			return err
 		}
-		signed, err := policy.LoadTask(arguments[0], registry.Trust().Key())
-		if err != nil {
-			return err
-		}
-		switch isChanged, err := registry.RecoverTask(signed); {
+		switch isChanged, err := recoverFromFile(registry, arguments[0]); {
 		case err != nil:
 			return err
 		case isChanged:
@@ -66,10 +65,26 @@ meters accept after it. "operator save-task" writes the cluster's newest task.`,
 			fmt.Fprintf(command.OutOrStdout(), "The directory already has everything in %s, or has superseded it.\n", arguments[0])
 		}
 		task, err := registry.CurrentTask()
-		if err != nil {
-			return err
+		if err != nil { // only after a trust file
+			return fmt.Errorf("the keyring is recorded, but needs a new task: %w", err)
 		}
 		return a.writeSignedTask(command, registry, path, task)
 	})
 	return command
+}
+
+// recoverFromFile records a trust file if path ends in .pem, and otherwise a task file.
+func recoverFromFile(registry *authority.Registry, path string) (isChanged bool, err error) {
+	if filepath.Ext(path) == ".pem" {
+		trust, err := identity.LoadTrust(path)
+		if err != nil {
+			return false, err
+		}
+		return registry.RecoverKeyring(trust)
+	}
+	signed, err := policy.LoadTask(path, registry.Trust().Key())
+	if err != nil {
+		return false, err
+	}
+	return registry.RecoverTask(signed)
 }

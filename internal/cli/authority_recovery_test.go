@@ -206,3 +206,67 @@ func TestRecoverFromSupersededTaskChangesNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestRecoverFromDiscardedTaskGrantsNoBudgetWithoutTheFlag(t *testing.T) {
+	for _, flag := range []string{"--reset-privacy-budget", "--raise-privacy-budget"} {
+		t.Run(flag, func(t *testing.T) {
+			s := newSessionWithTask(t)
+			s.expectSuccess("plan --fleet-size 600 --online-count 600 --slot-count 1 --epsilon 3 --output lower.toml")
+			s.expectSuccess("authority task lower.toml")
+			s.requireNoError(os.CopyFS("lost", os.DirFS("authority")))
+			for _, command := range []string{"task lower.toml -d lost", "task policy.toml -o discarded.bin " + flag, "recover lost/task.bin"} {
+				s.expectSuccess("authority " + command)
+			}
+			expected := s.loadTask()
+			s.expectRefusal("authority recover discarded.bin", flag)
+			s.expectSuccess("authority recover lost/task.bin", "already has everything")
+			if actual := s.loadTask(); actual.Digest() != expected.Digest() {
+				t.Errorf("the policy is %+v after the refusal, expected the unchanged %+v", actual.Policy, expected.Policy)
+			}
+
+			s.expectSuccess("authority task policy.toml " + flag)
+			s.expectSuccess("authority recover discarded.bin")
+			discarded, err := policy.LoadTask("discarded.bin", s.loadTrust().Key())
+			s.requireNoError(err)
+			s.requireNoError(protocol.CheckTaskPublication(discarded, s.loadTask()))
+		})
+	}
+}
+
+func TestRecoverReadsTheKeyringOfATrustFile(t *testing.T) {
+	for name, test := range map[string]struct{ lostCommands, copyCommands []string }{
+		"revoked file":       {[]string{"revoke-certificate a.pem"}, nil},
+		"revocation by both": {[]string{"revoke-certificate b", "renew a.pem"}, []string{"revoke-certificate a"}},
+		"two rotations":      {[]string{"revoke-certificate a.pem", "rotate-receipt-key", "rotate-receipt-key"}, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSessionWithTask(t)
+			s.expectSuccess("authority operator a")
+			s.requireNoError(os.CopyFS("lost", os.DirFS("authority")))
+			for _, command := range test.lostCommands {
+				s.expectSuccess("authority " + command + " -d lost")
+			}
+			for _, command := range test.copyCommands {
+				s.expectSuccess("authority " + command)
+			}
+			previous := s.loadTask()
+			if slices.Contains(test.lostCommands, "rotate-receipt-key") {
+				if _, err := s.execute("authority recover lost/trust.pem"); err == nil || !strings.Contains(err.Error(), "the keyring is recorded") {
+					t.Errorf("error is %v, expected one for the retired receipt key", err)
+				}
+				s.expectSuccess("authority rotate-receipt-key")
+			} else {
+				s.expectSuccess("authority recover lost/trust.pem", "Recorded")
+			}
+			s.expectSuccess("authority recover lost/trust.pem", "already has everything")
+			lost, err := identity.LoadTrust("lost/trust.pem")
+			s.requireNoError(err)
+			s.requireNoError(errors.Join(lost.GetKeyring().CheckSuccessor(&s.loadTask().Keyring), protocol.CheckTaskPublication(previous, s.loadTask())))
+			if _, err := identity.LoadNode("a.pem", s.loadTrust()); !errors.Is(err, identity.ErrCertificateRevoked) {
+				t.Errorf("error is %v, expected a revocation", err)
+			}
+			s.expectSuccess("authority init -d other")
+			s.expectRefusal("authority recover lost/trust.pem -d other", "another authority")
+		})
+	}
+}
