@@ -23,6 +23,7 @@ type operatorConnection struct {
 	settings         operator.Settings
 	timeout          time.Duration
 	defaultTimeout   time.Duration // applies without --timeout
+	taskPath         string        // the argument of `operator task`
 }
 
 func addConnectionFlags(flags *pflag.FlagSet, defaultTimeout time.Duration) *operatorConnection {
@@ -104,7 +105,11 @@ func (c *operatorConnection) withSession(action operatorAction) func(*cobra.Comm
 		if remedy := overview.FindRemedy(err.Error()); remedy != "" {
 			err = fmt.Errorf("%w\n%s", err, remedy)
 		}
-		return completedError{err, overview.CompleteCommands(err.Error(), formatConnectionFlags(command.Flags()), c.clusterDirectory)}
+		flags := formatConnectionFlags(command.Flags())
+		if c.taskPath != "" && !strings.Contains(err.Error(), "`blindcohort authority ") { // the remedy signs no other task file
+			return completedError{err, overview.CompleteCommandsWithPaths(err.Error(), flags, "", c.taskPath)}
+		}
+		return completedError{err, overview.CompleteCommands(err.Error(), flags, c.clusterDirectory)}
 	}
 }
 

@@ -34,7 +34,8 @@ unless that would accept the task. Without a leader, a revocation therefore need
 	discardModels := command.Flags().Bool("discard-models", false, "start from untrained models")
 	forceKeyring := command.Flags().Bool("force-keyring", false, "apply the task's revocations of certificates and receipt keys even if the coordinator refuses the task or does not answer")
 	command.MarkFlagsMutuallyExclusive("restore", "discard-models")
-	command.PreRun = func(*cobra.Command, []string) {
+	command.PreRun = func(_ *cobra.Command, arguments []string) {
+		connection.taskPath = arguments[0]
 		if *backupPath != "" { // a replica that falls silent holds an attempt for as long as a slow upload would take
 			connection.defaultTimeout = 10 * time.Minute
 		}

@@ -94,3 +94,10 @@ func TestKnownIssueForgottenTaskFileReusesItsVersions(t *testing.T) {
 	s.expectSuccess("operator task " + taskPath)
 	s.waitForRound(s.NewContext(), protocol.NewRoundID(2, 1))
 }
+
+func TestRemedyNamesTheGivenTaskFileUnlessItSignsAnother(t *testing.T) {
+	s := newOperatorShell(t, clustertest.Options{})
+	s.expectFailure("operator task "+rebuildAfterSecondTask(s), "authority/task.bin")
+	taskPath := s.writeFile(wire.Marshal(s.SignTask(3)))
+	s.expectFailure("operator task "+taskPath, "--restore BACKUP_FILE "+taskPath+" --")
+}
