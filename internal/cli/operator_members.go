@@ -56,7 +56,8 @@ member instead of the old. Start the new replica on an empty directory, without 
 The command returns when the new replica has caught up and votes. The replacement continues if the
 command is interrupted, and repeating it is harmless. The default --timeout is 10m.
 
-It refuses to remove a running replica while meters may be asleep that know no other of its group.`,
+It refuses to remove a running replica while the published lease lists no other of its group, or
+meters may be asleep that know no other.`,
 		Example: "  blindcohort operator replace-replica 2 cluster/shard-0/4/server.toml --cluster cluster",
 		Args:    cobra.ExactArgs(2),
 		PreRun:  func(*cobra.Command, []string) { connection.defaultTimeout = catchUpTimeout },

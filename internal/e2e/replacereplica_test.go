@@ -9,12 +9,14 @@ import (
 	"testing"
 	"time"
 
+	"blindcohort/internal/authority"
 	"blindcohort/internal/clustertest"
 	"blindcohort/internal/control"
 	"blindcohort/internal/localcluster"
 	"blindcohort/internal/operator"
 	"blindcohort/internal/replica"
 	"blindcohort/internal/server"
+	"blindcohort/internal/wire"
 )
 
 // createReplacement configures a replica with newID in place of the member oldID of members, and returns the new members.
@@ -83,11 +85,48 @@ func TestLastReplicaThatSleepingMetersKnowIsReplacedOnlyIfItIsDown(t *testing.T)
 		s.expectSuccess(commandLine)
 		s.expectSuccess(commandLine)
 		s.StopServer(old)
+		s.waitForServingReplica(replacement.ID)
+	}
+}
+
+// waitForServingReplica returns once the coordinator reports that replica id of the first shard is serving.
+func (s operatorShell) waitForServingReplica(id uint64) {
+	s.Check(control.Retry(s.NewContext(), func() error {
+		if !slices.ContainsFunc(s.getReport().Groups[1].Replicas, func(member control.MemberStatus) bool { return member.ID == id && member.IsServing }) {
+			return fmt.Errorf("the status lacks replica %d", id)
+		}
+		return nil
+	}))
+}
+
+func TestLastReplicaInTheLeaseIsReplacedOnlyAfterANewLease(t *testing.T) {
+	s := newOperatorShell(t, clustertest.Options{})
+	s.expectSuccess("operator pause")
+	group := slices.Clone(s.Layout.Groups[1])
+	members := group[0].Members
+	waitForDisallowedCount := func(expected int) {
 		s.Check(control.Retry(s.NewContext(), func() error {
-			if !slices.ContainsFunc(s.getReport().Groups[1].Replicas, func(member control.MemberStatus) bool { return member.ID == replacement.ID && member.IsServing }) {
-				return fmt.Errorf("the status lacks replica %d", replacement.ID)
+			if addresses := s.getReport().Lease.DisallowedAddresses; len(addresses) != expected {
+				return fmt.Errorf("the lease lacks %v, expected %d addresses", addresses, expected)
 			}
 			return nil
 		}))
+	}
+	for _, old := range group {
+		var replacement *localcluster.Server
+		replacement, members = s.createReplacement(old.Group, members, old.ID, old.ID+3)
+		commandLine := fmt.Sprintf("operator replace-replica %d %s", old.ID, replacement.ConfigPath)
+		s.StartServer(replacement)
+		if old.ID == 3 {
+			waitForDisallowedCount(2)
+			s.expectFailure(commandLine, "the published lease", "authority lease --add-address")
+			task, err := s.Authority.SignLease(s.Task, authority.LeaseChange{AddedAddresses: s.getReport().Lease.DisallowedAddresses})
+			s.Check(err)
+			s.expectSuccess("operator task " + s.writeFile(wire.Marshal(task)))
+			waitForDisallowedCount(0)
+		}
+		s.expectSuccess(commandLine)
+		s.StopServer(old)
+		s.waitForServingReplica(replacement.ID)
 	}
 }

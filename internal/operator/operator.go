@@ -179,6 +179,9 @@ func (s *Session) ReplaceReplica(ctx context.Context, groupName string, oldID ui
 	if err := s.checkSleepingMeters(ctx, report, group, oldID, replacement.ID); err != nil {
 		return err
 	}
+	if err := s.checkLeaseAddresses(ctx, report, group, oldID, replacement.ID); err != nil {
+		return err
+	}
 	request := &replacementRequest{session: s, addresses: addresses, oldID: oldID, replacement: replacement, onAccepted: sync.OnceFunc(onAccepted)}
 	return control.Retry(ctx, func() error { return request.advanceReplacement(ctx) })
 }

@@ -131,3 +131,29 @@ func checkRemainingReplicas(members []control.MemberStatus, oldID, newID uint64,
 		"their addresses, and repeat the command in %v. If the machine cannot wait, stop replica %[1]d first, and forward its public address to a new replica",
 		oldID, delay.Truncate(time.Minute)+time.Minute)
 }
+
+// checkLeaseAddresses refuses to remove a serving replica if it is the only running one of its group that the published
+// lease lets meters dial. It accepts a replacement that has already begun.
+func (s *Session) checkLeaseAddresses(ctx context.Context, report *overview.Report, group *control.GroupStatus, oldID, newID uint64) error {
+	oldIndex := slices.IndexFunc(group.Replicas, func(member control.MemberStatus) bool { return member.ID == oldID })
+	if oldIndex < 0 || report.Lease == nil || len(report.Lease.DisallowedAddresses) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, computeKeyringTimeout(ctx))
+	defer cancel()
+	old := s.probeAddresses(ctx, []string{group.Replicas[oldIndex].PeerAddress})[0]
+	var allowedIDs []uint64
+	for _, member := range old.Members {
+		isDown := slices.ContainsFunc(group.Replicas, func(status control.MemberStatus) bool {
+			return status.PeerAddress == member.PeerAddress && status.Error != ""
+		})
+		if !isDown && !slices.Contains(report.Lease.DisallowedAddresses, member.PublicAddress) {
+			allowedIDs = append(allowedIDs, member.ID)
+		}
+	}
+	if !old.IsServing || old.JoiningID == newID || !slices.Equal(allowedIDs, []uint64{oldID}) {
+		return nil
+	}
+	return fmt.Errorf("the published lease lists no running replica of this group but %d, so meters would never find the others: %s, and repeat "+
+		"the command once that has taken effect, or %v later if meters sleep", oldID, control.FormatAddressRemedy(report.Lease.DisallowedAddresses), protocol.MaxIdleDelay)
+}
