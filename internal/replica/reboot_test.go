@@ -13,12 +13,13 @@ func TestRebootIsReportedUntilItIsAcknowledged(t *testing.T) {
 	leader, followers := c.findRoles()
 	c.proposeMany(leader, 1, 10)
 	s := followers[0]
-	restart := func(step string, expected bool, editFiles func()) {
+	restart := func(step string, expected uint32, editFiles func()) {
 		c.kill(s)
 		editFiles()
 		c.start(s)
-		if c.waitUntilServing(s); s.node.Load().Status().HasRebooted != expected {
-			t.Fatalf("HasRebooted is %t after %s", !expected, step)
+		c.waitUntilServing(s)
+		if actual := s.node.Load().Status().AcknowledgedSequence; actual != expected {
+			t.Fatalf("AcknowledgedSequence is %d after %s, expected %d", actual, step, expected)
 		}
 	}
 	removeWitnessFiles := func() {
@@ -28,15 +29,15 @@ func TestRebootIsReportedUntilItIsAcknowledged(t *testing.T) {
 			c.requireNoError(os.RemoveAll(path))
 		}
 	}
-	restart("a restart in a new group", false, func() {})
-	restart("a reboot", true, removeWitnessFiles)
-	restart("a reboot and a restart", true, func() {})
-	c.requireNoError(s.node.Load().AcknowledgeReboot())
-	restart("an acknowledged reboot and a restart", false, func() {})
-	c.requireNoError(s.node.Load().RevokeRebootAcknowledgement())
-	restart("a revoked acknowledgement and a restart", true, func() {})
-	c.requireNoError(s.node.Load().AcknowledgeReboot())
-	restart("a bootstrap in a group that has entries", true, func() {
+	restart("a restart in a new group", replica.NeverRebooted, func() {})
+	restart("a reboot", 0, removeWitnessFiles)
+	restart("a reboot and a restart", 0, func() {})
+	c.requireNoError(s.node.Load().AcknowledgeReboot(7))
+	restart("an acknowledged reboot and a restart", 7, func() {})
+	restart("a second reboot", 0, removeWitnessFiles)
+	restart("a second reboot and a restart", 0, func() {})
+	c.requireNoError(s.node.Load().AcknowledgeReboot(8))
+	restart("a bootstrap in a group that has entries", 0, func() {
 		removeWitnessFiles()
 		c.requireNoError(os.RemoveAll(s.directory))
 		c.requireNoError(replica.Bootstrap(c.getConfig(s)))

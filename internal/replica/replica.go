@@ -77,10 +77,10 @@ type Node struct {
 	snapshots *queue.Queue[*core.Snapshot]
 	releases  *queue.Queue[struct{}]
 
-	status       atomic.Pointer[Status]
-	availability atomic.Pointer[availability]
-	pendingBytes atomic.Int64
-	hasRebooted  atomic.Bool // see reboot.go
+	status               atomic.Pointer[Status]
+	availability         atomic.Pointer[availability]
+	pendingBytes         atomic.Int64
+	acknowledgedSequence atomic.Uint32 // see reboot.go
 
 	ctx  context.Context // ends when the replica starts to stop
 	stop context.CancelCauseFunc
@@ -237,7 +237,7 @@ func (n *Node) WatchAvailability() context.Context { return n.availability.Load(
 // Status returns the replica's current status without waiting for it.
 func (n *Node) Status() Status {
 	status := *n.status.Load()
-	status.LogBytes, status.HasRebooted = n.log.GetSize(), n.hasRebooted.Load()
+	status.LogBytes, status.AcknowledgedSequence = n.log.GetSize(), n.acknowledgedSequence.Load()
 	if n.ctx.Err() != nil {
 		status.Serving, status.IsLeader, status.LeaderID, status.Reason = false, false, 0, n.explainStop()
 	}

@@ -28,10 +28,10 @@ func TestRebootIsNotAcknowledgedByAnotherDeployment(t *testing.T) {
 
 	c.start(s)
 	c.waitUntilServing(s)
-	c.requireNoError(other.AcknowledgeReboot())
+	c.requireNoError(other.AcknowledgeReboot(1))
 	c.kill(s)
 	c.start(s)
-	if c.waitUntilServing(s); !s.node.Load().Status().HasRebooted {
-		t.Error("HasRebooted is false after the other deployment's acknowledgement")
+	if c.waitUntilServing(s); s.node.Load().Status().AcknowledgedSequence != 0 {
+		t.Error("AcknowledgedSequence is not 0 after the other deployment's acknowledgement")
 	}
 }

@@ -53,7 +53,7 @@ func runHook(hook *atomic.Pointer[func() error]) error {
 	return nil
 }
 
-// Propose implements [machine.Log], as do the next six methods.
+// Propose implements [machine.Log], as do the next five methods.
 func (f *operatorFixture) Propose(_ context.Context, parts ...[]byte) error {
 	entry := slices.Concat(parts...)
 	f.firstEntry.CompareAndSwap(nil, &entry)
@@ -67,8 +67,7 @@ func (f *operatorFixture) Barrier(context.Context) error { return runHook(&f.bar
 func (f *operatorFixture) RequestSnapshot()              {}
 func (f *operatorFixture) AdvanceWatermark()             {}
 
-func (f *operatorFixture) AcknowledgeReboot() error           { return nil }
-func (f *operatorFixture) RevokeRebootAcknowledgement() error { return nil }
+func (f *operatorFixture) AcknowledgeReboot(uint32) error { return nil }
 
 func (f *operatorFixture) Status() (status replica.Status) {
 	status.IsLeader = true

@@ -38,8 +38,7 @@ type Log interface {
 	Barrier(ctx context.Context) error
 	RequestSnapshot()
 	AdvanceWatermark()
-	AcknowledgeReboot() error
-	RevokeRebootAcknowledgement() error
+	AcknowledgeReboot(sequence uint32) error
 	Status() replica.Status
 }
 

@@ -18,8 +18,8 @@ import (
 //  2. A shard that lacks a presented receipt commits [recordMissingReceipt], and the coordinator refuses the round.
 //  3. A rebooted replica withholds rosters and sums until it has served for [protocol.ComputePresentationWindow] without
 //     interruption. The coordinator needs both from a majority, so the reboot of a minority delays nothing.
-//  4. A task that was signed before the process started gets a window of its own when it arrives. The disks may be from
-//     before an earlier run of that task, whose receipts the shard ignores until it has the task.
+//  4. Every later task gets a window of its own on that replica. The disks may be from before an earlier run of that task,
+//     whose receipts the shard ignores until it has the task. Only a clock could tell a new task from such a one.
 const (
 	servingPollInterval = 20 * time.Millisecond
 	// maxServingPollGap is the time between two polls above which the process counts as having been paused.
@@ -90,53 +90,41 @@ func (s *Service) checkPresentedReceipt(ctx context.Context, receipt *protocol.R
 	return s.propose(ctx, &recordMissingReceipt{*receipt}, nil)
 }
 
-// awaitPresentations keeps the replica's reboot unacknowledged during each window. It returns once no task can have lost receipts.
+// awaitPresentations acknowledges the replica's reboot for each task, once it has served that task for the window.
 func (s *Service) awaitPresentations(ctx context.Context) {
-	log, startTime := *s.log.Load(), time.Now()
+	log := *s.log.Load()
 	var (
-		previousTerms             *policy.Policy
+		windowSequence            uint32 // of the task that the replica has served since windowStart, or 0
 		windowStart, lastPollTime time.Time
 	)
-	warnOfError := func(err error) {
-		if err != nil {
-			s.logger.Warn("the next start will not know whether the meters have had time to present their receipts", "error", err)
-		}
-	}
 	for ctx.Err() == nil {
 		_, superseded := s.board.GetDirective()
 		status, terms := log.Status(), machine.Query(s.machine, (*State).getPolicy)
-		checksReceipts := status.Serving && terms != nil
-		hasTaskChanged := checksReceipts && previousTerms != nil && terms.Sequence != previousTerms.Sequence
-		if !checksReceipts || hasTaskChanged || time.Since(lastPollTime) > maxServingPollGap {
-			windowStart = time.Now()
-		}
-		if lastPollTime = time.Now(); checksReceipts {
-			previousTerms = terms
-		}
 		switch {
-		case status.Serving && terms == nil && !status.HasRebooted: // a new group
-			return
-		case hasTaskChanged && terms.SigningUnixNano > startTime.UnixNano():
-			warnOfError(log.AcknowledgeReboot())
-			return
-		case hasTaskChanged:
-			warnOfError(log.RevokeRebootAcknowledgement())
-		case checksReceipts && !status.HasRebooted:
+		case !status.Serving:
+			windowSequence = 0
+		case terms == nil || terms.Sequence <= status.AcknowledgedSequence:
+			windowSequence = 0
 			select {
 			case <-ctx.Done():
 			case <-superseded:
 			}
-		case checksReceipts && time.Since(windowStart) >= protocol.ComputePresentationWindow(terms):
-			warnOfError(log.AcknowledgeReboot())
-		default:
-			_ = ctxtime.Sleep(ctx, servingPollInterval) // fails only when ctx is done
+			continue
+		case terms.Sequence != windowSequence || time.Since(lastPollTime) > maxServingPollGap:
+			windowSequence, windowStart = terms.Sequence, time.Now()
+		case time.Since(windowStart) >= protocol.ComputePresentationWindow(terms):
+			if err := log.AcknowledgeReboot(terms.Sequence); err != nil {
+				s.logger.Warn("the next start will wait for the meters' receipts again", "error", err)
+			}
 		}
+		lastPollTime = time.Now()
+		_ = ctxtime.Sleep(ctx, servingPollInterval) // fails only when ctx is done
 	}
 }
 
-// checkPresentationWindow returns an error until [Service.awaitPresentations] has acknowledged the last reboot.
+// checkPresentationWindow returns an error until [Service.awaitPresentations] has acknowledged the last reboot for the state's task.
 func (s *Service) checkPresentationWindow(state *State) error {
-	if terms := state.getPolicy(); terms != nil && (*s.log.Load()).Status().HasRebooted {
+	if terms := state.getPolicy(); terms != nil && terms.Sequence > (*s.log.Load()).Status().AcknowledgedSequence {
 		return protocol.Errorf(protocol.Unavailable, "the replica may have rebooted onto an old disk, and gives the meters %v to present their receipts",
 			protocol.ComputePresentationWindow(terms))
 	}

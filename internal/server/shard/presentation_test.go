@@ -184,11 +184,44 @@ func TestTaskSignedBeforeTheStartGetsAWholePresentationWindow(t *testing.T) {
 	}
 }
 
-func TestTaskSignedAfterTheStartEndsThePresentationWindow(t *testing.T) {
+// The replicas apply the task before they first serve, so no process sees the task change.
+func TestTaskThatArrivesDuringARestartGetsAPresentationWindow(t *testing.T) {
 	runUploadRound(t, func(r *uploadRound) {
 		r.RebootReplicas()
+		time.Sleep(time.Hour) // virtual
+		r.SetServing(false)
+		r.RestartProcesses()
+		r.startNextTask(time.Time{})
+		r.SetServing(true)
+		r.expectWholeWindow()
+	})
+}
+
+func TestSigningTimeInTheFutureDoesNotEndThePresentationWindow(t *testing.T) {
+	runUploadRound(t, func(r *uploadRound) {
+		r.RebootReplicas()
+		time.Sleep(time.Second) // virtual
+		r.startNextTask(time.Now().Add(time.Hour))
+		r.expectWholeWindow()
+	})
+}
+
+// expectWholeWindow seals the open round with one upload, and expects its sum only after 60 s of virtual time.
+func (r *uploadRound) expectWholeWindow() {
+	r.t.Helper()
+	r.uploadTo(0)
+	r.EnterPhase(r.round, protocol.PhaseSeal, &r.key)
+	time.Sleep(58 * time.Second)
+	r.expectWithheld(control.RouteSum)
+	time.Sleep(3 * time.Second)
+	r.expectSealedSum(r.meter)
+}
+
+func TestShardThatHasNeverRebootedDoesNotWaitInANewTask(t *testing.T) {
+	runUploadRound(t, func(r *uploadRound) {
+		r.RestartProcesses()
 		time.Sleep(time.Second) // virtual, like the next
-		r.startNextTask(time.Now())
+		r.startNextTask(time.Now().Add(-time.Hour))
 		time.Sleep(time.Second)
 		r.uploadTo(0)
 		r.expectSealedSum(r.meter)

@@ -52,7 +52,8 @@ type Group struct {
 
 // log applies each entry to every replica before it returns.
 type log struct {
-	hasRebooted, isUnavailable atomic.Bool
+	isUnavailable        atomic.Bool
+	acknowledgedSequence atomic.Uint32
 
 	mutex     sync.Mutex
 	entries   [][]byte
@@ -89,22 +90,18 @@ func (*log) RequestSnapshot()              {}
 func (*log) AdvanceWatermark()             {}
 
 func (l *log) Status() replica.Status {
-	return replica.Status{Serving: !l.isUnavailable.Load(), HasRebooted: l.hasRebooted.Load()}
+	return replica.Status{Serving: !l.isUnavailable.Load(), AcknowledgedSequence: l.acknowledgedSequence.Load()}
 }
 
-func (l *log) AcknowledgeReboot() error {
-	l.hasRebooted.Store(false)
-	return nil
-}
-
-func (l *log) RevokeRebootAcknowledgement() error {
-	l.hasRebooted.Store(true)
+func (l *log) AcknowledgeReboot(sequence uint32) error {
+	l.acknowledgedSequence.Store(sequence)
 	return nil
 }
 
 // NewGroup returns a shard that has no directive yet.
 func NewGroup(t testing.TB, authority identity.PublicKey, receiptSigner *identity.Signer) *Group {
 	g := &Group{t: t, authority: authority, receiptSigner: receiptSigner, log: log{changed: make(chan struct{}, 1)}}
+	g.log.acknowledgedSequence.Store(replica.NeverRebooted)
 	for index := range ReplicaCount {
 		g.RestartReplica(index)
 	}
@@ -194,7 +191,7 @@ func (g *Group) RestartWithReceiptKey(index int, receiptSigner *identity.Signer)
 
 // RebootReplicas restarts every replica without its witness.
 func (g *Group) RebootReplicas() {
-	g.log.hasRebooted.Store(true)
+	g.log.acknowledgedSequence.Store(0)
 	g.RestartProcesses()
 }
 
