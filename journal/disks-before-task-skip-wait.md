@@ -15,3 +15,4 @@ acknowledges its reboot, so a restart does not skip the new wait. Accepting rece
 
 **Cost.** If a majority of a shard restarts between the signing and the publication of a task, its first round waits 60 to 150 s. The rule trusts the clocks, as
 [the refusal of forgotten tasks](forgotten-task-reused-versions.md) does. It fails if the authority's is ahead by more than the time from the signing to the reboot.
+A restart could also skip it, so [a rule without clocks](restart-skipped-task-wait.md) has replaced it, and the last of these tests.

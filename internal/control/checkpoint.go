@@ -102,7 +102,7 @@ type Comparison struct {
 	LastSealedReceiptCount int
 	// IsLastSealedRoundLost means that the shard has left that round, and knows that it lacks its receipts.
 	IsLastSealedRoundLost bool
-	// IsRoundLost means that the requested round is open, and that Losses or a meter's receipt proves a loss in it.
+	// IsRoundLost means that a meter's receipt proves a loss in the requested round, or that it is open and Losses does.
 	IsRoundLost bool
 	ShardCount  int // of the shard's directive
 }

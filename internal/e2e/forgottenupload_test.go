@@ -7,6 +7,7 @@ import (
 	"blindcohort/internal/clustertest"
 	"blindcohort/internal/control"
 	"blindcohort/internal/localcluster"
+	"blindcohort/internal/meter"
 	"blindcohort/internal/protocol"
 )
 
@@ -45,4 +46,43 @@ func TestForgottenUploadPhaseCountsAsSpent(t *testing.T) {
 	}
 	cancelHomes()
 	c.waitForHomes()
+}
+
+// Every server reboots onto a disk from before a round whose meters are then off.
+func TestKnownIssueUnreportedRollbackLowersThePrivacyBound(t *testing.T) {
+	if testing.Short() {
+		t.Skip("runs a round up to its uploads")
+	}
+	c := &processCluster{operatorShell: newOperatorShell(t, clustertest.Options{})}
+	ctx := c.NewContext()
+	homesContext, cancelHomes := context.WithCancel(ctx)
+	defer cancelHomes()
+	c.ctx = homesContext
+	restartServers := func(editDisk func(*localcluster.Server)) {
+		for _, member := range c.Layout.ListServers() {
+			c.StopServer(member)
+		}
+		for _, member := range c.Layout.ListServers() {
+			editDisk(member)
+			c.StartServer(member)
+		}
+	}
+	restartServers(c.copyDisk)
+	c.openRound(protocol.RouteRecord)
+	c.completeBatch()
+	cancelHomes()
+	c.waitForHomes()
+	restartServers(func(member *localcluster.Server) {
+		c.restoreDisk(member)
+		c.eraseWitness(member)
+	})
+	status, err := c.WaitForStatus(ctx, localcluster.HasCaughtUp)
+	c.Check(err)
+	charged, err := meter.New(c.Homes[0].Config)
+	c.Check(err)
+	if spentRho := charged.GetLedger().SpentRho; spentRho == 0 || status.Spending != (control.Spending{}) || len(status.StateLosses) > 0 {
+		t.Errorf("a meter has spent %v, the spending is %+v and the losses are %+v, expected that only the meter knows of a charge",
+			spentRho, status.Spending, status.StateLosses)
+	}
+	c.expectSuccess("status", "epsilon 0.00")
 }

@@ -1,6 +1,7 @@
 package e2e_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -207,10 +208,22 @@ func TestRecoveryFromBreach(t *testing.T) {
 // The emptied majority records a loss after step 3 has signed its task.
 func TestRecoveryFromBreachOfAMajority(t *testing.T) {
 	if testing.Short() {
-		t.Skip("builds the program")
+		t.Skip("builds the program, and runs two rounds")
 	}
 	r := newRecoveryShell(t)
+	ctx := r.NewContext()
+	exportModels := func() []byte {
+		directory := t.TempDir()
+		r.expectSuccess("export --output " + directory)
+		return slices.Concat(r.readFile(directory, "slot-0.onnx"), r.readFile(directory, "slot-1.onnx"))
+	}
+	untrainedModels := exportModels()
+	r.RunRound(ctx)
 	r.runLine("blindcohort operator backup models.backup --cluster cluster")
+	backupModels := exportModels()
+	if r.RunRound(ctx); bytes.Equal(backupModels, untrainedModels) || bytes.Equal(backupModels, exportModels()) {
+		t.Fatal("the models are equal before and after a round, expected a change")
+	}
 	breached := slices.DeleteFunc(r.Layout.ListServers(), func(member *localcluster.Server) bool { return member.ID == 1 })
 	for _, member := range breached {
 		r.StopServer(member)
@@ -220,9 +233,11 @@ func TestRecoveryFromBreachOfAMajority(t *testing.T) {
 		r.Check(errors.Join(os.RemoveAll(member.DataDirectory), os.RemoveAll(member.WitnessDirectory)))
 		r.StartServer(member)
 	}
-	ctx := r.NewContext()
 	_, err := r.WaitForStatus(ctx, func(status *control.Status) bool { return status.LossUnixNano != 0 })
 	r.Check(err)
 	r.runStep("4")
 	r.waitForRound(ctx, protocol.NewRoundID(3, 1))
+	if !bytes.Equal(exportModels(), backupModels) {
+		t.Error("the models of version 3.1 differ from those in the backup")
+	}
 }

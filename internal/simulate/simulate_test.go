@@ -270,6 +270,12 @@ func TestSimulationFollowsAQueuedTask(t *testing.T) {
 	_, err = operator.WaitForStatus(t.Context(), func(status *control.Status) bool { return status.Phase == protocol.PhaseCheckIn.String() })
 	s.checkError(err)
 	publishTask()
+	startTime := time.Now()
 	s.checkError(s.startCommand("simulate scenario.toml --cluster cluster --report report.json")())
 	s.readReport()
+	// A coordinator refuses a task that was signed before its last loss of state.
+	task, err := operator.GetNewestTask(t.Context())
+	if s.checkError(err); task.Policy.SigningUnixNano < startTime.UnixNano() {
+		t.Errorf("SigningUnixNano is %d, expected at least %d", task.Policy.SigningUnixNano, startTime.UnixNano())
+	}
 }

@@ -80,6 +80,7 @@ func (s *simulation) signTask(previous *policy.Task) error {
 	if err != nil {
 		return err
 	}
+	planned.SigningUnixNano = time.Now().UnixNano()
 	var addresses []string
 	for _, server := range s.cluster.ListServers() {
 		addresses = append(addresses, server.GetSelf().PublicAddress)

@@ -214,10 +214,10 @@ func (r *recordLoss) Apply(s *State, _ []byte) error {
 	}
 	record := control.LossRecord{Group: r.Group, Reason: r.Reason, Round: s.bundle.Version, IsRoundRefused: s.round.phase != protocol.PhaseIdle}
 	if record.IsRoundRefused {
-		if r.Reason == presentedReceiptReason {
-			s.recordForgottenUploads()
-		}
 		s.newFinish(control.Refused, r.describe()).endRound(s)
+	}
+	if r.Reason == presentedReceiptReason {
+		s.recordUnknownSpending() // later rounds than the receipt's may have run too
 	}
 	r.addRecord(s, record)
 	return nil

@@ -151,13 +151,22 @@ func (s *State) findShardLoss(shardIndex int, comparison *control.Comparison) *r
 		reasons = append(reasons, fmt.Sprintf("its receipts of round %v are no longer the %d that were endorsed",
 			s.losses.publishedRound, s.losses.publishedReceiptCounts[shardIndex]))
 	}
-	if comparison.IsRoundLost && len(reasons) == 0 && shardIndex < s.round.shardCount {
+	if comparison.IsRoundLost && len(reasons) == 0 && (shardIndex < s.round.shardCount || s.isFirstIdleLoss(comparison)) {
 		reasons = append(reasons, presentedReceiptReason)
 	}
 	if loss.Reason = strings.Join(reasons, "; "); loss.Reason == "" {
 		return nil
 	}
 	return loss
+}
+
+// isFirstIdleLoss reports whether both groups are between rounds, and no presented receipt of the current task is recorded yet.
+// Such a loss refuses no round, so the shard goes on reporting it.
+func (s *State) isFirstIdleLoss(comparison *control.Comparison) bool {
+	return s.round.phase == protocol.PhaseIdle && comparison.Current.Phase == protocol.PhaseIdle &&
+		!slices.ContainsFunc(s.losses.records, func(record control.LossRecord) bool {
+			return record.Reason == presentedReceiptReason && record.Round.Sequence() == getTaskSequence(s.task)
+		})
 }
 
 func describeReportedLosses(losses []replica.StateLoss) (reasons []string) {

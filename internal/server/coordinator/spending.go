@@ -38,14 +38,6 @@ func (s *State) recordRoundSpending(outcome control.Outcome) {
 	}
 }
 
-// recordForgottenUploads accounts for an earlier run of the open round, which both groups have forgotten. From the upload
-// phase on, [State.recordRoundSpending] counts the round.
-func (s *State) recordForgottenUploads() {
-	if s.round.phase < protocol.PhaseUpload {
-		s.spending.UploadRoundCount++
-	}
-}
-
 // recordUnknownSpending accounts for forgotten rounds whose number no shard can bound.
 func (s *State) recordUnknownSpending() {
 	if s.task != nil {

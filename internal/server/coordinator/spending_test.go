@@ -105,19 +105,40 @@ func TestSpendingCountsForgottenRoundsThatNoShardHasSealed(t *testing.T) {
 	}
 }
 
-// Both groups have fallen back by three rounds, and a meter has presented a receipt of the third.
+func expectUnknownSpending(t *testing.T, s *State) {
+	t.Helper()
+	if !s.spending.HasUnknownTasks || s.spending.UploadRoundCount < s.task.Policy.MaxParticipations {
+		t.Errorf("the spending is %+v, expected unknown tasks and all %d participations", s.spending, s.task.Policy.MaxParticipations)
+	}
+}
+
+// Both groups have fallen back by more rounds than the coordinator refuses before it halts.
 func TestRoundsThatAPresentedReceiptRefusesCountAsSpent(t *testing.T) {
 	f, _ := newTrainedFixture(t)
-	expectedCount := f.service.getState().spending.UploadRoundCount + maxFailureCount
 	for range maxFailureCount {
 		f.openRound()
 		requireNoError(f.applyCommand(f.service.getState().findShardLoss(0, &control.Comparison{IsRoundLost: true})))
+		expectUnknownSpending(t, f.service.getState())
 	}
-	if s := f.service.getState(); s.spending.UploadRoundCount != expectedCount || s.haltReason == "" {
-		t.Errorf("UploadRoundCount is %d and the halt reason is %q, expected %d and a halt", s.spending.UploadRoundCount, s.haltReason, expectedCount)
+	if f.service.getState().haltReason == "" {
+		t.Error("haltReason is empty, expected a halt")
 	}
 	requireNoError(f.AllowRounds(t.Context(), 1))
 	f.trainModels(2)
+}
+
+func TestReceiptPresentedBetweenRoundsIsRecordedOnceAndCountsAsSpent(t *testing.T) {
+	s, comparison := newPhaseState(protocol.PhaseIdle), &control.Comparison{IsRoundLost: true}
+	s.round = roundState{}
+	loss := s.findShardLoss(0, comparison)
+	if loss == nil {
+		t.Fatal("findShardLoss is nil, expected the presented receipt")
+	}
+	requireNoError(loss.Apply(s, nil))
+	expectUnknownSpending(t, s)
+	if repeated := s.findShardLoss(0, comparison); repeated != nil || len(s.history) != 0 {
+		t.Errorf("findShardLoss is %+v and the history is %+v, expected neither", repeated, s.history)
+	}
 }
 
 func TestFirstTaskOfAnEpochHasNoUnknownTasksAfterTheUpgrade(t *testing.T) {

@@ -74,7 +74,7 @@ func (s *State) compareCheckpoint(round protocol.RoundID, previous *control.Chec
 	}
 	if comparison.Round == round {
 		comparison.Current = s.newCheckpoint()
-		comparison.IsRoundLost = comparison.Current.Phase != protocol.PhaseIdle && s.archive.isInGap(round)
+		comparison.IsRoundLost = s.isRoundLost(round, comparison.Current.Phase != protocol.PhaseIdle)
 	}
 	if previous.RosterCount > comparison.Current.RosterCount || !s.hasRosterOf(previous) {
 		comparison.LacksCheckIns, comparison.MissingReceiptCount = true, previous.CountReceipts()

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"blindcohort/internal/control"
@@ -49,15 +50,19 @@ func (s *State) lacksReceipt(receipt *protocol.Receipt) bool {
 		protocol.AssignPartition(receipt.MeterID, len(s.directive.Announcement.Directory.Shards)) != s.index {
 		return false
 	}
-	// An open gap ends when the next round opens, so it records only a round that is already open.
-	isRoundOpen := receipt.Round == round && s.terms.round != nil
-	for _, gap := range s.archive.gaps {
-		if gap.first <= receipt.Round && receipt.Round < gap.end && (isRoundOpen || gap.end != openGapEnd) {
-			return false
-		}
+	if s.isRoundLost(receipt.Round, receipt.Round == round && s.terms.round != nil) {
+		return false
 	}
 	isCommitted, _ := s.checkUpload(receipt)
 	return !isCommitted
+}
+
+// isRoundLost reports whether a gap records a loss in round. An open gap ends when the next round opens, so it records
+// only a round that is already open.
+func (s *State) isRoundLost(round protocol.RoundID, isRoundOpen bool) bool {
+	return slices.ContainsFunc(s.archive.gaps, func(gap roundGap) bool {
+		return gap.first <= round && round < gap.end && (isRoundOpen || gap.end != openGapEnd)
+	})
 }
 
 // getPolicy returns the policy of the directive, or nil if there is none.

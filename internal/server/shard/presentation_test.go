@@ -146,6 +146,18 @@ func TestReceiptOfARoundThatHasNotOpenedProvesItsLoss(t *testing.T) {
 	})
 }
 
+func TestReceiptPresentedBetweenRoundsProvesALoss(t *testing.T) {
+	runUploadRound(t, func(r *uploadRound) {
+		var err error
+		r.round, err = protocol.NewRound(r.round.ID+1, r.round.Task, identity.PublicKey{})
+		r.check(err)
+		r.EnterPhase(r.round, protocol.PhaseIdle, &r.key)
+		if r.presentReceipt(nil) || !r.presentReceipt(r.signReceipt(r.round.ID+4)) {
+			r.t.Error("expected IsRoundLost only after the receipt of a later round")
+		}
+	})
+}
+
 // startNextTask opens the uploads of the next task's first round.
 func (r *uploadRound) startNextTask(signingTime time.Time) {
 	task := *r.round.Task
