@@ -4,8 +4,8 @@
 
 **Cause.** One timeout of 10 s covered all replicas, and a session waits 4 s for the first silent one and 8 s for the second. Two silent addresses could thus fail the check, although a majority answered.
 
-**Fix.** Each replica has its own 10 s, and the next one is asked after 0.5 s without an answer. The order is still random, and the first answer or refusal counts.
+**Fix.** Each replica has its own 10 s, and the next one is asked [once the transfer stalls](receipt-verify-on-a-slow-link.md). The order is still random, and the first answer or refusal counts.
 
-**Cost.** A replica that is down costs 0.5 s per request. On a slow link, the evidence is downloaded from several replicas at once.
+**Cost.** A replica that is down costs 1 s per request.
 
 **Test.** `TestSilentReplicasDoNotUseUpTheTimeout`.

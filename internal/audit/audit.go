@@ -8,24 +8,27 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"sync"
 	"time"
 
 	"blindcohort/internal/client"
 	"blindcohort/internal/crypto/merkle"
-	"blindcohort/internal/ctxtime"
 	"blindcohort/internal/identity"
 	"blindcohort/internal/policy"
+	"blindcohort/internal/progress"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/wire"
 )
 
 const (
-	// requestTimeout bounds one request to one replica, with its retries.
+	// requestTimeout bounds the retries of one request to one replica, and its wait for the previous replica.
 	requestTimeout = 10 * time.Second
-	// hedgeDelay is how long a replica may take before the next one is asked too.
-	hedgeDelay      = 500 * time.Millisecond
+	// transferTimeout ends a request to a replica that keeps sending.
+	transferTimeout = 10 * time.Minute
+	// hedgeDelay is how long all transfers may stall before the next replica is asked too.
+	hedgeDelay      = time.Second
 	maxResponseSize = 4 << 20
 	// announcementGracePeriod is how long the other servers may take once one has announced a later round.
 	announcementGracePeriod = time.Second
@@ -43,6 +46,21 @@ type auditor struct {
 	client    *client.Client
 	trust     *identity.Trust // of client
 	authority identity.PublicKey
+	monitor   progress.Monitor // of client
+}
+
+func newAuditor(trust *identity.Trust, dial func(ctx context.Context, network, address string) (net.Conn, error)) *auditor {
+	a := &auditor{trust: trust, authority: trust.Key()}
+	a.client = client.New(client.Options{TLS: trust.ClientTLS(), Dial: func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := dial(ctx, "tcp", address)
+		if err != nil {
+			return nil, err
+		}
+		conn = &progress.Conn{Conn: conn}
+		a.monitor.Watch(conn)
+		return conn, nil
+	}})
+	return a
 }
 
 // VerifyReceipt checks the receipt's signature, and then its inclusion in the contributor set that
@@ -50,8 +68,7 @@ type auditor struct {
 // It dials only publicAddresses and the addresses that the served task allows, if that task is not
 // older than the receipt's.
 func VerifyReceipt(ctx context.Context, trust *identity.Trust, publicAddresses []string, receipt *protocol.Receipt) (Finding, error) {
-	trust = trust.Clone()
-	a := &auditor{client.New(client.Options{TLS: trust.ClientTLS()}), trust, trust.Key()}
+	a := newAuditor(trust.Clone(), (&net.Dialer{KeepAlive: -1}).DialContext)
 	announcement, err := a.fetchLatestAnnouncement(ctx, publicAddresses, receipt.Round)
 	if err != nil {
 		return Finding{}, fmt.Errorf("fetch the announcement: %w", err)
@@ -81,15 +98,22 @@ func (a *auditor) fetch(ctx context.Context, addresses []string, request client.
 		err  error
 	}
 	replies := make(chan reply, len(addresses))
-	for order, index := range rand.Perm(len(addresses)) {
-		go func() {
-			next := reply{err: ctxtime.Sleep(ctx, time.Duration(order)*hedgeDelay)}
-			if next.err == nil {
-				next.body, next.err = a.sendToReplica(ctx, addresses[index], request)
+	go func() {
+		for order, index := range rand.Perm(len(addresses)) {
+			if order > 0 {
+				waitContext, cancelWait := context.WithTimeout(ctx, requestTimeout)
+				_ = a.monitor.WaitForStall(waitContext, hedgeDelay) // a replica that sends slowly must not block the others
+				cancelWait()
 			}
-			replies <- next
-		}()
-	}
+			go func() {
+				next := reply{err: ctx.Err()}
+				if next.err == nil {
+					next.body, next.err = a.sendToReplica(ctx, addresses[index], request)
+				}
+				replies <- next
+			}()
+		}
+	}()
 	var failures []error
 	for range addresses {
 		next := <-replies
@@ -104,17 +128,17 @@ func (a *auditor) fetch(ctx context.Context, addresses []string, request client.
 }
 
 func (a *auditor) sendToReplica(ctx context.Context, address string, request client.Request) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
 	session := a.client.NewSession([]string{address})
 	defer session.Close()
-	request.MaxResponseSize = maxResponseSize
+	request.MaxResponseSize, request.RetryTimeout = maxResponseSize, requestTimeout
 	return session.Send(ctx, request)
 }
 
 // fetchLatestAnnouncement asks every address, because a shard that the coordinator does not list stays behind.
 func (a *auditor) fetchLatestAnnouncement(ctx context.Context, addresses []string, round protocol.RoundID) (*protocol.Announcement, error) {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout) // the response is small, and one address must not delay the result
 	defer cancel()
 	request := client.Request{Route: protocol.RouteAnnouncement, Arguments: []any{round + 1, protocol.PhaseIdle}, Wait: time.Second}
 	announcements, failures := make([]protocol.Announcement, len(addresses)), make([]error, len(addresses))

@@ -41,6 +41,8 @@ type Request struct {
 	RetryArguments []any
 	// MaxOutage, unless zero, replaces the ten minutes after which [Session.Send] returns [ErrUnreachable].
 	MaxOutage time.Duration
+	// RetryTimeout, unless zero, is how long [Session.Send] starts new attempts. It interrupts none.
+	RetryTimeout time.Duration
 	// IsPinned says that the current replica has state for the request, such as a proof attempt. Otherwise
 	// a session whose connection is deferred returns to a random replica, so that the least busy one gains.
 	// A pinned one returns to the same replica, and early.

@@ -336,7 +336,13 @@ func hasExpired(ctx context.Context) bool {
 func (s *Session) Send(ctx context.Context, request Request) ([]byte, error) {
 	var body []byte
 	unavailableCount := 0
-	err := s.retryWithin(ctx, cmp.Or(request.MaxOutage, maxOutage), func() error {
+	retryContext := ctx
+	if request.RetryTimeout > 0 {
+		var cancel context.CancelFunc
+		retryContext, cancel = context.WithTimeout(ctx, request.RetryTimeout)
+		defer cancel()
+	}
+	err := s.retryWithin(retryContext, cmp.Or(request.MaxOutage, maxOutage), func() error {
 		response, err := s.Try(ctx, request)
 		if err != nil && request.RetryArguments != nil {
 			request.Arguments = request.RetryArguments

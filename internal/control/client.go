@@ -12,9 +12,11 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"sync"
 	"time"
 
+	"blindcohort/internal/progress"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/replica"
 	"blindcohort/internal/wire"
@@ -25,7 +27,7 @@ const (
 	MaxMessageSize = 32 << 20
 	// attemptTimeout is how long a replica may send nothing.
 	attemptTimeout = 5 * time.Second
-	// minUploadRate, in bytes per second, extends it for a request's body, whose progress the socket's buffers hide.
+	// minUploadRate, in bytes per second, extends it for a request's body, whose progress a proxy's buffers can hide.
 	minUploadRate = 8000
 )
 
@@ -52,7 +54,11 @@ func NewClient(config *tls.Config, dial Dialer) *Client {
 			// A dial outlives its request, so polls of a silent replica would accumulate sockets.
 			ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 			defer cancel()
-			return dial(ctx, address)
+			conn, err := dial(ctx, address)
+			if err != nil {
+				return nil, err
+			}
+			return &progress.Conn{Conn: conn}, nil
 		},
 		TLSHandshakeTimeout: attemptTimeout,
 		IdleConnTimeout:     time.Minute,
@@ -144,13 +150,21 @@ func (c *Client) send(ctx context.Context, method, url string, body []byte) ([]b
 	return c.sendWithin(ctx, math.MaxInt64, method, url, body)
 }
 
-// sendWithin times out if the response does not start, or pauses, for maxSilence or for the attempt's own timeout.
+// sendWithin times out if the transfer stalls in both directions for maxSilence or for the attempt's own timeout.
 func (c *Client) sendWithin(ctx context.Context, maxSilence time.Duration, method, url string, body []byte) ([]byte, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	timer := time.AfterFunc(min(maxSilence, attemptTimeout+time.Duration(len(body))*time.Second/minUploadRate), func() { cancel(context.DeadlineExceeded) })
+	var monitor progress.Monitor
+	stallTimeout := min(maxSilence, attemptTimeout)
+	uploadTime := min(maxSilence-stallTimeout, time.Duration(len(body))*time.Second/minUploadRate)
+	timer := time.AfterFunc(uploadTime, func() {
+		if monitor.WaitForStall(ctx, stallTimeout) == nil {
+			cancel(context.DeadlineExceeded)
+		}
+	})
 	defer timer.Stop()
-	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
+	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { monitor.Watch(info.Conn) }}
+	request, err := http.NewRequestWithContext(httptrace.WithClientTrace(ctx, trace), method, url, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
@@ -159,24 +173,12 @@ func (c *Client) sendWithin(ctx context.Context, maxSilence time.Duration, metho
 		return nil, errors.Unwrap(err) // the caller adds the address
 	}
 	defer func() { _ = response.Body.Close() }()
-	content, err := io.ReadAll(io.LimitReader(progressReader{response.Body, timer, min(maxSilence, attemptTimeout)}, MaxMessageSize))
+	content, err := io.ReadAll(io.LimitReader(response.Body, MaxMessageSize))
 	if err == nil && response.StatusCode != http.StatusOK {
 		code, text := protocol.ParseRefusal(response.StatusCode, content)
 		return nil, protocol.Errorf(code, "%s", text)
 	}
 	return content, err
-}
-
-// progressReader restarts an attempt's timer after each read.
-type progressReader struct {
-	reader  io.Reader
-	timer   *time.Timer
-	timeout time.Duration
-}
-
-func (r progressReader) Read(buffer []byte) (int, error) {
-	defer r.timer.Reset(r.timeout)
-	return r.reader.Read(buffer)
 }
 
 func (g Group) post(ctx context.Context, body wire.Message, route protocol.Route, arguments ...any) error {

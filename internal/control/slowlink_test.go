@@ -3,16 +3,20 @@ package control
 import (
 	"context"
 	"io"
+	"net"
 	"net/http"
+	"net/http/httptrace"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"blindcohort/internal/ctxtime"
+	"blindcohort/internal/progress"
 )
 
 // slowLink answers with twice the size of the request, at 128 kbit/s in each direction, and stalls once stallSize bytes are left.
 type slowLink struct {
+	net.Conn
 	ctx                      context.Context
 	remainingSize, stallSize int
 }
@@ -24,7 +28,9 @@ func (l *slowLink) RoundTrip(request *http.Request) (*http.Response, error) {
 	if err := ctxtime.Sleep(l.ctx, time.Duration(l.remainingSize/slowLinkRate)*time.Second); err != nil {
 		return nil, err
 	}
-	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(l)}, nil
+	conn := &progress.Conn{Conn: l}
+	httptrace.ContextClientTrace(l.ctx).GotConn(httptrace.GotConnInfo{Conn: conn})
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(conn)}, nil
 }
 
 func (l *slowLink) Read(buffer []byte) (int, error) {

@@ -38,10 +38,11 @@ func (s *Session) CheckTask(ctx context.Context, change *control.TaskChange, isF
 	}
 	// All replicas are asked at once, because a silent one would use up the timeout.
 	answers := make(chan taskCheck, len(s.settings.CoordinatorAddresses))
+	uploads := make(uploadSemaphore, 1)
 	for _, address := range s.settings.CoordinatorAddresses {
 		go func() {
 			replica := s.client.NewGroup(address)
-			answer := s.checkTaskAt(ctx, replica, change)
+			answer := s.checkTaskAt(ctx, replica, change, uploads)
 			if answer.previewErr == nil {
 				answer.previewErr = control.Retry(ctx, func() error { return s.checkPublications(ctx, replica, change) })
 			}
@@ -66,7 +67,7 @@ func (s *Session) CheckTask(ctx context.Context, change *control.TaskChange, isF
 // taskCheck is the result of [Session.CheckTask] at one replica.
 type taskCheck struct{ successionErr, previewErr error }
 
-func (s *Session) checkTaskAt(ctx context.Context, member control.Group, change *control.TaskChange) (check taskCheck) {
+func (s *Session) checkTaskAt(ctx context.Context, member control.Group, change *control.TaskChange, uploads uploadSemaphore) (check taskCheck) {
 	var newest *policy.Task
 	err := control.Retry(ctx, func() (err error) {
 		newest, err = member.GetNewestTask(ctx)
@@ -78,9 +79,33 @@ func (s *Session) checkTaskAt(ctx context.Context, member control.Group, change 
 		check.successionErr = protocol.CheckTaskPublication(newest, &change.Task)
 	}
 	if check.successionErr == nil {
-		check.previewErr = control.Retry(ctx, func() error { return member.PreviewTaskChange(ctx, change) })
+		check.previewErr = control.Retry(ctx, func() error {
+			return uploads.runUpload(ctx, func() error { return member.PreviewTaskChange(ctx, change) })
+		})
 	}
 	return check
+}
+
+// uploadSemaphore keeps concurrent uploads of one backup from dividing a slow link among them.
+type uploadSemaphore chan struct{}
+
+// runUpload admits the next upload if this one fails, or has used half of the remaining time. After a success, the
+// caller usually needs no other, so the next one waits for computeKeyringTimeout.
+func (s uploadSemaphore) runUpload(ctx context.Context, upload func() error) error {
+	select {
+	case s <- struct{}{}:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	release := sync.OnceFunc(func() { <-s })
+	timer := time.AfterFunc(control.SplitDeadline(ctx, 2), release)
+	err := upload()
+	if err == nil {
+		timer.Reset(computeKeyringTimeout(ctx))
+	} else {
+		timer.Reset(0)
+	}
+	return err
 }
 
 // computeKeyringTimeout makes a replica that is down leave time for the caller's next request.

@@ -1,0 +1,76 @@
+package audit
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"blindcohort/internal/client"
+	"blindcohort/internal/ctxtime"
+	"blindcohort/internal/nettest"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/wire"
+)
+
+// fetchOverSlowLink downloads size bytes from three replicas at 24 kbit/s. If isFirstTrickling, the first replica that
+// is asked sends only a few bytes per second.
+func fetchOverSlowLink(t *testing.T, size int, isFirstTrickling bool) (requestCount int64, elapsed time.Duration) {
+	issuer, node := newTestServerIdentity(t)
+	link, counter := &nettest.SlowLink{Network: nettest.NewNetwork(0), BytesPerSecond: 3000}, new(atomic.Int64)
+	server := &http.Server{Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Content-Length", strconv.Itoa(size))
+		if counter.Add(1) > 1 || !isFirstTrickling {
+			_, _ = writer.Write(make([]byte, size))
+			return
+		}
+		for ctxtime.Sleep(request.Context(), hedgeDelay/4) == nil {
+			_, _ = writer.Write([]byte{0})
+			_ = http.NewResponseController(writer).Flush()
+		}
+	})}
+	go func() { _ = server.Serve(tls.NewListener(link.Network, node.PublicTLS())) }()
+	defer time.Sleep(time.Minute) // for the segments on the link
+	defer server.Close()
+	a := newAuditor(issuer.Trust(), func(ctx context.Context, _, address string) (net.Conn, error) { return link.Dial(ctx, address) })
+	startTime := time.Now()
+	err := a.fetch(t.Context(), []string{"a.example:1", "b.example:1", "c.example:1"}, client.Request{Route: protocol.RouteEvidence, Arguments: []any{1}},
+		wire.Func(func(c *wire.Codec) {
+			for range size {
+				c.Bool(new(bool))
+			}
+		}))
+	if err != nil {
+		t.Errorf("the download of %d bytes has failed: %v", size, err)
+	}
+	return counter.Load(), time.Since(startTime)
+}
+
+func TestSlowDownloadIsNotRepeatedAtOtherReplicas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if requestCount, _ := fetchOverSlowLink(t, 18_000, false); requestCount != 1 {
+			t.Errorf("%d replicas were asked, expected 1", requestCount)
+		}
+	})
+}
+
+func TestSlowDownloadOutlastsTheRequestTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if _, elapsed := fetchOverSlowLink(t, 60_000, false); elapsed < 2*requestTimeout {
+			t.Errorf("the download ended after %v, expected at least %v", elapsed, 2*requestTimeout)
+		}
+	})
+}
+
+func TestTricklingReplicaDoesNotBlockTheOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if _, elapsed := fetchOverSlowLink(t, 3000, true); elapsed > 2*requestTimeout {
+			t.Errorf("the download took %v, expected at most %v", elapsed, 2*requestTimeout)
+		}
+	})
+}

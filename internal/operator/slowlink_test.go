@@ -1,0 +1,84 @@
+package operator
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"blindcohort/internal/authority"
+	"blindcohort/internal/control"
+	"blindcohort/internal/identity"
+	"blindcohort/internal/learning/optimizer"
+	"blindcohort/internal/nettest"
+	"blindcohort/internal/protocol/protocoltest"
+	"blindcohort/internal/releasedtest"
+	"blindcohort/internal/wire"
+)
+
+// slowUplink connects a session to five replicas that have no task and accept any change.
+type slowUplink struct {
+	session     *Session
+	change      *control.TaskChange
+	uploadCount atomic.Int64
+}
+
+// runOverSlowUplink calls run with a link on which one upload takes uploadTime. The first silentCount uploads get no response.
+func runOverSlowUplink(t *testing.T, uploadTime, timeout time.Duration, silentCount int64, run func(context.Context, *slowUplink) error) {
+	synctest.Test(t, func(t *testing.T) {
+		session, keyring := newUnreachableSession(t)
+		issuer, err := authority.New()
+		releasedtest.Check(t, err)
+		certificate, err := issuer.IssueServer("test")
+		releasedtest.Check(t, err)
+		node, err := identity.ParseNode(certificate, issuer.Trust())
+		releasedtest.Check(t, err)
+		task := protocoltest.NewTask(1)
+		task.Keyring = *keyring
+		backup := &control.Backup{Optimizer: *optimizer.NewState(task.Policy.Recipe, task.Policy.Seed), Ancestors: make([]wire.Digest, 12_000)}
+		uplink := &slowUplink{session: session, change: &control.TaskChange{Task: *task, Backup: backup}}
+		link := &nettest.SlowLink{Network: nettest.NewNetwork(0), BytesPerSecond: len(wire.Marshal(uplink.change)) / int(uploadTime.Seconds())}
+		server := &http.Server{Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.Method == http.MethodGet {
+				writer.WriteHeader(http.StatusNotFound)
+				return
+			}
+			isSilent := uplink.uploadCount.Add(1) <= silentCount
+			if _, _ = io.Copy(io.Discard, request.Body); isSilent {
+				<-request.Context().Done()
+			}
+		})}
+		go func() { _ = server.Serve(tls.NewListener(link.Network, node.PublicTLS())) }()
+		defer time.Sleep(time.Minute) // for the segments on the link
+		defer server.Close()
+		session.client = control.NewClient(issuer.Trust().ClientTLS(), link.Dial)
+		defer session.Close()
+		session.settings.CoordinatorAddresses = []string{"a.example:1", "b.example:1", "c.example:1", "d.example:1", "e.example:1"}
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		if err := run(ctx, uplink); err != nil || uplink.uploadCount.Load() != silentCount+1 {
+			t.Errorf("%d uploads with the error %v, expected %d and none", uplink.uploadCount.Load(), err, silentCount+1)
+		}
+	})
+}
+
+func TestCheckTaskUploadsToOneReplicaAtATime(t *testing.T) {
+	for silentCount := range int64(2) {
+		runOverSlowUplink(t, 24*time.Second, 10*time.Minute, silentCount, func(ctx context.Context, uplink *slowUplink) error {
+			return errors.Join(uplink.session.CheckTask(ctx, uplink.change, false))
+		})
+	}
+}
+
+func TestProgressingUploadOutlastsItsShareOfTheTimeout(t *testing.T) {
+	for silentCount := range int64(2) {
+		runOverSlowUplink(t, 6*time.Second, 21*time.Second, silentCount, func(ctx context.Context, uplink *slowUplink) error {
+			return uplink.session.CallCoordinator(ctx, func(coordinator control.Group) error { return coordinator.PreviewTaskChange(ctx, uplink.change) })
+		})
+	}
+}
