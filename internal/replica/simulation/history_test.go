@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"encoding/binary"
 	"fmt"
 	"reflect"
 	"slices"
@@ -15,13 +16,27 @@ import (
 )
 
 // foreignMarkerPath is a file by which the checks, not the replicas, recognize every copy of a foreign disk.
+// It holds the last index that the disk's log shares with the group's.
 const foreignMarkerPath = "/marker/foreign"
 
 // cloneAsForeign returns a marked copy of the machine's disk.
-func (m *machine) cloneAsForeign() *memfs.FS {
+func (m *machine) cloneAsForeign() *memfs.FS { return m.cloneAsFork(core.BootstrapIndex) }
+
+// cloneAsFork is cloneAsForeign for a disk whose entries up to forkIndex are the group's.
+func (m *machine) cloneAsFork(forkIndex uint64) *memfs.FS {
 	disk := m.disk.CloneAfterPowerLoss(m.random)
-	requireNoError(vfs.WriteFileAtomic(disk, foreignMarkerPath))
+	writeForeignMarker(disk, forkIndex)
 	return disk
+}
+
+func writeForeignMarker(disk *memfs.FS, forkIndex uint64) {
+	requireNoError(vfs.WriteFileAtomic(disk, foreignMarkerPath, binary.BigEndian.AppendUint64(nil, forkIndex)))
+}
+
+// hasForeignEntries is false for a marked disk from which a fault has removed every entry after the fork.
+func (m *machine) hasForeignEntries(state *core.DiskState) bool {
+	marker, err := vfs.ReadFile(m.disk, foreignMarkerPath)
+	return err == nil && getLastIndex(state) > binary.BigEndian.Uint64(marker)
 }
 
 func (m *machine) hasForeignMarker() bool {
@@ -29,7 +44,7 @@ func (m *machine) hasForeignMarker() bool {
 	return err == nil
 }
 
-// updateForeignMarker removes the marker of a disk that had lost its entries, once it stores those of the group.
+// updateForeignMarker removes the marker of a disk that had lost its foreign entries, once it stores those of the group.
 func (m *machine) updateForeignMarker(p *process) {
 	hasData := func(write core.Write) bool { return write.Snapshot != nil || len(write.Entries) > 0 }
 	if !p.isForeign && !p.hasServed && slices.ContainsFunc(p.writes, hasData) && m.hasForeignMarker() {
@@ -107,6 +122,7 @@ func (w *world) forkHistory() map[uint64]*memfs.FS {
 	w.findLeader().requireCommit(time.Second)
 	w.runFor(time.Second)
 	keptLength, majority := len(w.history), w.machines[:w.groupSize/2+1]
+	forkIndex := w.machines[len(majority)].process.status.CommitIndex
 	for _, m := range w.machines[len(majority):] {
 		m.isolate()
 	}
@@ -114,7 +130,7 @@ func (w *world) forkHistory() map[uint64]*memfs.FS {
 	w.changeLeaders(1 + w.random.IntN(3))
 	disks := map[uint64]*memfs.FS{}
 	for _, m := range majority {
-		disks[m.id] = m.cloneAsForeign()
+		disks[m.id] = m.cloneAsFork(forkIndex)
 		m.rebootWithDisk(memfs.New())
 	}
 	w.history, w.expectsStateLoss = w.history[:keptLength], true
@@ -331,21 +347,31 @@ func TestSchedulesWithMigration(t *testing.T) {
 func TestSchedulesWithForeignDisks(t *testing.T) {
 	for name, getDisks := range foreignDiskSources {
 		t.Run(name, func(t *testing.T) {
-			runSeeds(t, getSeedCount()/10, func(w *world) {
-				w.bootstrap()
-				w.runUntilServing()
-				disks := getDisks(w)
-				useForeignDisk := func(m *machine) {
-					if disk := disks[m.id]; disk != nil && m.beginStateLoss("foreign disk") {
-						m.kill()
-						m.disk = disk.CloneAfterPowerLoss(m.random)
-					}
-				}
-				w.runFaults(append(slices.Repeat([]fault{useForeignDisk}, 6), faults...))
-				w.eraseForeignDisks()
-				w.checkRecovery()
-			})
+			runSeeds(t, getSeedCount()/10, func(w *world) { w.runScheduleWithForeignDisks(getDisks) })
 		})
+	}
+}
+
+func (w *world) runScheduleWithForeignDisks(getDisks func(*world) map[uint64]*memfs.FS) {
+	w.bootstrap()
+	w.runUntilServing()
+	disks := getDisks(w)
+	useForeignDisk := func(m *machine) {
+		if disk := disks[m.id]; disk != nil && m.beginStateLoss("foreign disk") {
+			m.kill()
+			m.disk = disk.CloneAfterPowerLoss(m.random)
+		}
+	}
+	w.runFaults(append(slices.Repeat([]fault{useForeignDisk}, 6), faults...))
+	w.eraseForeignDisks()
+	w.checkRecovery()
+}
+
+// In this schedule, a missing file takes every entry after the fork from a disk of the lost majority.
+func TestForkedDiskWithoutItsLaterEntriesIsRepaired(t *testing.T) {
+	w := newWorld(1007, 5, newLogger(t))
+	if err := catchViolation(func() { w.runScheduleWithForeignDisks((*world).forkHistory) }); err != nil {
+		t.Errorf("step %d: %v", w.step, err)
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"blindcohort/internal/replica/core"
-	"blindcohort/internal/vfs"
 	"blindcohort/internal/vfs/memfs"
 )
 
@@ -79,7 +78,7 @@ func TestLearnerWithLostCommandsIsRefused(t *testing.T) {
 
 // markAsForeign marks the disk and the running process for the checks.
 func (m *machine) markAsForeign() {
-	requireNoError(vfs.WriteFileAtomic(m.disk, foreignMarkerPath))
+	writeForeignMarker(m.disk, core.BootstrapIndex)
 	m.process.isForeign = true
 }
 

@@ -90,7 +90,7 @@ func (m *machine) start() {
 	}
 	m.process = &process{
 		log: log, state: &sequence{checker: &m.checker}, requests: map[uint64]request{}, startLength: len(m.history),
-		bulkQueues: map[uint64][]core.Message{}, isForeign: m.hasForeignMarker() && getLastIndex(&state) > core.BootstrapIndex,
+		bulkQueues: map[uint64][]core.Message{}, isForeign: m.hasForeignEntries(&state),
 		core: core.New(core.Config{
 			ID: m.id, Incarnation: options.Incarnation, Contacts: contacts, Limits: m.limits, Logger: options.Logger,
 			EncodeStateLoss: m.encodeStateLoss,
