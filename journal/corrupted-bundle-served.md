@@ -13,7 +13,7 @@ from the log entry, and compares it when it has stored the directive and at each
 **Tests.** `TestCorruptedBundleIsNotServed` in `internal/server/httpapi`, `TestCorruptedBundleReachesNoSnapshot` in `internal/server/shard`, and
 `TestCorruptedBundleIsSentToNoShard` in `internal/server/coordinator`.
 
-**Cost.** One CRC32C pass over the bundle for each download of it or of the task.
+**Cost.** One CRC32C pass over the bundle for each download of it or of the task, including a deferred one. A bundle has up to 4 MiB. That pass was not timed.
 
 **Still open.** A bit can flip in a transfer's buffer, after the sender's check or before the receiver's checksum: `TestKnownIssueBundleCorruptedInATransferBufferIsServed`.
 A snapshot in transit has the same gap. No check within one machine closes it, because the receiver has nothing to compare with. The announcement, which a directive includes, would have to

@@ -20,6 +20,14 @@ Comparing the encoded command with its entry was rejected on paper. It misses th
 **Tests.** `integrity_test.go` in `internal/server/coordinator`, `TestFaultInTheEncodingReachesNoSnapshot` in `internal/server/machine`, and
 `TestCommandCorruptedDuringApplyStopsTheReplica` in `internal/replica/core`. No test injects a fault into the second encoding of the bundle.
 
-**Cost.** One more CRC32C pass over each command, a second `Apply` and hash at each phase, a second encoding of each snapshot, and a second decoding of the coordinator's. These were not timed.
+**Cost.** One more CRC32C pass over each command, a second `Apply` and hash at each phase, a second encoding of each snapshot, and a second decoding of the coordinator's.
+An independent model measured the memory checks together, in one run before and one after on busy cores, with 8 models of 60,000 parameters and no meters:
+
+| Figure | Before | After |
+| --- | --- | --- |
+| CPU time per round, coordinator's follower | 0.23 s | 0.30 s |
+| CPU time per round, coordinator's leader | 0.36 s | 0.43 s |
+| Coordinator's peak memory | 208 MiB | 210 MiB |
+| Time for which a snapshot of 300,000 records holds the shard's lock, in a benchmark | 1.8 s | 2.9 s |
 
 **Limit.** A fault that gives the same wrong result in both runs, such as one in the code, is not found.

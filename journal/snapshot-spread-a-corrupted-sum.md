@@ -12,4 +12,4 @@ rejected on paper, because it would include a fault during that addition.
 
 **Test.** `TestCorruptedSumReachesNoSnapshot` in `internal/server/shard`.
 
-**Cost.** A second sum in memory, of about one ciphertext's size, and a second addition per batch of up to 256 uploads.
+**Cost.** A second sum in memory, of about one ciphertext's size, and a second addition per batch of up to 256 uploads. The memory checks were [measured together](fault-during-apply.md).
