@@ -13,6 +13,7 @@ wait, and their status gives the remedy. Without a foreign or an old disk, a com
 A larger limit only moves the boundary, and no limit lets snapshots and vote requests grow without bound.
 
 **Tests.** `TestCopyWithADisjointLineageIsRefused` and `TestOwnDisjointLogSurvivesALaggingMemberAndAnOldDisk` in `internal/replica/simulation`.
+`dispute_test.go` in `internal/replica/core` has a case for each condition that prevents a false dispute.
 
 **Cost.** That tolerated fault now needs an operator if both logs are more than 512 origins behind, or share no command with a log of format version 1. Emptying the old disk ends the wait
-without a loss. No message or file has changed.
+without a loss. No message or file has changed. A [truncated log](missing-log-stopped-an-upgrade.md) has the same effect as an old disk.

@@ -6,7 +6,7 @@ import (
 )
 
 // A committed entry is on a majority of the voters. If one starts with committed entries that a majority lacks, then either
-// its disk is foreign, or one of theirs is an old copy. The second is a tolerated fault, so the longer log is accepted if it
+// its disk is foreign, or one of theirs is old or truncated. The second is a tolerated fault, so the longer log is accepted if it
 // provably continues theirs. Otherwise each choice may lose acknowledged commands, and the group waits for an operator.
 
 // findDisputedLog returns an error if a majority neither has the committed entries of one of memberIDs, nor vouches for its log.
@@ -44,14 +44,11 @@ func listAcknowledgingIDs(position Position, memberIDs []uint64, reports map[uin
 	})
 }
 
-// hasLaterTermAt reports whether l proves that its entry at position.Index has a higher term than position.Term.
-func (l *Lineage) hasLaterTermAt(position Position) bool {
-	offset := l.findTerm(position.Term + 1)
-	return offset < len(l.Origins) && l.Origins[offset].Index <= position.Index
-}
-
+// newDisputeError makes the remedy that keeps the log of the member id the default: no replica can tell which disk is at fault.
 func newDisputeError(id uint64, otherIDs []uint64, relation string) error {
-	return fmt.Errorf("the committed log of member %d %s the logs of members %v, so they may belong to different histories of the group: "+
-		"if the data directory of member %d is from another deployment or a copy of this one, move it away; otherwise move away those of "+
-		"members %v that were restored from an old copy; then start each such replica on an empty directory", id, relation, otherIDs, id, otherIDs)
+	return fmt.Errorf("the committed log of member %[1]d %[2]s the logs of members %[3]v, so they may belong to different histories of the group: "+
+		"member %[1]d may have the only copy of confirmed commands, so first copy every member's data directory, and delete none; "+
+		"only if you have established that the directory of member %[1]d is from another deployment, a copy of this one or before a rebuild, "+
+		"start that replica on an empty directory; otherwise one of the others has an old copy or has lost the end of its log, which leaves no trace: "+
+		"start members %[3]v on empty directories, one at a time, only until this wait ends", id, relation, otherIDs)
 }

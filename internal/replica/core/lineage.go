@@ -70,10 +70,25 @@ func (l *Lineage) conflictsWith(other *Lineage) bool {
 
 // excludesEntryOf reports whether other has an entry that differs from the one at the same index of l.
 func (l *Lineage) excludesEntryOf(other *Lineage) bool {
-	return other.End.Index <= l.End.Index && other.End.Term > l.End.Term ||
+	return l.hasEarlierTermAt(other.End) || l.hasLaterTermAt(other.End) ||
 		len(l.Origins) > 0 && slices.ContainsFunc(other.Origins, func(origin Origin) bool {
 			return l.Origins[0].Index <= origin.Index && origin.Index <= l.End.Index && !l.hasOrigin(origin)
 		})
+}
+
+// hasEarlierTermAt reports whether l proves that its entry at position.Index has a lower term than position.Term.
+func (l *Lineage) hasEarlierTermAt(position Position) bool {
+	if position.Term > l.End.Term {
+		return position.Index <= l.End.Index
+	}
+	offset := l.findTerm(position.Term) // the entry before the first origin may have any term up to that origin's
+	return offset > 0 && offset < len(l.Origins) && l.Origins[offset].Index > position.Index
+}
+
+// hasLaterTermAt reports whether l proves that its entry at position.Index has a higher term than position.Term.
+func (l *Lineage) hasLaterTermAt(position Position) bool {
+	offset := l.findTerm(position.Term + 1)
+	return offset < len(l.Origins) && l.Origins[offset].Index <= position.Index
 }
 
 // mayContain is false if the log of l is proven to lack an entry of other.

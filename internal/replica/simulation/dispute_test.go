@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -78,9 +79,170 @@ func TestDiskOfACopyDoesNotReplaceACommandWithoutACommitIndex(t *testing.T) {
 		w.commitCommands(1)
 		disks := w.runCopy(func(clone *world) { clone.commitCommands(3) })
 		leader.requireCommit(time.Second)
-		w.rebootWithFirstDisk(disks[1])
-		w.runFor(5 * time.Second)
+		w.requireDispute(disks[1], "member 1 replaces an entry in")
 		w.eraseForeignDisks()
+	})
+}
+
+// The isolated leader keeps an uncommitted entry at an index that the others commit in a later term.
+func TestUncommittedEntryOfADeposedLeaderCausesNoDispute(t *testing.T) {
+	runScenario(t, 3, func(w *world, leader *machine, _ []*machine) {
+		w.commitCommands(1)
+		leader.isolate()
+		leader.propose()
+		w.runFor(4 * time.Second)
+		w.commitCommands(1)
+		w.rebootWithFirstDisk(w.machines[0].disk)
+		w.checkRecovery()
+	})
+}
+
+// editLog ends the machine's process, and calls edit with its log.
+func (m *machine) editLog(edit func(log *wal.Log, state *core.DiskState)) {
+	m.kill()
+	log, state, err := wal.Open(m.getLogOptions())
+	requireNoError(err)
+	edit(log, &state)
+	requireNoError(log.Close())
+}
+
+// removeSnapshotOrigins gives the machine's snapshot the content of format version 1.
+func (m *machine) removeSnapshotOrigins() {
+	m.editLog(func(log *wal.Log, state *core.DiskState) {
+		state.Snapshot.Origins = nil
+		requireNoError(log.SaveSnapshot(&state.Snapshot))
+	})
+}
+
+// commitAfterSnapshotsWithoutOrigins stops a group without a history ID in which member 3 has missed a snapshot and the
+// later commands. It returns a copy of member 2's disk from before those commands.
+func (w *world) commitAfterSnapshotsWithoutOrigins() *memfs.FS {
+	w.usesWitness, w.limits.SnapshotBytes = true, 1<<30
+	w.bootstrapWithoutHistory()
+	w.machines[2].kill() // also prevents the migration
+	w.runFor(3 * time.Second)
+	w.commitCommands(1)
+	w.compactLogs()
+	for _, m := range w.machines[:2] {
+		m.removeSnapshotOrigins()
+		m.start()
+	}
+	backup := w.machines[1].disk.CloneAfterPowerLoss(w.random)
+	w.runFor(3 * time.Second)
+	w.commitCommands(1)
+	return backup
+}
+
+// runSeedsWithThreeMembers is runSeeds for groups of three only.
+func runSeedsWithThreeMembers(t *testing.T, script func(*world)) {
+	t.Helper()
+	for seed := range uint64(10) {
+		w := newWorld(seed, 3, newLogger(t))
+		if err := catchViolation(func() { script(w) }); err != nil {
+			t.Fatalf("seed %d, step %d: %v", seed, w.step, err)
+		}
+	}
+}
+
+func TestMissingLogBesideALaggingMemberIsRepairedBeforeTheMigration(t *testing.T) {
+	runSeedsWithThreeMembers(t, func(w *world) {
+		w.commitAfterSnapshotsWithoutOrigins()
+		damaged := w.machines[1]
+		damaged.cutPower()
+		names, err := damaged.disk.ListDirectory(dataDirectory)
+		requireNoError(err)
+		for _, name := range names {
+			if strings.HasPrefix(name, "log-") {
+				requireNoError(damaged.disk.Remove(filepath.Join(dataDirectory, name)))
+			}
+		}
+		requireNoError(damaged.disk.SyncDirectory(dataDirectory))
+		w.rebootWithFirstDisk(w.machines[0].disk)
+		w.checkRecovery()
+		w.requireOneHistory()
+	})
+}
+
+// A log that is truncated between two batches equals an old copy. The reason's remedy, on either of the members that it
+// names, must keep every command.
+func TestKnownIssueTruncatedLogBesideALaggingMemberStopsTheUpgrade(t *testing.T) {
+	for _, emptiedID := range []int{2, 3} {
+		runSeedsWithThreeMembers(t, func(w *world) {
+			w.machines[1].rebootWithDisk(w.commitAfterSnapshotsWithoutOrigins())
+			w.requireDispute(w.machines[0].disk, "member 1 cannot be compared with")
+			w.machines[0].requireReason("member 1 may have the only copy of confirmed commands")
+			w.machines[0].requireReason("start members [2 3] on empty directories, one at a time")
+			w.machines[emptiedID-1].rebootWithDisk(memfs.New())
+			w.checkRecovery()
+		})
+	}
+}
+
+// saveSnapshotWithoutOrigins stores a snapshot, as of format version 1, whose state is the single command commandNumber.
+func (m *machine) saveSnapshotWithoutOrigins(position core.Position, commandNumber uint32) {
+	m.editLog(func(log *wal.Log, state *core.DiskState) {
+		data := (&sequence{numbers: []uint32{commandNumber}}).Snapshot()
+		requireNoError(log.SaveSnapshot(&core.Snapshot{Position: position, Membership: state.Snapshot.Membership, Size: len(data), Data: data}))
+	})
+}
+
+// bootstrapWithForeignSnapshot stops a group without a history ID whose committed entries 3 to 6 have the terms 5, 5, 5 and 7.
+// It returns a foreign disk of member 1 that has only a snapshot at position.
+func (w *world) bootstrapWithForeignSnapshot(position core.Position) *memfs.FS {
+	w.usesWitness = true
+	w.bootstrapWithoutHistory()
+	for _, m := range w.machines[1:] {
+		m.editLog(func(log *wal.Log, state *core.DiskState) {
+			var entries []core.Entry
+			for offset, term := range []uint64{5, 5, 5, 7} {
+				entries = append(entries, core.Entry{Position: core.Position{Term: term, Index: uint64(3 + offset)}})
+			}
+			state.Term, state.CommitIndex = 7, 6
+			requireNoError(log.Append([]core.Write{{Entries: entries, State: state.HardState, IsRecovered: true}}))
+		})
+	}
+	w.machines[0].saveSnapshotWithoutOrigins(position, 1<<20)
+	return w.machines[0].cloneAsForeign()
+}
+
+func TestForeignSnapshotInsideTheLogIsRefused(t *testing.T) {
+	for name, position := range map[string]core.Position{"lower term": {Term: 4, Index: 4}, "higher term": {Term: 6, Index: 4}} {
+		t.Run(name+" after a reboot", func(t *testing.T) {
+			runSeeds(t, 6, func(w *world) {
+				w.requireDispute(w.bootstrapWithForeignSnapshot(position), "different histories")
+				w.eraseForeignDisks()
+				w.checkRecovery()
+				w.requireOneHistory()
+			})
+		})
+		t.Run(name+" with witnesses", func(t *testing.T) {
+			runSeeds(t, 6, func(w *world) {
+				disk := w.bootstrapWithForeignSnapshot(position)
+				for _, m := range w.machines[1:] {
+					m.start()
+				}
+				w.machines[0].requireDiskRefusal(disk)
+				w.eraseForeignDisks()
+				w.checkRecovery()
+				w.requireOneHistory()
+			})
+		})
+	}
+}
+
+// The lineages of the other members begin after that index, so no report has the group's term there.
+func TestKnownIssueForeignSnapshotAtTheSnapshotIndexNeverCatchesUp(t *testing.T) {
+	runSeedsWithThreeMembers(t, func(w *world) {
+		disk := w.bootstrapWithForeignSnapshot(core.Position{Term: 4, Index: 4})
+		for _, m := range w.machines[1:] {
+			m.saveSnapshotWithoutOrigins(core.Position{Term: 5, Index: 4}, w.lastCommandNumber)
+		}
+		w.rebootWithFirstDisk(disk)
+		w.machines[0].process.isForeign = false // the checks would end the scenario at its first vote
+		w.runFor(10 * time.Second)
+		w.machines[0].requireReason("applied up to index 4")
+		w.eraseForeignDisks()
+		w.checkRecovery()
 	})
 }
 

@@ -92,6 +92,24 @@ func TestWitnessDoesNotCoverOlderSegmentsAfterItsBatch(t *testing.T) {
 	}
 }
 
+// The snapshot has no history ID, as in format version 1.
+func TestSnapshotWithoutABatchProvesLostState(t *testing.T) {
+	f := newFixture(t)
+	f.append(newWrite(2, 2, 4))
+	f.compact(core.Snapshot{Position: core.Position{Term: 2, Index: 4}}, core.HardState{Term: 2})
+	f.options.Witness.BootID = "next boot"
+	if f.open(f.cloneDisk()).HasLostState {
+		t.Error("HasLostState is true with the segments, expected false")
+	}
+	disk := f.cloneDisk()
+	for _, s := range f.log.segments {
+		f.requireNoError(disk.Remove(f.options.formatPath(segmentPrefix, s.number)))
+	}
+	if !f.open(disk).HasLostState {
+		t.Error("HasLostState is false without the segments, expected true")
+	}
+}
+
 func TestEmptyLastSegmentDoesNotHideDamage(t *testing.T) {
 	f := newFixture(t)
 	f.options.SegmentBytes = 8 * vfs.BlockSize

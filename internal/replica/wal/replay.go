@@ -61,7 +61,9 @@ func (r *replay) run() (state core.DiskState, needsReset bool, err error) {
 	state.HardState, state.IsWitnessed = r.last.state, r.hasWitnessedBatch
 	state.History.Merge(state.Snapshot.History)
 	state.History.Ancestry.OwnVersion = cmp.Or(state.History.Ancestry.OwnVersion, state.Snapshot.History.Ancestry.OwnVersion)
-	state.HasLostState = snapshot.Index == 0 || isLogOutdated || r.witnessedBatch != batchID{} && !r.hasWitnessedBatch
+	// Every start writes a batch before any snapshot, and the last batch is never released.
+	isLogMissing := snapshot.Index > core.BootstrapIndex && r.last.batch == batchID{}
+	state.HasLostState = snapshot.Index == 0 || isLogMissing || isLogOutdated || r.witnessedBatch != batchID{} && !r.hasWitnessedBatch
 	if state.Term < snapshot.Term {
 		state.Term, state.Vote = snapshot.Term, 0
 	}
