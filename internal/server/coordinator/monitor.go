@@ -47,6 +47,27 @@ type monitoredReplica struct {
 	status   control.MemberStatus
 	paths    *pathSelector // guarded by the monitor's mutex
 	failover failoverTimer
+	// The largest count of bundle requests before status, and its round. A failed poll reports none, and a restart resets it.
+	earlierRound        protocol.RoundID
+	earlierRequestCount int
+}
+
+func (r *monitoredReplica) setStatus(status control.MemberStatus) {
+	if round := r.status.Round; round != 0 {
+		r.earlierRound, r.earlierRequestCount = round, r.getBundleRequestCount(round)
+	}
+	r.status = status
+}
+
+// getBundleRequestCount returns the largest count that the replica has reported for round.
+func (r *monitoredReplica) getBundleRequestCount(round protocol.RoundID) (count int) {
+	if r.earlierRound == round {
+		count = r.earlierRequestCount
+	}
+	if r.status.Round == round {
+		count = max(count, r.status.BundleRequestCount)
+	}
+	return count
 }
 
 // trackGroup starts polling a group, or restarts if its members have changed. Remaining members keep
@@ -66,7 +87,7 @@ func (m *monitor) trackGroup(ctx context.Context, name string, members []replica
 	m.groups[name] = group
 	for index, member := range members {
 		paths := newPathSelector(replicaPath{Group: m.peers.NewGroup(member.PeerAddress)})
-		group.replicas[index] = monitoredReplica{newMemberStatus(name, member, nil, errors.New("not polled yet")), paths, failoverTimer{servingTime: time.Now()}}
+		group.replicas[index] = monitoredReplica{status: newMemberStatus(name, member, nil, errors.New("not polled yet")), paths: paths, failover: failoverTimer{servingTime: time.Now()}}
 		if previous != nil {
 			if previousIndex := slices.Index(previous.members, member); previousIndex >= 0 {
 				group.replicas[index] = previous.replicas[previousIndex]
@@ -107,7 +128,7 @@ func (m *monitor) pollReplica(ctx context.Context, group string, member replica.
 		})
 		relayAddress = paths[pathIndex].relayAddress
 		m.mutex.Lock()
-		result.status = newMemberStatus(group, member, status, err)
+		result.setStatus(newMemberStatus(group, member, status, err))
 		result.paths.recordPoll(paths, pathIndex, err)
 		result.failover.observe(time.Now(), &result.status)
 		m.mutex.Unlock()

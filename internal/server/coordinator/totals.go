@@ -115,7 +115,6 @@ func (m *monitor) addShards(shardCount int, round protocol.RoundID, now time.Tim
 			if member.Round != round {
 				continue
 			}
-			totals.bundleRequestCount += member.BundleRequestCount
 			if member.IsServing {
 				requestCounts = append(requestCounts, member.BundleRequestCount)
 				// The meters of any other replica have left it, and it may not learn of their receipts.
@@ -128,12 +127,25 @@ func (m *monitor) addShards(shardCount int, round protocol.RoundID, now time.Tim
 				furthest = member.ReplicaStatus
 			}
 		}
+		totals.bundleRequestCount += m.countBundleRequests(group.Name, round)
 		totals.unseenRequestCount += estimateUnseenRequests(requestCounts)
 		totals.rosterCount += furthest.RosterCount
 		totals.ticketCount += furthest.TicketCount
 		totals.receiptCount += furthest.ReceiptCount
 	}
 	return totals
+}
+
+// countBundleRequests adds up the largest count that each replica of the group with name has reported for round.
+func (m *monitor) countBundleRequests(name string, round protocol.RoundID) (total int) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if group := m.groups[name]; group != nil {
+		for index := range group.replicas {
+			total += group.replicas[index].getBundleRequestCount(round)
+		}
+	}
+	return total
 }
 
 // estimateUnseenRequests returns how many meters may be waiting for a replica that its peers reach and they do not.
