@@ -39,6 +39,7 @@ type Service struct {
 	verifier       *proofVerifier
 	signatures     signatureVerifier
 	checkInBatcher batcher[protocol.RoundID, *pendingCheckIn]
+	uncommitted    uncommittedTable
 	uploadBatcher  batcher[wire.Digest, *verifiedUpload] // by certificate digest
 	addCiphertexts func(*lattice.Parameters, []*verifiedUpload) []byte
 	faults         faultList
@@ -121,6 +122,7 @@ func (s *Service) FillStatus(status *control.ReplicaStatus) {
 		status.Round, status.Revision = state.getCursor().Round, state.directive.Revision
 		status.RosterCount, status.TicketCount, status.ReceiptCount = len(state.roster), len(state.tickets), state.receiptCount
 		status.OwnLosses = slices.Clone(state.losses)
+		status.DeferredCount += s.uncommitted.countOverdue(state)
 		return nil
 	})
 	s.activity.fillStatus(status, s.transfers.countSlow)
