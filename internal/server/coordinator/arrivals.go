@@ -13,6 +13,8 @@ type arrivalTracker struct {
 	outageTime time.Duration
 	settleTime time.Duration   // the openTime before which meters may still be returning after an outage
 	samples    []arrivalSample // one per arrival, oldest first
+	// inheritedBackoff is the meters' longest backoff after an outage that preceded the leader's term.
+	inheritedBackoff time.Duration
 
 	stragglerDeadline time.Duration // an openTime, or zero until the straggler timeout has started
 }
@@ -26,6 +28,11 @@ type arrivalSample struct {
 // outage, and grows again for longer ones; see client.ComputeBackoff.
 const retryGrace = 2 * time.Second
 
+// computeMaxBackoff returns the largest result of client.ComputeBackoff after an outage of over 8 s.
+func computeMaxBackoff(outageTime time.Duration) time.Duration {
+	return min(outageTime/8, time.Minute) * 3 / 2
+}
+
 // observe records a counter of arrivals, which falls when a replica restarts, and whether every shard is available.
 func (a *arrivalTracker) observe(now time.Time, count int, isAvailable bool) {
 	var elapsed time.Duration
@@ -36,10 +43,11 @@ func (a *arrivalTracker) observe(now time.Time, count int, isAvailable bool) {
 		a.openTime += elapsed
 	} else {
 		a.outageTime += elapsed
-		a.settleTime = max(a.settleTime, a.openTime+min(retryGrace, 2*a.outageTime)+a.outageTime/4)
+		a.settleTime = max(a.settleTime, a.openTime+min(retryGrace, 2*a.outageTime)+a.outageTime/4+a.inheritedBackoff)
 	}
 	if len(a.samples) == 0 {
 		a.samples = []arrivalSample{{a.openTime, 0}}
+		a.settleTime = max(a.settleTime, a.openTime+a.inheritedBackoff)
 	} else if count > a.lastCount {
 		a.samples = append(a.samples, arrivalSample{a.openTime, a.samples[len(a.samples)-1].count + count - a.lastCount})
 	}

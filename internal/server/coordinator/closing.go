@@ -64,6 +64,15 @@ func (s *State) getPreviousRosterCount() int {
 	return 0
 }
 
+// computeMaxPhaseAge bounds the phase's age. A restart shortens the timeline, so the time by which
+// the round is older than the timeline shows may all belong to the phase.
+func (s *State) computeMaxPhaseAge(seen *observations) time.Duration {
+	if s.round.openingUnixNano == 0 {
+		return seen.phaseAge
+	}
+	return seen.phaseAge + max(seen.now.Sub(time.Unix(0, s.round.openingUnixNano))-seen.roundAge, 0)
+}
+
 // observeArrivals feeds the arrival tracker, and returns how long the phase has been open. A new leader
 // cannot tell how much of the phase's age was an outage, so it counts at most half of the window.
 func (p *planner) observeArrivals(seen *observations, count int, window time.Duration) time.Duration {

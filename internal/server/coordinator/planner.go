@@ -89,7 +89,11 @@ func newWait(format string, arguments ...any) transition {
 // result to seen and calls it again.
 func (p *planner) chooseTransition(state *State, seen *observations) transition {
 	if cursor := state.getCursor(); cursor != p.cursor {
+		isFirstPhase := p.cursor == protocol.Cursor{}
 		p.cursor, p.phaseMemory = cursor, phaseMemory{}
+		if isFirstPhase {
+			p.arrivals.inheritedBackoff = computeMaxBackoff(state.computeMaxPhaseAge(seen))
+		}
 	}
 	next := p.chooseInRound(state, seen)
 	if _, isEnding := next.command.(roundEnding); isEnding && !seen.hasComparedShard {

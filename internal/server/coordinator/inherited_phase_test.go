@@ -1,0 +1,33 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/protocol"
+)
+
+// The leader's first observation follows an outage of both groups. A tenth of the meters is still backing off.
+func TestNewLeaderWaitsForBackoffAfterAnUnobservedOutage(t *testing.T) {
+	for name, test := range map[string]struct {
+		phase          protocol.Phase
+		leaderChange   float64       // the phase's age by the leader's timeline
+		timeBeforeBoot time.Duration // the further age of the round
+		expected       float64
+	}{
+		"check-in after a partition": {protocol.PhaseCheckIn, 160, 0, 190},
+		"check-in after a restart":   {protocol.PhaseCheckIn, 0, 160 * time.Second, 30},
+		"upload after a partition":   {protocol.PhaseUpload, 320, 0, 380},
+		"upload after a long outage": {protocol.PhaseUpload, 0, 20 * time.Minute, 90},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newPhaseState(test.phase)
+			s.round.openingUnixNano -= int64(test.timeBeforeBoot)
+			_, actual := findCommand(s, test.leaderChange, func(_ float64, seen *observations) {
+				seen.shards.rosterCount, seen.shards.receiptCount, seen.shards.ticketCount = fleetSize*9/10, fleetSize*9/10, lattice.CommitteeSize
+			})
+			checkClosingTime(t, actual, test.expected)
+		})
+	}
+}
