@@ -7,7 +7,7 @@ its receipt of the fifth. `status` counted three uploads. With disks from a paus
 
 **Fix.** A shard also reports the receipt between rounds, and the coordinator records that once for each task. Any such record counts the task's whole budget as spent, and `status` says that it has no
 account of earlier tasks. Counting up to the receipt's round was rejected: it needs a new field in the comparison, and is no bound, since the holders of later receipts may be off.
-A log that has such a record replays to the higher bound.
+A log that has such a record replays to the higher bound, but an existing snapshot keeps the lower one.
 
 **Test.** `TestReceiptPresentedBetweenRoundsProvesALoss`, `TestReceiptPresentedBetweenRoundsIsRecordedOnceAndCountsAsSpent` and `TestRoundsThatAPresentedReceiptRefusesCountAsSpent`.
 

@@ -15,5 +15,5 @@ rebooted cannot have lost state unknowingly.
 **Test.** `TestTaskThatArrivesDuringARestartGetsAPresentationWindow` and `TestSigningTimeInTheFutureDoesNotEndThePresentationWindow`, which replaces a test of the opposite rule.
 `TestShardThatHasNeverRebootedDoesNotWaitInANewTask` limits the cost.
 
-**Cost.** Once a majority of a shard's replicas have ever rebooted or been replaced, no roster of a task closes in its first 60 to 150 s. That includes the cluster's first task, of which the tester reported the wait as
+**Cost.** Once a majority of a shard's replicas have ever rebooted or been replaced or upgraded, no roster of a task closes in its first 60 to 150 s. That includes the cluster's first task, of which the tester reported the wait as
 needless, and each run of `simulate --cluster`. Disks without a task may be from before that task, so the wait stays.

@@ -36,6 +36,14 @@ func TestRebootIsReportedUntilItIsAcknowledged(t *testing.T) {
 	restart("an acknowledged reboot and a restart", 7, func() {})
 	restart("a second reboot", 0, removeWitnessFiles)
 	restart("a second reboot and a restart", 0, func() {})
+	c.requireNoError(s.node.Load().AcknowledgeReboot(7))
+	restart("an acknowledgement without a sequence", 0, func() {
+		paths, err := filepath.Glob(filepath.Join(c.getConfig(s).WitnessDirectory, "acknowledged-*"))
+		c.requireNoError(err)
+		for _, path := range paths {
+			c.requireNoError(os.WriteFile(path, []byte(s.directory), 0o600))
+		}
+	})
 	c.requireNoError(s.node.Load().AcknowledgeReboot(8))
 	restart("a bootstrap in a group that has entries", 0, func() {
 		removeWitnessFiles()

@@ -48,7 +48,7 @@ func (d *driver) compareCheckpoint(ctx context.Context, shardIndex int, round pr
 	})
 }
 
-// addLaterCheckpoint sets comparison.Current if the shard is in a later round than state.
+// addLaterCheckpoint sets comparison.Current and comparison.IsRoundLost if the shard is in a later round than state.
 func (d *driver) addLaterCheckpoint(ctx context.Context, state *State, shardIndex int, comparison *control.Comparison) error {
 	if comparison.Round <= state.bundle.Version {
 		return nil
@@ -60,7 +60,7 @@ func (d *driver) addLaterCheckpoint(ctx context.Context, state *State, shardInde
 	if later.Round != comparison.Round {
 		return errors.New("the round has advanced meanwhile")
 	}
-	comparison.Current = later.Current
+	comparison.Current, comparison.IsRoundLost = later.Current, later.IsRoundLost
 	return nil
 }
 
@@ -151,8 +151,11 @@ func (s *State) findShardLoss(shardIndex int, comparison *control.Comparison) *r
 		reasons = append(reasons, fmt.Sprintf("its receipts of round %v are no longer the %d that were endorsed",
 			s.losses.publishedRound, s.losses.publishedReceiptCounts[shardIndex]))
 	}
-	if comparison.IsRoundLost && len(reasons) == 0 && (shardIndex < s.round.shardCount || s.isFirstIdleLoss(comparison)) {
+	if comparison.IsRoundLost && len(reasons) == 0 && (shardIndex < s.round.shardCount || s.isBehind(comparison) || s.isFirstIdleLoss(comparison)) {
 		reasons = append(reasons, presentedReceiptReason)
+	}
+	if comparison.IsRoundLost && len(loss.Reported) == 0 && shardIndex < s.round.shardCount && s.round.phase < protocol.PhaseUpload {
+		reasons = []string{presentedReceiptReason} // the coordinator has forgotten the uploads too
 	}
 	if loss.Reason = strings.Join(reasons, "; "); loss.Reason == "" {
 		return nil

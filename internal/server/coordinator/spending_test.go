@@ -139,6 +139,10 @@ func TestReceiptPresentedBetweenRoundsIsRecordedOnceAndCountsAsSpent(t *testing.
 	if repeated := s.findShardLoss(0, comparison); repeated != nil || len(s.history) != 0 {
 		t.Errorf("findShardLoss is %+v and the history is %+v, expected neither", repeated, s.history)
 	}
+	s.task = new(*s.task)
+	if s.task.Policy.Sequence++; s.findShardLoss(0, comparison) == nil {
+		t.Error("findShardLoss is nil in the next task, expected its presented receipt")
+	}
 }
 
 func TestFirstTaskOfAnEpochHasNoUnknownTasksAfterTheUpgrade(t *testing.T) {
@@ -149,6 +153,32 @@ func TestFirstTaskOfAnEpochHasNoUnknownTasksAfterTheUpgrade(t *testing.T) {
 		s.history, s.hasVersion4Rules = nil, false
 		if requireNoError(new(adoptVersion4Rules).Apply(s, nil)); s.spending != (control.Spending{}) {
 			t.Errorf("the spending is %+v in task and budget epoch %d, expected none", s.spending, sequence)
+		}
+	}
+}
+
+// The coordinator's disks are older than the shard's, which lack a presented receipt.
+func TestShardThatLacksAPresentedReceiptBoundsNoForgottenRounds(t *testing.T) {
+	s := newPhaseState(protocol.PhaseIdle)
+	s.round = roundState{}
+	loss, err := s.newOwnLoss([]*control.Comparison{{
+		Round: s.bundle.Version, Revision: s.revision + 1, Current: control.Checkpoint{Phase: protocol.PhaseCheckIn}, IsRoundLost: true,
+	}})
+	requireNoError(err)
+	requireNoError(loss.Apply(s, nil))
+	expectUnknownSpending(t, s)
+	if s.mayPublishTask(s.task) {
+		t.Error("mayPublishTask is true, expected that a new task is required")
+	}
+}
+
+// The shard's disks are older than the coordinator's. A receipt before the uploads shows that those are old too.
+func TestOnlyAShardLossWithAnUnexpectedReceiptEndsTheAccount(t *testing.T) {
+	for phase, expected := range map[protocol.Phase]bool{protocol.PhaseCheckIn: true, protocol.PhaseUpload: false} {
+		s := newPhaseState(phase)
+		requireNoError(s.findShardLoss(0, &control.Comparison{IsReopened: true, IsRoundLost: true}).Apply(s, nil))
+		if s.spending.HasUnknownTasks != expected {
+			t.Errorf("HasUnknownTasks is %t after a loss in phase %v, expected %t", s.spending.HasUnknownTasks, phase, expected)
 		}
 	}
 }

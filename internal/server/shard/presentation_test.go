@@ -218,6 +218,34 @@ func TestSigningTimeInTheFutureDoesNotEndThePresentationWindow(t *testing.T) {
 	})
 }
 
+func TestEveryTaskAfterARebootGetsAPresentationWindow(t *testing.T) {
+	runUploadRound(t, func(r *uploadRound) {
+		r.RebootReplicas()
+		for range 2 {
+			time.Sleep(time.Hour) // virtual
+			r.startNextTask(time.Now())
+		}
+		r.expectWholeWindow()
+	})
+}
+
+func TestKnownIssueFrequentElectionsProlongTheWaitForReceipts(t *testing.T) {
+	runUploadRound(t, func(r *uploadRound) {
+		r.RebootReplicas()
+		time.Sleep(time.Hour) // virtual, like the others
+		r.startNextTask(time.Now())
+		r.uploadTo(0)
+		r.EnterPhase(r.round, protocol.PhaseSeal, &r.key)
+		for range 20 {
+			r.SetServing(false)
+			time.Sleep(100 * time.Millisecond)
+			r.SetServing(true)
+			time.Sleep(30 * time.Second)
+		}
+		r.expectWithheld(control.RouteSum)
+	})
+}
+
 // expectWholeWindow seals the open round with one upload, and expects its sum only after 60 s of virtual time.
 func (r *uploadRound) expectWholeWindow() {
 	r.t.Helper()
