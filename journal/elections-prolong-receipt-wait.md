@@ -2,6 +2,7 @@
 
 **Finder.** An independent model that tested [the wait in every task](restart-skipped-task-wait.md). On a shard that had once rebooted, it killed the leader every 27 s.
 The first round of a new task stayed in the roster phase for all 217 s. Before that fix, only the wait right after a reboot could be prolonged.
+One that tested the core had the same result from a follower that rebooted every 45 s, because each rejoin forces an election.
 
 **Cause.** A replica starts its window again whenever it stops serving, because a meter that tries at that moment returns only after a whole interval.
 

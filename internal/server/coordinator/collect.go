@@ -54,6 +54,9 @@ func fetchFromShards[M wire.Message](ctx context.Context, d *driver, state *Stat
 	shards := state.listActiveShards()
 	answers := make([]M, len(shards))
 	return answers, forEachShard(state, func(index int) (err error) {
+		if err := d.checkPresentationWindow(state, index); err != nil {
+			return cmp.Or(err, d.verifyShard(ctx, index))
+		}
 		answers[index], err = fetchFromMajority(ctx, shards[index], func(ctx context.Context, member replica.Member) (M, error) {
 			return callReplica(ctx, d.monitor, control.FormatShardGroup(index), member.PeerAddress, func(ctx context.Context, path control.Group) (M, error) {
 				return fetch(path, ctx, state.bundle.Version)

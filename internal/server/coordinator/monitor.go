@@ -41,6 +41,8 @@ type monitoredGroup struct {
 	// These are guarded by the monitor's mutex.
 	replicas     []monitoredReplica
 	directiveErr error // nil unless the shard's leader has not accepted a directive for [pollTimeout]
+	// firstDirectiveTime is when this leader last sent a directive to the shard while it had none.
+	firstDirectiveTime time.Time
 }
 
 type monitoredReplica struct {
@@ -84,7 +86,9 @@ func (m *monitor) trackGroup(ctx context.Context, name string, members []replica
 	}
 	ctx, stop := context.WithCancel(ctx)
 	group := &monitoredGroup{members: members, replicas: make([]monitoredReplica, len(members)), stop: stop}
-	m.groups[name] = group
+	if m.groups[name] = group; previous != nil {
+		group.firstDirectiveTime = previous.firstDirectiveTime
+	}
 	for index, member := range members {
 		paths := newPathSelector(replicaPath{Group: m.peers.NewGroup(member.PeerAddress)})
 		group.replicas[index] = monitoredReplica{status: newMemberStatus(name, member, nil, errors.New("not polled yet")), paths: paths, failover: failoverTimer{servingTime: time.Now()}}
@@ -162,6 +166,11 @@ func (m *monitor) sendDirectives(ctx context.Context, name string, result *monit
 			_, err = callReplica(ctx, m, name, leader.PeerAddress, func(ctx context.Context, path control.Group) (struct{}, error) {
 				return struct{}{}, path.SendDirective(ctx, directive)
 			})
+			if leader.Round == 0 {
+				m.mutex.Lock()
+				result.firstDirectiveTime = time.Now()
+				m.mutex.Unlock()
+			}
 			if err == nil {
 				delay = 5 * pollInterval // by when a poll shows the result
 			}
