@@ -33,7 +33,7 @@ func computeMaxBackoff(outageTime time.Duration) time.Duration {
 	return min(outageTime/8, time.Minute) * 3 / 2
 }
 
-// observe records a counter of arrivals, which falls when a replica restarts, and whether every shard is available.
+// observe records a counter of arrivals, which may fall, and whether every shard is available.
 func (a *arrivalTracker) observe(now time.Time, count int, isAvailable bool) {
 	var elapsed time.Duration
 	if !a.lastTime.IsZero() {

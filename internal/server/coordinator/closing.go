@@ -160,7 +160,7 @@ func (p *planner) chooseUploadEnd(state *State, seen *observations) transition {
 	if isEnough {
 		hasStalled = p.arrivals.hasStalled(period, stalledCount) || !areManyFinishing && p.arrivals.hasStopped(quietPeriod, period, stalledCount)
 	}
-	hasStalled = hasStalled && !shards.isFailingOver
+	hasStalled = hasStalled && !shards.isFailingOver && !shards.awaitsRetransmissions
 	hasFewActive := float64(activeCount) <= maxActiveFraction*float64(rosterSize)
 	switch {
 	case shards.receiptCount == rosterSize:

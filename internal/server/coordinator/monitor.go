@@ -49,6 +49,7 @@ type monitoredReplica struct {
 	status   control.MemberStatus
 	paths    *pathSelector // guarded by the monitor's mutex
 	failover failoverTimer
+	counters replicaCounters
 	// The largest count of bundle requests before status, and its round. A failed poll reports none, and a restart resets it.
 	earlierRound        protocol.RoundID
 	earlierRequestCount int
@@ -59,6 +60,7 @@ func (r *monitoredReplica) setStatus(status control.MemberStatus) {
 		r.earlierRound, r.earlierRequestCount = round, r.getBundleRequestCount(round)
 	}
 	r.status = status
+	r.counters.recordPoll(&status)
 }
 
 // getBundleRequestCount returns the largest count that the replica has reported for round.

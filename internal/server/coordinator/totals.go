@@ -64,9 +64,12 @@ func (f *failoverTimer) hasJustReturned(now time.Time) bool {
 
 // shardTotals adds up the shards' figures for one round.
 type shardTotals struct {
-	bundleRequestCount, rosterCount, ticketCount                              int
-	startedUploadCount, activeUploadCount, finishingUploadCount, receiptCount int
-	deferredCount, waitingCount, sleepingCount                                int
+	bundleRequestCount, rosterCount, ticketCount          int
+	activeUploadCount, finishingUploadCount, receiptCount int
+	deferredCount, waitingCount, sleepingCount            int
+
+	startedUploadCount    int // includes earlier rounds, so only its increases matter; see [replicaCounters]
+	awaitsRetransmissions bool
 
 	lastStartTime      time.Time // of the replica that has started last
 	unseenRequestCount int       // see [estimateUnseenRequests]
@@ -122,10 +125,13 @@ func (m *monitor) addShards(shardCount int, round protocol.RoundID, now time.Tim
 				totals.finishingUploadCount += member.FinishingUploadCount
 			}
 			totals.deferredCount += member.DeferredCount
-			totals.startedUploadCount += member.StartedUploadCount
 			if member.AppliedIndex > furthest.AppliedIndex {
 				furthest = member.ReplicaStatus
 			}
+		}
+		for _, counters := range m.listCounters(group.Name) {
+			totals.startedUploadCount += counters.startedUploadCount
+			totals.awaitsRetransmissions = totals.awaitsRetransmissions || counters.awaitsRetransmissions()
 		}
 		totals.bundleRequestCount += m.countBundleRequests(group.Name, round)
 		totals.unseenRequestCount += estimateUnseenRequests(requestCounts)
@@ -177,8 +183,10 @@ func (m *monitor) hasReplica(name string, condition func(*failoverTimer, time.Ti
 }
 
 func (m *monitor) addMemberRequests() (total memberActivity) {
+	for _, counters := range m.listCounters(control.CoordinatorGroup) {
+		total.requestCount += counters.memberRequestCount
+	}
 	for _, member := range m.getGroup(control.CoordinatorGroup).Replicas {
-		total.requestCount += member.MemberRequestCount
 		total.openRequestCount += member.OpenMemberRequestCount
 		total.dealDownloadCount += member.DealDownloadCount
 	}
