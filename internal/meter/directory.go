@@ -23,9 +23,12 @@ func (m *Meter) getLease() *policy.Lease {
 	return new(policy.Lease)
 }
 
-// getNewestTask returns the refused task if it succeeds the accepted one, or else the latter, which may be nil.
 func (m *Meter) getNewestTask() *policy.Task {
-	accepted, refused := m.view.task, m.view.newestRefusedTask
+	return selectNewestTask(m.view.task, m.view.newestRefusedTask)
+}
+
+// selectNewestTask returns the refused task if it succeeds the accepted one, or else the latter, which may be nil.
+func selectNewestTask(accepted, refused *policy.Task) *policy.Task {
 	if accepted == nil || refused != nil && protocol.CheckTaskSuccession(accepted, refused) == nil {
 		return refused
 	}

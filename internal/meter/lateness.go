@@ -55,17 +55,21 @@ func (m *Meter) recordLateness(ledger *Ledger, uploadErr error) {
 	}
 }
 
-// discardFalseLateness forgets the late uploads if next, the bundle that replaces the meter's, shows that the round of
-// the last one has decrypted nothing. An abandoned round also closes early, and for the whole fleet.
+// discardFalseLateness forgets the late uploads and the duration of the last upload phase if next, the bundle that replaces the
+// meter's, shows that the round of that phase has decrypted nothing. An abandoned round also closes early, and for the whole fleet.
 func (m *Meter) discardFalseLateness(next *protocol.Bundle) error {
 	ledger, current := m.ledger, m.view.bundle
-	if current == nil || current.Version != ledger.LastRound || next.Step != current.Step || ledger.Pending != nil {
+	if current == nil || current.Version != ledger.LastRound || next.Step != current.Step {
 		return nil
 	}
 	m.totalLateWeight = 0
-	if ledger.Uplink == nil || ledger.Uplink.PhaseTime != 0 {
+	switch uplink := ledger.Uplink; {
+	case uplink == nil:
 		return nil
+	case uplink.PhaseTime == 0 && ledger.Pending == nil: // set by recordLateness, without a measured rate
+		ledger.Uplink = nil
+	default:
+		ledger.Uplink = &Uplink{uplink.StartUnix, uplink.ByteTime, unlimitedPhaseTime}
 	}
-	ledger.Uplink = nil
 	return m.saveLedger(ledger)
 }

@@ -2,10 +2,13 @@ package meter
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"blindcohort/internal/client"
+	"blindcohort/internal/meter/store"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/releasedtest"
 )
 
 func TestOnlyRepeatedLatenessKeepsAMeterOut(t *testing.T) {
@@ -45,5 +48,41 @@ func TestOnlyRepeatedLatenessKeepsAMeterOut(t *testing.T) {
 				t.Errorf("%s: the meter stays out after upload %d: %v, expected %v", name, index, actual, expected)
 			}
 		}
+	}
+}
+
+func TestPhaseTimeOfARoundWithoutDecryptionIsIgnored(t *testing.T) {
+	const window, transferTime = 5 * time.Minute, 14 * time.Second
+	round := protocol.NewRoundID(1, 1)
+	for name, test := range map[string]struct {
+		uploadTime                        time.Duration
+		hasDecrypted, isPending, staysOut bool // isPending: the next bundle arrives before the upload's outcome
+	}{
+		"abandoned":               {100 * time.Second, false, false, false},
+		"abandoned while pending": {100 * time.Second, false, true, false},
+		"slower than the window":  {2 * window, false, false, true},
+		"slower, and pending":     {2 * window, false, true, true},
+		"decrypted":               {100 * time.Second, true, false, true},
+		"decrypted while pending": {100 * time.Second, true, true, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			uplink := &Uplink{StartUnix: time.Now().Add(-transferTime).Unix(), ByteTime: test.uploadTime / testUploadSize}
+			m := &Meter{config: Config{Store: new(store.Memory)}, ledger: Ledger{LastRound: round, Uplink: uplink, Pending: new(PendingUpload)}}
+			m.view.bundle = &verifiedBundle{Bundle: protocol.Bundle{Version: round, Step: 1}}
+			next := protocol.Bundle{Version: round + 1, Step: 1}
+			if test.hasDecrypted {
+				next.Step++
+			}
+			if !test.isPending {
+				m.ledger.endUpload(nil)
+			}
+			releasedtest.Check(t, m.discardFalseLateness(&next))
+			if test.isPending {
+				m.ledger.endUpload(nil)
+			}
+			if actual := m.ledger.isUplinkTooSlow(next.Version, testUploadSize, window); actual != test.staysOut {
+				t.Errorf("%s: the meter stays out: %v, expected %v", name, actual, test.staysOut)
+			}
+		})
 	}
 }

@@ -13,6 +13,8 @@ const (
 	minUplinkSize = 1 << 10
 	// maxUplinkAge is how long a rate keeps a meter out. Only another upload can show that the link is better.
 	maxUplinkAge = 24 * time.Hour
+	// unlimitedPhaseTime is an [Uplink.PhaseTime] with which only the window limits an upload.
+	unlimitedPhaseTime = maxUplinkAge
 )
 
 // Uplink is what the last upload has shown about the meter's link, if it was slow and got no receipt. A download
@@ -23,6 +25,7 @@ type Uplink struct {
 	ByteTime  time.Duration // per byte that the server's side acknowledged
 	// PhaseTime is the time from StartUnix until the meter learned that the round had gone on without it.
 	// It stays zero after repeated late uploads; see [Meter.recordLateness].
+	// It is unlimitedPhaseTime if the round has decrypted nothing; see [Meter.discardFalseLateness].
 	PhaseTime time.Duration
 }
 
@@ -48,7 +51,7 @@ func (l *Ledger) endUpload(receipt *protocol.Receipt) {
 	if l.Pending = nil; receipt != nil {
 		l.Receipt, l.Uplink = receipt, nil
 	} else if l.Uplink != nil {
-		l.Uplink = &Uplink{l.Uplink.StartUnix, l.Uplink.ByteTime, l.Uplink.getAge()}
+		l.Uplink = &Uplink{l.Uplink.StartUnix, l.Uplink.ByteTime, max(l.Uplink.PhaseTime, l.Uplink.getAge())}
 	}
 }
 

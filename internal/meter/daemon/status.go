@@ -78,9 +78,11 @@ func loadStatus(stateDirectory string, now time.Time, measureFreeSpace func(path
 }
 
 func (s *Status) addSummary(summary *meter.Summary) {
-	if task := summary.Task; task != nil {
+	if task := summary.NewestTask; task != nil {
 		s.addProblemIf(task.Revocations.Contains(s.MeterID), "revoked",
 			"the authority has revoked the meter, which takes part in no further round; enroll it with new keys under a new ID")
+	}
+	if task := summary.Task; task != nil {
 		terms := &task.Policy
 		s.BudgetEpsilon = &terms.Epsilon
 		if summary.Ledger.BudgetEpoch >= terms.BudgetEpoch { // otherwise the next charge starts a new budget

@@ -14,9 +14,13 @@ import (
 	"time"
 
 	"blindcohort/internal/client"
+	"blindcohort/internal/identity"
 	"blindcohort/internal/meter"
+	"blindcohort/internal/meter/store"
 	"blindcohort/internal/meter/worker"
+	"blindcohort/internal/protocol/protocoltest"
 	"blindcohort/internal/releasedtest"
+	"blindcohort/internal/wire"
 )
 
 // copyHealthyDirectory returns a released state directory with a forecast, which the sample lacks.
@@ -133,3 +137,36 @@ func TestStatusReportsOutdatedServer(t *testing.T) {
 		t.Errorf("the problems are %v with %+v, expected unreachable and the advice to upgrade", codes, loadHealth(directory))
 	}
 }
+
+func TestStatusReportsRevocationInARefusedTask(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "state")
+	_, err := Initialize(directory, 7)
+	releasedtest.Check(t, err)
+	saveTask := func(name string, sequence uint32, revokedIDs ...identity.MeterID) {
+		task := protocoltest.NewTask(sequence)
+		task.Revocations.MeterIDs = revokedIDs
+		releasedtest.Check(t, store.Save(store.Directory(directory), name, new(encodedTask(wire.Marshal(task)))))
+	}
+	checkRevoked := func(expected bool) {
+		t.Helper()
+		if codes := listProblemCodes(t, directory, minFreeSize); slices.Contains(codes, "revoked") != expected {
+			t.Errorf("the problems are %v, expected revoked: %v", codes, expected)
+		}
+	}
+	saveTask("refused-task", 2, 8)
+	checkRevoked(false)
+	saveTask("refused-task", 2, 7, 8)
+	checkRevoked(true)
+	saveTask("task", 1)
+	checkRevoked(true)
+	releasedtest.Check(t, os.WriteFile(filepath.Join(directory, "refused-task"), make([]byte, 100), 0o600))
+	checkRevoked(false) // the meter also ignores a damaged file
+	saveTask("refused-task", 2)
+	saveTask("task", 3, 7)
+	checkRevoked(true)
+}
+
+// encodedTask is a task file as the meter stores it.
+type encodedTask []byte
+
+func (e *encodedTask) Code(c *wire.Codec) { c.Bytes((*[]byte)(e)) }

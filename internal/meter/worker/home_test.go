@@ -284,3 +284,24 @@ func TestDayWithoutHistoryIsReported(t *testing.T) {
 	f.now = today.Add(20 * time.Hour)
 	f.expectProblems("forecast_failed")
 }
+
+func TestForecastReplacesOnlyARegularFile(t *testing.T) {
+	for fileType, createFile := range map[os.FileMode]func(path string) error{
+		os.ModeNamedPipe: func(path string) error { return syscall.Mkfifo(path, 0o600) },
+		os.ModeSymlink:   func(path string) error { return os.Symlink("home.csv", path) },
+	} {
+		t.Run(fileType.String(), func(t *testing.T) {
+			f := newHomeFixture(t)
+			requireNoError(t, createFile(f.ForecastPath))
+			f.expectProblems("forecast_failed")
+			info, err := os.Lstat(f.ForecastPath)
+			requireNoError(t, err)
+			if info.Mode().Type() != fileType {
+				t.Errorf("the file type is %v, expected %v", info.Mode().Type(), fileType)
+			}
+			requireNoError(t, os.Remove(f.ForecastPath))
+			f.expectProblems() // so the link's target still holds the readings
+			f.expectForecast(midnight, 48)
+		})
+	}
+}
