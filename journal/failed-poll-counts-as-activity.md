@@ -13,7 +13,8 @@ uploads at that replica's first status. The uploads now stay open after its retu
 The other sums do not have the mistake. Bundle requests, waiting and sleeping meters and dealers' open requests are compared with their maximum. Roster and receipt counts come from the furthest replica,
 and the rest are compared with thresholds.
 
-**Cost.** The wait of up to 4 s is new where the closing period is shorter. A replica that keeps failing again within that wait still holds the uploads open, as any continuous failover does.
+**Cost.** The wait of up to 4 s is new where the closing period is shorter. A replica that keeps failing again within that wait still holds the uploads open, as any continuous failover does:
+`TestKnownIssueReplicaThatIsSilentHalfOfTheTimeHoldsTheUploadOpen`. Closing then would drop charged meters.
 
 **Test.** In `TestIntermittentReplicaDoesNotHoldTheUploadOpen` and `TestIntermittentReplicaDoesNotKeepASilentCommittee`, the phase never ended without the fix.
 `TestUploadWaitsForTheMetersOfAReturnedReplica` checks that the uploads do not close early after a silence or a restart.

@@ -69,3 +69,9 @@ func TestUploadWaitsForTheMetersOfAReturnedReplica(t *testing.T) {
 		})
 	}
 }
+
+func TestKnownIssueReplicaThatIsSilentHalfOfTheTimeHoldsTheUploadOpen(t *testing.T) {
+	checkClosingTime(t, findPolledClosingTime(protocol.PhaseUpload, control.FormatShardGroup(0), 980, func(seconds float64) (control.ReplicaStatus, bool) {
+		return control.ReplicaStatus{UptimeSeconds: 100 + seconds}, math.Mod(seconds, 6) >= 2.5
+	}), isNeverClosed)
+}
