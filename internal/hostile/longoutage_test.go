@@ -3,6 +3,8 @@ package hostile
 import (
 	"bytes"
 	"context"
+	"slices"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -149,6 +151,87 @@ func TestMeterLeavesItsRoundForAReplacedShard(t *testing.T) {
 		s.runMeterFor(booted, 15*time.Minute)
 		if _, hasCheckedIn := s.checkIns[meterID]; !isLost || !hasCheckedIn {
 			s.t.Errorf("the meter has checked in to the first round: %v, and to the next: %v; expected both", isLost, hasCheckedIn)
+		}
+	})
+}
+
+// The fault begins with the check-in, and the round gets no key unless the key holder deals afterwards.
+func TestKeyHolderDealsAfterAFaultBeforeTheUploads(t *testing.T) {
+	const shardAddress = retiredAddress
+	for name, test := range map[string]struct {
+		duration             time.Duration
+		unreachableAddresses []string // the disk is full if there are none
+	}{
+		"outage of every server":    {25 * time.Minute, []string{serverAddress, shardAddress}},
+		"outage of the coordinator": {25 * time.Minute, []string{serverAddress}},
+		"full disk":                 {20 * time.Second, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			getRecording(t).attested.resume(t, func(s *script) {
+				disk, config, faultStart := &temporarilyFullDisk{Memory: new(store.Memory)}, s.newConfig(s.listMembers(0, 1)[0]), time.Time{}
+				s.announcement.Phase, s.announcement.Directory.Shards = protocol.PhaseCheckIn, [][]string{{shardAddress}}
+				s.transcript, s.progress = newTranscript(), protocol.Progress{Revision: 1, Phase: protocol.PhaseDeal, DealerCount: 1}
+				config.Store = disk
+				config.Network.Intercept = func(ctx context.Context, request *client.Request, send client.Sender) (client.Response, error) {
+					if slices.Contains(test.unreachableAddresses, request.Address) && time.Since(faultStart) < test.duration {
+						return client.Response{}, syscall.ECONNREFUSED
+					}
+					request.Address = serverAddress
+					response, err := s.serve(ctx, request, send)
+					if request.Route == protocol.RouteCheckIn {
+						s.committee.Tickets = slices.Clone(s.committee.Tickets)
+						s.committee.Tickets[0], faultStart = *s.checkIns[config.Credential.MeterID].Ticket, time.Now()
+						if test.unreachableAddresses == nil {
+							disk.end.Store(faultStart.Add(test.duration).Unix())
+						}
+					}
+					return response, err
+				}
+				booted, err := meter.New(config)
+				requireNoError(s.t, err)
+				s.runMeterFor(booted, test.duration+time.Minute)
+				if dealCount := len(s.takeMessages(protocol.KindDeal)); dealCount != 1 {
+					s.t.Errorf("the coordinator has %d deals a minute after the fault, expected 1", dealCount)
+				}
+			})
+		})
+	}
+}
+
+// The coordinator never returns, and the shard announces the next round with another one after the key holder's restart.
+func TestRestartedKeyHolderYieldsToIdleHandlerAndNextRound(t *testing.T) {
+	getRecording(t).attested.resume(t, func(s *script) {
+		holderID := s.listMembers(0, 1)[0]
+		s.disks[holderID], s.transcript = new(store.Memory), newTranscript()
+		s.announcement.Phase, s.announcement.Directory.Coordinator = protocol.PhaseCheckIn, []string{retiredAddress}
+		config, firstRound, outageStart := s.newConfig(holderID), s.round.ID, time.Time{}
+		var isIdle, hasIdled atomic.Bool
+		config.OnIdle = func(context.Context) {
+			if !outageStart.IsZero() && time.Since(outageStart) < 12*time.Minute && !hasIdled.Swap(true) {
+				isIdle.Store(true)
+				time.Sleep(10 * time.Second)
+				isIdle.Store(false)
+			}
+		}
+		config.Network.Intercept = func(ctx context.Context, request *client.Request, send client.Sender) (client.Response, error) {
+			if isIdle.Load() {
+				s.t.Errorf("the meter sent %q during OnIdle", request.Route)
+			}
+			if request.Address == retiredAddress || time.Since(outageStart) < 12*time.Minute {
+				return client.Response{}, syscall.ECONNREFUSED
+			}
+			if outageStart.IsZero() && request.Route == protocol.RouteCheckIn {
+				outageStart = time.Now()
+			} else if !outageStart.IsZero() && s.round.ID == firstRound {
+				s.openRound(&s.task, firstRound.Number()+1)
+			}
+			return s.serve(ctx, request, send)
+		}
+		booted, err := meter.New(config)
+		requireNoError(s.t, err)
+		s.runMeterFor(booted, 15*time.Minute)
+		if _, hasCheckedIn := s.checkIns[holderID]; s.round.ID == firstRound || !hasCheckedIn || !hasIdled.Load() {
+			s.t.Errorf("check-in to round %v: %v, OnIdle during the outage: %v; expected both, in the round after %v", s.round.ID, hasCheckedIn, hasIdled.Load(), firstRound)
 		}
 	})
 }

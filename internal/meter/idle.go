@@ -56,11 +56,11 @@ func (m *Meter) getIdleHandler() func(context.Context) {
 	if m.config.OnIdle == nil {
 		return nil
 	}
-	return func(ctx context.Context) {
+	return m.idling.guardHandler(func(ctx context.Context) {
 		if !m.isHoldingKey.Load() {
 			m.config.OnIdle(ctx)
 		}
-	}
+	})
 }
 
 // newStallHandler returns a handler that calls onIdle once minStallTime has passed, or nil if onIdle is nil.

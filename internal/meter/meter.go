@@ -122,6 +122,7 @@ type Meter struct {
 	announcement  protocol.Announcement // the most advanced one seen
 	isTraining    atomic.Bool           // a late learner may outlive its round
 	isHoldingKey  atomic.Bool           // a key holder runs beside the contribution
+	idling        idleLock              // held during [Config.OnIdle]
 	finishedRound protocol.RoundID      // the last round that Participate returned
 	idleSince     time.Time             // when the meter began to wait for a round; zero in one
 	backoff       backoffState
@@ -148,7 +149,7 @@ func New(config Config) (*Meter, error) {
 	if config.Cache == nil {
 		config.Cache = NewCache()
 	}
-	m := &Meter{config: config}
+	m := &Meter{config: config, idling: newIdleLock()}
 	m.device = device.Device{
 		Keys:       config.Keys,
 		Credential: config.Credential,
@@ -230,20 +231,26 @@ func (m *Meter) participate(ctx context.Context) (Result, error) {
 	var roles errgroup.Group
 	serving, endService := context.WithCancel(ctx)
 	defer endService()
+	restarted, cancelRestarted := context.WithCancel(ctx)
+	defer cancelRestarted()
+	contributing, endContribution := context.WithCancel(ctx)
 	if m.keyHolder.IsActive(round.ID) {
 		coordinator := m.view.directory.Coordinator
 		m.isHoldingKey.Store(true)
-		roles.Go(func() (err error) {
+		roles.Go(func() error {
 			defer endService()
 			defer m.isHoldingKey.Store(false)
-			participation.WasKeyHolder, err = keyholder.Serve(ctx, &m.device, m.keyHolder, round, coordinator)
-			return err
+			return participation.serveOnCommittee(ctx, contributing, restarted, coordinator)
 		})
 	} else {
 		endService()
 	}
 	if err == nil {
 		err = participation.contribute(ctx)
+	}
+	endContribution()
+	if participation.Outcome != OutcomeReceipted {
+		cancelRestarted() // the coordinator may be gone for good; the next call reads the directory again
 	}
 	if err != nil {
 		err = participation.retryUpload(serving, err)
