@@ -46,11 +46,13 @@ export class Api {
       `shard ${shardIndex} has no address that the task allows or that --server names`,
     );
     this.group.addresses = addresses;
+    const coordinator = listAllowedAddresses(directory.coordinator, this.configuredAddresses, task);
+    this.group.setFallbackAddresses([...coordinator, ...addresses]);
   }
 
-  /** Returns the addresses of the selected shard, or none while requests go to the configured servers. */
+  /** Returns the addresses of the selected shard, or none while requests go to the fallback addresses. */
   getShardAddresses(): string[] {
-    return this.group.addresses === this.configuredAddresses ? [] : this.group.addresses;
+    return this.group.isFallbackSelected() ? [] : this.group.addresses;
   }
 
   /** Returns the first announcement that is not before `cursor`. */
@@ -92,7 +94,7 @@ export class Api {
     return this.group.retryRequests(sendRequests);
   }
 
-  /** Returns null, and returns to the configured addresses, if no replica has what an announcement promised. */
+  /** Returns null, and selects the fallback addresses, if no replica has what an announcement promised. */
   private fetchAnnounced<T>(codec: Codec<T>, path: string, maxResponseSize: number): Promise<T | null> {
     let unavailableCount = 0;
     return this.group.retryRequests(async (send) => {
@@ -101,7 +103,7 @@ export class Api {
       } catch (error) {
         const isUnavailable = error instanceof RetryableError && error.kind === "unavailable";
         if (!isUnavailable || ++unavailableCount < MAX_UNAVAILABLE_COUNT) throw error;
-        this.group.addresses = this.configuredAddresses;
+        this.group.selectFallback();
         return null;
       }
     });

@@ -254,7 +254,7 @@ export class Meter {
   }
 
   /**
-   * Repeats `send` after an UnreachableError while the configured servers announce the same round and shard index.
+   * Repeats `send` after an UnreachableError while the servers announce the same round and shard index.
    * Starting the round again would lose the randomness to which the check-in commits.
    */
   private async retryDuringOutage<T>(

@@ -12,7 +12,7 @@ const MAX_OUTAGE_MS = 30_000;
 /** How long a replica may queue or defer a request that is not held. It doubles with each move to the next one. */
 const INITIAL_QUEUE_TIMEOUT_MS = 30_000;
 
-/** The shard has not served for MAX_OUTAGE_MS, and the group has returned to its first addresses. */
+/** The shard has not served for MAX_OUTAGE_MS, and the group has switched to its fallback addresses. */
 export class UnreachableError extends Error {}
 
 export interface Environment {
@@ -28,12 +28,29 @@ export type Send = (request: Request) => Promise<Buffer>;
 export class ReplicaGroup {
   private replicaIndex = randomInt(2 ** 32);
   private readonly firstAddresses: string[];
+  private fallbackAddresses: string[];
 
   constructor(
     public addresses: string[],
     private readonly environment: Environment,
   ) {
     this.firstAddresses = addresses;
+    this.fallbackAddresses = addresses;
+  }
+
+  /** Sets the addresses that the fallback tries after the first ones, which may be down for good. */
+  setFallbackAddresses(addresses: string[]): void {
+    this.fallbackAddresses = [...new Set([...this.firstAddresses, ...addresses])];
+  }
+
+  /** Directs further requests to the fallback addresses, starting with one of the first addresses. */
+  selectFallback(): void {
+    this.addresses = this.fallbackAddresses;
+    this.replicaIndex %= this.firstAddresses.length;
+  }
+
+  isFallbackSelected(): boolean {
+    return this.addresses === this.fallbackAddresses;
   }
 
   /**
@@ -70,8 +87,8 @@ export class ReplicaGroup {
         const nowMs = performance.now();
         const isDeferral = failure.kind === "overloaded";
         outageStartMs = isDeferral || failure.kind === "queued" ? Infinity : Math.min(outageStartMs, nowMs);
-        if (nowMs - outageStartMs > MAX_OUTAGE_MS && this.addresses !== this.firstAddresses) {
-          this.addresses = this.firstAddresses; // the directory is not signed, and may be false or outdated
+        if (nowMs - outageStartMs > MAX_OUTAGE_MS && !this.isFallbackSelected()) {
+          this.selectFallback(); // the directory is not signed, and may be false or outdated
           throw new UnreachableError(failure.message);
         }
         log(`retrying after ${failure.message}`);

@@ -118,3 +118,21 @@ for (const suffix of ["/check-ins", `/${Phase.upload}`, "/key"]) {
     assert.equal(checkIns.size, 1, "number of distinct check-ins");
   });
 }
+
+for (const suffix of [`/${Phase.checkIn}`, `/${Phase.upload}`, "/records"]) {
+  test(`the meter returns to its shard without a configured server after an outage at ${suffix}`, async (t) => {
+    let [nowMs, failureCount, configuredFailureCount] = [0, 0, 0];
+    t.mock.method(performance, "now", () => nowMs);
+    const outcome = runMeter(createStateDirectory(t), (request, address) => {
+      if (failureCount > 0 && !shard.includes(address)) {
+        assert.ok(++configuredFailureCount < 4, "the meter dials only its configured server");
+      } else if (!request.path.endsWith(suffix) || failureCount++ >= 2) {
+        return crashAtRecord(request, address);
+      }
+      nowMs += 40_000;
+      throw classifyStatus(request.path, 503, undefined);
+    });
+    await assert.rejects(outcome, crash);
+    assert.equal(configuredFailureCount, 1, "number of requests to the configured server after the outage");
+  });
+}
