@@ -1,10 +1,14 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
 )
+
+// maxLinkCount is the number of symbolic links that Linux follows in one path.
+const maxLinkCount = 40
 
 // pathArgument is a path with the name of the flag or argument that has given it.
 type pathArgument struct{ name, path string }
@@ -12,16 +16,37 @@ type pathArgument struct{ name, path string }
 // checkDistinctFile refuses an output that would overwrite one of others. An empty path names no file.
 func checkDistinctFile(output pathArgument, others ...pathArgument) error {
 	for _, other := range others {
-		if output.path != "" && other.path != "" && isSameFile(output.path, other.path) {
+		if output.path != "" && other.path != "" && isReachedFrom(output.path, other.path) {
 			return fmt.Errorf("%s and %s are both %s, expected different files", other.name, output.name, output.path)
 		}
 	}
 	return nil
 }
 
+// isReachedFrom reports whether path names file, directly or through symbolic links, which may dangle.
+func isReachedFrom(file, path string) bool {
+	for linkCount := 0; !isSameFile(file, path); linkCount++ {
+		target, err := os.Readlink(path)
+		if err != nil || linkCount == maxLinkCount {
+			return false
+		}
+		if !filepath.IsAbs(target) {
+			target = getParentPrefix(path) + target
+		}
+		path = target
+	}
+	return true
+}
+
+// getParentPrefix returns the directory of path with a final separator. Unlike [filepath.Dir], it keeps a ".." that follows a link.
+func getParentPrefix(path string) string {
+	directory, _ := filepath.Split(path)
+	return cmp.Or(directory, "./")
+}
+
 // isSameFile reports whether two paths name one file, which need not exist yet.
 func isSameFile(first, second string) bool {
-	return isSameInode(first, second) || filepath.Base(first) == filepath.Base(second) && isSameInode(filepath.Dir(first), filepath.Dir(second))
+	return isSameInode(first, second) || filepath.Base(first) == filepath.Base(second) && isSameInode(getParentPrefix(first), getParentPrefix(second))
 }
 
 func isSameInode(first, second string) bool {

@@ -30,6 +30,12 @@ func TestOutputThatNamesAnInputIsRefused(t *testing.T) {
 			commandLines = append(commandLines, prefix+" "+path)
 		}
 	}
+	if err := errors.Join(os.Mkdir("links", 0o700), os.Symlink("../dangling", "links/chain"), os.Symlink(filepath.Join(directory, "future"), "dangling")); err != nil {
+		t.Fatal(err)
+	}
+	for _, flags := range []string{"dangling --forecast future", "links/chain --forecast future", "links/chain --forecast dangling"} {
+		commandLines = append(commandLines, "meter --trust trust.pem --server 127.0.0.1:1 --readings "+flags)
+	}
 	for _, commandLine := range commandLines {
 		root := NewRootCommand()
 		root.SetErr(io.Discard)
