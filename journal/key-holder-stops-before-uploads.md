@@ -11,6 +11,8 @@ A failed write removed a single key holder in the same way.
 A restarted key holder is canceled if the contribution ends without a receipt, because it would otherwise keep the meter from the next round for ten more minutes after a replacement of the coordinator.
 The first attempt would have frozen the forecast for the whole outage, so refreshes now run during the delay, and the key holder waits for their window to end.
 
+On the real programs, with 400 meters and every server killed for 690 s after the check-ins, the round was then published with all 401 receipts (one run).
+
 **Cost.** During an outage before its upload, a meter with a ticket refreshes its forecast only every ten minutes. A restart may download the deals again. An error from which the key holder recovers is not logged.
 
 **Tests.** `TestKeyHolderDealsAfterAFaultBeforeTheUploads` got no deal without the fix. `TestRestartedKeyHolderYieldsToIdleHandlerAndNextRound` checks the cancellation and the windows.

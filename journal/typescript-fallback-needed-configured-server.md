@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** The cases without a configured server in `recovery.test.ts`.
+**Test.** The cases without a configured server in `recovery.test.ts`. On the real programs, the client now got its receipt (one run).
