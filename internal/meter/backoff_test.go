@@ -2,6 +2,7 @@ package meter_test
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -29,6 +30,28 @@ func TestBackoffExcludesTheTimeBetweenFailures(t *testing.T) {
 				t.Errorf("the pause after failure %d is %v, expected at most 5 s", index, delay)
 			}
 			time.Sleep(50 * time.Minute)
+		}
+	})
+}
+
+func TestBackoffExcludesTheWaitForATask(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startIdleFixture(t, idleOptions{isEnrolledForNextTask: true})
+		config := f.config
+		config.Store = new(store.Memory)
+		m, err := meter.New(config)
+		releasedtest.Check(t, err)
+		for start := time.Now(); time.Since(start) < day; {
+			_, err := m.Participate(t.Context())
+			if err == nil || !strings.Contains(err.Error(), "refusing the task") {
+				t.Fatalf("error is %v, expected a refusal of the task", err)
+			}
+			releasedtest.Check(t, m.BackOff(t.Context(), err))
+		}
+		start := time.Now()
+		releasedtest.Check(t, m.BackOff(t.Context(), errors.New("input/output error")))
+		if delay := time.Since(start); delay > 5*time.Second {
+			t.Errorf("the pause after the first failure is %v, expected at most 5 s", delay)
 		}
 	})
 }

@@ -25,8 +25,11 @@ const (
 	minStallTime = 10 * time.Second
 )
 
-// backoffState describes a series of failures. The zero value means that there is none.
-type backoffState struct {
+// backoffState keeps the refusals of a task, which last as long as a pilot, from lengthening the pause after another failure.
+type backoffState struct{ refusals, failures backoffSeries }
+
+// backoffSeries describes a series of failures. The zero value means that there is none.
+type backoffSeries struct {
 	duration time.Duration // of all pauses; between them the meter may have worked
 	end      time.Time     // of the last pause
 }
@@ -114,19 +117,23 @@ func (l idleLock) yieldToHandler(context.Context) {
 // month besides its models. Secrets still expire meanwhile, and [Config.OnIdle] is called.
 func (m *Meter) BackOff(ctx context.Context, cause error) error {
 	defer m.shard.Close()
-	if time.Since(m.backoff.end) > maxBackoffGap || errors.Is(cause, client.ErrUnreachable) {
-		m.backoff.duration = 0 // the session has its own backoff for an outage
+	if errors.Is(cause, client.ErrUnreachable) {
+		m.backoff = backoffState{} // the session has its own backoff for an outage
 	}
 	awaitsTask, maxDelay, waitForChange := m.refusedTask.err != nil && errors.Is(cause, m.refusedTask.err), protocol.MaxIdleDelay, m.waitForReissuedTask
+	series := &m.backoff.failures
 	if awaitsTask {
-		maxDelay = maxTaskWait
+		series, maxDelay = &m.backoff.refusals, maxTaskWait
+	}
+	if time.Since(series.end) > maxBackoffGap {
+		series.duration = 0
 	}
 	if m.refusedTask.needsNextTask {
 		waitForChange = m.waitForNextTask
 	}
-	delay := min(max(m.backoff.duration, minBackoffDelay), maxDelay)
+	delay := min(max(series.duration, minBackoffDelay), maxDelay)
 	end := time.Now().Add(delay - rand.N(delay/8))
-	defer func(start time.Time) { m.backoff = backoffState{m.backoff.duration + time.Since(start), time.Now()} }(time.Now())
+	defer func(start time.Time) { *series = backoffSeries{series.duration + time.Since(start), time.Now()} }(time.Now())
 	return m.keyHolder.LimitLifetime(ctx, func(ctx context.Context) error {
 		return m.limitWitnessAge(ctx, func(ctx context.Context) error {
 			if awaitsTask && delay > protocol.MaxWait && waitForChange(ctx, end) == nil {
