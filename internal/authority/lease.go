@@ -54,7 +54,9 @@ func (r *Registry) ChangeLease(change LeaseChange) error {
 	if err != nil {
 		return err
 	}
-	if state.policy != nil {
+	if len(change.RemovedAddresses) > 0 {
+		state.revocations.Sequence += restrictionSequenceStep
+	} else if state.policy != nil {
 		state.revocations.Sequence++
 	}
 	return r.saveTasks(&state)

@@ -17,12 +17,13 @@ const maxLeaseDays = 365
 
 // leaseFlags holds the flags that `authority task` and `authority lease` share.
 type leaseFlags struct {
+	flags    *pflag.FlagSet
 	dayCount int
 	change   authority.LeaseChange
 }
 
 func addLeaseFlags(flags *pflag.FlagSet) *leaseFlags {
-	f := new(leaseFlags)
+	f := &leaseFlags{flags: flags}
 	flags.IntVar(&f.dayCount, "days", authority.DefaultLeaseDays, "days from now until the task expires")
 	flags.StringSliceVar(&f.change.AddedAddresses, "add-address", nil, "servers' public `addresses` that meters may dial, as HOST:PORT")
 	flags.StringSliceVar(&f.change.RemovedAddresses, "remove-address", nil, "`addresses` that meters may no longer dial")
@@ -31,6 +32,12 @@ func addLeaseFlags(flags *pflag.FlagSet) *leaseFlags {
 
 func (f *leaseFlags) resolveChange() (authority.LeaseChange, error) {
 	change := f.change
+	if f.flags.Changed("add-address") && len(change.AddedAddresses) == 0 {
+		return change, errors.New("--add-address is empty, expected HOST:PORT")
+	}
+	if f.flags.Changed("remove-address") && len(change.RemovedAddresses) == 0 {
+		return change, errors.New("--remove-address is empty, expected HOST:PORT")
+	}
 	change.Expiry = authority.ComputeExpiry(f.dayCount)
 	return change, policy.CheckRange("--days", f.dayCount, 1, maxLeaseDays)
 }

@@ -20,6 +20,9 @@ import (
 // probeTimeout bounds the questions to the individual replicas when there is no leader.
 const probeTimeout = 2 * time.Second
 
+// historyTimeout is the default timeout for the round history, which takes a slow link longer than finding the leader.
+const historyTimeout = 2 * time.Minute
+
 // statusOutage is the output of `status --json` when the coordinator has no leader.
 type statusOutage struct {
 	State    string                 `json:"state"`
@@ -49,6 +52,16 @@ privacy spent. If the coordinator has no leader, show what each replica says and
 		if protocol.IsFinal(err) || errors.Is(err, context.Canceled) {
 			return err
 		} else if err == nil {
+			if connection.timeout == 0 {
+				var cancel context.CancelFunc
+				ctx, cancel = context.WithTimeout(command.Context(), historyTimeout)
+				defer cancel()
+			}
+			if len(report.History) > 0 {
+				if report, err = session.GetFullReport(ctx); err != nil {
+					return fmt.Errorf("the coordinator's leader answered, but its round history did not arrive; a slow link needs a longer --timeout: %w", err)
+				}
+			}
 			report.History = report.History[max(len(report.History)-int(*historyCount), 0):]
 			if *isJSON {
 				return printJSON(output, report)

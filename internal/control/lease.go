@@ -14,8 +14,8 @@ type LeaseStatus struct {
 	DisallowedAddresses []string `json:"disallowed_addresses,omitempty"`
 }
 
-// ExpiryRemedy names the commands that extend a task.
-const ExpiryRemedy = "run `blindcohort authority lease`, then `blindcohort operator task`"
+// ExpiryRemedy names the commands that extend a task. The default --days is too long for a pilot.
+const ExpiryRemedy = "run `blindcohort authority lease` (for a pilot, only if it must run longer, and with a short --days), then `blindcohort operator task`"
 
 // LostModelsRemedy names the command that publishes a new task on a cluster that has lost its models.
 const LostModelsRemedy = "the cluster has lost its models, so publish the new task with `blindcohort operator task --restore`, " +

@@ -12,6 +12,10 @@ import (
 
 const keyringName = "keyring"
 
+// otherAuthorityRemedy applies to stored state that the trust file's authority has not signed.
+const otherAuthorityRemedy = "use the trust file with which the meter ran before. A new authority needs `blindcohort meter init` " +
+	"in an empty state directory and a new enrollment, which resets the home's privacy budget"
+
 // loadKeyring continues from the newest keyring of the trust file, the saved one and the stored task.
 func (m *Meter) loadKeyring() error {
 	saved := new(identity.Keyring)
@@ -23,6 +27,9 @@ func (m *Meter) loadKeyring() error {
 		keyrings = append(keyrings, &m.view.task.Keyring)
 	}
 	for _, keyring := range keyrings {
+		if err := keyring.Verify(m.config.Trust.Key()); err != nil {
+			return fmt.Errorf("the stored keyring: %w; %s", err, otherAuthorityRemedy)
+		}
 		if _, err := m.config.Trust.AdoptKeyring(keyring); err != nil && !errors.Is(err, identity.ErrKeyringOutdated) {
 			return fmt.Errorf("the trust file does not match the meter's state, so install the authority's latest one: %w", err)
 		}

@@ -63,7 +63,9 @@ func (m *Meter) loadView() error {
 	hasBundle, bundleErr := store.Load(m.config.Store, bundleName, &bundle)
 	err := errors.Join(directoryErr, taskErr, bundleErr, m.loadRefusedTask())
 	if err == nil && hasTask {
-		m.view.task, err = m.config.Cache.verifyTask(task, m.config.Trust.Key())
+		if m.view.task, err = m.config.Cache.verifyTask(task, m.config.Trust.Key()); err != nil {
+			err = fmt.Errorf("the stored task: %w; %s", err, otherAuthorityRemedy)
+		}
 	}
 	if err == nil && hasBundle {
 		_, err = wire.UnmarshalPrefix(bundle, &m.view.version)

@@ -5,6 +5,7 @@ package operator
 import (
 	"context"
 	"fmt"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -40,11 +41,23 @@ func Connect(settings Settings) (*Session, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := checkNoPrivateKey(settings.TrustPath); err != nil {
+		return nil, err
+	}
 	node, err := identity.LoadNode(settings.CertificatePath, trust)
 	if err != nil {
 		return nil, err
 	}
 	return &Session{trust, settings, control.NewClient(node.PeerClientTLS(), control.DialTCP)}, nil
+}
+
+// checkNoPrivateKey refuses a trust file from which [Session.saveTrust] would erase a key.
+func checkNoPrivateKey(trustPath string) error {
+	data, err := os.ReadFile(trustPath)
+	if _, found := identity.FindPEMBlock(data, identity.PrivateKeyBlockType); found {
+		return fmt.Errorf("trust file %s holds a private key, expected a copy of the authority's trust.pem", trustPath)
+	}
+	return err
 }
 
 // Close closes the session's connections.
@@ -57,15 +70,21 @@ func (s *Session) CallCoordinator(ctx context.Context, call func(control.Group) 
 	return control.Retry(ctx, func() error { return call(coordinator) })
 }
 
-// GetReport returns the report of the coordinator's leader.
+// GetReport returns the report of the coordinator's leader with only the last finished round, which suits a slow link.
+// Whatever the report derives from the history, such as its state and its training summary, needs [Session.GetFullReport].
 func (s *Session) GetReport(ctx context.Context) (*overview.Report, error) {
-	return s.waitForReport(ctx, func(*overview.Report) error { return nil })
+	return s.waitForReport(ctx, 1, func(*overview.Report) error { return nil })
+}
+
+// GetFullReport is [Session.GetReport] with [overview.HistoryCount] rounds.
+func (s *Session) GetFullReport(ctx context.Context) (*overview.Report, error) {
+	return s.waitForReport(ctx, overview.HistoryCount, func(*overview.Report) error { return nil })
 }
 
 // waitForReport returns the first report for which check returns nil.
-func (s *Session) waitForReport(ctx context.Context, check func(*overview.Report) error) (report *overview.Report, err error) {
+func (s *Session) waitForReport(ctx context.Context, historyCount int, check func(*overview.Report) error) (report *overview.Report, err error) {
 	err = control.Retry(ctx, func() error {
-		if report, err = overview.Fetch(ctx, s.client, s.settings.CoordinatorAddresses); err != nil {
+		if report, err = overview.FetchWithHistory(ctx, s.client, s.settings.CoordinatorAddresses, historyCount); err != nil {
 			s.discoverCoordinator(ctx)
 			return err
 		}
@@ -183,7 +202,31 @@ func (s *Session) ReplaceReplica(ctx context.Context, groupName string, oldID ui
 		return err
 	}
 	request := &replacementRequest{session: s, addresses: addresses, oldID: oldID, replacement: replacement, onAccepted: sync.OnceFunc(onAccepted)}
-	return control.Retry(ctx, func() error { return request.advanceReplacement(ctx) })
+	if err := control.Retry(ctx, func() error { return request.advanceReplacement(ctx) }); err != nil {
+		return err
+	}
+	if groupName == control.CoordinatorGroup { // the settings may name only the removed replica
+		s.settings.CoordinatorAddresses = append(slices.Clone(addresses), replacement.PeerAddress)
+	}
+	s.waitUntilUnlisted(ctx, groupName, oldID)
+	return nil
+}
+
+// memberListTimeout is how long the coordinator may take to learn of a completed replacement.
+const memberListTimeout = 30 * time.Second
+
+// waitUntilUnlisted waits for the coordinator, which polls the groups, to omit removedID from its status.
+// The removal is committed, so a timeout is not an error.
+func (s *Session) waitUntilUnlisted(ctx context.Context, groupName string, removedID uint64) {
+	ctx, cancel := context.WithTimeout(ctx, memberListTimeout)
+	defer cancel()
+	_, _ = s.waitForReport(ctx, 0, func(report *overview.Report) error {
+		isRemoved := func(member control.MemberStatus) bool { return member.ID == removedID }
+		if group := findGroup(report, groupName); group != nil && slices.ContainsFunc(group.Replicas, isRemoved) {
+			return fmt.Errorf("the status still lists replica %d of %s", removedID, groupName)
+		}
+		return nil
+	})
 }
 
 func findGroup(report *overview.Report, name string) *control.GroupStatus {
@@ -198,7 +241,7 @@ func findGroup(report *overview.Report, name string) *control.GroupStatus {
 // directly, because the coordinator's observation of a replica may predate its restart. It also waits until the
 // status lists every loss of state that a replica knows of.
 func (s *Session) WaitUntilHealthy(ctx context.Context) error {
-	_, err := s.waitForReport(ctx, func(report *overview.Report) error {
+	_, err := s.waitForReport(ctx, 0, func(report *overview.Report) error {
 		var addresses []string
 		for _, group := range report.Groups {
 			for _, member := range group.Replicas {

@@ -90,6 +90,11 @@ type Encryption struct {
 // returns the leader's report. Once a majority has failed, it waits for the others only for [control.SplitDeadline],
 // so that a silent former leader leaves time to ask again.
 func Fetch(ctx context.Context, client *control.Client, peerAddresses []string) (*Report, error) {
+	return FetchWithHistory(ctx, client, peerAddresses, HistoryCount)
+}
+
+// FetchWithHistory is [Fetch] for a report that derives from only the last historyCount rounds.
+func FetchWithHistory(ctx context.Context, client *control.Client, peerAddresses []string, historyCount int) (*Report, error) {
 	type reply struct {
 		status *control.Status
 		err    error
@@ -97,7 +102,7 @@ func Fetch(ctx context.Context, client *control.Client, peerAddresses []string) 
 	replies := make(chan reply, len(peerAddresses))
 	for _, address := range peerAddresses {
 		go func() {
-			status, err := client.NewGroup(address).GetStatus(ctx, HistoryCount)
+			status, err := client.NewGroup(address).GetStatus(ctx, historyCount)
 			replies <- reply{status, err}
 		}()
 	}
@@ -178,10 +183,10 @@ func classifyState(status *control.Status) State {
 		return StateRunning
 	case status.Policy == nil:
 		return StateSetup
-	case int(status.Step) > status.Policy.Recipe.RoundCount:
-		return StateComplete
 	case status.HaltReason != "":
 		return StateHalted
+	case int(status.Step) > status.Policy.Recipe.RoundCount:
+		return StateComplete
 	case len(status.Groups) == 1: // the coordinator alone
 		return StateSetup
 	case status.Allowance == 0:

@@ -49,6 +49,7 @@ func TestStateSaysWhetherTrainingNeedsAttention(t *testing.T) {
 		"paused for long":           {func(s *control.Status) { s.Allowance, s.PhaseSeconds = 0, 1e6 }, StatePaused},
 		"paused during a round":     {func(s *control.Status) { s.Allowance, s.Phase = 0, "upload" }, StateRunning},
 		"halted":                    {func(s *control.Status) { s.HaltReason = "three failures" }, StateHalted},
+		"complete and halted":       {func(s *control.Status) { s.Step, s.HaltReason = 9, "lost state" }, StateHalted},
 		"before the last step":      {func(s *control.Status) { s.Step = 8 }, StateRunning},
 		"after the last step":       {func(s *control.Status) { s.Step, s.PhaseSeconds = 9, 1e6 }, StateComplete},
 	} {

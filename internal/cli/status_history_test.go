@@ -1,0 +1,45 @@
+package cli
+
+import (
+	"crypto/tls"
+	"encoding/json"
+	"net/http"
+	"path"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"blindcohort/internal/control"
+	"blindcohort/internal/ctxtime"
+	"blindcohort/internal/identity"
+)
+
+// The leader needs longer than the default timeout of `status` to deliver more than one round.
+func TestSlowHistoryIsNotAMissingLeader(t *testing.T) {
+	s := newOfflineSession(t)
+	for _, command := range []string{"init", "server leader", "operator alice"} {
+		s.expectSuccess("authority " + command)
+	}
+	trust, err := identity.LoadTrust("authority/trust.pem")
+	s.requireNoError(err)
+	node, err := identity.LoadNode("leader.pem", trust)
+	s.requireNoError(err)
+	listener, err := tls.Listen("tcp", "127.0.0.1:0", node.PublicTLS())
+	s.requireNoError(err)
+	server := &http.Server{Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		roundCount, _ := strconv.Atoi(path.Base(request.URL.Path))
+		if roundCount <= 1 || ctxtime.Sleep(request.Context(), 5100*time.Millisecond) == nil {
+			_ = json.NewEncoder(writer).Encode(control.Status{History: make([]control.RoundSummary, roundCount)})
+		}
+	})}
+	go func() { _ = server.Serve(listener) }()
+	defer server.Close()
+	command, output := newStatusCommand(), new(strings.Builder)
+	command.SetOut(output)
+	command.SetArgs(strings.Fields("--json --trust authority/trust.pem --certificate alice.pem --coordinator " + listener.Addr().String()))
+	err = command.ExecuteContext(t.Context())
+	if roundCount := strings.Count(output.String(), `"outcome"`); err != nil || roundCount != 5 {
+		t.Errorf("the status has %d rounds and the error %v, expected 5 and none", roundCount, err)
+	}
+}
