@@ -39,8 +39,8 @@ var (
 	// "Time zone: Eastern Standard Time" and "Time zone: CET" do not match, because Windows and IANA give those names to zones with daylight saving time.
 	standardTimePattern = regexp.MustCompile(statementStart + `(?:(?:` + timesSubject + `|time ?zone\W+)(?:((?:a[cew]|nz|[cemp])st)|(cet)` + allYearSuffix + `)|` +
 		timesSubject + `((?:australian )?(?:eastern|central|western|mountain|pacific|new zealand) standard time)|(?:` + timesSubject + `(?:local )?|local )(?:standard|winter) time)(?:` + allYearSuffix + `)?` + statementEnd)
-	// summerZonePattern matches the part of a title such as "Times in EST (EDT in summer)" that says that the clocks change.
-	summerZonePattern = regexp.MustCompile(`(?i)\w+ ?[,;(] ?(?:a[ce]|nz|[cemp])dt (?:in|during) (?:the )?(?:summer|daylight|dst)`)
+	// summerZonePattern matches the end of a title such as "Times in EST (EDT in summer)", and captures the standard time.
+	summerZonePattern = regexp.MustCompile(`(?i)(\w+) ?[,;(] ?(?:a[ce]|nz|[cemp])dt (?:in|during) (?:the )?(?:summer|daylight[ -]?savings?|dst)(?: ?time)?\W*$`)
 	// variablePattern matches what differs between the titles of a file's sections: dates, times, totals and page numbers.
 	variablePattern = regexp.MustCompile(`(?i)\b\d{4}([-/.]\d\d?){2}|\b(\d\d?[-/.]){2}\d{2,4}\b|\b20\d\d-\d\d\b|\d\d?:\d\d(:\d\d)?|\b(page|day|week|rows|records|total[\pL ]*)\W*\d[\d.,]*|` +
 		`(\b\d\d?\w{0,2}[ .-]+)?\b(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(tember)?|oct(ober)?|(nov|dec)(ember)?)\b(\W+\d\d?(st|nd|rd|th)?\b)?(\W+20\d\d\b)?|` +
@@ -68,7 +68,7 @@ func (r *Rows) ListTitleZones(homeZone *time.Location, isSkipped func(title []st
 		if isSkipped(title) {
 			continue
 		}
-		text := summerZonePattern.ReplaceAllString(strings.ReplaceAll(strings.Join(title, ","), "_", " "), "")
+		text := removeSummerZone(strings.ReplaceAll(strings.Join(title, ","), "_", " "), homeZone)
 		if statement := cmp.Or(standardTimePattern.FindString(text), denialPattern.FindString(text)); statement != "" && homeZone != nil {
 			standardZones = append(standardZones, TitleZone{Location: findStandardZone(text, homeZone), Title: title, line: r.titleLines[index], text: strings.Trim(statement, " ,;:.()")})
 		}
@@ -94,6 +94,16 @@ func (r *Rows) ListTitleZones(homeZone *time.Location, isSkipped func(title []st
 		}
 	}
 	return zones
+}
+
+// removeSummerZone removes a match of summerZonePattern from text if it names the standard time of homeZone.
+func removeSummerZone(text string, homeZone *time.Location) string {
+	if match := summerZonePattern.FindStringSubmatch(text); match != nil && homeZone != nil {
+		if name, _ := getStandardTime(homeZone); strings.EqualFold(match[1], name) {
+			return strings.TrimSuffix(text, match[0])
+		}
+	}
+	return text
 }
 
 // findStandardZone returns the zone that text names as the standard time of the timestamps, or nil.

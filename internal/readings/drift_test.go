@@ -18,7 +18,7 @@ func formatDriftingLog(column string, step time.Duration, isLost func(elapsed ti
 
 func TestDriftingLoggerLosesOnlyItsOutage(t *testing.T) {
 	isLost := func(elapsed time.Duration) bool { return elapsed >= 30*time.Hour && elapsed < 36*time.Hour }
-	for column, options := range map[string]Options{"power_w": {}, "import_kwh": {Values: Cumulative}} {
+	for column, options := range map[string]Options{"power_w": {}, "import_kwh": {Values: Cumulative, IntervalMinutes: 60}} {
 		for _, stepMilliseconds := range []int{59_500, 60_200, 61_000, 90_000, 150_000, 302_000, 905_000} {
 			step := time.Duration(stepMilliseconds) * time.Millisecond
 			for hour, kWh := range readText(t, formatDriftingLog(column, step, isLost), options).Hourly()[0].KWh[:71] {
@@ -79,5 +79,72 @@ func TestRegisterGapVoidsItsOwnHourInAnyZone(t *testing.T) {
 	for _, zone := range []string{"Australia/Brisbane", "Australia/Darwin", "Asia/Kathmandu", "America/St_Johns"} {
 		options := Options{TimeZone: loadZone(t, zone), Values: Cumulative, ImportColumns: []string{"day_kwh", "night_kwh"}}
 		checkHours(t, text, options, "unnamed 01-13T00=1 01-13T02=1")
+	}
+}
+
+func TestJumpOfADriftingRegisterIsLeftOut(t *testing.T) {
+	for _, test := range []struct{ jumpKWh, intervalMinutes int }{{5, 0}, {20, 0}, {20, 15}} {
+		for jumpIndex := 2000; jumpIndex < 2015; jumpIndex++ {
+			text := formatLines("time,kwh", 60_020*time.Millisecond, 4320, func(start time.Time, index int) string {
+				return fmt.Sprint(start.Format(time.RFC3339), ",", 900+0.01*float64(index)+float64(test.jumpKWh*min(index/jumpIndex, 1)))
+			})
+			file := readText(t, text, Options{Values: Cumulative, IntervalMinutes: test.intervalMinutes})
+			if kWh := file.Summary().TotalKWh; kWh < 42.5 || kWh > 43.2 {
+				t.Fatalf("%+v in row %d: total = %v kWh, expected a little below 43.2", test, jumpIndex, kWh)
+			}
+		}
+	}
+}
+
+func TestDriftingRegisterRestartsDaily(t *testing.T) {
+	text := formatLines("time,kwh", 60_005*time.Millisecond, 14*minutesPerDay, func(start time.Time, _ int) string {
+		return fmt.Sprintf("%s,%.3f", start.Format(time.RFC3339), 0.6*math.Mod(start.Sub(monday).Hours(), 24))
+	})
+	if kWh := readText(t, text, Options{Values: Cumulative}).Summary().TotalKWh; math.Abs(kWh-201.6) > 0.3 {
+		t.Errorf("total = %v kWh, expected 201.6", kWh)
+	}
+}
+
+// The right result is no missing hour. [TestDriftingLoggerLosesOnlyItsOutage] tests the remedy.
+func TestKnownIssueDriftingRegisterHasGaps(t *testing.T) {
+	file := readText(t, formatDriftingLog("import_kwh", 61*time.Second, func(time.Duration) bool { return false }), Options{Values: Cumulative})
+	if count := file.Summary().MissingHourCount; count < 60 || !strings.Contains(fmt.Sprint(file.Warnings()), "--interval-minutes 60") {
+		t.Errorf("%d hours are missing with the warnings %v, expected the known gaps and a remedy", count, file.Warnings())
+	}
+}
+
+// The right result is no missing hour. The file equals one of a punctual logger that loses a row in each hour.
+func TestKnownIssueDriftWithoutSecondsHasGaps(t *testing.T) {
+	checkMissingHours(t, "time,power_kw\n"+formatRows(monday, 61*time.Second, 72*3600/61, "2006-01-02 15:04", getOne), 70, "")
+}
+
+// readEarlyRows returns the start of a register whose first rowCount rows are dated 60 days early.
+func readEarlyRows(t *testing.T, step time.Duration, rowCount int) time.Time {
+	t.Helper()
+	text := formatLines("time,kwh", step, 1500, func(start time.Time, index int) string {
+		if index < rowCount {
+			start = start.AddDate(0, 0, -60)
+		}
+		return fmt.Sprint(start.Format(time.RFC3339), ",", 900+0.01*float64(index))
+	})
+	return readText(t, text, Options{Values: Cumulative}).Summary().Start
+}
+
+func TestHourOfReadingsBeforeTheClockWasSetIsSkipped(t *testing.T) {
+	for _, step := range []time.Duration{20 * time.Second, time.Minute, 61 * time.Second} {
+		for _, rowCount := range []int{4, 40, 59} {
+			if start := readEarlyRows(t, step, rowCount); start.Before(monday) {
+				t.Errorf("%d early rows, %v apart: start = %v, expected %v or later", rowCount, step, start, monday)
+			}
+		}
+	}
+}
+
+// The right result has no zeros. The file equals one of a vacant home whose register is logged only when it changes.
+func TestKnownIssueClockThatIsSetLateCountsAsIdle(t *testing.T) {
+	text := "time,kwh\n" + formatRows(monday.AddDate(0, 0, -3), time.Minute, 90, time.RFC3339, func(index int) float64 { return 899.1 + 0.01*float64(index) }) +
+		formatRows(monday, time.Minute, 300, time.RFC3339, func(index int) float64 { return 900 + 0.01*float64(index) })
+	if hours := formatHours(readText(t, text, Options{Values: Cumulative})); !strings.Contains(hours, "01-11T12=0 ") {
+		t.Errorf("hours = %s, expected the known zeros", hours)
 	}
 }

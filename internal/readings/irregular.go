@@ -2,6 +2,7 @@ package readings
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -25,6 +26,8 @@ func (c *collector) resampleRegister(ch *channel) error {
 	ch.samples, ch.isResampled = nil, true
 	interval, idleLimitKWh := int64(minutes)*60, computeIdleLimit(samples)
 	samples = c.extendRegister(samples, int32(minutes))
+	// The first bound after a jump is omitted, so that subtractRegisters finds a gap.
+	omittedBound := int64(math.MinInt64)
 	for index := 1; index < len(samples); index++ {
 		if index%cancellationStride == 0 && c.checkCanceled() != nil {
 			return c.checkCanceled()
@@ -35,12 +38,16 @@ func (c *collector) resampleRegister(ch *channel) error {
 			continue
 		}
 		offset, rampSeconds := int64(c.getLocalOffset(start))*60, min(step, maxRampSeconds)
+		if kWh*3600/float64(max(step, 60)) > maxRegisterKW {
+			omittedBound = (end.getSecond()+offset+interval-1)/interval*interval - offset
+			continue
+		}
 		rampStart := end.getSecond() - rampSeconds
 		for bound := (start.getSecond()+offset+interval-1)/interval*interval - offset; bound <= end.getSecond(); bound += max(1, (rampStart-bound)/interval) * interval {
 			s := *start
 			s.minute, s.second, s.intervalMinutes = int32(bound/60), 0, uint8(minutes)
 			s.value += kWh * float64(max(0, bound-rampStart)) / float64(rampSeconds)
-			if last := len(ch.samples) - 1; last >= 0 && ch.samples[last].minute == s.minute {
+			if last := len(ch.samples) - 1; bound == omittedBound || last >= 0 && ch.samples[last].minute == s.minute {
 				continue
 			}
 			if c.sampleCount++; c.sampleCount > maxSampleCount {
@@ -80,8 +87,8 @@ func computeIdleLimit(samples []sample) float64 {
 	return max(minIdleLimitKWh, 2*totalKWh/max(stepCount, 1))
 }
 
-// isIrregularRegister reports whether most steps are much shorter than an interval, a third of them
-// differ from the step before by more than a factor of two, or the timestamps drift.
+// isIrregularRegister reports whether most steps are much shorter than an interval, or a third of them
+// differ from the step before by more than a factor of two.
 func (c *collector) isIrregularRegister(ch *channel) bool {
 	samples := ch.samples
 	if c.Values != Cumulative || len(samples) == 0 || samples[0].intervalMinutes != 0 || !hasJitter(samples) {
@@ -102,9 +109,5 @@ func (c *collector) isIrregularRegister(ch *channel) bool {
 		}
 		previousStep = step
 	}
-	if stepCount >= minPatternStepCount && (2*shortCount > stepCount || 3*unevenCount > stepCount) {
-		return true
-	}
-	steps := sampleSteps(samples)
-	return findDriftingStep(samples, steps, estimateInterval(steps)) != 0
+	return stepCount >= minPatternStepCount && (2*shortCount > stepCount || 3*unevenCount > stepCount)
 }

@@ -13,6 +13,8 @@ const (
 	maxStartKW    = 30
 	// maxDropoutLength is the number of nonzero readings after which a low value is a reset.
 	maxDropoutLength = 300
+	// maxEarlyMinutes bounds the span of more than maxIsolatedRowCount readings that removeEarlyReadings removes.
+	maxEarlyMinutes = 60
 )
 
 // removeEarlyReadings removes the few readings that precede all others of m by more than a day. A logger writes them
@@ -23,14 +25,17 @@ func (c *collector) removeEarlyReadings(m *meter) {
 	}
 	var minutes []int32
 	for _, ch := range m.channels {
-		for _, s := range ch.samples[:min(len(ch.samples), maxIsolatedRowCount+1)] {
+		for index, s := range ch.samples {
 			minutes = append(minutes, s.minute)
+			if index >= maxIsolatedRowCount && s.minute-ch.samples[0].minute >= maxEarlyMinutes {
+				break
+			}
 		}
 	}
 	slices.Sort(minutes)
 	minutes = slices.Compact(minutes)
-	for index := min(len(minutes)-1, maxIsolatedRowCount); index > 0; index-- {
-		if minutes[index]-minutes[index-1] <= minIsolationMinutes {
+	for index := len(minutes) - 1; index > 0; index-- {
+		if minutes[index]-minutes[index-1] <= minIsolationMinutes || index > maxIsolatedRowCount && minutes[index-1]-minutes[0] >= maxEarlyMinutes {
 			continue
 		}
 		for _, ch := range m.channels {

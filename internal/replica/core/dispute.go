@@ -23,12 +23,12 @@ func findDisputedLog(memberIDs []uint64, reports map[uint64]*Report) error {
 		})
 		isContinued := func(otherID uint64) bool { return reports[otherID].lineage.isPrefixOf(&report.lineage) }
 		if report.Membership.hasMajority(laggingIDs) && !slices.ContainsFunc(laggingIDs, isContinued) {
-			return newDisputeError(id, laggingIDs, "cannot be compared with")
+			return newDisjointLogError(id, laggingIDs)
 		}
 		for _, otherID := range memberIDs {
 			if holderIDs := listAcknowledgingIDs(reports[otherID].Last, memberIDs, reports); reports[otherID].Membership.hasMajority(holderIDs) &&
 				report.lineage.hasLaterTermAt(reports[otherID].Last) {
-				return newDisputeError(id, holderIDs, "replaces an entry in")
+				return newReplacedEntryError(id, holderIDs)
 			}
 		}
 	}
@@ -44,11 +44,19 @@ func listAcknowledgingIDs(position Position, memberIDs []uint64, reports map[uin
 	})
 }
 
-// newDisputeError makes the remedy that keeps the log of the member id the default: no replica can tell which disk is at fault.
-func newDisputeError(id uint64, otherIDs []uint64, relation string) error {
-	return fmt.Errorf("the committed log of member %[1]d %[2]s the logs of members %[3]v, so they may belong to different histories of the group: "+
+// newDisjointLogError makes the remedy that keeps the log of the member id the default: no replica can tell which disk is at fault.
+func newDisjointLogError(id uint64, otherIDs []uint64) error {
+	return fmt.Errorf("the committed log of member %[1]d cannot be compared with the logs of members %[2]v, so they may belong to different histories of the group: "+
 		"member %[1]d may have the only copy of confirmed commands, so first copy every member's data directory, and delete none; "+
 		"only if you have established that the directory of member %[1]d is from another deployment, a copy of this one or before a rebuild, "+
 		"start that replica on an empty directory; otherwise one of the others has an old copy or has lost the end of its log, which leaves no trace: "+
-		"start members %[3]v on empty directories, one at a time, only until this wait ends", id, relation, otherIDs)
+		"start members %[2]v on empty directories, one at a time, only until this wait ends", id, otherIDs)
+}
+
+// newReplacedEntryError makes the remedy that keeps the logs of holderIDs the default: no leader of their history can have replaced the entry.
+func newReplacedEntryError(id uint64, holderIDs []uint64) error {
+	return fmt.Errorf("the committed log of member %[1]d replaces an entry in the logs of members %[2]v, so they belong to different histories of the group: "+
+		"members %[2]v may have the only copies of a confirmed command, so first copy every member's data directory, and delete none; "+
+		"only if you have established that the directories of members %[2]v are all from another deployment, a copy of this one or before a rebuild, "+
+		"start them on empty directories, one at a time; otherwise start member %[1]d on an empty directory", id, holderIDs)
 }

@@ -78,6 +78,10 @@ func TestReplacedEntryIsDisputedOnlyIfAMajorityReceivedItInItsTerm(t *testing.T)
 		reports[1].Term, reports[1].Last = 5, reports[1].lineage.End
 		return reports
 	}
+	const expectedRemedy = "otherwise start member 1 on an empty directory"
+	if err := findDisputedLog([]uint64{1, 2, 3}, newReports()); err == nil || !strings.HasSuffix(err.Error(), expectedRemedy) {
+		t.Errorf("error = %v, expected the default remedy %q", err, expectedRemedy)
+	}
 	runDisputeTests(t, newReports, "member 1 replaces an entry in the logs of members [2 3]", map[string]disputeTest{
 		"member 3 lacks the entry":                   func(reports map[uint64]*Report) { reports[3].Last.Index = 10 },
 		"member 3 has the entry from a later leader": func(reports map[uint64]*Report) { reports[3].Term = 4 },
