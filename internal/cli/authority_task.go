@@ -174,7 +174,7 @@ func undoUnsignedChange(registry *authority.Registry, signErr error) error {
 func (a *authorityCommands) checkTaskOutputPath(outputPath string) (string, error) {
 	path := cmp.Or(outputPath, filepath.Join(a.directory, authority.TaskFileName))
 	if data, err := os.ReadFile(path); err == nil && wire.Unmarshal(data, new(policy.Task)) == nil {
-		return path, nil
+		return filepath.EvalSymlinks(path)
 	}
 	return path, checkNewOutputPath(path)
 }

@@ -119,7 +119,10 @@ func LoadLayout(directory string) (*Layout, error) {
 		} else if err != nil {
 			return nil, err
 		}
-		entries = slices.DeleteFunc(entries, func(entry os.DirEntry) bool { return entry.Type().IsRegular() })
+		entries = slices.DeleteFunc(entries, func(entry os.DirEntry) bool {
+			info, err := os.Stat(filepath.Join(directory, layout.formatNextGroup(), entry.Name()))
+			return err == nil && info.Mode().IsRegular()
+		})
 		group := make([]*Server, len(entries))
 		for index, entry := range entries {
 			if group[index], err = loadServer(filepath.Join(directory, layout.formatNextGroup(), entry.Name())); err != nil {

@@ -42,6 +42,7 @@ func TestLoadLayoutIgnoresFilesBesideTheReplicas(t *testing.T) {
 	_, err = CreateLayout(Spec{Directory: directory, Authority: issuer, ShardCount: 1, ReplicaCount: 3, Hosts: []string{"a.example", "b.example", "c.example"}, FirstPort: 7400})
 	releasedtest.Check(t, err)
 	releasedtest.Check(t, os.WriteFile(filepath.Join(directory, "shard-0", "README"), nil, 0o600))
+	releasedtest.Check(t, os.Symlink("README", filepath.Join(directory, "shard-0", "NOTES")))
 	linkPath, targetPath := filepath.Join(directory, "shard-0", "3"), filepath.Join(directory, "moved")
 	releasedtest.Check(t, os.Rename(linkPath, targetPath))
 	releasedtest.Check(t, os.Symlink(targetPath, linkPath))

@@ -90,7 +90,7 @@ func (r *replacementRequest) getNewestStatus(ctx context.Context) (newest *contr
 	return newest
 }
 
-// checkSleepingMeters refuses to remove a serving replica if meters may be asleep that know no other of its group.
+// checkSleepingMeters refuses to remove a running replica if meters may be asleep that know no other of its group.
 // It asks the replicas directly, because the report may predate the operator's last step.
 func (s *Session) checkSleepingMeters(ctx context.Context, report *overview.Report, group *control.GroupStatus, oldID, newID uint64) error {
 	hasSleepingMeters := func(member control.MemberStatus) bool { return member.SleepingCount+member.NextTaskSleepingCount > 0 }
@@ -107,16 +107,16 @@ func (s *Session) checkSleepingMeters(ctx context.Context, report *overview.Repo
 	return checkRemainingReplicas(s.probeAddresses(ctx, addresses), oldID, newID, protocol.MaxIdleDelay+min(report.Schedule.RoundTimeout, report.Policy.ShareLifetime))
 }
 
-// checkRemainingReplicas returns an error if oldID serves, and every other member that answers has replaced another
+// checkRemainingReplicas returns an error if oldID answers, and every other member that answers has replaced another
 // and has run for less than minUptime. It accepts a replacement that has already begun.
 func checkRemainingReplicas(members []control.MemberStatus, oldID, newID uint64, minUptime time.Duration) error {
-	isOldServing, delay := false, minUptime
+	isOldRunning, delay := false, minUptime
 	for _, member := range members {
 		switch {
-		case member.ID == newID || member.JoiningID == newID:
+		case member.ID == newID || member.JoiningID == newID && member.LeavingID == oldID:
 			return nil
 		case member.ID == oldID:
-			isOldServing = member.IsServing
+			isOldRunning = member.Error == ""
 		case member.Error != "":
 		case !member.IsReplacement:
 			return nil
@@ -124,7 +124,7 @@ func checkRemainingReplicas(members []control.MemberStatus, oldID, newID uint64,
 			delay = min(delay, minUptime-time.Duration(member.UptimeSeconds*float64(time.Second)))
 		}
 	}
-	if !isOldServing || delay <= 0 {
+	if !isOldRunning || delay <= 0 {
 		return nil
 	}
 	return fmt.Errorf("meters may be asleep that know no running replica of this group but %d, and would never find the others: publish the lease with "+
@@ -132,7 +132,7 @@ func checkRemainingReplicas(members []control.MemberStatus, oldID, newID uint64,
 		oldID, delay.Truncate(time.Minute)+time.Minute)
 }
 
-// checkLeaseAddresses refuses to remove a serving replica if it is the only running one of its group that the published
+// checkLeaseAddresses refuses to remove a running replica if it is the only running one of its group that the published
 // lease lets meters dial. It accepts a replacement that has already begun.
 func (s *Session) checkLeaseAddresses(ctx context.Context, report *overview.Report, group *control.GroupStatus, oldID, newID uint64) error {
 	oldIndex := slices.IndexFunc(group.Replicas, func(member control.MemberStatus) bool { return member.ID == oldID })
@@ -151,7 +151,7 @@ func (s *Session) checkLeaseAddresses(ctx context.Context, report *overview.Repo
 			allowedIDs = append(allowedIDs, member.ID)
 		}
 	}
-	if !old.IsServing || old.JoiningID == newID || !slices.Equal(allowedIDs, []uint64{oldID}) {
+	if old.Error != "" || old.JoiningID == newID && old.LeavingID == oldID || !slices.Equal(allowedIDs, []uint64{oldID}) {
 		return nil
 	}
 	return fmt.Errorf("the published lease lists no running replica of this group but %d, so meters would never find the others: %s, and repeat "+

@@ -19,3 +19,17 @@ func TestRefusalToRemoveTheLastKnownReplicaEndsAtTheStatedTime(t *testing.T) {
 	members[1].UptimeSeconds += (3 * time.Hour).Seconds()
 	releasedtest.Check(t, checkRemainingReplicas(members, 3, 6, 4*time.Hour))
 }
+
+func TestLastKnownReplicaIsKeptWhileItRuns(t *testing.T) {
+	for name, old := range map[string]control.ReplicaStatus{
+		"a correction of the old ID": {ID: 3, IsServing: true, JoiningID: 6, LeavingID: 4},
+		"a replica that is unready":  {ID: 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			members := []control.MemberStatus{{ReplicaStatus: old}, {ReplicaStatus: control.ReplicaStatus{ID: 4, IsServing: true, IsReplacement: true}}}
+			expectRefusal(t, checkRemainingReplicas(members, 3, 6, time.Hour), "no running replica of this group but 3")
+			members[0].JoiningID, members[0].LeavingID = 6, 3
+			releasedtest.Check(t, checkRemainingReplicas(members, 3, 6, time.Hour))
+		})
+	}
+}

@@ -82,3 +82,10 @@ func TestProgressingUploadOutlastsItsShareOfTheTimeout(t *testing.T) {
 		})
 	}
 }
+
+func TestForcedCheckUploadsNoBackup(t *testing.T) {
+	runOverSlowUplink(t, 24*time.Second, 10*time.Minute, 0, func(ctx context.Context, uplink *slowUplink) error {
+		uplink.session.settings.CoordinatorAddresses = []string{"a.example:1"}
+		return errors.Join(uplink.session.CheckTask(ctx, uplink.change, true))
+	})
+}

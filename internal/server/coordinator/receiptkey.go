@@ -9,10 +9,10 @@ import (
 )
 
 // findShardWithoutReceiptKey returns the name of a shard whose serving replicas all lack the task's receipt key, or "".
-// Such a shard refuses check-ins and uploads.
+// Such a shard refuses check-ins and uploads. During the uploads, meters may have been charged, so a replica that may return with the key counts too.
 func (s *State) findShardWithoutReceiptKey(shards *shardTotals) string {
 	admitsMeters := func(member control.MemberStatus) bool {
-		return member.IsServing && !member.LacksReceiptKey(&s.task.Policy)
+		return (member.IsServing || s.round.phase == protocol.PhaseUpload) && !member.LacksReceiptKey(&s.task.Policy)
 	}
 	for _, group := range shards.available {
 		if !slices.ContainsFunc(group.Replicas, admitsMeters) {
@@ -23,7 +23,7 @@ func (s *State) findShardWithoutReceiptKey(shards *shardTotals) string {
 }
 
 // abandonWithoutReceiptKey ends a round that a shard refuses, so that the task with the new key can be published. It does not
-// count as a failure. It returns nil once meters have paid for the round, whose uploads then close as usual.
+// count as a failure. It returns nil once the round has a receipt, and its uploads then close as usual.
 func (s *State) abandonWithoutReceiptKey(shards *shardTotals) *finishRound {
 	name := s.findShardWithoutReceiptKey(shards)
 	if name == "" || s.round.phase > protocol.PhaseUpload || shards.receiptCount > 0 || s.round.countReceipts() > 0 {

@@ -51,6 +51,19 @@ func TestRoundIsAbandonedIfAShardLacksTheReceiptKeyBeforeAnyUpload(t *testing.T)
 	}
 }
 
+func TestUploadsOutlastAnOutageOfTheLastReplicaWithTheReceiptKey(t *testing.T) {
+	s := newPhaseState(protocol.PhaseUpload)
+	shards := &observeRotation(s, 2).shards
+	for _, status := range []control.MemberStatus{
+		{Error: "connection refused"},
+		{ReplicaStatus: control.ReplicaStatus{ReceiptKey: s.task.Policy.ReceiptKey}},
+	} {
+		if shards.available[0].Replicas[2] = status; s.abandonWithoutReceiptKey(shards) != nil {
+			t.Errorf("the round is abandoned although a replica with the error %q may have the key", status.Error)
+		}
+	}
+}
+
 func TestNoRoundOpensWhileAShardLacksTheReceiptKey(t *testing.T) {
 	s := newReviewState()
 	s.task, s.round, s.allowance, s.shards = protocoltest.NewTask(1), roundState{}, 1, [][]replica.Member{{{ID: 1}}}
