@@ -6,6 +6,6 @@
 
 **Fix.** They also require the same old ID.
 
-**Test.** `TestLastKnownReplicaIsKeptWhileItRuns` covers the guard for sleeping meters. That for the lease was checked only on the real programs.
+**Test.** `TestLastKnownReplicaIsKeptWhileItRuns` and `TestLeaseGuardTakesTheMembershipFromTheFurthestReplica`.
 
 **Cost.** None.

@@ -4,7 +4,7 @@
 
 **Cause.** The check uploaded the backup for 5 s, and its queued bytes used up the keyring's timeout.
 
-**Fix.** A forced check, whose verdict is ignored, sends only the task.
+**Fix.** A forced check, whose verdict is ignored, omits the backup, and asks to discard the models in its place. A first version sent only the task, whose refusal made the check wait 5 s for a silent replica.
 
 **Test.** `TestForcedCheckUploadsNoBackup`.
 

@@ -6,11 +6,11 @@
 
 **Cause.** A task names neither its predecessor nor the flags with which it was signed, so only sequence numbers expose a copy. `authority recover` also kept the copy's later policy if that ended a pilot within the same budget.
 
-**Fix.** A smaller budget, the start of a pilot and the removal of an address raise the revocation list's sequence by 100. The existing check of servers and meters then refuses the copy, with the remedy. `authority recover` takes an unknown pilot with its expiry.
-Comparing the tasks in `operator task` was rejected: an intended raise looks the same there, so every flag would have to be repeated at publication, which breaks existing scripts. A much larger step would prevent the recovery without a task file, which repeats `authority lease`.
+**Attempt.** A smaller budget, the start of a pilot and the removal of an address raised the revocation list's sequence by 100, and `authority recover` took an unknown pilot with its policy.
+That refused the first case. A second independent model then showed three regressions: a copy's own step overtook tasks that used to refuse it, recovering an old pilot raised the
+published budget, and meters that were enrolled after a lost step refused every task. The first two leak as much as the bug, so the change was undone.
 
-**Open.** A copy that makes such a restriction itself catches up. So does one that lacks only other changes: the first task, a smaller pilot, a shorter lease, or a restriction by an earlier release. A complete fix needs the predecessors' digests in the task, which changes its format.
+Comparing the tasks in `operator task` was rejected: an intended raise looks the same there, so every flag would have to be repeated at publication.
+A complete fix needs the predecessors' digests in the task, which changes its format.
 
-**Tests.** `TestOlderCopyDoesNotUndoARestriction` and `TestKnownIssueOlderCopyWithItsOwnRestrictionRaisesTheBudget`.
-
-**Cost.** The recovery without a task file needs 100 leases for each lost restriction. A copy that signs a restriction now overtakes lost extensions and added addresses at once, where it needed one command for each; `status` warns about the missing addresses.
+**Tests.** `TestKnownIssueOlderCopyThatSignsTwiceRaisesTheBudget` and `TestKnownIssueRecoveryOfACopyWithALaterPolicyEndsAPilot`.

@@ -6,6 +6,6 @@
 
 **Fix.** A replica counts as running if it answers.
 
-**Test.** `TestLastKnownReplicaIsKeptWhileItRuns` covers the guard for sleeping meters. That for the lease was checked only on the real programs.
+**Test.** `TestLastKnownReplicaIsKeptWhileItRuns` and `TestLeaseGuardTakesTheMembershipFromTheFurthestReplica`.
 
 **Cost.** Such a replica that never becomes ready must be stopped before its replacement.

@@ -54,9 +54,7 @@ func (r *Registry) ChangeLease(change LeaseChange) error {
 	if err != nil {
 		return err
 	}
-	if len(change.RemovedAddresses) > 0 {
-		state.revocations.Sequence += restrictionSequenceStep
-	} else if state.policy != nil {
+	if state.policy != nil {
 		state.revocations.Sequence++
 	}
 	return r.saveTasks(&state)

@@ -15,7 +15,7 @@ import (
 // RecoverTask records a task that the authority signed and that the directory does not know, because it is an
 // older copy. [Registry.CurrentTask] may then replace signed. Revocations of both are kept, and the later policy
 // with its expiry; of two policies with one sequence number, that of signed. The addresses are those of signed unless
-// the directory has superseded it, and so is the policy if the later one does not keep its budget, or omits its pilot.
+// the directory has superseded it, and so is the policy if the later one does not keep its budget.
 // It refuses a superseded task that would reset or raise the budget, and reports whether it changed the latest task.
 func (r *Registry) RecoverTask(signed *policy.Task) (isChanged bool, err error) {
 	var state taskState
@@ -33,13 +33,9 @@ func (r *Registry) RecoverTask(signed *policy.Task) (isChanged bool, err error) 
 	previous := state.policy
 	state.revocations.Sequence = max(state.revocations.Sequence, signed.Revocations.Sequence) + 1
 	state.revocations.MeterIDs = mergeMeterIDs(state.revocations.MeterIDs, signed.Revocations.MeterIDs)
-	omitsPilot := !isKnown && len(signed.PilotMeters) > 0 && len(state.pilotMeters) == 0
-	if omitsPilot {
-		state.lease.ExpiryUnix = signed.Lease.ExpiryUnix
-	}
 	if state.policy == nil || state.policy.Sequence <= signed.Policy.Sequence {
 		state.policy, state.lease.ExpiryUnix, state.pilotMeters = new(signed.Policy), signed.Lease.ExpiryUnix, signed.PilotMeters
-	} else if own := state.policy; omitsPilot || !keepsBudget(own, &signed.Policy) {
+	} else if own := state.policy; !keepsBudget(own, &signed.Policy) {
 		state.policy, state.pilotMeters = new(signed.Policy), signed.PilotMeters
 		state.policy.Sequence, state.policy.ReceiptKey = own.Sequence, own.ReceiptKey
 		state.advancePolicy()

@@ -96,11 +96,6 @@ func (s *taskState) getNextSequence(enrollments enrollmentList) uint32 {
 	return sequence
 }
 
-// restrictionSequenceStep is how far the sequence of the revocation list rises with a smaller budget, the start of a pilot
-// or the removal of an address. A task does not name its predecessor, so an older copy of the directory would otherwise
-// undo the restriction after a few signatures. Servers and meters refuse the copy's lower sequence.
-const restrictionSequenceStep = 100
-
 // StartTask signs p as the next task, with the current revocation list and the changed lease, which
 // lasts [DefaultLeaseDays] by default. It sets Sequence, BudgetEpoch, Seed and ReceiptKey, whatever p holds in them.
 // With pilotMeters, the task admits only those meters, and otherwise the whole fleet.
@@ -118,11 +113,6 @@ func (r *Registry) StartTask(p policy.Policy, change BudgetChange, leaseChange L
 		if change == BudgetReset {
 			p.BudgetEpoch++
 		}
-	}
-	lowersBudget := previous != nil && change != BudgetReset && (p.Budget() < previous.Budget() || p.Delta < previous.Delta)
-	startsPilot := len(pilotMeters) > 0 && len(state.pilotMeters) == 0
-	if lowersBudget || startsPilot || len(leaseChange.RemovedAddresses) > 0 {
-		state.revocations.Sequence += restrictionSequenceStep
 	}
 	p.Seed, p.ReceiptKey, p.MinRevocationSequence = policy.NewSeed(), r.authority.ReceiptKey(), state.revocations.Sequence
 	p.SigningUnixNano = time.Now().UnixNano()

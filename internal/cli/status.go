@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -49,19 +50,18 @@ privacy spent. If the coordinator has no leader, show what each replica says and
 			return overview.CompleteCommands(text, formatConnectionFlags(command.Flags()), connection.clusterDirectory)
 		}
 		report, err := session.GetReport(ctx)
-		if protocol.IsFinal(err) || errors.Is(err, context.Canceled) {
-			return err
-		} else if err == nil {
+		hasLeaderAnswered := err == nil
+		if hasLeaderAnswered && len(report.History) > 0 {
 			if connection.timeout == 0 {
 				var cancel context.CancelFunc
 				ctx, cancel = context.WithTimeout(command.Context(), historyTimeout)
 				defer cancel()
 			}
-			if len(report.History) > 0 {
-				if report, err = session.GetFullReport(ctx); err != nil {
-					return fmt.Errorf("the coordinator's leader answered, but its round history did not arrive; a slow link needs a longer --timeout: %w", err)
-				}
-			}
+			report, err = session.GetFullReport(ctx)
+		}
+		if protocol.IsFinal(err) || errors.Is(err, context.Canceled) {
+			return err
+		} else if err == nil {
 			report.History = report.History[max(len(report.History)-int(*historyCount), 0):]
 			if *isJSON {
 				return printJSON(output, report)
@@ -74,6 +74,11 @@ privacy spent. If the coordinator has no leader, show what each replica says and
 		ctx, cancel := context.WithTimeout(command.Context(), probeTimeout)
 		defer cancel()
 		outage := statusOutage{"no_leader", overview.NoLeaderRemedy, session.ProbeReplicas(ctx)}
+		if hasLeaderAnswered && slices.ContainsFunc(outage.Replicas, func(member control.MemberStatus) bool {
+			return member.IsLeader && member.Group == control.CoordinatorGroup
+		}) {
+			return fmt.Errorf("the coordinator's leader answered, but its round history did not arrive; a slow link needs a longer --timeout: %w", err)
+		}
 		if remedies := overview.ListRemedies(outage.Replicas); len(remedies) > 0 {
 			outage.Remedy = strings.Join(remedies, "\n")
 		}

@@ -15,8 +15,9 @@ import (
 	"blindcohort/internal/identity"
 )
 
-// The leader needs longer than the default timeout of `status` to deliver more than one round.
-func TestSlowHistoryIsNotAMissingLeader(t *testing.T) {
+// runStatusWithSlowHistory asks a leader that needs longer than the default timeout to deliver more than one round.
+// Asked as a replica, it no longer leads.
+func runStatusWithSlowHistory(t *testing.T, flags string) (string, error) {
 	s := newOfflineSession(t)
 	for _, command := range []string{"init", "server leader", "operator alice"} {
 		s.expectSuccess("authority " + command)
@@ -37,9 +38,20 @@ func TestSlowHistoryIsNotAMissingLeader(t *testing.T) {
 	defer server.Close()
 	command, output := newStatusCommand(), new(strings.Builder)
 	command.SetOut(output)
-	command.SetArgs(strings.Fields("--json --trust authority/trust.pem --certificate alice.pem --coordinator " + listener.Addr().String()))
+	command.SetArgs(strings.Fields(flags + " --json --trust authority/trust.pem --certificate alice.pem --coordinator " + listener.Addr().String()))
 	err = command.ExecuteContext(t.Context())
-	if roundCount := strings.Count(output.String(), `"outcome"`); err != nil || roundCount != 5 {
+	return output.String(), err
+}
+
+func TestLeaderThatFailsDuringTheHistoryIsMissing(t *testing.T) {
+	if output, err := runStatusWithSlowHistory(t, "--timeout 2s"); err == nil || !strings.Contains(output, "no_leader") {
+		t.Errorf("the output is %q with the error %v, expected no_leader and an error", output, err)
+	}
+}
+
+func TestSlowHistoryIsNotAMissingLeader(t *testing.T) {
+	output, err := runStatusWithSlowHistory(t, "")
+	if roundCount := strings.Count(output, `"outcome"`); err != nil || roundCount != 5 {
 		t.Errorf("the status has %d rounds and the error %v, expected 5 and none", roundCount, err)
 	}
 }

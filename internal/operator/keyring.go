@@ -34,7 +34,7 @@ func (s *Session) CheckTask(ctx context.Context, change *control.TaskChange, isF
 	defer cancel()
 	limitWait := sync.OnceFunc(func() { time.AfterFunc(computeKeyringTimeout(ctx), cancel) })
 	if isForced {
-		change = &control.TaskChange{Task: change.Task} // a canceled upload of a backup would still delay the keyring
+		change = &control.TaskChange{Task: change.Task, DiscardModels: change.ReplacesModels()} // only previewed; a backup would delay the keyring
 		limitWait()
 	}
 	// All replicas are asked at once, because a silent one would use up the timeout.

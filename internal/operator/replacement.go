@@ -97,14 +97,8 @@ func (s *Session) checkSleepingMeters(ctx context.Context, report *overview.Repo
 	if report.Policy == nil || report.Schedule.RoundInterval <= protocol.MinSleepTime && !slices.ContainsFunc(overview.ListReplicas(report.Status), hasSleepingMeters) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, computeKeyringTimeout(ctx))
-	defer cancel()
-	var addresses []string
-	for _, member := range group.Replicas {
-		addresses = append(addresses, member.PeerAddress)
-	}
 	// A new address is published after the open round, and a meter may then sleep for MaxIdleDelay.
-	return checkRemainingReplicas(s.probeAddresses(ctx, addresses), oldID, newID, protocol.MaxIdleDelay+min(report.Schedule.RoundTimeout, report.Policy.ShareLifetime))
+	return checkRemainingReplicas(s.probeGroup(ctx, group), oldID, newID, protocol.MaxIdleDelay+min(report.Schedule.RoundTimeout, report.Policy.ShareLifetime))
 }
 
 // checkRemainingReplicas returns an error if oldID answers, and every other member that answers has replaced another
@@ -135,25 +129,40 @@ func checkRemainingReplicas(members []control.MemberStatus, oldID, newID uint64,
 // checkLeaseAddresses refuses to remove a running replica if it is the only running one of its group that the published
 // lease lets meters dial. It accepts a replacement that has already begun.
 func (s *Session) checkLeaseAddresses(ctx context.Context, report *overview.Report, group *control.GroupStatus, oldID, newID uint64) error {
-	oldIndex := slices.IndexFunc(group.Replicas, func(member control.MemberStatus) bool { return member.ID == oldID })
-	if oldIndex < 0 || report.Lease == nil || len(report.Lease.DisallowedAddresses) == 0 {
+	if report.Lease == nil || len(report.Lease.DisallowedAddresses) == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, computeKeyringTimeout(ctx))
-	defer cancel()
-	old := s.probeAddresses(ctx, []string{group.Replicas[oldIndex].PeerAddress})[0]
+	return checkLeasedReplicas(s.probeGroup(ctx, group), oldID, newID, report.Lease.DisallowedAddresses)
+}
+
+// checkLeasedReplicas takes the membership from the furthest of replicas, because that of oldID may be outdated or empty.
+func checkLeasedReplicas(replicas []control.MemberStatus, oldID, newID uint64, disallowedAddresses []string) error {
+	var newest control.ReplicaStatus
+	isRunning := map[uint64]bool{}
+	for _, status := range replicas {
+		if isRunning[status.ID] = status.Error == ""; status.CommitIndex > newest.CommitIndex {
+			newest = status.ReplicaStatus
+		}
+	}
 	var allowedIDs []uint64
-	for _, member := range old.Members {
-		isDown := slices.ContainsFunc(group.Replicas, func(status control.MemberStatus) bool {
-			return status.PeerAddress == member.PeerAddress && status.Error != ""
-		})
-		if !isDown && !slices.Contains(report.Lease.DisallowedAddresses, member.PublicAddress) {
+	for _, member := range newest.Members {
+		if isRunning[member.ID] && !slices.Contains(disallowedAddresses, member.PublicAddress) {
 			allowedIDs = append(allowedIDs, member.ID)
 		}
 	}
-	if old.Error != "" || old.JoiningID == newID && old.LeavingID == oldID || !slices.Equal(allowedIDs, []uint64{oldID}) {
+	if newest.JoiningID == newID && newest.LeavingID == oldID || !slices.Equal(allowedIDs, []uint64{oldID}) {
 		return nil
 	}
 	return fmt.Errorf("the published lease lists no running replica of this group but %d, so meters would never find the others: %s, and repeat "+
-		"the command once that has taken effect, or %v later if meters sleep", oldID, control.FormatAddressRemedy(report.Lease.DisallowedAddresses), protocol.MaxIdleDelay)
+		"the command once that has taken effect, or %v later if meters sleep", oldID, control.FormatAddressRemedy(disallowedAddresses), protocol.MaxIdleDelay)
+}
+
+func (s *Session) probeGroup(ctx context.Context, group *control.GroupStatus) []control.MemberStatus {
+	ctx, cancel := context.WithTimeout(ctx, computeKeyringTimeout(ctx))
+	defer cancel()
+	var addresses []string
+	for _, member := range group.Replicas {
+		addresses = append(addresses, member.PeerAddress)
+	}
+	return s.probeAddresses(ctx, addresses)
 }

@@ -6,6 +6,7 @@ import (
 
 	"blindcohort/internal/control"
 	"blindcohort/internal/releasedtest"
+	"blindcohort/internal/replica"
 )
 
 func TestRefusalToRemoveTheLastKnownReplicaEndsAtTheStatedTime(t *testing.T) {
@@ -32,4 +33,16 @@ func TestLastKnownReplicaIsKeptWhileItRuns(t *testing.T) {
 			releasedtest.Check(t, checkRemainingReplicas(members, 3, 6, time.Hour))
 		})
 	}
+}
+
+// Replica 3 answers, but is unready and has an empty disk.
+func TestLeaseGuardTakesTheMembershipFromTheFurthestReplica(t *testing.T) {
+	members := []replica.Member{{ID: 3, PublicAddress: "c.example:1"}, {ID: 4, PublicAddress: "d.example:1"}}
+	replicas := []control.MemberStatus{
+		{ReplicaStatus: control.ReplicaStatus{ID: 3}},
+		{ReplicaStatus: control.ReplicaStatus{ID: 4, IsServing: true, CommitIndex: 9, Members: members, JoiningID: 6, LeavingID: 4}},
+	}
+	expectRefusal(t, checkLeasedReplicas(replicas, 3, 6, []string{"d.example:1"}), "no running replica of this group but 3")
+	replicas[1].LeavingID = 3
+	releasedtest.Check(t, checkLeasedReplicas(replicas, 3, 6, []string{"d.example:1"}))
 }

@@ -26,6 +26,7 @@ type slowUplink struct {
 	session     *Session
 	change      *control.TaskChange
 	uploadCount atomic.Int64
+	lastBody    atomic.Pointer[[]byte]
 }
 
 // runOverSlowUplink calls run with a link on which one upload takes uploadTime. The first silentCount uploads get no response.
@@ -49,7 +50,8 @@ func runOverSlowUplink(t *testing.T, uploadTime, timeout time.Duration, silentCo
 				return
 			}
 			isSilent := uplink.uploadCount.Add(1) <= silentCount
-			if _, _ = io.Copy(io.Discard, request.Body); isSilent {
+			body, _ := io.ReadAll(request.Body)
+			if uplink.lastBody.Store(&body); isSilent {
 				<-request.Context().Done()
 			}
 		})}
@@ -86,6 +88,13 @@ func TestProgressingUploadOutlastsItsShareOfTheTimeout(t *testing.T) {
 func TestForcedCheckUploadsNoBackup(t *testing.T) {
 	runOverSlowUplink(t, 24*time.Second, 10*time.Minute, 0, func(ctx context.Context, uplink *slowUplink) error {
 		uplink.session.settings.CoordinatorAddresses = []string{"a.example:1"}
-		return errors.Join(uplink.session.CheckTask(ctx, uplink.change, true))
+		if err := errors.Join(uplink.session.CheckTask(ctx, uplink.change, true)); err != nil {
+			return err
+		}
+		var preview control.TaskChange
+		if err := wire.Unmarshal(*uplink.lastBody.Load(), &preview); err != nil || !preview.ReplacesModels() {
+			return errors.Join(err, errors.New("the preview keeps the models"))
+		}
+		return nil
 	})
 }

@@ -51,6 +51,9 @@ func (a *arrivalTracker) observe(now time.Time, count int, isAvailable bool) {
 	} else if count > a.lastCount {
 		a.samples = append(a.samples, arrivalSample{a.openTime, a.samples[len(a.samples)-1].count + count - a.lastCount})
 	}
+	if isAvailable {
+		a.inheritedBackoff = 0 // it has begun, and later outages are observed
+	}
 	a.lastTime, a.lastCount = now, count
 }
 

@@ -73,6 +73,12 @@ func (s *State) computeMaxPhaseAge(seen *observations) time.Duration {
 	return seen.phaseAge + max(seen.now.Sub(time.Unix(0, s.round.openingUnixNano))-seen.roundAge, 0)
 }
 
+// computeSpareTime returns the time until the last quarter of the round timeout or of the share lifetime begins.
+func (s *State) computeSpareTime(seen *observations) time.Duration {
+	age := seen.roundAge + s.computeMaxPhaseAge(seen) - seen.phaseAge
+	return max(0, min(s.getSchedule().RoundTimeout/4*3-seen.roundAge, s.task.Policy.ShareLifetime/4*3-age))
+}
+
 // observeArrivals feeds the arrival tracker, and returns how long the phase has been open. A new leader
 // cannot tell how much of the phase's age was an outage, so it counts at most half of the window.
 func (p *planner) observeArrivals(seen *observations, count int, window time.Duration) time.Duration {

@@ -31,3 +31,31 @@ func TestNewLeaderWaitsForBackoffAfterAnUnobservedOutage(t *testing.T) {
 		})
 	}
 }
+
+func observeNineTenths(_ float64, seen *observations) { seen.shards.receiptCount = fleetSize * 9 / 10 }
+
+func TestInheritedBackoffLeavesTimeForTheDecryption(t *testing.T) {
+	s := newPhaseState(protocol.PhaseUpload)
+	s.round.openingUnixNano -= int64(s.task.Policy.ShareLifetime - time.Minute)
+	_, actual := findCommand(s, 0, observeNineTenths)
+	checkClosingTime(t, actual, 12)
+}
+
+func TestElectionOfAShardDoesNotRepeatTheInheritedBackoff(t *testing.T) {
+	s := newPhaseState(protocol.PhaseUpload)
+	s.round.openingUnixNano -= int64(20 * time.Minute)
+	_, actual := findCommand(s, 0, func(seconds float64, seen *observations) {
+		if observeNineTenths(seconds, seen); 60 <= seconds && seconds < 61 {
+			seen.shards.unavailable = []string{"shard-0"}
+		}
+	})
+	checkClosingTime(t, actual, 90+1) // the backoff and the outage
+}
+
+func TestKnownIssueEveryNewLeaderRepeatsTheBackoff(t *testing.T) {
+	s := newPhaseState(protocol.PhaseUpload)
+	for _, electionSeconds := range []float64{480, 540, 600} {
+		_, actual := findCommand(s, electionSeconds, observeNineTenths)
+		checkClosingTime(t, actual, electionSeconds+90)
+	}
+}

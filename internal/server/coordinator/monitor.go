@@ -41,7 +41,7 @@ type monitoredGroup struct {
 	// These are guarded by the monitor's mutex.
 	replicas     []monitoredReplica
 	directiveErr error // nil unless the shard's leader has not accepted a directive for [pollTimeout]
-	// firstDirectiveTime is when this leader last sent a directive to the shard while it had none.
+	// firstDirectiveTime is when this leader last sent a directive to the shard while it had none, or since then one of a new task.
 	firstDirectiveTime time.Time
 }
 
@@ -168,11 +168,11 @@ func (m *monitor) sendDirectives(ctx context.Context, name string, result *monit
 			_, err = callReplica(ctx, m, name, leader.PeerAddress, func(ctx context.Context, path control.Group) (struct{}, error) {
 				return struct{}{}, path.SendDirective(ctx, directive)
 			})
-			if leader.Round == 0 {
-				m.mutex.Lock()
+			m.mutex.Lock()
+			if leader.Round == 0 || !result.firstDirectiveTime.IsZero() && leader.Round.Sequence() < directive.Announcement.Round.Sequence() {
 				result.firstDirectiveTime = time.Now()
-				m.mutex.Unlock()
 			}
+			m.mutex.Unlock()
 			if err == nil {
 				delay = 5 * pollInterval // by when a poll shows the result
 			}

@@ -92,7 +92,7 @@ func (p *planner) chooseTransition(state *State, seen *observations) transition 
 		isFirstPhase := p.cursor == protocol.Cursor{}
 		p.cursor, p.phaseMemory = cursor, phaseMemory{}
 		if isFirstPhase {
-			p.arrivals.inheritedBackoff = computeMaxBackoff(state.computeMaxPhaseAge(seen))
+			p.arrivals.inheritedBackoff = min(computeMaxBackoff(state.computeMaxPhaseAge(seen)), state.computeSpareTime(seen))
 		}
 	}
 	next := p.chooseInRound(state, seen)

@@ -16,7 +16,7 @@ import (
 )
 
 // expectRosterWait sends a directive to a shard in shardRound, and requests its roster after delay. The coordinator has rebooted.
-func expectRosterWait(t *testing.T, shardRound protocol.RoundID, delay time.Duration, expected bool) {
+func expectRosterWait(t *testing.T, shardRound protocol.RoundID, delay time.Duration, expected bool, edits ...func(*operatorFixture, *monitoredGroup)) {
 	t.Helper()
 	f, _ := newTrainedFixture(t)
 	synctest.Test(t, func(t *testing.T) {
@@ -25,6 +25,9 @@ func expectRosterWait(t *testing.T, shardRound protocol.RoundID, delay time.Dura
 		m, name := newShardMonitor(control.ReplicaStatus{IsServing: true, IsLeader: true, Round: shardRound}), control.FormatShardGroup(0)
 		m.peers, m.board, m.hasUnrecordedLoss = peers, httpapi.NewBoard(), func() bool { return false }
 		m.groups[name].replicas[0].paths = newPathSelector(replicaPath{Group: peers.NewGroup("shard.invalid:1")})
+		for _, edit := range edits {
+			edit(f, m.groups[name])
+		}
 		state := *f.service.getState()
 		state.shards = [][]replica.Member{{{ID: 1}}}
 		m.board.Publish(&control.Directive{Revision: 1, Announcement: protocol.Announcement{Cursor: state.getCursor()}})
@@ -43,6 +46,24 @@ func expectRosterWait(t *testing.T, shardRound protocol.RoundID, delay time.Dura
 func TestRebootedCoordinatorWaitsForTheReceiptsOfABootstrappedShard(t *testing.T) {
 	expectRosterWait(t, 0, 58*time.Second, true)
 	expectRosterWait(t, 0, 61*time.Second, false)
+}
+
+func TestBootstrappedShardGetsAWindowInEachTask(t *testing.T) {
+	expectRosterWait(t, protocol.NewRoundID(0, 1), 58*time.Second, true, func(_ *operatorFixture, group *monitoredGroup) {
+		group.firstDirectiveTime = time.Now().Add(-time.Hour)
+	})
+}
+
+// neverRebootedLog is the log of a replica that has kept its witness.
+type neverRebootedLog struct{ *operatorFixture }
+
+func (neverRebootedLog) Status() replica.Status {
+	return replica.Status{IsLeader: true, AcknowledgedSequence: replica.NeverRebooted}
+}
+
+// The leader had missed the lost round, and cannot tell that the other replicas have rebooted.
+func TestKnownIssueLaggingLeaderDoesNotWaitForABootstrappedShard(t *testing.T) {
+	expectRosterWait(t, 0, 0, false, func(f *operatorFixture, _ *monitoredGroup) { f.service.Attach(neverRebootedLog{f}) })
 }
 
 // The previous leader has just sent the shard its first directive.

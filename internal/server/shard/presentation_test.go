@@ -158,6 +158,16 @@ func TestReceiptPresentedBetweenRoundsProvesALoss(t *testing.T) {
 	})
 }
 
+func TestKnownIssueSealedShardDoesNotReportALaterReceipt(t *testing.T) {
+	runUploadRound(t, func(r *uploadRound) {
+		r.uploadTo(0)
+		r.EnterPhase(r.round, protocol.PhaseSeal, &r.key)
+		if r.presentReceipt(r.signReceipt(r.round.ID + 1)) {
+			r.t.Error("IsRoundLost is true, expected the known omission")
+		}
+	})
+}
+
 // startNextTask opens the uploads of the next task's first round.
 func (r *uploadRound) startNextTask(signingTime time.Time) {
 	task := *r.round.Task
