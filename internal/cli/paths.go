@@ -16,7 +16,7 @@ type pathArgument struct{ name, path string }
 // checkDistinctFile refuses an output that would overwrite one of others. An empty path names no file.
 func checkDistinctFile(output pathArgument, others ...pathArgument) error {
 	for _, other := range others {
-		if output.path != "" && other.path != "" && isReachedFrom(output.path, other.path) {
+		if output.path != "" && other.path != "" && (isReachedFrom(output.path, other.path) || isReachedFrom(other.path, output.path)) {
 			return fmt.Errorf("%s and %s are both %s, expected different files", other.name, output.name, output.path)
 		}
 	}

@@ -36,6 +36,7 @@ func TestOutputThatNamesAnInputIsRefused(t *testing.T) {
 	for _, flags := range []string{"dangling --forecast future", "links/chain --forecast future", "links/chain --forecast dangling"} {
 		commandLines = append(commandLines, "meter --trust trust.pem --server 127.0.0.1:1 --readings "+flags)
 	}
+	commandLines = append(commandLines, "evaluate --readings input --report future --html dangling")
 	for _, commandLine := range commandLines {
 		root := NewRootCommand()
 		root.SetErr(io.Discard)

@@ -108,7 +108,7 @@ func TestDriftingRegisterRestartsDaily(t *testing.T) {
 // The right result is no missing hour. [TestDriftingLoggerLosesOnlyItsOutage] tests the remedy.
 func TestKnownIssueDriftingRegisterHasGaps(t *testing.T) {
 	file := readText(t, formatDriftingLog("import_kwh", 61*time.Second, func(time.Duration) bool { return false }), Options{Values: Cumulative})
-	if count := file.Summary().MissingHourCount; count < 60 || !strings.Contains(fmt.Sprint(file.Warnings()), "--interval-minutes 60") {
+	if count := file.Summary().MissingHourCount; count < 60 || !strings.Contains(fmt.Sprint(file.Warnings()), "log at fixed times") {
 		t.Errorf("%d hours are missing with the warnings %v, expected the known gaps and a remedy", count, file.Warnings())
 	}
 }
@@ -146,5 +146,22 @@ func TestKnownIssueClockThatIsSetLateCountsAsIdle(t *testing.T) {
 		formatRows(monday, time.Minute, 300, time.RFC3339, func(index int) float64 { return 900 + 0.01*float64(index) })
 	if hours := formatHours(readText(t, text, Options{Values: Cumulative})); !strings.Contains(hours, "01-11T12=0 ") {
 		t.Errorf("hours = %s, expected the known zeros", hours)
+	}
+}
+
+func TestDriftWarningDoesNotAdviseInterpolation(t *testing.T) {
+	file := readText(t, formatDriftingLog("import_kwh", 61*time.Second, func(time.Duration) bool { return false }), Options{Values: Cumulative})
+	if warnings := fmt.Sprint(file.Warnings()); strings.Contains(warnings, "log the register") {
+		t.Errorf("the warnings are %s, expected no advice to interpolate", warnings)
+	}
+}
+
+// The right result is about 43.2 kWh.
+func TestKnownIssueSmallJumpOfAnInterpolatedRegisterCounts(t *testing.T) {
+	text := formatLines("time,kwh", 60_020*time.Millisecond, 4320, func(start time.Time, index int) string {
+		return fmt.Sprint(start.Format(time.RFC3339), ",", 900+0.01*float64(index)+float64(5*min(index/2000, 1)))
+	})
+	if kWh := readText(t, text, Options{Values: Cumulative, IntervalMinutes: 60}).Summary().TotalKWh; kWh < 47 {
+		t.Errorf("total = %v kWh, expected the known excess of 5", kWh)
 	}
 }

@@ -40,7 +40,7 @@ func (c *collector) removeJitter(ch *channel) error {
 		if samples[0].isPower && 10*step >= 9*interval && step <= 2*interval {
 			return c.resampleDriftingPower(ch, step, interval)
 		}
-		c.addWarning(WarningInference, samples[0].line, "the rows are about %d seconds apart and drift against the intervals, so hours may be missing; log at fixed times, or log the register and pass --interval-minutes 60", step)
+		c.addWarning(WarningInference, samples[0].line, "the rows are about %d seconds apart and drift against the intervals, so hours may be missing; log at fixed times", step)
 	}
 	tolerance, minDistance := min(interval/4, maxJitterSeconds), interval/2
 	if interval <= 2*60 {

@@ -23,3 +23,8 @@ func TestKnownIssueUnusualSummerZoneTitleIsRefused(t *testing.T) {
 		checkError(t, title+bothSeasonsRows, Options{TimeZone: loadZone(t, "America/New_York")}, "the title in line 1", "--skip-rows")
 	}
 }
+
+// The right result has the January rows an hour earlier, or is a refusal.
+func TestKnownIssueSummerZoneTitleIsIgnoredWithoutSummerTime(t *testing.T) {
+	checkHours(t, "Times in AEST (AEDT in summer)"+bothSeasonsRows, Options{TimeZone: loadZone(t, "Australia/Brisbane")}, "unnamed 01-13T10=1 01-13T11=1 07-14T10=1 07-14T11=1")
+}
