@@ -4,7 +4,7 @@
 
 **Cause.** A failure of the second request skipped the questions to the replicas.
 
-**Fix.** That advice is given only if a replica still leads.
+**Fix.** That advice stands alone only if a replica still leads. Otherwise `status` lists the replicas and names both causes, because a congested link fails those questions too.
 
 **Test.** `TestLeaderThatFailsDuringTheHistoryIsMissing`.
 

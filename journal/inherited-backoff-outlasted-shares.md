@@ -4,8 +4,9 @@
 
 **Cause.** The wait ignored the round's deadlines.
 
-**Fix.** It ends at three quarters of the round timeout or of the share lifetime.
+**Fix.** It ends at three quarters of the round timeout or of the share lifetime. A first version applied that limit at the election, and another model showed that a shard which returns later defeated it.
+It now applies when the wait begins.
 
-**Test.** `TestInheritedBackoffLeavesTimeForTheDecryption`.
+**Test.** `TestInheritedBackoffLeavesTimeForTheDecryption` and `TestInheritedBackoffIsLimitedWhenTheShardReturns`.
 
 **Cost.** Such a late round may close on meters that are still backing off.

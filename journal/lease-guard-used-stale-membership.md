@@ -5,7 +5,7 @@ Conversely, repeating a pending replacement was refused while it was cut off.
 
 **Cause.** The guard took the membership from the old replica, and its liveness from the coordinator's report.
 
-**Fix.** It asks every replica directly, and uses the membership with the highest commit index.
+**Fix.** It asks every replica directly, and uses the membership with the highest commit index. Another replica counts only if it serves; a first version also accepted a partitioned one.
 
 **Test.** `TestLeaseGuardTakesTheMembershipFromTheFurthestReplica`.
 

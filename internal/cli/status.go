@@ -82,6 +82,9 @@ privacy spent. If the coordinator has no leader, show what each replica says and
 		if remedies := overview.ListRemedies(outage.Replicas); len(remedies) > 0 {
 			outage.Remedy = strings.Join(remedies, "\n")
 		}
+		if hasLeaderAnswered {
+			outage.Remedy = "A leader answered at first, so a slow link may only need a longer --timeout. If the coordinator has failed since:\n" + outage.Remedy
+		}
 		if *isJSON {
 			return errors.Join(printJSON(output, outage), err)
 		}

@@ -140,7 +140,7 @@ func checkLeasedReplicas(replicas []control.MemberStatus, oldID, newID uint64, d
 	var newest control.ReplicaStatus
 	isRunning := map[uint64]bool{}
 	for _, status := range replicas {
-		if isRunning[status.ID] = status.Error == ""; status.CommitIndex > newest.CommitIndex {
+		if isRunning[status.ID] = status.IsServing || status.ID == oldID && status.Error == ""; status.CommitIndex > newest.CommitIndex {
 			newest = status.ReplicaStatus
 		}
 	}

@@ -43,6 +43,8 @@ func TestLeaseGuardTakesTheMembershipFromTheFurthestReplica(t *testing.T) {
 		{ReplicaStatus: control.ReplicaStatus{ID: 4, IsServing: true, CommitIndex: 9, Members: members, JoiningID: 6, LeavingID: 4}},
 	}
 	expectRefusal(t, checkLeasedReplicas(replicas, 3, 6, []string{"d.example:1"}), "no running replica of this group but 3")
+	replicas[1].IsServing = false
+	expectRefusal(t, checkLeasedReplicas(replicas, 3, 6, []string{"e.example:1"}), "no running replica of this group but 3")
 	replicas[1].LeavingID = 3
 	releasedtest.Check(t, checkLeasedReplicas(replicas, 3, 6, []string{"d.example:1"}))
 }

@@ -43,16 +43,15 @@ func (a *arrivalTracker) observe(now time.Time, count int, isAvailable bool) {
 		a.openTime += elapsed
 	} else {
 		a.outageTime += elapsed
-		a.settleTime = max(a.settleTime, a.openTime+min(retryGrace, 2*a.outageTime)+a.outageTime/4+a.inheritedBackoff)
+		a.settleTime = max(a.settleTime, a.openTime+min(retryGrace, 2*a.outageTime)+a.outageTime/4)
 	}
 	if len(a.samples) == 0 {
 		a.samples = []arrivalSample{{a.openTime, 0}}
-		a.settleTime = max(a.settleTime, a.openTime+a.inheritedBackoff)
 	} else if count > a.lastCount {
 		a.samples = append(a.samples, arrivalSample{a.openTime, a.samples[len(a.samples)-1].count + count - a.lastCount})
 	}
-	if isAvailable {
-		a.inheritedBackoff = 0 // it has begun, and later outages are observed
+	if isAvailable && a.inheritedBackoff > 0 {
+		a.settleTime, a.inheritedBackoff = max(a.settleTime, a.openTime)+a.inheritedBackoff, 0 // later outages are observed
 	}
 	a.lastTime, a.lastCount = now, count
 }

@@ -59,3 +59,14 @@ func TestKnownIssueEveryNewLeaderRepeatsTheBackoff(t *testing.T) {
 		checkClosingTime(t, actual, electionSeconds+90)
 	}
 }
+
+func TestInheritedBackoffIsLimitedWhenTheShardReturns(t *testing.T) {
+	s := newPhaseState(protocol.PhaseUpload)
+	s.round.openingUnixNano -= int64(s.task.Policy.ShareLifetime/4*3 - 40*time.Second)
+	_, actual := findCommand(s, 0, func(seconds float64, seen *observations) {
+		if observeNineTenths(seconds, seen); seconds < 60 {
+			seen.shards.unavailable = []string{"shard-0"}
+		}
+	})
+	checkClosingTime(t, actual, 60+17) // the observed outage and its delay
+}

@@ -92,8 +92,11 @@ func (p *planner) chooseTransition(state *State, seen *observations) transition 
 		isFirstPhase := p.cursor == protocol.Cursor{}
 		p.cursor, p.phaseMemory = cursor, phaseMemory{}
 		if isFirstPhase {
-			p.arrivals.inheritedBackoff = min(computeMaxBackoff(state.computeMaxPhaseAge(seen)), state.computeSpareTime(seen))
+			p.arrivals.inheritedBackoff = computeMaxBackoff(state.computeMaxPhaseAge(seen))
 		}
+	}
+	if state.task != nil {
+		p.arrivals.inheritedBackoff = min(p.arrivals.inheritedBackoff, state.computeSpareTime(seen))
 	}
 	next := p.chooseInRound(state, seen)
 	if _, isEnding := next.command.(roundEnding); isEnding && !seen.hasComparedShard {
