@@ -44,7 +44,7 @@ func runStatusWithSlowHistory(t *testing.T, flags string) (string, error) {
 }
 
 func TestLeaderThatFailsDuringTheHistoryIsMissing(t *testing.T) {
-	if output, err := runStatusWithSlowHistory(t, "--timeout 2s"); err == nil || !strings.Contains(output, "no_leader") || !strings.Contains(output, "--timeout") {
+	if output, err := runStatusWithSlowHistory(t, "--timeout 2s"); err == nil || !strings.Contains(output, "no_leader") || !strings.Contains(output, "slow link") {
 		t.Errorf("the output is %q with the error %v, expected no_leader, both causes and an error", output, err)
 	}
 }
