@@ -24,6 +24,12 @@ var standardOffsetMinutes = map[string][]int{
 	"EST": {-300, 600}, "CST": {-360, -300, 480}, "MST": {-420}, "PST": {-480, 480}, "CET": {60}, "AWST": {480}, "ACST": {570}, "AEST": {600}, "NZST": {720},
 }
 
+// summerTimeRegions maps the abbreviation of a standard time to a region that combines it with daylight saving time.
+var summerTimeRegions = map[string]string{
+	"EST": "America/New_York", "CST": "America/Chicago", "MST": "America/Denver", "PST": "America/Los_Angeles",
+	"ACST": "Australia/Adelaide", "AEST": "Australia/Sydney", "NZST": "Pacific/Auckland",
+}
+
 var (
 	// titleZonePattern matches a title such as "Time zone: UTC" or "All times are in UTC".
 	titleZonePattern = regexp.MustCompile(`(?i)(time[ _]?zone|times(tamps)?( are)?( in)?)\W*utc[^\w+-]*$`)
@@ -68,7 +74,11 @@ func (r *Rows) ListTitleZones(homeZone *time.Location, isSkipped func(title []st
 		if isSkipped(title) {
 			continue
 		}
-		text := removeSummerZone(strings.ReplaceAll(strings.Join(title, ","), "_", " "), homeZone)
+		fullText := strings.ReplaceAll(strings.Join(title, ","), "_", " ")
+		text, region := removeSummerZone(fullText, homeZone)
+		if region != nil {
+			zones = append(zones, TitleZone{Location: region, Title: title, line: r.titleLines[index], text: strings.Trim(fullText[len(text):], " ,")})
+		}
 		if statement := cmp.Or(standardTimePattern.FindString(text), denialPattern.FindString(text)); statement != "" && homeZone != nil {
 			standardZones = append(standardZones, TitleZone{Location: findStandardZone(text, homeZone), Title: title, line: r.titleLines[index], text: strings.Trim(statement, " ,;:.()")})
 		}
@@ -96,14 +106,37 @@ func (r *Rows) ListTitleZones(homeZone *time.Location, isSkipped func(title []st
 	return zones
 }
 
-// removeSummerZone removes a match of summerZonePattern from text if it names the standard time of homeZone.
-func removeSummerZone(text string, homeZone *time.Location) string {
-	if match := summerZonePattern.FindStringSubmatch(text); match != nil && homeZone != nil {
-		if name, _ := getStandardTime(homeZone); strings.EqualFold(match[1], name) {
-			return strings.TrimSuffix(text, match[0])
+// removeSummerZone removes a match of summerZonePattern from text if it describes homeZone or the timestamps.
+// If it describes only the timestamps, region is a zone with that standard time and daylight saving time.
+func removeSummerZone(text string, homeZone *time.Location) (remainder string, region *time.Location) {
+	match := summerZonePattern.FindStringSubmatch(text)
+	if match == nil || homeZone == nil {
+		return text, nil
+	}
+	name := resolveAbbreviation(match[1], homeZone)
+	if homeName, _ := getStandardTime(homeZone); name == homeName && hasSummerTime(homeZone) {
+		return strings.TrimSuffix(text, match[0]), nil
+	}
+	if regionName, isKnown := summerTimeRegions[name]; isKnown && standardTimePattern.MatchString(text) {
+		if region, err := time.LoadLocation(regionName); err == nil {
+			return strings.TrimSuffix(text, match[0]), region
 		}
 	}
-	return text
+	return text, nil
+}
+
+// hasSummerTime reports whether location has daylight saving time this year.
+func hasSummerTime(location *time.Location) bool {
+	january := time.Date(time.Now().Year(), time.January, 1, 0, 0, 0, 0, location)
+	return january.IsDST() || january.AddDate(0, 6, 0).IsDST()
+}
+
+// resolveAbbreviation returns name in upper case, with the prefix that Australians may omit, as in EST for AEST.
+func resolveAbbreviation(name string, homeZone *time.Location) string {
+	if name = strings.ToUpper(name); strings.HasPrefix(homeZone.String(), "Australia/") && standardOffsetMinutes["A"+name] != nil {
+		return "A" + name
+	}
+	return name
 }
 
 // findStandardZone returns the zone that text names as the standard time of the timestamps, or nil.
@@ -116,9 +149,7 @@ func findStandardZone(text string, homeZone *time.Location) *time.Location {
 			name += word[:1]
 		}
 	}
-	if name = strings.ToUpper(name); strings.HasPrefix(homeZone.String(), "Australia/") && standardOffsetMinutes["A"+name] != nil {
-		name = "A" + name
-	}
+	name = resolveAbbreviation(name, homeZone)
 	offsets := standardOffsetMinutes[name]
 	homeName, homeSeconds := getStandardTime(homeZone)
 	if offsets == nil || name == homeName || strings.HasPrefix(homeZone.String(), "Etc/") && slices.Contains(offsets, homeSeconds/60) {

@@ -140,13 +140,49 @@ func TestHourOfReadingsBeforeTheClockWasSetIsSkipped(t *testing.T) {
 	}
 }
 
-// The right result has no zeros. The file equals one of a vacant home whose register is logged only when it changes.
+// readClockJump reads 8 hours of a register at 0.6 kW, whose logger's clock is set forward by jump after 90 minutes.
+func readClockJump(t *testing.T, step, jump time.Duration) *File {
+	t.Helper()
+	return readText(t, formatLines("time,kwh", step, int(8*time.Hour/step)+1, func(start time.Time, _ int) string {
+		elapsed := start.Sub(monday)
+		if elapsed >= 90*time.Minute {
+			start = start.Add(jump)
+		}
+		return fmt.Sprint(start.Format(time.RFC3339), ",", 900+0.6*elapsed.Hours())
+	}), Options{Values: Cumulative})
+}
+
+func TestDaysThatTheClockSkipsAreMissing(t *testing.T) {
+	const expected = "unnamed 01-13T00=0.6 01-16T02=0.6 01-16T03=0.6 01-16T04=0.6 01-16T05=0.6 01-16T06=0.6 01-16T07=0.6"
+	for _, step := range []time.Duration{20 * time.Second, time.Minute, 15 * time.Minute} {
+		file := readClockJump(t, step, 72*time.Hour)
+		if hours := formatHours(file); hours != expected || !strings.Contains(fmt.Sprint(file.Warnings()), "no register has a reading for 72 hours") {
+			t.Errorf("step %v: hours = %.200s with the warnings %v, expected %s and a warning", step, hours, file.Warnings(), expected)
+		}
+	}
+}
+
+func TestRegisterIsIdleForDaysBesideAnActiveOne(t *testing.T) {
+	text := formatLines("time,import_kwh,export_kwh", time.Hour, 121, func(start time.Time, index int) string {
+		return selectText(index > 50 && index < 80, "", fmt.Sprint(start.Format(time.RFC3339), ",", 900+index, selectText(index%120 == 0, ",500", ",")))
+	})
+	if count := readText(t, text, Options{Values: Cumulative}).Summary().MissingHourCount; count != 30 {
+		t.Errorf("%d hours are missing, expected only the 30 without any row", count)
+	}
+}
+
+// The right result has no zeros. The file equals one of a solar home whose import register is logged only when it changes.
 func TestKnownIssueClockThatIsSetLateCountsAsIdle(t *testing.T) {
-	text := "time,kwh\n" + formatRows(monday.AddDate(0, 0, -3), time.Minute, 90, time.RFC3339, func(index int) float64 { return 899.1 + 0.01*float64(index) }) +
-		formatRows(monday, time.Minute, 300, time.RFC3339, func(index int) float64 { return 900 + 0.01*float64(index) })
-	if hours := formatHours(readText(t, text, Options{Values: Cumulative})); !strings.Contains(hours, "01-11T12=0 ") {
+	if hours := formatHours(readClockJump(t, time.Minute, 12*time.Hour)); !strings.Contains(hours, "01-13T12=0 ") {
 		t.Errorf("hours = %s, expected the known zeros", hours)
 	}
+}
+
+// The right result is no missing hour. The file equals one of a logger whose clock is set forward.
+func TestKnownIssueHomeThatIsIdleForOverADayHasGaps(t *testing.T) {
+	text := "time,kwh\n" + formatRows(monday, time.Hour, 24, time.RFC3339, func(index int) float64 { return 900 + 0.25*float64(index) }) +
+		formatRows(monday.AddDate(0, 0, 3), time.Hour, 24, time.RFC3339, func(index int) float64 { return 906 + 0.25*float64(index) })
+	checkMissingHours(t, text, 49, "no register has a reading")
 }
 
 func TestDriftWarningDoesNotAdviseInterpolation(t *testing.T) {
@@ -156,12 +192,54 @@ func TestDriftWarningDoesNotAdviseInterpolation(t *testing.T) {
 	}
 }
 
-// The right result is about 43.2 kWh.
-func TestKnownIssueSmallJumpOfAnInterpolatedRegisterCounts(t *testing.T) {
-	text := formatLines("time,kwh", 60_020*time.Millisecond, 4320, func(start time.Time, index int) string {
-		return fmt.Sprint(start.Format(time.RFC3339), ",", 900+0.01*float64(index)+float64(5*min(index/2000, 1)))
+// formatRegisterJump returns three days of a register at 0.6 kW that jumps by jumpKWh at 09:20 on the second.
+func formatRegisterJump(step time.Duration, jumpKWh float64) string {
+	return formatLines("time,kwh", step, int(72*time.Hour/step), func(start time.Time, _ int) string {
+		elapsed := start.Sub(monday)
+		return fmt.Sprint(start.Format(time.RFC3339), ",", 900+0.6*elapsed.Hours()+jumpKWh*float64(min(elapsed/(2000*time.Minute), 1)))
 	})
-	if kWh := readText(t, text, Options{Values: Cumulative, IntervalMinutes: 60}).Summary().TotalKWh; kWh < 47 {
-		t.Errorf("total = %v kWh, expected the known excess of 5", kWh)
+}
+
+func TestJumpOfAnInterpolatedRegisterIsLeftOut(t *testing.T) {
+	for step, intervalMinutes := range map[time.Duration]int{10 * time.Second: 0, 60_020 * time.Millisecond: 60} {
+		for _, jumpKWh := range []float64{5, 15} {
+			file := readText(t, formatRegisterJump(step, jumpKWh), Options{Values: Cumulative, IntervalMinutes: intervalMinutes})
+			if kWh := file.Summary().TotalKWh; kWh < 41 || kWh > 43.2 || !strings.Contains(fmt.Sprint(file.Warnings()), "left out") {
+				t.Errorf("%v kWh in %v: total = %v kWh with the warnings %v, expected a little below 43.2 and a warning", jumpKWh, step, kWh, file.Warnings())
+			}
+		}
+	}
+}
+
+func TestThinningKeepsAJump(t *testing.T) {
+	text := formatLines("time,kwh", 10*time.Second, homeCapacity*5/4, func(start time.Time, index int) string {
+		return fmt.Sprintf("%s,%.3f", start.Format(time.RFC3339), 900+0.002*float64(index)+float64(5*min(index/2000, 1)))
+	})
+	home, err := LoadGrowingFile(t.Context(), writeFile(t, text+"\n"), Options{Values: Cumulative}, time.Time{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if kWh := home.Hourly.KWh[5]; !math.IsNaN(float64(kWh)) {
+		t.Errorf("the hour of the jump has %v kWh, expected no value", kWh)
+	}
+}
+
+func TestLargeStepsOfAnInterpolatedRegisterCount(t *testing.T) {
+	for updatePeriod, peakKW := range map[time.Duration]float64{5 * time.Minute: 22, time.Hour: 11} {
+		// The logger polls every 10 s. The load is peakKW for the first 2 hours, and 0.6 kW more throughout.
+		text := formatLines("time,kwh", 10*time.Second, 24*360+1, func(start time.Time, _ int) string {
+			hours := start.Sub(monday).Truncate(updatePeriod).Hours()
+			return fmt.Sprint(start.Format(time.RFC3339), ",", 900+0.6*hours+peakKW*min(hours, 2))
+		})
+		if kWh, expected := readText(t, text, Options{Values: Cumulative}).Summary().TotalKWh, 14.4+2*peakKW; math.Abs(kWh-expected) > 0.01 {
+			t.Errorf("updates every %v: total = %v kWh, expected %v", updatePeriod, kWh, expected)
+		}
+	}
+}
+
+// The right result is at most 43.2 kWh.
+func TestKnownIssueSmallJumpOfAnInterpolatedRegisterCounts(t *testing.T) {
+	if kWh := readText(t, formatRegisterJump(10*time.Second, 1.5), Options{Values: Cumulative}).Summary().TotalKWh; kWh < 44.4 {
+		t.Errorf("total = %v kWh, expected the known excess of 1.5", kWh)
 	}
 }

@@ -28,17 +28,23 @@ func (c *collector) resampleRegister(ch *channel) error {
 	samples = c.extendRegister(samples, int32(minutes))
 	// The first bound after a jump is omitted, so that subtractRegisters finds a gap.
 	omittedBound := int64(math.MinInt64)
+	// A logger may poll more often than its sensor updates, so an increase can date from the start of the previous change.
+	jumpLimitKW, changeSecond := computeJumpLimit(samples), int64(0)
 	for index := 1; index < len(samples); index++ {
 		if index%cancellationStride == 0 && c.checkCanceled() != nil {
 			return c.checkCanceled()
 		}
 		start, end := &samples[index-1], &samples[index]
 		step, kWh := end.getSecond()-start.getSecond(), end.value-start.value
+		accumulationSeconds := end.getSecond() - changeSecond
+		if kWh != 0 {
+			changeSecond = start.getSecond()
+		}
 		if step == 0 || kWh < 0 || step > maxActiveSeconds && kWh > idleLimitKWh {
 			continue
 		}
 		offset, rampSeconds := int64(c.getLocalOffset(start))*60, min(step, maxRampSeconds)
-		if kWh*3600/float64(max(step, 60)) > maxRegisterKW {
+		if computeStepKW(kWh, step) > maxRegisterKW || computeStepKW(kWh, accumulationSeconds) > jumpLimitKW {
 			omittedBound = (end.getSecond()+offset+interval-1)/interval*interval - offset
 			continue
 		}
@@ -57,6 +63,23 @@ func (c *collector) resampleRegister(ch *channel) error {
 		}
 	}
 	return nil
+}
+
+// computeStepKW averages over at least a minute, because a coarse register adds a whole unit in any step.
+func computeStepKW(kWh float64, seconds int64) float64 {
+	return kWh * 3600 / float64(max(seconds, 60))
+}
+
+// computeJumpLimit returns the power in kW above which a step of a register is an outlier.
+func computeJumpLimit(samples []sample) float64 {
+	totalKWh, totalSeconds := 0.0, int64(0)
+	for index := 1; index < len(samples); index++ {
+		step, kWh := samples[index].getSecond()-samples[index-1].getSecond(), samples[index].value-samples[index-1].value
+		if kWh >= 0 && step <= maxActiveSeconds && computeStepKW(kWh, step) <= maxRegisterKW {
+			totalKWh, totalSeconds = totalKWh+kWh, totalSeconds+step
+		}
+	}
+	return computeOutlierLimit(computeStepKW(totalKWh, totalSeconds))
 }
 
 // extendRegister repeats the outer readings up to an interval further out, as long as the logger wrote other

@@ -24,6 +24,7 @@ func (c *collector) normalizeMeters() error {
 		// One logger writes all registers, but one that rarely changes has too few steps to show how.
 		if slices.ContainsFunc(m.channels, c.isIrregularRegister) {
 			c.removeEarlyReadings(m)
+			c.addLoggerGaps(m)
 			stages, c.changeMinutes = slices.Insert(stages, 0, c.resampleRegister), c.listChangeMinutes(m)
 		}
 		for _, ch := range m.channels {
@@ -49,17 +50,27 @@ func (c *collector) normalizeMeters() error {
 	return nil
 }
 
-// resolveMeter completes each stage for all channels before the next, because some stages compare them.
 func (c *collector) resolveMeter(m *meter, steps stepSummary) error {
 	c.removeEarlyReadings(m)
-	for _, stage := range []func(*channel) error{
+	if err := c.applyMeterStages(m,
 		c.removeExtraReadings,
 		func(ch *channel) error { return c.resolveIntervals(ch, steps) },
 		func(ch *channel) error { c.alignSparseIntervals(m, ch); return nil },
+		func(ch *channel) error { return c.resolveRegisterTimes(ch.samples) },
+	); err != nil {
+		return err
+	}
+	c.addLoggerGaps(m)
+	return c.applyMeterStages(m,
 		c.resolveValues, c.convertToEnergy, c.removeOutliers, c.checkChannel,
 		func(ch *channel) error { c.resolveReplacedImport(m, ch); return c.checkChannelPart(m, ch) },
 		func(ch *channel) error { c.resolveCoverage(m, ch); return c.checkChannelSum(m, ch) },
-	} {
+	)
+}
+
+// applyMeterStages completes each stage for all channels before the next, because some stages compare them.
+func (c *collector) applyMeterStages(m *meter, stages ...func(*channel) error) error {
+	for _, stage := range stages {
 		for _, ch := range m.channels {
 			if err := c.applyStages(ch, stage); err != nil {
 				return err
@@ -121,9 +132,6 @@ func (c *collector) resolveIntervals(ch *channel, steps stepSummary) (err error)
 
 func (c *collector) resolveValues(ch *channel) error {
 	if c.Values == Cumulative {
-		if err := c.resolveRegisterTimes(ch.samples); err != nil {
-			return err
-		}
 		return c.subtractRegisters(ch)
 	}
 	if c.Timestamps == "" && hasInclusiveEnds(ch.samples) {

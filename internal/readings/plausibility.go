@@ -11,6 +11,11 @@ const (
 	minOutlierFactor = 20
 )
 
+// computeOutlierLimit returns the highest plausible power, in kW, of a channel with the mean power meanKW.
+func computeOutlierLimit(meanKW float64) float64 {
+	return max(maxHomeKW, minOutlierFactor*meanKW)
+}
+
 // removeOutliers marks error codes such as 65535 or -9999 as missing.
 func (c *collector) removeOutliers(ch *channel) error {
 	getKW := func(s *sample) float64 { return math.Abs(s.value) * 60 / float64(s.intervalMinutes) }
@@ -22,7 +27,7 @@ func (c *collector) removeOutliers(ch *channel) error {
 			totalKW, normalCount = totalKW+kW, normalCount+1
 		}
 	}
-	limitKW := max(maxHomeKW, minOutlierFactor*totalKW/max(normalCount, 1))
+	limitKW := computeOutlierLimit(totalKW / max(normalCount, 1))
 	for index := 0; index < len(ch.samples) && highCount > 0; index++ {
 		switch s := &ch.samples[index]; {
 		case s.isMissing() || getKW(s) <= limitKW:

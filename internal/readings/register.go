@@ -3,6 +3,7 @@ package readings
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 )
@@ -48,6 +49,33 @@ func (c *collector) removeEarlyReadings(m *meter) {
 	}
 }
 
+// addLoggerGaps marks each period of more than minIsolationMinutes in which no register of m has a reading as a gap.
+// It may be time that the logger's clock skipped, which would count as idle. Interpolated samples are not readings.
+func (c *collector) addLoggerGaps(m *meter) {
+	if c.Values != Cumulative || slices.ContainsFunc(m.channels, func(ch *channel) bool { return ch.isResampled }) {
+		return
+	}
+	buckets := map[int32]period{} // No such period fits into one bucket.
+	for _, ch := range m.channels {
+		for _, s := range ch.samples {
+			if !s.isMissing() {
+				bucket := buckets[s.minute/minIsolationMinutes]
+				s.intervalMinutes = 1
+				bucket.extend(s)
+				buckets[s.minute/minIsolationMinutes] = bucket
+			}
+		}
+	}
+	keys := slices.Sorted(maps.Keys(buckets))
+	for index := 1; index < len(keys); index++ {
+		if start, end := buckets[keys[index-1]].last, buckets[keys[index]].first; end.minute-start.minute > minIsolationMinutes {
+			c.addWarning(WarningIgnoredData, end.line, "no register has a reading for %d hours, so they are missing; if the logger's clock was set forward there, delete the earlier rows", (end.minute-start.minute)/60)
+			start.offsetMinutes, end.offsetMinutes = int16(c.getLocalOffset(&start)), int16(c.getLocalOffset(&end))
+			m.channels[0].gaps = append(m.channels[0].gaps, period{first: start, last: end})
+		}
+	}
+}
+
 // removeExtraReadings removes a register's missing values, and its single readings between two bounds,
 // which a logger writes when it reconnects. The readings at the bounds include their energy.
 func (c *collector) removeExtraReadings(ch *channel) error {
@@ -79,7 +107,7 @@ func (c *collector) removeExtraReadings(ch *channel) error {
 // resolveRegisterTimes moves each reading to the instant at which it was taken. Beside the start of an
 // interval, some exports give the reading at that start, and others the one at the interval's end.
 func (c *collector) resolveRegisterTimes(samples []sample) error {
-	if c.startColumn == "" || c.hasIntervalNumbers || c.declaredTimestamps == IntervalEnd {
+	if c.Values != Cumulative || c.startColumn == "" || c.hasIntervalNumbers || c.declaredTimestamps == IntervalEnd {
 		return nil
 	}
 	if c.declaredTimestamps == "" {

@@ -24,7 +24,24 @@ func TestKnownIssueUnusualSummerZoneTitleIsRefused(t *testing.T) {
 	}
 }
 
-// The right result has the January rows an hour earlier, or is a refusal.
-func TestKnownIssueSummerZoneTitleIsIgnoredWithoutSummerTime(t *testing.T) {
-	checkHours(t, "Times in AEST (AEDT in summer)"+bothSeasonsRows, Options{TimeZone: loadZone(t, "Australia/Brisbane")}, "unnamed 01-13T10=1 01-13T11=1 07-14T10=1 07-14T11=1")
+func TestSummerZoneTitleAdvisesAZoneWithSummerTime(t *testing.T) {
+	const local = "unnamed 01-13T10=1 01-13T11=1 07-14T10=1 07-14T11=1"
+	for _, test := range []struct{ title, homeZone, expectedZone string }{
+		{"Times in AEST (AEDT in summer)", "Australia/Brisbane", "Australia/Sydney"},
+		{"Times in EST (EDT in summer)", "Australia/Brisbane", "Australia/Sydney"},
+		{"Times in ACST (ACDT in summer)", "Australia/Darwin", "Australia/Adelaide"},
+		{"Times in NZST (NZDT in summer)", "Etc/GMT-12", "Pacific/Auckland"},
+		{"Times in EST (EDT in summer)", "Etc/GMT+5", "America/New_York"},
+		{"times are cst; cdt during dst", "America/Regina", "America/Chicago"},
+		{"Time zone: MST (MDT in summer)", "America/Phoenix", "America/Denver"},
+		{"Times in PST (PDT in summer)", "America/New_York", "America/Los_Angeles"},
+	} {
+		t.Run(test.homeZone, func(t *testing.T) {
+			text, homeZone := test.title+bothSeasonsRows, loadZone(t, test.homeZone)
+			checkError(t, text, Options{TimeZone: homeZone}, "the title in line 1", "--time-zone "+test.expectedZone+";", "--skip-rows")
+			checkHours(t, text, Options{TimeZone: loadZone(t, test.expectedZone)}, local)
+			checkHours(t, text, Options{TimeZone: homeZone, SkippedRows: []string{"time=" + test.title}}, local)
+			checkHours(t, "Office hours are in EST (EDT in summer)"+bothSeasonsRows, Options{TimeZone: homeZone}, local)
+		})
+	}
 }

@@ -6,24 +6,33 @@ import "cmp"
 const maxThinnedStepSeconds = 30
 
 // thinRegister removes the frequent readings that resampleRegister does not need: those that lie between their
-// two neighbors in time and in value, with no bound of an interval between these. The samples are in the file's order.
+// two neighbors in time and in value, with no jump and no bound of an interval between these. The samples are in the file's order.
 func (c *collector) thinRegister(ch *channel) {
 	// UTC offsets are multiples of 15 minutes, so this grid has every bound in any time base.
 	gridMinutes := int64(15)
 	for int64(cmp.Or(c.IntervalMinutes, resampledMinutes))%gridMinutes != 0 || 15%gridMinutes != 0 {
 		gridMinutes--
 	}
+	mayBeJump := func(start, end *sample) bool {
+		return computeStepKW(end.value-start.value, end.getSecond()-start.getSecond()) > maxHomeKW
+	}
 	isSmoothStep := func(start, end *sample) bool {
 		step := end.getSecond() - start.getSecond()
-		return step > 0 && step <= maxThinnedStepSeconds && start.value <= end.value && start.getSecond()/60/gridMinutes == end.getSecond()/60/gridMinutes
+		return step > 0 && step <= maxThinnedStepSeconds && start.value <= end.value && !mayBeJump(start, end) && start.getSecond()/60/gridMinutes == end.getSecond()/60/gridMinutes
 	}
 	samples, previous := ch.samples, ch.samples[0]
 	ch.samples = samples[:1]
+	var removedChange []sample // the start of the last change, unless it or a later reading is kept
 	for index := 1; index < len(samples); index++ {
 		s, next := samples[index], &samples[min(index+1, len(samples)-1)]
 		isRedundant := isSmoothStep(&previous, &s) && isSmoothStep(&s, next) || isSmoothStep(next, &s) && isSmoothStep(&s, &previous)
 		if previous = s; !isRedundant {
-			ch.samples = append(ch.samples, s)
+			if mayBeJump(&s, next) { // resampleRegister measures it from the previous change
+				ch.samples = append(ch.samples, removedChange...)
+			}
+			ch.samples, removedChange = append(ch.samples, s), removedChange[:0]
+		} else if s.value != next.value {
+			removedChange = append(removedChange[:0], s)
 		}
 	}
 }
