@@ -23,6 +23,11 @@ function parseInteger(name: string, text: string, minimum: number, maximum: numb
   return Number(text);
 }
 
+function checkServerAddress(address: string): void {
+  const port = /^(?:[\w.-]+|\[[\da-f:.]+\]):(\d+)$/i.exec(address)?.[1];
+  checkCondition(Number(port) <= 65535, `--server is "${address}", expected HOST:PORT`);
+}
+
 function readUpdate(path: string): Update {
   const { slot, values } = JSON.parse(readFileSync(path, "utf8")) as Record<string, unknown>;
   checkCondition(
@@ -56,6 +61,8 @@ export async function runContribute(
       timeout: { type: "string", default: "86400" },
     },
   });
+  const addresses = requireOption("server", values.server);
+  addresses.forEach(checkServerAddress);
   const trustRoot = readFileSync(requireOption("trust", values.trust));
   const updatePath = requireOption("update", values.update);
   const signal = AbortSignal.timeout(1000 * parseInteger("timeout", values.timeout, 1, 2_000_000));
@@ -66,7 +73,7 @@ export async function runContribute(
     storage,
     authorityKey,
     credential: decodeMessage(Credential, Buffer.from(requireOption("credential", values.credential), "hex")),
-    addresses: requireOption("server", values.server),
+    addresses,
     getUpdate: () => readUpdate(updatePath),
     transport: createTransport(trustRoot, signal, () => storage.state.keyring),
     signal,
