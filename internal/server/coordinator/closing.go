@@ -73,10 +73,11 @@ func (s *State) computeMaxPhaseAge(seen *observations) time.Duration {
 	return seen.phaseAge + max(seen.now.Sub(time.Unix(0, s.round.openingUnixNano))-seen.roundAge, 0)
 }
 
-// computeSpareTime returns the time until the last quarter of the round timeout or of the share lifetime begins.
-func (s *State) computeSpareTime(seen *observations) time.Duration {
+// computeSpareTime returns the time until fraction of the round timeout or of the share lifetime has passed.
+func (s *State) computeSpareTime(seen *observations, fraction float64) time.Duration {
 	age := seen.roundAge + s.computeMaxPhaseAge(seen) - seen.phaseAge
-	return max(0, min(s.getSchedule().RoundTimeout/4*3-seen.roundAge, s.task.Policy.ShareLifetime/4*3-age))
+	timeout, lifetime := fraction*float64(s.getSchedule().RoundTimeout), fraction*float64(s.task.Policy.ShareLifetime)
+	return max(0, min(time.Duration(timeout)-seen.roundAge, time.Duration(lifetime)-age))
 }
 
 // observeArrivals feeds the arrival tracker, and returns how long the phase has been open. A new leader
@@ -150,6 +151,9 @@ func (p *planner) chooseUploadEnd(state *State, seen *observations) transition {
 	rosterSize, minCount := state.round.committee.RosterSize, state.round.session.Parameters.MinContributorCount()
 	age := p.observeArrivals(seen, shards.receiptCount+shards.startedUploadCount, schedule.UploadWindow)
 	isEnough, isOverdue := shards.receiptCount >= minCount, age >= schedule.UploadWindow
+	if isEnough { // half of the remaining time is for decryption
+		p.arrivals.settleTime = min(p.arrivals.settleTime, age+state.computeSpareTime(seen, 1)/2)
+	}
 
 	stalledCount := stalledFraction * float64(rosterSize)
 	deferredCount := min(p.countAwaitedDeferrals(shards, isEnough, stalledCount), rosterSize-shards.receiptCount)
@@ -175,7 +179,7 @@ func (p *planner) chooseUploadEnd(state *State, seen *observations) transition {
 	case !isEnough && isOverdue && hasStalled && hasFewActive:
 	case !isEnough:
 		return newWait("meters to upload (%d of at least %d)", shards.receiptCount, minCount)
-	case isOverdue && seen.roundAge >= min(schedule.RoundTimeout, state.task.Policy.ShareLifetime)/4*3: // the rest is for decryption
+	case isOverdue && state.computeSpareTime(seen, 0.75) == 0: // the rest is for decryption
 	case !hasStalled || !hasFewActive && !isOverdue:
 		return newWait("uploads to stall (%d of %d so far, and %d in progress)", shards.receiptCount, rosterSize, activeCount)
 	}

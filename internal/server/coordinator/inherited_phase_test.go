@@ -70,3 +70,42 @@ func TestInheritedBackoffIsLimitedWhenTheShardReturns(t *testing.T) {
 	})
 	checkClosingTime(t, actual, 60+17) // the observed outage and its delay
 }
+
+// The shard returns 30 s before the round would be abandoned. Its outage alone would delay the uploads by over 50 s.
+func TestDelayAfterAnOutageLeavesTimeForTheDecryption(t *testing.T) {
+	const outageStart, outageEnd, deadline = 2, 210, 240 * time.Second
+	for name, setDeadline := range map[string]func(s *State){
+		"share lifetime": func(s *State) { s.task.Policy.ShareLifetime = deadline },
+		"round timeout":  func(s *State) { s.schedule.RoundTimeout = deadline },
+		"inherited backoff": func(s *State) {
+			s.round.openingUnixNano -= int64(9 * time.Minute)
+			s.task.Policy.ShareLifetime = 9*time.Minute + deadline
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newPhaseState(protocol.PhaseUpload)
+			task := *s.task
+			s.task = &task
+			setDeadline(s)
+			next, actual := findCommand(s, 0, func(seconds float64, seen *observations) {
+				if observeNineTenths(seconds, seen); outageStart <= seconds && seconds < outageEnd {
+					seen.shards.unavailable = []string{"shard-0"}
+				}
+			})
+			if _, isClosed := next.(*closeUpload); !isClosed {
+				t.Fatalf("the command is %T after %g s, expected closeUpload", next, actual)
+			}
+			checkClosingTime(t, actual, outageEnd+15)
+		})
+	}
+}
+
+func TestOverdueUploadEndsInTheLastQuarterAfterARestart(t *testing.T) {
+	s := newPhaseState(protocol.PhaseUpload)
+	s.round.openingUnixNano -= int64(s.task.Policy.ShareLifetime/4*3 - 10*time.Minute)
+	_, actual := findCommand(s, 0, func(seconds float64, seen *observations) {
+		observeNineTenths(seconds, seen)
+		seen.shards.isFailingOver = true
+	})
+	checkClosingTime(t, actual, 600)
+}

@@ -96,7 +96,7 @@ func (p *planner) chooseTransition(state *State, seen *observations) transition 
 		}
 	}
 	if state.task != nil {
-		p.arrivals.inheritedBackoff = min(p.arrivals.inheritedBackoff, state.computeSpareTime(seen))
+		p.arrivals.inheritedBackoff = min(p.arrivals.inheritedBackoff, state.computeSpareTime(seen, 0.75))
 	}
 	next := p.chooseInRound(state, seen)
 	if _, isEnding := next.command.(roundEnding); isEnding && !seen.hasComparedShard {
