@@ -162,6 +162,13 @@ func TestDaysThatTheClockSkipsAreMissing(t *testing.T) {
 	}
 }
 
+func TestLoggerGapIsNotReportedAsIdle(t *testing.T) {
+	file := readClockJump(t, time.Minute, 72*time.Hour)
+	if count := file.Summary().ReadingCount; count != 479 || strings.Contains(fmt.Sprint(file.Warnings()), "idle") {
+		t.Errorf("%d readings with the warnings %v, expected 479 and no idle time", count, file.Warnings())
+	}
+}
+
 func TestRegisterIsIdleForDaysBesideAnActiveOne(t *testing.T) {
 	text := formatLines("time,import_kwh,export_kwh", time.Hour, 121, func(start time.Time, index int) string {
 		return selectText(index > 50 && index < 80, "", fmt.Sprint(start.Format(time.RFC3339), ",", 900+index, selectText(index%120 == 0, ",500", ",")))

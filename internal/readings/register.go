@@ -132,6 +132,11 @@ func (c *collector) subtractRegisters(ch *channel) error {
 	}
 	samples := c.removeDropouts(ch.samples)
 	restartsDaily, idleLimitKWh := c.countMidnightRestarts(samples) > 1, computeIdleLimit(samples)
+	loggerGaps := ch.gaps // sorted, unlike those that the loop appends
+	isLoggerGap := func(start, end int32) bool {
+		index, isFound := slices.BinarySearchFunc(loggerGaps, start, func(gap period, target int32) int { return cmp.Compare(gap.first.minute, target) })
+		return isFound && loggerGaps[index].last.minute == end
+	}
 	ch.samples = samples[:0]
 	for index := 1; index < len(samples); index++ {
 		if index%cancellationStride == 0 && c.checkCanceled() != nil {
@@ -154,7 +159,7 @@ func (c *collector) subtractRegisters(ch *channel) error {
 		case step == int32(start.intervalMinutes):
 			start.value = kWh
 			ch.samples = append(ch.samples, start)
-		case kWh == 0, !ch.isResampled && kWh <= idleLimitKWh && step >= minRunLength*int32(start.intervalMinutes):
+		case !isLoggerGap(start.minute, end.minute) && (kWh == 0 || !ch.isResampled && kWh <= idleLimitKWh && step >= minRunLength*int32(start.intervalMinutes)):
 			// The register was idle until its last interval, and its logger omits unchanged readings.
 			if kWh > 0 {
 				c.addWarning(WarningInference, end.line, "the register adds only %.6g kWh in %d minutes without rows, so it counts as idle until the last interval", kWh, step)
