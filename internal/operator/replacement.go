@@ -16,6 +16,8 @@ import (
 const (
 	membershipPollInterval = 250 * time.Millisecond
 	membershipPollTimeout  = 2 * time.Second
+	// followerServingTimeout is how long a replica may take to serve once another of its group does.
+	followerServingTimeout = 10 * time.Second
 )
 
 // replacementRequest is one call of [Session.ReplaceReplica]. A group cannot tell a repeated request from a
@@ -98,10 +100,13 @@ func (s *Session) checkSleepingMeters(ctx context.Context, report *overview.Repo
 		return nil
 	}
 	// A new address is published after the open round, and a meter may then sleep for MaxIdleDelay.
-	return checkRemainingReplicas(s.probeGroup(ctx, group), oldID, newID, protocol.MaxIdleDelay+min(report.Schedule.RoundTimeout, report.Policy.ShareLifetime))
+	minUptime := protocol.MaxIdleDelay + min(report.Schedule.RoundTimeout, report.Policy.ShareLifetime)
+	return s.checkGroup(ctx, group, func(replicas []control.MemberStatus) error {
+		return checkRemainingReplicas(replicas, oldID, newID, minUptime)
+	})
 }
 
-// checkRemainingReplicas returns an error if oldID answers, and every other member that answers has replaced another
+// checkRemainingReplicas returns an error if oldID answers, and every other member that serves has replaced another
 // and has run for less than minUptime. It accepts a replacement that has already begun.
 func checkRemainingReplicas(members []control.MemberStatus, oldID, newID uint64, minUptime time.Duration) error {
 	isOldRunning, delay := false, minUptime
@@ -111,7 +116,7 @@ func checkRemainingReplicas(members []control.MemberStatus, oldID, newID uint64,
 			return nil
 		case member.ID == oldID:
 			isOldRunning = member.Error == ""
-		case member.Error != "":
+		case !member.IsServing:
 		case !member.IsReplacement:
 			return nil
 		default:
@@ -132,7 +137,9 @@ func (s *Session) checkLeaseAddresses(ctx context.Context, report *overview.Repo
 	if report.Lease == nil || len(report.Lease.DisallowedAddresses) == 0 {
 		return nil
 	}
-	return checkLeasedReplicas(s.probeGroup(ctx, group), oldID, newID, report.Lease.DisallowedAddresses)
+	return s.checkGroup(ctx, group, func(replicas []control.MemberStatus) error {
+		return checkLeasedReplicas(replicas, oldID, newID, report.Lease.DisallowedAddresses)
+	})
 }
 
 // checkLeasedReplicas takes the membership from the furthest of replicas, because that of oldID may be outdated or empty.
@@ -155,6 +162,44 @@ func checkLeasedReplicas(replicas []control.MemberStatus, oldID, newID uint64, d
 	}
 	return fmt.Errorf("the published lease lists no running replica of this group but %d, so meters would never find the others: %s, and repeat "+
 		"the command once that has taken effect, or %v later if meters sleep", oldID, control.FormatAddressRemedy(disallowedAddresses), protocol.MaxIdleDelay)
+}
+
+// checkGroup applies check to the replicas of group. No replica serves during an election, so it repeats a check that fails only
+// because of replicas that answer without serving, until the group has had a serving replica for followerServingTimeout.
+func (s *Session) checkGroup(ctx context.Context, group *control.GroupStatus, check func([]control.MemberStatus) error) error {
+	replicas := s.probeGroup(ctx, group)
+	deadline := time.Now().Add(followerServingTimeout)
+	for {
+		refusal := check(replicas)
+		if refusal == nil {
+			return nil
+		}
+		assumedServing, reasons := slices.Clone(replicas), ""
+		for index, status := range replicas {
+			if status.Error == "" && !status.IsServing {
+				assumedServing[index].IsServing = true
+				reasons += fmt.Sprintf("; replica %d answers, but is not serving: %s", status.ID, status.Reason)
+			}
+		}
+		if err := check(assumedServing); err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(replicas, func(status control.MemberStatus) bool { return status.IsServing }) {
+			deadline = time.Now().Add(followerServingTimeout)
+		} else if time.Now().After(deadline) {
+			return fmt.Errorf("%w%s", refusal, reasons)
+		}
+		if cause := ctxtime.Sleep(ctx, membershipPollInterval); cause != nil {
+			return fmt.Errorf("%w%s", cause, reasons)
+		}
+		for index, status := range s.probeGroup(ctx, group) {
+			if status.Error == "" {
+				replicas[index] = status
+			} else { // check would accept the removal of a replica whose probe has merely timed out
+				replicas[index].IsServing = false
+			}
+		}
+	}
 }
 
 func (s *Session) probeGroup(ctx context.Context, group *control.GroupStatus) []control.MemberStatus {

@@ -1,10 +1,21 @@
 package operator
 
 import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"net/http"
+	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"blindcohort/internal/authority"
 	"blindcohort/internal/control"
+	"blindcohort/internal/identity"
+	"blindcohort/internal/nettest"
+	"blindcohort/internal/overview"
+	"blindcohort/internal/policy"
 	"blindcohort/internal/releasedtest"
 	"blindcohort/internal/replica"
 )
@@ -47,4 +58,69 @@ func TestLeaseGuardTakesTheMembershipFromTheFurthestReplica(t *testing.T) {
 	expectRefusal(t, checkLeasedReplicas(replicas, 3, 6, []string{"e.example:1"}), "no running replica of this group but 3")
 	replicas[1].LeavingID = 3
 	releasedtest.Check(t, checkLeasedReplicas(replicas, 3, 6, []string{"d.example:1"}))
+}
+
+// newMockGroup returns a session that reaches the original replica 2, the old replica 3 and the recent replacement 4.
+// Replica 2 serves after followerDelay, and the others after electionTime. Each response takes 100 ms.
+func newMockGroup(t *testing.T, electionTime, followerDelay time.Duration) (*Session, *control.GroupStatus) {
+	session, _ := newUnreachableSession(t)
+	issuer, err := authority.New()
+	releasedtest.Check(t, err)
+	certificate, err := issuer.IssueServer("test")
+	releasedtest.Check(t, err)
+	node, err := identity.ParseNode(certificate, issuer.Trust())
+	releasedtest.Check(t, err)
+	members := []replica.Member{{ID: 2, PeerAddress: "b.example:2"}, {ID: 3, PeerAddress: "c.example:2"}, {ID: 4, PeerAddress: "d.example:2", PublicAddress: "d.example:1"}}
+	startTime, delays := time.Now(), []time.Duration{followerDelay, electionTime, electionTime}
+	server := &http.Server{Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		time.Sleep(100 * time.Millisecond)
+		index := slices.IndexFunc(members, func(member replica.Member) bool { return member.PeerAddress == request.Host })
+		_ = json.NewEncoder(writer).Encode(control.ReplicaStatus{
+			ID: members[index].ID, IsServing: time.Since(startTime) >= delays[index], IsReplacement: members[index].ID == 4, CommitIndex: 9, Members: members,
+		})
+	})}
+	network := nettest.NewNetwork(0)
+	go func() { _ = server.Serve(tls.NewListener(network, node.PublicTLS())) }()
+	session.client = control.NewClient(issuer.Trust().ClientTLS(), network.Dial)
+	t.Cleanup(func() {
+		session.Close()
+		_ = server.Close()
+		time.Sleep(time.Minute) // for the handlers to return
+	})
+	group := new(control.GroupStatus)
+	for _, member := range members {
+		group.Replicas = append(group.Replicas, control.MemberStatus{PeerAddress: member.PeerAddress})
+	}
+	return session, group
+}
+
+func TestReplacementGuardsDistinguishAnElectionFromAPartition(t *testing.T) {
+	report := &overview.Report{Status: &control.Status{
+		Policy: new(policy.Policy), Schedule: control.Schedule{RoundInterval: 6 * time.Hour}, Lease: &control.LeaseStatus{DisallowedAddresses: []string{"d.example:1"}},
+	}}
+	for name, test := range map[string]struct {
+		electionTime, followerDelay time.Duration
+		expectedError               string
+	}{
+		"election":             {30 * time.Second, 33 * time.Second, ""},
+		"partitioned follower": {0, time.Hour, "no running replica of this group but 3"},
+		"no leader":            {time.Hour, time.Hour, "deadline exceeded; replica 2 answers, but is not serving"},
+	} {
+		for guardName, checkGuard := range map[string]func(*Session, context.Context, *overview.Report, *control.GroupStatus, uint64, uint64) error{
+			"lease": (*Session).checkLeaseAddresses, "sleep": (*Session).checkSleepingMeters,
+		} {
+			t.Run(name+"/"+guardName, func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					session, group := newMockGroup(t, test.electionTime, test.followerDelay)
+					ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+					defer cancel()
+					if err := checkGuard(session, ctx, report, group, 3, 5); test.expectedError == "" {
+						releasedtest.Check(t, err)
+					} else {
+						expectRefusal(t, err, test.expectedError)
+					}
+				})
+			})
+		}
+	}
 }
