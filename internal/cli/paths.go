@@ -16,26 +16,26 @@ type pathArgument struct{ name, path string }
 // checkDistinctFile refuses an output that would overwrite one of others. An empty path names no file.
 func checkDistinctFile(output pathArgument, others ...pathArgument) error {
 	for _, other := range others {
-		if output.path != "" && other.path != "" && (isReachedFrom(output.path, other.path) || isReachedFrom(other.path, output.path)) {
+		if output.path != "" && other.path != "" && isSameFile(followLinks(output.path), followLinks(other.path)) {
 			return fmt.Errorf("%s and %s are both %s, expected different files", other.name, output.name, output.path)
 		}
 	}
 	return nil
 }
 
-// isReachedFrom reports whether path names file, directly or through symbolic links, which may dangle.
-func isReachedFrom(file, path string) bool {
-	for linkCount := 0; !isSameFile(file, path); linkCount++ {
+// followLinks returns the last path in the chain of symbolic links that starts at path. That file need not exist.
+func followLinks(path string) string {
+	for range maxLinkCount {
 		target, err := os.Readlink(path)
-		if err != nil || linkCount == maxLinkCount {
-			return false
+		if err != nil {
+			break
 		}
 		if !filepath.IsAbs(target) {
 			target = getParentPrefix(path) + target
 		}
 		path = target
 	}
-	return true
+	return path
 }
 
 // getParentPrefix returns the directory of path with a final separator. Unlike [filepath.Dir], it keeps a ".." that follows a link.

@@ -36,7 +36,10 @@ func TestOutputThatNamesAnInputIsRefused(t *testing.T) {
 	for _, flags := range []string{"dangling --forecast future", "links/chain --forecast future", "links/chain --forecast dangling"} {
 		commandLines = append(commandLines, "meter --trust trust.pem --server 127.0.0.1:1 --readings "+flags)
 	}
-	commandLines = append(commandLines, "evaluate --readings input --report future --html dangling")
+	if err := os.Symlink("future", "sibling"); err != nil {
+		t.Fatal(err)
+	}
+	commandLines = append(commandLines, "evaluate --readings input --report future --html dangling", "evaluate --readings input --report sibling --html dangling")
 	for _, commandLine := range commandLines {
 		root := NewRootCommand()
 		root.SetErr(io.Discard)
