@@ -127,8 +127,8 @@ func (s *Session) PublishKeyring(ctx context.Context, keyring *identity.Keyring,
 	} else if keyring.Sequence == 0 {
 		return nil
 	}
-	if _, err := identity.LoadNode(s.settings.CertificatePath, s.Trust); err != nil {
-		return err
+	if err := s.node.CheckRevocation(); err != nil {
+		return fmt.Errorf("certificate file %s: %w", s.settings.CertificatePath, err)
 	}
 	s.client.Close()
 	if isNew {
@@ -154,11 +154,13 @@ func (s *Session) PublishKeyring(ctx context.Context, keyring *identity.Keyring,
 
 // saveTrust keeps the trust file's permissions and owner, and a symbolic link to it, because other users' processes read it.
 func (s *Session) saveTrust() error {
-	path, err := resolveLinks(s.settings.TrustPath)
+	info, err := os.Stat(s.settings.TrustPath)
 	if err != nil {
 		return err
+	} else if !info.Mode().IsRegular() {
+		return errors.New("it is not a regular file")
 	}
-	info, err := os.Stat(path)
+	path, err := resolveLinks(s.settings.TrustPath)
 	if err != nil {
 		return err
 	}

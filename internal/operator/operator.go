@@ -32,6 +32,7 @@ type Settings struct {
 type Session struct {
 	Trust    *identity.Trust
 	settings Settings
+	node     *identity.Node
 	client   *control.Client
 }
 
@@ -48,11 +49,14 @@ func Connect(settings Settings) (*Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Session{trust, settings, control.NewClient(node.PeerClientTLS(), control.DialTCP)}, nil
+	return &Session{trust, settings, node, control.NewClient(node.PeerClientTLS(), control.DialTCP)}, nil
 }
 
 // checkNoPrivateKey refuses a trust file from which [Session.saveTrust] would erase a key.
 func checkNoPrivateKey(trustPath string) error {
+	if info, err := os.Stat(trustPath); err != nil || !info.Mode().IsRegular() { // a pipe cannot be read again, and is never rewritten
+		return err
+	}
 	data, err := os.ReadFile(trustPath)
 	if _, found := identity.FindPEMBlock(data, identity.PrivateKeyBlockType); found {
 		return fmt.Errorf("trust file %s holds a private key, expected a copy of the authority's trust.pem", trustPath)

@@ -1,6 +1,16 @@
 package operator
 
-import "testing"
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"blindcohort/internal/releasedtest"
+)
 
 func TestConnectRefusesATrustFileWithAPrivateKey(t *testing.T) {
 	session, _ := newUnreachableSession(t)
@@ -8,4 +18,40 @@ func TestConnectRefusesATrustFileWithAPrivateKey(t *testing.T) {
 	settings.TrustPath = "authority/authority.pem"
 	_, err := Connect(settings)
 	expectRefusal(t, err, "holds a private key")
+}
+
+// copyToFIFO returns the path of a FIFO that yields the content of path once.
+func copyToFIFO(t *testing.T, path string) string {
+	data, err := os.ReadFile(path)
+	fifoPath := path + ".fifo"
+	releasedtest.Check(t, errors.Join(err, syscall.Mkfifo(fifoPath, 0o600)))
+	go func() { _ = os.WriteFile(fifoPath, data, 0o600) }()
+	return fifoPath
+}
+
+func TestSessionReadsAFIFOOnceAndKeepsIt(t *testing.T) {
+	original, keyring := newUnreachableSession(t)
+	settings := Settings{TrustPath: copyToFIFO(t, "trust.pem"), CertificatePath: copyToFIFO(t, "operator.pem"), CoordinatorAddresses: original.settings.CoordinatorAddresses}
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	warnings, result := map[string]error{}, make(chan error, 1)
+	go func() {
+		session, err := Connect(settings)
+		if err == nil {
+			session.client = original.client
+			err = session.PublishKeyring(ctx, keyring, func(subject string, problem error) { warnings[subject] = problem })
+		}
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		expectRefusal(t, err, context.Canceled.Error())
+	case <-time.After(time.Minute):
+		t.Fatal("the session is blocked, expected it to open each FIFO once")
+	}
+	expectRefusal(t, warnings[settings.TrustPath], "not a regular file")
+	info, err := os.Stat(settings.TrustPath)
+	if releasedtest.Check(t, err); info.Mode().Type() != fs.ModeNamedPipe {
+		t.Errorf("the trust file has mode %v, expected a FIFO", info.Mode())
+	}
 }
