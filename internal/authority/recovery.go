@@ -88,6 +88,24 @@ func (r *Registry) RecoverKeyring(trust *identity.Trust) (isChanged bool, err er
 	return true, r.extendKeyring(&added, r.authority.receiptSeed)
 }
 
+// SignRecoveredTask is [Registry.CurrentTask], or [Registry.RepeatTask] if a retired receipt key would be valid for that task.
+func (r *Registry) SignRecoveredTask() (*policy.Task, error) {
+	task, err := r.CurrentTask()
+	if err == nil && task.Policy.Sequence <= r.getLastRetiredSequence() {
+		return r.RepeatTask()
+	}
+	return task, err
+}
+
+// getLastRetiredSequence returns the highest task sequence for which a retired receipt key is valid.
+// It can exceed that of the latest policy after [Registry.RecoverKeyring].
+func (r *Registry) getLastRetiredSequence() (sequence uint32) {
+	for _, retired := range r.Trust().GetKeyring().ReceiptKeys {
+		sequence = max(sequence, retired.LastTaskSequence)
+	}
+	return sequence
+}
+
 // keepsBudget reports whether next starts a later budget epoch than previous, or continues its epoch without a larger budget.
 func keepsBudget(next, previous *policy.Policy) bool {
 	return next.BudgetEpoch > previous.BudgetEpoch ||

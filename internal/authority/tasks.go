@@ -107,7 +107,7 @@ func (r *Registry) StartTask(p policy.Policy, change BudgetChange, leaseChange L
 	}
 	previous := state.policy
 	p.IsVersion1, p.IsVersion2, p.IsVersion3 = false, false, false
-	p.Sequence, p.BudgetEpoch = state.getNextSequence(enrollments), 1
+	p.Sequence, p.BudgetEpoch = max(state.getNextSequence(enrollments), r.getLastRetiredSequence()+1), 1
 	if previous != nil {
 		p.BudgetEpoch = previous.BudgetEpoch
 		if change == BudgetReset {

@@ -270,3 +270,36 @@ func TestRecoverReadsTheKeyringOfATrustFile(t *testing.T) {
 		})
 	}
 }
+
+func TestRecoveredRetiredKeyCoversNoNewTask(t *testing.T) {
+	const newTask, rotate, recoverTrust = "authority task policy.toml", "authority rotate-receipt-key", "authority recover lost/trust.pem"
+	for _, isRotatedFirst := range []bool{false, true} {
+		s := newSessionWithTask(t)
+		s.expectSuccess("authority server stolen --output stolen.pem")
+		stolen, err := identity.LoadNode("stolen.pem", s.loadTrust())
+		s.requireNoError(errors.Join(err, os.CopyFS("lost", os.DirFS("authority"))))
+		for _, command := range []string{newTask, newTask, rotate} {
+			s.expectSuccess(command + " -d lost")
+		}
+		if isRotatedFirst {
+			s.expectSuccess(rotate)
+			s.expectSuccess(recoverTrust, "Recorded")
+		} else {
+			if _, err := s.execute(recoverTrust); err == nil || !strings.Contains(err.Error(), "the keyring is recorded") {
+				t.Fatalf("error is %v, expected one for the retired receipt key", err)
+			}
+			s.expectSuccess(rotate)
+		}
+		task := s.loadTask()
+		for _, sequence := range []uint32{3, task.Policy.Sequence} {
+			receipt := protocol.Receipt{Round: protocol.NewRoundID(sequence, 1)}
+			receipt.Signature = stolen.ReceiptSigner().Sign(receipt.Digest())
+			if expected := sequence != task.Policy.Sequence; receipt.IsSignedUnder(task) != expected {
+				t.Errorf("with isRotatedFirst %t, IsSignedUnder is %t for the retired key's receipt of task %d, expected %t", isRotatedFirst, !expected, sequence, expected)
+			}
+		}
+		if s.expectSuccess(recoverTrust, "already has everything"); s.loadTask().Digest() != task.Digest() {
+			t.Errorf("with isRotatedFirst %t, the repeated recovery has changed the task", isRotatedFirst)
+		}
+	}
+}
