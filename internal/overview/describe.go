@@ -59,6 +59,9 @@ func (r *Report) DescribeAllowance() string {
 		return "the task has no steps left"
 	}
 	if r.HaltReason != "" {
+		if r.Policy != nil && r.CountCompletedSteps() >= r.Policy.Recipe.RoundCount {
+			return "the task has no steps left, so no round opens until an operator publishes a new task and resumes training"
+		}
 		return "no round opens until an operator resumes training"
 	}
 	switch r.Allowance {

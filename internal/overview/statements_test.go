@@ -26,6 +26,14 @@ func TestHaltedTrainingOpensNoRound(t *testing.T) {
 	}
 }
 
+func TestHaltedTaskWithoutStepsNeedsANewTask(t *testing.T) {
+	status := newIdleStatus(t)
+	status.Step, status.HaltReason = 9, "lost state"
+	if text := mustNewReport(t, status).DescribeAllowance(); !strings.Contains(text, "publishes a new task and resumes training") {
+		t.Errorf("the allowance is %q, expected it to require both a new task and a resumption", text)
+	}
+}
+
 func TestTrendNamesEveryRoundThatItCompares(t *testing.T) {
 	status := newIdleStatus(t)
 	status.History = []control.RoundSummary{newPublishedRound(1, 0.5), newPublishedRound(2, 0.5), newPublishedRound(3, 0.4), newPublishedRound(4, 0.2)}
