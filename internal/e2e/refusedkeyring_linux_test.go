@@ -2,6 +2,7 @@ package e2e_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -11,7 +12,9 @@ import (
 
 	"blindcohort/internal/control"
 	"blindcohort/internal/localcluster"
+	"blindcohort/internal/operator"
 	"blindcohort/internal/policy"
+	"blindcohort/internal/protocol"
 	"blindcohort/internal/wire"
 )
 
@@ -83,4 +86,33 @@ func TestRefusedTaskCommandHasNoEffect(t *testing.T) {
 	if countAdoptions() == 0 {
 		t.Error("no replica has adopted the keyring after --force-keyring")
 	}
+}
+
+// The test runs the steps of one `operator task`, and a whole second command after the first step.
+func TestKnownIssueConcurrentRefusedTaskAppliesItsKeyring(t *testing.T) {
+	if testing.Short() {
+		t.Skip("builds the binary")
+	}
+	r := newRecoveryShell(t)
+	r.runLine("cp -R authority copy && blindcohort authority lease && blindcohort authority lease && blindcohort authority revoke-certificate a -d copy")
+	session, err := operator.Connect(operator.Settings{
+		TrustPath:            filepath.Join(r.Layout.Directory, localcluster.TrustFileName),
+		CertificatePath:      filepath.Join(r.Layout.Directory, localcluster.OperatorFileName),
+		CoordinatorAddresses: localcluster.ListPeerAddresses(r.Layout.Groups[0]),
+	})
+	r.Check(err)
+	defer session.Close()
+	var change control.TaskChange
+	r.Check(wire.Unmarshal(r.readFile(r.directory, "copy/task.bin"), &change.Task))
+	r.Check(errors.Join(session.CheckTask(r.NewContext(), &change, false)))
+	publishCurrent := "operator task " + filepath.Join(r.directory, "authority", "task.bin")
+	r.expectSuccess(publishCurrent)
+	r.Check(session.PublishKeyring(r.NewContext(), &change.Task.Keyring, func(string, error) {}))
+	if err := session.ChangeTask(r.NewContext(), &change); !protocol.IsFinal(err) {
+		t.Fatalf("error is %v, expected a refusal of the superseded task", err)
+	}
+	r.runLine("blindcohort authority lease")
+	r.expectFailure(publishCurrent, "does not permit the task")
+	r.runLine("blindcohort authority recover cluster/trust.pem")
+	r.expectSuccess(publishCurrent)
 }
