@@ -66,6 +66,11 @@ type TitleZone struct {
 	text     string
 }
 
+// HasSummerTime reports whether the zone's offset depends on the season.
+func (z *TitleZone) HasSummerTime() bool {
+	return hasSummerTime(z.Location)
+}
+
 // ListTitleZones returns the zones in the titles that are not skipped, except the offset of a time of day, as in "Created 10:00 UTC".
 // If homeZone is not nil, a title that states standard time or denies daylight saving time is a zone too, and reduces each region to its standard time.
 func (r *Rows) ListTitleZones(homeZone *time.Location, isSkipped func(title []string) bool) []TitleZone {

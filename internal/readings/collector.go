@@ -29,7 +29,7 @@ type sample struct {
 	second int8
 	// intervalMinutes is 0 if the format does not state it.
 	intervalMinutes uint8
-	// statedMinutes is the length that an end or a duration in the row suggests, or 0.
+	// statedMinutes is the length that an end or a duration in the row suggests, or longIntervalMinutes, or 0.
 	statedMinutes uint8
 	isPower       bool
 }
@@ -52,6 +52,7 @@ type channel struct {
 	isResampled bool
 	// replacesImport marks an export channel whose intervals have no import row, because the import is zero.
 	replacesImport bool
+	edges          registerEdges
 }
 
 type meter struct {
@@ -60,6 +61,8 @@ type meter struct {
 	// lastMinute is the latest time with a value, except one that may prove to be isolated.
 	lastMinute int32
 	latestRows latestRows // only of a growing file
+	// loggerGaps are the periods in which no register has a reading.
+	loggerGaps []period
 }
 
 // findChannel returns nil if m has no such channel. It tries the exact name first, which is faster.
@@ -84,6 +87,8 @@ type collector struct {
 	format             string
 	timeBase           csvfile.TimeBase
 	hasIntervalNumbers bool
+	// hasChannelColumns means that each row has a cell for every channel.
+	hasChannelColumns bool
 	// hasInferredChannels means that only their names classify the values of a channel column.
 	hasInferredChannels bool
 	// hasExtendedChannelName means that an inferred channel's name extends another's, or the reverse.

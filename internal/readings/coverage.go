@@ -127,8 +127,10 @@ func (c *collector) resolveCoverage(m *meter, ch *channel) {
 	if len(tariffs) > 0 || a.valueCount == 0 {
 		return
 	}
-	if isContinuous && (!ch.isExport || c.format == "nem12") {
-		c.addChannelGaps(m, ch, meterPeriod)
+	// A third channel of a Green Button meter is the net one, which replaces the export for its period.
+	writesZeros := a.zeroCount > 0 && (c.format == "csv" || len(m.channels) == 2)
+	if isContinuous && (!ch.isExport || c.format == "nem12" || writesZeros) {
+		c.addChannelGaps(m, ch, meterPeriod, writesZeros)
 	} else if !ch.isExport {
 		c.addWarning(WarningInference, ch.samples[0].line, "channel %q has values for at most half of the day, so it counts as zero where it has none", ch.name)
 	}
@@ -198,7 +200,7 @@ func (m *meter) isScheduledOff(ch *channel, minute, start, end int32) bool {
 }
 
 // addChannelGaps voids the times for which ch has no sample, unless its schedule explains that or export replaces it.
-func (c *collector) addChannelGaps(m *meter, ch *channel, meterPeriod period) {
+func (c *collector) addChannelGaps(m *meter, ch *channel, meterPeriod period, writesZeros bool) {
 	addGap := func(s sample, start, end int32) {
 		step, missingMinutes := max(int32(s.intervalMinutes), minScheduleStepMinutes), int32(0)
 		if end-start >= minutesPerDay {
@@ -214,10 +216,8 @@ func (c *collector) addChannelGaps(m *meter, ch *channel, meterPeriod period) {
 				c.addWarning(WarningInference, s.line, "channel %q lacks the same time of day on most days, so it counts as zero there", ch.name)
 				continue
 			}
-			gap := period{first: s, last: s}
-			gap.first.minute, gap.last.minute = minute, min(minute+step, end)
-			if ch.gaps = append(ch.gaps, gap); m.findValue(minute) != nil {
-				missingMinutes += gap.last.minute - minute
+			if c.addGap(ch, s, minute, min(minute+step, end)); m.findValue(minute) != nil {
+				missingMinutes += min(step, end-minute)
 			}
 		}
 		if missingMinutes > 0 {
@@ -228,13 +228,31 @@ func (c *collector) addChannelGaps(m *meter, ch *channel, meterPeriod period) {
 		addGap(s, ch.samples[index].getEndMinute(), s.minute)
 	}
 	first, last := ch.samples[0], ch.samples[len(ch.samples)-1]
-	// An export channel lacks an outer day only if its record is faulty or not yet written.
-	if start := meterPeriod.first.minute; (!ch.isExport || c.skippedRowCount > 0) && first.minute-start <= maxEdgeGapMinutes {
+	// A NEM12 export channel lacks an outer day only if its record is faulty or not yet written.
+	isNEM12Export := ch.isExport && c.format == "nem12"
+	if start := meterPeriod.first.minute; first.minute-start > maxEdgeGapMinutes {
+		c.reportAbsentChannel(ch, first.line, first.minute-start)
+	} else if !isNEM12Export || c.skippedRowCount > 0 {
 		addGap(first, start, first.minute)
 	}
-	if end := meterPeriod.last.getEndMinute(); (!ch.isExport || c.isGrowing) && end-last.getEndMinute() <= maxEdgeGapMinutes {
+	hasEmptyCells := c.hasChannelColumns && writesZeros
+	if end := meterPeriod.last.getEndMinute(); end-last.getEndMinute() > maxEdgeGapMinutes && !hasEmptyCells {
+		c.reportAbsentChannel(ch, last.line, end-last.getEndMinute())
+	} else if !isNEM12Export || c.isGrowing {
 		addGap(last, last.getEndMinute(), end)
 	}
+}
+
+func (c *collector) reportAbsentChannel(ch *channel, line uint32, minutes int32) {
+	c.addWarning(WarningInference, line, "channel %q starts or ends %d days from the others, so it counts as not installed in that period", ch.name, minutes/minutesPerDay)
+}
+
+// addGap voids the hours from the minute start to the minute end. reference is a sample beside them.
+func (c *collector) addGap(ch *channel, reference sample, start, end int32) {
+	reference.offsetMinutes = int16(c.getLocalOffset(&reference))
+	gap := period{first: reference, last: reference}
+	gap.first.minute, gap.last.minute = start, end
+	ch.gaps = append(ch.gaps, gap)
 }
 
 // alignSparseIntervals gives a channel that has rows only while it is active the intervals of the meter's

@@ -22,8 +22,9 @@ const (
 func (c *collector) resampleRegister(ch *channel) error {
 	minutes := cmp.Or(c.IntervalMinutes, resampledMinutes)
 	c.addWarning(WarningInference, ch.samples[0].line, "the register's timestamps follow no interval, so it is interpolated every %d minutes", minutes)
-	samples := c.removeDropouts(slices.DeleteFunc(ch.samples, func(s sample) bool { return s.isMissing() }))
-	ch.samples, ch.isResampled = nil, true
+	ch.removeMissingReadings()
+	samples := c.removeDropouts(ch)
+	ch.samples, ch.isResampled, ch.edges.mayBeIdle = nil, true, mayOmitIdleReadings(samples)
 	interval, idleLimitKWh := int64(minutes)*60, computeIdleLimit(samples)
 	samples = c.extendRegister(samples, int32(minutes))
 	// The first bound after a jump is omitted, so that subtractRegisters finds a gap.
@@ -61,6 +62,10 @@ func (c *collector) resampleRegister(ch *channel) error {
 			}
 			ch.samples = append(ch.samples, s)
 		}
+	}
+	if last := len(ch.samples) - 1; last >= 0 { // An outage beside the outer readings has a sample on one side only.
+		ch.edges.startsMissing = ch.edges.startsMissing || ch.samples[0].getSecond()-samples[0].getSecond() > interval
+		ch.edges.endsMissing = ch.edges.endsMissing || samples[len(samples)-1].getSecond()-ch.samples[last].getSecond() > interval
 	}
 	return nil
 }

@@ -53,7 +53,7 @@ func (c *collector) normalizeMeters() error {
 func (c *collector) resolveMeter(m *meter, steps stepSummary) error {
 	c.removeEarlyReadings(m)
 	if err := c.applyMeterStages(m,
-		c.removeExtraReadings,
+		c.removeExtraReadings, c.addLongIntervalGaps,
 		func(ch *channel) error { return c.resolveIntervals(ch, steps) },
 		func(ch *channel) error { c.alignSparseIntervals(m, ch); return nil },
 		func(ch *channel) error { return c.resolveRegisterTimes(ch.samples) },
@@ -61,11 +61,15 @@ func (c *collector) resolveMeter(m *meter, steps stepSummary) error {
 		return err
 	}
 	c.addLoggerGaps(m)
-	return c.applyMeterStages(m,
+	err := c.applyMeterStages(m,
 		c.resolveValues, c.convertToEnergy, c.removeOutliers, c.checkChannel,
 		func(ch *channel) error { c.resolveReplacedImport(m, ch); return c.checkChannelPart(m, ch) },
 		func(ch *channel) error { c.resolveCoverage(m, ch); return c.checkChannelSum(m, ch) },
 	)
+	if err == nil {
+		c.addRegisterEdgeGaps(m)
+	}
+	return err
 }
 
 // applyMeterStages completes each stage for all channels before the next, because some stages compare them.
@@ -183,6 +187,11 @@ func (c *collector) removeDuplicates(ch *channel) error {
 		case s.isMissing():
 		case kept.isMissing():
 			*kept = s
+		case min(s.statedMinutes, kept.statedMinutes) != 0 && s.isLong() != kept.isLong():
+			if kept.isLong() {
+				*kept, s = s, *kept
+			}
+			c.addWarning(WarningIgnoredData, s.line, "the row covers more than an hour and overlaps that of line %d, so it is skipped as a total", kept.line)
 		case s.intervalMinutes != kept.intervalMinutes:
 			return newOverlapError(kept, &s)
 		case s.value != kept.value:

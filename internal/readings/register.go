@@ -71,8 +71,11 @@ func (c *collector) addLoggerGaps(m *meter) {
 		if start, end := buckets[keys[index-1]].last, buckets[keys[index]].first; end.minute-start.minute > minIsolationMinutes {
 			c.addWarning(WarningIgnoredData, end.line, "no register has a reading for %d hours, so they are missing; if the logger's clock was set forward there, delete the earlier rows", (end.minute-start.minute)/60)
 			start.offsetMinutes, end.offsetMinutes = int16(c.getLocalOffset(&start)), int16(c.getLocalOffset(&end))
-			m.channels[0].gaps = append(m.channels[0].gaps, period{first: start, last: end})
+			m.loggerGaps = append(m.loggerGaps, period{first: start, last: end})
 		}
+	}
+	for _, ch := range m.channels {
+		ch.gaps = append(ch.gaps, m.loggerGaps...)
 	}
 }
 
@@ -82,8 +85,7 @@ func (c *collector) removeExtraReadings(ch *channel) error {
 	if c.Values != Cumulative {
 		return nil
 	}
-	isMissing := func(s sample) bool { return s.isMissing() }
-	ch.samples = slices.DeleteFunc(ch.samples, isMissing)
+	ch.removeMissingReadings()
 	runs := findStepRuns(ch.samples)
 	if len(runs) == 0 {
 		return nil
@@ -100,7 +102,7 @@ func (c *collector) removeExtraReadings(ch *channel) error {
 			s.value = math.NaN()
 		}
 	}
-	ch.samples = slices.DeleteFunc(ch.samples, isMissing)
+	ch.removeMissingReadings()
 	return nil
 }
 
@@ -130,7 +132,11 @@ func (c *collector) subtractRegisters(ch *channel) error {
 		return fmt.Errorf("line %d: the register %q decreases %d times in %d steps; --values cumulative requires separate registers for import and export",
 			ch.samples[0].line, ch.name, e.decreaseCount, e.stepCount)
 	}
-	samples := c.removeDropouts(ch.samples)
+	samples := c.removeDropouts(ch)
+	ch.edges.readings = period{first: samples[0], last: samples[len(samples)-1]}
+	if !ch.isResampled {
+		ch.edges.mayBeIdle = mayOmitIdleReadings(samples)
+	}
 	restartsDaily, idleLimitKWh := c.countMidnightRestarts(samples) > 1, computeIdleLimit(samples)
 	loggerGaps := ch.gaps // sorted, unlike those that the loop appends
 	isLoggerGap := func(start, end int32) bool {
@@ -200,10 +206,11 @@ func (c *collector) countMidnightRestarts(samples []sample) (count int) {
 }
 
 // removeDropouts removes the readings after which the register returns to its course.
-func (c *collector) removeDropouts(samples []sample) []sample {
+func (c *collector) removeDropouts(ch *channel) []sample {
+	samples := ch.samples
 	// Of the zeros before the first real reading, one stays to report the jump.
 	if index := slices.IndexFunc(samples, func(s sample) bool { return s.value != 0 }); index > 1 && samples[index].value > minRegisterKWh {
-		samples = samples[index-1:]
+		samples, ch.edges.startsMissing = samples[index-1:], true
 	}
 	kept := samples[:0]
 	for index := 0; index < len(samples); index++ {
@@ -216,6 +223,7 @@ func (c *collector) removeDropouts(samples []sample) []sample {
 		if length := measureDropout(samples[index:], kept[last].value); length > 0 {
 			c.addWarning(WarningRegisterDropout, s.line, format, s.value)
 			index += length - 1
+			ch.edges.endsMissing = ch.edges.endsMissing || index == len(samples)-1
 		} else if last > 0 && s.value >= kept[last-1].value && s.value > 0 {
 			c.addWarning(WarningRegisterDropout, kept[last].line, format, kept[last].value)
 			kept[last] = s

@@ -137,8 +137,19 @@ func (r *resampler) addMeter(m *meter) error {
 			}
 		}
 	}
+	for _, gap := range m.loggerGaps {
+		r.clearStarts(gap)
+	}
 	r.homes = append(r.homes, r.buildSeries(m.id, last.offsetMinutes))
 	return nil
+}
+
+// clearStarts excludes the idle and interpolated intervals in gap from Summary.ReadingCount.
+func (r *resampler) clearStarts(gap period) {
+	start, end := gap.first.getBinMinute(), gap.last.getBinMinute()
+	for hour := max(start/60, r.firstHour); hour*60 < end && int(hour-r.firstHour) < len(r.bins); hour++ {
+		r.bins[hour-r.firstHour].starts &^= uint64(1)<<min(end-hour*60, 60) - uint64(1)<<max(start-hour*60, 0)
+	}
 }
 
 // addIdlePeriods adds a zero for each idle interval. Samples that are added later correct the local hours

@@ -75,6 +75,11 @@ func (r *timeReader) readSample(row []string, line int) (sample, error) {
 func (r *timeReader) measureRow(row []string) int32 {
 	if r.end != absent && r.end != r.time && r.end < len(row) {
 		if minutes, isValid := measurePeriod(row[r.time], row[r.end]); isValid {
+			if r.isLongPeriod(row[r.time], row[r.end], minutes) {
+				return longIntervalMinutes
+			} else if minutes > 60 {
+				return 0
+			}
 			return minutes
 		}
 	}
@@ -88,12 +93,27 @@ func (r *timeReader) measureRow(row []string) int32 {
 	return int32(duration)
 }
 
+// isLongPeriod reports whether end is more than an hour after start. clockMinutes is the result of measurePeriod,
+// which ignores their dates and offsets.
+func (r *timeReader) isLongPeriod(start, end string, clockMinutes int32) bool {
+	parser := r.parser // The end must not affect the file's date order.
+	startTime, startErr := parser.Parse(start, 0)
+	endTime, endErr := parser.Parse(end, 0)
+	if startErr != nil || endErr != nil || startTime.Base != endTime.Base {
+		return clockMinutes >= longIntervalMinutes || clockMinutes < -60
+	}
+	minutes := endTime.Minute - startTime.Minute
+	return min(minutes, minutes+int32(endTime.OffsetMinutes-startTime.OffsetMinutes)) >= longIntervalMinutes
+}
+
 // setStatedMinutes counts the last minute of an interval, as in 00:00 to 00:14, and ignores an invalid length.
 func (s *sample) setStatedMinutes(minutes int32) {
 	if minutes%5 == 4 {
 		minutes++
 	}
-	if minutes >= 5 && isValidInterval(int(minutes)) {
+	if minutes >= longIntervalMinutes {
+		s.statedMinutes = longIntervalMinutes
+	} else if minutes >= 5 && isValidInterval(int(minutes)) {
 		s.statedMinutes = uint8(minutes)
 	}
 }

@@ -82,6 +82,7 @@ func newTableReader(rows *csvfile.Rows, c *collector) (*tableReader, error) {
 	}
 	t.optionUnit, _ = parseUnit(c.Unit)
 	c.format, c.hasInferredChannels = "csv", l.channel != absent && len(c.ImportChannels)+len(c.ExportChannels) == 0
+	c.hasChannelColumns = l.channel == absent && !l.isWide()
 	l.hasOffset = l.hasOffset || rows.HasUTCTitle()
 	t.times.titleZones = rows.ListTitleZones(c.TimeZone, t.matchesFilter)
 	if !l.isWide() && !l.isEnd && (splitWords(l.names[l.time]).containsAny(startWords) || strings.Contains(strings.ToLower(l.names[l.time]), "start")) {

@@ -166,6 +166,20 @@ func TestConflictingTitleIsRefused(t *testing.T) {
 	}
 }
 
+func TestAdviceForATitleWithSummerTimeHasNoFixedOffset(t *testing.T) {
+	const header = "Time zone: Europe/Berlin\ntime,temperature_c\n"
+	var rows string
+	for hour := range 48 {
+		rows += fmt.Sprintf("2026-07-%02d %02d:00:00,20\n", 1+hour/24, hour%24)
+	}
+	if _, err := parseFile(strings.NewReader(header+rows), time.UTC); err == nil || !strings.Contains(err.Error(), "offset of its season, here +02:00") {
+		t.Errorf("error = %v, expected the advice to append each timestamp's offset", err)
+	}
+	if _, err := parseFile(strings.NewReader(header+strings.ReplaceAll(rows, ",", "+02:00,")), time.UTC); err != nil {
+		t.Errorf("with the advised offsets: %v", err)
+	}
+}
+
 func TestOnlyAStatementOfStandardTimeIsRefused(t *testing.T) {
 	zone, err := time.LoadLocation("America/Toronto")
 	if err != nil {

@@ -201,7 +201,11 @@ func (r *tableReader) parseTimestamp(row []string) (csvfile.Timestamp, error) {
 	}
 	if conflict := csvfile.FindZoneConflict(r.titleZones, t, r.zone); conflict != nil && err == nil && !t.IsDateOnly {
 		offset := time.Date(1970, 1, 1, 0, int(t.Minute), 0, 0, conflict.Location).Format("-07:00")
-		err = conflict.NewConflictError("add its offset to the time column's name, as in \"time (UTC"+offset+")\"", "remove the title")
+		titleRemedy := "add its offset to the time column's name, as in \"time (UTC" + offset + ")\""
+		if conflict.HasSummerTime() {
+			titleRemedy = "export them in UTC, or append to each the offset of its season, here " + offset
+		}
+		err = conflict.NewConflictError(titleRemedy, "remove the title")
 	}
 	r.hasLocalTime = r.hasLocalTime || err == nil && (t.Base == csvfile.BaseWallClock || t.OffsetMinutes != 0)
 	return t, err
