@@ -12,3 +12,4 @@ blocks nobody. The 10 s limit only the retries: an attempt ends by the client's 
 took 15 s. If no replica of a group answers properly, one that keeps sending delays the error by ten minutes.
 
 **Tests.** `TestSlowDownloadIsNotRepeatedAtOtherReplicas`, `TestSlowDownloadOutlastsTheRequestTimeout` and `TestTricklingReplicaDoesNotBlockTheOthers`.
+`TestRetriesEndAtTheRequestTimeout` and `TestTricklingServerDelaysTheAnnouncementOnlyByTheRequestTimeout` cover the two uses of the 10 s that remain. Each takes ten virtual minutes without its limit.
