@@ -151,8 +151,9 @@ func (p *planner) chooseUploadEnd(state *State, seen *observations) transition {
 	rosterSize, minCount := state.round.committee.RosterSize, state.round.session.Parameters.MinContributorCount()
 	age := p.observeArrivals(seen, shards.receiptCount+shards.startedUploadCount, schedule.UploadWindow)
 	isEnough, isOverdue := shards.receiptCount >= minCount, age >= schedule.UploadWindow
-	if isEnough { // half of the remaining time is for decryption
-		p.arrivals.settleTime = min(p.arrivals.settleTime, age+state.computeSpareTime(seen, 1)/2)
+	remainingTime := state.computeSpareTime(seen, 1)
+	if p.decryptionTime == 0 && len(shards.unavailable) == 0 && state.computeSpareTime(seen, 0.75) == 0 {
+		p.decryptionTime = remainingTime / 2
 	}
 
 	stalledCount := stalledFraction * float64(rosterSize)
@@ -179,7 +180,8 @@ func (p *planner) chooseUploadEnd(state *State, seen *observations) transition {
 	case !isEnough && isOverdue && hasStalled && hasFewActive:
 	case !isEnough:
 		return newWait("meters to upload (%d of at least %d)", shards.receiptCount, minCount)
-	case isOverdue && state.computeSpareTime(seen, 0.75) == 0: // the rest is for decryption
+	case remainingTime < p.decryptionTime:
+	case isOverdue && seen.roundAge >= min(schedule.RoundTimeout, state.task.Policy.ShareLifetime)/4*3: // the rest is for decryption
 	case !hasStalled || !hasFewActive && !isOverdue:
 		return newWait("uploads to stall (%d of %d so far, and %d in progress)", shards.receiptCount, rosterSize, activeCount)
 	}

@@ -27,6 +27,7 @@ type planner struct {
 // phaseMemory is what a planner remembers within one phase. A new leader starts without it.
 type phaseMemory struct {
 	arrivals        arrivalTracker
+	decryptionTime  time.Duration // half of what remained when uploads were first possible in the round's last quarter, or zero
 	members         memberTracker
 	dealers         dealerTimer
 	reviewDeadline  time.Time     // zero until a quorum has accepted

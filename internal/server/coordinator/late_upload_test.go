@@ -1,0 +1,59 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"blindcohort/internal/protocol"
+)
+
+// The shard returns 30 s before the round would be abandoned. Its outage alone would delay the uploads by over 50 s.
+func TestDelayAfterAnOutageLeavesTimeForTheDecryption(t *testing.T) {
+	const outageStart, outageEnd, deadline = 2, 210, 240 * time.Second
+	for name, setDeadline := range map[string]func(s *State){
+		"share lifetime": func(s *State) { s.task.Policy.ShareLifetime = deadline },
+		"round timeout":  func(s *State) { s.schedule.RoundTimeout = deadline },
+		"inherited backoff": func(s *State) {
+			s.round.openingUnixNano -= int64(9 * time.Minute)
+			s.task.Policy.ShareLifetime = 9*time.Minute + deadline
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newPhaseState(protocol.PhaseUpload)
+			task := *s.task
+			s.task = &task
+			setDeadline(s)
+			next, actual := findCommand(s, 0, func(seconds float64, seen *observations) {
+				if observeNineTenths(seconds, seen); outageStart <= seconds && seconds < outageEnd {
+					seen.shards.unavailable = []string{"shard-0"}
+				}
+			})
+			if _, isClosed := next.(*closeUpload); !isClosed {
+				t.Fatalf("the command is %T after %g s, expected closeUpload", next, actual)
+			}
+			checkClosingTime(t, actual, outageEnd+15)
+		})
+	}
+}
+
+// After a restart, 40 s of the share lifetime are left, which is less than the upload window.
+func TestLateUploadsEndAfterHalfOfTheRemainingTime(t *testing.T) {
+	for name, edit := range map[string]func(s *State, seconds float64, shards *shardTotals){
+		"quiet period": func(_ *State, _ float64, shards *shardTotals) { shards.receiptCount = fleetSize * 3 / 4 },
+		"failover":     func(_ *State, _ float64, shards *shardTotals) { shards.isFailingOver = true },
+		"arrivals beyond a short window": func(s *State, seconds float64, shards *shardTotals) {
+			s.schedule.UploadWindow = 5 * time.Second
+			shards.receiptCount += countArrivals(seconds, 60, fleetSize/10)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newPhaseState(protocol.PhaseUpload)
+			_, actual := findCommand(s, 0, func(seconds float64, seen *observations) {
+				s.round.openingUnixNano = seen.now.Add(40*time.Second - s.task.Policy.ShareLifetime - seen.roundAge).UnixNano()
+				observeNineTenths(seconds, seen)
+				edit(s, seconds, &seen.shards)
+			})
+			checkClosingTime(t, actual, 20)
+		})
+	}
+}
