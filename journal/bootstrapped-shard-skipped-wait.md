@@ -13,6 +13,4 @@ Requiring a new task was rejected, because it would halt training after every to
 
 **Cost.** Under such a leader, no roster closes for 60 to 150 s after a shard is added, replaced or bootstrapped again.
 
-**Still open.** The time is only in the leader's memory, and runs on while the shard is down: `TestKnownIssueNewLeaderDoesNotWaitForABootstrappedShard`.
-A complete fix tells the shard of the coordinator's reboot in the directive, which changes the peer protocol and the shard's log, and was not made.
-A leader also knows only of its own reboot: `TestKnownIssueLaggingLeaderDoesNotWaitForABootstrappedShard`.
+**Later finds.** [An election, an outage or a lagging leader cut that wait short](bootstrapped-shard-wait-cut-short.md).

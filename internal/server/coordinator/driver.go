@@ -47,6 +47,7 @@ type driver struct {
 	decisionTime      time.Time     // of the last call of decide
 	hasComparedShard  atomic.Bool   // see [control.Status]
 	storedVersion     atomic.Uint64 // the round of the shard at [versionShardIndex]
+	hasInheritedTask  bool          // a task was published before this term
 	lastComputation   computation
 
 	mutex      sync.Mutex // guards what the status reads
@@ -70,6 +71,7 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 	if s.synchronizeState(ctx) != nil {
 		return
 	}
+	d.hasInheritedTask = s.getState().task != nil
 	s.logger.Info("leading the coordinator", "term", term)
 	for loggedCursor := (protocol.Cursor{}); ctx.Err() == nil; {
 		status := s.getLog().Status()

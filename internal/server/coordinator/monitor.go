@@ -41,8 +41,7 @@ type monitoredGroup struct {
 	// These are guarded by the monitor's mutex.
 	replicas     []monitoredReplica
 	directiveErr error // nil unless the shard's leader has not accepted a directive for [pollTimeout]
-	// firstDirectiveTime is when this leader last sent a directive to the shard while it had none, or since then one of a new task.
-	firstDirectiveTime time.Time
+	window       presentationWindow
 }
 
 type monitoredReplica struct {
@@ -89,7 +88,7 @@ func (m *monitor) trackGroup(ctx context.Context, name string, members []replica
 	ctx, stop := context.WithCancel(ctx)
 	group := &monitoredGroup{members: members, replicas: make([]monitoredReplica, len(members)), stop: stop}
 	if m.groups[name] = group; previous != nil {
-		group.firstDirectiveTime = previous.firstDirectiveTime
+		group.window = previous.window
 	}
 	for index, member := range members {
 		paths := newPathSelector(replicaPath{Group: m.peers.NewGroup(member.PeerAddress)})
@@ -160,6 +159,9 @@ func (m *monitor) sendDirectives(ctx context.Context, name string, result *monit
 	for successTime := time.Now(); ctx.Err() == nil; {
 		directive, superseded := m.board.GetDirective()
 		group, delay := m.getGroup(name), pollInterval
+		m.mutex.Lock()
+		result.window.recordAvailability(time.Now(), group.IsAvailable)
+		m.mutex.Unlock()
 		var err error
 		if leader := findLeader(&group); leader != nil && !m.hasUnrecordedLoss() && directive.Announcement.Round != 0 && directive.IsAfter(leader.Round, leader.Revision) {
 			if m.board.CheckBundle() != nil {
@@ -169,8 +171,8 @@ func (m *monitor) sendDirectives(ctx context.Context, name string, result *monit
 				return struct{}{}, path.SendDirective(ctx, directive)
 			})
 			m.mutex.Lock()
-			if leader.Round == 0 || !result.firstDirectiveTime.IsZero() && leader.Round.Sequence() < directive.Announcement.Round.Sequence() {
-				result.firstDirectiveTime = time.Now()
+			if now := time.Now(); leader.Round == 0 || leader.Round.Sequence() < directive.Announcement.Round.Sequence() {
+				result.window = presentationWindow{startTime: now, observationTime: now, wasShardEmpty: result.window.wasShardEmpty || leader.Round == 0}
 			}
 			m.mutex.Unlock()
 			if err == nil {

@@ -15,44 +15,65 @@ import (
 	"blindcohort/internal/server/httpapi"
 )
 
-// expectRosterWait sends a directive to a shard in shardRound, and requests its roster after delay. The coordinator has rebooted.
-func expectRosterWait(t *testing.T, shardRound protocol.RoundID, delay time.Duration, expected bool, edits ...func(*operatorFixture, *monitoredGroup)) {
+// windowCase describes a new leader and its shard. By default, the leader has rebooted and the shard has no directive.
+type windowCase struct {
+	shardRound         protocol.RoundID
+	outage             time.Duration // of the shard, from one second after the election
+	hasNeverRebooted   bool
+	hasInheritedTask   bool
+	firstObservedRound protocol.RoundID   // of the coordinator's processes
+	window             presentationWindow // before the directive
+	editState          func(*State)
+}
+
+// expectRosterWait sends a directive to the shard of test, and requests its roster after the outage and delay.
+func expectRosterWait(t *testing.T, test windowCase, delay time.Duration, expected bool) {
 	t.Helper()
 	f, _ := newTrainedFixture(t)
+	if test.hasNeverRebooted {
+		f.service.Attach(neverRebootedLog{f})
+	}
 	synctest.Test(t, func(t *testing.T) {
 		peers := control.NewClient(new(tls.Config), func(context.Context, string) (net.Conn, error) { return nil, net.ErrClosed })
 		defer peers.Close()
-		m, name := newShardMonitor(control.ReplicaStatus{IsServing: true, IsLeader: true, Round: shardRound}), control.FormatShardGroup(0)
+		m, name := newShardMonitor(control.ReplicaStatus{IsServing: true, IsLeader: true, Round: test.shardRound}), control.FormatShardGroup(0)
+		m.groups[control.CoordinatorGroup] = newShardMonitor(control.ReplicaStatus{IsServing: true, FirstObservedRound: test.firstObservedRound}).groups[name]
 		m.peers, m.board, m.hasUnrecordedLoss = peers, httpapi.NewBoard(), func() bool { return false }
-		m.groups[name].replicas[0].paths = newPathSelector(replicaPath{Group: peers.NewGroup("shard.invalid:1")})
-		for _, edit := range edits {
-			edit(f, m.groups[name])
-		}
+		m.groups[name].window = test.window
+		member := &m.groups[name].replicas[0]
+		member.paths = newPathSelector(replicaPath{Group: peers.NewGroup("shard.invalid:1")})
 		state := *f.service.getState()
 		state.shards = [][]replica.Member{{{ID: 1}}}
+		if test.editState != nil {
+			test.editState(&state)
+		}
 		m.board.Publish(&control.Directive{Revision: 1, Announcement: protocol.Announcement{Cursor: state.getCursor()}})
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		m.sendDirectives(ctx, name, m.groups[name])
+		runMonitor := func(duration time.Duration) {
+			ctx, cancel := context.WithTimeout(t.Context(), duration)
+			defer cancel()
+			m.sendDirectives(ctx, name, m.groups[name])
+		}
+		runMonitor(time.Second)
+		member.status.IsServing = false
+		runMonitor(test.outage)
+		member.status.IsServing = true
 		time.Sleep(delay) // virtual
 		seen := new(observations)
-		(&driver{Service: f.service, monitor: m}).fetch(t.Context(), &state, fetchRosters, seen)
+		(&driver{Service: f.service, monitor: m, hasInheritedTask: test.hasInheritedTask}).fetch(t.Context(), &state, fetchRosters, seen)
 		if strings.Contains(seen.obstacle, "present their receipts") != expected {
-			t.Errorf("the obstacle is %q after %v, expected a wait for receipts: %t", seen.obstacle, delay, expected)
+			t.Errorf("the obstacle is %q after %v in %+v, expected a wait for receipts: %t", seen.obstacle, delay, test, expected)
 		}
 	})
 }
 
-func TestRebootedCoordinatorWaitsForTheReceiptsOfABootstrappedShard(t *testing.T) {
-	expectRosterWait(t, 0, 58*time.Second, true)
-	expectRosterWait(t, 0, 61*time.Second, false)
+// expectWholeWindow requires a wait that ends after 60 s of the shard's availability.
+func expectWholeWindow(t *testing.T, test windowCase) {
+	t.Helper()
+	expectRosterWait(t, test, 58*time.Second, true)
+	expectRosterWait(t, test, 61*time.Second, false)
 }
 
-func TestBootstrappedShardGetsAWindowInEachTask(t *testing.T) {
-	expectRosterWait(t, protocol.NewRoundID(0, 1), 58*time.Second, true, func(_ *operatorFixture, group *monitoredGroup) {
-		group.firstDirectiveTime = time.Now().Add(-time.Hour)
-	})
-}
+func addPublishedReceipts(state *State) { state.losses.publishedReceiptCounts = []int{300} }
 
 // neverRebootedLog is the log of a replica that has kept its witness.
 type neverRebootedLog struct{ *operatorFixture }
@@ -61,12 +82,52 @@ func (neverRebootedLog) Status() replica.Status {
 	return replica.Status{IsLeader: true, AcknowledgedSequence: replica.NeverRebooted}
 }
 
-// The leader had missed the lost round, and cannot tell that the other replicas have rebooted.
-func TestKnownIssueLaggingLeaderDoesNotWaitForABootstrappedShard(t *testing.T) {
-	expectRosterWait(t, 0, 0, false, func(f *operatorFixture, _ *monitoredGroup) { f.service.Attach(neverRebootedLog{f}) })
+func TestRebootedCoordinatorWaitsForTheReceiptsOfABootstrappedShard(t *testing.T) {
+	expectWholeWindow(t, windowCase{})
+}
+
+func TestBootstrappedShardGetsAWindowInEachTask(t *testing.T) {
+	hourAgo := time.Date(1999, 12, 31, 23, 0, 0, 0, time.UTC) // the virtual clock starts in 2000
+	ended := presentationWindow{startTime: hourAgo, observationTime: hourAgo}
+	expectWholeWindow(t, windowCase{shardRound: protocol.NewRoundID(0, 1), window: ended})
+	ended.wasShardEmpty = true
+	expectWholeWindow(t, windowCase{shardRound: protocol.NewRoundID(0, 1), window: ended, editState: addPublishedReceipts})
 }
 
 // The previous leader has just sent the shard its first directive.
+func TestNewLeaderWaitsForABootstrappedShard(t *testing.T) {
+	expectWholeWindow(t, windowCase{shardRound: protocol.NewRoundID(1, 1)})
+}
+
+func TestOutageOfABootstrappedShardExtendsItsWindow(t *testing.T) {
+	expectWholeWindow(t, windowCase{outage: 90 * time.Second})
+}
+
+// The leader had missed the lost round, and the other replicas have restarted since the task's publication.
+func TestLaggingLeaderWaitsForAnEmptyShard(t *testing.T) {
+	expectWholeWindow(t, windowCase{hasNeverRebooted: true, hasInheritedTask: true, firstObservedRound: protocol.NewRoundID(1, 1)})
+}
+
+func TestFailoversAndNewDeploymentsDoNotWaitForReceipts(t *testing.T) {
+	round := protocol.NewRoundID(1, 1)
+	for name, test := range map[string]windowCase{
+		"new deployment":                      {hasNeverRebooted: true},
+		"failover before the first directive": {hasNeverRebooted: true, hasInheritedTask: true, firstObservedRound: 1},
+		"failover in the first round":         {hasNeverRebooted: true, hasInheritedTask: true, firstObservedRound: 1, shardRound: round},
+		"reboot after an endorsed round":      {hasInheritedTask: true, shardRound: round, editState: addPublishedReceipts},
+		"reboot after the first roster":       {hasInheritedTask: true, shardRound: round, editState: func(state *State) { state.round.phase, state.round.shardCount = protocol.PhaseSeal, 1 }},
+	} {
+		t.Run(name, func(t *testing.T) { expectRosterWait(t, test, 0, false) })
+	}
+}
+
+// The leader had missed the lost round, and the previous one has just sent the shard its first directive.
+func TestKnownIssueLaggingLeaderDoesNotWaitForABootstrappedShard(t *testing.T) {
+	round := protocol.NewRoundID(1, 1)
+	expectRosterWait(t, windowCase{shardRound: round, hasNeverRebooted: true, hasInheritedTask: true, firstObservedRound: round}, 0, false)
+}
+
+// The shard has completed a round of an earlier task under the previous leader, and a lost task is published again.
 func TestKnownIssueNewLeaderDoesNotWaitForABootstrappedShard(t *testing.T) {
-	expectRosterWait(t, protocol.NewRoundID(1, 1), 0, false)
+	expectRosterWait(t, windowCase{shardRound: protocol.NewRoundID(0, 1), hasInheritedTask: true, editState: addPublishedReceipts}, 0, false)
 }
