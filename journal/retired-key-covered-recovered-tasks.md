@@ -5,8 +5,8 @@ A receipt with the retired key's signature verified under that task.
 
 **Cause.** The next sequence number ignored the keyring's `LastTaskSequence`.
 
-**Fix.** `StartTask` numbers a task above every retirement. If the copy has rotated its key before the recovery, `authority recover` signs its policy again as such a task.
+**Fix.** The authority writes no task for which a retired key is valid. The first fix skipped those numbers, and [could end a pilot](skipped-task-numbers-ended-a-pilot.md).
 
 **Test.** `TestRecoveredRetiredKeyCoversNoNewTask`.
 
-**Cost.** None. A trust file does not show the tasks since the last rotation, so the manual's repetition is still needed for those.
+**Cost.** The operator repeats `authority task` once for each lost number. A trust file does not show the tasks since the last rotation, so the manual's repetition is still needed for those.

@@ -64,7 +64,7 @@ TASK_FILE may be a trust file, whose name ends in .pem. That recovers only the k
 		default:
 			fmt.Fprintf(command.OutOrStdout(), "The directory already has everything in %s, or has superseded it.\n", arguments[0])
 		}
-		task, err := registry.SignRecoveredTask()
+		task, err := registry.CurrentTask()
 		if err != nil { // only after a trust file
 			return fmt.Errorf("the keyring is recorded, but needs a new task: %w", err)
 		}

@@ -254,7 +254,8 @@ func TestRecoverReadsTheKeyringOfATrustFile(t *testing.T) {
 				if _, err := s.execute("authority recover lost/trust.pem"); err == nil || !strings.Contains(err.Error(), "the keyring is recorded") {
 					t.Errorf("error is %v, expected one for the retired receipt key", err)
 				}
-				s.expectSuccess("authority rotate-receipt-key")
+				expectNoSignedTask(t, s, "authority rotate-receipt-key", "the keyring shows tasks up to 2")
+				s.expectSuccess("authority task policy.toml", "Task 3")
 			} else {
 				s.expectSuccess("authority recover lost/trust.pem", "Recorded")
 			}
@@ -271,6 +272,42 @@ func TestRecoverReadsTheKeyringOfATrustFile(t *testing.T) {
 	}
 }
 
+const lostTasksError = "the keyring shows tasks up to 3"
+
+// expectNoSignedTask requires command to fail with expectedError, and to leave the task file unchanged.
+func expectNoSignedTask(t *testing.T, s offlineSession, command, expectedError string) {
+	t.Helper()
+	previous := s.loadTask()
+	if _, err := s.execute(command); err == nil || !strings.Contains(err.Error(), expectedError) {
+		t.Errorf("the error of %q is %v, expected %q", command, err, expectedError)
+	}
+	if task := s.loadTask(); task.Digest() != previous.Digest() {
+		t.Errorf("%q has written task %d, expected an unchanged task file", command, task.Policy.Sequence)
+	}
+}
+
+func TestRecoveryFromATrustFileDoesNotSupersedeALostPilot(t *testing.T) {
+	const rotate, recoverTrust = "authority rotate-receipt-key", "authority recover lost/trust.pem"
+	for _, isRotatedFirst := range []bool{false, true} {
+		s := newSessionWithTask(t)
+		s.requireNoError(os.CopyFS("lost", os.DirFS("authority")))
+		for _, command := range []string{"task policy.toml", "task policy.toml --pilot-meters 1-300 -o pilot.bin", "rotate-receipt-key"} {
+			s.expectSuccess("authority " + command + " -d lost")
+		}
+		if isRotatedFirst {
+			s.expectSuccess(rotate)
+		}
+		expectNoSignedTask(t, s, recoverTrust, "the keyring is recorded")
+		if !isRotatedFirst {
+			expectNoSignedTask(t, s, rotate, lostTasksError)
+		}
+		s.expectSuccess("authority recover pilot.bin")
+		if task := s.loadTask(); task.Policy.Sequence != 4 || task.PilotMeters.Admits(301) {
+			t.Errorf("with isRotatedFirst %t, task %d has the pilot meters %v, expected task 4 with 1-300", isRotatedFirst, task.Policy.Sequence, task.PilotMeters)
+		}
+	}
+}
+
 func TestRecoveredRetiredKeyCoversNoNewTask(t *testing.T) {
 	const newTask, rotate, recoverTrust = "authority task policy.toml", "authority rotate-receipt-key", "authority recover lost/trust.pem"
 	for _, isRotatedFirst := range []bool{false, true} {
@@ -283,13 +320,15 @@ func TestRecoveredRetiredKeyCoversNoNewTask(t *testing.T) {
 		}
 		if isRotatedFirst {
 			s.expectSuccess(rotate)
-			s.expectSuccess(recoverTrust, "Recorded")
+			expectNoSignedTask(t, s, recoverTrust, lostTasksError)
 		} else {
-			if _, err := s.execute(recoverTrust); err == nil || !strings.Contains(err.Error(), "the keyring is recorded") {
-				t.Fatalf("error is %v, expected one for the retired receipt key", err)
-			}
-			s.expectSuccess(rotate)
+			expectNoSignedTask(t, s, recoverTrust, "the keyring is recorded")
+			expectNoSignedTask(t, s, rotate, lostTasksError)
 		}
+		for _, command := range []string{"authority lease", "authority revoke-certificate a", "authority enroll meters.csv -o late.csv", newTask} {
+			expectNoSignedTask(t, s, command, lostTasksError)
+		}
+		s.expectSuccess(newTask, "Task 4")
 		task := s.loadTask()
 		for _, sequence := range []uint32{3, task.Policy.Sequence} {
 			receipt := protocol.Receipt{Round: protocol.NewRoundID(sequence, 1)}
