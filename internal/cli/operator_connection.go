@@ -59,6 +59,7 @@ func (c *operatorConnection) resolveSettings() error {
 		if err != nil {
 			return fmt.Errorf("--cluster %s is not a cluster's directory: %w", c.clusterDirectory, err)
 		}
+		settings.ClusterDirectory = c.clusterDirectory
 		settings.TrustPath = cmp.Or(settings.TrustPath, filepath.Join(c.clusterDirectory, localcluster.TrustFileName))
 		settings.CertificatePath = cmp.Or(settings.CertificatePath, filepath.Join(c.clusterDirectory, localcluster.OperatorFileName))
 		if len(settings.CoordinatorAddresses) == 0 {

@@ -1,6 +1,8 @@
 package e2e_test
 
 import (
+	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -61,17 +63,47 @@ func rebuildAfterSecondTask(s operatorShell) (taskPath string) {
 	s.expectSuccess("operator task " + taskPath)
 	s.waitForRound(s.NewContext(), protocol.NewRoundID(2, 1))
 	s.expectSuccess("operator task " + taskPath)
+	rebuildCluster(s, false)
+	return taskPath
+}
+
+// rebuildCluster bootstraps every server again. Machines keep their witnesses unless they reboot.
+func rebuildCluster(s operatorShell, keepsWitnesses bool) {
 	for _, member := range s.Layout.ListServers() {
 		s.StopServer(member)
 	}
 	for _, member := range s.Layout.ListServers() {
 		s.Check(os.RemoveAll(member.DataDirectory))
-		s.Check(os.RemoveAll(member.WitnessDirectory))
+		if !keepsWitnesses {
+			s.Check(os.RemoveAll(member.WitnessDirectory))
+		}
 		s.Check(server.Bootstrap(member.Config, server.NewEnvironment(slog.New(slog.DiscardHandler))))
 		s.StartServer(member)
 	}
 	s.expectSuccess("operator add-shard")
-	return taskPath
+}
+
+func TestKnownIssueRebuildWithoutARebootReportsALoss(t *testing.T) {
+	s := newOperatorShell(t, clustertest.Options{})
+	rebuildCluster(s, true)
+	status, err := s.WaitForStatus(s.NewContext(), func(status *control.Status) bool { return status.HaltReason != "" })
+	s.Check(err)
+	if !strings.Contains(status.HaltReason, "restore what is outdated") || len(status.StateLosses) == 0 || status.StateLosses[0].Round != 0 {
+		t.Errorf("HaltReason is %q and StateLosses is %v, expected a halt for a loss in round 0 of task 0", status.HaltReason, status.StateLosses)
+	}
+}
+
+func TestPipeInTrustFindsThePublishedTasksOfTheCluster(t *testing.T) {
+	s := newOperatorShell(t, clustertest.Options{})
+	taskPath := rebuildAfterSecondTask(s)
+	reader, writer, err := os.Pipe()
+	s.Check(err)
+	defer reader.Close()
+	trust, err := os.ReadFile(filepath.Join(s.Layout.Directory, localcluster.TrustFileName))
+	s.Check(err)
+	_, err = writer.Write(trust)
+	s.Check(errors.Join(err, writer.Close()))
+	s.expectFailure(fmt.Sprintf("operator task %s --trust /dev/fd/%d", taskPath, reader.Fd()), "task 2 was published before")
 }
 
 func TestRebuiltClusterNeedsANewTask(t *testing.T) {

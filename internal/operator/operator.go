@@ -21,6 +21,8 @@ import (
 type Settings struct {
 	TrustPath       string
 	CertificatePath string
+	// ClusterDirectory is optional. It holds the notes of published tasks if TrustPath is a pipe.
+	ClusterDirectory string
 	// CoordinatorAddresses holds the peer address of at least one replica of the coordinator.
 	CoordinatorAddresses []string
 	// ShardAddresses holds the peer addresses of each shard, if they are known without the coordinator.

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,7 +22,11 @@ const publishedTasksName = "published-tasks"
 
 func (s *Session) formatPublicationPath(task *policy.Task) string {
 	digest := task.Policy.Digest()
-	return filepath.Join(filepath.Dir(s.settings.TrustPath), publishedTasksName, fmt.Sprintf("%d-%x", task.Policy.Sequence, digest[:16]))
+	directory := filepath.Dir(s.settings.TrustPath)
+	if info, err := os.Stat(s.settings.TrustPath); err == nil && !info.Mode().IsRegular() {
+		directory = cmp.Or(s.settings.ClusterDirectory, directory)
+	}
+	return filepath.Join(directory, publishedTasksName, fmt.Sprintf("%d-%x", task.Policy.Sequence, digest[:16]))
 }
 
 // RecordPublication notes that the cluster has accepted task.

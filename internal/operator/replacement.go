@@ -168,6 +168,7 @@ func checkLeasedReplicas(replicas []control.MemberStatus, oldID, newID uint64, d
 // because of replicas that answer without serving, until the group has had a serving replica for followerServingTimeout.
 func (s *Session) checkGroup(ctx context.Context, group *control.GroupStatus, check func([]control.MemberStatus) error) error {
 	replicas := s.probeGroup(ctx, group)
+	wasServing := make([]bool, len(replicas)) // in the last answer of a replica whose later probes have failed
 	deadline := time.Now().Add(followerServingTimeout)
 	for {
 		refusal := check(replicas)
@@ -178,7 +179,11 @@ func (s *Session) checkGroup(ctx context.Context, group *control.GroupStatus, ch
 		for index, status := range replicas {
 			if status.Error == "" && !status.IsServing {
 				assumedServing[index].IsServing = true
-				reasons += fmt.Sprintf("; replica %d answers, but is not serving: %s", status.ID, status.Reason)
+				if wasServing[index] {
+					reasons += fmt.Sprintf("; replica %d did not answer the last probe, so repeat the command if it was stopped", status.ID)
+				} else {
+					reasons += fmt.Sprintf("; replica %d answers, but is not serving: %s", status.ID, status.Reason)
+				}
 			}
 		}
 		if err := check(assumedServing); err != nil {
@@ -190,13 +195,13 @@ func (s *Session) checkGroup(ctx context.Context, group *control.GroupStatus, ch
 			return fmt.Errorf("%w%s", refusal, reasons)
 		}
 		if cause := ctxtime.Sleep(ctx, membershipPollInterval); cause != nil {
-			return fmt.Errorf("%w%s", cause, reasons)
+			return fmt.Errorf("%w%s; while that lasts, %w", cause, reasons, refusal)
 		}
 		for index, status := range s.probeGroup(ctx, group) {
 			if status.Error == "" {
-				replicas[index] = status
-			} else { // check would accept the removal of a replica whose probe has merely timed out
-				replicas[index].IsServing = false
+				replicas[index], wasServing[index] = status, false
+			} else if replicas[index].IsServing { // check would accept the removal of a replica whose probe has merely timed out
+				replicas[index].IsServing, wasServing[index] = false, true
 			}
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -62,7 +63,8 @@ func TestLeaseGuardTakesTheMembershipFromTheFurthestReplica(t *testing.T) {
 
 // newMockGroup returns a session that reaches the original replica 2, the old replica 3 and the recent replacement 4.
 // Replica 2 serves after followerDelay, and the others after electionTime. Each response takes 100 ms.
-func newMockGroup(t *testing.T, electionTime, followerDelay time.Duration) (*Session, *control.GroupStatus) {
+// Replica 3 stops answering after stopTime, unless that is 0.
+func newMockGroup(t *testing.T, electionTime, followerDelay, stopTime time.Duration) (*Session, *control.GroupStatus) {
 	session, _ := newUnreachableSession(t)
 	issuer, err := authority.New()
 	releasedtest.Check(t, err)
@@ -75,6 +77,9 @@ func newMockGroup(t *testing.T, electionTime, followerDelay time.Duration) (*Ses
 	server := &http.Server{Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		time.Sleep(100 * time.Millisecond)
 		index := slices.IndexFunc(members, func(member replica.Member) bool { return member.PeerAddress == request.Host })
+		if members[index].ID == 3 && stopTime > 0 && time.Since(startTime) >= stopTime {
+			panic(http.ErrAbortHandler)
+		}
 		_ = json.NewEncoder(writer).Encode(control.ReplicaStatus{
 			ID: members[index].ID, IsServing: time.Since(startTime) >= delays[index], IsReplacement: members[index].ID == 4, CommitIndex: 9, Members: members,
 		})
@@ -111,7 +116,7 @@ func TestReplacementGuardsDistinguishAnElectionFromAPartition(t *testing.T) {
 		} {
 			t.Run(name+"/"+guardName, func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
-					session, group := newMockGroup(t, test.electionTime, test.followerDelay)
+					session, group := newMockGroup(t, test.electionTime, test.followerDelay, 0)
 					ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 					defer cancel()
 					if err := checkGuard(session, ctx, report, group, 3, 5); test.expectedError == "" {
@@ -122,5 +127,22 @@ func TestReplacementGuardsDistinguishAnElectionFromAPartition(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+func TestReplacementGuardReportsAStoppedReplicaAndItsReasonAtATimeout(t *testing.T) {
+	report := &overview.Report{Status: &control.Status{Policy: new(policy.Policy), Schedule: control.Schedule{RoundInterval: 6 * time.Hour}}}
+	for _, timeout := range []time.Duration{8 * time.Second, time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			session, group := newMockGroup(t, 0, time.Hour, 3*time.Second)
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			defer cancel()
+			err := session.checkSleepingMeters(ctx, report, group, 3, 5)
+			expectRefusal(t, err, "no running replica of this group but 3")
+			expectRefusal(t, err, "replica 3 did not answer the last probe")
+			if strings.Contains(err.Error(), "replica 3 answers") {
+				t.Errorf("with timeout %v, the error is %v, expected no answer from replica 3", timeout, err)
+			}
+		})
 	}
 }

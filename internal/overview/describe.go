@@ -59,8 +59,13 @@ func (r *Report) DescribeAllowance() string {
 		return "the task has no steps left"
 	}
 	if r.HaltReason != "" {
-		if r.Policy != nil && r.CountCompletedSteps() >= r.Policy.Recipe.RoundCount {
-			return "the task has no steps left, so no round opens until an operator publishes a new task and resumes training"
+		const remedy = ", so no round opens until an operator publishes a new task and resumes training"
+		switch {
+		case r.Policy == nil:
+		case r.CountCompletedSteps() >= r.Policy.Recipe.RoundCount:
+			return "the task has no steps left" + remedy
+		case r.Round.Number() > r.Policy.MaxRound:
+			return "the task has no rounds left" + remedy
 		}
 		return "no round opens until an operator resumes training"
 	}

@@ -84,3 +84,18 @@ func TestTaskAfterAPilotWaitsForBothSetsOfSleepingMeters(t *testing.T) {
 		t.Errorf("%d meters count as sleeping, expected the round to wait for %d", seen.shards.sleepingCount, half.Count)
 	}
 }
+
+// Under each task of a pilot, the replicas report the same excluded meters.
+func TestKnownIssuePilotTasksCountSleepingMetersAgain(t *testing.T) {
+	f, now := newOperatorFixture(t), time.Now()
+	f.addFirstShard()
+	excluded := sleepRecord{8, now.UnixNano()}
+	for sequence := uint32(1); sequence <= 4; sequence++ {
+		f.publishChanges(control.TaskChange{Task: f.signTask(sequence)})
+		requireNoError(f.applyCommand(&recordSleepingMeters{inRound{f.service.getState().bundle.Version}, sleepRecord{}, excluded}))
+	}
+	seen := &observations{now: now.Add(2 * time.Minute), shards: shardTotals{lastStartTime: now.Add(time.Minute)}}
+	if addForgottenMeters(f.service.getState(), seen); seen.shards.sleepingCount != 3*excluded.Count {
+		t.Errorf("%d meters count as sleeping, expected the %d excluded ones three times", seen.shards.sleepingCount, excluded.Count)
+	}
+}
