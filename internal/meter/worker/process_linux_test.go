@@ -213,3 +213,48 @@ func TestWorkerThatAnswersOnlyTrainingsIsReplaced(t *testing.T) {
 		t.Errorf("error is %v, expected the replacement of the worker", err)
 	}
 }
+
+// refreshOnce returns the result of a short refresh whose request has been sent.
+func refreshOnce(t *testing.T, process *Process) (err error) {
+	for sequence := process.sequence; process.sequence == sequence; {
+		err = process.Refresh(newTimeoutContext(t, 20*time.Millisecond), nil, Training{})
+	}
+	return err
+}
+
+func TestOverdueRefreshReplacesWorker(t *testing.T) {
+	process := startProcess(t, t.TempDir(), "train")
+	for index, step := range []struct {
+		pendingTime, runningTime, longestRefreshTime time.Duration
+		isReplaced                                   bool
+	}{
+		{time.Minute, 30 * time.Second, 0, false},
+		{maxPendingTime, -time.Minute, 0, false}, // below minHungTime, even if the call is slow
+		{maxPendingTime, 30 * time.Second, 0, true},
+		{maxPendingTime, time.Minute, 0, false}, // the replacement gets more time
+		{maxPendingTime, 3 * time.Minute, time.Minute, false},
+		{maxPendingTime, 10 * time.Second, time.Second, true},
+	} {
+		if err := refreshOnce(t, process); !errors.Is(err, ErrUnfinished) {
+			t.Fatalf("step %d: error is %v, expected %v", index, err, ErrUnfinished)
+		}
+		worker := process.child
+		worker.pendingSince = worker.pendingSince.Add(-step.pendingTime)
+		worker.unansweredTime, worker.longestRefreshTime = step.runningTime, step.longestRefreshTime
+		if err := refreshOnce(t, process); err == nil || errors.Is(err, ErrUnfinished) == step.isReplaced || (process.child == nil) != step.isReplaced {
+			t.Fatalf("step %d: error is %v, expected a replacement: %v", index, err, step.isReplaced)
+		}
+		worker.pendingSince = time.Time{}
+	}
+}
+
+func TestResponseEndsPendingRefresh(t *testing.T) {
+	process := startProcess(t, t.TempDir(), "serve")
+	requireNoError(t, process.Refresh(t.Context(), nil, Training{}))
+	worker := process.child
+	worker.pendingSince, worker.unansweredTime = time.Now().Add(-maxPendingTime), time.Minute
+	requireNoError(t, process.Refresh(t.Context(), nil, Training{}))
+	if !worker.pendingSince.IsZero() || worker.longestRefreshTime < time.Minute {
+		t.Errorf("pendingSince is %v and longestRefreshTime is %v, expected zero and at least 1m", worker.pendingSince, worker.longestRefreshTime)
+	}
+}
