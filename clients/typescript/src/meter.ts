@@ -126,8 +126,8 @@ export class Meter {
       const version = this.storage.state.bundle?.version ?? 0n;
       const minRound = version > lastRound ? version : lastRound + 1n;
       const announcement = await this.api.waitForCursor({ round: minRound, phase: Phase.idle });
-      const { round, phase, directory } = announcement;
-      const shardIndex = computePartition(this.identity.credential.meterId, directory.shards.length);
+      const { round, phase } = announcement;
+      const shardIndex = this.computeShardIndex(announcement);
       // An announcement is not signed, so the meter skips a round only if it has that round's bundle.
       const task = await this.synchronizeTask(announcement);
       if (task !== null) this.api.selectShard(announcement, shardIndex, task);
@@ -138,7 +138,7 @@ export class Meter {
       }
       if (phase <= Phase.checkIn) {
         try {
-          const outcome = await this.joinRound({ task, round }, bundle, shardIndex, generators);
+          const outcome = await this.joinRound({ task, round }, bundle, generators);
           if (outcome !== null) return outcome;
         } catch (error) {
           this.handleExclusion(error);
@@ -187,7 +187,6 @@ export class Meter {
   private async joinRound(
     context: RoundContext,
     bundle: Bundle,
-    shardIndex: number,
     generators: Generators,
   ): Promise<Outcome | null> {
     const { round } = context;
@@ -199,7 +198,11 @@ export class Meter {
     );
     const headerHash = hashHeader(generators, header.c1);
     this.options.log(`ready to check in to round ${round}`);
-    if (!(await this.waitForPhase(round, Phase.checkIn))) return null;
+    const announcement = await this.waitForPhase(round, Phase.checkIn);
+    if (announcement === null) return null;
+    // A shard can be added until the round opens.
+    const shardIndex = this.computeShardIndex(announcement);
+    this.api.selectShard(announcement, shardIndex, context.task);
     checkExpiry(context.task);
     const checkIn = signCheckIn(this.identity, context, headerHash);
     await this.retryDuringOutage(context, shardIndex, () => this.api.postCheckIn(round, checkIn));
@@ -268,10 +271,7 @@ export class Meter {
       } catch (error) {
         if (!(error instanceof UnreachableError)) throw error;
         const announcement = await this.api.waitForCursor({ round, phase: Phase.idle });
-        const announcedIndex = computePartition(
-          this.identity.credential.meterId,
-          announcement.directory.shards.length,
-        );
+        const announcedIndex = this.computeShardIndex(announcement);
         const isSameRound = announcement.round === round && announcement.taskDigest.equals(hashTask(task));
         if (!isSameRound || announcedIndex !== shardIndex) throw error;
         this.api.selectShard(announcement, shardIndex, task);
@@ -279,9 +279,14 @@ export class Meter {
     }
   }
 
-  /** Returns false if the round has already passed `phase`. */
-  private async waitForPhase(round: bigint, phase: number): Promise<boolean> {
-    return !isBefore({ round, phase }, await this.api.waitForCursor({ round, phase }));
+  private computeShardIndex({ directory }: Announcement): number {
+    return computePartition(this.identity.credential.meterId, directory.shards.length);
+  }
+
+  /** Returns the announcement of `phase`, or null if the round has already passed it. */
+  private async waitForPhase(round: bigint, phase: number): Promise<Announcement | null> {
+    const announcement = await this.api.waitForCursor({ round, phase });
+    return isBefore({ round, phase }, announcement) ? null : announcement;
   }
 
   private loadUpdate(): Update | null {

@@ -5,10 +5,11 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { hashTask } from "../src/digests.js";
 import { Announcement, Phase } from "../src/messages.js";
+import { computePartition } from "../src/sortition.js";
 import { Storage } from "../src/storage.js";
 import { classifyStatus } from "../src/transport.js";
 import { crash, createStateDirectory, runMeter, shard, type Handler } from "./scripted-round.js";
-import { round, task } from "./vectors.js";
+import { credential, round, task } from "./vectors.js";
 
 const crashAtRecord: Handler = ({ path }) => {
   if (path.endsWith("/records")) throw crash;
@@ -136,3 +137,24 @@ for (const suffix of [`/${Phase.checkIn}`, `/${Phase.upload}`, "/records"]) {
     assert.equal(configuredFailureCount, 1, "number of requests to the configured server after the outage");
   });
 }
+
+test("the meter checks in at a shard that was added while it waited", async (t) => {
+  const shards = [[shard[0]]];
+  while (computePartition(credential.meterId, shards.length) === 0) shards.push([shard[1]]);
+  const outcome = runMeter(createStateDirectory(t), (request, address) => {
+    const { method, path } = request;
+    if (method === "POST" && address !== shard[1]) throw classifyStatus(path, 421, undefined);
+    if (!path.startsWith("/announcement/") || path.includes(`/${round + 1n}/`))
+      return crashAtRecord(request, address);
+    const phase = Number(path.split("/").at(-1));
+    return Announcement.encode({
+      round,
+      phase,
+      taskDigest: hashTask(task),
+      directory: { coordinator: shard, shards: shard.includes(address) ? shards : shards.slice(0, 1) },
+      rangeCount: 0,
+      uploadTime: 0n,
+    });
+  });
+  await assert.rejects(outcome, crash);
+});
