@@ -101,7 +101,7 @@ when drawn, keep the receipts in the state directory, and write the day-ahead fo
 		if options.RefreshInterval < time.Second {
 			return fmt.Errorf("--refresh-interval is %v, expected at least 1s", options.RefreshInterval)
 		}
-		if err := checkDistinctFile(pathArgument{"--forecast", options.ForecastPath}, pathArgument{"--readings", readingsPath}); err != nil {
+		if err := checkForecastPath(&options, readingsPath); err != nil {
 			return err
 		}
 		if err := readingsOptions.Validate(); err != nil {
@@ -152,4 +152,13 @@ that "authority enroll" reads. Running it again prints the same request.`,
 	command.Flags().BoolVar(&isEligible, "eligible", true, "ask to serve on committees; set it to false on a slow or metered link")
 	_ = command.MarkFlagRequired("meter-id")
 	return command
+}
+
+// checkForecastPath refuses a forecast that would replace one of the meter's inputs or state files.
+func checkForecastPath(options *daemon.Options, readingsPath string) error {
+	others := []pathArgument{{"--readings", readingsPath}, {"--trust", options.TrustPath}, {"--credentials", options.CredentialsPath}}
+	for _, name := range daemon.ListStateNames() {
+		others = append(others, pathArgument{"a file of --state", filepath.Join(options.StateDirectory, name)})
+	}
+	return checkDistinctFile(pathArgument{"--forecast", options.ForecastPath}, others...)
 }

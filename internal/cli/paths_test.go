@@ -40,6 +40,9 @@ func TestOutputThatNamesAnInputIsRefused(t *testing.T) {
 		t.Fatal(err)
 	}
 	commandLines = append(commandLines, "evaluate --readings input --report future --html dangling", "evaluate --readings input --report sibling --html dangling")
+	for _, flags := range []string{"alias/ledger", "secret", "key-holder", "home.json", "trust.pem", "input --credentials input"} {
+		commandLines = append(commandLines, "meter --state . --trust trust.pem --server 127.0.0.1:1 --readings home.csv --forecast "+flags)
+	}
 	for _, commandLine := range commandLines {
 		root := NewRootCommand()
 		root.SetErr(io.Discard)

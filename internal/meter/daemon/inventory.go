@@ -28,6 +28,18 @@ var requiredFiles = []struct{ name, remedy string }{
 	{"key-holder", "remove `secret`, `credential` and `key-holder`, keep the other files, " + newIdentityRemedy},
 }
 
+// ListStateNames returns the names of all entries that the meter and its worker keep in the state directory, except the forecast.
+func ListStateNames() []string {
+	names := []string{
+		secretName, credentialName, receiptsName, outcomesName, healthName, trainingName,
+		"witness", "directory", "refused-task", "bundle-policy", "key-holder-age", "home.json",
+	}
+	for _, file := range requiredFiles {
+		names = append(names, file.name)
+	}
+	return names
+}
+
 // inventoryStore is a state directory that lists in its secret which of the requiredFiles it has saved.
 type inventoryStore struct {
 	store.Directory
