@@ -136,7 +136,7 @@ func (f *evaluateFlags) loadDataset(ctx context.Context, warnings io.Writer) (*e
 	var series *weather.Series
 	if f.weatherPath != "" {
 		series, err = weather.Load(f.weatherPath, f.readingsOptions.TimeZone)
-		if errors.Is(err, weather.ErrUnknownTimeZone) {
+		if errors.Is(err, weather.ErrUnknownTimeZone) && !file.HasSeveralOffsets() {
 			// Without --time-zone, the offset of the readings defines the local days.
 			series, err = weather.Load(f.weatherPath, file.Hourly()[0].Start.Location())
 		}

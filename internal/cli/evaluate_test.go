@@ -3,11 +3,16 @@ package cli
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"blindcohort/internal/learning/evaluate"
+	"blindcohort/internal/learning/weather"
 	"blindcohort/internal/readings"
 	"blindcohort/internal/synthetic"
 )
@@ -44,6 +49,30 @@ func TestEvaluateWritesBothReports(t *testing.T) {
 	}
 	if count := strings.Count(files["out.html"], "<svg"); count != 2 {
 		t.Errorf("the page has %d line charts, expected 2", count)
+	}
+}
+
+func TestWeatherInUTCNeedsOneOffsetOrATimeZone(t *testing.T) {
+	s := newOfflineSession(t)
+	for _, c := range []struct {
+		middleOffsetHours int
+		zone              *time.Location
+		expected          error
+	}{{1, nil, nil}, {2, nil, weather.ErrUnknownTimeZone}, {2, time.UTC, nil}} {
+		pilotText, weatherText := []byte("meter_id,timestamp,kwh\n"), []byte("timestamp,temperature_c\n")
+		for hour := range 12 * 24 {
+			start := time.Date(2026, time.January, 1, hour, 0, 0, 0, time.UTC)
+			zone := time.FixedZone("", 3600*[]int{1, c.middleOffsetHours, 1}[hour/(4*24)])
+			weatherText = fmt.Appendf(weatherText, "%s,5\n", start.Format(time.RFC3339))
+			for meterID := range 3 {
+				pilotText = fmt.Appendf(pilotText, "%d,%s,0.%d\n", meterID, start.In(zone).Format(time.RFC3339), 1+hour%2)
+			}
+		}
+		s.requireNoError(errors.Join(os.WriteFile("pilot.csv", pilotText, 0o600), os.WriteFile("weather.csv", weatherText, 0o600)))
+		flags := evaluateFlags{readingsPath: "pilot.csv", weatherPath: "weather.csv", readingsOptions: &readings.Options{TimeZone: c.zone}}
+		if _, err := flags.loadDataset(t.Context(), io.Discard); !errors.Is(err, c.expected) {
+			t.Errorf("offset %d h, zone %v: error is %v, expected %v", c.middleOffsetHours, c.zone, err, c.expected)
+		}
 	}
 }
 

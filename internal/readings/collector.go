@@ -257,5 +257,5 @@ func (c *collector) finish() (*File, error) {
 	}
 	summary := r.getSummary()
 	summary.Format, summary.DuplicateCount = c.format, c.duplicateCount
-	return &File{summary: summary, homes: r.homes, warnings: c.warnings}, nil
+	return &File{summary: summary, homes: r.homes, warnings: c.warnings, hasSeveralOffsets: r.minOffsetMinutes < r.maxOffsetMinutes}, nil
 }

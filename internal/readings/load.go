@@ -33,6 +33,8 @@ type File struct {
 	summary  Summary
 	homes    []Hourly
 	warnings []Warning
+
+	hasSeveralOffsets bool
 }
 
 // Summary describes a file's readings before they are resampled.
@@ -65,6 +67,11 @@ func (f *File) Summary() Summary {
 // Hourly returns one series for each meter that has a reading, in the order of the file.
 func (f *File) Hourly() []Hourly {
 	return f.homes
+}
+
+// HasSeveralOffsets reports whether the readings differ in their UTC offsets, as across a change of the clocks.
+func (f *File) HasSeveralOffsets() bool {
+	return f.hasSeveralOffsets
 }
 
 // Warnings returns what the reader skipped, replaced or inferred.

@@ -38,6 +38,8 @@ type resampler struct {
 	filePeriod     period
 	summary        Summary
 	homes          []Hourly
+
+	minOffsetMinutes, maxOffsetMinutes int16 // of all values so far
 }
 
 func newResampler(s *settings, sampleCount int) *resampler {
@@ -45,6 +47,9 @@ func newResampler(s *settings, sampleCount int) *resampler {
 		settings:       s,
 		remainingHours: baseHourLimit + hourLimitPerValue*int64(sampleCount),
 		summary:        Summary{IntervalMinutes: 60},
+
+		minOffsetMinutes: math.MaxInt16,
+		maxOffsetMinutes: math.MinInt16,
 	}
 }
 
@@ -193,6 +198,7 @@ func (r *resampler) addSample(s sample, isCoverage bool) {
 		return
 	}
 	r.bins[start/60-r.firstHour].starts |= 1 << (start % 60)
+	r.minOffsetMinutes, r.maxOffsetMinutes = min(r.minOffsetMinutes, s.offsetMinutes), max(r.maxOffsetMinutes, s.offsetMinutes)
 	r.summary.IntervalMinutes = min(r.summary.IntervalMinutes, int(s.intervalMinutes))
 	if s.value > 0 {
 		r.summary.PositiveKWh += s.value
