@@ -88,3 +88,16 @@ func TestSavingAReceiptRemovesItsInterruptedWrite(t *testing.T) {
 		t.Errorf("the directory has %v with error %v, expected only the receipt", entries, err)
 	}
 }
+
+// The calls are those of a round that fails after its upload, so that runRound logs no result, and of the next round.
+func TestKnownIssueFailureAfterTheReceiptOmitsTheLogLine(t *testing.T) {
+	var log bytes.Buffer
+	d := &daemon{Options: &Options{StateDirectory: t.TempDir(), Logger: slog.New(slog.NewTextHandler(&log, nil))}}
+	round := protocol.NewRoundID(1, 9)
+	for _, isRecovered := range []bool{false, true} {
+		releasedtest.Check(t, d.recordUpload(meter.Ledger{LastRound: round, Receipt: &protocol.Receipt{Round: round}}, isRecovered))
+	}
+	if !strings.Contains(log.String(), "receipt saved") || strings.Contains(log.String(), "round done") {
+		t.Errorf("the log is %q, expected a saved receipt without `round done`", &log)
+	}
+}
