@@ -30,7 +30,9 @@ is bootstrapped again.`,
 			if err != nil {
 				return err
 			}
-			environment := server.NewEnvironment(slog.New(slog.NewJSONHandler(os.Stderr, nil)))
+			logWriter := server.NewLogWriter(os.Stderr)
+			defer logWriter.Flush()
+			environment := server.NewEnvironment(slog.New(slog.NewJSONHandler(logWriter, nil)))
 			if !isBootstrap {
 				server.TuneRuntime(config)
 				return server.Run(command.Context(), config, environment)
