@@ -67,8 +67,8 @@ func (b *Board) presentReceipt(ctx context.Context, call *Call) error {
 func writeAnnouncement(call *Call, current *publication) error {
 	announcement := current.directive.Announcement
 	if announcement.Phase == protocol.PhaseUpload {
-		// The coordinator extends the window during outages, so some of it may always be left.
-		announcement.UploadTime = max(announcement.UploadTime-time.Since(current.phaseStart), announcement.UploadTime/20)
+		// The coordinator also extends the window during outages of other shards, so some of it may always be left.
+		announcement.UploadTime = max(announcement.UploadTime-current.phaseClock.getAge(), announcement.UploadTime/20)
 	}
 	return call.WriteMessage(&announcement)
 }

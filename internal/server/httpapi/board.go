@@ -62,6 +62,7 @@ type publication struct {
 	task, bundle, roundKey Resource
 	bundleChecksum         uint32
 	phaseStart             time.Time
+	phaseClock             *phaseClock
 	outlook                control.Outlook
 	bundleRequestCount     *atomic.Int64 // of the round
 	isStale                bool          // see [Board.WatchCoordinator]
@@ -70,7 +71,7 @@ type publication struct {
 // NewBoard returns a board with an empty directive.
 func NewBoard() *Board {
 	return &Board{
-		watch:     machine.NewWatch(&publication{directive: new(control.Directive), phaseStart: time.Now(), bundleRequestCount: new(atomic.Int64)}),
+		watch:     machine.NewWatch(&publication{directive: new(control.Directive), phaseStart: time.Now(), phaseClock: newPhaseClock(), bundleRequestCount: new(atomic.Int64)}),
 		downloads: semaphore.NewWeighted(downloadWindowSize),
 		waiting:   newWaitingMeters(),
 		parked:    map[*parkedRequest]func(*publication) bool{},
@@ -90,7 +91,7 @@ func (b *Board) GetDirective() (*control.Directive, <-chan struct{}) {
 func (b *Board) Publish(directive *control.Directive) {
 	b.updatePublication(func(p *publication) {
 		if p.directive.Announcement.Cursor != directive.Announcement.Cursor {
-			p.phaseStart = time.Now()
+			p.phaseStart, p.phaseClock = time.Now(), newPhaseClock()
 		}
 		if p.directive.Announcement.Round != directive.Announcement.Round {
 			p.bundleRequestCount = new(atomic.Int64)
