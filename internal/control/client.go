@@ -2,6 +2,7 @@ package control
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -75,8 +76,9 @@ func (c *Client) Close() { c.http.CloseIdleConnections() }
 type Group struct {
 	client     *Client
 	addresses  []string
-	requestID  uint64 // 0 gives each call its own
-	pathPrefix string // see [Group.RelayTo]
+	requestID  uint64        // 0 gives each call its own
+	pathPrefix string        // see [Group.RelayTo]
+	maxSilence time.Duration // see [Group.WithMaxSilence]; 0 selects the default
 }
 
 // NewGroup returns a caller of the replicas at the given peer addresses.
@@ -86,6 +88,12 @@ func (c *Client) NewGroup(addresses ...string) Group { return Group{client: c, a
 // often the call is repeated.
 func (g Group) WithNewRequestID() Group {
 	g.requestID = 1 + rand.Uint64N(math.MaxUint64)
+	return g
+}
+
+// WithMaxSilence returns a caller whose attempts time out once their transfer has stalled for maxSilence.
+func (g Group) WithMaxSilence(maxSilence time.Duration) Group {
+	g.maxSilence = maxSilence
 	return g
 }
 
@@ -107,7 +115,7 @@ func (g Group) call(ctx context.Context, body wire.Message, route protocol.Route
 	method, path := route.Expand(arguments...)
 	var failures []error
 	for _, address := range g.orderAddresses() {
-		response, err := g.client.sendWithin(ctx, SplitDeadline(ctx, len(g.addresses)), method, "https://"+address+g.pathPrefix+path, encoded)
+		response, err := g.client.sendWithin(ctx, cmp.Or(g.maxSilence, SplitDeadline(ctx, len(g.addresses))), method, "https://"+address+g.pathPrefix+path, encoded)
 		if IsTimeout(err) {
 			g.client.silentAddresses.Store(address, true)
 		} else if ctx.Err() == nil {

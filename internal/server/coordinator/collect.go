@@ -7,12 +7,16 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"blindcohort/internal/control"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/replica"
 	"blindcohort/internal/wire"
 )
+
+// fetchTimeout bounds the transfer of one replica's tickets, roster or sum.
+const fetchTimeout = 30 * time.Second
 
 // fetch adds the shards' answers to seen, or else the obstacle.
 func (d *driver) fetch(ctx context.Context, state *State, kind fetchKind, seen *observations) {
@@ -40,7 +44,7 @@ func (d *driver) fetchTickets(ctx context.Context, state *State) ([]*control.Tic
 	answers := make([]*control.Tickets, len(shards))
 	return answers, forEachShard(state, func(index int) (err error) {
 		answers[index], err = fetchFromQuorum(ctx, shards[index], 1, func(ctx context.Context, member replica.Member) (*control.Tickets, error) {
-			return callReplica(ctx, d.monitor, control.FormatShardGroup(index), member.PeerAddress, func(ctx context.Context, path control.Group) (*control.Tickets, error) {
+			return downloadFromReplica(ctx, d.monitor, control.FormatShardGroup(index), member.PeerAddress, func(ctx context.Context, path control.Group) (*control.Tickets, error) {
 				return path.GetTickets(ctx, state.bundle.Version)
 			})
 		})
@@ -58,7 +62,7 @@ func fetchFromShards[M wire.Message](ctx context.Context, d *driver, state *Stat
 			return cmp.Or(err, d.verifyShard(ctx, index))
 		}
 		answers[index], err = fetchFromMajority(ctx, shards[index], func(ctx context.Context, member replica.Member) (M, error) {
-			return callReplica(ctx, d.monitor, control.FormatShardGroup(index), member.PeerAddress, func(ctx context.Context, path control.Group) (M, error) {
+			return downloadFromReplica(ctx, d.monitor, control.FormatShardGroup(index), member.PeerAddress, func(ctx context.Context, path control.Group) (M, error) {
 				return fetch(path, ctx, state.bundle.Version)
 			})
 		})
@@ -82,7 +86,7 @@ func fetchFromQuorum[M wire.Message](ctx context.Context, members []replica.Memb
 	for _, member := range members {
 		go func() {
 			// Not canceled on return: that would close the connections of the slower replicas.
-			ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+			ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 			defer cancel()
 			answer, err := fetch(ctx, member)
 			replies <- reply{answer, err}

@@ -59,6 +59,17 @@ func (s *pathSelector) recordRequest(now time.Time, path replicaPath, err error)
 func callReplica[T any](ctx context.Context, m *monitor, group, peerAddress string, call func(context.Context, control.Group) (T, error)) (T, error) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
+	return callSelectedPath(ctx, m, group, peerAddress, call)
+}
+
+// downloadFromReplica is [callReplica] for a large response. [pollTimeout] bounds only a stall, and ctx the whole transfer.
+func downloadFromReplica[T any](ctx context.Context, m *monitor, group, peerAddress string, call func(context.Context, control.Group) (T, error)) (T, error) {
+	return callSelectedPath(ctx, m, group, peerAddress, func(ctx context.Context, path control.Group) (T, error) {
+		return call(ctx, path.WithMaxSilence(pollTimeout))
+	})
+}
+
+func callSelectedPath[T any](ctx context.Context, m *monitor, group, peerAddress string, call func(context.Context, control.Group) (T, error)) (T, error) {
 	m.mutex.Lock()
 	selector := m.findPathSelector(group, peerAddress)
 	path := selector.selectPath(time.Now())
