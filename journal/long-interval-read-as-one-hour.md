@@ -8,4 +8,4 @@
 
 **Test.** `TestStatedLongIntervalIsMissing`, `TestChannelWithLongStepsIsMissing` and `TestStatedDailyTotalDoesNotReplaceAnInterval` found the whole energy in one hour without the fix.
 
-**Cost.** A circuit with one row per day, always at the same time, needs `--interval-minutes`. Rows with an end column take two more timestamp parses.
+**Cost.** This fix voided the hours of [timers](timer-rows-voided-the-file.md) and of [sparse channels](long-row-voided-idle-time.md), and was narrowed. Rows with an end column take two more timestamp parses.

@@ -12,7 +12,7 @@ the hours around a low tariff's only weekend. The bound is now a week.
 
 **Test.** `TestRegisterWithoutOuterReadingsHasGaps` and `TestInterpolatedRegisterThatBecomesUnavailableHasAGap` found the other register's value alone without the fix.
 
-**Cost.** A register that is `unavailable` while it is idle, or before it was installed, loses those hours at the ends of the file.
+**Cost.** A register that is `unavailable` while it is idle, or before it was installed, loses those hours at the ends of the file. The rule for [trailing zeros](zeros-after-a-meter-swap-voided-hours.md) was a regression.
 
 **Open.** Rows that just stop look like an idle register if it is logged on change, and like a removed channel after 7 days. Voiding them would lose every night of the first kind of file,
 and all later hours of the second. They count as zero, now with a warning after a day. `TestKnownIssueChannelWhoseRowsStopCountsAsZero` shows it.

@@ -27,7 +27,7 @@ var standardOffsetMinutes = map[string][]int{
 // summerTimeRegions maps the abbreviation of a standard time to a region that combines it with daylight saving time.
 var summerTimeRegions = map[string]string{
 	"EST": "America/New_York", "CST": "America/Chicago", "MST": "America/Denver", "PST": "America/Los_Angeles",
-	"ACST": "Australia/Adelaide", "AEST": "Australia/Sydney", "NZST": "Pacific/Auckland",
+	"ACST": "Australia/Adelaide", "AEST": "Australia/Sydney", "NZST": "Pacific/Auckland", "CET": "Europe/Berlin",
 }
 
 var (
@@ -46,7 +46,7 @@ var (
 	standardTimePattern = regexp.MustCompile(statementStart + `(?:(?:` + timesSubject + `|time ?zone\W+)(?:((?:a[cew]|nz|[cemp])st)|(cet)` + allYearSuffix + `)|` +
 		timesSubject + `((?:australian )?(?:eastern|central|western|mountain|pacific|new zealand) standard time)|(?:` + timesSubject + `(?:local )?|local )(?:standard|winter) time)(?:` + allYearSuffix + `)?` + statementEnd)
 	// summerZonePattern matches the end of a title such as "Times in EST (EDT in summer)", and captures the standard time.
-	summerZonePattern = regexp.MustCompile(`(?i)(\w+) ?[,;(] ?(?:a[ce]|nz|[cemp])dt (?:in|during) (?:the )?(?:summer|daylight[ -]?savings?|dst)(?: ?time)?\W*$`)
+	summerZonePattern = regexp.MustCompile(`(?i)(\w+) ?[,;(] ?(?:(?:a[ce]|nz|[cemp])dt|cest) (?:in|during) (?:the )?(?:summer|daylight[ -]?savings?|dst)(?: ?time)?\W*$`)
 	// variablePattern matches what differs between the titles of a file's sections: dates, times, totals and page numbers.
 	variablePattern = regexp.MustCompile(`(?i)\b\d{4}([-/.]\d\d?){2}|\b(\d\d?[-/.]){2}\d{2,4}\b|\b20\d\d-\d\d\b|\d\d?:\d\d(:\d\d)?|\b(page|day|week|rows|records|total[\pL ]*)\W*\d[\d.,]*|` +
 		`(\b\d\d?\w{0,2}[ .-]+)?\b(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(tember)?|oct(ober)?|(nov|dec)(ember)?)\b(\W+\d\d?(st|nd|rd|th)?\b)?(\W+20\d\d\b)?|` +
@@ -122,7 +122,9 @@ func removeSummerZone(text string, homeZone *time.Location) (remainder string, r
 	if homeName, _ := getStandardTime(homeZone); name == homeName && hasSummerTime(homeZone) {
 		return strings.TrimSuffix(text, match[0]), nil
 	}
-	if regionName, isKnown := summerTimeRegions[name]; isKnown && standardTimePattern.MatchString(text) {
+	// standardTimePattern matches CET only before allYearSuffix.
+	isStatement := standardTimePattern.MatchString(text) || name == "CET" && standardTimePattern.MatchString(strings.TrimSuffix(text, match[0])+"CET all year")
+	if regionName, isKnown := summerTimeRegions[name]; isKnown && isStatement {
 		if region, err := time.LoadLocation(regionName); err == nil {
 			return strings.TrimSuffix(text, match[0]), region
 		}

@@ -29,7 +29,7 @@ type sample struct {
 	second int8
 	// intervalMinutes is 0 if the format does not state it.
 	intervalMinutes uint8
-	// statedMinutes is the length that an end or a duration in the row suggests, or longIntervalMinutes, or 0.
+	// statedMinutes is the length that an end or a duration in the row suggests, or 0. See longIntervalMinutes for those above an hour.
 	statedMinutes uint8
 	isPower       bool
 }
@@ -87,8 +87,6 @@ type collector struct {
 	format             string
 	timeBase           csvfile.TimeBase
 	hasIntervalNumbers bool
-	// hasChannelColumns means that each row has a cell for every channel.
-	hasChannelColumns bool
 	// hasInferredChannels means that only their names classify the values of a channel column.
 	hasInferredChannels bool
 	// hasExtendedChannelName means that an inferred channel's name extends another's, or the reverse.

@@ -130,7 +130,7 @@ func (c *collector) resolveCoverage(m *meter, ch *channel) {
 	// A third channel of a Green Button meter is the net one, which replaces the export for its period.
 	writesZeros := a.zeroCount > 0 && (c.format == "csv" || len(m.channels) == 2)
 	if isContinuous && (!ch.isExport || c.format == "nem12" || writesZeros) {
-		c.addChannelGaps(m, ch, meterPeriod, writesZeros)
+		c.addChannelGaps(m, ch, meterPeriod)
 	} else if !ch.isExport {
 		c.addWarning(WarningInference, ch.samples[0].line, "channel %q has values for at most half of the day, so it counts as zero where it has none", ch.name)
 	}
@@ -200,7 +200,7 @@ func (m *meter) isScheduledOff(ch *channel, minute, start, end int32) bool {
 }
 
 // addChannelGaps voids the times for which ch has no sample, unless its schedule explains that or export replaces it.
-func (c *collector) addChannelGaps(m *meter, ch *channel, meterPeriod period, writesZeros bool) {
+func (c *collector) addChannelGaps(m *meter, ch *channel, meterPeriod period) {
 	addGap := func(s sample, start, end int32) {
 		step, missingMinutes := max(int32(s.intervalMinutes), minScheduleStepMinutes), int32(0)
 		if end-start >= minutesPerDay {
@@ -235,8 +235,7 @@ func (c *collector) addChannelGaps(m *meter, ch *channel, meterPeriod period, wr
 	} else if !isNEM12Export || c.skippedRowCount > 0 {
 		addGap(first, start, first.minute)
 	}
-	hasEmptyCells := c.hasChannelColumns && writesZeros
-	if end := meterPeriod.last.getEndMinute(); end-last.getEndMinute() > maxEdgeGapMinutes && !hasEmptyCells {
+	if end := meterPeriod.last.getEndMinute(); end-last.getEndMinute() > maxEdgeGapMinutes {
 		c.reportAbsentChannel(ch, last.line, end-last.getEndMinute())
 	} else if !isNEM12Export || c.isGrowing {
 		addGap(last, last.getEndMinute(), end)

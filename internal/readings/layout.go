@@ -20,8 +20,8 @@ type layout struct {
 	names                                  []string
 	meter, date, time, zone, channel, unit int
 	// end and duration state the length of the interval.
-	end, duration       int
-	isDurationInSeconds bool
+	end, duration                            int
+	isDurationInSeconds, isDurationInMinutes bool
 	// net must equal the import minus the export of each row.
 	net     int
 	ignored []int
@@ -128,6 +128,7 @@ func resolveLayout(row []string, options *Options) (*layout, error) {
 	l.end = slices.IndexFunc(f.timeNames, func(name string) bool { return words{name}.containsAny(endColumnNames, untilColumnNames) })
 	l.duration = slices.IndexFunc(f.timeNames, func(name string) bool { return words{name}.containsAny(durationColumnNames, secondsColumnNames) })
 	l.isDurationInSeconds = l.duration != absent && slices.Contains(secondsColumnNames, f.timeNames[l.duration])
+	l.isDurationInMinutes = l.duration != absent && strings.Contains(f.timeNames[l.duration], "min")
 	l.zone = csvfile.FindZoneColumn(row)
 	for _, name := range options.IgnoredColumns {
 		l.ignored = append(l.ignored, f.findColumn("--ignore-column", name, nil))

@@ -31,7 +31,7 @@ func TestRegisterWithoutOuterReadingsHasGaps(t *testing.T) {
 		cell                                     string
 		firstRow, lastRow, firstMissing, endHour int
 	}{
-		{"unavailable", 400, 480, 399, 480}, {"unavailable", 100, 480, 99, 480}, {"", 200, 480, 199, 480}, {"0", 400, 480, 399, 480},
+		{"unavailable", 400, 480, 399, 480}, {"unavailable", 100, 480, 99, 480}, {"", 320, 480, 319, 480},
 		{"unavailable", 0, 299, 0, 300}, {"", 0, 71, 0, 72}, {"0", 0, 71, 0, 72},
 	} {
 		t.Run(fmt.Sprint(test), func(t *testing.T) {
@@ -134,7 +134,7 @@ func TestChannelWithLongStepsIsMissing(t *testing.T) {
 }
 
 func TestEmptyExportAmongZerosIsMissing(t *testing.T) {
-	for _, gap := range [][2]int{{0, 72}, {200, 272}, {204, 205}, {200, 480}} {
+	for _, gap := range [][2]int{{0, 72}, {200, 272}, {204, 205}, {312, 480}} {
 		text := "timestamp,import_kwh,export_kwh\n"
 		for hour := range 480 {
 			exportKWh := hour % 24 / 12

@@ -53,7 +53,8 @@ func (c *collector) normalizeMeters() error {
 func (c *collector) resolveMeter(m *meter, steps stepSummary) error {
 	c.removeEarlyReadings(m)
 	if err := c.applyMeterStages(m,
-		c.removeExtraReadings, c.addLongIntervalGaps,
+		c.removeExtraReadings,
+		func(ch *channel) error { return c.addLongIntervalGaps(m, ch) },
 		func(ch *channel) error { return c.resolveIntervals(ch, steps) },
 		func(ch *channel) error { c.alignSparseIntervals(m, ch); return nil },
 		func(ch *channel) error { return c.resolveRegisterTimes(ch.samples) },

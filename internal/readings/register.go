@@ -221,9 +221,12 @@ func (c *collector) removeDropouts(ch *channel) []sample {
 		}
 		const format = "the register reading %.10g kWh does not fit the others, so the intervals beside it are missing"
 		if length := measureDropout(samples[index:], kept[last].value); length > 0 {
-			c.addWarning(WarningRegisterDropout, s.line, format, s.value)
-			index += length - 1
-			ch.edges.endsMissing = ch.edges.endsMissing || index == len(samples)-1
+			if index += length - 1; index == len(samples)-1 {
+				ch.edges.lastZeroMinute = samples[index].minute
+				c.addWarning(WarningRegisterDropout, s.line, "the register reads 0 kWh from here to its end, so those readings add no energy")
+			} else {
+				c.addWarning(WarningRegisterDropout, s.line, format, s.value)
+			}
 		} else if last > 0 && s.value >= kept[last-1].value && s.value > 0 {
 			c.addWarning(WarningRegisterDropout, kept[last].line, format, kept[last].value)
 			kept[last] = s

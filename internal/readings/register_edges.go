@@ -10,6 +10,8 @@ type registerEdges struct {
 	readings period
 	// firstRowMinute is the time of the first row, with or without a value.
 	firstRowMinute int32
+	// lastZeroMinute is the time of the last of the trailing zeros that removeDropouts has removed, or 0.
+	lastZeroMinute int32
 	// startsMissing and endsMissing mean that the register has rows without a usable value there.
 	startsMissing, endsMissing bool
 	// mayBeIdle is the result of mayOmitIdleReadings.
@@ -23,19 +25,28 @@ func (ch *channel) removeMissingReadings() {
 	ch.samples = slices.DeleteFunc(ch.samples, func(s sample) bool { return s.isMissing() })
 }
 
-// mayOmitIdleReadings reports whether a register repeats under a tenth of its readings, and either has
-// an idle step or spans less than a week, which may be one period of a tariff.
+// mayOmitIdleReadings reports whether idle steps fill over a tenth of a register's time, or it repeats under a tenth
+// of its readings, and either has an idle step or spans less than a week, which may be one period of a tariff.
 func mayOmitIdleReadings(samples []sample) bool {
-	idleLimitKWh, repeatCount, hasIdleStep := computeIdleLimit(samples), 0, false
+	idleLimitKWh, repeatCount, idleMinutes := computeIdleLimit(samples), 0, int32(0)
 	for index := 1; index < len(samples); index++ {
 		start, end := &samples[index-1], &samples[index]
 		if end.getSecond()-start.getSecond() > maxActiveSeconds {
-			hasIdleStep = hasIdleStep || end.value-start.value <= idleLimitKWh
+			if end.value-start.value <= idleLimitKWh {
+				idleMinutes += end.minute - start.minute
+			}
 		} else if end.value == start.value {
 			repeatCount++
 		}
 	}
-	return 10*repeatCount < len(samples) && (hasIdleStep || samples[len(samples)-1].minute-samples[0].minute < maxEdgeGapMinutes)
+	spanMinutes := samples[len(samples)-1].minute - samples[0].minute
+	return idleMinutes > spanMinutes/10 || 10*repeatCount < len(samples) && (idleMinutes > 0 || spanMinutes < maxEdgeGapMinutes)
+}
+
+// isReplacement reports whether the registers with these readings belong to a meter and its replacement: they overlap
+// by at most a day, and by no more than either runs alone.
+func isReplacement(earlier, later period) bool {
+	return earlier.last.minute-later.first.minute <= min(minutesPerDay, later.first.minute-earlier.first.minute, later.last.minute-earlier.last.minute)
 }
 
 // addRegisterEdgeGaps voids the time in which other registers of m have readings before a register's first or after its last.
@@ -54,12 +65,13 @@ func (c *collector) addRegisterEdgeGaps(m *meter) {
 		first, last := ch.edges.readings.first, ch.edges.readings.last
 		start, end := meterPeriod.first.minute, meterPeriod.last.getEndMinute()
 		for _, other := range m.channels {
-			// Consecutive registers of one direction belong to a meter and its replacement.
 			if readings := other.edges.readings; other != ch && other.isExport == ch.isExport && !readings.isEmpty() {
-				if readings.last.minute <= first.minute {
+				if isReplacement(readings, ch.edges.readings) {
 					start = max(start, readings.last.minute)
-				} else if readings.first.minute >= last.minute {
-					end = min(end, readings.first.minute)
+				} else if isReplacement(ch.edges.readings, readings) {
+					if end = min(end, readings.first.minute); readings.first.minute < last.minute {
+						c.addWarning(WarningInference, last.line, "register %q ends within a day after %q starts, so it counts as replaced", ch.name, other.name)
+					}
 				}
 			}
 		}
@@ -69,7 +81,13 @@ func (c *collector) addRegisterEdgeGaps(m *meter) {
 		}
 		c.addRegisterEdgeGap(ch, first, start, missingStart, false)
 		c.addRegisterEdgeGap(ch, first, missingStart, first.minute, true)
-		c.addRegisterEdgeGap(ch, last, last.minute, end, ch.edges.endsMissing || c.hasChannelColumns && !ch.edges.mayBeIdle)
+		if ch.edges.lastZeroMinute > last.minute && last.minute < end {
+			c.addWarning(WarningInference, last.line, "register %q ends in readings of 0, so it counts as reset and idle; if its sensor has failed, write unavailable instead", ch.name)
+			if last.minute = ch.edges.lastZeroMinute; ch.isResampled {
+				last.minute += int32(last.intervalMinutes) // extendRegister may have extended the others to the next bound.
+			}
+		}
+		c.addRegisterEdgeGap(ch, last, last.minute, end, ch.edges.endsMissing)
 	}
 }
 

@@ -75,8 +75,8 @@ func (r *timeReader) readSample(row []string, line int) (sample, error) {
 func (r *timeReader) measureRow(row []string) int32 {
 	if r.end != absent && r.end != r.time && r.end < len(row) {
 		if minutes, isValid := measurePeriod(row[r.time], row[r.end]); isValid {
-			if r.isLongPeriod(row[r.time], row[r.end], minutes) {
-				return longIntervalMinutes
+			if length := r.measureLongPeriod(row[r.time], row[r.end], minutes); length >= longIntervalMinutes {
+				return length
 			} else if minutes > 60 {
 				return 0
 			}
@@ -87,23 +87,30 @@ func (r *timeReader) measureRow(row []string) int32 {
 		return 0
 	}
 	duration, _ := strconv.ParseInt(row[r.duration], 10, 32)
-	if r.isDurationInSeconds || duration > 60 && duration%300 == 0 {
+	if r.isDurationInSeconds || !r.isDurationInMinutes && duration > 60 && duration%300 == 0 {
 		duration /= 60
 	}
 	return int32(duration)
 }
 
-// isLongPeriod reports whether end is more than an hour after start. clockMinutes is the result of measurePeriod,
-// which ignores their dates and offsets.
-func (r *timeReader) isLongPeriod(start, end string, clockMinutes int32) bool {
+// measureLongPeriod returns the minutes from start to end if they exceed an hour, and otherwise less than longIntervalMinutes.
+// clockMinutes is the result of measurePeriod, which ignores their dates and offsets.
+func (r *timeReader) measureLongPeriod(start, end string, clockMinutes int32) int32 {
 	parser := r.parser // The end must not affect the file's date order.
 	startTime, startErr := parser.Parse(start, 0)
 	endTime, endErr := parser.Parse(end, 0)
 	if startErr != nil || endErr != nil || startTime.Base != endTime.Base {
-		return clockMinutes >= longIntervalMinutes || clockMinutes < -60
+		// An end without a date may be a whole day later, as in 00:00 to 24:00 or to 23:59.
+		if clockMinutes < -60 || endErr != nil && (clockMinutes == 0 || clockMinutes == -1) {
+			return clockMinutes + minutesPerDay
+		}
+		return clockMinutes
 	}
 	minutes := endTime.Minute - startTime.Minute
-	return min(minutes, minutes+int32(endTime.OffsetMinutes-startTime.OffsetMinutes)) >= longIntervalMinutes
+	if minutes+int32(endTime.OffsetMinutes-startTime.OffsetMinutes) < longIntervalMinutes {
+		return 0
+	}
+	return minutes
 }
 
 // setStatedMinutes counts the last minute of an interval, as in 00:00 to 00:14, and ignores an invalid length.
@@ -112,7 +119,7 @@ func (s *sample) setStatedMinutes(minutes int32) {
 		minutes++
 	}
 	if minutes >= longIntervalMinutes {
-		s.statedMinutes = longIntervalMinutes
+		s.statedMinutes = encodeLongLength(minutes)
 	} else if minutes >= 5 && isValidInterval(int(minutes)) {
 		s.statedMinutes = uint8(minutes)
 	}

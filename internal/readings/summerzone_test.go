@@ -34,6 +34,7 @@ func TestSummerZoneTitleAdvisesAZoneWithSummerTime(t *testing.T) {
 		{"Times in EST (EDT in summer)", "Etc/GMT+5", "America/New_York"},
 		{"times are cst; cdt during dst", "America/Regina", "America/Chicago"},
 		{"Time zone: MST (MDT in summer)", "America/Phoenix", "America/Denver"},
+		{"Times in CET (CEST in summer)", "Africa/Algiers", "Europe/Berlin"},
 		{"Times in PST (PDT in summer)", "America/New_York", "America/Los_Angeles"},
 	} {
 		t.Run(test.homeZone, func(t *testing.T) {

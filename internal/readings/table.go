@@ -47,6 +47,8 @@ type tableReader struct {
 	// commodityMeters holds the normalized meter IDs of the rows that only a word marks as gas or water.
 	commodityMeters map[string]bool
 	decimals        decimalsTracker
+	// inactiveColumnMask has a bit for each value column whose last cell addValues has skipped.
+	inactiveColumnMask uint64
 }
 
 func readTable(rows *csvfile.Rows, c *collector) error {
@@ -82,7 +84,6 @@ func newTableReader(rows *csvfile.Rows, c *collector) (*tableReader, error) {
 	}
 	t.optionUnit, _ = parseUnit(c.Unit)
 	c.format, c.hasInferredChannels = "csv", l.channel != absent && len(c.ImportChannels)+len(c.ExportChannels) == 0
-	c.hasChannelColumns = l.channel == absent && !l.isWide()
 	l.hasOffset = l.hasOffset || rows.HasUTCTitle()
 	t.times.titleZones = rows.ListTitleZones(c.TimeZone, t.matchesFilter)
 	if !l.isWide() && !l.isEnd && (splitWords(l.names[l.time]).containsAny(startWords) || strings.Contains(strings.ToLower(l.names[l.time]), "start")) {
@@ -280,15 +281,20 @@ func (t *tableReader) parseValues(row []string, columns []valueColumn) error {
 }
 
 func (t *tableReader) addValues(row []string, columns []valueColumn, meterID string, rowDirection direction, start sample) error {
-	hasImportValue := false
+	hasImportValue, hasValue := false, false
 	for position, column := range columns {
+		hasValue = hasValue || !math.IsNaN(t.rowValues[position])
 		hasImportValue = hasImportValue || column.direction == directionImport && !math.IsNaN(t.rowValues[position])
 	}
 	for position, column := range columns {
 		// An empty cell beside an import value belongs to a tariff or a direction that was inactive.
-		if row[column.index] == "" && hasImportValue && !t.isWide() {
+		// A row without any value does not end that period.
+		bit := uint64(1) << position
+		if row[column.index] == "" && (hasImportValue || !hasValue && t.inactiveColumnMask&bit != 0) && !t.isWide() {
+			t.inactiveColumnMask |= bit
 			continue
 		}
+		t.inactiveColumnMask &^= bit
 		s := start
 		if t.time == absent {
 			s = t.columnTimes[position]

@@ -1,0 +1,11 @@
+# An export column that is named like a price is ignored
+
+**Finder.** An independent model that tested the clients. `Export (cost excluded)` was not subtracted, without a warning.
+
+**Cause.** A name with a word of price and no unit counts as money.
+
+**Fix.** None. Refusing such names would refuse ordinary files with a column `Export cost`.
+
+**Test.** `TestKnownIssueExportColumnNamedLikeAPriceIsIgnored` shows it and the remedy.
+
+**Cost.** The bug is open.
