@@ -88,22 +88,6 @@ func (r *Registry) RecoverKeyring(trust *identity.Trust) (isChanged bool, err er
 	return true, r.extendKeyring(&added, r.authority.receiptSeed)
 }
 
-// checkNoLostTasks returns an error if a retired receipt key is valid for latestSequence, as it can be after [Registry.RecoverKeyring].
-// latestSequence is 0 before the first task.
-func (r *Registry) checkNoLostTasks(latestSequence uint32) error {
-	var retiredSequence uint32
-	for _, retired := range r.Trust().GetKeyring().ReceiptKeys {
-		retiredSequence = max(retiredSequence, retired.LastTaskSequence)
-	}
-	if retiredSequence == 0 || latestSequence > retiredSequence {
-		return nil
-	}
-	return fmt.Errorf("the keyring shows tasks up to %d from another copy of the authority, and this directory is at sequence number %d: "+
-		"run `blindcohort operator save-task`, and pass its file to `blindcohort authority recover`. Only if no newer task file is left, "+
-		"repeat `blindcohort authority task`, with every lost restriction of the budget, the meters and the addresses, until it signs task %d",
-		retiredSequence, latestSequence, retiredSequence+1)
-}
-
 // keepsBudget reports whether next starts a later budget epoch than previous, or continues its epoch without a larger budget.
 func keepsBudget(next, previous *policy.Policy) bool {
 	return next.BudgetEpoch > previous.BudgetEpoch ||

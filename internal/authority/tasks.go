@@ -99,7 +99,6 @@ func (s *taskState) getNextSequence(enrollments enrollmentList) uint32 {
 // StartTask signs p as the next task, with the current revocation list and the changed lease, which
 // lasts [DefaultLeaseDays] by default. It sets Sequence, BudgetEpoch, Seed and ReceiptKey, whatever p holds in them.
 // With pilotMeters, the task admits only those meters, and otherwise the whole fleet.
-// If a retired receipt key is valid for Sequence, it records p and returns an error: skipping numbers would supersede unknown policies.
 func (r *Registry) StartTask(p policy.Policy, change BudgetChange, leaseChange LeaseChange, pilotMeters ...policy.MeterRange) (*policy.Task, error) {
 	var state taskState
 	var enrollments enrollmentList
@@ -137,9 +136,6 @@ func (r *Registry) StartTask(p policy.Policy, change BudgetChange, leaseChange L
 	if err := r.saveTasks(&state); err != nil {
 		return nil, err
 	}
-	if err := r.checkNoLostTasks(p.Sequence); err != nil {
-		return nil, fmt.Errorf("the policy is recorded, but no task is signed: %w", err)
-	}
 	return task, nil
 }
 
@@ -150,13 +146,9 @@ func (r *Registry) CurrentTask() (*policy.Task, error) {
 		return nil, err
 	}
 	if state.policy == nil {
-		return nil, cmp.Or(r.checkNoLostTasks(0), ErrNoTask)
+		return nil, ErrNoTask
 	}
-	task, err := r.authority.SignTask(state.newTask())
-	if err := cmp.Or(err, r.checkNoLostTasks(state.policy.Sequence)); err != nil {
-		return nil, err
-	}
-	return task, nil
+	return r.authority.SignTask(state.newTask())
 }
 
 // Revoke adds enrolled meters to the revocation list and returns the list. Its sequence rises

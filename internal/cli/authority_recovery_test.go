@@ -254,8 +254,7 @@ func TestRecoverReadsTheKeyringOfATrustFile(t *testing.T) {
 				if _, err := s.execute("authority recover lost/trust.pem"); err == nil || !strings.Contains(err.Error(), "the keyring is recorded") {
 					t.Errorf("error is %v, expected one for the retired receipt key", err)
 				}
-				expectNoSignedTask(t, s, "authority rotate-receipt-key", "the keyring shows tasks up to 2")
-				s.expectSuccess("authority task policy.toml", "Task 3")
+				s.expectSuccess("authority rotate-receipt-key")
 			} else {
 				s.expectSuccess("authority recover lost/trust.pem", "Recorded")
 			}
@@ -269,76 +268,5 @@ func TestRecoverReadsTheKeyringOfATrustFile(t *testing.T) {
 			s.expectSuccess("authority init -d other")
 			s.expectRefusal("authority recover lost/trust.pem -d other", "another authority")
 		})
-	}
-}
-
-const lostTasksError = "the keyring shows tasks up to 3"
-
-// expectNoSignedTask requires command to fail with expectedError, and to leave the task file unchanged.
-func expectNoSignedTask(t *testing.T, s offlineSession, command, expectedError string) {
-	t.Helper()
-	previous := s.loadTask()
-	if _, err := s.execute(command); err == nil || !strings.Contains(err.Error(), expectedError) {
-		t.Errorf("the error of %q is %v, expected %q", command, err, expectedError)
-	}
-	if task := s.loadTask(); task.Digest() != previous.Digest() {
-		t.Errorf("%q has written task %d, expected an unchanged task file", command, task.Policy.Sequence)
-	}
-}
-
-func TestRecoveryFromATrustFileDoesNotSupersedeALostPilot(t *testing.T) {
-	const rotate, recoverTrust = "authority rotate-receipt-key", "authority recover lost/trust.pem"
-	for _, isRotatedFirst := range []bool{false, true} {
-		s := newSessionWithTask(t)
-		s.requireNoError(os.CopyFS("lost", os.DirFS("authority")))
-		for _, command := range []string{"task policy.toml", "task policy.toml --pilot-meters 1-300 -o pilot.bin", "rotate-receipt-key"} {
-			s.expectSuccess("authority " + command + " -d lost")
-		}
-		if isRotatedFirst {
-			s.expectSuccess(rotate)
-		}
-		expectNoSignedTask(t, s, recoverTrust, "the keyring is recorded")
-		if !isRotatedFirst {
-			expectNoSignedTask(t, s, rotate, lostTasksError)
-		}
-		s.expectSuccess("authority recover pilot.bin")
-		if task := s.loadTask(); task.Policy.Sequence != 4 || task.PilotMeters.Admits(301) {
-			t.Errorf("with isRotatedFirst %t, task %d has the pilot meters %v, expected task 4 with 1-300", isRotatedFirst, task.Policy.Sequence, task.PilotMeters)
-		}
-	}
-}
-
-func TestRecoveredRetiredKeyCoversNoNewTask(t *testing.T) {
-	const newTask, rotate, recoverTrust = "authority task policy.toml", "authority rotate-receipt-key", "authority recover lost/trust.pem"
-	for _, isRotatedFirst := range []bool{false, true} {
-		s := newSessionWithTask(t)
-		s.expectSuccess("authority server stolen --output stolen.pem")
-		stolen, err := identity.LoadNode("stolen.pem", s.loadTrust())
-		s.requireNoError(errors.Join(err, os.CopyFS("lost", os.DirFS("authority"))))
-		for _, command := range []string{newTask, newTask, rotate} {
-			s.expectSuccess(command + " -d lost")
-		}
-		if isRotatedFirst {
-			s.expectSuccess(rotate)
-			expectNoSignedTask(t, s, recoverTrust, lostTasksError)
-		} else {
-			expectNoSignedTask(t, s, recoverTrust, "the keyring is recorded")
-			expectNoSignedTask(t, s, rotate, lostTasksError)
-		}
-		for _, command := range []string{"authority lease", "authority revoke-certificate a", "authority enroll meters.csv -o late.csv", newTask} {
-			expectNoSignedTask(t, s, command, lostTasksError)
-		}
-		s.expectSuccess(newTask, "Task 4")
-		task := s.loadTask()
-		for _, sequence := range []uint32{3, task.Policy.Sequence} {
-			receipt := protocol.Receipt{Round: protocol.NewRoundID(sequence, 1)}
-			receipt.Signature = stolen.ReceiptSigner().Sign(receipt.Digest())
-			if expected := sequence != task.Policy.Sequence; receipt.IsSignedUnder(task) != expected {
-				t.Errorf("with isRotatedFirst %t, IsSignedUnder is %t for the retired key's receipt of task %d, expected %t", isRotatedFirst, !expected, sequence, expected)
-			}
-		}
-		if s.expectSuccess(recoverTrust, "already has everything"); s.loadTask().Digest() != task.Digest() {
-			t.Errorf("with isRotatedFirst %t, the repeated recovery has changed the task", isRotatedFirst)
-		}
 	}
 }

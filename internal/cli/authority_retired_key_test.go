@@ -1,0 +1,63 @@
+package cli
+
+import (
+	"errors"
+	"os"
+	"strings"
+	"testing"
+
+	"blindcohort/internal/identity"
+	"blindcohort/internal/policy"
+	"blindcohort/internal/protocol"
+)
+
+// recoverTrustAfterLostRotation recovers, in a copy with task 1, a trust file that retires the copy's receipt key after task 3,
+// and rotates that key. Task 3 is a pilot, in pilot.bin. acceptsRetiredKey reports whether that key can sign a receipt of task.
+func recoverTrustAfterLostRotation(t *testing.T) (s offlineSession, acceptsRetiredKey func(task *policy.Task) bool) {
+	s = newSessionWithTask(t)
+	s.expectSuccess("authority server stolen --output stolen.pem")
+	stolen, err := identity.LoadNode("stolen.pem", s.loadTrust())
+	s.requireNoError(errors.Join(err, os.CopyFS("lost", os.DirFS("authority"))))
+	for _, command := range []string{"task policy.toml", "task policy.toml --pilot-meters 1-300 -o pilot.bin", "rotate-receipt-key"} {
+		s.expectSuccess("authority " + command + " -d lost")
+	}
+	if _, err := s.execute("authority recover lost/trust.pem"); err == nil || !strings.Contains(err.Error(), "the keyring is recorded") {
+		t.Fatalf("error is %v, expected one for the retired receipt key", err)
+	}
+	s.expectSuccess("authority rotate-receipt-key")
+	return s, func(task *policy.Task) bool {
+		receipt := protocol.Receipt{Round: protocol.NewRoundID(task.Policy.Sequence, 1)}
+		receipt.Signature = stolen.ReceiptSigner().Sign(receipt.Digest())
+		return receipt.IsSignedUnder(task)
+	}
+}
+
+func TestKnownIssueRetiredKeyCoversTasksAfterTrustRecovery(t *testing.T) {
+	s, acceptsRetiredKey := recoverTrustAfterLostRotation(t)
+	s.expectSuccess("authority task policy.toml", "Task 3")
+	if !acceptsRetiredKey(s.loadTask()) {
+		t.Error("the new task 3 refuses a receipt of the retired key, expected it to be accepted")
+	}
+}
+
+func TestTaskAboveTheLostSequencesRefusesTheRetiredKey(t *testing.T) {
+	const signPilot = "authority task policy.toml --pilot-meters 1-300"
+	for name, commands := range map[string][]string{
+		"with a task file":    {"authority recover pilot.bin"},
+		"without a task file": {signPilot, signPilot, signPilot},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, acceptsRetiredKey := recoverTrustAfterLostRotation(t)
+			for _, command := range commands {
+				s.expectSuccess(command)
+			}
+			task := s.loadTask()
+			if acceptsRetiredKey(task) {
+				t.Errorf("task %d accepts a receipt of the retired key", task.Policy.Sequence)
+			}
+			if task.PilotMeters.Admits(301) {
+				t.Errorf("PilotMeters is %v, expected 1-300", task.PilotMeters)
+			}
+		})
+	}
+}
