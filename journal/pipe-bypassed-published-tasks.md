@@ -4,8 +4,9 @@
 
 **Cause.** The command looked beside the trust file, in `/dev/fd`.
 
-**Fix.** If the trust file is not a regular file, the notes are in the directory of `--cluster`.
+**Fix.** If the trust file is not a regular file, the notes are in the directory of `--cluster`. Another independent model found that a FIFO then ignored the notes beside it,
+so the command now checks both directories, whatever the trust file is.
 
-**Test.** `TestPipeInTrustFindsThePublishedTasksOfTheCluster`.
+**Test.** `TestPipeInTrustFindsThePublishedTasksOfTheCluster` and `TestTrustInAnotherDirectoryFindsThePublishedTasksOfBoth`.
 
-**Cost.** None. Without `--cluster`, or with a regular file named as `/dev/fd/N`, the command still has no notes, which is the known issue `ForgottenTaskFileReusesItsVersions`.
+**Cost.** Both directories of notes must be readable if they exist. With `/dev/fd/N` and no `--cluster`, or with a regular file named as `/dev/fd/N`, the command writes no note, which is the known issue `ForgottenTaskFileReusesItsVersions`.

@@ -93,17 +93,35 @@ func TestKnownIssueRebuildWithoutARebootReportsALoss(t *testing.T) {
 	}
 }
 
-func TestPipeInTrustFindsThePublishedTasksOfTheCluster(t *testing.T) {
-	s := newOperatorShell(t, clustertest.Options{})
-	taskPath := rebuildAfterSecondTask(s)
+// openTrustPipe returns the path of a pipe that holds the cluster's trust file.
+func openTrustPipe(t *testing.T, s operatorShell) string {
 	reader, writer, err := os.Pipe()
 	s.Check(err)
-	defer reader.Close()
+	t.Cleanup(func() { _ = reader.Close() })
 	trust, err := os.ReadFile(filepath.Join(s.Layout.Directory, localcluster.TrustFileName))
 	s.Check(err)
 	_, err = writer.Write(trust)
 	s.Check(errors.Join(err, writer.Close()))
-	s.expectFailure(fmt.Sprintf("operator task %s --trust /dev/fd/%d", taskPath, reader.Fd()), "task 2 was published before")
+	return fmt.Sprintf("/dev/fd/%d", reader.Fd())
+}
+
+func TestPipeInTrustFindsThePublishedTasksOfTheCluster(t *testing.T) {
+	s := newOperatorShell(t, clustertest.Options{})
+	s.expectFailure("operator task "+rebuildAfterSecondTask(s)+" --trust "+openTrustPipe(t, s), "task 2 was published before")
+}
+
+func TestTrustInAnotherDirectoryFindsThePublishedTasksOfBoth(t *testing.T) {
+	s := newOperatorShell(t, clustertest.Options{})
+	trustDirectory := t.TempDir()
+	trustPath := filepath.Join(trustDirectory, localcluster.TrustFileName)
+	command := "operator task " + rebuildAfterSecondTask(s) + " --trust " + trustPath
+	trust, err := os.ReadFile(filepath.Join(s.Layout.Directory, localcluster.TrustFileName))
+	s.Check(errors.Join(err, os.WriteFile(trustPath, trust, 0o600)))
+	s.expectFailure(command, "task 2 was published before")
+
+	s.Check(os.Rename(filepath.Join(s.Layout.Directory, "published-tasks"), filepath.Join(trustDirectory, "published-tasks")))
+	s.Check(errors.Join(os.Remove(trustPath), os.Symlink(openTrustPipe(t, s), trustPath)))
+	s.expectFailure(command, "task 2 was published before")
 }
 
 func TestRebuiltClusterNeedsANewTask(t *testing.T) {

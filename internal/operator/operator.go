@@ -21,7 +21,7 @@ import (
 type Settings struct {
 	TrustPath       string
 	CertificatePath string
-	// ClusterDirectory is optional. It holds the notes of published tasks if TrustPath is a pipe.
+	// ClusterDirectory is optional. Its notes of published tasks are always checked, and new notes go there if TrustPath is a pipe.
 	ClusterDirectory string
 	// CoordinatorAddresses holds the peer address of at least one replica of the coordinator.
 	CoordinatorAddresses []string

@@ -54,7 +54,19 @@ func (s *Session) ChangeTask(ctx context.Context, change *control.TaskChange) er
 // checkPublications refuses change if [Session.RecordPublication] has noted its policy and the cluster has forgotten that since.
 // A cluster that has forgotten all noted tasks has lost its models, so change must then replace them.
 func (s *Session) checkPublications(ctx context.Context, coordinator control.Group, change *control.TaskChange) error {
-	path, sequence := s.formatPublicationPath(&change.Task), change.Task.Policy.Sequence
+	name := filepath.Base(s.formatPublicationPath(&change.Task))
+	trustDirectory := filepath.Dir(s.settings.TrustPath)
+	for _, directory := range slices.Compact([]string{trustDirectory, filepath.Clean(cmp.Or(s.settings.ClusterDirectory, trustDirectory))}) {
+		if err := checkPublicationPath(ctx, coordinator, change, filepath.Join(directory, publishedTasksName, name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkPublicationPath is [Session.checkPublications] for one directory, in which path would be the note of change.
+func checkPublicationPath(ctx context.Context, coordinator control.Group, change *control.TaskChange, path string) error {
+	sequence := change.Task.Policy.Sequence
 	records, err := os.ReadDir(filepath.Dir(path))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
