@@ -16,12 +16,12 @@ type presentationWindow struct {
 	wasShardEmpty   bool      // this leader has sent the shard a directive while it had none
 }
 
-// recordAvailability excludes the time since the last observation unless isAvailable. An outage does not restart the
-// window, so failing polls cannot keep it open indefinitely.
+// recordAvailability excludes the time since the last observation unless isAvailable, or if it exceeds [maxObservationGap]:
+// the shard may have been paused with this process. An outage does not restart the window, so failing polls cannot keep it open indefinitely.
 func (w *presentationWindow) recordAvailability(now time.Time, isAvailable bool) {
 	if w.observationTime.IsZero() {
 		w.startTime = now
-	} else if !isAvailable {
+	} else if !isAvailable || now.Sub(w.observationTime) > maxObservationGap {
 		w.startTime = w.startTime.Add(now.Sub(w.observationTime))
 	}
 	w.observationTime = now
@@ -36,7 +36,8 @@ func (d *driver) checkPresentationWindow(state *State, shardIndex int) error {
 	d.monitor.mutex.Lock()
 	defer d.monitor.mutex.Unlock()
 	group := d.monitor.groups[control.FormatShardGroup(shardIndex)]
-	if group == nil || !group.window.observationTime.IsZero() && time.Since(group.window.startTime) >= duration {
+	// The time since observationTime does not count, because this check can precede the first observation after a pause.
+	if group == nil || group.window.observationTime.Sub(group.window.startTime) >= duration {
 		return nil
 	}
 	if mayHaveLostState && group.window.wasShardEmpty || hasRebooted && !state.hasAcceptedRoster(shardIndex) {

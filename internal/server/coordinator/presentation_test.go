@@ -19,6 +19,9 @@ import (
 type windowCase struct {
 	shardRound         protocol.RoundID
 	outage             time.Duration // of the shard, from one second after the election
+	pause              time.Duration // of the leader and the shard, after outage
+	outageInterval     time.Duration // between further outages of one second, or zero for none
+	termDuration       time.Duration // between further elections of the coordinator, or zero for none
 	hasNeverRebooted   bool
 	hasInheritedTask   bool
 	firstObservedRound protocol.RoundID   // of the coordinator's processes
@@ -26,7 +29,7 @@ type windowCase struct {
 	editState          func(*State)
 }
 
-// expectRosterWait sends a directive to the shard of test, and requests its roster after the outage and delay.
+// expectRosterWait sends a directive to the shard of test, and requests its roster after the outage, the pause and delay.
 func expectRosterWait(t *testing.T, test windowCase, delay time.Duration, expected bool) {
 	t.Helper()
 	f, _ := newTrainedFixture(t)
@@ -54,10 +57,17 @@ func expectRosterWait(t *testing.T, test windowCase, delay time.Duration, expect
 			m.sendDirectives(ctx, name, m.groups[name])
 		}
 		runMonitor(time.Second)
-		member.status.IsServing = false
+		member.status.Round, member.status.Revision, member.status.IsServing = state.getCursor().Round, 1, false
 		runMonitor(test.outage)
 		member.status.IsServing = true
-		time.Sleep(delay) // virtual
+		time.Sleep(test.pause) // virtual
+		for age := time.Duration(0); age < delay; age += time.Second {
+			if test.termDuration > 0 && age%test.termDuration == 0 {
+				m.groups[name] = &monitoredGroup{replicas: m.groups[name].replicas} // [Service.lead] starts with a new monitor
+			}
+			member.status.IsServing = test.outageInterval == 0 || age%test.outageInterval != 0
+			runMonitor(time.Second)
+		}
 		seen := new(observations)
 		(&driver{Service: f.service, monitor: m, hasInheritedTask: test.hasInheritedTask}).fetch(t.Context(), &state, fetchRosters, seen)
 		if strings.Contains(seen.obstacle, "present their receipts") != expected {
@@ -75,6 +85,12 @@ func expectWholeWindow(t *testing.T, test windowCase) {
 
 func addPublishedReceipts(state *State) { state.losses.publishedReceiptCounts = []int{300} }
 
+func enterRosterPhase(state *State) {
+	state.round.phase, state.round.shardCount = protocol.PhaseRoster, 1
+}
+
+func setZeroPublishedReceipts(state *State) { state.losses.publishedReceiptCounts = []int{0} }
+
 // neverRebootedLog is the log of a replica that has kept its witness.
 type neverRebootedLog struct{ *operatorFixture }
 
@@ -88,7 +104,7 @@ func TestRebootedCoordinatorWaitsForTheReceiptsOfABootstrappedShard(t *testing.T
 
 func TestBootstrappedShardGetsAWindowInEachTask(t *testing.T) {
 	hourAgo := time.Date(1999, 12, 31, 23, 0, 0, 0, time.UTC) // the virtual clock starts in 2000
-	ended := presentationWindow{startTime: hourAgo, observationTime: hourAgo}
+	ended := presentationWindow{startTime: hourAgo, observationTime: hourAgo.Add(time.Hour)}
 	expectWholeWindow(t, windowCase{shardRound: protocol.NewRoundID(0, 1), window: ended})
 	ended.wasShardEmpty = true
 	expectWholeWindow(t, windowCase{shardRound: protocol.NewRoundID(0, 1), window: ended, editState: addPublishedReceipts})
@@ -96,7 +112,54 @@ func TestBootstrappedShardGetsAWindowInEachTask(t *testing.T) {
 
 // The previous leader has just sent the shard its first directive.
 func TestNewLeaderWaitsForABootstrappedShard(t *testing.T) {
-	expectWholeWindow(t, windowCase{shardRound: protocol.NewRoundID(1, 1)})
+	for _, editState := range []func(*State){nil, enterRosterPhase, setZeroPublishedReceipts} {
+		expectWholeWindow(t, windowCase{shardRound: protocol.NewRoundID(1, 1), editState: editState})
+	}
+}
+
+func TestPauseOfBothGroupsExtendsTheWindow(t *testing.T) {
+	test := windowCase{pause: 65 * time.Second}
+	expectRosterWait(t, test, 0, true) // the driver resumes before the monitor
+	expectWholeWindow(t, test)
+}
+
+func TestMembershipChangeKeepsTheWindow(t *testing.T) {
+	m, name := newShardMonitor(), control.FormatShardGroup(0)
+	m.peers = control.NewClient(new(tls.Config), func(context.Context, string) (net.Conn, error) { return nil, net.ErrClosed })
+	defer m.peers.Close()
+	expected := presentationWindow{startTime: time.Unix(1, 0), observationTime: time.Unix(31, 0), wasShardEmpty: true}
+	m.groups[name].window, m.groups[name].stop = expected, func() {}
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel() // so that nothing is polled
+	m.trackGroup(ctx, name, []replica.Member{{ID: 4, PeerAddress: "shard.invalid:1"}})
+	m.tasks.Wait()
+	if group := m.groups[name]; len(group.members) != 1 || group.window != expected {
+		t.Errorf("the window is %+v with %d members, expected %+v with 1", group.window, len(group.members), expected)
+	}
+}
+
+// singleStepLog ends the term after the driver's first step, and keeps that driver.
+type singleStepLog struct {
+	*operatorFixture
+	driver *driver
+}
+
+func (l *singleStepLog) Status() replica.Status {
+	l.driver = l.service.driver.Load()
+	return replica.Status{IsLeader: l.driver == nil}
+}
+
+func TestLeaderSuspectsARebootOnlyWithATaskFromBeforeItsTerm(t *testing.T) {
+	trained, _ := newTrainedFixture(t)
+	for expected, f := range map[bool]*operatorFixture{false: newOperatorFixture(t), true: trained} {
+		log := &singleStepLog{operatorFixture: f}
+		f.service.driver.Store(nil)
+		f.service.Attach(log)
+		f.service.lead(t.Context(), 0)
+		if actual := log.driver.mayMajorityHaveRebooted(); actual != expected {
+			t.Errorf("mayMajorityHaveRebooted is %t, expected %t", actual, expected)
+		}
+	}
 }
 
 func TestOutageOfABootstrappedShardExtendsItsWindow(t *testing.T) {
@@ -130,4 +193,24 @@ func TestKnownIssueLaggingLeaderDoesNotWaitForABootstrappedShard(t *testing.T) {
 // The shard has completed a round of an earlier task under the previous leader, and a lost task is published again.
 func TestKnownIssueNewLeaderDoesNotWaitForABootstrappedShard(t *testing.T) {
 	expectRosterWait(t, windowCase{shardRound: protocol.NewRoundID(0, 1), hasInheritedTask: true, editState: addPublishedReceipts}, 0, false)
+}
+
+// Each term lasts 40 s, and starts its window at zero, although the shard has had its directive since the first.
+func TestKnownIssueCoordinatorElectionsHoldTheRoster(t *testing.T) {
+	for name, receiptCounts := range map[string][]int{"first round": nil, "no receipts in the last endorsed round": {0}} {
+		t.Run(name, func(t *testing.T) {
+			test := windowCase{shardRound: protocol.NewRoundID(1, 1), hasInheritedTask: true, termDuration: 40 * time.Second, editState: func(state *State) {
+				enterRosterPhase(state)
+				state.losses.publishedReceiptCounts = receiptCounts
+			}}
+			expectRosterWait(t, test, 240*time.Second, true)
+			test.termDuration = 0
+			expectRosterWait(t, test, 61*time.Second, false)
+		})
+	}
+}
+
+// Outages of one second cover each presentation of a meter that tries every 30 s.
+func TestKnownIssueShortOutagesHideAPresentedReceipt(t *testing.T) {
+	expectRosterWait(t, windowCase{outageInterval: 30 * time.Second}, 64*time.Second, false)
 }
