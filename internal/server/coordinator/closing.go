@@ -152,7 +152,9 @@ func (p *planner) chooseUploadEnd(state *State, seen *observations) transition {
 	age := p.observeArrivals(seen, shards.receiptCount+shards.startedUploadCount, schedule.UploadWindow)
 	isEnough, isOverdue := shards.receiptCount >= minCount, age >= schedule.UploadWindow
 	remainingTime := state.computeSpareTime(seen, 1)
-	if p.decryptionTime == 0 && len(shards.unavailable) == 0 && state.computeSpareTime(seen, 0.75) == 0 {
+	if len(shards.unavailable) > 0 {
+		p.decryptionTime = 0
+	} else if p.decryptionTime == 0 && state.computeSpareTime(seen, 0.75) == 0 {
 		p.decryptionTime = remainingTime / 2
 	}
 

@@ -57,3 +57,65 @@ func TestLateUploadsEndAfterHalfOfTheRemainingTime(t *testing.T) {
 		})
 	}
 }
+
+// The shard is available from 151 s to 152 s, and again from 177 s, when the reserve of its first return has begun.
+func TestOutageResetsTheDecryptionTime(t *testing.T) {
+	s := newPhaseState(protocol.PhaseUpload)
+	s.schedule.RoundTimeout = 200 * time.Second
+	_, actual := findCommand(s, 0, func(seconds float64, seen *observations) {
+		seen.shards.receiptCount = countArrivals(max(seconds-177, 0), 10, fleetSize)
+		setOutage(&seen.shards, seconds < 151 || 152 <= seconds && seconds < 177)
+	})
+	checkClosingTime(t, actual, 187)
+}
+
+func TestObservationGapResetsTheDecryptionTime(t *testing.T) {
+	s, p, startTime := newPhaseState(protocol.PhaseUpload), new(planner), time.Now()
+	s.schedule.RoundTimeout = 200 * time.Second
+	expectClosed := func(age time.Duration, expected bool) {
+		t.Helper()
+		seen := &observations{now: startTime.Add(age), roundAge: age, phaseAge: age, shards: shardTotals{receiptCount: fleetSize * 9 / 10, isFailingOver: true}}
+		if _, isClosed := p.chooseTransition(s, seen).command.(*closeUpload); isClosed != expected {
+			t.Errorf("isClosed is %t after %v, expected %t", isClosed, age, expected)
+		}
+	}
+	expectClosed(151*time.Second, false)
+	p.discountGap(startTime.Add(177 * time.Second))
+	expectClosed(177*time.Second, false)
+	expectClosed(189*time.Second, true)
+}
+
+// Each fault precedes the start of the reserve, and halves it. The quiet period of 30 s never ends.
+func TestKnownIssueLateFaultsShortenTheDecryptionTime(t *testing.T) {
+	s := newPhaseState(protocol.PhaseUpload)
+	s.schedule.RoundTimeout = 200 * time.Second
+	faultTimes := []float64{150, 174, 186, 192, 195, 197}
+	for _, electionSeconds := range faultTimes {
+		_, actual := findCommand(s, electionSeconds, func(_ float64, seen *observations) { seen.shards.receiptCount = fleetSize * 3 / 4 })
+		checkClosingTime(t, actual, (electionSeconds+200)/2)
+	}
+	_, actual := findCommand(s, 0, func(seconds float64, seen *observations) {
+		seen.shards.receiptCount = countArrivals(seconds, 200, fleetSize*99/100)
+		for _, returnSeconds := range faultTimes {
+			setOutage(&seen.shards, returnSeconds-0.5 <= seconds && seconds < returnSeconds)
+		}
+	})
+	checkClosingTime(t, actual, 198.5)
+}
+
+// The shard returns from a reboot 24 s before the round timeout, and would have every receipt 20 s later.
+// It withholds the sum of an incomplete roster for the presentation window.
+func TestKnownIssueLateRebootClosesUploadsWithoutASum(t *testing.T) {
+	const returnSeconds = 126
+	s, receiptCount := newPhaseState(protocol.PhaseUpload), 0
+	s.schedule.RoundTimeout = 150 * time.Second
+	next, _ := findCommand(s, 0, func(seconds float64, seen *observations) {
+		receiptCount = fleetSize*9/10 + countArrivals(max(seconds-returnSeconds, 0), 20, fleetSize/10)
+		seen.shards.receiptCount = receiptCount
+		setOutage(&seen.shards, seconds < returnSeconds)
+	})
+	sumAge := returnSeconds*time.Second + protocol.ComputePresentationWindow(&s.task.Policy)
+	if _, isClosed := next.(*closeUpload); !isClosed || receiptCount == fleetSize || sumAge <= s.schedule.RoundTimeout {
+		t.Errorf("the command is %T at %d receipts with a sum after %v, expected closeUpload of an incomplete roster and no sum in time", next, receiptCount, sumAge)
+	}
+}

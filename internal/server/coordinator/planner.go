@@ -27,7 +27,7 @@ type planner struct {
 // phaseMemory is what a planner remembers within one phase. A new leader starts without it.
 type phaseMemory struct {
 	arrivals        arrivalTracker
-	decryptionTime  time.Duration // half of what remained when uploads were first possible in the round's last quarter, or zero
+	decryptionTime  time.Duration // half of what remained when uploads last became possible in the round's last quarter, or zero
 	members         memberTracker
 	dealers         dealerTimer
 	reviewDeadline  time.Time     // zero until a quorum has accepted
@@ -42,6 +42,7 @@ func (m *phaseMemory) discountGap(now time.Time) {
 	if !m.arrivals.lastTime.IsZero() {
 		m.arrivals.observe(now, m.arrivals.lastCount, false)
 	}
+	m.decryptionTime = 0
 	m.members, m.dealers, m.reviewDeadline = memberTracker{}, dealerTimer{askCount: m.dealers.askCount}, time.Time{}
 }
 
