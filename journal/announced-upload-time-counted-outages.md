@@ -15,3 +15,5 @@ a pause and a shard without a majority. Sending the coordinator's own count woul
 
 **Cost.** A replica that alone was unavailable announces too much time for the rest of that phase, as a restarted one always did. A slow meter that
 starts late there can be charged without a receipt. An outage of another shard still counts as used time.
+
+This fix caused [a regression](announced-upload-time-ignored-coordinator-outages.md), whose correction changed the rule and the test's values.

@@ -71,7 +71,7 @@ type publication struct {
 // NewBoard returns a board with an empty directive.
 func NewBoard() *Board {
 	return &Board{
-		watch:     machine.NewWatch(&publication{directive: new(control.Directive), phaseStart: time.Now(), phaseClock: newPhaseClock(), bundleRequestCount: new(atomic.Int64)}),
+		watch:     machine.NewWatch(&publication{directive: new(control.Directive), phaseStart: time.Now(), phaseClock: newPhaseClock(0), bundleRequestCount: new(atomic.Int64)}),
 		downloads: semaphore.NewWeighted(downloadWindowSize),
 		waiting:   newWaitingMeters(),
 		parked:    map[*parkedRequest]func(*publication) bool{},
@@ -91,7 +91,7 @@ func (b *Board) GetDirective() (*control.Directive, <-chan struct{}) {
 func (b *Board) Publish(directive *control.Directive) {
 	b.updatePublication(func(p *publication) {
 		if p.directive.Announcement.Cursor != directive.Announcement.Cursor {
-			p.phaseStart, p.phaseClock = time.Now(), newPhaseClock()
+			p.phaseStart, p.phaseClock = time.Now(), newPhaseClock(directive.Announcement.UploadTime)
 		}
 		if p.directive.Announcement.Round != directive.Announcement.Round {
 			p.bundleRequestCount = new(atomic.Int64)

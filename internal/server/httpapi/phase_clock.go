@@ -8,15 +8,18 @@ import (
 // maxCountedPollGap is the timeout of the coordinator's polls. The rest of a longer gap between two is an outage.
 const maxCountedPollGap = 2 * time.Second
 
-// phaseClock estimates the age of a phase as the coordinator counts it: without outages. It runs only while the
-// replica is serving and the coordinator polls it.
+// phaseClock estimates the age of a phase as the coordinator counts it. It counts outages up to an age of half
+// of the window, as a new leader does. After that, it runs only while the replica is serving and is polled.
 type phaseClock struct {
+	window   time.Duration
 	mutex    sync.Mutex
 	age      time.Duration // at pollTime
 	pollTime time.Time     // the phase's start until the first poll
 }
 
-func newPhaseClock() *phaseClock { return &phaseClock{pollTime: time.Now()} }
+func newPhaseClock(window time.Duration) *phaseClock {
+	return &phaseClock{window: window, pollTime: time.Now()}
+}
 
 func (c *phaseClock) recordPoll() {
 	c.mutex.Lock()
@@ -33,7 +36,8 @@ func (c *phaseClock) getAge() time.Duration {
 
 // computeAge requires the mutex.
 func (c *phaseClock) computeAge(now time.Time) time.Duration {
-	return c.age + min(now.Sub(c.pollTime), maxCountedPollGap)
+	gap := now.Sub(c.pollTime)
+	return c.age + min(gap, max(maxCountedPollGap, c.window/2-c.age))
 }
 
 // RecordServingPoll notes that a poll of the coordinator has found this replica serving.

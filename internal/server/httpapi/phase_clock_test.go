@@ -11,23 +11,22 @@ import (
 	"blindcohort/internal/wire"
 )
 
-func TestAnnouncedUploadTimeExcludesOutages(t *testing.T) {
+const testUploadWindow = 300 * time.Second
+
+// clockStep is a period of the upload phase, and the announced time at its end.
+type clockStep struct {
+	duration time.Duration
+	isPolled bool
+	expected time.Duration
+}
+
+func checkAnnouncedUploadTimes(t *testing.T, steps []clockStep) {
 	synctest.Test(t, func(t *testing.T) {
-		const window = 300 * time.Second
 		s := startTestServer(t, 100)
 		time.Sleep(time.Second)
 		s.RecordServingPoll() // counts only for check-in
-		s.Publish(&control.Directive{Announcement: protocol.Announcement{Cursor: protocol.Cursor{Round: testRound, Phase: protocol.PhaseUpload}, UploadTime: window}})
-		for _, step := range []struct {
-			duration time.Duration
-			isPolled bool
-			expected time.Duration
-		}{
-			{20 * time.Second, true, 280 * time.Second},
-			{window, false, 280*time.Second - maxCountedPollGap},
-			{101 * time.Second, true, 180*time.Second - maxCountedPollGap}, // the first poll ends the outage
-			{window, true, window / 20},
-		} {
+		s.Publish(&control.Directive{Announcement: protocol.Announcement{Cursor: protocol.Cursor{Round: testRound, Phase: protocol.PhaseUpload}, UploadTime: testUploadWindow}})
+		for _, step := range steps {
 			for range step.duration / time.Second {
 				time.Sleep(time.Second)
 				if step.isPolled {
@@ -42,5 +41,34 @@ func TestAnnouncedUploadTimeExcludesOutages(t *testing.T) {
 				t.Errorf("after %+v, UploadTime is %v, expected %v", step, announcement.UploadTime, step.expected)
 			}
 		}
+	})
+}
+
+func TestAnnouncedUploadTimeExcludesOutages(t *testing.T) {
+	checkAnnouncedUploadTimes(t, []clockStep{
+		{20 * time.Second, true, 280 * time.Second},
+		{testUploadWindow, false, 150 * time.Second},
+		{101 * time.Second, true, 50 * time.Second}, // the first poll ends the outage
+		{testUploadWindow, true, testUploadWindow / 20},
+	})
+}
+
+func TestAnnouncedUploadTimeCountsACoordinatorOutageLikeANewLeader(t *testing.T) {
+	checkAnnouncedUploadTimes(t, []clockStep{
+		{20 * time.Second, true, 280 * time.Second},
+		{100 * time.Second, false, 180 * time.Second},
+		{100 * time.Second, true, 80 * time.Second},
+	})
+}
+
+func TestKnownIssueAnnouncedUploadTimeIsInexactAfterAnOutage(t *testing.T) {
+	t.Run("the shard was unavailable, and 300 s are left", func(t *testing.T) {
+		checkAnnouncedUploadTimes(t, []clockStep{{testUploadWindow, false, 150 * time.Second}})
+	})
+	t.Run("only this replica was unavailable, and 50 s are left", func(t *testing.T) {
+		checkAnnouncedUploadTimes(t, []clockStep{
+			{150 * time.Second, true, 150 * time.Second},
+			{100 * time.Second, false, 150*time.Second - maxCountedPollGap},
+		})
 	})
 }
