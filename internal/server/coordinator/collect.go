@@ -20,6 +20,7 @@ const fetchTimeout = 30 * time.Second
 
 // fetch adds the shards' answers to seen, or else the obstacle.
 func (d *driver) fetch(ctx context.Context, state *State, kind fetchKind, seen *observations) {
+	d.driver.Store(d) // a new leader must answer operators during its first fetch, which can take fetchTimeout
 	var err error
 	switch kind {
 	case fetchNothing:

@@ -43,3 +43,12 @@ func TestNewLeaderReportsNoOutageBeforeItsFirstPolls(t *testing.T) {
 		}
 	})
 }
+
+func TestNewLeaderAnswersBeforeItsFirstStepEnds(t *testing.T) {
+	f := newOperatorFixture(t)
+	leader := f.service.driver.Swap(nil)
+	leader.fetch(t.Context(), f.service.getState(), fetchSums, new(observations))
+	if _, err := f.service.getLeaderStatus(t.Context(), 0); err != nil {
+		t.Errorf("the error is %v, expected the leader's status", err)
+	}
+}
