@@ -17,4 +17,5 @@ waits loses the last lines before a panic or a kill, even on a healthy disk.
 `TestLogWriterIsSynchronousWhileItsOutputResponds` and `TestLogWriterKeepsTheNewestLinesForABlockedOutput` cover the writer. In the original case,
 the frozen replica now answers 503, and three rounds were published with 320 of 320.
 
-**Cost.** One copy and one goroutine for each line. A kill during a blockage loses the queued lines.
+**Cost.** One copy and one goroutine for each line. A crash or a kill loses the queued lines. A line is queued whenever another is
+still being written, even to a healthy output.

@@ -16,8 +16,8 @@ const (
 )
 
 // LogWriter keeps a blocked output, such as a file on a hanging disk, from blocking the replica's event loop.
-// Writes are synchronous while the output responds, so that a crash loses no line. After [logWriteTimeout] they
-// are queued until the output has caught up, and the oldest lines beyond [maxQueuedLogSize] are dropped.
+// A write to an idle output waits for up to [logWriteTimeout]. While a line is being written, later ones are queued
+// without waiting. A crash loses the queued lines, and the oldest beyond [maxQueuedLogSize] are dropped.
 type LogWriter struct {
 	output io.Writer
 
