@@ -7,13 +7,15 @@ After 22 minutes the forecast was still the old one, the log had no line, and `m
 
 **Cause.** The watchdog counted only the worker's running time, 0.5 s in each window. Its 10 minutes took 10 hours at the default interval.
 
-**Fix.** A worker is also replaced once a refresh has been pending for 10 minutes, stopped time included. Elapsed time alone would replace a slow gateway's
-worker again and again before it could finish. So the worker must also have run for 5 s, and for four times its longest refresh. A replacement that has finished
-none gets four times what its predecessor had. The decision, the kill and the report happen inside a refresh window, whose start and length are unchanged,
-so they give a server nothing to time.
+**Failed fix.** A worker was also replaced once a refresh had been pending for 10 minutes, stopped time included. To let a slow gateway finish,
+each replacement got four times the running time of its predecessor. An independent model that tested this change blocked the path for 11 to 14 minutes, and then repaired it.
+The kill had discarded the only copy of the readings, and the replacement blocked too. The next round charged both meters for an empty update, although the path was
+repaired by then. Before the change, both trained on the loaded readings. By calculation, the next replacement was 44 minutes away.
 
-**Test.** `TestOverdueRefreshReplacesWorker` got `ErrUnfinished` without the fix. `TestResponseEndsPendingRefresh` checks that a response resets the timer.
+**Decision.** The change is undone and the bug stays open, because wasted budget is worse than a frozen forecast. Granting more time only to a worker that
+used CPU time was considered and not built: it would still leave up to 10 minutes of empty updates after a repair, and all those during the stall.
+A fix must keep the loaded readings, for example by repeating the blocked load in the same worker.
 
-**Cost.** A worker whose first refresh needs over 10 s at the default interval is replaced up to three times, with `worker_failed`, before it gets enough time.
-If the file stays blocked, the replacement has no readings and the meter uploads zeros, which now starts after 10 minutes instead of hours.
-With an interval above a minute, the replacement takes about ten windows.
+**Test.** `TestKnownIssueBlockedReadFreezesTheForecast` blocks a read and repairs the path. Refreshes stay unfinished until the worker is replaced.
+
+**Cost.** The forecast stays frozen for about 10 hours, unless the meter is restarted.

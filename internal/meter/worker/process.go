@@ -8,7 +8,6 @@
 package worker
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,15 +32,6 @@ var errExited = errors.New("the worker has exited")
 // maxUnansweredTime is the running time without a response to a refresh after which a worker counts as hung.
 const maxUnansweredTime = 10 * time.Minute
 
-// Short calls need hours to add up to maxUnansweredTime. A worker therefore also counts as hung once a refresh has been
-// pending for maxPendingTime, which includes the stopped time, if its running time exceeds both minHungTime and
-// hungTimeFactor times the running time that its refreshes are known to need.
-const (
-	maxPendingTime = 10 * time.Minute
-	minHungTime    = 5 * time.Second
-	hungTimeFactor = 4
-)
-
 // Process runs a worker on demand, and starts a new one after it has exited or hung. It is safe for concurrent use.
 type Process struct {
 	command []string
@@ -49,8 +39,6 @@ type Process struct {
 	mutex    sync.Mutex
 	child    *child // nil until the next call starts one
 	sequence uint64
-	// lastHungTime is the unansweredTime of the last hung worker. It may only have been slow, so the next gets more time.
-	lastHungTime time.Duration
 }
 
 // child is one worker and the meter's ends of its standard input and output.
@@ -60,9 +48,7 @@ type child struct {
 	responses     frameReader
 	unsent        []byte // the rest of a request that a deadline interrupted
 
-	unansweredTime     time.Duration
-	longestRefreshTime time.Duration // the longest running time until a response to a refresh; zero before the first
-	pendingSince       time.Time     // the first timeout of a refresh since the last such response, or zero
+	unansweredTime time.Duration
 	// lateRefresh is the last response to a refresh that had timed out, if hasLateRefresh is set.
 	lateRefresh    response
 	hasLateRefresh bool
@@ -144,25 +130,16 @@ func (p *Process) tryCall(ctx context.Context, message *request, result *respons
 
 // explainTimeout returns the result of a call whose own response has not arrived. It kills a hung worker.
 func (p *Process) explainTimeout(message *request) error {
-	if !message.isTraining && p.child.pendingSince.IsZero() {
-		p.child.pendingSince = time.Now()
-	}
 	switch {
-	case p.child.unansweredTime > maxUnansweredTime, !message.isTraining && p.isRefreshOverdue():
-		p.lastHungTime = p.child.unansweredTime
+	case p.child.unansweredTime > maxUnansweredTime:
 		p.killChild()
-		return fmt.Errorf("the worker has run for %v without finishing a refresh, and is replaced", p.lastHungTime.Round(time.Second))
+		return fmt.Errorf("the worker has run for %v without finishing a refresh, and is replaced", maxUnansweredTime)
 	case p.child.hasLateRefresh && !message.isTraining:
 		p.child.hasLateRefresh = false
 		return p.child.lateRefresh.getError()
 	default:
 		return ErrUnfinished
 	}
-}
-
-func (p *Process) isRefreshOverdue() bool {
-	expectedTime := cmp.Or(p.child.longestRefreshTime, p.lastHungTime)
-	return time.Since(p.child.pendingSince) >= maxPendingTime && p.child.unansweredTime > max(minHungTime, hungTimeFactor*expectedTime)
 }
 
 func startChild(arguments []string) (*child, error) {
@@ -226,8 +203,7 @@ func (c *child) exchange(ctx context.Context, message *request, result *response
 			_, err := wire.UnmarshalPrefix(encoded, wire.Func(func(c *wire.Codec) { wire.Uint64(c, &sequence) }))
 			isRefresh := len(encoded) == wire.MeasureSize(&c.lateRefresh)
 			if isRefresh { // a training runs beside the refresh, so its response shows no progress of that
-				c.longestRefreshTime = max(c.longestRefreshTime, c.unansweredTime+time.Since(start))
-				c.unansweredTime, c.pendingSince = 0, time.Time{}
+				c.unansweredTime = 0
 			}
 			switch {
 			case err == nil && sequence == message.sequence:

@@ -214,47 +214,43 @@ func TestWorkerThatAnswersOnlyTrainingsIsReplaced(t *testing.T) {
 	}
 }
 
-// refreshOnce returns the result of a short refresh whose request has been sent.
-func refreshOnce(t *testing.T, process *Process) (err error) {
-	for sequence := process.sequence; process.sequence == sequence; {
-		err = process.Refresh(newTimeoutContext(t, 20*time.Millisecond), nil, Training{})
-	}
-	return err
-}
-
-func TestOverdueRefreshReplacesWorker(t *testing.T) {
-	process := startProcess(t, t.TempDir(), "train")
-	for index, step := range []struct {
-		pendingTime, runningTime, longestRefreshTime time.Duration
-		isReplaced                                   bool
-	}{
-		{time.Minute, 30 * time.Second, 0, false},
-		{maxPendingTime, -time.Minute, 0, false}, // below minHungTime, even if the call is slow
-		{maxPendingTime, 30 * time.Second, 0, true},
-		{maxPendingTime, time.Minute, 0, false}, // the replacement gets more time
-		{maxPendingTime, 3 * time.Minute, time.Minute, false},
-		{maxPendingTime, 10 * time.Second, time.Second, true},
-	} {
-		if err := refreshOnce(t, process); !errors.Is(err, ErrUnfinished) {
-			t.Fatalf("step %d: error is %v, expected %v", index, err, ErrUnfinished)
+func TestKnownIssueBlockedReadFreezesTheForecast(t *testing.T) {
+	directory := t.TempDir()
+	options := newOptions(directory, nil)
+	requireNoError(t, syscall.Mkfifo(options.ReadingsPath, 0o600))
+	process, publication := startProcess(t, directory, "serve"), newPublication(t, nil)
+	requireUnfinishedRefresh := func() {
+		if err := process.Refresh(newTimeoutContext(t, 50*time.Millisecond), publication, Training{}); !errors.Is(err, ErrUnfinished) {
+			t.Fatalf("error is %v, expected %v", err, ErrUnfinished)
 		}
-		worker := process.child
-		worker.pendingSince = worker.pendingSince.Add(-step.pendingTime)
-		worker.unansweredTime, worker.longestRefreshTime = step.runningTime, step.longestRefreshTime
-		if err := refreshOnce(t, process); err == nil || errors.Is(err, ErrUnfinished) == step.isReplaced || (process.child == nil) != step.isReplaced {
-			t.Fatalf("step %d: error is %v, expected a replacement: %v", index, err, step.isReplaced)
+	}
+	writer, err := os.OpenFile(options.ReadingsPath, os.O_RDWR, 0) // lets the worker open the FIFO, and blocks its read
+	requireNoError(t, err)
+	defer writer.Close()
+	fifoInfo, err := writer.Stat()
+	requireNoError(t, err)
+	for isOpen := false; !isOpen; {
+		if requireUnfinishedRefresh(); process.child == nil {
+			continue
 		}
-		worker.pendingSince = time.Time{}
+		descriptors, err := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", process.child.process.Pid))
+		requireNoError(t, err)
+		isOpen = slices.ContainsFunc(descriptors, func(path string) bool {
+			info, statErr := os.Stat(path)
+			link, linkErr := os.Lstat(path) // its mode excludes the copy of writer, which is open until exec completes
+			return statErr == nil && linkErr == nil && os.SameFile(info, fifoInfo) && link.Mode()&0o200 == 0
+		})
 	}
-}
-
-func TestResponseEndsPendingRefresh(t *testing.T) {
-	process := startProcess(t, t.TempDir(), "serve")
-	requireNoError(t, process.Refresh(t.Context(), nil, Training{}))
-	worker := process.child
-	worker.pendingSince, worker.unansweredTime = time.Now().Add(-maxPendingTime), time.Minute
-	requireNoError(t, process.Refresh(t.Context(), nil, Training{}))
-	if !worker.pendingSince.IsZero() || worker.longestRefreshTime < time.Minute {
-		t.Errorf("pendingSince is %v and longestRefreshTime is %v, expected zero and at least 1m", worker.pendingSince, worker.longestRefreshTime)
+	requireNoError(t, os.Remove(options.ReadingsPath))
+	writeReadings(t, directory, time.Now().Truncate(time.Hour), 30)
+	for range 10 {
+		requireUnfinishedRefresh()
 	}
+	if _, err := os.Stat(options.ForecastPath); !errors.Is(err, os.ErrNotExist) {
+		t.Fatalf("error of the forecast file is %v, expected %v", err, os.ErrNotExist)
+	}
+	process.Close() // a new worker reads the repaired path
+	requireNoError(t, process.Refresh(t.Context(), publication, Training{}))
+	_, err = os.Stat(options.ForecastPath)
+	requireNoError(t, err)
 }
