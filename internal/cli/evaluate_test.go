@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -73,6 +74,36 @@ func TestWeatherInUTCNeedsOneOffsetOrATimeZone(t *testing.T) {
 		if _, err := flags.loadDataset(t.Context(), io.Discard); !errors.Is(err, c.expected) {
 			t.Errorf("offset %d h, zone %v: error is %v, expected %v", c.middleOffsetHours, c.zone, err, c.expected)
 		}
+	}
+}
+
+func TestKnownIssueWeatherWithAnotherOffsetIsShifted(t *testing.T) {
+	s := newOfflineSession(t)
+	readingsZone := time.FixedZone("", 2*3600)
+	loadDataset := func(weatherZone, flagZone *time.Location) *evaluate.Dataset {
+		pilotText, weatherText := []byte("meter_id,timestamp,kwh\n"), []byte("timestamp,temperature_c,irradiance\n")
+		for hour := range 12 * 24 {
+			start := time.Date(2026, time.June, 1, hour, 0, 0, 0, readingsZone)
+			weatherText = fmt.Appendf(weatherText, "%s,5,%d\n", start.In(weatherZone).Format(time.RFC3339), 100*max(0, min(hour%24-6, 18-hour%24)))
+			for meterID := range 3 {
+				pilotText = fmt.Appendf(pilotText, "%d,%s,0.%d\n", meterID, start.Format(time.RFC3339), 1+hour%2)
+			}
+		}
+		s.requireNoError(errors.Join(os.WriteFile("pilot.csv", pilotText, 0o600), os.WriteFile("weather.csv", weatherText, 0o600)))
+		flags := evaluateFlags{readingsPath: "pilot.csv", weatherPath: "weather.csv", readingsOptions: &readings.Options{TimeZone: flagZone}}
+		dataset, err := flags.loadDataset(t.Context(), io.Discard)
+		s.requireNoError(err)
+		return dataset
+	}
+	formatWeather := func(dataset *evaluate.Dataset) string {
+		return fmt.Sprint(reflect.ValueOf(dataset).Elem().FieldByName("weather").Elem())
+	}
+	expected, standardZone := formatWeather(loadDataset(readingsZone, nil)), time.FixedZone("", 3600)
+	if actual := formatWeather(loadDataset(standardZone, readingsZone)); actual != expected {
+		t.Errorf("weather with --time-zone is %s, expected %s", actual, expected)
+	}
+	if formatWeather(loadDataset(standardZone, nil)) == expected {
+		t.Error("weather without --time-zone is aligned with the readings, expected the known shift")
 	}
 }
 
