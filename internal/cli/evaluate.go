@@ -113,7 +113,7 @@ func (f *evaluateFlags) checkOutputPaths() error {
 		if info, err := os.Stat(output.path); output.path == "" || err == nil && info.IsDir() {
 			return fmt.Errorf("%s is %q, expected the path of a file", output.name, output.path)
 		}
-		if err := checkDistinctFile(output, others...); err != nil {
+		if err := cmp.Or(checkDistinctFile(output, others...), checkNoPrivateKey(output)); err != nil {
 			return err
 		}
 		others = append(others, output)

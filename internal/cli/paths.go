@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+
+	"blindcohort/internal/identity"
 )
 
 // maxLinkCount is the number of symbolic links that Linux follows in one path.
@@ -19,6 +21,14 @@ func checkDistinctFile(output pathArgument, others ...pathArgument) error {
 		if output.path != "" && other.path != "" && isSameFile(followLinks(output.path), followLinks(other.path)) {
 			return fmt.Errorf("%s and %s are both %s, expected different files", other.name, output.name, output.path)
 		}
+	}
+	return nil
+}
+
+// checkNoPrivateKey refuses an output that would overwrite a private key.
+func checkNoPrivateKey(output pathArgument) error {
+	if found, _ := identity.HasPrivateKey(output.path); found { // an output need not exist or be readable
+		return fmt.Errorf("%s is %s, which holds a private key, expected another file", output.name, output.path)
 	}
 	return nil
 }

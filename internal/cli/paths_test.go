@@ -1,14 +1,19 @@
 package cli
 
 import (
+	"bytes"
 	"context"
+	"encoding/pem"
 	"errors"
 	"io"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
+
+	"blindcohort/internal/identity"
 )
 
 func TestOutputThatNamesAnInputIsRefused(t *testing.T) {
@@ -52,5 +57,49 @@ func TestOutputThatNamesAnInputIsRefused(t *testing.T) {
 			t.Errorf("%s: error is %.100v, expected a refusal of the paths", commandLine, err)
 		}
 		cancel()
+	}
+}
+
+func TestOutputThatNamesAPrivateKeyOrReceiptIsRefused(t *testing.T) {
+	scenarioText, err := os.ReadFile("../../scenarios/learned.toml")
+	t.Chdir(t.TempDir())
+	if err := errors.Join(err, os.WriteFile("input", scenarioText, 0o600), os.MkdirAll("state/receipts", 0o700), os.Symlink("state/receipts", "alias")); err != nil {
+		t.Fatal(err)
+	}
+	const meter = "meter --state state --trust trust.pem --server 127.0.0.1:1 --readings input --forecast"
+	content := pem.EncodeToMemory(&pem.Block{Type: identity.PrivateKeyBlockType, Bytes: []byte{1}})
+	for _, c := range []struct{ prefix, path, expected string }{
+		{"evaluate --readings input --report", "operator.pem", "holds a private key"},
+		{"evaluate --readings input --report out.json --html", "operator.pem", "holds a private key"},
+		{"simulate input --cluster missing --report", "operator.pem", "holds a private key"},
+		{meter, "operator.pem", "holds a private key"},
+		{meter, "state/receipts/1.1.receipt", "expected different files"},
+		{meter, "alias/1.1.receipt", "expected different files"},
+	} {
+		if err := os.WriteFile(c.path, content, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		root := NewRootCommand()
+		root.SetErr(io.Discard)
+		root.SetArgs(append(strings.Fields(c.prefix), c.path))
+		if err := root.ExecuteContext(t.Context()); err == nil || !strings.Contains(err.Error(), c.expected) {
+			t.Errorf("%s %s: error is %.100v, expected %q", c.prefix, c.path, err, c.expected)
+		}
+		if actual, err := os.ReadFile(c.path); err != nil || !bytes.Equal(actual, content) {
+			t.Errorf("%s %s: content is %q with error %v, expected no change", c.prefix, c.path, actual, err)
+		}
+	}
+}
+
+// Opening the FIFO would block, because it has no writer.
+func TestPrivateKeyCheckAcceptsOtherOutputs(t *testing.T) {
+	t.Chdir(t.TempDir())
+	if err := errors.Join(syscall.Mkfifo("fifo", 0o600), os.WriteFile("report.json", []byte("{}"), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	for _, path := range []string{"", "missing", "report.json", "fifo", os.DevNull} {
+		if err := checkNoPrivateKey(pathArgument{"--report", path}); err != nil {
+			t.Errorf("path %q: error is %v, expected none", path, err)
+		}
 	}
 }

@@ -47,6 +47,9 @@ If ` + profiling.DirectoryVariable + ` is set, each subprocess writes a CPU prof
 			if err := checkDistinctFile(pathArgument{"--report", reportPath}, pathArgument{"the scenario", arguments[0]}); err != nil {
 				return err
 			}
+			if err := checkNoPrivateKey(pathArgument{"--report", reportPath}); err != nil {
+				return err
+			}
 			// Loading it first puts the file's name in the message of a mistake.
 			if _, err := scenario.Load(arguments[0]); err != nil {
 				return err

@@ -127,6 +127,16 @@ func FindPEMBlock(data []byte, blockType string) (content []byte, found bool) {
 	return nil, false
 }
 
+// HasPrivateKey reports whether path is a regular file with a private key. It opens no pipe or device.
+func HasPrivateKey(path string) (bool, error) {
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+		return false, err
+	}
+	data, err := os.ReadFile(path)
+	_, found := FindPEMBlock(data, PrivateKeyBlockType)
+	return found, err
+}
+
 // Key returns the authority's public key.
 func (t *Trust) Key() PublicKey { return t.key }
 

@@ -5,7 +5,6 @@ package operator
 import (
 	"context"
 	"fmt"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -56,11 +55,8 @@ func Connect(settings Settings) (*Session, error) {
 
 // checkNoPrivateKey refuses a trust file from which [Session.saveTrust] would erase a key.
 func checkNoPrivateKey(trustPath string) error {
-	if info, err := os.Stat(trustPath); err != nil || !info.Mode().IsRegular() { // a pipe cannot be read again, and is never rewritten
-		return err
-	}
-	data, err := os.ReadFile(trustPath)
-	if _, found := identity.FindPEMBlock(data, identity.PrivateKeyBlockType); found {
+	found, err := identity.HasPrivateKey(trustPath)
+	if found {
 		return fmt.Errorf("trust file %s holds a private key, expected a copy of the authority's trust.pem", trustPath)
 	}
 	return err
