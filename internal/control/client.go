@@ -17,6 +17,7 @@ import (
 	"sync"
 	"time"
 
+	"blindcohort/internal/ctxtime"
 	"blindcohort/internal/progress"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/replica"
@@ -165,12 +166,12 @@ func (c *Client) sendWithin(ctx context.Context, maxSilence time.Duration, metho
 	var monitor progress.Monitor
 	stallTimeout := min(maxSilence, attemptTimeout)
 	uploadTime := min(maxSilence-stallTimeout, time.Duration(len(body))*time.Second/minUploadRate)
-	timer := time.AfterFunc(uploadTime, func() {
-		if monitor.WaitForStall(ctx, stallTimeout) == nil {
+	go func() {
+		// Concurrent timers of zero duration crash the race detector of Go 1.26 under testing/synctest.
+		if (uploadTime == 0 || ctxtime.Sleep(ctx, uploadTime) == nil) && monitor.WaitForStall(ctx, stallTimeout) == nil {
 			cancel(context.DeadlineExceeded)
 		}
-	})
-	defer timer.Stop()
+	}()
 	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { monitor.Watch(info.Conn) }}
 	request, err := http.NewRequestWithContext(httptrace.WithClientTrace(ctx, trace), method, url, bytes.NewReader(body))
 	if err != nil {
