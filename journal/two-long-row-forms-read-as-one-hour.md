@@ -8,4 +8,4 @@
 
 **Test.** `TestLongRowWithAClockEndOrMinutesIsMissing` failed without the fix.
 
-**Cost.** A `duration_minutes` column that holds seconds no longer states the interval, so the steps decide.
+**Cost.** A `duration_minutes` column that holds seconds no longer states the interval, so the steps decide in a dense channel. In a sparse one, such a row, or one whose end repeats its start, [voids idle hours](sparse-export-voids-idle-hours.md).

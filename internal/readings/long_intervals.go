@@ -92,14 +92,20 @@ func (c *collector) resolveLongRows(m *meter, ch *channel) {
 	}
 }
 
-// hasImportBetween reports whether an import channel other than ch has a row after the minute start and before the minute end.
-func (m *meter) hasImportBetween(ch *channel, start, end int32) bool {
+// hasImportBetween reports whether an import channel other than ch has valueCount values after the minute start and before the minute end.
+func (m *meter) hasImportBetween(ch *channel, start, end int32, valueCount int) bool {
 	return slices.ContainsFunc(m.channels, func(other *channel) bool {
 		if other == ch || other.isExport {
 			return false
 		}
 		index, _ := slices.BinarySearchFunc(other.samples, start+1, func(s sample, target int32) int { return cmp.Compare(s.minute, target) })
-		return index < len(other.samples) && other.samples[index].minute < end
+		count := 0
+		for ; count < valueCount && index < len(other.samples) && other.samples[index].minute < end; index++ {
+			if !other.samples[index].isMissing() {
+				count++
+			}
+		}
+		return count == valueCount
 	})
 }
 
@@ -120,7 +126,7 @@ func (c *collector) inferLongRows(m *meter, ch *channel) {
 			return
 		}
 		isInterval := ch.isExport && (isAtMidnight || runStep < minutesPerDay/2) ||
-			!m.hasImportBetween(ch, min(run[0].minute, run[1].minute), max(run[0].minute, run[1].minute))
+			!m.hasImportBetween(ch, min(run[0].minute, run[stepCount].minute), max(run[0].minute, run[stepCount].minute), stepCount)
 		for _, s := range run {
 			switch {
 			case s.statedMinutes != 0:

@@ -2,6 +2,7 @@ package readings
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -18,7 +19,18 @@ type registerEdges struct {
 	mayBeIdle bool
 }
 
+// emptyCellBits is the NaN that sample.value has for an empty cell. A field would enlarge each sample by a third.
+const emptyCellBits = 0x7FF8000000000002
+
+func (s *sample) isEmptyCell() bool {
+	return math.Float64bits(s.value) == emptyCellBits
+}
+
 func (ch *channel) removeMissingReadings() {
+	// An empty cell does not state an outage. A register with no other cells keeps endsMissing for its warning.
+	if slices.ContainsFunc(ch.samples, func(s sample) bool { return !s.isEmptyCell() }) {
+		ch.samples = slices.DeleteFunc(ch.samples, func(s sample) bool { return s.isEmptyCell() })
+	}
 	ch.edges.firstRowMinute = cmp.Or(ch.edges.firstRowMinute, ch.samples[0].minute)
 	ch.edges.startsMissing = ch.edges.startsMissing || ch.samples[0].isMissing()
 	ch.edges.endsMissing = ch.edges.endsMissing || ch.samples[len(ch.samples)-1].isMissing()

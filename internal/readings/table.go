@@ -305,6 +305,9 @@ func (t *tableReader) addValues(row []string, columns []valueColumn, meterID str
 			return fmt.Errorf("the unit is %.40q, expected %s", row[t.unit], expectedUnits)
 		}
 		s.value, s.isPower = s.value*u.scale, u.isPower
+		if row[column.index] == "" {
+			s.value = math.Float64frombits(emptyCellBits)
+		}
 		isExport := rowDirection == directionExport || column.direction == directionExport
 		if err := t.collector.add(meterID, t.getChannelName(row, column), isExport, s); err != nil {
 			return err
