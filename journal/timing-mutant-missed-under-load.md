@@ -19,4 +19,4 @@ A longer delay was rejected, because it would show less of the checker's sensiti
 
 **Test.** `.ci/mutants timing-leak timing-leak-after-receipt`.
 
-**Cost.** The script takes one run longer. On a machine with other load, the checker can still miss a leak of 20 ms before the encryption.
+**Cost.** The script takes one run longer. On a machine with other load, the checker can still miss a leak of 20 ms before the encryption: at load averages of 50 to 65 on 32 cores, it caught `timing-leak` in three of five runs.
