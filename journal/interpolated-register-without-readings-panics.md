@@ -4,8 +4,8 @@
 
 **Cause.** `resampleRegister` removes all samples, and `mayOmitIdleReadings` then indexes the last one.
 
-**Fix.** None yet. `resampleRegister` must return if no sample is left.
+**Fix.** `resampleRegister` returns if no sample is left.
 
-**Test.** `TestKnownIssueInterpolatedRegisterWithoutReadingsPanics` shows it, with a control.
+**Test.** `TestInterpolatedRegisterWithoutReadingsIsIgnored` panics without the fix.
 
-**Cost.** The file cannot be read.
+**Cost.** None.

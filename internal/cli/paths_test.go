@@ -103,3 +103,25 @@ func TestPrivateKeyCheckAcceptsOtherOutputs(t *testing.T) {
 		}
 	}
 }
+
+func TestKnownIssueReportOverwritesAMeterSecret(t *testing.T) {
+	stateDirectory := t.TempDir()
+	secretPath := filepath.Join(stateDirectory, "secret")
+	readSecretAfter := func(arguments ...string) []byte {
+		root := NewRootCommand()
+		root.SetOut(io.Discard)
+		root.SetErr(io.Discard)
+		root.SetArgs(arguments)
+		commandErr := root.ExecuteContext(t.Context())
+		content, err := os.ReadFile(secretPath)
+		if err != nil {
+			t.Fatal(errors.Join(commandErr, err))
+		}
+		return content
+	}
+	before := readSecretAfter("meter", "init", "--meter-id", "17", "--state", stateDirectory)
+	after := readSecretAfter("simulate", "../../scenarios/learned.toml", "--cluster", "missing", "--report", secretPath)
+	if len(before) == 0 || len(after) != 0 {
+		t.Errorf("the secret had %d bytes and has %d, expected the known issue's truncation", len(before), len(after))
+	}
+}

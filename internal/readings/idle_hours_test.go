@@ -1,25 +1,18 @@
 package readings
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
 )
 
-// The right result for "unavailable" is that for "0", with a warning.
-func TestKnownIssueInterpolatedRegisterWithoutReadingsPanics(t *testing.T) {
+func TestInterpolatedRegisterWithoutReadingsIsIgnored(t *testing.T) {
 	rows := formatRows(time.Date(2026, 6, 1, 0, 0, 0, 0, time.UTC), 10*time.Second, 722, time.RFC3339, func(index int) float64 { return 900 + float64(index/9)/64 })
 	readWithExport := func(cell string) *File {
 		return readText(t, "timestamp,import_kwh,export_kwh\n"+strings.ReplaceAll(rows, "\n", ","+cell+"\n"), Options{Values: Cumulative})
 	}
 	checkMissingHourCount(t, readWithExport("0"), 0)
-	defer func() {
-		if cause := fmt.Sprint(recover()); !strings.Contains(cause, "index out of range [-1]") {
-			t.Errorf("recover() = %s, expected an index out of range", cause)
-		}
-	}()
-	readWithExport("unavailable")
+	checkMissingHourCount(t, readWithExport("unavailable"), 0)
 }
 
 // The right result is no missing hour for either row count.

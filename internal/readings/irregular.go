@@ -22,7 +22,9 @@ const (
 func (c *collector) resampleRegister(ch *channel) error {
 	minutes := cmp.Or(c.IntervalMinutes, resampledMinutes)
 	c.addWarning(WarningInference, ch.samples[0].line, "the register's timestamps follow no interval, so it is interpolated every %d minutes", minutes)
-	ch.removeMissingReadings()
+	if ch.removeMissingReadings(); len(ch.samples) == 0 {
+		return nil
+	}
 	samples := c.removeDropouts(ch)
 	ch.samples, ch.isResampled, ch.edges.mayBeIdle = nil, true, mayOmitIdleReadings(samples)
 	interval, idleLimitKWh := int64(minutes)*60, computeIdleLimit(samples)
