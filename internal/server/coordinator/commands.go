@@ -33,7 +33,7 @@ func newDefinition(authority identity.PublicKey) machine.Definition[*State] {
 			new(recordLossOfVersions), new(recordIdleStart), new(endReview),
 			new(recordSleepingMeters),
 		},
-		OldSnapshotDecoders: []func(*State, *wire.Codec){(*State).codeVersion1, (*State).codeVersion2, (*State).codeVersion3},
+		OldSnapshotDecoders: listOldSnapshotDecoders(),
 		NewStateLossCommand: func(loss replica.StateLoss) command { return &noteOwnLoss{loss} },
 	}
 }
