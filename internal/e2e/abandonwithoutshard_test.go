@@ -10,8 +10,10 @@ import (
 )
 
 func TestAbandonWithoutAShardNeedsAMajorityThatHasNotRestarted(t *testing.T) {
+	t.Parallel()
 	for name, restartCount := range map[string]int{"the leader restarts": 1, "a majority restarts": 2} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			s := newOperatorShell(t, clustertest.Options{})
 			ctx := s.NewContext()
 			_, err := s.WaitForStatus(ctx, func(status *control.Status) bool {

@@ -12,6 +12,7 @@ import (
 )
 
 func TestClusterRefusesListThatDropsRevocation(t *testing.T) {
+	t.Parallel()
 	s := newOperatorShell(t, clustertest.Options{})
 	writeTask := func(task *policy.Task, sequence uint32, meterIDs ...identity.MeterID) string {
 		signed, err := s.Authority.SignRevocations(task, policy.Revocations{Sequence: sequence, MeterIDs: meterIDs})

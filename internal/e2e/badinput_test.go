@@ -21,6 +21,7 @@ import (
 )
 
 func TestBadInputChangesNothing(t *testing.T) {
+	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.Options{})
 	first := startHeldRound(t, cluster)
 	first.advanceToUpload()

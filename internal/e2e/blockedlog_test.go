@@ -13,7 +13,8 @@ import (
 )
 
 func TestReplicaServesWhileItsLogOutputIsBlocked(t *testing.T) {
-	executable := buildServerExecutable(t)
+	t.Parallel()
+	executable := clustertest.BuildProgram(t)
 	c := newOperatorShell(t, clustertest.Options{})
 	member := c.Layout.Groups[1][0]
 	c.StopServer(member)

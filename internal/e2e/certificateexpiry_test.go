@@ -45,6 +45,7 @@ func requestReplicaStatus(conn net.Conn) error {
 }
 
 func TestExpiredCertificateLosesOpenConnections(t *testing.T) {
+	t.Parallel()
 	s := newOperatorShell(t, clustertest.Options{ExpectsServerFailures: true})
 	ctx, coordinator, validity := s.NewContext(), s.Layout.Groups[0], 2*time.Second
 	operator, err := identity.ParseNode(s.readFile(s.Layout.Directory, localcluster.OperatorFileName), s.Trust)

@@ -31,6 +31,7 @@ type diskCluster struct {
 }
 
 func TestDiskFaults(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("takes over a minute under the race detector")
 	}

@@ -10,6 +10,7 @@ import (
 )
 
 func TestExpiredCertificatesAreNamed(t *testing.T) {
+	t.Parallel()
 	s := newOperatorShell(t, clustertest.Options{})
 	coordinator := s.Layout.Groups[0]
 	for _, member := range coordinator {

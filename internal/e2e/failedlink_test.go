@@ -106,6 +106,7 @@ func (c *machineCluster) expectCompleteStatus(roles machineRoles) {
 // TestRoundCompletesDespiteOneFailedLink cuts a link at the first request of a route, and repairs it only
 // after the round.
 func TestRoundCompletesDespiteOneFailedLink(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("runs one round for each of seven faults")
 	}
@@ -133,6 +134,7 @@ func TestRoundCompletesDespiteOneFailedLink(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			c := startMachineCluster(t)
 			roles := c.separateLeaders()
 			cutLinks := sync.OnceFunc(func() {
@@ -159,6 +161,7 @@ func TestRoundCompletesDespiteOneFailedLink(t *testing.T) {
 }
 
 func TestRoundCompletesWhileTheLeaderCannotReachTheShard(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("runs a round")
 	}
@@ -189,6 +192,7 @@ func (c *sizeLimitedConn) Write(data []byte) (int, error) {
 
 // Every path drops large packets at first, which the status must report. Then only the link between the leaders does.
 func TestRoundCompletesDespiteALinkThatDropsLargePackets(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("runs a round")
 	}

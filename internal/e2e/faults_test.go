@@ -31,6 +31,7 @@ func makeDishonest(home *clustertest.Home, behavior validitytest.Behavior) {
 }
 
 func TestInvalidUploadsAreRefusedAndAttributed(t *testing.T) {
+	t.Parallel()
 	s := newOperatorShell(t, clustertest.Options{})
 	ctx := s.NewContext()
 	behaviors := []validitytest.Behavior{validitytest.Garbage, validitytest.BitFlip, validitytest.ScaledUpdate, validitytest.InflatedCount}

@@ -13,6 +13,7 @@ import (
 
 // The coordinator reboots onto disks from before a round that its shard has not sealed.
 func TestForgottenUploadPhaseCountsAsSpent(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("runs a round up to its uploads")
 	}
@@ -50,6 +51,7 @@ func TestForgottenUploadPhaseCountsAsSpent(t *testing.T) {
 
 // Every server reboots onto a disk from before a round whose meters are then off.
 func TestKnownIssueUnreportedRollbackLowersThePrivacyBound(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("runs a round up to its uploads")
 	}

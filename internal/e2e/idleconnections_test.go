@@ -44,6 +44,7 @@ func (c countedConn) Close() error {
 // TestIdleConnectionsLeaveDescriptorsAndAdmitPeers opens more idle connections of each kind than a replica
 // has descriptors, from the address that its peers use too. A restarted peer must still get through.
 func TestIdleConnectionsLeaveDescriptorsAndAdmitPeers(t *testing.T) {
+	t.Parallel()
 	const descriptorLimit = 256
 	openCounts, acceptedCounts := map[*localcluster.Server]*atomic.Int64{}, map[*localcluster.Server]*atomic.Int64{}
 	c := &diskCluster{t: t}

@@ -36,6 +36,7 @@ func listDependencies(t *testing.T, pattern string) []string {
 }
 
 func TestServersImportNoPlaintextOrFaultCode(t *testing.T) {
+	t.Parallel()
 	forbidden := append(slices.Clone(meterOnlyPackages),
 		"blindcohort/internal/authority", "blindcohort/internal/simulate", "blindcohort/internal/vfs/faultfs")
 	for _, dependency := range listDependencies(t, "blindcohort/internal/server/...") {
@@ -49,6 +50,7 @@ func TestServersImportNoPlaintextOrFaultCode(t *testing.T) {
 
 // A renamed package must not silently drop out of the check above.
 func TestMeterOnlyPackagesExist(t *testing.T) {
+	t.Parallel()
 	dependencies := listDependencies(t, "blindcohort/internal/...")
 	for _, name := range meterOnlyPackages {
 		if !slices.Contains(dependencies, name) {

@@ -32,8 +32,10 @@ func (f *follower) cutOff() (repair func()) { return f.outbound.Partition() }
 // TestFollowerThatFallsBehindEndsItsHeldRequests holds a meter's request on a follower, which meters can
 // still reach. The meter must be told to move well before its request would time out.
 func TestFollowerThatFallsBehindEndsItsHeldRequests(t *testing.T) {
+	t.Parallel()
 	for name, fail := range map[string]func(*follower) func(){"stalled disk": (*follower).stallDisk, "cut off": (*follower).cutOff} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			c, followers := &diskCluster{t: t}, map[*localcluster.Server]*follower{}
 			c.Cluster = clustertest.Start(t, clustertest.Options{EditEnvironment: func(member *localcluster.Server, environment *server.Environment) {
 				f := &follower{&stallingFS{FS: environment.FS}, link.New(link.Config{})}

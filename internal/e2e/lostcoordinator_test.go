@@ -11,12 +11,14 @@ import (
 
 // TestCoordinatorReturnsToARoundThatItHasPublished restores copies of all its disks from that round's upload phase.
 func TestCoordinatorReturnsToARoundThatItHasPublished(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("runs two rounds on server processes")
 	}
 	for name, isRebooted := range map[string]bool{"the witnesses show the loss": false, "only the shards show the loss": true} {
 		t.Run(name, func(t *testing.T) {
-			c := startProcessCluster(t, buildServerExecutable(t))
+			t.Parallel()
+			c := startProcessCluster(t)
 			c.openRound(protocol.RouteRecord)
 			c.completeBatch()
 			c.Check(control.Retry(c.ctx, func() error { return c.AllowRounds(c.ctx, 1) }))

@@ -10,7 +10,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 
@@ -35,8 +34,7 @@ type processCluster struct {
 	waitForHomes       func()
 	batches            []*meterBatch
 	releasedMeterCount int
-	pollsForResult     bool   // each home waits for the end of the round, as the meter command does
-	startNextCluster   func() // see startOverlappingCluster
+	pollsForResult     bool // each home waits for the end of the round, as the meter command does
 }
 
 type meterBatch struct {
@@ -49,10 +47,10 @@ type meterBatch struct {
 var batchSizes = []int{150, 100, 350}
 
 func TestLostMajority(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("runs two rounds for each of ten faults")
 	}
-	executable := buildServerExecutable(t)
 	const reportedLoss = "shard-0 lost committed state: replicas [1 2], a majority"
 	for name, run := range map[string]func(*processCluster){
 		"two empty disks": func(c *processCluster) {
@@ -117,21 +115,16 @@ func TestLostMajority(t *testing.T) {
 			c.expectTexts("metrics", c.readLeaderMetrics(), []string{`state_losses_total{group="shard-0"} 0`, `state_losses_total{group="coordinator"} 0`})
 		},
 	} {
-		t.Run(name, func(t *testing.T) { run(startOverlappingCluster(t, executable)) })
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			run(startProcessCluster(t))
+		})
 	}
 }
 
-func buildServerExecutable(t *testing.T) string {
-	executable := filepath.Join(t.TempDir(), "blindcohort")
-	if output, err := exec.CommandContext(t.Context(), "go", "build", "-o", executable, "../../cmd/blindcohort").CombinedOutput(); err != nil {
-		t.Fatalf("go build: %v\n%s", err, output)
-	}
-	return executable
-}
-
-func startProcessCluster(t *testing.T, executable string) *processCluster {
+func startProcessCluster(t *testing.T) *processCluster {
 	c := &processCluster{
-		operatorShell: newOperatorShell(t, clustertest.Options{}), executable: executable,
+		operatorShell: newOperatorShell(t, clustertest.Options{}), executable: clustertest.BuildProgram(t),
 		processes: map[*localcluster.Server]*localcluster.Process{},
 	}
 	c.ctx, c.coordinator, c.shard = c.NewContext(), c.Layout.Groups[0], c.Layout.Groups[1]
@@ -140,27 +133,6 @@ func startProcessCluster(t *testing.T, executable string) *processCluster {
 	}
 	t.Cleanup(func() { c.kill(c.Layout.ListServers()...) })
 	c.start(c.Layout.ListServers()...)
-	return c
-}
-
-// overlappingClusterSlots bounds the clusters that exist at once, and activeClusterMutex is held by the one whose fault is in progress.
-var (
-	overlappingClusterSlots = make(chan struct{}, 5)
-	activeClusterMutex      sync.Mutex
-)
-
-// startOverlappingCluster is startProcessCluster for a subtest that lets the next one start once its last round waits for presented receipts.
-func startOverlappingCluster(t *testing.T, executable string) *processCluster {
-	t.Parallel()
-	overlappingClusterSlots <- struct{}{}
-	activeClusterMutex.Lock()
-	startNextCluster := sync.OnceFunc(activeClusterMutex.Unlock)
-	t.Cleanup(func() {
-		startNextCluster()
-		<-overlappingClusterSlots
-	})
-	c := startProcessCluster(t, executable)
-	c.startNextCluster = startNextCluster
 	return c
 }
 
@@ -356,13 +328,6 @@ func (c *processCluster) expectRefusal(expectedReasons ...string) {
 func (c *processCluster) expectResult() {
 	round := c.OpenRound(c.ctx)
 	waitForHomes := c.StartHomes(c.ctx)
-	_, err := c.WaitForStatus(c.ctx, func(status *control.Status) bool {
-		if c.startNextCluster != nil && strings.Contains(status.WaitingFor, "present their receipts") {
-			c.startNextCluster()
-		}
-		return status.Round > round
-	})
-	c.Check(err)
 	summary := c.WaitForSummary(c.ctx, round)
 	waitForHomes()
 	if c.CheckTotals(c.ctx, summary); summary.Outcome != control.Published {

@@ -25,10 +25,10 @@ func (c *processCluster) requireEveryReceipt(summary control.RoundSummary) {
 }
 
 func TestPublishedRoundHasEveryReceipt(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("runs a round with real processes for each fault")
 	}
-	executable := buildServerExecutable(t)
 	for name, run := range map[string]func(*processCluster){
 		"two old disks after a reboot, while the coordinator is down": func(c *processCluster) {
 			c.leaveThirdReplicaBehind(protocol.RouteRecord, c.coordinator)
@@ -99,7 +99,10 @@ func TestPublishedRoundHasEveryReceipt(t *testing.T) {
 			c.expectSuccess("status", "Lost state", "its receipts of round 1.1 are no longer the 570 that were endorsed")
 		},
 	} {
-		t.Run(name, func(t *testing.T) { run(startOverlappingCluster(t, executable)) })
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			run(startProcessCluster(t))
+		})
 	}
 }
 

@@ -19,8 +19,10 @@ import (
 
 // Only replica 1 of the coordinator keeps its disk, and no shard can say which versions the others have published.
 func TestLossOfBothMajoritiesNeedsANewTask(t *testing.T) {
+	t.Parallel()
 	for name, isShardBootstrapped := range map[string]bool{"one shard replica survives": false, "the shard is bootstrapped again": true} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			s := newOperatorShell(t, clustertest.Options{})
 			ctx, earlierTask := s.NewContext(), s.SignTask(2)
 			for _, member := range s.Layout.ListServers() {
@@ -84,6 +86,7 @@ func rebuildCluster(s operatorShell, keepsWitnesses bool) {
 }
 
 func TestKnownIssueRebuildWithoutARebootReportsALoss(t *testing.T) {
+	t.Parallel()
 	s := newOperatorShell(t, clustertest.Options{})
 	rebuildCluster(s, true)
 	status, err := s.WaitForStatus(s.NewContext(), func(status *control.Status) bool { return status.HaltReason != "" })
@@ -106,11 +109,13 @@ func openTrustPipe(t *testing.T, s operatorShell) string {
 }
 
 func TestPipeInTrustFindsThePublishedTasksOfTheCluster(t *testing.T) {
+	t.Parallel()
 	s := newOperatorShell(t, clustertest.Options{})
 	s.expectFailure("operator task "+rebuildAfterSecondTask(s)+" --trust "+openTrustPipe(t, s), "task 2 was published before")
 }
 
 func TestTrustInAnotherDirectoryFindsThePublishedTasksOfBoth(t *testing.T) {
+	t.Parallel()
 	s := newOperatorShell(t, clustertest.Options{})
 	trustDirectory := t.TempDir()
 	trustPath := filepath.Join(trustDirectory, localcluster.TrustFileName)
@@ -125,6 +130,7 @@ func TestTrustInAnotherDirectoryFindsThePublishedTasksOfBoth(t *testing.T) {
 }
 
 func TestRebuiltClusterNeedsANewTask(t *testing.T) {
+	t.Parallel()
 	s := newOperatorShell(t, clustertest.Options{})
 	repetition := "operator task " + rebuildAfterSecondTask(s)
 	s.expectFailure(repetition, "task 2 was published before")
@@ -138,6 +144,7 @@ func TestRebuiltClusterNeedsANewTask(t *testing.T) {
 
 // Neither a server nor the operator has a trace of the task, as in a first deployment.
 func TestKnownIssueForgottenTaskFileReusesItsVersions(t *testing.T) {
+	t.Parallel()
 	s := newOperatorShell(t, clustertest.Options{})
 	taskPath := rebuildAfterSecondTask(s)
 	s.Check(os.RemoveAll(filepath.Join(s.Layout.Directory, "published-tasks")))
@@ -146,6 +153,7 @@ func TestKnownIssueForgottenTaskFileReusesItsVersions(t *testing.T) {
 }
 
 func TestRemedyNamesTheGivenTaskFileUnlessItSignsAnother(t *testing.T) {
+	t.Parallel()
 	s := newOperatorShell(t, clustertest.Options{})
 	s.expectFailure("operator task "+rebuildAfterSecondTask(s), "authority/task.bin")
 	taskPath := s.writeFile(wire.Marshal(s.SignTask(3)))

@@ -26,15 +26,6 @@ import (
 
 const gatewayMeterID = 20000
 
-func buildProgram(t *testing.T) string {
-	t.Helper()
-	path := filepath.Join(t.TempDir(), "blindcohort")
-	if output, err := exec.CommandContext(t.Context(), "go", "build", "-o", path, "blindcohort/cmd/blindcohort").CombinedOutput(); err != nil {
-		t.Fatalf("go build: %v\n%s", err, output)
-	}
-	return path
-}
-
 // gateway runs the meter command in a directory of its own.
 type gateway struct {
 	t                      *testing.T
@@ -152,7 +143,8 @@ func (g *gateway) readWorkerStatus() (pid int, fields []string) {
 
 // The meters differ in their files only, and every one must upload in the same round.
 func TestMeterCommandCarriesOnAndReports(t *testing.T) {
-	programPath := buildProgram(t)
+	t.Parallel()
+	programPath := clustertest.BuildProgram(t)
 	cluster := clustertest.Start(t, clustertest.Options{EditRequest: func(request *policy.Request) {
 		request.MinRosterSize += 3
 		request.MinUploadFraction = 1

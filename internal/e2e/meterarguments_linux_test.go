@@ -11,7 +11,8 @@ import (
 )
 
 func TestMeterErasesItsHeapWithAnyOrderOfArguments(t *testing.T) {
-	programPath := buildProgram(t)
+	t.Parallel()
+	programPath := clustertest.BuildProgram(t)
 	cluster := clustertest.Start(t, clustertest.Options{})
 	ctx := cluster.NewContext()
 	flags := "--trust trust.pem --credentials credentials.csv --readings home.csv --refresh-interval 1s --server " + cluster.Layout.ListPublicAddresses()[0]

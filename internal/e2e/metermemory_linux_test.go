@@ -72,7 +72,7 @@ func TestMeterStaysWithinMemoryLimit(t *testing.T) {
 		t.Skip("runs two rounds of the default model")
 	}
 	const roundCount = 2 // the second shows what the first has retained
-	programPath := buildProgram(t)
+	programPath := clustertest.BuildProgram(t)
 	defaultRecipe, err := recipe.New(8, 8, 0)
 	if err != nil {
 		t.Fatal(err)

@@ -13,9 +13,10 @@ import (
 
 // No round opens, so every problem must appear and clear without one.
 func TestMeterStatusReportsOutageAndRevocation(t *testing.T) {
+	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.Options{})
 	ctx := cluster.NewContext()
-	g := enrollGateway(t, buildProgram(t), cluster.Authority, gatewayMeterID)
+	g := enrollGateway(t, clustertest.BuildProgram(t), cluster.Authority, gatewayMeterID)
 	g.writeReadings(92*24, time.Hour)
 	g.writeFile("meter-state/rounds.json", []byte(`{"version": 1, "content": [{"outcome": "failed", "error": "refusing the task"}]}`))
 	g.startMeter(cluster.Layout.ListPublicAddresses(), "--refresh-interval", "1s")

@@ -63,7 +63,7 @@ func startProbingServer(t *testing.T, cluster *clustertest.Cluster, onRequest fu
 func TestServerNeverOverlapsWorkOnReadings(t *testing.T) {
 	cluster := clustertest.Start(t, clustertest.Options{})
 	ctx := cluster.NewContext()
-	g := enrollGateway(t, buildProgram(t), cluster.Authority, gatewayMeterID)
+	g := enrollGateway(t, clustertest.BuildProgram(t), cluster.Authority, gatewayMeterID)
 	g.writeReadings(2_000_000, time.Minute)
 
 	started := make(chan struct{})

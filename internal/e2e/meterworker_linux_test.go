@@ -17,7 +17,8 @@ import (
 
 // Each meter's worker fails in every window, and the round still needs every upload.
 func TestFailingWorkerCostsNoUpload(t *testing.T) {
-	programPath := buildProgram(t)
+	t.Parallel()
+	programPath := clustertest.BuildProgram(t)
 	cluster := clustertest.Start(t, clustertest.Options{EditRequest: func(request *policy.Request) {
 		request.MinRosterSize += 3
 		request.MinUploadFraction = 1
@@ -62,7 +63,8 @@ func TestFailingWorkerCostsNoUpload(t *testing.T) {
 
 // Every meter loses its worker just before the round, and has no refresh window in which to replace it.
 func TestMeterTrainsAfterLosingItsWorker(t *testing.T) {
-	programPath := buildProgram(t)
+	t.Parallel()
+	programPath := clustertest.BuildProgram(t)
 	cluster := clustertest.Start(t, clustertest.Options{EditRequest: func(request *policy.Request) {
 		request.MinRosterSize += 4
 		request.MinUploadFraction = 1

@@ -30,6 +30,7 @@ import (
 // TestMaintenanceKeepsTotalsExact performs every maintenance procedure on one cluster, because
 // rounds are the expensive part of a test.
 func TestMaintenanceKeepsTotalsExact(t *testing.T) {
+	t.Parallel()
 	const rosterSize = 600
 	s := newOperatorShell(t, clustertest.Options{
 		MeterCount:  rosterSize + 1,
@@ -197,6 +198,7 @@ func (s operatorShell) replaceFirstReplica(group []*localcluster.Server) {
 }
 
 func TestRestoreIntoEmptyCluster(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("runs two whole rounds")
 	}
@@ -256,6 +258,7 @@ func TestRestoreIntoEmptyCluster(t *testing.T) {
 }
 
 func TestOperatorSteersRounds(t *testing.T) {
+	t.Parallel()
 	s := newOperatorShell(t, clustertest.Options{})
 	ctx := s.NewContext()
 	s.expectSuccess("status", "paused", "training is paused", "epsilon 0.00", "bytes per ciphertext")
@@ -298,6 +301,7 @@ func TestOperatorSteersRounds(t *testing.T) {
 }
 
 func TestAddShardRefusesDuplicateName(t *testing.T) {
+	t.Parallel()
 	s := newOperatorShell(t, clustertest.Options{})
 	other, err := localcluster.CreateLayout(localcluster.Spec{Directory: t.TempDir(), Authority: s.Authority, ShardCount: 1, ReplicaCount: 3})
 	s.Check(err)
@@ -314,6 +318,7 @@ func TestAddShardRefusesDuplicateName(t *testing.T) {
 }
 
 func TestStatusDiagnosesMissingLeader(t *testing.T) {
+	t.Parallel()
 	s := newOperatorShell(t, clustertest.Options{})
 	coordinator := s.Layout.Groups[0]
 	for _, member := range coordinator {
@@ -330,6 +335,7 @@ func TestStatusDiagnosesMissingLeader(t *testing.T) {
 }
 
 func TestOperatorRoutesRequireOperatorCertificate(t *testing.T) {
+	t.Parallel()
 	s := newOperatorShell(t, clustertest.Options{})
 	ctx, target := s.NewContext(), s.Layout.Groups[0][0]
 	node, err := identity.LoadNode(target.CertificateFile, s.Trust)

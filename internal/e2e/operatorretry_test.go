@@ -13,6 +13,7 @@ import (
 
 // TestRetriedOperatorRequestsTakeEffectOnce repeats requests as a client does whose response was lost.
 func TestRetriedOperatorRequestsTakeEffectOnce(t *testing.T) {
+	t.Parallel()
 	s := newOperatorShell(t, clustertest.Options{})
 	ctx, round, resuming := s.NewContext(), protocol.NewRoundID(1, 1), s.WithNewRequestID()
 	resume := func() { s.Check(control.Retry(ctx, func() error { return resuming.AllowRounds(ctx, 1) })) }
@@ -33,6 +34,7 @@ func TestRetriedOperatorRequestsTakeEffectOnce(t *testing.T) {
 }
 
 func TestStatusPrintsRemedyWhenOneReplicaIsGoneAndAnotherHasRebooted(t *testing.T) {
+	t.Parallel()
 	s := newOperatorShell(t, clustertest.Options{})
 	ctx := s.NewContext()
 	for _, groupIndex := range []int{1, 0} {

@@ -54,6 +54,7 @@ func newSourceDialer(index int) control.Dialer {
 }
 
 func TestMisbehavingMetersDoNotStarveTheRound(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("takes over a minute under the race detector")
 	}

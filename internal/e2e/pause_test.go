@@ -9,6 +9,7 @@ import (
 
 // The roster needs every home, and each has a request open that the shard holds for longer than usual.
 func TestFleetWakesWhenTheOperatorResumes(t *testing.T) {
+	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.Options{})
 	ctx := cluster.NewContext()
 	wait := cluster.StartHomes(ctx)

@@ -11,6 +11,7 @@ import (
 )
 
 func TestPendingReplacementOfADeadReplicaCausesNoOutage(t *testing.T) {
+	t.Parallel()
 	s := newOperatorShell(t, clustertest.Options{})
 	for groupIndex, group := range s.Layout.Groups[:2] {
 		dead := group[0]

@@ -33,7 +33,7 @@ type recoveryShell struct {
 }
 
 func newRecoveryShell(t *testing.T) *recoveryShell {
-	r := &recoveryShell{programPath: buildProgram(t), directory: t.TempDir(), steps: map[string][]string{}}
+	r := &recoveryShell{programPath: clustertest.BuildProgram(t), directory: t.TempDir(), steps: map[string][]string{}}
 	issuer, err := authority.Create(filepath.Join(r.directory, "authority"))
 	if err != nil {
 		t.Fatal(err)
@@ -121,6 +121,7 @@ func holdConnection(conn net.Conn) <-chan struct{} {
 
 // The homes are switched off between the two rounds, and have only the first trust file.
 func TestRecoveryFromBreach(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("builds the program, and runs two rounds")
 	}
@@ -207,6 +208,7 @@ func TestRecoveryFromBreach(t *testing.T) {
 
 // The emptied majority records a loss after step 3 has signed its task.
 func TestRecoveryFromBreachOfAMajority(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("builds the program, and runs two rounds")
 	}

@@ -19,6 +19,7 @@ import (
 )
 
 func TestRefusedTaskDoesNotPublishItsKeyring(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("builds the binary")
 	}
@@ -41,6 +42,7 @@ func TestRefusedTaskDoesNotPublishItsKeyring(t *testing.T) {
 }
 
 func TestRefusedTaskCommandHasNoEffect(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("builds the binary")
 	}
@@ -90,6 +92,7 @@ func TestRefusedTaskCommandHasNoEffect(t *testing.T) {
 
 // The test runs the steps of one `operator task`, and a whole second command after the first step.
 func TestKnownIssueConcurrentRefusedTaskAppliesItsKeyring(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("builds the binary")
 	}

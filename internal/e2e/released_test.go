@@ -93,6 +93,7 @@ func (c *releasedCluster) fetchMessage(ctx context.Context, t *testing.T, groupI
 }
 
 func TestReleasedClusterKeepsModelsAndProvesReceipts(t *testing.T) {
+	t.Parallel()
 	releasedtest.RunForEach(t, func(t *testing.T, release releasedtest.Release) {
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 		defer cancel()

@@ -13,6 +13,7 @@ import (
 
 // TestSilentCommitteeIsReplacedBeforeAnyCharge loses every acceptance of the first round's deals.
 func TestSilentCommitteeIsReplacedBeforeAnyCharge(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("waits for the committee's timeout")
 	}

@@ -8,6 +8,7 @@ import (
 )
 
 func TestStatusReflectsACompletedReplacement(t *testing.T) {
+	t.Parallel()
 	s := newOperatorShell(t, clustertest.Options{})
 	removed := s.Layout.Groups[1][0]
 	replacement, _ := s.createReplacement(removed.Group, removed.Members, 1, 4)

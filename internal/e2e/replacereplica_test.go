@@ -51,6 +51,7 @@ func (s operatorShell) startReplacement(ctx context.Context, oldID uint64, repla
 }
 
 func TestWaitingReplacementDoesNotUndoItsCorrection(t *testing.T) {
+	t.Parallel()
 	s := newOperatorShell(t, clustertest.Options{})
 	ctx, first := s.NewContext(), s.Layout.Groups[1][0]
 	replacement, _ := s.createReplacement(first.Group, first.Members, 2, 4)
@@ -69,6 +70,7 @@ func TestWaitingReplacementDoesNotUndoItsCorrection(t *testing.T) {
 }
 
 func TestLastReplicaThatSleepingMetersKnowIsReplacedOnlyIfItIsDown(t *testing.T) {
+	t.Parallel()
 	s := newOperatorShell(t, clustertest.Options{})
 	s.expectSuccess("operator schedule --round-interval 6h")
 	group := slices.Clone(s.Layout.Groups[1])
@@ -100,6 +102,7 @@ func (s operatorShell) waitForServingReplica(id uint64) {
 }
 
 func TestLastReplicaInTheLeaseIsReplacedOnlyAfterANewLease(t *testing.T) {
+	t.Parallel()
 	s := newOperatorShell(t, clustertest.Options{})
 	s.expectSuccess("operator pause")
 	group := slices.Clone(s.Layout.Groups[1])

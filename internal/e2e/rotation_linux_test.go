@@ -14,6 +14,7 @@ import (
 
 // Every replica of the shard restarts with the new key between one meter's encryption and its upload.
 func TestKnownIssueRotationDuringUploadsChargesWithoutAReceipt(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("builds the program, and runs a round up to its uploads")
 	}

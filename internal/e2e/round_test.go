@@ -10,6 +10,7 @@ import (
 )
 
 func TestRoundsReleaseExactTotals(t *testing.T) {
+	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
 	ctx := cluster.NewContext()
 	for range 2 {

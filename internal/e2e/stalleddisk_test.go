@@ -41,6 +41,7 @@ func (f stallingFile) Sync() error {
 // TestMetersLeaveAFollowerWhoseDiskStalls needs every meter in the roster, and stalls a follower of the
 // shard at the first check-in. The follower still answers its leader and its meters.
 func TestMetersLeaveAFollowerWhoseDiskStalls(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("takes over a minute under the race detector")
 	}

@@ -18,6 +18,7 @@ import (
 )
 
 func TestTaskPublishedDuringRoundFailsNoMeter(t *testing.T) {
+	t.Parallel()
 	s := newOperatorShell(t, clustertest.Options{})
 	ctx, next := s.NewContext(), s.SignTask(2)
 	round := s.OpenRound(ctx)
@@ -48,6 +49,7 @@ func TestTaskPublishedDuringRoundFailsNoMeter(t *testing.T) {
 }
 
 func TestLeaseDecidesWhetherRoundsOpen(t *testing.T) {
+	t.Parallel()
 	s := newOperatorShell(t, clustertest.Options{})
 	ctx := s.NewContext()
 	signLease := func(remaining time.Duration) string {
@@ -73,6 +75,7 @@ func TestLeaseDecidesWhetherRoundsOpen(t *testing.T) {
 }
 
 func TestOlderRequestIsToldToUpgrade(t *testing.T) {
+	t.Parallel()
 	s := newOperatorShell(t, clustertest.Options{})
 	transport := &http.Transport{TLSClientConfig: s.Trust.ClientTLS()}
 	defer transport.CloseIdleConnections()

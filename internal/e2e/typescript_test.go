@@ -47,6 +47,7 @@ func requireTypeScriptClient(t *testing.T) {
 }
 
 func TestTypeScriptClientContributes(t *testing.T) {
+	t.Parallel()
 	requireTypeScriptClient(t)
 	for name, slotCount := range map[string]int{"independent keys": 2, "common key": 3} {
 		t.Run(name, func(t *testing.T) { checkTypeScriptRounds(t, slotCount) })

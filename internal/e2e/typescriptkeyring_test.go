@@ -14,6 +14,7 @@ import (
 )
 
 func TestTypeScriptClientRefusesRevokedServer(t *testing.T) {
+	t.Parallel()
 	requireTypeScriptClient(t)
 	directory := t.TempDir()
 	checkError := func(err error) {

@@ -11,6 +11,7 @@ import (
 )
 
 func TestStatusShowsALossThatAGroupKnowsOf(t *testing.T) {
+	t.Parallel()
 	s := newOperatorShell(t, clustertest.Options{})
 	eraseMajority := func(group []*localcluster.Server) {
 		for _, member := range group[:2] {

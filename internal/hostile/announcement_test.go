@@ -24,6 +24,7 @@ func (s *script) runMeterFor(booted *meter.Meter, duration time.Duration) {
 
 // One announcement has a round that never comes. The server is correct before and after it.
 func TestFalseAnnouncementHasNoLastingEffect(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		pollIndex    int
 		bundleStatus protocol.Code // for the false round
@@ -67,6 +68,7 @@ func TestFalseAnnouncementHasNoLastingEffect(t *testing.T) {
 }
 
 func TestRestartedMeterLeavesOutdatedDirectory(t *testing.T) {
+	t.Parallel()
 	getRecording(t).attested.resume(t, func(s *script) {
 		config := s.newConfig(s.findVictim())
 		outdated := protocol.Directory{Coordinator: []string{retiredAddress}, Shards: [][]string{{retiredAddress}}}
@@ -92,6 +94,7 @@ func (s damagedDirectoryStore) Load(name string) ([]byte, error) {
 }
 
 func TestMeterFetchesADamagedDirectoryAgain(t *testing.T) {
+	t.Parallel()
 	getRecording(t).attested.resume(t, func(s *script) {
 		config := s.newConfig(s.findVictim())
 		config.Store = damagedDirectoryStore{config.Store}

@@ -56,6 +56,7 @@ func uploadForgery(ctx context.Context, cluster *clustertest.Cluster, breached *
 }
 
 func TestGarbageOfBreachedReplicaPublishesNothingAndHaltsTraining(t *testing.T) {
+	t.Parallel()
 	skipIfShort(t)
 	cluster := clustertest.Start(t, clustertest.Options{MeterCount: clusterMeterCount, EditRequest: requireEveryUpload})
 	breached := breachReplica(t, cluster)

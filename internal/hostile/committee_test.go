@@ -19,6 +19,7 @@ import (
 
 // The server varies who answers, in the hope of a second share from one member.
 func TestKeyHoldersDropMidDecryption(t *testing.T) {
+	t.Parallel()
 	recorded := getRecording(t)
 	t.Run("another 39 members release the same shares", func(t *testing.T) {
 		recorded.endorsed.resume(t, func(s *script) {
@@ -52,6 +53,7 @@ func TestKeyHoldersDropMidDecryption(t *testing.T) {
 }
 
 func TestSharesAreNeverReissued(t *testing.T) {
+	t.Parallel()
 	recorded := getRecording(t)
 	t.Run("second deal", func(t *testing.T) {
 		recorded.dealt.runAttacks(t, probeDeal,
@@ -95,6 +97,7 @@ func TestSharesAreNeverReissued(t *testing.T) {
 // The next round also shows the liveness bounds: 40 members are lost before they deal, and 21 more
 // after the endorsement.
 func TestNextRoundHasNewKeyAndRefusesReplays(t *testing.T) {
+	t.Parallel()
 	skipIfShort(t)
 	previous := getRecording(t).finished
 	var checkedIn, attested *snapshot
@@ -137,6 +140,7 @@ func TestNextRoundHasNewKeyAndRefusesReplays(t *testing.T) {
 }
 
 func TestServerSubstitutesCommittee(t *testing.T) {
+	t.Parallel()
 	// seat gives the last member's seat to a ticket that holder signs.
 	seat := func(s *script, holder enrollee) {
 		ticket := &s.committee.Tickets[lattice.CommitteeSize-1]
@@ -153,6 +157,7 @@ func TestServerSubstitutesCommittee(t *testing.T) {
 }
 
 func TestServerSubstitutesKey(t *testing.T) {
+	t.Parallel()
 	// replaceKey installs a key whose secret the server knows.
 	replaceKey := func(s *script) {
 		piece := keyshare.NewPiece(s.session.Parameters, newSeed())
@@ -175,6 +180,7 @@ func TestServerSubstitutesKey(t *testing.T) {
 }
 
 func TestDealerCannotCancelKeyPieces(t *testing.T) {
+	t.Parallel()
 	getRecording(t).dealt.runAttacks(t, probeSignature,
 		attack{"piece chosen after the others", func(s *script) {
 			deal := &s.dealings[1].Deal
@@ -205,6 +211,7 @@ func (s *script) replaceCommitment(commitment []byte) {
 // A dealer whose shares were not verified could make the canaries pass at will. A member discloses its
 // share only if that proves the dealer faulty, which a server alone cannot bring about.
 func TestMemberComplainsAboutInvalidShare(t *testing.T) {
+	t.Parallel()
 	editCommitment := func(offset int) func(*script) {
 		return func(s *script) {
 			commitment := bytes.Clone(s.dealings[1].Deal.Commitment)
@@ -255,6 +262,7 @@ func TestMemberComplainsAboutInvalidShare(t *testing.T) {
 }
 
 func TestFalseComplaintAccusesNobody(t *testing.T) {
+	t.Parallel()
 	getRecording(t).dealt.resume(t, func(s *script) {
 		dealing := s.dealings[1]
 		for name, share := range map[string][]byte{"no": nil, "a zero": make([]byte, s.session.Parameters.DealShareSize()), "an encrypted": dealing.Shares[0]} {
@@ -279,6 +287,7 @@ func TestFalseComplaintAccusesNobody(t *testing.T) {
 
 // The server claims that 60 members have accepted a second proposal. Member 0 has verified the first.
 func TestMemberSignsOnlyDealsThatItVerified(t *testing.T) {
+	t.Parallel()
 	for _, isRebooted := range []bool{false, true} {
 		for _, relaysFirstDeals := range []bool{false, true} {
 			getRecording(t).dealt.resume(t, func(s *script) {
@@ -306,6 +315,7 @@ func TestMemberSignsOnlyDealsThatItVerified(t *testing.T) {
 
 // The server has two valid tallies that differ in one meter, and 19 members sign anything.
 func TestServerAsksForOverlappingSums(t *testing.T) {
+	t.Parallel()
 	const honestEnd = lattice.CommitteeSize - (lattice.Threshold - 1)
 	endorse := func(s *script, meterIDs []identity.MeterID) protocol.Endorsements {
 		s.bootMeters(meterIDs...)

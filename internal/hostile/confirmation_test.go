@@ -11,6 +11,7 @@ import (
 )
 
 func TestServerForgesConfirmations(t *testing.T) {
+	t.Parallel()
 	// signCertificate returns the plain votes of the first count members.
 	signCertificate := func(s *script, count int) (votes []protocol.Vote) {
 		for _, meterID := range s.listMembers(0, count) {
@@ -32,6 +33,7 @@ func TestServerForgesConfirmations(t *testing.T) {
 
 // The authority has revoked one of 21 ticket holders. The other 20 make the control pass.
 func TestRevokedKeyCannotConfirm(t *testing.T) {
+	t.Parallel()
 	var revokedID identity.MeterID
 	var confirmed *snapshot
 	getRecording(t).attested.resume(t, func(s *script) {
@@ -52,6 +54,7 @@ func TestRevokedKeyCannotConfirm(t *testing.T) {
 
 // Member 0 has seen no deal. It confirms without a key share, but only a quorum of its own committee.
 func TestMemberConfirmsOnlyAQuorum(t *testing.T) {
+	t.Parallel()
 	sign := func(s *script, memberIndex int, digest wire.Digest) protocol.MemberSignature {
 		signer := s.meters[s.listMembers(memberIndex, memberIndex+1)[0]].keys.Signer
 		return protocol.MemberSignature{MemberIndex: memberIndex, Signature: signer.Sign(digest)}

@@ -106,6 +106,7 @@ func (s *script) checkAllRefused(released result, expectedMemberCount int) {
 
 // One stolen meter, admitted without a proof, moves counts between slots.
 func TestAuditGateRefusesThinSlotsWithBreachedReplica(t *testing.T) {
+	t.Parallel()
 	getRecording(t).attested.resume(t, func(s *script) {
 		s.addUpload(zeroMeter, s.forgeMovedCounts(forgeZero(s.session.Parameters)))
 		s.endorseUploads()
@@ -118,6 +119,7 @@ func TestAuditGateRefusesThinSlotsWithBreachedReplica(t *testing.T) {
 }
 
 func TestGateRefusesThinSlotsWithStolenKeysAtTheirBounds(t *testing.T) {
+	t.Parallel()
 	getRecording(t).attested.resume(t, func(s *script) {
 		s.addUploadsAtBounds()
 		s.endorseUploads()
@@ -126,6 +128,7 @@ func TestGateRefusesThinSlotsWithStolenKeysAtTheirBounds(t *testing.T) {
 }
 
 func TestGateGetsNoForgedEncryptedCountsFromBreachedReplica(t *testing.T) {
+	t.Parallel()
 	probeWithMovedCounts := func(s *script) (bool, error) {
 		s.buildRanges()
 		return probeAttestation(s)
@@ -153,6 +156,7 @@ func (s *script) forgeCountSum(stolenCount int) {
 
 // This is the limit that docs/threat-model.md states. It also shows that the forgeries of this file would open both slots.
 func TestCapturedRangeOpensThinSlots(t *testing.T) {
+	t.Parallel()
 	getRecording(t).attested.resume(t, func(s *script) {
 		s.forgeCountSum(policy.AttestationQuorum)
 		s.endorseTally()
@@ -164,6 +168,7 @@ func TestCapturedRangeOpensThinSlots(t *testing.T) {
 
 // The coordinator is breached too, and has the keys of 17 verifiers of range 0.
 func TestGateGetsNoForgedSumFromStolenVerifiers(t *testing.T) {
+	t.Parallel()
 	const stolenCount = policy.AttestationQuorum - 1
 	forgeSum := func(s *script) { s.forgeCountSum(stolenCount) }
 	getRecording(t).attested.runAttacks(t, probeEndorsement,
@@ -209,6 +214,7 @@ func requireValue[T any](value T, err error) T {
 // The coordinator is breached too, and has the keys and disks of members 0 to 18. It relays the gate shares of only
 // 20 honest members.
 func TestGateIgnoresForgedDecryptionSharesOfStolenMembers(t *testing.T) {
+	t.Parallel()
 	const stolenCount = lattice.Threshold - 1
 	getRecording(t).attested.resume(t, func(s *script) {
 		s.addUploadsAtBounds()
@@ -224,6 +230,7 @@ func TestGateIgnoresForgedDecryptionSharesOfStolenMembers(t *testing.T) {
 
 // No proof links a meter's two counts, so a stolen key can make them differ without any breach.
 func TestInconsistentCountsDoNotVoidTheRound(t *testing.T) {
+	t.Parallel()
 	for name, getCount := range map[string]func(*script) int{
 		"largest":  (*script).getLargestCount,
 		"smallest": func(s *script) int { return -s.session.Parameters.GetCountMargin() },

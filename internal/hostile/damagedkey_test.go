@@ -13,6 +13,7 @@ import (
 
 // The first replica that the meter asks has a damaged copy of the round key.
 func TestMeterFetchesDamagedKeyFromAnotherReplica(t *testing.T) {
+	t.Parallel()
 	getRecording(t).attested.resume(t, func(s *script) {
 		victim := s.findVictim()
 		s.disks[victim] = new(store.Memory)

@@ -29,6 +29,7 @@ func listFaults(cluster *clustertest.Cluster) control.MeterFaults {
 // Two fifths of the meters deal outside the bounds and one fifth at them, so the deals are proposed
 // several times. Members 0 to 37 accept every one of these deals.
 func TestOversizedDealsAreDiscardedAndAttributed(t *testing.T) {
+	t.Parallel()
 	skipIfShort(t)
 	const oversizedCount = 2
 	edits := [5]func(*lattice.Parameters, *keyshare.Secrets){keysharetest.OversizeKey, keysharetest.OversizeFlooding, keysharetest.SetAtBounds}
@@ -112,6 +113,7 @@ func (d *dishonestDealer) observe(kind protocol.MessageKind, request *client.Req
 }
 
 func TestDealerWithBadSharesIsDiscarded(t *testing.T) {
+	t.Parallel()
 	skipIfShort(t)
 	cluster := clustertest.Start(t, clustertest.Options{MeterCount: clusterMeterCount})
 	dealer := &dishonestDealer{stored: make(chan struct{}), complained: make(chan struct{})}

@@ -27,6 +27,7 @@ func (s *script) collectShares(dealerCount int) map[int]protocol.Sealed {
 
 // A server that had the key before the roster could admit a c1 that depends on it.
 func TestDealerRevealsNoPieceBeforeTheRoster(t *testing.T) {
+	t.Parallel()
 	recorded := getRecording(t)
 	recorded.checkedIn.resume(t, func(s *script) {
 		s.bootMeters(s.listMembers(0, 1)...)
@@ -50,6 +51,7 @@ func TestDealerRevealsNoPieceBeforeTheRoster(t *testing.T) {
 }
 
 func TestEarlyDealerServesOneCommittee(t *testing.T) {
+	t.Parallel()
 	var sent *snapshot
 	getRecording(t).checkedIn.resume(t, func(s *script) {
 		s.bootMeters(s.listMembers(0, 1)...)
@@ -78,6 +80,7 @@ func TestEarlyDealerServesOneCommittee(t *testing.T) {
 
 // The members are the same, but the server has changed the roster after it has seen the pieces.
 func TestMemberRefusesDealsOfAnotherRoster(t *testing.T) {
+	t.Parallel()
 	recorded := getRecording(t)
 	recorded.dealt.runAttacks(t, func(s *script) (bool, error) {
 		member := s.listMembers(0, 1)[0]
@@ -90,6 +93,7 @@ func TestMemberRefusesDealsOfAnotherRoster(t *testing.T) {
 // malformed commitment for that dealer's early share. A complaint with the share would give 19 stolen
 // members the 20th.
 func TestImpostorCannotObtainAnEarlyShare(t *testing.T) {
+	t.Parallel()
 	const dealerIndex, stolenIndex, reviewerIndex = lattice.Threshold - 1, 50, 99
 	for _, test := range []struct {
 		name                       string

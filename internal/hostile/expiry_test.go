@@ -11,6 +11,7 @@ import (
 const year = 365 * 24 * time.Hour
 
 func TestNewMeterTakesNoRoleUnderExpiredTask(t *testing.T) {
+	t.Parallel()
 	t.Run("verifier", func(t *testing.T) {
 		getRecording(t).attested.resume(t, func(s *script) {
 			time.Sleep(time.Until(s.task.Lease.GetExpiry()) + year)

@@ -20,6 +20,7 @@ type fullDisk struct{ *store.Memory }
 func (fullDisk) Save(string, []byte) error { return syscall.ENOSPC }
 
 func TestWitnessExpiresOnFullDisk(t *testing.T) {
+	t.Parallel()
 	runUpload(t, func(u *uploadRun) {
 		u.leaveUploadPending()
 		u.announcement.Cursor = protocol.Cursor{}
@@ -32,6 +33,7 @@ func TestWitnessExpiresOnFullDisk(t *testing.T) {
 }
 
 func TestKeyShareExpiresOnFullDisk(t *testing.T) {
+	t.Parallel()
 	getRecording(t).finished.resume(t, func(s *script) {
 		member := s.listMembers(99, 100)[0]
 		config := s.newConfig(member)
@@ -63,6 +65,7 @@ func (d *temporarilyFullDisk) Save(name string, value []byte) error {
 
 // The replica loses the first proof attempt, so the meter has to count a second commitment in its ledger.
 func TestKeyHolderUploadsAfterAStorageError(t *testing.T) {
+	t.Parallel()
 	getRecording(t).attested.resume(t, func(s *script) {
 		disk, config := &temporarilyFullDisk{Memory: new(store.Memory)}, s.newConfig(s.listMembers(0, 1)[0])
 		s.announcement.Phase, s.opensUploadAtOnce, s.progress = protocol.PhaseCheckIn, true, protocol.Progress{}

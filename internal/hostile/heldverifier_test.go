@@ -10,6 +10,7 @@ import (
 
 // The verifier boots after check-in has closed, so it never joins the round.
 func TestWaitingVerifierDoesNotAttestAfterExpiry(t *testing.T) {
+	t.Parallel()
 	getRecording(t).attested.resume(t, func(s *script) {
 		time.Sleep(time.Until(s.task.Lease.GetExpiry()) - time.Minute)
 		verifier := s.listMeters(s.round, protocol.NewVerifierRole(0))[0]

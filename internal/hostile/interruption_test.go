@@ -71,6 +71,7 @@ func (u *interruptedUpload) failOver() {
 }
 
 func TestUploadSurvivesAFailureAtEveryStep(t *testing.T) {
+	t.Parallel()
 	for name, fail := range map[string]func(*interruptedUpload){
 		"reset":           func(*interruptedUpload) {},
 		"failover":        (*interruptedUpload).failOver,
@@ -98,6 +99,7 @@ func TestUploadSurvivesAFailureAtEveryStep(t *testing.T) {
 }
 
 func TestFlappingLinkCostsOneAttemptPerReplica(t *testing.T) {
+	t.Parallel()
 	const failureCount = 60 // their backoff stays below the limit on the age of a witness
 	for seed := range uint64(4) {
 		random, remainingCount := rand.New(rand.NewPCG(seed, 0)), failureCount
@@ -120,6 +122,7 @@ func TestFlappingLinkCostsOneAttemptPerReplica(t *testing.T) {
 
 // The meter reboots at the first seed of every attempt on replica 0, and leaves it only when it refuses to commit.
 func TestRebootLoopIsNoEvidence(t *testing.T) {
+	t.Parallel()
 	previousRoute := protocol.Route("")
 	runInterruptedUpload(t, protocol.MaxMeterAttemptCount+1, func(u *interruptedUpload, request *client.Request) bool {
 		defer func() { previousRoute = request.Route }()
@@ -136,6 +139,7 @@ func TestRebootLoopIsNoEvidence(t *testing.T) {
 }
 
 func TestMeterWithABitFlippedBeforeSigningIsListed(t *testing.T) {
+	t.Parallel()
 	runUpload(t, func(run *uploadRun) {
 		u := &interruptedUpload{uploadRun: run}
 		u.editConfig = func(config *meter.Config) {

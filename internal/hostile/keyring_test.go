@@ -21,6 +21,7 @@ func (s *script) runForAnHour(home *clustertest.Home) (hasCheckedIn bool) {
 
 // A copy of the authority from before each change signs a task with a higher sequence number and a new lease.
 func TestServerRollsKeyringBack(t *testing.T) {
+	t.Parallel()
 	for name, changeKeyring := range map[string]func(*authority.Registry) error{
 		"revoked certificate": func(r *authority.Registry) error { return r.RevokeCertificates(nil, []string{"shard-0.2"}) },
 		"receipt key":         (*authority.Registry).RotateReceiptKey,

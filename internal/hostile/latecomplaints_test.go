@@ -68,6 +68,7 @@ func waitForSignal(ctx context.Context, signal <-chan struct{}) {
 
 // With 19 cheated members, 50 valid shares remain. With 30, exactly the 39 that must agree remain.
 func TestRoundSurvivesASelectiveDealerAndThirtyLostMembers(t *testing.T) {
+	t.Parallel()
 	skipIfShort(t)
 	for cheatedCount, isProven := range map[int]bool{19: false, 30: true} {
 		cluster := clustertest.Start(t, clustertest.Options{MeterCount: clusterMeterCount})
@@ -99,6 +100,7 @@ func (s *script) removeShare(beforeReview *snapshot) {
 }
 
 func TestMemberWithoutShareEndorsesOneManifest(t *testing.T) {
+	t.Parallel()
 	recorded := getRecording(t)
 	recorded.attested.resume(t, func(s *script) {
 		s.removeShare(recorded.dealt)
@@ -118,6 +120,7 @@ func TestMemberWithoutShareEndorsesOneManifest(t *testing.T) {
 
 // Decryption shares of one sum under two keys with common deals would cancel the flooding of those deals.
 func TestMemberDecryptsOnlyWithTheKeyOfTheManifest(t *testing.T) {
+	t.Parallel()
 	recorded := getRecording(t)
 	recorded.endorsed.resume(t, func(s *script) {
 		member, certifiedDealings := s.listMembers(0, 1), slices.Clone(s.dealings)

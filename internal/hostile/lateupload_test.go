@@ -13,6 +13,7 @@ import (
 
 // Each upload phase closes 7 s after the meter's first request to closingRoute, which is too short to measure a rate.
 func TestMeterThatIsLateInShortRoundsStaysOut(t *testing.T) {
+	t.Parallel()
 	skipIfShort(t)
 	first := getRecording(t).attested
 	var second *snapshot

@@ -38,6 +38,7 @@ func (s *script) restartShareLifetime(meterID identity.MeterID) {
 
 // The server never reports the end of the round to member 99, whose ticket is a few minutes old.
 func TestSecretsExpireWithoutTheServer(t *testing.T) {
+	t.Parallel()
 	const margin = 20 * time.Minute
 	recorded := getRecording(t)
 	runWithoutServer := func(run func(context.Context, *meter.Meter) error) func(*script, identity.MeterID) {
@@ -96,6 +97,7 @@ func TestSecretsExpireWithoutTheServer(t *testing.T) {
 }
 
 func TestSecretsExpireAtBoot(t *testing.T) {
+	t.Parallel()
 	for downtime, expected := range map[time.Duration]bool{time.Hour: true, policy.DefaultShareLifetime + 10*time.Minute: false, year: false} {
 		getRecording(t).finished.resume(t, func(s *script) {
 			member := s.listMembers(99, 100)[0]

@@ -17,6 +17,7 @@ import (
 
 // After ten minutes the meter turns to the coordinator, which ignores receipts and holds the poll until the round ends.
 func TestMeterPresentsItsReceiptToItsShardAfterALongOutage(t *testing.T) {
+	t.Parallel()
 	getRecording(t).attested.resume(t, func(s *script) {
 		const outageStart, outageEnd, shardAddress = 2 * time.Minute, 15 * time.Minute, retiredAddress
 		config, start, isPresented := s.newConfig(s.findVictim()), time.Now(), false
@@ -41,6 +42,7 @@ func TestMeterPresentsItsReceiptToItsShardAfterALongOutage(t *testing.T) {
 
 // The coordinator stays up, so the key holder's role outlasts the outage, which begins with the first request to route.
 func TestKeyHolderUploadsAfterALongShardOutage(t *testing.T) {
+	t.Parallel()
 	for name, route := range map[string]protocol.Route{"check-in": protocol.RouteCheckIn, "record": protocol.RouteRecord, "ciphertext": protocol.RouteCiphertext} {
 		t.Run(name, func(t *testing.T) {
 			getRecording(t).attested.resume(t, func(s *script) {
@@ -74,6 +76,7 @@ func TestKeyHolderUploadsAfterALongShardOutage(t *testing.T) {
 
 // The server handles the first request to route, but its response is lost with the start of the outage.
 func TestMeterStaysInItsRoundDuringALongOutage(t *testing.T) {
+	t.Parallel()
 	const shardAddress = retiredAddress
 	for name, test := range map[string]struct {
 		route                protocol.Route
@@ -130,6 +133,7 @@ func TestMeterStaysInItsRoundDuringALongOutage(t *testing.T) {
 
 // The shard never returns, and the configured server announces the next round on another one.
 func TestMeterLeavesItsRoundForAReplacedShard(t *testing.T) {
+	t.Parallel()
 	getRecording(t).attested.resume(t, func(s *script) {
 		meterID := s.findVictim()
 		s.disks[meterID], s.transcript = new(store.Memory), newTranscript()
@@ -157,6 +161,7 @@ func TestMeterLeavesItsRoundForAReplacedShard(t *testing.T) {
 
 // The fault begins with the check-in, and the round gets no key unless the key holder deals afterwards.
 func TestKeyHolderDealsAfterAFaultBeforeTheUploads(t *testing.T) {
+	t.Parallel()
 	const shardAddress = retiredAddress
 	for name, test := range map[string]struct {
 		duration             time.Duration
@@ -200,6 +205,7 @@ func TestKeyHolderDealsAfterAFaultBeforeTheUploads(t *testing.T) {
 
 // The coordinator never returns, and the shard announces the next round with another one after the key holder's restart.
 func TestRestartedKeyHolderYieldsToIdleHandlerAndNextRound(t *testing.T) {
+	t.Parallel()
 	getRecording(t).attested.resume(t, func(s *script) {
 		holderID := s.listMembers(0, 1)[0]
 		s.disks[holderID], s.transcript = new(store.Memory), newTranscript()

@@ -47,6 +47,7 @@ func observeUpload(t *testing.T, learner update.Learner) (exchanges []exchange, 
 }
 
 func TestTrafficDoesNotRevealGroup(t *testing.T) {
+	t.Parallel()
 	expected, _ := observeUpload(t, clustertest.ConstantLearner(largeSlot))
 	for _, slot := range []int{thinSlot, emptySlot} {
 		exchanges, upload := observeUpload(t, clustertest.ConstantLearner(slot))
@@ -66,6 +67,7 @@ func TestTrafficDoesNotRevealGroup(t *testing.T) {
 // Each learner behaves as one would if a hostile bundle broke the model of its group. The server must
 // see exactly the exchanges of a healthy meter.
 func TestFailedTrainingIsInvisible(t *testing.T) {
+	t.Parallel()
 	healthy := clustertest.ConstantLearner(thinSlot)
 	fillWith := func(value float32) learnerFunc {
 		return func(_ context.Context, input update.Input) (update.Update, error) {
@@ -118,6 +120,7 @@ func trainOnOverflowingModels(ctx context.Context, input update.Input) (update.U
 }
 
 func TestServerSubstitutesPolicy(t *testing.T) {
+	t.Parallel()
 	getRecording(t).attested.runAttacks(t, probeUpload,
 		attack{"less noise", func(s *script) { s.task.Policy.NoiseMultiplier /= 10 }, "not signed by authority"},
 		attack{"new budget epoch", func(s *script) { s.task.Policy.BudgetEpoch++ }, "not signed by authority"},
@@ -135,6 +138,7 @@ func TestServerSubstitutesPolicy(t *testing.T) {
 
 // The meter has trained in round 2.5 under revocation list 1. The server then announces a later round.
 func TestServerRollsBackBundleOrTask(t *testing.T) {
+	t.Parallel()
 	var (
 		trained *snapshot
 		victim  identity.MeterID
@@ -182,6 +186,7 @@ func TestServerRollsBackBundleOrTask(t *testing.T) {
 
 // The authority has revoked a stolen key and signed a policy after that. The meter has seen neither.
 func TestServerPairsPolicyWithOldRevocations(t *testing.T) {
+	t.Parallel()
 	var revoked *snapshot
 	original := getRecording(t).attested
 	original.resume(t, func(s *script) {
@@ -207,6 +212,7 @@ func TestServerPairsPolicyWithOldRevocations(t *testing.T) {
 
 // A false directory must not cut a meter off once the breach has ended.
 func TestMeterRecoversFromFalseDirectory(t *testing.T) {
+	t.Parallel()
 	getRecording(t).attested.resume(t, func(s *script) {
 		victim, directory := s.findVictim(), s.announcement.Directory
 		s.disks[victim] = new(store.Memory)
@@ -229,6 +235,7 @@ func TestMeterRecoversFromFalseDirectory(t *testing.T) {
 
 // The server replays one round to a meter whose disk is restored from each point of that round.
 func TestRestoredMeterNeverReusesRandomness(t *testing.T) {
+	t.Parallel()
 	getRecording(t).attested.resume(t, func(s *script) {
 		victim := s.findVictim()
 		s.learner = clustertest.ConstantLearner(largeSlot)

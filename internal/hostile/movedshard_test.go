@@ -12,6 +12,7 @@ import (
 )
 
 func TestRunningMeterFollowsAReplacedShardWithinOneCheckInWindow(t *testing.T) {
+	t.Parallel()
 	getRecording(t).attested.resume(t, func(s *script) {
 		config := s.newConfig(s.findVictim())
 		s.openRound(s.signTask(s.t, s.task.Policy.Sequence+1), 1)
@@ -38,6 +39,7 @@ func TestRunningMeterFollowsAReplacedShardWithinOneCheckInWindow(t *testing.T) {
 
 // The configured server is gone. So is one of the two groups, and the other returns after an outage of an hour.
 func TestKnownIssueMeterStopsDialingItsShardAfterALongOutage(t *testing.T) {
+	t.Parallel()
 	for _, isCoordinatorGone := range []bool{false, true} {
 		getRecording(t).attested.resume(t, func(s *script) {
 			config := s.newConfig(s.findVictim())

@@ -12,6 +12,7 @@ import (
 )
 
 func TestMeterReportsNotReceivedOnlyAfterADenial(t *testing.T) {
+	t.Parallel()
 	for status, expected := range map[int]meter.Outcome{http.StatusGone: meter.OutcomeNotReceived, http.StatusNotFound: meter.OutcomeUnknown} {
 		runUpload(t, func(u *uploadRun) {
 			u.leaveUploadPending()
@@ -26,6 +27,7 @@ func TestMeterReportsNotReceivedOnlyAfterADenial(t *testing.T) {
 }
 
 func TestMeterRecoversAReceiptUnderTheNextTasksKey(t *testing.T) {
+	t.Parallel()
 	runUpload(t, func(u *uploadRun) {
 		u.leaveUploadPending()
 		rotated, terms, record := identity.NewSigner([32]byte{9}), u.task.Policy, decode[protocol.Record](u.t, u.recordBody)

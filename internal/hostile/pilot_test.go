@@ -68,6 +68,7 @@ func (s *script) certifyWithStolenKeys(task *policy.Task, stolen []enrollee, vic
 // The fleet is enrolled before the pilot, and 154 of its keys are stolen, which a production task tolerates.
 // The server replays the pilot's task, under which those keys fill a committee, to a meter at its first boot.
 func TestServerReplaysPilotTask(t *testing.T) {
+	t.Parallel()
 	skipIfShort(t)
 	const fleetSize, stolenKeyCount, victimID = 40_000, 154, 154
 	issuer, registry := newRegistry(t)
@@ -119,6 +120,7 @@ func TestServerReplaysPilotTask(t *testing.T) {
 
 // A server verifies the check-in, and a verifier the record. Outsiders would add no noise to a pilot's totals.
 func TestOutsiderIsNotCounted(t *testing.T) {
+	t.Parallel()
 	_, registry := newRegistry(t)
 	meters := enrollBatch(t, registry, 0, 2)
 	task, err := registry.StartTask(newFleet(t).signTask(t, 1).Policy, authority.BudgetKeep, authority.LeaseChange{},

@@ -17,6 +17,7 @@ import (
 // The meter starts with a receipt. Its shard fails at once, and serves again after outageTime. The configured server, which
 // ignores receipts like a coordinator, has the same outage unless only the shard is down.
 func TestMeterPresentsItsReceiptWithinTheWindow(t *testing.T) {
+	t.Parallel()
 	const shardAddress = retiredAddress
 	for name, test := range map[string]struct {
 		isOnlyShardDown bool
@@ -64,6 +65,7 @@ func TestMeterPresentsItsReceiptWithinTheWindow(t *testing.T) {
 
 // A key holder waits at the coordinator, and does not poll its shard.
 func TestKeyHolderPresentsItsReceiptUntilTheRoundEnds(t *testing.T) {
+	t.Parallel()
 	getRecording(t).attested.resume(t, func(s *script) {
 		var presentationCount atomic.Int64
 		var hasRoundEnded atomic.Bool

@@ -149,6 +149,7 @@ func newResponse(message wire.Message) client.Response {
 
 // Each replica behaves as the scripted one, except where its row answers. None issues a receipt.
 func TestReplicaAbusesTheProof(t *testing.T) {
+	t.Parallel()
 	newNonce := func() client.Response {
 		return newResponse(&protocol.UploadStatus{ReplicaNonce: wire.Digest(validity.GenerateSeed())})
 	}
@@ -244,6 +245,7 @@ func (u *uploadRun) expectOutcomeAtSeal() {
 
 // Under another key the residuals would be large, and whether a mask fits would depend on the witness.
 func TestMeterProvesOnlyUnderTheKeyOfItsCiphertext(t *testing.T) {
+	t.Parallel()
 	runUpload(t, func(u *uploadRun) {
 		u.answerUpload = func(*client.Request) (client.Response, error) {
 			if other := (wire.Digest{1}); u.key.Certificate.DealsDigest != other {
@@ -264,6 +266,7 @@ func TestMeterProvesOnlyUnderTheKeyOfItsCiphertext(t *testing.T) {
 }
 
 func TestMeterWithWitnessAboveItsBoundSitsOut(t *testing.T) {
+	t.Parallel()
 	runUpload(t, func(u *uploadRun) {
 		encryptionCount := 0
 		u.editConfig = func(config *meter.Config) {
@@ -286,6 +289,7 @@ func TestMeterWithWitnessAboveItsBoundSitsOut(t *testing.T) {
 }
 
 func TestStalledKeyHolderDoesNotKeepTheWitness(t *testing.T) {
+	t.Parallel()
 	runUpload(t, func(u *uploadRun) {
 		u.victim = u.listMeters(u.round, protocol.KeyHolderRole)[0]
 		u.disks[u.victim] = u.disk

@@ -11,6 +11,7 @@ import (
 
 // The server has the signing key of one contributor, and admits whatever that meter sends.
 func TestVerifierRefusesUnprovedCounts(t *testing.T) {
+	t.Parallel()
 	replaceCounts := func(forge func(own, other []byte) []byte) func(*script) {
 		return func(s *script) {
 			s.buildRanges()

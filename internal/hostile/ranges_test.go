@@ -82,6 +82,7 @@ func (s *script) expectOneAttestation(seal func() (bool, error)) {
 }
 
 func TestVerifierFetchesOnlyTheRemainderAfterTheSeal(t *testing.T) {
+	t.Parallel()
 	getRecording(t).attested.resume(t, func(s *script) {
 		s.buildRanges()
 		s.expectOneAttestation(s.followUploads(len(s.ranges[0].Entries) * 9 / 10))
@@ -93,6 +94,7 @@ func TestVerifierFetchesOnlyTheRemainderAfterTheSeal(t *testing.T) {
 
 // Each edit makes the pages before the seal invalid. The verifier must keep nothing of them.
 func TestInvalidEarlyPageDoesNotReachTheSummary(t *testing.T) {
+	t.Parallel()
 	for name, edit := range map[string]func(page *protocol.RangePage){
 		"altered counts": func(page *protocol.RangePage) {
 			page.Entries[0].Record = new(*page.Entries[0].Record)
@@ -116,6 +118,7 @@ func TestInvalidEarlyPageDoesNotReachTheSummary(t *testing.T) {
 
 // The verifier has verified the first two records when the server changes the range.
 func TestServerChangesRangeAtTheSeal(t *testing.T) {
+	t.Parallel()
 	var seal func() (bool, error)
 	followUploads := func(s *script) {
 		s.buildRanges()

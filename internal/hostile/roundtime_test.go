@@ -11,6 +11,7 @@ import (
 
 // The server has known the round's key holders for a week, in which it could steal their identity keys.
 func TestKnownIssueMeterJoinsRoundWhoseCommitteeIsLongKnown(t *testing.T) {
+	t.Parallel()
 	getRecording(t).attested.resume(t, func(s *script) {
 		time.Sleep(7 * 24 * time.Hour)
 		if home, _, hasUploaded := s.runNewMeter(keepConfig); !hasUploaded {
@@ -20,6 +21,7 @@ func TestKnownIssueMeterJoinsRoundWhoseCommitteeIsLongKnown(t *testing.T) {
 }
 
 func TestKnownIssueServerAdvancesMeterToEndOfTask(t *testing.T) {
+	t.Parallel()
 	getRecording(t).attested.resume(t, func(s *script) {
 		task, nextNumber := s.task, s.round.ID.Number()+1
 		s.openRound(&task, task.Policy.MaxRound)

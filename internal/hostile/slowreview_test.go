@@ -33,6 +33,7 @@ func (c slowDownlink) Read(buffer []byte) (int, error) {
 // Member 0 cheats the last 40 members, whose downloads of the deals outlast the others' by 15 s. With its deal
 // in the key, 29 valid shares would remain after the losses.
 func TestRoundSurvivesADealerThatCheatsFortySlowMembers(t *testing.T) {
+	t.Parallel()
 	skipIfShort(t)
 	const cheatedCount = lattice.CommitteeSize - policy.Quorum
 	var (

@@ -11,6 +11,7 @@ import (
 
 // A meter that enrolls after the policy's seed is public can generate keys until one wins a chosen round.
 func TestLateEnrollmentCannotGrindSortition(t *testing.T) {
+	t.Parallel()
 	_, registry := newRegistry(t)
 	// A third of the keys win, so a batch has no winner with probability below 2^-38.
 	const batchSize = 64

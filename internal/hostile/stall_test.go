@@ -18,6 +18,7 @@ import (
 
 // The meter command refreshes its forecast in the idle calls. The meter is cut off from its first request to cutRoute on.
 func TestIdleCallsContinueInStalledRound(t *testing.T) {
+	t.Parallel()
 	for cutRoute, role := range map[protocol.Route]policy.Role{
 		protocol.RouteTask: {}, protocol.RouteBundle: {}, protocol.RouteCheckIn: {}, protocol.RouteRoundKey: {},
 		protocol.RouteRecord: {}, protocol.RouteRangeRecords: protocol.NewVerifierRole(0),
@@ -71,6 +72,7 @@ func (u *uploadRun) leaveUploadPending() {
 }
 
 func TestMeterThatRefusesNextTaskRecoversItsReceipt(t *testing.T) {
+	t.Parallel()
 	runUpload(t, func(u *uploadRun) {
 		u.leaveUploadPending()
 		u.openRound(u.signTask(u.t, u.task.Policy.Sequence), u.round.ID.Number()+1)
@@ -82,6 +84,7 @@ func TestMeterThatRefusesNextTaskRecoversItsReceipt(t *testing.T) {
 }
 
 func TestMeterJoinsNoRoundBeforeItsReceiptIsRecorded(t *testing.T) {
+	t.Parallel()
 	runUpload(t, func(u *uploadRun) {
 		u.leaveUploadPending()
 		charged, errDiskFull := u.round.ID, errors.New("disk full")

@@ -23,6 +23,7 @@ import (
 
 // The stored task does not pass through the check of a fetched one.
 func TestMeterRefusesStoredTaskOlderThanEnrollment(t *testing.T) {
+	t.Parallel()
 	for name, edit := range map[string]func(*identity.Credential){
 		"policy":               func(c *identity.Credential) { c.FirstSequence = 4 },
 		"list":                 func(c *identity.Credential) { c.MinRevocationSequence = 1 },
@@ -46,6 +47,7 @@ func TestMeterRefusesStoredTaskOlderThanEnrollment(t *testing.T) {
 }
 
 func TestServerMixesFieldsOfTwoTasks(t *testing.T) {
+	t.Parallel()
 	getRecording(t).attested.resume(t, func(s *script) {
 		first := s.task
 		second, err := s.authority.SignPolicy(s.signTask(s.t, 3).Policy, "second.invalid:1")
@@ -71,6 +73,7 @@ func TestServerMixesFieldsOfTwoTasks(t *testing.T) {
 // The server names an unlisted address in headers, and in the directory beside an allowed one or as
 // another port of its host.
 func TestMeterIgnoresRedirectsAndEmbeddedAddresses(t *testing.T) {
+	t.Parallel()
 	const unlistedAddress, requestLimit = "router.invalid:80", 10
 	f := newFleet(t)
 	certificate, err := f.authority.IssueServer("test")

@@ -7,6 +7,7 @@ import (
 )
 
 func TestBundleStaysUsableWhenOnlyTheNextTaskArrives(t *testing.T) {
+	t.Parallel()
 	getRecording(t).attested.resume(t, func(s *script) {
 		victim, expectedTask, expectedBundle := s.findVictim(), s.task, s.bundle
 		s.openRound(s.signTask(s.t, s.task.Policy.Sequence+1), 1)
@@ -24,6 +25,7 @@ func TestBundleStaysUsableWhenOnlyTheNextTaskArrives(t *testing.T) {
 }
 
 func TestKeyHolderThatRefusesNextTaskErasesItsSecrets(t *testing.T) {
+	t.Parallel()
 	getRecording(t).finished.resume(t, func(s *script) {
 		member := s.listMembers(99, 100)[0]
 		s.openRound(s.signTask(s.t, s.task.Policy.Sequence), s.round.ID.Number()+1)

@@ -21,6 +21,7 @@ func editEntries(edit func(s *script, entries []protocol.RosterEntry) []protocol
 }
 
 func TestServerForgesRange(t *testing.T) {
+	t.Parallel()
 	type entries = []protocol.RosterEntry
 	getRecording(t).attested.runAttacks(t, probeAttestation,
 		attack{"one meter 200 times", editEntries(func(_ *script, list entries) entries {
@@ -49,6 +50,7 @@ func TestServerForgesRange(t *testing.T) {
 }
 
 func TestServerAsksToDecryptOneMeter(t *testing.T) {
+	t.Parallel()
 	const victim = identity.MeterID(0)
 	// isolateVictim leaves only the victim's upload, with true attestations.
 	isolateVictim := func(s *script) {
@@ -75,6 +77,7 @@ func TestServerAsksToDecryptOneMeter(t *testing.T) {
 }
 
 func TestServerForgesAttestations(t *testing.T) {
+	t.Parallel()
 	signSummary := func(s *script, role policy.Role) {
 		attestation := &s.tally.Attestations[0]
 		attestation.Votes[0] = s.meters[s.listMeters(s.round, role)[0]].newVote(s.round, s.round.HashRangeSummary(&attestation.Summary))
@@ -90,6 +93,7 @@ func TestServerForgesAttestations(t *testing.T) {
 
 // A meter that could choose its c1 after seeing the others could cancel or repeat them.
 func TestStolenMeterChoosesHeaderLate(t *testing.T) {
+	t.Parallel()
 	probeWithStolenUpload := func(s *script) (bool, error) {
 		if s.ciphertexts[zeroMeter] == nil {
 			s.addUpload(zeroMeter, forgeZero(s.session.Parameters))
@@ -111,6 +115,7 @@ func (s *script) decryptWithStolenUpload(meterID identity.MeterID) result {
 }
 
 func TestStolenMeterSendsMalformedHeader(t *testing.T) {
+	t.Parallel()
 	skipIfShort(t)
 	attested := getRecording(t).attested
 	t.Run("control", func(t *testing.T) {
@@ -150,6 +155,7 @@ func (from *snapshot) checkNoise(t *testing.T, name string, samples []int32) {
 }
 
 func TestCountsAreNoisedAndGated(t *testing.T) {
+	t.Parallel()
 	recorded := getRecording(t)
 	// The recording has checked that the released count is the sum of these plaintexts.
 	t.Run("every count is noised", func(t *testing.T) {
@@ -189,6 +195,7 @@ func TestCountsAreNoisedAndGated(t *testing.T) {
 }
 
 func TestNoiseDoesNotDependOnGroupSize(t *testing.T) {
+	t.Parallel()
 	recorded := getRecording(t)
 	t.Run("every meter noises every slot", func(t *testing.T) {
 		for _, upload := range recorded.finished.plaintexts {

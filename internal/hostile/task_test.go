@@ -38,6 +38,7 @@ func keepConfig(*meter.Config) {}
 
 // The server replays task 2 with revocation list 0, for which it has a certified key, to a new meter.
 func TestServerServesTaskOlderThanEnrollment(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		name                                 string
 		firstSequence, minRevocationSequence uint32
@@ -65,6 +66,7 @@ func TestServerServesTaskOlderThanEnrollment(t *testing.T) {
 // The server offers one task of each budget epoch, oldest first. Every check-in would lead to an
 // upload from a fresh budget.
 func TestServerReplaysPastBudgetEpochs(t *testing.T) {
+	t.Parallel()
 	const latestSequence = 4
 	for name, isEnrolledLate := range map[string]bool{"enrolled under the latest task": true, "earlier tasks have expired": false} {
 		t.Run(name, func(t *testing.T) {
@@ -97,6 +99,7 @@ func TestServerReplaysPastBudgetEpochs(t *testing.T) {
 }
 
 func TestServerHoldsMeterOnExpiredTask(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		name                        string
 		remaining                   time.Duration
@@ -128,6 +131,7 @@ func TestServerHoldsMeterOnExpiredTask(t *testing.T) {
 
 // Member 0 has got its ticket a minute before the task expires.
 func TestKeyHolderFinishesRoundAfterExpiry(t *testing.T) {
+	t.Parallel()
 	getRecording(t).endorsed.resume(t, func(s *script) {
 		time.Sleep(time.Until(s.task.Lease.GetExpiry()) - time.Minute)
 		s.restartShareLifetime(s.listMembers(0, 1)[0])
@@ -139,6 +143,7 @@ func TestKeyHolderFinishesRoundAfterExpiry(t *testing.T) {
 }
 
 func TestServerSubstitutesLease(t *testing.T) {
+	t.Parallel()
 	probeCheckIn := func(s *script) (bool, error) {
 		home, hasCheckedIn, _ := s.runNewMeter(keepConfig)
 		return hasCheckedIn, home.Err
@@ -157,6 +162,7 @@ func TestServerSubstitutesLease(t *testing.T) {
 
 // An honest server publishes the next task between two of the meter's requests.
 func TestTaskChangesBetweenRequests(t *testing.T) {
+	t.Parallel()
 	for _, route := range []protocol.Route{protocol.RouteTask, protocol.RouteBundle} {
 		t.Run(string(route), func(t *testing.T) {
 			getRecording(t).attested.resume(t, func(s *script) {
@@ -188,6 +194,7 @@ func listHomeAddresses() (addresses []string) {
 }
 
 func TestServerNamesAddressesInHomeNetwork(t *testing.T) {
+	t.Parallel()
 	for role, runProbe := range map[string]probe{"contributor": probeUpload, "key holder": probeEndorsement, "verifier": probeAttestation} {
 		t.Run(role, func(t *testing.T) {
 			getRecording(t).attested.resume(t, func(s *script) {
@@ -203,6 +210,7 @@ func TestServerNamesAddressesInHomeNetwork(t *testing.T) {
 }
 
 func TestMeterDialsAddressOnlyWhileLeaseAllowsIt(t *testing.T) {
+	t.Parallel()
 	const addedAddress = "added.invalid:1"
 	getRecording(t).attested.resume(t, func(s *script) {
 		config := s.newConfig(s.findVictim())

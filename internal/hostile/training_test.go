@@ -19,6 +19,7 @@ import (
 // On one core, a request that is open while the learner runs lets the server measure the learner. This
 // server asks for the member's shares at once.
 func TestKeyHolderIsSilentDuringPrivateWork(t *testing.T) {
+	t.Parallel()
 	getRecording(t).attested.resume(t, func(s *script) {
 		meterID := s.listMembers(0, 1)[0]
 		s.disks[meterID] = new(store.Memory)
@@ -66,6 +67,7 @@ func TestKeyHolderIsSilentDuringPrivateWork(t *testing.T) {
 }
 
 func TestMeterReportsFailedTrainingAndErasesUpdate(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		finish        func(ctx context.Context) error
 		expectedError error

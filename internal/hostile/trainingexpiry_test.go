@@ -15,6 +15,7 @@ import (
 // The server holds a key holder's check-in until one second before its secrets expire. The time of the
 // next request must not depend on whether the learner was still running then.
 func TestExpiryDuringTrainingKeepsTheTrainingTime(t *testing.T) {
+	t.Parallel()
 	const stopLatency = 5 * time.Millisecond
 	var delays []time.Duration
 	for _, trainingTime := range []time.Duration{time.Second / 2, 2 * time.Second} {

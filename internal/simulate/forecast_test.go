@@ -12,6 +12,7 @@ import (
 // The test passes only while the scenario misses its min_gap_closure. It trains without encryption, and a sample
 // stands for each round's meters, with the noise of all of them. journal/gap-closure.md compares it with a full run.
 func TestKnownIssueLearnedScenarioMissesGapClosure(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("trains three sets of models for 50 rounds")
 	}

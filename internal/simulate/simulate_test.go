@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"blindcohort/internal/clustertest"
 	"blindcohort/internal/control"
 	"blindcohort/internal/history"
 	"blindcohort/internal/localcluster"
@@ -40,10 +41,8 @@ func newShell(t *testing.T, scenarioText string) shell {
 	if testing.Short() {
 		t.Skip("builds the binary and runs a cluster")
 	}
+	clustertest.ReserveCores(t, 8)
 	s := shell{t, t.TempDir()}
-	if output, err := exec.CommandContext(t.Context(), "go", "build", "-o", s.directory, "blindcohort/cmd/blindcohort").CombinedOutput(); err != nil {
-		t.Fatalf("go build: %v\n%s", err, output)
-	}
 	s.checkError(os.WriteFile(filepath.Join(s.directory, "scenario.toml"), []byte(scenarioText), 0o600))
 	return s
 }
@@ -61,7 +60,7 @@ func (s shell) startCommand(commandLine string) (wait func() error) {
 }
 
 func (s shell) startCommandWithOutput(commandLine string, output *bytes.Buffer) (wait func() error) {
-	command := exec.CommandContext(s.Context(), filepath.Join(s.directory, "blindcohort"), strings.Fields(commandLine)...)
+	command := exec.CommandContext(s.Context(), clustertest.BuildProgram(s.T), strings.Fields(commandLine)...)
 	command.Dir, command.Stdout, command.Stderr = s.directory, output, output
 	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
 	s.checkError(command.Start())
@@ -96,6 +95,7 @@ func (s shell) readReport() (result report.Report) {
 }
 
 func TestFaultsRetriesAndHistory(t *testing.T) {
+	t.Parallel()
 	s := newShell(t, fleetText+`
 churn = { dropout_fraction = 0.02, reboot_fraction = 0.02 }
 retries = { duplicate_fraction = 0.1, conflicting_fraction = 0.1, truncated_fraction = 0.1, lost_receipt_fraction = 0.1 }
@@ -135,6 +135,7 @@ faults = [
 }
 
 func TestMachinesShareARunningCluster(t *testing.T) {
+	t.Parallel()
 	s := newShell(t, fleetText+`faults = [{ round = 1, phase = "upload", action = "kill", target = "server:leader" }]
 dishonest = [{ behavior = "bad_deal", count = 4 }, { behavior = "at_bound", count = 2 }]`)
 	s.startCluster()
@@ -157,6 +158,7 @@ dishonest = [{ behavior = "bad_deal", count = 4 }, { behavior = "at_bound", coun
 }
 
 func TestSelectiveDealerIsSuspectedAndTheRoundIsPublished(t *testing.T) {
+	t.Parallel()
 	s := newShell(t, fleetText+`dishonest = [{ behavior = "selective_deal" }]
 faults = [{ round = 1, phase = "close", action = "committee_loss", fraction = 0.3 }]`)
 	s.checkError(s.startCommand("simulate scenario.toml --report report.json --history history")())
@@ -168,6 +170,7 @@ faults = [{ round = 1, phase = "close", action = "committee_loss", fraction = 0.
 }
 
 func TestDishonestMetersAreRefusedOrCountedExactly(t *testing.T) {
+	t.Parallel()
 	// The second scaled_update stays within the proof's bounds.
 	s := newShell(t, fleetText+`dishonest = [
   { behavior = "garbage" }, { behavior = "bit_flip" }, { behavior = "inflated_count", factor = 400 },
@@ -187,6 +190,7 @@ func TestDishonestMetersAreRefusedOrCountedExactly(t *testing.T) {
 }
 
 func TestCutLinksAreRecorded(t *testing.T) {
+	t.Parallel()
 	s := newShell(t, fleetText+`faults = [
   { round = 1, phase = "model_fetch", action = "cut_link", target = "leader:coordinator", peer = "leader:shard-0", one_way = true },
   { round = 1, phase = "upload", action = "cut_link", target = "member:shard-0.2", peer = "member:coordinator.2", between = "machines", duration_s = 1 },
@@ -208,6 +212,7 @@ func TestCutLinksAreRecorded(t *testing.T) {
 
 // A shard that the coordinator cannot reach by any link cannot take part, which shows that cuts take effect.
 func TestCutsOfAllLinksToAShardDelayTheRound(t *testing.T) {
+	t.Parallel()
 	const cutSeconds = 20
 	faults := ""
 	for pair := range 9 {
@@ -222,6 +227,7 @@ func TestCutsOfAllLinksToAShardDelayTheRound(t *testing.T) {
 }
 
 func TestServerThatEndsByItselfEndsTheRun(t *testing.T) {
+	t.Parallel()
 	s := newShell(t, fleetText+`faults = [{ round = 1, phase = "model_fetch", action = "kill", target = "member:shard-0.1", duration_s = 5 }]
 arrival = { distribution = "uniform", median_s = 600 }`)
 	wait := s.startCommand("simulate scenario.toml --report report.json --history history")
@@ -242,6 +248,7 @@ arrival = { distribution = "uniform", median_s = 600 }`)
 }
 
 func TestRoundIsReopenedAfterItsCommitteeIsReplaced(t *testing.T) {
+	t.Parallel()
 	s := newShell(t, strings.Replace(fleetText, "500", "1000", 1)+`faults = [
   { round = 1, phase = "key_rotation", action = "committee_loss", fraction = 0.5 },
   { round = 1, phase = "decrypt", progress = 0.3, action = "committee_loss", fraction = 0.3 },
@@ -255,6 +262,7 @@ func TestRoundIsReopenedAfterItsCommitteeIsReplaced(t *testing.T) {
 }
 
 func TestSimulationFollowsAQueuedTask(t *testing.T) {
+	t.Parallel()
 	s := newShell(t, fleetText)
 	operator, err := s.startCluster().NewOperator()
 	s.checkError(err)
