@@ -34,6 +34,9 @@ type Home struct {
 	// End is the end of the last interval that has a value.
 	End      time.Time
 	Warnings []Warning
+	// Incomplete is empty, unless absent channels void so many hours that [Load] would refuse the file. It then
+	// has the cause and the remedy. It names channels, so it must not leave the home.
+	Incomplete string
 	// IsProvisional means that loading the file again may give one more row, even if it does not change.
 	IsProvisional bool
 }
@@ -46,20 +49,31 @@ type Home struct {
 // So is a last line without a line break, if the file changed just before now. A zero now disables the
 // comparison with the rows, and counts as such a change.
 //
-// The error wraps [ErrNoReadings] if the file has no values yet, and ctx.Err() if ctx is canceled,
-// which stops the work within about a millisecond.
+// The error wraps [ErrSettings] if that applies, or else [ErrNoReadings] if the file has no values yet. It wraps
+// ctx.Err() if ctx is canceled, which stops the work within about a millisecond.
 func LoadGrowingFile(ctx context.Context, path string, options Options, now time.Time) (*Home, error) {
 	options.RecentDayCount = cmp.Or(options.RecentDayCount, homeDayCount)
-	info, err := os.Stat(path)
-	if err != nil {
-		return nil, fmt.Errorf("readings: %w", err)
+	s := settings{Options: options, isGrowing: true, now: now, checkCanceled: ctx.Err}
+	home, err := loadHome(path, s)
+	if err != nil && ctx.Err() == nil {
+		if settingsErr := checkSettings(path, s); settingsErr != nil {
+			return nil, fmt.Errorf("readings file %s: %w (%w)", path, settingsErr, ErrSettings)
+		}
 	}
-	mayBeWriting := now.IsZero() || now.Sub(info.ModTime()).Abs() < maxWriteDuration
-	file, err := loadFile(path, settings{Options: options, isGrowing: true, now: now, mayBeWriting: mayBeWriting, checkCanceled: ctx.Err})
+	return home, err
+}
+
+func loadHome(path string, s settings) (*Home, error) {
+	info, err := os.Stat(path)
+	if err != nil || !info.Mode().IsRegular() {
+		return nil, fmt.Errorf("readings file %s: %w", path, cmp.Or(err, os.ErrInvalid))
+	}
+	s.mayBeWriting = s.now.IsZero() || s.now.Sub(info.ModTime()).Abs() < maxWriteDuration
+	file, err := loadFile(path, s)
 	if err != nil {
 		return nil, err
 	}
-	isProvisional := mayBeWriting && slices.ContainsFunc(file.warnings, func(w Warning) bool { return w.Kind == WarningIncompleteLine })
+	isProvisional := s.mayBeWriting && slices.ContainsFunc(file.warnings, func(w Warning) bool { return w.Kind == WarningIncompleteLine })
 	return &Home{Hourly: &file.homes[0], End: file.summary.End, Warnings: file.warnings, IsProvisional: isProvisional}, nil
 }
 
