@@ -96,8 +96,9 @@ when drawn, keep the receipts in the state directory, and write the day-ahead fo
 		if options.TrustPath, options.Servers, err = connection.resolveFlags(); err != nil {
 			return err
 		}
-		if options.TrainingTime <= 0 || options.RoundCount < 0 {
-			return fmt.Errorf("--training-time is %v and --rounds is %d, expected positive values", options.TrainingTime, options.RoundCount)
+		if options.TrainingTime <= 0 || options.LastForecastTime <= 0 || options.RoundCount < 0 {
+			return fmt.Errorf("--training-time is %v, --last-forecast-time is %v and --rounds is %d, expected positive values",
+				options.TrainingTime, options.LastForecastTime, options.RoundCount)
 		}
 		if options.RefreshInterval < time.Second {
 			return fmt.Errorf("--refresh-interval is %v, expected at least 1s", options.RefreshInterval)
@@ -121,6 +122,7 @@ when drawn, keep the receipts in the state directory, and write the day-ahead fo
 	flags.StringVar(&options.ForecastPath, "forecast", "", "the CSV `file` to write (default: forecast.csv in the state directory)")
 	flags.IntVar(&options.RoundCount, "rounds", 0, "exit after this many rounds, not counting those it was too late for (default: never)")
 	flags.DurationVar(&options.TrainingTime, "training-time", meter.DefaultTrainingTime, "fixed time allowed for training; a late update counts as zero")
+	flags.DurationVar(&options.LastForecastTime, "last-forecast-time", daemon.DefaultLastForecastTime, "fixed time allowed for the forecast after the last of --rounds")
 	flags.DurationVar(&options.RefreshInterval, "refresh-interval", daemon.DefaultRefreshInterval, "how often to check the readings and update the forecast; a value above 1h counts as 1h")
 	flags.BoolVar(&isWorker, workerFlag, false, "handle the readings for the parent process")
 	_ = flags.MarkHidden(workerFlag)

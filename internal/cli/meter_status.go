@@ -56,11 +56,7 @@ func printMeterStatus(output io.Writer, status *daemon.Status) error {
 	fmt.Fprintf(table, "readings_end\t%s\n", formatAge(status.ReadingsEnd, status.ReadingsAgeSeconds))
 	fmt.Fprintf(table, "forecast_issued_at\t%s\n", formatAge(status.ForecastIssuedAt, status.ForecastAgeSeconds))
 	for _, outcome := range status.LastOutcomes {
-		label := "round " + outcome.Round
-		if outcome.Round == "" {
-			label = "outside a round"
-		}
-		fmt.Fprintf(table, "%s\t%s\n", label, outcome.Outcome)
+		fmt.Fprintln(table, formatRoundOutcome(outcome))
 	}
 	for _, warning := range status.Warnings {
 		fmt.Fprintf(table, "warning\t%s\n", warning)
@@ -76,4 +72,19 @@ func formatAge(t *time.Time, ageSeconds *int64) string {
 		return "unknown"
 	}
 	return fmt.Sprintf("%s (%v ago)", t.Format(time.RFC3339), time.Duration(*ageSeconds)*time.Second)
+}
+
+// formatRoundOutcome returns two cells. An earlier release has recorded no step, and the ledger has no time.
+func formatRoundOutcome(outcome daemon.RoundOutcome) string {
+	label, text := "unknown step", string(outcome.Outcome)
+	if outcome.Step != 0 {
+		label = fmt.Sprint("step ", outcome.Step)
+	}
+	if !outcome.Time.IsZero() {
+		text += " at " + outcome.Time.Format(time.RFC3339)
+	}
+	if outcome.Round == "" {
+		return "outside a round\t" + text
+	}
+	return fmt.Sprintf("%s\t%s (round %s)", label, text, outcome.Round)
 }

@@ -90,9 +90,9 @@ func TestMeterJoinsNoRoundBeforeItsReceiptIsRecorded(t *testing.T) {
 		charged, errDiskFull := u.round.ID, errors.New("disk full")
 		u.openRound(&u.task, charged.Number()+1)
 		u.editConfig = func(config *meter.Config) {
-			config.OnUploadEnd = func(ledger meter.Ledger, isRecovered bool) error {
-				if result := ledger.GetLastResult(); result.Round != charged || result.Receipt == nil || !isRecovered {
-					u.t.Errorf("result is %+v and isRecovered is %v, expected a recovered receipt of round %v", result, isRecovered, charged)
+			config.OnUploadEnd = func(ledger meter.Ledger) error {
+				if result := ledger.GetLastResult(); result.Round != charged || result.Receipt == nil {
+					u.t.Errorf("result is %+v, expected a recovered receipt of round %v", result, charged)
 				}
 				return errDiskFull
 			}

@@ -61,9 +61,11 @@ type Config struct {
 	// OnWait is called when the meter has the current task and bundle, and starts to wait for a round to open.
 	OnWait func()
 	// OnUploadEnd is called with the ledger once that holds the outcome of the last charge. Until it has returned
-	// nil, which it may do more than once for a charge, the meter joins no other round. isRecovered says that
-	// the outcome is of an earlier round than any that [Meter.Participate] will return.
-	OnUploadEnd func(ledger Ledger, isRecovered bool) error
+	// nil, which it may do more than once for a charge, the meter joins no other round.
+	OnUploadEnd func(ledger Ledger) error
+	// IsConfigured is called before each check-in, which the meter omits if it returns false. A server sees
+	// that, so neither its result nor its duration may depend on the home's channels or values.
+	IsConfigured func(ctx context.Context) bool
 	// OnNoise is called with the noised contribution of each upload, before encryption adds rounding errors to it.
 	OnNoise func(unrounded *encrypt.Noised)
 	// OnEncrypt is called with the plaintext of each upload, after the upload is durable.
@@ -90,6 +92,8 @@ const (
 	OutcomeBudgetSpent Outcome = "budget_spent" // or the task's max_participations is reached
 	OutcomeRevoked     Outcome = "revoked"
 	OutcomeTaskExpired Outcome = "task_expired" // by the meter's clock
+
+	OutcomeMisconfigured Outcome = "misconfigured" // see [Config.IsConfigured]
 )
 
 // Result describes a meter's part in one round.

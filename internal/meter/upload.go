@@ -32,7 +32,7 @@ func (m *Meter) resolveUpload(ctx context.Context) (*protocol.Receipt, error) {
 	}
 	var err error
 	if m.config.OnUploadEnd != nil && m.ledger.LastRound != 0 {
-		err = m.config.OnUploadEnd(m.ledger, m.ledger.LastRound != m.announcement.Round)
+		err = m.config.OnUploadEnd(m.ledger)
 	}
 	return m.ledger.GetLastResult().Receipt, err
 }

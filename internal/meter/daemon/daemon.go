@@ -6,6 +6,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,8 +45,10 @@ type Options struct {
 	// RefreshInterval is how often the readings are checked and the forecast is brought up to date.
 	RefreshInterval time.Duration
 	TrainingTime    time.Duration
-	RoundCount      int // stop after this many rounds; zero runs until ctx is done
-	Logger          *slog.Logger
+	// LastForecastTime is how long the worker runs after the last of RoundCount rounds.
+	LastForecastTime time.Duration
+	RoundCount       int // stop after this many rounds; zero runs until ctx is done
+	Logger           *slog.Logger
 }
 
 type daemon struct {
@@ -129,18 +132,21 @@ func runLocked(ctx context.Context, options *Options) error {
 	}
 	d.restoreTraining(d.meter.GetLedger().LastRound)
 	options.Logger.Info("meter started", "meter_id", credential.MeterID)
-	if err := d.recordUpload(d.meter.GetLedger(), true); err != nil {
+	if err := d.recordUpload(d.meter.GetLedger()); err != nil {
 		options.Logger.Warn("the outcome of the last upload is only in the ledger", "error", err)
 	}
 
-	d.windows.refresh(ctx, refreshTime)
+	d.windows.refresh(ctx)
 	stopPresenting := d.meter.StartPresenting(ctx, d.windows.runOutsideWindow)
 	err = d.runRounds(ctx)
 	stopPresenting()
 	if ctx.Err() != nil {
 		return nil
 	}
-	d.windows.refresh(ctx, finalRefreshTimeout)
+	// The exit status must not depend on the readings either, because a supervisor acts on it.
+	if !d.windows.refreshBeforeExit(ctx, cmp.Or(options.LastForecastTime, DefaultLastForecastTime)) && ctx.Err() == nil {
+		options.Logger.Warn("the forecast with the last models is unfinished; raise --last-forecast-time")
+	}
 	return err
 }
 
@@ -197,12 +203,16 @@ func (d *daemon) runRound(ctx context.Context) (meter.Result, error) {
 	chargedRound := d.meter.GetLedger().LastRound
 	result, err := d.meter.Participate(watched)
 	if d.meter.GetLedger().LastRound != chargedRound {
-		d.windows.training = worker.Training{Round: result.Round, Err: result.TrainingError}
+		d.windows.training = worker.Training{Round: result.Round, Step: d.findStep(result.Round), Err: result.TrainingError}
 	}
-	outcome := newRoundOutcome(result)
+	outcome, ledger := d.newRoundOutcome(result), d.meter.GetLedger()
+	if result.WasKeyHolder || result.WasVerifier {
+		d.Logger.Info("service ended", "round", outcome.Round, "key_holder", result.WasKeyHolder, "verifier", result.WasVerifier)
+	}
 	switch {
+	case err == nil && result.Round == ledger.LastRound: // recordUpload has logged it
 	case err == nil:
-		d.logResult(result, d.meter.GetLedger().SpentRho)
+		d.logOutcome(outcome, ledger.SpentRho)
 	case ctx.Err() != nil:
 		return result, err
 	default:
@@ -215,9 +225,12 @@ func (d *daemon) runRound(ctx context.Context) (meter.Result, error) {
 	return result, err
 }
 
-func (d *daemon) logResult(result meter.Result, spentRho float64) {
-	d.Logger.Info("round done", "round", result.Round.String(), "outcome", result.Outcome,
-		"key_holder", result.WasKeyHolder, "verifier", result.WasVerifier, "spent_rho", spentRho)
+func (d *daemon) logOutcome(outcome RoundOutcome, spentRho float64) {
+	logger := d.Logger.With("round", outcome.Round, "outcome", outcome.Outcome)
+	if outcome.Step != 0 {
+		logger = logger.With("step", outcome.Step)
+	}
+	logger.Info("round done", "spent_rho", spentRho)
 }
 
 // resolveFailure records that the meter works again, which it may do for weeks without a round.

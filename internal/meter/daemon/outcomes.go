@@ -23,18 +23,30 @@ const (
 type RoundOutcome struct {
 	Time    time.Time     `json:"time,omitzero"`
 	Round   string        `json:"round,omitempty"`
+	Step    uint32        `json:"step,omitempty"` // of the training; zero if unknown
 	Outcome meter.Outcome `json:"outcome"`
 	Error   string        `json:"error,omitempty"`
 	// IsResolved says that the meter has worked again since the error.
 	IsResolved bool `json:"is_resolved,omitempty"`
 }
 
-func newRoundOutcome(result meter.Result) RoundOutcome {
+func (d *daemon) newRoundOutcome(result meter.Result) RoundOutcome {
 	outcome := RoundOutcome{Time: time.Now(), Outcome: result.Outcome}
 	if result.Round != 0 {
-		outcome.Round = result.Round.String()
+		outcome.Round, outcome.Step = result.Round.String(), d.findStep(result.Round)
 	}
 	return outcome
+}
+
+// findStep returns the training step of round, or zero if it is unknown.
+func (d *daemon) findStep(round protocol.RoundID) uint32 {
+	if publication := d.windows.publication.Load(); publication != nil && publication.Bundle.Version == round {
+		return publication.Bundle.Step
+	}
+	if training := loadTraining(d.StateDirectory, round); training != nil {
+		return training.Step
+	}
+	return 0
 }
 
 // lacksCharge reports whether outcomes has neither charged, the result of a charged round, nor a later round.

@@ -15,22 +15,28 @@ import (
 const receiptsName = "receipts"
 
 // recordUpload copies the ledger's receipt and the outcome of its last charge to their files, unless they are
-// there. The ledger holds only one of each, so this must succeed before the next charge.
-func (d *daemon) recordUpload(ledger meter.Ledger, isRecovered bool) error {
-	if err := d.saveReceipt(ledger.Receipt); err != nil {
+// there. The ledger holds only one of each, so this must succeed before the next charge. It logs the outcome
+// when it creates the first of those records, so that neither a later failure nor a restart affects the log.
+func (d *daemon) recordUpload(ledger meter.Ledger) error {
+	isCreated, err := d.saveReceipt(ledger.Receipt)
+	if err != nil {
 		return fmt.Errorf("save the receipt of round %v: %w", ledger.Receipt.Round, err)
 	}
 	if ledger.Pending != nil || ledger.LastRound == d.listed {
 		return nil
 	}
 	result := ledger.GetLastResult()
+	outcome := d.newRoundOutcome(result)
+	if isCreated && result.Receipt != nil {
+		d.logOutcome(outcome, ledger.SpentRho)
+	}
 	outcomes, _ := loadOutcomes(d.StateDirectory) // a damaged list starts again
 	if lacksCharge(outcomes, result) {
-		if err := saveOutcome(d.StateDirectory, newRoundOutcome(result)); err != nil {
+		if err := saveOutcome(d.StateDirectory, outcome); err != nil {
 			return fmt.Errorf("save the outcome of round %v: %w", result.Round, err)
 		}
-		if isRecovered {
-			d.logResult(result, ledger.SpentRho)
+		if result.Receipt == nil {
+			d.logOutcome(outcome, ledger.SpentRho)
 		}
 	}
 	d.listed = result.Round
@@ -38,20 +44,20 @@ func (d *daemon) recordUpload(ledger meter.Ledger, isRecovered bool) error {
 }
 
 // saveReceipt writes receipt, which may be nil, to a file of its own, if it is new.
-func (d *daemon) saveReceipt(receipt *protocol.Receipt) error {
+func (d *daemon) saveReceipt(receipt *protocol.Receipt) (isCreated bool, err error) {
 	if receipt == nil || receipt.Round == d.saved {
-		return nil
+		return false, nil
 	}
 	directory, content := filepath.Join(d.StateDirectory, receiptsName), protocol.MarshalReceiptFile(receipt)
 	path := filepath.Join(directory, receipt.Round.String()+".receipt")
-	var err error
 	if stored, _ := os.ReadFile(path); bytes.Equal(stored, content) { // an unreadable file is replaced
 		err = vfs.OS.SyncDirectory(directory) // its writer may have been killed before the sync
 	} else if err = errors.Join(vfs.OS.MakeDirectory(directory), vfs.WriteFileAtomic(vfs.OS, path, content)); err == nil {
+		isCreated = true
 		d.Logger.Info("receipt saved", "path", path)
 	}
 	if err == nil {
 		d.saved = receipt.Round
 	}
-	return err
+	return isCreated, err
 }

@@ -14,6 +14,7 @@ import (
 
 	"blindcohort/internal/meter"
 	"blindcohort/internal/meter/store"
+	"blindcohort/internal/meter/worker"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/releasedtest"
 	"blindcohort/internal/vfs"
@@ -58,11 +59,11 @@ func TestEveryChargedRoundIsListedOnce(t *testing.T) {
 	first := protocol.NewRoundID(1, 9)
 	for _, ledger := range []meter.Ledger{
 		{LastRound: first, Receipt: &protocol.Receipt{Round: first}},
-		{LastRound: first + 1, Receipt: &protocol.Receipt{Round: first}},
-		{LastRound: first + 2, Receipt: &protocol.Receipt{Round: first + 2}},
+		{LastRound: first + 81, Receipt: &protocol.Receipt{Round: first}},
+		{LastRound: first + 991, Receipt: &protocol.Receipt{Round: first + 991}},
 	} {
 		for range 2 { // as after a restart
-			releasedtest.Check(t, (&daemon{Options: options}).recordUpload(ledger, true))
+			releasedtest.Check(t, (&daemon{Options: options, windows: new(windows)}).recordUpload(ledger))
 		}
 	}
 	outcomes, err := loadOutcomes(options.StateDirectory)
@@ -72,7 +73,7 @@ func TestEveryChargedRoundIsListedOnce(t *testing.T) {
 		listed += fmt.Sprintf("%s %s;", outcome.Round, outcome.Outcome)
 	}
 	receipts, _ := os.ReadDir(filepath.Join(options.StateDirectory, receiptsName))
-	if listed != "1.9 receipted;1.10 not_received;1.11 receipted;" || len(receipts) != 2 || strings.Count(log.String(), "round done") != 3 {
+	if listed != "1.9 receipted;1.90 not_received;1.1000 receipted;" || len(receipts) != 2 || strings.Count(log.String(), "round done") != 3 {
 		t.Errorf("outcomes are %q with receipts %v, expected three rounds and two receipts; the log:\n%s", listed, receipts, &log)
 	}
 }
@@ -83,21 +84,26 @@ func TestSavingAReceiptRemovesItsInterruptedWrite(t *testing.T) {
 	receipt, directory := &protocol.Receipt{Round: protocol.NewRoundID(1, 9)}, filepath.Join(d.StateDirectory, receiptsName)
 	releasedtest.Check(t, os.Mkdir(directory, 0o700))
 	releasedtest.Check(t, os.WriteFile(vfs.NewTemporaryPath(filepath.Join(directory, "1.9.receipt")), nil, 0o600))
-	releasedtest.Check(t, d.saveReceipt(receipt))
+	_, err := d.saveReceipt(receipt)
+	releasedtest.Check(t, err)
 	if entries, err := os.ReadDir(directory); len(entries) != 1 || entries[0].Name() != "1.9.receipt" {
 		t.Errorf("the directory has %v with error %v, expected only the receipt", entries, err)
 	}
 }
 
-// The calls are those of a round that fails after its upload, so that runRound logs no result, and of the next round.
-func TestKnownIssueFailureAfterTheReceiptOmitsTheLogLine(t *testing.T) {
+// No participation returns, as in a round that fails after its upload. The meter then restarts.
+func TestReceiptIsLoggedOnceWithItsStep(t *testing.T) {
 	var log bytes.Buffer
-	d := &daemon{Options: &Options{StateDirectory: t.TempDir(), Logger: slog.New(slog.NewTextHandler(&log, nil))}}
-	round := protocol.NewRoundID(1, 9)
-	for _, isRecovered := range []bool{false, true} {
-		releasedtest.Check(t, d.recordUpload(meter.Ledger{LastRound: round, Receipt: &protocol.Receipt{Round: round}}, isRecovered))
-	}
-	if !strings.Contains(log.String(), "receipt saved") || strings.Contains(log.String(), "round done") {
-		t.Errorf("the log is %q, expected a saved receipt without `round done`", &log)
+	options, round := &Options{StateDirectory: t.TempDir(), Logger: slog.New(slog.NewTextHandler(&log, nil))}, protocol.NewRoundID(1, 4801)
+	(&daemon{Options: options}).saveTraining(worker.Training{Round: round, Step: 3})
+	for range 2 {
+		d := &daemon{Options: options, windows: new(windows)}
+		for range 2 {
+			releasedtest.Check(t, d.recordUpload(meter.Ledger{LastRound: round, Receipt: &protocol.Receipt{Round: round}}))
+			if strings.Count(log.String(), `"round done" round=1.4801 outcome=receipted step=3`) != 1 {
+				t.Fatalf("the log is %q, expected one `round done`", &log)
+			}
+		}
+		releasedtest.Check(t, os.Remove(filepath.Join(options.StateDirectory, outcomesName)))
 	}
 }

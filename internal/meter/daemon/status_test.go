@@ -96,7 +96,7 @@ func TestStatusReportsWorkerThatCannotStart(t *testing.T) {
 		{&fakeProcess{workTime: time.Hour}, []string{"worker_failed"}},
 		{new(fakeProcess), nil},
 	} {
-		(&windows{process: step.process, reportWorker: reporter.reportWorker}).refresh(t.Context(), refreshTime)
+		(&windows{process: step.process, reportWorker: reporter.reportWorker}).refresh(t.Context())
 		if codes := listProblemCodes(t, directory, minFreeSize); !slices.Equal(codes, step.expected) {
 			t.Errorf("the problems are %v after a refresh by %+v, expected %v", codes, step.process, step.expected)
 		}

@@ -30,8 +30,8 @@ const (
 	maxWindowDelay = 2 * time.Hour
 	// maxRefreshInterval leaves half of maxWindowDelay to a round. It also keeps the worker's report from expiring.
 	maxRefreshInterval = maxWindowDelay / 2
-	// finalRefreshTimeout bounds the work after the last round.
-	finalRefreshTimeout = 10 * time.Minute
+	// DefaultLastForecastTime is the default of [Options.LastForecastTime].
+	DefaultLastForecastTime = 5 * time.Second
 )
 
 // errWindowOverdue interrupts a round, so that a server cannot freeze the forecast by holding the meter in
@@ -82,7 +82,7 @@ func (w *windows) Train(ctx context.Context, _ update.Input) (update.Update, err
 	if errors.Is(err, worker.ErrUnfinished) {
 		err = fmt.Errorf("%w; raise --training-time", err)
 	}
-	w.reportTraining(worker.Training{Round: publication.Bundle.Version, Err: err})
+	w.reportTraining(worker.Training{Round: publication.Bundle.Version, Step: publication.Bundle.Step, Err: err})
 	return trained, err
 }
 
@@ -90,29 +90,42 @@ func (w *windows) Train(ctx context.Context, _ update.Input) (update.Update, err
 func (w *windows) refreshIfDue(ctx context.Context) {
 	select {
 	case <-w.ticks:
-		w.refresh(ctx, refreshTime)
+		w.refresh(ctx)
 	default:
 	}
 }
 
-// refresh lets the worker run for at most timeout, and returns after the smallest whole number of windows
-// that covers its work. That is exactly one if timeout is refreshTime, even if ctx ends, whose time a server
-// may have chosen.
-func (w *windows) refresh(ctx context.Context, timeout time.Duration) {
+// refresh runs one window. It takes windowLength even if ctx ends, whose time a server may have chosen.
+func (w *windows) refresh(ctx context.Context) {
 	w.refreshMutex.Lock()
 	defer w.refreshMutex.Unlock()
-	start := time.Now()
+	end := time.Now().Add(windowLength)
 	if w.watchdog != nil {
 		w.watchdog.Reset(maxWindowDelay)
 	}
+	w.runWorker(ctx, refreshTime)
+	_ = ctxtime.SleepUntil(context.WithoutCancel(ctx), end) // cannot fail
+}
+
+// refreshBeforeExit runs the last window, in which the worker gets workTime. A supervisor that restarts the
+// meter shows its end to a server. Only the owner ends ctx.
+func (w *windows) refreshBeforeExit(ctx context.Context, workTime time.Duration) (isFinished bool) {
+	end := time.Now().Add(workTime + meter.StopMargin)
+	isFinished = w.runWorker(ctx, workTime)
+	_ = ctxtime.SleepUntil(ctx, end) // fails only with ctx
+	return isFinished
+}
+
+// runWorker lets the worker refresh for at most timeout.
+func (w *windows) runWorker(ctx context.Context, timeout time.Duration) (isFinished bool) {
 	workContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	err := w.process.Refresh(workContext, w.publication.Load(), w.training)
+	isFinished = workContext.Err() == nil
 	if !errors.Is(err, worker.ErrUnfinished) && ctx.Err() == nil {
 		w.reportWorker(err)
 	}
-	windowCount := min(time.Since(start), timeout)/windowLength + 1
-	_ = ctxtime.SleepUntil(context.WithoutCancel(ctx), start.Add(windowCount*windowLength)) //nolint:durationcheck // windowCount is a count
+	return isFinished
 }
 
 // startWatchdog returns a context that ends with [errWindowOverdue] once no window has run for

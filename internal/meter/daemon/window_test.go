@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"blindcohort/internal/ctxtime"
+	"blindcohort/internal/meter"
 	"blindcohort/internal/meter/worker"
 	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
@@ -37,7 +38,7 @@ func TestWindowLengthDoesNotDependOnWork(t *testing.T) {
 	for _, process := range []*fakeProcess{{}, {workTime: refreshTime - 1}, {workTime: time.Hour}, {err: errors.New("the worker has exited")}} {
 		synctest.Test(t, func(t *testing.T) {
 			start := time.Now()
-			if newWindows(process).refresh(t.Context(), refreshTime); time.Since(start) != windowLength {
+			if newWindows(process).refresh(t.Context()); time.Since(start) != windowLength {
 				t.Errorf("the window of %+v took %v, expected %v", process, time.Since(start), windowLength)
 			}
 		})
@@ -49,33 +50,23 @@ func TestCancellationDoesNotShortenWindow(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), refreshTime/2)
 		defer cancel()
 		start := time.Now()
-		if newWindows(&fakeProcess{workTime: time.Hour}).refresh(ctx, refreshTime); time.Since(start) != windowLength {
+		if newWindows(&fakeProcess{workTime: time.Hour}).refresh(ctx); time.Since(start) != windowLength {
 			t.Errorf("the window took %v, expected %v", time.Since(start), windowLength)
 		}
 	})
 }
 
-// A supervisor that restarts the meter at once shows the number of windows to a server.
-func TestKnownIssueExitTimeDependsOnTheLastForecast(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		measureExitTime := func(workTime time.Duration) time.Duration {
-			start := time.Now()
-			newWindows(&fakeProcess{workTime: workTime}).refresh(t.Context(), finalRefreshTimeout)
-			return time.Since(start)
-		}
-		if difference := measureExitTime(windowLength+1) - measureExitTime(0); difference != windowLength {
-			t.Errorf("the exit times differ by %v, expected the known issue's %v", difference, windowLength)
-		}
-	})
-}
-
-func TestFinalRefreshTakesWholeWindows(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		start := time.Now()
-		if newWindows(&fakeProcess{workTime: 2*windowLength + 1}).refresh(t.Context(), finalRefreshTimeout); time.Since(start) != 3*windowLength {
-			t.Errorf("the refresh took %v, expected %v", time.Since(start), 3*windowLength)
-		}
-	})
+// A supervisor that restarts the meter at once shows the exit time to a server.
+func TestExitTimeDoesNotDependOnTheLastForecast(t *testing.T) {
+	for _, process := range []*fakeProcess{{}, {workTime: windowLength + 1}, {workTime: time.Hour}, {err: errors.New("the worker has exited")}} {
+		synctest.Test(t, func(t *testing.T) {
+			start, expected := time.Now(), DefaultLastForecastTime+meter.StopMargin
+			isFinished := newWindows(process).refreshBeforeExit(t.Context(), DefaultLastForecastTime)
+			if time.Since(start) != expected || isFinished != (process.workTime < DefaultLastForecastTime) {
+				t.Errorf("the last window of %+v took %v and isFinished is %v, expected %v", process, time.Since(start), isFinished, expected)
+			}
+		})
+	}
 }
 
 func TestBundlesAndPollsStartNoWork(t *testing.T) {
@@ -113,7 +104,7 @@ func TestNothingIsSentDuringAWindow(t *testing.T) {
 	w, isWorking := newWindows(new(fakeProcess)), make(chan struct{})
 	w.reportWorker = func(error) { close(isWorking) }
 	start := time.Now()
-	go w.refresh(t.Context(), refreshTime)
+	go w.refresh(t.Context())
 	<-isWorking
 	w.runOutsideWindow(func() {
 		if elapsed := time.Since(start); elapsed < windowLength {

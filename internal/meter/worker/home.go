@@ -73,7 +73,7 @@ func (h *home) refresh(ctx context.Context, message *request, now time.Time) err
 	h.loadReadings(ctx, now)
 	h.report.ForecastError = formatError(catchPanic(func() error { return h.updateForecast(message.publication, now) }))
 	if message.trainingRound != 0 {
-		h.report.Training = &TrainingReport{Round: message.trainingRound.String(), Error: message.trainingError}
+		h.report.Training = &TrainingReport{Round: message.trainingRound.String(), Step: message.trainingStep, Error: message.trainingError}
 	}
 	return h.reporter.publishReport(h.report, now)
 }

@@ -15,7 +15,7 @@ import (
 // On the pipes, a frame is a 4-byte big-endian length followed by a message. The version guards against
 // a program file that was replaced while the meter ran.
 const (
-	formatVersion   = 1
+	formatVersion   = 2
 	frameHeaderSize = 4
 	maxErrorSize    = 256
 )
@@ -35,6 +35,7 @@ func (p *Publication) Code(c *wire.Codec) {
 // Training is the outcome of the training behind an upload.
 type Training struct {
 	Round protocol.RoundID
+	Step  uint32
 	Err   error
 }
 
@@ -46,6 +47,7 @@ type request struct {
 
 	// The last training, for the report. The round is zero if there has been none.
 	trainingRound protocol.RoundID
+	trainingStep  uint32
 	trainingError string
 }
 
@@ -55,6 +57,7 @@ func (r *request) Code(c *wire.Codec) {
 	c.Bool(&r.isTraining)
 	wire.Optional(c, &r.publication)
 	r.trainingRound.Code(c)
+	wire.Uint32(c, &r.trainingStep)
 	c.String(&r.trainingError)
 }
 

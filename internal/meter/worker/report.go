@@ -46,6 +46,7 @@ type ForecastReport struct {
 // TrainingReport describes the training behind the last upload. After an error, that upload held zeros.
 type TrainingReport struct {
 	Round string `json:"round"`
+	Step  uint32 `json:"step,omitempty"`
 	Error string `json:"error,omitempty"`
 }
 
@@ -92,7 +93,7 @@ func (r *TrainingReport) ListProblems() []Problem {
 	if r == nil || r.Error == "" {
 		return nil
 	}
-	return []Problem{{"training_failed", fmt.Sprintf("round %s was charged for an empty update: %s", r.Round, r.Error)}}
+	return []Problem{{"training_failed", fmt.Sprintf("the last upload (round %s) was charged for an empty update: %s", r.Round, r.Error)}}
 }
 
 // reporter logs each problem and warning when it appears, and saves the report when it changes.
