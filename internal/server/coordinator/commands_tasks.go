@@ -1,0 +1,144 @@
+package coordinator
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"blindcohort/internal/control"
+	"blindcohort/internal/learning/optimizer"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/wire"
+)
+
+// queueTask holds a verified task until no round is open.
+type queueTask struct{ control.TaskChange }
+
+func (q *queueTask) Apply(s *State, _ []byte) error {
+	if s.hasVersion4Rules {
+		if err := cmp.Or(s.checkTaskReplacement(&q.Task), s.checkTaskChange(&q.TaskChange)); err != nil {
+			return err
+		}
+	}
+	if s.pending.task != nil {
+		if err := protocol.CheckTaskSuccession(&s.pending.task.Task, &q.Task); err != nil {
+			return protocol.Errorf(protocol.Conflict, "%v, which is queued", err)
+		}
+	}
+	if s.task != nil && s.task.Digest() == q.Task.Digest() {
+		return nil
+	}
+	change := q.TaskChange
+	// A revocation or a lease for the queued task must not change the models with which that task starts.
+	if queued := s.pending.task; queued != nil && !change.ReplacesModels() && (!s.hasVersion4Rules || queued.Task.Policy.Sequence == change.Task.Policy.Sequence) {
+		change.Backup, change.DiscardModels = queued.Backup, queued.DiscardModels
+	}
+	if s.lacksModelsFor(&change) {
+		return protocol.Errorf(protocol.Conflict, "task %d is refused: %s", change.Task.Policy.Sequence, control.LostModelsRemedy)
+	}
+	if queued := s.pending.task; queued != nil && slices.Equal(wire.Marshal(queued), wire.Marshal(&change)) {
+		return nil
+	}
+	if _, err := s.prepareOptimizer(&change); err != nil {
+		return protocol.Errorf(protocol.Conflict, "%v", err)
+	}
+	s.pending.task = &change
+	s.pending.revision++
+	return nil
+}
+
+// checkTaskChange refuses a change that would not have the effect that its flags ask for, or would reuse versions.
+func (s *State) checkTaskChange(change *control.TaskChange) error {
+	sequence, queued := change.Task.Policy.Sequence, s.pending.task
+	switch {
+	case change.Backup != nil && change.DiscardModels:
+		return protocol.Errorf(protocol.Malformed, "a task cannot both restore and discard the models")
+	case !s.mayPublishTask(&change.Task):
+		return protocol.Errorf(protocol.Conflict, "task %d is refused: %s", sequence, s.formatLostVersionsRemedy(change))
+	case change.ReplacesModels() && s.task != nil && sequence == s.task.Policy.Sequence:
+		return protocol.Errorf(protocol.Conflict, "the cluster already runs this task; to replace its models, sign a new one with `blindcohort authority task`")
+	case change.ReplacesModels() || queued == nil || !queued.ReplacesModels():
+		return nil
+	case queued.Backup != nil && sequence > queued.Task.Policy.Sequence:
+		return protocol.Errorf(protocol.Conflict, "task %d is queued with --restore; pass --restore for task %d too, unless the queued task can be published first",
+			queued.Task.Policy.Sequence, sequence)
+	case queued.Task.Digest() != change.Task.Digest():
+		return nil
+	case queued.Backup != nil:
+		return protocol.Errorf(protocol.Conflict, "task %d is already queued with --restore; to start it from other models, repeat --restore with their backup", sequence)
+	}
+	return protocol.Errorf(protocol.Conflict, "task %d is already queued with --discard-models; to keep the models, sign a new task with "+
+		"`blindcohort authority task` and publish it before the open round ends", sequence)
+}
+
+// describeQueuedChanges returns one phrase for each pending change.
+func (s *State) describeQueuedChanges() (changes []string) {
+	if queued := s.pending.task; queued != nil {
+		effect := "keeps the models"
+		if queued.DiscardModels {
+			effect = "discards the models"
+		} else if queued.Backup != nil {
+			effect = fmt.Sprintf("restores the models of version %v", queued.Backup.Version)
+		}
+		changes = append(changes, fmt.Sprintf("task %d with revocation list %d, which %s", queued.Task.Policy.Sequence, queued.Task.Revocations.Sequence, effect))
+	}
+	if s.pending.hasWeather {
+		changes = append(changes, "new weather")
+	}
+	return changes
+}
+
+// prepareOptimizer returns the optimizer with which the changed task starts.
+func (s *State) prepareOptimizer(change *control.TaskChange) (*optimizer.State, error) {
+	next, source := &change.Task.Policy, s.optimizer
+	if s.task != nil {
+		if err := protocol.CheckTaskSuccession(s.task, &change.Task); err != nil {
+			return nil, err
+		}
+		if next.Sequence == s.task.Policy.Sequence {
+			if change.Backup != nil || change.DiscardModels {
+				return nil, errors.New("replacing the models needs a new task from the authority, so that bundle versions keep rising")
+			}
+			return source, nil
+		}
+	}
+	if backup := change.Backup; backup != nil {
+		if next.Sequence <= backup.Version.Sequence() {
+			return nil, fmt.Errorf("the backup is of task %d; restoring it needs a later task than that, so that bundle versions keep rising", backup.Version.Sequence())
+		}
+		source = &backup.Optimizer
+	}
+	if source == nil || change.DiscardModels {
+		return optimizer.NewState(next.Recipe, next.Seed), nil
+	}
+	source = source.Clone()
+	if err := source.StartTask(next.Recipe); err != nil {
+		return nil, fmt.Errorf("the task cannot continue from the models (%w); to keep them, sign the previous policy file again with "+
+			"`blindcohort authority task`, which includes all revocations; to start over, pass --discard-models", err)
+	}
+	return source, nil
+}
+
+// preparePublication returns the command that applies the pending changes.
+func (s *State) preparePublication() (*publishChanges, error) {
+	publication := &publishChanges{inRound: inRound{s.bundle.Version}, PendingRevision: s.pending.revision, Bundle: s.bundle}
+	change := s.pending.task
+	if change == nil {
+		change = &control.TaskChange{Task: *s.task}
+	}
+	state, err := s.prepareOptimizer(change)
+	if err != nil {
+		return nil, err
+	}
+	publication.Task, publication.Optimizer = change.Task, *state
+	bundle := &publication.Bundle
+	bundle.Version++
+	if sequence := change.Task.Policy.Sequence; s.task == nil || sequence != s.task.Policy.Sequence {
+		bundle.Version, bundle.Step, bundle.Models = protocol.NewRoundID(sequence, 1), 1, state.EncodeModels()
+	}
+	if s.pending.hasWeather {
+		bundle.Weather = s.pending.weather
+	}
+	return publication, nil
+}
