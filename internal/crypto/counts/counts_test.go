@@ -37,7 +37,7 @@ func newFixture(tb testing.TB, spec lattice.Spec) *fixture {
 
 func newReferenceFixture(tb testing.TB) *fixture {
 	tb.Helper()
-	spec := latticetest.MakeCompact(latticetest.NewSpec(8, 4100, 40_000))
+	spec := latticetest.NewSpec(8, 4100, 40_000)
 	spec.MaxRosterSize, spec.StolenKeyBound, spec.DishonestUploadBound = 50_000, 500, 500
 	return newFixture(tb, spec)
 }
@@ -119,7 +119,7 @@ func TestProofIsBoundToItsContextAndStatement(t *testing.T) {
 	entries, _ := f.generateEntries(t, 2)
 	context, encrypted := entries[0].Context, entries[0].Encrypted
 	otherKey, keyErr := counts.NewStatement(f.parameters, countstest.NewCommittee(2).PublicKey)
-	spec.RosterSize = 280 // more noise per meter, and therefore a wider margin
+	spec.MinRosterSize, spec.RosterSize = 280, 280 // more noise per meter, and therefore a wider margin
 	otherBounds, boundsErr := counts.NewStatement(latticetest.Derive(t, spec), f.committee.PublicKey)
 	if err := errors.Join(keyErr, boundsErr); err != nil || otherBounds.GetSize() != f.statement.GetSize() {
 		t.Fatalf("error is %v, expected statements of equal size", err)

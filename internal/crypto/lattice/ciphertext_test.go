@@ -28,7 +28,6 @@ func TestMalformedCiphertextChangesNothing(t *testing.T) {
 		"format version is 2":   overwriteBytes(f.Ciphertext, 0, []byte{2}),
 		"not below the modulus": overwriteBytes(f.Ciphertext, canariesOffset, bytes.Repeat([]byte{0xff}, 8)),
 		"counts: padding":       overwriteBytes(f.Ciphertext, slotsOffset-1, []byte{0x80}),
-		"key of slot 0":         overwriteBytes(f.Ciphertext, slotsOffset+scheme.KeyFormat.Size()-1, []byte{0x80}),
 		"body of slot 3":        overwriteBytes(f.Ciphertext, len(f.Ciphertext)-1, []byte{0x80}),
 	} {
 		requireErrorContaining(t, p.CheckCiphertext(ciphertext), expectedText)
@@ -124,4 +123,14 @@ func FuzzDecoders(f *testing.F) {
 			}
 		}
 	})
+}
+
+// The keys of the shared fixture fill their last byte, so this test needs another layout.
+func TestPaddingOfAKeyMustBeZero(t *testing.T) {
+	spec := latticetest.NewLegacySpec(4, 301, fixtureRosterSize)
+	p := latticetest.Derive(t, spec)
+	scheme, ciphertext := p.HeaderScheme(), latticetest.NewCommittee(t, p).EncryptNoised(t, newZeroPlaintext(spec)).Ciphertext
+	ciphertext[scheme.C1Format.Size()+scheme.CanaryFormat.Size()+p.CountsSize()+scheme.KeyFormat.Size()] = 0x80
+	requireErrorContaining(t, p.CheckCiphertext(ciphertext), "key of slot 0")
+	requireErrorContaining(t, p.NewSum().Add(ciphertext), "key of slot 0")
 }

@@ -138,7 +138,7 @@ func TestSlotsWithACommonKeyHaveDifferentPolynomials(t *testing.T) {
 func TestDealsWithTheWidestFloodingAreAccepted(t *testing.T) {
 	var widest *lattice.Parameters
 	for rosterSize := 50_000; rosterSize <= lattice.RosterSizeLimit; rosterSize += rosterSize / 8 {
-		spec := latticetest.MakeCompact(addRoom(latticetest.NewSpec(8, 1, rosterSize), 0))
+		spec := addRoom(latticetest.NewSpec(8, 1, rosterSize), 0)
 		spec.NoiseMultiplier = 1500
 		if p, err := lattice.Derive(spec); err == nil && (widest == nil || p.HeaderScheme().NoiseSigma > widest.HeaderScheme().NoiseSigma) {
 			widest = p
@@ -165,7 +165,7 @@ func TestDealsWithTheWidestFloodingAreAccepted(t *testing.T) {
 }
 
 func TestReleaseSharesHoldTheCommonKeyOnlyWithAPassedSlot(t *testing.T) {
-	p := latticetest.Derive(t, latticetest.MakeCompact(addRoom(latticetest.NewSpec(3, 300, 1000), 10)))
+	p := latticetest.Derive(t, addRoom(latticetest.NewSpec(3, 300, 1000), 10))
 	committee, headerSum := latticetest.NewCommittee(t, p), p.NewSum().Header()
 	for passedCount, expectedLength := range []int{0, 1016 + 256, 1016 + 512, 1016 + 768} {
 		share, err := committee.KeyShares[0].ReleaseShare(headerSum, []bool{passedCount > 2, passedCount > 0, passedCount > 1})

@@ -91,7 +91,7 @@ func computePassProbability(sizing *header.Sizing, frequencies []int) float64 {
 
 func TestExposureProbabilityBoundsEveryBand(t *testing.T) {
 	for _, spec := range []lattice.Spec{
-		addRoom(latticetest.NewSpec(8, 4100, 720), 4), addRoom(referenceSpec, 500), addRoom(latticetest.NewSpec(8, 4100, 1_200_000), 2800),
+		addRoom(latticetest.NewLegacySpec(8, 4100, 720), 4), addRoom(referenceSpec, 500), addRoom(latticetest.NewSpec(8, 4100, 1_200_000), 2800),
 		compactReferenceSpec,
 	} {
 		p := latticetest.Derive(t, spec)
@@ -121,7 +121,7 @@ func TestExposureProbabilityBoundsEveryBand(t *testing.T) {
 // An error in X^k exposes a coset of frequencies, which discloses far more than as many generic ones.
 // Even the smallest such error must fail the canaries.
 func TestCanariesStopAnErrorInASubring(t *testing.T) {
-	for _, spec := range []lattice.Spec{addRoom(referenceSpec, 500), addRoom(latticetest.NewSpec(8, 4100, 1_200_000), 2800), compactReferenceSpec} {
+	for _, spec := range []lattice.Spec{addRoom(referenceSpec, 500), addRoom(latticetest.NewLegacySpec(8, 4100, 1_200_000), 2800), compactReferenceSpec} {
 		p := latticetest.Derive(t, spec)
 		for k := 8; k <= header.Degree/2; k *= 2 {
 			var coset []int // the positive frequencies at which X^k is the lowest root of the subring, or its conjugate
@@ -139,7 +139,7 @@ func TestCanariesStopAnErrorInASubring(t *testing.T) {
 
 func TestNoiseDistanceBoundsTheExactCountTail(t *testing.T) {
 	for _, rosterSize := range []int{300, 3000, 40_000, 1_000_000} {
-		p := latticetest.Derive(t, addRoom(latticetest.NewSpec(8, 4100, rosterSize), rosterSize/400))
+		p := latticetest.Derive(t, addRoom(latticetest.NewLegacySpec(8, 4100, rosterSize), rosterSize/400))
 		sigma, tail := p.NoiseSigma(), 0.0
 		for _, start := range []int{p.GetCountMargin() + 1, p.GetCountMargin() + p.ClipNorm() + 1} {
 			for value := float64(start); value < 20*sigma; value++ {
@@ -174,7 +174,7 @@ func computeWorstLogMoment(p *lattice.Parameters, update int, exponent float64) 
 func TestChargedTailCoversRoundedNoiseUnderAnyMask(t *testing.T) {
 	for _, dimension := range []int{516, 1017, 4065, 100_000} {
 		for _, sigma := range []float64{6.4, 8, 10.66, 10.667, 12, 16, 21.32, 21.334, 42.667} {
-			spec := latticetest.MakeCompact(latticetest.NewSpec(8, dimension, 10_000))
+			spec := latticetest.NewSpec(8, dimension, 10_000)
 			spec.NoiseMultiplier = sigma * math.Sqrt(7000) / math.Floor(2*math.Sqrt(float64(dimension)))
 			p := latticetest.Derive(t, spec)
 			variance, squaredClipNorm := p.GetValueSigma()*p.GetValueSigma(), float64(p.ClipNorm()*p.ClipNorm())

@@ -25,30 +25,30 @@ func TestDerivedParametersArePinned(t *testing.T) {
 		spec     lattice.Spec
 		expected summary
 	}{
-		{latticetest.NewSpec(1, 300, 300), summary{34, 8, 14, 74, 28, 38321, 33281}},
-		{latticetest.NewSpec(8, 4100, 4000), summary{128, 8, 17, 78, 34, 125129, 35329}},
+		{latticetest.NewLegacySpec(1, 300, 300), summary{34, 8, 14, 74, 28, 38321, 33281}},
+		{latticetest.NewLegacySpec(8, 4100, 4000), summary{128, 8, 17, 78, 34, 125129, 35329}},
 		{referenceSpec, summary{128, 8, 20, 84, 39, 143065, 38401}},
-		{latticetest.NewSpec(8, 45_000, 50_000), summary{424, 8, 20, 84, 39, 961049, 38401}},
-		{latticetest.NewSpec(12, 4100, 50_000), summary{128, 8, 20, 98, 53, 198465, 45569}},
-		{latticetest.NewSpec(8, 4100, 300_000), summary{192, 12, 23, 87, 44, 159457, 39937}},
-		{latticetest.NewSpec(8, 4100, 1_000_000), summary{352, 22, 26, 90, 46, 174321, 41473}},
-		{latticetest.NewSpec(8, 4100, lattice.RosterSizeLimit), summary{128, 8, 26, 93, 49, 177337, 43009}},
-		{addRoom(latticetest.NewSpec(1, 300, 300), 3), summary{34, 8, 15, 80, 30, 41561, 36353}},
-		{addRoom(latticetest.NewSpec(8, 4100, 600), 4), summary{128, 8, 17, 80, 32, 125121, 36353}},
-		{addRoom(latticetest.NewSpec(8, 4100, 4000), 30), summary{128, 8, 19, 84, 40, 139481, 38401}},
+		{latticetest.NewLegacySpec(8, 45_000, 50_000), summary{424, 8, 20, 84, 39, 961049, 38401}},
+		{latticetest.NewLegacySpec(12, 4100, 50_000), summary{128, 8, 20, 98, 53, 198465, 45569}},
+		{latticetest.NewLegacySpec(8, 4100, 300_000), summary{192, 12, 23, 87, 44, 159457, 39937}},
+		{latticetest.NewLegacySpec(8, 4100, 1_000_000), summary{352, 22, 26, 90, 46, 174321, 41473}},
+		{latticetest.NewLegacySpec(8, 4100, lattice.RosterSizeLimit), summary{128, 8, 26, 93, 49, 177337, 43009}},
+		{addRoom(latticetest.NewLegacySpec(1, 300, 300), 3), summary{34, 8, 15, 80, 30, 41561, 36353}},
+		{addRoom(latticetest.NewLegacySpec(8, 4100, 600), 4), summary{128, 8, 17, 80, 32, 125121, 36353}},
+		{addRoom(latticetest.NewLegacySpec(8, 4100, 4000), 30), summary{128, 8, 19, 84, 40, 139481, 38401}},
 		{addRoom(referenceSpec, 500), summary{128, 8, 21, 93, 50, 157369, 43009}},
-		{addRoom(latticetest.NewSpec(8, 4100, 300_000), 2400), summary{192, 12, 24, 99, 57, 176337, 46081}},
-		{addRoom(latticetest.NewSpec(8, 4100, 1_000_000), 2800), summary{352, 22, 26, 100, 59, 186065, 46593}},
-		{addRoom(latticetest.NewSpec(12, 4100, 4000), 30), summary{128, 8, 19, 99, 52, 192353, 46081}},
-		{addRoom(latticetest.NewSpec(8, 45_000, 50_000), 500), summary{424, 8, 24, 93, 50, 1151225, 43009}},
-		{latticetest.MakeCompact(addRoom(latticetest.NewSpec(1, 300, 300), 3)), summary{34, 8, 15, 80, 30, 41369, 36353}},
-		{latticetest.MakeCompact(addRoom(latticetest.NewSpec(8, 4100, 600), 4)), summary{128, 8, 17, 80, 20, 85753, 34305}},
-		{latticetest.MakeCompact(addRoom(latticetest.NewSpec(8, 4100, 4000), 30)), summary{128, 8, 19, 80, 24, 103673, 34305}},
+		{addRoom(latticetest.NewLegacySpec(8, 4100, 300_000), 2400), summary{192, 12, 24, 99, 57, 176337, 46081}},
+		{addRoom(latticetest.NewLegacySpec(8, 4100, 1_000_000), 2800), summary{352, 22, 26, 100, 59, 186065, 46593}},
+		{addRoom(latticetest.NewLegacySpec(12, 4100, 4000), 30), summary{128, 8, 19, 99, 52, 192353, 46081}},
+		{addRoom(latticetest.NewLegacySpec(8, 45_000, 50_000), 500), summary{424, 8, 24, 93, 50, 1151225, 43009}},
+		{addRoom(latticetest.NewSpec(1, 300, 300), 3), summary{34, 8, 15, 80, 30, 41369, 36353}},
+		{addRoom(latticetest.NewSpec(8, 4100, 600), 4), summary{128, 8, 17, 80, 20, 85753, 34305}},
+		{addRoom(latticetest.NewSpec(8, 4100, 4000), 30), summary{128, 8, 19, 80, 24, 103673, 34305}},
 		{compactReferenceSpec, summary{128, 8, 21, 80, 33, 119497, 34305}},
-		{latticetest.MakeCompact(addRoom(latticetest.NewSpec(8, 4100, 300_000), 2400)), summary{192, 12, 24, 99, 57, 164049, 46081}},
-		{latticetest.MakeCompact(addRoom(latticetest.NewSpec(8, 4100, 1_000_000), 2800)), summary{352, 22, 26, 100, 59, 173777, 46593}},
-		{latticetest.MakeCompact(addRoom(latticetest.NewSpec(12, 4100, 4000), 30)), summary{128, 8, 19, 99, 52, 161537, 46081}},
-		{latticetest.MakeCompact(addRoom(latticetest.NewSpec(8, 45_000, 50_000), 500)), summary{424, 8, 24, 93, 50, 926265, 43009}},
+		{addRoom(latticetest.NewSpec(8, 4100, 300_000), 2400), summary{192, 12, 24, 99, 57, 164049, 46081}},
+		{addRoom(latticetest.NewSpec(8, 4100, 1_000_000), 2800), summary{352, 22, 26, 100, 59, 173777, 46593}},
+		{addRoom(latticetest.NewSpec(12, 4100, 4000), 30), summary{128, 8, 19, 99, 52, 161537, 46081}},
+		{addRoom(latticetest.NewSpec(8, 45_000, 50_000), 500), summary{424, 8, 24, 93, 50, 926265, 43009}},
 	} {
 		p := latticetest.Derive(t, test.spec)
 		actual := summary{
@@ -68,7 +68,7 @@ func TestEveryRosterSizeHasEnoughNoiseAndTheSameHeader(t *testing.T) {
 	for _, noiseMultiplier := range []float64{0.01, 2, 15.7, 300} {
 		for _, dimension := range []int{1, 300, 45_000} {
 			for _, maxRosterSize := range []int{300, 50_000, 1_500_000} {
-				spec := latticetest.NewSpec(8, dimension, maxRosterSize)
+				spec := latticetest.NewLegacySpec(8, dimension, maxRosterSize)
 				spec.NoiseMultiplier, spec.StolenKeyBound = noiseMultiplier, 50
 				largest := latticetest.Derive(t, spec)
 				for ; spec.RosterSize >= 200; spec.RosterSize = spec.RosterSize * 2 / 5 {
@@ -98,7 +98,7 @@ func TestPieceDependsOnSeedButNotOnRosterSize(t *testing.T) {
 }
 
 func TestRosterSizesShareHeaderScheme(t *testing.T) {
-	spec := latticetest.NewSpec(8, 1000, 40_000)
+	spec := latticetest.NewLegacySpec(8, 1000, 40_000)
 	largest := latticetest.Derive(t, spec)
 	if spec.RosterSize--; latticetest.Derive(t, spec).HeaderScheme() != largest.HeaderScheme() {
 		t.Error("another RosterSize has a header scheme of its own, expected a shared one")
@@ -156,7 +156,7 @@ func TestThresholdHoldsAgainstInflatedCounts(t *testing.T) {
 }
 
 func TestBodyHoldsEveryStolenKeyInOneCoordinate(t *testing.T) {
-	for _, spec := range []lattice.Spec{addRoom(latticetest.NewSpec(8, 4100, 600), 19), addRoom(referenceSpec, 500), compactReferenceSpec} {
+	for _, spec := range []lattice.Spec{addRoom(latticetest.NewLegacySpec(8, 4100, 600), 19), addRoom(referenceSpec, 500), compactReferenceSpec} {
 		p := latticetest.Derive(t, spec)
 		largest := float64(spec.RosterSize*p.CoordinateBound()) + 8.5*p.GetValueSigma()*math.Sqrt(float64(spec.RosterSize)) +
 			float64(spec.StolenKeyBound)*p.GetSlotNormBound()

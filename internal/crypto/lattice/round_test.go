@@ -105,7 +105,7 @@ func TestSumsAreExactAtTheBoundsOfFullRosters(t *testing.T) {
 	specs := []lattice.Spec{
 		latticetest.NewSpec(8, 4100, lattice.RosterSizeLimit), latticetest.NewSpec(12, 1025, 50_000),
 		latticetest.NewSpec(1, 300, 300), latticetest.NewSpec(16, 1, 300), fineScale,
-		latticetest.NewSpec(8, 4100, 50_000), latticetest.NewSpec(8, 45_000, 1_000_000),
+		latticetest.NewSpec(8, 4100, 50_000), latticetest.NewSpec(8, 45_000, 1_000_000), latticetest.NewLegacySpec(8, 4100, 50_000),
 	}
 	if testing.Short() {
 		specs = specs[:2]
@@ -118,19 +118,24 @@ func TestSumsAreExactAtTheBoundsOfFullRosters(t *testing.T) {
 			multiplier := int(math.Ceil(math.Sqrt(rosterSize / ciphertextCount)))
 
 			// Every meter is at the bound, and so is the noise, in every slot and with both signs.
-			computeTerm := func(meterBound int) int32 {
-				bound := rosterSize*float64(meterBound) + 8.5*p.NoiseSigma()*math.Sqrt(rosterSize)
-				return int32(bound / float64(ciphertextCount*multiplier))
+			computeBound := func(meterBound int, sigma float64) float64 {
+				return rosterSize*float64(meterBound) + 8.5*sigma*math.Sqrt(rosterSize)
 			}
-			noised := newZeroPlaintext(spec)
-			for slot, values := range noised.Values {
-				noised.Counts[slot] = computeTerm(p.ClipNorm()) * int32(1-slot%2*2)
-				for index := range values {
-					values[index] = computeTerm(p.CoordinateBound()) * int32(1-(slot+index)%2*2)
+			// Encryption adds a rounding error to each value. Each ciphertext cancels that of its
+			// predecessor, and the bound leaves room for that of the last.
+			maxRoundingError := math.Round(math.Sqrt(3 * p.GetRoundingVariance()))
+			valueBound := computeBound(p.CoordinateBound(), p.GetValueSigma()) - maxRoundingError*float64(multiplier)
+			countBound := computeBound(p.ClipNorm(), p.NoiseSigma())
+			sum, expected, noised := p.NewSum(), newPlaintextSum(spec), newZeroPlaintext(spec)
+			for ciphertextIndex := range ciphertextCount {
+				remainingTermCount := float64((ciphertextCount - ciphertextIndex) * multiplier)
+				for slot, values := range noised.Values {
+					noised.Counts[slot] = int32(countBound/float64(ciphertextCount*multiplier)) * int32(1-slot%2*2)
+					for index := range values {
+						target := valueBound * float64(1-(slot+index)%2*2)
+						values[index] = int32((target - float64(expected.values[slot][index])) / remainingTermCount)
+					}
 				}
-			}
-			sum, expected := p.NewSum(), newPlaintextSum(spec)
-			for range ciphertextCount {
 				ciphertext := committee.EncryptNoised(t, noised).Ciphertext
 				for range multiplier {
 					requireNoError(t, sum.Add(ciphertext))

@@ -111,7 +111,7 @@ func TestSummedNoiseHasVarianceOfAllContributors(t *testing.T) {
 	for _, value := range totals[0].Values {
 		variance += float64(value) * float64(value) / 4000
 	}
-	if ratio := variance / (contributorCount * math.Pow(parameters.NoiseSigma(), 2)); math.Abs(ratio-1) > 0.1 {
+	if ratio := variance / (contributorCount * (math.Pow(parameters.NoiseSigma(), 2) + parameters.GetRoundingVariance())); math.Abs(ratio-1) > 0.1 {
 		t.Errorf("the variance is %v times the expected one", ratio)
 	}
 	if size := totals[0].Count / clipNorm; size < 39_800 || size > 40_100 || totals[1].Values != nil {

@@ -18,7 +18,7 @@ import (
 // generateCounts returns cases whose first two counts are at the bounds, and whose first attempt is discarded.
 func generateCounts(t *testing.T) object {
 	var cases []object
-	for _, spec := range []lattice.Spec{latticetest.NewSpec(1, 300, 300), latticetest.NewSpec(8, 4100, 40_000), latticetest.NewSpec(16, 1000, 600)} {
+	for _, spec := range []lattice.Spec{latticetest.NewLegacySpec(1, 300, 300), latticetest.NewSpec(8, 4100, 40_000), latticetest.NewSpec(16, 1000, 600)} {
 		p, countKey := latticetest.Derive(t, spec), countstest.NewCommitteeFromSeed(spec.SlotCount, deriveSeed("count key", 0)).PublicKey
 		statement, err := counts.NewStatement(p, countKey)
 		requireNoError(t, err)

@@ -84,7 +84,7 @@ func TestEphemeralEncryptsOnceAndMatchesItsHash(t *testing.T) {
 	committee := latticetest.NewCommittee(t, checkInParameters)
 	ephemeral, hash := encrypt.NewEphemeral(checkInParameters)
 
-	spec.RosterSize = 400
+	spec.MinRosterSize, spec.RosterSize = 400, 400
 	p := latticetest.Derive(t, spec)
 	noised, err := encrypt.AddNoise(p, encrypt.Contribution{Values: make([]int32, 300)})
 	if err != nil {
@@ -109,7 +109,7 @@ func TestEphemeralEncryptsOnceAndMatchesItsHash(t *testing.T) {
 
 // A missing or short mask would leave runs of equal bits, because the plaintext is all zeros.
 func TestCiphertextOfZerosHasUniformBytes(t *testing.T) {
-	p := latticetest.Derive(t, latticetest.MakeCompact(latticetest.NewSpec(8, 4096, 40_000)))
+	p := latticetest.Derive(t, latticetest.NewSpec(8, 4096, 40_000))
 	zeros := &encrypt.Noised{Values: slices.Repeat([][]int32{make([]int32, 4096)}, 8), Counts: make([]int32, 8)}
 	ciphertext := latticetest.NewCommittee(t, p).EncryptNoised(t, zeros).Ciphertext
 	var counts [256]float64

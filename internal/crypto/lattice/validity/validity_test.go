@@ -17,7 +17,7 @@ var binding = wire.Digest{1}
 
 // newSpec returns a spec with room for 1% of dishonest uploads and for 19 dishonest deals.
 func newSpec(slotCount, dimension, rosterSize int) lattice.Spec {
-	spec := latticetest.NewSpec(slotCount, dimension, rosterSize)
+	spec := latticetest.NewLegacySpec(slotCount, dimension, rosterSize)
 	spec.StolenKeyBound, spec.DishonestUploadBound, spec.DishonestDealBound = rosterSize/100, rosterSize/100, lattice.Threshold-1
 	return spec
 }
@@ -134,7 +134,7 @@ func TestProofExistsForEveryLargerRoster(t *testing.T) {
 	transitionCount := 0
 	for _, dimension := range []int{1, 5, 300, 4100, 45_000, 58_000, 100_000} {
 		for _, multiplier := range []float64{0.05, 1, 15.7, 56.3} {
-			spec := latticetest.NewSpec(8, dimension, 300_000)
+			spec := latticetest.NewLegacySpec(8, dimension, 300_000)
 			spec.NoiseMultiplier, spec.StolenKeyBound, spec.IsCompact, spec.MinRosterSize = multiplier, 100, true, 204
 			var hasProof, wasRefused bool
 			for spec.RosterSize = 204; spec.RosterSize <= spec.MaxRosterSize; spec.RosterSize += spec.RosterSize / 8 {

@@ -56,11 +56,11 @@ func TestNineteenDealsAtTheirBoundsLeaveTheResultExact(t *testing.T) {
 		noised, err := encrypt.AddNoise(p, encrypt.Contribution{Values: make([]int32, p.Spec().Dimension)})
 		requireNoError(t, err)
 		noised.Counts[0] = 1_000_000
-		expectedTotal, sum := slices.Clone(noised.Values[0]), p.NewSum()
+		sum := p.NewSum()
 		requireNoError(t, sum.Add(committee.EncryptNoised(t, noised).Ciphertext))
 
 		gate, err := keyshare.DecodeGate(p, sum.Header(), p.Spec().RosterSize, committee.GateShares(t, sum.Header()))
-		isExact := err == nil && gate.Counts[0] == 1_000_000 && slices.Equal(committee.DecryptSlots(t, sum, gate.Passed)[0], expectedTotal)
+		isExact := err == nil && gate.Counts[0] == 1_000_000 && slices.Equal(committee.DecryptSlots(t, sum, gate.Passed)[0], noised.Values[0])
 		if isExact != isExactExpected {
 			t.Errorf("with DishonestDealBound %d the gate is %+v with error %v; expected an exact result: %v", dishonestDealBound, gate, err, isExactExpected)
 		}

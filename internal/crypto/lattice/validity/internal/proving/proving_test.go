@@ -18,7 +18,7 @@ import (
 func newAttempt(t *testing.T, slotCount, dimension, rosterSize int, noiseMultiplier float64) *proving.Attempt {
 	spec := latticetest.NewSpec(slotCount, dimension, rosterSize)
 	spec.NoiseMultiplier, spec.DishonestUploadBound, spec.DishonestDealBound = noiseMultiplier, rosterSize/100, 19
-	p := latticetest.Derive(t, latticetest.MakeCompact(spec))
+	p := latticetest.Derive(t, spec)
 	u := validitytest.NewFixture(t, p, validitytest.NewPublicKey(p, validity.GenerateSeed())).Encrypt(t, 0)
 	prover, err := validitytest.NewProver(u, wire.Digest{}, validitytest.Strategy{})
 	if err != nil {
