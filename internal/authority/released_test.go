@@ -52,28 +52,30 @@ func TestReleasedPolicyFile(t *testing.T) {
 }
 
 func TestReleasedPilot(t *testing.T) {
-	release := releasedtest.Third
-	directory := release.CopyDirectory(t, "authority")
-	releasedtest.Check(t, os.WriteFile(filepath.Join(directory, tasksFileName), release.ReadFile(t, "pilot/"+tasksFileName), 0o600))
-	registry, err := OpenRegistry(directory)
-	releasedtest.Check(t, err)
-	defer registry.Close()
-	var tasks taskState
-	releasedtest.Check(t, registry.loadState(tasksFileName, &tasks))
-	task, err := policy.LoadTask(release.GetPath("pilot/"+TaskFileName), release.LoadTrust(t).Key())
-	releasedtest.Check(t, err)
-	release.CheckFields(t, "pilot", releasedtest.Fields{"tasks": tasks, "task": task, "digest": task.Digest()})
+	releasedtest.RunFor(t, []releasedtest.Release{releasedtest.Third, releasedtest.Fourth}, func(t *testing.T, release releasedtest.Release) {
+		directory := release.CopyDirectory(t, "authority")
+		releasedtest.Check(t, os.WriteFile(filepath.Join(directory, tasksFileName), release.ReadFile(t, "pilot/"+tasksFileName), 0o600))
+		registry, err := OpenRegistry(directory)
+		releasedtest.Check(t, err)
+		defer registry.Close()
+		var tasks taskState
+		releasedtest.Check(t, registry.loadState(tasksFileName, &tasks))
+		task, err := policy.LoadTask(release.GetPath("pilot/"+TaskFileName), release.LoadTrust(t).Key())
+		releasedtest.Check(t, err)
+		release.CheckFields(t, "pilot", releasedtest.Fields{"tasks": tasks, "task": task, "digest": task.Digest()})
+	})
 }
 
 func TestReleasedTaskIsSupersededAfterTheUpgrade(t *testing.T) {
-	release := releasedtest.Third
-	registry, err := OpenRegistry(release.CopyDirectory(t, "authority"))
-	releasedtest.Check(t, err)
-	defer registry.Close()
-	task, err := policy.LoadTask(release.GetPath("authority/"+TaskFileName), registry.Trust().Key())
-	releasedtest.Check(t, err)
-	releasedtest.Check(t, registry.ChangeLease(LeaseChange{AddedAddresses: []string{"new.example:1"}}))
-	if isChanged, err := registry.RecoverTask(task); isChanged || err != nil {
-		t.Errorf("isChanged is %v with error %v, expected no change", isChanged, err)
-	}
+	releasedtest.RunFor(t, []releasedtest.Release{releasedtest.Third, releasedtest.Fourth}, func(t *testing.T, release releasedtest.Release) {
+		registry, err := OpenRegistry(release.CopyDirectory(t, "authority"))
+		releasedtest.Check(t, err)
+		defer registry.Close()
+		task, err := policy.LoadTask(release.GetPath("authority/"+TaskFileName), registry.Trust().Key())
+		releasedtest.Check(t, err)
+		releasedtest.Check(t, registry.ChangeLease(LeaseChange{AddedAddresses: []string{"new.example:1"}}))
+		if isChanged, err := registry.RecoverTask(task); isChanged || err != nil {
+			t.Errorf("isChanged is %v with error %v, expected no change", isChanged, err)
+		}
+	})
 }

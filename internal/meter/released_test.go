@@ -8,23 +8,19 @@ import (
 	"blindcohort/internal/meter/store"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/releasedtest"
-	"blindcohort/internal/wire"
 )
 
 // openReleasedMeter starts a meter on a copy of the released state directory. It sends no request.
 func openReleasedMeter(t *testing.T, release releasedtest.Release, storage store.Directory) *Meter {
 	t.Helper()
-	var (
-		meterID    identity.MeterID
-		seed       [32]byte
-		credential identity.Credential
-	)
-	_, err := store.Load(storage, "secret", wire.Func(func(c *wire.Codec) { meterID.Code(c); c.Fixed(seed[:]) }))
+	const seedOffset = 5 // after the format version and the meter ID
+	secret, err := storage.Load("secret")
 	releasedtest.Check(t, err)
+	var credential identity.Credential
 	_, err = store.Load(storage, "credential", &credential)
 	releasedtest.Check(t, err)
 	m, err := New(Config{
-		Keys: identity.NewMeterKeys(seed), Credential: credential, Trust: release.LoadTrust(t),
+		Keys: identity.NewMeterKeys([32]byte(secret[seedOffset:])), Credential: credential, Trust: release.LoadTrust(t),
 		Servers: []string{"server.invalid:1"}, Store: storage,
 	})
 	releasedtest.Check(t, err)

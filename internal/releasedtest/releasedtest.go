@@ -23,12 +23,19 @@ const (
 	First  Release = "0b44d82"
 	Second Release = "80f7871"
 	Third  Release = "6d543f8"
+	Fourth Release = "7ec67bb"
 )
 
 // RunForEach runs test as one subtest per release.
 func RunForEach(t *testing.T, test func(t *testing.T, release Release)) {
 	t.Helper()
-	for _, release := range []Release{First, Second, Third} {
+	RunFor(t, []Release{First, Second, Third, Fourth}, test)
+}
+
+// RunFor runs test as one subtest for each of releases.
+func RunFor(t *testing.T, releases []Release, test func(t *testing.T, release Release)) {
+	t.Helper()
+	for _, release := range releases {
 		t.Run(string(release), func(t *testing.T) { test(t, release) })
 	}
 }

@@ -42,7 +42,8 @@ func (b *logBuffer) containsText(text string) bool {
 
 func TestReleasedGroupGetsAHistory(t *testing.T) {
 	t.Parallel()
-	releasedtest.RunForEach(t, func(t *testing.T, release releasedtest.Release) {
+	releasesWithoutHistory := []releasedtest.Release{releasedtest.First, releasedtest.Second, releasedtest.Third}
+	releasedtest.RunFor(t, releasesWithoutHistory, func(t *testing.T, release releasedtest.Release) {
 		const group = "coordinator"
 		extractDirectory := func(source releasedtest.Release, id uint64) string {
 			return filepath.Join(source.ExtractArchive(t, "cluster.zip"), group, strconv.FormatUint(id, 10), "data")

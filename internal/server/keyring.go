@@ -42,6 +42,9 @@ func loadKeyringState(trust *identity.Trust, fileSystem vfs.FS, dataDirectory st
 	if err == nil {
 		saved, err = identity.ParseTrust(data)
 	}
+	if err == nil && saved.Key() != trust.Key() {
+		return nil, fmt.Errorf("%s is from another authority than the trust file: %s", k.path, otherDeploymentRemedy)
+	}
 	if err == nil && saved.GetKeyring().Sequence == 0 { // the file is written only with a keyring, so it is truncated
 		err = errors.New("it has no keyring")
 	} else if err == nil {
