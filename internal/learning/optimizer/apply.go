@@ -13,8 +13,8 @@ const (
 	stabilizer        = 1e-5
 	// weightDecay times the rate is the fraction by which each step shrinks the weights.
 	weightDecay = 0.1
-	// maxStepCount stops the step counter where the bias corrections have long reached 1.
-	maxStepCount = 2000
+	// maxBiasStepCount is a number of steps after which the bias corrections have long reached 1.
+	maxBiasStepCount = 2000
 	// warmupRoundCount is the length of the linear warm-up of a long phase.
 	warmupRoundCount = 5
 	// maxWeight bounds weights and moments, whatever the totals.
@@ -131,9 +131,9 @@ func (s *State) computeRate(round uint32) float32 {
 
 // step takes one Adam step with decoupled weight decay.
 func (s *slot) step(gradient []float32, rate float32) {
-	s.stepCount = min(s.stepCount+1, maxStepCount)
+	s.stepCount++
 	firstBias, secondBias := float32(1), float32(1)
-	for range s.stepCount {
+	for range min(s.stepCount, maxBiasStepCount) {
 		firstBias, secondBias = float32(firstBias*firstMomentDecay), float32(secondBias*secondMomentDecay)
 	}
 	for index, value := range gradient {

@@ -126,6 +126,16 @@ func (s *State) StartTask(r recipe.Recipe) error {
 	return nil
 }
 
+// CountTrainedSteps returns how far the schedule has advanced the models. In the current phase it counts the steps that
+// have trained the most active slot.
+func (s *State) CountTrainedSteps() int {
+	stepCount := 0
+	for index := range s.slots {
+		stepCount = max(stepCount, s.slots[index].stepCount)
+	}
+	return s.phaseStart + stepCount
+}
+
 // CopyModels returns a copy of the models at full precision.
 func (s *State) CopyModels() *models.Set {
 	set := &models.Set{Recipe: s.recipe, IsShared: s.isShared, Models: make([]*models.Model, len(s.slots))}

@@ -141,10 +141,10 @@ func (s *Series) TruncateAfter(last Date) *Series {
 	return &Series{first: s.first, codes: s.codes[:count], days: s.days[:count]}
 }
 
-// CheckLastDate refuses a series whose end is so far after today that it cannot be a forecast, if
+// CheckLastDate refuses a series whose end is so far after today that it cannot be a forecast. [Series.Merge] and
 // [Series.Encode] would drop past days for it.
 func (s *Series) CheckLastDate(today Date) error {
-	if last := s.first + Date(len(s.codes)) - 1; last > today+maxForecastDayCount && len(s.codes) > MaxEncodedDayCount {
+	if last := s.GetCoverage().Last; last > today+maxForecastDayCount {
 		return fmt.Errorf("the last day %s is %d days after today, and only the %d days up to it would be published; correct or delete the rows after %s",
 			last, last-today, MaxEncodedDayCount, today+maxForecastDayCount)
 	}
@@ -184,6 +184,9 @@ func Decode(data []byte) (*Series, error) {
 	}
 	if len(encoded.codes) > MaxEncodedDayCount {
 		return nil, fmt.Errorf("weather: series has %d days, expected at most %d", len(encoded.codes), MaxEncodedDayCount)
+	}
+	if int64(encoded.first)+int64(len(encoded.codes)) > math.MaxInt32 {
+		return nil, fmt.Errorf("weather: %d days from day %d exceed the range of dates", len(encoded.codes), encoded.first)
 	}
 	return newSeries(encoded.first, encoded.codes), nil
 }
