@@ -9,7 +9,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"blindcohort/internal/control"
-	"blindcohort/internal/learning/weather"
 	"blindcohort/internal/operator"
 	"blindcohort/internal/overview"
 	"blindcohort/internal/policy"
@@ -75,33 +74,6 @@ unless that would accept the task. Without a leader, a revocation therefore need
 		}
 		return printIfDone(command, err, "%s\nThe task takes effect as soon as no round is open.", describeSignedTask(task))
 	})
-	return command
-}
-
-func newWeatherCommand(connection *operatorConnection) *cobra.Command {
-	var zone *time.Location
-	command := &cobra.Command{
-		Use:   "weather FILE",
-		Short: "Publish weather data with the models",
-		Long: `Publish weather data with the models, as soon as no round is open. FILE is a CSV file with the
-columns timestamp, temperature_c and optionally irradiance: past days and tomorrow's forecast. It
-replaces the previous data, and its last 400 days are kept.`,
-		Args: cobra.ExactArgs(1),
-		RunE: connection.withSession(func(ctx context.Context, session *operator.Session, command *cobra.Command, arguments []string) error {
-			series, err := weather.Load(arguments[0], zone)
-			if err != nil {
-				return err
-			}
-			if err := series.CheckLastDate(weather.DateOf(time.Now())); err != nil {
-				return fmt.Errorf("weather file %s: %w", arguments[0], err)
-			}
-			printWeatherWarning(command.ErrOrStderr(), arguments[0], series)
-			encoded := series.Encode()
-			err = session.CallCoordinator(ctx, func(coordinator control.Group) error { return coordinator.SetWeather(ctx, encoded) })
-			return printIfDone(command, err, "The weather (%d bytes) is published as soon as no round is open.", len(encoded))
-		}),
-	}
-	addTimeZoneFlag(command, &zone, "the homes' IANA time `zone`, such as Europe/Berlin; required if timestamps are in UTC")
 	return command
 }
 

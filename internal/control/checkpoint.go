@@ -143,6 +143,8 @@ type LossRecord struct {
 	// The coordinator's own loss leaves the outcomes from this round on unknown.
 	Round          protocol.RoundID `json:"round_id"`
 	IsRoundRefused bool             `json:"is_round_refused"`
+	// UnixNano is when the loss was recorded, or 0 if that is unknown. [LossRecord.Code] omits it.
+	UnixNano int64 `json:"unix_nano,omitzero"`
 }
 
 // Code implements [wire.Message].

@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"time"
 
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/wire"
@@ -18,15 +19,29 @@ type Outlook struct {
 	Round protocol.RoundID `json:"round_id"`
 	// IsPaused says that the round waits for the operator.
 	IsPaused bool `json:"is_paused,omitzero"`
-	// OpeningUnix is otherwise the second before which the schedule does not open it.
-	OpeningUnix int64 `json:"opening_unix,omitzero"`
+	// OpeningDelay is otherwise the time for which the schedule does not open it. It is a duration, because
+	// the wall clocks of the coordinator and the replica may differ.
+	OpeningDelay time.Duration `json:"opening_delay,omitzero"`
 }
 
 // Code implements [wire.Message].
 func (o *Outlook) Code(c *wire.Codec) {
 	o.Round.Code(c)
 	c.Bool(&o.IsPaused)
-	wire.Uint64(c, &o.OpeningUnix)
+	wire.Uint64(c, &o.OpeningDelay)
+}
+
+// StoredOutlook is an outlook with the reading of this process's monotonic clock from which its delay runs.
+type StoredOutlook struct {
+	Outlook Outlook
+	Time    time.Time
+}
+
+// GetCurrent returns the outlook with the delay that remains.
+func (s *StoredOutlook) GetCurrent() Outlook {
+	current := s.Outlook
+	current.OpeningDelay -= min(current.OpeningDelay, time.Since(s.Time))
+	return current
 }
 
 // SendOutlook replaces a replica's outlook.

@@ -58,6 +58,9 @@ type ReplicaStatus struct {
 	Outlook       Outlook `json:"outlook,omitzero"`
 	// NextTaskSleepingCount is the number of further sleeping meters, which wait for a later task.
 	NextTaskSleepingCount int `json:"next_task_sleeping_count,omitempty"`
+	// The times within which all meters of the two counts return.
+	SleepTime         time.Duration `json:"sleep_time,omitempty"`
+	NextTaskSleepTime time.Duration `json:"next_task_sleep_time,omitempty"`
 
 	// FirstObservedRound is the first round that can have opened since a coordinator's process caught up, or 0 until it has.
 	FirstObservedRound protocol.RoundID `json:"first_observed_round_id,omitzero"`
@@ -131,6 +134,8 @@ type Status struct {
 	IdleSeconds  float64          `json:"idle_s"` // since the last round, whatever was published meanwhile; 0 while one is open
 	WaitingFor   string           `json:"waiting_for"`
 	Step         uint32           `json:"step"` // of the training recipe
+	// OpeningUnixNano is when the open round opened, or 0.
+	OpeningUnixNano int64 `json:"opening_unix_nano,omitzero"`
 	// HasComparedShard means that a shard has shown this leader no step that the coordinator has forgotten.
 	// Until then the open round may be one that was published, so nothing ends it.
 	HasComparedShard bool `json:"has_compared_shard"`
@@ -145,6 +150,7 @@ type Status struct {
 
 	Policy       *policy.Policy  `json:"policy,omitempty"`
 	Lease        *LeaseStatus    `json:"lease,omitempty"`
+	Weather      *WeatherStatus  `json:"weather,omitempty"` // of the published bundle
 	RosterCount  int             `json:"roster_count"`
 	TicketCount  int             `json:"ticket_count"`
 	ReceiptCount int             `json:"receipt_count"`
@@ -186,7 +192,12 @@ type RoundSummary struct {
 	RosterCount  int              `json:"roster_count"`
 	ReceiptCount int              `json:"receipt_count"`
 	Slots        []SlotSummary    `json:"slots"`
-	Phases       []PhaseDuration  `json:"phases"` // as far as the last leader observed them
+	Phases       []PhaseDuration  `json:"phases"` // the last one includes the time that the last leader did not observe
+
+	// The next fields are zero if they are unknown, and [RoundSummary.Code] omits them.
+	Step            uint32 `json:"step,omitzero"` // of the training recipe
+	OpeningUnixNano int64  `json:"opening_unix_nano,omitzero"`
+	EndUnixNano     int64  `json:"end_unix_nano,omitzero"`
 }
 
 // OperatorReason is the reason of a round that an operator has abandoned.

@@ -9,14 +9,11 @@ import (
 	"blindcohort/internal/protocol"
 )
 
-// replicaClockLag is how far the clock of the shard's replica is behind that of the coordinator's leader.
-const replicaClockLag = 50 * time.Minute
-
 // measureCheckInDelay opens a round after roundInterval, and returns the time from then to the meter's check-in.
 func measureCheckInDelay(t *testing.T, roundInterval time.Duration, options idleOptions) time.Duration {
 	t.Helper()
 	f := startIdleFixture(t, options)
-	f.setOutlook(control.Outlook{OpeningUnix: time.Now().Add(replicaClockLag + roundInterval).Unix()})
+	f.setOutlook(control.Outlook{OpeningDelay: roundInterval})
 	time.Sleep(roundInterval)
 	f.publishPhase(1, protocol.PhaseCheckIn)
 	openingTime := time.Now()
@@ -28,8 +25,9 @@ func measureCheckInDelay(t *testing.T, roundInterval time.Duration, options idle
 	return time.Since(openingTime)
 }
 
-func TestReplicaWithALaggingClockSendsNoMeterToSleepInAShortInterval(t *testing.T) {
-	for _, roundInterval := range []time.Duration{control.DefaultSchedule.RoundInterval, 85 * time.Second} {
+// The outlook has no reading of the coordinator's clock, so the replica's may lag by any time. Here it shows the year 2000.
+func TestReplicaWithALaggingClockDelaysNoMeter(t *testing.T) {
+	for _, roundInterval := range []time.Duration{control.DefaultSchedule.RoundInterval, 85 * time.Second, time.Hour} {
 		for _, isCrowded := range []bool{false, true} {
 			synctest.Test(t, func(t *testing.T) {
 				maxDelay := time.Second
@@ -42,12 +40,4 @@ func TestReplicaWithALaggingClockSendsNoMeterToSleepInAShortInterval(t *testing.
 			})
 		}
 	}
-}
-
-func TestKnownIssueLaggingClockDelaysMetersAfterALongInterval(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		if delay := measureCheckInDelay(t, time.Hour, idleOptions{}); delay < replicaClockLag-time.Minute || delay > replicaClockLag {
-			t.Errorf("the check-in is %v late, expected the known delay of about %v", delay, replicaClockLag)
-		}
-	})
 }

@@ -245,7 +245,7 @@ func TestMeterSleepsUntilScheduledOpening(t *testing.T) {
 	for _, options := range []idleOptions{{dropTime: time.Minute}, {isCrowded: true}} {
 		synctest.Test(t, func(t *testing.T) {
 			f, openingTime := startIdleFixture(t, options), time.Now().Add(month+day)
-			f.setOutlook(control.Outlook{OpeningUnix: openingTime.Unix()})
+			f.setOutlook(control.Outlook{OpeningDelay: time.Until(openingTime)})
 			f.checkMonthlyTraffic()
 			time.Sleep(time.Until(openingTime))
 			f.checkStartTime(1, 3*time.Second)

@@ -32,6 +32,8 @@ func newDefinition(authority identity.PublicKey) machine.Definition[*State] {
 			new(adoptVersion4Rules), new(orderedRequest), new(emptyChange), new(changeSchedule), new(addShard),
 			new(recordLossOfVersions), new(recordIdleStart), new(endReview),
 			new(recordSleepingMeters),
+			new(adoptVersion5Rules),
+			new(mergeWeather), new(recordRoundEnd), new(recordReturnTimes), new(recordLossTime),
 		},
 		OldSnapshotDecoders: listOldSnapshotDecoders(),
 		NewStateLossCommand: func(loss replica.StateLoss) command { return &noteOwnLoss{loss} },

@@ -308,7 +308,7 @@ func (f *finishRound) endRound(s *State) {
 		s.evidence = appendBounded(s.evidence, roundEvidence{f.Summary.Round, evidence}, maxEvidenceCount)
 	}
 	s.recordRoundSpending(f.Summary.Outcome)
-	s.history, s.totals = appendBounded(s.history, f.Summary, maxHistoryCount), nil
+	s.history, s.totals = appendBounded(s.history, s.addStepAndTime(f.Summary), maxHistoryCount), nil
 	if f.Result != nil {
 		s.setOptimizer(&f.Result.Optimizer, s.newBackup())
 		s.totals, s.bundle.Models = f.Result.Totals, f.Result.Models

@@ -112,6 +112,9 @@ func (s *State) prepareOptimizer(change *control.TaskChange) (*optimizer.State, 
 	if source == nil || change.DiscardModels {
 		return optimizer.NewState(next.Recipe, next.Seed), nil
 	}
+	if s.findContinuedStep(change) > 0 {
+		return source, nil
+	}
 	source = source.Clone()
 	if err := source.StartTask(next.Recipe); err != nil {
 		return nil, fmt.Errorf("the task cannot continue from the models (%w); to keep them, sign the previous policy file again with "+
@@ -135,7 +138,7 @@ func (s *State) preparePublication() (*publishChanges, error) {
 	bundle := &publication.Bundle
 	bundle.Version++
 	if sequence := change.Task.Policy.Sequence; s.task == nil || sequence != s.task.Policy.Sequence {
-		bundle.Version, bundle.Step, bundle.Models = protocol.NewRoundID(sequence, 1), 1, state.EncodeModels()
+		bundle.Version, bundle.Step, bundle.Models = protocol.NewRoundID(sequence, 1), max(s.findContinuedStep(change), 1), state.EncodeModels()
 	}
 	if s.pending.hasWeather {
 		bundle.Weather = s.pending.weather

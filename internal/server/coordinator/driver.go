@@ -29,8 +29,10 @@ func (s *Service) Run(ctx context.Context) {
 	defer tasks.Wait()
 	tasks.Go(func() { s.findFirstObservedRound(ctx) })
 	for ctx.Err() == nil {
-		if status := s.getLog().Status(); status.IsLeader && status.Serving {
-			s.lead(ctx, status.Term)
+		if status := s.getLog().Status(); status.Serving {
+			if s.hasServed.Store(true); status.IsLeader {
+				s.lead(ctx, status.Term)
+			}
 		}
 		waitForChange(ctx, nil, stepInterval)
 	}
@@ -83,7 +85,7 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 			loggedCursor = cursor
 			d.logger.Info("phase started", "round", cursor.Round.String(), "phase", cursor.Phase.String())
 		}
-		next := transition{command: d.trackMembers(ctx, state, status.ListVoters())}
+		next := transition{command: cmp.Or(d.trackMembers(ctx, state, status.ListVoters()), prepareRoundEnd(state, d.getTimeline()), prepareLossTime(state, time.Now()))}
 		if next.command == nil {
 			next = d.decide(ctx, state)
 		}
@@ -118,7 +120,7 @@ func (d *driver) decide(ctx context.Context, state *State) transition {
 
 		isVersionUnstored: len(state.shards) > 0 && state.task != nil && d.storedVersion.Load() != uint64(state.bundle.Version),
 	}
-	d.monitor.outlook.Store(new(predictOpening(state, seen)))
+	d.monitor.outlook.Store(&control.StoredOutlook{Outlook: predictOpening(state, seen), Time: now})
 	return resolveTransition(ctx, &d.planner, d, state, seen)
 }
 
@@ -152,10 +154,8 @@ func resolveTransition(ctx context.Context, p *planner, shards shardAccess, stat
 
 // commit proposes a command, and says what the round is waiting for if that fails.
 func (d *driver) commit(ctx context.Context, next command) (waitingFor string) {
-	var summary *control.RoundSummary
 	if finish, ok := next.(roundEnding); ok {
-		summary = finish.getSummary()
-		summary.Phases = d.getTimeline().listDurations(time.Now())
+		finish.getSummary().Phases = d.getTimeline().listDurations(time.Now())
 	}
 	entry := d.machine.Encode(next)
 	if needsRecomputation(next) && !d.confirmComputation(next, entry) {
@@ -166,10 +166,6 @@ func (d *driver) commit(ctx context.Context, next command) (waitingFor string) {
 	defer cancel()
 	if err := machine.ConvertLogError(d.proposeAsLeader(ctx, entry)); err != nil {
 		return fmt.Sprintf("the coordinator to commit its next step: %v", err)
-	}
-	if summary != nil {
-		d.logger.Info("round finished", "round", summary.Round.String(), "outcome", summary.Outcome, "reason", summary.Reason,
-			"roster_count", summary.RosterCount, "receipt_count", summary.ReceiptCount)
 	}
 	return ""
 }
@@ -232,9 +228,11 @@ func (d *driver) newStatus(historyCount int) *control.Status {
 		Round:            state.bundle.Version,
 		Phase:            state.round.phase.String(),
 		Step:             state.bundle.Step,
+		OpeningUnixNano:  state.round.openingUnixNano,
 		HasComparedShard: d.hasComparedShard.Load(),
 		Allowance:        state.allowance,
 		Spending:         state.spending,
+		Weather:          control.NewWeatherStatus(state.bundle.Weather),
 		HaltReason:       state.haltReason,
 		Schedule:         state.getSchedule(),
 		QueuedChanges:    state.describeQueuedChanges(),
@@ -243,7 +241,7 @@ func (d *driver) newStatus(historyCount int) *control.Status {
 		ReceiptCount:     state.round.countReceipts(),
 		Committee:        state.round.countResponses(),
 		Groups:           []control.GroupStatus{d.monitor.getGroup(control.CoordinatorGroup)},
-		StateLosses:      state.losses.records,
+		StateLosses:      state.listDatedLosses(),
 		LossUnixNano:     state.lossUnixNano,
 		MeterFaults:      state.listFaults().SelectKinds(control.ProvenKinds...),
 		MeterSuspicions:  state.listFaults().SelectKinds(control.SuspicionKinds...),

@@ -26,7 +26,7 @@ type monitor struct {
 	peers   *control.Client
 	board   *httpapi.Board
 	tasks   sync.WaitGroup
-	outlook atomic.Pointer[control.Outlook] // nil until the driver has predicted one
+	outlook atomic.Pointer[control.StoredOutlook] // nil until the driver has predicted one
 	// hasUnrecordedLoss withholds directives, which would make an emptied shard appear to bound the used versions.
 	hasUnrecordedLoss func() bool
 

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"blindcohort/internal/control"
-	"blindcohort/internal/learning/weather"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/replica"
 	"blindcohort/internal/server/httpapi"
@@ -29,6 +28,7 @@ func (s *Service) registerOperatorRoutes(routers httpapi.Routers) {
 		control.RouteWeather:  s.serveWeather,
 		control.RouteShard:    s.serveShard,
 
+		control.RouteMergeWeather: s.serveMergeWeather,
 		control.RouteReplaceShard: s.serveReplaceShard,
 		control.RouteLastRequest:  s.serveLastRequest,
 		control.RouteNewestTask:   s.serveNewestTask,
@@ -160,17 +160,6 @@ func (s *Service) serveTask(ctx context.Context, call *httpapi.Call, state *Stat
 	command, err := readTaskChange(ctx, call, state)
 	if err != nil {
 		return err
-	}
-	return s.proposeRequest(ctx, call, command)
-}
-
-func (s *Service) serveWeather(ctx context.Context, call *httpapi.Call, _ *State) error {
-	command := new(queueWeather)
-	if err := call.ReadMessage(ctx, control.MaxMessageSize, command); err != nil {
-		return err
-	}
-	if _, err := weather.Decode(command.Series); err != nil {
-		return protocol.Errorf(protocol.Malformed, "%v", err)
 	}
 	return s.proposeRequest(ctx, call, command)
 }

@@ -3,7 +3,6 @@ package coordinator
 import (
 	"context"
 	"slices"
-	"time"
 
 	"blindcohort/internal/control"
 	"blindcohort/internal/protocol"
@@ -16,7 +15,7 @@ func predictOpening(state *State, seen *observations) control.Outlook {
 	case state.findOpeningObstacle(seen.now) != "":
 		return control.Outlook{Round: state.bundle.Version, IsPaused: true}
 	case delay > 0:
-		return control.Outlook{Round: state.bundle.Version, OpeningUnix: seen.now.Add(delay).Unix()}
+		return control.Outlook{Round: state.bundle.Version, OpeningDelay: delay}
 	}
 	return control.Outlook{}
 }
@@ -28,16 +27,13 @@ func needsSleepingMeters(shards *shardTotals, minRosterSize int) bool {
 	return shards.waitingCount < minRosterSize*5/4 && shards.sleepingCount > shards.waitingCount/20
 }
 
-// addForgottenMeters counts the absent meters of the [sleepRecord] or of the task's last roster as sleeping, for as long as
-// a replica may have forgotten them in a restart. The roster covers the meters of a replica that the coordinator could not poll.
+// addForgottenMeters counts the absent meters of the task's last roster as sleeping, for as long as a replica may have forgotten
+// them in a restart. Unlike the [sleepRecord], the roster covers the meters of a replica that the coordinator could not poll.
 // They may also be offline, so they count only while less than the minimum roster is waiting.
 func addForgottenMeters(state *State, seen *observations) {
 	uptime, shards := seen.now.Sub(seen.shards.lastStartTime), &seen.shards
 	if state.task == nil || shards.waitingCount >= state.task.Policy.MinRosterSize {
 		return
-	}
-	for _, startTime := range []time.Time{shards.lastStartTime, shards.lastCoordinatorStartTime} {
-		shards.sleepingCount = max(shards.sleepingCount, state.round.sleeping.countForgotten(startTime, seen.now)-shards.waitingCount)
 	}
 	if state.measureIdleTime(seen)-uptime <= protocol.MaxReturnDelay || uptime >= protocol.MaxIdleDelay {
 		return
@@ -67,10 +63,15 @@ func (p *planner) discountSleepingMeters(state *State, seen *observations) {
 // correctOutlook sends the outlook to a shard's replica whose status has another. The next poll shows a failure.
 func (m *monitor) correctOutlook(ctx context.Context, path replicaPath, status *control.ReplicaStatus) {
 	outlook := m.outlook.Load()
-	if outlook == nil || status.Group == control.CoordinatorGroup || !status.IsServing || status.Outlook == *outlook {
+	if outlook == nil || status.Group == control.CoordinatorGroup || !status.IsServing || isSameOutlook(status.Outlook, outlook.GetCurrent()) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	_ = path.SendOutlook(ctx, *outlook)
+	_ = path.SendOutlook(ctx, outlook.GetCurrent())
+}
+
+// isSameOutlook allows for the time in which the outlook and the replica's report were in transit.
+func isSameOutlook(reported, expected control.Outlook) bool {
+	return reported.Round == expected.Round && reported.IsPaused == expected.IsPaused && (reported.OpeningDelay-expected.OpeningDelay).Abs() <= 2*pollTimeout
 }

@@ -22,7 +22,7 @@ func TestOutlookFollowsPauseAndSchedule(t *testing.T) {
 		expected control.Outlook
 	}{
 		"paused":     {newIdleState(0), 0, control.Outlook{Round: round, IsPaused: true}},
-		"scheduled":  {newIdleState(1), 20 * time.Minute, control.Outlook{Round: round, OpeningUnix: now.Add(40 * time.Minute).Unix()}},
+		"scheduled":  {newIdleState(1), 20 * time.Minute, control.Outlook{Round: round, OpeningDelay: 40 * time.Minute}},
 		"due":        {newIdleState(1), time.Hour, control.Outlook{}},
 		"last round": {newPhaseState(protocol.PhaseUpload), 0, control.Outlook{}},
 	} {

@@ -21,11 +21,23 @@ func (*adoptVersion4Rules) Apply(s *State, _ []byte) error {
 	return nil
 }
 
+// adoptVersion5Rules is [adoptVersion4Rules] for snapshot format version 5, and includes it.
+type adoptVersion5Rules struct{ adoptVersion4Rules }
+
+func (a *adoptVersion5Rules) Apply(s *State, _ []byte) error {
+	if !s.hasVersion5Rules {
+		s.addReleasedSteps()
+		s.lossUnixNanos = make([]int64, len(s.losses.records))
+	}
+	s.hasVersion5Rules = true
+	return a.adoptVersion4Rules.Apply(s, nil)
+}
+
 // synchronizeState returns once the state reflects every command committed before the call, and has the
 // current rules. It precedes each leader's term and each operator's request.
 func (s *Service) synchronizeState(ctx context.Context) error {
-	if err := s.getLog().Barrier(ctx); err != nil || s.getState().hasVersion4Rules {
+	if err := s.getLog().Barrier(ctx); err != nil || s.getState().hasVersion5Rules {
 		return err
 	}
-	return s.propose(ctx, new(adoptVersion4Rules), nil)
+	return s.propose(ctx, new(adoptVersion5Rules), nil)
 }

@@ -38,6 +38,7 @@ type Service struct {
 	memberRequests requestTable
 	driver         atomic.Pointer[driver] // nil unless this replica leads
 
+	hasServed          atomic.Bool   // the replica has caught up since its start
 	firstObservedRound atomic.Uint64 // see [control.ReplicaStatus]
 }
 
@@ -86,6 +87,7 @@ func (s *Service) publishState(state *State) {
 	previous := s.getState()
 	s.timeline.Set(s.getTimeline().advance(state.getCursor(), time.Now()))
 	s.state.Set(new(*state))
+	s.logFinishedRounds(previous, state)
 	if state.revision != previous.revision {
 		s.board.Publish(state.newCheckedDirective())
 	}

@@ -8,51 +8,66 @@ import (
 	"blindcohort/internal/wire"
 )
 
-// Replicas count their sleeping meters in memory. The coordinator stores the total, so that a restart does not hide them.
+// Replicas count their sleeping meters in memory. The coordinator stores when those return, so that a restart does not hide them.
+// It stores no count: without IDs, it could not tell whether two reports count the same meters.
 
-// sleepRecord is the largest number of meters that the replicas have reported as sleeping.
+// sleepRecord is a period, by the leader's wall clock, in which replicas have reported sleeping meters. The zero value has none.
 type sleepRecord struct {
-	Count         int
-	FirstUnixNano int64 // the leader's wall clock at the first report
+	FirstUnixNano  int64 // of the first report
+	ReturnUnixNano int64 // by when all have returned
+	// Count is the number of meters that an earlier release has recorded without a return time.
+	Count int
+}
+
+// newSleepRecord returns the record of meters that return within sleepTime.
+func newSleepRecord(now time.Time, sleepTime time.Duration) sleepRecord {
+	if sleepTime <= 0 {
+		return sleepRecord{}
+	}
+	// Rounding up bounds the log entries while further meters fall asleep.
+	return sleepRecord{FirstUnixNano: now.UnixNano(), ReturnUnixNano: now.Add(sleepTime + time.Minute).Truncate(time.Minute).UnixNano()}
 }
 
 // Code implements [wire.Message].
 func (r *sleepRecord) Code(c *wire.Codec) {
-	c.Int(&r.Count)
 	wire.Uint64(c, &r.FirstUnixNano)
+	wire.Uint64(c, &r.ReturnUnixNano)
 }
+
+func (r *sleepRecord) hasMeters() bool { return r.ReturnUnixNano > 0 || r.Count > 0 }
 
 func (r *sleepRecord) mergeRecord(other sleepRecord) {
-	if other.Count > 0 && (r.Count == 0 || other.FirstUnixNano < r.FirstUnixNano) {
+	if other.hasMeters() && (!r.hasMeters() || other.FirstUnixNano < r.FirstUnixNano) {
 		r.FirstUnixNano = other.FirstUnixNano
 	}
-	r.Count = max(r.Count, other.Count)
+	r.ReturnUnixNano, r.Count = max(r.ReturnUnixNano, other.ReturnUnixNano), max(r.Count, other.Count)
 }
 
-// isExceededBy ignores a growth of up to 1/16, which bounds the log entries at about 180 for 300,000 meters.
-func (r *sleepRecord) isExceededBy(count int) bool { return count > r.Count+r.Count/16 }
-
-// countForgotten returns how many meters may still sleep although a replica that started at startTime does not report them.
-func (r *sleepRecord) countForgotten(startTime, now time.Time) int {
-	if now.Sub(startTime) >= protocol.MaxIdleDelay || startTime.UnixNano() < r.FirstUnixNano {
+// computeReturnDelay returns for how long meters may sleep although a replica that started at startTime does not report them.
+func (r *sleepRecord) computeReturnDelay(startTime, now time.Time) time.Duration {
+	if startTime.Before(time.Unix(0, r.FirstUnixNano)) {
 		return 0
 	}
-	return r.Count
+	delay := startTime.Add(protocol.MaxIdleDelay).Sub(now)
+	if r.Count == 0 {
+		delay = min(delay, time.Unix(0, r.ReturnUnixNano).Sub(now))
+	}
+	return max(delay, 0)
 }
 
-// recordSleepingMeters stores the meters that sleep until the next round, and those that a pilot makes sleep until the next task.
-type recordSleepingMeters struct {
+// recordReturnTimes stores the return of the meters that sleep until the next round, and of those that a pilot makes sleep until the next task.
+type recordReturnTimes struct {
 	inRound
 	NextRound, NextTask sleepRecord
 }
 
-func (r *recordSleepingMeters) Code(c *wire.Codec) {
+func (r *recordReturnTimes) Code(c *wire.Codec) {
 	r.inRound.Code(c)
 	r.NextRound.Code(c)
 	r.NextTask.Code(c)
 }
 
-func (r *recordSleepingMeters) Apply(s *State, _ []byte) error {
+func (r *recordReturnTimes) Apply(s *State, _ []byte) error {
 	if err := s.require(r.Round, protocol.PhaseIdle); err != nil {
 		return err
 	}
@@ -64,21 +79,50 @@ func (r *recordSleepingMeters) Apply(s *State, _ []byte) error {
 // carrySleepingMetersInto accounts for the start of a task with the policy next.
 func (s *State) carrySleepingMetersInto(next *policy.Policy) {
 	if next.Sequence != getTaskSequence(s.task) {
-		totalCount := s.round.sleeping.Count + s.sleepingForNextTask.Count // the records count different meters
 		s.round.sleeping.mergeRecord(s.sleepingForNextTask)
-		s.round.sleeping.Count, s.sleepingForNextTask = totalCount, sleepRecord{}
+		s.sleepingForNextTask = sleepRecord{}
 	}
 }
 
-// chooseInIdlePhase opens the next round, or else stores a grown number of sleeping meters.
+// chooseInIdlePhase opens the next round, or else stores a later return time of the sleeping meters.
 func (p *planner) chooseInIdlePhase(state *State, seen *observations) transition {
-	nextRound, nextTask := sleepRecord{seen.shards.sleepingCount, seen.now.UnixNano()}, sleepRecord{seen.shards.nextTaskSleepingCount, seen.now.UnixNano()}
 	addForgottenMeters(state, seen)
 	p.discountSleepingMeters(state, seen)
-	next := chooseOpening(state, seen)
-	hasGrown := state.round.sleeping.isExceededBy(nextRound.Count) || state.sleepingForNextTask.isExceededBy(nextTask.Count)
-	if hasGrown && state.hasVersion4Rules && next.command == nil && !next.needsShardCheck {
-		next.command = &recordSleepingMeters{inRound{state.bundle.Version}, nextRound, nextTask}
+	next, shards, stored := chooseOpening(state, seen), &seen.shards, &state.round.sleeping
+	// The forgotten meters may also be offline, so a round that has its minimum roster does not wait for them.
+	if _, isOpening := next.command.(*openRound); isOpening && shards.waitingCount < state.task.Policy.MinRosterSize {
+		if delay := max(stored.computeReturnDelay(shards.lastStartTime, seen.now), stored.computeReturnDelay(shards.lastCoordinatorStartTime, seen.now)); delay > 0 {
+			next = newWait("idle meters to return, within %v (%d are back, and the round needs %d)", delay.Round(time.Second), shards.waitingCount, state.task.Policy.MinRosterSize)
+		}
+	}
+	nextRound, nextTask := newSleepRecord(seen.now, shards.sleepTime), newSleepRecord(seen.now, shards.nextTaskSleepTime)
+	isLater := nextRound.ReturnUnixNano > stored.ReturnUnixNano || nextTask.ReturnUnixNano > state.sleepingForNextTask.ReturnUnixNano
+	if isLater && next.command == nil && !next.needsShardCheck {
+		next.command = &recordReturnTimes{inRound{state.bundle.Version}, nextRound, nextTask}
 	}
 	return next
+}
+
+// codeVersion4 codes the fields of snapshot format version 4, which [State.codeReturnTimes] completes.
+func (r *sleepRecord) codeVersion4(c *wire.Codec) {
+	c.Int(&r.Count)
+	wire.Uint64(c, &r.FirstUnixNano)
+}
+
+func (s *State) codeReturnTimes(c *wire.Codec) {
+	wire.Uint64(c, &s.round.sleeping.ReturnUnixNano)
+	wire.Uint64(c, &s.sleepingForNextTask.ReturnUnixNano)
+}
+
+// recordSleepingMeters is [recordReturnTimes] in the logs of earlier releases.
+type recordSleepingMeters recordReturnTimes
+
+func (r *recordSleepingMeters) Code(c *wire.Codec) {
+	r.inRound.Code(c)
+	r.NextRound.codeVersion4(c)
+	r.NextTask.codeVersion4(c)
+}
+
+func (r *recordSleepingMeters) Apply(s *State, _ []byte) error {
+	return (*recordReturnTimes)(r).Apply(s, nil)
 }

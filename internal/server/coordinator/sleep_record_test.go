@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -18,12 +19,12 @@ func TestOpeningWaitsForRecordedSleepingMeters(t *testing.T) {
 		restartedGroup string
 		isWaiting      bool
 	}{
-		"before the first round":       {shardTotals{sleepingCount: fleetSize}, false, false, "shard-0", true},
-		"just after a round":           {shardTotals{sleepingCount: fleetSize}, true, false, "shard-0", true},
-		"in the task after a pilot":    {shardTotals{nextTaskSleepingCount: fleetSize}, true, true, control.CoordinatorGroup, true},
-		"during a pilot":               {shardTotals{nextTaskSleepingCount: fleetSize}, true, false, "shard-0", false},
+		"before the first round":       {shardTotals{sleepingCount: fleetSize, sleepTime: protocol.MaxIdleDelay}, false, false, "shard-0", true},
+		"just after a round":           {shardTotals{sleepingCount: fleetSize, sleepTime: protocol.MaxIdleDelay}, true, false, "shard-0", true},
+		"in the task after a pilot":    {shardTotals{nextTaskSleepTime: protocol.MaxIdleDelay}, true, true, control.CoordinatorGroup, true},
+		"during a pilot":               {shardTotals{nextTaskSleepTime: protocol.MaxIdleDelay}, true, false, "shard-0", false},
 		"no meter has slept":           {shardTotals{}, true, false, "shard-0", false},
-		"they leave without a restart": {shardTotals{sleepingCount: fleetSize}, true, false, "", false},
+		"they leave without a restart": {shardTotals{sleepingCount: fleetSize, sleepTime: protocol.MaxIdleDelay}, true, false, "", false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, now := newOperatorFixture(t), time.Now()
@@ -66,36 +67,50 @@ func TestOpeningWaitsForRecordedSleepingMeters(t *testing.T) {
 	}
 }
 
-// The pilot's meters and as many others sleep. The shard restarts before the next task, and one half returns.
+// chooseAfterRestart returns the transition of a due round at the time elapsed after start. The shard restarted a minute after start.
+func chooseAfterRestart(f *operatorFixture, start time.Time, elapsed time.Duration, waitingCount int) transition {
+	state := *f.service.getState()
+	state.schedule.RoundInterval, state.round.idleStartUnixNano = 0, start.UnixNano()
+	state.isScheduleChosen = true
+	return new(planner).chooseTransition(&state, &observations{now: start.Add(elapsed), shards: shardTotals{lastStartTime: start.Add(time.Minute), waitingCount: waitingCount}})
+}
+
+// The shard restarts before the next task, and only the pilot's meters have returned.
 func TestTaskAfterAPilotWaitsForBothSetsOfSleepingMeters(t *testing.T) {
-	f, now := newOperatorFixture(t), time.Now()
-	f.addFirstShard()
-	f.publishChanges(control.TaskChange{Task: f.signTask(1)})
-	half := sleepRecord{fleetSize / 2, now.UnixNano()}
-	requireNoError(f.applyCommand(&recordSleepingMeters{inRound{f.service.getState().bundle.Version}, half, half}))
-	f.publishChanges(control.TaskChange{Task: f.signTask(2)})
-	m, seen := &monitor{groups: map[string]*monitoredGroup{}}, &observations{now: now.Add(2 * time.Minute)}
-	for group, count := range map[string]int{control.CoordinatorGroup: 0, "shard-0": half.Count} {
-		m.groups[group] = newShardMonitor(control.ReplicaStatus{IsServing: true, IsLeader: true, UptimeSeconds: 60, WaitingCount: count}).groups["shard-0"]
-	}
-	seen.shards = m.addShards(1, 0, seen.now)
-	state := f.service.getState()
-	if addForgottenMeters(state, seen); seen.shards.sleepingCount != half.Count || !needsSleepingMeters(&seen.shards, state.task.Policy.MinRosterSize) {
-		t.Errorf("%d meters count as sleeping, expected the round to wait for %d", seen.shards.sleepingCount, half.Count)
+	now := time.Now()
+	for name, newRecord := range map[string]func(inRound) command{
+		"return times": func(round inRound) command {
+			return &recordReturnTimes{round, newSleepRecord(now, time.Minute), newSleepRecord(now, 2*time.Hour)}
+		},
+		"counts of an earlier release": func(round inRound) command {
+			half := sleepRecord{Count: fleetSize / 2, FirstUnixNano: now.UnixNano()}
+			return &recordSleepingMeters{round, half, half}
+		},
+	} {
+		f := newOperatorFixture(t)
+		f.addFirstShard()
+		f.publishChanges(control.TaskChange{Task: f.signTask(1)})
+		requireNoError(f.applyCommand(newRecord(inRound{f.service.getState().bundle.Version})))
+		f.publishChanges(control.TaskChange{Task: f.signTask(2)})
+		if next := chooseAfterRestart(f, now, time.Hour, fleetSize/2); !strings.HasPrefix(next.waitingFor, "idle meters") {
+			t.Errorf("%s: the transition is %+v, expected a wait for idle meters", name, next)
+		}
 	}
 }
 
 // Under each task of a pilot, the replicas report the same excluded meters.
-func TestKnownIssuePilotTasksCountSleepingMetersAgain(t *testing.T) {
-	f, now := newOperatorFixture(t), time.Now()
+func TestPilotTasksWaitForSleepingMetersOnlyUntilTheirReturn(t *testing.T) {
+	f, now := newOperatorFixture(t), time.Now().Truncate(time.Minute)
 	f.addFirstShard()
-	excluded := sleepRecord{8, now.UnixNano()}
 	for sequence := uint32(1); sequence <= 4; sequence++ {
 		f.publishChanges(control.TaskChange{Task: f.signTask(sequence)})
-		requireNoError(f.applyCommand(&recordSleepingMeters{inRound{f.service.getState().bundle.Version}, sleepRecord{}, excluded}))
+		requireNoError(f.applyCommand(&recordReturnTimes{inRound{f.service.getState().bundle.Version}, sleepRecord{}, newSleepRecord(now, 10*time.Minute)}))
 	}
-	seen := &observations{now: now.Add(2 * time.Minute), shards: shardTotals{lastStartTime: now.Add(time.Minute)}}
-	if addForgottenMeters(f.service.getState(), seen); seen.shards.sleepingCount != 3*excluded.Count {
-		t.Errorf("%d meters count as sleeping, expected the %d excluded ones three times", seen.shards.sleepingCount, excluded.Count)
+	const expected = "idle meters to return, within 8m0s (2 are back, and the round needs "
+	if next := chooseAfterRestart(f, now, 3*time.Minute, 2); !strings.HasPrefix(next.waitingFor, expected) {
+		t.Errorf("the round waits for %q, expected %q", next.waitingFor, expected)
+	}
+	if next := chooseAfterRestart(f, now, 11*time.Minute, 2); next.command == nil || next.waitingFor != "" {
+		t.Errorf("the transition is %+v after the meters' return time, expected no wait", next)
 	}
 }

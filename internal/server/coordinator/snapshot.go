@@ -13,6 +13,10 @@ func listOldSnapshotDecoders() []func(*State, *wire.Codec) {
 // Code implements [wire.Message]. It codes snapshot format version 5.
 func (s *State) Code(c *wire.Codec) {
 	s.codeVersion4(c)
+	c.Bool(&s.hasVersion5Rules)
+	s.codeRoundTimes(c)
+	s.codeReturnTimes(c)
+	wire.ListFunc(c, &s.lossUnixNanos, wire.Uint64)
 }
 
 // codeVersion4 codes the fields of snapshot format version 4, with which version 5 starts.
@@ -26,8 +30,8 @@ func (s *State) codeVersion4(c *wire.Codec) {
 	s.spending.Code(c)
 	s.publication.Code(c)
 	wire.Uint64(c, &s.lossUnixNano)
-	s.round.sleeping.Code(c)
-	s.sleepingForNextTask.Code(c)
+	s.round.sleeping.codeVersion4(c)
+	s.sleepingForNextTask.codeVersion4(c)
 }
 
 // codeVersion3 codes the fields of snapshot format version 3, with which version 4 starts.

@@ -57,12 +57,14 @@ type State struct {
 
 	spending         control.Spending
 	hasVersion4Rules bool          // see [adoptVersion4Rules]
+	hasVersion5Rules bool          // see [adoptVersion5Rules]
 	ancestors        []wire.Digest // of the models; see [control.Backup]
 	minTaskSequence  uint32        // see [recordLossOfVersions]
 	lossUnixNano     int64         // likewise
 	publication      control.Publication
 
 	sleepingForNextTask sleepRecord
+	lossUnixNanos       []int64 // of losses.records, and 0 for those of an earlier release; see [recordLossTime]
 }
 
 // pendingChanges holds an operator's changes until no round is open.

@@ -74,8 +74,8 @@ type shardTotals struct {
 	lastStartTime      time.Time // of the replica that has started last
 	unseenRequestCount int       // see [estimateUnseenRequests]
 
-	nextTaskSleepingCount    int
-	lastCoordinatorStartTime time.Time
+	sleepTime, nextTaskSleepTime time.Duration // the longest of any replica
+	lastCoordinatorStartTime     time.Time
 
 	isFailingOver    bool // see [failoverTimer]
 	hasSilentReplica bool
@@ -87,7 +87,7 @@ type shardTotals struct {
 func (t *shardTotals) addIdleMeters(member *control.MemberStatus, lastStartTime *time.Time, now time.Time) {
 	t.waitingCount += member.WaitingCount
 	t.sleepingCount += member.SleepingCount
-	t.nextTaskSleepingCount += member.NextTaskSleepingCount
+	t.sleepTime, t.nextTaskSleepTime = max(t.sleepTime, member.SleepTime), max(t.nextTaskSleepTime, member.NextTaskSleepTime)
 	if startTime := now.Add(-time.Duration(member.UptimeSeconds * float64(time.Second))); member.Error == "" && startTime.After(*lastStartTime) {
 		*lastStartTime = startTime
 	}

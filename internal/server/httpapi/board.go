@@ -63,7 +63,7 @@ type publication struct {
 	bundleChecksum         uint32
 	phaseStart             time.Time
 	phaseClock             *phaseClock
-	outlook                control.Outlook
+	outlook                control.StoredOutlook
 	bundleRequestCount     *atomic.Int64 // of the round
 	isStale                bool          // see [Board.WatchCoordinator]
 }
@@ -123,8 +123,8 @@ func (b *Board) FillStatus(status *control.ReplicaStatus) {
 	status.BundleRequestCount = int(current.bundleRequestCount.Load())
 	status.DeferredCount += b.waiting.countDeferred(current.directive.Announcement.Phase)
 	status.WaitingCount = int(b.waiting.heldCount.Load()) + b.waiting.forOpening.CountDeferred()
-	status.SleepingCount, status.NextTaskSleepingCount = b.sleeping.count(current.directive.Announcement.Round.Sequence())
-	status.Outlook = current.outlook
+	b.sleeping.fillStatus(status, current.directive.Announcement.Round.Sequence())
+	status.Outlook = current.outlook.GetCurrent()
 }
 
 // WaitForCursor returns once the published cursor has reached target, or after a short time.

@@ -20,7 +20,7 @@ import (
 //
 // journal/idle-traffic.md has the byte counts.
 const (
-	// A meter returns minOpeningLead to maxOpeningLead before a scheduled opening, which also covers the clocks' errors.
+	// A meter returns minOpeningLead to maxOpeningLead before a scheduled opening, which also covers the outlook's time in transit.
 	minOpeningLead = 5 * time.Second
 	maxOpeningLead = 55 * time.Second
 )
@@ -32,7 +32,7 @@ func (b *Board) ServeOutlook(ctx context.Context, call *Call) error {
 		return err
 	}
 	b.updatePublication(func(p *publication) {
-		if p.outlook = outlook; p.directive.Announcement.Phase == protocol.PhaseIdle {
+		if p.outlook = (control.StoredOutlook{Outlook: outlook, Time: time.Now()}); p.directive.Announcement.Phase == protocol.PhaseIdle {
 			p.phaseStart = time.Now() // the time waited so far says nothing about the time to come
 		}
 	})
@@ -41,15 +41,10 @@ func (b *Board) ServeOutlook(ctx context.Context, call *Call) error {
 
 // getOutlook returns the zero value if the outlook is of another round, or its round has opened.
 func (p *publication) getOutlook() control.Outlook {
-	if p.directive.Announcement.Cursor != (protocol.Cursor{Round: p.outlook.Round, Phase: protocol.PhaseIdle}) {
+	if p.directive.Announcement.Cursor != (protocol.Cursor{Round: p.outlook.Outlook.Round, Phase: protocol.PhaseIdle}) {
 		return control.Outlook{}
 	}
-	return p.outlook
-}
-
-// getOpeningDelay returns the time until the scheduled opening, which is negative if there is none.
-func (p *publication) getOpeningDelay() time.Duration {
-	return time.Until(time.Unix(p.getOutlook().OpeningUnix, 0))
+	return p.outlook.GetCurrent()
 }
 
 // awaitsTask reports whether the meter takes no part in the published task, and waits for the next.
@@ -74,12 +69,10 @@ func (a announcementPoll) getSequence(p *publication) uint32 {
 func (a announcementPoll) computeSleepTime(p *publication, isCrowded bool) time.Duration {
 	// The jitter keeps a fleet that began to wait together from returning together.
 	addJitter := func(limit time.Duration) time.Duration { return limit - rand.N(limit/4) }
-	switch openingDelay := p.getOpeningDelay(); {
+	switch openingDelay := p.getOutlook().OpeningDelay; {
 	case a.idleTime == 0:
 	case isCrowded && (a.awaitsTask(p) || a.isPaused(p) && a.idleTime/4 > protocol.MaxReturnDelay):
 		return addJitter(min(max(a.idleTime/4, protocol.MaxReturnDelay), protocol.MaxIdleDelay))
-	case time.Since(p.phaseStart) <= protocol.MinSleepTime:
-		// openingDelay includes the error of this replica's wall clock. Only the monotonic clock shows that the interval is long.
 	case !a.isPaused(p) && openingDelay > protocol.MinSleepTime:
 		return min(openingDelay-minOpeningLead-rand.N(maxOpeningLead-minOpeningLead), addJitter(protocol.MaxIdleDelay))
 	}
@@ -132,18 +125,21 @@ func (s *sleepingMeters) add(sequence uint32, delay time.Duration) (forget func(
 	})
 }
 
-// count returns the number of sleeping meters that the task with the given sequence needs, and that of the others.
-func (s *sleepingMeters) count(sequence uint32) (totalCount, laterCount int) {
+// fillStatus adds the sleeping meters that the task with the given sequence needs, and the others, to status.
+func (s *sleepingMeters) fillStatus(status *control.ReplicaStatus, sequence uint32) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	now := time.Now()
 	for firstSequence, counter := range s.counters {
-		if count := counter.count(time.Now()); count == 0 {
+		switch count := counter.count(now); {
+		case count == 0:
 			delete(s.counters, firstSequence)
-		} else if firstSequence <= sequence {
-			totalCount += count
-		} else {
-			laterCount += count
+		case firstSequence <= sequence:
+			status.SleepingCount += count
+			status.SleepTime = max(status.SleepTime, counter.getEnd().Sub(now))
+		default:
+			status.NextTaskSleepingCount += count
+			status.NextTaskSleepTime = max(status.NextTaskSleepTime, counter.getEnd().Sub(now))
 		}
 	}
-	return totalCount, laterCount
 }

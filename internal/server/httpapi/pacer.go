@@ -153,6 +153,11 @@ func (c *returnCounter) remove(returnTime time.Time) {
 	}
 }
 
+// getEnd returns a time by which all counted return times have passed.
+func (c *returnCounter) getEnd() time.Time {
+	return c.start.Add(time.Duration(len(c.tickCounts)) * returnTick)
+}
+
 func (c *returnCounter) count(now time.Time) int {
 	for len(c.tickCounts) > 0 && now.Sub(c.start) >= returnTick {
 		c.totalCount -= c.tickCounts[0]

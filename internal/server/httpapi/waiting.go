@@ -44,9 +44,9 @@ func (b *Board) scheduleReturn(call *Call, current *publication, target protocol
 	backlogTime := admission.pacer.GetBacklogTime()
 	// The parked meters then keep the server busy for at least this long.
 	parkedTime := max(time.Duration(admission.pool.parkedCount.Load())*time.Second/waitingReturnRate, minWaitingDelay)
-	switch {
-	case current.getOutlook().OpeningUnix != 0:
-		return w.forOpening.ScheduleReturn(max(current.getOpeningDelay(), 0) + parkedTime)
+	switch outlook := current.getOutlook(); {
+	case outlook.Round != 0 && !outlook.IsPaused:
+		return w.forOpening.ScheduleReturn(outlook.OpeningDelay + parkedTime)
 	case cursor.Phase == protocol.PhaseIdle:
 		return w.forOpening.ScheduleReturn(max(age/4, parkedTime))
 	case target.Round == cursor.Round && target.Phase <= protocol.PhaseUpload:

@@ -1,0 +1,23 @@
+package overview
+
+import (
+	"fmt"
+	"time"
+
+	"blindcohort/internal/control"
+)
+
+// DescribeWeatherDays returns a phrase such as "3 days (2027-01-09 to 2027-01-11)". days may be nil.
+func DescribeWeatherDays(days *control.WeatherStatus) string {
+	if days == nil {
+		return "no day"
+	}
+	first, last := days.FirstDate.Format(time.DateOnly), days.LastDate.Format(time.DateOnly)
+	switch {
+	case days.DayCount == 1:
+		return fmt.Sprintf("1 day (%s)", first)
+	case days.MissingDayCount > 0:
+		return fmt.Sprintf("%d days (%s to %s, with %d missing)", days.DayCount, first, last, days.MissingDayCount)
+	}
+	return fmt.Sprintf("%d days (%s to %s)", days.DayCount, first, last)
+}

@@ -1,0 +1,110 @@
+package coordinator
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"blindcohort/internal/control"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/wire"
+)
+
+// The command that ends a round may be committed long after its proposer has given up, and by another leader. The round's log line
+// and its duration therefore follow from the command's application.
+
+// addStepAndTime completes the summary of the open round.
+func (s *State) addStepAndTime(summary control.RoundSummary) control.RoundSummary {
+	if s.hasVersion5Rules {
+		summary.Step, summary.OpeningUnixNano = s.bundle.Step, s.round.openingUnixNano
+	}
+	return summary
+}
+
+// addReleasedSteps adds the steps to the summaries that an earlier release has stored for the current task. A round used
+// its step if its totals were decoded.
+func (s *State) addReleasedSteps() {
+	s.history = slices.Clone(s.history)
+	step := s.bundle.Step
+	for index, summary := range slices.Backward(s.history) {
+		if summary.Round.Sequence() != s.bundle.Version.Sequence() {
+			return
+		}
+		if summary.Outcome == control.Published || strings.HasPrefix(summary.Reason, "no slot's noised count") {
+			step--
+		}
+		s.history[index].Step = step
+	}
+}
+
+// codeRoundTimes codes the fields that [control.RoundSummary.Code] omits.
+func (s *State) codeRoundTimes(c *wire.Codec) {
+	for index := range s.history {
+		summary := &s.history[index]
+		wire.Uint32(c, &summary.Step)
+		wire.Uint64(c, &summary.OpeningUnixNano)
+		wire.Uint64(c, &summary.EndUnixNano)
+	}
+}
+
+// getLastSummary returns the zero value if no round has ended.
+func (s *State) getLastSummary() control.RoundSummary {
+	if len(s.history) == 0 {
+		return control.RoundSummary{}
+	}
+	return s.history[len(s.history)-1]
+}
+
+// recordRoundEnd stores the wall clock at which the leader applied the end of the last round.
+type recordRoundEnd struct {
+	inRound
+	UnixNano int64
+}
+
+func (r *recordRoundEnd) Code(c *wire.Codec) {
+	r.inRound.Code(c)
+	wire.Uint64(c, &r.UnixNano)
+}
+
+func (r *recordRoundEnd) Apply(s *State, _ []byte) error {
+	summary := s.getLastSummary()
+	if summary.Round != r.Round || !lacksEndTime(&summary) {
+		return nil
+	}
+	summary.EndUnixNano, summary.Phases = r.UnixNano, slices.Clone(summary.Phases)
+	unobservedSeconds := time.Duration(summary.EndUnixNano - summary.OpeningUnixNano).Seconds()
+	for _, phase := range summary.Phases {
+		unobservedSeconds -= phase.Seconds
+	}
+	if count := len(summary.Phases); count > 0 {
+		summary.Phases[count-1].Seconds += max(unobservedSeconds, 0)
+	}
+	s.history = append(slices.Clip(s.history[:len(s.history)-1]), summary)
+	return nil
+}
+
+func lacksEndTime(summary *control.RoundSummary) bool {
+	return summary.OpeningUnixNano != 0 && summary.EndUnixNano == 0
+}
+
+// prepareRoundEnd returns a [recordRoundEnd] if the last round needs one, or else nil.
+func prepareRoundEnd(state *State, phases timeline) command {
+	if summary := state.getLastSummary(); state.round.phase == protocol.PhaseIdle && lacksEndTime(&summary) {
+		return &recordRoundEnd{inRound{summary.Round}, phases[len(phases)-1].time.UnixNano()}
+	}
+	return nil
+}
+
+// logFinishedRounds logs the rounds that have ended between the two states, unless the replica is replaying its log.
+func (s *Service) logFinishedRounds(previous, state *State) {
+	loggedRound := previous.getLastSummary().Round
+	if !s.hasServed.Load() || state.getLastSummary().Round == loggedRound {
+		return
+	}
+	for index := range state.history {
+		if summary := &state.history[index]; summary.Round > loggedRound {
+			s.logger.Info("round finished", "round", summary.Round.String(), "step", summary.Step, "outcome", summary.Outcome, "reason", summary.Reason,
+				"roster_count", summary.RosterCount, "receipt_count", summary.ReceiptCount)
+		}
+	}
+}
