@@ -88,7 +88,13 @@ func TestExpiredCertificateLosesOpenConnections(t *testing.T) {
 	}
 
 	s.expectSuccess("operator pause --timeout 5m")
-	time.Sleep(500 * time.Millisecond) // several heartbeats
+	s.Check(control.Retry(ctx, func() error {
+		status, err := getStatus(expiring)
+		if err == nil && status.IsServing {
+			return errors.New("the expired replica is still serving")
+		}
+		return err
+	}))
 	var commitIndexes []uint64
 	for _, member := range coordinator {
 		s.Check(control.Retry(ctx, func() error {

@@ -145,15 +145,9 @@ func (o *overload) newInterceptor(homeIndex int) func(context.Context, *client.R
 		}
 		if request.Route == protocol.RouteMessage && request.Stream != nil {
 			o.slowDeals.Do(func() {
-				stalled := *request
 				for _, member := range o.Layout.Groups[0] {
-					for range 30 {
-						o.clients.Go(func() {
-							o.stallRequest(member.PublicListenAddress, newSourceDialer(homeIndex), stalled, protocol.EnvelopeSize+1)
-						})
-					}
+					o.stallDeals(member.PublicListenAddress, newSourceDialer(homeIndex), *request)
 				}
-				time.Sleep(time.Second) // they must arrive before any other deal
 			})
 		}
 		if request.Route == protocol.RouteMessage && request.Arguments[1] == protocol.KindFetchDeals {
@@ -164,6 +158,22 @@ func (o *overload) newInterceptor(homeIndex int) func(context.Context, *client.R
 			o.countRefusal(&response, &o.bufferRefusalCount)
 		}
 		return response, err
+	}
+}
+
+// stallDeals opens 30 stalled transfers of request, and returns once the replica has received them all.
+// Each transfer cancels its predecessor, so all but one have then ended.
+func (o *overload) stallDeals(address string, dial control.Dialer, request client.Request) {
+	const transferCount = 30
+	ended := make(chan struct{}, transferCount)
+	for range transferCount {
+		o.clients.Go(func() {
+			o.stallRequest(address, dial, request, protocol.EnvelopeSize+1)
+			ended <- struct{}{}
+		})
+	}
+	for range transferCount - 1 {
+		<-ended
 	}
 }
 

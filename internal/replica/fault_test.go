@@ -118,13 +118,17 @@ func TestMemberThatLostStateWaitsForTheOnlyCopy(t *testing.T) {
 			c.start(damaged)
 			c.start(lagging)
 
-			time.Sleep(time.Second)
 			c.waitUntilReason(damaged, "to answer")
-			for _, s := range followers {
-				if err := c.propose(c.newContext(), s, nil); !errors.Is(err, replica.ErrUnavailable) {
-					t.Fatalf("error on member %d = %v, expected ErrUnavailable", s.ID, err)
+			observationEnd := time.Now().Add(time.Second)
+			c.waitUntil("both followers have refused proposals for a second", func() bool {
+				isComplete := time.Now().After(observationEnd)
+				for _, s := range followers {
+					if err := c.propose(c.newContext(), s, nil); !errors.Is(err, replica.ErrUnavailable) {
+						t.Fatalf("error on member %d = %v, expected ErrUnavailable", s.ID, err)
+					}
 				}
-			}
+				return isComplete
+			})
 			c.start(leader)
 			c.requireAcknowledgedKeys(c.servers...)
 		})
