@@ -9,7 +9,7 @@ import (
 )
 
 // DefaultLeaseDays bounds how long a breached server can hold a meter on a task that has been replaced.
-const DefaultLeaseDays = 30
+const DefaultLeaseDays = policy.DefaultLeaseDays
 
 // LeaseChange describes the next lease. Addresses that it does not name stay as they are.
 type LeaseChange struct {

@@ -106,7 +106,7 @@ func (r *Registry) StartTask(p policy.Policy, change BudgetChange, leaseChange L
 		return nil, err
 	}
 	previous := state.policy
-	p.IsVersion1, p.IsVersion2, p.IsVersion3 = false, false, false
+	p.IsVersion1, p.IsVersion2, p.IsVersion3, p.IsVersion4 = false, false, false, false
 	p.Sequence, p.BudgetEpoch = state.getNextSequence(enrollments), 1
 	if previous != nil {
 		p.BudgetEpoch = previous.BudgetEpoch

@@ -97,7 +97,7 @@ func newFixture(t testing.TB) *fixture {
 		"cluster/shard-0/1/server.log":  "server started",
 		"disks/shard-0.1/log":           string(record.CiphertextHash[:]),
 		"metrics/shard-0.1":             "receipts 450",
-		"traffic/shard-0.1/1.public.in": "PUT /v4/rounds HTTP/1.1\r\nContent-Length: 32\r\n\r\n" + string(ciphertext[:]),
+		"traffic/shard-0.1/1.public.in": "PUT /v5/rounds HTTP/1.1\r\nContent-Length: 32\r\n\r\n" + string(ciphertext[:]),
 	}
 	return f
 }

@@ -85,9 +85,9 @@ func TestCheckConnection(t *testing.T) {
 func TestReceiptHeaderIsAnIssuedReceiptOnAPoll(t *testing.T) {
 	issued, unknown := strings.Repeat("A", 144), strings.Repeat("B", 144)
 	for request, expectedCount := range map[string]int{
-		"GET /v4/announcement/7/1 HTTP/1.1\r\nReceipt: " + issued:  0,
-		"GET /v4/announcement/7/1 HTTP/1.1\r\nReceipt: " + unknown: 1,
-		"GET /v4/bundle/after/7 HTTP/1.1\r\nReceipt: " + issued:    1,
+		"GET /v5/announcement/7/1 HTTP/1.1\r\nReceipt: " + issued:  0,
+		"GET /v5/announcement/7/1 HTTP/1.1\r\nReceipt: " + unknown: 1,
+		"GET /v5/bundle/after/7 HTTP/1.1\r\nReceipt: " + issued:    1,
 	} {
 		var finding Finding
 		checkConnection(bufio.NewReader(strings.NewReader(request+"\r\n\r\n")), "4", map[string]int{issued: 1}, &finding)

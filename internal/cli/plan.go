@@ -75,7 +75,10 @@ func addPlanFlags(flags *pflag.FlagSet, request *sizing.Request) {
 	flags.IntVar(&request.ParameterCount, "parameter-count", 0, "parameters per model (default: the standard model)")
 	flags.IntVar(&overrides.MinRosterSize, "min-roster-size", 0, "fewest meters in a round (default: 80% of those with budget in the last round)")
 	flags.IntVar(&overrides.MaxRosterSize, "max-roster-size", 0, "most meters in a round (default: 150% of those online, at most 120% of the fleet)")
-	flags.Uint32Var(&overrides.MaxRound, "max-round", 0, fmt.Sprintf("highest round number (default: %d times the training rounds)", policy.DefaultRoundFactor))
+	flags.Uint32Var(&overrides.MaxRound, "max-round", 0, fmt.Sprintf("committee draws (default: %d times the training rounds, or more to last %d days)",
+		policy.DefaultRoundFactor, policy.DefaultLeaseDays))
+	flags.DurationVar(&overrides.DrawInterval, "draw-interval", 0, fmt.Sprintf("time per draw, which limits the pace of rounds (default: %d days over the draws, at most 3h)",
+		policy.DefaultLeaseDays))
 	flags.DurationVar(&overrides.ShareLifetime, "share-lifetime", policy.DefaultShareLifetime, "time after which key holders erase a round's key shares")
 	flags.DurationVar(&request.UploadWindow, "upload-window", sizing.DefaultUploadWindow, "time for the shards to accept the largest roster")
 }
@@ -116,6 +119,8 @@ func printPlanReport(output io.Writer, report *sizing.Report, policyPath string)
 	printRow("models", "%d of %d parameters, over %d rounds", p.Recipe.SlotCount, p.Recipe.ParameterCount(), p.Recipe.RoundCount)
 	printRow("roster", "%d to %d meters, of which %.4g%% must upload", p.MinRosterSize, p.MaxRosterSize, 100*p.MinUploadFraction)
 	printRow("last round", "%d of %d online meters still have budget", report.LastRosterSize, report.OnlineCount)
+	printRow("pace", "%d rounds at once, then one per %v, for %.3g days from signing",
+		min(p.MaxRound, policy.DrawIndexCount), p.DrawInterval, p.GetEndTime().Sub(p.GetStartTime()).Hours()/24)
 	fmt.Fprintln(output, "Privacy")
 	printRow("budget per home", "epsilon %v at delta %v, for %d participations", p.Epsilon, p.Delta, p.MaxParticipations)
 	printRow("noise multiplier", "%.2f guaranteed, %.2f when every meter uploads", p.NoiseMultiplier, noise.TotalSigma)
@@ -126,7 +131,7 @@ func printPlanReport(output io.Writer, report *sizing.Report, policyPath string)
 	limit := report.PopulationLimit
 	printRow("admitted meters", "at most %d, of which at most %d eligible", limit.MeterCount, min(limit.EligibleCount, limit.MeterCount))
 	fmt.Fprintln(output, "Committee failure probabilities")
-	printRow("capture", "%.2g in %d rounds, by %d stolen keys (limit %.2g)",
+	printRow("capture", "%.2g in %d draws, by %d stolen keys (limit %.2g)",
 		committee.CaptureProbability, p.MaxRound, p.StolenKeyBound, policy.MaxCaptureProbability)
 	printRow("too few tickets", "%.2g per round, in the smallest roster", committee.TicketShortfallProbability)
 	printRow("quorum lost", "%.2g per round if %.4g%% of meters drop out, and %.2g if %.4g%% do", committee.QuorumLossProbability,

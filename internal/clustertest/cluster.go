@@ -97,6 +97,7 @@ func (c *Cluster) SignTask(sequence uint32) *policy.Task {
 	training, err := recipe.New(2, 8, 1000)
 	c.Check(err)
 	request := policy.Request{
+		DrawInterval:      time.Second,
 		MinRosterSize:     c.options.MeterCount,
 		MaxRosterSize:     2 * c.options.MeterCount,
 		EligibleFraction:  1,
@@ -110,7 +111,6 @@ func (c *Cluster) SignTask(sequence uint32) *policy.Task {
 	}
 	planned, err := policy.Plan(request)
 	c.Check(err)
-	planned.SigningUnixNano = time.Now().UnixNano()
 	task, err := c.Authority.SignPolicy(planned, c.Layout.ListPublicAddresses()...)
 	c.Check(err)
 	return task

@@ -19,8 +19,9 @@ import (
 )
 
 const (
-	fileVersion               = 3
+	fileVersion               = 4
 	firstShareLifetimeVersion = 3
+	firstDrawIntervalVersion  = 4
 	// version1NoiseShortfall is the most by which the noise of a valid version 1 file is too low, because
 	// its budget had no charges for flooding and failures.
 	version1NoiseShortfall = 1.03
@@ -42,7 +43,8 @@ type file struct {
 	MinUploadFraction float64 `toml:"min_upload_fraction" comment:"Nothing is decrypted unless this fraction of the roster uploads."`
 	MinEligibleCount  int     `toml:"min_eligible_count" comment:"The eligible meters that every roster is expected to have, at least."`
 	StolenKeyBound    int     `toml:"stolen_key_bound" comment:"Privacy holds while at most this many meters collude with breached servers."`
-	MaxRound          uint32  `toml:"max_round" comment:"The highest round number, refused and abandoned rounds included."`
+	MaxRound          uint32  `toml:"max_round" comment:"The number of committee draws. Each round uses one, and one passes with each draw_interval."`
+	DrawInterval      string  `toml:"draw_interval" comment:"Eight rounds can follow each other at once, and then one per interval. At most 3h."`
 	ShareLifetime     string  `toml:"share_lifetime" comment:"Key holders erase a round's key shares after this time, so no round lasts longer."`
 	// Recipe has the keys of the recipe's JSON form, so that this package need not list them.
 	Recipe map[string]any `toml:"recipe" comment:"The model and its training schedule."`
@@ -62,6 +64,7 @@ func (p *Policy) FormatFile() ([]byte, error) {
 		MinEligibleCount:  p.MinEligibleCount,
 		StolenKeyBound:    p.StolenKeyBound,
 		MaxRound:          p.MaxRound,
+		DrawInterval:      p.DrawInterval.String(),
 		ShareLifetime:     p.ShareLifetime.String(),
 	}
 	if err := convertThroughJSON(p.Recipe, &content.Recipe); err != nil {
@@ -112,6 +115,10 @@ func ParseFile(data []byte) (Policy, error) {
 	if err != nil {
 		return Policy{}, err
 	}
+	drawInterval, err := content.parseDrawInterval()
+	if err != nil {
+		return Policy{}, err
+	}
 	p := Policy{
 		Epsilon:           content.Epsilon,
 		Delta:             content.Delta,
@@ -123,6 +130,7 @@ func ParseFile(data []byte) (Policy, error) {
 		MinEligibleCount:  content.MinEligibleCount,
 		StolenKeyBound:    content.StolenKeyBound,
 		MaxRound:          content.MaxRound,
+		DrawInterval:      drawInterval,
 		ShareLifetime:     shareLifetime,
 	}
 	if err := convertThroughJSON(content.Recipe, &p.Recipe); err != nil {
@@ -144,11 +152,22 @@ func (f *file) parseShareLifetime() (time.Duration, error) {
 	if f.FormatVersion < firstShareLifetimeVersion {
 		return DefaultShareLifetime, nil
 	}
-	lifetime, err := time.ParseDuration(f.ShareLifetime)
-	if err != nil {
-		return 0, fmt.Errorf("share_lifetime is %q, expected a duration such as \"2h\" or \"90m\"", f.ShareLifetime)
+	return parseDuration("share_lifetime", f.ShareLifetime)
+}
+
+func (f *file) parseDrawInterval() (time.Duration, error) {
+	if f.FormatVersion < firstDrawIntervalVersion {
+		return chooseDrawInterval(f.MaxRound), nil
 	}
-	return lifetime, nil
+	return parseDuration("draw_interval", f.DrawInterval)
+}
+
+func parseDuration(key, text string) (time.Duration, error) {
+	duration, err := time.ParseDuration(text)
+	if err != nil {
+		return 0, fmt.Errorf("%s is %q, expected a duration such as \"2h\" or \"90m\"", key, text)
+	}
+	return duration, nil
 }
 
 // checkFileKeys verifies that data has exactly the keys that [Policy.FormatFile] wrote in formatVersion.
@@ -163,6 +182,9 @@ func checkFileKeys(data []byte, formatVersion int) error {
 	}
 	if formatVersion < firstShareLifetimeVersion {
 		delete(expected, "share_lifetime")
+	}
+	if formatVersion < firstDrawIntervalVersion {
+		delete(expected, "draw_interval")
 	}
 	return compareKeys("", expected, actual)
 }

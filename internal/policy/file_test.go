@@ -23,6 +23,7 @@ func TestFileHoldsEveryFieldThatTheAuthorityDoesNotSet(t *testing.T) {
 	expected.ShareLifetime = 90 * time.Minute
 	text := formatPolicy(t, expected)
 	expected.Sequence, expected.BudgetEpoch, expected.Seed, expected.ReceiptKey = 0, 0, [32]byte{}, identity.PublicKey{}
+	expected.SigningUnixNano = 0
 	for name, variant := range map[string]string{
 		"as written":               text,
 		"byte order mark and CRLF": "\uFEFF" + strings.ReplaceAll(text, "\n", "\r\n"),
@@ -34,11 +35,11 @@ func TestFileHoldsEveryFieldThatTheAuthorityDoesNotSet(t *testing.T) {
 	}
 }
 
-func TestFileOfVersion2HasDefaultShareLifetime(t *testing.T) {
-	text := strings.Replace(formatPolicy(t, newPolicy(t, 450)), "format_version = 3", "format_version = 2", 1)
-	p, err := ParseFile([]byte(strings.Replace(text, "share_lifetime", "# share_lifetime", 1)))
-	if err != nil || p.ShareLifetime != 2*time.Hour || p.IsObsolete() {
-		t.Errorf("parsed %+v (error %v), expected a policy of the current format with a share lifetime of 2h", p, err)
+func TestFileOfVersion2HasDefaultDurations(t *testing.T) {
+	text := strings.Replace(formatPolicy(t, newPolicy(t, 450)), "format_version = 4", "format_version = 2", 1)
+	p, err := ParseFile([]byte(strings.NewReplacer("share_lifetime =", "#", "draw_interval =", "#").Replace(text)))
+	if err != nil || p.ShareLifetime != 2*time.Hour || p.DrawInterval != 45*time.Minute || p.IsObsolete() {
+		t.Errorf("parsed %+v (error %v), expected a policy of the current format with a share lifetime of 2h and a draw interval of 45m", p, err)
 	}
 }
 
@@ -53,17 +54,17 @@ func TestEveryKeyIsRequired(t *testing.T) {
 func TestParseFileNamesTheCause(t *testing.T) {
 	text := formatPolicy(t, newPolicy(t, 28_000))
 	for expected, variant := range map[string]string{
-		`unknown key "epsilom"`:        strings.Replace(text, "epsilon =", "epsilom =", 1),
-		`unknown key "recipe.depth"`:   text + "depth = 3\n",
-		"format_version is 4":          strings.Replace(text, "format_version = 3", "format_version = 4", 1),
-		`unknown key "share_lifetime"`: strings.Replace(text, "format_version = 3", "format_version = 2", 1),
-		"expected a duration":          strings.Replace(text, "2h0m0s", "2", 1),
-		"share_lifetime is 59s":        strings.Replace(text, "2h0m0s", "59s", 1),
-		"share_lifetime is 25h":        strings.Replace(text, "2h0m0s", "25h", 1),
-		"line 3":                       strings.Replace(text, "format_version = 3", "format_version = one", 1),
-		"slot_count":                   strings.Replace(text, "slot_count = 8", "slot_count = 8.5", 1),
-		"is too low":                   strings.Replace(text, "epsilon = 4.0", "epsilon = 2", 1),
-		"at most 65536 bytes":          text + strings.Repeat("\n", maxFileSize),
+		`unknown key "epsilom"`:       strings.Replace(text, "epsilon =", "epsilom =", 1),
+		`unknown key "recipe.depth"`:  text + "depth = 3\n",
+		"format_version is 5":         strings.Replace(text, "format_version = 4", "format_version = 5", 1),
+		`unknown key "draw_interval"`: strings.Replace(text, "format_version = 4", "format_version = 2", 1),
+		"expected a duration":         strings.Replace(text, "2h0m0s", "2", 1),
+		"share_lifetime is 59s":       strings.Replace(text, "2h0m0s", "59s", 1),
+		"share_lifetime is 25h":       strings.Replace(text, "2h0m0s", "25h", 1),
+		"line 3":                      strings.Replace(text, "format_version = 4", "format_version = one", 1),
+		"slot_count":                  strings.Replace(text, "slot_count = 8", "slot_count = 8.5", 1),
+		"is too low":                  strings.Replace(text, "epsilon = 4.0", "epsilon = 2", 1),
+		"at most 65536 bytes":         text + strings.Repeat("\n", maxFileSize),
 	} {
 		_, err := ParseFile([]byte(variant))
 		expectError(t, err, expected)

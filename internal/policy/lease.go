@@ -16,6 +16,9 @@ const (
 	// MaxAddressCount is the limit of [Lease.Addresses]: 256 shards and the coordinator, of 5 replicas
 	// each, with room for replacements.
 	MaxAddressCount = 2048
+	// DefaultLeaseDays bounds how long a breached server can hold a meter on a task that has been replaced.
+	DefaultLeaseDays = 30
+	defaultLeaseTime = DefaultLeaseDays * 24 * time.Hour
 	// ExpiryWarningPeriod is how long before its expiry the tools warn about a lease.
 	ExpiryWarningPeriod = 7 * 24 * time.Hour
 )

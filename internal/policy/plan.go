@@ -19,7 +19,7 @@ const (
 	DefaultDelta             = 1e-7
 	DefaultMaxParticipations = 32
 	DefaultMinUploadFraction = 0.7
-	// DefaultRoundFactor is MaxRound over the recipe's round count: abandoned rounds use up numbers too.
+	// DefaultRoundFactor is the least default MaxRound over the recipe's round count: abandoned rounds use up draws too.
 	DefaultRoundFactor = 4
 	// DefaultShareLifetime also applies to the policy formats that have no such field.
 	DefaultShareLifetime = 2 * time.Hour
@@ -50,7 +50,7 @@ type Request struct {
 	MaxRound                          uint32
 	Epsilon, Delta, MinUploadFraction float64
 	MaxParticipations                 int
-	ShareLifetime                     time.Duration
+	ShareLifetime, DrawInterval       time.Duration
 	// StolenKeyBound defaults to the largest value that is safe and fits, up to 1% of MinRosterSize.
 	StolenKeyBound *int
 	// Seed defaults to a random value. Set it only to reproduce a simulation.
@@ -67,6 +67,7 @@ func Plan(request Request) (Policy, error) {
 		Sequence:          request.Sequence,
 		BudgetEpoch:       request.BudgetEpoch,
 		Seed:              cmp.Or(request.Seed, NewSeed()),
+		SigningUnixNano:   time.Now().UnixNano(),
 		Recipe:            request.Recipe,
 		Epsilon:           cmp.Or(request.Epsilon, DefaultEpsilon),
 		Delta:             cmp.Or(request.Delta, DefaultDelta),
@@ -78,6 +79,10 @@ func Plan(request Request) (Policy, error) {
 		MaxRound:          cmp.Or(request.MaxRound, uint32(DefaultRoundFactor*request.Recipe.RoundCount)),
 		ShareLifetime:     cmp.Or(request.ShareLifetime, DefaultShareLifetime),
 		ReceiptKey:        request.ReceiptKey,
+	}
+	p.DrawInterval = cmp.Or(request.DrawInterval, chooseDrawInterval(p.MaxRound))
+	if request.MaxRound == 0 { // the draws last for a default lease
+		p.MaxRound = max(p.MaxRound, uint32(math.Ceil(defaultLeaseTime.Seconds()/float64(p.getIntervalSeconds()))))
 	}
 	p.NoiseMultiplier = privacy.NoiseMultiplier(p.Epsilon, p.Delta, p.MaxParticipations)
 	if math.IsInf(p.NoiseMultiplier, 1) && p.Epsilon >= minEpsilon && p.MaxParticipations > 0 {

@@ -16,16 +16,18 @@ import (
 
 // Policy holds the parameters of one training task.
 type Policy struct {
-	// IsVersion1 to IsVersion3 mark the formats of earlier releases; see [Policy.IsObsolete]. A version 1
+	// IsVersion1 to IsVersion4 mark the formats of earlier releases; see [Policy.IsObsolete]. A version 1
 	// task has no expiry. A version 2 task names no meters, and so may be a pilot's that the whole fleet accepts.
 	// Under a version 3 policy, records have no proved counts, so a breached replica can open a thin slot.
+	// A version 4 policy has consecutive round numbers, which a breached server can advance at will.
 	IsVersion1 bool `json:"is_version_1,omitzero"`
 	IsVersion2 bool `json:"is_version_2,omitzero"`
 	IsVersion3 bool `json:"is_version_3,omitzero"`
+	IsVersion4 bool `json:"is_version_4,omitzero"`
 	// Sequence rises with every policy that the authority signs.
 	Sequence uint32 `json:"sequence,omitzero"`
-	// SigningUnixNano is the authority's time when it first signed the policy. A coordinator that has lost state since then may
-	// have published the policy and forgotten it. It is absent before version 4.
+	// SigningUnixNano is the authority's time when it first signed the policy. Round numbers count from it.
+	// It is absent before version 4.
 	SigningUnixNano int64 `json:"signing_unix_nano,omitzero"`
 	// BudgetEpoch names the privacy budget. A meter keeps the rho that it spent per epoch, so only
 	// a higher epoch resets a budget.
@@ -55,8 +57,10 @@ type Policy struct {
 	MinEligibleCount int `json:"min_eligible_count"`
 	// StolenKeyBound is the number of meters that may collude with breached servers.
 	StolenKeyBound int `json:"stolen_key_bound"`
-	// MaxRound is the highest round number, and so the number of draws that a server can choose from.
+	// MaxRound is the number of sortition draws that a server can choose from, and so the most rounds.
 	MaxRound uint32 `json:"max_round"`
+	// DrawInterval is the time after which a further draw becomes available. It is absent before version 5.
+	DrawInterval time.Duration `json:"draw_interval,omitzero"`
 	// ShareLifetime is how long a key holder keeps the secrets of a round, by its own clock. No round
 	// can last longer.
 	ShareLifetime time.Duration `json:"share_lifetime"`
@@ -66,14 +70,14 @@ type Policy struct {
 }
 
 // FormatVersion is the version of the policies that this build signs.
-const FormatVersion = 4
+const FormatVersion = 5
 
 // Code implements [wire.Message].
 func (p *Policy) Code(c *wire.Codec) {
 	version := p.GetFormatVersion()
 	c.VersionUpTo(&version, FormatVersion)
 	if c.IsDecoding() {
-		p.IsVersion1, p.IsVersion2, p.IsVersion3 = version == 1, version == 2, version == 3
+		p.IsVersion1, p.IsVersion2, p.IsVersion3, p.IsVersion4 = version == 1, version == 2, version == 3, version == 4
 	}
 	wire.Uint32(c, &p.Sequence)
 	wire.Uint32(c, &p.BudgetEpoch)
@@ -99,6 +103,9 @@ func (p *Policy) Code(c *wire.Codec) {
 	if version >= 4 {
 		wire.Uint64(c, &p.SigningUnixNano)
 	}
+	if version >= 5 {
+		wire.Uint64(c, &p.DrawInterval)
+	}
 }
 
 // GetFormatVersion returns the version in which p is encoded.
@@ -110,6 +117,8 @@ func (p *Policy) GetFormatVersion() uint8 {
 		return 2
 	case p.IsVersion3:
 		return 3
+	case p.IsVersion4:
+		return 4
 	}
 	return FormatVersion
 }

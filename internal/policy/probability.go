@@ -8,7 +8,7 @@ import (
 // MaxCaptureProbability is the highest [Policy.CaptureProbability] of a valid policy: 2^-20.
 const MaxCaptureProbability = 1.0 / (1 << 20)
 
-// CaptureProbability bounds the probability that, in any round up to MaxRound, the stolen keys draw
+// CaptureProbability bounds the probability that, in any of the MaxRound draws, the stolen keys draw
 // enough key-holder tickets to decrypt or enough tickets of one range to attest to forged records.
 // It assumes that every stolen key is eligible and that the server seats every stolen ticket.
 func (p *Policy) CaptureProbability() float64 {

@@ -45,13 +45,14 @@ type Role struct {
 	RangeIndex int // in [0, RangeLimit) for RoleVerifier, otherwise 0
 }
 
-// SortitionInput returns the VRF input of a round. It contains nothing that a server can choose
-// except the round number.
-func (p *Policy) SortitionInput(round uint32) []byte {
+// SortitionInput returns the VRF input of a round number. It contains nothing that a server can choose
+// except the number's draw.
+func (p *Policy) SortitionInput(number uint32) []byte {
+	draw := p.GetDraw(number)
 	digest := wire.Hash("sortition", wire.Func(func(c *wire.Codec) {
 		c.Fixed(p.Seed[:])
 		wire.Uint32(c, &p.Sequence)
-		wire.Uint32(c, &round)
+		wire.Uint32(c, &draw)
 	}))
 	return digest[:]
 }

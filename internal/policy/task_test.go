@@ -55,7 +55,7 @@ func TestTaskOfVersion2KeepsItsEncodingAndPermitsNoRound(t *testing.T) {
 	released := current
 	released.IsVersion2, released.ShareLifetime = true, time.Minute
 	encoded, currentEncoded := wire.Marshal(&released), wire.Marshal(&current)
-	if expected := append([]byte{2}, currentEncoded[1:len(currentEncoded)-16]...); !bytes.Equal(encoded, expected) {
+	if expected := append([]byte{2}, currentEncoded[1:len(currentEncoded)-24]...); !bytes.Equal(encoded, expected) {
 		t.Errorf("encoding is %x, expected %x", encoded, expected)
 	}
 	expectedSpec := current.LatticeSpec(450)

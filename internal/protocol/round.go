@@ -24,7 +24,7 @@ func NewRoundID(sequence, number uint32) RoundID { return RoundID(sequence)<<32 
 // Sequence returns the sequence number of the round's policy.
 func (id RoundID) Sequence() uint32 { return uint32(id >> 32) }
 
-// Number returns the round's number within its task, from 1.
+// Number returns the round's number within its task; see [policy.Policy.GetRoundTime].
 func (id RoundID) Number() uint32 { return uint32(id) }
 
 // String returns "sequence.number".
@@ -44,9 +44,11 @@ type Round struct {
 
 // NewRound returns the context of round id, or an error if task does not permit that round.
 func NewRound(id RoundID, task *policy.Task, authority identity.PublicKey) (*Round, error) {
-	if id.Sequence() != task.Policy.Sequence || id.Number() == 0 || id.Number() > task.Policy.MaxRound {
-		return nil, fmt.Errorf("round %v is outside task %d, which permits rounds 1 to %d",
-			id, task.Policy.Sequence, task.Policy.MaxRound)
+	if id.Sequence() != task.Policy.Sequence {
+		return nil, fmt.Errorf("round %v is outside task %d", id, task.Policy.Sequence)
+	}
+	if err := task.Policy.CheckNumber(id.Number()); err != nil {
+		return nil, fmt.Errorf("round %v is outside task %d: %w", id, task.Policy.Sequence, err)
 	}
 	return &Round{ID: id, Task: task, Authority: authority, taskDigest: task.Digest()}, nil
 }

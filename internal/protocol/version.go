@@ -8,12 +8,12 @@ import (
 
 // WireVersion versions every route and message of meters, operators and servers, and the commands in the
 // servers' logs. Programs of different versions refuse each other.
-const WireVersion = 4
+const WireVersion = 5
 
 // pathPrefix starts the path of every request.
 var pathPrefix = "/v" + strconv.Itoa(WireVersion)
 
-// CutVersion splits a path such as "/v4/backup" into its wire version and the rest, "/backup". A path
+// CutVersion splits a path such as "/v5/backup" into its wire version and the rest, "/backup". A path
 // without a version is returned whole, with version 0.
 func CutVersion(path string) (version int, rest string) {
 	afterPrefix, hasPrefix := strings.CutPrefix(path, "/v")

@@ -17,9 +17,9 @@ func TestRefusalOfUnknownPathNamesTheOlderSide(t *testing.T) {
 	}{
 		{"/v1/backup", protocol.Malformed, "upgrade blindcohort on this device"},
 		{"/v2/backup", protocol.Malformed, "upgrade blindcohort on this device"},
-		{"/v3/backup", protocol.Malformed, "upgrade blindcohort on this device"},
+		{"/v4/backup", protocol.Malformed, "upgrade blindcohort on this device"},
 		{"/v200/backup", protocol.Unavailable, "upgrade blindcohort on the server"},
-		{"/v4/unknown", protocol.NotFound, "no such route"},
+		{"/v5/unknown", protocol.NotFound, "no such route"},
 		{"/v2", protocol.NotFound, "no such route"},
 		{"/version/2", protocol.NotFound, "no such route"},
 	} {

@@ -64,7 +64,7 @@ func connectToHandler(t *testing.T, handler httpapi.Handler, acceptErrors ...sys
 }
 
 func writeRequestHeader(conn net.Conn, bodySize int) {
-	fmt.Fprintf(conn, "POST /v4/ HTTP/1.1\r\nHost: test\r\nContent-Length: %d\r\n\r\n", bodySize)
+	fmt.Fprintf(conn, "POST /v5/ HTTP/1.1\r\nHost: test\r\nContent-Length: %d\r\n\r\n", bodySize)
 }
 
 // readResponse returns the final response, with its body read.

@@ -23,6 +23,9 @@ import (
 // so small that the default has too few eligible meters. Zero is the default.
 var raisedRosterFractions = []float64{0, 0.85, 0.9, 0.95}
 
+// maxRunSeconds is the number of draws of a simulated task. It has one per second, so that no round waits for one.
+const maxRunSeconds = 2 * 24 * 60 * 60
+
 // sizeFleet returns the plan for onlineCount meters on at least shardCount shards. A maxRosterSize of 0 is the default.
 func sizeFleet(s *scenario.Scenario, onlineCount, maxRosterSize, shardCount int) (sized *sizing.Report, err error) {
 	request := sizing.Request{
@@ -38,6 +41,8 @@ func sizeFleet(s *scenario.Scenario, onlineCount, maxRosterSize, shardCount int)
 			Delta:             s.Policy.Delta,
 			MaxParticipations: s.Policy.MaxParticipations,
 			MinUploadFraction: s.Policy.MinUploadFraction,
+			DrawInterval:      time.Second,
+			MaxRound:          maxRunSeconds,
 			StolenKeyBound:    s.Policy.StolenKeyBound,
 		},
 	}

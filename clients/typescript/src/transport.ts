@@ -8,7 +8,7 @@ import { checkServer } from "./keyring.js";
 import type { Keyring } from "./messages.js";
 
 /** The wire version, with which every path starts. */
-const PATH_PREFIX = "/v4";
+const PATH_PREFIX = "/v5";
 
 export interface Request {
   method: "GET" | "POST" | "PUT";

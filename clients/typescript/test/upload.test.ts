@@ -147,7 +147,7 @@ test("a broken link repeats unanswered requests and resumes the transfer, within
   const [whole, rest] = getRequests("ciphertexts");
   assert.deepEqual(whole.body?.subarray(0, ciphertext.length), ciphertext);
   assert.deepEqual(
-    [`/v4${rest.path}`, rest.body],
+    [`/v5${rest.path}`, rest.body],
     [roundVectors.attempt.ciphertextPath, whole.body.subarray(16_384)],
   );
   const proofs = whole.body.subarray(ciphertext.length);

@@ -63,7 +63,7 @@ func Size(request Request) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	p.Seed = [32]byte{} // the authority draws it when it signs
+	p.Seed, p.SigningUnixNano = [32]byte{}, 0 // the authority sets them when it signs
 	return newReport(&request, p)
 }
 

@@ -84,7 +84,7 @@ func newFixture(t *testing.T) *fixture {
 		Policy: policy.Policy{
 			Sequence: 3, BudgetEpoch: 1, MinRevocationSequence: 2, Seed: deriveSeed("policy", 0), Recipe: schedule,
 			Epsilon: 4, Delta: 1e-7, NoiseMultiplier: privacy.NoiseMultiplier(4, 1e-7, 32), MinUploadFraction: 0.7, MaxParticipations: 32,
-			MinRosterSize: 300, MaxRosterSize: 1500, MinEligibleCount: 300, StolenKeyBound: 3, MaxRound: 80,
+			MinRosterSize: 300, MaxRosterSize: 1500, MinEligibleCount: 300, StolenKeyBound: 3, MaxRound: 80, DrawInterval: 45 * time.Minute,
 			ShareLifetime: policy.DefaultShareLifetime, SigningUnixNano: 1_800_000_000_000_000_000,
 			ReceiptKey: f.receiptSigner.PublicKey(),
 		},

@@ -35,10 +35,13 @@ func (f *fixture) generateMessages(t *testing.T) object {
 	version1Credential := *credential
 	version1Credential.IsVersion1 = true
 	version1Credential.Signature = f.authority.Sign(version1Credential.Digest())
-	version2Task := *f.round.Task
+	version4Task := *f.round.Task
+	version4Task.Policy.IsVersion4, version4Task.Policy.DrawInterval = true, 0
+	version4Task.Sign(f.authority)
+	version2Task := version4Task
 	version2Task.Policy.IsVersion2, version2Task.Policy.SigningUnixNano, version2Task.PilotMeters = true, 0, nil
 	version2Task.Sign(f.authority)
-	version3Task := *f.round.Task
+	version3Task := version4Task
 	version3Task.Policy.IsVersion3, version3Task.Policy.SigningUnixNano = true, 0
 	version3Task.Sign(f.authority)
 	var cases []object
@@ -52,6 +55,7 @@ func (f *fixture) generateMessages(t *testing.T) object {
 		{"task", f.round.Task},
 		{"task of version 2", &version2Task},
 		{"task of version 3", &version3Task},
+		{"task of version 4", &version4Task},
 		{"bundle", f.bundle},
 		{"certificate", &f.roundKey.Certificate},
 		{"vote", &f.roundKey.Confirmations[0]},

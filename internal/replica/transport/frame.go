@@ -12,7 +12,7 @@ import (
 
 const (
 	// protocolVersion rises with the wire version, so that no replica receives a command that it cannot apply.
-	protocolVersion = 4
+	protocolVersion = 5
 	maxFrameSize    = 4 << 20
 	// maxCommandBytes limits the commands of one message: a full batch plus the largest command.
 	maxCommandBytes = 2 * core.MaxCommandSize

@@ -25,7 +25,7 @@ func TestCancellationEndsAnUnreadResponse(t *testing.T) {
 	server.StartTLS()
 	defer server.Close()
 
-	request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, server.URL+"/v4/large", nil)
+	request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, server.URL+"/v5/large", nil)
 	response, err := server.Client().Do(request)
 	if err != nil {
 		t.Fatal(err)
