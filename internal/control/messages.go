@@ -69,16 +69,26 @@ type Directive struct {
 // Code implements [wire.Message].
 func (d *Directive) Code(c *wire.Codec) {
 	d.CodeStored(c)
+	d.Announcement.BundleDigest.Code(c)
 	d.Publication.Code(c)
 }
 
-// CodeStored codes the directive as a shard's log and snapshot hold it, without Publication.
+// CodeStored codes the directive as a shard's log and snapshot hold it, without Publication and the bundle's digest.
 func (d *Directive) CodeStored(c *wire.Codec) {
 	wire.Uint64(c, &d.Revision)
-	d.Announcement.Code(c)
+	d.Announcement.Cursor.Code(c)
+	d.Announcement.TaskDigest.Code(c)
+	d.Announcement.Directory.Code(c)
+	c.Int(&d.Announcement.RangeCount)
+	wire.Uint64(c, &d.Announcement.UploadTime)
 	c.Bytes(&d.Task)
 	c.Bytes(&d.Bundle)
 	c.Bytes(&d.RoundKey)
+}
+
+// HasAnnouncedBundle reports whether Bundle matches the announcement's digest.
+func (d *Directive) HasAnnouncedBundle() bool {
+	return protocol.HashEncodedBundle(d.Bundle) == d.Announcement.BundleDigest
 }
 
 // IsAfter reports whether d supersedes the directive with the given round and revision. Revisions

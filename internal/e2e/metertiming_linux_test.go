@@ -44,7 +44,8 @@ func startProbingServer(t *testing.T, cluster *clustertest.Cluster, onRequest fu
 			round++
 			message = &protocol.Announcement{
 				Cursor: protocol.Cursor{Round: round, Phase: protocol.PhaseIdle}, TaskDigest: task.Digest(),
-				Directory: protocol.Directory{Coordinator: addresses, Shards: [][]string{addresses}},
+				BundleDigest: (&protocol.Bundle{Version: round, Step: 1, Models: models}).Digest(),
+				Directory:    protocol.Directory{Coordinator: addresses, Shards: [][]string{addresses}},
 			}
 		} else if strings.Contains(request.URL.Path, "bundle") {
 			message = &protocol.Bundle{Version: round, Step: 1, Models: models}

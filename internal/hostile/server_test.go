@@ -21,7 +21,7 @@ import (
 
 // responses is what the scripted server answers. It checks nothing, and a test may set any field.
 type responses struct {
-	announcement protocol.Announcement // its TaskDigest is filled in when it is sent
+	announcement protocol.Announcement // its digests are filled in when it is sent
 	task         policy.Task
 	bundle       protocol.Bundle
 	progress     protocol.Progress
@@ -150,7 +150,7 @@ func getArgument[T any](request *client.Request, index int) T { return request.A
 func (s *server) answer(request *client.Request, body []byte) (wire.Message, error) {
 	switch request.Route {
 	case protocol.RouteAnnouncement:
-		s.announcement.TaskDigest = s.task.Digest()
+		s.announcement.TaskDigest, s.announcement.BundleDigest = s.task.Digest(), s.bundle.Digest()
 		return &s.announcement, nil
 	case protocol.RouteTask:
 		return &s.task, nil

@@ -168,7 +168,7 @@ func (f *idleFixture) publishPhase(sequence uint32, phase protocol.Phase) {
 	f.board.Publish(&control.Directive{
 		Announcement: protocol.Announcement{
 			Cursor: protocol.Cursor{Round: f.round, Phase: phase}, TaskDigest: task.Digest(), UploadTime: cmp.Or(f.uploadTime, time.Hour),
-			Directory: protocol.Directory{Coordinator: groups[0], Shards: groups[1:]},
+			Directory: protocol.Directory{Coordinator: groups[0], Shards: groups[1:]}, BundleDigest: bundle.Digest(),
 		},
 		Task: wire.Marshal(task), Bundle: wire.Marshal(&bundle),
 	})

@@ -276,6 +276,9 @@ func (m *Meter) updateBundle(ctx context.Context) error {
 	if bundle.Version <= m.view.version {
 		return fmt.Errorf("refusing bundle version %v: the meter already has %v", bundle.Version, m.view.version)
 	}
+	if bundle.digest != m.announcement.BundleDigest {
+		return fmt.Errorf("refusing bundle version %v: it does not match the digest announced for round %v", bundle.Version, m.announcement.Round)
+	}
 	if err := m.discardFalseLateness(&bundle.Bundle); err != nil {
 		return err
 	}

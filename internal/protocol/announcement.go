@@ -22,16 +22,18 @@ func AssignPartition(meterID identity.MeterID, count int) int {
 // check-in, roster (until the key exists), upload and seal (until the round ends).
 type Announcement struct {
 	Cursor
-	TaskDigest wire.Digest
-	Directory  Directory
-	RangeCount int           // zero until check-in has closed
-	UploadTime time.Duration // the part of the upload window that is left
+	TaskDigest   wire.Digest
+	BundleDigest wire.Digest // computed by the coordinator; every receiver of the bundle checks it
+	Directory    Directory
+	RangeCount   int           // zero until check-in has closed
+	UploadTime   time.Duration // the part of the upload window that is left
 }
 
 // Code implements [wire.Message].
 func (a *Announcement) Code(c *wire.Codec) {
 	a.Cursor.Code(c)
 	a.TaskDigest.Code(c)
+	a.BundleDigest.Code(c)
 	a.Directory.Code(c)
 	c.Int(&a.RangeCount)
 	wire.Uint64(c, &a.UploadTime)
@@ -53,5 +55,12 @@ func (b *Bundle) Code(c *wire.Codec) {
 	c.Bytes(&b.Weather)
 }
 
+const bundleLabel = "bundle"
+
 // Digest identifies the bundle's content.
-func (b *Bundle) Digest() wire.Digest { return wire.Hash("bundle", b) }
+func (b *Bundle) Digest() wire.Digest { return wire.Hash(bundleLabel, b) }
+
+// HashEncodedBundle returns [Bundle.Digest] without decoding the bundle.
+func HashEncodedBundle(encoded []byte) wire.Digest {
+	return wire.Hash(bundleLabel, wire.Func(func(c *wire.Codec) { c.Fixed(encoded) }))
+}

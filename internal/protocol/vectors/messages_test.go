@@ -23,7 +23,7 @@ func describeEncoding(prototype wire.Message, encoding []byte) (object, error) {
 
 func (f *fixture) generateMessages(t *testing.T) object {
 	announcement := &protocol.Announcement{
-		Cursor: protocol.Cursor{Round: f.round.ID, Phase: protocol.PhaseUpload}, TaskDigest: f.round.Task.Digest(),
+		Cursor: protocol.Cursor{Round: f.round.ID, Phase: protocol.PhaseUpload}, TaskDigest: f.round.Task.Digest(), BundleDigest: f.bundle.Digest(),
 		Directory: protocol.Directory{
 			Coordinator: []string{"c.example:7400"},
 			Shards:      [][]string{{"a.example:7400", "192.0.2.1:7400"}, {"[2001:db8::1]:7400"}},
@@ -72,7 +72,7 @@ func (f *fixture) generateMessages(t *testing.T) object {
 		fields["fields"] = c.message
 		cases = append(cases, declareValid(t, c.name, err, fields))
 	}
-	const directoryOffset = 8 + 1 + 32
+	const directoryOffset = 8 + 1 + 32 + 32
 	for _, c := range []struct {
 		name, cause string
 		prototype   wire.Message

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"bytes"
 	"fmt"
 
 	"blindcohort/internal/control"
@@ -99,11 +98,16 @@ func (r *roundState) deriveParameters() *lattice.Parameters {
 	return parameters
 }
 
-// newCheckedDirective is [State.newDirective] with a second encoding of the bundle, which must match the first.
+// newCheckedDirective is [State.newDirective] with the bundle's digest, which shards and meters check. The digest comes
+// from a second encoding, and precedes the check of the state, so it is that of the committed bundle.
 func (s *State) newCheckedDirective() *control.Directive {
 	directive := s.newDirective()
-	if directive.Bundle != nil && !bytes.Equal(directive.Bundle, wire.Marshal(&s.bundle)) {
+	if directive.Bundle == nil {
+		return directive
+	}
+	if directive.Announcement.BundleDigest = s.bundle.Digest(); !directive.HasAnnouncedBundle() {
 		panicOnCorruption(s.getCursor())
 	}
+	s.requireIntact()
 	return directive
 }

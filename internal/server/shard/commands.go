@@ -8,7 +8,6 @@ import (
 	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/replica"
-	"blindcohort/internal/server/httpapi"
 	"blindcohort/internal/server/machine"
 	"blindcohort/internal/wire"
 )
@@ -20,6 +19,7 @@ func newDefinition(index int, authority identity.PublicKey) machine.Definition[*
 			new(followDirective), new(addCheckIn), new(addUpload), new(recordStateLoss),
 			new(confirmUploads), new(countParticipations), new(addBatch), new(addCheckIns),
 			new(followPublication), new(recordMissingReceipt),
+			new(followCheckedPublication),
 		},
 		OldSnapshotDecoders: []func(*State, *wire.Codec){(*State).codeVersion1, (*State).codeVersion2},
 		RequireIntact:       (*State).requireIntact,
@@ -58,7 +58,8 @@ func (*followDirective) Apply(s *State, payload []byte) error {
 	if next.Round > current.Round || current.Phase == protocol.PhaseIdle && next.Phase != protocol.PhaseIdle {
 		s.archive.closeGap(next.Round)
 	}
-	s.directive, s.terms, s.bundleChecksum = directive, derived, httpapi.ChecksumBundle(logged.Bundle)
+	directive.Announcement.BundleDigest = protocol.HashEncodedBundle(logged.Bundle)
+	s.directive, s.terms = directive, derived
 	s.indexClosedRoster()
 	if s.sum == nil && derived.parameters != nil {
 		s.sum, s.duplicateSum = derived.parameters.NewSum(), derived.parameters.NewSum()

@@ -39,7 +39,7 @@ func TestCorruptedSumReachesNoSnapshot(t *testing.T) {
 func (r *uploadRound) encodeDirective(bundle []byte) []byte {
 	current, _ := r.GetService(0).GetBoard().GetDirective()
 	next := *current
-	next.Revision, next.Bundle = next.Revision+1, bundle
+	next.Revision, next.Bundle, next.Announcement.BundleDigest = next.Revision+1, bundle, protocol.HashEncodedBundle(bundle)
 	return wire.Marshal(&next)
 }
 
@@ -57,15 +57,22 @@ func TestCorruptedBundleReachesNoSnapshot(t *testing.T) {
 	})
 }
 
-// A directive has no digest of its bundle, so TLS protects it only between the two servers' buffers.
-func TestKnownIssueBundleCorruptedInATransferBufferIsServed(t *testing.T) {
+// TLS protects a directive only between the two servers' buffers.
+func TestBundleCorruptedInATransferBufferIsRefused(t *testing.T) {
 	runUploadRound(t, func(r *uploadRound) {
-		encoded := r.encodeDirective([]byte("models"))
-		encoded[bytes.Index(encoded, []byte("models"))] ^= 1
+		encoded, entryCount := r.encodeDirective([]byte("models")), len(r.GetEntries())
+		corrupted := bytes.Replace(encoded, []byte("models"), []byte("lodels"), 1)
+		_, err := r.SendRequest(0, client.Request{Route: control.RouteDirective, Body: [][]byte{corrupted}})
+		if addedCount := len(r.GetEntries()) - entryCount; protocol.GetCode(err) != protocol.Unavailable || addedCount != 0 {
+			t.Errorf("error = %v with %d new log entries, expected a refusal that the coordinator retries", err, addedCount)
+		}
 		r.sendDirective(encoded)
-		bundle, err := r.SendRequest(1, client.Request{Route: protocol.RouteBundle, Arguments: []any{r.round.ID - 1}})
-		if string(bundle) != "lodels" {
-			t.Errorf("the bundle is %q with error %v, expected the corrupted one", bundle, err)
+		r.check(r.GetService(2).GetStateMachine().Restore(r.GetService(1).GetStateMachine().Snapshot()))
+		for replicaIndex := range 3 {
+			bundle, err := r.SendRequest(replicaIndex, client.Request{Route: protocol.RouteBundle, Arguments: []any{r.round.ID - 1}})
+			if directive, _ := r.GetService(replicaIndex).GetBoard().GetDirective(); string(bundle) != "models" || !directive.HasAnnouncedBundle() {
+				t.Errorf("replica %d serves %q with error %v, expected the intact bundle and its digest", replicaIndex, bundle, err)
+			}
 		}
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"blindcohort/internal/releasedtest"
+	"blindcohort/internal/server/httpapi"
 	"blindcohort/internal/server/machine/machinetest"
 )
 
@@ -14,12 +15,13 @@ func TestReleasedLogsAndSnapshots(t *testing.T) {
 			Directory:  "shard",
 			Definition: newDefinition(1, release.LoadTrust(t).Key()),
 			Describe: func(state *State) any {
-				fields := releasedtest.Fields{"state": state}
+				fields := releasedtest.Fields{"state": state, "bundleChecksum": httpapi.ChecksumBundle(state.directive.Bundle)}
 				if state.sum != nil {
 					fields["sum"] = state.sum.Marshal()
 				}
 				return fields
 			},
+			Renames: []string{"state.bundleChecksum", "bundleChecksum"},
 		}.Check(t)
 	})
 }

@@ -192,7 +192,8 @@ func (s *Service) serveDirective(ctx context.Context, call *httpapi.Call) error 
 	if err := call.ReadMessage(ctx, control.MaxMessageSize, &directive); err != nil {
 		return err
 	}
-	return s.propose(ctx, &followPublication{directive.Publication}, wire.Marshal(wire.Func(directive.CodeStored)))
+	command := &followCheckedPublication{followPublication{directive.Publication}, directive.Announcement.BundleDigest}
+	return s.propose(ctx, command, wire.Marshal(wire.Func(directive.CodeStored)))
 }
 
 // serveSummary serves a summary that is final once this replica has reached phase.

@@ -15,7 +15,6 @@ import (
 	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/replica"
-	"blindcohort/internal/server/httpapi"
 	"blindcohort/internal/wire"
 )
 
@@ -41,8 +40,7 @@ type State struct {
 	unconfirmed    meterSet // uploads in the sum whose receipts wait for the coordinator; see receipts.go
 	participations participationTable
 
-	duplicateSum   *lattice.Sum // see integrity.go, also for the next
-	bundleChecksum uint32
+	duplicateSum *lattice.Sum // see integrity.go
 
 	rosterIndex
 }
@@ -153,8 +151,8 @@ func (s *State) rebuild(sum []byte) (err error) {
 			s.addRecord(*entry.Record)
 		}
 	}
+	s.directive.Announcement.BundleDigest = protocol.HashEncodedBundle(s.directive.Bundle)
 	// Like the records, the directive must not keep the snapshot in memory.
-	s.bundleChecksum = httpapi.ChecksumBundle(s.directive.Bundle)
 	if err := wire.Unmarshal(wire.Marshal(s.directive), s.directive); err != nil {
 		return err
 	}

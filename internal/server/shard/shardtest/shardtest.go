@@ -292,7 +292,7 @@ func (g *Group) EnterPhase(round *protocol.Round, phase protocol.Phase, key *pro
 	g.PostMessage(control.RouteDirective, &control.Directive{
 		Revision: uint64(len(g.GetEntries()) + 1), Task: wire.Marshal(round.Task), RoundKey: wire.Marshal(key),
 		Announcement: protocol.Announcement{
-			Cursor: protocol.Cursor{Round: round.ID, Phase: phase}, RangeCount: 1,
+			Cursor: protocol.Cursor{Round: round.ID, Phase: phase}, RangeCount: 1, BundleDigest: protocol.HashEncodedBundle(nil),
 			Directory: protocol.Directory{Coordinator: []string{"coordinator.invalid:1"}, Shards: [][]string{{"shard.invalid:1"}}},
 		},
 		Publication: g.Publication,
