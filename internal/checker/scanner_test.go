@@ -90,7 +90,7 @@ func TestReceiptHeaderIsAnIssuedReceiptOnAPoll(t *testing.T) {
 		"GET /v5/bundle/after/7 HTTP/1.1\r\nReceipt: " + issued:    1,
 	} {
 		var finding Finding
-		checkConnection(bufio.NewReader(strings.NewReader(request+"\r\n\r\n")), "4", map[string]int{issued: 1}, &finding)
+		checkConnection(bufio.NewReader(strings.NewReader(request+"\r\n\r\n")), "5", map[string]int{issued: 1}, &finding)
 		if finding.ViolationCount != expectedCount {
 			t.Errorf("%q: %d violations, expected %d", request, finding.ViolationCount, expectedCount)
 		}

@@ -103,5 +103,10 @@ func formatLeaseWarning(task *policy.Task) string {
 	if task.Lease.IsExpired(time.Now().Add(policy.ExpiryWarningPeriod)) {
 		return fmt.Sprintf("Warning: no round runs after %s; to extend the task, %s.\n", task.Lease.GetExpiry().Format(time.RFC3339), control.ExpiryRemedy)
 	}
+	// A default lease and the default draws end within a minute of each other.
+	if end := task.Policy.GetEndTime(); !task.Lease.IsExpired(end.Add(time.Minute)) {
+		return fmt.Sprintf("Warning: the committee draws of task %d end at %s. The lease then covers only models and weather; "+
+			"`blindcohort authority task` signs a task that continues the training.\n", task.Policy.Sequence, end.Format(time.RFC3339))
+	}
 	return ""
 }

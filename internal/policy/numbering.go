@@ -101,6 +101,9 @@ func (p *Policy) ComputeNextNumber(previous uint32, now time.Time) (uint32, erro
 // not before that of earliest, or an error that wraps [ErrDrawsExhausted].
 func (p *Policy) ComputeNumberForDraw(minDraw uint32, earliest time.Time) (uint32, error) {
 	second := max(p.getSecond(earliest), p.getSecond(p.GetDrawTime(minDraw)))
+	if p.MaxRound == 1 {
+		second = max(second, 1) // second 0 has no number with draw 0
+	}
 	if minDraw >= p.MaxRound || second >= p.getSecond(p.GetEndTime()) {
 		return 0, fmt.Errorf("%w: the %d draws of task %d are used or have passed", ErrDrawsExhausted, p.MaxRound, p.Sequence)
 	}

@@ -34,6 +34,8 @@ const (
 	// maxStolenKeyReduction is the most by which the default is divided to fit the encryption. A lower
 	// bound protects so little that the authority must choose it explicitly.
 	maxStolenKeyReduction = 10
+	// maxProofKeyReduction is the same for the limit of proof attempts.
+	maxProofKeyReduction = 2
 )
 
 // Request is the input of [Plan]. Fields that [Policy] also has mean the same.
@@ -103,7 +105,11 @@ func Plan(request Request) (Policy, error) {
 
 // chooseStolenKeyBound returns the default StolenKeyBound. If it does not fit, Validate says so.
 func (p *Policy) chooseStolenKeyBound() int {
-	safeBound, candidate := p.findStolenKeyBound(p.MinRosterSize/defaultStolenKeyDivisor), *p
+	limit := p.MinRosterSize / defaultStolenKeyDivisor
+	if proofLimit := p.computeProofKeyLimit(); proofLimit >= limit/maxProofKeyReduction {
+		limit = min(limit, proofLimit)
+	}
+	safeBound, candidate := p.findStolenKeyBound(limit), *p
 	fittingBound := sort.Search(safeBound, func(bound int) bool {
 		candidate.StolenKeyBound = bound + 1
 		return candidate.checkEncryption() != nil
@@ -126,6 +132,11 @@ func (p *Policy) IsStolenKeyBoundLimitedByEncryption() bool {
 	candidate := *p
 	candidate.StolenKeyBound++
 	return candidate.StolenKeyBound <= p.MinRosterSize/defaultStolenKeyDivisor && candidate.checkEncryption() != nil
+}
+
+// IsStolenKeyBoundLimitedByProofs is the same for the proof attempts of a further stolen key.
+func (p *Policy) IsStolenKeyBoundLimitedByProofs() bool {
+	return p.StolenKeyBound < p.MinRosterSize/defaultStolenKeyDivisor && p.StolenKeyBound == p.computeProofKeyLimit()
 }
 
 // CheckEligibleCount verifies that a minimum roster has enough eligible meters for sortition.

@@ -66,14 +66,19 @@ func CheckRange[T cmp.Ordered](name string, value, low, high T) error {
 	return fmt.Errorf("%s is %v, expected a value from %v to %v", name, value, low, high)
 }
 
-// checkProofAttempts keeps the chance that an invalid upload passes below 2^-20 per task. docs/validity.md derives the limit.
+// computeProofKeyLimit returns the most stolen keys for which the chance that an invalid upload passes is below 2^-20 per
+// task. docs/validity.md derives the limit.
+func (p *Policy) computeProofKeyLimit() int {
+	const maxAttemptCount, attemptsPerReplica, maxReplicaCount = 4_100_000, 4, 5
+	return maxAttemptCount / (attemptsPerReplica * maxReplicaCount) / max(1, p.MaxParticipations)
+}
+
 func (p *Policy) checkProofAttempts() error {
-	const maxStolenUploadCount = 4_100_000 / 12 // each has 4 attempts on 3 replicas
-	if p.IsObsolete() || p.StolenKeyBound <= maxStolenUploadCount/p.MaxParticipations {
-		return nil
+	if limit := p.computeProofKeyLimit(); !p.IsObsolete() && p.StolenKeyBound > limit {
+		return fmt.Errorf("stolen_key_bound %d with max_participations %d gets an invalid upload accepted with probability above 2^-20: "+
+			"lower stolen_key_bound to %d, or lower max_participations", p.StolenKeyBound, p.MaxParticipations, limit)
 	}
-	return fmt.Errorf("stolen_key_bound %d with max_participations %d gets an invalid upload accepted with probability above 2^-20: "+
-		"lower max_participations to %d", p.StolenKeyBound, p.MaxParticipations, maxStolenUploadCount/p.StolenKeyBound)
+	return nil
 }
 
 func (p *Policy) checkStolenKeyBound() error {

@@ -178,6 +178,10 @@ func (r *Report) listWarnings() []string {
 		warnf("stolen_key_bound %d is under 1%% of the smallest roster, because the encryption has room for no more: "+
 			"a lower slot_count or max_roster_size allows more", p.StolenKeyBound)
 	}
+	if p.IsStolenKeyBoundLimitedByProofs() {
+		warnf("stolen_key_bound %d is under 1%% of the smallest roster, because more keys would have too many attempts at an invalid upload: "+
+			"a lower max_participations allows more", p.StolenKeyBound)
+	}
 	if 1-r.Committee.DropoutFraction < p.MinUploadFraction {
 		warnf("at dropout_fraction %v fewer meters upload than min_upload_fraction %v requires: lower the latter",
 			r.Committee.DropoutFraction, p.MinUploadFraction)

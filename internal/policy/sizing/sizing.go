@@ -105,5 +105,10 @@ func (r *Request) planPolicy() (policy.Policy, error) {
 func (r *Request) estimateLastRosterSize() int {
 	onlineFraction := float64(r.OnlineCount) / float64(r.FleetSize)
 	spentFraction := binomial.AtLeast(r.Policy.MaxParticipations, r.RoundCount-1, onlineFraction)
+	if rosterSize := r.Policy.MaxRosterSize; rosterSize > 0 && rosterSize < r.OnlineCount {
+		// A full roster admits the meters that check in first. At worst, all uploads come from as few as can pay for them.
+		spentCount := float64(r.RoundCount-1) * float64(rosterSize) / float64(r.Policy.MaxParticipations)
+		spentFraction = min(spentFraction, spentCount/float64(r.FleetSize))
+	}
 	return r.OnlineCount - int(spentFraction*float64(r.OnlineCount))
 }

@@ -150,3 +150,18 @@ func TestLargestSlotOfValidUpload(t *testing.T) {
 		}
 	}
 }
+
+func TestRosterLimitSavesBudgets(t *testing.T) {
+	t.Parallel()
+	report, err := Size(Request{
+		FleetSize: 300_000, OnlineCount: 280_000, RoundCount: 60,
+		Policy: policy.Request{EligibleFraction: 1, MinRosterSize: 20_000, MaxRosterSize: 40_000},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	// 59 rosters of 40,000 use up the 32 participations of at most 73,750 meters, of which 68,833 are online.
+	if report.LastRosterSize != 280_000-68_833 || len(report.Warnings) > 0 {
+		t.Errorf("LastRosterSize is %d with warnings %q, expected 211167 and none", report.LastRosterSize, report.Warnings)
+	}
+}
