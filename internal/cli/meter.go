@@ -127,7 +127,7 @@ when drawn, keep the receipts in the state directory, and write the day-ahead fo
 	flags.BoolVar(&isWorker, workerFlag, false, "handle the readings for the parent process")
 	_ = flags.MarkHidden(workerFlag)
 	_ = command.MarkFlagRequired("readings")
-	command.AddCommand(newMeterInitCommand(&options.StateDirectory), newMeterStatusCommand(&options.StateDirectory))
+	command.AddCommand(newMeterInitCommand(&options.StateDirectory), newMeterStatusCommand(&options.StateDirectory), newChangeAuthorityCommand(&options.StateDirectory))
 	return command
 }
 

@@ -13,8 +13,7 @@ import (
 const keyringName = "keyring"
 
 // otherAuthorityRemedy applies to stored state that the trust file's authority has not signed.
-const otherAuthorityRemedy = "use the trust file with which the meter ran before. A new authority needs `blindcohort meter init` " +
-	"in an empty state directory and a new enrollment, which resets the home's privacy budget"
+const otherAuthorityRemedy = "use the trust file with which the meter ran before. For a new authority, run `blindcohort meter change-authority`"
 
 // loadKeyring continues from the newest keyring of the trust file, the saved one and the stored task.
 func (m *Meter) loadKeyring() error {

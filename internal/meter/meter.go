@@ -163,7 +163,10 @@ func New(config Config) (*Meter, error) {
 
 		EditDealSecrets: config.EditDealSecrets,
 	}
-	var err error
+	err := completeAuthorityChange(config.Store)
+	if err != nil {
+		return nil, err
+	}
 	if m.keyHolder, err = keyholder.LoadState(config.Store); err != nil {
 		return nil, err
 	}

@@ -32,7 +32,7 @@ var requiredFiles = []struct{ name, remedy string }{
 func ListStateNames() []string {
 	names := []string{
 		secretName, credentialName, receiptsName, outcomesName, healthName, trainingName,
-		"witness", "directory", "refused-task", "bundle-policy", "key-holder-age", "home.json",
+		"witness", "directory", "refused-task", "bundle-policy", "authority-change", "key-holder-age", "home.json",
 	}
 	for _, file := range requiredFiles {
 		names = append(names, file.name)

@@ -102,6 +102,19 @@ func loadSecret(storage store.Directory) (*secret, error) {
 // loadIdentity returns the meter's keys and its credential. A credential in options.CredentialsPath
 // replaces the stored one.
 func loadIdentity(options *Options, authority identity.PublicKey) (keys *identity.MeterKeys, credential identity.Credential, err error) {
+	if keys, credential, err = readIdentity(options, authority); err != nil {
+		return nil, credential, err
+	}
+	storage := store.Directory(options.StateDirectory)
+	var previous identity.Credential
+	if _, err := store.Load(storage, credentialName, &previous); err == nil && previous == credential {
+		return keys, credential, nil // so that the meter starts on a full disk
+	}
+	return keys, credential, store.Save(storage, credentialName, &credential)
+}
+
+// readIdentity is [loadIdentity], except that it saves nothing.
+func readIdentity(options *Options, authority identity.PublicKey) (keys *identity.MeterKeys, credential identity.Credential, err error) {
 	storage := store.Directory(options.StateDirectory)
 	stored, err := loadSecret(storage)
 	if err != nil {
@@ -116,11 +129,8 @@ func loadIdentity(options *Options, authority identity.PublicKey) (keys *identit
 		return nil, credential, err
 	}
 	if !credential.Verify(authority) || credential.SigningKey != keys.Signer.PublicKey() {
-		return nil, credential, fmt.Errorf("the credential of meter %d is from another authority, or for other keys", stored.meterID)
+		return nil, credential, fmt.Errorf("the credential of meter %d is from another authority, or for other keys; "+
+			"a new authority needs its own credentials file and `blindcohort meter change-authority`", stored.meterID)
 	}
-	var previous identity.Credential
-	if _, err := store.Load(storage, credentialName, &previous); err == nil && previous == credential {
-		return keys, credential, nil // so that the meter starts on a full disk
-	}
-	return keys, credential, store.Save(storage, credentialName, &credential)
+	return keys, credential, nil
 }
