@@ -8,7 +8,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"blindcohort/internal/authority"
-	"blindcohort/internal/control"
 	"blindcohort/internal/identity"
 	"blindcohort/internal/operator"
 	"blindcohort/internal/policy"
@@ -27,11 +26,7 @@ func newSaveTaskCommand(connection *operatorConnection) *cobra.Command {
 		if err := checkNewOutputPath(*outputPath); err != nil {
 			return err
 		}
-		var task *policy.Task
-		err := session.CallCoordinator(ctx, func(coordinator control.Group) (err error) {
-			task, err = coordinator.GetNewestTask(ctx)
-			return err
-		})
+		task, err := session.GetNewestTask(ctx)
 		if err != nil {
 			return err
 		}

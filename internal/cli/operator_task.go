@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -23,8 +22,8 @@ effect as soon as no round is open. A new task continues from the published mode
 needs a new task, so that the versions that meters see keep rising.
 
 Revoked certificates stop working at once, on every replica that the command reaches and in the
-operator's trust file, which it updates. The command first asks the coordinator, and changes nothing
-unless that would accept the task. Without a leader, a revocation therefore needs --force-keyring.`,
+operator's trust file, which it updates. That happens only after the coordinator has accepted the task.
+Without a leader, a revocation therefore needs --force-keyring.`,
 		Example: `  blindcohort operator task authority/task.bin --cluster cluster
   blindcohort operator task authority/task.bin --restore models.backup --cluster cluster`,
 		Args: cobra.ExactArgs(1),
@@ -53,24 +52,14 @@ unless that would accept the task. Without a leader, a revocation therefore need
 				return err
 			}
 		}
-		if refusal, err := session.CheckTask(ctx, change, *forceKeyring); err != nil {
-			return err
-		} else if refusal != nil && !*forceKeyring {
-			return fmt.Errorf("%w; nothing was changed (--force-keyring applies the task's revocations of certificates and receipt keys anyway)", refusal)
-		}
-		err = session.PublishKeyring(ctx, &task.Keyring, func(subject string, problem error) {
+		err = session.PublishTask(ctx, change, *forceKeyring, func(subject string, problem error) {
 			command.PrintErrf("Warning: %s: %v.\n", subject, problem)
 		})
-		if err != nil {
-			return err
-		}
-		if err = session.ChangeTask(ctx, change); err == nil {
+		if err == nil {
 			if err := session.RecordPublication(task); err != nil {
 				command.PrintErrf("Warning: nothing will keep a rebuilt cluster from reusing this task's bundle versions: %v.\n", err)
 			}
 			command.PrintErr(overview.CompleteCommands(formatLeaseWarning(task), formatConnectionFlags(command.Flags()), connection.clusterDirectory))
-		} else if task.Keyring.Sequence > 0 {
-			return fmt.Errorf("%w; keyring %d was already sent to the replicas, and stays in effect", err, task.Keyring.Sequence)
 		}
 		return printIfDone(command, err, "%s\nThe task takes effect as soon as no round is open.", describeSignedTask(task))
 	})

@@ -57,7 +57,7 @@ func TestEveryRequestLeavesTimeForTheOtherReplicas(t *testing.T) {
 		"newest task": func(ctx context.Context, g control.Group) error { _, err := g.GetNewestTask(ctx); return err },
 		"replacement": func(ctx context.Context, g control.Group) error { return g.ReplaceMember(ctx, 1, replica.Member{}) },
 		"large body": func(ctx context.Context, g control.Group) error {
-			return g.PreviewTaskChange(ctx, &control.TaskChange{Backup: newBackup()})
+			return g.ChangeTask(ctx, &control.TaskChange{Backup: newBackup()})
 		},
 		"new shard": func(ctx context.Context, g control.Group) error {
 			return g.AddShard(ctx, "127.0.0.1:4", "127.0.0.1:5", "127.0.0.1:6")

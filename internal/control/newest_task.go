@@ -14,11 +14,3 @@ const RouteNewestTask protocol.Route = "GET /newest-task"
 func (g Group) GetNewestTask(ctx context.Context) (*policy.Task, error) {
 	return fetch[policy.Task](ctx, g, RouteNewestTask)
 }
-
-// RouteTaskPreview is a route of the coordinator for operators.
-const RouteTaskPreview protocol.Route = "POST /task-preview"
-
-// PreviewTaskChange returns the verdict that [Group.ChangeTask] would get now, and changes nothing.
-func (g Group) PreviewTaskChange(ctx context.Context, change *TaskChange) error {
-	return g.post(ctx, change, RouteTaskPreview)
-}

@@ -2,7 +2,6 @@ package e2e_test
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -12,9 +11,7 @@ import (
 
 	"blindcohort/internal/control"
 	"blindcohort/internal/localcluster"
-	"blindcohort/internal/operator"
 	"blindcohort/internal/policy"
-	"blindcohort/internal/protocol"
 	"blindcohort/internal/wire"
 )
 
@@ -90,32 +87,27 @@ func TestRefusedTaskCommandHasNoEffect(t *testing.T) {
 	}
 }
 
-// The test runs the steps of one `operator task`, and a whole second command after the first step.
-func TestKnownIssueConcurrentRefusedTaskAppliesItsKeyring(t *testing.T) {
+// Both tasks succeed the cluster's, and neither succeeds the other.
+func TestRefusedOneOfConcurrentTasksDoesNotApplyItsKeyring(t *testing.T) {
 	t.Parallel()
 	if testing.Short() {
 		t.Skip("builds the binary")
 	}
 	r := newRecoveryShell(t)
-	r.runLine("cp -R authority copy && blindcohort authority lease && blindcohort authority lease && blindcohort authority revoke-certificate a -d copy")
-	session, err := operator.Connect(operator.Settings{
-		TrustPath:            filepath.Join(r.Layout.Directory, localcluster.TrustFileName),
-		CertificatePath:      filepath.Join(r.Layout.Directory, localcluster.OperatorFileName),
-		CoordinatorAddresses: localcluster.ListPeerAddresses(r.Layout.Groups[0]),
-	})
-	r.Check(err)
-	defer session.Close()
-	var change control.TaskChange
-	r.Check(wire.Unmarshal(r.readFile(r.directory, "copy/task.bin"), &change.Task))
-	r.Check(errors.Join(session.CheckTask(r.NewContext(), &change, false)))
-	publishCurrent := "operator task " + filepath.Join(r.directory, "authority", "task.bin")
-	r.expectSuccess(publishCurrent)
-	r.Check(session.PublishKeyring(r.NewContext(), &change.Task.Keyring, func(string, error) {}))
-	if err := session.ChangeTask(r.NewContext(), &change); !protocol.IsFinal(err) {
-		t.Fatalf("error is %v, expected a refusal of the superseded task", err)
+	for attempt := range 5 {
+		r.runLine(fmt.Sprintf(`cp -R authority first && mv authority second || exit
+for name in first second; do
+	cp cluster/trust.pem $name.pem && blindcohort authority revoke-certificate $name-%d -d $name || exit
+done
+for name in first second; do
+	(blindcohort operator task $name/task.bin --cluster cluster --trust $name.pem && mv $name authority) &
+done
+wait
+if test -d first; then refused=first; else refused=second; fi
+test -d authority && cmp cluster/trust.pem $refused.pem && rm -r $refused`, attempt))
+		output := r.runLine("blindcohort authority lease && blindcohort operator task authority/task.bin --cluster cluster")
+		if strings.Contains(output, "has not confirmed") {
+			t.Fatalf("a replica has adopted the keyring of the refused task: %s", output)
+		}
 	}
-	r.runLine("blindcohort authority lease")
-	r.expectFailure(publishCurrent, "does not permit the task")
-	r.runLine("blindcohort authority recover cluster/trust.pem")
-	r.expectSuccess(publishCurrent)
 }

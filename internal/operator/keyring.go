@@ -1,113 +1,23 @@
 package operator
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"blindcohort/internal/control"
 	"blindcohort/internal/identity"
 	"blindcohort/internal/overview"
-	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/vfs"
 )
 
 // keyringTimeout is how long a replica may take to confirm a keyring.
 const keyringTimeout = 5 * time.Second
-
-// CheckTask refuses a task with a keyring if it cannot follow the cluster's newest task, because [Session.PublishKeyring]
-// cannot be undone. It also returns a refusal unless a replica accepts change. That verdict has no signature: a breached
-// leader can forge or withhold it to prevent its own revocation. If isForced, the caller will ignore it, so the wait is short.
-func (s *Session) CheckTask(ctx context.Context, change *control.TaskChange, isForced bool) (refusal, err error) {
-	// The trust file may have come from the authority, so it does not show which keyring the replicas have.
-	if change.Task.Keyring.Sequence == 0 {
-		return nil, nil
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	limitWait := sync.OnceFunc(func() { time.AfterFunc(computeKeyringTimeout(ctx), cancel) })
-	if isForced {
-		change = &control.TaskChange{Task: change.Task, DiscardModels: change.ReplacesModels()} // only previewed; a backup would delay the keyring
-		limitWait()
-	}
-	// All replicas are asked at once, because a silent one would use up the timeout.
-	answers := make(chan taskCheck, len(s.settings.CoordinatorAddresses))
-	uploads := make(uploadSemaphore, 1)
-	for _, address := range s.settings.CoordinatorAddresses {
-		go func() {
-			replica := s.client.NewGroup(address)
-			answer := s.checkTaskAt(ctx, replica, change, uploads)
-			if answer.previewErr == nil {
-				answer.previewErr = control.Retry(ctx, func() error { return s.checkPublications(ctx, replica, change) })
-			}
-			answers <- answer
-		}()
-	}
-	var failures []error
-	for range s.settings.CoordinatorAddresses {
-		switch answer := <-answers; {
-		case answer.successionErr != nil || answer.previewErr == nil:
-			return nil, answer.successionErr
-		case protocol.GetCode(answer.previewErr) == protocol.Conflict || protocol.GetCode(answer.previewErr) == protocol.Malformed:
-			refusal = answer.previewErr
-			limitWait()
-		default:
-			failures = append(failures, answer.previewErr)
-		}
-	}
-	return cmp.Or(refusal, fmt.Errorf("no replica of the coordinator has checked the task: %w", errors.Join(failures...))), nil
-}
-
-// taskCheck is the result of [Session.CheckTask] at one replica.
-type taskCheck struct{ successionErr, previewErr error }
-
-func (s *Session) checkTaskAt(ctx context.Context, member control.Group, change *control.TaskChange, uploads uploadSemaphore) (check taskCheck) {
-	var newest *policy.Task
-	err := control.Retry(ctx, func() (err error) {
-		newest, err = member.GetNewestTask(ctx)
-		return err
-	})
-	if err != nil && !protocol.IsFinal(err) {
-		return taskCheck{previewErr: err}
-	} else if err == nil && newest.Verify(s.Trust.Key()) == nil {
-		check.successionErr = protocol.CheckTaskPublication(newest, &change.Task)
-	}
-	if check.successionErr == nil {
-		check.previewErr = control.Retry(ctx, func() error {
-			return uploads.runUpload(ctx, func() error { return member.PreviewTaskChange(ctx, change) })
-		})
-	}
-	return check
-}
-
-// uploadSemaphore keeps concurrent uploads of one backup from dividing a slow link among them.
-type uploadSemaphore chan struct{}
-
-// runUpload admits the next upload if this one fails, or has used half of the remaining time. After a success, the
-// caller usually needs no other, so the next one waits for computeKeyringTimeout.
-func (s uploadSemaphore) runUpload(ctx context.Context, upload func() error) error {
-	select {
-	case s <- struct{}{}:
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	release := sync.OnceFunc(func() { <-s })
-	timer := time.AfterFunc(control.SplitDeadline(ctx, 2), release)
-	err := upload()
-	if err == nil {
-		timer.Reset(computeKeyringTimeout(ctx))
-	} else {
-		timer.Reset(0)
-	}
-	return err
-}
 
 // computeKeyringTimeout makes a replica that is down leave time for the caller's next request.
 func computeKeyringTimeout(ctx context.Context) time.Duration {
@@ -117,25 +27,21 @@ func computeKeyringTimeout(ctx context.Context) time.Duration {
 	return keyringTimeout
 }
 
-// PublishKeyring sends keyring to each replica directly, so that its revocations need neither a leader nor the end
-// of a round. It first applies the keyring to the session and its trust file. It calls warn for each replica that has
-// not confirmed it, or that needs a new certificate file.
-func (s *Session) PublishKeyring(ctx context.Context, keyring *identity.Keyring, warn func(subject string, problem error)) error {
-	isNew, err := s.Trust.AdoptKeyring(keyring)
-	if err != nil {
-		return fmt.Errorf("%s does not permit the task: %w; %s", s.settings.TrustPath, err, protocol.ReplacedTaskRemedy)
-	} else if keyring.Sequence == 0 {
-		return nil
+// adoptKeyring applies keyring to the session, which then contacts no revoked replica. It changes no file.
+func (s *Session) adoptKeyring(keyring *identity.Keyring) (isNew bool, err error) {
+	if isNew, err = s.Trust.AdoptKeyring(keyring); err != nil {
+		return false, fmt.Errorf("%s does not permit the task: %w; %s", s.settings.TrustPath, err, protocol.ReplacedTaskRemedy)
 	}
 	if err := s.node.CheckRevocation(); err != nil {
-		return fmt.Errorf("certificate file %s: %w", s.settings.CertificatePath, err)
+		return false, fmt.Errorf("certificate file %s: %w", s.settings.CertificatePath, err)
 	}
 	s.client.Close()
-	if isNew {
-		if err := s.saveTrust(); err != nil {
-			warn(s.settings.TrustPath, fmt.Errorf("replace it with the authority's, or it still trusts revoked servers: %w", err))
-		}
-	}
+	return isNew, nil
+}
+
+// distributeKeyring sends keyring to each replica directly, so that its revocations need neither a leader nor the end
+// of a round. It calls warn for each replica that has not confirmed it, or that needs a new certificate file.
+func (s *Session) distributeKeyring(ctx context.Context, keyring *identity.Keyring, warn func(string, error)) error {
 	known := slices.Concat(s.settings.CoordinatorAddresses, slices.Concat(s.settings.ShardAddresses...))
 	s.sendKeyring(ctx, known, keyring, warn)
 	report, err := s.GetReport(ctx)
@@ -152,7 +58,7 @@ func (s *Session) PublishKeyring(ctx context.Context, keyring *identity.Keyring,
 	return nil
 }
 
-// saveTrust keeps the trust file's permissions and owner, and a symbolic link to it, because other users' processes read it.
+// saveTrust keeps the trust file's permissions, owner and group, and a symbolic link to it, because other users' processes read it.
 func (s *Session) saveTrust() error {
 	info, err := os.Stat(s.settings.TrustPath)
 	if err != nil {
@@ -164,11 +70,7 @@ func (s *Session) saveTrust() error {
 	if err != nil {
 		return err
 	}
-	err = vfs.WriteFileWithPermissions(path, s.Trust.EncodePEM(), info.Mode().Perm())
-	if owner, ok := info.Sys().(*syscall.Stat_t); err == nil && ok {
-		return os.Lchown(path, int(owner.Uid), int(owner.Gid))
-	}
-	return err
+	return vfs.RewriteFile(path, s.Trust.EncodePEM(), info)
 }
 
 func (s *Session) sendKeyring(ctx context.Context, addresses []string, keyring *identity.Keyring, warn func(string, error)) {

@@ -36,11 +36,11 @@ func newUnreachableSession(t *testing.T) (*Session, *identity.Keyring) {
 	return session, registry.Trust().GetKeyring()
 }
 
-func TestPublishKeyringKeepsTrustFilePermissionsAndLink(t *testing.T) {
+func TestForcedKeyringKeepsTrustFilePermissionsAndLink(t *testing.T) {
 	session, keyring := newUnreachableSession(t)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	if err := session.PublishKeyring(ctx, keyring, func(string, error) {}); !errors.Is(err, context.Canceled) {
+	if err := session.PublishTask(ctx, &control.TaskChange{Task: policy.Task{Keyring: *keyring}}, true, func(string, error) {}); !errors.Is(err, context.Canceled) {
 		t.Fatalf("error is %v, expected the cancellation", err)
 	}
 	trust, err := identity.LoadTrust("shared.pem")
@@ -75,17 +75,24 @@ func TestSaveTrustKeepsTheOwner(t *testing.T) {
 	}
 }
 
-func TestUncheckedTaskCountsAsRefused(t *testing.T) {
-	const timeout = time.Minute
-	for isForced, expectedDuration := range map[bool]time.Duration{false: timeout, true: keyringTimeout} {
+func TestUnconfirmedTaskChangesTheTrustFileOnlyIfForced(t *testing.T) {
+	for _, isForced := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			session, keyring := newUnreachableSession(t)
-			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
 			startTime := time.Now()
-			refusal, err := session.CheckTask(ctx, &control.TaskChange{Task: policy.Task{Keyring: *keyring}}, isForced)
-			if elapsed := time.Since(startTime); !errors.Is(refusal, syscall.ECONNREFUSED) || err != nil || elapsed != expectedDuration {
-				t.Errorf("with isForced %t, the refusal is %v and the error %v after %v, expected a refusal after %v", isForced, refusal, err, elapsed, expectedDuration)
+			err := session.PublishTask(ctx, &control.TaskChange{Task: policy.Task{Keyring: *keyring}}, isForced, func(address string, _ error) {
+				if elapsed := time.Since(startTime); !isForced || elapsed > 2*keyringTimeout {
+					t.Errorf("with isForced %t, the keyring was sent to %s until %v", isForced, address, elapsed)
+				}
+			})
+			if !errors.Is(err, syscall.ECONNREFUSED) {
+				t.Errorf("with isForced %t, the error is %v, expected a refused connection", isForced, err)
+			}
+			trust, err := identity.LoadTrust("trust.pem")
+			if releasedtest.Check(t, err); (trust.GetKeyring().Sequence > 0) != isForced {
+				t.Errorf("with isForced %t, the trust file has keyring %d", isForced, trust.GetKeyring().Sequence)
 			}
 		})
 	}

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"blindcohort/internal/control"
+	"blindcohort/internal/policy"
 	"blindcohort/internal/releasedtest"
 )
 
@@ -39,7 +41,7 @@ func TestSessionReadsAFIFOOnceAndKeepsIt(t *testing.T) {
 		session, err := Connect(settings)
 		if err == nil {
 			session.client = original.client
-			err = session.PublishKeyring(ctx, keyring, func(subject string, problem error) { warnings[subject] = problem })
+			err = session.PublishTask(ctx, &control.TaskChange{Task: policy.Task{Keyring: *keyring}}, true, func(subject string, problem error) { warnings[subject] = problem })
 		}
 		result <- err
 	}()

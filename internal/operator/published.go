@@ -41,16 +41,6 @@ func (s *Session) RecordPublication(task *policy.Task) error {
 	return vfs.WritePublicFile(path, nil)
 }
 
-// ChangeTask queues change, unless [Session.checkPublications] refuses it.
-func (s *Session) ChangeTask(ctx context.Context, change *control.TaskChange) error {
-	return s.CallCoordinator(ctx, func(coordinator control.Group) error {
-		if err := s.checkPublications(ctx, coordinator, change); err != nil {
-			return err
-		}
-		return coordinator.ChangeTask(ctx, change)
-	})
-}
-
 // checkPublications refuses change if [Session.RecordPublication] has noted its policy and the cluster has forgotten that since.
 // A cluster that has forgotten all noted tasks has lost its models, so change must then replace them.
 func (s *Session) checkPublications(ctx context.Context, coordinator control.Group, change *control.TaskChange) error {

@@ -3,9 +3,9 @@ package operator
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"io"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -26,7 +26,6 @@ type slowUplink struct {
 	session     *Session
 	change      *control.TaskChange
 	uploadCount atomic.Int64
-	lastBody    atomic.Pointer[[]byte]
 }
 
 // runOverSlowUplink calls run with a link on which one upload takes uploadTime. The first silentCount uploads get no response.
@@ -45,13 +44,15 @@ func runOverSlowUplink(t *testing.T, uploadTime, timeout time.Duration, silentCo
 		uplink := &slowUplink{session: session, change: &control.TaskChange{Task: *task, Backup: backup}}
 		link := &nettest.SlowLink{Network: nettest.NewNetwork(0), BytesPerSecond: len(wire.Marshal(uplink.change)) / int(uploadTime.Seconds())}
 		server := &http.Server{Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			if request.Method == http.MethodGet {
+			if strings.HasSuffix(request.URL.Path, "/requests/last") {
+				_, _ = io.WriteString(writer, "0")
+				return
+			} else if request.Method == http.MethodGet {
 				writer.WriteHeader(http.StatusNotFound)
 				return
 			}
 			isSilent := uplink.uploadCount.Add(1) <= silentCount
-			body, _ := io.ReadAll(request.Body)
-			if uplink.lastBody.Store(&body); isSilent {
+			if _, _ = io.Copy(io.Discard, request.Body); isSilent {
 				<-request.Context().Done()
 			}
 		})}
@@ -69,10 +70,10 @@ func runOverSlowUplink(t *testing.T, uploadTime, timeout time.Duration, silentCo
 	})
 }
 
-func TestCheckTaskUploadsToOneReplicaAtATime(t *testing.T) {
+func TestTaskCommitUploadsToOneReplicaAtATime(t *testing.T) {
 	for silentCount := range int64(2) {
 		runOverSlowUplink(t, 24*time.Second, 10*time.Minute, silentCount, func(ctx context.Context, uplink *slowUplink) error {
-			return errors.Join(uplink.session.CheckTask(ctx, uplink.change, false))
+			return uplink.session.commitTask(ctx, uplink.change)
 		})
 	}
 }
@@ -80,21 +81,7 @@ func TestCheckTaskUploadsToOneReplicaAtATime(t *testing.T) {
 func TestProgressingUploadOutlastsItsShareOfTheTimeout(t *testing.T) {
 	for silentCount := range int64(2) {
 		runOverSlowUplink(t, 6*time.Second, 21*time.Second, silentCount, func(ctx context.Context, uplink *slowUplink) error {
-			return uplink.session.CallCoordinator(ctx, func(coordinator control.Group) error { return coordinator.PreviewTaskChange(ctx, uplink.change) })
+			return uplink.session.commitTask(ctx, uplink.change)
 		})
 	}
-}
-
-func TestForcedCheckUploadsNoBackup(t *testing.T) {
-	runOverSlowUplink(t, 24*time.Second, 10*time.Minute, 0, func(ctx context.Context, uplink *slowUplink) error {
-		uplink.session.settings.CoordinatorAddresses = []string{"a.example:1"}
-		if err := errors.Join(uplink.session.CheckTask(ctx, uplink.change, true)); err != nil {
-			return err
-		}
-		var preview control.TaskChange
-		if err := wire.Unmarshal(*uplink.lastBody.Load(), &preview); err != nil || !preview.ReplacesModels() {
-			return errors.Join(err, errors.New("the preview keeps the models"))
-		}
-		return nil
-	})
 }

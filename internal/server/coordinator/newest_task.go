@@ -48,11 +48,3 @@ func readTaskChange(ctx context.Context, call *httpapi.Call, state *State) (*que
 	}
 	return command, nil
 }
-
-func (s *Service) serveTaskPreview(ctx context.Context, call *httpapi.Call, state *State) error {
-	command, err := readTaskChange(ctx, call, state)
-	if err == nil {
-		_, err = state.previewCommand(command)
-	}
-	return err
-}

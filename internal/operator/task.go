@@ -1,0 +1,102 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+
+	"blindcohort/internal/control"
+	"blindcohort/internal/policy"
+	"blindcohort/internal/protocol"
+)
+
+const forceKeyringHint = "--force-keyring applies the task's revocations of certificates and receipt keys anyway"
+
+// PublishTask commits change, and only then distributes its keyring, which cannot be withdrawn. A breached leader can
+// refuse that commit to prevent its own revocation, so with forcesKeyring the keyring comes first.
+// It calls warn for each problem that does not keep the task from taking effect.
+func (s *Session) PublishTask(ctx context.Context, change *control.TaskChange, forcesKeyring bool, warn func(subject string, problem error)) error {
+	keyring := &change.Task.Keyring
+	isNew, err := s.adoptKeyring(keyring)
+	switch {
+	case err != nil:
+		return err
+	case keyring.Sequence == 0:
+		return s.commitTask(ctx, change)
+	case forcesKeyring:
+		err = s.checkReplicaTasks(ctx, &change.Task)
+	default:
+		if err = s.commitTask(ctx, change); protocol.IsFinal(err) {
+			err = fmt.Errorf("%w; nothing was changed (%s)", err, forceKeyringHint)
+		} else if err != nil {
+			err = fmt.Errorf("the coordinator has not confirmed the task (%s): %w", forceKeyringHint, err)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if isNew {
+		if err := s.saveTrust(); err != nil {
+			warn(s.settings.TrustPath, fmt.Errorf("replace it with the authority's, or it still trusts revoked servers: %w", err))
+		}
+	}
+	// The trust file may have come from the authority, so isNew does not show which keyring the replicas have.
+	if err = s.distributeKeyring(ctx, keyring, warn); err == nil {
+		err = s.commitTask(ctx, change) // a leader that is now revoked may have confirmed the first commit and discarded it
+	}
+	if err != nil && (forcesKeyring || !protocol.IsFinal(err) || !s.hasAcceptedTask(ctx, &change.Task)) {
+		return fmt.Errorf("%w; keyring %d was already sent to the replicas, and stays in effect", err, keyring.Sequence)
+	}
+	return nil
+}
+
+// commitTask queues change, unless [Session.checkPublications] refuses it.
+func (s *Session) commitTask(ctx context.Context, change *control.TaskChange) error {
+	return s.CallCoordinator(ctx, func(coordinator control.Group) error {
+		if err := s.checkPublications(ctx, coordinator, change); err != nil {
+			return err
+		}
+		return coordinator.ChangeTask(ctx, change)
+	})
+}
+
+// GetNewestTask returns the coordinator's queued task, or else its published one. It verifies no signature.
+func (s *Session) GetNewestTask(ctx context.Context) (task *policy.Task, err error) {
+	err = s.CallCoordinator(ctx, func(coordinator control.Group) error {
+		task, err = coordinator.GetNewestTask(ctx)
+		return err
+	})
+	return task, err
+}
+
+// hasAcceptedTask reports whether the coordinator's newest task equals task or descends from it.
+func (s *Session) hasAcceptedTask(ctx context.Context, task *policy.Task) bool {
+	newest, err := s.GetNewestTask(ctx)
+	return err == nil && protocol.CheckTaskPublication(task, newest) == nil
+}
+
+// checkReplicaTasks returns an error if a replica of the coordinator shows a signed task that task cannot follow.
+// It asks all of them at once, and waits no longer than for the confirmation of a keyring.
+func (s *Session) checkReplicaTasks(ctx context.Context, task *policy.Task) error {
+	ctx, cancel := context.WithTimeout(ctx, computeKeyringTimeout(ctx))
+	defer cancel()
+	answers := make(chan *policy.Task, len(s.settings.CoordinatorAddresses))
+	for _, address := range s.settings.CoordinatorAddresses {
+		go func() {
+			var newest *policy.Task
+			err := control.Retry(ctx, func() (err error) {
+				newest, err = s.client.NewGroup(address).GetNewestTask(ctx)
+				return err
+			})
+			if err != nil || newest.Verify(s.Trust.Key()) != nil {
+				newest = nil
+			}
+			answers <- newest
+		}()
+	}
+	for range s.settings.CoordinatorAddresses {
+		if newest := <-answers; newest != nil {
+			return protocol.CheckTaskPublication(newest, task)
+		}
+	}
+	return nil
+}
