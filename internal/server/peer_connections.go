@@ -3,9 +3,11 @@ package server
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -76,6 +78,14 @@ func (c *peerConn) Read(buffer []byte) (int, error) {
 		return 0, net.ErrClosed
 	}
 	return size, err
+}
+
+// SyscallConn implements [syscall.Conn], through which a transfer's progress monitor reads the send queue.
+func (c *peerConn) SyscallConn() (syscall.RawConn, error) {
+	if socket, ok := c.Conn.(syscall.Conn); ok {
+		return socket.SyscallConn()
+	}
+	return nil, errors.ErrUnsupported
 }
 
 func (c *peerConn) Close() error {
