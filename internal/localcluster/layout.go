@@ -3,6 +3,7 @@
 package localcluster
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -30,7 +31,6 @@ const (
 	// AuthorityDirectoryName holds the authority of a test cluster. A real one is kept offline.
 	AuthorityDirectoryName = "authority"
 
-	witnessesName  = "witnesses"
 	configFileName = "server.toml"
 )
 
@@ -67,7 +67,7 @@ type Layout struct {
 
 // ListMissingPaths returns the entries that [CreateLayout] would add to the directory.
 func (s Spec) ListMissingPaths() (paths []string) {
-	names := []string{TrustFileName, OperatorFileName, witnessesName, control.CoordinatorGroup}
+	names := []string{TrustFileName, OperatorFileName, control.CoordinatorGroup}
 	for index := range s.ShardCount {
 		names = append(names, control.FormatShardGroup(index))
 	}
@@ -199,10 +199,10 @@ func (l *Layout) CreateServer(issuer *authority.Authority, group string, id uint
 			return nil, err
 		}
 	}
-	// The witness must not be restored together with a copy of the server's directory.
+	// The witness must be in a tmpfs. On this machine, it must also be writable for any user and unknown to other clusters.
 	witnessDirectory := "/run/blindcohort"
 	if len(l.hosts) == 0 {
-		witnessDirectory = filepath.Join("..", "..", witnessesName, fmt.Sprintf("%s.%d", group, id))
+		witnessDirectory = fmt.Sprintf("/dev/shm/blindcohort-%s.%d-%s", group, id, rand.Text())
 	}
 	config := &server.Config{
 		Group:             group,

@@ -140,7 +140,7 @@ func (c *cluster) mapAddresses(config *replica.Config, members []replica.Member)
 // stopAndCopy returns a stopped group on other addresses, with copies of the directories of c.
 func (c *cluster) stopAndCopy() *cluster {
 	c.powerOffServers()
-	clone := &cluster{TB: c.TB, root: c.TempDir(), tlsConfig: c.tlsConfig}
+	clone := newCluster(c.TB, c.tlsConfig)
 	for _, s := range c.servers {
 		c.requireNoError(os.CopyFS(clone.addServer().directory, os.DirFS(s.directory)))
 	}

@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/binary"
@@ -138,14 +139,22 @@ func (c *cluster) acceptConnections(s *server, listener net.Listener) {
 // cluster is a group in one process, over real sockets and disks.
 type cluster struct {
 	testing.TB
-	root      string
-	servers   []*server
-	configure func(*replica.Config)
-	tlsConfig *tls.Config // nil for plain TCP
+	root             string
+	witnessDirectory string
+	servers          []*server
+	configure        func(*replica.Config)
+	tlsConfig        *tls.Config // nil for plain TCP
 
 	lastKey          atomic.Uint64
 	mutex            sync.Mutex
 	acknowledgedKeys []uint64
+}
+
+// newCluster returns a cluster without servers.
+func newCluster(tb testing.TB, tlsConfig *tls.Config) *cluster {
+	c := &cluster{TB: tb, root: tb.TempDir(), witnessDirectory: "/dev/shm/blindcohort-test-" + rand.Text(), tlsConfig: tlsConfig}
+	tb.Cleanup(c.removeWitnesses)
+	return c
 }
 
 // newTLSConfig returns the configuration for both ends of a connection.
@@ -164,7 +173,8 @@ func startCluster(tb testing.TB, memberCount int, configure func(*replica.Config
 
 func startClusterWithTLS(tb testing.TB, memberCount int, configure func(*replica.Config), tlsConfig *tls.Config) *cluster {
 	tb.Helper()
-	c := &cluster{TB: tb, root: tb.TempDir(), configure: configure, tlsConfig: tlsConfig}
+	c := newCluster(tb, tlsConfig)
+	c.configure = configure
 	for range memberCount {
 		c.addServer()
 	}
@@ -210,7 +220,7 @@ func (c *cluster) addServer() *server {
 
 func (c *cluster) getConfig(s *server) replica.Config {
 	config := replica.Config{
-		Directory: s.directory, WitnessDirectory: filepath.Join(c.root, "witness"), Group: "test", ID: s.ID,
+		Directory: s.directory, WitnessDirectory: c.witnessDirectory, Group: "test", ID: s.ID,
 		StateMachine: &keySet{keys: map[uint64]bool{}}, FS: faultfs.New(vfs.OS),
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
@@ -247,7 +257,7 @@ func (*cluster) kill(s *server) {
 	}
 }
 
-func (c *cluster) removeWitnesses() { c.requireNoError(os.RemoveAll(filepath.Join(c.root, "witness"))) }
+func (c *cluster) removeWitnesses() { c.requireNoError(os.RemoveAll(c.witnessDirectory)) }
 
 func (c *cluster) waitUntil(description string, isDone func() bool) {
 	c.Helper()

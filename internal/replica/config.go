@@ -7,9 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
 	"slices"
-	"strings"
 
 	"blindcohort/internal/replica/core"
 	"blindcohort/internal/replica/wal"
@@ -25,8 +23,6 @@ const (
 	// segmentsPerSnapshot sets the segment size, and so how much of the log outlives a compaction.
 	segmentsPerSnapshot = 8
 	maxSegmentBytes     = 32 << 20
-
-	bootIDPath = "/proc/sys/kernel/random/boot_id"
 )
 
 // Config configures a replica.
@@ -35,9 +31,9 @@ type Config struct {
 	FS vfs.FS
 	// Directory holds the log and the snapshot. It is created if missing.
 	Directory string
-	// WitnessDirectory, normally in tmpfs and always on the real file system, holds the evidence that
-	// lets a restarted process skip the rejoin rule. It must not be backed up, restored or shared with
-	// another deployment. Empty disables the witness; so does an operating system without a boot ID.
+	// WitnessDirectory, which is always on the real file system, holds the evidence that lets a restarted
+	// process skip the rejoin rule. It does so only in a tmpfs that does not hold Directory. It must not be shared
+	// with another deployment. Empty disables the witness; so does an operating system without a boot ID.
 	WitnessDirectory string
 	// Group names the Raft group. Disks and peers of another group are refused.
 	Group string
@@ -131,16 +127,4 @@ func (c *Config) getLogOptions() wal.Options {
 		FS: c.FS, Directory: c.Directory, Identity: wal.Identity{Group: c.Group, ID: c.ID},
 		SegmentBytes: min(max(c.SnapshotBytes/segmentsPerSnapshot, vfs.BlockSize), maxSegmentBytes), Logger: c.Logger,
 	}
-}
-
-func (c *Config) getWitnessOptions() wal.WitnessOptions {
-	if c.WitnessDirectory == "" {
-		return wal.WitnessOptions{}
-	}
-	bootID, err := os.ReadFile(bootIDPath)
-	if err != nil {
-		c.Logger.Warn("the witness is disabled, so every restart needs all members", "error", err)
-		return wal.WitnessOptions{}
-	}
-	return wal.WitnessOptions{FS: vfs.OS, Directory: c.WitnessDirectory, BootID: strings.TrimSpace(string(bootID))}
 }

@@ -57,7 +57,7 @@ func TestReleasedGroupGetsAHistory(t *testing.T) {
 			return state.Snapshot.Membership.Members
 		}
 
-		c, lines, members := &cluster{TB: t, root: t.TempDir()}, new(logBuffer), readMembers(release)
+		c, lines, members := newCluster(t, nil), new(logBuffer), readMembers(release)
 		c.configure = func(config *replica.Config) {
 			config.Group = group
 			config.StateMachine, config.Logger = ignoringMachine{config.StateMachine}, slog.New(slog.NewTextHandler(lines, nil))

@@ -123,7 +123,10 @@ func Open(config Config) (*Node, error) {
 		return nil, errors.New("replica: StateMachine or Dial is nil")
 	}
 	options := config.getLogOptions()
-	options.Incarnation, options.Witness = 1+rand.Uint64N(math.MaxUint64), config.getWitnessOptions()
+	if options.Witness, err = config.prepareWitness(); err != nil {
+		return nil, err
+	}
+	options.Incarnation = 1 + rand.Uint64N(math.MaxUint64)
 	options.CheckCommand, options.CheckState = config.StateMachine.CheckCommand, config.checkDiskState
 	log, state, err := wal.Open(options)
 	if err != nil {

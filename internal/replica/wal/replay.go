@@ -58,7 +58,7 @@ func (r *replay) run() (state core.DiskState, needsReset bool, err error) {
 		r.options.Logger.Warn("ignoring a log that lacks the history of the snapshot", "last_index", r.last.lastIndex)
 		r.entries, r.last, r.hasWitnessedBatch = nil, trailer{batch: r.last.batch}, false
 	}
-	state.HardState, state.IsWitnessed = r.last.state, r.hasWitnessedBatch
+	state.HardState, state.IsWitnessed = r.last.state, r.hasWitnessedBatch && !r.options.Witness.IsRestorable
 	state.History.Merge(state.Snapshot.History)
 	state.History.Ancestry.OwnVersion = cmp.Or(state.History.Ancestry.OwnVersion, state.Snapshot.History.Ancestry.OwnVersion)
 	// Every start writes a batch before any snapshot, and the last batch is never released.

@@ -18,6 +18,9 @@ type WitnessOptions struct {
 	FS        vfs.FS
 	Directory string
 	BootID    string
+	// IsRestorable says that an old copy of the disk may come with its old witness. The witness can then prove
+	// that the disk has lost a batch, but not that it has lost none.
+	IsRestorable bool
 }
 
 type witness struct {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"net"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -109,7 +110,11 @@ func (c *Cluster) Close() error {
 	failures := make([]error, len(servers))
 	var stopping sync.WaitGroup
 	for index, s := range servers {
-		stopping.Go(func() { failures[index] = s.stopProcess() })
+		stopping.Go(func() {
+			if failures[index] = s.stopProcess(); s.newProcess != nil {
+				_ = os.RemoveAll(s.WitnessDirectory) // otherwise it would occupy the tmpfs until a reboot
+			}
+		})
 	}
 	stopping.Wait()
 	return errors.Join(failures...)

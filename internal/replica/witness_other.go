@@ -1,0 +1,5 @@
+//go:build !linux
+
+package replica
+
+func isSeparateTmpfs(string, string) bool { return false }
