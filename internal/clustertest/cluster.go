@@ -167,13 +167,50 @@ func (c *Cluster) StopServer(member *localcluster.Server) {
 	stop()
 }
 
-// OpenRound lets one round open and returns its ID.
+// OpenRound lets one round open, waits until it has, and returns its ID.
 func (c *Cluster) OpenRound(ctx context.Context) protocol.RoundID {
+	c.t.Helper()
+	return c.WaitForOpening(ctx, c.AllowOneRound(ctx))
+}
+
+// AllowOneRound lets one round open, and returns the idle version. The round may open under a higher ID.
+func (c *Cluster) AllowOneRound(ctx context.Context) protocol.RoundID {
 	c.t.Helper()
 	status, err := c.WaitForStatus(ctx, func(status *control.Status) bool { return status.Phase == protocol.PhaseIdle.String() })
 	c.Check(err)
 	c.Check(control.Retry(ctx, func() error { return c.AllowRounds(ctx, 1) }))
 	return status.Round
+}
+
+// WaitForOpening waits until a round whose ID is at least minRound has opened, and returns its ID.
+func (c *Cluster) WaitForOpening(ctx context.Context, minRound protocol.RoundID) (round protocol.RoundID) {
+	c.t.Helper()
+	_, err := c.WaitForStatus(ctx, func(status *control.Status) (hasOpened bool) {
+		round, hasOpened = localcluster.FindOpenedRound(status, minRound)
+		return hasOpened
+	})
+	c.Check(err)
+	return round
+}
+
+// WaitForVersion waits until every replica has a version of at least minVersion, and returns that version.
+func (c *Cluster) WaitForVersion(ctx context.Context, minVersion protocol.RoundID) protocol.RoundID {
+	c.t.Helper()
+	status, err := c.WaitForStatus(ctx, func(status *control.Status) bool {
+		return status.Round >= minVersion && localcluster.HasCaughtUp(status)
+	})
+	c.Check(err)
+	return status.Round
+}
+
+// WaitForTask waits until every replica has a version of the task with the given sequence number, and returns that version.
+func (c *Cluster) WaitForTask(ctx context.Context, sequence uint32) protocol.RoundID {
+	c.t.Helper()
+	version := c.WaitForVersion(ctx, protocol.NewRoundID(sequence, 0))
+	if version.Sequence() != sequence {
+		c.t.Fatalf("the published version is %v, expected one of task %d", version, sequence)
+	}
+	return version
 }
 
 // WaitForSummary waits until round has ended.

@@ -60,7 +60,7 @@ func TestFollowerThatFallsBehindEndsItsHeldRequests(t *testing.T) {
 				return err == nil && status.RequestCount > 0
 			})
 			repair := fail(followers[member])
-			c.OpenRound(c.ctx)
+			c.AllowOneRound(c.ctx)
 			if err := <-result; protocol.GetCode(err) != protocol.Unavailable {
 				t.Errorf("the held request ended with error %v, expected status %d", err, protocol.Unavailable)
 			}

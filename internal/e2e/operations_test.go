@@ -70,8 +70,9 @@ func TestMaintenanceKeepsTotalsExact(t *testing.T) {
 	s.Check(err)
 	revoking, err := s.Authority.SignRevocations(allowing, policy.Revocations{Sequence: 1, MeterIDs: []identity.MeterID{stolen.Config.Credential.MeterID}})
 	s.Check(err)
+	previousVersion := s.getReport().Round
 	s.expectSuccess("operator task "+s.writeFile(wire.Marshal(revoking)), "Revocation list 1: 1 meters")
-	s.waitForRound(ctx, protocol.NewRoundID(1, 3))
+	s.WaitForVersion(ctx, previousVersion+1)
 	s.expectFailure("operator task "+s.writeFile(wire.Marshal(s.Task)), "revocation list 0 is older")
 
 	round := s.OpenRound(ctx)
@@ -172,7 +173,7 @@ func (s operatorShell) checkReceiptVerification(receipt protocol.Receipt) {
 	s.Check(err)
 	receipt.Signature = node.ReceiptSigner().Sign(receipt.Digest())
 	s.expectFailure(formatCommand(), "servers signed it", "inclusion is not proved", "ended without this upload")
-	receipt.Round++
+	receipt.Round = s.getReport().Round
 	receipt.Signature = node.ReceiptSigner().Sign(receipt.Digest())
 	s.expectFailure(formatCommand(), "has not ended")
 	s.expectFailure("receipt verify "+s.writeFile([]byte("meter 17")), "not a receipt file")
@@ -206,7 +207,7 @@ func TestRestoreIntoEmptyCluster(t *testing.T) {
 	ctx, directory := s.NewContext(), t.TempDir()
 	before := s.RunRound(ctx)
 	backupPath := filepath.Join(directory, "models.backup")
-	s.expectSuccess("operator backup "+backupPath, "version 1.2")
+	s.expectSuccess("operator backup "+backupPath, "version "+s.WaitForVersion(ctx, before.Round+1).String())
 	s.expectSuccess("export --output "+filepath.Join(directory, "before"), "slot-0.onnx", "slot-1.onnx")
 
 	for _, member := range s.Layout.ListServers() {
@@ -232,7 +233,7 @@ func TestRestoreIntoEmptyCluster(t *testing.T) {
 	damaged[len(damaged)/2] ^= 1
 	s.expectFailure("operator task "+taskPath+" --restore "+s.writeFile(damaged), "not a valid backup")
 	s.expectSuccess("operator task " + taskPath + restore)
-	s.waitForRound(ctx, protocol.NewRoundID(2, 1))
+	s.WaitForTask(ctx, 2)
 	s.expectFailure("operator task "+taskPath+restore, "already runs this task")
 
 	s.expectSuccess("export --output " + filepath.Join(directory, "after"))
@@ -269,13 +270,13 @@ func TestOperatorSteersRounds(t *testing.T) {
 	s.expectFailure("operator backup "+s.Layout.Groups[0][0].ConfigPath, "was not overwritten")
 
 	s.expectSuccess("operator resume --rounds 1")
-	_, err := s.WaitForStatus(ctx, func(status *control.Status) bool { return strings.HasPrefix(status.WaitingFor, "meters to check in") })
+	opened, err := s.WaitForStatus(ctx, func(status *control.Status) bool { return strings.HasPrefix(status.WaitingFor, "meters to check in") })
 	s.Check(err)
 	for _, member := range s.Layout.Groups[0] {
 		s.waitForPage(member, "/", http.StatusOK, "meters to check in (0 of at least 600")
 	}
-	s.expectSuccess("operator abandon", "Round 1 of task 1 is abandoned")
-	s.waitForRound(ctx, protocol.NewRoundID(1, 2))
+	s.expectSuccess("operator abandon", fmt.Sprintf("Round %d of task 1 is abandoned", opened.Round.Number()))
+	idleVersion := s.WaitForVersion(ctx, opened.Round+1)
 	s.expectSuccess("status", "paused", "an operator abandoned it")
 
 	weather := "timestamp,temperature_c\n"
@@ -285,7 +286,7 @@ func TestOperatorSteersRounds(t *testing.T) {
 	s.expectSuccess("operator weather " + s.writeFile([]byte(weather)))
 	device, err := meter.New(s.Homes[0].Config)
 	s.Check(err)
-	s.Check(device.Refresh(ctx, protocol.NewRoundID(1, 3)))
+	s.Check(device.Refresh(ctx, idleVersion+1))
 	if _, bundle := device.GetBundle(); len(bundle.Weather) == 0 {
 		t.Error("the bundle has no weather")
 	}
@@ -337,7 +338,7 @@ func TestStatusDiagnosesMissingLeader(t *testing.T) {
 func TestOperatorRoutesRequireOperatorCertificate(t *testing.T) {
 	t.Parallel()
 	s := newOperatorShell(t, clustertest.Options{})
-	ctx, target := s.NewContext(), s.Layout.Groups[0][0]
+	ctx, target, round := s.NewContext(), s.Layout.Groups[0][0], s.getReport().Round
 	node, err := identity.LoadNode(target.CertificateFile, s.Trust)
 	s.Check(err)
 	asServer, anonymous := control.NewClient(node.PeerClientTLS(), control.DialTCP), control.NewClient(s.Trust.ClientTLS(), control.DialTCP)
@@ -346,7 +347,7 @@ func TestOperatorRoutesRequireOperatorCertificate(t *testing.T) {
 
 	for name, call := range map[string]func(control.Group) error{
 		"allow":    func(g control.Group) error { return g.AllowRounds(ctx, 1) },
-		"abandon":  func(g control.Group) error { return g.AbandonRound(ctx, protocol.NewRoundID(1, 1)) },
+		"abandon":  func(g control.Group) error { return g.AbandonRound(ctx, round) },
 		"schedule": func(g control.Group) error { return g.SetSchedule(ctx, control.DefaultSchedule) },
 		"task":     func(g control.Group) error { return g.ChangeTask(ctx, &control.TaskChange{Task: *s.SignTask(2)}) },
 		"weather":  func(g control.Group) error { return g.SetWeather(ctx, nil) },
@@ -354,7 +355,7 @@ func TestOperatorRoutesRequireOperatorCertificate(t *testing.T) {
 			return g.ReplaceMember(ctx, 2, s.getReport().Groups[1].Replicas[0].Members[0])
 		},
 		"backup": func(g control.Group) error { _, err := g.GetBackup(ctx); return err },
-		"totals": func(g control.Group) error { _, err := g.GetTotals(ctx, protocol.NewRoundID(1, 1)); return err },
+		"totals": func(g control.Group) error { _, err := g.GetTotals(ctx, round); return err },
 	} {
 		if err := call(asServer.NewGroup(target.PeerListenAddress)); protocol.GetCode(err) != protocol.Unauthorized {
 			t.Errorf("%s with a server's certificate: error is %v, expected code %d", name, err, protocol.Unauthorized)
@@ -368,7 +369,7 @@ func TestOperatorRoutesRequireOperatorCertificate(t *testing.T) {
 	}
 	s.waitForPage(target, "/metrics", http.StatusOK, `blindcohort_refusals_total{code="403",listener="peer"} 8`)
 	s.expectFailure("operator add-shard --certificate "+target.CertificateFile, "the certificate has role server")
-	if report := s.getReport(); report.Round != protocol.NewRoundID(1, 1) || report.Allowance != 0 || report.Schedule != clustertest.Schedule {
+	if report := s.getReport(); report.Round != round || report.Allowance != 0 || report.Schedule != clustertest.Schedule {
 		t.Errorf("status is %+v, expected no change", report.Status)
 	}
 }

@@ -8,18 +8,16 @@ import (
 
 	"blindcohort/internal/clustertest"
 	"blindcohort/internal/control"
-	"blindcohort/internal/protocol"
 )
 
 // TestRetriedOperatorRequestsTakeEffectOnce repeats requests as a client does whose response was lost.
 func TestRetriedOperatorRequestsTakeEffectOnce(t *testing.T) {
 	t.Parallel()
 	s := newOperatorShell(t, clustertest.Options{})
-	ctx, round, resuming := s.NewContext(), protocol.NewRoundID(1, 1), s.WithNewRequestID()
+	ctx, resuming := s.NewContext(), s.WithNewRequestID()
 	resume := func() { s.Check(control.Retry(ctx, func() error { return resuming.AllowRounds(ctx, 1) })) }
 	resume()
-	_, err := s.WaitForStatus(ctx, func(status *control.Status) bool { return status.Phase == protocol.PhaseCheckIn.String() })
-	s.Check(err)
+	round := s.WaitForOpening(ctx, 0)
 	if resume(); s.getReport().Allowance != 0 {
 		t.Error("the retry of `resume --rounds 1` has allowed a second round")
 	}
@@ -27,7 +25,7 @@ func TestRetriedOperatorRequestsTakeEffectOnce(t *testing.T) {
 		s.Check(control.Retry(ctx, func() error { return s.AbandonRound(ctx, round) }))
 	}
 	s.WaitForSummary(ctx, round)
-	s.expectSuccess("operator abandon", "Round 1 of task 1 is abandoned")
+	s.expectSuccess("operator abandon", fmt.Sprintf("Round %d of task 1 is abandoned", round.Number()))
 	if report := s.getReport(); len(report.History) != 1 {
 		t.Errorf("the history is %+v, expected one round", report.History)
 	}

@@ -183,8 +183,7 @@ func TestRecoveryFromBreach(t *testing.T) {
 	r.Operator, err = r.Layout.NewOperator()
 	r.Check(err)
 	defer r.Client.Close()
-	round := protocol.NewRoundID(3, 1)
-	r.waitForRound(ctx, round)
+	round := r.WaitForOpening(ctx, r.WaitForTask(ctx, 3))
 	wait := r.StartHomes(ctx)
 	summary := r.WaitForSummary(ctx, round)
 	wait()
@@ -238,8 +237,8 @@ func TestRecoveryFromBreachOfAMajority(t *testing.T) {
 	_, err := r.WaitForStatus(ctx, func(status *control.Status) bool { return status.LossUnixNano != 0 })
 	r.Check(err)
 	r.runStep("4")
-	r.waitForRound(ctx, protocol.NewRoundID(3, 1))
+	r.WaitForTask(ctx, 3)
 	if !bytes.Equal(exportModels(), backupModels) {
-		t.Error("the models of version 3.1 differ from those in the backup")
+		t.Error("the first models of task 3 differ from those in the backup")
 	}
 }

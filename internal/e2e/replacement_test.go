@@ -43,8 +43,9 @@ func TestSilentCommitteeIsReplacedBeforeAnyCharge(t *testing.T) {
 		}
 	}
 	// The replaced round has not used up the one round that the operator allowed.
+	round = c.WaitForOpening(ctx, round+1)
 	wait = c.StartHomes(ctx)
-	summary = c.WaitForSummary(ctx, round+1)
+	summary = c.WaitForSummary(ctx, round)
 	wait()
 	if c.CheckTotals(ctx, summary); summary.Outcome != control.Published || summary.ReceiptCount != len(c.Homes) {
 		t.Errorf("summary is %+v, expected a result from all %d homes", summary, len(c.Homes))

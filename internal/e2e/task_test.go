@@ -45,7 +45,7 @@ func TestTaskPublishedDuringRoundFailsNoMeter(t *testing.T) {
 			t.Fatalf("home %d failed: %v", index, failure)
 		}
 	}
-	s.waitForRound(ctx, protocol.NewRoundID(2, 1))
+	s.WaitForTask(ctx, 2)
 }
 
 func TestLeaseDecidesWhetherRoundsOpen(t *testing.T) {

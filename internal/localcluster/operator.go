@@ -7,6 +7,7 @@ import (
 
 	"blindcohort/internal/control"
 	"blindcohort/internal/identity"
+	"blindcohort/internal/protocol"
 )
 
 // Operator calls a local cluster with its operator certificate.
@@ -59,6 +60,18 @@ func (o *Operator) AddShards(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// FindOpenedRound returns the open round, or else the last finished one, if its ID is at least minRound. The ID
+// of a round is known only once it has opened, because the coordinator may renumber an idle version.
+func FindOpenedRound(status *control.Status, minRound protocol.RoundID) (round protocol.RoundID, isFound bool) {
+	switch {
+	case status.Phase != protocol.PhaseIdle.String():
+		return status.Round, status.Round >= minRound
+	case len(status.History) > 0:
+		return status.History[0].Round, status.History[0].Round >= minRound
+	}
+	return 0, false
 }
 
 // HasCaughtUp reports whether every replica is serving and knows the current round.

@@ -34,7 +34,7 @@ var errTimeout = errors.New("timed out")
 
 // runRounds runs all rounds, until one cannot be completed.
 func (s *simulation) runRounds(ctx context.Context) error {
-	minVersion := protocol.NewRoundID(s.task.Policy.Sequence, 1)
+	minVersion := protocol.NewRoundID(s.task.Policy.Sequence, 0)
 	for number := 1; number <= s.scenario.RoundCount; number++ {
 		scheduled := &scenarioRound{number: number, onlineCount: len(s.population.GetRound(number).Online)}
 		for isReplaced := true; isReplaced; {
@@ -64,7 +64,7 @@ func (r *scenarioRound) isReopened() bool { return len(r.evidence.Replaced) > 0 
 type round struct {
 	*simulation
 	*scenarioRound
-	id       protocol.RoundID
+	id       protocol.RoundID // until the round opens, that of the idle version, which may be lower
 	openTime time.Time
 
 	bundleCount, heldCount, receiptCount atomic.Int64
@@ -147,7 +147,6 @@ func (r *round) prepareReopening(ctx context.Context, minVersion protocol.RoundI
 func (r *round) prepareLoads(ctx context.Context, bundle *protocol.Bundle, copiesDisks bool) error {
 	plan := load.RoundPlan{
 		Number:           r.number,
-		ID:               r.id,
 		Step:             bundle.Step,
 		Policy:           r.task.Policy,
 		ReportsCommittee: r.hasFault(func(fault scenario.Fault) bool { return fault.Round == r.number }),
@@ -170,20 +169,19 @@ func (r *round) follow(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	r.injector.StartRound(r.number, r.id)
 	if r.openTime = time.Now(); !r.isReopened() {
 		r.firstOpenTime, r.startUsage = r.openTime, r.measureServers()
 	}
-	if err := r.cluster.OpenRound(ctx, r.id); err != nil {
+	if r.id, err = r.cluster.OpenRound(ctx, r.id); err != nil {
 		return err
 	}
+	r.injector.StartRound(r.number, r.id)
 	r.injector.ObserveProgress(scenario.PhaseModelFetch, 0)
-	if err := r.callLoads(func(_ int, client *load.Client) error { return client.OpenRound(ctx) }); err != nil {
+	if err := r.callLoads(func(_ int, client *load.Client) error { return client.OpenRound(ctx, r.id) }); err != nil {
 		return err
 	}
 
 	tasks, tasksContext := errgroup.WithContext(ctx)
-	tasks.Go(func() error { return r.cluster.PauseAfterRound(tasksContext, r.id) })
 	r.markClose = sync.OnceFunc(func() {
 		_ = r.callLoads(func(_ int, client *load.Client) error { return client.MarkClose(ctx) }) // a poll reports the failure
 		r.injector.ObserveProgress(scenario.PhaseClose, 1)
@@ -202,10 +200,14 @@ func (r *round) follow(ctx context.Context) error {
 	tasks.Go(func() error {
 		defer hasEnded.Store(true)
 		status, err := r.waitForEnd(tasksContext)
-		if err == nil {
-			evidence.Duration, evidence.Summary = time.Since(r.firstOpenTime), status.History[0]
+		if err != nil {
+			return err
 		}
-		return err
+		if len(status.History) == 0 {
+			return fmt.Errorf("the coordinator has reached round %v without a summary of round %v", status.Round, r.id)
+		}
+		evidence.Duration, evidence.Summary = time.Since(r.firstOpenTime), status.History[0]
+		return nil
 	})
 	err = tasks.Wait()
 	evidence.Servers = r.measureServers()

@@ -98,7 +98,7 @@ func (s *simulation) signTask(previous *policy.Task) error {
 }
 
 // publishChanges publishes the round's weather and revokes the meters that have left, and returns the
-// bundle that the round trains on. Each change uses up a round ID.
+// bundle that has them. The round trains on its content, possibly under a later version.
 func (s *simulation) publishChanges(ctx context.Context, number int, minVersion protocol.RoundID) (*protocol.Bundle, error) {
 	series := s.homes.GetWeather(number).Encode()
 	removed := s.population.GetRound(number).Removed
@@ -113,7 +113,7 @@ func (s *simulation) publishChanges(ctx context.Context, number int, minVersion 
 		if err != nil {
 			return nil, err
 		}
-		s.task, minVersion = task, minVersion+1
+		s.task = task
 	}
 	err := s.cluster.CallLeader(ctx, func(ctx context.Context, leader control.Group) error {
 		err := errors.Join(leader.SetSchedule(ctx, newSchedule(s.scenario, number)), leader.SetWeather(ctx, series))

@@ -6,10 +6,12 @@ import (
 	"io"
 	"net/rpc"
 	"time"
+
+	"blindcohort/internal/protocol"
 )
 
 // serviceName carries the version of the messages, which are encoded by package gob.
-const serviceName = "LoadV3"
+const serviceName = "LoadV4"
 
 // Client controls one load process. It is safe for concurrent use.
 type Client struct{ rpc *rpc.Client }
@@ -48,8 +50,10 @@ func (c *Client) PrepareRound(ctx context.Context, plan RoundPlan) error {
 	return c.send(ctx, "PrepareRound", plan)
 }
 
-// OpenRound starts the clock of the meters' arrivals.
-func (c *Client) OpenRound(ctx context.Context) error { return c.send(ctx, "OpenRound", struct{}{}) }
+// OpenRound starts the clock of the meters' arrivals in the round that has opened under id.
+func (c *Client) OpenRound(ctx context.Context, id protocol.RoundID) error {
+	return c.send(ctx, "OpenRound", id)
+}
 
 // PollProgress releases the meters of the previous poll's events. It returns at the next event, or
 // after a few milliseconds. Calls must not overlap.

@@ -25,7 +25,7 @@ import (
 const testRound = protocol.RoundID(5)
 
 func newTestSession() *session {
-	r := &round{process: new(process), plan: RoundPlan{ID: testRound}, result: RoundResult{BundleDigests: map[protocol.RoundID]wire.Digest{}}}
+	r := &round{process: new(process), id: testRound, result: RoundResult{BundleDigests: map[protocol.RoundID]wire.Digest{}}}
 	r.protocolRound.Store(new(protocol.Round))
 	s := &session{round: r, home: newHome(population.Meter{}, new(valueInterner), link.New(link.Config{}))}
 	s.upload = upload{testRound, protocol.Record{CiphertextHash: wire.Digest{1}}, make([]byte, 100), nil}

@@ -32,8 +32,7 @@ type Setup struct {
 
 // RoundPlan describes the next round.
 type RoundPlan struct {
-	Number int // in the scenario
-	ID     protocol.RoundID
+	Number int    // in the scenario
 	Step   uint32 // of the training recipe; it determines the rotation
 	Policy policy.Policy
 	// Elapsed is the time since the first opening of a round that is reopened under a new ID. Arrivals count from then.

@@ -122,8 +122,8 @@ func (p *process) PrepareRound(plan RoundPlan, _ *struct{}) error {
 	return err
 }
 
-func (p *process) OpenRound(_ struct{}, _ *struct{}) error {
-	p.round.Load().open()
+func (p *process) OpenRound(id protocol.RoundID, _ *struct{}) error {
+	p.round.Load().open(id)
 	return nil
 }
 

@@ -38,7 +38,7 @@ type recorder struct {
 }
 
 func (r *recorder) write(s *session, record history.Record) {
-	record.Round, record.MeterID = s.round.plan.ID, s.home.ID
+	record.Round, record.MeterID = s.round.id, s.home.ID
 	r.writer.Write(record)
 }
 
@@ -70,7 +70,7 @@ func (r *recorder) recordExchange(ctx context.Context, s *session, purpose histo
 	}
 	if hash := exchange.Response.Hash; exchange.Error == "" && response.Status == http.StatusOK && slices.Contains(resourceRoutes, request.Route) {
 		if _, isKnown := r.resourceHashes.LoadOrStore(string(hash), nil); !isKnown {
-			r.writer.Write(history.Record{Round: s.round.plan.ID, Resource: &history.Resource{Route: request.Route, Hash: hash, Data: response.Body}})
+			r.writer.Write(history.Record{Round: s.round.id, Resource: &history.Resource{Route: request.Route, Hash: hash, Data: response.Body}})
 		}
 	}
 	r.write(s, history.Record{Time: endTime, Exchange: &exchange})

@@ -37,6 +37,7 @@ const (
 type round struct {
 	*process
 	plan       RoundPlan
+	id         protocol.RoundID    // set by open
 	parameters *lattice.Parameters // of the largest roster; for estimates of sizes
 	sessions   []*session
 
@@ -92,7 +93,8 @@ func (p *process) newRound(plan RoundPlan) (*round, error) {
 	return r, nil
 }
 
-func (r *round) open() {
+func (r *round) open(id protocol.RoundID) {
+	r.id = id
 	var ctx context.Context
 	ctx, r.stop = context.WithCancel(context.Background())
 	r.startCPU = readClock(unix.CLOCK_PROCESS_CPUTIME_ID)

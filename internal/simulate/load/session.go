@@ -121,7 +121,7 @@ func (s *session) participate(ctx context.Context) (isFinished bool) {
 		result, err := instance.Participate(ctx)
 		s.acceptReceipt(result.Receipt)
 		switch {
-		case err == nil && result.Round >= s.round.plan.ID:
+		case err == nil && result.Round >= s.round.id:
 			return true
 		case ctx.Err() != nil:
 			return false
@@ -186,7 +186,7 @@ func (s *session) resolveUpload(ctx context.Context) {
 
 // acceptReceipt adds the meter's plaintext to the expected totals, once.
 func (s *session) acceptReceipt(receipt *protocol.Receipt) {
-	if receipt == nil || receipt.Round != s.round.plan.ID || s.plaintext == nil {
+	if receipt == nil || receipt.Round != s.round.id || s.plaintext == nil {
 		return
 	}
 	s.round.addPlaintext(s.plaintext)
@@ -218,12 +218,12 @@ func (s *session) checkBundle(task *policy.Task, bundle *protocol.Bundle) {
 	if bundle.Version < h.lastVersion || bundle.Version == h.lastVersion && !h.mayRefetch {
 		r.addViolation(h.ID, "accepted bundle %v after bundle %v", bundle.Version, h.lastVersion)
 	}
-	if bundle.Version == r.plan.ID && h.lastVersion < r.plan.ID {
+	if bundle.Version == r.id && h.lastVersion < r.id {
 		r.bundleCount.Add(1)
 	}
 	h.lastVersion, h.mayRefetch = max(h.lastVersion, bundle.Version), false
 	if r.protocolRound.Load() == nil {
-		if terms, err := protocol.NewRound(r.plan.ID, task, r.authority.Trust().Key()); err == nil {
+		if terms, err := protocol.NewRound(r.id, task, r.authority.Trust().Key()); err == nil {
 			r.protocolRound.Store(terms)
 		}
 	}

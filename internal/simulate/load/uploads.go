@@ -44,7 +44,7 @@ func (s *session) interceptUpload(ctx context.Context, request *client.Request, 
 	}
 	bodySize, retries := request.GetBodySize(), &s.behavior.Retries
 	if request.Route == protocol.RouteRecord {
-		s.upload.round = s.round.plan.ID
+		s.upload.round = s.round.id
 		_ = wire.Unmarshal(request.Body[0], &s.upload.record) // the meter has just encoded it
 		if !retries.Truncated {
 			s.startDuplicateUpload(ctx, request.Address)
@@ -107,7 +107,7 @@ func (s *session) precedeUpload(ctx context.Context, request *client.Request, se
 	}
 	if previous := s.home.previousUpload; retries.StaleRound && previous != nil {
 		replay := *previous
-		replay.round = s.round.plan.ID
+		replay.round = s.round.id
 		s.startSideUpload(ctx, history.PurposeStale, request.Address, *previous, replay)
 	}
 }
@@ -192,7 +192,7 @@ func (s *session) startSideUpload(ctx context.Context, purpose history.Purpose, 
 			} {
 				response, _ := replica.Try(ctx, request)
 				if receipt := parseReceipt(response); receipt != nil &&
-					(receipt.Digest() != record.NewReceipt(sent.round).Digest() || sent.round == s.round.plan.ID && record.CiphertextHash != validHash) {
+					(receipt.Digest() != record.NewReceipt(sent.round).Digest() || sent.round == s.round.id && record.CiphertextHash != validHash) {
 					s.round.addViolation(s.home.ID, "sent a %s upload, which got a receipt for ciphertext %v in round %v", purpose, receipt.CiphertextHash, receipt.Round)
 				}
 			}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"blindcohort/internal/control"
+	"blindcohort/internal/localcluster"
 	"blindcohort/internal/protocol"
 )
 
@@ -39,8 +40,23 @@ func (c *Cluster) ConfigureTask(ctx context.Context, schedule control.Schedule, 
 	return err
 }
 
-// OpenRound lets exactly the given round open, and returns once that is committed.
-func (c *Cluster) OpenRound(ctx context.Context, round protocol.RoundID) error {
+// OpenRound lets exactly one round open, and returns its ID, which is at least that of the idle version.
+func (c *Cluster) OpenRound(ctx context.Context, idleVersion protocol.RoundID) (round protocol.RoundID, err error) {
+	if err := c.allowOneRound(ctx, idleVersion); err != nil {
+		return 0, err
+	}
+	_, err = c.WaitForStatus(ctx, func(status *control.Status) (hasOpened bool) {
+		round, hasOpened = localcluster.FindOpenedRound(status, idleVersion)
+		return hasOpened
+	})
+	if err != nil {
+		return 0, err
+	}
+	// Without a pause, a replacement of the committee would open the next round before the loads are prepared for it.
+	return round, c.CallLeader(ctx, func(ctx context.Context, leader control.Group) error { return leader.AllowRounds(ctx, 0) })
+}
+
+func (c *Cluster) allowOneRound(ctx context.Context, idleVersion protocol.RoundID) error {
 	isRetry := false
 	return c.CallLeader(ctx, func(ctx context.Context, leader control.Group) error {
 		if !isRetry {
@@ -51,24 +67,15 @@ func (c *Cluster) OpenRound(ctx context.Context, round protocol.RoundID) error {
 		if err := leader.AllowRounds(ctx, 0); err != nil {
 			return err
 		}
-		status, err := leader.GetStatus(ctx, 0)
-		if err != nil || status.Round > round || status.Phase != protocol.PhaseIdle.String() {
+		status, err := leader.GetStatus(ctx, 1)
+		if err != nil {
 			return err
+		}
+		if _, hasOpened := localcluster.FindOpenedRound(status, idleVersion); hasOpened {
+			return nil
 		}
 		return leader.AllowRounds(ctx, 1)
 	})
-}
-
-// PauseAfterRound pauses training once round has opened. Otherwise a replacement of its committee would open
-// the next round before the loads are prepared for it.
-func (c *Cluster) PauseAfterRound(ctx context.Context, round protocol.RoundID) error {
-	_, err := c.WaitForStatus(ctx, func(status *control.Status) bool {
-		return status.Round > round || status.Round == round && status.Phase != protocol.PhaseIdle.String()
-	})
-	if err != nil {
-		return err
-	}
-	return c.CallLeader(ctx, func(ctx context.Context, leader control.Group) error { return leader.AllowRounds(ctx, 0) })
 }
 
 // FetchTotals returns what the last finished round released.
