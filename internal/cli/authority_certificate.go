@@ -4,14 +4,13 @@ import (
 	"cmp"
 	"fmt"
 	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"blindcohort/internal/authority"
 	"blindcohort/internal/identity"
-	"blindcohort/internal/vfs"
+	"blindcohort/internal/outputfile"
 )
 
 func (a *authorityCommands) newIssueCommand(role identity.Role) *cobra.Command {
@@ -31,11 +30,7 @@ func (a *authorityCommands) newIssueCommand(role identity.Role) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		path := cmp.Or(*outputPath, arguments[0]+".pem")
-		if err := checkNewOutputPath(path); err != nil {
-			return err
-		}
-		return writeNodeFile(command, root.Trust(), path, content)
+		return writeNodeFile(command, root.Trust(), newFileFormat, cmp.Or(*outputPath, arguments[0]+".pem"), content)
 	}
 	return command
 }
@@ -65,12 +60,12 @@ have expired; if it has not, it stays valid, so servers can be restarted one at 
 				return fmt.Errorf("%s: %w", path, err)
 			}
 		}
+		format := outputfile.Format{Name: "a certificate of this authority", Matches: outputfile.MatchDecodable(func(previous []byte) error {
+			_, err := root.Renew(previous, getValidity())
+			return err
+		})}
 		for index, path := range paths {
-			target, err := filepath.EvalSymlinks(path) // a rename would replace a link itself
-			if err != nil {
-				return err
-			}
-			if err := writeNodeFile(command, root.Trust(), target, contents[index]); err != nil {
+			if err := writeNodeFile(command, root.Trust(), format, path, contents[index]); err != nil {
 				return err
 			}
 		}
@@ -85,12 +80,12 @@ func addValidityFlag(command *cobra.Command) (getValidity func() time.Duration) 
 	return func() time.Duration { return time.Duration(*dayCount) * authority.Day }
 }
 
-func writeNodeFile(command *cobra.Command, trust *identity.Trust, path string, content []byte) error {
+func writeNodeFile(command *cobra.Command, trust *identity.Trust, format outputfile.Format, path string, content []byte) error {
 	node, err := identity.ParseNode(content, trust)
 	if err != nil {
 		return err
 	}
-	if err := vfs.WriteFileAtomic(vfs.OS, path, content); err != nil {
+	if err := format.Write(path, content); err != nil {
 		return err
 	}
 	fmt.Fprintf(command.OutOrStdout(), "Wrote %s: %v %s, valid until %s. The file contains a private key.\n",

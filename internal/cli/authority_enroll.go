@@ -10,7 +10,6 @@ import (
 
 	"blindcohort/internal/authority"
 	"blindcohort/internal/identity"
-	"blindcohort/internal/vfs"
 )
 
 func (a *authorityCommands) newEnrollCommand() *cobra.Command {
@@ -29,7 +28,7 @@ If any row is invalid, or repeats an ID or a key of this or an earlier file, no 
 	}
 	outputPath := command.Flags().StringP("output", "o", "credentials.csv", "the CSV file to create")
 	command.RunE = a.withRegistry(func(command *cobra.Command, arguments []string, registry *authority.Registry) error {
-		if err := checkNewOutputPath(*outputPath); err != nil {
+		if err := newFileFormat.Check(*outputPath); err != nil {
 			return err
 		}
 		current, err := registry.CurrentTask()
@@ -40,7 +39,7 @@ If any row is invalid, or repeats an ID or a key of this or an earlier file, no 
 		if err != nil {
 			return err
 		}
-		if err := vfs.WriteFileAtomic(vfs.OS, *outputPath, authority.FormatCredentials(credentials)); err != nil {
+		if err := newFileFormat.Write(*outputPath, authority.FormatCredentials(credentials)); err != nil {
 			return fmt.Errorf("the meters are enrolled; get their credentials with `authority credentials`: %w", err)
 		}
 		fmt.Fprintf(command.OutOrStdout(), "Enrolled %d meters. Their credentials are in %s.\n", len(credentials), *outputPath)
@@ -87,14 +86,14 @@ func (a *authorityCommands) newCredentialsCommand() *cobra.Command {
 	}
 	outputPath := command.Flags().StringP("output", "o", "credentials.csv", "the CSV file to create")
 	command.RunE = a.withRegistry(func(command *cobra.Command, _ []string, registry *authority.Registry) error {
-		if err := checkNewOutputPath(*outputPath); err != nil {
+		if err := newFileFormat.Check(*outputPath); err != nil {
 			return err
 		}
 		credentials, err := registry.ListCredentials()
 		if err != nil {
 			return err
 		}
-		if err := vfs.WriteFileAtomic(vfs.OS, *outputPath, authority.FormatCredentials(credentials)); err != nil {
+		if err := newFileFormat.Write(*outputPath, authority.FormatCredentials(credentials)); err != nil {
 			return err
 		}
 		fmt.Fprintf(command.OutOrStdout(), "Wrote %d credentials to %s.\n", len(credentials), *outputPath)

@@ -9,7 +9,7 @@ func TestRefusedClusterInitWritesNothing(t *testing.T) {
 	const commandLine = "cluster init --hosts [2001:db8::1],2001:db8::2,c.example"
 	s := newOfflineSession(t)
 	s.expectSuccess("authority init")
-	s.requireNoError(os.WriteFile("authority/task.bin", nil, 0o600))
+	s.requireNoError(os.WriteFile("authority/task.bin", []byte("notes"), 0o600))
 	s.expectRefusal(commandLine, "task.bin already exists")
 	s.requireNoError(os.Remove("authority/task.bin"))
 	s.expectRefusal("cluster init --hosts a.example,a.example,c.example", "a.example")

@@ -93,7 +93,8 @@ func (f *evaluateFlags) run(ctx context.Context, stdout, stderr io.Writer) error
 	if err != nil {
 		return err
 	}
-	return errors.Join(report.WriteText(stdout), writeJSONReport(f.reportPath, report), writeReportFile(f.htmlPath, report.WriteHTML))
+	return errors.Join(report.WriteText(stdout),
+		writeJSONReport(evaluationFormat, f.reportPath, report), writeReportFile(evaluationPageFormat, f.htmlPath, report.WriteHTML))
 }
 
 func printEvaluateProgress(w io.Writer, method string, finishedRoundCount, totalRoundCount int) {
@@ -105,23 +106,15 @@ func printEvaluateProgress(w io.Writer, method string, finishedRoundCount, total
 	}
 }
 
-// checkOutputPaths refuses, before the training starts, a report that would overwrite another file
-// of this command or whose directory is missing.
+// checkOutputPaths refuses, before the training starts, a report that cannot or must not be written.
 func (f *evaluateFlags) checkOutputPaths() error {
-	others := []pathArgument{{"--readings", f.readingsPath}, {"--weather", f.weatherPath}}
-	for _, output := range []pathArgument{{"--report", f.reportPath}, {"--html", f.htmlPath}} {
-		if info, err := os.Stat(output.path); output.path == "" || err == nil && info.IsDir() {
-			return fmt.Errorf("%s is %q, expected the path of a file", output.name, output.path)
-		}
-		if err := cmp.Or(checkDistinctFile(output, others...), checkNoPrivateKey(output)); err != nil {
-			return err
-		}
-		others = append(others, output)
-		if _, err := os.Stat(filepath.Dir(output.path)); err != nil {
-			return fmt.Errorf("directory of %s: %w", output.name, err)
-		}
-	}
-	return nil
+	readingsFile, weatherFile := pathArgument{"--readings", f.readingsPath}, pathArgument{"--weather", f.weatherPath}
+	reportFile := pathArgument{"--report", f.reportPath}
+	return cmp.Or(
+		checkDistinctFile(reportFile, readingsFile, weatherFile),
+		checkDistinctFile(pathArgument{"--html", f.htmlPath}, readingsFile, weatherFile, reportFile),
+		evaluationFormat.Check(f.reportPath),
+		evaluationPageFormat.Check(f.htmlPath))
 }
 
 func (f *evaluateFlags) loadDataset(ctx context.Context, warnings io.Writer) (*evaluate.Dataset, error) {

@@ -111,10 +111,10 @@ func TestEvaluateExplainsRefusals(t *testing.T) {
 	t.Chdir(t.TempDir())
 	for flags, expected := range map[string]string{
 		"--report out.json":                          "[readings synthetic]",
-		"--synthetic":                                "--report is",
+		"--synthetic":                                "the output path is empty",
 		"--synthetic --report out.html":              "expected different files",
 		"--readings pilot.csv --report ./pilot.csv":  "expected different files",
-		"--synthetic --report missing/out.json":      "directory of --report",
+		"--synthetic --report missing/out.json":      "cannot write missing/out.json: no such file or directory",
 		"--synthetic --report out.json --epsilon -1": "epsilon is -1",
 		"--readings missing.csv --report out.json":   "missing.csv",
 	} {

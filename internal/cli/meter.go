@@ -157,7 +157,8 @@ that "authority enroll" reads. Running it again prints the same request.`,
 	return command
 }
 
-// checkForecastPath refuses a forecast that would replace one of the meter's inputs or state files, or a private key.
+// checkForecastPath refuses a forecast that names one of the meter's inputs or state files. Only the worker
+// examines the file's content, because the process that uses the network must not read a forecast.
 func checkForecastPath(options *daemon.Options, readingsPath string) error {
 	others := []pathArgument{{"--readings", readingsPath}, {"--trust", options.TrustPath}, {"--credentials", options.CredentialsPath}}
 	for _, name := range daemon.ListStateNames() {
@@ -166,11 +167,6 @@ func checkForecastPath(options *daemon.Options, readingsPath string) error {
 	output := pathArgument{"--forecast", options.ForecastPath}
 	if output.path != "" && isSameFile(strings.TrimRight(getParentPrefix(output.path), "/"), filepath.Join(options.StateDirectory, "receipts")) {
 		return fmt.Errorf("--forecast %s is among the receipts of --state, expected different files", output.path)
-	}
-	if filepath.Ext(output.path) == ".pem" { // the process that uses the network must not read a forecast
-		if err := checkNoPrivateKey(output); err != nil {
-			return err
-		}
 	}
 	return checkDistinctFile(output, others...)
 }

@@ -3,11 +3,8 @@ package cli
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
-	"io/fs"
-	"os"
 	"text/tabwriter"
 	"unicode"
 
@@ -19,20 +16,6 @@ func printJSON(output io.Writer, value any) error {
 	encoder := json.NewEncoder(output)
 	encoder.SetIndent("", "  ")
 	return encoder.Encode(value)
-}
-
-// writeReportFile writes what render produces to a file that only its owner may read, because a report
-// can describe single homes. It leaves the file unchanged if render fails.
-func writeReportFile(path string, render func(io.Writer) error) error {
-	var content bytes.Buffer
-	if err := render(&content); err != nil {
-		return err
-	}
-	return os.WriteFile(path, content.Bytes(), 0o600)
-}
-
-func writeJSONReport(path string, report any) error {
-	return writeReportFile(path, func(output io.Writer) error { return printJSON(output, report) })
 }
 
 // controlFilter replaces every control character but the line feed, so that a server's text cannot command the terminal.
@@ -61,15 +44,4 @@ func printIfDone(command *cobra.Command, err error, format string, arguments ...
 		fmt.Fprintf(command.OutOrStdout(), format+"\n", arguments...)
 	}
 	return err
-}
-
-// checkNewOutputPath verifies, before a command changes anything, that it can create a file at path.
-func checkNewOutputPath(path string) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if errors.Is(err, fs.ErrExist) {
-		return fmt.Errorf("%s already exists: remove it, or choose another --output", path)
-	} else if err != nil {
-		return fmt.Errorf("create output file: %w", err)
-	}
-	return errors.Join(file.Close(), os.Remove(path))
 }

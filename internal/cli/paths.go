@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-
-	"blindcohort/internal/identity"
 )
 
 // maxLinkCount is the number of symbolic links that Linux follows in one path.
@@ -15,20 +13,12 @@ const maxLinkCount = 40
 // pathArgument is a path with the name of the flag or argument that has given it.
 type pathArgument struct{ name, path string }
 
-// checkDistinctFile refuses an output that would overwrite one of others. An empty path names no file.
+// checkDistinctFile refuses an output that names one of others, which may be empty or not exist yet. An empty path names no file.
 func checkDistinctFile(output pathArgument, others ...pathArgument) error {
 	for _, other := range others {
 		if output.path != "" && other.path != "" && isSameFile(followLinks(output.path), followLinks(other.path)) {
 			return fmt.Errorf("%s and %s are both %s, expected different files", other.name, output.name, output.path)
 		}
-	}
-	return nil
-}
-
-// checkNoPrivateKey refuses an output that would overwrite a private key.
-func checkNoPrivateKey(output pathArgument) error {
-	if found, _ := identity.HasPrivateKey(output.path); found { // an output need not exist or be readable
-		return fmt.Errorf("%s is %s, which holds a private key, expected another file", output.name, output.path)
 	}
 	return nil
 }

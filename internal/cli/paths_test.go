@@ -3,17 +3,15 @@ package cli
 import (
 	"bytes"
 	"context"
-	"encoding/pem"
 	"errors"
 	"io"
 	"os"
 	"path/filepath"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
-	"blindcohort/internal/identity"
+	"blindcohort/internal/simulate/report"
 )
 
 func TestOutputThatNamesAnInputIsRefused(t *testing.T) {
@@ -45,7 +43,7 @@ func TestOutputThatNamesAnInputIsRefused(t *testing.T) {
 		t.Fatal(err)
 	}
 	commandLines = append(commandLines, "evaluate --readings input --report future --html dangling", "evaluate --readings input --report sibling --html dangling")
-	for _, flags := range []string{"alias/ledger", "secret", "key-holder", "home.json", "trust.pem", "input --credentials input"} {
+	for _, flags := range []string{"alias/ledger", "secret", "key-holder", "home.json", "receipts/1.1.receipt", "alias/receipts/1.1.receipt", "trust.pem", "input --credentials input"} {
 		commandLines = append(commandLines, "meter --state . --trust trust.pem --server 127.0.0.1:1 --readings home.csv --forecast "+flags)
 	}
 	for _, commandLine := range commandLines {
@@ -60,68 +58,49 @@ func TestOutputThatNamesAnInputIsRefused(t *testing.T) {
 	}
 }
 
-func TestOutputThatNamesAPrivateKeyOrReceiptIsRefused(t *testing.T) {
+func executeQuietly(t *testing.T, commandLine string) error {
+	root := NewRootCommand()
+	root.SetOut(io.Discard)
+	root.SetErr(io.Discard)
+	root.SetArgs(strings.Fields(commandLine))
+	return root.ExecuteContext(t.Context())
+}
+
+func TestOutputKeepsFilesOfOtherFormats(t *testing.T) {
 	scenarioText, err := os.ReadFile("../../scenarios/learned.toml")
 	t.Chdir(t.TempDir())
-	if err := errors.Join(err, os.WriteFile("input", scenarioText, 0o600), os.MkdirAll("state/receipts", 0o700), os.Symlink("state/receipts", "alias")); err != nil {
+	err = errors.Join(err, os.WriteFile("input", scenarioText, 0o600), os.WriteFile("other.json", []byte(`{"version": 1, "name": "a"}`), 0o600),
+		executeQuietly(t, "meter init --meter-id 17 --state state"), executeQuietly(t, "authority init"))
+	if err != nil {
 		t.Fatal(err)
 	}
-	const meter = "meter --state state --trust trust.pem --server 127.0.0.1:1 --readings input --forecast"
-	content := pem.EncodeToMemory(&pem.Block{Type: identity.PrivateKeyBlockType, Bytes: []byte{1}})
-	for _, c := range []struct{ prefix, path, expected string }{
-		{"evaluate --readings input --report", "operator.pem", "holds a private key"},
-		{"evaluate --readings input --report out.json --html", "operator.pem", "holds a private key"},
-		{"simulate input --cluster missing --report", "operator.pem", "holds a private key"},
-		{meter, "operator.pem", "holds a private key"},
-		{meter, "state/receipts/1.1.receipt", "expected different files"},
-		{meter, "alias/1.1.receipt", "expected different files"},
-	} {
-		if err := os.WriteFile(c.path, content, 0o600); err != nil {
+	for _, path := range []string{"state/secret", "authority/authority.pem", "other.json"} {
+		expected, err := os.ReadFile(path)
+		if err != nil {
 			t.Fatal(err)
 		}
-		root := NewRootCommand()
-		root.SetErr(io.Discard)
-		root.SetArgs(append(strings.Fields(c.prefix), c.path))
-		if err := root.ExecuteContext(t.Context()); err == nil || !strings.Contains(err.Error(), c.expected) {
-			t.Errorf("%s %s: error is %.100v, expected %q", c.prefix, c.path, err, c.expected)
-		}
-		if actual, err := os.ReadFile(c.path); err != nil || !bytes.Equal(actual, content) {
-			t.Errorf("%s %s: content is %q with error %v, expected no change", c.prefix, c.path, actual, err)
+		for _, prefix := range []string{
+			"evaluate --readings input --report", "evaluate --readings input --report out.json --html", "simulate input --cluster missing --report",
+			"plan --fleet-size 300000 --online-count 40000 -o", "authority server a -o", "authority credentials -o",
+		} {
+			if err := executeQuietly(t, prefix+" "+path); err == nil || !strings.Contains(err.Error(), "it was not overwritten") {
+				t.Errorf("%s %s: error is %.100v, expected a refusal of the path", prefix, path, err)
+			}
+			if actual, err := os.ReadFile(path); err != nil || !bytes.Equal(actual, expected) {
+				t.Fatalf("%s %s: the file has %d bytes with error %v, expected no change", prefix, path, len(actual), err)
+			}
 		}
 	}
 }
 
-// Opening the FIFO would block, because it has no writer.
-func TestPrivateKeyCheckAcceptsOtherOutputs(t *testing.T) {
+func TestReportsReplaceEarlierReports(t *testing.T) {
 	t.Chdir(t.TempDir())
-	if err := errors.Join(syscall.Mkfifo("fifo", 0o600), os.WriteFile("report.json", []byte("{}"), 0o600)); err != nil {
-		t.Fatal(err)
-	}
-	for _, path := range []string{"", "missing", "report.json", "fifo", os.DevNull} {
-		if err := checkNoPrivateKey(pathArgument{"--report", path}); err != nil {
-			t.Errorf("path %q: error is %v, expected none", path, err)
-		}
-	}
-}
-
-func TestKnownIssueReportOverwritesAMeterSecret(t *testing.T) {
-	stateDirectory := t.TempDir()
-	secretPath := filepath.Join(stateDirectory, "secret")
-	readSecretAfter := func(arguments ...string) []byte {
-		root := NewRootCommand()
-		root.SetOut(io.Discard)
-		root.SetErr(io.Discard)
-		root.SetArgs(arguments)
-		commandErr := root.ExecuteContext(t.Context())
-		content, err := os.ReadFile(secretPath)
+	for range 2 {
+		err := errors.Join(
+			executeQuietly(t, "evaluate --synthetic --synthetic-training-homes 20 --synthetic-test-homes 5 --round-count 2 --seed-count 1 --report out.json"),
+			writeJSONReport(simulationFormat, "simulation.json", &report.Report{Name: `a "quoted" name`}))
 		if err != nil {
-			t.Fatal(errors.Join(commandErr, err))
+			t.Fatal(err)
 		}
-		return content
-	}
-	before := readSecretAfter("meter", "init", "--meter-id", "17", "--state", stateDirectory)
-	after := readSecretAfter("simulate", "../../scenarios/learned.toml", "--cluster", "missing", "--report", secretPath)
-	if len(before) == 0 || len(after) != 0 {
-		t.Errorf("the secret had %d bytes and has %d, expected the known issue's truncation", len(before), len(after))
 	}
 }

@@ -14,7 +14,6 @@ import (
 	"blindcohort/internal/overview"
 	"blindcohort/internal/policy"
 	"blindcohort/internal/policy/sizing"
-	"blindcohort/internal/vfs"
 )
 
 func newPlanCommand() *cobra.Command {
@@ -102,10 +101,7 @@ func writePlannedPolicy(path string, p *policy.Policy) error {
 	if err != nil {
 		return err
 	}
-	if err := checkNewOutputPath(path); err != nil {
-		return err
-	}
-	return vfs.WritePublicFile(path, content)
+	return policyFormat.Write(path, content)
 }
 
 func printPlanReport(output io.Writer, report *sizing.Report, policyPath string) {

@@ -47,9 +47,6 @@ If ` + profiling.DirectoryVariable + ` is set, each subprocess writes a CPU prof
 			if err := checkDistinctFile(pathArgument{"--report", reportPath}, pathArgument{"the scenario", arguments[0]}); err != nil {
 				return err
 			}
-			if err := checkNoPrivateKey(pathArgument{"--report", reportPath}); err != nil {
-				return err
-			}
 			// Loading it first puts the file's name in the message of a mistake.
 			if _, err := scenario.Load(arguments[0]); err != nil {
 				return err
@@ -83,7 +80,7 @@ If ` + profiling.DirectoryVariable + ` is set, each subprocess writes a CPU prof
 func runSimulation(command *cobra.Command, options simulate.Options, reportPath string) error {
 	if reportPath != "" {
 		// A path that cannot be written must fail before the run, and an old report must not outlive it.
-		if err := os.WriteFile(reportPath, nil, 0o600); err != nil {
+		if err := simulationFormat.Write(reportPath, nil); err != nil {
 			return err
 		}
 	}
@@ -96,7 +93,7 @@ func runSimulation(command *cobra.Command, options simulate.Options, reportPath 
 		return err
 	}
 	if reportPath != "" {
-		if err := writeJSONReport(reportPath, result); err != nil {
+		if err := writeJSONReport(simulationFormat, reportPath, result); err != nil {
 			return err
 		}
 	}

@@ -5,18 +5,23 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
 
 	"blindcohort/internal/control"
 	"blindcohort/internal/ctxtime"
+	"blindcohort/internal/outputfile"
 	"blindcohort/internal/vfs"
 	"blindcohort/internal/wire"
 )
 
 const lockRetryInterval = 25 * time.Millisecond
+
+var backupFormat = outputfile.Format{
+	Name:    "a valid backup",
+	Matches: outputfile.MatchDecodable(func(data []byte) error { return wire.Unmarshal(data, new(control.Backup)) }),
+}
 
 // LoadBackup reads a backup file and verifies its checksum.
 func LoadBackup(path string) (*control.Backup, error) {
@@ -34,7 +39,7 @@ func LoadBackup(path string) (*control.Backup, error) {
 // SaveBackup writes a backup file atomically. The only file that it replaces is a backup that is not
 // newer and that backup descends from, so that a scheduled backup of a rebuilt cluster cannot destroy the trained models.
 func SaveBackup(ctx context.Context, path string, backup *control.Backup) error {
-	path, err := resolveLinks(path)
+	path, err := backupFormat.Resolve(path)
 	if err != nil {
 		return err
 	}
@@ -44,9 +49,8 @@ func SaveBackup(ctx context.Context, path string, backup *control.Backup) error 
 	}
 	defer lock.Close()
 	switch previous, err := LoadBackup(path); {
-	case errors.Is(err, fs.ErrNotExist):
 	case err != nil:
-		return fmt.Errorf("%w; it was not overwritten", err)
+		return outputfile.Format{}.Write(path, wire.Marshal(backup)) // only if the file is absent or empty
 	case previous.Version > backup.Version:
 		return fmt.Errorf("%s holds version %v, which is newer than the cluster's %v; it was not overwritten", path, previous.Version, backup.Version)
 	case !backup.DescendsFrom(previous):
@@ -54,19 +58,7 @@ func SaveBackup(ctx context.Context, path string, backup *control.Backup) error 
 			"it was not overwritten: move it away, or name another file. To restore it, sign a new task with `blindcohort authority task`, "+
 			"and publish that with `blindcohort operator task --restore`", path, previous.Version, backup.Version)
 	}
-	return vfs.WriteFileAtomic(vfs.OS, path, wire.Marshal(backup))
-}
-
-// resolveLinks returns the file that path refers to, since a rename would replace a symbolic link itself.
-func resolveLinks(path string) (string, error) {
-	resolved, err := filepath.EvalSymlinks(path)
-	if !errors.Is(err, fs.ErrNotExist) {
-		return resolved, err
-	}
-	if target, err := os.Readlink(path); err == nil {
-		return "", fmt.Errorf("%s is a symbolic link to %s, which does not exist; mount its volume, or write the first backup to that path", path, target)
-	}
-	return path, nil
+	return backupFormat.Write(path, wire.Marshal(backup))
 }
 
 // lockDirectory waits until no other backup or export writes to directory, or ctx is done.

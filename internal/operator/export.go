@@ -11,6 +11,7 @@ import (
 	"blindcohort/internal/control"
 	"blindcohort/internal/learning/models"
 	"blindcohort/internal/onnx"
+	"blindcohort/internal/outputfile"
 	"blindcohort/internal/vfs"
 )
 
@@ -18,6 +19,8 @@ import (
 const stagingDirectoryName = ".export.tmp"
 
 var modelFilePattern = regexp.MustCompile(`^slot-(0|[1-9]\d*)\.onnx$`)
+
+var modelFormat = outputfile.Format{Name: "a model from `export`", Matches: outputfile.MatchPrefix(`^\x08.\x12\x0bblindcohort`)} // the ONNX producer name
 
 // ExportModels writes each slot's model, with the weights that meters receive, to slot-N.onnx in
 // outputDirectory, removes the other slots of an earlier export, and returns the paths. A failed write
@@ -78,17 +81,24 @@ func writeModels(backup *control.Backup, directory string) ([]string, error) {
 	return names, nil
 }
 
-// removeModels durably removes each slot-N.onnx in directory, slot 0 first.
+// removeModels durably removes each slot-N.onnx in directory, slot 0 first. It removes none if one is a file of another format.
 func removeModels(directory string) error {
 	names, err := vfs.OS.ListDirectory(directory)
 	if err != nil {
 		return err
 	}
+	names = slices.DeleteFunc(names, func(name string) bool { return !modelFilePattern.MatchString(name) })
 	for _, name := range names {
-		if modelFilePattern.MatchString(name) {
-			if err := os.Remove(filepath.Join(directory, name)); err != nil {
+		path := filepath.Join(directory, name)
+		if info, err := os.Lstat(path); err == nil && info.Mode().IsRegular() {
+			if _, err := modelFormat.Resolve(path); err != nil {
 				return err
 			}
+		}
+	}
+	for _, name := range names {
+		if err := os.Remove(filepath.Join(directory, name)); err != nil {
+			return err
 		}
 	}
 	return vfs.OS.SyncDirectory(directory)

@@ -85,3 +85,13 @@ func TestInterruptedExportDoesNotMixTwoExports(t *testing.T) {
 		}
 	}
 }
+
+func TestExportKeepsAModelOfAnotherProducer(t *testing.T) {
+	directory := t.TempDir()
+	_, err := ExportModels(t.Context(), newBackup(t, 2, 1), directory)
+	releasedtest.Check(t, errors.Join(err, os.WriteFile(filepath.Join(directory, "slot-7.onnx"), []byte("\x08\x07\x12\x07pytorch"), 0o600)))
+	expected := readDirectory(t, directory)
+	if _, err := ExportModels(t.Context(), newBackup(t, 3, 2), directory); err == nil || !maps.Equal(readDirectory(t, directory), expected) {
+		t.Errorf("error is %v, expected a refusal and an unchanged directory", err)
+	}
+}

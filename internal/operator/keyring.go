@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -66,7 +67,7 @@ func (s *Session) saveTrust() error {
 	} else if !info.Mode().IsRegular() {
 		return errors.New("it is not a regular file")
 	}
-	path, err := resolveLinks(s.settings.TrustPath)
+	path, err := filepath.EvalSymlinks(s.settings.TrustPath)
 	if err != nil {
 		return err
 	}

@@ -6,8 +6,15 @@ import (
 
 	"blindcohort/internal/learning/forecast"
 	"blindcohort/internal/learning/weather"
+	"blindcohort/internal/outputfile"
 	"blindcohort/internal/readings"
 )
+
+// forecastFormat follows no symbolic link, with which any writer of the directory could redirect the forecast.
+var forecastFormat = outputfile.Format{
+	Name: "a forecast", Method: outputfile.ReplaceEntry, IsPublic: true,
+	Matches: outputfile.MatchPrefix(`^timestamp,expected_kwh,p10_kwh,p50_kwh,p90_kwh\b`),
+}
 
 // selectDays returns the days to forecast: the one in which the readings end and the next. Readings that
 // arrive late, but are not stale, get every further day up to the clock's tomorrow.

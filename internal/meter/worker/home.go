@@ -15,7 +15,6 @@ import (
 	"blindcohort/internal/learning/weather"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/readings"
-	"blindcohort/internal/vfs"
 )
 
 // futureRowInterval is how often an unchanged file is read again while it has rows dated in the future.
@@ -138,7 +137,7 @@ func (h *home) updateForecast(publication *Publication, now time.Time) error {
 	if err != nil {
 		return err
 	}
-	if err := writeForecast(h.ForecastPath, formatForecast(days, now)); err != nil {
+	if err := forecastFormat.Write(h.ForecastPath, formatForecast(days, now)); err != nil {
 		return fmt.Errorf("write the forecast: %w", err)
 	}
 	h.forecasted = inputs
@@ -166,13 +165,4 @@ func (h *home) updateForecast(publication *Publication, now time.Time) error {
 	h.report.Forecast = written
 	h.Logger.Info("forecast written", "path", h.ForecastPath, "day", written.FirstDay, "last_day", written.LastDay, "bundle", written.BundleVersion)
 	return nil
-}
-
-// writeForecast replaces only a regular file, because the rename would remove a device, a FIFO or a symbolic link.
-// It does not follow a link, with which any writer of the directory could make the meter overwrite its own state.
-func writeForecast(path string, content []byte) error {
-	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
-		return fmt.Errorf("%s has mode %v, expected a regular file; --forecast cannot be a symbolic link, a device, a FIFO or a directory", path, info.Mode())
-	}
-	return vfs.WritePublicFile(path, content)
 }
