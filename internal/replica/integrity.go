@@ -16,9 +16,13 @@ import (
 //     would fork the state, because the other replicas' copies are intact.
 //
 // Package wal checks the entry's digest too, so that a corrupted entry is never part of a complete batch.
+// A snapshot has a digest from the moment when it is taken, which is checked at the same hops.
 
-// checkCommands checks the commands that message carries.
-func (n *Node) checkCommands(message *core.Message) error {
+// checkPayloads checks the commands or the snapshot that message carries.
+func (n *Node) checkPayloads(message *core.Message) error {
+	if message.Snapshot != nil {
+		return message.Snapshot.CheckDigest()
+	}
 	for index := range message.Entries {
 		entry := &message.Entries[index]
 		if !message.CarriesCommand(entry) {

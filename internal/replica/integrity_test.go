@@ -1,7 +1,12 @@
 package replica_test
 
 import (
+	"context"
 	"errors"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -101,4 +106,51 @@ func TestEntryCorruptedBeforeItsLogWriteIsRepaired(t *testing.T) {
 	c.start(faulty)
 	faulty.state = states[faulty.ID]
 	c.requireAcknowledgedKeys(faulty)
+}
+
+// flippingConnection corrupts the first write of at least minSize bytes on any connection that shares hasFlipped.
+type flippingConnection struct {
+	net.Conn
+	minSize    int
+	hasFlipped *atomic.Bool
+}
+
+func (c flippingConnection) Write(data []byte) (int, error) {
+	if len(data) >= c.minSize && !c.hasFlipped.Swap(true) {
+		data = slices.Clone(data)
+		data[len(data)-2] ^= 0x80
+	}
+	return c.Conn.Write(data)
+}
+
+func TestSnapshotCorruptedInATransferBufferIsSentAgain(t *testing.T) {
+	t.Parallel()
+	const keyCount = 200
+	var hasFlipped atomic.Bool
+	hasFlipped.Store(true)
+	c := startCluster(t, 3, func(config *replica.Config) {
+		dial := config.Dial
+		config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+			connection, err := dial(ctx, address)
+			return flippingConnection{connection, 8 * keyCount, &hasFlipped}, err
+		}
+	})
+	leader, followers := c.findRoles()
+	c.proposeMany(leader, keyCount, 0)
+	c.requireAcknowledgedKeys(c.servers...)
+	for _, s := range c.servers {
+		s.node.Load().RequestSnapshot()
+		c.waitUntil("the log is compacted", func() bool {
+			_, err := os.Stat(filepath.Join(s.directory, "snapshot-0000000000000001"))
+			return errors.Is(err, os.ErrNotExist)
+		})
+	}
+	recipient := followers[0]
+	c.kill(recipient)
+	c.requireNoError(os.RemoveAll(recipient.directory))
+	hasFlipped.Store(false)
+	c.start(recipient)
+	if c.requireAcknowledgedKeys(recipient); !hasFlipped.Load() {
+		t.Error("no snapshot was corrupted")
+	}
 }

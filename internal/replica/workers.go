@@ -155,7 +155,7 @@ func (n *Node) newTransport() *transport.Transport {
 }
 
 func (n *Node) receiveMessage(message core.Message) error {
-	if err := n.checkCommands(&message); err != nil {
+	if err := n.checkPayloads(&message); err != nil {
 		return err
 	}
 	n.post(func() { n.core.Step(message) })
@@ -165,7 +165,7 @@ func (n *Node) receiveMessage(message core.Message) error {
 func (n *Node) loadMessage(message *core.Message) bool {
 	err := n.log.LoadMessage(message)
 	if err == nil {
-		err = n.checkCommands(message)
+		err = n.checkPayloads(message)
 	}
 	if err != nil && !errors.Is(err, wal.ErrReleased) {
 		n.stop(fmt.Errorf("read the log for member %d: %w", message.To, err))

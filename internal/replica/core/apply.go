@@ -18,7 +18,7 @@ type StateMachine interface {
 	Apply(command []byte) error
 	// Snapshot returns the encoded state, which the state machine must not modify afterwards.
 	Snapshot() []byte
-	// Restore replaces the state with that of snapshot, which it may retain.
+	// Restore replaces the state with that of snapshot, which it may retain, and modify after the call.
 	Restore(snapshot []byte) error
 }
 
@@ -58,7 +58,7 @@ func (t Task) Run(machine StateMachine, readCommand func(Position) ([]byte, erro
 		}
 	}
 	if t.Restore != nil && t.Restore.Index > BootstrapIndex {
-		if err := machine.Restore(t.Restore.Data); err != nil {
+		if err := restoreSnapshot(machine, t.Restore); err != nil {
 			return result, fmt.Errorf("restore the snapshot at index %d: %w", t.Restore.Index, err)
 		}
 	}
@@ -68,9 +68,20 @@ func (t Task) Run(machine StateMachine, readCommand func(Position) ([]byte, erro
 			return result, fmt.Errorf("snapshot size %d exceeds %d", len(data), MaxSnapshotSize)
 		}
 		result.Snapshot = new(*t.Take)
-		result.Snapshot.Size, result.Snapshot.Data = len(data), data
+		result.Snapshot.SetData(data)
 	}
 	return result, nil
+}
+
+// restoreSnapshot checks the digest afterwards too, because the data may change while it is decoded.
+func restoreSnapshot(machine StateMachine, snapshot *Snapshot) error {
+	if err := snapshot.CheckDigest(); err != nil {
+		return err
+	}
+	if err := machine.Restore(snapshot.Data); err != nil {
+		return err
+	}
+	return snapshot.CheckDigest()
 }
 
 type applierState struct {

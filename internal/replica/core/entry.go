@@ -92,13 +92,17 @@ type Snapshot struct {
 	Origins    []Origin // of the Lineage that ends at Position; empty in format version 1
 	History    History  // of the replica that stores it
 	Size       int      // of Data, in bytes
+	Digest     uint32   // of Data, from the replica that took the snapshot; see [Snapshot.SetData]
 	Data       []byte   // nil while it is only on disk
 }
 
 // Code implements [wire.Message] for all fields but History and Data.
-func (s *Snapshot) Code(c *wire.Codec) { s.CodeVersion(c, false) }
+func (s *Snapshot) Code(c *wire.Codec) {
+	s.CodeVersion(c, false)
+	wire.Uint32(c, &s.Digest)
+}
 
-// CodeVersion is Code for either version of the disk format.
+// CodeVersion is Code for either version of the disk format, in which the record's checksum stands in for Digest.
 func (s *Snapshot) CodeVersion(c *wire.Codec, isVersion1 bool) {
 	s.Position.Code(c)
 	s.Membership.codeVersion(c, isVersion1)

@@ -207,7 +207,7 @@ func TestKnownIssueCopyWithoutARecordedAncestorIsRefused(t *testing.T) {
 			log, state, err := wal.Open(m.getLogOptions())
 			requireNoError(err)
 			data := (&sequence{numbers: []uint32{w.lastCommandNumber}}).Snapshot()
-			requireNoError(log.SaveSnapshot(&core.Snapshot{Position: state.Entries[0].Position, Membership: state.Snapshot.Membership, Size: len(data), Data: data}))
+			requireNoError(log.SaveSnapshot(&core.Snapshot{Position: state.Entries[0].Position, Membership: state.Snapshot.Membership, Size: len(data), Digest: core.ChecksumCommand(data), Data: data}))
 			requireNoError(log.Close())
 		}
 		w.machines[0].requireDiskRepair(memfs.New())

@@ -182,7 +182,7 @@ func TestKnownIssueTruncatedLogBesideALaggingMemberStopsTheUpgrade(t *testing.T)
 func (m *machine) saveSnapshotWithoutOrigins(position core.Position, commandNumber uint32) {
 	m.editLog(func(log *wal.Log, state *core.DiskState) {
 		data := (&sequence{numbers: []uint32{commandNumber}}).Snapshot()
-		requireNoError(log.SaveSnapshot(&core.Snapshot{Position: position, Membership: state.Snapshot.Membership, Size: len(data), Data: data}))
+		requireNoError(log.SaveSnapshot(&core.Snapshot{Position: position, Membership: state.Snapshot.Membership, Size: len(data), Digest: core.ChecksumCommand(data), Data: data}))
 	})
 }
 
@@ -256,7 +256,7 @@ func TestKnownIssueForeignSnapshotAtTheSamePositionIsAccepted(t *testing.T) {
 		log, state, err := wal.Open(m.getLogOptions())
 		requireNoError(err)
 		data := (&sequence{numbers: []uint32{1 << 20}}).Snapshot()
-		requireNoError(log.SaveSnapshot(&core.Snapshot{Position: state.Entries[0].Position, Membership: state.Snapshot.Membership, Size: len(data), Data: data}))
+		requireNoError(log.SaveSnapshot(&core.Snapshot{Position: state.Entries[0].Position, Membership: state.Snapshot.Membership, Size: len(data), Digest: core.ChecksumCommand(data), Data: data}))
 		requireNoError(log.Close())
 		w.rebootWithFirstDisk(m.cloneAsForeign())
 		w.runFor(5 * time.Second)

@@ -81,6 +81,10 @@ func (o *Options) writeSnapshot(snapshot *core.Snapshot) error {
 	return vfs.ReplaceFile(o.FS, o.formatPath(snapshotPrefix, snapshot.Index), vfs.Direct, func(file vfs.File) error {
 		writer := blockWriter{file: file, buffer: newWriteBuffer(int64(len(snapshot.Data)))}
 		writer.writeRecord(&header{kind: kindSnapshot, identity: o.Identity, snapshot: *snapshot}, snapshot.Data)
+		// The check follows the copy, so it also covers the bytes that the record's checksum was computed from.
+		if err := snapshot.CheckDigest(); err != nil {
+			return err
+		}
 		return writer.sync()
 	})
 }
@@ -90,7 +94,6 @@ func (o *Options) readSnapshot(index uint64) (core.Snapshot, error) {
 	if err != nil {
 		return core.Snapshot{}, err
 	}
-	result.snapshot.Data = result.payload
 	return result.snapshot, o.checkIdentity(result.identity)
 }
 

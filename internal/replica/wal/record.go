@@ -18,6 +18,9 @@ const formatVersion = 2
 // prefixSize covers the checksum, the header size and the payload size, four bytes each.
 const prefixSize = 12
 
+// kindOffset is the offset of a record's kind in its header.
+const kindOffset = 1
+
 // ErrCorrupt is wrapped by the error for a record that is truncated or fails its checksum.
 var ErrCorrupt = errors.New("corrupt record")
 
@@ -154,10 +157,13 @@ func (r *recordReader) readRecord(offset int64) (record, error) {
 	if _, err := r.file.ReadAt(body, offset+prefixSize); err != nil {
 		return record{}, err
 	}
+	result := record{payload: body[headerSize:], size: prefixSize + bodySize}
+	if headerSize > kindOffset && recordKind(body[kindOffset]) == kindSnapshot {
+		result.snapshot.SetData(result.payload) // before the check, which thus proves that the digest is of intact data
+	}
 	if crc32.Update(crc32.Checksum(prefix[4:], castagnoli), castagnoli, body) != binary.BigEndian.Uint32(prefix[:]) {
 		return record{}, fmt.Errorf("%w: checksum mismatch at offset %d", ErrCorrupt, offset)
 	}
-	result := record{payload: body[headerSize:], size: prefixSize + bodySize}
 	return result, wire.Unmarshal(body[:headerSize], &result.header)
 }
 

@@ -203,7 +203,7 @@ func TestWitnessVouchesOnlyForTheLatestHistory(t *testing.T) {
 func TestCompactionKeepsTheStateAndLaterEntries(t *testing.T) {
 	f := newFixture(t)
 	f.append(newWrite(2, 2, 4), newWrite(2, 5, 7), newWrite(2, 8, 9))
-	snapshot := core.Snapshot{Position: core.Position{Term: 2, Index: 6}, Size: 5, Data: []byte("state")}
+	snapshot := core.Snapshot{Position: core.Position{Term: 2, Index: 6}, Size: 5, Digest: core.ChecksumCommand([]byte("state")), Data: []byte("state")}
 	f.requireNoError(f.log.SaveSnapshot(&snapshot))
 	f.append(core.Write{State: core.HardState{Term: 4, Vote: 3}, CompactIndex: 6, SnapshotIndex: 6, IsRecovered: true})
 	f.requireNoError(f.log.RemoveReleasedFiles())
@@ -220,7 +220,7 @@ func TestCompactionReleasesOverwrittenEntriesPastTheSnapshot(t *testing.T) {
 	f := newFixture(t)
 	f.append(newWrite(2, 2, 20)) // as a leader without a majority
 	f.append(newWrite(3, 4, 6))
-	f.requireNoError(f.log.SaveSnapshot(&core.Snapshot{Position: core.Position{Term: 3, Index: 6}, Size: 5, Data: []byte("state")}))
+	f.requireNoError(f.log.SaveSnapshot(&core.Snapshot{Position: core.Position{Term: 3, Index: 6}, Size: 5, Digest: core.ChecksumCommand([]byte("state")), Data: []byte("state")}))
 	f.append(core.Write{State: core.HardState{Term: 3}, CompactIndex: 6, SnapshotIndex: 6, IsRecovered: true})
 	f.requireNoError(f.log.RemoveReleasedFiles())
 	if _, err := f.log.ReadCommand(core.Position{Term: 2, Index: 3}); !errors.Is(err, ErrReleased) {
