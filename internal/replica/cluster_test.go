@@ -3,10 +3,12 @@ package replica_test
 import (
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/binary"
 	"errors"
+	"iter"
 	"maps"
 	"net"
 	"net/http/httptest"
@@ -23,6 +25,7 @@ import (
 	"blindcohort/internal/replica"
 	"blindcohort/internal/vfs"
 	"blindcohort/internal/vfs/faultfs"
+	"blindcohort/internal/wire"
 )
 
 const testTimeout = 30 * time.Second
@@ -79,6 +82,15 @@ func (s *keySet) Restore(snapshot []byte) error {
 		s.keys[binary.BigEndian.Uint64(encoded)] = true
 	}
 	return nil
+}
+
+func (*keySet) HashReplay(snapshot []byte, commands iter.Seq[[]byte]) (wire.Digest, error) {
+	replayed := &keySet{keys: map[uint64]bool{}}
+	err := replayed.Restore(snapshot)
+	for command := range commands {
+		_ = replayed.Apply(command)
+	}
+	return sha256.Sum256(replayed.Snapshot()), err
 }
 
 func (s *keySet) listKeys() []uint64 {

@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"errors"
+	"iter"
 	"log/slog"
 	"path/filepath"
 	"strconv"
@@ -14,6 +15,7 @@ import (
 	"blindcohort/internal/replica/core"
 	"blindcohort/internal/replica/wal"
 	"blindcohort/internal/vfs"
+	"blindcohort/internal/wire"
 )
 
 // ignoringMachine accepts the coordinator's snapshots and commands.
@@ -21,6 +23,10 @@ type ignoringMachine struct{ replica.StateMachine }
 
 func (ignoringMachine) Apply([]byte) error   { return nil }
 func (ignoringMachine) Restore([]byte) error { return nil }
+
+func (ignoringMachine) HashReplay([]byte, iter.Seq[[]byte]) (wire.Digest, error) {
+	return wire.Digest{}, nil
+}
 
 // logBuffer collects the log lines of several replicas.
 type logBuffer struct {

@@ -116,7 +116,7 @@ func (n *Node) runFileRemover() error {
 func (n *Node) runStateMachine() error {
 	for n.ctx.Err() == nil {
 		for _, task := range n.tasks.Wait(n.ctx.Done()) {
-			result, err := task.Run(checkedMachine{n.config.StateMachine, n}, n.log.ReadCommand)
+			result, err := task.Run(checkedMachine{n.config.StateMachine, n}, n.log)
 			if err != nil || n.ctx.Err() != nil {
 				return err
 			}

@@ -2,9 +2,12 @@ package core
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 
 	"go.etcd.io/raft/v3/tracker"
+
+	"blindcohort/internal/wire"
 )
 
 // maxPendingTasks bounds the commands that the driver holds for a slow state machine.
@@ -20,6 +23,16 @@ type StateMachine interface {
 	Snapshot() []byte
 	// Restore replaces the state with that of snapshot, which it may retain, and modify after the call.
 	Restore(snapshot []byte) error
+	// HashReplay returns a digest of the state that commands produce from snapshot, or from the initial state if
+	// snapshot is empty. The digest must not depend on which of the commands a snapshot has replaced, even one of
+	// an earlier release. The current state stays unchanged.
+	HashReplay(snapshot []byte, commands iter.Seq[[]byte]) (wire.Digest, error)
+}
+
+// Disk gives a [Task] what is not in memory. Its errors may wrap [ErrReleased].
+type Disk interface {
+	ReadCommand(position Position) ([]byte, error)
+	ReadSnapshot(index uint64) (Snapshot, error)
 }
 
 // Task is one call or batch of calls to the state machine. Exactly one field is set.
@@ -27,6 +40,7 @@ type Task struct {
 	Entries []Entry   // to apply
 	Restore *Snapshot // to restore
 	Take    *Snapshot // to complete with the current state
+	Hash    *Replay   // to hash
 }
 
 // TaskResult is the outcome of a [Task].
@@ -34,20 +48,15 @@ type TaskResult struct {
 	// Snapshot, if not nil, is to be made durable, followed by [Core.FinishSnapshot].
 	Snapshot *Snapshot
 	task     Task
-	verdicts []error // for task.Entries
+	verdicts []error      // for task.Entries
+	state    *StateDigest // for task.Hash
 }
 
-// Run executes the task. It calls readCommand for each command that is only on disk.
-func (t Task) Run(machine StateMachine, readCommand func(Position) ([]byte, error)) (TaskResult, error) {
+// Run executes the task.
+func (t Task) Run(machine StateMachine, disk Disk) (TaskResult, error) {
 	result := TaskResult{task: t, verdicts: make([]error, len(t.Entries))}
 	for index, entry := range t.Entries {
-		if !entry.IsLoaded() {
-			var err error
-			if entry.Command, err = readCommand(entry.Position); err != nil {
-				return result, err
-			}
-		}
-		if err := entry.CheckDigest(entry.Command); err != nil {
+		if err := loadCommand(&entry, disk); err != nil {
 			return result, fmt.Errorf("apply a committed command: %w", err)
 		}
 		if entry.Request.Sequence != 0 {
@@ -70,7 +79,21 @@ func (t Task) Run(machine StateMachine, readCommand func(Position) ([]byte, erro
 		result.Snapshot = new(*t.Take)
 		result.Snapshot.SetData(data)
 	}
-	return result, nil
+	var err error
+	if t.Hash != nil {
+		result.state, err = t.Hash.hashState(machine, disk)
+	}
+	return result, err
+}
+
+// loadCommand reads the command of entry if it is only on disk, and checks its digest.
+func loadCommand(entry *Entry, disk Disk) (err error) {
+	if !entry.IsLoaded() {
+		if entry.Command, err = disk.ReadCommand(entry.Position); err != nil {
+			return err
+		}
+	}
+	return entry.CheckDigest(entry.Command)
 }
 
 // restoreSnapshot checks the digest afterwards too, because the data may change while it is decoded.
@@ -187,6 +210,9 @@ func (c *Core) getSnapshotInterval() int64 {
 func (c *Core) FinishTask(result TaskResult) {
 	applier := &c.applier
 	applier.pendingCount--
+	if result.task.Hash != nil {
+		c.finishStateDigest(result.state)
+	}
 	previousTerm := applier.applied.Term
 	for index, entry := range result.task.Entries {
 		applier.applied = entry.Position

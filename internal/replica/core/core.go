@@ -115,6 +115,7 @@ func New(config Config, state DiskState) *Core {
 	}
 	c.history.durableIDs = c.hardState.History.StoredIDs
 	c.dispatchRestore(state.Snapshot)
+	c.requestStateDigest(c.snapshot.Position)
 	c.startRejoin(state.IsWitnessed)
 	return c
 }
@@ -137,6 +138,9 @@ func (c *Core) Tick() {
 // Step handles a message from another replica.
 func (c *Core) Step(message Message) {
 	c.inheritHistory(message.History)
+	for _, state := range message.Lineage.States {
+		c.requestStateDigest(state.Position)
+	}
 	switch {
 	case message.Kind == KindQuery:
 		c.handleQuery(&message)

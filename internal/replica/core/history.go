@@ -66,6 +66,8 @@ type historyState struct {
 	earlierConfirmedIDs []uint64
 	// hasForeignLeader is true if a leader of another history has sent a heartbeat during the current queries.
 	hasForeignLeader bool
+	// replayedPositions are those of the unfinished tasks that hash a state, oldest first; see states.go.
+	replayedPositions []Position
 }
 
 // hasHistory is false for a replica without entries until the rejoin rule has selected a history for it.

@@ -30,12 +30,14 @@ func (o *Origin) Code(c *wire.Codec) {
 type Lineage struct {
 	Origins []Origin // ascending by index, and immutable
 	End     Position
+	States  []StateDigest // immutable; see states.go
 }
 
 // Code implements [wire.Message].
 func (l *Lineage) Code(c *wire.Codec) {
 	wire.List(c, &l.Origins)
 	l.End.Code(c)
+	wire.List(c, &l.States)
 }
 
 // findTerm returns the offset of the first origin whose term is at least term.
@@ -65,7 +67,7 @@ func (l *Lineage) addEntry(entry *Entry) {
 
 // conflictsWith reports whether l and other prove that neither log is a prefix of the other.
 func (l *Lineage) conflictsWith(other *Lineage) bool {
-	return l.excludesEntryOf(other) || other.excludesEntryOf(l)
+	return l.excludesEntryOf(other) || other.excludesEntryOf(l) || l.hasOtherStateThan(other)
 }
 
 // excludesEntryOf reports whether other has an entry that differs from the one at the same index of l.

@@ -118,6 +118,9 @@ func (c *Core) getPromotionVersion() uint64 {
 }
 
 func (c *Core) handleQuery(query *Message) {
+	if c.isStateDigestPending() {
+		return // the sender repeats it
+	}
 	from, request := query.From, query.Request
 	if c.isQueryTrusted(query) {
 		c.fenceMembers(query.RetiredIDs)
@@ -168,6 +171,9 @@ func (c *Core) startQueryPass() {
 
 // sendQueries also asks members that have answered, since the membership may change meanwhile.
 func (c *Core) sendQueries() {
+	if c.isStateDigestPending() {
+		return // the answers must cover the position of that digest
+	}
 	membership := c.getNewestMembership()
 	ids := membership.listIDsExcept(c.config.ID)
 	for _, contact := range c.config.Contacts {
@@ -275,7 +281,7 @@ func (c *Core) isPromotionLogged(membership *Membership) bool {
 
 // evaluateReports ends the current pass of step 2 if it is complete.
 func (c *Core) evaluateReports() {
-	if c.rejoin.query == (RequestID{}) {
+	if c.rejoin.query == (RequestID{}) || c.isStateDigestPending() {
 		return
 	}
 	c.compareHistories()

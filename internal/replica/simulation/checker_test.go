@@ -2,12 +2,15 @@ package simulation
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"blindcohort/internal/replica/core"
+	"blindcohort/internal/wire"
 )
 
 // violation is the panic value for a broken invariant.
@@ -107,6 +110,13 @@ func (s *sequence) Restore(snapshot []byte) error {
 		s.append(binary.BigEndian.Uint32(encoded))
 	}
 	return nil
+}
+
+func (*sequence) HashReplay(snapshot []byte, commands iter.Seq[[]byte]) (wire.Digest, error) {
+	for command := range commands {
+		snapshot = append(snapshot, command[:4]...)
+	}
+	return sha256.Sum256(snapshot), nil
 }
 
 // request is a client's record of a pending request.

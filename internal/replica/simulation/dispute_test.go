@@ -186,12 +186,12 @@ func (m *machine) saveSnapshotWithoutOrigins(position core.Position, commandNumb
 	})
 }
 
-// bootstrapWithForeignSnapshot stops a group without a history ID whose committed entries 3 to 6 have the terms 5, 5, 5 and 7.
-// It returns a foreign disk of member 1 that has only a snapshot at position.
-func (w *world) bootstrapWithForeignSnapshot(position core.Position) *memfs.FS {
+// bootstrapWithLaterTerms starts a group without a history ID. It stops the machines from firstIndex on, and gives them
+// the committed entries 3 to 6 with the terms 5, 5, 5 and 7.
+func (w *world) bootstrapWithLaterTerms(firstIndex int) {
 	w.usesWitness = true
 	w.bootstrapWithoutHistory()
-	for _, m := range w.machines[1:] {
+	for _, m := range w.machines[firstIndex:] {
 		m.editLog(func(log *wal.Log, state *core.DiskState) {
 			var entries []core.Entry
 			for offset, term := range []uint64{5, 5, 5, 7} {
@@ -201,67 +201,91 @@ func (w *world) bootstrapWithForeignSnapshot(position core.Position) *memfs.FS {
 			requireNoError(log.Append([]core.Write{{Entries: entries, State: state.HardState, IsRecovered: true}}))
 		})
 	}
+}
+
+// bootstrapWithForeignSnapshot stops such a group, and returns a foreign disk of member 1 that has only a snapshot at position.
+func (w *world) bootstrapWithForeignSnapshot(position core.Position) *memfs.FS {
+	w.bootstrapWithLaterTerms(1)
 	w.machines[0].saveSnapshotWithoutOrigins(position, 1<<20)
 	return w.machines[0].cloneAsForeign()
 }
 
-func TestForeignSnapshotInsideTheLogIsRefused(t *testing.T) {
-	for name, position := range map[string]core.Position{"lower term": {Term: 4, Index: 4}, "higher term": {Term: 6, Index: 4}} {
-		t.Run(name+" after a reboot", func(t *testing.T) {
-			runSeeds(t, 6, func(w *world) {
-				w.requireDispute(w.bootstrapWithForeignSnapshot(position), "different histories")
-				w.eraseForeignDisks()
-				w.checkRecovery()
-				w.requireOneHistory()
-			})
+// checkForeignDiskRefusal starts member 1 of a stopped group on the disk that prepareDisk returns.
+func checkForeignDiskRefusal(t *testing.T, prepareDisk func(*world) *memfs.FS) {
+	t.Helper()
+	t.Run("after a reboot", func(t *testing.T) {
+		runSeeds(t, 20, func(w *world) {
+			w.requireDispute(prepareDisk(w), "different histories")
+			w.eraseForeignDisks()
+			w.checkRecovery()
+			w.requireOneHistory()
 		})
-		t.Run(name+" with witnesses", func(t *testing.T) {
-			runSeeds(t, 6, func(w *world) {
-				disk := w.bootstrapWithForeignSnapshot(position)
-				for _, m := range w.machines[1:] {
-					m.start()
-				}
-				w.machines[0].requireDiskRefusal(disk)
-				w.eraseForeignDisks()
-				w.checkRecovery()
-				w.requireOneHistory()
-			})
+	})
+	t.Run("with witnesses", func(t *testing.T) {
+		runSeeds(t, 20, func(w *world) {
+			disk := prepareDisk(w)
+			for _, m := range w.machines[1:] {
+				m.start()
+			}
+			w.machines[0].requireDiskRefusal(disk)
+			w.eraseForeignDisks()
+			w.checkRecovery()
+			w.requireOneHistory()
+		})
+	})
+}
+
+func TestForeignSnapshotInsideTheLogIsRefused(t *testing.T) {
+	for name, term := range map[string]uint64{"lower term": 4, "same term": 5, "higher term": 6} {
+		t.Run(name, func(t *testing.T) {
+			checkForeignDiskRefusal(t, func(w *world) *memfs.FS { return w.bootstrapWithForeignSnapshot(core.Position{Term: term, Index: 4}) })
 		})
 	}
 }
 
-// The lineages of the other members begin after that index, so no report has the group's term there.
-func TestKnownIssueForeignSnapshotAtTheSnapshotIndexNeverCatchesUp(t *testing.T) {
-	runSeedsWithThreeMembers(t, func(w *world) {
+// No log has an entry at that index, so only the positions of the state digests have its term.
+func TestForeignSnapshotAtTheSnapshotIndexIsRefused(t *testing.T) {
+	checkForeignDiskRefusal(t, func(w *world) *memfs.FS {
 		disk := w.bootstrapWithForeignSnapshot(core.Position{Term: 4, Index: 4})
 		for _, m := range w.machines[1:] {
 			m.saveSnapshotWithoutOrigins(core.Position{Term: 5, Index: 4}, w.lastCommandNumber)
 		}
-		w.rebootWithFirstDisk(disk)
-		w.machines[0].process.isForeign = false // the checks would end the scenario at its first vote
-		w.runFor(10 * time.Second)
-		w.machines[0].requireReason("applied up to index 4")
-		w.eraseForeignDisks()
-		w.checkRecovery()
+		return disk
 	})
 }
 
-// The foreign disk has only a snapshot of format version 1, at a position that the group's log has too.
-func TestKnownIssueForeignSnapshotAtTheSamePositionIsAccepted(t *testing.T) {
-	w := newWorld(0, 3, newLogger(t))
-	err := catchViolation(func() {
-		w.bootstrapWithoutHistory()
-		m := w.machines[0]
-		m.cutPower()
-		log, state, err := wal.Open(m.getLogOptions())
-		requireNoError(err)
-		data := (&sequence{numbers: []uint32{1 << 20}}).Snapshot()
-		requireNoError(log.SaveSnapshot(&core.Snapshot{Position: state.Entries[0].Position, Membership: state.Snapshot.Membership, Size: len(data), Digest: core.ChecksumCommand(data), Data: data}))
-		requireNoError(log.Close())
-		w.rebootWithFirstDisk(m.cloneAsForeign())
-		w.runFor(5 * time.Second)
-	})
-	if err == nil || !strings.HasPrefix(err.Error(), "a foreign member neither votes nor acknowledges") {
-		t.Errorf("error = %v, expected that the foreign member takes part", err)
+// The foreign disk has only a snapshot of format version 1, at a position that the group has too.
+func TestForeignSnapshotAtTheSamePositionIsRefused(t *testing.T) {
+	position := core.Position{Term: 7, Index: 6}
+	for name, editMember := range map[string]func(*machine){
+		"committed entry": func(*machine) {},
+		"snapshot":        func(m *machine) { m.saveSnapshotWithoutOrigins(position, m.lastCommandNumber) },
+		"entry without a stored commit index": func(m *machine) {
+			m.editLog(func(log *wal.Log, state *core.DiskState) {
+				state.CommitIndex = position.Index - 1
+				requireNoError(log.Append([]core.Write{{State: state.HardState, IsRecovered: true}}))
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			checkForeignDiskRefusal(t, func(w *world) *memfs.FS {
+				disk := w.bootstrapWithForeignSnapshot(position)
+				for _, m := range w.machines[1:] {
+					editMember(m)
+				}
+				return disk
+			})
+		})
 	}
+}
+
+func TestOwnSnapshotsAtDifferentPositionsAreAccepted(t *testing.T) {
+	runSeeds(t, 10, func(w *world) {
+		w.bootstrapWithLaterTerms(0)
+		w.machines[0].saveSnapshotWithoutOrigins(core.Position{Term: 7, Index: 6}, w.lastCommandNumber)
+		w.machines[1].saveSnapshotWithoutOrigins(core.Position{Term: 5, Index: 4}, w.lastCommandNumber)
+		w.rebootWithFirstDisk(w.machines[0].disk)
+		w.checkRecovery()
+		w.requireOneHistory()
+	})
 }

@@ -174,7 +174,7 @@ func (m *machine) runLogWriter(p *process) {
 func (m *machine) runStateMachine(p *process) {
 	for len(p.tasks) > 0 && m.step >= m.applyStalledUntil && !m.isDelayed() {
 		previousLength := len(p.state.numbers)
-		result, err := p.tasks[0].Run(p.state, p.log.ReadCommand)
+		result, err := p.tasks[0].Run(p.state, p.log)
 		if !m.checkDiskError(err) {
 			return
 		}

@@ -19,7 +19,7 @@ const (
 )
 
 // ErrReleased is wrapped by the error for an entry or snapshot that the log has released.
-var ErrReleased = errors.New("no longer on disk")
+var ErrReleased = core.ErrReleased
 
 func (o *Options) formatPath(prefix string, number uint64) string {
 	return filepath.Join(o.Directory, fmt.Sprintf("%s%016x", prefix, number))

@@ -322,12 +322,18 @@ func (l *Log) LoadMessage(message *core.Message) (err error) {
 		}
 	}
 	if message.Snapshot != nil {
-		index := message.Snapshot.Index
-		if *message.Snapshot, err = l.options.readSnapshot(index); errors.Is(err, fs.ErrNotExist) && l.isSnapshotReleased(index) {
-			err = fmt.Errorf("%w: %w", ErrReleased, err)
-		}
+		*message.Snapshot, err = l.ReadSnapshot(message.Snapshot.Index)
 	}
 	return err
+}
+
+// ReadSnapshot returns the durable snapshot at index. The error may wrap ErrReleased or ErrCorrupt.
+func (l *Log) ReadSnapshot(index uint64) (core.Snapshot, error) {
+	snapshot, err := l.options.readSnapshot(index)
+	if errors.Is(err, fs.ErrNotExist) && l.isSnapshotReleased(index) {
+		err = fmt.Errorf("%w: %w", ErrReleased, err)
+	}
+	return snapshot, err
 }
 
 func (l *Log) isSnapshotReleased(index uint64) bool {

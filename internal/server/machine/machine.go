@@ -6,9 +6,11 @@ package machine
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"iter"
 	"reflect"
 	"slices"
 	"sync"
@@ -50,7 +52,7 @@ type Definition[S wire.Message] struct {
 	// RetainsEntries gives commands a private copy of their log entry, which they may keep.
 	RetainsEntries bool
 	// OldSnapshotDecoders decode the snapshot format versions from 1 on. The state's Code method
-	// defines the version after them.
+	// defines the version after them. The first must also encode; see [Machine.HashReplay].
 	OldSnapshotDecoders []func(S, *wire.Codec)
 	// NewStateLossCommand returns the command that records loss; see [replica.StateMachine].
 	NewStateLossCommand func(loss replica.StateLoss) Command[S]
@@ -217,6 +219,27 @@ func (m *Machine[S]) Restore(snapshot []byte) error {
 	m.state = state
 	m.onChange(state)
 	return nil
+}
+
+// HashReplay implements [replica.StateMachine]. The digest covers the fields of snapshot format version 1: a later
+// field may be set by a replay, but not by an older snapshot of the same state.
+func (m *Machine[S]) HashReplay(snapshot []byte, commands iter.Seq[[]byte]) (wire.Digest, error) {
+	replayed := New(m.definition, func(S) {})
+	if len(snapshot) > 0 {
+		if err := replayed.Restore(snapshot); err != nil {
+			return wire.Digest{}, err
+		}
+	}
+	for command := range commands {
+		_ = replayed.Apply(command) // the verdict is for its proposer
+	}
+	codeFields := S.Code
+	if len(m.definition.OldSnapshotDecoders) > 0 {
+		codeFields = m.definition.OldSnapshotDecoders[0]
+	}
+	hash := sha256.New()
+	err := wire.Write(hash, wire.Func(func(c *wire.Codec) { codeFields(replayed.state, c) }))
+	return wire.Digest(hash.Sum(nil)), err
 }
 
 func (m *Machine[S]) decodeSnapshot(snapshot []byte, state S) error {

@@ -1,7 +1,9 @@
 package machinetest
 
 import (
+	"errors"
 	"reflect"
+	"slices"
 	"testing"
 
 	"blindcohort/internal/releasedtest"
@@ -26,6 +28,10 @@ type Released[S wire.Message] struct {
 func (r Released[S]) Check(t *testing.T) {
 	newMachine := func() *machine.Machine[S] { return machine.New(r.Definition, func(S) {}) }
 	replayed, restored := newMachine(), newMachine()
+	var previousSnapshot []byte
+	noCommands := slices.Values([][]byte{})
+	initialDigest, err := replayed.HashReplay(nil, noCommands)
+	releasedtest.Check(t, err)
 	for _, name := range r.Release.ListLogs(t, r.Directory) {
 		checkState := func(t *testing.T, m *machine.Machine[S]) {
 			t.Helper()
@@ -53,6 +59,17 @@ func (r Released[S]) Check(t *testing.T) {
 			t.Run(name+"/new snapshot", func(t *testing.T) { restore(t, restored.Snapshot()) })
 		if !isPassed {
 			return
+		}
+		// Replicas without a history ID take a difference between these digests for a foreign disk.
+		snapshot := r.Release.ReadFile(t, name+".snapshot")
+		logDigest, logErr := replayed.HashReplay(previousSnapshot, slices.Values(r.Release.ReadLog(t, name+".log")))
+		snapshotDigest, snapshotErr := replayed.HashReplay(snapshot, noCommands)
+		if snapshotDigest == initialDigest {
+			t.Errorf("%s: the state has the digest of the initial state", name)
+		}
+		previousSnapshot = snapshot
+		if err := errors.Join(logErr, snapshotErr); err != nil || logDigest != snapshotDigest {
+			t.Errorf("%s: the replayed state has the digest %v with error %v, expected the snapshot's %v", name, logDigest, err, snapshotDigest)
 		}
 	}
 }
