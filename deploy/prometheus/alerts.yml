@@ -26,13 +26,13 @@ groups:
           summary: Training halted itself, after three consecutive rounds without a result or after the coordinator lost state.
 
       - alert: BlindcohortStateLost
-        # A coordinator that loses everything loses its count too, hence the timestamp.
+        # The first term needs no sample from before the loss. The second reports an older loss for a day, if a gap has hidden it.
         expr: >-
-          max by (group) (blindcohort_state_losses_total) > min by (group) (min_over_time(blindcohort_state_losses_total[1d]))
-          or label_replace(time() - max(blindcohort_coordinator_loss_timestamp_seconds > 0) < 86400, "group", "coordinator", "", "")
+          max by (group) (last_over_time(blindcohort_state_loss_timestamp_seconds[1d]) > 0) > time() - 86400
+          or max by (group) (blindcohort_state_loss_timestamp_seconds) > max by (group) (last_over_time(blindcohort_state_loss_timestamp_seconds[14d] offset 1d))
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.group }} has lost a majority of its disks within the last day. A round that was open was refused, or its outcome is unknown."
+          summary: "{{ $labels.group }} has lost a majority of its disks. A round that was open was refused, or its outcome is unknown."
 
       - alert: BlindcohortMeterFault
         expr: max by (fault) (blindcohort_faulty_meters) > 0
@@ -69,12 +69,14 @@ groups:
 
       # Above the default upload window of 5 minutes, the longest regular phase.
       - alert: BlindcohortRoundWaiting
-        # A restart of every replica resets the age, so the second term reads the scraped history.
+        # A restart of every replica resets the age, so the second term reads the scraped history: the last sample from at
+        # least 7 minutes ago, however long a gap has followed it, shows the same phase of the same round as the last minute.
         expr: >-
           max by (phase) ((blindcohort_round_phase{phase!="idle"} == 1) * ignoring (phase) group_left () blindcohort_round_phase_age_seconds) > 420
           or (min by (phase) (min_over_time(blindcohort_round_phase{phase!="idle"}[7m])) == 1
-          and max by (phase) (max_over_time(blindcohort_round_phase[5m] offset 7m)) == 1
-          and on () max(max_over_time(blindcohort_round_number[7m])) == min(min_over_time(blindcohort_round_number[7m])))
+          and on (phase) (last_over_time(blindcohort_round_phase[1d] offset 7m) == 1
+          and ignoring (phase) last_over_time(blindcohort_round_number[1d] offset 7m) == scalar(max(last_over_time(blindcohort_round_number[1m])))
+          unless ignoring (phase) last_over_time(blindcohort_task_sequence[1d] offset 7m) < scalar(max(last_over_time(blindcohort_task_sequence[1m])))))
         labels: {severity: warning}
         annotations:
           summary: The round has been in phase {{ $labels.phase }} for more than 7 minutes.
@@ -116,6 +118,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The task does not allow meters to dial every replica.
+
+      - alert: BlindcohortWeatherOutdated
+        expr: max(blindcohort_weather_end_timestamp_seconds) < time()
+        labels: {severity: warning}
+        annotations:
+          summary: The published weather has ended, so meters forecast without it.
 
       - alert: BlindcohortNothingTrained
         expr: max(blindcohort_training_state{state="untrained"}) == 1

@@ -49,27 +49,27 @@ tests:
     interval: 1m
     input_series:
       - {series: 'blindcohort_state_losses_total{group="coordinator"}', values: 1x4}
-      - {series: blindcohort_coordinator_loss_timestamp_seconds, values: 0 0 0 180 180}
+      - {series: 'blindcohort_state_loss_timestamp_seconds{group="coordinator"}', values: 0 0 0 180 180}
     alert_rule_test:
       - {alertname: BlindcohortStateLost, eval_time: 2m, exp_alerts: []}
       - alertname: BlindcohortStateLost
         eval_time: 4m
         exp_alerts:
           - exp_labels: {severity: critical, group: coordinator}
-            exp_annotations: {summary: "coordinator has lost a majority of its disks within the last day. A round that was open was refused, or its outcome is unknown."}
+            exp_annotations: {summary: "coordinator has lost a majority of its disks. A round that was open was refused, or its outcome is unknown."}
 
   - name: lost state is reported although another leader exports it
     interval: 1m
     input_series:
-      - {series: 'blindcohort_state_losses_total{instance="a", group="shard-0"}', values: 0 0 0 stale}
-      - {series: 'blindcohort_state_losses_total{instance="b", group="shard-0"}', values: _ _ _ 1 1}
+      - {series: 'blindcohort_state_loss_timestamp_seconds{instance="a", group="shard-0"}', values: 0 0 0 stale}
+      - {series: 'blindcohort_state_loss_timestamp_seconds{instance="b", group="shard-0"}', values: _ _ _ 170 170}
     alert_rule_test:
       - {alertname: BlindcohortStateLost, eval_time: 2m, exp_alerts: []}
       - alertname: BlindcohortStateLost
         eval_time: 4m
         exp_alerts:
           - exp_labels: {severity: critical, group: shard-0}
-            exp_annotations: {summary: "shard-0 has lost a majority of its disks within the last day. A round that was open was refused, or its outcome is unknown."}
+            exp_annotations: {summary: "shard-0 has lost a majority of its disks. A round that was open was refused, or its outcome is unknown."}
 
   - name: faulty meters are reported until they are revoked
     interval: 1m
@@ -165,3 +165,64 @@ tests:
       - {series: 'blindcohort_task_disallowed_addresses{instance="b"}', values: _x7 1x7}
     promql_expr_test:
       - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 6m, exp_samples: [{labels: "{}", value: 3}]}
+
+  - name: a later round in the same phase after a gap is not waiting
+    interval: 1m
+    input_series:
+      - {series: 'blindcohort_round_phase{instance="a", phase="upload"}', values: 1 1 stale _x7 1 1}
+      - {series: 'blindcohort_round_phase_age_seconds{instance="a"}', values: 5 65 stale _x7 15 75}
+      - {series: 'blindcohort_round_number{instance="a"}', values: 80 80 stale _x7 4800 4800}
+      - {series: 'blindcohort_task_sequence{instance="a"}', values: 1 1 stale _x7 1 1}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="BlindcohortRoundWaiting", alertstate="firing"})', eval_time: 8m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="BlindcohortRoundWaiting", alertstate="firing"})', eval_time: 10m, exp_samples: []}
+
+  - name: the same number in a later task after a gap is not waiting
+    interval: 1m
+    input_series:
+      - {series: 'blindcohort_round_phase{instance="a", phase="upload"}', values: 1 1 stale _x7 1 1}
+      - {series: 'blindcohort_round_phase_age_seconds{instance="a"}', values: 5 65 stale _x7 15 75}
+      - {series: 'blindcohort_round_number{instance="a"}', values: 80 80 stale _x7 80 80}
+      - {series: 'blindcohort_task_sequence{instance="a"}', values: 1 1 stale _x7 2 2}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="BlindcohortRoundWaiting", alertstate="firing"})', eval_time: 8m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="BlindcohortRoundWaiting", alertstate="firing"})', eval_time: 10m, exp_samples: []}
+
+  - name: a round that outlasts a gap and a restart is waiting
+    interval: 1m
+    input_series:
+      - {series: 'blindcohort_round_phase{instance="a", phase="upload"}', values: 1 1 stale _x7 1 1}
+      - {series: 'blindcohort_round_phase_age_seconds{instance="a"}', values: 5 65 stale _x7 15 75}
+      - {series: 'blindcohort_round_number{instance="a"}', values: 80 80 stale _x7 80 80}
+      - {series: 'blindcohort_task_sequence{instance="a"}', values: 1 1 stale _x7 1 1}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="BlindcohortRoundWaiting", alertstate="firing"})', eval_time: 8m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="BlindcohortRoundWaiting", alertstate="firing"})', eval_time: 10m, exp_samples: [{labels: "{}", value: 1}]}
+
+  - name: a loss early in a gap of three days is reported for a day after the gap
+    interval: 5m
+    input_series:
+      - {series: 'blindcohort_state_losses_total{instance="a", group="shard-0"}', values: 0 stale}
+      - {series: 'blindcohort_state_losses_total{instance="b", group="shard-0"}', values: _x864 1x300}
+      - {series: 'blindcohort_state_loss_timestamp_seconds{instance="a", group="shard-0"}', values: 0 stale}
+      - {series: 'blindcohort_state_loss_timestamp_seconds{instance="b", group="shard-0"}', values: _x864 3600x300}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="BlindcohortStateLost", alertstate="firing"})', eval_time: 72h, exp_samples: [{labels: "{}", value: 1}]}
+      - {expr: 'count(ALERTS{alertname="BlindcohortStateLost", alertstate="firing"})', eval_time: 95h, exp_samples: [{labels: "{}", value: 1}]}
+      - {expr: 'count(ALERTS{alertname="BlindcohortStateLost", alertstate="firing"})', eval_time: 97h, exp_samples: []}
+
+  - name: a loss is reported without an earlier sample, and not again after a gap
+    interval: 5m
+    input_series:
+      - {series: 'blindcohort_state_loss_timestamp_seconds{group="shard-0"}', values: _ 60 stale _x570 60x10}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="BlindcohortStateLost", alertstate="firing"})', eval_time: 5m, exp_samples: [{labels: "{}", value: 1}]}
+      - {expr: 'count(ALERTS{alertname="BlindcohortStateLost", alertstate="firing"})', eval_time: 48h, exp_samples: []}
+
+  - name: weather is outdated after its last day
+    interval: 1m
+    input_series:
+      - {series: blindcohort_weather_end_timestamp_seconds, values: 150x5}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="BlindcohortWeatherOutdated", alertstate="firing"})', eval_time: 2m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="BlindcohortWeatherOutdated", alertstate="firing"})', eval_time: 3m, exp_samples: [{labels: "{}", value: 1}]}

@@ -84,7 +84,7 @@ do not get their privacy budget back. Unless training is paused, the next round 
 		Args: cobra.NoArgs,
 		RunE: connection.withSession(func(ctx context.Context, session *operator.Session, command *cobra.Command, _ []string) error {
 			round, err := session.AbandonRound(ctx)
-			return printIfDone(command, err, "Round %d of task %d is abandoned.", round.Number(), round.Sequence())
+			return printIfDone(command, err, "The round is abandoned: %s.", round)
 		}),
 	}
 }

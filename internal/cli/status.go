@@ -62,12 +62,13 @@ privacy spent. If the coordinator has no leader, show what each replica says and
 		if protocol.IsFinal(err) || errors.Is(err, context.Canceled) {
 			return err
 		} else if err == nil {
-			report.History = report.History[max(len(report.History)-int(*historyCount), 0):]
+			shownRounds := report.History[max(len(report.History)-int(*historyCount), 0):]
 			if *isJSON {
+				report.History = shownRounds
 				return printJSON(output, report)
 			}
 			buffered := bufio.NewWriter(output) // keeps the first write error
-			printStatus(buffered, report, completeCommands)
+			printStatus(buffered, report, shownRounds, completeCommands)
 			return buffered.Flush()
 		}
 
@@ -95,7 +96,7 @@ privacy spent. If the coordinator has no leader, show what each replica says and
 	return command
 }
 
-func printStatus(output io.Writer, report *overview.Report, completeCommands func(text string) string) {
+func printStatus(output io.Writer, report *overview.Report, shownRounds []control.RoundSummary, completeCommands func(text string) string) {
 	output = controlFilter{output}
 	printRow := func(label, format string, arguments ...any) {
 		fmt.Fprintf(output, "%-12s %s\n", label, completeCommands(fmt.Sprintf(format, arguments...)))
@@ -105,8 +106,8 @@ func printStatus(output io.Writer, report *overview.Report, completeCommands fun
 		printRow("Outage", "%s", outage)
 	}
 	if report.Policy != nil {
-		printRow("Round", "%d of task %d, in phase %s for %v; %d of %d training steps used",
-			report.Round.Number(), report.Round.Sequence(), report.Phase, report.GetPhaseAge(), report.CountCompletedSteps(), report.Policy.Recipe.RoundCount)
+		printRow("Round", "%s, in phase %s for %v; %d of %d training steps used",
+			report.DescribeCurrentRound(), report.Phase, report.GetPhaseAge(), report.CountCompletedSteps(), report.Policy.Recipe.RoundCount)
 	}
 	if report.WaitingFor != "" {
 		printRow("Waiting for", "%s", report.WaitingFor)
@@ -118,7 +119,7 @@ func printStatus(output io.Writer, report *overview.Report, completeCommands fun
 		printRow("Warning", "%s", warning)
 	}
 	for _, record := range report.ListRecentLosses() {
-		printRow("Lost state", "%s", overview.DescribeLoss(record))
+		printRow("Lost state", "%s", report.DescribeLoss(record))
 	}
 	printLines := func(label string, lines []string) {
 		for _, line := range lines {
@@ -128,15 +129,15 @@ func printStatus(output io.Writer, report *overview.Report, completeCommands fun
 	}
 	printLines("Meter faults", report.DescribeFaults())
 	printLines("Suspicions", report.DescribeSuspicions())
-	if policy, encryption := report.Policy, report.Encryption; policy != nil {
+	if encryption := report.Encryption; report.Policy != nil {
 		if trend := report.Training.DescribeTrend(); trend != "" {
 			printRow("Loss", "%s", trend)
 		}
 		if turnout := report.DescribeTurnout(); turnout != "" {
 			printRow("Meters", "%s", turnout)
 		}
-		printRow("Privacy", "a home that uploaded in every round has spent at most epsilon %s (delta %v; %d of %d uploads in this task)",
-			report.DescribeSpending(), policy.Delta, report.Privacy.MaxUploadCount, policy.MaxParticipations)
+		printLines("Privacy", []string{report.DescribeSpending(), report.DescribePrivacyBound()})
+		printRow("Weather", "%s", report.DescribeWeather())
 		printRow("Encryption", "Ring-LWE, header degree %d with %d bits, body degree %d with %d bits; %d bytes per ciphertext",
 			encryption.Header.RingDegree, encryption.Header.ModulusBits, encryption.Body.RingDegree, encryption.Body.ModulusBits, encryption.CiphertextBytes)
 	}
@@ -149,9 +150,9 @@ func printStatus(output io.Writer, report *overview.Report, completeCommands fun
 	for _, remedy := range report.Remedies {
 		fmt.Fprintf(output, "\n%s\n", completeCommands(remedy))
 	}
-	if len(report.History) > 0 {
+	if len(shownRounds) > 0 {
 		fmt.Fprintln(output)
-		printHistoryTable(output, report.History)
+		printHistoryTable(output, shownRounds)
 	}
 }
 
@@ -192,7 +193,7 @@ func printReplicaTable(output io.Writer, members []control.MemberStatus) {
 }
 
 func printHistoryTable(output io.Writer, history []control.RoundSummary) {
-	table := newTable(output, "TASK\tROUND\tOUTCOME\tTIME\tRECEIPTS\tSLOTS: NOISED SIZE (NOISED LOSS)")
+	table := newTable(output, "TASK\tSTEP\tOPENED\tOUTCOME\tTIME\tRECEIPTS\tSLOTS: NOISED SIZE (NOISED LOSS)")
 	defer table.Flush()
 	for _, summary := range history {
 		details := summary.Reason
@@ -205,7 +206,7 @@ func printHistoryTable(output io.Writer, history []control.RoundSummary) {
 			}
 			details = strings.Join(slots, ", ")
 		}
-		fmt.Fprintf(table, "%d\t%d\t%s\t%s\t%d of %d\t%s\n",
-			summary.Round.Sequence(), summary.Round.Number(), summary.Outcome, overview.FormatDuration(summary), summary.ReceiptCount, summary.RosterCount, details)
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%d of %d\t%s\n", summary.Round.Sequence(), overview.FormatStep(summary.Step), overview.FormatTime(summary.OpeningUnixNano),
+			summary.Outcome, overview.FormatDuration(summary), summary.ReceiptCount, summary.RosterCount, details)
 	}
 }

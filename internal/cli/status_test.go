@@ -23,7 +23,7 @@ func TestStatusPrintsNoControlCharacterOfReplica(t *testing.T) {
 		t.Fatal(err)
 	}
 	var output strings.Builder
-	printStatus(&output, report, func(text string) string { return text })
+	printStatus(&output, report, nil, func(text string) string { return text })
 	printReplicaTable(&output, members)
 	if actual := output.String(); strings.ContainsAny(actual, "\x1b\u009b\r") || strings.Count(actual, "marker") != 3 {
 		t.Errorf("the output is %q, expected the text in a row and two tables, without its control characters", actual)

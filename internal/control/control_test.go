@@ -15,9 +15,17 @@ func newBackup() *control.Backup {
 	return &control.Backup{Version: 1, Optimizer: *optimizer.NewState(terms.Recipe, terms.Seed), Ancestors: make([]wire.Digest, 4)}
 }
 
+// storedSummary has both parts of a summary's encoding in a snapshot.
+type storedSummary struct{ control.RoundSummary }
+
+func (s *storedSummary) Code(c *wire.Codec) {
+	s.RoundSummary.Code(c)
+	s.CodeStepAndTimes(c)
+}
+
 func FuzzMessages(f *testing.F) {
 	wiretest.Fuzz(f, new(control.Directive), new(control.Roster), new(control.Sum), new(control.Totals), new(control.ScheduleChange),
-		new(control.RoundSummary), newBackup(), &control.TaskChange{Task: *protocoltest.NewTask(1), Backup: newBackup()})
+		new(storedSummary), newBackup(), &control.TaskChange{Task: *protocoltest.NewTask(1), Backup: newBackup()})
 }
 
 func TestDamagedBackupIsRefused(t *testing.T) {

@@ -1,12 +1,14 @@
 package control
 
 import (
+	"time"
+
 	"blindcohort/internal/policy"
 	"blindcohort/internal/wire"
 )
 
-// Spending bounds the privacy budget that the most exposed home has spent. Servers keep no account per
-// home, so it assumes a home that uploaded whenever it could. Each meter's own ledger enforces the budget.
+// Spending bounds the privacy budget that the most exposed home has spent in the rounds that the coordinator has recorded.
+// Servers keep no account per home, so it assumes a home that uploaded whenever it could. Each meter's own ledger enforces the budget.
 type Spending struct {
 	// EarlierRho was spent in earlier tasks of the current budget epoch.
 	EarlierRho float64 `json:"earlier_rho"`
@@ -29,3 +31,23 @@ func (s *Spending) BoundRho(current *policy.Policy) float64 {
 	taskRho := float64(min(s.UploadRoundCount, current.MaxParticipations)) * current.ParticipationCost()
 	return max(s.EarlierRho, taskRho, min(s.EarlierRho+taskRho, current.Budget()))
 }
+
+// CountRemainingUploads returns the number of uploads that every home can still make in the current task.
+func (s *Spending) CountRemainingUploads(current *policy.Policy) int {
+	const roundingTolerance = 1e-6 // of an upload
+	affordableCount := int((current.Budget()-s.BoundRho(current))/current.ParticipationCost() + roundingTolerance)
+	return max(min(affordableCount, current.MaxParticipations-s.UploadRoundCount), 0)
+}
+
+// ProveRhoBound is [Spending.BoundRho] without any record: a meter uploads at most once per draw, and only for a
+// draw that its own clock has almost reached. The bound assumes that no earlier task of the epoch had a larger budget.
+func ProveRhoBound(current *policy.Policy, now time.Time) float64 {
+	if MayContinueEpoch(current) || !current.HasClockNumbers() {
+		return current.Budget()
+	}
+	drawCount := int64(current.CountDraws(now.Add(policy.MaxClockOffset)))
+	return float64(min(drawCount, int64(current.MaxParticipations))) * current.ParticipationCost()
+}
+
+// MayContinueEpoch reports whether an earlier task may have the budget epoch of terms. Each task raises the epoch by at most 1.
+func MayContinueEpoch(terms *policy.Policy) bool { return terms.Sequence > max(terms.BudgetEpoch, 1) }

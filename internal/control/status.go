@@ -194,7 +194,7 @@ type RoundSummary struct {
 	Slots        []SlotSummary    `json:"slots"`
 	Phases       []PhaseDuration  `json:"phases"` // the last one includes the time that the last leader did not observe
 
-	// The next fields are zero if they are unknown, and [RoundSummary.Code] omits them.
+	// The next fields are zero if they are unknown.
 	Step            uint32 `json:"step,omitzero"` // of the training recipe
 	OpeningUnixNano int64  `json:"opening_unix_nano,omitzero"`
 	EndUnixNano     int64  `json:"end_unix_nano,omitzero"`
@@ -251,4 +251,11 @@ func (s *RoundSummary) Code(c *wire.Codec) {
 		c.String(&phase.Phase)
 		c.Float64(&phase.Seconds)
 	})
+}
+
+// CodeStepAndTimes codes the fields that [RoundSummary.Code] omits. Snapshots have them, and log entries do not.
+func (s *RoundSummary) CodeStepAndTimes(c *wire.Codec) {
+	wire.Uint32(c, &s.Step)
+	wire.Uint64(c, &s.OpeningUnixNano)
+	wire.Uint64(c, &s.EndUnixNano)
 }

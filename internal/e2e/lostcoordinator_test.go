@@ -41,7 +41,7 @@ func TestCoordinatorReturnsToARoundThatItHasPublished(t *testing.T) {
 					report.State, report.Round, report.Allowance, report.StateLosses, c.round+3)
 			}
 			c.expectSuccess("status", "Lost state", "the shards had reached round 1.2", "operator resume", "may be older",
-				fmt.Sprintf("from round %d of task 1 on", c.round.Number()), "it may have been published")
+				"from step 1 of task 1", "it may have been published")
 			c.expectTexts("metrics", c.readLeaderMetrics(), []string{
 				`last_round_outcome{outcome="unknown"} 1`, `state_losses_total{group="coordinator"} 1`, `training_state{state="halted"} 1`,
 			})

@@ -100,7 +100,7 @@ func TestLostMajority(t *testing.T) {
 			c.killAndEdit(c.shard[:2], c.eraseDisk)
 			c.start(c.shard...)
 			c.expectResult()
-			c.expectSuccess("status", "shard-0, before round 1 of task 1, so no round was refused")
+			c.expectSuccess("status", "shard-0, between rounds, so no round was refused")
 		},
 		"tolerated: every machine reboots, and one disk per group is empty": func(c *processCluster) {
 			c.leaveThirdReplicaBehind(protocol.RouteRecord, nil)
@@ -309,7 +309,7 @@ func (c *processCluster) expectRefusal(expectedReasons ...string) {
 		receiptCount := len(slices.DeleteFunc(slices.Clone(c.Homes), func(home *clustertest.Home) bool { return home.Result.Receipt == nil }))
 		c.t.Fatalf("the round is %s with %d updates, and %d homes hold a receipt; expected a refusal", summary.Outcome, summary.ReceiptCount, receiptCount)
 	}
-	c.expectSuccess("status", append(expectedReasons, "Lost state", fmt.Sprintf("in round %d of task 1, which was refused", c.round.Number()))...)
+	c.expectSuccess("status", append(expectedReasons, "Lost state", ", in step ", ", which was refused")...)
 	var log []byte
 	for _, member := range c.coordinator {
 		content, err := os.ReadFile(filepath.Join(member.Directory, localcluster.LogFileName))

@@ -275,7 +275,7 @@ func TestOperatorSteersRounds(t *testing.T) {
 	for _, member := range s.Layout.Groups[0] {
 		s.waitForPage(member, "/", http.StatusOK, "meters to check in (0 of at least 600")
 	}
-	s.expectSuccess("operator abandon", fmt.Sprintf("Round %d of task 1 is abandoned", opened.Round.Number()))
+	s.expectSuccess("operator abandon", "is abandoned: step 1 of task 1")
 	idleVersion := s.WaitForVersion(ctx, opened.Round+1)
 	s.expectSuccess("status", "paused", "an operator abandoned it")
 

@@ -25,7 +25,7 @@ func TestRetriedOperatorRequestsTakeEffectOnce(t *testing.T) {
 		s.Check(control.Retry(ctx, func() error { return s.AbandonRound(ctx, round) }))
 	}
 	s.WaitForSummary(ctx, round)
-	s.expectSuccess("operator abandon", fmt.Sprintf("Round %d of task 1 is abandoned", round.Number()))
+	s.expectSuccess("operator abandon", "is abandoned: step 1 of task 1")
 	if report := s.getReport(); len(report.History) != 1 {
 		t.Errorf("the history is %+v, expected one round", report.History)
 	}

@@ -140,12 +140,12 @@ func (s *Session) GetBackup(ctx context.Context) (backup *control.Backup, err er
 	return backup, err
 }
 
-// AbandonRound ends the open round without a result, and returns its ID. The request names the latest round
+// AbandonRound ends the open round without a result, and returns its [overview.FormatRound]. The request names the latest round
 // that has opened, so that a retry cannot end a later one. The coordinator accepts a repetition.
-func (s *Session) AbandonRound(ctx context.Context) (protocol.RoundID, error) {
+func (s *Session) AbandonRound(ctx context.Context) (string, error) {
 	report, err := s.GetReport(ctx)
 	if err != nil {
-		return 0, err
+		return "", err
 	}
 	var round protocol.RoundID
 	if overview.HasReached(report.Status, protocol.PhaseCheckIn) {
@@ -153,7 +153,7 @@ func (s *Session) AbandonRound(ctx context.Context) (protocol.RoundID, error) {
 	} else if len(report.History) > 0 {
 		round = report.History[len(report.History)-1].Round
 	}
-	return round, s.CallCoordinator(ctx, func(coordinator control.Group) error { return coordinator.AbandonRound(ctx, round) })
+	return overview.FormatRound(report.Status, round), s.CallCoordinator(ctx, func(coordinator control.Group) error { return coordinator.AbandonRound(ctx, round) })
 }
 
 // AddShard registers the running group that has a replica at one of peerAddresses, and returns its

@@ -6,18 +6,12 @@ import (
 	"time"
 
 	"blindcohort/internal/control"
-	"blindcohort/internal/protocol"
 )
 
 // NoLeaderRemedy tells an operator what to do when [Fetch] fails.
 const NoLeaderRemedy = "Start the coordinator's replicas that are unreachable, or restore their network: a leader needs a majority, " +
 	"and a replica that has rebooted may need every member. In a new cluster, run `blindcohort server --config CONFIG_FILE --bootstrap` once per replica first. " +
 	"Meters retry by themselves, and no receipt is lost."
-
-// FormatRound spells out a round's ID, because "1.10" reads as a decimal number.
-func FormatRound(round protocol.RoundID) string {
-	return fmt.Sprintf("round %d of task %d", round.Number(), round.Sequence())
-}
 
 // DescribeRole returns "leader", "follower", "unready" or "unreachable", and the cause of the last two.
 func DescribeRole(member *control.MemberStatus) (role, cause string) {
@@ -34,7 +28,7 @@ func DescribeRole(member *control.MemberStatus) (role, cause string) {
 	return "follower", ""
 }
 
-// SumDuration returns the time that a finished round took, as far as the last leader observed it.
+// SumDuration returns the time that a finished round took.
 func SumDuration(summary *control.RoundSummary) time.Duration {
 	seconds := 0.0
 	for _, phase := range summary.Phases {
@@ -43,7 +37,7 @@ func SumDuration(summary *control.RoundSummary) time.Duration {
 	return time.Duration(seconds * float64(time.Second))
 }
 
-// FormatDuration returns [SumDuration] as text. A round that an operator abandoned has no timing.
+// FormatDuration returns [SumDuration] as text. A round that the coordinator has forgotten has no timing.
 func FormatDuration(summary control.RoundSummary) string {
 	if len(summary.Phases) == 0 {
 		return "-"

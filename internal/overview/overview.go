@@ -12,7 +12,6 @@ import (
 	"blindcohort/internal/control"
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/policy"
-	"blindcohort/internal/privacy"
 	"blindcohort/internal/protocol"
 )
 
@@ -62,15 +61,6 @@ type Counter struct {
 	RequiredCount int    `json:"required_count"` // zero while it is unknown
 	// IsPartial means that Count may lack the responses of a shard that is unavailable.
 	IsPartial bool `json:"is_partial,omitempty"`
-}
-
-// Privacy bounds what training has cost the most exposed home; see [control.Spending].
-type Privacy struct {
-	// MaxUploadCount and MaxEpsilonSpent cover the current task.
-	MaxUploadCount  int     `json:"max_upload_count"`
-	MaxEpsilonSpent float64 `json:"max_epsilon_spent"`
-	// MaxEpochEpsilonSpent includes the earlier tasks of the budget epoch. It is nil if the cluster may not know them all.
-	MaxEpochEpsilonSpent *float64 `json:"max_epoch_epsilon_spent"`
 }
 
 // Encryption holds the lattice parameters of the latest roster, or of the largest permitted one
@@ -143,7 +133,7 @@ func NewReport(status *control.Status) (*Report, error) {
 		report.State = StateUntrained
 	}
 	report.Warnings = append(report.Training.listWarnings(), report.listTaskWarnings(time.Now())...)
-	report.Progress, report.Privacy = report.listCounters(parameters), report.boundPrivacy()
+	report.Progress, report.Privacy = report.listCounters(parameters), report.summarizePrivacy(time.Now())
 	report.Warnings = append(report.Warnings, report.listBudgetWarnings()...)
 	report.Warnings = append(report.Warnings, report.listLossWarnings()...)
 	report.Encryption = &Encryption{
@@ -235,42 +225,4 @@ func (r *Report) listCounters(parameters *lattice.Parameters) []Counter {
 		{"gate_shares", r.Committee.GateCount, lattice.AgreementQuorum, false},
 		{"release_shares", r.Committee.ReleaseCount, lattice.AgreementQuorum, false},
 	}
-}
-
-func (r *Report) boundPrivacy() *Privacy {
-	epoch := r.Spending
-	if HasReached(r.Status, protocol.PhaseUpload) {
-		epoch.UploadRoundCount++
-	}
-	computeEpsilon := func(spending control.Spending) float64 {
-		if rho := spending.BoundRho(r.Policy); rho > 0 {
-			return privacy.Epsilon(rho, r.Policy.Delta)
-		}
-		return 0
-	}
-	bound := &Privacy{
-		MaxUploadCount:  min(epoch.UploadRoundCount, r.Policy.MaxParticipations),
-		MaxEpsilonSpent: computeEpsilon(control.Spending{UploadRoundCount: epoch.UploadRoundCount}),
-	}
-	if !epoch.HasUnknownTasks {
-		bound.MaxEpochEpsilonSpent = new(computeEpsilon(epoch))
-	}
-	return bound
-}
-
-// DescribeSpending returns the bound on the spent epsilon, and the tasks that it covers.
-func (r *Report) DescribeSpending() string {
-	if spent := r.Privacy.MaxEpochEpsilonSpent; spent != nil {
-		return fmt.Sprintf("%.2f of %v, earlier tasks included back to the last reset of the budget", *spent, r.Policy.Epsilon)
-	}
-	return fmt.Sprintf("%.2f of %v in this task, and possibly its whole budget in tasks of which this cluster has no account", r.Privacy.MaxEpsilonSpent, r.Policy.Epsilon)
-}
-
-// listBudgetWarnings says when a task may wait for meters that cannot come, until a round has shown that enough can.
-func (r *Report) listBudgetWarnings() []string {
-	if r.Privacy.MaxUploadCount > 0 || r.Spending.EarlierRho == 0 || r.Spending.EarlierRho+r.Policy.ParticipationCost() <= r.Policy.Budget() {
-		return nil
-	}
-	return []string{"earlier tasks may have spent the homes' privacy budgets, and a meter without budget does not check in. If too few do, " +
-		"`blindcohort authority task POLICY_FILE --reset-privacy-budget` continues at a further cost in privacy"}
 }

@@ -1,8 +1,6 @@
 package overview
 
 import (
-	"math"
-	"strings"
 	"testing"
 	"time"
 
@@ -58,44 +56,5 @@ func TestStateSaysWhetherTrainingNeedsAttention(t *testing.T) {
 		if actual := mustNewReport(t, status).State; actual != test.expected {
 			t.Errorf("%s: state is %q, expected %q", name, actual, test.expected)
 		}
-	}
-}
-
-func TestPrivacyBoundCountsRoundsThatMayHaveUploads(t *testing.T) {
-	for name, test := range map[string]struct {
-		phase                   string
-		finishedCount, expected int
-	}{
-		"before any upload":           {"certify", 0, 0},
-		"the open round":              {"upload", 0, 1},
-		"finished rounds":             {"idle", 2, 2},
-		"more rounds than the budget": {"decrypt", 355, 300},
-	} {
-		status := newIdleStatus(t)
-		status.Phase, status.Spending.UploadRoundCount = test.phase, test.finishedCount
-		bound := mustNewReport(t, status).Privacy
-		isWholeBudget := math.Abs(bound.MaxEpsilonSpent-status.Policy.Epsilon) < 0.01
-		if bound.MaxUploadCount != test.expected || (bound.MaxEpsilonSpent == 0) != (test.expected == 0) || isWholeBudget != (test.expected == 300) {
-			t.Errorf("%s: bound is %+v, expected %d uploads", name, bound, test.expected)
-		}
-	}
-}
-
-func TestNewTaskDoesNotPresentSpentBudgetsAsFresh(t *testing.T) {
-	status := newIdleStatus(t)
-	status.Spending.EarlierRho = status.Policy.Budget()
-	report := mustNewReport(t, status)
-	if spent := *report.Privacy.MaxEpochEpsilonSpent; math.Abs(spent-status.Policy.Epsilon) > 0.01 || !strings.Contains(strings.Join(report.Warnings, ""), "--reset-privacy-budget") {
-		t.Errorf("the spent epsilon is %v with warnings %q, expected the whole budget and its remedy", spent, report.Warnings)
-	}
-}
-
-// An unknown task may have had a larger budget than the current one.
-func TestUnknownTasksLeaveTheEpochWithoutABound(t *testing.T) {
-	status := newIdleStatus(t)
-	status.Spending = control.Spending{EarlierRho: status.Policy.Budget(), HasUnknownTasks: true}
-	report := mustNewReport(t, status)
-	if text := report.DescribeSpending(); report.Privacy.MaxEpochEpsilonSpent != nil || !strings.Contains(text, "possibly its whole budget") {
-		t.Errorf("the bound is %+v with the text %q, expected none for the epoch", report.Privacy, text)
 	}
 }

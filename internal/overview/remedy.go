@@ -73,14 +73,34 @@ func ListReplicas(status *control.Status) (replicas []control.MemberStatus) {
 }
 
 // DescribeLoss says which group lost state, how that is known, and what became of the round.
-func DescribeLoss(record control.LossRecord) string {
-	effect := fmt.Sprintf("before %s, so no round was refused", FormatRound(record.Round))
-	if record.Group == control.CoordinatorGroup {
-		effect = fmt.Sprintf("from %s on, so the outcome of the rounds that it has forgotten is unknown", FormatRound(record.Round))
-	} else if record.IsRoundRefused {
-		effect = fmt.Sprintf("in %s, which was refused", FormatRound(record.Round))
+func (r *Report) DescribeLoss(record control.LossRecord) string {
+	effect := "between rounds, so no round was refused"
+	switch {
+	case record.Round == 0:
+		effect = "before the first task of which the coordinator has a record"
+	case record.Group == control.CoordinatorGroup:
+		effect = fmt.Sprintf("from %s on, so the outcome of the rounds that it has forgotten is unknown", FormatRound(r.Status, record.Round))
+	case record.IsRoundRefused:
+		effect = fmt.Sprintf("in %s, which was refused", FormatRound(r.Status, record.Round))
 	}
-	return fmt.Sprintf("%s, %s: %s", record.Group, effect, record.Reason)
+	text := fmt.Sprintf("%s, %s: %s", record.Group, effect, record.Reason)
+	if record.UnixNano != 0 {
+		text += fmt.Sprintf(" (recorded %s)", FormatTime(record.UnixNano))
+	}
+	return text
+}
+
+// FindLastLossTime returns the Unix time in nanoseconds at which a loss of group was last recorded, or 0.
+func (r *Report) FindLastLossTime(group string) (unixNano int64) {
+	if group == control.CoordinatorGroup {
+		unixNano = r.LossUnixNano
+	}
+	for _, record := range r.StateLosses {
+		if record.Group == group {
+			unixNano = max(unixNano, record.UnixNano)
+		}
+	}
+	return unixNano
 }
 
 // ListRecentLosses returns the losses since the oldest round in the history.

@@ -13,7 +13,7 @@ func TestTimedOutRoundIsNoEvidenceOfLowTurnout(t *testing.T) {
 	status.History = []control.RoundSummary{newPublishedRound(1, 0.5), {
 		Round: protocol.NewRoundID(2, 2), Outcome: control.Abandoned, Reason: "it timed out after 1h0m0s, waiting for a leader and a majority of replicas in shard-0",
 	}}
-	if text, expected := mustNewReport(t, status).DescribeTurnout(), "Enough meters had budget in round 1"; !strings.HasPrefix(text, expected) {
+	if text, expected := mustNewReport(t, status).DescribeTurnout(), "The latest roster had 10000"; !strings.HasPrefix(text, expected) {
 		t.Errorf("the turnout is %q, expected %q", text, expected)
 	}
 }
@@ -48,7 +48,7 @@ func TestTrendNamesEveryRoundThatItCompares(t *testing.T) {
 	status := newIdleStatus(t)
 	status.History = []control.RoundSummary{newPublishedRound(1, 0.5), newPublishedRound(2, 0.5), newPublishedRound(3, 0.4), newPublishedRound(4, 0.2)}
 	trend := mustNewReport(t, status).Training.DescribeTrend()
-	if expected := "from the mean of rounds 1 to 2 to that of rounds 3 to 4"; !strings.Contains(trend, "40.0%") || !strings.Contains(trend, expected) {
+	if expected := "from the mean of steps 1 to 2 to that of steps 3 to 4"; !strings.Contains(trend, "40.0%") || !strings.Contains(trend, expected) {
 		t.Errorf("the trend is %q, expected 40.0%% %s", trend, expected)
 	}
 }

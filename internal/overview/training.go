@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 	"strings"
-	"time"
 
 	"blindcohort/internal/control"
 	"blindcohort/internal/crypto/lattice"
@@ -19,15 +18,13 @@ const (
 	marginFactor = 1.96
 	// trendRoundCount is the most rounds that are averaged at each end of a trend.
 	trendRoundCount = 3
-	// checkInGrace is how long a roster may be too small before spent budgets are named as a possible cause.
-	checkInGrace = 15 * time.Second
 )
 
-// Training describes the current task's rounds, as far as the history has them.
+// Training describes the rounds of the training schedule, which may span several tasks, as far as the history has them.
 type Training struct {
 	PublishedRoundCount int `json:"published_round_count"`
 	RefusedRoundCount   int `json:"refused_round_count"`
-	// Turnout is nil until a round has closed its check-in.
+	// Turnout is nil until a round of the current task has closed its check-in.
 	Turnout *Turnout `json:"turnout,omitempty"`
 
 	Rounds []control.RoundSummary `json:"-"` // oldest first
@@ -44,15 +41,27 @@ type Turnout struct {
 // LossEstimate is the mean loss of all meters in a round's released slots.
 type LossEstimate struct {
 	Round protocol.RoundID
+	Step  uint32
 	Loss  float64
 	// Margin bounds the privacy noise in Loss with a probability of 95%.
 	Margin float64
 }
 
+// listScheduleRounds returns the rounds of the current task, and those of the earlier tasks whose training it continues.
+func listScheduleRounds(status *control.Status) []control.RoundSummary {
+	sequence, nextStep := status.Policy.Sequence, status.Step
+	for index, summary := range slices.Backward(status.History) {
+		isContinued := nextStep > 1 && (summary.Step == nextStep-1 || summary.Step == nextStep && summary.Outcome != control.Published)
+		if summary.Round.Sequence() != sequence && !isContinued {
+			return status.History[index+1:]
+		}
+		sequence, nextStep = summary.Round.Sequence(), summary.Step
+	}
+	return status.History
+}
+
 func summarizeTraining(status *control.Status, parameters *lattice.Parameters) *Training {
-	t := &Training{Rounds: slices.DeleteFunc(slices.Clone(status.History), func(summary control.RoundSummary) bool {
-		return summary.Round.Sequence() != status.Policy.Sequence
-	})}
+	t := &Training{Rounds: listScheduleRounds(status)}
 	for index := range t.Rounds {
 		summary := &t.Rounds[index]
 		switch summary.Outcome {
@@ -66,7 +75,7 @@ func summarizeTraining(status *control.Status, parameters *lattice.Parameters) *
 			t.Losses = append(t.Losses, estimate)
 		}
 		// A round that ends before its roster is fixed has a count of 0, however many meters came.
-		if summary.RosterCount > 0 || strings.Contains(summary.Reason, "meters checked in") {
+		if summary.Round.Sequence() == status.Policy.Sequence && (summary.RosterCount > 0 || strings.Contains(summary.Reason, "meters checked in")) {
 			turnout := Turnout{summary.Round, summary.RosterCount, summary.RosterCount}
 			if t.Turnout != nil {
 				turnout.PeakRosterCount = max(turnout.PeakRosterCount, t.Turnout.PeakRosterCount)
@@ -93,7 +102,7 @@ func estimateLoss(summary *control.RoundSummary, parameters *lattice.Parameters)
 	uploadFraction := float64(summary.ReceiptCount) / float64(max(summary.RosterCount, 1))
 	totalSigma := parameters.NoiseSigma() * math.Sqrt(slotCount*uploadFraction*float64(spec.RosterSize))
 	meanSigma := totalSigma / (size * rotation.Scale(spec.Dimension, parameters.ClipNorm()))
-	return LossEstimate{summary.Round, lossSum / size, marginFactor * recipe.DecodeLossSigma(meanSigma)}, true
+	return LossEstimate{summary.Round, summary.Step, lossSum / size, marginFactor * recipe.DecodeLossSigma(meanSigma)}, true
 }
 
 // hasReleasedNothing reports whether the task has had refused rounds, which use up steps, and no published one.
@@ -106,7 +115,8 @@ func (t *Training) listWarnings() []string {
 		return nil
 	}
 	return []string{"nothing was trained: no round of this task released a slot, so the models have not improved. " +
-		"If the groups were too small, plan a task with fewer slots or more meters"}
+		"Meters that cannot use their readings or finish training upload empty updates, so run `blindcohort meter status` on a few. " +
+		"If the groups were too small instead, plan a task with fewer slots or more meters"}
 }
 
 // DescribeTrend compares the loss of the first and the latest published rounds. It returns "" if there are too few.
@@ -117,11 +127,10 @@ func (t *Training) DescribeTrend() string {
 	}
 	first, latest := averageLosses(t.Losses[:count]), averageLosses(t.Losses[len(t.Losses)-count:])
 	change, margin := latest.Loss-first.Loss, math.Hypot(first.Margin, latest.Margin)
-	firstNumber, lastNumber := t.Losses[0].Round.Number(), t.Losses[len(t.Losses)-1].Round.Number()
-	span := fmt.Sprintf("from round %d to round %d", firstNumber, lastNumber)
+	firstStep, lastStep := t.Losses[0].Step, t.Losses[len(t.Losses)-1].Step
+	span := fmt.Sprintf("from step %d to step %d", firstStep, lastStep)
 	if count > 1 {
-		span = fmt.Sprintf("from the mean of rounds %d to %d to that of rounds %d to %d",
-			firstNumber, t.Losses[count-1].Round.Number(), t.Losses[len(t.Losses)-count].Round.Number(), lastNumber)
+		span = fmt.Sprintf("from the mean of steps %d to %d to that of steps %d to %d", firstStep, t.Losses[count-1].Step, t.Losses[len(t.Losses)-count].Step, lastStep)
 	}
 	if math.Abs(change) <= margin || first.Loss == 0 {
 		return fmt.Sprintf("The loss changed by %+.3f %s, which is within the noise of ±%.3f.", change, span, margin)
@@ -140,25 +149,4 @@ func averageLosses(estimates []LossEstimate) (mean LossEstimate) {
 		mean.Margin = math.Hypot(mean.Margin, estimate.Margin/count)
 	}
 	return mean
-}
-
-// DescribeTurnout says whether enough meters still have privacy budget. It returns "" if no round has shown that yet.
-func (r *Report) DescribeTurnout() string {
-	turnout, requiredCount := r.Training.Turnout, r.Policy.MinRosterSize
-	isLimitReached := r.Privacy.MaxUploadCount >= r.Policy.MaxParticipations
-	isCheckInShort := r.Phase == protocol.PhaseCheckIn.String() && r.GetPhaseAge() >= checkInGrace && r.RosterCount < requiredCount && len(r.Outages) == 0
-	switch {
-	case isCheckInShort && (isLimitReached || r.Policy.Sequence > 1):
-		return fmt.Sprintf("Budgets may have run out: %d meters have checked in to round %d so far, and it needs %d.", r.RosterCount, r.Round.Number(), requiredCount)
-	case turnout == nil:
-		return ""
-	case turnout.RosterCount < requiredCount:
-		return fmt.Sprintf("Too few meters were online and had budget in round %d: %d checked in, and a round needs %d.", turnout.Round.Number(), turnout.RosterCount, requiredCount)
-	}
-	text := fmt.Sprintf("Enough meters had budget in round %d: %d checked in (at most %d so far), and a round needs %d.",
-		turnout.Round.Number(), turnout.RosterCount, turnout.PeakRosterCount, requiredCount)
-	if isLimitReached {
-		text += " The most active ones now stop, so the next roster may be smaller."
-	}
-	return text
 }

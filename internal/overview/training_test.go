@@ -15,7 +15,7 @@ import (
 // newPublishedRound returns a round of task 2 in which 10,000 meters upload to one slot.
 func newPublishedRound(number int, loss float64) control.RoundSummary {
 	return control.RoundSummary{
-		Round: protocol.NewRoundID(2, uint32(number)), Outcome: control.Published, RosterCount: 10_000, ReceiptCount: 10_000,
+		Round: protocol.NewRoundID(2, uint32(number)), Step: uint32(number), Outcome: control.Published, RosterCount: 10_000, ReceiptCount: 10_000,
 		Slots: []control.SlotSummary{{Released: true, Size: 10_000, Loss: loss}, {}},
 	}
 }
@@ -75,8 +75,8 @@ func TestLossMarginMatchesDecodedNoise(t *testing.T) {
 
 func TestTurnoutSaysWhetherTrainingCanGoOn(t *testing.T) {
 	for expected, last := range map[string]control.RoundSummary{
-		"Enough meters had budget in round 1: 10000":              {Outcome: control.Abandoned, Reason: control.OperatorReason},
-		"Too few meters were online and had budget in round 2: 0": {Outcome: control.Abandoned, Reason: "too few meters checked in"},
+		"The latest roster had 10000":            {Outcome: control.Abandoned, Reason: control.OperatorReason},
+		"Too few meters checked in last time: 0": {Outcome: control.Abandoned, Reason: "too few meters checked in"},
 	} {
 		status := newIdleStatus(t)
 		last.Round = protocol.NewRoundID(2, 2)
@@ -90,7 +90,7 @@ func TestTurnoutSaysWhetherTrainingCanGoOn(t *testing.T) {
 func TestEmptyCheckInOverridesLastRoster(t *testing.T) {
 	status := newIdleStatus(t)
 	status.Phase, status.PhaseSeconds, status.History = "check_in", 30, []control.RoundSummary{newPublishedRound(1, 0.5)}
-	if text, expected := mustNewReport(t, status).DescribeTurnout(), "Budgets may have run out: 0 meters"; !strings.HasPrefix(text, expected) {
+	if text, expected := mustNewReport(t, status).DescribeTurnout(), "Too few meters have checked in so far: 0"; !strings.HasPrefix(text, expected) {
 		t.Errorf("the turnout is %q, expected %q", text, expected)
 	}
 }
@@ -107,5 +107,15 @@ func TestSuggestedCommandsAreComplete(t *testing.T) {
 	actual := CompleteCommands("run `blindcohort authority lease`, then `blindcohort operator task`", DefaultConnectionFlags, "")
 	if expected := "run `blindcohort authority lease`, then `blindcohort operator task authority/task.bin --cluster cluster`"; actual != expected {
 		t.Errorf("the text is %q, expected %q", actual, expected)
+	}
+}
+
+func TestTrainingIncludesTheTasksThatItContinues(t *testing.T) {
+	for step, expectedCount := range map[uint32]int{3: 2, 2: 0, 1: 0} {
+		status := newIdleStatus(t)
+		status.Policy.Sequence, status.Step, status.History = 3, step, []control.RoundSummary{newPublishedRound(1, 0.5), newPublishedRound(2, 0.4)}
+		if count := mustNewReport(t, status).Training.PublishedRoundCount; count != expectedCount {
+			t.Errorf("a task at step %d has %d published rounds, expected %d", step, count, expectedCount)
+		}
 	}
 }

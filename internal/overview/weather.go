@@ -21,3 +21,18 @@ func DescribeWeatherDays(days *control.WeatherStatus) string {
 	}
 	return fmt.Sprintf("%d days (%s to %s)", days.DayCount, first, last)
 }
+
+// GetWeatherEnd returns the end of the last published day, taken as a day in UTC. The report must have weather.
+func (r *Report) GetWeatherEnd() time.Time { return r.Weather.LastDate.AddDate(0, 0, 1) }
+
+// DescribeWeather says which days the published weather covers.
+func (r *Report) DescribeWeather() string {
+	if r.Weather == nil {
+		return "none is published, so meters forecast from their readings alone"
+	}
+	text := DescribeWeatherDays(r.Weather)
+	if time.Until(r.GetWeatherEnd()) < 24*time.Hour {
+		text += "; meters forecast later days from their readings alone"
+	}
+	return text
+}

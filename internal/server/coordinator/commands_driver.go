@@ -91,7 +91,8 @@ func (s *State) findObstacle() string {
 	case len(s.shards) == 0:
 		return missingShardObstacle
 	case int(s.bundle.Step) > s.task.Policy.Recipe.RoundCount:
-		return fmt.Sprintf("a new task: all %d training steps are complete, and the final models stay published", s.task.Policy.Recipe.RoundCount)
+		return fmt.Sprintf("a new task: all %d training steps are complete, and the final models stay published; "+
+			"to train further, plan one with another --round-count", s.task.Policy.Recipe.RoundCount)
 	case s.bundle.Version.Number() > s.task.Policy.MaxRound:
 		return fmt.Sprintf("a new task: this one permits rounds up to %d", s.task.Policy.MaxRound)
 	case len(s.shards) > s.task.Policy.RangeLimit():

@@ -37,13 +37,9 @@ func (s *State) addReleasedSteps() {
 	}
 }
 
-// codeRoundTimes codes the fields that [control.RoundSummary.Code] omits.
 func (s *State) codeRoundTimes(c *wire.Codec) {
 	for index := range s.history {
-		summary := &s.history[index]
-		wire.Uint32(c, &summary.Step)
-		wire.Uint64(c, &summary.OpeningUnixNano)
-		wire.Uint64(c, &summary.EndUnixNano)
+		s.history[index].CodeStepAndTimes(c)
 	}
 }
 

@@ -14,7 +14,7 @@ func (s *State) estimateReleasedSpending() (spending control.Spending) {
 		return spending
 	}
 	terms := &s.task.Policy
-	if mayContinueEpoch(terms) {
+	if control.MayContinueEpoch(terms) {
 		spending.EarlierRho, spending.HasUnknownTasks = terms.Budget(), true
 	}
 	for index, summary := range s.history {
@@ -54,13 +54,10 @@ func (s *State) carrySpendingInto(next *policy.Policy) {
 		s.spending.EarlierRho, s.spending.UploadRoundCount = s.spending.BoundRho(&s.task.Policy), 0
 	}
 	// A cluster without a task cannot tell whether it has been rebuilt.
-	if s.task == nil && mayContinueEpoch(next) || s.mayHaveForgottenTaskIn(next.BudgetEpoch) {
+	if s.task == nil && control.MayContinueEpoch(next) || s.mayHaveForgottenTaskIn(next.BudgetEpoch) {
 		s.spending.EarlierRho, s.spending.HasUnknownTasks = max(s.spending.EarlierRho, next.Budget()), true
 	}
 }
-
-// mayContinueEpoch reports whether an earlier task may have the budget epoch of terms. Each task raises the epoch by at most 1.
-func mayContinueEpoch(terms *policy.Policy) bool { return terms.Sequence > max(terms.BudgetEpoch, 1) }
 
 // mayHaveForgottenTaskIn reports whether a recorded loss shows a task that may share budgetEpoch and is not in State.spending.
 func (s *State) mayHaveForgottenTaskIn(budgetEpoch uint32) bool {

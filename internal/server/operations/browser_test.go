@@ -69,8 +69,8 @@ func TestDashboardInBrowser(t *testing.T) {
 	f, b := newFixture(t), newBrowser(t)
 	b.runAction(chromedp.Navigate(f.URL + "/?static"))
 	for _, expected := range []string{
-		"Round 4 of task 1", "meters to upload (300 of at least 840)", "300 / 840", "bytes per ciphertext", "degree 4096",
-		"3 of 32 uploads", "812 (0.410)", "refused", "connection refused", markupReason,
+		"Round: step 3 of task 1", "meters to upload (300 of at least 840)", "300 / 840", "bytes per ciphertext", "degree 4096",
+		"29 of 32 uploads left", "812 (0.410)", "refused", "connection refused", markupReason,
 	} {
 		b.waitForText(expected)
 	}
@@ -81,7 +81,7 @@ func TestDashboardInBrowser(t *testing.T) {
 	b.expectTrue(`document.querySelectorAll(".chart").length === 2 && document.querySelector(".chart .markers").getBoundingClientRect().width > 100`)
 
 	b.runAction(chromedp.Navigate(f.URL))
-	b.waitForText("Round 4 of task 1")
+	b.waitForText("Round: step 3 of task 1")
 	f.status.Store(nil)
 	b.waitForText("no reachable leader")
 	f.status.Store(newStatus(t))

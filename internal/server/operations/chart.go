@@ -18,7 +18,7 @@ const (
 	paletteSize = 8
 )
 
-// chart is a line chart with a column per round. Its positions are percentages of the plot area.
+// chart is a line chart with a column per round, labeled with its step. Its positions are percentages of the plot area.
 type chart struct {
 	Label                  string
 	ValueTicks, RoundTicks []tick
@@ -97,7 +97,7 @@ func newChart(label string, rounds []control.RoundSummary, lines []samples) char
 		c.ValueTicks = append(c.ValueTicks, tick{toY(value), strconv.FormatFloat(value, 'f', decimalCount, 64)})
 	}
 	for index := len(rounds) - 1; index >= 0; index -= (len(rounds) + maxRoundTickCount - 1) / maxRoundTickCount {
-		c.RoundTicks = append(c.RoundTicks, tick{toX(index), fmt.Sprint(rounds[index].Round.Number())})
+		c.RoundTicks = append(c.RoundTicks, tick{toX(index), overview.FormatStep(rounds[index].Step)})
 	}
 	for _, line := range lines {
 		var path, markers, margins strings.Builder

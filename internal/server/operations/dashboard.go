@@ -25,7 +25,8 @@ var assets embed.FS
 var getTemplate = sync.OnceValue(func() *template.Template {
 	return template.Must(template.New("dashboard.html").Funcs(template.FuncMap{
 		"formatDuration": overview.FormatDuration,
-		"describeLoss":   overview.DescribeLoss,
+		"formatStep":     overview.FormatStep,
+		"formatTime":     overview.FormatTime,
 		"splitCommands":  new(Source).splitCommands, // serveDashboard substitutes its own Source
 		"describeMember": newMemberView,
 		"selectColor":    func(slot int) int { return slot % paletteSize },

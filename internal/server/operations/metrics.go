@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"strconv"
@@ -117,10 +118,11 @@ func collectCluster(w metricWriter, report *overview.Report) {
 		w.withLabels(prometheus.Labels{"phase": phase.String()}).writeFlag("round_phase", "1 for the current phase.", phase.String() == report.Phase)
 	}
 	w.writeGauge("round_phase_age_seconds", "How long the leader has observed the current phase.", report.PhaseSeconds)
-	w.writeGauge("coordinator_loss_timestamp_seconds", "When the coordinator last recorded a loss of its own state, or 0.", float64(report.LossUnixNano)/1e9)
-	w.writeGauge("round_number", "The current round's number within its task.", float64(report.Round.Number()))
+	w.writeGauge("coordinator_loss_timestamp_seconds", "When the coordinator last recorded a loss of its own state, or 0.", float64(report.FindLastLossTime(control.CoordinatorGroup))/1e9)
+	w.writeGauge("round_number", "Identifies the current round within its task. The numbers rise, but are not consecutive.", float64(report.Round.Number()))
+	w.writeGauge("round_opening_timestamp_seconds", "When the open round opened, or 0.", float64(report.OpeningUnixNano)/1e9)
 	w.writeGauge("task_sequence", "The current task's sequence number.", float64(report.Round.Sequence()))
-	w.writeGauge("training_steps_completed", "Training steps of the task that are done.", float64(report.CountCompletedSteps()))
+	w.writeGauge("training_steps_completed", "Steps of the training schedule that are done.", float64(report.CountCompletedSteps()))
 	for _, counter := range report.Progress {
 		labeled := w.withLabels(prometheus.Labels{"kind": counter.Name})
 		labeled.writeGauge("round_responses", "Responses in the current round.", float64(counter.Count))
@@ -130,6 +132,8 @@ func collectCluster(w metricWriter, report *overview.Report) {
 		w.withLabels(prometheus.Labels{"group": group.Name}).writeFlag("group_available", "1 if a leader and a majority of the group are serving.", group.IsAvailable)
 		w.withLabels(prometheus.Labels{"group": group.Name}).writeSample(prometheus.CounterValue, "state_losses_total",
 			"Times that the group has lost committed state, or may have. A shard's loss refuses the open round, and the coordinator's halts training.", float64(report.CountLosses(group.Name)))
+		w.withLabels(prometheus.Labels{"group": group.Name}).
+			writeGauge("state_loss_timestamp_seconds", "When a loss of the group was last recorded, or 0.", float64(report.FindLastLossTime(group.Name))/1e9)
 		for _, member := range group.Replicas {
 			w.withLabels(formatMemberLabels(&member.ReplicaStatus)).writeFlag("member_serving", "1 if the coordinator reaches the replica and it is serving.", member.IsServing)
 		}
@@ -147,9 +151,7 @@ func collectCluster(w metricWriter, report *overview.Report) {
 			writeGauge("suspected_meters", "Unrevoked meters under a suspicion of this kind. They may be honest.", float64(len(report.MeterSuspicions.SelectKinds(kind))))
 	}
 	if report.Policy != nil {
-		w.writeGauge("privacy_epsilon_spent_max", "An upper bound on the epsilon that any home has spent in this task.", report.Privacy.MaxEpsilonSpent)
-		w.writeGauge("privacy_epsilon_budget", "Each home's budget.", report.Policy.Epsilon)
-		w.writeGauge("ciphertext_bytes", "The size of one meter's ciphertext.", float64(report.Encryption.CiphertextBytes))
+		collectTask(w, report)
 	}
 	if lease := report.Lease; lease != nil {
 		w.writeGauge("task_expiry_timestamp_seconds", "When the task's lease ends.", float64(lease.Expiry.Unix()))
@@ -160,10 +162,27 @@ func collectCluster(w metricWriter, report *overview.Report) {
 	}
 }
 
+func collectTask(w metricWriter, report *overview.Report) {
+	spentEpsilon := cmp.Or(report.Privacy.MaxEpochEpsilonSpent, &report.Privacy.EpsilonBound)
+	w.writeGauge("privacy_epsilon_spent_max", "The epsilon of a home that uploaded in every recorded round of the budget, in any task; the bound if records may be missing.", *spentEpsilon)
+	w.writeGauge("privacy_uploads_remaining_min", "The uploads that such a home has left; 0 if records may be missing.", float64(report.Privacy.MinRemainingUploadCount))
+	w.writeGauge("privacy_epsilon_bound", "The most that a home can have spent of the budget, whatever the servers have recorded.", report.Privacy.EpsilonBound)
+	w.writeGauge("privacy_epsilon_budget", "Each home's budget.", report.Policy.Epsilon)
+	w.writeGauge("ciphertext_bytes", "The size of one meter's ciphertext.", float64(report.Encryption.CiphertextBytes))
+	days := cmp.Or(report.Weather, new(control.WeatherStatus))
+	w.writeGauge("weather_coverage", "The number of days that the published weather has.", float64(days.DayCount))
+	if days.DayCount > 0 {
+		w.writeGauge("weather_start_timestamp_seconds", "The start of the first published day, taken as a day in UTC.", float64(days.FirstDate.Unix()))
+		w.writeGauge("weather_end_timestamp_seconds", "The end of the last published day, taken as a day in UTC.", float64(report.GetWeatherEnd().Unix()))
+	}
+}
+
 func collectLastRound(w metricWriter, summary *control.RoundSummary) {
 	for _, outcome := range []control.Outcome{control.Published, control.Refused, control.Abandoned, control.Unknown} {
 		w.withLabels(prometheus.Labels{"outcome": string(outcome)}).writeFlag("last_round_outcome", "1 for the outcome of the last finished round.", outcome == summary.Outcome)
 	}
+	w.writeGauge("last_round_step", "The training step of the last finished round, or 0 if it is unknown.", float64(summary.Step))
+	w.writeGauge("last_round_end_timestamp_seconds", "When the last round finished, or 0 if that is unknown.", float64(summary.EndUnixNano)/1e9)
 	w.writeGauge("last_round_duration_seconds", "The duration of the last finished round.", overview.SumDuration(summary).Seconds())
 	w.writeGauge("last_round_check_ins", "The roster size of the last finished round.", float64(summary.RosterCount))
 	w.writeGauge("last_round_receipts", "The receipts of the last finished round.", float64(summary.ReceiptCount))

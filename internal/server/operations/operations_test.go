@@ -87,13 +87,14 @@ func newStatus(t *testing.T) *control.Status {
 		Round: protocol.NewRoundID(1, 4), Phase: "upload", PhaseSeconds: 12, WaitingFor: "meters to upload (300 of at least 840)",
 		Step: 3, Allowance: control.Unlimited, Policy: &terms, Lease: &control.LeaseStatus{Expiry: time.Now()},
 		RosterCount: 1200, ReceiptCount: 300, Spending: control.Spending{UploadRoundCount: 2},
+		Weather: &control.WeatherStatus{FirstDate: time.Unix(0, 0).UTC(), LastDate: time.Unix(9*86400, 0).UTC(), DayCount: 8, MissingDayCount: 2},
 		Groups: []control.GroupStatus{{Name: "shard-0", IsAvailable: true, Replicas: []control.MemberStatus{
 			newMember(1, ""), newMember(2, ""), newMember(3, "connection refused"),
 		}}},
 		History: []control.RoundSummary{
-			{Round: protocol.NewRoundID(1, 1), Outcome: control.Published, RosterCount: 1100, Slots: []control.SlotSummary{released, released}},
-			{Round: protocol.NewRoundID(1, 2), Outcome: control.Abandoned, Reason: markupReason, Slots: make([]control.SlotSummary, 2)},
-			{Round: protocol.NewRoundID(1, 3), Outcome: control.Published, RosterCount: 1100, Slots: []control.SlotSummary{released, {}}},
+			{Round: protocol.NewRoundID(1, 1), Step: 1, Outcome: control.Published, RosterCount: 1100, Slots: []control.SlotSummary{released, released}},
+			{Round: protocol.NewRoundID(1, 2), Step: 2, OpeningUnixNano: 1e18, Outcome: control.Abandoned, Reason: markupReason, Slots: make([]control.SlotSummary, 2)},
+			{Round: protocol.NewRoundID(1, 3), Step: 2, Outcome: control.Published, RosterCount: 1100, Slots: []control.SlotSummary{released, {}}},
 		},
 	}
 }
@@ -176,12 +177,24 @@ func TestOnlyLeaderExportsClusterMetrics(t *testing.T) {
 func TestLostStateAndRemediesAreShown(t *testing.T) {
 	f, status := newFixture(t), newStatus(t)
 	f.expectPage(t, "/metrics", http.StatusOK, `blindcohort_state_losses_total{group="shard-0"} 0`)
-	status.StateLosses = []control.LossRecord{{Group: "shard-0", Reason: "it lacks 3 receipted updates", Round: protocol.NewRoundID(1, 2), IsRoundRefused: true}}
+	status.StateLosses = []control.LossRecord{{Group: "shard-0", Reason: "it lacks 3 receipted updates", Round: protocol.NewRoundID(1, 2), IsRoundRefused: true, UnixNano: 5e9}}
 	waiting := &status.Groups[0].Replicas[1]
 	waiting.IsServing, waiting.AwaitedIDs, waiting.Members = false, []uint64{3}, []replica.Member{{ID: 1}, {ID: 2}, {ID: 3}}
 	f.status.Store(status)
-	f.expectPage(t, "/metrics", http.StatusOK, `blindcohort_state_losses_total{group="shard-0"} 1`)
-	f.expectPage(t, "/", http.StatusOK, "shard-0, in round 2 of task 1, which was refused: it lacks 3 receipted updates", "Replica 2 of shard-0 has rebooted")
+	f.expectPage(t, "/metrics", http.StatusOK, `blindcohort_state_losses_total{group="shard-0"} 1`, `blindcohort_state_loss_timestamp_seconds{group="shard-0"} 5`)
+	f.expectPage(t, "/", http.StatusOK, "shard-0, in step 2 of task 1 (opened 2001-09-09 01:46:40 UTC), which was refused: it lacks 3 receipted updates", "Replica 2 of shard-0 has rebooted")
+}
+
+func TestWeatherAndTheWholeBudgetAreShown(t *testing.T) {
+	f, status := newFixture(t), newStatus(t)
+	status.Spending.EarlierRho = status.Policy.Budget() - status.Policy.ParticipationCost()
+	f.status.Store(status)
+	metrics := f.expectPage(t, "/metrics", http.StatusOK,
+		"blindcohort_weather_coverage 8\n", "blindcohort_weather_end_timestamp_seconds 864000\n", "blindcohort_privacy_uploads_remaining_min 0\n")
+	if !regexp.MustCompile(`privacy_epsilon_spent_max (4|3\.99)`).MatchString(metrics) {
+		t.Error("privacy_epsilon_spent_max is not the whole budget of 4")
+	}
+	f.expectPage(t, "/", http.StatusOK, "8 days (1970-01-01 to 1970-01-10, with 2 missing)", "epsilon 4.00 of 4, earlier tasks of this budget included, and has 0 of")
 }
 
 func readText(t *testing.T, path string) string {
