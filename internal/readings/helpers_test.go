@@ -34,6 +34,9 @@ func readText(t *testing.T, text string, options Options) *File {
 	if err != nil {
 		t.Fatal(err)
 	}
+	if err := CheckSettings(t.Context(), writeFile(t, text), options); err != nil {
+		t.Errorf("a readable file would keep a meter out of rounds: %v", err)
+	}
 	return file
 }
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"os"
 	"slices"
 	"time"
 
@@ -49,24 +48,14 @@ type Home struct {
 // So is a last line without a line break, if the file changed just before now. A zero now disables the
 // comparison with the rows, and counts as such a change.
 //
-// The error wraps [ErrSettings] if that applies, or else [ErrNoReadings] if the file has no values yet. It wraps
-// ctx.Err() if ctx is canceled, which stops the work within about a millisecond.
+// The error wraps [ErrNoReadings] if the file has no values yet, and ctx.Err() if ctx is canceled,
+// which stops the work within about a millisecond.
 func LoadGrowingFile(ctx context.Context, path string, options Options, now time.Time) (*Home, error) {
 	options.RecentDayCount = cmp.Or(options.RecentDayCount, homeDayCount)
 	s := settings{Options: options, isGrowing: true, now: now, checkCanceled: ctx.Err}
-	home, err := loadHome(path, s)
-	if err != nil && ctx.Err() == nil {
-		if settingsErr := checkSettings(path, s); settingsErr != nil {
-			return nil, fmt.Errorf("readings file %s: %w (%w)", path, settingsErr, ErrSettings)
-		}
-	}
-	return home, err
-}
-
-func loadHome(path string, s settings) (*Home, error) {
-	info, err := os.Stat(path)
-	if err != nil || !info.Mode().IsRegular() {
-		return nil, fmt.Errorf("readings file %s: %w", path, cmp.Or(err, os.ErrInvalid))
+	info, err := StatRegularFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("readings: %w", err)
 	}
 	s.mayBeWriting = s.now.IsZero() || s.now.Sub(info.ModTime()).Abs() < maxWriteDuration
 	file, err := loadFile(path, s)

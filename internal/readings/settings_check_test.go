@@ -1,0 +1,44 @@
+package readings
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestSettingsErrorDoesNotDependOnChannelsOrValues(t *testing.T) {
+	t.Parallel()
+	for header, cells := range map[string]string{
+		"time,kwh": ",1", "time,a_kwh,b_kwh": ",1,2", "time,register,kwh": ",1.8.0,1", "time,kwh,solar": ",1,2",
+		"time,import_kwh": ",x", "time,net_kwh": ",", "time,export_kwh": ",-1", "time,value": ",1",
+	} {
+		for layout, expected := range map[string]error{time.DateTime: errNoTimeZone, "01/02/2006 15:04": errNoTimeZone, time.RFC3339: nil} {
+			for _, options := range []Options{{}, {ExportColumns: []string{"solar"}}} {
+				if err := CheckSettings(t.Context(), writeFile(t, formatTable(header, monday, time.Hour, 48, layout, cells)), options); !errors.Is(err, expected) {
+					t.Errorf("%s in the layout %s: error = %v, expected %v", header, layout, err, expected)
+				}
+			}
+		}
+	}
+}
+
+func TestSettingsErrorNamesItsCause(t *testing.T) {
+	t.Parallel()
+	for path, expected := range map[string]string{
+		os.DevNull:                           "regular file",
+		t.TempDir():                          "regular file",
+		filepath.Join(t.TempDir(), "absent"): "no such file",
+		"testdata/green-button.xml":          "--time-zone",
+		writeFile(t, ""):                     "no readings",
+		writeFile(t, "time,kwh\n"):           "no row has a readable timestamp",
+		writeFile(t, "instant_of_x,kwh\n2026-01-12T00:00:00+01:00,1\n"): "--time-column",
+	} {
+		if err := CheckSettings(t.Context(), path, Options{}); !strings.Contains(fmt.Sprint(err), expected) {
+			t.Errorf("%s: error = %v, expected %q", path, err, expected)
+		}
+	}
+}
