@@ -117,6 +117,22 @@ func (f *evaluateFlags) checkOutputPaths() error {
 		evaluationPageFormat.Check(f.htmlPath))
 }
 
+// loadWeather reads the weather in the homes' local time. Without --time-zone, the offsets of the readings define that.
+func (f *evaluateFlags) loadWeather(file *readings.File) (*weather.Series, error) {
+	if zone := f.readingsOptions.TimeZone; zone != nil {
+		return weather.Load(f.weatherPath, zone)
+	}
+	clock := weather.ReadingsClock{First: weather.DateOf(file.Hourly()[0].Start), HasSeveralOffsets: file.HasSeveralOffsets()}
+	for _, home := range file.Hourly() {
+		clock.First = min(clock.First, weather.DateOf(home.Start))
+		if last := weather.DateOf(home.Date(home.DayCount() - 1)); last > clock.Last {
+			clock.Last = last
+			_, clock.LastOffsetSeconds = home.Start.Zone()
+		}
+	}
+	return weather.LoadBesideReadings(f.weatherPath, clock)
+}
+
 func (f *evaluateFlags) loadDataset(ctx context.Context, warnings io.Writer) (*evaluate.Dataset, error) {
 	if f.isSynthetic {
 		return evaluate.NewSynthetic(ctx, f.options.Seed, f.trainingHomeCount, f.testHomeCount)
@@ -128,12 +144,7 @@ func (f *evaluateFlags) loadDataset(ctx context.Context, warnings io.Writer) (*e
 	printReadingsWarnings(warnings, f.readingsPath, file)
 	var series *weather.Series
 	if f.weatherPath != "" {
-		series, err = weather.Load(f.weatherPath, f.readingsOptions.TimeZone)
-		if errors.Is(err, weather.ErrUnknownTimeZone) && !file.HasSeveralOffsets() {
-			// Without --time-zone, the offset of the readings defines the local days.
-			series, err = weather.Load(f.weatherPath, file.Hourly()[0].Start.Location())
-		}
-		if err != nil {
+		if series, err = f.loadWeather(file); err != nil {
 			return nil, err
 		}
 		printWeatherWarning(warnings, f.weatherPath, series)

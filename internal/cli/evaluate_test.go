@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"reflect"
 	"strings"
 	"testing"
@@ -77,33 +78,57 @@ func TestWeatherInUTCNeedsOneOffsetOrATimeZone(t *testing.T) {
 	}
 }
 
-func TestKnownIssueWeatherWithAnotherOffsetIsShifted(t *testing.T) {
+func TestWeatherWithOtherOffsetsNeedsATimeZone(t *testing.T) {
 	s := newOfflineSession(t)
-	readingsZone := time.FixedZone("", 2*3600)
-	loadDataset := func(weatherZone, flagZone *time.Location) *evaluate.Dataset {
+	loadZone := func(name string) *time.Location {
+		zone, err := time.LoadLocation(name)
+		s.requireNoError(err)
+		return zone
+	}
+	berlin, london, standardZone := loadZone("Europe/Berlin"), loadZone("Europe/London"), time.FixedZone("", 3600)
+	// The weather starts 90 days before the readings, and so has a change of the clocks that those of June lack.
+	loadWeather := func(month time.Month, weatherZone, flagZone *time.Location) (string, error) {
 		pilotText, weatherText := []byte("meter_id,timestamp,kwh\n"), []byte("timestamp,temperature_c,irradiance\n")
-		for hour := range 12 * 24 {
-			start := time.Date(2026, time.June, 1, hour, 0, 0, 0, readingsZone)
-			weatherText = fmt.Appendf(weatherText, "%s,5,%d\n", start.In(weatherZone).Format(time.RFC3339), 100*max(0, min(hour%24-6, 18-hour%24)))
-			for meterID := range 3 {
+		for hour := -90 * 24; hour < 12*24; hour++ {
+			start := time.Date(2026, month, 22, 0, 0, 0, 0, berlin).Add(time.Duration(hour) * time.Hour)
+			weatherText = fmt.Appendf(weatherText, "%s,5,%d\n", start.In(weatherZone).Format(time.RFC3339), 100*max(0, min(start.Hour()-6, 18-start.Hour())))
+			for meterID := 0; meterID < 3 && hour >= 0; meterID++ {
 				pilotText = fmt.Appendf(pilotText, "%d,%s,0.%d\n", meterID, start.Format(time.RFC3339), 1+hour%2)
 			}
 		}
 		s.requireNoError(errors.Join(os.WriteFile("pilot.csv", pilotText, 0o600), os.WriteFile("weather.csv", weatherText, 0o600)))
 		flags := evaluateFlags{readingsPath: "pilot.csv", weatherPath: "weather.csv", readingsOptions: &readings.Options{TimeZone: flagZone}}
 		dataset, err := flags.loadDataset(t.Context(), io.Discard)
+		if err != nil {
+			return "", err
+		}
+		return fmt.Sprint(reflect.ValueOf(dataset).Elem().FieldByName("weather").Elem().FieldByName("codes")), nil
+	}
+	for _, month := range []time.Month{time.March, time.June} {
+		expected, err := loadWeather(month, berlin, nil)
 		s.requireNoError(err)
-		return dataset
+		for _, zone := range []*time.Location{standardZone, london} {
+			if actual, err := loadWeather(month, zone, berlin); err != nil || actual != expected {
+				t.Errorf("%v, zone %q: weather with --time-zone is %.80s with error %v, expected %.80s", month, zone, actual, err, expected)
+			}
+			if _, err := loadWeather(month, zone, nil); !errors.Is(err, weather.ErrDifferentOffsets) {
+				t.Errorf("%v, zone %q: error without --time-zone is %v, expected ErrDifferentOffsets", month, zone, err)
+			}
+		}
 	}
-	formatWeather := func(dataset *evaluate.Dataset) string {
-		return fmt.Sprint(reflect.ValueOf(dataset).Elem().FieldByName("weather").Elem())
+}
+
+func TestFieldIrradiance(t *testing.T) {
+	t.Chdir(filepath.Join(fieldDirectory, "irradiance"))
+	flags := "--readings pilot.csv --unit kWh --time-zone Europe/Berlin --round-count 2 --sweep-epsilons 1 --report " + filepath.Join(t.TempDir(), "out.json")
+	expected, referenceErr := executeEvaluate(flags + " --weather reference.csv")
+	actual, err := executeEvaluate(flags + " --weather 82-units-row-in-joules.csv")
+	if err = errors.Join(referenceErr, err); err != nil || actual != expected {
+		t.Errorf("the file in kJ/m² gives error %v and\n%s\nexpected\n%s", err, actual, expected)
 	}
-	expected, standardZone := formatWeather(loadDataset(readingsZone, nil)), time.FixedZone("", 3600)
-	if actual := formatWeather(loadDataset(standardZone, readingsZone)); actual != expected {
-		t.Errorf("weather with --time-zone is %s, expected %s", actual, expected)
-	}
-	if formatWeather(loadDataset(standardZone, nil)) == expected {
-		t.Error("weather without --time-zone is aligned with the readings, expected the known shift")
+	_, err = executeEvaluate(flags + " --weather 83-irradiance-above-solar-constant.csv")
+	if err == nil || !strings.Contains(err.Error(), `column "irradiance"`) || !strings.Contains(err.Error(), "W/m²") {
+		t.Errorf("error is %v, expected one that names the column and its unit", err)
 	}
 }
 

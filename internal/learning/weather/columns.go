@@ -22,22 +22,20 @@ var (
 	dateNames = []string{"date", "day", "datum", "fecha"}
 	hourNames = []string{"hour", "hr", "hh", "stunde", "uur", "heure"}
 
-	temperaturePattern = regexp.MustCompile(`^(?:air|outdoor|outside|mean)?(?:temperatuu?r[ae]?|temp|t2m)(?:air)?(?:2m)?(?:mean)?(?:in)?(?:deg|degrees?|o)?(c|celsius|f|fahrenheit|k|kelvin|)$`)
-	irradiancePattern  = regexp.MustCompile(`^(?:ghi?|irr|solarrad|globalstrahlung|einstrahlung|allskysfcswdwn|(?:global|horizontal|solar|shortwave|surface)*(?:irradiance|irradiancia|irradiation|radiation)(?:ghi|instant|mean)?)(?:in)?(k?wh?(?:per)?(?:m2?|sqm)|)$`)
+	temperaturePattern = regexp.MustCompile(`^(?:air|outdoor|outside|mean)?(?:temperatuu?r[ae]?|temp|t2m)(?:air)?(?:2m)?(?:mean)?` + temperatureUnitPattern)
+	irradiancePattern  = regexp.MustCompile(`^(?:ghi?|irr|solarrad|globalstrahlung|einstrahlung|allskysfcswdwn|(?:global|horizontal|solar|shortwave|surface)*(?:irradiance|irradiancia|irradiation|radiation)(?:ghi|instant|mean)?)` + irradianceUnitPattern)
 	sunlightPattern    = regexp.MustCompile(`^(?:global|solar|sun|sunlight|sunshine|shortwave|sw|swdown|ssrd|rad|irr|rayonnement|straling|strahlung|einstrahlung|radiacion|insolation|power|flux|total)+(wm2)$`)
 	// sunshinePattern matches a column that the user probably expects to be read as irradiance.
-	sunshinePattern = regexp.MustCompile(`rradia|radiat|radiac|insolation|solar|shortwave|stra(h)?l|rayonnement|^ghi|^dni|^rad$|swdo?wn|^ssrd|^sun$|wh?m2$`)
+	sunshinePattern = regexp.MustCompile(`rradia|radiat|radiac|insolation|solar|shortwave|stra(h)?l|rayonnement|^ghi|^dni|^rad$|swdo?wn|^ssrd|^sun$|(wh?|jc?)m2$`)
 )
 
 // columns locates the columns of a weather file. One that the file lacks has the index absent.
 type columns struct {
 	date, time, hour, timeZone, temperature, irradiance int
-	temperatureUnit                                     byte // 'c', 'f' or 'k'
-	irradianceScale                                     float64
+	temperatureUnit                                     byte // 'c', 'f' or 'k'; 0 until a row of units states it
+	irradianceUnit                                      irradianceUnit
 	// An irradiance is the mean of the interval that starts at its timestamp, unless one of these is set.
 	isEnd, isInstant bool
-	// isEnergy means that the irradiance column holds the Wh/m² of each interval.
-	isEnergy bool
 }
 
 var errNoTimeColumn = errors.New("the header has no column timestamp")
@@ -68,17 +66,14 @@ func findColumns(header []string) (c columns, err error) {
 		return c, err
 	case c.temperature == absent:
 		return c, errors.New("the header has no column temperature_c")
-	case unit == "":
-		return c, fmt.Errorf("column %.40q has no unit; rename it temperature_c or temperature_f", header[c.temperature])
+	case unit != "":
+		c.temperatureUnit = unit[0]
 	}
-	c.temperatureUnit, c.irradianceScale = unit[0], 1
-	if c.irradiance, unit, err = findQuantity(header, "irradiance", irradiancePattern); unit != "" && unit[0] == 'k' {
-		c.irradianceScale = 1000
-	}
-	c.isEnergy = strings.Contains(unit, "wh")
+	c.irradiance, unit, err = findQuantity(header, "irradiance", irradiancePattern)
 	if err == nil && c.irradiance == absent {
-		c.irradiance, _, err = findQuantity(header, "irradiance", sunlightPattern)
+		c.irradiance, unit, err = findQuantity(header, "irradiance", sunlightPattern)
 	}
+	c.irradianceUnit = parseIrradianceUnit(unit)
 	if err == nil && c.irradiance == absent {
 		if index := slices.IndexFunc(header, func(name string) bool { return sunshinePattern.MatchString(csvfile.NormalizeName(name)) }); index != absent {
 			err = fmt.Errorf("column %.40q is not known to be global irradiance in W/m²; if it is, rename it irradiance, and otherwise convert or delete it", header[index])
@@ -108,23 +103,6 @@ func findQuantity(header []string, exactName string, pattern *regexp.Regexp) (in
 		index, unit = candidate, match[1]
 	}
 	return index, unit, nil
-}
-
-// applyUnitsRow reports whether row only states the units that the header implies, or Wh/m² for W/m², which it adopts.
-func (c *columns) applyUnitsRow(row []string) bool {
-	if len(row) <= max(c.temperature, c.irradiance) || slices.ContainsFunc(row, csvfile.StartsWithDate) {
-		return false
-	}
-	header := []string{"timestamp", "temperature " + row[c.temperature]}
-	if c.irradiance != absent {
-		header = append(header, "irradiance "+row[c.irradiance])
-	}
-	stated, err := findColumns(header)
-	if err != nil || stated.temperatureUnit != c.temperatureUnit || stated.irradianceScale != c.irradianceScale {
-		return false
-	}
-	c.isEnergy = c.isEnergy || stated.isEnergy
-	return true
 }
 
 func (c *columns) convertToCelsius(temperature float64) float64 {

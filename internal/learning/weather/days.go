@@ -57,6 +57,9 @@ func (r *tableReader) buildSeries() (*Series, error) {
 	}
 	series := newSeries(completeDates[0], codes[completeDates[0]-first:slices.Max(completeDates)-first+1])
 	series.incompleteDates = incompleteDates
+	if r.hasClock { // rows at midnight name their days, whatever their offset
+		series.statedOffsets = r.statedOffsets
+	}
 	return series, nil
 }
 
@@ -75,7 +78,7 @@ func (r *tableReader) distributeIrradiance(summaries summaryTable) error {
 			step = samples.findStep(index - 1)
 			start -= step
 		}
-		if r.isEnergy && step > 0 {
+		if s.value *= r.irradianceUnit.scale; r.irradianceUnit.isEnergy && step > 0 {
 			if s.value *= minutesPerHour / float64(step); s.value > maxIrradiance {
 				return fmt.Errorf("column %.40q gives %.0f W/m² for the %d minutes at %s, expected at most %d; if its unit is W/m², rename it irradiance",
 					r.rows.Header[r.irradiance], s.value, step, convertToTime(s.minute).Format(time.DateTime), maxIrradiance)
@@ -87,7 +90,7 @@ func (r *tableReader) distributeIrradiance(summaries summaryTable) error {
 			start += overlap
 		}
 	}
-	return nil
+	return r.checkIrradianceUnit(summaries)
 }
 
 // DescribeIncompleteDays returns a warning about the days that [Load] has left out, or "" if there are none.

@@ -60,7 +60,9 @@ type tableReader struct {
 	timestamps csvfile.TimestampParser
 	numbers    csvfile.NumberParser
 
-	temperatures, irradiances sampleList
+	temperatures  sampleList // in °C
+	irradiances   sampleList // in irradianceUnit
+	statedOffsets map[datedOffset]bool
 
 	offsetMinutes int16
 	hasOffset     bool
@@ -77,7 +79,7 @@ type tableReader struct {
 }
 
 func readSamples(input io.Reader, zone *time.Location, dateOrder string) (*tableReader, error) {
-	r := &tableReader{zone: zone}
+	r := &tableReader{zone: zone, statedOffsets: map[datedOffset]bool{}}
 	if err := r.readHeader(input); err != nil {
 		return nil, err
 	}
@@ -91,6 +93,8 @@ func readSamples(input io.Reader, zone *time.Location, dateOrder string) (*table
 	}
 	r.temperatures, r.irradiances = r.temperatures.mergeDuplicates(), r.irradiances.mergeDuplicates().removeIrradianceCodes()
 	switch {
+	case r.temperatureUnit == 0 && r.temperature != absent:
+		return nil, fmt.Errorf("column %.40q has no unit; rename it temperature_c or temperature_f", r.rows.Header[r.temperature])
 	case err != nil:
 		return nil, err
 	case len(r.temperatures) == 0:
@@ -132,10 +136,13 @@ func (r *tableReader) visitRow(row []string) error {
 	if r.isOpenMeteo && errors.Is(err, csvfile.ErrHeaderChange) {
 		return r.changeTable(row)
 	}
-	if err != nil && !csvfile.IsSummaryRow(row) && !r.rows.IsTitleRow(row) && !r.applyUnitsRow(row) {
-		return err
+	if err == nil || csvfile.IsSummaryRow(row) {
+		return nil
 	}
-	return nil
+	if isUnitsRow, unitErr := r.applyUnitsRow(row); isUnitsRow || r.rows.IsTitleRow(row) {
+		return unitErr
+	}
+	return err
 }
 
 // changeTable finds the hourly table of an Open-Meteo export. One row of current weather may precede it,
@@ -160,10 +167,11 @@ func (r *tableReader) addRow(row []string) error {
 	t, timeErr := r.parseTimestamp(row)
 	temperature, temperatureErr := r.parseValue(row, r.temperature, r.convertToCelsius, -90, 60, "°C")
 	limit := float64(maxIrradiance)
-	if r.isEnergy {
+	if r.irradianceUnit.isEnergy {
 		limit *= hoursPerDay // the step is not known yet
 	}
-	irradiance, irradianceErr := r.parseValue(row, r.irradiance, func(value float64) float64 { return value * r.irradianceScale }, -50, limit, "W/m²")
+	irradiance, irradianceErr := r.parseValue(row, r.irradiance, func(value float64) float64 { return value * r.irradianceUnit.scale },
+		-50, limit, "W/m²; correct that value, or "+irradianceUnitRemedy)
 	if err := cmp.Or(timeErr, temperatureErr, irradianceErr); err != nil {
 		return err
 	}
@@ -173,11 +181,14 @@ func (r *tableReader) addRow(row []string) error {
 		return errors.New("the hour 24 shows that the times are the ends of their intervals; rename the column hour_ending or period_end")
 	}
 	r.rowCount, r.hasClock = r.rowCount+1, r.hasClock || localTime.Hour() != 0
+	if t.Base != csvfile.BaseWallClock {
+		r.statedOffsets[datedOffset{DateOf(localTime), t.OffsetMinutes}] = true
+	}
 	s := sample{
 		minute:        int32(DateOf(localTime))*minutesPerDay + int32(localTime.Hour()*minutesPerHour+localTime.Minute()),
 		writtenMinute: t.Minute + int32(t.OffsetMinutes),
 	}
-	r.temperatures.addSample(s, temperature)
+	r.temperatures.addSample(s, r.convertToCelsius(temperature))
 	r.irradiances.addSample(s, max(0, irradiance))
 	return nil
 }
@@ -227,7 +238,7 @@ func formatClock(text string) string {
 	return text
 }
 
-// parseValue returns NaN for a missing value or an absent column.
+// parseValue returns the value in the column's unit, or NaN for a missing value or an absent column.
 func (r *tableReader) parseValue(row []string, index int, convert func(float64) float64, low, high float64, unit string) (float64, error) {
 	if index == absent {
 		return math.NaN(), nil
@@ -245,7 +256,7 @@ func (r *tableReader) parseValue(row []string, index int, convert func(float64) 
 	if isOutOfRange {
 		return 0, fmt.Errorf("%.40s is %.40q, expected %v to %v %s", r.rows.Header[index], row[index], low, high, unit)
 	}
-	return converted, nil
+	return value, nil
 }
 
 // isMissingValueCode reports whether value has the form of -99, -999 or 999.9, which weather services write for a missing value.

@@ -108,7 +108,7 @@ func TestAmbiguousColumnsAreRefused(t *testing.T) {
 		"date,hour,temperature_c,ghi\n2026-01-02,24,3,0\n":                    "rename the column hour_ending",
 		"time,temperature\n":                                                  "has no unit",
 		"time,temperature_c,direct_radiation\n":                               `"direct_radiation" is not known`,
-		"time,temperature_c,Irradiance (MJ/m2)\n":                             "rename it irradiance",
+		"time,temperature_c,Irradiance (lux)\n":                               "rename it irradiance",
 		"time,temperature_c,ghi,solar_radiation\n":                            "may both be irradiance",
 		"time;temperature_c;ghi\n2026-01-02;3;1,020":                          "thousands separator",
 	} {

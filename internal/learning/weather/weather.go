@@ -63,6 +63,7 @@ type Series struct {
 	days  []Day // decoded from codes
 	// incompleteDates lists the days that [Load] has left out, in ascending order.
 	incompleteDates []Date
+	statedOffsets   map[datedOffset]bool // of the file that [Load] has read
 }
 
 // dayCode is the encoding of a day. The hourly irradiance is a half sine around noon.
