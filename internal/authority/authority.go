@@ -13,6 +13,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
+	"time"
 
 	"blindcohort/internal/identity"
 	"blindcohort/internal/policy"
@@ -24,6 +26,13 @@ type Authority struct {
 	signer      *identity.Signer // key, as a signer of digests
 	trust       *identity.Trust
 	receiptSeed [ed25519.SeedSize]byte
+	unrecorded  *unrecordedChain
+}
+
+// unrecordedChain links the tasks that an [Authority] signs without a [Registry].
+type unrecordedChain struct {
+	mutex  sync.Mutex
+	latest *policy.Task // nil before the first
 }
 
 // New returns an authority with fresh keys that exists only in memory.
@@ -68,6 +77,7 @@ func parseKeyFile(data []byte) (*Authority, error) {
 		signer:      identity.NewSigner([32]byte(key.Seed())),
 		trust:       trust,
 		receiptSeed: [32]byte(receiptSeed),
+		unrecorded:  new(unrecordedChain),
 	}, nil
 }
 
@@ -109,14 +119,14 @@ func (a *Authority) SignPolicy(p policy.Policy, addresses ...string) (*policy.Ta
 	if err != nil {
 		return nil, err
 	}
-	return a.SignTask(policy.Task{Policy: p, Lease: lease})
+	return a.SignSuccessor(policy.Task{Policy: p, Lease: lease})
 }
 
-// SignRevocations returns task with the given revocation list.
+// SignRevocations returns the successor of task that has the given revocation list.
 func (a *Authority) SignRevocations(task *policy.Task, revocations policy.Revocations) (*policy.Task, error) {
 	next := *task
 	next.Revocations = revocations
-	return a.SignTask(next)
+	return a.SignSuccessor(next, task)
 }
 
 // SignLease returns the successor of task that has the changed lease.
@@ -128,14 +138,31 @@ func (a *Authority) SignLease(task *policy.Task, change LeaseChange) (*policy.Ta
 	next := *task
 	next.Lease = lease
 	next.Revocations.Sequence++
-	return a.SignTask(next)
+	return a.SignSuccessor(next, task)
+}
+
+// SignSuccessor is [Authority.SignTask] for a task that descends from parents, and from the previous result of this method.
+func (a *Authority) SignSuccessor(task policy.Task, parents ...*policy.Task) (*policy.Task, error) {
+	a.unrecorded.mutex.Lock()
+	defer a.unrecorded.mutex.Unlock()
+	if a.unrecorded.latest != nil {
+		parents = append([]*policy.Task{a.unrecorded.latest}, parents...)
+	}
+	if task.Chain = (policy.Chain{}); task.HasChain() {
+		task.Chain = policy.NewChain(time.Now(), parents...)
+	}
+	signed, err := a.SignTask(task)
+	if err == nil {
+		a.unrecorded.latest = new(*signed)
+	}
+	return signed, err
 }
 
 // SignTask returns task with the keyring and its signatures, or an error if meters would refuse it. It knows no enrollments,
 // so only a [Registry] checks that the policy protects all meters that the task admits.
 func (a *Authority) SignTask(task policy.Task) (*policy.Task, error) {
 	task.Revocations.MeterIDs = slices.Clone(task.Revocations.MeterIDs)
-	if !task.Policy.IsObsolete() {
+	if task.Policy.GetFormatVersion() >= 4 {
 		task.Keyring = *a.trust.GetKeyring()
 	}
 	if task.Policy.IsVersion1 {

@@ -73,7 +73,7 @@ func (r *Registry) RepeatTask() (*policy.Task, error) {
 	case state.getNextSequence(enrollments) > state.policy.Sequence+1:
 		return nil, fmt.Errorf("the fleet has outgrown the policy of task %d", state.policy.Sequence)
 	}
-	return r.StartTask(*state.policy, BudgetKeep, LeaseChange{Expiry: state.lease.GetExpiry()}, state.pilotMeters...)
+	return r.StartTask(*state.policy, TaskOptions{Lease: LeaseChange{Expiry: state.lease.GetExpiry()}, PilotMeters: state.pilotMeters})
 }
 
 // extendKeyring adds entries to the keyring, and raises the sequence of the revocation list that carries it.

@@ -46,16 +46,19 @@ func (c LeaseChange) applyTo(lease policy.Lease) (policy.Lease, error) {
 // ChangeLease records a new lease, which [Registry.CurrentTask] and later tasks carry. If there is a
 // task, the sequence of the revocation list rises, so that the old lease cannot replace the new one.
 func (r *Registry) ChangeLease(change LeaseChange) error {
-	var state taskState
-	err := r.loadState(tasksFileName, &state)
-	if err == nil {
-		state.lease, err = change.applyTo(state.lease)
+	var previous taskState
+	if err := r.loadState(tasksFileName, &previous); err != nil {
+		return err
 	}
+	lease, err := change.applyTo(previous.lease)
 	if err != nil {
 		return err
 	}
-	if state.policy != nil {
+	state := previous
+	state.extendChain()
+	if state.lease = lease; state.policy != nil {
 		state.revocations.Sequence++
+		state.restrictionID = previous.selectRestrictionID(new(state.newTask()))
 	}
 	return r.saveTasks(&state)
 }

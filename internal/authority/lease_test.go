@@ -12,7 +12,7 @@ import (
 )
 
 func startTask(registry *Registry) *policy.Task {
-	return mustSucceed(registry.StartTask(newPolicy(4, 1e-7), BudgetKeep, LeaseChange{}))
+	return mustSucceed(registry.StartTask(newPolicy(4, 1e-7), TaskOptions{}))
 }
 
 func TestCredentialRefusesWhatWasReplacedBeforeEnrollment(t *testing.T) {
@@ -89,7 +89,7 @@ func TestReleasedAuthoritySignsCurrentTaskForReleasedCredentials(t *testing.T) {
 	expectError(t, released.CheckCurrent(time.Now()), "format version 1")
 
 	mustSucceed(registry.Enroll(newRequests(4_000_000, 1))) // rewrites the enrollments in version 2
-	next := mustSucceed(registry.StartTask(newPolicy(released.Policy.Epsilon, released.Policy.Delta), BudgetKeep, LeaseChange{}))
+	next := mustSucceed(registry.StartTask(newPolicy(released.Policy.Epsilon, released.Policy.Delta), TaskOptions{}))
 	releasedtest.Check(t, next.CheckCurrent(time.Now()))
 	releasedtest.Check(t, protocol.CheckTaskSuccession(released, next))
 	if next.Policy.BudgetEpoch != released.Policy.BudgetEpoch || !slices.Equal(next.Revocations.MeterIDs, released.Revocations.MeterIDs) {

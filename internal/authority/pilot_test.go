@@ -30,7 +30,7 @@ func TestPilotTaskMustNameItsMeters(t *testing.T) {
 	registry, p := newRegistry(t), newPolicy(4, 1e-7)
 	credentials := mustSucceed(registry.Enroll(newRequests(0, populationLimit+1)))
 	for _, pilotMeters := range []policy.MeterRanges{nil, {{First: 0, Last: populationLimit}}} {
-		if _, err := registry.StartTask(p, BudgetKeep, LeaseChange{}, pilotMeters...); !errors.Is(err, ErrPopulationTooLarge) {
+		if _, err := registry.StartTask(p, TaskOptions{PilotMeters: pilotMeters}); !errors.Is(err, ErrPopulationTooLarge) {
 			t.Errorf("with the meters %v the error is %v, expected %v", pilotMeters, err, ErrPopulationTooLarge)
 		}
 	}
@@ -38,7 +38,7 @@ func TestPilotTaskMustNameItsMeters(t *testing.T) {
 		t.Errorf("error is %v, expected that the refused tasks are not recorded", err)
 	}
 
-	pilot := mustSucceed(registry.StartTask(p, BudgetKeep, LeaseChange{}, policy.MeterRange{First: 0, Last: 449}))
+	pilot := mustSucceed(registry.StartTask(p, TaskOptions{PilotMeters: []policy.MeterRange{{First: 0, Last: 449}}}))
 	mustSucceed(registry.Revoke([]identity.MeterID{1}))
 	releasedtest.Check(t, registry.ChangeLease(LeaseChange{}))
 	for _, task := range []*policy.Task{pilot, mustSucceed(registry.CurrentTask())} {
@@ -53,7 +53,7 @@ func TestEnrollmentAbovePopulationLimitWaitsForNewTask(t *testing.T) {
 	const outsiderID = 1_000_000
 	registry := newRegistry(t)
 	mustSucceed(registry.Enroll(newRequests(0, populationLimit-1)))
-	pilot := mustSucceed(registry.StartTask(newPolicy(4, 1e-7), BudgetKeep, LeaseChange{}, policy.MeterRange{First: 0, Last: outsiderID - 1}))
+	pilot := mustSucceed(registry.StartTask(newPolicy(4, 1e-7), TaskOptions{PilotMeters: []policy.MeterRange{{First: 0, Last: outsiderID - 1}}}))
 	mustSucceed(registry.Enroll(newRequests(outsiderID, 10)))
 	releasedtest.Check(t, pilot.CheckEnrollment(&mustSucceed(registry.Enroll(newRequests(populationLimit-1, 1)))[0]))
 	expectError(t, pilot.CheckEnrollment(&mustSucceed(registry.Enroll(newRequests(populationLimit, 1)))[0]), "is older than")

@@ -5,73 +5,85 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"blindcohort/internal/identity"
 	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
 )
 
-// RecoverTask records a task that the authority signed and that the directory does not know, because it is an
-// older copy. [Registry.CurrentTask] may then replace signed. Revocations of both are kept, and the later policy
-// with its expiry; of two policies with one sequence number, that of signed. The addresses are those of signed unless
-// the directory has superseded it, and so is the policy if the later one does not keep its budget.
-// It refuses a superseded task that would reset or raise the budget, and reports whether it changed the latest task.
-func (r *Registry) RecoverTask(signed *policy.Task) (isChanged bool, err error) {
-	var state taskState
-	if err := cmp.Or(signed.Verify(r.Trust().Key()), r.loadState(tasksFileName, &state)); err != nil {
+// RecoverTask makes the latest task a successor of both itself and signed, with the revocations and the keyrings of both,
+// and reports whether that changed it. The policy, the pilot and the lease are those of signed, unless the directory has
+// superseded that task. Without discardsRestrictions, the error may wrap [ErrRestrictionDiscarded].
+func (r *Registry) RecoverTask(signed *policy.Task, discardsRestrictions bool) (isChanged bool, err error) {
+	var previous taskState
+	if err := cmp.Or(signed.Verify(r.Trust().Key()), r.loadState(tasksFileName, &previous)); err != nil {
 		return false, err
 	}
-	isKnown, isSuccessor := state.history.containsTask(signed), state.isSuccessorOf(signed, r.Trust().GetKeyring())
-	if !isKnown {
+	state := previous
+	state.extendChain(signed)
+	switch {
+	case !previous.hasSuperseded(signed):
+		if err := previous.checkRestrictionKept(signed); err != nil && !discardsRestrictions {
+			return false, err
+		}
+		state.policy, state.lease, state.pilotMeters = new(signed.Policy), signed.Lease, signed.PilotMeters
+		state.restrictionID = previous.selectRestrictionID(signed)
 		state.history.addTaskAndPredecessors(signed)
-		state.lease.Addresses = signed.Lease.Addresses
+	case previous.isSuccessorOf(signed, r.Trust().GetKeyring()):
+		return false, nil
+	case signed.Policy.BudgetEpoch > previous.policy.BudgetEpoch:
+		return false, fmt.Errorf("the directory has superseded task %d, which would reset every privacy budget, from epoch %d to %d; if the cluster "+
+			"runs that task, sign its policy with `blindcohort authority task` and --reset-privacy-budget, and then repeat this command",
+			signed.Policy.Sequence, previous.policy.BudgetEpoch, signed.Policy.BudgetEpoch)
+	default:
+		state.policy = new(*previous.policy)
 	}
-	if isSuccessor {
-		return false, r.saveTasks(&state)
-	}
-	previous := state.policy
 	state.revocations.Sequence = max(state.revocations.Sequence, signed.Revocations.Sequence) + 1
 	state.revocations.MeterIDs = mergeMeterIDs(state.revocations.MeterIDs, signed.Revocations.MeterIDs)
-	if state.policy == nil || state.policy.Sequence <= signed.Policy.Sequence {
-		state.policy, state.lease.ExpiryUnix, state.pilotMeters = new(signed.Policy), signed.Lease.ExpiryUnix, signed.PilotMeters
-	} else if own := state.policy; !keepsBudget(own, &signed.Policy) {
-		state.policy, state.pilotMeters = new(signed.Policy), signed.PilotMeters
-		state.policy.Sequence, state.policy.ReceiptKey = own.Sequence, own.ReceiptKey
-		state.advancePolicy()
-	}
-	if isKnown && previous != nil {
-		if err := checkNoBudgetIncrease(state.policy, previous); err != nil {
-			return false, fmt.Errorf("the directory has superseded task %d, which %w, and then repeat this command", signed.Policy.Sequence, err)
-		}
+	// The directory's key prevails after its own rotation, even if the other branch has one too.
+	if !signed.Keyring.IsReceiptKeyRetired(r.authority.ReceiptKey()) && !r.Trust().GetKeyring().IsReceiptKeyRetired(r.authority.ReceiptKey()) {
+		state.policy.ReceiptKey = r.authority.ReceiptKey()
+	} else if signed.Keyring.IsReceiptKeyRetired(state.policy.ReceiptKey) {
+		state.policy.ReceiptKey = signed.Policy.ReceiptKey
 	}
 	next, err := r.authority.recoverKeyring(signed, state.policy.ReceiptKey)
+	if err == nil {
+		err = r.renumberPolicy(&state, next.trust.GetKeyring(), previous.policy, &signed.Policy)
+	}
+	if err == nil {
+		_, err = next.SignTask(state.newTask())
+	}
+	if err == nil {
+		err = r.saveAuthority(next)
+	}
 	if err != nil {
-		return false, err
-	}
-	if keyring := next.trust.GetKeyring(); keyring.IsReceiptKeyRetired(state.policy.ReceiptKey) {
-		if state.advancePolicy().ReceiptKey = signed.Policy.ReceiptKey; keyring.IsReceiptKeyRetired(signed.Policy.ReceiptKey) {
-			state.policy.ReceiptKey = next.ReceiptKey()
-		}
-	}
-	if _, err := next.SignTask(state.newTask()); err != nil {
-		return false, err
-	}
-	if err := r.saveAuthority(next); err != nil {
 		return false, err
 	}
 	return true, r.saveTasks(&state)
 }
 
-// checkNoBudgetIncrease returns an error that names the flag which signing next after previous would need.
-func checkNoBudgetIncrease(next, previous *policy.Policy) error {
-	const remedy = "if the cluster runs that task, sign its policy with `blindcohort authority task` and"
-	switch {
-	case next.BudgetEpoch > previous.BudgetEpoch:
-		return fmt.Errorf("would reset every privacy budget, from epoch %d to %d; %s --reset-privacy-budget", previous.BudgetEpoch, next.BudgetEpoch, remedy)
-	case next.BudgetEpoch == previous.BudgetEpoch && !keepsBudget(next, previous):
-		return fmt.Errorf("would raise the privacy budget; %s --raise-privacy-budget", remedy)
+// renumberPolicy makes the policy of state a new task's, unless it can already replace all of predecessors, which may
+// be nil, and no retired receipt key covers it.
+func (r *Registry) renumberPolicy(state *taskState, keyring *identity.Keyring, predecessors ...*policy.Policy) error {
+	minSequence := keyring.GetLastRetiredSequence() + 1
+	for _, predecessor := range predecessors {
+		if predecessor != nil && predecessor.Digest() != state.policy.Digest() {
+			minSequence = max(minSequence, predecessor.Sequence+1)
+		}
 	}
+	if state.policy.Sequence >= minSequence {
+		return nil
+	}
+	var enrollments enrollmentList
+	if err := r.loadState(enrollmentsFileName, &enrollments); err != nil {
+		return err
+	}
+	// Meters that have outgrown the policy refuse it only under its old number.
+	if err := state.policy.CheckPopulation(state.countPopulation(enrollments, state.pilotMeters)); err != nil && !state.policy.IsObsolete() {
+		return fmt.Errorf("%w: %w; sign a policy for all of them with `blindcohort authority task` and --override-lost-tasks, and then repeat this command",
+			ErrPopulationTooLarge, err)
+	}
+	state.startPolicy(minSequence)
 	return nil
 }
 
@@ -88,27 +100,11 @@ func (r *Registry) RecoverKeyring(trust *identity.Trust) (isChanged bool, err er
 	return true, r.extendKeyring(&added, r.authority.receiptSeed)
 }
 
-// keepsBudget reports whether next starts a later budget epoch than previous, or continues its epoch without a larger budget.
-func keepsBudget(next, previous *policy.Policy) bool {
-	return next.BudgetEpoch > previous.BudgetEpoch ||
-		next.BudgetEpoch == previous.BudgetEpoch && next.Budget() <= previous.Budget() && next.Delta <= previous.Delta
-}
-
-// advancePolicy makes the latest policy the next task's, and returns it.
-func (s *taskState) advancePolicy() *policy.Policy {
-	s.policy.Sequence, s.policy.Seed, s.policy.MinRevocationSequence = s.policy.Sequence+1, policy.NewSeed(), s.revocations.Sequence
-	if !s.policy.IsObsolete() { // the earlier formats have no signing time
-		s.policy.SigningUnixNano = time.Now().UnixNano()
-	}
-	return s.policy
-}
-
 // recoverKeyring returns the authority with a keyring that succeeds its own and that of signed. latestKey is the
-// receipt key of the later policy.
+// receipt key of the recovered policy.
 func (a *Authority) recoverKeyring(signed *policy.Task, latestKey identity.PublicKey) (*Authority, error) {
 	own, other, added := a.trust.GetKeyring(), &signed.Keyring, new(identity.Keyring)
-	isKeyReplaced := latestKey != signed.Policy.ReceiptKey && !other.IsReceiptKeyRetired(latestKey)
-	if isKeyReplaced || own.IsReceiptKeyRetired(signed.Policy.ReceiptKey) { // the receipts of signed stay valid
+	if latestKey != signed.Policy.ReceiptKey { // the receipts of signed stay valid
 		added.ReceiptKeys = append(added.ReceiptKeys, newRetirement(&signed.Policy))
 	} else if own.ComputeDigest() == other.ComputeDigest() {
 		return a, nil
@@ -127,15 +123,8 @@ func extendRevokedNames(own, other *identity.Keyring) (extended []identity.Revok
 	return extended
 }
 
-// isSuccessorOf reports whether the latest task equals signed, or may replace it. Unless it descends from signed,
-// it must also continue its budgets and addresses.
+// isSuccessorOf reports whether the latest task equals signed, or may replace it.
 func (s *taskState) isSuccessorOf(signed *policy.Task, keyring *identity.Keyring) bool {
-	if s.policy == nil {
-		return false
-	}
-	if isContinued := keepsBudget(s.policy, &signed.Policy) && slices.Equal(s.lease.Addresses, signed.Lease.Addresses); !isContinued && !s.history.containsTask(signed) {
-		return false
-	}
 	latest := s.newTask()
 	latest.Keyring = *keyring
 	return protocol.CheckTaskPublication(signed, &latest) == nil

@@ -126,9 +126,9 @@ func TestRefusedEnrollmentChangesNothing(t *testing.T) {
 func TestMeterIsDrawnOnlyUnderSeedsChosenAfterItsEnrollment(t *testing.T) {
 	registry := newRegistry(t)
 	early := mustSucceed(registry.Enroll(newRequests(1, 1)))[0]
-	first := mustSucceed(registry.StartTask(newPolicy(4, 1e-7), BudgetKeep, LeaseChange{})).Policy
+	first := mustSucceed(registry.StartTask(newPolicy(4, 1e-7), TaskOptions{})).Policy
 	late := mustSucceed(registry.Enroll(newRequests(2, 1)))[0]
-	second := mustSucceed(registry.StartTask(first, BudgetKeep, LeaseChange{})).Policy
+	second := mustSucceed(registry.StartTask(first, TaskOptions{})).Policy
 	if first.Seed == second.Seed {
 		t.Error("two tasks have the same seed")
 	}
@@ -158,7 +158,7 @@ func TestBudgetChangesOnlyOnRequest(t *testing.T) {
 	} {
 		p := newPolicy(step.epsilon, step.delta)
 		p.BudgetEpoch = 99
-		_, err := registry.StartTask(p, step.change, LeaseChange{})
+		_, err := registry.StartTask(p, TaskOptions{Budget: step.change})
 		current := mustSucceed(registry.CurrentTask()).Policy
 		if !errors.Is(err, step.err) || current.Sequence != step.sequence || current.BudgetEpoch != step.epoch {
 			t.Errorf("step %d: sequence %d, epoch %d, error %v; expected %+v", index, current.Sequence, current.BudgetEpoch, err, step)
@@ -173,7 +173,7 @@ func TestRevocationsAccumulateAcrossTasks(t *testing.T) {
 	if _, err := registry.CurrentTask(); !errors.Is(err, ErrNoTask) {
 		t.Errorf("error is %v, expected %v", err, ErrNoTask)
 	}
-	started := mustSucceed(registry.StartTask(newPolicy(4, 1e-7), BudgetKeep, LeaseChange{}))
+	started := mustSucceed(registry.StartTask(newPolicy(4, 1e-7), TaskOptions{}))
 	_, err := registry.Revoke([]identity.MeterID{1, 10})
 	expectError(t, err, "meter 10 is not enrolled")
 	mustSucceed(registry.Revoke([]identity.MeterID{3}))
@@ -189,7 +189,7 @@ func TestRevocationsAccumulateAcrossTasks(t *testing.T) {
 
 func TestDamagedStateIsNeverTreatedAsEmpty(t *testing.T) {
 	registry := newRegistry(t)
-	task := mustSucceed(registry.StartTask(newPolicy(4, 1e-7), BudgetKeep, LeaseChange{}))
+	task := mustSucceed(registry.StartTask(newPolicy(4, 1e-7), TaskOptions{}))
 	path := filepath.Join(registry.directory, tasksFileName)
 	corrupt := mustSucceed(os.ReadFile(path))
 	corrupt[len(corrupt)-5] ^= 1
@@ -201,7 +201,7 @@ func TestDamagedStateIsNeverTreatedAsEmpty(t *testing.T) {
 		if err := damage(); err != nil {
 			t.Fatalf("%s: %v", name, err)
 		}
-		_, err := registry.StartTask(task.Policy, BudgetKeep, LeaseChange{})
+		_, err := registry.StartTask(task.Policy, TaskOptions{})
 		expectError(t, err, "from its latest backup")
 		if err := os.WriteFile(path, corrupt, 0o600); err != nil {
 			t.Fatal(err)

@@ -74,7 +74,7 @@ func TestReleasedTaskIsSupersededAfterTheUpgrade(t *testing.T) {
 		task, err := policy.LoadTask(release.GetPath("authority/"+TaskFileName), registry.Trust().Key())
 		releasedtest.Check(t, err)
 		releasedtest.Check(t, registry.ChangeLease(LeaseChange{AddedAddresses: []string{"new.example:1"}}))
-		if isChanged, err := registry.RecoverTask(task); isChanged || err != nil {
+		if isChanged, err := registry.RecoverTask(task, false); isChanged || err != nil {
 			t.Errorf("isChanged is %v with error %v, expected no change", isChanged, err)
 		}
 	})

@@ -2,16 +2,15 @@ package authority
 
 import (
 	"slices"
+	"time"
 
-	"blindcohort/internal/identity"
 	"blindcohort/internal/policy"
 	"blindcohort/internal/wire"
 )
 
-// taskHistory identifies the tasks from which the latest one descends. The latest sequence numbers cannot do that,
-// because those of an older copy of the directory may have overtaken a task that the copy has never seen.
+// taskHistory identifies the tasks from which the latest one descends. Unlike a [policy.Chain], it has no limit.
 type taskHistory struct {
-	digests []wire.Digest // see [hashWithoutKeyring]
+	digests []wire.Digest // see [policy.Task.ComputeID]
 	// The sequence numbers of the newest task that was recovered, or signed by a release that kept no digests.
 	policySequence, revocationSequence uint32
 }
@@ -23,35 +22,58 @@ func (h *taskHistory) Code(c *wire.Codec) {
 	wire.Uint32(c, &h.revocationSequence)
 }
 
-// hashWithoutKeyring returns a digest of the parts of task that a [taskState] holds.
-func hashWithoutKeyring(task policy.Task) wire.Digest {
-	task.Keyring = identity.Keyring{}
-	return task.Digest()
-}
-
-func (h *taskHistory) addTask(task *policy.Task) {
-	if digest := hashWithoutKeyring(*task); !slices.Contains(h.digests, digest) {
-		h.digests = append(h.digests, digest)
+func (h *taskHistory) addID(id wire.Digest) {
+	if !slices.Contains(h.digests, id) {
+		h.digests = append(h.digests, id)
 	}
 }
 
-// addTaskAndPredecessors adds a task whose predecessors are known only by their lower sequence numbers.
+// addTaskAndPredecessors adds a task and its ancestors. Those that it does not list are known only by their lower sequence numbers.
 func (h *taskHistory) addTaskAndPredecessors(task *policy.Task) {
-	h.addTask(task)
+	for _, ancestor := range task.Chain.Ancestors {
+		h.addID(ancestor.ID)
+	}
+	h.addID(task.ComputeID())
 	h.policySequence, h.revocationSequence = task.Policy.Sequence, task.Revocations.Sequence
 }
 
-func (h *taskHistory) containsTask(task *policy.Task) bool {
-	policySequence, revocationSequence := task.Policy.Sequence, task.Revocations.Sequence
-	return policySequence < h.policySequence && revocationSequence <= h.revocationSequence ||
-		policySequence == h.policySequence && revocationSequence < h.revocationSequence ||
-		slices.Contains(h.digests, hashWithoutKeyring(*task))
+// hasSuperseded reports whether the latest task is task, descends from it, or overrides it.
+func (s *taskState) hasSuperseded(task *policy.Task) bool {
+	h, policySequence, revocationSequence := &s.history, task.Policy.Sequence, task.Revocations.Sequence
+	precedesRecoveredTask := policySequence < h.policySequence && revocationSequence <= h.revocationSequence ||
+		policySequence == h.policySequence && revocationSequence < h.revocationSequence
+	return slices.Contains(h.digests, task.ComputeID()) || s.chain.OverridesTask(task) ||
+		precedesRecoveredTask && (!task.HasChain() || s.chain.MayOmitTask(task))
+}
+
+// extendChain makes the latest task and others the parents of the next one. It must precede every change of the task.
+func (s *taskState) extendChain(others ...*policy.Task) {
+	if s.policy != nil {
+		latest := s.newTask()
+		if !latest.HasChain() {
+			latest.Chain = s.deriveChainFromHistory()
+		}
+		others = append([]*policy.Task{&latest}, others...)
+	}
+	s.chain = policy.NewChain(time.Now(), others...)
+}
+
+// deriveChainFromHistory returns the chain that the latest task would have, if its format included one.
+func (s *taskState) deriveChainFromHistory() policy.Chain {
+	chain := policy.Chain{OverrideUnixNano: s.chain.OverrideUnixNano}
+	if s.history.policySequence > 0 {
+		chain.OmittedUnixNano = s.policy.SigningUnixNano
+	}
+	for _, id := range s.history.digests {
+		chain.Ancestors = append(chain.Ancestors, policy.Ancestor{ID: id, SigningUnixNano: s.policy.SigningUnixNano})
+	}
+	return chain
 }
 
 // saveTasks adds the latest task to the history, and writes the tasks file.
 func (r *Registry) saveTasks(state *taskState) error {
 	if state.policy != nil {
-		state.history.addTask(new(state.newTask()))
+		state.history.addID(new(state.newTask()).ComputeID())
 	}
 	return r.saveState(tasksFileName, state)
 }

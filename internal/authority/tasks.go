@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"blindcohort/internal/identity"
 	"blindcohort/internal/policy"
@@ -42,9 +41,12 @@ type taskState struct {
 	lease       policy.Lease
 	pilotMeters policy.MeterRanges // of the latest policy
 	history     taskHistory
+	chain       policy.Chain // of the latest task
+	// restrictionID identifies the last task that permitted less than its predecessor, or else the first task.
+	restrictionID wire.Digest
 }
 
-const taskStateVersion = 4
+const taskStateVersion = 5
 
 // Code implements [wire.Message]. It decodes every format version, and encodes the latest.
 func (s *taskState) Code(c *wire.Codec) {
@@ -63,11 +65,19 @@ func (s *taskState) Code(c *wire.Codec) {
 	} else if s.policy != nil {
 		s.history.addTaskAndPredecessors(new(s.newTask()))
 	}
+	if version >= 5 {
+		s.chain.Code(c)
+		s.restrictionID.Code(c)
+	}
 }
 
 // newTask returns the latest task, without signatures.
 func (s *taskState) newTask() policy.Task {
-	return policy.Task{Policy: *s.policy, Revocations: s.revocations, Lease: s.lease, PilotMeters: s.pilotMeters}
+	task := policy.Task{Policy: *s.policy, Revocations: s.revocations, Lease: s.lease, PilotMeters: s.pilotMeters}
+	if task.HasChain() {
+		task.Chain = s.chain
+	}
+	return task
 }
 
 // countPopulation counts the enrollments that are not revoked and that pilotMeters admits.
@@ -96,32 +106,50 @@ func (s *taskState) getNextSequence(enrollments enrollmentList) uint32 {
 	return sequence
 }
 
-// StartTask signs p as the next task, with the current revocation list and the changed lease, which
-// lasts [DefaultLeaseDays] by default. It sets Sequence, BudgetEpoch, Seed and ReceiptKey, whatever p holds in them.
-// With pilotMeters, the task admits only those meters, and otherwise the whole fleet.
-func (r *Registry) StartTask(p policy.Policy, change BudgetChange, leaseChange LeaseChange, pilotMeters ...policy.MeterRange) (*policy.Task, error) {
-	var state taskState
+// TaskOptions describes the next task, apart from its policy.
+type TaskOptions struct {
+	Budget BudgetChange
+	Lease  LeaseChange // the lease lasts [DefaultLeaseDays] by default
+	// PilotMeters, unless empty, are the only meters that the task admits.
+	PilotMeters []policy.MeterRange
+	// OverridesLostTasks lets the task replace every earlier one, even if the directory has never seen it.
+	// The lease then has only the addresses that Lease adds.
+	OverridesLostTasks bool
+	// The sequence numbers of the policy and the revocation list exceed these, unless they are 0.
+	AfterPolicySequence, AfterRevocationSequence uint32
+}
+
+// StartTask signs p as the next task, with the current revocation list. It sets Sequence, BudgetEpoch, Seed,
+// ReceiptKey and the signing time, whatever p holds in them.
+func (r *Registry) StartTask(p policy.Policy, options TaskOptions) (*policy.Task, error) {
+	var previous taskState
 	var enrollments enrollmentList
-	if err := cmp.Or(r.loadState(tasksFileName, &state), r.loadState(enrollmentsFileName, &enrollments)); err != nil {
+	if err := cmp.Or(r.loadState(tasksFileName, &previous), r.loadState(enrollmentsFileName, &enrollments)); err != nil {
 		return nil, err
 	}
-	previous := state.policy
+	state := previous
+	state.extendChain()
+	if options.OverridesLostTasks {
+		state.chain.OverrideUnixNano, state.lease.Addresses = state.chain.SigningUnixNano, nil
+	}
+	if options.AfterRevocationSequence > 0 {
+		state.revocations.Sequence = max(state.revocations.Sequence, options.AfterRevocationSequence+1)
+	}
 	p.IsVersion1, p.IsVersion2, p.IsVersion3, p.IsVersion4 = false, false, false, false
-	p.Sequence, p.BudgetEpoch = state.getNextSequence(enrollments), 1
-	if previous != nil {
-		p.BudgetEpoch = previous.BudgetEpoch
-		if change == BudgetReset {
+	p.BudgetEpoch, p.ReceiptKey = 1, r.authority.ReceiptKey()
+	if previous.policy != nil {
+		p.BudgetEpoch = previous.policy.BudgetEpoch
+		if options.Budget == BudgetReset {
 			p.BudgetEpoch++
 		}
 	}
-	p.Seed, p.ReceiptKey, p.MinRevocationSequence = policy.NewSeed(), r.authority.ReceiptKey(), state.revocations.Sequence
-	p.SigningUnixNano = time.Now().UnixNano()
 	state.lease.ExpiryUnix = ComputeExpiry(DefaultLeaseDays).Unix()
-	lease, err := leaseChange.applyTo(state.lease)
+	lease, err := options.Lease.applyTo(state.lease)
 	if err != nil {
 		return nil, err
 	}
-	state.policy, state.lease, state.pilotMeters = &p, lease, policy.MergeMeterRanges(pilotMeters)
+	state.policy, state.lease, state.pilotMeters = &p, lease, policy.MergeMeterRanges(options.PilotMeters)
+	state.startPolicy(max(previous.getNextSequence(enrollments), r.Trust().GetKeyring().GetLastRetiredSequence()+1, options.AfterPolicySequence+1))
 	task, err := r.authority.SignTask(state.newTask())
 	if err != nil {
 		return nil, err
@@ -129,14 +157,23 @@ func (r *Registry) StartTask(p policy.Policy, change BudgetChange, leaseChange L
 	if err := p.CheckPopulation(state.countPopulation(enrollments, state.pilotMeters)); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrPopulationTooLarge, err)
 	}
-	if previous != nil && change == BudgetKeep && !keepsBudget(&p, previous) {
+	if previous.policy != nil && options.Budget == BudgetKeep && !keepsBudget(&p, previous.policy) {
 		return nil, fmt.Errorf("%w of epoch %d from epsilon %v at delta %v to epsilon %v at delta %v",
-			ErrBudgetRaised, p.BudgetEpoch, previous.Epsilon, previous.Delta, p.Epsilon, p.Delta)
+			ErrBudgetRaised, p.BudgetEpoch, previous.policy.Epsilon, previous.policy.Delta, p.Epsilon, p.Delta)
 	}
+	state.restrictionID = previous.selectRestrictionID(task)
 	if err := r.saveTasks(&state); err != nil {
 		return nil, err
 	}
 	return task, nil
+}
+
+// startPolicy makes the latest policy that of a new task with the given sequence number.
+func (s *taskState) startPolicy(sequence uint32) {
+	s.policy.Sequence, s.policy.Seed, s.policy.MinRevocationSequence = sequence, policy.NewSeed(), s.revocations.Sequence
+	if s.policy.GetFormatVersion() >= 4 { // the earlier formats have no signing time
+		s.policy.SigningUnixNano = s.chain.SigningUnixNano
+	}
 }
 
 // CurrentTask returns the latest policy with the current revocation list and lease, or [ErrNoTask].
@@ -165,6 +202,7 @@ func (r *Registry) Revoke(ids []identity.MeterID) (policy.Revocations, error) {
 	if len(merged) == len(state.revocations.MeterIDs) {
 		return state.revocations, nil
 	}
+	state.extendChain()
 	state.revocations = policy.Revocations{Sequence: state.revocations.Sequence + 1, MeterIDs: merged}
 	if err := state.revocations.Validate(); err != nil {
 		return policy.Revocations{}, err

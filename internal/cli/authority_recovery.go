@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 
@@ -39,18 +40,24 @@ func (a *authorityCommands) newRecoverCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "recover TASK_FILE",
 		Short: "Update an older copy of the authority's directory from a task that it signed later",
-		Long: `Records the revocations, the policy and the lease of TASK_FILE, and writes a task file that servers and
-meters accept after it. "operator save-task" writes the cluster's newest task. If no such task is left,
-TASK_FILE may be a trust file, whose name ends in .pem. That recovers only the keyring.`,
+		Long: `Adopts the policy, the pilot and the lease of TASK_FILE, adds its revocations, and writes a task file that
+servers and meters accept after it. "operator save-task" writes the cluster's newest task. A task that the
+directory has superseded changes neither the policy, the pilot nor the lease.
+
+If no such task is left, TASK_FILE may be a trust file, whose name ends in .pem. That recovers only the
+keyring, and the next "authority task" needs --override-lost-tasks.`,
 		Args: cobra.ExactArgs(1),
 	}
 	outputPath := command.Flags().StringP("output", "o", "", taskOutputUsage)
+	discardsRestrictions := command.Flags().Bool("discard-restrictions", false, "adopt the task even if it lacks a smaller budget, a pilot or a removal of addresses that the directory has signed")
 	command.RunE = a.withRegistry(func(command *cobra.Command, arguments []string, registry *authority.Registry) error {
 		path, err := a.checkTaskOutputPath(*outputPath)
 		if err != nil {
 			return err
 		}
-		switch isChanged, err := recoverFromFile(registry, arguments[0]); {
+		switch isChanged, err := recoverFromFile(registry, arguments[0], *discardsRestrictions); {
+		case errors.Is(err, authority.ErrRestrictionDiscarded):
+			return fmt.Errorf("%w; if that restriction was never published, pass --discard-restrictions, and then sign it again", err)
 		case err != nil:
 			return err
 		case isChanged:
@@ -69,7 +76,7 @@ TASK_FILE may be a trust file, whose name ends in .pem. That recovers only the k
 }
 
 // recoverFromFile records a trust file if path ends in .pem, and otherwise a task file.
-func recoverFromFile(registry *authority.Registry, path string) (isChanged bool, err error) {
+func recoverFromFile(registry *authority.Registry, path string, discardsRestrictions bool) (isChanged bool, err error) {
 	if filepath.Ext(path) == ".pem" {
 		trust, err := identity.LoadTrust(path)
 		if err != nil {
@@ -81,5 +88,5 @@ func recoverFromFile(registry *authority.Registry, path string) (isChanged bool,
 	if err != nil {
 		return false, err
 	}
-	return registry.RecoverTask(signed)
+	return registry.RecoverTask(signed, discardsRestrictions)
 }

@@ -218,7 +218,11 @@ func TestRecoverFromDiscardedTaskGrantsNoBudgetWithoutTheFlag(t *testing.T) {
 				s.expectSuccess("authority " + command)
 			}
 			expected := s.loadTask()
-			s.expectRefusal("authority recover discarded.bin", flag)
+			if flag == "--reset-privacy-budget" { // a cluster that runs the file accepts no earlier epoch
+				s.expectRefusal("authority recover discarded.bin", flag)
+			} else {
+				s.expectSuccess("authority recover discarded.bin", "has superseded it")
+			}
 			s.expectSuccess("authority recover lost/task.bin", "already has everything")
 			if actual := s.loadTask(); actual.Digest() != expected.Digest() {
 				t.Errorf("the policy is %+v after the refusal, expected the unchanged %+v", actual.Policy, expected.Policy)

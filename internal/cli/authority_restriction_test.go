@@ -1,7 +1,11 @@
 package cli
 
 import (
+	"errors"
 	"os"
+	"reflect"
+	"slices"
+	"strings"
 	"testing"
 
 	"blindcohort/internal/policy"
@@ -21,25 +25,96 @@ func restoreCopyAfter(t *testing.T, lostCommand string) (offlineSession, *policy
 	return s, published
 }
 
-func TestKnownIssueOlderCopyThatSignsTwiceRaisesTheBudget(t *testing.T) {
-	s, published := restoreCopyAfter(t, "task lower.toml")
-	s.expectSuccess("authority task policy.toml")
-	s.expectSuccess("authority task policy.toml")
+var restrictingCommands = map[string]string{
+	"smaller budget":  "task lower.toml",
+	"pilot":           "task policy.toml --pilot-meters 1-5 --days 3",
+	"removed address": "lease --remove-address b.example:1",
+}
+
+// expectNoDescent requires that both the coordinator and a meter refuse the directory's task after published.
+func (s offlineSession) expectNoDescent(t *testing.T, published *policy.Task) {
+	t.Helper()
 	task := s.loadTask()
-	if err := protocol.CheckTaskPublication(published, task); err != nil || task.Policy.Epsilon <= published.Policy.Epsilon {
-		t.Errorf("epsilon %v follows %v with the error %v, expected a larger one to be accepted", task.Policy.Epsilon, published.Policy.Epsilon, err)
+	for _, err := range []error{protocol.CheckTaskPublication(published, task), protocol.CheckTaskDescentAtMeter(published, task)} {
+		if err == nil || !strings.Contains(err.Error(), "does not descend") {
+			t.Errorf("the error is %v, expected that task %d does not descend from the published one", err, task.Policy.Sequence)
+		}
 	}
 }
 
-func TestKnownIssueRecoveryOfACopyWithALaterPolicyEndsAPilot(t *testing.T) {
-	s, published := restoreCopyAfter(t, "task policy.toml --pilot-meters 1-5 --days 3")
-	s.expectSuccess("authority task policy.toml")
-	s.expectSuccess("authority task policy.toml")
-	s.expectSuccess("authority recover lost/task.bin")
-	task := s.loadTask()
-	if err := protocol.CheckTaskPublication(published, task); err != nil || len(task.PilotMeters) > 0 {
-		t.Errorf("the pilot is %v with the error %v, expected a task for all meters to be accepted", task.PilotMeters, err)
+func TestOlderCopyCannotUndoARestriction(t *testing.T) {
+	for name, lostCommand := range restrictingCommands {
+		t.Run(name, func(t *testing.T) {
+			s, published := restoreCopyAfter(t, lostCommand)
+			for _, command := range []string{"task policy.toml", "task policy.toml", "lease", "lease"} {
+				s.expectSuccess("authority " + command)
+			}
+			s.expectNoDescent(t, published)
+			discarded := s.loadTask()
+			s.expectSuccess("authority recover lost/task.bin")
+			task := s.loadTask()
+			s.requireNoError(errors.Join(protocol.CheckTaskPublication(published, task), protocol.CheckTaskPublication(discarded, task)))
+			if task.Policy.Epsilon != published.Policy.Epsilon || !slices.Equal(task.PilotMeters, published.PilotMeters) || !reflect.DeepEqual(task.Lease, published.Lease) {
+				t.Errorf("the recovered task is:\n%s\nexpected the restrictions of:\n%s", describeSignedTask(task), describeSignedTask(published))
+			}
+		})
 	}
+}
+
+// A breached cluster can keep the refused task of an older copy, and return it to `operator save-task`.
+func TestRecoveryDiscardsARestrictionOnlyWithTheFlag(t *testing.T) {
+	for name, command := range restrictingCommands {
+		t.Run(name, func(t *testing.T) {
+			s, published := restoreCopyAfter(t, command)
+			s.expectSuccess("authority task policy.toml")
+			s.expectSuccess("authority task policy.toml -o refused.bin")
+			s.requireNoError(errors.Join(os.RemoveAll("authority"), os.Rename("lost", "authority")))
+			s.expectSuccess("authority revoke 3")
+			s.expectRefusal("authority recover refused.bin", "--discard-restrictions")
+			s.expectSuccess("authority recover refused.bin --discard-restrictions", "Task 3: epsilon 4")
+			s.requireNoError(protocol.CheckTaskPublication(published, s.loadTask()))
+		})
+	}
+}
+
+func TestOverrideReplacesOnlyEarlierTasks(t *testing.T) {
+	const override = "authority task policy.toml --after-task 2 --after-list 5 --override-lost-tasks"
+	s, lost := restoreCopyAfter(t, "task lower.toml")
+	s.expectRefusal(override+" --add-address c.example:1", "--pilot-meters or --all-meters")
+	s.expectRefusal(override+" --all-meters", "--add-address")
+	s.expectRefusal("authority task policy.toml --after-task 4294967295", "expected at most")
+	s.expectSuccess(override+" --all-meters --add-address c.example:1", "Task 3", "list 6", "for 1 server addresses")
+	s.expectSuccess("authority lease")
+	s.requireNoError(protocol.CheckTaskPublication(lost, s.loadTask()))
+	s.expectSuccess("authority recover lost/task.bin", "has superseded it")
+
+	s.requireNoError(os.CopyFS("later", os.DirFS("authority")))
+	for _, directory := range []string{"lost", "later"} {
+		s.expectSuccess("authority task lower.toml -d " + directory)
+		published, err := policy.LoadTask(directory+"/task.bin", s.loadTrust().Key())
+		s.requireNoError(err)
+		s.expectSuccess("authority task policy.toml")
+		s.expectNoDescent(t, published)
+	}
+}
+
+func TestRecoverBridgesMoreTasksThanAChainLists(t *testing.T) {
+	s := newSessionWithTask(t)
+	s.expectSuccess("authority lease -o published.bin")
+	published, err := policy.LoadTask("published.bin", s.loadTrust().Key())
+	s.requireNoError(err)
+	for range policy.MaxAncestorCount {
+		s.expectSuccess("authority lease --add-address a.example:1")
+	}
+	s.requireNoError(protocol.CheckTaskPublication(published, s.loadTask()))
+	s.expectSuccess("authority lease")
+	s.requireNoError(protocol.CheckTaskDescentAtMeter(published, s.loadTask()))
+	if protocol.CheckTaskPublication(published, s.loadTask()) == nil {
+		t.Error("the coordinator accepts a task that does not list the published one")
+	}
+	s.expectSuccess("authority recover published.bin")
+	s.expectSuccess("authority lease", "Task 1", "for 1 server addresses")
+	s.requireNoError(protocol.CheckTaskPublication(published, s.loadTask()))
 }
 
 func TestEmptyAddressFlagDoesNotExtendTheLease(t *testing.T) {

@@ -32,11 +32,16 @@ func recoverTrustAfterLostRotation(t *testing.T) (s offlineSession, acceptsRetir
 	}
 }
 
-func TestKnownIssueRetiredKeyCoversTasksAfterTrustRecovery(t *testing.T) {
+func TestRetiredKeyCoversNoTaskAfterTrustRecovery(t *testing.T) {
 	s, acceptsRetiredKey := recoverTrustAfterLostRotation(t)
-	s.expectSuccess("authority task policy.toml", "Task 3")
-	if !acceptsRetiredKey(s.loadTask()) {
-		t.Error("the new task 3 refuses a receipt of the retired key, expected it to be accepted")
+	pilot, err := policy.LoadTask("pilot.bin", s.loadTrust().Key())
+	s.requireNoError(err)
+	for _, command := range []string{"show", "lease", "task policy.toml"} {
+		s.expectSuccess("authority " + command)
+		if task := s.loadTask(); acceptsRetiredKey(task) {
+			t.Errorf("after %q, task %d accepts a receipt of the retired key", command, task.Policy.Sequence)
+		}
+		s.expectNoDescent(t, pilot) // the higher number must not end the lost pilot
 	}
 }
 
@@ -44,7 +49,7 @@ func TestTaskAboveTheLostSequencesRefusesTheRetiredKey(t *testing.T) {
 	const signPilot = "authority task policy.toml --pilot-meters 1-300"
 	for name, commands := range map[string][]string{
 		"with a task file":    {"authority recover pilot.bin"},
-		"without a task file": {signPilot, signPilot, signPilot},
+		"without a task file": {signPilot + " --override-lost-tasks --add-address a.example:1"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, acceptsRetiredKey := recoverTrustAfterLostRotation(t)

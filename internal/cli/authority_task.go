@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -33,7 +34,10 @@ A new task continues each home's privacy budget: what a meter has spent still co
 
 A policy whose rosters are too small to protect the whole fleet is a pilot's. Its task needs
 --pilot-meters, and all other meters refuse it. The task after a pilot's needs --pilot-meters
-again, or --all-meters.`,
+again, or --all-meters.
+
+Servers and meters refuse a task that does not descend from their newest one. If the directory is an
+older copy, run "authority recover". Use --override-lost-tasks only if no file of that task is left.`,
 		Example: `  blindcohort authority task policy.toml
   blindcohort authority task pilot.toml --pilot-meters 1000-1599,1700`,
 		Args: cobra.ExactArgs(1),
@@ -46,39 +50,43 @@ again, or --all-meters.`,
 	command.MarkFlagsMutuallyExclusive("pilot-meters", "all-meters")
 	raise := flags.Bool("raise-privacy-budget", false, "allow a larger budget than the previous task's")
 	reset := flags.Bool("reset-privacy-budget", false, "give every home a new budget; its privacy loss adds to the earlier one")
+	var options authority.TaskOptions
+	flags.BoolVar(&options.OverridesLostTasks, "override-lost-tasks", false, "replace the budget, the pilot and the addresses of tasks that the directory lacks")
+	flags.Uint32Var(&options.AfterPolicySequence, "after-task", 0, "number the task above this `number`: that of a lost task, or a previous authority's last")
+	flags.Uint32Var(&options.AfterRevocationSequence, "after-list", 0, "number the revocation list above this `number`: that of a lost task's list")
 	command.RunE = a.withRegistry(func(command *cobra.Command, arguments []string, registry *authority.Registry) error {
 		path, err := a.checkTaskOutputPath(*outputPath)
 		if err != nil {
 			return err
 		}
-		leaseChange, err := lease.resolveChange()
-		if err != nil {
+		if options.Lease, err = lease.resolveChange(); err != nil {
 			return err
 		}
 		unsigned, err := policy.LoadFile(arguments[0])
 		if err != nil {
 			return err
 		}
-		pilotMeters, err := parsePilotMeters(*pilotTexts, flags.Changed("pilot-meters"))
-		if err != nil {
+		if options.PilotMeters, err = parsePilotMeters(*pilotTexts, flags.Changed("pilot-meters")); err != nil {
 			return err
 		}
-		if len(pilotMeters) == 0 && !*admitsAllMeters {
+		if err := checkLostTaskFlags(&options, *admitsAllMeters); err != nil {
+			return err
+		}
+		if len(options.PilotMeters) == 0 && !*admitsAllMeters {
 			if err := checkNoPilot(registry); err != nil {
 				return err
 			}
 		}
-		population, err := registry.CountPopulation(pilotMeters)
+		population, err := registry.CountPopulation(options.PilotMeters)
 		if err != nil {
 			return err
 		}
-		change := authority.BudgetKeep
 		if *reset {
-			change = authority.BudgetReset
+			options.Budget = authority.BudgetReset
 		} else if *raise {
-			change = authority.BudgetRaise
+			options.Budget = authority.BudgetRaise
 		}
-		task, err := registry.StartTask(unsigned, change, leaseChange, pilotMeters...)
+		task, err := registry.StartTask(unsigned, options)
 		switch {
 		case errors.Is(err, authority.ErrBudgetRaised):
 			return fmt.Errorf("%w; if that is intended, pass --raise-privacy-budget", err)
@@ -93,6 +101,23 @@ again, or --all-meters.`,
 		return a.writeSignedTask(command, registry, path, task)
 	})
 	return command
+}
+
+// checkLostTaskFlags requires that an override restates whatever a lost task may have restricted.
+func checkLostTaskFlags(options *authority.TaskOptions, admitsAllMeters bool) error {
+	switch {
+	case max(options.AfterPolicySequence, options.AfterRevocationSequence) > math.MaxInt32:
+		return fmt.Errorf("--after-task is %d and --after-list is %d, expected at most %d, which leaves numbers for later tasks",
+			options.AfterPolicySequence, options.AfterRevocationSequence, math.MaxInt32)
+	case !options.OverridesLostTasks:
+		return nil
+	case len(options.PilotMeters) == 0 && !admitsAllMeters:
+		return errors.New("--override-lost-tasks needs --pilot-meters or --all-meters, because a lost task may have started a pilot")
+	case len(options.Lease.AddedAddresses) == 0 || len(options.Lease.RemovedAddresses) > 0:
+		return errors.New("--override-lost-tasks starts from an empty lease, because a lost task may have removed addresses: " +
+			"pass every server to --add-address, and omit --remove-address")
+	}
+	return nil
 }
 
 // checkNoPilot returns an error that names the pilot's meters if the latest task has any.

@@ -77,7 +77,7 @@ func TestServerReplaysPilotTask(t *testing.T) {
 	requireNoError(t, err)
 	planned, err := policy.Plan(policy.Request{MinRosterSize: 450, MaxRosterSize: 900, EligibleFraction: 1, Recipe: training})
 	requireNoError(t, err)
-	if _, err := registry.StartTask(planned, authority.BudgetKeep, authority.LeaseChange{}); !errors.Is(err, authority.ErrPopulationTooLarge) {
+	if _, err := registry.StartTask(planned, authority.TaskOptions{}); !errors.Is(err, authority.ErrPopulationTooLarge) {
 		t.Fatalf("error is %v, expected the authority to refuse a pilot for the whole fleet", err)
 	}
 
@@ -100,7 +100,7 @@ func TestServerReplaysPilotTask(t *testing.T) {
 			for range meters {
 				start.disks = append(start.disks, new(store.Memory))
 			}
-			task, err := registry.StartTask(planned, authority.BudgetKeep, authority.LeaseChange{}, test.pilotMeters)
+			task, err := registry.StartTask(planned, authority.TaskOptions{PilotMeters: []policy.MeterRange{test.pilotMeters}})
 			requireNoError(t, err)
 			if test.isStripped {
 				task.PilotMeters = nil
@@ -123,8 +123,9 @@ func TestOutsiderIsNotCounted(t *testing.T) {
 	t.Parallel()
 	_, registry := newRegistry(t)
 	meters := enrollBatch(t, registry, 0, 2)
-	task, err := registry.StartTask(newFleet(t).signTask(t, 1).Policy, authority.BudgetKeep, authority.LeaseChange{},
-		policy.MeterRange{First: 1, Last: 100})
+	task, err := registry.StartTask(newFleet(t).signTask(t, 1).Policy, authority.TaskOptions{
+		PilotMeters: []policy.MeterRange{{First: 1, Last: 100}},
+	})
 	requireNoError(t, err)
 	afterOutgrowing := enrollBatch(t, registry, 2, 3)[0]
 	round, err := protocol.NewRound(protocol.NewRoundID(task.Policy.Sequence, 1), task, registry.Trust().Key())

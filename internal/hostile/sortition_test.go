@@ -16,7 +16,7 @@ func TestLateEnrollmentCannotGrindSortition(t *testing.T) {
 	// A third of the keys win, so a batch has no winner with probability below 2^-38.
 	const batchSize = 64
 	early := enrollBatch(t, registry, 0, batchSize)
-	task, err := registry.StartTask(getRecording(t).attested.task.Policy, authority.BudgetKeep, authority.LeaseChange{})
+	task, err := registry.StartTask(getRecording(t).attested.task.Policy, authority.TaskOptions{})
 	requireNoError(t, err)
 	late := enrollBatch(t, registry, batchSize, batchSize)
 	round, err := protocol.NewRound(protocol.NewRoundID(task.Policy.Sequence, 1), task, registry.Trust().Key())

@@ -127,6 +127,14 @@ func (k *Keyring) IsReceiptKeyRetired(key PublicKey) bool {
 	return slices.ContainsFunc(k.ReceiptKeys, func(retired RetiredReceiptKey) bool { return retired.Key == key })
 }
 
+// GetLastRetiredSequence returns the highest policy sequence for which a retired receipt key is valid, or 0.
+func (k *Keyring) GetLastRetiredSequence() (sequence uint32) {
+	for _, retired := range k.ReceiptKeys {
+		sequence = max(sequence, retired.LastTaskSequence)
+	}
+	return sequence
+}
+
 // IncludesRevocation reports whether the keyring has revoked, or a later revocation of its name.
 func (k *Keyring) IncludesRevocation(revoked RevokedName) bool {
 	return slices.Contains(k.RevokedNames, revoked) || k.isNameRevoked(revoked.Name, revoked.Sequence)

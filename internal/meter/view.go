@@ -239,6 +239,9 @@ func (m *Meter) updateTask(ctx context.Context) error {
 	if err = cmp.Or(task.CheckEnrollment(&m.config.Credential), m.checkKeyring(task)); err == nil && current != nil {
 		err = protocol.CheckTaskReplacement(current, task)
 	}
+	if newest := m.getNewestTask(); err == nil && newest != nil { // it may be a pilot that excludes the meter
+		err = protocol.CheckTaskDescentAtMeter(newest, task)
+	}
 	if err != nil {
 		if saveErr := m.saveRefusedTask(task, encoded); saveErr != nil {
 			return saveErr

@@ -59,6 +59,7 @@ type Task struct {
 	// PilotMeters, unless empty, are the only meters that take part. It is absent before policy version 3.
 	PilotMeters MeterRanges
 	Keyring     identity.Keyring `json:",omitzero"` // absent before policy version 4
+	Chain       Chain            `json:",omitzero"` // absent before policy version 5
 	// RevocationsSignature covers the whole task, so that none of its parts can be paired
 	// with another policy. In version 1 it covers only the list.
 	RevocationsSignature identity.Signature
@@ -83,9 +84,12 @@ func (t *Task) codeReissuedFields(c *wire.Codec) {
 	if t.Policy.GetFormatVersion() >= 4 {
 		t.Keyring.Code(c)
 	}
+	if t.HasChain() {
+		t.Chain.Code(c)
+	}
 }
 
-// Digest identifies the policy together with the revocation list, the lease, the pilot's meters and the keyring.
+// Digest identifies the policy together with the revocation list, the lease, the pilot's meters, the keyring and the chain.
 func (t *Task) Digest() wire.Digest {
 	return wire.Hash("task", &t.Policy, wire.Func(t.codeReissuedFields))
 }
@@ -130,6 +134,10 @@ func (t *Task) Verify(authority identity.PublicKey) error {
 		return fmt.Errorf("keyring %d retires the receipt key of policy %d: `blindcohort authority rotate-receipt-key` signs a task with a new one; "+
 			"if it has already asked for `blindcohort authority task`, run that instead",
 			t.Keyring.Sequence, t.Policy.Sequence)
+	}
+	if last := t.Keyring.GetLastRetiredSequence(); t.HasChain() && last >= max(t.Policy.Sequence, 1) {
+		return fmt.Errorf("keyring %d has a retired receipt key that is valid up to task %d, which includes task %d: `blindcohort authority task` signs a later one",
+			t.Keyring.Sequence, last, t.Policy.Sequence)
 	}
 	return cmp.Or(t.Revocations.Validate(), t.Lease.Validate(), t.PilotMeters.Validate(), t.Keyring.Verify(authority))
 }

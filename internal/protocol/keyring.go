@@ -18,8 +18,8 @@ func (r *Receipt) IsSignedUnder(task *policy.Task) bool {
 	return task.Policy.ReceiptKey.Verify(digest, r.Signature) || slices.ContainsFunc(task.Keyring.ReceiptKeys, isSignedBy)
 }
 
-// CheckTaskPublication is [CheckTaskReplacement], and also requires that the budget epoch does not fall and that the receipts of
-// current stay valid under next. Meters do not apply those rules: if no copy of current is left, the authority cannot learn its receipt key.
+// CheckTaskPublication is [CheckTaskReplacement] and [CheckTaskDescent]. It also requires that the budget epoch does not fall and that the receipts of
+// current stay valid under next. Meters do not apply those two rules: if no copy of current is left, the authority cannot learn its receipt key.
 func CheckTaskPublication(current, next *policy.Task) error {
 	if err := CheckTaskReplacement(current, next); err != nil {
 		return err
@@ -37,5 +37,5 @@ func CheckTaskPublication(current, next *policy.Task) error {
 				next.Policy.Sequence, used.LastTaskSequence, used.Key, ReplacedTaskRemedy)
 		}
 	}
-	return nil
+	return CheckTaskDescent(current, next)
 }

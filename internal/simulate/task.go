@@ -66,7 +66,7 @@ func (s *simulation) recordTask() error {
 		return err
 	}
 	defer registry.Close()
-	_, err = registry.RecoverTask(s.task)
+	_, err = registry.RecoverTask(s.task, false)
 	return err
 }
 
@@ -93,7 +93,8 @@ func (s *simulation) signTask(previous *policy.Task) error {
 	if ids := revocations.MeterIDs; len(ids) > 0 && int64(ids[0]) < int64(s.population.CountMeters()) {
 		return fmt.Errorf("the cluster has revoked meter %d, and the scenario needs the IDs 0 to %d: use a new cluster", ids[0], s.population.CountMeters()-1)
 	}
-	s.task, err = s.authority.SignRevocations(s.task, revocations)
+	s.task.Revocations = revocations
+	s.task, err = s.authority.SignSuccessor(*s.task, previous)
 	return err
 }
 

@@ -91,6 +91,10 @@ func newFixture(t *testing.T) *fixture {
 		Revocations: policy.Revocations{Sequence: 2},
 		Lease:       policy.Lease{ExpiryUnix: 4_000_000_000, Addresses: []string{"192.0.2.1:7400", "[2001:db8::1]:7400", "a.example:7400", "c.example:7400"}},
 		PilotMeters: policy.MeterRanges{{First: 0, Last: outsiderID - 1}, {First: contributorID, Last: contributorID}},
+		Chain: policy.Chain{
+			SigningUnixNano: 1_800_000_060_000_000_000, OverrideUnixNano: 1_700_000_000_000_000_000, OmittedUnixNano: 1_750_000_000_000_000_000,
+			Ancestors: []policy.Ancestor{{ID: deriveSeed("ancestor", 0), SigningUnixNano: 1_800_000_000_000_000_000}},
+		},
 	}
 	for index := range identity.MeterID(revokedMeterCount) {
 		task.Revocations.MeterIDs = append(task.Revocations.MeterIDs, revokedMeterID+index)

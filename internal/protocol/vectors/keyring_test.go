@@ -27,12 +27,16 @@ func newRetiredReceiptKey() identity.PublicKey {
 }
 
 func (f *fixture) listInvalidKeyrings(t *testing.T) (cases []object) {
+	covered := f.newTaskWithKeyring(f.authority, newRetiredReceiptKey())
+	covered.Policy.Sequence = covered.Keyring.GetLastRetiredSequence()
+	covered.Sign(f.authority)
 	for _, c := range []struct {
 		name, cause string
 		task        *policy.Task
 	}{
 		{"keyring is not signed", "not signed", f.newTaskWithKeyring(f.receiptSigner, newRetiredReceiptKey())},
 		{"receipt_key is retired", "retires", f.newTaskWithKeyring(f.authority, f.receiptSigner.PublicKey())},
+		{"a retired receipt key covers the task", "which includes task", covered},
 	} {
 		cases = append(cases, declareInvalid(t, c.name, c.task.Verify(f.authority.PublicKey()), c.cause, object{"task": wire.Marshal(c.task)}))
 	}

@@ -36,7 +36,7 @@ func (f *fixture) generateMessages(t *testing.T) object {
 	version1Credential.IsVersion1 = true
 	version1Credential.Signature = f.authority.Sign(version1Credential.Digest())
 	version4Task := *f.round.Task
-	version4Task.Policy.IsVersion4, version4Task.Policy.DrawInterval = true, 0
+	version4Task.Policy.IsVersion4, version4Task.Policy.DrawInterval, version4Task.Chain = true, 0, policy.Chain{}
 	version4Task.Sign(f.authority)
 	version2Task := version4Task
 	version2Task.Policy.IsVersion2, version2Task.Policy.SigningUnixNano, version2Task.PilotMeters = true, 0, nil
