@@ -47,8 +47,11 @@ var (
 		timesSubject + `((?:australian )?(?:eastern|central|western|mountain|pacific|new zealand) standard time)|(?:` + timesSubject + `(?:local )?|local )(?:standard|winter) time)(?:` + allYearSuffix + `)?` + statementEnd)
 	// summerZonePattern matches the end of a title such as "Times in EST (EDT in summer)", and captures the standard time.
 	summerZonePattern = regexp.MustCompile(`(?i)(\w+) ?[,;(] ?(?:(?:a[ce]|nz|[cemp])dt|cest) (?:in|during) (?:the )?(?:summer|daylight[ -]?savings?|dst)(?: ?time)?\W*$`)
+	// variableLabels name a cell of a title that differs between a file's sections in any notation.
+	variableLabels = strings.Fields(`date day week month quarter year period page total sum datum tag woche kw monat quartal jahr zeitraum
+		abrechnungsmonat abrechnungszeitraum seite summe maand jaar periode totaal mois annee mes periodo mese anno`)
 	// variablePattern matches what differs between the titles of a file's sections: dates, times, totals and page numbers.
-	variablePattern = regexp.MustCompile(`(?i)\b\d{4}([-/.]\d\d?){2}|\b(\d\d?[-/.]){2}\d{2,4}\b|\b20\d\d-\d\d\b|\d\d?:\d\d(:\d\d)?|\b(page|day|week|rows|records|total[\pL ]*)\W*\d[\d.,]*|` +
+	variablePattern = regexp.MustCompile(`(?i)\b\d{4}([-/.]\d\d?){2}|\b(\d\d?[-/.]){2}\d{2,4}\b|\b20\d\d[-/.]\d\d\b|\b(\d\d?[-/.]|q[1-4]\W?)20\d\d\b|\d\d?:\d\d(:\d\d)?|\b(page|day|week|rows|records|total[\pL ]*)\W*\d[\d.,]*|` +
 		`(\b\d\d?\w{0,2}[ .-]+)?\b(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(tember)?|oct(ober)?|(nov|dec)(ember)?)\b(\W+\d\d?(st|nd|rd|th)?\b)?(\W+20\d\d\b)?|` +
 		`\b(mon|tues?|wed(nes)?|thu(rs)?|fri|sat(ur)?|sun)(day)?\b`)
 )
@@ -212,7 +215,30 @@ func (r *Rows) IsTitleRow(row []string) bool {
 		return true
 	}
 	text := maskVariables(row)
-	return slices.ContainsFunc(r.Titles, func(title []string) bool {
-		return slices.Equal(TrimEmptyCells(title), row) || strings.ContainsFunc(text, unicode.IsLetter) && maskVariables(title) == text
-	})
+	for index, title := range r.Titles {
+		if r.matchesTitle(row, index) || strings.ContainsFunc(text, unicode.IsLetter) && maskVariables(title) == text {
+			return true
+		}
+	}
+	return false
+}
+
+// matchesTitle reports whether row equals the title at index, apart from cells whose label, above or before
+// them, is a period or a total. Some other cell must remain to compare.
+func (r *Rows) matchesTitle(row []string, index int) (isMatch bool) {
+	title := TrimEmptyCells(r.Titles[index])
+	if len(title) != len(row) {
+		return false
+	}
+	for column, cell := range row {
+		switch {
+		case cell == title[column]:
+			isMatch = isMatch || cell != ""
+		case column > 0 && containsWord(title[column-1], variableLabels...):
+		case index > 0 && column < len(r.Titles[index-1]) && containsWord(r.Titles[index-1][column], variableLabels...):
+		default:
+			return false
+		}
+	}
+	return isMatch
 }

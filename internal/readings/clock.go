@@ -12,6 +12,12 @@ import (
 // maxIntervalNumber is the last 5-minute interval of a 25-hour day.
 const maxIntervalNumber = 25 * 12
 
+// splitIntervalNumber returns the two terms of the minute that timeReader.parseNumber has set.
+func (s *sample) splitIntervalNumber() (dayMinute int32, number int16) {
+	remainder := (s.minute + int32(s.offsetMinutes)) % minutesPerDay
+	return s.minute - remainder, int16(remainder)
+}
+
 // resolveClock corrects the times of m's samples where the file's order gives them away. The samples
 // are still in that order.
 func (c *collector) resolveClock(m *meter) error {
@@ -21,8 +27,8 @@ func (c *collector) resolveClock(m *meter) error {
 		lastNumbers := map[int32]int16{}
 		for _, ch := range m.channels {
 			for _, s := range ch.samples {
-				day := s.minute - int32(s.number)
-				lastNumbers[day] = max(lastNumbers[day], s.number)
+				day, number := s.splitIntervalNumber()
+				lastNumbers[day] = max(lastNumbers[day], number)
 			}
 		}
 		stage = func(ch *channel) error { return c.resolveIntervalNumbers(ch, lastNumbers) }
@@ -100,10 +106,10 @@ func (c *collector) resolveIntervalNumbers(ch *channel, lastNumbers map[int32]in
 	}
 	for index := range ch.samples {
 		s := &ch.samples[index]
-		day := s.minute - int32(s.number)
-		elapsed := int32(s.number-firstNumber) * interval
+		day, number := s.splitIntervalNumber()
+		elapsed := int32(number-firstNumber) * interval
 		if c.Values == Cumulative {
-			elapsed = int32(s.number) * interval
+			elapsed = int32(number) * interval
 		}
 		s.minute, s.intervalMinutes = day+elapsed, uint8(interval)
 		dayLength, lastEnd := int32(minutesPerDay), int32(lastNumbers[day]-firstNumber+1)*interval
@@ -113,13 +119,13 @@ func (c *collector) resolveIntervalNumbers(ch *channel, lastNumbers map[int32]in
 				s.minute = start + elapsed + c.zone.getOffset(start+elapsed)
 			}
 		}
-		if s.number >= firstNumber && int32(s.number-firstNumber+1)*interval <= max(dayLength, minutesPerDay) {
+		if number >= firstNumber && int32(number-firstNumber+1)*interval <= max(dayLength, minutesPerDay) {
 			continue
 		}
 		if skippedCount++; !c.isGrowing || skippedCount > 1 {
 			return fmt.Errorf("line %d: the day has interval number %d, but only %d hours; check --time-zone and --interval-minutes", s.line, lastNumbers[day], dayLength/60)
 		}
-		c.addWarning(WarningUnreadableRow, s.line, "the day has no interval number %d, so the row is skipped", s.number)
+		c.addWarning(WarningUnreadableRow, s.line, "the day has no interval number %d, so the row is skipped", number)
 		s.value = math.NaN()
 	}
 	c.Timestamps = IntervalStart

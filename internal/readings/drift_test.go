@@ -43,9 +43,10 @@ func TestDriftingPowerKeepsItsHours(t *testing.T) {
 	}
 }
 
-// The right result is no missing hour.
-func TestKnownIssueDriftingEnergyRowsHaveGaps(t *testing.T) {
-	checkMissingHours(t, formatDriftingLog("kwh", 61*time.Second, func(time.Duration) bool { return false }), 70, "drift")
+func TestDriftingEnergyAndRegisterHaveNoGaps(t *testing.T) {
+	for column, options := range map[string]Options{"kwh": {}, "import_kwh": {Values: Cumulative}} {
+		checkMissingRange(t, readText(t, formatDriftingLog(column, 61*time.Second, func(time.Duration) bool { return false }), options), 71, 0, 0, 0.6)
+	}
 }
 
 func TestRegisterReadingBeforeTheClockWasSetIsSkipped(t *testing.T) {
@@ -61,20 +62,16 @@ func TestRegisterReadingBeforeTheClockWasSetIsSkipped(t *testing.T) {
 	}
 }
 
-// The right result has no value from hour 2 to hour 5. The file equals one of an idle register that is logged only when it changes.
-func TestKnownIssueOutageOfARegisterAtLowPowerCountsAsIdle(t *testing.T) {
+func TestOutageOfARegisterAtLowPowerIsMissing(t *testing.T) {
 	text := formatLines("time,kwh", 30*time.Minute, 49, func(start time.Time, index int) string {
 		return selectText(index > 4 && index < 12, "", fmt.Sprint(start.Format(time.RFC3339), ",", 900+0.05*float64(index)))
 	})
-	file := readText(t, text, Options{Values: Cumulative})
-	if hours := formatHours(file); !strings.Contains(hours, "T04=0 01-13T05=0.4 ") || !strings.Contains(fmt.Sprint(file.Warnings()), "idle") {
-		t.Errorf("hours = %s with the warnings %v, expected the known zeros and a warning", hours, file.Warnings())
-	}
+	checkMissingRange(t, readText(t, text, Options{Values: Cumulative}), 24, 2, 6, 0.1)
 }
 
 func TestRegisterGapVoidsItsOwnHourInAnyZone(t *testing.T) {
 	text := formatLines("time,day_kwh,night_kwh", 15*time.Minute, 13, func(start time.Time, index int) string {
-		return selectText(index == 5, "", fmt.Sprint(start.Format(time.DateTime), ",", 900+0.25*float64(index), ",500"))
+		return start.Format(time.DateTime) + "," + selectText(index == 5, "error", fmt.Sprint(900+0.25*float64(index))) + ",500"
 	})
 	for _, zone := range []string{"Australia/Brisbane", "Australia/Darwin", "Asia/Kathmandu", "America/St_Johns"} {
 		options := Options{TimeZone: loadZone(t, zone), Values: Cumulative, ImportColumns: []string{"day_kwh", "night_kwh"}}
@@ -103,19 +100,6 @@ func TestDriftingRegisterRestartsDaily(t *testing.T) {
 	if kWh := readText(t, text, Options{Values: Cumulative}).Summary().TotalKWh; math.Abs(kWh-201.6) > 0.3 {
 		t.Errorf("total = %v kWh, expected 201.6", kWh)
 	}
-}
-
-// The right result is no missing hour. [TestDriftingLoggerLosesOnlyItsOutage] tests the remedy.
-func TestKnownIssueDriftingRegisterHasGaps(t *testing.T) {
-	file := readText(t, formatDriftingLog("import_kwh", 61*time.Second, func(time.Duration) bool { return false }), Options{Values: Cumulative})
-	if count := file.Summary().MissingHourCount; count < 60 || !strings.Contains(fmt.Sprint(file.Warnings()), "log at fixed times") {
-		t.Errorf("%d hours are missing with the warnings %v, expected the known gaps and a remedy", count, file.Warnings())
-	}
-}
-
-// The right result is no missing hour. The file equals one of a punctual logger that loses a row in each hour.
-func TestKnownIssueDriftWithoutSecondsHasGaps(t *testing.T) {
-	checkMissingHours(t, "time,power_kw\n"+formatRows(monday, 61*time.Second, 72*3600/61, "2006-01-02 15:04", getOne), 70, "")
 }
 
 // readEarlyRows returns the start of a register whose first rowCount rows are dated 60 days early.
@@ -156,7 +140,7 @@ func TestDaysThatTheClockSkipsAreMissing(t *testing.T) {
 	const expected = "unnamed 01-13T00=0.6 01-16T02=0.6 01-16T03=0.6 01-16T04=0.6 01-16T05=0.6 01-16T06=0.6 01-16T07=0.6"
 	for _, step := range []time.Duration{20 * time.Second, time.Minute, 15 * time.Minute} {
 		file := readClockJump(t, step, 72*time.Hour)
-		if hours := formatHours(file); hours != expected || !strings.Contains(fmt.Sprint(file.Warnings()), "no register has a reading for 72 hours") {
+		if hours := formatHours(file); hours != expected || !strings.Contains(fmt.Sprint(file.Warnings()), "are missing") {
 			t.Errorf("step %v: hours = %.200s with the warnings %v, expected %s and a warning", step, hours, file.Warnings(), expected)
 		}
 	}
@@ -175,27 +159,6 @@ func TestRegisterIsIdleForDaysBesideAnActiveOne(t *testing.T) {
 	})
 	if count := readText(t, text, Options{Values: Cumulative}).Summary().MissingHourCount; count != 30 {
 		t.Errorf("%d hours are missing, expected only the 30 without any row", count)
-	}
-}
-
-// The right result has no zeros. The file equals one of a solar home whose import register is logged only when it changes.
-func TestKnownIssueClockThatIsSetLateCountsAsIdle(t *testing.T) {
-	if hours := formatHours(readClockJump(t, time.Minute, 12*time.Hour)); !strings.Contains(hours, "01-13T12=0 ") {
-		t.Errorf("hours = %s, expected the known zeros", hours)
-	}
-}
-
-// The right result is no missing hour. The file equals one of a logger whose clock is set forward.
-func TestKnownIssueHomeThatIsIdleForOverADayHasGaps(t *testing.T) {
-	text := "time,kwh\n" + formatRows(monday, time.Hour, 24, time.RFC3339, func(index int) float64 { return 900 + 0.25*float64(index) }) +
-		formatRows(monday.AddDate(0, 0, 3), time.Hour, 24, time.RFC3339, func(index int) float64 { return 906 + 0.25*float64(index) })
-	checkMissingHours(t, text, 49, "no register has a reading")
-}
-
-func TestDriftWarningDoesNotAdviseInterpolation(t *testing.T) {
-	file := readText(t, formatDriftingLog("import_kwh", 61*time.Second, func(time.Duration) bool { return false }), Options{Values: Cumulative})
-	if warnings := fmt.Sprint(file.Warnings()); strings.Contains(warnings, "log the register") {
-		t.Errorf("the warnings are %s, expected no advice to interpolate", warnings)
 	}
 }
 
@@ -241,12 +204,5 @@ func TestLargeStepsOfAnInterpolatedRegisterCount(t *testing.T) {
 		if kWh, expected := readText(t, text, Options{Values: Cumulative}).Summary().TotalKWh, 14.4+2*peakKW; math.Abs(kWh-expected) > 0.01 {
 			t.Errorf("updates every %v: total = %v kWh, expected %v", updatePeriod, kWh, expected)
 		}
-	}
-}
-
-// The right result is at most 43.2 kWh.
-func TestKnownIssueSmallJumpOfAnInterpolatedRegisterCounts(t *testing.T) {
-	if kWh := readText(t, formatRegisterJump(10*time.Second, 1.5), Options{Values: Cumulative}).Summary().TotalKWh; kWh < 44.4 {
-		t.Errorf("total = %v kWh, expected the known excess of 1.5", kWh)
 	}
 }

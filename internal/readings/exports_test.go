@@ -35,7 +35,7 @@ func checkExports(t *testing.T, cases map[string]exportCase) {
 			file := readText(t, test.text, test.options)
 			s := file.Summary()
 			fields := []string{fmt.Sprintf("%d x %d = %v", s.ReadingCount, s.IntervalMinutes, s.TotalKWh)}
-			for _, warning := range file.Warnings() {
+			for _, warning := range omitConstantWarnings(file.Warnings()) {
 				fields = append(fields, string(warning.Kind))
 			}
 			if actual := strings.Join(slices.Compact(fields), " "); actual != test.expected {
@@ -88,8 +88,8 @@ func TestRegisters(t *testing.T) {
 		"first is zero":          {formatRegister(200, map[int]string{0: "0"}), declared, "47 x 60 = 47 register_dropout"},
 		"last is zero":           {formatRegister(8000, map[int]string{47: "0", 48: "0"}), declared, "46 x 60 = 46 register_dropout"},
 		"words":                  {formatRegister(8000, map[int]string{5: "unknown", 9: "Unavailable"}), declared, "44 x 60 = 44 ignored_data"},
-		"reconnection":           {formatRegister(8000, map[int]string{5: "8005\n2025-01-13 05:13:07,unavailable\n2025-01-13 05:15:02,8005.2"}), declared, "48 x 60 = 48 ignored_data"},
-		"replaced meter":         {formatRegister(8000, map[int]string{46: "1", 47: "2", 48: "3"}), declared, "47 x 60 = 47 register_dropout"},
+		"reconnection":           {formatRegister(8000, map[int]string{5: "8005\n2025-01-13 05:13:07,unavailable\n2025-01-13 05:15:02,8005.2"}), declared, "48 x 60 = 47.8 ignored_data"},
+		"replaced meter":         {formatRegister(8000, map[int]string{46: "1", 47: "2", 48: "3"}), declared, "47 x 60 = 47 register_dropout ignored_data"},
 		"declared interval":      {formatRegister(8000, nil), Options{Values: PerInterval}, "49 x 60 = 393176"},
 		"daily counter":          {daily, declared, "69 x 60 = 69 register_dropout"},
 		"undeclared daily":       {daily, Options{}, "error: --values cumulative"},
@@ -255,7 +255,7 @@ func TestIntervals(t *testing.T) {
 		"to one minute":      {formatSteps("time,kW", 48, 15, 60, 1), Options{}, "108 x 1 = 13 interval_change"},
 		"six longer steps":   {formatSteps("time,kW", 20, 15, 6, 60, 20, 15), Options{}, "46 x 15 = 16 interval_change"},
 		"a few gaps":         {formatSteps("time,kW", 20, 15, 5, 30, 20, 15), Options{IntervalMinutes: 15}, "45 x 15 = 11.25"},
-		"a few longer steps": {formatSteps("time,kW", 20, 15, 5, 30, 20, 15), Options{}, "error: --interval-minutes 15"},
+		"a few longer steps": {formatSteps("time,kW", 20, 15, 5, 30, 20, 15), Options{}, "45 x 15 = 11.25 ignored_data"},
 		"declared gaps":      {formatSteps("time,kW", 20, 15, 20, 30), Options{IntervalMinutes: 15}, "40 x 15 = 10"},
 		"ten seconds":        {formatTable("time,kW", monday, 10*time.Second, 60, time.DateTime, ",1"), Options{}, "error: 10 seconds apart"},
 		"two minutes":        {formatSteps("time,kW", 60, 2), Options{}, "60 x 2 = 2"},
@@ -297,7 +297,7 @@ func TestIrregularRegisterIsInterpolated(t *testing.T) {
 		for second := 0; second < 25*3600; second += test.minSeconds + random.IntN(test.maxSeconds-test.minSeconds+1) {
 			instant := monday.Add(time.Duration(second) * time.Second)
 			text += fmt.Sprintf("%s,%v\n", instant.Format(time.RFC3339), 5000+float64(second)/3600)
-			if second%70 == 0 && test.maxSeconds < 3000 {
+			if second%70 == 0 && test.maxSeconds == 10 { // A step of at most 0.05 kWh counts across a fault.
 				text += instant.Add(time.Second).Format(time.RFC3339) + ",0\n"
 			}
 		}
@@ -312,7 +312,7 @@ func TestIrregularRegisterIsInterpolated(t *testing.T) {
 // Two tariff registers log each change. One at a time counts 1 kWh per hour, and an export register rarely moves.
 func TestIdleRegisters(t *testing.T) {
 	const dayCount = 9
-	options := Options{Values: Cumulative, ImportChannels: []string{"day", "night"}}
+	options := Options{Values: Cumulative, ImportChannels: []string{"day", "night"}, SparseChannels: []string{allChannels}}
 	formatLog := func(isOutage func(hour int) bool) string {
 		random, text := rand.New(rand.NewPCG(7, 8)), "time,register,kwh\n"
 		values := map[string]float64{"day": 100, "night": 200, "export": 300}
@@ -364,7 +364,7 @@ func TestIdleRegistersAtRegularTimes(t *testing.T) {
 		values[name] += 0.25
 		text += fmt.Sprintf("%s,%s,%v\n", monday.Add(time.Duration(quarter+1)*time.Hour/4).Format(time.DateTime), name, values[name])
 	}
-	file := readText(t, text, Options{TimeZone: time.UTC, Values: Cumulative, ImportChannels: []string{"day", "night"}})
+	file := readText(t, text, Options{TimeZone: time.UTC, Values: Cumulative, ImportChannels: []string{"day", "night"}, SparseChannels: []string{allChannels}})
 	if kWh := file.Hourly()[0].KWh; !slices.Equal(kWh, slices.Repeat([]float32{1}, HoursPerDay)) {
 		t.Errorf("hours = %v, expected 1 kWh in each", kWh)
 	}
@@ -379,25 +379,13 @@ func formatChanges(getIncreaseWh func(index int) int) string {
 	})
 }
 
-func TestLostRowsOfACoarseRegisterAreGaps(t *testing.T) {
-	text := formatChanges(func(index int) int { return []int{100, 100, 0, 200, 100, 100, 100, 100}[index%8] })
-	checkExports(t, map[string]exportCase{"lost": {text, Options{Values: Cumulative}, "144 x 15 = 14.4 ignored_data"}})
-}
-
-// The right results are 192 intervals with 15.36 and 20.8 kWh. Each file equals one that lost rows.
-func TestKnownIssueBrieflyIdleRegisterHasGaps(t *testing.T) {
+func TestRegisterStepWithinAnHourKeepsItsEnergy(t *testing.T) {
 	options := Options{Values: Cumulative}
 	checkExports(t, map[string]exportCase{
-		"fine":   {formatChanges(func(index int) int { return []int{10, 30, 0, 200, 100, 100, 100, 100}[index%8] }), options, "144 x 15 = 10.56 ignored_data"},
-		"coarse": {formatChanges(func(index int) int { return []int{100, 0, 100, 0, 0, 100, 0, 400, 400, 0, 100, 100}[index%12] }), options, "48 x 15 = 9.6 ignored_data"},
+		"lost rows": {formatChanges(func(index int) int { return []int{100, 100, 0, 200, 100, 100, 100, 100}[index%8] }), options, "192 x 15 = 19.2"},
+		"fine":      {formatChanges(func(index int) int { return []int{10, 30, 0, 200, 100, 100, 100, 100}[index%8] }), options, "192 x 15 = 15.36"},
+		"coarse":    {formatChanges(func(index int) int { return []int{100, 0, 100, 0, 0, 100, 0, 400, 400, 0, 100, 100}[index%12] }), options, "192 x 15 = 20.8"},
 	})
-	// The import is idle during two hours of export, so the right result is no missing hour.
-	text := formatDays("time,channel,kwh", func(day, hour int) string {
-		return selectText(hour/2 == 6, fmt.Sprint(",export,", 100+day*2+hour), fmt.Sprint(",import,", 500+day*22+hour-hour/14*2))
-	})
-	if count := readText(t, text, Options{Values: Cumulative, TimeZone: time.UTC}).Summary().MissingHourCount; count != 12 {
-		t.Errorf("%d hours are missing, expected the 12 of the known issue", count)
-	}
 }
 
 // Both registers count 0.6 kW, and the second has no rows from hour 30 to hour 48.
@@ -411,47 +399,26 @@ func TestOutageOfOneRegisterIsAGap(t *testing.T) {
 				}
 			}
 		}
-		file := readText(t, text, Options{Values: Cumulative, ImportChannels: []string{"import house", "import annex"}})
+		file := readText(t, text, Options{Values: Cumulative, ImportChannels: []string{"import house", "import annex"}, SparseChannels: []string{noChannels}})
 		for hour, kWh := range file.Hourly()[0].KWh {
 			if isOutage := hour >= 30 && hour < 48; isOutage && kWh >= 0 || kWh < 1.19 || kWh > 1.21 {
 				t.Errorf("%s: hour %d = %v kWh, expected no value in the outage and 1.2 outside it", name, hour, kWh)
 			}
 		}
-		if count := file.Summary().MissingHourCount; count > 21 || !strings.Contains(fmt.Sprint(file.Warnings()), "left out") {
+		if count := file.Summary().MissingHourCount; count > 21 || !strings.Contains(fmt.Sprint(file.Warnings()), `"import annex"`) {
 			t.Errorf("%s: %d hours are missing with the warnings %v, expected at most 21 and a gap", name, count, file.Warnings())
 		}
 	}
 }
 
-// The right result is 12 kWh in every hour. Two tariff registers count 12 kW in turn, so the first step of each
-// exceeds the limit of idle time, as it would after an outage.
-func TestKnownIssueIdleRegisterThatResumesAtHighPowerHasGaps(t *testing.T) {
-	text, values := "time,register,kwh\n", map[string]float64{"import a": 100, "import b": 200}
-	for second, step, index := 0, 0, 0; second <= 2*86400; second, index = second+step, index+1 {
-		// The tariff changes at 06:10 and 18:10.
-		name := selectText((second+6*3600-601)/(12*3600)%2 == 0, "import a", "import b")
-		if second == 6*3600+600 {
-			text += "2025-01-13T06:10:00Z,import b,200\n"
-		}
-		values[name] += float64(step) / 300
-		text += fmt.Sprintf("%s,%s,%v\n", monday.Add(time.Duration(second)*time.Second).Format(time.RFC3339), name, values[name])
-		step = []int{450, 30, 120}[index%3]
-	}
-	for hour, kWh := range readText(t, text, Options{Values: Cumulative}).Hourly()[0].KWh {
-		if isGap := hour >= 6 && hour <= 42; isGap == (kWh >= 0) || kWh < 11.99 || kWh > 12.01 {
-			t.Errorf("hour %d = %v kWh, expected no value in hours 6 to 42 and 12 in the others", hour, kWh)
-		}
-	}
-}
-
-func TestRefusalOfARegisterNamesThePollingInterval(t *testing.T) {
+func TestRegisterWithUnevenStepsNeedsNoInterval(t *testing.T) {
 	text := "time,kwh\n"
 	for index := range 41 {
 		text += fmt.Sprintf("%s,%d\n", monday.Add(time.Duration(45*index+7*(index%2))*time.Minute).Format(time.DateTime), 100+index)
 	}
 	checkExports(t, map[string]exportCase{
-		"refused":  {text, Options{Values: Cumulative}, "error: polling interval as --interval-minutes"},
-		"declared": {text, Options{Values: Cumulative, IntervalMinutes: 1}, "1800 x 1 = 40 inference"},
+		"inferred": {text, Options{Values: Cumulative}, "60 x 30 = 40"},
+		"declared": {text, Options{Values: Cumulative, IntervalMinutes: 1}, "1800 x 1 = 40"},
 	})
 }
 
@@ -559,7 +526,7 @@ func TestContainers(t *testing.T) {
 	firstChannel, _, _ := strings.Cut(nem12, "500,")
 	monthFirst := formatTable("time,kwh", monday.AddDate(0, 0, -1), time.Hour, 48, "1/2/2006 15:04", ",1")
 	checkExports(t, map[string]exportCase{
-		"one member":              {createArchive(t, "NEM12#1", nem12), Options{}, "94 x 30 = 41"},
+		"one member":              {createArchive(t, "NEM12#1", nem12), Options{}, "94 x 30 = 41 absent_channel"},
 		"documents":               {createArchive(t, "a/", "", "a/b.CSV", monthFirst, "__MACOSX/a/._b.CSV", "x", "README.txt", "x", "terms.pdf", "x"), Options{}, "48 x 60 = 48"},
 		"two periods":             {createArchive(t, "1.csv", table, "2.csv", "\ufeff"+strings.ReplaceAll(table, "01-13", "01-14")), Options{}, "48 x 60 = 48 inference"},
 		"gas member":              {createArchive(t, "power.csv", table, "gas.csv", strings.ReplaceAll(table, ",1", ",5")), Options{}, "24 x 60 = 24 ignored_data"},
@@ -568,10 +535,10 @@ func TestContainers(t *testing.T) {
 		"nested archive":          {createArchive(t, "a.zip", createArchive(t, "a.csv", table)), Options{}, `error: "a.zip"; extract it`},
 		"NEM12 without 900":       {firstChannel, Options{}, "error: truncated"},
 		"whole NEM12 without 900": {strings.Replace(firstChannel, "E1B1Q1", "E1Q1", 1), Options{}, "94 x 30 = 47 inference"},
-		"NEM12 with semicolons":   {strings.NewReplacer(",", ";", ".", ",").Replace(nem12), Options{}, "94 x 30 = 41"},
+		"NEM12 with semicolons":   {strings.NewReplacer(",", ";", ".", ",").Replace(nem12), Options{}, "94 x 30 = 41 absent_channel"},
 		"spreadsheet":             {createArchive(t, "[Content_Types].xml", "<Types/>"), Options{}, "error: save it as CSV"},
-		"NEM12 without 100":       {withoutHeader, Options{}, "94 x 30 = 41"},
-		"NEM12 without both":      {"Meter data\n" + strings.TrimSuffix(withoutHeader, "900\n"), Options{}, "94 x 30 = 41"},
+		"NEM12 without 100":       {withoutHeader, Options{}, "94 x 30 = 41 absent_channel"},
+		"NEM12 without both":      {"Meter data\n" + strings.TrimSuffix(withoutHeader, "900\n"), Options{}, "94 x 30 = 41 absent_channel"},
 		"units row":               {strings.Replace(table, "\n", "\n,[kWh]\n", 1), Options{}, "24 x 60 = 24"},
 		"dash as a unit":          {strings.Replace(table, "\n", "\n,-\n", 1), Options{}, "24 x 60 = 24"},
 		"other units row":         {strings.Replace(table, "\n", "\n,Wh\n", 1), Options{}, "error: line 2"},

@@ -87,12 +87,15 @@ func TestGrowingFileSurvivesAnyTruncatedLine(t *testing.T) {
 						if err := os.WriteFile(path, []byte(strings.Join(lines[:index], "")+line+strings.Join(lines[index+1:], "")), 0o600); err != nil {
 							t.Fatal(err)
 						}
-						home, err := LoadGrowingFile(t.Context(), path, Options{TimeZone: time.UTC}, time.Time{})
-						if err != nil {
-							t.Fatalf("line %q: %v", line, err)
-						}
-						if missingCount, wrongCount := countChangedHours(home, expected); missingCount > test.maxMissingCount || wrongCount > test.maxWrongCount {
-							t.Errorf("line %q: %d hours are missing and %d are wrong", line, missingCount, wrongCount)
+						// Without a stated interval, the row before a lost one has an unknown length.
+						for intervalMinutes, unknownRowCount := range map[int]int{60: 0, 0: 1} {
+							home, err := LoadGrowingFile(t.Context(), path, Options{TimeZone: time.UTC, IntervalMinutes: intervalMinutes}, time.Time{})
+							if err != nil {
+								t.Fatalf("line %q: %v", line, err)
+							}
+							if missingCount, wrongCount := countChangedHours(home, expected); missingCount > test.maxMissingCount+unknownRowCount || wrongCount > test.maxWrongCount {
+								t.Errorf("line %q with IntervalMinutes %d: %d hours are missing and %d are wrong", line, intervalMinutes, missingCount, wrongCount)
+							}
 						}
 					}
 				}
@@ -120,10 +123,12 @@ func TestGrowingFileSkipsFaultyRows(t *testing.T) {
 		"swapped date":       strings.Replace(dayFirst, "11/03/2025 05", "03/13/2025 05", 1),
 		"off-grid rows":      spring + formatRows(time.Date(2025, 3, 10, 5, 7, 0, 0, zone), 13*time.Hour, 25, time.DateTime, getOne),
 	} {
+		// A lost row also voids the one before it. A row between two bounds voids its hour, of which it may be a part.
+		expectedCount := map[string]int{"first offset": 1, "first decimal mark": 1, "swapped date": 2, "off-grid rows": 25}[name]
 		home, err := loadGrowingText(t, text, zone)
 		if err != nil {
 			t.Errorf("%s: %v", name, err)
-		} else if missingCount, wrongCount := countChangedHours(home, expected); missingCount > 1 || wrongCount > 0 || len(home.Warnings) == 0 {
+		} else if missingCount, wrongCount := countChangedHours(home, expected); missingCount != expectedCount || wrongCount > 0 || len(home.Warnings) == 0 {
 			t.Errorf("%s: %d hours are missing and %d are wrong; warnings %v", name, missingCount, wrongCount, home.Warnings)
 		}
 	}
@@ -180,9 +185,4 @@ func TestCompleteValueWithFewerDecimalsCounts(t *testing.T) {
 	checkValueAmongPadded(t, "kwh", "1.4%02d", "11.25", 11.25)
 	checkValueAmongPadded(t, "kwh", "1.4%02d", "0.0", 0)
 	checkValueAmongPadded(t, "wh", `"1,4%02d"`, `"750"`, 0.75)
-}
-
-// The right result has a missing hour, because 1.405 was cut off. The file equals one whose value is 1.4.
-func TestKnownIssueUndetectableTruncatedValueCounts(t *testing.T) {
-	checkValueAmongPadded(t, "kwh", "1.4%02d", "1.4", 1.4)
 }

@@ -16,7 +16,7 @@ import (
 
 func TestNEM12(t *testing.T) {
 	text := readFixture(t, "nem12.csv")
-	file := readText(t, text, Options{})
+	file := readText(t, text, Options{SparseChannels: []string{"B1"}})
 	home := file.Hourly()[0]
 	// The first day has import and export. The second has import only, and its first hour is null.
 	if home.MeterID != "NMI0000001" || home.DayCount() != 2 || home.KWh[0] != 0.75 || !math.IsNaN(float64(home.KWh[24])) || home.KWh[25] != 1 {
@@ -33,7 +33,7 @@ func TestNEM12(t *testing.T) {
 
 func TestNEM12IntervalChange(t *testing.T) {
 	text := strings.Replace(readFixture(t, "nem12.csv"), "900\n", "200,NMI0000001,E1,1,E1,N1,S1,kWh,5,\n300,20250103,"+strings.Repeat("1,", 288)+"A\n900\n", 1)
-	file := readText(t, text, Options{})
+	file := readText(t, text, Options{SparseChannels: []string{"B1"}})
 	if kWh := file.Hourly()[0].KWh; kWh[47] != 1 || kWh[48] != 12 || file.Summary().IntervalMinutes != 5 {
 		t.Errorf("hours = %s", formatHours(file))
 	}
@@ -80,11 +80,11 @@ func TestExportLayouts(t *testing.T) { checkExportSummaries(t, "testdata/exports
 
 // TestUtilityExports reads files that utilities exported, if the third-party samples are present.
 func TestUtilityExports(t *testing.T) {
-	const directory = "../../../shared/data/formats"
-	if _, err := os.Stat(directory); err != nil {
-		t.Skipf("the samples are absent: %v", err)
+	directory := os.Getenv("BLINDCOHORT_DATA_DIRECTORY")
+	if directory == "" {
+		t.Skip("BLINDCOHORT_DATA_DIRECTORY is not set")
 	}
-	checkExportSummaries(t, directory)
+	checkExportSummaries(t, filepath.Join(directory, "formats"))
 }
 
 // checkExportSummaries compares the summary of each file in directory with its row of expected.csv.

@@ -134,6 +134,9 @@ func (f *feed) collectBlocks(c *collector) error {
 		}
 		block.samples = nil
 	}
+	for point, p := range netPeriods {
+		c.declareChannels(f.getMeterID(point), "forward", p)
+	}
 	return nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -85,3 +86,41 @@ func formatRows(start time.Time, step time.Duration, count int, layout string, g
 }
 
 func getOne(int) float64 { return 1 }
+
+// formatHourlyCells returns a table of 481 hourly rows with the value columns named in columns.
+func formatHourlyCells(columns string, getCells func(hour int) (any, any)) string {
+	text := "timestamp," + columns + "\n"
+	for hour := range 481 {
+		first, second := getCells(hour)
+		text += fmt.Sprintf("%s,%v,%v\n", formatJuneHour(hour), first, second)
+	}
+	return text
+}
+
+// checkHour expects expectedKWh at hour, and no warning.
+func checkHour(t *testing.T, file *File, hour int, expectedKWh float32) {
+	t.Helper()
+	if kWh, warnings := file.Hourly()[0].KWh[hour], omitConstantWarnings(file.Warnings()); kWh != expectedKWh || len(warnings) > 0 {
+		t.Errorf("hour %d = %v with the warnings %v, expected %v and none", hour, kWh, warnings, expectedKWh)
+	}
+}
+
+func checkMissingHourCount(t *testing.T, file *File, expectedCount int) {
+	t.Helper()
+	if count := file.Summary().MissingHourCount; count != expectedCount {
+		t.Errorf("MissingHourCount = %d, expected %d; warnings: %v", count, expectedCount, file.Warnings())
+	}
+}
+
+func checkMissingHours(t *testing.T, text string, expectedCount int, expectedWarning string) {
+	t.Helper()
+	file := readText(t, text, Options{TimeZone: time.UTC})
+	if count := file.Summary().MissingHourCount; count != expectedCount || !strings.Contains(fmt.Sprint(file.Warnings()), expectedWarning) {
+		t.Errorf("%d hours are missing with the warnings %v, expected %d and %q", count, file.Warnings(), expectedCount, expectedWarning)
+	}
+}
+
+// omitConstantWarnings serves the many tests whose load is constant.
+func omitConstantWarnings(warnings []Warning) []Warning {
+	return slices.DeleteFunc(slices.Clone(warnings), func(w Warning) bool { return w.Kind == WarningConstantValues })
+}

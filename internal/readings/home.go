@@ -63,14 +63,14 @@ func LoadGrowingFile(ctx context.Context, path string, options Options, now time
 		return nil, err
 	}
 	isProvisional := s.mayBeWriting && slices.ContainsFunc(file.warnings, func(w Warning) bool { return w.Kind == WarningIncompleteLine })
-	return &Home{Hourly: &file.homes[0], End: file.summary.End, Warnings: file.warnings, IsProvisional: isProvisional}, nil
+	return &Home{Hourly: &file.homes[0], End: file.summary.End, Warnings: file.warnings, Incomplete: file.incomplete, IsProvisional: isProvisional}, nil
 }
 
 // reserveHomeCapacity allocates a channel's expected capacity at once, because copying a large slice
 // cannot be canceled and doubles its memory. Then it shortens the history until it fits.
 func (c *collector) reserveHomeCapacity(m *meter, full *channel) {
-	if len(full.samples) > homeCapacity*15/16 && c.isIrregularRegister(full) {
-		c.thinRegister(full)
+	if len(full.samples) > homeCapacity*15/16 && c.Values == Cumulative {
+		thinRegister(full)
 	}
 	first, last := full.samples[0], full.samples[len(full.samples)-1]
 	dayCount := max(1, int(max(last.minute-first.minute, first.minute-last.minute))/minutesPerDay)

@@ -61,15 +61,15 @@ func TestGrowingFileSurvivesAppendedRows(t *testing.T) {
 		"isolated row":       {"2025-01-20 00:00,4\n", time.Time{}, WarningIsolatedRow, 72, end},
 		"next day, old file": {"2025-01-14 05:00,4\n", end.AddDate(9, 0, 0), WarningIsolatedRow, 72, end},
 		"isolated rows":      {"2052-01-20 00:00,4\n2030-01-20 00:00,4\n", time.Time{}, WarningIsolatedRow, 72, end},
-		"end of an outage":   {formatRows(end.AddDate(0, 0, 9), time.Hour, 4, time.DateTime, getOne), time.Time{}, "", 76, end.Add(220 * time.Hour)},
-		"two shorter rows":   {formatQuarters(end, 2), end.Add(time.Hour), WarningIntervalChange, 72, end.Add(time.Hour / 2)},
+		"end of an outage":   {formatRows(end.AddDate(0, 0, 9), time.Hour, 4, time.DateTime, getOne), time.Time{}, WarningIgnoredData, 75, end.Add(220 * time.Hour)},
+		"two shorter rows":   {formatQuarters(end, 2), end.Add(time.Hour), WarningIgnoredData, 72, end.Add(time.Hour / 2)},
 		"shorter interval":   {formatQuarters(end, 8), end.Add(2 * time.Hour), WarningIntervalChange, 80, end.Add(2 * time.Hour)},
-		"off-grid row":       {"2025-01-12 23:07,4\n", end, WarningUnreadableRow, 72, end},
-		"one minute off":     {"2025-01-11 23:01,4\n", end, WarningUnreadableRow, 72, end},
+		"off-grid row":       {"2025-01-12 23:07,4\n", end, WarningIgnoredData, 71, end.Add(-46 * time.Minute)},
+		"one minute off":     {"2025-01-11 23:01,4\n", end, WarningIgnoredData, 71, end},
 		"half a timestamp":   {"2025-01-1", end, WarningIncompleteLine, 72, end},
 		"half a value":       {"2025-01-13 00:00,1", end, WarningIncompleteLine, 72, end},
 		"half a quoted row":  {`2025-01-13 00:00,"1`, end, WarningIncompleteLine, 72, end},
-		"row after a crash":  {"2025-01-12025-01-13 00:00,1\n2025-01-13 01:00,2\n", end.Add(2 * time.Hour), WarningUnreadableRow, 74, end.Add(2 * time.Hour)},
+		"row after a crash":  {"2025-01-12025-01-13 00:00,1\n2025-01-13 00:00,2\n", end.Add(2 * time.Hour), WarningUnreadableRow, 74, end.Add(time.Hour)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			path := writeFile(t, base+test.appended)
@@ -89,7 +89,8 @@ func TestGrowingFileSurvivesAppendedRows(t *testing.T) {
 			if totalKWh != test.expectedKWh || !home.End.Equal(test.expectedEnd) {
 				t.Errorf("%v kWh until %v, expected %v kWh until %v", totalKWh, home.End, test.expectedKWh, test.expectedEnd)
 			}
-			isExpected := func(w Warning) bool { return w.Kind == test.kind && w.Line >= 74 }
+			home.Warnings = omitConstantWarnings(home.Warnings)
+			isExpected := func(w Warning) bool { return w.Kind == test.kind && (w.Line >= 74 || w.Kind == WarningIgnoredData) }
 			if test.kind == "" && len(home.Warnings) > 0 || test.kind != "" && (len(home.Warnings) != 1 || !isExpected(home.Warnings[0])) {
 				t.Errorf("warnings = %v, expected kind %q", home.Warnings, test.kind)
 			}
@@ -101,7 +102,7 @@ func TestGrowingFileSurvivesOutdatedIntervalAndNegativeExport(t *testing.T) {
 	const header = "time,import kWh,export kWh"
 	text := formatHourly(header, ",2,1") + formatTable(header, monday.AddDate(0, 0, 1), time.Hour/2, 4, time.DateTime, ",2,1") + "2025-01-14 02:00,2,-1\n"
 	home, err := LoadGrowingFile(t.Context(), writeFile(t, text), Options{TimeZone: time.UTC, IntervalMinutes: 60}, time.Time{})
-	if err != nil || !slices.Equal(home.Hourly.KWh[23:26], []float32{1, 2, 2}) || len(home.Warnings) != 2 {
+	if err != nil || !slices.Equal(home.Hourly.KWh[23:26], []float32{1, 2, 2}) || len(omitConstantWarnings(home.Warnings)) != 2 {
 		t.Errorf("home = %v, error %v", home, err)
 	}
 }

@@ -3,8 +3,11 @@
 //
 // Call [Load], or [LoadGrowingFile] on a meter. A format reader (table.go, nem12.go, greenbutton.go)
 // takes lines, numbers and timestamps from package csvfile and streams the values into a collector, one
-// channel per meter and register. normalize.go turns each channel into sorted energies per interval,
-// and resample.go combines a meter's channels by hour. Whatever a file leaves ambiguous is an error that
+// channel per meter and register. normalize.go sorts each channel in UTC. interval.go and register.go turn
+// its rows into segments, grid.go divides those among hours, and completeness.go voids the hours that lack a channel.
+//
+// An hour is right or missing: statistics may warn, refuse a file or void an hour, but never supply a value.
+// docs/readings.md states the rules. Whatever a file leaves ambiguous is an error that
 // names the line and the command-line flag that resolves it. Whatever the reader skips, replaces or
 // infers from the values is a [Warning].
 //

@@ -2,275 +2,263 @@ package readings
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
-	"slices"
+	"math"
 )
 
-const (
-	// minInferenceStepCount is the number of steps from which a meter's own timestamps determine its
-	// interval. A meter with fewer has the file's interval.
-	minInferenceStepCount = 24
-	// A run of minRunLength equal steps is an interval, not a series of gaps. minShortRunLength steps
-	// suffice at either end of a channel, or if they are shorter than the interval before them.
-	minRunLength      = 6
-	minShortRunLength = 3
-	// maxOffGridRowCount is the number of rows between two intervals' bounds that any growing file may have.
-	// A long one may have one in minRowsPerSkippedRow.
-	maxOffGridRowCount = 16
-)
-
-// stepRun is a sequence of equal distances between consecutive timestamps that have values.
-type stepRun struct {
-	minutes int32
-	length  int
-	// firstIndex and secondIndex are the samples that bound the first step.
-	firstIndex, secondIndex int
-	// spansMissing marks a single step with a missing value inside it.
-	spansMissing bool
+// isLong reports whether the row states a length that is too long to divide.
+func (s *sample) isLong() bool {
+	return int64(s.statedMinutes)*60 > maxSegmentSeconds
 }
 
-// findStepRuns takes samples with distinct times, in ascending or descending order.
-func findStepRuns(samples []sample) (runs []stepRun) {
-	previous := absent
-	for index := range samples {
-		if samples[index].isMissing() {
-			continue
-		}
-		if previous != absent {
-			step := samples[index].minute - samples[previous].minute
-			run := stepRun{minutes: max(step, -step), length: 1, firstIndex: previous, secondIndex: index, spansMissing: index > previous+1}
-			if last := len(runs) - 1; last >= 0 && runs[last].minutes == run.minutes && !runs[last].spansMissing && !run.spansMissing {
-				runs[last].length++
-			} else {
-				runs = append(runs, run)
-			}
-		}
-		previous = index
+// intervalRows converts the rows of a meter whose values are energies or mean powers of intervals.
+type intervalRows struct {
+	*collector
+	meter *meter
+	// timeline is nil if the format states the length of every interval.
+	timeline *timeline
+	// direction is 1 if an interval extends from its timestamp toward the next one, and -1 toward the previous one.
+	direction int
+}
+
+// addIntervalRows adds a segment for each row of m to the grid.
+func (c *collector) addIntervalRows(m *meter) error {
+	r, p := intervalRows{collector: c, meter: m, direction: 1}, m.findPeriod()
+	if c.Timestamps == IntervalEnd {
+		r.direction = -1
 	}
-	return runs
-}
-
-// mayBeInterval excludes the step of a few minutes that a single stray row causes.
-func (r *stepRun) mayBeInterval() bool {
-	return isValidInterval(int(r.minutes)) && (r.minutes >= 5 || r.length >= minShortRunLength)
-}
-
-func provesInterval(runs []stepRun, index int) bool {
-	run, isAtEdge := &runs[index], index == 0 || index == len(runs)-1
-	return run.mayBeInterval() && (run.length >= minRunLength || isAtEdge && run.length >= minShortRunLength)
-}
-
-// stepSummary describes the steps of a meter or a file.
-type stepSummary struct {
-	count           int
-	shortestMinutes int32
-	shortestLine    uint32
-}
-
-func (s *stepSummary) addSamples(samples []sample) {
-	for _, run := range findStepRuns(samples) {
-		s.merge(stepSummary{count: run.length, shortestMinutes: run.minutes, shortestLine: samples[run.secondIndex].line})
-	}
-}
-
-func (s *stepSummary) merge(other stepSummary) {
-	if other.count > 0 && (s.count == 0 || other.shortestMinutes < s.shortestMinutes) {
-		s.shortestMinutes, s.shortestLine = other.shortestMinutes, other.shortestLine
-	}
-	s.count += other.count
-}
-
-// offGridError reports two rows whose distance is less than the interval and is no interval itself.
-type offGridError struct {
-	// indexes holds the samples to skip, also for the later errors of the channel.
-	indexes               []int
-	line, otherLine       uint32
-	step, intervalMinutes int32
-}
-
-func (e *offGridError) Error() string {
-	return fmt.Sprintf("line %d: the timestamp is %d minutes from that of line %d, but the interval is %d minutes; correct or delete one of the rows",
-		e.line, e.step, e.otherLine, e.intervalMinutes)
-}
-
-// setIntervals gives every sample the interval of the options, or else the one that the steps around it show.
-func (c *collector) setIntervals(samples []sample, steps stepSummary) ([]sample, error) {
-	// The options of a meter were written before its interval became shorter.
-	isOutdated := c.isGrowing && steps.count > 0 && int(steps.shortestMinutes) < c.IntervalMinutes
-	if c.IntervalMinutes != 0 && !isOutdated {
-		fillIntervals(samples, int32(c.IntervalMinutes))
-		return samples, nil
-	}
-	// An interval extends from its timestamp toward the next one, or, if that is its end, toward the previous one.
-	if c.Timestamps == IntervalEnd && c.Values != Cumulative {
-		slices.Reverse(samples)
-		defer func() { slices.Reverse(samples) }()
-	}
-	remainingCount := max(maxOffGridRowCount, len(samples)/minRowsPerSkippedRow)
-	for passCount := 0; ; passCount++ {
-		err := cmp.Or(c.checkCanceled(), inferIntervals(samples, steps))
-		offGrid, isOffGrid := errors.AsType[*offGridError](err)
-		if err == nil {
-			return samples, checkRegularity(samples)
-		}
-		if !isOffGrid || !c.isGrowing || passCount == maxOffGridRowCount || len(offGrid.indexes) > remainingCount {
-			return samples, err
-		}
-		for _, index := range offGrid.indexes {
-			c.addWarning(WarningUnreadableRow, samples[index].line, "the timestamp does not fit the %d-minute intervals, so the row is skipped", offGrid.intervalMinutes)
-			samples[index].line = 0
-		}
-		samples = slices.DeleteFunc(samples, func(s sample) bool { return s.line == 0 })
-		remainingCount -= len(offGrid.indexes)
-	}
-}
-
-// checkRegularity refuses the timestamps of a logger that writes only when a value changes. Their shortest
-// step is a minute or two, and most of the time would read as gaps.
-func checkRegularity(samples []sample) error {
-	gapCount, line := 0, uint32(0)
-	for index := 1; index < len(samples); index++ {
-		s := &samples[index-1]
-		if step := samples[index].minute - s.minute; s.intervalMinutes < 5 && max(step, -step) > int32(s.intervalMinutes) {
-			gapCount, line = gapCount+1, cmp.Or(line, s.line)
-		}
-	}
-	if gapCount > max(2, len(samples)/3) {
-		return fmt.Errorf("line %d: the timestamps are irregular; export fixed intervals, pass --values cumulative for a register, or pass --interval-minutes if the longer steps are gaps", line)
-	}
-	return nil
-}
-
-func fillIntervals(samples []sample, minutes int32) {
-	for index := range samples {
-		samples[index].intervalMinutes = uint8(minutes)
-	}
-}
-
-// inferIntervals follows the interval through a channel. A shorter step shortens it at once, because
-// intervals cannot overlap. A longer step is a gap unless its run proves otherwise.
-func inferIntervals(samples []sample, steps stepSummary) error {
-	runs := findStepRuns(samples)
-	current, err := findFirstInterval(runs, steps)
-	if err != nil {
+	if err := c.grid.startMeter(m.id, p); err != nil {
 		return err
 	}
-	proven, unprovenStepCount, startIndex := current, 0, 0
-	var offGrid *offGridError
-	offGridIndex := absent
-	for index, run := range runs {
-		next := current
-		switch {
-		case run.firstIndex == offGridIndex: // The step starts at a row to skip.
-		case provesInterval(runs, index), run.minutes == proven:
-			next, proven, unprovenStepCount = run.minutes, run.minutes, 0
-		case run.minutes > current:
-		case run.minutes == current, run.mayBeInterval():
-			if next, unprovenStepCount = run.minutes, unprovenStepCount+run.length; unprovenStepCount >= minShortRunLength {
-				proven = next
+	firstStage := checkOverlaps
+	if p.first.intervalMinutes == 0 {
+		r.discardInvalidLengths()
+		r.timeline, firstStage = c.buildTimeline(m), r.setIntervals
+	}
+	if err := c.applyMeterStages(m, firstStage, convertToEnergy, c.removeOutliers, c.checkExportSign); err != nil {
+		return err
+	}
+	c.classifyChannels(m)
+	return c.applyMeterStages(m,
+		func(ch *channel) error { return c.checkChannelPart(m, ch) },
+		func(ch *channel) error { return c.checkChannelSum(m, ch) },
+		r.addSegments)
+}
+
+func checkOverlaps(ch *channel) error {
+	var previous *sample
+	for index := range ch.samples {
+		if s := &ch.samples[index]; !s.isMissing() {
+			if previous != nil && s.minute < previous.getEndMinute() {
+				return newOverlapError(previous, s)
 			}
-		case index+1 < len(runs) && provesInterval(runs, index+1) && run.minutes%runs[index+1].minutes == 0:
-			next = runs[index+1].minutes
-		default:
-			if offGridIndex = run.secondIndex; run.length == 1 && index+1 < len(runs) && runs[index+1].minutes%current == 0 {
-				offGridIndex = run.firstIndex
-			}
-			if first, second := samples[run.firstIndex].line, samples[run.secondIndex].line; offGrid == nil {
-				offGrid = &offGridError{line: max(first, second), otherLine: min(first, second), step: run.minutes, intervalMinutes: current}
-			}
-			offGrid.indexes = append(offGrid.indexes, offGridIndex)
-		}
-		if next != current {
-			fillIntervals(samples[startIndex:run.firstIndex], current)
-			current, startIndex = next, run.firstIndex
+			previous = s
 		}
 	}
-	if offGrid != nil {
-		return offGrid
-	}
-	fillIntervals(samples[startIndex:], current)
 	return nil
 }
 
-// findFirstInterval returns the shortest step up to the first proven interval. A channel that proves
-// none has the shortest of steps.
-func findFirstInterval(runs []stepRun, steps stepSummary) (int32, error) {
-	shortest := int32(60)
-	for index, run := range runs {
-		if run.mayBeInterval() {
-			shortest = min(shortest, run.minutes)
-		}
-		if provesInterval(runs, index) {
-			return shortest, nil
-		}
-	}
-	if steps.count == 0 {
-		return 0, fmt.Errorf("%w at two different times, so the interval is unknown; pass --interval-minutes", ErrNoReadings)
-	}
-	if !isValidInterval(int(steps.shortestMinutes)) {
-		return 0, fmt.Errorf("line %d: the shortest step between timestamps is %d minutes, expected %s", steps.shortestLine, steps.shortestMinutes, expectedIntervals)
-	}
-	return steps.shortestMinutes, nil
+func newOverlapError(earlier, later *sample) error {
+	return fmt.Errorf("line %d: the interval overlaps the %d-minute interval of line %d", later.line, earlier.intervalMinutes, earlier.line)
 }
 
-// applyStatedIntervals prefers the length that a row states, if it fits before the next row.
-func (c *collector) applyStatedIntervals(samples []sample) {
-	if c.IntervalMinutes != 0 || c.Values == Cumulative || c.Timestamps == IntervalEnd {
+// measureChannelStep returns the seconds from the row at index to ch's next one in r.direction, or math.MaxInt32.
+func (r *intervalRows) measureChannelStep(ch *channel, index int) int64 {
+	next := index + r.direction
+	if next < 0 || next == len(ch.samples) {
+		return math.MaxInt32
+	}
+	return int64(r.direction) * (ch.samples[next].getSecond() - ch.samples[index].getSecond())
+}
+
+// overlapsNextRow reports whether the stated length of the row at index reaches past ch's next row.
+func (r *intervalRows) overlapsNextRow(ch *channel, index int) bool {
+	minutes := int64(ch.samples[index].statedMinutes)
+	return minutes != 0 && (minutes-1)*60 >= r.measureChannelStep(ch, index)
+}
+
+// discardInvalidLengths clears each stated length that the options override, or that is an artifact. If most
+// lengths overlap, none is in minutes.
+func (r *intervalRows) discardInvalidLengths() {
+	rowCount, overlapCount := 0, 0
+	for _, ch := range r.meter.channels {
+		for index := range ch.samples {
+			if rowCount++; r.overlapsNextRow(ch, index) {
+				overlapCount++
+			}
+		}
+	}
+	for _, ch := range r.meter.channels {
+		for index := range ch.samples {
+			s := &ch.samples[index]
+			if 2*overlapCount >= rowCount || s.isLong() && r.isClockChangeArtifact(s) || !s.isLong() && (r.IntervalMinutes != 0 || r.overlapsNextRow(ch, index)) {
+				s.statedMinutes = 0
+			}
+		}
+	}
+}
+
+// isClockChangeArtifact reports whether s seems long only because it includes the hour that the clocks skip, or
+// starts and ends at the same time of day in the hour that they repeat.
+func (r *intervalRows) isClockChangeArtifact(s *sample) bool {
+	if r.TimeZone == nil {
+		return false
+	}
+	change := r.zone.getOffset(s.minute+60) - r.zone.getOffset(s.minute)
+	return change > 0 && int32(s.statedMinutes) <= 60+change || change < 0 && s.statedMinutes == minutesPerDay
+}
+
+// findStepIndex returns the index of s in the timeline, and that of the step in which its interval lies, which may be -1.
+func (r *intervalRows) findStepIndex(s *sample) (timeIndex, stepIndex int) {
+	timeIndex = r.timeline.findIndex(s.getSecond())
+	return timeIndex, min(timeIndex, timeIndex+r.direction)
+}
+
+// setIntervals gives each row its nominal length. It warns of a change, because regular gaps look the same.
+func (r *intervalRows) setIntervals(ch *channel) error {
+	for index := range ch.samples {
+		s := &ch.samples[index]
+		_, stepIndex := r.findStepIndex(s)
+		seconds := int64(r.timeline.intervals[max(stepIndex, 0)])
+		if s.statedMinutes != 0 && !s.isLong() {
+			seconds = int64(s.statedMinutes) * 60
+		}
+		if seconds == 0 {
+			return r.newUnknownIntervalError()
+		}
+		s.intervalMinutes = roundInterval(seconds)
+		if previous := ch.samples[max(index-1, 0)].intervalMinutes; previous != s.intervalMinutes {
+			r.addWarning(WarningIntervalChange, s.line, "the interval changes from %d to %d minutes; if the longer steps are gaps, pass --interval-minutes %d",
+				previous, s.intervalMinutes, min(previous, s.intervalMinutes))
+		}
+		if r.IntervalMinutes != 0 && !r.isGrowing && 3*r.measureChannelStep(ch, index) <= 2*seconds && !s.isMissing() && !ch.samples[index+r.direction].isMissing() {
+			return fmt.Errorf("%w; check --interval-minutes", newOverlapError(s, &ch.samples[index+r.direction]))
+		}
+	}
+	return nil
+}
+
+func convertToEnergy(ch *channel) error {
+	for index := range ch.samples {
+		if s := &ch.samples[index]; s.isPower {
+			s.value *= float64(s.intervalMinutes) / 60
+		}
+	}
+	return nil
+}
+
+// lengthStatus says whether the file shows how long a row is.
+type lengthStatus uint8
+
+const (
+	lengthKnown lengthStatus = iota
+	// lengthUnconfirmed means that the meter has a row one interval later, but the channel has none.
+	lengthUnconfirmed
+	// lengthUnknown means that the meter's next row is not one interval later.
+	lengthUnknown
+)
+
+// measureRow returns the timestamp and the length, in seconds, of the row at index. hasRow marks the times of the
+// timeline at which ch or another tariff of it has a row.
+func (r *intervalRows) measureRow(ch *channel, index int, hasRow []bool) (second, length int64, status lengthStatus) {
+	s, t := &ch.samples[index], r.timeline
+	switch {
+	case t == nil:
+		return s.getSecond(), int64(s.intervalMinutes) * 60, lengthKnown
+	case s.statedMinutes == math.MaxUint16:
+		return s.getSecond(), r.measureChannelStep(ch, index), lengthKnown
+	case s.isLong():
+		return s.getSecond(), min(int64(s.statedMinutes)*60, r.measureChannelStep(ch, index)), lengthKnown
+	}
+	timeIndex, stepIndex := r.findStepIndex(s)
+	step, isDeclared := t.getStep(stepIndex), r.IntervalMinutes != 0 || ch.isSparse || ch.isUnused && s.value == 0
+	second, length = t.times[timeIndex], int64(t.intervals[max(stepIndex, 0)])
+	switch {
+	case s.statedMinutes != 0:
+		if length = int64(s.statedMinutes) * 60; max(step-length, length-step) < 60 {
+			length = step
+		}
+	case matchesInterval(step, length):
+		if length = step; !isDeclared && !hasRow[timeIndex+r.direction] {
+			status = lengthUnconfirmed
+		}
+	case isDeclared && (step == 0 || step > length):
+	case step == 0 && matchesInterval(t.getStep(stepIndex-r.direction), length) && hasRow[timeIndex-r.direction]: // The channel ends with the file.
+	default:
+		length, status = min(length, cmp.Or(step, t.getStep(stepIndex-r.direction), length)), lengthUnknown
+	}
+	return second, length, status
+}
+
+// markTariffRows returns the hasRow of measureRow.
+func (r *intervalRows) markTariffRows(ch *channel) []bool {
+	if r.timeline == nil {
+		return nil
+	}
+	hasRow := make([]bool, len(r.timeline.times))
+	for _, other := range r.meter.channels {
+		if other.groupKey == ch.groupKey {
+			for index := range other.samples {
+				hasRow[r.timeline.findIndex(other.samples[index].getSecond())] = true
+			}
+		}
+	}
+	return hasRow
+}
+
+// buildSpan returns the span of length seconds that extends from second in r.direction.
+func (r *intervalRows) buildSpan(second, length int64) span {
+	other := second + int64(r.direction)*length
+	return span{min(second, other), max(second, other)}
+}
+
+// addSegments adds ch's rows to the grid. The totals include the energy of a row whose hours are missing.
+func (r *intervalRows) addSegments(ch *channel) error {
+	hasRow, irregularCount := r.markTariffRows(ch), 0
+	for index := range ch.samples {
+		if index%cancellationStride == 0 && r.checkCanceled() != nil {
+			return r.checkCanceled()
+		}
+		s := &ch.samples[index]
+		second, length, status := r.measureRow(ch, index, hasRow)
+		g, interval := segment{r.buildSpan(second, length), s.value, s.line, s.offsetMinutes}, int64(s.intervalMinutes)*60
+		// An interval that ends at a daylight-saving transition starts with the earlier offset.
+		if r.direction < 0 && r.TimeZone != nil {
+			g.offsetMinutes = int16(r.zone.getOffset(s.minute - int32(s.intervalMinutes)))
+		} else if r.direction < 0 && r.measureChannelStep(ch, index) <= maxSegmentSeconds {
+			g.offsetMinutes = ch.samples[index-1].offsetMinutes
+		}
+		if s.isPower {
+			g.kWh *= float64(min(length, math.MaxUint16*60)) / float64(interval)
+		}
+		if counted := g; !s.isMissing() {
+			if status != lengthUnknown { // Even a long row is one reading.
+				counted.span = r.buildSpan(second, interval)
+			}
+			r.grid.countSegment(ch, counted, s.intervalMinutes)
+		}
+		r.addRowSegment(ch, g, status)
+		// The shortest step of a logger that writes whenever a value changes is a minute or two.
+		if status == lengthUnknown && s.intervalMinutes < 5 {
+			if irregularCount++; irregularCount > max(2, len(r.timeline.times)/3) {
+				return fmt.Errorf("line %d: the timestamps are irregular; export fixed intervals, pass --values cumulative for a register, or pass --interval-minutes if the longer steps are gaps", s.line)
+			}
+		}
+	}
+	return nil
+}
+
+func (r *intervalRows) addRowSegment(ch *channel, g segment, status lengthStatus) {
+	switch {
+	case math.IsNaN(g.kWh):
+	case status == lengthUnconfirmed && !ch.isUnused:
+		r.grid.coverSegment(g) // The channel counts as absent, which gives the remedy.
 		return
+	case status != lengthKnown:
+		r.addWarning(WarningIgnoredData, g.line, "the adjacent row of %q is not one interval away, so this row's length is unknown and its hours are missing; if every row has the same length, pass --interval-minutes", ch.name)
+		g.kWh = math.NaN()
+	case !g.isDivisible():
+		r.addWarning(WarningIgnoredData, g.line, "the value of %q covers more than an hour, so its hours are missing", ch.name)
 	}
-	overlapCount := 0
-	for index := 1; index < len(samples); index++ {
-		if s := &samples[index-1]; s.minute+int32(s.statedMinutes) > samples[index].minute {
-			overlapCount++
-		}
-	}
-	if 2*overlapCount > len(samples) {
-		return // the lengths are not in minutes
-	}
-	for index := range samples {
-		s := &samples[index]
-		fits := index > 0 && s.statedMinutes == samples[index-1].intervalMinutes
-		if index+1 < len(samples) {
-			fits = s.minute+int32(s.statedMinutes) <= samples[index+1].minute
-		}
-		if fits && s.statedMinutes != 0 {
-			s.intervalMinutes = s.statedMinutes
-		}
-	}
-}
-
-// checkLongerSteps warns of a few equal longer steps, which may be gaps or longer intervals. It fails if they are
-// the only gaps of a complete file, because lost rows are then the less likely cause.
-func (c *collector) checkLongerSteps(ch *channel) (err error) {
-	if c.IntervalMinutes != 0 || c.Values == Cumulative {
-		return nil
-	}
-	hasOtherGap := false
-	for _, run := range findStepRuns(ch.samples) {
-		first, second := &ch.samples[run.firstIndex], &ch.samples[run.secondIndex]
-		if run.minutes <= int32(max(first.intervalMinutes, second.intervalMinutes)) {
-			continue
-		}
-		hasOtherGap = hasOtherGap || run.length < minShortRunLength || !run.mayBeInterval()
-		if first.statedMinutes == 0 && run.length > 1 && run.mayBeInterval() {
-			const format = "%d steps of %d minutes may be gaps or longer intervals; for gaps pass --interval-minutes %d, and otherwise add a column with each interval's end"
-			c.addWarning(WarningIntervalChange, first.line, format, run.length, run.minutes, second.intervalMinutes)
-			err = cmp.Or(err, fmt.Errorf("line %d: "+format, first.line, run.length, run.minutes, second.intervalMinutes))
-		}
-	}
-	if hasOtherGap || c.isGrowing {
-		return nil
-	}
-	return err
-}
-
-// reportIntervalChanges warns of inferred changes, because regular gaps look the same.
-func (c *collector) reportIntervalChanges(samples []sample) {
-	for index := 1; index < len(samples); index++ {
-		if previous, s := &samples[index-1], &samples[index]; s.intervalMinutes != previous.intervalMinutes {
-			c.addWarning(WarningIntervalChange, s.line, "the interval changes from %d to %d minutes; if the longer steps are gaps, pass --interval-minutes %d",
-				previous.intervalMinutes, s.intervalMinutes, min(previous.intervalMinutes, s.intervalMinutes))
-		}
-	}
+	r.grid.addSegment(ch, g)
 }

@@ -18,33 +18,71 @@ const (
 	minPatternStepCount = 13
 )
 
-func (s *sample) getSecond() int64 {
-	return int64(s.minute)*60 + int64(s.second)
+// removeJitter moves the timestamps of a logger that polls a little early or late to the bounds of their intervals.
+// It moves none if over one in twenty fits no bound, as when the logger drifts. The samples are sorted.
+func (c *collector) removeJitter(m *meter) error {
+	interval := int64(secondsPerHour)
+	for _, ch := range m.channels {
+		switch steps := sampleSteps(ch.samples); {
+		case len(steps) == 0:
+		case ch.samples[0].intervalMinutes != 0:
+			return nil
+		case len(steps) >= minPatternStepCount && steps[len(steps)/2] <= sameTimeSeconds && c.Values != Cumulative:
+			return fmt.Errorf("line %d: the readings are %d seconds apart, expected at least a minute; export longer intervals, or for a register pass --values cumulative",
+				ch.samples[0].line, steps[len(steps)/2])
+		default:
+			interval = min(interval, estimateInterval(steps))
+		}
+	}
+	interval = cmp.Or(int64(c.IntervalMinutes)*60, interval)
+	sampleCount, misfitCount := 0, 0
+	return c.applyMeterStages(m, func(ch *channel) error {
+		sampleCount += len(ch.samples)
+		misfitCount += visitJitter(ch.samples, interval, func(*sample, int64) {})
+		return nil
+	}, func(ch *channel) error {
+		return c.resolveInclusiveEnds(ch, int32(interval/60), len(ch.samples)*len(m.channels) >= sampleCount)
+	}, func(ch *channel) error {
+		if misfitCount*minRowsPerSkippedRow <= sampleCount && hasJitter(ch.samples) {
+			visitJitter(ch.samples, interval, (*sample).setSecond)
+			return c.sortSamples(ch)
+		}
+		return nil
+	})
 }
 
-// removeJitter moves the timestamps of a logger that polls a little early or late to the bounds of their
-// intervals. The samples are sorted. Evenly spaced whole minutes stay as they are.
-func (c *collector) removeJitter(ch *channel) error {
-	samples := ch.samples
-	if samples[0].intervalMinutes != 0 || !hasJitter(samples) {
+// resolveInclusiveEnds handles timestamps in the last second or minute before an interval's bound. Only a channel
+// with at least its share of the rows, as isMajor says, can show that the file has such timestamps.
+func (c *collector) resolveInclusiveEnds(ch *channel, intervalMinutes int32, isMajor bool) error {
+	if c.Values == Cumulative || c.Timestamps == IntervalStart {
 		return nil
 	}
-	steps := sampleSteps(samples)
-	if len(steps) >= minPatternStepCount && steps[len(steps)/2] <= 30 {
-		return fmt.Errorf("line %d: the readings are %d seconds apart, expected at least a minute; export longer intervals, or for a register pass --values cumulative",
-			samples[0].line, steps[len(steps)/2])
-	}
-	interval := cmp.Or(int64(c.IntervalMinutes)*60, estimateInterval(steps))
-	if step := findDriftingStep(samples, steps, estimateInterval(steps)); step != 0 {
-		// A much longer interval would skip many rows, and a much shorter one would repeat them.
-		if samples[0].isPower && 10*step >= 9*interval && step <= 2*interval {
-			return c.resampleDriftingPower(ch, step, interval)
+	count := 0
+	for index := range ch.samples {
+		s := &ch.samples[index]
+		isLastMinute := s.second == 0 && (s.minute+1)%5 == 0 && intervalMinutes%5 == 0
+		if s.second == -1 || isLastMinute && (s.minute+1)%min(intervalMinutes, 15) == 0 {
+			count++
 		}
-		c.addWarning(WarningInference, samples[0].line, "the rows are about %d seconds apart and drift against the intervals, so hours may be missing; log at fixed times", step)
+		if isLastMinute && c.Timestamps == IntervalEnd {
+			s.minute++
+		}
+	}
+	if c.Timestamps == "" && isMajor && 10*count > 9*len(ch.samples) {
+		return fmt.Errorf("line %d: timestamps such as 00:59 or 00:59:59 seem to be the ends of their intervals; pass --timestamps end or --timestamps start", ch.samples[0].line)
+	}
+	return nil
+}
+
+// visitJitter calls visit with each sample that is near a bound and with that bound, and returns the number of the
+// others. Evenly spaced whole minutes have no jitter.
+func visitJitter(samples []sample, interval int64, visit func(s *sample, bound int64)) (misfitCount int) {
+	if !hasJitter(samples) {
+		return 0
 	}
 	tolerance, minDistance := min(interval/4, maxJitterSeconds), interval/2
 	if interval <= 2*60 {
-		tolerance, minDistance = interval/2, 0
+		tolerance, minDistance = interval*2/5, 0
 	}
 	phase := estimatePhase(samples, interval)
 	// A phase near a quarter of an hour is the logger's mean delay. Any other is the meter's own schedule.
@@ -54,23 +92,23 @@ func (c *collector) removeJitter(ch *channel) error {
 	}
 	previous := int64(math.MinInt32)
 	for index := 0; index < len(samples); {
-		if index%cancellationStride == 0 && c.checkCanceled() != nil {
-			return c.checkCanceled()
-		}
 		second, end := samples[index].getSecond(), index+1
 		for end < len(samples) && samples[end].getSecond() == second {
 			end++
 		}
-		isCrowded := second-previous < minDistance || end < len(samples) && samples[end].getSecond()-second < minDistance
 		start := roundToMultiple(second-phase, interval)
+		isNear := func(other int64) bool {
+			return max(other-second, second-other) < minDistance || roundToMultiple(other-phase, interval) == start
+		}
+		isCrowded := isNear(previous) || end < len(samples) && isNear(samples[end].getSecond())
 		if deviation := second - phase - start; max(deviation, -deviation) <= tolerance && !isCrowded {
 			for ; index < end; index++ {
-				samples[index].minute = int32((start + bound) / 60)
+				visit(&samples[index], start+bound)
 			}
 		}
-		previous, index = second, end
+		previous, index, misfitCount = second, end, misfitCount+end-index
 	}
-	return nil
+	return misfitCount
 }
 
 func hasJitter(samples []sample) bool {
@@ -101,15 +139,7 @@ func sampleSteps(samples []sample) (steps []int64) {
 // estimateInterval returns the valid interval nearest to the median step, in seconds, or a fraction of
 // it that many steps have.
 func estimateInterval(steps []int64) int64 {
-	if len(steps) == 0 {
-		return 60
-	}
-	median, interval := steps[len(steps)/2], int64(60)
-	for candidate := int64(60); candidate <= 3600; candidate += 60 {
-		if isValidInterval(int(candidate/60)) && median > (interval+candidate)/2 {
-			interval = candidate
-		}
-	}
+	interval := int64(roundInterval(steps[len(steps)/2])) * 60
 	for _, fraction := range []int64{60, 5 * 60, 10 * 60, 15 * 60, 30 * 60} {
 		low, _ := slices.BinarySearch(steps, fraction*3/4)
 		high, _ := slices.BinarySearch(steps, fraction*5/4)

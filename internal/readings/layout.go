@@ -26,6 +26,8 @@ type layout struct {
 	net     int
 	ignored []int
 	filters []rowFilter
+	// repeatedColumns lists the indexes of each name that several columns in use have.
+	repeatedColumns [][]int
 	// isEnd and the offset hold what the time column's name implies.
 	isEnd, hasOffset bool
 	offsetMinutes    int16
@@ -67,18 +69,21 @@ func (l *layout) hasExportColumn() bool {
 
 func (l *layout) isColumnUsed(index int) bool {
 	return slices.Contains([]int{l.meter, l.date, l.time, l.zone, l.channel, l.unit, l.net}, index) || slices.Contains(l.ignored, index) ||
+		slices.Contains(slices.Concat(l.repeatedColumns...), index) ||
 		slices.ContainsFunc(l.values, func(column valueColumn) bool { return column.index == index })
 }
 
 // columnFinder looks up columns by name and keeps the first error.
 type columnFinder struct {
 	// timeNames omit the words that state a zone.
-	normalizedNames, timeNames []string
-	err                        error
+	names, normalizedNames, timeNames []string
+	// repeatedColumns holds the matches of each findColumn that had several.
+	repeatedColumns [][]int
+	err             error
 }
 
 func newColumnFinder(names []string) *columnFinder {
-	f := &columnFinder{}
+	f := &columnFinder{names: names}
 	for _, name := range names {
 		f.normalizedNames = append(f.normalizedNames, csvfile.NormalizeName(name))
 		f.timeNames = append(f.timeNames, csvfile.NormalizeTimeName(name))
@@ -86,24 +91,68 @@ func newColumnFinder(names []string) *columnFinder {
 	return f
 }
 
-// findColumn returns the column that the flag's value names, or else the first of defaultNames.
+func listEqualIndexes(names []string, name string) (indexes []int) {
+	for index := range names {
+		if names[index] == name {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// findSign returns the sign in a name such as +A or "A- (kWh)", or 0.
+func findSign(name string) int {
+	if strings.Contains(name, "+") {
+		return 1
+	} else if strings.ContainsAny(name, "-\u2212\u2013") {
+		return -1
+	}
+	return 0
+}
+
+// findNamedColumns returns the columns that the flag's value names. A sign distinguishes names, unlike other punctuation.
+func (f *columnFinder) findNamedColumns(flag, value string) []int {
+	indexes, sign := listEqualIndexes(f.normalizedNames, csvfile.NormalizeName(value)), findSign(value)
+	hasSameSign := slices.ContainsFunc(indexes, func(index int) bool { return findSign(f.names[index]) == sign })
+	indexes = slices.DeleteFunc(indexes, func(index int) bool {
+		other := findSign(f.names[index])
+		return other*sign < 0 || hasSameSign && other != sign
+	})
+	if len(indexes) == 0 {
+		f.err = cmp.Or(f.err, fmt.Errorf("no column matches %s %q", flag, value))
+		return []int{absent}
+	}
+	return indexes
+}
+
+// findValueColumn returns the one column that the flag's value names.
+func (f *columnFinder) findValueColumn(flag, value string) int {
+	indexes := f.findNamedColumns(flag, value)
+	if len(indexes) > 1 {
+		f.err = cmp.Or(f.err, fmt.Errorf("two columns are named %q; rename one", value))
+	}
+	return indexes[0]
+}
+
+// recordRepeats returns index, and records the columns that share its name.
+func (f *columnFinder) recordRepeats(index int) int {
+	if index != absent {
+		if indexes := listEqualIndexes(f.normalizedNames, f.normalizedNames[index]); len(indexes) > 1 {
+			f.repeatedColumns = append(f.repeatedColumns, indexes)
+		}
+	}
+	return index
+}
+
+// findColumn returns the first column that the flag's value names, or else the first of defaultNames.
 func (f *columnFinder) findColumn(flag, value string, defaultNames []string) int {
-	candidates := f.timeNames
 	if value != "" {
-		candidates, defaultNames = f.normalizedNames, []string{csvfile.NormalizeName(value)}
+		return f.recordRepeats(f.findNamedColumns(flag, value)[0])
 	}
 	for _, name := range defaultNames {
-		index := slices.Index(candidates, name)
-		if index == absent {
-			continue
+		if index := slices.Index(f.timeNames, name); index != absent {
+			return f.recordRepeats(index)
 		}
-		if slices.Contains(f.normalizedNames[index+1:], f.normalizedNames[index]) && f.err == nil {
-			f.err = fmt.Errorf("two columns are named %q; rename one", name)
-		}
-		return index
-	}
-	if value != "" && f.err == nil {
-		f.err = fmt.Errorf("no column matches %s %q", flag, value)
 	}
 	return absent
 }
@@ -129,19 +178,23 @@ func resolveLayout(row []string, options *Options) (*layout, error) {
 	l.duration = slices.IndexFunc(f.timeNames, func(name string) bool { return words{name}.containsAny(durationColumnNames, secondsColumnNames) })
 	l.isDurationInSeconds = l.duration != absent && slices.Contains(secondsColumnNames, f.timeNames[l.duration])
 	l.isDurationInMinutes = l.duration != absent && strings.Contains(f.timeNames[l.duration], "min")
-	l.zone = csvfile.FindZoneColumn(row)
+	f.recordRepeats(l.end)
+	f.recordRepeats(l.duration)
+	l.zone, l.repeatedColumns = csvfile.FindZoneColumn(row), f.repeatedColumns
 	for _, name := range options.IgnoredColumns {
-		l.ignored = append(l.ignored, f.findColumn("--ignore-column", name, nil))
+		l.ignored = append(l.ignored, f.findNamedColumns("--ignore-column", name)...)
 	}
 	for _, filter := range options.SkippedRows {
 		name, value, _ := strings.Cut(filter, "=")
-		l.filters = append(l.filters, rowFilter{f.findColumn("--skip-rows", name, nil), value})
+		for _, index := range f.findNamedColumns("--skip-rows", name) {
+			l.filters = append(l.filters, rowFilter{index, value})
+		}
 	}
 	for _, name := range options.ImportColumns {
-		l.values = append(l.values, valueColumn{index: f.findColumn("--import-column", name, nil), direction: directionImport, unit: inferUnit(name)})
+		l.values = append(l.values, valueColumn{index: f.findValueColumn("--import-column", name), direction: directionImport, unit: inferUnit(name)})
 	}
 	for _, name := range options.ExportColumns {
-		l.values = append(l.values, valueColumn{index: f.findColumn("--export-column", name, nil), direction: directionExport, unit: inferUnit(name)})
+		l.values = append(l.values, valueColumn{index: f.findValueColumn("--export-column", name), direction: directionExport, unit: inferUnit(name)})
 	}
 	if err := cmp.Or(f.err, l.findDayColumns(options)); err != nil {
 		return nil, err

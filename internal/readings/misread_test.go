@@ -2,7 +2,6 @@ package readings
 
 import (
 	"fmt"
-	"math"
 	"strings"
 	"testing"
 	"time"
@@ -36,46 +35,6 @@ func formatDayRow(firstNumber int, blocks ...[2]string) string {
 	return header + "\n" + row + "\n"
 }
 
-func TestInactiveChannelsDifferFromGaps(t *testing.T) {
-	const directions, parts, channels = "time,import_kwh,export_kwh", "time,a_kwh,b_kwh", "time,channel,kwh"
-	both := Options{ImportColumns: []string{"a_kwh", "b_kwh"}}
-	formatNEM12 := func(suffix string, absentIndex int) string {
-		return formatLines("100,NEM12", 24*time.Hour, 4, func(day time.Time, index int) string {
-			return formatNEM12Day("E2", day, "1") + selectText(index == absentIndex, "", "\n"+formatNEM12Day(suffix, day, "1"))
-		}) + "900\n"
-	}
-	for name, test := range map[string]struct {
-		text         string
-		options      Options
-		missingCount int
-	}{
-		"no export":       {formatDays(directions, func(_, _ int) string { return ",1,NULL" }), Options{}, 0},
-		"export by day":   {formatDays(directions, func(_, hour int) string { return selectText(hour/8 == 1, ",0,2", ",1,-") }), Options{}, 0},
-		"export dropout":  {formatDays(directions, func(_, hour int) string { return selectText(hour == 12, ",1,NULL", ",1,0") }), Options{}, 4},
-		"inactive tariff": {formatDays(parts, func(_, hour int) string { return selectText(hour < 20, ",0,NA", ",NA,1") }), both, 0},
-		"empty phase":     {formatDays(parts, func(_, hour int) string { return selectText(hour == 12, ",,1", ",2,1") }), both, 4},
-		"sparse circuit": {formatDays(channels, func(_, _ int) string { return ",import a,1" }) +
-			formatDays("", func(_, hour int) string { return selectText(hour < 5, ",import b,2", "") }), Options{}, 0},
-		"absent import day":     {formatNEM12("E1", 1), Options{}, 24},
-		"absent last day":       {formatNEM12("E1", 3), Options{}, 24},
-		"absent export day":     {formatNEM12("B1", 1), Options{}, 24},
-		"one direction per row": {formatDays(channels, func(_, hour int) string { return selectText(hour/8 == 1, ",export,2", ",import,1") }), Options{}, 0},
-		"idle register": {formatDays(channels, func(day, hour int) string {
-			if hour/8 == 1 {
-				return fmt.Sprint(",export,", 100+day*8+hour)
-			}
-			return fmt.Sprint(",import,", 500+day*16+hour-hour/16*8)
-		}), Options{Values: Cumulative}, 0},
-	} {
-		t.Run(name, func(t *testing.T) {
-			test.options.TimeZone = time.UTC
-			if s := readText(t, test.text, test.options).Summary(); s.MissingHourCount != test.missingCount {
-				t.Errorf("%d hours are missing, expected %d", s.MissingHourCount, test.missingCount)
-			}
-		})
-	}
-}
-
 func TestOverlappingChannels(t *testing.T) {
 	formatChannels := func(names ...string) string {
 		text := "time,channel,kwh"
@@ -97,7 +56,7 @@ func TestOverlappingChannels(t *testing.T) {
 		"phase":         {formatChannels("Imported", "Imported L1"), Options{}, "error: --ignore-channel"},
 		"sum":           {sum, Options{}, `error: "Grid import" seems to repeat`},
 		"ignored sum":   {sum, Options{IgnoredChannels: []string{"Grid import"}}, "96 x 60 = 432"},
-		"sparse export": {sparse, Options{}, "96 x 15 = 46"},
+		"sparse export": {sparse, Options{SparseChannels: []string{"export"}}, "96 x 15 = 46"},
 	})
 }
 
@@ -166,7 +125,7 @@ func TestHoursAreNotShifted(t *testing.T) {
 		"year first":       {yearFirst, Options{}, "error: ymd"},
 		"declared year":    {yearFirst, Options{DateOrder: "ymd"}, "unnamed 07-14T23=1 07-15T00=2 07-15T01=3"},
 		"hour numbers": {"date,time,a_kwh,b_kwh\n2025-07-14,0,1,\n2025-07-14,1,,2\n",
-			Options{IntervalMinutes: 60, ImportColumns: []string{"a_kwh", "b_kwh"}}, "unnamed 07-14T00=1 07-14T01=2"},
+			Options{IntervalMinutes: 60, SparseChannels: []string{allChannels}, ImportColumns: []string{"a_kwh", "b_kwh"}}, "unnamed 07-14T00=1 07-14T01=2"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			test.options.TimeZone = loadZone(t, "Europe/Berlin")
@@ -215,14 +174,6 @@ func TestStatedLengthOfALongerInterval(t *testing.T) {
 		cases[header] = exportCase{formatLongerInterval(header, formatTimes), Options{}, "21 x 15 = 6 interval_change"}
 	}
 	checkExports(t, cases)
-}
-
-// The right result is 6 kWh and no missing hour. The file equals one that lost three rows.
-func TestKnownIssueUnstatedLongerIntervalIsAGap(t *testing.T) {
-	file := readText(t, formatLongerInterval("time", func(start, _ time.Time) string { return start.Format(time.RFC3339) }), Options{})
-	if s := file.Summary(); s.TotalKWh != 5.25 || !math.IsNaN(float64(file.Hourly()[0].KWh[2])) {
-		t.Errorf("the known issue no longer shows: summary = %+v", s)
-	}
 }
 
 func TestNoMemberOrBlockIsDroppedSilently(t *testing.T) {

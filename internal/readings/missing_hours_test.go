@@ -43,8 +43,8 @@ func TestRegisterWithoutOuterReadingsHasGaps(t *testing.T) {
 				}
 				text += fmt.Sprintf("%s,%d,%s\n", formatJuneHour(hour), 9000+3*hour, cell)
 			}
-			checkMissingRange(t, readText(t, text, Options{Values: Cumulative, ImportColumns: []string{"a_kwh", "b_kwh"}}), 480, test.firstMissing, test.endHour, 4)
-			checkMissingRange(t, readText(t, text, Options{Values: Cumulative, ImportColumns: []string{"a_kwh"}, ExportColumns: []string{"b_kwh"}}), 480, test.firstMissing, test.endHour, 2)
+			checkMissingRange(t, readText(t, text, Options{Values: Cumulative, SparseChannels: []string{noChannels}, ImportColumns: []string{"a_kwh", "b_kwh"}}), 480, test.firstMissing, test.endHour, 4)
+			checkMissingRange(t, readText(t, text, Options{Values: Cumulative, SparseChannels: []string{noChannels}, ImportColumns: []string{"a_kwh"}, ExportColumns: []string{"b_kwh"}}), 480, test.firstMissing, test.endHour, 2)
 		})
 	}
 }
@@ -70,22 +70,7 @@ func TestNewRegisterWithAnUnknownFirstValueKeepsEarlierHours(t *testing.T) {
 			text += formatJuneHour(hour) + ",export,5\n"
 		}
 	}
-	checkMissingRange(t, readText(t, text, Options{Values: Cumulative}), 240, 200, 201, 1)
-}
-
-func TestReplacedRegisterHasNoGap(t *testing.T) {
-	text := "timestamp,a_kwh,b_kwh\n"
-	for hour := range 49 {
-		cells := []string{"-", "-"}
-		if hour <= 24 {
-			cells[0] = fmt.Sprint(5000 + hour)
-		}
-		if hour >= 24 {
-			cells[1] = fmt.Sprint(hour)
-		}
-		text += formatJuneHour(hour) + "," + strings.Join(cells, ",") + "\n"
-	}
-	checkMissingRange(t, readText(t, text, Options{Values: Cumulative, ImportColumns: []string{"a_kwh", "b_kwh"}}), 48, 0, 0, 1)
+	checkMissingRange(t, readText(t, text, Options{Values: Cumulative}), 240, 199, 201, 1)
 }
 
 func TestStatedLongIntervalIsMissing(t *testing.T) {
@@ -125,8 +110,8 @@ func TestChannelWithLongStepsIsMissing(t *testing.T) {
 					text += formatJuneHour(hour+shift*step) + ",export,5\n"
 				}
 			}
-			checkMissingRange(t, readText(t, text, Options{Timestamps: timestamps}), 96, 0, 96, 0)
-			if summary := readText(t, text, Options{Timestamps: timestamps, IntervalMinutes: 60}).Summary(); summary.MissingHourCount != 0 {
+			checkMissingRange(t, readText(t, text, Options{Timestamps: timestamps, SparseChannels: []string{noChannels}}), 96, 0, 96, 0)
+			if summary := readAdvisedFile(t, text, Options{Timestamps: timestamps}).Summary(); summary.MissingHourCount != 0 {
 				t.Errorf("with the advised option, MissingHourCount = %d, expected 0", summary.MissingHourCount)
 			}
 		}
@@ -144,7 +129,7 @@ func TestEmptyExportAmongZerosIsMissing(t *testing.T) {
 			}
 			text += fmt.Sprintf("%s,%d,%s\n", formatJuneHour(hour), 2+exportKWh, cell)
 		}
-		checkMissingRange(t, readText(t, text, Options{}), 480, gap[0], gap[1], 2)
+		checkMissingRange(t, readText(t, text, Options{IntervalMinutes: 60, SparseChannels: []string{noChannels}}), 480, gap[0], gap[1], 2)
 	}
 }
 
@@ -159,16 +144,36 @@ func TestReadingCountExcludesTheGapOfAnInterpolatedRegister(t *testing.T) {
 	}
 }
 
-// The export continues after its rows stop. The file is identical to that of an idle or removed channel.
-func TestKnownIssueChannelWhoseRowsStopCountsAsZero(t *testing.T) {
-	text := "timestamp,register,kwh\n"
-	for hour := range 481 {
-		if text += fmt.Sprintf("%s,import,%d\n", formatJuneHour(hour), 9000+3*hour); hour <= 200 {
-			text += fmt.Sprintf("%s,export,%d\n", formatJuneHour(hour), 5000+hour)
+func TestLongRowWithAClockEndOrMinutesIsMissing(t *testing.T) {
+	for _, hourCount := range []int{5, 24, 60} {
+		ends, durations := "date,start time,end time,kwh\n", "start,duration_minutes,kwh\n"
+		for hour := 0; hour < 96; {
+			length := 1
+			if hour == 10 {
+				length = hourCount
+			}
+			ends += fmt.Sprintf("%.10s,%02d:00,%02d:00,%d\n", formatJuneHour(hour), hour%24, (hour+length)%24, length)
+			durations += fmt.Sprintf("%s,%d,%d\n", formatJuneHour(hour), 60*length, length)
+			hour += length
+		}
+		checkMissingRange(t, readText(t, ends, Options{TimeZone: loadZone(t, "UTC")}), 96, 10, 10+hourCount, 1)
+		checkMissingRange(t, readText(t, durations, Options{}), 96, 10, 10+hourCount, 1)
+	}
+}
+
+func TestDailyTotalsOfTwoTariffsAreMissing(t *testing.T) {
+	text := "timestamp,a_kwh,b_kwh\n"
+	for hour := range 480 {
+		switch {
+		case hour < 96:
+			text += formatJuneHour(hour) + ",1,2\n"
+		case hour == 240:
+			text += formatJuneHour(hour) + ",-,-\n"
+		case hour%24 == 0:
+			text += formatJuneHour(hour) + ",24,48\n"
 		}
 	}
-	file := readText(t, text, Options{Values: Cumulative})
-	if kWh, warnings := file.Hourly()[0].KWh[300], fmt.Sprint(file.Warnings()); kWh != 3 || !strings.Contains(warnings, "not installed") {
-		t.Errorf("hour 300 = %v with the warnings %s, expected the import of 3 kWh alone and a warning", kWh, warnings)
+	if kWh := readText(t, text, Options{ImportColumns: []string{"a_kwh", "b_kwh"}}).Hourly()[0].KWh[144]; !math.IsNaN(float64(kWh)) {
+		t.Errorf("hour 144 = %v, expected a missing value", kWh)
 	}
 }

@@ -1,24 +1,25 @@
 package readings
 
 import (
+	"cmp"
 	"fmt"
 	"math"
+	"slices"
 )
 
 const (
 	// A value above maxHomeKW that exceeds the channel's others by minOutlierFactor is an error code.
 	maxHomeKW        = 100
 	minOutlierFactor = 20
+	// overlapSampleCount is the number of samples from which the overlap of two channels is estimated.
+	overlapSampleCount = 1024
 )
-
-// computeOutlierLimit returns the highest plausible power, in kW, of a channel with the mean power meanKW.
-func computeOutlierLimit(meanKW float64) float64 {
-	return max(maxHomeKW, minOutlierFactor*meanKW)
-}
 
 // removeOutliers marks error codes such as 65535 or -9999 as missing.
 func (c *collector) removeOutliers(ch *channel) error {
-	getKW := func(s *sample) float64 { return math.Abs(s.value) * 60 / float64(s.intervalMinutes) }
+	getKW := func(s *sample) float64 {
+		return math.Abs(s.value) * 60 / float64(max(uint16(s.intervalMinutes), s.statedMinutes))
+	}
 	var totalKW, normalCount, highCount float64
 	for index := range ch.samples {
 		if kW := getKW(&ch.samples[index]); kW > maxHomeKW {
@@ -27,7 +28,7 @@ func (c *collector) removeOutliers(ch *channel) error {
 			totalKW, normalCount = totalKW+kW, normalCount+1
 		}
 	}
-	limitKW := computeOutlierLimit(totalKW / max(normalCount, 1))
+	limitKW := max(maxHomeKW, minOutlierFactor*totalKW/max(normalCount, 1))
 	for index := 0; index < len(ch.samples) && highCount > 0; index++ {
 		switch s := &ch.samples[index]; {
 		case s.isMissing() || getKW(s) <= limitKW:
@@ -38,12 +39,68 @@ func (c *collector) removeOutliers(ch *channel) error {
 			return nil
 		default:
 			c.addWarning(WarningIgnoredData, s.line, "%.10g kWh in %d minutes is far above the other values, so it is taken for an error code and the interval is missing", s.value, s.intervalMinutes)
-			gap := period{first: *s, last: *s}
-			gap.last.minute, s.value = s.getEndMinute(), math.NaN()
-			ch.gaps = append(ch.gaps, gap)
+			s.value = math.NaN()
 		}
 	}
 	return nil
+}
+
+// checkExportSign fails if an unsigned export is negative. A growing file may have a few such faults.
+func (c *collector) checkExportSign(ch *channel) error {
+	if !ch.isExport || splitWords(ch.name).containsAny(netWords) {
+		return nil
+	}
+	negativeCount := 0
+	for index := range ch.samples {
+		if s := &ch.samples[index]; s.value < 0 {
+			if negativeCount++; !c.isGrowing || negativeCount > maxIsolatedRowCount {
+				return fmt.Errorf("line %d: export %q is negative (%.10g kWh); if it is already signed, pass it as --import-column or --import-channel", s.line, ch.name, s.value)
+			}
+			c.addWarning(WarningUnreadableRow, s.line, "export %q is negative, so the interval is missing", ch.name)
+			s.value = math.NaN()
+		}
+	}
+	return nil
+}
+
+// reportConstantHours warns of a day or more of identical import, or of identical export other than zero.
+// A stuck sensor and a filled gap look like that, but so does an empty home.
+func (c *collector) reportConstantHours(m *meter) {
+	for _, name := range []string{"import", "export"} {
+		var runKWh float64
+		var runLine uint32
+		hourCount := 0
+		reportRun := func() {
+			if hourCount >= HoursPerDay && (name == "import" || runKWh != 0) {
+				c.addWarning(WarningConstantValues, runLine, "the %s of meter %q has the identical value %.6g kWh for %d hours from here; they count as readings, so delete the rows if the sensor was stuck or they fill a gap",
+					name, m.id, runKWh, hourCount)
+			}
+		}
+		for _, bin := range c.grid.listUsedBins() {
+			kWh := bin.importKWh
+			if name == "export" {
+				kWh = bin.exportKWh
+			}
+			switch {
+			case !bin.isComplete():
+			case hourCount > 0 && math.Abs(kWh-runKWh) < 1e-9:
+				hourCount++
+			default:
+				reportRun()
+				runKWh, runLine, hourCount = kWh, bin.line, 1
+			}
+		}
+		reportRun()
+	}
+}
+
+// findValue returns the sample with a value whose interval contains minute, or nil. The samples are sorted.
+func (ch *channel) findValue(minute int32) *sample {
+	index, _ := slices.BinarySearchFunc(ch.samples, minute+1, func(s sample, target int32) int { return cmp.Compare(s.minute, target) })
+	if index == 0 || ch.samples[index-1].isMissing() || ch.samples[index-1].getEndMinute() <= minute {
+		return nil
+	}
+	return &ch.samples[index-1]
 }
 
 func newInclusionError(name, other string) error {

@@ -3,260 +3,194 @@ package readings
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 )
 
-const (
-	// A register that rises faster than maxRegisterKW, or from zero faster than maxStartKW, has jumped.
-	maxRegisterKW = 1000
-	maxStartKW    = 30
-	// maxDropoutLength is the number of nonzero readings after which a low value is a reset.
-	maxDropoutLength = 300
-	// maxEarlyMinutes bounds the span of more than maxIsolatedRowCount readings that removeEarlyReadings removes.
-	maxEarlyMinutes = 60
-)
+// irregularIntervalMinutes is the interval in which the summary counts a register whose timestamps follow none.
+const irregularIntervalMinutes = 15
 
-// removeEarlyReadings removes the few readings that precede all others of m by more than a day. A logger writes them
-// before its clock is set, and the time after them would count as idle. The samples are sorted.
-func (c *collector) removeEarlyReadings(m *meter) {
-	if c.Values != Cumulative {
-		return
-	}
-	var minutes []int32
-	for _, ch := range m.channels {
-		for index, s := range ch.samples {
-			minutes = append(minutes, s.minute)
-			if index >= maxIsolatedRowCount && s.minute-ch.samples[0].minute >= maxEarlyMinutes {
-				break
-			}
-		}
-	}
-	slices.Sort(minutes)
-	minutes = slices.Compact(minutes)
-	for index := len(minutes) - 1; index > 0; index-- {
-		if minutes[index]-minutes[index-1] <= minIsolationMinutes || index > maxIsolatedRowCount && minutes[index-1]-minutes[0] >= maxEarlyMinutes {
-			continue
-		}
-		for _, ch := range m.channels {
-			for len(ch.samples) > 0 && ch.samples[0].minute < minutes[index] {
-				c.addWarning(WarningIsolatedRow, ch.samples[0].line, "the row is dated %d hours before the other readings and is skipped", (minutes[index]-ch.samples[0].minute)/60)
-				ch.samples = ch.samples[1:]
-			}
-		}
-		return
-	}
+// registerSteps converts the readings of a meter whose values are cumulative.
+type registerSteps struct {
+	*collector
+	// rows has the times of all rows, and readings those of the valid readings.
+	rows, readings *timeline
 }
 
-// addLoggerGaps marks each period of more than minIsolationMinutes in which no register of m has a reading as a gap.
-// It may be time that the logger's clock skipped, which would count as idle. Interpolated samples are not readings.
-func (c *collector) addLoggerGaps(m *meter) {
-	if c.Values != Cumulative || slices.ContainsFunc(m.channels, func(ch *channel) bool { return ch.isResampled }) {
-		return
+// addRegisters adds a segment for each step of m's registers to the grid.
+func (c *collector) addRegisters(m *meter) error {
+	r := registerSteps{collector: c, rows: c.buildTimeline(m)}
+	if r.rows.intervals[0] == 0 {
+		return c.newUnknownIntervalError()
 	}
-	buckets := map[int32]period{} // No such period fits into one bucket.
-	for _, ch := range m.channels {
-		for _, s := range ch.samples {
-			if !s.isMissing() {
-				bucket := buckets[s.minute/minIsolationMinutes]
-				s.intervalMinutes = 1
-				bucket.extend(s)
-				buckets[s.minute/minIsolationMinutes] = bucket
-			}
-		}
+	if err := c.applyMeterStages(m, c.checkRegister, r.resolveTimes); err != nil {
+		return err
 	}
-	keys := slices.Sorted(maps.Keys(buckets))
-	for index := 1; index < len(keys); index++ {
-		if start, end := buckets[keys[index-1]].last, buckets[keys[index]].first; end.minute-start.minute > minIsolationMinutes {
-			c.addWarning(WarningIgnoredData, end.line, "no register has a reading for %d hours, so they are missing; if the logger's clock was set forward there, delete the earlier rows", (end.minute-start.minute)/60)
-			start.offsetMinutes, end.offsetMinutes = int16(c.getLocalOffset(&start)), int16(c.getLocalOffset(&end))
-			m.loggerGaps = append(m.loggerGaps, period{first: start, last: end})
-		}
+	if err := cmp.Or(c.markFaultyReadings(m), c.grid.startMeter(m.id, m.findPeriod())); err != nil {
+		return err
 	}
-	for _, ch := range m.channels {
-		ch.gaps = append(ch.gaps, m.loggerGaps...)
+	c.classifyChannels(m)
+	if r.readings = m.mergeTimes(false); len(r.readings.times) == 0 {
+		return nil
 	}
+	return c.applyMeterStages(m, r.addSegments)
 }
 
-// removeExtraReadings removes a register's missing values, and its single readings between two bounds,
-// which a logger writes when it reconnects. The readings at the bounds include their energy.
-func (c *collector) removeExtraReadings(ch *channel) error {
-	if c.Values != Cumulative {
-		return nil
+func (c *collector) checkRegister(ch *channel) error {
+	if index := slices.IndexFunc(ch.samples, func(s sample) bool { return s.isPower }); index != absent {
+		return fmt.Errorf("line %d: --values cumulative requires a unit of energy, not of power", ch.samples[index].line)
 	}
-	ch.removeMissingReadings()
-	runs := findStepRuns(ch.samples)
-	if len(runs) == 0 {
-		return nil
-	}
-	longest := slices.MaxFunc(runs, func(a, b stepRun) int { return cmp.Compare(a.length, b.length) })
-	if longest.length < minPatternStepCount || !longest.mayBeInterval() {
-		return nil
-	}
-	bound := ch.samples[longest.firstIndex].minute
-	for index := 1; index < len(runs); index++ {
-		s := &ch.samples[runs[index].firstIndex]
-		if runs[index-1].length == 1 && runs[index].length == 1 && (s.minute-bound)%longest.minutes != 0 {
-			c.addWarning(WarningIgnoredData, s.line, "the register reading is between the bounds of a %d-minute interval and is skipped", longest.minutes)
-			s.value = math.NaN()
-		}
-	}
-	ch.removeMissingReadings()
-	return nil
-}
-
-// resolveRegisterTimes moves each reading to the instant at which it was taken. Beside the start of an
-// interval, some exports give the reading at that start, and others the one at the interval's end.
-func (c *collector) resolveRegisterTimes(samples []sample) error {
-	if c.Values != Cumulative || c.startColumn == "" || c.hasIntervalNumbers || c.declaredTimestamps == IntervalEnd {
-		return nil
-	}
-	if c.declaredTimestamps == "" {
-		return fmt.Errorf("column %q has the start of each interval, and the register may be read at its start or its end; pass --timestamps start if a value includes "+
-			"the interval that starts at its timestamp, --timestamps end if it counts up to its timestamp, or --time-column with the time of the reading", c.startColumn)
-	}
-	for index := range samples {
-		s, next := &samples[index], samples[min(index+1, len(samples)-1)]
-		if s.minute = s.getEndMinute(); s.minute == next.minute {
-			s.intervalMinutes, s.offsetMinutes = next.intervalMinutes, next.offsetMinutes
-		}
-	}
-	return nil
-}
-
-// subtractRegisters turns register readings into the energy of the interval after each. The energy of a
-// gap cannot be assigned to its intervals, so they are missing, as are those beside a dropout or a reset.
-func (c *collector) subtractRegisters(ch *channel) error {
-	if e := collectRegisterEvidence(ch.samples); !e.rarelyDecreases() {
+	if e := collectRegisterEvidence(ch.samples); !e.rarelyDecreases() && !e.isDailyCounter() && (!c.isGrowing || e.decreaseCount > maxIsolatedRowCount) {
 		return fmt.Errorf("line %d: the register %q decreases %d times in %d steps; --values cumulative requires separate registers for import and export",
 			ch.samples[0].line, ch.name, e.decreaseCount, e.stepCount)
 	}
-	samples := c.removeDropouts(ch)
-	ch.edges.readings = period{first: samples[0], last: samples[len(samples)-1]}
-	if !ch.isResampled {
-		ch.edges.mayBeIdle = mayOmitIdleReadings(samples)
+	return nil
+}
+
+// resolveTimes moves each reading to the instant at which it was taken. Beside the start of an interval, some
+// exports give the reading at that start, and others the one at the interval's end.
+func (r *registerSteps) resolveTimes(ch *channel) error {
+	if r.startColumn == "" || r.hasIntervalNumbers || r.declaredTimestamps == IntervalEnd {
+		return nil
 	}
-	restartsDaily, idleLimitKWh := c.countMidnightRestarts(samples) > 1, computeIdleLimit(samples)
-	loggerGaps := ch.gaps // sorted, unlike those that the loop appends
-	isLoggerGap := func(start, end int32) bool {
-		index, isFound := slices.BinarySearchFunc(loggerGaps, start, func(gap period, target int32) int { return cmp.Compare(gap.first.minute, target) })
-		return isFound && loggerGaps[index].last.minute == end
+	if r.declaredTimestamps == "" {
+		return fmt.Errorf("column %q has the start of each interval, and the register may be read at its start or its end; pass --timestamps start if a value includes "+
+			"the interval that starts at its timestamp, --timestamps end if it counts up to its timestamp, or --time-column with the time of the reading", r.startColumn)
 	}
-	ch.samples = samples[:0]
-	for index := 1; index < len(samples); index++ {
-		if index%cancellationStride == 0 && c.checkCanceled() != nil {
-			return c.checkCanceled()
+	moved, isDeclared := ch.samples[:0], r.IntervalMinutes != 0 || r.isDeclaredSparse(ch)
+	for index, s := range ch.samples {
+		timeIndex := r.rows.findIndex(s.getSecond())
+		stated := 60 * cmp.Or(int64(s.intervalMinutes), int64(s.statedMinutes))
+		step, length := r.rows.getStep(timeIndex), cmp.Or(stated, int64(r.rows.intervals[timeIndex]))
+		if stated == 0 && !isDeclared && step > length && !matchesInterval(step, length) {
+			continue // The row's length, and so the time of its reading, is unknown.
 		}
-		start, end := samples[index-1], samples[index]
-		start.offsetMinutes, end.offsetMinutes = int16(c.getLocalOffset(&start)), int16(c.getLocalOffset(&end))
-		step, kWh := end.minute-start.minute, end.value-start.value
-		if restartsDaily && c.isMidnightRestart(&start, &end) {
-			kWh = end.value
+		s.setSecond(s.getSecond() + length)
+		if index+1 < len(ch.samples) && s.getSecond() >= ch.samples[index+1].getSecond() {
+			next := &ch.samples[index+1]
+			s.minute, s.second, s.offsetMinutes = next.minute, next.second, next.offsetMinutes
 		}
-		switch kW := kWh * 60 / float64(step); {
-		case end.isPower:
-			return fmt.Errorf("line %d: --values cumulative requires a unit of energy, not of power", end.line)
-		case step < int32(start.intervalMinutes):
-			return newOverlapError(&start, &end)
-		case kWh < 0 || kW > maxRegisterKW || start.value == 0 && kW > maxStartKW:
-			c.addWarning(WarningRegisterDropout, end.line, "the register jumps from %.10g kWh to %.10g kWh, so that interval is missing", start.value, end.value)
-			ch.gaps = append(ch.gaps, period{first: start, last: end})
-		case step == int32(start.intervalMinutes):
-			start.value = kWh
-			ch.samples = append(ch.samples, start)
-		case !isLoggerGap(start.minute, end.minute) && (kWh == 0 || !ch.isResampled && kWh <= idleLimitKWh && step >= minRunLength*int32(start.intervalMinutes)):
-			// The register was idle until its last interval, and its logger omits unchanged readings.
-			if kWh > 0 {
-				c.addWarning(WarningInference, end.line, "the register adds only %.6g kWh in %d minutes without rows, so it counts as idle until the last interval", kWh, step)
+		moved = append(moved, s)
+	}
+	ch.samples = moved
+	return nil
+}
+
+// isPolled reports whether the options state that the logger checked ch once per interval and wrote each change.
+func (r *registerSteps) isPolled(ch *channel) bool {
+	return ch.isSparse && r.IntervalMinutes != 0
+}
+
+// findPreviousPoll returns the last time before second at which the logger is known to have run, or else second.
+func (r *registerSteps) findPreviousPoll(ch *channel, second int64) int64 {
+	previous := r.readings.times[r.readings.findIndex(second-sameTimeSeconds)]
+	if interval := int64(r.IntervalMinutes) * 60; r.isPolled(ch) && 2*(second-previous) > 3*interval {
+		return second - interval
+	}
+	if second-previous < sameTimeSeconds {
+		return second
+	}
+	return previous
+}
+
+// addSegments adds the steps between ch's valid readings, and the time before the first and after the last.
+func (r *registerSteps) addSegments(ch *channel) error {
+	// known is the last valid reading, at the latest time at which the register is known to have had its value.
+	known, hasFault := sample{value: math.NaN(), offsetMinutes: ch.samples[0].offsetMinutes}, false
+	known.setSecond(r.readings.times[0])
+	for index := range ch.samples {
+		if index%cancellationStride == 0 && r.checkCanceled() != nil {
+			return r.checkCanceled()
+		}
+		s := &ch.samples[index]
+		// Only a declaration says when the energy between two readings was used.
+		if !hasFault && (ch.isSparse || ch.isUnused && index == 0) {
+			poll := r.findPreviousPoll(ch, s.getSecond())
+			if isJump := computeStepKW(s.value-known.value, s.getSecond()-poll) > maxHomeKW; !isJump && poll > known.getSecond() && poll < s.getSecond() {
+				r.addKnownSegment(ch, segment{span{known.getSecond(), poll}, 0, s.line, known.offsetMinutes})
+				known.setSecond(poll)
 			}
-			end.minute, end.intervalMinutes, end.value = end.minute-int32(start.intervalMinutes), start.intervalMinutes, kWh
-			ch.samples, ch.idlePeriods = append(ch.samples, end), append(ch.idlePeriods, period{first: start, last: end})
-		default:
-			c.addWarning(WarningIgnoredData, end.line, "the %.6g kWh of a gap of %d minutes in the register are left out", kWh, step)
-			ch.gaps = append(ch.gaps, period{first: start, last: end})
 		}
+		if s.isMissing() {
+			hasFault = true
+			continue
+		}
+		if _, isReset := slices.BinarySearch(ch.resetIndexes, index); isReset && !known.isMissing() {
+			r.addWarning(WarningRegisterDropout, s.line, "register %q jumps from %.10g kWh to %.10g kWh, so that step is left out", ch.name, known.value, s.value)
+			known.value, hasFault = math.NaN(), true
+		}
+		r.addStep(ch, &known, s, hasFault)
+		known, hasFault = *s, false
+	}
+	rest := segment{span{known.getSecond(), r.readings.times[len(r.readings.times)-1]}, 0, ch.samples[len(ch.samples)-1].line, known.offsetMinutes}
+	switch {
+	case known.isMissing() || rest.countSeconds() <= 0:
+	case hasFault:
+		r.addFaultySegment(ch, rest)
+	case ch.isSparse || ch.isUnused:
+		r.addKnownSegment(ch, rest)
 	}
 	return nil
 }
 
-// rarelyRepeats reports whether a register's logger may write only changes.
-func rarelyRepeats(samples []sample) bool {
-	repeatCount := 0
-	for index := 1; index < len(samples); index++ {
-		if samples[index].value == samples[index-1].value {
-			repeatCount++
+// addStep adds the step between two readings. start has no value if it is the start of the file, or precedes a reset.
+func (r *registerSteps) addStep(ch *channel, start, end *sample, hasFault bool) {
+	g := segment{span{start.getSecond(), end.getSecond()}, end.value - start.value, end.line, start.offsetMinutes}
+	if g.kWh < 0 { // Any decrease but a daily restart is a fault or a reset.
+		g.kWh = end.value
+		if midnight := min(buildMidnightZero(end).getSecond(), g.end); midnight-g.start >= sameTimeSeconds && (hasFault || !r.isChangeLog) {
+			r.addWarning(WarningRegisterDropout, end.line, "register %q restarts without a reading of the day's total, so the end of that day is missing", ch.name)
+			r.grid.addSegment(ch, segment{span{g.start, midnight}, math.NaN(), g.line, g.offsetMinutes})
+			g.start = midnight
 		}
 	}
-	return repeatCount <= maxIsolatedRowCount
+	switch {
+	case g.countSeconds() <= 0 || start.isMissing() && !hasFault:
+	case start.isMissing() || hasFault && g.kWh > maxIdleKWh:
+		r.addFaultySegment(ch, g)
+	case g.isDivisible():
+		r.addKnownSegment(ch, g)
+	case r.findPreviousPoll(ch, g.end)-g.start >= sameTimeSeconds && !ch.isSparse && !ch.isUnused:
+		// Another register has readings in the step, so this one counts as absent, which gives the remedy.
+		r.grid.coverSegment(g)
+	default:
+		r.addWarning(WarningIgnoredData, g.line, "register %q adds %.6g kWh in %d minutes without a reading, which are left out, so those hours are missing; "+
+			"if it is written only when it changes, pass %s and the logger's polling interval as --interval-minutes", ch.name, g.kWh, g.countSeconds()/60, formatSparseOption(ch.name))
+		g.kWh = math.NaN()
+		r.grid.addSegment(ch, g)
+	}
 }
 
-// isMidnightRestart reports whether a counter starts again from zero after its reading at local midnight.
-func (c *collector) isMidnightRestart(start, end *sample) bool {
-	return end.value < start.value && (start.minute+c.getLocalOffset(start))%minutesPerDay == 0
+func (r *registerSteps) addFaultySegment(ch *channel, g segment) {
+	r.addWarning(WarningIgnoredData, g.line, "register %q has no valid step for %d minutes, so those hours are missing", ch.name, g.countSeconds()/60)
+	g.kWh = math.NaN()
+	r.grid.addSegment(ch, g)
 }
 
-func (c *collector) countMidnightRestarts(samples []sample) (count int) {
-	for index := 1; index < len(samples); index++ {
-		if c.isMidnightRestart(&samples[index-1], &samples[index]) {
-			count++
+// addKnownSegment adds the divisible segment g, except where no register has a reading for over a day. That may be
+// time that the logger's clock skipped.
+func (r *registerSteps) addKnownSegment(ch *channel, g segment) {
+	t := r.readings
+	g.end = min(g.end, t.times[len(t.times)-1]+sameTimeSeconds)
+	for index := t.findIndex(g.start); index < len(t.times) && t.times[index]+sameTimeSeconds < g.end && !r.isPolled(ch); index++ {
+		if step := t.getStep(index); step > secondsPerDay {
+			r.addWarning(WarningIgnoredData, g.line, "no register has a reading for %d hours, so they are missing; if the logger's clock was set forward there, delete the earlier rows", step/secondsPerHour)
+			r.addCountedSegment(ch, segment{span{g.start, t.times[index]}, 0, g.line, g.offsetMinutes})
+			r.grid.addSegment(ch, segment{span{t.times[index], t.times[index+1]}, math.NaN(), g.line, g.offsetMinutes})
+			g.start = t.times[index+1]
 		}
 	}
-	return count
+	r.addCountedSegment(ch, g)
 }
 
-// removeDropouts removes the readings after which the register returns to its course.
-func (c *collector) removeDropouts(ch *channel) []sample {
-	samples := ch.samples
-	// Of the zeros before the first real reading, one stays to report the jump.
-	if index := slices.IndexFunc(samples, func(s sample) bool { return s.value != 0 }); index > 1 && samples[index].value > minRegisterKWh {
-		samples, ch.edges.startsMissing = samples[index-1:], true
+func (r *registerSteps) addCountedSegment(ch *channel, g segment) {
+	if g.countSeconds() <= 0 {
+		return
 	}
-	kept := samples[:0]
-	for index := 0; index < len(samples); index++ {
-		s, last := samples[index], len(kept)-1
-		if last < 0 || s.value >= kept[last].value {
-			kept = append(kept, s)
-			continue
-		}
-		const format = "the register reading %.10g kWh does not fit the others, so the intervals beside it are missing"
-		if length := measureDropout(samples[index:], kept[last].value); length > 0 {
-			if index += length - 1; index == len(samples)-1 {
-				ch.edges.lastZeroMinute = samples[index].minute
-				c.addWarning(WarningRegisterDropout, s.line, "the register reads 0 kWh from here to its end, so those readings add no energy")
-			} else {
-				c.addWarning(WarningRegisterDropout, s.line, format, s.value)
-			}
-		} else if last > 0 && s.value >= kept[last-1].value && s.value > 0 {
-			c.addWarning(WarningRegisterDropout, kept[last].line, format, kept[last].value)
-			kept[last] = s
-		} else {
-			kept = append(kept, s)
-		}
+	minutes := roundInterval(int64(r.rows.intervals[r.rows.findIndex(g.start)]))
+	if isIrregular := 3*r.rows.runStepCount <= 2*len(r.rows.times) && len(r.rows.times) > minPatternStepCount; isIrregular && r.IntervalMinutes == 0 {
+		minutes = max(irregularIntervalMinutes, roundInterval(r.shortestStep.seconds))
 	}
-	return kept
-}
-
-// measureDropout returns the number of readings until the register jumps back to level, or of the zeros
-// that end it. It returns 0 for a reset, after which the register climbs gradually.
-func measureDropout(samples []sample, level float64) int {
-	nonzeroCount := 0
-	for index := range samples {
-		value := samples[index].value
-		if value >= level {
-			if value-samples[index-1].value >= (level-samples[0].value)*0.9 {
-				return index
-			}
-			return 0
-		}
-		if value != 0 {
-			if nonzeroCount++; nonzeroCount > maxDropoutLength {
-				return 0
-			}
-		}
-	}
-	if nonzeroCount == 0 {
-		return len(samples)
-	}
-	return 0
+	r.grid.countSegment(ch, g, minutes)
+	r.grid.addSegment(ch, g)
 }

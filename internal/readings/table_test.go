@@ -70,7 +70,7 @@ func TestSpellingsOfOneTable(t *testing.T) {
 		"end column":      editTable("timestamp", "interval_end", "00:00", "00:30", "00:30", "01:00", "01:00", "01:30", "01:30", "02:00"),
 		"watts":           editTable("kwh", "Power [W]", "0.5", "1000", ",1\n", ",2000\n", "-0.25", "-500", ",2\n", ",4000\n"),
 		"unit column":     "meter,start,value,unit\na,2025-01-13,500,Wh\na,2025-01-13 00:30,1,kWh\na,2025-01-13 01:00,-0.5,kW\na,2025-01-13 01:30,2e-3,MWh",
-		"export column":   "id,time,import_kwh,export_kwh\na,1736726400,0.5,0\na,1736728200,1,\na,1736730000,0,0.25\na,1736731800000,2.5,0.5",
+		"export column":   "id,time,import_kwh,export_kwh\na,1736726400,0.5,0\na,1736728200,1,0\na,1736730000,0,0.25\na,1736731800000,2.5,0.5",
 		"descending":      "kwh,timestamp,meter_id\n2,2025-01-13 01:30,a\n-0.25,2025-01-13 01:00,a\n1,2025-01-13 00:30,a\n0.5,2025-01-13 00:00,a\n",
 	} {
 		t.Run(name, func(t *testing.T) { checkHours(t, text, Options{TimeZone: time.UTC}, plainHours) })
@@ -91,7 +91,7 @@ func TestTableOptions(t *testing.T) {
 		"cumulative channels": {
 			"code,time,value\nin,2025-01-13 00:00,90000001\nin,2025-01-13 01:00,90000502\nin,2025-01-13 03:00,90001000\nin,2025-01-13 04:00,90001003\n" +
 				"out,2025-01-13 00:00,7\nout,2025-01-13 01:00,8\ngas,2025-01-13 00:00,x\n",
-			Options{ChannelColumn: "code", ImportChannels: []string{"in"}, ExportChannels: []string{"out"}, IgnoredChannels: []string{"gas"}, Unit: "Wh", Values: Cumulative},
+			Options{ChannelColumn: "code", ImportChannels: []string{"in"}, ExportChannels: []string{"out"}, IgnoredChannels: []string{"gas"}, SparseChannels: []string{"out"}, Unit: "Wh", Values: Cumulative},
 			"unnamed 01-13T00=0.5 01-13T03=0.003",
 		},
 		"end timestamps":  {"time,kwh\n2025-01-13 23:00,1\n2025-01-13 24:00,2\n", Options{Timestamps: IntervalEnd}, "unnamed 01-13T22=1 01-13T23=2"},
@@ -102,7 +102,7 @@ func TestTableOptions(t *testing.T) {
 		"selected meter":  {plainTable + "b,2025-01-13 00:00,3\n", Options{MeterID: "a"}, plainHours},
 		"missing value":   {editTable(",1\n", ",Null\n"), Options{}, "a 01-13T01=1.75"},
 		"missing row":     {editTable("a,2025-01-13 00:30,1\n", ""), Options{}, "a 01-13T01=1.75"},
-		"missing import":  {"time,import kWh,export kWh\n2025-01-13 00:00,,1\n2025-01-13 01:00,3,1\n", Options{}, "unnamed 01-13T01=2"},
+		"missing import":  {"time,import kWh,export kWh\n2025-01-13 00:00,,1\n2025-01-13 01:00,3,1\n", Options{IntervalMinutes: 60, SparseChannels: []string{noChannels}}, "unnamed 01-13T01=2"},
 	} {
 		test.options.TimeZone = time.UTC
 		t.Run(name, func(t *testing.T) { checkHours(t, test.text, test.options, test.expected) })
@@ -169,7 +169,7 @@ func TestTableErrors(t *testing.T) {
 		"daily":              {"date,kwh\n2025-01-13,9\n2025-01-14,8\n", Options{}, []string{"line 3", "1440 minutes"}},
 		"one reading":        {"date,kwh\n2025-01-13,9\n", Options{}, []string{"--interval-minutes"}},
 		"overlap":            {plainTable, Options{IntervalMinutes: 60}, []string{"line 3", "overlaps"}},
-		"off-grid row":       {"time,kwh\n" + hours + "2025-01-13 10:07:00,1\n", Options{}, []string{"line 26", "7 minutes", "line 12"}},
+		"off-grid row":       {"time,kwh\n" + hours + "2025-01-13 10:07:00,1\n", Options{IntervalMinutes: 60}, []string{"line 26", "overlaps", "line 12"}},
 		"register":           {"time,kwh\n" + register, Options{}, []string{"--values cumulative"}},
 		"register decreases": {plainTable, Options{Values: Cumulative}, []string{"line 2", "decreases"}},
 		"signed export":      {"time,import kWh,export kWh\n2025-01-13 00:00,0,-1\n2025-01-13 01:00,3,0\n", Options{}, []string{"line 2", "negative"}},

@@ -47,8 +47,17 @@ const (
 
 const maxCachedCellCount = 256
 
+// mayBeEnergy reports whether an unused column with the name may hold electric energy.
+func (l *layout) mayBeEnergy(name string) bool {
+	if !l.isWide() && l.channel == absent && !l.hasExportColumn() && mayNameExportOrPrice(name) {
+		return true
+	}
+	w := splitWords(name)
+	return (!l.isWide() || w.containsAny(exportWords) && len(l.ignoredLabels) == 0) && !w.namesOtherCommodity() && !namesAttribute(name, splitWords(l.names[l.values[0].index]))
+}
+
 func findUnusedColumns(l *layout, options *Options) (columns []unusedColumn) {
-	hasExport, valueWords := l.hasExportColumn(), splitWords(l.names[l.values[0].index])
+	hasExport := l.hasExportColumn()
 	isNet := !l.isWide() && slices.ContainsFunc(l.values, func(column valueColumn) bool { return splitWords(l.names[column.index]).containsAny(netWords) })
 	for index, name := range l.names {
 		if l.time == absent && index >= l.values[0].index {
@@ -62,7 +71,7 @@ func findUnusedColumns(l *layout, options *Options) (columns []unusedColumn) {
 		if l.isColumnUsed(index) || w.containsAny(homeWords) && inferUnit(name).scale == 0 {
 			continue
 		}
-		mayBeEnergy := (!l.isWide() || w.containsAny(exportWords) && len(l.ignoredLabels) == 0) && !w.namesOtherCommodity() && !namesAttribute(name, valueWords)
+		mayBeEnergy := l.mayBeEnergy(name)
 		columns = append(columns, unusedColumn{
 			index:          index,
 			name:           name,

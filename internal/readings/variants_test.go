@@ -139,8 +139,8 @@ func TestSecondChannelIsNotReadSilently(t *testing.T) {
 	}
 	checkExports(t, map[string]exportCase{
 		"larger duplicate": {formatChannel("Import general incl losses", 24), Options{}, "error: --ignore-channel"},
-		"recurring gap":    {formatChannel("Import controlled", 20), Options{}, "96 x 60 = 256 inference"},
-		"sparse circuit":   {formatChannel("Import controlled", 5), Options{}, "96 x 60 = 136 inference"},
+		"recurring gap":    {formatChannel("Import controlled", 20), Options{}, "error: --sparse-channel"},
+		"sparse circuit":   {formatChannel("Import controlled", 5), Options{}, "error: --sparse-channel"},
 	})
 }
 
@@ -151,61 +151,6 @@ func TestNumericFlagColumnsNeedAnOption(t *testing.T) {
 		"refused": {text, Options{Unit: "kWh"}, "error: --ignore-channel"},
 		"ignored": {text, Options{Unit: "kWh", IgnoredChannels: []string{"Q"}}, "24 x 60 = 72 ignored_data"},
 	})
-}
-
-func TestScheduledChannelsHaveNoGaps(t *testing.T) {
-	zone := loadZone(t, "Europe/London")
-	isWeekday := func(start time.Time) bool { return start.Weekday()%6 != 0 }
-	for name, test := range map[string]struct {
-		getActivity  func(start time.Time) (first, second bool)
-		missingCount int
-	}{
-		"shared changeover": {func(s time.Time) (bool, bool) { return s.Hour() == 0 || s.Hour() >= 7, s.Hour() <= 7 }, 0},
-		"weekend tariff": {func(s time.Time) (bool, bool) {
-			return isWeekday(s) && s.Hour() >= 7, !isWeekday(s) || s.Hour() <= 7 || s.Hour() == 23
-		}, 0},
-		"short tariff":            {func(s time.Time) (bool, bool) { return s.Hour() != 17, s.Hour() >= 16 && s.Hour() <= 18 }, 0},
-		"circuit":                 {func(s time.Time) (bool, bool) { return true, s.Hour() < 16 }, 0},
-		"circuit with an outage":  {func(s time.Time) (bool, bool) { return true, s.Hour() < 13 || s.Hour() < 16 && s.Day() != 25 }, 3},
-		"gap after a long outage": {func(s time.Time) (bool, bool) { return true, s.Day() < 25 || s.Day() == 31 && s.Hour() != 12 }, 6 * 24},
-	} {
-		lines := []string{"time,channel,kwh"}
-		for start := time.Date(2025, 3, 10, 0, 0, 0, 0, zone); start.Month() == time.March; start = start.Add(time.Hour) {
-			first, second := test.getActivity(start)
-			lines = append(lines, selectText(first, start.Format(time.RFC3339)+",import a,1", ""), selectText(second, start.Format(time.RFC3339)+",import b,2", ""))
-		}
-		if s := readText(t, strings.Join(lines, "\n"), Options{TimeZone: zone}).Summary(); s.MissingHourCount != test.missingCount {
-			t.Errorf("%s: %d hours are missing, expected %d", name, s.MissingHourCount, test.missingCount)
-		}
-	}
-}
-
-// formatCircuit returns a channel of 1 kWh per hour and one of 2 kWh that has no rows while it is off.
-func formatCircuit(isOff func(day, hour int) bool) string {
-	return formatDays("time,channel,kwh", func(_, _ int) string { return ",import a,1" }) +
-		formatDays("", func(day, hour int) string { return selectText(isOff(day, hour), "", ",import b,2") })
-}
-
-func checkMissingHours(t *testing.T, text string, expectedCount int, expectedWarning string) {
-	t.Helper()
-	file := readText(t, text, Options{TimeZone: time.UTC})
-	if count := file.Summary().MissingHourCount; count != expectedCount || !strings.Contains(fmt.Sprint(file.Warnings()), expectedWarning) {
-		t.Errorf("%d hours are missing with the warnings %v, expected %d and %q", count, file.Warnings(), expectedCount, expectedWarning)
-	}
-}
-
-func TestFrequentDropoutsOfAPhaseAreGaps(t *testing.T) {
-	checkMissingHours(t, formatCircuit(func(day, hour int) bool { return day != 2 && hour/3 == day+1 }), 9, "write 0")
-	checkMissingHours(t, formatCircuit(func(day, hour int) bool { return hour < 6 && hour%2 == 1 || hour/2 == 5+day }), 20, "write 0")
-}
-
-// The right result is no missing hour. Each file equals one whose second phase lost rows.
-func TestKnownIssueIrregularCircuitWithoutZerosHasGaps(t *testing.T) {
-	checkMissingHours(t, formatCircuit(func(day, hour int) bool { return hour/4 == day+1 }), 16, "write 0")
-	checkMissingHours(t, formatCircuit(func(day, hour int) bool { return hour/3 == 2+day/3 }), 3, "write 0")
-	checkMissingHours(t, formatCircuit(func(_, hour int) bool { return hour == 12 }), 4, "write 0")
-	checkMissingHours(t, formatCircuit(func(day, hour int) bool { return day == 1 && hour/4 == 2 }), 4, "write 0")
-	checkMissingHours(t, formatCircuit(func(day, _ int) bool { return day == 1 }), 24, "write 0")
 }
 
 func TestUnambiguousVariantsAreRead(t *testing.T) {
@@ -225,8 +170,8 @@ func TestUnambiguousVariantsAreRead(t *testing.T) {
 		"document":             {createArchive(t, "a.csv", table, "notes.txt", "Generated on July 28, 2025\nCopyright Example Energy, 2025\n"), Options{}, "24 x 60 = 24 inference"},
 		"flags":                {formatDayRow(1, [2]string{"H%d", "3"}, [2]string{"Q%d", "A"}), kWh, "24 x 60 = 72"},
 		"flags, unknown label": {formatDayRow(1, [2]string{"P%d", "3"}, [2]string{"Type %d", "A"}), kWh, "24 x 60 = 72"},
-		"seconds":              {formatMinutes("duration_seconds"), Options{}, "180 x 1 = 9"},
-		"unstated seconds":     {formatMinutes("duration"), Options{}, "180 x 1 = 9"},
+		"seconds":              {formatMinutes("duration_seconds"), Options{}, "180 x 1 = 9 ignored_data"},
+		"unstated seconds":     {formatMinutes("duration"), Options{}, "180 x 1 = 9 ignored_data"},
 	})
 }
 
@@ -245,40 +190,5 @@ func TestFaultyOuterExportRecordVoidsItsDay(t *testing.T) {
 				t.Fatalf("hour %d has %v kWh without the export of %s, expected 2 or NaN", index, kWh, date)
 			}
 		}
-	}
-}
-
-func TestExportReplacesOmittedImport(t *testing.T) {
-	const header = "time,import_kwh,export_kwh"
-	checkMissingHours(t, formatDays("time,channel,kwh", func(day, hour int) string { return selectText(hour/2 == 5+day, ",export,1", ",import a,1") })+
-		formatDays("", func(_, hour int) string { return selectText(hour < 4, ",import b,2", "") }), 0, "")
-	checkMissingHours(t, formatDays(header, func(_, hour int) string { return selectText(hour/8 == 1, ",,2", ",1,") }), 0, "")
-}
-
-// formatSolarHome returns a file with export from 07:00 to 19:00, and with import unless isEmpty.
-func formatSolarHome(isEmpty func(day, hour int) bool) string {
-	return formatDays("time,import_kwh,export_kwh", func(day, hour int) string {
-		return selectText(isEmpty(day, hour), ",", ",1") + selectText(hour >= 7 && hour <= 18, ",2", ",")
-	})
-}
-
-// The right result is no missing hour. The file equals one with gross metering whose import fails at noon.
-func TestKnownIssueEmptyImportBesideExportIsAGap(t *testing.T) {
-	checkMissingHours(t, formatSolarHome(func(_, hour int) bool { return hour >= 10 && hour <= 14 }), 20, "write 0")
-}
-
-func TestImportDropoutsBesideExportAreGaps(t *testing.T) {
-	text := formatSolarHome(func(_, hour int) bool { return hour >= 10 && hour <= 14 })
-	checkMissingHours(t, formatSolarHome(func(day, hour int) bool { return hour/2 == 4+day }), 8, "write 0")
-	checkMissingHours(t, strings.Replace(text, ",,", ",0,", 1), 19, "write 0")
-	checkMissingHours(t, formatSolarHome(func(day, hour int) bool { return day == 1 && hour/8 == 1 }), 8, "write 0")
-	checkMissingHours(t, formatSolarHome(func(_, hour int) bool { return hour%12 == 2 }), 8, "write 0")
-}
-
-// The right result is a refusal, as in [TestDenialOfDaylightSavingNeedsAnOption].
-func TestKnownIssueUnusualDenialOfDaylightSavingIsIgnored(t *testing.T) {
-	text := "The logger's clock is never changed in summer" + summerRows
-	if start := readText(t, text, Options{TimeZone: loadZone(t, "Europe/Berlin")}).Summary().Start; start.UTC().Hour() != 8 {
-		t.Errorf("start = %s, expected the known error of 08:00 instead of 09:00 in UTC", start)
 	}
 }

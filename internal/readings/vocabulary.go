@@ -4,6 +4,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -49,7 +50,8 @@ var (
 	// reactiveWords mark a channel that is no active energy, and measurementWords one that may be none.
 	reactiveWords    = strings.Fields("reactive apparent var varh kvar kvarh vah kva kvah blind blindenergie blindarbeit blindleistung reactief reactiva reattiva")
 	measurementWords = strings.Fields("demand max maximum minimum voltage current factor capacity limit")
-	priceWords       = strings.Fields("cost costs price credit compensation revenue eur gbp usd aud chf kosten preis prijs")
+	priceWords       = slices.Concat(currencyWords, strings.Fields("cost costs price credit compensation revenue kosten preis prijs"))
+	currencyWords    = strings.Fields("eur gbp usd aud chf")
 	// attributeWords mark a column about export that is not its energy, and metadataWords any other such column.
 	// Only propertyWords do so beside a unit.
 	propertyWords  = strings.Fields("factor capacity limit quality status flag")
@@ -92,9 +94,9 @@ var (
 	}
 	pricePattern     = regexp.MustCompile(`(?i)(/|per)[ _]?[km]wh`)
 	camelCasePattern = regexp.MustCompile(`(\p{Ll})(\p{Lu}\p{Ll})`)
-	// feedInPattern matches what means export: phrases, the register names 2.8.x and A-, and the stems of
+	// feedInPattern matches what means export: phrases, the register names 2.8.x, A- and -A, and the stems of
 	// German and Dutch compounds.
-	feedInPattern = regexp.MustCompile(`(?i)(^|[ :(])(2\.8\.\d([ *)]|$)|A-( *[(\[]| +k?Wh?\b|\)))|(feed|fed)[- ]in\b|\bto[- ]grid|\pL*(ein(ge)?speis|r(ü|ue?)ck(ge)?(liefer|speis)|berschuss|terug(ge)?lever)\pL*`)
+	feedInPattern = regexp.MustCompile(`(?i)(^|[ :(])(2\.8\.\d([ *)]|$)|([AEP][-−–]|[-−–][AEP])( *[(\[/]| +k?Wh?\b|\)))|(feed|fed)[- ]in\b|\bto[- ]grid|\pL*(ein(ge)?speis|r(ü|ue?)ck(ge)?(liefer|speis)|berschuss|terug(ge)?lever)\pL*`)
 )
 
 // words holds the words of a name.
@@ -135,6 +137,13 @@ func namesAttribute(name string, valueWords words) bool {
 		slices.ContainsFunc(w, func(word string) bool {
 			return slices.Contains(attributeWords, word) && !slices.Contains(valueWords, word)
 		})
+}
+
+// mayNameExportOrPrice reports whether name has a word of each, but no currency or rate that decides for the price.
+func mayNameExportOrPrice(name string) bool {
+	w := splitWords(name)
+	return w.containsAny(exportWords) && w.containsAny(priceWords) && !w.containsAny(currencyWords) && !pricePattern.MatchString(name) &&
+		!strings.ContainsFunc(name, func(r rune) bool { return unicode.Is(unicode.Sc, r) })
 }
 
 // namesGeneration reports whether w has a word of generation and states no direction.

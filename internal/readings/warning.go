@@ -19,6 +19,8 @@ const (
 	WarningRegisterDropout WarningKind = "register_dropout"
 	WarningInference       WarningKind = "inference"
 	WarningIgnoredData     WarningKind = "ignored_data"
+	WarningAbsentChannel   WarningKind = "absent_channel"
+	WarningConstantValues  WarningKind = "constant_values"
 	WarningHistoryLimit    WarningKind = "history_limit"
 )
 

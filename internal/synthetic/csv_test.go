@@ -16,7 +16,7 @@ func TestCSVRoundTrip(t *testing.T) {
 	if err := WriteCSV(&text, 15, home); err != nil {
 		t.Fatal(err)
 	}
-	file, err := readings.Read(bytes.NewReader(text.Bytes()), readings.Options{})
+	file, err := readings.Read(bytes.NewReader(text.Bytes()), readings.Options{IntervalMinutes: 15}) // The row before the gap needs it.
 	if err != nil {
 		t.Fatal(err)
 	}

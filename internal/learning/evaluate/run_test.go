@@ -147,11 +147,12 @@ func TestRunWritesAllReports(t *testing.T) {
 }
 
 func TestGroupsBeatWeeklyMeanOnRealHomes(t *testing.T) {
+	dataDirectory := os.Getenv("BLINDCOHORT_DATA_DIRECTORY")
+	if dataDirectory == "" || testing.Short() {
+		t.Skip("needs BLINDCOHORT_DATA_DIRECTORY and no -short")
+	}
 	for _, name := range []string{"london", "swiss"} {
-		directory := filepath.Join("../../../../shared/data", name)
-		if _, err := os.Stat(directory); err != nil || testing.Short() {
-			t.Skipf("needs %s and no -short", directory)
-		}
+		directory := filepath.Join(dataDirectory, name)
 		file, err := readings.Load(filepath.Join(directory, "readings.csv.gz"), readings.Options{})
 		if err != nil {
 			t.Fatal(err)

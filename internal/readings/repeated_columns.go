@@ -1,0 +1,48 @@
+package readings
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+)
+
+// Some exports put one table per channel side by side, so the header repeats the names of the time columns.
+
+// isTimeColumn reports whether the column at index locates or measures a row's interval.
+func (l *layout) isTimeColumn(index int) bool {
+	return slices.Contains([]int{l.date, l.time, l.end, l.duration}, index)
+}
+
+// mergeRepeatedCells fills the first of the cells with one name if it is empty. It reports whether the times
+// differ, and fails if other cells do, or if it is unclear which time belongs to which value.
+func (t *tableReader) mergeRepeatedCells(row []string) (hasSeveralTimes bool, err error) {
+	for _, indexes := range t.repeatedColumns {
+		first := indexes[0]
+		for _, index := range indexes[1:] {
+			if index >= len(row) || row[index] == "" {
+				continue
+			}
+			if row[first] = cmp.Or(row[first], row[index]); row[first] == row[index] {
+				continue
+			}
+			if !t.isTimeColumn(first) || t.isWide() || slices.ContainsFunc(t.values, func(column valueColumn) bool { return column.index < first }) {
+				return false, fmt.Errorf("two columns are named %q, and have %.40q and %.40q; rename the one that does not describe the values", t.names[first], row[first], row[index])
+			}
+			hasSeveralTimes = true
+		}
+	}
+	return hasSeveralTimes, nil
+}
+
+// readColumnTime returns a sample with the time of the last time columns before column.
+func (t *tableReader) readColumnTime(row []string, column valueColumn) (sample, error) {
+	own := slices.Clone(row)
+	for _, indexes := range t.repeatedColumns {
+		for _, index := range indexes {
+			if index < column.index && row[index] != "" {
+				own[indexes[0]] = row[index]
+			}
+		}
+	}
+	return t.times.readSample(own, t.rows.Line)
+}
