@@ -105,6 +105,10 @@ type Comparison struct {
 	// IsRoundLost means that a meter's receipt proves a loss in the requested round, or that it is open and Losses does.
 	IsRoundLost bool
 	ShardCount  int // of the shard's directive
+	// MissingReceiptRound is the latest round of which a meter has presented a receipt that the shard lacks, or 0.
+	MissingReceiptRound protocol.RoundID
+	// UploadRounds holds the shard's rounds that may have charged meters, ascending from the requested one.
+	UploadRounds []protocol.RoundID
 }
 
 // Code implements [wire.Message].
@@ -121,6 +125,8 @@ func (m *Comparison) Code(c *wire.Codec) {
 	c.Bool(&m.IsLastSealedRoundLost)
 	c.Bool(&m.IsRoundLost)
 	c.Int(&m.ShardCount)
+	m.MissingReceiptRound.Code(c)
+	wire.List(c, &m.UploadRounds)
 }
 
 // CompareCheckpoint asks a shard whether it still has everything in checkpoint, which is of round. The

@@ -251,6 +251,11 @@ func (g Group) GetSum(ctx context.Context, round protocol.RoundID) (*Sum, error)
 	return fetch[Sum](ctx, g, RouteSum, round)
 }
 
+// GetSumAfterPresentations is [Group.GetSum] for a coordinator that may have lost the shard's checkpoint.
+func (g Group) GetSumAfterPresentations(ctx context.Context, round protocol.RoundID) (*Sum, error) {
+	return fetch[Sum](ctx, g, RouteSumAfterPresentations, round)
+}
+
 // GetStatus returns the cluster's status with at most historyCount of the latest rounds.
 func (g Group) GetStatus(ctx context.Context, historyCount int) (*Status, error) {
 	return fetch[Status](ctx, g, RouteStatus, historyCount)

@@ -62,7 +62,7 @@ type ReplicaStatus struct {
 	SleepTime         time.Duration `json:"sleep_time,omitempty"`
 	NextTaskSleepTime time.Duration `json:"next_task_sleep_time,omitempty"`
 
-	// FirstObservedRound is the first round that can have opened since a coordinator's process caught up, or 0 until it has.
+	// FirstObservedRound is the first version of which a coordinator's process can have forgotten no step, or 0 until it has caught up.
 	FirstObservedRound protocol.RoundID `json:"first_observed_round_id,omitzero"`
 	// OwnLosses holds the losses that the group has found in itself. The coordinator omits those that it has recorded.
 	OwnLosses []replica.StateLoss `json:"own_losses,omitempty"`
@@ -81,6 +81,7 @@ type ReplicaStatus struct {
 	// OperationsAddress is where a replica of the coordinator serves the dashboard, if it does.
 	OperationsAddress string `json:"operations_address,omitempty"`
 
+	Time              time.Time `json:"time,omitzero"` // of the replica's wall clock
 	ConnectionCount   int       `json:"connection_count"`
 	RequestCount      uint64    `json:"request_count"` // from meters, since the process started
 	UptimeSeconds     float64   `json:"uptime_s,omitempty"`
@@ -104,6 +105,8 @@ type MemberStatus struct {
 	PeerAddress string `json:"peer_address"`
 	Error       string `json:"error,omitempty"` // why it is unreachable
 	IsSilent    bool   `json:"is_silent"`       // it times out rather than refusing connections
+	// ClockOffsetSeconds is how far the replica's clock is ahead of [Status.Time].
+	ClockOffsetSeconds float64 `json:"clock_offset_s"`
 }
 
 // GroupStatus describes a replica group.
@@ -136,8 +139,15 @@ type Status struct {
 	Step         uint32           `json:"step"` // of the training recipe
 	// OpeningUnixNano is when the open round opened, or 0.
 	OpeningUnixNano int64 `json:"opening_unix_nano,omitzero"`
-	// HasComparedShard means that a shard has shown this leader no step that the coordinator has forgotten.
-	// Until then the open round may be one that was published, so nothing ends it.
+	// Time is what a majority of the coordinator's clocks has reached. It is zero until enough replicas have answered the leader.
+	Time time.Time `json:"time,omitzero"`
+	// Draws is nil without Time, and without a current task.
+	Draws *DrawStatus `json:"draws,omitempty"`
+	// NextVersion is the version that a publication would get now, or 0.
+	NextVersion protocol.RoundID `json:"next_version_id,omitzero"`
+	// MayHaveForgottenSteps means that a majority of the coordinator may have restarted, and so lost state, since it published Round.
+	MayHaveForgottenSteps bool `json:"may_have_forgotten_steps"`
+	// HasComparedShard means that every shard has answered this leader, and shown no step that the coordinator has forgotten.
 	HasComparedShard bool `json:"has_compared_shard"`
 
 	// Allowance is the number of rounds that may still open: 0 if paused, or [Unlimited].

@@ -32,9 +32,11 @@ func TestAbandonWithoutAShardNeedsAMajorityThatHasNotRestarted(t *testing.T) {
 				return leaderIndex >= 0
 			})
 			s.Check(err)
-			for offset := range restartCount {
-				member := s.Layout.Groups[0][(leaderIndex+offset)%3]
+			restarted := slices.Repeat(s.Layout.Groups[0], 2)[leaderIndex:][:restartCount]
+			for _, member := range restarted {
 				s.StopServer(member)
+			}
+			for _, member := range restarted {
 				s.StartServer(member)
 			}
 			_, err = s.WaitForStatus(ctx, func(status *control.Status) bool { return !status.HasComparedShard })

@@ -50,7 +50,7 @@ func TestForgottenUploadPhaseCountsAsSpent(t *testing.T) {
 }
 
 // Every server reboots onto a disk from before a round whose meters are then off.
-func TestKnownIssueUnreportedRollbackLowersThePrivacyBound(t *testing.T) {
+func TestUnreportedRollbackKeepsThePrivacyBoundAndReusesNoRound(t *testing.T) {
 	t.Parallel()
 	if testing.Short() {
 		t.Skip("runs a round up to its uploads")
@@ -74,6 +74,7 @@ func TestKnownIssueUnreportedRollbackLowersThePrivacyBound(t *testing.T) {
 	c.completeBatch()
 	cancelHomes()
 	c.waitForHomes()
+	boundAfterUploads := c.getReport().Privacy.EpsilonBound
 	restartServers(func(member *localcluster.Server) {
 		c.restoreDisk(member)
 		c.eraseWitness(member)
@@ -86,5 +87,10 @@ func TestKnownIssueUnreportedRollbackLowersThePrivacyBound(t *testing.T) {
 		t.Errorf("a meter has spent %v, the spending is %+v and the losses are %+v, expected that only the meter knows of a charge",
 			spentRho, status.Spending, status.StateLosses)
 	}
-	c.expectSuccess("status", "epsilon 0.00")
+	if bound := c.getReport().Privacy.EpsilonBound; bound == 0 || bound < boundAfterUploads {
+		t.Errorf("EpsilonBound is %v after the rollback, expected at least %v", bound, boundAfterUploads)
+	}
+	if round := c.OpenRound(ctx); round <= c.round {
+		t.Errorf("round %v opens after the forgotten round %v", round, c.round)
+	}
 }

@@ -28,6 +28,7 @@ func TestCoordinatorReturnsToARoundThatItHasPublished(t *testing.T) {
 			if published := c.finishRound(); published.Outcome != control.Published {
 				t.Fatalf("summary is %+v, expected a result", published)
 			}
+			lastVersion := c.getReport().Round
 			c.killAndEdit(c.coordinator, c.restoreDisk)
 			if isRebooted {
 				c.killAndEdit(c.coordinator, c.eraseWitness)
@@ -36,11 +37,11 @@ func TestCoordinatorReturnsToARoundThatItHasPublished(t *testing.T) {
 			if summary := c.finishRound(); summary.Round != c.round || summary.Outcome != control.Unknown {
 				t.Fatalf("summary is %+v, expected an unknown outcome of round %v", summary, c.round)
 			}
-			if report := c.getReport(); report.State != overview.StateHalted || report.Allowance != 1 || report.Round != c.round+3 || len(report.StateLosses) != 1 {
-				t.Errorf("training is %s in round %v with allowance %d and losses %+v; expected a halt in round %v after one loss",
-					report.State, report.Round, report.Allowance, report.StateLosses, c.round+3)
+			if report := c.getReport(); report.State != overview.StateHalted || report.Allowance != 1 || report.Round <= lastVersion || len(report.StateLosses) != 1 {
+				t.Errorf("training is %s in round %v with allowance %d and losses %+v; expected one loss and a halt after version %v",
+					report.State, report.Round, report.Allowance, report.StateLosses, lastVersion)
 			}
-			c.expectSuccess("status", "Lost state", "the shards had reached round 1.2", "operator resume", "may be older",
+			c.expectSuccess("status", "Lost state", "the shards had reached round "+lastVersion.String(), "operator resume", "may be older",
 				"from step 1 of task 1", "it may have been published")
 			c.expectTexts("metrics", c.readLeaderMetrics(), []string{
 				`last_round_outcome{outcome="unknown"} 1`, `state_losses_total{group="coordinator"} 1`, `training_state{state="halted"} 1`,
@@ -50,7 +51,7 @@ func TestCoordinatorReturnsToARoundThatItHasPublished(t *testing.T) {
 
 			c.expectSuccess("operator resume --rounds 1")
 			wait := c.StartHomes(c.ctx)
-			summary := c.WaitForSummary(c.ctx, c.round+3)
+			summary := c.WaitForSummary(c.ctx, c.WaitForOpening(c.ctx, lastVersion+1))
 			wait()
 			c.CheckTotals(c.ctx, summary)
 			if summary.Outcome != control.Published {

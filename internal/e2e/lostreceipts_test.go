@@ -96,7 +96,7 @@ func TestPublishedRoundHasEveryReceipt(t *testing.T) {
 			c.reopenShard()
 			c.requireEveryReceipt(c.finishRound())
 			c.expectResult()
-			c.expectSuccess("status", "Lost state", "its receipts of round 1.1 are no longer the 570 that were endorsed")
+			c.expectSuccess("status", "Lost state", "its receipts of round "+c.round.String()+" are no longer the 570 that were endorsed")
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

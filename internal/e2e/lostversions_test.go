@@ -6,19 +6,20 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
+	"time"
 
 	"blindcohort/internal/clustertest"
 	"blindcohort/internal/control"
 	"blindcohort/internal/localcluster"
+	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/server"
 	"blindcohort/internal/wire"
 )
 
 // Only replica 1 of the coordinator keeps its disk, and no shard can say which versions the others have published.
-func TestLossOfBothMajoritiesNeedsANewTask(t *testing.T) {
+func TestLossOfBothMajoritiesReusesNoVersion(t *testing.T) {
 	t.Parallel()
 	for name, isShardBootstrapped := range map[string]bool{"one shard replica survives": false, "the shard is bootstrapped again": true} {
 		t.Run(name, func(t *testing.T) {
@@ -28,6 +29,7 @@ func TestLossOfBothMajoritiesNeedsANewTask(t *testing.T) {
 			for _, member := range s.Layout.ListServers() {
 				s.StopServer(member)
 			}
+			lossTime := time.Now()
 			for _, member := range s.Layout.ListServers() {
 				isBootstrapped := isShardBootstrapped && member.Group != control.CoordinatorGroup
 				if member.ID != 1 || isBootstrapped {
@@ -39,23 +41,22 @@ func TestLossOfBothMajoritiesNeedsANewTask(t *testing.T) {
 				}
 				s.StartServer(member)
 			}
-			status, err := s.WaitForStatus(ctx, func(status *control.Status) bool {
-				return status.HaltReason != "" && (strings.HasPrefix(status.WaitingFor, "a new task") || strings.Contains(status.WaitingFor, "operator resume"))
-			})
+			status, err := s.WaitForStatus(ctx, func(status *control.Status) bool { return status.HaltReason != "" })
 			s.Check(err)
-			if status.Round != protocol.NewRoundID(1, 1) {
-				t.Fatalf("version %v is published after the loss", status.Round)
-			}
-			s.expectSuccess("status", "sign a later task than 1")
-			s.expectFailure("operator task "+s.writeFile(wire.Marshal(s.Task)), "sign a later task than 1")
-			s.expectFailure("operator task "+s.writeFile(wire.Marshal(earlierTask)), "sign a later task than 2")
-			s.expectSuccess("operator task " + s.writeFile(wire.Marshal(s.SignTask(2))))
+			expectVersionAfter(t, status.Round, s.Task, lossTime)
+			s.expectSuccess("operator task " + s.writeFile(wire.Marshal(earlierTask)))
+			version := s.WaitForTask(ctx, 2)
+			expectVersionAfter(t, version, earlierTask, lossTime)
 			s.expectSuccess("operator resume --rounds 1")
-			_, err = s.WaitForStatus(ctx, func(status *control.Status) bool {
-				return status.Round == protocol.NewRoundID(2, 1) && status.Phase == protocol.PhaseCheckIn.String() && localcluster.HasCaughtUp(status)
-			})
-			s.Check(err)
+			s.WaitForOpening(ctx, version)
 		})
+	}
+}
+
+func expectVersionAfter(t *testing.T, version protocol.RoundID, task *policy.Task, lossTime time.Time) {
+	t.Helper()
+	if versionTime := task.Policy.GetRoundTime(version.Number()); !versionTime.After(lossTime) {
+		t.Errorf("version %v has the time %v, so it may have been published before the loss at %v", version, versionTime, lossTime)
 	}
 }
 
@@ -63,7 +64,7 @@ func TestLossOfBothMajoritiesNeedsANewTask(t *testing.T) {
 func rebuildAfterSecondTask(s operatorShell) (taskPath string) {
 	taskPath = s.writeFile(wire.Marshal(s.SignTask(2)))
 	s.expectSuccess("operator task " + taskPath)
-	s.waitForRound(s.NewContext(), protocol.NewRoundID(2, 1))
+	s.WaitForTask(s.NewContext(), 2)
 	s.expectSuccess("operator task " + taskPath)
 	rebuildCluster(s, false)
 	return taskPath
@@ -85,14 +86,14 @@ func rebuildCluster(s operatorShell, keepsWitnesses bool) {
 	s.expectSuccess("operator add-shard")
 }
 
-func TestKnownIssueRebuildWithoutARebootReportsALoss(t *testing.T) {
+func TestRebuildWithoutARebootReportsNoLoss(t *testing.T) {
 	t.Parallel()
 	s := newOperatorShell(t, clustertest.Options{})
 	rebuildCluster(s, true)
-	status, err := s.WaitForStatus(s.NewContext(), func(status *control.Status) bool { return status.HaltReason != "" })
-	s.Check(err)
-	if !strings.Contains(status.HaltReason, "restore what is outdated") || len(status.StateLosses) == 0 || status.StateLosses[0].Round != 0 {
-		t.Errorf("HaltReason is %q and StateLosses is %v, expected a halt for a loss in round 0 of task 0", status.HaltReason, status.StateLosses)
+	s.expectSuccess("operator task --discard-models " + s.writeFile(wire.Marshal(s.SignTask(2))))
+	s.WaitForTask(s.NewContext(), 2)
+	if report := s.getReport(); report.HaltReason != "" || len(report.StateLosses) > 0 || len(report.RecordedOwnLosses) == 0 {
+		t.Errorf("HaltReason is %q, StateLosses is %v and RecordedOwnLosses is %v, expected only the last", report.HaltReason, report.StateLosses, report.RecordedOwnLosses)
 	}
 }
 
@@ -139,17 +140,22 @@ func TestRebuiltClusterNeedsANewTask(t *testing.T) {
 	s.expectFailure(command, "has lost its models")
 	s.expectFailure(command+" --restore=", "--restore is empty")
 	s.expectSuccess(command + " --discard-models")
-	s.waitForRound(s.NewContext(), protocol.NewRoundID(3, 1))
+	s.WaitForTask(s.NewContext(), 3)
 }
 
 // Neither a server nor the operator has a trace of the task, as in a first deployment.
-func TestKnownIssueForgottenTaskFileReusesItsVersions(t *testing.T) {
+func TestForgottenTaskFileGetsNewVersions(t *testing.T) {
 	t.Parallel()
 	s := newOperatorShell(t, clustertest.Options{})
-	taskPath := rebuildAfterSecondTask(s)
+	taskPath := s.writeFile(wire.Marshal(s.SignTask(2)))
+	s.expectSuccess("operator task " + taskPath)
+	forgotten := s.WaitForTask(s.NewContext(), 2)
+	rebuildCluster(s, false)
 	s.Check(os.RemoveAll(filepath.Join(s.Layout.Directory, "published-tasks")))
 	s.expectSuccess("operator task " + taskPath)
-	s.waitForRound(s.NewContext(), protocol.NewRoundID(2, 1))
+	if version := s.WaitForTask(s.NewContext(), 2); version <= forgotten {
+		t.Errorf("version %v follows the forgotten %v", version, forgotten)
+	}
 }
 
 func TestRemedyNamesTheGivenTaskFileUnlessItSignsAnother(t *testing.T) {

@@ -114,12 +114,6 @@ func (s operatorShell) expectRevokedCheckIn(ctx context.Context, home *clusterte
 	}
 }
 
-func (s operatorShell) waitForRound(ctx context.Context, round protocol.RoundID) {
-	s.t.Helper()
-	_, err := s.WaitForStatus(ctx, func(status *control.Status) bool { return status.Round == round && localcluster.HasCaughtUp(status) })
-	s.Check(err)
-}
-
 // runRoundWithRollingRestart restarts every server while uploads arrive. It holds back enough of them
 // that the upload phase cannot close before the last restart.
 func (s operatorShell) runRoundWithRollingRestart(ctx context.Context) {

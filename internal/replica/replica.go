@@ -65,8 +65,6 @@ type Node struct {
 	log       *wal.Log
 	transport *transport.Transport
 
-	acknowledgementPath string // see reboot.go; empty without a witness
-
 	// Only the event loop uses these.
 	core    *core.Core
 	waiters map[uint64]chan<- error // by sequence number
@@ -77,10 +75,9 @@ type Node struct {
 	snapshots *queue.Queue[*core.Snapshot]
 	releases  *queue.Queue[struct{}]
 
-	status               atomic.Pointer[Status]
-	availability         atomic.Pointer[availability]
-	pendingBytes         atomic.Int64
-	acknowledgedSequence atomic.Uint32 // see reboot.go
+	status       atomic.Pointer[Status]
+	availability atomic.Pointer[availability]
+	pendingBytes atomic.Int64
 
 	ctx  context.Context // ends when the replica starts to stop
 	stop context.CancelCauseFunc
@@ -139,9 +136,6 @@ func Open(config Config) (*Node, error) {
 		config: config, log: log, waiters: map[uint64]chan<- error{}, done: make(chan struct{}),
 		events: queue.New[func()](), writes: queue.New[core.Write](),
 		tasks: queue.New[core.Task](), snapshots: queue.New[*core.Snapshot](), releases: queue.New[struct{}](),
-	}
-	if err := n.loadRebootState(&state, options.Witness.Directory); err != nil {
-		return nil, errors.Join(err, log.Close())
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	n.availability.Store(newAvailability(n.ctx))
@@ -240,7 +234,7 @@ func (n *Node) WatchAvailability() context.Context { return n.availability.Load(
 // Status returns the replica's current status without waiting for it.
 func (n *Node) Status() Status {
 	status := *n.status.Load()
-	status.LogBytes, status.AcknowledgedSequence = n.log.GetSize(), n.acknowledgedSequence.Load()
+	status.LogBytes = n.log.GetSize()
 	if n.ctx.Err() != nil {
 		status.Serving, status.IsLeader, status.LeaderID, status.Reason = false, false, 0, n.explainStop()
 	}

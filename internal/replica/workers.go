@@ -88,11 +88,6 @@ func (n *Node) runLogWriter() error {
 		if writes == nil {
 			return nil
 		}
-		if slices.ContainsFunc(writes, func(write core.Write) bool { return write.HasLostState }) {
-			if err := n.recordReboot(); err != nil {
-				return err
-			}
-		}
 		if err := n.log.Append(writes); err != nil {
 			return fmt.Errorf("append to the log: %w", err)
 		}

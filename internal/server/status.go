@@ -29,6 +29,7 @@ func (s *server) getStatus() *control.ReplicaStatus {
 		ConnectionCount:   s.admission.CountConnections(),
 		DeferredCount:     s.admission.CountDeferred(),
 		RequestCount:      s.admission.CountRequests(),
+		Time:              time.Now().UTC(),
 		UptimeSeconds:     time.Since(s.startTime).Seconds(),
 		CertificateExpiry: s.identity.Expiry(),
 	}

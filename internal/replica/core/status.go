@@ -24,9 +24,6 @@ type Status struct {
 	Reason string
 	// AwaitedIDs are the members whose answers the rejoin rule needs before this replica can start.
 	AwaitedIDs []uint64
-	// AcknowledgedSequence is the last argument of Node.AcknowledgeReboot. A start without a witness, as after a reboot, resets it
-	// to 0. A Core leaves it 0.
-	AcknowledgedSequence uint32
 	// LogBytes is the size of the log on disk. A Core leaves it 0.
 	LogBytes int64
 }

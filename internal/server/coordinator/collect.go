@@ -33,7 +33,11 @@ func (d *driver) fetch(ctx context.Context, state *State, kind fetchKind, seen *
 			seen.obstacle = fmt.Sprintf("a majority's roster from %v", err)
 		}
 	case fetchSums:
-		if seen.sums, err = fetchFromShards(ctx, d, state, control.Group.GetSum); err != nil {
+		getSum := control.Group.GetSum
+		if seen.mayHaveForgottenSteps {
+			getSum = control.Group.GetSumAfterPresentations
+		}
+		if seen.sums, err = fetchFromShards(ctx, d, state, getSum); err != nil {
 			seen.obstacle = fmt.Sprintf("a majority's sum from %v", err)
 		}
 	}
@@ -59,9 +63,6 @@ func fetchFromShards[M wire.Message](ctx context.Context, d *driver, state *Stat
 	shards := state.listActiveShards()
 	answers := make([]M, len(shards))
 	return answers, forEachShard(state, func(index int) (err error) {
-		if err := d.checkPresentationWindow(state, index); err != nil {
-			return cmp.Or(err, d.verifyShard(ctx, index))
-		}
 		answers[index], err = fetchFromMajority(ctx, shards[index], func(ctx context.Context, member replica.Member) (M, error) {
 			return downloadFromReplica(ctx, d.monitor, control.FormatShardGroup(index), member.PeerAddress, func(ctx context.Context, path control.Group) (M, error) {
 				return fetch(path, ctx, state.bundle.Version)

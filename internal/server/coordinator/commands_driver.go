@@ -69,6 +69,9 @@ func (o *openRound) Apply(s *State, _ []byte) error {
 		return protocol.Errorf(protocol.Conflict, "%v", err)
 	}
 	s.round = roundState{context: context, shardCount: len(s.shards)}
+	if s.task.Policy.HasClockNumbers() {
+		s.lastOpenedRound = o.Round
+	}
 	if s.allowance != control.Unlimited {
 		s.allowance--
 		s.round.hasUsedAllowance = s.hasVersion4Rules
@@ -80,7 +83,7 @@ func (o *openRound) Apply(s *State, _ []byte) error {
 // findObstacle says what must happen before a round can open, or returns "".
 func (s *State) findObstacle() string {
 	switch {
-	case !s.mayPublishTask(s.getNewestTask()):
+	case !s.mayPublishTask(s.getNewestTask()) && len(s.losses.records) > 0:
 		return "a new task: " + s.formatLostVersionsRemedy(s.pending.task)
 	case s.lacksModelsFor(s.pending.task):
 		return "a task: " + control.LostModelsRemedy
@@ -93,7 +96,7 @@ func (s *State) findObstacle() string {
 	case int(s.bundle.Step) > s.task.Policy.Recipe.RoundCount:
 		return fmt.Sprintf("a new task: all %d training steps are complete, and the final models stay published; "+
 			"to train further, plan one with another --round-count", s.task.Policy.Recipe.RoundCount)
-	case s.bundle.Version.Number() > s.task.Policy.MaxRound:
+	case !s.task.Policy.HasClockNumbers() && s.bundle.Version.Number() > s.task.Policy.MaxRound:
 		return fmt.Sprintf("a new task: this one permits rounds up to %d", s.task.Policy.MaxRound)
 	case len(s.shards) > s.task.Policy.RangeLimit():
 		return fmt.Sprintf("a task for a larger fleet: this one draws verifiers for at most %d shards", s.task.Policy.RangeLimit())

@@ -3,10 +3,8 @@ package coordinator
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"blindcohort/internal/control"
-	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/replica"
 	"blindcohort/internal/wire"
@@ -26,6 +24,8 @@ type lossLedger struct {
 	// A count is 0 once a loss of its shard is recorded.
 	publishedRound         protocol.RoundID
 	publishedReceiptCounts []int
+	// firstKnownRound is the version after the last loss of the coordinator. It is coded by [State.Code].
+	firstKnownRound protocol.RoundID
 }
 
 // Code implements [wire.Message].
@@ -164,7 +164,7 @@ func (e *extendCheckpoint) Apply(s *State, _ []byte) error {
 }
 
 // noteOwnLoss is how the log reports a loss of the coordinator itself. The round cannot end here, since
-// only the shards know which bundle versions the lost commands have used.
+// only the shards know which rounds the lost commands have run.
 type noteOwnLoss struct{ replica.StateLoss }
 
 func (n *noteOwnLoss) Apply(s *State, _ []byte) error {
@@ -185,7 +185,7 @@ type recordLoss struct {
 	Group    string
 	Reason   string
 	Reported []replica.StateLoss // empty if only the coordinator has noticed
-	// MinVersion skips the bundle versions that the coordinator may have published and forgotten.
+	// MinVersion is the next bundle version, unless it is 0.
 	MinVersion protocol.RoundID
 }
 
@@ -225,8 +225,8 @@ func (r *recordLoss) Apply(s *State, _ []byte) error {
 
 func (r *recordLoss) addRecord(s *State, record control.LossRecord) {
 	ledger := &s.losses
-	ledger.records, ledger.reported = append(ledger.records, record), append(ledger.reported, r.Reported...)
-	ledger.own = slices.DeleteFunc(slices.Clone(ledger.own), func(loss replica.StateLoss) bool { return ledger.isReported(&loss) })
+	ledger.records = append(ledger.records, record)
+	ledger.markReported(r.Reported)
 	ledger.publishedReceiptCounts = slices.Clone(ledger.publishedReceiptCounts)
 	for index := range ledger.publishedReceiptCounts {
 		if control.FormatShardGroup(index) == r.Group {
@@ -237,117 +237,22 @@ func (r *recordLoss) addRecord(s *State, record control.LossRecord) {
 	s.revision++
 }
 
-// lossHaltReason is the halt reason after [recordCoordinatorLoss].
-const lossHaltReason = "training halted because the coordinator has lost committed state; its models, task, revocation list " +
-	"and schedule may be older than those that it had published, so check them and restore what is outdated"
-
-// recordCoordinatorLoss records the coordinator's own loss and halts training. The lost commands may have
-// published the open round and later ones, so their outcome is unknown.
-type recordCoordinatorLoss struct {
-	recordLoss
-	// LastSealedRound is the latest round of the current task that may have had uploads, or 0; see [findLastUploadRound].
-	LastSealedRound protocol.RoundID
+func (l *lossLedger) markReported(losses []replica.StateLoss) {
+	l.reported = append(l.reported, losses...)
+	l.own = slices.DeleteFunc(slices.Clone(l.own), func(loss replica.StateLoss) bool { return l.isReported(&loss) })
 }
 
-func (r *recordCoordinatorLoss) Code(c *wire.Codec) {
-	r.recordLoss.Code(c)
-	r.LastSealedRound.Code(c)
-}
+// dismissLosses is [recordLoss] for a cluster without a trace of a task, as after a rebuild on machines that have kept
+// their witnesses. It has no round to refuse and no models to check.
+type dismissLosses struct{ recordLoss }
 
-func (r *recordCoordinatorLoss) Apply(s *State, _ []byte) error {
-	if err := r.checkRevision(s); err != nil {
+func (d *dismissLosses) Apply(s *State, _ []byte) error {
+	if err := d.checkRevision(s); err != nil {
 		return err
 	}
-	record := control.LossRecord{Group: r.Group, Reason: r.Reason, Round: s.bundle.Version}
-	if s.task != nil {
-		if r.LastSealedRound > s.bundle.Version+maxHistoryCount {
-			r.endForgottenRound(s)
-			s.bundle.Version = r.LastSealedRound - maxHistoryCount
-		}
-		for s.round.phase != protocol.PhaseIdle || s.bundle.Version <= r.LastSealedRound {
-			r.endForgottenRound(s)
-		}
+	if s.losses.markReported(d.Reported); d.Group == control.CoordinatorGroup {
+		s.minTaskSequence = max(s.minTaskSequence, 1) // see [State.lacksModelsFor]
 	}
-	s.haltReason = lossHaltReason
-	r.addRecord(s, record)
+	s.revision++
 	return nil
-}
-
-func (r *recordCoordinatorLoss) endForgottenRound(s *State) {
-	finish := s.newFinish(control.Unknown, "it may have been published before the "+r.describe())
-	finish.ByOperator = true
-	finish.endRound(s)
-}
-
-// recordLossOfVersions is [recordCoordinatorLoss] with the least sequence of a task that can have no forgotten
-// bundle version. The coordinator serves no bundle until it has such a task.
-type recordLossOfVersions struct {
-	recordCoordinatorLoss
-	MinTaskSequence uint32 // 0 if MinVersion is above every forgotten version
-	// UnixNano is the leader's time. A later task that was signed before it may have been published and forgotten.
-	UnixNano int64
-}
-
-func (r *recordLossOfVersions) Code(c *wire.Codec) {
-	r.recordCoordinatorLoss.Code(c)
-	wire.Uint32(c, &r.MinTaskSequence)
-	wire.Uint64(c, &r.UnixNano)
-}
-
-func (r *recordLossOfVersions) Apply(s *State, _ []byte) error {
-	if err := r.recordCoordinatorLoss.Apply(s, nil); err != nil {
-		return err
-	}
-	s.minTaskSequence, s.lossUnixNano = max(s.minTaskSequence, r.MinTaskSequence), max(s.lossUnixNano, r.UnixNano)
-	if r.MinTaskSequence > 0 {
-		s.recordUnknownSpending()
-	}
-	return nil
-}
-
-// getTaskSequence returns 0 for a nil task.
-func getTaskSequence(task *policy.Task) uint32 {
-	if task == nil {
-		return 0
-	}
-	return task.Policy.Sequence
-}
-
-// mayPublishTask reports whether task can have no bundle version that the coordinator has used and forgotten.
-func (s *State) mayPublishTask(task *policy.Task) bool {
-	return getTaskSequence(task) >= s.minTaskSequence && !s.mayHaveForgottenTask(task)
-}
-
-func (s *State) mayHaveForgottenTask(task *policy.Task) bool {
-	return getTaskSequence(task) > getTaskSequence(s.task) && task.Policy.SigningUnixNano < s.lossUnixNano
-}
-
-// formatLostVersionsRemedy explains why the task of change may not be published, or the current task if change is nil.
-func (s *State) formatLostVersionsRemedy(change *control.TaskChange) string {
-	task := s.task
-	if change != nil {
-		task = &change.Task
-	}
-	var times string
-	if s.mayHaveForgottenTask(task) {
-		formatTime := func(unixNano int64) string { return time.Unix(0, unixNano).UTC().Format(time.RFC3339) }
-		times = fmt.Sprintf(" (it recorded a loss at %s, and the authority's clock read %s when it signed task %d)",
-			formatTime(s.lossUnixNano), formatTime(task.Policy.SigningUnixNano), task.Policy.Sequence)
-	}
-	publication := "publish it with `blindcohort operator task`, and add --restore if a backup is newer than the remaining models, or after a breach"
-	switch {
-	case change != nil && change.Backup != nil:
-		publication = "publish it with `blindcohort operator task --restore` and the same backup"
-	case change != nil && change.DiscardModels:
-		publication = "publish it with `blindcohort operator task`, and pass --discard-models again"
-	case s.task == nil:
-		publication = control.LostModelsRemedy
-	}
-	return fmt.Sprintf("the coordinator cannot tell which bundle versions it has used%s, so do not publish an existing task file; "+
-		"sign a later task than %d now with `blindcohort authority task`; %s", times, max(s.minTaskSequence, getTaskSequence(task)+1)-1, publication)
-}
-
-// lacksModelsFor reports whether change would replace lost models with untrained ones without DiscardModels.
-func (s *State) lacksModelsFor(change *control.TaskChange) bool {
-	return s.task == nil && s.minTaskSequence > 0 && change != nil && !change.ReplacesModels()
 }

@@ -3,35 +3,75 @@ package coordinator
 import (
 	"context"
 	"slices"
+	"time"
 
 	"blindcohort/internal/control"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/replica"
 )
 
-// A round opens only after the shards have confirmed that the coordinator has lost nothing, and a later loss needs a
-// majority of its processes to restart. A majority that has run since before the opening therefore proves, without any
-// shard, that the round has no forgotten result.
+// The coordinator can forget committed steps only if a majority of its processes is down at one time. Unless the leader can exclude
+// that for the current version, the version may have had a round with receipts. The leader then publishes nothing before it has
+// compared every shard, and continues according to the phase:
+//
+//   - An idle version is renumbered before it opens.
+//   - A round before its uploads is replaced.
+//   - A later round gets its sum only after the meters have presented their receipts.
 
-// findFirstObservedRound sets Service.firstObservedRound once this replica is a voter that has caught up.
+// restartReason is the reason of a round that is replaced because it may have had uploads.
+const restartReason = control.ReplacementReason + ": a majority of the coordinator restarted before the uploads"
+
+// findFirstObservedRound sets Service.firstObservedRound once this replica is a voter that has caught up. It adopts the
+// leader's knowledge of the current version, so that restarts of one replica at a time never add up to a majority.
 func (s *Service) findFirstObservedRound(ctx context.Context) {
 	for ; ctx.Err() == nil; waitForChange(ctx, nil, stepInterval) {
 		status := s.getLog().Status()
 		isVoter := slices.ContainsFunc(status.ListVoters(), func(member replica.Member) bool { return member.ID == status.ID })
 		if status.Serving && isVoter && s.getLog().Barrier(ctx) == nil {
-			s.firstObservedRound.Store(uint64(max(countOpenedRounds(s.getState().getCursor()), 1)))
+			s.firstObservedRound.Store(uint64(s.getState().bundle.Version + 1))
+			break
+		}
+	}
+	for ; ctx.Err() == nil; waitForChange(ctx, nil, pollInterval) {
+		if status, err := s.getLeaderStatus(ctx, 0); err == nil && !status.Time.IsZero() {
+			if !status.MayHaveForgottenSteps {
+				s.firstObservedRound.Store(uint64(max(status.Round, 1)))
+			}
 			return
 		}
 	}
 }
 
-// hasMajorityObserved reports whether a majority of the coordinator's processes has run since before round opened.
-func hasMajorityObserved(coordinator *control.GroupStatus, round protocol.RoundID) bool {
-	count := 0
+// checkContinuity reports whether a majority of the coordinator's processes has observed version throughout,
+// and whether enough of them have answered to tell.
+func checkContinuity(coordinator *control.GroupStatus, version protocol.RoundID) (isContinuous, isKnown bool) {
+	observerCount, answerCount, quorum := 0, 0, len(coordinator.Replicas)/2+1
 	for index := range coordinator.Replicas {
-		if member := &coordinator.Replicas[index]; member.IsServing && member.FirstObservedRound != 0 && member.FirstObservedRound <= round {
-			count++
+		if firstRound := coordinator.Replicas[index].FirstObservedRound; firstRound != 0 {
+			if answerCount++; firstRound <= version {
+				observerCount++
+			}
 		}
 	}
-	return count > len(coordinator.Replicas)/2
+	isUnpolled := func(member control.MemberStatus) bool { return member.Error == errNotPolled.Error() }
+	return observerCount >= quorum, observerCount >= quorum || answerCount >= quorum && !slices.ContainsFunc(coordinator.Replicas, isUnpolled)
+}
+
+// observeCoordinator returns the observations that the choice of a version needs.
+func (d *driver) observeCoordinator(state *State) *observations {
+	now := time.Now()
+	seen := &observations{
+		now:              now,
+		termStart:        now.Round(0).Add(-now.Sub(d.startTime)),
+		clock:            d.monitor.readMajorityClock(d.memberID, now),
+		hasComparedShard: d.hasComparedShard.Load() || len(state.shards) == 0,
+	}
+	// A loss of state ends the term, so only the inherited version is in doubt, and one proof suffices.
+	if version := state.bundle.Version; uint64(version) < d.firstCertainVersion.Load() {
+		isContinuous, isKnown := checkContinuity(new(d.monitor.getGroup(control.CoordinatorGroup)), version)
+		if seen.mayHaveForgottenSteps, seen.clock.isUnknown = !isContinuous, seen.clock.isUnknown || !isKnown; isContinuous {
+			d.firstCertainVersion.Store(uint64(version))
+		}
+	}
+	return seen
 }

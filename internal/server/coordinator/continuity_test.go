@@ -3,6 +3,7 @@ package coordinator
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"blindcohort/internal/control"
 	"blindcohort/internal/protocol"
@@ -22,12 +23,13 @@ func TestNewLeaderAbandonsWithoutAShardUnlessAMajorityHasRestarted(t *testing.T)
 		t.Run(name, func(t *testing.T) {
 			f, group := newOperatorFixture(t), new(monitoredGroup)
 			requireNoError(f.service.machine.Read(func(state *State) error { *state = *newPhaseState(protocol.PhaseUpload); return nil }))
-			for _, firstRound := range test.firstRounds {
-				status := control.ReplicaStatus{IsServing: true, FirstObservedRound: firstRound}
-				group.replicas = append(group.replicas, monitoredReplica{status: control.MemberStatus{ReplicaStatus: status}})
+			for index, firstRound := range test.firstRounds {
+				status := control.ReplicaStatus{ID: uint64(index), IsServing: true, FirstObservedRound: firstRound}
+				group.replicas = append(group.replicas, monitoredReplica{status: control.MemberStatus{ReplicaStatus: status}, clock: newClockSample(time.Now(), 0)})
 			}
 			leader := f.service.driver.Load()
 			leader.hasComparedShard.Store(false)
+			leader.firstCertainVersion.Store(uint64(round + 1))
 			leader.monitor.groups = map[string]*monitoredGroup{control.CoordinatorGroup: group}
 			err := f.AbandonRound(t.Context(), round)
 			if isAbandoned := len(f.getStatus().History) == 1; isAbandoned != test.isAbandoned || (err == nil) != isAbandoned || err != nil && !strings.Contains(err.Error(), firstComparison) {

@@ -41,31 +41,32 @@ func (s *Service) Run(ctx context.Context) {
 // driver is the planner's access to the clock, the shards and the log.
 type driver struct {
 	*Service
-	monitor           *monitor
-	watchedShardCount int
-	planner           planner
-	term              uint64
-	startTime         time.Time
-	decisionTime      time.Time     // of the last call of decide
-	hasComparedShard  atomic.Bool   // see [control.Status]
-	storedVersion     atomic.Uint64 // the round of the shard at [versionShardIndex]
-	hasInheritedTask  bool          // a task was published before this term
-	lastComputation   computation
+	monitor             *monitor
+	watchedShardCount   int
+	planner             planner
+	memberID            uint64
+	term                uint64
+	startTime           time.Time
+	decisionTime        time.Time     // of the last call of decide
+	hasComparedShard    atomic.Bool   // see [control.Status]
+	firstCertainVersion atomic.Uint64 // the first version that is known to have no forgotten step
+	lastComputation     computation
 
-	mutex      sync.Mutex // guards what the status reads
-	waitingFor string
+	mutex          sync.Mutex // guards the following
+	waitingFor     string
+	comparedShards protocol.Bitmap
 }
 
 // lead drives the rounds for one term.
 func (s *Service) lead(ctx context.Context, term uint64) {
 	d := &driver{
 		Service:   s,
+		memberID:  s.getLog().Status().ID,
 		term:      term,
 		startTime: time.Now(),
 		monitor:   &monitor{peers: s.peers, board: s.board, groups: map[string]*monitoredGroup{}},
 		planner:   planner{random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), crypto: latticeCrypto{}},
 	}
-	d.monitor.hasUnrecordedLoss = func() bool { return len(s.getState().losses.own) > 0 }
 	ctx, cancel := context.WithCancel(ctx)
 	defer d.monitor.tasks.Wait()
 	defer cancel()
@@ -73,7 +74,7 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 	if s.synchronizeState(ctx) != nil {
 		return
 	}
-	d.hasInheritedTask = s.getState().task != nil
+	d.firstCertainVersion.Store(uint64(s.getState().bundle.Version + 1))
 	s.logger.Info("leading the coordinator", "term", term)
 	for loggedCursor := (protocol.Cursor{}); ctx.Err() == nil; {
 		status := s.getLog().Status()
@@ -90,7 +91,7 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 			next = d.decide(ctx, state)
 		}
 		if next.command != nil {
-			next.waitingFor = cmp.Or(d.commit(ctx, next.command), next.waitingFor)
+			next.waitingFor = cmp.Or(d.commit(ctx, next.command, next.version), next.waitingFor)
 		}
 		d.mutex.Lock()
 		d.waitingFor = next.waitingFor
@@ -105,21 +106,14 @@ func (d *driver) decide(ctx context.Context, state *State) transition {
 	if len(state.losses.own) > 0 {
 		return newWait("the coordinator to recover from lost state: %v", d.recordOwnLoss(ctx))
 	}
-	clock, now := d.getTimeline(), time.Now()
+	phases, seen := d.getTimeline(), d.observeCoordinator(state)
+	now := seen.now
 	if !d.decisionTime.IsZero() && now.Sub(d.decisionTime) > maxObservationGap {
 		d.planner.discountGap(now)
 	}
 	d.decisionTime = now
-	seen := &observations{
-		now:              now,
-		roundAge:         clock.getRoundAge(now),
-		phaseAge:         clock.getPhaseAge(now),
-		shards:           d.monitor.addShards(len(state.listActiveShards()), state.bundle.Version, now),
-		members:          d.monitor.addMemberRequests(),
-		hasComparedShard: d.hasComparedShard.Load(),
-
-		isVersionUnstored: len(state.shards) > 0 && state.task != nil && d.storedVersion.Load() != uint64(state.bundle.Version),
-	}
+	seen.roundAge, seen.phaseAge = phases.getRoundAge(now), phases.getPhaseAge(now)
+	seen.shards, seen.members = d.monitor.addShards(len(state.listActiveShards()), state.bundle.Version, now), d.monitor.addMemberRequests()
 	d.monitor.outlook.Store(&control.StoredOutlook{Outlook: predictOpening(state, seen), Time: now})
 	return resolveTransition(ctx, &d.planner, d, state, seen)
 }
@@ -132,7 +126,7 @@ type shardAccess interface {
 	getState() *State
 }
 
-// resolveTransition asks the planner, and performs the fetch and then the shard check that it requires.
+// resolveTransition asks the planner, performs the fetch and then the shard check that it requires, and numbers a publication.
 func resolveTransition(ctx context.Context, p *planner, shards shardAccess, state *State, seen *observations) transition {
 	next := p.chooseTransition(state, seen)
 	if next.fetch != fetchNothing {
@@ -146,19 +140,21 @@ func resolveTransition(ctx context.Context, p *planner, shards shardAccess, stat
 	if next.needsShardCheck {
 		if err := shards.verifyShards(ctx, state); err != nil {
 			seen.obstacle = fmt.Sprintf("a check of %v", err)
-			return p.chooseTransition(state, seen)
+			if next = p.chooseTransition(state, seen); next.needsShardCheck {
+				return transition{waitingFor: seen.obstacle}
+			}
 		}
 	}
-	return next
+	return state.numberTransition(next, seen)
 }
 
 // commit proposes a command, and says what the round is waiting for if that fails.
-func (d *driver) commit(ctx context.Context, next command) (waitingFor string) {
+func (d *driver) commit(ctx context.Context, next command, version protocol.RoundID) (waitingFor string) {
 	if finish, ok := next.(roundEnding); ok {
 		finish.getSummary().Phases = d.getTimeline().listDurations(time.Now())
 	}
-	entry := d.machine.Encode(next)
-	if needsRecomputation(next) && !d.confirmComputation(next, entry) {
+	entry := d.encodeNumbered(next, version)
+	if needsRecomputation(next) && !d.confirmComputation(next, version, entry) {
 		return "the coordinator to confirm its arithmetic by a second computation"
 	}
 	d.getState().requireIntact()
@@ -253,8 +249,15 @@ func (d *driver) newStatus(historyCount int) *control.Status {
 	for index := range state.shards {
 		status.Groups = append(status.Groups, d.monitor.getGroup(control.FormatShardGroup(index)))
 	}
+	seen := d.observeCoordinator(state)
+	if status.MayHaveForgottenSteps = seen.mayHaveForgottenSteps; !seen.clock.isUnknown {
+		state.fillNumbering(status, seen)
+		for index := range status.Groups {
+			d.monitor.fillClockOffsets(&status.Groups[index], seen)
+		}
+	}
 	status.RecordedOwnLosses = state.losses.reported
-	status.IdleSeconds = state.measureIdleTime(&observations{now: time.Now()}).Seconds()
+	status.IdleSeconds = state.measureIdleTime(seen).Seconds()
 	directiveFailure := d.monitor.describeDirectiveFailure(len(state.shards))
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

@@ -96,7 +96,7 @@ func TestCorruptedBundleIsSentToNoShard(t *testing.T) {
 			name, group := control.FormatShardGroup(0), &monitoredGroup{
 				replicas: []monitoredReplica{{status: leader, paths: newPathSelector(replicaPath{Group: peers.NewGroup(leader.PeerAddress)})}},
 			}
-			m := &monitor{peers: peers, board: httpapi.NewBoard(), groups: map[string]*monitoredGroup{name: group}, hasUnrecordedLoss: func() bool { return false }}
+			m := &monitor{peers: peers, board: httpapi.NewBoard(), groups: map[string]*monitoredGroup{name: group}}
 			directive := &control.Directive{Announcement: protocol.Announcement{Cursor: protocol.Cursor{Round: 1}}, Bundle: []byte("models")}
 			if m.board.Publish(directive); isCorrupted {
 				directive.Bundle[0] ^= flippedBit

@@ -15,7 +15,10 @@ func (f *operatorFixture) runPlanner(seen *observations) {
 		if next.command == nil {
 			return
 		}
-		requireNoError(f.applyCommand(next.command))
+		if next = f.service.getState().numberTransition(next, f.service.getState().observeNextSecond(*seen)); next.command == nil {
+			return
+		}
+		requireNoError(f.service.machine.Apply(f.service.encodeNumbered(next.command, next.version)))
 	}
 	f.t.Fatal("the planner keeps proposing commands")
 }

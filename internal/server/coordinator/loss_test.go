@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"blindcohort/internal/control"
 	"blindcohort/internal/identity"
@@ -120,69 +121,68 @@ func TestChangeOfPublishedReceiptsIsRecordedOnce(t *testing.T) {
 	}
 }
 
-func TestOwnLossSkipsEveryVersionThatMayBePublished(t *testing.T) {
-	for name, test := range map[string]struct{ shardRound, expected protocol.RoundID }{
-		"the shard is in the same round": {protocol.NewRoundID(1, 5), protocol.NewRoundID(1, 7)},
-		"the shard is in a later round":  {protocol.NewRoundID(1, 9), protocol.NewRoundID(1, 11)},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := newOpenState()
-			expectVerdict(t, s, &noteOwnLoss{testLoss}, 0)
-			expectVerdict(t, s, s.newFinish(control.Published, ""), protocol.Unavailable)
-			loss, err := s.newOwnLoss([]*control.Comparison{{Round: test.shardRound}})
-			requireNoError(err)
-			expectVerdict(t, s, loss, 0)
-			expectVerdict(t, s, &noteOwnLoss{testLoss}, 0) // another member's proposal
-			if s.bundle.Version != test.expected || s.history[0].Outcome != control.Unknown || len(s.losses.own) > 0 {
-				t.Errorf("version %v, history %+v and pending losses %v; expected %v after an unknown outcome", s.bundle.Version, s.history, s.losses.own, test.expected)
-			}
-		})
+func TestOwnLossEndsTheOpenRoundOnlyThroughItsRecord(t *testing.T) {
+	s, shardRound := newOpenState(), protocol.NewRoundID(1, 9)
+	expectVerdict(t, s, &noteOwnLoss{testLoss}, 0)
+	expectVerdict(t, s, s.newFinish(control.Published, ""), protocol.Unavailable)
+	expectVerdict(t, s, s.prepareOwnLoss(&control.Comparison{Round: shardRound}), 0)
+	expectVerdict(t, s, &noteOwnLoss{testLoss}, 0) // another member's proposal
+	if s.bundle.Version <= shardRound || s.history[0].Outcome != control.Unknown || len(s.losses.own) > 0 {
+		t.Errorf("version %v, history %+v and pending losses %v; expected an unknown outcome and a version above %v", s.bundle.Version, s.history, s.losses.own, shardRound)
 	}
 }
 
-func TestForgottenTaskNeedsAnOperator(t *testing.T) {
-	s := newOpenState()
-	s.round = roundState{}
-	comparisons := []*control.Comparison{{Round: protocol.NewRoundID(2, 3), LastSealedRound: protocol.NewRoundID(2, 2)}}
-	loss, err := s.newOwnLoss(comparisons)
-	requireNoError(err)
-	expectVerdict(t, s, loss, 0)
-	if s.haltReason == "" || !strings.Contains(loss.Reason, "operator task") || s.bundle.Version.Sequence() != 1 {
-		t.Errorf("version %v, halt reason %q and loss %+v; expected a halt in task 1 that asks for a later task", s.bundle.Version, s.haltReason, loss)
-	}
-	if _, err := s.newOwnLoss(comparisons); err == nil || !strings.Contains(err.Error(), "operator task") {
-		t.Errorf("the error is %v, expected one that asks for a later task", err)
+func TestLossThatTheClockCannotPassNeedsANewTask(t *testing.T) {
+	for name, test := range map[string]struct {
+		comparison     control.Comparison
+		isTaskReleased bool
+	}{
+		"a later task":                  {control.Comparison{Round: protocol.NewRoundID(2, 3)}, false},
+		"a released task":               {control.Comparison{Round: protocol.NewRoundID(1, 9)}, true},
+		"a receipt from the far future": {control.Comparison{Round: protocol.NewRoundID(1, 5), MissingReceiptRound: protocol.NewRoundID(2, 0) - 1}, false},
+	} {
+		s := newOpenState()
+		s.round, s.task.Policy.IsVersion4 = roundState{}, test.isTaskReleased
+		loss := s.prepareOwnLoss(&test.comparison)
+		expectVerdict(t, s, loss, 0)
+		if s.haltReason == "" || !strings.Contains(loss.describe(), "operator task") || s.mayPublishTask(s.task) || s.isBehind(&test.comparison) {
+			t.Errorf("%s: halt reason %q and loss %+v; expected one record that halts and asks for a later task", name, s.haltReason, loss)
+		}
 	}
 }
 
 func TestOwnLossLeavesOutcomesUnknownAndHaltsTraining(t *testing.T) {
 	for name, test := range map[string]struct {
-		phase           protocol.Phase
-		lastSealedRound uint32
-		expectedCount   int
+		phase                           protocol.Phase
+		uploadRoundCount, expectedCount int
 	}{
-		"the open round":                 {protocol.PhaseUpload, 5, 1},
-		"the open round and later ones":  {protocol.PhaseUpload, 8, 4},
-		"rounds after an idle state":     {protocol.PhaseIdle, 6, 2},
-		"only changes by an operator":    {protocol.PhaseIdle, 4, 0},
-		"more rounds than the history's": {protocol.PhaseUpload, 3 * maxHistoryCount, maxHistoryCount},
+		"a round before its uploads":     {protocol.PhaseCheckIn, 0, 1},
+		"the open round":                 {protocol.PhaseUpload, 1, 1},
+		"the open round and later ones":  {protocol.PhaseUpload, 4, 4},
+		"rounds after an idle state":     {protocol.PhaseIdle, 2, 2},
+		"only changes by an operator":    {protocol.PhaseIdle, 0, 0},
+		"more rounds than the history's": {protocol.PhaseUpload, maxHistoryCount + 1, maxHistoryCount + 1},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s, lastSealedRound := newOpenState(), protocol.NewRoundID(1, test.lastSealedRound)
-			s.round.phase = test.phase
-			loss, err := s.newOwnLoss([]*control.Comparison{{Round: lastSealedRound + 1, Revision: 9, LastSealedRound: lastSealedRound}})
-			requireNoError(err)
+			const spacing = 24
+			s := newOpenState()
+			s.round.phase, s.task.Policy.SigningUnixNano = test.phase, time.Now().Add(-24*time.Hour).UnixNano()
+			firstRound, comparison := s.bundle.Version, &control.Comparison{Round: s.bundle.Version, Revision: 9}
+			for range test.uploadRoundCount {
+				comparison.UploadRounds, comparison.Round = append(comparison.UploadRounds, comparison.Round), comparison.Round+spacing
+			}
+			loss := s.prepareOwnLoss(comparison)
 			expectVerdict(t, s, loss, 0)
 			expectVerdict(t, s, loss, protocol.Conflict)
-			if len(s.history) != test.expectedCount {
-				t.Fatalf("the history has %d rounds, expected %d", len(s.history), test.expectedCount)
+			if len(s.history) != min(test.expectedCount, maxHistoryCount) || s.spending.UploadRoundCount != test.expectedCount {
+				t.Fatalf("the history has %d rounds and the spending is %+v, expected %d rounds", len(s.history), s.spending, test.expectedCount)
 			}
 			for index, summary := range s.history {
-				if expected := lastSealedRound - protocol.RoundID(len(s.history)-1-index); summary.Round != expected || summary.Outcome != control.Unknown {
+				if expected := firstRound + protocol.RoundID(spacing*(test.expectedCount-len(s.history)+index)); summary.Round != expected || summary.Outcome != control.Unknown {
 					t.Fatalf("the summary is %+v, expected round %v with an unknown outcome", summary, expected)
 				}
 			}
-			if explanation := s.explainMissingEvidence(lastSealedRound); !strings.Contains(explanation, "is unknown") {
+			if explanation := s.explainMissingEvidence(firstRound); !strings.Contains(explanation, "is unknown") {
 				t.Errorf("the explanation is %q, expected an unknown outcome", explanation)
 			}
 			expectVerdict(t, s, &openRound{inRound{s.bundle.Version}}, protocol.Conflict)
@@ -191,6 +191,44 @@ func TestOwnLossLeavesOutcomesUnknownAndHaltsTraining(t *testing.T) {
 				t.Errorf("the obstacle after `operator resume` is %q", obstacle)
 			}
 		})
+	}
+}
+
+// Both groups have returned with disks from before the uploads of round 1.3.
+func TestReceiptOfAForgottenRoundIsRecordedOnceForEachGroup(t *testing.T) {
+	forgotten := protocol.NewRoundID(1, 3)
+	for name, prepare := range map[string]func(*State){
+		"the version is older":       func(s *State) { s.round, s.bundle.Version = roundState{}, forgotten-1 },
+		"an earlier round is sealed": func(s *State) { s.round.phase, s.bundle.Version = protocol.PhaseSeal, forgotten-1 },
+		"the round is in check-in":   func(s *State) { s.round.phase, s.bundle.Version = protocol.PhaseCheckIn, forgotten },
+		"the number was skipped":     func(s *State) { s.round = roundState{} },
+		"the round was replaced": func(s *State) {
+			s.history = []control.RoundSummary{{Round: forgotten, Outcome: control.Abandoned, Reason: restartReason}}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newOpenState()
+			prepare(s)
+			comparison := &control.Comparison{Round: s.bundle.Version, MissingReceiptRound: forgotten}
+			expectVerdict(t, s, s.prepareOwnLoss(comparison), 0)
+			index, isListed := s.searchHistory(forgotten)
+			if !isListed || s.history[index].Outcome != control.Unknown || s.haltReason == "" || s.round.phase != protocol.PhaseIdle || s.lastOpenedRound != forgotten {
+				t.Errorf("the history is %+v at %v, expected a halt after the unknown round %v", s.history, s.getCursor(), forgotten)
+			}
+			expectUnknownSpending(t, s)
+			expectVerdict(t, s, s.findShardLoss(0, comparison), 0)
+			if repeated := s.findShardLoss(0, comparison); repeated != nil || s.isBehind(comparison) {
+				t.Errorf("the same loss is found again: %+v", repeated)
+			}
+		})
+	}
+}
+
+func TestReceiptOfAKnownRoundProvesOnlyTheShardsLoss(t *testing.T) {
+	s, comparison := newOpenState(), &control.Comparison{MissingReceiptRound: protocol.NewRoundID(1, 3)}
+	s.history = []control.RoundSummary{{Round: comparison.MissingReceiptRound, Outcome: control.Abandoned, ReceiptCount: 1}}
+	if loss := s.findShardLoss(0, comparison); loss == nil || s.isBehind(comparison) {
+		t.Errorf("the shard's loss is %+v and isBehind is %t, expected only the former", loss, s.isBehind(comparison))
 	}
 }
 
@@ -224,10 +262,10 @@ func TestRepeatedOperatorRequestHasNoEffect(t *testing.T) {
 func TestLossesAndCheckpointsSurviveASnapshot(t *testing.T) {
 	s := newState(identity.PublicKey{})
 	s.round.checkpoints = []shardCheckpoint{{control.Checkpoint{RosterCount: 2, ReceiptBitmap: []byte{3}}, 1}}
-	s.losses = lossLedger{[]control.LossRecord{{Group: "shard-0"}}, []replica.StateLoss{testLoss}, []replica.StateLoss{testLoss}, 4, []int{2}}
+	s.losses = lossLedger{[]control.LossRecord{{Group: "shard-0"}}, []replica.StateLoss{testLoss}, []replica.StateLoss{testLoss}, 4, []int{2}, 3}
 	restored := newState(identity.PublicKey{})
 	requireNoError(wire.Unmarshal(wire.Marshal(s), restored))
-	if restored.round.countReceipts() != 2 || len(restored.losses.records) != 1 || !restored.losses.isReported(&testLoss) || len(restored.losses.own) != 1 ||
+	if restored.round.countReceipts() != 2 || len(restored.losses.records) != 1 || !restored.losses.isReported(&testLoss) || len(restored.losses.own) != 1 || restored.losses.firstKnownRound != 3 ||
 		!restored.losses.contradictsPublication(0, new(control.Comparison)) {
 		t.Errorf("the restored state has the checkpoints %+v and the losses %+v", restored.round.checkpoints, restored.losses)
 	}

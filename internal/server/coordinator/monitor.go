@@ -20,6 +20,8 @@ const (
 	pollTimeout  = 2 * time.Second
 )
 
+var errNotPolled = errors.New("not polled yet")
+
 // monitor is the leader's view of all replicas. It polls each one, through another server
 // if the direct link has failed, and keeps every shard at the latest directive.
 type monitor struct {
@@ -27,8 +29,6 @@ type monitor struct {
 	board   *httpapi.Board
 	tasks   sync.WaitGroup
 	outlook atomic.Pointer[control.StoredOutlook] // nil until the driver has predicted one
-	// hasUnrecordedLoss withholds directives, which would make an emptied shard appear to bound the used versions.
-	hasUnrecordedLoss func() bool
 
 	mutex  sync.Mutex
 	groups map[string]*monitoredGroup
@@ -41,7 +41,6 @@ type monitoredGroup struct {
 	// These are guarded by the monitor's mutex.
 	replicas     []monitoredReplica
 	directiveErr error // nil unless the shard's leader has not accepted a directive for [pollTimeout]
-	window       presentationWindow
 }
 
 type monitoredReplica struct {
@@ -49,6 +48,7 @@ type monitoredReplica struct {
 	paths    *pathSelector // guarded by the monitor's mutex
 	failover failoverTimer
 	counters replicaCounters
+	clock    clockSample // of the last successful poll
 	// The largest count of bundle requests before status, and its round. A failed poll reports none, and a restart resets it.
 	earlierRound        protocol.RoundID
 	earlierRequestCount int
@@ -87,12 +87,10 @@ func (m *monitor) trackGroup(ctx context.Context, name string, members []replica
 	}
 	ctx, stop := context.WithCancel(ctx)
 	group := &monitoredGroup{members: members, replicas: make([]monitoredReplica, len(members)), stop: stop}
-	if m.groups[name] = group; previous != nil {
-		group.window = previous.window
-	}
+	m.groups[name] = group
 	for index, member := range members {
 		paths := newPathSelector(replicaPath{Group: m.peers.NewGroup(member.PeerAddress)})
-		group.replicas[index] = monitoredReplica{status: newMemberStatus(name, member, nil, errors.New("not polled yet")), paths: paths, failover: failoverTimer{servingTime: time.Now()}}
+		group.replicas[index] = monitoredReplica{status: newMemberStatus(name, member, nil, errNotPolled), paths: paths, failover: failoverTimer{servingTime: time.Now()}}
 		if previous != nil {
 			if previousIndex := slices.Index(previous.members, member); previousIndex >= 0 {
 				group.replicas[index] = previous.replicas[previousIndex]
@@ -128,12 +126,16 @@ func (m *monitor) pollReplica(ctx context.Context, group string, member replica.
 		if relayAddress == "" || time.Since(directTime) >= directRetryInterval {
 			firstIndex, directTime = 0, time.Now()
 		}
+		requestTime := time.Now()
 		status, pathIndex, err := callFirstPath(ctx, len(paths), firstIndex, func(ctx context.Context, index int) (*control.ReplicaStatus, error) {
 			return paths[index].GetReplicaStatus(ctx)
 		})
 		relayAddress = paths[pathIndex].relayAddress
 		m.mutex.Lock()
 		result.setStatus(newMemberStatus(group, member, status, err))
+		if reading := result.status.Time; !reading.IsZero() {
+			result.clock = clockSample{reading, requestTime, time.Now()}
+		}
 		result.paths.recordPoll(paths, pathIndex, err)
 		result.failover.observe(time.Now(), &result.status)
 		m.mutex.Unlock()
@@ -159,22 +161,14 @@ func (m *monitor) sendDirectives(ctx context.Context, name string, result *monit
 	for successTime := time.Now(); ctx.Err() == nil; {
 		directive, superseded := m.board.GetDirective()
 		group, delay := m.getGroup(name), pollInterval
-		m.mutex.Lock()
-		result.window.recordAvailability(time.Now(), group.IsAvailable)
-		m.mutex.Unlock()
 		var err error
-		if leader := findLeader(&group); leader != nil && !m.hasUnrecordedLoss() && directive.Announcement.Round != 0 && directive.IsAfter(leader.Round, leader.Revision) {
+		if leader := findLeader(&group); leader != nil && directive.Announcement.Round != 0 && directive.IsAfter(leader.Round, leader.Revision) {
 			if m.board.CheckBundle() != nil {
 				return // the server is about to exit
 			}
 			_, err = callReplica(ctx, m, name, leader.PeerAddress, func(ctx context.Context, path control.Group) (struct{}, error) {
 				return struct{}{}, path.SendDirective(ctx, directive)
 			})
-			m.mutex.Lock()
-			if now := time.Now(); leader.Round == 0 || leader.Round.Sequence() < directive.Announcement.Round.Sequence() {
-				result.window = presentationWindow{startTime: now, observationTime: now, wasShardEmpty: result.window.wasShardEmpty || leader.Round == 0}
-			}
-			m.mutex.Unlock()
 			if err == nil {
 				delay = 5 * pollInterval // by when a poll shows the result
 			}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"blindcohort/internal/control"
+	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/replica"
 	"blindcohort/internal/server/httpapi"
@@ -44,11 +45,15 @@ func (s *Service) registerOperatorRoutes(routers httpapi.Routers) {
 
 // proposeRequest applies change, unless the call's request has taken effect before or is outdated; see [orderedRequest].
 func (s *Service) proposeRequest(ctx context.Context, call *httpapi.Call, change command) error {
+	return s.proposeEncodedRequest(ctx, call, s.machine.Encode(change))
+}
+
+func (s *Service) proposeEncodedRequest(ctx context.Context, call *httpapi.Call, entry []byte) error {
 	request := &orderedRequest{operatorRequest{call.GetUint("request", 64)}, call.GetUint("previous", 64)}
 	if call.Err() != nil {
 		return call.Err()
 	}
-	verdict := s.propose(ctx, request, s.machine.Encode(change))
+	verdict := s.propose(ctx, request, entry)
 	if !protocol.IsFinal(verdict) {
 		return verdict
 	}
@@ -137,14 +142,31 @@ func (s *Service) serveAbandon(ctx context.Context, call *httpapi.Call, state *S
 	if round != state.bundle.Version || state.round.phase == protocol.PhaseIdle {
 		return errors.Join(call.Err(), protocol.Errorf(protocol.Conflict, "round %v is not open; the coordinator is at %v", cmp.Or(round, state.bundle.Version), state.getCursor()))
 	}
-	if status, err := s.getLeaderStatus(ctx, 0); err != nil {
+	version, err := s.fetchVersionAfter(ctx, round, &state.task.Policy)
+	if err != nil {
 		return err
-	} else if !status.HasComparedShard && !hasMajorityObserved(&status.Groups[0], round) {
-		return protocol.Errorf(protocol.Unavailable, "round %v cannot end yet: it waits for %s", round, firstComparison)
 	}
 	command := state.newFinish(control.Abandoned, control.OperatorReason)
 	command.ByOperator, command.Summary.Phases = true, s.getTimeline().listDurations(time.Now())
-	return s.proposeRequest(ctx, call, command)
+	return s.proposeEncodedRequest(ctx, call, s.encodeNumbered(command, version))
+}
+
+// fetchVersionAfter returns the leader's version for abandoning round, or 0 for the consecutive one. That is for a released
+// task, and for a round so far in the future that no meter accepts it, which would otherwise hold up the next task.
+func (s *Service) fetchVersionAfter(ctx context.Context, round protocol.RoundID, terms *policy.Policy) (protocol.RoundID, error) {
+	for startTime := time.Now(); ; waitForChange(ctx, nil, pollInterval) {
+		switch status, err := s.getLeaderStatus(ctx, 0); {
+		case err != nil:
+			return 0, err
+		case status.MayHaveForgottenSteps && !status.HasComparedShard:
+			return 0, protocol.Errorf(protocol.Unavailable, "round %v cannot end yet: it waits for %s", round, firstComparison)
+		case status.NextVersion != 0 || !terms.HasClockNumbers(),
+			!status.Time.IsZero() && terms.GetRoundTime(round.Number()).Sub(status.Time) > policy.MaxClockOffset:
+			return status.NextVersion, nil
+		case time.Since(startTime) > pollTimeout:
+			return 0, protocol.Errorf(protocol.Unavailable, "round %v cannot end yet: the coordinator's clocks permit no later version; see `blindcohort status`", round)
+		}
+	}
 }
 
 func (s *Service) serveSchedule(ctx context.Context, call *httpapi.Call, _ *State) error {

@@ -53,7 +53,7 @@ func runHook(hook *atomic.Pointer[func() error]) error {
 	return nil
 }
 
-// Propose implements [machine.Log], as do the next five methods.
+// Propose implements [machine.Log], as do the next four methods.
 func (f *operatorFixture) Propose(_ context.Context, parts ...[]byte) error {
 	entry := slices.Concat(parts...)
 	f.firstEntry.CompareAndSwap(nil, &entry)
@@ -66,8 +66,6 @@ func (f *operatorFixture) Propose(_ context.Context, parts ...[]byte) error {
 func (f *operatorFixture) Barrier(context.Context) error { return runHook(&f.barrierHook) }
 func (f *operatorFixture) RequestSnapshot()              {}
 func (f *operatorFixture) AdvanceWatermark()             {}
-
-func (f *operatorFixture) AcknowledgeReboot(uint32) error { return nil }
 
 func (f *operatorFixture) Status() (status replica.Status) {
 	status.IsLeader = true

@@ -10,9 +10,9 @@ import (
 
 // predictOpening returns the outlook of the shards' replicas.
 func predictOpening(state *State, seen *observations) control.Outlook {
-	switch delay := state.computeOpeningDelay(state.measureIdleTime(seen)); {
+	switch delay := state.computeOpeningDelay(seen); {
 	case state.round.phase != protocol.PhaseIdle || state.hasPublishableChanges():
-	case state.findOpeningObstacle(seen.now) != "":
+	case state.findOpeningObstacle(seen.getMajorityTime()) != "":
 		return control.Outlook{Round: state.bundle.Version, IsPaused: true}
 	case delay > 0:
 		return control.Outlook{Round: state.bundle.Version, OpeningDelay: delay}

@@ -104,7 +104,7 @@ func TestDeposedLeaderProposesNoDecision(t *testing.T) {
 			log, leader := &deposedLog{f, replica.Status{IsLeader: true, Term: 1}, test.status}, f.service.driver.Load()
 			f.service.Attach(log)
 			leader.term = 1
-			waitingFor := leader.commit(t.Context(), &closeUpload{inRound{1}})
+			waitingFor := leader.commit(t.Context(), &closeUpload{inRound{1}}, 0)
 			if isProposed := f.firstEntry.Load() != nil; isProposed != test.isProposed {
 				t.Errorf("isProposed is %v, expected %v; the round waits for %q", isProposed, test.isProposed, waitingFor)
 			}

@@ -52,8 +52,11 @@ type observations struct {
 	roundAge, phaseAge time.Duration
 	shards             shardTotals
 	members            memberActivity
-	hasComparedShard   bool // see [control.Status]
-	isVersionUnstored  bool // see [versionShardIndex]
+
+	clock                 majorityClock
+	termStart             time.Time // by the clock of now
+	mayHaveForgottenSteps bool      // see [control.Status], also for the next
+	hasComparedShard      bool
 
 	// These are nil until a transition has asked for them.
 	tickets []*control.Tickets
@@ -76,6 +79,7 @@ const (
 // transition is a command to propose, a request for more observations, or a reason to wait.
 type transition struct {
 	command command
+	version protocol.RoundID // see [State.numberTransition]
 	// needsShardCheck permits the proposal only after a check, begun after this decision, that no shard
 	// has lost state. An earlier check could publish a round that has lost receipts since.
 	needsShardCheck bool
@@ -101,14 +105,11 @@ func (p *planner) chooseTransition(state *State, seen *observations) transition 
 		p.arrivals.inheritedBackoff = min(p.arrivals.inheritedBackoff, state.computeSpareTime(seen, 0.75))
 	}
 	next := p.chooseInRound(state, seen)
-	if _, isEnding := next.command.(roundEnding); isEnding && !seen.hasComparedShard {
-		return transition{needsShardCheck: true, waitingFor: firstComparison}
+	if isPublication(next.command) && seen.mayHaveForgottenSteps && !seen.hasComparedShard {
+		next.needsShardCheck = true
 	}
 	return next
 }
-
-// firstComparison is what the end of a round waits for on a leader that may have returned with old disks.
-const firstComparison = "a shard to confirm that the coordinator has not lost state"
 
 // roundEnding is a command that gives a round its outcome.
 type roundEnding interface{ getSummary() *control.RoundSummary }
@@ -121,6 +122,8 @@ func (p *planner) chooseInRound(state *State, seen *observations) transition {
 		return p.chooseInPhase(state, seen)
 	case state.task.Policy.IsObsolete():
 		return transition{command: state.abandonObsoleteRound()}
+	case seen.mayHaveForgottenSteps && state.round.phase < protocol.PhaseUpload:
+		return transition{command: &replaceCommittee{*state.newFinish(control.Abandoned, restartReason)}}
 	}
 	if finish := state.abandonIfExpired(seen.now, seen.roundAge); finish != nil {
 		return transition{command: finish}
@@ -182,9 +185,6 @@ func waitForShards(shards *shardTotals) transition {
 
 func chooseOpening(state *State, seen *observations) transition {
 	if state.hasPublishableChanges() {
-		if seen.isVersionUnstored && state.mayPublishTask(state.task) {
-			return waitForStoredVersion(state)
-		}
 		if state.task == nil && len(state.shards) == 0 {
 			return transition{waitingFor: missingShardObstacle}
 		}
@@ -192,7 +192,7 @@ func chooseOpening(state *State, seen *observations) transition {
 		if err != nil {
 			return newWait("a usable task: %v", err)
 		}
-		// Only the shards know which versions a coordinator had used before it was bootstrapped again.
+		// Only the shards know whether the coordinator had a task and models before it was bootstrapped again.
 		return transition{command: publication, needsShardCheck: state.task == nil}
 	}
 	next := chooseNextRound(state, seen)
@@ -203,14 +203,8 @@ func chooseOpening(state *State, seen *observations) transition {
 	return next
 }
 
-func waitForStoredVersion(state *State) transition {
-	next := newWait("%s to store version %v", control.FormatShardGroup(versionShardIndex), state.bundle.Version)
-	next.needsShardCheck = true
-	return next
-}
-
 func chooseNextRound(state *State, seen *observations) transition {
-	if obstacle := state.findOpeningObstacle(seen.now); obstacle != "" {
+	if obstacle := state.findOpeningObstacle(seen.getMajorityTime()); obstacle != "" {
 		return transition{waitingFor: obstacle}
 	}
 	if len(seen.shards.unavailable) > 0 {
@@ -219,17 +213,26 @@ func chooseNextRound(state *State, seen *observations) transition {
 	if name := state.findShardWithoutReceiptKey(&seen.shards); name != "" {
 		return newWait("a replica of %s with the task's receipt key: %s", name, control.ReceiptKeyRemedy)
 	}
-	if delay := state.computeOpeningDelay(state.measureIdleTime(seen)); delay > 0 {
+	if delay := state.computeOpeningDelay(seen); delay > 0 {
 		return newWait("the next round, in %v", delay.Round(time.Second))
 	}
 	if needsSleepingMeters(&seen.shards, state.task.Policy.MinRosterSize) {
 		return newWait("idle meters to return, within %v (%d are back, and %d are not)", protocol.MaxIdleDelay, seen.shards.waitingCount, seen.shards.sleepingCount)
 	}
-	if seen.isVersionUnstored {
-		return waitForStoredVersion(state)
+	if state.needsRenumbering(seen) {
+		return transition{command: &renumberBundle{inRound{state.bundle.Version}}}
 	}
 	// A loss that precedes a round must not refuse it.
 	return transition{command: &openRound{inRound{state.bundle.Version}}, needsShardCheck: true}
+}
+
+// startsOpening reports whether next opens a round, or gives it the version to do so.
+func startsOpening(next command) bool {
+	switch next.(type) {
+	case *openRound, *renumberBundle:
+		return true
+	}
+	return false
 }
 
 // hasPublishableChanges reports whether an operator's changes must be published before the next round.
@@ -242,15 +245,20 @@ func (s *State) findOpeningObstacle(now time.Time) string {
 	if obstacle := s.findObstacle(); obstacle != "" {
 		return obstacle
 	}
+	if _, err := s.computeDrawDelay(now); err != nil {
+		return fmt.Sprintf("a new task: %v; %s", err, control.FormatNewTaskRemedy(nil))
+	}
 	return cmp.Or(s.findLeaseObstacle(now), s.findLifetimeObstacle())
 }
 
-// computeOpeningDelay returns the rest of the round interval after idleTime. A replacement of the committee has none.
-func (s *State) computeOpeningDelay(idleTime time.Duration) time.Duration {
+// computeOpeningDelay returns the time until the next round has its draw, and the round interval has passed.
+// A replacement of the committee needs only the draw.
+func (s *State) computeOpeningDelay(seen *observations) time.Duration {
+	drawDelay, _ := s.computeDrawDelay(seen.getMajorityTime()) // the error is an obstacle
 	if s.countReplacements() > 0 {
-		return 0
+		return drawDelay
 	}
-	return s.schedule.RoundInterval - idleTime
+	return max(drawDelay, s.schedule.RoundInterval-s.measureIdleTime(seen))
 }
 
 // chooseCommittee fixes the roster.

@@ -28,17 +28,14 @@ func TestFirstTaskWaitsForACheckOfTheShards(t *testing.T) {
 }
 
 func TestRebuiltCoordinatorRefusesTheTaskOfItsShard(t *testing.T) {
-	for sequence, expectedVersion := range map[uint32]protocol.RoundID{1: 0, 2: protocol.NewRoundID(2, 1)} {
+	for sequence, expectedSequence := range map[uint32]uint32{1: 0, 2: 2} {
 		f := newOperatorFixture(t)
 		f.addFirstShard()
 		requireNoError(f.queueChange(control.TaskChange{Task: f.signTask(sequence), DiscardModels: true}))
-		loss, err := f.service.getState().newOwnLoss([]*control.Comparison{{Round: protocol.NewRoundID(1, 1)}})
-		if err != nil {
-			t.Fatalf("the shard's version proves no loss: %v", err)
-		}
+		loss := f.service.getState().prepareOwnLoss(&control.Comparison{Round: protocol.NewRoundID(1, 1)})
 		requireNoError(f.applyCommand(loss))
 		f.runPlanner(&observations{now: time.Now()})
-		f.expectServedVersion(expectedVersion)
+		f.expectServedTask(expectedSequence)
 	}
 }
 
@@ -87,13 +84,12 @@ func TestLostModelsAreDiscardedOnlyOnRequest(t *testing.T) {
 		f.addFirstShard()
 		change.Task = f.signTask(2)
 		requireNoError(f.queueChange(control.TaskChange{Task: change.Task}))
-		loss, err := f.service.getState().newOwnLoss([]*control.Comparison{{Round: backup.Version}})
-		requireNoError(err)
+		loss := f.service.getState().prepareOwnLoss(&control.Comparison{Round: backup.Version})
 		requireNoError(f.applyCommand(loss))
 		f.runPlanner(&observations{now: time.Now()})
-		f.expectServedVersion(0)
+		f.expectServedTask(0)
 		expectConflict(t, f.queueChange(control.TaskChange{Task: change.Task}), "has lost its models")
 		f.publishChanges(change)
-		f.expectServedVersion(protocol.NewRoundID(2, 1))
+		f.expectServedTask(2)
 	}
 }

@@ -23,16 +23,16 @@ func needsRecomputation(next command) bool {
 	return isSum || isPublication || isFinish && finish.Result != nil
 }
 
-// confirmComputation reports whether entry, the encoding of next, is also that of the previous computation.
+// confirmComputation reports whether entry, the encoding of next with version, is also that of the previous computation.
 // Otherwise it keeps next, and makes the planner compute the command again.
-func (d *driver) confirmComputation(next command, entry []byte) bool {
+func (d *driver) confirmComputation(next command, version protocol.RoundID, entry []byte) bool {
 	cursor := d.planner.cursor
 	if previous := d.lastComputation; previous.command != nil && previous.cursor == cursor {
 		previousFinish, wasFinish := previous.command.(*finishRound)
 		if finish, isFinish := next.(*finishRound); isFinish && wasFinish {
 			previousFinish.Summary.Phases = finish.Summary.Phases // the only field that depends on the clock
 		}
-		if bytes.Equal(d.machine.Encode(previous.command), entry) {
+		if bytes.Equal(d.encodeNumbered(previous.command, version), entry) {
 			return true
 		}
 		d.logger.Error("two computations of a sum, of totals or of models differ; repeating them; check this machine's memory",

@@ -41,7 +41,7 @@ func (c *faultyCrypto) decodeTotals(r *roundState, verdict *protocol.Verdict, sh
 // publishSealedRound lets a driver add and decode correctTotal, and returns the published total. In between, it
 // passes the leader's state to corruptState.
 func publishSealedRound(t *testing.T, f *operatorFixture, faultyCallNumber int, corruptState func(*State)) int32 {
-	f.runPlanner(&observations{now: time.Now(), isVersionUnstored: true})
+	f.runPlanner(&observations{now: time.Now(), shards: shardTotals{unavailable: []string{"shard-0"}}})
 	f.openRound()
 	leader := f.service.driver.Load()
 	leader.planner.crypto = &faultyCrypto{faultyCallNumber: faultyCallNumber}
@@ -58,7 +58,7 @@ func publishSealedRound(t *testing.T, f *operatorFixture, faultyCallNumber int, 
 			if next.command == nil || stepCount == 10 {
 				t.Fatalf("phase %v waits for %q after %d steps", phase, next.waitingFor, stepCount)
 			}
-			leader.commit(t.Context(), next.command)
+			leader.commit(t.Context(), next.command, 0)
 		}
 	}
 	runPhase(protocol.PhaseSeal, func(r *roundState) {

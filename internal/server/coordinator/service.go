@@ -231,6 +231,8 @@ func (s *State) explainMissingEvidence(round protocol.RoundID) string {
 		return fmt.Sprintf("the outcome of round %v is unknown: the coordinator has lost its record, or it is not among the last %d", round, maxHistoryCount)
 	case s.history[index].Outcome == control.Unknown:
 		return fmt.Sprintf("the outcome of round %v is unknown: the coordinator has lost state since, and may have published it", round)
+	case s.history[index].Reason == restartReason:
+		return fmt.Sprintf("the outcome of round %v is unknown: the coordinator restarted without a record of its uploads", round)
 	case s.history[index].Outcome == control.Published:
 		return fmt.Sprintf("round %v was published, but only the last %d endorsed manifests are kept", round, maxEvidenceCount)
 	}

@@ -20,7 +20,6 @@ type leaders struct {
 	current, deposed leader
 	isProposing      bool // the current leader is waiting for a verdict
 	isShardDown      bool
-	storedVersion    protocol.RoundID // of the last directive that has reached the shards
 	rounds           map[protocol.RoundID]*shardRound
 }
 
@@ -30,7 +29,6 @@ type leader struct {
 	// different range counts for one round.
 	rosterScale      int
 	hasComparedShard bool
-	storedVersion    protocol.RoundID // at this leader's last comparison
 }
 
 // shardRound is what all shards together have of one round.
@@ -42,12 +40,12 @@ type shardRound struct {
 }
 
 func (s *simulation) createLeaders() {
-	now := time.Unix(1e9, 0)
+	now := protocoltest.NewTask(1).Policy.GetStartTime()
 	s.leaders = leaders{now: now, timeline: timeline{{time: now}}, current: s.newLeader(), deposed: s.newLeader(), rounds: map[protocol.RoundID]*shardRound{}}
 }
 
 func (s *simulation) newLeader() leader {
-	return leader{planner{random: s.random.Rand, crypto: placeholderCrypto{}}, 1 + s.random.IntN(2)*protocol.TargetRangeSize/protocoltest.RosterSize, false, 0}
+	return leader{planner{random: s.random.Rand, crypto: placeholderCrypto{}}, 1 + s.random.IntN(2)*protocol.TargetRangeSize/protocoltest.RosterSize, false}
 }
 
 func (s *simulation) getShardRound(id protocol.RoundID) *shardRound {
@@ -105,8 +103,6 @@ func (s *simulation) newObservations(state *State, observer *leader) *observatio
 		shards:           shardTotals{rosterCount: round.rosterCount, ticketCount: round.rosterCount, receiptCount: round.receiptCount},
 		members:          memberActivity{requestCount: counts.DealCount + counts.ReviewCount + counts.SignatureCount + counts.ConfirmationCount},
 		hasComparedShard: observer.hasComparedShard,
-
-		isVersionUnstored: len(state.shards) > 0 && state.task != nil && observer.storedVersion != state.bundle.Version,
 	}
 	if round.rosterCount == protocoltest.RosterSize {
 		seen.shards.rosterCount *= observer.rosterScale * state.round.shardCount
@@ -124,7 +120,6 @@ func (s *simulation) newObservations(state *State, observer *leader) *observatio
 func (s *simulation) stepDriver() {
 	s.advanceShards()
 	l := &s.leaders
-	defer s.sendDirective() // after the decision, so that a leader sees each version unstored at first
 	state, actor := s.group.GetLeaderState(), &l.current
 	if s.group.IsFaulty && s.random.DrawEvent(0.2) {
 		state, actor = s.group.DrawState(), &l.deposed
@@ -132,20 +127,19 @@ func (s *simulation) stepDriver() {
 		return
 	}
 	next := resolveTransition(context.Background(), &actor.planner, simulatedShards{s, actor, state}, state, s.newObservations(state, actor))
-	if next.waitingFor == waitForStoredVersion(state).waitingFor {
-		s.coverage["unstored versions"]++
-	}
 	if next.command == nil {
 		return
 	}
 	s.checkProposal(state, next.command)
 	l.isProposing = true
-	s.group.Propose(next.command, nil, func(error) { l.isProposing = false })
+	s.proposeTransition(next, func(error) { l.isProposing = false })
 }
 
-func (s *simulation) sendDirective() {
-	if l := &s.leaders; !l.isShardDown {
-		l.storedVersion = max(l.storedVersion, s.group.GetLeaderState().bundle.Version)
+func (s *simulation) proposeTransition(next transition, onVerdict func(error)) {
+	if next.version == 0 {
+		s.group.Propose(next.command, nil, onVerdict)
+	} else {
+		s.group.Propose(&numberedCommand{next.version}, s.group.Encode(next.command), onVerdict)
 	}
 }
 
@@ -153,8 +147,6 @@ func (s *simulation) sendDirective() {
 func (s *simulation) checkProposal(state *State, next command) {
 	round := s.getShardRound(state.bundle.Version)
 	switch next := next.(type) {
-	case *openRound, *publishChanges:
-		require(len(state.shards) == 0 || s.leaders.storedVersion >= state.bundle.Version, "%T leaves %v before a shard has stored that version", next, state.getCursor())
 	case *closeUpload:
 		if round.receiptCount < state.round.session.Parameters.MinContributorCount() {
 			s.coverage["too few uploads"]++
@@ -185,10 +177,13 @@ func (s simulatedShards) verifyShards(_ context.Context, state *State) error {
 	}
 	if s.getShardRound(state.bundle.Version).hasLostState {
 		s.coverage["shard losses"]++
-		s.group.Propose(state.findShardLoss(0, &control.Comparison{MissingReceiptCount: 1}), nil, nil)
+		s.caller.hasComparedShard = true
+		if loss, err := state.prepareShardLoss(state.findShardLoss(0, &control.Comparison{MissingReceiptCount: 1}), s.newObservations(state, s.caller)); err == nil {
+			s.group.Propose(loss, nil, nil)
+		}
 		return errLossRecorded
 	}
-	s.caller.hasComparedShard, s.caller.storedVersion = true, s.leaders.storedVersion
+	s.caller.hasComparedShard = true
 	return nil
 }
 

@@ -46,7 +46,7 @@ type simulation struct {
 
 func TestSimulation(t *testing.T) {
 	machinetest.RunSeeds(t, func(random machinetest.Random, coverage machinetest.Coverage) { runSchedule(random, coverage) },
-		"unstored versions", "restores", "complaints", "reboots", "failed saves", "outages", "added shards", "task changes", "published", "abandoned", "refused",
+		"restores", "complaints", "reboots", "failed saves", "outages", "added shards", "task changes", "published", "abandoned", "refused",
 		"results under faults", "released slots", "replaced committees", "shard losses", "too few uploads", "new leaders", "early shares", "cheated members",
 		"confirmations without a share")
 }
@@ -154,7 +154,10 @@ func (s *simulation) stepOperator() {
 		}
 		finish := state.newFinish(control.Abandoned, control.OperatorReason)
 		finish.ByOperator = true
-		next = finish
+		if abandonment := state.numberTransition(transition{command: finish}, s.newObservations(state, &s.leaders.current)); abandonment.command != nil {
+			s.proposeTransition(abandonment, nil)
+		}
+		return
 	}
 	s.group.Propose(next, nil, nil)
 }

@@ -90,7 +90,7 @@ func (p *planner) chooseInIdlePhase(state *State, seen *observations) transition
 	p.discountSleepingMeters(state, seen)
 	next, shards, stored := chooseOpening(state, seen), &seen.shards, &state.round.sleeping
 	// The forgotten meters may also be offline, so a round that has its minimum roster does not wait for them.
-	if _, isOpening := next.command.(*openRound); isOpening && shards.waitingCount < state.task.Policy.MinRosterSize {
+	if startsOpening(next.command) && shards.waitingCount < state.task.Policy.MinRosterSize {
 		if delay := max(stored.computeReturnDelay(shards.lastStartTime, seen.now), stored.computeReturnDelay(shards.lastCoordinatorStartTime, seen.now)); delay > 0 {
 			next = newWait("idle meters to return, within %v (%d are back, and the round needs %d)", delay.Round(time.Second), shards.waitingCount, state.task.Policy.MinRosterSize)
 		}

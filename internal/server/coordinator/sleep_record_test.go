@@ -54,8 +54,7 @@ func TestOpeningWaitsForRecordedSleepingMeters(t *testing.T) {
 					m.groups[group] = newShardMonitor(status).groups["shard-0"]
 				}
 				seen.shards = m.addShards(1, 0, seen.now)
-				_, ok := new(planner).chooseTransition(s, seen).command.(*openRound)
-				return ok
+				return startsOpening(new(planner).chooseTransition(s, seen).command)
 			}
 			if isOpening(time.Minute, 0) == test.isWaiting {
 				t.Errorf("whether the round waits for the meters is %v, expected %v", !test.isWaiting, test.isWaiting)

@@ -17,6 +17,8 @@ func (s *State) Code(c *wire.Codec) {
 	s.codeRoundTimes(c)
 	s.codeReturnTimes(c)
 	wire.ListFunc(c, &s.lossUnixNanos, wire.Uint64)
+	s.lastOpenedRound.Code(c)
+	s.losses.firstKnownRound.Code(c)
 }
 
 // codeVersion4 codes the fields of snapshot format version 4, with which version 5 starts.

@@ -80,31 +80,6 @@ func TestForgottenRoundsMayHaveSpentTheWholeBudget(t *testing.T) {
 	}
 }
 
-func TestSpendingCountsForgottenRoundsThatNoShardHasSealed(t *testing.T) {
-	for name, test := range map[string]struct {
-		shardRound    uint32
-		shardPhase    protocol.Phase
-		expectedCount int
-	}{
-		"no round has opened":                        {5, protocol.PhaseIdle, 0},
-		"check-in is open":                           {5, protocol.PhaseCheckIn, 0},
-		"the shard may have missed the upload phase": {5, protocol.PhaseRoster, 1},
-		"the uploads are open":                       {5, protocol.PhaseUpload, 1},
-		"two rounds have ended without a receipt":    {7, protocol.PhaseIdle, 2},
-		"the uploads are open after two such rounds": {7, protocol.PhaseUpload, 3},
-	} {
-		s := newOpenState()
-		s.round = roundState{}
-		loss, err := s.newOwnLoss([]*control.Comparison{{
-			Round: protocol.NewRoundID(1, test.shardRound), Revision: 9, Current: control.Checkpoint{Phase: test.shardPhase},
-		}})
-		requireNoError(err)
-		if requireNoError(loss.Apply(s, nil)); s.spending.UploadRoundCount != test.expectedCount || len(s.history) != test.expectedCount {
-			t.Errorf("%s: UploadRoundCount is %d with %d summaries, expected %d", name, s.spending.UploadRoundCount, len(s.history), test.expectedCount)
-		}
-	}
-}
-
 func expectUnknownSpending(t *testing.T, s *State) {
 	t.Helper()
 	if !s.spending.HasUnknownTasks || s.spending.UploadRoundCount < s.task.Policy.MaxParticipations {
@@ -127,24 +102,6 @@ func TestRoundsThatAPresentedReceiptRefusesCountAsSpent(t *testing.T) {
 	f.trainModels(2)
 }
 
-func TestReceiptPresentedBetweenRoundsIsRecordedOnceAndCountsAsSpent(t *testing.T) {
-	s, comparison := newPhaseState(protocol.PhaseIdle), &control.Comparison{IsRoundLost: true}
-	s.round = roundState{}
-	loss := s.findShardLoss(0, comparison)
-	if loss == nil {
-		t.Fatal("findShardLoss is nil, expected the presented receipt")
-	}
-	requireNoError(loss.Apply(s, nil))
-	expectUnknownSpending(t, s)
-	if repeated := s.findShardLoss(0, comparison); repeated != nil || len(s.history) != 0 {
-		t.Errorf("findShardLoss is %+v and the history is %+v, expected neither", repeated, s.history)
-	}
-	s.task = new(*s.task)
-	if s.task.Policy.Sequence++; s.findShardLoss(0, comparison) == nil {
-		t.Error("findShardLoss is nil in the next task, expected its presented receipt")
-	}
-}
-
 func TestFirstTaskOfAnEpochHasNoUnknownTasksAfterTheUpgrade(t *testing.T) {
 	for _, sequence := range []uint32{1, 2} {
 		s := newPhaseState(protocol.PhaseIdle)
@@ -153,32 +110,6 @@ func TestFirstTaskOfAnEpochHasNoUnknownTasksAfterTheUpgrade(t *testing.T) {
 		s.history, s.hasVersion4Rules = nil, false
 		if requireNoError(new(adoptVersion4Rules).Apply(s, nil)); s.spending != (control.Spending{}) {
 			t.Errorf("the spending is %+v in task and budget epoch %d, expected none", s.spending, sequence)
-		}
-	}
-}
-
-// The coordinator's disks are older than the shard's, which lack a presented receipt.
-func TestShardThatLacksAPresentedReceiptBoundsNoForgottenRounds(t *testing.T) {
-	s := newPhaseState(protocol.PhaseIdle)
-	s.round = roundState{}
-	loss, err := s.newOwnLoss([]*control.Comparison{{
-		Round: s.bundle.Version, Revision: s.revision + 1, Current: control.Checkpoint{Phase: protocol.PhaseCheckIn}, IsRoundLost: true,
-	}})
-	requireNoError(err)
-	requireNoError(loss.Apply(s, nil))
-	expectUnknownSpending(t, s)
-	if s.mayPublishTask(s.task) {
-		t.Error("mayPublishTask is true, expected that a new task is required")
-	}
-}
-
-// The shard's disks are older than the coordinator's. A receipt before the uploads shows that those are old too.
-func TestOnlyAShardLossWithAnUnexpectedReceiptEndsTheAccount(t *testing.T) {
-	for phase, expected := range map[protocol.Phase]bool{protocol.PhaseCheckIn: true, protocol.PhaseUpload: false} {
-		s := newPhaseState(phase)
-		requireNoError(s.findShardLoss(0, &control.Comparison{IsReopened: true, IsRoundLost: true}).Apply(s, nil))
-		if s.spending.HasUnknownTasks != expected {
-			t.Errorf("HasUnknownTasks is %t after a loss in phase %v, expected %t", s.spending.HasUnknownTasks, phase, expected)
 		}
 	}
 }

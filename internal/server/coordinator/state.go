@@ -56,11 +56,12 @@ type State struct {
 	isScheduleChosen bool     // see [chooseSchedule]
 
 	spending         control.Spending
-	hasVersion4Rules bool          // see [adoptVersion4Rules]
-	hasVersion5Rules bool          // see [adoptVersion5Rules]
-	ancestors        []wire.Digest // of the models; see [control.Backup]
-	minTaskSequence  uint32        // see [recordLossOfVersions]
-	lossUnixNano     int64         // likewise
+	hasVersion4Rules bool             // see [adoptVersion4Rules]
+	hasVersion5Rules bool             // see [adoptVersion5Rules]
+	ancestors        []wire.Digest    // of the models; see [control.Backup]
+	lastOpenedRound  protocol.RoundID // 0 until a task with clock numbers has had one
+	minTaskSequence  uint32           // see [recordForgottenRounds]
+	lossUnixNano     int64            // likewise
 	publication      control.Publication
 
 	sleepingForNextTask sleepRecord

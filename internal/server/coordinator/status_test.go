@@ -21,9 +21,9 @@ func TestWeatherWithoutATaskWaitsForTheTask(t *testing.T) {
 func TestOwnLossNamesEachForgottenShard(t *testing.T) {
 	s := newOpenState()
 	s.losses.own = []replica.StateLoss{testLoss}
-	loss, err := s.newOwnLoss([]*control.Comparison{{Round: s.bundle.Version, ShardCount: 2}})
-	if requireNoError(err); !strings.Contains(loss.Reason, "forgot shard-1") || strings.Count(loss.Reason, "forgot") != 1 {
-		t.Errorf("the reason is %q, expected it to name shard-1 alone", loss.Reason)
+	reason := s.prepareOwnLoss(&control.Comparison{Round: s.bundle.Version, ShardCount: 2}).describe()
+	if !strings.Contains(reason, "forgot shard-1") || strings.Count(reason, "forgot") != 1 {
+		t.Errorf("the reason is %q, expected it to name shard-1 alone", reason)
 	}
 }
 

@@ -10,92 +10,98 @@ import (
 	"blindcohort/internal/replica"
 )
 
+// observeNextSecond returns seen at a time that is after the second of the state's version.
+func (s *State) observeNextSecond(seen observations) *observations {
+	if s.task != nil {
+		if next := s.task.Policy.GetRoundTime(s.bundle.Version.Number()).Add(time.Second); next.After(seen.now) {
+			seen.now = next
+		}
+	}
+	return &seen
+}
+
+// prepareOwnLoss returns the record of a loss that the leader finds a minute from now.
+func (s *State) prepareOwnLoss(comparisons ...*control.Comparison) lossCommand {
+	loss, err := s.newOwnLoss(comparisons, observations{now: time.Now().Add(time.Minute)})
+	requireNoError(err)
+	return loss
+}
+
 func (f *operatorFixture) recordOwnLoss(comparisons ...*control.Comparison) {
 	requireNoError(f.applyCommand(&noteOwnLoss{replica.StateLoss{MemberIDs: []uint64{2, 3}, Incarnations: []uint64{22, 23}}}))
-	loss, err := f.service.getState().newOwnLoss(comparisons)
-	requireNoError(err)
-	loss.UnixNano = time.Now().UnixNano()
-	requireNoError(f.applyCommand(loss))
+	requireNoError(f.applyCommand(f.service.getState().prepareOwnLoss(comparisons...)))
 	requireNoError(f.service.machine.Restore(f.service.machine.Snapshot()))
 }
 
-func (f *operatorFixture) expectServedVersion(expected protocol.RoundID) {
+// expectServedTask expects no bundle if sequence is 0.
+func (f *operatorFixture) expectServedTask(sequence uint32) {
 	f.t.Helper()
-	if directive, _ := f.service.board.GetDirective(); directive.Announcement.Round != expected {
-		f.t.Fatalf("version %v is served, expected %v", directive.Announcement.Round, expected)
+	if directive, _ := f.service.board.GetDirective(); directive.Announcement.Round.Sequence() != sequence {
+		f.t.Fatalf("version %v is served, expected one of task %d", directive.Announcement.Round, sequence)
 	}
 }
 
-func TestLossWithoutVersionBoundNeedsANewTask(t *testing.T) {
-	for name, test := range map[string]struct {
-		comparisons  []*control.Comparison
-		isTaskQueued bool
-		lastSequence uint32
-	}{
-		"the shard has lost a majority":  {[]*control.Comparison{{Round: protocol.NewRoundID(1, 2), Losses: []replica.StateLoss{testLoss}}}, false, 1},
-		"the shard is bootstrapped anew": {[]*control.Comparison{{}}, false, 1},
-		"no shard is known":              {nil, false, 1},
-		"the shard has a later task":     {[]*control.Comparison{{Round: protocol.NewRoundID(3, 1)}}, false, 3},
-		"a queued task may be published": {[]*control.Comparison{{Round: protocol.NewRoundID(1, 2)}}, true, 2},
+func TestLossOfBothGroupsNeedsNoNewTask(t *testing.T) {
+	for name, comparisons := range map[string][]*control.Comparison{
+		"the shard has lost a majority":  {{Round: protocol.NewRoundID(1, 2), Losses: []replica.StateLoss{testLoss}}},
+		"the shard is bootstrapped anew": {{}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, trained := newTrainedFixture(t)
 			f.openRound()
-			lastTask := *f.service.getState().task
-			if test.lastSequence > 1 {
-				lastTask = f.signTask(test.lastSequence)
+			f.recordOwnLoss(comparisons...)
+			f.expectServedTask(1)
+			state := f.service.getState()
+			if versionTime := state.task.Policy.GetRoundTime(state.bundle.Version.Number()); !versionTime.After(time.Now()) {
+				t.Errorf("version %v has the time %v, at which a forgotten one may have been published", state.bundle.Version, versionTime)
 			}
-			if test.isTaskQueued {
-				requireNoError(f.queueChange(control.TaskChange{Task: lastTask}))
-			}
-			f.recordOwnLoss(test.comparisons...)
-			requireNoError(f.AllowRounds(t.Context(), 1))
-			requireNoError(f.applyCommand(&queueWeather{[]byte{1}}))
-			f.runPlanner(&observations{now: time.Now()})
-			f.expectServedVersion(0)
-			if obstacle := f.service.getState().findObstacle(); !strings.HasPrefix(obstacle, "a new task") {
-				t.Errorf("the obstacle is %q, expected a new task", obstacle)
-			}
-			expectConflict(t, f.queueChange(control.TaskChange{Task: lastTask}), "sign a later task")
-
-			requireNoError(f.queueChange(control.TaskChange{Task: f.signTask(test.lastSequence + 1)}))
-			f.runPlanner(&observations{now: time.Now(), isVersionUnstored: true})
-			f.expectServedVersion(protocol.NewRoundID(test.lastSequence+1, 1))
+			expectUnknownSpending(t, state)
 			expectModels(t, f.getBackup(), trained)
 		})
 	}
 }
 
-func TestCoordinatorStaysWithinOneVersionOfTheShard(t *testing.T) {
+func TestLossOfALaterTaskNeedsANewTask(t *testing.T) {
 	f, trained := newTrainedFixture(t)
-	seen := &observations{now: time.Now(), phaseAge: time.Minute, isVersionUnstored: true}
-	f.runPlanner(seen)
+	f.openRound()
+	lastTask := f.signTask(3)
+	f.recordOwnLoss(&control.Comparison{Round: protocol.NewRoundID(3, 1)})
+	requireNoError(f.AllowRounds(t.Context(), 1))
 	requireNoError(f.applyCommand(&queueWeather{[]byte{1}}))
-	f.runPlanner(seen)
-	if cursor := f.service.getState().getCursor(); cursor != (protocol.Cursor{Round: trained.Version}) {
-		t.Fatalf("the coordinator is at %v before the shard has stored version %v", cursor, trained.Version)
-	}
 	f.runPlanner(&observations{now: time.Now()})
-	f.expectServedVersion(trained.Version + 1)
+	f.expectServedTask(0)
+	if obstacle := f.service.getState().findObstacle(); !strings.HasPrefix(obstacle, "a new task") {
+		t.Errorf("the obstacle is %q, expected a new task", obstacle)
+	}
+	expectConflict(t, f.queueChange(control.TaskChange{Task: lastTask}), "sign a later task")
+
+	requireNoError(f.queueChange(control.TaskChange{Task: f.signTask(4)}))
+	f.runPlanner(&observations{now: time.Now()})
+	f.expectServedTask(4)
+	expectModels(t, f.getBackup(), trained)
 }
 
-// No server remembers task 2. An intact shard lacks it if it was down while the coordinator served version 2.1.
-func TestTaskSignedBeforeALossIsRefused(t *testing.T) {
-	for _, shardLosses := range [][]replica.StateLoss{{testLoss}, nil} {
-		f, _ := newTrainedFixture(t)
-		survivingCopy, change := f.service.machine.Snapshot(), control.TaskChange{Task: f.signTask(2)}
-		f.trainModels(2)
-		f.publishChanges(change)
-		requireNoError(f.service.machine.Restore(survivingCopy))
-		f.recordOwnLoss(&control.Comparison{Round: protocol.NewRoundID(1, 2), Losses: shardLosses})
-		expectConflict(t, f.queueChange(change), "sign a later task than 2")
-		f.publishChanges(control.TaskChange{Task: f.signTask(3)})
-		f.expectServedVersion(protocol.NewRoundID(3, 1))
+// No server remembers task 2. The leader's clock is a minute ahead when it records the loss.
+func TestTaskSignedBeforeALossIsPublishedUnderNewVersions(t *testing.T) {
+	f, _ := newTrainedFixture(t)
+	requireNoError(f.AllowRounds(t.Context(), 0))
+	survivingCopy, change := f.service.machine.Snapshot(), control.TaskChange{Task: f.signTask(2)}
+	publishAt := func(now time.Time) protocol.RoundID {
+		requireNoError(f.queueChange(change))
+		f.runPlanner(&observations{now: now})
+		f.expectServedTask(2)
+		return f.service.getState().bundle.Version
+	}
+	forgotten := publishAt(time.Now())
+	requireNoError(f.service.machine.Restore(survivingCopy))
+	f.recordOwnLoss(&control.Comparison{Round: protocol.NewRoundID(1, 2)})
+	if version := publishAt(time.Now().Add(time.Second)); version <= forgotten {
+		t.Errorf("version %v follows the forgotten %v", version, forgotten)
 	}
 }
 
 // After a breach, the remaining models are newer than the backup, and must not be kept.
-func TestRemedyForATaskSignedBeforeALossKeepsItsFlag(t *testing.T) {
+func TestRemedyForAForgottenTaskKeepsItsFlag(t *testing.T) {
 	_, backup := newTrainedFixture(t)
 	for expected, change := range map[string]control.TaskChange{
 		"`blindcohort operator task --restore` and the same backup": {Backup: backup},
@@ -106,7 +112,7 @@ func TestRemedyForATaskSignedBeforeALossKeepsItsFlag(t *testing.T) {
 			if change.Task = f.signTask(2); isQueued {
 				requireNoError(f.queueChange(change))
 			}
-			f.recordOwnLoss(&control.Comparison{Round: backup.Version})
+			f.recordOwnLoss(&control.Comparison{Round: protocol.NewRoundID(2, 1)})
 			expectConflict(t, f.queueChange(change), expected)
 			if obstacle := f.service.getState().findObstacle(); isQueued && !strings.Contains(obstacle, expected) {
 				t.Errorf("the obstacle is %q, expected %q", obstacle, expected)

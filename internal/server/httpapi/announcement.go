@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"net/http"
 	"time"
 
 	"blindcohort/internal/protocol"
@@ -9,9 +10,6 @@ import (
 
 // serveAnnouncement answers once the target is reached or the client's time has passed, or defers the meter.
 func (b *Board) serveAnnouncement(ctx context.Context, call *Call) error {
-	if err := b.presentReceipt(ctx, call); err != nil {
-		return err
-	}
 	poll := announcementPoll{
 		target:   protocol.Cursor{Round: call.GetRound(), Phase: protocol.Phase(call.GetUint("phase", 8))},
 		idleTime: call.parseDuration(protocol.IdleHeader, time.Second),
@@ -52,8 +50,9 @@ func (b *Board) serveAnnouncement(ctx context.Context, call *Call) error {
 	return b.parkUntil(call, options, poll.isReached)
 }
 
-func (b *Board) presentReceipt(ctx context.Context, call *Call) error {
-	value := call.request.Header.Get(protocol.ReceiptHeader)
+// CheckReceipt passes the receipt that request presents, if any, to OnReceipt. It must also run while the replica is not serving.
+func (b *Board) CheckReceipt(request *http.Request) error {
+	value := request.Header.Get(protocol.ReceiptHeader)
 	if value == "" || b.OnReceipt == nil {
 		return nil
 	}
@@ -61,7 +60,7 @@ func (b *Board) presentReceipt(ctx context.Context, call *Call) error {
 	if err != nil {
 		return err
 	}
-	return b.OnReceipt(ctx, receipt)
+	return b.OnReceipt(request.Context(), receipt)
 }
 
 func writeAnnouncement(call *Call, current *publication) error {

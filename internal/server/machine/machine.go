@@ -40,7 +40,6 @@ type Log interface {
 	Barrier(ctx context.Context) error
 	RequestSnapshot()
 	AdvanceWatermark()
-	AcknowledgeReboot(sequence uint32) error
 	Status() replica.Status
 }
 

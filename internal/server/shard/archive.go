@@ -17,7 +17,7 @@ const maxArchivedReceiptCount = 500_000
 // archive holds the receipts of past rounds, for meters that lost a response and for inclusion proofs.
 type archive struct {
 	firstRound protocol.RoundID // nothing is known about earlier rounds
-	rounds     []archivedRound  // ascending; only rounds that have receipts
+	rounds     []archivedRound  // ascending; those whose uploads the shard has opened
 	gaps       []roundGap       // coded by [State.Code]
 }
 
@@ -86,7 +86,7 @@ func (a *archive) addRound(s *State, nextRound protocol.RoundID) {
 	if a.firstRound == 0 {
 		a.firstRound = nextRound
 	}
-	if s.receiptCount == len(s.unconfirmed) {
+	if s.receiptCount == len(s.unconfirmed) && (s.sum == nil || s.firstEvidenceRound == 0) {
 		return
 	}
 	receipts := make([]archivedReceipt, 0, s.receiptCount)
@@ -117,19 +117,47 @@ func (a *archive) findReceipt(receipt *protocol.Receipt) (archivedRound, error) 
 	if receipt.Round < a.firstRound {
 		return archivedRound{}, protocol.Errorf(protocol.NotFound, "receipts before round %v are no longer kept", a.firstRound)
 	}
-	roundIndex, hasRound := slices.BinarySearchFunc(a.rounds, receipt.Round, func(r archivedRound, id protocol.RoundID) int {
-		return cmp.Compare(r.round, id)
-	})
-	if hasRound {
-		round := a.rounds[roundIndex]
-		index, hasMeter := slices.BinarySearchFunc(round.receipts, receipt.MeterID, func(r archivedReceipt, id identity.MeterID) int {
-			return cmp.Compare(r.meterID, id)
-		})
-		if hasMeter && round.receipts[index].ciphertextHash == receipt.CiphertextHash {
-			return round, nil
-		}
+	switch round := a.findRound(receipt.Round); {
+	case round == nil: // the coordinator skips the rounds that it has forgotten
+		return archivedRound{}, protocol.Errorf(protocol.NotFound, "the shard has no record of uploads in round %v", receipt.Round)
+	case round.hasReceipt(receipt):
+		return *round, nil
 	}
 	return archivedRound{}, protocol.Errorf(protocol.Closed, "round %v ended without this upload of meter %d", receipt.Round, receipt.MeterID)
+}
+
+// findRound returns the archived round with id, or nil.
+func (a *archive) findRound(id protocol.RoundID) *archivedRound {
+	if later := a.listRoundsFrom(id); len(later) > 0 && later[0].round == id {
+		return &later[0]
+	}
+	return nil
+}
+
+func (a *archive) listRoundsFrom(first protocol.RoundID) []archivedRound {
+	index, _ := slices.BinarySearchFunc(a.rounds, first, func(r archivedRound, id protocol.RoundID) int { return cmp.Compare(r.round, id) })
+	return a.rounds[index:]
+}
+
+// findLastReceiptedRound returns the latest round that has a receipt, or nil.
+func (a *archive) findLastReceiptedRound() *archivedRound {
+	for index := range slices.Backward(a.rounds) {
+		if len(a.rounds[index].receipts) > 0 {
+			return &a.rounds[index]
+		}
+	}
+	return nil
+}
+
+// hasReceipt is false for a nil round.
+func (r *archivedRound) hasReceipt(receipt *protocol.Receipt) bool {
+	if r == nil {
+		return false
+	}
+	index, hasMeter := slices.BinarySearchFunc(r.receipts, receipt.MeterID, func(r archivedReceipt, id identity.MeterID) int {
+		return cmp.Compare(r.meterID, id)
+	})
+	return hasMeter && r.receipts[index].ciphertextHash == receipt.CiphertextHash
 }
 
 // proveInclusion returns the path from the meter's receipt to the root of its range.

@@ -62,10 +62,10 @@ func (s *State) newCheckpoint() control.Checkpoint {
 func (s *State) compareCheckpoint(round protocol.RoundID, previous *control.Checkpoint) *control.Comparison {
 	comparison := &control.Comparison{Round: s.getCursor().Round, Revision: s.directive.Revision, Losses: s.losses}
 	comparison.ShardCount = len(s.directive.Announcement.Directory.Shards)
-	if rounds := s.archive.rounds; s.getCursor().Phase == protocol.PhaseSeal {
+	comparison.MissingReceiptRound, comparison.UploadRounds = s.missingReceiptRound, s.listUploadRounds(round)
+	if s.getCursor().Phase == protocol.PhaseSeal {
 		comparison.LastSealedRound, comparison.LastSealedReceiptCount = comparison.Round, s.receiptCount
-	} else if len(rounds) > 0 {
-		last := &rounds[len(rounds)-1]
+	} else if last := s.archive.findLastReceiptedRound(); last != nil {
 		comparison.LastSealedRound, comparison.LastSealedReceiptCount = last.round, len(last.receipts)
 		comparison.IsLastSealedRoundLost = s.archive.isInGap(last.round)
 	}
@@ -86,6 +86,17 @@ func (s *State) compareCheckpoint(round protocol.RoundID, previous *control.Chec
 		previous.Phase >= protocol.PhaseRoster && current.RosterCount > previous.RosterCount ||
 		previous.Phase >= protocol.PhaseSeal && current.CountReceiptsAbsentFrom(previous) > 0
 	return comparison
+}
+
+// listUploadRounds returns [control.Comparison.UploadRounds]. The coordinator needs only the closed roster to open the uploads.
+func (s *State) listUploadRounds(first protocol.RoundID) (rounds []protocol.RoundID) {
+	for _, archived := range s.archive.listRoundsFrom(first) {
+		rounds = append(rounds, archived.round)
+	}
+	if cursor := s.getCursor(); cursor.Round >= first && cursor.Phase >= protocol.PhaseRoster {
+		rounds = append(rounds, cursor.Round)
+	}
+	return rounds
 }
 
 // serveCheckpoint confirms the uploads in the checkpoint that the coordinator has stored, and answers with

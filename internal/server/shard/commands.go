@@ -21,7 +21,7 @@ func newDefinition(index int, authority identity.PublicKey) machine.Definition[*
 			new(followPublication), new(recordMissingReceipt),
 			new(followCheckedPublication),
 		},
-		OldSnapshotDecoders: []func(*State, *wire.Codec){(*State).codeVersion1, (*State).codeVersion2},
+		OldSnapshotDecoders: []func(*State, *wire.Codec){(*State).codeVersion1, (*State).codeVersion2, (*State).codeVersion3},
 		RequireIntact:       (*State).requireIntact,
 		NewStateLossCommand: func(loss replica.StateLoss) machine.Command[*State] { return &recordStateLoss{loss} },
 	}
@@ -59,7 +59,9 @@ func (*followDirective) Apply(s *State, payload []byte) error {
 		s.archive.closeGap(next.Round)
 	}
 	directive.Announcement.BundleDigest = protocol.HashEncodedBundle(logged.Bundle)
+	previous := &s.directive.Announcement
 	s.directive, s.terms = directive, derived
+	s.updateFirstEvidenceRound(previous)
 	s.indexClosedRoster()
 	if s.sum == nil && derived.parameters != nil {
 		s.sum, s.duplicateSum = derived.parameters.NewSum(), derived.parameters.NewSum()

@@ -1,8 +1,9 @@
 package shard_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"blindcohort/internal/client"
@@ -10,18 +11,33 @@ import (
 	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/uploadtest"
+	"blindcohort/internal/server/shard/shardtest"
 	"blindcohort/internal/wire"
 )
 
-// presentReceipt sends a poll with receipt, and reports whether the shard then tells the coordinator of a loss.
-func (r *uploadRound) presentReceipt(receipt *protocol.Receipt) (isRoundLost bool) {
-	_, err := r.SendRequest(1, client.Request{Route: protocol.RouteAnnouncement, Arguments: []any{r.round.ID + 1, protocol.PhaseIdle}, Receipt: receipt})
+func (r *uploadRound) sendReceipt(replicaIndex int, receipt *protocol.Receipt) error {
+	_, err := r.SendRequest(replicaIndex, client.Request{Route: protocol.RouteAnnouncement, Arguments: []any{r.round.ID + 1, protocol.PhaseIdle}, Receipt: receipt})
+	return err
+}
+
+func (r *uploadRound) compareEmptyCheckpoint(round protocol.RoundID) (comparison control.Comparison) {
+	body, err := r.SendRequest(2, client.Request{Route: control.RouteCheckpoint, Arguments: []any{round}, Body: [][]byte{wire.Marshal(new(control.Checkpoint))}})
 	r.check(err)
-	body, err := r.SendRequest(2, client.Request{Route: control.RouteCheckpoint, Arguments: []any{r.round.ID}, Body: [][]byte{wire.Marshal(new(control.Checkpoint))}})
-	r.check(err)
-	var comparison control.Comparison
 	r.check(wire.Unmarshal(body, &comparison))
-	return comparison.IsRoundLost
+	return comparison
+}
+
+// presentReceipt sends a poll with receipt, and reports whether the shard then tells the coordinator of a loss in the current round.
+func (r *uploadRound) presentReceipt(receipt *protocol.Receipt) (isRoundLost bool) {
+	r.check(r.sendReceipt(1, receipt))
+	return r.compareEmptyCheckpoint(r.round.ID).IsRoundLost
+}
+
+func (r *uploadRound) expectMissingReceiptRound(expected protocol.RoundID) {
+	r.t.Helper()
+	if actual := r.compareEmptyCheckpoint(r.round.ID).MissingReceiptRound; actual != expected {
+		r.t.Errorf("MissingReceiptRound is %v, expected %v", actual, expected)
+	}
 }
 
 // signReceipt returns a receipt that the shard has signed and has no record of.
@@ -44,7 +60,7 @@ func TestOnlyAMissingReceiptOfTheOpenRoundProvesALoss(t *testing.T) {
 		if !r.presentReceipt(r.signReceipt(r.round.ID)) {
 			r.t.Error("a missing receipt proves no loss")
 		}
-		if r.RebootReplicas(); !r.presentReceipt(nil) {
+		if r.RestartProcesses(); !r.presentReceipt(nil) {
 			r.t.Error("a reboot has erased the loss")
 		}
 		if r.openRound(r.round.ID + 1); r.presentReceipt(nil) {
@@ -53,75 +69,131 @@ func TestOnlyAMissingReceiptOfTheOpenRoundProvesALoss(t *testing.T) {
 	})
 }
 
-// The other meter holds a receipt that the rebooted shard has lost, and stays away for the whole window.
+// expectSumAfterPresentations expects that every replica serves that sum, or that all withhold it.
+func (r *uploadRound) expectSumAfterPresentations(isServed bool) {
+	r.t.Helper()
+	for index := range shardtest.ReplicaCount {
+		_, err := r.SendRequest(index, client.Request{Route: control.RouteSumAfterPresentations, Arguments: []any{r.round.ID}})
+		if (err == nil) != isServed || err != nil && !strings.Contains(err.Error(), "present their receipts") {
+			r.t.Errorf("the error of replica %d is %v, expected the sum: %t", index, err, isServed)
+		}
+	}
+}
+
+// sealAndRestart seals the round without the other meter's upload, and restarts all replicas.
+func (r *uploadRound) sealAndRestart() {
+	r.uploadTo(0)
+	r.EnterPhase(r.round, protocol.PhaseSeal, &r.key)
+	r.RestartProcesses()
+}
+
+// expectWholeWindow expects the sum only after 60 s of virtual time.
+func (r *uploadRound) expectWholeWindow() {
+	r.t.Helper()
+	time.Sleep(58 * time.Second)
+	r.expectSumAfterPresentations(false)
+	time.Sleep(3 * time.Second)
+	r.expectSumAfterPresentations(true)
+}
+
+// The other meter holds a receipt that the rebooted shard has lost, and stays away for the whole window. Its
+// return reveals the loss, also after the round.
 func TestKnownIssueLostReceiptOfAnAbsentMeterGoesUnnoticed(t *testing.T) {
 	runUploadRound(t, func(r *uploadRound) {
-		r.uploadTo(0)
 		lost := r.signReceipt(r.round.ID)
-		r.RebootReplicas()
-		time.Sleep(61 * time.Second) // virtual
-		r.expectSealedSum(r.meter)
-		if r.presentReceipt(nil) || !r.presentReceipt(lost) {
-			r.t.Error("expected that only the absent meter's receipt shows the loss")
+		r.sealAndRestart()
+		r.expectWholeWindow()
+		r.openRound(r.round.ID + 800)
+		r.expectMissingReceiptRound(0)
+		r.presentReceipt(lost)
+		r.expectMissingReceiptRound(lost.Round)
+	})
+}
+
+// A meter that tries during a restart, or before the shard has its task, returns only after a whole interval.
+func TestRestartOrNewTaskRestartsThePresentationWindow(t *testing.T) {
+	runUploadRound(t, func(r *uploadRound) {
+		r.sealAndRestart()
+		time.Sleep(50 * time.Second) // virtual
+		r.RestartProcesses()
+		r.expectWholeWindow()
+
+		task := *r.round.Task
+		task.Policy.Sequence++
+		r.round.Task = &task
+		r.openRound(protocol.NewRoundID(task.Policy.Sequence, 1))
+		r.uploadTo(0)
+		r.EnterPhase(r.round, protocol.PhaseSeal, &r.key)
+		r.expectWholeWindow()
+	})
+}
+
+func TestElectionsDoNotProlongTheWaitForReceipts(t *testing.T) {
+	runUploadRound(t, func(r *uploadRound) {
+		r.sealAndRestart()
+		for range 20 {
+			r.SetServing(false)
+			time.Sleep(100 * time.Millisecond) // virtual, like the next
+			r.SetServing(true)
+			time.Sleep(3 * time.Second)
+		}
+		r.expectSumAfterPresentations(true)
+	})
+}
+
+func TestReceiptPresentedDuringAnElectionIsRecordedBeforeTheSum(t *testing.T) {
+	runUploadRound(t, func(r *uploadRound) {
+		r.sealAndRestart()
+		r.SetServing(false)
+		if r.sendReceipt(1, r.signReceipt(r.round.ID)) == nil {
+			r.t.Error("a replica without a leader has answered, so the meter tries no other")
+		}
+		r.SetServing(true)
+		r.expectWholeWindow()
+		if !r.presentReceipt(nil) {
+			r.t.Error("the sum is served without a record of the lost receipt")
 		}
 	})
 }
 
-func (r *uploadRound) expectWithheld(route protocol.Route) {
-	r.t.Helper()
-	r.expectRefusal(client.Request{Route: route, Arguments: []any{r.round.ID}}, protocol.Unavailable, "present their receipts")
-}
-
-// A meter that tries during the interruption returns only after a whole interval.
-func TestInterruptionRestartsThePresentationWindow(t *testing.T) {
-	for name, interrupt := range map[string]func(*uploadRound){
-		"restart": func(r *uploadRound) { r.RestartProcesses() },
-		"reboot":  func(r *uploadRound) { r.RebootReplicas() },
-		"election": func(r *uploadRound) {
-			r.SetServing(false)
-			time.Sleep(time.Second) // virtual, like the others
-			r.SetServing(true)
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runUploadRound(t, func(r *uploadRound) {
-				r.uploadTo(0)
-				r.EnterPhase(r.round, protocol.PhaseSeal, &r.key)
-				r.RebootReplicas()
-				time.Sleep(50 * time.Second)
-				interrupt(r)
-				time.Sleep(58 * time.Second)
-				r.expectWithheld(control.RouteSum)
-				time.Sleep(3 * time.Second)
-				r.RestartProcesses()
-				r.expectSealedSum(r.meter)
-			})
-		})
-	}
-}
-
-func TestRebootedShardWithholdsOnlyASumThatMayLackReceipts(t *testing.T) {
+func TestRestartedShardWithholdsOnlyASumThatMayLackReceipts(t *testing.T) {
 	runUploadRound(t, func(r *uploadRound) {
-		r.uploadTo(0)
-		r.EnterPhase(r.round, protocol.PhaseSeal, &r.key)
-		r.RebootReplicas()
-		time.Sleep(58 * time.Second) // virtual
-		r.expectWithheld(control.RouteSum)
-
-		// The disks may be from before the round of the lost receipts.
-		r.openRound(r.round.ID + 1)
-		time.Sleep(time.Second)
-		r.expectWithheld(control.RouteRoster)
-		time.Sleep(2 * time.Second)
-		r.uploadTo(0)
+		r.sealAndRestart()
+		r.expectSumAfterPresentations(false)
 		r.expectSealedSum(r.meter)
+		_, err := r.SendRequest(0, client.Request{Route: control.RouteRoster, Arguments: []any{r.round.ID}})
+		r.check(err)
 
-		r.openRound(r.round.ID + 1)
-		r.RebootReplicas()
-		synctest.Wait()
+		r.openRound(r.round.ID + 8)
 		r.uploadTo(0)
 		r.check(r.startUpload(r.other, 0)())
 		r.expectSealedSum(r.meter, r.other)
+		r.expectSumAfterPresentations(true)
+	})
+}
+
+// The coordinator has skipped a round that both groups have forgotten.
+func TestSkippedRoundIsUnknownAndItsReceiptProvesALoss(t *testing.T) {
+	runUploadRound(t, func(r *uploadRound) {
+		r.uploadTo(0)
+		stored := r.startAttempt(uploadtest.RecordStep).Status.Receipt
+		emptyRound, skippedRound := stored.Round+80, stored.Round+160
+		r.openRound(emptyRound)
+		r.openRound(skippedRound + 80)
+		for round, expected := range map[protocol.RoundID]protocol.Code{emptyRound: protocol.Closed, skippedRound: protocol.NotFound} {
+			if _, err := r.SendRequest(0, client.Request{Route: protocol.RouteInclusion, Body: [][]byte{wire.Marshal(r.signReceipt(round))}}); protocol.GetCode(err) != expected {
+				r.t.Errorf("the error for round %v is %v, expected code %d", round, err, expected)
+			}
+		}
+		if comparison := r.compareEmptyCheckpoint(emptyRound); !slices.Equal(comparison.UploadRounds, []protocol.RoundID{emptyRound, r.round.ID}) || comparison.LastSealedRound != stored.Round {
+			r.t.Errorf("the comparison is %+v, expected the uploads of %v and %v after the receipts of %v", comparison, emptyRound, r.round.ID, stored.Round)
+		}
+		r.presentReceipt(stored)
+		r.expectMissingReceiptRound(0)
+		if r.presentReceipt(r.signReceipt(skippedRound)) {
+			r.t.Error("the receipt of the skipped round proves a loss in the open one")
+		}
+		r.expectMissingReceiptRound(skippedRound)
 	})
 }
 
@@ -158,123 +230,11 @@ func TestReceiptPresentedBetweenRoundsProvesALoss(t *testing.T) {
 	})
 }
 
-func TestKnownIssueSealedShardDoesNotReportALaterReceipt(t *testing.T) {
+func TestSealedShardReportsALaterReceipt(t *testing.T) {
 	runUploadRound(t, func(r *uploadRound) {
-		r.uploadTo(0)
-		r.EnterPhase(r.round, protocol.PhaseSeal, &r.key)
-		if r.presentReceipt(r.signReceipt(r.round.ID + 1)) {
-			r.t.Error("IsRoundLost is true, expected the known omission")
-		}
-	})
-}
-
-// startNextTask opens the uploads of the next task's first round.
-func (r *uploadRound) startNextTask(signingTime time.Time) {
-	task := *r.round.Task
-	task.Policy.Sequence, task.Policy.SigningUnixNano = task.Policy.Sequence+1, signingTime.UnixNano()
-	var err error
-	r.round, err = protocol.NewRound(protocol.NewRoundID(task.Policy.Sequence, 1), &task, r.authority.PublicKey())
-	r.check(err)
-	r.openRound(r.round.ID)
-}
-
-// The disks are from before the task, so the shard has ignored its receipts until the task was published again.
-func TestTaskSignedBeforeTheStartGetsAWholePresentationWindow(t *testing.T) {
-	for name, steps := range map[string]struct{ before, after func(*uploadRound) }{
-		"published during the window": {before: func(*uploadRound) { time.Sleep(50 * time.Second) }}, // virtual, like the others
-		"published after the window":  {before: func(*uploadRound) { time.Sleep(time.Hour) }},
-		"published after a restart":   {before: func(r *uploadRound) { time.Sleep(time.Hour); r.RestartProcesses(); synctest.Wait() }},
-		"published before a restart":  {before: func(*uploadRound) { time.Sleep(time.Hour) }, after: func(r *uploadRound) { r.RestartProcesses() }},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runUploadRound(t, func(r *uploadRound) {
-				signingTime := time.Now().Add(-time.Minute)
-				r.RebootReplicas()
-				steps.before(r)
-				r.startNextTask(signingTime)
-				r.uploadTo(0)
-				if r.EnterPhase(r.round, protocol.PhaseSeal, &r.key); steps.after != nil {
-					steps.after(r)
-				}
-				time.Sleep(58 * time.Second)
-				r.expectWithheld(control.RouteRoster)
-				r.expectWithheld(control.RouteSum)
-				time.Sleep(3 * time.Second)
-				r.expectSealedSum(r.meter)
-			})
-		})
-	}
-}
-
-// The replicas apply the task before they first serve, so no process sees the task change.
-func TestTaskThatArrivesDuringARestartGetsAPresentationWindow(t *testing.T) {
-	runUploadRound(t, func(r *uploadRound) {
-		r.RebootReplicas()
-		time.Sleep(time.Hour) // virtual
-		r.SetServing(false)
-		r.RestartProcesses()
-		r.startNextTask(time.Time{})
-		r.SetServing(true)
-		r.expectWholeWindow()
-	})
-}
-
-func TestSigningTimeInTheFutureDoesNotEndThePresentationWindow(t *testing.T) {
-	runUploadRound(t, func(r *uploadRound) {
-		r.RebootReplicas()
-		time.Sleep(time.Second) // virtual
-		r.startNextTask(time.Now().Add(time.Hour))
-		r.expectWholeWindow()
-	})
-}
-
-func TestEveryTaskAfterARebootGetsAPresentationWindow(t *testing.T) {
-	runUploadRound(t, func(r *uploadRound) {
-		r.RebootReplicas()
-		for range 2 {
-			time.Sleep(time.Hour) // virtual
-			r.startNextTask(time.Now())
-		}
-		r.expectWholeWindow()
-	})
-}
-
-func TestKnownIssueFrequentElectionsProlongTheWaitForReceipts(t *testing.T) {
-	runUploadRound(t, func(r *uploadRound) {
-		r.RebootReplicas()
-		time.Sleep(time.Hour) // virtual, like the others
-		r.startNextTask(time.Now())
-		r.uploadTo(0)
-		r.EnterPhase(r.round, protocol.PhaseSeal, &r.key)
-		for range 20 {
-			r.SetServing(false)
-			time.Sleep(100 * time.Millisecond)
-			r.SetServing(true)
-			time.Sleep(30 * time.Second)
-		}
-		r.expectWithheld(control.RouteSum)
-	})
-}
-
-// expectWholeWindow seals the open round with one upload, and expects its sum only after 60 s of virtual time.
-func (r *uploadRound) expectWholeWindow() {
-	r.t.Helper()
-	r.uploadTo(0)
-	r.EnterPhase(r.round, protocol.PhaseSeal, &r.key)
-	time.Sleep(58 * time.Second)
-	r.expectWithheld(control.RouteSum)
-	time.Sleep(3 * time.Second)
-	r.expectSealedSum(r.meter)
-}
-
-func TestShardThatHasNeverRebootedDoesNotWaitInANewTask(t *testing.T) {
-	runUploadRound(t, func(r *uploadRound) {
-		r.RestartProcesses()
-		time.Sleep(time.Second) // virtual, like the next
-		r.startNextTask(time.Now().Add(-time.Hour))
-		time.Sleep(time.Second)
-		r.uploadTo(0)
-		r.expectSealedSum(r.meter)
+		r.sealAndRestart()
+		r.presentReceipt(r.signReceipt(r.round.ID + 80))
+		r.expectMissingReceiptRound(r.round.ID + 80)
 	})
 }
 
@@ -285,8 +245,6 @@ func TestReceiptUnderARotatedKeyProvesALossOnceItsTaskIsPublished(t *testing.T) 
 		task.Policy.Sequence, task.Policy.ReceiptKey = 2, signer.PublicKey()
 		receipt := &protocol.Receipt{Round: protocol.NewRoundID(2, 1), MeterID: r.other.id}
 		receipt.Signature = signer.Sign(receipt.Digest())
-		r.RebootReplicas()
-		time.Sleep(time.Hour) // virtual, like the next
 		if r.presentReceipt(receipt) {
 			r.t.Error("the receipt proves a loss in the earlier task")
 		}
@@ -295,8 +253,6 @@ func TestReceiptUnderARotatedKeyProvesALossOnceItsTaskIsPublished(t *testing.T) 
 		r.check(err)
 		r.openCheckIn(r.round.ID)
 		r.EnterPhase(r.round, protocol.PhaseRoster, &r.key)
-		time.Sleep(58 * time.Second)
-		r.expectWithheld(control.RouteRoster)
 		if r.presentReceipt(r.signReceipt(r.round.ID)) || !r.presentReceipt(receipt) {
 			r.t.Error("expected that only the receipt under the task's key proves a loss")
 		}

@@ -42,6 +42,7 @@ type Service struct {
 	uncommitted    uncommittedTable
 	uploadBatcher  batcher[wire.Digest, *verifiedUpload] // by certificate digest
 	addCiphertexts func(*lattice.Parameters, []*verifiedUpload) []byte
+	window         presentationWindow
 	faults         faultList
 	restartScores  restartScores
 	ranges         *memo.Cache[wire.Digest, rangeMembers] // by certificate digest
@@ -61,6 +62,7 @@ func NewService(index int, authority identity.PublicKey, receiptSigner *identity
 		transfers:     newTransferTable(uploadBufferSize, spillDirectory),
 		statements:    memo.New[wire.Digest, statements](1),
 		verifier:      newProofVerifier((*validity.Statement).VerifyRepeated),
+		window:        presentationWindow{retained: map[protocol.Receipt]bool{}},
 		restartScores: restartScores{},
 		ranges:        memo.New[wire.Digest, rangeMembers](1),
 
@@ -154,8 +156,10 @@ func (s *Service) Register(routers httpapi.Routers) {
 	routers.Server(control.RouteCheckpoint, s.serveCheckpoint)
 	routers.Server(control.RouteFaults, s.serveFaults)
 	routers.Server(control.RouteTickets, s.serveTickets)
-	routers.Server(control.RouteRoster, serveSummary(s, protocol.PhaseRoster, s.summarizeRoster))
-	routers.Server(control.RouteSum, serveSummary(s, protocol.PhaseSeal, s.summarizeSum))
+	routers.Server(control.RouteRoster, serveSummary(s, protocol.PhaseRoster, (*State).summarizeRoster))
+	serveSum := serveSummary(s, protocol.PhaseSeal, (*State).summarizeSum)
+	routers.Server(control.RouteSum, serveSum)
+	routers.Server(control.RouteSumAfterPresentations, s.requirePresentations(serveSum))
 }
 
 // getTerms returns the terms of the round, once this replica has reached the cursor.

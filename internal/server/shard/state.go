@@ -40,6 +40,11 @@ type State struct {
 	unconfirmed    meterSet // uploads in the sum whose receipts wait for the coordinator; see receipts.go
 	participations participationTable
 
+	// firstEvidenceRound is the first version with the current task and number of shards. It is 0 in a released task,
+	// whose commands replay without the rules that depend on it.
+	firstEvidenceRound  protocol.RoundID
+	missingReceiptRound protocol.RoundID // see [control.Comparison]
+
 	duplicateSum *lattice.Sum // see integrity.go
 
 	rosterIndex
@@ -103,6 +108,13 @@ func deriveTerms(directive *control.Directive, authority identity.PublicKey) (de
 
 // Code implements [wire.Message].
 func (s *State) Code(c *wire.Codec) {
+	s.codeVersion3(c)
+	s.firstEvidenceRound.Code(c)
+	s.missingReceiptRound.Code(c)
+}
+
+// codeVersion3 codes the fields of snapshot format version 3, with which version 4 starts.
+func (s *State) codeVersion3(c *wire.Codec) {
 	s.codeVersion2(c)
 	s.unconfirmed.Code(c)
 	s.participations.Code(c)

@@ -77,6 +77,9 @@ func (g *Group[S]) Propose(command machine.Command[S], payload []byte, onVerdict
 	g.pending = append(g.pending, proposal{append(g.leader.Encode(command), payload...), onVerdict})
 }
 
+// Encode returns the log entry of command.
+func (g *Group[S]) Encode(command machine.Command[S]) []byte { return g.leader.Encode(command) }
+
 // Step commits at most one entry, and advances the followers.
 func (g *Group[S]) Step() {
 	if g.IsFaulty && len(g.log) > 0 && g.random.DrawEvent(0.03) {

@@ -52,8 +52,7 @@ type Group struct {
 
 // log applies each entry to every replica before it returns.
 type log struct {
-	isUnavailable        atomic.Bool
-	acknowledgedSequence atomic.Uint32
+	isUnavailable atomic.Bool
 
 	mutex     sync.Mutex
 	entries   [][]byte
@@ -85,23 +84,23 @@ func (l *log) Propose(_ context.Context, parts ...[]byte) (verdict error) {
 	return verdict
 }
 
-func (*log) Barrier(context.Context) error { return nil }
-func (*log) RequestSnapshot()              {}
-func (*log) AdvanceWatermark()             {}
-
-func (l *log) Status() replica.Status {
-	return replica.Status{Serving: !l.isUnavailable.Load(), AcknowledgedSequence: l.acknowledgedSequence.Load()}
+func (l *log) Barrier(context.Context) error {
+	if l.isUnavailable.Load() {
+		return replica.ErrUnavailable
+	}
+	return nil
 }
 
-func (l *log) AcknowledgeReboot(sequence uint32) error {
-	l.acknowledgedSequence.Store(sequence)
-	return nil
+func (*log) RequestSnapshot()  {}
+func (*log) AdvanceWatermark() {}
+
+func (l *log) Status() replica.Status {
+	return replica.Status{Serving: !l.isUnavailable.Load()}
 }
 
 // NewGroup returns a shard that has no directive yet.
 func NewGroup(t testing.TB, authority identity.PublicKey, receiptSigner *identity.Signer) *Group {
 	g := &Group{t: t, authority: authority, receiptSigner: receiptSigner, log: log{changed: make(chan struct{}, 1)}}
-	g.log.acknowledgedSequence.Store(replica.NeverRebooted)
 	for index := range ReplicaCount {
 		g.RestartReplica(index)
 	}
@@ -179,7 +178,7 @@ func (g *Group) RestartReplica(index int) {
 	}
 	g.log.services[index], g.muxes[index] = service, http.NewServeMux()
 	router := httpapi.NewRouter(g.muxes[index])
-	service.Register(httpapi.Routers{Public: router, Server: router})
+	service.Register(httpapi.Routers{Public: router.Require(service.GetBoard().CheckReceipt), Server: router})
 	g.stops[index] = start(g.t, service.Run)
 }
 
@@ -189,16 +188,10 @@ func (g *Group) RestartWithReceiptKey(index int, receiptSigner *identity.Signer)
 	g.RestartReplica(index)
 }
 
-// RebootReplicas restarts every replica without its witness.
-func (g *Group) RebootReplicas() {
-	g.log.acknowledgedSequence.Store(0)
-	g.RestartProcesses()
-}
-
-// SetServing sets that field of every replica's status.
+// SetServing sets that field of every replica's status. Barriers fail while it is false.
 func (g *Group) SetServing(isServing bool) { g.log.isUnavailable.Store(!isServing) }
 
-// RestartProcesses restarts every replica with its witness.
+// RestartProcesses restarts every replica.
 func (g *Group) RestartProcesses() {
 	for index := range ReplicaCount {
 		g.RestartReplica(index)

@@ -1,0 +1,185 @@
+package coordinator
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"blindcohort/internal/control"
+	"blindcohort/internal/policy"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/wire"
+)
+
+// Every bundle version has a second of its own, which a majority of the coordinator's clocks has reached. The clocks do not roll
+// back with the disks, so no version is published twice. The leader chooses the number, and the commands read no clock.
+
+const (
+	// maxVersionAge is the age above which a version is renumbered before its round opens. The rest of
+	// [policy.MaxClockOffset] is for the check-in and for the errors of the meters' clocks.
+	maxVersionAge = 10 * time.Minute
+
+	// firstComparison is what a publication waits for while the coordinator may have forgotten steps.
+	firstComparison = "every shard to confirm that the coordinator has not lost state"
+)
+
+// numberedCommand applies the log entry in its payload, and gives Version to the bundle that it publishes. Released logs have
+// those commands without it, and then their versions are consecutive.
+type numberedCommand struct{ Version protocol.RoundID }
+
+func (n *numberedCommand) Code(c *wire.Codec) { n.Version.Code(c) }
+
+func (n *numberedCommand) Apply(s *State, entry []byte) error {
+	if n.Version <= s.bundle.Version {
+		return protocol.Errorf(protocol.Conflict, "version %v does not follow %v", n.Version, s.bundle.Version)
+	}
+	publication, payload, err := new(newDefinition(s.authority)).Decode(entry)
+	if err != nil || !isPublication(publication) {
+		return protocol.Errorf(protocol.Malformed, "version %v is for the command %T: %v", n.Version, publication, err)
+	}
+	if n.Version.Sequence() != getTaskSequence(s.getTaskAfter(publication)) {
+		return protocol.Errorf(protocol.Conflict, "version %v is of another task", n.Version)
+	}
+	if err := publication.Apply(s, payload); err != nil {
+		return err
+	}
+	s.bundle.Version = n.Version
+	return nil
+}
+
+// isPublication reports whether next needs a [numberedCommand].
+func isPublication(next command) bool {
+	switch next.(type) {
+	case roundEnding, *publishChanges, *renumberBundle:
+		return true
+	}
+	return false
+}
+
+func (s *State) getTaskAfter(publication command) *policy.Task {
+	if changes, ok := publication.(*publishChanges); ok {
+		return &changes.Task
+	}
+	return s.task
+}
+
+// encodeNumbered returns the log entry of next, inside a [numberedCommand] unless version is 0.
+func (s *Service) encodeNumbered(next command, version protocol.RoundID) []byte {
+	if version == 0 {
+		return s.machine.Encode(next)
+	}
+	return append(s.machine.Encode(&numberedCommand{version}), s.machine.Encode(next)...)
+}
+
+// renumberBundle publishes the bundle again, because no round may open under its version.
+type renumberBundle struct{ inRound }
+
+func (r *renumberBundle) Apply(s *State, _ []byte) error {
+	if err := s.require(r.Round, protocol.PhaseIdle); err != nil {
+		return err
+	}
+	s.bundle.Version++
+	s.revision++
+	return nil
+}
+
+// needsRenumbering reports whether meters would refuse a round under the current version, or may have had one.
+func (s *State) needsRenumbering(seen *observations) bool {
+	terms, number := &s.task.Policy, s.bundle.Version.Number()
+	return seen.mayHaveForgottenSteps || terms.GetDraw(number) < getMinDraw(terms, s.lastOpenedRound) ||
+		seen.getMajorityTime().Sub(terms.GetRoundTime(number)).Abs() > maxVersionAge
+}
+
+// getMinDraw returns the lowest draw of terms that is unused after lastOpenedRound.
+func getMinDraw(terms *policy.Policy, lastOpenedRound protocol.RoundID) uint32 {
+	if lastOpenedRound.Sequence() != terms.Sequence {
+		return 0
+	}
+	return terms.GetDraw(lastOpenedRound.Number()) + 1
+}
+
+// computeDrawDelay returns the time until the next round has a draw, or [policy.ErrDrawsExhausted].
+func (s *State) computeDrawDelay(now time.Time) (time.Duration, error) {
+	if s.task == nil || !s.task.Policy.HasClockNumbers() {
+		return 0, nil
+	}
+	terms := &s.task.Policy
+	number, err := terms.ComputeNumberForDraw(getMinDraw(terms, s.lastOpenedRound), now)
+	if err != nil {
+		return 0, err
+	}
+	return max(terms.GetRoundTime(number).Sub(now), 0), nil
+}
+
+// numberTransition adds the version to a publication, or returns what that waits for.
+func (s *State) numberTransition(next transition, seen *observations) transition {
+	if isPublication(next.command) {
+		var err error
+		if next.version, err = chooseVersion(&s.getTaskAfter(next.command).Policy, s.bundle.Version, s.lastOpenedRound, seen); err != nil {
+			return transition{waitingFor: err.Error()}
+		}
+	}
+	return next
+}
+
+// chooseNextVersion is [chooseVersion] within the current task.
+func (s *State) chooseNextVersion(seen *observations) (protocol.RoundID, error) {
+	return chooseVersion(&s.task.Policy, s.bundle.Version, s.lastOpenedRound, seen)
+}
+
+// chooseVersion returns the version that follows lastVersion now, with the next draw if that is available. It returns
+// 0 for a released task. An error names what the publication must wait for.
+func chooseVersion(terms *policy.Policy, lastVersion, lastOpenedRound protocol.RoundID, seen *observations) (protocol.RoundID, error) {
+	switch {
+	case seen.clock.isUnknown:
+		return 0, errors.New("a majority of the coordinator's replicas to report their clocks")
+	case seen.mayHaveForgottenSteps && !seen.hasComparedShard:
+		return 0, errors.New(firstComparison) // a higher version would hide the shards' evidence
+	case !terms.HasClockNumbers():
+		return 0, nil
+	}
+	now := seen.getMajorityTime()
+	if minTime, reason := findMinPublicationTime(terms, lastVersion, seen); now.Before(minTime) {
+		if minTime.Sub(now) <= time.Second {
+			return 0, errors.New("the second of the next version")
+		}
+		return 0, fmt.Errorf("a majority of the coordinator's clocks, now at %s, to reach %s, %s",
+			now.UTC().Format(time.RFC3339), minTime.UTC().Format(time.RFC3339), reason)
+	}
+	number, err := terms.ComputeNumberForDraw(getMinDraw(terms, lastOpenedRound), now)
+	if err != nil || terms.GetRoundTime(number).After(now) {
+		if number, err = terms.ComputeNumber(now, 0); err != nil {
+			return 0, fmt.Errorf("correct clocks or a new task: %w", err)
+		}
+	}
+	return protocol.NewRoundID(terms.Sequence, number), nil
+}
+
+// findMinPublicationTime returns the first second that no version of terms can have had, and the reason for it.
+func findMinPublicationTime(terms *policy.Policy, lastVersion protocol.RoundID, seen *observations) (minTime time.Time, reason string) {
+	minTime, reason = terms.GetStartTime(), fmt.Sprintf("when task %d was signed; if the authority's clock was ahead, correct it and sign a new task", terms.Sequence)
+	if lastVersion.Sequence() == terms.Sequence {
+		minTime = terms.GetRoundTime(lastVersion.Number()).Add(time.Second)
+		reason = fmt.Sprintf("just after version %v; if they were ahead then, abandon any open round and publish a new task", lastVersion)
+	}
+	if unusedTime := seen.termStart.Add(seen.clock.maxOffset).Truncate(time.Second).Add(time.Second); seen.mayHaveForgottenSteps && unusedTime.After(minTime) {
+		return unusedTime, "which another majority may have reached before the restart; synchronize the clocks, or start the missing replicas"
+	}
+	return minTime, reason
+}
+
+// fillNumbering adds what depends on the clocks to status.
+func (s *State) fillNumbering(status *control.Status, seen *observations) {
+	now := seen.getMajorityTime()
+	if status.Time = now.UTC(); s.task == nil || !s.task.Policy.HasClockNumbers() {
+		return
+	}
+	terms := &s.task.Policy
+	status.NextVersion, _ = s.chooseNextVersion(seen) // 0 while a publication must wait
+	status.Draws = &control.DrawStatus{ElapsedCount: int(terms.CountDraws(now))}
+	if number, err := terms.ComputeNumberForDraw(getMinDraw(terms, s.lastOpenedRound), now); err == nil {
+		if status.Draws.RemainingCount = int(terms.MaxRound - terms.GetDraw(number)); terms.GetRoundTime(number).After(now) {
+			status.Draws.NextTime = terms.GetRoundTime(number)
+		}
+	}
+}

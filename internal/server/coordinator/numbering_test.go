@@ -1,0 +1,185 @@
+package coordinator
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"blindcohort/internal/control"
+	"blindcohort/internal/identity"
+	"blindcohort/internal/policy"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/protocoltest"
+	"blindcohort/internal/replica"
+	"blindcohort/internal/server/machine"
+)
+
+// clockFixture runs the planner on a state, at the time of its observations.
+type clockFixture struct {
+	*State
+	t     *testing.T
+	terms *policy.Policy
+	seen  observations
+}
+
+// newClockFixture returns a paused coordinator with a queued task, at the task's start time. The draw interval is an hour.
+func newClockFixture(t *testing.T) *clockFixture {
+	change := &control.TaskChange{Task: *protocoltest.NewTask(1)}
+	f := &clockFixture{State: newState(identity.PublicKey{}), t: t, terms: &change.Task.Policy}
+	f.terms.DrawInterval, f.seen.now = time.Hour, f.terms.GetStartTime()
+	f.pending.task, f.shards, f.allowance = change, make([][]replica.Member, 1), 0
+	f.schedule, f.isScheduleChosen, f.hasVersion4Rules, f.hasVersion5Rules = control.DefaultSchedule, true, true, true
+	f.schedule.RoundInterval = 0
+	return f
+}
+
+// applyTransition returns what next waits for, or applies it and returns "".
+func (f *clockFixture) applyTransition(next transition) (waitingFor string) {
+	switch next = f.numberTransition(next, &f.seen); {
+	case next.command == nil:
+		return next.waitingFor
+	case next.version == 0:
+		requireNoError(next.command.Apply(f.State, nil))
+	default:
+		requireNoError((&numberedCommand{next.version}).Apply(f.State, machine.New(newDefinition(f.authority), nil).Encode(next.command)))
+	}
+	return ""
+}
+
+// runAfter advances the time by delay, and applies the planner's commands until it waits for expected.
+func (f *clockFixture) runAfter(delay time.Duration, expected string) {
+	f.t.Helper()
+	f.seen.now = f.seen.now.Add(delay)
+	for range 10 {
+		version := f.bundle.Version
+		if waitingFor := f.applyTransition(new(planner).chooseTransition(f.State, &f.seen)); strings.Contains(waitingFor, expected) {
+			return
+		} else if waitingFor != "" {
+			f.t.Fatalf("%v waits for %q, expected %q", f.getCursor(), waitingFor, expected)
+		}
+		f.seen.mayHaveForgottenSteps = f.seen.mayHaveForgottenSteps && f.bundle.Version == version
+	}
+	f.t.Fatal("the planner keeps proposing commands")
+}
+
+// abandonRound ends the open round in the next second.
+func (f *clockFixture) abandonRound() {
+	finish := f.newFinish(control.Abandoned, control.OperatorReason)
+	finish.ByOperator, f.seen.now = true, f.seen.now.Add(time.Second)
+	require(f.applyTransition(transition{command: finish}) == "", "round %v cannot end", f.bundle.Version)
+}
+
+func (f *clockFixture) restartMajority() {
+	f.seen.termStart, f.seen.mayHaveForgottenSteps, f.seen.hasComparedShard = f.seen.now, true, true
+}
+
+func (f *clockFixture) expectVersion(age time.Duration, drawIndex uint32) {
+	f.t.Helper()
+	if expected := protocol.NewRoundID(1, uint32(age.Seconds())*policy.DrawIndexCount+drawIndex); f.bundle.Version != expected {
+		f.t.Fatalf("the version is %v, expected %v", f.bundle.Version, expected)
+	}
+}
+
+func (f *clockFixture) expectDraws(expected control.DrawStatus) {
+	f.t.Helper()
+	var status control.Status
+	if f.fillNumbering(&status, &f.seen); *status.Draws != expected {
+		f.t.Errorf("the draws are %+v, expected %+v", *status.Draws, expected)
+	}
+}
+
+const (
+	pausedWait  = "training is paused"
+	checkInWait = "meters to check in"
+)
+
+func TestEightRoundsOpenAtOnceAndThenOnePerDrawInterval(t *testing.T) {
+	f := newClockFixture(t)
+	f.allowance = control.Unlimited
+	f.seen.now = f.seen.now.Add(time.Second)
+	for drawIndex := range uint32(policy.DrawIndexCount) {
+		f.runAfter(0, checkInWait)
+		f.expectVersion(time.Duration(1+drawIndex)*time.Second, drawIndex)
+		f.abandonRound()
+	}
+	f.runAfter(51*time.Second, "the next round, in 59m0s")
+	f.expectDraws(control.DrawStatus{ElapsedCount: 8, RemainingCount: int(f.terms.MaxRound) - 8, NextTime: f.terms.GetStartTime().Add(time.Hour)})
+	if outlook := predictOpening(f.State, &f.seen); outlook.OpeningDelay != 59*time.Minute {
+		t.Errorf("the outlook is %+v, expected the time until the next draw", outlook)
+	}
+	f.runAfter(59*time.Minute, checkInWait)
+	f.expectVersion(time.Hour, 7)
+}
+
+func TestTaskWithoutDrawsStillPublishesWeather(t *testing.T) {
+	f := newClockFixture(t)
+	f.terms.MaxRound = 10
+	f.runAfter(0, pausedWait)
+	f.allowance = 1
+	requireNoError((&queueWeather{[]byte{1}}).Apply(f.State, nil))
+	f.runAfter(10*time.Hour, "a new task: the task permits no further round")
+	f.expectVersion(10*time.Hour, 0)
+	f.expectDraws(control.DrawStatus{ElapsedCount: 10})
+}
+
+func TestOnlyAStaleVersionIsRenumberedBeforeItOpens(t *testing.T) {
+	for idleTime, expectedAge := range map[time.Duration]time.Duration{maxVersionAge: time.Second, maxVersionAge + time.Second: maxVersionAge + 2*time.Second} {
+		f := newClockFixture(t)
+		f.runAfter(time.Second, pausedWait)
+		f.runAfter(idleTime, pausedWait)
+		f.expectVersion(time.Second, 0)
+		f.allowance = 1
+		f.runAfter(0, checkInWait)
+		f.expectVersion(expectedAge, 0)
+	}
+}
+
+func TestPublicationBorrowsNoFutureSecond(t *testing.T) {
+	f := newClockFixture(t)
+	f.runAfter(-time.Minute, "when task 1 was signed")
+	f.runAfter(2*time.Minute, pausedWait)
+	requireNoError((&queueWeather{[]byte{1}}).Apply(f.State, nil))
+	f.runAfter(999*time.Millisecond, "the second of the next version")
+	f.runAfter(-time.Minute, "just after version 1.480")
+	f.seen.clock = newClockOfPeers(3, -24*time.Hour, -24*time.Hour) // the leader's clock jumps by a day
+	f.runAfter(24*time.Hour+time.Minute+time.Millisecond, pausedWait)
+	f.expectVersion(61*time.Second, 0)
+}
+
+func TestFirstPublicationAfterARestartPassesEveryPossibleMajority(t *testing.T) {
+	f := newClockFixture(t)
+	f.runAfter(0, pausedWait)
+	f.seen.now, f.allowance = f.seen.now.Add(5*time.Minute), 1
+	f.restartMajority()
+	f.seen.clock = newClockOfPeers(3)
+	f.runAfter(0, "to report their clocks")
+	f.seen.clock = newClockOfPeers(3, -time.Minute)
+	f.runAfter(59*time.Second, "another majority may have reached")
+	f.runAfter(2*time.Second, checkInWait)
+	f.expectVersion(5*time.Minute+time.Second, 0)
+}
+
+func TestRestartOfAMajorityReplacesOnlyARoundBeforeItsUploads(t *testing.T) {
+	f := newClockFixture(t)
+	f.allowance = 1
+	f.runAfter(time.Second, checkInWait)
+	replaced := f.bundle.Version
+	f.restartMajority()
+	f.runAfter(time.Second, checkInWait)
+	f.expectVersion(2*time.Second, 1)
+	if explanation := f.explainMissingEvidence(replaced); !f.history[0].IsCommitteeReplaced() || f.failureCount != 0 || !strings.Contains(explanation, "is unknown") {
+		t.Errorf("the history is %+v, failureCount is %d and the explanation is %q; expected a replacement that denies no result", f.history, f.failureCount, explanation)
+	}
+	if next := new(planner).chooseTransition(newPhaseState(protocol.PhaseUpload), &observations{now: time.Now(), mayHaveForgottenSteps: true}); next.command != nil {
+		t.Errorf("the command is %T during the uploads, expected none", next.command)
+	}
+}
+
+func TestOperatorAbandonsARoundFromTheFarFuture(t *testing.T) {
+	f, _ := newTrainedFixture(t)
+	f.runPlanner(&observations{now: time.Now().Add(24 * time.Hour), phaseAge: time.Hour})
+	requireNoError(f.AbandonRound(t.Context(), f.service.getState().bundle.Version))
+	requireNoError(f.queueChange(control.TaskChange{Task: f.signTask(2)}))
+	f.runPlanner(&observations{now: time.Now()})
+	f.expectServedTask(2)
+}
