@@ -23,8 +23,12 @@ import (
 // so small that the default has too few eligible meters. Zero is the default.
 var raisedRosterFractions = []float64{0, 0.85, 0.9, 0.95}
 
-// maxRunSeconds is the number of draws of a simulated task. It has one per second, so that no round waits for one.
-const maxRunSeconds = 2 * 24 * 60 * 60
+const (
+	// maxRunTime is the time for which the draws of a simulated task last, if its capture bound permits that many.
+	maxRunTime = 48 * time.Hour
+	// runTimePerRound determines that time otherwise.
+	runTimePerRound = 30 * time.Minute
+)
 
 // sizeFleet returns the plan for onlineCount meters on at least shardCount shards. A maxRosterSize of 0 is the default.
 func sizeFleet(s *scenario.Scenario, onlineCount, maxRosterSize, shardCount int) (sized *sizing.Report, err error) {
@@ -41,8 +45,6 @@ func sizeFleet(s *scenario.Scenario, onlineCount, maxRosterSize, shardCount int)
 			Delta:             s.Policy.Delta,
 			MaxParticipations: s.Policy.MaxParticipations,
 			MinUploadFraction: s.Policy.MinUploadFraction,
-			DrawInterval:      time.Second,
-			MaxRound:          maxRunSeconds,
 			StolenKeyBound:    s.Policy.StolenKeyBound,
 		},
 	}
@@ -81,7 +83,21 @@ func derivePolicy(s *scenario.Scenario, shardCount int, receiptKey identity.Publ
 		wire.Uint64(c, &s.Seed)
 		wire.Uint32(c, &planned.Sequence)
 	}))
-	return planned, nil
+	return shortenDrawInterval(planned), nil
+}
+
+// shortenDrawInterval returns planned with a short draw interval and an unchanged stolen_key_bound. Simulated
+// rounds follow each other at once, and would otherwise wait for their draws.
+func shortenDrawInterval(planned policy.Policy) policy.Policy {
+	candidate := planned
+	for candidate.DrawInterval = time.Second; candidate.DrawInterval < time.Minute; candidate.DrawInterval *= 2 {
+		if candidate.MaxRound = uint32(maxRunTime / candidate.DrawInterval); candidate.Validate() == nil {
+			return candidate
+		}
+	}
+	runTime := time.Duration(planned.Recipe.RoundCount+1) * runTimePerRound
+	planned.DrawInterval = (runTime / time.Duration(planned.MaxRound)).Truncate(time.Second) + time.Second
+	return planned
 }
 
 // chooseShape returns the size of a local cluster.

@@ -1,11 +1,14 @@
 package simulate
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"blindcohort/internal/control"
 	"blindcohort/internal/identity"
@@ -80,6 +83,23 @@ func TestImpossibleScenariosAreRefused(t *testing.T) {
 	} {
 		if _, _, err := planScenario([]byte(text)); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%q: error is %v, expected %q", text, err, expected)
+		}
+	}
+}
+
+func TestShortDrawIntervalKeepsTheDefaultStolenKeyBound(t *testing.T) {
+	for name, maxInterval := range map[string]time.Duration{"small": time.Second, "field": 5 * time.Minute} {
+		text, readErr := os.ReadFile("../../scenarios/" + name + ".toml")
+		s, terms, err := planScenario(text)
+		if err = errors.Join(readErr, err, terms.Validate()); err != nil {
+			t.Fatal(err)
+		}
+		sized, err := sizeFleet(s, slices.Min(s.OnlineCount), terms.MaxRosterSize, 1)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if expected := sized.Policy.StolenKeyBound; terms.StolenKeyBound != expected || terms.DrawInterval > maxInterval {
+			t.Errorf("%s: stolen_key_bound is %d and draw_interval is %v, expected %d and at most %v", name, terms.StolenKeyBound, terms.DrawInterval, expected, maxInterval)
 		}
 	}
 }
