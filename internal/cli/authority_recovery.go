@@ -12,7 +12,6 @@ import (
 	"blindcohort/internal/identity"
 	"blindcohort/internal/operator"
 	"blindcohort/internal/policy"
-	"blindcohort/internal/vfs"
 	"blindcohort/internal/wire"
 )
 
@@ -24,14 +23,14 @@ func newSaveTaskCommand(connection *operatorConnection) *cobra.Command {
 	}
 	outputPath := command.Flags().StringP("output", "o", "cluster-task.bin", "the task file to create")
 	command.RunE = connection.withSession(func(ctx context.Context, session *operator.Session, command *cobra.Command, _ []string) error {
-		if err := checkNewOutputPath(*outputPath); err != nil {
+		if err := newFileFormat.Check(*outputPath); err != nil {
 			return err
 		}
 		task, err := session.GetNewestTask(ctx)
 		if err != nil {
 			return err
 		}
-		return printIfDone(command, vfs.WriteFileAtomic(vfs.OS, *outputPath, wire.Marshal(task)), "%s\nWrote %s.", describeSignedTask(task), *outputPath)
+		return printIfDone(command, newFileFormat.Write(*outputPath, wire.Marshal(task)), "%s\nWrote %s.", describeSignedTask(task), *outputPath)
 	})
 	return command
 }

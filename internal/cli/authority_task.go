@@ -16,7 +16,6 @@ import (
 	"blindcohort/internal/authority"
 	"blindcohort/internal/identity"
 	"blindcohort/internal/policy"
-	"blindcohort/internal/vfs"
 	"blindcohort/internal/wire"
 )
 
@@ -195,18 +194,18 @@ func undoUnsignedChange(registry *authority.Registry, signErr error) error {
 	return fmt.Errorf("no task is signed, and nothing has changed: %w", signErr)
 }
 
-// checkTaskOutputPath resolves --output. The only kind of file that it may replace is a task file.
+// checkTaskOutputPath returns the path of --output, or an error if no task can be written there.
 func (a *authorityCommands) checkTaskOutputPath(outputPath string) (string, error) {
 	path := cmp.Or(outputPath, filepath.Join(a.directory, authority.TaskFileName))
-	if data, err := os.ReadFile(path); err == nil && wire.Unmarshal(data, new(policy.Task)) == nil {
-		return filepath.EvalSymlinks(path)
+	if err := taskFormat.Check(path); err != nil {
+		return "", err
 	}
-	return path, checkNewOutputPath(path)
+	return taskFormat.Resolve(path)
 }
 
 // writeSignedTask undoes the registry's change if the task does not reach the file.
 func (a *authorityCommands) writeSignedTask(command *cobra.Command, registry *authority.Registry, path string, task *policy.Task) error {
-	if err := vfs.WriteFileAtomic(vfs.OS, path, wire.Marshal(task)); err != nil {
+	if err := taskFormat.Write(path, wire.Marshal(task)); err != nil {
 		if content, _ := os.ReadFile(path); !bytes.Equal(content, wire.Marshal(task)) && registry.UndoTaskChanges() == nil {
 			return fmt.Errorf("the task file is not written, and nothing has changed: %w", err)
 		}

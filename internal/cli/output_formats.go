@@ -46,6 +46,3 @@ func writeReportFile(format outputfile.Format, path string, render func(io.Write
 func writeJSONReport(format outputfile.Format, path string, report any) error {
 	return writeReportFile(format, path, func(output io.Writer) error { return printJSON(output, report) })
 }
-
-// checkNewOutputPath verifies, before a command changes anything, that it can create a file at path.
-func checkNewOutputPath(path string) error { return newFileFormat.Check(path) }
