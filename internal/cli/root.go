@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -49,11 +50,17 @@ func NewRootCommand() *cobra.Command {
 	return root
 }
 
+// daemonCommandNames are the commands that keep running when their log stream closes. Others end with their pipeline.
+var daemonCommandNames = []string{"server", "meter", "cluster"}
+
 // Run executes the command line and returns the process's exit code. SIGINT and SIGTERM cancel the
 // command's context.
 func Run(arguments []string) int {
 	root := NewRootCommand()
 	root.SetArgs(arguments)
+	if command, _, _ := root.Find(arguments); command.Parent() == root && slices.Contains(daemonCommandNames, command.Name()) {
+		signal.Ignore(syscall.SIGPIPE)
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	if err := root.ExecuteContext(ctx); err != nil {
