@@ -39,7 +39,7 @@ func newExportCommand() *cobra.Command {
 		if err == nil && backup.Optimizer.IsShared() {
 			fmt.Fprintln(command.ErrOrStderr(), "Training is still in its shared phase: the slots have no models of their own yet.")
 		}
-		return printIfDone(command, err, "Wrote the models of version %v:\n  %s", backup.Version, strings.Join(paths, "\n  "))
+		return printIfDone(command, err, "Wrote %s:\n  %s", backup.DescribeModels(), strings.Join(paths, "\n  "))
 	}
 	exportCluster := connection.withSession(func(ctx context.Context, session *operator.Session, _ *cobra.Command, _ []string) error {
 		return exportBackup(session.GetBackup(ctx))

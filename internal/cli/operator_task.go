@@ -78,7 +78,7 @@ FILE may be an older backup from which the models descend. Restore it with "oper
 			if err != nil {
 				return err
 			}
-			return printIfDone(command, operator.SaveBackup(ctx, arguments[0], backup), "Wrote %s: the models of version %v.", arguments[0], backup.Version)
+			return printIfDone(command, operator.SaveBackup(ctx, arguments[0], backup), "Wrote %s: %s.", arguments[0], backup.DescribeModels())
 		}),
 	}
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"fmt"
 	"slices"
 
 	"blindcohort/internal/learning/optimizer"
@@ -53,6 +54,11 @@ func (b *Backup) Code(c *wire.Codec) {
 	if actual != expected || isVersion1 != (len(b.Ancestors) == 0) {
 		c.Failf("checksum does not match: the backup is damaged")
 	}
+}
+
+// DescribeModels names the models for an operator.
+func (b *Backup) DescribeModels() string {
+	return fmt.Sprintf("the models of version %v, trained to step %d of %d", b.Version, b.Optimizer.CountTrainedSteps(), b.Optimizer.Recipe().RoundCount)
 }
 
 // DescendsFrom reports whether b has the models of earlier, or models that were trained from them.

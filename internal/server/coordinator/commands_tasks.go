@@ -79,7 +79,7 @@ func (s *State) describeQueuedChanges() (changes []string) {
 		if queued.DiscardModels {
 			effect = "discards the models"
 		} else if queued.Backup != nil {
-			effect = fmt.Sprintf("restores the models of version %v", queued.Backup.Version)
+			effect = "restores " + queued.Backup.DescribeModels()
 		}
 		changes = append(changes, fmt.Sprintf("task %d with revocation list %d, which %s", queued.Task.Policy.Sequence, queued.Task.Revocations.Sequence, effect))
 	}
