@@ -62,7 +62,7 @@ var Schedule = control.Schedule{
 // Start starts a cluster and enrolls its meters. It stops when the test ends.
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
-	ReserveCores(t, 3)
+	ReserveCores(t, clusterCoreCount)
 	if options.MeterCount == 0 {
 		options.MeterCount = 600
 	}

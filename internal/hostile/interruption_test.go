@@ -82,6 +82,7 @@ func TestUploadSurvivesAFailureAtEveryStep(t *testing.T) {
 			// 0.99 of the last request ends inside the proof, and 1 loses only the response.
 			for _, fraction := range []float64{0, 0.5, 0.99, 1} {
 				t.Run(fmt.Sprintf("%s after %v of step %d", name, fraction, step+1), func(t *testing.T) {
+					t.Parallel()
 					hasFailed := false
 					runInterruptedUpload(t, 2, func(u *interruptedUpload, request *client.Request) bool {
 						if hasFailed || request.Route != route {
