@@ -8,12 +8,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
-	"os"
 	"slices"
 	"strconv"
-	"sync/atomic"
 	"time"
 
 	"blindcohort/internal/coalesce"
@@ -213,54 +210,4 @@ func (c *connection) writeParts(parts [][]byte) (size int, err error) {
 		}
 	}
 	return size, errors.Join(err, c.coalescer.Release())
-}
-
-// socket fails a read or write that makes no progress for the timeout.
-type socket struct {
-	net.Conn
-	timeout  time.Duration
-	grace    time.Duration // added to the timeout of the next read
-	onIdle   func()        // unless nil, is called between the slices of a long read
-	timedOut bool
-
-	writtenSize  int
-	lostSize     atomic.Int64 // the part of writtenSize that was not acknowledged when the socket was closed
-	finalSilence atomic.Int64 // nanoseconds from the last acknowledgment until then
-}
-
-func (s *socket) Read(buffer []byte) (int, error) {
-	if s.onIdle == nil {
-		return s.readWithin(buffer, s.timeout+s.grace)
-	}
-	end := time.Now().Add(s.timeout + s.grace)
-	for ; time.Until(end) > idleCallInterval; s.onIdle() {
-		if size, err := s.readWithin(buffer, idleCallInterval); size > 0 || !s.timedOut {
-			return size, err
-		}
-	}
-	return s.readWithin(buffer, max(time.Until(end), idleCallInterval/10)) // onIdle may have outlasted end
-}
-
-func (s *socket) readWithin(buffer []byte, timeout time.Duration) (int, error) {
-	if err := s.SetReadDeadline(time.Now().Add(timeout)); err != nil {
-		s.timedOut = false
-		return 0, err
-	}
-	s.grace = 0
-	size, err := s.Conn.Read(buffer)
-	s.timedOut = errors.Is(err, os.ErrDeadlineExceeded)
-	return size, err
-}
-
-func (s *socket) Write(buffer []byte) (int, error) {
-	for written := 0; ; {
-		if err := s.SetWriteDeadline(time.Now().Add(s.timeout)); err != nil {
-			return written, err
-		}
-		size, err := s.Conn.Write(buffer[written:])
-		written, s.writtenSize = written+size, s.writtenSize+size
-		if size == 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
-			return written, err
-		}
-	}
 }

@@ -42,15 +42,31 @@ func newQueuedSocket(t *testing.T, size int, timeout time.Duration) (*socket, ne
 }
 
 // The peer reads without a pause, and needs 16 s for the request.
-func TestKnownIssueReadTimesOutWhileTheSendQueueDrains(t *testing.T) {
-	s, peer := newQueuedSocket(t, 160<<10, time.Second)
+func TestReadWaitsWhileTheSendQueueDrains(t *testing.T) {
+	t.Parallel()
+	const kibibyteCount = 160
+	s, peer := newQueuedSocket(t, kibibyteCount<<10, time.Second)
 	go func() {
-		for err := error(nil); err == nil; time.Sleep(100 * time.Millisecond) {
-			_, err = io.CopyN(io.Discard, peer, 1<<10)
+		for range kibibyteCount {
+			time.Sleep(100 * time.Millisecond)
+			_, _ = io.CopyN(io.Discard, peer, 1<<10)
 		}
+		_, _ = peer.Write([]byte{1})
 	}()
-	_, err := s.Read(make([]byte, 1))
-	if queuedSize := sendqueue.CountUnacknowledgedBytes(s.Conn); !errors.Is(err, os.ErrDeadlineExceeded) || queuedSize == 0 {
-		t.Errorf("error is %v with %d bytes in the send queue, expected a timeout before the queue is empty", err, queuedSize)
+	if _, err := s.Read(make([]byte, 1)); err != nil {
+		t.Errorf("error is %v with %d bytes in the send queue, expected the response", err, sendqueue.CountUnacknowledgedBytes(s.Conn))
+	}
+}
+
+// The kernel of a paused replica keeps acknowledging window probes.
+func TestSocketTimesOutIfThePeerStopsReading(t *testing.T) {
+	t.Parallel()
+	for name, transfer := range map[string]func(*socket, []byte) (int, error){"read": (*socket).Read, "write": (*socket).Write} {
+		s, _ := newQueuedSocket(t, 160<<10, time.Second)
+		timer := time.AfterFunc(time.Minute, func() { _ = s.Close() })
+		if _, err := transfer(s, make([]byte, 8<<20)); !errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Errorf("%s: error is %v, expected a timeout", name, err)
+		}
+		timer.Stop()
 	}
 }

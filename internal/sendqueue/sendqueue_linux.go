@@ -23,13 +23,29 @@ func CountUnacknowledgedBytes(conn net.Conn) (size int) {
 }
 
 // MeasureSilence returns the time since conn's last acknowledgment arrived, or zero if conn is no open socket.
-func MeasureSilence(conn net.Conn) (silence time.Duration) {
+func MeasureSilence(conn net.Conn) time.Duration {
+	return time.Duration(readInfo(conn).Last_ack_recv) * time.Millisecond
+}
+
+// CountDeliveredSegments returns the number of conn's segments that were acknowledged, even selectively. It is zero
+// if conn is no open socket, and before Linux 4.18.
+func CountDeliveredSegments(conn net.Conn) (count uint32) { return readInfo(conn).Delivered }
+
+// GetRetransmissionTimeout returns the kernel's bound on conn's round trip, without the backoff after a loss, or
+// zero if conn is no open socket.
+func GetRetransmissionTimeout(conn net.Conn) time.Duration {
+	info := readInfo(conn)
+	return time.Duration(info.Rto) * time.Microsecond >> info.Backoff
+}
+
+// readInfo returns zeros if conn is no open socket.
+func readInfo(conn net.Conn) (info unix.TCPInfo) {
 	useDescriptor(conn, func(descriptor int) {
-		if info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			silence = time.Duration(info.Last_ack_recv) * time.Millisecond
+		if current, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			info = *current
 		}
 	})
-	return silence
+	return info
 }
 
 func useDescriptor(socket any, use func(descriptor int)) {
