@@ -93,16 +93,28 @@ func TestDiskOfACopyWithTheSameAddressesIsRefused(t *testing.T) {
 	original.requireAcknowledgedKeys(original.servers[1:]...)
 }
 
-// The disks are those of one group whose members 2 and 3 have rebooted onto old copies.
-func TestKnownIssueStoppedGroupAdoptsTheCommandsOfItsCopy(t *testing.T) {
+func TestStoppedGroupAdoptsNoCommandsOfItsCopy(t *testing.T) {
 	t.Parallel()
 	original := startCluster(t, 3, nil)
 	original.waitUntil("the original commits a command", func() bool { return original.propose(original.newContext(), original.servers[0], nil) == nil })
 	clone := original.runCopy()
-	original.servers[0].directory = clone.servers[0].directory
-	original.startServers()
+	s, ownDirectory := original.servers[0], original.servers[0].directory
+	s.directory = clone.servers[0].directory
+	for _, member := range original.servers {
+		original.start(member)
+	}
+	for _, member := range original.servers {
+		original.waitUntilReason(member, "member 1 follows a restart of the whole group")
+	}
+	original.kill(s)
+	s.directory = ownDirectory
+	original.start(s)
 	original.requireAcknowledgedKeys(original.servers...)
-	clone.requireAcknowledgedKeys(original.servers...)
+	for _, member := range original.servers {
+		if key := clone.acknowledgedKeys[0]; slices.Contains(member.state.listKeys(), key) {
+			t.Errorf("member %d has the copy's key %d", member.ID, key)
+		}
+	}
 }
 
 // requireAddressRefusal checks that Open fails, names storedAddress and the remedy, and adds or removes no file.

@@ -77,6 +77,7 @@ type Core struct {
 
 	rejoin    rejoinState
 	history   historyState
+	starts    startState
 	loss      lossState
 	election  electionState
 	requests  requestState
@@ -97,6 +98,7 @@ func New(config Config, state DiskState) *Core {
 		snapshot:    state.Snapshot,
 		election:    electionState{random: rand.New(rand.NewPCG(config.Incarnation, config.ID))},
 		rejoin:      rejoinState{fencedCount: len(state.FencedIDs)},
+		starts:      startState{durable: state.Starts},
 		loss:        lossState{hasLostState: state.HasLostState, isBootstrapped: state.Term == bootstrapTerm},
 		requests:    requestState{proposals: map[uint64]*proposal{}},
 		followers:   followerState{lastHeardTicks: map[uint64]int64{}, lastAppends: map[uint64]appendID{}},
@@ -211,6 +213,7 @@ func (c *Core) stepRaft(message Message) {
 	if message.Kind == KindReadIndex && c.isReadIndexStale() {
 		return // the sender repeats it
 	}
+	c.adoptLeaderStart(&message)
 	c.restoreOwnCommands(&message)
 	c.prepareForPreVote(&message)
 	// The only possible error is for a response from a former member.
@@ -230,7 +233,9 @@ func (c *Core) stepRaft(message Message) {
 func (c *Core) send(message Message) {
 	switch message.From, message.History = c.config.ID, c.hardState.History; {
 	case message.Kind == KindQuery:
-		message.History, message.Lineage = *c.getQueryHistory(), c.lineage
+		message.History, message.Lineage, message.Start = *c.getQueryHistory(), c.lineage, c.getStartProposal()
+	case message.isFromLeader():
+		message.Start = c.hardState.Starts.Confirmed
 	case message.Kind == KindReport:
 		message.Lineage = message.Report.lineage
 	case message.isVoteRequest():

@@ -21,12 +21,12 @@ func newTestCore(isWitnessed bool) *Core {
 		})
 }
 
-// answerQuery reports, for members 2 and 3, the given incarnations, term 5 and the position (4, 9).
+// answerQuery reports, for the recovered members 2 and 3, the given incarnations, term 5 and the position (4, 9).
 func answerQuery(c *Core, incarnations ...uint64) Output {
 	query := c.rejoin.query
 	for offset, incarnation := range incarnations {
 		c.Step(Message{Kind: KindReport, From: uint64(2 + offset), To: 1, Request: query, Report: &Report{
-			Incarnation: incarnation, Term: 5, Last: Position{Term: 4, Index: 9}, Membership: testMembership,
+			Incarnation: incarnation, Term: 5, Last: Position{Term: 4, Index: 9}, Membership: testMembership, IsRecovered: true,
 		}})
 	}
 	return c.Flush()

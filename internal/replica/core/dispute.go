@@ -23,7 +23,7 @@ func findDisputedLog(memberIDs []uint64, reports map[uint64]*Report) error {
 		})
 		isContinued := func(otherID uint64) bool { return reports[otherID].lineage.isPrefixOf(&report.lineage) }
 		if report.Membership.hasMajority(laggingIDs) && !slices.ContainsFunc(laggingIDs, isContinued) {
-			return newDisjointLogError(id, laggingIDs)
+			return newDisjointLogError(id, "cannot be compared with", laggingIDs)
 		}
 		for _, otherID := range memberIDs {
 			if holderIDs := listAcknowledgingIDs(reports[otherID].Last, memberIDs, reports); reports[otherID].Membership.hasMajority(holderIDs) &&
@@ -31,8 +31,22 @@ func findDisputedLog(memberIDs []uint64, reports map[uint64]*Report) error {
 				return newReplacedEntryError(id, holderIDs)
 			}
 		}
+		if absentIDs := listIDsWithoutStart(report, memberIDs, reports); report.Membership.hasMajority(absentIDs) {
+			return newDisjointLogError(id, "follows a restart of the whole group that is missing from", absentIDs)
+		}
 	}
 	return nil
+}
+
+// listIDsWithoutStart returns the voters in memberIDs that lack entries and the confirmed start of report, but know of no loss.
+func listIDsWithoutStart(report *Report, memberIDs []uint64, reports map[uint64]*Report) []uint64 {
+	return slices.DeleteFunc(slices.Clone(memberIDs), func(id uint64) bool {
+		other := reports[id]
+		// Copies from before the migration are repaired even if they are a majority; see ancestry.go.
+		mayPrecedeMigration := len(other.Starts.Stored) == 0 && other.history.Ancestry.OwnVersion != DiskVersion{}
+		return other.HasLostState || other.Last.Index <= BootstrapIndex || mayPrecedeMigration || !other.Membership.isVoter(id) ||
+			!other.Last.IsBefore(report.Last) || other.Starts.hasStart(report.Starts.Confirmed)
+	})
 }
 
 // listAcknowledgingIDs returns those of memberIDs that have received the entry at position from the leader that created it. If they
@@ -45,12 +59,12 @@ func listAcknowledgingIDs(position Position, memberIDs []uint64, reports map[uin
 }
 
 // newDisjointLogError makes the remedy that keeps the log of the member id the default: no replica can tell which disk is at fault.
-func newDisjointLogError(id uint64, otherIDs []uint64) error {
-	return fmt.Errorf("the committed log of member %[1]d cannot be compared with the logs of members %[2]v, so they may belong to different histories of the group: "+
+func newDisjointLogError(id uint64, relation string, otherIDs []uint64) error {
+	return fmt.Errorf("the committed log of member %[1]d %[3]s the logs of members %[2]v, so they may belong to different histories of the group: "+
 		"member %[1]d may have the only copy of confirmed commands, so first copy every member's data directory, and delete none; "+
 		"only if you have established that the directory of member %[1]d is from another deployment, a copy of this one or before a rebuild, "+
 		"start that replica on an empty directory; otherwise one of the others has an old copy or has lost the end of its log, which leaves no trace: "+
-		"start members %[2]v on empty directories, one at a time, only until this wait ends", id, otherIDs)
+		"start members %[2]v on empty directories, one at a time, only until this wait ends", id, otherIDs, relation)
 }
 
 // newReplacedEntryError makes the remedy that keeps the logs of holderIDs the default: no leader of their history can have replaced the entry.

@@ -122,9 +122,10 @@ type HardState struct {
 	// FencedIDs are removed members that this replica has promised a rejoining one to ignore.
 	FencedIDs []uint64
 	History   History
+	Starts    Starts
 }
 
-// Code implements [wire.Message] for all fields but History.
+// Code implements [wire.Message] for all fields but History and Starts.
 func (h *HardState) Code(c *wire.Codec) {
 	wire.Uint64(c, &h.Term)
 	wire.Uint64(c, &h.Vote)

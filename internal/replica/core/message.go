@@ -64,6 +64,8 @@ type Message struct {
 	Lineage Lineage
 	// RecipientIncarnation, unless 0, asks that incarnation to store the Request.Incarnation of a query as a history ID.
 	RecipientIncarnation uint64
+	// Start is the cold start that a query proposes, or the confirmed one of a leader.
+	Start Start
 }
 
 // Code implements [wire.Message] for all but the commands and the snapshot's data.
@@ -87,6 +89,7 @@ func (m *Message) Code(c *wire.Codec) {
 	m.History.Code(c)
 	wire.Uint64(c, &m.RecipientIncarnation)
 	m.Lineage.Code(c)
+	m.Start.Code(c)
 	if c.IsDecoding() && !m.isWellFormed() {
 		c.Failf("message of kind %d has an unknown kind or inconsistent fields", m.Kind)
 	}

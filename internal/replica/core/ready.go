@@ -20,6 +20,7 @@ type pendingWrite struct {
 	messages   []*raftpb.Message
 	onDurable  func()   // may be nil
 	historyIDs []uint64 // the write's HardState.History.StoredIDs
+	starts     Starts   // the write's HardState.Starts
 }
 
 // handleReady collects all output of the Raft library. It follows every call into the library, so
@@ -92,7 +93,7 @@ func (c *Core) queueWrite(write Write, onDurable func()) {
 	write.HasLostState = c.loss.hasLostState
 	c.writtenCommitIndex = write.State.CommitIndex
 	c.output.Writes = append(c.output.Writes, write)
-	c.pendingWrites = append(c.pendingWrites, pendingWrite{onDurable: onDurable, historyIDs: write.State.History.StoredIDs})
+	c.pendingWrites = append(c.pendingWrites, pendingWrite{onDurable: onDurable, historyIDs: write.State.History.StoredIDs, starts: write.State.Starts})
 }
 
 // storeCommitIndex periodically writes a commit index that no later batch has stored. After a reboot, only
@@ -110,7 +111,7 @@ func (c *Core) FinishWrites(writeCount int) {
 	c.pendingWrites = c.pendingWrites[writeCount:]
 	var messages []*raftpb.Message
 	for _, write := range finished {
-		if c.history.durableIDs = write.historyIDs; write.onDurable != nil {
+		if c.history.durableIDs, c.starts.durable = write.historyIDs, write.starts; write.onDurable != nil {
 			write.onDurable()
 		}
 		messages = append(messages, write.messages...)

@@ -12,7 +12,7 @@ import (
 //
 //  1. Drop Raft messages and refuse requests; only answer queries.
 //  2. Query every other member for its incarnation, term and last log position. Query them all
-//     again, and start over if an incarnation has changed.
+//     again, and start over if an incarnation has changed. If none has recovered, see starts.go.
 //  3. Store the highest term plus one, and start Raft. That term is later than all forgotten votes,
 //     and the election that it forces erases the leader's record of forgotten acknowledgements.
 //  4. The highest position is the recovery position. Drop vote and pre-vote requests, sent or
@@ -47,6 +47,7 @@ type Report struct {
 	HasStoredHistoryID bool
 	// Contacts are the members of the newest membership that the sender knows, also from the reports of others.
 	Contacts []Member
+	Starts   Starts // the durable ones
 
 	// These are not encoded: they are those of the Message.
 	history History
@@ -68,6 +69,7 @@ func (r *Report) Code(c *wire.Codec) {
 	c.Bool(&r.IsBootstrapped)
 	c.Bool(&r.HasStoredHistoryID)
 	wire.List(c, &r.Contacts)
+	r.Starts.Code(c)
 }
 
 type rejoinState struct {
@@ -125,6 +127,7 @@ func (c *Core) handleQuery(query *Message) {
 	if c.isQueryTrusted(query) {
 		c.fenceMembers(query.RetiredIDs)
 		c.adoptStateLoss(query.StateLoss)
+		c.storeStart(query.Start, func() { c.sendReport(from, request) })
 		if query.RecipientIncarnation == c.config.Incarnation {
 			c.storeHistoryID(request.Incarnation, func() { c.sendReport(from, request) })
 		}
@@ -145,6 +148,7 @@ func (c *Core) newReport() *Report {
 		IsRecovered: c.rejoin.isRecovered, Membership: c.membership, LoggedVersion: c.getLoggedVersion(),
 		FencedCount: c.rejoin.fencedCount, HasLostState: c.loss.hasLostState, IsBootstrapped: c.loss.isBootstrapped,
 		PromotionVersion: c.getPromotionVersion(), HasPosition: c.rejoin.hasPosition, history: c.hardState.History, lineage: c.lineage,
+		Starts: c.starts.durable,
 	}
 }
 
@@ -312,6 +316,9 @@ func (c *Core) evaluateReports() {
 	loss := c.findStateLoss(membership)
 	if c.adoptStateLoss(loss) {
 		return
+	}
+	if hasEntries && !c.rejoin.hasPosition && !c.confirmStart() {
+		return // the repeated queries update the reports
 	}
 	mayElect := hasEntries || c.rejoin.hasPosition || c.leaveBootstrapTerm()
 	needsHistoryID := c.needsHistoryID(hasEntries, loss != nil)

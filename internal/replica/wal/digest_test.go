@@ -3,6 +3,7 @@ package wal
 import (
 	"bytes"
 	"errors"
+	"io/fs"
 	"testing"
 
 	"blindcohort/internal/replica/core"
@@ -51,5 +52,17 @@ func TestCorruptedEntryOnDiskIsDropped(t *testing.T) {
 		if state := f.open(f.cloneDisk()); len(f.readTerms(state)) != 2 || !state.IsWitnessed {
 			t.Errorf("isVersion1 %t: state after the repair = %+v, expected two witnessed entries", isVersion1, state)
 		}
+	}
+}
+
+func TestCorruptedSnapshotIsNotSaved(t *testing.T) {
+	f, snapshot := newFixture(t), &core.Snapshot{Position: core.Position{Term: 2, Index: 6}}
+	snapshot.SetData([]byte("state"))
+	snapshot.Data[0] ^= 1
+	if err := f.log.SaveSnapshot(snapshot); !errors.Is(err, core.ErrCorruptSnapshot) {
+		t.Errorf("error = %v, expected %v", err, core.ErrCorruptSnapshot)
+	}
+	if _, err := f.log.ReadSnapshot(snapshot.Index); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("error = %v, expected that the snapshot does not exist", err)
 	}
 }

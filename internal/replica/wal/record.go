@@ -12,8 +12,8 @@ import (
 )
 
 // formatVersion is the first byte of every record's header. Version 1, which is still read, has no
-// history, no entry digest and no link from a batch to the previous one.
-const formatVersion = 2
+// history, no entry digest and no link from a batch to the previous one. Version 2 has no starts.
+const formatVersion = 3
 
 // prefixSize covers the checksum, the header size and the payload size, four bytes each.
 const prefixSize = 12
@@ -79,7 +79,12 @@ type header struct {
 }
 
 func (h *header) Code(c *wire.Codec) {
-	c.Version1Or2(&h.isVersion1)
+	version := uint8(formatVersion)
+	if h.isVersion1 {
+		version = 1
+	}
+	c.VersionUpTo(&version, formatVersion)
+	h.isVersion1 = version == 1
 	wire.Uint8(c, &h.kind)
 	switch h.kind {
 	case kindEntry:
@@ -92,6 +97,9 @@ func (h *header) Code(c *wire.Codec) {
 		if wire.Uint64(c, &h.trailer.lastIndex); !h.isVersion1 {
 			h.trailer.previous.Code(c)
 			h.trailer.state.History.Code(c)
+		}
+		if version >= 3 {
+			h.trailer.state.Starts.Code(c)
 		}
 	case kindSnapshot:
 		h.identity.Code(c)

@@ -235,18 +235,18 @@ func TestCompactionReleasesOverwrittenEntriesPastTheSnapshot(t *testing.T) {
 
 func TestOtherFormatVersionIsRefusedNotRepaired(t *testing.T) {
 	f := newFixture(t)
-	// An intact record whose header is the single byte 3.
+	// An intact record whose header is the single byte 4.
 	record := sealRecord([]byte{prefixSize: formatVersion + 1}, nil)
 	f.requireNoError(vfs.WriteFileAtomic(f.disk, f.options.formatPath(segmentPrefix, 9), record))
 	f.options.FS = f.cloneDisk()
-	if _, _, err := Open(f.options); err == nil || !strings.Contains(err.Error(), "format version is 3") {
+	if _, _, err := Open(f.options); err == nil || !strings.Contains(err.Error(), "format version is 4") {
 		t.Fatalf("error = %v, expected one about the format version", err)
 	}
 }
 
 // The vector is the example in docs/replication.md.
 func TestEntryRecordFormat(t *testing.T) {
-	const expected = "5e9dcb650000002b00000002020100000000000000020000000000000003000000000000000400000000000000050000000002ad4864286869"
+	const expected = "300defd40000002b00000002030100000000000000020000000000000003000000000000000400000000000000050000000002ad4864286869"
 	entry := core.Entry{Position: core.Position{Term: 2, Index: 3}, Request: core.RequestID{Incarnation: 4, Sequence: 5}, Size: 2}
 	command := []byte("hi")
 	entry.Digest = entry.ComputeDigest(core.ChecksumCommand(command))
