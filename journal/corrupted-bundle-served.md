@@ -15,6 +15,4 @@ from the log entry, and compares it when it has stored the directive and at each
 
 **Cost.** One CRC32C pass over the bundle for each download of it or of the task, including a deferred one. A bundle has up to 4 MiB. That pass was not timed.
 
-**Still open.** A bit can flip in a transfer's buffer, after the sender's check or before the receiver's checksum: `TestKnownIssueBundleCorruptedInATransferBufferIsServed`.
-A snapshot in transit has the same gap. No check within one machine closes it, because the receiver has nothing to compare with. The announcement, which a directive includes, would have to
-carry the bundle's digest for shards and meters to check, and a snapshot's header that of its data. Those changes of the protocols were not made.
+**What remained.** A bit could still flip in a transfer's buffer. [Digests from the origin](digests-from-the-origin.md) closed that gap.

@@ -28,9 +28,11 @@ These were rejected on paper.
 | Only the terms and their first indexes | A group and its copy that have each rebooted once use the same term at the same index |
 | Comparing uncommitted entries in the rejoin rule | They differ within one history after any change of leader |
 
-## What remains
+## What remained
 
-The original may have stored no commit since the copy was taken, and then reboot with one of the copy's disks: `TestKnownIssueStoppedGroupAdoptsTheCommandsOfItsCopy`.
+The argument below holds only while a member can answer a rejoin without a write. [Recorded cold starts](recorded-cold-starts.md) later removed that premise.
+
+The original may have stored no commit since the copy was taken, and then reboot with one of the copy's disks.
 No member can tell that disk from its group's newest one. Take a stopped group with the disks D1, D2 and D3, and this run from them: all three boot, member 2 answers the
 queries and loses power before its first write, and members 1 and 3 commit commands, which leaves D1'. Then compare two executions:
 

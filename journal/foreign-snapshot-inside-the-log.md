@@ -13,6 +13,5 @@ The replica voted, stored the group's history ID, and stayed at "catching up". I
 
 **Cost.** If every member has rebooted, the group waits for an operator, as for [any foreign disk without an ID](foreign-disk-before-the-migration.md). It used to serve without redundancy.
 
-**Still open.** If the group's own snapshots of version 1 are at that very index, its lineages begin after it, and no report has the term. This was shown in the simulation only:
-`TestKnownIssueForeignSnapshotAtTheSnapshotIndexNeverCatchesUp`. The fix is to add the position before the first origin to `Lineage`, which changes the peer protocol and was not made.
+**What remained.** If the group's own snapshots of version 1 are at that very index, no origin has the term. The [state digests](state-digests-before-the-migration.md) now carry that position.
 Stopping at the leader's first append was rejected on paper. The replica has the group's ID by then, so each restart would force an election, and it cannot tell whether it or the leader is foreign.

@@ -14,7 +14,5 @@ its snapshot has a task that the server's authority has not signed. It does so b
 **Cost.** Each start before the migration decodes its snapshot twice. The refused replica answers no queries, so members that have rebooted
 [wait](foreign-disk-with-other-addresses.md) until an operator follows the remedy.
 
-**Still open.** Two clusters of one authority on the same addresses, such as those before and after a rebuild, pass that check: `TestKnownIssueForeignSnapshotAtTheSamePositionIsAccepted`.
-Waiting instead would stop every upgrade of a group whose members have only snapshots, because its reports are the same. The states themselves differ, but comparing them needs a new message:
-the migration's leader would commit an entry, every member would report the digest of its state at that index, and the ID would be confirmed only if all digests were equal.
-That change of the peer protocol was not made.
+**What remained.** Two clusters of one authority on the same addresses pass that check. Waiting instead would have stopped every upgrade of a group whose members have only snapshots.
+The members now [compare their states](state-digests-before-the-migration.md).

@@ -1,0 +1,41 @@
+# Every member records a cold start
+
+**Problem.** A stopped group that booted with one disk of its copy adopted the copy's commands. An [earlier argument](disk-of-a-cluster-copy-accepted.md) called that unavoidable: the same three disks
+result if member 2 answers the rejoin queries and loses power before its first write, members 1 and 3 commit, and member 3 is then restored. That is a single, tolerated fault.
+
+**The flaw in that argument** is that it took the protocol as given. If member 2 must write before the others may continue, its disk differs in the two executions.
+
+**Design.** A *cold start* is a rejoin in which no member has recovered, and every copy begins with one. A member then proposes a random ID, and continues only when all members have stored it.
+Followers take over their leader's confirmed ID. If a majority lacks the confirmed start of a longer log, and knows of no loss, then either that log is a copy's or the whole majority is old.
+Those two cases do have equal disks, and each needs the opposite action, so the group waits for an operator. Neither is a tolerated fault.
+
+**Options.**
+
+| Option | Result |
+|---|---|
+| Always wait if one log is longer than a majority's | Tried earlier. Three of 300 schedules with only tolerated faults never recovered |
+| A new history ID at each cold start | Every old disk would be foreign |
+| Record every rejoin | Rejected on paper. One member's stalled disk would block the reboot of another in a serving group |
+| A counter instead of random IDs | Rejected on paper. Starts of the original that end before a commit raise the counter as far as the copy's |
+| A machine's identity, or a directory's creation time | Rejected on paper. A copy in a network namespace shares the first, and a cloned volume the second |
+| Store the ID on any disk that receives the query | Tried. It changed foreign disks, which `TestForeignDiskIsRefusedAndKept` forbids |
+
+**Cost.** A cold start takes two more fsyncs in sequence and a round trip. A batch's trailer grows by up to 532 bytes, which makes record format 3, and a message by 16. If a majority is restored to copies from before
+the last cold start, and the remaining member reboots too, the group used to repair itself. It now waits until one old disk is emptied, and loses nothing: `TestMajorityRestoredAcrossAColdStartKeepsEveryCommand`.
+
+**What remains.** Disks that descend from record format 1 and have stored no cold start are exempt: `TestKnownIssueGroupFromBeforeTheMigrationAdoptsTheCommandsOfItsCopy`. Without the exemption,
+`TestCopiesFromBeforeTheMigrationAreRepaired` failed for one of its ten seeds. It requires that a majority of such disks is repaired without an operator, from the very disks that the copy leaves.
+No rule can satisfy both, so closing this case means giving up that repair. A copy that ran an earlier release, or was cloned with its machines' memory, records no cold start either.
+
+**Tests.** `TestStoppedGroupDisputesTheDiskOfItsCopy` failed without the rule. `TestOldDiskBesideAMemberThatOnlyStoredTheStartIsRepaired` is the execution from the earlier argument.
+
+## The other waits, examined again
+
+None of these loses data or gives a wrong answer.
+
+| Known issue | Finding |
+|---|---|
+| `LostMajorityWaitsForAnAbsentLearner` | A limit. Recording a promotion on every old voter would end the wait, but a replacement must work while the replaced member is down |
+| `CopyWithoutARecordedAncestorIsRefused` | A limit. The evidence that links the copy to the group was compacted by a release that kept none, so the copy looks like another deployment's disk |
+| `TruncatedLogBesideALaggingMemberStopsTheUpgrade` | Not always a limit. If the truncated member's snapshot is within the longer log, equal [state digests](state-digests-before-the-migration.md) are evidence of one history. They are used only to refuse, because two groups can also reach equal states |
+| `RebootedMembersWaitForARefusedDisk` | A limit. The refused disk may be the only copy under a wrong configuration, and letting it dial its stored addresses lets [a copy stop the original](cluster-copy-stopped-the-original.md) |
