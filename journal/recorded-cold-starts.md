@@ -28,6 +28,8 @@ the last cold start, and the remaining member reboots too, the group used to rep
 No rule can satisfy both, so closing this case means giving up that repair. A copy that ran an earlier release, or was cloned with its machines' memory, records no cold start either.
 
 **Tests.** `TestStoppedGroupDisputesTheDiskOfItsCopy` failed without the rule. `TestOldDiskBesideAMemberThatOnlyStoredTheStartIsRepaired` is the execution from the earlier argument.
+None of 3,000 schedules with tolerated faults reached the new wait. One of them, seed 1874, refused an old disk for another cause, which a scripted test also shows in release 7ec67bb:
+`TestKnownIssueCopyFromBeforeTheFirstCommitIsRefused`.
 
 ## The other waits, examined again
 
