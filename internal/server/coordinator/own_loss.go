@@ -112,7 +112,8 @@ func (s *State) canContinueTask(lastVersion, receiptRound protocol.RoundID, seen
 	if lastVersion.Sequence() != getTaskSequence(s.task) || !s.task.Policy.HasClockNumbers() || !s.mayPublishTask(s.task) {
 		return false
 	}
-	return receiptRound <= lastVersion || s.task.Policy.GetRoundTime(receiptRound.Number()).Sub(seen.getMajorityTime()) <= policy.MaxClockOffset
+	maxReceiptTime := seen.now.Add(seen.clock.maxOffset + policy.MaxClockOffset)
+	return receiptRound <= lastVersion || seen.clock.isUnknown || !s.task.Policy.GetRoundTime(receiptRound.Number()).After(maxReceiptTime)
 }
 
 // listForgottenRounds returns the rounds, up to the current task's, that may have had uploads which the state lacks.

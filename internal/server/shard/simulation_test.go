@@ -92,11 +92,15 @@ type simulation struct {
 	isPublishable map[protocol.RoundID]bool
 	// sealed describes the last publishable round, and published the last one that the coordinator has ended in that state.
 	sealed, published control.Publication
+
+	// oldDisk is the leader's state when the directive with the index oldDirectiveIndex was issued.
+	oldDisk           []byte
+	oldDirectiveIndex int
 }
 
 func TestSimulation(t *testing.T) {
 	machinetest.RunSeeds(t, func(random machinetest.Random, coverage machinetest.Coverage) { runSchedule(random, coverage) },
-		"restores", "batches of several uploads", "receipts", "refusals", "sealed rounds", "published rounds", "inclusion proofs")
+		"restores", "batches of several uploads", "receipts", "refusals", "sealed rounds", "published rounds", "inclusion proofs", "lost receipts")
 }
 
 func FuzzEntriesAndSnapshots(f *testing.F) {
@@ -112,7 +116,9 @@ func runSchedule(random machinetest.Random, coverage machinetest.Coverage) *simu
 	}
 	s.group = machinetest.NewGroup(random, coverage, newDefinition(0, identity.PublicKey{}), s.observeLeader)
 	s.issueDirective(protocol.Cursor{Round: protocol.NewRoundID(1, 1)})
-	for range 100 + random.IntN(300) {
+	stepCount := 100 + random.IntN(300)
+	s.oldDirectiveIndex = 1 + stepCount%10
+	for range stepCount {
 		switch draw := random.Float64(); {
 		case draw < 0.05:
 			s.advanceCoordinator()
@@ -129,6 +135,7 @@ func runSchedule(random machinetest.Random, coverage machinetest.Coverage) *simu
 	}
 	s.checkProgress()
 	s.checkRounds()
+	s.checkRollback()
 	return s
 }
 
@@ -162,6 +169,9 @@ func (s *simulation) issueDirective(cursor protocol.Cursor) {
 	if cursor.Phase >= protocol.PhaseUpload {
 		next.RoundKey = wire.Marshal(&protocol.RoundKey{Certificate: protocol.Certificate{RosterSize: protocoltest.RosterSize}})
 	}
+	if len(s.directives) == s.oldDirectiveIndex {
+		s.oldDisk = wire.Marshal(s.group.GetLeaderState())
+	}
 	s.directives = append(s.directives, next)
 	s.sendDirective(&next)
 }
@@ -181,7 +191,7 @@ func (s *simulation) advanceCoordinator() {
 			s.published = s.sealed
 			s.coverage["published rounds"]++
 		}
-		cursor = protocol.Cursor{Round: cursor.Round + 1}
+		cursor = protocol.Cursor{Round: cursor.Round + protocol.RoundID(len(s.directives))}
 	default:
 		cursor.Phase = nextPhases[cursor.Phase]
 	}

@@ -1,0 +1,55 @@
+package shard
+
+import (
+	"testing"
+
+	"blindcohort/internal/control"
+	"blindcohort/internal/identity"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/protocoltest"
+	"blindcohort/internal/wire"
+)
+
+// checkRollback restores the old disk beside a coordinator that has forgotten as much, and that continues with a new version.
+// Exactly the receipts that the shard has lost must then prove a loss.
+func (s *simulation) checkRollback() {
+	if s.oldDisk == nil {
+		return
+	}
+	restored, last := newState(0, identity.PublicKey{}), s.directives[len(s.directives)-1]
+	requireNoError(wire.Unmarshal(s.oldDisk, restored))
+	oldCursor := restored.getCursor()
+	requireNoError(new(followDirective).Apply(restored, wire.Marshal(wire.Func(last.CodeStored))))
+	for r, isAccepted := range s.isAccepted {
+		if !r.isUpload || !isAccepted {
+			continue
+		}
+		receipt := new(r.newRecord()).NewReceipt(r.round)
+		require(!s.group.GetLeaderState().lacksReceipt(receipt), "%+v proves a loss of an intact shard", r)
+		isStored, err := restored.checkUpload(receipt)
+		require(r.round <= oldCursor.Round || protocol.GetCode(err) == protocol.NotFound, "the answer to the forgotten %+v is %v", r, err)
+		if r.round >= restored.firstEvidenceRound {
+			require(restored.lacksReceipt(receipt) != isStored, "whether %+v proves a loss is %t after the rollback to %v", r, isStored, oldCursor)
+			if !isStored {
+				s.coverage["lost receipts"]++
+			}
+		}
+	}
+}
+
+// The meter's receipt is from the shard to which it belonged before the third was added.
+func TestReceiptFromBeforeAnAddedShardProvesNoLoss(t *testing.T) {
+	s, receipt := newState(0, identity.PublicKey{}), &protocol.Receipt{Round: protocol.NewRoundID(1, 8)}
+	for protocol.AssignPartition(receipt.MeterID, 2) == 0 || protocol.AssignPartition(receipt.MeterID, 3) != 0 {
+		receipt.MeterID++
+	}
+	directive := &control.Directive{Task: wire.Marshal(protocoltest.NewTask(1))}
+	directive.Announcement.Directory = protocol.Directory{Coordinator: []string{"c"}, Shards: [][]string{{"s"}}}
+	for _, round := range []protocol.RoundID{receipt.Round, receipt.Round + 8} {
+		directive.Announcement.Round, directive.Announcement.Directory.Shards = round, append(directive.Announcement.Directory.Shards, []string{"s"})
+		requireNoError(new(followDirective).Apply(s, wire.Marshal(wire.Func(directive.CodeStored))))
+	}
+	if s.lacksReceipt(receipt) {
+		t.Error("lacksReceipt is true, expected false")
+	}
+}
