@@ -86,7 +86,9 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 			loggedCursor = cursor
 			d.logger.Info("phase started", "round", cursor.Round.String(), "phase", cursor.Phase.String())
 		}
-		next := transition{command: cmp.Or(d.trackMembers(ctx, state, status.ListVoters()), prepareRoundEnd(state, d.getTimeline()), prepareLossTime(state, time.Now()))}
+		clockOffset := d.monitor.readMajorityClock(d.memberID, time.Now()).minOffset
+		next := transition{command: cmp.Or(d.trackMembers(ctx, state, status.ListVoters()),
+			prepareRoundEnd(state, d.getTimeline(), clockOffset), prepareLossTime(state, time.Now().Add(clockOffset)))}
 		if next.command == nil {
 			next = d.decide(ctx, state)
 		}

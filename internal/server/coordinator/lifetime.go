@@ -12,7 +12,7 @@ import (
 // This file ends a round when its key holders erase their secrets, which they do at the task's share
 // lifetime. Uploads would still be charged after that, but could not be decrypted.
 
-// recordOpeningTime stores the leader's wall clock at the start of the round. A replica's own [timeline]
+// recordOpeningTime stores the majority's time at the start of the round. A replica's own [timeline]
 // does not survive its restart.
 type recordOpeningTime struct {
 	inRound

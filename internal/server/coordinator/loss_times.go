@@ -12,7 +12,7 @@ import (
 // needs no earlier sample of the number of losses, which monitoring may have missed.
 type recordLossTime struct {
 	RecordCount int
-	UnixNano    int64 // the leader's wall clock
+	UnixNano    int64 // the majority's time
 }
 
 func (r *recordLossTime) Code(c *wire.Codec) {

@@ -183,3 +183,21 @@ func TestOperatorAbandonsARoundFromTheFarFuture(t *testing.T) {
 	f.runPlanner(&observations{now: time.Now()})
 	f.expectServedTask(2)
 }
+
+func TestNewLeaderWithAFastClockEndsNoRound(t *testing.T) {
+	f := newClockFixture(t)
+	f.allowance = 1
+	f.runAfter(time.Second, checkInWait)
+	f.seen.clock = newClockOfPeers(3, -24*time.Hour, -24*time.Hour)
+	f.runAfter(24*time.Hour+time.Second, checkInWait)
+	f.expectVersion(time.Second, 0)
+}
+
+func TestWeatherOfAReleasedTaskWaitsForANewTask(t *testing.T) {
+	f := newClockFixture(t)
+	f.terms.IsVersion4 = true
+	f.runAfter(0, pausedWait)
+	requireNoError((&queueWeather{[]byte{1}}).Apply(f.State, nil))
+	f.runAfter(time.Second, "a new task")
+	f.expectVersion(0, 1)
+}

@@ -125,7 +125,7 @@ func (p *planner) chooseInRound(state *State, seen *observations) transition {
 	case seen.mayHaveForgottenSteps && state.round.phase < protocol.PhaseUpload:
 		return transition{command: &replaceCommittee{*state.newFinish(control.Abandoned, restartReason)}}
 	}
-	if finish := state.abandonIfExpired(seen.now, seen.roundAge); finish != nil {
+	if finish := state.abandonIfExpired(seen.getMajorityTime(), seen.roundAge); finish != nil {
 		return transition{command: finish}
 	}
 	if finish := state.abandonWithoutReceiptKey(&seen.shards); finish != nil {
@@ -137,8 +137,8 @@ func (p *planner) chooseInRound(state *State, seen *observations) transition {
 	case seen.roundAge > state.schedule.RoundTimeout:
 		next = transition{command: state.newFinish(control.Abandoned, fmt.Sprintf("it timed out after %v, waiting for %s%s",
 			state.schedule.RoundTimeout, cmp.Or(next.waitingFor, "the coordinator to commit its next step"), state.round.describeDisputes()))}
-	case next.command == nil && state.round.openingUnixNano == 0:
-		next.command = &recordOpeningTime{inRound{state.bundle.Version}, seen.now.Add(-seen.roundAge).UnixNano()}
+	case next.command == nil && state.round.openingUnixNano == 0 && !seen.clock.isUnknown:
+		next.command = &recordOpeningTime{inRound{state.bundle.Version}, seen.getMajorityTime().Add(-seen.roundAge).UnixNano()}
 	}
 	return next
 }
@@ -237,12 +237,18 @@ func startsOpening(next command) bool {
 
 // hasPublishableChanges reports whether an operator's changes must be published before the next round.
 func (s *State) hasPublishableChanges() bool {
-	return (s.pending.task != nil || s.pending.hasWeather && s.task != nil) && s.mayPublishTask(s.getNewestTask()) && !s.lacksModelsFor(s.pending.task)
+	hasChanges := s.pending.task != nil || s.pending.hasWeather && s.task != nil && !s.isWeatherHeld()
+	return hasChanges && s.mayPublishTask(s.getNewestTask()) && !s.lacksModelsFor(s.pending.task)
+}
+
+// isWeatherHeld reports whether queued weather waits for a new task, because a released one would repeat its versions after a rollback.
+func (s *State) isWeatherHeld() bool {
+	return s.pending.hasWeather && s.pending.task == nil && s.task != nil && !s.task.Policy.HasClockNumbers()
 }
 
 // findOpeningObstacle is [State.findObstacle] with the conditions that only the leader checks.
 func (s *State) findOpeningObstacle(now time.Time) string {
-	if obstacle := s.findObstacle(); obstacle != "" {
+	if obstacle := s.findObstacle(); obstacle != "" && !s.isWeatherHeld() {
 		return obstacle
 	}
 	if _, err := s.computeDrawDelay(now); err != nil {

@@ -51,7 +51,7 @@ func (s *State) getLastSummary() control.RoundSummary {
 	return s.history[len(s.history)-1]
 }
 
-// recordRoundEnd stores the wall clock at which the leader applied the end of the last round.
+// recordRoundEnd stores the majority's time at which the leader applied the end of the last round.
 type recordRoundEnd struct {
 	inRound
 	UnixNano int64
@@ -84,9 +84,9 @@ func lacksEndTime(summary *control.RoundSummary) bool {
 }
 
 // prepareRoundEnd returns a [recordRoundEnd] if the last round needs one, or else nil.
-func prepareRoundEnd(state *State, phases timeline) command {
+func prepareRoundEnd(state *State, phases timeline, clockOffset time.Duration) command {
 	if summary := state.getLastSummary(); state.round.phase == protocol.PhaseIdle && lacksEndTime(&summary) {
-		return &recordRoundEnd{inRound{summary.Round}, phases[len(phases)-1].time.UnixNano()}
+		return &recordRoundEnd{inRound{summary.Round}, phases[len(phases)-1].time.Add(clockOffset).UnixNano()}
 	}
 	return nil
 }

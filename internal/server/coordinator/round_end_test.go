@@ -25,7 +25,7 @@ func TestSlowFinalCommitIsLoggedAndTimed(t *testing.T) {
 	if f.applyCommand(finish) == nil {
 		t.Error("the repeated command was accepted")
 	}
-	end := prepareRoundEnd(f.service.getState(), f.service.getTimeline())
+	end := prepareRoundEnd(f.service.getState(), f.service.getTimeline(), 0)
 	for range 2 {
 		requireNoError(f.applyCommand(end))
 	}
@@ -39,7 +39,7 @@ func TestSlowFinalCommitIsLoggedAndTimed(t *testing.T) {
 	if summary.Step != 2 || duration < 263*time.Second || summary.Phases[0].Seconds != 100 || int(summary.Phases[1].Seconds) != int(duration.Seconds())-100 {
 		t.Errorf("the summary is %+v, expected step 2 and phases that add up to 263 s", summary)
 	}
-	if next := prepareRoundEnd(f.service.getState(), f.service.getTimeline()); next != nil {
+	if next := prepareRoundEnd(f.service.getState(), f.service.getTimeline(), 0); next != nil {
 		t.Errorf("the leader proposes %+v after the end was recorded", next)
 	}
 }
