@@ -7,9 +7,8 @@
 
 **Cause.** Without a zone, the weather loader treats every offset except UTC as the homes' local time.
 
-**Fix.** None was tried, and the bug stays open. The loader would have to keep the offset of each row for a comparison with the readings.
-Requiring `--time-zone` for all readings with several offsets would refuse correct files, and miss a pilot that lies entirely in summer.
+**Fix.** The loader keeps each day's offsets, and `evaluate` requires `--time-zone` if they differ from the readings' on the pilot's days.
+Requiring the flag for all readings with several offsets would refuse correct files, and miss a pilot that lies entirely in summer.
+Converting to the readings' offset would guess which of the two files is in local time.
 
-**Test.** `TestKnownIssueWeatherWithAnotherOffsetIsShifted` loads the same weather with two offsets. The results agree only with a zone.
-
-**Cost.** Such a pilot needs `--time-zone` for a correct result.
+**Test.** `TestWeatherWithOtherOffsetsNeedsATimeZone`.

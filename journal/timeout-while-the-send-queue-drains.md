@@ -19,7 +19,7 @@ The measurement sent 100 KiB through the client's socket over the same four upli
 
 | Progress is | Runs | Answered within 300 s | Abandoned connections | Seconds |
 |---|---|---|---|---|
-| A write that the kernel accepts (before) | 4 | 0 | 16 | |
+| A write that the kernel accepts (before) | 4 | 0 | 17 | |
 | A shorter send queue | 4 | 4 | 1 | 73 to 144 |
 | A delivered segment (adopted) | 12 | 12 | 0 | 72 to 127 |
 
