@@ -156,6 +156,8 @@ func (s *server) answer(request *client.Request, body []byte) (wire.Message, err
 		return &s.task, nil
 	case protocol.RouteBundle:
 		return &s.bundle, nil
+	case protocol.RouteUnchangedBundle:
+		return nil, nil
 	case protocol.RouteRoundKey:
 		return &s.key, nil
 	case protocol.RouteMembers:

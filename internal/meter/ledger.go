@@ -101,11 +101,17 @@ func (u *PendingUpload) Code(c *wire.Codec) {
 // budgetTolerance absorbs the rounding error of adding equal costs.
 const budgetTolerance = 1e-9
 
+// hasUsedDraw reports whether the meter has encrypted for the committee draw of round, or for a later draw or round. Many
+// round numbers share a draw, and one captured committee must not be able to open several uploads of a home.
+func (l *Ledger) hasUsedDraw(round protocol.RoundID, terms *policy.Policy) bool {
+	return round <= l.LastRound || round.Sequence() == l.LastRound.Sequence() && terms.GetDraw(round.Number()) <= terms.GetDraw(l.LastRound.Number())
+}
+
 // charge returns the ledger after one participation in round, or an error if the meter must not
 // take part. Only a policy with a higher budget epoch starts a new budget.
 func (l Ledger) charge(round protocol.RoundID, terms *policy.Policy) (Ledger, error) {
-	if round <= l.LastRound {
-		return l, fmt.Errorf("the meter has already encrypted in round %v", l.LastRound)
+	if l.hasUsedDraw(round, terms) {
+		return l, fmt.Errorf("the meter has already encrypted in round %v, whose draw is not before that of round %v", l.LastRound, round)
 	}
 	if terms.BudgetEpoch > l.BudgetEpoch {
 		l.BudgetEpoch, l.SpentRho, l.SpentDelta = terms.BudgetEpoch, 0, 0

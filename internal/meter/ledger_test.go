@@ -19,12 +19,17 @@ import (
 // the ledger allowed.
 func spendBudget(t *testing.T, storage store.Store, terms *policy.Policy, maxCount int) int {
 	t.Helper()
+	var number uint32
 	for count := range maxCount {
+		var err error
+		if number, err = terms.ComputeNextNumber(number, terms.GetStartTime()); err != nil {
+			t.Fatal(err)
+		}
 		var ledger Ledger
 		if _, err := store.Load(storage, ledgerName, &ledger); err != nil {
 			t.Fatal(err)
 		}
-		charged, err := ledger.charge(protocol.NewRoundID(terms.Sequence, uint32(count+1)), terms)
+		charged, err := ledger.charge(protocol.NewRoundID(terms.Sequence, number), terms)
 		if err != nil {
 			return count
 		}

@@ -92,6 +92,7 @@ const (
 	OutcomeBudgetSpent Outcome = "budget_spent" // or the task's max_participations is reached
 	OutcomeRevoked     Outcome = "revoked"
 	OutcomeTaskExpired Outcome = "task_expired" // by the meter's clock
+	OutcomeWrongClock  Outcome = "wrong_clock"  // the round's time differs from the clock by over [policy.MaxClockOffset]
 
 	OutcomeMisconfigured Outcome = "misconfigured" // see [Config.IsConfigured]
 )

@@ -160,10 +160,14 @@ func (f *idleFixture) publishPhase(sequence uint32, phase protocol.Phase) {
 		}
 	}
 	task.Lease.ExpiryUnix = time.Date(2010, 1, 1, 0, 0, 0, 0, time.UTC).Unix()
+	task.Policy.SigningUnixNano, task.Policy.MaxRound = time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC).UnixNano(), 100_000
 	task.Revocations = f.revocations
 	task, err := f.issuer.SignTask(*task)
 	releasedtest.Check(f.t, err)
-	f.round = protocol.NewRoundID(sequence, 1+f.roundIndex)
+	// A coordinator too renumbers a stale version when it opens the round.
+	number, err := task.Policy.ComputeNumber(time.Now().Truncate(policy.MaxClockOffset/2), 1+f.roundIndex)
+	releasedtest.Check(f.t, err)
+	f.round = protocol.NewRoundID(sequence, number)
 	bundle := protocol.Bundle{Version: f.round, Step: 1, Models: optimizer.NewState(task.Policy.Recipe, [32]byte{}).EncodeModels()}
 	f.board.Publish(&control.Directive{
 		Announcement: protocol.Announcement{

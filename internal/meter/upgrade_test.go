@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"testing"
+	"time"
 
 	"blindcohort/internal/authority"
 	"blindcohort/internal/client"
@@ -27,6 +28,7 @@ func TestUploadOfVersion1TaskIsNeverSent(t *testing.T) {
 		m := openReleasedMeter(t, releasedtest.First, storage)
 		before, terms := m.GetLedger(), m.view.task.Policy
 		terms.IsVersion1, terms.Sequence, terms.NoiseMultiplier = false, terms.Sequence+1, 2*terms.NoiseMultiplier
+		terms.DrawInterval = time.Hour
 		next := *m.view.task
 		next.Policy = terms
 		task, err := issuer.SignLease(&next, authority.LeaseChange{})

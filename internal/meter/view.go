@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"blindcohort/internal/client"
+	"blindcohort/internal/ctxtime"
 	"blindcohort/internal/meter/store"
 	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
@@ -34,6 +35,8 @@ const (
 	maxFirstOutage = 30 * time.Second
 	// startPeriod is how long after the first poll a new wait still gets maxFirstOutage.
 	startPeriod = time.Minute
+	// receiptChangeDelay precedes a poll that adds or omits a receipt, so that a server cannot cause a busy loop.
+	receiptChangeDelay = 100 * time.Millisecond
 )
 
 // view is the meter's durable copy of public data. The task and the version never move backward.
@@ -44,6 +47,7 @@ type view struct {
 	task              *policy.Task
 	newestRefusedTask *policy.Task     // used only for its lease; nil if there is none
 	version           protocol.RoundID // of the newest bundle saved
+	presentedVersion  protocol.RoundID // the version at which the shard has seen the last receipt
 	bundle            *verifiedBundle  // nil if that bundle belongs to an earlier task
 }
 
@@ -126,6 +130,24 @@ func (m *Meter) getCurrentReceipt() *protocol.Receipt {
 	return nil
 }
 
+// selectReceipt returns the receipt that a poll presents, or nil. A cluster that has returned with old disks continues with a
+// higher number, so an earlier round's receipt is presented too: once per version, and while the shard is behind the meter.
+func (m *Meter) selectReceipt() *protocol.Receipt {
+	if receipt := m.ledger.Receipt; receipt != nil && receipt.Round.Sequence() == m.view.version.Sequence() && m.view.presentedVersion != m.view.version {
+		return receipt
+	}
+	return m.getCurrentReceipt()
+}
+
+// recordPresentation updates presentedVersion after a poll with receipt, which may be nil, was answered with announcedRound.
+func (m *Meter) recordPresentation(receipt *protocol.Receipt, announcedRound protocol.RoundID) {
+	if announcedRound < m.view.version {
+		m.view.presentedVersion = 0
+	} else if receipt != nil && slices.Equal(m.shard.GetAddresses(), m.listShardAddresses()) {
+		m.view.presentedVersion = m.view.version
+	}
+}
+
 func (m *Meter) newAnnouncementRequest(target protocol.Cursor, maxOutage time.Duration) client.Request {
 	return client.Request{
 		Route: protocol.RouteAnnouncement, Arguments: []any{target.Round, target.Phase}, IdleSince: m.idleSince, OnIdle: m.getIdleHandler(),
@@ -141,14 +163,24 @@ func (m *Meter) pollAnnouncements(ctx context.Context, target protocol.Cursor, m
 	}
 	var announcement protocol.Announcement
 	request := m.newAnnouncementRequest(target, maxOutage)
-	request.Receipt = m.getCurrentReceipt()
 	if m.announcement.IsBefore(target) {
 		if err := m.shard.WaitForReturnTime(ctx, request.OnIdle); err != nil {
 			return err
 		}
 	}
-	if err := m.shard.Poll(ctx, request, &announcement, func() bool { return !announcement.IsBefore(target) }); err != nil {
-		return err
+	for isReached := false; !isReached; {
+		request.Receipt = m.selectReceipt()
+		err := m.shard.Poll(ctx, request, &announcement, func() bool {
+			m.recordPresentation(request.Receipt, announcement.Round)
+			isReached = !announcement.IsBefore(target)
+			return isReached || m.selectReceipt() != request.Receipt
+		})
+		if err == nil && !isReached {
+			err = ctxtime.Sleep(ctx, receiptChangeDelay)
+		}
+		if err != nil {
+			return err
+		}
 	}
 	if !announcement.Directory.IsComplete() {
 		return errors.New("the announced directory has a group without addresses")
@@ -263,12 +295,27 @@ func (m *Meter) updateTask(ctx context.Context) error {
 	return nil
 }
 
+// fetchBundle returns the announced bundle. It downloads none that differs from the meter's only in its version.
+func (m *Meter) fetchBundle(ctx context.Context) ([]byte, error) {
+	if m.view.bundle != nil {
+		renumbered := m.view.bundle.Bundle
+		if renumbered.Version = m.announcement.Round; renumbered.Digest() == m.announcement.BundleDigest {
+			_, err := m.fetchAnnounced(ctx, protocol.RouteUnchangedBundle, renumbered.Version, 0)
+			return wire.Marshal(&renumbered), err
+		}
+	}
+	return m.fetchAnnounced(ctx, protocol.RouteBundle, m.announcement.Round-1, maxBundleSize)
+}
+
 // updateBundle fetches a newer bundle if one is announced, and saves it before anything uses it.
 func (m *Meter) updateBundle(ctx context.Context) error {
 	if m.view.version >= m.announcement.Round {
 		return nil
 	}
-	encoded, err := m.fetchAnnounced(ctx, protocol.RouteBundle, m.announcement.Round-1, maxBundleSize)
+	if err := m.checkVersionTime(m.announcement.Round); err != nil { // saves the download
+		return err
+	}
+	encoded, err := m.fetchBundle(ctx)
 	if err != nil {
 		return err
 	}
@@ -281,6 +328,9 @@ func (m *Meter) updateBundle(ctx context.Context) error {
 	}
 	if bundle.digest != m.announcement.BundleDigest {
 		return fmt.Errorf("refusing bundle version %v: it does not match the digest announced for round %v", bundle.Version, m.announcement.Round)
+	}
+	if err := m.checkVersionTime(bundle.Version); err != nil {
+		return err
 	}
 	if err := m.discardFalseLateness(&bundle.Bundle); err != nil {
 		return err

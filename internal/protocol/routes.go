@@ -17,6 +17,9 @@ const (
 	RouteTask         Route = "GET /task/since/{round}"           // the current task, once the server has reached that round
 	RouteBundle       Route = "GET /bundle/after/{round}"         // the current bundle, if its version is higher
 	RouteRoundKey     Route = "GET /rounds/{round}/key"
+
+	// RouteUnchangedBundle replaces RouteBundle for a meter that has the content of that version. Servers only count it.
+	RouteUnchangedBundle Route = "GET /bundle/unchanged/{round}"
 )
 
 // RouteUnknown matches every request that no other route does; see [RefusePath].

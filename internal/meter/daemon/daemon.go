@@ -218,6 +218,7 @@ func (d *daemon) runRound(ctx context.Context) (meter.Result, error) {
 	default:
 		d.Logger.Error("round failed", "error", err)
 		outcome.Outcome, outcome.Error = outcomeFailed, err.Error()
+		outcome.IsClockWrong = errors.Is(err, meter.ErrWrongClock)
 	}
 	if err := saveOutcome(d.StateDirectory, outcome); err != nil {
 		d.Logger.Warn("`meter status` will not list the round", "error", err)

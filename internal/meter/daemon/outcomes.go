@@ -26,6 +26,8 @@ type RoundOutcome struct {
 	Step    uint32        `json:"step,omitempty"` // of the training; zero if unknown
 	Outcome meter.Outcome `json:"outcome"`
 	Error   string        `json:"error,omitempty"`
+	// IsClockWrong says that the error wraps [meter.ErrWrongClock].
+	IsClockWrong bool `json:"is_clock_wrong,omitempty"`
 	// IsResolved says that the meter has worked again since the error.
 	IsResolved bool `json:"is_resolved,omitempty"`
 }

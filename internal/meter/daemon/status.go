@@ -68,8 +68,11 @@ func loadStatus(stateDirectory string, now time.Time, measureFreeSpace func(path
 	}
 	s.checkForecast(stateDirectory, report)
 	if count := len(outcomes); count > 0 {
-		s.addProblemIf(outcomes[count-1].isOpenFailure(), "round_failed", outcomes[count-1].Error)
-		s.addProblemIf(outcomes[count-1].Outcome == meter.OutcomeTaskExpired, "task_expired",
+		last := outcomes[count-1]
+		s.addProblemIf(last.isOpenFailure() && !last.IsClockWrong, "round_failed", last.Error)
+		s.addProblemIf(last.isOpenFailure() && last.IsClockWrong || last.Outcome == meter.OutcomeWrongClock, "wrong_clock",
+			"the meter's clock differed from the time of the last round by over an hour; check the clock, or else tell the operator")
+		s.addProblemIf(last.Outcome == meter.OutcomeTaskExpired, "task_expired",
 			"the task has expired by the meter's clock; check the clock, or else tell the operator")
 	}
 	s.ReadingsAgeSeconds, s.ForecastAgeSeconds = computeAge(s.ReadingsEnd, now), computeAge(s.ForecastIssuedAt, now)

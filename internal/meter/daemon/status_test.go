@@ -69,6 +69,19 @@ func TestStatusListsLastOutcomes(t *testing.T) {
 	}
 }
 
+func TestStatusReportsAWrongClock(t *testing.T) {
+	t.Parallel()
+	for _, outcome := range []RoundOutcome{{Round: "1.8", Outcome: meter.OutcomeWrongClock}, {Outcome: outcomeFailed, IsClockWrong: true}} {
+		directory := filepath.Join(t.TempDir(), "state")
+		_, err := Initialize(directory, 7)
+		releasedtest.Check(t, err)
+		releasedtest.Check(t, saveOutcome(directory, outcome))
+		if codes := fmt.Sprint(listProblemCodes(t, directory, minFreeSize)); codes != "[no_models not_running wrong_clock]" {
+			t.Errorf("the problems after %+v are %s, expected wrong_clock as the third", outcome, codes)
+		}
+	}
+}
+
 func listProblemCodes(t *testing.T, directory string, freeSize uint64) (codes []string) {
 	t.Helper()
 	status, err := loadStatus(directory, time.Now(), func(string) (uint64, error) { return freeSize, nil })

@@ -156,7 +156,20 @@ func (b *Board) Register(route Router) {
 			return p.bundle
 		})
 	})
+	route(protocol.RouteUnchangedBundle, b.countUnchangedBundle)
 	route(protocol.RouteRoundKey, b.serveRoundKey)
+}
+
+// countUnchangedBundle counts a meter that needs no download like one that does, so that check-in waits for it.
+func (b *Board) countUnchangedBundle(_ context.Context, call *Call) error {
+	version := call.GetRound()
+	if call.Err() != nil {
+		return call.Err()
+	}
+	if current, _ := b.watch.Get(); current.directive.Announcement.Round == version {
+		current.bundleRequestCount.Add(1)
+	}
+	return call.WriteBytes(nil)
 }
 
 // serveSince serves a resource of the current round, provided that it is at least minRound.

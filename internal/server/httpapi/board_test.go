@@ -23,3 +23,16 @@ func TestMeterThatFetchesTheBundleAcrossTasksCountsOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestMeterWithAnUnchangedBundleCountsInItsRound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startTestServer(t, 100)
+		for _, version := range []protocol.RoundID{testRound - 1, testRound, testRound + 1} {
+			_, err := s.newSession(t, nil).Send(t.Context(), client.Request{Route: protocol.RouteUnchangedBundle, Arguments: []any{version}})
+			requireNoError(t, err)
+		}
+		if count := s.getStatus().BundleRequestCount; count != 1 {
+			t.Errorf("BundleRequestCount is %d, expected 1", count)
+		}
+	})
+}

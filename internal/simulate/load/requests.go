@@ -140,10 +140,14 @@ func (s *session) reportEvent(ctx context.Context, event Event) {
 func (s *session) sendRequest(ctx context.Context, request *client.Request, send client.Sender) (client.Response, error) {
 	size := s.round.estimateTransferSize(request)
 	s.home.link.StartTransfer(size)
+	route := request.Route
+	if route == protocol.RouteUnchangedBundle {
+		route = protocol.RouteBundle
+	}
 	for _, interruption := range []*population.Interruption{&s.behavior.Reboot, &s.behavior.Dropout} {
 		// The route comes first: a key holder's concurrent requests must not read Occurs.
 		position := interruption.Progress * float64(len(stages))
-		if stage := int(position); stages[stage] == request.Route && interruption.Occurs {
+		if stage := int(position); stages[stage] == route && interruption.Occurs {
 			interruption.Occurs = false
 			s.transfer.isCutPlanned, s.transfer.remainingSize = stage < len(stages)-1, int((position-float64(stage))*float64(size))
 			return s.sendInterrupted(ctx, request, send, interruption == &s.behavior.Dropout)

@@ -1,0 +1,41 @@
+package meter
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"blindcohort/internal/policy"
+	"blindcohort/internal/protocol"
+)
+
+// This file compares round numbers with the meter's clock. Together, its checks limit the time from a server's first sight of
+// a draw's tickets to the last upload under that draw. Every role needs the round's bundle, so checkVersionTime covers the
+// tickets of key holders and verifiers. Their later steps check no date, so an outage only delays them.
+
+// ErrWrongClock is wrapped by the error for a version that is too far ahead of the meter's clock.
+var ErrWrongClock = errors.New("the meter's clock or the servers' is wrong")
+
+// checkVersionTime refuses a version of the meter's task that would make it skip future rounds, or disclose their tickets.
+func (m *Meter) checkVersionTime(version protocol.RoundID) error {
+	terms, now := &m.view.task.Policy, time.Now()
+	if !terms.HasClockNumbers() || version.Sequence() != terms.Sequence {
+		return nil
+	}
+	if versionTime := terms.GetRoundTime(version.Number()); versionTime.Sub(now) > policy.MaxClockOffset {
+		return fmt.Errorf("refusing bundle version %v, whose time %s is over %v after the clock's %s: %w",
+			version, versionTime.Format(time.RFC3339), policy.MaxClockOffset, now.UTC().Format(time.RFC3339), ErrWrongClock)
+	}
+	return nil
+}
+
+// isRoundCurrent reports whether the time of the round's number permits a check-in at startTime.
+func (p *participation) isRoundCurrent() bool {
+	return p.startTime.Sub(p.round.Task.Policy.GetRoundTime(p.round.ID.Number())).Abs() <= policy.MaxClockOffset
+}
+
+// isCheckInExpired reports whether the share lifetime has passed since startTime. The monotonic clock misses the
+// time in which the device is suspended, and the wall clock may step in either direction.
+func (p *participation) isCheckInExpired() bool {
+	return max(time.Since(p.startTime), time.Since(p.startTime.Round(0)).Abs()) >= p.round.Task.Policy.ShareLifetime
+}
