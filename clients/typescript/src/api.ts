@@ -69,6 +69,10 @@ export class Api {
     }
   }
 
+  switchReplica(): void {
+    this.group.switchReplica();
+  }
+
   delayPoll(): Promise<void> {
     return sleep(POLL_DELAY_MS, undefined, { signal: this.environment.signal });
   }

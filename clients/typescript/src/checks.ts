@@ -4,6 +4,7 @@ import {
   computeHash,
   computeRoundHash,
   computeSha256,
+  computeTaskId,
   hashBundle,
   hashPolicy,
   hashTask,
@@ -25,6 +26,7 @@ import {
   type RoundKey,
   type Task,
 } from "./messages.js";
+import { computeDraw, computeRoundTimeMs, MAX_CLOCK_OFFSET_MS } from "./numbering.js";
 import { createSpec, deriveParameters, type Parameters } from "./parameters.js";
 import { checkProofExistence } from "./proof/layout.js";
 import { checkConfirmations, computeRangeLimit, KEY_HOLDER_DRAW, VERIFIER_DRAW } from "./sortition.js";
@@ -57,6 +59,9 @@ export function checkTask(task: Task, authorityKey: Buffer): void {
   decodePublicKey("receipt_key", policy.receiptKey);
   checkKeyring(task.keyring, authorityKey);
   checkCondition(!isReceiptKeyRetired(task.keyring, policy.receiptKey), "the keyring retires receipt_key");
+  for (const { lastTaskSequence } of task.keyring.receiptKeys)
+    checkRange("last_task_sequence of a retired key", lastTaskSequence, 0, policy.sequence - 1);
+  checkRange("ancestor count", task.chain.ancestors.length, 0, 256);
   checkPolicy(policy);
 }
 
@@ -97,6 +102,19 @@ export function checkTaskSuccession(task: Task, stored: Task): void {
       hashTask(task).equals(hashTask(stored)),
     `revocation list ${sequence} already has different content or a different lease: ${remedy}`,
   );
+  checkCondition(isDescendant(task, stored), `task ${task.policy.sequence} does not descend from the stored task: ${remedy}`);
+}
+
+/** The rule of docs/wire/chain.md, for a `task` that has a chain. */
+function isDescendant(task: Task, stored: Task): boolean {
+  const storedId = computeTaskId(stored);
+  const { signingUnixNano } = getPolicyVersion(stored.policy) >= 5 ? stored.chain : stored.policy;
+  return (
+    computeTaskId(task).equals(storedId) ||
+    task.chain.ancestors.some(({ id }) => id.equals(storedId)) ||
+    signingUnixNano < task.chain.overrideUnixNano ||
+    signingUnixNano <= task.chain.omittedUnixNano
+  );
 }
 
 export function checkPolicy(policy: Policy): void {
@@ -119,6 +137,8 @@ export function checkPolicy(policy: Policy): void {
   checkRange("stolen_key_bound", stolenKeyBound, 0, Math.floor(policy.minUploadFraction * minRosterSize) - 1);
   checkRange("max_round", policy.maxRound, 1, Infinity);
   checkRange("share_lifetime in seconds", Number(policy.shareLifetime) / 1e9, 60, 86_400);
+  checkRange("draw_interval in seconds", Number(policy.drawInterval) / 1e9, 1, 10_800);
+  checkCondition(policy.drawInterval % 1_000_000_000n === 0n, "draw_interval is not whole seconds");
   const captureProbability =
     computeBinomialTail(20, stolenKeyBound, KEY_HOLDER_DRAW / minEligibleCount) +
     rangeLimit * computeBinomialTail(18, stolenKeyBound, VERIFIER_DRAW / minEligibleCount);
@@ -146,7 +166,15 @@ export function computeBinomialTail(
 
 export function checkRoundId({ task: { policy }, round }: RoundContext): void {
   checkRange("policy sequence of the round ID", Number(round >> 32n), policy.sequence, policy.sequence);
-  checkRange("round_number", Number(BigInt.asUintN(32, round)), 1, policy.maxRound);
+  checkRange("round_number", Number(BigInt.asUintN(32, round)), 1, Infinity);
+  checkRange("draw", computeDraw(policy, round), 0, policy.maxRound - 1);
+}
+
+export function checkVersionTime({ task: { policy }, round }: RoundContext): void {
+  checkCondition(
+    computeRoundTimeMs(policy, round) - Date.now() <= MAX_CLOCK_OFFSET_MS,
+    `bundle version ${round} is over an hour ahead of the clock`,
+  );
 }
 
 export function checkBundle(bundle: Bundle, policy: Policy, stored: Bundle | null): void {

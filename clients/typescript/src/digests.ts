@@ -3,6 +3,8 @@ import { createHash } from "node:crypto";
 import { u32, u64 } from "./encoding.js";
 import {
   Bundle,
+  Chain,
+  EMPTY_KEYRING,
   getPolicyVersion,
   Keyring,
   Lease,
@@ -49,15 +51,19 @@ export function hashPolicy(policy: Policy): Buffer {
 }
 
 export function hashTask(task: Task): Buffer {
-  const { policy, revocations, lease, pilotMeters } = task;
+  const { policy, revocations, lease, pilotMeters, keyring, chain } = task;
+  // Each version after the first has added one field.
+  const addedFields = [Lease.encode(lease), MeterRanges.encode(pilotMeters), Keyring.encode(keyring), Chain.encode(chain)];
   return computeHash(
     "task",
     Policy.encode(policy),
     Revocations.encode(revocations),
-    Lease.encode(lease),
-    MeterRanges.encode(pilotMeters),
-    getPolicyVersion(policy) >= 4 ? Keyring.encode(task.keyring) : Buffer.alloc(0),
+    ...addedFields.slice(0, getPolicyVersion(policy) - 1),
   );
+}
+
+export function computeTaskId(task: Task): Buffer {
+  return hashTask({ ...task, keyring: EMPTY_KEYRING });
 }
 
 export function hashBundle(bundle: Bundle): Buffer {

@@ -78,7 +78,7 @@ const policyFields = {
 };
 
 /** Only the state of an earlier release holds a policy or a task of a lower version. */
-export const POLICY_VERSION = 4;
+export const POLICY_VERSION = 5;
 const DEFAULT_SHARE_LIFETIME_NS = 7_200_000_000_000n;
 
 function definePolicy(version: number) {
@@ -86,15 +86,17 @@ function definePolicy(version: number) {
     isVersion1: defineAbsent(version === 1),
     isVersion2: defineAbsent(version === 2),
     isVersion3: defineAbsent(version === 3),
+    isVersion4: defineAbsent(version === 4),
     ...policyFields,
     shareLifetime: version >= 3 ? i64 : defineAbsent(DEFAULT_SHARE_LIFETIME_NS),
     signingUnixNano: version >= 4 ? i64 : defineAbsent(0n),
+    drawInterval: version >= 5 ? i64 : defineAbsent(0n),
   });
 }
 export type Policy = Decoded<ReturnType<typeof definePolicy>>;
 
-export function getPolicyVersion({ isVersion1, isVersion2, isVersion3 }: Policy): number {
-  return isVersion1 ? 1 : isVersion2 ? 2 : isVersion3 ? 3 : POLICY_VERSION;
+export function getPolicyVersion({ isVersion1, isVersion2, isVersion3, isVersion4 }: Policy): number {
+  return isVersion1 ? 1 : isVersion2 ? 2 : isVersion3 ? 3 : isVersion4 ? 4 : POLICY_VERSION;
 }
 export const Policy = defineVersions(POLICY_VERSION, definePolicy, getPolicyVersion);
 
@@ -135,6 +137,14 @@ export const Keyring: Codec<Keyring> = {
   },
 };
 
+export const Chain = defineStruct({
+  signingUnixNano: i64,
+  overrideUnixNano: i64,
+  omittedUnixNano: i64,
+  ancestors: defineList(defineStruct({ id: bytes32, signingUnixNano: i64 })),
+});
+const EMPTY_CHAIN: Decoded<typeof Chain> = { signingUnixNano: 0n, overrideUnixNano: 0n, omittedUnixNano: 0n, ancestors: [] };
+
 /** A task starts with the version of its policy. */
 function defineTask(version: number) {
   return defineStruct({
@@ -144,6 +154,7 @@ function defineTask(version: number) {
     lease: version >= 2 ? Lease : defineAbsent<Lease>({ expiryUnix: 0n, addresses: [] }),
     pilotMeters: version >= 3 ? MeterRanges : defineAbsent<MeterRanges>([]),
     keyring: version >= 4 ? Keyring : defineAbsent(EMPTY_KEYRING),
+    chain: version >= 5 ? Chain : defineAbsent(EMPTY_CHAIN),
     revocationsSignature: signature,
   });
 }
@@ -154,6 +165,7 @@ export const Announcement = defineStruct({
   round: u64,
   phase: u8,
   taskDigest: bytes32,
+  bundleDigest: bytes32,
   directory: defineStruct({ coordinator: defineList(string), shards: defineList(defineList(string)) }),
   rangeCount: int,
   uploadTime: i64,

@@ -8,10 +8,11 @@ import {
   checkRoundId,
   checkTask,
   checkTaskSuccession,
+  checkVersionTime,
   verifyRoundKey,
 } from "./checks.js";
 import { encryptCounts } from "./counts.js";
-import { hashCountContext, hashTask, type RoundContext } from "./digests.js";
+import { hashBundle, hashCountContext, hashTask, type RoundContext } from "./digests.js";
 import {
   addNoise,
   computeHeader,
@@ -34,6 +35,7 @@ import {
 } from "./identity.js";
 import { quantizeUpdate } from "./learning.js";
 import { Phase, type Announcement, type Bundle, type Credential, type Task } from "./messages.js";
+import { computeRoundTimeMs, hasUsedDraw, MAX_CLOCK_OFFSET_MS } from "./numbering.js";
 import { createSpec, deriveParameters, type Parameters } from "./parameters.js";
 import { presentReceipt } from "./presentation.js";
 import { createStatement } from "./proof/statement.js";
@@ -131,7 +133,7 @@ export class Meter {
       // An announcement is not signed, so the meter skips a round only if it has that round's bundle.
       const task = await this.synchronizeTask(announcement);
       if (task !== null) this.api.selectShard(announcement, shardIndex, task);
-      const bundle = task && (await this.synchronizeBundle({ task, round }));
+      const bundle = task && (await this.synchronizeBundle({ task, round }, announcement.bundleDigest));
       if (task === null || bundle === null) {
         await this.api.delayPoll();
         continue;
@@ -171,13 +173,19 @@ export class Meter {
     );
   }
 
-  /** Step 3. Returns null if the announcement is out of date. */
-  private async synchronizeBundle(context: RoundContext): Promise<Bundle | null> {
+  /** Step 3. Returns null if the announcement is out of date or the download is damaged. */
+  private async synchronizeBundle(context: RoundContext, digest: Buffer): Promise<Bundle | null> {
     checkRoundId(context);
     const stored = this.storage.state.bundle;
     if (stored?.version === context.round) return stored;
+    checkVersionTime(context);
     const bundle = await this.api.fetchBundle(context.round);
     if (bundle?.version !== context.round) return null;
+    if (!hashBundle(bundle).equals(digest)) {
+      this.options.log(`discarding bundle ${bundle.version}, which does not have the announced digest`);
+      this.api.switchReplica();
+      return null;
+    }
     checkBundle(bundle, context.task.policy, stored);
     this.storage.saveState({ bundle });
     return bundle;
@@ -191,6 +199,7 @@ export class Meter {
   ): Promise<Outcome | null> {
     const { round } = context;
     const { policy } = context.task;
+    if (hasUsedDraw(policy, round, this.storage.state.lastEncryptedRound)) return null;
     const charge = chargeEncryption(policy, round, this.storage.state);
     const header = computeHeader(
       deriveParameters(createSpec(policy, policy.maxRosterSize)),
@@ -204,6 +213,11 @@ export class Meter {
     const shardIndex = this.computeShardIndex(announcement);
     this.api.selectShard(announcement, shardIndex, context.task);
     checkExpiry(context.task);
+    const [checkInTimeMs, checkInUptimeMs] = [Date.now(), performance.now()];
+    if (Math.abs(checkInTimeMs - computeRoundTimeMs(policy, round)) > MAX_CLOCK_OFFSET_MS) {
+      this.options.log("skipping the round: its time differs from the clock by over an hour");
+      return null;
+    }
     const checkIn = signCheckIn(this.identity, context, headerHash);
     await this.retryDuringOutage(context, shardIndex, () => this.api.postCheckIn(round, checkIn));
 
@@ -220,6 +234,11 @@ export class Meter {
     );
 
     checkExpiry(context.task);
+    const checkInAgeMs = Math.max(Math.abs(Date.now() - checkInTimeMs), performance.now() - checkInUptimeMs);
+    if (checkInAgeMs >= Number(policy.shareLifetime) / 1e6) {
+      this.options.log("skipping the round: share_lifetime has passed since the check-in");
+      return null;
+    }
     const contribution = createContribution(update, bundle.step, parameters);
     if (contribution.weight === 0)
       this.options.log(

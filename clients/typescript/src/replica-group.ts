@@ -49,6 +49,10 @@ export class ReplicaGroup {
     this.replicaIndex %= this.firstAddresses.length;
   }
 
+  switchReplica(): void {
+    this.replicaIndex++;
+  }
+
   isFallbackSelected(): boolean {
     return this.addresses === this.fallbackAddresses;
   }

@@ -1,9 +1,10 @@
 // Shard assignment, role draws and key-holder quorums (docs/wire/messages.md).
 import { computeHash, computeSha256, type RoundContext } from "./digests.js";
-import { u32, u64 } from "./encoding.js";
+import { u32 } from "./encoding.js";
 import { checkCondition, checkRange } from "./errors.js";
 import { checkCredential, checkEnrollment, checkSignature } from "./identity.js";
 import type { Policy, Vote } from "./messages.js";
+import { computeDraw } from "./numbering.js";
 import { verifyVrfProof } from "./vrf.js";
 
 /** The expected numbers of key holders, and of verifiers of one range, among `min_eligible_count` meters. */
@@ -18,9 +19,8 @@ export function computeRangeLimit(minEligibleCount: number): number {
   return Math.min(256, Math.floor((minEligibleCount - KEY_HOLDER_DRAW) / VERIFIER_DRAW));
 }
 
-export function computeSortitionInput(policy: Pick<Policy, "seed">, round: bigint): Buffer {
-  // The encoding of a round ID is that of policy.sequence followed by that of round_number.
-  return computeHash("sortition", policy.seed, u64.encode(round));
+export function computeSortitionInput(policy: Policy, round: bigint): Buffer {
+  return computeHash("sortition", policy.seed, u32.encode(policy.sequence), u32.encode(computeDraw(policy, round)));
 }
 
 export function isKeyHolder(vrfOutput: Buffer, minEligibleCount: number): boolean {

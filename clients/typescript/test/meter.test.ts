@@ -6,7 +6,7 @@ import { computeBudget, computeCost, computeFailureBudget, computeFailureCost } 
 import { runEnroll } from "../src/commands.js";
 import { Storage } from "../src/storage.js";
 import { classifyStatus, type Request } from "../src/transport.js";
-import { crash, createStateDirectory, runMeter } from "./scripted-round.js";
+import { crash, createStateDirectory, roundTimeMs, runMeter } from "./scripted-round.js";
 import { applyEdit, credential, decodeHex, round, roundVectors, task } from "./vectors.js";
 
 test("without an update, the meter saves its charge and witness before it sends, and resends the same record after a crash", async (t) => {
@@ -80,7 +80,7 @@ test("max_participations prevents check-in, and counts each task separately", as
 test("an expired task prevents check-in, and also encryption after a check-in", async (t) => {
   for (const lastPath of ["/task/", "/check-ins"]) {
     const directory = createStateDirectory(t);
-    const clock = t.mock.method(Date, "now", () => 0);
+    const clock = t.mock.method(Date, "now", () => roundTimeMs);
     const posts: string[] = [];
     const outcome = runMeter(directory, ({ method, path }) => {
       if (method !== "GET") posts.push(path);
@@ -92,6 +92,48 @@ test("an expired task prevents check-in, and also encryption after a check-in", 
     assert.equal(posts.length, lastPath === "/check-ins" ? 1 : 0);
     assert.equal(Storage.open(directory).state.spent, 0);
   }
+});
+
+for (const [name, lastPath, offsetSeconds, expectedError, expectedPostCount] of [
+  ["a version over an hour ahead is not saved", "/task/", -3601, /ahead of the clock/, 0],
+  ["a round over an hour old gets no check-in", "/task/", 3601, /waiting for the next round/, 0],
+  ["nothing is encrypted share_lifetime after the check-in", "/check-ins", 7200, /waiting for the next round/, 1],
+] as const) {
+  test(name, async (t) => {
+    const directory = createStateDirectory(t);
+    const clock = t.mock.method(Date, "now", () => roundTimeMs);
+    let postCount = 0;
+    const outcome = runMeter(directory, ({ method, path }) => {
+      if (method !== "GET") postCount++;
+      if (path.includes(lastPath)) clock.mock.mockImplementation(() => roundTimeMs + 1000 * offsetSeconds);
+      return null;
+    });
+    await assert.rejects(outcome, expectedError);
+    const { spent, bundle } = Storage.open(directory).state;
+    assert.deepEqual([postCount, spent, bundle === null], [expectedPostCount, 0, offsetSeconds < 0]);
+  });
+}
+
+test("a draw under which the meter has encrypted gets no check-in", async (t) => {
+  const outcome = runMeter(createStateDirectory(t, { lastEncryptedRound: round - 8n }), ({ method }) => {
+    assert.equal(method, "GET");
+    return null;
+  });
+  await assert.rejects(outcome, /waiting for the next round/);
+});
+
+test("a bundle without the announced digest is fetched again from another replica", async (t) => {
+  const directory = createStateDirectory(t);
+  const damaged = decodeHex(roundVectors.bundle);
+  damaged[11] ^= 2; // the step
+  const addresses = new Set<string>();
+  const outcome = runMeter(directory, ({ path }, address) => {
+    if (!path.startsWith("/bundle/")) return null;
+    if (addresses.add(address).size > 1) throw crash;
+    return damaged;
+  });
+  await assert.rejects(outcome, crash);
+  assert.equal(Storage.open(directory).state.bundle, null);
 });
 
 test("state of version 1 keeps its keys and its budget, and its pending upload is not sent", async (t) => {

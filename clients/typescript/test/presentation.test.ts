@@ -7,7 +7,7 @@ import { Announcement, Bundle, Phase, Receipt } from "../src/messages.js";
 import { Storage } from "../src/storage.js";
 import { classifyStatus, RetryableError } from "../src/transport.js";
 import { crash, createMeter, createStateDirectory, shard } from "./scripted-round.js";
-import { credential, decodeHex, round, roundVectors, task } from "./vectors.js";
+import { bundleDigest, credential, decodeHex, round, roundVectors, task } from "./vectors.js";
 
 test("a stored receipt is presented to each replica of the shard until the round ends", async (t) => {
   const bundle = decodeMessage(Bundle, decodeHex(roundVectors.bundle));
@@ -23,7 +23,7 @@ test("a stored receipt is presented to each replica of the shard until the round
     return Announcement.encode({
       round: addresses.length === shard.length ? round + 1n : round,
       phase: Phase.idle,
-      taskDigest: hashTask(task),
+      taskDigest: hashTask(task), bundleDigest,
       directory: { coordinator: shard, shards: [[...shard, "device-0.home.invalid:80"]] },
       rangeCount: 0,
       uploadTime: 0n,
@@ -49,7 +49,7 @@ function encodeAnnouncement(announcedRound: bigint): Buffer {
   return Announcement.encode({
     round: announcedRound,
     phase: Phase.idle,
-    taskDigest: hashTask(task),
+    taskDigest: hashTask(task), bundleDigest,
     directory: { coordinator: shard, shards: [shard] },
     rangeCount: 0,
     uploadTime: 0n,

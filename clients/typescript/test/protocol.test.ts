@@ -12,7 +12,7 @@ import {
   verifyRoundKey,
 } from "../src/checks.js";
 import { encryptCounts } from "../src/counts.js";
-import { computeSha256, hashBundle, hashCountContext, hashPolicy, hashTask } from "../src/digests.js";
+import { computeSha256, computeTaskId, hashBundle, hashCountContext, hashPolicy, hashTask } from "../src/digests.js";
 import { decodeMessage, type Codec } from "../src/encoding.js";
 import { ValidationError } from "../src/errors.js";
 import {
@@ -26,6 +26,7 @@ import {
   signRecord,
 } from "../src/identity.js";
 import * as messages from "../src/messages.js";
+import { computeDraw, computeRoundTimeMs } from "../src/numbering.js";
 import { createSpec, deriveParameters } from "../src/parameters.js";
 import { computePartition, computeRangeLimit, computeSortitionInput, isKeyHolder } from "../src/sortition.js";
 import { verifyVrfProof } from "../src/vrf.js";
@@ -76,17 +77,26 @@ test("a decoder throws only ValidationError on truncated or mutated input", () =
 });
 
 test("identity.json", () => {
-  const { sortition, meters, invalidProofs, partitions } = loadVectors("identity") as {
+  const { sortition, meters, invalidProofs, partitions, roundNumbers } = loadVectors("identity") as {
     sortition: Record<"sequence" | "roundNumber" | "minEligibleCount" | "rangeLimit", number> &
       Record<"seed" | "sortitionInput", string>;
     meters: Record<"seed" | "signingKey" | "vrfKey" | "credential" | "proof" | "output" | "role", string>[];
     invalidProofs: Record<"name" | "vrfKey" | "proof", string>[];
+    roundNumbers: { roundNumber: number; timeUnix: string; draw: number; valid: boolean }[];
     partitions: Record<"meterId" | "count" | "partition", number>[];
   };
   const roundId = (BigInt(sortition.sequence) << 32n) + BigInt(sortition.roundNumber);
-  const input = computeSortitionInput({ seed: decodeHex(sortition.seed) }, roundId);
+  const input = computeSortitionInput({ ...task.policy, seed: decodeHex(sortition.seed) }, roundId);
   assert.equal(input.toString("hex"), sortition.sortitionInput);
   assert.equal(computeRangeLimit(sortition.minEligibleCount), sortition.rangeLimit);
+  for (const { roundNumber, timeUnix, draw, valid } of roundNumbers) {
+    const id = (BigInt(sortition.sequence) << 32n) + BigInt(roundNumber);
+    assert.equal(computeRoundTimeMs(task.policy, id), 1000 * Number(timeUnix));
+    assert.equal(computeDraw(task.policy, id), draw);
+    (valid ? assert.doesNotThrow : assert.throws)(() => {
+      checkRoundId({ task, round: id });
+    });
+  }
   for (const meter of meters) {
     const { signingKey, vrfKey } = deriveKeys(decodeHex(meter.seed));
     assert.deepEqual(convertToJson([signingKey, vrfKey]), [meter.signingKey, meter.vrfKey]);
@@ -140,9 +150,25 @@ test("the binomial tail matches a count of outcomes", () => {
   assert.equal(computeBinomialTail(18, 17, 0.5), 0);
 });
 
+const childChain = { ...task.chain, ancestors: [{ id: computeTaskId(task), signingUnixNano: 0n }] };
+
+test("a task must list, override or have omitted the stored one", () => {
+  const stored = { ...task, chain: { ...task.chain, signingUnixNano: 5n } };
+  const chain = { signingUnixNano: 9n, overrideUnixNano: 5n, omittedUnixNano: 4n, ancestors: [] };
+  const next = { ...task, policy: { ...task.policy, sequence: task.policy.sequence + 1 }, chain };
+  assert.throws(() => {
+    checkTaskSuccession(next, stored);
+  }, /does not descend/);
+  for (const change of [
+    { ancestors: [{ id: computeTaskId(stored), signingUnixNano: 5n }] },
+    { overrideUnixNano: 6n },
+    { omittedUnixNano: 5n },
+  ])
+    checkTaskSuccession({ ...next, chain: { ...chain, ...change } }, stored);
+});
+
 test("rollbacks and rounds outside the policy are rejected", () => {
   const { policy, revocations } = task;
-  checkTaskSuccession({ ...task, policy: { ...policy, sequence: policy.sequence + 1 } }, task);
   for (const change of [
     { policy: { ...policy, sequence: policy.sequence - 1 } },
     { policy: { ...policy, epsilon: 5 } },
@@ -151,10 +177,10 @@ test("rollbacks and rounds outside the policy are rejected", () => {
     { lease: { ...task.lease, addresses: [] } },
   ]) {
     assert.throws(() => {
-      checkTaskSuccession({ ...task, ...change }, task);
+      checkTaskSuccession({ ...task, chain: childChain, ...change }, task);
     }, ValidationError);
   }
-  for (const invalidRound of [round + (1n << 32n), round + BigInt(policy.maxRound), (round >> 32n) << 32n]) {
+  for (const invalidRound of [round + (1n << 32n), (round >> 32n) << 32n]) {
     assert.throws(() => {
       checkRoundId({ task, round: invalidRound });
     }, ValidationError);

@@ -9,7 +9,7 @@ import { computePartition } from "../src/sortition.js";
 import { Storage } from "../src/storage.js";
 import { classifyStatus } from "../src/transport.js";
 import { crash, createStateDirectory, runMeter, shard, type Handler } from "./scripted-round.js";
-import { credential, round, task } from "./vectors.js";
+import { bundleDigest, credential, round, task } from "./vectors.js";
 
 const crashAtRecord: Handler = ({ path }) => {
   if (path.endsWith("/records")) throw crash;
@@ -78,7 +78,7 @@ for (const phase of [Phase.idle, Phase.seal]) {
       return Announcement.encode({
         round: falseRound,
         phase,
-        taskDigest: hashTask(task),
+        taskDigest: hashTask(task), bundleDigest,
         directory,
         rangeCount: 0,
         uploadTime: 0n,
@@ -150,7 +150,7 @@ test("the meter checks in at a shard that was added while it waited", async (t) 
     return Announcement.encode({
       round,
       phase,
-      taskDigest: hashTask(task),
+      taskDigest: hashTask(task), bundleDigest,
       directory: { coordinator: shard, shards: shard.includes(address) ? shards : shards.slice(0, 1) },
       rangeCount: 0,
       uploadTime: 0n,

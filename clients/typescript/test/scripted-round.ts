@@ -3,13 +3,14 @@ import assert from "node:assert/strict";
 import { mkdtempSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import type { TestContext } from "node:test";
+import { mock, type TestContext } from "node:test";
 import { hashTask } from "../src/digests.js";
 import { Announcement } from "../src/messages.js";
 import { Meter, type Outcome } from "../src/meter.js";
+import { computeRoundTimeMs } from "../src/numbering.js";
 import { Storage, type State } from "../src/storage.js";
 import type { Request } from "../src/transport.js";
-import { authorityKey, credential, decodeHex, round, roundVectors, task } from "./vectors.js";
+import { authorityKey, bundleDigest, credential, decodeHex, round, roundVectors, task } from "./vectors.js";
 
 /** Answers a request, or returns null for the default answer. */
 export type Handler = (request: Request, address: string) => Buffer | null;
@@ -17,6 +18,9 @@ export type Handler = (request: Request, address: string) => Buffer | null;
 export const shard = task.lease.addresses.slice(0, 3);
 const homeAddresses = Array.from({ length: 1000 }, (_, index) => `device-${index}.home.invalid:80`);
 export const crash = new Error("simulated crash");
+
+export const roundTimeMs = computeRoundTimeMs(task.policy, round);
+mock.method(Date, "now", () => roundTimeMs + Math.floor(performance.now()));
 
 export function createStateDirectory(t: TestContext, changes: Partial<State> = {}): string {
   const directory = mkdtempSync(join(tmpdir(), "blindcohort-"));
@@ -35,7 +39,7 @@ function getDefaultResponse({ path }: Request): Buffer {
     return Announcement.encode({
       round,
       phase,
-      taskDigest: hashTask(task),
+      taskDigest: hashTask(task), bundleDigest,
       directory,
       rangeCount: 0,
       uploadTime: 0n,

@@ -87,6 +87,7 @@ export const roundVectors = loadVectors("round") as Record<RoundField, string> &
 export const authorityKey = decodeHex(roundVectors.authorityKey);
 export const task = decodeMessage(Task, decodeHex(roundVectors.task));
 export const bundle = decodeMessage(Bundle, decodeHex(roundVectors.bundle));
+export const bundleDigest = decodeHex(roundVectors.bundleDigest);
 export const credential = decodeMessage(Credential, decodeHex(roundVectors.credential));
 export const round = BigInt(roundVectors.round);
 

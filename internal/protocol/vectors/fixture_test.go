@@ -100,8 +100,9 @@ func newFixture(t *testing.T) *fixture {
 		task.Revocations.MeterIDs = append(task.Revocations.MeterIDs, revokedMeterID+index)
 	}
 	task.Sign(f.authority)
+	const roundNumber = policy.DrawIndexCount*8105 + 4 // draw 7, in the fourth interval
 	var err error
-	f.round, err = protocol.NewRound(protocol.NewRoundID(task.Policy.Sequence, 7), task, f.authority.PublicKey())
+	f.round, err = protocol.NewRound(protocol.NewRoundID(task.Policy.Sequence, roundNumber), task, f.authority.PublicKey())
 	requireNoError(t, err)
 	f.parameters, err = f.round.DeriveParameters(rosterSize)
 	requireNoError(t, err)

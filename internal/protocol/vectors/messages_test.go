@@ -134,10 +134,18 @@ func (f *fixture) generateIdentity(t *testing.T) object {
 			partitions = append(partitions, object{"meter_id": meterID, "count": count, "partition": protocol.AssignPartition(meterID, count)})
 		}
 	}
+	var numbers []object
+	const numbersPerInterval = policy.DrawIndexCount * 45 * 60
+	for _, number := range []uint32{0, 1, 7, 8, numbersPerInterval - 1, numbersPerInterval, 80*numbersPerInterval - 8, 80*numbersPerInterval - 7, math.MaxUint32} {
+		numbers = append(numbers, object{
+			"round_number": number, "time_unix": terms.GetRoundTime(number).Unix(), "draw": terms.GetDraw(number), "valid": terms.CheckNumber(number) == nil,
+		})
+	}
 	return object{
-		"authority_key": f.authority.PublicKey(), "meters": meters, "invalid_proofs": invalidProofs, "partitions": partitions,
+		"round_numbers": numbers, "authority_key": f.authority.PublicKey(), "meters": meters, "invalid_proofs": invalidProofs, "partitions": partitions,
 		"sortition": object{
 			"seed": terms.Seed, "sequence": terms.Sequence, "round_number": f.round.ID.Number(),
+			"signing_unix_nano": terms.SigningUnixNano, "draw_interval": terms.DrawInterval, "max_round": terms.MaxRound,
 			"min_eligible_count": terms.MinEligibleCount, "range_limit": terms.RangeLimit(), "sortition_input": input,
 		},
 	}
@@ -169,6 +177,9 @@ func (f *fixture) generateTasks(t *testing.T) object {
 		{"pilot_meters are not signed", "not signed", false, func(t *policy.Task) { t.PilotMeters = nil }},
 		{"pilot_meters overlap", "ascending", true, func(t *policy.Task) { t.PilotMeters[1].First = t.PilotMeters[0].Last }},
 		{"share_lifetime is above a day", "share_lifetime", true, func(t *policy.Task) { t.Policy.ShareLifetime = 24*time.Hour + 1 }},
+		{"draw_interval is zero", "draw_interval", true, func(t *policy.Task) { t.Policy.DrawInterval = 0 }},
+		{"draw_interval is above three hours", "draw_interval", true, func(t *policy.Task) { t.Policy.DrawInterval = 3*time.Hour + time.Second }},
+		{"draw_interval is not whole seconds", "draw_interval", true, func(t *policy.Task) { t.Policy.DrawInterval++ }},
 		{"lease is signed for another policy", "not signed", false, func(t *policy.Task) {
 			t.Policy.Sequence--
 			t.PolicySignature = f.authority.Sign(t.Policy.Digest())
