@@ -23,8 +23,10 @@ func TestNewMeterTakesNoRoleUnderExpiredTask(t *testing.T) {
 	})
 	t.Run("key holder", func(t *testing.T) {
 		getRecording(t).attested.resume(t, func(s *script) {
-			time.Sleep(time.Until(s.task.Lease.GetExpiry()))
-			member := s.listMembers(0, 1)[0]
+			time.Sleep(time.Until(s.task.Lease.GetExpiry()) - time.Minute)
+			s.renumberRound(0)
+			time.Sleep(time.Minute)
+			member := s.listMeters(s.round, protocol.KeyHolderRole)[0]
 			s.disks[member] = new(store.Memory)
 			delete(s.checkIns, member)
 			_, _ = s.requestUpload(member)

@@ -73,7 +73,7 @@ func TestMeterThatIsLateInShortRoundsStaysOut(t *testing.T) {
 					}
 				}
 				time.Sleep(test.pause)
-				s.openRound(&s.task, second.round.ID.Number()+1)
+				s.openRoundAt(0, second.round.ID.Number()+1)
 				if s.bundle.Step = second.bundle.Step; !test.isAbandoned {
 					s.bundle.Step++
 				}

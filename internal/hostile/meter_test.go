@@ -226,6 +226,7 @@ func TestMeterRecoversFromFalseDirectory(t *testing.T) {
 		if _, err := victimMeter.Participate(s.t.Context()); !errors.Is(err, client.ErrUnreachable) {
 			s.t.Fatalf("error is %v, expected the false directory to be unreachable", err)
 		}
+		s.renumberRound(s.round.ID.Number()) // the same draw, in which the victim has no role
 		s.announcement.Directory = directory
 		if result, err := victimMeter.Participate(s.t.Context()); result.Outcome != meter.OutcomeReceipted {
 			s.t.Errorf("outcome is %q with error %v, expected a receipt", result.Outcome, err)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"blindcohort/internal/authority"
 	"blindcohort/internal/crypto/counts/countstest"
@@ -50,10 +51,14 @@ func enrollBatch(t *testing.T, registry *authority.Registry, firstID identity.Me
 // has no role, and lets them certify a key that the server has generated.
 func (s *script) certifyWithStolenKeys(task *policy.Task, stolen []enrollee, victim enrollee) {
 	var ticketHolders []enrollee
-	for number := uint32(1); len(ticketHolders) < policy.Quorum || victim.drawRole(s.round) != (policy.Role{}); number++ {
+	for number := uint32(0); len(ticketHolders) < policy.Quorum || victim.drawRole(s.round) != (policy.Role{}); {
+		var err error
+		number, err = task.Policy.ComputeNextNumber(number, time.Now())
+		requireNoError(s.t, err)
 		s.openRound(task, number)
 		ticketHolders = slices.DeleteFunc(slices.Clone(stolen), func(e enrollee) bool { return e.drawRole(s.round) != protocol.KeyHolderRole })
 	}
+	time.Sleep(time.Until(task.Policy.GetRoundTime(s.round.ID.Number())))
 	parameters, err := s.round.DeriveParameters(task.Policy.MaxRosterSize)
 	requireNoError(s.t, err)
 	publicKey := slices.Concat(latticetest.NewCommittee(s.t, parameters).EncodedPublicKey, countstest.NewCommittee(s.round.GetSlotCount()).PublicKey)

@@ -24,6 +24,18 @@ func (s *script) openRoundAt(offset time.Duration, drawIndex uint32) {
 	s.openRound(s.round.Task, number)
 }
 
+// renumberRound opens a round of the current time, whose key holders have confirmed the previous round's key.
+func (s *script) renumberRound(drawIndex uint32) {
+	s.t.Helper()
+	key := s.key
+	s.openRoundAt(0, drawIndex)
+	s.key = protocol.RoundKey{Certificate: key.Certificate, PublicKey: key.PublicKey}
+	s.key.Certificate.BundleDigest = s.bundle.Digest()
+	for _, meterID := range s.listMeters(s.round, protocol.KeyHolderRole)[:policy.ConfirmationQuorum] {
+		s.key.Confirmations = append(s.key.Confirmations, s.newConfirmation(s.meters[meterID]))
+	}
+}
+
 func (s *script) hasServed(route protocol.Route) bool {
 	return slices.ContainsFunc(s.exchanges, func(e exchange) bool { return e.route == route })
 }

@@ -77,13 +77,15 @@ func TestServerReplaysPastBudgetEpochs(t *testing.T) {
 						time.Sleep((authority.DefaultLeaseDays + 1) * 24 * time.Hour)
 					}
 					terms := s.task.Policy
-					terms.Sequence, terms.BudgetEpoch = sequence, sequence
+					terms.Sequence, terms.BudgetEpoch, terms.MaxRound = sequence, sequence, 10_000 // only the leases end
 					task, err := s.authority.SignPolicy(terms)
 					requireNoError(s.t, err)
 					tasks = append(tasks, task)
 				}
 				for _, task := range tasks {
-					s.openRound(task, 1)
+					number, err := task.Policy.ComputeNextNumber(0, time.Now())
+					requireNoError(s.t, err)
+					s.openRound(task, number)
 					_, hasCheckedIn, _ := s.runNewMeter(func(config *meter.Config) {
 						if isEnrolledLate {
 							config.Credential.FirstSequence = latestSequence + 1
@@ -111,6 +113,8 @@ func TestServerHoldsMeterOnExpiredTask(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			getRecording(t).attested.resume(t, func(s *script) {
+				time.Sleep(time.Until(s.task.Lease.GetExpiry()) - time.Minute)
+				s.renumberRound(0)
 				time.Sleep(time.Until(s.task.Lease.GetExpiry()) - test.remaining)
 				home, hasCheckedIn, hasUploaded := s.runNewMeter(keepConfig)
 				requireNoError(s.t, home.Err)

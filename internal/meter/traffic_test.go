@@ -205,11 +205,16 @@ func (f *idleFixture) checkMonthlyTraffic() {
 // checkStartTime opens a round, whose check-in must arrive within maxDelay.
 func (f *idleFixture) checkStartTime(sequence uint32, maxDelay time.Duration) {
 	f.t.Helper()
-	f.publishPhase(sequence, protocol.PhaseCheckIn)
-	select {
-	case <-f.checkedIn:
-	case <-time.After(maxDelay):
-		f.t.Errorf("the meter has not checked in %v after the opening", maxDelay)
+	for timeout := time.After(maxDelay); ; {
+		f.publishPhase(sequence, protocol.PhaseCheckIn)
+		select {
+		case <-time.After(policy.MaxClockOffset / 2): // the round times out, and the next one opens
+			continue
+		case <-f.checkedIn:
+		case <-timeout:
+			f.t.Errorf("the meter has not checked in %v after the opening", maxDelay)
+		}
+		return
 	}
 }
 

@@ -102,7 +102,10 @@ export function checkTaskSuccession(task: Task, stored: Task): void {
       hashTask(task).equals(hashTask(stored)),
     `revocation list ${sequence} already has different content or a different lease: ${remedy}`,
   );
-  checkCondition(isDescendant(task, stored), `task ${task.policy.sequence} does not descend from the stored task: ${remedy}`);
+  checkCondition(
+    isDescendant(task, stored),
+    `task ${task.policy.sequence} does not descend from the stored task: ${remedy}`,
+  );
 }
 
 /** The rule of docs/wire/chain.md, for a `task` that has a chain. */

@@ -53,7 +53,12 @@ export function hashPolicy(policy: Policy): Buffer {
 export function hashTask(task: Task): Buffer {
   const { policy, revocations, lease, pilotMeters, keyring, chain } = task;
   // Each version after the first has added one field.
-  const addedFields = [Lease.encode(lease), MeterRanges.encode(pilotMeters), Keyring.encode(keyring), Chain.encode(chain)];
+  const addedFields = [
+    Lease.encode(lease),
+    MeterRanges.encode(pilotMeters),
+    Keyring.encode(keyring),
+    Chain.encode(chain),
+  ];
   return computeHash(
     "task",
     Policy.encode(policy),

@@ -143,7 +143,12 @@ export const Chain = defineStruct({
   omittedUnixNano: i64,
   ancestors: defineList(defineStruct({ id: bytes32, signingUnixNano: i64 })),
 });
-const EMPTY_CHAIN: Decoded<typeof Chain> = { signingUnixNano: 0n, overrideUnixNano: 0n, omittedUnixNano: 0n, ancestors: [] };
+const EMPTY_CHAIN: Decoded<typeof Chain> = {
+  signingUnixNano: 0n,
+  overrideUnixNano: 0n,
+  omittedUnixNano: 0n,
+  ancestors: [],
+};
 
 /** A task starts with the version of its policy. */
 function defineTask(version: number) {

@@ -16,5 +16,8 @@ export function computeRoundTimeMs(policy: Pick<Policy, "signingUnixNano">, roun
 
 /** Reports whether the meter has encrypted under the draw of `round`, or a later draw of the same task. */
 export function hasUsedDraw(policy: Policy, round: bigint, lastEncryptedRound: bigint): boolean {
-  return round >> 32n === lastEncryptedRound >> 32n && computeDraw(policy, round) <= computeDraw(policy, lastEncryptedRound);
+  return (
+    round >> 32n === lastEncryptedRound >> 32n &&
+    computeDraw(policy, round) <= computeDraw(policy, lastEncryptedRound)
+  );
 }

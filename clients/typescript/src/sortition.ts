@@ -20,7 +20,12 @@ export function computeRangeLimit(minEligibleCount: number): number {
 }
 
 export function computeSortitionInput(policy: Policy, round: bigint): Buffer {
-  return computeHash("sortition", policy.seed, u32.encode(policy.sequence), u32.encode(computeDraw(policy, round)));
+  return computeHash(
+    "sortition",
+    policy.seed,
+    u32.encode(policy.sequence),
+    u32.encode(computeDraw(policy, round)),
+  );
 }
 
 export function isKeyHolder(vrfOutput: Buffer, minEligibleCount: number): boolean {

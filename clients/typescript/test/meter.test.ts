@@ -97,7 +97,13 @@ test("an expired task prevents check-in, and also encryption after a check-in", 
 for (const [name, lastPath, offsetSeconds, expectedError, expectedPostCount] of [
   ["a version over an hour ahead is not saved", "/task/", -3601, /ahead of the clock/, 0],
   ["a round over an hour old gets no check-in", "/task/", 3601, /waiting for the next round/, 0],
-  ["nothing is encrypted share_lifetime after the check-in", "/check-ins", 7200, /waiting for the next round/, 1],
+  [
+    "nothing is encrypted share_lifetime after the check-in",
+    "/check-ins",
+    7200,
+    /waiting for the next round/,
+    1,
+  ],
 ] as const) {
   test(name, async (t) => {
     const directory = createStateDirectory(t);

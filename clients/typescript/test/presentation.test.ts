@@ -23,7 +23,8 @@ test("a stored receipt is presented to each replica of the shard until the round
     return Announcement.encode({
       round: addresses.length === shard.length ? round + 1n : round,
       phase: Phase.idle,
-      taskDigest: hashTask(task), bundleDigest,
+      taskDigest: hashTask(task),
+      bundleDigest,
       directory: { coordinator: shard, shards: [[...shard, "device-0.home.invalid:80"]] },
       rangeCount: 0,
       uploadTime: 0n,
@@ -49,7 +50,8 @@ function encodeAnnouncement(announcedRound: bigint): Buffer {
   return Announcement.encode({
     round: announcedRound,
     phase: Phase.idle,
-    taskDigest: hashTask(task), bundleDigest,
+    taskDigest: hashTask(task),
+    bundleDigest,
     directory: { coordinator: shard, shards: [shard] },
     rangeCount: 0,
     uploadTime: 0n,

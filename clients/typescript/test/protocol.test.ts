@@ -12,7 +12,14 @@ import {
   verifyRoundKey,
 } from "../src/checks.js";
 import { encryptCounts } from "../src/counts.js";
-import { computeSha256, computeTaskId, hashBundle, hashCountContext, hashPolicy, hashTask } from "../src/digests.js";
+import {
+  computeSha256,
+  computeTaskId,
+  hashBundle,
+  hashCountContext,
+  hashPolicy,
+  hashTask,
+} from "../src/digests.js";
 import { decodeMessage, type Codec } from "../src/encoding.js";
 import { ValidationError } from "../src/errors.js";
 import {

@@ -78,7 +78,8 @@ for (const phase of [Phase.idle, Phase.seal]) {
       return Announcement.encode({
         round: falseRound,
         phase,
-        taskDigest: hashTask(task), bundleDigest,
+        taskDigest: hashTask(task),
+        bundleDigest,
         directory,
         rangeCount: 0,
         uploadTime: 0n,
@@ -150,7 +151,8 @@ test("the meter checks in at a shard that was added while it waited", async (t) 
     return Announcement.encode({
       round,
       phase,
-      taskDigest: hashTask(task), bundleDigest,
+      taskDigest: hashTask(task),
+      bundleDigest,
       directory: { coordinator: shard, shards: shard.includes(address) ? shards : shards.slice(0, 1) },
       rangeCount: 0,
       uploadTime: 0n,

@@ -39,7 +39,8 @@ function getDefaultResponse({ path }: Request): Buffer {
     return Announcement.encode({
       round,
       phase,
-      taskDigest: hashTask(task), bundleDigest,
+      taskDigest: hashTask(task),
+      bundleDigest,
       directory,
       rangeCount: 0,
       uploadTime: 0n,

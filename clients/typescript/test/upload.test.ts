@@ -301,7 +301,8 @@ test("a receipt is accepted under the key of a task that is published during the
     return Announcement.encode({
       round,
       phase: Phase.upload,
-      taskDigest: hashTask(earlier), bundleDigest,
+      taskDigest: hashTask(earlier),
+      bundleDigest,
       directory: { coordinator: shard, shards: [shard] },
       rangeCount: 0,
       uploadTime: 0n,
