@@ -60,6 +60,7 @@ test("a pending upload reaches a shard that only the announced task allows", asy
     ...task,
     policy: { ...task.policy, sequence: task.policy.sequence - 1 },
     lease: { ...task.lease, addresses: [] },
+    chain: { ...task.chain, signingUnixNano: task.chain.omittedUnixNano },
   };
   Storage.open(directory).saveState({ task: earlier });
   await assert.rejects(runMeter(directory, crashAtRecord), crash);

@@ -28,6 +28,7 @@ import {
   round,
   roundVectors,
   task,
+  bundleDigest,
 } from "./vectors.js";
 
 /** The expected route, how many replicas after the first it is sent to, and the response or failure. */
@@ -289,7 +290,11 @@ test("a receipt is accepted under the key of a task that is published during the
   const directory = saveUpload(t);
   const [storage, receiptKey] = [Storage.open(directory), authorityKey];
   assert.ok(storage.state.pendingUpload !== null);
-  const earlier = { ...task, policy: { ...task.policy, sequence: task.policy.sequence - 1, receiptKey } };
+  const earlier = {
+    ...task,
+    policy: { ...task.policy, sequence: task.policy.sequence - 1, receiptKey },
+    chain: { ...task.chain, signingUnixNano: task.chain.omittedUnixNano },
+  };
   storage.saveState({ task: earlier, pendingUpload: { ...storage.state.pendingUpload, receiptKey } });
   let recordCount = 0;
   const { receiptPath } = await runMeter(directory, ({ path }) => {

@@ -39,9 +39,11 @@ func (f *fixture) generateMessages(t *testing.T) object {
 	version4Task.Policy.IsVersion4, version4Task.Policy.DrawInterval, version4Task.Chain = true, 0, policy.Chain{}
 	version4Task.Sign(f.authority)
 	version2Task := version4Task
+	version2Task.Policy.IsVersion4 = false
 	version2Task.Policy.IsVersion2, version2Task.Policy.SigningUnixNano, version2Task.PilotMeters = true, 0, nil
 	version2Task.Sign(f.authority)
 	version3Task := version4Task
+	version3Task.Policy.IsVersion4 = false
 	version3Task.Policy.IsVersion3, version3Task.Policy.SigningUnixNano = true, 0
 	version3Task.Sign(f.authority)
 	var cases []object
