@@ -53,6 +53,18 @@ groups:
         annotations:
           summary: Replica {{ $labels.replica }} of {{ $labels.group }} is unreachable or recovering.
 
+      - alert: BlindcohortClockWrong
+        # The second term compares the majority with Prometheus, and allows for the duration of a scrape.
+        expr: >-
+          max by (group, replica) (abs(last_over_time(blindcohort_member_clock_offset_seconds[1m]))) > 10
+          or max(abs(blindcohort_clock_timestamp_seconds - timestamp(blindcohort_clock_timestamp_seconds))) > 60
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            The clock of {{ with $labels.replica }}replica {{ . }} of {{ $labels.group }}{{ else }}Prometheus{{ end }}
+            differs from that of the coordinator's majority by {{ $value | humanizeDuration }}.
+
       - alert: BlindcohortScrapeFailing
         expr: up{job="blindcohort"} == 0
         for: 5m

@@ -12,6 +12,7 @@ tests:
       - {series: blindcohort_round_phase_age_seconds, values: 0+60x30}
       - {series: 'blindcohort_last_round_outcome{outcome="published"}', values: 1x30}
       - {series: 'blindcohort_last_round_outcome{outcome="refused"}', values: 0x30}
+      - {series: blindcohort_clock_timestamp_seconds, values: 1+60x30}
       - {series: blindcohort_certificate_expiry_timestamp_seconds, values: 31536000x30}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 30m, exp_samples: []}
@@ -226,3 +227,19 @@ tests:
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="BlindcohortWeatherOutdated", alertstate="firing"})', eval_time: 2m, exp_samples: []}
       - {expr: 'count(ALERTS{alertname="BlindcohortWeatherOutdated", alertstate="firing"})', eval_time: 3m, exp_samples: [{labels: "{}", value: 1}]}
+
+  - name: a wrong clock is reported, also if the whole cluster has it
+    interval: 1m
+    input_series:
+      - {series: 'blindcohort_member_clock_offset_seconds{group="shard-0", replica="1"}', values: 2x5}
+      - {series: 'blindcohort_member_clock_offset_seconds{group="shard-0", replica="2"}', values: -30x5}
+      - {series: blindcohort_clock_timestamp_seconds, values: 7200+60x5}
+    alert_rule_test:
+      - {alertname: BlindcohortClockWrong, eval_time: 1m, exp_alerts: []}
+      - alertname: BlindcohortClockWrong
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: warning, group: shard-0, replica: "2"}
+            exp_annotations: {summary: The clock of replica 2 of shard-0 differs from that of the coordinator's majority by 30s.}
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: The clock of Prometheus differs from that of the coordinator's majority by 2h 0m 0s.}

@@ -115,6 +115,9 @@ func printStatus(output io.Writer, report *overview.Report, shownRounds []contro
 	if report.Lease != nil && !report.Policy.IsVersion1 {
 		printRow("Task expiry", "%s", report.Lease.Expiry.Format(time.RFC3339))
 	}
+	if report.Draws != nil && report.Policy != nil {
+		printRow("Draws", "%s", report.DescribeDraws())
+	}
 	for _, warning := range report.Warnings {
 		printRow("Warning", "%s", warning)
 	}

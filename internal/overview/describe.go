@@ -58,7 +58,7 @@ func (r *Report) DescribeAllowance() string {
 		case r.Policy == nil:
 		case r.CountCompletedSteps() >= r.Policy.Recipe.RoundCount:
 			return "the task has no steps left" + remedy
-		case r.Round.Number() > r.Policy.MaxRound:
+		case hasExhaustedDraws(r.Status):
 			return "the task has no rounds left" + remedy
 		}
 		return "no round opens until an operator resumes training"

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"blindcohort/internal/control"
@@ -121,6 +122,7 @@ func NewReport(status *control.Status) (*Report, error) {
 	if (report.State == StateRunning || report.State == StateBlocked) && len(report.Outages) > 0 {
 		report.State = StateOutage
 	}
+	report.Warnings = listClockWarnings(status, time.Now())
 	if status.Policy == nil {
 		return report, nil
 	}
@@ -132,10 +134,9 @@ func NewReport(status *control.Status) (*Report, error) {
 	if report.Training = summarizeTraining(status, parameters); report.State == StateComplete && report.Training.hasReleasedNothing() {
 		report.State = StateUntrained
 	}
-	report.Warnings = append(report.Training.listWarnings(), report.listTaskWarnings(time.Now())...)
-	report.Progress, report.Privacy = report.listCounters(parameters), report.summarizePrivacy(time.Now())
-	report.Warnings = append(report.Warnings, report.listBudgetWarnings()...)
-	report.Warnings = append(report.Warnings, report.listLossWarnings()...)
+	report.Progress, report.Privacy = report.listCounters(parameters), report.summarizePrivacy(slices.MaxFunc([]time.Time{time.Now(), status.Time}, time.Time.Compare))
+	report.Warnings = slices.Concat(report.Warnings, report.Training.listWarnings(), report.listTaskWarnings(time.Now()),
+		report.listDrawWarnings(), report.listBudgetWarnings(), report.listLossWarnings())
 	report.Encryption = &Encryption{
 		RosterSize:       rosterSize,
 		CiphertextBytes:  parameters.CiphertextSize(),
@@ -181,6 +182,10 @@ func classifyState(status *control.Status) State {
 		return StateSetup
 	case status.Allowance == 0:
 		return StatePaused
+	case hasExhaustedDraws(status):
+		return StateBlocked
+	case isWaitingForDraw(status):
+		return StateRunning
 	case max(status.PhaseSeconds, status.IdleSeconds) > status.Schedule.RoundInterval.Seconds()+openingTimeout.Seconds():
 		return StateBlocked
 	}

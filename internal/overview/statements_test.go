@@ -34,16 +34,6 @@ func TestHaltedTaskWithoutStepsNeedsANewTask(t *testing.T) {
 	}
 }
 
-func TestHaltedTaskPastItsLastRoundNeedsANewTask(t *testing.T) {
-	for excess := range uint32(2) {
-		status := newIdleStatus(t)
-		status.Round, status.HaltReason = protocol.NewRoundID(2, status.Policy.MaxRound+excess), "lost state"
-		if text := mustNewReport(t, status).DescribeAllowance(); strings.Contains(text, "publishes a new task") != (excess > 0) {
-			t.Errorf("the allowance is %q at MaxRound + %d, expected it to require a new task only above MaxRound", text, excess)
-		}
-	}
-}
-
 func TestTrendNamesEveryRoundThatItCompares(t *testing.T) {
 	status := newIdleStatus(t)
 	status.History = []control.RoundSummary{newPublishedRound(1, 0.5), newPublishedRound(2, 0.5), newPublishedRound(3, 0.4), newPublishedRound(4, 0.2)}

@@ -121,6 +121,9 @@ func collectCluster(w metricWriter, report *overview.Report) {
 	w.writeGauge("coordinator_loss_timestamp_seconds", "When the coordinator last recorded a loss of its own state, or 0.", float64(report.FindLastLossTime(control.CoordinatorGroup))/1e9)
 	w.writeGauge("round_number", "Identifies the current round within its task. The numbers rise, but are not consecutive.", float64(report.Round.Number()))
 	w.writeGauge("round_opening_timestamp_seconds", "When the open round opened, or 0.", float64(report.OpeningUnixNano)/1e9)
+	if !report.Time.IsZero() {
+		w.writeGauge("clock_timestamp_seconds", "The time that a majority of the coordinator's clocks has reached.", float64(report.Time.UnixMilli())/1e3)
+	}
 	w.writeGauge("task_sequence", "The current task's sequence number.", float64(report.Round.Sequence()))
 	w.writeGauge("training_steps_completed", "Steps of the training schedule that are done.", float64(report.CountCompletedSteps()))
 	for _, counter := range report.Progress {
@@ -136,6 +139,10 @@ func collectCluster(w metricWriter, report *overview.Report) {
 			writeGauge("state_loss_timestamp_seconds", "When a loss of the group was last recorded, or 0.", float64(report.FindLastLossTime(group.Name))/1e9)
 		for _, member := range group.Replicas {
 			w.withLabels(formatMemberLabels(&member.ReplicaStatus)).writeFlag("member_serving", "1 if the coordinator reaches the replica and it is serving.", member.IsServing)
+			if member.Error == "" && !report.Time.IsZero() {
+				w.withLabels(formatMemberLabels(&member.ReplicaStatus)).
+					writeGauge("member_clock_offset_seconds", "How far the replica's clock is ahead of the coordinator's majority.", member.ClockOffsetSeconds)
+			}
 		}
 	}
 	for _, kind := range control.ProvenKinds {
@@ -169,6 +176,10 @@ func collectTask(w metricWriter, report *overview.Report) {
 	w.writeGauge("privacy_epsilon_bound", "The most that a home can have spent of the budget, whatever the servers have recorded.", report.Privacy.EpsilonBound)
 	w.writeGauge("privacy_epsilon_budget", "Each home's budget.", report.Policy.Epsilon)
 	w.writeGauge("ciphertext_bytes", "The size of one meter's ciphertext.", float64(report.Encryption.CiphertextBytes))
+	if draws := report.Draws; draws != nil {
+		w.writeGauge("task_draws_remaining", "The most rounds that the task still permits.", float64(draws.RemainingCount))
+		w.writeGauge("task_next_draw_timestamp_seconds", "Until when the next round must wait for its draw, or 0.", float64(max(draws.NextTime.Unix(), 0)))
+	}
 	days := cmp.Or(report.Weather, new(control.WeatherStatus))
 	w.writeGauge("weather_coverage", "The number of days that the published weather has.", float64(days.DayCount))
 	if days.DayCount > 0 {
