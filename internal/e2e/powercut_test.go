@@ -1,10 +1,14 @@
 package e2e_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"blindcohort/internal/clustertest"
 	"blindcohort/internal/control"
+	"blindcohort/internal/protocol"
 )
 
 func TestRoundBeforeItsUploadsIsReplacedAfterAPowerCutAndWaitsForNoReceipt(t *testing.T) {
@@ -31,5 +35,55 @@ func TestRoundBeforeItsUploadsIsReplacedAfterAPowerCutAndWaitsForNoReceipt(t *te
 	waitForHomes()
 	if c.CheckTotals(c.ctx, summary); summary.Outcome != control.Published || len(c.getReport().StateLosses) > 0 {
 		t.Errorf("the summary is %+v, expected a result and no loss", summary)
+	}
+}
+
+// All disks are from before a published round, so only the meters know of it.
+func TestMetersRevealARoundThatEveryServerHasForgotten(t *testing.T) {
+	t.Parallel()
+	if testing.Short() {
+		t.Skip("runs two rounds on server processes")
+	}
+	c := startProcessCluster(t)
+	servers := c.Layout.ListServers()
+	c.killAndEdit(servers, c.copyDisk)
+	c.start(servers...)
+	c.pollsForResult = true
+	c.openRound(protocol.RouteRecord)
+	c.finishRound()
+	receiptPath := c.writeFile(protocol.MarshalReceiptFile(c.Homes[0].Result.Receipt))
+	c.killAndEdit(servers, c.restoreDisk, c.eraseWitness)
+	c.start(servers...)
+
+	if round := c.OpenRound(c.ctx); round <= c.round {
+		t.Fatalf("round %v opens after the forgotten round %v", round, c.round)
+	}
+	c.StartHomes(c.ctx)()
+	status, err := c.WaitForStatus(c.ctx, func(status *control.Status) bool { return status.Phase == protocol.PhaseIdle.String() })
+	if c.Check(err); status.HaltReason == "" || status.Step != 1 {
+		t.Fatalf("HaltReason is %q at step %d, expected a halt before the outdated models are trained", status.HaltReason, status.Step)
+	}
+	c.expectSuccess("status", "a meter has presented a receipt of round "+c.round.String(), "it may have been published")
+	c.expectFailure("receipt verify "+receiptPath, "is unknown")
+	c.expectResult()
+}
+
+func TestRollingRestartOfTheCoordinatorReplacesNoRound(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{})
+	ctx := c.NewContext()
+	round := c.OpenRound(ctx)
+	for _, member := range c.Layout.Groups[0] {
+		c.StopServer(member)
+		restartTime := time.Now()
+		c.StartServer(member)
+		status, err := c.WaitForStatus(ctx, func(status *control.Status) bool {
+			return !slices.ContainsFunc(status.Groups[0].Replicas, func(member control.MemberStatus) bool {
+				return member.FirstObservedRound == 0 || member.FirstObservedRound > status.Round || member.Time.Before(restartTime)
+			})
+		})
+		if c.Check(err); status.Round != round || status.MayHaveForgottenSteps {
+			t.Fatalf("the round is %v and MayHaveForgottenSteps is %t after the restart of %s, expected %v and false", status.Round, status.MayHaveForgottenSteps, member.Name(), round)
+		}
 	}
 }
