@@ -161,7 +161,8 @@ func TestServerSubstitutesLease(t *testing.T) {
 		}, "not signed by authority"},
 		attack{"version 1 task, which has no lease", openObsoleteRound(1), "format version 1"},
 		attack{"version 2 task, which may be a pilot's", openObsoleteRound(2), "format version 2"},
-		attack{"version 3 task, whose counts have no proofs", openObsoleteRound(3), "format version 3"})
+		attack{"version 3 task, whose counts have no proofs", openObsoleteRound(3), "format version 3"},
+		attack{"version 4 task, whose round numbers have no time", openObsoleteRound(4), "format version 4"})
 }
 
 // An honest server publishes the next task between two of the meter's requests.
@@ -252,8 +253,9 @@ func TestMeterDialsAddressOnlyWhileLeaseAllowsIt(t *testing.T) {
 func openObsoleteRound(version int) func(*script) {
 	return func(s *script) {
 		terms := s.task.Policy
-		terms.IsVersion1, terms.IsVersion2, terms.IsVersion3 = version == 1, version == 2, version == 3
-		task, err := s.authority.SignPolicy(terms)
+		terms.IsVersion1, terms.IsVersion2, terms.IsVersion3, terms.IsVersion4 = version == 1, version == 2, version == 3, version == 4
+		// SignPolicy would make this task, which has no chain, the only ancestor of other tests' tasks.
+		task, err := s.authority.SignTask(policy.Task{Policy: terms, Lease: s.task.Lease})
 		requireNoError(s.t, err)
 		s.openRound(task, 1)
 	}
