@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 	"unicode"
+
+	"golang.org/x/text/unicode/norm"
 )
 
 const (
@@ -232,7 +234,7 @@ func (r *Rows) matchesTitle(row []string, index int) (isMatch bool) {
 	}
 	for column, cell := range row {
 		switch {
-		case cell == title[column]:
+		case strings.EqualFold(norm.NFKC.String(cell), norm.NFKC.String(title[column])):
 			isMatch = isMatch || cell != ""
 		case column > 0 && containsWord(title[column-1], variableLabels...):
 		case index > 0 && column < len(r.Titles[index-1]) && containsWord(r.Titles[index-1][column], variableLabels...):

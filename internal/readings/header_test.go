@@ -51,11 +51,12 @@ func TestSignDistinguishesColumns(t *testing.T) {
 
 func TestSectionTitlesMayDifferInTheirPeriod(t *testing.T) {
 	t.Parallel()
-	const read, refused = "48 x 60 = 48 ignored_data", "error: line 2"
+	const read, refused = "48 x 60 = 48 ignored_data", "error: split the file"
 	cases := map[string]exportCase{}
 	for _, test := range [][4]string{
 		{"Account,Customer,Month,Product\n17,Example,%s,Standard", "01/2025", "02/2025", read},
 		{"Konto,Zähler,Monat,Summe\n17,18,%s", "Januar 2025,24.0", "März 2025,24.5", read},
+		{"Account,17,%s,Standard", "Müller", "MU\u0308LLER", read},
 		{"Account,17,Week,%s", "3", "4", read},
 		{"Statement,%s,Example,Standard", "2025/01", "2025/02", read},
 		{"Statement,%s,Example,Standard", "Q1 2025", "Q2 2025", read},

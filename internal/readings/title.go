@@ -92,6 +92,13 @@ func (t *tableReader) isTitleRow(row []string) bool {
 		slices.ContainsFunc(t.rows.Titles, func(title []string) bool { return title[0] == row[0] && len(csvfile.TrimEmptyCells(title)) == len(row) })
 }
 
+// resemblesTitle reports whether row is wider than the header, has no date, and is as wide as a title.
+func (t *tableReader) resemblesTitle(row []string) bool {
+	width := len(csvfile.TrimEmptyCells(row))
+	return width > len(t.names) && !slices.ContainsFunc(row, csvfile.StartsWithDate) &&
+		slices.ContainsFunc(t.rows.Titles, func(title []string) bool { return len(csvfile.TrimEmptyCells(title)) == width })
+}
+
 // skipTitle fails if title names a commodity or a direction that the titles above the header do not.
 // In a growing file it may be a log message, so it fails only if a header or conflicting values follow.
 func (t *tableReader) skipTitle(title []string) error {
