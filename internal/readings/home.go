@@ -49,7 +49,7 @@ type Home struct {
 // comparison with the rows, and counts as such a change.
 //
 // The error wraps [ErrNoReadings] if the file has no values yet, and ctx.Err() if ctx is canceled,
-// which stops the work within about a millisecond.
+// which stops the work within milliseconds.
 func LoadGrowingFile(ctx context.Context, path string, options Options, now time.Time) (*Home, error) {
 	options.RecentDayCount = cmp.Or(options.RecentDayCount, homeDayCount)
 	s := settings{Options: options, isGrowing: true, now: now, checkCanceled: ctx.Err}
