@@ -60,6 +60,7 @@ Without a leader, a revocation therefore needs --force-keyring.`,
 				command.PrintErrf("Warning: nothing will keep a rebuilt cluster from reusing this task's bundle versions: %v.\n", err)
 			}
 			command.PrintErr(overview.CompleteCommands(formatLeaseWarning(task), formatConnectionFlags(command.Flags()), connection.clusterDirectory))
+			printClockWarnings(ctx, session, command, task)
 		}
 		return printIfDone(command, err, "%s\nThe task takes effect as soon as no round is open.", describeSignedTask(task))
 	})

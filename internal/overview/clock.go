@@ -12,8 +12,8 @@ import (
 // maxStatusAge exceeds the time that a status spends on a slow link, so a larger offset is that of a clock.
 const maxStatusAge = 5 * time.Minute
 
-// listClockWarnings names the replicas whose clocks are wrong, and this machine if its time now is. Each warning ends with its remedy.
-func listClockWarnings(status *control.Status, now time.Time) (warnings []string) {
+// ListClockWarnings names the replicas whose clocks are wrong, and this machine if its time now is. Each warning ends with its remedy.
+func ListClockWarnings(status *control.Status, now time.Time) (warnings []string) {
 	for _, member := range ListReplicas(status) {
 		if member.HasWrongClock() {
 			warnings = append(warnings, fmt.Sprintf("the clock of replica %d of %s is %s the coordinator's majority; synchronize the clocks",
@@ -47,8 +47,8 @@ func (r *Report) DescribeDraws() string {
 	if hasExhaustedDraws(r.Status) {
 		return fmt.Sprintf("none of %d is left, so further rounds need a new task", r.Policy.MaxRound)
 	}
-	text := fmt.Sprintf("%d of %d are left, one per round; one becomes available every %v, and the last expires at %s",
-		r.Draws.RemainingCount, r.Policy.MaxRound, r.Policy.DrawInterval, FormatTime(r.Policy.GetEndTime().UnixNano()))
+	text := fmt.Sprintf("%d of %d are left, until %s; they permit up to %d rounds in a row, and then one every %v",
+		r.Draws.RemainingCount, r.Policy.MaxRound, FormatTime(r.Policy.GetEndTime().UnixNano()), policy.DrawIndexCount, r.Policy.DrawInterval)
 	if isWaitingForDraw(r.Status) {
 		text += "; the next round must wait for its draw until " + FormatTime(r.Draws.NextTime.UnixNano())
 	}

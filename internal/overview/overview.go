@@ -122,7 +122,7 @@ func NewReport(status *control.Status) (*Report, error) {
 	if (report.State == StateRunning || report.State == StateBlocked) && len(report.Outages) > 0 {
 		report.State = StateOutage
 	}
-	report.Warnings = listClockWarnings(status, time.Now())
+	report.Warnings = ListClockWarnings(status, time.Now())
 	if status.Policy == nil {
 		return report, nil
 	}

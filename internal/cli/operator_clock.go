@@ -1,0 +1,34 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"blindcohort/internal/control"
+	"blindcohort/internal/operator"
+	"blindcohort/internal/overview"
+	"blindcohort/internal/policy"
+)
+
+// printClockWarnings follows the commit of task. It prints nothing if the coordinator does not answer at once.
+func printClockWarnings(ctx context.Context, session *operator.Session, command *cobra.Command, task *policy.Task) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	if report, err := session.GetReport(ctx); err == nil {
+		for _, warning := range listTaskClockWarnings(report.Status, &task.Policy) {
+			fmt.Fprintf(controlFilter{command.ErrOrStderr()}, "Warning: %s.\n", warning)
+		}
+	}
+}
+
+func listTaskClockWarnings(status *control.Status, terms *policy.Policy) []string {
+	warnings := overview.ListClockWarnings(status, time.Now())
+	if delay := terms.GetStartTime().Sub(status.Time); !status.Time.IsZero() && delay > control.MaxClockError {
+		warnings = append(warnings, fmt.Sprintf("the signing time of task %d is %v ahead of the coordinator's clocks, and the task is published only then. "+
+			"If the authority's clock is wrong, correct it and sign a new task", terms.Sequence, delay.Round(time.Second)))
+	}
+	return warnings
+}
