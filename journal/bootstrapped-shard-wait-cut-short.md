@@ -22,3 +22,5 @@ After a restart of a majority of the coordinator's processes, a shard that is ad
 It sees the same as in a new deployment whose processes have restarted. A new leader does not wait if a lost task is published again after the shard has completed a round of an earlier one:
 `TestKnownIssueNewLeaderDoesNotWaitForABootstrappedShard`. Waiting there would delay ordinary failovers in every task's first round. A complete fix stores the reboot in the log and tells the shard, which changes formats.
 A window that outages split into short parts may also miss a meter that one uninterrupted window would reach; see [that issue](short-outages-hide-a-receipt.md).
+
+**Later.** [Versions from the clock](clock-numbering-on-servers.md) removed the known issue and its test.

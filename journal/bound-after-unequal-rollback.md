@@ -16,3 +16,5 @@ opened takes precedence over the other reasons. Counting every round that a loss
 **Still open.** If the servers act on their own evidence before the first meter presents its receipt, the rollback is [unreported](bound-after-unreported-rollback.md).
 A sealed shard reports a later round's receipt only when that round opens, which the coordinator may skip: `TestKnownIssueSealedShardDoesNotReportALaterReceipt`.
 Reporting it with the sealed round was tried. It refuses a round that is complete, which `TestReceiptOfARoundThatHasNotOpenedProvesItsLoss` forbids, so a fix needs a new field in the comparison.
+
+**Later.** [Versions from the clock](clock-numbering-on-servers.md) removed the known issue and its test.

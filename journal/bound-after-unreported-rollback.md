@@ -10,3 +10,5 @@ A shard that knows of its own loss in the receipt's round records nothing more e
 power cut. Meters could present their last receipt at every check-in, which changes the wire protocol and still misses absent meters. Neither was built. Each meter enforces its own budget, so only the report is wrong.
 
 **Test.** `TestKnownIssueUnreportedRollbackLowersThePrivacyBound`.
+
+**Later.** [Versions from the clock](clock-numbering-on-servers.md) removed the known issue and its test.

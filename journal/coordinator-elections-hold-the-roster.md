@@ -10,3 +10,5 @@ The roster was still open after 240 s, with a round timeout of 150 s, because re
 **Test.** `TestKnownIssueCoordinatorElectionsHoldTheRoster`.
 
 **Cost.** The round waits until one term lasts 60 to 150 s. No meter is charged meanwhile.
+
+**Later.** [Versions from the clock](clock-numbering-on-servers.md) removed the known issue and its test.

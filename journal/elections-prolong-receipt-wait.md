@@ -10,3 +10,5 @@ One that tested the core had the same result from a follower that rebooted every
 and ends once the shard has served for one window.
 
 **Test.** `TestKnownIssueFrequentElectionsProlongTheWaitForReceipts`.
+
+**Later.** [Versions from the clock](clock-numbering-on-servers.md) removed the known issue and its test.

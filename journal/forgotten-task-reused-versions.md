@@ -18,3 +18,5 @@ refused for that long, and if it is ahead, a task that was signed within that ti
 
 **What remains.** If no server has noticed the loss and the operator's directory lacks the note, servers and operator have exactly the state of a first deployment, which must accept
 the file. `TestKnownIssueForgottenTaskFileReusesItsVersions` shows that.
+
+**Later.** [Versions from the clock](clock-numbering-on-servers.md) removed the known issue and its test.

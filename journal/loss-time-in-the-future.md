@@ -9,3 +9,5 @@ falls. If the clock was a day ahead, the coordinator refuses new tasks for a day
 time would admit a forgotten task and reuse its model versions. The present rule only delays training.
 
 **Test.** `TestKnownIssueLossTimeInTheFutureRefusesNewTasks`.
+
+**Later.** [Versions from the clock](clock-numbering-on-servers.md) removed the known issue and its test.

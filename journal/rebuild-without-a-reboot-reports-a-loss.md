@@ -9,3 +9,5 @@
 **Test.** `TestKnownIssueRebuildWithoutARebootReportsALoss`.
 
 **Cost.** The status misleads the operator until training is resumed.
+
+**Later.** [Versions from the clock](clock-numbering-on-servers.md) removed the known issue and its test.

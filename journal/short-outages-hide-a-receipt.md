@@ -9,3 +9,5 @@
 **Test.** `TestKnownIssueShortOutagesHideAPresentedReceipt`.
 
 **Cost.** The round is published without those updates, which `receipt verify` exposes.
+
+**Later.** [Versions from the clock](clock-numbering-on-servers.md) removed the known issue and its test.
