@@ -207,5 +207,5 @@ func (f *fixture) generateTasks(t *testing.T) object {
 		}
 		cases = append(cases, declareInvalid(t, c.name, modified.Verify(authority), c.cause, object{"task": wire.Marshal(&modified)}))
 	}
-	return object{"authority_key": authority, "cases": append(cases, f.listInvalidKeyrings(t)...)}
+	return object{"descents": f.listDescents(t), "authority_key": authority, "cases": append(cases, f.listInvalidKeyrings(t)...)}
 }

@@ -1,0 +1,31 @@
+package authority
+
+import (
+	"testing"
+
+	"blindcohort/internal/policy"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/releasedtest"
+)
+
+func TestReleasedTaskIsTheFirstAncestor(t *testing.T) {
+	releasedtest.RunForEach(t, func(t *testing.T, release releasedtest.Release) {
+		released := mustSucceed(policy.LoadTask(release.GetPath("authority/"+TaskFileName), release.LoadTrust(t).Key()))
+		// signInCopy extends the lease in a new copy of the directory, and returns the last of taskCount new tasks.
+		signInCopy := func(taskCount int) (task *policy.Task) {
+			registry := mustSucceed(OpenRegistry(release.CopyDirectory(t, "authority")))
+			defer registry.Close()
+			releasedtest.Check(t, registry.ChangeLease(LeaseChange{Expiry: ComputeExpiry(1)}))
+			releasedtest.Check(t, protocol.CheckTaskPublication(released, mustSucceed(registry.CurrentTask())))
+			for range taskCount {
+				task = mustSucceed(registry.StartTask(newPolicy(4, 1e-7), TaskOptions{Budget: BudgetRaise}))
+			}
+			return task
+		}
+		published, stale := signInCopy(1), signInCopy(2)
+		releasedtest.Check(t, protocol.CheckTaskPublication(released, published))
+		releasedtest.Check(t, protocol.CheckTaskPublication(released, stale))
+		expectError(t, protocol.CheckTaskPublication(published, stale), "does not descend")
+		expectError(t, protocol.CheckTaskDescentAtMeter(published, stale), "does not descend")
+	})
+}
