@@ -10,3 +10,5 @@ The keyring has the authority's signature and only adds revocations, and the err
 **Test.** `TestKnownIssueConcurrentRefusedTaskAppliesItsKeyring`, which also runs the remedy.
 
 **Cost.** Operators must run one such command at a time.
+
+It was fixed later; see [the task chain](task-chain.md).

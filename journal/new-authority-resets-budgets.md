@@ -12,3 +12,5 @@ That would protect only against an honest authority: any holder of a root key ca
 **Test.** `TestKnownIssueNewAuthorityResetsTheBudget`.
 
 **Cost.** A home's privacy loss is the sum under both authorities.
+
+It was fixed later; see [the task chain](task-chain.md).

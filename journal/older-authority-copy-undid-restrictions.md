@@ -14,3 +14,5 @@ Comparing the tasks in `operator task` was rejected: an intended raise looks the
 A complete fix needs the predecessors' digests in the task, which changes its format.
 
 **Tests.** `TestKnownIssueOlderCopyThatSignsTwiceRaisesTheBudget` and `TestKnownIssueRecoveryOfACopyWithALaterPolicyEndsAPilot`.
+
+Both bugs were fixed later; see [the task chain](task-chain.md).

@@ -18,3 +18,5 @@ A further attempt has to allow enrollment before the first task, change nothing 
 **Test.** `TestKnownIssueRetiredKeyCoversTasksAfterTrustRecovery` shows the bug, and `TestTaskAboveTheLostSequencesRefusesTheRetiredKey` checks both workarounds.
 
 **Cost.** Without a task file, the operator has to sign past the lost sequence numbers, and no command enforces that.
+
+It was fixed later; see [the task chain](task-chain.md).

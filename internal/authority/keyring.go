@@ -30,7 +30,7 @@ func (r *Registry) RevokeCertificates(nodeFiles [][]byte, names []string) error 
 		}
 		added.RevokedNames = append(added.RevokedNames, newRevokedName(name, r.Trust().GetKeyring()))
 	}
-	return r.extendKeyring(&added, r.authority.receiptSeed)
+	return r.extendPublishableKeyring(&added, r.authority.receiptSeed)
 }
 
 // newRevokedName revokes the certificates of name that were issued under latest or an earlier keyring.
@@ -53,7 +53,7 @@ func (r *Registry) RotateReceiptKey() error {
 	}
 	var receiptSeed [ed25519.SeedSize]byte
 	rand.Read(receiptSeed[:])
-	return r.extendKeyring(&added, receiptSeed)
+	return r.extendPublishableKeyring(&added, receiptSeed)
 }
 
 // newRetirement retires the receipt key of p after p's task.
@@ -76,8 +76,8 @@ func (r *Registry) RepeatTask() (*policy.Task, error) {
 	return r.StartTask(*state.policy, TaskOptions{Lease: LeaseChange{Expiry: state.lease.GetExpiry()}, PilotMeters: state.pilotMeters})
 }
 
-// extendKeyring adds entries to the keyring, and raises the sequence of the revocation list that carries it.
-func (r *Registry) extendKeyring(added *identity.Keyring, receiptSeed [ed25519.SeedSize]byte) error {
+// extendPublishableKeyring is [Registry.extendKeyring] for entries that the latest task must put into effect.
+func (r *Registry) extendPublishableKeyring(added *identity.Keyring, receiptSeed [ed25519.SeedSize]byte) error {
 	var state taskState
 	if err := r.loadState(tasksFileName, &state); err != nil {
 		return err
@@ -85,6 +85,11 @@ func (r *Registry) extendKeyring(added *identity.Keyring, receiptSeed [ed25519.S
 	if state.policy != nil && state.policy.IsObsolete() {
 		return fmt.Errorf("task %d was signed before the upgrade and cannot carry a keyring: sign a new one with `blindcohort authority task` first", state.policy.Sequence)
 	}
+	return r.extendKeyring(added, receiptSeed)
+}
+
+// extendKeyring adds entries to the keyring, and raises the sequence of the revocation list that carries it.
+func (r *Registry) extendKeyring(added *identity.Keyring, receiptSeed [ed25519.SeedSize]byte) error {
 	next, err := r.authority.signKeyring(mergeKeyrings(r.Trust().GetKeyring(), added))
 	if err != nil {
 		return err

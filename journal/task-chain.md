@@ -1,0 +1,47 @@
+# Tasks form a chain
+
+**Problem.** Servers and meters ordered tasks by two sequence numbers, which an older copy of the authority passes by signing. Its task could then raise the budget,
+end a pilot or readmit an address. The same weakness had defeated [two fixes for the retired receipt key](retired-key-covered-recovered-tasks.md), and
+[larger steps for restrictions](older-authority-copy-undid-restrictions.md) had leaked as much as the bug. Five tests of known issues showed these and the two related bugs below.
+
+## Options for the link
+
+| Option | Bytes per task | Result |
+|---|---|---|
+| The parent's digest | 32 | Rejected: operators sign several files between publications, and meters sleep through several |
+| The flags of the signing command | 1 | Rejected: the copy raises nothing by its own knowledge, and a meter that missed a task would miss its flag |
+| All ancestors | 32 each, without limit | Rejected: every meter downloads every task |
+| The last 256, with signing times | 28, and 40 each up to 10,268 | Chosen |
+
+These were argued, and only the last was built. The identifier leaves out the keyring. `tasks.state` already held exactly those digests, so every task that the last release
+signed becomes an ancestor, and not only the newest, which may never have been published. The keyring is also in another file, and no write covers both.
+
+## What first drafts got wrong
+
+Each of these was found by reasoning about the draft, and has a test.
+
+1. *An override as a flag or a counter.* Descendants carry it, so a copy with an unpublished override would have replaced every later task of the original. It is a time instead, and covers only tasks that were signed before it.
+2. *Deciding by sequence numbers that a meter is too far behind.* `--after-task` and recoveries make the numbers jump, which would have switched the check off. The chain states the time of the newest ancestor that it omits.
+3. *Checking only the meter's accepted task.* The meters outside a pilot have refused its task, so on a rebuilt cluster exactly those would have accepted the end of the pilot. They now compare with the refused task.
+4. *A recovery that always adopts the file.* A breached cluster sees the refused task of an older copy, and can return it to `operator save-task`. The current directory would have adopted its larger budget.
+   Refusing every less restrictive file would have blocked the ordinary recovery of a lost raise or address. The directory therefore records its last restriction, and asks for
+   `--discard-restrictions` only if a less restrictive file does not descend from that.
+
+## What each change gains alone
+
+| Change | Gain |
+|---|---|
+| Descent at the coordinator | An older copy's task is refused |
+| Descent at meters | The same holds on a rebuilt or breached cluster |
+| Recovery adopts the file's terms | A copy with a later policy no longer ends a pilot |
+| Numbers above every retired key, as a condition of a valid task | No stolen receipt key covers a new task. Without the chain, this was the first failed fix |
+| Commit, distribute the keyring, commit again | A refused task has no effect, and the preview route is gone. The session adopts the keyring in memory first, so it never talks to a revoked replica |
+| `meter change-authority` | Spent budget survives a new root key. One saved file commits the change and the next start completes it, because the five affected values have no common write |
+
+## Limits
+
+- **A meter can compare only with what it has seen.** One that never saw the restricting task, or whose task is older than the 256 listed ones, accepts an older copy's task if a rebuilt or breached
+  cluster serves it. The first has the same state as a meter for which that task never existed. Refusing in the second case would strand every meter that was offline.
+- **An override is the operator's statement.** No copy of the lost tasks exists to check it against, and the authority's clock decides which tasks it covers.
+- **A recovery keeps a retired key valid up to the recovered task**, if that task uses it. Otherwise the cluster's receipts would become invalid. New tasks are numbered above it.
+- **A stolen root key** can reset budgets, or use up a meter's task numbers, before the meter changes its authority. Its signatures are those of the owner.
