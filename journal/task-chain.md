@@ -33,6 +33,7 @@ Each of these was found by reasoning about the draft, and has a test.
 |---|---|
 | Descent at the coordinator | An older copy's task is refused |
 | Descent at meters | The same holds on a rebuilt or breached cluster |
+| `published-tasks` holds the task files | The operator checks descent for a rebuilt cluster, and a file for the recovery survives. Deleting the directory was rejected: round numbers no longer need it, but nothing else shows that a rebuilt cluster has lost its models |
 | Recovery adopts the file's terms | A copy with a later policy no longer ends a pilot |
 | Numbers above every retired key, as a condition of a valid task | No stolen receipt key covers a new task. Without the chain, this was the first failed fix |
 | Commit, distribute the keyring, commit again | A refused task has no effect, and the preview route is gone. The session adopts the keyring in memory first, so it never talks to a revoked replica |
@@ -40,8 +41,8 @@ Each of these was found by reasoning about the draft, and has a test.
 
 ## Limits
 
-- **A meter can compare only with what it has seen.** One that never saw the restricting task, or whose task is older than the 256 listed ones, accepts an older copy's task if a rebuilt or breached
-  cluster serves it. The first has the same state as a meter for which that task never existed. Refusing in the second case would strand every meter that was offline.
+- **A meter can compare only with what it has seen.** One that never saw the restricting task, or whose task is older than the 256 listed ones, accepts an older copy's task if a breached
+  cluster serves it, or a rebuilt one whose operator has lost `published-tasks`. The first has the same state as a meter for which that task never existed. Refusing in the second case would strand every meter that was offline.
 - **An override is the operator's statement.** No copy of the lost tasks exists to check it against, and the authority's clock decides which tasks it covers.
 - **A recovery keeps a retired key valid up to the recovered task**, if that task uses it. Otherwise the cluster's receipts would become invalid. New tasks are numbered above it.
 - **A stolen root key** can reset budgets, or use up a meter's task numbers, before the meter changes its authority. Its signatures are those of the owner.

@@ -57,7 +57,7 @@ Without a leader, a revocation therefore needs --force-keyring.`,
 		})
 		if err == nil {
 			if err := session.RecordPublication(task); err != nil {
-				command.PrintErrf("Warning: nothing will keep a rebuilt cluster from reusing this task's bundle versions: %v.\n", err)
+				command.PrintErrf("Warning: the task is not recorded, so this command may not notice a rebuilt cluster: %v.\n", err)
 			}
 			command.PrintErr(overview.CompleteCommands(formatLeaseWarning(task), formatConnectionFlags(command.Flags()), connection.clusterDirectory))
 			printClockWarnings(ctx, session, command, task)

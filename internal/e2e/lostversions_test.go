@@ -112,7 +112,7 @@ func openTrustPipe(t *testing.T, s operatorShell) string {
 func TestPipeInTrustFindsThePublishedTasksOfTheCluster(t *testing.T) {
 	t.Parallel()
 	s := newOperatorShell(t, clustertest.Options{})
-	s.expectFailure("operator task "+rebuildAfterSecondTask(s)+" --trust "+openTrustPipe(t, s), "task 2 was published before")
+	s.expectFailure("operator task "+rebuildAfterSecondTask(s)+" --trust "+openTrustPipe(t, s), "has lost its models")
 }
 
 func TestTrustInAnotherDirectoryFindsThePublishedTasksOfBoth(t *testing.T) {
@@ -123,19 +123,19 @@ func TestTrustInAnotherDirectoryFindsThePublishedTasksOfBoth(t *testing.T) {
 	command := "operator task " + rebuildAfterSecondTask(s) + " --trust " + trustPath
 	trust, err := os.ReadFile(filepath.Join(s.Layout.Directory, localcluster.TrustFileName))
 	s.Check(errors.Join(err, os.WriteFile(trustPath, trust, 0o600)))
-	s.expectFailure(command, "task 2 was published before")
+	s.expectFailure(command, "has lost its models")
 
 	s.Check(os.Rename(filepath.Join(s.Layout.Directory, "published-tasks"), filepath.Join(trustDirectory, "published-tasks")))
 	s.Check(errors.Join(os.Remove(trustPath), os.Symlink(openTrustPipe(t, s), trustPath)))
-	s.expectFailure(command, "task 2 was published before")
+	s.expectFailure(command, "has lost its models")
 }
 
-func TestRebuiltClusterNeedsANewTask(t *testing.T) {
+func TestRebuiltClusterNeedsModelsAndADescendantTask(t *testing.T) {
 	t.Parallel()
 	s := newOperatorShell(t, clustertest.Options{})
-	repetition := "operator task " + rebuildAfterSecondTask(s)
-	s.expectFailure(repetition, "task 2 was published before")
-	s.expectFailure(repetition+" --discard-models", "task 2 was published before")
+	stalePath := s.writeFile(wire.Marshal(s.SignTask(4))) // as by a copy of the authority from before task 2
+	s.expectFailure("operator task "+rebuildAfterSecondTask(s), "has lost its models")
+	s.expectFailure("operator task --discard-models "+stalePath, "does not descend from task 2")
 	command := "operator task " + s.writeFile(wire.Marshal(s.SignTask(3)))
 	s.expectFailure(command, "has lost its models")
 	s.expectFailure(command+" --restore=", "--restore is empty")
@@ -161,7 +161,14 @@ func TestForgottenTaskFileGetsNewVersions(t *testing.T) {
 func TestRemedyNamesTheGivenTaskFileUnlessItSignsAnother(t *testing.T) {
 	t.Parallel()
 	s := newOperatorShell(t, clustertest.Options{})
-	s.expectFailure("operator task "+rebuildAfterSecondTask(s), "authority/task.bin")
+	rebuildAfterSecondTask(s)
+	terms := s.SignTask(3).Policy
+	terms.SigningUnixNano += int64(time.Hour)
+	future, err := s.Authority.SignPolicy(terms)
+	s.Check(err)
+	for _, expected := range []string{"task 3 is from the future", "authority task POLICY_FILE"} {
+		s.expectFailure("operator task "+s.writeFile(wire.Marshal(future)), expected)
+	}
 	taskPath := s.writeFile(wire.Marshal(s.SignTask(3)))
 	s.expectFailure("operator task "+taskPath, "--restore BACKUP_FILE "+taskPath+" --")
 }

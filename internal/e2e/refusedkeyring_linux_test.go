@@ -4,15 +4,12 @@ import (
 	"bytes"
 	"fmt"
 	"net"
-	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"blindcohort/internal/control"
 	"blindcohort/internal/localcluster"
-	"blindcohort/internal/policy"
-	"blindcohort/internal/wire"
 )
 
 func TestRefusedTaskDoesNotPublishItsKeyring(t *testing.T) {
@@ -70,13 +67,6 @@ func TestRefusedTaskCommandHasNoEffect(t *testing.T) {
 	expectNoEffect(getPath("same.bin")+" --restore "+getPath("missing"), "no such file")
 	expectNoEffect(getPath("same.bin")+" --restore "+getPath("models.backup"), "already runs this task")
 	expectNoEffect(getPath("authority/task.bin"), "cannot continue from the models")
-	var task policy.Task
-	r.Check(wire.Unmarshal(r.readFile(r.directory, "authority/task.bin"), &task))
-	digest := task.Policy.Digest()
-	notePath := getPath(fmt.Sprintf("cluster/published-tasks/%d-%x", task.Policy.Sequence, digest[:16]))
-	r.Check(os.WriteFile(notePath, nil, 0o600))
-	expectNoEffect(getPath("authority/task.bin")+" --discard-models", "was published before")
-	r.Check(os.Remove(notePath))
 	r.runLine("cp authority/trust.pem cluster/trust.pem")
 	trust = r.readFile(r.Layout.Directory, localcluster.TrustFileName)
 	expectNoEffect(getPath("authority/task.bin"), "--force-keyring")

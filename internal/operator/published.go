@@ -14,10 +14,11 @@ import (
 	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/vfs"
+	"blindcohort/internal/wire"
 )
 
-// publishedTasksName is a directory beside the trust file, with an empty file for each policy that a cluster has accepted.
-// No server of a rebuilt cluster knows that, nor that anything was lost.
+// publishedTasksName is a directory beside the trust file, with the last task file of each policy that a cluster has accepted.
+// No server of a rebuilt cluster knows those tasks, nor that anything was lost. The files of earlier releases are empty.
 const publishedTasksName = "published-tasks"
 
 func (s *Session) formatPublicationPath(task *policy.Task) string {
@@ -38,42 +39,48 @@ func (s *Session) RecordPublication(task *policy.Task) error {
 		return err
 	}
 	_ = os.Chmod(directory, parent.Mode()) // for operators that share the parent; fails if another of them owns directory
-	return vfs.WritePublicFile(path, nil)
+	return vfs.WritePublicFile(path, wire.Marshal(task))
 }
 
-// checkPublications refuses change if [Session.RecordPublication] has noted its policy and the cluster has forgotten that since.
-// A cluster that has forgotten all noted tasks has lost its models, so change must then replace them.
+// checkPublications applies if the cluster has no task although [Session.RecordPublication] has noted some. The cluster has then
+// lost its models, which change must replace, and cannot check the descent of the task.
 func (s *Session) checkPublications(ctx context.Context, coordinator control.Group, change *control.TaskChange) error {
-	name := filepath.Base(s.formatPublicationPath(&change.Task))
-	trustDirectory := filepath.Dir(s.settings.TrustPath)
-	for _, directory := range slices.Compact([]string{trustDirectory, filepath.Clean(cmp.Or(s.settings.ClusterDirectory, trustDirectory))}) {
-		if err := checkPublicationPath(ctx, coordinator, change, filepath.Join(directory, publishedTasksName, name)); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// checkPublicationPath is [Session.checkPublications] for one directory, in which path would be the note of change.
-func checkPublicationPath(ctx context.Context, coordinator control.Group, change *control.TaskChange, path string) error {
-	sequence := change.Task.Policy.Sequence
-	records, err := os.ReadDir(filepath.Dir(path))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	paths, err := s.listPublicationPaths()
+	if err != nil || len(paths) == 0 {
 		return err
 	}
-	wasPublished := slices.ContainsFunc(records, func(record fs.DirEntry) bool { return record.Name() == filepath.Base(path) })
-	if len(records) > 0 {
-		newest, err := coordinator.GetNewestTask(ctx)
-		switch hasNoTask := protocol.GetCode(err) == protocol.NotFound; {
-		case err != nil && !hasNoTask:
-			return err
-		case wasPublished && (hasNoTask || newest.Policy.Sequence < sequence):
-			return protocol.Errorf(protocol.Conflict, "task %d was published before, as %s records, and the cluster no longer has it, "+
-				"so its bundle versions would be used again; sign a new task with `blindcohort authority task`, "+
-				"and publish it with the newest backup: `blindcohort operator task --restore`", sequence, path)
-		case hasNoTask && !change.ReplacesModels():
-			return protocol.Errorf(protocol.Conflict, "%s records earlier tasks, but %s", filepath.Dir(path), control.LostModelsRemedy)
+	if _, err := coordinator.GetNewestTask(ctx); protocol.GetCode(err) != protocol.NotFound {
+		return err
+	}
+	var newest *policy.Task
+	var newestPath string
+	for _, path := range paths {
+		// A file may be empty, or be that of a previous authority.
+		if task, err := policy.LoadTask(path, s.Trust.Key()); err == nil && (newest == nil || protocol.CheckTaskSuccession(newest, task) == nil) {
+			newest, newestPath = task, path
 		}
 	}
+	if newest != nil && protocol.CheckTaskDescent(newest, &change.Task) != nil {
+		return protocol.Errorf(protocol.Conflict, "task %d does not descend from task %d, which was published before the cluster was rebuilt; publish the "+
+			"authority's latest task file, or, if its directory is an older copy, pass %s to `blindcohort authority recover`",
+			change.Task.Policy.Sequence, newest.Policy.Sequence, newestPath)
+	}
+	if !change.ReplacesModels() {
+		return protocol.Errorf(protocol.Conflict, "%s records earlier tasks, but %s", filepath.Dir(paths[0]), control.LostModelsRemedy)
+	}
 	return nil
+}
+
+func (s *Session) listPublicationPaths() (paths []string, err error) {
+	trustDirectory := filepath.Dir(s.settings.TrustPath)
+	for _, parent := range slices.Compact([]string{trustDirectory, filepath.Clean(cmp.Or(s.settings.ClusterDirectory, trustDirectory))}) {
+		records, err := os.ReadDir(filepath.Join(parent, publishedTasksName))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		for _, record := range records {
+			paths = append(paths, filepath.Join(parent, publishedTasksName, record.Name()))
+		}
+	}
+	return paths, nil
 }

@@ -3,6 +3,7 @@ package operator
 import (
 	"context"
 	"fmt"
+	"sync"
 
 	"blindcohort/internal/control"
 	"blindcohort/internal/policy"
@@ -16,16 +17,23 @@ const forceKeyringHint = "--force-keyring applies the task's revocations of cert
 // It calls warn for each problem that does not keep the task from taking effect.
 func (s *Session) PublishTask(ctx context.Context, change *control.TaskChange, forcesKeyring bool, warn func(subject string, problem error)) error {
 	keyring := &change.Task.Keyring
+	checkClock := sync.OnceValue(func() error { return s.checkSigningTime(ctx, &change.Task, warn) })
+	commitChange := func() error {
+		if err := checkClock(); err != nil {
+			return err
+		}
+		return s.commitTask(ctx, change)
+	}
 	isNew, err := s.adoptKeyring(keyring)
 	switch {
 	case err != nil:
 		return err
 	case keyring.Sequence == 0:
-		return s.commitTask(ctx, change)
+		return commitChange()
 	case forcesKeyring:
 		err = s.checkReplicaTasks(ctx, &change.Task)
 	default:
-		if err = s.commitTask(ctx, change); protocol.IsFinal(err) {
+		if err = commitChange(); protocol.IsFinal(err) {
 			err = fmt.Errorf("%w; nothing was changed (%s)", err, forceKeyringHint)
 		} else if err != nil {
 			err = fmt.Errorf("the coordinator has not confirmed the task (%s): %w", forceKeyringHint, err)
@@ -41,7 +49,7 @@ func (s *Session) PublishTask(ctx context.Context, change *control.TaskChange, f
 	}
 	// The trust file may have come from the authority, so isNew does not show which keyring the replicas have.
 	if err = s.distributeKeyring(ctx, keyring, warn); err == nil {
-		err = s.commitTask(ctx, change) // a leader that is now revoked may have confirmed the first commit and discarded it
+		err = commitChange() // a leader that is now revoked may have confirmed the first commit and discarded it
 	}
 	if err != nil && (forcesKeyring || !protocol.IsFinal(err) || !s.hasAcceptedTask(ctx, &change.Task)) {
 		return fmt.Errorf("%w; keyring %d was already sent to the replicas, and stays in effect", err, keyring.Sequence)
