@@ -31,8 +31,8 @@ type Authority struct {
 
 // unrecordedChain links the tasks that an [Authority] signs without a [Registry].
 type unrecordedChain struct {
-	mutex  sync.Mutex
-	latest *policy.Task // nil before the first
+	mutex   sync.Mutex
+	parents []*policy.Task // the last task with a chain, and those of earlier formats since then
 }
 
 // New returns an authority with fresh keys that exists only in memory.
@@ -141,19 +141,17 @@ func (a *Authority) SignLease(task *policy.Task, change LeaseChange) (*policy.Ta
 	return a.SignSuccessor(next, task)
 }
 
-// SignSuccessor is [Authority.SignTask] for a task that descends from parents, and from the previous result of this method.
+// SignSuccessor is [Authority.SignTask] for a task that descends from parents, and from the previous results of this method.
 func (a *Authority) SignSuccessor(task policy.Task, parents ...*policy.Task) (*policy.Task, error) {
 	a.unrecorded.mutex.Lock()
 	defer a.unrecorded.mutex.Unlock()
-	if a.unrecorded.latest != nil {
-		parents = append([]*policy.Task{a.unrecorded.latest}, parents...)
-	}
+	parents = slices.Concat(a.unrecorded.parents, parents)
 	if task.Chain = (policy.Chain{}); task.HasChain() {
-		task.Chain = policy.NewChain(time.Now(), parents...)
+		task.Chain, parents = policy.NewChain(time.Now(), parents...), nil
 	}
 	signed, err := a.SignTask(task)
 	if err == nil {
-		a.unrecorded.latest = new(*signed)
+		a.unrecorded.parents = slices.Concat(parents, []*policy.Task{new(*signed)})
 	}
 	return signed, err
 }
