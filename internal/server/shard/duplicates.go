@@ -10,35 +10,40 @@ import (
 )
 
 // Two gateways with the same keys sign two check-ins in every round. So does one gateway that reboots during a
-// check-in, but hardly twice within duplicateRoundSpan round numbers.
+// check-in, but hardly twice within duplicateRoundSpan rounds.
 const duplicateRoundSpan = 16
 
 // duplicateTable holds the last round in which this replica refused a meter's second check-in. It is soft state.
 type duplicateTable struct {
-	mutex       sync.Mutex
-	rounds      map[identity.MeterID]protocol.RoundID
-	latestRound protocol.RoundID
+	mutex        sync.Mutex
+	roundIndexes map[identity.MeterID]int
+	latestRound  protocol.RoundID
+	latestIndex  int // counts the rounds with a check-in at this replica
 }
 
-// addDuplicate records a second check-in whose signature is valid, and reports whether the meter is now suspected.
-func (t *duplicateTable) addDuplicate(meterID identity.MeterID, round protocol.RoundID) bool {
+// addCheckIn records a check-in whose signature is valid, and reports whether the meter is now suspected.
+func (t *duplicateTable) addCheckIn(meterID identity.MeterID, round protocol.RoundID, isDuplicate bool) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.rounds == nil {
-		t.rounds = map[identity.MeterID]protocol.RoundID{}
+	if t.roundIndexes == nil {
+		t.roundIndexes = map[identity.MeterID]int{}
 	}
 	if round > t.latestRound {
-		t.latestRound = round
-		maps.DeleteFunc(t.rounds, func(_ identity.MeterID, last protocol.RoundID) bool { return last+duplicateRoundSpan < round })
+		t.latestRound, t.latestIndex = round, t.latestIndex+1
+		maps.DeleteFunc(t.roundIndexes, func(_ identity.MeterID, index int) bool { return index+duplicateRoundSpan < t.latestIndex })
 	}
-	last, isKnown := t.rounds[meterID]
-	t.rounds[meterID] = max(last, round)
-	return isKnown && last < round
+	if !isDuplicate || round < t.latestRound {
+		return false
+	}
+	lastIndex, isKnown := t.roundIndexes[meterID]
+	t.roundIndexes[meterID] = t.latestIndex
+	return isKnown && lastIndex < t.latestIndex
 }
 
 // recordVerdict lists a meter whose check-ins keep conflicting with another one of its own.
 func (s *Service) recordVerdict(meterID identity.MeterID, round protocol.RoundID, verdict error) {
-	if protocol.GetCode(verdict) == protocol.Conflict && s.duplicates.addDuplicate(meterID, round) {
+	isDuplicate := protocol.GetCode(verdict) == protocol.Conflict
+	if (verdict == nil || isDuplicate) && s.duplicates.addCheckIn(meterID, round, isDuplicate) {
 		s.faults.addFaults(control.MeterFault{MeterID: meterID, Kind: control.FaultDuplicateCheckIns, Round: round})
 	}
 }

@@ -5,16 +5,17 @@ import (
 	"testing"
 
 	"blindcohort/internal/control"
-	"blindcohort/internal/protocol"
+	"blindcohort/internal/policy"
 )
 
 func TestMeterThatKeepsCheckingInTwiceIsSuspected(t *testing.T) {
 	for name, test := range map[string]struct {
-		roundGap    protocol.RoundID
+		roundGap    int
 		isForged    bool
 		isSuspected bool
 	}{
 		"a cloned gateway":            {1, false, true},
+		"a clone that is often off":   {16, false, true},
 		"two reboots, far apart":      {17, false, false},
 		"check-ins without their key": {1, true, false},
 	} {
@@ -24,9 +25,11 @@ func TestMeterThatKeepsCheckingInTwiceIsSuspected(t *testing.T) {
 					if faults := r.ListFaults(); faults != nil {
 						t.Errorf("the faults are %v before a second round with a duplicate, expected none", faults)
 					}
-					r.openCheckIn(r.round.ID + test.roundGap)
-					_, err := r.checkIn(7)
-					r.check(err)
+					for range test.roundGap {
+						r.openCheckIn(r.round.ID + 3*policy.DrawIndexCount) // 3 s later
+						_, err := r.checkIn(7)
+						r.check(err)
+					}
 					_, second := r.newCheckIn(7)
 					if test.isForged {
 						second.Signature[0] ^= 1
