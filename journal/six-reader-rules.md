@@ -14,11 +14,11 @@ intervals, layouts, jitter, sparseness and outages. These are the results for se
 | Reader | Wrong hours | Right hours | Refused files |
 |---|---|---|---|
 | Heuristics (7ec67bb) | 2,997 | 815,539 | 0 |
-| Rules, with `--sparse-channel` | 0 | 846,114 | 0 |
+| Rules, with `--sparse-channel` | 0 | 845,912 | 0 |
 | Rules, without it | 0 | 549,709 | 712 |
-| Rules, without it, on a meter | 0 | 625,255 | 0 |
+| Rules, without it, on a meter | 0 | 625,045 | 0 |
 
-Seeds 2,000 to 3,999 (`-first-seed 2000`) have no wrong hour either. A prototype also tried counting every absence as zero.
+The default seeds of the tests, 5,000 to 6,999, have no wrong hour either; `-first-seed` selects others. A prototype also tried counting every absence as zero.
 On its 2,000 files that gave 5,713 wrong hours, against 4,705 for the heuristics. We chose the rules: a missing hour costs a
 training example, but a wrong one trains the model on a home without its solar export.
 
@@ -36,8 +36,10 @@ With one corrupted row in each of 1,000 files, the heuristics refused 7 files an
 ## What failed or changed on the way
 
 - The prototype treated a meter's channel with at most three nonzero values as sparse. That supplies values: it fixes the
-  length of those rows, and assigns a long register step to its last interval. Such a channel is now merely not required, and a
-  row or step of unknown length voids its hours.
+  length of those rows, and assigns a long register step to its last interval, which made three hours of seed 5964 wrong. Now only
+  a channel with at most three values of any size is exempt, and its rows or steps of unknown length void their hours.
+- A channel with only faults counts as not installed. For a sparse one, that made a fault's effect depend on a distant row
+  (seed 5224), so its faults now always void their intervals.
 - A channel without energy is not required, so a file with an empty import column gave the negated export as its net import. The
   fullest import channel is now always required.
 - If inactive tariffs are written as zeros, the zero of one hides an outage of the other. The first guard compared their total

@@ -93,9 +93,9 @@ func (c *collector) classifyChannels(m *meter) {
 			return
 		}
 		valueCount, activeCount := c.countValues(ch)
-		// A stray row must not stop a meter's forecasts.
-		ch.isUnused = activeCount == 0 || c.isGrowing && activeCount <= maxIsolatedRowCount
-		if valueCount == 0 && len(ch.samples) > 0 {
+		// A stray row must not stop a meter's forecasts. A channel with more values is real, even if most are idle.
+		ch.isUnused = activeCount == 0 || c.isGrowing && valueCount <= maxIsolatedRowCount
+		if valueCount == 0 && len(ch.samples) > 0 && !ch.isSparse {
 			c.addWarning(WarningInference, ch.samples[0].line, "channel %q has no valid value, so it counts as not installed", ch.name)
 			ch.samples = nil
 		}
