@@ -159,20 +159,20 @@ test("the binomial tail matches a count of outcomes", () => {
 
 const childChain = { ...task.chain, ancestors: [{ id: computeTaskId(task), signingUnixNano: 0n }] };
 
-test("a task must list, override or have omitted the stored one", () => {
-  const stored = { ...task, chain: { ...task.chain, signingUnixNano: 5n } };
-  const chain = { signingUnixNano: 9n, overrideUnixNano: 5n, omittedUnixNano: 4n, ancestors: [] };
-  const next = { ...task, policy: { ...task.policy, sequence: task.policy.sequence + 1 }, chain };
-  assert.throws(() => {
-    checkTaskSuccession(next, stored);
-  }, /does not descend/);
-  for (const change of [
-    { ancestors: [{ id: computeTaskId(stored), signingUnixNano: 5n }] },
-    { overrideUnixNano: 6n },
-    { omittedUnixNano: 5n },
-  ])
-    checkTaskSuccession({ ...next, chain: { ...chain, ...change } }, stored);
-});
+const { descents } = loadVectors("tasks") as {
+  descents: ({ valid: boolean } & Record<"name" | "storedTask" | "storedTaskId" | "task", string>)[];
+};
+for (const expected of descents) {
+  test(`tasks.json, descent: ${expected.name}`, () => {
+    const stored = decodeMessage(messages.Task, decodeHex(expected.storedTask));
+    const checkCase = () => {
+      checkTaskSuccession(decodeMessage(messages.Task, decodeHex(expected.task)), stored);
+    };
+    assert.equal(computeTaskId(stored).toString("hex"), expected.storedTaskId);
+    if (expected.valid) checkCase();
+    else assert.throws(checkCase, /does not descend/);
+  });
+}
 
 test("rollbacks and rounds outside the policy are rejected", () => {
   const { policy, revocations } = task;
