@@ -1,11 +1,11 @@
 # With `--rounds`, the exit time depends on the last forecast
 
-**This bug is open.** An independent model that tested the clients found it by reading the code. It was shown on the windows alone, and not on the real programs.
+An independent model that tested the clients found it by reading the code. It was shown on the windows alone, and not on the real programs.
 
 **Cause.** The meter closes its connection, lets the worker finish the last forecast, and exits after a whole number of windows of 0.6 s. That number depends on the size of the readings file and on whether a forecast is possible.
 No request follows, but a script that starts the meter again at once shows the number to a server, if it exceeds one.
 
-**Why it is open.** Nothing was built, because each option breaks the documented use of the flag, which is to run some rounds and then read the forecast.
+**Fix.** The last window has the fixed length `--last-forecast-time`, 5 s by default, and a slower gateway logs that it needs more. These options were rejected.
 
 | Option | Why not |
 |---|---|
@@ -15,4 +15,4 @@ No request follows, but a script that starts the meter again at once shows the n
 
 A meter that runs without `--rounds`, as the systemd unit does, is not affected.
 
-**Test.** `TestKnownIssueExitTimeDependsOnTheLastForecast`.
+**Test.** `TestExitTimeDoesNotDependOnTheLastForecast`.

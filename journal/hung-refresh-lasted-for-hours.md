@@ -12,10 +12,10 @@ each replacement got four times the running time of its predecessor. An independ
 The kill had discarded the only copy of the readings, and the replacement blocked too. The next round charged both meters for an empty update, although the path was
 repaired by then. Before the change, both trained on the loaded readings. By calculation, the next replacement was 44 minutes away.
 
-**Decision.** The change is undone and the bug stays open, because wasted budget is worse than a frozen forecast. Granting more time only to a worker that
+**Decision.** The change was undone, because wasted budget is worse than a frozen forecast. Granting more time only to a worker that
 used CPU time was considered and not built: it would still leave up to 10 minutes of empty updates after a repair, and all those during the stall.
-A fix must keep the loaded readings, for example by repeating the blocked load in the same worker.
+Instead, the worker abandons a read that makes no progress in 2 s of running time, reports it, and repeats it at the next refresh. It exits after 16 blocked reads, and its replacement trains on the stored history.
 
-**Test.** `TestKnownIssueBlockedReadFreezesTheForecast` blocks a read and repairs the path. Refreshes stay unfinished until the worker is replaced.
+**Test.** `TestBlockedReadIsReportedAndRetried`.
 
-**Cost.** The forecast stays frozen for about 10 hours, unless the meter is restarted.
+**Cost.** The report takes about two minutes at the default interval.

@@ -1,4 +1,4 @@
-# `round done` is not logged exactly once (open)
+# `round done` was not logged exactly once
 
 **Finder.** An independent model that tested the clients.
 
@@ -6,8 +6,8 @@
 
 **Cause.** The line is written whenever a participation ends without an error, or when an outcome is first listed after its round. Nothing records whether it was written.
 
-**Fix.** None. The receipt files and `meter status` have each round once, and an exact log would need another stored field.
+**Fix.** The line is written when the receipt file is created, or when a charge without a receipt is first listed.
 
-**Test.** `TestKnownIssueFailureAfterTheReceiptOmitsTheLogLine` shows the missing line. No test shows the repeated one.
+**Test.** `TestReceiptIsLoggedOnceWithItsStep`.
 
-**Cost.** None.
+**Cost.** The roles are not known at that time, so they have their own line, `service ended`.

@@ -62,6 +62,7 @@ func newMeterCommand() *cobra.Command {
 	var (
 		options      daemon.Options
 		readingsPath string
+		adoptedID    string
 		isWorker     bool
 	)
 	command := &cobra.Command{
@@ -76,7 +77,7 @@ when drawn, keep the receipts in the state directory, and write the day-ahead fo
 	}
 	readingsOptions, connection := addReadingsFlags(command), addPublicConnectionFlags(command.Flags())
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
-		options.ForecastPath = cmp.Or(options.ForecastPath, filepath.Join(options.StateDirectory, daemon.DefaultForecastName))
+		options.ForecastPath = cmp.Or(options.ForecastPath, filepath.Join(options.StateDirectory, worker.DefaultForecastName))
 		options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 		if os.Getenv("GOGC") == "" {
 			debug.SetGCPercent(gatewayGCPercent)
@@ -86,11 +87,12 @@ when drawn, keep the receipts in the state directory, and write the day-ahead fo
 			// These signals must end the worker, so that the meter replaces it.
 			signal.Reset(os.Interrupt, syscall.SIGTERM)
 			return worker.Serve(context.WithoutCancel(command.Context()), &worker.Options{
-				StateDirectory: options.StateDirectory,
-				ReadingsPath:   readingsPath,
-				Readings:       *readingsOptions,
-				ForecastPath:   options.ForecastPath,
-				Logger:         options.Logger,
+				StateDirectory:    options.StateDirectory,
+				ReadingsPath:      readingsPath,
+				Readings:          *readingsOptions,
+				AdoptedSettingsID: adoptedID,
+				ForecastPath:      options.ForecastPath,
+				Logger:            options.Logger,
 			}, command.InOrStdin(), command.OutOrStdout())
 		}
 		if options.TrustPath, options.Servers, err = connection.resolveFlags(); err != nil {
@@ -109,6 +111,7 @@ when drawn, keep the receipts in the state directory, and write the day-ahead fo
 		if err := readingsOptions.Validate(); err != nil {
 			return err
 		}
+		options.Settings = daemon.Settings{ReadingsPath: readingsPath, SettingsID: worker.ComputeSettingsID(*readingsOptions)}
 		if options.WorkerCommand, err = getWorkerCommand(); err != nil {
 			return err
 		}
@@ -118,6 +121,7 @@ when drawn, keep the receipts in the state directory, and write the day-ahead fo
 	command.PersistentFlags().StringVar(&options.StateDirectory, "state", "meter-state", "the `directory` of the meter's keys, budget and receipts")
 	flags := command.Flags()
 	flags.StringVar(&readingsPath, "readings", "", "the home's readings `file`; it is read again when it changes")
+	flags.StringVar(&adoptedID, "adopt-history", "", "also use the hours that were stored under other settings, whose `ID` \"meter status\" prints")
 	flags.StringVar(&options.CredentialsPath, "credentials", "", "the `file` from \"authority enroll\"; needed on the first run")
 	flags.StringVar(&options.ForecastPath, "forecast", "", "the CSV `file` to write (default: forecast.csv in the state directory)")
 	flags.IntVar(&options.RoundCount, "rounds", 0, "exit after this many rounds, not counting those it was too late for (default: never)")
@@ -127,7 +131,8 @@ when drawn, keep the receipts in the state directory, and write the day-ahead fo
 	flags.BoolVar(&isWorker, workerFlag, false, "handle the readings for the parent process")
 	_ = flags.MarkHidden(workerFlag)
 	_ = command.MarkFlagRequired("readings")
-	command.AddCommand(newMeterInitCommand(&options.StateDirectory), newMeterStatusCommand(&options.StateDirectory), newChangeAuthorityCommand(&options.StateDirectory))
+	command.AddCommand(newMeterInitCommand(&options.StateDirectory), newMeterStatusCommand(&options.StateDirectory),
+		newChangeAuthorityCommand(&options.StateDirectory), newMeterEraseHistoryCommand(&options.StateDirectory))
 	return command
 }
 

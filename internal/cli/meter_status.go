@@ -55,6 +55,12 @@ func printMeterStatus(output io.Writer, status *daemon.Status) error {
 	fmt.Fprintf(table, "meter_id\t%d\nspent_epsilon\t%.3f%s\nbundle_version\t%s\n", status.MeterID, status.SpentEpsilon, budget, version)
 	fmt.Fprintf(table, "readings_end\t%s\n", formatAge(status.ReadingsEnd, status.ReadingsAgeSeconds))
 	fmt.Fprintf(table, "forecast_issued_at\t%s\n", formatAge(status.ForecastIssuedAt, status.ForecastAgeSeconds))
+	if status.HistoryDayCount != nil {
+		fmt.Fprintf(table, "history_days\t%d\n", *status.HistoryDayCount)
+	}
+	if models := status.ForecastModels; models != nil {
+		fmt.Fprintf(table, "forecast_models\t%s (%d of %d steps)\n", models.State, models.CompletedStepCount, models.PlannedStepCount)
+	}
 	for _, outcome := range status.LastOutcomes {
 		fmt.Fprintln(table, formatRoundOutcome(outcome))
 	}
@@ -76,15 +82,16 @@ func formatAge(t *time.Time, ageSeconds *int64) string {
 
 // formatRoundOutcome returns two cells. An earlier release has recorded no step, and the ledger has no time.
 func formatRoundOutcome(outcome daemon.RoundOutcome) string {
-	label, text := "unknown step", string(outcome.Outcome)
-	if outcome.Step != 0 {
-		label = fmt.Sprint("step ", outcome.Step)
-	}
+	text := string(outcome.Outcome)
 	if !outcome.Time.IsZero() {
 		text += " at " + outcome.Time.Format(time.RFC3339)
 	}
-	if outcome.Round == "" {
+	switch {
+	case outcome.Round == "":
 		return "outside a round\t" + text
+	case outcome.Step == 0:
+		return fmt.Sprintf("round %s\t%s", outcome.Round, text)
+	default:
+		return fmt.Sprintf("step %d\t%s (round %s)", outcome.Step, text, outcome.Round)
 	}
-	return fmt.Sprintf("%s\t%s (round %s)", label, text, outcome.Round)
 }

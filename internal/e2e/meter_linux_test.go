@@ -141,7 +141,7 @@ func (g *gateway) readWorkerStatus() (pid int, fields []string) {
 	return 0, nil
 }
 
-// The meters differ in their files only, and every one must upload in the same round.
+// Every meter whose settings let it read timestamps must upload in the same round.
 func TestMeterCommandCarriesOnAndReports(t *testing.T) {
 	t.Parallel()
 	programPath := clustertest.BuildProgram(t)
@@ -155,9 +155,21 @@ func TestMeterCommandCarriesOnAndReports(t *testing.T) {
 	late := enrollGateway(t, programPath, cluster.Authority, gatewayMeterID+2)
 	healthy.writeReadings(92*24, time.Hour)
 	late.writeReadings(92*24, time.Hour)
+	// This error depends on the home's channels, so it must not keep the meter out.
+	unreadable.writeFile("home.csv", []byte("timestamp,home_kwh,vehicle_kwh\n2026-01-12T00:00:00+01:00,1,2\n"))
 	healthy.startMeter(addresses, "--rounds", "1")
 	unreadable.startMeter(addresses, "--refresh-interval", "1s")
 	late.startMeter(addresses, "--refresh-interval", "1s", "--training-time", "1ns")
+	var misconfigured []*gateway
+	for index, path := range []string{"home.csv", "/dev/stdin"} {
+		g := enrollGateway(t, programPath, cluster.Authority, identity.MeterID(gatewayMeterID+3+index))
+		g.writeFile("home.csv", []byte("timestamp,home_kwh,vehicle_kwh\n2026-01-12 00:00,1,2\n"))
+		g.startMeter(addresses, "--rounds", "1", "--readings", path)
+		misconfigured = append(misconfigured, g)
+	}
+	for _, g := range misconfigured {
+		g.waitUntil(ctx, "the first bundle", func() bool { return g.readFile("meter-state/bundle") != "" })
+	}
 
 	round := cluster.OpenRound(ctx)
 	waitForHomes := cluster.StartHomes(ctx)
@@ -177,6 +189,12 @@ func TestMeterCommandCarriesOnAndReports(t *testing.T) {
 	}
 	checkOnlyForecastIsPublic(t, healthy.getPath("meter-state"))
 
+	for _, g := range misconfigured {
+		g.checkError(g.process.Wait())
+		if status := g.waitForProblems(ctx, "misconfigured readings_unreadable"); status.SpentEpsilon != 0 || status.LastOutcomes[0].Outcome != meter.OutcomeMisconfigured {
+			t.Errorf("status is %+v, expected the outcome misconfigured and no charge", status)
+		}
+	}
 	late.waitForProblems(ctx, "training_failed")
 	unreadable.waitForProblems(ctx, "readings_unreadable training_failed")
 	unreadable.writeReadings(92*24, time.Hour)

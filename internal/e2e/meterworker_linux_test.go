@@ -12,7 +12,11 @@ import (
 	"blindcohort/internal/clustertest"
 	"blindcohort/internal/control"
 	"blindcohort/internal/identity"
+	"blindcohort/internal/meter/daemon"
+	"blindcohort/internal/meter/store"
+	"blindcohort/internal/meter/worker"
 	"blindcohort/internal/policy"
+	"blindcohort/internal/readings"
 )
 
 // Each meter's worker fails in every window, and the round still needs every upload.
@@ -30,7 +34,9 @@ func TestFailingWorkerCostsNoUpload(t *testing.T) {
 	gateways := []*gateway{killed, crashing, hanging}
 	for _, g := range gateways {
 		// Opening a pipe without a writer blocks, so no worker finishes before its signal.
-		g.checkError(syscall.Mkfifo(g.getPath("home.csv"), 0o600))
+		g.checkError(syscall.Mkfifo(g.getPath("meter-state/home.json"), 0o600))
+		// These settings have passed their check in an earlier run. The readings file is missing now.
+		g.checkError(store.SaveJSON(g.getPath("meter-state/settings.json"), &daemon.Settings{ReadingsPath: "home.csv", SettingsID: worker.ComputeSettingsID(readings.Options{})}))
 		g.startMeter(addresses, "--refresh-interval", "1s", "--training-time", "1s")
 	}
 	for g, signal := range map[*gateway]syscall.Signal{killed: syscall.SIGKILL, crashing: syscall.SIGABRT} {

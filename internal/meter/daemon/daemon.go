@@ -28,9 +28,6 @@ import (
 	"blindcohort/internal/vfs"
 )
 
-// DefaultForecastName is the forecast's file in the state directory, unless the owner chose another path.
-const DefaultForecastName = "forecast.csv"
-
 const erasureRetryDelay = time.Minute
 
 // Options configures [Run].
@@ -42,6 +39,7 @@ type Options struct {
 	// WorkerCommand is the program and arguments of a process that calls [worker.Serve].
 	WorkerCommand []string
 	ForecastPath  string
+	Settings      Settings
 	// RefreshInterval is how often the readings are checked and the forecast is brought up to date.
 	RefreshInterval time.Duration
 	TrainingTime    time.Duration
@@ -105,7 +103,7 @@ func runLocked(ctx context.Context, options *Options) error {
 	defer ticker.Stop()
 	health := newHealthReporter(options.StateDirectory, options.Logger)
 	d := &daemon{Options: options, windows: &windows{process: process, reportWorker: health.reportWorker, ticks: ticker.C}}
-	d.windows.reportTraining = d.saveTraining
+	d.windows.reportTraining, d.windows.check = d.saveTraining, newSettingsCheck(options, health.reportSettings)
 	d.meter, err = meter.New(meter.Config{
 		Keys:         keys,
 		Credential:   credential,
@@ -121,6 +119,7 @@ func runLocked(ctx context.Context, options *Options) error {
 		OnIdle:       d.windows.refreshIfDue,
 		OnWait:       d.resolveFailure,
 		OnUploadEnd:  d.recordUpload,
+		IsConfigured: d.windows.isConfigured,
 	})
 	if err != nil {
 		return err

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"blindcohort/internal/client"
+	"blindcohort/internal/meter"
 	"blindcohort/internal/meter/store"
 	"blindcohort/internal/protocol"
 )
@@ -25,9 +26,10 @@ const (
 
 // health holds the failures that last while no round ends, and that the worker cannot report.
 type health struct {
-	FailingSince time.Time `json:"failing_since,omitzero"`
-	RequestError string    `json:"request_error,omitempty"`
-	WorkerError  string    `json:"worker_error,omitempty"`
+	FailingSince  time.Time `json:"failing_since,omitzero"`
+	RequestError  string    `json:"request_error,omitempty"`
+	WorkerError   string    `json:"worker_error,omitempty"`
+	SettingsError string    `json:"settings_error,omitempty"`
 }
 
 // loadHealth returns the zero value for a file that is missing or that a power loss has damaged.
@@ -107,6 +109,19 @@ func (r *healthReporter) reportWorker(err error) {
 	if r.current.WorkerError = ""; err != nil {
 		r.current.WorkerError = err.Error()
 		r.logger.Error("forecast is not current", "error", err)
+	}
+	r.saveChange()
+}
+
+// reportSettings records the result of a check of the settings.
+func (r *healthReporter) reportSettings(err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	previous := r.current.SettingsError
+	if r.current.SettingsError = ""; err != nil {
+		if r.current.SettingsError = "the meter joins no round and spends no budget until it can read its file: " + err.Error(); r.current.SettingsError != previous {
+			r.logger.Error("meter needs attention", "code", meter.OutcomeMisconfigured, "problem", r.current.SettingsError)
+		}
 	}
 	r.saveChange()
 }

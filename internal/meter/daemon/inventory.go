@@ -10,6 +10,7 @@ import (
 
 	"blindcohort/internal/meter"
 	"blindcohort/internal/meter/store"
+	"blindcohort/internal/meter/worker"
 	erasure "blindcohort/internal/secret"
 )
 
@@ -31,13 +32,13 @@ var requiredFiles = []struct{ name, remedy string }{
 // ListStateNames returns the names of all entries that the meter and its worker keep in the state directory, except the forecast.
 func ListStateNames() []string {
 	names := []string{
-		secretName, credentialName, receiptsName, outcomesName, healthName, trainingName,
-		"witness", "directory", "refused-task", "bundle-policy", "authority-change", "key-holder-age", "home.json",
+		secretName, credentialName, receiptsName, outcomesName, healthName, trainingName, settingsName,
+		"witness", "directory", "refused-task", "bundle-policy", "authority-change", "key-holder-age",
 	}
 	for _, file := range requiredFiles {
 		names = append(names, file.name)
 	}
-	return names
+	return append(names, worker.ListStateNames()...)
 }
 
 // inventoryStore is a state directory that lists in its secret which of the requiredFiles it has saved.

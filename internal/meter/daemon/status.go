@@ -23,16 +23,25 @@ type Status struct {
 	BudgetEpsilon *float64         `json:"budget_epsilon"`
 	BundleVersion *string          `json:"bundle_version"`
 
-	ReadingsEnd        *time.Time `json:"readings_end"`
-	ReadingsAgeSeconds *int64     `json:"readings_age_seconds"`
-	ForecastIssuedAt   *time.Time `json:"forecast_issued_at"`
-	ForecastAgeSeconds *int64     `json:"forecast_age_seconds"`
+	ReadingsEnd        *time.Time   `json:"readings_end"`
+	ReadingsAgeSeconds *int64       `json:"readings_age_seconds"`
+	ForecastIssuedAt   *time.Time   `json:"forecast_issued_at"`
+	ForecastAgeSeconds *int64       `json:"forecast_age_seconds"`
+	HistoryDayCount    *int         `json:"history_days"`
+	ForecastModels     *ModelStatus `json:"forecast_models"`
 
 	LastOutcomes   []RoundOutcome         `json:"last_outcomes"`
 	LastTraining   *worker.TrainingReport `json:"last_training"`
 	NeedsAttention bool                   `json:"needs_attention"`
 	Problems       []worker.Problem       `json:"problems"`
 	Warnings       []string               `json:"warnings"`
+}
+
+// ModelStatus describes the models of the last forecast.
+type ModelStatus struct {
+	State              string `json:"state"`
+	CompletedStepCount int    `json:"completed_steps"`
+	PlannedStepCount   int    `json:"planned_steps"`
 }
 
 // LoadStatus describes the meter in stateDirectory at the time now. It writes nothing and takes no lock:
@@ -108,10 +117,11 @@ func (s *Status) addHealth(h health) {
 	s.addProblemIf(h.RequestError != "", "unreachable",
 		fmt.Sprintf("no server has answered since %s: %s", h.FailingSince.Format(time.RFC3339), h.RequestError))
 	s.addProblemIf(h.WorkerError != "", "worker_failed", "the meter can neither train nor forecast: "+h.WorkerError)
+	s.addProblemIf(h.SettingsError != "", string(meter.OutcomeMisconfigured), h.SettingsError)
 }
 
 // forecastProblemCodes are the problems that explain a missing forecast.
-var forecastProblemCodes = []string{"no_models", "not_running", "worker_failed", "readings_unreadable", "forecast_failed"}
+var forecastProblemCodes = []string{"no_models", "not_running", "worker_failed", "readings_unreadable", "history_failed", "forecast_failed"}
 
 // checkForecast reports a missing forecast, unless another problem names the cause. report may be nil.
 func (s *Status) checkForecast(stateDirectory string, report *worker.Report) {
@@ -119,7 +129,7 @@ func (s *Status) checkForecast(stateDirectory string, report *worker.Report) {
 	switch {
 	case report == nil:
 		var info os.FileInfo
-		if info, err = os.Stat(filepath.Join(stateDirectory, DefaultForecastName)); err == nil {
+		if info, err = os.Stat(filepath.Join(stateDirectory, worker.DefaultForecastName)); err == nil {
 			s.ForecastIssuedAt = new(info.ModTime())
 		}
 	case report.Forecast == nil:
@@ -135,10 +145,13 @@ func (s *Status) addReport(report *worker.Report, now time.Time) {
 	if !report.ReadingsEnd.IsZero() {
 		s.ReadingsEnd = &report.ReadingsEnd
 	}
-	if report.Forecast != nil {
-		s.ForecastIssuedAt = &report.Forecast.IssuedAt
+	if forecast := report.Forecast; forecast != nil {
+		if s.ForecastIssuedAt = &forecast.IssuedAt; forecast.ModelState != "" {
+			s.ForecastModels = &ModelStatus{forecast.ModelState, forecast.CompletedStepCount, forecast.PlannedStepCount}
+		}
 	}
-	s.LastTraining = report.Training
+	s.LastTraining, s.HistoryDayCount = report.Training, &report.HistoryDayCount
+	s.Warnings = append(s.Warnings, report.HistoryWarnings...)
 	s.Problems = append(s.Problems, report.ListProblems(now)...)
 	for _, warning := range report.ReadingsWarnings {
 		s.Warnings = append(s.Warnings, fmt.Sprint("readings file, ", warning))

@@ -26,7 +26,7 @@ import (
 // copyHealthyDirectory returns a released state directory with a forecast, which the sample lacks.
 func copyHealthyDirectory(t *testing.T) string {
 	directory := releasedtest.First.CopyDirectory(t, "meter")
-	releasedtest.Check(t, os.WriteFile(filepath.Join(directory, DefaultForecastName), nil, 0o600))
+	releasedtest.Check(t, os.WriteFile(filepath.Join(directory, worker.DefaultForecastName), nil, 0o600))
 	return directory
 }
 

@@ -30,6 +30,8 @@ const (
 	maxWindowDelay = 2 * time.Hour
 	// maxRefreshInterval leaves half of maxWindowDelay to a round. It also keeps the worker's report from expiring.
 	maxRefreshInterval = maxWindowDelay / 2
+	// maxCheckWindowCount limits the windows before a check-in in which a new worker may check the settings.
+	maxCheckWindowCount = 10
 	// DefaultLastForecastTime is the default of [Options.LastForecastTime].
 	DefaultLastForecastTime = 5 * time.Second
 )
@@ -47,6 +49,7 @@ func newRefreshTicker(interval time.Duration) *time.Ticker {
 type workerProcess interface {
 	Train(ctx context.Context, publication *worker.Publication) (update.Update, error)
 	Refresh(ctx context.Context, publication *worker.Publication, training worker.Training) error
+	CheckSettings(ctx context.Context) (isAnswered bool, err error)
 }
 
 // windows decides when the worker runs. Only Train and runOutsideWindow may be called concurrently with the other methods.
@@ -59,6 +62,7 @@ type windows struct {
 	watchdog       *time.Timer      // of the current round; nil outside one
 	publication    atomic.Pointer[worker.Publication]
 	training       worker.Training
+	check          settingsCheck
 	refreshMutex   sync.Mutex // held during a refresh, and by runOutsideWindow
 }
 
@@ -107,6 +111,16 @@ func (w *windows) refresh(ctx context.Context) {
 	_ = ctxtime.SleepUntil(context.WithoutCancel(ctx), end) // cannot fail
 }
 
+// isConfigured implements [meter.Config.IsConfigured]. It repeats a failed check, because the file may be newer.
+func (w *windows) isConfigured(ctx context.Context) bool {
+	for count := 0; w.check.isPending && count < maxCheckWindowCount && ctx.Err() == nil; count++ {
+		if w.refresh(ctx); w.check.isAnswered {
+			break
+		}
+	}
+	return !w.check.isPending
+}
+
 // refreshBeforeExit runs the last window, in which the worker gets workTime. A supervisor that restarts the
 // meter shows its end to a server. Only the owner ends ctx.
 func (w *windows) refreshBeforeExit(ctx context.Context, workTime time.Duration) (isFinished bool) {
@@ -120,7 +134,10 @@ func (w *windows) refreshBeforeExit(ctx context.Context, workTime time.Duration)
 func (w *windows) runWorker(ctx context.Context, timeout time.Duration) (isFinished bool) {
 	workContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	err := w.process.Refresh(workContext, w.publication.Load(), w.training)
+	err := w.check.runIfPending(workContext, w.process)
+	if err == nil { // work on the readings must not delay the check
+		err = w.process.Refresh(workContext, w.publication.Load(), w.training)
+	}
 	isFinished = workContext.Err() == nil
 	if !errors.Is(err, worker.ErrUnfinished) && ctx.Err() == nil {
 		w.reportWorker(err)

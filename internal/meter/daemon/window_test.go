@@ -128,3 +128,29 @@ func TestLongRefreshIntervalDoesNotTriggerWatchdog(t *testing.T) {
 		})
 	}
 }
+
+// checkingProcess answers a check of the settings with settingsErr.
+type checkingProcess struct {
+	fakeProcess
+	settingsErr error
+}
+
+func (p *checkingProcess) CheckSettings(context.Context) (bool, error) { return true, p.settingsErr }
+
+func TestMeterStaysOutOnlyUntilItsSettingsHavePassedOnce(t *testing.T) {
+	directory, errMissing := t.TempDir(), errors.New("no such file")
+	for _, run := range []struct {
+		settingsID  string
+		settingsErr error
+		expected    bool
+	}{{"a", errMissing, false}, {"a", nil, true}, {"a", errMissing, true}, {"b", errMissing, false}, {"a", errMissing, true}} {
+		synctest.Test(t, func(t *testing.T) {
+			w, start := newWindows(nil), time.Now()
+			w.process = &checkingProcess{fakeProcess{workTime: time.Hour}, run.settingsErr} // no load ever ends
+			w.check = newSettingsCheck(&Options{StateDirectory: directory, Settings: Settings{SettingsID: run.settingsID}}, func(error) {})
+			if w.refresh(t.Context()); time.Since(start) != windowLength || w.isConfigured(t.Context()) != run.expected {
+				t.Errorf("run %+v has the check %+v after %v", run, w.check, time.Since(start))
+			}
+		})
+	}
+}

@@ -1,14 +1,25 @@
 package worker
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
 	"time"
 
 	"blindcohort/internal/learning/forecast"
+	"blindcohort/internal/learning/models"
+	"blindcohort/internal/learning/recipe"
 	"blindcohort/internal/learning/weather"
 	"blindcohort/internal/outputfile"
-	"blindcohort/internal/readings"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/vfs"
 )
+
+// DefaultForecastName is the forecast's file in the state directory, unless the owner chose another path.
+const DefaultForecastName = "forecast.csv"
 
 // forecastFormat follows no symbolic link, with which any writer of the directory could redirect the forecast.
 var forecastFormat = outputfile.Format{
@@ -16,30 +27,129 @@ var forecastFormat = outputfile.Format{
 	Matches: outputfile.MatchPrefix(`^timestamp,expected_kwh,p10_kwh,p50_kwh,p90_kwh\b`),
 }
 
+// The values of a forecast's model_state.
+const (
+	modelsUntrained = "untrained"
+	modelsTraining  = "training"
+	modelsTrained   = "trained"
+)
+
+// forecastInputs identifies what a forecast was computed from.
+type forecastInputs struct {
+	readings *usableReadings
+	version  protocol.RoundID
+	dayCount int
+}
+
+// updateForecast writes the forecast file if its inputs have changed or it is missing.
+func (h *home) updateForecast(publication *Publication, now time.Time) error {
+	current := h.current.Load()
+	if publication == nil || current == nil && (h.file == nil || h.report.HistoryError != "") {
+		return nil // another problem has the cause
+	} else if current == nil {
+		return h.history.erasure.newNoHoursError(h.file.Hourly.Start.Location())
+	}
+	firstDayIndex, dayCount := selectDays(current, now)
+	inputs := forecastInputs{current, publication.Bundle.Version, dayCount}
+	if _, err := os.Stat(h.ForecastPath); err == nil && inputs == h.forecasted {
+		return nil
+	}
+	input, err := publication.decodeInput()
+	if err != nil {
+		return err
+	}
+	days, err := forecast.Predict(input.Models, current.Hourly, input.Weather, firstDayIndex, dayCount)
+	if err != nil {
+		return err
+	}
+	path, _ := filepath.Abs(h.ForecastPath) // empty after an error, as in the report of an earlier release
+	written := &ForecastReport{
+		Path:          path,
+		IssuedAt:      now,
+		FirstDay:      days[0].Start.Format(time.DateOnly),
+		LastDay:       days[len(days)-1].Start.Format(time.DateOnly),
+		BundleVersion: publication.Bundle.Version.String(),
+
+		HistoryDayCount:    current.countDays(),
+		ModelState:         classifyModels(input.Models, publication.Bundle.Step),
+		CompletedStepCount: min(max(int(publication.Bundle.Step)-1, 0), publication.Recipe.RoundCount),
+		PlannedStepCount:   publication.Recipe.RoundCount,
+	}
+	if err := forecastFormat.Write(h.ForecastPath, formatForecast(days, written)); err != nil {
+		return fmt.Errorf("write the forecast: %w", err)
+	}
+	h.forecasted = inputs
+	for dayIndex := firstDayIndex; dayIndex < firstDayIndex+dayCount; dayIndex++ {
+		date := weather.DateOf(current.Date(dayIndex))
+		if !slices.ContainsFunc(days, func(day forecast.Day) bool { return weather.DateOf(day.Start) == date }) {
+			written.DayWithoutHistory = date.String()
+		}
+	}
+	// The weather is optional, but a published series must have every day of the forecast.
+	for _, day := range days {
+		if date := weather.DateOf(day.Start); input.Weather != nil && input.Weather.Lookup(date) == nil {
+			written.DayWithoutWeather = date.String()
+			break
+		}
+	}
+	h.report.Forecast = written
+	h.Logger.Info("forecast written", "path", h.ForecastPath, "day", written.FirstDay, "last_day", written.LastDay, "bundle", written.BundleVersion,
+		"history_days", written.HistoryDayCount, "model_state", written.ModelState)
+	return nil
+}
+
+// classifyModels looks at the weights, because a schedule can start from trained models, and a step in which
+// every slot is refused trains nothing. The linear weights are zero until a step has trained or split the models.
+func classifyModels(set *models.Set, step uint32) string {
+	isSplitAtStart := step <= 1 && !set.Recipe.IsSharedRound(1)
+	// The last row shares no block of the encoding with a nonzero initial weight, so a zero decodes to about 2^-29.
+	lastRow := set.Models[0].Linear[(recipe.OutputCount-1)*recipe.FeatureCount:]
+	switch {
+	case isSplitAtStart || max(slices.Max(lastRow), -slices.Min(lastRow)) < 0x1p-27:
+		return modelsUntrained
+	case int(step) <= set.Recipe.RoundCount:
+		return modelsTraining
+	default:
+		return modelsTrained
+	}
+}
+
+// removeForecast removes the file at path if it is a forecast.
+func removeForecast(path string) error {
+	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err := forecastFormat.Check(path); err != nil {
+		return fmt.Errorf("remove the forecast: %w", err)
+	}
+	vfs.RemoveAbandonedFiles(path)
+	return removeFile(path)
+}
+
 // selectDays returns the days to forecast: the one in which the readings end and the next. Readings that
 // arrive late, but are not stale, get every further day up to the clock's tomorrow.
-func selectDays(home *readings.Home, now time.Time) (firstDayIndex, dayCount int) {
-	start := home.Hourly.Start
+func selectDays(home *usableReadings, now time.Time) (firstDayIndex, dayCount int) {
+	start := home.Start
 	findDayIndex := func(t time.Time) int { return int(weather.DateOf(t.In(start.Location())) - weather.DateOf(start)) }
-	firstDayIndex, dayCount = findDayIndex(home.End), 2
-	if now.Sub(home.End) <= maxReadingsAge {
+	firstDayIndex, dayCount = findDayIndex(home.end), 2
+	if now.Sub(home.end) <= maxReadingsAge {
 		dayCount += max(findDayIndex(now)-firstDayIndex, 0)
 	}
 	return firstDayIndex, dayCount
 }
 
 // formatForecast returns one CSV row per hour of each local day: 23 or 25 when the clocks change.
-func formatForecast(days []forecast.Day, issueTime time.Time) []byte {
-	content := []byte("timestamp,expected_kwh,p10_kwh,p50_kwh,p90_kwh,issued_at\n")
+func formatForecast(days []forecast.Day, report *ForecastReport) []byte {
+	content := []byte("timestamp,expected_kwh,p10_kwh,p50_kwh,p90_kwh,issued_at,history_days,model_state\n")
 	for _, day := range days {
-		issuedAt := issueTime.In(day.Start.Location()).Format(time.RFC3339)
+		issuedAt := report.IssuedAt.In(day.Start.Location()).Format(time.RFC3339)
 		for start := day.Start; start.Day() == day.Start.Day(); start = start.Add(time.Hour / 2) {
 			if start.Minute() != 0 { // some clocks change by half an hour
 				continue
 			}
 			hour := day.Hours[start.Hour()]
-			content = fmt.Appendf(content, "%s,%.4f,%.4f,%.4f,%.4f,%s\n",
-				start.Format(time.RFC3339), hour.Expected, hour.Low, hour.Median, hour.High, issuedAt)
+			content = fmt.Appendf(content, "%s,%.4f,%.4f,%.4f,%.4f,%s,%d,%s\n",
+				start.Format(time.RFC3339), hour.Expected, hour.Low, hour.Median, hour.High, issuedAt, report.HistoryDayCount, report.ModelState)
 		}
 	}
 	return content

@@ -2,55 +2,65 @@ package worker
 
 import (
 	"context"
-	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
+	"errors"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"blindcohort/internal/learning/forecast"
-	"blindcohort/internal/learning/weather"
-	"blindcohort/internal/protocol"
 	"blindcohort/internal/readings"
 )
 
-// futureRowInterval is how often an unchanged file is read again while it has rows dated in the future.
-const futureRowInterval = 10 * time.Minute
-
-// home holds the readings and keeps the forecast and the report current. Only waitForReadings may be
-// called concurrently with refresh.
+// home holds the readings and keeps the history, the forecast and the report current. Only waitForReadings and
+// the methods of source may be called concurrently with refresh.
 type home struct {
 	*Options
-	current    atomic.Pointer[readings.Home] // nil until the file has been readable
-	hasTried   chan struct{}                 // closed after the first attempt to read the file
-	markTried  func()
-	loadedFile fs.FileInfo // nil if the last attempt failed or was provisional
-	// The time of the last load decided which rows were skipped as dated in the future.
-	loadTime      time.Time
-	hasFutureRows bool
+	source  source
+	file    *loadedFile // nil if the last load failed
+	fileEnd time.Time   // of the last load that succeeded
+	history historyFile
+
+	current   atomic.Pointer[usableReadings] // nil if there are none
+	hasTried  chan struct{}                  // closed once there are readings, or the first load has ended
+	markTried func()
 
 	forecasted forecastInputs
 	report     Report
 	reporter   reporter
 }
 
-// forecastInputs identifies what a forecast was computed from.
-type forecastInputs struct {
-	readings *readings.Home
-	version  protocol.RoundID
-	dayCount int
+// usableReadings is the part of the history that trains and forecasts. It is immutable.
+type usableReadings struct {
+	*readings.Hourly
+	end       time.Time
+	erasureID int64
+}
+
+func (r *usableReadings) isEqual(other *usableReadings) bool {
+	return r != nil && r.end.Equal(other.end) && r.Start.Equal(other.Start) &&
+		slices.EqualFunc(r.KWh, other.KWh, func(a, b float32) bool { return math.Float32bits(a) == math.Float32bits(b) })
+}
+
+// countDays returns the hours that have a value, rounded to days.
+func (r *usableReadings) countDays() int {
+	hourCount := readings.HoursPerDay / 2
+	for _, kWh := range r.KWh {
+		if !math.IsNaN(float64(kWh)) {
+			hourCount++
+		}
+	}
+	return hourCount / readings.HoursPerDay
 }
 
 func newHome(options *Options) *home {
-	h := &home{Options: options, hasTried: make(chan struct{}), reporter: reporter{Options: options}}
+	h := &home{Options: options, source: source{Options: options}, hasTried: make(chan struct{}), reporter: reporter{Options: options}}
 	h.markTried = sync.OnceFunc(func() { close(h.hasTried) })
+	h.history.selectSettings(options)
 	// The forecast and the last training of an earlier run remain valid. A damaged report is replaced.
 	if previous, err := LoadReport(options.StateDirectory); err == nil && previous != nil {
 		h.report = *previous
-		h.report.ReadingsWarnings = nil
+		h.report.ReadingsWarnings, h.report.ReadingsIncomplete = nil, ""
 	}
 	return h
 }
@@ -61,14 +71,28 @@ func (h *home) waitForReadings(ctx context.Context) *readings.Hourly {
 	case <-h.hasTried:
 	case <-ctx.Done():
 	}
-	if current := h.current.Load(); current != nil {
+	if current := h.current.Load(); current != nil && !h.isErasurePending(current.erasureID) {
 		return current.Hourly
 	}
 	return nil
 }
 
+// isErasurePending reports whether there may have been an erasure after that with appliedID.
+func (h *home) isErasurePending(appliedID int64) bool {
+	latest, err := loadErasure(h.StateDirectory)
+	return err != nil || latest.id != 0 && latest.id != appliedID
+}
+
 // refresh goes on after a failed step with what it has. It returns an error only if it cannot report.
 func (h *home) refresh(ctx context.Context, message *request, now time.Time) error {
+	err := h.runSteps(ctx, message, now)
+	if h.isErasurePending(h.history.erasureID) { // the steps may have restored erased files
+		return h.runSteps(ctx, message, now)
+	}
+	return err
+}
+
+func (h *home) runSteps(ctx context.Context, message *request, now time.Time) error {
 	h.loadReadings(ctx, now)
 	h.report.ForecastError = formatError(catchPanic(func() error { return h.updateForecast(message.publication, now) }))
 	if message.trainingRound != 0 {
@@ -78,7 +102,7 @@ func (h *home) refresh(ctx context.Context, message *request, now time.Time) err
 }
 
 func (h *home) loadReadings(ctx context.Context, now time.Time) {
-	h.report.ReadingsError = formatError(catchPanic(func() error { return h.reloadReadings(ctx, now) }))
+	h.report.HistoryError = formatError(catchPanic(func() error { return h.updateHistory(ctx, now) }))
 	h.markTried()
 }
 
@@ -89,80 +113,58 @@ func formatError(err error) string {
 	return err.Error()
 }
 
-// reloadReadings reads the file if it has changed, or if the clock now selects other rows. After an error the
-// previous readings stay in use.
-func (h *home) reloadReadings(ctx context.Context, now time.Time) error {
-	previous := h.loadedFile
-	h.loadedFile = nil
-	info, err := os.Stat(h.ReadingsPath)
+// updateHistory merges the readings file into the history. It does not return the errors of that file.
+func (h *home) updateHistory(ctx context.Context, now time.Time) error {
+	latest, err := loadErasure(h.StateDirectory)
 	if err != nil {
+		h.current.Store(nil)
 		return err
 	}
-	isOutdated := now.Before(h.loadTime) || h.hasFutureRows && now.Sub(h.loadTime) >= futureRowInterval
-	if previous == nil || isOutdated || !os.SameFile(info, previous) || info.Size() != previous.Size() || !info.ModTime().Equal(previous.ModTime()) {
-		loaded, err := readings.LoadGrowingFile(ctx, h.ReadingsPath, h.Readings, now)
-		if err != nil {
-			return err
-		}
-		h.current.Store(loaded)
-		h.report.ReadingsEnd, h.report.ReadingsWarnings = loaded.End, nil
-		h.loadTime, h.hasFutureRows = now, false
-		for _, warning := range loaded.Warnings {
-			h.hasFutureRows = h.hasFutureRows || warning.Kind == readings.WarningFutureRow
-			h.report.ReadingsWarnings = append(h.report.ReadingsWarnings, warning.String())
-		}
+	isLoaded, err := h.history.openHistory(h.Options)
+	if h.history.applyErasure(latest, h.Options) {
+		h.current.Store(nil)
+		h.file, h.fileEnd, h.report = nil, time.Time{}, Report{}
+		err = errors.Join(err, removeForecast(h.ForecastPath))
 	}
-	if !h.current.Load().IsProvisional {
-		h.loadedFile = info
+	if isLoaded {
+		h.file = nil
+		h.publishReadings(now, false) // so that a training need not wait for the file
 	}
-	return nil
+	isNew := h.mergeFile(ctx, now)
+	h.publishReadings(now, isNew)
+	h.report.HistoryWarnings = h.history.listWarnings()
+	return errors.Join(err, h.history.saveHistory(h.Options))
 }
 
-// updateForecast writes the forecast file if its inputs have changed or it is missing.
-func (h *home) updateForecast(publication *Publication, now time.Time) error {
-	current := h.current.Load()
-	if current == nil || publication == nil {
-		return nil
+// mergeFile reads the file if it has changed, or if the clock now selects other rows.
+func (h *home) mergeFile(ctx context.Context, now time.Time) (isNew bool) {
+	loaded, err := h.source.loadFile(ctx, h.file, now)
+	isNew = err == nil && loaded != h.file
+	if h.file, h.report.ReadingsError = loaded, formatError(err); !isNew {
+		return false
 	}
-	firstDayIndex, dayCount := selectDays(current, now)
-	inputs := forecastInputs{current, publication.Bundle.Version, dayCount}
-	if _, err := os.Stat(h.ForecastPath); err == nil && inputs == h.forecasted {
-		return nil
+	if h.history.addReadings(loaded.Home, h.history.erasure.findFirstHour(loaded.Hourly.Start.Location()), h.Options) {
+		h.history.isUnsaved = true
 	}
-	input, err := publication.decodeInput()
-	if err != nil {
-		return err
+	h.fileEnd, h.report.ReadingsWarnings, h.report.ReadingsIncomplete = loaded.End, nil, loaded.Incomplete
+	for _, warning := range loaded.Warnings {
+		h.report.ReadingsWarnings = append(h.report.ReadingsWarnings, warning.String())
 	}
-	days, err := forecast.Predict(input.Models, current.Hourly, input.Weather, firstDayIndex, dayCount)
-	if err != nil {
-		return err
+	return true
+}
+
+// publishReadings replaces the current readings if they differ from the history, or if the file is new.
+func (h *home) publishReadings(now time.Time, isFileNew bool) {
+	selected := &usableReadings{erasureID: h.history.erasureID}
+	if selected.Hourly, selected.end = h.history.selectReadings(h.Options, now); !h.fileEnd.Before(selected.end) {
+		selected.end = h.fileEnd
 	}
-	if err := forecastFormat.Write(h.ForecastPath, formatForecast(days, now)); err != nil {
-		return fmt.Errorf("write the forecast: %w", err)
+	if h.report.ReadingsEnd, h.report.HistoryDayCount = selected.end, 0; selected.Hourly == nil {
+		h.current.Store(nil)
+		return
 	}
-	h.forecasted = inputs
-	path, _ := filepath.Abs(h.ForecastPath) // empty after an error, as in the report of an earlier release
-	written := &ForecastReport{
-		Path:          path,
-		IssuedAt:      now,
-		FirstDay:      days[0].Start.Format(time.DateOnly),
-		LastDay:       days[len(days)-1].Start.Format(time.DateOnly),
-		BundleVersion: publication.Bundle.Version.String(),
+	if h.report.HistoryDayCount = selected.countDays(); isFileNew || !h.current.Load().isEqual(selected) {
+		h.current.Store(selected)
 	}
-	for dayIndex := firstDayIndex; dayIndex < firstDayIndex+dayCount; dayIndex++ {
-		date := weather.DateOf(current.Hourly.Date(dayIndex))
-		if !slices.ContainsFunc(days, func(day forecast.Day) bool { return weather.DateOf(day.Start) == date }) {
-			written.DayWithoutHistory = date.String()
-		}
-	}
-	// The weather is optional, but a published series must have every day of the forecast.
-	for _, day := range days {
-		if date := weather.DateOf(day.Start); input.Weather != nil && input.Weather.Lookup(date) == nil {
-			written.DayWithoutWeather = date.String()
-			break
-		}
-	}
-	h.report.Forecast = written
-	h.Logger.Info("forecast written", "path", h.ForecastPath, "day", written.FirstDay, "last_day", written.LastDay, "bundle", written.BundleVersion)
-	return nil
+	h.markTried()
 }

@@ -107,7 +107,7 @@ func (f *homeFixture) expectForecast(start time.Time, hourCount int) [][]string 
 	requireNoError(f.t, err)
 	rows, err := csv.NewReader(bytes.NewReader(content)).ReadAll()
 	requireNoError(f.t, err)
-	if header := strings.Join(rows[0], ","); header != "timestamp,expected_kwh,p10_kwh,p50_kwh,p90_kwh,issued_at" || len(rows) != 1+hourCount {
+	if header := strings.Join(rows[0], ","); header != "timestamp,expected_kwh,p10_kwh,p50_kwh,p90_kwh,issued_at,history_days,model_state" || len(rows) != 1+hourCount {
 		f.t.Fatalf("the forecast has the header %q and %d rows, expected %d", header, len(rows)-1, hourCount)
 	}
 	for index, row := range rows[1:] {
@@ -269,7 +269,7 @@ func TestRowsStartAtFullHoursAfterHalfHourClockChange(t *testing.T) {
 	zone, err := time.LoadLocation("Australia/Lord_Howe")
 	requireNoError(t, err)
 	for start, expected := range map[time.Time]int{time.Date(2025, 10, 5, 0, 0, 0, 0, zone): 23, time.Date(2025, 4, 6, 0, 0, 0, 0, zone): 24} {
-		rows := strings.Fields(string(formatForecast([]forecast.Day{{Start: start}}, start)))[1:]
+		rows := strings.Fields(string(formatForecast([]forecast.Day{{Start: start}}, new(ForecastReport))))[1:]
 		if len(rows) != expected || slices.ContainsFunc(rows, func(row string) bool { return row[14:16] != "00" }) {
 			t.Errorf("the rows are %v, expected %d full hours", rows, expected)
 		}

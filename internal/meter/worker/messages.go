@@ -39,10 +39,17 @@ type Training struct {
 	Err   error
 }
 
-// request asks for an update, or else for a refresh of the readings, the forecast and the report.
+type requestKind uint8
+
+const (
+	kindRefresh requestKind = iota // of the readings, the forecast and the report
+	kindTraining
+	kindSettingsCheck
+)
+
 type request struct {
 	sequence    uint64
-	isTraining  bool
+	kind        requestKind
 	publication *Publication // nil before the first bundle
 
 	// The last training, for the report. The round is zero if there has been none.
@@ -54,7 +61,7 @@ type request struct {
 func (r *request) Code(c *wire.Codec) {
 	c.Version(formatVersion)
 	wire.Uint64(c, &r.sequence)
-	c.Bool(&r.isTraining)
+	wire.Uint8(c, &r.kind)
 	wire.Optional(c, &r.publication)
 	r.trainingRound.Code(c)
 	wire.Uint32(c, &r.trainingStep)
@@ -65,13 +72,19 @@ func (r *request) Code(c *wire.Codec) {
 // depend on the readings.
 type response struct {
 	sequence uint64
+	kind     requestKind
 	slot     int
 	values   []float32          // allocated by the receiver, which knows their number; none after a refresh
 	failure  [maxErrorSize]byte // the text of an error, padded with zeros
 }
 
-func (r *response) Code(c *wire.Codec) {
+func (r *response) codeHeader(c *wire.Codec) {
 	wire.Uint64(c, &r.sequence)
+	wire.Uint8(c, &r.kind)
+}
+
+func (r *response) Code(c *wire.Codec) {
+	r.codeHeader(c)
 	c.Int(&r.slot)
 	for index := range r.values {
 		c.Float32(&r.values[index])

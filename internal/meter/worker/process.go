@@ -2,7 +2,7 @@
 // reads them, trains, forecasts, and reports to the owner.
 //
 // The meter holds a [Process], and the child calls [Serve]. The child is stopped with SIGSTOP except during
-// a call of [Process.Train] or [Process.Refresh], so no parser, learner or garbage collection can run
+// a call of one of its methods, so no parser, learner or garbage collection can run
 // beyond the caller's deadline, and none of their memory or failures reaches the process that uses the
 // network. Unfinished work continues in the next call. journal/meter-timing.md compares the alternatives.
 package worker
@@ -61,7 +61,7 @@ func NewProcess(command []string) *Process { return &Process{command: command} }
 // Train runs the worker until it has trained on publication or ctx is done.
 func (p *Process) Train(ctx context.Context, publication *Publication) (update.Update, error) {
 	result := &response{values: make([]float32, publication.Recipe.Dimension())}
-	err := secret.Do(func() error { return p.call(ctx, &request{isTraining: true, publication: publication}, result) })
+	err := secret.Do(func() error { return p.call(ctx, &request{kind: kindTraining, publication: publication}, result) })
 	return update.Update{Slot: result.slot, Values: result.values}, err
 }
 
@@ -74,6 +74,14 @@ func (p *Process) Refresh(ctx context.Context, publication *Publication, trainin
 		message.trainingError = training.Err.Error()
 	}
 	return p.call(ctx, message, new(response))
+}
+
+// CheckSettings runs the worker until it has the result of [readings.CheckSettings], or ctx is done. If
+// isAnswered is false, err is about the worker instead.
+func (p *Process) CheckSettings(ctx context.Context) (isAnswered bool, err error) {
+	result := new(response)
+	err = p.call(ctx, &request{kind: kindSettingsCheck}, result)
+	return result.kind == kindSettingsCheck, err
 }
 
 // Close kills the worker.
@@ -124,7 +132,7 @@ func (p *Process) tryCall(ctx context.Context, message *request, result *respons
 		p.killChild()
 		return fmt.Errorf("%w: %w", errExited, err)
 	}
-	p.child.hasLateRefresh = p.child.hasLateRefresh && message.isTraining
+	p.child.hasLateRefresh = p.child.hasLateRefresh && message.kind != kindRefresh
 	return result.getError()
 }
 
@@ -134,7 +142,7 @@ func (p *Process) explainTimeout(message *request) error {
 	case p.child.unansweredTime > maxUnansweredTime:
 		p.killChild()
 		return fmt.Errorf("the worker has run for %v without finishing a refresh, and is replaced", maxUnansweredTime)
-	case p.child.hasLateRefresh && !message.isTraining:
+	case p.child.hasLateRefresh && message.kind == kindRefresh:
 		p.child.hasLateRefresh = false
 		return p.child.lateRefresh.getError()
 	default:
@@ -199,14 +207,14 @@ func (c *child) exchange(ctx context.Context, message *request, result *response
 	}
 	for result.sequence != message.sequence {
 		err := c.responses.readFrame(func(encoded []byte) error {
-			var sequence uint64
-			_, err := wire.UnmarshalPrefix(encoded, wire.Func(func(c *wire.Codec) { wire.Uint64(c, &sequence) }))
-			isRefresh := len(encoded) == wire.MeasureSize(&c.lateRefresh)
-			if isRefresh { // a training runs beside the refresh, so its response shows no progress of that
+			var header response
+			_, err := wire.UnmarshalPrefix(encoded, wire.Func(header.codeHeader))
+			isRefresh := header.kind == kindRefresh
+			if isRefresh { // the other requests run beside the refresh, so their responses show no progress of that
 				c.unansweredTime = 0
 			}
 			switch {
-			case err == nil && sequence == message.sequence:
+			case err == nil && header.sequence == message.sequence:
 				return wire.Unmarshal(encoded, result)
 			case isRefresh:
 				c.hasLateRefresh = true

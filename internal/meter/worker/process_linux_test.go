@@ -13,7 +13,10 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"blindcohort/internal/wire"
 )
@@ -36,8 +39,8 @@ func TestMain(m *testing.M) {
 		}
 	case "train": // answers only trainings
 		for requests, message := (frameReader{input: os.Stdin}), new(request); requests.readFrame(func(encoded []byte) error { return wire.Unmarshal(bytes.Clone(encoded), message) }) == nil; {
-			if message.isTraining {
-				result := &response{sequence: message.sequence, values: make([]float32, message.publication.Recipe.Dimension())}
+			if message.kind == kindTraining {
+				result := &response{sequence: message.sequence, kind: kindTraining, values: make([]float32, message.publication.Recipe.Dimension())}
 				_, _ = os.Stdout.Write(appendFrame(nil, result)) // fails only if the test has ended
 			}
 		}
@@ -214,43 +217,47 @@ func TestWorkerThatAnswersOnlyTrainingsIsReplaced(t *testing.T) {
 	}
 }
 
-func TestKnownIssueBlockedReadFreezesTheForecast(t *testing.T) {
-	directory := t.TempDir()
-	options := newOptions(directory, nil)
-	requireNoError(t, syscall.Mkfifo(options.ReadingsPath, 0o600))
-	process, publication := startProcess(t, directory, "serve"), newPublication(t, nil)
-	requireUnfinishedRefresh := func() {
-		if err := process.Refresh(newTimeoutContext(t, 50*time.Millisecond), publication, Training{}); !errors.Is(err, ErrUnfinished) {
-			t.Fatalf("error is %v, expected %v", err, ErrUnfinished)
-		}
-	}
-	writer, err := os.OpenFile(options.ReadingsPath, os.O_RDWR, 0) // lets the worker open the FIFO, and blocks its read
+// A write lease blocks every open of the file by another process, as a stuck mount does.
+func TestBlockedReadIsReportedAndRetried(t *testing.T) {
+	directory, end := t.TempDir(), time.Now().Truncate(time.Hour)
+	options, publication := newOptions(directory, nil), newPublication(t, nil)
+	writeReadings(t, directory, end.Add(-24*time.Hour), 30)
+	file, err := os.Open(options.ReadingsPath)
 	requireNoError(t, err)
-	defer writer.Close()
-	fifoInfo, err := writer.Stat()
-	requireNoError(t, err)
-	for isOpen := false; !isOpen; {
-		if requireUnfinishedRefresh(); process.child == nil {
-			continue
-		}
-		descriptors, err := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", process.child.process.Pid))
+	defer file.Close()
+	process := startProcess(t, directory, "serve")
+	refresh := func() *Report {
+		requireNoError(t, process.Refresh(newTimeoutContext(t, 30*time.Second), publication, Training{}))
+		report, err := LoadReport(directory)
 		requireNoError(t, err)
-		isOpen = slices.ContainsFunc(descriptors, func(path string) bool {
-			info, statErr := os.Stat(path)
-			link, linkErr := os.Lstat(path) // its mode excludes the copy of writer, which is open until exec completes
-			return statErr == nil && linkErr == nil && os.SameFile(info, fifoInfo) && link.Mode()&0o200 == 0
-		})
+		return report
 	}
-	requireNoError(t, os.Remove(options.ReadingsPath))
-	writeReadings(t, directory, time.Now().Truncate(time.Hour), 30)
-	for range 10 {
-		requireUnfinishedRefresh()
-	}
-	if _, err := os.Stat(options.ForecastPath); !errors.Is(err, os.ErrNotExist) {
-		t.Fatalf("error of the forecast file is %v, expected %v", err, os.ErrNotExist)
-	}
-	process.Close() // a new worker reads the repaired path
-	requireNoError(t, process.Refresh(t.Context(), publication, Training{}))
-	_, err = os.Stat(options.ForecastPath)
+	refresh()
+	process.Close()
+	_, err = unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_WRLCK)
 	requireNoError(t, err)
+
+	if trained, err := process.Train(newTimeoutContext(t, 30*time.Second), publication); err != nil || slices.Max(trained.Values) <= 0 {
+		t.Errorf("the training ended with %v, expected a gradient from the history", err)
+	}
+	if report := refresh(); !strings.Contains(report.ReadingsError, errReadBlocked.Error()) {
+		t.Errorf("the readings error is %q, expected %q", report.ReadingsError, errReadBlocked)
+	}
+	blocked := process.child
+	requireNoError(t, os.Remove(options.ReadingsPath))
+	writeReadings(t, directory, end, 1)
+	if report := refresh(); report.ReadingsError != "" || report.Forecast.HistoryDayCount != 31 || process.child != blocked {
+		t.Errorf("the report is %+v with the forecast %+v, expected 31 days in the same worker", report, report.Forecast)
+	}
+}
+
+func TestSlowReadIsNotAbandoned(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		requireNoError(t, new(readMonitor).runRead(t.Context(), func(ctx context.Context) error {
+			for start := time.Now(); time.Since(start) < 5*time.Minute && ctx.Err() == nil; {
+				time.Sleep(time.Second)
+			}
+			return ctx.Err()
+		}))
+	})
 }

@@ -23,13 +23,17 @@ const (
 
 // Report is what the worker tells the home's owner. It is as private as the readings.
 type Report struct {
-	CheckedAt        time.Time       `json:"checked_at"`
-	ReadingsEnd      time.Time       `json:"readings_end,omitzero"`
-	ReadingsError    string          `json:"readings_error,omitempty"`
-	ReadingsWarnings []string        `json:"readings_warnings,omitempty"`
-	Forecast         *ForecastReport `json:"forecast,omitempty"`
-	ForecastError    string          `json:"forecast_error,omitempty"`
-	Training         *TrainingReport `json:"training,omitempty"`
+	CheckedAt          time.Time       `json:"checked_at"`
+	ReadingsEnd        time.Time       `json:"readings_end,omitzero"`
+	ReadingsError      string          `json:"readings_error,omitempty"`
+	ReadingsWarnings   []string        `json:"readings_warnings,omitempty"`
+	ReadingsIncomplete string          `json:"readings_incomplete,omitempty"`
+	HistoryDayCount    int             `json:"history_days,omitempty"`
+	HistoryError       string          `json:"history_error,omitempty"`
+	HistoryWarnings    []string        `json:"history_warnings,omitempty"`
+	Forecast           *ForecastReport `json:"forecast,omitempty"`
+	ForecastError      string          `json:"forecast_error,omitempty"`
+	Training           *TrainingReport `json:"training,omitempty"`
 }
 
 // ForecastReport describes the last forecast that was written.
@@ -41,6 +45,12 @@ type ForecastReport struct {
 	BundleVersion     string    `json:"bundle_version"`
 	DayWithoutWeather string    `json:"day_without_weather,omitempty"`
 	DayWithoutHistory string    `json:"day_without_history,omitempty"`
+
+	// An earlier release has not recorded these.
+	HistoryDayCount    int    `json:"history_days,omitempty"`
+	ModelState         string `json:"model_state,omitempty"`
+	CompletedStepCount int    `json:"completed_steps,omitempty"`
+	PlannedStepCount   int    `json:"planned_steps,omitempty"`
 }
 
 // TrainingReport describes the training behind the last upload. After an error, that upload held zeros.
@@ -71,6 +81,12 @@ func (r *Report) ListProblems(now time.Time) (problems []Problem) {
 	}
 	if r.ReadingsError != "" {
 		addProblem("readings_unreadable", "%s", r.ReadingsError)
+	}
+	if r.ReadingsIncomplete != "" {
+		addProblem("readings_incomplete", "%s", r.ReadingsIncomplete)
+	}
+	if r.HistoryError != "" {
+		addProblem("history_failed", "%s", r.HistoryError)
 	}
 	if !r.ReadingsEnd.IsZero() && now.Sub(r.ReadingsEnd) > maxReadingsAge {
 		addProblem("readings_stale", "the readings end at %s, %d days ago, so the forecast is of past days; check the program that writes them",
@@ -122,7 +138,12 @@ func (r *reporter) publishReport(report Report, now time.Time) error {
 			r.Logger.Warn("readings file has an irregularity", "path", r.ReadingsPath, "warning", warning)
 		}
 	}
-	r.problems, r.warnings = problems, report.ReadingsWarnings
+	for _, warning := range report.HistoryWarnings {
+		if !slices.Contains(r.warnings, warning) {
+			r.Logger.Warn("history is incomplete", "warning", warning)
+		}
+	}
+	r.problems, r.warnings = problems, slices.Concat(report.ReadingsWarnings, report.HistoryWarnings)
 
 	unchanged := r.saved
 	unchanged.CheckedAt = now

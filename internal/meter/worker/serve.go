@@ -25,9 +25,14 @@ type Options struct {
 	StateDirectory string
 	ReadingsPath   string
 	Readings       readings.Options
-	ForecastPath   string
-	Logger         *slog.Logger
+	// AdoptedSettingsID selects the stored hours of other settings that the owner has confirmed as right.
+	AdoptedSettingsID string
+	ForecastPath      string
+	Logger            *slog.Logger
 }
+
+// ListStateNames returns the names of the worker's files in the state directory, except the forecast.
+func ListStateNames() []string { return []string{reportName, historyName, erasureName} }
 
 // server is the worker's side of a [Process]. Training runs beside the refresh, so that on a slow
 // processor an unfinished forecast does not cost the update.
@@ -43,12 +48,14 @@ func Serve(ctx context.Context, options *Options, input io.Reader, output io.Wri
 	// server would see. Raising the score needs no privilege, and fails only on a system without the file.
 	_ = os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0)
 	s := &server{home: newHome(options), output: output}
-	refreshes := make(chan *request, 1)
+	refreshes, checks := make(chan *request, 1), make(chan *request, 1)
 	defer close(refreshes)
+	defer close(checks)
+	go s.runChecks(ctx, checks)
 	go s.runRefreshes(ctx, refreshes)
 
 	cancelTraining := func() {}
-	for requests, isFirst := (frameReader{input: input}), true; ; isFirst = false {
+	for requests, isLoadRequested := (frameReader{input: input}), false; ; {
 		message := new(request)
 		err := requests.readFrame(func(encoded []byte) error { return wire.Unmarshal(bytes.Clone(encoded), message) })
 		cancelTraining() // the meter no longer waits for it
@@ -57,17 +64,36 @@ func Serve(ctx context.Context, options *Options, input io.Reader, output io.Wri
 		} else if err != nil {
 			return fmt.Errorf("read the meter's request: %w", err)
 		}
-		if message.isTraining {
-			if cancelTraining = s.startTraining(ctx, message); isFirst {
+		if count := s.home.source.monitor.runningCount.Load(); count > maxBlockedReadCount {
+			return fmt.Errorf("%d reads of %s have not returned", count, options.ReadingsPath)
+		}
+		switch message.kind {
+		case kindSettingsCheck:
+			replaceRequest(checks, message)
+		case kindTraining:
+			if cancelTraining = s.startTraining(ctx, message); !isLoadRequested {
 				refreshes <- message // the training waits for the readings
 			}
-			continue
-		}
-		select {
-		case <-refreshes: // the new request replaces it
+			isLoadRequested = true
 		default:
+			replaceRequest(refreshes, message)
+			isLoadRequested = true
 		}
-		refreshes <- message
+	}
+}
+
+// replaceRequest makes message the only request in queue, which has no other sender.
+func replaceRequest(queue chan *request, message *request) {
+	select {
+	case <-queue:
+	default:
+	}
+	queue <- message
+}
+
+func (s *server) runChecks(ctx context.Context, requests <-chan *request) {
+	for message := range requests {
+		s.sendResponse(&response{sequence: message.sequence, kind: kindSettingsCheck}, s.home.source.checkSettings(ctx))
 	}
 }
 
@@ -75,7 +101,7 @@ func Serve(ctx context.Context, options *Options, input io.Reader, output io.Wri
 func (s *server) runRefreshes(ctx context.Context, requests <-chan *request) {
 	for message := range requests {
 		now := time.Now().Round(0) // without the monotonic reading, so that differences include a clock step
-		if message.isTraining {
+		if message.kind == kindTraining {
 			s.home.loadReadings(ctx, now)
 		} else {
 			s.sendResponse(&response{sequence: message.sequence}, s.home.refresh(ctx, message, now))
@@ -86,7 +112,7 @@ func (s *server) runRefreshes(ctx context.Context, requests <-chan *request) {
 func (s *server) startTraining(ctx context.Context, message *request) (cancel func()) {
 	ctx, cancel = context.WithCancel(ctx)
 	go func() {
-		result := &response{sequence: message.sequence, values: make([]float32, message.publication.Recipe.Dimension())}
+		result := &response{sequence: message.sequence, kind: kindTraining, values: make([]float32, message.publication.Recipe.Dimension())}
 		s.sendResponse(result, catchPanic(func() error {
 			input, err := message.publication.decodeInput()
 			if err != nil {

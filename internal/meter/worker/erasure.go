@@ -1,0 +1,87 @@
+package worker
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"blindcohort/internal/learning/weather"
+	"blindcohort/internal/meter/store"
+	"blindcohort/internal/vfs"
+	"blindcohort/internal/wire"
+)
+
+const erasureName = "history-erasure"
+
+// erasure is the record of the last [EraseHistory], or the zero value. A stopped worker can neither release a lock
+// nor answer, so it compares this record with its history before it uses that, and after it has written anything.
+type erasure struct {
+	id       int64        // the Unix time of the erasure, in nanoseconds
+	readFrom weather.Date // the first day whose rows count; if zero, those after the erasure do
+}
+
+func (e *erasure) Code(c *wire.Codec) {
+	wire.Uint64(c, &e.id)
+	wire.Uint32(c, &e.readFrom)
+}
+
+func loadErasure(stateDirectory string) (e erasure, err error) {
+	if _, err := store.Load(store.Directory(stateDirectory), erasureName, &e); err != nil {
+		return erasure{}, fmt.Errorf("%w; no readings are used until `blindcohort meter erase-history` is run again", err)
+	}
+	return e, nil
+}
+
+// findFirstHour returns the first hour of the readings file that counts.
+func (e erasure) findFirstHour(location *time.Location) clockHour {
+	if e.id == 0 || e.readFrom != 0 {
+		return getFirstHour(e.readFrom)
+	}
+	return getClockHour(time.Unix(0, e.id).In(location)) + 1
+}
+
+func (e erasure) newNoHoursError(location *time.Location) error {
+	if e.id == 0 {
+		return errors.New("the readings file has no complete hour")
+	}
+	return fmt.Errorf("the history was erased, and the readings file has no complete hour from %s on",
+		e.findFirstHour(location).getStart(location).Format(time.RFC3339))
+}
+
+// EraseHistory durably removes the stored hours and the forecast of a meter, which may be running. The meter then
+// ignores the rows of its readings file before the day of readFrom, or before now if readFrom is zero.
+func EraseHistory(stateDirectory string, now, readFrom time.Time) error {
+	record := erasure{id: now.UnixNano()}
+	if !readFrom.IsZero() {
+		record.readFrom = max(weather.DateOf(readFrom), 1)
+	}
+	// The first removal frees a full disk for the record. The second covers a worker that has saved in between.
+	historyPath := filepath.Join(stateDirectory, historyName)
+	vfs.RemoveAbandonedFiles(historyPath)
+	if err := errors.Join(removeFile(historyPath), store.Save(store.Directory(stateDirectory), erasureName, &record), removeFile(historyPath)); err != nil {
+		return err
+	}
+	err := removeForecast(filepath.Join(stateDirectory, DefaultForecastName))
+	report, reportErr := LoadReport(stateDirectory)
+	if report == nil {
+		return errors.Join(err, reportErr)
+	}
+	if report.Forecast != nil {
+		err = errors.Join(err, removeForecast(report.Forecast.Path))
+	}
+	if err != nil {
+		return err
+	}
+	return store.SaveJSON(filepath.Join(stateDirectory, reportName), &Report{CheckedAt: report.CheckedAt})
+}
+
+// removeFile durably removes the file at path, if it exists.
+func removeFile(path string) error {
+	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return vfs.OS.SyncDirectory(filepath.Dir(path))
+}

@@ -1,0 +1,120 @@
+package worker
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"blindcohort/internal/readings"
+	"blindcohort/internal/wire"
+)
+
+const (
+	historyName = "history"
+	// historyDayCount is the length of the history, unless --recent-days is larger.
+	historyDayCount = 400
+	// maxUnusedSeriesCount limits the series of other settings than the current ones.
+	maxUnusedSeriesCount = 3
+)
+
+// history is the stored hours of a home. docs/storage.md has its format.
+//
+// Hours that were read with other settings may be wrong, so they are not used. But the new settings may be the
+// wrong ones, so they are not deleted either.
+type history struct {
+	erasureID int64    // of the last erasure that has been applied
+	series    []series // that of the current settings is first
+}
+
+// series is the hours that were read with the same settings.
+type series struct {
+	settingsID    string
+	offsetSeconds int32 // from UTC, at the last hour
+	hours         []storedHour
+}
+
+func (h *history) Code(c *wire.Codec) {
+	wire.Uint64(c, &h.erasureID)
+	wire.List(c, &h.series)
+}
+
+func (s *series) Code(c *wire.Codec) {
+	c.String(&s.settingsID)
+	wire.Uint32(c, &s.offsetSeconds)
+	wire.List(c, &s.hours)
+}
+
+// removeSeries returns the series of settingsID, which is empty if there was none.
+func (h *history) removeSeries(settingsID string) series {
+	removed := series{settingsID: settingsID}
+	if index := slices.IndexFunc(h.series, func(s series) bool { return s.settingsID == settingsID }); index >= 0 {
+		removed = h.series[index]
+		h.series = slices.Delete(h.series, index, index+1)
+	}
+	return removed
+}
+
+// selectSettings moves the series of options to the front, and keeps the longest others. It reports whether
+// that series has adopted hours.
+func (h *history) selectSettings(options *Options) (isChanged bool) {
+	current, adopted := h.removeSeries(ComputeSettingsID(options.Readings)), h.removeSeries(options.AdoptedSettingsID)
+	if len(current.hours) == 0 {
+		current.offsetSeconds = adopted.offsetSeconds
+	}
+	current.hours = limitHours(mergeHours(adopted.hours, current.hours), options)
+	slices.SortStableFunc(h.series, func(a, b series) int { return cmp.Compare(len(b.hours), len(a.hours)) })
+	h.series = append([]series{current}, h.series[:min(len(h.series), maxUnusedSeriesCount)]...)
+	return len(adopted.hours) > 0
+}
+
+// limitHours drops the oldest hours by count and not by age, so that rows with a wrong year displace only as many.
+func limitHours(hours []storedHour, options *Options) []storedHour {
+	dayCount := min(max(historyDayCount, options.Readings.RecentDayCount), len(hours))
+	return hours[max(len(hours)-dayCount*readings.HoursPerDay, 0):]
+}
+
+// addReadings merges the hours of loaded from firstHour on into the current series.
+func (h *history) addReadings(loaded *readings.Home, firstHour clockHour, options *Options) (isChanged bool) {
+	current, added := &h.series[0], listHours(loaded.Hourly, firstHour)
+	merged := limitHours(mergeHours(current.hours, added), options)
+	if slices.Equal(merged, current.hours) {
+		return false
+	}
+	if current.hours = merged; added[len(added)-1] == merged[len(merged)-1] {
+		_, offset := loaded.End.In(loaded.Hourly.Start.Location()).Zone()
+		current.offsetSeconds = int32(offset)
+	}
+	return true
+}
+
+// selectReadings returns the recent hours of the current series and their end, or nil if there are none. Like
+// the reader, it skips the hours that start more than an hour after now.
+func (h *history) selectReadings(options *Options, now time.Time) (hourly *readings.Hourly, end time.Time) {
+	current := &h.series[0]
+	location := cmp.Or(options.Readings.TimeZone, time.FixedZone("", int(current.offsetSeconds)))
+	count, _ := findHour(current.hours, getClockHour(now.Add(time.Hour).In(location))+1)
+	if count == 0 {
+		return nil, time.Time{}
+	}
+	hourly = newHourly(current.hours[:count], cmp.Or(options.Readings.RecentDayCount, historyDayCount), location)
+	return hourly, current.hours[count-1].hour.getStart(location).Add(time.Hour)
+}
+
+// listUnusedSeries describes each series of other settings that has days which the current one lacks.
+func (h *history) listUnusedSeries() (warnings []string) {
+	current := h.series[0].hours
+	for _, unused := range h.series[1:] {
+		hourCount := 0
+		for _, stored := range unused.hours {
+			if _, isFound := findHour(current, stored.hour); !isFound {
+				hourCount++
+			}
+		}
+		if dayCount := hourCount / readings.HoursPerDay; dayCount > 0 && len(current) < historyDayCount*readings.HoursPerDay {
+			warnings = append(warnings, fmt.Sprintf("%d stored days are not used, because they were read with other settings; "+
+				"if those were right at the time, pass --adopt-history %s", dayCount, unused.settingsID))
+		}
+	}
+	return warnings
+}

@@ -1,0 +1,97 @@
+package worker
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"blindcohort/internal/learning/weather"
+	"blindcohort/internal/readings"
+	"blindcohort/internal/wire"
+)
+
+// maxVoidedHourCount is the longest gap in a file that voids stored hours. See [mergeHours].
+const maxVoidedHourCount = readings.HoursPerDay
+
+// clockHour counts the hours of the home's clock from 1970-01-01 00:00, with 24 in every day.
+type clockHour int32
+
+func getFirstHour(date weather.Date) clockHour { return clockHour(date) * readings.HoursPerDay }
+
+// getClockHour returns the hour that contains t, in t's location.
+func getClockHour(t time.Time) clockHour {
+	return getFirstHour(weather.DateOf(t)) + clockHour(t.Hour())
+}
+
+func (h clockHour) getStart(location *time.Location) time.Time {
+	return time.Date(1970, time.January, 1, int(h), 0, 0, 0, location)
+}
+
+// storedHour is an hour that has a value. Slices of them are in ascending order.
+type storedHour struct {
+	hour clockHour
+	kWh  float32
+	// isInFile is false once a load has had later hours but not this one, as after a rotation.
+	isInFile bool
+}
+
+func (s *storedHour) Code(c *wire.Codec) {
+	wire.Uint32(c, &s.hour)
+	c.Float32(&s.kWh)
+	c.Bool(&s.isInFile)
+}
+
+// findHour returns the number of hours before target, and whether target follows them.
+func findHour(hours []storedHour, target clockHour) (index int, isFound bool) {
+	return slices.BinarySearchFunc(hours, target, func(s storedHour, target clockHour) int { return cmp.Compare(s.hour, target) })
+}
+
+// listHours returns the hours of series that have a value, from firstHour on.
+func listHours(series *readings.Hourly, firstHour clockHour) []storedHour {
+	hours, start := make([]storedHour, 0, len(series.KWh)), getFirstHour(weather.DateOf(series.Start))
+	for index, kWh := range series.KWh {
+		if hour := start + clockHour(index); hour >= firstHour && !math.IsNaN(float64(kWh)) {
+			hours = append(hours, storedHour{hour, kWh, true})
+		}
+	}
+	return hours
+}
+
+// newHourly returns the last dayCount days of hours, which must not be empty.
+func newHourly(hours []storedHour, dayCount int, location *time.Location) *readings.Hourly {
+	lastHour := hours[len(hours)-1].hour
+	firstIndex, _ := findHour(hours, lastHour+1-clockHour(min(dayCount, int(lastHour)/readings.HoursPerDay))*readings.HoursPerDay)
+	firstDay, lastDay := int(hours[firstIndex].hour/readings.HoursPerDay), int(lastHour/readings.HoursPerDay)
+	series := &readings.Hourly{
+		Start: clockHour(firstDay*readings.HoursPerDay + 12).getStart(location),
+		KWh:   slices.Repeat([]float32{float32(math.NaN())}, (lastDay+1-firstDay)*readings.HoursPerDay),
+	}
+	series.Start = series.Date(0) // daylight saving may skip midnight
+	for _, stored := range hours[firstIndex:] {
+		series.KWh[int(stored.hour)-firstDay*readings.HoursPerDay] = stored.kWh
+	}
+	return series
+}
+
+// mergeHours returns loaded, and the hours of stored that it lacks.
+//
+// A later row can prove an hour wrong, as when a register falls back after a jump. So a short gap in loaded voids
+// the hours that came from the same file, which it recognizes by an unchanged hour before the gap.
+func mergeHours(stored, loaded []storedHour) []storedHour {
+	merged, isSameFile := make([]storedHour, 0, max(len(stored), len(loaded))+readings.HoursPerDay), false
+	for index, next := range loaded {
+		count, isFound := findHour(stored, next.hour)
+		isVoid := isSameFile && next.hour-loaded[index-1].hour-1 <= maxVoidedHourCount
+		for _, absent := range stored[:count] {
+			if !isVoid || !absent.isInFile {
+				merged = append(merged, storedHour{absent.hour, absent.kWh, false})
+			}
+		}
+		if isSameFile = isFound && stored[count] == next; isFound {
+			count++
+		}
+		merged, stored = append(merged, next), stored[count:]
+	}
+	return append(merged, stored...)
+}

@@ -1,0 +1,73 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"blindcohort/internal/readings"
+)
+
+// futureRowInterval is how often an unchanged file is read again while it has rows dated in the future.
+const futureRowInterval = 10 * time.Minute
+
+// source reads the readings file. It is safe for concurrent use.
+type source struct {
+	*Options
+	monitor      readMonitor
+	isConfigured atomic.Bool
+}
+
+// loadedFile is the result of one load.
+type loadedFile struct {
+	*readings.Home
+	info     fs.FileInfo
+	loadTime time.Time // decided which rows were skipped as dated in the future
+}
+
+// isCurrent reports whether a load of the file with info at the time now would have the same result.
+func (f *loadedFile) isCurrent(info fs.FileInfo, now time.Time) bool {
+	hasFutureRows := slices.ContainsFunc(f.Warnings, func(w readings.Warning) bool { return w.Kind == readings.WarningFutureRow })
+	isOutdated := f.IsProvisional || now.Before(f.loadTime) || hasFutureRows && now.Sub(f.loadTime) >= futureRowInterval
+	return !isOutdated && os.SameFile(info, f.info) && info.Size() == f.info.Size() && info.ModTime().Equal(f.info.ModTime())
+}
+
+// loadFile returns previous, which may be nil, if that is current.
+func (s *source) loadFile(ctx context.Context, previous *loadedFile, now time.Time) (*loadedFile, error) {
+	loaded := previous
+	err := s.runRead(ctx, func(ctx context.Context) error {
+		info, err := readings.StatRegularFile(s.ReadingsPath)
+		if err == nil && (previous == nil || !previous.isCurrent(info, now)) {
+			loaded = &loadedFile{info: info, loadTime: now}
+			loaded.Home, err = readings.LoadGrowingFile(ctx, s.ReadingsPath, s.Readings, now)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return loaded, nil
+}
+
+// checkSettings remembers a success, whose response may come too late for the meter.
+func (s *source) checkSettings(ctx context.Context) error {
+	if s.isConfigured.Load() {
+		return nil
+	}
+	err := s.runRead(ctx, func(ctx context.Context) error { return readings.CheckSettings(ctx, s.ReadingsPath, s.Readings) })
+	s.isConfigured.CompareAndSwap(false, err == nil)
+	return err
+}
+
+func (s *source) runRead(ctx context.Context, read func(context.Context) error) error {
+	err := s.monitor.runRead(ctx, read)
+	if errors.Is(err, errReadBlocked) {
+		return fmt.Errorf("readings file %s: %w", s.ReadingsPath, err)
+	}
+	return err
+}
