@@ -110,3 +110,8 @@ func TestPilotEndsOnlyOnRequest(t *testing.T) {
 	}
 	s.expectSuccess("authority task policy.toml")
 }
+
+func TestLeaseThatOutlastsTheDrawsGetsAWarning(t *testing.T) {
+	s := newSessionWithTask(t)
+	s.expectSuccess("authority lease --days 365", "the committee draws of task 1 end at "+s.loadTask().Policy.GetEndTime().Format(time.RFC3339))
+}
