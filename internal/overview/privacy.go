@@ -79,7 +79,7 @@ func (r *Report) listBudgetWarnings() []string {
 	if r.Privacy.MaxUploadCount > 0 || r.Privacy.MinRemainingUploadCount > 0 {
 		return nil
 	}
-	cause := "earlier tasks have spent the privacy budgets of the most active homes"
+	cause := "earlier tasks may have spent the privacy budgets of the most active homes"
 	if r.Spending.HasUnknownTasks {
 		cause = "this cluster may lack the record of earlier tasks. If those had rounds, they may have spent the homes' privacy budgets"
 	}
@@ -100,7 +100,7 @@ func (r *Report) DescribeTurnout() string {
 	}
 	text := fmt.Sprintf("The latest roster had %d meters (at most %d so far), and a round needs %d.", turnout.RosterCount, turnout.PeakRosterCount, requiredCount)
 	if r.hasSpentBudgets() {
-		text += " The most active homes have no budget left, so the next roster may be smaller."
+		text += " The most active homes may have no budget left, so the next roster may be smaller."
 	}
 	return text
 }
@@ -113,7 +113,7 @@ func (r *Report) hasSpentBudgets() bool {
 func (r *Report) explainAbsentMeters() string {
 	switch {
 	case r.hasSpentBudgets():
-		return "Budgets may have run out: the most active homes have no upload left."
+		return "Budgets may have run out: a home that uploaded in every round has none left."
 	case r.Spending.HasUnknownTasks:
 		return "The others are offline, cannot take part, or have spent their budgets in rounds of which this cluster has no record."
 	}
