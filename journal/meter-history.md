@@ -8,10 +8,14 @@
 | Question | Rejected | Chosen |
 |---|---|---|
 | What is stored | Rows, which corrected options could read again. They need a store for each format, and have no useful bound | Hours of the home's clock |
-| Which hours the file overrides | Its whole span: one old correction would erase months. Only its values: an hour that a later row proves wrong would stay | Its values, and gaps of up to a day in hours that the same file supplied |
+| Which hours the file overrides | Its whole span: one old correction would erase months. Only its values: an hour that a later row proves wrong would stay | The hours in which it has rows, from the first value of every channel on, and gaps of up to a day in hours that the same file supplied |
+| An hour that a rotation splits | Leaving it out: a register that is rotated at midnight would never have the hour from 23:00 | The worker keeps the last 65 minutes of rows in memory, and the reader prepends them |
 | Changed options | Erasing loses a year to a typo. Comparing the overlap accepts a wrong zone in winter, or a missing export column at night | A series for each set of options, at most four, and explicit adoption |
 | The bound | By age: one row under a clock that is years ahead would erase everything | By count |
 | Erasure | A lock or a request: the worker is stopped 98% of the time, possibly inside a write | A record that the worker checks before each use and after its writes |
 
-**Limits.** An hour whose rows are split between two files is missing, and so are rows that were rotated away unread. Rows that are deleted for more than a day look like a rotation,
-so their hours stay until `meter erase-history`. If the meter is killed in the window in which it overlaps an erasure, it removes what it has written at its next start.
+**What failed.** At first only gaps of up to a day voided stored hours. A register that read 0 for three days before its first real value then left 71 wrong hours in the history.
+Voiding every hour that has rows fails too: at the start of a file that holds only the last days, a register can lack the earlier reading that made its hours right.
+
+**Limits.** Rows that were rotated away unread are missing. So is a split hour after a restart, or with sparse registers, whose unread change would count in a later hour.
+Rows that are deleted for more than a day look like a file that was restored from an old copy, so their hours stay until they are marked with `NaN` or erased. If the meter is killed in the window in which it overlaps an erasure, it removes what it has written at its next start.

@@ -31,6 +31,9 @@ var (
 	timePattern = regexp.MustCompile(`\d:\d\d|\d[-/.]\w+[-/.]\d\d|\d{8}`)
 )
 
+// MemberError is an error of [OpenText] that one member of a ZIP archive can cause.
+type MemberError struct{ error }
+
 func openArchive(input io.Reader, options TextOptions) (content io.Reader, names []string, err error) {
 	file, isSeekable := input.(interface {
 		io.ReaderAt
@@ -64,7 +67,7 @@ func selectMembers(files []*zip.File, skipMember func(name string, isData bool) 
 		return f.FileInfo().IsDir() || strings.HasPrefix(path.Base(f.Name), ".") || documentPattern.MatchString(path.Base(f.Name))
 	})
 	if index := slices.IndexFunc(files, func(f *zip.File) bool { return strings.EqualFold(path.Ext(f.Name), ".zip") }); index >= 0 {
-		return nil, fmt.Errorf("the ZIP archive contains the archive %.80q; extract it", files[index].Name)
+		return nil, MemberError{fmt.Errorf("the ZIP archive contains the archive %.80q; extract it", files[index].Name)}
 	}
 	if len(files) > 1 && len(files) <= maxMemberCount {
 		files = slices.DeleteFunc(files, func(f *zip.File) bool {
@@ -75,7 +78,7 @@ func selectMembers(files []*zip.File, skipMember func(name string, isData bool) 
 		files = slices.DeleteFunc(files, func(f *zip.File) bool { return skipMember(f.Name, true) })
 	}
 	if len(files) == 0 || len(files) > maxMemberCount {
-		return nil, fmt.Errorf("the ZIP archive has %d data files, expected 1 to %d; extract the file to read", len(files), maxMemberCount)
+		return nil, MemberError{fmt.Errorf("the ZIP archive has %d data files, expected 1 to %d; extract the file to read", len(files), maxMemberCount)}
 	}
 	if index := slices.IndexFunc(files, func(f *zip.File) bool { return f.Flags&encryptedFlag != 0 }); index >= 0 {
 		return nil, fmt.Errorf("ZIP member %.80q is encrypted; extract it with its password", files[index].Name)

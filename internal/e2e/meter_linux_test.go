@@ -22,7 +22,6 @@ import (
 	"blindcohort/internal/meter"
 	"blindcohort/internal/meter/daemon"
 	"blindcohort/internal/policy"
-	"blindcohort/internal/protocol"
 )
 
 const gatewayMeterID = 20000
@@ -181,12 +180,10 @@ func TestMeterCommandCarriesOnAndReports(t *testing.T) {
 
 	healthy.checkError(healthy.process.Wait())
 	status := healthy.waitForProblems(ctx, "")
-	var sequence, number uint32
-	_, err := fmt.Sscanf(*status.BundleVersion, "%d.%d", &sequence, &number)
-	if healthy.checkError(err); status.ForecastModels.CompletedStepCount != 1 || status.ForecastModels.State == "untrained" || status.LastOutcomes[0].Step != 1 {
+	if status.ForecastModels.CompletedStepCount != 1 || status.ForecastModels.State == "untrained" || status.LastOutcomes[0].Step != 1 {
 		t.Errorf("the models are %+v after %+v, expected one trained step", status.ForecastModels, status.LastOutcomes)
 	}
-	if status.SpentEpsilon <= 0 || protocol.NewRoundID(sequence, number) <= round || *status.ReadingsAgeSeconds > 2*3600 ||
+	if status.SpentEpsilon <= 0 || *status.BundleVersion != cluster.WaitForVersion(ctx, round+1).String() || *status.ReadingsAgeSeconds > 2*3600 ||
 		status.LastTraining.Round != round.String() || status.LastOutcomes[0].Outcome != meter.OutcomeReceipted {
 		t.Errorf("status is %+v, expected a charge, a receipt, the next bundle and recent readings", status)
 	}

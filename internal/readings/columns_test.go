@@ -150,7 +150,7 @@ func TestUnnamedColumns(t *testing.T) {
 func TestEndOfDayNeedsTimestampsOption(t *testing.T) {
 	text := strings.Replace(formatTable("time,kwh", monday.Add(time.Hour), time.Hour, 48, time.DateTime, ",1"), "14 00:00", "13 24:00", 1)
 	checkError(t, text, Options{TimeZone: time.UTC}, "line 25", "--timestamps end")
-	if _, err := LoadGrowingFile(t.Context(), writeFile(t, text), Options{TimeZone: time.UTC}, time.Time{}); err == nil {
+	if _, err := LoadGrowingFile(t.Context(), writeFile(t, text), Options{TimeZone: time.UTC}, time.Time{}, Tail{}); err == nil {
 		t.Error("a growing file is read without --timestamps")
 	}
 	if s := readText(t, text, Options{TimeZone: time.UTC, Timestamps: IntervalEnd}).Summary(); !s.Start.Equal(monday) || s.TotalKWh != 48 {

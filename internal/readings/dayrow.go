@@ -69,5 +69,5 @@ func (t *tableReader) listTransitionColumns(row []string, valueCount int) (colum
 // sliceCells returns the part of row[start:end] that exists.
 func sliceCells(row []string, start, end int) []string {
 	end = min(max(end, 0), len(row))
-	return row[min(start, end):end]
+	return row[min(max(start, 0), end):end]
 }

@@ -185,7 +185,7 @@ func TestThinningKeepsAJump(t *testing.T) {
 	text := formatLines("time,kwh", 10*time.Second, homeCapacity*5/4, func(start time.Time, index int) string {
 		return fmt.Sprintf("%s,%.3f", start.Format(time.RFC3339), 900+0.002*float64(index)+float64(5*min(index/2000, 1)))
 	})
-	home, err := LoadGrowingFile(t.Context(), writeFile(t, text+"\n"), Options{Values: Cumulative}, time.Time{})
+	home, err := LoadGrowingFile(t.Context(), writeFile(t, text+"\n"), Options{Values: Cumulative}, time.Time{}, Tail{})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -35,7 +35,7 @@ func formatNEM12Day(suffix string, day time.Time, value string) string {
 
 func loadGrowingText(t *testing.T, text string, zone *time.Location) (*Home, error) {
 	t.Helper()
-	return LoadGrowingFile(t.Context(), writeFile(t, text), Options{TimeZone: zone}, time.Time{})
+	return LoadGrowingFile(t.Context(), writeFile(t, text), Options{TimeZone: zone}, time.Time{}, Tail{})
 }
 
 // countChangedHours compares the series from their ends.
@@ -89,7 +89,7 @@ func TestGrowingFileSurvivesAnyTruncatedLine(t *testing.T) {
 						}
 						// Without a stated interval, the row before a lost one has an unknown length.
 						for intervalMinutes, unknownRowCount := range map[int]int{60: 0, 0: 1} {
-							home, err := LoadGrowingFile(t.Context(), path, Options{TimeZone: time.UTC, IntervalMinutes: intervalMinutes}, time.Time{})
+							home, err := LoadGrowingFile(t.Context(), path, Options{TimeZone: time.UTC, IntervalMinutes: intervalMinutes}, time.Time{}, Tail{})
 							if err != nil {
 								t.Fatalf("line %q: %v", line, err)
 							}

@@ -38,10 +38,15 @@ type Home struct {
 	Incomplete string
 	// IsProvisional means that loading the file again may give one more row, even if it does not change.
 	IsProvisional bool
+	// VoidIndexes lists the hours that have rows but no value, and that no row before the file's start could
+	// complete. They ascend, count from the first hour of Hourly, and may lie outside it.
+	VoidIndexes []int
+	Tail        Tail
 }
 
 // LoadGrowingFile is like [Load] for a file with one meter, or with one that options.MeterID selects,
-// to which another program appends. options.RecentDayCount defaults to 400.
+// to which another program appends. options.RecentDayCount defaults to 400. previousTail is that of the last
+// load with the same options, or the zero value.
 //
 // A few faulty rows give warnings instead of an error: of two values for one interval the later line
 // wins, and a row is skipped if it is unreadable, starts after now, or is dated far after all others.
@@ -50,9 +55,9 @@ type Home struct {
 //
 // The error wraps [ErrNoReadings] if the file has no values yet, and ctx.Err() if ctx is canceled,
 // which stops the work within milliseconds.
-func LoadGrowingFile(ctx context.Context, path string, options Options, now time.Time) (*Home, error) {
+func LoadGrowingFile(ctx context.Context, path string, options Options, now time.Time, previousTail Tail) (*Home, error) {
 	options.RecentDayCount = cmp.Or(options.RecentDayCount, homeDayCount)
-	s := settings{Options: options, isGrowing: true, now: now, checkCanceled: ctx.Err}
+	s := settings{Options: options, isGrowing: true, now: now, previousTail: previousTail, checkCanceled: ctx.Err}
 	info, err := StatRegularFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("readings: %w", err)
@@ -63,7 +68,10 @@ func LoadGrowingFile(ctx context.Context, path string, options Options, now time
 		return nil, err
 	}
 	isProvisional := s.mayBeWriting && slices.ContainsFunc(file.warnings, func(w Warning) bool { return w.Kind == WarningIncompleteLine })
-	return &Home{Hourly: &file.homes[0], End: file.summary.End, Warnings: file.warnings, Incomplete: file.incomplete, IsProvisional: isProvisional}, nil
+	return &Home{
+		Hourly: &file.homes[0], End: file.summary.End, Warnings: file.warnings, Incomplete: file.incomplete, IsProvisional: isProvisional,
+		VoidIndexes: file.voidIndexes, Tail: file.tail,
+	}, nil
 }
 
 // reserveHomeCapacity allocates a channel's expected capacity at once, because copying a large slice

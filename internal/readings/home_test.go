@@ -76,7 +76,7 @@ func TestGrowingFileSurvivesAppendedRows(t *testing.T) {
 			if err := os.Chtimes(path, test.now, test.now); err != nil {
 				t.Fatal(err)
 			}
-			home, err := LoadGrowingFile(t.Context(), path, Options{TimeZone: time.UTC}, test.now)
+			home, err := LoadGrowingFile(t.Context(), path, Options{TimeZone: time.UTC}, test.now, Tail{})
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -101,7 +101,7 @@ func TestGrowingFileSurvivesAppendedRows(t *testing.T) {
 func TestGrowingFileSurvivesOutdatedIntervalAndNegativeExport(t *testing.T) {
 	const header = "time,import kWh,export kWh"
 	text := formatHourly(header, ",2,1") + formatTable(header, monday.AddDate(0, 0, 1), time.Hour/2, 4, time.DateTime, ",2,1") + "2025-01-14 02:00,2,-1\n"
-	home, err := LoadGrowingFile(t.Context(), writeFile(t, text), Options{TimeZone: time.UTC, IntervalMinutes: 60}, time.Time{})
+	home, err := LoadGrowingFile(t.Context(), writeFile(t, text), Options{TimeZone: time.UTC, IntervalMinutes: 60}, time.Time{}, Tail{})
 	if err != nil || !slices.Equal(home.Hourly.KWh[23:26], []float32{1, 2, 2}) || len(omitConstantWarnings(home.Warnings)) != 2 {
 		t.Errorf("home = %v, error %v", home, err)
 	}
@@ -110,11 +110,11 @@ func TestGrowingFileSurvivesOutdatedIntervalAndNegativeExport(t *testing.T) {
 func TestGrowingFileErrors(t *testing.T) {
 	options, now := Options{TimeZone: time.UTC}, time.Date(2025, 2, 1, 0, 0, 0, 0, time.UTC)
 	for _, text := range []string{"", "time,kwh", "time,kwh\n", "time,kwh\n2025-01-1", "time,kwh\n2025-01-13 00:00,1\n", "time,kwh\n2026-01-13 00:00,1\n"} {
-		if _, err := LoadGrowingFile(t.Context(), writeFile(t, text), options, now); !errors.Is(err, ErrNoReadings) {
+		if _, err := LoadGrowingFile(t.Context(), writeFile(t, text), options, now, Tail{}); !errors.Is(err, ErrNoReadings) {
 			t.Errorf("%q: error = %v, expected ErrNoReadings", text, err)
 		}
 	}
-	if _, err := LoadGrowingFile(t.Context(), filepath.Join(t.TempDir(), "absent"), options, now); !errors.Is(err, fs.ErrNotExist) {
+	if _, err := LoadGrowingFile(t.Context(), filepath.Join(t.TempDir(), "absent"), options, now, Tail{}); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("error = %v, expected fs.ErrNotExist", err)
 	}
 	for text, fragment := range map[string]string{
@@ -122,7 +122,7 @@ func TestGrowingFileErrors(t *testing.T) {
 		plainTable + editTable(",0.5", ",7", ",1", ",7"): "--channel-column",
 		editTable("0.5", "x", ",1\n", ",y\n"):            `line 2: column "kwh"`,
 	} {
-		if _, err := LoadGrowingFile(t.Context(), writeFile(t, text), options, now); err == nil || errors.Is(err, ErrNoReadings) || !strings.Contains(err.Error(), fragment) {
+		if _, err := LoadGrowingFile(t.Context(), writeFile(t, text), options, now, Tail{}); err == nil || errors.Is(err, ErrNoReadings) || !strings.Contains(err.Error(), fragment) {
 			t.Errorf("error = %v, expected %q", err, fragment)
 		}
 	}
@@ -131,7 +131,7 @@ func TestGrowingFileErrors(t *testing.T) {
 func TestGrowingFileLimitsItsHistory(t *testing.T) {
 	start := time.Date(2024, 1, 1, 0, 0, 0, 0, time.UTC)
 	path := writeFile(t, "time,kW\n"+formatRows(start, time.Minute, 150*minutesPerDay, time.RFC3339, getOne))
-	home, err := LoadGrowingFile(t.Context(), path, Options{}, time.Time{})
+	home, err := LoadGrowingFile(t.Context(), path, Options{}, time.Time{}, Tail{})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -11,7 +11,7 @@ import (
 // Each file here equals one for which the reader's result is right, so no rule can decide between them.
 
 // The right result is no missing hour. The file equals one whose export sensor fails every night.
-func TestLimitNightlyUnavailableRegisterVoidsOuterHours(t *testing.T) {
+func TestKnownIssueNightlyUnavailableRegisterVoidsOuterHours(t *testing.T) {
 	text := formatHourlyCells("import_kwh,export_kwh", func(hour int) (any, any) {
 		return 9000 + 2*hour, selectText(hour%24 < 8 || hour%24 > 17, "unavailable", fmt.Sprint(5000+hour/24*9+hour%24))
 	})
@@ -19,7 +19,7 @@ func TestLimitNightlyUnavailableRegisterVoidsOuterHours(t *testing.T) {
 }
 
 // The export register is installed at hour 300. The file equals one whose sensor fails until then.
-func TestLimitInstalledRegisterVoidsEarlierHoursAfterAFault(t *testing.T) {
+func TestKnownIssueInstalledRegisterVoidsEarlierHoursAfterAFault(t *testing.T) {
 	for cells, expectedCount := range map[[2]string]int{{"0", "0"}: 300, {"error", ""}: 251} {
 		text := formatHourlyCells("import_kwh,export_kwh", func(hour int) (any, any) {
 			return 9000 + hour, selectText(hour == 50, cells[0], selectText(hour < 300, cells[1], "5000"))
@@ -29,7 +29,7 @@ func TestLimitInstalledRegisterVoidsEarlierHoursAfterAFault(t *testing.T) {
 }
 
 // The export register is removed after hour 200. The file equals one whose sensor fails from then.
-func TestLimitRemovedRegisterVoidsLaterHoursAfterAFault(t *testing.T) {
+func TestKnownIssueRemovedRegisterVoidsLaterHoursAfterAFault(t *testing.T) {
 	text := formatHourlyCells("import_kwh,export_kwh", func(hour int) (any, any) {
 		return 9000 + hour, selectText(hour == 300, "error", selectText(hour > 200, "", "5000"))
 	})
@@ -37,7 +37,7 @@ func TestLimitRemovedRegisterVoidsLaterHoursAfterAFault(t *testing.T) {
 }
 
 // The right result is that hour 100 is missing. The files equal those of a signed import and of a home that was idle.
-func TestLimitNumericPlaceholderCountsAsAReading(t *testing.T) {
+func TestKnownIssueNumericPlaceholderCountsAsAReading(t *testing.T) {
 	errorCode := formatHourlyCells("import_kwh,export_kwh", func(hour int) (any, any) { return selectText(hour == 100, "-1", "1"), 0 })
 	checkHour(t, readText(t, errorCode, Options{}), 100, -1)
 	staleRegister := formatHourlyCells("import_kwh,export_kwh", func(hour int) (any, any) {
@@ -47,19 +47,19 @@ func TestLimitNumericPlaceholderCountsAsAReading(t *testing.T) {
 }
 
 // The right result is no missing hour. The file equals one of a punctual logger that loses a row in each hour.
-func TestLimitDriftWithoutSecondsHasGaps(t *testing.T) {
+func TestKnownIssueDriftWithoutSecondsHasGaps(t *testing.T) {
 	checkMissingHours(t, "time,power_kw\n"+formatRows(monday, 61*time.Second, 72*3600/61, "2006-01-02 15:04", getOne), 72, "length is unknown")
 }
 
 // The right result has no value in the skipped hours. The file equals one of a solar home whose import register is logged only when it changes.
-func TestLimitClockThatIsSetLateCountsAsIdle(t *testing.T) {
+func TestKnownIssueClockThatIsSetLateCountsAsIdle(t *testing.T) {
 	if hours := formatHours(readClockJump(t, time.Minute, 12*time.Hour)); !strings.Contains(hours, "01-13T12=0.000") {
 		t.Errorf("hours = %s, expected values near zero", hours)
 	}
 }
 
 // The right result is no missing hour. The file equals one of a logger whose clock is set forward.
-func TestLimitHomeThatIsIdleForOverADayHasGaps(t *testing.T) {
+func TestKnownIssueHomeThatIsIdleForOverADayHasGaps(t *testing.T) {
 	text := "time,kwh\n" + formatRows(monday, time.Hour, 24, time.RFC3339, func(index int) float64 { return 900 + 0.25*float64(index) }) +
 		formatRows(monday.AddDate(0, 0, 3), time.Hour, 24, time.RFC3339, func(index int) float64 { return 906 + 0.25*float64(index) })
 	checkMissingHours(t, text, 49, "--interval-minutes")
@@ -67,19 +67,19 @@ func TestLimitHomeThatIsIdleForOverADayHasGaps(t *testing.T) {
 }
 
 // The right result is at most 43.2 kWh.
-func TestLimitSmallJumpOfAnInterpolatedRegisterCounts(t *testing.T) {
+func TestKnownIssueSmallJumpOfAnInterpolatedRegisterCounts(t *testing.T) {
 	if kWh := readText(t, formatRegisterJump(10*time.Second, 1.5), Options{Values: Cumulative}).Summary().TotalKWh; kWh < 44.4 {
 		t.Errorf("total = %v kWh, expected the known excess of 1.5", kWh)
 	}
 }
 
 // The right result has a missing hour, because 1.405 was cut off. The file equals one whose value is 1.4.
-func TestLimitUndetectableTruncatedValueCounts(t *testing.T) {
+func TestKnownIssueUndetectableTruncatedValueCounts(t *testing.T) {
 	checkValueAmongPadded(t, "kwh", "1.4%02d", "1.4", 1.4)
 }
 
 // The right result is 6 kWh and no missing hour. The file equals one that lost three rows.
-func TestLimitUnstatedLongerIntervalIsAGap(t *testing.T) {
+func TestKnownIssueUnstatedLongerIntervalIsAGap(t *testing.T) {
 	file := readText(t, formatLongerInterval("time", func(start, _ time.Time) string { return start.Format(time.RFC3339) }), Options{})
 	if s := file.Summary(); s.TotalKWh != 5.25 || !math.IsNaN(float64(file.Hourly()[0].KWh[2])) {
 		t.Errorf("the limit no longer shows: summary = %+v", s)
@@ -87,7 +87,7 @@ func TestLimitUnstatedLongerIntervalIsAGap(t *testing.T) {
 }
 
 // The right result is a refusal, as in [TestDenialOfDaylightSavingNeedsAnOption].
-func TestLimitUnusualDenialOfDaylightSavingIsIgnored(t *testing.T) {
+func TestKnownIssueUnusualDenialOfDaylightSavingIsIgnored(t *testing.T) {
 	text := "The logger's clock is never changed in summer" + summerRows
 	if start := readText(t, text, Options{TimeZone: loadZone(t, "Europe/Berlin")}).Summary().Start; start.UTC().Hour() != 8 {
 		t.Errorf("start = %s, expected the known error of 08:00 instead of 09:00 in UTC", start)

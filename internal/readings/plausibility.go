@@ -72,7 +72,7 @@ func (c *collector) reportConstantHours(m *meter) {
 		hourCount := 0
 		reportRun := func() {
 			if hourCount >= HoursPerDay && (name == "import" || runKWh != 0) {
-				c.addWarning(WarningConstantValues, runLine, "the %s of meter %q has the identical value %.6g kWh for %d hours from here; they count as readings, so delete the rows if the sensor was stuck or they fill a gap",
+				c.addWarning(WarningConstantValues, runLine, "the %s of meter %q has the identical value %.6g kWh for %d hours from here; they count as readings, so replace the values with NaN if the sensor was stuck or they fill a gap",
 					name, m.id, runKWh, hourCount)
 			}
 		}

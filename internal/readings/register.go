@@ -144,8 +144,10 @@ func (r *registerSteps) addStep(ch *channel, start, end *sample, hasFault bool) 
 			g.start = midnight
 		}
 	}
-	switch {
-	case g.countSeconds() <= 0 || start.isMissing() && !hasFault:
+	switch mayBeSparse := ch.isSparse || ch.isUnused && r.isGrowing; {
+	case g.countSeconds() <= 0:
+	// A sparse register's first reading was written because of a change, whose size the file does not show.
+	case start.isMissing() && !hasFault && (g.countSeconds() < sameTimeSeconds || end.value <= maxIdleKWh || !mayBeSparse):
 	case start.isMissing() || hasFault && g.kWh > maxIdleKWh:
 		r.addFaultySegment(ch, g)
 	case g.isDivisible():

@@ -13,8 +13,9 @@ import (
 	"blindcohort/internal/csvfile"
 )
 
-// maxCheckedRowCount is the number of rows in which [CheckSettings] looks for a usable timestamp.
-const maxCheckedRowCount = 1000
+// maxCheckedTimeCount is the number of timestamps among which [CheckSettings] looks for a usable one. It does not
+// count rows, because a file may have one for each channel.
+const maxCheckedTimeCount = 1000
 
 var (
 	errNoTimeZone  = errors.New("the timestamps have no UTC offset; pass the home's zone, as in --time-zone Europe/Berlin")
@@ -55,10 +56,10 @@ func CheckSettings(ctx context.Context, path string, options Options) error {
 			}
 		case errors.Is(err, csvfile.ErrNoHeader):
 			return fmt.Errorf("readings file %s: %w", path, cause)
-		case errors.Is(err, csvfile.ErrUTF16), errors.Is(err, ErrNoReadings):
-			return fmt.Errorf("readings file %s: %w", path, err)
-		default: // any other error, such as one about the members of an archive, may depend on the channels
+		case err == nil, errors.As(err, new(csvfile.MemberError)): // an archive may have a member for each channel
 			return ctx.Err()
+		default:
+			return fmt.Errorf("readings file %s: %w", path, err)
 		}
 	}
 }
@@ -91,16 +92,22 @@ func (c *collector) checkTimestamps(input io.Reader, headerIndex int) error {
 		l.time, l.zone = findTimestampColumns(rows.Header), absent
 		return times.checkTimestamp(rows.Header, rows.Line)
 	}
-	result, rowCount := errNoTimestamp, 0
+	result, timeCount, lastTime := errNoTimestamp, 0, ""
 	_ = rows.VisitLines(func(row []string, _ error) error { // any error only ends the search
 		if err := times.checkTimestamp(row, rows.Line); !errors.Is(err, errNoTimestamp) {
 			result = err
 		}
-		if rowCount++; result == nil || rowCount == maxCheckedRowCount {
+		if text := fmt.Sprint(sliceCells(row, l.date, l.date+1), sliceCells(row, l.time, l.time+1)); text != lastTime {
+			timeCount, lastTime = timeCount+1, text
+		}
+		if result == nil || timeCount == maxCheckedTimeCount {
 			return io.EOF
 		}
 		return nil
 	})
+	if timeCount == 0 && c.TimeZone != nil && !slices.ContainsFunc(rows.Header, isNonzeroNumber) {
+		return nil // A logger of sparse channels writes no row while the home is idle.
+	}
 	return result
 }
 

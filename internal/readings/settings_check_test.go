@@ -33,12 +33,32 @@ func TestSettingsErrorNamesItsCause(t *testing.T) {
 		t.TempDir():                          "regular file",
 		filepath.Join(t.TempDir(), "absent"): "no such file",
 		"testdata/green-button.xml":          "--time-zone",
+		writeFile(t, "PK\x03\x04"):           "ZIP archive or spreadsheet is unreadable",
+		writeFile(t, "\x1f\x8b"):             "gzip header",
 		writeFile(t, ""):                     "no readings",
 		writeFile(t, "time,kwh\n"):           "no row has a readable timestamp",
 		writeFile(t, "instant_of_x,kwh\n2026-01-12T00:00:00+01:00,1\n"): "--time-column",
 	} {
 		if err := CheckSettings(t.Context(), path, Options{}); !strings.Contains(fmt.Sprint(err), expected) {
 			t.Errorf("%s: error = %v, expected %q", path, err, expected)
+		}
+	}
+}
+
+func TestSettingsErrorDoesNotDependOnTheRowCount(t *testing.T) {
+	t.Parallel()
+	for _, channels := range [][]string{nil, {"import"}, {"import", "export"}} {
+		text := "time,register,kwh\n"
+		for minute := range 600 { // The logger's clock is not set yet.
+			for _, name := range channels {
+				text += time.Unix(60*int64(minute), 0).UTC().Format(time.DateTime) + "," + name + ",1\n"
+			}
+		}
+		for _, name := range channels {
+			text += "2026-01-12 00:00," + name + ",1\n"
+		}
+		if err := CheckSettings(t.Context(), writeFile(t, text), Options{TimeZone: time.UTC}); err != nil {
+			t.Errorf("with the active channels %q: %v", channels, err)
 		}
 	}
 }

@@ -20,7 +20,7 @@ func TestFrequentRegisterFitsMeterMemory(t *testing.T) {
 		}
 		text = fmt.Appendf(text, "%s,%.3f\n", start.Add(time.Duration(index)*10*time.Second).Format(time.RFC3339), value)
 	}
-	home, err := LoadGrowingFile(t.Context(), writeFile(t, string(text)), options, time.Time{})
+	home, err := LoadGrowingFile(t.Context(), writeFile(t, string(text)), options, time.Time{}, Tail{})
 	if err != nil {
 		t.Fatal(err)
 	}

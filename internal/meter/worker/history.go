@@ -77,11 +77,11 @@ func limitHours(hours []storedHour, options *Options) []storedHour {
 // addReadings merges the hours of loaded from firstHour on into the current series.
 func (h *history) addReadings(loaded *readings.Home, firstHour clockHour, options *Options) (isChanged bool) {
 	current, added := &h.series[0], listHours(loaded.Hourly, firstHour)
-	merged := limitHours(mergeHours(current.hours, added), options)
+	merged := limitHours(removeVoidHours(mergeHours(current.hours, added), loaded), options)
 	if slices.Equal(merged, current.hours) {
 		return false
 	}
-	if current.hours = merged; added[len(added)-1] == merged[len(merged)-1] {
+	if current.hours = merged; len(added) > 0 && added[len(added)-1] == merged[len(merged)-1] {
 		_, offset := loaded.End.In(loaded.Hourly.Start.Location()).Zone()
 		current.offsetSeconds = int32(offset)
 	}

@@ -1,12 +1,14 @@
 package worker
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -81,9 +83,10 @@ func TestCorrectionsReplaceOnlyTheirOwnHours(t *testing.T) {
 	f.expectDays(30)
 	f.rotateFile()
 	f.appendRows(formatRow(corrected, 9), formatRow(corrected.Add(time.Hour), 9), formatRow(corrected.Add(10*time.Hour), 9), formatRow(corrected.Add(11*time.Hour), 9))
+	const hourCount = 31*24 - 2 // Two of the new rows precede a gap, so their length is unknown.
 	for range 2 {
-		if f.expectDays(31); f.getKWh(corrected) != 9 || f.countStoredHours() != 31*24 {
-			t.Errorf("the hour has %v kWh and %d are stored, expected 9 and %d", f.getKWh(corrected), f.countStoredHours(), 31*24)
+		if f.expectDays(31); f.getKWh(corrected) != 9 || f.countStoredHours() != hourCount {
+			t.Errorf("the hour has %v kWh and %d are stored, expected 9 and %d", f.getKWh(corrected), f.countStoredHours(), hourCount)
 		}
 		f.restartWorker()
 	}
@@ -213,5 +216,107 @@ func TestModelStateFollowsTheWeightsAndTheStep(t *testing.T) {
 			t.Errorf("the states at steps 1, 10 and 11 are %q, expected %q", states, expected)
 		}
 		set.Models[0].Linear[len(set.Models[0].Linear)-1] = 1e-4
+	}
+}
+
+// writeTable replaces the file by one row for each hour from midnight+firstHour to midnight+lastHour.
+func (f *homeFixture) writeTable(columns string, firstHour, lastHour int, formatCells func(hour int) string) {
+	content := []byte("timestamp," + columns + "\n")
+	for hour := firstHour; hour <= lastHour; hour++ {
+		content = fmt.Appendf(content, "%s,%s\n", midnight.Add(time.Duration(hour)*time.Hour).Format(time.RFC3339), formatCells(hour))
+	}
+	requireNoError(f.t, errors.Join(os.WriteFile(f.ReadingsPath+".new", content, 0o600), os.Rename(f.ReadingsPath+".new", f.ReadingsPath)))
+	f.loadReadings(f.t.Context(), f.now)
+}
+
+func (f *homeFixture) expectStoredHourCount(expected int) {
+	f.t.Helper()
+	if count := f.countStoredHours(); count != expected {
+		f.t.Errorf("%d hours are stored, expected %d; the report is %+v", count, expected, f.report)
+	}
+}
+
+func TestDaysThatLaterRowsProveWrongLeaveTheHistory(t *testing.T) {
+	t.Parallel()
+	f := newHomeFixture(t)
+	f.Readings.Values = readings.Cumulative
+	formatCells := func(hour int) string {
+		if hour < -24 { // The logger has not reached the meter yet.
+			return "0"
+		}
+		return fmt.Sprint(5000 + hour)
+	}
+	f.writeTable("kwh", -96, -25, formatCells)
+	f.expectStoredHourCount(71)
+	f.writeTable("kwh", -96, 0, formatCells)
+	f.expectStoredHourCount(24)
+}
+
+func TestDaysThatAreMarkedAsFaultyLeaveTheHistory(t *testing.T) {
+	t.Parallel()
+	for _, firstFault := range []int{-240, -150, -72} {
+		f := newHomeFixture(t)
+		f.expectDays(30)
+		f.writeTable("kwh", -240, -1, func(hour int) string {
+			if hour >= firstFault && hour < firstFault+72 {
+				return "NaN"
+			}
+			return "1"
+		})
+		f.expectStoredHourCount(27 * 24)
+	}
+}
+
+// The export register is unavailable at night, so the start of the file often lacks a value.
+func TestFileOfTheLastDaysLosesNoStoredHour(t *testing.T) {
+	t.Parallel()
+	f := newHomeFixture(t)
+	f.Readings.Values = readings.Cumulative
+	for firstHour := -108; firstHour <= -60; firstHour++ {
+		f.writeTable("import_kwh,export_kwh", firstHour, firstHour+48, func(hour int) string {
+			if hour += 240; hour%24 < 8 || hour%24 > 17 {
+				return fmt.Sprintf("%d,unavailable", 9000+hour)
+			}
+			return fmt.Sprintf("%d,%d", 9000+hour, 5000+hour/24*9+hour%24)
+		})
+	}
+	f.expectStoredHourCount(96)
+}
+
+func TestDailyRotationOfARegisterKeepsTheLastHourOfEachDay(t *testing.T) {
+	t.Parallel()
+	f := newHomeFixture(t)
+	f.Readings.Values = readings.Cumulative
+	for lastHour := -72; lastHour <= 0; lastHour++ {
+		f.writeTable("kwh", lastHour-(lastHour+72)%24, lastHour, func(hour int) string { return fmt.Sprint(5000 + hour) })
+	}
+	f.expectStoredHourCount(72)
+}
+
+// callbackContext calls onCheck when a load derives its context.
+type callbackContext struct {
+	context.Context //nolint:containedctx // it is a derived context
+	onCheck         func()
+}
+
+func (c callbackContext) Done() <-chan struct{} {
+	c.onCheck()
+	return c.Context.Done()
+}
+
+func TestErasureDuringALoadLeavesNoHour(t *testing.T) {
+	t.Parallel()
+	for _, isTraining := range []bool{false, true} {
+		f := newHomeFixture(t)
+		ctx := callbackContext{t.Context(), sync.OnceFunc(func() { requireNoError(t, EraseHistory(f.StateDirectory, f.now, time.Time{})) })}
+		if isTraining {
+			f.prepareTraining(ctx, f.now)
+		} else {
+			requireNoError(t, f.refresh(ctx, &f.message, f.now))
+		}
+		if _, err := os.Stat(f.ForecastPath); err == nil {
+			t.Error("the forecast exists after the erasure")
+		}
+		f.expectStoredHourCount(0)
 	}
 }

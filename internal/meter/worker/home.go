@@ -16,10 +16,12 @@ import (
 // the methods of source may be called concurrently with refresh.
 type home struct {
 	*Options
-	source  source
-	file    *loadedFile // nil if the last load failed
-	fileEnd time.Time   // of the last load that succeeded
-	history historyFile
+	source source
+	file   *loadedFile // nil if the last load failed
+	// fileEnd and fileTail are those of the last load that succeeded.
+	fileEnd  time.Time
+	fileTail readings.Tail
+	history  historyFile
 
 	current   atomic.Pointer[usableReadings] // nil if there are none
 	hasTried  chan struct{}                  // closed once there are readings, or the first load has ended
@@ -84,12 +86,21 @@ func (h *home) isErasurePending(appliedID int64) bool {
 }
 
 // refresh goes on after a failed step with what it has. It returns an error only if it cannot report.
-func (h *home) refresh(ctx context.Context, message *request, now time.Time) error {
-	err := h.runSteps(ctx, message, now)
-	if h.isErasurePending(h.history.erasureID) { // the steps may have restored erased files
-		return h.runSteps(ctx, message, now)
-	}
+func (h *home) refresh(ctx context.Context, message *request, now time.Time) (err error) {
+	h.repeatAfterErasure(func() { err = h.runSteps(ctx, message, now) })
 	return err
+}
+
+// prepareTraining only loads the readings.
+func (h *home) prepareTraining(ctx context.Context, now time.Time) {
+	h.repeatAfterErasure(func() { h.loadReadings(ctx, now) })
+}
+
+// repeatAfterErasure runs work, and again if it has overlapped an erasure, whose files it may have restored.
+func (h *home) repeatAfterErasure(work func()) {
+	if work(); h.isErasurePending(h.history.erasureID) {
+		work()
+	}
 }
 
 func (h *home) runSteps(ctx context.Context, message *request, now time.Time) error {
@@ -123,7 +134,7 @@ func (h *home) updateHistory(ctx context.Context, now time.Time) error {
 	isLoaded, err := h.history.openHistory(h.Options)
 	if h.history.applyErasure(latest, h.Options) {
 		h.current.Store(nil)
-		h.file, h.fileEnd, h.report = nil, time.Time{}, Report{}
+		h.file, h.fileEnd, h.fileTail, h.forecasted, h.report = nil, time.Time{}, readings.Tail{}, forecastInputs{}, Report{}
 		err = errors.Join(err, removeForecast(h.ForecastPath))
 	}
 	if isLoaded {
@@ -138,7 +149,7 @@ func (h *home) updateHistory(ctx context.Context, now time.Time) error {
 
 // mergeFile reads the file if it has changed, or if the clock now selects other rows.
 func (h *home) mergeFile(ctx context.Context, now time.Time) (isNew bool) {
-	loaded, err := h.source.loadFile(ctx, h.file, now)
+	loaded, err := h.source.loadFile(ctx, h.file, h.fileTail, now)
 	isNew = err == nil && loaded != h.file
 	if h.file, h.report.ReadingsError = loaded, formatError(err); !isNew {
 		return false
@@ -146,7 +157,7 @@ func (h *home) mergeFile(ctx context.Context, now time.Time) (isNew bool) {
 	if h.history.addReadings(loaded.Home, h.history.erasure.findFirstHour(loaded.Hourly.Start.Location()), h.Options) {
 		h.history.isUnsaved = true
 	}
-	h.fileEnd, h.report.ReadingsWarnings, h.report.ReadingsIncomplete = loaded.End, nil, loaded.Incomplete
+	h.fileEnd, h.fileTail, h.report.ReadingsWarnings, h.report.ReadingsIncomplete = loaded.End, loaded.Tail, nil, loaded.Incomplete
 	for _, warning := range loaded.Warnings {
 		h.report.ReadingsWarnings = append(h.report.ReadingsWarnings, warning.String())
 	}

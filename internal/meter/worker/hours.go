@@ -76,8 +76,8 @@ func newHourly(hours []storedHour, dayCount int, location *time.Location) *readi
 
 // mergeHours returns loaded, and the hours of stored that it lacks.
 //
-// A later row can prove an hour wrong, as when a register falls back after a jump. So a short gap in loaded voids
-// the hours that came from the same file, which it recognizes by an unchanged hour before the gap.
+// The owner may delete wrong rows. So a short gap in loaded voids the hours that came from the same file, which it
+// recognizes by an unchanged hour before the gap. A long gap may come from restoring an old copy of the file.
 func mergeHours(stored, loaded []storedHour) []storedHour {
 	merged, isSameFile := make([]storedHour, 0, max(len(stored), len(loaded))+readings.HoursPerDay), false
 	for index, next := range loaded {
@@ -94,4 +94,13 @@ func mergeHours(stored, loaded []storedHour) []storedHour {
 		merged, stored = append(merged, next), stored[count:]
 	}
 	return append(merged, stored...)
+}
+
+// removeVoidHours removes the hours that the rows of loaded mark or prove as faulty.
+func removeVoidHours(hours []storedHour, loaded *readings.Home) []storedHour {
+	start := getFirstHour(weather.DateOf(loaded.Hourly.Start))
+	return slices.DeleteFunc(hours, func(stored storedHour) bool {
+		_, isVoid := slices.BinarySearch(loaded.VoidIndexes, int(stored.hour-start))
+		return isVoid
+	})
 }

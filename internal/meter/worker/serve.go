@@ -102,7 +102,7 @@ func (s *server) runRefreshes(ctx context.Context, requests <-chan *request) {
 	for message := range requests {
 		now := time.Now().Round(0) // without the monotonic reading, so that differences include a clock step
 		if message.kind == kindTraining {
-			s.home.loadReadings(ctx, now)
+			s.home.prepareTraining(ctx, now)
 		} else {
 			s.sendResponse(&response{sequence: message.sequence}, s.home.refresh(ctx, message, now))
 		}

@@ -38,13 +38,13 @@ func (f *loadedFile) isCurrent(info fs.FileInfo, now time.Time) bool {
 }
 
 // loadFile returns previous, which may be nil, if that is current.
-func (s *source) loadFile(ctx context.Context, previous *loadedFile, now time.Time) (*loadedFile, error) {
+func (s *source) loadFile(ctx context.Context, previous *loadedFile, tail readings.Tail, now time.Time) (*loadedFile, error) {
 	loaded := previous
 	err := s.runRead(ctx, func(ctx context.Context) error {
 		info, err := readings.StatRegularFile(s.ReadingsPath)
 		if err == nil && (previous == nil || !previous.isCurrent(info, now)) {
 			loaded = &loadedFile{info: info, loadTime: now}
-			loaded.Home, err = readings.LoadGrowingFile(ctx, s.ReadingsPath, s.Readings, now)
+			loaded.Home, err = readings.LoadGrowingFile(ctx, s.ReadingsPath, s.Readings, now, tail)
 		}
 		return err
 	})
