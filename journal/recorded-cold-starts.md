@@ -23,13 +23,20 @@ Those two cases do have equal disks, and each needs the opposite action, so the 
 **Cost.** A cold start takes two more fsyncs in sequence and a round trip. A batch's trailer grows by up to 532 bytes, which makes record format 3, and a message by 16. If a majority is restored to copies from before
 the last cold start, and the remaining member reboots too, the group used to repair itself. It now waits until one old disk is emptied, and loses nothing: `TestMajorityRestoredAcrossAColdStartKeepsEveryCommand`.
 
-**What remains.** Disks that descend from record format 1 and have stored no cold start are exempt: `TestKnownIssueGroupFromBeforeTheMigrationAdoptsTheCommandsOfItsCopy`. Without the exemption,
-`TestCopiesFromBeforeTheMigrationAreRepaired` failed for one of its ten seeds. It requires that a majority of such disks is repaired without an operator, from the very disks that the copy leaves.
-No rule can satisfy both, so closing this case means giving up that repair. A copy that ran an earlier release, or was cloned with its machines' memory, records no cold start either.
+**What failed.**
+
+| First design | Result | Test |
+|---|---|---|
+| Exempt disks that descend from record format 1, so that a majority of copies from before the migration is always repaired | A group adopted the commands of a copy on which its upgrade was rehearsed. The disks are equal in both cases, and a wait is better than a wrong answer | `TestGroupFromBeforeTheMigrationDisputesTheDiskOfItsCopy` |
+| Keep only the last 32 starts | Aborted cold starts displaced the confirmed start of the longest log, and the group waited for an operator after power cuts alone | `TestRepeatedlyAbortedColdStartsCauseNoDispute` |
+| Wait for a learner that has answered | A learner that stalled before its write blocked all voters | `TestColdStartDoesNotWaitForALearner` |
+
+**What remains.** A copy records no cold start if it ran an earlier release, used the original's witnesses, or was cloned with its machines' memory. Its run is then a possible run of the original,
+and the disks equal those of one lagging member and one old disk, which is a tolerated fault. Only a write on every member before each commit could separate the two, and then no member could be down.
 
 **Tests.** `TestStoppedGroupDisputesTheDiskOfItsCopy` failed without the rule. `TestOldDiskBesideAMemberThatOnlyStoredTheStartIsRepaired` is the execution from the earlier argument.
 None of 3,000 schedules with tolerated faults reached the new wait. One of them, seed 1874, refused an old disk for another cause, which a scripted test also shows in release 7ec67bb:
-`TestKnownIssueCopyFromBeforeTheFirstCommitIsRefused`.
+a group that restarts before its first commit gets a new history ID. A foreign disk with only uncommitted no-ops now takes over the group's IDs: `TestCopyFromBeforeTheFirstCommitIsRepaired`.
 
 ## The other waits, examined again
 

@@ -98,7 +98,7 @@ func New(config Config, state DiskState) *Core {
 		snapshot:    state.Snapshot,
 		election:    electionState{random: rand.New(rand.NewPCG(config.Incarnation, config.ID))},
 		rejoin:      rejoinState{fencedCount: len(state.FencedIDs)},
-		starts:      startState{durable: state.Starts},
+		starts:      startState{durable: state.Starts, reported: map[uint64]Start{}},
 		loss:        lossState{hasLostState: state.HasLostState, isBootstrapped: state.Term == bootstrapTerm},
 		requests:    requestState{proposals: map[uint64]*proposal{}},
 		followers:   followerState{lastHeardTicks: map[uint64]int64{}, lastAppends: map[uint64]appendID{}},

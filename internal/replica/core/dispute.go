@@ -42,9 +42,7 @@ func findDisputedLog(memberIDs []uint64, reports map[uint64]*Report) error {
 func listIDsWithoutStart(report *Report, memberIDs []uint64, reports map[uint64]*Report) []uint64 {
 	return slices.DeleteFunc(slices.Clone(memberIDs), func(id uint64) bool {
 		other := reports[id]
-		// Copies from before the migration are repaired even if they are a majority; see ancestry.go.
-		mayPrecedeMigration := len(other.Starts.Stored) == 0 && other.history.Ancestry.OwnVersion != DiskVersion{}
-		return other.HasLostState || other.Last.Index <= BootstrapIndex || mayPrecedeMigration || !other.Membership.isVoter(id) ||
+		return other.HasLostState || other.Last.Index <= BootstrapIndex || !other.Membership.isVoter(id) ||
 			!other.Last.IsBefore(report.Last) || other.Starts.hasStart(report.Starts.Confirmed)
 	})
 }

@@ -19,7 +19,7 @@ import (
 //
 // A member with any other history is foreign. The others count it as an empty disk. It never starts Raft,
 // and keeps its data. It answers their queries until they have recovered, and then stops, unless they
-// have committed its whole log.
+// have committed its whole log, or that log has only uncommitted no-ops.
 
 // ErrForeignHistory is wrapped by Output.Err if the group has recovered in another history than the disk's.
 var ErrForeignHistory = errors.New("the data directory belongs to another history of the group")
@@ -50,6 +50,12 @@ func (m *Membership) hasMajority(ids []uint64) bool {
 
 func (m *Membership) hasAllVoters(ids []uint64) bool {
 	return isSubset(m.listIDsExcept(m.JoiningID), ids)
+}
+
+// maySucceed reports whether m has or has replaced every member of earlier.
+func (m *Membership) maySucceed(earlier *Membership) bool {
+	return len(m.listIDsExcept(m.JoiningID)) == len(earlier.Members) &&
+		!slices.ContainsFunc(earlier.Members, func(member Member) bool { return !slices.Contains(m.Members, member) && !m.isRetired(member.ID) })
 }
 
 func intersectIDs(ids, otherIDs []uint64) []uint64 {
@@ -189,7 +195,9 @@ func (c *Core) compareHistories() {
 			ErrForeignHistory, selected.memberIDs)
 		isAwaited := slices.ContainsFunc(slices.Concat(emptyIDs, subtractIDs(selected.memberIDs, selected.recoveredIDs)), selected.membership.HasMember)
 		if selected.membership.hasAllVoters(reportingIDs) && !isAwaited && selected.membership.hasMajority(selected.recoveredIDs) {
-			if slices.ContainsFunc(selected.memberIDs, func(id uint64) bool { return c.inheritContinuedHistory(reports[id]) }) {
+			if slices.ContainsFunc(selected.memberIDs, func(id uint64) bool {
+				return c.inheritContinuedHistory(reports[id]) || c.replaceUnusedHistory(reports[id])
+			}) {
 				c.compareHistories()
 				return
 			}
@@ -219,6 +227,28 @@ func (c *Core) inheritContinuedHistory(report *Report) bool {
 		return false
 	}
 	c.loss.hasLostState = true
+	c.storeInheritedIDs(report.history)
+	return true
+}
+
+// replaceUnusedHistory reports whether this disk has exchanged its history for that of report. It does if its log has only
+// uncommitted no-ops, as before a group's first commit. The sender's entries must have later terms, so that Raft overwrites them.
+func (c *Core) replaceUnusedHistory(report *Report) bool {
+	last := c.log.getLast()
+	if c.rejoin.hasPosition || c.hardState.CommitIndex > BootstrapIndex || len(c.snapshot.History.StoredIDs) > 0 ||
+		!report.Membership.HasMember(c.config.ID) || !report.Membership.maySucceed(&c.membership) ||
+		!report.lineage.hasLaterTermAt(Position{Term: last.Term, Index: BootstrapIndex + 1}) {
+		return false
+	}
+	for index := last.Index; index > BootstrapIndex; index-- {
+		if entry := c.log.getEntry(index); entry.Request.Sequence != 0 || entry.Membership != nil {
+			return false
+		}
+	}
+	if c.hardState.History.isCompatible(report.history) {
+		return false // the IDs are not what separates the two
+	}
+	c.hardState.History, c.loss.hasLostState = History{}, true
 	c.storeInheritedIDs(report.history)
 	return true
 }

@@ -212,7 +212,7 @@ func (c *Core) tickRejoin() {
 func (c *Core) handleReport(from uint64, query RequestID, report *Report) {
 	switch isQuerying := c.rejoin.query != (RequestID{}); {
 	case isQuerying && query == c.rejoin.query:
-		c.rejoin.reports[from] = report
+		c.rejoin.reports[from], c.starts.reported[from] = report, report.Starts.Confirmed
 		c.addContacts(report.Contacts)
 		c.evaluateReports()
 	case !c.hasHistory() || c.isForeign(from):

@@ -2,6 +2,7 @@ package core
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"blindcohort/internal/wire"
@@ -12,7 +13,7 @@ import (
 // group commits again. So if a majority lacks the start that another disk has confirmed, either that disk is
 // from a copy or the whole majority is old. Neither is a tolerated fault; see dispute.go.
 
-// maxStoredStarts limits Starts.Stored. A cold start adds up to one for each member.
+// maxStoredStarts limits Starts.Stored, apart from confirmed starts. A cold start adds up to one for each member.
 const maxStoredStarts = 32
 
 // Start identifies a cold start. The zero value stands for the group's first start, or one of an earlier release.
@@ -43,24 +44,31 @@ func (s *Starts) hasStart(start Start) bool {
 	return start == Start{} || start == s.Confirmed || slices.Contains(s.Stored, start)
 }
 
-func (s *Starts) addStarts(starts ...Start) {
-	merged := slices.Concat(s.Stored, starts)
+type startState struct {
+	durable  Starts           // the durable HardState.Starts, or an earlier value
+	proposed Start            // by this incarnation
+	reported map[uint64]Start // the confirmed start in the latest report of each member, by ID
+}
+
+// addStarts extends Starts.Stored, and drops the oldest starts beyond maxStoredStarts. It keeps each member's
+// confirmed one, because any number of cold starts may be aborted before that member confirms another.
+func (c *Core) addStarts(starts ...Start) {
+	merged := slices.Concat(c.hardState.Starts.Stored, starts)
 	slices.SortFunc(merged, func(left, right Start) int {
 		return cmp.Or(cmp.Compare(left.Number, right.Number), cmp.Compare(left.Incarnation, right.Incarnation))
 	})
 	merged = slices.Compact(merged)
-	s.Stored = merged[max(len(merged)-maxStoredStarts, 0):]
-}
-
-type startState struct {
-	durable  Starts // the durable HardState.Starts, or an earlier value
-	proposed Start  // by this incarnation
+	excessCount, confirmedStarts := max(len(merged)-maxStoredStarts, 0), slices.Collect(maps.Values(c.starts.reported))
+	kept := slices.DeleteFunc(merged[:excessCount], func(start Start) bool {
+		return start != c.hardState.Starts.Confirmed && !slices.Contains(confirmedStarts, start)
+	})
+	c.hardState.Starts.Stored = slices.Concat(kept, merged[excessCount:])
 }
 
 // storeStart makes start durable and then calls onDurable, unless it was stored before.
 func (c *Core) storeStart(start Start, onDurable func()) {
 	if !c.hardState.Starts.hasStart(start) {
-		c.hardState.Starts.addStarts(start)
+		c.addStarts(start)
 		c.queueWrite(Write{}, onDurable)
 	}
 }
@@ -75,14 +83,14 @@ func (c *Core) getStartProposal() Start {
 }
 
 // confirmStart is called for a complete pass without a conflict. It reports whether the rejoin may continue,
-// which in a cold start is once every reporting member has stored this replica's proposal.
+// which in a cold start is once the voters have stored this replica's proposal.
 func (c *Core) confirmStart() bool {
 	starts, membership := &c.hardState.Starts, c.getNewestMembership()
 	var reports []*Report
 	for _, id := range membership.listIDsExcept(c.config.ID) {
 		if report := c.rejoin.reports[id]; report != nil && !c.isForeign(id) {
 			reports = append(reports, report)
-			starts.addStarts(report.Starts.Stored...) // this disk may have lost them
+			c.addStarts(report.Starts.Stored...) // this disk may have lost them
 		}
 	}
 	if membership.isLearner(c.config.ID) || slices.ContainsFunc(reports, func(report *Report) bool { return report.IsRecovered }) {
@@ -95,22 +103,29 @@ func (c *Core) confirmStart() bool {
 		}
 		c.storeStart(c.starts.proposed, c.sendQueries)
 	}
-	// A disk without entries gets the start together with them.
-	isAwaited := func(report *Report) bool {
-		return report.Last.Index > BootstrapIndex && !report.Starts.hasStart(c.starts.proposed)
-	}
-	if slices.ContainsFunc(reports, isAwaited) {
+	if len(c.listIDsWithoutProposal()) > 0 {
 		return false
 	}
 	starts.Confirmed = c.starts.proposed
 	return true
 }
 
+// listIDsWithoutProposal returns the reporting members that have yet to store this replica's proposal. A disk without entries
+// gets the start together with them, and so does a learner, which a voter never needs unless its promotion is logged.
+func (c *Core) listIDsWithoutProposal() []uint64 {
+	membership := c.getNewestMembership()
+	return slices.DeleteFunc(membership.listIDsExcept(c.config.ID), func(id uint64) bool {
+		report, _ := c.getReports(id)
+		return report == nil || report.Last.Index <= BootstrapIndex || report.Starts.hasStart(c.starts.proposed) ||
+			membership.isLearner(id) && !c.isPromotionLogged(membership)
+	})
+}
+
 // adoptLeaderStart stores the confirmed start of a current leader, before any of that leader's entries.
 func (c *Core) adoptLeaderStart(message *Message) {
 	starts := &c.hardState.Starts
 	if message.isFromLeader() && message.Term >= c.hardState.Term && message.Start != starts.Confirmed && message.Start != (Start{}) {
-		starts.addStarts(message.Start)
+		c.addStarts(message.Start)
 		starts.Confirmed = message.Start
 		c.queueWrite(Write{}, nil)
 	}

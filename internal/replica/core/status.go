@@ -38,7 +38,9 @@ func (c *Core) GetStatus() Status {
 	membership, reason := c.getNewestMembership(), c.explainNotServing()
 	var awaitedIDs []uint64
 	if !c.rejoin.hasPosition && membership.HasMember(c.config.ID) {
-		awaitedIDs = c.listMissingReports()
+		if awaitedIDs = c.listMissingReports(); len(awaitedIDs) == 0 {
+			awaitedIDs = append(awaitedIDs, c.listIDsWithoutProposal()...)
+		}
 	}
 	return Status{
 		ID: c.config.ID, LeaderID: c.leaderID, Term: c.hardState.Term,
@@ -63,6 +65,9 @@ func (c *Core) explainNotServing() string {
 	case !membership.HasMember(c.config.ID):
 		return fmt.Sprintf("waiting for ID %d to be added to the group as a replacement", c.config.ID)
 	case !c.rejoin.hasPosition && len(c.listMissingReports()) == 0:
+		if ids := c.listIDsWithoutProposal(); len(ids) > 0 {
+			return fmt.Sprintf("waiting for members %v to record this restart of the whole group on their disks", ids)
+		}
 		return "waiting for the other members to finish their first start"
 	case !c.rejoin.hasPosition && slices.Equal(c.listMissingReports(), []uint64{membership.JoiningID}):
 		return fmt.Sprintf("waiting for members [%d] to answer: this replacement may have the only copy of a committed command; "+

@@ -39,10 +39,19 @@ func (w *world) rebootWithMajorityDisks(getDisk func(*machine) *memfs.FS) {
 	}
 }
 
+// Without witnesses, the migration begins with a cold start, and the disks then equal those
+// of [TestGroupFromBeforeTheMigrationDisputesTheDiskOfItsCopy]. No command is lost either way.
 func TestCopiesFromBeforeTheMigrationAreRepaired(t *testing.T) {
 	runSeeds(t, 10, func(w *world) {
 		w.migrateWithBackups()
 		w.rebootWithMajorityDisks(func(m *machine) *memfs.FS { return m.backups[0] })
+		if !w.usesWitness {
+			w.runFor(5 * time.Second)
+			for _, m := range w.machines {
+				m.requireReason("follows a restart of the whole group")
+			}
+			w.machines[0].rebootWithDisk(memfs.New())
+		}
 		w.checkRecovery()
 		w.requireOneHistory()
 	})

@@ -8,9 +8,9 @@ import (
 	"blindcohort/internal/vfs/memfs"
 )
 
-// A group without entries starts a new history whenever all its members restart. The refused disk has only
+// A group without entries starts a new history whenever all its members restart. The copy has only
 // the first leader's no-op, which was never committed.
-func TestKnownIssueCopyFromBeforeTheFirstCommitIsRefused(t *testing.T) {
+func TestCopyFromBeforeTheFirstCommitIsRepaired(t *testing.T) {
 	runSeedsWithThreeMembers(t, func(w *world) {
 		w.bootstrap()
 		isLeader := func(m *machine) bool { return m.process.core.GetStatus().IsLeader }
@@ -36,8 +36,19 @@ func TestKnownIssueCopyFromBeforeTheFirstCommitIsRefused(t *testing.T) {
 			m.start()
 		}
 		w.runUntilServing()
-		leader.requireDiskRefusal(backup)
-		w.eraseForeignDisks()
+		leader.requireDiskRepair(backup)
+		leader.requireDiskRepair(leader.disk) // the earlier history must not return
+
+		w.findLeader().requestReplacement(w.machines[leader.id%3]).start()
 		w.checkRecovery()
+		leader.requireDiskRepair(backup)
 	})
+}
+
+// This schedule restores such a copy.
+func TestScheduleWithACopyFromBeforeTheFirstCommit(t *testing.T) {
+	t.Parallel()
+	if w, err := runSchedule(1874, mutation{}, newLogger(t)); err != nil {
+		t.Errorf("step %d: %v", w.step, err)
+	}
 }

@@ -2,10 +2,11 @@ package simulation
 
 import (
 	"fmt"
-	"strings"
+	"slices"
 	"testing"
 	"time"
 
+	"blindcohort/internal/replica/core"
 	"blindcohort/internal/vfs/memfs"
 )
 
@@ -51,18 +52,80 @@ func TestMajorityRestoredAcrossAColdStartKeepsEveryCommand(t *testing.T) {
 	})
 }
 
-// The disks equal those of [TestCopiesFromBeforeTheMigrationAreRepaired].
-func TestKnownIssueGroupFromBeforeTheMigrationAdoptsTheCommandsOfItsCopy(t *testing.T) {
-	w := newWorld(0, 3, newLogger(t))
-	err := catchViolation(func() {
+// An upgrade is rehearsed on a copy while the group is stopped.
+func TestGroupFromBeforeTheMigrationDisputesTheDiskOfItsCopy(t *testing.T) {
+	runSeeds(t, 10, func(w *world) {
 		w.bootstrapWithoutHistory()
 		w.powerOffMachines()
-		w.rebootWithFirstDisk(w.runCopy(func(clone *world) { clone.commitCommands(1) })[1])
-		w.runFor(5 * time.Second)
+		w.requireDispute(w.runCopy(func(clone *world) { clone.commitCommands(1) })[1], missedStartReason)
+		w.eraseForeignDisks()
+		w.checkRecovery()
+		w.requireOneHistory()
 	})
-	if err == nil || !strings.HasPrefix(err.Error(), "a foreign member neither votes nor acknowledges") {
-		t.Errorf("error = %v, expected that the foreign member takes part", err)
-	}
+}
+
+// Each power loss follows the confirmations of all members but the one with the longest log.
+func TestRepeatedlyAbortedColdStartsCauseNoDispute(t *testing.T) {
+	const abortedStartCount = 40
+	runSeeds(t, 4, func(w *world) {
+		w.bootstrap()
+		w.runUntilServing()
+		w.rebootWithFirstDisk(w.machines[0].disk)
+		w.runUntilServing()
+		w.runFor(3 * time.Second)
+		w.commitCommands(1)
+		leader := w.findLeader()
+		leader.isolate()
+		leader.propose()
+		w.runFor(100 * time.Millisecond)
+		clear(w.blockedLinks)
+		w.mutation.changeMessage = func(message *core.Message) {
+			if message.Kind == core.KindReport && message.To == leader.id {
+				message.Request = core.RequestID{} // answers no query, as if it were still in transit
+			}
+		}
+		for range abortedStartCount {
+			w.rebootWithFirstDisk(w.machines[0].disk)
+			w.runFor(time.Second)
+		}
+		w.mutation.changeMessage = nil
+		w.rebootWithFirstDisk(w.machines[0].disk)
+		w.checkRecovery()
+	})
+}
+
+func TestColdStartNamesTheVoterThatHasNotStoredIt(t *testing.T) {
+	runScenario(t, 3, func(w *world, _ *machine, _ []*machine) {
+		w.rebootWithFirstDisk(w.machines[0].disk)
+		w.machines[2].diskStalledUntil = w.step + 2*stepsPerSecond
+		w.runFor(time.Second)
+		w.machines[0].requireReason("waiting for members [3] to record this restart")
+		awaitedIDs := w.machines[0].process.status.AwaitedIDs
+		require(slices.Equal(awaitedIDs, []uint64{3}), "the status", "AwaitedIDs is %v, expected [3]", awaitedIDs)
+	})
+}
+
+// The learner answers the queries, but stores nothing.
+func TestColdStartDoesNotWaitForALearner(t *testing.T) {
+	runSeedsWithThreeMembers(t, func(w *world) {
+		w.bootstrap()
+		w.runUntilServing()
+		w.commitCommands(1)
+		learner := w.findLeader().requestReplacement(w.machines[w.findLeader().id%3])
+		learner.start()
+		w.runUntil("the learner has entries", 5*time.Second, func() bool {
+			state := learner.readDisk(learner.disk)
+			return getLastIndex(&state) > core.BootstrapIndex
+		})
+		clear(w.packets)
+		w.rebootWithFirstDisk(w.machines[0].disk)
+		learner.diskStalledUntil = never
+		w.runUntil("the voters serve", 10*time.Second, func() bool {
+			return !slices.ContainsFunc(w.machines[:3], func(m *machine) bool { return !m.process.status.Serving })
+		})
+		learner.diskStalledUntil = 0
+		w.checkRecovery()
+	})
 }
 
 // Member 2 answers the queries of the cold start, and loses power before it gets any entry.
