@@ -16,7 +16,7 @@ that is ahead of its disk proves a loss wherever it is.
 | Record the mount's ID | Each start under systemd has a new mount namespace, and some file systems roll back while mounted |
 
 **Cost.** With a witness on a disk, every restart needs all members. Clusters on one machine now use `/dev/shm`, with a random name, so that a new cluster
-in an old path does not take the old witness for a loss. `blindcohort cluster` leaves one small file per replica there until the next boot.
+in an old path does not take the old witness for a loss. `blindcohort cluster` removes them when it exits, so a copy of its directory shares no witness either.
 
 **Limit.** A snapshot of a running virtual machine restores its tmpfs and its boot ID too.
 

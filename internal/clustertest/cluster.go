@@ -153,7 +153,7 @@ func (c *Cluster) StartServer(member *localcluster.Server) {
 		_ = logFile.Close()
 	}()
 	stop := func() { cancel(); <-done }
-	c.t.Cleanup(func() { stop(); _ = os.RemoveAll(member.WitnessDirectory) }) // it is outside the temporary directory
+	c.t.Cleanup(func() { stop(); member.RemoveWitnessDirectory() })
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.stops[member] = stop

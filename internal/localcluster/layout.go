@@ -32,6 +32,8 @@ const (
 	AuthorityDirectoryName = "authority"
 
 	configFileName = "server.toml"
+	// witnessPrefix begins the witness directory of a replica on this machine.
+	witnessPrefix = "/dev/shm/blindcohort-"
 )
 
 // Spec describes a new cluster.
@@ -55,6 +57,14 @@ type Server struct {
 
 // Name returns, for example, "shard-0.2".
 func (s *Server) Name() string { return fmt.Sprintf("%s.%d", s.Group, s.ID) }
+
+// RemoveWitnessDirectory frees the tmpfs directory that [Layout.CreateServer] chose for a server, which must have stopped.
+// It keeps a directory that the user has configured.
+func (s *Server) RemoveWitnessDirectory() {
+	if strings.HasPrefix(s.WitnessDirectory, witnessPrefix+s.Name()+"-") {
+		_ = os.RemoveAll(s.WitnessDirectory) // otherwise the next boot removes it
+	}
+}
 
 // Layout is a cluster's files.
 type Layout struct {
@@ -202,7 +212,7 @@ func (l *Layout) CreateServer(issuer *authority.Authority, group string, id uint
 	// The witness must be in a tmpfs. On this machine, it must also be writable for any user and unknown to other clusters.
 	witnessDirectory := "/run/blindcohort"
 	if len(l.hosts) == 0 {
-		witnessDirectory = fmt.Sprintf("/dev/shm/blindcohort-%s.%d-%s", group, id, rand.Text())
+		witnessDirectory = fmt.Sprintf("%s%s.%d-%s", witnessPrefix, group, id, rand.Text())
 	}
 	config := &server.Config{
 		Group:             group,

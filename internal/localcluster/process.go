@@ -79,6 +79,7 @@ func (p *Process) Stop() error {
 // Supervise runs the server until ctx is done. It restarts a process that a signal ended, and returns
 // the error of one that failed by itself, which a restart would not cure.
 func (s *Server) Supervise(ctx context.Context) error {
+	defer s.RemoveWitnessDirectory()
 	for {
 		command, err := s.NewCommand()
 		if err != nil {

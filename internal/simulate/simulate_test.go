@@ -73,6 +73,16 @@ func (s shell) startCommandWithOutput(commandLine string, output *bytes.Buffer) 
 
 // startCluster returns once the servers of a cluster with one shard are starting.
 func (s shell) startCluster() (layout *localcluster.Layout) {
+	s.Cleanup(func() { // runs after the cluster has exited
+		if layout == nil {
+			return
+		}
+		for _, member := range layout.ListServers() {
+			if _, err := os.Stat(member.WitnessDirectory); err == nil {
+				s.Errorf("the cluster has not removed %s", member.WitnessDirectory)
+			}
+		}
+	})
 	s.startCommand("cluster --shards 1")
 	s.checkError(control.Retry(s.Context(), func() (err error) {
 		if layout, err = localcluster.LoadLayout(filepath.Join(s.directory, "cluster")); err == nil {

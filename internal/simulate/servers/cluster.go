@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"maps"
 	"net"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -112,7 +111,7 @@ func (c *Cluster) Close() error {
 	for index, s := range servers {
 		stopping.Go(func() {
 			if failures[index] = s.stopProcess(); s.newProcess != nil {
-				_ = os.RemoveAll(s.WitnessDirectory) // otherwise it would occupy the tmpfs until a reboot
+				s.RemoveWitnessDirectory()
 			}
 		})
 	}
