@@ -95,7 +95,7 @@ func (s *State) findObstacle() string {
 		return missingShardObstacle
 	case int(s.bundle.Step) > s.task.Policy.Recipe.RoundCount:
 		return fmt.Sprintf("a new task: all %d training steps are complete, and the final models stay published; "+
-			"to train further, plan one with another --round-count", s.task.Policy.Recipe.RoundCount)
+			"to train further, sign and publish a new task, which starts at step 1", s.task.Policy.Recipe.RoundCount)
 	case !s.task.Policy.HasClockNumbers() && s.bundle.Version.Number() > s.task.Policy.MaxRound:
 		return fmt.Sprintf("a new task: this one permits rounds up to %d", s.task.Policy.MaxRound)
 	case len(s.shards) > s.task.Policy.RangeLimit():

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"blindcohort/internal/control"
+	"blindcohort/internal/identity"
 	"blindcohort/internal/policy"
 	"blindcohort/internal/wire"
 )
@@ -33,26 +34,36 @@ func TestTaskThatIsSignedAgainContinuesAtItsStep(t *testing.T) {
 	}
 }
 
-func TestOnlyAnotherPolicyStartsANewSchedule(t *testing.T) {
+func TestScheduleStartsAgainOnlyForFurtherTraining(t *testing.T) {
 	t.Parallel()
 	f, _ := newTrainedFixture(t)
-	state := *f.service.getState()
-	completeStep := uint32(state.task.Policy.Recipe.RoundCount) + 1
+	completeStep := uint32(f.service.getState().task.Policy.Recipe.RoundCount) + 1
 	for name, test := range map[string]struct {
-		editPolicy  func(*policy.Policy)
+		editTasks   func(current, next *policy.Task)
 		step        uint32
 		isContinued bool
 	}{
-		"another recipe":                {func(p *policy.Policy) { p.Recipe.RoundCount++ }, 2, false},
-		"another roster":                {func(p *policy.Policy) { p.MinRosterSize-- }, 2, true},
-		"reset budgets":                 {func(p *policy.Policy) { p.BudgetEpoch++ }, 2, true},
-		"complete, with its policy":     {func(*policy.Policy) {}, completeStep, true},
-		"complete, with another roster": {func(p *policy.Policy) { p.MaxRosterSize++ }, completeStep, false},
-		"complete, with reset budgets":  {func(p *policy.Policy) { p.BudgetEpoch++ }, completeStep, false},
+		"another recipe":            {func(_, next *policy.Task) { next.Policy.Recipe.RoundCount++ }, 2, false},
+		"another roster":            {func(_, next *policy.Task) { next.Policy.MinRosterSize-- }, 2, true},
+		"reset budgets":             {func(_, next *policy.Task) { next.Policy.BudgetEpoch++ }, 2, true},
+		"complete, with its policy": {func(_, _ *policy.Task) {}, completeStep, false},
+		"complete, at an upgrade":   {func(current, _ *policy.Task) { current.Policy.IsVersion1 = true }, completeStep, true},
+		"complete, at an upgrade with another roster": {func(current, next *policy.Task) {
+			current.Policy.IsVersion1 = true
+			next.Policy.MaxRosterSize++
+		}, completeStep, false},
+		"complete, at an upgrade with reset budgets": {func(current, next *policy.Task) {
+			current.Policy.IsVersion1 = true
+			next.Policy.BudgetEpoch++
+		}, completeStep, false},
+		"complete, with a new receipt key": {func(_, next *policy.Task) {
+			next.Keyring.ReceiptKeys = make([]identity.RetiredReceiptKey, 1)
+		}, completeStep, true},
 	} {
+		state := *f.service.getState()
+		state.task, state.bundle.Step = new(*state.task), test.step
 		change := control.TaskChange{Task: *state.task}
-		test.editPolicy(&change.Task.Policy)
-		state.bundle.Step = test.step
+		test.editTasks(state.task, &change.Task)
 		if step := state.findContinuedStep(&change); (step == test.step) != test.isContinued {
 			t.Errorf("%s: the continued step is %d after step %d, expected isContinued = %v", name, step, test.step, test.isContinued)
 		}
