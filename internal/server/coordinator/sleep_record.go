@@ -79,8 +79,9 @@ func (r *recordReturnTimes) Apply(s *State, _ []byte) error {
 // carrySleepingMetersInto accounts for the start of a task with the policy next.
 func (s *State) carrySleepingMetersInto(next *policy.Policy) {
 	if next.Sequence != getTaskSequence(s.task) {
+		totalCount := s.round.sleeping.Count + s.sleepingForNextTask.Count // as in the release that recorded them
 		s.round.sleeping.mergeRecord(s.sleepingForNextTask)
-		s.sleepingForNextTask = sleepRecord{}
+		s.round.sleeping.Count, s.sleepingForNextTask = totalCount, sleepRecord{}
 	}
 }
 

@@ -113,3 +113,13 @@ func TestPilotTasksWaitForSleepingMetersOnlyUntilTheirReturn(t *testing.T) {
 		t.Errorf("the transition is %+v after the meters' return time, expected no wait", next)
 	}
 }
+
+func TestReleasedCountsOfSleepingMetersReplayToTheirSum(t *testing.T) {
+	s := newPhaseState(protocol.PhaseIdle)
+	requireNoError((&recordSleepingMeters{inRound{s.bundle.Version}, sleepRecord{Count: 3}, sleepRecord{Count: 4}}).Apply(s, nil))
+	next := s.task.Policy
+	next.Sequence++
+	if s.carrySleepingMetersInto(&next); s.round.sleeping.Count != 7 {
+		t.Errorf("Count is %d, expected 7 as in a snapshot of that release", s.round.sleeping.Count)
+	}
+}
