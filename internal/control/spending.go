@@ -1,6 +1,8 @@
 package control
 
 import (
+	"cmp"
+	"math"
 	"time"
 
 	"blindcohort/internal/policy"
@@ -34,19 +36,30 @@ func (s *Spending) BoundRho(current *policy.Policy) float64 {
 
 // CountRemainingUploads returns the number of uploads that every home can still make in the current task.
 func (s *Spending) CountRemainingUploads(current *policy.Policy) int {
+	if s.HasUnknownTasks {
+		return 0
+	}
 	const roundingTolerance = 1e-6 // of an upload
 	affordableCount := int((current.Budget()-s.BoundRho(current))/current.ParticipationCost() + roundingTolerance)
 	return max(min(affordableCount, current.MaxParticipations-s.UploadRoundCount), 0)
 }
 
-// ProveRhoBound is [Spending.BoundRho] without any record: a meter uploads at most once per draw, and only for a
-// draw that its own clock has almost reached. The bound assumes that no earlier task of the epoch had a larger budget.
-func ProveRhoBound(current *policy.Policy, now time.Time) float64 {
+// ProveRhoBound is [Spending.BoundRho] without any record of rounds: a meter uploads at most once per draw, and only for a
+// draw that its own clock has almost reached. earlierBudgetRho is [Status.EarlierBudgetRho]. If that is unknown, the bound is infinite.
+func ProveRhoBound(current *policy.Policy, earlierBudgetRho float64, now time.Time) float64 {
 	if MayContinueEpoch(current) || !current.HasClockNumbers() {
-		return current.Budget()
+		return cmp.Or(FindLargestBudget(current, earlierBudgetRho), math.Inf(1))
 	}
 	drawCount := int64(current.CountDraws(now.Add(policy.MaxClockOffset)))
 	return float64(min(drawCount, int64(current.MaxParticipations))) * current.ParticipationCost()
+}
+
+// FindLargestBudget returns the largest budget of current and the earlier tasks of its epoch, or 0 if that is unknown.
+func FindLargestBudget(current *policy.Policy, earlierBudgetRho float64) float64 {
+	if earlierBudgetRho == 0 && MayContinueEpoch(current) {
+		return 0
+	}
+	return max(earlierBudgetRho, current.Budget())
 }
 
 // MayContinueEpoch reports whether an earlier task may have the budget epoch of terms. Each task raises the epoch by at most 1.

@@ -155,6 +155,8 @@ type Status struct {
 	HaltReason string   `json:"halt_reason,omitempty"` // why the coordinator paused itself
 	Schedule   Schedule `json:"schedule"`
 	Spending   Spending `json:"spending"`
+	// EarlierBudgetRho bounds the budgets of the epoch's earlier tasks. It is 0 unless the cluster has run all that there may be.
+	EarlierBudgetRho float64 `json:"earlier_budget_rho"`
 	// QueuedChanges describes the operator's changes that are committed and not yet published.
 	QueuedChanges []string `json:"queued_changes,omitempty"`
 

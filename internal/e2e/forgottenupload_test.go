@@ -74,7 +74,7 @@ func TestUnreportedRollbackKeepsThePrivacyBoundAndReusesNoRound(t *testing.T) {
 	c.completeBatch()
 	cancelHomes()
 	c.waitForHomes()
-	boundAfterUploads := c.getReport().Privacy.EpsilonBound
+	boundAfterUploads := *c.getReport().Privacy.EpsilonBound
 	restartServers(func(member *localcluster.Server) {
 		c.restoreDisk(member)
 		c.eraseWitness(member)
@@ -87,7 +87,7 @@ func TestUnreportedRollbackKeepsThePrivacyBoundAndReusesNoRound(t *testing.T) {
 		t.Errorf("a meter has spent %v, the spending is %+v and the losses are %+v, expected that only the meter knows of a charge",
 			spentRho, status.Spending, status.StateLosses)
 	}
-	if bound := c.getReport().Privacy.EpsilonBound; bound == 0 || bound < boundAfterUploads {
+	if bound := *c.getReport().Privacy.EpsilonBound; bound == 0 || bound < boundAfterUploads {
 		t.Errorf("EpsilonBound is %v after the rollback, expected at least %v", bound, boundAfterUploads)
 	}
 	if round := c.OpenRound(ctx); round <= c.round {

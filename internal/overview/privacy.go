@@ -2,6 +2,7 @@ package overview
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"blindcohort/internal/control"
@@ -23,7 +24,8 @@ type Privacy struct {
 	// MinRemainingUploadCount is the number of uploads that the rest of the budget pays for. It is 0 if that is unknown.
 	MinRemainingUploadCount int `json:"min_remaining_upload_count"`
 	// EpsilonBound covers the budget epoch, and holds whatever the servers have stored; see [control.ProveRhoBound].
-	EpsilonBound float64 `json:"epsilon_bound"`
+	// It is nil if the budget of an earlier task is unknown.
+	EpsilonBound *float64 `json:"epsilon_bound"`
 }
 
 func (r *Report) summarizePrivacy(now time.Time) *Privacy {
@@ -42,7 +44,9 @@ func (r *Report) summarizePrivacy(now time.Time) *Privacy {
 		MaxUploadCount:          min(epoch.UploadRoundCount, r.Policy.MaxParticipations),
 		MaxEpsilonSpent:         computeEpsilon(task.BoundRho(r.Policy)),
 		MinRemainingUploadCount: epoch.CountRemainingUploads(r.Policy),
-		EpsilonBound:            computeEpsilon(max(epochRho, control.ProveRhoBound(r.Policy, now))),
+	}
+	if rhoBound := control.ProveRhoBound(r.Policy, r.EarlierBudgetRho, now); !math.IsInf(rhoBound, 1) {
+		summary.EpsilonBound = new(computeEpsilon(max(epochRho, rhoBound)))
 	}
 	if !epoch.HasUnknownTasks {
 		summary.MaxEpochEpsilonSpent = new(computeEpsilon(epochRho))
@@ -67,11 +71,11 @@ func (r *Report) DescribeSpending() string {
 
 // DescribePrivacyBound states [Privacy.EpsilonBound].
 func (r *Report) DescribePrivacyBound() string {
-	text := fmt.Sprintf("Whatever the servers have recorded, no home has spent more than epsilon %.2f of this budget, at delta %v", r.Privacy.EpsilonBound, r.Policy.Delta)
-	if control.MayContinueEpoch(r.Policy) {
-		text += ", unless an earlier task permitted more"
+	const subject = "Whatever the servers have recorded, no home has spent more than"
+	if r.Privacy.EpsilonBound == nil {
+		return fmt.Sprintf("%s the largest epsilon of this budget's tasks. This task has %v, and the cluster does not know all the others.", subject, r.Policy.Epsilon)
 	}
-	return text + "."
+	return fmt.Sprintf("%s epsilon %.2f of this budget, at delta %v.", subject, *r.Privacy.EpsilonBound, r.Policy.Delta)
 }
 
 // listBudgetWarnings says when a task may wait for meters that cannot come, until a round has shown that enough can.

@@ -87,10 +87,31 @@ func TestPrivacyBoundFollowsFromTheClockAndNotFromRecords(t *testing.T) {
 	} {
 		status := newIdleStatus(t)
 		terms := status.Policy
+		status.EarlierBudgetRho = terms.Budget()
 		terms.BudgetEpoch, terms.MaxRound, terms.DrawInterval, terms.SigningUnixNano = test.budgetEpoch, 1000, time.Hour, time.Now().Add(-test.taskAge).UnixNano()
 		expected := privacy.Epsilon(float64(test.expectedCount)*terms.ParticipationCost(), terms.Delta)
-		if actual := mustNewReport(t, status).Privacy; math.Abs(actual.EpsilonBound-expected) > 0.01 || *actual.MaxEpochEpsilonSpent != 0 {
+		if actual := mustNewReport(t, status).Privacy; math.Abs(*actual.EpsilonBound-expected) > 0.01 || *actual.MaxEpochEpsilonSpent != 0 {
 			t.Errorf("%s: the privacy figures are %+v, expected the bound %v and no recorded spending", name, actual, expected)
 		}
+	}
+}
+
+func TestPrivacyBoundCoversTheBudgetsOfEarlierTasks(t *testing.T) {
+	status := newIdleStatus(t)
+	status.Policy.BudgetEpoch = 1
+	if report := mustNewReport(t, status); report.Privacy.EpsilonBound != nil || !strings.Contains(report.DescribePrivacyBound(), "does not know") {
+		t.Errorf("the bound is %q, expected none after an unknown task", report.DescribePrivacyBound())
+	}
+	status.EarlierBudgetRho = 4 * status.Policy.Budget()
+	if actual, expected := *mustNewReport(t, status).Privacy.EpsilonBound, privacy.Epsilon(status.EarlierBudgetRho, status.Policy.Delta); actual != expected {
+		t.Errorf("EpsilonBound is %v, expected the earlier budget of %v", actual, expected)
+	}
+}
+
+func TestRaisedBudgetPromisesNoUploadAfterUnknownTasks(t *testing.T) {
+	status := newIdleStatus(t)
+	status.Spending = control.Spending{EarlierRho: status.Policy.Budget() / 2, HasUnknownTasks: true}
+	if count := mustNewReport(t, status).Privacy.MinRemainingUploadCount; count != 0 {
+		t.Errorf("MinRemainingUploadCount is %d, expected 0", count)
 	}
 }

@@ -229,6 +229,7 @@ func (d *driver) newStatus(historyCount int) *control.Status {
 		OpeningUnixNano:  state.round.openingUnixNano,
 		HasComparedShard: d.hasComparedShard.Load(),
 		Allowance:        state.allowance,
+		EarlierBudgetRho: state.earlierBudgetRho,
 		Spending:         state.spending,
 		Weather:          control.NewWeatherStatus(state.bundle.Weather),
 		HaltReason:       state.haltReason,

@@ -14,6 +14,7 @@ func listOldSnapshotDecoders() []func(*State, *wire.Codec) {
 func (s *State) Code(c *wire.Codec) {
 	s.codeVersion4(c)
 	c.Bool(&s.hasVersion5Rules)
+	c.Float64(&s.earlierBudgetRho)
 	s.codeRoundTimes(c)
 	s.codeReturnTimes(c)
 	wire.ListFunc(c, &s.lossUnixNanos, wire.Uint64)

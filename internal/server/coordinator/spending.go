@@ -6,7 +6,7 @@ import (
 	"blindcohort/internal/protocol"
 )
 
-// This file keeps State.spending, which only the status uses.
+// This file keeps State.spending and State.earlierBudgetRho, which only the status uses.
 
 // estimateReleasedSpending bounds the spending of a state that an earlier release kept without an account.
 func (s *State) estimateReleasedSpending() (spending control.Spending) {
@@ -47,6 +47,9 @@ func (s *State) recordUnknownSpending() {
 
 // carrySpendingInto accounts for the start of a task with the policy next.
 func (s *State) carrySpendingInto(next *policy.Policy) {
+	if s.hasVersion5Rules {
+		s.earlierBudgetRho = s.boundBudgetsBefore(next)
+	}
 	switch {
 	case s.task == nil || next.BudgetEpoch != s.task.Policy.BudgetEpoch:
 		s.spending = control.Spending{}
@@ -57,6 +60,24 @@ func (s *State) carrySpendingInto(next *policy.Policy) {
 	if s.task == nil && control.MayContinueEpoch(next) || s.mayHaveForgottenTaskIn(next.BudgetEpoch) {
 		s.spending.EarlierRho, s.spending.HasUnknownTasks = max(s.spending.EarlierRho, next.Budget()), true
 	}
+}
+
+// boundBudgetsBefore returns State.earlierBudgetRho for a task with the policy next. A task that the cluster has forgotten
+// leaves a gap in the sequence numbers, so the result holds after any rollback.
+func (s *State) boundBudgetsBefore(next *policy.Policy) float64 {
+	if s.task == nil {
+		return 0
+	}
+	current := &s.task.Policy
+	switch addedTaskCount := next.Sequence - current.Sequence; addedTaskCount {
+	case 0:
+		return s.earlierBudgetRho
+	case next.BudgetEpoch - current.BudgetEpoch: // each of those tasks has started an epoch
+		return next.Budget()
+	case 1:
+		return control.FindLargestBudget(current, s.earlierBudgetRho)
+	}
+	return 0
 }
 
 // mayHaveForgottenTaskIn reports whether a recorded loss shows a task that may share budgetEpoch and is not in State.spending.

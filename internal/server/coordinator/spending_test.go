@@ -113,3 +113,23 @@ func TestFirstTaskOfAnEpochHasNoUnknownTasksAfterTheUpgrade(t *testing.T) {
 		}
 	}
 }
+
+func TestEarlierBudgetIsKnownOnlyWithoutAGapInTheTasks(t *testing.T) {
+	s := newPhaseState(protocol.PhaseIdle)
+	s.task, s.hasVersion5Rules = new(*s.task), true
+	s.task.Policy.Sequence, s.task.Policy.BudgetEpoch, s.task.Policy.Epsilon = 1, 1, 8
+	for _, step := range []struct {
+		sequence, budgetEpoch    uint32
+		epsilon, expectedEpsilon float64
+	}{{2, 1, 2, 8}, {2, 1, 2, 8}, {3, 1, 4, 8}, {4, 2, 1, 1}, {6, 2, 1, 0}, {7, 2, 1, 0}, {9, 3, 1, 0}, {11, 5, 3, 3}} {
+		next, expected := s.task.Policy, 0.0
+		if next.Epsilon = step.expectedEpsilon; next.Epsilon > 0 {
+			expected = next.Budget()
+		}
+		next.Sequence, next.BudgetEpoch, next.Epsilon = step.sequence, step.budgetEpoch, step.epsilon
+		if s.carrySpendingInto(&next); s.earlierBudgetRho != expected {
+			t.Errorf("%+v: earlierBudgetRho is %v, expected %v", step, s.earlierBudgetRho, expected)
+		}
+		s.task.Policy = next
+	}
+}

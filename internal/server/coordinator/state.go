@@ -56,6 +56,7 @@ type State struct {
 	isScheduleChosen bool     // see [chooseSchedule]
 
 	spending         control.Spending
+	earlierBudgetRho float64          // see [control.Status]
 	hasVersion4Rules bool             // see [adoptVersion4Rules]
 	hasVersion5Rules bool             // see [adoptVersion5Rules]
 	ancestors        []wire.Digest    // of the models; see [control.Backup]

@@ -3,6 +3,7 @@ package operations
 import (
 	"cmp"
 	"context"
+	"math"
 	"net/http"
 	"strconv"
 
@@ -170,10 +171,11 @@ func collectCluster(w metricWriter, report *overview.Report) {
 }
 
 func collectTask(w metricWriter, report *overview.Report) {
-	spentEpsilon := cmp.Or(report.Privacy.MaxEpochEpsilonSpent, &report.Privacy.EpsilonBound)
+	epsilonBound := cmp.Or(report.Privacy.EpsilonBound, new(math.Inf(1)))
+	spentEpsilon := cmp.Or(report.Privacy.MaxEpochEpsilonSpent, epsilonBound)
 	w.writeGauge("privacy_epsilon_spent_max", "The epsilon of a home that uploaded in every recorded round of the budget, in any task; the bound if records may be missing.", *spentEpsilon)
 	w.writeGauge("privacy_uploads_remaining_min", "The uploads that such a home has left; 0 if records may be missing.", float64(report.Privacy.MinRemainingUploadCount))
-	w.writeGauge("privacy_epsilon_bound", "The most that a home can have spent of the budget, whatever the servers have recorded.", report.Privacy.EpsilonBound)
+	w.writeGauge("privacy_epsilon_bound", "The most that a home can have spent of the budget, whatever the servers have recorded; +Inf if an earlier task is unknown.", *epsilonBound)
 	w.writeGauge("privacy_epsilon_budget", "Each home's budget.", report.Policy.Epsilon)
 	w.writeGauge("ciphertext_bytes", "The size of one meter's ciphertext.", float64(report.Encryption.CiphertextBytes))
 	if draws := report.Draws; draws != nil {
