@@ -51,7 +51,8 @@ var (
 	summerZonePattern = regexp.MustCompile(`(?i)(\w+) ?[,;(] ?(?:(?:a[ce]|nz|[cemp])dt|cest) (?:in|during) (?:the )?(?:summer|daylight[ -]?savings?|dst)(?: ?time)?\W*$`)
 	// variableLabels name a cell of a title that differs between a file's sections in any notation.
 	variableLabels = strings.Fields(`date day week month quarter year period page total sum datum tag woche kw monat quartal jahr zeitraum
-		abrechnungsmonat abrechnungszeitraum seite summe maand jaar periode totaal mois annee mes periodo mese anno`)
+		abrechnungsmonat abrechnungszeitraum seite summe maand jaar periode totaal mois annee mes periodo mese anno
+		days tage ano miesiac okres rok mesic obdobi manad maned ar kuukausi vuosi jakso invoice rechnung factuur facture factura fattura faktura`)
 	// variablePattern matches what differs between the titles of a file's sections: dates, times, totals and page numbers.
 	variablePattern = regexp.MustCompile(`(?i)\b\d{4}([-/.]\d\d?){2}|\b(\d\d?[-/.]){2}\d{2,4}\b|\b20\d\d[-/.]\d\d\b|\b(\d\d?[-/.]|q[1-4]\W?)20\d\d\b|\d\d?:\d\d(:\d\d)?|\b(page|day|week|rows|records|total[\pL ]*)\W*\d[\d.,]*|` +
 		`(\b\d\d?\w{0,2}[ .-]+)?\b(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(tember)?|oct(ober)?|(nov|dec)(ember)?)\b(\W+\d\d?(st|nd|rd|th)?\b)?(\W+20\d\d\b)?|` +

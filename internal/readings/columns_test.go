@@ -1,6 +1,7 @@
 package readings
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -167,4 +168,22 @@ func TestSpellingsOfChannels(t *testing.T) {
 		"register":      {register, Options{Values: Cumulative}, "2 x 60 = 3"},
 		"repeated rows": {formatHourly("time,register,kwh", ",Import,1") + formatHourly("", ",import,1"), Options{}, "24 x 60 = 24"},
 	})
+}
+
+func TestStartAndEndWithOneNameAreRefused(t *testing.T) {
+	t.Parallel()
+	text := "Datum;Zeit;Datum;Zeit;kWh\n13.01.2025;00:00;13.01.2025;01:00;1\n13.01.2025;01:00;13.01.2025;02:00;2\n"
+	checkError(t, text, Options{TimeZone: time.UTC}, `two columns are named "Zeit"`)
+}
+
+func TestColumnsThatDifferOnlyInTheirTableOrPunctuation(t *testing.T) {
+	t.Parallel()
+	const expected = "unnamed 01-13T00=2 01-13T01=2"
+	text := "time,import,unit,time,export,unit,time,reactive,unit\n"
+	for hour := range 2 {
+		text += fmt.Sprintf("2025-01-13T0%[1]d:00Z,3,kWh,2025-01-13T0%[1]d:00Z,1,kWh,2025-01-13T0%[1]d:00Z,5,kvarh\n", hour)
+	}
+	checkHours(t, text, Options{}, expected)
+	checkError(t, strings.ReplaceAll(text, "1,kWh", "1,Wh"), Options{}, `two columns are named "unit"`)
+	checkHours(t, "time,kWh >,kWh <\n2025-01-13T00:00Z,3,1\n2025-01-13T01:00Z,3,1\n", Options{ImportColumns: []string{"kWh >"}, ExportColumns: []string{"kWh <"}}, expected)
 }

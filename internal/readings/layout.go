@@ -127,6 +127,9 @@ func (f *columnFinder) findNamedColumns(flag, value string) []int {
 
 // findValueColumn returns the one column that the flag's value names.
 func (f *columnFinder) findValueColumn(flag, value string) int {
+	if indexes := listEqualIndexes(f.names, value); len(indexes) == 1 {
+		return indexes[0]
+	}
 	indexes := f.findNamedColumns(flag, value)
 	if len(indexes) > 1 {
 		f.err = cmp.Or(f.err, fmt.Errorf("two columns are named %q; rename one", value))

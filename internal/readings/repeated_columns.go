@@ -13,11 +13,42 @@ func (l *layout) isTimeColumn(index int) bool {
 	return slices.Contains([]int{l.date, l.time, l.end, l.duration}, index)
 }
 
+// hasValueColumn reports whether a value column in use has an index from start to before end.
+func (l *layout) hasValueColumn(start, end int) bool {
+	return slices.ContainsFunc(l.values, func(column valueColumn) bool { return column.index >= start && column.index < end })
+}
+
+// startsSeparateTables reports whether each of the time columns at indexes starts a table, up to the last value column.
+// Two without a value column between them may be the start and the end of one interval.
+func (l *layout) startsSeparateTables(indexes []int) bool {
+	for position, index := range indexes[1:] {
+		if !l.hasValueColumn(indexes[position], index) && l.hasValueColumn(index, len(l.names)) {
+			return false
+		}
+	}
+	return !l.isWide() && !l.hasValueColumn(0, indexes[0])
+}
+
+// omitUnusedTables returns the indexes of one name without those in the tables after the last value column.
+func (l *layout) omitUnusedTables(indexes []int) []int {
+	for _, timeIndexes := range l.repeatedColumns {
+		if timeIndexes[0] == l.time && len(timeIndexes) == len(indexes) && l.startsSeparateTables(timeIndexes) {
+			for len(indexes) > 1 && !l.hasValueColumn(timeIndexes[len(indexes)-1], len(l.names)) {
+				indexes = indexes[:len(indexes)-1]
+			}
+		}
+	}
+	return indexes
+}
+
 // mergeRepeatedCells fills the first of the cells with one name if it is empty. It reports whether the times
 // differ, and fails if other cells do, or if it is unclear which time belongs to which value.
 func (t *tableReader) mergeRepeatedCells(row []string) (hasSeveralTimes bool, err error) {
 	for _, indexes := range t.repeatedColumns {
 		first := indexes[0]
+		if !t.isTimeColumn(first) {
+			indexes = t.omitUnusedTables(indexes)
+		}
 		for _, index := range indexes[1:] {
 			if index >= len(row) || row[index] == "" {
 				continue
@@ -25,7 +56,7 @@ func (t *tableReader) mergeRepeatedCells(row []string) (hasSeveralTimes bool, er
 			if row[first] = cmp.Or(row[first], row[index]); row[first] == row[index] {
 				continue
 			}
-			if !t.isTimeColumn(first) || t.isWide() || slices.ContainsFunc(t.values, func(column valueColumn) bool { return column.index < first }) {
+			if !t.isTimeColumn(first) || !t.startsSeparateTables(indexes) {
 				return false, fmt.Errorf("two columns are named %q, and have %.40q and %.40q; rename the one that does not describe the values", t.names[first], row[first], row[index])
 			}
 			hasSeveralTimes = true
