@@ -7,9 +7,9 @@ They are a limit: a meter accepts no connection and dials only listed addresses,
 
 **Cause.** After ten minutes without an answer, the meter replaces its shard's addresses with those of `--server` and the coordinator. Only their answer leads it back.
 
-**Fix.** None. Adding the shard's addresses to that fallback ends the failure in the test. It was not adopted, because the fallback is also the way out of a false or outdated directory,
-and the delay that more silent addresses add there has not been measured.
+**Fix.** The meter alternates between the two lists after each ten minutes without an answer. One combined list also passed the test, but the fallback is the way out of a false or
+outdated directory, and more silent addresses would delay that.
 
-**Test.** `TestKnownIssueMeterStopsDialingItsShardAfterALongOutage`. In its control, the coordinator returns instead, and the meter recovers.
+**Test.** `TestMeterDialsItsShardAgainAfterALongOutage` lets either the shard or the coordinator return.
 
-**Cost.** Such a meter keeps its old models and joins no round until it restarts, or until one of those addresses is forwarded to a running replica.
+**Cost.** If only the addresses of one list return, the meter needs up to ten minutes to dial them.

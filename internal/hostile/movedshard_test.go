@@ -38,7 +38,7 @@ func TestRunningMeterFollowsAReplacedShardWithinOneCheckInWindow(t *testing.T) {
 }
 
 // The configured server is gone. So is one of the two groups, and the other returns after an outage of an hour.
-func TestKnownIssueMeterStopsDialingItsShardAfterALongOutage(t *testing.T) {
+func TestMeterDialsItsShardAgainAfterALongOutage(t *testing.T) {
 	t.Parallel()
 	for _, isCoordinatorGone := range []bool{false, true} {
 		getRecording(t).attested.resume(t, func(s *script) {
@@ -64,8 +64,8 @@ func TestKnownIssueMeterStopsDialingItsShardAfterALongOutage(t *testing.T) {
 			s.announcement.Phase = protocol.PhaseIdle
 			s.announcement.Directory = protocol.Directory{Coordinator: []string{retiredAddress}, Shards: [][]string{{retiredAddress}}}
 			s.runMeterFor(booted, 12*time.Hour)
-			if _, bundle := booted.GetBundle(); (bundle.Version < s.round.ID) != isCoordinatorGone {
-				s.t.Errorf("the meter has bundle %v of %v with isCoordinatorGone %v, expected an old one only then", bundle.Version, s.round.ID, isCoordinatorGone)
+			if _, bundle := booted.GetBundle(); bundle.Version != s.round.ID {
+				s.t.Errorf("the meter has bundle %v with isCoordinatorGone %v, expected %v", bundle.Version, isCoordinatorGone, s.round.ID)
 			}
 			restarted, err := meter.New(config)
 			requireNoError(s.t, err)

@@ -100,6 +100,16 @@ func (m *Meter) listShardAddresses() []string {
 	return m.view.directory.Shards[m.findShardIndex()]
 }
 
+// alternateAddresses moves a meter that reaches none of its addresses from its shard to the other servers, or back. The
+// directory is not signed, and may be false or outdated; or the shard may return while the other servers are gone.
+func (m *Meter) alternateAddresses() {
+	addresses := slices.Concat(m.config.Servers, m.view.directory.Coordinator)
+	if slices.Equal(m.shard.GetAddresses(), addresses) {
+		addresses = m.listShardAddresses()
+	}
+	m.shard.SetAddresses(addresses)
+}
+
 // directoryTimeout leaves time for a silent replica of the coordinator.
 const directoryTimeout = 15 * time.Second
 

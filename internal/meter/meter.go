@@ -10,7 +10,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -215,8 +214,7 @@ func (m *Meter) Participate(ctx context.Context) (Result, error) {
 			m.backoff = backoffState{}
 		}
 	} else if errors.Is(err, client.ErrUnreachable) {
-		// The directory is not signed, and may be false or outdated. Ask any server for a new one.
-		m.shard.SetAddresses(slices.Concat(m.config.Servers, m.view.directory.Coordinator))
+		m.alternateAddresses()
 	}
 	return result, err
 }
