@@ -44,16 +44,20 @@ func TestMeterRefusesATaskThatOmitsItsNewestOne(t *testing.T) {
 			}
 			first, _, err := serveTask(1, nil, policy.NewChain(time.Unix(1, 0)))
 			releasedtest.Check(t, err)
-			pilot, _, _ := serveTask(2, pilotMeters, policy.NewChain(time.Unix(2, 0), first))
-			stale, isNewest, err := serveTask(3, nil, policy.NewChain(time.Unix(3, 0), first))
-			if isNewest || err == nil || !strings.Contains(err.Error(), "does not descend from task 2") {
+			pilot, _, _ := serveTask(3, pilotMeters, policy.NewChain(time.Unix(2, 0), first))
+			stale, isNewest, err := serveTask(4, nil, policy.NewChain(time.Unix(3, 0), first))
+			if isNewest || err == nil || !strings.Contains(err.Error(), "does not descend from task 3") {
 				t.Errorf("isNewest is %t with the error %v, expected a refusal of the older copy's task", isNewest, err)
 			}
-			_, _, err = serveTask(4, nil, policy.NewChain(time.Unix(4, 0), stale, pilot))
-			releasedtest.Check(t, err)
 			override := policy.NewChain(time.Unix(5, 0))
 			override.OverrideUnixNano = override.SigningUnixNano
-			_, _, err = serveTask(5, nil, override)
+			// The pilot would remain the newest task, and with it the lease that the override replaces.
+			if _, _, err = serveTask(2, nil, override); err == nil || !strings.Contains(err.Error(), "older than task 3") {
+				t.Errorf("the error is %v, expected a refusal of an override that is numbered below the pilot", err)
+			}
+			_, _, err = serveTask(5, nil, policy.NewChain(time.Unix(4, 0), stale, pilot))
+			releasedtest.Check(t, err)
+			_, _, err = serveTask(6, nil, override)
 			releasedtest.Check(t, err)
 		})
 	}

@@ -268,11 +268,9 @@ func (m *Meter) updateTask(ctx context.Context) error {
 	if err := m.adoptKeyring(&task.Keyring); err != nil { // it also binds a meter that refuses the task
 		return err
 	}
-	if err = cmp.Or(task.CheckEnrollment(&m.config.Credential), m.checkKeyring(task)); err == nil && current != nil {
-		err = protocol.CheckTaskReplacement(current, task)
-	}
+	err = cmp.Or(task.CheckEnrollment(&m.config.Credential), m.checkKeyring(task))
 	if newest := m.getNewestTask(); err == nil && newest != nil { // it may be a pilot that excludes the meter
-		err = protocol.CheckTaskDescentAtMeter(newest, task)
+		err = cmp.Or(protocol.CheckTaskReplacement(newest, task), protocol.CheckTaskDescentAtMeter(newest, task))
 	}
 	if err != nil {
 		if saveErr := m.saveRefusedTask(task, encoded); saveErr != nil {

@@ -157,9 +157,17 @@ export class Meter {
     const task = isStored ? stored : await this.api.fetchTask(round);
     if (task === null) return null;
     this.verifyTask(task);
-    checkEnrollment(task, this.identity.credential);
+    const newest = this.storage.state.refusedTask ?? stored;
+    if (!isStored && newest !== null) checkTaskSuccession(task, newest);
+    const { credential } = this.identity;
+    try {
+      checkEnrollment(task, credential);
+    } catch (error) {
+      if (!isStored && task.revocations.sequence >= credential.minRevocationSequence)
+        this.storage.saveState({ refusedTask: task });
+      throw error;
+    }
     if (isStored) return task;
-    if (stored !== null) checkTaskSuccession(task, stored);
     this.storage.saveTask(task);
     return hashTask(task).equals(taskDigest) ? task : null;
   }
@@ -339,7 +347,7 @@ export class Meter {
     if (task === null) return stored;
     try {
       this.verifyTask(task);
-      checkTaskSuccession(task, stored);
+      checkTaskSuccession(task, this.storage.state.refusedTask ?? stored);
       return task;
     } catch (error) {
       this.options.log(`keeping the stored lease: ${String(error)}`);

@@ -96,11 +96,13 @@ function defineState(version: number) {
     taskChargeCount: version >= 3 ? int : defineAbsent(0),
     /** The newest one, which may be that of the trust file or of a refused task. */
     keyring: version >= 4 ? Keyring : defineAbsent(EMPTY_KEYRING),
+    /** A successor of `task` that does not admit the meter, such as a pilot of other meters. */
+    refusedTask: version >= 5 ? defineOptional(Task) : defineAbsent<Task | null>(null),
   });
 }
 export type State = Decoded<ReturnType<typeof defineState>>;
 
-const STATE_VERSION = 4;
+const STATE_VERSION = 5;
 const StateFile = defineVersions(STATE_VERSION, defineState, () => STATE_VERSION);
 
 export class Storage {
@@ -125,6 +127,7 @@ export class Storage {
       pendingUpload: null,
       taskChargeCount: 0,
       keyring: EMPTY_KEYRING,
+      refusedTask: null,
     });
     storage.saveState({});
     return storage;
@@ -170,9 +173,8 @@ export class Storage {
   /** Saves a checked task. Only a higher budget epoch resets the spending. */
   saveTask(task: Task): void {
     const { budgetEpoch } = task.policy;
-    this.saveState(
-      budgetEpoch > this.current.budgetEpoch ? { task, budgetEpoch, spent: 0, spentDelta: 0 } : { task },
-    );
+    const reset = budgetEpoch > this.current.budgetEpoch ? { budgetEpoch, spent: 0, spentDelta: 0 } : {};
+    this.saveState({ task, refusedTask: null, ...reset });
   }
 
   /** Writes the receipt file, ends the pending upload, and returns the file's path. */

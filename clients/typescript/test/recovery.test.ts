@@ -3,12 +3,13 @@ import assert from "node:assert/strict";
 import { readFileSync, rmSync, statSync, symlinkSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { hashTask } from "../src/digests.js";
-import { Announcement, Phase } from "../src/messages.js";
+import { ed25519 } from "@noble/curves/ed25519.js";
+import { computeHash, computeSha256, hashTask } from "../src/digests.js";
+import { Announcement, Phase, UnsignedCredential } from "../src/messages.js";
 import { computePartition } from "../src/sortition.js";
 import { Storage } from "../src/storage.js";
 import { classifyStatus } from "../src/transport.js";
-import { crash, createStateDirectory, runMeter, shard, type Handler } from "./scripted-round.js";
+import { crash, createMeter, createStateDirectory, runMeter, shard, type Handler } from "./scripted-round.js";
 import { bundleDigest, credential, round, task } from "./vectors.js";
 
 const crashAtRecord: Handler = ({ path }) => {
@@ -53,6 +54,20 @@ test("only an exclusion of the record ends the pending upload", async (t) => {
   }
 });
 
+test("a task must descend from a pilot that has excluded the meter", async (t) => {
+  const authoritySecret = computeSha256(Buffer.from("test vectors/authority/0"));
+  const excluded = { ...credential, meterId: credential.meterId + 1 };
+  const digest = computeHash("credential", UnsignedCredential.encode(excluded));
+  excluded.signature = Buffer.from(ed25519.sign(digest, authoritySecret));
+  const directory = createStateDirectory(t);
+  const excludedMeter = createMeter(directory, () => null, excluded);
+  await assert.rejects(excludedMeter.obtainReceipt(), /does not name/);
+  assert.deepEqual(Storage.open(directory).state.refusedTask, task);
+
+  const refusedTask = { ...task, policy: { ...task.policy, sequence: task.policy.sequence - 1 } };
+  await assert.rejects(runMeter(createStateDirectory(t, { refusedTask }), crashAtRecord), /does not descend/);
+});
+
 test("a pending upload reaches a shard that only the announced task allows", async (t) => {
   const directory = createStateDirectory(t);
   await assert.rejects(runMeter(directory, crashAtRecord), crash);
@@ -60,7 +75,7 @@ test("a pending upload reaches a shard that only the announced task allows", asy
     ...task,
     policy: { ...task.policy, sequence: task.policy.sequence - 1 },
     lease: { ...task.lease, addresses: [] },
-    chain: { ...task.chain, signingUnixNano: task.chain.omittedUnixNano },
+    chain: { ...task.chain, signingUnixNano: task.chain.overrideUnixNano - 1n },
   };
   Storage.open(directory).saveState({ task: earlier });
   await assert.rejects(runMeter(directory, crashAtRecord), crash);

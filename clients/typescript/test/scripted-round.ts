@@ -57,11 +57,11 @@ export function runMeter(directory: string, handleRequest: Handler): Promise<Out
   return createMeter(directory, handleRequest).obtainReceipt();
 }
 
-export function createMeter(directory: string, handleRequest: Handler): Meter {
+export function createMeter(directory: string, handleRequest: Handler, ownCredential = credential): Meter {
   return new Meter({
     storage: Storage.open(directory),
     authorityKey,
-    credential,
+    credential: ownCredential,
     addresses: ["seed.invalid:1"],
     getUpdate: () => {
       throw new Error("no readings");

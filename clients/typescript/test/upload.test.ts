@@ -293,7 +293,7 @@ test("a receipt is accepted under the key of a task that is published during the
   const earlier = {
     ...task,
     policy: { ...task.policy, sequence: task.policy.sequence - 1, receiptKey },
-    chain: { ...task.chain, signingUnixNano: task.chain.omittedUnixNano },
+    chain: { ...task.chain, signingUnixNano: task.chain.overrideUnixNano - 1n },
   };
   storage.saveState({ task: earlier, pendingUpload: { ...storage.state.pendingUpload, receiptKey } });
   let recordCount = 0;
