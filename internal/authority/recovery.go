@@ -19,13 +19,12 @@ func (r *Registry) RecoverTask(signed *policy.Task, discardsRestrictions bool) (
 	if err := cmp.Or(signed.Verify(r.Trust().Key()), r.loadState(tasksFileName, &previous)); err != nil {
 		return false, err
 	}
+	var restrictionErr error
 	state := previous
 	state.extendChain(signed)
 	switch {
 	case !previous.hasSuperseded(signed):
-		if err := previous.checkRestrictionKept(signed); err != nil && !discardsRestrictions {
-			return false, err
-		}
+		restrictionErr = previous.checkRestrictionKept(signed)
 		state.policy, state.lease, state.pilotMeters = new(signed.Policy), signed.Lease, signed.PilotMeters
 		state.restrictionID = previous.selectRestrictionID(signed)
 		state.history.addTaskAndPredecessors(signed)
@@ -47,6 +46,9 @@ func (r *Registry) RecoverTask(signed *policy.Task, discardsRestrictions bool) (
 		state.policy.ReceiptKey = signed.Policy.ReceiptKey
 	}
 	next, err := r.authority.recoverKeyring(signed, state.policy.ReceiptKey)
+	if err == nil && !discardsRestrictions {
+		err = errors.Join(restrictionErr, previous.checkRetirementsKept(r.Trust().GetKeyring(), next.trust.GetKeyring()))
+	}
 	if err == nil {
 		err = r.renumberPolicy(&state, next.trust.GetKeyring(), previous.policy, &signed.Policy)
 	}

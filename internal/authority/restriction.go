@@ -5,13 +5,14 @@ import (
 	"fmt"
 	"slices"
 
+	"blindcohort/internal/identity"
 	"blindcohort/internal/policy"
 	"blindcohort/internal/wire"
 )
 
 // ErrRestrictionDiscarded is wrapped by the error of [Registry.RecoverTask] for a task that is less restrictive than
 // the directory's, and was signed without knowledge of the directory's last restriction.
-var ErrRestrictionDiscarded = errors.New("it does not descend from the directory's last restriction of the budget, the meters or the addresses")
+var ErrRestrictionDiscarded = errors.New("it does not descend from the directory's last restriction of the budget, the meters, the addresses or the receipt key")
 
 // keepsBudget reports whether next gives no home more budget than previous does.
 func keepsBudget(next, previous *policy.Policy) bool {
@@ -62,4 +63,17 @@ func (s *taskState) checkRestrictionKept(signed *policy.Task) error {
 		return nil
 	}
 	return fmt.Errorf("task %d would %s, and %w", signed.Policy.Sequence, relaxation, ErrRestrictionDiscarded)
+}
+
+// checkRetirementsKept returns an error if recovered makes a receipt key that own retires valid for more of the directory's tasks.
+func (s *taskState) checkRetirementsKept(own, recovered *identity.Keyring) error {
+	for _, retired := range own.ReceiptKeys {
+		for _, extended := range recovered.ReceiptKeys {
+			if extended.Key == retired.Key && s.policy != nil && retired.LastTaskSequence < min(extended.LastTaskSequence, s.policy.Sequence) {
+				return fmt.Errorf("the task would make the retired receipt key %v valid up to task %d instead of task %d, and %w",
+					retired.Key, extended.LastTaskSequence, retired.LastTaskSequence, ErrRestrictionDiscarded)
+			}
+		}
+	}
+	return nil
 }

@@ -48,7 +48,7 @@ keyring, and the next "authority task" needs --override-lost-tasks.`,
 		Args: cobra.ExactArgs(1),
 	}
 	outputPath := command.Flags().StringP("output", "o", "", taskOutputUsage)
-	discardsRestrictions := command.Flags().Bool("discard-restrictions", false, "adopt the task even if it lacks a smaller budget, a pilot or a removal of addresses that the directory has signed")
+	discardsRestrictions := command.Flags().Bool("discard-restrictions", false, "adopt the task even if it lacks a smaller budget, a pilot, a removal of addresses or a rotation of the receipt key that the directory has signed")
 	command.RunE = a.withRegistry(func(command *cobra.Command, arguments []string, registry *authority.Registry) error {
 		path, err := a.checkTaskOutputPath(*outputPath)
 		if err != nil {

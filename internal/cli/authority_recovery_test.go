@@ -13,6 +13,16 @@ import (
 	"blindcohort/internal/vfs"
 )
 
+// recoverLostTask recovers lost/task.bin, which must need --discard-restrictions exactly if extendsRetiredKey is set.
+func (s offlineSession) recoverLostTask(extendsRetiredKey bool) {
+	command := "authority recover lost/task.bin"
+	if extendsRetiredKey {
+		s.expectRefusal(command, "retired receipt key")
+		command += " --discard-restrictions"
+	}
+	s.expectSuccess(command, "Recorded")
+}
+
 func TestOlderCopyOfAuthorityRecovers(t *testing.T) {
 	const newTask, reset, rotate = "task policy.toml", "task policy.toml --reset-privacy-budget", "rotate-receipt-key"
 	for name, test := range map[string]struct{ lostCommands, copyCommands []string }{
@@ -40,7 +50,7 @@ func TestOlderCopyOfAuthorityRecovers(t *testing.T) {
 				s.expectSuccess("authority " + command)
 			}
 
-			s.expectSuccess("authority recover lost/task.bin", "Recorded")
+			s.recoverLostTask(name == "rotation by the copy")
 			s.expectSuccess("authority recover lost/task.bin", "already has everything")
 			for _, command := range []string{"show", "lease", rotate, newTask} {
 				s.expectSuccess("authority " + command)
@@ -125,7 +135,7 @@ func TestAuthorityLocksBeforeItReadsItsKeys(t *testing.T) {
 
 // recoverFromOlderCopy runs lostCommands, restores the directory of before them, and runs copyCommands. It requires
 // that the copy's task cannot replace the lost directory's until `authority recover` has run.
-func recoverFromOlderCopy(t *testing.T, lostCommands, copyCommands []string) *identity.Trust {
+func recoverFromOlderCopy(t *testing.T, lostCommands, copyCommands []string, extendsRetiredKey bool) *identity.Trust {
 	s := newSessionWithTask(t)
 	s.requireNoError(os.CopyFS("lost", os.DirFS("authority")))
 	for _, command := range lostCommands {
@@ -140,7 +150,7 @@ func recoverFromOlderCopy(t *testing.T, lostCommands, copyCommands []string) *id
 	if protocol.CheckTaskPublication(published, refused) == nil {
 		t.Error("the older copy's task may replace the published one, expected a refusal")
 	}
-	s.expectSuccess("authority recover lost/task.bin", "Recorded")
+	s.recoverLostTask(extendsRetiredKey)
 	s.requireNoError(protocol.CheckTaskPublication(published, s.loadTask()))
 	s.requireNoError(refused.Keyring.CheckSuccessor(&s.loadTask().Keyring)) // replicas may have adopted the refused task's keyring
 	return s.loadTrust()
@@ -154,7 +164,7 @@ func TestOlderCopyRevokesCertificatesIssuedSinceTheCopy(t *testing.T) {
 		"another name":            {[]string{revokeB, issueA}, []string{revokeA}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			trust := recoverFromOlderCopy(t, test.lostCommands, test.copyCommands)
+			trust := recoverFromOlderCopy(t, test.lostCommands, test.copyCommands, false)
 			if _, err := identity.LoadNode("a.pem", trust); !errors.Is(err, identity.ErrCertificateRevoked) {
 				t.Errorf("error is %v, expected a revocation", err)
 			}
@@ -169,9 +179,11 @@ func TestRotationByOlderCopyKeepsReceiptsValid(t *testing.T) {
 		"same rotation":  {rotate},
 		"later rotation": {newTask, rotate},
 	} {
-		t.Run(name, func(t *testing.T) { recoverFromOlderCopy(t, lostCommands, []string{rotate, rotate, newTask}) })
+		t.Run(name, func(t *testing.T) {
+			recoverFromOlderCopy(t, lostCommands, []string{rotate, rotate, newTask}, lostCommands[0] == newTask)
+		})
 	}
-	t.Run("equal keyrings", func(t *testing.T) { recoverFromOlderCopy(t, []string{rotate}, []string{rotate, newTask}) })
+	t.Run("equal keyrings", func(t *testing.T) { recoverFromOlderCopy(t, []string{rotate}, []string{rotate, newTask}, false) })
 }
 
 func TestRecoverFromSupersededTaskChangesNothing(t *testing.T) {

@@ -66,3 +66,22 @@ func TestTaskAboveTheLostSequencesRefusesTheRetiredKey(t *testing.T) {
 		})
 	}
 }
+
+// A breached cluster can keep the refused task of a copy from before the rotation, and return it to `operator save-task`.
+func TestRecoveryExtendsARetiredKeyOnlyWithTheFlag(t *testing.T) {
+	for _, lastCommand := range []string{"lease", "rotate-receipt-key"} {
+		t.Run(lastCommand, func(t *testing.T) {
+			s := newSessionWithTask(t)
+			s.requireNoError(os.CopyFS("copy", os.DirFS("authority")))
+			s.expectSuccess("authority rotate-receipt-key")
+			for _, command := range []string{"task policy.toml", "task policy.toml", lastCommand} {
+				s.expectSuccess("authority " + command + " -d copy")
+			}
+			s.expectRefusal("authority recover copy/task.bin", "valid up to task 3 instead of task 1")
+			s.expectSuccess("authority recover copy/task.bin --discard-restrictions")
+			recovered, err := policy.LoadTask("copy/task.bin", s.loadTrust().Key())
+			s.requireNoError(err)
+			s.requireNoError(protocol.CheckTaskPublication(recovered, s.loadTask()))
+		})
+	}
+}
