@@ -27,6 +27,16 @@ Each of these was found by reasoning about the draft, and has a test.
    Refusing every less restrictive file would have blocked the ordinary recovery of a lost raise or address. The directory therefore records its last restriction, and asks for
    `--discard-restrictions` only if a less restrictive file does not descend from that.
 
+## What the review found
+
+Each of these was shown by a failing test.
+
+1. *Recovering a task of policy version 4* gave it the current signing time, which became the time of the omitted ancestors. Meters then exempted every earlier task, so an older copy's next task raised their budget.
+   Only a full list now exempts a task that has a chain. Keeping the old signing time was rejected, because the released program can still sign such a task at any time.
+2. *A recovery revived a retired receipt key.* The refused task 3 of a copy from before the rotation made the stolen key valid for the running task 2. This was first argued to be a limit, since a cluster that
+   really runs task 3 needs the extension. The directory cannot tell the two cases apart, exactly as with its other restrictions, so it now refuses without `--discard-restrictions`.
+3. *A meter outside a pilot* compared sequence numbers and revocations only with its accepted task. After an override with a lower number, it kept following the pilot's lease. The TypeScript client did not store the pilot at all.
+
 ## What each change gains alone
 
 | Change | Gain |
@@ -43,6 +53,8 @@ Each of these was found by reasoning about the draft, and has a test.
 
 - **A meter can compare only with what it has seen.** One that never saw the restricting task, or whose task is older than the 256 listed ones, accepts an older copy's task if a breached
   cluster serves it, or a rebuilt one whose operator has lost `published-tasks`. The first has the same state as a meter for which that task never existed. Refusing in the second case would strand every meter that was offline.
+  That case includes a copy that has itself signed more than 256 files since the restriction. Only an unlimited list, or proofs of ancestry that servers keep for every task, would close it.
 - **An override is the operator's statement.** No copy of the lost tasks exists to check it against, and the authority's clock decides which tasks it covers.
-- **A recovery keeps a retired key valid up to the recovered task**, if that task uses it. Otherwise the cluster's receipts would become invalid. New tasks are numbered above it.
+- **A meter adopts the keyring of a task that it refuses.** A breached server can thus apply an older copy's revocations, and the meter refuses all tasks until the authority repeats or recovers those.
+  Ignoring them would keep a certificate trusted that the root key has revoked.
 - **A stolen root key** can reset budgets, or use up a meter's task numbers, before the meter changes its authority. Its signatures are those of the owner.

@@ -29,3 +29,23 @@ func TestReleasedTaskIsTheFirstAncestor(t *testing.T) {
 		expectError(t, protocol.CheckTaskDescentAtMeter(published, stale), "does not descend")
 	})
 }
+
+// Recovering a released task marks all earlier released tasks as omitted ancestors.
+func TestRecoveredReleasedTaskExemptsNoTaskWithAChain(t *testing.T) {
+	releasedtest.RunForEach(t, func(t *testing.T, release releasedtest.Release) {
+		openCopy := func() *Registry {
+			registry := mustSucceed(OpenRegistry(release.CopyDirectory(t, "authority")))
+			t.Cleanup(func() { registry.Close() })
+			return registry
+		}
+		current, older := openCopy(), openCopy()
+		releasedtest.Check(t, current.ChangeLease(LeaseChange{Expiry: ComputeExpiry(1)}))
+		released := mustSucceed(current.CurrentTask())
+		restricted := mustSucceed(current.StartTask(newPolicy(3, 1e-7), TaskOptions{Budget: BudgetRaise}))
+		mustSucceed(older.StartTask(newPolicy(4, 1e-7), TaskOptions{Budget: BudgetRaise}))
+		mustSucceed(older.RecoverTask(released, true))
+		stale := mustSucceed(older.StartTask(newPolicy(4, 1e-7), TaskOptions{Budget: BudgetRaise}))
+		releasedtest.Check(t, protocol.CheckTaskPublication(released, stale))
+		expectError(t, protocol.CheckTaskDescentAtMeter(restricted, stale), "does not descend")
+	})
+}

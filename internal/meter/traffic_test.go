@@ -162,6 +162,9 @@ func (f *idleFixture) publishPhase(sequence uint32, phase protocol.Phase) {
 	task.Lease.ExpiryUnix = time.Date(2010, 1, 1, 0, 0, 0, 0, time.UTC).Unix()
 	task.Policy.SigningUnixNano, task.Policy.MaxRound = time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC).UnixNano(), 100_000
 	task.Revocations = f.revocations
+	// Each task overrides its predecessors. A list of ancestors would change the digest with every call.
+	task.Chain.SigningUnixNano = task.Policy.SigningUnixNano + int64(sequence+f.revocations.Sequence)
+	task.Chain.OverrideUnixNano = task.Chain.SigningUnixNano
 	task, err := f.issuer.SignTask(*task)
 	releasedtest.Check(f.t, err)
 	// A coordinator too renumbers a stale version when it opens the round.

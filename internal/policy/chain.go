@@ -85,8 +85,11 @@ func (h *Chain) HasAncestor(id wire.Digest) bool {
 // OverridesTask reports whether the chain has an override that is later than task.
 func (h *Chain) OverridesTask(task *Task) bool { return task.GetSigningUnixNano() < h.OverrideUnixNano }
 
-// MayOmitTask reports whether task is old enough to be an ancestor that the chain does not list.
-func (h *Chain) MayOmitTask(task *Task) bool { return task.GetSigningUnixNano() <= h.OmittedUnixNano }
+// MayOmitTask reports whether task is old enough to be an ancestor that the chain does not list. Only a full
+// list omits tasks that have a chain; a shorter one lacks at most those that an earlier release did not record.
+func (h *Chain) MayOmitTask(task *Task) bool {
+	return task.GetSigningUnixNano() <= h.OmittedUnixNano && (!task.HasChain() || len(h.Ancestors) == MaxAncestorCount)
+}
 
 // ComputeID returns the digest of the task without its keyring, which has its own order of succession. Authorities
 // have recorded that digest since policy version 4, so their tasks of that version can be ancestors.

@@ -32,6 +32,8 @@ import { checkProofExistence } from "./proof/layout.js";
 import { checkConfirmations, computeRangeLimit, KEY_HOLDER_DRAW, VERIFIER_DRAW } from "./sortition.js";
 import { decodePublicKey } from "./vrf.js";
 
+const MAX_ANCESTOR_COUNT = 256;
+
 export function checkAnnouncement({ directory }: Announcement): void {
   checkCondition(directory.shards.length > 0, "directory has no shard");
   const groups = [directory.coordinator, ...directory.shards];
@@ -61,7 +63,7 @@ export function checkTask(task: Task, authorityKey: Buffer): void {
   checkCondition(!isReceiptKeyRetired(task.keyring, policy.receiptKey), "the keyring retires receipt_key");
   for (const { lastTaskSequence } of task.keyring.receiptKeys)
     checkRange("last_task_sequence of a retired key", lastTaskSequence, 0, policy.sequence - 1);
-  checkRange("ancestor count", task.chain.ancestors.length, 0, 256);
+  checkRange("ancestor count", task.chain.ancestors.length, 0, MAX_ANCESTOR_COUNT);
   checkPolicy(policy);
 }
 
@@ -111,12 +113,14 @@ export function checkTaskSuccession(task: Task, stored: Task): void {
 /** The rule of docs/wire/chain.md, for a `task` that has a chain. */
 function isDescendant(task: Task, stored: Task): boolean {
   const storedId = computeTaskId(stored);
-  const { signingUnixNano } = getPolicyVersion(stored.policy) >= 5 ? stored.chain : stored.policy;
+  const hasChain = getPolicyVersion(stored.policy) >= 5;
+  const { signingUnixNano } = hasChain ? stored.chain : stored.policy;
+  const isListFull = task.chain.ancestors.length === MAX_ANCESTOR_COUNT;
   return (
     computeTaskId(task).equals(storedId) ||
     task.chain.ancestors.some(({ id }) => id.equals(storedId)) ||
     signingUnixNano < task.chain.overrideUnixNano ||
-    signingUnixNano <= task.chain.omittedUnixNano
+    (signingUnixNano <= task.chain.omittedUnixNano && (!hasChain || isListFull))
   );
 }
 
