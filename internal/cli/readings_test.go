@@ -127,7 +127,7 @@ func TestBigEndianUTF16WithoutByteOrderMark(t *testing.T) {
 func TestInspectPrintsWarnings(t *testing.T) {
 	t.Chdir(fieldDirectory)
 	_, stderr, err := executeCommandLine("readings inspect 01-undetected-register.csv")
-	if err != nil || !strings.Contains(stderr, "cumulative register") || !strings.Contains(stderr, "line 63: the register reading 0 kWh") {
+	if err != nil || !strings.Contains(stderr, "cumulative register") || !strings.Contains(stderr, "line 63: the reading 0 kWh") {
 		t.Errorf("stderr = %q, error %v", stderr, err)
 	}
 }

@@ -145,7 +145,7 @@ func (s operatorShell) runRoundWithRollingRestart(ctx context.Context) {
 		s.StartServer(member)
 		s.expectSuccess("operator wait", "Every replica is serving")
 	}
-	s.expectSuccess("status --timeout 1m", "running", "in phase upload", "receipts", "1 of 8 uploads")
+	s.expectSuccess("status --timeout 1m", "running", "in phase upload", "receipts", "7 of 8 uploads left")
 	close(permits)
 	summary := s.WaitForSummary(ctx, round)
 	wait()

@@ -27,7 +27,9 @@ func requireNoError(t *testing.T, err error) {
 
 func newRound(t *testing.T) *protocol.Round {
 	t.Helper()
-	round, err := protocol.NewRound(protocol.NewRoundID(1, 1), protocoltest.NewTask(1), identity.PublicKey{})
+	task := protocoltest.NewTask(1)
+	task.Policy.SigningUnixNano = 1 // a child process must derive the same round
+	round, err := protocol.NewRound(protocol.NewRoundID(1, 1), task, identity.PublicKey{})
 	requireNoError(t, err)
 	return round
 }
