@@ -229,6 +229,12 @@ func (s *RoundSummary) IsCommitteeReplaced() bool {
 	return s.Outcome == Abandoned && strings.HasPrefix(s.Reason, ReplacementReason)
 }
 
+// ThinSlotsReason starts the reason of a round whose counts were decrypted, and released no slot.
+const ThinSlotsReason = "no slot's noised count"
+
+// HasOnlyThinSlots reports whether the round was refused with [ThinSlotsReason].
+func (s *RoundSummary) HasOnlyThinSlots() bool { return strings.HasPrefix(s.Reason, ThinSlotsReason) }
+
 // ReportsLostState reports whether the round ended because a group had lost committed state.
 func (s *RoundSummary) ReportsLostState() bool {
 	return strings.Contains(s.Reason, "lost committed state")

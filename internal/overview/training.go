@@ -111,12 +111,15 @@ func (t *Training) hasReleasedNothing() bool {
 }
 
 func (t *Training) listWarnings() []string {
-	if !t.hasReleasedNothing() {
-		return nil
+	const remedy = "Meters that cannot use their readings or finish training upload empty updates, so run `blindcohort meter status` on a few. " +
+		"If the groups were too small instead, plan a task with fewer slots or more meters"
+	switch {
+	case t.hasReleasedNothing():
+		return []string{"nothing was trained: no round of this task released a slot, so the models have not improved. " + remedy}
+	case len(t.Rounds) > 0 && t.Rounds[len(t.Rounds)-1].HasOnlyThinSlots():
+		return []string{"the latest round charged the homes and released no slot. " + remedy}
 	}
-	return []string{"nothing was trained: no round of this task released a slot, so the models have not improved. " +
-		"Meters that cannot use their readings or finish training upload empty updates, so run `blindcohort meter status` on a few. " +
-		"If the groups were too small instead, plan a task with fewer slots or more meters"}
+	return nil
 }
 
 // DescribeTrend compares the loss of the first and the latest published rounds. It returns "" if there are too few.

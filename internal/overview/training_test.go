@@ -119,3 +119,13 @@ func TestTrainingIncludesTheTasksThatItContinues(t *testing.T) {
 		}
 	}
 }
+
+func TestEmptyUpdatesAreNamedAfterEarlierRoundsWerePublished(t *testing.T) {
+	status := newIdleStatus(t)
+	status.History = []control.RoundSummary{
+		newPublishedRound(1, 0.5), {Round: protocol.NewRoundID(2, 2), Outcome: control.Refused, Reason: "no slot's noised count reached 229"},
+	}
+	if warnings := mustNewReport(t, status).Warnings; !strings.Contains(strings.Join(warnings, ""), "empty updates") {
+		t.Errorf("the warnings are %q, expected one that names empty updates", warnings)
+	}
+}

@@ -129,7 +129,7 @@ func (p *planner) prepareResult(s *State) *finishRound {
 	parameters := s.round.session.Parameters
 	finish := s.newFinish(control.Published, "")
 	if !slices.Contains(verdict.Passed, true) {
-		finish = s.newFinish(control.Refused, fmt.Sprintf("no slot's noised count reached %.0f", parameters.ReleaseThreshold(s.round.sum.ContributorCount)))
+		finish = s.newFinish(control.Refused, fmt.Sprintf("%s reached %.0f", control.ThinSlotsReason, parameters.ReleaseThreshold(s.round.sum.ContributorCount)))
 	}
 	inputs := make([]optimizer.Total, len(totals))
 	for slot, total := range totals {

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"blindcohort/internal/control"
@@ -30,7 +29,7 @@ func (s *State) addReleasedSteps() {
 		if summary.Round.Sequence() != s.bundle.Version.Sequence() {
 			return
 		}
-		if summary.Outcome == control.Published || strings.HasPrefix(summary.Reason, "no slot's noised count") {
+		if summary.Outcome == control.Published || summary.HasOnlyThinSlots() {
 			step--
 		}
 		s.history[index].Step = step
