@@ -187,3 +187,8 @@ func TestColumnsThatDifferOnlyInTheirTableOrPunctuation(t *testing.T) {
 	checkError(t, strings.ReplaceAll(text, "1,kWh", "1,Wh"), Options{}, `two columns are named "unit"`)
 	checkHours(t, "time,kWh >,kWh <\n2025-01-13T00:00Z,3,1\n2025-01-13T01:00Z,3,1\n", Options{ImportColumns: []string{"kWh >"}, ExportColumns: []string{"kWh <"}}, expected)
 }
+
+func TestChangedTitleAsWideAsTheHeaderIsNamed(t *testing.T) {
+	t.Parallel()
+	checkError(t, "Product,Standard\ntime,kwh\n2025-01-13T00:00Z,1\nProduct,Other\ntime,kwh\n2025-01-13T01:00Z,1\n", Options{}, "line 4", "differs from the titles")
+}

@@ -92,11 +92,13 @@ func (t *tableReader) isTitleRow(row []string) bool {
 		slices.ContainsFunc(t.rows.Titles, func(title []string) bool { return title[0] == row[0] && len(csvfile.TrimEmptyCells(title)) == len(row) })
 }
 
-// resemblesTitle reports whether row is wider than the header, has no date, and is as wide as a title.
+// resemblesTitle reports whether row has no date and is as wide as a title, and starts like that or is wider than the header.
 func (t *tableReader) resemblesTitle(row []string) bool {
 	width := len(csvfile.TrimEmptyCells(row))
-	return width > len(t.names) && !slices.ContainsFunc(row, csvfile.StartsWithDate) &&
-		slices.ContainsFunc(t.rows.Titles, func(title []string) bool { return len(csvfile.TrimEmptyCells(title)) == width })
+	return !slices.ContainsFunc(row, csvfile.StartsWithDate) &&
+		slices.ContainsFunc(t.rows.Titles, func(title []string) bool {
+			return len(csvfile.TrimEmptyCells(title)) == width && (title[0] == row[0] || width > len(t.names))
+		})
 }
 
 // skipTitle fails if title names a commodity or a direction that the titles above the header do not.
