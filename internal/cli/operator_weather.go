@@ -23,10 +23,10 @@ ones by date, so a daily job needs to send only the forecast. The last 400 days 
 		Args: cobra.ExactArgs(1),
 	}
 	var zone *time.Location
-	addTimeZoneFlag(command, &zone, "the homes' IANA time `zone`, such as Europe/Berlin; required if timestamps are in UTC")
+	addTimeZoneFlag(command, &zone, "the homes' IANA time `zone`, such as Europe/Berlin; required if timestamps are in UTC or have an offset")
 	isReplacement := command.Flags().Bool("replace", false, "delete the published days that FILE does not have")
 	command.RunE = connection.withSession(func(ctx context.Context, session *operator.Session, command *cobra.Command, arguments []string) error {
-		series, err := weather.Load(arguments[0], zone)
+		series, err := weather.LoadWithoutReadings(arguments[0], zone)
 		if err != nil {
 			return err
 		}

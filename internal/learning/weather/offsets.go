@@ -12,6 +12,18 @@ import (
 var ErrDifferentOffsets = errors.New("the UTC offsets of its timestamps differ from those of the readings, so the homes' local time is unknown; " +
 	"pass their zone, as in --time-zone Europe/Berlin")
 
+// ErrUnconfirmedOffsets is an error of [LoadWithoutReadings].
+var ErrUnconfirmedOffsets = errors.New("the timestamps have a UTC offset, which may not be that of the homes; pass their zone, as in --time-zone Europe/Berlin")
+
+// LoadWithoutReadings is [Load] for a caller that cannot compare offsets with readings. If zone is nil, no time of day may state one.
+func LoadWithoutReadings(path string, zone *time.Location) (*Series, error) {
+	series, err := Load(path, zone)
+	if err == nil && zone == nil && len(series.statedOffsets) > 0 {
+		return nil, fmt.Errorf("weather file %s: %w", path, ErrUnconfirmedOffsets)
+	}
+	return series, err
+}
+
 // datedOffset is a UTC offset that a timestamp of date states.
 type datedOffset struct {
 	date    Date
