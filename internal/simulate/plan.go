@@ -46,6 +46,7 @@ func sizeFleet(s *scenario.Scenario, onlineCount, maxRosterSize, shardCount int)
 			MaxParticipations: s.Policy.MaxParticipations,
 			MinUploadFraction: s.Policy.MinUploadFraction,
 			StolenKeyBound:    s.Policy.StolenKeyBound,
+			MaxRound:          uint32(policy.DefaultRoundFactor * s.RoundCount), // the draws for a whole lease could lower stolen_key_bound
 		},
 	}
 	for _, fraction := range raisedRosterFractions {
@@ -94,6 +95,9 @@ func shortenDrawInterval(planned policy.Policy) policy.Policy {
 		if candidate.MaxRound = uint32(maxRunTime / candidate.DrawInterval); candidate.Validate() == nil {
 			return candidate
 		}
+	}
+	for candidate = planned; candidate.CaptureProbability() <= policy.MaxCaptureProbability && candidate.MaxRound <= uint32(maxRunTime/time.Minute); candidate.MaxRound++ {
+		planned.MaxRound = candidate.MaxRound
 	}
 	runTime := time.Duration(planned.Recipe.RoundCount+1) * runTimePerRound
 	planned.DrawInterval = (runTime / time.Duration(planned.MaxRound)).Truncate(time.Second) + time.Second

@@ -98,7 +98,7 @@ func TestShortDrawIntervalKeepsTheDefaultStolenKeyBound(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if expected := sized.Policy.StolenKeyBound; terms.StolenKeyBound != expected || terms.DrawInterval > maxInterval {
+		if expected := sized.Policy.MinRosterSize / 100; terms.StolenKeyBound != expected || terms.DrawInterval > maxInterval {
 			t.Errorf("%s: stolen_key_bound is %d and draw_interval is %v, expected %d and at most %v", name, terms.StolenKeyBound, terms.DrawInterval, expected, maxInterval)
 		}
 	}
