@@ -50,6 +50,10 @@ The first version treated a presented receipt as forged if it was over an hour a
 `TestSimulationWithRollbacksAndSkewedClocks` reached that with a true receipt, one slow clock and one absent replica. The bound is now the highest possible time of a majority.
 After that, 20,000 seeds with 278,182 rollbacks passed.
 
+A shard first counted only receipts from its own first version of a task on. A task file that was published again, on a rebuilt cluster or on disks from an earlier task,
+therefore hid its forgotten rounds and reopened their draws. Receipts now count from the task's start. The coordinator also skipped only the draw of the first presented
+receipt, although other meters may have used later ones. It now skips all that were available, which delays the first round after such a loss by up to one draw interval.
+
 ## What remains
 
 **Restored clocks or memory.** A majority whose clocks go back with its disks, or whose processes resume from a memory image, is in a state that it has legitimately been in before.
@@ -64,6 +68,10 @@ before uploading, so each candidate fix also applies to that case:
 | Refuse the round, or wait for the whole roster | A roster of 40,000 always has a dropout. Every power cut during the uploads would discard all receipted updates, for which homes have paid budget that is never refunded. That turns a fault that must be tolerated into a certain loss |
 | Compare the time on the disks with the clock | An old disk and a long outage show the same gap |
 | Let other meters carry a signed count of receipts | They learn it only after the receipt is issued, so the last receipts stay uncovered |
-| Issue a receipt only after other meters have stored that count | Those meters are further replicas. The round must survive their absence after a power cut, and then the same case returns |
+
+One fix exists, and is not built: issue a receipt only after 41 of the 100 key holders have durably stored a checkpoint that covers it, and let them refuse to endorse a manifest
+that does not extend their checkpoint. Every quorum of 60 includes one of them, and a round needs that quorum anyway, so a power cut with dropouts still ends in a result.
+That would also cover the receipts after restored memory. But each receipt would wait for a round trip and an fsync on 41 meters, and none would be issued while 60 key holders are unreachable.
+It needs a new message, a new field in the key holder's state, and key holders that poll throughout the uploads.
 
 The case is narrower than before, because older disks no longer reach it. It also no longer stays unnoticed: when the meter returns within the task, it presents its receipt, and `status` reports the loss.

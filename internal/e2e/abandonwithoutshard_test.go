@@ -1,6 +1,7 @@
 package e2e_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -35,6 +36,16 @@ func TestAbandonWithoutAShardNeedsAMajorityThatHasNotRestarted(t *testing.T) {
 			restarted := slices.Repeat(s.Layout.Groups[0], 2)[leaderIndex:][:restartCount]
 			for _, member := range restarted {
 				s.StopServer(member)
+			}
+			if restartCount > 1 { // a successor that stays in its term throughout would rightly exclude a loss
+				survivor := s.Client.NewGroup(s.Layout.Groups[0][(leaderIndex+2)%3].PeerListenAddress)
+				s.Check(control.Retry(ctx, func() error {
+					status, err := survivor.GetReplicaStatus(ctx)
+					if err == nil && (status.IsServing || status.IsLeader) {
+						err = errors.New("the last replica has not noticed the outage")
+					}
+					return err
+				}))
 			}
 			for _, member := range restarted {
 				s.StartServer(member)

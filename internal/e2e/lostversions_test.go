@@ -48,7 +48,7 @@ func TestLossOfBothMajoritiesReusesNoVersion(t *testing.T) {
 			version := s.WaitForTask(ctx, 2)
 			expectVersionAfter(t, version, earlierTask, lossTime)
 			s.expectSuccess("operator resume --rounds 1")
-			s.WaitForOpening(ctx, version)
+			s.WaitForVersion(ctx, s.WaitForOpening(ctx, version))
 		})
 	}
 }

@@ -1,14 +1,19 @@
 package e2e_test
 
 import (
+	"context"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"blindcohort/internal/clustertest"
 	"blindcohort/internal/control"
+	"blindcohort/internal/meter"
+	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/wire"
 )
 
 func TestRoundBeforeItsUploadsIsReplacedAfterAPowerCutAndWaitsForNoReceipt(t *testing.T) {
@@ -58,14 +63,47 @@ func TestMetersRevealARoundThatEveryServerHasForgotten(t *testing.T) {
 	if round := c.OpenRound(c.ctx); round <= c.round {
 		t.Fatalf("round %v opens after the forgotten round %v", round, c.round)
 	}
-	c.StartHomes(c.ctx)()
+	// The first receipt can end the round before other homes have seen it. Those wait for the next one.
+	homesCtx, stopHomes := context.WithCancel(c.ctx)
+	var homes sync.WaitGroup
+	for _, home := range c.Homes {
+		homes.Go(func() { home.Participate(homesCtx) })
+	}
 	status, err := c.WaitForStatus(c.ctx, func(status *control.Status) bool { return status.Phase == protocol.PhaseIdle.String() })
+	stopHomes()
+	homes.Wait()
 	if c.Check(err); status.HaltReason == "" || status.Step != 1 {
 		t.Fatalf("HaltReason is %q at step %d, expected a halt before the outdated models are trained", status.HaltReason, status.Step)
 	}
 	c.expectSuccess("status", "a meter has presented a receipt of round "+c.round.String(), "it may have been published")
 	c.expectFailure("receipt verify "+receiptPath, "is unknown")
 	c.expectResult()
+}
+
+func TestOldTaskFileOnARebuiltClusterReportsItsRoundsAndSkipsTheirDraws(t *testing.T) {
+	t.Parallel()
+	if testing.Short() {
+		t.Skip("runs a round")
+	}
+	s := newOperatorShell(t, clustertest.Options{EditRequest: func(request *policy.Request) { request.DrawInterval = time.Hour }})
+	ctx := s.NewContext()
+	forgotten := s.OpenRound(ctx)
+	waitForHomes := s.StartHomes(ctx)
+	s.WaitForSummary(ctx, forgotten)
+	waitForHomes()
+	rebuildCluster(s, false)
+	s.expectSuccess("operator task --discard-models " + s.writeFile(wire.Marshal(s.Task)))
+	holder, err := meter.New(s.Homes[0].Config)
+	s.Check(err)
+	s.Check(holder.Refresh(ctx, s.WaitForTask(ctx, 1)))
+	haltCtx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	status, err := s.WaitForStatus(haltCtx, func(status *control.Status) bool { return status.HaltReason != "" && status.Draws != nil })
+	s.Check(err)
+	if expected := s.Task.Policy.GetDrawTime(policy.DrawIndexCount); !status.Draws.NextTime.Equal(expected) {
+		t.Errorf("the next draw is at %v, expected %v", status.Draws.NextTime, expected)
+	}
+	s.expectSuccess("status", "a meter has presented a receipt of round "+forgotten.String())
 }
 
 func TestRollingRestartOfTheCoordinatorReplacesNoRound(t *testing.T) {

@@ -22,7 +22,7 @@ type recordForgottenRounds struct {
 	Rounds []protocol.RoundID
 	// MayLackRounds means that the shards have lost state too, so that Rounds may be incomplete.
 	MayLackRounds bool
-	// LastOpenedRound has the highest draw that the lost commands are known to have used.
+	// LastOpenedRound has the highest draw that the lost commands may have used.
 	LastOpenedRound protocol.RoundID
 	// MinTaskSequence is 0 if the current task can continue. Otherwise the coordinator serves no bundle until it has such a task.
 	MinTaskSequence uint32

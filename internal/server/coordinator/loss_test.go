@@ -212,7 +212,7 @@ func TestReceiptOfAForgottenRoundIsRecordedOnceForEachGroup(t *testing.T) {
 			comparison := &control.Comparison{Round: s.bundle.Version, MissingReceiptRound: forgotten}
 			expectVerdict(t, s, s.prepareOwnLoss(comparison), 0)
 			index, isListed := s.searchHistory(forgotten)
-			if !isListed || s.history[index].Outcome != control.Unknown || s.haltReason == "" || s.round.phase != protocol.PhaseIdle || s.lastOpenedRound != forgotten {
+			if !isListed || s.history[index].Outcome != control.Unknown || s.haltReason == "" || s.round.phase != protocol.PhaseIdle {
 				t.Errorf("the history is %+v at %v, expected a halt after the unknown round %v", s.history, s.getCursor(), forgotten)
 			}
 			expectUnknownSpending(t, s)
@@ -220,7 +220,23 @@ func TestReceiptOfAForgottenRoundIsRecordedOnceForEachGroup(t *testing.T) {
 			if repeated := s.findShardLoss(0, comparison); repeated != nil || s.isBehind(comparison) {
 				t.Errorf("the same loss is found again: %+v", repeated)
 			}
+			s.bundle.Version, comparison.MissingReceiptRound = protocol.NewRoundID(2, 80), protocol.NewRoundID(2, 8)
+			if s.findShardLoss(0, comparison) == nil || !s.isBehind(comparison) {
+				t.Error("the recorded loss hides one in the next task")
+			}
 		})
+	}
+}
+
+// The coordinator knows of the round's uploads, so its account is complete.
+func TestReopenedShardThatLacksAReceiptKeepsTheSpendingKnown(t *testing.T) {
+	s := newPhaseState(protocol.PhaseUpload)
+	comparison := &control.Comparison{IsReopened: true, IsRoundLost: true, MissingReceiptRound: s.bundle.Version}
+	if s.isBehind(comparison) {
+		t.Error("isBehind is true, expected only a loss of the shard")
+	}
+	if requireNoError(s.findShardLoss(0, comparison).Apply(s, nil)); s.spending.HasUnknownTasks {
+		t.Errorf("the spending is %+v, expected no unknown tasks", s.spending)
 	}
 }
 

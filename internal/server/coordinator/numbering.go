@@ -157,7 +157,8 @@ func chooseVersion(terms *policy.Policy, lastVersion, lastOpenedRound protocol.R
 
 // findMinPublicationTime returns the first second that no version of terms can have had, and the reason for it.
 func findMinPublicationTime(terms *policy.Policy, lastVersion protocol.RoundID, seen *observations) (minTime time.Time, reason string) {
-	minTime, reason = terms.GetStartTime(), fmt.Sprintf("when task %d was signed; if the authority's clock was ahead, correct it and sign a new task", terms.Sequence)
+	minTime = terms.GetStartTime().Add(time.Second) // second 0 has no number with draw 0
+	reason = fmt.Sprintf("when task %d was signed; if the authority's clock was ahead, correct it and sign a new task", terms.Sequence)
 	if lastVersion.Sequence() == terms.Sequence {
 		minTime = terms.GetRoundTime(lastVersion.Number()).Add(time.Second)
 		reason = fmt.Sprintf("just after version %v; if they were ahead then, abandon any open round and publish a new task", lastVersion)
@@ -176,10 +177,18 @@ func (s *State) fillNumbering(status *control.Status, seen *observations) {
 	}
 	terms := &s.task.Policy
 	status.NextVersion, _ = s.chooseNextVersion(seen) // 0 while a publication must wait
+	if s.round.phase != protocol.PhaseIdle && seen.isFarFuture(terms, s.bundle.Version) {
+		status.NextVersion = s.bundle.Version + 1 // the open round would otherwise hold up the next task
+	}
 	status.Draws = &control.DrawStatus{ElapsedCount: int(terms.CountDraws(now))}
 	if number, err := terms.ComputeNumberForDraw(getMinDraw(terms, s.lastOpenedRound), now); err == nil {
 		if status.Draws.RemainingCount = int(terms.MaxRound - terms.GetDraw(number)); terms.GetRoundTime(number).After(now) {
 			status.Draws.NextTime = terms.GetRoundTime(number)
 		}
 	}
+}
+
+// isFarFuture reports whether a meter would refuse version, whichever majority of the coordinator's clocks is right.
+func (o *observations) isFarFuture(terms *policy.Policy, version protocol.RoundID) bool {
+	return !o.clock.isUnknown && terms.GetRoundTime(version.Number()).After(o.now.Add(o.clock.maxOffset+policy.MaxClockOffset))
 }

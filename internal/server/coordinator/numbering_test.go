@@ -96,6 +96,7 @@ const (
 func TestEightRoundsOpenAtOnceAndThenOnePerDrawInterval(t *testing.T) {
 	f := newClockFixture(t)
 	f.allowance = control.Unlimited
+	f.runAfter(0, "the second of the next version")
 	f.seen.now = f.seen.now.Add(time.Second)
 	for drawIndex := range uint32(policy.DrawIndexCount) {
 		f.runAfter(0, checkInWait)
@@ -114,10 +115,10 @@ func TestEightRoundsOpenAtOnceAndThenOnePerDrawInterval(t *testing.T) {
 func TestTaskWithoutDrawsStillPublishesWeather(t *testing.T) {
 	f := newClockFixture(t)
 	f.terms.MaxRound = 10
-	f.runAfter(0, pausedWait)
+	f.runAfter(time.Second, pausedWait)
 	f.allowance = 1
 	requireNoError((&queueWeather{[]byte{1}}).Apply(f.State, nil))
-	f.runAfter(10*time.Hour, "a new task: the task permits no further round")
+	f.runAfter(10*time.Hour-time.Second, "a new task: the task permits no further round")
 	f.expectVersion(10*time.Hour, 0)
 	f.expectDraws(control.DrawStatus{ElapsedCount: 10})
 }
@@ -148,8 +149,8 @@ func TestPublicationBorrowsNoFutureSecond(t *testing.T) {
 
 func TestFirstPublicationAfterARestartPassesEveryPossibleMajority(t *testing.T) {
 	f := newClockFixture(t)
-	f.runAfter(0, pausedWait)
-	f.seen.now, f.allowance = f.seen.now.Add(5*time.Minute), 1
+	f.runAfter(time.Second, pausedWait)
+	f.seen.now, f.allowance = f.terms.GetStartTime().Add(5*time.Minute), 1
 	f.restartMajority()
 	f.seen.clock = newClockOfPeers(3)
 	f.runAfter(0, "to report their clocks")
@@ -200,4 +201,33 @@ func TestWeatherOfAReleasedTaskWaitsForANewTask(t *testing.T) {
 	requireNoError((&queueWeather{[]byte{1}}).Apply(f.State, nil))
 	f.runAfter(time.Second, "a new task")
 	f.expectVersion(0, 1)
+}
+
+// The first meter to return has a receipt of the first forgotten round. Others may have used all eight draws.
+func TestNoDrawThatAForgottenRoundMayHaveUsedOpensAgain(t *testing.T) {
+	f := newClockFixture(t)
+	f.runAfter(30*time.Minute, pausedWait)
+	f.seen.now = f.seen.now.Add(time.Minute)
+	loss, err := f.newOwnLoss([]*control.Comparison{{Round: f.bundle.Version, MissingReceiptRound: protocol.NewRoundID(1, 8)}}, f.seen)
+	requireNoError(err)
+	requireNoError(loss.Apply(f.State, nil))
+	f.haltReason, f.allowance = "", 1
+	f.runAfter(0, "the next round, in 29m0s")
+	f.runAfter(29*time.Minute, checkInWait)
+	f.expectVersion(time.Hour, 7)
+}
+
+func TestOneSlowClockBesideAnAbsentReplicaPermitsNoConsecutiveVersion(t *testing.T) {
+	f := newClockFixture(t)
+	f.allowance = 1
+	f.runAfter(24*time.Hour, checkInWait)
+	for expected, clock := range map[protocol.RoundID]majorityClock{
+		0: newClockOfPeers(3, -2*time.Hour), f.bundle.Version + 1: newClockOfPeers(3, -2*time.Hour, -2*time.Hour),
+	} {
+		var status control.Status
+		f.seen.clock = clock
+		if f.fillNumbering(&status, &f.seen); status.NextVersion != expected {
+			t.Errorf("NextVersion is %v, expected %v", status.NextVersion, expected)
+		}
+	}
 }

@@ -88,7 +88,8 @@ func (s *Service) getLeaderStatus(ctx context.Context, historyCount int) (*contr
 		if err := s.getLog().Barrier(ctx); err != nil {
 			return nil, machine.ConvertLogError(err)
 		}
-		if leader := s.driver.Load(); leader != nil && s.getLog().Status().IsLeader {
+		// A driver that has not noticed the end of its term knows of no restart since.
+		if leader, node := s.driver.Load(), s.getLog().Status(); leader != nil && node.IsLeader && node.Term == leader.term {
 			return leader.newStatus(historyCount), nil
 		}
 	}
@@ -151,8 +152,7 @@ func (s *Service) serveAbandon(ctx context.Context, call *httpapi.Call, state *S
 	return s.proposeEncodedRequest(ctx, call, s.encodeNumbered(command, version))
 }
 
-// fetchVersionAfter returns the leader's version for abandoning round, or 0 for the consecutive one. That is for a released
-// task, and for a round so far in the future that no meter accepts it, which would otherwise hold up the next task.
+// fetchVersionAfter returns the leader's version for abandoning round, or 0 for the consecutive one of a released task.
 func (s *Service) fetchVersionAfter(ctx context.Context, round protocol.RoundID, terms *policy.Policy) (protocol.RoundID, error) {
 	for startTime := time.Now(); ; waitForChange(ctx, nil, pollInterval) {
 		switch status, err := s.getLeaderStatus(ctx, 0); {
@@ -160,8 +160,7 @@ func (s *Service) fetchVersionAfter(ctx context.Context, round protocol.RoundID,
 			return 0, err
 		case status.MayHaveForgottenSteps && !status.HasComparedShard:
 			return 0, protocol.Errorf(protocol.Unavailable, "round %v cannot end yet: it waits for %s", round, firstComparison)
-		case status.NextVersion != 0 || !terms.HasClockNumbers(),
-			!status.Time.IsZero() && terms.GetRoundTime(round.Number()).Sub(status.Time) > policy.MaxClockOffset:
+		case status.NextVersion != 0 || !terms.HasClockNumbers():
 			return status.NextVersion, nil
 		case time.Since(startTime) > pollTimeout:
 			return 0, protocol.Errorf(protocol.Unavailable, "round %v cannot end yet: the coordinator's clocks permit no later version; see `blindcohort status`", round)

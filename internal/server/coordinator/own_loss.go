@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"blindcohort/internal/control"
 	"blindcohort/internal/policy"
@@ -94,7 +95,7 @@ func (s *State) newOwnLoss(comparisons []*control.Comparison, seen observations)
 		return &dismissLosses{loss.recordLoss}, nil
 	case s.canContinueTask(lastVersion, receiptRound, &seen):
 		var err error
-		loss.LastOpenedRound, seen.hasComparedShard = s.findHighestDraw(loss.Rounds), true
+		loss.LastOpenedRound, seen.hasComparedShard = s.findHighestDraw(loss, seen.getMajorityTime()), true
 		if loss.MinVersion, err = chooseVersion(&s.task.Policy, max(lastVersion, receiptRound), loss.LastOpenedRound, &seen); err != nil {
 			return nil, fmt.Errorf("the record of the coordinator's loss waits for %w", err)
 		}
@@ -112,8 +113,7 @@ func (s *State) canContinueTask(lastVersion, receiptRound protocol.RoundID, seen
 	if lastVersion.Sequence() != getTaskSequence(s.task) || !s.task.Policy.HasClockNumbers() || !s.mayPublishTask(s.task) {
 		return false
 	}
-	maxReceiptTime := seen.now.Add(seen.clock.maxOffset + policy.MaxClockOffset)
-	return receiptRound <= lastVersion || seen.clock.isUnknown || !s.task.Policy.GetRoundTime(receiptRound.Number()).After(maxReceiptTime)
+	return receiptRound <= lastVersion || !seen.isFarFuture(&s.task.Policy, receiptRound)
 }
 
 // listForgottenRounds returns the rounds, up to the current task's, that may have had uploads which the state lacks.
@@ -134,9 +134,13 @@ func (s *State) listForgottenRounds(comparisons []*control.Comparison, seen *obs
 	return slices.DeleteFunc(slices.Compact(rounds), func(round protocol.RoundID) bool { return round.Sequence() > getTaskSequence(s.task) })
 }
 
-// findHighestDraw returns the one of rounds and the last opened round that has the highest draw of the current task.
-func (s *State) findHighestDraw(rounds []protocol.RoundID) protocol.RoundID {
-	return slices.MaxFunc(append([]protocol.RoundID{s.lastOpenedRound}, rounds...), func(a, b protocol.RoundID) int {
+// findHighestDraw returns a round with the highest draw of the current task that meters may have used by now.
+func (s *State) findHighestDraw(loss *recordForgottenRounds, now time.Time) protocol.RoundID {
+	rounds := append([]protocol.RoundID{s.lastOpenedRound}, loss.Rounds...)
+	if number, err := s.task.Policy.ComputeNumber(now, policy.DrawIndexCount-1); err == nil && loss.MayLackRounds {
+		rounds = append(rounds, protocol.NewRoundID(s.task.Policy.Sequence, number))
+	}
+	return slices.MaxFunc(rounds, func(a, b protocol.RoundID) int {
 		return cmp.Compare(getMinDraw(&s.task.Policy, a), getMinDraw(&s.task.Policy, b))
 	})
 }

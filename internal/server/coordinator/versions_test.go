@@ -12,6 +12,9 @@ import (
 
 // observeNextSecond returns seen at a time that is after the second of the state's version.
 func (s *State) observeNextSecond(seen observations) *observations {
+	if queued := s.pending.task; queued != nil && seen.now.Unix() <= queued.Task.Policy.GetStartTime().Unix() {
+		seen.now = seen.now.Add(time.Second)
+	}
 	if s.task != nil {
 		if next := s.task.Policy.GetRoundTime(s.bundle.Version.Number()).Add(time.Second); next.After(seen.now) {
 			seen.now = next

@@ -55,7 +55,16 @@ func (s *State) updateFirstEvidenceRound(previous *protocol.Announcement) {
 	if current.Round.Sequence() == previous.Round.Sequence() && len(current.Directory.Shards) == len(previous.Directory.Shards) {
 		return
 	}
-	if terms := s.getPolicy(); terms != nil && terms.HasClockNumbers() {
+	if terms := s.getPolicy(); terms == nil || !terms.HasClockNumbers() {
+		return
+	}
+	// A cluster may have forgotten an earlier run of the task, so its receipts count unless a meter may have moved from another shard.
+	switch firstRound := protocol.NewRoundID(current.Round.Sequence(), 1); {
+	case previous.Round == 0 && s.index == 0: // no task is published without shard 0
+		s.firstEvidenceRound, s.archive.firstRound = firstRound, firstRound
+	case previous.Round != 0 && previous.Round < firstRound:
+		s.firstEvidenceRound = firstRound
+	default:
 		s.firstEvidenceRound = current.Round
 	}
 }

@@ -53,3 +53,41 @@ func TestReceiptFromBeforeAnAddedShardProvesNoLoss(t *testing.T) {
 		t.Error("lacksReceipt is true, expected false")
 	}
 }
+
+// The cluster has forgotten the whole of task 2, and an operator has published its file again.
+func TestReceiptFromBeforeTheFirstVersionOfATaskProvesALoss(t *testing.T) {
+	for name, test := range map[string]struct {
+		shardIndex int
+		sequences  []uint32
+		expected   bool
+	}{
+		"the disks are from task 1": {1, []uint32{1, 2}, true},
+		"the cluster is rebuilt":    {0, []uint32{2}, true},
+		"the shard may be added":    {1, []uint32{2}, false},
+	} {
+		s, receipt := newState(test.shardIndex, identity.PublicKey{}), &protocol.Receipt{Round: protocol.NewRoundID(2, 8)}
+		for protocol.AssignPartition(receipt.MeterID, 2) != test.shardIndex {
+			receipt.MeterID++
+		}
+		for _, sequence := range test.sequences {
+			directive := &control.Directive{Task: wire.Marshal(protocoltest.NewTask(sequence))}
+			directive.Announcement.Round = protocol.NewRoundID(sequence, 800)
+			directive.Announcement.Directory = protocol.Directory{Coordinator: []string{"c"}, Shards: [][]string{{"s"}, {"s"}}}
+			requireNoError(new(followDirective).Apply(s, wire.Marshal(wire.Func(directive.CodeStored))))
+		}
+		if s.lacksReceipt(receipt) != test.expected {
+			t.Errorf("%s: lacksReceipt is %t, expected %t", name, !test.expected, test.expected)
+		}
+	}
+}
+
+// A shard with a closed roster may have missed the directive that opened the uploads.
+func TestRoundMayHaveHadUploadsOnceItsRosterIsClosed(t *testing.T) {
+	for phase, expectedCount := range map[protocol.Phase]int{protocol.PhaseIdle: 0, protocol.PhaseCheckIn: 0, protocol.PhaseRoster: 1, protocol.PhaseUpload: 1} {
+		s, round := newState(0, identity.PublicKey{}), protocol.NewRoundID(1, 8)
+		s.directive = &control.Directive{Announcement: protocol.Announcement{Cursor: protocol.Cursor{Round: round, Phase: phase}}}
+		if rounds := s.listUploadRounds(round); len(rounds) != expectedCount {
+			t.Errorf("the upload rounds are %v in phase %v, expected %d", rounds, phase, expectedCount)
+		}
+	}
+}

@@ -40,7 +40,7 @@ type State struct {
 	unconfirmed    meterSet // uploads in the sum whose receipts wait for the coordinator; see receipts.go
 	participations participationTable
 
-	// firstEvidenceRound is the first version with the current task and number of shards. It is 0 in a released task,
+	// firstEvidenceRound is the first version that can have had the current task and shards. It is 0 in a released task,
 	// whose commands replay without the rules that depend on it.
 	firstEvidenceRound  protocol.RoundID
 	missingReceiptRound protocol.RoundID // see [control.Comparison]
