@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"blindcohort/internal/client"
@@ -34,7 +35,8 @@ type processCluster struct {
 	waitForHomes       func()
 	batches            []*meterBatch
 	releasedMeterCount int
-	pollsForResult     bool // each home waits for the end of the round, as the meter command does
+	pollsForResult     bool        // each home waits for the end of the round, as the meter command does
+	omitsReceipts      atomic.Bool // the homes' polls present no receipt
 }
 
 type meterBatch struct {
@@ -203,6 +205,9 @@ func (c *processCluster) openRound(heldRoute protocol.Route) {
 					case <-batch.released:
 					case <-c.ctx.Done():
 					}
+				}
+				if c.omitsReceipts.Load() {
+					request.Receipt = nil
 				}
 				response, err := send(ctx, request)
 				isAnswered := request.Route == heldRoute && err == nil && response.Status == http.StatusOK
