@@ -15,7 +15,7 @@ import (
 )
 
 // The only holder of a lost receipt that runs reaches the shard while no replica can serve, and then stops.
-func TestReceiptPresentedToAShardWithoutALeaderRefusesTheRound(t *testing.T) {
+func TestReceiptPresentedToAShardWithoutALeaderEndsTheRound(t *testing.T) {
 	t.Parallel()
 	if testing.Short() {
 		t.Skip("waits for receipts on server processes")
@@ -52,7 +52,5 @@ func TestReceiptPresentedToAShardWithoutALeaderRefusesTheRound(t *testing.T) {
 		cancel()
 		session.Close()
 	}
-	if summary := c.finishRound(); summary.Outcome != control.Refused || !strings.Contains(summary.Reason, "presented a receipt") {
-		t.Errorf("the summary is %+v, expected a refusal for the presented receipt", summary)
-	}
+	c.expectUnknownOutcome()
 }

@@ -315,6 +315,11 @@ func (c *processCluster) expectRefusal(expectedReasons ...string) {
 		c.t.Fatalf("the round is %s with %d updates, and %d homes hold a receipt; expected a refusal", summary.Outcome, summary.ReceiptCount, receiptCount)
 	}
 	c.expectSuccess("status", append(expectedReasons, "Lost state", ", in step ", ", which was refused")...)
+	c.expectRecovery(1)
+}
+
+// expectRecovery runs the round after a loss, and checks that the log, the status and the metrics report lossCount groups.
+func (c *processCluster) expectRecovery(lossCount int) {
 	var log []byte
 	for _, member := range c.coordinator {
 		content, err := os.ReadFile(filepath.Join(member.Directory, localcluster.LogFileName))
@@ -323,10 +328,12 @@ func (c *processCluster) expectRefusal(expectedReasons ...string) {
 	}
 	c.expectTexts("the log", string(log), []string{"a group has lost committed state"})
 	c.expectResult()
-	if records := c.getReport().StateLosses; len(records) != 1 {
-		c.t.Fatalf("the losses are %+v, expected one", records)
-	} else {
-		c.expectTexts("metrics", c.readLeaderMetrics(), []string{fmt.Sprintf("state_losses_total{group=%q} 1", records[0].Group)})
+	records := c.getReport().StateLosses
+	if len(records) != lossCount {
+		c.t.Fatalf("the losses are %+v, expected %d", records, lossCount)
+	}
+	for _, record := range records {
+		c.expectTexts("metrics", c.readLeaderMetrics(), []string{fmt.Sprintf("state_losses_total{group=%q} 1", record.Group)})
 	}
 }
 

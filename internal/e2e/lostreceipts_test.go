@@ -2,6 +2,7 @@ package e2e_test
 
 import (
 	"context"
+	"strings"
 	"sync"
 	"testing"
 
@@ -55,7 +56,8 @@ func TestPublishedRoundHasEveryReceipt(t *testing.T) {
 			c.start(c.Layout.ListServers()...)
 			c.completeBatch()
 			c.killAndEdit(c.Layout.ListServers(), c.restoreDisk, c.eraseWitness)
-			c.expectRefusal("shard-0 lost committed state: a meter has presented a receipt that it lacks")
+			c.expectUnknownOutcome()
+			c.expectRecovery(2)
 		},
 		"one empty and one bootstrapped disk": func(c *processCluster) {
 			c.leaveThirdReplicaBehind(protocol.RouteRecord, c.coordinator)
@@ -104,6 +106,18 @@ func TestPublishedRoundHasEveryReceipt(t *testing.T) {
 			run(startProcessCluster(t))
 		})
 	}
+}
+
+// expectUnknownOutcome finishes a round of which both groups have forgotten a receipt, and therefore perhaps its publication.
+func (c *processCluster) expectUnknownOutcome() {
+	if summary := c.finishRound(); summary.Outcome != control.Unknown || !strings.Contains(summary.Reason, "presented a receipt") {
+		c.t.Fatalf("the summary is %+v, expected an unknown outcome because of the presented receipt", summary)
+	}
+	if totals, err := c.GetTotals(c.ctx, c.round); err == nil && len(*totals) > 0 {
+		c.t.Errorf("round %v has %d totals, expected none", c.round, len(*totals))
+	}
+	c.expectSuccess("status", "halted", "Lost state", "it may have been published")
+	c.expectFailure("receipt verify "+c.writeFile(protocol.MarshalReceiptFile(c.Homes[0].Result.Receipt)), "is unknown")
 }
 
 // sealWithoutLastBatch takes a round of 570 uploads to the endorse phase, and copies the shard's disks

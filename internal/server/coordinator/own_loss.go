@@ -26,12 +26,16 @@ func (s *State) hasForgottenDirective(comparison *control.Comparison) bool {
 		(comparison.Round > s.bundle.Version || comparison.Round == s.bundle.Version && comparison.Revision > s.revision)
 }
 
-// hasForgottenReceipt reports whether a meter has presented a receipt of a round in which the state has none,
-// such as one whose number it has skipped.
+// hasForgottenReceipt reports whether a meter has presented a receipt that the state lacks, such as one of a round
+// whose number it has skipped.
 func (s *State) hasForgottenReceipt(comparison *control.Comparison) bool {
 	round := comparison.MissingReceiptRound
 	if round == 0 || round < s.losses.firstKnownRound || round.Sequence() < s.minTaskSequence {
 		return false
+	}
+	// A receipt is issued only after its checkpoint is stored. If the shard has the whole checkpoint, that lacks the receipt too.
+	if round == s.bundle.Version && comparison.MissingReceiptCount == 0 && !comparison.LacksCheckIns && !comparison.IsReopened {
+		return true
 	}
 	if round >= s.bundle.Version {
 		return s.getCursor().IsBefore(protocol.Cursor{Round: round, Phase: protocol.PhaseUpload})
