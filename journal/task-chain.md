@@ -10,10 +10,23 @@ end a pilot or readmit an address. The same weakness had defeated [two fixes for
 |---|---|---|
 | The parent's digest | 32 | Rejected: operators sign several files between publications, and meters sleep through several |
 | The flags of the signing command | 1 | Rejected: the copy raises nothing by its own knowledge, and a meter that missed a task would miss its flag |
-| All ancestors | 32 each, without limit | Rejected: every meter downloads every task |
-| The last 256, with signing times | 28, and 40 each up to 10,268 | Chosen |
+| The last 256, with signing times | 28, and 40 each up to 10,268 | Built first, and replaced. So that no offline meter was stranded, a full list exempted older tasks, and an older copy filled its list by signing 256 files |
+| The last 256, and all restricting ancestors | The same, and 32 per restriction | Rejected: the exemption stays, and privacy then depends on classifying every change, revocations and rotations included |
+| Merkle proofs of ancestry | 32, and 384 per proof after ten years of daily files | Rejected: needs a new route, and a history that survives a rebuilt cluster |
+| All ancestors, with signing times | 28, and 40 each up to 327,708 | Chosen, although first rejected for its downloads without computing them |
 
-These were argued, and only the last was built. The identifier leaves out the keyring. `tasks.state` already held exactly those digests, so every task that the last release
+| Signing for ten years | Ancestors | Chain | A meter's downloads of chains in the last month, if every file is published |
+|---|---|---|---|
+| Monthly | 120 | 4.8 KB | 4.8 KB |
+| Weekly | 522 | 21 KB | 90 KB |
+| Daily | 3,653 | 146 KB | 4.4 MB, against 0.3 MB with 256 entries |
+
+These sizes are computed from the format. Daily publication thus exceeds an idle meter's 1 MB a month after about two years; the default lease lasts 30 days.
+The limit of 8,192 ancestors is 320 KiB per copy of a task, in a meter's memory or on its disk. With the largest lease (526 KiB), revocation list (256), keyring (256) and pilot (128),
+a task has 1.45 MiB. Those four alone exceeded the clients' limit of 1 MiB, which is now 2 MiB. Control messages allow 32 MiB and log commands 64 MiB.
+At the limit the authority refuses, and names the override: the signing times show which entries that covers, so dropping them strands no meter.
+
+The rejected options were only argued. The identifier leaves out the keyring. `tasks.state` already held exactly those digests, so every task that the last release
 signed becomes an ancestor, and not only the newest, which may never have been published. The keyring is also in another file, and no write covers both.
 
 ## What first drafts got wrong
@@ -51,9 +64,10 @@ Each of these was shown by a failing test.
 
 ## Limits
 
-- **A meter can compare only with what it has seen.** One that never saw the restricting task, or whose task is older than the 256 listed ones, accepts an older copy's task if a breached
-  cluster serves it, or a rebuilt one whose operator has lost `published-tasks`. The first has the same state as a meter for which that task never existed. Refusing in the second case would strand every meter that was offline.
-  That case includes a copy that has itself signed more than 256 files since the restriction. Only an unlimited list, or proofs of ancestry that servers keep for every task, would close it.
+- **A meter can compare only with what it has seen.** One that never saw the restricting task accepts an older copy's task if a breached
+  cluster serves it, or a rebuilt one whose operator has lost `published-tasks`. It has the same state as a meter for which that task never existed.
+- **Earlier releases did not record every task.** A stored task without a chain is exempt up to `omitted_unix_nano`, because no list can name it and refusing would strand the meter.
+  The exemption ends when the meter stores its first task with a chain.
 - **An override is the operator's statement.** No copy of the lost tasks exists to check it against, and the authority's clock decides which tasks it covers.
 - **A meter adopts the keyring of a task that it refuses.** A breached server can thus apply an older copy's revocations, and the meter refuses all tasks until the authority repeats or recovers those.
   Ignoring them would keep a certificate trusted that the root key has revoked.

@@ -159,6 +159,9 @@ func (a *Authority) SignSuccessor(task policy.Task, parents ...*policy.Task) (*p
 // SignTask returns task with the keyring and its signatures, or an error if meters would refuse it. It knows no enrollments,
 // so only a [Registry] checks that the policy protects all meters that the task admits.
 func (a *Authority) SignTask(task policy.Task) (*policy.Task, error) {
+	if err := task.Chain.Validate(); err != nil {
+		return nil, err
+	}
 	task.Revocations.MeterIDs = slices.Clone(task.Revocations.MeterIDs)
 	if task.Policy.GetFormatVersion() >= 4 {
 		task.Keyring = *a.trust.GetKeyring()

@@ -42,8 +42,7 @@ func (s *taskState) hasSuperseded(task *policy.Task) bool {
 	h, policySequence, revocationSequence := &s.history, task.Policy.Sequence, task.Revocations.Sequence
 	precedesRecoveredTask := policySequence < h.policySequence && revocationSequence <= h.revocationSequence ||
 		policySequence == h.policySequence && revocationSequence < h.revocationSequence
-	return slices.Contains(h.digests, task.ComputeID()) || s.chain.OverridesTask(task) ||
-		precedesRecoveredTask && (!task.HasChain() || s.chain.MayOmitTask(task))
+	return slices.Contains(h.digests, task.ComputeID()) || s.chain.OverridesTask(task) || precedesRecoveredTask && !task.HasChain()
 }
 
 // extendChain makes the latest task and others the parents of the next one. It must precede every change of the task.
@@ -72,6 +71,9 @@ func (s *taskState) deriveChainFromHistory() policy.Chain {
 
 // saveTasks adds the latest task to the history, and writes the tasks file.
 func (r *Registry) saveTasks(state *taskState) error {
+	if err := state.chain.Validate(); err != nil {
+		return err
+	}
 	if state.policy != nil {
 		state.history.addID(new(state.newTask()).ComputeID())
 	}

@@ -130,7 +130,8 @@ func (r *Registry) StartTask(p policy.Policy, options TaskOptions) (*policy.Task
 	state := previous
 	state.extendChain()
 	if options.OverridesLostTasks {
-		state.chain.OverrideUnixNano, state.lease.Addresses = state.chain.SigningUnixNano, nil
+		state.chain.OverrideEarlierTasks()
+		state.lease.Addresses = nil
 	}
 	if options.AfterRevocationSequence > 0 {
 		state.revocations.Sequence = max(state.revocations.Sequence, options.AfterRevocationSequence+1)

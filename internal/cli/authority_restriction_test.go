@@ -98,23 +98,19 @@ func TestOverrideReplacesOnlyEarlierTasks(t *testing.T) {
 	}
 }
 
-func TestRecoverBridgesMoreTasksThanAChainLists(t *testing.T) {
-	s := newSessionWithTask(t)
-	s.expectSuccess("authority lease -o published.bin")
-	published, err := policy.LoadTask("published.bin", s.loadTrust().Key())
-	s.requireNoError(err)
-	for range policy.MaxAncestorCount {
-		s.expectSuccess("authority lease --add-address a.example:1")
+func TestDescentDoesNotDependOnTheNumberOfSignedFiles(t *testing.T) {
+	s, restricted := restoreCopyAfter(t, "task lower.toml")
+	ancestor := s.loadTask()
+	for range 300 {
+		s.expectSuccess("authority lease")
 	}
-	s.requireNoError(protocol.CheckTaskPublication(published, s.loadTask()))
-	s.expectSuccess("authority lease")
-	s.requireNoError(protocol.CheckTaskDescentAtMeter(published, s.loadTask()))
-	if protocol.CheckTaskPublication(published, s.loadTask()) == nil {
-		t.Error("the coordinator accepts a task that does not list the published one")
+	s.expectSuccess("authority task policy.toml")
+	s.expectSuccess("authority task policy.toml")
+	if protocol.CheckTaskDescentAtMeter(restricted, s.loadTask()) == nil {
+		t.Error("a meter that has stored the smaller budget accepts the task of the older copy")
 	}
-	s.expectSuccess("authority recover published.bin")
-	s.expectSuccess("authority lease", "Task 1", "for 1 server addresses")
-	s.requireNoError(protocol.CheckTaskPublication(published, s.loadTask()))
+	s.requireNoError(protocol.CheckTaskDescentAtMeter(ancestor, s.loadTask()))
+	s.requireNoError(protocol.CheckTaskPublication(ancestor, s.loadTask()))
 }
 
 func TestEmptyAddressFlagDoesNotExtendTheLease(t *testing.T) {

@@ -26,7 +26,7 @@ const (
 )
 
 const (
-	maxTaskSize   = 1 << 20
+	maxTaskSize   = 2 << 20
 	maxBundleSize = 4 << 20
 	// maxUnavailableCount is how often replicas may lack the announced task or bundle before the meter asks for
 	// another announcement.

@@ -1,7 +1,7 @@
 package policy
 
 import (
-	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -9,8 +9,8 @@ import (
 	"blindcohort/internal/wire"
 )
 
-// MaxAncestorCount limits [Chain.Ancestors] to 10 KiB.
-const MaxAncestorCount = 256
+// MaxAncestorCount limits [Chain.Ancestors] to 320 KiB, which one task file a day reaches after 22 years.
+const MaxAncestorCount = 8192
 
 // Ancestor identifies a task in a [Chain].
 type Ancestor struct {
@@ -31,9 +31,9 @@ type Chain struct {
 	SigningUnixNano int64
 	// OverrideUnixNano is the time at which an operator last declared that all earlier tasks are replaced, or 0.
 	OverrideUnixNano int64
-	// OmittedUnixNano is the latest signing time of an ancestor that Ancestors omits, or 0.
+	// OmittedUnixNano bounds the signing times of the ancestors whose IDs an earlier release did not record, or is 0.
 	OmittedUnixNano int64
-	// Ancestors ends with the direct predecessors. A successor omits entries from the start.
+	// Ancestors lists every ancestor that has a chain, unless the override covers it.
 	Ancestors []Ancestor
 }
 
@@ -47,34 +47,47 @@ func (h *Chain) Code(c *wire.Codec) {
 }
 
 // NewChain returns the chain of a task that is signed at now and succeeds all of parents.
+// Above [MaxAncestorCount] it drops only overridden ancestors, so the result may fail [Chain.Validate].
 func NewChain(now time.Time, parents ...*Task) Chain {
 	chain := Chain{SigningUnixNano: now.UnixNano()}
-	var candidates []Ancestor
+	isListed := make(map[wire.Digest]bool)
 	for _, parent := range parents {
 		chain.OverrideUnixNano = max(chain.OverrideUnixNano, parent.Chain.OverrideUnixNano)
 		chain.OmittedUnixNano = max(chain.OmittedUnixNano, parent.Chain.OmittedUnixNano)
-		candidates = append(candidates, parent.Chain.Ancestors...)
-	}
-	if len(parents) > 1 {
-		slices.SortStableFunc(candidates, func(first, second Ancestor) int { return cmp.Compare(first.SigningUnixNano, second.SigningUnixNano) })
-	}
-	for _, parent := range parents {
-		candidates = append(candidates, Ancestor{parent.ComputeID(), parent.GetSigningUnixNano()})
-	}
-	for _, ancestor := range slices.Backward(candidates) {
-		switch {
-		case chain.HasAncestor(ancestor.ID):
-		case len(chain.Ancestors) < MaxAncestorCount:
-			chain.Ancestors = append(chain.Ancestors, ancestor)
-		default:
-			chain.OmittedUnixNano = max(chain.OmittedUnixNano, ancestor.SigningUnixNano)
+		for _, ancestor := range slices.Concat(parent.Chain.Ancestors, []Ancestor{{parent.ComputeID(), parent.GetSigningUnixNano()}}) {
+			if !isListed[ancestor.ID] {
+				isListed[ancestor.ID] = true
+				chain.Ancestors = append(chain.Ancestors, ancestor)
+			}
 		}
 	}
-	slices.Reverse(chain.Ancestors)
 	// A clock that was once ahead must not exempt future tasks from the chain.
 	chain.OverrideUnixNano = min(chain.OverrideUnixNano, chain.SigningUnixNano)
 	chain.OmittedUnixNano = min(chain.OmittedUnixNano, chain.SigningUnixNano)
+	chain.trimAncestors()
 	return chain
+}
+
+// OverrideEarlierTasks makes the chain replace every task that was signed before it.
+func (h *Chain) OverrideEarlierTasks() {
+	h.OverrideUnixNano = h.SigningUnixNano
+	h.trimAncestors()
+}
+
+// trimAncestors deletes the overridden ancestors from a list that exceeds [MaxAncestorCount].
+func (h *Chain) trimAncestors() {
+	if len(h.Ancestors) > MaxAncestorCount {
+		h.Ancestors = slices.DeleteFunc(h.Ancestors, func(ancestor Ancestor) bool { return ancestor.SigningUnixNano < h.OverrideUnixNano })
+	}
+}
+
+// Validate checks the number of ancestors.
+func (h *Chain) Validate() error {
+	if len(h.Ancestors) > MaxAncestorCount {
+		return fmt.Errorf("the task would list %d earlier task files, above the limit %d: in the newest copy of the authority's directory, "+
+			"start a new list with `blindcohort authority task` and --override-lost-tasks", len(h.Ancestors), MaxAncestorCount)
+	}
+	return nil
 }
 
 // HasAncestor reports whether Ancestors lists the task with id.
@@ -85,10 +98,9 @@ func (h *Chain) HasAncestor(id wire.Digest) bool {
 // OverridesTask reports whether the chain has an override that is later than task.
 func (h *Chain) OverridesTask(task *Task) bool { return task.GetSigningUnixNano() < h.OverrideUnixNano }
 
-// MayOmitTask reports whether task is old enough to be an ancestor that the chain does not list. Only a full
-// list omits tasks that have a chain; a shorter one lacks at most those that an earlier release did not record.
+// MayOmitTask reports whether task may be an ancestor whose ID an earlier release did not record. A task with a chain never is.
 func (h *Chain) MayOmitTask(task *Task) bool {
-	return task.GetSigningUnixNano() <= h.OmittedUnixNano && (!task.HasChain() || len(h.Ancestors) == MaxAncestorCount)
+	return !task.HasChain() && task.GetSigningUnixNano() <= h.OmittedUnixNano
 }
 
 // ComputeID returns the digest of the task without its keyring, which has its own order of succession. Authorities

@@ -17,7 +17,7 @@ func CheckTaskDescent(current, next *policy.Task) error {
 		next.Policy.Sequence, next.Revocations.Sequence, current.Policy.Sequence, current.Revocations.Sequence, ReplacedTaskRemedy)
 }
 
-// CheckTaskDescentAtMeter is [CheckTaskDescent] for a meter, which may have missed more tasks than next lists.
+// CheckTaskDescentAtMeter is [CheckTaskDescent] for a meter, whose task may be one that an earlier release did not record.
 func CheckTaskDescentAtMeter(current, next *policy.Task) error {
 	if err := CheckTaskDescent(current, next); err != nil && !next.Chain.MayOmitTask(current) {
 		return fmt.Errorf("%w; if no file of that task is left, sign a task with --override-lost-tasks", err)

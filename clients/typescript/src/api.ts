@@ -78,7 +78,7 @@ export class Api {
   }
 
   fetchTask(round: bigint): Promise<Task | null> {
-    return this.fetchAnnounced(Task, `/task/since/${round}`, 1 << 20);
+    return this.fetchAnnounced(Task, `/task/since/${round}`, 2 << 20);
   }
 
   fetchBundle(round: bigint): Promise<Bundle | null> {

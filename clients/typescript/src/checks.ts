@@ -32,7 +32,7 @@ import { checkProofExistence } from "./proof/layout.js";
 import { checkConfirmations, computeRangeLimit, KEY_HOLDER_DRAW, VERIFIER_DRAW } from "./sortition.js";
 import { decodePublicKey } from "./vrf.js";
 
-const MAX_ANCESTOR_COUNT = 256;
+const MAX_ANCESTOR_COUNT = 8192;
 
 export function checkAnnouncement({ directory }: Announcement): void {
   checkCondition(directory.shards.length > 0, "directory has no shard");
@@ -115,12 +115,11 @@ function isDescendant(task: Task, stored: Task): boolean {
   const storedId = computeTaskId(stored);
   const hasChain = getPolicyVersion(stored.policy) >= 5;
   const { signingUnixNano } = hasChain ? stored.chain : stored.policy;
-  const isListFull = task.chain.ancestors.length === MAX_ANCESTOR_COUNT;
   return (
     computeTaskId(task).equals(storedId) ||
     task.chain.ancestors.some(({ id }) => id.equals(storedId)) ||
     signingUnixNano < task.chain.overrideUnixNano ||
-    (signingUnixNano <= task.chain.omittedUnixNano && (!hasChain || isListFull))
+    (!hasChain && signingUnixNano <= task.chain.omittedUnixNano)
   );
 }
 

@@ -14,7 +14,7 @@ func (f *fixture) listDescents(t *testing.T) (cases []object) {
 	released := *current
 	released.Policy.IsVersion4, released.Policy.DrawInterval, released.Chain = true, 0, policy.Chain{}
 	released.Sign(f.authority)
-	signingTime, fullList := current.GetSigningUnixNano(), make([]policy.Ancestor, policy.MaxAncestorCount)
+	signingTime, releasedTime := current.GetSigningUnixNano(), released.GetSigningUnixNano()
 	for _, c := range []struct {
 		name    string
 		isValid bool
@@ -24,13 +24,13 @@ func (f *fixture) listDescents(t *testing.T) (cases []object) {
 		{"stored task is an ancestor", true, current, policy.Chain{Ancestors: []policy.Ancestor{{ID: current.ComputeID()}, {}}}},
 		{"stored task of version 4 is an ancestor", true, &released, policy.Chain{Ancestors: []policy.Ancestor{{ID: released.ComputeID()}}}},
 		{"override is later than the stored task", true, current, policy.Chain{OverrideUnixNano: signingTime + 1}},
-		{"stored task is as old as an omitted ancestor", true, current, policy.Chain{OmittedUnixNano: signingTime, Ancestors: fullList}},
-		{"stored task of version 4 is omitted from a short list", true, &released, policy.Chain{OmittedUnixNano: signingTime}},
+		{"stored task of version 4 is as old as an omitted ancestor", true, &released, policy.Chain{OmittedUnixNano: releasedTime}},
 		{"stored task with a chain is omitted from a short list", false, current, policy.Chain{OmittedUnixNano: signingTime}},
+		{"stored task with a chain is omitted from a long list", false, current, policy.Chain{OmittedUnixNano: signingTime, Ancestors: make([]policy.Ancestor, 256)}},
 		{"stored task only has the same ancestors", false, current, current.Chain},
 		{"stored task of version 4 is no ancestor", false, &released, policy.Chain{}},
 		{"override is as old as the stored task", false, current, policy.Chain{OverrideUnixNano: signingTime}},
-		{"stored task is later than every omitted ancestor", false, current, policy.Chain{OmittedUnixNano: signingTime - 1, Ancestors: fullList}},
+		{"stored task of version 4 is later than every omitted ancestor", false, &released, policy.Chain{OmittedUnixNano: releasedTime - 1}},
 	} {
 		next := *current
 		next.Policy.Sequence++
