@@ -17,7 +17,8 @@
 **What failed.** At first only gaps of up to a day voided stored hours. A register that read 0 for three days before its first real value then left 71 wrong hours in the history.
 Voiding every hour that has rows fails too: at the start of a file that holds only the last days, a register can lack the earlier reading that made its hours right.
 
-**Open.** Each file decides which channels an hour needs, so a channel that fails for a whole file counts as zero. A fix would store the channels with the hours.
+**Channels.** When each file decided which channels an hour needs, an export that failed for a daily file gave 24 wrong hours. Each series now lists the channels that have had energy.
+An expiry would end a long outage with wrong hours, so `--ignore-channel` removes one instead. Still open: the history does not record that a sparse register ended a file with a fault.
 
 **Limits.** Rows that were rotated away unread are missing. So is a split hour after a restart, or with sparse registers, whose unread change would count in a later hour.
 Rows that are deleted for more than a day look like a file that was restored from an old copy, so their hours stay until they are marked with `NaN` or erased. If the meter is killed in the window in which it overlaps an erasure, it removes what it has written at its next start.

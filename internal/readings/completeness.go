@@ -88,14 +88,15 @@ func (c *collector) countValues(ch *channel) (valueCount, activeCount int) {
 
 // classifyChannels decides which channels an hour of m needs.
 func (c *collector) classifyChannels(m *meter) {
+	c.addKnownChannels(m)
 	for _, ch := range m.channels {
+		valueCount, activeCount := c.countValues(ch)
+		// A stray row must not stop a meter's forecasts. A channel with more values is real, even if most are idle.
+		ch.isKnown = ch.isKnown || activeCount > 0 && (!c.isGrowing || valueCount > maxIsolatedRowCount)
 		if ch.isSparse = c.isDeclaredSparse(ch); len(m.channels) == 1 {
 			return
 		}
-		valueCount, activeCount := c.countValues(ch)
-		// A stray row must not stop a meter's forecasts. A channel with more values is real, even if most are idle.
-		ch.isUnused = activeCount == 0 || c.isGrowing && valueCount <= maxIsolatedRowCount
-		if valueCount == 0 && len(ch.samples) > 0 && !ch.isSparse {
+		if ch.isUnused = !ch.isKnown; ch.isUnused && valueCount == 0 && len(ch.samples) > 0 && !ch.isSparse {
 			c.addWarning(WarningInference, ch.samples[0].line, "channel %q has no valid value, so it counts as not installed", ch.name)
 			ch.samples = nil
 		}
@@ -120,8 +121,8 @@ func (c *collector) findChannelCoverage(m *meter, ch *channel) coverage {
 		}
 	}
 	// Tariffs that share a whole day are also written while inactive, so the zero of one says nothing about another.
-	if values.measureLongestOverlap() >= secondsPerDay {
-		tariffs = ch.coverage
+	if ch.hasConcurrentTariffs || values.measureLongestOverlap() >= secondsPerDay {
+		tariffs, ch.hasConcurrentTariffs = ch.coverage, true
 	}
 	for _, p := range m.channelPeriods {
 		if !strings.Contains(p.names, ch.name) {
@@ -154,9 +155,13 @@ func (c *collector) markIncompleteHours(m *meter) {
 	}
 }
 
-// formatSparseOption omits the characters that a shell or the flag's parser would interpret. Names match without them.
 func formatSparseOption(names ...string) string {
-	return fmt.Sprintf("--sparse-channel %q", strings.NewReplacer("\x00", ",", ",", "", `"`, "", "$", "", "`", "", "!", "").Replace(strings.Join(names, "\x00")))
+	return formatChannelOption("--sparse-channel", names)
+}
+
+// formatChannelOption omits the characters that a shell or the flag's parser would interpret. Names match without them.
+func formatChannelOption(flag string, names []string) string {
+	return fmt.Sprintf("%s %q", flag, strings.NewReplacer("\x00", ",", ",", "", `"`, "", "$", "", "`", "", "!", "").Replace(strings.Join(names, "\x00")))
 }
 
 // reportAbsences warns of absent channels. It returns the message if they void over a tenth of the hours and

@@ -33,8 +33,8 @@ type Home struct {
 	// End is the end of the last interval that has a value.
 	End      time.Time
 	Warnings []Warning
-	// Incomplete is empty, unless absent channels void so many hours that [Load] would refuse the file. It then
-	// has the cause and the remedy. It names channels, so it must not leave the home.
+	// Incomplete is empty, unless absent channels void so many hours that [Load] would refuse the file, or a
+	// [KnownChannel] has no value. It then has the cause and the remedy. It names channels, so it must not leave the home.
 	Incomplete string
 	// IsProvisional means that loading the file again may give one more row, even if it does not change.
 	IsProvisional bool

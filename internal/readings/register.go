@@ -124,7 +124,7 @@ func (r *registerSteps) addSegments(ch *channel) error {
 	}
 	rest := segment{span{known.getSecond(), r.readings.times[len(r.readings.times)-1]}, 0, ch.samples[len(ch.samples)-1].line, known.offsetMinutes}
 	switch {
-	case known.isMissing() || rest.countSeconds() <= 0:
+	case known.isMissing() && !ch.isKnown || rest.countSeconds() <= 0:
 	case hasFault:
 		r.addFaultySegment(ch, rest)
 	case ch.isSparse || ch.isUnused:

@@ -12,6 +12,9 @@ import (
 // Tail holds the last rows of a growing file. With them, the next load completes an hour that a rotation has
 // split between two files. The zero value has no rows.
 type Tail struct {
+	// KnownChannels are required in the next load. Unlike the rows, they must be kept across a restart.
+	KnownChannels []KnownChannel
+
 	channels     []channel
 	lastSecond   int64
 	isCumulative bool

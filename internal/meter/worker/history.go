@@ -32,6 +32,15 @@ type series struct {
 	settingsID    string
 	offsetSeconds int32 // from UTC, at the last hour
 	hours         []storedHour
+	channels      []storedChannel
+}
+
+type storedChannel readings.KnownChannel
+
+func (s *storedChannel) Code(c *wire.Codec) {
+	c.String(&s.Name)
+	c.Bool(&s.IsExport)
+	c.Bool(&s.HasConcurrentTariffs)
 }
 
 func (h *history) Code(c *wire.Codec) {
@@ -43,6 +52,7 @@ func (s *series) Code(c *wire.Codec) {
 	c.String(&s.settingsID)
 	wire.Uint32(c, &s.offsetSeconds)
 	wire.List(c, &s.hours)
+	wire.List(c, &s.channels)
 }
 
 // removeSeries returns the series of settingsID, which is empty if there was none.
@@ -63,6 +73,11 @@ func (h *history) selectSettings(options *Options) (isChanged bool) {
 		current.offsetSeconds = adopted.offsetSeconds
 	}
 	current.hours = limitHours(mergeHours(adopted.hours, current.hours), options)
+	for _, channel := range adopted.channels {
+		if !slices.ContainsFunc(current.channels, func(other storedChannel) bool { return other.Name == channel.Name }) {
+			current.channels = append(current.channels, channel)
+		}
+	}
 	slices.SortStableFunc(h.series, func(a, b series) int { return cmp.Compare(len(b.hours), len(a.hours)) })
 	h.series = append([]series{current}, h.series[:min(len(h.series), maxUnusedSeriesCount)]...)
 	return len(adopted.hours) > 0
@@ -86,6 +101,23 @@ func (h *history) addReadings(loaded *readings.Home, firstHour clockHour, option
 		current.offsetSeconds = int32(offset)
 	}
 	return true
+}
+
+// listKnownChannels returns the channels of the current series.
+func (h *history) listKnownChannels() (channels []readings.KnownChannel) {
+	for _, stored := range h.series[0].channels {
+		channels = append(channels, readings.KnownChannel(stored))
+	}
+	return channels
+}
+
+func (h *history) setKnownChannels(channels []readings.KnownChannel) (isChanged bool) {
+	isChanged = !slices.Equal(channels, h.listKnownChannels())
+	h.series[0].channels = nil
+	for _, known := range channels {
+		h.series[0].channels = append(h.series[0].channels, storedChannel(known))
+	}
+	return isChanged
 }
 
 // selectReadings returns the recent hours of the current series and their end, or nil if there are none. Like

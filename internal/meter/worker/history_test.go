@@ -331,14 +331,3 @@ func TestFileThatIsRestoredFromAnOldCopyLosesNoStoredHour(t *testing.T) {
 	f.appendRows(formatRow(midnight.Add(-4*time.Hour), 1), formatRow(midnight.Add(-3*time.Hour), 1), formatRow(midnight.Add(-2*time.Hour), 1), formatRow(midnight.Add(-time.Hour), 1))
 	f.expectDays(30)
 }
-
-// The right result is 24 hours, as from one file with both days. The history would have to store the channels.
-func TestKnownIssueChannelThatFailsForAWholeRotatedFileCountsAsZero(t *testing.T) {
-	t.Parallel()
-	f := newHomeFixture(t)
-	f.writeTable("import_kwh,export_kwh", -48, -25, func(int) string { return "2,1" })
-	for lastHour := -24; lastHour < 0; lastHour++ {
-		f.writeTable("import_kwh,export_kwh", -24, lastHour, func(int) string { return "2,unavailable" })
-	}
-	f.expectStoredHourCount(48)
-}

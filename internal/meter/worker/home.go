@@ -149,12 +149,16 @@ func (h *home) updateHistory(ctx context.Context, now time.Time) error {
 
 // mergeFile reads the file if it has changed, or if the clock now selects other rows.
 func (h *home) mergeFile(ctx context.Context, now time.Time) (isNew bool) {
+	h.fileTail.KnownChannels = h.history.listKnownChannels()
 	loaded, err := h.source.loadFile(ctx, h.file, h.fileTail, now)
 	isNew = err == nil && loaded != h.file
 	if h.file, h.report.ReadingsError = loaded, formatError(err); !isNew {
 		return false
 	}
 	if h.history.addReadings(loaded.Home, h.history.erasure.findFirstHour(loaded.Hourly.Start.Location()), h.Options) {
+		h.history.isUnsaved = true
+	}
+	if h.history.setKnownChannels(loaded.Tail.KnownChannels) {
 		h.history.isUnsaved = true
 	}
 	h.fileEnd, h.fileTail, h.report.ReadingsWarnings, h.report.ReadingsIncomplete = loaded.End, loaded.Tail, nil, loaded.Incomplete

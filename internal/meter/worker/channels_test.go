@@ -1,0 +1,79 @@
+package worker
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"blindcohort/internal/readings"
+)
+
+func TestChannelThatFailsInARotatedFileVoidsItsHours(t *testing.T) {
+	t.Parallel()
+	const both, tariffs = "import_kwh,export_kwh", "import_day_kwh,import_night_kwh"
+	registers := readings.Options{Values: readings.Cumulative}
+	for name, test := range map[string]struct {
+		options                        readings.Options
+		columns, failedCell            string
+		firstFailedHour, expectedCount int
+	}{
+		"marked":             {readings.Options{}, both, "unavailable", -24, 24},
+		"empty":              {readings.Options{}, both, "", -24, 24},
+		"after three values": {readings.Options{IntervalMinutes: 60}, both, "", -21, 27},
+		"concurrent tariff":  {readings.Options{ImportColumns: strings.Split(tariffs, ",")}, tariffs, "", -24, 24},
+		"marked register":    {registers, both, "unavailable", -24, 23},
+		"empty register":     {registers, both, "", -24, 23},
+		"sparse register":    {readings.Options{Values: readings.Cumulative, SparseChannels: []string{"all"}}, both, "unavailable", -24, 23},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newHomeFixture(t)
+			f.Readings = test.options
+			f.restartWorker()
+			formatCells := func(hour int) string {
+				value := 1
+				if test.options.Values == readings.Cumulative {
+					value = 5000 + hour
+				}
+				if hour >= test.firstFailedHour {
+					return fmt.Sprintf("%d,%s", 2*value, test.failedCell)
+				}
+				return fmt.Sprintf("%d,%d", 2*value, value)
+			}
+			f.writeTable(test.columns, -48, -25, formatCells)
+			for lastHour := -24; lastHour < 0; lastHour++ {
+				if lastHour == -12 {
+					f.restartWorker()
+				}
+				f.writeTable(test.columns, -24, lastHour, formatCells)
+			}
+			if f.expectStoredHourCount(test.expectedCount); f.report.ReadingsIncomplete == "" {
+				t.Error("ReadingsIncomplete is empty, expected the failed channel")
+			}
+		})
+	}
+}
+
+func TestRemovedChannelIsRequiredUntilItIsIgnored(t *testing.T) {
+	t.Parallel()
+	for columns, cells := range map[string]string{"import_kwh": "2", "import_kwh,export_kwh": "2,unavailable"} {
+		f := newHomeFixture(t)
+		f.writeTable("import_kwh,export_kwh", -48, -25, func(int) string { return "2,1" })
+		f.AdoptedSettingsID = ComputeSettingsID(f.Readings)
+		f.Readings.SparseChannels = []string{"none"}
+		f.restartWorker()
+		f.writeTable(columns, -24, -1, func(int) string { return cells })
+		if f.expectStoredHourCount(24); !strings.Contains(f.report.ReadingsIncomplete, `--ignore-channel "export_kwh"`) {
+			t.Errorf("ReadingsIncomplete is %q, expected it to name --ignore-channel", f.report.ReadingsIncomplete)
+		}
+		requireNoError(t, f.source.checkSettings(t.Context())) // An error would stop the meter's participation.
+		f.AdoptedSettingsID = ComputeSettingsID(f.Readings)
+		f.Readings.IgnoredChannels = []string{"export_kwh"}
+		f.restartWorker()
+		f.loadReadings(t.Context(), f.now)
+		requireNoError(t, f.source.checkSettings(t.Context()))
+		if f.expectStoredHourCount(48); f.report.ReadingsIncomplete != "" {
+			t.Errorf("ReadingsIncomplete is %q, expected it to be empty", f.report.ReadingsIncomplete)
+		}
+	}
+}
