@@ -90,7 +90,7 @@ func (s *Service) getLeaderStatus(ctx context.Context, historyCount int) (*contr
 		}
 		// A driver that has not noticed the end of its term knows of no restart since.
 		if leader, node := s.driver.Load(), s.getLog().Status(); leader != nil && node.IsLeader && node.Term == leader.term {
-			return leader.newStatus(historyCount), nil
+			return leader.getFinalizedStatus(ctx, historyCount)
 		}
 	}
 	status, err := s.fetchLeaderStatus(ctx, historyCount)

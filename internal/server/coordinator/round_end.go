@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -88,6 +89,22 @@ func prepareRoundEnd(state *State, phases timeline, clockOffset time.Duration) c
 		return &recordRoundEnd{inRound{summary.Round}, phases[len(phases)-1].time.Add(clockOffset).UnixNano()}
 	}
 	return nil
+}
+
+// getFinalizedStatus is [driver.newStatus] with summaries that no longer change. It commits a pending [recordRoundEnd] itself,
+// because the driver's step may be busy with a fetch.
+func (d *driver) getFinalizedStatus(ctx context.Context, historyCount int) (*control.Status, error) {
+	status := d.newStatus(historyCount)
+	if count := len(status.History); count == 0 || !lacksEndTime(&status.History[count-1]) {
+		return status, nil
+	}
+	clockOffset := d.monitor.readMajorityClock(d.memberID, time.Now()).minOffset
+	if end := prepareRoundEnd(d.getState(), d.getTimeline(), clockOffset); end != nil {
+		if err := d.propose(ctx, end, nil); err != nil {
+			return nil, err
+		}
+	}
+	return d.newStatus(historyCount), nil
 }
 
 // logFinishedRounds logs the rounds that have ended between the two states, unless the replica is replaying its log.

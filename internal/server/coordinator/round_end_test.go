@@ -67,3 +67,13 @@ func TestUpgradeAddsStepsToTheHistoryAndDatesOnlyLaterLosses(t *testing.T) {
 		t.Errorf("the losses are %+v, expected the times 0 and 7 and no further command", losses)
 	}
 }
+
+func TestStatusListsARoundOnlyWithItsEndTime(t *testing.T) {
+	t.Parallel()
+	f, _ := newTrainedFixture(t)
+	requireNoError(f.applyCommand(&recordOpeningTime{inRound{f.openRound()}, time.Now().UnixNano()}))
+	requireNoError(f.applyCommand(f.service.getState().newFinish(control.Abandoned, "it timed out")))
+	if summary := f.getStatus().History[0]; summary.EndUnixNano == 0 {
+		t.Errorf("the summary is %+v, expected its final form with EndUnixNano", summary)
+	}
+}
