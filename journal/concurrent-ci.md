@@ -16,6 +16,7 @@ The figures are single runs. Other work shared the machine.
 | Four concurrent clusters in one process under the race detector | Failed to help. One round alone costs 430 s of CPU time, but `e2e` used over 13,000 s in 16 minutes |
 | One process per `e2e` test under the race detector, five at a time, each on 8 threads | 365 s for 5,615 s of CPU time |
 | Those processes as a fourth concurrent job | Failed: one committee was replaced for lack of cores. They now follow `go test ./...`, which took 616 s in that run |
+| The replica's tests beside the others | Failed once: a failover took 3.5 s against its limit of 3 s. They now run alone, before the jobs |
 
 Compiling the arithmetic without the race detector would remove most of the rest, since the detector takes about 60% of a round's profile. It was not tried, because it would hide
 races on buffers that only the arithmetic touches. The steps without timeouts run under `nice`, so that they do not delay the clusters.
