@@ -12,4 +12,4 @@ A table gives each abbreviation's offset. The home's zone only chooses among sev
 
 ## Test and cost
 
-`TestStandardTimeTitleAdvisesItsOwnOffset` in `internal/readings`. An abbreviation outside the table is ignored.
+`TestStandardTimeTitleAdvisesItsOwnOffset` in `internal/forecasting/readings`. An abbreviation outside the table is ignored.

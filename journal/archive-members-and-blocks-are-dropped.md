@@ -21,4 +21,4 @@ A backup such as `readings.csv.bak` in an archive is now read too.
 
 ## Test
 
-`TestNoMemberOrBlockIsDroppedSilently` in `internal/readings`.
+`TestNoMemberOrBlockIsDroppedSilently` in `internal/forecasting/readings`.

@@ -7,4 +7,4 @@ totals in a refused round, or an empty roster, which skips the checks of the noi
 
 **Fix.** Each of those is a violation. This costs nothing.
 
-**Test.** Five cases in `internal/checker/checker_test.go`.
+**Test.** Five cases in `internal/simulate/checker/checker_test.go`.

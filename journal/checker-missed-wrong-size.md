@@ -12,5 +12,5 @@ No check read that field of a released slot.
 
 ## Test and cost
 
-The case "noised_size 250" of `TestEachViolationIsReported` in `internal/checker`. The fix has no cost. A `roster_count` that is one too high still passes,
+The case "noised_size 250" of `TestEachViolationIsReported` in `internal/simulate/checker`. The fix has no cost. A `roster_count` that is one too high still passes,
 because a meter that never got the answer to its check-in may be in the roster.

@@ -12,4 +12,4 @@ Temporary files end in `.blindcohort.tmp`, and only those are removed.
 
 ## Test and cost
 
-`TestReplacementRemovesOldTemporaryFilesOfOtherPaths` in `internal/vfs`. The longest name of an output file is 12 characters shorter.
+`TestReplacementRemovesOldTemporaryFilesOfOtherPaths` in `internal/platform/vfs`. The longest name of an output file is 12 characters shorter.

@@ -18,4 +18,4 @@ row supplies the other pass. It costs nothing for other files.
 
 ## Test
 
-`TestEarlyAndDuplicateRowsWhenTheClocksChange` in `internal/readings`.
+`TestEarlyAndDuplicateRowsWhenTheClocksChange` in `internal/forecasting/readings`.

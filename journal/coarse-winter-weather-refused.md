@@ -12,4 +12,4 @@ The limit grows by 200 W/m² for each hour by which the step exceeds one.
 
 ## Test and cost
 
-`TestEquivalentIrradianceCells` in `internal/learning/weather`. If every nearby day of such a file lacks its last daylight value, that value may count as 0.
+`TestEquivalentIrradianceCells` in `internal/forecasting/weather`. If every nearby day of such a file lacks its last daylight value, that value may count as 0.

@@ -12,4 +12,4 @@ The rule is removed.
 
 ## Test and cost
 
-`TestCompleteValueWithFewerDecimalsCounts` in `internal/readings`. [An interrupted append before later rows](interrupted-append-counted.md) counts again.
+`TestCompleteValueWithFewerDecimalsCounts` in `internal/forecasting/readings`. [An interrupted append before later rows](interrupted-append-counted.md) counts again.

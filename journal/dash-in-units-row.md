@@ -12,4 +12,4 @@ A dash does too.
 
 ## Test and cost
 
-The case "dash as a unit" in `internal/readings/exports_test.go`. The fix costs nothing.
+The case "dash as a unit" in `internal/forecasting/readings/exports_test.go`. The fix costs nothing.

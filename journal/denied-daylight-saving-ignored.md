@@ -13,4 +13,4 @@ A first version took every mention for a denial, and [refused harmless titles](h
 
 ## Test and cost
 
-`TestDenialOfDaylightSavingNeedsAnOption` in `internal/readings`. A denial in an unlisted wording is not recognized.
+`TestDenialOfDaylightSavingNeedsAnOption` in `internal/forecasting/readings`. A denial in an unlisted wording is not recognized.

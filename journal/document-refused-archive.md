@@ -12,4 +12,4 @@ A member needs several lines with both a time and a number, or, as a text file, 
 
 ## Test and cost
 
-`TestUnambiguousVariantsAreRead` in `internal/readings`. A table of one row with an unusual extension is skipped, with a warning.
+`TestUnambiguousVariantsAreRead` in `internal/forecasting/readings`. A table of one row with an unusual extension is skipped, with a warning.

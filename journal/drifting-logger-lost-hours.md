@@ -13,7 +13,7 @@ The first version sampled the timestamps with a constant stride, which hid the d
 
 ## Test and cost
 
-`TestDriftingLoggerLosesOnlyItsOutage` and `TestDriftingPowerKeepsItsHours` in `internal/readings`. A row of power may count twice or not at all.
+`TestDriftingLoggerLosesOnlyItsOutage` and `TestDriftingPowerKeepsItsHours` in `internal/forecasting/readings`. A row of power may count twice or not at all.
 
 The energy of each step still has gaps, now with a warning (`TestKnownIssueDriftingEnergyRowsHaveGaps`). Dividing it among the intervals was rejected on paper:
 that stage precedes the detection of registers and error codes, and would hide both.

@@ -12,4 +12,4 @@ Both rules are removed.
 
 ## Test and cost
 
-`TestFrequentDropoutsOfAPhaseAreGaps` and `TestImportDropoutsBesideExportAreGaps` in `internal/readings`. [Irregular circuits](irregular-circuit-lost-hours.md) and [some solar homes](omitted-import-was-a-gap.md) that omit zeros lose hours again.
+`TestFrequentDropoutsOfAPhaseAreGaps` and `TestImportDropoutsBesideExportAreGaps` in `internal/forecasting/readings`. [Irregular circuits](irregular-circuit-lost-hours.md) and [some solar homes](omitted-import-was-a-gap.md) that omit zeros lose hours again.

@@ -12,4 +12,4 @@ Up to three readings that precede all others of the meter by more than a day are
 
 ## Test and cost
 
-`TestRegisterReadingBeforeTheClockWasSetIsSkipped` in `internal/readings`. A register that really was idle for over a day after one of its first three readings loses that period.
+`TestRegisterReadingBeforeTheClockWasSetIsSkipped` in `internal/forecasting/readings`. A register that really was idle for over a day after one of its first three readings loses that period.

@@ -20,4 +20,4 @@ A row with several blocks cannot list 25 hours, and is refused on that day.
 
 ## Test
 
-`TestBlocksOfDayColumns` and `TestValuesThatAreNotConsumption` in `internal/readings`.
+`TestBlocksOfDayColumns` and `TestValuesThatAreNotConsumption` in `internal/forecasting/readings`.

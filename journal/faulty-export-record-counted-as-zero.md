@@ -12,4 +12,4 @@ On a meter, the days after the last export record are a gap. Those before the fi
 
 ## Test and cost
 
-`TestFaultyOuterExportRecordVoidsItsDay` in `internal/readings`. After an export channel is removed, a meter lacks its latest days for up to a week, with a warning.
+`TestFaultyOuterExportRecordVoidsItsDay` in `internal/forecasting/readings`. After an export channel is removed, a meter lacks its latest days for up to a week, with a warning.

@@ -32,5 +32,5 @@ takes 1.13-1.18 s of user time instead of 0.86-1.06 s (three alternating runs on
 
 ## Test
 
-`TestGrowingFileSurvivesAnyTruncatedLine` and `TestGrowingFileSkipsFaultyRows` in `internal/readings`.
+`TestGrowingFileSurvivesAnyTruncatedLine` and `TestGrowingFileSkipsFaultyRows` in `internal/forecasting/readings`.
 `TestGrowingFileRefusesChangesOfMeaning` checks what must stay refused.

@@ -14,5 +14,5 @@ A first attempt ranked statements about regions, timestamps and daylight saving 
 
 ## Test and cost
 
-`TestConflictingTitleNeedsAnOption` and `TestOnlyUTCTitleSetsTheOffset` in `internal/readings`. Files in local time whose title names an offset need an option.
+`TestConflictingTitleNeedsAnOption` and `TestOnlyUTCTitleSetsTheOffset` in `internal/forecasting/readings`. Files in local time whose title names an offset need an option.
 [A title without an offset](denied-daylight-saving-ignored.md) needed another fix.

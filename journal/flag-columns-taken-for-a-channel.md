@@ -12,4 +12,4 @@ Such a block is refused only at a row in which it has a nonzero number.
 
 ## Test and cost
 
-`TestUnambiguousVariantsAreRead` in `internal/readings`. Numeric flags need `--ignore-channel` (`TestNumericFlagColumnsNeedAnOption`), because the file equals one with an export block, which 6d543f8 dropped silently.
+`TestUnambiguousVariantsAreRead` in `internal/forecasting/readings`. Numeric flags need `--ignore-channel` (`TestNumericFlagColumnsNeedAnOption`), because the file equals one with an export block, which 6d543f8 dropped silently.

@@ -12,4 +12,4 @@ Only a whole statement counts: a denial, or a sentence about the timestamps that
 
 ## Test and cost
 
-`TestHarmlessTitlesReadLikeACleanFile` in `internal/readings`, and `TestOnlyAStatementOfStandardTimeIsRefused` in `internal/learning/weather`. A denial in an unlisted wording is not recognized.
+`TestHarmlessTitlesReadLikeACleanFile` in `internal/forecasting/readings`, and `TestOnlyAStatementOfStandardTimeIsRefused` in `internal/forecasting/weather`. A denial in an unlisted wording is not recognized.

@@ -44,7 +44,7 @@ Larger is not faster, so `identity.Batch` verifies in chunks of 64, in constant 
 Half of a range's signatures are the authority's, and the batch verifier of `ed25519consensus` decodes and
 multiplies that key once for each. `identity.Batch` now forms the batch equation itself, on
 `filippo.io/edwards25519`, with one term per distinct key. A fuzz test compares it with single verification
-by `ed25519consensus`. Five alternating runs of `go test -run '^$' -bench Verify -cpu 1 ./internal/identity`:
+by `ed25519consensus`. Five alternating runs of `go test -run '^$' -bench Verify -cpu 1 ./internal/protocol/identity`:
 
 | Verifier | µs per signature |
 |---|---|

@@ -28,6 +28,6 @@ A circuit with rows for more than half of the day, and none while it is off, los
 
 ## Test
 
-`TestInactiveChannelsDifferFromGaps` and `TestOverlappingChannels` in `internal/readings`.
+`TestInactiveChannelsDifferFromGaps` and `TestOverlappingChannels` in `internal/forecasting/readings`.
 
 The rule for briefly idle registers [hid outages and was undone](register-outage-became-a-spike.md).

@@ -9,4 +9,4 @@ Only a last line without a line break was checked, and only if the value was in 
 ## Failed attempt
 
 In a file with a fixed number of decimals, up to three rows that ended with fewer were missing. That [dropped complete values](complete-values-dropped.md), and was undone.
-A refusal was rejected, because error codes such as `-9999` look the same. The shortened row equals a valid one, so it counts (`TestKnownIssueUndetectableTruncatedValueCounts` in `internal/readings`).
+A refusal was rejected, because error codes such as `-9999` look the same. The shortened row equals a valid one, so it counts (`TestKnownIssueUndetectableTruncatedValueCounts` in `internal/forecasting/readings`).

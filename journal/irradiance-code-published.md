@@ -12,4 +12,4 @@ They are measurements only beside another measurement that is at least half as h
 
 ## Test and cost
 
-`TestDayIsRightOrAbsent` in `internal/learning/weather`. A single code beside 500 W/m² or more counts as a measurement.
+`TestDayIsRightOrAbsent` in `internal/forecasting/weather`. A single code beside 500 W/m² or more counts as a measurement.

@@ -10,4 +10,4 @@ Only a time of day that the channel lacked on most days counted as off.
 
 A channel counted as off in its gaps if it was never 0, lacked over an hour on most days while another ran, and had most of its missing time in such gaps.
 That [turned the dropouts of a phase into zeros](dropouts-counted-as-zero.md), and was undone. The two files are equal, so the hours stay missing, with a warning
-(`TestKnownIssueIrregularCircuitWithoutZerosHasGaps` in `internal/readings`).
+(`TestKnownIssueIrregularCircuitWithoutZerosHasGaps` in `internal/forecasting/readings`).

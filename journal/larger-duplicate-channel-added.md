@@ -12,4 +12,4 @@ Sizes are no longer compared. It suffices that most nonzero values of either cha
 
 ## Test and cost
 
-`TestSecondChannelIsNotReadSilently` in `internal/readings`. `Consumption` beside `Controlled load consumption` needs `--import-channel`.
+`TestSecondChannelIsNotReadSilently` in `internal/forecasting/readings`. `Consumption` beside `Controlled load consumption` needs `--import-channel`.

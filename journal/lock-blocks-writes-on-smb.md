@@ -13,4 +13,4 @@ The writer locks the file description through which it writes.
 
 ## Test and cost
 
-`TestReplacementWritesThroughTheLockedFile` in `internal/vfs` checks that on a local file system. The fix has no cost.
+`TestReplacementWritesThroughTheLockedFile` in `internal/platform/vfs` checks that on a local file system. The fix has no cost.

@@ -20,4 +20,4 @@ A single longer interval without a stated length remains a gap. No fix is possib
 
 ## Test
 
-`TestStatedLengthOfALongerInterval`, `TestIntervals` and `TestKnownIssueUnstatedLongerIntervalIsAGap` in `internal/readings`.
+`TestStatedLengthOfALongerInterval`, `TestIntervals` and `TestKnownIssueUnstatedLongerIntervalIsAGap` in `internal/forecasting/readings`.

@@ -13,4 +13,4 @@ The error is bounded by 0.5 kWh or twice the mean step, and the total is right. 
 
 ## Test
 
-`TestKnownIssueOutageOfARegisterAtLowPowerCountsAsIdle` in `internal/readings`.
+`TestKnownIssueOutageOfARegisterAtLowPowerCountsAsIdle` in `internal/forecasting/readings`.

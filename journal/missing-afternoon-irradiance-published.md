@@ -12,5 +12,5 @@ Empty hours beside the day's highest value are not night.
 
 ## Test and cost
 
-`TestIrradianceThatEndsAtItsPeakIsIncomplete` in `internal/learning/weather`. Winter days with only two daylight values need zeros at night
+`TestIrradianceThatEndsAtItsPeakIsIncomplete` in `internal/forecasting/weather`. Winter days with only two daylight values need zeros at night
 (`TestAmbiguousEmptyNightNeedsZeros`), which the refusal says. Without a latitude, such a file equals one that lacks a daylight value.

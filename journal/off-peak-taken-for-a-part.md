@@ -12,4 +12,4 @@ The values must agree: most nonzero values of the supposed part have to coincide
 
 ## Test and cost
 
-`TestUnambiguousVariantsAreRead` in `internal/readings`. The refusal now comes after the whole file is read.
+`TestUnambiguousVariantsAreRead` in `internal/forecasting/readings`. The refusal now comes after the whole file is read.

@@ -13,5 +13,5 @@ Counting every such cell as 0 was rejected, because it would hide the dropouts o
 
 ## Test and cost
 
-`TestExportReplacesOmittedImport` in `internal/readings`. Extending the rule to files in which both directions share most intervals [hid dropouts](dropouts-counted-as-zero.md), and was undone
+`TestExportReplacesOmittedImport` in `internal/forecasting/readings`. Extending the rule to files in which both directions share most intervals [hid dropouts](dropouts-counted-as-zero.md), and was undone
 (`TestKnownIssueEmptyImportBesideExportIsAGap`).

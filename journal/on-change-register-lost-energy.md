@@ -11,7 +11,7 @@ and the intervals with a register's first and last reading silently lacked its e
 ## Fix
 
 The interpolation repeats a register's outer readings while the logger wrote others. A log whose steps show no interval is still refused, but the message now names `--interval-minutes`
-(`TestRefusalOfARegisterNamesThePollingInterval` in `internal/readings`).
+(`TestRefusalOfARegisterNamesThePollingInterval` in `internal/forecasting/readings`).
 
 ## Failed attempts
 

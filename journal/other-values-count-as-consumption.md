@@ -22,4 +22,4 @@ Valid files with an unknown column name, or with a profile that rises from zero 
 
 ## Test
 
-`TestValuesThatAreNotConsumption`, `TestUnknownValueColumnIsReported` and `TestRegisters` in `internal/readings`.
+`TestValuesThatAreNotConsumption`, `TestUnknownValueColumnIsReported` and `TestRegisters` in `internal/forecasting/readings`.

@@ -21,4 +21,4 @@ its circuits.
 
 ## Test
 
-`TestOverlappingChannels` in `internal/readings`.
+`TestOverlappingChannels` in `internal/forecasting/readings`.

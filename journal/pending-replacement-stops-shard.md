@@ -8,6 +8,6 @@
 
 **Fix.** Replicas report their members without the joining one, so every count, the meters' directory and `operator wait` cover only voters. `status` names the pending replacement in the details.
 
-**Test.** `TestPendingReplacementOfADeadReplicaCausesNoOutage` in `internal/e2e`.
+**Test.** `TestPendingReplacementOfADeadReplicaCausesNoOutage` in `internal/tests/e2e`.
 
 **Cost.** The learner has no row in `status` until it has replaced the old member. Its `/readyz` still gives its reason.

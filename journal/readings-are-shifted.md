@@ -22,4 +22,4 @@ A register beside a start column now needs `--timestamps`. [Short files with a l
 
 ## Test
 
-`TestHoursAreNotShifted` and `TestNEM12InWesternAustralia` in `internal/readings`.
+`TestHoursAreNotShifted` and `TestNEM12InWesternAustralia` in `internal/forecasting/readings`.

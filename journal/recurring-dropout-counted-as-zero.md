@@ -12,5 +12,5 @@ A gap of at most an hour is missing, unless a mostly inactive channel replaces i
 
 ## Test and cost
 
-`TestInactiveChannelsDifferFromGaps`, with its original input, and `TestSecondChannelIsNotReadSilently` in `internal/readings`.
+`TestInactiveChannelsDifferFromGaps`, with its original input, and `TestSecondChannelIsNotReadSilently` in `internal/forecasting/readings`.
 A circuit that is off for one hour each day and writes no zero loses that hour, with a warning.

@@ -12,4 +12,4 @@ They get the offset first.
 
 ## Test and cost
 
-`TestRegisterGapVoidsItsOwnHourInAnyZone` in `internal/readings`. The fix has no cost.
+`TestRegisterGapVoidsItsOwnHourInAnyZone` in `internal/forecasting/readings`. The fix has no cost.

@@ -12,4 +12,4 @@ The rule is removed for regular and irregular timestamps, and so is the one for 
 
 ## Test and cost
 
-`TestOutageOfOneRegisterIsAGap` in `internal/readings`. [Registers that are logged on change](on-change-register-lost-energy.md) lose hours again, with a warning.
+`TestOutageOfOneRegisterIsAGap` in `internal/forecasting/readings`. [Registers that are logged on change](on-change-register-lost-energy.md) lose hours again, with a warning.

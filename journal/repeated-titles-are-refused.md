@@ -20,4 +20,4 @@ It costs nothing for other files.
 
 ## Test
 
-`TestRepeatedTitlesWithMoreCellsThanTheHeader` in `internal/readings`.
+`TestRepeatedTitlesWithMoreCellsThanTheHeader` in `internal/forecasting/readings`.

@@ -17,7 +17,7 @@ round only while the record stands. The simulator prepares its meters for each r
 ## Test
 
 `TestReplacedRoundDoesNotCountTowardTheAllowance` in `internal/server/coordinator`. `TestSilentCommitteeIsReplacedBeforeAnyCharge`
-in `internal/e2e` no longer resumes after the replacement.
+in `internal/tests/e2e` no longer resumes after the replacement.
 
 ## Cost
 

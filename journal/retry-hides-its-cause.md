@@ -15,4 +15,4 @@ It returns the last error of an attempt that was not interrupted. That costs not
 
 ## Test
 
-`TestRetryReportsTheFailureBeforeAnInterruptedCall` in `internal/control`.
+`TestRetryReportsTheFailureBeforeAnInterruptedCall` in `internal/protocol/control`.

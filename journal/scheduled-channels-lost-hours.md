@@ -14,4 +14,4 @@ A higher limit on the active part of the day was rejected, because it would hide
 
 ## Test and cost
 
-`TestScheduledChannelsHaveNoGaps` in `internal/readings`. A channel that drops out for over an hour at the same time on most days counts as zero there, with a warning.
+`TestScheduledChannelsHaveNoGaps` in `internal/forecasting/readings`. A channel that drops out for over an hour at the same time on most days counts as zero there, with a warning.

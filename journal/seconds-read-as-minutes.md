@@ -12,4 +12,4 @@ The unit in the column's name applies. Stated lengths are ignored if most of the
 
 ## Test and cost
 
-`TestUnambiguousVariantsAreRead` in `internal/readings`. The check takes one more pass over the samples.
+`TestUnambiguousVariantsAreRead` in `internal/forecasting/readings`. The check takes one more pass over the samples.

@@ -12,5 +12,5 @@ A change that keeps the first field counts for a leading year. Without evidence,
 
 ## Test and cost
 
-`TestShortFileWithTwoDigitYearNeedsDateOrder` in `internal/readings`. A file of the one day `13/01/25` needs `--date-order dmy`.
+`TestShortFileWithTwoDigitYearNeedsDateOrder` in `internal/forecasting/readings`. A file of the one day `13/01/25` needs `--date-order dmy`.
 A first version let one truncated row, `13/01/20`, refuse a meter's file, so four-digit years now count as evidence.

@@ -8,7 +8,7 @@ file, and each fix moved the error. The package had 31 known issues.
 
 ## Options
 
-`internal/readings/generator_test.go` simulates 20 days of load by minute, and exports them with random channels,
+`internal/forecasting/readings/generator_test.go` simulates 20 days of load by minute, and exports them with random channels,
 intervals, layouts, jitter, sparseness and outages. These are the results for seeds 0 to 1,999.
 
 | Reader | Wrong hours | Right hours | Refused files |
@@ -52,7 +52,7 @@ With one corrupted row in each of 1,000 files, the heuristics refused 7 files an
 
 ## Limits
 
-Each file in `internal/readings/limits_test.go` equals one for which the result is right, so no rule can fix it.
+Each file in `internal/forecasting/readings/limits_test.go` equals one for which the result is right, so no rule can fix it.
 
 | File | It equals | Effect |
 |---|---|---|

@@ -12,5 +12,5 @@ They accept any regular participle, `always`, `time in`, `throughout the year` a
 
 ## Test and cost
 
-`TestStandardTimeTitleAdvisesItsOwnOffset` and `TestDenialOfDaylightSavingNeedsAnOption` in `internal/readings`. No list covers free text, and
+`TestStandardTimeTitleAdvisesItsOwnOffset` and `TestDenialOfDaylightSavingNeedsAnOption` in `internal/forecasting/readings`. No list covers free text, and
 [refusing every mention](harmless-titles-refused.md) stopped harmless files, so `TestKnownIssueUnusualDenialOfDaylightSavingIsIgnored` remains.

@@ -12,4 +12,4 @@ A zone that is followed by its summer counterpart is no such statement.
 
 ## Test and cost
 
-`TestHarmlessTitlesReadLikeACleanFile` in `internal/readings`. `Times in EST (not EDT in summer)` is still refused. The fix has no cost.
+`TestHarmlessTitlesReadLikeACleanFile` in `internal/forecasting/readings`. `Times in EST (not EDT in summer)` is still refused. The fix has no cost.

@@ -19,4 +19,4 @@ A truncated integer cannot be detected.
 
 ## Test
 
-`TestValuesThatAreNotConsumption` in `internal/readings`.
+`TestValuesThatAreNotConsumption` in `internal/forecasting/readings`.

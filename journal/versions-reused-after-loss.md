@@ -21,7 +21,7 @@ task sequence, and serves no bundle until it has such a task.
 ## Test
 
 `TestLossWithoutVersionBoundNeedsANewTask` and `TestCoordinatorStaysWithinOneVersionOfTheShard` in `internal/server/coordinator`,
-and `TestLossOfBothMajoritiesNeedsANewTask` in `internal/e2e`.
+and `TestLossOfBothMajoritiesNeedsANewTask` in `internal/tests/e2e`.
 
 ## Cost
 

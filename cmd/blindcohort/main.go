@@ -8,7 +8,7 @@ import (
 
 	"blindcohort/internal/cli"
 	"blindcohort/internal/meter/resident"
-	"blindcohort/internal/secret"
+	"blindcohort/internal/platform/secret"
 )
 
 func main() {

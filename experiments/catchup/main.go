@@ -17,9 +17,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/replica"
 	"blindcohort/internal/server/machine"
-	"blindcohort/internal/wire"
 )
 
 const (

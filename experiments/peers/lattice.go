@@ -14,7 +14,7 @@ import (
 	"blindcohort/internal/crypto/lattice/validity"
 	"blindcohort/internal/crypto/lattice/validity/validitytest"
 	"blindcohort/internal/crypto/pedersen"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // latticeContender is the product's scheme, with all of its checks.

@@ -10,11 +10,11 @@ import (
 	"blindcohort/internal/crypto/counts/countstest"
 	"blindcohort/internal/crypto/counts/prover"
 	"blindcohort/internal/crypto/pedersen"
-	"blindcohort/internal/identity"
 	"blindcohort/internal/learning/recipe"
-	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/wire"
 )
 
 const (

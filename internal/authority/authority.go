@@ -16,8 +16,8 @@ import (
 	"sync"
 	"time"
 
-	"blindcohort/internal/identity"
-	"blindcohort/internal/policy"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
 )
 
 // Authority holds the root key and the deployment's receipt key. It is safe for concurrent use.

@@ -10,7 +10,7 @@ import (
 	"regexp"
 	"time"
 
-	"blindcohort/internal/identity"
+	"blindcohort/internal/protocol/identity"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"encoding/binary"
 	"testing"
 
-	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/releasedtest"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/tests/releasedtest"
 )
 
 func TestFullAncestorListNeedsAnOverride(t *testing.T) {

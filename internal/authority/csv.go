@@ -8,10 +8,10 @@ import (
 	"strconv"
 	"strings"
 
-	"blindcohort/internal/csvfile"
-	"blindcohort/internal/identity"
-	"blindcohort/internal/policy"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/platform/csvfile"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/wire"
 )
 
 const (

@@ -11,8 +11,8 @@ import (
 	"path/filepath"
 	"slices"
 
-	"blindcohort/internal/vfs"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/platform/vfs"
+	"blindcohort/internal/protocol/wire"
 )
 
 // The files of an authority's directory. Each is replaced atomically.

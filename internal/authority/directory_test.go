@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"testing"
 
-	"blindcohort/internal/vfs"
+	"blindcohort/internal/platform/vfs"
 )
 
 // fullDisk fails the replacement of the file with the given name.

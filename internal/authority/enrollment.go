@@ -6,8 +6,8 @@ import (
 	"runtime"
 	"sync"
 
-	"blindcohort/internal/identity"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/wire"
 )
 
 // Enrollment is a meter's request for a credential.

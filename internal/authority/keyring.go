@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"slices"
 
-	"blindcohort/internal/identity"
-	"blindcohort/internal/policy"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
 )
 
 // RevokeCertificates revokes the certificates in nodeFiles, and every certificate that has so far been issued to

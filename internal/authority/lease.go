@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"blindcohort/internal/policy"
+	"blindcohort/internal/protocol/policy"
 )
 
 // DefaultLeaseDays bounds how long a breached server can hold a meter on a task that has been replaced.

@@ -4,9 +4,9 @@ import (
 	"errors"
 	"testing"
 
-	"blindcohort/internal/identity"
-	"blindcohort/internal/policy"
-	"blindcohort/internal/releasedtest"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/tests/releasedtest"
 )
 
 // Only `authority task` may admit a fleet that has outgrown the latest policy.

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"slices"
 
-	"blindcohort/internal/identity"
-	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
 )
 
 // RecoverTask makes the latest task a successor of both itself and signed, with the revocations and the keyrings of both,

@@ -8,9 +8,9 @@ import (
 	"os"
 	"path/filepath"
 
-	"blindcohort/internal/identity"
-	"blindcohort/internal/vfs"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/platform/vfs"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/wire"
 )
 
 // Registry is an [Authority] with the durable record of what it has signed. Each operation records

@@ -9,11 +9,11 @@ import (
 	"strings"
 	"testing"
 
-	"blindcohort/internal/identity"
 	"blindcohort/internal/learning/recipe"
-	"blindcohort/internal/policy"
-	"blindcohort/internal/vfs"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/platform/vfs"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/wire"
 )
 
 func mustSucceed[T any](value T, err error) T {

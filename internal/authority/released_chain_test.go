@@ -3,9 +3,9 @@ package authority
 import (
 	"testing"
 
-	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/releasedtest"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/tests/releasedtest"
 )
 
 func TestReleasedTaskIsTheFirstAncestor(t *testing.T) {

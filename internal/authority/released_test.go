@@ -5,8 +5,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"blindcohort/internal/policy"
-	"blindcohort/internal/releasedtest"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/tests/releasedtest"
 )
 
 func TestReleasedDirectory(t *testing.T) {

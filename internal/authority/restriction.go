@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"slices"
 
-	"blindcohort/internal/identity"
-	"blindcohort/internal/policy"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/wire"
 )
 
 // ErrRestrictionDiscarded is wrapped by the error of [Registry.RecoverTask] for a task that is less restrictive than

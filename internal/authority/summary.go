@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
-	"blindcohort/internal/policy"
+	"blindcohort/internal/protocol/policy"
 )
 
 // Summary counts a registry's meters.

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"blindcohort/internal/policy"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/wire"
 )
 
 // taskHistory identifies the tasks from which the latest one descends. Unlike a [policy.Chain], it has no limit.

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"slices"
 
-	"blindcohort/internal/identity"
-	"blindcohort/internal/policy"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/wire"
 )
 
 var (

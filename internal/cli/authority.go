@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"blindcohort/internal/authority"
-	"blindcohort/internal/identity"
-	"blindcohort/internal/overview"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/server/overview"
 )
 
 // authorityCommands holds the flag that all subcommands of `authority` share.

@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"blindcohort/internal/authority"
-	"blindcohort/internal/identity"
-	"blindcohort/internal/outputfile"
+	"blindcohort/internal/platform/outputfile"
+	"blindcohort/internal/protocol/identity"
 )
 
 func (a *authorityCommands) newIssueCommand(role identity.Role) *cobra.Command {

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"blindcohort/internal/protocol/protocoltest"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 func TestRenewalFollowsASymbolicLink(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"blindcohort/internal/authority"
-	"blindcohort/internal/identity"
+	"blindcohort/internal/protocol/identity"
 )
 
 func (a *authorityCommands) newEnrollCommand() *cobra.Command {

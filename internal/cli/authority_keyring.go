@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"blindcohort/internal/authority"
-	"blindcohort/internal/identity"
-	"blindcohort/internal/policy"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
 )
 
 func (a *authorityCommands) newRevokeCertificateCommand() *cobra.Command {

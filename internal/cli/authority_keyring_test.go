@@ -6,8 +6,8 @@ import (
 	"slices"
 	"testing"
 
-	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/identity"
 )
 
 func TestAuthorityRevokesCertificates(t *testing.T) {

@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/pflag"
 
 	"blindcohort/internal/authority"
-	"blindcohort/internal/control"
-	"blindcohort/internal/policy"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/policy"
 )
 
 const maxLeaseDays = 365

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"blindcohort/internal/authority"
-	"blindcohort/internal/localcluster"
-	"blindcohort/internal/policy"
+	"blindcohort/internal/operator/localcluster"
+	"blindcohort/internal/protocol/policy"
 )
 
 func newSessionWithTask(t *testing.T) offlineSession {

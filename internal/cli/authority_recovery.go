@@ -9,10 +9,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"blindcohort/internal/authority"
-	"blindcohort/internal/identity"
 	"blindcohort/internal/operator"
-	"blindcohort/internal/policy"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/wire"
 )
 
 func newSaveTaskCommand(connection *operatorConnection) *cobra.Command {

@@ -7,10 +7,10 @@ import (
 	"strings"
 	"testing"
 
-	"blindcohort/internal/identity"
-	"blindcohort/internal/policy"
+	"blindcohort/internal/platform/vfs"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/vfs"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
 )
 
 // recoverLostTask recovers lost/task.bin, which must need --discard-restrictions exactly if extendsRetiredKey is set.

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/policy"
 )
 
 // restoreCopyAfter runs lostCommand, restores the authority's directory from before it, and returns the task that it signed.

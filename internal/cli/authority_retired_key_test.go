@@ -6,9 +6,9 @@ import (
 	"strings"
 	"testing"
 
-	"blindcohort/internal/identity"
-	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
 )
 
 // recoverTrustAfterLostRotation recovers, in a copy with task 1, a trust file that retires the copy's receipt key after task 3,

@@ -14,9 +14,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"blindcohort/internal/authority"
-	"blindcohort/internal/identity"
-	"blindcohort/internal/policy"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/wire"
 )
 
 const taskOutputUsage = "the task file to write (default DIRECTORY/" + authority.TaskFileName + ")"

@@ -14,9 +14,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"blindcohort/internal/identity"
-	"blindcohort/internal/policy"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/wire"
 )
 
 // offlineSession runs `authority`, `plan` and `cluster init` command lines in a temporary working directory.

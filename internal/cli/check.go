@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"blindcohort/internal/checker"
+	"blindcohort/internal/simulate/checker"
 )
 
 func newCheckCommand() *cobra.Command {

@@ -13,9 +13,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"blindcohort/internal/authority"
-	"blindcohort/internal/control"
-	"blindcohort/internal/localcluster"
-	"blindcohort/internal/vfs"
+	"blindcohort/internal/operator/localcluster"
+	"blindcohort/internal/platform/vfs"
+	"blindcohort/internal/protocol/control"
 )
 
 func newClusterCommand() *cobra.Command {

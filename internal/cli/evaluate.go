@@ -13,9 +13,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"blindcohort/internal/learning/evaluate"
-	"blindcohort/internal/learning/weather"
-	"blindcohort/internal/readings"
+	"blindcohort/internal/forecasting/evaluate"
+	"blindcohort/internal/forecasting/readings"
+	"blindcohort/internal/forecasting/weather"
 )
 
 const evaluateBallastSize = 128 << 20

@@ -13,10 +13,10 @@ import (
 	"testing"
 	"time"
 
-	"blindcohort/internal/learning/evaluate"
-	"blindcohort/internal/learning/weather"
-	"blindcohort/internal/readings"
-	"blindcohort/internal/synthetic"
+	"blindcohort/internal/forecasting/evaluate"
+	"blindcohort/internal/forecasting/readings"
+	"blindcohort/internal/forecasting/synthetic"
+	"blindcohort/internal/forecasting/weather"
 )
 
 func executeEvaluate(flags string) (string, error) {

@@ -17,11 +17,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"blindcohort/internal/identity"
 	"blindcohort/internal/meter"
 	"blindcohort/internal/meter/daemon"
 	"blindcohort/internal/meter/resident"
 	"blindcohort/internal/meter/worker"
+	"blindcohort/internal/protocol/identity"
 )
 
 // gatewayGCPercent trades processor time for memory in both of the meter's processes. docs/meter.md has the peaks.

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"blindcohort/internal/control"
 	"blindcohort/internal/operator"
+	"blindcohort/internal/protocol/control"
 )
 
 func newOperatorCommand() *cobra.Command {

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"blindcohort/internal/control"
-	"blindcohort/internal/policy"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/policy"
 )
 
 func TestTaskWithASigningTimeInTheFutureGetsAClockWarning(t *testing.T) {

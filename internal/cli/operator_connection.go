@@ -12,9 +12,9 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"blindcohort/internal/localcluster"
 	"blindcohort/internal/operator"
-	"blindcohort/internal/overview"
+	"blindcohort/internal/operator/localcluster"
+	"blindcohort/internal/server/overview"
 )
 
 // operatorConnection holds the flags with which `status`, `operator` and `export` reach a cluster.

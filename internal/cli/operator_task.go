@@ -7,10 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"blindcohort/internal/control"
 	"blindcohort/internal/operator"
-	"blindcohort/internal/overview"
-	"blindcohort/internal/policy"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/server/overview"
 )
 
 func newTaskChangeCommand(connection *operatorConnection) *cobra.Command {

@@ -7,10 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"blindcohort/internal/control"
-	"blindcohort/internal/learning/weather"
+	"blindcohort/internal/forecasting/weather"
 	"blindcohort/internal/operator"
-	"blindcohort/internal/overview"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/server/overview"
 )
 
 func newWeatherCommand(connection *operatorConnection) *cobra.Command {

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"io"
 
-	"blindcohort/internal/outputfile"
-	"blindcohort/internal/policy"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/platform/outputfile"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/wire"
 )
 
 // The formats of the commands' output files. Only its owner may read a report, because it can describe single homes.

@@ -11,9 +11,9 @@ import (
 	"github.com/spf13/pflag"
 
 	"blindcohort/internal/crypto/lattice"
-	"blindcohort/internal/overview"
-	"blindcohort/internal/policy"
-	"blindcohort/internal/policy/sizing"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/policy/sizing"
+	"blindcohort/internal/server/overview"
 )
 
 func newPlanCommand() *cobra.Command {

@@ -4,8 +4,8 @@ import (
 	"encoding/json"
 	"testing"
 
-	"blindcohort/internal/policy"
-	"blindcohort/internal/policy/sizing"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/policy/sizing"
 )
 
 const referencePlanCommand = "plan --fleet-size 300000 --online-count 40000 "

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"blindcohort/internal/localcluster"
-	"blindcohort/internal/policy"
+	"blindcohort/internal/operator/localcluster"
+	"blindcohort/internal/protocol/policy"
 )
 
 // publicConnection holds the flags with which `meter` and `receipt verify` reach the public listeners.

@@ -14,7 +14,7 @@ import (
 
 	"golang.org/x/text/encoding/charmap"
 
-	"blindcohort/internal/readings"
+	"blindcohort/internal/forecasting/readings"
 )
 
 const fieldDirectory = "../../testdata/field"

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"blindcohort/internal/audit"
-	"blindcohort/internal/identity"
+	"blindcohort/internal/operator/audit"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/identity"
 )
 
 // maxReceiptFileSize is far above the size of a receipt, and keeps a mistaken argument from being read whole.

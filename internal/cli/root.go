@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"blindcohort/internal/overview"
+	"blindcohort/internal/server/overview"
 )
 
 // commandConstructors lists the top-level commands.

@@ -12,10 +12,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"blindcohort/internal/control"
 	"blindcohort/internal/operator"
-	"blindcohort/internal/overview"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/server/overview"
 )
 
 // probeTimeout bounds the questions to the individual replicas when there is no leader.

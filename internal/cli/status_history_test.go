@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"blindcohort/internal/control"
-	"blindcohort/internal/ctxtime"
-	"blindcohort/internal/identity"
+	"blindcohort/internal/platform/ctxtime"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/identity"
 )
 
 // runStatusWithSlowHistory asks a leader that needs longer than the default timeout to deliver more than one round.

@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"blindcohort/internal/control"
-	"blindcohort/internal/localcluster"
 	"blindcohort/internal/meter/daemon"
-	"blindcohort/internal/overview"
+	"blindcohort/internal/operator/localcluster"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/server/overview"
 )
 
 // A breached replica reports a text that would move the cursor up and erase the row of another replica.

@@ -18,10 +18,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"blindcohort/internal/authority"
-	"blindcohort/internal/control"
-	"blindcohort/internal/localcluster"
-	"blindcohort/internal/overview"
+	"blindcohort/internal/operator/localcluster"
+	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/server"
+	"blindcohort/internal/server/overview"
 )
 
 var suggestedCommandPattern = regexp.MustCompile("`blindcohort (authority|operator|server|status)[^`\\[\n]*`")

@@ -5,13 +5,13 @@ import (
 	"errors"
 	"fmt"
 
-	"blindcohort/internal/client"
 	"blindcohort/internal/crypto/lattice/encrypt"
 	"blindcohort/internal/crypto/lattice/validity"
 	"blindcohort/internal/crypto/lattice/validity/prover"
 	"blindcohort/internal/meter/device"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/client"
+	"blindcohort/internal/protocol/wire"
 )
 
 // Prover is the meter's side of one repetition of the upload proof.

@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"math"
 
-	"blindcohort/internal/identity"
 	"blindcohort/internal/meter/keyholder"
 	"blindcohort/internal/meter/store"
-	"blindcohort/internal/policy"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/wire"
 )
 
 // authorityChangeName holds a new authority's task while the other stored values are being converted. Saving it

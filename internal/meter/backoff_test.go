@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"blindcohort/internal/authority"
-	"blindcohort/internal/identity"
 	"blindcohort/internal/meter"
 	"blindcohort/internal/meter/store"
-	"blindcohort/internal/releasedtest"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/tests/releasedtest"
 )
 
 func TestBackoffExcludesTheTimeBetweenFailures(t *testing.T) {

@@ -9,14 +9,14 @@ import (
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/crypto/lattice/encrypt"
 	"blindcohort/internal/crypto/lattice/validity"
-	"blindcohort/internal/identity"
-	"blindcohort/internal/learning/models"
+	"blindcohort/internal/forecasting/models"
+	"blindcohort/internal/forecasting/weather"
 	"blindcohort/internal/learning/update"
-	"blindcohort/internal/learning/weather"
-	"blindcohort/internal/memo"
-	"blindcohort/internal/policy"
+	"blindcohort/internal/platform/memo"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/wire"
 )
 
 // Cache holds the results of verifying public bytes. Meters that share one must trust the same

@@ -8,13 +8,13 @@ import (
 	"time"
 
 	"blindcohort/internal/authority"
-	"blindcohort/internal/client"
-	"blindcohort/internal/identity"
 	"blindcohort/internal/meter/store"
-	"blindcohort/internal/policy"
+	"blindcohort/internal/protocol/client"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
 	"blindcohort/internal/protocol/protocoltest"
-	"blindcohort/internal/releasedtest"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
+	"blindcohort/internal/tests/releasedtest"
 )
 
 // A rebuilt or breached cluster serves whatever the authority has signed.

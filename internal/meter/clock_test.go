@@ -5,8 +5,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"blindcohort/internal/control"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
 )
 
 // measureCheckInDelay opens a round after roundInterval, and returns the time from then to the meter's check-in.

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"time"
 
-	"blindcohort/internal/client"
-	"blindcohort/internal/ctxtime"
 	"blindcohort/internal/meter/keyholder"
+	"blindcohort/internal/platform/ctxtime"
+	"blindcohort/internal/protocol/client"
 )
 
 // serveOnCommittee runs the key holder, and restarts it after an error until contributing is done. The contribution

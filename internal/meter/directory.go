@@ -8,11 +8,11 @@ import (
 	"slices"
 	"time"
 
-	"blindcohort/internal/client"
 	"blindcohort/internal/meter/store"
-	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/client"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/wire"
 )
 
 // getLease returns the lease of the newest task, accepted or not, which is empty if there is none. An expired lease

@@ -7,11 +7,11 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"blindcohort/internal/client"
-	"blindcohort/internal/ctxtime"
-	"blindcohort/internal/policy"
+	"blindcohort/internal/platform/ctxtime"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/client"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/wire"
 )
 
 const (

@@ -4,10 +4,10 @@ import (
 	"errors"
 	"fmt"
 
-	"blindcohort/internal/identity"
 	"blindcohort/internal/meter/store"
-	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
 )
 
 const keyringName = "keyring"

@@ -4,9 +4,9 @@ import (
 	"testing"
 
 	"blindcohort/internal/authority"
-	"blindcohort/internal/identity"
 	"blindcohort/internal/meter/store"
-	"blindcohort/internal/releasedtest"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/tests/releasedtest"
 )
 
 // A firmware update can restore the trust file with which the meter was installed.

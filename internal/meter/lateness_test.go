@@ -5,10 +5,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"blindcohort/internal/client"
 	"blindcohort/internal/meter/store"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/releasedtest"
+	"blindcohort/internal/protocol/client"
+	"blindcohort/internal/tests/releasedtest"
 )
 
 func TestOnlyRepeatedLatenessKeepsAMeterOut(t *testing.T) {

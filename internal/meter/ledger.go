@@ -7,9 +7,9 @@ import (
 
 	"blindcohort/internal/crypto/lattice/validity/prover"
 	"blindcohort/internal/meter/store"
-	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/wire"
 )
 
 // Ledger is a meter's durable account of what it has disclosed. The charge for an upload and its

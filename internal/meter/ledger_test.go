@@ -7,12 +7,12 @@ import (
 
 	"blindcohort/internal/crypto/lattice/validity/prover"
 	"blindcohort/internal/meter/store"
-	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/policy"
 	"blindcohort/internal/protocol/protocoltest"
-	"blindcohort/internal/releasedtest"
-	"blindcohort/internal/wire"
-	"blindcohort/internal/wire/wiretest"
+	"blindcohort/internal/protocol/wire"
+	"blindcohort/internal/protocol/wire/wiretest"
+	"blindcohort/internal/tests/releasedtest"
 )
 
 // spendBudget charges at most maxCount rounds of a task, with a reboot before each, and returns how many

@@ -15,17 +15,17 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"blindcohort/internal/client"
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/crypto/lattice/encrypt"
 	"blindcohort/internal/crypto/lattice/keyshare"
-	"blindcohort/internal/identity"
 	"blindcohort/internal/learning/update"
 	"blindcohort/internal/meter/device"
 	"blindcohort/internal/meter/keyholder"
 	"blindcohort/internal/meter/store"
-	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/client"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
 )
 
 // DefaultTrainingTime is the default of [Config.TrainingTime].

@@ -8,14 +8,14 @@ import (
 
 	"blindcohort/internal/authority"
 	"blindcohort/internal/crypto/lattice/keyshare"
-	"blindcohort/internal/identity"
 	"blindcohort/internal/meter/keyholder"
 	"blindcohort/internal/meter/store"
-	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
 	"blindcohort/internal/protocol/protocoltest"
-	"blindcohort/internal/releasedtest"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
+	"blindcohort/internal/tests/releasedtest"
 )
 
 func TestStateOfAnotherAuthorityIsRefusedWithARemedy(t *testing.T) {

@@ -7,10 +7,10 @@ import (
 	"sync"
 	"time"
 
-	"blindcohort/internal/client"
-	"blindcohort/internal/ctxtime"
+	"blindcohort/internal/platform/ctxtime"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/client"
+	"blindcohort/internal/protocol/wire"
 )
 
 // presenter presents the current receipt on the schedule of [protocol.ComputePresentationWindow]. It has its own goroutine

@@ -7,10 +7,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"blindcohort/internal/control"
-	"blindcohort/internal/identity"
-	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
 )
 
 // Only the second task, which has a long revocation list, is large enough for a measurement of the link.

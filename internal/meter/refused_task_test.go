@@ -14,7 +14,7 @@ import (
 	"blindcohort/internal/meter"
 	"blindcohort/internal/meter/store"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/releasedtest"
+	"blindcohort/internal/tests/releasedtest"
 )
 
 // Every machine is replaced twice, in the time that a meter may sleep plus a margin.

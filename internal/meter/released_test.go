@@ -4,10 +4,10 @@ import (
 	"slices"
 	"testing"
 
-	"blindcohort/internal/identity"
 	"blindcohort/internal/meter/store"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/releasedtest"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/tests/releasedtest"
 )
 
 // openReleasedMeter starts a meter on a copy of the released state directory. It sends no request.

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/policy"
 )
 
 // This file compares round numbers with the meter's clock. Together, its checks limit the time from a server's first sight of

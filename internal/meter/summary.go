@@ -4,9 +4,9 @@ import (
 	"errors"
 
 	"blindcohort/internal/meter/store"
-	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/wire"
 )
 
 // Summary is the part of a meter's stored state that its owner asks about.

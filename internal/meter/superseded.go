@@ -4,8 +4,8 @@ import (
 	"errors"
 
 	"blindcohort/internal/meter/store"
-	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/policy"
 )
 
 // bundlePolicyName holds the policy of the stored bundle while the stored task is a later one.

@@ -16,19 +16,19 @@ import (
 	"time"
 
 	"blindcohort/internal/authority"
-	"blindcohort/internal/client"
-	"blindcohort/internal/control"
-	"blindcohort/internal/identity"
 	"blindcohort/internal/learning/optimizer"
 	"blindcohort/internal/meter"
 	"blindcohort/internal/meter/store"
-	"blindcohort/internal/nettest"
-	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/client"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
 	"blindcohort/internal/protocol/protocoltest"
-	"blindcohort/internal/releasedtest"
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/server/httpapi"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/tests/nettest"
+	"blindcohort/internal/tests/releasedtest"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"time"
 
-	"blindcohort/internal/ctxtime"
 	"blindcohort/internal/learning/update"
 	"blindcohort/internal/meter/device"
+	"blindcohort/internal/platform/ctxtime"
 )
 
 // StopMargin follows the training time. In it the learner stops, and the meter normalizes the update.

@@ -6,7 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"blindcohort/internal/control"
+	"blindcohort/internal/protocol/control"
 )
 
 func TestShardWithoutCoordinatorHoldsNoMeter(t *testing.T) {

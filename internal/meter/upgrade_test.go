@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"blindcohort/internal/authority"
-	"blindcohort/internal/client"
 	"blindcohort/internal/meter/store"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/releasedtest"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/client"
+	"blindcohort/internal/protocol/wire"
+	"blindcohort/internal/tests/releasedtest"
 )
 
 func TestUploadOfVersion1TaskIsNeverSent(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 const (

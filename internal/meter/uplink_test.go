@@ -12,12 +12,12 @@ import (
 	"time"
 
 	"blindcohort/internal/authority"
-	"blindcohort/internal/client"
-	"blindcohort/internal/identity"
 	"blindcohort/internal/meter/store"
-	"blindcohort/internal/nettest"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/releasedtest"
+	"blindcohort/internal/protocol/client"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/tests/nettest"
+	"blindcohort/internal/tests/releasedtest"
 )
 
 const testUploadSize = 180 << 10

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 
-	"blindcohort/internal/client"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/client"
+	"blindcohort/internal/protocol/wire"
 )
 
 // ResolveUpload finishes the meter's last upload, or learns that its round ended without it. It

@@ -8,12 +8,12 @@ import (
 	"slices"
 	"time"
 
-	"blindcohort/internal/client"
-	"blindcohort/internal/ctxtime"
 	"blindcohort/internal/meter/store"
-	"blindcohort/internal/policy"
+	"blindcohort/internal/platform/ctxtime"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/client"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/wire"
 )
 
 // Names of the stored values. The key holder's state has its own.

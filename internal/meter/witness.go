@@ -9,9 +9,9 @@ import (
 	"blindcohort/internal/crypto/lattice/validity/prover"
 	"blindcohort/internal/meter/keyholder"
 	"blindcohort/internal/meter/store"
+	"blindcohort/internal/platform/secret"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/secret"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 const (

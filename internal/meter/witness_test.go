@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"blindcohort/internal/meter/store"
-	"blindcohort/internal/releasedtest"
+	"blindcohort/internal/tests/releasedtest"
 )
 
 // Raising the time of the encryption has the effect of setting the wall clock back.

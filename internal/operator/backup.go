@@ -9,11 +9,11 @@ import (
 	"path/filepath"
 	"time"
 
-	"blindcohort/internal/control"
-	"blindcohort/internal/ctxtime"
-	"blindcohort/internal/outputfile"
-	"blindcohort/internal/vfs"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/platform/ctxtime"
+	"blindcohort/internal/platform/outputfile"
+	"blindcohort/internal/platform/vfs"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/wire"
 )
 
 const lockRetryInterval = 25 * time.Millisecond

@@ -10,13 +10,13 @@ import (
 	"testing/synctest"
 	"time"
 
-	"blindcohort/internal/control"
 	"blindcohort/internal/learning/optimizer"
 	"blindcohort/internal/learning/recipe"
+	"blindcohort/internal/platform/vfs"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/releasedtest"
-	"blindcohort/internal/vfs"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/wire"
+	"blindcohort/internal/tests/releasedtest"
 )
 
 // newBackup returns a backup of task 1 whose models depend only on slotCount.

@@ -8,11 +8,11 @@ import (
 	"regexp"
 	"slices"
 
-	"blindcohort/internal/control"
-	"blindcohort/internal/learning/models"
-	"blindcohort/internal/onnx"
-	"blindcohort/internal/outputfile"
-	"blindcohort/internal/vfs"
+	"blindcohort/internal/forecasting/models"
+	"blindcohort/internal/forecasting/onnx"
+	"blindcohort/internal/platform/outputfile"
+	"blindcohort/internal/platform/vfs"
+	"blindcohort/internal/protocol/control"
 )
 
 // stagingDirectoryName is the subdirectory that holds an export until all of its files are written.

@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"testing"
 
-	"blindcohort/internal/releasedtest"
+	"blindcohort/internal/tests/releasedtest"
 )
 
 // readDirectory returns the content of each file by name.

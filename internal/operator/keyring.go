@@ -10,11 +10,11 @@ import (
 	"sync"
 	"time"
 
-	"blindcohort/internal/control"
-	"blindcohort/internal/identity"
-	"blindcohort/internal/overview"
+	"blindcohort/internal/platform/vfs"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/vfs"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/server/overview"
 )
 
 // keyringTimeout is how long a replica may take to confirm a keyring.

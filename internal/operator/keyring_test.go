@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"blindcohort/internal/authority"
-	"blindcohort/internal/control"
-	"blindcohort/internal/identity"
-	"blindcohort/internal/policy"
-	"blindcohort/internal/releasedtest"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/tests/releasedtest"
 )
 
 // newUnreachableSession returns a session whose every dial fails, and a keyring that its trust file lacks. That file

@@ -9,11 +9,11 @@ import (
 	"sync"
 	"time"
 
-	"blindcohort/internal/control"
-	"blindcohort/internal/identity"
-	"blindcohort/internal/overview"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/replica"
+	"blindcohort/internal/server/overview"
 )
 
 // Settings says how to reach a cluster.

@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"blindcohort/internal/control"
-	"blindcohort/internal/policy"
-	"blindcohort/internal/releasedtest"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/tests/releasedtest"
 )
 
 func TestConnectRefusesATrustFileWithAPrivateKey(t *testing.T) {

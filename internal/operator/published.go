@@ -10,11 +10,11 @@ import (
 	"path/filepath"
 	"slices"
 
-	"blindcohort/internal/control"
-	"blindcohort/internal/policy"
+	"blindcohort/internal/platform/vfs"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/vfs"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/wire"
 )
 
 // publishedTasksName is a directory beside the trust file, with the last task file of each policy that a cluster has accepted.

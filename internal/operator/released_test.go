@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"blindcohort/internal/operator"
-	"blindcohort/internal/releasedtest"
+	"blindcohort/internal/tests/releasedtest"
 )
 
 func TestReleasedBackup(t *testing.T) {

@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"blindcohort/internal/control"
-	"blindcohort/internal/ctxtime"
-	"blindcohort/internal/overview"
+	"blindcohort/internal/platform/ctxtime"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/replica"
+	"blindcohort/internal/server/overview"
 )
 
 const (

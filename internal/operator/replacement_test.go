@@ -12,13 +12,13 @@ import (
 	"time"
 
 	"blindcohort/internal/authority"
-	"blindcohort/internal/control"
-	"blindcohort/internal/identity"
-	"blindcohort/internal/nettest"
-	"blindcohort/internal/overview"
-	"blindcohort/internal/policy"
-	"blindcohort/internal/releasedtest"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
 	"blindcohort/internal/replica"
+	"blindcohort/internal/server/overview"
+	"blindcohort/internal/tests/nettest"
+	"blindcohort/internal/tests/releasedtest"
 )
 
 func TestRefusalToRemoveTheLastKnownReplicaEndsAtTheStatedTime(t *testing.T) {

@@ -12,13 +12,13 @@ import (
 	"time"
 
 	"blindcohort/internal/authority"
-	"blindcohort/internal/control"
-	"blindcohort/internal/identity"
 	"blindcohort/internal/learning/optimizer"
-	"blindcohort/internal/nettest"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/protocol/protocoltest"
-	"blindcohort/internal/releasedtest"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
+	"blindcohort/internal/tests/nettest"
+	"blindcohort/internal/tests/releasedtest"
 )
 
 // slowUplink connects a session to five replicas that have no task and accept any change.

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"sync"
 
-	"blindcohort/internal/control"
-	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/policy"
 )
 
 const forceKeyringHint = "--force-keyring applies the task's revocations of certificates and receipt keys anyway"

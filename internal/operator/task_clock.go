@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"time"
 
-	"blindcohort/internal/control"
-	"blindcohort/internal/overview"
-	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/server/overview"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"blindcohort/internal/policy"
+	"blindcohort/internal/protocol/policy"
 )
 
 func TestSigningTimeIsComparedWithTheCluster(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 	"encoding/binary"
 	"time"
 
-	"blindcohort/internal/identity"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/wire"
 )
 
 // AssignPartition returns the shard of a meter if count is the shard count, and its range if count

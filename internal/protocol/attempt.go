@@ -2,8 +2,8 @@ package protocol
 
 import (
 	"blindcohort/internal/crypto/lattice/validity"
-	"blindcohort/internal/identity"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/wire"
 )
 
 // An attempt is one run of the upload proof with one replica. Each message of this file is signed for

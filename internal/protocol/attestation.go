@@ -2,8 +2,8 @@ package protocol
 
 import (
 	"blindcohort/internal/crypto/pedersen"
-	"blindcohort/internal/identity"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/wire"
 )
 
 // TargetRangeSize is the most roster entries that the coordinator puts in a range on average, if the

@@ -5,9 +5,9 @@ import (
 	"fmt"
 
 	"blindcohort/internal/crypto/lattice"
-	"blindcohort/internal/identity"
-	"blindcohort/internal/policy"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/wire"
 )
 
 // Certificate is the committee's statement of a round's key, roster and bundle. A key holder signs

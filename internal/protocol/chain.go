@@ -3,7 +3,7 @@ package protocol
 import (
 	"fmt"
 
-	"blindcohort/internal/policy"
+	"blindcohort/internal/protocol/policy"
 )
 
 // CheckTaskDescent returns an error unless next equals current, descends from it, or overrides it. Otherwise a copy of

@@ -2,8 +2,8 @@ package protocol
 
 import (
 	"blindcohort/internal/crypto/pedersen"
-	"blindcohort/internal/identity"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/wire"
 )
 
 // CheckIn enters a meter in the roster. It fixes the meter's c1 before any c1 is revealed, so that

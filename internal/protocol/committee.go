@@ -6,8 +6,8 @@ import (
 	"fmt"
 
 	"blindcohort/internal/crypto/lattice"
-	"blindcohort/internal/identity"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/wire"
 )
 
 // SealOverhead is the number of bytes that HPKE adds to a message for one key holder.

@@ -3,7 +3,7 @@ package protocol
 import (
 	"fmt"
 
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // Phase is a step of a round. Phases only advance, except that a complaint about a deal returns

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
-	"blindcohort/internal/policy"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/wire"
 )
 
 // Directory lists the public addresses of all replicas. It is not signed, so a client dials only

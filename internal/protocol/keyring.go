@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
-	"blindcohort/internal/identity"
-	"blindcohort/internal/policy"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
 )
 
 // IsSignedUnder reports whether the receipt has the signature of task's receipt key, or of a key that was retired

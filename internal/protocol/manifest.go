@@ -8,8 +8,8 @@ import (
 
 	"blindcohort/internal/crypto/merkle"
 	"blindcohort/internal/crypto/pedersen"
-	"blindcohort/internal/policy"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/wire"
 )
 
 // Manifest fixes the one contributor set that a round may decrypt. A key holder endorses at most one

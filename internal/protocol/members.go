@@ -4,8 +4,8 @@ import (
 	"fmt"
 
 	"blindcohort/internal/crypto/lattice"
-	"blindcohort/internal/identity"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/wire"
 )
 
 // Members fixes the key holders of a round while check-in is still open, so that they can send each other

@@ -5,9 +5,9 @@ import (
 
 	"blindcohort/internal/crypto/counts"
 	"blindcohort/internal/crypto/lattice"
-	"blindcohort/internal/identity"
-	"blindcohort/internal/policy"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/wire"
 )
 
 // Progress tells key holders and verifiers what the coordinator needs from them.

@@ -4,8 +4,8 @@ import (
 	"encoding/base64"
 	"time"
 
-	"blindcohort/internal/policy"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/wire"
 )
 
 // ReceiptHeader is the header in which a meter presents its receipt while it polls for the end of the receipt's

@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"testing"
 
-	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/protocol/protocoltest"
-	"blindcohort/internal/wire"
-	"blindcohort/internal/wire/wiretest"
+	"blindcohort/internal/protocol/wire"
+	"blindcohort/internal/protocol/wire/wiretest"
 )
 
 func FuzzMessages(f *testing.F) {

@@ -9,9 +9,9 @@ import (
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/crypto/merkle"
 	"blindcohort/internal/crypto/pedersen"
-	"blindcohort/internal/identity"
-	"blindcohort/internal/policy"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/wire"
 )
 
 // A verifier receives its range in pages, most of them while the uploads arrive. An entry's index is its

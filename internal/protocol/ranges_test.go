@@ -5,11 +5,11 @@ import (
 	"testing"
 
 	"blindcohort/internal/crypto/counts/countstest"
-	"blindcohort/internal/identity"
-	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
 	"blindcohort/internal/protocol/protocoltest"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 func TestLargestRangeFitsTheLimitsOfRequestsAndPages(t *testing.T) {

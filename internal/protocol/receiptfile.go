@@ -3,7 +3,7 @@ package protocol
 import (
 	"fmt"
 
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // receiptFile is a receipt as a meter stores it: one byte of format version, then the receipt.

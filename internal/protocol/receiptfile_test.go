@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 func TestReceiptFileIsVersionThenReceipt(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"fmt"
 
 	"blindcohort/internal/crypto/counts"
-	"blindcohort/internal/identity"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/wire"
 )
 
 // A meter encrypts its noised counts twice. Only the admitting replica verifies the proof of the lattice

@@ -5,7 +5,7 @@ import (
 
 	"blindcohort/internal/authority"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/releasedtest"
+	"blindcohort/internal/tests/releasedtest"
 )
 
 func TestReleasedReceiptFile(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"blindcohort/internal/policy"
+	"blindcohort/internal/protocol/policy"
 )
 
 // CheckTaskSuccession returns an error unless next may replace current. Neither the policy nor the

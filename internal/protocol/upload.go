@@ -2,8 +2,8 @@ package protocol
 
 import (
 	"blindcohort/internal/crypto/pedersen"
-	"blindcohort/internal/identity"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/wire"
 )
 
 // Record is a meter's signed description of its ciphertext.

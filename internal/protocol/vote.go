@@ -5,9 +5,9 @@ import (
 
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/crypto/vrf"
-	"blindcohort/internal/identity"
-	"blindcohort/internal/policy"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/wire"
 )
 
 // KeyHolderRole is the role of committee members.

@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"blindcohort/internal/platform/vfs"
 	"blindcohort/internal/replica"
-	"blindcohort/internal/vfs"
 )
 
 func measureCPUTime(b *testing.B) time.Duration {

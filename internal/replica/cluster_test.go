@@ -21,11 +21,11 @@ import (
 	"testing"
 	"time"
 
-	"blindcohort/internal/coalesce"
+	"blindcohort/internal/platform/coalesce"
+	"blindcohort/internal/platform/vfs"
+	"blindcohort/internal/platform/vfs/faultfs"
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/replica"
-	"blindcohort/internal/vfs"
-	"blindcohort/internal/vfs/faultfs"
-	"blindcohort/internal/wire"
 )
 
 const testTimeout = 30 * time.Second

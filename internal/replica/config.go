@@ -9,9 +9,9 @@ import (
 	"net"
 	"slices"
 
+	"blindcohort/internal/platform/vfs"
 	"blindcohort/internal/replica/core"
 	"blindcohort/internal/replica/wal"
-	"blindcohort/internal/vfs"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"blindcohort/internal/platform/vfs/faultfs"
 	"blindcohort/internal/replica"
-	"blindcohort/internal/vfs/faultfs"
 )
 
 // maxFailoverTime is the promise for a machine under load; the simulation checks the exact timers.

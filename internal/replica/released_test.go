@@ -10,12 +10,12 @@ import (
 	"sync"
 	"testing"
 
-	"blindcohort/internal/releasedtest"
+	"blindcohort/internal/platform/vfs"
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/replica"
 	"blindcohort/internal/replica/core"
 	"blindcohort/internal/replica/wal"
-	"blindcohort/internal/vfs"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/tests/releasedtest"
 )
 
 // ignoringMachine accepts the coordinator's snapshots and commands.

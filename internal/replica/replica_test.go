@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"blindcohort/internal/platform/vfs"
 	"blindcohort/internal/replica"
-	"blindcohort/internal/vfs"
 )
 
 func useSmallLog(config *replica.Config) { config.SnapshotBytes = 1 << 20 }

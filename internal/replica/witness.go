@@ -5,8 +5,8 @@ import (
 	"os"
 	"strings"
 
+	"blindcohort/internal/platform/vfs"
 	"blindcohort/internal/replica/wal"
-	"blindcohort/internal/vfs"
 )
 
 const bootIDPath = "/proc/sys/kernel/random/boot_id"

@@ -10,9 +10,9 @@ import (
 	"slices"
 	"strconv"
 
-	"blindcohort/internal/control"
+	"blindcohort/internal/platform/tomlfile"
+	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/replica"
-	"blindcohort/internal/tomlfile"
 )
 
 // Defaults that keep a server process under 1.4 GiB at any load.

@@ -3,7 +3,7 @@ package server
 import (
 	"fmt"
 
-	"blindcohort/internal/identity"
+	"blindcohort/internal/protocol/identity"
 )
 
 const otherDeploymentRemedy = "if the directory is from another deployment, move it away, and start the replica on its own or an empty one; " +

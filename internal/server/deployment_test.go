@@ -10,9 +10,9 @@ import (
 	"testing"
 
 	"blindcohort/internal/authority"
-	"blindcohort/internal/localcluster"
-	"blindcohort/internal/releasedtest"
+	"blindcohort/internal/operator/localcluster"
 	"blindcohort/internal/server"
+	"blindcohort/internal/tests/releasedtest"
 )
 
 func TestReleasedDirectoryOpensOnlyUnderItsAuthority(t *testing.T) {

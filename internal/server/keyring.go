@@ -9,12 +9,12 @@ import (
 	"path/filepath"
 	"sync"
 
-	"blindcohort/internal/identity"
-	"blindcohort/internal/policy"
+	"blindcohort/internal/platform/vfs"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/server/httpapi"
-	"blindcohort/internal/vfs"
-	"blindcohort/internal/wire"
 )
 
 // A keyring reaches a server in its trust file, from an operator, or in the published task. It is not part of the

@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"blindcohort/internal/authority"
-	"blindcohort/internal/releasedtest"
-	"blindcohort/internal/vfs"
+	"blindcohort/internal/platform/vfs"
+	"blindcohort/internal/tests/releasedtest"
 )
 
 // No task has the keyring yet, as during a round.

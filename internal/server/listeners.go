@@ -11,9 +11,9 @@ import (
 	"slices"
 	"time"
 
-	"blindcohort/internal/control"
-	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/replica"
 	"blindcohort/internal/server/httpapi"
 )

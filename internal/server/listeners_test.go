@@ -15,8 +15,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/server/httpapi"
-	"blindcohort/internal/wire"
 )
 
 // pipeListener accepts in-memory connections, after it has returned each of its errors once.

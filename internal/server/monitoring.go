@@ -7,12 +7,12 @@ import (
 	"slices"
 	"time"
 
-	"blindcohort/internal/control"
-	"blindcohort/internal/ctxtime"
-	"blindcohort/internal/overview"
+	"blindcohort/internal/platform/ctxtime"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/server/httpapi"
 	"blindcohort/internal/server/operations"
+	"blindcohort/internal/server/overview"
 )
 
 // listenRetryInterval is the time between attempts to open the operations listener.

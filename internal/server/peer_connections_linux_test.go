@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"blindcohort/internal/releasedtest"
-	"blindcohort/internal/sendqueue"
+	"blindcohort/internal/platform/sendqueue"
+	"blindcohort/internal/tests/releasedtest"
 )
 
 func TestPeerConnectionExposesItsSendQueue(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"os"
 	"runtime/debug"
 
-	"blindcohort/internal/control"
+	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/server/httpapi"
 )
 

@@ -12,17 +12,17 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"blindcohort/internal/coalesce"
-	"blindcohort/internal/control"
-	"blindcohort/internal/identity"
-	"blindcohort/internal/policy"
+	"blindcohort/internal/platform/coalesce"
+	"blindcohort/internal/platform/vfs"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
 	"blindcohort/internal/replica"
 	"blindcohort/internal/server/coordinator"
 	"blindcohort/internal/server/httpapi"
 	"blindcohort/internal/server/machine"
 	"blindcohort/internal/server/operations"
 	"blindcohort/internal/server/shard"
-	"blindcohort/internal/vfs"
 )
 
 // Environment is how a server reaches the operating system. Tests and the simulator replace its

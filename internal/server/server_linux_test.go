@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"blindcohort/internal/sendqueue"
+	"blindcohort/internal/platform/sendqueue"
 )
 
 func TestAcceptedConnectionInheritsTheLimitOnUnsentBytes(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"syscall"
 	"time"
 
-	"blindcohort/internal/control"
+	"blindcohort/internal/protocol/control"
 )
 
 func (s *server) getStatus() *control.ReplicaStatus {

@@ -5,11 +5,11 @@ import (
 	"context"
 
 	"blindcohort/internal/crypto/lattice"
-	"blindcohort/internal/identity"
-	"blindcohort/internal/learning/evaluate"
-	"blindcohort/internal/learning/models"
+	"blindcohort/internal/forecasting/evaluate"
+	"blindcohort/internal/forecasting/models"
 	"blindcohort/internal/learning/recipe"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/simulate/population"
 	"blindcohort/internal/simulate/scenario"
 )

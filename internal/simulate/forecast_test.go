@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"blindcohort/internal/policy"
+	"blindcohort/internal/protocol/policy"
 	"blindcohort/internal/simulate/report"
 )
 

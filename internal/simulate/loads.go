@@ -17,9 +17,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"blindcohort/internal/localcluster"
+	"blindcohort/internal/operator/localcluster"
+	"blindcohort/internal/platform/subprocess"
 	"blindcohort/internal/simulate/load"
-	"blindcohort/internal/subprocess"
 )
 
 // LoadCommand is the hidden command that calls [load.Serve] on its standard input and output. Its

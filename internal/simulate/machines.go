@@ -14,9 +14,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"blindcohort/internal/control"
-	"blindcohort/internal/identity"
-	"blindcohort/internal/localcluster"
+	"blindcohort/internal/operator/localcluster"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/identity"
 )
 
 // Each load process on another machine has one mutually authenticated TLS connection to the driver. The

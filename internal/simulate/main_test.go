@@ -3,7 +3,7 @@ package simulate_test
 import (
 	"testing"
 
-	"blindcohort/internal/clustertest"
+	"blindcohort/internal/tests/clustertest"
 )
 
 func TestMain(m *testing.M) {

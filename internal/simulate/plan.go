@@ -7,12 +7,12 @@ import (
 	"slices"
 	"time"
 
-	"blindcohort/internal/control"
-	"blindcohort/internal/identity"
-	"blindcohort/internal/policy"
-	"blindcohort/internal/policy/sizing"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/policy/sizing"
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/simulate/scenario"
-	"blindcohort/internal/wire"
 )
 
 // This file configures a cluster as an operator would: with the defaults of the plan command and of the

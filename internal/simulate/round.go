@@ -12,14 +12,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"blindcohort/internal/control"
-	"blindcohort/internal/history"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/simulate/faults"
+	"blindcohort/internal/simulate/history"
 	"blindcohort/internal/simulate/load"
 	"blindcohort/internal/simulate/report"
 	"blindcohort/internal/simulate/scenario"
-	"blindcohort/internal/wire"
 )
 
 const (

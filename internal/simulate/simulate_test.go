@@ -13,12 +13,12 @@ import (
 	"testing"
 	"time"
 
-	"blindcohort/internal/clustertest"
-	"blindcohort/internal/control"
-	"blindcohort/internal/history"
-	"blindcohort/internal/localcluster"
+	"blindcohort/internal/operator/localcluster"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/simulate/history"
 	"blindcohort/internal/simulate/report"
+	"blindcohort/internal/tests/clustertest"
 )
 
 const fleetText = `

@@ -10,13 +10,13 @@ import (
 	"time"
 
 	"blindcohort/internal/authority"
-	"blindcohort/internal/client"
-	"blindcohort/internal/control"
-	"blindcohort/internal/ctxtime"
-	"blindcohort/internal/localcluster"
-	"blindcohort/internal/policy"
+	"blindcohort/internal/operator/localcluster"
+	"blindcohort/internal/platform/ctxtime"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/client"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/wire"
 )
 
 const maxPublicResponseSize = 16 << 20

@@ -9,9 +9,9 @@ import (
 	"slices"
 	"time"
 
-	"blindcohort/internal/history"
-	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/simulate/history"
 )
 
 // checkUploadRate checks that the round in the directory "history" stayed within maxRate uploads per second.

@@ -1,4 +1,4 @@
-// Runs the contribute command for internal/e2e/typescript_test.go, and prints what it encrypted, which
+// Runs the contribute command for internal/tests/e2e/typescript_test.go, and prints what it encrypted, which
 // the command line never does. It loses the first response to each step of the proof, so that the
 // client repeats requests and fails over with real replicas.
 import assert from "node:assert/strict";

@@ -14,7 +14,7 @@ import (
 	"blindcohort/internal/crypto/counts/prover"
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/crypto/lattice/latticetest"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 type fixture struct {

@@ -10,7 +10,7 @@ import (
 	"blindcohort/internal/crypto/keystream"
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/crypto/multiscalar"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // ErrInvalidProof is wrapped by every error of [Statement.Verify] and [Statement.VerifyBatch].

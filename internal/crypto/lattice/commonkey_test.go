@@ -9,7 +9,7 @@ import (
 	"blindcohort/internal/crypto/lattice/keyshare"
 	"blindcohort/internal/crypto/lattice/keyshare/keysharetest"
 	"blindcohort/internal/crypto/lattice/latticetest"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 const minRefusedTotalBits = 135

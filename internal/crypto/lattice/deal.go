@@ -3,7 +3,7 @@ package lattice
 import (
 	"blindcohort/internal/crypto/lattice/internal/dealproof"
 	"blindcohort/internal/crypto/lattice/internal/header"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // ErrInvalidDeal is wrapped by an error of [Parameters.VerifyDealShare] that proves the dealer faulty:

@@ -5,7 +5,7 @@ import (
 	"crypto/sha256"
 	"math/bits"
 
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // ComputeRoot returns the root of the tree over leaves.

@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"blindcohort/internal/crypto/merkle"
-	"blindcohort/internal/wire"
-	"blindcohort/internal/wire/wiretest"
+	"blindcohort/internal/protocol/wire"
+	"blindcohort/internal/protocol/wire/wiretest"
 )
 
 func newLeaves(count int) []wire.Digest {

@@ -16,7 +16,7 @@ import (
 
 	"filippo.io/edwards25519"
 
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // Sizes of the fields of a proof, in bytes.

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"testing"
 
-	"blindcohort/internal/learning/models"
+	"blindcohort/internal/forecasting/models"
 	"blindcohort/internal/learning/recipe"
 	"blindcohort/internal/learning/rotation"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 const clipNorm = 128

@@ -13,9 +13,9 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"blindcohort/internal/learning/models"
+	"blindcohort/internal/forecasting/models"
 	"blindcohort/internal/learning/recipe"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 const formatVersion = 1

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"math"
 
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // The fixed parts of the model's shape.

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 func TestDefaultModelFitsFourBlocks(t *testing.T) {

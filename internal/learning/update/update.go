@@ -9,10 +9,10 @@ import (
 	"math"
 	"math/bits"
 
-	"blindcohort/internal/learning/models"
+	"blindcohort/internal/forecasting/models"
+	"blindcohort/internal/forecasting/weather"
 	"blindcohort/internal/learning/recipe"
 	"blindcohort/internal/learning/rotation"
-	"blindcohort/internal/learning/weather"
 )
 
 // Input is the public data of one round.

@@ -3,11 +3,11 @@ package daemon
 import (
 	"fmt"
 
-	"blindcohort/internal/identity"
 	"blindcohort/internal/meter"
 	"blindcohort/internal/meter/store"
-	"blindcohort/internal/policy"
-	"blindcohort/internal/vfs"
+	"blindcohort/internal/platform/vfs"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
 )
 
 // AuthorityFiles are the paths of what a new authority has issued.

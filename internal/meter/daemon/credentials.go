@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"os"
 
-	"blindcohort/internal/csvfile"
-	"blindcohort/internal/identity"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/platform/csvfile"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/wire"
 )
 
 // credentialsSchema also accepts a meter's row by itself, as a search of the fleet's file prints it.

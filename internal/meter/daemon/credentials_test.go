@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"blindcohort/internal/identity"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/wire"
 )
 
 func TestFindCredentialAcceptsFilesAsUsersSaveThem(t *testing.T) {

@@ -15,17 +15,17 @@ import (
 	"path/filepath"
 	"time"
 
-	"blindcohort/internal/client"
 	"blindcohort/internal/crypto/pedersen"
-	"blindcohort/internal/identity"
 	"blindcohort/internal/meter"
 	"blindcohort/internal/meter/device"
 	"blindcohort/internal/meter/resident"
 	"blindcohort/internal/meter/store"
 	"blindcohort/internal/meter/worker"
+	erasure "blindcohort/internal/platform/secret"
+	"blindcohort/internal/platform/vfs"
 	"blindcohort/internal/protocol"
-	erasure "blindcohort/internal/secret"
-	"blindcohort/internal/vfs"
+	"blindcohort/internal/protocol/client"
+	"blindcohort/internal/protocol/identity"
 )
 
 const erasureRetryDelay = time.Minute

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"blindcohort/internal/releasedtest"
+	"blindcohort/internal/tests/releasedtest"
 )
 
 func TestStartRemovesInterruptedWrites(t *testing.T) {

@@ -11,10 +11,10 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"blindcohort/internal/client"
 	"blindcohort/internal/meter"
 	"blindcohort/internal/meter/store"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/client"
 )
 
 const (

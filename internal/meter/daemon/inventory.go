@@ -11,7 +11,7 @@ import (
 	"blindcohort/internal/meter"
 	"blindcohort/internal/meter/store"
 	"blindcohort/internal/meter/worker"
-	erasure "blindcohort/internal/secret"
+	erasure "blindcohort/internal/platform/secret"
 )
 
 const (

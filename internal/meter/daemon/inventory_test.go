@@ -13,8 +13,8 @@ import (
 	"blindcohort/internal/meter"
 	"blindcohort/internal/meter/keyholder"
 	"blindcohort/internal/meter/store"
-	"blindcohort/internal/releasedtest"
-	"blindcohort/internal/vfs"
+	"blindcohort/internal/platform/vfs"
+	"blindcohort/internal/tests/releasedtest"
 )
 
 // runStartup starts the meter, and stops it before its first request.

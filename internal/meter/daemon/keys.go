@@ -9,10 +9,10 @@ import (
 	"os"
 	"path/filepath"
 
-	"blindcohort/internal/identity"
 	"blindcohort/internal/meter/store"
-	"blindcohort/internal/vfs"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/platform/vfs"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/wire"
 )
 
 // Names of the values that the daemon adds to the meter's store.

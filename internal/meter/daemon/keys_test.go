@@ -6,8 +6,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"blindcohort/internal/identity"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/wire"
 )
 
 func TestInitializeNeverReplacesKeys(t *testing.T) {

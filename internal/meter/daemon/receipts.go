@@ -8,8 +8,8 @@ import (
 	"path/filepath"
 
 	"blindcohort/internal/meter"
+	"blindcohort/internal/platform/vfs"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/vfs"
 )
 
 const receiptsName = "receipts"

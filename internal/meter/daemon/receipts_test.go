@@ -15,9 +15,9 @@ import (
 	"blindcohort/internal/meter"
 	"blindcohort/internal/meter/store"
 	"blindcohort/internal/meter/worker"
+	"blindcohort/internal/platform/vfs"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/releasedtest"
-	"blindcohort/internal/vfs"
+	"blindcohort/internal/tests/releasedtest"
 )
 
 // newSilentOptions returns the options of a meter of release whose server never answers.

@@ -3,7 +3,7 @@ package daemon
 import (
 	"testing"
 
-	"blindcohort/internal/releasedtest"
+	"blindcohort/internal/tests/releasedtest"
 )
 
 func TestReleasedIdentity(t *testing.T) {

@@ -9,11 +9,11 @@ import (
 	"slices"
 	"time"
 
-	"blindcohort/internal/identity"
 	"blindcohort/internal/meter"
 	"blindcohort/internal/meter/store"
 	"blindcohort/internal/meter/worker"
-	"blindcohort/internal/privacy"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/privacy"
 )
 
 // Status is the output of `meter status`. A nil value is unknown, or does not exist yet.

@@ -13,14 +13,14 @@ import (
 	"testing/synctest"
 	"time"
 
-	"blindcohort/internal/client"
-	"blindcohort/internal/identity"
 	"blindcohort/internal/meter"
 	"blindcohort/internal/meter/store"
 	"blindcohort/internal/meter/worker"
+	"blindcohort/internal/protocol/client"
+	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/protocol/protocoltest"
-	"blindcohort/internal/releasedtest"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
+	"blindcohort/internal/tests/releasedtest"
 )
 
 // copyHealthyDirectory returns a released state directory with a forecast, which the sample lacks.

@@ -13,7 +13,7 @@ import (
 	"blindcohort/internal/meter/store"
 	"blindcohort/internal/meter/worker"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/releasedtest"
+	"blindcohort/internal/tests/releasedtest"
 )
 
 func TestFailedTrainingSurvivesRestartIfItWasCharged(t *testing.T) {

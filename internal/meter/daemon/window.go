@@ -9,12 +9,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"blindcohort/internal/ctxtime"
 	"blindcohort/internal/learning/update"
 	"blindcohort/internal/meter"
 	"blindcohort/internal/meter/worker"
-	"blindcohort/internal/policy"
+	"blindcohort/internal/platform/ctxtime"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/policy"
 )
 
 // The worker runs only in windows, during which the meter neither sends nor reads. Neither the start nor

@@ -7,11 +7,11 @@ import (
 	"testing/synctest"
 	"time"
 
-	"blindcohort/internal/ctxtime"
 	"blindcohort/internal/meter"
 	"blindcohort/internal/meter/worker"
-	"blindcohort/internal/policy"
+	"blindcohort/internal/platform/ctxtime"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/policy"
 )
 
 // fakeProcess needs workTime for each refresh, and then returns err.

@@ -4,13 +4,13 @@ package device
 import (
 	"context"
 
-	"blindcohort/internal/client"
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/crypto/lattice/keyshare"
-	"blindcohort/internal/identity"
 	"blindcohort/internal/meter/store"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/client"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/wire"
 )
 
 // Activity names a kind of computation.

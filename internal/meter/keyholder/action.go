@@ -3,7 +3,7 @@ package keyholder
 import (
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // This file holds a member's choice of its next step. It performs no I/O, so the coordinator's deterministic

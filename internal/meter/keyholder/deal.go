@@ -5,12 +5,12 @@ import (
 	"io"
 	"slices"
 
-	"blindcohort/internal/client"
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/crypto/lattice/keyshare"
 	"blindcohort/internal/meter/device"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/client"
+	"blindcohort/internal/protocol/wire"
 )
 
 // sampleSecrets returns the secrets behind a ticket's piece, which the caller must erase.

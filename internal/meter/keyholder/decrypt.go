@@ -10,10 +10,10 @@ import (
 	"blindcohort/internal/crypto/counts/countkey"
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/crypto/lattice/keyshare"
-	"blindcohort/internal/identity"
 	"blindcohort/internal/meter/device"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/wire"
 )
 
 // loadManifest fetches the tally and verifies it against certificate, once per run. A verified tally fixes

@@ -12,12 +12,12 @@ import (
 	"blindcohort/internal/crypto/counts"
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/crypto/lattice/keyshare"
-	"blindcohort/internal/identity"
 	"blindcohort/internal/meter/store"
+	"blindcohort/internal/platform/secret"
+	"blindcohort/internal/platform/secret/secrettest"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/secret"
-	"blindcohort/internal/secret/secrettest"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/wire"
 )
 
 const (

@@ -6,16 +6,16 @@ import (
 	"net/http"
 	"testing"
 
-	"blindcohort/internal/client"
 	"blindcohort/internal/crypto/counts"
 	"blindcohort/internal/crypto/counts/prover"
 	"blindcohort/internal/crypto/lattice"
-	"blindcohort/internal/identity"
 	"blindcohort/internal/meter/device"
 	"blindcohort/internal/meter/store"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/client"
+	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/protocol/protocoltest"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 func requireNoError(t *testing.T, err error) {

@@ -4,9 +4,9 @@ import (
 	"context"
 	"slices"
 
-	"blindcohort/internal/client"
 	"blindcohort/internal/meter/device"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/client"
 )
 
 // fetchMembers binds this member to the members that the coordinator has fixed before the roster.

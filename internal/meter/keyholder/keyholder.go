@@ -13,12 +13,12 @@ import (
 	"errors"
 	"fmt"
 
-	"blindcohort/internal/client"
 	"blindcohort/internal/crypto/lattice/keyshare"
 	"blindcohort/internal/meter/device"
+	"blindcohort/internal/platform/secret"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/secret"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/client"
+	"blindcohort/internal/protocol/wire"
 )
 
 // maxResponseSize exceeds the largest message to a holder, the 20 deals.

@@ -9,7 +9,7 @@ import (
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/crypto/lattice/keyshare"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // This file pairs the secrets of a round's two keys; see [protocol.CutCountPart].

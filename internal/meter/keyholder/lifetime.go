@@ -7,7 +7,7 @@ import (
 
 	"blindcohort/internal/meter/store"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 const (

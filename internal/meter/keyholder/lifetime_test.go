@@ -9,7 +9,7 @@ import (
 
 	"blindcohort/internal/crypto/lattice/keyshare"
 	"blindcohort/internal/meter/store"
-	"blindcohort/internal/releasedtest"
+	"blindcohort/internal/tests/releasedtest"
 )
 
 const testLifetime = 2 * time.Hour

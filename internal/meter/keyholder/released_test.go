@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"blindcohort/internal/meter/store"
-	"blindcohort/internal/releasedtest"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
+	"blindcohort/internal/tests/releasedtest"
 )
 
 func TestReleasedState(t *testing.T) {

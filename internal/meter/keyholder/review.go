@@ -8,7 +8,7 @@ import (
 	"blindcohort/internal/crypto/lattice/keyshare"
 	"blindcohort/internal/meter/device"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // reviewDeals obtains this member's share of the proposed key, unless it has it. It reports the result in any

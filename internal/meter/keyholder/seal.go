@@ -6,9 +6,9 @@ import (
 	"fmt"
 
 	"blindcohort/internal/crypto/lattice/keyshare"
+	"blindcohort/internal/platform/secret"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/secret"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // Messages between members use HPKE (RFC 9180) in base mode with X25519, HKDF-SHA256 and

@@ -8,9 +8,9 @@ import (
 
 	"blindcohort/internal/crypto/lattice/keyshare"
 	"blindcohort/internal/meter/store"
+	"blindcohort/internal/platform/secret"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/secret"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 const stateName = "key-holder"

@@ -8,10 +8,10 @@ import (
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/crypto/lattice/keyshare"
 	"blindcohort/internal/meter/store"
-	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/server/machine/machinetest"
-	"blindcohort/internal/wire"
 )
 
 // faultyStore fails a tenth of its saves, half of them after the value has become durable.

@@ -7,7 +7,7 @@ import (
 	"io/fs"
 	"os"
 
-	"blindcohort/internal/vfs"
+	"blindcohort/internal/platform/vfs"
 )
 
 const jsonVersion = 1

@@ -8,9 +8,9 @@ import (
 	"os"
 	"path/filepath"
 
-	"blindcohort/internal/secret"
-	"blindcohort/internal/vfs"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/platform/secret"
+	"blindcohort/internal/platform/vfs"
+	"blindcohort/internal/protocol/wire"
 )
 
 // formatVersion is the first byte of every stored value that is not [Versioned].

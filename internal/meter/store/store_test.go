@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"blindcohort/internal/meter/store"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // saveDigest returns the content of the file that holds value.

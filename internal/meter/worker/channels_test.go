@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"blindcohort/internal/readings"
+	"blindcohort/internal/forecasting/readings"
 )
 
 func TestChannelThatFailsInARotatedFileVoidsItsHours(t *testing.T) {

@@ -8,10 +8,10 @@ import (
 	"path/filepath"
 	"time"
 
-	"blindcohort/internal/learning/weather"
+	"blindcohort/internal/forecasting/weather"
 	"blindcohort/internal/meter/store"
-	"blindcohort/internal/vfs"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/platform/vfs"
+	"blindcohort/internal/protocol/wire"
 )
 
 const erasureName = "history-erasure"

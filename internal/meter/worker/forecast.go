@@ -9,13 +9,13 @@ import (
 	"slices"
 	"time"
 
-	"blindcohort/internal/learning/forecast"
-	"blindcohort/internal/learning/models"
+	"blindcohort/internal/forecasting/forecast"
+	"blindcohort/internal/forecasting/models"
+	"blindcohort/internal/forecasting/weather"
 	"blindcohort/internal/learning/recipe"
-	"blindcohort/internal/learning/weather"
-	"blindcohort/internal/outputfile"
+	"blindcohort/internal/platform/outputfile"
+	"blindcohort/internal/platform/vfs"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/vfs"
 )
 
 // DefaultForecastName is the forecast's file in the state directory, unless the owner chose another path.

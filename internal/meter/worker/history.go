@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"blindcohort/internal/readings"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/forecasting/readings"
+	"blindcohort/internal/protocol/wire"
 )
 
 const (

@@ -12,11 +12,11 @@ import (
 	"testing"
 	"time"
 
-	"blindcohort/internal/learning/models"
+	"blindcohort/internal/forecasting/models"
+	"blindcohort/internal/forecasting/readings"
 	"blindcohort/internal/learning/optimizer"
 	"blindcohort/internal/learning/recipe"
 	"blindcohort/internal/meter/store"
-	"blindcohort/internal/readings"
 )
 
 func (f *homeFixture) restartWorker() { f.home = newHome(f.Options) }

@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"blindcohort/internal/readings"
+	"blindcohort/internal/forecasting/readings"
 )
 
 // home holds the readings and keeps the history, the forecast and the report current. Only waitForReadings and

@@ -13,10 +13,10 @@ import (
 	"testing"
 	"time"
 
-	"blindcohort/internal/learning/forecast"
+	"blindcohort/internal/forecasting/forecast"
+	"blindcohort/internal/forecasting/weather"
 	"blindcohort/internal/learning/optimizer"
 	"blindcohort/internal/learning/recipe"
-	"blindcohort/internal/learning/weather"
 	"blindcohort/internal/protocol"
 )
 

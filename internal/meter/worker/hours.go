@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"blindcohort/internal/learning/weather"
-	"blindcohort/internal/readings"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/forecasting/readings"
+	"blindcohort/internal/forecasting/weather"
+	"blindcohort/internal/protocol/wire"
 )
 
 // maxVoidedHourCount is the longest gap in a file that voids stored hours. See [mergeHours].

@@ -9,7 +9,7 @@ import (
 
 	"blindcohort/internal/learning/recipe"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // On the pipes, a frame is a 4-byte big-endian length followed by a message. The version guards against

@@ -19,9 +19,9 @@ import (
 	"time"
 
 	"blindcohort/internal/learning/update"
-	"blindcohort/internal/secret"
-	"blindcohort/internal/subprocess"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/platform/secret"
+	"blindcohort/internal/platform/subprocess"
+	"blindcohort/internal/protocol/wire"
 )
 
 // ErrUnfinished means that the worker was stopped before it responded.

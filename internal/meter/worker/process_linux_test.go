@@ -18,7 +18,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // TestMain makes the test program a worker if its arguments are a mode and a directory.

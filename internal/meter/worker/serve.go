@@ -11,13 +11,13 @@ import (
 	"sync"
 	"time"
 
-	"blindcohort/internal/learning/forecast"
-	"blindcohort/internal/learning/models"
+	"blindcohort/internal/forecasting/forecast"
+	"blindcohort/internal/forecasting/models"
+	"blindcohort/internal/forecasting/readings"
+	"blindcohort/internal/forecasting/weather"
 	"blindcohort/internal/learning/update"
-	"blindcohort/internal/learning/weather"
 	"blindcohort/internal/meter/resident"
-	"blindcohort/internal/readings"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // Options configures [Serve].

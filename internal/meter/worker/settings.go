@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"blindcohort/internal/readings"
+	"blindcohort/internal/forecasting/readings"
 )
 
 // ComputeSettingsID identifies the options that can change an hour's value. It is stored, so it covers only the

@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"blindcohort/internal/readings"
+	"blindcohort/internal/forecasting/readings"
 )
 
 // futureRowInterval is how often an unchanged file is read again while it has rows dated in the future.

@@ -5,9 +5,9 @@ import (
 	"math"
 	"sync"
 
-	"blindcohort/internal/identity"
 	"blindcohort/internal/learning/recipe"
-	"blindcohort/internal/policy"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
 )
 
 // RosterSize is the smallest roster that the task permits.

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"blindcohort/internal/crypto/counts/prover"
-	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/identity"
 )
 
 // NewRecord returns the signed record of ciphertext, whose encrypted counts are noisedCounts, or zeros if that is

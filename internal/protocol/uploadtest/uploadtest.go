@@ -6,11 +6,11 @@ import (
 	"errors"
 	"slices"
 
-	"blindcohort/internal/client"
 	"blindcohort/internal/crypto/lattice/validity"
-	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/client"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/wire"
 )
 
 // Responder has the answers of a prover.Repeated.

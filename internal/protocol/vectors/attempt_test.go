@@ -3,7 +3,7 @@ package vectors
 import (
 	"blindcohort/internal/crypto/lattice/validity"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // attempt holds the signed messages of one proof attempt for the fixture's record. The prover's values

@@ -3,9 +3,9 @@ package vectors
 import (
 	"testing"
 
-	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/wire"
 )
 
 // listDescents returns pairs of a stored task and a new one.

@@ -12,7 +12,7 @@ import (
 	"blindcohort/internal/crypto/keystream"
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/crypto/lattice/latticetest"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // generateCounts returns cases whose first two counts are at the bounds, and whose first attempt is discarded.

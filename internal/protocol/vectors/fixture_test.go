@@ -13,15 +13,15 @@ import (
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/crypto/lattice/keyshare"
 	"blindcohort/internal/crypto/lattice/latticetest"
-	"blindcohort/internal/identity"
-	"blindcohort/internal/learning/models"
+	"blindcohort/internal/forecasting/models"
+	"blindcohort/internal/forecasting/weather"
 	"blindcohort/internal/learning/recipe"
-	"blindcohort/internal/learning/weather"
-	"blindcohort/internal/policy"
-	"blindcohort/internal/privacy"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/privacy"
 	"blindcohort/internal/protocol/uploadtest"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 const (

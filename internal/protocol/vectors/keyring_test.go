@@ -3,9 +3,9 @@ package vectors
 import (
 	"testing"
 
-	"blindcohort/internal/identity"
-	"blindcohort/internal/policy"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/wire"
 )
 
 // newTaskWithKeyring returns the fixture's task with a keyring by signer that retires receiptKey.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"blindcohort/internal/learning/models"
+	"blindcohort/internal/forecasting/models"
 	"blindcohort/internal/learning/recipe"
 	"blindcohort/internal/learning/rotation"
 	"blindcohort/internal/learning/update"

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"blindcohort/internal/crypto/vrf"
-	"blindcohort/internal/identity"
-	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/wire"
 )
 
 // describeEncoding returns the type and the encoding of a case, and the product's verdict on decoding it.

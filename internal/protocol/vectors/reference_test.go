@@ -12,7 +12,7 @@ import (
 	"github.com/gtank/ristretto255"
 
 	"blindcohort/internal/crypto/lattice"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // This file is a direct transcription of docs/wire/encryption.md. It takes the parameters from the

@@ -8,7 +8,7 @@ import (
 	"blindcohort/internal/crypto/lattice/validity"
 	"blindcohort/internal/crypto/lattice/validity/prover"
 	"blindcohort/internal/crypto/lattice/validity/validitytest"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // generateRepeatedProof returns a whole attempt for the binding and the seeds of r.

@@ -8,9 +8,9 @@ import (
 	"blindcohort/internal/crypto/counts"
 	"blindcohort/internal/crypto/lattice/encrypt"
 	"blindcohort/internal/crypto/merkle"
-	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/wire"
 )
 
 func (f *fixture) generateRound(t *testing.T) object {

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // A disk from before its group's migration lacks the group's history ID, whether it is an old copy or has

@@ -7,7 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/tracker"
 
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // maxPendingTasks bounds the commands that the driver holds for a slow state machine.

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"hash/crc32"
 
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // ErrCorruptEntry is wrapped by the error for an entry that does not match its digest.

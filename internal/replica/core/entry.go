@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 const (

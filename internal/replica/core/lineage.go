@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // History IDs cannot separate a group from a copy of it that has run elsewhere, or two groups that have no ID

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // A group whose majority has lost state at one time may have lost acknowledged commands. It recovers

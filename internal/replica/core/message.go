@@ -3,7 +3,7 @@ package core
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // Kind is the type of a [Message]. Values below 64 are those of [raftpb.MessageType].

@@ -3,7 +3,7 @@ package core
 import (
 	"slices"
 
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // The rejoin rule keeps a replica with an old or empty disk from contradicting what it acknowledged

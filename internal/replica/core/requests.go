@@ -7,7 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 const (

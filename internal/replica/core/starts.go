@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // The log of a copy of a stopped group continues the original's, so lineages cannot separate the two. But a copy

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // A snapshot of format version 1 names neither a history nor an incarnation, so only its state can show that

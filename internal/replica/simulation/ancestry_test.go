@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"blindcohort/internal/platform/vfs/memfs"
 	"blindcohort/internal/replica/core"
 	"blindcohort/internal/replica/wal"
-	"blindcohort/internal/vfs/memfs"
 )
 
 // migrateWithBackups returns once the group has a history ID. The first backup of each machine is from

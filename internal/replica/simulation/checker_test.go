@@ -9,8 +9,8 @@ import (
 	"iter"
 	"slices"
 
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/replica/core"
-	"blindcohort/internal/wire"
 )
 
 // violation is the panic value for a broken invariant.

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"blindcohort/internal/platform/vfs/memfs"
 	"blindcohort/internal/replica/core"
 	"blindcohort/internal/replica/wal"
-	"blindcohort/internal/vfs/memfs"
 )
 
 // requireDispute reboots the group with its first machine on disk. Every member must then wait, and give expectedReason.

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"blindcohort/internal/vfs/memfs"
+	"blindcohort/internal/platform/vfs/memfs"
 )
 
 // A group without entries starts a new history whenever all its members restart. The copy has only

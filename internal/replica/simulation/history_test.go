@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"blindcohort/internal/platform/vfs"
+	"blindcohort/internal/platform/vfs/memfs"
 	"blindcohort/internal/replica/core"
 	"blindcohort/internal/replica/wal"
-	"blindcohort/internal/vfs"
-	"blindcohort/internal/vfs/memfs"
 )
 
 // foreignMarkerPath is a file by which the checks, not the replicas, recognize every copy of a foreign disk.

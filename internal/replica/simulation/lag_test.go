@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"blindcohort/internal/vfs/memfs"
+	"blindcohort/internal/platform/vfs/memfs"
 )
 
 // loadSteps is the interval between the commands of runLoad.

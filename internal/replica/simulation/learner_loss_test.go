@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"blindcohort/internal/platform/vfs/memfs"
 	"blindcohort/internal/replica/core"
-	"blindcohort/internal/vfs/memfs"
 )
 
 // eraseMajority stops the machines of majority and empties their disks. The first keptLength commands survive.

@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"blindcohort/internal/platform/vfs"
+	"blindcohort/internal/platform/vfs/memfs"
 	"blindcohort/internal/replica/core"
 	"blindcohort/internal/replica/wal"
-	"blindcohort/internal/vfs"
-	"blindcohort/internal/vfs/memfs"
 )
 
 // runCopy runs script on a copy of the group in another network, and returns the copy's disks.

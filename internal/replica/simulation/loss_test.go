@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"blindcohort/internal/platform/vfs/memfs"
 	"blindcohort/internal/replica/core"
 	"blindcohort/internal/replica/wal"
-	"blindcohort/internal/vfs/memfs"
 )
 
 // lossCommandNumber is above the number of every proposed command.

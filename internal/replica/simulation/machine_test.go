@@ -5,10 +5,10 @@ import (
 	"slices"
 	"strconv"
 
+	"blindcohort/internal/platform/vfs"
+	"blindcohort/internal/platform/vfs/memfs"
 	"blindcohort/internal/replica/core"
 	"blindcohort/internal/replica/wal"
-	"blindcohort/internal/vfs"
-	"blindcohort/internal/vfs/memfs"
 )
 
 const dataDirectory = "/data"

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"blindcohort/internal/platform/vfs/memfs"
 	"blindcohort/internal/replica/core"
-	"blindcohort/internal/vfs/memfs"
 )
 
 // addAbsentLearner starts to replace old with a machine that is down.

@@ -14,8 +14,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"blindcohort/internal/platform/vfs"
 	"blindcohort/internal/replica/core"
-	"blindcohort/internal/vfs"
 )
 
 var (

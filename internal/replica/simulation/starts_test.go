@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"blindcohort/internal/platform/vfs/memfs"
 	"blindcohort/internal/replica/core"
-	"blindcohort/internal/vfs/memfs"
 )
 
 const missedStartReason = "member 1 follows a restart of the whole group"

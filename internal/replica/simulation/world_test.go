@@ -8,11 +8,11 @@ import (
 	"strings"
 	"time"
 
+	"blindcohort/internal/platform/vfs"
+	"blindcohort/internal/platform/vfs/memfs"
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/replica/core"
 	"blindcohort/internal/replica/wal"
-	"blindcohort/internal/vfs"
-	"blindcohort/internal/vfs/memfs"
-	"blindcohort/internal/wire"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"io"
 
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/replica/core"
-	"blindcohort/internal/wire"
 )
 
 const (

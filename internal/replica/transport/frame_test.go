@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/replica/core"
-	"blindcohort/internal/wire"
 )
 
 func newEntry(index, incarnation uint64, command string) core.Entry {

@@ -10,8 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"blindcohort/internal/coalesce"
-	"blindcohort/internal/ctxtime"
+	"blindcohort/internal/platform/coalesce"
+	"blindcohort/internal/platform/ctxtime"
 	"blindcohort/internal/replica/core"
 	"blindcohort/internal/replica/queue"
 )

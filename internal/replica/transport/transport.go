@@ -16,9 +16,9 @@ import (
 	"sync"
 	"time"
 
-	"blindcohort/internal/ctxtime"
+	"blindcohort/internal/platform/ctxtime"
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/replica/core"
-	"blindcohort/internal/wire"
 )
 
 const (

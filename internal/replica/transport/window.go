@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"blindcohort/internal/coalesce"
+	"blindcohort/internal/platform/coalesce"
 )
 
 // Separate connections do not protect a heartbeat from a queue in the network. TCP fills the queue in front of a

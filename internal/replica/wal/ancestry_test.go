@@ -4,8 +4,8 @@ import (
 	"slices"
 	"testing"
 
-	"blindcohort/internal/releasedtest"
 	"blindcohort/internal/replica/core"
+	"blindcohort/internal/tests/releasedtest"
 )
 
 func TestReleasedDirectoryKeepsItsLastBatchAsItsVersion(t *testing.T) {

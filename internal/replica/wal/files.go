@@ -8,8 +8,8 @@ import (
 	"strconv"
 	"strings"
 
+	"blindcohort/internal/platform/vfs"
 	"blindcohort/internal/replica/core"
-	"blindcohort/internal/vfs"
 )
 
 // A file name is one of these prefixes and 16 hexadecimal digits.

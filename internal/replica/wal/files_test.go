@@ -7,8 +7,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"blindcohort/internal/platform/vfs"
 	"blindcohort/internal/replica/core"
-	"blindcohort/internal/vfs"
 )
 
 func (f *fixture) measureDirectory() (fileCount, size int) {

@@ -4,7 +4,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"blindcohort/internal/vfs"
+	"blindcohort/internal/platform/vfs"
 )
 
 // lossMarkerName is an empty file that exists from the start that finds proof of lost state until the

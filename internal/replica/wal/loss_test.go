@@ -6,9 +6,9 @@ import (
 	"strings"
 	"testing"
 
+	"blindcohort/internal/platform/vfs"
+	"blindcohort/internal/platform/vfs/memfs"
 	"blindcohort/internal/replica/core"
-	"blindcohort/internal/vfs"
-	"blindcohort/internal/vfs/memfs"
 )
 
 func TestProofOfLostStateLastsUntilRecovery(t *testing.T) {

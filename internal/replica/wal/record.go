@@ -7,8 +7,8 @@ import (
 	"hash/crc32"
 	"io"
 
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/replica/core"
-	"blindcohort/internal/wire"
 )
 
 // formatVersion is the first byte of every record's header. Version 1, which is still read, has no

@@ -5,8 +5,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"blindcohort/internal/releasedtest"
-	"blindcohort/internal/vfs"
+	"blindcohort/internal/platform/vfs"
+	"blindcohort/internal/tests/releasedtest"
 )
 
 func newReleasedOptions(directory string) Options {

@@ -18,8 +18,8 @@ import (
 	"slices"
 	"sync"
 
+	"blindcohort/internal/platform/vfs"
 	"blindcohort/internal/replica/core"
-	"blindcohort/internal/vfs"
 )
 
 // Options configures a [Log].

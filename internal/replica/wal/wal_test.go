@@ -11,9 +11,9 @@ import (
 	"strings"
 	"testing"
 
+	"blindcohort/internal/platform/vfs"
+	"blindcohort/internal/platform/vfs/memfs"
 	"blindcohort/internal/replica/core"
-	"blindcohort/internal/vfs"
-	"blindcohort/internal/vfs/memfs"
 )
 
 var testMembers = []core.Member{{ID: 1, PeerAddress: "a"}}

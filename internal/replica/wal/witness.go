@@ -6,8 +6,8 @@ import (
 	"io/fs"
 	"path/filepath"
 
-	"blindcohort/internal/vfs"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/platform/vfs"
+	"blindcohort/internal/protocol/wire"
 )
 
 // WitnessOptions locates the witness: a file outside the replica's disk, normally in tmpfs, that

@@ -1,6 +1,6 @@
 package wal
 
-import "blindcohort/internal/vfs"
+import "blindcohort/internal/platform/vfs"
 
 const (
 	// maxWriteSize is the size of the buffer through which records are written.

@@ -3,8 +3,8 @@ package coordinator
 import (
 	"slices"
 
-	"blindcohort/internal/control"
 	"blindcohort/internal/learning/optimizer"
+	"blindcohort/internal/protocol/control"
 )
 
 // maxAncestorCount bounds the list of earlier models at 512 KiB. A backup from before them is not replaced.

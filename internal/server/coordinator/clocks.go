@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"blindcohort/internal/control"
+	"blindcohort/internal/protocol/control"
 )
 
 // clockSample is a reading of a replica's wall clock, taken between two times of the leader's monotonic clock.

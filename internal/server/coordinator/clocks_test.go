@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"blindcohort/internal/control"
+	"blindcohort/internal/protocol/control"
 )
 
 func newClockSample(now time.Time, offset time.Duration) clockSample {

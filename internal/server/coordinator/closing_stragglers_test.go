@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"blindcohort/internal/control"
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
 )
 
 // Most meters arrive within 2 s, and 2.5% of them only after a gap of 10 s.

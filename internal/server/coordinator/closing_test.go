@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"blindcohort/internal/control"
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
 )
 
 const (

@@ -12,12 +12,12 @@ import (
 	"time"
 
 	"blindcohort/internal/authority"
-	"blindcohort/internal/control"
-	"blindcohort/internal/ctxtime"
-	"blindcohort/internal/identity"
-	"blindcohort/internal/nettest"
+	"blindcohort/internal/platform/ctxtime"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/replica"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/tests/nettest"
 )
 
 // downloadSum fetches a sum of 500 KB from a replica that responds after responseDelay. It returns the elapsed time.

@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"blindcohort/internal/control"
+	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/replica"
 )
 

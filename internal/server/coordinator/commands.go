@@ -1,11 +1,11 @@
 package coordinator
 
 import (
-	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/replica"
 	"blindcohort/internal/server/machine"
-	"blindcohort/internal/wire"
 )
 
 type command = machine.Command[*State]

@@ -4,13 +4,13 @@ import (
 	"slices"
 	"testing"
 
-	"blindcohort/internal/control"
 	"blindcohort/internal/crypto/lattice"
-	"blindcohort/internal/identity"
-	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
 	"blindcohort/internal/protocol/protocoltest"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // firstMeterID is the meter of member 0. The other members follow it.

@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"slices"
 
-	"blindcohort/internal/control"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/replica"
-	"blindcohort/internal/wire"
 )
 
 // This file holds the commands that keep a round from being published after a group has lost committed

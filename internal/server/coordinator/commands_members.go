@@ -3,10 +3,10 @@ package coordinator
 import (
 	"slices"
 
-	"blindcohort/internal/control"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/replica"
-	"blindcohort/internal/wire"
 )
 
 // setMembers adds a shard, or records a change of a group's replicas.

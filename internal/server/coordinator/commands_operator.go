@@ -1,9 +1,9 @@
 package coordinator
 
 import (
-	"blindcohort/internal/control"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/wire"
 )
 
 // operatorRequest applies the log entry in its payload at most once per request ID. A retry or a

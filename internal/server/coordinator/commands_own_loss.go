@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"slices"
 
-	"blindcohort/internal/control"
-	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/wire"
 )
 
 // lossHaltReason is the halt reason after [recordForgottenRounds].

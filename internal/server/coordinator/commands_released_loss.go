@@ -1,9 +1,9 @@
 package coordinator
 
 import (
-	"blindcohort/internal/control"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/wire"
 )
 
 // This file holds the predecessors of [recordForgottenRounds], which only released logs have.

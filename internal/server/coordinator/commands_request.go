@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // orderedRequest is an [operatorRequest] that applies only directly after the request PreviousID. A delayed

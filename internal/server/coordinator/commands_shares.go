@@ -6,7 +6,7 @@ import (
 
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // This file holds the commands that store the dealers' encrypted shares, which are nearly all of the

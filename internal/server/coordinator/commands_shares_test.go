@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"blindcohort/internal/crypto/lattice"
-	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/wire"
 )
 
 var testShares = slices.Repeat(protocol.Sealed{{1}}, lattice.CommitteeSize)

@@ -3,7 +3,7 @@ package coordinator
 import (
 	"slices"
 
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // queueWeather holds a validated weather series until no round is open.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"blindcohort/internal/control"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/replica"
 )
 

@@ -1,7 +1,7 @@
 package coordinator
 
 import (
-	"blindcohort/internal/control"
+	"blindcohort/internal/protocol/control"
 )
 
 // maxRetransmissionDelay bounds when a meter that sent a request to an unreachable replica appears after that replica's

@@ -5,8 +5,8 @@ import (
 	"math"
 	"testing"
 
-	"blindcohort/internal/control"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/replica"
 )
 

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
-	"blindcohort/internal/control"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
 )
 
 // roundCrypto is the arithmetic that the planner needs. The simulation replaces it with placeholders.

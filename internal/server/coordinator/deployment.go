@@ -1,7 +1,7 @@
 package coordinator
 
 import (
-	"blindcohort/internal/policy"
+	"blindcohort/internal/protocol/policy"
 	"blindcohort/internal/server/machine"
 )
 

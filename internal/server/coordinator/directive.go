@@ -1,10 +1,10 @@
 package coordinator
 
 import (
-	"blindcohort/internal/control"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/replica"
-	"blindcohort/internal/wire"
 )
 
 // simplifyPhase returns the phase that shards and ordinary meters see.

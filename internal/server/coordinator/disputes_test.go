@@ -6,11 +6,11 @@ import (
 	"strings"
 	"testing"
 
-	"blindcohort/internal/control"
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/protocol/protocoltest"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // Each complaint is sent when the previous replacement is under review. The same messages could come from

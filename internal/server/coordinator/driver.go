@@ -10,8 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"blindcohort/internal/control"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/replica"
 	"blindcohort/internal/server/machine"
 )

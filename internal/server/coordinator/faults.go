@@ -4,8 +4,8 @@ import (
 	"context"
 	"slices"
 
-	"blindcohort/internal/control"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/wire"
 )
 
 // recordFaults adds the faults that a shard's replica has observed to the coordinator's list.

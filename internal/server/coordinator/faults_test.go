@@ -4,10 +4,10 @@ import (
 	"slices"
 	"testing"
 
-	"blindcohort/internal/control"
-	"blindcohort/internal/identity"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/protocol/protocoltest"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 func TestFaultsSurviveASnapshotUntilTheirMeterIsRevoked(t *testing.T) {

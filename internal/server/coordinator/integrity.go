@@ -3,12 +3,12 @@ package coordinator
 import (
 	"fmt"
 
-	"blindcohort/internal/control"
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/learning/optimizer"
-	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/wire"
 )
 
 // The leader computes results from its own copy of the replicated state, which may have been in memory for weeks. Every replica

@@ -9,12 +9,12 @@ import (
 	"testing/synctest"
 	"time"
 
-	"blindcohort/internal/control"
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/server/httpapi"
 	"blindcohort/internal/server/machine"
-	"blindcohort/internal/wire"
 )
 
 // faultyRequest is an [operatorRequest] that runs nextFault, once, before any digest.

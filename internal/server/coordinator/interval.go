@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // recordIdleStart stores the leader's wall clock at the end of the last round, or at the publication of the

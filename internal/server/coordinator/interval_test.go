@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"blindcohort/internal/control"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
 )
 
 // runPlanner commits a new leader's commands until it waits.

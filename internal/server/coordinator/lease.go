@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"blindcohort/internal/control"
+	"blindcohort/internal/protocol/control"
 )
 
 // This file holds the rules that depend on the clock or on the task's format. Only the driver applies

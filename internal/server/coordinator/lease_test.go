@@ -6,13 +6,13 @@ import (
 	"testing"
 	"time"
 
-	"blindcohort/internal/control"
-	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/policy"
 	"blindcohort/internal/protocol/protocoltest"
-	"blindcohort/internal/releasedtest"
 	"blindcohort/internal/replica"
 	"blindcohort/internal/server/machine"
+	"blindcohort/internal/tests/releasedtest"
 )
 
 func TestUpgradeEndsOpenRoundAndWaitsForTask(t *testing.T) {

@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"time"
 
-	"blindcohort/internal/control"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/wire"
 )
 
 // This file ends a round when its key holders erase their secrets, which they do at the task's share

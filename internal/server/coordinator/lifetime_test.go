@@ -5,11 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"blindcohort/internal/control"
-	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/policy"
 	"blindcohort/internal/protocol/protocoltest"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 func chooseCommand(s *State, roundAge time.Duration) command {

@@ -8,14 +8,14 @@ import (
 	"testing"
 	"time"
 
-	"blindcohort/internal/control"
-	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/protocol/protocoltest"
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/replica"
 	"blindcohort/internal/server/machine"
 	"blindcohort/internal/server/machine/machinetest"
-	"blindcohort/internal/wire"
 )
 
 var testLoss = replica.StateLoss{MemberIDs: []uint64{1, 2}, Incarnations: []uint64{11, 12}}

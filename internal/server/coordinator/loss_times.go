@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"blindcohort/internal/control"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/wire"
 )
 
 // recordLossTime dates the first RecordCount loss records, as far as they have no time yet. An alert that compares the time

@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"blindcohort/internal/control"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/replica"
 	"blindcohort/internal/server/httpapi"
 )

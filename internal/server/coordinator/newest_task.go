@@ -5,9 +5,9 @@ import (
 	"context"
 	"time"
 
-	"blindcohort/internal/control"
-	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/policy"
 	"blindcohort/internal/server/httpapi"
 )
 

@@ -3,7 +3,7 @@ package coordinator
 import (
 	"testing"
 
-	"blindcohort/internal/control"
+	"blindcohort/internal/protocol/control"
 )
 
 func TestTaskOfEarlierBudgetEpochIsRefused(t *testing.T) {

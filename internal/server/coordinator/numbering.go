@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"time"
 
-	"blindcohort/internal/control"
-	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/wire"
 )
 
 // Every bundle version has a second of its own, which a majority of the coordinator's clocks has reached. The clocks do not roll

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"blindcohort/internal/authority"
-	"blindcohort/internal/control"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/replica"
 	"blindcohort/internal/server/httpapi"
 )

@@ -4,8 +4,8 @@ import (
 	"context"
 	"slices"
 
-	"blindcohort/internal/control"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
 )
 
 // predictOpening returns the outlook of the shards' replicas.

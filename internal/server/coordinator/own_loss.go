@@ -9,9 +9,9 @@ import (
 	"strings"
 	"time"
 
-	"blindcohort/internal/control"
-	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/policy"
 )
 
 // isBehind reports whether comparison proves a loss of the coordinator that is not recorded yet.

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"blindcohort/internal/control"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
 )
 
 // pathFailureLifetime is how long requests avoid a path on which one has failed although the polls succeed.

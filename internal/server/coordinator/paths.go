@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"blindcohort/internal/control"
+	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/replica"
 	"blindcohort/internal/server/httpapi"
 )

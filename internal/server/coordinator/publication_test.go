@@ -5,9 +5,9 @@ import (
 	"strings"
 	"testing"
 
-	"blindcohort/internal/control"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/wire"
 )
 
 func TestPublishedReceiptsAreComparedByDigest(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
-	"blindcohort/internal/control"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
 )
 
 // findShardWithoutReceiptKey returns the name of a shard whose serving replicas all lack the task's receipt key, or "".

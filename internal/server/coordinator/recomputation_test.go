@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"blindcohort/internal/control"
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/learning/optimizer"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/server/machine"
 )
 

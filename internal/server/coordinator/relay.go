@@ -8,9 +8,9 @@ import (
 
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/server/httpapi"
 	"blindcohort/internal/server/machine"
-	"blindcohort/internal/wire"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"blindcohort/internal/ctxtime"
+	"blindcohort/internal/platform/ctxtime"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/server/httpapi"
 	"blindcohort/internal/server/machine"

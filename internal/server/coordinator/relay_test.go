@@ -16,16 +16,16 @@ import (
 	"testing/synctest"
 	"time"
 
-	"blindcohort/internal/control"
 	"blindcohort/internal/crypto/counts/countkey"
 	"blindcohort/internal/crypto/lattice"
-	"blindcohort/internal/identity"
-	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
 	"blindcohort/internal/protocol/protocoltest"
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/server/httpapi"
 	"blindcohort/internal/server/machine"
-	"blindcohort/internal/wire"
 )
 
 const testMemberIndex = 50

@@ -3,8 +3,8 @@ package coordinator
 import (
 	"testing"
 
-	"blindcohort/internal/releasedtest"
 	"blindcohort/internal/server/machine/machinetest"
+	"blindcohort/internal/tests/releasedtest"
 )
 
 func TestReleasedLogsAndSnapshots(t *testing.T) {

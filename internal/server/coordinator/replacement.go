@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"blindcohort/internal/control"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
 )
 
 // This file replaces a committee that loses its quorum before any upload. The replacement is the next

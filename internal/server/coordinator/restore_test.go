@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"testing"
 
-	"blindcohort/internal/control"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/wire"
 )
 
 func TestRestoredTaskStartsLikeOneOnTheIntactCluster(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 func TestSlowMemberDoesNotRetainADiscardedDeal(t *testing.T) {

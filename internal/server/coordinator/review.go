@@ -3,9 +3,9 @@ package coordinator
 import (
 	"time"
 
-	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/wire"
 )
 
 // This file ends the review. Members that have not accepted by then may turn out to have invalid shares, when

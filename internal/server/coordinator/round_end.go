@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"blindcohort/internal/control"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/wire"
 )
 
 // The command that ends a round may be committed long after its proposer has given up, and by another leader. The round's log line

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"blindcohort/internal/control"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
 )
 
 // The final command is proposed after 122 s, and applied after 263 s, when its proposer no longer waits for it.

@@ -3,7 +3,7 @@ package coordinator
 import (
 	"context"
 
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // adoptVersion4Rules separates the log entries of earlier releases from those of releases with snapshot format

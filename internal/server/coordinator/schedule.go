@@ -3,9 +3,9 @@ package coordinator
 import (
 	"time"
 
-	"blindcohort/internal/control"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/wire"
 )
 
 // releasedSchedule is the schedule of an empty state. It must never change: a replica that replays a stored

@@ -5,13 +5,13 @@ import (
 	"reflect"
 	"strings"
 
-	"blindcohort/internal/control"
 	"blindcohort/internal/crypto/lattice"
-	"blindcohort/internal/identity"
-	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/server/machine/machinetest"
-	"blindcohort/internal/wire"
 )
 
 // checker compares each state of the leader with the previous one.

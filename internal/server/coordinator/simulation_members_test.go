@@ -10,9 +10,9 @@ import (
 	"blindcohort/internal/crypto/lattice/keyshare"
 	"blindcohort/internal/meter/keyholder"
 	"blindcohort/internal/meter/store"
-	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/wire"
 )
 
 var errSaveFailed = errors.New("injected save failure")

@@ -6,15 +6,15 @@ import (
 	"testing"
 	"time"
 
-	"blindcohort/internal/control"
 	"blindcohort/internal/crypto/lattice"
-	"blindcohort/internal/identity"
-	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
 	"blindcohort/internal/protocol/protocoltest"
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/replica"
 	"blindcohort/internal/server/machine/machinetest"
-	"blindcohort/internal/wire"
 )
 
 // The simulation runs the real state, commands, planner and key holder state. Commands verify no cryptography, so

@@ -3,9 +3,9 @@ package coordinator
 import (
 	"time"
 
-	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/wire"
 )
 
 // Replicas count their sleeping meters in memory. The coordinator stores when those return, so that a restart does not hide them.

@@ -2,7 +2,7 @@ package coordinator
 
 import (
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // listOldSnapshotDecoders returns the decoders of the released snapshot format versions, from 1 on.

@@ -1,9 +1,9 @@
 package coordinator
 
 import (
-	"blindcohort/internal/control"
-	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/policy"
 )
 
 // This file keeps State.spending and State.earlierBudgetRho, which only the status uses.

@@ -3,8 +3,8 @@ package coordinator
 import (
 	"testing"
 
-	"blindcohort/internal/control"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
 )
 
 func TestSpendingCountsOnlyRoundsThatMayHaveCharged(t *testing.T) {

@@ -10,14 +10,14 @@ package coordinator
 import (
 	"slices"
 
-	"blindcohort/internal/control"
 	"blindcohort/internal/crypto/lattice"
-	"blindcohort/internal/identity"
 	"blindcohort/internal/learning/optimizer"
-	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/replica"
-	"blindcohort/internal/wire"
 )
 
 const (

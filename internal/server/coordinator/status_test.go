@@ -6,8 +6,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"blindcohort/internal/control"
-	"blindcohort/internal/identity"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/replica"
 )
 

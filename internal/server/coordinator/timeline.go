@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"blindcohort/internal/control"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
 )
 
 // timeline holds when this replica applied each phase of the current round. Every replica keeps one, so

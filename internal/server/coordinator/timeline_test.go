@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"blindcohort/internal/control"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
 )
 
 func TestTimelineCoversOneRoundWithoutIdleTime(t *testing.T) {

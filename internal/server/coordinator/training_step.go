@@ -1,8 +1,8 @@
 package coordinator
 
 import (
-	"blindcohort/internal/control"
-	"blindcohort/internal/policy"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/policy"
 )
 
 // findContinuedStep returns the step at which the task of change continues the training schedule, or 0 if it starts its own.

@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"testing"
 
-	"blindcohort/internal/control"
-	"blindcohort/internal/identity"
-	"blindcohort/internal/policy"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/wire"
 )
 
 func TestTaskThatIsSignedAgainContinuesAtItsStep(t *testing.T) {

@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 
-	"blindcohort/internal/control"
-	"blindcohort/internal/learning/weather"
+	"blindcohort/internal/forecasting/weather"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/server/httpapi"
 )
 

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"blindcohort/internal/learning/weather"
+	"blindcohort/internal/forecasting/weather"
 )
 
 func encodeWeatherDays(firstDay, dayCount int) []byte {

@@ -14,8 +14,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"blindcohort/internal/platform/sendqueue"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/sendqueue"
 )
 
 // A meter makes about ten requests per round, and a key holder about a hundred.

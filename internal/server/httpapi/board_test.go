@@ -4,9 +4,9 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"blindcohort/internal/client"
-	"blindcohort/internal/control"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/client"
+	"blindcohort/internal/protocol/control"
 )
 
 // A meter whose announcement precedes a new task cannot verify that task's bundle, and fetches it again.

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // bodyIdleTimeout is how long a request body may make no progress.

@@ -9,7 +9,7 @@ import (
 	"net/http/httptest"
 	"testing"
 
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 func TestCancellationEndsAnUnreadResponse(t *testing.T) {

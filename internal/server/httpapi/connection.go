@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"blindcohort/internal/coalesce"
+	"blindcohort/internal/platform/coalesce"
 )
 
 type meterListener struct {

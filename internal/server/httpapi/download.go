@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"blindcohort/internal/platform/sendqueue"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/sendqueue"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"blindcohort/internal/control"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
 )
 
 // While no round can open, a meter that sends [protocol.IdleHeader] is spared its polls:

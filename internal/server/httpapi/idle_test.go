@@ -6,8 +6,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"blindcohort/internal/control"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
 )
 
 func TestMeterThatClosesItsConnectionIsNotSleeping(t *testing.T) {

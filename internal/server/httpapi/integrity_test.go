@@ -4,8 +4,8 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"blindcohort/internal/client"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/client"
 )
 
 func TestCorruptedBundleIsNotServed(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"blindcohort/internal/ctxtime"
+	"blindcohort/internal/platform/ctxtime"
 )
 
 const (

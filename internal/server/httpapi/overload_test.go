@@ -13,12 +13,12 @@ import (
 	"time"
 
 	"blindcohort/internal/authority"
-	"blindcohort/internal/client"
-	"blindcohort/internal/control"
-	"blindcohort/internal/identity"
-	"blindcohort/internal/nettest"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/client"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/replica"
+	"blindcohort/internal/tests/nettest"
 )
 
 var testRound = protocol.NewRoundID(1, 1)

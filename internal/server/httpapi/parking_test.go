@@ -9,8 +9,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"blindcohort/internal/client"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/client"
 )
 
 var (

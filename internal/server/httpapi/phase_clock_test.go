@@ -5,10 +5,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"blindcohort/internal/client"
-	"blindcohort/internal/control"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/client"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/wire"
 )
 
 const testUploadWindow = 300 * time.Second

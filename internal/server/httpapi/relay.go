@@ -4,8 +4,8 @@ import (
 	"context"
 	"slices"
 
-	"blindcohort/internal/control"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/replica"
 )
 

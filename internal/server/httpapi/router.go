@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/replica"
-	"blindcohort/internal/wire"
 )
 
 // Handler serves a call. It writes a response with one of the Write methods, or none for an empty

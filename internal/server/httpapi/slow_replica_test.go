@@ -8,9 +8,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"blindcohort/internal/client"
-	"blindcohort/internal/ctxtime"
+	"blindcohort/internal/platform/ctxtime"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/client"
 )
 
 func TestMeterLeavesASlowReplica(t *testing.T) {

@@ -16,8 +16,8 @@ import (
 	"sync"
 
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/replica"
-	"blindcohort/internal/wire"
 )
 
 const formatVersion = 1

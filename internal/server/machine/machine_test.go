@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/server/machine"
-	"blindcohort/internal/wire"
 )
 
 // faultyState encodes a flipped bit in one call of Code.

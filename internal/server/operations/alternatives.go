@@ -5,8 +5,8 @@ import (
 	"net"
 	"regexp"
 
-	"blindcohort/internal/control"
-	"blindcohort/internal/overview"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/server/overview"
 )
 
 // tunnelPort is the local end of a suggested tunnel. It differs from every default port, since the

@@ -12,7 +12,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	"blindcohort/internal/control"
+	"blindcohort/internal/protocol/control"
 )
 
 // browser is a tab of headless Chromium that can resolve no host name.

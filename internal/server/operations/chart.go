@@ -7,9 +7,9 @@ import (
 	"strconv"
 	"strings"
 
-	"blindcohort/internal/control"
-	"blindcohort/internal/overview"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/server/overview"
 )
 
 const (

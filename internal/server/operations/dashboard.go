@@ -11,8 +11,8 @@ import (
 	"sync"
 	"time"
 
-	"blindcohort/internal/control"
-	"blindcohort/internal/overview"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/server/overview"
 )
 
 // tableRoundCount is the number of latest rounds in the table.

@@ -13,8 +13,8 @@ import (
 	"strings"
 	"time"
 
-	"blindcohort/internal/control"
-	"blindcohort/internal/overview"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/server/overview"
 )
 
 // reportTimeout bounds the request to the coordinator's leader.

@@ -16,12 +16,12 @@ import (
 	"testing"
 	"time"
 
-	"blindcohort/internal/control"
 	"blindcohort/internal/learning/recipe"
-	"blindcohort/internal/overview"
-	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/policy"
 	"blindcohort/internal/replica"
+	"blindcohort/internal/server/overview"
 )
 
 const (

@@ -1,9 +1,9 @@
 package shard
 
 import (
-	"blindcohort/internal/control"
-	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/identity"
 )
 
 // A meter that abandons a proof and starts another on the same replica has rebooted, has found no mask that fits,

@@ -4,9 +4,9 @@ import (
 	"math"
 	"testing"
 
-	"blindcohort/internal/control"
 	"blindcohort/internal/crypto/lattice/validity/validitytest"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/protocol/uploadtest"
 	"blindcohort/internal/server/shard/shardtest"
 )

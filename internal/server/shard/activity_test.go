@@ -5,9 +5,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"blindcohort/internal/client"
 	"blindcohort/internal/crypto/lattice/validity/validitytest"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/client"
 	"blindcohort/internal/protocol/uploadtest"
 )
 

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/server/httpapi"
 )
 

@@ -9,8 +9,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/identity"
 )
 
 var uploadCursor = protocol.Cursor{Round: 1, Phase: protocol.PhaseUpload}

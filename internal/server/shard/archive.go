@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"blindcohort/internal/crypto/merkle"
-	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/wire"
 )
 
 // maxArchivedReceiptCount bounds the archive to 18 MB. The latest round is kept whatever its size.

@@ -4,9 +4,9 @@ import (
 	"sync"
 
 	"blindcohort/internal/crypto/lattice/validity"
-	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/wire"
 )
 
 // attemptTable holds each meter's latest proof attempt on this replica. The proof is sound only if

@@ -11,9 +11,9 @@ import (
 
 	"blindcohort/internal/crypto/counts"
 	"blindcohort/internal/crypto/lattice"
-	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/wire"
 )
 
 // The log holds sums, not ciphertexts. The replica that has verified some uploads adds them, and commits

@@ -9,16 +9,16 @@ import (
 	"testing/synctest"
 	"time"
 
-	"blindcohort/internal/client"
-	"blindcohort/internal/control"
 	"blindcohort/internal/crypto/lattice/validity/validitytest"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/client"
+	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/protocol/protocoltest"
 	"blindcohort/internal/protocol/uploadtest"
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/replica"
 	"blindcohort/internal/server/machine"
 	"blindcohort/internal/server/shard/shardtest"
-	"blindcohort/internal/wire"
 )
 
 // addUploads returns the encoded sum of the meters' ciphertexts.

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/server/httpapi"
-	"blindcohort/internal/wire"
 )
 
 // Check-ins share their signature check and their log entry with those that arrive within maxCheckInBatchDelay.

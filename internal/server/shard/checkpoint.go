@@ -5,13 +5,13 @@ import (
 	"slices"
 	"time"
 
-	"blindcohort/internal/control"
-	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/replica"
 	"blindcohort/internal/server/httpapi"
 	"blindcohort/internal/server/machine"
-	"blindcohort/internal/wire"
 )
 
 const maxCheckpointWait = 200 * time.Millisecond

@@ -5,10 +5,10 @@ import (
 	"strings"
 	"testing"
 
-	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/replica"
-	"blindcohort/internal/wire"
 )
 
 // newUploadingState returns a state in the upload phase of round, with meterIDs in order of arrival.

@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"slices"
 
-	"blindcohort/internal/control"
-	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/replica"
 	"blindcohort/internal/server/machine"
-	"blindcohort/internal/wire"
 )
 
 func newDefinition(index int, authority identity.PublicKey) machine.Definition[*State] {

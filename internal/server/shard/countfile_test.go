@@ -6,9 +6,9 @@ import (
 	"path/filepath"
 	"testing"
 
-	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/wire"
 )
 
 const testCountsSize = 4000

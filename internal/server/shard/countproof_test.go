@@ -5,10 +5,10 @@ import (
 	"sync"
 	"testing"
 
-	"blindcohort/internal/control"
 	"blindcohort/internal/crypto/counts/countstest"
 	"blindcohort/internal/crypto/lattice/validity/validitytest"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/protocol/uploadtest"
 )
 

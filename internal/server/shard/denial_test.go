@@ -3,10 +3,10 @@ package shard_test
 import (
 	"testing"
 
-	"blindcohort/internal/control"
 	"blindcohort/internal/crypto/lattice/validity/validitytest"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/wire"
 )
 
 func (r *uploadRound) endRound() {

@@ -1,9 +1,9 @@
 package shard
 
 import (
-	"blindcohort/internal/policy"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/server/machine"
-	"blindcohort/internal/wire"
 )
 
 // ReadSnapshotTask returns the task in snapshot, or nil if it has none. It does not change the service.

@@ -4,9 +4,9 @@ import (
 	"maps"
 	"sync"
 
-	"blindcohort/internal/control"
-	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/identity"
 )
 
 // Two gateways with the same keys sign two check-ins in every round. So does one gateway that reboots during a

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"testing"
 
-	"blindcohort/internal/control"
-	"blindcohort/internal/policy"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/policy"
 )
 
 func TestMeterThatKeepsCheckingInTwiceIsSuspected(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"sync"
 
-	"blindcohort/internal/control"
+	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/server/httpapi"
 )
 

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"fmt"
 
-	"blindcohort/internal/control"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/wire"
 )
 
 // The coordinator takes a sum from a majority of the replicas, but a snapshot would copy one replica's memory fault to

@@ -6,10 +6,10 @@ import (
 	"strings"
 	"testing"
 
-	"blindcohort/internal/client"
-	"blindcohort/internal/control"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/client"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/wire"
 )
 
 func (r *uploadRound) expectNoSnapshot(replicaIndex int) {

@@ -4,9 +4,9 @@ import (
 	"maps"
 	"slices"
 
-	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/wire"
 )
 
 // meterList names some meters of one round.

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"sync"
 
-	"blindcohort/internal/control"
-	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/wire"
 )
 
 // A meter takes part in a round by signing a record for it, and in at most MaxParticipations rounds of a

@@ -3,9 +3,9 @@ package shard
 import (
 	"slices"
 
-	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/wire"
 )
 
 // If majorities of a shard and of the coordinator return with old disks, only the meters know of the lost receipts. Each

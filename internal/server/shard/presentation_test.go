@@ -6,13 +6,13 @@ import (
 	"testing"
 	"time"
 
-	"blindcohort/internal/client"
-	"blindcohort/internal/control"
-	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/client"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/protocol/uploadtest"
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/server/shard/shardtest"
-	"blindcohort/internal/wire"
 )
 
 func (r *uploadRound) sendReceipt(replicaIndex int, receipt *protocol.Receipt) error {

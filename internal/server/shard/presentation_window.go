@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"blindcohort/internal/ctxtime"
-	"blindcohort/internal/policy"
+	"blindcohort/internal/platform/ctxtime"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/policy"
 	"blindcohort/internal/server/httpapi"
 	"blindcohort/internal/server/machine"
 )

@@ -10,18 +10,18 @@ import (
 	"testing/synctest"
 	"time"
 
-	"blindcohort/internal/client"
-	"blindcohort/internal/control"
 	"blindcohort/internal/crypto/counts/countstest"
 	"blindcohort/internal/crypto/lattice/validity"
 	"blindcohort/internal/crypto/lattice/validity/prover"
 	"blindcohort/internal/crypto/lattice/validity/validitytest"
-	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/client"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/protocol/protocoltest"
 	"blindcohort/internal/protocol/uploadtest"
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/server/shard/shardtest"
-	"blindcohort/internal/wire"
 )
 
 // uploadRound is a shard in the upload phase, with two meters in its roster.

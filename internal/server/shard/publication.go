@@ -1,8 +1,8 @@
 package shard
 
 import (
-	"blindcohort/internal/control"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
 )
 
 // followPublication is [followDirective] with the coordinator's last endorsed round. A shard that has fallen back

@@ -3,10 +3,10 @@ package shard
 import (
 	"testing"
 
-	"blindcohort/internal/control"
-	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/wire"
 )
 
 func TestShardThatFellBackDeniesNoPublishedUpload(t *testing.T) {

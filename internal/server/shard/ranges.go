@@ -6,8 +6,8 @@ import (
 	"iter"
 	"slices"
 
-	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/server/httpapi"
 )
 

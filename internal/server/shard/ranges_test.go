@@ -4,10 +4,10 @@ import (
 	"slices"
 	"testing"
 
-	"blindcohort/internal/client"
-	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/client"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/wire"
 )
 
 // drawVote returns the vote for a download of range 0 by a meter that has, or has not, drawn that range.

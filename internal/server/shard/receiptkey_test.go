@@ -3,12 +3,12 @@ package shard_test
 import (
 	"testing"
 
-	"blindcohort/internal/client"
-	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/client"
+	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/protocol/protocoltest"
 	"blindcohort/internal/protocol/uploadtest"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 func TestReplicaWithoutTheReceiptKeyRefusesCheckIns(t *testing.T) {

@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"blindcohort/internal/control"
-	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/server/httpapi"
 	"blindcohort/internal/server/machine"
 )

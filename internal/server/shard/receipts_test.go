@@ -4,13 +4,13 @@ import (
 	"testing"
 	"time"
 
-	"blindcohort/internal/client"
-	"blindcohort/internal/control"
 	"blindcohort/internal/crypto/lattice/validity/validitytest"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/client"
+	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/protocol/uploadtest"
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/server/shard/shardtest"
-	"blindcohort/internal/wire"
 )
 
 // commitWithoutReceipt uploads to replica 0 while the coordinator is stopped.

@@ -3,9 +3,9 @@ package shard
 import (
 	"testing"
 
-	"blindcohort/internal/releasedtest"
 	"blindcohort/internal/server/httpapi"
 	"blindcohort/internal/server/machine/machinetest"
+	"blindcohort/internal/tests/releasedtest"
 )
 
 func TestReleasedLogsAndSnapshots(t *testing.T) {

@@ -4,10 +4,10 @@ import (
 	"runtime"
 	"testing"
 
-	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/protocol/protocoltest"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // BenchmarkLargeRoster times the operations that hold the state's lock, with a whole fleet in one shard.

@@ -8,16 +8,16 @@ import (
 	"sync/atomic"
 	"time"
 
-	"blindcohort/internal/control"
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/crypto/lattice/validity"
-	"blindcohort/internal/identity"
-	"blindcohort/internal/memo"
+	"blindcohort/internal/platform/memo"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/replica"
 	"blindcohort/internal/server/httpapi"
 	"blindcohort/internal/server/machine"
-	"blindcohort/internal/wire"
 )
 
 // maxSmallMessageSize exceeds a check-in with its ticket, a later message of the proof, a vote and a receipt.

@@ -3,9 +3,9 @@ package shard
 import (
 	"testing"
 
-	"blindcohort/internal/control"
-	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/server/machine"
 )
 

@@ -4,8 +4,8 @@ import (
 	"sync"
 	"time"
 
-	"blindcohort/internal/identity"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/wire"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"blindcohort/internal/identity"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/wire"
 )
 
 func newSignatureChecks(count int) (checks []*signatureCheck) {

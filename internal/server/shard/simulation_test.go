@@ -8,16 +8,16 @@ import (
 	"sync"
 	"testing"
 
-	"blindcohort/internal/control"
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/crypto/lattice/encrypt"
 	"blindcohort/internal/crypto/lattice/keyshare"
 	"blindcohort/internal/crypto/merkle"
-	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/protocol/protocoltest"
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/server/machine/machinetest"
-	"blindcohort/internal/wire"
 )
 
 const (

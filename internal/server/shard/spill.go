@@ -8,8 +8,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"blindcohort/internal/platform/vfs"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/vfs"
 )
 
 // readChunkSize is the step in which a transfer reports its progress, and the memory that a spilled one

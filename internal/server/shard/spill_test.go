@@ -12,10 +12,10 @@ import (
 
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/crypto/lattice/validity"
-	"blindcohort/internal/identity"
 	"blindcohort/internal/learning/recipe"
-	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
 )
 
 // Each stolen meter repeats its polynomial hash request, and never sends a byte of its ciphertext.

@@ -9,13 +9,13 @@ import (
 	"fmt"
 	"slices"
 
-	"blindcohort/internal/control"
 	"blindcohort/internal/crypto/lattice"
-	"blindcohort/internal/identity"
-	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/replica"
-	"blindcohort/internal/wire"
 )
 
 // SnapshotBytes is the log growth after which a replica takes a snapshot by itself. It exceeds the log of a round

@@ -3,8 +3,8 @@ package shard
 import (
 	"context"
 
-	"blindcohort/internal/control"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/server/httpapi"
 )
 

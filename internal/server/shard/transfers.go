@@ -10,10 +10,10 @@ import (
 	"golang.org/x/time/rate"
 
 	"blindcohort/internal/crypto/lattice/validity"
-	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/server/httpapi"
-	"blindcohort/internal/wire"
 )
 
 const (

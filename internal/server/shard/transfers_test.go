@@ -12,9 +12,9 @@ import (
 
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/crypto/lattice/validity"
-	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/wire"
 )
 
 func TestTransferTableStaysWithinItsBuffer(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"blindcohort/internal/identity"
+	"blindcohort/internal/protocol/identity"
 )
 
 const (

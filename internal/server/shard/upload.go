@@ -7,11 +7,11 @@ import (
 	"crypto/sha256"
 	"errors"
 
-	"blindcohort/internal/control"
 	"blindcohort/internal/crypto/counts"
 	"blindcohort/internal/crypto/lattice/validity"
-	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/server/httpapi"
 )
 

@@ -4,9 +4,9 @@ import (
 	"slices"
 
 	"blindcohort/internal/crypto/lattice"
-	"blindcohort/internal/identity"
-	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
 	"blindcohort/internal/simulate/load"
 	"blindcohort/internal/simulate/scenario"
 	"blindcohort/internal/simulate/servers"

@@ -7,9 +7,9 @@ import (
 	"testing"
 
 	"blindcohort/internal/crypto/lattice"
-	"blindcohort/internal/history"
-	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/simulate/history"
 	"blindcohort/internal/simulate/load"
 	"blindcohort/internal/simulate/scenario"
 	"blindcohort/internal/simulate/servers"

@@ -11,9 +11,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"blindcohort/internal/history"
-	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/simulate/history"
 	"blindcohort/internal/simulate/load"
 	"blindcohort/internal/simulate/population"
 	"blindcohort/internal/simulate/scenario"

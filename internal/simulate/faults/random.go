@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"blindcohort/internal/control"
+	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/simulate/scenario"
 )
 

@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"blindcohort/internal/identity"
+	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/server"
 )
 

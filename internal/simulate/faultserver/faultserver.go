@@ -11,9 +11,9 @@ import (
 	"sync"
 	"time"
 
+	"blindcohort/internal/platform/vfs/faultfs"
 	"blindcohort/internal/server"
 	"blindcohort/internal/simulate/link"
-	"blindcohort/internal/vfs/faultfs"
 )
 
 // Options configures the environment.

@@ -5,12 +5,12 @@
 package homes
 
 import (
-	"blindcohort/internal/identity"
-	"blindcohort/internal/learning/weather"
-	"blindcohort/internal/readings"
+	"blindcohort/internal/forecasting/readings"
+	"blindcohort/internal/forecasting/synthetic"
+	"blindcohort/internal/forecasting/weather"
+	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/simulate/population"
 	"blindcohort/internal/simulate/scenario"
-	"blindcohort/internal/synthetic"
 )
 
 const (

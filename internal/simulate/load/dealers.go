@@ -6,17 +6,17 @@ import (
 	"sync"
 	"time"
 
-	"blindcohort/internal/client"
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/crypto/lattice/keyshare"
 	"blindcohort/internal/crypto/lattice/keyshare/keysharetest"
-	"blindcohort/internal/identity"
 	"blindcohort/internal/meter/keyholder/keyholdertest"
-	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/client"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/simulate/population"
 	"blindcohort/internal/simulate/scenario"
-	"blindcohort/internal/wire"
 )
 
 const (

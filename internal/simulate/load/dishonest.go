@@ -9,8 +9,8 @@ import (
 	"blindcohort/internal/crypto/lattice/validity/validitytest"
 	"blindcohort/internal/learning/rotation"
 	"blindcohort/internal/meter"
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/simulate/scenario"
-	"blindcohort/internal/wire"
 )
 
 // tamperWithUpload is the Tamper function of a dishonest meter. An upload within the proof's bounds

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"blindcohort/internal/ctxtime"
+	"blindcohort/internal/platform/ctxtime"
 )
 
 // uploadGate holds encrypted uploads until the driver releases them, so that the servers set the rate

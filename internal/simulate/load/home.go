@@ -8,13 +8,13 @@ import (
 	"time"
 
 	"blindcohort/internal/authority"
-	"blindcohort/internal/identity"
 	"blindcohort/internal/meter/store"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/simulate/link"
 	"blindcohort/internal/simulate/population"
 	"blindcohort/internal/simulate/scenario"
-	"blindcohort/internal/wire"
 )
 
 // home is the part of a meter that outlives a round: its keys, link and disk, and their faults.

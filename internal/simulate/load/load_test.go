@@ -11,15 +11,15 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"blindcohort/internal/client"
 	"blindcohort/internal/crypto/lattice/encrypt"
-	"blindcohort/internal/history"
 	"blindcohort/internal/meter/device"
-	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/client"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/wire"
+	"blindcohort/internal/simulate/history"
 	"blindcohort/internal/simulate/link"
 	"blindcohort/internal/simulate/population"
-	"blindcohort/internal/wire"
 )
 
 const testRound = protocol.RoundID(5)

@@ -8,12 +8,12 @@ package load
 import (
 	"time"
 
-	"blindcohort/internal/identity"
 	"blindcohort/internal/meter/device"
-	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/simulate/scenario"
-	"blindcohort/internal/wire"
 )
 
 // Shortcuts lists what simulated meters do differently from real ones.

@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"blindcohort/internal/authority"
-	"blindcohort/internal/history"
-	"blindcohort/internal/identity"
 	"blindcohort/internal/meter"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/simulate/history"
 	"blindcohort/internal/simulate/homes"
 	"blindcohort/internal/simulate/link"
 	"blindcohort/internal/simulate/population"

@@ -10,14 +10,14 @@ import (
 	"sync"
 	"time"
 
-	"blindcohort/internal/client"
-	"blindcohort/internal/history"
+	"blindcohort/internal/forecasting/readings"
 	"blindcohort/internal/learning/update"
 	"blindcohort/internal/meter/keyholder"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/readings"
+	"blindcohort/internal/protocol/client"
+	"blindcohort/internal/protocol/wire"
+	"blindcohort/internal/simulate/history"
 	"blindcohort/internal/simulate/population"
-	"blindcohort/internal/wire"
 )
 
 // How much the history keeps; docs/history.md states the same figures.

@@ -7,14 +7,14 @@ import (
 	"net/http"
 	"strings"
 
-	"blindcohort/internal/client"
 	"blindcohort/internal/crypto/lattice"
-	"blindcohort/internal/history"
-	"blindcohort/internal/identity"
-	"blindcohort/internal/learning/models"
+	"blindcohort/internal/forecasting/models"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/client"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/wire"
+	"blindcohort/internal/simulate/history"
 	"blindcohort/internal/simulate/population"
-	"blindcohort/internal/wire"
 )
 
 // smallMessageSize estimates the HTTP and TLS overhead of a request, plus a small response.

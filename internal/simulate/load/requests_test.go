@@ -5,8 +5,8 @@ import (
 	"net/http"
 	"testing"
 
-	"blindcohort/internal/client"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/client"
 )
 
 func TestMessageOfAPausedKeyHolderIsReported(t *testing.T) {

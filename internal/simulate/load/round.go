@@ -13,10 +13,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"blindcohort/internal/crypto/lattice"
-	"blindcohort/internal/identity"
 	"blindcohort/internal/meter/device"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/wire"
 )
 
 const (

@@ -8,12 +8,12 @@ import (
 	"slices"
 	"time"
 
-	"blindcohort/internal/client"
-	"blindcohort/internal/history"
 	"blindcohort/internal/meter"
 	"blindcohort/internal/meter/device"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/client"
+	"blindcohort/internal/protocol/wire"
+	"blindcohort/internal/simulate/history"
 )
 
 // upload is a meter's record and ciphertext, as the simulator saw them.

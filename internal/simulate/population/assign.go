@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"blindcohort/internal/identity"
+	"blindcohort/internal/protocol/identity"
 )
 
 // assignGroups gives each group its exact share of the initial meters, at

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"blindcohort/internal/identity"
+	"blindcohort/internal/protocol/identity"
 )
 
 // IsDisturbed reports whether the scenario changes the meter's requests.

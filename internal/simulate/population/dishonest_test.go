@@ -3,7 +3,7 @@ package population
 import (
 	"testing"
 
-	"blindcohort/internal/identity"
+	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/simulate/scenario"
 )
 

@@ -10,9 +10,9 @@ import (
 	"math"
 	"slices"
 
-	"blindcohort/internal/identity"
+	"blindcohort/internal/forecasting/synthetic"
+	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/simulate/scenario"
-	"blindcohort/internal/synthetic"
 )
 
 // Population is the fleet of one scenario.

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"testing"
 
-	"blindcohort/internal/identity"
+	"blindcohort/internal/forecasting/synthetic"
+	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/simulate/scenario"
-	"blindcohort/internal/synthetic"
 )
 
 func parseScenario(t testing.TB, text string) *scenario.Scenario {

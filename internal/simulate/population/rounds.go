@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"blindcohort/internal/identity"
+	"blindcohort/internal/protocol/identity"
 )
 
 // generator holds the state of the fleet while the rounds are generated in order.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"blindcohort/internal/identity"
+	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/simulate/scenario"
 )
 

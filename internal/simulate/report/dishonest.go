@@ -3,8 +3,8 @@ package report
 import (
 	"slices"
 
-	"blindcohort/internal/control"
 	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/simulate/load"
 	"blindcohort/internal/simulate/scenario"
 )

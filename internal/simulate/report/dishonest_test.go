@@ -4,8 +4,8 @@ import (
 	"strings"
 	"testing"
 
-	"blindcohort/internal/control"
-	"blindcohort/internal/identity"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/simulate/load"
 	"blindcohort/internal/simulate/scenario"
 )

@@ -6,15 +6,15 @@ import (
 	"fmt"
 	"slices"
 
-	"blindcohort/internal/control"
-	"blindcohort/internal/identity"
-	"blindcohort/internal/policy"
-	"blindcohort/internal/privacy"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/privacy"
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/simulate/load"
 	"blindcohort/internal/simulate/population"
 	"blindcohort/internal/simulate/scenario"
-	"blindcohort/internal/wire"
 )
 
 // Report is the result of a simulation. It passed if it has no violations.

@@ -6,16 +6,16 @@ import (
 	"testing"
 	"time"
 
-	"blindcohort/internal/control"
 	"blindcohort/internal/crypto/lattice"
-	"blindcohort/internal/identity"
 	"blindcohort/internal/learning/recipe"
-	"blindcohort/internal/policy"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/simulate/load"
 	"blindcohort/internal/simulate/population"
 	"blindcohort/internal/simulate/scenario"
-	"blindcohort/internal/wire"
 )
 
 const (

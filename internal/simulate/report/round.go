@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"blindcohort/internal/control"
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/meter/device"
+	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/simulate/load"
 	"blindcohort/internal/simulate/population"
 )

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"blindcohort/internal/control"
+	"blindcohort/internal/protocol/control"
 )
 
 // Fault is an action on a target. It starts Delay after Phase of Round

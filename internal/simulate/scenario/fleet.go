@@ -3,7 +3,7 @@ package scenario
 import (
 	"math"
 
-	"blindcohort/internal/synthetic"
+	"blindcohort/internal/forecasting/synthetic"
 )
 
 // shareTolerance admits shares that were rounded to three decimals.

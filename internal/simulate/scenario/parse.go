@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"blindcohort/internal/policy"
-	"blindcohort/internal/tomlfile"
+	"blindcohort/internal/platform/tomlfile"
+	"blindcohort/internal/protocol/policy"
 )
 
 // Limits on a scenario, which bound the simulator's time and memory.

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"blindcohort/internal/synthetic"
+	"blindcohort/internal/forecasting/synthetic"
 )
 
 func mustParse(t *testing.T, text string) *Scenario {

@@ -8,7 +8,7 @@ package scenario
 import (
 	"time"
 
-	"blindcohort/internal/synthetic"
+	"blindcohort/internal/forecasting/synthetic"
 )
 
 // Scenario is a validated scenario file. Rounds start at 1.

@@ -12,9 +12,9 @@ import (
 	"sync"
 	"time"
 
-	"blindcohort/internal/control"
-	"blindcohort/internal/localcluster"
+	"blindcohort/internal/operator/localcluster"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"context"
 	"fmt"
 
-	"blindcohort/internal/control"
-	"blindcohort/internal/localcluster"
+	"blindcohort/internal/operator/localcluster"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
 )
 
 // ConfigureTask pauses training, abandons any open round, and registers the shards, the schedule and the

@@ -11,7 +11,7 @@ import (
 	"reflect"
 	"syscall"
 
-	"blindcohort/internal/localcluster"
+	"blindcohort/internal/operator/localcluster"
 	"blindcohort/internal/simulate/faultserver"
 	"blindcohort/internal/simulate/scenario"
 )

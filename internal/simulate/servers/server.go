@@ -11,8 +11,8 @@ import (
 	"sync"
 	"time"
 
-	"blindcohort/internal/control"
-	"blindcohort/internal/localcluster"
+	"blindcohort/internal/operator/localcluster"
+	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/simulate/faultserver"
 	"blindcohort/internal/simulate/scenario"
 )

@@ -11,7 +11,7 @@ import (
 	"blindcohort/internal/crypto/keystream"
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/crypto/multiscalar"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // decryption is the public input of the members' decryption shares of one sum. A share is each slot's key share

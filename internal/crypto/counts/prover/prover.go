@@ -10,7 +10,7 @@ import (
 	"blindcohort/internal/crypto/counts/internal/group"
 	"blindcohort/internal/crypto/counts/internal/relation"
 	"blindcohort/internal/crypto/keystream"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // Prover holds the tables of one statement. It is immutable and safe for concurrent use.

@@ -16,7 +16,7 @@ import (
 	"blindcohort/internal/crypto/keystream"
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/crypto/lattice/latticetest"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 type fixture struct {

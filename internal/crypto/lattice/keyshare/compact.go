@@ -6,7 +6,7 @@ import (
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/crypto/lattice/internal/dealproof"
 	"blindcohort/internal/crypto/lattice/internal/header"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // This file holds the form in which a share is sent. A polynomial of degree 19 through a given secret has 19

@@ -15,7 +15,7 @@ import (
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/crypto/lattice/internal/dealproof"
 	"blindcohort/internal/crypto/lattice/internal/header"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 var (

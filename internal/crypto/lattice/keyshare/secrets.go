@@ -5,7 +5,7 @@ import (
 	"blindcohort/internal/crypto/keystream"
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/crypto/lattice/internal/header"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // Seed is a dealer's uniformly random secret for one round.

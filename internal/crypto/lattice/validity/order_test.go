@@ -12,7 +12,7 @@ import (
 	"blindcohort/internal/crypto/lattice/validity/internal/constraint"
 	"blindcohort/internal/crypto/lattice/validity/internal/field"
 	"blindcohort/internal/crypto/lattice/validity/validitytest"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // exchange is an attempt of the dishonest prover that a test runs step by step.

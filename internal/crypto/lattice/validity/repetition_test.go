@@ -13,7 +13,7 @@ import (
 	"blindcohort/internal/crypto/lattice/validity"
 	"blindcohort/internal/crypto/lattice/validity/prover"
 	"blindcohort/internal/crypto/lattice/validity/validitytest"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 var projectionSeed, weightSeed, columnSeed = validity.Seed{1}, validity.Seed{2}, validity.Seed{3}

@@ -23,7 +23,7 @@ import (
 	"blindcohort/internal/crypto/keystream"
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/crypto/lattice/validity/internal/constraint"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 const (

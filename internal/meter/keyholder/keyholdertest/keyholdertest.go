@@ -6,7 +6,7 @@ import (
 	"io"
 	"slices"
 
-	"blindcohort/internal/client"
+	"blindcohort/internal/protocol/client"
 )
 
 // CorruptShares returns a copy of a dealer's request in which the members with the indexes in [start, end)

@@ -9,8 +9,8 @@ import (
 	"slices"
 
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/server/machine"
-	"blindcohort/internal/wire"
 )
 
 // Group is a simulated leader with two followers. It checks what every state machine must do: replicas

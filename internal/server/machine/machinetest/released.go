@@ -6,9 +6,9 @@ import (
 	"slices"
 	"testing"
 
-	"blindcohort/internal/releasedtest"
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/server/machine"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/tests/releasedtest"
 )
 
 // Released describes the fixtures of a state machine: consecutive parts of one log, NAME.log, each with

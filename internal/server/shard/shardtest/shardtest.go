@@ -14,15 +14,15 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"blindcohort/internal/client"
-	"blindcohort/internal/control"
-	"blindcohort/internal/identity"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/client"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/replica"
 	"blindcohort/internal/server/httpapi"
 	"blindcohort/internal/server/machine"
 	"blindcohort/internal/server/shard"
-	"blindcohort/internal/wire"
 )
 
 // ReplicaCount is the size of a [Group].

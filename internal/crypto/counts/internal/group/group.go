@@ -13,7 +13,7 @@ import (
 
 	"blindcohort/internal/crypto/keystream"
 	"blindcohort/internal/crypto/multiscalar"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // ElementSize is the size of an encoded point, and of an encoded scalar.

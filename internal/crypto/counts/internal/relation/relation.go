@@ -8,7 +8,7 @@ import (
 
 	"blindcohort/internal/crypto/counts/internal/group"
 	"blindcohort/internal/crypto/lattice"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // Indexes in [Relation.Generators]. The public key follows the last G_j.

@@ -10,7 +10,7 @@ import (
 	"blindcohort/internal/crypto/lattice/internal/header"
 	"blindcohort/internal/crypto/lattice/internal/packing"
 	"blindcohort/internal/crypto/lattice/internal/shamir"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // Challenge holds the Fiat-Shamir state of one deal, and the memory in which shares are evaluated.

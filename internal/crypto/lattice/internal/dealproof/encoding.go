@@ -7,7 +7,7 @@ import (
 
 	"blindcohort/internal/crypto/lattice/internal/header"
 	"blindcohort/internal/crypto/lattice/internal/packing"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // formatVersion is the first byte of a share and of a commitment. Version 1 had no proof of the bounds.

@@ -11,7 +11,7 @@ import (
 	"blindcohort/internal/crypto/lattice/internal/body"
 	"blindcohort/internal/crypto/lattice/internal/header"
 	"blindcohort/internal/crypto/lattice/internal/shamir"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // The largest primes and the longest vectors of any deal.

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"blindcohort/internal/crypto/lattice/internal/body"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // The soundness argument of docs/deals.md needs these inequalities for every supported header.

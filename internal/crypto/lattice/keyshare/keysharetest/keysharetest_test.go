@@ -8,7 +8,7 @@ import (
 	"blindcohort/internal/crypto/lattice/encrypt"
 	"blindcohort/internal/crypto/lattice/keyshare"
 	"blindcohort/internal/crypto/lattice/latticetest"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 func requireNoError(t *testing.T, err error) {

@@ -12,7 +12,7 @@ import (
 	"blindcohort/internal/crypto/lattice/validity"
 	"blindcohort/internal/crypto/lattice/validity/internal/constraint"
 	"blindcohort/internal/crypto/lattice/validity/internal/proving"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // After each of these errors, the attempt is erased. Another one may start with [New].

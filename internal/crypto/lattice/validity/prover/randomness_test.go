@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"blindcohort/internal/crypto/lattice/validity/prover"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // One fresh key suffices for distinct commitments, but zero knowledge needs all three.

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"blindcohort/internal/crypto/lattice/validity"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // Repetition is the meter's side of one proof, as in [Prover].

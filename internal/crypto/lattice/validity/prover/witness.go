@@ -14,7 +14,7 @@ import (
 	"blindcohort/internal/crypto/lattice/validity/internal/constraint"
 	"blindcohort/internal/crypto/lattice/validity/internal/field"
 	"blindcohort/internal/crypto/lattice/validity/internal/proving"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // ErrWitnessRange means that a ciphertext has no proof, because its secrets exceed a bound. That

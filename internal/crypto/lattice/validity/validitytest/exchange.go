@@ -5,7 +5,7 @@ import (
 
 	"blindcohort/internal/crypto/lattice/validity"
 	"blindcohort/internal/crypto/lattice/validity/prover"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // RunExchange sends three fresh seeds to responder, and returns the arguments of

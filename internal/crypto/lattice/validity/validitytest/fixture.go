@@ -10,7 +10,7 @@ import (
 	"blindcohort/internal/crypto/lattice/internal/packing"
 	"blindcohort/internal/crypto/lattice/validity"
 	"blindcohort/internal/crypto/lattice/validity/prover"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // NewPublicKey returns a uniform public key, whose secret key nobody knows. The proof needs none.

@@ -10,7 +10,7 @@ import (
 	"blindcohort/internal/crypto/lattice/validity/internal/proving"
 	"blindcohort/internal/crypto/lattice/validity/internal/reedsolomon"
 	"blindcohort/internal/crypto/lattice/validity/prover"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // Strategy varies a [Prover]. The zero value is the strongest one for an arbitrary invalid upload.

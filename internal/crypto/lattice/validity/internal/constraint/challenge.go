@@ -6,7 +6,7 @@ import (
 	"blindcohort/internal/crypto/keystream"
 	"blindcohort/internal/crypto/lattice/validity/internal/field"
 	"blindcohort/internal/crypto/lattice/validity/internal/reedsolomon"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // Challenge is a seed of the verifier with the values to which its expansion is bound. A verifier

@@ -8,7 +8,7 @@ import (
 	"blindcohort/internal/crypto/lattice/validity/internal/field"
 	"blindcohort/internal/crypto/lattice/validity/internal/merkle"
 	"blindcohort/internal/crypto/lattice/validity/internal/reedsolomon"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // The projections message is

@@ -10,7 +10,7 @@ import (
 	"blindcohort/internal/crypto/lattice/validity/internal/field"
 	"blindcohort/internal/crypto/lattice/validity/internal/merkle"
 	"blindcohort/internal/crypto/lattice/validity/internal/reedsolomon"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 // subtreeWidth is the number of leaves below a node of the lowest level of upperTree.

@@ -12,7 +12,7 @@ import (
 	"blindcohort/internal/crypto/lattice/validity/internal/field"
 	"blindcohort/internal/crypto/lattice/validity/internal/proving"
 	"blindcohort/internal/crypto/lattice/validity/validitytest"
-	"blindcohort/internal/wire"
+	"blindcohort/internal/protocol/wire"
 )
 
 func newAttempt(t *testing.T, slotCount, dimension, rosterSize int, noiseMultiplier float64) *proving.Attempt {

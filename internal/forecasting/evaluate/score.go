@@ -1,0 +1,56 @@
+package evaluate
+
+import (
+	"context"
+
+	"blindcohort/internal/forecasting/forecast"
+	"blindcohort/internal/forecasting/models"
+	"blindcohort/internal/forecasting/readings"
+	"blindcohort/internal/forecasting/weather"
+)
+
+// TestHome is a home whose last days are held out.
+type TestHome struct {
+	// Home holds the history and then the held-out days.
+	Home *readings.Hourly
+	// FirstDayIndex is the first held-out day.
+	FirstDayIndex int
+	// Group is the home's true group.
+	Group int
+}
+
+// selectModels returns the models among which the home chooses.
+func (h TestHome) selectModels(set *models.Set, useTrueGroups bool) *models.Set {
+	if useTrueGroups {
+		return set.SelectModel(h.Group % len(set.Models))
+	}
+	return set
+}
+
+// Scoring describes the test of one set of models.
+type Scoring struct {
+	Models    *models.Set
+	Weather   *weather.Series
+	HomeCount int
+	// GetHome is called once for each index below HomeCount, concurrently.
+	GetHome func(index int) TestHome
+	// UseTrueGroups forecasts each home by the model of its true group, in place of the meter's mixture.
+	UseTrueGroups bool
+}
+
+// ScoreHomes forecasts every held-out day one day ahead, as a meter does, and returns the errors of
+// all hours. Its MAE method gives the day-ahead mean absolute error.
+func ScoreHomes(ctx context.Context, scoring Scoring) (forecast.Errors, error) {
+	homeErrors := make([]forecast.Errors, scoring.HomeCount)
+	err := runParallel(ctx, scoring.HomeCount, func(index int) error {
+		test := scoring.GetHome(index)
+		set := test.selectModels(scoring.Models, scoring.UseTrueGroups)
+		homeErrors[index] = forecast.Score(set, test.Home, scoring.Weather, test.FirstDayIndex, test.Home.DayCount())
+		return nil
+	})
+	var total forecast.Errors
+	for _, errors := range homeErrors {
+		total.Merge(errors)
+	}
+	return total, err
+}

@@ -1,0 +1,198 @@
+// Package forecast is the meter's side of learning: it trains the published models on one home's
+// readings ([Learner]), forecasts the home's next day ([Predict]) and scores forecasts ([Score]).
+//
+// The package handles plaintext readings and the home's group, so servers must never import it.
+package forecast
+
+import (
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"blindcohort/internal/forecasting/features"
+	"blindcohort/internal/forecasting/kernel"
+	"blindcohort/internal/forecasting/models"
+	"blindcohort/internal/forecasting/readings"
+	"blindcohort/internal/learning/recipe"
+	"blindcohort/internal/learning/update"
+)
+
+const (
+	// trainingDayCount is the number of most recent days that a meter trains on.
+	trainingDayCount = 365
+	// sampleDayCount of them are drawn in each round, and used in batches of batchDayCount.
+	sampleDayCount = 32
+	batchDayCount  = 4
+	// shortHistoryDayCount of those see a truncated window, so that the models also serve new meters.
+	shortHistoryDayCount = 4
+	// noWeatherDayCount others see no weather, so that the models also work when its feed fails.
+	noWeatherDayCount = 2
+	// gradientClipNorm is the gradient norm that fills an update. Most gradients are larger.
+	gradientClipNorm = 0.02
+)
+
+// Reasons for which [Learner.Train] has no update.
+var (
+	ErrNoTrainingData = errors.New("the sampled days have no readings with a usable day before them")
+	ErrDiverged       = errors.New("the gradient is not finite")
+	errModelShape     = errors.New("the models do not have the recipe's shape")
+)
+
+// Learner implements [update.Learner] for one home. It is safe for concurrent use.
+type Learner struct {
+	home      *readings.Hourly
+	seed      uint64
+	fixedSlot int // -1: the learner selects the slot
+}
+
+// Option configures a [Learner].
+type Option func(*Learner)
+
+// WithSeed makes the sample of training days a function of seed and the round.
+func WithSeed(seed uint64) Option { return func(l *Learner) { l.seed = seed } }
+
+// WithSlot makes the learner train slot, in both phases, although it still runs the selection.
+// Simulations use it to assign the true groups.
+func WithSlot(slot int) Option { return func(l *Learner) { l.fixedSlot = slot } }
+
+// NewLearner returns a learner that reads home, which may be nil, on every call of Train.
+func NewLearner(home *readings.Hourly, options ...Option) *Learner {
+	if home == nil {
+		home = &readings.Hourly{}
+	}
+	l := &Learner{home: home, seed: rand.Uint64(), fixedSlot: -1}
+	for _, option := range options {
+		option(l)
+	}
+	return l
+}
+
+// trainer is the memory of one call of Train.
+type trainer struct {
+	network
+	builder         features.Builder
+	examples        [sampleDayCount]*features.Example
+	model, gradient *models.Model
+}
+
+var trainerPool = sync.Pool{New: func() any {
+	t := new(trainer)
+	for index := range t.examples {
+		t.examples[index] = new(features.Example)
+	}
+	return t
+}}
+
+// Train draws days from the home's last year, selects the model with the lowest error on them and
+// returns the mean gradient of one pass of stochastic gradient descent from that model. A home
+// without readings goes through the same steps, and then returns no values. It checks ctx before each
+// pass of one model over one day.
+func (l *Learner) Train(ctx context.Context, input update.Input) (update.Update, error) {
+	set := input.Models
+	if set == nil || !set.Recipe.HasSameShape(input.Recipe) || l.fixedSlot >= len(set.Models) {
+		return update.Update{}, errModelShape
+	}
+	t := trainerPool.Get().(*trainer)
+	defer t.release()
+
+	validHourCount := l.drawExamples(ctx, t, input)
+	errorSums := t.evaluateModels(ctx, set.ListCandidates(), t.examples[:])
+	slot := findLowest(errorSums)
+	if l.fixedSlot >= 0 {
+		slot = l.fixedSlot
+	}
+	values := make([]float32, input.Recipe.Dimension())
+	gradient := values[:input.Recipe.ParameterCount()]
+	t.descend(ctx, input.Recipe, set.Models[slot], gradient)
+
+	loss := recipe.EncodeLoss(errorSums[min(slot, len(errorSums)-1)] / max(validHourCount, 1))
+	values[len(values)-1] = loss
+	isFinite := clipGradient(gradient, math.Sqrt(1-float64(loss*loss)))
+	var err error
+	switch {
+	case ctx.Err() != nil:
+		err = context.Cause(ctx)
+	case validHourCount == 0:
+		err = ErrNoTrainingData
+	case !isFinite:
+		err = ErrDiverged
+	default:
+		return update.Update{Slot: slot, Values: values}, nil
+	}
+	clear(values)
+	return update.Update{Slot: slot}, err
+}
+
+// release erases the trained model and the last gradient, and returns t to the pool.
+func (t *trainer) release() {
+	if t.model != nil {
+		clear(t.model.Weights)
+		clear(t.gradient.Weights)
+	}
+	trainerPool.Put(t)
+}
+
+// appendCandidateDays appends the indexes of the recent days with a reading, the latest first, and at least one.
+func (l *Learner) appendCandidateDays(dayIndexes []int) []int {
+	dayCount := l.home.DayCount()
+	for dayIndex := dayCount - 1; dayIndex >= max(dayCount-trainingDayCount, 1); dayIndex-- { // the first day has no history
+		if slices.ContainsFunc(l.home.Day(dayIndex), func(kWh float32) bool { return !math.IsNaN(float64(kWh)) }) {
+			dayIndexes = append(dayIndexes, dayIndex)
+		}
+	}
+	if len(dayIndexes) == 0 {
+		return append(dayIndexes, dayCount-1)
+	}
+	return dayIndexes
+}
+
+// drawExamples fills t.examples and returns their number of valid hours.
+func (l *Learner) drawExamples(ctx context.Context, t *trainer, input update.Input) (validHourCount float32) {
+	random := rand.New(rand.NewPCG(l.seed, uint64(input.Round)))
+	candidates := l.appendCandidateDays(make([]int, 0, trainingDayCount))
+	for index := 0; index < len(t.examples) && ctx.Err() == nil; index++ {
+		historyDayCount, series := features.WindowDayCount, input.Weather
+		if index < shortHistoryDayCount {
+			historyDayCount = 1 + random.IntN(1+random.IntN(features.WindowDayCount))
+		} else if index < shortHistoryDayCount+noWeatherDayCount {
+			series = nil
+		}
+		t.builder.Build(t.examples[index], l.home, series, candidates[random.IntN(len(candidates))], historyDayCount)
+		validHourCount += countValidHours(t.examples[index])
+	}
+	return validHourCount
+}
+
+// descend takes one pass over the examples from start, and adds the mean gradient to meanGradient.
+func (t *trainer) descend(ctx context.Context, r recipe.Recipe, start *models.Model, meanGradient []float32) {
+	if t.model == nil || t.model.HiddenCount != r.HiddenCount || t.model.ContextCount != r.ContextCount {
+		t.model, t.gradient = models.New(r), models.New(r)
+	}
+	copy(t.model.Weights, start.Weights)
+	for batch := range slices.Chunk(t.examples[:], batchDayCount) {
+		clear(t.gradient.Weights)
+		for _, example := range batch {
+			if ctx.Err() != nil {
+				return
+			}
+			t.addGradient(t.model, example, t.gradient)
+		}
+		kernel.AddScaled(t.model.Weights, -r.LocalRate/batchDayCount, t.gradient.Weights)
+		kernel.AddScaled(meanGradient, 1.0/sampleDayCount, t.gradient.Weights)
+	}
+}
+
+// clipGradient clips gradient to gradientClipNorm, scales that norm to targetNorm and reports
+// whether the result is finite.
+func clipGradient(gradient []float32, targetNorm float64) bool {
+	var squaredNorm [1]float32
+	kernel.AddDots(squaredNorm[:], gradient, gradient)
+	factor := float32(targetNorm / max(math.Sqrt(float64(squaredNorm[0])), gradientClipNorm))
+	for index := range gradient {
+		gradient[index] *= factor
+	}
+	return factor > 0 // false for an infinite or NaN norm
+}

@@ -1,0 +1,74 @@
+package readings
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"blindcohort/internal/platform/csvfile"
+)
+
+// readDelimited reads a CSV table or a NEM12 file.
+func readDelimited(text *csvfile.Text, c *collector) error {
+	search := headerSearch{
+		options: &c.Options,
+		bestErr: fmt.Errorf("%w: expected columns such as meter_id,timestamp,kwh, or a NEM12 or Green Button file", csvfile.ErrNoHeader),
+	}
+	rows, err := text.FindHeader(search.isHeader)
+	switch {
+	case errors.Is(err, csvfile.ErrNoHeader):
+		return search.bestErr
+	case err != nil:
+		return err
+	case isNEMRecord(rows.Header):
+		return readNEM12(rows, c)
+	}
+	return readTable(rows, c)
+}
+
+// headerSearch keeps the error of the row that is most like a header.
+type headerSearch struct {
+	options   *Options
+	bestErr   error
+	bestScore int
+}
+
+func (h *headerSearch) isHeader(row []string, line int, separator rune) bool {
+	if isNEMRecord(row) {
+		return true
+	}
+	if len(row) == 1 || slices.ContainsFunc(row, csvfile.StartsWithDate) && findTimestampColumns(row) == 0 {
+		return false
+	}
+	_, err := resolveLayout(row, h.options)
+	if err == nil {
+		return true
+	}
+	if score := scoreHeader(row, line, err); score > h.bestScore {
+		text := strings.Join(row, string(separator))
+		if !utf8.ValidString(text) {
+			err = fmt.Errorf("the text is not UTF-8; save it as UTF-8, or pass its encoding, as in --encoding windows-1252; as it is: %w", err)
+		}
+		h.bestErr, h.bestScore = fmt.Errorf("line %d: header %.200q: %w", line, text, err), score
+	}
+	return false
+}
+
+// scoreHeader ranks a row that failed as a header with err. One with a time column ranks first, and
+// then the last one without a number, since title rows precede the header.
+func scoreHeader(row []string, line int, err error) int {
+	isValue := func(cell string) bool {
+		_, isNumber := csvfile.ParseDecimal(cell)
+		return isNumber || csvfile.StartsWithClock(cell)
+	}
+	switch {
+	case !errors.Is(err, errNoTimeColumn):
+		return math.MaxInt32/2 + len(row)
+	case slices.ContainsFunc(row, isValue) && len(row) < HoursPerDay:
+		return 0
+	}
+	return line
+}

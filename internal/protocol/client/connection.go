@@ -1,0 +1,213 @@
+package client
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"blindcohort/internal/platform/coalesce"
+	"blindcohort/internal/platform/sendqueue"
+	"blindcohort/internal/protocol"
+)
+
+const (
+	defaultMaxResponseSize = 64 << 10
+	maxHeaderSize          = 16 << 10
+	// tlsRecordSize is the most plaintext in one TLS record. Nothing is readable before a whole
+	// record has arrived.
+	tlsRecordSize = 16 << 10
+	// firstRecordSize is how much of a response arrives together with its header.
+	firstRecordSize = 4 << 10
+)
+
+// errNoResponse marks a timeout after the whole request was written: the replica, rather than the
+// link, is the likely cause.
+var errNoResponse = errors.New("no response")
+
+// errQueueTimeout marks a replica that has sent only interim responses for the request's queueTimeout.
+var errQueueTimeout = errors.New("queue timeout")
+
+// connection is one TLS connection.
+type connection struct {
+	client    *Client
+	socket    *socket
+	coalescer *coalesce.Conn
+	tls       *tls.Conn
+	limit     io.LimitedReader // bounds what a server can make the client buffer
+	reader    *bufio.Reader
+}
+
+func (c *Client) connect(ctx context.Context, address string, timeout time.Duration) (*connection, error) {
+	start := time.Now()
+	dialContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	raw, err := c.options.Dial(dialContext, address)
+	if err != nil {
+		return nil, err
+	}
+	conn := &connection{client: c, socket: &socket{Conn: raw, timeout: timeout + 2*time.Since(start)}}
+	conn.coalescer = coalesce.Wrap(conn.socket)
+	config := c.tickets.newConfig(c.options.TLS, address)
+	// This runs before the handshake's last message, which then shares a packet with the first request.
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		conn.coalescer.Hold()
+		if verify := c.options.TLS.VerifyConnection; verify != nil {
+			return verify(state)
+		}
+		return nil
+	}
+	conn.tls = tls.Client(conn.coalescer, config)
+	if err := conn.tls.HandshakeContext(ctx); err != nil {
+		conn.close()
+		return nil, fmt.Errorf("TLS handshake with %s: %w", address, err)
+	}
+	if elapsed, shortest := int64(time.Since(start)), c.handshakeTime.Load(); shortest == 0 || elapsed < shortest {
+		c.handshakeTime.Store(elapsed)
+	}
+	conn.limit.R = conn.tls
+	conn.reader = bufio.NewReaderSize(&conn.limit, 1024)
+	return conn, nil
+}
+
+// close drops the connection without a TLS close_notify, which could block. Every body has a length,
+// so truncation is detected without it.
+func (c *connection) close() {
+	c.socket.lostSize.CompareAndSwap(0, int64(sendqueue.CountUnacknowledgedBytes(c.socket.Conn)))
+	c.socket.finalSilence.CompareAndSwap(0, int64(sendqueue.MeasureSilence(c.socket.Conn)))
+	_ = c.socket.Close()
+}
+
+// exchange sends request and reads its response. The connection is reusable if keepAlive is true.
+func (c *connection) exchange(ctx context.Context, request *Request, timeout time.Duration) (response Response, keepAlive bool, err error) {
+	stop := context.AfterFunc(ctx, c.close)
+	defer func() { keepAlive = stop() && keepAlive }()
+
+	c.socket.timeout = timeout + c.client.computeTimeoutMargin(2*tlsRecordSize)
+	maxSize := cmp.Or(request.MaxResponseSize, defaultMaxResponseSize)
+	c.limit.N = int64(maxSize + maxHeaderSize)
+	header, isBodySent, err := c.sendRequest(ctx, request) //nolint:bodyclose // read to its end, or the connection is closed
+	if err != nil {
+		return Response{}, false, err
+	}
+	if header.ContentLength < 0 || header.ContentLength > int64(maxSize) {
+		return Response{}, false, fmt.Errorf("response has length %d, expected 0 to %d", header.ContentLength, maxSize)
+	}
+	retrySeconds, _ := strconv.ParseUint(header.Header.Get("Retry-After"), 10, 8) // absent: zero
+	response = Response{
+		Status:     header.StatusCode,
+		Body:       make([]byte, header.ContentLength),
+		Tag:        header.Header.Get("Etag"),
+		RetryAfter: time.Duration(retrySeconds) * time.Second,
+
+		ReturnDelay: parseMilliseconds(header, protocol.ReturnHeader),
+	}
+	start := time.Now()
+	size, err := io.ReadFull(header.Body, response.Body)
+	response.Body = response.Body[:size]
+	if size > tlsRecordSize {
+		c.client.byteTime.Store(int64(time.Since(start)) / int64(size-firstRecordSize))
+		c.client.isRateCurrent.Store(true)
+	}
+	return response, err == nil && isBodySent && !header.Close, err
+}
+
+// sendRequest writes request and returns the header of its final response. Interim responses show that
+// the server is still at work, and restart the timeout.
+func (c *connection) sendRequest(ctx context.Context, request *Request) (header *http.Response, isBodySent bool, err error) {
+	parts, withheld := append([][]byte{formatHeader(request)}, request.Body...), [][]byte(nil)
+	if request.AwaitsSignal {
+		parts, withheld = parts[:2], parts[2:]
+	}
+	start, queueDeadline := time.Now(), time.Time{}
+	for stream, holdTime := request.Stream, time.Duration(0); ; {
+		size, err := c.writeParts(parts)
+		if err == nil && withheld == nil && stream != nil {
+			size, err, stream = size+stream.Size, stream.WriteTo(ctx, c), nil
+		}
+		if err != nil {
+			return nil, false, err
+		}
+		// The bytes may still be in the kernel's send buffer.
+		c.socket.grace = max(request.Wait, holdTime) + c.client.computeTimeoutMargin(2*size)
+		if request.OnIdle != nil {
+			c.socket.onIdle = func() { request.OnIdle(ctx) }
+		}
+		header, err = http.ReadResponse(c.reader, nil)
+		if c.socket.onIdle = nil; err != nil {
+			if c.socket.timedOut {
+				err = fmt.Errorf("%w from %s: %w", errNoResponse, request.Address, err)
+			}
+			return nil, false, err
+		}
+		if header.StatusCode >= http.StatusOK {
+			return header, withheld == nil, nil
+		}
+		if header.StatusCode == http.StatusProcessing && request.queueTimeout > 0 {
+			if queueDeadline.IsZero() { // the time so far is what another replica would cost again
+				queueDeadline = time.Now().Add(request.queueTimeout + time.Since(start))
+			} else if time.Now().After(queueDeadline) {
+				return nil, false, fmt.Errorf("%w at %s after %v", errQueueTimeout, request.Address, time.Since(start).Round(time.Second))
+			}
+		}
+		parts, withheld = withheld, nil
+		holdTime = min(parseMilliseconds(header, protocol.WaitHeader), max(request.getIdleTime(), protocol.MaxWait), protocol.MaxIdleDelay)
+		if holdTime > request.Wait {
+			request.OnLongHold()
+		}
+	}
+}
+
+// parseMilliseconds returns zero if the header is absent or invalid.
+func parseMilliseconds(response *http.Response, name string) time.Duration {
+	milliseconds, _ := strconv.ParseUint(response.Header.Get(name), 10, 32)
+	return time.Duration(milliseconds) * time.Millisecond
+}
+
+func formatHeader(request *Request) []byte {
+	method, path := request.Route.Expand(request.Arguments...)
+	header := fmt.Appendf(make([]byte, 0, 512), "%s %s HTTP/1.1\r\nHost: %s\r\n", method, path, request.Address)
+	if method != http.MethodGet {
+		header = fmt.Appendf(header, "Content-Length: %d\r\n", request.GetBodySize())
+	}
+	if request.Wait > 0 {
+		header = fmt.Appendf(header, "%s: %d\r\n", protocol.WaitHeader, request.Wait.Milliseconds())
+	}
+	if idleTime := request.getIdleTime(); idleTime > 0 {
+		header = fmt.Appendf(header, "%s: %d\r\n", protocol.IdleHeader, idleTime/time.Second)
+	}
+	if request.Receipt != nil {
+		header = fmt.Appendf(header, "%s: %s\r\n", protocol.ReceiptHeader, protocol.FormatReceiptHeader(request.Receipt))
+	}
+	if request.ResumeOffset > 0 {
+		header = fmt.Appendf(header, "Range: bytes=%d-\r\nIf-Range: %s\r\n", request.ResumeOffset, request.ResumeTag)
+	}
+	return append(header, "\r\n"...)
+}
+
+// Write sends a part of a [Stream].
+func (c *connection) Write(part []byte) (int, error) { return c.writeParts([][]byte{part}) }
+
+func (c *connection) writeParts(parts [][]byte) (size int, err error) {
+	// A small body shares the header's TLS record.
+	for len(parts) > 1 && len(parts[0])+len(parts[1]) <= tlsRecordSize {
+		parts = append([][]byte{slices.Concat(parts[0], parts[1])}, parts[2:]...)
+	}
+	for _, part := range parts {
+		if len(part) > tlsRecordSize {
+			c.coalescer.Hold()
+		}
+		size += len(part)
+		if _, err = c.tls.Write(part); err != nil {
+			break
+		}
+	}
+	return size, errors.Join(err, c.coalescer.Release())
+}

@@ -1,0 +1,94 @@
+package client
+
+import (
+	"errors"
+	"net"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"blindcohort/internal/platform/sendqueue"
+)
+
+// socket fails a read or write that makes no progress for the timeout. Acknowledgments of written bytes are progress.
+type socket struct {
+	net.Conn
+	timeout  time.Duration
+	grace    time.Duration // added to the timeout of the next read
+	onIdle   func()        // unless nil, is called between the slices of a long read
+	timedOut bool
+
+	writtenSize    int
+	deliveredCount uint32       // the segments that were acknowledged when a deadline last passed
+	lostSize       atomic.Int64 // the part of writtenSize that was not acknowledged when the socket was closed
+	finalSilence   atomic.Int64 // nanoseconds from the last acknowledgment until then
+}
+
+func (s *socket) Read(buffer []byte) (int, error) {
+	for timeout := s.timeout + s.grace; ; {
+		size, err := s.readInSlices(buffer, timeout)
+		if size > 0 || !s.timedOut {
+			return size, err
+		}
+		if timeout = s.extendTimeout(); timeout <= 0 {
+			return 0, err
+		}
+	}
+}
+
+// extendTimeout returns how long to wait beyond a deadline that has passed. A write ends when the kernel has
+// the bytes, so the timeout counts from the last acknowledgment instead, unless that acknowledged nothing new.
+func (s *socket) extendTimeout() time.Duration {
+	deliveredCount := sendqueue.CountDeliveredSegments(s.Conn)
+	if deliveredCount == s.deliveredCount {
+		return 0
+	}
+	s.deliveredCount = deliveredCount
+	remaining := s.timeout - sendqueue.MeasureSilence(s.Conn)
+	if sendqueue.CountUnacknowledgedBytes(s.Conn) > 0 {
+		remaining += 2 * sendqueue.GetRetransmissionTimeout(s.Conn) // to detect a lost segment, and for the round trip of its copy
+	}
+	return remaining
+}
+
+func (s *socket) readInSlices(buffer []byte, timeout time.Duration) (int, error) {
+	if s.onIdle == nil || timeout <= idleCallInterval {
+		return s.readWithin(buffer, timeout)
+	}
+	end := time.Now().Add(timeout)
+	for ; time.Until(end) > idleCallInterval; s.onIdle() {
+		if size, err := s.readWithin(buffer, idleCallInterval); size > 0 || !s.timedOut {
+			return size, err
+		}
+	}
+	return s.readWithin(buffer, max(time.Until(end), idleCallInterval/10)) // onIdle may have outlasted end
+}
+
+func (s *socket) readWithin(buffer []byte, timeout time.Duration) (int, error) {
+	if err := s.SetReadDeadline(time.Now().Add(timeout)); err != nil {
+		s.timedOut = false
+		return 0, err
+	}
+	s.grace = 0
+	size, err := s.Conn.Read(buffer)
+	s.timedOut = errors.Is(err, os.ErrDeadlineExceeded)
+	return size, err
+}
+
+func (s *socket) Write(buffer []byte) (int, error) {
+	for written, timeout := 0, s.timeout; ; {
+		if err := s.SetWriteDeadline(time.Now().Add(timeout)); err != nil {
+			return written, err
+		}
+		size, err := s.Conn.Write(buffer[written:])
+		written, s.writtenSize = written+size, s.writtenSize+size
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			return written, err
+		}
+		if size > 0 {
+			timeout = s.timeout
+		} else if timeout = s.extendTimeout(); timeout <= 0 {
+			return written, err
+		}
+	}
+}

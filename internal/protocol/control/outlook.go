@@ -1,0 +1,50 @@
+package control
+
+import (
+	"context"
+	"time"
+
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/wire"
+)
+
+// RouteOutlook is a route of a shard, for the coordinator.
+const RouteOutlook protocol.Route = "POST /outlook"
+
+// Outlook says when the coordinator expects to open a round, so that a shard can spare idle meters their
+// polls. It is not replicated: each replica reports its own in its status, and the coordinator corrects it.
+// The zero value says that a round may open at any moment.
+type Outlook struct {
+	// Round is the round that has not opened. The outlook ends with its idle phase.
+	Round protocol.RoundID `json:"round_id"`
+	// IsPaused says that the round waits for the operator.
+	IsPaused bool `json:"is_paused,omitzero"`
+	// OpeningDelay is otherwise the time for which the schedule does not open it. It is a duration, because
+	// the wall clocks of the coordinator and the replica may differ.
+	OpeningDelay time.Duration `json:"opening_delay,omitzero"`
+}
+
+// Code implements [wire.Message].
+func (o *Outlook) Code(c *wire.Codec) {
+	o.Round.Code(c)
+	c.Bool(&o.IsPaused)
+	wire.Uint64(c, &o.OpeningDelay)
+}
+
+// StoredOutlook is an outlook with the reading of this process's monotonic clock from which its delay runs.
+type StoredOutlook struct {
+	Outlook Outlook
+	Time    time.Time
+}
+
+// GetCurrent returns the outlook with the delay that remains.
+func (s *StoredOutlook) GetCurrent() Outlook {
+	current := s.Outlook
+	current.OpeningDelay -= min(current.OpeningDelay, time.Since(s.Time))
+	return current
+}
+
+// SendOutlook replaces a replica's outlook.
+func (g Group) SendOutlook(ctx context.Context, outlook Outlook) error {
+	return g.post(ctx, &outlook, RouteOutlook)
+}

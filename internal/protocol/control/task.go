@@ -1,0 +1,78 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+
+	"blindcohort/internal/learning/optimizer"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/wire"
+)
+
+// TaskChange replaces the task between rounds. A task with the same policy only updates the
+// revocation list. A new policy continues from the published models unless a field says otherwise.
+type TaskChange struct {
+	Task          policy.Task
+	Backup        *Backup // models to continue from
+	DiscardModels bool    // start from untrained models
+}
+
+// Code implements [wire.Message].
+func (t *TaskChange) Code(c *wire.Codec) {
+	t.Task.Code(c)
+	wire.Optional(c, &t.Backup)
+	c.Bool(&t.DiscardModels)
+}
+
+// ReplacesModels reports whether the task starts from other models than the published ones.
+func (t *TaskChange) ReplacesModels() bool { return t.Backup != nil || t.DiscardModels }
+
+// Backup holds the models and the optimizer's state. Its encoding is the backup file.
+type Backup struct {
+	Version   protocol.RoundID // of the bundle that was published from it
+	Optimizer optimizer.State
+	// Ancestors holds the [HashModels] of the models from which these were trained, oldest first.
+	Ancestors []wire.Digest
+}
+
+// Code implements [wire.Message]. The encoding ends with a digest of the content. A backup without ancestors
+// has format version 1.
+func (b *Backup) Code(c *wire.Codec) {
+	isVersion1 := len(b.Ancestors) == 0
+	c.Version1Or2(&isVersion1)
+	parts := []wire.Message{&b.Version, &b.Optimizer}
+	if !isVersion1 {
+		parts = append(parts, wire.Func(func(c *wire.Codec) { wire.List(c, &b.Ancestors) }))
+	}
+	for _, part := range parts {
+		part.Code(c)
+	}
+	expected := wire.Hash("backup", parts...)
+	actual := expected
+	actual.Code(c)
+	if actual != expected || isVersion1 != (len(b.Ancestors) == 0) {
+		c.Failf("checksum does not match: the backup is damaged")
+	}
+}
+
+// DescribeModels names the models for an operator.
+func (b *Backup) DescribeModels() string {
+	return fmt.Sprintf("the models of version %v, trained to step %d of %d", b.Version, b.Optimizer.CountTrainedSteps(), b.Optimizer.Recipe().RoundCount)
+}
+
+// DescendsFrom reports whether b has the models of earlier, or models that were trained from them.
+func (b *Backup) DescendsFrom(earlier *Backup) bool {
+	digest := HashModels(&earlier.Optimizer)
+	return digest == HashModels(&b.Optimizer) || slices.Contains(b.Ancestors, digest)
+}
+
+// HashModels identifies the full-precision weights of all slots.
+func HashModels(state *optimizer.State) wire.Digest {
+	set := state.CopyModels()
+	return wire.Hash("backup/models", wire.Func(func(c *wire.Codec) {
+		for _, model := range set.Models {
+			wire.ListFunc(c, &model.Weights, (*wire.Codec).Float32)
+		}
+	}))
+}

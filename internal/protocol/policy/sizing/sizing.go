@@ -1,0 +1,114 @@
+// Package sizing turns fleet figures into a policy and estimates what running it costs and risks.
+// Start with [Size]. The estimates assume that each round's online meters are an independent, uniform
+// sample of the fleet.
+package sizing
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/learning/recipe"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/policy/binomial"
+)
+
+// The values that [Size] uses for a zero field of [Request].
+const (
+	DefaultSlotCount = 8
+	// DefaultUploadWindow is half of the default schedule's window, which leaves time for an outage.
+	DefaultUploadWindow = 150 * time.Second
+	// DefaultRoundCount is reduced to the number of rounds that the fleet's budgets pay for.
+	DefaultRoundCount = 240
+)
+
+// The default roster bounds leave room for a quiet and for a busy round.
+const (
+	minRosterFactor = 0.8 // of the meters that are online and have budget in the last round
+	maxRosterFactor = 1.5 // of the online meters
+)
+
+// Request describes a fleet and its training task.
+type Request struct {
+	FleetSize   int
+	OnlineCount int // per round
+	// DropoutFraction is the probability that a drawn meter is lost during its round.
+	DropoutFraction float64
+	// UploadWindow is the time within which the shards must accept a full roster's uploads.
+	UploadWindow time.Duration
+
+	// SlotCount, RoundCount and ParameterCount are the arguments of [recipe.New].
+	SlotCount, RoundCount, ParameterCount int
+	// Policy holds EligibleFraction and any overrides. Size sets its Recipe and any zero roster bound.
+	Policy policy.Request
+}
+
+// Size returns a valid policy with its estimates, or an error that explains why the request is
+// unsafe or cannot train, and what to change.
+func Size(request Request) (*Report, error) {
+	request.SlotCount = cmp.Or(request.SlotCount, DefaultSlotCount)
+	request.UploadWindow = cmp.Or(request.UploadWindow, DefaultUploadWindow)
+	request.Policy.MaxParticipations = cmp.Or(request.Policy.MaxParticipations, policy.DefaultMaxParticipations)
+	if err := request.validate(); err != nil {
+		return nil, err
+	}
+	affordableRoundCount := float64(request.Policy.MaxParticipations) * float64(request.FleetSize) / float64(request.OnlineCount)
+	request.RoundCount = cmp.Or(request.RoundCount, int(min(DefaultRoundCount, affordableRoundCount)))
+	var err error
+	if request.Policy.Recipe, err = recipe.New(request.SlotCount, request.RoundCount, request.ParameterCount); err != nil {
+		return nil, err
+	}
+	p, err := request.planPolicy()
+	if err != nil {
+		return nil, err
+	}
+	p.Seed, p.SigningUnixNano = [32]byte{}, 0 // the authority sets them when it signs
+	return newReport(&request, p)
+}
+
+func (r *Request) validate() error {
+	return cmp.Or(
+		policy.CheckRange("fleet_size", r.FleetSize, 1, 100*lattice.RosterSizeLimit),
+		policy.CheckRange("online_count", r.OnlineCount, 1, r.FleetSize),
+		policy.CheckRange("dropout_fraction", r.DropoutFraction, 0, 1),
+		policy.CheckRange("upload_window", r.UploadWindow, time.Second, 24*time.Hour),
+		policy.CheckRange("max_participations", r.Policy.MaxParticipations, 1, policy.ParticipationLimit),
+	)
+}
+
+// planPolicy chooses the roster bounds that the request leaves open.
+func (r *Request) planPolicy() (policy.Policy, error) {
+	request, lastRosterSize := r.Policy, r.estimateLastRosterSize()
+	if request.MinRosterSize > r.OnlineCount {
+		return policy.Policy{}, fmt.Errorf("min_roster_size %d is above online_count %d, so no round would start: lower it",
+			request.MinRosterSize, r.OnlineCount)
+	}
+	if request.MaxRosterSize == 0 {
+		// Each shard admits an equal part, and hashing divides even a whole fleet unevenly.
+		unevenFleetSize := r.FleetSize + r.FleetSize/5
+		request.MaxRosterSize = min(unevenFleetSize, lattice.RosterSizeLimit, int(maxRosterFactor*float64(r.OnlineCount)))
+	}
+	if request.MinRosterSize != 0 {
+		return policy.Plan(request)
+	}
+	request.MinRosterSize = int(minRosterFactor * float64(min(lastRosterSize, request.MaxRosterSize)))
+	if err := request.CheckEligibleCount(); err != nil && lastRosterSize < r.OnlineCount {
+		return policy.Policy{}, fmt.Errorf("%w; it follows from the %d of %d online meters that still have budget in round %d, "+
+			"so a lower round_count or a higher max_participations raises it", err, lastRosterSize, r.OnlineCount, r.RoundCount)
+	}
+	return policy.Plan(request)
+}
+
+// estimateLastRosterSize returns the mean number of meters that are online in the last round and
+// have not used up their participations.
+func (r *Request) estimateLastRosterSize() int {
+	onlineFraction := float64(r.OnlineCount) / float64(r.FleetSize)
+	spentFraction := binomial.AtLeast(r.Policy.MaxParticipations, r.RoundCount-1, onlineFraction)
+	if rosterSize := r.Policy.MaxRosterSize; rosterSize > 0 && rosterSize < r.OnlineCount {
+		// A full roster admits the meters that check in first. At worst, all uploads come from as few as can pay for them.
+		spentCount := float64(r.RoundCount-1) * float64(rosterSize) / float64(r.Policy.MaxParticipations)
+		spentFraction = min(spentFraction, spentCount/float64(r.FleetSize))
+	}
+	return r.OnlineCount - int(spentFraction*float64(r.OnlineCount))
+}

@@ -1,0 +1,26 @@
+package overview
+
+import (
+	"fmt"
+	"slices"
+
+	"blindcohort/internal/protocol/control"
+)
+
+// listOutages names each group that lacks a leader or a majority, and its remedy.
+func listOutages(status *control.Status) (outages []string) {
+	for _, group := range status.Groups {
+		if !group.IsAvailable {
+			outages = append(outages, fmt.Sprintf("%s is unavailable, with %d of its %d replicas serving. Rounds wait until it has a leader and a majority; "+
+				"start or reconnect the other replicas", group.Name, countServing(group.Replicas, group.Name), len(group.Replicas)))
+		}
+	}
+	return outages
+}
+
+// hasUnavailableShard reports whether the counts that are summed over the shards may lack one.
+func hasUnavailableShard(status *control.Status) bool {
+	return slices.ContainsFunc(status.Groups, func(group control.GroupStatus) bool {
+		return !group.IsAvailable && group.Name != control.CoordinatorGroup
+	})
+}

@@ -1,0 +1,60 @@
+package overview
+
+import (
+	"fmt"
+	"time"
+
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
+)
+
+// A round's number derives from the clock, and means nothing to a reader. This file names rounds by their step and time.
+
+// FormatTime returns a time in UTC, or "-" if unixNano is 0.
+func FormatTime(unixNano int64) string {
+	if unixNano == 0 {
+		return "-"
+	}
+	return time.Unix(0, unixNano).UTC().Format(time.DateTime + " MST")
+}
+
+// FormatStep returns a step of the training recipe, or "-" if it is unknown.
+func FormatStep(step uint32) string {
+	if step == 0 {
+		return "-"
+	}
+	return fmt.Sprint(step)
+}
+
+// FormatRound returns a phrase such as "step 3 of task 1 (opened 2027-01-09 14:03:11 UTC)". If status does not have the
+// round, the phrase has the time of its number, or else its ID.
+func FormatRound(status *control.Status, round protocol.RoundID) string {
+	var known control.RoundSummary
+	if round == status.Round {
+		known = control.RoundSummary{Step: status.Step, OpeningUnixNano: status.OpeningUnixNano}
+	}
+	for _, summary := range status.History {
+		if summary.Round == round {
+			known = summary
+		}
+	}
+	if terms := status.Policy; known.Step == 0 {
+		if terms != nil && terms.Sequence == round.Sequence() && terms.HasClockNumbers() {
+			return fmt.Sprintf("the round of %s in task %d", FormatTime(terms.GetRoundTime(round.Number()).UnixNano()), terms.Sequence)
+		}
+		return fmt.Sprintf("round %v", round)
+	}
+	text := fmt.Sprintf("step %d of task %d", known.Step, round.Sequence())
+	if known.OpeningUnixNano != 0 {
+		text += fmt.Sprintf(" (opened %s)", FormatTime(known.OpeningUnixNano))
+	}
+	return text
+}
+
+// DescribeCurrentRound names the open or the next round. The report must have a policy.
+func (r *Report) DescribeCurrentRound() string {
+	if r.CountCompletedSteps() >= r.Policy.Recipe.RoundCount {
+		return fmt.Sprintf("none left in task %d", r.Policy.Sequence)
+	}
+	return FormatRound(r.Status, r.Round)
+}

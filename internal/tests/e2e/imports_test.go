@@ -1,0 +1,60 @@
+package e2e_test
+
+import (
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// meterOnlyPackages handle readings, single updates, groups, noise or key shares.
+var meterOnlyPackages = []string{
+	"blindcohort/internal/crypto/counts/countkey",
+	"blindcohort/internal/crypto/counts/prover",
+	"blindcohort/internal/crypto/gaussian",
+	"blindcohort/internal/crypto/lattice/encrypt",
+	"blindcohort/internal/crypto/lattice/keyshare",
+	"blindcohort/internal/crypto/lattice/validity/internal/proving",
+	"blindcohort/internal/crypto/lattice/validity/prover",
+	"blindcohort/internal/crypto/lattice/validity/validitytest",
+	"blindcohort/internal/forecasting/evaluate",
+	"blindcohort/internal/forecasting/features",
+	"blindcohort/internal/forecasting/forecast",
+	"blindcohort/internal/learning/update",
+	"blindcohort/internal/meter",
+	"blindcohort/internal/forecasting/readings",
+	"blindcohort/internal/forecasting/synthetic",
+}
+
+func listDependencies(t *testing.T, pattern string) []string {
+	t.Helper()
+	output, err := exec.CommandContext(t.Context(), "go", "list", "-deps", pattern).Output()
+	if err != nil {
+		t.Fatalf("go list -deps %s: %v", pattern, err)
+	}
+	return strings.Fields(string(output))
+}
+
+func TestServersImportNoPlaintextOrFaultCode(t *testing.T) {
+	t.Parallel()
+	forbidden := append(slices.Clone(meterOnlyPackages),
+		"blindcohort/internal/authority", "blindcohort/internal/simulate", "blindcohort/internal/platform/vfs/faultfs")
+	for _, dependency := range listDependencies(t, "blindcohort/internal/server/...") {
+		for _, prefix := range forbidden {
+			if dependency == prefix || strings.HasPrefix(dependency, prefix+"/") {
+				t.Errorf("a server package imports %s", dependency)
+			}
+		}
+	}
+}
+
+// A renamed package must not silently drop out of the check above.
+func TestMeterOnlyPackagesExist(t *testing.T) {
+	t.Parallel()
+	dependencies := listDependencies(t, "blindcohort/internal/...")
+	for _, name := range meterOnlyPackages {
+		if !slices.Contains(dependencies, name) {
+			t.Errorf("package %s does not exist", name)
+		}
+	}
+}

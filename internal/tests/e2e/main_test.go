@@ -1,0 +1,12 @@
+package e2e_test
+
+import (
+	"testing"
+
+	"blindcohort/internal/tests/clustertest"
+)
+
+func TestMain(m *testing.M) {
+	defer clustertest.RemoveProgram()
+	m.Run()
+}
