@@ -50,6 +50,8 @@ func (s *keySet) CheckCommand([]byte) error {
 	return nil
 }
 
+func (*keySet) IsJoinable([]byte) bool { return true }
+
 func (s *keySet) Apply(command []byte) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -36,6 +36,10 @@ type (
 		// CheckCommand returns an error if command is corrupted; see integrity.go. It must not depend on
 		// the state, and may be called concurrently with the other methods.
 		CheckCommand(command []byte) error
+		// IsJoinable reports whether proposals of command are retries of each other. Such a proposal gets the verdict
+		// of an equal command that its replica has not applied yet, even if the leader has committed it before the
+		// call. IsJoinable must not depend on the state, and may be called concurrently with the other methods.
+		IsJoinable(command []byte) bool
 	}
 	// StateLoss says that a majority of the group had lost state, so acknowledged commands may be lost.
 	StateLoss = core.StateLoss
@@ -143,6 +147,7 @@ func Open(config Config) (*Node, error) {
 	n.core = core.New(core.Config{
 		ID: config.ID, Incarnation: options.Incarnation, Contacts: config.Members,
 		Limits: config.getLimits(), Logger: config.Logger, EncodeStateLoss: config.StateMachine.EncodeStateLoss,
+		IsJoinable: config.StateMachine.IsJoinable,
 	}, state)
 	n.transport = n.newTransport()
 	n.flush()

@@ -216,11 +216,7 @@ func (c *Core) FinishTask(result TaskResult) {
 	previousTerm := applier.applied.Term
 	for index, entry := range result.task.Entries {
 		applier.applied = entry.Position
-		if c.findProposal(entry.Request) != nil {
-			delete(c.requests.proposals, entry.Request.Sequence)
-			c.output.Results = append(c.output.Results,
-				Result{Sequence: entry.Request.Sequence, Err: result.verdicts[index], IsApplied: true})
-		}
+		c.finishAppliedProposals(entry.Request, result.verdicts[index])
 	}
 	if snapshot := result.task.Restore; snapshot != nil {
 		applier.applied = snapshot.Position

@@ -43,6 +43,8 @@ type Config struct {
 	Logger      *slog.Logger
 	// EncodeStateLoss returns the command that tells the state machine of a loss.
 	EncodeStateLoss func(StateLoss) []byte
+	// IsJoinable, unless nil, reports whether proposals of command are retries of each other; see retries.go.
+	IsJoinable func(command []byte) bool
 }
 
 // Output is the work that a [Core] passes to its driver.
@@ -155,7 +157,7 @@ func (c *Core) Step(message Message) {
 		}
 	case !c.acceptHistory(&message):
 	case message.Kind == KindForward:
-		c.handleForward(message.From, message.Entries)
+		c.handleForward(&message)
 	case message.Kind == KindNotLeader, message.Kind == KindOverload:
 		c.handleRefusal(message.Kind, message.Request)
 	case message.Kind == KindReplace:
@@ -188,7 +190,8 @@ func (c *Core) Flush() Output {
 	}
 	c.takeStateLossResult()
 	c.dispatchTasks()
-	c.log.evict(c.stableIndex, c.config.Limits.CacheBytes)
+	c.log.evict(min(c.stableIndex, c.applier.applied.Index), c.config.Limits.CacheBytes)
+	c.log.evict(c.stableIndex, max(c.config.Limits.CacheBytes, c.config.Limits.PendingBytes)) // retries are compared with unapplied commands
 	output := c.output
 	c.output = Output{Err: output.Err}
 	return output

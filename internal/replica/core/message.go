@@ -29,7 +29,7 @@ const (
 const (
 	KindQuery     Kind = 64 + iota // asks for a Report
 	KindReport                     // answers the query Request
-	KindForward                    // passes the commands in Entries to the leader
+	KindForward                    // passes the commands in Entries to the leader; the sender has applied Position
 	KindNotLeader                  // refuses the forwarded command Request; the sender retries
 	KindOverload                   // refuses the forwarded command Request; the proposal fails
 	KindReplace                    // passes Replacement to the leader

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -28,10 +29,13 @@ const (
 
 // proposal is a command of this replica that is not applied yet.
 type proposal struct {
-	entry Entry
-	state proposalState
-	term  uint64
-	tick  int64
+	entry      Entry
+	state      proposalState
+	term       uint64
+	tick       int64
+	isJoinable bool      // see retries.go
+	loggedID   RequestID // of the log entry that has the command, which may be that of another request
+	isCanceled bool      // it has no Result, and remains only while it is in flight
 }
 
 // Propose starts a request that ends when command, of at most MaxCommandSize bytes, is committed and
@@ -48,7 +52,7 @@ func (c *Core) addProposal(command []byte, checksum uint32) uint64 {
 	id := c.newRequestID()
 	entry := Entry{Request: id, Size: len(command), Command: command}
 	entry.Digest = entry.ComputeDigest(checksum)
-	c.requests.proposals[id.Sequence] = &proposal{entry: entry}
+	c.requests.proposals[id.Sequence] = &proposal{entry: entry, isJoinable: c.isJoinable(command)}
 	c.requests.dueSequences = append(c.requests.dueSequences, id.Sequence)
 	return id.Sequence
 }
@@ -66,13 +70,13 @@ func (c *Core) dispatchProposals() {
 	var weight int64
 	forward := func() {
 		if len(forwarded) > 0 {
-			c.send(Message{Kind: KindForward, To: c.leaderID, Entries: forwarded})
+			c.send(Message{Kind: KindForward, To: c.leaderID, Position: c.applier.applied, Entries: forwarded})
 		}
 		forwarded, weight = nil, 0
 	}
 	for _, sequence := range c.requests.dueSequences {
 		p := c.requests.proposals[sequence]
-		if p == nil || p.state != proposalDue {
+		if p == nil || p.state != proposalDue || c.joinCommandInFlight(p) {
 			continue
 		}
 		p.state, p.term, p.tick = proposalForwarded, c.hardState.Term, c.tickCount
@@ -89,10 +93,10 @@ func (c *Core) dispatchProposals() {
 	c.requests.dueSequences = c.requests.dueSequences[:0]
 }
 
-func (c *Core) handleForward(from uint64, entries []Entry) {
-	for _, entry := range entries {
-		if entry.Membership == nil {
-			c.requests.accepted = append(c.requests.accepted, logEntry{Entry: entry, forwarderID: from})
+func (c *Core) handleForward(message *Message) {
+	for _, entry := range message.Entries {
+		if entry.Membership == nil && !c.isRepeatedForward(&entry, message.Position.Index) {
+			c.requests.accepted = append(c.requests.accepted, logEntry{Entry: entry, forwarderID: message.From})
 		}
 	}
 }
@@ -138,14 +142,44 @@ func (c *Core) refuseCommand(kind Kind, entry *logEntry) {
 }
 
 func (c *Core) handleRefusal(kind Kind, id RequestID) {
-	switch p := c.findProposal(id); {
-	case p == nil || p.state != proposalForwarded:
-	case kind == KindNotLeader:
-		p.state = proposalDeferred
-	default:
-		delete(c.requests.proposals, id.Sequence)
-		c.finishRequest(id.Sequence, fmt.Errorf("%w: the leader has %d bytes of unapplied commands",
-			ErrOverloaded, c.config.Limits.PendingBytes))
+	refused := c.findProposal(id)
+	if refused == nil {
+		return
+	}
+	for _, p := range c.listProposals(func(p *proposal) bool { return p.state == proposalForwarded && p.matchesEntry(&refused.entry) }) {
+		if kind == KindNotLeader {
+			p.state = proposalDeferred
+		} else {
+			c.finishProposal(p, Result{Err: fmt.Errorf("%w: the leader has %d bytes of unapplied commands", ErrOverloaded, c.config.Limits.PendingBytes)})
+		}
+	}
+}
+
+// listProposals returns the proposals for which isSelected is true, in order of sequence number.
+func (c *Core) listProposals(isSelected func(*proposal) bool) (selected []*proposal) {
+	for _, p := range c.requests.proposals {
+		if isSelected(p) {
+			selected = append(selected, p)
+		}
+	}
+	slices.SortFunc(selected, func(a, b *proposal) int { return cmp.Compare(a.entry.Request.Sequence, b.entry.Request.Sequence) })
+	return selected
+}
+
+func (c *Core) finishProposal(p *proposal, result Result) {
+	result.Sequence = p.entry.Request.Sequence
+	if delete(c.requests.proposals, result.Sequence); !p.isCanceled {
+		c.output.Results = append(c.output.Results, result)
+	}
+}
+
+// finishAppliedProposals gives verdict to the proposals whose command has been applied in the entry with id.
+func (c *Core) finishAppliedProposals(id RequestID, verdict error) {
+	if id.Sequence == 0 {
+		return
+	}
+	for _, p := range c.listProposals(func(p *proposal) bool { return p.entry.Request == id || p.loggedID == id }) {
+		c.finishProposal(p, Result{Err: verdict, IsApplied: true})
 	}
 }
 
@@ -166,9 +200,15 @@ func (c *Core) restoreOwnCommands(message *Message) {
 
 func (c *Core) markProposalLogged(entry *Entry) {
 	c.requests.lastAppendTick = c.tickCount
-	if p := c.findProposal(entry.Request); p != nil {
-		p.state, p.term = proposalLogged, entry.Term
+	for _, p := range c.requests.proposals {
+		if p.matchesEntry(entry) {
+			p.markLogged(entry)
+		}
 	}
+}
+
+func (p *proposal) markLogged(entry *Entry) {
+	p.state, p.term, p.loggedID = proposalLogged, entry.Term, entry.Request
 }
 
 // retryProposals defers to the next tick the proposals for which isLost is true.
@@ -186,7 +226,10 @@ func (c *Core) tickProposals() {
 		timeoutTicks = laggingForwardTimeoutTicks
 	}
 	for sequence, p := range requests.proposals {
-		if p.state == proposalDeferred || (p.state == proposalForwarded && c.tickCount-p.tick >= timeoutTicks) {
+		switch isLost := p.state == proposalDeferred || (p.state == proposalForwarded && c.tickCount-p.tick >= timeoutTicks); {
+		case isLost && p.isCanceled:
+			delete(requests.proposals, sequence)
+		case isLost:
 			p.state = proposalDue
 			requests.dueSequences = append(requests.dueSequences, sequence)
 		}

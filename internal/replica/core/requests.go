@@ -98,7 +98,11 @@ func (c *Core) addRead(isRejoin bool) uint64 {
 // Cancel abandons a request, which then has no Result. It may still take effect.
 func (c *Core) Cancel(sequence uint64) {
 	requests := &c.requests
-	delete(requests.proposals, sequence)
+	if p := requests.proposals[sequence]; p != nil && p.isJoinable && p.state == proposalForwarded {
+		p.isCanceled = true
+	} else {
+		delete(requests.proposals, sequence)
+	}
 	requests.reads = slices.DeleteFunc(requests.reads, func(r read) bool { return r.sequence == sequence })
 	requests.replacements = slices.DeleteFunc(requests.replacements,
 		func(r pendingReplacement) bool { return r.sequence == sequence })
@@ -173,7 +177,7 @@ func (c *Core) tickRequests() {
 func (c *Core) failRequests(err error) {
 	requests := &c.requests
 	for _, sequence := range slices.Sorted(maps.Keys(requests.proposals)) {
-		c.finishRequest(sequence, err)
+		c.finishProposal(requests.proposals[sequence], Result{Err: err})
 	}
 	for _, r := range requests.reads {
 		c.finishRequest(r.sequence, err)

@@ -14,6 +14,7 @@ func newDefinition(authority identity.PublicKey) machine.Definition[*State] {
 	return machine.Definition[*State]{
 		NewState:       func() *State { return newState(authority) },
 		RetainsEntries: true,
+		IsJoinable:     isJoinable,
 		RunChange:      (*State).runChange,
 		RequireIntact:  (*State).requireIntact,
 		Commands: []command{

@@ -83,3 +83,9 @@ func (t *requestTable) replaceNewest(key requestKey, cancel context.CancelFunc) 
 	}
 	return t.slots[key].running
 }
+
+// isJoinable lets all retries join the proposal in flight. Two equal reports of a loss can stem from two losses.
+func isJoinable(kind command) bool {
+	_, isLoss := kind.(*noteOwnLoss)
+	return !isLoss
+}

@@ -55,6 +55,8 @@ type Definition[S wire.Message] struct {
 	OldSnapshotDecoders []func(S, *wire.Codec)
 	// NewStateLossCommand returns the command that records loss; see [replica.StateMachine].
 	NewStateLossCommand func(loss replica.StateLoss) Command[S]
+	// IsJoinable, unless nil, takes an element of Commands; see [replica.StateMachine].
+	IsJoinable func(kind Command[S]) bool
 	// RunChange, unless nil, runs every command and restore by calling change with state. It may repeat change on
 	// a copy of the earlier state, to find a memory fault. Each call of change decodes its input again.
 	RunChange func(state S, change func(S) error) error
@@ -115,6 +117,12 @@ func (m *Machine[S]) CheckCommand(entry []byte) error {
 		return checked.CheckDigest(payload)
 	}
 	return nil
+}
+
+// IsJoinable implements [replica.StateMachine].
+func (m *Machine[S]) IsJoinable(entry []byte) bool {
+	d := &m.definition
+	return d.IsJoinable != nil && len(entry) >= 2 && int(entry[1]) < len(d.Commands) && d.IsJoinable(d.Commands[entry[1]])
 }
 
 // Propose returns command's verdict once it is durable on a majority and applied to this machine.

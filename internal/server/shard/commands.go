@@ -15,6 +15,10 @@ import (
 func newDefinition(index int, authority identity.PublicKey) machine.Definition[*State] {
 	return machine.Definition[*State]{
 		NewState: func() *State { return newState(index, authority) },
+		IsJoinable: func(kind machine.Command[*State]) bool {
+			_, isDirective := kind.(*followCheckedPublication) // no other large command is ever repeated with the same bytes
+			return isDirective
+		},
 		Commands: []machine.Command[*State]{
 			new(followDirective), new(addCheckIn), new(addUpload), new(recordStateLoss),
 			new(confirmUploads), new(countParticipations), new(addBatch), new(addCheckIns),
