@@ -83,6 +83,11 @@ func TestDiskOfACopyWithTheSameAddressesIsRefused(t *testing.T) {
 	original.startServers()
 	s := original.servers[0]
 	original.waitUntil("the original commits a command", func() bool { return original.propose(original.newContext(), s, nil) == nil })
+	// Only a stored commit index shows that a member's log differs from the copy's. The next command
+	// needs both other members, whose batches then have one.
+	original.requireAcknowledgedKeys(original.servers...)
+	original.kill(s)
+	original.waitUntil("the other members commit a command", func() bool { return original.propose(original.newContext(), original.servers[1], nil) == nil })
 	original.powerOffServers()
 
 	s.directory = clone.servers[0].directory

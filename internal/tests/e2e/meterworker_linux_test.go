@@ -42,7 +42,7 @@ func TestFailingWorkerCostsNoUpload(t *testing.T) {
 	for g, signal := range map[*gateway]syscall.Signal{killed: syscall.SIGKILL, crashing: syscall.SIGABRT} {
 		go func() {
 			for ; t.Context().Err() == nil; time.Sleep(50 * time.Millisecond) {
-				if pid, _ := g.readWorkerStatus(); pid != 0 {
+				if pid, _ := g.readWorkerStatus(); pid != 0 && g.hasExecutedWorker(pid) {
 					_ = syscall.Kill(pid, signal) // fails if the worker has exited
 				}
 			}
@@ -52,6 +52,9 @@ func TestFailingWorkerCostsNoUpload(t *testing.T) {
 	waitForHomes := cluster.StartHomes(ctx)
 	summary := cluster.WaitForSummary(ctx, round)
 	if waitForHomes(); summary.Outcome != control.Published || summary.ReceiptCount != len(cluster.Homes)+len(gateways) {
+		for _, g := range gateways {
+			t.Log(g.readFile("log"))
+		}
 		t.Fatalf("summary is %+v, expected a published round with every receipt", summary)
 	}
 	for _, g := range gateways {
@@ -65,6 +68,14 @@ func TestFailingWorkerCostsNoUpload(t *testing.T) {
 		score, _ := os.ReadFile(fmt.Sprintf("/proc/%d/oom_score_adj", pid)) // an error is a mismatch
 		return string(score) == "1000\n"
 	})
+}
+
+// hasExecutedWorker reports whether the child pid has another command line than the meter. Until then it shares
+// the meter's memory, and Go's probe for pidfd support even has its signal handlers, so SIGABRT would crash the meter.
+func (g *gateway) hasExecutedWorker(pid int) bool {
+	child, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid)) // empty after its exit
+	parent, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", g.process.Process.Pid))
+	return len(child) > 0 && string(child) != string(parent)
 }
 
 // Every meter loses its worker just before the round, and has no refresh window in which to replace it.
