@@ -1,11 +1,13 @@
 package meter
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"time"
 
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/client"
 	"blindcohort/internal/protocol/policy"
 )
 
@@ -32,6 +34,14 @@ func (m *Meter) checkVersionTime(version protocol.RoundID) error {
 // isRoundCurrent reports whether the time of the round's number permits a check-in at startTime.
 func (p *participation) isRoundCurrent() bool {
 	return p.startTime.Sub(p.round.Task.Policy.GetRoundTime(p.round.ID.Number())).Abs() <= policy.MaxClockOffset
+}
+
+// hasWrongClock reports whether a replica of the shard proves that the clocks differ by over a minute. A round's number
+// alone cannot tell a fast clock from a long check-in. The answer affects only the reported outcome.
+func (m *Meter) hasWrongClock(ctx context.Context) bool {
+	startTime := time.Now()
+	response, err := m.shard.Try(ctx, client.Request{Route: protocol.RouteAnnouncement, Arguments: []any{m.view.version, protocol.PhaseIdle}, NeedsDate: true})
+	return err == nil && !response.Date.IsZero() && max(startTime.Sub(response.Date), time.Until(response.Date)) > time.Minute
 }
 
 // isCheckInExpired reports whether the share lifetime has passed since startTime. The monotonic clock misses the

@@ -32,6 +32,8 @@ type Request struct {
 	IsSignaled bool
 	// AwaitsSignal sends the body after its first part only when such a response has arrived.
 	AwaitsSignal bool
+	// NeedsDate asks for [Response.Date].
+	NeedsDate bool
 	// MaxResponseSize limits the response body. Zero selects a limit for small messages.
 	MaxResponseSize int
 	// MaxUnavailableCount, unless zero, makes [Session.Send] return the answer [protocol.Unavailable] once it has
@@ -99,6 +101,8 @@ type Response struct {
 	Body       []byte
 	Tag        string // ETag
 	RetryAfter time.Duration
+	// Date is the server's time, or zero without [Request.NeedsDate].
+	Date time.Time
 	// ReturnDelay is the value of [protocol.ReturnHeader], or of a [protocol.ConnectionDeferral].
 	ReturnDelay time.Duration
 	// IsConnectionDeferred says that it was the latter. Status is then 429, and no request was sent.

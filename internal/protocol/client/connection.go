@@ -101,7 +101,9 @@ func (c *connection) exchange(ctx context.Context, request *Request, timeout tim
 		return Response{}, false, fmt.Errorf("response has length %d, expected 0 to %d", header.ContentLength, maxSize)
 	}
 	retrySeconds, _ := strconv.ParseUint(header.Header.Get("Retry-After"), 10, 8) // absent: zero
+	date, _ := http.ParseTime(header.Header.Get("Date"))                          // likewise
 	response = Response{
+		Date:       date,
 		Status:     header.StatusCode,
 		Body:       make([]byte, header.ContentLength),
 		Tag:        header.Header.Get("Etag"),
@@ -182,6 +184,9 @@ func formatHeader(request *Request) []byte {
 	}
 	if idleTime := request.getIdleTime(); idleTime > 0 {
 		header = fmt.Appendf(header, "%s: %d\r\n", protocol.IdleHeader, idleTime/time.Second)
+	}
+	if request.NeedsDate {
+		header = append(header, "Prefer: date\r\n"...)
 	}
 	if request.Receipt != nil {
 		header = fmt.Appendf(header, "%s: %s\r\n", protocol.ReceiptHeader, protocol.FormatReceiptHeader(request.Receipt))

@@ -217,7 +217,7 @@ const OperatorReason = "an operator abandoned it"
 
 // IsAbandonedByOperator reports whether `operator abandon` ended the round.
 func (s *RoundSummary) IsAbandonedByOperator() bool {
-	return s.Outcome == Abandoned && s.Reason == OperatorReason
+	return strings.HasSuffix(s.Reason, OperatorReason)
 }
 
 // ReplacementReason starts the reason of a round that was abandoned before any upload, so that the next

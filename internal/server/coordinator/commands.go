@@ -36,6 +36,7 @@ func newDefinition(authority identity.PublicKey) machine.Definition[*State] {
 			new(adoptVersion5Rules),
 			new(mergeWeather), new(recordRoundEnd), new(recordReturnTimes), new(recordLossTime),
 			new(numberedCommand), new(renumberBundle), new(recordForgottenRounds), new(dismissLosses),
+			new(recordLossAfterRestart),
 		},
 		OldSnapshotDecoders: listOldSnapshotDecoders(),
 		NewStateLossCommand: func(loss replica.StateLoss) command { return &noteOwnLoss{loss} },

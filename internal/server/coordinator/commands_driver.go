@@ -330,6 +330,9 @@ func (f *finishRound) endRound(s *State) {
 			s.haltReason = fmt.Sprintf("training halted after %d consecutive rounds without a result; in the last, %s", s.failureCount, f.Summary.Reason)
 		}
 	}
+	if f.Summary.Outcome == control.Unknown {
+		s.haltReason = formatUnknownOutcomeHalt(f.Summary.Round)
+	}
 	s.bundle.Version++
 	s.round = roundState{}
 	s.revision++

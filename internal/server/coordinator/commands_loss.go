@@ -208,13 +208,19 @@ func (r *recordLoss) describe() string {
 	return fmt.Sprintf("%s lost committed state: %s", r.Group, r.Reason)
 }
 
-func (r *recordLoss) Apply(s *State, _ []byte) error {
+func (r *recordLoss) Apply(s *State, _ []byte) error { return r.applyWithOutcome(s, control.Refused) }
+
+func (r *recordLoss) applyWithOutcome(s *State, outcome control.Outcome) error {
 	if err := r.checkRevision(s); err != nil {
 		return err
 	}
 	record := control.LossRecord{Group: r.Group, Reason: r.Reason, Round: s.bundle.Version, IsRoundRefused: s.round.phase != protocol.PhaseIdle}
 	if record.IsRoundRefused {
-		s.newFinish(control.Refused, r.describe()).endRound(s)
+		finish := s.newFinish(outcome, r.describe())
+		if outcome == control.Unknown {
+			finish.markUnknown()
+		}
+		finish.endRound(s)
 	}
 	if r.Reason == presentedReceiptReason {
 		s.recordUnknownSpending() // later rounds than the receipt's may have run too

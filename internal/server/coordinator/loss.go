@@ -174,6 +174,9 @@ func (s *State) prepareShardLoss(loss *recordLoss, seen *observations) (_ lossCo
 	if s.round.phase != protocol.PhaseIdle {
 		loss.MinVersion, err = s.chooseNextVersion(seen)
 	}
+	if s.mayHavePublishedRound(seen.mayHaveForgottenSteps) {
+		return &recordLossAfterRestart{*loss}, err
+	}
 	return loss, err
 }
 

@@ -143,27 +143,30 @@ func (s *Service) serveAbandon(ctx context.Context, call *httpapi.Call, state *S
 	if round != state.bundle.Version || state.round.phase == protocol.PhaseIdle {
 		return errors.Join(call.Err(), protocol.Errorf(protocol.Conflict, "round %v is not open; the coordinator is at %v", cmp.Or(round, state.bundle.Version), state.getCursor()))
 	}
-	version, err := s.fetchVersionAfter(ctx, round, &state.task.Policy)
+	status, err := s.waitForNextVersion(ctx, round, &state.task.Policy)
 	if err != nil {
 		return err
 	}
 	command := state.newFinish(control.Abandoned, control.OperatorReason)
 	command.ByOperator, command.Summary.Phases = true, s.getTimeline().listDurations(time.Now())
-	return s.proposeEncodedRequest(ctx, call, s.encodeNumbered(command, version))
+	if state.mayHavePublishedRound(status.MayHaveForgottenSteps) {
+		command.markUnknown()
+	}
+	return s.proposeEncodedRequest(ctx, call, s.encodeNumbered(command, status.NextVersion))
 }
 
-// fetchVersionAfter returns the leader's version for abandoning round, or 0 for the consecutive one of a released task.
-func (s *Service) fetchVersionAfter(ctx context.Context, round protocol.RoundID, terms *policy.Policy) (protocol.RoundID, error) {
+// waitForNextVersion returns the leader's status once round can be abandoned. NextVersion is 0 for the consecutive one of a released task.
+func (s *Service) waitForNextVersion(ctx context.Context, round protocol.RoundID, terms *policy.Policy) (*control.Status, error) {
 	for startTime := time.Now(); ; waitForChange(ctx, nil, pollInterval) {
 		switch status, err := s.getLeaderStatus(ctx, 0); {
 		case err != nil:
-			return 0, err
+			return nil, err
 		case status.MayHaveForgottenSteps && !status.HasComparedShard:
-			return 0, protocol.Errorf(protocol.Unavailable, "round %v cannot end yet: it waits for %s", round, firstComparison)
+			return nil, protocol.Errorf(protocol.Unavailable, "round %v cannot end yet: it waits for %s", round, firstComparison)
 		case status.NextVersion != 0 || !terms.HasClockNumbers():
-			return status.NextVersion, nil
+			return status, nil
 		case time.Since(startTime) > pollTimeout:
-			return 0, protocol.Errorf(protocol.Unavailable, "round %v cannot end yet: the coordinator's clocks permit no later version; see `blindcohort status`", round)
+			return nil, protocol.Errorf(protocol.Unavailable, "round %v cannot end yet: the coordinator's clocks permit no later version; see `blindcohort status`", round)
 		}
 	}
 }

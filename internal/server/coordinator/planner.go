@@ -105,6 +105,9 @@ func (p *planner) chooseTransition(state *State, seen *observations) transition 
 		p.arrivals.inheritedBackoff = min(p.arrivals.inheritedBackoff, state.computeSpareTime(seen, 0.75))
 	}
 	next := p.chooseInRound(state, seen)
+	if finish, isFinish := next.command.(*finishRound); isFinish && state.mayHavePublishedRound(seen.mayHaveForgottenSteps) {
+		finish.markUnknown()
+	}
 	if isPublication(next.command) && seen.mayHaveForgottenSteps && !seen.hasComparedShard {
 		next.needsShardCheck = true
 	}

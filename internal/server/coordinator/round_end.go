@@ -55,11 +55,14 @@ func (s *State) getLastSummary() control.RoundSummary {
 type recordRoundEnd struct {
 	inRound
 	UnixNano int64
+	// LastPhaseDuration includes the commit of the round's end. It comes from the monotonic clock, and is 0 if it is unknown.
+	LastPhaseDuration time.Duration
 }
 
 func (r *recordRoundEnd) Code(c *wire.Codec) {
 	r.inRound.Code(c)
 	wire.Uint64(c, &r.UnixNano)
+	wire.Uint64(c, &r.LastPhaseDuration)
 }
 
 func (r *recordRoundEnd) Apply(s *State, _ []byte) error {
@@ -68,12 +71,8 @@ func (r *recordRoundEnd) Apply(s *State, _ []byte) error {
 		return nil
 	}
 	summary.EndUnixNano, summary.Phases = r.UnixNano, slices.Clone(summary.Phases)
-	unobservedSeconds := time.Duration(summary.EndUnixNano - summary.OpeningUnixNano).Seconds()
-	for _, phase := range summary.Phases {
-		unobservedSeconds -= phase.Seconds
-	}
 	if count := len(summary.Phases); count > 0 {
-		summary.Phases[count-1].Seconds += max(unobservedSeconds, 0)
+		summary.Phases[count-1].Seconds = max(summary.Phases[count-1].Seconds, r.LastPhaseDuration.Seconds())
 	}
 	s.history = append(slices.Clip(s.history[:len(s.history)-1]), summary)
 	return nil
@@ -86,7 +85,8 @@ func lacksEndTime(summary *control.RoundSummary) bool {
 // prepareRoundEnd returns a [recordRoundEnd] if the last round needs one, or else nil.
 func prepareRoundEnd(state *State, phases timeline, clockOffset time.Duration) command {
 	if summary := state.getLastSummary(); state.round.phase == protocol.PhaseIdle && lacksEndTime(&summary) {
-		return &recordRoundEnd{inRound{summary.Round}, phases[len(phases)-1].time.Add(clockOffset).UnixNano()}
+		idle := phases[len(phases)-1]
+		return &recordRoundEnd{inRound{summary.Round}, idle.time.Add(clockOffset).UnixNano(), idle.previousDuration}
 	}
 	return nil
 }

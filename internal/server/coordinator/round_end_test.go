@@ -21,6 +21,7 @@ func TestSlowFinalCommitIsLoggedAndTimed(t *testing.T) {
 	requireNoError(f.applyCommand(&recordOpeningTime{inRound{f.openRound()}, time.Now().Add(-263 * time.Second).UnixNano()}))
 	finish := f.service.getState().newFinish(control.Abandoned, "it timed out")
 	finish.Summary.Phases = []control.PhaseDuration{{Phase: "check-in", Seconds: 100}, {Phase: "roster", Seconds: 22}}
+	f.service.timeline.Set(timeline{{cursor: f.service.getState().getCursor(), time: time.Now().Add(-163 * time.Second)}})
 	requireNoError(f.applyCommand(finish))
 	if f.applyCommand(finish) == nil {
 		t.Error("the repeated command was accepted")
@@ -36,11 +37,24 @@ func TestSlowFinalCommitIsLoggedAndTimed(t *testing.T) {
 	}
 	summary := f.getStatus().History[0]
 	duration := time.Duration(summary.EndUnixNano - summary.OpeningUnixNano)
-	if summary.Step != 2 || duration < 263*time.Second || summary.Phases[0].Seconds != 100 || int(summary.Phases[1].Seconds) != int(duration.Seconds())-100 {
+	if summary.Step != 2 || duration < 263*time.Second || summary.Phases[0].Seconds != 100 || summary.Phases[1].Seconds < 163 || summary.Phases[1].Seconds > duration.Seconds()-99 {
 		t.Errorf("the summary is %+v, expected step 2 and phases that add up to 263 s", summary)
 	}
 	if next := prepareRoundEnd(f.service.getState(), f.service.getTimeline(), 0); next != nil {
 		t.Errorf("the leader proposes %+v after the end was recorded", next)
+	}
+}
+
+// The round opened an hour ago by the wall clock, of which the coordinator has measured 122 s.
+func TestOutageOrClockJumpIsAddedToNoPhase(t *testing.T) {
+	t.Parallel()
+	f, _ := newTrainedFixture(t)
+	requireNoError(f.applyCommand(&recordOpeningTime{inRound{f.openRound()}, time.Now().Add(-time.Hour).UnixNano()}))
+	finish := f.service.getState().newFinish(control.Abandoned, "it timed out")
+	finish.Summary.Phases = []control.PhaseDuration{{Phase: "check-in", Seconds: 100}, {Phase: "roster", Seconds: 22}}
+	requireNoError(f.applyCommand(finish))
+	if summary := f.getStatus().History[0]; summary.Phases[1].Seconds > 1800 {
+		t.Errorf("the phases are %+v, expected them without the unmeasured hour", summary.Phases)
 	}
 }
 

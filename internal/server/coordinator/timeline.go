@@ -15,18 +15,23 @@ type timeline []phaseStart
 type phaseStart struct {
 	cursor protocol.Cursor
 	time   time.Time
+	// previousDuration is that of the preceding phase, also if that has ended its round. It is 0 after idle time.
+	previousDuration time.Duration
 }
 
 // advance returns the timeline with cursor as its last entry. Idle time is not part of a round.
 func (t timeline) advance(cursor protocol.Cursor, now time.Time) timeline {
-	last := t[len(t)-1].cursor
+	last, next := t[len(t)-1].cursor, phaseStart{cursor: cursor, time: now}
 	if cursor == last {
 		return t
+	}
+	if last.Phase != protocol.PhaseIdle {
+		next.previousDuration = t.getPhaseAge(now)
 	}
 	if cursor.Round != last.Round || last.Phase == protocol.PhaseIdle {
 		t = nil
 	}
-	return append(slices.Clip(t), phaseStart{cursor, now})
+	return append(slices.Clip(t), next)
 }
 
 func (t timeline) getRoundAge(now time.Time) time.Duration { return now.Sub(t[0].time) }

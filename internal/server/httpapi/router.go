@@ -25,7 +25,9 @@ type Router func(route protocol.Route, handler Handler)
 func NewRouter(mux *http.ServeMux) Router {
 	return func(route protocol.Route, handler Handler) {
 		mux.HandleFunc(route.FormatPattern(), func(writer http.ResponseWriter, request *http.Request) {
-			writer.Header()["Date"] = nil // 37 bytes per response on a metered link
+			if request.Header.Get("Prefer") != "date" {
+				writer.Header()["Date"] = nil // 37 bytes per response on a metered link
+			}
 			if err := handler(request.Context(), &Call{writer: writer, request: request, availability: context.Background()}); err != nil {
 				writeError(writer, err)
 			}

@@ -183,7 +183,7 @@ func TestLostStateAndRemediesAreShown(t *testing.T) {
 	waiting.IsServing, waiting.AwaitedIDs, waiting.Members = false, []uint64{3}, []replica.Member{{ID: 1}, {ID: 2}, {ID: 3}}
 	f.status.Store(status)
 	f.expectPage(t, "/metrics", http.StatusOK, `blindcohort_state_losses_total{group="shard-0"} 1`, `blindcohort_state_loss_timestamp_seconds{group="shard-0"} 5`)
-	f.expectPage(t, "/", http.StatusOK, "shard-0, in step 2 of task 1 (opened 2001-09-09 01:46:40 UTC), which was refused: it lacks 3 receipted updates", "Replica 2 of shard-0 has rebooted")
+	f.expectPage(t, "/", http.StatusOK, "shard-0, in step 2 of task 1 (opened 2001-09-09 01:46:40 UTC), which the loss ended: it lacks 3 receipted updates", "Replica 2 of shard-0 has rebooted")
 }
 
 func TestWeatherAndTheWholeBudgetAreShown(t *testing.T) {

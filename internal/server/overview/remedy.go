@@ -81,7 +81,7 @@ func (r *Report) DescribeLoss(record control.LossRecord) string {
 	case record.Group == control.CoordinatorGroup:
 		effect = fmt.Sprintf("from %s on, so the outcome of the rounds that it has forgotten is unknown", FormatRound(r.Status, record.Round))
 	case record.IsRoundRefused:
-		effect = fmt.Sprintf("in %s, which was refused", FormatRound(r.Status, record.Round))
+		effect = fmt.Sprintf("in %s, which the loss ended", FormatRound(r.Status, record.Round))
 	}
 	text := fmt.Sprintf("%s, %s: %s", record.Group, effect, record.Reason)
 	if record.UnixNano != 0 {

@@ -64,12 +64,12 @@ func TestLostMajority(t *testing.T) {
 		"two empty disks after a reboot, unseen by the coordinator": func(c *processCluster) {
 			c.leaveThirdReplicaBehind(protocol.RouteRecord, c.coordinator)
 			c.killAndEdit(c.shard[:2], c.eraseDisk, c.eraseWitness)
-			c.expectRefusal(reportedLoss)
+			c.expectShardLoss(control.Unknown, reportedLoss, "halted")
 		},
 		"two old disks, unseen by the coordinator": func(c *processCluster) {
 			c.leaveThirdReplicaBehind(protocol.RouteRecord, c.coordinator)
 			c.killAndEdit(c.shard[:2], c.restoreDisk)
-			c.expectRefusal(reportedLoss)
+			c.expectShardLoss(control.Unknown, reportedLoss, "halted")
 		},
 		"two old disks after a reboot, and the count rises again before a new leader looks": func(c *processCluster) {
 			c.leaveThirdReplicaBehind(protocol.RouteRecord, nil)
@@ -78,7 +78,7 @@ func TestLostMajority(t *testing.T) {
 			c.killAndEdit(c.shard[:2], c.restoreDisk, c.eraseWitness)
 			c.start(c.shard...)
 			c.commitBatch(500)
-			c.expectRefusal("shard-0 lost committed state: it lacks 100 receipted updates")
+			c.expectShardLoss(control.Unknown, "shard-0 lost committed state: it lacks 100 receipted updates", "halted")
 		},
 		"three bootstrapped disks after a reboot": func(c *processCluster) {
 			c.leaveThirdReplicaBehind(protocol.RouteRecord, nil)
@@ -309,12 +309,17 @@ func (c *processCluster) finishRound() control.RoundSummary {
 
 // expectRefusal checks that the round is refused, that an operator sees why, and that the next has a result.
 func (c *processCluster) expectRefusal(expectedReasons ...string) {
+	c.expectShardLoss(control.Refused, expectedReasons...)
+}
+
+// expectShardLoss takes the outcome of the round, which is unknown if the coordinator has restarted in it.
+func (c *processCluster) expectShardLoss(expectedOutcome control.Outcome, expectedReasons ...string) {
 	summary := c.finishRound()
-	if summary.Outcome != control.Refused {
+	if summary.Outcome != expectedOutcome {
 		receiptCount := len(slices.DeleteFunc(slices.Clone(c.Homes), func(home *clustertest.Home) bool { return home.Result.Receipt == nil }))
-		c.t.Fatalf("the round is %s with %d updates, and %d homes hold a receipt; expected a refusal", summary.Outcome, summary.ReceiptCount, receiptCount)
+		c.t.Fatalf("the round is %s with %d updates, and %d homes hold a receipt; expected %s", summary.Outcome, summary.ReceiptCount, receiptCount, expectedOutcome)
 	}
-	c.expectSuccess("status", append(expectedReasons, "Lost state", ", in step ", ", which was refused")...)
+	c.expectSuccess("status", append(expectedReasons, "Lost state", ", in step ", ", which the loss ended")...)
 	c.expectRecovery(1)
 }
 

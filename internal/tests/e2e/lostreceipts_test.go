@@ -46,7 +46,7 @@ func TestPublishedRoundHasEveryReceipt(t *testing.T) {
 			c.killAndEdit(c.Layout.ListServers(), c.eraseWitness)
 			c.restoreDisk(c.shard[0])
 			c.restoreDisk(c.shard[1])
-			c.expectRefusal("shard-0 lost committed state: it lacks 100 receipted updates")
+			c.expectShardLoss(control.Unknown, "shard-0 lost committed state: it lacks 100 receipted updates", "halted")
 		},
 		"old disks of both groups after a power cut": func(c *processCluster) {
 			c.pollsForResult = true

@@ -47,11 +47,22 @@ func TestMeterJoinsNoRoundWhoseCommitteeIsLongKnown(t *testing.T) {
 		getRecording(t).attested.resume(t, func(s *script) {
 			time.Sleep(age)
 			home, hasCheckedIn, hasUploaded := s.runNewMeter(keepConfig)
-			if hasCheckedIn != isCurrent || hasUploaded != isCurrent || (home.Result.Outcome == meter.OutcomeWrongClock) == isCurrent {
+			if hasCheckedIn != isCurrent || hasUploaded != isCurrent || (home.Result.Outcome == meter.OutcomeMissed) == isCurrent {
 				s.t.Errorf("after %v: checked in %v, uploaded %v, outcome %q, error %v", age, hasCheckedIn, hasUploaded, home.Result.Outcome, home.Err)
 			}
 		})
 	}
+}
+
+func TestMeterThatIsAheadOfItsShardReportsAWrongClock(t *testing.T) {
+	t.Parallel()
+	getRecording(t).attested.resume(t, func(s *script) {
+		s.clockOffset = -2 * time.Hour
+		time.Sleep(2 * time.Hour)
+		if home, hasCheckedIn, _ := s.runNewMeter(keepConfig); hasCheckedIn || home.Result.Outcome != meter.OutcomeWrongClock {
+			s.t.Errorf("checked in %v with outcome %q, expected false and wrong_clock", hasCheckedIn, home.Result.Outcome)
+		}
+	})
 }
 
 func TestMeterEncryptsOnlyWithinTheShareLifetimeOfItsCheckIn(t *testing.T) {

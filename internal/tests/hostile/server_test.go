@@ -88,6 +88,7 @@ type server struct {
 	receiptSigner *identity.Signer
 	// opensUploadAtOnce announces the upload phase at the first check-in, which exposes a meter's timing.
 	opensUploadAtOnce bool
+	clockOffset       time.Duration // from the clock of the meters
 	exchanges         []exchange
 	otherAddresses    []string // of the requests that were not for serverAddress
 
@@ -123,6 +124,9 @@ func (s *server) serve(ctx context.Context, request *client.Request, _ client.Se
 	}
 	body := buffer.Bytes()
 	response := client.Response{Status: http.StatusOK}
+	if request.NeedsDate {
+		response.Date = time.Now().Add(s.clockOffset)
+	}
 	message, err := s.answer(request, body)
 	if err != nil {
 		response = client.Response{Status: int(max(protocol.GetCode(err), protocol.Malformed)), Body: []byte(err.Error())}

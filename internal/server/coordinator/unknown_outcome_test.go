@@ -1,0 +1,43 @@
+package coordinator
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
+)
+
+func TestRoundWithoutAResultIsUnknownOnlyAfterARestart(t *testing.T) {
+	t.Parallel()
+	for cause, endRound := range map[string]func(*clockFixture){
+		"share_lifetime": func(f *clockFixture) {
+			f.seen.now, f.seen.roundAge = f.seen.now.Add(2*f.terms.ShareLifetime), 2*f.terms.ShareLifetime
+			f.applyTransition(new(planner).chooseTransition(f.State, &f.seen))
+		},
+		"it lacks 3 receipted updates": func(f *clockFixture) {
+			f.seen.now = f.seen.now.Add(time.Minute)
+			loss, err := f.prepareShardLoss(f.findShardLoss(0, &control.Comparison{MissingReceiptCount: 3}), &f.seen)
+			requireNoError(err)
+			requireNoError(loss.Apply(f.State, nil))
+			require(len(f.losses.records) == 1 && !f.isUnrecordedReceipt("shard-0", f.history[0].Round), "the losses are %+v, expected one", f.losses.records)
+		},
+	} {
+		for _, phase := range []protocol.Phase{protocol.PhaseUpload, protocol.PhaseSeal, protocol.PhaseEndorse} {
+			for _, hasRestarted := range []bool{false, true} {
+				f := newClockFixture(t)
+				f.allowance = control.Unlimited
+				f.runAfter(time.Second, checkInWait)
+				if f.round.phase = phase; hasRestarted {
+					f.restartMajority()
+				}
+				endRound(f)
+				summary := f.getLastSummary()
+				if (summary.Outcome == control.Unknown) != hasRestarted || (f.haltReason != "") != hasRestarted || !strings.Contains(summary.Reason, cause) {
+					t.Errorf("%s in phase %v with hasRestarted %v: the round is %s because %s, and haltReason is %q", cause, phase, hasRestarted, summary.Outcome, summary.Reason, f.haltReason)
+				}
+			}
+		}
+	}
+}
