@@ -143,8 +143,7 @@ func chooseVersion(terms *policy.Policy, lastVersion, lastOpenedRound protocol.R
 		if minTime.Sub(now) <= time.Second {
 			return 0, errors.New("the second of the next version")
 		}
-		return 0, fmt.Errorf("a majority of the coordinator's clocks, now at %s, to reach %s, %s",
-			now.UTC().Format(time.RFC3339), minTime.UTC().Format(time.RFC3339), reason)
+		return 0, errors.New(formatClockWait(now, minTime, reason))
 	}
 	number, err := terms.ComputeNumberForDraw(getMinDraw(terms, lastOpenedRound), now)
 	if err != nil || terms.GetRoundTime(number).After(now) {
@@ -153,6 +152,26 @@ func chooseVersion(terms *policy.Policy, lastVersion, lastOpenedRound protocol.R
 		}
 	}
 	return protocol.NewRoundID(terms.Sequence, number), nil
+}
+
+func formatClockWait(now, minTime time.Time, reason string) string {
+	return fmt.Sprintf("a majority of the coordinator's clocks, now at %s, to reach %s, %s",
+		now.UTC().Format(time.RFC3339), minTime.UTC().Format(time.RFC3339), reason)
+}
+
+// findDrawObstacle says why the next round's draw needs the operator, or returns "". A wait that follows from clocks
+// that were ahead is no schedule, because meters would sleep through the new task that ends it.
+func (s *State) findDrawObstacle(now time.Time) string {
+	delay, err := s.computeDrawDelay(now)
+	if err != nil {
+		return fmt.Sprintf("a new task: %v; %s", err, control.FormatNewTaskRemedy(nil))
+	}
+	if delay > 0 {
+		if minTime, reason := findMinPublicationTime(&s.task.Policy, s.bundle.Version, new(observations)); minTime.Sub(now) > control.MaxClockError {
+			return formatClockWait(now, minTime, reason)
+		}
+	}
+	return ""
 }
 
 // findMinPublicationTime returns the first second that no version of terms can have had, and the reason for it.

@@ -231,3 +231,16 @@ func TestOneSlowClockBesideAnAbsentReplicaPermitsNoConsecutiveVersion(t *testing
 		}
 	}
 }
+
+func TestCorrectedClocksAreNamedAndSendNoMeterToSleep(t *testing.T) {
+	f := newClockFixture(t)
+	f.allowance = control.Unlimited
+	f.runAfter(24*time.Hour, checkInWait)
+	f.abandonRound()
+	f.runAfter(-23*time.Hour, "if they were ahead then")
+	if outlook := predictOpening(f.State, &f.seen); !outlook.IsPaused || outlook.OpeningDelay != 0 {
+		t.Errorf("the outlook is %+v, expected a pause, which a new task ends at once", outlook)
+	}
+	f.pending.task = &control.TaskChange{Task: *protocoltest.NewTask(2)}
+	f.runAfter(time.Second, checkInWait)
+}

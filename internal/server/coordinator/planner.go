@@ -254,8 +254,8 @@ func (s *State) findOpeningObstacle(now time.Time) string {
 	if obstacle := s.findObstacle(); obstacle != "" && !s.isWeatherHeld() {
 		return obstacle
 	}
-	if _, err := s.computeDrawDelay(now); err != nil {
-		return fmt.Sprintf("a new task: %v; %s", err, control.FormatNewTaskRemedy(nil))
+	if obstacle := s.findDrawObstacle(now); obstacle != "" {
+		return obstacle
 	}
 	return cmp.Or(s.findLeaseObstacle(now), s.findLifetimeObstacle())
 }
