@@ -18,7 +18,13 @@
 Voiding every hour that has rows fails too: at the start of a file that holds only the last days, a register can lack the earlier reading that made its hours right.
 
 **Channels.** When each file decided which channels an hour needs, an export that failed for a daily file gave 24 wrong hours. Each series now lists the channels that have had energy.
-An expiry would end a long outage with wrong hours, so `--ignore-channel` removes one instead. Still open: the history does not record that a sparse register ended a file with a fault.
+An expiry would end a long outage with wrong hours, so `--ignore-channel` removes one instead.
+
+**Channel state.** Names alone left three wrong answers: an idle register was read as interval energy, a sparse register's fault ended at a rotation, and values were counted per file.
+Each channel's record now holds the state from which the next load continues. A flag for the fault was rejected, because the meter loads a file repeatedly and the recovery would clear it
+while the file still starts within the fault. So faults are time spans, and a value counts only if it is later than the last counted one. A file that yields no hours updates the records too:
+it may hold the only fault marker. `TestEveryHourOfRotatedFilesEqualsThatOfTheWholeFileOrIsMissing` cuts 400 generated files at random. It has two exceptions. No load can anticipate a channel's
+first value, and a file's outer row gives a right hour that the whole file omits beside an outage.
 
 **Limits.** Rows that were rotated away unread are missing. So is a split hour after a restart, or with sparse registers, whose unread change would count in a later hour.
 Rows that are deleted for more than a day look like a file that was restored from an old copy, so their hours stay until they are marked with `NaN` or erased. If the meter is killed in the window in which it overlaps an erasure, it removes what it has written at its next start.

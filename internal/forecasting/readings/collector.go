@@ -59,8 +59,10 @@ type channel struct {
 	// isSparse means that the channel is declared to be written only while active, and isUnused that it has no
 	// energy. An hour needs neither kind.
 	isSparse, isUnused bool
-	// isKnown means that the channel has had energy in this file or an earlier one. See [KnownChannel].
-	isKnown, hasConcurrentTariffs bool
+	// known covers the earlier files, and from classifyChannels on this one too.
+	known KnownChannel
+	// startsWithFault means that the register's last row before this file was a fault.
+	startsWithFault bool
 	// groupKey is equal for the tariffs of one channel.
 	groupKey string
 	// resetIndexes holds the sorted indexes of the readings from which a register counts anew.
@@ -259,8 +261,22 @@ func (c *collector) finish() (*File, error) {
 			c.dropOldSamples(m.lastMinute, existing)
 		}
 	}
-	if err := c.normalizeMeters(); err != nil {
-		return nil, err
+	for _, m := range c.meters {
+		if err := c.applyMeterStages(m, c.resolveLocalTimes, c.sortSamples, c.separateRepeatedHour, removeAbsentCells); err != nil {
+			return nil, err
+		}
 	}
-	return c.buildFile()
+	if !c.isGrowing {
+		return c.buildFile()
+	}
+	m := c.meters[0]
+	c.addKnownChannels(m)
+	file, err := c.buildFile()
+	if c.checkCanceled() != nil {
+		return nil, c.checkCanceled()
+	} else if err != nil {
+		return nil, &UnusableFileError{err, c.listKnownChannels(m)}
+	}
+	file.tail.KnownChannels = c.listKnownChannels(m)
+	return file, nil
 }

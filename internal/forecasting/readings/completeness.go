@@ -88,15 +88,12 @@ func (c *collector) countValues(ch *channel) (valueCount, activeCount int) {
 
 // classifyChannels decides which channels an hour of m needs.
 func (c *collector) classifyChannels(m *meter) {
-	c.addKnownChannels(m)
 	for _, ch := range m.channels {
-		valueCount, activeCount := c.countValues(ch)
-		// A stray row must not stop a meter's forecasts. A channel with more values is real, even if most are idle.
-		ch.isKnown = ch.isKnown || activeCount > 0 && (!c.isGrowing || valueCount > maxIsolatedRowCount)
+		c.recordValues(ch)
 		if ch.isSparse = c.isDeclaredSparse(ch); len(m.channels) == 1 {
 			return
 		}
-		if ch.isUnused = !ch.isKnown; ch.isUnused && valueCount == 0 && len(ch.samples) > 0 && !ch.isSparse {
+		if ch.isUnused = !c.isInstalled(ch); ch.known.ValueCount == 0 && len(ch.samples) > 0 && !ch.isSparse {
 			c.addWarning(WarningInference, ch.samples[0].line, "channel %q has no valid value, so it counts as not installed", ch.name)
 			ch.samples = nil
 		}
@@ -121,8 +118,8 @@ func (c *collector) findChannelCoverage(m *meter, ch *channel) coverage {
 		}
 	}
 	// Tariffs that share a whole day are also written while inactive, so the zero of one says nothing about another.
-	if ch.hasConcurrentTariffs || values.measureLongestOverlap() >= secondsPerDay {
-		tariffs, ch.hasConcurrentTariffs = ch.coverage, true
+	if ch.known.HasConcurrentTariffs || values.measureLongestOverlap() >= secondsPerDay {
+		tariffs, ch.known.HasConcurrentTariffs = ch.coverage, true
 	}
 	for _, p := range m.channelPeriods {
 		if !strings.Contains(p.names, ch.name) {

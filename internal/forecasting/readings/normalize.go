@@ -10,13 +10,8 @@ import (
 	"blindcohort/internal/platform/csvfile"
 )
 
-// normalizeMeters leaves every channel with sorted samples at distinct times in UTC, each with its local offset.
+// normalizeMeters leaves the sorted samples of every channel at distinct times, each with its local offset.
 func (c *collector) normalizeMeters() error {
-	for _, m := range c.meters {
-		if err := c.applyMeterStages(m, c.resolveLocalTimes, c.sortSamples, c.separateRepeatedHour, removeAbsentCells); err != nil {
-			return err
-		}
-	}
 	if err := c.detectRegisters(); err != nil {
 		return err
 	}
@@ -34,8 +29,11 @@ func (c *collector) normalizeMeters() error {
 	return nil
 }
 
-// buildFile converts the normalized samples to segments, and those to hours.
+// buildFile converts the sorted samples to segments, and those to hours.
 func (c *collector) buildFile() (*File, error) {
+	if err := c.normalizeMeters(); err != nil {
+		return nil, err
+	}
 	file, addSegments := &File{}, c.addIntervalRows
 	c.grid = newHourGrid(c.TimeZone, c.sampleCount)
 	if c.Values == Cumulative {
@@ -60,9 +58,10 @@ func (c *collector) buildFile() (*File, error) {
 			file.homes = append(file.homes, c.grid.buildSeries(m.id))
 		}
 		if c.isGrowing {
-			file.tail.KnownChannels, file.incomplete = m.listKnownChannels(), c.describeFailedChannels(m)
+			file.incomplete = c.describeFailedChannels(m)
+		} else {
+			m.channels = nil
 		}
-		m.channels = nil
 	}
 	if len(file.homes) == 0 && len(c.warnings) > 0 {
 		return nil, fmt.Errorf("%w: every value is missing: %v", ErrNoReadings, c.warnings[len(c.warnings)-1])

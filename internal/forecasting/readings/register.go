@@ -30,6 +30,7 @@ func (c *collector) addRegisters(m *meter) error {
 		return err
 	}
 	c.classifyChannels(m)
+	m.continueFaults()
 	if r.readings = m.mergeTimes(false); len(r.readings.times) == 0 {
 		return nil
 	}
@@ -96,7 +97,7 @@ func (r *registerSteps) findPreviousPoll(ch *channel, second int64) int64 {
 // addSegments adds the steps between ch's valid readings, and the time before the first and after the last.
 func (r *registerSteps) addSegments(ch *channel) error {
 	// known is the last valid reading, at the latest time at which the register is known to have had its value.
-	known, hasFault := sample{value: math.NaN(), offsetMinutes: ch.samples[0].offsetMinutes}, false
+	known, hasFault := sample{value: math.NaN(), offsetMinutes: ch.samples[0].offsetMinutes}, ch.startsWithFault
 	known.setSecond(r.readings.times[0])
 	for index := range ch.samples {
 		if index%cancellationStride == 0 && r.checkCanceled() != nil {
@@ -124,7 +125,7 @@ func (r *registerSteps) addSegments(ch *channel) error {
 	}
 	rest := segment{span{known.getSecond(), r.readings.times[len(r.readings.times)-1]}, 0, ch.samples[len(ch.samples)-1].line, known.offsetMinutes}
 	switch {
-	case known.isMissing() && !ch.isKnown || rest.countSeconds() <= 0:
+	case ch.known.ValueCount == 0 || rest.countSeconds() <= 0:
 	case hasFault:
 		r.addFaultySegment(ch, rest)
 	case ch.isSparse || ch.isUnused:

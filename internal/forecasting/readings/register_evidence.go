@@ -87,13 +87,13 @@ func (e registerEvidence) isLikely() bool {
 		e.decreaseCount == 0 && e.increaseCount > 0 && e.first > minRegisterKWh && e.first > 20*(e.last-e.first)/float64(e.stepCount)
 }
 
-// detectRegisters decides whether the values are cumulative, unless the options say so.
+// detectRegisters decides whether the values are cumulative, unless the options or an earlier file say so.
 func (c *collector) detectRegisters() error {
 	if c.Values != "" {
 		return nil
 	}
 	var likely, certain *channel
-	isConsistent := true
+	isConsistent, isEstablished := true, false
 	for _, m := range c.meters {
 		for _, ch := range m.channels {
 			if err := c.checkCanceled(); err != nil {
@@ -101,18 +101,24 @@ func (c *collector) detectRegisters() error {
 			}
 			e := collectRegisterEvidence(ch.samples)
 			isConsistent = isConsistent && e.rarelyDecreases()
+			wasAmbiguous := ch.known.MayBeRegister
+			ch.known.MayBeRegister = wasAmbiguous && len(ch.samples) == 0
 			switch {
+			case len(ch.samples) == 0:
+			case ch.known.IsRegister:
+				certain, isEstablished = cmp.Or(certain, ch), true
 			case e.isCertain():
-				certain, likely = cmp.Or(certain, ch), cmp.Or(likely, ch)
-			case e.isLikely():
-				likely = cmp.Or(likely, ch)
+				certain, likely, ch.known.MayBeRegister = cmp.Or(certain, ch), cmp.Or(likely, ch), true
+			// An idle register adds no evidence, so the earlier file's refusal stands.
+			case e.isLikely() || wasAmbiguous && e.increaseCount+e.decreaseCount == 0:
+				likely, ch.known.MayBeRegister = cmp.Or(likely, ch), true
 			case e.isSawtooth():
 				c.addWarning(WarningInference, ch.samples[0].line, "the values of %q rarely decrease; if they are a counter that restarts, pass --values cumulative", ch.name)
 			}
 		}
 	}
 	switch {
-	case certain != nil && isConsistent:
+	case certain != nil && (isConsistent || isEstablished):
 		c.Values = Cumulative
 		c.addWarning(WarningInference, certain.samples[0].line, "the values of %q are read as a cumulative register; pass --values interval if they are not", certain.name)
 	case likely != nil:

@@ -1,6 +1,7 @@
 package readings
 
 import (
+	"errors"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -44,4 +45,63 @@ func TestRotatedFileHasNoWrongHourAndVoidsNoRightOne(t *testing.T) {
 			}
 		}
 	})
+}
+
+// The first file has ten days, which is longer than any outage, because no reader can anticipate a channel's first value.
+func TestEveryHourOfRotatedFilesEqualsThatOfTheWholeFileOrIsMissing(t *testing.T) {
+	t.Parallel()
+	var hourCount, wholeHourCount int
+	visitGeneratedExports(400, func(e *generatedExport) {
+		random, options, lines := rand.New(rand.NewPCG(e.seed, 4)), e.buildOptions(true), strings.SplitAfter(e.text, "\n")
+		if random.IntN(2) == 0 {
+			options.Values = ""
+		}
+		expected, err := readGeneratedHours(e.text, options, true)
+		if err != nil && strings.Contains(err.Error(), "pass --values") {
+			options = e.buildOptions(true)
+			expected, err = readGeneratedHours(e.text, options, true)
+		}
+		if err != nil {
+			t.Fatalf("%+v: %v", e.exportStyle, err)
+		}
+		wholeHourCount += len(expected)
+		tail, maxMinutes := Tail{}, []int{180, minutesPerDay, 4 * minutesPerDay}[random.IntN(3)]
+		for start, end, endMinute := 0, 0, 10*minutesPerDay; start < len(e.lines); start, endMinute = end, endMinute+1+random.IntN(maxMinutes) {
+			for end < len(e.lines) && e.lines[end].minute < endMinute {
+				end++
+			}
+			if random.IntN(3) == 0 { // The meter restarts.
+				tail = Tail{KnownChannels: tail.KnownChannels}
+			}
+			text := lines[0] + strings.Join(lines[1+start:1+end], "")
+			file, err := readFile(strings.NewReader(text), settings{Options: options, isGrowing: true, previousTail: tail, checkCanceled: t.Context().Err})
+			if unusable := (*UnusableFileError)(nil); errors.As(err, &unusable) {
+				tail.KnownChannels = unusable.KnownChannels
+			}
+			if err != nil {
+				continue
+			}
+			tail = file.tail
+			for index, kWh := range file.homes[0].KWh {
+				if math.IsNaN(float64(kWh)) {
+					continue
+				}
+				hourCount++
+				hour := index + int(file.homes[0].Start.Sub(monday).Hours())
+				expectedKWh, hasValue := expected[hour]
+				// The length of a file's outer row counts as known, and that of a row beside an outage does not.
+				if !hasValue && !e.isRegister && (!e.isEnd && hour == e.lines[end-1].minute/60 || e.isEnd && hour == e.lines[start].minute/60) {
+					expectedKWh, hasValue = e.trueKWh[hour], true
+				}
+				if !hasValue || math.Abs(float64(kWh)-expectedKWh) > 0.1 {
+					t.Errorf("%+v, values %q: hour %d = %v kWh in the file of minutes %d to %d, expected %v (has a value: %t)",
+						e.exportStyle, options.Values, hour, kWh, e.lines[start].minute, endMinute, expectedKWh, hasValue)
+					return
+				}
+			}
+		}
+	})
+	if 10*hourCount < 8*wholeHourCount {
+		t.Errorf("the rotated files have %d hours, expected at least 80%% of %d", hourCount, wholeHourCount)
+	}
 }

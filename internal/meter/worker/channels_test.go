@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"blindcohort/internal/forecasting/readings"
 )
@@ -75,5 +76,65 @@ func TestRemovedChannelIsRequiredUntilItIsIgnored(t *testing.T) {
 		if f.expectStoredHourCount(48); f.report.ReadingsIncomplete != "" {
 			t.Errorf("ReadingsIncomplete is %q, expected it to be empty", f.report.ReadingsIncomplete)
 		}
+	}
+}
+
+func TestRegisterThatIsIdleInARotatedFileIsNoIntervalEnergy(t *testing.T) {
+	t.Parallel()
+	// A first file of six rows is refused as ambiguous.
+	for firstHour, expectedCount := range map[int]int{-48: 46, -30: 0} {
+		f := newHomeFixture(t)
+		f.writeTable("kwh", firstHour, -25, func(hour int) string { return fmt.Sprint(5000 + hour) })
+		f.restartWorker()
+		f.writeTable("kwh", -24, -1, func(int) string { return "4975" })
+		if f.expectStoredHourCount(expectedCount); expectedCount > 0 && f.getKWh(midnight.Add(-5*time.Hour)) != 0 {
+			t.Errorf("an idle hour has %v kWh, expected 0", f.getKWh(midnight.Add(-5*time.Hour)))
+		}
+	}
+}
+
+func TestFaultOfASparseRegisterOutlastsRotations(t *testing.T) {
+	t.Parallel()
+	for name, files := range map[string][][2]int{
+		"rotated":                {{-96, -73}, {-72, -49}, {-48, -40}, {-48, -20}, {-48, -1}},
+		"trimmed":                {{-96, -20}, {-60, -10}, {-50, -1}},
+		"marker in its own file": {{-96, -81}, {-80, -80}, {-79, -1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newHomeFixture(t)
+			f.Readings = readings.Options{Values: readings.Cumulative, SparseChannels: []string{"export_kwh"}}
+			for _, hours := range files {
+				f.restartWorker()
+				f.writeTable("import_kwh,export_kwh", hours[0], hours[1], func(hour int) string {
+					cell := fmt.Sprint(5000 + hour)
+					if hour == -80 {
+						cell = "unavailable"
+					} else if hour > -80 && hour < -30 {
+						cell = ""
+					}
+					return fmt.Sprintf("%d,%s", 9000+2*hour, cell)
+				})
+			}
+			f.expectStoredHourCount(15 + 29)
+		})
+	}
+}
+
+func TestValuesOfAChannelCountOnceAcrossFiles(t *testing.T) {
+	t.Parallel()
+	for valueCount, expectedCount := range map[int]int{3: 24, 6: 6} {
+		f := newHomeFixture(t)
+		f.Readings.IntervalMinutes = 60
+		for lastHour := -24; lastHour < 0; lastHour++ {
+			f.restartWorker()
+			f.writeTable("import_kwh,export_kwh", lastHour-(lastHour+24)%3, lastHour, func(hour int) string {
+				if hour+24 < valueCount {
+					return "2,1"
+				}
+				return "2,"
+			})
+		}
+		f.expectStoredHourCount(expectedCount)
 	}
 }

@@ -3,6 +3,7 @@ package worker
 import (
 	"cmp"
 	"fmt"
+	"reflect"
 	"slices"
 	"time"
 
@@ -41,6 +42,28 @@ func (s *storedChannel) Code(c *wire.Codec) {
 	c.String(&s.Name)
 	c.Bool(&s.IsExport)
 	c.Bool(&s.HasConcurrentTariffs)
+	c.Bool(&s.IsRegister)
+	c.Bool(&s.MayBeRegister)
+	c.Bool(&s.HasEnergy)
+	wire.Uint32(c, &s.ValueCount)
+	c.Float64(&s.LastValue)
+	wire.Uint64(c, &s.LastSecond)
+	var faults []storedFault
+	for _, fault := range s.Faults {
+		faults = append(faults, storedFault(fault))
+	}
+	wire.List(c, &faults)
+	s.Faults = nil
+	for _, fault := range faults {
+		s.Faults = append(s.Faults, readings.Fault(fault))
+	}
+}
+
+type storedFault readings.Fault
+
+func (s *storedFault) Code(c *wire.Codec) {
+	wire.Uint64(c, &s.StartSecond)
+	wire.Uint64(c, &s.EndSecond)
 }
 
 func (h *history) Code(c *wire.Codec) {
@@ -112,7 +135,7 @@ func (h *history) listKnownChannels() (channels []readings.KnownChannel) {
 }
 
 func (h *history) setKnownChannels(channels []readings.KnownChannel) (isChanged bool) {
-	isChanged = !slices.Equal(channels, h.listKnownChannels())
+	isChanged = !reflect.DeepEqual(channels, h.listKnownChannels())
 	h.series[0].channels = nil
 	for _, known := range channels {
 		h.series[0].channels = append(h.series[0].channels, storedChannel(known))

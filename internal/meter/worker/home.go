@@ -151,6 +151,9 @@ func (h *home) updateHistory(ctx context.Context, now time.Time) error {
 func (h *home) mergeFile(ctx context.Context, now time.Time) (isNew bool) {
 	h.fileTail.KnownChannels = h.history.listKnownChannels()
 	loaded, err := h.source.loadFile(ctx, h.file, h.fileTail, now)
+	if unusable := (*readings.UnusableFileError)(nil); errors.As(err, &unusable) && h.history.setKnownChannels(unusable.KnownChannels) {
+		h.history.isUnsaved = true
+	}
 	isNew = err == nil && loaded != h.file
 	if h.file, h.report.ReadingsError = loaded, formatError(err); !isNew {
 		return false
