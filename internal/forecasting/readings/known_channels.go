@@ -19,7 +19,7 @@ type KnownChannel struct {
 	HasEnergy                 bool
 	// ValueCount saturates above maxIsolatedRowCount.
 	ValueCount uint32
-	// LastValue is the latest counted value, and LastSecond its Unix time.
+	// LastValue is the latest counted value, and LastSecond its Unix time. Both are 0 once the channel counts as installed.
 	LastValue  float64
 	LastSecond int64
 	// Faults holds the faults of a register that reach into the last file. The next file may start within any of them.
@@ -132,6 +132,9 @@ func (c *collector) listKnownChannels(m *meter) (channels []KnownChannel) {
 		// The absence of any other register voids its hours, with or without a fault.
 		if known.IsRegister && (c.isDeclaredSparse(ch) || !c.isInstalled(ch)) {
 			known.Faults = ch.listFaults(first.getSecond())
+		}
+		if c.isInstalled(ch) {
+			known.LastValue, known.LastSecond = 0, 0
 		}
 		if known.ValueCount > 0 {
 			channels = append(channels, known)

@@ -138,3 +138,13 @@ func TestValuesOfAChannelCountOnceAcrossFiles(t *testing.T) {
 		f.expectStoredHourCount(expectedCount)
 	}
 }
+
+// Otherwise each row would rewrite the history, and an erased history would get one reading back from the file.
+func TestRecordOfAnInstalledChannelHoldsNoReading(t *testing.T) {
+	t.Parallel()
+	f := newHomeFixture(t)
+	f.writeTable("kwh", -24, -1, func(int) string { return "2" })
+	if channel := f.history.listKnownChannels()[0]; channel.LastValue != 0 || channel.LastSecond != 0 {
+		t.Errorf("the record is %+v, expected no LastValue or LastSecond", channel)
+	}
+}
