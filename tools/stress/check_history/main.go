@@ -18,6 +18,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"encoding/pem"
+	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -398,164 +399,12 @@ func readPart(path string) {
 	requireSuccess(err)
 	for decoder := json.NewDecoder(content); ; {
 		var r record
-		if err := decoder.Decode(&r); err == io.EOF {
+		err := decoder.Decode(&r)
+		if errors.Is(err, io.EOF) {
 			return
-		} else {
-			requireSuccess(err)
 		}
+		requireSuccess(err)
 		readRecord(&r)
-	}
-}
-
-// noiseStatistics pools the released noise, normalized by the variance that the policy requires.
-var noiseStatistics struct{ squareSum, sampleCount, minPerMeterRatio float64 }
-
-func checkRound(id uint64, r *round, terms policy) {
-	name, summary := formatRound(id), &r.result.Summary
-	evidence["rounds "+summary.Outcome]++
-	var receipted []*contribution
-	for meterID, receipt := range r.receipts {
-		evidence["receipts verified"]++
-		if !ed25519.Verify(terms.receiptKey, computeDigest("receipt", receipt[:44]), receipt[44:]) {
-			addViolation("receipts", "the receipt of meter %d in round %s has an invalid signature", meterID, name)
-		}
-		if r.contributions[meterID] == nil || r.sentHashes[meterID] != string(receipt[12:44]) {
-			addViolation("receipts", "the receipt of meter %d in round %s is not for the ciphertext that it encrypted", meterID, name)
-			continue
-		}
-		if r.contributions[meterID].IsInvalid {
-			addViolation("invalid-uploads", "meter %d has a receipt for its %s upload in round %s", meterID, r.contributions[meterID].Dishonesty, name)
-		}
-		if proof := r.proofs[meterID]; proof == nil || !proof.hasSentCiphertext {
-			addViolation("proofs", "meter %d has a receipt in round %s without a complete proof exchange", meterID, name)
-		}
-		receipted = append(receipted, r.contributions[meterID])
-	}
-	unreceiptedCount := 0
-	for meterID, c := range r.contributions {
-		if c.Dishonesty == "" && r.receipts[meterID] == nil {
-			unreceiptedCount++
-		}
-		if c.time.After(terms.expiry.Add(time.Second)) { // the record follows the encryption
-			addViolation("expiry", "meter %d encrypted in round %s at %v, after the expiry %v", meterID, name, c.time, terms.expiry)
-		}
-	}
-	evidence["honest uploads charged without a receipt"] += unreceiptedCount
-	if strings.Contains(summary.Reason, "lost committed state") {
-		evidence["rounds refused for lost state"]++
-	}
-	if *isVerbose {
-		fmt.Printf("round %s %s roster=%d encrypted=%d receipts=%d unreceipted=%d %s\n", name, summary.Outcome, summary.RosterCount, len(r.contributions), len(receipted), unreceiptedCount, summary.Reason)
-	}
-	if summary.Outcome == "published" && summary.ReceiptCount != len(receipted) {
-		addViolation("totals", "round %s counts %d uploads, but meters hold %d receipts", name, summary.ReceiptCount, len(receipted))
-	}
-	before, hasBefore := bundleContents[id]
-	if after, hasAfter := bundleContents[findNextVersion(id)]; hasBefore && hasAfter {
-		evidence["model transitions"]++
-		if isPublished := summary.Outcome == "published"; isPublished != (before.modelHash != after.modelHash) || isPublished && after.step != before.step+1 {
-			addViolation("models", "round %s is %s; step went from %d to %d, models changed: %v", name, summary.Outcome, before.step, after.step, before.modelHash != after.modelHash)
-		}
-	}
-	if summary.Outcome != "published" {
-		evidence["receipts without a result"] += len(receipted)
-	} else if len(r.result.Totals) == 0 {
-		evidence["published rounds whose totals the history lacks"]++
-	}
-	// The clip norm is estimated from the meters' own counts, not taken from the product's parameters.
-	var countSum, weightSum, squareSum, sampleCount float64
-	for _, c := range receipted {
-		if c.Dishonesty != "" {
-			continue
-		}
-		for _, count := range c.Counts {
-			countSum += float64(count)
-		}
-		weightSum += float64(c.Weight)
-	}
-	clipNorm, hasReleased := countSum/weightSum, false
-	for slot, total := range r.result.Totals {
-		if len(total.Values) == 0 {
-			evidence["slots refused"]++
-			if total.Count != 0 {
-				addViolation("thin-slots", "round %s discloses the count of refused slot %d", name, slot)
-			}
-			continue
-		}
-		hasReleased = true
-		evidence["slots released"]++
-		var expected, signal projection
-		var expectedCount int64
-		contributorCount := 0
-		actual, squaredNorms := computeProjection(total.Values)
-		for _, c := range receipted {
-			expectedCount += c.Counts[slot]
-			for row := range expected {
-				noise := c.Noised[slot][row]
-				expected[row] += noise
-				if c.Dishonesty != "" {
-					signal[row] += noise
-					continue
-				}
-				if c.Slot == slot {
-					signal[row] += c.Quantized[row]
-					noise -= c.Quantized[row]
-				}
-				squareSum += float64(noise) * float64(noise) / squaredNorms[row]
-				sampleCount++
-			}
-			if c.Dishonesty != "" { // docs/promises.md: stolen meters count as contributors
-				contributorCount++
-			} else if c.Slot == slot {
-				contributorCount += c.Weight
-			}
-		}
-		if actual != expected || total.Count != expectedCount {
-			addViolation("totals", "slot %d of round %s is not the sum of the %d receipted contributions", slot, name, len(receipted))
-		}
-		if contributorCount < minGroupSize {
-			addViolation("thin-slots", "slot %d of round %s was released with %d contributors", slot, name, contributorCount)
-		}
-		if smallest := evidence["smallest released group"]; smallest == 0 || contributorCount < smallest {
-			evidence["smallest released group"] = contributorCount
-		}
-		for row := range actual {
-			noiseStatistics.squareSum += math.Pow(float64(actual[row]-signal[row])/(terms.noiseMultiplier*clipNorm), 2) / squaredNorms[row]
-			noiseStatistics.sampleCount++
-		}
-	}
-	if !hasReleased {
-		return
-	}
-	if summary.Outcome != "published" {
-		addViolation("totals", "round %s is %s, but has totals", name, summary.Outcome)
-	}
-	if float64(len(receipted)) < terms.minUploadFraction*float64(summary.RosterCount)-1e-6 {
-		addViolation("noise", "round %s was released with %d uploads of a roster of %d", name, len(receipted), summary.RosterCount)
-	}
-	// The estimate of clipNorm has the noise of all counts as its standard error.
-	meterVariance := squareSum / sampleCount
-	clipError := math.Sqrt(meterVariance*float64(len(receipted)*len(r.result.Totals))) / weightSum
-	ratio := meterVariance * float64(len(receipted)) / math.Pow(terms.noiseMultiplier*clipNorm, 2)
-	if noiseStatistics.minPerMeterRatio == 0 || ratio < noiseStatistics.minPerMeterRatio {
-		noiseStatistics.minPerMeterRatio = ratio
-	}
-	if ratio < 1-toleranceSigma*math.Hypot(math.Sqrt(2/sampleCount), 2*clipError/clipNorm) {
-		addViolation("noise", "the meters of round %s added %.3f of the variance that z=%.2f requires", name, ratio, terms.noiseMultiplier)
-	}
-	if r.maxUpdateNorm > clipNorm+toleranceSigma*clipError {
-		addViolation("noise", "an update of round %s has norm %.0f, above the clip norm %.0f", name, r.maxUpdateNorm, clipNorm)
-	}
-	for kind, quorum := range map[string]int{"certify": signingQuorum, "endorse": signingQuorum, "gate": releaseQuorum, "release": releaseQuorum} {
-		senderCount := 0
-		for _, start := range r.messageTimes[kind] {
-			if start.Before(r.result.EndTime) {
-				senderCount++
-			}
-		}
-		if senderCount < quorum {
-			addViolation("quorum", "round %s has totals after %d %s messages, expected at least %d", name, senderCount, kind, quorum)
-		}
 	}
 }
 
@@ -599,37 +448,37 @@ func main() {
 	checkFaultList(filepath.Join(flag.Arg(0), "status.json"))
 	type account struct{ budgetEpoch, meterID uint32 }
 	spentRho, maxEpsilon := map[account]float64{}, 0.0
-	var terms policy
+	var taskPolicy policy
 	for _, id := range slices.Sorted(maps.Keys(rounds)) {
 		r := rounds[id]
 		if r.result != nil {
-			terms = decodePolicy(r.result.Task)
-			checkRound(id, r, terms)
+			taskPolicy = decodePolicy(r.result.Task)
+			checkRound(id, r, taskPolicy)
 		} else if len(r.receipts) > 0 {
 			evidence["rounds with receipts and no recorded end"]++
 		}
 		maxRho := 0.0
 		for meterID := range r.contributions {
-			if terms.noiseMultiplier > 0 {
-				spentRho[account{terms.budgetEpoch, meterID}] += 2 / (terms.noiseMultiplier * terms.noiseMultiplier) // sensitivity 2C, sigma zC
-				maxRho = max(maxRho, spentRho[account{terms.budgetEpoch, meterID}])
+			if taskPolicy.noiseMultiplier > 0 {
+				spentRho[account{taskPolicy.budgetEpoch, meterID}] += 2 / (taskPolicy.noiseMultiplier * taskPolicy.noiseMultiplier) // sensitivity 2C, sigma zC
+				maxRho = max(maxRho, spentRho[account{taskPolicy.budgetEpoch, meterID}])
 			}
 		}
 		if maxRho > 0 {
-			if maxEpsilon = max(maxEpsilon, computeEpsilon(maxRho, terms.delta)); maxEpsilon > terms.epsilon {
-				addViolation("budget", "a meter has spent epsilon %.3f by round %s, above %g", maxEpsilon, formatRound(id), terms.epsilon)
+			if maxEpsilon = max(maxEpsilon, computeEpsilon(maxRho, taskPolicy.delta)); maxEpsilon > taskPolicy.epsilon {
+				addViolation("budget", "a meter has spent epsilon %.3f by round %s, above %g", maxEpsilon, formatRound(id), taskPolicy.epsilon)
 			}
 		}
 	}
 	if statistics := noiseStatistics; statistics.sampleCount > 0 {
 		ratio, standardError := statistics.squareSum/statistics.sampleCount, math.Sqrt(2/statistics.sampleCount)
 		fmt.Printf("noise: released variance / (zC)^2 = %.2f +- %.2f; lowest round by the meters' own noise %.2f; z=%.3f\n",
-			ratio, ratio*standardError, statistics.minPerMeterRatio, terms.noiseMultiplier)
+			ratio, ratio*standardError, statistics.minPerMeterRatio, taskPolicy.noiseMultiplier)
 		if math.Cbrt(ratio) < 1-2/(9*statistics.sampleCount)-toleranceSigma*standardError/3 { // Wilson-Hilferty
 			addViolation("noise", "the released totals have %.3f of the required variance", ratio)
 		}
 		fmt.Printf("epsilon: %.3f spent by the most exposed meter, %.3f after all %d participations, policy %g\n", maxEpsilon,
-			computeEpsilon(2*float64(terms.maxParticipations)/math.Pow(terms.noiseMultiplier, 2), terms.delta), terms.maxParticipations, terms.epsilon)
+			computeEpsilon(2*float64(taskPolicy.maxParticipations)/(taskPolicy.noiseMultiplier*taskPolicy.noiseMultiplier), taskPolicy.delta), taskPolicy.maxParticipations, taskPolicy.epsilon)
 	}
 	for _, directory := range flag.Args()[1:] {
 		evidence["plaintext needles"] = len(needles)

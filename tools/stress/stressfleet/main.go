@@ -167,7 +167,7 @@ func (c resettingConnection) Write(data []byte) (int, error) {
 	} else if remaining > 0 {
 		c.owner.bytesUntilReset.Store(0)
 		count, _ := c.Conn.Write(data[:remaining])
-		return count, errors.Join(errLinkDown, c.Conn.Close())
+		return count, errors.Join(errLinkDown, c.Close())
 	}
 	return c.Conn.Write(data)
 }
@@ -203,9 +203,10 @@ func (m *simulatedMeter) injectFaults(ctx context.Context, request *client.Reque
 	if int(m.id) < *flapCount && rand.Float64() < *flapProbability {
 		fault = rand.IntN(3)
 	}
-	if fault == 0 {
+	switch fault {
+	case 0:
 		return client.Response{}, errLinkDown
-	} else if fault == 1 {
+	case 1:
 		m.bytesUntilReset.Store(1 + rand.Int64N(int64(request.GetBodySize())))
 	}
 	response, err := send(ctx, request)
@@ -227,6 +228,7 @@ func (m *simulatedMeter) sendAndRecord(ctx context.Context, request *client.Requ
 	switch request.Route {
 	case protocol.RouteAnnouncement, protocol.RouteProgress, protocol.RouteRoundKey, protocol.RouteMembers, protocol.RouteCommittee, protocol.RouteRange:
 		return response, err
+	default:
 	}
 	if strings.Contains(path, "/messages/fetch") {
 		return response, err
