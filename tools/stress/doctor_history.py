@@ -1,45 +1,65 @@
 """Alters a passing history in one way at a time, and requires check_history to fail. Usage: doctor_history.py HISTORY_DIRECTORY"""
-import base64, copy, gzip, json, os, shutil, struct, subprocess, sys
+
+import base64
+import copy
+import gzip
+import json
+import os
+import shutil
+import struct
+import subprocess
+import sys
+from pathlib import Path
+from typing import Any
 
 OUTPUT_DIRECTORY = os.environ["STRESS_DIRECTORY"] + "/runs/doctored"
-ORIGINAL = {name: [json.loads(line) for line in gzip.open(f"{sys.argv[1]}/{name}.jsonl.gz")] for name in ("driver", "load-0")}
+ORIGINAL = {
+    name: [json.loads(line) for line in gzip.decompress(Path(f"{sys.argv[1]}/{name}.jsonl.gz").read_bytes()).splitlines()]
+    for name in ("driver", "load-0")
+}
 LEDGER_NAME = "ledgers-0.jsonl"
 
+Record = dict[str, Any]
 
-def find_records(records, field):
+
+def find_records(records: list[Record], field: str) -> list[Record]:
     return [record for record in records if field in record]
 
 
-def alter_total(driver, load):
+def alter_total(driver: list[Record], load: list[Record]) -> None:
     find_records(driver, "result")[0]["result"]["totals"][0]["Values"][17] += 1
 
 
-def count_update_twice(driver, load):
+def count_update_twice(driver: list[Record], load: list[Record]) -> None:
     secret = next(record for record in find_records(load, "secrets") if "noised" in record["secrets"])
     total = next(record for record in find_records(driver, "result") if record["round"] == secret["round"])["result"]["totals"][0]
     total["Values"] = [left + right for left, right in zip(total["Values"], secret["secrets"]["noised"][0])]
 
 
-def remove_receipt(driver, load):
-    load[:] = [record for record in load if not (record.get("meter_id") == 7 and ("outcome" in record or "/ciphertexts/" in record.get("exchange", {}).get("path", "")))]
+def remove_receipt(driver: list[Record], load: list[Record]) -> None:
+    load[:] = [
+        record
+        for record in load
+        if not (record.get("meter_id") == 7 and ("outcome" in record or "/ciphertexts/" in record.get("exchange", {}).get("path", "")))
+    ]
 
 
-def corrupt_receipt(driver, load):
+def corrupt_receipt(driver: list[Record], load: list[Record]) -> None:
     outcome = find_records(load, "outcome")[-1]["outcome"]
     outcome["receipt"] = base64.b64encode(base64.b64decode(outcome["receipt"])[:-8] + bytes(8)).decode()
 
 
-def shrink_group(driver, load):
+def shrink_group(driver: list[Record], load: list[Record]) -> None:
     for record in find_records(load, "contribution"):
         if record["contribution"]["slot"] == 0 and record.get("meter_id", 0) >= 199:
             record["contribution"]["slot"] = 3
 
 
-def repeat_version(driver, load):
+def repeat_version(driver: list[Record], load: list[Record]) -> None:
     load.append(find_records(load, "bundle")[0])
 
 
-def remove_releases(driver, load):
+def remove_releases(driver: list[Record], load: list[Record]) -> None:
     releases = [record for record in find_records(load, "exchange") if record["exchange"]["path"].endswith("/release")]
     kept_ids = sorted({record.get("meter_id", 0) for record in releases})[:38]
     for record in releases:
@@ -47,7 +67,7 @@ def remove_releases(driver, load):
             record["exchange"]["path"] += "-removed"
 
 
-def halve_noise(driver, load):
+def halve_noise(driver: list[Record], load: list[Record]) -> None:
     for record in find_records(load, "contribution"):
         contribution = record["contribution"]
         for slot, rows in enumerate(contribution["noised"]):
@@ -55,29 +75,33 @@ def halve_noise(driver, load):
             rows[:] = [base + (value - base) // 2 for value, base in zip(rows, signal)]
 
 
-def exceed_budget(driver, load):
+def exceed_budget(driver: list[Record], load: list[Record]) -> None:
     record = find_records(load, "contribution")[0]
     load += [{**record, "round": record["round"] + 100 + index} for index in range(40)]
 
 
-def find_exchanges(load, step):
-    return [record for record in find_records(load, "exchange") if f"/{step}" in record["exchange"]["path"] and record["exchange"].get("status") == 200]
+def find_exchanges(load: list[Record], step: str) -> list[Record]:
+    return [
+        record
+        for record in find_records(load, "exchange")
+        if f"/{step}" in record["exchange"]["path"] and record["exchange"].get("status") == 200
+    ]
 
 
-def mark_upload_invalid(driver, load):
+def mark_upload_invalid(driver: list[Record], load: list[Record]) -> None:
     find_records(load, "contribution")[0]["contribution"].update(dishonesty="garbage", is_invalid=True)
 
 
-def skip_proof_step(driver, load):
+def skip_proof_step(driver: list[Record], load: list[Record]) -> None:
     load.remove(find_exchanges(load, "polynomial-hashes")[0])
 
 
-def repeat_seed(driver, load):
+def repeat_seed(driver: list[Record], load: list[Record]) -> None:
     first, second = find_exchanges(load, "projections")[:2]
     second["exchange"]["response"] = first["exchange"]["response"]
 
 
-def answer_seed_twice(driver, load):
+def answer_seed_twice(driver: list[Record], load: list[Record]) -> None:
     record = copy.deepcopy(find_exchanges(load, "projections")[0])
     data = bytearray(base64.b64decode(record["exchange"]["request"]["data"]))
     data[50] ^= 1
@@ -85,74 +109,94 @@ def answer_seed_twice(driver, load):
     load.append(record)
 
 
-def start_fourth_attempt(driver, load):
+def start_fourth_attempt(driver: list[Record], load: list[Record]) -> None:
     request = find_exchanges(load, "commitments")[0]["exchange"]["request"]
     data = bytearray(base64.b64decode(request["data"]))
     data[-97] = 3
     request["data"] = base64.b64encode(data).decode()
 
 
-def encrypt_after_expiry(driver, load):
+def encrypt_after_expiry(driver: list[Record], load: list[Record]) -> None:
     find_records(load, "contribution")[0]["time"] = "2100-01-01T00:00:00Z"
 
 
-def list_honest_meter(driver, load):
+def list_honest_meter(driver: list[Record], load: list[Record]) -> None:
     with open(f"{OUTPUT_DIRECTORY}/status.json", "w") as file:
         json.dump({"reported_faults": [{"meter_id": 5, "fault": "abandoned_proofs"}]}, file)
 
 
-def write_plaintext(driver, load):
+def write_plaintext(driver: list[Record], load: list[Record]) -> None:
     values = find_records(load, "secrets")[0]["secrets"]["quantized"]
     with open(f"{OUTPUT_DIRECTORY}/server/log-1", "wb") as file:
         file.write(os.urandom(1001) + struct.pack(f">{len(values)}i", *values))
 
 
-def edit_ledger_record(index, **fields):
-    records = [json.loads(line) for line in open(f"{OUTPUT_DIRECTORY}/{LEDGER_NAME}")]
+def edit_ledger_record(index: int, **fields: object) -> None:
+    records = [json.loads(line) for line in Path(f"{OUTPUT_DIRECTORY}/{LEDGER_NAME}").read_text().splitlines()]
     records[index].update(fields)
     with open(f"{OUTPUT_DIRECTORY}/{LEDGER_NAME}", "w") as file:
         file.writelines(json.dumps(record) + "\n" for record in records)
 
 
-def omit_charges(driver, load):
+def omit_charges(driver: list[Record], load: list[Record]) -> None:
     edit_ledger_record(-1, lifetime_rho=0)
 
 
-def add_charges(driver, load):
+def add_charges(driver: list[Record], load: list[Record]) -> None:
     edit_ledger_record(-1, lifetime_rho=100)
 
 
-def misreport_outcome(driver, load):
+def misreport_outcome(driver: list[Record], load: list[Record]) -> None:
     edit_ledger_record(0, outcome="not_received")
 
 
-def reuse_draw(driver, load):
+def reuse_draw(driver: list[Record], load: list[Record]) -> None:
     record = find_records(load, "contribution")[-1]  # with a draw interval of 1 s, these two numbers have one draw
     load += [{**record, "round": (record["round"] & ~7) + offset} for offset in (801, 808)]
 
 
-def encrypt_in_future_round(driver, load):
+def encrypt_in_future_round(driver: list[Record], load: list[Record]) -> None:
     record = find_records(load, "contribution")[-1]
     load.append({**record, "round": record["round"] + 8 * 7200})
 
 
-def keep_models(driver, load):
+def keep_models(driver: list[Record], load: list[Record]) -> None:
     bundles = [record["resource"] for record in find_records(load, "resource") if "/bundle/" in record["resource"]["route"]]
     for bundle in bundles:
         bundle["data"] = base64.b64encode(base64.b64decode(bundle["data"])[:12] + base64.b64decode(bundles[0]["data"])[12:]).decode()
 
 
-def keep_history(driver, load):
+def keep_history(driver: list[Record], load: list[Record]) -> None:
     """The control, which must pass."""
 
 
 failure_count = 0
-for alter, expected_check in [(keep_history, None), (reuse_draw, "draws"), (encrypt_in_future_round, "round-time"), (keep_models, "models"),
-                              (omit_charges, "ledgers"), (add_charges, "ledgers"), (misreport_outcome, "outcomes"),
-                              (alter_total, "totals"), (count_update_twice, "totals"), (remove_receipt, "totals"), (corrupt_receipt, "receipts"), (shrink_group, "thin-slots"),
-                              (repeat_version, "versions"), (remove_releases, "quorum"), (halve_noise, "noise"), (exceed_budget, "budget"), (write_plaintext, "plaintext"),
-                              (mark_upload_invalid, "invalid-uploads"), (skip_proof_step, "proofs"), (repeat_seed, "seeds"), (answer_seed_twice, "zero-knowledge"),
-                              (start_fourth_attempt, "attempts"), (encrypt_after_expiry, "expiry"), (list_honest_meter, "fault-list")]:
+for alter, expected_check in [
+    (keep_history, None),
+    (reuse_draw, "draws"),
+    (encrypt_in_future_round, "round-time"),
+    (keep_models, "models"),
+    (omit_charges, "ledgers"),
+    (add_charges, "ledgers"),
+    (misreport_outcome, "outcomes"),
+    (alter_total, "totals"),
+    (count_update_twice, "totals"),
+    (remove_receipt, "totals"),
+    (corrupt_receipt, "receipts"),
+    (shrink_group, "thin-slots"),
+    (repeat_version, "versions"),
+    (remove_releases, "quorum"),
+    (halve_noise, "noise"),
+    (exceed_budget, "budget"),
+    (write_plaintext, "plaintext"),
+    (mark_upload_invalid, "invalid-uploads"),
+    (skip_proof_step, "proofs"),
+    (repeat_seed, "seeds"),
+    (answer_seed_twice, "zero-knowledge"),
+    (start_fourth_attempt, "attempts"),
+    (encrypt_after_expiry, "expiry"),
+    (list_honest_meter, "fault-list"),
+]:
     shutil.rmtree(OUTPUT_DIRECTORY, ignore_errors=True)
     os.makedirs(f"{OUTPUT_DIRECTORY}/server")
     shutil.copy(f"{sys.argv[1]}/{LEDGER_NAME}", OUTPUT_DIRECTORY)
@@ -161,9 +205,20 @@ for alter, expected_check in [(keep_history, None), (reuse_draw, "draws"), (encr
     for name, records in parts.items():
         with gzip.open(f"{OUTPUT_DIRECTORY}/{name}.jsonl.gz", "wt", compresslevel=1) as file:
             file.writelines(json.dumps(record) + "\n" for record in records)
-    result = subprocess.run([os.environ["STRESS_DIRECTORY"] + "/bin/check_history", OUTPUT_DIRECTORY, f"{OUTPUT_DIRECTORY}/server"], capture_output=True, text=True)
+    result = subprocess.run(
+        [os.environ["STRESS_DIRECTORY"] + "/bin/check_history", OUTPUT_DIRECTORY, f"{OUTPUT_DIRECTORY}/server"],
+        capture_output=True,
+        check=False,
+        text=True,
+    )
     is_expected = f"VIOLATION {expected_check}:" in result.stdout if expected_check else result.returncode == 0
     failure_count += not is_expected
-    print(alter.__name__, ("DETECTED" if expected_check else "PASSED") if is_expected else "UNEXPECTED", result.stdout.splitlines()[-1:], result.stderr[:200], flush=True)
+    print(
+        alter.__name__,
+        ("DETECTED" if expected_check else "PASSED") if is_expected else "UNEXPECTED",
+        result.stdout.splitlines()[-1:],
+        result.stderr[:200],
+        flush=True,
+    )
 shutil.rmtree(OUTPUT_DIRECTORY)
 sys.exit(int(failure_count > 0))

@@ -12,11 +12,17 @@ The fault starts before the round, or with the suffix @PHASE in that phase.
   crash:TARGET:DOWN_MS:UP_MS
   reboot:TARGET:DOWN_MS:UP_MS
   flap:TARGET:DOWN_MS:UP_MS"""
+
 import sys
-from measured_cluster import *
+
+from measured_cluster import MeasuredCluster
+
 specifications = sys.argv[3:]
 with MeasuredCluster(sys.argv[1]) as cluster:
-    cluster.start_all(has_sync_filter=any(text.startswith("disk") for text in specifications), has_offload=not any(text.startswith(("loss", "rate", "mtu")) for text in specifications))
+    cluster.start_all(
+        has_sync_filter=any(text.startswith("disk") for text in specifications),
+        has_offload=not any(text.startswith(("loss", "rate", "mtu")) for text in specifications),
+    )
     for specification in specifications:
         cluster.measure_gray_fault(specification, specification, int(sys.argv[2]))
     sys.exit(cluster.finish_and_report())

@@ -2,29 +2,72 @@
 
 Importing this module re-executes the script in a new network namespace. Each server gets a further namespace, and the
 script's namespace routes between them, so nftables can drop the packets of any single direction of any link."""
-import json, os, re, resource, shutil, signal, subprocess, sys, tempfile, time, urllib.request
+
+import base64
+import functools
+import gzip
+import http.client
+import json
+import os
+import re
+import resource
+import shutil
+import signal
+import ssl
+import subprocess
+import sys
+import tempfile
+import time
+import urllib.request
+from collections.abc import Callable, Collection, Iterable
+from pathlib import Path
+from typing import Any, Literal, Self, TypeVar
 
 if os.environ.get("STRESS_NAMESPACE_PID") != str(os.getpid()):
-    os.execvpe("unshare", ["unshare", "-n" if os.geteuid() == 0 else "-rn", sys.executable, *sys.argv], {**os.environ, "STRESS_NAMESPACE_PID": str(os.getpid())})
+    os.execvpe(
+        "unshare",
+        ["unshare", "-n" if os.geteuid() == 0 else "-rn", sys.executable, *sys.argv],
+        {**os.environ, "STRESS_NAMESPACE_PID": str(os.getpid())},
+    )
 CLIENT_HOST = "10.9.255.1"  # the address of meters and operators
-subprocess.run(f"ip link set lo up && ip address add {CLIENT_HOST}/32 dev lo && echo 1 > /proc/sys/net/ipv4/ip_forward", shell=True, check=True)
+subprocess.run(
+    f"ip link set lo up && ip address add {CLIENT_HOST}/32 dev lo && echo 1 > /proc/sys/net/ipv4/ip_forward", shell=True, check=True
+)
 urllib.request.install_opener(urllib.request.build_opener(urllib.request.ProxyHandler({})))
 os.environ["no_proxy"] = "*"  # every address is inside the namespace
 
 ROOT = os.environ["STRESS_DIRECTORY"]
 BINARY = os.environ.get("BLINDCOHORT_BINARY", f"{ROOT}/bin/blindcohort")
-FAST_SCHEDULE = "--round-interval 300ms --check-in-minimum 1s --check-in-window 30s --upload-window 45s --stall-timeout 1s --round-timeout 120s"
+FAST_SCHEDULE = (
+    "--round-interval 300ms --check-in-minimum 1s --check-in-window 30s --upload-window 45s --stall-timeout 1s --round-timeout 120s"
+)
 SMALL_PLAN = "--parameter-count 500 --round-count 200 --max-participations 200 --epsilon 60"
 FAST_DRAWS = "--draw-interval 1s --max-round 86400"  # one draw per second for a day; plan_arguments override it
 UPLOAD_STEPS = ["record", "commitment", "projections", "polynomial_hash", "ciphertext"]
 START_TIME = time.time()
+REQUEST_ERRORS = (OSError, ValueError, http.client.HTTPException)
+
+Server = tuple[str, int]  # the group and the replica ID
+Host = Server | Literal["clients"]
+Record = dict[str, Any]
+Process = subprocess.Popen[bytes]
+T = TypeVar("T")
 
 
-def log_event(*parts):
+def require_value(value: T | None) -> T:
+    assert value is not None, "a wait has timed out, or a pattern has no match"
+    return value
+
+
+def read_peak_memory_mib(process: Process) -> int:
+    return int(require_value(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{process.pid}/status").read_text()))[1]) >> 10
+
+
+def log_event(*parts: object) -> None:
     print(f"[{time.time() - START_TIME:6.1f}]", *parts, flush=True)
 
 
-def wait_until(predicate, timeout, interval=0.02):
+def wait_until(predicate: Callable[[], T | None], timeout: float, interval: float = 0.02) -> T | None:
     deadline = time.time() + timeout
     while time.time() < deadline:
         if value := predicate():
@@ -36,14 +79,19 @@ def wait_until(predicate, timeout, interval=0.02):
 class Cluster:
     """Replica r of group g listens on first_port + 20 g + 3 r (public), + 1 (peer) and + 2 (operations)."""
 
-    def __init__(self, name, first_port, shard_count=2, replica_count=3, extra_config="", has_fault_servers=False):
-        """With has_fault_servers, a kill discards unsynced writes, and set_conditions works."""
-        self.has_fault_servers, self.server_overrides = has_fault_servers, {}
+    def __init__(self, name: str, first_port: int, shard_count: int = 2, replica_count: int = 3, extra_config: str = "") -> None:
+        self.server_overrides: dict[Server, tuple[str, dict[str, str]]] = {}
         self.directory = f"{ROOT}/runs/{name}"
         self.first_port, self.extra_config, self.replica_count = first_port, extra_config, replica_count
         self.cluster_directory, self.history_directory = f"{self.directory}/cluster", f"{self.directory}/history"
-        self.processes, self.members, self.fleet, self.namespaces = {}, {}, [], {}
-        self.router_devices, self.command_prefixes, self.auxiliary_processes = {}, {}, []
+        self.processes: dict[Server, Process] = {}
+        self.namespaces: dict[Server, Process] = {}
+        self.members: dict[str, list[Server]] = {}
+        self.fleet: list[Process] = []
+        self.auxiliary_processes: list[Process] = []
+        self.router_devices: dict[Server, str] = {}
+        self.command_prefixes: dict[Server, list[str]] = {}
+        self.last_leader: Server | None = None
         self.witness_directory = tempfile.TemporaryDirectory(prefix="stress-witnesses-", dir="/dev/shm")  # a witness counts only in a tmpfs
         shutil.rmtree(self.directory, ignore_errors=True)
         os.makedirs(self.cluster_directory)
@@ -53,11 +101,11 @@ class Cluster:
         for group in ["coordinator"] + [f"shard-{index}" for index in range(shard_count)]:
             self.add_group(group)
 
-    def __enter__(self):
-        signal.signal(signal.SIGTERM, lambda *_: exit(1))
+    def __enter__(self) -> Self:
+        signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
         return self
 
-    def __exit__(self, *_):
+    def __exit__(self, *_: object) -> None:
         for process in [*self.processes.values(), *self.fleet, *self.auxiliary_processes, *self.namespaces.values()]:
             if process.poll() is None:
                 process.kill()
@@ -68,61 +116,75 @@ class Cluster:
             if name.startswith("disk"):
                 shutil.rmtree(f"{self.directory}/{name}")
 
-    def run_command(self, *arguments, check=True):
-        result = subprocess.run([BINARY, *map(str, arguments)], capture_output=True, text=True, cwd=self.directory)
+    def run_command(self, *arguments: str, check: bool = True) -> subprocess.CompletedProcess[str]:
+        result = subprocess.run([BINARY, *map(str, arguments)], capture_output=True, text=True, cwd=self.directory, check=False)
         if check and result.returncode:
             raise RuntimeError(f"{arguments} exited with {result.returncode}: {result.stderr}")
         return result
 
-    def run_authority(self, *arguments):
+    def run_authority(self, *arguments: str) -> subprocess.CompletedProcess[str]:
         return self.run_command("authority", "--directory", f"{self.cluster_directory}/authority", *arguments)
 
-    def run_operator(self, text, check=True):
+    def run_operator(self, text: str, check: bool = True) -> subprocess.CompletedProcess[str]:
         """Runs an operator command, and appends it with its result to operator.jsonl."""
         start_time = time.time()
         result = self.run_command("operator", *text.split(), "--cluster", self.cluster_directory, check=check)
         self.record_event(command=text, start_time=start_time, exit_status=result.returncode, output=result.stdout + result.stderr)
         return result
 
-    def record_event(self, **fields):
+    def record_event(self, **fields: object) -> None:
         with open(f"{self.directory}/operator.jsonl", "a") as file:
             file.write(json.dumps({**fields, "end_time": time.time()}) + "\n")
 
-    def get_host(self, server):
-        return f"10.9.{0 if server[0] == 'coordinator' else int(server[0][6:]) + 1}.{server[1]}" if server != "clients" else CLIENT_HOST
+    def get_host(self, server: Host) -> str:
+        if isinstance(server, str):
+            return CLIENT_HOST
+        return f"10.9.{0 if server[0] == 'coordinator' else int(server[0][6:]) + 1}.{server[1]}"
 
-    def get_namespace_command(self, server):
+    def get_namespace_command(self, server: Server) -> list[str]:
         """Returns the command prefix that enters the server's network namespace, which it creates on first use."""
         if server not in self.namespaces:
-            holder = self.namespaces[server] = subprocess.Popen(["unshare", "-n", "sh", "-c", "echo; exec cat"], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-            holder.stdout.readline()
+            holder = self.namespaces[server] = subprocess.Popen(
+                ["unshare", "-n", "sh", "-c", "echo; exec cat"], stdin=subprocess.PIPE, stdout=subprocess.PIPE
+            )
+            require_value(holder.stdout).readline()
             host, device = self.get_host(server), f"veth{len(self.namespaces)}"
             self.router_devices[server] = device
-            subprocess.run(f"""set -e; ip link add {device} type veth peer name eth0 netns {holder.pid}; ip link set {device} up
+            subprocess.run(
+                f"""set -e; ip link add {device} type veth peer name eth0 netns {holder.pid}; ip link set {device} up
                 ip address add {CLIENT_HOST} peer {host} dev {device}
-                nsenter -t {holder.pid} -n sh -ec 'ip link set lo up; ip link set eth0 up; ip address add {host} peer {CLIENT_HOST} dev eth0; ip route add default via {CLIENT_HOST}'""", shell=True, check=True)
+                nsenter -t {holder.pid} -n sh -ec 'ip link set lo up; ip link set eth0 up; ip address add {host} peer {CLIENT_HOST} dev eth0; ip route add default via {CLIENT_HOST}'""",
+                shell=True,
+                check=True,
+            )
         return ["nsenter", "-t", str(self.namespaces[server].pid), "-n"]
 
-    def set_dropped_links(self, links):
+    def set_dropped_links(self, links: Iterable[tuple[Host, Host]]) -> None:
         """Drops all packets of each (source, destination) pair, and no others. An end is a server or "clients"."""
         rules = "".join(f"ip saddr {self.get_host(source)} ip daddr {self.get_host(destination)} drop\n" for source, destination in links)
-        chains = "".join(f"chain {hook}_rules {{\ntype filter hook {hook} priority 0\n{rules}}}\n" for hook in ("input", "output", "forward"))
-        subprocess.run(["nft", "-f", "-"], input=f"table ip faults\ndelete table ip faults\ntable ip faults {{\n{chains}}}\n", text=True, check=True)
+        chains = "".join(
+            f"chain {hook}_rules {{\ntype filter hook {hook} priority 0\n{rules}}}\n" for hook in ("input", "output", "forward")
+        )
+        subprocess.run(
+            ["nft", "-f", "-"], input=f"table ip faults\ndelete table ip faults\ntable ip faults {{\n{chains}}}\n", text=True, check=True
+        )
 
-    def get_port(self, server):
+    def get_port(self, server: Server) -> int:
         group, replica_id = server
         return self.first_port + 20 * (0 if group == "coordinator" else int(group[6:]) + 1) + 3 * (replica_id - 1)
 
-    def get_path(self, server):
+    def get_path(self, server: Server) -> str:
         return f"{self.cluster_directory}/{server[0]}/{server[1]}"
 
-    def get_witness_path(self, server):
+    def get_witness_path(self, server: Server) -> str:
         return f"{self.witness_directory.name}/{server[0]}.{server[1]}"
 
-    def write_config(self, server):
+    def write_config(self, server: Server) -> None:
         os.makedirs(self.get_path(server), exist_ok=True)
-        text = (f'group = "{server[0]}"\nid = {server[1]}\ndata_directory = "data"\nwitness_directory = "{self.get_witness_path(server)}"\n'
-                f'trust_file = "../../trust.pem"\ncertificate_file = "server.pem"\noperations_address = "{self.get_host(server)}:{self.get_port(server) + 2}"\n{self.extra_config}\n')
+        text = (
+            f'group = "{server[0]}"\nid = {server[1]}\ndata_directory = "data"\nwitness_directory = "{self.get_witness_path(server)}"\n'
+            f'trust_file = "../../trust.pem"\ncertificate_file = "server.pem"\noperations_address = "{self.get_host(server)}:{self.get_port(server) + 2}"\n{self.extra_config}\n'
+        )
         for member in self.members[server[0]]:
             port = self.get_port(member)
             text += f'[[members]]\nid = {member[1]}\npublic_address = "{self.get_host(member)}:{port}"\npeer_address = "{self.get_host(member)}:{port + 1}"\n'
@@ -131,161 +193,227 @@ class Cluster:
         if not os.path.exists(f"{self.get_path(server)}/server.pem"):
             self.run_authority("server", f"{server[0]}.{server[1]}", "--output", f"{self.get_path(server)}/server.pem")
 
-    def add_group(self, group):
+    def add_group(self, group: str) -> None:
         self.members[group] = [(group, replica_id) for replica_id in range(1, self.replica_count + 1)]
         for server in self.members[group]:
             self.write_config(server)
             self.run_command("server", "--config", f"{self.get_path(server)}/server.toml", "--bootstrap")
 
-    def list_servers(self):
+    def list_servers(self) -> list[Server]:
         return [server for group in self.members.values() for server in group]
 
-    def start_server(self, server, **conditions):
+    def start_server(self, server: Server) -> None:
         assert server not in self.processes or self.processes[server].poll() is not None, f"{server} is still running"
         binary, environment = self.server_overrides.get(server, (BINARY, {}))
         config_path = f"{self.get_path(server)}/server.toml"
-        command = [binary, "simulate-server", config_path, '{"HasVolatileCache":true}'] if self.has_fault_servers else [binary, "server", "--config", config_path]
+        command = [binary, "server", "--config", config_path]
         with open(f"{self.get_path(server)}/server.log", "a") as output:
-            self.processes[server] = subprocess.Popen(self.get_namespace_command(server) + self.command_prefixes.get(server, []) + command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=output, bufsize=0, env={**os.environ, **environment})
-        if self.has_fault_servers:
-            self.set_conditions(server, **conditions)
+            self.processes[server] = subprocess.Popen(
+                self.get_namespace_command(server) + self.command_prefixes.get(server, []) + command,
+                stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE,
+                stderr=output,
+                bufsize=0,
+                env={**os.environ, **environment},
+            )
 
-    def set_conditions(self, server, meters=0, servers=0, sync_latency_ms=0):
-        """meters and servers are 0 (connected), 1 (outbound traffic is dropped) or 2 (partitioned)."""
-        process = self.processes[server]
-        process.stdin.write(json.dumps({"meters": meters, "servers": servers, "sync_latency_ns": sync_latency_ms * 10**6}).encode() + b"\n")
-        process.stdout.read(1)
-
-    def cut_power(self, servers):
+    def cut_power(self, servers: Collection[Server]) -> None:
         for server in servers:
             self.processes[server].kill()
         for server in servers:
             self.kill_server(server)
             self.wipe_witness(server)
 
-    def restore_disk(self, server, name):
+    def restore_disk(self, server: Server, name: str) -> None:
         self.wipe_data(server)
         shutil.copytree(f"{self.directory}/{name}", f"{self.get_path(server)}/data")
 
-    def set_barrier(self, step="", min_meter_id=0):
+    def set_barrier(self, step: str = "", min_meter_id: int = 0) -> None:
         """Blocks that upload step for the honest meters from min_meter_id on. Without a step, releases them."""
         with open(f"{self.history_directory}/barrier.new", "w") as file:
             file.write(f"{step} {min_meter_id}")
         os.rename(f"{self.history_directory}/barrier.new", f"{self.history_directory}/barrier")
 
-    def count_blocked_meters(self):
-        return sum(int(open(f"{self.history_directory}/blocked_count.{index}").read() or 0) for index in range(len(self.fleet)))
+    def count_blocked_meters(self) -> int:
+        return sum(int(Path(f"{self.history_directory}/blocked_count.{index}").read_text() or 0) for index in range(len(self.fleet)))
 
-    def start_round(self):
+    def start_round(self) -> int:
         """Returns the idle version, for wait_for_round_end. The round may open under a higher ID."""
-        round_id = wait_until(self.get_status, 60)["round_id"]
+        round_id: int = require_value(wait_until(self.get_status, 60))["round_id"]
         self.run_operator("resume --rounds 1")
         return round_id
 
-    def kill_server(self, server):
+    def kill_server(self, server: Server) -> None:
         self.processes[server].kill()
         self.processes[server].wait()
 
-    def signal_server(self, server, number):
+    def signal_server(self, server: Server, number: int) -> None:
         self.processes[server].send_signal(number)
 
-    def limit_file_size(self, server, byte_count):
+    def limit_file_size(self, server: Server, byte_count: int) -> None:
         resource.prlimit(self.processes[server].pid, resource.RLIMIT_FSIZE, (byte_count, byte_count))
 
-    def wipe_witness(self, server):
+    def wipe_witness(self, server: Server) -> None:
         shutil.rmtree(self.get_witness_path(server), ignore_errors=True)
 
-    def wipe_data(self, server):
+    def wipe_data(self, server: Server) -> None:
         shutil.rmtree(f"{self.get_path(server)}/data", ignore_errors=True)
 
-    def get_metrics(self, server, timeout=0.5):
+    def get_metrics(self, server: Server, timeout: float = 0.5) -> dict[str, float]:
         try:
-            text = urllib.request.urlopen(f"http://{self.get_host(server)}:{self.get_port(server) + 2}/metrics", timeout=timeout).read().decode()
+            text = (
+                urllib.request.urlopen(f"http://{self.get_host(server)}:{self.get_port(server) + 2}/metrics", timeout=timeout)
+                .read()
+                .decode()
+            )
         except OSError:
             return {}
-        return {match[1]: float(match[2]) for match in re.finditer(r"^([a-z]\S*) (\S+)$", text, re.M)}
+        return {match[1]: float(match[2]) for match in re.finditer(r"^([a-z]\S*) (\S+)$", text, re.MULTILINE)}
 
-    def get_status(self, history_count=1):
+    @functools.cached_property
+    def tls_context(self) -> ssl.SSLContext:
+        context = ssl.create_default_context(cafile=f"{self.cluster_directory}/trust.pem")
+        context.check_hostname = False
+        context.load_cert_chain(f"{self.cluster_directory}/operator.pem")
+        return context
+
+    def get_status(self, history_count: int = 1) -> Record | None:
         """Returns the coordinator leader's status from the peer listener, or None."""
-        import ssl
-        if not hasattr(self, "tls_context"):
-            self.tls_context = ssl.create_default_context(cafile=f"{self.cluster_directory}/trust.pem")
-            self.tls_context.check_hostname = False
-            self.tls_context.load_cert_chain(f"{self.cluster_directory}/operator.pem")
-            self.last_leader = None
         for server in sorted(self.members["coordinator"], key=lambda server: server != self.last_leader):
             try:
                 url = f"https://{self.get_host(server)}:{self.get_port(server) + 1}/v5/status/{history_count}"
-                status = json.load(urllib.request.urlopen(url, timeout=0.7, context=self.tls_context))
+                status: Record = json.load(urllib.request.urlopen(url, timeout=0.7, context=self.tls_context))
                 self.last_leader = server
                 return status
-            except Exception:
+            except REQUEST_ERRORS:
                 continue
+        return None
 
-    def record_status(self, server):
+    def record_status(self, server: Server) -> None:
         """Appends one coordinator replica's answer to a status request to operator.jsonl."""
         start_time = time.time()
         try:
-            status = json.load(urllib.request.urlopen(f"https://{self.get_host(server)}:{self.get_port(server) + 1}/v5/status/3", timeout=3, context=self.tls_context))
-        except Exception:
+            status = json.load(
+                urllib.request.urlopen(
+                    f"https://{self.get_host(server)}:{self.get_port(server) + 1}/v5/status/3", timeout=3, context=self.tls_context
+                )
+            )
+        except REQUEST_ERRORS:
             return
         window = next(value for key, value in status["schedule"].items() if key.lower().replace("_", "").startswith("uploadwindow"))
-        self.record_event(server=server, start_time=start_time, status={**{key: status[key] for key in ("round_id", "phase", "allowance", "waiting_for")},
-                          "history": status["history"] or [], "upload_window_ms": round(window / 1e6 if window > 1e6 else window * 1e3)})
+        self.record_event(
+            server=server,
+            start_time=start_time,
+            status={
+                **{key: status[key] for key in ("round_id", "phase", "allowance", "waiting_for")},
+                "history": status["history"] or [],
+                "upload_window_ms": round(window / 1e6 if window > 1e6 else window * 1e3),
+            },
+        )
 
-    def verify_receipts(self):
+    def verify_receipts(self) -> None:
         """Runs `receipt verify` on the last receipt of each round, and appends the results to operator.jsonl."""
-        import base64, gzip
-        records = (json.loads(line) for line in gzip.open(f"{self.history_directory}/load-0.jsonl.gz") if b'"outcome"' in line)
+        records = (
+            json.loads(line)
+            for line in gzip.decompress(Path(f"{self.history_directory}/load-0.jsonl.gz").read_bytes()).splitlines()
+            if b'"outcome"' in line
+        )
         server = self.members["coordinator"][0]
         for round_id, receipt in {record["round"]: record["outcome"]["receipt"] for record in records}.items():
             with open(f"{self.directory}/sample.receipt", "wb") as file:
                 file.write(b"\1" + base64.b64decode(receipt))
-            result = self.run_command("receipt", "verify", "sample.receipt", "--trust", "cluster/trust.pem", "--server", f"{self.get_host(server)}:{self.get_port(server)}", check=False)
+            result = self.run_command(
+                "receipt",
+                "verify",
+                "sample.receipt",
+                "--trust",
+                "cluster/trust.pem",
+                "--server",
+                f"{self.get_host(server)}:{self.get_port(server)}",
+                check=False,
+            )
             self.record_event(receipt_round_id=round_id, exit_status=result.returncode, output=result.stdout + result.stderr)
 
-    def find_group_leader(self, group):
+    def find_group_leader(self, group: str) -> Server | None:
         for entry in (self.get_status() or {"groups": []})["groups"]:
             for replica in entry["replicas"]:
                 if entry["name"] == group and replica["is_leader"] and replica["is_serving"]:
                     return group, replica["id"]
+        return None
 
-    def wait_for_phase(self, phase, timeout=90, predicate=lambda status: True):
-        return wait_until(lambda: (status := self.get_status()) and status["phase"] == phase and predicate(status) and status, timeout, 0.005)
+    def wait_for_phase(self, phase: str, timeout: float = 90, predicate: Callable[[Record], bool] = lambda status: True) -> Record | None:
+        return wait_until(
+            lambda: status if (status := self.get_status()) and status["phase"] == phase and predicate(status) else None, timeout, 0.005
+        )
 
-    def wait_for_round_end(self, min_round_id, timeout=150):
+    def wait_for_round_end(self, min_round_id: int, timeout: float = 150) -> Record | None:
         """Returns the summary of the first round whose ID is at least min_round_id, or None. IDs are not consecutive."""
-        def find_summary():
-            history = (self.get_status(64) or {}).get("history") or []
-            return min((summary for summary in history if summary["round_id"] >= min_round_id), key=lambda summary: summary["round_id"], default=None)
+
+        def find_summary() -> Record | None:
+            history: list[Record] = (self.get_status(64) or {}).get("history") or []
+            return min(
+                (summary for summary in history if summary["round_id"] >= min_round_id),
+                key=lambda summary: summary["round_id"],
+                default=None,
+            )
+
         return wait_until(find_summary, timeout, 0.1)
 
-    def start_servers(self):
+    def start_servers(self) -> None:
         for server in self.list_servers():
             self.start_server(server)
         self.run_operator("pause")
         self.run_operator("add-shard")
 
-    def publish_task(self, plan_arguments, schedule=FAST_SCHEDULE):
+    def publish_task(self, plan_arguments: str, schedule: str = FAST_SCHEDULE) -> None:
         self.run_command("plan", *FAST_DRAWS.split(), *plan_arguments.split(), "--output", "policy.toml")
         # The lease also allows one replacement replica per group, and shard-1.
-        addresses = ",".join(f"{self.get_host((group, replica_id))}:{self.get_port((group, replica_id))}" for group in {*self.members, "shard-1"} for replica_id in range(1, self.replica_count + 2))
+        addresses = ",".join(
+            f"{self.get_host((group, replica_id))}:{self.get_port((group, replica_id))}"
+            for group in {*self.members, "shard-1"}
+            for replica_id in range(1, self.replica_count + 2)
+        )
         self.run_authority("task", "policy.toml", "--add-address", addresses)
         self.run_operator(f"task {self.cluster_directory}/authority/task.bin")
         if schedule:
             self.run_operator(f"schedule {schedule}")
 
-    def start_fleet(self, groups, seed, *arguments, part_count=1):
-        peers = ",".join(f"{self.get_host(('coordinator', replica_id))}:{self.get_port(('coordinator', replica_id)) + 1}" for replica_id in range(1, self.replica_count + 2))
+    def start_fleet(self, groups: str, seed: int, *arguments: str, part_count: int = 1) -> None:
+        peers = ",".join(
+            f"{self.get_host(('coordinator', replica_id))}:{self.get_port(('coordinator', replica_id)) + 1}"
+            for replica_id in range(1, self.replica_count + 2)
+        )
         with open(f"{self.directory}/fleet.log", "w") as output:
-            self.fleet = [subprocess.Popen([f"{ROOT}/bin/stressfleet", "-cluster", self.cluster_directory, "-history", self.history_directory, "-groups", groups, "-seed", str(seed),
-                                            "-coordinator", peers, "-part-index", str(index), "-part-count", str(part_count), *arguments], stderr=output) for index in range(part_count)]
+            self.fleet = [
+                subprocess.Popen(
+                    [
+                        f"{ROOT}/bin/stressfleet",
+                        "-cluster",
+                        self.cluster_directory,
+                        "-history",
+                        self.history_directory,
+                        "-groups",
+                        groups,
+                        "-seed",
+                        str(seed),
+                        "-coordinator",
+                        peers,
+                        "-part-index",
+                        str(index),
+                        "-part-count",
+                        str(part_count),
+                        *arguments,
+                    ],
+                    stderr=output,
+                )
+                for index in range(part_count)
+            ]
         time.sleep(2)
 
-    def copy_disk(self, server, name):
-        subprocess.run(["cp", "-r", f"{self.get_path(server)}/data", f"{self.directory}/{name}"], stderr=subprocess.DEVNULL)
+    def copy_disk(self, server: Server, name: str) -> None:
+        subprocess.run(["cp", "-r", f"{self.get_path(server)}/data", f"{self.directory}/{name}"], stderr=subprocess.DEVNULL, check=False)
 
-    def finish_and_check(self, *checker_arguments):
+    def finish_and_check(self, *checker_arguments: str) -> int:
         self.run_operator("pause", check=False)
         self.wait_for_phase("idle", 130)
         time.sleep(1.5)
@@ -300,52 +428,53 @@ class Cluster:
         self.verify_receipts()
         return self.run_checker(*checker_arguments)
 
-    def run_checker(self, *checker_arguments):
+    def run_checker(self, *checker_arguments: str) -> int:
         for server in self.processes:
             self.kill_server(server)
         directories = [f"{self.cluster_directory}/{group}" for group in self.members]
         directories += [f"{self.directory}/{name}" for name in os.listdir(self.directory) if name.startswith("disk")]
-        result = subprocess.run([f"{ROOT}/bin/check_history", *checker_arguments, self.history_directory, *directories], stdout=subprocess.PIPE, text=True)
+        result = subprocess.run(
+            [f"{ROOT}/bin/check_history", *checker_arguments, self.history_directory, *directories],
+            stdout=subprocess.PIPE,
+            check=False,
+            text=True,
+        )
         self.checker_output = result.stdout
         print(result.stdout, end="", flush=True)
         return result.returncode
 
 
-def format_summary(summary):
+def format_summary(summary: Record | None) -> str:
     if not summary:
         return "NO RESULT WITHIN THE TIMEOUT"
     phases = " ".join(f"{phase['phase']}={phase['seconds']:.1f}" for phase in summary["phases"] or [] if phase["seconds"] >= 1)
     sizes = [round(slot["noised_size"]) for slot in summary["slots"]]
-    return f"{summary['round_id'] >> 32}.{summary['round_id'] & 0xffffffff} {summary['outcome']} {summary['receipt_count']}/{summary['roster_count']} {sizes} {phases} {summary.get('reason', '')}"
+    return f"{summary['round_id'] >> 32}.{summary['round_id'] & 0xFFFFFFFF} {summary['outcome']} {summary['receipt_count']}/{summary['roster_count']} {sizes} {phases} {summary.get('reason', '')}"
 
 
-PHASES = ["check_in", "roster", "deal", "review", "certify", "upload", "seal", "attest", "endorse", "decrypt", "idle"]
-
-
-def wait_for_logged_phase(cluster, phase, timeout=90):
-    """Returns (leader, round ID) within about 1 ms of the leader's "phase started" log line."""
-    files = {server: open(f"{cluster.get_path(server)}/server.log") for server in cluster.members["coordinator"]}
-    for file in files.values():
-        file.seek(0, os.SEEK_END)
-
-    def find_line():
-        for server, file in files.items():
-            for line in file.readlines():
-                if "phase started" in line and f'"phase":"{phase}"' in line and (match := re.search(r'"round":"(\d+)\.(\d+)"', line)):
-                    return server, int(match[1]) << 32 | int(match[2])
-    return wait_until(find_line, timeout, 0.001)
-
-
-def format_resources(cluster):
+def format_resources(cluster: Cluster) -> str:
     """Returns the largest RSS, peak RSS, goroutine count, descriptor count and data size of the coordinator and the shards."""
     text = ""
     for kind in ("coordinator", "shard"):
         rows = []
         for server in cluster.list_servers():
             if server[0].startswith(kind) and (metrics := cluster.get_metrics(server, 3)):
-                peak = int(re.search(r"VmHWM:\s+(\d+)", open(f"/proc/{cluster.processes[server].pid}/status").read())[1]) >> 10
-                size = int((subprocess.run(["du", "-sm", f"{cluster.get_path(server)}/data"], capture_output=True).stdout.split() or [0])[0])
-                rows.append((int(metrics["process_resident_memory_bytes"]) >> 20, peak, int(metrics["go_goroutines"]), int(metrics["process_open_fds"]), size))
+                peak = read_peak_memory_mib(cluster.processes[server])
+                size = int(
+                    (
+                        subprocess.run(["du", "-sm", f"{cluster.get_path(server)}/data"], capture_output=True, check=False).stdout.split()
+                        or [b"0"]
+                    )[0]
+                )
+                rows.append(
+                    (
+                        int(metrics["process_resident_memory_bytes"]) >> 20,
+                        peak,
+                        int(metrics["go_goroutines"]),
+                        int(metrics["process_open_fds"]),
+                        size,
+                    )
+                )
         if rows:
-            text += "%s: rss=%dMiB peak=%dMiB goroutines=%d fds=%d disk=%dMiB; " % (kind, *map(max, zip(*rows)))
+            text += "{}: rss={}MiB peak={}MiB goroutines={} fds={} disk={}MiB; ".format(kind, *map(max, zip(*rows)))
     return text

@@ -1,6 +1,14 @@
 """Runs two healthy rounds. Its history is the input of doctor_history.py. Usage: smoke.py PORT"""
+
 import sys
-from harness import *
+
+from harness import (
+    Cluster,
+    format_resources,
+    format_summary,
+    log_event,
+)
+
 with Cluster("smoke", int(sys.argv[1])) as cluster:
     cluster.start_servers()
     cluster.publish_task("--fleet-size 1250 --online-count 1250 --slot-count 4 --round-count 32 --min-roster-size 800")
