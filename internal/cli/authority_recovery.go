@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"blindcohort/internal/authority"
+	"blindcohort/internal/cli/program"
 	"blindcohort/internal/operator"
 	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/protocol/policy"
@@ -30,7 +31,7 @@ func newSaveTaskCommand(connection *operatorConnection) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printIfDone(command, newFileFormat.Write(*outputPath, wire.Marshal(task)), "%s\nWrote %s.", describeSignedTask(task), *outputPath)
+		return program.PrintIfDone(command, newFileFormat.Write(*outputPath, wire.Marshal(task)), "%s\nWrote %s.", describeSignedTask(task), *outputPath)
 	})
 	return command
 }

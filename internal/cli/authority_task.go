@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"blindcohort/internal/authority"
+	"blindcohort/internal/cli/program"
 	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/protocol/policy"
 	"blindcohort/internal/protocol/wire"
@@ -175,13 +176,13 @@ A revocation is permanent: enroll the repaired meter with new keys under a new I
 		task, err := registry.CurrentTask()
 		switch {
 		case errors.Is(err, authority.ErrNoTask):
-			err = printIfDone(command, nil, "%d meters are revoked. The first task will carry the list.", len(revocations.MeterIDs))
+			err = program.PrintIfDone(command, nil, "%d meters are revoked. The first task will carry the list.", len(revocations.MeterIDs))
 		case err == nil:
 			err = a.writeSignedTask(command, registry, path, task)
 		default:
 			err = undoUnsignedChange(registry, err)
 		}
-		return printIfDone(command, err, "Revoked the meters %v.", ids)
+		return program.PrintIfDone(command, err, "Revoked the meters %v.", ids)
 	})
 	return command
 }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"blindcohort/internal/authority"
+	"blindcohort/internal/cli/program"
 	"blindcohort/internal/operator/localcluster"
 	"blindcohort/internal/platform/vfs"
 	"blindcohort/internal/protocol/control"
@@ -42,7 +43,7 @@ Later runs continue with its data.`,
 	flags.IntVar(&spec.ShardCount, "shards", 1, "shards of a new cluster; plan prints how many a fleet needs")
 	flags.IntVar(&spec.ReplicaCount, "replicas", 3, "replicas per group of a new cluster: 3 or 5")
 	command.AddCommand(newClusterInitCommand(&spec))
-	return command
+	return program.MarkAsDaemon(command)
 }
 
 func newClusterInitCommand(spec *localcluster.Spec) *cobra.Command {

@@ -13,6 +13,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"blindcohort/internal/cli/metercli"
+	"blindcohort/internal/cli/program"
 	"blindcohort/internal/forecasting/evaluate"
 	"blindcohort/internal/forecasting/readings"
 	"blindcohort/internal/forecasting/weather"
@@ -41,7 +43,7 @@ days than it was trained on. It prints a table and writes a JSON report and an H
   blindcohort evaluate --synthetic --report report.json`,
 		Args: cobra.NoArgs,
 	}
-	f := &evaluateFlags{options: evaluate.NewOptions(), readingsOptions: addReadingsFlags(command)}
+	f := &evaluateFlags{options: evaluate.NewOptions(), readingsOptions: metercli.AddReadingsFlags(command)}
 	flags, o := command.Flags(), &f.options
 	flags.StringVar(&f.readingsPath, "readings", "", "`file` with the readings of several homes")
 	flags.StringVar(&f.weatherPath, "weather", "", "CSV `file` with the columns timestamp,temperature_c[,irradiance]")
@@ -108,11 +110,11 @@ func printEvaluateProgress(w io.Writer, method string, finishedRoundCount, total
 
 // checkOutputPaths refuses, before the training starts, a report that cannot or must not be written.
 func (f *evaluateFlags) checkOutputPaths() error {
-	readingsFile, weatherFile := pathArgument{"--readings", f.readingsPath}, pathArgument{"--weather", f.weatherPath}
-	reportFile := pathArgument{"--report", f.reportPath}
+	readingsFile, weatherFile := program.PathArgument{Name: "--readings", Path: f.readingsPath}, program.PathArgument{Name: "--weather", Path: f.weatherPath}
+	reportFile := program.PathArgument{Name: "--report", Path: f.reportPath}
 	return cmp.Or(
-		checkDistinctFile(reportFile, readingsFile, weatherFile),
-		checkDistinctFile(pathArgument{"--html", f.htmlPath}, readingsFile, weatherFile, reportFile),
+		program.CheckDistinctFile(reportFile, readingsFile, weatherFile),
+		program.CheckDistinctFile(program.PathArgument{Name: "--html", Path: f.htmlPath}, readingsFile, weatherFile, reportFile),
 		evaluationFormat.Check(f.reportPath),
 		evaluationPageFormat.Check(f.htmlPath))
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"blindcohort/internal/cli/program"
 	"blindcohort/internal/operator"
 	"blindcohort/internal/protocol/control"
 )
@@ -39,7 +40,7 @@ func newExportCommand() *cobra.Command {
 		if err == nil && backup.Optimizer.IsShared() {
 			fmt.Fprintln(command.ErrOrStderr(), "Training is still in its shared phase: the slots have no models of their own yet.")
 		}
-		return printIfDone(command, err, "Wrote %s:\n  %s", backup.DescribeModels(), strings.Join(paths, "\n  "))
+		return program.PrintIfDone(command, err, "Wrote %s:\n  %s", backup.DescribeModels(), strings.Join(paths, "\n  "))
 	}
 	exportCluster := connection.withSession(func(ctx context.Context, session *operator.Session, _ *cobra.Command, _ []string) error {
 		return exportBackup(session.GetBackup(ctx))

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"blindcohort/internal/cli/program"
 	"blindcohort/internal/operator"
 	"blindcohort/internal/protocol/control"
 )
@@ -49,7 +50,7 @@ func newPauseCommand(connection *operatorConnection) *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: connection.withSession(func(ctx context.Context, session *operator.Session, command *cobra.Command, _ []string) error {
 			err := session.CallCoordinator(ctx, func(coordinator control.Group) error { return coordinator.AllowRounds(ctx, 0) })
-			return printIfDone(command, err, "Training is paused. An open round still finishes.")
+			return program.PrintIfDone(command, err, "Training is paused. An open round still finishes.")
 		}),
 	}
 }
@@ -70,7 +71,7 @@ func newResumeCommand(connection *operatorConnection) *cobra.Command {
 			allowance, message = *roundCount, fmt.Sprintf("Training is resumed. Rounds until it pauses again: %d.", *roundCount)
 		}
 		err := session.CallCoordinator(ctx, func(coordinator control.Group) error { return coordinator.AllowRounds(ctx, allowance) })
-		return printIfDone(command, err, "%s", message)
+		return program.PrintIfDone(command, err, "%s", message)
 	})
 	return command
 }
@@ -84,7 +85,7 @@ do not get their privacy budget back. Unless training is paused, the next round 
 		Args: cobra.NoArgs,
 		RunE: connection.withSession(func(ctx context.Context, session *operator.Session, command *cobra.Command, _ []string) error {
 			round, err := session.AbandonRound(ctx)
-			return printIfDone(command, err, "The round is abandoned: %s.", round)
+			return program.PrintIfDone(command, err, "The round is abandoned: %s.", round)
 		}),
 	}
 }

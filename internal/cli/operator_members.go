@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"blindcohort/internal/cli/program"
 	"blindcohort/internal/operator"
 	"blindcohort/internal/replica"
 	"blindcohort/internal/server"
@@ -75,7 +76,7 @@ meters may be asleep that know no other.`,
 			err = session.ReplaceReplica(ctx, config.Group, oldID, replacement, func() {
 				fmt.Fprintln(command.ErrOrStderr(), "The group has accepted the replacement.")
 			})
-			return printIfDone(command, err, "Replica %d has replaced replica %d of %s.", config.ID, oldID, config.Group)
+			return program.PrintIfDone(command, err, "Replica %d has replaced replica %d of %s.", config.ID, oldID, config.Group)
 		}),
 	}
 }
@@ -89,7 +90,7 @@ The default --timeout is 10m.`,
 		Args:   cobra.NoArgs,
 		PreRun: func(*cobra.Command, []string) { connection.defaultTimeout = catchUpTimeout },
 		RunE: connection.withSession(func(ctx context.Context, session *operator.Session, command *cobra.Command, _ []string) error {
-			return printIfDone(command, session.WaitUntilHealthy(ctx), "Every replica is serving.")
+			return program.PrintIfDone(command, session.WaitUntilHealthy(ctx), "Every replica is serving.")
 		}),
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"blindcohort/internal/cli/program"
 	"blindcohort/internal/operator"
 	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/protocol/policy"
@@ -62,7 +63,7 @@ Without a leader, a revocation therefore needs --force-keyring.`,
 			command.PrintErr(overview.CompleteCommands(formatLeaseWarning(task), formatConnectionFlags(command.Flags()), connection.clusterDirectory))
 			printClockWarnings(ctx, session, command, task)
 		}
-		return printIfDone(command, err, "%s\nThe task takes effect as soon as no round is open.", describeSignedTask(task))
+		return program.PrintIfDone(command, err, "%s\nThe task takes effect as soon as no round is open.", describeSignedTask(task))
 	})
 	return command
 }
@@ -79,7 +80,7 @@ FILE may be an older backup from which the models descend. Restore it with "oper
 			if err != nil {
 				return err
 			}
-			return printIfDone(command, operator.SaveBackup(ctx, arguments[0], backup), "Wrote %s: %s.", arguments[0], backup.DescribeModels())
+			return program.PrintIfDone(command, operator.SaveBackup(ctx, arguments[0], backup), "Wrote %s: %s.", arguments[0], backup.DescribeModels())
 		}),
 	}
 }

@@ -7,6 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"blindcohort/internal/cli/metercli"
+	"blindcohort/internal/cli/program"
 	"blindcohort/internal/forecasting/weather"
 	"blindcohort/internal/operator"
 	"blindcohort/internal/protocol/control"
@@ -23,7 +25,7 @@ ones by date, so a daily job needs to send only the forecast. The last 400 days 
 		Args: cobra.ExactArgs(1),
 	}
 	var zone *time.Location
-	addTimeZoneFlag(command, &zone, "the homes' IANA time `zone`, such as Europe/Berlin; required if timestamps are in UTC or have an offset")
+	metercli.AddTimeZoneFlag(command, &zone, "the homes' IANA time `zone`, such as Europe/Berlin; required if timestamps are in UTC or have an offset")
 	isReplacement := command.Flags().Bool("replace", false, "delete the published days that FILE does not have")
 	command.RunE = connection.withSession(func(ctx context.Context, session *operator.Session, command *cobra.Command, arguments []string) error {
 		series, err := weather.LoadWithoutReadings(arguments[0], zone)
@@ -39,7 +41,7 @@ ones by date, so a daily job needs to send only the forecast. The last 400 days 
 			sendWeather, effect = control.Group.SetWeather, "replaces"
 		}
 		err = session.CallCoordinator(ctx, func(coordinator control.Group) error { return sendWeather(coordinator, ctx, encoded) })
-		return printIfDone(command, err, "The weather of %s %s the published weather as soon as no round is open.",
+		return program.PrintIfDone(command, err, "The weather of %s %s the published weather as soon as no round is open.",
 			overview.DescribeWeatherDays(control.NewWeatherStatus(encoded)), effect)
 	})
 	return command

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 
+	"blindcohort/internal/cli/program"
 	"blindcohort/internal/platform/outputfile"
 	"blindcohort/internal/protocol/policy"
 	"blindcohort/internal/protocol/wire"
@@ -44,5 +45,5 @@ func writeReportFile(format outputfile.Format, path string, render func(io.Write
 }
 
 func writeJSONReport(format outputfile.Format, path string, report any) error {
-	return writeReportFile(format, path, func(output io.Writer) error { return printJSON(output, report) })
+	return writeReportFile(format, path, func(output io.Writer) error { return program.PrintJSON(output, report) })
 }

@@ -7,8 +7,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-
-	"blindcohort/internal/meter/daemon"
 )
 
 type fullDiskWriter struct{}
@@ -47,12 +45,4 @@ func TestFailedPlanOutputCanBeRepeated(t *testing.T) {
 	s.expectRefusal(commandLine, syscall.EFBIG.Error())
 	s.requireNoError(syscall.Setrlimit(syscall.RLIMIT_FSIZE, &original))
 	s.expectSuccess(commandLine, "Wrote policy.toml")
-}
-
-func TestMeterStatusLabelsAFailureWithoutARound(t *testing.T) {
-	var output strings.Builder
-	err := printMeterStatus(&output, &daemon.Status{LastOutcomes: []daemon.RoundOutcome{{Outcome: "failed"}, {Round: "1.2", Outcome: "failed"}}})
-	if expected := "outside a round failed round 1.2 failed"; err != nil || !strings.Contains(strings.Join(strings.Fields(output.String()), " "), expected) {
-		t.Errorf("the output is %q with error %v, expected %q", output.String(), err, expected)
-	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"blindcohort/internal/cli/program"
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/protocol/policy"
 	"blindcohort/internal/protocol/policy/sizing"
@@ -51,7 +52,7 @@ Refuses an unsafe or impossible choice, and says what to change.`,
 			}
 		}
 		if *isJSON {
-			return printJSON(command.OutOrStdout(), report)
+			return program.PrintJSON(command.OutOrStdout(), report)
 		}
 		printPlanReport(command.OutOrStdout(), report, *outputPath)
 		return nil

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"blindcohort/internal/cli/metercli"
 	"blindcohort/internal/operator/audit"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/identity"
@@ -35,9 +36,9 @@ includes it. This needs no credential and does not trust the servers. Exits 0 on
 		Example: "  blindcohort receipt verify meter-state/receipts/1.7.receipt --trust trust.pem --server a.example:7400",
 		Args:    cobra.ExactArgs(1),
 	}
-	connection := addPublicConnectionFlags(command.Flags())
+	connection := metercli.AddPublicConnectionFlags(command.Flags())
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		trustPath, addresses, err := connection.resolveFlags()
+		trustPath, addresses, err := connection.ResolveFlags()
 		if err != nil {
 			return err
 		}

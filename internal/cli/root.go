@@ -3,15 +3,11 @@
 package cli
 
 import (
-	"context"
-	"fmt"
-	"os"
-	"os/signal"
-	"slices"
-	"syscall"
-
 	"github.com/spf13/cobra"
 
+	"blindcohort/internal/cli/metercli"
+	"blindcohort/internal/cli/program"
+	"blindcohort/internal/cli/servercli"
 	"blindcohort/internal/server/overview"
 )
 
@@ -19,12 +15,12 @@ import (
 var commandConstructors = []func() *cobra.Command{
 	newDemoCommand,
 	newClusterCommand,
-	newServerCommand,
+	servercli.NewCommand,
 	newStatusCommand,
 	newOperatorCommand,
 	newExportCommand,
 	newReceiptCommand,
-	newMeterCommand,
+	metercli.NewCommand,
 	newAuthorityCommand,
 	newCheckCommand,
 	newEvaluateCommand,
@@ -37,35 +33,28 @@ var commandConstructors = []func() *cobra.Command{
 
 // NewRootCommand returns the blindcohort command with all its subcommands.
 func NewRootCommand() *cobra.Command {
-	root := &cobra.Command{
-		Use:           "blindcohort",
-		Short:         "Train one load forecaster per hidden group of smart meters",
-		Version:       describeVersion(),
-		SilenceUsage:  true,
-		SilenceErrors: true,
-	}
+	root := program.ConfigureRoot(&cobra.Command{Use: "blindcohort", Short: "Train one load forecaster per hidden group of smart meters"})
 	for _, newCommand := range commandConstructors {
 		root.AddCommand(newCommand())
 	}
 	return root
 }
 
-// daemonCommandNames are the commands that keep running when their log stream closes. Others end with their pipeline.
-var daemonCommandNames = []string{"server", "meter", "cluster"}
-
-// Run executes the command line and returns the process's exit code. SIGINT and SIGTERM cancel the
-// command's context.
+// Run executes the command line of the blindcohort program and returns the process's exit code.
 func Run(arguments []string) int {
-	root := NewRootCommand()
-	root.SetArgs(arguments)
-	if command, _, _ := root.Find(arguments); command.Parent() == root && slices.Contains(daemonCommandNames, command.Name()) {
-		signal.Ignore(syscall.SIGPIPE)
+	return program.Run(NewRootCommand(), arguments, overview.AddPlaceholders)
+}
+
+// RestartIfMeter calls [metercli.RestartProcess] if arguments select the meter command or one of its subcommands.
+// Flags may precede the command's name.
+func RestartIfMeter(arguments []string) error {
+	selected, _, _ := NewRootCommand().Find(arguments) // returns the root command with an error
+	topLevel := selected
+	for topLevel.HasParent() && topLevel.Parent().HasParent() {
+		topLevel = topLevel.Parent()
 	}
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
-	if err := root.ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "blindcohort:", overview.AddPlaceholders(err.Error()))
-		return 1
+	if topLevel.Name() != "meter" {
+		return nil
 	}
-	return 0
+	return metercli.RestartProcess(selected == topLevel)
 }

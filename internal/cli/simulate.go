@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"blindcohort/internal/cli/program"
 	"blindcohort/internal/simulate"
 	"blindcohort/internal/simulate/profiling"
 	"blindcohort/internal/simulate/report"
@@ -44,7 +45,7 @@ If ` + profiling.DirectoryVariable + ` is set, each subprocess writes a CPU prof
 			if command.Flags().Changed("upload-rate") && !(options.UploadRate >= 1) {
 				return fmt.Errorf("--upload-rate is %g, expected at least 1, or inf", options.UploadRate)
 			}
-			if err := checkDistinctFile(pathArgument{"--report", reportPath}, pathArgument{"the scenario", arguments[0]}); err != nil {
+			if err := program.CheckDistinctFile(program.PathArgument{Name: "--report", Path: reportPath}, program.PathArgument{Name: "the scenario", Path: arguments[0]}); err != nil {
 				return err
 			}
 			// Loading it first puts the file's name in the message of a mistake.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"blindcohort/internal/cli/program"
 	"blindcohort/internal/operator"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/control"
@@ -65,7 +66,7 @@ privacy spent. If the coordinator has no leader, show what each replica says and
 			shownRounds := report.History[max(len(report.History)-int(*historyCount), 0):]
 			if *isJSON {
 				report.History = shownRounds
-				return printJSON(output, report)
+				return program.PrintJSON(output, report)
 			}
 			buffered := bufio.NewWriter(output) // keeps the first write error
 			printStatus(buffered, report, shownRounds, completeCommands)
@@ -87,7 +88,7 @@ privacy spent. If the coordinator has no leader, show what each replica says and
 			outage.Remedy = "A leader answered at first, so a slow link may only need a longer --timeout. If the coordinator has failed since:\n" + outage.Remedy
 		}
 		if *isJSON {
-			return errors.Join(printJSON(output, outage), err)
+			return errors.Join(program.PrintJSON(output, outage), err)
 		}
 		printReplicaTable(output, outage.Replicas)
 		fmt.Fprintf(controlFilter{output}, "\n%s\n", completeCommands(outage.Remedy))

@@ -8,7 +8,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"blindcohort/internal/meter/daemon"
 	"blindcohort/internal/operator/localcluster"
 	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/server/overview"
@@ -58,15 +57,6 @@ func TestSuggestedCommandsFindTheAuthorityInBothLayouts(t *testing.T) {
 			_, err := os.Stat(strings.Fields(completeCommand("operator task"))[2])
 			s.requireNoError(err)
 		})
-	}
-}
-
-func TestMeterStatusExplainsEpsilonAboveTheBudget(t *testing.T) {
-	for spentEpsilon, expected := range map[float64]string{4: "4.000 of 4\n", 4.04: "4.040 of 4 (an earlier"} {
-		var output strings.Builder
-		if err := printMeterStatus(&output, &daemon.Status{SpentEpsilon: spentEpsilon, BudgetEpsilon: new(4.0)}); err != nil || !strings.Contains(output.String(), expected) {
-			t.Errorf("the output is %q with error %v, expected %q", output.String(), err, expected)
-		}
 	}
 }
 

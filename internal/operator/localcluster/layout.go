@@ -18,6 +18,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"blindcohort/internal/authority"
+	"blindcohort/internal/operator/localcluster/clusterfiles"
 	"blindcohort/internal/platform/vfs"
 	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/protocol/policy"
@@ -26,12 +27,11 @@ import (
 
 // Files in a cluster's directory.
 const (
-	TrustFileName    = "trust.pem"
+	TrustFileName    = clusterfiles.TrustFileName
 	OperatorFileName = "operator.pem"
 	// AuthorityDirectoryName holds the authority of a test cluster. A real one is kept offline.
 	AuthorityDirectoryName = "authority"
 
-	configFileName = "server.toml"
 	// witnessPrefix begins the witness directory of a replica on this machine.
 	witnessPrefix = "/dev/shm/blindcohort-"
 )
@@ -234,14 +234,14 @@ func (l *Layout) CreateServer(issuer *authority.Authority, group string, id uint
 		return nil, err
 	}
 	directory := filepath.Join(l.Directory, group, strconv.FormatUint(id, 10))
-	if err := writeFiles(directory, map[string][]byte{configFileName: encoded, "server.pem": certificate}); err != nil {
+	if err := writeFiles(directory, map[string][]byte{clusterfiles.ConfigFileName: encoded, "server.pem": certificate}); err != nil {
 		return nil, err
 	}
 	return loadServer(directory)
 }
 
 func loadServer(directory string) (*Server, error) {
-	path := filepath.Join(directory, configFileName)
+	path := filepath.Join(directory, clusterfiles.ConfigFileName)
 	config, err := server.LoadConfig(path)
 	return &Server{Config: config, Directory: directory, ConfigPath: path}, err
 }

@@ -3,9 +3,11 @@ package localcluster
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"blindcohort/internal/authority"
+	"blindcohort/internal/operator/localcluster/clusterfiles"
 	"blindcohort/internal/tests/releasedtest"
 )
 
@@ -19,6 +21,9 @@ func TestServersWithHostNamesListenOnAllInterfaces(t *testing.T) {
 	})
 	if err != nil {
 		t.Fatal(err)
+	}
+	if addresses, err := clusterfiles.ReadPublicAddresses(layout.Directory); err != nil || !slices.Equal(addresses, layout.ListPublicAddresses()) {
+		t.Errorf("a meter reads the addresses %v with error %v, expected %v", addresses, err, layout.ListPublicAddresses())
 	}
 	for index, expected := range [][2]string{{":7410", ":7411"}, {"192.0.2.2:7410", "192.0.2.2:7411"}, {"[2001:db8::3]:7410", "[2001:db8::3]:7411"}} {
 		if member := layout.Groups[1][index]; [2]string{member.PublicListenAddress, member.PeerListenAddress} != expected {

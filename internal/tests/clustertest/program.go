@@ -16,15 +16,14 @@ var buildProgramOnce = sync.OnceValues(func() (path string, err error) {
 	if programDirectory, err = os.MkdirTemp("", "blindcohort-program-"); err != nil {
 		return "", err
 	}
-	path = filepath.Join(programDirectory, "blindcohort")
-	if output, err := exec.Command("go", "build", "-o", path, "blindcohort/cmd/blindcohort").CombinedOutput(); err != nil {
+	if output, err := exec.Command("go", "build", "-o", programDirectory, "blindcohort/cmd/...").CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build: %w\n%s", err, output)
 	}
-	return path, nil
+	return filepath.Join(programDirectory, "blindcohort"), nil
 })
 
-// BuildProgram returns the path of the blindcohort program, which all tests of a process share. The
-// package's TestMain must call [RemoveProgram].
+// BuildProgram returns the path of the blindcohort program, which all tests of a process share. The other
+// programs are at that path with the suffixes -server and -meter. The package's TestMain must call [RemoveProgram].
 func BuildProgram(t testing.TB) string {
 	t.Helper()
 	path, err := buildProgramOnce()

@@ -1,8 +1,9 @@
-package cli
+package metercli
 
 import (
 	"github.com/spf13/cobra"
 
+	"blindcohort/internal/cli/program"
 	"blindcohort/internal/meter/daemon"
 )
 
@@ -18,9 +19,9 @@ enrolled the meter's keys, and numbered its task above the old one's with "autho
 		RunE: func(command *cobra.Command, _ []string) error {
 			isChanged, err := daemon.ChangeAuthority(*stateDirectory, files)
 			if !isChanged {
-				return printIfDone(command, err, "The meter already follows the authority of %s.", files.TrustPath)
+				return program.PrintIfDone(command, err, "The meter already follows the authority of %s.", files.TrustPath)
 			}
-			return printIfDone(command, err, "The meter follows the new authority, and its spent budget still counts. Start it with --trust %s.", files.TrustPath)
+			return program.PrintIfDone(command, err, "The meter follows the new authority, and its spent budget still counts. Start it with --trust %s.", files.TrustPath)
 		},
 	}
 	flags := command.Flags()

@@ -1,4 +1,5 @@
-package cli
+// Package servercli defines the server command, which is also the program blindcohort-server.
+package servercli
 
 import (
 	"fmt"
@@ -7,10 +8,23 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"blindcohort/internal/cli/program"
 	"blindcohort/internal/server"
+	"blindcohort/internal/server/overview"
 )
 
-func newServerCommand() *cobra.Command {
+// Run executes the command line of blindcohort-server and returns the process's exit code.
+func Run(arguments []string) int {
+	root := program.ConfigureRoot(NewCommand())
+	root.Use = "blindcohort-" + root.Use
+	if len(arguments) > 0 && arguments[0] == "server" { // as the container image of earlier releases required
+		arguments = arguments[1:]
+	}
+	return program.Run(root, arguments, overview.AddPlaceholders)
+}
+
+// NewCommand returns the server command.
+func NewCommand() *cobra.Command {
 	var (
 		configPath  string
 		isBootstrap bool
@@ -47,5 +61,5 @@ is bootstrapped again.`,
 	command.Flags().StringVar(&configPath, "config", "", "configuration file")
 	command.Flags().BoolVar(&isBootstrap, "bootstrap", false, "initialize the data directory as a member of a new group, and exit")
 	_ = command.MarkFlagRequired("config")
-	return command
+	return program.MarkAsDaemon(command)
 }

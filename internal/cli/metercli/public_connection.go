@@ -1,4 +1,4 @@
-package cli
+package metercli
 
 import (
 	"errors"
@@ -7,33 +7,33 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"blindcohort/internal/operator/localcluster"
+	"blindcohort/internal/operator/localcluster/clusterfiles"
 	"blindcohort/internal/protocol/policy"
 )
 
-// publicConnection holds the flags with which `meter` and `receipt verify` reach the public listeners.
-type publicConnection struct {
+// PublicConnection holds the flags with which `meter` and `receipt verify` reach the public listeners.
+type PublicConnection struct {
 	clusterDirectory string
 	trustPath        string
 	addresses        []string
 }
 
-func addPublicConnectionFlags(flags *pflag.FlagSet) *publicConnection {
-	c := new(publicConnection)
+// AddPublicConnectionFlags adds --trust, --server and --cluster to flags.
+func AddPublicConnectionFlags(flags *pflag.FlagSet) *PublicConnection {
+	c := new(PublicConnection)
 	flags.StringVar(&c.trustPath, "trust", "", "the authority's root certificate `file`")
 	flags.StringSliceVar(&c.addresses, "server", nil, "public `addresses` of any servers; they name the others, of which only those that the task allows are dialed")
 	flags.StringVar(&c.clusterDirectory, "cluster", "", "a cluster's `directory`, instead of --trust and --server")
 	return c
 }
 
-// resolveFlags returns the trust file and the addresses, from the cluster's directory if one is given.
-func (c *publicConnection) resolveFlags() (trustPath string, addresses []string, err error) {
+// ResolveFlags returns the trust file and the addresses, from the cluster's directory if one is given.
+func (c *PublicConnection) ResolveFlags() (trustPath string, addresses []string, err error) {
 	if c.clusterDirectory != "" {
-		layout, err := localcluster.LoadLayout(c.clusterDirectory)
-		if err != nil {
+		if addresses, err = clusterfiles.ReadPublicAddresses(c.clusterDirectory); err != nil {
 			return "", nil, fmt.Errorf("--cluster %s is not a cluster's directory: %w", c.clusterDirectory, err)
 		}
-		return filepath.Join(c.clusterDirectory, localcluster.TrustFileName), layout.ListPublicAddresses(), nil
+		return filepath.Join(c.clusterDirectory, clusterfiles.TrustFileName), addresses, nil
 	}
 	if c.trustPath == "" || len(c.addresses) == 0 {
 		return "", nil, errors.New("give --trust and --server, or --cluster")

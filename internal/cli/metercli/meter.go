@@ -1,4 +1,4 @@
-package cli
+package metercli
 
 import (
 	"cmp"
@@ -17,6 +17,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"blindcohort/internal/cli/program"
 	"blindcohort/internal/meter"
 	"blindcohort/internal/meter/daemon"
 	"blindcohort/internal/meter/resident"
@@ -30,22 +31,6 @@ const gatewayGCPercent = 25
 // workerFlag makes a copy of the meter's command line run as its worker.
 const workerFlag = "worker"
 
-// IsMeterCommand reports whether arguments select the meter command or one of its subcommands. Flags may
-// precede the command's name.
-func IsMeterCommand(arguments []string) bool {
-	command, _, _ := NewRootCommand().Find(arguments) // returns the root command with an error
-	for command.HasParent() && command.Parent().HasParent() {
-		command = command.Parent()
-	}
-	return command.Name() == "meter"
-}
-
-// IsMeterDaemonCommand reports whether arguments select the meter command itself, and none of its subcommands.
-func IsMeterDaemonCommand(arguments []string) bool {
-	command, _, _ := NewRootCommand().Find(arguments) // returns the root command with an error
-	return command.Name() == "meter"
-}
-
 // getWorkerCommand returns the program and the arguments of this process, for its worker.
 func getWorkerCommand() ([]string, error) {
 	// This link stays valid after an upgrade has replaced or removed the program's file.
@@ -58,7 +43,8 @@ func getWorkerCommand() ([]string, error) {
 	return slices.Concat([]string{executable, "--" + workerFlag + "=true"}, os.Args[1:]), nil
 }
 
-func newMeterCommand() *cobra.Command {
+// NewCommand returns the meter command with its subcommands.
+func NewCommand() *cobra.Command {
 	var (
 		options      daemon.Options
 		readingsPath string
@@ -75,7 +61,7 @@ when drawn, keep the receipts in the state directory, and write the day-ahead fo
   blindcohort meter --credentials credentials.csv --trust trust.pem --server a.example:7400 --readings home.csv`,
 		Args: cobra.NoArgs,
 	}
-	readingsOptions, connection := addReadingsFlags(command), addPublicConnectionFlags(command.Flags())
+	readingsOptions, connection := AddReadingsFlags(command), AddPublicConnectionFlags(command.Flags())
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		options.ForecastPath = cmp.Or(options.ForecastPath, filepath.Join(options.StateDirectory, worker.DefaultForecastName))
 		options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
@@ -95,7 +81,7 @@ when drawn, keep the receipts in the state directory, and write the day-ahead fo
 				Logger:            options.Logger,
 			}, command.InOrStdin(), command.OutOrStdout())
 		}
-		if options.TrustPath, options.Servers, err = connection.resolveFlags(); err != nil {
+		if options.TrustPath, options.Servers, err = connection.ResolveFlags(); err != nil {
 			return err
 		}
 		if options.TrainingTime <= 0 || options.LastForecastTime <= 0 || options.RoundCount < 0 {
@@ -133,7 +119,7 @@ when drawn, keep the receipts in the state directory, and write the day-ahead fo
 	_ = command.MarkFlagRequired("readings")
 	command.AddCommand(newMeterInitCommand(&options.StateDirectory), newMeterStatusCommand(&options.StateDirectory),
 		newChangeAuthorityCommand(&options.StateDirectory), newMeterEraseHistoryCommand(&options.StateDirectory))
-	return command
+	return program.MarkAsDaemon(command)
 }
 
 func newMeterInitCommand(stateDirectory *string) *cobra.Command {
@@ -165,13 +151,13 @@ that "authority enroll" reads. Running it again prints the same request.`,
 // checkForecastPath refuses a forecast that names one of the meter's inputs or state files. Only the worker
 // examines the file's content, because the process that uses the network must not read a forecast.
 func checkForecastPath(options *daemon.Options, readingsPath string) error {
-	others := []pathArgument{{"--readings", readingsPath}, {"--trust", options.TrustPath}, {"--credentials", options.CredentialsPath}}
+	others := []program.PathArgument{{Name: "--readings", Path: readingsPath}, {Name: "--trust", Path: options.TrustPath}, {Name: "--credentials", Path: options.CredentialsPath}}
 	for _, name := range daemon.ListStateNames() {
-		others = append(others, pathArgument{"a file of --state", filepath.Join(options.StateDirectory, name)})
+		others = append(others, program.PathArgument{Name: "a file of --state", Path: filepath.Join(options.StateDirectory, name)})
 	}
-	output := pathArgument{"--forecast", options.ForecastPath}
-	if output.path != "" && isSameFile(strings.TrimRight(getParentPrefix(output.path), "/"), filepath.Join(options.StateDirectory, "receipts")) {
-		return fmt.Errorf("--forecast %s is among the receipts of --state, expected different files", output.path)
+	output := program.PathArgument{Name: "--forecast", Path: options.ForecastPath}
+	if output.Path != "" && program.IsSameFile(strings.TrimRight(program.GetParentPrefix(output.Path), "/"), filepath.Join(options.StateDirectory, "receipts")) {
+		return fmt.Errorf("--forecast %s is among the receipts of --state, expected different files", output.Path)
 	}
-	return checkDistinctFile(output, others...)
+	return program.CheckDistinctFile(output, others...)
 }

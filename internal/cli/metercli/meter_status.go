@@ -1,4 +1,4 @@
-package cli
+package metercli
 
 import (
 	"errors"
@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"blindcohort/internal/cli/program"
 	"blindcohort/internal/meter/daemon"
 )
 
@@ -28,7 +29,7 @@ exits with status 1 if the meter needs attention.`,
 			return err
 		}
 		if *isJSON {
-			err = printJSON(command.OutOrStdout(), status)
+			err = program.PrintJSON(command.OutOrStdout(), status)
 		} else {
 			err = printMeterStatus(command.OutOrStdout(), status)
 		}
