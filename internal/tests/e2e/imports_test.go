@@ -2,6 +2,7 @@ package e2e_test
 
 import (
 	"os/exec"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -35,14 +36,19 @@ func listDependencies(t *testing.T, pattern string) []string {
 	return strings.Fields(string(output))
 }
 
-func TestServersImportNoPlaintextOrFaultCode(t *testing.T) {
+// testOnlyPattern matches the packages of the simulator, of fault injection and of test support.
+var testOnlyPattern = regexp.MustCompile(`^blindcohort/.*(/simulate|/simulation|/tests/|/faultfs|/synthetic|/test[a-z]+$|test$)`)
+
+func TestDeployedProgramsLinkOnlyTheirOwnCode(t *testing.T) {
 	t.Parallel()
-	forbidden := append(slices.Clone(meterOnlyPackages),
-		"blindcohort/internal/authority", "blindcohort/internal/simulate", "blindcohort/internal/platform/vfs/faultfs")
-	for _, dependency := range listDependencies(t, "blindcohort/internal/server/...") {
-		for _, prefix := range forbidden {
-			if dependency == prefix || strings.HasPrefix(dependency, prefix+"/") {
-				t.Errorf("a server package imports %s", dependency)
+	for program, forbidden := range map[string][]string{
+		"blindcohort-server": append(slices.Clone(meterOnlyPackages), "blindcohort/internal/authority"),
+		"blindcohort-meter":  {"blindcohort/internal/authority", "blindcohort/internal/replica", "blindcohort/internal/server"},
+	} {
+		for _, dependency := range listDependencies(t, "blindcohort/cmd/"+program) {
+			isForbidden := func(prefix string) bool { return dependency == prefix || strings.HasPrefix(dependency, prefix+"/") }
+			if testOnlyPattern.MatchString(dependency) || slices.ContainsFunc(forbidden, isForbidden) {
+				t.Errorf("%s links %s", program, dependency)
 			}
 		}
 	}
