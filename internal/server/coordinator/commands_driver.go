@@ -90,12 +90,13 @@ func (s *State) findObstacle() string {
 	case s.pending.task != nil || s.pending.hasWeather && s.task != nil:
 		return "the operator's changes to be published"
 	case s.task == nil:
-		return "a task: run `blindcohort operator task`; a rebuilt cluster needs a new task, with --restore or, without a backup, --discard-models"
+		return "a task: run `blindcohort plan --fleet-size METER_COUNT --online-count METER_COUNT --output policy.toml`, " +
+			"`blindcohort authority task policy.toml` and `blindcohort operator task`; a rebuilt cluster needs a new task, with --restore or, without a backup, --discard-models"
 	case len(s.shards) == 0:
 		return missingShardObstacle
 	case int(s.bundle.Step) > s.task.Policy.Recipe.RoundCount:
 		return fmt.Sprintf("a new task: all %d training steps are complete, and the final models stay published; "+
-			"to train further, sign and publish a new task, which starts at step 1", s.task.Policy.Recipe.RoundCount)
+			"save them with `blindcohort operator backup BACKUP_FILE`; to train further, sign and publish a new task, which starts at step 1", s.task.Policy.Recipe.RoundCount)
 	case !s.task.Policy.HasClockNumbers() && s.bundle.Version.Number() > s.task.Policy.MaxRound:
 		return fmt.Sprintf("a new task: this one permits rounds up to %d", s.task.Policy.MaxRound)
 	case len(s.shards) > s.task.Policy.RangeLimit():
@@ -103,7 +104,7 @@ func (s *State) findObstacle() string {
 	case s.haltReason != "":
 		return "`blindcohort operator resume`: " + s.haltReason
 	case s.allowance == 0:
-		return "`blindcohort operator resume`: training is paused"
+		return "`blindcohort operator resume --rounds 1`: training is paused; without --rounds, it continues until the task is complete"
 	}
 	return ""
 }

@@ -74,6 +74,7 @@ func TestDashboardInBrowser(t *testing.T) {
 	} {
 		b.waitForText(expected)
 	}
+	b.expectTrue(`document.getElementById("state").innerText === "not updating" && document.title.startsWith("not updating")`)
 	b.expectTrue(`document.querySelector("[aria-current]").innerText === "upload"`)
 	b.expectTrue(`document.images.length === 0 && document.scripts.length === 0`)
 	b.expectTrue(`performance.getEntriesByType("resource").map(entry => entry.name).join() === location.origin + "/dashboard.css"`)
@@ -144,7 +145,7 @@ func TestDashboardFitsPhoneAndKeepsScrollAndFocus(t *testing.T) {
 	}
 	f.status.Store(status)
 	b.runAction(chromedp.Navigate(f.URL))
-	for _, width := range []int64{1280, 768, 390} {
+	for _, width := range []int64{1280, 768, 390, 320} {
 		b.runAction(chromedp.EmulateViewport(width, 800))
 		b.expectTrue(`[...document.querySelectorAll("body *")].map(node => node.getBoundingClientRect()).every(box => box.left >= 0 && box.right <= innerWidth)`)
 		b.expectTrue(`[...document.querySelectorAll("section")].every(node => node.scrollWidth <= node.clientWidth)`)

@@ -6,6 +6,8 @@ import (
 	"embed"
 	"html/template"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -70,9 +72,17 @@ type textPart struct {
 	IsCommand bool
 }
 
+// formatConnectionFlags names the server's own cluster directory if that has an operator's certificate, as a test cluster's does.
+func (s *Source) formatConnectionFlags() string {
+	if _, err := os.Stat(filepath.Join(s.ClusterDirectory, "operator.pem")); err != nil || s.ClusterDirectory == "" {
+		return overview.DefaultConnectionFlags
+	}
+	return "--cluster " + overview.QuoteShellWord(s.ClusterDirectory)
+}
+
 // splitCommands splits message at its backticks, after completing the commands between them.
 func (s *Source) splitCommands(message string) (parts []textPart) {
-	for index, text := range strings.Split(overview.CompleteCommands(message, overview.DefaultConnectionFlags, s.ClusterDirectory), "`") {
+	for index, text := range strings.Split(overview.CompleteCommands(message, s.formatConnectionFlags(), s.ClusterDirectory), "`") {
 		parts = append(parts, textPart{text, index%2 == 1})
 	}
 	return parts

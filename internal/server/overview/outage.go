@@ -18,6 +18,18 @@ func listOutages(status *control.Status) (outages []string) {
 	return outages
 }
 
+// ListRedundancyLosses names each available group that would lose its majority with one more replica.
+func (r *Report) ListRedundancyLosses() (losses []string) {
+	for _, group := range r.Groups {
+		servingCount := countServing(group.Replicas, group.Name)
+		if group.IsAvailable && servingCount < len(group.Replicas) && servingCount-1 <= len(group.Replicas)/2 {
+			losses = append(losses, fmt.Sprintf("%s has %d of its %d replicas serving, so its next failure stops training; start or reconnect the others",
+				group.Name, servingCount, len(group.Replicas)))
+		}
+	}
+	return losses
+}
+
 // hasUnavailableShard reports whether the counts that are summed over the shards may lack one.
 func hasUnavailableShard(status *control.Status) bool {
 	return slices.ContainsFunc(status.Groups, func(group control.GroupStatus) bool {

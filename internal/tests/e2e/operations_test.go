@@ -218,7 +218,7 @@ func TestRestoreIntoEmptyCluster(t *testing.T) {
 	s.expectSuccess("operator pause")
 	s.expectSuccess("operator schedule --round-interval 0s --check-in-minimum 0s --check-in-window 5m --stall-timeout 1s")
 	s.expectSuccess("operator add-shard")
-	s.expectSuccess("status", "setup", "a task: run `blindcohort operator task authority/task.bin --c")
+	s.expectSuccess("status", "setup", "a task: run", "`blindcohort operator task authority/task.bin --c")
 
 	restore := " --restore " + backupPath
 	s.expectFailure("operator task "+s.writeFile(wire.Marshal(s.Task))+restore, "needs a later task")
