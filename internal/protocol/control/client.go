@@ -2,7 +2,6 @@ package control
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -77,9 +76,8 @@ func (c *Client) Close() { c.http.CloseIdleConnections() }
 type Group struct {
 	client     *Client
 	addresses  []string
-	requestID  uint64        // 0 gives each call its own
-	pathPrefix string        // see [Group.RelayTo]
-	maxSilence time.Duration // see [Group.WithMaxSilence]; 0 selects the default
+	requestID  uint64 // 0 gives each call its own
+	pathPrefix string // see [Group.RelayTo]
 }
 
 // NewGroup returns a caller of the replicas at the given peer addresses.
@@ -89,12 +87,6 @@ func (c *Client) NewGroup(addresses ...string) Group { return Group{client: c, a
 // often the call is repeated.
 func (g Group) WithNewRequestID() Group {
 	g.requestID = 1 + rand.Uint64N(math.MaxUint64)
-	return g
-}
-
-// WithMaxSilence returns a caller whose attempts time out once their transfer has stalled for maxSilence.
-func (g Group) WithMaxSilence(maxSilence time.Duration) Group {
-	g.maxSilence = maxSilence
 	return g
 }
 
@@ -116,7 +108,7 @@ func (g Group) call(ctx context.Context, body wire.Message, route protocol.Route
 	method, path := route.Expand(arguments...)
 	var failures []error
 	for _, address := range g.orderAddresses() {
-		response, err := g.client.sendWithin(ctx, cmp.Or(g.maxSilence, SplitDeadline(ctx, len(g.addresses))), method, "https://"+address+g.pathPrefix+path, encoded)
+		response, err := g.client.sendWithin(ctx, SplitDeadline(ctx, len(g.addresses)), method, "https://"+address+g.pathPrefix+path, encoded)
 		if IsTimeout(err) {
 			g.client.silentAddresses.Store(address, true)
 		} else if ctx.Err() == nil {
@@ -155,12 +147,22 @@ func IsTimeout(err error) bool {
 	return ok && failure.Timeout()
 }
 
-func (c *Client) send(ctx context.Context, method, url string, body []byte) ([]byte, error) {
-	return c.sendWithin(ctx, math.MaxInt64, method, url, body)
+// sendWithin is [Client.stream] for a response that is needed as a whole.
+func (c *Client) sendWithin(ctx context.Context, maxSilence time.Duration, method, url string, body []byte) (content []byte, err error) {
+	err = c.stream(ctx, maxSilence, method, url, body, func(response *http.Response) (err error) {
+		content, err = readContent(response)
+		return err
+	})
+	return content, err
 }
 
-// sendWithin times out if the transfer stalls in both directions for maxSilence or for the attempt's own timeout.
-func (c *Client) sendWithin(ctx context.Context, maxSilence time.Duration, method, url string, body []byte) ([]byte, error) {
+func readContent(response *http.Response) ([]byte, error) {
+	return io.ReadAll(io.LimitReader(response.Body, MaxMessageSize))
+}
+
+// stream calls read with a successful response. It times out if the transfer stalls in both directions for maxSilence
+// or for the attempt's own timeout.
+func (c *Client) stream(ctx context.Context, maxSilence time.Duration, method, url string, body []byte, read func(*http.Response) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var monitor progress.Monitor
@@ -175,19 +177,22 @@ func (c *Client) sendWithin(ctx context.Context, maxSilence time.Duration, metho
 	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { monitor.Watch(info.Conn) }}
 	request, err := http.NewRequestWithContext(httptrace.WithClientTrace(ctx, trace), method, url, bytes.NewReader(body))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	response, err := c.http.Do(request)
 	if err != nil {
-		return nil, errors.Unwrap(err) // the caller adds the address
+		return errors.Unwrap(err) // the caller adds the address
 	}
 	defer func() { _ = response.Body.Close() }()
-	content, err := io.ReadAll(io.LimitReader(response.Body, MaxMessageSize))
-	if err == nil && response.StatusCode != http.StatusOK {
-		code, text := protocol.ParseRefusal(response.StatusCode, content)
-		return nil, protocol.Errorf(code, "%s", text)
+	if response.StatusCode == http.StatusOK {
+		return read(response)
 	}
-	return content, err
+	content, err := readContent(response)
+	if err != nil {
+		return err
+	}
+	code, text := protocol.ParseRefusal(response.StatusCode, content)
+	return protocol.Errorf(code, "%s", text)
 }
 
 func (g Group) post(ctx context.Context, body wire.Message, route protocol.Route, arguments ...any) error {
@@ -234,26 +239,6 @@ func (g Group) ReplaceMember(ctx context.Context, oldID uint64, replacement repl
 // SendDirective returns once the shard has committed directive or a later one.
 func (g Group) SendDirective(ctx context.Context, directive *Directive) error {
 	return g.post(ctx, directive, RouteDirective)
-}
-
-// GetTickets returns the tickets of a shard's check-ins so far.
-func (g Group) GetTickets(ctx context.Context, round protocol.RoundID) (*Tickets, error) {
-	return fetch[Tickets](ctx, g, RouteTickets, round)
-}
-
-// GetRoster returns a shard's closed roster.
-func (g Group) GetRoster(ctx context.Context, round protocol.RoundID) (*Roster, error) {
-	return fetch[Roster](ctx, g, RouteRoster, round)
-}
-
-// GetSum returns a replica's sum of its sealed shard.
-func (g Group) GetSum(ctx context.Context, round protocol.RoundID) (*Sum, error) {
-	return fetch[Sum](ctx, g, RouteSum, round)
-}
-
-// GetSumAfterPresentations is [Group.GetSum] for a coordinator that may have lost the shard's checkpoint.
-func (g Group) GetSumAfterPresentations(ctx context.Context, round protocol.RoundID) (*Sum, error) {
-	return fetch[Sum](ctx, g, RouteSumAfterPresentations, round)
 }
 
 // GetStatus returns the cluster's status with at most historyCount of the latest rounds.

@@ -17,7 +17,7 @@ const (
 	RouteReplaceMember protocol.Route = "POST /members/{id}/replace" // operator
 )
 
-// Routes of a shard, for the coordinator.
+// Routes of a shard, for the coordinator. All but the first return a [Descriptor].
 const (
 	RouteDirective protocol.Route = "POST /directive"
 	RouteTickets   protocol.Route = "GET /rounds/{round}/tickets"

@@ -2,7 +2,12 @@ package control
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
+	"math"
+	"net/http"
+	"strconv"
 
 	"blindcohort/internal/protocol"
 )
@@ -30,11 +35,19 @@ func (g Group) RelayTo(memberID uint64) Group {
 	return g
 }
 
-// Forward sends a relayed request to peerAddress, and returns the response body.
-func (c *Client) Forward(ctx context.Context, method, peerAddress, path string, body []byte) ([]byte, error) {
-	response, err := c.send(ctx, method, fmt.Sprintf("https://%s/%s", peerAddress, path), body)
+// Forward sends a relayed request to peerAddress, and copies a successful response to writer while it arrives, so that
+// the caller sees the progress of a slow one. After an error it has written nothing.
+func (c *Client) Forward(ctx context.Context, writer http.ResponseWriter, method, peerAddress, path string, body []byte) error {
+	err := c.stream(ctx, math.MaxInt64, method, fmt.Sprintf("https://%s/%s", peerAddress, path), body, func(response *http.Response) error {
+		if response.ContentLength < 0 {
+			return errors.New("the response has no Content-Length")
+		}
+		writer.Header().Set("Content-Length", strconv.FormatInt(response.ContentLength, 10))
+		_, _ = io.Copy(writer, response.Body) // the caller notices a truncated body
+		return nil
+	})
 	if err != nil && protocol.GetCode(err) == 0 {
-		return nil, protocol.Errorf(protocol.Unavailable, "relay to %s: %v", peerAddress, err)
+		return protocol.Errorf(protocol.Unavailable, "relay to %s: %v", peerAddress, err)
 	}
-	return response, err
+	return err
 }

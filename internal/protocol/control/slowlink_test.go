@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"net/http/httptrace"
@@ -49,7 +50,7 @@ func TestOnlyAStalledTransferTimesOut(t *testing.T) {
 	for _, stallSize := range []int{0, 100_000} {
 		synctest.Test(t, func(t *testing.T) {
 			client, models := &Client{http: http.Client{Transport: &slowLink{stallSize: stallSize}}}, make([]byte, 400_000)
-			response, err := client.send(t.Context(), http.MethodPost, "https://replica.invalid", models)
+			response, err := client.sendWithin(t.Context(), math.MaxInt64, http.MethodPost, "https://replica.invalid", models)
 			if (len(response) == 2*len(models)) != (stallSize == 0) || IsTimeout(err) != (stallSize > 0) {
 				t.Errorf("with stallSize %d, the response has %d of %d bytes and the error %v", stallSize, len(response), 2*len(models), err)
 			}

@@ -32,23 +32,23 @@ func TestFetchFromMajorityNeedsAgreement(t *testing.T) {
 				for index := range members {
 					members[index].ID = uint64(index)
 				}
-				sum, err := fetchFromMajority(t.Context(), members, func(ctx context.Context, member replica.Member) (*control.Sum, error) {
+				descriptor, _, err := fetchFromQuorum(t.Context(), members, len(members)/2+1, func(_ context.Context, member replica.Member) (*control.Descriptor, error) {
 					time.Sleep(time.Duration(member.ID) * time.Millisecond) // on the test's own clock
 					switch answer := test.answers[member.ID]; answer {
 					case failing:
 						return nil, errors.New("connection refused")
 					case silent:
-						<-ctx.Done()
-						return nil, ctx.Err()
+						time.Sleep(pollTimeout)
+						return nil, context.DeadlineExceeded
 					default:
-						return &control.Sum{ContributorCount: answer}, nil
+						return &control.Descriptor{Size: answer}, nil
 					}
 				})
 				if test.expected == noMajority && err == nil {
-					t.Errorf("the result is %+v, expected an error", sum)
+					t.Errorf("the result is %+v, expected an error", descriptor)
 				}
-				if test.expected != noMajority && (err != nil || sum.ContributorCount != test.expected || time.Since(startTime) >= pollTimeout) {
-					t.Errorf("the result is %+v with error %v after %v, expected %d at once", sum, err, time.Since(startTime), test.expected)
+				if test.expected != noMajority && (err != nil || descriptor.Size != test.expected || time.Since(startTime) >= pollTimeout) {
+					t.Errorf("the result is %+v with error %v after %v, expected %d at once", descriptor, err, time.Since(startTime), test.expected)
 				}
 				time.Sleep(2 * pollTimeout) // lets the slower requests end
 			})

@@ -51,6 +51,7 @@ type driver struct {
 	hasComparedShard    atomic.Bool   // see [control.Status]
 	firstCertainVersion atomic.Uint64 // the first version that is known to have no forgotten step
 	lastComputation     computation
+	fetcher             summaryFetcher
 
 	mutex          sync.Mutex // guards the following
 	waitingFor     string

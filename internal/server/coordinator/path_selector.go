@@ -2,10 +2,12 @@ package coordinator
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/replica"
 )
 
 // pathFailureLifetime is how long requests avoid a path on which one has failed although the polls succeed.
@@ -59,17 +61,6 @@ func (s *pathSelector) recordRequest(now time.Time, path replicaPath, err error)
 func callReplica[T any](ctx context.Context, m *monitor, group, peerAddress string, call func(context.Context, control.Group) (T, error)) (T, error) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	return callSelectedPath(ctx, m, group, peerAddress, call)
-}
-
-// downloadFromReplica is [callReplica] for a large response. [pollTimeout] bounds only a stall, and ctx the whole transfer.
-func downloadFromReplica[T any](ctx context.Context, m *monitor, group, peerAddress string, call func(context.Context, control.Group) (T, error)) (T, error) {
-	return callSelectedPath(ctx, m, group, peerAddress, func(ctx context.Context, path control.Group) (T, error) {
-		return call(ctx, path.WithMaxSilence(pollTimeout))
-	})
-}
-
-func callSelectedPath[T any](ctx context.Context, m *monitor, group, peerAddress string, call func(context.Context, control.Group) (T, error)) (T, error) {
 	m.mutex.Lock()
 	selector := m.findPathSelector(group, peerAddress)
 	path := selector.selectPath(time.Now())
@@ -79,6 +70,29 @@ func callSelectedPath[T any](ctx context.Context, m *monitor, group, peerAddress
 	defer m.mutex.Unlock()
 	selector.recordRequest(time.Now(), path, err)
 	return answer, err
+}
+
+// listRangeSources returns the selected path to each of members, and then their other paths in turn. Those through the
+// coordinator's followers come first, because they share no link with the direct ones.
+func (m *monitor) listRangeSources(group string, members []replica.Member) (sources []rangeSource) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	var alternatives [][]rangeSource // by rank
+	for _, member := range members {
+		selector := m.findPathSelector(group, member.PeerAddress)
+		selected := selector.selectPath(time.Now())
+		sources = append(sources, selected)
+		for index, path := range slices.Backward(selector.paths) {
+			rank := len(selector.paths) - 1 - index
+			if rank == len(alternatives) {
+				alternatives = append(alternatives, nil)
+			}
+			if path.relayAddress != selected.relayAddress {
+				alternatives[rank] = append(alternatives[rank], path)
+			}
+		}
+	}
+	return append(sources, slices.Concat(alternatives...)...)
 }
 
 // findPathSelector requires the monitor's mutex. A replica that is not polled has only the direct path.

@@ -43,22 +43,3 @@ func TestNewLeaderReportsNoOutageBeforeItsFirstPolls(t *testing.T) {
 		}
 	})
 }
-
-func TestNewLeaderAnswersBeforeItsFirstStepEnds(t *testing.T) {
-	f := newOperatorFixture(t)
-	leader := f.service.driver.Swap(nil)
-	leader.fetch(t.Context(), f.service.getState(), fetchSums, new(observations))
-	if _, err := f.service.getLeaderStatus(t.Context(), 0); err != nil {
-		t.Errorf("the error is %v, expected the leader's status", err)
-	}
-}
-
-func TestKnownIssueStatusOmitsAPendingFetch(t *testing.T) {
-	f := newOperatorFixture(t)
-	f.service.driver.Load().fetch(t.Context(), f.service.getState(), fetchSums, new(observations))
-	status, err := f.service.getLeaderStatus(t.Context(), 0)
-	requireNoError(err)
-	if status.WaitingFor != "" {
-		t.Errorf("WaitingFor is %q before the step ends, expected the known issue's empty reason", status.WaitingFor)
-	}
-}

@@ -21,9 +21,5 @@ func (c *Call) RelayToMember(ctx context.Context, peers *control.Client, group s
 	if index < 0 {
 		return protocol.Errorf(protocol.Unavailable, "the relaying replica knows no member %d of %s", id, group)
 	}
-	response, err := peers.Forward(ctx, c.GetMethod(), members[index].PeerAddress, c.GetString("path"), body)
-	if err != nil {
-		return err
-	}
-	return c.WriteBytes(response)
+	return peers.Forward(ctx, c.writer, c.GetMethod(), members[index].PeerAddress, c.GetString("path"), body)
 }

@@ -38,7 +38,12 @@ func (r *uploadRound) expectSealedSum(meters ...*testMeter) {
 	r.EnterPhase(r.round, protocol.PhaseSeal, &r.key)
 	expected := wire.Marshal(&control.Sum{ContributorCount: len(meters), Ciphertext: r.addUploads(meters...)})
 	for index := range shardtest.ReplicaCount {
-		if sum, err := r.SendRequest(index, client.Request{Route: control.RouteSum, Arguments: []any{r.round.ID}}); !bytes.Equal(sum, expected) {
+		descriptor := control.NewDescriptor(expected)
+		if encoded, err := r.SendRequest(index, client.Request{Route: control.RouteSum, Arguments: []any{r.round.ID}}); !bytes.Equal(encoded, wire.Marshal(&descriptor)) {
+			r.t.Errorf("replica %d returned the descriptor %x with error %v, expected %+v", index, encoded, err, descriptor)
+		}
+		request := client.Request{Route: control.RouteSummaryRange, Arguments: []any{descriptor.Digest, 1, len(expected) - 1}}
+		if sum, err := r.SendRequest(index, request); !bytes.Equal(sum, expected[1:]) {
 			r.t.Errorf("replica %d does not have the sum of the %d uploads; the error is %v", index, len(meters), err)
 		}
 	}

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"slices"
 	"sync/atomic"
@@ -44,6 +43,7 @@ type Service struct {
 	addCiphertexts func(*lattice.Parameters, []*verifiedUpload) []byte
 	window         presentationWindow
 	faults         faultList
+	summaries      summaryCache
 	restartScores  restartScores
 	ranges         *memo.Cache[wire.Digest, rangeMembers] // by certificate digest
 
@@ -155,9 +155,10 @@ func (s *Service) Register(routers httpapi.Routers) {
 	routers.Server(control.RouteOutlook, s.board.ServeOutlook)
 	routers.Server(control.RouteCheckpoint, s.serveCheckpoint)
 	routers.Server(control.RouteFaults, s.serveFaults)
-	routers.Server(control.RouteTickets, s.serveTickets)
-	routers.Server(control.RouteRoster, serveSummary(s, protocol.PhaseRoster, (*State).summarizeRoster))
-	serveSum := serveSummary(s, protocol.PhaseSeal, (*State).summarizeSum)
+	routers.Server(control.RouteSummaryRange, s.serveSummaryRange)
+	routers.Server(control.RouteTickets, serveDescriptor(s, protocol.PhaseCheckIn, (*State).summarizeTickets))
+	routers.Server(control.RouteRoster, serveDescriptor(s, protocol.PhaseRoster, (*State).summarizeRoster))
+	serveSum := serveDescriptor(s, protocol.PhaseSeal, (*State).summarizeSum)
 	routers.Server(control.RouteSum, serveSum)
 	routers.Server(control.RouteSumAfterPresentations, s.requirePresentations(serveSum))
 }
@@ -198,23 +199,4 @@ func (s *Service) serveDirective(ctx context.Context, call *httpapi.Call) error 
 	}
 	command := &followCheckedPublication{followPublication{directive.Publication}, directive.Announcement.BundleDigest}
 	return s.propose(ctx, command, wire.Marshal(wire.Func(directive.CodeStored)))
-}
-
-// serveSummary serves a summary that is final once this replica has reached phase.
-func serveSummary[M wire.Message](s *Service, phase protocol.Phase, summarize func(*State, protocol.RoundID) (M, error)) httpapi.Handler {
-	return func(ctx context.Context, call *httpapi.Call) error {
-		var (
-			round   = call.GetRound()
-			summary M
-		)
-		s.board.WaitForCursor(ctx, protocol.Cursor{Round: round, Phase: phase})
-		err := s.machine.Read(func(state *State) (err error) {
-			summary, err = summarize(state, round)
-			return err
-		})
-		if err = errors.Join(call.Err(), err); err != nil {
-			return err
-		}
-		return call.WriteMessage(summary)
-	}
 }
