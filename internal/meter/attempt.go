@@ -20,7 +20,7 @@ type Prover = prover.Repetition
 // ProverFactory starts one repetition of an attempt. binding is [validity.Transcript.Binding].
 type ProverFactory func(binding wire.Digest) (Prover, error)
 
-// Encryption is a ciphertext that is not yet signed, with its secrets. See [Config.Tamper].
+// Encryption is a ciphertext that is not yet signed, with its secrets. See [Hooks].
 type Encryption struct {
 	Statement  *validity.Statement
 	Ciphertext []byte

@@ -15,9 +15,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"blindcohort/internal/crypto/lattice"
-	"blindcohort/internal/crypto/lattice/encrypt"
-	"blindcohort/internal/crypto/lattice/keyshare"
 	"blindcohort/internal/learning/update"
 	"blindcohort/internal/meter/device"
 	"blindcohort/internal/meter/keyholder"
@@ -49,9 +46,8 @@ type Config struct {
 	Compute device.Scheduler
 	// Cache shares the verification of identical public bytes among the meters of one process.
 	Cache *Cache
-	// EditDealSecrets makes the meter a dishonest dealer, for tests and simulations. It must change the
-	// secrets in the same way in every call. Package keysharetest has such functions.
-	EditDealSecrets func(*lattice.Parameters, *keyshare.Secrets)
+	// Hooks is nil outside tests and simulations.
+	Hooks Hooks
 	// OnBundle is called with each new bundle, after it is durable and before training on it.
 	OnBundle func(task *policy.Task, bundle *protocol.Bundle)
 	// OnIdle is called repeatedly while the meter waits for a phase. No part of the meter runs, sends or
@@ -65,16 +61,6 @@ type Config struct {
 	// IsConfigured is called before each check-in, which the meter omits if it returns false. A server sees
 	// that, so neither its result nor its duration may depend on the home's channels or values.
 	IsConfigured func(ctx context.Context) bool
-	// OnNoise is called with the noised contribution of each upload, before encryption adds rounding errors to it.
-	OnNoise func(unrounded *encrypt.Noised)
-	// OnEncrypt is called with the plaintext of each upload, after the upload is durable.
-	OnEncrypt func(round protocol.RoundID, contribution encrypt.Contribution, noised *encrypt.Noised)
-	// Tamper makes the meter dishonest, for tests and the simulator. It may edit and retain the encryption,
-	// but must keep its c1. Unless it returns a factory, the meter proves the result as usual.
-	Tamper func(encryption *Encryption) (ProverFactory, error)
-	// TamperWithCounts is called after Tamper, and returns the encrypted counts of the record. encryptCounts is
-	// the meter's prover, and noisedCounts are the honest ones.
-	TamperWithCounts func(encryptCounts func([]int32) ([]byte, error), noisedCounts []int32) ([]byte, error)
 }
 
 // Outcome says what became of a meter's contribution to a round.
@@ -160,8 +146,9 @@ func New(config Config) (*Meter, error) {
 		Store:      config.Store,
 		Client:     client.New(config.Network),
 		Compute:    config.Compute,
-
-		EditDealSecrets: config.EditDealSecrets,
+	}
+	if config.Hooks != nil {
+		m.device.EditDealSecrets = config.Hooks.EditDealSecrets
 	}
 	err := completeAuthorityChange(config.Store)
 	if err != nil {

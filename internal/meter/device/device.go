@@ -41,7 +41,7 @@ type Device struct {
 	Store      store.Store
 	Client     *client.Client
 	Compute    Scheduler
-	// EditDealSecrets is documented in meter.Config.
+	// EditDealSecrets is that of meter.Hooks, or nil.
 	EditDealSecrets func(*lattice.Parameters, *keyshare.Secrets)
 }
 

@@ -14,6 +14,7 @@ import (
 	"blindcohort/internal/meter"
 	"blindcohort/internal/meter/device"
 	"blindcohort/internal/meter/store"
+	"blindcohort/internal/meter/testhooks"
 	"blindcohort/internal/platform/ctxtime"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/client"
@@ -147,13 +148,12 @@ func (s *session) newMeterConfig(storage store.Store, network client.Options) me
 		Compute:      s.runComputation,
 		Cache:        s.round.cache,
 		OnBundle:     s.checkBundle,
-		OnNoise:      func(unrounded *encrypt.Noised) { s.unrounded = unrounded },
-		OnEncrypt:    s.keepPlaintext,
-
-		EditDealSecrets: s.editDealSecrets,
 	}
+	hooks := testhooks.Edit(&config)
+	hooks.OnNoise = func(unrounded *encrypt.Noised) { s.unrounded = unrounded }
+	hooks.OnEncrypt, hooks.TamperWithDeal = s.keepPlaintext, s.editDealSecrets
 	if s.behavior.Dishonesty != "" {
-		config.Tamper, config.TamperWithCounts = s.tamperWithUpload, s.tamperWithCounts
+		hooks.Tamper, hooks.TamperWithCounts = s.tamperWithUpload, s.tamperWithCounts
 	}
 	return config
 }

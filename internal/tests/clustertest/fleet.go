@@ -13,6 +13,7 @@ import (
 	"blindcohort/internal/meter"
 	"blindcohort/internal/meter/device"
 	"blindcohort/internal/meter/store"
+	"blindcohort/internal/meter/testhooks"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/protocol/identity"
@@ -73,11 +74,11 @@ func (c *Cluster) enrollHomes() {
 				defer func() { <-processors }()
 				return work()
 			},
-			OnEncrypt: func(round protocol.RoundID, _ encrypt.Contribution, noised *encrypt.Noised) {
+			Hooks: &testhooks.Functions{OnEncrypt: func(round protocol.RoundID, _ encrypt.Contribution, noised *encrypt.Noised) {
 				c.fleet.mutex.Lock()
 				defer c.fleet.mutex.Unlock()
 				c.fleet.noised[uploadKey{round, meterID}] = noised
-			},
+			}},
 		}})
 	}
 }

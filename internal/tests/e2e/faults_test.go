@@ -10,6 +10,7 @@ import (
 
 	"blindcohort/internal/crypto/lattice/validity/validitytest"
 	"blindcohort/internal/meter"
+	"blindcohort/internal/meter/testhooks"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/client"
 	"blindcohort/internal/protocol/control"
@@ -21,7 +22,7 @@ import (
 
 // makeDishonest makes a home edit its upload, and try its best to prove the result.
 func makeDishonest(home *clustertest.Home, behavior validitytest.Behavior) {
-	home.Config.Tamper = func(encryption *meter.Encryption) (meter.ProverFactory, error) {
+	testhooks.Edit(&home.Config).Tamper = func(encryption *meter.Encryption) (meter.ProverFactory, error) {
 		upload := (*validitytest.Upload)(encryption)
 		newProver := func(binding wire.Digest) (meter.Prover, error) {
 			return validitytest.NewProver(upload, binding, validitytest.Strategy{})

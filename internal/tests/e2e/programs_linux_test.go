@@ -57,3 +57,19 @@ func TestCommandsOfTheUnitsRunAServerAndAMeter(t *testing.T) {
 		t.Errorf("blindcohort-meter runs without GODEBUG=clobberfree=1 (error %v)", err)
 	}
 }
+
+func TestOnlyTheCompleteProgramLinksTestHooks(t *testing.T) {
+	t.Parallel()
+	for _, suffix := range []string{"", "-server", "-meter"} {
+		content, err := os.ReadFile(clustertest.BuildProgram(t) + suffix)
+		if err != nil {
+			t.Fatal(err)
+		}
+		// The first pattern matches the linker's symbol for any implementation of the interface.
+		for _, pattern := range []string{`go:itab\.[^,\x00]+,blindcohort/internal/meter\.Hooks\x00`, `keyholder\.\(\*State\)\.GetSecrets`} {
+			if isLinked := regexp.MustCompile(pattern).Match(content); isLinked != (suffix == "") {
+				t.Errorf("blindcohort%s has a symbol %s: %t, expected %t", suffix, pattern, isLinked, !isLinked)
+			}
+		}
+	}
+}

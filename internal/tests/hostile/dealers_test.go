@@ -11,6 +11,7 @@ import (
 	"blindcohort/internal/crypto/lattice/keyshare"
 	"blindcohort/internal/crypto/lattice/keyshare/keysharetest"
 	"blindcohort/internal/meter/keyholder/keyholdertest"
+	"blindcohort/internal/meter/testhooks"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/client"
 	"blindcohort/internal/protocol/control"
@@ -35,7 +36,7 @@ func TestOversizedDealsAreDiscardedAndAttributed(t *testing.T) {
 	edits := [5]func(*lattice.Parameters, *keyshare.Secrets){keysharetest.OversizeKey, keysharetest.OversizeFlooding, keysharetest.SetAtBounds}
 	cluster := clustertest.Start(t, clustertest.Options{MeterCount: clusterMeterCount})
 	for _, home := range cluster.Homes {
-		home.Config.EditDealSecrets = edits[int(home.Config.Credential.MeterID)%len(edits)]
+		testhooks.Edit(&home.Config).TamperWithDeal = edits[int(home.Config.Credential.MeterID)%len(edits)]
 	}
 	ctx := cluster.NewContext()
 	summary := cluster.RunRound(ctx)

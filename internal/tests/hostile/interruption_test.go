@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"blindcohort/internal/meter"
+	"blindcohort/internal/meter/testhooks"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/client"
 	"blindcohort/internal/protocol/control"
@@ -144,7 +145,7 @@ func TestMeterWithABitFlippedBeforeSigningIsListed(t *testing.T) {
 	runUpload(t, func(run *uploadRun) {
 		u := &interruptedUpload{uploadRun: run}
 		u.editConfig = func(config *meter.Config) {
-			config.Tamper = func(encryption *meter.Encryption) (meter.ProverFactory, error) {
+			testhooks.Edit(config).Tamper = func(encryption *meter.Encryption) (meter.ProverFactory, error) {
 				encryption.Ciphertext[len(encryption.Ciphertext)-100] ^= 1
 				return nil, nil
 			}

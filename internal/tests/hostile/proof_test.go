@@ -14,6 +14,7 @@ import (
 	"blindcohort/internal/crypto/lattice/validity"
 	"blindcohort/internal/meter"
 	"blindcohort/internal/meter/store"
+	"blindcohort/internal/meter/testhooks"
 	"blindcohort/internal/platform/ctxtime"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/client"
@@ -270,7 +271,7 @@ func TestMeterWithWitnessAboveItsBoundSitsOut(t *testing.T) {
 	runUpload(t, func(u *uploadRun) {
 		encryptionCount := 0
 		u.editConfig = func(config *meter.Config) {
-			config.Tamper = func(encryption *meter.Encryption) (meter.ProverFactory, error) {
+			testhooks.Edit(config).Tamper = func(encryption *meter.Encryption) (meter.ProverFactory, error) {
 				encryptionCount++
 				encryption.Noised.Counts[0] = 1 << 20
 				return nil, nil

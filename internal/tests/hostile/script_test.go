@@ -14,6 +14,7 @@ import (
 	"blindcohort/internal/learning/update"
 	"blindcohort/internal/meter"
 	"blindcohort/internal/meter/store"
+	"blindcohort/internal/meter/testhooks"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/client"
 	"blindcohort/internal/protocol/identity"
@@ -119,11 +120,11 @@ func (s *script) newConfig(meterID identity.MeterID) meter.Config {
 		Keys: s.meters[meterID].keys, Credential: s.meters[meterID].credential, Trust: s.authority.Trust(),
 		Servers: []string{serverAddress}, Network: client.Options{Intercept: s.serve},
 		Store: s.disks[meterID], Learner: learner, Cache: s.cache,
-		OnEncrypt: func(_ protocol.RoundID, contribution encrypt.Contribution, noised *encrypt.Noised) {
+		Hooks: &testhooks.Functions{OnEncrypt: func(_ protocol.RoundID, contribution encrypt.Contribution, noised *encrypt.Noised) {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
 			s.plaintexts[meterID] = plaintext{contribution, noised}
-		},
+		}},
 	}
 }
 

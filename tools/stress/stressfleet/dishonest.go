@@ -24,6 +24,7 @@ import (
 	"blindcohort/internal/crypto/lattice/keyshare/keysharetest"
 	"blindcohort/internal/crypto/lattice/validity/validitytest"
 	"blindcohort/internal/meter"
+	"blindcohort/internal/meter/testhooks"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/client"
 	"blindcohort/internal/protocol/wire"
@@ -34,10 +35,10 @@ var selectiveDealers sync.Map // the meter ID, by round
 func (m *simulatedMeter) configureDishonesty(config *meter.Config) {
 	switch behavior := validitytest.Behavior(m.behavior); behavior {
 	case "bad_deal":
-		config.EditDealSecrets = keysharetest.OversizeFlooding
+		testhooks.Edit(config).TamperWithDeal = keysharetest.OversizeFlooding
 	case validitytest.Garbage, validitytest.BitFlip, validitytest.ScaledUpdate, validitytest.InflatedCount, validitytest.AtBound:
 		m.isInvalid = behavior != validitytest.AtBound
-		config.Tamper = func(encryption *meter.Encryption) (meter.ProverFactory, error) {
+		testhooks.Edit(config).Tamper = func(encryption *meter.Encryption) (meter.ProverFactory, error) {
 			upload := (*validitytest.Upload)(encryption)
 			if err := upload.Apply(behavior, 300); err != nil || !m.isInvalid {
 				return nil, err

@@ -32,6 +32,7 @@ import (
 	"blindcohort/internal/meter"
 	"blindcohort/internal/meter/device"
 	"blindcohort/internal/meter/store"
+	"blindcohort/internal/meter/testhooks"
 	"blindcohort/internal/operator/localcluster"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/client"
@@ -274,7 +275,7 @@ func (m *simulatedMeter) recordLedger(result meter.Result, ledger meter.Ledger) 
 func (m *simulatedMeter) runRounds(ctx context.Context, issuer *authority.Authority, servers []string, cache *meter.Cache) {
 	config := meter.Config{
 		Keys: m.keys, Credential: issuer.Enroll(m.id, m.keys.PublicKeys(), true), Trust: m.trust, Servers: servers, Store: new(store.Memory),
-		Learner: groupLearner{m.slot, int(m.id)}, TrainingTime: 500 * time.Millisecond, Cache: cache, OnEncrypt: m.recordContribution,
+		Learner: groupLearner{m.slot, int(m.id)}, TrainingTime: 500 * time.Millisecond, Cache: cache, Hooks: &testhooks.Functions{OnEncrypt: m.recordContribution},
 		Network: client.Options{Intercept: m.injectFaults, Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 			if err != nil || int(m.id) >= *flapCount {

@@ -1,5 +1,5 @@
 // Package keysharetest changes a dealer's secrets as a dishonest one would. Each function fits
-// meter.Config.EditDealSecrets.
+// meter.Hooks.EditDealSecrets.
 package keysharetest
 
 import (
