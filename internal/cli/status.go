@@ -182,8 +182,8 @@ func printReplicaTable(output io.Writer, members []control.MemberStatus) {
 	for _, member := range members {
 		role, details := overview.DescribeRole(&member)
 		if member.IsServing {
-			details = fmt.Sprintf("term %d, applied %d, %d connections, certificate until %s",
-				member.Term, member.AppliedIndex, member.ConnectionCount, member.CertificateExpiry.Format(time.DateOnly))
+			details = fmt.Sprintf("term %d, applied %d, %d connections, certificate until %s, version %s",
+				member.Term, member.AppliedIndex, member.ConnectionCount, member.CertificateExpiry.Format(time.DateOnly), member.Version)
 			if member.JoiningID != 0 {
 				details += fmt.Sprintf("; replica %d is replacing replica %d", member.JoiningID, member.LeavingID)
 			}

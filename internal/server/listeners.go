@@ -96,7 +96,7 @@ func (s *server) registerRoutes(public, peer httpapi.Router) {
 		Peer:     anyPeer.RequireAvailable(s.node),
 	}
 	s.service.Register(routers)
-	public.Require(s.admission.CheckRate)(protocol.RouteUnknown, httpapi.RefuseUnknownRoute)
+	public.Require(s.admission.CheckRate)(protocol.RouteUnknown, s.outdated.RefuseUnknownRoute)
 	peer(protocol.RouteUnknown, httpapi.RefuseUnknownRoute)
 	anyPeer.Require(s.recordPoll)(control.RouteReplica, func(_ context.Context, call *httpapi.Call) error { return call.WriteJSON(s.getStatus()) })
 	anyPeer(control.RouteKeyring, s.serveKeyring)

@@ -76,6 +76,7 @@ type server struct {
 	node        *replica.Node
 	admission   *httpapi.Admission
 	refusals    *operations.RefusalCounter
+	outdated    httpapi.OutdatedClients
 	limits      connectionLimits
 	startTime   time.Time
 }

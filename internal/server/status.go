@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"time"
 
+	"blindcohort/internal/platform/buildinfo"
 	"blindcohort/internal/protocol/control"
 )
 
@@ -33,6 +34,7 @@ func (s *server) getStatus() *control.ReplicaStatus {
 		UptimeSeconds:     time.Since(s.startTime).Seconds(),
 		CertificateExpiry: s.identity.Expiry(),
 	}
+	status.Version, status.OutdatedMeterCount = buildinfo.GetVersion(), s.outdated.CountAddresses()
 	if time.Now().After(status.CertificateExpiry) {
 		status.IsServing = false
 		status.Reason = fmt.Sprintf("its certificate has expired at %s; renew it with `blindcohort authority renew`", status.CertificateExpiry.Format(time.RFC3339))

@@ -78,6 +78,11 @@ type ReplicaStatus struct {
 	// FaultRevision changes with the answer to [RouteFaults], and is zero while that is empty.
 	FaultRevision uint64 `json:"fault_revision,omitempty,string"`
 
+	// Version is that of the server's program.
+	Version string `json:"version,omitempty"`
+	// OutdatedMeterCount is the number of IP addresses that have used an earlier wire version in the last one to two hours.
+	OutdatedMeterCount int `json:"outdated_meter_count,omitempty"`
+
 	// OperationsAddress is where a replica of the coordinator serves the dashboard, if it does.
 	OperationsAddress string `json:"operations_address,omitempty"`
 

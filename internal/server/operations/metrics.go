@@ -94,7 +94,11 @@ func formatMemberLabels(status *control.ReplicaStatus) prometheus.Labels {
 }
 
 func collectReplica(w metricWriter, status *control.ReplicaStatus) {
+	versionLabels := formatMemberLabels(status)
+	versionLabels["version"] = status.Version
+	w.withLabels(versionLabels).writeFlag("replica_build_info", "1, with the version of the server's program as a label.", true)
 	w = w.withLabels(formatMemberLabels(status))
+	w.writeGauge("replica_outdated_meters", "IP addresses that have used an earlier wire version in the last one to two hours.", float64(status.OutdatedMeterCount))
 	w.writeFlag("replica_serving", "1 if the replica has caught up and knows a leader.", status.IsServing)
 	w.writeFlag("replica_leader", "1 if the replica leads its group.", status.IsLeader)
 	w.writeGauge("replica_term", "The Raft term.", float64(status.Term))

@@ -122,7 +122,7 @@ func NewReport(status *control.Status) (*Report, error) {
 	if (report.State == StateRunning || report.State == StateBlocked) && len(report.Outages) > 0 {
 		report.State = StateOutage
 	}
-	report.Warnings = ListClockWarnings(status, time.Now())
+	report.Warnings = append(ListClockWarnings(status, time.Now()), listUpgradeWarnings(status)...)
 	if status.Policy == nil {
 		return report, nil
 	}
