@@ -10,7 +10,7 @@ import (
 	"blindcohort/internal/crypto/counts/countstest"
 	"blindcohort/internal/crypto/counts/prover"
 	"blindcohort/internal/crypto/pedersen"
-	"blindcohort/internal/learning/recipe"
+	"blindcohort/internal/forecasting/models"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/protocol/policy"
@@ -37,7 +37,7 @@ type manifestFixture struct {
 
 func newRound(authority *identity.Signer) (*protocol.Round, error) {
 	const roundCount = 32
-	trainingRecipe, err := recipe.New(slotCount, roundCount, 0)
+	trainingRecipe, err := models.NewRecipe(slotCount, roundCount, 0)
 	if err != nil {
 		return nil, err
 	}

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"blindcohort/internal/learning/recipe"
+	"blindcohort/internal/forecasting/models"
 	"blindcohort/internal/platform/vfs"
 	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/protocol/policy"
@@ -56,7 +56,7 @@ func newRequests(firstID identity.MeterID, count int) []Enrollment {
 func newPolicy(epsilon, delta float64) policy.Policy {
 	return mustSucceed(policy.Plan(policy.Request{
 		MinRosterSize: 300, MaxRosterSize: 450, EligibleFraction: 1, Epsilon: epsilon, Delta: delta,
-		Recipe: mustSucceed(recipe.New(8, 10, 0)),
+		Recipe: mustSucceed(models.NewRecipe(8, 10, 0)),
 	}))
 }
 

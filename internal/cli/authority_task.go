@@ -66,6 +66,9 @@ older copy, run "authority recover". Use --override-lost-tasks only if no file o
 		if err != nil {
 			return err
 		}
+		if err := checkForecaster(unsigned.Recipe.Model); err != nil {
+			return fmt.Errorf("policy file %s: %w", arguments[0], err)
+		}
 		if options.PilotMeters, err = parsePilotMeters(*pilotTexts, flags.Changed("pilot-meters")); err != nil {
 			return err
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"blindcohort/internal/cli/program"
+	"blindcohort/internal/forecasting/models"
 	"blindcohort/internal/operator"
 	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/protocol/policy"
@@ -31,8 +32,10 @@ Without a leader, a revocation therefore needs --force-keyring.`,
 	}
 	backupPath := command.Flags().String("restore", "", "continue from the models in this backup `file`; the default --timeout is then 10m")
 	discardModels := command.Flags().Bool("discard-models", false, "start from untrained models")
+	weightsPath := command.Flags().String("initial-weights", "", "the untrained model: a JSON `file` with one array of weights (default: random ones for the built-in forecaster)")
 	forceKeyring := command.Flags().Bool("force-keyring", false, "apply the task's revocations of certificates and receipt keys even if the coordinator refuses the task or does not answer")
 	command.MarkFlagsMutuallyExclusive("restore", "discard-models")
+	command.MarkFlagsMutuallyExclusive("restore", "initial-weights")
 	command.PreRun = func(_ *cobra.Command, arguments []string) {
 		connection.taskPath = arguments[0]
 		if *backupPath != "" { // a replica that falls silent holds an attempt for as long as a slow upload would take
@@ -48,10 +51,16 @@ Without a leader, a revocation therefore needs --force-keyring.`,
 			return err
 		}
 		change := &control.TaskChange{Task: *task, DiscardModels: *discardModels}
-		if *backupPath != "" {
-			if change.Backup, err = operator.LoadBackup(*backupPath); err != nil {
-				return err
-			}
+		switch {
+		case *backupPath != "":
+			change.Backup, err = operator.LoadBackup(*backupPath)
+		case command.Flags().Changed("initial-weights"):
+			err = session.LoadInitialWeights(ctx, change, *weightsPath)
+		case models.IsForecaster(task.Policy.Recipe.Name):
+			change.InitialWeights, err = models.DrawInitialWeights(task.Policy.Recipe.Model, task.Policy.Seed)
+		}
+		if err != nil {
+			return err
 		}
 		err = session.PublishTask(ctx, change, *forceKeyring, func(subject string, problem error) {
 			command.PrintErrf("Warning: %s: %v.\n", subject, problem)

@@ -12,6 +12,8 @@ import (
 
 	"blindcohort/internal/cli/program"
 	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/forecasting/models"
+	"blindcohort/internal/learning/recipe"
 	"blindcohort/internal/protocol/policy"
 	"blindcohort/internal/protocol/policy/sizing"
 	"blindcohort/internal/server/overview"
@@ -41,6 +43,9 @@ Refuses an unsafe or impossible choice, and says what to change.`,
 		}
 		if flags.Changed("stolen-key-bound") {
 			request.Policy.StolenKeyBound = stolenKeyBound
+		}
+		if err := completeModel(&request.Model); err != nil {
+			return err
 		}
 		report, err := sizing.Size(request)
 		if err != nil {
@@ -72,7 +77,9 @@ func addPlanFlags(flags *pflag.FlagSet, request *sizing.Request) {
 	flags.Float64Var(&overrides.MinUploadFraction, "min-upload-fraction", policy.DefaultMinUploadFraction, "fraction of a roster that must upload")
 	flags.IntVar(&request.SlotCount, "slot-count", sizing.DefaultSlotCount, "group models")
 	flags.IntVar(&request.RoundCount, "round-count", 0, fmt.Sprintf("training rounds (default: %d, if the budgets last)", sizing.DefaultRoundCount))
-	flags.IntVar(&request.ParameterCount, "parameter-count", 0, "parameters per model (default: the standard model)")
+	flags.IntVar(&request.Model.WeightCount, "parameter-count", 0, "weights per model (default: the standard model)")
+	flags.StringVar(&request.Model.Name, "model-name", "", "the `name` of your own model, which has exactly --parameter-count weights (default: the built-in forecaster)")
+	flags.StringVar(&request.Model.Parameters, "model-parameters", "", "`text` that meters pass to the learner of your own model")
 	flags.IntVar(&overrides.MinRosterSize, "min-roster-size", 0, "fewest meters in a round (default: 80% of those with budget in the last round)")
 	flags.IntVar(&overrides.MaxRosterSize, "max-roster-size", 0, "most meters in a round (default: 150% of those online, at most 120% of the fleet)")
 	flags.Uint32Var(&overrides.MaxRound, "max-round", 0, fmt.Sprintf("committee draws (default: %d times the training rounds, or more to last %d days)",
@@ -90,10 +97,33 @@ func checkPlanFlags(flags *pflag.FlagSet) (err error) {
 	}
 	flags.Visit(func(flag *pflag.Flag) {
 		isZero := slices.Contains([]string{"0", "-0", "0s"}, flag.Value.String())
-		if isZero && !slices.Contains([]string{"dropout-fraction", "stolen-key-bound", "output"}, flag.Name) {
+		if isZero && !slices.Contains([]string{"dropout-fraction", "stolen-key-bound", "output", "model-name", "model-parameters"}, flag.Name) {
 			err = fmt.Errorf("--%s is 0, expected a positive value", flag.Name)
 		}
 	})
+	return err
+}
+
+// completeModel replaces a model without a name by the built-in forecaster of about that size.
+func completeModel(model *recipe.Model) error {
+	switch {
+	case model.Name == "" && model.Parameters != "":
+		return errors.New("--model-parameters needs --model-name")
+	case model.Name == "":
+		network, err := models.SelectParameters(model.WeightCount)
+		*model = network.DescribeModel()
+		return err
+	case model.WeightCount == 0:
+		return errors.New("--model-name needs --parameter-count, the number of weights in that model")
+	}
+	return checkForecaster(*model)
+}
+
+// checkForecaster refuses a model that has the name of the built-in forecaster, unless that can train it.
+func checkForecaster(model recipe.Model) (err error) {
+	if models.IsForecaster(model.Name) {
+		_, err = models.ParseParameters(model)
+	}
 	return err
 }
 
@@ -113,7 +143,7 @@ func printPlanReport(output io.Writer, report *sizing.Report, policyPath string)
 	kilobytes := func(size int) int { return (size + 500) / 1000 }
 
 	fmt.Fprintln(output, "Training")
-	printRow("models", "%d of %d parameters, over %d rounds", p.Recipe.SlotCount, p.Recipe.ParameterCount(), p.Recipe.RoundCount)
+	printRow("models", "%d of %d parameters, over %d rounds", p.Recipe.SlotCount, p.Recipe.WeightCount, p.Recipe.RoundCount)
 	printRow("roster", "%d to %d meters, of which %.4g%% must upload", p.MinRosterSize, p.MaxRosterSize, 100*p.MinUploadFraction)
 	printRow("last round", "%d of %d online meters still have budget", report.LastRosterSize, report.OnlineCount)
 	printRow("pace", "%d rounds at once, then one per %v, for %.3g days from signing",

@@ -2,21 +2,19 @@ package meter
 
 import (
 	"crypto/sha256"
-	"errors"
 	"fmt"
 
 	countprover "blindcohort/internal/crypto/counts/prover"
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/crypto/lattice/encrypt"
 	"blindcohort/internal/crypto/lattice/validity"
-	"blindcohort/internal/forecasting/models"
-	"blindcohort/internal/forecasting/weather"
 	"blindcohort/internal/learning/update"
 	"blindcohort/internal/platform/memo"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/protocol/policy"
 	"blindcohort/internal/protocol/wire"
+	"blindcohort/learner"
 )
 
 // Cache holds the results of verifying public bytes. Meters that share one must trust the same
@@ -57,7 +55,7 @@ func (c *Cache) verifyTask(encoded []byte, authority identity.PublicKey) (*polic
 type verifiedBundle struct {
 	protocol.Bundle
 	digest wire.Digest
-	input  update.Input
+	input  learner.Input
 }
 
 func (c *Cache) verifyBundle(terms *policy.Policy, encoded []byte) (*verifiedBundle, error) {
@@ -69,13 +67,11 @@ func (c *Cache) verifyBundle(terms *policy.Policy, encoded []byte) (*verifiedBun
 		if bundle.Version.Sequence() != terms.Sequence {
 			return nil, fmt.Errorf("refusing bundle version %v: it is not of task %d", bundle.Version, terms.Sequence)
 		}
-		set, modelsErr := models.Decode(terms.Recipe, bundle.Models)
-		series, weatherErr := weather.Decode(bundle.Weather)
-		if err := errors.Join(modelsErr, weatherErr); err != nil {
+		input, err := update.NewInput(terms.Recipe, &bundle.Bundle)
+		if err != nil {
 			return nil, fmt.Errorf("refusing bundle version %v: %w", bundle.Version, err)
 		}
-		bundle.digest = bundle.Digest()
-		bundle.input = update.Input{Recipe: terms.Recipe, Round: bundle.Step, Models: set, Weather: series}
+		bundle.digest, bundle.input = bundle.Digest(), input
 		return bundle, nil
 	})
 }

@@ -15,7 +15,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"blindcohort/internal/learning/update"
 	"blindcohort/internal/meter/device"
 	"blindcohort/internal/meter/keyholder"
 	"blindcohort/internal/meter/store"
@@ -23,6 +22,7 @@ import (
 	"blindcohort/internal/protocol/client"
 	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/protocol/policy"
+	"blindcohort/learner"
 )
 
 // DefaultTrainingTime is the default of [Config.TrainingTime].
@@ -35,7 +35,7 @@ type Config struct {
 	Trust      *identity.Trust
 	Servers    []string // public addresses of any servers; the meter dials only these and those that its task allows
 	Store      store.Store
-	Learner    update.Learner
+	Learner    learner.Learner
 
 	// TrainingTime is how long the learner may run. The meter is silent for that time plus [StopMargin],
 	// whatever the learner does. A late update is replaced by zero.

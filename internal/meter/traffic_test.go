@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"blindcohort/internal/authority"
-	"blindcohort/internal/learning/optimizer"
+	"blindcohort/internal/forecasting/models/modelstest"
 	"blindcohort/internal/meter"
 	"blindcohort/internal/meter/store"
 	"blindcohort/internal/protocol"
@@ -171,7 +171,7 @@ func (f *idleFixture) publishPhase(sequence uint32, phase protocol.Phase) {
 	number, err := task.Policy.ComputeNumber(time.Now().Truncate(policy.MaxClockOffset/2), 1+f.roundIndex)
 	releasedtest.Check(f.t, err)
 	f.round = protocol.NewRoundID(sequence, number)
-	bundle := protocol.Bundle{Version: f.round, Step: 1, Models: optimizer.NewState(task.Policy.Recipe, [32]byte{}).EncodeModels()}
+	bundle := protocol.Bundle{Version: f.round, Step: 1, Models: modelstest.EncodeUntrainedModels(task.Policy.Recipe)}
 	f.board.Publish(&control.Directive{
 		Announcement: protocol.Announcement{
 			Cursor: protocol.Cursor{Round: f.round, Phase: phase}, TaskDigest: task.Digest(), UploadTime: cmp.Or(f.uploadTime, time.Hour),

@@ -9,6 +9,7 @@ import (
 	"blindcohort/internal/learning/update"
 	"blindcohort/internal/meter/device"
 	"blindcohort/internal/platform/ctxtime"
+	"blindcohort/learner"
 )
 
 // StopMargin follows the training time. In it the learner stops, and the meter normalizes the update.
@@ -21,7 +22,7 @@ var ErrLearnerRunning = errors.New("the learner did not stop at the end of the t
 
 // training is what one call of a learner returned.
 type training struct {
-	update update.Update
+	update learner.Update
 	err    error
 }
 
@@ -36,7 +37,7 @@ func (p *participation) train(ctx context.Context) error {
 		endTime = time.Now().Add(p.config.TrainingTime + StopMargin)
 		input := p.view.bundle.input
 		result := p.runLearner(ctx, input)
-		p.trained, p.TrainingError = update.Normalize(result.update, input.Recipe, input.Round), result.err
+		p.trained, p.TrainingError = update.Normalize(result.update, p.round.Task.Policy.Recipe, input.Step), result.err
 		clear(result.update.Values)
 		return nil
 	})
@@ -53,7 +54,7 @@ func (p *participation) train(ctx context.Context) error {
 }
 
 // runLearner returns when the learner has, or else halfway through the stop margin.
-func (m *Meter) runLearner(ctx context.Context, input update.Input) training {
+func (m *Meter) runLearner(ctx context.Context, input learner.Input) training {
 	if !m.isTraining.CompareAndSwap(false, true) {
 		return training{err: ErrLearnerRunning}
 	}
@@ -86,18 +87,18 @@ func (m *Meter) runLearner(ctx context.Context, input update.Input) training {
 }
 
 // callLearner returns an empty update if the learner fails, panics or names no slot of the recipe.
-func callLearner(ctx context.Context, learner update.Learner, input update.Input) (result training) {
+func callLearner(ctx context.Context, trainer learner.Learner, input learner.Input) (result training) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			result.err = fmt.Errorf("the learner panicked: %v", cause)
-		} else if slot := result.update.Slot; slot < 0 || slot >= input.Recipe.SlotCount {
-			result.err = fmt.Errorf("the learner selected slot %d, expected 0 to %d", slot, input.Recipe.SlotCount-1)
+		} else if slot := result.update.SlotIndex; slot < 0 || slot >= input.Spec.SlotCount {
+			result.err = fmt.Errorf("the learner selected slot %d, expected 0 to %d", slot, input.Spec.SlotCount-1)
 		}
 		if result.err != nil {
 			clear(result.update.Values)
-			result.update = update.Update{}
+			result.update = learner.Update{}
 		}
 	}()
-	result.update, result.err = learner.Train(ctx, input)
+	result.update, result.err = trainer.ComputeUpdate(ctx, input)
 	return result
 }

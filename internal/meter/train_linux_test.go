@@ -10,15 +10,15 @@ import (
 	"testing"
 	"time"
 
-	"blindcohort/internal/learning/update"
+	"blindcohort/learner"
 )
 
 // unfinishedLearner returns only when its context ends.
 type unfinishedLearner struct{}
 
-func (unfinishedLearner) Train(ctx context.Context, _ update.Input) (update.Update, error) {
+func (unfinishedLearner) ComputeUpdate(ctx context.Context, _ learner.Input) (learner.Update, error) {
 	<-ctx.Done()
-	return update.Update{}, ctx.Err()
+	return learner.Update{}, ctx.Err()
 }
 
 // Under nice, Linux may end a wait late by 0.5% of its length, up to 100 ms. A learner that stopped so
@@ -30,7 +30,7 @@ func TestLearnerStopsOnTimeInLongWindow(t *testing.T) {
 	const trainingTime, childVariable = 25 * time.Second, "METER_TEST_CHILD"
 	if os.Getenv(childVariable) != "" {
 		m, start := &Meter{config: Config{Learner: unfinishedLearner{}, TrainingTime: trainingTime}}, time.Now()
-		m.runLearner(t.Context(), update.Input{})
+		m.runLearner(t.Context(), learner.Input{})
 		fmt.Println(int64(time.Since(start) - trainingTime))
 		return
 	}

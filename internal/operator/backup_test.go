@@ -10,8 +10,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"blindcohort/internal/forecasting/models"
 	"blindcohort/internal/learning/optimizer"
-	"blindcohort/internal/learning/recipe"
 	"blindcohort/internal/platform/vfs"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/control"
@@ -22,9 +22,9 @@ import (
 // newBackup returns a backup of task 1 whose models depend only on slotCount.
 func newBackup(t *testing.T, slotCount int, roundNumber uint32) *control.Backup {
 	t.Helper()
-	training, err := recipe.New(slotCount, 8, 1000)
+	training, err := models.NewRecipe(slotCount, 8, 1000)
 	releasedtest.Check(t, err)
-	return &control.Backup{Version: protocol.NewRoundID(1, roundNumber), Optimizer: *optimizer.NewState(training, [32]byte{})}
+	return &control.Backup{Version: protocol.NewRoundID(1, roundNumber), Optimizer: *optimizer.NewState(training, [32]byte{}, nil)}
 }
 
 func expectBackupRound(t *testing.T, path string, expected uint32) {

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,6 +11,9 @@ import (
 
 	"blindcohort/internal/forecasting/models"
 	"blindcohort/internal/forecasting/onnx"
+	"blindcohort/internal/learning/optimizer"
+	"blindcohort/internal/learning/recipe"
+	"blindcohort/internal/learning/weights"
 	"blindcohort/internal/platform/outputfile"
 	"blindcohort/internal/platform/vfs"
 	"blindcohort/internal/protocol/control"
@@ -18,12 +22,13 @@ import (
 // stagingDirectoryName is the subdirectory that holds an export until all of its files are written.
 const stagingDirectoryName = ".export.tmp"
 
-var modelFilePattern = regexp.MustCompile(`^slot-(0|[1-9]\d*)\.onnx$`)
+var modelFilePattern = regexp.MustCompile(`^slot-(0|[1-9]\d*)\.(onnx|json)$`)
 
-var modelFormat = outputfile.Format{Name: "a model from `export`", Matches: outputfile.MatchPrefix(`^\x08.\x12\x0bblindcohort`)} // the ONNX producer name
+// modelFormat matches the producer name, in ONNX or in JSON.
+var modelFormat = outputfile.Format{Name: "a model from `export`", Matches: outputfile.MatchPrefix(`^(\x08.\x12\x0b|\{"producer":")blindcohort`)}
 
-// ExportModels writes each slot's model, with the weights that meters receive, to slot-N.onnx in
-// outputDirectory, removes the other slots of an earlier export, and returns the paths. A failed write
+// ExportModels writes each slot's model, with the weights that meters receive, to slot-N.onnx or
+// slot-N.json in outputDirectory, removes the other slots of an earlier export, and returns the paths. A failed write
 // leaves the earlier export unchanged. An interrupted replacement leaves files of only one export, without slot 0.
 func ExportModels(ctx context.Context, backup *control.Backup, outputDirectory string) ([]string, error) {
 	if err := os.MkdirAll(outputDirectory, 0o755); err != nil {
@@ -55,21 +60,16 @@ func ExportModels(ctx context.Context, backup *control.Backup, outputDirectory s
 
 // writeModels writes and syncs one file per slot, and returns their names.
 func writeModels(backup *control.Backup, directory string) ([]string, error) {
-	recipe := backup.Optimizer.Recipe()
-	set, err := models.Decode(recipe, backup.Optimizer.EncodeModels())
+	contents, extension, err := encodeModels(&backup.Optimizer)
 	if err != nil {
 		return nil, err
 	}
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return nil, err
 	}
-	names := make([]string, recipe.SlotCount)
-	for slot := range names {
-		content, err := onnx.Export(recipe, set, slot)
-		if err != nil {
-			return nil, err
-		}
-		names[slot] = fmt.Sprintf("slot-%d.onnx", slot)
+	names := make([]string, len(contents))
+	for slot, content := range contents {
+		names[slot] = fmt.Sprintf("slot-%d.%s", slot, extension)
 		path := filepath.Join(directory, names[slot])
 		if err := os.WriteFile(path, content, 0o644); err != nil {
 			return nil, err
@@ -81,7 +81,36 @@ func writeModels(backup *control.Backup, directory string) ([]string, error) {
 	return names, nil
 }
 
-// removeModels durably removes each slot-N.onnx in directory, slot 0 first. It removes none if one is a file of another format.
+// encodeModels returns each slot's file: ONNX for the built-in forecaster, and else JSON with the flat weights.
+func encodeModels(state *optimizer.State) (contents [][]byte, extension string, err error) {
+	r := state.Recipe()
+	flat, err := weights.Decode(r, state.EncodeModels())
+	if err != nil {
+		return nil, "", err
+	}
+	contents = make([][]byte, r.SlotCount)
+	if !models.IsForecaster(r.Name) {
+		for slot := 0; slot < r.SlotCount && err == nil; slot++ {
+			contents[slot], err = json.Marshal(weightsFile{"blindcohort", r.Model, slot, flat.Models[slot]})
+		}
+		return contents, "json", err
+	}
+	set, err := models.NewSet(r.Model, r.SlotCount, flat.ListCandidates())
+	for slot := 0; slot < r.SlotCount && err == nil; slot++ {
+		contents[slot], err = onnx.Export(set, slot)
+	}
+	return contents, "onnx", err
+}
+
+// weightsFile is the export of a model whose layout only its learner knows.
+type weightsFile struct {
+	Producer string `json:"producer"`
+	recipe.Model
+	SlotIndex int       `json:"slot_index"`
+	Weights   []float32 `json:"weights"`
+}
+
+// removeModels durably removes each model file in directory, slot 0 first. It removes none if one is a file of another format.
 func removeModels(directory string) error {
 	names, err := vfs.OS.ListDirectory(directory)
 	if err != nil {

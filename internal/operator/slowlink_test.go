@@ -40,7 +40,7 @@ func runOverSlowUplink(t *testing.T, uploadTime, timeout time.Duration, silentCo
 		releasedtest.Check(t, err)
 		task := protocoltest.NewTask(1)
 		task.Keyring = *keyring
-		backup := &control.Backup{Optimizer: *optimizer.NewState(task.Policy.Recipe, task.Policy.Seed), Ancestors: make([]wire.Digest, 12_000)}
+		backup := &control.Backup{Optimizer: *optimizer.NewState(task.Policy.Recipe, task.Policy.Seed, nil), Ancestors: make([]wire.Digest, 12_000)}
 		uplink := &slowUplink{session: session, change: &control.TaskChange{Task: *task, Backup: backup}}
 		link := &nettest.SlowLink{Network: nettest.NewNetwork(0), BytesPerSecond: len(wire.Marshal(uplink.change)) / int(uploadTime.Seconds())}
 		server := &http.Server{Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {

@@ -41,10 +41,10 @@ func (a *Announcement) Code(c *wire.Codec) {
 
 // Bundle holds the models of all slots, so that a download says nothing about a meter's group.
 type Bundle struct {
-	Version RoundID
-	Step    uint32 // position in the training recipe, from 1; rounds that decrypt nothing do not advance it
-	Models  []byte // see models.Decode
-	Weather []byte // see weather.Decode; may be empty
+	Version    RoundID
+	Step       uint32 // position in the training recipe, from 1; rounds that decrypt nothing do not advance it
+	Models     []byte // see weights.Decode
+	PublicData []byte // see daily.Decode; may be empty
 }
 
 // Code implements [wire.Message].
@@ -52,7 +52,7 @@ func (b *Bundle) Code(c *wire.Codec) {
 	b.Version.Code(c)
 	wire.Uint32(c, &b.Step)
 	c.Bytes(&b.Models)
-	c.Bytes(&b.Weather)
+	c.Bytes(&b.PublicData)
 }
 
 const bundleLabel = "bundle"

@@ -7,7 +7,6 @@ import (
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/forecasting/evaluate"
 	"blindcohort/internal/forecasting/models"
-	"blindcohort/internal/learning/recipe"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/simulate/population"
@@ -78,7 +77,7 @@ func (s *simulation) scoreBaselines(ctx context.Context) (err error) {
 }
 
 func (s *simulation) scoreBaseline(ctx context.Context, method baseline) (float64, error) {
-	training, err := recipe.New(method.slotCount, s.scenario.RoundCount, s.scenario.ParameterCount)
+	training, err := models.NewRecipe(method.slotCount, s.scenario.RoundCount, s.scenario.ParameterCount)
 	if err != nil {
 		return 0, err
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"blindcohort/internal/forecasting/models"
 	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/protocol/policy"
@@ -32,12 +33,16 @@ const (
 
 // sizeFleet returns the plan for onlineCount meters on at least shardCount shards. A maxRosterSize of 0 is the default.
 func sizeFleet(s *scenario.Scenario, onlineCount, maxRosterSize, shardCount int) (sized *sizing.Report, err error) {
+	network, err := models.SelectParameters(s.ParameterCount)
+	if err != nil {
+		return nil, err
+	}
 	request := sizing.Request{
-		FleetSize:      max(s.EnrolledCount, onlineCount),
-		OnlineCount:    onlineCount,
-		SlotCount:      s.SlotCount,
-		RoundCount:     s.RoundCount,
-		ParameterCount: s.ParameterCount,
+		FleetSize:   max(s.EnrolledCount, onlineCount),
+		OnlineCount: onlineCount,
+		SlotCount:   s.SlotCount,
+		RoundCount:  s.RoundCount,
+		Model:       network.DescribeModel(),
 		Policy: policy.Request{
 			MaxRosterSize:     maxRosterSize,
 			EligibleFraction:  min(s.Links[0].Share, 1),

@@ -13,7 +13,7 @@ import {
 import { checkCondition, checkRange } from "./errors.js";
 import { checkSignature } from "./identity.js";
 import { checkKeyring, isReceiptKeyRetired } from "./keyring.js";
-import { checkRecipe, checkWeather, decodeModels } from "./learning.js";
+import { checkRecipe, checkPublicData, decodeModels } from "./learning.js";
 import {
   Certificate,
   UnsignedReceipt,
@@ -195,7 +195,7 @@ export function checkBundle(bundle: Bundle, policy: Policy, stored: Bundle | nul
     policy.sequence,
   );
   decodeModels(bundle.models, policy.recipe);
-  checkWeather(bundle.weather);
+  checkPublicData(bundle.publicData);
 }
 
 /** Checks the round key, and returns what the upload needs from its certificate. */

@@ -152,10 +152,10 @@ export function defineStruct<T>(fields: { [Name in keyof T]: Codec<T[Name]> }): 
 }
 
 /** Prefixes `body` with the format version. */
-export function defineVersioned<T>(body: Codec<T>): Codec<T> {
-  const versionByte = restrictRange("version", u8, 1, 1);
+export function defineVersioned<T>(body: Codec<T>, version = 1): Codec<T> {
+  const versionByte = restrictRange("version", u8, version, version);
   return {
-    encode: (value) => Buffer.concat([versionByte.encode(1), body.encode(value)]),
+    encode: (value) => Buffer.concat([versionByte.encode(version), body.encode(value)]),
     read(reader) {
       versionByte.read(reader);
       return body.read(reader);

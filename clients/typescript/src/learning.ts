@@ -1,6 +1,7 @@
-// Recipe, models, weather and quantization (docs/wire/learning.md).
+// Recipe, models, public data and quantization (docs/wire/learning.md).
 import {
   bool,
+  bytes,
   decodeMessage,
   defineFixedBytes,
   defineList,
@@ -8,12 +9,16 @@ import {
   defineVersion1Or2,
   defineVersioned,
   i32,
+  u8,
 } from "./encoding.js";
-import { checkRange } from "./errors.js";
+import { checkRange, ValidationError } from "./errors.js";
 import type { Recipe } from "./messages.js";
 
 const BLOCK_LENGTH = 32;
-const Weather = defineVersioned(defineStruct({ firstDate: i32, days: defineList(defineFixedBytes(4)) }));
+const PublicData = defineVersioned(defineStruct({ firstDate: i32, recordSize: u8, records: bytes }), 2);
+const Version1PublicData = defineVersioned(
+  defineStruct({ firstDate: i32, days: defineList(defineFixedBytes(4)) }),
+);
 
 export interface Models {
   isShared: boolean;
@@ -26,23 +31,23 @@ export interface QuantizedUpdate {
   values: number[];
 }
 
-export function countParameters(recipe: Recipe): number {
-  return recipe.hiddenCount * (recipe.contextCount + 52) + 96;
-}
-
 export function checkRecipe(recipe: Recipe): void {
   checkRange("slot_count", recipe.slotCount, 1, 64);
   checkRange("round_count", recipe.roundCount, 1, 2 ** 20);
   checkRange("shared_round_count", recipe.sharedRoundCount, 0, recipe.roundCount);
-  checkRange("hidden_count", recipe.hiddenCount, 1, 1024);
-  checkRange("context_count", recipe.contextCount, 1, 72);
+  checkRange("weight_count", recipe.weightCount, 1, 2 ** 17);
+  checkRange("metric_count", recipe.metricCount, 1, 1);
   checkRange("shared_rate", recipe.sharedRate, 0, 1);
   checkRange("group_rate", recipe.groupRate, 0, 1);
-  checkRange("local_rate", recipe.localRate, 0, 1);
+  checkRange("weight_limit", recipe.weightLimit, 1, 1024);
+  checkRange("weight_decay", recipe.weightDecay, 0, 1);
+  checkRange("size of parameters", Buffer.byteLength(recipe.parameters), 0, 8192);
+  if (recipe.kind !== "training" || !/^[\w.-]{1,64}$/.test(recipe.name))
+    throw new ValidationError("the recipe has an invalid kind or name");
 }
 
 export function decodeModels(encoding: Buffer, recipe: Recipe): Models {
-  const count = countParameters(recipe);
+  const count = recipe.weightCount;
   const computeSize = (bitCount: number) =>
     Math.ceil(count / BLOCK_LENGTH) + Math.ceil((count * bitCount) / 8);
   const defineSet = (meanSize: number, slotSize: number) =>
@@ -87,9 +92,15 @@ function decodeDifference(blocks: Buffer, index: number): number {
   return (level - 15.5) * step;
 }
 
-export function checkWeather(encoding: Buffer): void {
-  if (encoding.length > 0)
-    checkRange("weather day count", decodeMessage(Weather, encoding).days.length, 0, 400);
+export function checkPublicData(encoding: Buffer): void {
+  if (encoding[0] === 1) {
+    checkRange("day count", decodeMessage(Version1PublicData, encoding).days.length, 0, 400);
+  } else if (encoding.length > 0) {
+    const { recordSize, records } = decodeMessage(PublicData, encoding);
+    checkRange("record_size", recordSize, 1, 255);
+    checkRange("size of the incomplete record", records.length % recordSize, 0, 0);
+    checkRange("day count", records.length / recordSize, 0, 400);
+  }
 }
 
 /** Clips, rotates and rounds `update`. One of the wrong length or with a non-finite value gets weight 0. */

@@ -21,6 +21,7 @@ import {
   type Codec,
   type Decoded,
 } from "./encoding.js";
+import { Version1Recipe } from "./migration.js";
 
 const bytes32 = defineFixedBytes(32);
 const signature = defineFixedBytes(64);
@@ -44,18 +45,21 @@ export const Credential = defineVersion1Or2(
 );
 export type Credential = Decoded<typeof Credential>;
 
-export const Recipe = defineVersioned(
-  defineStruct({
-    slotCount: int,
-    roundCount: int,
-    sharedRoundCount: int,
-    hiddenCount: int,
-    contextCount: int,
-    sharedRate: f32,
-    groupRate: f32,
-    localRate: f32,
-  }),
-);
+const RecipeFields = defineStruct({
+  kind: string,
+  name: string,
+  weightCount: int,
+  parameters: string,
+  metricCount: int,
+  slotCount: int,
+  roundCount: int,
+  sharedRoundCount: int,
+  sharedRate: f32,
+  groupRate: f32,
+  weightLimit: f32,
+  weightDecay: f32,
+});
+export const Recipe = defineVersioned(RecipeFields, 2);
 export type Recipe = Decoded<typeof Recipe>;
 
 const policyFields = {
@@ -88,6 +92,7 @@ function definePolicy(version: number) {
     isVersion3: defineAbsent(version === 3),
     isVersion4: defineAbsent(version === 4),
     ...policyFields,
+    recipe: version >= 5 ? Recipe : Version1Recipe,
     shareLifetime: version >= 3 ? i64 : defineAbsent(DEFAULT_SHARE_LIFETIME_NS),
     signingUnixNano: version >= 4 ? i64 : defineAbsent(0n),
     drawInterval: version >= 5 ? i64 : defineAbsent(0n),
@@ -177,7 +182,7 @@ export const Announcement = defineStruct({
 });
 export type Announcement = Decoded<typeof Announcement>;
 
-export const Bundle = defineStruct({ version: u64, step: u32, models: bytes, weather: bytes });
+export const Bundle = defineStruct({ version: u64, step: u32, models: bytes, publicData: bytes });
 export type Bundle = Decoded<typeof Bundle>;
 
 export const Certificate = defineStruct({

@@ -2,7 +2,6 @@
 // operations is part of the specification.
 import { checkPrimeSync } from "node:crypto";
 import { checkCondition, checkRange } from "./errors.js";
-import { countParameters } from "./learning.js";
 import type { Policy } from "./messages.js";
 import { countBits } from "./packing.js";
 
@@ -69,7 +68,7 @@ export interface Parameters extends Spec, Quantization, HeaderLayout {
 export function createSpec(policy: Policy, rosterSize: number): Spec {
   const { seed, minRosterSize, maxRosterSize, stolenKeyBound, noiseMultiplier, minUploadFraction, recipe } =
     policy;
-  const shape = { slotCount: recipe.slotCount, dimension: countParameters(recipe) + 1 };
+  const shape = { slotCount: recipe.slotCount, dimension: recipe.weightCount + recipe.metricCount };
   return {
     seed,
     minRosterSize,

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { ValidationError } from "../src/errors.js";
 import {
-  checkWeather,
+  checkPublicData,
   decodeModels,
   quantizeUpdate,
   rotateVector,
@@ -56,8 +56,8 @@ test("a non-finite update or one of the wrong length becomes zeros with weight 0
 });
 
 test("weather must have its stated number of days", () => {
-  checkWeather(decodeHex("01" + "00005000" + "00000001" + "80407878"));
+  checkPublicData(decodeHex("01" + "00005000" + "00000001" + "80407878"));
   assert.throws(() => {
-    checkWeather(decodeHex("01" + "00005000" + "00000002" + "80407878"));
+    checkPublicData(decodeHex("01" + "00005000" + "00000002" + "80407878"));
   }, ValidationError);
 });

@@ -8,8 +8,6 @@ import (
 	"testing"
 
 	"blindcohort/internal/forecasting/models"
-	"blindcohort/internal/learning/optimizer"
-	"blindcohort/internal/learning/recipe"
 )
 
 // runShortPilot evaluates homes with too few days to fine-tune, and returns the report and its text and page.
@@ -89,11 +87,11 @@ func TestShortHistoriesAreScoredOnSameHours(t *testing.T) {
 		homes[0].KWh[55*24+index] = float32(math.NaN())
 	}
 	d, err := NewPilot("pilot", homes, nil)
-	training, recipeErr := recipe.New(1, 1, 0)
+	training, recipeErr := models.NewRecipe(1, 1, 0)
 	if err := errors.Join(err, recipeErr); err != nil {
 		t.Fatal(err)
 	}
-	set := optimizer.NewState(training, NewSeed(1)).CopyModels()
+	set, _ := models.NewUntrainedSet(training, NewSeed(1))
 	m := newModelMethod([]*models.Set{set, set, set}, nil, false)
 	full, err := d.scoreMethod(t.Context(), m)
 	if err != nil {

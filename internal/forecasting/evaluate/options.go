@@ -63,7 +63,7 @@ func NewOptions() Options {
 
 // Validate reports the first option that is out of range.
 func (o Options) Validate() error {
-	r, err := recipe.New(o.SlotCount, o.RoundCount, 0)
+	r, err := models.NewRecipe(o.SlotCount, o.RoundCount, 0)
 	if err != nil {
 		return err
 	}
@@ -146,7 +146,7 @@ type variant struct {
 
 // trainFold trains one variant on the training homes of f.
 func (o Options) trainFold(ctx context.Context, d *Dataset, f fold, v variant, onRound RoundObserver) (*models.Set, error) {
-	r, err := recipe.New(v.slotCount, o.RoundCount, 0)
+	r, err := models.NewRecipe(v.slotCount, o.RoundCount, 0)
 	if err != nil {
 		return nil, err
 	}

@@ -11,7 +11,6 @@ import (
 	"blindcohort/internal/forecasting/models"
 	"blindcohort/internal/forecasting/readings"
 	"blindcohort/internal/learning/optimizer"
-	"blindcohort/internal/learning/recipe"
 )
 
 // newMeterDayCounts lists the lengths of history at which new meters are scored.
@@ -113,14 +112,18 @@ func (c *comparison) scoreMethods(ctx context.Context, methods map[string]method
 }
 
 func (c *comparison) scoreBaselines(ctx context.Context) error {
-	r, err := recipe.New(1, 1, 0)
+	r, err := models.NewRecipe(1, 1, 0)
+	if err != nil {
+		return err
+	}
+	untrained, err := models.NewUntrainedSet(r, NewSeed(c.Seed))
 	if err != nil {
 		return err
 	}
 	err = c.scoreMethods(ctx, map[string]method{
 		MethodYesterday: newAverageMethod(1),
 		MethodMean7Days: newAverageMethod(7),
-		MethodLocalOnly: newLocalMethod(optimizer.NewState(r, NewSeed(c.Seed)).CopyModels(), c.dataset.weather),
+		MethodLocalOnly: newLocalMethod(untrained, c.dataset.weather),
 	})
 	if err == nil && c.report.Methods[MethodYesterday].HourCount == 0 {
 		return fmt.Errorf("no home of %s has a reading on the test days from %s and a day of readings before it", c.dataset.name, c.dataset.firstTestDate)

@@ -4,13 +4,16 @@ import (
 	"strings"
 	"testing"
 
+	"blindcohort/internal/forecasting/models"
 	"blindcohort/internal/protocol/policy"
 	"blindcohort/internal/protocol/policy/sizing"
 )
 
 func TestNoiseIsThatOfThePlan(t *testing.T) {
 	o := newQuickOptions()
+	network, _ := models.SelectParameters(0)
 	plan, err := sizing.Size(sizing.Request{
+		Model:     network.DescribeModel(),
 		FleetSize: o.FleetSize, OnlineCount: o.OnlineCount, RoundCount: o.RoundCount, Policy: policy.Request{EligibleFraction: 1, MaxParticipations: o.MaxParticipations},
 	})
 	if err != nil {

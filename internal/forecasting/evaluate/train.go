@@ -25,6 +25,7 @@ import (
 	"blindcohort/internal/learning/optimizer"
 	"blindcohort/internal/learning/recipe"
 	"blindcohort/internal/learning/update"
+	"blindcohort/learner"
 )
 
 // exactClipNorm is the scale of a noise-free round, at which rounding is negligible.
@@ -65,13 +66,13 @@ type Round struct {
 	Noise Noise
 	// SumDishonestUploads, if not nil, returns what dishonest meters add to a slot. honestSum holds the
 	// participants' updates, before scaling and noise.
-	SumDishonestUploads func(input update.Input, slot int, honestSum []int32) optimizer.Total
+	SumDishonestUploads func(input forecast.Input, slot int, honestSum []int32) optimizer.Total
 }
 
 // RoundObserver receives the result of each round.
 type RoundObserver func(round uint32, metrics []optimizer.SlotMetrics, published *models.Set)
 
-// Training describes one training run. For the shared baseline use recipe.New(1, ...); for the
+// Training describes one training run. For the shared baseline use models.NewRecipe(1, ...); for the
 // oracle baseline set UseTrueGroups.
 type Training struct {
 	Recipe recipe.Recipe
@@ -100,7 +101,11 @@ func Train(ctx context.Context, training Training) (*models.Set, error) {
 	if err := training.Recipe.Validate(); err != nil {
 		return nil, err
 	}
-	state := optimizer.NewState(training.Recipe, training.Seed)
+	initialWeights, err := models.DrawInitialWeights(training.Recipe.Model, training.Seed)
+	if err != nil {
+		return nil, err
+	}
+	state := optimizer.NewState(training.Recipe, training.Seed, initialWeights)
 	published, err := models.Decode(training.Recipe, state.EncodeModels())
 	if err != nil {
 		return nil, err
@@ -111,7 +116,7 @@ func Train(ctx context.Context, training Training) (*models.Set, error) {
 		if err != nil {
 			return nil, err
 		}
-		input := update.Input{Recipe: training.Recipe, Round: number, Models: published, Weather: round.Weather}
+		input := forecast.Input{Round: number, Models: published, Weather: round.Weather}
 		sums, err := training.sumContributions(ctx, round, input)
 		if err != nil {
 			return nil, err
@@ -158,7 +163,7 @@ func (s *slotSum) add(values []int32, count int64) {
 	s.count += count
 }
 
-func (t Training) sumContributions(ctx context.Context, round Round, input update.Input) ([]slotSum, error) {
+func (t Training) sumContributions(ctx context.Context, round Round, input forecast.Input) ([]slotSum, error) {
 	sums := make([]slotSum, t.Recipe.SlotCount)
 	for slot := range sums {
 		sums[slot].values = make([]int32, t.Recipe.Dimension())
@@ -168,10 +173,10 @@ func (t Training) sumContributions(ctx context.Context, round Round, input updat
 		trained := t.trainParticipant(ctx, round.GetParticipant(index), input)
 		values, weight := update.Quantize(trained, t.Recipe, input.Round, clipNorm, coordinateBound)
 		if t.addNoise == nil {
-			sums[trained.Slot].add(values, int64(weight*clipNorm))
+			sums[trained.SlotIndex].add(values, int64(weight*clipNorm))
 			return nil
 		}
-		noisedValues, noisedCounts, err := t.addNoise(trained.Slot, weight, values)
+		noisedValues, noisedCounts, err := t.addNoise(trained.SlotIndex, weight, values)
 		for slot := range noisedValues {
 			sums[slot].add(noisedValues[slot], int64(noisedCounts[slot]))
 		}
@@ -180,17 +185,16 @@ func (t Training) sumContributions(ctx context.Context, round Round, input updat
 }
 
 // trainParticipant returns no values for a home that cannot train, which contributes zeros as on a meter.
-func (t Training) trainParticipant(ctx context.Context, participant Participant, input update.Input) update.Update {
-	learner := forecast.NewLearner(participant.Home, forecast.WithSeed(participant.Seed))
+func (t Training) trainParticipant(ctx context.Context, participant Participant, input forecast.Input) learner.Update {
+	trainer := forecast.NewLearner(participant.Home, forecast.WithSeed(participant.Seed))
 	if !t.UseTrueGroups || input.Models.IsShared {
-		trained, _ := learner.Train(ctx, input)
+		trained, _ := trainer.Train(ctx, input)
 		return trained
 	}
 	slot := participant.Group % t.Recipe.SlotCount
 	input.Models = input.Models.SelectModel(slot)
-	input.Recipe = input.Models.Recipe
-	trained, _ := learner.Train(ctx, input)
-	return update.Update{Slot: slot, Values: trained.Values}
+	trained, _ := trainer.Train(ctx, input)
+	return learner.Update{SlotIndex: slot, Values: trained.Values}
 }
 
 // releaseTotals adds the noise of all contributors to sums and applies the release threshold.

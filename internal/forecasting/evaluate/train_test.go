@@ -1,11 +1,11 @@
 package evaluate
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"math"
 	"math/rand/v2"
+	"reflect"
 	"sync"
 	"testing"
 
@@ -13,9 +13,9 @@ import (
 	"blindcohort/internal/crypto/lattice/encrypt"
 	"blindcohort/internal/crypto/lattice/latticetest"
 	"blindcohort/internal/forecasting/models"
+	"blindcohort/internal/forecasting/models/modelstest"
 	"blindcohort/internal/forecasting/synthetic"
 	"blindcohort/internal/learning/optimizer"
-	"blindcohort/internal/learning/recipe"
 	"blindcohort/internal/protocol/privacy"
 )
 
@@ -54,7 +54,7 @@ func scoreUnseenHomes(t *testing.T, set *models.Set, useTrueGroups bool) float64
 // decryption. Both paths must publish the same bytes in every round.
 func TestTrainMatchesEncryptedPath(t *testing.T) {
 	const meterCount = 300
-	r, _ := recipe.New(2, 3, 1000)
+	r, _ := models.NewRecipe(2, 3, 1000)
 	r.SharedRoundCount = 1
 	spec := latticetest.NewSpec(r.SlotCount, r.Dimension(), meterCount)
 	spec.NoiseMultiplier = 2
@@ -70,7 +70,7 @@ func TestTrainMatchesEncryptedPath(t *testing.T) {
 	}
 
 	var mutex sync.Mutex
-	sum, state, releaseCount := parameters.NewSum(), optimizer.NewState(r, NewSeed(1)), 0
+	sum, state, releaseCount := parameters.NewSum(), modelstest.NewUntrainedState(r, NewSeed(1)), 0
 	_, err := Train(t.Context(), Training{
 		Recipe: r, Seed: NewSeed(1), UseTrueGroups: true,
 		GetRound: func(uint32) (Round, error) { return round, nil },
@@ -90,7 +90,7 @@ func TestTrainMatchesEncryptedPath(t *testing.T) {
 			}
 			state.Apply(number, totals, parameters.ClipNorm())
 			decrypted, err := models.Decode(r, state.EncodeModels())
-			if err != nil || !bytes.Equal(decrypted.Encode(), published.Encode()) {
+			if err != nil || !reflect.DeepEqual(decrypted, published) {
 				t.Errorf("round %d: the models differ, error %v", number, err)
 			}
 			sum = parameters.NewSum()
@@ -121,7 +121,7 @@ func TestSummedNoiseHasVarianceOfAllContributors(t *testing.T) {
 
 func TestShortPrivateRunLearnsGroups(t *testing.T) {
 	const meterCount, roundCount = 3500, 12
-	r, _ := recipe.New(8, roundCount, 0)
+	r, _ := models.NewRecipe(8, roundCount, 0)
 	round := newRound(500)
 	round.ContributorCount = meterCount
 	round.Noise = latticetest.Derive(t, lattice.Spec{
@@ -153,7 +153,7 @@ func TestOracleBeatsSharedModel(t *testing.T) {
 	round := newRound(200)
 	maes := map[int]float64{}
 	for _, slotCount := range []int{1, synthetic.ProfileCount} {
-		r, _ := recipe.New(slotCount, 15, 0)
+		r, _ := models.NewRecipe(slotCount, 15, 0)
 		set, err := Train(t.Context(), Training{Recipe: r, UseTrueGroups: true, GetRound: func(uint32) (Round, error) { return round, nil }})
 		if err != nil {
 			t.Fatal(err)
@@ -168,7 +168,7 @@ func TestOracleBeatsSharedModel(t *testing.T) {
 func TestTrainStopsWhenCanceled(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	r, _ := recipe.New(1, 1, 0)
+	r, _ := models.NewRecipe(1, 1, 0)
 	if _, err := Train(ctx, Training{Recipe: r, GetRound: func(uint32) (Round, error) { return newRound(1), nil }}); !errors.Is(err, context.Canceled) {
 		t.Errorf("error is %v, expected %v", err, context.Canceled)
 	}

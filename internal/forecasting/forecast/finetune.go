@@ -64,7 +64,7 @@ func (f *Forecaster) buildExamples(endDayIndex int) (examples []*features.Exampl
 // diverges, it returns the published model.
 func (f *Forecaster) trainLocalModel(examples []*features.Example) *models.Model {
 	start := f.set.Models[findLowest(f.evaluateModels(context.Background(), f.set.ListCandidates(), examples))]
-	model, gradient := models.Wrap(f.set.Recipe, slices.Clone(start.Weights)), models.New(f.set.Recipe)
+	model, gradient := models.Wrap(f.set.Parameters, slices.Clone(start.Weights)), models.New(f.set.Parameters)
 	random := rand.New(rand.NewPCG(0, 0))
 	stepCount := fineTuningPassCount * len(examples)
 	for pass := range fineTuningPassCount {

@@ -10,18 +10,18 @@ import (
 	"blindcohort/internal/forecasting/models"
 	"blindcohort/internal/forecasting/readings"
 	"blindcohort/internal/forecasting/synthetic"
-	"blindcohort/internal/learning/optimizer"
-	"blindcohort/internal/learning/recipe"
-	"blindcohort/internal/learning/update"
+	"blindcohort/internal/learning/weights"
+	"blindcohort/learner"
 )
 
 const dayCount = 200
 
 var fleet = synthetic.NewFleet(1, 280, dayCount+1)
 
-func newInput(parameterCount int) update.Input {
-	r, _ := recipe.New(8, 1, parameterCount)
-	return update.Input{Recipe: r, Round: 1, Models: optimizer.NewState(r, [32]byte{}).CopyModels(), Weather: fleet.Weather()}
+func newInput(parameterCount int) Input {
+	r, _ := models.NewRecipe(8, 1, parameterCount)
+	set, _ := models.NewUntrainedSet(r, [32]byte{})
+	return Input{Round: 1, Models: set, Weather: fleet.Weather()}
 }
 
 func generateHome(meterID uint32, profile synthetic.Profile) *readings.Hourly {
@@ -29,16 +29,16 @@ func generateHome(meterID uint32, profile synthetic.Profile) *readings.Hourly {
 }
 
 // newSpecializedInput returns untrained models, except that slot has been trained on home.
-func newSpecializedInput(slot int, home *readings.Hourly) update.Input {
+func newSpecializedInput(slot int, home *readings.Hourly) Input {
 	input := newInput(0)
 	input.Models.Models[slot] = TrainLocally(input.Models, home, input.Weather).Models[0]
 	return input
 }
 
 // getUpdate returns the learner's update, which must have values exactly if there is no error.
-func getUpdate(tb testing.TB, learner *Learner, input update.Input) update.Update {
+func getUpdate(tb testing.TB, trainer *Learner, input Input) learner.Update {
 	tb.Helper()
-	trained, err := learner.Train(tb.Context(), input)
+	trained, err := trainer.Train(tb.Context(), input)
 	if (err == nil) != (trained.Values != nil) {
 		tb.Errorf("Train returned %d values and the error %v", len(trained.Values), err)
 	}
@@ -49,13 +49,13 @@ func TestTrainSelectsBestModel(t *testing.T) {
 	home := generateHome(1, synthetic.HeatPump)
 	input := newSpecializedInput(5, home)
 	selected, fixed := getUpdate(t, NewLearner(home, WithSeed(1)), input), getUpdate(t, NewLearner(home, WithSeed(1), WithSlot(2)), input)
-	if selected.Slot != 5 || fixed.Slot != 2 {
-		t.Fatalf("slots are %d and %d, expected 5 and 2", selected.Slot, fixed.Slot)
+	if selected.SlotIndex != 5 || fixed.SlotIndex != 2 {
+		t.Fatalf("slots are %d and %d, expected 5 and 2", selected.SlotIndex, fixed.SlotIndex)
 	}
-	if last := input.Recipe.Dimension() - 1; selected.Values[last] >= fixed.Values[last] {
+	if last := len(selected.Values) - 1; selected.Values[last] >= fixed.Values[last] {
 		t.Errorf("encoded losses are %v and %v, expected the first to be lower", selected.Values[last], fixed.Values[last])
 	}
-	if input.Models.IsShared = true; getUpdate(t, NewLearner(home), input).Slot != 0 {
+	if input.Models.IsShared = true; getUpdate(t, NewLearner(home), input).SlotIndex != 0 {
 		t.Error("the learner left slot 0 in the shared phase")
 	}
 }
@@ -131,15 +131,15 @@ func TestSelectionFollowsDrift(t *testing.T) {
 	if first, second := forecaster.SelectSlot(driftDay), forecaster.SelectSlot(driftDay+35); first != 1 || second != 6 {
 		t.Errorf("slots are %d before the drift and %d after it, expected 1 and 6", first, second)
 	}
-	if slot := getUpdate(t, NewLearner(drifting, WithSeed(1)), input).Slot; slot != 6 {
+	if slot := getUpdate(t, NewLearner(drifting, WithSeed(1)), input).SlotIndex; slot != 6 {
 		t.Errorf("the learner trains slot %d, expected 6", slot)
 	}
 }
 
 func TestBiasCorrectionRemovesConstantExcess(t *testing.T) {
-	r, _ := recipe.New(1, 1, 0)
-	set := &models.Set{Recipe: r, Models: []*models.Model{models.New(r)}}
-	set.Models[0].Linear[models.OutputExpected*recipe.FeatureCount] = 1 // feature 0 is the constant 0.5
+	r, _ := models.NewRecipe(1, 1, 0)
+	set, _ := models.NewSet(r.Model, 1, [][]float32{make([]float32, r.WeightCount)})
+	set.Models[0].Linear[models.OutputExpected*models.FeatureCount] = 1 // feature 0 is the constant 0.5
 	forecaster := NewForecaster(set, &readings.Hourly{KWh: slices.Repeat([]float32{0.95}, 24*40)}, nil)
 	plain, _ := forecaster.Predict(40)
 	forecaster.CorrectBias = true
@@ -150,10 +150,10 @@ func TestBiasCorrectionRemovesConstantExcess(t *testing.T) {
 }
 
 func TestOnlyHomesThatExportedGetNegativeForecasts(t *testing.T) {
-	r, _ := recipe.New(1, 1, 0)
-	set := &models.Set{Recipe: r, Models: []*models.Model{models.New(r)}}
-	for output := range recipe.OutputCount {
-		set.Models[0].Linear[output*recipe.FeatureCount] = -4 // feature 0 is the constant 0.5
+	r, _ := models.NewRecipe(1, 1, 0)
+	set, _ := models.NewSet(r.Model, 1, [][]float32{make([]float32, r.WeightCount)})
+	for output := range models.OutputCount {
+		set.Models[0].Linear[output*models.FeatureCount] = -4 // feature 0 is the constant 0.5
 	}
 	for firstKWh, isNegative := range map[float32]bool{0: false, -1e6: false, -0.1: true} {
 		home := &readings.Hourly{KWh: slices.Repeat([]float32{1}, 24*40)}
@@ -213,18 +213,18 @@ func TestErrorsMatchDefinitions(t *testing.T) {
 }
 
 func FuzzHostileModels(f *testing.F) {
-	r, _ := recipe.New(2, 1, 1000)
+	r, _ := models.NewRecipe(2, 1, 1000)
 	home := fleet.Generate(synthetic.Home{}, 0, 45)
 	for _, pattern := range []string{"\x00", "\xff\x7f", "\xff\x80\x7f", "\xc0\x7f\x01"} {
 		f.Add([]byte(pattern))
 	}
 	f.Fuzz(func(t *testing.T, pattern []byte) {
-		data := append([]byte{1, 0}, slices.Repeat(pattern, models.EncodedSize(r)/max(len(pattern), 1))...)
-		set, err := models.Decode(r, append(data, make([]byte, models.EncodedSize(r))...)[:models.EncodedSize(r)])
+		data := append([]byte{1, 0}, slices.Repeat(pattern, weights.EncodedSize(r)/max(len(pattern), 1))...)
+		set, err := models.Decode(r, append(data, make([]byte, weights.EncodedSize(r))...)[:weights.EncodedSize(r)])
 		if err != nil {
 			t.Fatal(err)
 		}
-		values := getUpdate(t, NewLearner(home, WithSeed(1)), update.Input{Recipe: r, Models: set}).Values
+		values := getUpdate(t, NewLearner(home, WithSeed(1)), Input{Models: set}).Values
 		days, err := Predict(set, home, nil, home.DayCount(), 1)
 		if err != nil {
 			t.Fatal(err)

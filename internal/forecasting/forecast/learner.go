@@ -17,7 +17,7 @@ import (
 	"blindcohort/internal/forecasting/models"
 	"blindcohort/internal/forecasting/readings"
 	"blindcohort/internal/learning/recipe"
-	"blindcohort/internal/learning/update"
+	"blindcohort/learner"
 )
 
 const (
@@ -38,10 +38,10 @@ const (
 var (
 	ErrNoTrainingData = errors.New("the sampled days have no readings with a usable day before them")
 	ErrDiverged       = errors.New("the gradient is not finite")
-	errModelShape     = errors.New("the models do not have the recipe's shape")
+	errMissingModel   = errors.New("the input has no model for the slot")
 )
 
-// Learner implements [update.Learner] for one home. It is safe for concurrent use.
+// Learner implements [learner.Learner] for one home. It is safe for concurrent use.
 type Learner struct {
 	home      *readings.Hourly
 	seed      uint64
@@ -90,10 +90,10 @@ var trainerPool = sync.Pool{New: func() any {
 // returns the mean gradient of one pass of stochastic gradient descent from that model. A home
 // without readings goes through the same steps, and then returns no values. It checks ctx before each
 // pass of one model over one day.
-func (l *Learner) Train(ctx context.Context, input update.Input) (update.Update, error) {
+func (l *Learner) Train(ctx context.Context, input Input) (learner.Update, error) {
 	set := input.Models
-	if set == nil || !set.Recipe.HasSameShape(input.Recipe) || l.fixedSlot >= len(set.Models) {
-		return update.Update{}, errModelShape
+	if set == nil || l.fixedSlot >= len(set.Models) {
+		return learner.Update{}, errMissingModel
 	}
 	t := trainerPool.Get().(*trainer)
 	defer t.release()
@@ -104,9 +104,9 @@ func (l *Learner) Train(ctx context.Context, input update.Input) (update.Update,
 	if l.fixedSlot >= 0 {
 		slot = l.fixedSlot
 	}
-	values := make([]float32, input.Recipe.Dimension())
-	gradient := values[:input.Recipe.ParameterCount()]
-	t.descend(ctx, input.Recipe, set.Models[slot], gradient)
+	values := make([]float32, len(set.Models[slot].Weights)+1)
+	gradient := values[:len(values)-1]
+	t.descend(ctx, set.Parameters, set.Models[slot], gradient)
 
 	loss := recipe.EncodeLoss(errorSums[min(slot, len(errorSums)-1)] / max(validHourCount, 1))
 	values[len(values)-1] = loss
@@ -120,10 +120,10 @@ func (l *Learner) Train(ctx context.Context, input update.Input) (update.Update,
 	case !isFinite:
 		err = ErrDiverged
 	default:
-		return update.Update{Slot: slot, Values: values}, nil
+		return learner.Update{SlotIndex: slot, Values: values}, nil
 	}
 	clear(values)
-	return update.Update{Slot: slot}, err
+	return learner.Update{SlotIndex: slot}, err
 }
 
 // release erases the trained model and the last gradient, and returns t to the pool.
@@ -150,7 +150,7 @@ func (l *Learner) appendCandidateDays(dayIndexes []int) []int {
 }
 
 // drawExamples fills t.examples and returns their number of valid hours.
-func (l *Learner) drawExamples(ctx context.Context, t *trainer, input update.Input) (validHourCount float32) {
+func (l *Learner) drawExamples(ctx context.Context, t *trainer, input Input) (validHourCount float32) {
 	random := rand.New(rand.NewPCG(l.seed, uint64(input.Round)))
 	candidates := l.appendCandidateDays(make([]int, 0, trainingDayCount))
 	for index := 0; index < len(t.examples) && ctx.Err() == nil; index++ {
@@ -167,9 +167,9 @@ func (l *Learner) drawExamples(ctx context.Context, t *trainer, input update.Inp
 }
 
 // descend takes one pass over the examples from start, and adds the mean gradient to meanGradient.
-func (t *trainer) descend(ctx context.Context, r recipe.Recipe, start *models.Model, meanGradient []float32) {
-	if t.model == nil || t.model.HiddenCount != r.HiddenCount || t.model.ContextCount != r.ContextCount {
-		t.model, t.gradient = models.New(r), models.New(r)
+func (t *trainer) descend(ctx context.Context, p models.Parameters, start *models.Model, meanGradient []float32) {
+	if t.model == nil || t.model.HiddenCount != p.HiddenCount || t.model.ContextCount != p.ContextCount {
+		t.model, t.gradient = models.New(p), models.New(p)
 	}
 	copy(t.model.Weights, start.Weights)
 	for batch := range slices.Chunk(t.examples[:], batchDayCount) {
@@ -180,7 +180,7 @@ func (t *trainer) descend(ctx context.Context, r recipe.Recipe, start *models.Mo
 			}
 			t.addGradient(t.model, example, t.gradient)
 		}
-		kernel.AddScaled(t.model.Weights, -r.LocalRate/batchDayCount, t.gradient.Weights)
+		kernel.AddScaled(t.model.Weights, -p.LocalRate/batchDayCount, t.gradient.Weights)
 		kernel.AddScaled(meanGradient, 1.0/sampleDayCount, t.gradient.Weights)
 	}
 }

@@ -8,13 +8,12 @@ import (
 	"blindcohort/internal/forecasting/features"
 	"blindcohort/internal/forecasting/kernel"
 	"blindcohort/internal/forecasting/models"
-	"blindcohort/internal/learning/recipe"
 )
 
 // outputLosses defines the training loss by its slope in each output's residual (forecast less
 // target): weight * (clamp(residual/width, -limit, limit) + offset). With limit 1 that is a smoothed
 // pinball loss for the quantile (1-offset)/2; with a large limit it is the squared loss.
-var outputLosses = [recipe.OutputCount]struct{ weight, width, limit, offset float32 }{
+var outputLosses = [models.OutputCount]struct{ weight, width, limit, offset float32 }{
 	models.OutputLow:      {weight: 0.35, width: 0.02, limit: 1, offset: 0.8},
 	models.OutputMedian:   {weight: 1, width: 0.05, limit: 1},
 	models.OutputHigh:     {weight: 0.35, width: 0.1, limit: 1, offset: -0.8},
@@ -40,7 +39,7 @@ func (n *network) addGradient(model *models.Model, example *features.Example, gr
 	output := n.predict(model, example)
 	for index, loss := range outputLosses {
 		slopes, forecast := n.outputGradient.Row(index), output.Row(index)
-		inverseWidth, weight := 1/loss.width, loss.weight/recipe.HourCount
+		inverseWidth, weight := 1/loss.width, loss.weight/models.HourCount
 		for hour := range slopes {
 			slopes[hour] = (forecast[hour] - example.Target[hour]) * inverseWidth
 		}

@@ -12,7 +12,6 @@ import (
 	"blindcohort/internal/forecasting/models"
 	"blindcohort/internal/forecasting/readings"
 	"blindcohort/internal/forecasting/weather"
-	"blindcohort/internal/learning/recipe"
 )
 
 const (
@@ -42,7 +41,7 @@ type Day struct {
 	// Start is midnight in the home's time zone.
 	Start time.Time `json:"start"`
 	// Hours is indexed by local clock hour.
-	Hours [recipe.HourCount]Hour `json:"hours"`
+	Hours [models.HourCount]Hour `json:"hours"`
 }
 
 // Predict forecasts dayCount days of home from firstDayIndex on, with fine-tuning and bias correction.

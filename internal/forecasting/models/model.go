@@ -1,4 +1,4 @@
-// Package models defines the forecasting network and the encoding in which servers publish it.
+// Package models defines the forecasting network and its layout in a flat vector of weights.
 //
 // For hour h and output o, with context c and hourly features x, a model computes
 //
@@ -13,7 +13,6 @@ import (
 	"math"
 
 	"blindcohort/internal/forecasting/kernel"
-	"blindcohort/internal/learning/recipe"
 )
 
 // The indexes of a model's outputs.
@@ -24,18 +23,16 @@ const (
 	OutputExpected        // the expected value
 )
 
-const hourCount = recipe.HourCount
-
 // Input is what a model reads to forecast one day.
 type Input struct {
 	// Context describes the whole day. A model reads the first ContextCount values.
-	Context [recipe.MaxContextCount]float32
+	Context [MaxContextCount]float32
 	// Features is a FeatureCount x HourCount matrix.
-	Features [recipe.FeatureCount * hourCount]float32
+	Features [FeatureCount * HourCount]float32
 }
 
 // Output is an OutputCount x HourCount matrix.
-type Output [recipe.OutputCount * hourCount]float32
+type Output [OutputCount * HourCount]float32
 
 // Row returns the hourly values of the output at index.
 func (o *Output) Row(index int) *kernel.Row { return kernel.RowAt(o[:], index) }
@@ -52,21 +49,21 @@ type Model struct {
 	Linear  []float32 // OutputCount x FeatureCount
 }
 
-// New returns a model of r's shape whose weights are zero.
-func New(r recipe.Recipe) *Model { return Wrap(r, make([]float32, r.ParameterCount())) }
+// New returns a model of p's shape whose weights are zero.
+func New(p Parameters) *Model { return Wrap(p, make([]float32, p.countWeights())) }
 
-// Wrap returns the model of r's shape that aliases weights, which must have r.ParameterCount() values.
-func Wrap(r recipe.Recipe, weights []float32) *Model {
-	m := &Model{HiddenCount: r.HiddenCount, ContextCount: r.ContextCount, Weights: weights}
+// Wrap returns the model of p's shape that aliases weights, which must have the length of that shape.
+func Wrap(p Parameters, weights []float32) *Model {
+	m := &Model{HiddenCount: p.HiddenCount, ContextCount: p.ContextCount, Weights: weights}
 	take := func(count int) (part []float32) {
 		part, weights = weights[:count:count], weights[count:]
 		return part
 	}
-	m.Context = take(r.HiddenCount * r.ContextCount)
-	m.Hour = take(r.HiddenCount * hourCount)
-	m.Feature = take(r.HiddenCount * recipe.FeatureCount)
-	m.Output = take(recipe.OutputCount * r.HiddenCount)
-	m.Linear = take(recipe.OutputCount * recipe.FeatureCount)
+	m.Context = take(p.HiddenCount * p.ContextCount)
+	m.Hour = take(p.HiddenCount * HourCount)
+	m.Feature = take(p.HiddenCount * FeatureCount)
+	m.Output = take(OutputCount * p.HiddenCount)
+	m.Linear = take(OutputCount * FeatureCount)
 	return m
 }
 
@@ -76,7 +73,7 @@ type Workspace struct {
 	hidden, hiddenGradient []float32 // HiddenCount x HourCount
 	perUnit                []float32 // HiddenCount
 	outputTransposed       []float32 // HiddenCount x OutputCount
-	featuresTransposed     [hourCount * recipe.FeatureCount]float32
+	featuresTransposed     [HourCount * FeatureCount]float32
 }
 
 var ones = func() (row kernel.Row) {
@@ -88,10 +85,10 @@ var ones = func() (row kernel.Row) {
 
 func (w *Workspace) resize(hiddenCount int) {
 	if len(w.perUnit) != hiddenCount {
-		w.hidden = make([]float32, hiddenCount*hourCount)
-		w.hiddenGradient = make([]float32, hiddenCount*hourCount)
+		w.hidden = make([]float32, hiddenCount*HourCount)
+		w.hiddenGradient = make([]float32, hiddenCount*HourCount)
 		w.perUnit = make([]float32, hiddenCount)
-		w.outputTransposed = make([]float32, hiddenCount*recipe.OutputCount)
+		w.outputTransposed = make([]float32, hiddenCount*OutputCount)
 	}
 }
 
@@ -111,13 +108,13 @@ func (m *Model) Forward(w *Workspace, input *Input, output *Output) {
 // Backward adds the gradient of a loss with respect to the weights to gradient, given its gradient
 // with respect to the output. w must hold the forward pass of the same model and input.
 func (m *Model) Backward(w *Workspace, input *Input, outputGradient *Output, gradient *Model) {
-	transpose(w.featuresTransposed[:], input.Features[:], recipe.FeatureCount)
+	transpose(w.featuresTransposed[:], input.Features[:], FeatureCount)
 	kernel.AddProduct(gradient.Linear, outputGradient[:], w.featuresTransposed[:])
-	for index := range recipe.OutputCount {
+	for index := range OutputCount {
 		kernel.AddDots(gradient.Output[index*m.HiddenCount:][:m.HiddenCount], w.hidden, outputGradient.Row(index)[:])
 	}
 
-	transpose(w.outputTransposed, m.Output, recipe.OutputCount)
+	transpose(w.outputTransposed, m.Output, OutputCount)
 	clear(w.hiddenGradient)
 	kernel.AddProduct(w.hiddenGradient, w.outputTransposed, outputGradient[:])
 	kernel.MaskPositive(w.hiddenGradient, w.hidden)

@@ -4,8 +4,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"testing"
-
-	"blindcohort/internal/learning/recipe"
 )
 
 func fillNormal(random *rand.Rand, values []float32, deviation float64) {
@@ -17,23 +15,23 @@ func fillNormal(random *rand.Rand, values []float32, deviation float64) {
 // computeObjective evaluates the package comment's formula in float64, and returns the dot product
 // of the output with direction.
 func computeObjective(m *Model, input *Input, direction *Output) (objective float64) {
-	for hour := range hourCount {
+	for hour := range HourCount {
 		dotFeatures := func(weights []float32, row int) (sum float64) {
-			for feature := range recipe.FeatureCount {
-				sum += float64(weights[row*recipe.FeatureCount+feature]) * float64(input.Features[feature*hourCount+hour])
+			for feature := range FeatureCount {
+				sum += float64(weights[row*FeatureCount+feature]) * float64(input.Features[feature*HourCount+hour])
 			}
 			return sum
 		}
 		for unit := range m.HiddenCount {
-			hidden := float64(m.Hour[unit*hourCount+hour]) + dotFeatures(m.Feature, unit)
+			hidden := float64(m.Hour[unit*HourCount+hour]) + dotFeatures(m.Feature, unit)
 			for index := range m.ContextCount {
 				hidden += float64(m.Context[unit*m.ContextCount+index]) * float64(input.Context[index])
 			}
-			for output := range recipe.OutputCount {
+			for output := range OutputCount {
 				objective += float64(direction.Row(output)[hour]) * float64(m.Output[output*m.HiddenCount+unit]) * max(hidden, 0)
 			}
 		}
-		for output := range recipe.OutputCount {
+		for output := range OutputCount {
 			objective += float64(direction.Row(output)[hour]) * dotFeatures(m.Linear, output)
 		}
 	}
@@ -43,7 +41,7 @@ func computeObjective(m *Model, input *Input, direction *Output) (objective floa
 func TestForwardAndBackwardMatchFormula(t *testing.T) {
 	var workspace Workspace
 	for _, parameterCount := range []int{0, 1000} {
-		r, _ := recipe.New(1, 1, parameterCount)
+		r, _ := SelectParameters(parameterCount)
 		random, model, gradient := rand.New(rand.NewPCG(1, 2)), New(r), New(r)
 		var input Input
 		var output, direction Output

@@ -1,16 +1,51 @@
 package models
 
-import "blindcohort/internal/learning/recipe"
+import (
+	"blindcohort/internal/learning/optimizer"
+	"blindcohort/internal/learning/recipe"
+	"blindcohort/internal/learning/weights"
+)
 
-// Set is the models of all slots, as published in one bundle. It is immutable and safe for
+// Set is the networks of all slots, as published in one bundle. It is immutable and safe for
 // concurrent use.
 type Set struct {
-	// Recipe gives the shape of the models.
-	Recipe recipe.Recipe
+	// Parameters gives the shape of the models.
+	Parameters Parameters
 	// IsShared is true in the first phase of training: all models are equal and meters train slot 0.
 	IsShared bool
 	// Models has one entry per slot.
 	Models []*Model
+}
+
+// NewSet returns the slotCount networks that alias candidates, which is a result of [weights.Set.ListCandidates].
+func NewSet(model recipe.Model, slotCount int, candidates [][]float32) (*Set, error) {
+	p, err := ParseParameters(model)
+	if err != nil {
+		return nil, err
+	}
+	s := &Set{Parameters: p, IsShared: len(candidates) == 1, Models: make([]*Model, slotCount)}
+	for slot := range s.Models {
+		s.Models[slot] = Wrap(p, candidates[slot%len(candidates)])
+	}
+	return s, nil
+}
+
+// NewUntrainedSet returns the networks with which a task of r and seed starts, at full precision.
+func NewUntrainedSet(r recipe.Recipe, seed [32]byte) (*Set, error) {
+	initial, err := DrawInitialWeights(r.Model, seed)
+	if err != nil {
+		return nil, err
+	}
+	return NewSet(r.Model, r.SlotCount, optimizer.NewState(r, seed, initial).CopyModels().ListCandidates())
+}
+
+// Decode returns the networks of a bundle's encoded models.
+func Decode(r recipe.Recipe, data []byte) (*Set, error) {
+	flat, err := weights.Decode(r, data)
+	if err != nil {
+		return nil, err
+	}
+	return NewSet(r.Model, r.SlotCount, flat.ListCandidates())
 }
 
 // ListCandidates returns the distinct models: only the first while the set is shared.
@@ -23,7 +58,5 @@ func (s *Set) ListCandidates() []*Model {
 
 // SelectModel returns the set that consists of the model in slot.
 func (s *Set) SelectModel(slot int) *Set {
-	only := &Set{Recipe: s.Recipe, IsShared: true, Models: s.Models[slot : slot+1]}
-	only.Recipe.SlotCount = 1
-	return only
+	return &Set{Parameters: s.Parameters, IsShared: true, Models: s.Models[slot : slot+1]}
 }

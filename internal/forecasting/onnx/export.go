@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"blindcohort/internal/forecasting/models"
-	"blindcohort/internal/learning/recipe"
 )
 
 const (
@@ -17,11 +16,8 @@ const (
 	interfaceVersion = 1
 )
 
-// Export returns the ONNX file of the model in slot. r is the recipe with which set was decoded.
-func Export(r recipe.Recipe, set *models.Set, slot int) ([]byte, error) {
-	if !r.HasSameShape(set.Recipe) {
-		return nil, fmt.Errorf("onnx: the models have the recipe %+v, expected the shape of %+v", set.Recipe, r)
-	}
+// Export returns the ONNX file of the model in slot.
+func Export(set *models.Set, slot int) ([]byte, error) {
 	if slot < 0 || slot >= len(set.Models) {
 		return nil, fmt.Errorf("onnx: slot is %d, expected 0 to %d", slot, len(set.Models)-1)
 	}
@@ -32,31 +28,31 @@ func Export(r recipe.Recipe, set *models.Set, slot int) ([]byte, error) {
 
 // addCorrection adds the equivalent of [models.Model.Forward].
 func addCorrection(g *graph, m *models.Model) string {
-	context := g.addInput("context", recipe.MaxContextCount)
-	features := g.addInput("features", recipe.FeatureCount, recipe.HourCount)
+	context := g.addInput("context", models.MaxContextCount)
+	features := g.addInput("features", models.FeatureCount, models.HourCount)
 
 	// Zero weights for the context values that a small model ignores give all models the same inputs.
-	contextWeights := make([]float32, m.HiddenCount*recipe.MaxContextCount)
+	contextWeights := make([]float32, m.HiddenCount*models.MaxContextCount)
 	for unit := range m.HiddenCount {
-		copy(contextWeights[unit*recipe.MaxContextCount:], m.Context[unit*m.ContextCount:][:m.ContextCount])
+		copy(contextWeights[unit*models.MaxContextCount:], m.Context[unit*m.ContextCount:][:m.ContextCount])
 	}
 	contextTerm := g.addNode("context_term", "MatMul",
-		g.addFloats("context_weights", contextWeights, m.HiddenCount, recipe.MaxContextCount),
+		g.addFloats("context_weights", contextWeights, m.HiddenCount, models.MaxContextCount),
 		g.addTrailingAxes("context_column", context, 2))
 	featureTerm := g.addNode("feature_term", "MatMul",
-		g.addFloats("feature_weights", m.Feature, m.HiddenCount, recipe.FeatureCount), features)
-	hourTerm := g.addFloats("hour_weights", m.Hour, m.HiddenCount, recipe.HourCount)
+		g.addFloats("feature_weights", m.Feature, m.HiddenCount, models.FeatureCount), features)
+	hourTerm := g.addFloats("hour_weights", m.Hour, m.HiddenCount, models.HourCount)
 	hidden := g.addNode("hidden", "Relu", g.addNode("preactivation", "Sum", hourTerm, contextTerm, featureTerm))
 
 	return g.addNode("correction", "Add",
-		g.addNode("hidden_term", "MatMul", g.addFloats("output_weights", m.Output, recipe.OutputCount, m.HiddenCount), hidden),
-		g.addNode("linear_term", "MatMul", g.addFloats("linear_weights", m.Linear, recipe.OutputCount, recipe.FeatureCount), features))
+		g.addNode("hidden_term", "MatMul", g.addFloats("output_weights", m.Output, models.OutputCount, m.HiddenCount), hidden),
+		g.addNode("linear_term", "MatMul", g.addFloats("linear_weights", m.Linear, models.OutputCount, models.FeatureCount), features))
 }
 
 // addForecast applies the correction to the home's base forecast, converts it to kWh and orders the
 // quantiles, as a meter does.
 func addForecast(g *graph, correction string) {
-	base := g.addInput("base", recipe.OutputCount, recipe.HourCount)
+	base := g.addInput("base", models.OutputCount, models.HourCount)
 	scale := g.addTrailingAxes("scale_matrix", g.addInput("scale"), 1)
 	kWh := g.addNode("kwh", "Mul", g.addNode("corrected", "Add", base, correction), scale)
 
@@ -67,6 +63,6 @@ func addForecast(g *graph, correction string) {
 		median,
 		g.addNode("p90_kwh", "Max", g.addRow("high", kWh, models.OutputHigh), median),
 	} {
-		g.addOutput(output, recipe.HourCount)
+		g.addOutput(output, models.HourCount)
 	}
 }

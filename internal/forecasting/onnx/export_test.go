@@ -16,7 +16,6 @@ import (
 	"blindcohort/internal/forecasting/forecast"
 	"blindcohort/internal/forecasting/models"
 	"blindcohort/internal/forecasting/synthetic"
-	"blindcohort/internal/learning/recipe"
 )
 
 // pythonVariable names a Python interpreter that has onnx and onnxruntime. If it is set, the
@@ -28,13 +27,13 @@ type tensors map[string][]float32
 
 func newRandomSet(t *testing.T, parameterCount int) *models.Set {
 	t.Helper()
-	r, err := recipe.New(3, 10, parameterCount)
+	r, err := models.SelectParameters(parameterCount)
 	if err != nil {
 		t.Fatal(err)
 	}
 	random := rand.New(rand.NewPCG(1, 2))
-	set := &models.Set{Recipe: r}
-	for range r.SlotCount {
+	set := &models.Set{Parameters: r}
+	for range 3 {
 		model := models.New(r)
 		for index := range model.Weights {
 			model.Weights[index] = float32(0.2 * random.NormFloat64())
@@ -100,11 +99,11 @@ func TestRuntimeMatchesMeterForecast(t *testing.T) {
 	if python == "" {
 		t.Skipf("%s does not name a Python with ONNX Runtime; .ci/onnx installs one and runs this test", pythonVariable)
 	}
-	for _, parameterCount := range []int{0, recipe.MinParameterCount, 40_000} {
+	for _, parameterCount := range []int{0, models.MinParameterCount, 40_000} {
 		t.Run(fmt.Sprint(parameterCount), func(t *testing.T) {
 			const slot = 1
 			set := newRandomSet(t, parameterCount)
-			model, err := Export(set.Recipe, set, slot)
+			model, err := Export(set, slot)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -130,11 +129,8 @@ func TestRuntimeMatchesMeterForecast(t *testing.T) {
 func TestExportRejectsInvalidArguments(t *testing.T) {
 	set := newRandomSet(t, 0)
 	for _, slot := range []int{-1, 3} {
-		if _, err := Export(set.Recipe, set, slot); err == nil || !strings.Contains(err.Error(), "expected 0 to 2") {
+		if _, err := Export(set, slot); err == nil || !strings.Contains(err.Error(), "expected 0 to 2") {
 			t.Errorf("slot %d: error = %v", slot, err)
 		}
-	}
-	if _, err := Export(newRandomSet(t, 1000).Recipe, set, 0); err == nil {
-		t.Error("Export accepted a recipe of another shape")
 	}
 }

@@ -6,17 +6,14 @@ package weather
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
-	"blindcohort/internal/protocol/wire"
+	"blindcohort/internal/protocol/daily"
 )
 
-// MaxEncodedDayCount is the number of days that [Series.Encode] keeps: a year of training days, the
-// four weeks before them and the forecast.
-const MaxEncodedDayCount = 400
-
 const (
-	formatVersion = 1
+	recordSize    = 4 // the fields of a dayCode
 	hoursPerDay   = 24
 	secondsPerDay = hoursPerDay * 60 * 60
 
@@ -33,20 +30,14 @@ const (
 	daylightPerDeviation = 4.595
 )
 
-// Date is a calendar date, as the number of days since 1970-01-01.
-type Date int32
+// Date is a local calendar date.
+type Date = daily.Date
 
 // DateOf returns the calendar date of t in t's own time zone.
 func DateOf(t time.Time) Date {
 	year, month, day := t.Date()
 	return Date(time.Date(year, month, day, 0, 0, 0, 0, time.UTC).Unix() / secondsPerDay)
 }
-
-// Midnight returns the start of d in UTC.
-func (d Date) Midnight() time.Time { return time.Unix(int64(d)*secondsPerDay, 0).UTC() }
-
-// String returns the date in the form 2026-01-31.
-func (d Date) String() string { return d.Midnight().Format(time.DateOnly) }
 
 // Day is the weather of one calendar day.
 type Day struct {
@@ -69,13 +60,6 @@ type Series struct {
 // dayCode is the encoding of a day. The hourly irradiance is a half sine around noon.
 type dayCode struct {
 	temperature, meanIrradiance, noon, daylight uint8
-}
-
-func (d *dayCode) Code(c *wire.Codec) {
-	wire.Uint8(c, &d.temperature)
-	wire.Uint8(c, &d.meanIrradiance)
-	wire.Uint8(c, &d.noon)
-	wire.Uint8(c, &d.daylight)
 }
 
 func (d dayCode) decode() Day {
@@ -142,52 +126,52 @@ func (s *Series) TruncateAfter(last Date) *Series {
 	return &Series{first: s.first, codes: s.codes[:count], days: s.days[:count]}
 }
 
-// CheckLastDate refuses a series whose end is so far after today that it cannot be a forecast. [Series.Merge] and
+// CheckLastDate refuses a series whose end is so far after today that it cannot be a forecast. [daily.Series.Merge] and
 // [Series.Encode] would drop past days for it.
 func (s *Series) CheckLastDate(today Date) error {
 	if last := s.GetCoverage().Last; last > today+maxForecastDayCount {
 		return fmt.Errorf("the last day %s is %d days after today, and only the %d days up to it would be published; correct or delete the rows after %s",
-			last, last-today, MaxEncodedDayCount, today+maxForecastDayCount)
+			last, last-today, daily.MaxDayCount, today+maxForecastDayCount)
 	}
 	return nil
 }
 
-// encodedSeries is the wire format: version, first date, list of 4-byte days.
-type encodedSeries struct {
-	first Date
-	codes []dayCode
+// convertToRecords returns all days of s as a bundle's records.
+func (s *Series) convertToRecords() *daily.Series {
+	if s == nil {
+		return new(daily.Series)
+	}
+	series := &daily.Series{First: s.first, RecordSize: recordSize}
+	for _, code := range s.codes {
+		series.Records = append(series.Records, code.temperature, code.meanIrradiance, code.noon, code.daylight)
+	}
+	return series
 }
 
-func (e *encodedSeries) Code(c *wire.Codec) {
-	c.Version(formatVersion)
-	wire.Uint32(c, &e.first)
-	wire.List(c, &e.codes)
-}
+// GetCoverage returns the days that [Series.Lookup] finds.
+func (s *Series) GetCoverage() daily.Coverage { return s.convertToRecords().GetCoverage() }
 
-// Encode returns the last [MaxEncodedDayCount] days in at most 1,609 bytes. A nil series has an
+// Encode returns the last [daily.MaxDayCount] days in at most 1,610 bytes. A nil series has an
 // empty encoding.
 func (s *Series) Encode() []byte {
-	if s == nil {
-		return nil
-	}
-	skipped := max(0, len(s.codes)-MaxEncodedDayCount)
-	return wire.Marshal(&encodedSeries{first: s.first + Date(skipped), codes: s.codes[skipped:]})
+	series := s.convertToRecords()
+	skippedCount := max(0, len(series.Records)/recordSize-daily.MaxDayCount)
+	series.First, series.Records = series.First+Date(skippedCount), series.Records[skippedCount*recordSize:]
+	return series.Encode()
 }
 
 // Decode is the inverse of [Series.Encode]. Empty data gives a nil series and no error.
 func Decode(data []byte) (*Series, error) {
-	if len(data) == 0 {
-		return nil, nil
+	series, err := daily.Decode(data)
+	if err != nil || len(data) == 0 {
+		return nil, err
 	}
-	var encoded encodedSeries
-	if err := wire.Unmarshal(data, &encoded); err != nil {
-		return nil, fmt.Errorf("weather: %w", err)
+	if series.RecordSize != recordSize {
+		return nil, fmt.Errorf("weather: a day has %d bytes, expected %d", series.RecordSize, recordSize)
 	}
-	if len(encoded.codes) > MaxEncodedDayCount {
-		return nil, fmt.Errorf("weather: series has %d days, expected at most %d", len(encoded.codes), MaxEncodedDayCount)
+	codes := make([]dayCode, 0, len(series.Records)/recordSize)
+	for record := range slices.Chunk(series.Records, recordSize) {
+		codes = append(codes, dayCode{record[0], record[1], record[2], record[3]})
 	}
-	if int64(encoded.first)+int64(len(encoded.codes)) > math.MaxInt32 {
-		return nil, fmt.Errorf("weather: %d days from day %d exceed the range of dates", len(encoded.codes), encoded.first)
-	}
-	return newSeries(encoded.first, encoded.codes), nil
+	return newSeries(series.First, codes), nil
 }

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"blindcohort/internal/protocol/daily"
 )
 
 var start = time.Date(2026, 3, 1, 0, 0, 0, 0, time.FixedZone("", 10*3600))
@@ -33,7 +35,7 @@ func TestEncodeKeepsLatestDays(t *testing.T) {
 		t.Fatalf("encoding has %d bytes, error %v", len(encoded), err)
 	}
 	last := DateOf(start) + 999
-	if series.Lookup(last+1) != nil || series.Lookup(last-MaxEncodedDayCount) != nil || series.Lookup(last-MaxEncodedDayCount+1) == nil {
+	if series.Lookup(last+1) != nil || series.Lookup(last-daily.MaxDayCount) != nil || series.Lookup(last-daily.MaxDayCount+1) == nil {
 		t.Error("the decoded series does not consist of the last 400 days")
 	}
 	day := series.Lookup(last)

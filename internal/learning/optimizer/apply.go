@@ -11,14 +11,10 @@ const (
 	firstMomentDecay  = 0.8
 	secondMomentDecay = 0.99
 	stabilizer        = 1e-5
-	// weightDecay times the rate is the fraction by which each step shrinks the weights.
-	weightDecay = 0.1
 	// maxBiasStepCount is a number of steps after which the bias corrections have long reached 1.
 	maxBiasStepCount = 2000
 	// warmupRoundCount is the length of the linear warm-up of a long phase.
 	warmupRoundCount = 5
-	// maxWeight bounds weights and moments, whatever the totals.
-	maxWeight = 64
 )
 
 // Total is one slot's noised sum. Values and Count are both in units of 1/clipNorm.
@@ -33,7 +29,7 @@ type SlotMetrics struct {
 	Released bool `json:"released"`
 	// Size is the number of meters in the group.
 	Size float64 `json:"size"`
-	// Loss is their mean absolute error before the round, as a fraction of each home's mean load.
+	// Loss is the mean of the losses that their learners reported before the round.
 	Loss float64 `json:"loss"`
 }
 
@@ -50,7 +46,7 @@ func (s *State) Apply(round uint32, totals []Total, clipNorm int) []SlotMetrics 
 		}
 		size := float64(total.Count) / float64(clipNorm)
 		mean := decodeMean(total.Values, size, round, clipNorm)
-		gradients[index] = mean[:s.recipe.ParameterCount()]
+		gradients[index] = mean[:s.recipe.WeightCount]
 		metrics[index] = SlotMetrics{Released: true, Size: size, Loss: float64(recipe.DecodeLoss(mean[len(mean)-1]))}
 	}
 	pooled := poolGradients(gradients, metrics)
@@ -59,13 +55,13 @@ func (s *State) Apply(round uint32, totals []Total, clipNorm int) []SlotMetrics 
 	}
 	rate := s.computeRate(round)
 	if s.isShared {
-		s.slots[0].step(pooled, rate)
+		s.slots[0].step(pooled, rate, &s.recipe)
 		s.advancePhase(round)
 		return metrics
 	}
 	for index, gradient := range gradients {
 		if gradient != nil {
-			s.slots[index].step(gradient, rate)
+			s.slots[index].step(gradient, rate, &s.recipe)
 		}
 	}
 	s.reviveSlots(round, metrics)
@@ -130,7 +126,7 @@ func (s *State) computeRate(round uint32) float32 {
 }
 
 // step takes one Adam step with decoupled weight decay.
-func (s *slot) step(gradient []float32, rate float32) {
+func (s *slot) step(gradient []float32, rate float32, r *recipe.Recipe) {
 	s.stepCount++
 	firstBias, secondBias := float32(1), float32(1)
 	for range min(s.stepCount, maxBiasStepCount) {
@@ -141,9 +137,9 @@ func (s *slot) step(gradient []float32, rate float32) {
 		second := float32(secondMomentDecay*s.secondMoment[index]) + float32((1-secondMomentDecay)*value*value)
 		s.firstMoment[index], s.secondMoment[index] = first, second
 		deviation := float32(math.Sqrt(float64(second/(1-secondBias)))) + stabilizer
-		direction := first/(1-firstBias)/deviation + float32(weightDecay*s.weights[index])
-		s.weights[index] = clampWeight(s.weights[index] - float32(rate*direction))
+		direction := first/(1-firstBias)/deviation + float32(r.WeightDecay*s.weights[index])
+		s.weights[index] = clampWeight(s.weights[index]-float32(rate*direction), r.WeightLimit)
 	}
 }
 
-func clampWeight(weight float32) float32 { return min(max(weight, -maxWeight), maxWeight) }
+func clampWeight(weight, limit float32) float32 { return min(max(weight, -limit), limit) }

@@ -21,7 +21,7 @@ func (s *State) advancePhase(round uint32) {
 	for index := range s.slots[1:] {
 		s.slots[1+index] = s.slots[0].clone()
 	}
-	random := s.newRandom("split", round)
+	random := NewRandom(s.seed, "split", round)
 	for index := 1; index < len(s.slots); index += 2 {
 		s.splitSlot(index-1, index, random)
 	}
@@ -31,12 +31,12 @@ func (s *State) advancePhase(round uint32) {
 // a random direction. The meters of source then divide between them.
 func (s *State) splitSlot(source, target int, random *rand.ChaCha8) {
 	s.slots[target] = s.slots[source].clone()
-	offsets := make([]float32, s.recipe.ParameterCount())
-	fillRandom(offsets, random, splitDeviation)
+	offsets := make([]float32, s.recipe.WeightCount)
+	FillRandom(offsets, random, splitDeviation)
 	for index, offset := range offsets {
 		weight := s.slots[source].weights[index]
-		s.slots[source].weights[index] = clampWeight(weight + offset)
-		s.slots[target].weights[index] = clampWeight(weight - offset)
+		s.slots[source].weights[index] = clampWeight(weight+offset, s.recipe.WeightLimit)
+		s.slots[target].weights[index] = clampWeight(weight-offset, s.recipe.WeightLimit)
 	}
 }
 
@@ -54,7 +54,7 @@ func (s *State) reviveSlots(round uint32, metrics []SlotMetrics) {
 	if index, length := s.locateRound(round); 100*(index+1) > revivalPercent*length {
 		return
 	}
-	random := s.newRandom("revival", round)
+	random := NewRandom(s.seed, "revival", round)
 	for target := range s.slots {
 		if s.slots[target].refusalCount < revivalRefusalCount {
 			continue

@@ -7,23 +7,25 @@ import (
 	"slices"
 	"testing"
 
-	"blindcohort/internal/forecasting/models"
 	"blindcohort/internal/learning/recipe"
 	"blindcohort/internal/learning/rotation"
+	"blindcohort/internal/learning/weights"
 	"blindcohort/internal/protocol/wire"
 )
 
 const clipNorm = 128
 
+var testModel = recipe.Model{Name: "test", WeightCount: 524}
+
 func newTestState(slotCount, roundCount, sharedRoundCount int) *State {
-	r, _ := recipe.New(slotCount, roundCount, recipe.MinParameterCount)
+	r, _ := recipe.New(testModel, slotCount, roundCount)
 	r.SharedRoundCount = sharedRoundCount
-	return NewState(r, [32]byte{1})
+	return NewState(r, [32]byte{1}, nil)
 }
 
 // newTotal returns the sum of size updates whose gradients are 0.02 everywhere.
 func newTotal(r recipe.Recipe, round uint32, size int, loss float32) Total {
-	mean := append(slices.Repeat([]float32{0.02}, r.ParameterCount()), recipe.EncodeLoss(loss))
+	mean := append(slices.Repeat([]float32{0.02}, r.WeightCount), recipe.EncodeLoss(loss))
 	rotation.Rotate(mean, round)
 	total := Total{Count: int64(size * clipNorm)}
 	for _, value := range mean {
@@ -40,8 +42,8 @@ func TestApplyDescendsReleasedSlotsOnly(t *testing.T) {
 		t.Errorf("metrics are %+v, expected only slot 1, with size 500 and loss 0.7", metrics)
 	}
 	for slot, model := range state.CopyModels().Models {
-		for index, weight := range model.Weights {
-			if previous := before.Models[slot].Weights[index]; slot == 1 && weight >= previous || slot != 1 && weight != previous {
+		for index, weight := range model {
+			if previous := before.Models[slot][index]; slot == 1 && weight >= previous || slot != 1 && weight != previous {
 				t.Fatalf("slot %d: weight %d went from %v to %v", slot, index, previous, weight)
 			}
 		}
@@ -51,13 +53,13 @@ func TestApplyDescendsReleasedSlotsOnly(t *testing.T) {
 func TestSharedModelSplitsDespiteMissedRound(t *testing.T) {
 	state := newTestState(3, 10, 2)
 	state.Apply(1, []Total{newTotal(state.Recipe(), 1, 500, 0.5)}, clipNorm)
-	if set := state.CopyModels(); !set.IsShared || !slices.Equal(set.Models[0].Weights, set.Models[2].Weights) {
+	if set := state.CopyModels(); !set.IsShared || !slices.Equal(set.Models[0], set.Models[2]) {
 		t.Fatal("the models differ in the shared phase")
 	}
 	state.Apply(3, []Total{newTotal(state.Recipe(), 3, 500, 0.5)}, clipNorm)
 	set := state.CopyModels()
 	for slot, model := range set.Models {
-		if set.IsShared || slices.Equal(model.Weights, set.Models[(slot+1)%3].Weights) {
+		if set.IsShared || slices.Equal(model, set.Models[(slot+1)%3]) {
 			t.Fatalf("slot %d equals the next one after the shared phase", slot)
 		}
 	}
@@ -66,7 +68,7 @@ func TestSharedModelSplitsDespiteMissedRound(t *testing.T) {
 func TestDesertedSlotIsRevivedOnlyEarly(t *testing.T) {
 	for firstRound, isRevived := range map[uint32]bool{1: true, 90: false} {
 		state := newTestState(3, 100, 0)
-		deserted := state.CopyModels().Models[0].Weights
+		deserted := state.CopyModels().Models[0]
 		for round := firstRound; round < firstRound+revivalRefusalCount; round++ {
 			if !slices.Equal(state.slots[0].weights, deserted) {
 				t.Fatalf("slot 0 changed before round %d", round)
@@ -99,9 +101,12 @@ func TestHostileTotalsKeepStateValid(t *testing.T) {
 	}
 }
 
-// Replicas on any architecture must reach the same state, whether cloned, restored or neither.
+// Replicas on any architecture must reach the same state, whether cloned, restored or neither. The digest is
+// that of an earlier release, whose logs must replay to the same state.
 func TestTrainingMatchesTestVector(t *testing.T) {
-	state := newTestState(3, 12, 3)
+	old := recipe.Version1{SlotCount: 3, RoundCount: 12, SharedRoundCount: 3, HiddenCount: 4, ContextCount: 55, SharedRate: 0.04, GroupRate: 0.02, LocalRate: 0.1}
+	r, _ := old.ConvertToRecipe()
+	state := NewVersion1State(r, [32]byte{1})
 	for round := uint32(1); round <= 12; round++ {
 		totals := []Total{newTotal(state.Recipe(), round, 300, 0.5), newTotal(state.Recipe(), round+1, 700, 0.5)}
 		clone, restored := state.Clone(), new(State)
@@ -123,24 +128,40 @@ func TestStartTaskKeepsGroupModels(t *testing.T) {
 	state := newTestState(2, 1, 0)
 	state.Apply(1, []Total{newTotal(state.Recipe(), 1, 500, 0.5)}, clipNorm)
 	published := state.EncodeModels()
-	next, _ := recipe.New(2, 100, recipe.MinParameterCount)
+	next, _ := recipe.New(testModel, 2, 100)
 	if err := state.StartTask(next); err != nil || !bytes.Equal(state.EncodeModels(), published) || state.Recipe() != next {
 		t.Errorf("StartTask changed the models or kept the recipe, error %v", err)
 	}
-	if next.HiddenCount++; state.StartTask(next) == nil {
+	if next.WeightCount++; state.StartTask(next) == nil {
 		t.Error("StartTask accepted another shape")
 	}
 }
 
+func TestRecipeSetsWeightLimitAndDecay(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ limit, decay, initial, expected float32 }{{1, 0, -1, -1}, {1000, 0, 500, 499}, {1000, 0.5, 500, 249}} {
+		r, _ := recipe.New(testModel, 1, 1)
+		r.SharedRate, r.WeightLimit, r.WeightDecay = 1, c.limit, c.decay
+		state := NewState(r, [32]byte{}, slices.Repeat([]float32{c.initial}, r.WeightCount))
+		state.Apply(1, []Total{newTotal(r, 1, 500, 0.5)}, clipNorm)
+		if err := wire.Unmarshal(wire.Marshal(state), state); err != nil {
+			t.Fatal(err)
+		}
+		if actual := state.CopyModels().Models[0][0]; math.Abs(float64(actual-c.expected)) > 0.01 {
+			t.Errorf("%+v: the weight is %v", c, actual)
+		}
+	}
+}
+
 func FuzzDecodeState(f *testing.F) {
-	f.Add(wire.Marshal(NewState(recipe.Recipe{SlotCount: 2, RoundCount: 3, HiddenCount: 1, ContextCount: 1}, [32]byte{})))
+	f.Add(wire.Marshal(newTestState(2, 3, 0)))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var state State
 		if wire.Unmarshal(data, &state) != nil {
 			return
 		}
 		state.Apply(2, []Total{newTotal(state.Recipe(), 2, 500, 0.5)}, clipNorm)
-		if _, err := models.Decode(state.Recipe(), state.EncodeModels()); err != nil {
+		if _, err := weights.Decode(state.Recipe(), state.EncodeModels()); err != nil {
 			t.Error(err)
 		}
 	})

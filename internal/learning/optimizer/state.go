@@ -13,19 +13,13 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"blindcohort/internal/forecasting/models"
 	"blindcohort/internal/learning/recipe"
+	"blindcohort/internal/learning/weights"
 	"blindcohort/internal/protocol/wire"
 )
 
-const formatVersion = 1
-
-// The deviations of the initial weights.
-const (
-	initialContextDeviation = 0.03
-	initialFeatureDeviation = 0.12
-	initialOutputWeight     = 0.2
-)
+// maxMoment bounds a stored moment. Those that [State.Apply] computes hardly exceed 1.
+const maxMoment = 64
 
 // State is the full-precision weights and the optimizer's memory. It is not safe for concurrent use.
 type State struct {
@@ -35,6 +29,8 @@ type State struct {
 	// phaseStart is the number of rounds of this task that preceded the current phase.
 	phaseStart int
 	slots      []slot
+	// isVersion1 keeps the encoding of an earlier release, which the checksum of its backups covers.
+	isVersion1 bool
 }
 
 // slot is one model and its Adam moments.
@@ -46,33 +42,29 @@ type slot struct {
 	refusalCount int
 }
 
-// NewState returns untrained models. r must be valid.
-func NewState(r recipe.Recipe, seed [32]byte) *State {
+// NewState returns models that start from initialWeights. r must be valid, and initialWeights must pass
+// [recipe.Recipe.CheckWeights] or be nil, which stands for zeros.
+func NewState(r recipe.Recipe, seed [32]byte, initialWeights []float32) *State {
 	s := &State{recipe: r, seed: seed, isShared: true, slots: make([]slot, r.SlotCount)}
-	count := r.ParameterCount()
+	count := r.WeightCount
 	for index := range s.slots {
 		s.slots[index] = slot{weights: make([]float32, count), firstMoment: make([]float32, count), secondMoment: make([]float32, count)}
 	}
-	random := s.newRandom("initial weights", 0)
-	model := models.Wrap(r, s.slots[0].weights)
-	fillRandom(model.Context, random, initialContextDeviation)
-	fillRandom(model.Feature, random, initialFeatureDeviation)
-	for index := range model.Output {
-		model.Output[index] = float32(1-2*(index%r.HiddenCount%2)) * initialOutputWeight
-	}
+	copy(s.slots[0].weights, initialWeights)
 	s.advancePhase(0)
 	return s
 }
 
-func (s *State) newRandom(purpose string, round uint32) *rand.ChaCha8 {
+// NewRandom returns the generator that seed determines for purpose and round.
+func NewRandom(seed [32]byte, purpose string, round uint32) *rand.ChaCha8 {
 	return rand.NewChaCha8(wire.Hash("optimizer/"+purpose, wire.Func(func(c *wire.Codec) {
-		c.Fixed(s.seed[:])
+		c.Fixed(seed[:])
 		wire.Uint32(c, &round)
 	})))
 }
 
-// fillRandom draws uniform values with mean zero and the given standard deviation.
-func fillRandom(values []float32, random *rand.ChaCha8, deviation float32) {
+// FillRandom draws uniform values with mean zero and the given standard deviation.
+func FillRandom(values []float32, random *rand.ChaCha8, deviation float32) {
 	const int32Deviation = 1 << 31 / 1.7320508
 	for index := range values {
 		values[index] = float32(int32(random.Uint64())) / int32Deviation * deviation
@@ -115,10 +107,10 @@ func (s *State) StartTask(r recipe.Recipe) error {
 		return err
 	}
 	if !r.HasSameShape(s.recipe) {
-		return fmt.Errorf("recipe has slot_count %d, hidden_count %d and context_count %d; the trained models have %d, %d and %d",
-			r.SlotCount, r.HiddenCount, r.ContextCount, s.recipe.SlotCount, s.recipe.HiddenCount, s.recipe.ContextCount)
+		return fmt.Errorf("recipe has slot_count %d, name %q and weight_count %d; the trained models have %d, %q and %d",
+			r.SlotCount, r.Name, r.WeightCount, s.recipe.SlotCount, s.recipe.Name, s.recipe.WeightCount)
 	}
-	s.recipe, s.phaseStart = r, 0
+	s.recipe, s.phaseStart, s.isVersion1 = r, 0, false
 	for index := range s.slots {
 		s.slots[index].resetMoments()
 	}
@@ -137,32 +129,35 @@ func (s *State) CountTrainedSteps() int {
 }
 
 // CopyModels returns a copy of the models at full precision.
-func (s *State) CopyModels() *models.Set {
-	set := &models.Set{Recipe: s.recipe, IsShared: s.isShared, Models: make([]*models.Model, len(s.slots))}
+func (s *State) CopyModels() *weights.Set {
+	set := &weights.Set{IsShared: s.isShared, Models: make([][]float32, len(s.slots))}
 	for index := range set.Models {
 		source := s.slots[index]
 		if s.isShared {
 			source = s.slots[0]
 		}
-		set.Models[index] = models.Wrap(s.recipe, slices.Clone(source.weights))
+		set.Models[index] = slices.Clone(source.weights)
 	}
 	return set
 }
 
-// EncodeModels returns the models of all slots and the training phase, for [models.Decode].
+// EncodeModels returns the models of all slots and the training phase, for [weights.Decode].
 func (s *State) EncodeModels() []byte { return s.CopyModels().Encode() }
 
 // Code implements [wire.Message]. Decoding rejects a state that is inconsistent with its recipe.
 func (s *State) Code(c *wire.Codec) {
-	c.Version(formatVersion)
-	s.recipe.Code(c)
+	if c.Version1Or2(&s.isVersion1); s.isVersion1 {
+		s.recipe.CodeVersion1(c)
+	} else {
+		s.recipe.Code(c)
+	}
 	c.Fixed(s.seed[:])
 	c.Bool(&s.isShared)
 	c.Int(&s.phaseStart)
 	wire.ListFunc(c, &s.slots, func(c *wire.Codec, slot *slot) {
-		s.codeVector(c, &slot.weights, -maxWeight)
-		s.codeVector(c, &slot.firstMoment, -maxWeight)
-		s.codeVector(c, &slot.secondMoment, 0)
+		s.codeVector(c, &slot.weights, -s.recipe.WeightLimit, s.recipe.WeightLimit)
+		s.codeVector(c, &slot.firstMoment, -maxMoment, maxMoment)
+		s.codeVector(c, &slot.secondMoment, 0, maxMoment)
 		c.Int(&slot.stepCount)
 		c.Int(&slot.refusalCount)
 	})
@@ -173,14 +168,14 @@ func (s *State) Code(c *wire.Codec) {
 	}
 }
 
-func (s *State) codeVector(c *wire.Codec, vector *[]float32, low float32) {
+func (s *State) codeVector(c *wire.Codec, vector *[]float32, low, high float32) {
 	wire.ListFunc(c, vector, func(c *wire.Codec, value *float32) {
 		c.Float32(value)
-		if !(*value >= low && *value <= maxWeight) {
-			c.Failf("value is %v, expected %v to %v", *value, low, maxWeight)
+		if !(*value >= low && *value <= high) {
+			c.Failf("value is %v, expected %v to %v", *value, low, high)
 		}
 	})
-	if len(*vector) != s.recipe.ParameterCount() {
-		c.Failf("vector has %d values, expected %d", len(*vector), s.recipe.ParameterCount())
+	if len(*vector) != s.recipe.WeightCount {
+		c.Failf("vector has %d values, expected %d", len(*vector), s.recipe.WeightCount)
 	}
 }

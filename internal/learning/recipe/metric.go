@@ -8,8 +8,7 @@ const (
 	lossFactor  = 0.5
 )
 
-// EncodeLoss maps a meter's loss (the mean absolute error of the median, as a fraction of its mean
-// load) to the last value of its update.
+// EncodeLoss maps a meter's loss to the last value of its update.
 func EncodeLoss(loss float32) float32 { return lossFactor * (min(loss, maxLoss) - typicalLoss) }
 
 // DecodeLoss maps the mean of encoded losses to the mean loss.

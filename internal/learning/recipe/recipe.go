@@ -1,104 +1,93 @@
-// Package recipe defines the shape of the forecasting model and its training schedule. A recipe is
-// part of the signed task policy, so meters and servers train by the same one.
+// Package recipe defines what a task computes, without reference to any model: the sizes of the vectors, the
+// optimizer's schedule, and parameters that only the learner interprets. A recipe is part of the signed task
+// policy, so meters and servers train by the same one.
 package recipe
 
 import (
+	"cmp"
 	"fmt"
-	"math"
+	"regexp"
+	"unicode/utf8"
 
 	"blindcohort/internal/protocol/wire"
 )
 
-// The fixed parts of the model's shape.
-const (
-	// HourCount is the number of hours in a forecast.
-	HourCount = 24
-	// FeatureCount is the number of inputs that describe one hour.
-	FeatureCount = 24
-	// MaxContextCount is the number of inputs that describe the whole day.
-	MaxContextCount = 72
-	// OutputCount is the number of outputs per hour: three quantiles and the expected value.
-	OutputCount = 4
-	// MetricCount is the number of values that follow the gradient in an update: the loss.
-	MetricCount = 1
-)
+// Kind says what the servers do with a round's totals.
+type Kind string
+
+// Training is the kind whose totals are gradients, each followed by the loss.
+const Training Kind = "training"
 
 // Limits of a valid recipe.
 const (
 	MaxSlotCount      = 64
 	MaxRoundCount     = 1 << 20
-	MinParameterCount = 500
-	MaxParameterCount = 100_000
+	MaxWeightCount    = 1 << 17
+	MaxParametersSize = 8 << 10
+	// MaxWeightLimit is below the largest weight that a bundle can encode.
+	MaxWeightLimit = 1024
 )
 
 const (
-	formatVersion      = 1
-	defaultHiddenCount = 32
+	formatVersion       = 2
+	trainingMetricCount = 1
 )
 
-// Recipe is the shape of the model and its training schedule.
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9._-]{1,64}$`)
+
+// Model is the part of a recipe that the author of a learner chooses.
+type Model struct {
+	// Name tells a learner whether the task is meant for it.
+	Name string `json:"name"`
+	// WeightCount is the number of weights in one slot's model.
+	WeightCount int `json:"weight_count"`
+	// Parameters is UTF-8 text that only the learner interprets.
+	Parameters string `json:"parameters"`
+}
+
+// Recipe is a model with its training schedule.
 type Recipe struct {
+	Kind Kind `json:"kind"`
+	Model
+	// MetricCount is the number of values that follow the gradient in an update.
+	MetricCount int `json:"metric_count"`
 	// SlotCount is the number of group models.
 	SlotCount int `json:"slot_count"`
 	// RoundCount is the length of the schedule. Later rounds train at the last round's rate.
 	RoundCount int `json:"round_count"`
 	// SharedRoundCount is the number of initial rounds in which all meters train slot 0.
 	SharedRoundCount int `json:"shared_round_count"`
-	// HiddenCount is the number of hidden units.
-	HiddenCount int `json:"hidden_count"`
-	// ContextCount is the number of whole-day inputs that the model reads.
-	ContextCount int `json:"context_count"`
 	// SharedRate and GroupRate are the server's peak learning rates in the two phases.
 	SharedRate float32 `json:"shared_rate"`
 	GroupRate  float32 `json:"group_rate"`
-	// LocalRate is the learning rate of a meter's pass over its own days.
-	LocalRate float32 `json:"local_rate"`
+	// WeightLimit bounds the magnitude of every weight, whatever the totals.
+	WeightLimit float32 `json:"weight_limit"`
+	// WeightDecay times the learning rate is the fraction by which each step shrinks the weights.
+	WeightDecay float32 `json:"weight_decay"`
 }
 
-// New returns the default recipe for slotCount groups and roundCount rounds. A parameterCount of 0
-// selects the default model; any other selects one with that many parameters or up to 5% more.
-func New(slotCount, roundCount, parameterCount int) (Recipe, error) {
+// New returns the default recipe that trains model for slotCount groups in roundCount rounds.
+func New(model Model, slotCount, roundCount int) (Recipe, error) {
 	r := Recipe{
+		Kind:             Training,
+		Model:            model,
+		MetricCount:      trainingMetricCount,
 		SlotCount:        slotCount,
 		RoundCount:       roundCount,
 		SharedRoundCount: roundCount * 3 / 10,
-		HiddenCount:      defaultHiddenCount,
-		ContextCount:     MaxContextCount,
 		SharedRate:       0.04,
 		GroupRate:        0.02,
-		LocalRate:        0.1,
+		WeightLimit:      64,
+		WeightDecay:      0.1,
 	}
 	if slotCount == 1 {
 		r.SharedRoundCount = roundCount
 	}
-	if parameterCount != 0 {
-		if parameterCount < MinParameterCount || parameterCount > MaxParameterCount {
-			return Recipe{}, fmt.Errorf("parameter_count is %d, expected %d to %d", parameterCount, MinParameterCount, MaxParameterCount)
-		}
-		r.resize(parameterCount)
-	}
 	return r, r.Validate()
 }
 
-// resize selects the fewest hidden units that reach parameterCount, then drops context inputs while
-// the model is more than 5% too large.
-func (r *Recipe) resize(parameterCount int) {
-	r.HiddenCount = 1
-	for r.ParameterCount() < parameterCount {
-		r.HiddenCount++
-	}
-	for r.ParameterCount()*100 > parameterCount*105 {
-		r.ContextCount--
-	}
-}
-
-// ParameterCount returns the number of weights in one model.
-func (r Recipe) ParameterCount() int {
-	return r.HiddenCount*(r.ContextCount+HourCount+FeatureCount+OutputCount) + OutputCount*FeatureCount
-}
-
 // Dimension returns the length of an update: the gradient, then the metrics.
-func (r Recipe) Dimension() int { return r.ParameterCount() + MetricCount }
+func (r Recipe) Dimension() int { return r.WeightCount + r.MetricCount }
 
 // IsSharedRound reports whether all meters train slot 0 in round, which counts from 1.
 func (r Recipe) IsSharedRound(round uint32) bool {
@@ -107,45 +96,67 @@ func (r Recipe) IsSharedRound(round uint32) bool {
 
 // HasSameShape reports whether the weights of r's models also fit other's.
 func (r Recipe) HasSameShape(other Recipe) bool {
-	return r.SlotCount == other.SlotCount && r.HiddenCount == other.HiddenCount && r.ContextCount == other.ContextCount
+	return r.SlotCount == other.SlotCount && r.Name == other.Name && r.WeightCount == other.WeightCount
 }
 
 // Validate reports the first field that is out of range.
 func (r Recipe) Validate() error {
-	for _, field := range []struct {
-		name             string
-		value, low, high int
-	}{
-		{"slot_count", r.SlotCount, 1, MaxSlotCount},
-		{"round_count", r.RoundCount, 1, MaxRoundCount},
-		{"shared_round_count", r.SharedRoundCount, 0, r.RoundCount},
-		{"hidden_count", r.HiddenCount, 1, 1024},
-		{"context_count", r.ContextCount, 1, MaxContextCount},
-	} {
-		if field.value < field.low || field.value > field.high {
-			return fmt.Errorf("recipe: %s is %d, expected %d to %d", field.name, field.value, field.low, field.high)
-		}
+	switch {
+	case r.Kind != Training:
+		return fmt.Errorf("recipe: kind is %.64q, expected %q", r.Kind, Training)
+	case !namePattern.MatchString(r.Name):
+		return fmt.Errorf("recipe: name is %.80q, expected 1 to 64 letters, digits, dots, hyphens or underscores", r.Name)
+	case len(r.Parameters) > MaxParametersSize || !utf8.ValidString(r.Parameters):
+		return fmt.Errorf("recipe: parameters has %d bytes, expected valid UTF-8 of at most %d bytes", len(r.Parameters), MaxParametersSize)
+	case r.MetricCount != trainingMetricCount:
+		return fmt.Errorf("recipe: metric_count is %d, expected %d for training", r.MetricCount, trainingMetricCount)
 	}
-	for _, field := range []struct {
-		name  string
-		value float32
-	}{{"shared_rate", r.SharedRate}, {"group_rate", r.GroupRate}, {"local_rate", r.LocalRate}} {
-		if math.IsNaN(float64(field.value)) || field.value < 0 || field.value > 1 {
-			return fmt.Errorf("recipe: %s is %v, expected 0 to 1", field.name, field.value)
+	return cmp.Or(
+		checkRange("slot_count", r.SlotCount, 1, MaxSlotCount),
+		checkRange("weight_count", r.WeightCount, 1, MaxWeightCount),
+		checkRange("round_count", r.RoundCount, 1, MaxRoundCount),
+		checkRange("shared_round_count", r.SharedRoundCount, 0, r.RoundCount),
+		checkRange("shared_rate", r.SharedRate, 0, 1),
+		checkRange("group_rate", r.GroupRate, 0, 1),
+		checkRange("weight_limit", r.WeightLimit, 1, MaxWeightLimit),
+		checkRange("weight_decay", r.WeightDecay, 0, 1),
+	)
+}
+
+// CheckWeights returns an error unless weights can be one model of r.
+func (r Recipe) CheckWeights(weights []float32) error {
+	if len(weights) != r.WeightCount {
+		return fmt.Errorf("there are %d weights, and the recipe has weight_count %d", len(weights), r.WeightCount)
+	}
+	for index, weight := range weights {
+		if !(weight >= -r.WeightLimit && weight <= r.WeightLimit) {
+			return fmt.Errorf("weight %d is %v, and the recipe has weight_limit %v", index, weight, r.WeightLimit)
 		}
 	}
 	return nil
 }
 
+// checkRange rejects NaN too.
+func checkRange[T cmp.Ordered](name string, value, low, high T) error {
+	if value >= low && value <= high {
+		return nil
+	}
+	return fmt.Errorf("recipe: %s is %v, expected %v to %v", name, value, low, high)
+}
+
 // Code implements [wire.Message]. A decoded recipe must pass [Recipe.Validate] before it is used.
 func (r *Recipe) Code(c *wire.Codec) {
 	c.Version(formatVersion)
+	c.String((*string)(&r.Kind))
+	c.String(&r.Name)
+	c.Int(&r.WeightCount)
+	c.String(&r.Parameters)
+	c.Int(&r.MetricCount)
 	c.Int(&r.SlotCount)
 	c.Int(&r.RoundCount)
 	c.Int(&r.SharedRoundCount)
-	c.Int(&r.HiddenCount)
-	c.Int(&r.ContextCount)
 	c.Float32(&r.SharedRate)
 	c.Float32(&r.GroupRate)
-	c.Float32(&r.LocalRate)
+	c.Float32(&r.WeightLimit)
+	c.Float32(&r.WeightDecay)
 }

@@ -9,28 +9,11 @@ import (
 	"blindcohort/internal/protocol/wire"
 )
 
-func TestDefaultModelFitsFourBlocks(t *testing.T) {
-	r, err := New(8, 240, 0)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if r.ParameterCount() < 4000 || r.Dimension() > 4096 {
-		t.Errorf("parameter count is %d and dimension %d, expected both from 4000 to 4096", r.ParameterCount(), r.Dimension())
-	}
-}
-
-func TestNewReachesEveryParameterCount(t *testing.T) {
-	for count := MinParameterCount; count <= MaxParameterCount; count++ {
-		r, err := New(8, 1, count)
-		if err != nil || r.ParameterCount() < count || 100*r.ParameterCount() > 105*count {
-			t.Fatalf("New(%d) has %d parameters, error %v", count, r.ParameterCount(), err)
-		}
-	}
-}
+var testModel = Model{Name: "test", WeightCount: 100}
 
 func TestLastRoundTrainsGroups(t *testing.T) {
 	for roundCount := 1; roundCount <= 300; roundCount++ {
-		if r, err := New(8, roundCount, 0); err != nil || r.IsSharedRound(uint32(roundCount)) {
+		if r, err := New(testModel, 8, roundCount); err != nil || r.IsSharedRound(uint32(roundCount)) {
 			t.Fatalf("round_count %d: shared_round_count is %d, error %v", roundCount, r.SharedRoundCount, err)
 		}
 	}
@@ -41,12 +24,15 @@ func TestValidateNamesField(t *testing.T) {
 		"slot_count":         func(r *Recipe) { r.SlotCount = 0 },
 		"round_count":        func(r *Recipe) { r.RoundCount = MaxRoundCount + 1 },
 		"shared_round_count": func(r *Recipe) { r.SharedRoundCount = 11 },
-		"hidden_count":       func(r *Recipe) { r.HiddenCount = math.MaxInt32 },
-		"context_count":      func(r *Recipe) { r.ContextCount = MaxContextCount + 1 },
+		"weight_count":       func(r *Recipe) { r.WeightCount = math.MaxInt32 },
+		"metric_count":       func(r *Recipe) { r.MetricCount = 0 },
+		"kind":               func(r *Recipe) { r.Kind = "" },
+		"name":               func(r *Recipe) { r.Name = "two words" },
+		"weight_limit":       func(r *Recipe) { r.WeightLimit = MaxWeightLimit + 1 },
 		"group_rate":         func(r *Recipe) { r.GroupRate = float32(math.NaN()) },
-		"local_rate":         func(r *Recipe) { r.LocalRate = -1 },
+		"weight_decay":       func(r *Recipe) { r.WeightDecay = -1 },
 	} {
-		r, _ := New(8, 10, 0)
+		r, _ := New(testModel, 8, 10)
 		corrupt(&r)
 		if err := r.Validate(); err == nil || !strings.Contains(err.Error(), ": "+name+" is") {
 			t.Errorf("error is %v, expected one about %s", err, name)
@@ -63,7 +49,7 @@ func TestLossRoundTrip(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
-	r, _ := New(8, 240, 0)
+	r, _ := New(testModel, 8, 240)
 	f.Add(wire.Marshal(&r))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var decoded Recipe

@@ -1,43 +1,33 @@
-// Package update is the interface between a learner and the meter's protocol code: what a learner
-// reads, what it returns, and how that becomes the bounded integers that the meter encrypts.
+// Package update connects a learner to the meter's protocol code: it turns a bundle into the learner's
+// input, and the learner's update into the bounded integers that the meter encrypts.
 //
 // The package handles plaintext updates, so servers must never import it.
 package update
 
 import (
-	"context"
+	"errors"
 	"math"
 	"math/bits"
 
-	"blindcohort/internal/forecasting/models"
-	"blindcohort/internal/forecasting/weather"
 	"blindcohort/internal/learning/recipe"
 	"blindcohort/internal/learning/rotation"
+	"blindcohort/internal/learning/weights"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/daily"
+	"blindcohort/learner"
 )
 
-// Input is the public data of one round.
-type Input struct {
-	Recipe  recipe.Recipe
-	Round   uint32
-	Models  *models.Set
-	Weather *weather.Series // may be nil
-}
-
-// Update is a meter's private contribution to one round.
-type Update struct {
-	// Slot is the meter's group.
-	Slot int
-	// Values has Recipe.Dimension() entries: the gradient, then the metrics. It is clipped to norm 1.
-	// Nil means that the meter has nothing to contribute.
-	Values []float32
-}
-
-// Learner trains on one home's data.
-type Learner interface {
-	// Train selects a group and computes its update. It must return within a few milliseconds once
-	// ctx is done, and leave no goroutine running. The caller owns the values and erases them. After an
-	// error the meter contributes zeros; the error is as private as the readings.
-	Train(ctx context.Context, input Input) (Update, error)
+// NewInput decodes a bundle of a task with the recipe r. The result aliases the bundle's public data.
+func NewInput(r recipe.Recipe, bundle *protocol.Bundle) (learner.Input, error) {
+	set, modelsErr := weights.Decode(r, bundle.Models)
+	_, dataErr := daily.Decode(bundle.PublicData)
+	if err := errors.Join(modelsErr, dataErr); err != nil {
+		return learner.Input{}, err
+	}
+	spec := learner.Spec{
+		Kind: learner.Kind(r.Kind), Name: r.Name, SlotCount: r.SlotCount, WeightCount: r.WeightCount, Dimension: r.Dimension(), Parameters: r.Parameters,
+	}
+	return learner.Input{Spec: spec, Step: bundle.Step, Models: set.ListCandidates(), PublicData: bundle.PublicData}, nil
 }
 
 const (
@@ -58,7 +48,7 @@ type Normalized struct {
 
 // Normalize clips u to norm 1 and rotates it. If u.Values is nil, not finite or not of r.Dimension()
 // values, the values and the weight are zero; the same steps run in every case.
-func Normalize(u Update, r recipe.Recipe, round uint32) *Normalized {
+func Normalize(u learner.Update, r recipe.Recipe, round uint32) *Normalized {
 	scaled := make([]float32, r.Dimension())
 	defer clear(scaled)
 	copy(scaled, u.Values)
@@ -66,7 +56,7 @@ func Normalize(u Update, r recipe.Recipe, round uint32) *Normalized {
 	for _, value := range scaled {
 		squaredNorm += float64(value) * float64(value)
 	}
-	n := &Normalized{Slot: u.Slot, values: make([]int32, len(scaled))}
+	n := &Normalized{Slot: u.SlotIndex, values: make([]int32, len(scaled))}
 	var validMask uint32
 	if len(u.Values) == len(scaled) && squaredNorm <= math.MaxFloat64 { // false for NaN
 		validMask, n.Weight = math.MaxUint32, 1
@@ -108,7 +98,7 @@ func (n *Normalized) Erase() {
 }
 
 // Quantize is [Normalize] followed by [Normalized.Quantize], for callers that know the bounds at once.
-func Quantize(u Update, r recipe.Recipe, round uint32, clipNorm, coordinateBound int) (values []int32, weight int) {
+func Quantize(u learner.Update, r recipe.Recipe, round uint32, clipNorm, coordinateBound int) (values []int32, weight int) {
 	normalized := Normalize(u, r, round)
 	return normalized.Quantize(clipNorm, coordinateBound), normalized.Weight
 }

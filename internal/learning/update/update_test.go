@@ -6,20 +6,21 @@ import (
 	"slices"
 	"testing"
 
-	"blindcohort/internal/learning/recipe"
+	"blindcohort/internal/forecasting/models"
 	"blindcohort/internal/learning/rotation"
+	"blindcohort/learner"
 )
 
-func drawUpdate(random *rand.Rand, dimension int, norm float64) Update {
+func drawUpdate(random *rand.Rand, dimension int, norm float64) learner.Update {
 	values := make([]float32, dimension)
 	for index := range values {
 		values[index] = float32(random.NormFloat64() * norm / math.Sqrt(float64(dimension)))
 	}
-	return Update{Values: values}
+	return learner.Update{Values: values}
 }
 
 func TestQuantizeKeepsBounds(t *testing.T) {
-	r, _ := recipe.New(8, 1, 0)
+	r, _ := models.NewRecipe(8, 1, 0)
 	random := rand.New(rand.NewPCG(1, 2))
 	for _, bounds := range [][2]int{{128, 8}, {128, 1}, {1, 1}, {20, 20}, {40, 3}, {4096, 4096}} {
 		clipNorm, coordinateBound := bounds[0], bounds[1]
@@ -38,7 +39,7 @@ func TestQuantizeKeepsBounds(t *testing.T) {
 }
 
 func TestQuantizePreservesUpdate(t *testing.T) {
-	r, _ := recipe.New(8, 1, 0)
+	r, _ := models.NewRecipe(8, 1, 0)
 	u := drawUpdate(rand.New(rand.NewPCG(1, 2)), r.Dimension(), 0.1)
 	u.Values[5] = 0.99
 	values, _ := Quantize(u, r, 9, 128, 8)
@@ -57,7 +58,7 @@ func TestQuantizePreservesUpdate(t *testing.T) {
 }
 
 func TestQuantizeZeroesInvalidUpdates(t *testing.T) {
-	r, _ := recipe.New(8, 1, 0)
+	r, _ := models.NewRecipe(8, 1, 0)
 	newValues := func(length int, last float64) []float32 {
 		return append(slices.Repeat([]float32{1}, length-1), float32(last))
 	}
@@ -68,7 +69,7 @@ func TestQuantizeZeroesInvalidUpdates(t *testing.T) {
 		"NaN":      newValues(r.Dimension(), math.NaN()),
 		"infinite": newValues(r.Dimension(), math.Inf(-1)),
 	} {
-		if values, weight := Quantize(Update{Values: input}, r, 1, 128, 8); weight != 0 || !slices.Equal(values, make([]int32, r.Dimension())) {
+		if values, weight := Quantize(learner.Update{Values: input}, r, 1, 128, 8); weight != 0 || !slices.Equal(values, make([]int32, r.Dimension())) {
 			t.Errorf("%s: weight is %d, or the values are not zero", name, weight)
 		}
 	}
@@ -82,7 +83,7 @@ func TestEnforceNormStopsAtBound(t *testing.T) {
 }
 
 func BenchmarkQuantize(b *testing.B) {
-	r, _ := recipe.New(8, 1, 0)
+	r, _ := models.NewRecipe(8, 1, 0)
 	u := drawUpdate(rand.New(rand.NewPCG(1, 2)), r.Dimension(), 1)
 	for b.Loop() {
 		Quantize(u, r, 1, 128, 8)

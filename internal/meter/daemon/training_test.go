@@ -8,12 +8,12 @@ import (
 	"slices"
 	"testing"
 
-	"blindcohort/internal/learning/update"
 	"blindcohort/internal/meter"
 	"blindcohort/internal/meter/store"
 	"blindcohort/internal/meter/worker"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/tests/releasedtest"
+	"blindcohort/learner"
 )
 
 func TestFailedTrainingSurvivesRestartIfItWasCharged(t *testing.T) {
@@ -24,7 +24,7 @@ func TestFailedTrainingSurvivesRestartIfItWasCharged(t *testing.T) {
 	for _, round := range []protocol.RoundID{charged, charged + 1} {
 		stopped := &windows{process: worker.NewProcess([]string{filepath.Join(options.StateDirectory, "missing")}), reportTraining: (&daemon{Options: options}).saveTraining}
 		stopped.setBundle(summary.Task, &protocol.Bundle{Version: round})
-		if _, err := stopped.Train(t.Context(), update.Input{}); err == nil {
+		if _, err := stopped.ComputeUpdate(t.Context(), learner.Input{}); err == nil {
 			t.Fatal("the training has succeeded without a worker")
 		}
 		restarted := &daemon{Options: options, windows: new(windows)}

@@ -9,12 +9,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"blindcohort/internal/learning/update"
 	"blindcohort/internal/meter"
 	"blindcohort/internal/meter/worker"
 	"blindcohort/internal/platform/ctxtime"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/policy"
+	"blindcohort/learner"
 )
 
 // The worker runs only in windows, during which the meter neither sends nor reads. Neither the start nor
@@ -47,7 +47,7 @@ func newRefreshTicker(interval time.Duration) *time.Ticker {
 
 // workerProcess is the part of [worker.Process] that the windows use.
 type workerProcess interface {
-	Train(ctx context.Context, publication *worker.Publication) (update.Update, error)
+	Train(ctx context.Context, publication *worker.Publication) (learner.Update, error)
 	Refresh(ctx context.Context, publication *worker.Publication, training worker.Training) error
 	CheckSettings(ctx context.Context) (isAnswered bool, err error)
 }
@@ -78,9 +78,9 @@ func (w *windows) setBundle(task *policy.Task, bundle *protocol.Bundle) {
 	w.publication.Store(&worker.Publication{Recipe: task.Policy.Recipe, Bundle: *bundle})
 }
 
-// Train implements [update.Learner] on the newest bundle, which is the source of the input. The meter's
+// ComputeUpdate implements [learner.Learner] on the newest bundle, which is the source of the input. The meter's
 // training time is its window.
-func (w *windows) Train(ctx context.Context, _ update.Input) (update.Update, error) {
+func (w *windows) ComputeUpdate(ctx context.Context, _ learner.Input) (learner.Update, error) {
 	publication := w.publication.Load()
 	trained, err := w.process.Train(ctx, publication)
 	if errors.Is(err, worker.ErrUnfinished) {

@@ -71,7 +71,7 @@ func (h *home) updateForecast(publication *Publication, now time.Time) error {
 		BundleVersion: publication.Bundle.Version.String(),
 
 		HistoryDayCount:    current.countDays(),
-		ModelState:         classifyModels(input.Models, publication.Bundle.Step),
+		ModelState:         classifyModels(publication.Recipe, input.Models, publication.Bundle.Step),
 		CompletedStepCount: min(max(int(publication.Bundle.Step)-1, 0), publication.Recipe.RoundCount),
 		PlannedStepCount:   publication.Recipe.RoundCount,
 	}
@@ -100,14 +100,14 @@ func (h *home) updateForecast(publication *Publication, now time.Time) error {
 
 // classifyModels looks at the weights, because a schedule can start from trained models, and a step in which
 // every slot is refused trains nothing. The linear weights are zero until a step has trained or split the models.
-func classifyModels(set *models.Set, step uint32) string {
-	isSplitAtStart := step <= 1 && !set.Recipe.IsSharedRound(1)
+func classifyModels(r recipe.Recipe, set *models.Set, step uint32) string {
+	isSplitAtStart := step <= 1 && !r.IsSharedRound(1)
 	// The last row shares no block of the encoding with a nonzero initial weight, so a zero decodes to about 2^-29.
-	lastRow := set.Models[0].Linear[(recipe.OutputCount-1)*recipe.FeatureCount:]
+	lastRow := set.Models[0].Linear[(models.OutputCount-1)*models.FeatureCount:]
 	switch {
 	case isSplitAtStart || max(slices.Max(lastRow), -slices.Min(lastRow)) < 0x1p-27:
 		return modelsUntrained
-	case int(step) <= set.Recipe.RoundCount:
+	case int(step) <= r.RoundCount:
 		return modelsTraining
 	default:
 		return modelsTrained

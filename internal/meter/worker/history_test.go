@@ -13,9 +13,8 @@ import (
 	"time"
 
 	"blindcohort/internal/forecasting/models"
+	"blindcohort/internal/forecasting/models/modelstest"
 	"blindcohort/internal/forecasting/readings"
-	"blindcohort/internal/learning/optimizer"
-	"blindcohort/internal/learning/recipe"
 	"blindcohort/internal/meter/store"
 )
 
@@ -207,12 +206,12 @@ func TestDamagedHistoryIsReplacedAndALaterFormatIsKept(t *testing.T) {
 
 func TestModelStateFollowsTheWeightsAndTheStep(t *testing.T) {
 	t.Parallel()
-	r, err := recipe.New(8, 10, 0)
+	r, err := models.NewRecipe(8, 10, 0)
 	requireNoError(t, err)
-	set, err := models.Decode(r, optimizer.NewState(r, [32]byte{}).EncodeModels())
+	set, err := models.Decode(r, modelstest.EncodeUntrainedModels(r))
 	requireNoError(t, err)
 	for _, expected := range []string{"untrained untrained untrained", "training training trained"} {
-		if states := classifyModels(set, 1) + " " + classifyModels(set, 10) + " " + classifyModels(set, 11); states != expected {
+		if states := classifyModels(r, set, 1) + " " + classifyModels(r, set, 10) + " " + classifyModels(r, set, 11); states != expected {
 			t.Errorf("the states at steps 1, 10 and 11 are %q, expected %q", states, expected)
 		}
 		set.Models[0].Linear[len(set.Models[0].Linear)-1] = 1e-4

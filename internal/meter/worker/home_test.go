@@ -14,9 +14,9 @@ import (
 	"time"
 
 	"blindcohort/internal/forecasting/forecast"
+	"blindcohort/internal/forecasting/models"
+	"blindcohort/internal/forecasting/models/modelstest"
 	"blindcohort/internal/forecasting/weather"
-	"blindcohort/internal/learning/optimizer"
-	"blindcohort/internal/learning/recipe"
 	"blindcohort/internal/protocol"
 )
 
@@ -35,10 +35,10 @@ func newOptions(directory string, logger *slog.Logger) *Options {
 }
 
 func newPublication(t *testing.T, series *weather.Series) *Publication {
-	r, err := recipe.New(8, 1, 0)
+	r, err := models.NewRecipe(8, 1, 0)
 	requireNoError(t, err)
-	models := optimizer.NewState(r, [32]byte{}).EncodeModels()
-	return &Publication{r, protocol.Bundle{Version: protocol.NewRoundID(1, 1), Step: 1, Models: models, Weather: series.Encode()}}
+	models := modelstest.EncodeUntrainedModels(r)
+	return &Publication{r, protocol.Bundle{Version: protocol.NewRoundID(1, 1), Step: 1, Models: models, PublicData: series.Encode()}}
 }
 
 const readingsHeader = "timestamp,kwh\n"

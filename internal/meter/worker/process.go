@@ -18,10 +18,10 @@ import (
 	"syscall"
 	"time"
 
-	"blindcohort/internal/learning/update"
 	"blindcohort/internal/platform/secret"
 	"blindcohort/internal/platform/subprocess"
 	"blindcohort/internal/protocol/wire"
+	"blindcohort/learner"
 )
 
 // ErrUnfinished means that the worker was stopped before it responded.
@@ -59,10 +59,10 @@ type child struct {
 func NewProcess(command []string) *Process { return &Process{command: command} }
 
 // Train runs the worker until it has trained on publication or ctx is done.
-func (p *Process) Train(ctx context.Context, publication *Publication) (update.Update, error) {
+func (p *Process) Train(ctx context.Context, publication *Publication) (learner.Update, error) {
 	result := &response{values: make([]float32, publication.Recipe.Dimension())}
 	err := secret.Do(func() error { return p.call(ctx, &request{kind: kindTraining, publication: publication}, result) })
-	return update.Update{Slot: result.slot, Values: result.values}, err
+	return learner.Update{SlotIndex: result.slot, Values: result.values}, err
 }
 
 // Refresh runs the worker until the readings, the forecast and the report are current, or ctx is done.

@@ -12,9 +12,7 @@ import (
 	"time"
 
 	"blindcohort/internal/forecasting/forecast"
-	"blindcohort/internal/forecasting/models"
 	"blindcohort/internal/forecasting/readings"
-	"blindcohort/internal/forecasting/weather"
 	"blindcohort/internal/learning/update"
 	"blindcohort/internal/meter/resident"
 	"blindcohort/internal/protocol/wire"
@@ -119,7 +117,7 @@ func (s *server) startTraining(ctx context.Context, message *request) (cancel fu
 				return err
 			}
 			trained, err := forecast.NewLearner(s.home.waitForReadings(ctx)).Train(ctx, input)
-			result.slot = trained.Slot
+			result.slot = trained.SlotIndex
 			copy(result.values, trained.Values)
 			clear(trained.Values)
 			return err
@@ -142,13 +140,12 @@ func (s *server) sendResponse(result *response, err error) {
 	clear(frame)
 }
 
-func (p *Publication) decodeInput() (update.Input, error) {
-	set, modelsErr := models.Decode(p.Recipe, p.Bundle.Models)
-	series, weatherErr := weather.Decode(p.Bundle.Weather)
-	if err := errors.Join(modelsErr, weatherErr); err != nil {
-		return update.Input{}, fmt.Errorf("bundle %v: %w", p.Bundle.Version, err)
+func (p *Publication) decodeInput() (forecast.Input, error) {
+	input, err := update.NewInput(p.Recipe, &p.Bundle)
+	if err != nil {
+		return forecast.Input{}, fmt.Errorf("bundle %v: %w", p.Bundle.Version, err)
 	}
-	return update.Input{Recipe: p.Recipe, Round: p.Bundle.Step, Models: set, Weather: series}, nil
+	return forecast.DecodeInput(input)
 }
 
 // catchPanic returns a panic of step as an error, so that the report names it and the other steps go on.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"blindcohort/internal/forecasting/models"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/protocol/identity"
@@ -33,8 +34,15 @@ func (l *Layout) NewOperator() (*Operator, error) {
 }
 
 // Configure waits for the running servers, pauses training, and registers the shards, the schedule
-// and the task. It returns when the first bundle is published and every group is available.
+// and the task. It returns when the first bundle is published and every group is available. A change
+// without initial weights gets those of the built-in forecaster.
 func (o *Operator) Configure(ctx context.Context, schedule control.Schedule, change *control.TaskChange) error {
+	if taskPolicy := &change.Task.Policy; change.InitialWeights == nil {
+		var err error
+		if change.InitialWeights, err = models.DrawInitialWeights(taskPolicy.Recipe.Model, taskPolicy.Seed); err != nil {
+			return err
+		}
+	}
 	steps := []func() error{
 		func() error { return o.AllowRounds(ctx, 0) },
 		func() error { return o.SetSchedule(ctx, schedule) },

@@ -15,7 +15,9 @@ import (
 type TaskChange struct {
 	Task          policy.Task
 	Backup        *Backup // models to continue from
-	DiscardModels bool    // start from untrained models
+	DiscardModels bool    // start from InitialWeights
+	// InitialWeights is the untrained model. It takes effect with DiscardModels, or if there are no other models.
+	InitialWeights []float32
 }
 
 // Code implements [wire.Message].
@@ -23,6 +25,9 @@ func (t *TaskChange) Code(c *wire.Codec) {
 	t.Task.Code(c)
 	wire.Optional(c, &t.Backup)
 	c.Bool(&t.DiscardModels)
+	if t.Task.Policy.IsModelFree() {
+		wire.ListFunc(c, &t.InitialWeights, (*wire.Codec).Float32)
+	}
 }
 
 // ReplacesModels reports whether the task starts from other models than the published ones.
@@ -72,7 +77,7 @@ func HashModels(state *optimizer.State) wire.Digest {
 	set := state.CopyModels()
 	return wire.Hash("backup/models", wire.Func(func(c *wire.Codec) {
 		for _, model := range set.Models {
-			wire.ListFunc(c, &model.Weights, (*wire.Codec).Float32)
+			wire.ListFunc(c, &model, (*wire.Codec).Float32)
 		}
 	}))
 }

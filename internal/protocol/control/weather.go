@@ -4,15 +4,15 @@ import (
 	"context"
 	"time"
 
-	"blindcohort/internal/forecasting/weather"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/daily"
 	"blindcohort/internal/protocol/wire"
 )
 
 // RouteMergeWeather is a route of the coordinator, for operators.
 const RouteMergeWeather protocol.Route = "POST /weather-days/{request}/after/{previous}"
 
-// MergeWeather adds the days of an encoded weather series to the bundle's as soon as no round is open; see [weather.Series.Merge].
+// MergeWeather adds the days of an encoded weather series to the bundle's as soon as no round is open; see [daily.Series.Merge].
 func (g Group) MergeWeather(ctx context.Context, series []byte) error {
 	return g.postChange(ctx, wire.Func(func(c *wire.Codec) { c.Bytes(&series) }), RouteMergeWeather)
 }
@@ -28,9 +28,12 @@ type WeatherStatus struct {
 
 // NewWeatherStatus describes an encoded weather series. It returns nil if meters would find no day in it.
 func NewWeatherStatus(encoded []byte) *WeatherStatus {
-	series, err := weather.Decode(encoded)
+	series, err := daily.Decode(encoded)
+	if err != nil {
+		return nil
+	}
 	coverage := series.GetCoverage()
-	if err != nil || coverage.DayCount == 0 {
+	if coverage.DayCount == 0 {
 		return nil
 	}
 	return &WeatherStatus{coverage.First.Midnight(), coverage.Last.Midnight(), coverage.DayCount, int(coverage.Last-coverage.First) + 1 - coverage.DayCount}

@@ -22,6 +22,7 @@ const (
 	fileVersion               = 4
 	firstShareLifetimeVersion = 3
 	firstDrawIntervalVersion  = 4
+	firstModelFreeVersion     = 4
 	// version1NoiseShortfall is the most by which the noise of a valid version 1 file is too low, because
 	// its budget had no charges for flooding and failures.
 	version1NoiseShortfall = 1.03
@@ -133,8 +134,13 @@ func ParseFile(data []byte) (Policy, error) {
 		DrawInterval:      drawInterval,
 		ShareLifetime:     shareLifetime,
 	}
-	if err := convertThroughJSON(content.Recipe, &p.Recipe); err != nil {
-		return Policy{}, fmt.Errorf("recipe: %w", err)
+	if content.FormatVersion < firstModelFreeVersion {
+		p.Recipe, err = parseVersion1Recipe(content.Recipe)
+	} else {
+		err = convertThroughJSON(content.Recipe, &p.Recipe)
+	}
+	if err != nil {
+		return Policy{}, fmt.Errorf("table [recipe]: %w", err)
 	}
 	if content.FormatVersion == 1 {
 		required := privacy.NoiseMultiplier(p.Epsilon, p.Delta, p.MaxParticipations)
@@ -185,6 +191,11 @@ func checkFileKeys(data []byte, formatVersion int) error {
 	}
 	if formatVersion < firstDrawIntervalVersion {
 		delete(expected, "draw_interval")
+	}
+	if formatVersion < firstModelFreeVersion {
+		if expected["recipe"], err = newVersion1RecipeTable(); err != nil {
+			return err
+		}
 	}
 	return compareKeys("", expected, actual)
 }

@@ -83,7 +83,11 @@ func (p *Policy) Code(c *wire.Codec) {
 	wire.Uint32(c, &p.BudgetEpoch)
 	wire.Uint32(c, &p.MinRevocationSequence)
 	c.Fixed(p.Seed[:])
-	p.Recipe.Code(c)
+	if p.IsModelFree() {
+		p.Recipe.Code(c)
+	} else {
+		p.Recipe.CodeVersion1(c)
+	}
 	c.Float64(&p.Epsilon)
 	c.Float64(&p.Delta)
 	c.Float64(&p.NoiseMultiplier)

@@ -8,14 +8,14 @@ import (
 	"testing"
 
 	"blindcohort/internal/crypto/vrf"
-	"blindcohort/internal/learning/recipe"
+	"blindcohort/internal/forecasting/models"
 	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/protocol/privacy"
 )
 
 func newRequest(t testing.TB, minRosterSize int) Request {
 	t.Helper()
-	defaultRecipe, err := recipe.New(8, 240, 0)
+	defaultRecipe, err := models.NewRecipe(8, 240, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -87,7 +87,7 @@ func TestPlanFitsFromAPilotToAMillionMeters(t *testing.T) {
 	}{{600, 0, false}, {40_000, 0, false}, {40_000, 45_000, false}, {300_000, 0, false}, {1_000_000, 0, true}} {
 		request := newRequest(t, test.rosterSize*4/5)
 		var err error
-		if request.Recipe, err = recipe.New(8, 240, test.parameterCount); err != nil {
+		if request.Recipe, err = models.NewRecipe(8, 240, test.parameterCount); err != nil {
 			t.Fatal(err)
 		}
 		p, err := Plan(request)
@@ -117,7 +117,7 @@ func TestPlanExplainsTheRemedy(t *testing.T) {
 		"delta is NaN":                          func(r *Request) { r.Delta = math.NaN() },
 		"max_participations is -3":              func(r *Request) { r.MaxParticipations = -3 },
 		"max_roster_size is 2999":               func(r *Request) { r.MaxRosterSize = 2999 },
-		"slot_count is 0":                       func(r *Request) { r.Recipe = recipe.Recipe{} },
+		"slot_count is 0":                       func(r *Request) { r.Recipe.SlotCount = 0 },
 		"too much noise for the validity proof": func(r *Request) { r.Epsilon = 0.2 },
 		"lower stolen_key_bound":                func(r *Request) { r.Recipe.SlotCount, r.MinRosterSize, r.MaxRosterSize = 12, 28_000, 42_000 },
 		"no noise makes":                        func(r *Request) { r.Epsilon = 0.02 },

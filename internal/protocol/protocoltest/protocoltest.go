@@ -14,7 +14,8 @@ import (
 const RosterSize = 600
 
 var planPolicy = sync.OnceValue(func() policy.Policy {
-	training, err := recipe.New(2, 50, 1000)
+	model := recipe.Model{Name: "forecaster-8x67", WeightCount: 1048, Parameters: `{"hidden_count":8,"context_count":67,"local_rate":0.1}`}
+	training, err := recipe.New(model, 2, 50)
 	if err != nil {
 		panic(err)
 	}

@@ -12,6 +12,7 @@ import (
 	"blindcohort/internal/crypto/lattice/keyshare"
 	"blindcohort/internal/crypto/pedersen"
 	"blindcohort/internal/learning/update"
+	"blindcohort/learner"
 )
 
 // newEncryption encrypts an update with the reference implementation and pseudorandom inputs.
@@ -29,7 +30,7 @@ func (f *fixture) newEncryption(t *testing.T) *encryption {
 		e0: drawGaussian(3.2, headerDegree), e1: drawGaussian(3.2, headerDegree),
 		noisedCounts: drawGaussian(p.NoiseSigma(), p.Spec().SlotCount), commonKey: drawGaussian(4.6, p.BodyScheme().GetCommonKeyLength()),
 	}
-	trained := update.Update{Values: drawFloats("update", p.Spec().Dimension, 1.0/1024)}
+	trained := learner.Update{Values: drawFloats("update", p.Spec().Dimension, 1.0/1024)}
 	e.values, e.weight = update.Quantize(trained, f.round.Task.Policy.Recipe, f.bundle.Step, p.ClipNorm(), p.CoordinateBound())
 	for range p.Spec().SlotCount {
 		e.keys = append(e.keys, drawGaussian(4.6, p.BodyScheme().GetSlotKeyLength()))

@@ -16,6 +16,7 @@ import (
 	"blindcohort/internal/forecasting/models"
 	"blindcohort/internal/forecasting/weather"
 	"blindcohort/internal/learning/recipe"
+	"blindcohort/internal/learning/weights"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/protocol/policy"
@@ -77,8 +78,9 @@ func newFixture(t *testing.T) *fixture {
 	// Not the default recipe, whose tuning is no format change. The dimension spans two body blocks,
 	// and three slots are the fewest that have a common key.
 	schedule := recipe.Recipe{
-		SlotCount: 3, RoundCount: 20, SharedRoundCount: 6, HiddenCount: 9, ContextCount: 65,
-		SharedRate: 0.04, GroupRate: 0.02, LocalRate: 0.1,
+		Kind: recipe.Training, Model: models.Parameters{HiddenCount: 9, ContextCount: 65, LocalRate: 0.1}.DescribeModel(), MetricCount: 1,
+		SlotCount: 3, RoundCount: 20, SharedRoundCount: 6,
+		SharedRate: 0.04, GroupRate: 0.02, WeightLimit: 64, WeightDecay: 0.1,
 	}
 	task := &policy.Task{
 		Policy: policy.Policy{
@@ -145,12 +147,12 @@ func (f *fixture) collectVotes(digest wire.Digest) (votes []protocol.Vote) {
 }
 
 func newBundle(round *protocol.Round) *protocol.Bundle {
-	set := &models.Set{Recipe: round.Task.Policy.Recipe}
-	for slot := range set.Recipe.SlotCount {
-		set.Models = append(set.Models, models.Wrap(set.Recipe, drawFloats(fmt.Sprint("weights ", slot), set.Recipe.ParameterCount(), 1.0/256)))
+	set, r := new(weights.Set), round.Task.Policy.Recipe
+	for slot := range r.SlotCount {
+		set.Models = append(set.Models, drawFloats(fmt.Sprint("weights ", slot), r.WeightCount, 1.0/256))
 	}
 	series := weather.FromHourly(time.Date(2026, time.January, 31, 0, 0, 0, 0, time.UTC), drawFloats("temperature", 3*24, 0.25), nil)
-	return &protocol.Bundle{Version: round.ID, Step: 6, Models: set.Encode(), Weather: series.Encode()}
+	return &protocol.Bundle{Version: round.ID, Step: 6, Models: set.Encode(), PublicData: series.Encode()}
 }
 
 // newCommittee is [latticetest.NewCommittee] with fixed seeds.

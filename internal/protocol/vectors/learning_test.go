@@ -5,10 +5,11 @@ import (
 	"slices"
 	"testing"
 
-	"blindcohort/internal/forecasting/models"
 	"blindcohort/internal/learning/recipe"
 	"blindcohort/internal/learning/rotation"
 	"blindcohort/internal/learning/update"
+	"blindcohort/internal/learning/weights"
+	"blindcohort/learner"
 )
 
 func (f *fixture) generateLearning(t *testing.T) object {
@@ -31,7 +32,7 @@ func (f *fixture) generateLearning(t *testing.T) object {
 		{"clamped values", drawFloats("update", schedule.Dimension(), 1), p.ClipNorm(), 3},
 		{"rounding exceeds clip_norm", f.newRoundingUpdate(), p.ClipNorm(), p.CoordinateBound()},
 	} {
-		values, weight := update.Quantize(update.Update{Values: c.values}, schedule, f.bundle.Step, c.clipNorm, c.coordinateBound)
+		values, weight := update.Quantize(learner.Update{Values: c.values}, schedule, f.bundle.Step, c.clipNorm, c.coordinateBound)
 		quantizations = append(quantizations, object{
 			"name": c.name, "update": c.values, "step": f.bundle.Step, "clip_norm": c.clipNorm, "coordinate_bound": c.coordinateBound,
 			"values": values, "weight": weight,
@@ -44,24 +45,24 @@ func (f *fixture) generateLearning(t *testing.T) object {
 }
 
 func describeModels(t *testing.T, name string, r recipe.Recipe, encoding []byte) object {
-	set, err := models.Decode(r, encoding)
+	set, err := weights.Decode(r, encoding)
 	requireNoError(t, err)
 	return object{
-		"name": name, "recipe": r, "parameter_count": r.ParameterCount(), "dimension": r.Dimension(), "encoding": encoding,
-		"is_shared": set.IsShared, "weights": mapValues(set.Models, func(model *models.Model) []float32 { return model.Weights }),
+		"name": name, "recipe": r, "dimension": r.Dimension(), "encoding": encoding,
+		"is_shared": set.IsShared, "weights": set.Models,
 	}
 }
 
 // generateDifferences describes four similar models whose last block has padding bits.
 func generateDifferences(t *testing.T, r recipe.Recipe) object {
-	r.SlotCount, r.HiddenCount, r.ContextCount = 4, 1, 3
-	set := &models.Set{Recipe: r}
+	r.SlotCount, r.WeightCount = 4, 151
+	set := new(weights.Set)
 	for slot := range r.SlotCount {
-		weights := drawFloats("common weights", r.ParameterCount(), 1.0/256)
-		for index, offset := range drawFloats(fmt.Sprint("offsets ", slot), len(weights), 1.0/1024) {
-			weights[index] += offset
+		model := drawFloats("common weights", r.WeightCount, 1.0/256)
+		for index, offset := range drawFloats(fmt.Sprint("offsets ", slot), len(model), 1.0/1024) {
+			model[index] += offset
 		}
-		set.Models = append(set.Models, models.Wrap(r, weights))
+		set.Models = append(set.Models, model)
 	}
 	encoding := set.Encode()
 	if encoding[0] != 2 {

@@ -197,7 +197,7 @@ func (f *fixture) generateTasks(t *testing.T) object {
 		{"too much noise for an upload proof", "validity proof", true, func(t *policy.Task) { t.Policy.NoiseMultiplier = 500 }},
 		{"failures exceed a tenth of delta", "does not cover", true, func(t *policy.Task) { t.Policy.Delta, t.Policy.NoiseMultiplier = 1e-12, 30 }},
 		{"stolen keys can capture a committee", "captures", true, func(t *policy.Task) { t.Policy.StolenKeyBound = 25 }},
-		{"invalid recipe", "hidden_count", true, func(t *policy.Task) { t.Policy.Recipe.HiddenCount = 0 }},
+		{"invalid recipe", "weight_count", true, func(t *policy.Task) { t.Policy.Recipe.WeightCount = 0 }},
 		{"no encryption parameters", "encryption parameters", true, func(t *policy.Task) { t.Policy.Recipe.SlotCount = 17 }},
 	} {
 		var modified policy.Task

@@ -33,6 +33,9 @@ func (q *queueTask) Apply(s *State, _ []byte) error {
 	// A revocation or a lease for the queued task must not change the models with which that task starts.
 	if queued := s.pending.task; queued != nil && !change.ReplacesModels() && (!s.hasVersion4Rules || queued.Task.Policy.Sequence == change.Task.Policy.Sequence) {
 		change.Backup, change.DiscardModels = queued.Backup, queued.DiscardModels
+		if queued.InitialWeights != nil {
+			change.InitialWeights = queued.InitialWeights
+		}
 	}
 	if s.lacksModelsFor(&change) {
 		return protocol.Errorf(protocol.Conflict, "task %d is refused: %s", change.Task.Policy.Sequence, control.LostModelsRemedy)
@@ -110,7 +113,7 @@ func (s *State) prepareOptimizer(change *control.TaskChange) (*optimizer.State, 
 		source = &backup.Optimizer
 	}
 	if source == nil || change.DiscardModels {
-		return optimizer.NewState(next.Recipe, next.Seed), nil
+		return newUntrainedOptimizer(change)
 	}
 	if s.findContinuedStep(change) > 0 {
 		return source, nil
@@ -121,6 +124,21 @@ func (s *State) prepareOptimizer(change *control.TaskChange) (*optimizer.State, 
 			"`blindcohort authority task`, which includes all revocations; to start over, pass --discard-models", err)
 	}
 	return source, nil
+}
+
+// newUntrainedOptimizer returns the optimizer that starts from the initial weights of change.
+func newUntrainedOptimizer(change *control.TaskChange) (*optimizer.State, error) {
+	next := &change.Task.Policy
+	if !next.IsModelFree() {
+		return optimizer.NewVersion1State(next.Recipe, next.Seed), nil
+	}
+	if change.InitialWeights == nil {
+		return nil, fmt.Errorf("task %d starts the model %q untrained, so it needs --initial-weights", next.Sequence, next.Recipe.Name)
+	}
+	if err := next.Recipe.CheckWeights(change.InitialWeights); err != nil {
+		return nil, fmt.Errorf("initial weights: %w", err)
+	}
+	return optimizer.NewState(next.Recipe, next.Seed, change.InitialWeights), nil
 }
 
 // preparePublication returns the command that applies the pending changes.
@@ -141,7 +159,7 @@ func (s *State) preparePublication() (*publishChanges, error) {
 		bundle.Version, bundle.Step, bundle.Models = protocol.NewRoundID(sequence, 1), max(s.findContinuedStep(change), 1), state.EncodeModels()
 	}
 	if s.pending.hasWeather {
-		bundle.Weather = s.pending.weather
+		bundle.PublicData = s.pending.weather
 	}
 	return publication, nil
 }

@@ -12,7 +12,7 @@ type queueWeather struct{ Series []byte }
 func (q *queueWeather) Code(c *wire.Codec) { c.Bytes(&q.Series) }
 
 func (q *queueWeather) Apply(s *State, _ []byte) error {
-	isNew := !slices.Equal(q.Series, s.bundle.Weather)
+	isNew := !slices.Equal(q.Series, s.bundle.PublicData)
 	if isNew != s.pending.hasWeather || isNew && !slices.Equal(q.Series, s.pending.weather) {
 		s.pending.hasWeather, s.pending.weather = isNew, q.Series
 		s.pending.revision++

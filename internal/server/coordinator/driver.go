@@ -232,7 +232,7 @@ func (d *driver) newStatus(historyCount int) *control.Status {
 		Allowance:        state.allowance,
 		EarlierBudgetRho: state.earlierBudgetRho,
 		Spending:         state.spending,
-		Weather:          control.NewWeatherStatus(state.bundle.Weather),
+		Weather:          control.NewWeatherStatus(state.bundle.PublicData),
 		HaltReason:       state.haltReason,
 		Schedule:         state.getSchedule(),
 		QueuedChanges:    state.describeQueuedChanges(),

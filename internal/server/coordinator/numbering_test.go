@@ -24,7 +24,7 @@ type clockFixture struct {
 
 // newClockFixture returns a paused coordinator with a queued task, at the task's start time. The draw interval is an hour.
 func newClockFixture(t *testing.T) *clockFixture {
-	change := &control.TaskChange{Task: *protocoltest.NewTask(1)}
+	change := newTaskChange(protocoltest.NewTask(1))
 	f := &clockFixture{State: newState(identity.PublicKey{}), t: t, terms: &change.Task.Policy}
 	f.terms.DrawInterval, f.seen.now = time.Hour, f.terms.GetStartTime()
 	f.pending.task, f.shards, f.allowance = change, make([][]replica.Member, 1), 0

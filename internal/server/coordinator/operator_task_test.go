@@ -24,7 +24,13 @@ func (f *operatorFixture) signTask(sequence uint32) policy.Task {
 }
 
 func (f *operatorFixture) queueChange(change control.TaskChange) error {
+	change.InitialWeights = newTaskChange(&change.Task).InitialWeights
 	return f.ChangeTask(f.t.Context(), &change)
+}
+
+// newTaskChange returns the change that publishes task, with initial weights of zero.
+func newTaskChange(task *policy.Task) *control.TaskChange {
+	return &control.TaskChange{Task: *task, InitialWeights: make([]float32, task.Policy.Recipe.WeightCount)}
 }
 
 func (f *operatorFixture) getBackup() *control.Backup {

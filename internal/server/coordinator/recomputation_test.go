@@ -94,7 +94,7 @@ func expectCorruptionPanic(t *testing.T, name string, call func()) {
 }
 
 func corruptOptimizer(s *State) {
-	*s.optimizer = *optimizer.NewState(s.task.Policy.Recipe, [32]byte{1})
+	*s.optimizer = *optimizer.NewState(s.task.Policy.Recipe, [32]byte{1}, nil)
 }
 
 // Both computations read the leader's copy of the replicated state.

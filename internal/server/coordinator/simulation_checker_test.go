@@ -62,7 +62,7 @@ func (c *checker) checkPublishedCopy() {
 func (c *checker) checkSameVersion(previous, state *State) {
 	before, after, cursor := &previous.round, &state.round, state.getCursor()
 	require(state.task == previous.task && state.bundle.Step == previous.bundle.Step && bytes.Equal(state.bundle.Models, previous.bundle.Models) &&
-		bytes.Equal(state.bundle.Weather, previous.bundle.Weather), "version %v has two contents", cursor.Round)
+		bytes.Equal(state.bundle.PublicData, previous.bundle.PublicData), "version %v has two contents", cursor.Round)
 	if before.phase == protocol.PhaseReview && after.phase == protocol.PhaseDeal {
 		c.coverage["complaints"]++
 	} else {

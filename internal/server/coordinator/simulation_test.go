@@ -124,7 +124,7 @@ func (s *simulation) configureCluster() {
 	s.group.Propose(new(adoptVersion4Rules), nil, nil)
 	s.group.Propose(&setMembers{control.CoordinatorGroup, s.drawReplicas()}, nil, nil)
 	s.group.Propose(&setMembers{control.FormatShardGroup(0), s.drawReplicas()}, nil, nil)
-	s.group.Propose(&queueTask{control.TaskChange{Task: *protocoltest.NewTask(1)}}, nil, nil)
+	s.group.Propose(&queueTask{*newTaskChange(protocoltest.NewTask(1))}, nil, nil)
 	s.group.Propose(&setAllowance{Count: control.Unlimited}, nil, nil)
 	if !s.group.IsFaulty {
 		s.group.Propose(&chooseSchedule{Schedule: control.DefaultSchedule}, nil, nil)
@@ -165,7 +165,7 @@ func (s *simulation) stepOperator() {
 // drawTaskChange returns a revocation, a new policy, a restore from a backup or a restart of training.
 func (s *simulation) drawTaskChange(state *State) command {
 	s.taskVersion++
-	change := control.TaskChange{Task: *protocoltest.NewTask(s.taskVersion)}
+	change := *newTaskChange(protocoltest.NewTask(s.taskVersion))
 	switch kind := s.random.IntN(4); {
 	case kind == 0 && state.task != nil:
 		change.Task.Policy = state.task.Policy

@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 
-	"blindcohort/internal/forecasting/weather"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/daily"
 	"blindcohort/internal/server/httpapi"
 )
 
@@ -14,12 +14,12 @@ import (
 type mergeWeather struct{ queueWeather }
 
 func (m *mergeWeather) Apply(s *State, _ []byte) error {
-	newest := s.bundle.Weather
+	newest := s.bundle.PublicData
 	if s.pending.hasWeather {
 		newest = s.pending.weather
 	}
-	stored, storedErr := weather.Decode(newest)
-	added, addedErr := weather.Decode(m.Series)
+	stored, storedErr := daily.Decode(newest)
+	added, addedErr := daily.Decode(m.Series)
 	if err := errors.Join(storedErr, addedErr); err != nil {
 		return protocol.Errorf(protocol.Malformed, "%v", err)
 	}
@@ -35,7 +35,7 @@ func readWeather(ctx context.Context, call *httpapi.Call) (*queueWeather, error)
 	if err := call.ReadMessage(ctx, control.MaxMessageSize, command); err != nil {
 		return nil, err
 	}
-	if _, err := weather.Decode(command.Series); err != nil {
+	if _, err := daily.Decode(command.Series); err != nil {
 		return nil, protocol.Errorf(protocol.Malformed, "%v", err)
 	}
 	return command, nil

@@ -16,7 +16,7 @@ import (
 	"testing"
 	"time"
 
-	"blindcohort/internal/learning/recipe"
+	"blindcohort/internal/forecasting/models"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/protocol/policy"
@@ -69,7 +69,7 @@ func newFixture(t *testing.T) *fixture {
 
 // newStatus returns a cluster in the upload phase of its fourth round, with one replica down.
 func newStatus(t *testing.T) *control.Status {
-	training, err := recipe.New(2, 8, 1000)
+	training, err := models.NewRecipe(2, 8, 1000)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -4,14 +4,14 @@ import (
 	"testing"
 	"time"
 
-	"blindcohort/internal/learning/recipe"
+	"blindcohort/internal/forecasting/models"
 	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/protocol/policy"
 )
 
 // newIdleStatus returns the status between two rounds of task 2, which has 8 steps and 300 participations.
 func newIdleStatus(t *testing.T) *control.Status {
-	training, err := recipe.New(2, 8, 1000)
+	training, err := models.NewRecipe(2, 8, 1000)
 	if err != nil {
 		t.Fatal(err)
 	}

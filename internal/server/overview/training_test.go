@@ -52,7 +52,7 @@ func TestLossMarginMatchesDecodedNoise(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	random, state := rand.New(rand.NewPCG(1, 2)), optimizer.NewState(terms.Recipe, terms.Seed)
+	random, state := rand.New(rand.NewPCG(1, 2)), optimizer.NewState(terms.Recipe, terms.Seed, nil)
 	var sum, squareSum, margin float64
 	for range trialCount {
 		totals := make([]optimizer.Total, 2)

@@ -12,7 +12,7 @@ import (
 
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/crypto/lattice/validity"
-	"blindcohort/internal/learning/recipe"
+	"blindcohort/internal/forecasting/models"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/protocol/policy"
@@ -22,7 +22,7 @@ import (
 func TestStolenMetersCannotReserveEveryUploadBuffer(t *testing.T) {
 	const defaultBufferSize, uploadWindow = 320 << 20, 5 * time.Minute
 	for _, test := range []struct{ onlineCount, parameterCount int }{{40_000, 0}, {40_000, 45_000}, {300_000, 0}} {
-		model, err := recipe.New(8, 32, test.parameterCount)
+		model, err := models.NewRecipe(8, 32, test.parameterCount)
 		if err != nil {
 			t.Fatal(err)
 		}

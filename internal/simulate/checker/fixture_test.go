@@ -14,7 +14,7 @@ import (
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/crypto/merkle"
 	"blindcohort/internal/crypto/pedersen"
-	"blindcohort/internal/learning/recipe"
+	"blindcohort/internal/forecasting/models"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/protocol/identity"
@@ -53,7 +53,7 @@ func newFixture(t testing.TB) *fixture {
 	f := &fixture{receiptSigner: identity.NewSigner([32]byte{1}), random: rand.New(rand.NewPCG(1, 1))}
 	issuer, err := authority.New()
 	failOnError(t, err)
-	trainingRecipe, err := recipe.New(2, 10, 0)
+	trainingRecipe, err := models.NewRecipe(2, 10, 0)
 	failOnError(t, err)
 	terms, err := policy.Plan(policy.Request{
 		MinRosterSize: 400, MaxRosterSize: 500, EligibleFraction: 1, Recipe: trainingRecipe,

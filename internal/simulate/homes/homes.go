@@ -8,6 +8,7 @@ import (
 	"blindcohort/internal/forecasting/readings"
 	"blindcohort/internal/forecasting/synthetic"
 	"blindcohort/internal/forecasting/weather"
+	"blindcohort/internal/protocol/daily"
 	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/simulate/population"
 	"blindcohort/internal/simulate/scenario"
@@ -17,7 +18,7 @@ const (
 	// HeldOutDayCount is the number of days on which forecasts are scored.
 	HeldOutDayCount = 14
 	// maxDayCount covers the days that a meter trains on, and their own history.
-	maxDayCount = weather.MaxEncodedDayCount
+	maxDayCount = daily.MaxDayCount
 	// forecastHistoryDayCount covers the days from which a forecast mixes the models, and their history.
 	forecastHistoryDayCount = 56
 )

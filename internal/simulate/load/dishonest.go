@@ -66,7 +66,7 @@ func (s *session) tamperWithCounts(encryptCounts func([]int32) ([]byte, error), 
 func (r *round) computeHarmfulDirection() []float32 {
 	training := r.plan.Policy.Recipe
 	direction := make([]float32, training.Dimension())
-	for index := range training.ParameterCount() {
+	for index := range training.WeightCount {
 		direction[index] = -1
 	}
 	rotation.Rotate(direction, r.plan.Step)

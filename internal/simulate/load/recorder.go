@@ -11,13 +11,13 @@ import (
 	"time"
 
 	"blindcohort/internal/forecasting/readings"
-	"blindcohort/internal/learning/update"
 	"blindcohort/internal/meter/keyholder"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/client"
 	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/simulate/history"
 	"blindcohort/internal/simulate/population"
+	"blindcohort/learner"
 )
 
 // How much the history keeps; docs/history.md states the same figures.
@@ -110,7 +110,7 @@ func (r *recorder) recordBundle(s *session, bundle *protocol.Bundle) {
 	}
 }
 
-func (r *recorder) recordTraining(s *session, home *readings.Hourly, trained update.Update) {
+func (r *recorder) recordTraining(s *session, home *readings.Hourly, trained learner.Update) {
 	if r != nil && s.isSample {
 		latest := slices.Clone(home.KWh[max(len(home.KWh)-sampleHourCount, 0):])
 		latest = slices.DeleteFunc(latest, func(kWh float32) bool { return math.IsNaN(float64(kWh)) })

@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"blindcohort/internal/crypto/lattice"
-	"blindcohort/internal/forecasting/models"
+	"blindcohort/internal/learning/weights"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/client"
 	"blindcohort/internal/protocol/identity"
@@ -183,7 +183,7 @@ func (r *round) estimateTransferSize(request *client.Request) int {
 	size := request.GetBodySize() - request.ResumeOffset
 	switch {
 	case request.Route == protocol.RouteBundle:
-		size += models.EncodedSize(r.plan.Policy.Recipe)
+		size += weights.EncodedSize(r.plan.Policy.Recipe)
 	case request.Route == protocol.RouteRoundKey:
 		size += r.parameters.PublicKeySize()
 	case request.Route == protocol.RouteMessage && request.Arguments[1] == protocol.KindFetchDeals:

@@ -10,7 +10,6 @@ import (
 
 	"blindcohort/internal/crypto/lattice/encrypt"
 	"blindcohort/internal/forecasting/forecast"
-	"blindcohort/internal/learning/update"
 	"blindcohort/internal/meter"
 	"blindcohort/internal/meter/device"
 	"blindcohort/internal/meter/store"
@@ -22,6 +21,7 @@ import (
 	"blindcohort/internal/simulate/history"
 	"blindcohort/internal/simulate/population"
 	"blindcohort/internal/simulate/scenario"
+	"blindcohort/learner"
 )
 
 const (
@@ -229,14 +229,14 @@ func (s *session) checkBundle(task *policy.Task, bundle *protocol.Bundle) {
 	}
 }
 
-// Train implements [update.Learner]. Generating the readings is not part of a meter's CPU time.
-func (s *session) Train(ctx context.Context, input update.Input) (trained update.Update, err error) {
+// ComputeUpdate implements [learner.Learner]. Generating the readings is not part of a meter's CPU time.
+func (s *session) ComputeUpdate(ctx context.Context, input learner.Input) (trained learner.Update, err error) {
 	home := s.round.readings.GenerateReadings(s.home.ID, s.round.plan.Number)
 	options := []forecast.Option{forecast.WithSeed(s.home.Seed)}
 	if s.round.scenario.Assignment == scenario.AssignmentFixed {
 		options = append(options, forecast.WithSlot(s.behavior.GroupIndex))
 	}
-	s.addCPUTime(device.Train, measureCPUTime(func() { trained, err = forecast.NewLearner(home, options...).Train(ctx, input) }))
+	s.addCPUTime(device.Train, measureCPUTime(func() { trained, err = forecast.NewLearner(home, options...).ComputeUpdate(ctx, input) }))
 	s.round.recorder.recordTraining(s, home, trained)
 	return trained, err
 }

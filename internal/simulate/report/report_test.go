@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"blindcohort/internal/crypto/lattice"
-	"blindcohort/internal/learning/recipe"
+	"blindcohort/internal/forecasting/models"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/protocol/identity"
@@ -55,7 +55,7 @@ func newFixture(t *testing.T) *fixture {
 	checkError(err)
 	fleet, err := population.New(parsed)
 	checkError(err)
-	training, err := recipe.New(2, 1, 0)
+	training, err := models.NewRecipe(2, 1, 0)
 	checkError(err)
 	f := &fixture{Builder: NewBuilder(parsed, fleet), result: &load.RoundResult{BundleDigests: map[protocol.RoundID]wire.Digest{1: {1}}}}
 	f.Policy, err = policy.Plan(policy.Request{

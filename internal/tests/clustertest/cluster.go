@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"blindcohort/internal/authority"
-	"blindcohort/internal/learning/recipe"
+	"blindcohort/internal/forecasting/models"
 	"blindcohort/internal/operator/localcluster"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/control"
@@ -94,7 +94,7 @@ func Start(t testing.TB, options Options) *Cluster {
 // [Options.EditRequest] says otherwise. Check-in then closes without depending on timing.
 func (c *Cluster) SignTask(sequence uint32) *policy.Task {
 	c.t.Helper()
-	training, err := recipe.New(2, 8, 1000)
+	training, err := models.NewRecipe(2, 8, 1000)
 	c.Check(err)
 	request := policy.Request{
 		DrawInterval:      time.Second,

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"blindcohort/internal/crypto/lattice/encrypt"
-	"blindcohort/internal/learning/update"
 	"blindcohort/internal/meter"
 	"blindcohort/internal/meter/device"
 	"blindcohort/internal/meter/store"
@@ -17,6 +16,7 @@ import (
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/protocol/identity"
+	"blindcohort/learner"
 )
 
 // Home is an enrolled meter. A test may edit its Config between runs.
@@ -41,9 +41,9 @@ type uploadKey struct {
 // ConstantLearner trains the slot with its value, and returns the same update every time.
 type ConstantLearner int
 
-// Train implements [update.Learner].
-func (l ConstantLearner) Train(_ context.Context, input update.Input) (update.Update, error) {
-	return update.Update{Slot: int(l), Values: slices.Repeat([]float32{0.01}, input.Recipe.Dimension())}, nil
+// ComputeUpdate implements [learner.Learner].
+func (l ConstantLearner) ComputeUpdate(_ context.Context, input learner.Input) (learner.Update, error) {
+	return learner.Update{SlotIndex: int(l), Values: slices.Repeat([]float32{0.01}, input.Spec.Dimension)}, nil
 }
 
 // thinGroupSize is the number of homes in slot 1, which is always refused. All others are in slot 0.

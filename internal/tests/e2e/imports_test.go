@@ -25,6 +25,7 @@ var meterOnlyPackages = []string{
 	"blindcohort/internal/meter",
 	"blindcohort/internal/forecasting/readings",
 	"blindcohort/internal/forecasting/synthetic",
+	"blindcohort/learner",
 }
 
 func listDependencies(t *testing.T, pattern string) []string {
@@ -49,6 +50,17 @@ func TestDeployedProgramsLinkOnlyTheirOwnCode(t *testing.T) {
 			isForbidden := func(prefix string) bool { return dependency == prefix || strings.HasPrefix(dependency, prefix+"/") }
 			if testOnlyPattern.MatchString(dependency) || slices.ContainsFunc(forbidden, isForbidden) {
 				t.Errorf("%s links %s", program, dependency)
+			}
+		}
+	}
+}
+
+func TestServersAndProtocolImportNoModel(t *testing.T) {
+	t.Parallel()
+	for _, pattern := range []string{"internal/server/...", "internal/protocol/...", "internal/learning/...", "internal/meter", "learner"} {
+		for _, dependency := range listDependencies(t, "blindcohort/"+pattern) {
+			if strings.HasPrefix(dependency, "blindcohort/internal/forecasting/") {
+				t.Errorf("%s imports %s", pattern, dependency)
 			}
 		}
 	}

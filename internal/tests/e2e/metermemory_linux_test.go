@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"blindcohort/internal/learning/recipe"
+	"blindcohort/internal/forecasting/models"
 	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/protocol/policy"
 	"blindcohort/internal/tests/clustertest"
@@ -73,7 +73,7 @@ func TestMeterStaysWithinMemoryLimit(t *testing.T) {
 	}
 	const roundCount = 2 // the second shows what the first has retained
 	programPath := clustertest.BuildProgram(t)
-	defaultRecipe, err := recipe.New(8, 8, 0)
+	defaultRecipe, err := models.NewRecipe(8, 8, 0)
 	if err != nil {
 		t.Fatal(err)
 	}

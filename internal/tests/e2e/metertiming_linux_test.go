@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"blindcohort/internal/learning/optimizer"
+	"blindcohort/internal/forecasting/models/modelstest"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/protocol/wire"
@@ -30,7 +30,7 @@ func startProbingServer(t *testing.T, cluster *clustertest.Cluster, onRequest fu
 	cluster.Check(err)
 	addresses = []string{listener.Addr().String()}
 	task := cluster.Task
-	models := optimizer.NewState(task.Policy.Recipe, [32]byte{}).EncodeModels()
+	models := modelstest.EncodeUntrainedModels(task.Policy.Recipe)
 	var (
 		mutex sync.Mutex
 		round = protocol.NewRoundID(task.Policy.Sequence, 0)

@@ -281,7 +281,7 @@ func TestOperatorSteersRounds(t *testing.T) {
 	device, err := meter.New(s.Homes[0].Config)
 	s.Check(err)
 	s.Check(device.Refresh(ctx, idleVersion+1))
-	if _, bundle := device.GetBundle(); len(bundle.Weather) == 0 {
+	if _, bundle := device.GetBundle(); len(bundle.PublicData) == 0 {
 		t.Error("the bundle has no weather")
 	}
 

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"blindcohort/internal/authority"
-	"blindcohort/internal/learning/recipe"
+	"blindcohort/internal/forecasting/models"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/protocol/policy"
@@ -80,7 +80,7 @@ func newAuthority(t *testing.T) *authority.Authority {
 // signTask returns a task whose release threshold is about 225 meters.
 func (f *fleet) signTask(t *testing.T, sequence uint32) *policy.Task {
 	t.Helper()
-	training, err := recipe.New(slotCount, 8, 1000)
+	training, err := models.NewRecipe(slotCount, 8, 1000)
 	requireNoError(t, err)
 	planned, err := policy.Plan(policy.Request{
 		MinRosterSize: rosterSize, MaxRosterSize: 2 * rosterSize, EligibleFraction: 1,

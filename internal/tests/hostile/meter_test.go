@@ -11,7 +11,6 @@ import (
 
 	"blindcohort/internal/forecasting/forecast"
 	"blindcohort/internal/forecasting/readings"
-	"blindcohort/internal/learning/update"
 	"blindcohort/internal/meter"
 	"blindcohort/internal/meter/store"
 	"blindcohort/internal/protocol"
@@ -19,17 +18,18 @@ import (
 	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/protocol/policy"
 	"blindcohort/internal/tests/clustertest"
+	"blindcohort/learner"
 )
 
-type learnerFunc func(context.Context, update.Input) (update.Update, error)
+type learnerFunc func(context.Context, learner.Input) (learner.Update, error)
 
-func (f learnerFunc) Train(ctx context.Context, input update.Input) (update.Update, error) {
+func (f learnerFunc) ComputeUpdate(ctx context.Context, input learner.Input) (learner.Update, error) {
 	return f(ctx, input)
 }
 
 // observeUpload returns what the server sees of an upload by a meter with the given learner, and what
 // the meter encrypted.
-func observeUpload(t *testing.T, learner update.Learner) (exchanges []exchange, upload plaintext) {
+func observeUpload(t *testing.T, learner learner.Learner) (exchanges []exchange, upload plaintext) {
 	t.Helper()
 	getRecording(t).attested.resume(t, func(s *script) {
 		s.learner = learner
@@ -70,20 +70,20 @@ func TestFailedTrainingIsInvisible(t *testing.T) {
 	t.Parallel()
 	healthy := clustertest.ConstantLearner(thinSlot)
 	fillWith := func(value float32) learnerFunc {
-		return func(_ context.Context, input update.Input) (update.Update, error) {
-			return update.Update{Slot: thinSlot, Values: slices.Repeat([]float32{value}, input.Recipe.Dimension())}, nil
+		return func(_ context.Context, input learner.Input) (learner.Update, error) {
+			return learner.Update{SlotIndex: thinSlot, Values: slices.Repeat([]float32{value}, input.Spec.Dimension)}, nil
 		}
 	}
 	delayBy := func(delay time.Duration) learnerFunc {
-		return func(ctx context.Context, input update.Input) (update.Update, error) {
+		return func(ctx context.Context, input learner.Input) (learner.Update, error) {
 			time.Sleep(delay)
-			return healthy.Train(ctx, input)
+			return healthy.ComputeUpdate(ctx, input)
 		}
 	}
 	expected, _ := observeUpload(t, healthy)
 	for _, test := range []struct {
 		name           string
-		learner        update.Learner
+		learner        learner.Learner
 		expectedWeight int
 	}{
 		{"slow", delayBy(meter.DefaultTrainingTime / 2), 1},
@@ -93,7 +93,7 @@ func TestFailedTrainingIsInvisible(t *testing.T) {
 		{"infinite", fillWith(float32(math.Inf(1))), 0},
 		{"no readings", forecast.NewLearner(nil), 0},
 		{"slot out of range", clustertest.ConstantLearner(-1), 0},
-		{"panic", learnerFunc(func(context.Context, update.Input) (update.Update, error) { panic("index out of range") }), 0},
+		{"panic", learnerFunc(func(context.Context, learner.Input) (learner.Update, error) { panic("index out of range") }), 0},
 		{"real learner overflows", learnerFunc(trainOnOverflowingModels), 0},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -110,13 +110,13 @@ func TestFailedTrainingIsInvisible(t *testing.T) {
 }
 
 // trainOnOverflowingModels runs the real learner on weights beyond any that a bundle can encode.
-func trainOnOverflowingModels(ctx context.Context, input update.Input) (update.Update, error) {
-	for _, model := range input.Models.Models {
-		for index := range model.Weights {
-			model.Weights[index] = math.MaxFloat32
+func trainOnOverflowingModels(ctx context.Context, input learner.Input) (learner.Update, error) {
+	for _, model := range input.Models {
+		for index := range model {
+			model[index] = math.MaxFloat32
 		}
 	}
-	return forecast.NewLearner(&readings.Hourly{Start: time.Now(), KWh: slices.Repeat([]float32{1}, 60*24)}).Train(ctx, input)
+	return forecast.NewLearner(&readings.Hourly{Start: time.Now(), KWh: slices.Repeat([]float32{1}, 60*24)}).ComputeUpdate(ctx, input)
 }
 
 func TestServerSubstitutesPolicy(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 	"blindcohort/internal/authority"
 	"blindcohort/internal/crypto/counts/countstest"
 	"blindcohort/internal/crypto/lattice/latticetest"
-	"blindcohort/internal/learning/recipe"
+	"blindcohort/internal/forecasting/models"
 	"blindcohort/internal/meter/store"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/identity"
@@ -78,7 +78,7 @@ func TestServerReplaysPilotTask(t *testing.T) {
 	const fleetSize, stolenKeyCount, victimID = 40_000, 154, 154
 	issuer, registry := newRegistry(t)
 	meters := enrollBatch(t, registry, 0, fleetSize)[:victimID+1]
-	training, err := recipe.New(8, 240, 0)
+	training, err := models.NewRecipe(8, 240, 0)
 	requireNoError(t, err)
 	planned, err := policy.Plan(policy.Request{MinRosterSize: 450, MaxRosterSize: 900, EligibleFraction: 1, Recipe: training})
 	requireNoError(t, err)

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"blindcohort/internal/crypto/lattice/encrypt"
-	"blindcohort/internal/learning/update"
 	"blindcohort/internal/meter"
 	"blindcohort/internal/meter/store"
 	"blindcohort/internal/meter/testhooks"
@@ -19,6 +18,7 @@ import (
 	"blindcohort/internal/protocol/client"
 	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/tests/clustertest"
+	"blindcohort/learner"
 )
 
 // script controls the scripted server and the real meters that talk to it, inside a bubble.
@@ -32,7 +32,7 @@ type script struct {
 	disks      []*store.Memory   // by meter ID
 	plaintexts map[identity.MeterID]plaintext
 
-	learner update.Learner // replaces the learner of every meter that boots, unless nil
+	learner learner.Learner // replaces the learner of every meter that boots, unless nil
 	cache   *meter.Cache
 	homes   map[identity.MeterID]*runningHome
 }

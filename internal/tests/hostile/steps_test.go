@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"blindcohort/internal/crypto/lattice"
-	"blindcohort/internal/learning/optimizer"
+	"blindcohort/internal/forecasting/models/modelstest"
 	"blindcohort/internal/meter/store"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/identity"
@@ -84,7 +84,7 @@ func (s *script) openRound(task *policy.Task, number uint32) {
 	addresses := []string{serverAddress}
 	s.transcript, s.responses = newTranscript(), responses{
 		task:   *task,
-		bundle: protocol.Bundle{Version: s.round.ID, Step: 1, Models: optimizer.NewState(task.Policy.Recipe, task.Policy.Seed).EncodeModels()},
+		bundle: protocol.Bundle{Version: s.round.ID, Step: 1, Models: modelstest.EncodeUntrainedModels(task.Policy.Recipe)},
 		announcement: protocol.Announcement{
 			Cursor:     protocol.Cursor{Round: s.round.ID, Phase: protocol.PhaseCheckIn},
 			Directory:  protocol.Directory{Coordinator: addresses, Shards: [][]string{addresses}},

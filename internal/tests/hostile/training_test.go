@@ -8,12 +8,12 @@ import (
 	"testing"
 	"time"
 
-	"blindcohort/internal/learning/update"
 	"blindcohort/internal/meter"
 	"blindcohort/internal/meter/store"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/client"
 	"blindcohort/internal/tests/clustertest"
+	"blindcohort/learner"
 )
 
 // On one core, a request that is open while the learner runs lets the server measure the learner. This
@@ -32,9 +32,9 @@ func TestKeyHolderIsSilentDuringPrivateWork(t *testing.T) {
 				s.t.Errorf("%d requests are open during private work", count)
 			}
 		}
-		s.learner = learnerFunc(func(ctx context.Context, _ update.Input) (update.Update, error) {
+		s.learner = learnerFunc(func(ctx context.Context, _ learner.Input) (learner.Update, error) {
 			checkSilence(ctx)
-			return update.Update{}, ctx.Err()
+			return learner.Update{}, ctx.Err()
 		})
 		config := s.newConfig(meterID)
 		config.OnIdle = func(ctx context.Context) {
@@ -79,9 +79,9 @@ func TestMeterReportsFailedTrainingAndErasesUpdate(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			getRecording(t).attested.resume(t, func(s *script) {
 				var values []float32
-				s.learner = learnerFunc(func(ctx context.Context, input update.Input) (update.Update, error) {
-					values = slices.Repeat([]float32{1}, input.Recipe.Dimension())
-					return update.Update{Values: values}, test.finish(ctx)
+				s.learner = learnerFunc(func(ctx context.Context, input learner.Input) (learner.Update, error) {
+					values = slices.Repeat([]float32{1}, input.Spec.Dimension)
+					return learner.Update{Values: values}, test.finish(ctx)
 				})
 				isObtained, err := probeUpload(s)
 				if actual := s.homes[s.findVictim()].Result.TrainingError; !isObtained || err != nil || !errors.Is(actual, test.expectedError) {

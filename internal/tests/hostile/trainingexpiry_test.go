@@ -5,11 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"blindcohort/internal/learning/update"
 	"blindcohort/internal/meter/store"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/client"
 	"blindcohort/internal/tests/clustertest"
+	"blindcohort/learner"
 )
 
 // The server holds a key holder's check-in until one second before its secrets expire. The time of the
@@ -23,13 +23,13 @@ func TestExpiryDuringTrainingKeepsTheTrainingTime(t *testing.T) {
 			meterID := s.listMembers(0, 1)[0]
 			s.disks[meterID] = new(store.Memory)
 			s.announcement.Phase, s.progress = protocol.PhaseCheckIn, protocol.Progress{}
-			s.learner = learnerFunc(func(ctx context.Context, _ update.Input) (update.Update, error) {
+			s.learner = learnerFunc(func(ctx context.Context, _ learner.Input) (learner.Update, error) {
 				select {
 				case <-time.After(trainingTime):
 				case <-ctx.Done():
 					time.Sleep(stopLatency)
 				}
-				return update.Update{}, ctx.Err()
+				return learner.Update{}, ctx.Err()
 			})
 			ctx, cancel := context.WithCancel(s.t.Context())
 			defer cancel()

@@ -4,9 +4,12 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"reflect"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
+
+	"blindcohort/internal/learning/recipe"
 )
 
 // Fields names several values for [Release.CheckFields].
@@ -19,7 +22,7 @@ type Fields map[string]any
 // renames are pairs of an old and a new substring of PATH, for fields that have been renamed or moved.
 func (r Release) CheckFields(t testing.TB, name string, value any, renames ...string) {
 	t.Helper()
-	replacer := strings.NewReplacer(renames...)
+	replacer := strings.NewReplacer(slices.Concat(renames, []string{"undle.Weather", "undle.PublicData"})...)
 	for line := range strings.Lines(string(r.ReadFile(t, "expected/"+name+".txt"))) {
 		path, expected, _ := strings.Cut(strings.TrimSuffix(line, "\n"), " = ")
 		path = replacer.Replace(path)
@@ -37,12 +40,24 @@ func dereference(value reflect.Value) reflect.Value {
 	return value
 }
 
+// restoreReleasedRecipe converts a recipe to the fields that releases had, and returns any other value unchanged.
+func restoreReleasedRecipe(value reflect.Value) reflect.Value {
+	if value.Type() != reflect.TypeFor[recipe.Recipe]() {
+		return value
+	}
+	if value.CanAddr() { // it may be in an unexported field
+		value = reflect.NewAt(value.Type(), value.Addr().UnsafePointer()).Elem()
+	}
+	r, _ := reflect.TypeAssert[recipe.Recipe](value)
+	return reflect.ValueOf(r.ConvertToVersion1())
+}
+
 // findValue returns the zero Value if path does not exist.
 func findValue(value reflect.Value, path string) reflect.Value {
 	for step := range strings.SplitSeq(path, ".") {
 		switch value = dereference(value); value.Kind() {
 		case reflect.Struct:
-			value = value.FieldByName(step)
+			value = restoreReleasedRecipe(value).FieldByName(step)
 		case reflect.Map:
 			value = value.MapIndex(reflect.ValueOf(step))
 		case reflect.Slice, reflect.Array:

@@ -28,7 +28,6 @@ import (
 
 	"blindcohort/internal/authority"
 	"blindcohort/internal/crypto/lattice/encrypt"
-	"blindcohort/internal/learning/update"
 	"blindcohort/internal/meter"
 	"blindcohort/internal/meter/device"
 	"blindcohort/internal/meter/store"
@@ -41,6 +40,7 @@ import (
 	"blindcohort/internal/protocol/policy"
 	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/simulate/history"
+	"blindcohort/learner"
 )
 
 const maxCommitmentSize = 5120 // bytes, including the record; see docs/wire/messages.md
@@ -122,13 +122,13 @@ func (b *requestBarrier) waitForRelease(ctx context.Context, step string, id ide
 // groupLearner returns an update of norm above 1: the direction of its slot plus its own.
 type groupLearner struct{ slot, id int }
 
-func (l groupLearner) Train(_ context.Context, input update.Input) (update.Update, error) {
-	values := make([]float32, input.Recipe.Dimension())
-	group, own := rand.New(rand.NewPCG(*seed, uint64(l.slot))), rand.New(rand.NewPCG(uint64(l.id)+1000, uint64(input.Round)))
+func (l groupLearner) ComputeUpdate(_ context.Context, input learner.Input) (learner.Update, error) {
+	values := make([]float32, input.Spec.Dimension)
+	group, own := rand.New(rand.NewPCG(*seed, uint64(l.slot))), rand.New(rand.NewPCG(uint64(l.id)+1000, uint64(input.Step)))
 	for index := range values {
 		values[index] = float32((group.NormFloat64() + own.NormFloat64()) / math.Sqrt(float64(len(values))))
 	}
-	return update.Update{Slot: l.slot, Values: values}, nil
+	return learner.Update{SlotIndex: l.slot, Values: values}, nil
 }
 
 // simulatedMeter is one meter with its injected faults.

@@ -7,7 +7,7 @@ import (
 	"blindcohort/internal/crypto/counts"
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/crypto/lattice/validity"
-	"blindcohort/internal/forecasting/models"
+	"blindcohort/internal/learning/weights"
 	"blindcohort/internal/protocol/policy"
 )
 
@@ -149,7 +149,7 @@ func estimateTraffic(p *policy.Policy, parameters *lattice.Parameters, proof val
 		Proof:       proof.GetRepeatedProofSize(),
 		PublicKey:   parameters.PublicKeySize() + counts.GetPublicKeySize(p.Recipe.SlotCount),
 		Certificate: certificateBytes,
-		Models:      models.EncodedSize(p.Recipe),
+		Models:      weights.EncodedSize(p.Recipe),
 		Overhead:    overheadBytes,
 	}
 	traffic.Total = traffic.Ciphertext + traffic.Proof + traffic.PublicKey + traffic.Certificate + traffic.Models + traffic.Overhead

@@ -38,8 +38,9 @@ type Request struct {
 	// UploadWindow is the time within which the shards must accept a full roster's uploads.
 	UploadWindow time.Duration
 
-	// SlotCount, RoundCount and ParameterCount are the arguments of [recipe.New].
-	SlotCount, RoundCount, ParameterCount int
+	// Model, SlotCount and RoundCount are the arguments of [recipe.New].
+	Model                 recipe.Model
+	SlotCount, RoundCount int
 	// Policy holds EligibleFraction and any overrides. Size sets its Recipe and any zero roster bound.
 	Policy policy.Request
 }
@@ -56,7 +57,7 @@ func Size(request Request) (*Report, error) {
 	affordableRoundCount := float64(request.Policy.MaxParticipations) * float64(request.FleetSize) / float64(request.OnlineCount)
 	request.RoundCount = cmp.Or(request.RoundCount, int(min(DefaultRoundCount, affordableRoundCount)))
 	var err error
-	if request.Policy.Recipe, err = recipe.New(request.SlotCount, request.RoundCount, request.ParameterCount); err != nil {
+	if request.Policy.Recipe, err = recipe.New(request.Model, request.SlotCount, request.RoundCount); err != nil {
 		return nil, err
 	}
 	p, err := request.planPolicy()

@@ -10,11 +10,14 @@ import (
 	"time"
 
 	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/learning/recipe"
 	"blindcohort/internal/protocol/policy"
 )
 
+var defaultModel = recipe.Model{Name: "default", WeightCount: 4064}
+
 func newRequest(fleetSize, onlineCount int) Request {
-	return Request{FleetSize: fleetSize, OnlineCount: onlineCount, DropoutFraction: 0.3, Policy: policy.Request{EligibleFraction: 1}}
+	return Request{Model: defaultModel, FleetSize: fleetSize, OnlineCount: onlineCount, DropoutFraction: 0.3, Policy: policy.Request{EligibleFraction: 1}}
 }
 
 func sizeRequest(t *testing.T, request Request) *Report {
@@ -154,6 +157,7 @@ func TestLargestSlotOfValidUpload(t *testing.T) {
 func TestRosterLimitSavesBudgets(t *testing.T) {
 	t.Parallel()
 	report, err := Size(Request{
+		Model:     defaultModel,
 		FleetSize: 300_000, OnlineCount: 280_000, RoundCount: 60,
 		Policy: policy.Request{EligibleFraction: 1, MinRosterSize: 20_000, MaxRosterSize: 40_000},
 	})

@@ -1,4 +1,4 @@
-package models
+package weights
 
 import (
 	"fmt"
@@ -35,24 +35,27 @@ func (h *header) Code(c *wire.Codec) {
 	c.Bool(&h.isShared)
 }
 
-func computeSize(r recipe.Recipe, version uint8) int {
-	count := r.ParameterCount()
+func computeSize(slotCount, weightCount int, version uint8) int {
 	if version == absoluteVersion {
-		return headerSize + r.SlotCount*computeBlocksSize(count, absoluteBitCount)
+		return headerSize + slotCount*computeBlocksSize(weightCount, absoluteBitCount)
 	}
-	return headerSize + computeBlocksSize(count, absoluteBitCount) + r.SlotCount*computeBlocksSize(count, differenceBitCount)
+	return headerSize + computeBlocksSize(weightCount, absoluteBitCount) + slotCount*computeBlocksSize(weightCount, differenceBitCount)
+}
+
+func (s *Set) computeSize(version uint8) int {
+	return computeSize(len(s.Models), len(s.Models[0]), version)
 }
 
 // EncodedSize returns the length of the encoding of r's models, unless their magnitudes differ so widely
 // that [Set.Encode] needs the longer version 1.
 func EncodedSize(r recipe.Recipe) int {
-	return min(computeSize(r, absoluteVersion), computeSize(r, differenceVersion))
+	return min(computeSize(r.SlotCount, r.WeightCount, absoluteVersion), computeSize(r.SlotCount, r.WeightCount, differenceVersion))
 }
 
 // Encode returns version 2 if that is shorter and keeps every model within maxDifferenceError, and
 // version 1 otherwise. The weights must be finite. The result is the same on every architecture.
 func (s *Set) Encode() []byte {
-	if computeSize(s.Recipe, differenceVersion) < computeSize(s.Recipe, absoluteVersion) {
+	if s.computeSize(differenceVersion) < s.computeSize(absoluteVersion) {
 		if data, relativeError := s.encodeDifferences(); relativeError <= maxDifferenceError {
 			return data
 		}
@@ -62,29 +65,29 @@ func (s *Set) Encode() []byte {
 
 // EncodeAbsolute returns version 1, which rounds each weight to 8 bits.
 func (s *Set) EncodeAbsolute() []byte {
-	data := wire.Append(make([]byte, 0, computeSize(s.Recipe, absoluteVersion)), &header{absoluteVersion, s.IsShared})
+	data := wire.Append(make([]byte, 0, s.computeSize(absoluteVersion)), &header{absoluteVersion, s.IsShared})
 	for _, model := range s.Models {
-		data = appendAbsolute(data, model.Weights)
+		data = appendAbsolute(data, model)
 	}
 	return data
 }
 
 // encodeDifferences returns version 2, and the largest relative error of a model in it.
 func (s *Set) encodeDifferences() (data []byte, relativeError float64) {
-	mean := make([]float32, s.Recipe.ParameterCount())
+	mean := make([]float32, len(s.Models[0]))
 	for _, model := range s.Models {
-		for index, weight := range model.Weights {
+		for index, weight := range model {
 			mean[index] += weight / float32(len(s.Models))
 		}
 	}
-	data = wire.Append(make([]byte, 0, computeSize(s.Recipe, differenceVersion)), &header{differenceVersion, s.IsShared})
+	data = wire.Append(make([]byte, 0, s.computeSize(differenceVersion)), &header{differenceVersion, s.IsShared})
 	data = appendAbsolute(data, mean)
 	readAbsolute(data[headerSize:], mean) // the differences also correct the mean's rounding error
 	for _, model := range s.Models {
 		offset, decoded := len(data), slices.Clone(mean)
-		data = appendDifferences(data, model.Weights, mean)
+		data = appendDifferences(data, model, mean)
 		addDifferences(data[offset:], decoded)
-		relativeError = max(relativeError, computeRelativeError(decoded, model.Weights))
+		relativeError = max(relativeError, computeRelativeError(decoded, model))
 	}
 	return data, relativeError
 }
@@ -99,24 +102,24 @@ func Decode(r recipe.Recipe, data []byte) (*Set, error) {
 	if err != nil {
 		return nil, fmt.Errorf("models: %w", err)
 	}
-	if size := computeSize(r, h.version); len(data) != size {
+	if size := computeSize(r.SlotCount, r.WeightCount, h.version); len(data) != size {
 		return nil, fmt.Errorf("models: encoding has %d bytes, expected %d", len(data), size)
 	}
-	s := &Set{Recipe: r, IsShared: h.isShared, Models: make([]*Model, r.SlotCount)}
+	s := &Set{IsShared: h.isShared, Models: make([][]float32, r.SlotCount)}
 	for slot := range s.Models {
-		s.Models[slot] = New(r)
+		s.Models[slot] = make([]float32, r.WeightCount)
 	}
 	if h.version == absoluteVersion {
 		for _, model := range s.Models {
-			blocks = readAbsolute(blocks, model.Weights)
+			blocks = readAbsolute(blocks, model)
 		}
 		return s, nil
 	}
-	mean := make([]float32, r.ParameterCount())
+	mean := make([]float32, r.WeightCount)
 	blocks = readAbsolute(blocks, mean)
 	for _, model := range s.Models {
-		copy(model.Weights, mean)
-		blocks = addDifferences(blocks, model.Weights)
+		copy(model, mean)
+		blocks = addDifferences(blocks, model)
 	}
 	return s, nil
 }

@@ -1,0 +1,45 @@
+package operator
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
+)
+
+// LoadInitialWeights sets the initial weights of change to the JSON array in the file at path. It fails if the cluster would
+// continue from its own models instead.
+func (s *Session) LoadInitialWeights(ctx context.Context, change *control.TaskChange, path string) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return fmt.Errorf("read the initial weights: %w", err)
+	}
+	var values []*float32 // JSON encoders write NaN as null
+	if err := json.Unmarshal(data, &values); err != nil {
+		return fmt.Errorf("initial weights %s: expected one flat JSON array of numbers: %w", path, err)
+	}
+	change.InitialWeights = make([]float32, len(values))
+	for index, value := range values {
+		if value == nil {
+			return fmt.Errorf("initial weights %s: weight %d is null, expected a number", path, index)
+		}
+		change.InitialWeights[index] = *value
+	}
+	if err := change.Task.Policy.Recipe.CheckWeights(change.InitialWeights); err != nil {
+		return fmt.Errorf("initial weights %s: %w", path, err)
+	}
+	if change.DiscardModels {
+		return nil
+	}
+	newest, err := s.GetNewestTask(ctx)
+	if err == nil {
+		return fmt.Errorf("the cluster already has task %d: omit --initial-weights to keep its models, or add --discard-models to replace them", newest.Policy.Sequence)
+	}
+	if protocol.GetCode(err) == protocol.NotFound {
+		return nil
+	}
+	return err
+}
