@@ -10,14 +10,18 @@ import (
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/simulate/population"
+	"blindcohort/internal/simulate/report"
 	"blindcohort/internal/simulate/scenario"
 )
 
-// testHomeCount is the number of homes, evenly spaced over the IDs, whose forecasts are scored.
-const testHomeCount = 2000
+// The approximate numbers of homes whose forecasts are scored, and whose slots are compared with their groups.
+const (
+	testHomeCount      = 2000
+	agreementHomeCount = 10_000
+)
 
 func (s *simulation) scoresForecasts() bool {
-	return s.scenario.Assignment == scenario.AssignmentLearned || s.scenario.Pass.MinGapClosure != nil
+	return s.scenario.Assignment == scenario.AssignmentLearned || s.scenario.Pass.MinGapClosure != nil || s.scenario.Pass.MinPurity > 0
 }
 
 // scoreBundle returns the mean absolute error of the bundle's models on the held-out days.
@@ -29,13 +33,42 @@ func (s *simulation) scoreBundle(ctx context.Context, bundle *protocol.Bundle) (
 	return s.scoreModels(ctx, set, false)
 }
 
-func (s *simulation) scoreModels(ctx context.Context, set *models.Set, usesTrueGroups bool) (float64, error) {
-	var ids []identity.MeterID
-	for id := 0; id < s.population.CountMeters(); id += max(s.population.CountMeters()/testHomeCount, 1) {
+// sampleMeters returns about count meters without defects, evenly spaced over the IDs.
+func (s *simulation) sampleMeters(count int) (ids []identity.MeterID) {
+	for id := 0; id < s.population.CountMeters(); id += max(s.population.CountMeters()/count, 1) {
 		if meter := s.population.GetMeter(identity.MeterID(id)); meter.Defect == population.DefectNone {
 			ids = append(ids, meter.ID)
 		}
 	}
+	return ids
+}
+
+// describeParticipant returns meter id as it trains in round.
+func (s *simulation) describeParticipant(id identity.MeterID, round int) evaluate.Participant {
+	return evaluate.Participant{Home: s.homes.GenerateReadings(id, round), Group: s.population.GetGroupIndex(id, round), Seed: s.population.GetMeter(id).Seed}
+}
+
+func (s *simulation) scoreBundleSlots(ctx context.Context, bundle *protocol.Bundle) (*report.Agreement, error) {
+	set, err := models.Decode(s.task.Policy.Recipe, bundle.Models)
+	if err != nil {
+		return nil, err
+	}
+	return s.scoreSlots(ctx, set)
+}
+
+// scoreSlots compares the true groups with the slots that meters would train after the last round.
+func (s *simulation) scoreSlots(ctx context.Context, set *models.Set) (*report.Agreement, error) {
+	ids, lastRound := s.sampleMeters(agreementHomeCount), s.scenario.RoundCount
+	slots, groups, err := evaluate.SelectSlots(ctx, set, uint32(lastRound+1), evaluate.Round{
+		ParticipantCount: len(ids),
+		GetParticipant:   func(index int) evaluate.Participant { return s.describeParticipant(ids[index], lastRound) },
+		Weather:          s.homes.GetWeather(lastRound),
+	})
+	return report.MeasureAgreement(slots, groups), err
+}
+
+func (s *simulation) scoreModels(ctx context.Context, set *models.Set, usesTrueGroups bool) (float64, error) {
+	ids := s.sampleMeters(testHomeCount)
 	errors, err := evaluate.ScoreHomes(ctx, evaluate.Scoring{
 		Models:        set,
 		Weather:       s.homes.GetTestWeather(),
@@ -90,10 +123,7 @@ func (s *simulation) scoreBaseline(ctx context.Context, method baseline) (float6
 			online := s.population.GetRound(round).Online
 			count := cmp.Or(method.sampleCount, len(online))
 			result := evaluate.Round{ParticipantCount: count, ContributorCount: len(online), Weather: s.homes.GetWeather(round), GetParticipant: func(index int) evaluate.Participant {
-				id := online[index*len(online)/count]
-				return evaluate.Participant{
-					Home: s.homes.GenerateReadings(id, round), Group: s.population.GetGroupIndex(id, round), Seed: s.population.GetMeter(id).Seed,
-				}
+				return s.describeParticipant(online[index*len(online)/count], round)
 			}}
 			if method.isPrivate {
 				result.Noise, err = lattice.Derive(s.task.Policy.LatticeSpec(len(online)))

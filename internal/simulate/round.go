@@ -380,6 +380,11 @@ func (r *round) finish(ctx context.Context) error {
 			return err
 		}
 		r.report.ForecastMAE.System = result.ForecastMAE
+		if r.number == r.scenario.RoundCount {
+			if r.report.Agreement, err = r.scoreBundleSlots(ctx, bundle); err != nil {
+				return err
+			}
+		}
 	}
 	if r.OnRound != nil {
 		r.OnRound(result)

@@ -54,3 +54,15 @@ func ScoreHomes(ctx context.Context, scoring Scoring) (forecast.Errors, error) {
 	}
 	return total, err
 }
+
+// SelectSlots returns the slot of set that each participant would train in the round with that number, and its true group.
+func SelectSlots(ctx context.Context, set *models.Set, number uint32, round Round) (slots, groups []int, err error) {
+	slots, groups = make([]int, round.ParticipantCount), make([]int, round.ParticipantCount)
+	input := forecast.Input{Round: number, Models: set, Weather: round.Weather}
+	err = runParallel(ctx, round.ParticipantCount, func(index int) error {
+		participant := round.GetParticipant(index)
+		slots[index], groups[index] = Training{}.trainParticipant(ctx, participant, input).SlotIndex, participant.Group
+		return nil
+	})
+	return slots, groups, err
+}

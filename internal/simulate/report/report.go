@@ -33,6 +33,8 @@ type Report struct {
 	EpsilonMax   float64      `json:"epsilon_max"`
 	Rounds       []Round      `json:"rounds"`
 	ForecastMAE  *ForecastMAE `json:"forecast_mae,omitempty"`
+	// Agreement is that after the last training round, or nil if the slots were not scored.
+	*Agreement
 }
 
 // ForecastMAE holds day-ahead mean absolute errors in kWh per hour, on held-out days.
@@ -187,6 +189,7 @@ func (b *Builder) Finish() *Report {
 		b.AddViolation("the forecast error is %.5f, between %.5f (shared) and %.5f (oracle): it closes %.2f of the gap, below min_gap_closure %g",
 			mae.System, mae.Shared, mae.Oracle, (mae.Shared-mae.System)/(mae.Shared-mae.Oracle), *limit)
 	}
+	b.checkPurity()
 	return &b.Report
 }
 

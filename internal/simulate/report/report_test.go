@@ -32,6 +32,7 @@ max_receipt_p99_s = 2
 max_bytes_per_meter = 1000
 required_release_count = 400
 min_gap_closure = 0.5
+min_purity = 0.8
 max_epsilon = 4
 `
 )
@@ -84,6 +85,7 @@ func newFixture(t *testing.T) *fixture {
 		Loads:    []*load.RoundResult{f.result},
 	}
 	f.TotalSeconds, f.ForecastMAE = 20, &ForecastMAE{System: 0.24, Shared: 0.3, Oracle: 0.2}
+	f.Agreement = &Agreement{Purity: 0.8}
 	return f
 }
 
@@ -145,6 +147,8 @@ func TestEachCheckCanFail(t *testing.T) {
 		"no eligible meter":  {func(f *fixture) { f.Policy.MaxParticipations = 0 }, "0.0000 of the 0 eligible meters got a receipt"},
 		"missing release":    {func(f *fixture) { f.Totals[0] = control.Total{} }, "required_release_count"},
 		"min_gap_closure":    {func(f *fixture) { f.ForecastMAE.System = 0.26 }, "closes 0.40 of the gap"},
+		"min_purity":         {func(f *fixture) { f.Purity = 0.79 }, "below min_purity 0.8"},
+		"no purity":          {func(f *fixture) { f.Agreement = nil }, "no slots were compared"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)

@@ -142,6 +142,7 @@ func (s *Scenario) readPass(t *table) {
 		MaxReceiptP99:        readValue(t, "max_receipt_p99_s", timeoutType, 0),
 		MaxBytesPerMeter:     readValue(t, "max_bytes_per_meter", newIntegerType(1, math.MaxInt32), 0),
 		RequiredReleaseCount: readValue(t, "required_release_count", newIntegerType(1, maxMeterCount), 0),
+		MinPurity:            readValue(t, "min_purity", fractionType, 0),
 		MaxEpsilon:           readValue(t, "max_epsilon", positiveType, 0),
 		Delta:                readValue(t, "delta", newOpenNumberType(0, 1), s.Policy.Delta),
 	}

@@ -216,6 +216,7 @@ type Pass struct {
 	MaxBytesPerMeter     int
 	RequiredReleaseCount int
 	MinGapClosure        *float64
+	MinPurity            float64
 	MaxEpsilon           float64
 	Delta                float64 // at which MaxEpsilon applies; always set
 }
