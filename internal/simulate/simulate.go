@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"blindcohort/internal/authority"
+	"blindcohort/internal/forecasting/models"
 	"blindcohort/internal/operator/localcluster"
 	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/protocol/policy"
@@ -273,7 +274,12 @@ func (s *simulation) chooseFaultServer(layout *localcluster.Layout) *faultserver
 func (s *simulation) configureTask(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
-	if err := s.cluster.ConfigureTask(ctx, newSchedule(s.scenario, 1), &control.TaskChange{Task: *s.task, DiscardModels: true}); err != nil {
+	weights, err := models.DrawInitialWeights(s.task.Policy.Recipe.Model, s.task.Policy.Seed)
+	if err != nil {
+		return err
+	}
+	change := &control.TaskChange{Task: *s.task, DiscardModels: true, InitialWeights: weights}
+	if err := s.cluster.ConfigureTask(ctx, newSchedule(s.scenario, 1), change); err != nil {
 		return fmt.Errorf("configure the cluster: %w", err)
 	}
 	return nil
