@@ -69,7 +69,7 @@ before uploading, so each candidate fix also applies to that case:
 | Compare the time on the disks with the clock | An old disk and a long outage show the same gap |
 | Let other meters carry a signed count of receipts | They learn it only after the receipt is issued, so the last receipts stay uncovered |
 
-One fix exists, and is not built: issue a receipt only after 41 of the 100 key holders have durably stored a checkpoint that covers it, and let them refuse to endorse a manifest
+One fix exists, which was [built later](checkpoints-on-key-holders.md): issue a receipt only after 41 of the 100 key holders have durably stored a checkpoint that covers it, and let them refuse to endorse a manifest
 that does not extend their checkpoint. Every quorum of 60 includes one of them, and a round needs that quorum anyway, so a power cut with dropouts still ends in a result.
 That would also cover the receipts after restored memory. But each receipt would wait for a round trip and an fsync on 41 meters, and none would be issued while 60 key holders are unreachable.
 It needs a new message, a new field in the key holder's state, and key holders that poll throughout the uploads.

@@ -17,4 +17,4 @@ in the second. Only storage outside the restored disks, written before each rece
 
 **Test.** The case "old disks of both groups after a power cut" of `TestPublishedRoundHasEveryReceipt` uses real processes.
 `TestOnlyAMissingReceiptOfTheOpenRoundProvesALoss` and `TestRebootedShardWithholdsOnlyASumThatMayLackReceipts` cover the shard.
-`TestKnownIssueLostReceiptOfAnAbsentMeterGoesUnnoticed` shows what remains.
+[Checkpoints on the key holders](checkpoints-on-key-holders.md) later closed what remained.

@@ -59,7 +59,8 @@ const (
 	KindComplain    MessageKind = "complain"     // [Complaint]
 	KindCertify     MessageKind = "certify"      // a signature over [Round.HashCertificate]
 	KindConfirm     MessageKind = "confirm"      // a signature over [Round.HashConfirmation]
-	KindFetchTally  MessageKind = "fetch-tally"  // no message; the response is [Tally]
+	KindCheckpoint  MessageKind = "checkpoint"   // the stored [CheckpointID]; held until the response is a later one
+	KindFetchTally  MessageKind = "fetch-tally"  // the stored [CheckpointID]; the response is [Tally]
 	KindEndorse     MessageKind = "endorse"      // a signature over [Round.HashManifest]
 	KindFetchQuorum MessageKind = "fetch-quorum" // no message; the response is [Endorsements]
 	KindGate        MessageKind = "gate"         // [Sealed] gate shares

@@ -33,7 +33,7 @@ var requiredFiles = []struct{ name, remedy string }{
 func ListStateNames() []string {
 	names := []string{
 		secretName, credentialName, receiptsName, outcomesName, healthName, trainingName, settingsName,
-		"witness", "directory", "refused-task", "bundle-policy", "authority-change", "key-holder-age",
+		"witness", "directory", "refused-task", "bundle-policy", "authority-change", "key-holder-age", "key-holder-checkpoint",
 	}
 	for _, file := range requiredFiles {
 		names = append(names, file.name)

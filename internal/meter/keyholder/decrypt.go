@@ -23,7 +23,7 @@ func (h *holder) loadManifest(ctx context.Context, certificate wire.Digest) erro
 		return h.state.Decide(DecisionCertificate, certificate)
 	}
 	var tally protocol.Tally
-	if err := h.fetch(ctx, protocol.KindFetchTally, &tally); err != nil {
+	if err := h.fetchTally(ctx, &tally); err != nil {
 		return err
 	}
 	return h.Compute(ctx, device.HoldKey, func() error {

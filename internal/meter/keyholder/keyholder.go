@@ -69,6 +69,8 @@ type holder struct {
 	connection  *client.Session
 	progress    protocol.Progress // the latest
 
+	cancelCheckpoints func() // nil unless [holder.startCheckpoints] has started a goroutine
+
 	membership *protocol.Membership // nil until its digest is the stored decision
 	session    *protocol.Session    // likewise
 	deal       *protocol.Deal       // this member's, unsigned; nil until it is computed
@@ -104,7 +106,11 @@ var (
 
 // run returns nil when the release is stored, and an error with code [protocol.Closed] if the round ends first.
 func (h *holder) run(ctx context.Context) (err error) {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	defer h.stopCheckpoints()
 	for err == nil {
+		h.startCheckpoints(ctx, fail)
 		progress := h.progress
 		switch action := ChooseAction(h.state, &h.RunState, &progress); {
 		case action == ActionFinish:
@@ -116,6 +122,9 @@ func (h *holder) run(ctx context.Context) (err error) {
 		default:
 			err = h.recordResult(action, &progress, h.performAction(ctx, action, &progress))
 		}
+	}
+	if cause := context.Cause(ctx); !errors.Is(cause, ctx.Err()) {
+		return cause
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"bytes"
 	"context"
 	"math/bits"
 	"slices"
@@ -10,7 +11,7 @@ import (
 	"blindcohort/internal/replica"
 )
 
-// RouteCheckpoint is a shard's route that compares its state with the [Checkpoint] in the body.
+// RouteCheckpoint is a shard's route that compares its state with the [StoredCheckpoint] in the body.
 const RouteCheckpoint protocol.Route = "POST /rounds/{round}/checkpoint"
 
 // Checkpoint identifies the check-ins and receipts that a shard had committed in a round at one time.
@@ -33,6 +34,30 @@ func (p *Checkpoint) Code(c *wire.Codec) {
 
 // ComputeDigest returns a digest of the phase, the roster and the meters with a receipt.
 func (p *Checkpoint) ComputeDigest() wire.Digest { return wire.Hash("whole checkpoint", p) }
+
+// StoredCheckpoint is a checkpoint that the coordinator has committed.
+type StoredCheckpoint struct {
+	Checkpoint
+	// Unacknowledged has the roster indexes of the uploads whose receipts wait for [protocol.CheckpointQuorum] key holders.
+	Unacknowledged protocol.Bitmap
+}
+
+// Code implements [wire.Message].
+func (p *StoredCheckpoint) Code(c *wire.Codec) {
+	p.Checkpoint.Code(c)
+	c.Bytes((*[]byte)(&p.Unacknowledged))
+}
+
+// SelectAcknowledged returns the checkpoint with only the uploads whose receipts may be issued.
+func (p *StoredCheckpoint) SelectAcknowledged() *Checkpoint {
+	acknowledged, excluded := p.Checkpoint, &Checkpoint{ReceiptBitmap: p.Unacknowledged}
+	bitmap := slices.Clone(p.ReceiptBitmap)
+	for index := range bitmap {
+		bitmap[index] = p.maskAbsentBits(excluded, index)
+	}
+	acknowledged.ReceiptBitmap = bytes.TrimRight(bitmap, "\x00")
+	return &acknowledged
+}
 
 // Publication identifies the receipts of the last endorsed round, and of the last later one that had receipts.
 type Publication struct {
@@ -130,9 +155,9 @@ func (m *Comparison) Code(c *wire.Codec) {
 }
 
 // CompareCheckpoint asks a shard whether it still has everything in checkpoint, which is of round. The
-// coordinator must have committed checkpoint, because the shard now issues its receipts. In the upload
+// shard now issues the receipts of its acknowledged uploads. In the upload
 // phase, the shard holds its answer for up to 200 ms until it has further uploads.
-func (g Group) CompareCheckpoint(ctx context.Context, round protocol.RoundID, checkpoint *Checkpoint) (*Comparison, error) {
+func (g Group) CompareCheckpoint(ctx context.Context, round protocol.RoundID, checkpoint *StoredCheckpoint) (*Comparison, error) {
 	body, err := g.call(ctx, checkpoint, RouteCheckpoint, round)
 	if err != nil {
 		return nil, err

@@ -37,6 +37,7 @@ func newDefinition(authority identity.PublicKey) machine.Definition[*State] {
 			new(mergeWeather), new(recordRoundEnd), new(recordReturnTimes), new(recordLossTime),
 			new(numberedCommand), new(renumberBundle), new(recordForgottenRounds), new(dismissLosses),
 			new(recordLossAfterRestart),
+			new(recordCheckpointIDs),
 		},
 		OldSnapshotDecoders: listOldSnapshotDecoders(),
 		NewStateLossCommand: func(loss replica.StateLoss) command { return &noteOwnLoss{loss} },

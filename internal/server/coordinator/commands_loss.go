@@ -58,8 +58,8 @@ func (s *State) recordFinalCheckpoints() {
 		return
 	}
 	s.publication.UnpublishedRound, s.publication.FinalCheckpoints = s.bundle.Version, nil
-	for _, checkpoint := range s.round.checkpoints {
-		s.publication.FinalCheckpoints = append(s.publication.FinalCheckpoints, checkpoint.Checkpoint)
+	for index := range s.round.checkpoints {
+		s.publication.FinalCheckpoints = append(s.publication.FinalCheckpoints, *s.round.getStoredCheckpoint(index).SelectAcknowledged())
 	}
 }
 
@@ -96,12 +96,12 @@ func (r *roundState) getCheckpoint(shardIndex int) shardCheckpoint {
 	return shardCheckpoint{}
 }
 
-// countReceipts returns the number of receipts whose loss the coordinator would notice.
+// countReceipts returns the number of uploads whose receipts may be issued.
 func (r *roundState) countReceipts() (count int) {
 	for index := range r.checkpoints {
 		count += r.checkpoints[index].CountReceipts()
 	}
-	return count
+	return count - r.countUnacknowledgedUploads()
 }
 
 // advanceCheckpoint replaces a shard's checkpoint with one that was verified to include it. That of a
@@ -160,7 +160,11 @@ func (e *extendCheckpoint) Apply(s *State, _ []byte) error {
 		bitmap = bitmap.Add(index)
 	}
 	advance.Next.ReceiptBitmap = bitmap
-	return advance.Apply(s, nil)
+	err := advance.Apply(s, nil)
+	if err == nil && len(e.AddedIndexes) > 0 && s.hasVersion5Rules { // earlier receipts did not wait for key holders
+		s.round.chain.addLink(e)
+	}
+	return err
 }
 
 // noteOwnLoss is how the log reports a loss of the coordinator itself. The round cannot end here, since

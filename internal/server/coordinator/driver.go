@@ -106,7 +106,7 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 
 // decide returns a transition that is ready to be proposed, or what the round is waiting for.
 func (d *driver) decide(ctx context.Context, state *State) transition {
-	if len(state.losses.own) > 0 {
+	if len(state.losses.own) > 0 || state.round.chain.isLossProved() {
 		return newWait("the coordinator to recover from lost state: %v", d.recordOwnLoss(ctx))
 	}
 	phases, seen := d.getTimeline(), d.observeCoordinator(state)

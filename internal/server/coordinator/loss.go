@@ -37,7 +37,7 @@ func (d *driver) compareShard(ctx context.Context, state *State, shardIndex int)
 		return nil, errors.New("it has no leader")
 	}
 	return callReplica(ctx, d.monitor, group.Name, leader.PeerAddress, func(ctx context.Context, path control.Group) (*control.Comparison, error) {
-		return path.CompareCheckpoint(ctx, state.bundle.Version, new(state.round.getCheckpoint(shardIndex).Checkpoint))
+		return path.CompareCheckpoint(ctx, state.bundle.Version, state.round.getStoredCheckpoint(shardIndex))
 	})
 }
 

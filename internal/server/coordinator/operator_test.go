@@ -15,6 +15,7 @@ import (
 	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/replica"
 	"blindcohort/internal/server/httpapi"
+	"blindcohort/internal/server/machine"
 )
 
 // operatorFixture is a leader without a running driver, its log, and an operator's connection to it.
@@ -150,7 +151,9 @@ func TestAbandonCountsTheReceiptsThatPrecedeItsCommit(t *testing.T) {
 	f, _ := newTrainedFixture(t)
 	round := f.openRound()
 	f.proposalHook.Store(new(func() error {
-		return f.applyCommand(f.service.getState().newExtension(0, control.Checkpoint{RosterCount: 8, ReceiptBitmap: []byte{0b111}}))
+		_ = machine.Query(f.service.machine, func(s *State) error { s.round.phase = protocol.PhaseUpload; return nil })
+		requireNoError(f.applyCommand(f.service.getState().newExtension(0, control.Checkpoint{RosterCount: 8, ReceiptBitmap: []byte{0b111}})))
+		return f.applyCommand(newPresentation(round, f.service.getState().round.chain.getLatestID(), 0, protocol.CheckpointQuorum))
 	}))
 	requireNoError(f.AbandonRound(t.Context(), round))
 	if count := f.getStatus().History[0].ReceiptCount; count != 3 {

@@ -80,6 +80,9 @@ func (s *State) newOwnLoss(comparisons []*control.Comparison, seen observations)
 	if receiptRound != 0 {
 		reasons = append(reasons, fmt.Sprintf("a meter has presented a receipt of round %v, whose uploads it has no record of", receiptRound))
 	}
+	if s.round.chain.isLossProved() {
+		reasons = append(reasons, fmt.Sprintf("key holders have stored a checkpoint of round %v, whose uploads it has no record of", s.bundle.Version))
+	}
 	if len(reasons) == 0 {
 		return nil, errors.New("the shards no longer show a loss")
 	}
@@ -122,7 +125,8 @@ func (s *State) canContinueTask(lastVersion, receiptRound protocol.RoundID, seen
 
 // listForgottenRounds returns the rounds, up to the current task's, that may have had uploads which the state lacks.
 func (s *State) listForgottenRounds(comparisons []*control.Comparison, seen *observations) (rounds []protocol.RoundID) {
-	isVersionInDoubt := seen.mayHaveForgottenSteps || len(s.losses.own) > 0 || slices.ContainsFunc(comparisons, s.hasForgottenDirective)
+	isVersionInDoubt := seen.mayHaveForgottenSteps || len(s.losses.own) > 0 || s.round.chain.isLossProved() ||
+		slices.ContainsFunc(comparisons, s.hasForgottenDirective)
 	if isVersionInDoubt && s.round.phase != protocol.PhaseIdle {
 		rounds = append(rounds, s.bundle.Version)
 	}

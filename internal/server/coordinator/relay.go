@@ -40,6 +40,7 @@ var memberHandlers = map[protocol.MessageKind]struct {
 	protocol.KindComplain:    {protocol.PhaseDeal, (*Service).storeComplaint},
 	protocol.KindCertify:     {protocol.PhaseCertify, (*Service).storeSignature},
 	protocol.KindConfirm:     {protocol.PhaseCertify, (*Service).storeConfirmation},
+	protocol.KindCheckpoint:  {protocol.PhaseUpload, (*Service).exchangeCheckpointID},
 	protocol.KindFetchTally:  {protocol.PhaseEndorse, (*Service).sendTally},
 	protocol.KindEndorse:     {protocol.PhaseEndorse, (*Service).storeEndorsement},
 	protocol.KindFetchQuorum: {protocol.PhaseDecrypt, (*Service).sendEndorsements},
@@ -196,6 +197,9 @@ func (s *Service) storeConfirmation(ctx context.Context, r *memberRequest) error
 }
 
 func (s *Service) sendTally(ctx context.Context, r *memberRequest) error {
+	if _, err := s.readCheckpointID(ctx, r); err != nil {
+		return err
+	}
 	return r.call.WriteMessageUntil(ctx, r.state.round.tally)
 }
 

@@ -24,7 +24,7 @@ func (s *State) newFinish(outcome control.Outcome, reason string) *finishRound {
 		summary.RosterCount = s.round.committee.RosterSize
 	}
 	if summary.ReceiptCount = s.round.countReceipts(); s.round.sum != nil {
-		summary.ReceiptCount = s.round.sum.ContributorCount
+		summary.ReceiptCount = s.round.sum.ContributorCount - s.round.countUnacknowledgedUploads()
 	}
 	return &finishRound{Summary: summary}
 }

@@ -36,6 +36,7 @@ type Service struct {
 	dealTransfers  *semaphore.Weighted
 	dealProposals  *semaphore.Weighted
 	memberRequests requestTable
+	presentedIDs   idBatcher
 	driver         atomic.Pointer[driver] // nil unless this replica leads
 
 	hasServed          atomic.Bool   // the replica has caught up since its start

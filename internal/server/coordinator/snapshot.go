@@ -20,6 +20,7 @@ func (s *State) Code(c *wire.Codec) {
 	wire.ListFunc(c, &s.lossUnixNanos, wire.Uint64)
 	s.lastOpenedRound.Code(c)
 	s.losses.firstKnownRound.Code(c)
+	s.round.chain.Code(c)
 }
 
 // codeVersion4 codes the fields of snapshot format version 4, with which version 5 starts.

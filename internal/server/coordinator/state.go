@@ -88,7 +88,8 @@ type roundState struct {
 	progress    uint64 // the revision of protocol.Progress
 	shardCount  int    // fixed when the round opens
 	rangeCount  int
-	checkpoints []shardCheckpoint // by shard, or empty; coded by [State.Code]
+	checkpoints []shardCheckpoint // by shard, or empty; coded by [State.Code], like the next
+	chain       checkpointChain
 
 	openingUnixNano int64 // zero until it is recorded; coded by [State.Code]
 	// idleStartUnixNano is zero until it is recorded, and while a round is open; coded by [State.Code], like the next.

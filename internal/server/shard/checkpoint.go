@@ -14,7 +14,11 @@ import (
 	"blindcohort/internal/server/machine"
 )
 
-const maxCheckpointWait = 200 * time.Millisecond
+const (
+	maxCheckpointWait = 200 * time.Millisecond
+	// maxUnacknowledgedWait replaces it while the coordinator's next request may confirm uploads.
+	maxUnacknowledgedWait = 20 * time.Millisecond
+)
 
 // recordStateLoss notes that the state before it may lack acknowledged commands. The round of that
 // state may have been sealed since, so it accepts no further upload.
@@ -99,10 +103,10 @@ func (s *State) listUploadRounds(first protocol.RoundID) (rounds []protocol.Roun
 	return rounds
 }
 
-// serveCheckpoint confirms the uploads in the checkpoint that the coordinator has stored, and answers with
+// serveCheckpoint confirms the acknowledged uploads in the checkpoint that the coordinator has stored, and answers with
 // the next one.
 func (s *Service) serveCheckpoint(ctx context.Context, call *httpapi.Call) error {
-	var previous control.Checkpoint
+	var previous control.StoredCheckpoint
 	round := call.GetRound()
 	if err := call.ReadMessage(ctx, control.MaxMessageSize, &previous); err != nil {
 		return err
@@ -111,7 +115,8 @@ func (s *Service) serveCheckpoint(ctx context.Context, call *httpapi.Call) error
 	if err := (*s.log.Load()).Barrier(ctx); err != nil {
 		return machine.ConvertLogError(err)
 	}
-	meterIDs := machine.Query(s.machine, func(state *State) []identity.MeterID { return state.listConfirmable(round, &previous) })
+	acknowledged := previous.SelectAcknowledged()
+	meterIDs := machine.Query(s.machine, func(state *State) []identity.MeterID { return state.listConfirmable(round, acknowledged) })
 	if len(meterIDs) > 0 {
 		if err := s.propose(ctx, &confirmUploads{meterList{round, meterIDs}}, nil); err != nil {
 			return err
@@ -120,11 +125,15 @@ func (s *Service) serveCheckpoint(ctx context.Context, call *httpapi.Call) error
 	// Holding the answer while it has nothing new spares the next receipt a poll interval.
 	if previous.Phase == protocol.PhaseUpload {
 		unchanged := progress{protocol.Cursor{Round: round, Phase: previous.Phase}, previous.CountReceipts()}
-		ctx, cancel := context.WithTimeout(ctx, maxCheckpointWait)
+		timeout := maxCheckpointWait
+		if len(previous.Unacknowledged) > 0 {
+			timeout = maxUnacknowledgedWait
+		}
+		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		s.committedProgress.WaitUntil(ctx, func(current progress) bool { return current != unchanged })
 	}
 	return call.WriteMessage(machine.Query(s.machine, func(state *State) *control.Comparison {
-		return state.compareCheckpoint(round, &previous)
+		return state.compareCheckpoint(round, &previous.Checkpoint)
 	}))
 }

@@ -34,6 +34,14 @@ func (f *followCheckedPublication) Code(c *wire.Codec) {
 	f.BundleDigest.Code(c)
 }
 
+// Apply also confirms the uploads of an endorsed round, which may have ended before its last checkpoint was sent back.
+func (f *followCheckedPublication) Apply(s *State, payload []byte) error {
+	if len(s.unconfirmed) > 0 && s.hasEndorsedUploads(&f.Publication) {
+		clear(s.unconfirmed)
+	}
+	return f.followPublication.Apply(s, payload)
+}
+
 func (f *followCheckedPublication) CheckDigest(payload []byte) error {
 	var directive control.Directive
 	if wire.Unmarshal(payload, wire.Func(directive.CodeStored)) != nil || protocol.HashEncodedBundle(directive.Bundle) != f.BundleDigest {

@@ -21,7 +21,7 @@ func (r *uploadRound) sendReceipt(replicaIndex int, receipt *protocol.Receipt) e
 }
 
 func (r *uploadRound) compareEmptyCheckpoint(round protocol.RoundID) (comparison control.Comparison) {
-	body, err := r.SendRequest(2, client.Request{Route: control.RouteCheckpoint, Arguments: []any{round}, Body: [][]byte{wire.Marshal(new(control.Checkpoint))}})
+	body, err := r.SendRequest(2, client.Request{Route: control.RouteCheckpoint, Arguments: []any{round}, Body: [][]byte{wire.Marshal(new(control.StoredCheckpoint))}})
 	r.check(err)
 	r.check(wire.Unmarshal(body, &comparison))
 	return comparison
@@ -96,9 +96,7 @@ func (r *uploadRound) expectWholeWindow() {
 	r.expectSumAfterPresentations(true)
 }
 
-// The other meter holds a receipt that the rebooted shard has lost, and stays away for the whole window. Its
-// return reveals the loss, also after the round.
-func TestKnownIssueLostReceiptOfAnAbsentMeterGoesUnnoticed(t *testing.T) {
+func TestReceiptPresentedAfterItsRoundProvesALoss(t *testing.T) {
 	runUploadRound(t, func(r *uploadRound) {
 		lost := r.signReceipt(r.round.ID)
 		r.sealAndRestart()

@@ -36,5 +36,11 @@ func (s *State) findFirstLostRound(published *control.Publication) (first protoc
 	case cursor.Round < published.Round:
 		return cursor.Round + 1, true
 	}
-	return cursor.Round, new(s.newCheckpoint()).ComputeDigest() != published.CheckpointDigests[s.index]
+	return cursor.Round, !s.hasEndorsedUploads(published)
+}
+
+// hasEndorsedUploads reports whether the state is sealed with exactly the uploads of the endorsed round.
+func (s *State) hasEndorsedUploads(published *control.Publication) bool {
+	return s.getCursor().Round == published.Round && s.index < len(published.CheckpointDigests) &&
+		new(s.newCheckpoint()).ComputeDigest() == published.CheckpointDigests[s.index]
 }

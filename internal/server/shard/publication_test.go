@@ -27,12 +27,12 @@ func TestShardThatFellBackDeniesNoPublishedUpload(t *testing.T) {
 	}{
 		"unchanged":                        {newStateIn(sealed, nil, 1, 2), false},
 		"as many other receipts":           {newStateIn(sealed, nil, 1, 3), true},
-		"before the confirmation":          {newStateIn(sealed, meterSet{2: true}, 1, 2), true},
+		"before the confirmation":          {newStateIn(sealed, meterSet{2: true}, 1, 2), false},
 		"before the seal":                  {newStateIn(protocol.Cursor{Round: round, Phase: protocol.PhaseUpload}, nil, 1), true},
 		"at the seal of a preceding round": {newStateIn(protocol.Cursor{Round: round - 1, Phase: protocol.PhaseSeal}, nil, 1, 2), true},
 	} {
 		for range 2 {
-			requireNoError((&followPublication{published}).Apply(test.state, wire.Marshal(wire.Func(directive.CodeStored))))
+			requireNoError((&followCheckedPublication{followPublication: followPublication{published}}).Apply(test.state, wire.Marshal(wire.Func(directive.CodeStored))))
 		}
 		_, countedErr := test.state.checkUpload(&protocol.Receipt{Round: round, MeterID: 2})
 		_, absentErr := test.state.checkUpload(&protocol.Receipt{Round: round, MeterID: 4})

@@ -11,20 +11,22 @@ import (
 	"blindcohort/internal/server/machine"
 )
 
-// A receipt follows three commits:
+// A receipt follows four commits:
 //
 //  1. The shard commits the upload. It is then in the sum, and unconfirmed.
 //  2. The coordinator commits a checkpoint that has the upload. It refuses the round if the shard ever lacks it.
-//  3. The coordinator sends that checkpoint to any replica, which commits [confirmUploads].
+//  3. The coordinator commits that [protocol.CheckpointQuorum] key holders have stored the checkpoint's ID. No manifest
+//     without the upload can then be endorsed, even if all servers return with old disks.
+//  4. The coordinator sends that checkpoint to any replica, which commits [confirmUploads].
 //
-// The coordinator publishes a round only after step 3 for the sealed checkpoint, so every upload in a result
-// has a receipt. If a round ends without a result, the next directive is step 3 for its last checkpoint. An upload that is
+// An endorsed manifest is step 3 for all of its uploads, so every upload in a result has a receipt. The directive
+// after a round is step 4 for the uploads that have passed step 3. An upload that is
 // still unconfirmed then is not counted, and never gets a receipt.
 
-// maxConfirmationWait bounds how long a request waits for step 3.
+// maxConfirmationWait bounds how long a request waits for step 4.
 const maxConfirmationWait = 5 * time.Second
 
-// confirmUploads says that the coordinator has stored a checkpoint with the uploads of these meters.
+// confirmUploads says that the coordinator and the key holders have stored a checkpoint with the uploads of these meters.
 type confirmUploads struct{ meterList }
 
 func (u *confirmUploads) Apply(s *State, _ []byte) error {
@@ -91,7 +93,7 @@ func (s *Service) serveReceipt(ctx context.Context, call *httpapi.Call, receipt 
 		return false, err
 	}
 	if !isConfirmed {
-		return true, protocol.Errorf(protocol.Overloaded, "the upload of meter %d is stored, and its receipt waits for the coordinator's checkpoint", receipt.MeterID)
+		return true, protocol.Errorf(protocol.Overloaded, "the upload of meter %d is stored, and its receipt waits for the coordinator and the key holders to store its checkpoint", receipt.MeterID)
 	}
 	s.activity.endUpload(receipt.Round, receipt.MeterID)
 	receipt.Signature = s.receiptSigner.Sign(receipt.Digest())

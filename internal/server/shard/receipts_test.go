@@ -99,7 +99,7 @@ func TestUploadThatAnAbandonedRoundCountsGetsItsReceipt(t *testing.T) {
 	runUploadRound(t, func(r *uploadRound) {
 		r.StopCoordinator()
 		r.commitWithoutReceipt(r.meter)
-		body, err := r.SendRequest(1, client.Request{Route: control.RouteCheckpoint, Arguments: []any{r.round.ID}, Body: [][]byte{wire.Marshal(new(control.Checkpoint))}})
+		body, err := r.SendRequest(1, client.Request{Route: control.RouteCheckpoint, Arguments: []any{r.round.ID}, Body: [][]byte{wire.Marshal(new(control.StoredCheckpoint))}})
 		r.check(err)
 		var comparison control.Comparison
 		r.check(wire.Unmarshal(body, &comparison))

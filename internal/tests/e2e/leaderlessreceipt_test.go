@@ -52,5 +52,5 @@ func TestReceiptPresentedToAShardWithoutALeaderEndsTheRound(t *testing.T) {
 		cancel()
 		session.Close()
 	}
-	c.expectUnknownOutcome()
+	c.expectUnknownOutcome("whose uploads it has no record of")
 }

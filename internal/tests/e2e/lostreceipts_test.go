@@ -50,14 +50,14 @@ func TestPublishedRoundHasEveryReceipt(t *testing.T) {
 		},
 		"old disks of both groups after a power cut": func(c *processCluster) {
 			c.pollsForResult = true
-			c.openRound(protocol.RouteRecord)
-			c.completeBatch()
-			c.killAndEdit(c.Layout.ListServers(), c.copyDisk)
-			c.start(c.Layout.ListServers()...)
-			c.completeBatch()
-			c.killAndEdit(c.Layout.ListServers(), c.restoreDisk, c.eraseWitness)
-			c.expectUnknownOutcome()
+			c.loseSecondBatchInBothGroups()
+			c.expectUnknownOutcome("whose uploads it has no record of")
 			c.expectRecovery(2)
+		},
+		"old disks of both groups, and no meter presents its receipt": func(c *processCluster) {
+			c.omitsReceipts.Store(true)
+			c.loseSecondBatchInBothGroups()
+			c.expectUnknownOutcome("key holders have stored a checkpoint")
 		},
 		"one empty and one bootstrapped disk": func(c *processCluster) {
 			c.leaveThirdReplicaBehind(protocol.RouteRecord, c.coordinator)
@@ -108,10 +108,21 @@ func TestPublishedRoundHasEveryReceipt(t *testing.T) {
 	}
 }
 
+// loseSecondBatchInBothGroups stops all servers on disks from before the receipts of the second batch.
+func (c *processCluster) loseSecondBatchInBothGroups() {
+	servers := c.Layout.ListServers()
+	c.openRound(protocol.RouteRecord)
+	c.completeBatch()
+	c.killAndEdit(servers, c.copyDisk)
+	c.start(servers...)
+	c.completeBatch()
+	c.killAndEdit(servers, c.restoreDisk, c.eraseWitness)
+}
+
 // expectUnknownOutcome finishes a round of which both groups have forgotten a receipt, and therefore perhaps its publication.
-func (c *processCluster) expectUnknownOutcome() {
-	if summary := c.finishRound(); summary.Outcome != control.Unknown || !strings.Contains(summary.Reason, "presented a receipt") {
-		c.t.Fatalf("the summary is %+v, expected an unknown outcome because of the presented receipt", summary)
+func (c *processCluster) expectUnknownOutcome(expectedReason string) {
+	if summary := c.finishRound(); summary.Outcome != control.Unknown || !strings.Contains(summary.Reason, expectedReason) {
+		c.t.Fatalf("the summary is %+v, expected an unknown outcome with the reason %q", summary, expectedReason)
 	}
 	if totals, err := c.GetTotals(c.ctx, c.round); err == nil && len(*totals) > 0 {
 		c.t.Errorf("round %v has %d totals, expected none", c.round, len(*totals))

@@ -220,6 +220,8 @@ func (s *server) answerMember(kind protocol.MessageKind, body []byte) (wire.Mess
 			inbox = append(inbox, protocol.Dealing{Deal: dealing.Deal, Shares: dealing.Shares[index : index+1]})
 		}
 		return &inbox, nil
+	case protocol.KindCheckpoint:
+		return nil, protocol.Errorf(protocol.Closed, "the scripted server issues receipts without checkpoints")
 	case protocol.KindFetchTally:
 		return &s.tally, nil
 	case protocol.KindFetchQuorum:

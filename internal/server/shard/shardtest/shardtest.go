@@ -143,7 +143,7 @@ func (g *Group) runCoordinator(ctx context.Context) {
 // whether that has further uploads.
 func (g *Group) ExchangeCheckpoint(index int) (isChanged bool) {
 	g.coordinatorMutex.Lock()
-	round, previous := g.round, wire.Marshal(&g.checkpoint)
+	round, previous := g.round, wire.Marshal(&control.StoredCheckpoint{Checkpoint: g.checkpoint})
 	g.coordinatorMutex.Unlock()
 	var comparison control.Comparison
 	body, err := g.SendRequest(index, client.Request{Route: control.RouteCheckpoint, Arguments: []any{round}, Body: [][]byte{previous}})

@@ -1,0 +1,28 @@
+# Checkpoints on the key holders
+
+## Problem
+
+If majorities of a shard and of the coordinator returned with disks from one round's uploads, the servers saw a power cut and some dropouts. Only a holder of a lost
+receipt could tell them otherwise, and the sum waited 60 to 150 s for one. With 100 lost receipts whose holders presented nothing, a cluster of real processes published
+500 of 600 receipted updates. [No rule on the servers alone](clock-numbering-on-servers.md#what-remains) can fix that.
+
+## Design
+
+Key holders do not roll back with the servers, and a round needs 60 of them anyway. The coordinator chains the checkpoints that add uploads by a hash, and a receipt
+waits until 41 members have fsynced an ID that covers it. A member presents its ID to get the tally. A coordinator that has lost the link refuses, so at most 59 can endorse.
+Twenty unknown IDs, one more than can be stolen, prove the loss: the round ends as `unknown`, and training halts. The same test now ends so within a second of the restart.
+
+| Choice | Alternative | Reason |
+|---|---|---|
+| A member stores 40 bytes, and the coordinator compares | The member stores the bitmap, and compares it with the manifest | The manifest has only sums and Merkle roots. The threat is an honest coordinator with an old disk; a breached one can already omit an update |
+| A hash chain | A count of uploads | After a rollback, other uploads raise the count again |
+| 41 acknowledgments | 60, which would also tolerate 19 stolen members during the rollback | Receipts would wait for the 60th fastest household link, and stop with the first member beyond the tolerated 40 |
+| An endorsed manifest acknowledges all of its uploads | Wait for 41 in every case | A member stores no ID after it has accepted a manifest, so the last receipts could wait forever |
+| One ID per member every 100 ms | One per checkpoint, up to 100 a second per shard | It bounds a meter's flash writes and the coordinator's 1,000 requests a second |
+| Each replica batches the IDs for 10 ms | One log entry each | The acknowledgments would be most of the coordinator's log |
+
+These alternatives were argued, not built.
+
+## Cost
+
+No receipt is issued while 60 key holders are unreachable; the uploads are stored, and their receipts follow. `committee_loss.toml` and `committee_outage.toml` pass unchanged.
