@@ -23,6 +23,11 @@ Twenty unknown IDs, one more than can be stolen, prove the loss: the round ends 
 
 These alternatives were argued, not built.
 
+## What it deleted
+
+The wait of 60 to 150 s after a restart, the replicas' listening clocks and retained receipts, and the meters' periodic presentation on connections of its own (75,000 in a slow reference round).
+A poll still carries the last receipt, because only that reveals a round that all servers have forgotten.
+
 ## Cost
 
 No receipt is issued while 60 key holders are unreachable; the uploads are stored, and their receipts follow. `committee_loss.toml` and `committee_outage.toml` pass unchanged.

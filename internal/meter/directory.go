@@ -81,7 +81,6 @@ func (m *Meter) updateDirectory() error {
 	previous := wire.Marshal(&m.view.directory)
 	m.setDirectory(&m.announcement.Directory)
 	m.shard.SetAddresses(m.listShardAddresses())
-	m.updatePresenter()
 	if bytes.Equal(previous, wire.Marshal(&m.view.directory)) {
 		return nil
 	}

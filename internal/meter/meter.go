@@ -117,7 +117,6 @@ type Meter struct {
 	idleSince     time.Time             // when the meter began to wait for a round; zero in one
 	backoff       backoffState
 	refusedTask   refusedTask
-	presenter     *presenter // nil before [Meter.StartPresenting]
 }
 
 // New returns a meter that continues from the state in config.Store.

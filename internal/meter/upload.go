@@ -91,7 +91,6 @@ func (m *Meter) finishUpload(ctx context.Context) error {
 	m.recordLateness(&ledger, err)
 	ledger.IsOutcomeUnknown = protocol.GetCode(err) == protocol.NotFound || err != nil && index >= len(shards)
 	m.proof.erase()
-	defer m.updatePresenter()
 	return m.saveLedger(ledger)
 }
 

@@ -337,7 +337,6 @@ func (m *Meter) updateBundle(ctx context.Context) error {
 		return err
 	}
 	m.view.version, m.view.bundle = bundle.Version, bundle
-	m.updatePresenter()
 	if m.config.OnBundle != nil {
 		m.config.OnBundle(m.view.task, &bundle.Bundle)
 	}

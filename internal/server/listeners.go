@@ -90,7 +90,7 @@ func (s *server) openListeners() ([]listener, error) {
 func (s *server) registerRoutes(public, peer httpapi.Router) {
 	anyPeer := peer.Require(requireRole(identity.RoleServer, identity.RoleOperator))
 	routers := httpapi.Routers{
-		Public:   public.Require(s.admission.CheckRate).Require(s.service.GetBoard().CheckReceipt).RequireAvailable(s.node),
+		Public:   public.Require(s.admission.CheckRate).RequireAvailable(s.node).Require(s.service.GetBoard().CheckReceipt),
 		Server:   peer.Require(requireRole(identity.RoleServer)).RequireAvailable(s.node),
 		Operator: peer.Require(requireRole(identity.RoleOperator)).RequireAvailable(s.node),
 		Peer:     anyPeer.RequireAvailable(s.node),

@@ -9,7 +9,6 @@ import type { Environment } from "./replica-group.js";
 import { computePartition } from "./sortition.js";
 import { FinalStatusError } from "./transport.js";
 
-// One held poll and six unheld attempts take at most 55 s, which is within the shortest window of a rebooted shard.
 const WAIT_MS = 20_000;
 const TIMEOUT_MS = 4000;
 const DELAY_MS = 1000;

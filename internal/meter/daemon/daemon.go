@@ -136,9 +136,7 @@ func runLocked(ctx context.Context, options *Options) error {
 	}
 
 	d.windows.refresh(ctx)
-	stopPresenting := d.meter.StartPresenting(ctx, d.windows.runOutsideWindow)
 	err = d.runRounds(ctx)
-	stopPresenting()
 	if ctx.Err() != nil {
 		return nil
 	}

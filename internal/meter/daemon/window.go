@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -52,7 +51,7 @@ type workerProcess interface {
 	CheckSettings(ctx context.Context) (isAnswered bool, err error)
 }
 
-// windows decides when the worker runs. Only Train and runOutsideWindow may be called concurrently with the other methods.
+// windows decides when the worker runs. Only ComputeUpdate may be called concurrently with the other methods.
 type windows struct {
 	process      workerProcess
 	reportWorker func(err error) // receives the result of each refresh that has ended
@@ -63,14 +62,6 @@ type windows struct {
 	publication    atomic.Pointer[worker.Publication]
 	training       worker.Training
 	check          settingsCheck
-	refreshMutex   sync.Mutex // held during a refresh, and by runOutsideWindow
-}
-
-// runOutsideWindow calls work, which another goroutine than the meter's uses to send, while no refresh runs.
-func (w *windows) runOutsideWindow(work func()) {
-	w.refreshMutex.Lock()
-	defer w.refreshMutex.Unlock()
-	work()
 }
 
 // setBundle only records the bundle: its forecast waits for the next refresh.
@@ -101,8 +92,6 @@ func (w *windows) refreshIfDue(ctx context.Context) {
 
 // refresh runs one window. It takes windowLength even if ctx ends, whose time a server may have chosen.
 func (w *windows) refresh(ctx context.Context) {
-	w.refreshMutex.Lock()
-	defer w.refreshMutex.Unlock()
 	end := time.Now().Add(windowLength)
 	if w.watchdog != nil {
 		w.watchdog.Reset(maxWindowDelay)

@@ -100,19 +100,6 @@ func TestWatchdogEndsOnlyRoundWithoutWindows(t *testing.T) {
 	})
 }
 
-func TestNothingIsSentDuringAWindow(t *testing.T) {
-	w, isWorking := newWindows(new(fakeProcess)), make(chan struct{})
-	w.reportWorker = func(error) { close(isWorking) }
-	start := time.Now()
-	go w.refresh(t.Context())
-	<-isWorking
-	w.runOutsideWindow(func() {
-		if elapsed := time.Since(start); elapsed < windowLength {
-			t.Errorf("the work ran %v into a window of %v", elapsed, windowLength)
-		}
-	})
-}
-
 func TestLongRefreshIntervalDoesNotTriggerWatchdog(t *testing.T) {
 	for _, interval := range []time.Duration{maxWindowDelay - time.Second, 24 * time.Hour} {
 		synctest.Test(t, func(t *testing.T) {

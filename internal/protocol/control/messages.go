@@ -23,8 +23,6 @@ const (
 	RouteTickets   protocol.Route = "GET /rounds/{round}/tickets"
 	RouteRoster    protocol.Route = "GET /rounds/{round}/roster"
 	RouteSum       protocol.Route = "GET /rounds/{round}/sum"
-	// RouteSumAfterPresentations is RouteSum, but is unavailable until every running meter has presented its receipt.
-	RouteSumAfterPresentations protocol.Route = "GET /rounds/{round}/sum/after-presentations"
 )
 
 // Routes of the coordinator. All but the first are for operators. A change takes effect at most

@@ -42,11 +42,7 @@ func (d *driver) fetch(ctx context.Context, state *State, kind fetchKind, seen *
 			seen.obstacle = fmt.Sprintf("a majority's roster from %v", err)
 		}
 	case fetchSums:
-		route := control.RouteSum
-		if seen.mayHaveForgottenSteps {
-			route = control.RouteSumAfterPresentations
-		}
-		if seen.sums, err = pollSummaries[control.Sum](ctx, d, state, route); err != nil {
+		if seen.sums, err = pollSummaries[control.Sum](ctx, d, state, control.RouteSum); err != nil {
 			seen.obstacle = fmt.Sprintf("a majority's sum from %v", err)
 		}
 	}

@@ -16,7 +16,7 @@ import (
 //
 //   - An idle version is renumbered before it opens.
 //   - A round before its uploads is replaced.
-//   - A later round gets its sum only after the meters have presented their receipts.
+//   - A later round continues, and its key holders endorse it only if it has every receipt.
 
 // restartReason is the reason of a round that is replaced because it may have had uploads.
 const restartReason = control.ReplacementReason + ": a majority of the coordinator restarted before the uploads"

@@ -102,20 +102,3 @@ func TestKnownIssueLateFaultsShortenTheDecryptionTime(t *testing.T) {
 	})
 	checkClosingTime(t, actual, 198.5)
 }
-
-// The shard returns from a reboot 24 s before the round timeout, and would have every receipt 20 s later.
-// It withholds the sum of an incomplete roster for the presentation window.
-func TestKnownIssueLateRebootClosesUploadsWithoutASum(t *testing.T) {
-	const returnSeconds = 126
-	s, receiptCount := newPhaseState(protocol.PhaseUpload), 0
-	s.schedule.RoundTimeout = 150 * time.Second
-	next, _ := findCommand(s, 0, func(seconds float64, seen *observations) {
-		receiptCount = fleetSize*9/10 + countArrivals(max(seconds-returnSeconds, 0), 20, fleetSize/10)
-		seen.shards.receiptCount = receiptCount
-		setOutage(&seen.shards, seconds < returnSeconds)
-	})
-	sumAge := returnSeconds*time.Second + protocol.ComputePresentationWindow(&s.task.Policy)
-	if _, isClosed := next.(*closeUpload); !isClosed || receiptCount == fleetSize || sumAge <= s.schedule.RoundTimeout {
-		t.Errorf("the command is %T at %d receipts with a sum after %v, expected closeUpload of an incomplete roster and no sum in time", next, receiptCount, sumAge)
-	}
-}

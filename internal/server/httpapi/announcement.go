@@ -50,7 +50,7 @@ func (b *Board) serveAnnouncement(ctx context.Context, call *Call) error {
 	return b.parkUntil(call, options, poll.isReached)
 }
 
-// CheckReceipt passes the receipt that request presents, if any, to OnReceipt. It must also run while the replica is not serving.
+// CheckReceipt passes the receipt that request presents, if any, to OnReceipt.
 func (b *Board) CheckReceipt(request *http.Request) error {
 	value := request.Header.Get(protocol.ReceiptHeader)
 	if value == "" || b.OnReceipt == nil {

@@ -72,7 +72,6 @@ func (s *Service) queueParticipations(state *State, started meterList) {
 func (s *Service) Run(ctx context.Context) {
 	var timers sync.WaitGroup
 	defer timers.Wait()
-	timers.Go(func() { s.pollListeningTime(ctx) })
 	timers.Go(func() { s.board.WatchCoordinator(ctx) })
 	for {
 		select {

@@ -1,14 +1,16 @@
 package shard
 
 import (
+	"context"
 	"slices"
 
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/policy"
 	"blindcohort/internal/protocol/wire"
+	"blindcohort/internal/server/machine"
 )
 
-// If majorities of a shard and of the coordinator return with old disks, only the meters know of the lost receipts. Each
+// If majorities of a shard and of the coordinator return with disks from before a round, only the meters know of its receipts. Each
 // presents its last one. A shard that lacks it commits [recordMissingReceipt], and the coordinator records the loss.
 
 // recordMissingReceipt records a receipt that the state lacks. Its signature is verified. The shard accepts no further
@@ -84,4 +86,22 @@ func (s *State) getPolicy() *policy.Policy {
 		return nil
 	}
 	return terms
+}
+
+// checkPresentedReceipt returns nil once the shard has the receipt or has recorded its loss, or if it is irrelevant or invalid.
+func (s *Service) checkPresentedReceipt(ctx context.Context, receipt *protocol.Receipt) error {
+	getTermsIfMissing := func(state *State) *policy.Policy {
+		if !state.lacksReceipt(receipt) {
+			return nil
+		}
+		return state.getPolicy()
+	}
+	if terms := machine.Query(s.machine, getTermsIfMissing); terms == nil || !terms.ReceiptKey.Verify(receipt.Digest(), receipt.Signature) {
+		return nil
+	}
+	// Usually this replica only lags behind the one that issued the receipt, which needs no log entry.
+	if err := (*s.log.Load()).Barrier(ctx); err != nil || machine.Query(s.machine, getTermsIfMissing) == nil {
+		return machine.ConvertLogError(err)
+	}
+	return s.propose(ctx, &recordMissingReceipt{*receipt}, nil)
 }

@@ -2,9 +2,7 @@ package shard_test
 
 import (
 	"slices"
-	"strings"
 	"testing"
-	"time"
 
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/client"
@@ -12,7 +10,6 @@ import (
 	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/protocol/uploadtest"
 	"blindcohort/internal/protocol/wire"
-	"blindcohort/internal/server/shard/shardtest"
 )
 
 func (r *uploadRound) sendReceipt(replicaIndex int, receipt *protocol.Receipt) error {
@@ -69,17 +66,6 @@ func TestOnlyAMissingReceiptOfTheOpenRoundProvesALoss(t *testing.T) {
 	})
 }
 
-// expectSumAfterPresentations expects that every replica serves that sum, or that all withhold it.
-func (r *uploadRound) expectSumAfterPresentations(isServed bool) {
-	r.t.Helper()
-	for index := range shardtest.ReplicaCount {
-		_, err := r.SendRequest(index, client.Request{Route: control.RouteSumAfterPresentations, Arguments: []any{r.round.ID}})
-		if (err == nil) != isServed || err != nil && !strings.Contains(err.Error(), "present their receipts") {
-			r.t.Errorf("the error of replica %d is %v, expected the sum: %t", index, err, isServed)
-		}
-	}
-}
-
 // sealAndRestart seals the round without the other meter's upload, and restarts all replicas.
 func (r *uploadRound) sealAndRestart() {
 	r.uploadTo(0)
@@ -87,86 +73,14 @@ func (r *uploadRound) sealAndRestart() {
 	r.RestartProcesses()
 }
 
-// expectWholeWindow expects the sum only after 60 s of virtual time.
-func (r *uploadRound) expectWholeWindow() {
-	r.t.Helper()
-	time.Sleep(58 * time.Second)
-	r.expectSumAfterPresentations(false)
-	time.Sleep(3 * time.Second)
-	r.expectSumAfterPresentations(true)
-}
-
 func TestReceiptPresentedAfterItsRoundProvesALoss(t *testing.T) {
 	runUploadRound(t, func(r *uploadRound) {
 		lost := r.signReceipt(r.round.ID)
 		r.sealAndRestart()
-		r.expectWholeWindow()
 		r.openRound(r.round.ID + 800)
 		r.expectMissingReceiptRound(0)
 		r.presentReceipt(lost)
 		r.expectMissingReceiptRound(lost.Round)
-	})
-}
-
-// A meter that tries during a restart, or before the shard has its task, returns only after a whole interval.
-func TestRestartOrNewTaskRestartsThePresentationWindow(t *testing.T) {
-	runUploadRound(t, func(r *uploadRound) {
-		r.sealAndRestart()
-		time.Sleep(50 * time.Second) // virtual
-		r.RestartProcesses()
-		r.expectWholeWindow()
-
-		task := *r.round.Task
-		task.Policy.Sequence++
-		r.round.Task = &task
-		r.openRound(protocol.NewRoundID(task.Policy.Sequence, 1))
-		r.uploadTo(0)
-		r.EnterPhase(r.round, protocol.PhaseSeal, &r.key)
-		r.expectWholeWindow()
-	})
-}
-
-func TestElectionsDoNotProlongTheWaitForReceipts(t *testing.T) {
-	runUploadRound(t, func(r *uploadRound) {
-		r.sealAndRestart()
-		for range 20 {
-			r.SetServing(false)
-			time.Sleep(100 * time.Millisecond) // virtual, like the next
-			r.SetServing(true)
-			time.Sleep(3 * time.Second)
-		}
-		r.expectSumAfterPresentations(true)
-	})
-}
-
-func TestReceiptPresentedDuringAnElectionIsRecordedBeforeTheSum(t *testing.T) {
-	runUploadRound(t, func(r *uploadRound) {
-		r.sealAndRestart()
-		r.SetServing(false)
-		if r.sendReceipt(1, r.signReceipt(r.round.ID)) == nil {
-			r.t.Error("a replica without a leader has answered, so the meter tries no other")
-		}
-		r.SetServing(true)
-		r.expectWholeWindow()
-		if !r.presentReceipt(nil) {
-			r.t.Error("the sum is served without a record of the lost receipt")
-		}
-	})
-}
-
-func TestRestartedShardWithholdsOnlyASumThatMayLackReceipts(t *testing.T) {
-	runUploadRound(t, func(r *uploadRound) {
-		r.sealAndRestart()
-		r.expectSumAfterPresentations(false)
-		r.expectSealedSum(r.meter)
-		_, err := r.SendRequest(0, client.Request{Route: control.RouteRoster, Arguments: []any{r.round.ID}})
-		r.check(err)
-
-		r.openRound(r.round.ID + 8)
-		r.uploadTo(0)
-		r.check(r.startUpload(r.other, 0)())
-		r.expectSealedSum(r.meter, r.other)
-		r.expectSumAfterPresentations(true)
 	})
 }
 

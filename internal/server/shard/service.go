@@ -41,7 +41,6 @@ type Service struct {
 	uncommitted    uncommittedTable
 	uploadBatcher  batcher[wire.Digest, *verifiedUpload] // by certificate digest
 	addCiphertexts func(*lattice.Parameters, []*verifiedUpload) []byte
-	window         presentationWindow
 	faults         faultList
 	summaries      summaryCache
 	restartScores  restartScores
@@ -62,7 +61,6 @@ func NewService(index int, authority identity.PublicKey, receiptSigner *identity
 		transfers:     newTransferTable(uploadBufferSize, spillDirectory),
 		statements:    memo.New[wire.Digest, statements](1),
 		verifier:      newProofVerifier((*validity.Statement).VerifyRepeated),
-		window:        presentationWindow{retained: map[protocol.Receipt]bool{}},
 		restartScores: restartScores{},
 		ranges:        memo.New[wire.Digest, rangeMembers](1),
 
@@ -158,9 +156,7 @@ func (s *Service) Register(routers httpapi.Routers) {
 	routers.Server(control.RouteSummaryRange, s.serveSummaryRange)
 	routers.Server(control.RouteTickets, serveDescriptor(s, protocol.PhaseCheckIn, (*State).summarizeTickets))
 	routers.Server(control.RouteRoster, serveDescriptor(s, protocol.PhaseRoster, (*State).summarizeRoster))
-	serveSum := serveDescriptor(s, protocol.PhaseSeal, (*State).summarizeSum)
-	routers.Server(control.RouteSum, serveSum)
-	routers.Server(control.RouteSumAfterPresentations, s.requirePresentations(serveSum))
+	routers.Server(control.RouteSum, serveDescriptor(s, protocol.PhaseSeal, (*State).summarizeSum))
 }
 
 // getTerms returns the terms of the round, once this replica has reached the cursor.

@@ -3,7 +3,6 @@ package e2e_test
 import (
 	"context"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -16,7 +15,7 @@ import (
 	"blindcohort/internal/tests/clustertest"
 )
 
-func TestRoundBeforeItsUploadsIsReplacedAfterAPowerCutAndWaitsForNoReceipt(t *testing.T) {
+func TestRoundBeforeItsUploadsIsReplacedAfterAPowerCut(t *testing.T) {
 	t.Parallel()
 	if testing.Short() {
 		t.Skip("runs a round on server processes")
@@ -30,12 +29,6 @@ func TestRoundBeforeItsUploadsIsReplacedAfterAPowerCutAndWaitsForNoReceipt(t *te
 		t.Errorf("the summary is %+v, expected a replacement", summary)
 	}
 	waitForHomes := c.StartHomes(c.ctx)
-	status, err := c.WaitForStatus(c.ctx, func(status *control.Status) bool {
-		return status.Round > round || strings.Contains(status.WaitingFor, "present their receipts")
-	})
-	if c.Check(err); status.Round == round {
-		t.Errorf("the replacement waits for %s", status.WaitingFor)
-	}
 	summary := c.WaitForSummary(c.ctx, round)
 	waitForHomes()
 	if c.CheckTotals(c.ctx, summary); summary.Outcome != control.Published || len(c.getReport().StateLosses) > 0 {

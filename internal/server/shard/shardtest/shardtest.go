@@ -11,7 +11,6 @@ import (
 	"net/http/httptest"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 
 	"blindcohort/internal/protocol"
@@ -52,8 +51,6 @@ type Group struct {
 
 // log applies each entry to every replica before it returns.
 type log struct {
-	isUnavailable atomic.Bool
-
 	mutex     sync.Mutex
 	entries   [][]byte
 	services  [ReplicaCount]*shard.Service
@@ -84,19 +81,12 @@ func (l *log) Propose(_ context.Context, parts ...[]byte) (verdict error) {
 	return verdict
 }
 
-func (l *log) Barrier(context.Context) error {
-	if l.isUnavailable.Load() {
-		return replica.ErrUnavailable
-	}
-	return nil
-}
+func (*log) Barrier(context.Context) error { return nil }
 
 func (*log) RequestSnapshot()  {}
 func (*log) AdvanceWatermark() {}
 
-func (l *log) Status() replica.Status {
-	return replica.Status{Serving: !l.isUnavailable.Load()}
-}
+func (*log) Status() replica.Status { return replica.Status{Serving: true} }
 
 // NewGroup returns a shard that has no directive yet.
 func NewGroup(t testing.TB, authority identity.PublicKey, receiptSigner *identity.Signer) *Group {
@@ -187,9 +177,6 @@ func (g *Group) RestartWithReceiptKey(index int, receiptSigner *identity.Signer)
 	g.receiptSigner = receiptSigner
 	g.RestartReplica(index)
 }
-
-// SetServing sets that field of every replica's status. Barriers fail while it is false.
-func (g *Group) SetServing(isServing bool) { g.log.isUnavailable.Store(!isServing) }
 
 // RestartProcesses restarts every replica.
 func (g *Group) RestartProcesses() {
