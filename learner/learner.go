@@ -1,7 +1,8 @@
 // Package learner lets a meter train your own model.
 //
-// Implement [Learner], and build its result with [NewUpdate]. The meter clips, noises and encrypts the update, and
-// charges the home's privacy budget. Servers see only each group's noised total.
+// Implement [Learner], build its result with [NewUpdate], and call [ServeRequest] from a program that you pass to
+// `blindcohort meter --learner`. The meter clips, noises and encrypts the update, and charges the home's privacy
+// budget. Servers see only each group's noised total. docs/learners.md shows how to publish the task.
 package learner
 
 import (
@@ -34,12 +35,15 @@ type Spec struct {
 // Input is what a learner reads in one round. The learner must not modify it.
 type Input struct {
 	Spec Spec `json:"spec"`
+	// Readings is the home's history, and Weather the decoded PublicData, oldest first.
+	Readings Readings     `json:"readings,omitzero"`
+	Weather  []WeatherDay `json:"weather"`
 	// Step is the position in the training schedule, from 1.
 	Step uint32 `json:"step"`
 	// Models holds the weights of each slot's model. It has only one entry while all homes train a shared model.
 	Models [][]float32 `json:"models"`
-	// PublicData is the encoded weather that the operator has published. It may be empty.
-	PublicData []byte `json:"public_data"`
+	// PublicData is the encoded weather that the operator has published. A program receives only Weather.
+	PublicData []byte `json:"-"`
 }
 
 // Update is a home's private contribution to one round.

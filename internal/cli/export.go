@@ -18,7 +18,8 @@ func newExportCommand() *cobra.Command {
 		Use:   "export",
 		Short: "Write the published models as ONNX files",
 		Long: `Write the published model of each slot as slot-N.onnx, from a running cluster or from a file that
-"operator backup" wrote. docs/export.md describes the inputs and outputs.`,
+"operator backup" wrote. docs/export.md describes the inputs and outputs. Your own model is written
+as slot-N.json instead.`,
 		Example: `  blindcohort export --cluster cluster --output models
   blindcohort export --backup models.backup --output models`,
 		Args: cobra.NoArgs,
@@ -37,7 +38,7 @@ func newExportCommand() *cobra.Command {
 		ctx, cancel := connection.newContext(command)
 		defer cancel()
 		paths, err := operator.ExportModels(ctx, backup, *outputDirectory)
-		if err == nil && backup.Optimizer.IsShared() {
+		if err == nil && backup.Optimizer.IsShared() && backup.Optimizer.Recipe().SlotCount > 1 {
 			fmt.Fprintln(command.ErrOrStderr(), "Training is still in its shared phase: the slots have no models of their own yet.")
 		}
 		return program.PrintIfDone(command, err, "Wrote %s:\n  %s", backup.DescribeModels(), strings.Join(paths, "\n  "))
@@ -51,5 +52,6 @@ func newExportCommand() *cobra.Command {
 		}
 		return exportCluster(command, arguments)
 	}
+	command.AddCommand(newExportInputsCommand())
 	return command
 }

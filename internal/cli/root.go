@@ -29,6 +29,8 @@ var commandConstructors = []func() *cobra.Command{
 	newSimulateLoadCommand,
 	newSimulateServerCommand,
 	newReadingsCommand,
+	newPredictCommand,
+	newCheckLearnerCommand,
 }
 
 // NewRootCommand returns the blindcohort command with all its subcommands.

@@ -6,33 +6,16 @@ import (
 	"fmt"
 	"os"
 
+	"blindcohort/internal/learning/recipe"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/control"
 )
 
 // LoadInitialWeights sets the initial weights of change to the JSON array in the file at path. It fails if the cluster would
 // continue from its own models instead.
-func (s *Session) LoadInitialWeights(ctx context.Context, change *control.TaskChange, path string) error {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return fmt.Errorf("read the initial weights: %w", err)
-	}
-	var values []*float32 // JSON encoders write NaN as null
-	if err := json.Unmarshal(data, &values); err != nil {
-		return fmt.Errorf("initial weights %s: expected one flat JSON array of numbers: %w", path, err)
-	}
-	change.InitialWeights = make([]float32, len(values))
-	for index, value := range values {
-		if value == nil {
-			return fmt.Errorf("initial weights %s: weight %d is null, expected a number", path, index)
-		}
-		change.InitialWeights[index] = *value
-	}
-	if err := change.Task.Policy.Recipe.CheckWeights(change.InitialWeights); err != nil {
-		return fmt.Errorf("initial weights %s: %w", path, err)
-	}
-	if change.DiscardModels {
-		return nil
+func (s *Session) LoadInitialWeights(ctx context.Context, change *control.TaskChange, path string) (err error) {
+	if change.InitialWeights, err = ReadWeights(path, change.Task.Policy.Recipe); err != nil || change.DiscardModels {
+		return err
 	}
 	newest, err := s.GetNewestTask(ctx)
 	if err == nil {
@@ -42,4 +25,27 @@ func (s *Session) LoadInitialWeights(ctx context.Context, change *control.TaskCh
 		return nil
 	}
 	return err
+}
+
+// ReadWeights returns the JSON array in the file at path, which must be one model of r.
+func ReadWeights(path string, r recipe.Recipe) ([]float32, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read the initial weights: %w", err)
+	}
+	var values []*float32 // JSON encoders write NaN as null
+	if err := json.Unmarshal(data, &values); err != nil {
+		return nil, fmt.Errorf("initial weights %s: expected one flat JSON array of numbers: %w", path, err)
+	}
+	weights := make([]float32, len(values))
+	for index, value := range values {
+		if value == nil {
+			return nil, fmt.Errorf("initial weights %s: weight %d is null, expected a number", path, index)
+		}
+		weights[index] = *value
+	}
+	if err := r.CheckWeights(weights); err != nil {
+		return nil, fmt.Errorf("initial weights %s: %w", path, err)
+	}
+	return weights, nil
 }

@@ -20,6 +20,7 @@ import (
 	"blindcohort/internal/cli/program"
 	"blindcohort/internal/meter"
 	"blindcohort/internal/meter/daemon"
+	"blindcohort/internal/meter/external"
 	"blindcohort/internal/meter/resident"
 	"blindcohort/internal/meter/worker"
 	"blindcohort/internal/protocol/identity"
@@ -46,10 +47,11 @@ func getWorkerCommand() ([]string, error) {
 // NewCommand returns the meter command with its subcommands.
 func NewCommand() *cobra.Command {
 	var (
-		options      daemon.Options
-		readingsPath string
-		adoptedID    string
-		isWorker     bool
+		options        daemon.Options
+		readingsPath   string
+		adoptedID      string
+		learnerCommand []string
+		isWorker       bool
 	)
 	command := &cobra.Command{
 		Use:   "meter --readings FILE --trust FILE --server ADDRESS",
@@ -78,6 +80,7 @@ when drawn, keep the receipts in the state directory, and write the day-ahead fo
 				Readings:          *readingsOptions,
 				AdoptedSettingsID: adoptedID,
 				ForecastPath:      options.ForecastPath,
+				LearnerCommand:    learnerCommand,
 				Logger:            options.Logger,
 			}, command.InOrStdin(), command.OutOrStdout())
 		}
@@ -97,6 +100,7 @@ when drawn, keep the receipts in the state directory, and write the day-ahead fo
 		if err := readingsOptions.Validate(); err != nil {
 			return err
 		}
+		options.HasLearner = learnerCommand != nil
 		options.Settings = daemon.Settings{ReadingsPath: readingsPath, SettingsID: worker.ComputeSettingsID(*readingsOptions)}
 		if options.WorkerCommand, err = getWorkerCommand(); err != nil {
 			return err
@@ -114,12 +118,21 @@ when drawn, keep the receipts in the state directory, and write the day-ahead fo
 	flags.DurationVar(&options.TrainingTime, "training-time", meter.DefaultTrainingTime, "fixed time allowed for training; a late update counts as zero")
 	flags.DurationVar(&options.LastForecastTime, "last-forecast-time", daemon.DefaultLastForecastTime, "fixed time allowed for the forecast after the last of --rounds")
 	flags.DurationVar(&options.RefreshInterval, "refresh-interval", daemon.DefaultRefreshInterval, "how often to check the readings and update the forecast; a value above 1h counts as 1h")
+	AddLearnerFlag(command, &learnerCommand)
 	flags.BoolVar(&isWorker, workerFlag, false, "handle the readings for the parent process")
 	_ = flags.MarkHidden(workerFlag)
 	_ = command.MarkFlagRequired("readings")
 	command.AddCommand(newMeterInitCommand(&options.StateDirectory), newMeterStatusCommand(&options.StateDirectory),
 		newChangeAuthorityCommand(&options.StateDirectory), newMeterEraseHistoryCommand(&options.StateDirectory))
 	return program.MarkAsDaemon(command)
+}
+
+// AddLearnerFlag adds --learner, which sets words to a program and its arguments, to command.
+func AddLearnerFlag(command *cobra.Command, words *[]string) {
+	command.Flags().Func("learner", "train with this `command`, which is split at spaces outside quotes; docs/learners.md has its protocol", func(text string) (err error) {
+		*words, err = external.ParseCommand(text)
+		return err
+	})
 }
 
 func newMeterInitCommand(stateDirectory *string) *cobra.Command {

@@ -12,7 +12,6 @@ import (
 	"strings"
 	"testing"
 
-	"blindcohort/internal/forecasting/features"
 	"blindcohort/internal/forecasting/forecast"
 	"blindcohort/internal/forecasting/models"
 	"blindcohort/internal/forecasting/synthetic"
@@ -43,7 +42,7 @@ func newRandomSet(t *testing.T, parameterCount int) *models.Set {
 	return set
 }
 
-func runModel(t *testing.T, python string, model []byte, inputs tensors) (outputs tensors) {
+func runModel(t *testing.T, python string, model []byte, inputs Inputs) (outputs tensors) {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "model.onnx")
 	if err := os.WriteFile(path, model, 0o600); err != nil {
@@ -66,20 +65,20 @@ func runModel(t *testing.T, python string, model []byte, inputs tensors) (output
 }
 
 // forecastHomes returns the inputs for one home of each profile, and the meter's own forecasts.
-func forecastHomes(t *testing.T, set *models.Set) (inputs, forecasts tensors) {
+func forecastHomes(t *testing.T, set *models.Set) (inputs Inputs, forecasts tensors) {
 	t.Helper()
 	const historyDayCount = 40
 	fleet := synthetic.NewFleet(1, 60, historyDayCount+1)
-	inputs, forecasts = tensors{}, tensors{}
+	forecasts = tensors{}
 	for profile := range synthetic.Profile(synthetic.ProfileCount) {
 		home := fleet.Generate(synthetic.Home{MeterID: uint32(profile), Profile: profile}, 0, historyDayCount)
 		home.KWh[0] = -0.1 // the meter raises negative forecasts to zero unless the home has exported; the graph does not
-		var example features.Example
-		new(features.Builder).Build(&example, home, fleet.Weather(), historyDayCount, features.WindowDayCount)
-		inputs["context"] = append(inputs["context"], example.Input.Context[:]...)
-		inputs["features"] = append(inputs["features"], example.Input.Features[:]...)
-		inputs["base"] = append(inputs["base"], example.Base[:]...)
-		inputs["scale"] = append(inputs["scale"], example.Scale)
+		batch, err := BuildBatch(home, fleet.Weather(), historyDayCount, 1)
+		if err != nil {
+			t.Fatal(err)
+		}
+		inputs.Context, inputs.Features = append(inputs.Context, batch.Inputs.Context...), append(inputs.Features, batch.Inputs.Features...)
+		inputs.Base, inputs.Scale = append(inputs.Base, batch.Inputs.Base...), append(inputs.Scale, batch.Inputs.Scale...)
 
 		day, err := forecast.NewForecaster(set, home, fleet.Weather()).Predict(historyDayCount)
 		if err != nil {

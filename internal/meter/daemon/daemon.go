@@ -38,8 +38,10 @@ type Options struct {
 	Servers         []string
 	// WorkerCommand is the program and arguments of a process that calls [worker.Serve].
 	WorkerCommand []string
-	ForecastPath  string
-	Settings      Settings
+	// HasLearner means that the worker has a command with which it trains any model.
+	HasLearner   bool
+	ForecastPath string
+	Settings     Settings
 	// RefreshInterval is how often the readings are checked and the forecast is brought up to date.
 	RefreshInterval time.Duration
 	TrainingTime    time.Duration
@@ -53,6 +55,7 @@ type daemon struct {
 	*Options
 	meter   *meter.Meter
 	windows *windows
+	health  *healthReporter
 	saved   protocol.RoundID // the round of the last receipt written
 	listed  protocol.RoundID // the last charged round whose outcome is saved
 }
@@ -102,7 +105,7 @@ func runLocked(ctx context.Context, options *Options) error {
 	ticker := newRefreshTicker(options.RefreshInterval)
 	defer ticker.Stop()
 	health := newHealthReporter(options.StateDirectory, options.Logger)
-	d := &daemon{Options: options, windows: &windows{process: process, reportWorker: health.reportWorker, ticks: ticker.C}}
+	d := &daemon{Options: options, health: health, windows: &windows{process: process, reportWorker: health.reportWorker, ticks: ticker.C}}
 	d.windows.reportTraining, d.windows.check = d.saveTraining, newSettingsCheck(options, health.reportSettings)
 	d.meter, err = meter.New(meter.Config{
 		Keys:         keys,
@@ -115,11 +118,11 @@ func runLocked(ctx context.Context, options *Options) error {
 		Network:      client.Options{Intercept: health.observeRequest},
 		Compute:      runComputation,
 		Cache:        new(meter.Cache), // a cached round key would keep its statement into the next round
-		OnBundle:     d.windows.setBundle,
+		OnBundle:     d.setBundle,
 		OnIdle:       d.windows.refreshIfDue,
 		OnWait:       d.resolveFailure,
 		OnUploadEnd:  d.recordUpload,
-		IsConfigured: d.windows.isConfigured,
+		IsConfigured: d.isConfigured,
 	})
 	if err != nil {
 		return err
@@ -127,7 +130,7 @@ func runLocked(ctx context.Context, options *Options) error {
 	if task, bundle, err := d.meter.LoadForecastBundle(); err != nil {
 		options.Logger.Warn("there is no forecast until the next models arrive", "error", err)
 	} else if bundle != nil {
-		d.windows.setBundle(task, bundle)
+		d.setBundle(task, bundle)
 	}
 	d.restoreTraining(d.meter.GetLedger().LastRound)
 	options.Logger.Info("meter started", "meter_id", credential.MeterID)

@@ -30,6 +30,7 @@ type health struct {
 	RequestError  string    `json:"request_error,omitempty"`
 	WorkerError   string    `json:"worker_error,omitempty"`
 	SettingsError string    `json:"settings_error,omitempty"`
+	ModelError    string    `json:"model_error,omitempty"`
 }
 
 // loadHealth returns the zero value for a file that is missing or that a power loss has damaged.
@@ -115,12 +116,21 @@ func (r *healthReporter) reportWorker(err error) {
 
 // reportSettings records the result of a check of the settings.
 func (r *healthReporter) reportSettings(err error) {
+	r.reportMisconfiguration(&r.current.SettingsError, "it can read its file", err)
+}
+
+// reportModel records whether the meter can train the task's model.
+func (r *healthReporter) reportModel(err error) {
+	r.reportMisconfiguration(&r.current.ModelError, "it has a learner", err)
+}
+
+func (r *healthReporter) reportMisconfiguration(problem *string, condition string, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	previous := r.current.SettingsError
-	if r.current.SettingsError = ""; err != nil {
-		if r.current.SettingsError = "the meter joins no round and spends no budget until it can read its file: " + err.Error(); r.current.SettingsError != previous {
-			r.logger.Error("meter needs attention", "code", meter.OutcomeMisconfigured, "problem", r.current.SettingsError)
+	previous := *problem
+	if *problem = ""; err != nil {
+		if *problem = "the meter joins no round and spends no budget until " + condition + ": " + err.Error(); *problem != previous {
+			r.logger.Error("meter needs attention", "code", meter.OutcomeMisconfigured, "problem", *problem)
 		}
 	}
 	r.saveChange()

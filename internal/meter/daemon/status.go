@@ -118,6 +118,7 @@ func (s *Status) addHealth(h health) {
 		fmt.Sprintf("no server has answered since %s: %s", h.FailingSince.Format(time.RFC3339), h.RequestError))
 	s.addProblemIf(h.WorkerError != "", "worker_failed", "the meter can neither train nor forecast: "+h.WorkerError)
 	s.addProblemIf(h.SettingsError != "", string(meter.OutcomeMisconfigured), h.SettingsError)
+	s.addProblemIf(h.ModelError != "", string(meter.OutcomeMisconfigured), h.ModelError)
 }
 
 // forecastProblemCodes are the problems that explain a missing forecast.
@@ -132,6 +133,7 @@ func (s *Status) checkForecast(stateDirectory string, report *worker.Report) {
 		if info, err = os.Stat(filepath.Join(stateDirectory, worker.DefaultForecastName)); err == nil {
 			s.ForecastIssuedAt = new(info.ModTime())
 		}
+	case report.HasOwnModel:
 	case report.Forecast == nil:
 		err = errors.New("none has been written yet")
 	case report.Forecast.Path != "":

@@ -100,7 +100,7 @@ func (w *windows) refresh(ctx context.Context) {
 	_ = ctxtime.SleepUntil(context.WithoutCancel(ctx), end) // cannot fail
 }
 
-// isConfigured implements [meter.Config.IsConfigured]. It repeats a failed check, because the file may be newer.
+// isConfigured reports whether the settings have passed their check. It repeats a failed check, because the file may be newer.
 func (w *windows) isConfigured(ctx context.Context) bool {
 	for count := 0; w.check.isPending && count < maxCheckWindowCount && ctx.Err() == nil; count++ {
 		if w.refresh(ctx); w.check.isAnswered {

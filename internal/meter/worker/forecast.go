@@ -43,28 +43,46 @@ type forecastInputs struct {
 
 // updateForecast writes the forecast file if its inputs have changed or it is missing.
 func (h *home) updateForecast(publication *Publication, now time.Time) error {
+	if h.report.HasOwnModel = publication != nil && !models.IsForecaster(publication.Recipe.Name); h.report.HasOwnModel {
+		return h.updateModelsFile(publication)
+	}
 	current := h.current.Load()
 	if publication == nil || current == nil && (h.file == nil || h.report.HistoryError != "") {
 		return nil // another problem has the cause
 	} else if current == nil {
 		return h.history.erasure.newNoHoursError(h.file.Hourly.Start.Location())
 	}
-	firstDayIndex, dayCount := selectDays(current, now)
+	_, dayCount := selectDays(current, now)
 	inputs := forecastInputs{current, publication.Bundle.Version, dayCount}
 	if _, err := os.Stat(h.ForecastPath); err == nil && inputs == h.forecasted {
 		return nil
 	}
-	input, err := publication.decodeInput()
+	content, written, err := computeForecast(publication, current, now)
 	if err != nil {
 		return err
+	}
+	if err := forecastFormat.Write(h.ForecastPath, content); err != nil {
+		return fmt.Errorf("write the forecast: %w", err)
+	}
+	written.Path, _ = filepath.Abs(h.ForecastPath) // empty after an error, as in the report of an earlier release
+	h.forecasted, h.report.Forecast = inputs, written
+	h.Logger.Info("forecast written", "path", h.ForecastPath, "day", written.FirstDay, "last_day", written.LastDay, "bundle", written.BundleVersion,
+		"history_days", written.HistoryDayCount, "model_state", written.ModelState)
+	return nil
+}
+
+// computeForecast returns the content of the forecast file, and its report without a path.
+func computeForecast(publication *Publication, current *usableReadings, now time.Time) (content []byte, written *ForecastReport, err error) {
+	firstDayIndex, dayCount := selectDays(current, now)
+	input, err := publication.decodeInput()
+	if err != nil {
+		return nil, nil, err
 	}
 	days, err := forecast.Predict(input.Models, current.Hourly, input.Weather, firstDayIndex, dayCount)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
-	path, _ := filepath.Abs(h.ForecastPath) // empty after an error, as in the report of an earlier release
-	written := &ForecastReport{
-		Path:          path,
+	written = &ForecastReport{
 		IssuedAt:      now,
 		FirstDay:      days[0].Start.Format(time.DateOnly),
 		LastDay:       days[len(days)-1].Start.Format(time.DateOnly),
@@ -75,10 +93,6 @@ func (h *home) updateForecast(publication *Publication, now time.Time) error {
 		CompletedStepCount: min(max(int(publication.Bundle.Step)-1, 0), publication.Recipe.RoundCount),
 		PlannedStepCount:   publication.Recipe.RoundCount,
 	}
-	if err := forecastFormat.Write(h.ForecastPath, formatForecast(days, written)); err != nil {
-		return fmt.Errorf("write the forecast: %w", err)
-	}
-	h.forecasted = inputs
 	for dayIndex := firstDayIndex; dayIndex < firstDayIndex+dayCount; dayIndex++ {
 		date := weather.DateOf(current.Date(dayIndex))
 		if !slices.ContainsFunc(days, func(day forecast.Day) bool { return weather.DateOf(day.Start) == date }) {
@@ -92,10 +106,7 @@ func (h *home) updateForecast(publication *Publication, now time.Time) error {
 			break
 		}
 	}
-	h.report.Forecast = written
-	h.Logger.Info("forecast written", "path", h.ForecastPath, "day", written.FirstDay, "last_day", written.LastDay, "bundle", written.BundleVersion,
-		"history_days", written.HistoryDayCount, "model_state", written.ModelState)
-	return nil
+	return formatForecast(days, written), written, nil
 }
 
 // classifyModels looks at the weights, because a schedule can start from trained models, and a step in which

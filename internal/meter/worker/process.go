@@ -1,7 +1,7 @@
 // Package worker does everything that depends on a home's readings, in a child process of the meter: it
 // reads them, trains, forecasts, and reports to the owner.
 //
-// The meter holds a [Process], and the child calls [Serve]. The child is stopped with SIGSTOP except during
+// The meter holds a [Process], and the child calls [Serve]. The child's process group is stopped with SIGSTOP except during
 // a call of one of its methods, so no parser, learner or garbage collection can run
 // beyond the caller's deadline, and none of their memory or failures reaches the process that uses the
 // network. Unfinished work continues in the next call. journal/meter-timing.md compares the alternatives.
@@ -170,7 +170,10 @@ func startChild(arguments []string) (*child, error) {
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
 		started <- command.Start()
-		_ = command.Wait() // the pipes report the exit
+		if command.Process != nil {
+			_ = command.Wait()                                      // the pipes report the exit
+			_ = syscall.Kill(-command.Process.Pid, syscall.SIGKILL) // fails only if no learner is left
+		}
 	}()
 	if err := <-started; err != nil {
 		return nil, errors.Join(err, input.Close(), output.Close())
@@ -188,14 +191,14 @@ func (c *child) exchange(ctx context.Context, message *request, result *response
 		close(interrupted)
 	})
 	defer func() {
-		_ = c.process.Signal(syscall.SIGSTOP) // fails only if it has exited
+		_ = c.signalGroup(syscall.SIGSTOP) // fails only if it has exited
 		c.unansweredTime += time.Since(start)
 		if !cancelInterrupt() {
 			<-interrupted
 		}
 	}()
 	c.responses.reserveCapacity(result.getFrameSize()) // whether or not the response arrives
-	if err := c.process.Signal(syscall.SIGCONT); err != nil {
+	if err := c.signalGroup(syscall.SIGCONT); err != nil {
 		return err
 	}
 	if err := c.flushRequest(); err != nil {
@@ -229,6 +232,16 @@ func (c *child) exchange(ctx context.Context, message *request, result *response
 		start = time.Now()
 	}
 	return nil
+}
+
+// signalGroup sends signal to the worker and to the processes of its learner. It fails once the worker has exited, because
+// the ID of its group may then be reused.
+func (c *child) signalGroup(signal syscall.Signal) error {
+	err := c.process.Signal(signal)
+	if err == nil {
+		_ = syscall.Kill(-c.process.Pid, signal) // fails on systems where the worker leads no group
+	}
+	return err
 }
 
 func (c *child) setDeadline(deadline time.Time) {

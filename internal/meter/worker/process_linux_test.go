@@ -23,9 +23,12 @@ import (
 
 // TestMain makes the test program a worker if its arguments are a mode and a directory.
 func TestMain(m *testing.M) {
-	switch os.Args[len(os.Args)-1] {
-	case "serve":
+	switch mode := os.Args[len(os.Args)-1]; mode {
+	case "serve", "learner":
 		options := newOptions(os.Args[1], slog.New(slog.DiscardHandler))
+		if mode == "learner" {
+			options.LearnerCommand = []string{"sh", filepath.Join(os.Args[1], learnerScriptName)}
+		}
 		if err := Serve(context.Background(), options, os.Stdin, os.Stdout); err != nil {
 			panic(err)
 		}

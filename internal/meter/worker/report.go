@@ -34,6 +34,8 @@ type Report struct {
 	Forecast           *ForecastReport `json:"forecast,omitempty"`
 	ForecastError      string          `json:"forecast_error,omitempty"`
 	Training           *TrainingReport `json:"training,omitempty"`
+	// HasOwnModel means that the task's model is not the built-in one, so the meter cannot forecast.
+	HasOwnModel bool `json:"has_own_model,omitempty"`
 }
 
 // ForecastReport describes the last forecast that was written.

@@ -14,8 +14,10 @@ import (
 	"blindcohort/internal/forecasting/forecast"
 	"blindcohort/internal/forecasting/readings"
 	"blindcohort/internal/learning/update"
+	"blindcohort/internal/meter/external"
 	"blindcohort/internal/meter/resident"
 	"blindcohort/internal/protocol/wire"
+	"blindcohort/learner"
 )
 
 // Options configures [Serve].
@@ -26,16 +28,19 @@ type Options struct {
 	// AdoptedSettingsID selects the stored hours of other settings that the owner has confirmed as right.
 	AdoptedSettingsID string
 	ForecastPath      string
-	Logger            *slog.Logger
+	// LearnerCommand, if not nil, is the program and the arguments that train instead of the built-in learner.
+	LearnerCommand []string
+	Logger         *slog.Logger
 }
 
 // ListStateNames returns the names of the worker's files in the state directory, except the forecast.
-func ListStateNames() []string { return []string{reportName, historyName, erasureName} }
+func ListStateNames() []string { return []string{reportName, historyName, erasureName, modelsName} }
 
 // server is the worker's side of a [Process]. Training runs beside the refresh, so that on a slow
 // processor an unfinished forecast does not cost the update.
 type server struct {
 	home        *home
+	runner      *external.Runner // nil for the built-in learner
 	outputMutex sync.Mutex
 	output      io.Writer
 }
@@ -45,7 +50,7 @@ func Serve(ctx context.Context, options *Options, input io.Reader, output io.Wri
 	// The worker's memory depends on the readings, so the kernel must kill it instead of the meter, whose exit a
 	// server would see. Raising the score needs no privilege, and fails only on a system without the file.
 	_ = os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0)
-	s := &server{home: newHome(options), output: output}
+	s := &server{home: newHome(options), runner: newRunner(options), output: output}
 	refreshes, checks := make(chan *request, 1), make(chan *request, 1)
 	defer close(refreshes)
 	defer close(checks)
@@ -112,11 +117,7 @@ func (s *server) startTraining(ctx context.Context, message *request) (cancel fu
 	go func() {
 		result := &response{sequence: message.sequence, kind: kindTraining, values: make([]float32, message.publication.Recipe.Dimension())}
 		s.sendResponse(result, catchPanic(func() error {
-			input, err := message.publication.decodeInput()
-			if err != nil {
-				return err
-			}
-			trained, err := forecast.NewLearner(s.home.waitForReadings(ctx)).Train(ctx, input)
+			trained, err := s.computeUpdate(ctx, message.publication)
 			result.slot = trained.SlotIndex
 			copy(result.values, trained.Values)
 			clear(trained.Values)
@@ -124,6 +125,18 @@ func (s *server) startTraining(ctx context.Context, message *request) (cancel fu
 		}))
 	}()
 	return cancel
+}
+
+func (s *server) computeUpdate(ctx context.Context, publication *Publication) (learner.Update, error) {
+	input, err := update.NewInput(publication.Recipe, &publication.Bundle)
+	if err != nil {
+		return learner.Update{}, err
+	}
+	home := s.home.waitForReadings(ctx)
+	if s.runner != nil && input.Spec.Kind == learner.Training {
+		return s.runner.ComputeUpdate(ctx, input, home)
+	}
+	return forecast.NewLearner(home).ComputeUpdate(ctx, input)
 }
 
 // sendResponse sends result with the text of err, and erases it.

@@ -2,7 +2,7 @@
 
 Usage: run_model.py MODEL < inputs.json > outputs.json
 
-Both JSON documents map a tensor's name to its values in row-major order.
+Both JSON documents map a tensor's name to its values. Inputs are nested, and outputs are in row-major order.
 """
 
 import json
@@ -13,15 +13,12 @@ import onnx
 import onnxruntime  # type: ignore[import-untyped]
 
 
-def run_model(path: str, inputs: dict[str, list[float]]) -> dict[str, list[float]]:
-    """Return every output of the model at path for a batch of flattened inputs."""
+def run_model(path: str, inputs: dict[str, object]) -> dict[str, list[float]]:
+    """Return every output of the model at path for a batch of inputs."""
     onnx.checker.check_model(path, full_check=True)
     session = onnxruntime.InferenceSession(path, providers=["CPUExecutionProvider"])
     tensors = {
-        declared.name: np.array(inputs[declared.name], dtype=np.float32).reshape(
-            -1, *declared.shape[1:]
-        )
-        for declared in session.get_inputs()
+        name: np.array(values, dtype=np.float32) for name, values in inputs.items()
     }
     names = [declared.name for declared in session.get_outputs()]
     return {

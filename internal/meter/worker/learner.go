@@ -1,0 +1,59 @@
+package worker
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"syscall"
+
+	"blindcohort/internal/learning/update"
+	"blindcohort/internal/meter/external"
+	"blindcohort/internal/platform/vfs"
+)
+
+// modelsName is the file that replaces the forecast if the task has another model than the built-in one.
+const modelsName = "models.json"
+
+// newRunner returns the runner of options.LearnerCommand, or nil if there is none. The learner joins the worker's process
+// group, so it runs only when the worker does.
+func newRunner(options *Options) *external.Runner {
+	if options.LearnerCommand == nil {
+		return nil
+	}
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP) // unlike signal.Ignore, the learner does not inherit this
+	return &external.Runner{
+		Command:        options.LearnerCommand,
+		EndDescendants: func() { _ = syscall.Kill(-os.Getpid(), syscall.SIGHUP) }, // fails only if the worker leads no group
+		ReportLog:      func(text string) { options.Logger.Info("learner wrote to standard error", "text", text) },
+	}
+}
+
+// updateModelsFile writes the public part of a learner's input if it has changed or the file is missing.
+func (h *home) updateModelsFile(publication *Publication) error {
+	if h.report.Forecast != nil { // of an earlier task
+		if err := removeForecast(h.ForecastPath); err != nil {
+			return err
+		}
+		h.report.Forecast = nil
+	}
+	path, inputs := filepath.Join(h.StateDirectory, modelsName), forecastInputs{version: publication.Bundle.Version}
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) && inputs == h.forecasted {
+		return err
+	}
+	input, err := update.NewInput(publication.Recipe, &publication.Bundle)
+	if err != nil {
+		return err
+	}
+	content, err := external.EncodePublicInput(input)
+	if err != nil {
+		return err
+	}
+	if err := vfs.WritePublicFile(path, content); err != nil {
+		return err
+	}
+	h.forecasted = inputs
+	h.Logger.Info("models written", "path", path, "bundle", publication.Bundle.Version.String())
+	return nil
+}
