@@ -71,6 +71,7 @@ func addPlanFlags(flags *pflag.FlagSet, request *sizing.Request) {
 	flags.IntVar(&request.OnlineCount, "online-count", 0, "meters online in a round (required)")
 	flags.Float64Var(&overrides.EligibleFraction, "eligible-fraction", 1, "fraction of meters enrolled as eligible for the committee")
 	flags.Float64Var(&request.DropoutFraction, "dropout-fraction", 0.2, "fraction of meters assumed lost during a round")
+	flags.Float64Var(&request.SlowFraction, "slow-fraction", 0, "fraction of the online meters whose links are too slow for a round")
 	flags.Float64Var(&overrides.Epsilon, "epsilon", policy.DefaultEpsilon, "each home's privacy budget")
 	flags.Float64Var(&overrides.Delta, "delta", policy.DefaultDelta, "the privacy budget's delta")
 	flags.IntVar(&overrides.MaxParticipations, "max-participations", policy.DefaultMaxParticipations, "uploads that the budget pays for")
@@ -97,7 +98,7 @@ func checkPlanFlags(flags *pflag.FlagSet) (err error) {
 	}
 	flags.Visit(func(flag *pflag.Flag) {
 		isZero := slices.Contains([]string{"0", "-0", "0s"}, flag.Value.String())
-		if isZero && !slices.Contains([]string{"dropout-fraction", "stolen-key-bound", "output", "model-name", "model-parameters"}, flag.Name) {
+		if isZero && !slices.Contains([]string{"dropout-fraction", "slow-fraction", "stolen-key-bound", "output", "model-name", "model-parameters"}, flag.Name) {
 			err = fmt.Errorf("--%s is 0, expected a positive value", flag.Name)
 		}
 	})

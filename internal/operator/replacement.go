@@ -100,7 +100,7 @@ func (s *Session) checkSleepingMeters(ctx context.Context, report *overview.Repo
 		return nil
 	}
 	// A new address is published after the open round, and a meter may then sleep for MaxIdleDelay.
-	minUptime := protocol.MaxIdleDelay + min(report.Schedule.RoundTimeout, report.Policy.ShareLifetime)
+	minUptime := protocol.MaxIdleDelay + report.Policy.ShareLifetime
 	return s.checkGroup(ctx, group, func(replicas []control.MemberStatus) error {
 		return checkRemainingReplicas(replicas, oldID, newID, minUptime)
 	})

@@ -108,9 +108,6 @@ func (s *server) registerRoutes(public, peer httpapi.Router) {
 func (s *server) recordPoll(request *http.Request) error {
 	if identity.PeerRole(request.TLS) == identity.RoleServer {
 		s.service.GetBoard().RecordCoordinatorPoll()
-		if s.node.Status().Serving {
-			s.service.GetBoard().RecordServingPoll()
-		}
 	}
 	return nil
 }

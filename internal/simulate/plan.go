@@ -3,6 +3,7 @@ package simulate
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"runtime"
 	"slices"
 	"time"
@@ -17,8 +18,8 @@ import (
 )
 
 // This file configures a cluster as an operator would: with the defaults of the plan command and of the
-// schedule. It uses the fleet's size, its eligible share and the planned online counts, and nothing about
-// arrivals, links, dropouts or faults.
+// schedule. It uses the fleet's size, its eligible share, its links and the planned online counts, and nothing about
+// arrivals, dropouts or faults.
 
 // raisedRosterFractions are the minimum rosters, over the online count, that are tried in turn if the fleet is
 // so small that the default has too few eligible meters. Zero is the default.
@@ -55,8 +56,13 @@ func sizeFleet(s *scenario.Scenario, onlineCount, maxRosterSize, shardCount int)
 		},
 	}
 	for _, fraction := range raisedRosterFractions {
-		request.Policy.MinRosterSize = int(fraction * float64(onlineCount))
-		if sized, err = sizing.Size(request); err != nil {
+		request.Policy.MinRosterSize = int(fraction * (1 - request.SlowFraction) * float64(onlineCount))
+		if sized, err = sizing.Size(request); err == nil && request.SlowFraction == 0 { // the traffic follows from the policy
+			request.SlowFraction = estimateSlowFraction(s, onlineCount, sized.BytesPerMeter)
+			request.Policy.MinRosterSize = int(fraction * (1 - request.SlowFraction) * float64(onlineCount))
+			sized, err = sizing.Size(request)
+		}
+		if err != nil {
 			err = fmt.Errorf("no safe policy fits %d online meters: %w", onlineCount, err)
 		} else if sized.LastRosterSize < sized.Policy.MinRosterSize {
 			return nil, fmt.Errorf("only %d of %d online meters have privacy budget in round %d: raise max_participations", sized.LastRosterSize, onlineCount, s.RoundCount)
@@ -67,6 +73,27 @@ func sizeFleet(s *scenario.Scenario, onlineCount, maxRosterSize, shardCount int)
 		}
 	}
 	return nil, err
+}
+
+// estimateSlowFraction returns the share of the meters whose downlink is too slow for the bundle within the check-in window,
+// or for the key and the upload within the upload window. A meter judges its link by its download.
+func estimateSlowFraction(s *scenario.Scenario, onlineCount int, traffic sizing.Traffic) (fraction float64) {
+	const bytesPerKbit = 1000.0 / 8
+	var minKbitPerS float64
+	for round := 1; round <= s.RoundCount; round++ {
+		schedule := newSchedule(s, round)
+		minKbitPerS = max(minKbitPerS, float64(traffic.Models)/bytesPerKbit/schedule.CheckInWindow.Seconds(),
+			float64(traffic.PublicKey+traffic.Ciphertext+traffic.Proof)/bytesPerKbit/schedule.UploadWindow.Seconds())
+	}
+	for _, link := range s.Links {
+		segmentOnlineCount := max(float64(link.MetersPerSegment)*float64(onlineCount)/float64(max(s.EnrolledCount, onlineCount)), 1)
+		if link.SegmentKbitPerS > 0 && link.SegmentKbitPerS/segmentOnlineCount < minKbitPerS {
+			fraction += link.Share
+		} else if link.DownlinkKbitPerS > 0 && link.DownlinkKbitPerS != minKbitPerS { // rates are log-normal
+			fraction += link.Share * math.Erfc(math.Log(link.DownlinkKbitPerS/minKbitPerS)/link.RateSigma/math.Sqrt2) / 2
+		}
+	}
+	return fraction
 }
 
 // derivePolicy returns the policy of the task that follows previous, which is nil in a new cluster. The

@@ -103,3 +103,16 @@ func TestShortDrawIntervalKeepsTheDefaultStolenKeyBound(t *testing.T) {
 		}
 	}
 }
+
+func TestMinimumRosterAllowsForSlowLinks(t *testing.T) {
+	for slowLink, expected := range map[string]int{
+		"downlink_kbit_s = 1000":                           8000,
+		"downlink_kbit_s = 1":                              5600,
+		"meters_per_segment = 500, segment_kbit_s = 100.0": 5600,
+	} {
+		_, terms, err := planScenario([]byte("online_count = 10000\nlinks = [{ share = 0.7 }, { share = 0.3, " + slowLink + " }]"))
+		if err != nil || terms.MinRosterSize != expected {
+			t.Errorf("%s: min_roster_size is %d, expected %d; the error is %v", slowLink, terms.MinRosterSize, expected, err)
+		}
+	}
+}

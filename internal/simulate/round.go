@@ -66,6 +66,9 @@ type round struct {
 	*scenarioRound
 	id       protocol.RoundID // until the round opens, that of the idle version, which may be lower
 	openTime time.Time
+	// loadOpenTime is the origin of the times that the loads report.
+	loadOpenTime time.Time
+	elapsed      time.Duration // see [load.RoundPlan]
 
 	bundleCount, heldCount, receiptCount atomic.Int64
 	finishedBadDealerCount               atomic.Int64
@@ -154,7 +157,8 @@ func (r *round) prepareLoads(ctx context.Context, bundle *protocol.Bundle, copie
 		HoldsUploads:     r.UploadRate > 0,
 	}
 	if r.isReopened() {
-		plan.Elapsed = time.Since(r.firstOpenTime)
+		r.elapsed = time.Since(r.firstOpenTime)
+		plan.Elapsed = r.elapsed
 	}
 	return r.callLoads(func(_ int, client *load.Client) error { return client.PrepareRound(ctx, plan) })
 }
@@ -177,6 +181,7 @@ func (r *round) follow(ctx context.Context) error {
 	}
 	r.injector.StartRound(r.number, r.id)
 	r.injector.ObserveProgress(scenario.PhaseModelFetch, 0)
+	r.loadOpenTime, evidence.CheckInEnd, evidence.UploadEnd = time.Now().Add(-r.elapsed), 0, 0
 	if err := r.callLoads(func(_ int, client *load.Client) error { return client.OpenRound(ctx, r.id) }); err != nil {
 		return err
 	}
@@ -220,7 +225,7 @@ func (r *round) follow(ctx context.Context) error {
 func (r *round) waitForEnd(ctx context.Context) (*control.Status, error) {
 	logTime, deadline := time.Now(), r.firstOpenTime.Add(computeRoundTimeout(r.scenario, r.number))
 	return r.cluster.WaitForStatus(ctx, func(status *control.Status) bool {
-		if status.Round != r.id {
+		if r.recordPhaseEnds(status); status.Round != r.id {
 			return status.Round > r.id
 		}
 		if status.Phase == protocol.PhaseUpload.String() {
@@ -241,6 +246,19 @@ func (r *round) waitForEnd(ctx context.Context) (*control.Status, error) {
 		}
 		return false
 	})
+}
+
+// recordPhaseEnds notes when status first shows that check-in and upload are over. The delay of the poll counts as idle time.
+func (r *round) recordPhaseEnds(status *control.Status) {
+	for phase, end := range map[protocol.Phase]*time.Duration{protocol.PhaseCheckIn: &r.evidence.CheckInEnd, protocol.PhaseUpload: &r.evidence.UploadEnd} {
+		isOver := status.Round > r.id
+		for later := phase + 1; later <= protocol.PhaseDecrypt; later++ {
+			isOver = isOver || status.Round == r.id && status.Phase == later.String()
+		}
+		if isOver && *end == 0 {
+			*end = time.Since(r.loadOpenTime)
+		}
+	}
 }
 
 // releaseUploads waits until the meters have encrypted, and then starts their uploads at UploadRate.

@@ -64,6 +64,8 @@ type Directive struct {
 	RoundKey     []byte // encoded protocol.RoundKey, from the upload phase on
 
 	Publication Publication
+	// KeyDeadlineUnixNano is when replicas stop serving RoundKey, because a later upload might not be decrypted. 0 means never.
+	KeyDeadlineUnixNano int64
 }
 
 // Code implements [wire.Message].
@@ -71,9 +73,10 @@ func (d *Directive) Code(c *wire.Codec) {
 	d.CodeStored(c)
 	d.Announcement.BundleDigest.Code(c)
 	d.Publication.Code(c)
+	wire.Uint64(c, &d.KeyDeadlineUnixNano)
 }
 
-// CodeStored codes the directive as a shard's log and snapshot hold it, without Publication and the bundle's digest.
+// CodeStored codes the directive as a shard's log and snapshot hold it, without Publication, the key's deadline and the bundle's digest.
 func (d *Directive) CodeStored(c *wire.Codec) {
 	wire.Uint64(c, &d.Revision)
 	d.Announcement.Cursor.Code(c)

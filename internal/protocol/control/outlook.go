@@ -12,16 +12,18 @@ import (
 const RouteOutlook protocol.Route = "POST /outlook"
 
 // Outlook says when the coordinator expects to open a round, so that a shard can spare idle meters their
-// polls. It is not replicated: each replica reports its own in its status, and the coordinator corrects it.
+// polls, and then how long its uploads stay open. It is not replicated: each replica reports its own in its status, and the coordinator corrects it.
 // The zero value says that a round may open at any moment.
 type Outlook struct {
-	// Round is the round that has not opened. The outlook ends with its idle phase.
+	// Round is the current round. The outlook ends with its idle phase or, if it has UploadTime, with its upload phase.
 	Round protocol.RoundID `json:"round_id"`
 	// IsPaused says that the round waits for the operator.
 	IsPaused bool `json:"is_paused,omitzero"`
 	// OpeningDelay is otherwise the time for which the schedule does not open it. It is a duration, because
 	// the wall clocks of the coordinator and the replica may differ.
 	OpeningDelay time.Duration `json:"opening_delay,omitzero"`
+	// UploadTime is what a replica announces to meters. Only the coordinator lowers it, so it excludes outages.
+	UploadTime time.Duration `json:"upload_time,omitzero"`
 }
 
 // Code implements [wire.Message].
@@ -29,6 +31,7 @@ func (o *Outlook) Code(c *wire.Codec) {
 	o.Round.Code(c)
 	c.Bool(&o.IsPaused)
 	wire.Uint64(c, &o.OpeningDelay)
+	wire.Uint64(c, &o.UploadTime)
 }
 
 // StoredOutlook is an outlook with the reading of this process's monotonic clock from which its delay runs.

@@ -64,32 +64,6 @@ func (s *State) getPreviousRosterCount() int {
 	return 0
 }
 
-// computeMaxPhaseAge bounds the phase's age. A restart shortens the timeline, so the time by which
-// the round is older than the timeline shows may all belong to the phase.
-func (s *State) computeMaxPhaseAge(seen *observations) time.Duration {
-	if s.round.openingUnixNano == 0 {
-		return seen.phaseAge
-	}
-	return seen.phaseAge + max(seen.now.Sub(time.Unix(0, s.round.openingUnixNano))-seen.roundAge, 0)
-}
-
-// computeSpareTime returns the time until fraction of the round timeout or of the share lifetime has passed.
-func (s *State) computeSpareTime(seen *observations, fraction float64) time.Duration {
-	age := seen.roundAge + s.computeMaxPhaseAge(seen) - seen.phaseAge
-	timeout, lifetime := fraction*float64(s.getSchedule().RoundTimeout), fraction*float64(s.task.Policy.ShareLifetime)
-	return max(0, min(time.Duration(timeout)-seen.roundAge, time.Duration(lifetime)-age))
-}
-
-// observeArrivals feeds the arrival tracker, and returns how long the phase has been open. A new leader
-// cannot tell how much of the phase's age was an outage, so it counts at most half of the window.
-func (p *planner) observeArrivals(seen *observations, count int, window time.Duration) time.Duration {
-	if p.arrivals.lastTime.IsZero() {
-		p.arrivals.openTime = min(seen.phaseAge, window/2)
-	}
-	p.arrivals.observe(seen.now, count, len(seen.shards.unavailable) == 0)
-	return p.arrivals.openTime
-}
-
 // countAwaitedDeferrals returns the number of deferred meters that may delay the phase. The shards' count includes
 // unauthenticated connections, so a phase that has enough meters ignores it once arrivals have stalled for maxDeferralPeriod.
 func (p *planner) countAwaitedDeferrals(shards *shardTotals, isEnough bool, stalledCount float64) int {
@@ -101,7 +75,8 @@ func (p *planner) countAwaitedDeferrals(shards *shardTotals, isEnough bool, stal
 
 func (p *planner) chooseCheckInEnd(state *State, seen *observations) transition {
 	terms, schedule, shards := &state.task.Policy, &state.schedule, &seen.shards
-	age := p.observeArrivals(seen, shards.rosterCount, schedule.CheckInWindow)
+	age := p.clock.PhaseAge
+	p.arrivals.observe(age, shards.rosterCount)
 	minAge := max(schedule.CheckInMinimum, computeQuietPeriod(schedule.StallTimeout, shards.bundleRequestCount-shards.rosterCount, shards.bundleRequestCount))
 	if unseen := shards.unseenRequestCount; unseen > 0 {
 		expectedCount := shards.bundleRequestCount + unseen
@@ -117,7 +92,7 @@ func (p *planner) chooseCheckInEnd(state *State, seen *observations) transition 
 	period := max(limitIfOverdue(schedule.StallTimeout, isOverdue), age/10)
 	stalledCount := stalledFraction * float64(shards.rosterCount)
 	deferredCount := p.countAwaitedDeferrals(shards, isEnough, stalledCount)
-	isDisrupted := shards.isFailingOver || len(shards.unavailable) > 0 || float64(deferredCount) > stalledCount
+	isDisrupted := p.clock.HoldTime > 0 || shards.isFailingOver || len(shards.unavailable) > 0 || float64(deferredCount) > stalledCount
 	awaitsOnlyStragglers := !isDisrupted && isEnough && age >= minAge && p.arrivals.hasStalled(period, stalledCount)
 	hasTimedOut := p.arrivals.checkStragglerTimeout(awaitsOnlyStragglers, isDisrupted)
 	hasStalled := hasTimedOut || !isDisrupted && p.arrivals.hasStalled(max(period, stragglerPeriod), stalledCount)
@@ -149,14 +124,9 @@ func limitIfOverdue(period time.Duration, isOverdue bool) time.Duration {
 func (p *planner) chooseUploadEnd(state *State, seen *observations) transition {
 	schedule, shards := &state.schedule, &seen.shards
 	rosterSize, minCount := state.round.committee.RosterSize, state.round.session.Parameters.MinContributorCount()
-	age := p.observeArrivals(seen, shards.receiptCount+shards.startedUploadCount, schedule.UploadWindow)
+	age := p.clock.PhaseAge
+	p.arrivals.observe(age, shards.receiptCount+shards.startedUploadCount)
 	isEnough, isOverdue := shards.receiptCount >= minCount, age >= schedule.UploadWindow
-	remainingTime := state.computeSpareTime(seen, 1)
-	if len(shards.unavailable) > 0 {
-		p.decryptionTime = 0
-	} else if p.decryptionTime == 0 && state.computeSpareTime(seen, 0.75) == 0 {
-		p.decryptionTime = remainingTime / 2
-	}
 
 	stalledCount := stalledFraction * float64(rosterSize)
 	deferredCount := min(p.countAwaitedDeferrals(shards, isEnough, stalledCount), rosterSize-shards.receiptCount)
@@ -173,17 +143,16 @@ func (p *planner) chooseUploadEnd(state *State, seen *observations) transition {
 	if isEnough {
 		hasStalled = p.arrivals.hasStalled(period, stalledCount) || !areManyFinishing && p.arrivals.hasStopped(quietPeriod, period, stalledCount)
 	}
-	hasStalled = hasStalled && !shards.isFailingOver && !shards.awaitsRetransmissions
+	hasStalled = hasStalled && p.clock.HoldTime == 0 && !shards.isFailingOver && !shards.awaitsRetransmissions
 	hasFewActive := float64(activeCount) <= maxActiveFraction*float64(rosterSize)
 	switch {
-	case shards.receiptCount == rosterSize:
+	case shards.receiptCount == rosterSize || state.computeRemainingUploadTime(seen) == 0:
 	case len(shards.unavailable) > 0:
 		return waitForShards(shards)
 	case !isEnough && isOverdue && hasStalled && hasFewActive:
 	case !isEnough:
 		return newWait("meters to upload (%d of at least %d)", shards.receiptCount, minCount)
-	case remainingTime < p.decryptionTime:
-	case isOverdue && seen.roundAge >= min(schedule.RoundTimeout, state.task.Policy.ShareLifetime)/4*3: // the rest is for decryption
+	case isOverdue && p.clock.TimeoutAge >= schedule.RoundTimeout/4*3:
 	case !hasStalled || !hasFewActive && !isOverdue:
 		return newWait("uploads to stall (%d of %d so far, and %d in progress)", shards.receiptCount, rosterSize, activeCount)
 	}

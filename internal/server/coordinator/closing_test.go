@@ -32,6 +32,9 @@ func newPhaseState(phase protocol.Phase) *State {
 // findCommand returns the first command of a planner that starts at startSeconds into the phase, and its time.
 func findCommand(s *State, startSeconds float64, observe func(seconds float64, seen *observations)) (command, float64) {
 	p, startTime := new(planner), time.Now()
+	if age := time.Duration(startSeconds) * time.Second; age > 0 {
+		s.round.clock = roundClock{PhaseAge: age, TimeoutAge: age, UnixNano: startTime.Add(age).UnixNano()}
+	}
 	for age := time.Duration(startSeconds) * time.Second; age < 20*time.Minute; age += 50 * time.Millisecond {
 		seen := &observations{now: startTime.Add(age), roundAge: age, phaseAge: age, hasComparedShard: true}
 		observe(age.Seconds(), seen)
@@ -62,14 +65,14 @@ func TestCheckInCloses(t *testing.T) {
 		leaderChange float64
 		expected     float64
 	}{
-		"a burst":                    {duration: 5, count: fleetSize, expected: 6},
-		"a slow fleet":               {duration: 90, count: fleetSize, expected: 99.7},
-		"at the window":              {duration: 300, count: fleetSize, expected: 240},
-		"late, while meters arrive":  {duration: 500, count: fleetSize, expected: 300},
-		"too few, after the window":  {duration: 5, count: 100, expected: 240},
-		"too few, only at the stall": {duration: 360, count: 500, expected: 399},
-		"a new leader":               {duration: 5, count: fleetSize, leaderChange: 5, expected: 6},
-		"a new leader after hours":   {duration: 5, count: 100, leaderChange: 1000, expected: 1120},
+		"a burst":                       {duration: 5, count: fleetSize, expected: 6},
+		"a slow fleet":                  {duration: 90, count: fleetSize, expected: 99.7},
+		"at the window":                 {duration: 300, count: fleetSize, expected: 240},
+		"late, while meters arrive":     {duration: 500, count: fleetSize, expected: 300},
+		"too few, after the window":     {duration: 5, count: 100, expected: 240},
+		"too few, only at the stall":    {duration: 360, count: 500, expected: 399},
+		"a new leader":                  {duration: 5, count: fleetSize, leaderChange: 5, expected: 6},
+		"a new leader after the window": {duration: 5, count: 100, leaderChange: 1000, expected: 1111.1},
 		"usual dropouts": {duration: 1, count: 970, expected: 13, edit: func(_ float64, shards *shardTotals) {
 			shards.bundleRequestCount = fleetSize
 		}},

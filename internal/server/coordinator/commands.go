@@ -38,6 +38,7 @@ func newDefinition(authority identity.PublicKey) machine.Definition[*State] {
 			new(numberedCommand), new(renumberBundle), new(recordForgottenRounds), new(dismissLosses),
 			new(recordLossAfterRestart),
 			new(recordCheckpointIDs),
+			new(recordClock),
 		},
 		OldSnapshotDecoders: listOldSnapshotDecoders(),
 		NewStateLossCommand: func(loss replica.StateLoss) command { return &noteOwnLoss{loss} },

@@ -54,7 +54,7 @@ func (s *State) newDirective() *control.Directive {
 	}
 	directive.Task, directive.Bundle = wire.Marshal(s.task), wire.Marshal(&s.bundle)
 	if s.round.phase >= protocol.PhaseUpload {
-		directive.RoundKey = wire.Marshal(s.round.key)
+		directive.RoundKey, directive.KeyDeadlineUnixNano = wire.Marshal(s.round.key), s.computeKeyDeadline()
 	}
 	return directive
 }

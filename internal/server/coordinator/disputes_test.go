@@ -29,7 +29,8 @@ func TestTimeoutNamesTheMembersThatRestartedTheReview(t *testing.T) {
 			r.phase, r.key = protocol.PhaseReview, new(protocol.RoundKey)
 		}
 	}
-	next := chooseCommand(s, s.schedule.RoundTimeout+1)
+	s.round.clock.TimeoutAge = s.schedule.RoundTimeout + 1
+	next := chooseCommand(s, 0)
 	expected := fmt.Sprintf("meters %d complained without proof about the deals of meters [%d ", complainants, firstMeterID)
 	if finish, ok := next.(*finishRound); !ok || !strings.Contains(finish.Summary.Reason, expected) || len(s.faults) > 0 {
 		t.Errorf("the round ends with %+v and the faults %v, expected the reason %q and no fault", next, s.faults, expected)

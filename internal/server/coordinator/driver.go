@@ -47,9 +47,9 @@ type driver struct {
 	memberID            uint64
 	term                uint64
 	startTime           time.Time
-	decisionTime        time.Time     // of the last call of decide
-	hasComparedShard    atomic.Bool   // see [control.Status]
-	firstCertainVersion atomic.Uint64 // the first version that is known to have no forgotten step
+	clockReading        atomic.Pointer[recordClock] // nil unless it awaits its commit
+	hasComparedShard    atomic.Bool                 // see [control.Status]
+	firstCertainVersion atomic.Uint64               // the first version that is known to have no forgotten step
 	lastComputation     computation
 	fetcher             summaryFetcher
 
@@ -77,6 +77,7 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 	}
 	d.firstCertainVersion.Store(uint64(s.getState().bundle.Version + 1))
 	s.logger.Info("leading the coordinator", "term", term)
+	d.monitor.tasks.Go(func() { d.commitClock(ctx) })
 	for loggedCursor := (protocol.Cursor{}); ctx.Err() == nil; {
 		status := s.getLog().Status()
 		if !status.IsLeader || status.Term != term {
@@ -111,13 +112,14 @@ func (d *driver) decide(ctx context.Context, state *State) transition {
 	}
 	phases, seen := d.getTimeline(), d.observeCoordinator(state)
 	now := seen.now
-	if !d.decisionTime.IsZero() && now.Sub(d.decisionTime) > maxObservationGap {
+	if lastTime := d.planner.clockTime; !lastTime.IsZero() && now.Sub(lastTime) > maxObservationGap {
 		d.planner.discountGap(now)
 	}
-	d.decisionTime = now
 	seen.roundAge, seen.phaseAge = phases.getRoundAge(now), phases.getPhaseAge(now)
 	seen.shards, seen.members = d.monitor.addShards(len(state.listActiveShards()), state.bundle.Version, now), d.monitor.addMemberRequests()
-	d.monitor.outlook.Store(&control.StoredOutlook{Outlook: predictOpening(state, seen), Time: now})
+	d.planner.advanceClock(state, seen)
+	d.clockReading.Store(&recordClock{state.getCursor(), d.planner.clock})
+	d.monitor.outlook.Store(&control.StoredOutlook{Outlook: d.planner.computeOutlook(state, seen), Time: now})
 	return resolveTransition(ctx, &d.planner, d, state, seen)
 }
 

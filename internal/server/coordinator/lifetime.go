@@ -9,8 +9,9 @@ import (
 	"blindcohort/internal/protocol/wire"
 )
 
-// This file ends a round when its key holders erase their secrets, which they do at the task's share
-// lifetime. Uploads would still be charged after that, but could not be decrypted.
+// Key holders erase their secrets at the task's share lifetime, after which no upload can be decrypted. Replicas therefore stop
+// serving the round key at three quarters of it, the uploads close at seven eighths, and the round ends with it. All three
+// deadlines count from the stored opening time, so no fault moves them.
 
 // recordOpeningTime stores the majority's time at the start of the round. A replica's own [timeline]
 // does not survive its restart.
@@ -34,12 +35,30 @@ func (r *recordOpeningTime) Apply(s *State, _ []byte) error {
 	return nil
 }
 
-// abandonIfExpired returns the command that ends an open round whose key has expired, or nil.
-func (s *State) abandonIfExpired(now time.Time, roundAge time.Duration) command {
-	if opening := s.round.openingUnixNano; opening != 0 {
-		roundAge = max(roundAge, now.Sub(time.Unix(0, opening)))
+// measureRoundAge returns the time since the round opened, outages included.
+func (s *State) measureRoundAge(seen *observations) time.Duration {
+	if s.round.openingUnixNano == 0 {
+		return seen.roundAge
 	}
-	if roundAge < s.task.Policy.ShareLifetime {
+	return max(seen.roundAge, seen.getMajorityTime().Sub(time.Unix(0, s.round.openingUnixNano)))
+}
+
+// computeKeyDeadline returns [control.Directive.KeyDeadlineUnixNano].
+func (s *State) computeKeyDeadline() int64 {
+	if s.round.openingUnixNano == 0 {
+		return 0
+	}
+	return s.round.openingUnixNano + int64(s.task.Policy.ShareLifetime/4*3)
+}
+
+// computeRemainingUploadTime returns the time until the uploads must close, whatever the schedule says.
+func (s *State) computeRemainingUploadTime(seen *observations) time.Duration {
+	return max(s.task.Policy.ShareLifetime/8*7-s.measureRoundAge(seen), 0)
+}
+
+// abandonIfExpired returns the command that ends an open round whose key has expired, or nil.
+func (s *State) abandonIfExpired(seen *observations) command {
+	if s.measureRoundAge(seen) < s.task.Policy.ShareLifetime {
 		return nil
 	}
 	// Releases that are stored need no key holder any more.

@@ -3,12 +3,24 @@ package coordinator
 import (
 	"context"
 	"slices"
+	"time"
 
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/control"
 )
 
-// predictOpening returns the outlook of the shards' replicas.
+// computeOutlook returns the outlook of the shards' replicas.
+func (p *planner) computeOutlook(state *State, seen *observations) control.Outlook {
+	if state.round.phase != protocol.PhaseUpload {
+		return predictOpening(state, seen)
+	}
+	// The phase continues after its window while receipts flow, so a part of the window is always left.
+	window := state.schedule.UploadWindow
+	remainingTime := min(max(window-p.clock.PhaseAge, window/20), state.computeRemainingUploadTime(seen))
+	return control.Outlook{Round: state.bundle.Version, UploadTime: max(remainingTime.Round(time.Second), time.Second)}
+}
+
+// predictOpening returns the outlook outside the upload phase.
 func predictOpening(state *State, seen *observations) control.Outlook {
 	switch delay := state.computeOpeningDelay(seen); {
 	case state.round.phase != protocol.PhaseIdle || state.hasPublishableChanges():
@@ -54,7 +66,7 @@ func (p *planner) discountSleepingMeters(state *State, seen *observations) {
 		p.phaseMemory = phaseMemory{} // the round is not due
 		return
 	}
-	p.arrivals.observe(seen.now, max(seen.shards.waitingCount, p.arrivals.lastCount), true)
+	p.arrivals.observe(p.clock.PhaseAge, max(seen.shards.waitingCount, p.arrivals.lastCount))
 	if state.failureCount == 0 && state.task != nil && seen.shards.waitingCount >= state.task.Policy.MinRosterSize && p.arrivals.hasStalled(protocol.MaxReturnDelay, 0) {
 		seen.shards.sleepingCount = 0
 	}
@@ -73,5 +85,6 @@ func (m *monitor) correctOutlook(ctx context.Context, path replicaPath, status *
 
 // isSameOutlook allows for the time in which the outlook and the replica's report were in transit.
 func isSameOutlook(reported, expected control.Outlook) bool {
-	return reported.Round == expected.Round && reported.IsPaused == expected.IsPaused && (reported.OpeningDelay-expected.OpeningDelay).Abs() <= 2*pollTimeout
+	return reported.Round == expected.Round && reported.IsPaused == expected.IsPaused && reported.UploadTime == expected.UploadTime &&
+		(reported.OpeningDelay-expected.OpeningDelay).Abs() <= 2*pollTimeout
 }

@@ -20,14 +20,15 @@ type planner struct {
 	random *rand.Rand
 	crypto roundCrypto
 
-	cursor protocol.Cursor
+	cursor    protocol.Cursor
+	clock     roundClock
+	clockTime time.Time // of the last decision; zero before the first
 	phaseMemory
 }
 
 // phaseMemory is what a planner remembers within one phase. A new leader starts without it.
 type phaseMemory struct {
 	arrivals        arrivalTracker
-	decryptionTime  time.Duration // half of what remained when uploads last became possible in the round's last quarter, or zero
 	members         memberTracker
 	dealers         dealerTimer
 	reviewDeadline  time.Time     // zero until a quorum has accepted
@@ -38,12 +39,9 @@ type phaseMemory struct {
 
 // discountGap accounts for the time since the last decision, in which the leader has observed nothing. The
 // shards may have been paused with it, so that time counts as their outage, and not as a stall or as silence.
-func (m *phaseMemory) discountGap(now time.Time) {
-	if !m.arrivals.lastTime.IsZero() {
-		m.arrivals.observe(now, m.arrivals.lastCount, false)
-	}
-	m.decryptionTime = 0
-	m.members, m.dealers, m.reviewDeadline = memberTracker{}, dealerTimer{askCount: m.dealers.askCount}, time.Time{}
+func (p *planner) discountGap(now time.Time) {
+	p.clock.addOutage(now.Sub(p.clockTime))
+	p.clockTime, p.members, p.dealers, p.reviewDeadline = now, memberTracker{}, dealerTimer{askCount: p.dealers.askCount}, time.Time{}
 }
 
 // observations is what the leader knows besides the replicated state.
@@ -94,16 +92,7 @@ func newWait(format string, arguments ...any) transition {
 // chooseTransition returns the next step. After a fetch, or a failed shard check, the caller adds the
 // result to seen and calls it again.
 func (p *planner) chooseTransition(state *State, seen *observations) transition {
-	if cursor := state.getCursor(); cursor != p.cursor {
-		isFirstPhase := p.cursor == protocol.Cursor{}
-		p.cursor, p.phaseMemory = cursor, phaseMemory{}
-		if isFirstPhase {
-			p.arrivals.inheritedBackoff = computeMaxBackoff(state.computeMaxPhaseAge(seen))
-		}
-	}
-	if state.task != nil {
-		p.arrivals.inheritedBackoff = min(p.arrivals.inheritedBackoff, state.computeSpareTime(seen, 0.75))
-	}
+	p.advanceClock(state, seen)
 	next := p.chooseInRound(state, seen)
 	if finish, isFinish := next.command.(*finishRound); isFinish && state.mayHavePublishedRound(seen.mayHaveForgottenSteps) {
 		finish.markUnknown()
@@ -128,7 +117,7 @@ func (p *planner) chooseInRound(state *State, seen *observations) transition {
 	case seen.mayHaveForgottenSteps && state.round.phase < protocol.PhaseUpload:
 		return transition{command: &replaceCommittee{*state.newFinish(control.Abandoned, restartReason)}}
 	}
-	if finish := state.abandonIfExpired(seen.getMajorityTime(), seen.roundAge); finish != nil {
+	if finish := state.abandonIfExpired(seen); finish != nil {
 		return transition{command: finish}
 	}
 	if finish := state.abandonWithoutReceiptKey(&seen.shards); finish != nil {
@@ -137,7 +126,7 @@ func (p *planner) chooseInRound(state *State, seen *observations) transition {
 	next := p.chooseInPhase(state, seen)
 	switch _, isEnding := next.command.(roundEnding); {
 	case isEnding || next.fetch != fetchNothing:
-	case seen.roundAge > state.schedule.RoundTimeout:
+	case p.clock.TimeoutAge > state.schedule.RoundTimeout:
 		next = transition{command: state.newFinish(control.Abandoned, fmt.Sprintf("it timed out after %v, waiting for %s%s",
 			state.schedule.RoundTimeout, cmp.Or(next.waitingFor, "the coordinator to commit its next step"), state.round.describeDisputes()))}
 	case next.command == nil && state.round.openingUnixNano == 0 && !seen.clock.isUnknown:
@@ -285,9 +274,7 @@ func (p *planner) chooseCommittee(state *State, seen *observations) transition {
 	}
 	tickets, minRosterSize := committee.Tickets, state.task.Policy.MinRosterSize
 	if committee.RosterSize < minRosterSize || len(tickets) < lattice.CommitteeSize {
-		finish := state.newFinish(control.Abandoned, fmt.Sprintf(
-			"%d meters checked in with %d committee tickets, and it needs %d and %d; meters are offline, or their privacy budgets are spent",
-			committee.RosterSize, len(tickets), minRosterSize, lattice.CommitteeSize))
+		finish := state.newFinish(control.Abandoned, state.explainSmallRoster(committee.RosterSize, len(tickets), seen.shards.bundleRequestCount))
 		finish.Summary.RosterCount = committee.RosterSize
 		return transition{command: finish}
 	}
@@ -297,6 +284,22 @@ func (p *planner) chooseCommittee(state *State, seen *observations) transition {
 	committee.Tickets = state.round.memberList.Tickets
 	verifierCount := len(tickets) * policy.ExpectedVerifierCount / policy.ExpectedKeyHolderCount
 	return transition{command: &fixCommittee{inRound{state.bundle.Version}, committee, verifierCount}}
+}
+
+// explainSmallRoster names the causes that the counts leave possible. A meter fetches the bundle before it decides to stay out.
+func (s *State) explainSmallRoster(rosterSize, ticketCount, onlineCount int) string {
+	terms := &s.task.Policy
+	reason := fmt.Sprintf("%d meters checked in with %d committee tickets, and it needs %d and %d; ", rosterSize, ticketCount, terms.MinRosterSize, lattice.CommitteeSize)
+	budgetCause := ""
+	if s.spending.CountRemainingUploads(terms) == 0 {
+		budgetCause = ", or their privacy budgets are spent"
+	}
+	if onlineCount < terms.MinRosterSize || rosterSize >= terms.MinRosterSize {
+		return reason + "meters are offline" + budgetCause
+	}
+	return reason + fmt.Sprintf("%d more were online and stayed out, because their links are too slow for the upload window of %v%s, unless `blindcohort meter status` shows another cause; "+
+		"raise --upload-window with `blindcohort operator schedule`, or plan a task with --slow-fraction %.2f",
+		onlineCount-rosterSize, s.schedule.UploadWindow, budgetCause, 1-float64(rosterSize)/float64(onlineCount))
 }
 
 // chooseKey asks for deals until there are enough, and then proposes their key.

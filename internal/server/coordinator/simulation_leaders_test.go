@@ -111,7 +111,7 @@ func (s *simulation) newObservations(state *State, observer *leader) *observatio
 		seen.shards.unavailable = []string{control.FormatShardGroup(0)}
 	}
 	if !s.group.IsFaulty { // a replacement or a timeout would hide a committee that is stuck
-		seen.roundAge, seen.members.openRequestCount = 0, 1
+		seen.roundAge, observer.clock.TimeoutAge, seen.members.openRequestCount = 0, 0, 1
 	}
 	return seen
 }
@@ -128,6 +128,9 @@ func (s *simulation) stepDriver() {
 	}
 	next := resolveTransition(context.Background(), &actor.planner, simulatedShards{s, actor, state}, state, s.newObservations(state, actor))
 	if next.command == nil {
+		if s.group.IsFaulty && s.random.DrawEvent(0.05) {
+			s.group.Propose(&recordClock{actor.cursor, actor.clock}, nil, nil)
+		}
 		return
 	}
 	s.checkProposal(state, next.command)

@@ -21,6 +21,7 @@ func (s *State) Code(c *wire.Codec) {
 	s.lastOpenedRound.Code(c)
 	s.losses.firstKnownRound.Code(c)
 	s.round.chain.Code(c)
+	s.round.clock.Code(c)
 }
 
 // codeVersion4 codes the fields of snapshot format version 4, with which version 5 starts.

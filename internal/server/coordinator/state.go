@@ -91,7 +91,8 @@ type roundState struct {
 	checkpoints []shardCheckpoint // by shard, or empty; coded by [State.Code], like the next
 	chain       checkpointChain
 
-	openingUnixNano int64 // zero until it is recorded; coded by [State.Code]
+	openingUnixNano int64      // zero until it is recorded; coded by [State.Code]
+	clock           roundClock // likewise
 	// idleStartUnixNano is zero until it is recorded, and while a round is open; coded by [State.Code], like the next.
 	idleStartUnixNano int64
 	hasUsedAllowance  bool        // the round has lowered the current allowance
@@ -146,6 +147,7 @@ func (s *State) enterPhase(phase protocol.Phase) {
 	if simplifyPhase(phase) != simplifyPhase(s.round.phase) {
 		s.revision++
 	}
+	s.round.clock.changePhase(s.round.phase, phase)
 	s.round.phase = phase
 	s.round.progress++
 }

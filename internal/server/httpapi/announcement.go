@@ -65,9 +65,8 @@ func (b *Board) CheckReceipt(request *http.Request) error {
 
 func writeAnnouncement(call *Call, current *publication) error {
 	announcement := current.directive.Announcement
-	if announcement.Phase == protocol.PhaseUpload {
-		// The coordinator also extends the window during outages of other shards, so some of it may always be left.
-		announcement.UploadTime = max(announcement.UploadTime-current.phaseClock.getAge(), announcement.UploadTime/20)
+	if outlook := &current.outlook.Outlook; outlook.UploadTime > 0 && announcement.Cursor == (protocol.Cursor{Round: outlook.Round, Phase: protocol.PhaseUpload}) {
+		announcement.UploadTime = outlook.UploadTime
 	}
 	return call.WriteMessage(&announcement)
 }

@@ -62,7 +62,6 @@ type publication struct {
 	task, bundle, roundKey Resource
 	bundleChecksum         uint32
 	phaseStart             time.Time
-	phaseClock             *phaseClock
 	outlook                control.StoredOutlook
 	bundleRequestCount     *atomic.Int64 // of the round
 	isStale                bool          // see [Board.WatchCoordinator]
@@ -71,7 +70,7 @@ type publication struct {
 // NewBoard returns a board with an empty directive.
 func NewBoard() *Board {
 	return &Board{
-		watch:     machine.NewWatch(&publication{directive: new(control.Directive), phaseStart: time.Now(), phaseClock: newPhaseClock(0), bundleRequestCount: new(atomic.Int64)}),
+		watch:     machine.NewWatch(&publication{directive: new(control.Directive), phaseStart: time.Now(), bundleRequestCount: new(atomic.Int64)}),
 		downloads: semaphore.NewWeighted(downloadWindowSize),
 		waiting:   newWaitingMeters(),
 		parked:    map[*parkedRequest]func(*publication) bool{},
@@ -91,7 +90,7 @@ func (b *Board) GetDirective() (*control.Directive, <-chan struct{}) {
 func (b *Board) Publish(directive *control.Directive) {
 	b.updatePublication(func(p *publication) {
 		if p.directive.Announcement.Cursor != directive.Announcement.Cursor {
-			p.phaseStart, p.phaseClock = time.Now(), newPhaseClock(directive.Announcement.UploadTime)
+			p.phaseStart = time.Now()
 		}
 		if p.directive.Announcement.Round != directive.Announcement.Round {
 			p.bundleRequestCount = new(atomic.Int64)
@@ -196,6 +195,10 @@ func (b *Board) serveRoundKey(ctx context.Context, call *Call) error {
 	current := b.watch.WaitBriefly(ctx, hasReached(uploading))
 	if err := current.directive.Announcement.Require(uploading); err != nil {
 		return err
+	}
+	// Closed would make the meter give up, although only this replica's clock may be wrong.
+	if deadline := current.directive.KeyDeadlineUnixNano; deadline != 0 && time.Now().UnixNano() >= deadline {
+		return protocol.Errorf(protocol.Unavailable, "round %v accepts no further meters: three quarters of its share_lifetime have passed", uploading.Round)
 	}
 	return b.serveDownload(ctx, call, current.roundKey)
 }

@@ -41,7 +41,7 @@ func (b *Board) ServeOutlook(ctx context.Context, call *Call) error {
 
 // getOutlook returns the zero value if the outlook is of another round, or its round has opened.
 func (p *publication) getOutlook() control.Outlook {
-	if p.directive.Announcement.Cursor != (protocol.Cursor{Round: p.outlook.Outlook.Round, Phase: protocol.PhaseIdle}) {
+	if p.outlook.Outlook.UploadTime > 0 || p.directive.Announcement.Cursor != (protocol.Cursor{Round: p.outlook.Outlook.Round, Phase: protocol.PhaseIdle}) {
 		return control.Outlook{}
 	}
 	return p.outlook.GetCurrent()

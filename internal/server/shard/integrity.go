@@ -26,12 +26,14 @@ var errCorruptedDirective = protocol.Errorf(protocol.Unavailable, "the directive
 // checks it before it stores the entry, and again before it applies it.
 type followCheckedPublication struct {
 	followPublication
-	BundleDigest wire.Digest
+	BundleDigest        wire.Digest
+	KeyDeadlineUnixNano int64 // of the directive, whose stored form lacks it
 }
 
 func (f *followCheckedPublication) Code(c *wire.Codec) {
 	f.followPublication.Code(c)
 	f.BundleDigest.Code(c)
+	wire.Uint64(c, &f.KeyDeadlineUnixNano)
 }
 
 // Apply also confirms the uploads of an endorsed round, which may have ended before its last checkpoint was sent back.
@@ -39,7 +41,12 @@ func (f *followCheckedPublication) Apply(s *State, payload []byte) error {
 	if len(s.unconfirmed) > 0 && s.hasEndorsedUploads(&f.Publication) {
 		clear(s.unconfirmed)
 	}
-	return f.followPublication.Apply(s, payload)
+	previous := s.directive
+	err := f.followPublication.Apply(s, payload)
+	if s.directive != previous {
+		s.directive.KeyDeadlineUnixNano = f.KeyDeadlineUnixNano
+	}
+	return err
 }
 
 func (f *followCheckedPublication) CheckDigest(payload []byte) error {

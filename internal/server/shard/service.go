@@ -193,6 +193,6 @@ func (s *Service) serveDirective(ctx context.Context, call *httpapi.Call) error 
 	if err := call.ReadMessage(ctx, control.MaxMessageSize, &directive); err != nil {
 		return err
 	}
-	command := &followCheckedPublication{followPublication{directive.Publication}, directive.Announcement.BundleDigest}
+	command := &followCheckedPublication{followPublication{directive.Publication}, directive.Announcement.BundleDigest, directive.KeyDeadlineUnixNano}
 	return s.propose(ctx, command, wire.Marshal(wire.Func(directive.CodeStored)))
 }

@@ -111,6 +111,7 @@ func (s *State) Code(c *wire.Codec) {
 	s.codeVersion3(c)
 	s.firstEvidenceRound.Code(c)
 	s.missingReceiptRound.Code(c)
+	wire.Uint64(c, &s.directive.KeyDeadlineUnixNano)
 }
 
 // codeVersion3 codes the fields of snapshot format version 3, with which version 4 starts.

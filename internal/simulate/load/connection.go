@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"blindcohort/internal/simulate/link"
@@ -36,7 +37,7 @@ func (s *session) dial(ctx context.Context, address string) (net.Conn, error) {
 	if err != nil || slices.Contains(s.round.directory.Coordinator, address) {
 		return conn, err
 	}
-	return &shardConn{conn, &s.transfer}, nil
+	return &shardConn{conn, &s.transfer, s.round}, nil
 }
 
 // transfer observes, and can cut, a meter's current request to its shard. A meter has only one at a time.
@@ -47,12 +48,14 @@ type transfer struct {
 	// If isCutPlanned, the connection fails after remainingSize more bytes in either direction.
 	isCutPlanned  bool
 	remainingSize int
+	isSilent      atomic.Bool // the meter is dropping out, and its shard must not notice
 }
 
 // shardConn is a connection whose bytes count toward a transfer.
 type shardConn struct {
 	net.Conn
 	transfer *transfer
+	round    *round
 }
 
 // move reads or writes as much of buffer as precedes the planned cut.
@@ -78,4 +81,13 @@ func (c *shardConn) Write(buffer []byte) (int, error) {
 	c.transfer.sentSize += size
 	c.transfer.lastWriteTime = time.Now()
 	return size, err
+}
+
+// Close leaves the socket of a silent dropout open until the round has ended.
+func (c *shardConn) Close() error {
+	if !c.transfer.isSilent.Load() {
+		return c.Conn.Close()
+	}
+	context.AfterFunc(c.round.lifetime, func() { _ = c.Conn.Close() }) // nothing depends on the result
+	return c.SetDeadline(time.Unix(1, 0))
 }

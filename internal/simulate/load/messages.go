@@ -107,6 +107,8 @@ type MeterResult struct {
 	// send its record, and when its receipt arrived, since the round opened. ReceiptTime is zero if none arrived
 	// during the round.
 	Arrival, UploadStart, ReceiptTime time.Duration
+	// CheckInTime is likewise when its check-in was first accepted.
+	CheckInTime time.Duration
 	// LoadWait is how long the meter waited for its process's cores and memory before its receipt arrived.
 	LoadWait time.Duration
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"strings"
+	"time"
 
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/learning/weights"
@@ -65,7 +66,9 @@ func (s *session) observeCheckIn(send client.Sender) client.Sender {
 	return func(ctx context.Context, request *client.Request) (client.Response, error) {
 		response, err := send(ctx, request)
 		if err == nil && response.Status == http.StatusOK {
-			s.updateResult(func(result *MeterResult) { result.HasCheckedIn = true })
+			s.updateResult(func(result *MeterResult) {
+				result.HasCheckedIn, result.CheckInTime = true, cmp.Or(result.CheckInTime, time.Since(s.round.openTime))
+			})
 		}
 		return response, err
 	}
@@ -158,6 +161,7 @@ func (s *session) sendRequest(ctx context.Context, request *client.Request, send
 
 // sendInterrupted makes an attempt whose response the meter never sees, and then stops the meter.
 func (s *session) sendInterrupted(ctx context.Context, request *client.Request, send client.Sender, isDropout bool) (client.Response, error) {
+	s.transfer.isSilent.Store(isDropout && s.round.scenario.Churn.HasSilentDropouts)
 	_, err := s.round.recorder.recordExchange(ctx, s, history.PurposeMeter, request,
 		func(ctx context.Context, request *client.Request) (client.Response, error) {
 			response, err := send(ctx, request)

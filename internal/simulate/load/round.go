@@ -41,6 +41,7 @@ type round struct {
 	parameters *lattice.Parameters // of the largest roster; for estimates of sizes
 	sessions   []*session
 
+	lifetime  context.Context // until stop
 	stop      context.CancelFunc
 	running   sync.WaitGroup
 	closeOnce sync.Once
@@ -95,12 +96,11 @@ func (p *process) newRound(plan RoundPlan) (*round, error) {
 
 func (r *round) open(id protocol.RoundID) {
 	r.id = id
-	var ctx context.Context
-	ctx, r.stop = context.WithCancel(context.Background())
+	r.lifetime, r.stop = context.WithCancel(context.Background())
 	r.startCPU = readClock(unix.CLOCK_PROCESS_CPUTIME_ID)
 	r.openTime = time.Now().Add(-r.plan.Elapsed)
 	for _, s := range r.sessions {
-		r.running.Go(func() { s.run(ctx) })
+		r.running.Go(func() { s.run(r.lifetime) })
 	}
 }
 

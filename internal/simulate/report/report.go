@@ -55,6 +55,7 @@ type Round struct {
 	Reason          string             `json:"reason,omitempty"`
 	DurationSeconds float64            `json:"duration_s"`
 	PhaseSeconds    map[string]float64 `json:"phase_s"`
+	IdleSeconds     float64            `json:"idle_s"`
 
 	ReplacedCommitteeCount int `json:"replaced_committee_count"`
 

@@ -215,3 +215,14 @@ func TestRefusalPassesOnlyIfLostDisksExplainIt(t *testing.T) {
 		}
 	}
 }
+
+func TestIdleTimeRunsFromTheLastArrivalBeforeEachEnd(t *testing.T) {
+	f := newFixture(t)
+	f.CheckInEnd, f.UploadEnd = 5*time.Second, 20*time.Second
+	meters := f.result.Meters
+	meters[0].CheckInTime, meters[1].CheckInTime = 4*time.Second, time.Second
+	meters[0].ReceiptTime, meters[1].ReceiptTime = 18*time.Second, 21*time.Second // the second has asked again after the seal
+	if idleSeconds := f.AddRound(f.Evidence).IdleSeconds; idleSeconds != 3 {
+		t.Errorf("idle_s is %g, expected 3", idleSeconds)
+	}
+}

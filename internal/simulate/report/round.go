@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -24,6 +25,8 @@ type Evidence struct {
 	Totals   control.Totals
 	Loads    []*load.RoundResult
 	Servers  ServerUsage
+	// CheckInEnd and UploadEnd are when those phases ended, on the scale of [load.MeterResult.ReceiptTime]. They are 0 if unobserved.
+	CheckInEnd, UploadEnd time.Duration
 	// MeterFaults holds the proven faults and the suspicions in the cluster's status after the round.
 	MeterFaults control.MeterFaults
 	// Replaced holds the round's earlier openings, each of which ended with the replacement of its committee.
@@ -87,6 +90,8 @@ func (b *Builder) AddRound(evidence Evidence) *Round {
 	c.countReceipts()
 	c.measureMeters()
 	c.measureUploads()
+	c.round.IdleSeconds = (c.measureIdleTime(c.CheckInEnd, func(meter *load.MeterResult) time.Duration { return meter.CheckInTime }) +
+		c.measureIdleTime(c.UploadEnd, func(meter *load.MeterResult) time.Duration { return meter.ReceiptTime })).Seconds()
 	c.checkDishonestMeters()
 	c.checkTotals()
 	c.checkPassCriteria()
@@ -209,6 +214,17 @@ func (c *roundCheck) measureUploads() {
 	if period := ComputeQuantile(receiptTimes, 0.9) - ComputeQuantile(receiptTimes, 0.1); period > 0 {
 		c.round.ReceiptsPerSecond = 0.8 * float64(len(receiptTimes)) / period.Seconds()
 	}
+}
+
+// measureIdleTime returns the time from the last arrival before end until end, or 0 without an arrival.
+func (c *roundCheck) measureIdleTime(end time.Duration, getArrivalTime func(*load.MeterResult) time.Duration) time.Duration {
+	var lastTime time.Duration
+	for index := range c.meters {
+		if arrivalTime := getArrivalTime(&c.meters[index]); arrivalTime <= end {
+			lastTime = max(lastTime, arrivalTime)
+		}
+	}
+	return end - cmp.Or(lastTime, end)
 }
 
 func (c *roundCheck) countMeters(isCounted func(load.MeterResult) bool) (count int) {

@@ -34,11 +34,12 @@ func listProfiles() []synthetic.Profile {
 func (s *Scenario) readChurn(t *table) {
 	transitionCount := max(s.RoundCount-1, 1)
 	s.Churn = Churn{
-		TurnoverFraction: readValue(t, "turnover_fraction", fractionType, 0),
-		DropoutFraction:  readValue(t, "dropout_fraction", fractionType, 0),
-		RebootFraction:   readValue(t, "reboot_fraction", fractionType, 0),
-		JoinCount:        readValue(t, "join_count", newIntegerType(0, (maxMeterCount-s.EnrolledCount)/transitionCount), 0),
-		LeaveCount:       readValue(t, "leave_count", newIntegerType(0, s.EnrolledCount), 0),
+		TurnoverFraction:  readValue(t, "turnover_fraction", fractionType, 0),
+		DropoutFraction:   readValue(t, "dropout_fraction", fractionType, 0),
+		HasSilentDropouts: readValue(t, "silent_dropouts", booleanType, false),
+		RebootFraction:    readValue(t, "reboot_fraction", fractionType, 0),
+		JoinCount:         readValue(t, "join_count", newIntegerType(0, (maxMeterCount-s.EnrolledCount)/transitionCount), 0),
+		LeaveCount:        readValue(t, "leave_count", newIntegerType(0, s.EnrolledCount), 0),
 	}
 }
 

@@ -178,11 +178,12 @@ type Retries struct {
 // Churn holds the changes to the fleet in each round. Turnover, joins and
 // removals happen between rounds, so they first affect round 2.
 type Churn struct {
-	TurnoverFraction float64
-	DropoutFraction  float64
-	RebootFraction   float64
-	JoinCount        int
-	LeaveCount       int
+	TurnoverFraction  float64
+	DropoutFraction   float64
+	HasSilentDropouts bool // a dropout sends no FIN or reset
+	RebootFraction    float64
+	JoinCount         int
+	LeaveCount        int
 }
 
 // Drift moves Fraction of one group to another, evenly from FirstRound to

@@ -35,6 +35,8 @@ type Request struct {
 	OnlineCount int // per round
 	// DropoutFraction is the probability that a drawn meter is lost during its round.
 	DropoutFraction float64
+	// SlowFraction of the online meters stay out of every round, because their links are too slow.
+	SlowFraction float64
 	// UploadWindow is the time within which the shards must accept a full roster's uploads.
 	UploadWindow time.Duration
 
@@ -73,6 +75,7 @@ func (r *Request) validate() error {
 		policy.CheckRange("fleet_size", r.FleetSize, 1, 100*lattice.RosterSizeLimit),
 		policy.CheckRange("online_count", r.OnlineCount, 1, r.FleetSize),
 		policy.CheckRange("dropout_fraction", r.DropoutFraction, 0, 1),
+		policy.CheckRange("slow_fraction", r.SlowFraction, 0, 0.99),
 		policy.CheckRange("upload_window", r.UploadWindow, time.Second, 24*time.Hour),
 		policy.CheckRange("max_participations", r.Policy.MaxParticipations, 1, policy.ParticipationLimit),
 	)
@@ -95,14 +98,14 @@ func (r *Request) planPolicy() (policy.Policy, error) {
 	}
 	request.MinRosterSize = int(minRosterFactor * float64(min(lastRosterSize, request.MaxRosterSize)))
 	if err := request.CheckEligibleCount(); err != nil && lastRosterSize < r.OnlineCount {
-		return policy.Policy{}, fmt.Errorf("%w; it follows from the %d of %d online meters that still have budget in round %d, "+
+		return policy.Policy{}, fmt.Errorf("%w; it follows from the %d of %d online meters that are fast enough and still have budget in round %d, "+
 			"so a lower round_count or a higher max_participations raises it", err, lastRosterSize, r.OnlineCount, r.RoundCount)
 	}
 	return policy.Plan(request)
 }
 
-// estimateLastRosterSize returns the mean number of meters that are online in the last round and
-// have not used up their participations.
+// estimateLastRosterSize returns the mean number of meters that are online in the last round, have
+// fast enough links and have not used up their participations.
 func (r *Request) estimateLastRosterSize() int {
 	onlineFraction := float64(r.OnlineCount) / float64(r.FleetSize)
 	spentFraction := binomial.AtLeast(r.Policy.MaxParticipations, r.RoundCount-1, onlineFraction)
@@ -111,5 +114,6 @@ func (r *Request) estimateLastRosterSize() int {
 		spentCount := float64(r.RoundCount-1) * float64(rosterSize) / float64(r.Policy.MaxParticipations)
 		spentFraction = min(spentFraction, spentCount/float64(r.FleetSize))
 	}
-	return r.OnlineCount - int(spentFraction*float64(r.OnlineCount))
+	fastCount := r.OnlineCount - int(r.SlowFraction*float64(r.OnlineCount))
+	return fastCount - int(spentFraction*float64(fastCount))
 }

@@ -1,0 +1,104 @@
+package coordinator
+
+import (
+	"context"
+	"time"
+
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/wire"
+)
+
+const (
+	// clockCommitInterval is the most time that a round's clock loses with its leader.
+	clockCommitInterval = time.Second
+	// retryGrace covers the meters' backoff after an outage of up to 8 s. That backoff is shorter than twice the
+	// outage. It then grows with 3/16 of the outage, up to 90 s; see client.ComputeBackoff.
+	retryGrace  = 2 * time.Second
+	maxHoldTime = retryGrace + 90*time.Second
+)
+
+// roundClock measures a round without its outages, in which a shard is unavailable or no leader observes the shards.
+// The leader advances its own copy and commits it periodically, so that its successor continues from it.
+type roundClock struct {
+	PhaseAge time.Duration
+	// TimeoutAge is compared with the round timeout. It restarts when the uploads open and at the seal, so a
+	// round that has charged meters gets the whole timeout for each remaining part.
+	TimeoutAge time.Duration
+	// HoldTime is for how long meters may still be backing off after outages.
+	HoldTime time.Duration
+	UnixNano int64 // the majority's time of this reading
+}
+
+func (r *roundClock) Code(c *wire.Codec) {
+	wire.Uint64(c, &r.PhaseAge)
+	wire.Uint64(c, &r.TimeoutAge)
+	wire.Uint64(c, &r.HoldTime)
+	wire.Uint64(c, &r.UnixNano)
+}
+
+func (r *roundClock) addAvailableTime(elapsed time.Duration) {
+	r.PhaseAge, r.TimeoutAge, r.HoldTime = r.PhaseAge+elapsed, r.TimeoutAge+elapsed, max(r.HoldTime-elapsed, 0)
+}
+
+func (r *roundClock) addOutage(elapsed time.Duration) {
+	r.HoldTime = min(max(r.HoldTime, min(r.HoldTime+2*elapsed, retryGrace))+elapsed/4, maxHoldTime)
+}
+
+// changePhase accounts for the step from phase previous to phase next of the same round.
+func (r *roundClock) changePhase(previous, next protocol.Phase) {
+	if r.PhaseAge = 0; next >= protocol.PhaseUpload && previous < protocol.PhaseSeal {
+		r.TimeoutAge = 0
+	}
+}
+
+// advanceClock brings the planner's clock to seen.now, and its memory to the state's phase.
+func (p *planner) advanceClock(state *State, seen *observations) {
+	cursor, majorityTime := state.getCursor(), seen.getMajorityTime()
+	switch {
+	case p.clockTime.IsZero():
+		p.clock, p.cursor = state.round.clock, cursor
+		if lastUnixNano := max(p.clock.UnixNano, state.round.openingUnixNano); lastUnixNano != 0 {
+			p.clock.addOutage(max(majorityTime.Sub(time.Unix(0, lastUnixNano))-clockCommitInterval, 0))
+		}
+	case len(seen.shards.unavailable) > 0:
+		p.clock.addOutage(seen.now.Sub(p.clockTime))
+	default:
+		p.clock.addAvailableTime(seen.now.Sub(p.clockTime))
+	}
+	if cursor != p.cursor {
+		if p.clock.changePhase(p.cursor.Phase, cursor.Phase); cursor.Round != p.cursor.Round || p.cursor.Phase == protocol.PhaseIdle {
+			p.clock = roundClock{}
+		}
+		p.cursor, p.phaseMemory = cursor, phaseMemory{}
+	}
+	p.clockTime, p.clock.UnixNano = seen.now, majorityTime.UnixNano()
+}
+
+// recordClock stores the leader's clock.
+type recordClock struct {
+	Cursor protocol.Cursor
+	Clock  roundClock
+}
+
+func (r *recordClock) Code(c *wire.Codec) {
+	r.Cursor.Code(c)
+	r.Clock.Code(c)
+}
+
+func (r *recordClock) Apply(s *State, _ []byte) error {
+	if s.getCursor() == r.Cursor && r.Cursor.Phase != protocol.PhaseIdle && r.Clock.TimeoutAge >= s.round.clock.TimeoutAge {
+		s.round.clock = r.Clock
+	}
+	return nil
+}
+
+// commitClock stores the latest reading of an open round's clock until ctx is done. It runs beside the driver's
+// step, so that no decision waits for these commits.
+func (d *driver) commitClock(ctx context.Context) {
+	for ctx.Err() == nil {
+		waitForChange(ctx, nil, clockCommitInterval)
+		if reading := d.clockReading.Swap(nil); reading != nil && reading.Cursor.Phase != protocol.PhaseIdle {
+			_ = d.proposeAsLeader(ctx, d.machine.Encode(reading)) // the next reading replaces a lost one
+		}
+	}
+}
