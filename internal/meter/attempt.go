@@ -14,10 +14,10 @@ import (
 	"blindcohort/internal/protocol/wire"
 )
 
-// Prover is the meter's side of one repetition of the upload proof.
-type Prover = prover.Repetition
+// Prover is the meter's side of the upload proof.
+type Prover = prover.Responder
 
-// ProverFactory starts one repetition of an attempt. binding is [validity.Transcript.Binding].
+// ProverFactory starts an attempt. binding is [validity.Transcript.Binding].
 type ProverFactory func(binding wire.Digest) (Prover, error)
 
 // Encryption is a ciphertext that is not yet signed, with its secrets. See [Hooks].
@@ -48,9 +48,9 @@ type proofState struct {
 
 // attempt is one run of the proof with one replica.
 type attempt struct {
-	prover     *prover.Repeated
+	prover     Prover
 	commitment protocol.Commitment
-	transcript validity.RepeatedTranscript
+	transcript validity.Transcript
 	seedCount  int // received so far, of the first two
 }
 
@@ -101,16 +101,15 @@ func (m *Meter) startAttempt(ctx context.Context, status *protocol.UploadStatus)
 	}
 	started := &attempt{commitment: protocol.Commitment{Record: pending.Record, ReplicaNonce: status.ReplicaNonce, AttemptIndex: status.AttemptCount}}
 	err := m.device.Compute(ctx, device.Prove, func() (err error) {
-		started.prover, err = prover.NewRepeated(state.binding, func(binding wire.Digest) (Prover, error) {
-			if state.newProver != nil {
-				return state.newProver(binding)
-			}
-			return prover.New(state.statement, binding, pending.Ciphertext, pending.Witness)
-		})
+		if state.newProver != nil {
+			started.prover, err = state.newProver(state.binding)
+		} else {
+			started.prover, err = prover.New(state.statement, state.binding, pending.Ciphertext, pending.Witness)
+		}
 		if err != nil {
 			return fmt.Errorf("%w: %w", errNoProof, err)
 		}
-		started.transcript = validity.RepeatedTranscript{Binding: state.binding, Commitment: started.prover.GetCommitment()}
+		started.transcript = validity.Transcript{Binding: state.binding, Commitment: started.prover.GetCommitment()}
 		started.commitment.Commitment = started.transcript.Commitment
 		started.commitment.Signature = m.config.Keys.Signer.Sign(started.commitment.Hash(state.binding))
 		return nil

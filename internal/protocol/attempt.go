@@ -14,7 +14,7 @@ import (
 // no link failure and no reboot can produce. A replica judges fewer attempts at the seal.
 const MaxMeterAttemptCount = validity.MaxAttemptCount - 1
 
-// Commitment starts an attempt. The replica answers with [validity.RepeatedTranscript.ProjectionSeed].
+// Commitment starts an attempt. The replica answers with [validity.Transcript.ProjectionSeed].
 type Commitment struct {
 	Record       Record
 	ReplicaNonce wire.Digest // from the replica's UploadStatus
@@ -53,10 +53,10 @@ func (m *AttemptID) Code(c *wire.Codec) {
 	m.ProjectionSeed.Code(c)
 }
 
-// Projections answers the first seed. The replica answers with [validity.RepeatedTranscript.WeightSeed].
+// Projections answers the first seed. The replica answers with [validity.Transcript.WeightSeed].
 type Projections struct {
 	Attempt     AttemptID
-	Projections validity.RepeatedProjections
+	Projections validity.Projections
 	Signature   identity.Signature // over [Projections.Hash]
 }
 
@@ -76,7 +76,7 @@ func (m *Projections) Hash() wire.Digest {
 type PolynomialHash struct {
 	Attempt   AttemptID
 	Hash      wire.Digest
-	Signature identity.Signature // over [validity.RepeatedTranscript.Hash]
+	Signature identity.Signature // over [validity.Transcript.Hash]
 }
 
 // Code implements [wire.Message].

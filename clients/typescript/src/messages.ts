@@ -250,7 +250,7 @@ export type AttemptId = Decoded<typeof AttemptId>;
 
 export const Projections = defineStruct({
   attempt: AttemptId,
-  projections: defineFixedBytes(244),
+  projections: defineFixedBytes(187),
   signature,
 });
 export type Projections = Decoded<typeof Projections>;

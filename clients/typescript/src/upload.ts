@@ -21,9 +21,8 @@ import {
   type Task,
 } from "./messages.js";
 import { createSpec, deriveParameters } from "./parameters.js";
-import { AttemptEndedError } from "./proof/attempt.js";
+import { Attempt, AttemptEndedError } from "./proof/attempt.js";
 import { createProver, type Prover } from "./proof/prover.js";
-import { RepeatedAttempt } from "./proof/repetition.js";
 import { createStatement } from "./proof/statement.js";
 import type { Send } from "./replica-group.js";
 import type { PendingUpload, ProofInputs, Storage } from "./storage.js";
@@ -37,7 +36,7 @@ const EXCLUSION_STATUSES = [404, 409, 410];
 
 /** An attempt at one replica, with the seeds received so far. */
 interface Exchange {
-  attempt: RepeatedAttempt;
+  attempt: Attempt;
   commitment: Commitment;
   projectionSeed?: Buffer;
   weightSeed?: Buffer;
@@ -145,7 +144,7 @@ export class Uploader {
     checkCondition(proofInputs !== null, "no commitment is left for this replica");
     checkRange("attempt_count", attemptCount, 0, MAX_ATTEMPTS_PER_REPLICA - 1);
     this.prover ??= this.loadProver(proofInputs);
-    const attempt = new RepeatedAttempt(this.prover);
+    const attempt = new Attempt(this.prover);
     const commitmentCount = upload.commitmentCount + 1;
     const isLast = commitmentCount >= MAX_COMMITMENT_COUNT;
     if (isLast) this.prover = null;

@@ -23,7 +23,6 @@ import {
   expandSeed,
   type AttemptKeys,
 } from "../src/proof/prover.js";
-import { RepeatedAttempt } from "../src/proof/repetition.js";
 import { createStatement } from "../src/proof/statement.js";
 import { computeWitness } from "../src/proof/witness.js";
 import { KeyStream } from "../src/stream.js";
@@ -45,12 +44,8 @@ const vectors = loadVectors("proof") as {
   randomness: KeyVectors;
   transcript: Record<string, string>;
   proof: string;
-  repeated: {
-    randomness: KeyVectors[];
-    transcript: Record<string, string>;
-    transcriptHash: string;
-    proof: string;
-  };
+  transcriptHash: string;
+  repeatedColumn: { columnSeed: string; columns: number[]; proof: string };
 };
 const { transcript } = vectors;
 const keys = decodeKeys(vectors.randomness);
@@ -70,7 +65,7 @@ function decodeKeys({ masks, polynomials, salts }: KeyVectors): AttemptKeys {
   return { masks: decodeHex(masks), polynomials: decodeHex(polynomials), salts: decodeHex(salts) };
 }
 
-function listSteps(attempt: Attempt | RepeatedAttempt): ((seed: Buffer) => unknown)[] {
+function listSteps(attempt: Attempt): ((seed: Buffer) => unknown)[] {
   return [
     (seed) => attempt.answerProjectionSeed(seed),
     (seed) => attempt.answerWeightSeed(seed),
@@ -114,30 +109,32 @@ test("proof.json: every intermediate value", async (t) => {
   const projected = computeProjections(committed, seeds[0]);
   assert.ok(projected !== null);
   const constraint = computeConstraint(committed, projected, seeds[1]);
-  const coefficients = unpackValues(computePolynomials(committed, constraint), 528 + 1055, 50);
-  const weightCount = 39 + layout.boundedBlocks.length + parameters.slotCount + 1 + layout.rowCount;
+  const coefficients = unpackValues(computePolynomials(committed, constraint), 2 * 545 + 1089, 50);
+  const weightCount = 63 + layout.boundedBlocks.length + parameters.slotCount + 1 + 2 * layout.rowCount;
   const longVectors: Record<string, Iterable<bigint | number>> = {
     roundedKey: statement.roundedKey,
     entries: committed.entries,
     residuals: prover.projectedValues.subarray(layout.countsOffset),
-    maskG: committed.maskG,
+    maskG: committed.masksG.flatMap((mask) => [...mask]),
     maskF: committed.maskF,
     p: committed.rowPolynomials.flatMap((polynomial) => [...polynomial]),
-    selectors: prover.projectedValues.map((_, index) => projected.selectors.readUIntLE(5 * index, 5)),
+    selectors: Array.from(prover.projectedValues, (_, index) =>
+      projected.selectors.readBigUInt64LE(8 * index),
+    ),
     weights: expandSeed(committed, "validity weights", seeds[1]).drawUniform(weightCount, MODULUS),
     alpha: constraint.alpha,
     linear: constraint.linear,
     l: splitRows(constraint.linear).flatMap((row) => [...interpolatePolynomial(row)]),
-    g: coefficients.slice(0, 528),
-    f: coefficients.slice(528),
+    g: coefficients.slice(0, 2 * 545),
+    f: coefficients.slice(2 * 545),
   };
   const shortValues: Record<string, unknown> = {
     firstColumn: committed.cosets[0].evaluations.map((values) => BigInt(values[0])),
     firstLeaf: committed.cosets[0].levels[0][0],
-    roots: committed.cosets.map(({ root }) => root),
-    candidate: projected.candidate,
+    roots: committed.cosets.flatMap(({ roots }) => roots),
+    candidates: projected.candidates,
     z: projected.z.map(convertToElement).map(BigInt),
-    columns: drawColumns(committed, seeds[2]).map((index, cosetIndex) => 512 * cosetIndex + index),
+    columns: drawColumns(committed, seeds[2]),
   };
   for (const [name, expected] of Object.entries(vectors.intermediate)) {
     await t.test(name, () => {
@@ -154,23 +151,19 @@ test("proof.json: the messages, which an attempt repeats for the same seeds", ()
     const answers = listSteps(attempt).map((answerSeed, step) => answerSeed(Buffer.from(seeds[step])));
     assert.deepEqual(convertToJson(answers), [
       transcript.projections,
-      transcript.polynomialHash,
+      { polynomialHash: transcript.polynomialHash, transcriptHash: vectors.transcriptHash },
       vectors.proof,
     ]);
   }
 });
 
-test("proof.json: the messages of a whole attempt", () => {
-  const { randomness, transcriptHash, proof } = vectors.repeated;
-  const { commitment, projections, polynomialHash } = vectors.repeated.transcript;
-  const attempt = new RepeatedAttempt(prover, randomness.map(decodeKeys));
-  const answers = listSteps(attempt).map((answerSeed, step) => answerSeed(seeds[step]));
-  assert.deepEqual(convertToJson([attempt.commitment, ...answers]), [
-    commitment,
-    projections,
-    { polynomialHash, transcriptHash },
-    proof,
-  ]);
+test("proof.json: a column that is opened twice", () => {
+  const { columnSeed, columns, proof } = vectors.repeatedColumn;
+  const attempt = new Attempt(prover, keys);
+  attempt.answerProjectionSeed(seeds[0]);
+  attempt.answerWeightSeed(seeds[1]);
+  assert.equal(new Set(columns).size, 32);
+  assert.equal(attempt.answerColumnSeed(decodeHex(columnSeed)).toString("hex"), proof);
 });
 
 for (const [step, name] of ["projection_seed", "weight_seed", "column_seed"].entries()) {
@@ -196,11 +189,20 @@ test("projections that no candidate hides end the attempt without an answer", ()
   assert.throws(() => attempt.answerProjectionSeed(randomBytes(32)), /had ended/);
 });
 
-test("the first candidate whose masks hide the projections is chosen", () => {
-  const committed = computeCommitment(prover, keys);
-  committed.entries[layout.masksOffset + 38] = 2 ** 23;
-  committed.entries.fill(0, layout.masksOffset + 39);
-  assert.deepEqual(computeProjections(committed, seeds[0])?.projections.subarray(0, 2), Buffer.of(1, 1));
+test("each group has the first candidate whose masks hide it, or nothing is sent", () => {
+  for (const [j, expected] of [
+    [31, Buffer.of(1, 1, 0)],
+    [32, Buffer.of(1, 0, 1)],
+    [62, Buffer.of(1, 0, 1)],
+  ] as const) {
+    const committed = computeCommitment(prover, keys);
+    committed.entries.fill(0, layout.masksOffset);
+    committed.entries[layout.masksOffset + j] = 2 ** 23;
+    assert.deepEqual(computeProjections(committed, seeds[0])?.projections.subarray(0, 3), expected);
+    for (let candidate = 0; candidate < layout.candidateCount; candidate++)
+      committed.entries[layout.masksOffset + 63 * candidate + j] = 2 ** 23;
+    assert.equal(computeProjections(committed, seeds[0]), null);
+  }
 });
 
 test("a witness exists exactly up to its bounds", () => {

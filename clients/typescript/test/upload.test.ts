@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { test, type TestContext } from "node:test";
-import { computeHash, computeSha256, hashTask } from "../src/digests.js";
+import { computeSha256, hashTask } from "../src/digests.js";
 import { decodeMessage } from "../src/encoding.js";
 import {
   Admission,
@@ -151,11 +151,8 @@ test("a broken link repeats unanswered requests and resumes the transfer, within
     [`/v5${rest.path}`, rest.body],
     [roundVectors.attempt.ciphertextPath, whole.body.subarray(16_384)],
   );
-  const proofs = whole.body.subarray(ciphertext.length);
-  const hashes = [0, proofs.length / 2].map((offset) =>
-    computeSha256(proofs.subarray(offset + 65).subarray(0, 9896)),
-  );
-  assert.ok(getRequests("polynomial-hashes")[0].body?.includes(computeHash("validity digests", ...hashes)));
+  const polynomials = whole.body.subarray(ciphertext.length + 1).subarray(0, 13_624);
+  assert.ok(getRequests("polynomial-hashes")[0].body?.includes(computeSha256(polynomials)));
 });
 
 test("each replica gets its own attempt, which continues when the meter returns to it", async (t) => {

@@ -13,10 +13,10 @@ import (
 	"blindcohort/internal/protocol/wire"
 )
 
-// Responder has the answers of a prover.Repeated.
+// Responder has the answers of a prover.Prover.
 type Responder interface {
 	GetCommitment() wire.Digest
-	ComputeProjections(seed validity.Seed) (validity.RepeatedProjections, error)
+	ComputeProjections(seed validity.Seed) (validity.Projections, error)
 	ComputePolynomialHash(seed validity.Seed) (wire.Digest, error)
 	OpenColumns(seed validity.Seed) ([]byte, error)
 }
@@ -32,7 +32,7 @@ type Attempt struct {
 	Send func(request client.Request) ([]byte, error)
 
 	Status     protocol.UploadStatus
-	Transcript validity.RepeatedTranscript
+	Transcript validity.Transcript
 	Offset     int // of the last admission
 	Proof      []byte
 }
@@ -155,24 +155,24 @@ func (a *Attempt) RunSteps(firstStep, lastStep int) error {
 // BlankProver needs no witness. Its messages are well-formed up to the proof, which is all zeros.
 type BlankProver struct{ ProofSize int }
 
-// GetCommitment implements prover.Repetition.
+// GetCommitment implements prover.Responder.
 func (BlankProver) GetCommitment() wire.Digest { return wire.Digest{} }
 
-// ComputeProjections implements prover.Repetition.
+// ComputeProjections implements prover.Responder.
 func (BlankProver) ComputeProjections(validity.Seed) (validity.Projections, error) {
 	const formatVersion = 1
 	return validity.Projections{formatVersion}, nil
 }
 
-// ComputePolynomialHash implements prover.Repetition.
+// ComputePolynomialHash implements prover.Responder.
 func (BlankProver) ComputePolynomialHash(validity.Seed) (wire.Digest, error) {
 	return wire.Digest{}, nil
 }
 
-// OpenColumns implements prover.Repetition.
+// OpenColumns implements prover.Responder.
 func (p BlankProver) OpenColumns(validity.Seed) ([]byte, error) {
 	return make([]byte, p.ProofSize), nil
 }
 
-// Erase implements prover.Repetition.
+// Erase implements prover.Responder.
 func (BlankProver) Erase() {}

@@ -9,7 +9,7 @@ import (
 // attempt holds the signed messages of one proof attempt for the fixture's record. The prover's values
 // are arbitrary bytes.
 type attempt struct {
-	transcript     validity.RepeatedTranscript
+	transcript     validity.Transcript
 	status         protocol.UploadStatus
 	commitment     protocol.Commitment
 	projections    protocol.Projections
@@ -18,9 +18,9 @@ type attempt struct {
 }
 
 func (f *fixture) newAttempt() *attempt {
-	t := validity.RepeatedTranscript{
+	t := validity.Transcript{
 		Binding: f.round.HashRecord(f.hashCertificate(), f.record), Commitment: deriveSeed("commitment", 0), ProjectionSeed: deriveSeed("proof seed", 1),
-		Projections: validity.RepeatedProjections{1, 2, 3}, WeightSeed: deriveSeed("proof seed", 2), PolynomialHash: deriveSeed("polynomial hash", 0),
+		Projections: validity.Projections{1, 2, 3}, WeightSeed: deriveSeed("proof seed", 2), PolynomialHash: deriveSeed("polynomial hash", 0),
 	}
 	a := &attempt{transcript: t, status: protocol.UploadStatus{AttemptCount: 1, ReplicaNonce: deriveSeed("nonce", 0)}}
 	id, signer := protocol.AttemptID{MeterID: f.record.MeterID, ProjectionSeed: t.ProjectionSeed}, f.contributor.keys.Signer

@@ -21,7 +21,9 @@ const (
 	proofModulus    = 1<<50 - 16383
 	rowLength       = 512
 	columnCount     = 8192
-	projectionCount = 39
+	projectionCount = 63
+	groupLength     = 32 // of the projections that share a candidate
+	openingCount    = 33
 )
 
 func multiplyAdd(addend, left, right uint64) uint64 {
@@ -111,23 +113,24 @@ type referenceProof struct {
 
 	projectionBound, candidateCount int
 
-	entries                                            []uint64
-	blocks                                             []block
-	countBits                                          []linearTerm
-	valueStarts, remainderStarts, keyStarts            []int // by slot
-	commonStart                                        int
-	uStart, e1Start, rStart, bitStart, countStart      int
-	roundedKey, c0                                     []*big.Int // b', and c0 from index 16 on
-	residuals                                          []affineForm
-	rows, linearRows                                   [][]uint64 // P and L
-	maskG, maskF, z, weights, alpha, linear, projected []uint64
-	columns                                            [][]uint64
-	salts, tree                                        [][]byte
-	selectors                                          []uint64
-	candidate                                          int
-	g, f                                               []uint64
-	openedColumns                                      []int
-	polynomials, proof                                 []byte
+	entries                                       []uint64
+	blocks                                        []block
+	countBits                                     []linearTerm
+	valueStarts, remainderStarts, keyStarts       []int // by slot
+	commonStart                                   int
+	uStart, e1Start, rStart, bitStart, countStart int
+	roundedKey, c0                                []*big.Int // b', and c0 from index 16 on
+	residuals                                     []affineForm
+	rows, linearRows                              [][]uint64 // P and L
+	maskF, z, weights, alpha, linear, projected   []uint64
+	columns                                       [][]uint64
+	salts, tree                                   [][]byte
+	selectors                                     []uint64
+	candidates                                    [2]int
+	maskG, g                                      [2][]uint64
+	f                                             []uint64
+	openedColumns                                 []int
+	polynomials, proof                            []byte
 }
 
 // block is a range of rows with a bound on its squared norm.
@@ -155,7 +158,7 @@ func (r *referenceProof) deriveMaskParameters() {
 	first := 4096 * (1 + r.getC1Variance() + float64(lq*(227.55555555555554+r.getC1Variance()/4)))
 	second := 4096 * (5688.888888888889 + float64(lc*1649.7777777777778))
 	bound, acceptance := math.Ceil(10*math.Sqrt((values+update+keys+first+second)/2)), 1.0
-	for range projectionCount {
+	for range groupLength {
 		acceptance = float64(acceptance * ((1 << 22) / (1<<22 + bound)))
 	}
 	r.projectionBound = int(bound)
@@ -400,17 +403,17 @@ func hashNode(left, right []byte) []byte {
 func (r *referenceProof) commitWitness() {
 	stream, saltStream := keystream.New(r.randomness.Polynomials), keystream.New(r.randomness.Salts)
 	r.rows = interpolateRows(r.entries)
-	for k := range 16 {
+	for k := range openingCount {
 		for i, padding := range drawElements(stream, len(r.rows), proofModulus) {
 			r.rows[i] = append(r.rows[i], padding)
 			r.rows[i][k] = multiplyAdd(r.rows[i][k], padding, proofModulus-1)
 		}
 	}
-	r.maskG = drawElements(stream, 528, proofModulus)
-	r.maskF = append([]uint64{0}, drawElements(stream, 1054, proofModulus)...)
+	r.maskG = [2][]uint64{drawElements(stream, 545, proofModulus), drawElements(stream, 545, proofModulus)}
+	r.maskF = append([]uint64{0}, drawElements(stream, 1088, proofModulus)...)
 	r.maskF[0] = negateElement(multiplyAdd(r.maskF[512], 1, r.maskF[1024]))
 
-	polynomials := slices.Concat(r.rows, [][]uint64{r.maskG, r.maskF})
+	polynomials := slices.Concat(r.rows, r.maskG[:], [][]uint64{r.maskF})
 	r.tree = make([][]byte, 2*columnCount) // node i has the children 2i and 2i + 1
 	for j := range columnCount {
 		powers := listPowers(raiseElement(psi, 2*(bits.Reverse64(uint64(j))>>51)+1), len(r.maskF))
@@ -418,10 +421,10 @@ func (r *referenceProof) commitWitness() {
 		r.columns, r.salts = append(r.columns, column), append(r.salts, slices.Clone(saltStream.Next(16)))
 		r.tree[columnCount+j] = hashNode(packElements(column, 64), r.salts[j])
 	}
-	for node := columnCount - 1; node >= 16; node-- {
+	for node := columnCount - 1; node >= 32; node-- {
 		r.tree[node] = hashNode(r.tree[2*node], r.tree[2*node+1])
 	}
-	r.Commitment = wire.Hash("validity commitment", wire.Func(func(c *wire.Codec) { c.Fixed(slices.Concat(r.tree[16:32]...)) }))
+	r.Commitment = wire.Hash("validity commitment", wire.Func(func(c *wire.Codec) { c.Fixed(slices.Concat(r.tree[32:64]...)) }))
 }
 
 func (r *referenceProof) expandSeed(label string, seed validity.Seed) *keystream.Stream {
@@ -429,35 +432,43 @@ func (r *referenceProof) expandSeed(label string, seed validity.Seed) *keystream
 }
 
 func getSelectorCoefficient(selector uint64, j int) uint64 {
-	return toElement(int(selector>>j&1) - int(selector>>39))
+	return toElement(int(selector>>j&1) - int(selector>>63))
 }
 
-func (r *referenceProof) getMaskStart() int {
-	return r.countStart + len(r.noisedCounts) + r.candidate*projectionCount
+func (r *referenceProof) getMaskIndex(j int) int {
+	return r.countStart + len(r.noisedCounts) + r.candidates[j/groupLength]*projectionCount + j
 }
 
 func (r *referenceProof) computeProjections() {
 	r.projected = slices.Concat(r.entries[:r.countStart], mapValues(r.residuals, func(a affineForm) uint64 { return a.evaluateEntries(r.entries) }))
 	stream, projections := r.expandSeed("validity projections", r.ProjectionSeed), make([]uint64, projectionCount)
 	for _, value := range r.projected {
-		selector := binary.LittleEndian.Uint64(slices.Concat(stream.Next(5), make([]byte, 3)))
+		selector := binary.LittleEndian.Uint64(stream.Next(8))
 		r.selectors = append(r.selectors, selector)
 		for j := range projections {
 			projections[j] = multiplyAdd(projections[j], value, getSelectorCoefficient(selector, j))
 		}
 	}
-	for r.candidate = range r.candidateCount {
-		r.z = slices.Clone(projections)
-		addMultiple(r.z, r.entries[r.getMaskStart():][:projectionCount], 1)
-		if shifted := mapValues(r.z, func(z uint64) uint64 { return multiplyAdd(z, 1, 1<<22) }); slices.Max(shifted) < 1<<23 {
-			r.Projections = validity.Projections(append([]byte{1, byte(r.candidate)}, packElements(shifted, 23)...))
-			return
+	r.z = make([]uint64, projectionCount)
+	shiftValues := func(z []uint64) []uint64 {
+		return mapValues(z, func(z uint64) uint64 { return multiplyAdd(z, 1, 1<<22) })
+	}
+	for group := range r.candidates {
+		start, end := group*groupLength, min((group+1)*groupLength, projectionCount)
+		for r.candidates[group] = range r.candidateCount {
+			for j := start; j < end; j++ {
+				r.z[j] = multiplyAdd(projections[j], 1, r.entries[r.getMaskIndex(j)])
+			}
+			if slices.Max(shiftValues(r.z[start:end])) < 1<<23 {
+				break
+			}
 		}
 	}
+	r.Projections = validity.Projections(append([]byte{1, byte(r.candidates[0]), byte(r.candidates[1])}, packElements(shiftValues(r.z), 23)...))
 }
 
 // collectTerms sets alpha and linear, and returns beta.
-func (r *referenceProof) collectTerms() (beta []uint64) {
+func (r *referenceProof) collectTerms() (beta [2][]uint64) {
 	stream := r.expandSeed("validity weights", r.WeightSeed)
 	drawWeights := func(count int) []uint64 {
 		r.weights = append(r.weights, drawElements(stream, count, proofModulus)...)
@@ -481,7 +492,9 @@ func (r *referenceProof) collectTerms() (beta []uint64) {
 			addTerms(omega, r.residuals[index-r.countStart].terms...)
 		}
 	}
-	addTerms(1, linearTerm{r.getMaskStart(), gamma})
+	for j, weight := range gamma {
+		addTerms(weight, linearTerm{r.getMaskIndex(j), []uint64{1}})
+	}
 	for k, b := range r.blocks {
 		addTerms(nu[k], b.slackBits)
 		for entry := b.start; entry < b.end; entry++ {
@@ -495,30 +508,38 @@ func (r *referenceProof) collectTerms() (beta []uint64) {
 		addTerms(mu, linearTerm{entry, []uint64{proofModulus - 1}})
 		r.alpha[entry/rowLength] = mu
 	}
-	return drawWeights(len(r.rows))
+	return [2][]uint64{drawWeights(len(r.rows)), drawWeights(len(r.rows))}
 }
 
 func (r *referenceProof) computePolynomials() {
 	beta := r.collectTerms()
-	r.g, r.f, r.linearRows = slices.Clone(r.maskG), slices.Clone(r.maskF), interpolateRows(r.linear)
+	r.g, r.f, r.linearRows = [2][]uint64{slices.Clone(r.maskG[0]), slices.Clone(r.maskG[1])}, slices.Clone(r.maskF), interpolateRows(r.linear)
 	for i, row := range r.rows {
-		addMultiple(r.g, row, beta[i])
-		factor := slices.Concat(r.linearRows[i], make([]uint64, 16))
+		addMultiple(r.g[0], row, beta[0][i])
+		addMultiple(r.g[1], row, beta[1][i])
+		factor := slices.Concat(r.linearRows[i], make([]uint64, openingCount))
 		addMultiple(factor, row, r.alpha[i])
 		for k, coefficient := range factor {
 			addMultiple(r.f[k:], row, coefficient)
 		}
 	}
-	r.polynomials = packElements(slices.Concat(r.g, r.f), 50)
+	r.polynomials = packElements(slices.Concat(r.g[0], r.g[1], r.f), 50)
 	r.PolynomialHash = sha256.Sum256(r.polynomials)
 }
 
+func (r *referenceProof) drawColumns() (columns []int) {
+	stream := r.expandSeed("validity columns", r.ColumnSeed)
+	for stratum, offset := range drawElements(stream, 32, 256) {
+		columns = append(columns, 256*stratum+int(offset))
+	}
+	return append(columns, int(drawElements(stream, 1, columnCount)[0]))
+}
+
 func (r *referenceProof) openColumns() {
-	r.proof = append([]byte{1}, r.polynomials...)
-	for coset, offset := range drawElements(r.expandSeed("validity columns", r.ColumnSeed), 16, rowLength) {
-		j := rowLength*coset + int(offset)
-		r.openedColumns, r.proof = append(r.openedColumns, j), slices.Concat(r.proof, packElements(r.columns[j], 50), r.salts[j])
-		for level := range 9 {
+	r.openedColumns, r.proof = r.drawColumns(), append([]byte{1}, r.polynomials...)
+	for _, j := range r.openedColumns {
+		r.proof = slices.Concat(r.proof, packElements(r.columns[j], 50), r.salts[j])
+		for level := range 8 {
 			r.proof = append(r.proof, r.tree[(columnCount+j)>>level^1]...)
 		}
 	}

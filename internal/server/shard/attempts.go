@@ -28,7 +28,7 @@ type attempt struct {
 	index            int // among the meter's attempts
 	record           protocol.Record
 	signingKey       identity.PublicKey
-	transcript       validity.RepeatedTranscript
+	transcript       validity.Transcript
 	hasEnded         bool
 	hasChangedRecord bool // since the meter's first attempt
 	hasProjections   bool // in this attempt or an earlier one
@@ -90,7 +90,7 @@ func (t *attemptTable) addCommitment(cursor protocol.Cursor, message *protocol.C
 	case count >= validity.MaxAttemptCount:
 		return validity.Seed{}, protocol.Errorf(protocol.NoAttempt, "meter %d has used all %d attempts on this replica", meterID, count)
 	}
-	started := &attempt{index: count, record: message.Record, signingKey: signingKey, transcript: validity.RepeatedTranscript{
+	started := &attempt{index: count, record: message.Record, signingKey: signingKey, transcript: validity.Transcript{
 		Binding: binding, CiphertextHash: message.Record.CiphertextHash, Commitment: message.Commitment, ProjectionSeed: validity.GenerateSeed(),
 	}}
 	if latest != nil {

@@ -22,7 +22,7 @@ func TestHeaderHashErrorsCannotCancelInABatch(t *testing.T) {
 			a.Record.HeaderHash = parameters.HashHeaders(sender.upload.Ciphertext)
 			a.Transcript.Binding = r.round.HashRecord(r.round.HashCertificate(&r.key.Certificate), &a.Record)
 			a.Record.Signature = sender.signer.Sign(a.Transcript.Binding)
-			a.Prover, err = validitytest.NewRepeatedProver(upload, a.Transcript.Binding, validitytest.Strategy{KeepsTrueF: true})
+			a.Prover, err = validitytest.NewProver(upload, a.Transcript.Binding, validitytest.Strategy{KeepsTrueF: true})
 			r.check(err)
 			r.check(a.RunSteps(uploadtest.RecordStep, uploadtest.PolynomialHashStep))
 			r.restartUnlessMaskFits(a)

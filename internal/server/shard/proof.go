@@ -70,7 +70,7 @@ func (s *Service) serveProjections(ctx context.Context, call *httpapi.Call) erro
 	if err != nil {
 		return err
 	}
-	if err := current.statement.CheckRepeatedProjections(&message.Projections); err != nil {
+	if err := current.statement.CheckProjections(&message.Projections); err != nil {
 		return protocol.Errorf(protocol.Malformed, "projections of meter %d: %v", message.Attempt.MeterID, err)
 	}
 	if running, err = s.attempts.addProjections(round, &message); err != nil {

@@ -12,7 +12,6 @@ import (
 
 	"blindcohort/internal/crypto/counts/countstest"
 	"blindcohort/internal/crypto/lattice/validity"
-	"blindcohort/internal/crypto/lattice/validity/prover"
 	"blindcohort/internal/crypto/lattice/validity/validitytest"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/client"
@@ -152,7 +151,7 @@ func (r *uploadRound) signRecord(a *uploadtest.Attempt, upload *validitytest.Upl
 	a.Transcript.Binding = r.round.HashRecord(r.round.HashCertificate(&r.key.Certificate), &a.Record)
 	a.Record.Signature = a.Signer.Sign(a.Transcript.Binding)
 	var err error
-	a.Prover, err = validitytest.NewRepeatedProver(upload, a.Transcript.Binding, strategy)
+	a.Prover, err = validitytest.NewProver(upload, a.Transcript.Binding, strategy)
 	r.check(err)
 }
 
@@ -166,10 +165,8 @@ func (r *uploadRound) startAttempt(lastStep int) *uploadtest.Attempt {
 
 // restartUnlessMaskFits restarts the test if an honest attempt has no fitting mask, with probability below 2^-11.
 func (r *uploadRound) restartUnlessMaskFits(a *uploadtest.Attempt) {
-	for _, repetition := range a.Prover.(*prover.Repeated).Repetitions {
-		if !repetition.(*validitytest.Prover).AreProjectionsInRange {
-			panic(noFittingMask{})
-		}
+	if !a.Prover.(*validitytest.Prover).AreProjectionsInRange {
+		panic(noFittingMask{})
 	}
 }
 
@@ -266,20 +263,22 @@ func TestInvalidUploadGetsNoReceipt(t *testing.T) {
 }
 
 // wrongGProver commits to a g that differs from the weighted sum of its rows.
-type wrongGProver struct{ *validitytest.Prover }
+type wrongGProver struct {
+	*validitytest.Prover
+	combination int
+}
 
 func (p wrongGProver) ComputePolynomialHash(seed validity.Seed) (wire.Digest, error) {
 	_, err := p.Prover.ComputePolynomialHash(seed)
-	p.Polynomials.GetG()[0] ^= 1
+	p.Polynomials.GetG(p.combination)[0] ^= 1
 	return p.Polynomials.Hash(), err
 }
 
 func TestWrongGIsRefused(t *testing.T) {
-	for index := range validity.RepetitionCount {
+	for combination := range 2 {
 		runUploadRound(t, func(r *uploadRound) {
 			a := r.startAttempt(uploadtest.CommitmentStep)
-			repetitions := a.Prover.(*prover.Repeated).Repetitions
-			repetitions[index] = wrongGProver{repetitions[index].(*validitytest.Prover)}
+			a.Prover = wrongGProver{a.Prover.(*validitytest.Prover), combination}
 			r.expectError(a.RunSteps(uploadtest.ProjectionsStep, uploadtest.CiphertextStep), protocol.InvalidUpload, "fails an equation")
 		})
 	}
@@ -295,14 +294,12 @@ func TestValuesChosenAfterTheirSeedAreRefused(t *testing.T) {
 		r.expectError(a.RunSteps(uploadtest.ProjectionsStep, uploadtest.CiphertextStep), protocol.Malformed, "differ from Commitment")
 		r.expectStatus(1)
 	})
-	for index := range validity.RepetitionCount {
-		runUploadRound(t, func(r *uploadRound) {
-			a := r.startAttempt(uploadtest.ProjectionsStep)
-			a.Prover.(*prover.Repeated).Repetitions[index].(*validitytest.Prover).Polynomials.GetF()[1] ^= 1
-			r.expectError(a.RunSteps(uploadtest.PolynomialHashStep, uploadtest.CiphertextStep), protocol.Malformed, "differ from PolynomialHash")
-			r.expectStatus(1)
-		})
-	}
+	runUploadRound(t, func(r *uploadRound) {
+		a := r.startAttempt(uploadtest.ProjectionsStep)
+		a.Prover.(*validitytest.Prover).Polynomials.GetF()[1] ^= 1
+		r.expectError(a.RunSteps(uploadtest.PolynomialHashStep, uploadtest.CiphertextStep), protocol.Malformed, "differ from PolynomialHash")
+		r.expectStatus(1)
+	})
 }
 
 // The copier knows a valid transcript, and signs its answers for the seeds of its own attempt.
@@ -337,7 +334,7 @@ type replayedProver struct{ original *uploadtest.Attempt }
 func (p replayedProver) GetCommitment() wire.Digest { return p.original.Transcript.Commitment }
 func (p replayedProver) Erase()                     {}
 
-func (p replayedProver) ComputeProjections(validity.Seed) (validity.RepeatedProjections, error) {
+func (p replayedProver) ComputeProjections(validity.Seed) (validity.Projections, error) {
 	return p.original.Transcript.Projections, nil
 }
 
@@ -396,9 +393,9 @@ func TestStepsCannotBeSkipped(t *testing.T) {
 	runUploadRound(t, func(r *uploadRound) {
 		a := r.startAttempt(uploadtest.CommitmentStep)
 		early := *a
-		early.Transcript.Projections = validity.RepeatedProjections{} // as the replica has them
+		early.Transcript.Projections = validity.Projections{} // as the replica has them
 		r.expectRefusal(early.NewPolynomialHashRequest(), protocol.NoAttempt, "precedes the projections")
-		early.Proof = make([]byte, r.meter.upload.Statement.GetSizes().GetRepeatedProofSize())
+		early.Proof = make([]byte, r.meter.upload.Statement.GetSizes().ProofSize)
 		r.expectRefusal(early.NewCiphertextRequest(0), protocol.Unavailable, "no transfer")
 		early.Transcript.Projections = a.Transcript.Projections
 		early.Transcript.Projections[1] = 0xff

@@ -60,7 +60,7 @@ func NewService(index int, authority identity.PublicKey, receiptSigner *identity
 		receiptSigner: receiptSigner,
 		transfers:     newTransferTable(uploadBufferSize, spillDirectory),
 		statements:    memo.New[wire.Digest, statements](1),
-		verifier:      newProofVerifier((*validity.Statement).VerifyRepeated),
+		verifier:      newProofVerifier((*validity.Statement).Verify),
 		restartScores: restartScores{},
 		ranges:        memo.New[wire.Digest, rangeMembers](1),
 

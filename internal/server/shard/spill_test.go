@@ -41,7 +41,7 @@ func TestStolenMetersCannotReserveEveryUploadBuffer(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		sizes := transferSizes{parameters.CiphertextSize(), proofSizes.GetRepeatedProofSize()}
+		sizes := transferSizes{parameters.CiphertextSize(), proofSizes.ProofSize}
 		checkAdmission := func(t *testing.T) {
 			table, cursor := newTransferTable(defaultBufferSize, t.TempDir()), protocol.Cursor{Round: 1, Phase: protocol.PhaseUpload}
 			table.reset(cursor)

@@ -86,7 +86,7 @@ func TestTransferIsSlowByItsMeanRate(t *testing.T) {
 func TestEarlierAttemptCannotTakeTheTransferOfALaterOne(t *testing.T) {
 	table, cursor := newTransferTable(1000, t.TempDir()), protocol.Cursor{Round: 1, Phase: protocol.PhaseUpload}
 	table.reset(cursor)
-	earlier, later := new(attempt), &attempt{index: 1, transcript: validity.RepeatedTranscript{ProjectionSeed: validity.Seed{1}}}
+	earlier, later := new(attempt), &attempt{index: 1, transcript: validity.Transcript{ProjectionSeed: validity.Seed{1}}}
 	if _, err := table.admit(t.Context(), cursor, later, transferSizes{100, 10}, 0); err != nil {
 		t.Fatal(err)
 	}
@@ -99,7 +99,7 @@ func TestEarlierAttemptCannotTakeTheTransferOfALaterOne(t *testing.T) {
 
 func TestVerifierRunsOneProofPerCore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		verifier := newProofVerifier(func(*validity.Statement, *validity.RepeatedTranscript, []byte, []byte) error {
+		verifier := newProofVerifier(func(*validity.Statement, *validity.Transcript, []byte, []byte) error {
 			time.Sleep(time.Second) // virtual
 			return nil
 		})

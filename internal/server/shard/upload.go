@@ -33,7 +33,7 @@ type statements struct {
 }
 
 func (t *uploadTerms) getSizes() transferSizes {
-	return transferSizes{t.parameters.CiphertextSize(), t.statement.GetSizes().GetRepeatedProofSize()}
+	return transferSizes{t.parameters.CiphertextSize(), t.statement.GetSizes().ProofSize}
 }
 
 func (t *uploadTerms) hasCoefficientsOf(record *protocol.Record, ciphertext []byte) bool {

@@ -118,15 +118,11 @@ func (r *heldRound) newRequest(route protocol.Route, body []byte) client.Request
 // newAttempt returns an attempt on one replica that has no witness, and has sent nothing yet.
 func (r *heldRound) newAttempt(replicaIndex int, record *protocol.Record, ciphertext []byte) *uploadtest.Attempt {
 	sizes := r.statement.GetSizes()
-	blank, err := prover.NewRepeated(wire.Digest{}, func(wire.Digest) (uploadtest.BlankProver, error) {
-		return uploadtest.BlankProver{ProofSize: sizes.ProofSize}, nil
-	})
-	r.Check(err)
 	return &uploadtest.Attempt{
 		Round: r.round.ID, Signer: r.home.Config.Keys.Signer, Record: *record, Ciphertext: ciphertext,
-		Prover: blank, Proof: make([]byte, sizes.GetRepeatedProofSize()),
+		Prover: uploadtest.BlankProver{ProofSize: sizes.ProofSize}, Proof: make([]byte, sizes.ProofSize),
 		Send:       func(request client.Request) ([]byte, error) { return r.sendRequest(replicaIndex, request) },
-		Transcript: validity.RepeatedTranscript{Binding: r.round.HashRecord(r.certificate, record)},
+		Transcript: validity.Transcript{Binding: r.round.HashRecord(r.certificate, record)},
 	}
 }
 
@@ -135,9 +131,7 @@ func (r *heldRound) proveUpload(replicaIndex int) *uploadtest.Attempt {
 	for {
 		attempt := r.newAttempt(replicaIndex, &r.upload.Record, r.upload.Ciphertext)
 		var err error
-		attempt.Prover, err = prover.NewRepeated(attempt.Transcript.Binding, func(binding wire.Digest) (*prover.Prover, error) {
-			return prover.New(r.statement, binding, r.upload.Ciphertext, r.upload.Witness)
-		})
+		attempt.Prover, err = prover.New(r.statement, attempt.Transcript.Binding, r.upload.Ciphertext, r.upload.Witness)
 		r.Check(err)
 		if err := attempt.RunSteps(uploadtest.RecordStep, uploadtest.PolynomialHashStep); !errors.Is(err, prover.ErrRestart) {
 			r.Check(err)

@@ -1,6 +1,6 @@
-// One repetition, which answers one seed per step (docs/wire/proof.md). Two answers disclose the update.
+// One attempt, which answers one seed per step (docs/wire/proof.md). Two answers disclose the update.
 import { randomBytes } from "node:crypto";
-import { computeSha256 } from "../digests.js";
+import { computeHash, computeSha256 } from "../digests.js";
 import {
   computeCommitment,
   computeConstraint,
@@ -52,8 +52,8 @@ export class Attempt {
     return projected?.projections ?? this.endAttempt("no candidate has every z in range");
   }
 
-  /** Returns `polynomial_hash`. */
-  answerWeightSeed(seed: Buffer): Buffer {
+  /** Returns `polynomial_hash`, and the `transcript_hash` that the meter signs. */
+  answerWeightSeed(seed: Buffer): { polynomialHash: Buffer; transcriptHash: Buffer } {
     const progress = this.getProgress();
     const { committed, projected } = progress;
     if (!projected?.value) return this.endAttempt("weight_seed came before projection_seed");
@@ -61,7 +61,16 @@ export class Attempt {
       seed,
       value: computePolynomials(committed, computeConstraint(committed, projected.value, seed)),
     };
-    return computeSha256(this.repeatAnswer("weight_seed", progress.polynomials, seed));
+    const polynomialHash = computeSha256(this.repeatAnswer("weight_seed", progress.polynomials, seed));
+    const transcript = [
+      committed.prover.binding,
+      this.commitment,
+      projected.seed,
+      projected.value.projections,
+      seed,
+      polynomialHash,
+    ];
+    return { polynomialHash, transcriptHash: computeHash("validity transcript", ...transcript) };
   }
 
   /** Returns `proof`. */

@@ -12,25 +12,33 @@ import {
   subtractElements,
 } from "./field.js";
 
-export const COSET_COUNT = 16;
-const PADDED_LENGTH = ROW_LENGTH + COSET_COUNT;
+const COSET_COUNT = 16;
+export const COLUMN_COUNT = COSET_COUNT * ROW_LENGTH;
+export const STRATUM_COUNT = 32;
+export const STRATUM_LENGTH = COLUMN_COUNT / STRATUM_COUNT;
+const OPENING_COUNT = STRATUM_COUNT + 1;
+const PADDED_LENGTH = ROW_LENGTH + OPENING_COUNT;
 const SALT_SIZE = 16;
 const NODE_SIZE = 24;
 
 export interface Coset {
-  /** The values of every `P[i]`, then of `G` and of `F`, on the coset. */
+  /** The values of every `P[i]`, then of each `G` and of `F`, on the coset. */
   evaluations: Float64Array[];
   salts: Buffer[];
-  /** The levels of the hash tree below its root, from the leaves up. */
+  /** The levels of the hash trees below their roots, from the leaves up. */
   levels: Buffer[][];
-  root: Buffer;
+  /** One for each stratum of the coset. */
+  roots: Buffer[];
 }
 
-export interface CommittedWitness {
-  /** The specification's `P`, `G` and `F`. */
+/** The specification's `P`, `G` and `F`. */
+export interface BlindedWitness {
   rowPolynomials: Float64Array[];
-  maskG: Float64Array;
+  masksG: Float64Array[];
   maskF: Float64Array;
+}
+
+export interface CommittedWitness extends BlindedWitness {
   cosets: Coset[];
   commitment: Buffer;
 }
@@ -41,31 +49,36 @@ export function splitRows(entries: Float64Array): Float64Array[] {
   );
 }
 
-export function commitEntries(
+export function blindEntries(
   entries: Float64Array,
-  polynomialStream: KeyStream,
-  saltStream: KeyStream,
-): CommittedWitness {
+  polynomialStream: Pick<KeyStream, "drawUniform">,
+): BlindedWitness {
   const rows = splitRows(entries);
-  const paddings = polynomialStream.drawUniform(COSET_COUNT * rows.length, MODULUS);
+  const paddings = polynomialStream.drawUniform(OPENING_COUNT * rows.length, MODULUS);
   const rowPolynomials = rows.map((row, rowIndex) => {
     const polynomial = new Float64Array(PADDED_LENGTH);
     polynomial.set(interpolatePolynomial(row));
-    for (let k = 0; k < COSET_COUNT; k++) {
+    for (let k = 0; k < OPENING_COUNT; k++) {
       polynomial[ROW_LENGTH + k] = paddings[k * rows.length + rowIndex];
       polynomial[k] = subtractElements(polynomial[k], polynomial[ROW_LENGTH + k]);
     }
     return polynomial;
   });
-  const maskG = Float64Array.from(polynomialStream.drawUniform(PADDED_LENGTH, MODULUS));
+  const masksG = [0, 1].map(() => Float64Array.from(polynomialStream.drawUniform(PADDED_LENGTH, MODULUS)));
   const maskF = Float64Array.of(0, ...polynomialStream.drawUniform(2 * PADDED_LENGTH - 2, MODULUS));
   maskF[0] = subtractElements(0, addElements(maskF[ROW_LENGTH], maskF[2 * ROW_LENGTH]));
+  return { rowPolynomials, masksG, maskF };
+}
 
+export function commitWitness(
+  { rowPolynomials, masksG, maskF }: BlindedWitness,
+  saltStream: KeyStream,
+): CommittedWitness {
   const cosets = Array.from({ length: COSET_COUNT }, (_, cosetIndex) =>
-    commitCoset([...rowPolynomials, maskG, maskF], cosetIndex, saltStream),
+    commitCoset([...rowPolynomials, ...masksG, maskF], cosetIndex, saltStream),
   );
-  const commitment = computeHash("validity commitment", ...cosets.map(({ root }) => root));
-  return { rowPolynomials, maskG, maskF, cosets, commitment };
+  const commitment = computeHash("validity commitment", ...cosets.flatMap(({ roots }) => roots));
+  return { rowPolynomials, masksG, maskF, cosets, commitment };
 }
 
 function commitCoset(polynomials: Float64Array[], cosetIndex: number, saltStream: KeyStream): Coset {
@@ -88,22 +101,23 @@ function commitCoset(polynomials: Float64Array[], cosetIndex: number, saltStream
     return hashNode(column, salt);
   });
   const levels: Buffer[][] = [];
-  while (nodes.length > 1) {
+  while (nodes.length > ROW_LENGTH / STRATUM_LENGTH) {
     const children = nodes;
     levels.push(children);
     nodes = Array.from({ length: children.length / 2 }, (_, i) =>
       hashNode(children[2 * i], children[2 * i + 1]),
     );
   }
-  return { evaluations, salts, levels, root: nodes[0] };
+  return { evaluations, salts, levels, roots: nodes };
 }
 
 function hashNode(left: Buffer, right: Buffer): Buffer {
   return computeSha256(left, right).subarray(0, NODE_SIZE);
 }
 
-/** Returns the opening of the column with `index` within `coset`. */
-export function openColumn({ evaluations, salts, levels }: Coset, index: number): Buffer {
+export function openColumn({ cosets }: CommittedWitness, columnIndex: number): Buffer {
+  const { evaluations, salts, levels } = cosets[Math.floor(columnIndex / ROW_LENGTH)];
+  const index = columnIndex % ROW_LENGTH;
   const column = evaluations.map((values) => BigInt(values[index]));
   const siblings = levels.map((nodes, height) => nodes[(index >> height) ^ 1]);
   return Buffer.concat([packValues(column, ELEMENT_BITS), salts[index], ...siblings]);

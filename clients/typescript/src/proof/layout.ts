@@ -12,7 +12,9 @@ import {
   type Parameters,
 } from "../parameters.js";
 
-export const PROJECTION_COUNT = 39;
+export const PROJECTION_COUNT = 63;
+/** The number of consecutive projections that share a candidate. */
+export const MASK_GROUP_LENGTH = 32;
 /** Every `z[j]` is in `[-RESPONSE_BOUND, RESPONSE_BOUND)`. */
 export const RESPONSE_BOUND = 2 ** 22;
 const MAX_CANDIDATE_COUNT = 256;
@@ -86,7 +88,7 @@ function computeProjectionBound(parameters: Parameters, sigma: number, clipNorm:
 /** Returns `candidate_count`, or 257 if it is larger. */
 function countCandidates(projectionBound: number): number {
   let acceptance = 1;
-  for (let j = 0; j < PROJECTION_COUNT; j++)
+  for (let j = 0; j < MASK_GROUP_LENGTH; j++)
     acceptance *= RESPONSE_BOUND / (RESPONSE_BOUND + projectionBound);
   let count = 0;
   for (let failure = 1; failure > 2 ** -12 && count <= MAX_CANDIDATE_COUNT; failure *= 1 - acceptance)

@@ -4,7 +4,17 @@ import { computeHash } from "../digests.js";
 import { packValues } from "../packing.js";
 import { ROW_LENGTH } from "../parameters.js";
 import { KeyStream } from "../stream.js";
-import { commitEntries, COSET_COUNT, openColumn, splitRows, type CommittedWitness } from "./commitment.js";
+import {
+  blindEntries,
+  COLUMN_COUNT,
+  commitWitness,
+  openColumn,
+  splitRows,
+  STRATUM_COUNT,
+  STRATUM_LENGTH,
+  type BlindedWitness,
+  type CommittedWitness,
+} from "./commitment.js";
 import {
   addElements,
   addMultiple,
@@ -17,12 +27,12 @@ import {
   multiplyElements,
   subtractElements,
 } from "./field.js";
-import { PROJECTION_COUNT, RESPONSE_BOUND, type BitField, type Layout } from "./layout.js";
+import { MASK_GROUP_LENGTH, PROJECTION_COUNT, RESPONSE_BOUND, type BitField, type Layout } from "./layout.js";
 import { addResidualWeights, describeResiduals, evaluateResiduals, type ResidualGroup } from "./residuals.js";
 import type { Statement } from "./statement.js";
 import type { Witness } from "./witness.js";
 
-const SELECTOR_SIZE = 5;
+const SELECTOR_SIZE = 8;
 const RESPONSE_BITS = 23;
 /** The smallest power of two above the degree of `f`. */
 const PRODUCT_POINT_COUNT = 2048;
@@ -48,7 +58,8 @@ export interface Committed extends CommittedWitness {
 
 export interface Projected {
   selectors: Buffer;
-  candidate: number;
+  /** One for each group of projections. */
+  candidates: number[];
   z: number[];
   projections: Buffer;
 }
@@ -57,7 +68,7 @@ export interface Projected {
 export interface Constraint {
   alpha: Float64Array;
   linear: Float64Array;
-  beta: number[];
+  beta: number[][];
 }
 
 export function createProver(statement: Statement, witness: Witness, binding: Buffer): Prover {
@@ -78,7 +89,10 @@ export function computeCommitment(prover: Prover, keys: AttemptKeys): Committed 
   const entries = new Float64Array(rowCount * ROW_LENGTH);
   entries.set(prover.entries);
   entries.set(masks, masksOffset);
-  const committed = commitEntries(entries, new KeyStream(keys.polynomials), new KeyStream(keys.salts));
+  const committed = commitWitness(
+    blindEntries(entries, new KeyStream(keys.polynomials)),
+    new KeyStream(keys.salts),
+  );
   return { ...committed, prover, entries };
 }
 
@@ -87,13 +101,13 @@ export function expandSeed({ prover, commitment }: Committed, label: string, see
   return new KeyStream(computeHash(label, prover.binding, commitment, seed));
 }
 
-/** Returns bit `j` minus bit 39 of the selector of projected value `index`. */
+/** Returns bit `j` minus bit 63 of the selector of projected value `index`. */
 function getSign(selectors: Buffer, index: number, j: number): number {
   const offset = SELECTOR_SIZE * index;
   return ((selectors[offset + (j >> 3)] >> (j & 7)) & 1) - (selectors[offset + SELECTOR_SIZE - 1] >> 7);
 }
 
-/** Returns null if no candidate hides the projections. */
+/** Returns null if no candidate hides one of the groups of projections. */
 export function computeProjections(committed: Committed, seed: Buffer): Projected | null {
   const { layout, projectedValues } = committed.prover;
   const selectors = expandSeed(committed, "validity projections", seed).readBytes(
@@ -104,24 +118,33 @@ export function computeProjections(committed: Committed, seed: Buffer): Projecte
     for (let j = 0; j < PROJECTION_COUNT; j++)
       sums[j] = addElements(sums[j], convertToElement(getSign(selectors, index, j) * projectedValues[index]));
   }
-  for (let candidate = 0; candidate < layout.candidateCount; candidate++) {
-    const masks = committed.entries.subarray(layout.masksOffset + candidate * PROJECTION_COUNT);
-    const z = Array.from(sums, (sum, j) => centerElement(addElements(sum, masks[j])));
-    if (z.every((value) => value >= -RESPONSE_BOUND && value < RESPONSE_BOUND)) {
-      const shifted = z.map((value) => BigInt(value + RESPONSE_BOUND));
-      const projections = Buffer.concat([Buffer.of(1, candidate), packValues(shifted, RESPONSE_BITS)]);
-      return { selectors, candidate, z, projections };
-    }
+  const z: number[] = [];
+  const candidates: number[] = [];
+  for (let start = 0; start < PROJECTION_COUNT; start += MASK_GROUP_LENGTH) {
+    const maskedGroups = Array.from({ length: layout.candidateCount }, (_, candidate) => {
+      const masks = committed.entries.subarray(layout.masksOffset + candidate * PROJECTION_COUNT + start);
+      return Array.from(sums.subarray(start, start + MASK_GROUP_LENGTH), (sum, j) =>
+        centerElement(addElements(sum, masks[j])),
+      );
+    });
+    const candidate = maskedGroups.findIndex((group) =>
+      group.every((value) => value >= -RESPONSE_BOUND && value < RESPONSE_BOUND),
+    );
+    if (candidate < 0) return null;
+    candidates.push(candidate);
+    z.push(...maskedGroups[candidate]);
   }
-  return null;
+  const shifted = z.map((value) => BigInt(value + RESPONSE_BOUND));
+  const projections = Buffer.concat([Buffer.of(1, ...candidates), packValues(shifted, RESPONSE_BITS)]);
+  return { selectors, candidates, z, projections };
 }
 
 export function computeConstraint(committed: Committed, projected: Projected, seed: Buffer): Constraint {
   const { layout, residualGroups, projectedValues } = committed.prover;
   const { boundedBlocks, countBitFields, bitsOffset, countsOffset, masksOffset, rowCount } = layout;
   const stream = expandSeed(committed, "validity weights", seed);
-  const weightCounts = [PROJECTION_COUNT, boundedBlocks.length, countBitFields.length, 1, rowCount];
-  const [gamma, nu, kappa, [mu], beta] = weightCounts.map((count) => stream.drawUniform(count, MODULUS));
+  const weightCounts = [PROJECTION_COUNT, boundedBlocks.length, countBitFields.length, 1, rowCount, rowCount];
+  const [gamma, nu, kappa, [mu], ...beta] = weightCounts.map((count) => stream.drawUniform(count, MODULUS));
 
   const omega = new Float64Array(projectedValues.length);
   for (let index = 0; index < omega.length; index++) {
@@ -134,7 +157,9 @@ export function computeConstraint(committed: Committed, projected: Projected, se
   const alpha = new Float64Array(rowCount);
   const linear = new Float64Array(rowCount * ROW_LENGTH);
   linear.set(omega.subarray(0, countsOffset));
-  linear.set(gamma, masksOffset + projected.candidate * PROJECTION_COUNT);
+  for (const [j, weight] of gamma.entries())
+    linear[masksOffset + projected.candidates[Math.floor(j / MASK_GROUP_LENGTH)] * PROJECTION_COUNT + j] =
+      weight;
   addResidualWeights(linear, residualGroups, omega.subarray(countsOffset));
 
   const addBitField = ({ offset, bitWeights }: BitField, weight: number) => {
@@ -154,15 +179,15 @@ export function computeConstraint(committed: Committed, projected: Projected, se
   return { alpha, linear, beta };
 }
 
-/** Returns the specification's `polynomials`: the packed coefficients of `g` and `f`. */
+/** Returns the specification's `polynomials`: the packed coefficients of each `g` and of `f`. */
 export function computePolynomials(
-  { rowPolynomials, maskG, maskF }: Committed,
+  { rowPolynomials, masksG, maskF }: BlindedWitness,
   { alpha, linear, beta }: Constraint,
 ): Buffer {
-  const g = maskG.slice();
+  const g = masksG.map((mask) => mask.slice());
   const fValues = evaluatePolynomial(maskF, PRODUCT_POINT_COUNT);
   for (const [row, linearRow] of splitRows(linear).entries()) {
-    addMultiple(g, beta[row], rowPolynomials[row]);
+    for (const [k, sum] of g.entries()) addMultiple(sum, beta[k][row], rowPolynomials[row]);
     const pValues = evaluatePolynomial(rowPolynomials[row], PRODUCT_POINT_COUNT);
     const factors = evaluatePolynomial(interpolatePolynomial(linearRow), PRODUCT_POINT_COUNT);
     addMultiple(factors, alpha[row], pValues);
@@ -170,15 +195,20 @@ export function computePolynomials(
       fValues[i] = addElements(fValues[i], multiplyElements(pValues[i], factors[i]));
   }
   const f = interpolatePolynomial(fValues).subarray(0, maskF.length);
-  return packValues([...g, ...f].map(BigInt), ELEMENT_BITS);
+  return packValues([...g[0], ...g[1], ...f].map(BigInt), ELEMENT_BITS);
 }
 
-/** Returns the index of the opened column within each coset. */
+/** Returns the index of one column in each stratum, and then of any column. */
 export function drawColumns(committed: Committed, seed: Buffer): number[] {
-  return expandSeed(committed, "validity columns", seed).drawUniform(COSET_COUNT, ROW_LENGTH);
+  const stream = expandSeed(committed, "validity columns", seed);
+  const offsets = stream.drawUniform(STRATUM_COUNT, STRATUM_LENGTH);
+  return [
+    ...offsets.map((offset, stratum) => stratum * STRATUM_LENGTH + offset),
+    ...stream.drawUniform(1, COLUMN_COUNT),
+  ];
 }
 
 export function computeProof(committed: Committed, polynomials: Buffer, seed: Buffer): Buffer {
-  const openings = drawColumns(committed, seed).map((index, c) => openColumn(committed.cosets[c], index));
+  const openings = drawColumns(committed, seed).map((index) => openColumn(committed, index));
   return Buffer.concat([Buffer.of(1), polynomials, ...openings]);
 }

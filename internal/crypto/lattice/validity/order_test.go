@@ -69,19 +69,19 @@ func TestMasksChosenAfterTheFirstSeedAreRefused(t *testing.T) {
 	}
 }
 
-// A false f can be correct on any 1,054 columns, so it must be fixed before the third seed.
+// A false f can be correct on any 1,088 columns, so it must be fixed before the third seed.
 func TestFChosenAfterTheThirdSeedIsRefused(t *testing.T) {
 	e := startExchange(t, newHalfModulusUpload(t, newFixture(t, newSmallSpec())), strategy{})
 	e.answerTwoSeeds()
-	expectError(t, "f that is correct on 1,054 columns", e.openAndVerify(), validity.ErrColumnF)
+	expectError(t, "f that is correct on 1,088 columns", e.openAndVerify(), validity.ErrColumnF)
 
-	e.prover.Polynomials = e.prover.Attempt.ComputePolynomials(e.ProjectionSeed, int(e.Projections[1]), e.WeightSeed)
-	columns, trueF := e.prover.Attempt.NewChallenge(e.ColumnSeed).DeriveColumns(), *e.prover.Polynomials
-	for coset := range columns {
+	e.prover.Polynomials = e.prover.Attempt.ComputePolynomials(e.ProjectionSeed, constraint.Candidates(e.Projections[1:]), e.WeightSeed)
+	columns, trueF := e.chooseColumnSeed(false), *e.prover.Polynomials
+	for opening := range columns {
 		*e.prover.Polynomials = trueF
-		requireNoError(t, e.prover.CorrectSum(e.WeightSeed, slices.Delete(slices.Clone(columns[:]), coset, coset+1)))
+		requireNoError(t, e.prover.CorrectSum(e.WeightSeed, slices.Delete(slices.Clone(columns[:]), opening, opening+1)))
 		e.PolynomialHash = e.prover.Polynomials.Hash()
-		expectError(t, fmt.Sprint("f that is false only in coset ", coset), e.openAndVerify(), validity.ErrColumnF)
+		expectError(t, fmt.Sprint("f that is false only in opening ", opening), e.openAndVerify(), validity.ErrColumnF)
 	}
 
 	*e.prover.Polynomials = trueF
@@ -94,7 +94,7 @@ func TestFChosenAfterTheThirdSeedIsRefused(t *testing.T) {
 func TestWrongGIsRefused(t *testing.T) {
 	e := startExchange(t, newFixture(t, newSmallSpec()).Encrypt(t, 0), strategy{})
 	e.answerTwoSeeds()
-	g := e.prover.Polynomials.GetG()
+	g := e.prover.Polynomials.GetG(0)
 	g[len(g)-1] = field.Add(g[len(g)-1], 1)
 	e.PolynomialHash = e.prover.Polynomials.Hash()
 	expectError(t, "g", e.openAndVerify(), validity.ErrColumnG)
@@ -122,7 +122,7 @@ func (p *provedUpload) verifyEdited(edit func(*provedUpload)) error {
 
 func TestChangedMessagesAreRefused(t *testing.T) {
 	valid := newProvedUpload(t)
-	const polynomialsEnd = 1 + (1583*50+63)/64*8
+	const polynomialsEnd = 1 + (constraint.PolynomialsLength*50+63)/64*8
 	setFirstElement := func(data []byte) { // to p
 		copy(data, []byte{0x01, 0xc0, 0xff, 0xff, 0xff, 0xff, data[6] | 0x03})
 	}
@@ -136,8 +136,9 @@ func TestChangedMessagesAreRefused(t *testing.T) {
 		{"replay for a new second seed", func(p *provedUpload) { p.transcript.WeightSeed[0]++ }, validity.ErrEquation},
 		{"replay for a new third seed", func(p *provedUpload) { p.transcript.ColumnSeed[0]++ }, validity.ErrHashMismatch},
 		{"record of another meter", func(p *provedUpload) { p.transcript.Binding[0]++ }, validity.ErrHashMismatch},
-		{"another projection", func(p *provedUpload) { p.transcript.Projections[2] ^= 1 }, validity.ErrEquation},
+		{"another projection", func(p *provedUpload) { p.transcript.Projections[1+constraint.MaskGroupCount] ^= 1 }, validity.ErrEquation},
 		{"another candidate", func(p *provedUpload) { p.transcript.Projections[1] = 1 - min(p.transcript.Projections[1], 1) }, validity.ErrEquation},
+		{"another second candidate", func(p *provedUpload) { p.transcript.Projections[2] = 1 - min(p.transcript.Projections[2], 1) }, validity.ErrEquation},
 		{"another public key", func(p *provedUpload) { p.statement = newFixture(t, newSpec(2, 3, 1000)).Statement }, validity.ErrEquation},
 		{"corrupted ciphertext", func(p *provedUpload) { p.ciphertext[100] ^= 1 }, validity.ErrHashMismatch},
 		{"signed ciphertext with padding", func(p *provedUpload) {
@@ -197,7 +198,7 @@ func TestCorruptedProofIsNeitherAcceptedNorEvidence(t *testing.T) {
 }
 
 func TestTranscriptHashCoversWhatTheMeterSent(t *testing.T) {
-	var transcript validity.RepeatedTranscript
+	var transcript validity.Transcript
 	hashes := map[wire.Digest]bool{transcript.Hash(): true}
 	for index, first := range []*byte{
 		&transcript.Binding[0], &transcript.Commitment[0], &transcript.ProjectionSeed[0],

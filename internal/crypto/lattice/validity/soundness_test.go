@@ -59,7 +59,7 @@ func TestDishonestProverProvesAValidUpload(t *testing.T) {
 	u := newFixture(t, newSmallSpec()).Encrypt(t, 0)
 	for _, keepsTrueF := range []bool{false, true} {
 		dishonest, err := runDishonestProof(t, u, strategy{KeepsTrueF: keepsTrueF})
-		for range 3 { // no candidate fits with probability 2^-12
+		for range 3 { // no candidate fits with probability 2^-11
 			if !dishonest.AreProjectionsInRange {
 				dishonest, err = runDishonestProof(t, u, strategy{KeepsTrueF: keepsTrueF})
 			}

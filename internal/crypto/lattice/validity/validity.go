@@ -1,16 +1,16 @@
 // Package validity verifies the zero-knowledge proof that an upload encrypts small values. It
 // handles no plaintext; meters prove with package prover.
 //
-// A replica calls [NewStatement] once per round, and fills one [RepeatedTranscript] per attempt:
+// A replica calls [NewStatement] once per round, and fills one [Transcript] per attempt:
 //
 //	meter                                    replica
-//	prover.NewRepeated      commitment  ->
+//	prover.New              commitment  ->
 //	                                    <-   ProjectionSeed
-//	ComputeProjections      projections ->   Statement.CheckRepeatedProjections
+//	ComputeProjections      projections ->   Statement.CheckProjections
 //	                                    <-   WeightSeed
 //	ComputePolynomialHash   hash        ->
 //	                                    <-   ColumnSeed
-//	OpenColumns       ciphertext, proof ->   Statement.VerifyRepeated
+//	OpenColumns       ciphertext, proof ->   Statement.Verify
 //
 // An invalid upload passes one attempt with probability below 2^-42, provided that the replica draws
 // each seed with [GenerateSeed], discloses it only after it has stored the message before it, and
@@ -53,9 +53,9 @@ type Projections [ProjectionsSize]byte
 // Code implements [wire.Message].
 func (p *Projections) Code(c *wire.Codec) { c.Fixed(p[:]) }
 
-// Transcript is one repetition of an attempt, in the order of the exchange.
+// Transcript is all that a replica retains of an attempt, in the order of the exchange.
 type Transcript struct {
-	// Binding is derived from the digest that the meter signed for its record, by [DeriveBinding]. It must cover
+	// Binding is the digest that the meter signed for its record. It must cover
 	// the round, the public key, the meter and CiphertextHash.
 	Binding        wire.Digest
 	CiphertextHash wire.Digest
@@ -67,13 +67,20 @@ type Transcript struct {
 	ColumnSeed     Seed
 }
 
+// Hash returns the digest that a meter signs when it sends PolynomialHash. It omits ColumnSeed: an
+// honest proof passes at every column, so a failure is evidence for any value of that seed.
+func (t *Transcript) Hash() wire.Digest {
+	return wire.Hash("validity transcript",
+		&t.Binding, &t.Commitment, &t.ProjectionSeed, &t.Projections, &t.WeightSeed, &t.PolynomialHash)
+}
+
 func (t *Transcript) newChallenge(seed Seed) constraint.Challenge {
 	return constraint.Challenge{Binding: t.Binding, Commitment: t.Commitment, Seed: seed}
 }
 
 // Sizes describes the proof for one parameter set.
 type Sizes struct {
-	ProofSize      int // of one repetition
+	ProofSize      int // the bytes that accompany the ciphertext
 	RowCount       int // of the witness; time and memory are proportional to it
 	CandidateCount int // of masks for the projections; a proof exists up to 256
 }

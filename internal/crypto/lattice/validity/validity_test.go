@@ -120,8 +120,8 @@ func TestScenarioBehaviorsAreEvidence(t *testing.T) {
 
 func TestReferenceSizes(t *testing.T) {
 	for spec, expected := range map[lattice.Spec]validity.Sizes{
-		newReferenceSpec():        {ProofSize: 24_617, RowCount: 108, CandidateCount: 12},
-		newCompactReferenceSpec(): {ProofSize: 23_721, RowCount: 98, CandidateCount: 15},
+		newReferenceSpec():        {ProofSize: 43_721, RowCount: 109, CandidateCount: 10},
+		newCompactReferenceSpec(): {ProofSize: 41_345, RowCount: 98, CandidateCount: 12},
 	} {
 		sizes, err := validity.ComputeSizes(latticetest.Derive(t, spec))
 		if requireNoError(t, err); sizes != expected {

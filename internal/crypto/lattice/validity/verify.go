@@ -19,7 +19,7 @@ var (
 	// may have corrupted it.
 	ErrHashMismatch = errors.New("upload proof does not match its hashes")
 	// ErrEquation means that all data matches the transcript and an equation is false. No honest
-	// prover causes it, so it is evidence against the meter that signed [RepeatedTranscript.Hash].
+	// prover causes it, so it is evidence against the meter that signed [Transcript.Hash].
 	ErrEquation = errors.New("upload proof fails an equation")
 )
 
@@ -79,20 +79,22 @@ func checkHashes(t *Transcript, ciphertext []byte, proof *constraint.ParsedProof
 	if sha256.Sum256(proof.EncodedPolynomials) != t.PolynomialHash {
 		return fmt.Errorf("%w: g and f differ from PolynomialHash", ErrHashMismatch)
 	}
-	var leaves, roots [reedsolomon.CosetCount]merkle.Node
+	var leaves, roots [reedsolomon.OpeningCount]merkle.Node
 	columnLength := len(proof.Openings[0].Values)
 	merkle.HashLeaves(leaves[:], proof.Values, columnLength, columnLength, proof.Salts[:])
-	for coset, column := range t.newChallenge(t.ColumnSeed).DeriveColumns() {
-		roots[coset] = merkle.ComputeRoot(leaves[coset], column, proof.Openings[coset].Path)
+	columns := t.newChallenge(t.ColumnSeed).DeriveColumns()
+	for index, column := range columns {
+		roots[index] = merkle.ComputeRoot(leaves[index], column, proof.Openings[index].Path)
 	}
-	if merkle.HashRoots(roots[:]) != t.Commitment {
+	const last = reedsolomon.StratumCount // the only opening whose stratum another opening also has
+	if merkle.HashRoots(roots[:last]) != t.Commitment || roots[last] != roots[columns[last]/reedsolomon.StratumLength] {
 		return fmt.Errorf("%w: the opened columns differ from Commitment", ErrHashMismatch)
 	}
 	return nil
 }
 
 func (s *Statement) checkEquations(w *constraint.Workspace, t *Transcript, projections *constraint.Projections, proof *constraint.Proof) error {
-	g, f := proof.Polynomials.GetG(), proof.Polynomials.GetF()
+	f := proof.Polynomials.GetF()
 	weights := t.newChallenge(t.WeightSeed).DeriveWeights(s.system.Shape)
 	linear := w.AcquireMatrix()[:s.system.EntryCount]
 	if reedsolomon.SumOverH(f) != w.CombineWithConstant(linear, t.newChallenge(t.ProjectionSeed), projections, weights) {
@@ -100,12 +102,14 @@ func (s *Statement) checkEquations(w *constraint.Workspace, t *Transcript, proje
 	}
 	columns, linearValues := t.newChallenge(t.ColumnSeed).DeriveColumns(), w.GetColumns()
 	reedsolomon.EvaluateRows(&linearValues, linear, &columns, &w.Scratch)
-	for coset, column := range columns {
-		values, point := proof.Openings[coset].Values, reedsolomon.GetColumnPoint(column)
-		if field.EvaluatePolynomial(g, point) != weights.ComputeG(values) {
-			return fmt.Errorf("%w at column %d", errColumnG, column)
+	for index, column := range columns {
+		values, point := proof.Openings[index].Values, reedsolomon.GetColumnPoint(column)
+		for combination := range constraint.CombinationCount {
+			if field.EvaluatePolynomial(proof.Polynomials.GetG(combination), point) != weights.ComputeG(combination, values) {
+				return fmt.Errorf("%w at column %d", errColumnG, column)
+			}
 		}
-		if field.EvaluatePolynomial(f, point) != w.ComputeF(values, linearValues[coset]) {
+		if field.EvaluatePolynomial(f, point) != w.ComputeF(values, linearValues[index]) {
 			return fmt.Errorf("%w at column %d", errColumnF, column)
 		}
 	}

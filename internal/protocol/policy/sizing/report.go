@@ -146,7 +146,7 @@ func estimateCommittee(p *policy.Policy, eligibleFraction, dropoutFraction float
 func estimateTraffic(p *policy.Policy, parameters *lattice.Parameters, proof validity.Sizes) Traffic {
 	traffic := Traffic{
 		Ciphertext:  parameters.CiphertextSize(),
-		Proof:       proof.GetRepeatedProofSize(),
+		Proof:       proof.ProofSize,
 		PublicKey:   parameters.PublicKeySize() + counts.GetPublicKeySize(p.Recipe.SlotCount),
 		Certificate: certificateBytes,
 		Models:      weights.EncodedSize(p.Recipe),

@@ -42,7 +42,7 @@ func TestReferenceFleet(t *testing.T) {
 	if probability := report.Committee.QuorumLossProbability; math.Abs(probability-0.0125) > 0.0001 {
 		t.Errorf("QuorumLossProbability is %v, expected 0.0125", probability)
 	}
-	expected := Traffic{Ciphertext: 117_321, Proof: 47_314, PublicKey: 34_561, Certificate: 5_900, Models: 25_529, Overhead: 11_000, Total: 241_625}
+	expected := Traffic{Ciphertext: 117_321, Proof: 41_345, PublicKey: 34_561, Certificate: 5_900, Models: 25_529, Overhead: 11_000, Total: 235_656}
 	if report.BytesPerMeter != expected {
 		t.Errorf("a meter moves %+v, expected %+v", report.BytesPerMeter, expected)
 	}

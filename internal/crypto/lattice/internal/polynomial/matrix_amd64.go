@@ -122,3 +122,15 @@ func sumProductsAVX2(left, right []uint64) (high, middle, low uint64)
 
 //go:noescape
 func transposeAVX2(output, input *uint64, outputStride, inputStride, rowCount int)
+
+// sumProductBlockVectors does nothing and returns false without IFMA, or unless length fills whole vectors.
+func sumProductBlockVectors(sums *ProductBlock, left, right []uint64, length int) bool {
+	if len(supportedKernels) == 0 || supportedKernels[0] != &ifmaKernels || length == 0 || length%VectorLength != 0 {
+		return false
+	}
+	sumProductBlockIFMA(sums, &left[0], &right[0], length)
+	return true
+}
+
+//go:noescape
+func sumProductBlockIFMA(sums *ProductBlock, left, right *uint64, length int)

@@ -2,7 +2,7 @@
 // plaintext updates, so servers must not import it.
 //
 // A meter calls [NewWitness] when it encrypts, and saves the result with the ciphertext. It calls
-// [NewRepeated] with [New] for each attempt, at most [validity.MaxCommitmentCount] times in a round.
+// [New] for each attempt, at most [validity.MaxCommitmentCount] times in a round.
 package prover
 
 import (
@@ -17,7 +17,7 @@ import (
 
 // After each of these errors, the attempt is erased. Another one may start with [New].
 var (
-	// ErrRestart means that no candidate mask fits. That has a probability below 2^-12, whatever the
+	// ErrRestart means that no candidate mask fits. That has a probability below 2^-11, whatever the
 	// witness.
 	ErrRestart = errors.New("no candidate mask brings all projections into range")
 	// ErrSecondSeed means that a step has already been answered for another seed. Two answers for
@@ -27,6 +27,15 @@ var (
 	ErrStepOrder = errors.New("proof step is out of order, or its attempt has ended")
 )
 
+// Responder is the meter's side of one attempt. [Prover] is the honest one.
+type Responder interface {
+	GetCommitment() wire.Digest
+	ComputeProjections(seed validity.Seed) (validity.Projections, error)
+	ComputePolynomialHash(seed validity.Seed) (wire.Digest, error)
+	OpenColumns(seed validity.Seed) ([]byte, error)
+	Erase()
+}
+
 // The steps, each of which answers one seed.
 const (
 	projectionStep = iota
@@ -35,7 +44,7 @@ const (
 	stepCount
 )
 
-// Prover is one repetition of an attempt. It answers one seed per step, and repeats that answer for the same seed. It
+// Prover is one attempt. It answers one seed per step, and repeats that answer for the same seed. It
 // cannot be saved, and is safe for concurrent use. Between steps it holds a copy of the witness
 // and 216 KiB of its Merkle tree.
 type Prover struct {
@@ -45,7 +54,7 @@ type Prover struct {
 
 	answerCount int
 	seeds       [stepCount]validity.Seed
-	candidate   int
+	candidates  constraint.Candidates
 	projections validity.Projections
 	polynomials *constraint.Polynomials
 	proof       []byte
@@ -91,7 +100,7 @@ func (p *Prover) ComputeProjections(seed validity.Seed) (validity.Projections, e
 		if !isInRange {
 			return ErrRestart
 		}
-		p.candidate = masked.Candidate
+		p.candidates = masked.Candidates
 		p.projections, _ = masked.Encode()
 		return nil
 	})
@@ -104,7 +113,7 @@ func (p *Prover) ComputeProjections(seed validity.Seed) (validity.Projections, e
 // ComputePolynomialHash answers [validity.Transcript.WeightSeed].
 func (p *Prover) ComputePolynomialHash(seed validity.Seed) (wire.Digest, error) {
 	err := p.answerOnce(polynomialStep, seed, func() error {
-		p.polynomials = p.attempt.ComputePolynomials(p.seeds[projectionStep], p.candidate, seed)
+		p.polynomials = p.attempt.ComputePolynomials(p.seeds[projectionStep], p.candidates, seed)
 		return nil
 	})
 	if err != nil {

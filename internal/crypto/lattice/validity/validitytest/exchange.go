@@ -10,7 +10,7 @@ import (
 
 // RunExchange sends three fresh seeds to responder, and returns the arguments of
 // [validity.Statement.Verify].
-func RunExchange(responder prover.Repetition, binding wire.Digest, ciphertext []byte) (t *validity.Transcript, proof []byte, err error) {
+func RunExchange(responder prover.Responder, binding wire.Digest, ciphertext []byte) (t *validity.Transcript, proof []byte, err error) {
 	t = &validity.Transcript{
 		Binding: binding, CiphertextHash: sha256.Sum256(ciphertext), Commitment: responder.GetCommitment(),
 		ProjectionSeed: validity.GenerateSeed(), WeightSeed: validity.GenerateSeed(), ColumnSeed: validity.GenerateSeed(),

@@ -9,7 +9,6 @@ import (
 	"blindcohort/internal/crypto/lattice/validity/internal/field"
 	"blindcohort/internal/crypto/lattice/validity/internal/proving"
 	"blindcohort/internal/crypto/lattice/validity/internal/reedsolomon"
-	"blindcohort/internal/crypto/lattice/validity/prover"
 	"blindcohort/internal/protocol/wire"
 )
 
@@ -72,11 +71,6 @@ func NewProver(upload *Upload, binding wire.Digest, strategy Strategy) (*Prover,
 	return p, nil
 }
 
-// NewRepeatedProver returns an attempt whose repetitions are results of [NewProver].
-func NewRepeatedProver(upload *Upload, binding wire.Digest, strategy Strategy) (*prover.Repeated, error) {
-	return prover.NewRepeated(binding, func(binding wire.Digest) (*Prover, error) { return NewProver(upload, binding, strategy) })
-}
-
 // GetCommitment returns the first message.
 func (p *Prover) GetCommitment() wire.Digest { return p.Attempt.Commitment }
 
@@ -94,7 +88,7 @@ func (p *Prover) ComputeProjections(seed validity.Seed) (validity.Projections, e
 
 // ComputePolynomialHash answers the second seed.
 func (p *Prover) ComputePolynomialHash(seed validity.Seed) (wire.Digest, error) {
-	p.Polynomials = p.Attempt.ComputePolynomials(p.firstSeed, p.projections.Candidate, seed)
+	p.Polynomials = p.Attempt.ComputePolynomials(p.firstSeed, p.projections.Candidates, seed)
 	if !p.strategy.KeepsTrueF {
 		if err := p.correctSum(seed, getSpreadVanishingPolynomial()); err != nil {
 			return wire.Digest{}, err
@@ -132,11 +126,11 @@ func (p *Prover) correctSum(seed validity.Seed, vanishing []uint64) error {
 	return nil
 }
 
-// getSpreadVanishingPolynomial vanishes on the same number of columns in each coset, within one.
+// getSpreadVanishingPolynomial vanishes on the same number of columns in each stratum, within one.
 var getSpreadVanishingPolynomial = sync.OnceValue(func() []uint64 {
 	columns := make([]int, reedsolomon.ProductCoefficientCount-1)
 	for index := range columns {
-		columns[index] = index%reedsolomon.CosetCount*reedsolomon.RowLength + index/reedsolomon.CosetCount
+		columns[index] = index%reedsolomon.StratumCount*reedsolomon.StratumLength + index/reedsolomon.StratumCount
 	}
 	return newVanishingPolynomial(columns)
 })

@@ -30,7 +30,7 @@ type selectorStream struct{ stream *keystream.Stream }
 
 // visitChunks calls visit for consecutive chunks of values, with the next SelectorSize bytes for each.
 func (s selectorStream) visitChunks(values []uint64, visit func(values []uint64, selectors []byte)) {
-	const chunkLength = 768
+	const chunkLength = (keystream.MaxReadSize / SelectorSize) &^ 7
 	for chunk := range slices.Chunk(values, chunkLength) {
 		visit(chunk, s.stream.Next(SelectorSize*len(chunk)))
 	}
@@ -42,7 +42,7 @@ type Weights struct {
 	Norms       []uint64 // by norm group
 	Counts      []uint64 // by slot
 	Bits        uint64
-	Beta        []uint64 // by row
+	Beta        [CombinationCount][]uint64 // by combination and row
 }
 
 // DeriveWeights expands the second seed.
@@ -58,16 +58,20 @@ func (c Challenge) DeriveWeights(s *Shape) *Weights {
 		Norms:       drawElements(len(s.NormGroups)),
 		Counts:      drawElements(len(s.CountBits)),
 		Bits:        drawElements(1)[0],
-		Beta:        drawElements(s.WitnessRowCount),
+		Beta:        [...][]uint64{drawElements(s.WitnessRowCount), drawElements(s.WitnessRowCount)},
 	}
 }
 
-// DeriveColumns expands the third seed into one column of each coset.
-func (c Challenge) DeriveColumns() (columns [reedsolomon.CosetCount]int) {
-	var offsets [reedsolomon.CosetCount]uint64
-	c.newStream("validity columns").FillUniform(offsets[:], rowLength)
-	for coset, offset := range offsets {
-		columns[coset] = coset*rowLength + int(offset)
+// DeriveColumns expands the third seed into one column of each stratum, and one independent column of any.
+func (c Challenge) DeriveColumns() (columns [reedsolomon.OpeningCount]int) {
+	var offsets [reedsolomon.OpeningCount]uint64
+	stream := c.newStream("validity columns")
+	stream.FillUniform(offsets[:reedsolomon.StratumCount], reedsolomon.StratumLength)
+	stream.FillUniform(offsets[reedsolomon.StratumCount:], reedsolomon.ColumnCount)
+	for index, offset := range offsets {
+		if columns[index] = int(offset); index < reedsolomon.StratumCount {
+			columns[index] += index * reedsolomon.StratumLength
+		}
 	}
 	return columns
 }

@@ -15,13 +15,13 @@ import "blindcohort/internal/crypto/lattice/validity/internal/field"
 
 // Combine computes the left side of the weighted sum. It sets w.Alpha, and sets the EntryCount
 // elements of linear to the values of all L_i on H. It reads no secret.
-func (w *Workspace) Combine(linear []uint64, first Challenge, candidate int, weights *Weights) {
-	w.combine(linear, first, candidate, weights, false)
+func (w *Workspace) Combine(linear []uint64, first Challenge, candidates Candidates, weights *Weights) {
+	w.combine(linear, first, candidates, weights, false)
 }
 
 // CombineWithConstant is Combine, and also returns the right side. It follows DecodeCiphertext.
 func (w *Workspace) CombineWithConstant(linear []uint64, first Challenge, projections *Projections, weights *Weights) uint64 {
-	constant := w.combine(linear, first, projections.Candidate, weights, true)
+	constant := w.combine(linear, first, projections.Candidates, weights, true)
 	constant = field.Add(constant, field.ComputeInnerProduct(weights.Projections, projections.Z[:]))
 	for index, group := range w.system.NormGroups {
 		constant = field.Add(constant, field.Multiply(weights.Norms[index], group.Slack.Maximum))
@@ -33,7 +33,7 @@ func (w *Workspace) CombineWithConstant(linear []uint64, first Challenge, projec
 }
 
 // combine returns the result of substituteResiduals.
-func (w *Workspace) combine(linear []uint64, first Challenge, candidate int, weights *Weights, weighsCiphertext bool) uint64 {
+func (w *Workspace) combine(linear []uint64, first Challenge, candidates Candidates, weights *Weights, weighsCiphertext bool) uint64 {
 	s, source := w.system, &w.weights
 	source.reset(first, weights.Projections)
 	projected := s.GetProjected().Slice(linear)
@@ -42,7 +42,9 @@ func (w *Workspace) combine(linear []uint64, first Challenge, candidate int, wei
 	clear(w.Alpha)
 
 	ciphertextTerm := w.substituteResiduals(linear, source, weighsCiphertext)
-	copy(s.Masks.Slice(linear)[candidate*ProjectionCount:], weights.Projections)
+	for index, weight := range weights.Projections {
+		s.Masks.Slice(linear)[candidates.GetMaskIndex(index)] = weight
+	}
 
 	setAlpha := func(rows Span, weight uint64) {
 		for row := rows.Start / rowLength; row < (rows.Start+rows.Length)/rowLength; row++ {
@@ -71,8 +73,9 @@ func (w *Workspace) combine(linear []uint64, first Challenge, candidate int, wei
 }
 
 // ComputeG returns G + sum(beta_i * P_i), from one value or one coefficient of each polynomial.
-func (weights *Weights) ComputeG(column []uint64) uint64 {
-	return field.Add(field.ComputeInnerProduct(weights.Beta, column), column[len(weights.Beta)])
+func (weights *Weights) ComputeG(combination int, column []uint64) uint64 {
+	beta := weights.Beta[combination]
+	return field.Add(field.ComputeInnerProduct(beta, column), column[len(beta)+combination])
 }
 
 // MultiplyByAlpha sets products[i] to alpha_i times column[i], a value or a coefficient of P_i.
@@ -83,10 +86,11 @@ func (w *Workspace) MultiplyByAlpha(products, column []uint64) {
 }
 
 // ComputeF returns F + sum(P_i * (alpha_i*P_i + L_i)) at one column, given the values of all L_i there.
+// It overwrites linearValues.
 func (w *Workspace) ComputeF(column, linearValues []uint64) uint64 {
-	value := column[len(w.Alpha)+1]
+	value := column[len(w.Alpha)+CombinationCount]
 	for row, alpha := range w.Alpha {
-		value = field.Add(value, field.Multiply(column[row], field.Multiply(alpha, column[row])+linearValues[row]))
+		linearValues[row] += field.Multiply(alpha, column[row])
 	}
-	return value
+	return field.Add(value, field.ComputeInnerProduct(column[:len(w.Alpha)], linearValues))
 }

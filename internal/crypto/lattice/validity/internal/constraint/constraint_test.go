@@ -74,15 +74,19 @@ func TestSoundnessErrorIsBelowItsBound(t *testing.T) {
 	if squaredNorm := 7.7*7.7*ProjectionLimit*ProjectionLimit + 1<<40; squaredNorm >= field.Modulus {
 		t.Errorf("a squared norm with its slack can reach %g, expected less than p", squaredNorm)
 	}
-	const agreement, n = 0.402, reedsolomon.ColumnCount
+	const agreement, n = 0.405, reedsolomon.ColumnCount
 	const rate, productRate = (reedsolomon.RowCoefficientCount - 1.0) / n, (reedsolomon.ProductCoefficientCount - 1.0) / n
 	rowListSize := math.Floor((agreement - rate) / (agreement*agreement - rate))
 	maskListSize := math.Floor((agreement - productRate) / (agreement*agreement - productRate))
-	proximityError := (n + 1) * (agreement - rate) / (agreement*agreement*agreement - rate) / (field.Modulus - 1)
-	total := math.Pow(agreement, reedsolomon.CosetCount) + proximityError + rowListSize*maskListSize/field.Modulus +
-		math.Ldexp(rowListSize*MaxCandidateCount, -ProjectionCount)
-	if total > 1.0/(1<<21) {
-		t.Errorf("the soundness error is %g, expected at most 2^-21", total)
+	proximityError := (n + 1) * (agreement - rate) / (agreement*agreement*agreement - rate) / (math.Pow(field.Modulus, CombinationCount) - 1)
+	total := math.Pow(agreement, reedsolomon.OpeningCount) + proximityError + rowListSize*maskListSize/field.Modulus +
+		math.Ldexp(rowListSize*math.Pow(MaxCandidateCount, MaskGroupCount), -ProjectionCount)
+	t.Logf("list sizes %g and %g, proximity error 2^%.2f, total 2^%.2f", rowListSize, maskListSize, math.Log2(proximityError), math.Log2(total))
+	if agreement*agreement*agreement <= rate {
+		t.Errorf("the cube of the agreement %g is not above the rate %g, as the proximity lemma requires", agreement, rate)
+	}
+	if total > 0x1p-42 {
+		t.Errorf("the soundness error is %g, expected at most 2^-42", total)
 	}
 	// A residual is below 2*ProjectionLimit, and the rounding of the lifts adds less than 2^17.
 	relativeError := float64(2*ProjectionLimit+1<<17) / field.Modulus

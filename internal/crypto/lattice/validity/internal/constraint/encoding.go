@@ -3,6 +3,7 @@ package constraint
 import (
 	"crypto/sha256"
 	"fmt"
+	"slices"
 
 	"blindcohort/internal/crypto/lattice/internal/packing"
 	"blindcohort/internal/crypto/lattice/validity/internal/field"
@@ -14,24 +15,24 @@ import (
 // The projections message is
 //
 //	format version
-//	candidate index                 1 byte
+//	candidate indexes               1 byte for each mask group
 //	z + ProjectionLimit             ProjectionCount values of 23 bits
 //
 // and the proof is
 //
 //	format version
-//	coefficients of g, then of f    one vector of 50-bit elements
-//	for each coset: column          one vector of 50-bit elements
+//	coefficients of each g, then f  one vector of 50-bit elements
+//	each opening:   column          one vector of 50-bit elements
 //	                salt
 //	                Merkle path     from the leaf's sibling upward
 
 const (
 	// ProjectionsSize is the size of the projections message.
-	ProjectionsSize = packing.VersionSize + 1 + (ProjectionCount*projectionBits+63)/64*8
+	ProjectionsSize = packing.VersionSize + MaskGroupCount + (ProjectionCount*projectionBits+63)/64*8
 	// PolynomialsLength is the number of coefficients of g and f.
-	PolynomialsLength = reedsolomon.RowCoefficientCount + reedsolomon.ProductCoefficientCount
+	PolynomialsLength = CombinationCount*reedsolomon.RowCoefficientCount + reedsolomon.ProductCoefficientCount
 
-	pathSize = 9 * merkle.NodeSize // a coset has 2^9 columns
+	pathSize = 8 * merkle.NodeSize // a stratum has 2^8 columns
 )
 
 var (
@@ -39,10 +40,18 @@ var (
 	polynomialFormat = packing.NewFormat(PolynomialsLength, field.Bits)
 )
 
+// Candidates holds the index of the selected candidate mask of each group of projections.
+type Candidates [MaskGroupCount]uint8
+
+// GetMaskIndex returns the index in [Layout.Masks] of the selected mask of one projection.
+func (c Candidates) GetMaskIndex(projectionIndex int) int {
+	return int(c[projectionIndex/MaskGroupLength])*ProjectionCount + projectionIndex
+}
+
 // Projections is the prover's answer to the first seed.
 type Projections struct {
-	Candidate int
-	Z         [ProjectionCount]uint64 // field elements
+	Candidates Candidates
+	Z          [ProjectionCount]uint64 // field elements
 }
 
 // Encode returns the projections message, and whether every z is in range. If one is not, the
@@ -54,7 +63,7 @@ func (p *Projections) Encode() (message [ProjectionsSize]byte, isInRange bool) {
 		shifted[index] = field.Add(z, ProjectionLimit)
 		excess |= shifted[index] >> projectionBits
 	}
-	buffer := projectionFormat.Append(append(packing.NewMessage(ProjectionsSize), byte(p.Candidate)), shifted[:])
+	buffer := projectionFormat.Append(append(packing.NewMessage(ProjectionsSize), p.Candidates[:]...), shifted[:])
 	defer clear(buffer) // the values of a rejected candidate are secret
 	return [ProjectionsSize]byte(buffer), excess == 0
 }
@@ -65,11 +74,11 @@ func (s *Shape) ParseProjections(message *[ProjectionsSize]byte) (*Projections, 
 	if err != nil {
 		return nil, err
 	}
-	p := &Projections{Candidate: int(payload[0])}
-	if p.Candidate >= s.CandidateCount {
-		return nil, fmt.Errorf("projections have the candidate %d, expected less than %d", p.Candidate, s.CandidateCount)
+	p := &Projections{Candidates: Candidates(payload)}
+	if candidate := int(slices.Max(p.Candidates[:])); candidate >= s.CandidateCount {
+		return nil, fmt.Errorf("projections have the candidate %d, expected less than %d", candidate, s.CandidateCount)
 	}
-	if err := unpackElements(projectionFormat, p.Z[:], payload[1:]); err != nil {
+	if err := unpackElements(projectionFormat, p.Z[:], payload[MaskGroupCount:]); err != nil {
 		return nil, fmt.Errorf("projections: %w", err)
 	}
 	for index, shifted := range p.Z {
@@ -82,10 +91,12 @@ func (s *Shape) ParseProjections(message *[ProjectionsSize]byte) (*Projections, 
 type Polynomials [PolynomialsLength]uint64
 
 // GetG returns g, which tests the proximity of the committed rows to the code.
-func (p *Polynomials) GetG() []uint64 { return p[:reedsolomon.RowCoefficientCount] }
+func (p *Polynomials) GetG(combination int) []uint64 {
+	return p[combination*reedsolomon.RowCoefficientCount:][:reedsolomon.RowCoefficientCount]
+}
 
 // GetF returns f, whose sum over H is the weighted sum of all constraints.
-func (p *Polynomials) GetF() []uint64 { return p[reedsolomon.RowCoefficientCount:] }
+func (p *Polynomials) GetF() []uint64 { return p[CombinationCount*reedsolomon.RowCoefficientCount:] }
 
 // Hash returns the prover's answer to the second seed.
 func (p *Polynomials) Hash() wire.Digest {
@@ -101,7 +112,7 @@ type Opening struct {
 // Proof is the prover's answer to the third seed.
 type Proof struct {
 	Polynomials Polynomials
-	Openings    [reedsolomon.CosetCount]Opening
+	Openings    [reedsolomon.OpeningCount]Opening
 }
 
 func (s *Shape) newColumnFormat() packing.Format {
@@ -111,7 +122,7 @@ func (s *Shape) newColumnFormat() packing.Format {
 // GetProofSize returns the size of an encoded [Proof].
 func (s *Shape) GetProofSize() int {
 	openingSize := s.newColumnFormat().Size() + merkle.SaltSize + pathSize
-	return packing.VersionSize + polynomialFormat.Size() + reedsolomon.CosetCount*openingSize
+	return packing.VersionSize + polynomialFormat.Size() + reedsolomon.OpeningCount*openingSize
 }
 
 // EncodeProof returns the proof message.
@@ -131,7 +142,7 @@ type ParsedProof struct {
 	EncodedPolynomials []byte
 	// Values and Salts are those of all openings, in order.
 	Values []uint64
-	Salts  [reedsolomon.CosetCount * merkle.SaltSize]byte
+	Salts  [reedsolomon.OpeningCount * merkle.SaltSize]byte
 }
 
 // ParseProof decodes an untrusted message. The result aliases it, and is valid until Release.
@@ -145,13 +156,13 @@ func (w *Workspace) ParseProof(message []byte) (*ParsedProof, error) {
 		return nil, fmt.Errorf("polynomials of proof: %w", err)
 	}
 	proof.EncodedPolynomials, payload = payload[:polynomialFormat.Size()], payload[polynomialFormat.Size():]
-	for coset, values := range w.system.splitIntoColumns(&proof.Values) {
+	for index, values := range w.system.splitIntoColumns(&proof.Values) {
 		if err := unpackElements(columnFormat, values, payload); err != nil {
-			return nil, fmt.Errorf("column of coset %d: %w", coset, err)
+			return nil, fmt.Errorf("column of opening %d: %w", index, err)
 		}
 		payload = payload[columnFormat.Size():]
-		proof.Openings[coset] = Opening{values, payload[:merkle.SaltSize], payload[merkle.SaltSize:][:pathSize]}
-		copy(proof.Salts[coset*merkle.SaltSize:], proof.Openings[coset].Salt)
+		proof.Openings[index] = Opening{values, payload[:merkle.SaltSize], payload[merkle.SaltSize:][:pathSize]}
+		copy(proof.Salts[index*merkle.SaltSize:], proof.Openings[index].Salt)
 		payload = payload[merkle.SaltSize+pathSize:]
 	}
 	return proof, nil

@@ -52,8 +52,8 @@ func (l *lifter) liftWide(high, low uint64) uint64 {
 
 // liftNarrow is liftWide(0, value) for each of values, if the modulus over the scale divides 2^64.
 func (l *lifter) liftNarrow(lifted, values []uint64) {
-	for index, value := range values[:len(lifted)] {
-		lifted[index] = scaleFraction(value * l.low.high)
+	for index := l.liftNarrowPrefix(lifted, values); index < len(lifted); index++ {
+		lifted[index] = scaleFraction(values[index] * l.low.high)
 	}
 }
 

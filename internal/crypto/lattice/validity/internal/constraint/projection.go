@@ -4,7 +4,7 @@ import "blindcohort/internal/crypto/lattice/validity/internal/field"
 
 // SelectorSize is the number of random bytes for each projected value. The value's coefficient in
 // projection j is bit j of its selector minus the last bit.
-const SelectorSize = 5
+const SelectorSize = 8
 
 // selectorTable has one element for each value of each byte of a selector.
 type selectorTable[T any] [SelectorSize][256]T
@@ -42,6 +42,9 @@ func addToBuckets(buckets *selectorTable[int64], values []uint64, selectors []by
 		buckets[2][selector[2]] += value
 		buckets[3][selector[3]] += value
 		buckets[4][selector[4]] += value
+		buckets[5][selector[5]] += value
+		buckets[6][selector[6]] += value
+		buckets[7][selector[7]] += value
 	}
 }
 
@@ -87,7 +90,8 @@ func (s *weightSource) sumWeights(weights []uint64, selectors []byte) {
 func sumByteWeights(weights []uint64, table *selectorTable[uint64], selectors []byte) {
 	for index := range weights {
 		selector := (*[SelectorSize]byte)(selectors[SelectorSize*index:])
-		sum := table[0][selector[0]] + table[1][selector[1]] + table[2][selector[2]] + table[3][selector[3]] + table[4][selector[4]]
+		sum := table[0][selector[0]] + table[1][selector[1]] + table[2][selector[2]] + table[3][selector[3]] +
+			table[4][selector[4]] + table[5][selector[5]] + table[6][selector[6]] + table[7][selector[7]]
 		sum -= sum >> field.Bits * field.Modulus
 		for sum >= field.Modulus { // with probability 2^-34
 			sum -= field.Modulus

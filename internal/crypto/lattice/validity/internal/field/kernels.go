@@ -47,3 +47,29 @@ func ComputeInnerProduct(left, right []uint64) (total uint64) {
 	}
 	return total
 }
+
+// ComputeInnerProducts sets products[k][i] to the inner product of vector i of left and vector k of right. Every
+// vector has length elements, at most [polynomial.MaxProductCount], and right has len(products) vectors.
+func ComputeInnerProducts(products [][]uint64, left, right []uint64, length int) {
+	const leftStep, rightStep = polynomial.BlockLeftCount, polynomial.BlockRightCount
+	var sums polynomial.ProductBlock
+	defer func() { sums = polynomial.ProductBlock{} }() // left may be secret
+	leftCount := len(left) / length
+	for block := range slices.Chunk(products, rightStep) {
+		first := 0
+		for ; len(block) == rightStep && first+leftStep <= leftCount; first += leftStep {
+			polynomial.SumProductBlock(&sums, left[first*length:], right, length)
+			for rightIndex, output := range block {
+				for leftIndex := range leftStep {
+					output[first+leftIndex] = reduceWide(sums.GetSum(leftIndex, rightIndex))
+				}
+			}
+		}
+		for ; first < leftCount; first++ {
+			for rightIndex, output := range block {
+				output[first] = ComputeInnerProduct(left[first*length:][:length], right[rightIndex*length:])
+			}
+		}
+		right = right[len(block)*length:]
+	}
+}

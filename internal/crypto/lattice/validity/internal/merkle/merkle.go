@@ -46,7 +46,7 @@ func hashParent(left, right *Node) Node {
 	return Node(digest[:])
 }
 
-// HashRoots returns the commitment to the roots of the cosets.
+// HashRoots returns the commitment to the roots of the strata.
 func HashRoots(roots []Node) wire.Digest {
 	return wire.Hash("validity commitment", wire.Func(func(c *wire.Codec) {
 		for index := range roots {

@@ -71,7 +71,9 @@ func (a *Attempt) drawBlinding(w *workspace, padding []uint64) {
 	for coefficients := range slices.Chunk(padding, a.System.LaneCount) {
 		stream.FillUniform(coefficients[:a.System.WitnessRowCount], field.Modulus)
 	}
-	stream.FillUniform(w.g[:], field.Modulus)
+	for combination := range w.g {
+		stream.FillUniform(w.g[combination][:], field.Modulus)
+	}
 	stream.FillUniform(w.f[1:], field.Modulus)
 	w.f[0] = field.Subtract(0, field.Add(w.f[reedsolomon.RowLength], w.f[2*reedsolomon.RowLength])) // the sum over H is zero
 }
@@ -83,7 +85,9 @@ func (a *Attempt) interpolateRows(w *workspace, matrix []uint64) {
 	reedsolomon.InterpolateOnH(matrix[:reedsolomon.RowLength*s.LaneCount])
 	a.drawBlinding(w, matrix[reedsolomon.RowLength*s.LaneCount:])
 	completeBlinding(matrix, s.LaneCount)
-	setLane(matrix, s.LaneCount, s.WitnessRowCount, w.g[:])
+	for combination := range w.g {
+		setLane(matrix, s.LaneCount, s.WitnessRowCount+combination, w.g[combination][:])
+	}
 }
 
 // completeBlinding turns the term X^512 * b of each polynomial into (X^512 - 1) * b. A random b then
@@ -119,7 +123,7 @@ func (a *Attempt) Commit() {
 	for coset := range reedsolomon.CosetCount {
 		w.loadSalts(salts)
 		reedsolomon.ReduceForCoset(w.remainder[:], w.f[:], coset)
-		setLane(encoder.SelectCoset(coset), s.LaneCount, s.WitnessRowCount+1, w.remainder[:])
+		setLane(encoder.SelectCoset(coset), s.LaneCount, s.WitnessRowCount+constraint.CombinationCount, w.remainder[:])
 		encoder.VisitValues(scratch, func(offset int, values []uint64) {
 			merkle.HashLeaves(leaves[offset:][:len(values)/s.LaneCount], values, s.LaneCount, s.GetColumnLength(), w.salts[offset*merkle.SaltSize:])
 		})
@@ -127,13 +131,13 @@ func (a *Attempt) Commit() {
 		a.leaves = append(a.leaves, leaves...)
 		copy(subtreeRoots[coset*subtreeCount:], tree.GetLevel(subtreeCount))
 	}
-	a.upperTree.FillParents(reedsolomon.CosetCount)
-	a.Commitment = merkle.HashRoots(a.upperTree.GetLevel(reedsolomon.CosetCount))
+	a.upperTree.FillParents(reedsolomon.StratumCount)
+	a.Commitment = merkle.HashRoots(a.upperTree.GetLevel(reedsolomon.StratumCount))
 }
 
 // ComputeProjections returns the projections for the first seed with the first candidate mask that
-// brings all of them into range. If there is none, it returns those with the last candidate, which
-// are secret. The error is that of a malformed ciphertext.
+// brings each group into range. If a group has none, it gets the last candidate, and the result
+// is secret. The error is that of a malformed ciphertext.
 func (a *Attempt) ComputeProjections(seed [32]byte) (masked constraint.Projections, isInRange bool, err error) {
 	w := acquireWorkspace(a.System)
 	defer w.release()
@@ -143,15 +147,22 @@ func (a *Attempt) ComputeProjections(seed [32]byte) (masked constraint.Projectio
 	entries := a.loadEntries(w.AcquireMatrix())
 	projections := w.Project(a.NewChallenge(seed), entries)
 	defer clear(projections[:])
-	for masked.Candidate = range a.System.CandidateCount {
-		masks := a.System.Masks.Slice(entries)[masked.Candidate*constraint.ProjectionCount:]
-		for index, projection := range &projections {
-			masked.Z[index] = field.Add(projection, masks[index])
-		}
-		if _, isInRange = masked.Encode(); isInRange {
-			break
+	masks := a.System.Masks.Slice(entries)
+	for group := range masked.Candidates {
+		start := group * constraint.MaskGroupLength
+		for candidate := range a.System.CandidateCount {
+			masked.Candidates[group] = uint8(candidate)
+			var excess uint64
+			for index := start; index < min(start+constraint.MaskGroupLength, len(projections)); index++ {
+				masked.Z[index] = field.Add(projections[index], masks[masked.Candidates.GetMaskIndex(index)])
+				excess |= field.Add(masked.Z[index], constraint.ProjectionLimit) / (2 * constraint.ProjectionLimit)
+			}
+			if excess == 0 {
+				break
+			}
 		}
 	}
+	_, isInRange = masked.Encode()
 	return masked, isInRange, nil
 }
 
@@ -167,15 +178,20 @@ func (a *Attempt) OpenColumns(polynomials *constraint.Polynomials, seed [32]byte
 	a.drawBlinding(w, padding)
 
 	proof, subtree := &constraint.Proof{Polynomials: *polynomials}, merkle.Tree(w.tree[:2*subtreeWidth])
-	for coset, column := range columns {
-		a.addBlinding(w, values[coset], padding, reedsolomon.GetColumnPoint(column))
+	for coset := range reedsolomon.CosetCount {
 		w.loadSalts(salts)
-		copy(subtree.GetLevel(subtreeWidth), a.leaves[column&^(subtreeWidth-1):])
-		subtree.FillParents(1)
-		proof.Openings[coset] = constraint.Opening{
-			Values: values[coset],
-			Salt:   slices.Clone(w.salts[column%reedsolomon.RowLength*merkle.SaltSize:][:merkle.SaltSize]),
-			Path:   a.upperTree.AppendPath(subtree.AppendPath(nil, column%subtreeWidth, 1), column/subtreeWidth, reedsolomon.CosetCount),
+		for index, column := range columns {
+			if column/reedsolomon.RowLength != coset {
+				continue
+			}
+			a.addBlinding(w, values[index], padding, reedsolomon.GetColumnPoint(column))
+			copy(subtree.GetLevel(subtreeWidth), a.leaves[column&^(subtreeWidth-1):])
+			subtree.FillParents(1)
+			proof.Openings[index] = constraint.Opening{
+				Values: values[index],
+				Salt:   slices.Clone(w.salts[column%reedsolomon.RowLength*merkle.SaltSize:][:merkle.SaltSize]),
+				Path:   a.upperTree.AppendPath(subtree.AppendPath(nil, column%subtreeWidth, 1), column/subtreeWidth, reedsolomon.StratumCount),
+			}
 		}
 	}
 	return s.EncodeProof(proof)
@@ -191,5 +207,8 @@ func (a *Attempt) addBlinding(w *workspace, column, padding []uint64, point uint
 	}
 	rowCount := a.System.WitnessRowCount
 	field.AddRows(column[:rowCount], padding, a.System.LaneCount, powers[:])
-	column[rowCount], column[rowCount+1] = field.EvaluatePolynomial(w.g[:], point), field.EvaluatePolynomial(w.f[:], point)
+	for combination := range w.g {
+		column[rowCount+combination] = field.EvaluatePolynomial(w.g[combination][:], point)
+	}
+	column[rowCount+len(w.g)] = field.EvaluatePolynomial(w.f[:], point)
 }

@@ -16,7 +16,7 @@ func (a *Attempt) CountUsedBuffers() (before, after int) {
 	copy(w.remainder[:], w.f[:])
 	w.loadSalts(keystream.New(a.Randomness.Salts))
 	countBuffers := func() (count int) {
-		for _, buffer := range [][]uint64{scratch, coefficients, w.f[:], w.g[:], w.remainder[:]} {
+		for _, buffer := range [][]uint64{scratch, coefficients, w.f[:], w.g[len(w.g)-1][:], w.remainder[:]} {
 			count += int(min(slices.Max(buffer), 1))
 		}
 		return count + int(min(slices.Max(w.salts[:]), 1))

@@ -7,16 +7,16 @@ import (
 	"blindcohort/internal/crypto/lattice/validity/internal/reedsolomon"
 )
 
-// ComputePolynomials returns g and f for the first two seeds and the announced candidate.
+// ComputePolynomials returns g and f for the first two seeds and the announced candidates.
 //
 // f - F is the sum of P_i * M_i, where M_i = alpha_i*P_i + L_i. It is interpolated from its values
 // on H, which need no transform, from those on coset 0, and from its highest coefficients.
-func (a *Attempt) ComputePolynomials(firstSeed [32]byte, candidate int, secondSeed [32]byte) *constraint.Polynomials {
+func (a *Attempt) ComputePolynomials(firstSeed [32]byte, candidates constraint.Candidates, secondSeed [32]byte) *constraint.Polynomials {
 	s, w, polynomials := a.System, acquireWorkspace(a.System), new(constraint.Polynomials)
 	defer w.release()
 	scratch, linear, rows := w.AcquireMatrix(), w.AcquireMatrix()[:s.EntryCount], w.AcquireMatrix()
 	entries, weights := a.loadEntries(scratch), a.NewChallenge(secondSeed).DeriveWeights(s.Shape)
-	w.Combine(linear, a.NewChallenge(firstSeed), candidate, weights)
+	w.Combine(linear, a.NewChallenge(firstSeed), candidates, weights)
 	for row, alpha := range w.Alpha {
 		values := linear[row*reedsolomon.RowLength:][:reedsolomon.RowLength]
 		field.MultiplyAdd(values, values, entries[row*reedsolomon.RowLength:], field.NewMultiplier(alpha))
@@ -34,7 +34,9 @@ func (a *Attempt) ComputePolynomials(firstSeed [32]byte, candidate int, secondSe
 
 	a.interpolateRows(w, rows)
 	for index := range reedsolomon.RowCoefficientCount {
-		polynomials.GetG()[index] = weights.ComputeG(rows[index*s.LaneCount:])
+		for combination := range constraint.CombinationCount {
+			polynomials.GetG(combination)[index] = weights.ComputeG(combination, rows[index*s.LaneCount:])
+		}
 	}
 	reedsolomon.InterpolateOnH(factors[:reedsolomon.RowLength*s.LaneCount])
 	for index := reedsolomon.RowLength; index < reedsolomon.RowCoefficientCount; index++ {

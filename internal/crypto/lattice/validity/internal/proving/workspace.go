@@ -12,10 +12,10 @@ import (
 type workspace struct {
 	*constraint.Workspace
 
-	g            [reedsolomon.RowCoefficientCount]uint64     // G
-	f            [reedsolomon.ProductCoefficientCount]uint64 // F
-	product      [reedsolomon.ProductCoefficientCount]uint64 // f - F
-	onH, onCoset [reedsolomon.RowLength]uint64               // the values of product
+	g            [constraint.CombinationCount][reedsolomon.RowCoefficientCount]uint64 // G
+	f            [reedsolomon.ProductCoefficientCount]uint64                          // F
+	product      [reedsolomon.ProductCoefficientCount]uint64                          // f - F
+	onH, onCoset [reedsolomon.RowLength]uint64                                        // the values of product
 
 	// These belong to one coset at a time.
 	remainder [reedsolomon.RowLength]uint64 // of F

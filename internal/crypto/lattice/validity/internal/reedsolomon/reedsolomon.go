@@ -21,13 +21,19 @@ import (
 const (
 	// RowLength is the size of H and of a coset.
 	RowLength = header.ProofRowLength
-	// CosetCount is the expansion factor of the code. The verifier opens one column per coset.
+	// CosetCount is the expansion factor of the code.
 	CosetCount = 16
 	// ColumnCount is the length of a codeword.
 	ColumnCount = CosetCount * RowLength
+	// StratumCount is the number of ranges of StratumLength consecutive columns. Each has its own Merkle root.
+	StratumCount = 32
+	// StratumLength is the number of columns in a stratum.
+	StratumLength = ColumnCount / StratumCount
+	// OpeningCount is the number of opened columns: one per stratum, and then one that is uniform among all.
+	OpeningCount = StratumCount + 1
 	// RowCoefficientCount is the length of P_i, G and g. It includes one random coefficient for each
 	// opened column.
-	RowCoefficientCount = RowLength + CosetCount
+	RowCoefficientCount = RowLength + OpeningCount
 	// ProductCoefficientCount is the length of F and f: that of a product of two row polynomials.
 	ProductCoefficientCount = 2*RowCoefficientCount - 1
 

@@ -84,13 +84,13 @@ func TestEvaluateRowsMatchesInterpolation(t *testing.T) {
 	entries, matrix := sampleElements(laneCount*RowLength), make([]uint64, RowLength*laneCount)
 	TransposeRows(matrix, entries, laneCount)
 	InterpolateOnH(matrix)
-	var columns [CosetCount]int
-	var values [CosetCount][]uint64
+	var columns [OpeningCount]int
+	var values [OpeningCount][]uint64
 	for coset := range columns {
-		columns[coset], values[coset] = coset*RowLength+rand.IntN(RowLength), sampleElements(laneCount)
+		columns[coset], values[coset] = rand.IntN(ColumnCount), sampleElements(laneCount)
 	}
 	columns[0], columns[CosetCount-1] = 0, ColumnCount-1
-	EvaluateRows(&values, entries, &columns, (*[ColumnCount]uint64)(sampleElements(ColumnCount)))
+	EvaluateRows(&values, entries, &columns, (*[OpeningCount * RowLength]uint64)(sampleElements(OpeningCount*RowLength)))
 	for coset, column := range columns {
 		if expected := evaluateLanes(matrix, GetColumnPoint(column)); !slices.Equal(values[coset], expected) {
 			t.Errorf("the values at column %d are %d, expected %d", column, values[coset], expected)

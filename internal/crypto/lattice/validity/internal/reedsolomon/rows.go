@@ -81,7 +81,7 @@ func reverseIndex(index, length int) int {
 // EvaluateRows sets values[k][i] to the value at columns[k] of the polynomial of degree below RowLength whose
 // values on H are row i of entries. That is the row's inner product with the Lagrange polynomials' values at
 // the column, so no row is interpolated. scratch receives only those public values.
-func EvaluateRows(values *[CosetCount][]uint64, entries []uint64, columns *[CosetCount]int, scratch *[ColumnCount]uint64) {
+func EvaluateRows(values *[OpeningCount][]uint64, entries []uint64, columns *[OpeningCount]int, scratch *[OpeningCount * RowLength]uint64) {
 	var exponents [RowLength]uint16 // point i of H is psi^(2*exponents[i])
 	for point := range exponents {
 		exponents[point] = uint16(CosetCount * reverseIndex(point, RowLength))
@@ -93,12 +93,5 @@ func EvaluateRows(values *[CosetCount][]uint64, entries []uint64, columns *[Cose
 			lagrange[point] = table[(columnExponent-exponent)%ColumnCount]
 		}
 	}
-	const blockLength = 4 // columns whose Lagrange values stay in the first-level cache
-	for first := 0; first < CosetCount; first += blockLength {
-		for row := range len(entries) / RowLength {
-			for index := first; index < first+blockLength; index++ {
-				values[index][row] = field.ComputeInnerProduct(entries[row*RowLength:][:RowLength], scratch[index*RowLength:])
-			}
-		}
-	}
+	field.ComputeInnerProducts(values[:], entries, scratch[:], RowLength)
 }

@@ -1,0 +1,45 @@
+//go:build !purego
+
+package constraint
+
+import "golang.org/x/sys/cpu"
+
+var hasLiftKernels = cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ
+
+// liftNarrowPrefix sets as many elements of lifted as fill whole vectors, and returns their number.
+func (l *lifter) liftNarrowPrefix(lifted, values []uint64) int {
+	length := len(lifted) &^ 7
+	if !hasLiftKernels || length == 0 {
+		return 0
+	}
+	liftNarrowAVX512(lifted[:length], values[:length], l.low.high)
+	return length
+}
+
+// liftWidePrefix is liftNarrowPrefix for the values high*2^64 + low.
+func (l *lifter) liftWidePrefix(lifted, high, low []uint64) int {
+	length := len(lifted) &^ 7
+	if !hasLiftKernels || length == 0 {
+		return 0
+	}
+	liftWideAVX512(lifted[:length], high[:length], low[:length], l)
+	return length
+}
+
+// reverseVectors does nothing and returns false unless values consists of whole vectors.
+func reverseVectors(values []uint64) bool {
+	if !hasLiftKernels || len(values) == 0 || len(values)%8 != 0 {
+		return false
+	}
+	reverseAVX512(values)
+	return true
+}
+
+//go:noescape
+func liftNarrowAVX512(lifted, values []uint64, multiplier uint64)
+
+//go:noescape
+func liftWideAVX512(lifted, high, low []uint64, l *lifter)
+
+//go:noescape
+func reverseAVX512(values []uint64)

@@ -1,0 +1,125 @@
+//go:build !purego
+
+#include "textflag.h"
+
+// LOAD_CONSTANTS sets Z20 = p, Z21 = 2^50 - p, Z22 = 2^31 and Z23 = 2^32 - 1.
+#define LOAD_CONSTANTS \
+	MOVQ         $0x3ffffffffc001, AX; \
+	VPBROADCASTQ AX, Z20;              \
+	MOVQ         $16383, AX;           \
+	VPBROADCASTQ AX, Z21;              \
+	MOVQ         $0x80000000, AX;      \
+	VPBROADCASTQ AX, Z22;              \
+	MOVQ         $0xffffffff, AX;      \
+	VPBROADCASTQ AX, Z23
+
+// SCALE_FRACTION is scaleFraction on Z0, and uses Z1 to Z3. With n = Z0 and its 32-bit halves, the rounded
+// quotient is (n >> 14) + floor(((n mod 2^14) * 2^18 + 2^31 - 16383*high - ceil(16383*low / 2^32)) / 2^32).
+#define SCALE_FRACTION \
+	VPMULUDQ Z21, Z0, Z1; \
+	VPADDQ   Z23, Z1, Z1; \
+	VPSRLQ   $32, Z1, Z1; \
+	VPSRLQ   $32, Z0, Z2; \
+	VPMULUDQ Z21, Z2, Z2; \
+	VPANDQ   Z21, Z0, Z3; \
+	VPSLLQ   $18, Z3, Z3; \
+	VPADDQ   Z22, Z3, Z3; \
+	VPADDQ   Z1, Z2, Z2;  \
+	VPSUBQ   Z2, Z3, Z3;  \
+	VPSRAQ   $32, Z3, Z3; \
+	VPSRLQ   $14, Z0, Z0; \
+	VPADDQ   Z3, Z0, Z0;  \
+	VPSUBQ   Z20, Z0, Z1; \
+	VPMINUQ  Z1, Z0, Z0
+
+// ADD_PRODUCT adds bits 64 to 127 of Z4 * fraction to Z0, and uses Z1 to Z5. The fraction's low word is
+// word0 + 2^32 * word1.
+#define ADD_PRODUCT(high, word1, word0) \
+	VPMULLQ  high, Z4, Z1;  \
+	VPADDQ   Z1, Z0, Z0;    \
+	VPSRLQ   $32, Z4, Z5;   \
+	VPMULUDQ word0, Z4, Z1; \
+	VPSRLQ   $32, Z1, Z1;   \
+	VPMULUDQ word0, Z5, Z2; \
+	VPADDQ   Z1, Z2, Z2;    \
+	VPANDQ   Z23, Z2, Z1;   \
+	VPMULUDQ word1, Z4, Z3; \
+	VPADDQ   Z1, Z3, Z3;    \
+	VPMULUDQ word1, Z5, Z5; \
+	VPSRLQ   $32, Z2, Z2;   \
+	VPSRLQ   $32, Z3, Z3;   \
+	VPADDQ   Z2, Z3, Z3;    \
+	VPADDQ   Z5, Z0, Z0;    \
+	VPADDQ   Z3, Z0, Z0
+
+#define LOAD_FRACTION(offset, high, word1, word0) \
+	VPBROADCASTQ offset(BX), high;      \
+	VPBROADCASTQ (offset+8)(BX), word0; \
+	VPSRLQ       $32, word0, word1
+
+// func liftNarrowAVX512(lifted, values []uint64, multiplier uint64)
+TEXT ·liftNarrowAVX512(SB), NOSPLIT, $0-56
+	MOVQ         lifted_base+0(FP), DI
+	MOVQ         lifted_len+8(FP), CX
+	MOVQ         values_base+24(FP), SI
+	VPBROADCASTQ multiplier+48(FP), Z10
+	LOAD_CONSTANTS
+
+loop:
+	VPMULLQ   (SI), Z10, Z0
+	SCALE_FRACTION
+	VMOVDQU64 Z0, (DI)
+	ADDQ      $64, SI
+	ADDQ      $64, DI
+	SUBQ      $8, CX
+	JNZ       loop
+	VZEROUPPER
+	RET
+
+// func liftWideAVX512(lifted, high, low []uint64, l *lifter)
+TEXT ·liftWideAVX512(SB), NOSPLIT, $0-80
+	MOVQ lifted_base+0(FP), DI
+	MOVQ lifted_len+8(FP), CX
+	MOVQ high_base+24(FP), DX
+	MOVQ low_base+48(FP), SI
+	MOVQ l+72(FP), BX
+	LOAD_CONSTANTS
+	LOAD_FRACTION(0, Z10, Z11, Z12)
+	LOAD_FRACTION(16, Z13, Z14, Z16)
+
+loop:
+	VPXORQ    Z0, Z0, Z0
+	VMOVDQU64 (SI), Z4
+	ADD_PRODUCT(Z10, Z11, Z12)
+	VMOVDQU64 (DX), Z4
+	ADD_PRODUCT(Z13, Z14, Z16)
+	SCALE_FRACTION
+	VMOVDQU64 Z0, (DI)
+	ADDQ      $64, SI
+	ADDQ      $64, DX
+	ADDQ      $64, DI
+	SUBQ      $8, CX
+	JNZ       loop
+	VZEROUPPER
+	RET
+
+// func reverseAVX512(values []uint64)
+TEXT ·reverseAVX512(SB), NOSPLIT, $0-24
+	MOVQ      values_base+0(FP), SI
+	MOVQ      values_len+8(FP), CX
+	LEAQ      -64(SI)(CX*8), DI
+	MOVQ      $0x0001020304050607, AX
+	VMOVQ     AX, X2
+	VPMOVZXBQ X2, Z2
+
+loop:
+	VPERMQ    (SI), Z2, Z0
+	VPERMQ    (DI), Z2, Z1
+	VMOVDQU64 Z0, (DI)
+	VMOVDQU64 Z1, (SI)
+	ADDQ      $64, SI
+	SUBQ      $64, DI
+	CMPQ      SI, DI
+	JBE       loop
+	VZEROUPPER
+	RET
