@@ -15,8 +15,13 @@ import (
 // Kind says what the servers do with a round's totals.
 type Kind string
 
-// Training is the kind of task in which the servers take one Adam step against each slot's mean gradient.
-const Training = Kind(recipe.Training)
+const (
+	// Training is the kind of round in which the servers take one Adam step against each slot's mean gradient.
+	Training = Kind(recipe.Training)
+	// Measurement is the kind of round in which they only record each slot's mean. It occurs only under a policy with
+	// profile_years. A learner that does not implement it must return an error.
+	Measurement Kind = "measurement"
+)
 
 // Spec is the part of the signed task that describes the model.
 type Spec struct {
@@ -44,6 +49,8 @@ type Input struct {
 	Models [][]float32 `json:"models"`
 	// PublicData is the encoded weather that the operator has published. A program receives only Weather.
 	PublicData []byte `json:"-"`
+	// Measurement is the encoded measurement with its results so far, and is empty in a training round.
+	Measurement []byte `json:"-"`
 }
 
 // Update is a home's private contribution to one round.

@@ -1,10 +1,8 @@
 package cli
 
 import (
-	"context"
 	"fmt"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -24,17 +22,9 @@ as slot-N.json instead.`,
   blindcohort export --backup models.backup --output models`,
 		Args: cobra.NoArgs,
 	}
-	connection := addConnectionFlags(command.Flags(), 30*time.Second)
-	backupPath := command.Flags().String("backup", "", "read the models from this backup `file` instead of a cluster")
 	outputDirectory := command.Flags().StringP("output", "o", "models", "the `directory` to write; earlier exports in it are replaced")
-	command.MarkFlagsMutuallyExclusive("backup", "cluster")
-	command.MarkFlagsMutuallyExclusive("backup", "coordinator")
-	command.MarkFlagsOneRequired("backup", "cluster", "coordinator")
-
-	exportBackup := func(backup *control.Backup, err error) error {
-		if err != nil {
-			return err
-		}
+	var connection *operatorConnection
+	connection = setBackupAction(command, "models", func(backup *control.Backup) error {
 		ctx, cancel := connection.newContext(command)
 		defer cancel()
 		paths, err := operator.ExportModels(ctx, backup, *outputDirectory)
@@ -42,16 +32,7 @@ as slot-N.json instead.`,
 			fmt.Fprintln(command.ErrOrStderr(), "Training is still in its shared phase: the slots have no models of their own yet.")
 		}
 		return program.PrintIfDone(command, err, "Wrote %s:\n  %s", backup.DescribeModels(), strings.Join(paths, "\n  "))
-	}
-	exportCluster := connection.withSession(func(ctx context.Context, session *operator.Session, _ *cobra.Command, _ []string) error {
-		return exportBackup(session.GetBackup(ctx))
 	})
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		if *backupPath != "" {
-			return exportBackup(operator.LoadBackup(*backupPath))
-		}
-		return exportCluster(command, arguments)
-	}
 	command.AddCommand(newExportInputsCommand())
 	return command
 }

@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -35,6 +37,7 @@ certificate. Every change needs an operator's, from "authority operator"; server
 		newTaskChangeCommand(connection),
 		newSaveTaskCommand(connection),
 		newWeatherCommand(connection),
+		newMeasureCommand(connection),
 		newBackupCommand(connection),
 		newAddShardCommand(connection),
 		newReplaceReplicaCommand(connection),
@@ -94,8 +97,10 @@ func newScheduleCommand(connection *operatorConnection) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "schedule",
 		Short: "Print or change the timing of rounds",
-		Long:  "Print the timing of rounds, after changing the values that flags give. None of them affects privacy.",
-		Args:  cobra.NoArgs,
+		Long: `Print the timing of rounds, after changing the values that flags give. None of them affects privacy,
+resumes training or clears a halt.`,
+		Example: "  blindcohort operator schedule --window 01:00-05:00 --time-zone Europe/Berlin --rounds-per-day 8 --cluster cluster",
+		Args:    cobra.NoArgs,
 	}
 	var change control.ScheduleChange
 	schedule := &change.Values
@@ -113,10 +118,22 @@ func newScheduleCommand(connection *operatorConnection) *cobra.Command {
 	for _, field := range fields {
 		command.Flags().DurationVar(field.value, field.flagName, 0, field.usage)
 	}
+	var window control.WindowChange
+	command.Flags().Func("window", "rounds open only in these local `hours`, such as 01:00-05:00, or \"always\"", window.ParseHours)
+	command.Flags().StringVar(&window.Values.TimeZone, "time-zone", "", "the IANA time `zone` of the window, such as Europe/Berlin")
+	command.Flags().IntVar(&window.Values.RoundsPerDay, "rounds-per-day", 0, "the most rounds that open in one window, or else from midnight; 0 removes the limit")
 	command.RunE = connection.withSession(func(ctx context.Context, session *operator.Session, command *cobra.Command, _ []string) error {
 		for _, field := range fields {
 			if command.Flags().Changed(field.flagName) {
 				change.FieldMask |= 1 << slices.Index(schedule.ListFields(), field.value)
+			}
+		}
+		if window.HasRoundsPerDay = command.Flags().Changed("rounds-per-day"); window != (control.WindowChange{}) {
+			if err := window.Validate(); err != nil {
+				return err
+			}
+			if err := session.CallCoordinator(ctx, func(coordinator control.Group) error { return coordinator.ChangeWindow(ctx, &window) }); err != nil {
+				return err
 			}
 		}
 		if change.FieldMask != 0 {
@@ -132,6 +149,12 @@ func newScheduleCommand(connection *operatorConnection) *cobra.Command {
 		for _, field := range fields {
 			fmt.Fprintf(command.OutOrStdout(), "%-17s %v\n", field.flagName, *field.value)
 		}
+		roundsPerDay := "unlimited"
+		if report.Window.RoundsPerDay > 0 {
+			roundsPerDay = strconv.Itoa(report.Window.RoundsPerDay)
+		}
+		fmt.Fprintf(command.OutOrStdout(), "%-17s %s\n%-17s %s\n%-17s %s\n",
+			"window", report.Window.FormatHours(), "time-zone", cmp.Or(report.Window.TimeZone, "UTC"), "rounds-per-day", roundsPerDay)
 		return nil
 	})
 	return command

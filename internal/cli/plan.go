@@ -47,6 +47,9 @@ Refuses an unsafe or impossible choice, and says what to change.`,
 		if err := completeModel(&request.Model); err != nil {
 			return err
 		}
+		if request.Policy.ProfileYears > 0 && !models.IsForecaster(request.Model.Name) {
+			return errors.New("--profile-years needs the built-in forecaster, not --model-name")
+		}
 		report, err := sizing.Size(request)
 		if err != nil {
 			return err
@@ -74,7 +77,8 @@ func addPlanFlags(flags *pflag.FlagSet, request *sizing.Request) {
 	flags.Float64Var(&request.SlowFraction, "slow-fraction", 0, "fraction of the online meters whose links are too slow for a round")
 	flags.Float64Var(&overrides.Epsilon, "epsilon", policy.DefaultEpsilon, "each home's privacy budget")
 	flags.Float64Var(&overrides.Delta, "delta", policy.DefaultDelta, "the privacy budget's delta")
-	flags.IntVar(&overrides.MaxParticipations, "max-participations", policy.DefaultMaxParticipations, "uploads that the budget pays for")
+	flags.IntVar(&overrides.MaxParticipations, "max-participations", 0, fmt.Sprintf("uploads that the budget pays for (default: %d, plus --profile-years)", policy.DefaultMaxParticipations))
+	flags.IntVar(&overrides.ProfileYears, "profile-years", 0, "how many of those uploads are reserved for yearly load profiles")
 	flags.Float64Var(&overrides.MinUploadFraction, "min-upload-fraction", policy.DefaultMinUploadFraction, "fraction of a roster that must upload")
 	flags.IntVar(&request.SlotCount, "slot-count", sizing.DefaultSlotCount, "group models")
 	flags.IntVar(&request.RoundCount, "round-count", 0, fmt.Sprintf("training rounds (default: %d, if the budgets last)", sizing.DefaultRoundCount))
@@ -98,7 +102,7 @@ func checkPlanFlags(flags *pflag.FlagSet) (err error) {
 	}
 	flags.Visit(func(flag *pflag.Flag) {
 		isZero := slices.Contains([]string{"0", "-0", "0s"}, flag.Value.String())
-		if isZero && !slices.Contains([]string{"dropout-fraction", "slow-fraction", "stolen-key-bound", "output", "model-name", "model-parameters"}, flag.Name) {
+		if isZero && !slices.Contains([]string{"dropout-fraction", "slow-fraction", "stolen-key-bound", "profile-years", "output", "model-name", "model-parameters"}, flag.Name) {
 			err = fmt.Errorf("--%s is 0, expected a positive value", flag.Name)
 		}
 	})
@@ -151,6 +155,9 @@ func printPlanReport(output io.Writer, report *sizing.Report, policyPath string)
 		min(p.MaxRound, policy.DrawIndexCount), p.DrawInterval, p.GetEndTime().Sub(p.GetStartTime()).Hours()/24)
 	fmt.Fprintln(output, "Privacy")
 	printRow("budget per home", "epsilon %v at delta %v, for %d participations", p.Epsilon, p.Delta, p.MaxParticipations)
+	if p.ProfileYears > 0 {
+		printRow("load profiles", "%d of those participations, one a year; training has %d", p.ProfileYears, p.CountTrainingUploads())
+	}
 	printRow("noise multiplier", "%.2f guaranteed, %.2f when every meter uploads", p.NoiseMultiplier, noise.TotalSigma)
 	printRow("noise per meter", "sigma %.2f at clip norm %d", noise.MeterSigma, noise.ClipNorm)
 	printRow("release threshold", "a noised count of %.0f: groups under %d are refused, groups from %d are released",

@@ -110,6 +110,9 @@ func printStatus(output io.Writer, report *overview.Report, shownRounds []contro
 		printRow("Round", "%s, in phase %s for %v; %d of %d training steps used",
 			report.DescribeCurrentRound(), report.Phase, report.GetPhaseAge(), report.CountCompletedSteps(), report.Policy.Recipe.RoundCount)
 	}
+	if text := report.DescribeMeasurement(); text != "" {
+		printRow("Profiles", "%s", text)
+	}
 	if report.WaitingFor != "" {
 		printRow("Waiting for", "%s", report.WaitingFor)
 	}
@@ -204,13 +207,15 @@ func printHistoryTable(output io.Writer, history []control.RoundSummary) {
 		if summary.Outcome == control.Published {
 			slots := make([]string, len(summary.Slots))
 			for index, slot := range summary.Slots {
-				if slots[index] = "refused"; slot.Released {
+				if slots[index] = "refused"; slot.Released && summary.IsMeasurement {
+					slots[index] = fmt.Sprintf("%.0f", slot.Size)
+				} else if slot.Released {
 					slots[index] = fmt.Sprintf("%.0f (%.3f)", slot.Size, slot.Loss)
 				}
 			}
 			details = strings.Join(slots, ", ")
 		}
-		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%d of %d\t%s\n", summary.Round.Sequence(), overview.FormatStep(summary.Step), overview.FormatTime(summary.OpeningUnixNano),
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%d of %d\t%s\n", summary.Round.Sequence(), overview.FormatSummaryStep(summary), overview.FormatTime(summary.OpeningUnixNano),
 			summary.Outcome, overview.FormatDuration(summary), summary.ReceiptCount, summary.RosterCount, details)
 	}
 }

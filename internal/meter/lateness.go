@@ -1,6 +1,7 @@
 package meter
 
 import (
+	"slices"
 	"time"
 
 	"blindcohort/internal/protocol"
@@ -59,7 +60,7 @@ func (m *Meter) recordLateness(ledger *Ledger, uploadErr error) {
 // meter's, shows that the round of that phase has decrypted nothing. An abandoned round also closes early, and for the whole fleet.
 func (m *Meter) discardFalseLateness(next *protocol.Bundle) error {
 	ledger, current := m.ledger, m.view.bundle
-	if current == nil || current.Version != ledger.LastRound || next.Step != current.Step {
+	if current == nil || current.Version != ledger.LastRound || next.Step != current.Step || current.IsMeasurement() && !slices.Equal(next.Measurement, current.Measurement) {
 		return nil
 	}
 	m.totalLateWeight = 0

@@ -24,6 +24,10 @@ type Ledger struct {
 	// has not counted them.
 	TaskChargeCount int
 
+	// ProfileCount is the number of uploads in measurement rounds within BudgetEpoch, and LastProfileUnix the time of the last.
+	ProfileCount    int
+	LastProfileUnix int64
+
 	LastRound protocol.RoundID  // the last round in which the meter encrypted
 	Pending   *PendingUpload    // the upload of LastRound, until its outcome is known
 	Receipt   *protocol.Receipt // the most recent receipt
@@ -32,12 +36,12 @@ type Ledger struct {
 	// IsOutcomeUnknown says that no server could tell whether LastRound includes the upload.
 	IsOutcomeUnknown bool
 
-	isVersion1, isVersion2, isVersion3 bool // the formats of earlier releases
+	isVersion1, isVersion2, isVersion3, isVersion4 bool // the formats of earlier releases
 }
 
-// Version 2 added SpentDelta and the state of the proof, version 3 TaskChargeCount and Uplink, and version 4
-// IsOutcomeUnknown.
-const ledgerVersion = 4
+// Version 2 added SpentDelta and the state of the proof, version 3 TaskChargeCount and Uplink, version 4
+// IsOutcomeUnknown, and version 5 the load profiles.
+const ledgerVersion = 5
 
 // PendingUpload is an upload whose outcome is unknown. The meter resends exactly these bytes.
 type PendingUpload struct {
@@ -63,9 +67,11 @@ func (l *Ledger) Code(c *wire.Codec) {
 		version = 2
 	case l.isVersion3:
 		version = 3
+	case l.isVersion4:
+		version = 4
 	}
 	c.VersionUpTo(&version, ledgerVersion)
-	l.isVersion1, l.isVersion2, l.isVersion3 = version == 1, version == 2, version == 3
+	l.isVersion1, l.isVersion2, l.isVersion3, l.isVersion4 = version == 1, version == 2, version == 3, version == 4
 	wire.Uint32(c, &l.BudgetEpoch)
 	c.Float64(&l.SpentRho)
 	c.Float64(&l.LifetimeRho)
@@ -89,6 +95,10 @@ func (l *Ledger) Code(c *wire.Codec) {
 	if version >= 4 {
 		c.Bool(&l.IsOutcomeUnknown)
 	}
+	if version >= 5 {
+		c.Int(&l.ProfileCount)
+		wire.Uint64(c, &l.LastProfileUnix)
+	}
 }
 
 // Code implements [wire.Message] for the fields of version 1. [Ledger.Code] codes the others.
@@ -109,28 +119,34 @@ func (l *Ledger) hasUsedDraw(round protocol.RoundID, terms *policy.Policy) bool 
 
 // charge returns the ledger after one participation in round, or an error if the meter must not
 // take part. Only a policy with a higher budget epoch starts a new budget.
-func (l Ledger) charge(round protocol.RoundID, terms *policy.Policy) (Ledger, error) {
+func (l Ledger) charge(round protocol.RoundID, terms *policy.Policy, isMeasurement bool) (Ledger, error) {
 	if l.hasUsedDraw(round, terms) {
 		return l, fmt.Errorf("the meter has already encrypted in round %v, whose draw is not before that of round %v", l.LastRound, round)
 	}
 	if terms.BudgetEpoch > l.BudgetEpoch {
-		l.BudgetEpoch, l.SpentRho, l.SpentDelta = terms.BudgetEpoch, 0, 0
+		l.BudgetEpoch, l.SpentRho, l.SpentDelta, l.ProfileCount = terms.BudgetEpoch, 0, 0, 0
 	}
 	if round.Sequence() > l.LastRound.Sequence() {
 		l.TaskChargeCount = 0
 	}
-	if l.TaskChargeCount >= terms.MaxParticipations {
+	requiredCount := 1 // the uploads that the budget must pay for
+	if !isMeasurement {
+		requiredCount += l.countReservedUploads(terms)
+	} else if err := l.chargeProfile(round, terms); err != nil {
+		return l, err
+	}
+	if l.TaskChargeCount+requiredCount > terms.MaxParticipations {
 		return l, fmt.Errorf("the meter has taken part in max_participations %d rounds of task %d", terms.MaxParticipations, terms.Sequence)
 	}
 	cost := terms.ParticipationCost()
-	if l.SpentRho+cost > terms.Budget()*(1+budgetTolerance) {
+	if l.SpentRho+float64(requiredCount)*cost > terms.Budget()*(1+budgetTolerance) {
 		return l, fmt.Errorf("privacy budget is spent: rho %.4g of %.4g, and a round costs %.4g", l.SpentRho, terms.Budget(), cost)
 	}
 	failureCost, err := terms.ComputeFailureCost()
 	if err != nil {
 		return l, err
 	}
-	if l.SpentDelta+failureCost > terms.FailureBudget()*(1+budgetTolerance) {
+	if l.SpentDelta+float64(requiredCount)*failureCost > terms.FailureBudget()*(1+budgetTolerance) {
 		return l, fmt.Errorf("privacy budget is spent: delta %.4g of %.4g, and a round costs %.4g", l.SpentDelta, terms.FailureBudget(), failureCost)
 	}
 	l.SpentDelta += failureCost
@@ -167,7 +183,7 @@ func loadLedger(storage store.Store) (ledger Ledger, witnessLocation string, err
 
 // saveLedger replaces the ledger. It erases a witness that the new one does not have, even if it then fails.
 func (m *Meter) saveLedger(ledger Ledger) (err error) {
-	ledger.isVersion1, ledger.isVersion2, ledger.isVersion3 = false, false, false
+	ledger.isVersion1, ledger.isVersion2, ledger.isVersion3, ledger.isVersion4 = false, false, false, false
 	witness := ledger.getWitness()
 	if witness == nil {
 		err = m.dropWitness()

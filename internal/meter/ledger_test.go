@@ -29,7 +29,7 @@ func spendBudget(t *testing.T, storage store.Store, terms *policy.Policy, maxCou
 		if _, err := store.Load(storage, ledgerName, &ledger); err != nil {
 			t.Fatal(err)
 		}
-		charged, err := ledger.charge(protocol.NewRoundID(terms.Sequence, number), terms)
+		charged, err := ledger.charge(protocol.NewRoundID(terms.Sequence, number), terms, false)
 		if err != nil {
 			return count
 		}

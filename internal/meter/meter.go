@@ -79,7 +79,8 @@ const (
 	OutcomeTaskExpired Outcome = "task_expired" // by the meter's clock
 	OutcomeWrongClock  Outcome = "wrong_clock"  // the round's time differs from the clock by over [policy.MaxClockOffset]
 
-	OutcomeMisconfigured Outcome = "misconfigured" // see [Config.IsConfigured]
+	OutcomeAlreadyMeasured Outcome = "already_measured" // the meter has uploaded its load profile for this year
+	OutcomeMisconfigured   Outcome = "misconfigured"    // see [Config.IsConfigured]
 )
 
 // Result describes a meter's part in one round.

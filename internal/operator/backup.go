@@ -57,6 +57,9 @@ func SaveBackup(ctx context.Context, path string, backup *control.Backup) error 
 		return fmt.Errorf("%s holds models of version %v, and the cluster has no record that its models of version %v descend from them; "+
 			"it was not overwritten: move it away, or name another file. To restore it, sign a new task with `blindcohort authority task`, "+
 			"and publish that with `blindcohort operator task --restore`", path, previous.Version, backup.Version)
+	case !backup.HasMeasurementsOf(previous):
+		return fmt.Errorf("%s holds load profiles that the cluster has lost; it was not overwritten: move it away, or name another file. To restore it, "+
+			"sign a new task with `blindcohort authority task`, and publish that with `blindcohort operator task --restore`", path)
 	}
 	return backupFormat.Write(path, wire.Marshal(backup))
 }

@@ -45,14 +45,34 @@ type Bundle struct {
 	Step       uint32 // position in the training recipe, from 1; rounds that decrypt nothing do not advance it
 	Models     []byte // see weights.Decode
 	PublicData []byte // see daily.Decode; may be empty
+	// Measurement is empty in a training round; see measurement.Decode.
+	Measurement []byte
 }
+
+// measurementFlag is set in the encoded step of a bundle that ends with a measurement.
+const measurementFlag = 1 << 31
+
+// IsMeasurement reports whether the bundle's round is a measurement round.
+func (b *Bundle) IsMeasurement() bool { return len(b.Measurement) > 0 }
 
 // Code implements [wire.Message].
 func (b *Bundle) Code(c *wire.Codec) {
 	b.Version.Code(c)
-	wire.Uint32(c, &b.Step)
+	flaggedStep := b.Step
+	if b.IsMeasurement() {
+		flaggedStep |= measurementFlag
+	}
+	wire.Uint32(c, &flaggedStep)
+	if c.IsDecoding() {
+		b.Step, b.Measurement = flaggedStep&^measurementFlag, nil
+	}
 	c.Bytes(&b.Models)
 	c.Bytes(&b.PublicData)
+	if flaggedStep&measurementFlag != 0 {
+		if c.Bytes(&b.Measurement); !b.IsMeasurement() {
+			c.Failf("the step has the measurement flag, and the measurement is empty")
+		}
+	}
 }
 
 const bundleLabel = "bundle"

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"blindcohort/internal/forecasting/models"
+	"blindcohort/internal/forecasting/profiles"
 	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/protocol/policy"
@@ -50,9 +51,10 @@ func sizeFleet(s *scenario.Scenario, onlineCount, maxRosterSize, shardCount int)
 			Epsilon:           s.Policy.Epsilon,
 			Delta:             s.Policy.Delta,
 			MaxParticipations: s.Policy.MaxParticipations,
+			ProfileYears:      s.CountProfileYears(),
 			MinUploadFraction: s.Policy.MinUploadFraction,
 			StolenKeyBound:    s.Policy.StolenKeyBound,
-			MaxRound:          uint32(policy.DefaultRoundFactor * s.RoundCount), // the draws for a whole lease could lower stolen_key_bound
+			MaxRound:          uint32(policy.DefaultRoundFactor * s.CountAllRounds()), // the draws for a whole lease could lower stolen_key_bound
 		},
 	}
 	for _, fraction := range raisedRosterFractions {
@@ -131,7 +133,7 @@ func shortenDrawInterval(planned policy.Policy) policy.Policy {
 	for candidate = planned; candidate.CaptureProbability() <= policy.MaxCaptureProbability && candidate.MaxRound <= uint32(maxRunTime/time.Minute); candidate.MaxRound++ {
 		planned.MaxRound = candidate.MaxRound
 	}
-	runTime := time.Duration(planned.Recipe.RoundCount+1) * runTimePerRound
+	runTime := time.Duration(planned.Recipe.RoundCount+1+planned.ProfileYears*profiles.DefaultRoundCount) * runTimePerRound
 	planned.DrawInterval = (runTime / time.Duration(planned.MaxRound)).Truncate(time.Second) + time.Second
 	return planned
 }

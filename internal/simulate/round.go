@@ -35,7 +35,7 @@ var errTimeout = errors.New("timed out")
 // runRounds runs all rounds, until one cannot be completed.
 func (s *simulation) runRounds(ctx context.Context) error {
 	minVersion := protocol.NewRoundID(s.task.Policy.Sequence, 0)
-	for number := 1; number <= s.scenario.RoundCount; number++ {
+	for number := 1; number <= s.scenario.CountAllRounds() && !s.isMeasurementExhausted(number); number++ {
 		scheduled := &scenarioRound{number: number, onlineCount: len(s.population.GetRound(number).Online)}
 		for isReplaced := true; isReplaced; {
 			r := &round{simulation: s, scenarioRound: scheduled}
@@ -46,6 +46,9 @@ func (s *simulation) runRounds(ctx context.Context) error {
 		}
 	}
 	s.injector.WaitForDelays()
+	if s.scenario.MeasurementRoundCount > 0 {
+		return s.scoreDemand(ctx)
+	}
 	return nil
 }
 
@@ -176,7 +179,7 @@ func (r *round) follow(ctx context.Context) error {
 	if r.openTime = time.Now(); !r.isReopened() {
 		r.firstOpenTime, r.startUsage = r.openTime, r.measureServers()
 	}
-	if r.id, err = r.cluster.OpenRound(ctx, r.id); err != nil {
+	if r.id, err = r.openRound(ctx, r.number, r.id); err != nil {
 		return err
 	}
 	r.injector.StartRound(r.number, r.id)
@@ -389,7 +392,7 @@ func (r *round) finish(ctx context.Context) error {
 	r.recordMetrics(ctx)
 	evidence.MayHaveLostMajority = r.injector.MayHaveLostMajority()
 	result := r.report.AddRound(*evidence)
-	if r.scoresForecasts() {
+	if r.scoresForecasts() && !result.IsMeasurement {
 		bundle, err := r.fetchBundle(ctx, r.id+1)
 		if err != nil {
 			return err

@@ -103,7 +103,7 @@ func Run(ctx context.Context, options Options) (*report.Report, error) {
 		return nil, err
 	}
 	s.report.TotalSeconds = time.Since(startTime).Seconds()
-	if s.report.ForecastMAE != nil && len(s.report.Rounds) == s.scenario.RoundCount {
+	if s.report.ForecastMAE != nil && len(s.report.Rounds) >= s.scenario.RoundCount {
 		if err := s.scoreBaselines(ctx); err != nil {
 			s.report.AddViolation("the baselines could not be trained: %v", err)
 		}
@@ -258,7 +258,7 @@ func (s *simulation) chooseFaultServer(layout *localcluster.Layout) *faultserver
 	}
 	options := faultserver.Options{HasVolatileCache: hasServerFault(scenario.ActionPowerLoss, scenario.ActionSlowDisk)}
 	sessionCount := 0
-	for round := 1; round <= s.scenario.RoundCount; round++ {
+	for round := 1; round <= s.scenario.CountAllRounds(); round++ {
 		sessionCount += len(s.population.GetRound(round).Online)
 	}
 	if s.history != nil && sessionCount <= maxCapturedSessionCount {

@@ -21,6 +21,7 @@ import {
   type Codec,
   type Decoded,
 } from "./encoding.js";
+import { checkCondition } from "./errors.js";
 import { Version1Recipe } from "./migration.js";
 
 const bytes32 = defineFixedBytes(32);
@@ -96,6 +97,8 @@ function definePolicy(version: number) {
     shareLifetime: version >= 3 ? i64 : defineAbsent(DEFAULT_SHARE_LIFETIME_NS),
     signingUnixNano: version >= 4 ? i64 : defineAbsent(0n),
     drawInterval: version >= 5 ? i64 : defineAbsent(0n),
+    profileYears: version >= 5 ? int : defineAbsent(0),
+    fleetSize: version >= 5 ? int : defineAbsent(0),
   });
 }
 export type Policy = Decoded<ReturnType<typeof definePolicy>>;
@@ -182,8 +185,25 @@ export const Announcement = defineStruct({
 });
 export type Announcement = Decoded<typeof Announcement>;
 
-export const Bundle = defineStruct({ version: u64, step: u32, models: bytes, publicData: bytes });
-export type Bundle = Decoded<typeof Bundle>;
+const TrainingBundle = defineStruct({ version: u64, step: u32, models: bytes, publicData: bytes });
+const MEASUREMENT_FLAG = 2 ** 31;
+export type Bundle = Decoded<typeof TrainingBundle> & { measurement: Buffer };
+export const Bundle: Codec<Bundle> = {
+  encode: (bundle) =>
+    bundle.measurement.length === 0
+      ? TrainingBundle.encode(bundle)
+      : Buffer.concat([
+          TrainingBundle.encode({ ...bundle, step: bundle.step + MEASUREMENT_FLAG }),
+          bytes.encode(bundle.measurement),
+        ]),
+  read(reader) {
+    const bundle = TrainingBundle.read(reader);
+    if (bundle.step < MEASUREMENT_FLAG) return { ...bundle, measurement: Buffer.alloc(0) };
+    const measurement = bytes.read(reader);
+    checkCondition(measurement.length > 0, "the step has the measurement flag, and the measurement is empty");
+    return { ...bundle, step: bundle.step - MEASUREMENT_FLAG, measurement };
+  },
+};
 
 export const Certificate = defineStruct({
   committeeDigest: bytes32,

@@ -207,6 +207,10 @@ export class Meter {
   ): Promise<Outcome | null> {
     const { round } = context;
     const { policy } = context.task;
+    if (bundle.measurement.length > 0) {
+      this.options.log("skipping the round: it is a measurement round, and this client only trains");
+      return null;
+    }
     if (hasUsedDraw(policy, round, this.storage.state.lastEncryptedRound)) return null;
     const charge = chargeEncryption(policy, round, this.storage.state);
     const header = computeHeader(

@@ -240,7 +240,7 @@ func (c *collector) finish() (*File, error) {
 	case c.sampleCount == 0:
 		return nil, ErrNoReadings
 	case c.TimeZone == nil && c.timeBase != csvfile.BaseOffset:
-		return nil, errNoTimeZone
+		return nil, ErrNoTimeZone
 	case c.endOfDayLine == 0 || c.Timestamps != "" || c.Values == Cumulative:
 	case c.isGrowing && c.midnightCount > 2*c.endOfDayCount:
 		c.addWarning(WarningInference, uint32(c.endOfDayLine), "the time 24:00 is read as the start of the next day; if the timestamps are the ends of their intervals, pass --timestamps end")

@@ -18,7 +18,8 @@ import (
 const maxCheckedTimeCount = 1000
 
 var (
-	errNoTimeZone  = errors.New("the timestamps have no UTC offset; pass the home's zone, as in --time-zone Europe/Berlin")
+	// ErrNoTimeZone means that a file needs [Options.TimeZone].
+	ErrNoTimeZone  = errors.New("the timestamps have no UTC offset; pass the home's zone, as in --time-zone Europe/Berlin")
 	errNoTimestamp = errors.New("no row has a readable timestamp; check the program that writes the file, and --time-column, --date-column and --date-order")
 )
 
@@ -50,8 +51,8 @@ func CheckSettings(ctx context.Context, path string, options Options) error {
 	for headerIndex := 0; ; headerIndex++ {
 		c := newCollector(settings{Options: options, checkCanceled: ctx.Err})
 		switch err := c.checkTimestamps(io.NewSectionReader(input, 0, info.Size()), headerIndex); {
-		case errors.Is(err, errNoTimeZone), errors.Is(err, errNoTimestamp):
-			if !errors.Is(cause, errNoTimeZone) {
+		case errors.Is(err, ErrNoTimeZone), errors.Is(err, errNoTimestamp):
+			if !errors.Is(cause, ErrNoTimeZone) {
 				cause = err
 			}
 		case errors.Is(err, csvfile.ErrNoHeader):
@@ -120,7 +121,7 @@ func resolveTimeLayout(row []string, options *Options) *layout {
 	return nil
 }
 
-// checkTimestamp returns nil, errNoTimestamp or errNoTimeZone. Of earlier rows it uses only the date.
+// checkTimestamp returns nil, errNoTimestamp or ErrNoTimeZone. Of earlier rows it uses only the date.
 func (r *timeReader) checkTimestamp(row []string, line int) error {
 	if r.readSectionRow(row) && r.date != absent || len(row) <= max(r.date, r.time) {
 		return errNoTimestamp
@@ -139,7 +140,7 @@ func (r *timeReader) checkTimestamp(row []string, line int) error {
 
 func (c *collector) checkTimeBase(base csvfile.TimeBase) error {
 	if c.TimeZone == nil && base != csvfile.BaseOffset {
-		return errNoTimeZone
+		return ErrNoTimeZone
 	}
 	return nil
 }

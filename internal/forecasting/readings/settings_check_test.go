@@ -16,7 +16,7 @@ func TestSettingsErrorDoesNotDependOnChannelsOrValues(t *testing.T) {
 		"time,kwh": ",1", "time,a_kwh,b_kwh": ",1,2", "time,register,kwh": ",1.8.0,1", "time,kwh,solar": ",1,2",
 		"time,import_kwh": ",x", "time,net_kwh": ",", "time,export_kwh": ",-1", "time,value": ",1",
 	} {
-		for layout, expected := range map[string]error{time.DateTime: errNoTimeZone, "01/02/2006 15:04": errNoTimeZone, time.RFC3339: nil} {
+		for layout, expected := range map[string]error{time.DateTime: ErrNoTimeZone, "01/02/2006 15:04": ErrNoTimeZone, time.RFC3339: nil} {
 			for _, options := range []Options{{}, {ExportColumns: []string{"solar"}}} {
 				if err := CheckSettings(t.Context(), writeFile(t, formatTable(header, monday, time.Hour, 48, layout, cells)), options); !errors.Is(err, expected) {
 					t.Errorf("%s in the layout %s: error = %v, expected %v", header, layout, err, expected)

@@ -27,7 +27,10 @@ func NewInput(r recipe.Recipe, bundle *protocol.Bundle) (learner.Input, error) {
 	spec := learner.Spec{
 		Kind: learner.Kind(r.Kind), Name: r.Name, SlotCount: r.SlotCount, WeightCount: r.WeightCount, Dimension: r.Dimension(), Parameters: r.Parameters,
 	}
-	return learner.Input{Spec: spec, Step: bundle.Step, Models: set.ListCandidates(), PublicData: bundle.PublicData}, nil
+	if len(bundle.Measurement) > 0 {
+		spec.Kind = learner.Measurement
+	}
+	return learner.Input{Spec: spec, Step: bundle.Step, Models: set.ListCandidates(), PublicData: bundle.PublicData, Measurement: bundle.Measurement}, nil
 }
 
 const (

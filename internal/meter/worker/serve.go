@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"blindcohort/internal/forecasting/forecast"
+	"blindcohort/internal/forecasting/profiles"
 	"blindcohort/internal/forecasting/readings"
 	"blindcohort/internal/learning/update"
 	"blindcohort/internal/meter/external"
@@ -136,7 +137,7 @@ func (s *server) computeUpdate(ctx context.Context, publication *Publication) (l
 	if s.runner != nil && input.Spec.Kind == learner.Training {
 		return s.runner.ComputeUpdate(ctx, input, home)
 	}
-	return forecast.NewLearner(home).ComputeUpdate(ctx, input)
+	return profiles.NewLearner(home, forecast.NewLearner(home)).ComputeUpdate(ctx, input)
 }
 
 // sendResponse sends result with the text of err, and erases it.

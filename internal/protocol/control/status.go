@@ -142,6 +142,8 @@ type Status struct {
 	IdleSeconds  float64          `json:"idle_s"` // since the last round, whatever was published meanwhile; 0 while one is open
 	WaitingFor   string           `json:"waiting_for"`
 	Step         uint32           `json:"step"` // of the training recipe
+	// IsMeasurementRound means that the open round, or else the next, is a measurement round.
+	IsMeasurementRound bool `json:"is_measurement_round,omitzero"`
 	// OpeningUnixNano is when the open round opened, or 0.
 	OpeningUnixNano int64 `json:"opening_unix_nano,omitzero"`
 	// Time is what a majority of the coordinator's clocks has reached. It is zero until enough replicas have answered the leader.
@@ -159,19 +161,24 @@ type Status struct {
 	Allowance  int      `json:"allowance"`
 	HaltReason string   `json:"halt_reason,omitempty"` // why the coordinator paused itself
 	Schedule   Schedule `json:"schedule"`
-	Spending   Spending `json:"spending"`
+	Window     Window   `json:"window,omitzero"`
+	// WindowOpeningTime is when the window next lets a round open, or zero if it does now.
+	WindowOpeningTime time.Time `json:"window_opening_time,omitzero"`
+	Spending          Spending  `json:"spending"`
 	// EarlierBudgetRho bounds the budgets of the epoch's earlier tasks. It is 0 unless the cluster has run all that there may be.
 	EarlierBudgetRho float64 `json:"earlier_budget_rho"`
 	// QueuedChanges describes the operator's changes that are committed and not yet published.
 	QueuedChanges []string `json:"queued_changes,omitempty"`
 
-	Policy       *policy.Policy  `json:"policy,omitempty"`
-	Lease        *LeaseStatus    `json:"lease,omitempty"`
-	Weather      *WeatherStatus  `json:"weather,omitempty"` // of the published bundle
-	RosterCount  int             `json:"roster_count"`
-	TicketCount  int             `json:"ticket_count"`
-	ReceiptCount int             `json:"receipt_count"`
-	Committee    CommitteeStatus `json:"committee"`
+	Policy       *policy.Policy     `json:"policy,omitempty"`
+	Lease        *LeaseStatus       `json:"lease,omitempty"`
+	Weather      *WeatherStatus     `json:"weather,omitempty"` // of the published bundle
+	Measurement  *MeasurementStatus `json:"measurement,omitempty"`
+	Plots        *Plots             `json:"plots,omitempty"` // only with more than one round of history
+	RosterCount  int                `json:"roster_count"`
+	TicketCount  int                `json:"ticket_count"`
+	ReceiptCount int                `json:"receipt_count"`
+	Committee    CommitteeStatus    `json:"committee"`
 
 	// MeterFaults lists the unrevoked meters that have signed something that no correct meter does.
 	MeterFaults MeterFaults `json:"reported_faults"`
@@ -215,6 +222,8 @@ type RoundSummary struct {
 	Step            uint32 `json:"step,omitzero"` // of the training recipe
 	OpeningUnixNano int64  `json:"opening_unix_nano,omitzero"`
 	EndUnixNano     int64  `json:"end_unix_nano,omitzero"`
+	// IsMeasurement marks a round that has trained nothing. Its slots have no loss.
+	IsMeasurement bool `json:"is_measurement,omitzero"`
 }
 
 // OperatorReason is the reason of a round that an operator has abandoned.
@@ -281,4 +290,5 @@ func (s *RoundSummary) CodeStepAndTimes(c *wire.Codec) {
 	wire.Uint32(c, &s.Step)
 	wire.Uint64(c, &s.OpeningUnixNano)
 	wire.Uint64(c, &s.EndUnixNano)
+	c.Bool(&s.IsMeasurement)
 }

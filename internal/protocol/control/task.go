@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"blindcohort/internal/learning/measurement"
 	"blindcohort/internal/learning/optimizer"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/policy"
@@ -39,16 +40,21 @@ type Backup struct {
 	Optimizer optimizer.State
 	// Ancestors holds the [HashModels] of the models from which these were trained, oldest first.
 	Ancestors []wire.Digest
+	// Measurements holds the results of the measurement rounds, oldest first.
+	Measurements []measurement.Record
 }
 
-// Code implements [wire.Message]. The encoding ends with a digest of the content. A backup without ancestors
-// has format version 1.
+// Code implements [wire.Message]. The encoding ends with a digest of the content. It has the lowest format version
+// that can hold the content.
 func (b *Backup) Code(c *wire.Codec) {
-	isVersion1 := len(b.Ancestors) == 0
-	c.Version1Or2(&isVersion1)
+	version := b.getFormatVersion()
+	c.VersionUpTo(&version, 3)
 	parts := []wire.Message{&b.Version, &b.Optimizer}
-	if !isVersion1 {
+	if version >= 2 {
 		parts = append(parts, wire.Func(func(c *wire.Codec) { wire.List(c, &b.Ancestors) }))
+	}
+	if version >= 3 {
+		parts = append(parts, wire.Func(func(c *wire.Codec) { wire.List(c, &b.Measurements) }))
 	}
 	for _, part := range parts {
 		part.Code(c)
@@ -56,9 +62,16 @@ func (b *Backup) Code(c *wire.Codec) {
 	expected := wire.Hash("backup", parts...)
 	actual := expected
 	actual.Code(c)
-	if actual != expected || isVersion1 != (len(b.Ancestors) == 0) {
+	if actual != expected || version != b.getFormatVersion() {
 		c.Failf("checksum does not match: the backup is damaged")
 	}
+}
+
+func (b *Backup) getFormatVersion() uint8 {
+	if len(b.Measurements) > 0 {
+		return 3
+	}
+	return uint8(1 + min(len(b.Ancestors), 1))
 }
 
 // DescribeModels names the models for an operator.

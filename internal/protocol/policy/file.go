@@ -38,7 +38,9 @@ type file struct {
 	Epsilon           float64 `toml:"epsilon" comment:"Each home's privacy budget, over all tasks of a budget epoch."`
 	Delta             float64 `toml:"delta"`
 	MaxParticipations int     `toml:"max_participations" comment:"The number of uploads that the budget pays for."`
-	NoiseMultiplier   float64 `toml:"noise_multiplier" comment:"The noise on a total, in clip norms. The three values above set its minimum."`
+	ProfileYears      int     `toml:"profile_years" comment:"This many of those uploads are reserved for load profiles, at most one a year."`
+	FleetSize         int     `toml:"fleet_size" comment:"The number of homes to which load profiles are scaled by default."`
+	NoiseMultiplier   float64 `toml:"noise_multiplier" comment:"The noise on a total, in clip norms. Epsilon, delta and max_participations set its minimum."`
 	MinRosterSize     int     `toml:"min_roster_size" comment:"The fewest and the most meters in a round."`
 	MaxRosterSize     int     `toml:"max_roster_size"`
 	MinUploadFraction float64 `toml:"min_upload_fraction" comment:"Nothing is decrypted unless this fraction of the roster uploads."`
@@ -58,6 +60,8 @@ func (p *Policy) FormatFile() ([]byte, error) {
 		Epsilon:           p.Epsilon,
 		Delta:             p.Delta,
 		MaxParticipations: p.MaxParticipations,
+		ProfileYears:      p.ProfileYears,
+		FleetSize:         p.FleetSize,
 		NoiseMultiplier:   p.NoiseMultiplier,
 		MinRosterSize:     p.MinRosterSize,
 		MaxRosterSize:     p.MaxRosterSize,
@@ -124,6 +128,8 @@ func ParseFile(data []byte) (Policy, error) {
 		Epsilon:           content.Epsilon,
 		Delta:             content.Delta,
 		MaxParticipations: content.MaxParticipations,
+		ProfileYears:      content.ProfileYears,
+		FleetSize:         content.FleetSize,
 		NoiseMultiplier:   content.NoiseMultiplier,
 		MinRosterSize:     content.MinRosterSize,
 		MaxRosterSize:     content.MaxRosterSize,
@@ -191,6 +197,8 @@ func checkFileKeys(data []byte, formatVersion int) error {
 	}
 	if formatVersion < firstDrawIntervalVersion {
 		delete(expected, "draw_interval")
+		delete(expected, "profile_years")
+		delete(expected, "fleet_size")
 	}
 	if formatVersion < firstModelFreeVersion {
 		if expected["recipe"], err = newVersion1RecipeTable(); err != nil {

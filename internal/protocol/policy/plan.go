@@ -52,6 +52,7 @@ type Request struct {
 	MaxRound                          uint32
 	Epsilon, Delta, MinUploadFraction float64
 	MaxParticipations                 int
+	ProfileYears, FleetSize           int
 	ShareLifetime, DrawInterval       time.Duration
 	// StolenKeyBound defaults to the largest value that is safe and fits, up to 1% of MinRosterSize.
 	StolenKeyBound *int
@@ -74,7 +75,9 @@ func Plan(request Request) (Policy, error) {
 		Epsilon:           cmp.Or(request.Epsilon, DefaultEpsilon),
 		Delta:             cmp.Or(request.Delta, DefaultDelta),
 		MinUploadFraction: cmp.Or(request.MinUploadFraction, DefaultMinUploadFraction),
-		MaxParticipations: cmp.Or(request.MaxParticipations, DefaultMaxParticipations),
+		MaxParticipations: cmp.Or(request.MaxParticipations, DefaultMaxParticipations+request.ProfileYears),
+		ProfileYears:      request.ProfileYears,
+		FleetSize:         request.FleetSize,
 		MinRosterSize:     request.MinRosterSize,
 		MaxRosterSize:     request.MaxRosterSize,
 		MinEligibleCount:  int(eligibleMargin * request.EligibleFraction * float64(request.MinRosterSize)),
@@ -83,8 +86,9 @@ func Plan(request Request) (Policy, error) {
 		ReceiptKey:        request.ReceiptKey,
 	}
 	p.DrawInterval = cmp.Or(request.DrawInterval, chooseDrawInterval(p.MaxRound))
-	if request.MaxRound == 0 { // the draws last for a default lease
-		p.MaxRound = max(p.MaxRound, uint32(math.Ceil(defaultLeaseTime.Seconds()/float64(p.getIntervalSeconds()))))
+	if request.MaxRound == 0 { // the draws last for a default lease, and for the load profiles
+		lifetime := max(defaultLeaseTime.Seconds(), float64(p.ProfileYears)*profileYear.Seconds())
+		p.MaxRound = max(p.MaxRound, uint32(math.Ceil(lifetime/float64(p.getIntervalSeconds()))))
 	}
 	p.NoiseMultiplier = privacy.NoiseMultiplier(p.Epsilon, p.Delta, p.MaxParticipations)
 	if math.IsInf(p.NoiseMultiplier, 1) && p.Epsilon >= minEpsilon && p.MaxParticipations > 0 {

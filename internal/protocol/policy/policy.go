@@ -48,6 +48,10 @@ type Policy struct {
 	MinUploadFraction float64 `json:"min_upload_fraction"`
 	// MaxParticipations is the number of uploads that an unspent budget pays for.
 	MaxParticipations int `json:"max_participations"`
+	// ProfileYears of those uploads are reserved for measurement rounds, at most one a year. FleetSize is the number of homes
+	// to which their results are scaled by default. Both are absent before version 5.
+	ProfileYears int `json:"profile_years,omitzero"`
+	FleetSize    int `json:"fleet_size,omitzero"`
 
 	// MinRosterSize and MaxRosterSize bound the number of meters in a round, inclusively.
 	MinRosterSize int `json:"min_roster_size"`
@@ -109,6 +113,8 @@ func (p *Policy) Code(c *wire.Codec) {
 	}
 	if version >= 5 {
 		wire.Uint64(c, &p.DrawInterval)
+		c.Int(&p.ProfileYears)
+		c.Int(&p.FleetSize)
 	}
 }
 

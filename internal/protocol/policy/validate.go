@@ -32,7 +32,7 @@ func (p *Policy) Validate() error {
 		return err
 	}
 	for _, check := range []func() error{
-		p.checkRanges, p.checkDrawInterval, p.checkBudget, p.checkRangeSize, p.checkStolenKeyBound,
+		p.checkRanges, p.checkProfiles, p.checkDrawInterval, p.checkBudget, p.checkRangeSize, p.checkStolenKeyBound,
 		p.checkEncryption, p.checkFailureBudget, p.checkProofAttempts,
 	} {
 		if err := check(); err != nil {

@@ -15,7 +15,7 @@ func (s *State) newBackup() *control.Backup {
 	if s.optimizer == nil {
 		return nil
 	}
-	return &control.Backup{Version: s.bundle.Version, Optimizer: *s.optimizer, Ancestors: s.ancestors}
+	return &control.Backup{Version: s.bundle.Version, Optimizer: *s.optimizer, Ancestors: s.ancestors, Measurements: s.measurement.records}
 }
 
 // findModelSource returns the models from which the pending changes continue, or nil.

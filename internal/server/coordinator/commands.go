@@ -39,6 +39,7 @@ func newDefinition(authority identity.PublicKey) machine.Definition[*State] {
 			new(recordLossAfterRestart),
 			new(recordCheckpointIDs),
 			new(recordClock),
+			new(startMeasurement), new(setPlots), new(changeWindow),
 		},
 		OldSnapshotDecoders: listOldSnapshotDecoders(),
 		NewStateLossCommand: func(loss replica.StateLoss) command { return &noteOwnLoss{loss} },

@@ -46,10 +46,12 @@ func (p *publishChanges) Apply(s *State, _ []byte) error {
 	if p.PendingRevision != s.pending.revision || p.Bundle.Version <= s.bundle.Version || !s.mayPublishTask(&p.Task) {
 		return protocol.Errorf(protocol.Conflict, "bundle %v is outdated", p.Bundle.Version)
 	}
-	s.setOptimizer(&p.Optimizer, s.findModelSource())
+	source := s.findModelSource()
+	s.setOptimizer(&p.Optimizer, source)
 	s.carrySpendingInto(&p.Task.Policy)
 	s.carrySleepingMetersInto(&p.Task.Policy)
 	s.task, s.bundle = &p.Task, p.Bundle
+	s.carryMeasurements(source)
 	s.pending = pendingChanges{revision: s.pending.revision}
 	s.revision++
 	return nil
@@ -63,6 +65,8 @@ func (o *openRound) Apply(s *State, _ []byte) error {
 	}
 	if obstacle := s.findObstacle(); obstacle != "" {
 		return protocol.Errorf(protocol.Conflict, "round %v cannot open: %s", o.Round, obstacle)
+	} else if s.hasOutdatedMeasurement() {
+		return protocol.Errorf(protocol.Conflict, "round %v cannot open: a measurement has started or stopped since its bundle", o.Round)
 	}
 	context, err := protocol.NewRound(o.Round, s.task, s.authority)
 	if err != nil {
@@ -72,7 +76,7 @@ func (o *openRound) Apply(s *State, _ []byte) error {
 	if s.task.Policy.HasClockNumbers() {
 		s.lastOpenedRound = o.Round
 	}
-	if s.allowance != control.Unlimited {
+	if s.allowance != control.Unlimited && !s.bundle.IsMeasurement() {
 		s.allowance--
 		s.round.hasUsedAllowance = s.hasVersion4Rules
 	}
@@ -94,7 +98,7 @@ func (s *State) findObstacle() string {
 			"`blindcohort authority task policy.toml` and `blindcohort operator task`; a rebuilt cluster needs a new task, with --restore or, without a backup, --discard-models"
 	case len(s.shards) == 0:
 		return missingShardObstacle
-	case int(s.bundle.Step) > s.task.Policy.Recipe.RoundCount:
+	case int(s.bundle.Step) > s.task.Policy.Recipe.RoundCount && !s.measurement.isActive():
 		return fmt.Sprintf("a new task: all %d training steps are complete, and the final models stay published; "+
 			"save them with `blindcohort operator backup BACKUP_FILE`; to train further, sign and publish a new task, which starts at step 1", s.task.Policy.Recipe.RoundCount)
 	case !s.task.Policy.HasClockNumbers() && s.bundle.Version.Number() > s.task.Policy.MaxRound:
@@ -103,7 +107,7 @@ func (s *State) findObstacle() string {
 		return fmt.Sprintf("a task for a larger fleet: this one draws verifiers for at most %d shards", s.task.Policy.RangeLimit())
 	case s.haltReason != "":
 		return "`blindcohort operator resume`: " + s.haltReason
-	case s.allowance == 0:
+	case s.allowance == 0 && !s.measurement.isActive():
 		return "`blindcohort operator resume --rounds 1`: training is paused; without --rounds, it continues until the task is complete"
 	}
 	return ""
@@ -315,10 +319,18 @@ func (f *finishRound) endRound(s *State) {
 	s.recordRoundSpending(f.Summary.Outcome)
 	s.history, s.totals = appendBounded(s.history, s.addStepAndTime(f.Summary), maxHistoryCount), nil
 	if f.Result != nil {
+		s.totals = f.Result.Totals
+	}
+	isExhausted := false
+	if s.bundle.IsMeasurement() {
+		isExhausted = s.recordMeasuredRound(f)
+	} else if f.Result != nil {
 		s.setOptimizer(&f.Result.Optimizer, s.newBackup())
-		s.totals, s.bundle.Models = f.Result.Totals, f.Result.Models
+		s.measurement.followTraining(s.optimizer)
+		s.bundle.Models = f.Result.Models
 		s.bundle.Step++
 	}
+	s.bundle.Measurement = s.measurement.encodeActive()
 	s.recordFinalCheckpoints()
 	// The evidence of an endorsed round is served whatever its outcome, so the shards must keep its receipts.
 	if f.Summary.Outcome == control.Published || s.hasVersion4Rules && s.round.phase == protocol.PhaseDecrypt {
@@ -326,7 +338,7 @@ func (f *finishRound) endRound(s *State) {
 	}
 	if f.Summary.Outcome == control.Published {
 		s.failureCount = 0
-	} else if !f.ByOperator {
+	} else if !f.ByOperator && !isExhausted {
 		if s.failureCount++; s.failureCount >= maxFailureCount {
 			s.haltReason = fmt.Sprintf("training halted after %d consecutive rounds without a result; in the last, %s", s.failureCount, f.Summary.Reason)
 		}

@@ -44,6 +44,10 @@ func (a *setAllowance) Apply(s *State, _ []byte) error {
 		return protocol.Errorf(protocol.Conflict, "a round has opened since the request; check the status and repeat it if needed")
 	}
 	s.allowance, s.round.hasUsedAllowance = a.Count, false
+	if a.Count == 0 && s.measurement.isActive() {
+		s.measurement.plannedRoundCount = 0
+		s.revision++
+	}
 	if a.Count > 0 && s.haltReason != "" {
 		s.haltReason, s.failureCount = "", 0
 	}

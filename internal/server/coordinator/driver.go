@@ -235,6 +235,8 @@ func (d *driver) newStatus(historyCount int) *control.Status {
 		EarlierBudgetRho: state.earlierBudgetRho,
 		Spending:         state.spending,
 		Weather:          control.NewWeatherStatus(state.bundle.PublicData),
+		Measurement:      state.measurement.newStatus(),
+		Window:           state.window,
 		HaltReason:       state.haltReason,
 		Schedule:         state.getSchedule(),
 		QueuedChanges:    state.describeQueuedChanges(),
@@ -249,6 +251,10 @@ func (d *driver) newStatus(historyCount int) *control.Status {
 		MeterSuspicions:  state.listFaults().SelectKinds(control.SuspicionKinds...),
 		History:          state.history[max(len(state.history)-historyCount, 0):],
 	}
+	status.IsMeasurementRound = state.round.phase == protocol.PhaseIdle && state.measurement.isActive() || state.round.phase != protocol.PhaseIdle && state.bundle.IsMeasurement()
+	if historyCount > 1 {
+		status.Plots = state.plots
+	}
 	if state.task != nil {
 		status.Policy, status.Lease = &state.task.Policy, state.newLeaseStatus()
 	}
@@ -258,6 +264,9 @@ func (d *driver) newStatus(historyCount int) *control.Status {
 	seen := d.observeCoordinator(state)
 	if status.MayHaveForgottenSteps = seen.mayHaveForgottenSteps; !seen.clock.isUnknown {
 		state.fillNumbering(status, seen)
+		if delay := state.extendToWindow(status.Time, 0); delay > 0 {
+			status.WindowOpeningTime = status.Time.Add(delay)
+		}
 		for index := range status.Groups {
 			d.monitor.fillClockOffsets(&status.Groups[index], seen)
 		}

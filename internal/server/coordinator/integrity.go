@@ -18,16 +18,17 @@ import (
 // guardedValues are the parts of a [State] that a result consists of or depends on. The key holders'
 // verdicts and shares are not among them, because decoding tolerates wrong ones.
 type guardedValues struct {
-	task      *policy.Task
-	optimizer *optimizer.State
-	bundle    protocol.Bundle
-	pending   pendingChanges
-	sum       *control.Sum
-	totals    control.Totals
+	task        *policy.Task
+	optimizer   *optimizer.State
+	bundle      protocol.Bundle
+	pending     pendingChanges
+	sum         *control.Sum
+	totals      control.Totals
+	measurement measurementState
 }
 
 func (s *State) getGuardedValues() guardedValues {
-	return guardedValues{s.task, s.optimizer, s.bundle, s.pending, s.round.sum, s.totals}
+	return guardedValues{s.task, s.optimizer, s.bundle, s.pending, s.round.sum, s.totals, s.measurement}
 }
 
 func (v guardedValues) computeDigest() wire.Digest {
@@ -38,6 +39,9 @@ func (v guardedValues) computeDigest() wire.Digest {
 		v.pending.Code(c)
 		wire.Optional(c, &v.sum)
 		v.totals.Code(c)
+		if len(v.measurement.records) > 0 { // other states keep the digest of earlier releases
+			v.measurement.Code(c)
+		}
 	}))
 }
 

@@ -79,6 +79,7 @@ func (r *renumberBundle) Apply(s *State, _ []byte) error {
 		return err
 	}
 	s.bundle.Version++
+	s.bundle.Measurement = s.measurement.encodeActive()
 	s.revision++
 	return nil
 }
@@ -86,7 +87,7 @@ func (r *renumberBundle) Apply(s *State, _ []byte) error {
 // needsRenumbering reports whether meters would refuse a round under the current version, or may have had one.
 func (s *State) needsRenumbering(seen *observations) bool {
 	terms, number := &s.task.Policy, s.bundle.Version.Number()
-	return seen.mayHaveForgottenSteps || terms.GetDraw(number) < getMinDraw(terms, s.lastOpenedRound) ||
+	return seen.mayHaveForgottenSteps || s.hasOutdatedMeasurement() || terms.GetDraw(number) < getMinDraw(terms, s.lastOpenedRound) ||
 		seen.getMajorityTime().Sub(terms.GetRoundTime(number)).Abs() > maxVersionAge
 }
 

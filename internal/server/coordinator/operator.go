@@ -27,6 +27,9 @@ func (s *Service) registerOperatorRoutes(routers httpapi.Routers) {
 		control.RouteSchedule: s.serveSchedule,
 		control.RouteTask:     s.serveTask,
 		control.RouteWeather:  s.serveWeather,
+		control.RouteMeasure:  s.serveMeasure,
+		control.RoutePlots:    s.servePlots,
+		control.RouteWindow:   s.serveWindow,
 		control.RouteShard:    s.serveShard,
 
 		control.RouteMergeWeather: s.serveMergeWeather,

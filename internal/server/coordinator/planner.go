@@ -249,14 +249,14 @@ func (s *State) findOpeningObstacle(now time.Time) string {
 	return cmp.Or(s.findLeaseObstacle(now), s.findLifetimeObstacle())
 }
 
-// computeOpeningDelay returns the time until the next round has its draw, and the round interval has passed.
-// A replacement of the committee needs only the draw.
+// computeOpeningDelay returns the time until the next round has its draw, the round interval has passed and the window is open.
+// A replacement of the committee needs no interval.
 func (s *State) computeOpeningDelay(seen *observations) time.Duration {
 	drawDelay, _ := s.computeDrawDelay(seen.getMajorityTime()) // the error is an obstacle
 	if s.countReplacements() > 0 {
-		return drawDelay
+		return s.extendToWindow(seen.getMajorityTime(), drawDelay)
 	}
-	return max(drawDelay, s.schedule.RoundInterval-s.measureIdleTime(seen))
+	return s.extendToWindow(seen.getMajorityTime(), max(drawDelay, s.schedule.RoundInterval-s.measureIdleTime(seen)))
 }
 
 // chooseCommittee fixes the roster.

@@ -131,6 +131,13 @@ func (p *planner) prepareResult(s *State) *finishRound {
 	if !slices.Contains(verdict.Passed, true) {
 		finish = s.newFinish(control.Refused, fmt.Sprintf("%s reached %.0f", control.ThinSlotsReason, parameters.ReleaseThreshold(s.round.sum.ContributorCount)))
 	}
+	if s.bundle.IsMeasurement() {
+		for index, slot := range s.decodeMeasuredRound(totals).Slots {
+			finish.Summary.Slots[index] = control.SlotSummary{Released: slot.Mean != nil, Size: slot.Size}
+		}
+		finish.Result = &roundResult{Totals: totals, Optimizer: *s.optimizer}
+		return finish
+	}
 	inputs := make([]optimizer.Total, len(totals))
 	for slot, total := range totals {
 		inputs[slot] = optimizer.Total(total)

@@ -16,7 +16,7 @@ import (
 // addStepAndTime completes the summary of the open round.
 func (s *State) addStepAndTime(summary control.RoundSummary) control.RoundSummary {
 	if s.hasVersion5Rules {
-		summary.Step, summary.OpeningUnixNano = s.bundle.Step, s.round.openingUnixNano
+		summary.Step, summary.OpeningUnixNano, summary.IsMeasurement = s.bundle.Step, s.round.openingUnixNano, s.bundle.IsMeasurement()
 	}
 	return summary
 }

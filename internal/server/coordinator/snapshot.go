@@ -22,6 +22,9 @@ func (s *State) Code(c *wire.Codec) {
 	s.losses.firstKnownRound.Code(c)
 	s.round.chain.Code(c)
 	s.round.clock.Code(c)
+	s.measurement.Code(c)
+	wire.Optional(c, &s.plots)
+	s.window.Code(c)
 }
 
 // codeVersion4 codes the fields of snapshot format version 4, with which version 5 starts.

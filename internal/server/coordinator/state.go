@@ -34,6 +34,7 @@ type State struct {
 
 	revision     uint64 // rises with every change that meters or shards can observe
 	schedule     control.Schedule
+	window       control.Window
 	allowance    int
 	failureCount int // consecutive rounds without a result
 	haltReason   string
@@ -46,11 +47,13 @@ type State struct {
 	pending   pendingChanges
 	round     roundState
 
-	history  []control.RoundSummary
-	evidence []roundEvidence
-	totals   control.Totals // of the last round in history
-	losses   lossLedger
-	faults   control.MeterFaults
+	history     []control.RoundSummary
+	evidence    []roundEvidence
+	measurement measurementState
+	plots       *control.Plots
+	totals      control.Totals // of the last round in history
+	losses      lossLedger
+	faults      control.MeterFaults
 
 	requestIDs       []uint64 // of the latest operator requests that took effect
 	isScheduleChosen bool     // see [chooseSchedule]

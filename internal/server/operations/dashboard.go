@@ -27,7 +27,7 @@ var assets embed.FS
 var getTemplate = sync.OnceValue(func() *template.Template {
 	return template.Must(template.New("dashboard.html").Funcs(template.FuncMap{
 		"formatDuration": overview.FormatDuration,
-		"formatStep":     overview.FormatStep,
+		"formatStep":     overview.FormatSummaryStep,
 		"formatTime":     overview.FormatTime,
 		"splitCommands":  new(Source).splitCommands, // serveDashboard substitutes its own Source
 		"describeMember": newMemberView,
@@ -47,6 +47,7 @@ type page struct {
 	*overview.Report
 	Phases               []phaseView
 	LossChart, SizeChart chart
+	PlotCharts           []chart
 	RecentRounds         []control.RoundSummary // newest first
 	SlotIndexes          []int
 }
@@ -119,6 +120,11 @@ func (p *page) setReport(report *overview.Report) {
 	}
 	if report.Training != nil {
 		p.LossChart, p.SizeChart = newLossChart(report.Training), newSizeChart(report.Training.Rounds)
+	}
+	if report.Plots != nil {
+		for _, plot := range report.Plots.Plots {
+			p.PlotCharts = append(p.PlotCharts, newPlotChart(plot))
+		}
 	}
 	p.RecentRounds = slices.Clone(report.History[max(len(report.History)-tableRoundCount, 0):])
 	slices.Reverse(p.RecentRounds)

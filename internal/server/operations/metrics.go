@@ -208,6 +208,8 @@ func collectLastRound(w metricWriter, summary *control.RoundSummary) {
 		labeled.writeFlag("slot_released", "1 if the last finished round released the slot.", slot.Released)
 		if slot.Released {
 			labeled.writeGauge("slot_noised_size", "The noised number of meters in a released slot.", slot.Size)
+		}
+		if slot.Released && !summary.IsMeasurement {
 			labeled.writeGauge("slot_noised_loss", "The noised loss of a released slot.", slot.Loss)
 		}
 	}

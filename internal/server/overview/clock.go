@@ -66,3 +66,8 @@ func (r *Report) listDrawWarnings() []string {
 	return []string{fmt.Sprintf("the task has %d draws left for %d training steps. Sign the same policy file again with `blindcohort authority task`, "+
 		"and publish it with `blindcohort operator task`; training continues at its step", r.Draws.RemainingCount, stepCount)}
 }
+
+// isWaitingForWindow allows for the time that a round takes to open once the window has.
+func isWaitingForWindow(status *control.Status) bool {
+	return !status.WindowOpeningTime.IsZero() || status.Window.ComputeDelay(status.Time.Add(-openingTimeout), func(time.Time) int { return 0 }) > 0
+}

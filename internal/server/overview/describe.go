@@ -51,11 +51,13 @@ func (r *Report) isFinished() bool { return r.State == StateComplete || r.State 
 func (r *Report) DescribeAllowance() string {
 	if r.isFinished() {
 		return "the task has no steps left"
+	} else if r.IsMeasuring() && r.HaltReason == "" {
+		return "rounds open until the measurement is complete"
 	}
 	if r.HaltReason != "" {
 		const remedy = ", so no round opens until an operator publishes a new task and resumes training"
 		switch {
-		case r.Policy == nil:
+		case r.Policy == nil || r.IsMeasuring():
 		case r.CountCompletedSteps() >= r.Policy.Recipe.RoundCount:
 			return "the task has no steps left" + remedy
 		case hasExhaustedDraws(r.Status):

@@ -176,15 +176,15 @@ func classifyState(status *control.Status) State {
 		return StateSetup
 	case status.HaltReason != "":
 		return StateHalted
-	case int(status.Step) > status.Policy.Recipe.RoundCount:
+	case int(status.Step) > status.Policy.Recipe.RoundCount && !status.IsMeasuring():
 		return StateComplete
 	case len(status.Groups) == 1: // the coordinator alone
 		return StateSetup
-	case status.Allowance == 0:
+	case status.Allowance == 0 && !status.IsMeasuring():
 		return StatePaused
 	case hasExhaustedDraws(status):
 		return StateBlocked
-	case isWaitingForDraw(status):
+	case isWaitingForDraw(status) || isWaitingForWindow(status):
 		return StateRunning
 	case max(status.PhaseSeconds, status.IdleSeconds) > status.Schedule.RoundInterval.Seconds()+openingTimeout.Seconds():
 		return StateBlocked

@@ -26,12 +26,20 @@ func FormatStep(step uint32) string {
 	return fmt.Sprint(step)
 }
 
+// FormatSummaryStep is [FormatStep] for a round that may be a measurement round.
+func FormatSummaryStep(summary control.RoundSummary) string {
+	if summary.IsMeasurement {
+		return "measurement"
+	}
+	return FormatStep(summary.Step)
+}
+
 // FormatRound returns a phrase such as "step 3 of task 1 (opened 2027-01-09 14:03:11 UTC)". If status does not have the
 // round, the phrase has the time of its number, or else its ID.
 func FormatRound(status *control.Status, round protocol.RoundID) string {
 	var known control.RoundSummary
 	if round == status.Round {
-		known = control.RoundSummary{Step: status.Step, OpeningUnixNano: status.OpeningUnixNano}
+		known = control.RoundSummary{Step: status.Step, OpeningUnixNano: status.OpeningUnixNano, IsMeasurement: status.IsMeasurementRound}
 	}
 	for _, summary := range status.History {
 		if summary.Round == round {
@@ -45,6 +53,9 @@ func FormatRound(status *control.Status, round protocol.RoundID) string {
 		return fmt.Sprintf("round %v", round)
 	}
 	text := fmt.Sprintf("step %d of task %d", known.Step, round.Sequence())
+	if known.IsMeasurement {
+		text = fmt.Sprintf("a measurement round of task %d", round.Sequence())
+	}
 	if known.OpeningUnixNano != 0 {
 		text += fmt.Sprintf(" (opened %s)", FormatTime(known.OpeningUnixNano))
 	}
@@ -53,7 +64,7 @@ func FormatRound(status *control.Status, round protocol.RoundID) string {
 
 // DescribeCurrentRound names the open or the next round. The report must have a policy.
 func (r *Report) DescribeCurrentRound() string {
-	if r.CountCompletedSteps() >= r.Policy.Recipe.RoundCount {
+	if r.CountCompletedSteps() >= r.Policy.Recipe.RoundCount && !r.IsMeasurementRound {
 		return fmt.Sprintf("none left in task %d", r.Policy.Sequence)
 	}
 	return FormatRound(r.Status, r.Round)

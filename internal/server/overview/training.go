@@ -50,14 +50,15 @@ type LossEstimate struct {
 // listScheduleRounds returns the rounds of the current task, and those of the earlier tasks whose training it continues.
 func listScheduleRounds(status *control.Status) []control.RoundSummary {
 	sequence, nextStep := status.Policy.Sequence, status.Step
-	for index, summary := range slices.Backward(status.History) {
+	history := slices.DeleteFunc(slices.Clone(status.History), func(summary control.RoundSummary) bool { return summary.IsMeasurement })
+	for index, summary := range slices.Backward(history) {
 		isContinued := nextStep > 1 && (summary.Step == nextStep-1 || summary.Step == nextStep && summary.Outcome != control.Published)
 		if summary.Round.Sequence() != sequence && !isContinued {
-			return status.History[index+1:]
+			return history[index+1:]
 		}
 		sequence, nextStep = summary.Round.Sequence(), summary.Step
 	}
-	return status.History
+	return history
 }
 
 func summarizeTraining(status *control.Status, parameters *lattice.Parameters) *Training {

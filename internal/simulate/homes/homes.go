@@ -17,6 +17,8 @@ import (
 const (
 	// HeldOutDayCount is the number of days on which forecasts are scored.
 	HeldOutDayCount = 14
+	// LaterDayCount is the number of days on which load profiles are scored.
+	LaterDayCount = 365
 	// maxDayCount covers the days that a meter trains on, and their own history.
 	maxDayCount = daily.MaxDayCount
 	// forecastHistoryDayCount covers the days from which a forecast mixes the models, and their history.
@@ -33,13 +35,13 @@ type Homes struct {
 // New returns the homes of the population of s.
 func New(s *scenario.Scenario, p *population.Population) *Homes {
 	h := &Homes{scenario: s, population: p}
-	h.fleet = synthetic.NewFleet(s.Seed, s.Data.StartDayOfYear, h.countDays(s.RoundCount)+HeldOutDayCount)
+	h.fleet = synthetic.NewFleet(s.Seed, s.Data.StartDayOfYear, h.countDays(s.RoundCount)+max(HeldOutDayCount, s.CountProfileYears()*LaterDayCount))
 	return h
 }
 
-// countDays returns the number of days that precede round.
+// countDays returns the number of days that precede round. Measurement rounds add none.
 func (h *Homes) countDays(round int) int {
-	return h.scenario.Data.HistoryDays + (round-1)*h.scenario.Data.DaysPerRound
+	return h.scenario.Data.HistoryDays + (min(round, h.scenario.RoundCount)-1)*h.scenario.Data.DaysPerRound
 }
 
 // GenerateReadings returns the readings that meter id has in round.
@@ -54,6 +56,19 @@ func (h *Homes) GenerateTestReadings(id identity.MeterID) (home *readings.Hourly
 	lastRound := h.scenario.RoundCount
 	firstDayIndex = min(h.countDays(lastRound), forecastHistoryDayCount)
 	return h.fleet.Generate(h.describeHome(id, lastRound), h.countDays(lastRound)-firstDayIndex, firstDayIndex+HeldOutDayCount), firstDayIndex
+}
+
+// GetMeasuredPeriod returns the last day and the number of the days with readings in a measurement round.
+func (h *Homes) GetMeasuredPeriod() (lastDay weather.Date, dayCount int) {
+	dayCount = h.countDays(h.scenario.RoundCount)
+	return weather.DateOf(h.fleet.Date(dayCount - 1)), dayCount
+}
+
+// GenerateLaterLoad returns the load of meter id on the days after the measurement, without the defects of its readings.
+func (h *Homes) GenerateLaterLoad(id identity.MeterID) *readings.Hourly {
+	home := h.describeHome(id, h.scenario.RoundCount)
+	home.Defects = synthetic.Defects{}
+	return h.fleet.Generate(home, h.countDays(h.scenario.RoundCount), LaterDayCount)
 }
 
 // GetWeather returns the weather that is known in round: the past days and the next day's forecast.

@@ -10,6 +10,7 @@ import (
 
 	"blindcohort/internal/crypto/lattice/encrypt"
 	"blindcohort/internal/forecasting/forecast"
+	"blindcohort/internal/forecasting/profiles"
 	"blindcohort/internal/meter"
 	"blindcohort/internal/meter/device"
 	"blindcohort/internal/meter/store"
@@ -236,7 +237,8 @@ func (s *session) ComputeUpdate(ctx context.Context, input learner.Input) (train
 	if s.round.scenario.Assignment == scenario.AssignmentFixed {
 		options = append(options, forecast.WithSlot(s.behavior.GroupIndex))
 	}
-	s.addCPUTime(device.Train, measureCPUTime(func() { trained, err = forecast.NewLearner(home, options...).ComputeUpdate(ctx, input) }))
+	homeLearner := profiles.NewLearner(home, forecast.NewLearner(home, options...))
+	s.addCPUTime(device.Train, measureCPUTime(func() { trained, err = homeLearner.ComputeUpdate(ctx, input) }))
 	s.round.recorder.recordTraining(s, home, trained)
 	return trained, err
 }

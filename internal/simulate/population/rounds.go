@@ -27,9 +27,9 @@ func (p *Population) generateRounds() error {
 	for id, record := range p.meters {
 		g.enrolled[id], g.groupIndexes[id] = id < p.scenario.EnrolledCount, record.groupIndex
 	}
-	for round := 1; round <= p.scenario.RoundCount; round++ {
+	for round := 1; round <= p.scenario.CountAllRounds(); round++ {
 		var result Round
-		if round > 1 {
+		if round > 1 && !p.scenario.IsMeasurementRound(round) {
 			result.Removed = g.removeMeters(round)
 			result.Joined = g.enrollMeters(round)
 		}

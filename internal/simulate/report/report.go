@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"blindcohort/internal/forecasting/profiles"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/protocol/identity"
@@ -35,6 +36,10 @@ type Report struct {
 	ForecastMAE  *ForecastMAE `json:"forecast_mae,omitempty"`
 	// Agreement is that after the last training round, or nil if the slots were not scored.
 	*Agreement
+
+	// DemandErrorPercent and Groups come from the measurement rounds.
+	DemandErrorPercent *float64               `json:"demand_error_percent,omitempty"`
+	Groups             []profiles.Description `json:"groups,omitempty"`
 }
 
 // ForecastMAE holds day-ahead mean absolute errors in kWh per hour, on held-out days.
@@ -51,6 +56,7 @@ type ForecastMAE struct {
 type Round struct {
 	Round           int                `json:"round"`
 	RoundID         protocol.RoundID   `json:"round_id"`
+	IsMeasurement   bool               `json:"is_measurement,omitempty"`
 	Outcome         control.Outcome    `json:"outcome"`
 	Reason          string             `json:"reason,omitempty"`
 	DurationSeconds float64            `json:"duration_s"`
@@ -139,6 +145,7 @@ type Builder struct {
 	scenario            *scenario.Scenario
 	population          *population.Population
 	participationCounts map[identity.MeterID]int
+	isMeasured          map[identity.MeterID]bool
 	bundleDigests       map[protocol.RoundID]wire.Digest
 	justifiedFaults     map[protocol.RoundID]map[control.MeterFault]bool
 }
@@ -150,6 +157,7 @@ func NewBuilder(s *scenario.Scenario, p *population.Population) *Builder {
 		scenario:            s,
 		population:          p,
 		participationCounts: map[identity.MeterID]int{},
+		isMeasured:          map[identity.MeterID]bool{},
 		bundleDigests:       map[protocol.RoundID]wire.Digest{},
 		justifiedFaults:     map[protocol.RoundID]map[control.MeterFault]bool{},
 	}

@@ -64,6 +64,7 @@ func (b *Builder) AddRound(evidence Evidence) *Round {
 	b.Rounds = append(b.Rounds, Round{
 		Round:                  len(b.Rounds) + 1,
 		RoundID:                summary.Round,
+		IsMeasurement:          summary.IsMeasurement,
 		Outcome:                summary.Outcome,
 		Reason:                 summary.Reason,
 		DurationSeconds:        evidence.Duration.Seconds(),
@@ -145,15 +146,14 @@ func (c *roundCheck) countReceipts() {
 	r.OnlineCount = len(c.meters)
 	for _, meter := range c.meters {
 		attributes := c.population.GetMeter(meter.MeterID)
-		hasBudget := c.participationCounts[meter.MeterID] < c.Policy.MaxParticipations
-		if hasBudget && meter.Dishonesty == "" && attributes.Defect != population.DefectEmpty && !meter.HasRebootedEarly && !meter.IsDisconnectedAtClose {
+		if c.hasBudget(meter.MeterID) && meter.Dishonesty == "" && attributes.Defect != population.DefectEmpty && !meter.HasRebootedEarly && !meter.IsDisconnectedAtClose {
 			eligibleCounts[attributes.LinkIndex]++
 			if meter.HasReceipt {
 				receiptCounts[attributes.LinkIndex]++
 			}
 		}
 		if meter.HasEncrypted {
-			c.participationCounts[meter.MeterID]++
+			c.countUpload(&meter)
 		}
 		if meter.HasReceipt {
 			r.ReceiptCount++

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"blindcohort/internal/forecasting/profiles"
+	"blindcohort/internal/learning/measurement"
 	"blindcohort/internal/platform/tomlfile"
 	"blindcohort/internal/protocol/policy"
 )
@@ -76,6 +78,9 @@ func readScenario(root *table) *Scenario {
 	s.readHotRanges(root)
 	s.readRetries(root.readTable("retries"))
 	s.readData(root.readTable("data"))
+	if s.MeasurementRoundCount > 0 && s.Data.HistoryDays < profiles.MinDayCount {
+		root.rejectKey("measurement_round_count", "needs data.history_days of at least %d", profiles.MinDayCount)
+	}
 	s.readDishonest(root)
 	for _, t := range root.readTables("faults") {
 		s.Faults = append(s.Faults, s.readFault(t))
@@ -88,6 +93,7 @@ func (s *Scenario) readTopLevel(t *table) {
 	s.Name = readValue(t, "name", stringType, "unnamed")
 	s.Seed = uint64(readValue(t, "seed", seedType, 0))
 	s.RoundCount = readValue(t, "round_count", newIntegerType(1, maxRoundCount), 1)
+	s.MeasurementRoundCount = readValue(t, "measurement_round_count", newIntegerType(0, measurement.MaxRoundCount), 0)
 	s.SlotCount = readValue(t, "slot_count", newIntegerType(1, maxSlotCount), 8)
 	s.UploadWindow = readPerRound(t, "upload_window_s", timeoutType, s.RoundCount)
 	s.ParameterCount = readValue(t, "parameter_count", newIntegerType(1, 10_000_000), 0)
@@ -119,11 +125,11 @@ func (s *Scenario) readDeployment(t *table) {
 }
 
 func (s *Scenario) readPolicy(t *table) {
-	defaultParticipations := min(policy.DefaultMaxParticipations, s.RoundCount)
+	defaultParticipations := min(policy.DefaultMaxParticipations, s.RoundCount) + s.CountProfileYears()
 	s.Policy = Policy{
 		Epsilon:           readValue(t, "epsilon", positiveType, policy.DefaultEpsilon),
 		Delta:             readValue(t, "delta", newOpenNumberType(0, 1), policy.DefaultDelta),
-		MaxParticipations: readValue(t, "max_participations", newIntegerType(1, math.MaxInt32), defaultParticipations),
+		MaxParticipations: readValue(t, "max_participations", newIntegerType(1+s.CountProfileYears(), math.MaxInt32), defaultParticipations),
 		MinUploadFraction: readValue(t, "min_upload_fraction", fractionType, policy.DefaultMinUploadFraction),
 	}
 	if t.hasKey("stolen_key_bound") {

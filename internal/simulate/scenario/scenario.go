@@ -22,6 +22,9 @@ type Scenario struct {
 	Assignment    Assignment
 	Deployment    Deployment
 
+	// MeasurementRoundCount further rounds follow the RoundCount training rounds.
+	MeasurementRoundCount int
+
 	// The zero value of these fields leaves the choice to the simulator.
 	UploadWindow            PerRound[time.Duration]
 	ParameterCount          int
@@ -65,7 +68,7 @@ func (p PerRound[T]) GetValue(round int) T {
 	case 1:
 		return p[0]
 	}
-	return p[round-1]
+	return p[min(round, len(p))-1] // measurement rounds have the value of the last training round
 }
 
 // IDRange is the half-open range of meter IDs from Start to End. An absent
@@ -237,3 +240,12 @@ func (s *Scenario) FindGroup(profile synthetic.Profile) int {
 func (s *Scenario) CountMeters() int {
 	return s.EnrolledCount + s.Churn.JoinCount*(s.RoundCount-1)
 }
+
+// CountAllRounds returns the number of training and measurement rounds.
+func (s *Scenario) CountAllRounds() int { return s.RoundCount + s.MeasurementRoundCount }
+
+// IsMeasurementRound reports whether round follows the training rounds.
+func (s *Scenario) IsMeasurementRound(round int) bool { return round > s.RoundCount }
+
+// CountProfileYears returns the number of uploads that the policy reserves for load profiles.
+func (s *Scenario) CountProfileYears() int { return min(s.MeasurementRoundCount, 1) }

@@ -45,6 +45,18 @@ func (c *Cluster) OpenRound(ctx context.Context, idleVersion protocol.RoundID) (
 	if err := c.allowOneRound(ctx, idleVersion); err != nil {
 		return 0, err
 	}
+	return c.pauseAfterOpening(ctx, idleVersion)
+}
+
+// OpenMeasurementRound is [Cluster.OpenRound] for the next round of a measurement.
+func (c *Cluster) OpenMeasurementRound(ctx context.Context, idleVersion protocol.RoundID, request *control.MeasurementRequest) (protocol.RoundID, error) {
+	if err := c.CallLeader(ctx, func(ctx context.Context, leader control.Group) error { return leader.StartMeasurement(ctx, request) }); err != nil {
+		return 0, err
+	}
+	return c.pauseAfterOpening(ctx, idleVersion)
+}
+
+func (c *Cluster) pauseAfterOpening(ctx context.Context, idleVersion protocol.RoundID) (round protocol.RoundID, err error) {
 	_, err = c.WaitForStatus(ctx, func(status *control.Status) (hasOpened bool) {
 		round, hasOpened = localcluster.FindOpenedRound(status, idleVersion)
 		return hasOpened

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/learning/measurement"
 	"blindcohort/internal/learning/recipe"
 	"blindcohort/internal/protocol/policy"
 	"blindcohort/internal/protocol/policy/binomial"
@@ -52,11 +53,12 @@ type Request struct {
 func Size(request Request) (*Report, error) {
 	request.SlotCount = cmp.Or(request.SlotCount, DefaultSlotCount)
 	request.UploadWindow = cmp.Or(request.UploadWindow, DefaultUploadWindow)
-	request.Policy.MaxParticipations = cmp.Or(request.Policy.MaxParticipations, policy.DefaultMaxParticipations)
+	request.Policy.MaxParticipations = cmp.Or(request.Policy.MaxParticipations, policy.DefaultMaxParticipations+request.Policy.ProfileYears)
+	request.Policy.FleetSize = request.FleetSize
 	if err := request.validate(); err != nil {
 		return nil, err
 	}
-	affordableRoundCount := float64(request.Policy.MaxParticipations) * float64(request.FleetSize) / float64(request.OnlineCount)
+	affordableRoundCount := float64(request.countTrainingUploads()) * float64(request.FleetSize) / float64(request.OnlineCount)
 	request.RoundCount = cmp.Or(request.RoundCount, int(min(DefaultRoundCount, affordableRoundCount)))
 	var err error
 	if request.Policy.Recipe, err = recipe.New(request.Model, request.SlotCount, request.RoundCount); err != nil {
@@ -77,7 +79,8 @@ func (r *Request) validate() error {
 		policy.CheckRange("dropout_fraction", r.DropoutFraction, 0, 1),
 		policy.CheckRange("slow_fraction", r.SlowFraction, 0, 0.99),
 		policy.CheckRange("upload_window", r.UploadWindow, time.Second, 24*time.Hour),
-		policy.CheckRange("max_participations", r.Policy.MaxParticipations, 1, policy.ParticipationLimit),
+		policy.CheckRange("profile_years", r.Policy.ProfileYears, 0, measurement.MaxYearCount),
+		policy.CheckRange("max_participations", r.Policy.MaxParticipations, 1+r.Policy.ProfileYears, policy.ParticipationLimit),
 	)
 }
 
@@ -101,17 +104,17 @@ func (r *Request) planPolicy() (policy.Policy, error) {
 		return policy.Policy{}, fmt.Errorf("%w; it follows from the %d of %d online meters that are fast enough and still have budget in round %d, "+
 			"so a lower round_count or a higher max_participations raises it", err, lastRosterSize, r.OnlineCount, r.RoundCount)
 	}
-	return policy.Plan(request)
+	return policy.Plan(r.fitMeasurementRounds(request))
 }
 
 // estimateLastRosterSize returns the mean number of meters that are online in the last round, have
 // fast enough links and have not used up their participations.
 func (r *Request) estimateLastRosterSize() int {
 	onlineFraction := float64(r.OnlineCount) / float64(r.FleetSize)
-	spentFraction := binomial.AtLeast(r.Policy.MaxParticipations, r.RoundCount-1, onlineFraction)
+	spentFraction := binomial.AtLeast(r.countTrainingUploads(), r.RoundCount-1, onlineFraction)
 	if rosterSize := r.Policy.MaxRosterSize; rosterSize > 0 && rosterSize < r.OnlineCount {
 		// A full roster admits the meters that check in first. At worst, all uploads come from as few as can pay for them.
-		spentCount := float64(r.RoundCount-1) * float64(rosterSize) / float64(r.Policy.MaxParticipations)
+		spentCount := float64(r.RoundCount-1) * float64(rosterSize) / float64(r.countTrainingUploads())
 		spentFraction = min(spentFraction, spentCount/float64(r.FleetSize))
 	}
 	fastCount := r.OnlineCount - int(r.SlowFraction*float64(r.OnlineCount))

@@ -1,0 +1,157 @@
+package cli
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"blindcohort/internal/cli/metercli"
+	"blindcohort/internal/forecasting/profiles"
+	"blindcohort/internal/forecasting/readings"
+	"blindcohort/internal/forecasting/weather"
+	"blindcohort/internal/operator"
+	"blindcohort/internal/protocol/control"
+)
+
+// forecastOptions holds the flags of the forecast command.
+type forecastOptions struct {
+	weatherPath, totalPath string
+	date                   weather.Date
+	zone                   *time.Location
+}
+
+func newForecastCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "forecast --weather FILE",
+		Short: "Print each group's hourly demand for a day",
+		Long: `Print each group's hourly demand as CSV, from the load profiles of "operator measure" and a weather
+forecast. It costs no privacy budget, and needs no meter.
+
+A forecast from your substations' own totals predicts the sum of all homes better. Pass it as --total,
+and this command divides it among the groups.`,
+		Example: `  blindcohort forecast --cluster cluster --weather weather.csv --time-zone Europe/Berlin
+  blindcohort forecast --backup models.backup --weather weather.csv --date 2027-01-31 --total total.csv`,
+		Args: cobra.NoArgs,
+	}
+	var options forecastOptions
+	flags := command.Flags()
+	flags.StringVar(&options.weatherPath, "weather", "", "a CSV `file` as for \"operator weather\", with the day and preferably the one before it")
+	flags.Var((*dateValue)(&options.date), "date", "the day to forecast (default: tomorrow, or the weather's last day if that is earlier)")
+	flags.StringVar(&options.totalPath, "total", "", "a CSV `file` with the columns timestamp and kwh: your forecast of all homes' sum, to which the groups are scaled")
+	metercli.AddTimeZoneFlag(command, &options.zone, "the homes' IANA time `zone`; without it, all timestamps are local time without an offset")
+	setBackupAction(command, "load profiles", func(backup *control.Backup) error {
+		measured, err := operator.NewProfiles(backup)
+		if err != nil {
+			return err
+		}
+		content, err := options.formatForecast(measured, command.ErrOrStderr())
+		if err == nil {
+			_, err = command.OutOrStdout().Write(content)
+		}
+		return err
+	})
+	return command
+}
+
+func (o *forecastOptions) formatForecast(measured operator.Profiles, warnings io.Writer) ([]byte, error) {
+	series, err := o.loadWeather(measured, warnings)
+	if err != nil {
+		return nil, err
+	}
+	date := o.chooseDate(series, warnings)
+	demands, err := measured.ForecastDemand(series, date)
+	if err != nil {
+		return nil, fmt.Errorf("weather file %s: %w", o.weatherPath, err)
+	}
+	if !measured.HasAllSeasons() {
+		fmt.Fprintf(warnings, "Warning: the profiles were measured on less than a year, up to %s, and are unreliable in other seasons.\n", measured.LastDay)
+	}
+	totals, err := o.loadTotals(date)
+	if err != nil {
+		return nil, err
+	}
+	content, layout := bytes.NewBufferString("timestamp,group,home_count,expected_kwh,noise_sd_kwh\n"), time.RFC3339
+	if o.zone == nil {
+		layout = "2006-01-02T15:04:05"
+	}
+	for _, start := range listHourStarts(date, cmp.Or(o.zone, time.UTC)) {
+		hour := start.Hour()
+		expected := profiles.ListExpected(demands, hour)
+		if totals != nil {
+			if math.IsNaN(float64(totals[hour])) {
+				return nil, fmt.Errorf("--total %s has no value for the hour from %s", o.totalPath, start.Format(layout))
+			}
+			profiles.ScaleToTotal(expected, float64(totals[hour]))
+		}
+		for index, demand := range demands {
+			fmt.Fprintf(content, "%s,%d,%d,%.3f,%.3f\n", start.Format(layout), demand.Group, demand.HomeCount, expected[index], demand.NoiseSD[hour])
+		}
+	}
+	return content.Bytes(), nil
+}
+
+// loadWeather returns nil without --weather, which only profiles that were measured without weather permit.
+func (o *forecastOptions) loadWeather(measured operator.Profiles, warnings io.Writer) (*weather.Series, error) {
+	switch {
+	case o.weatherPath == "" && measured.UsesWeather():
+		return nil, errors.New("--weather is required, because the profiles depend on the weather")
+	case o.weatherPath == "":
+		return nil, nil
+	case !measured.UsesWeather():
+		fmt.Fprintln(warnings, "Warning: no weather was published when the profiles were measured, so they depend only on the calendar.")
+	}
+	series, err := weather.LoadWithoutReadings(o.weatherPath, o.zone)
+	if err == nil {
+		printWeatherWarning(warnings, o.weatherPath, series)
+	}
+	return series, err
+}
+
+func (o *forecastOptions) chooseDate(series *weather.Series, warnings io.Writer) weather.Date {
+	tomorrow := weather.DateOf(time.Now().In(cmp.Or(o.zone, time.Local))) + 1
+	if coverage := series.GetCoverage(); o.date == 0 && coverage.DayCount > 0 && coverage.Last < tomorrow {
+		fmt.Fprintf(warnings, "Warning: the weather ends before tomorrow, so the forecast is for its last day, %s.\n", coverage.Last)
+		return coverage.Last
+	}
+	return cmp.Or(o.date, tomorrow)
+}
+
+// loadTotals returns the kWh of date by clock hour, or nil without --total.
+func (o *forecastOptions) loadTotals(date weather.Date) ([]float32, error) {
+	if o.totalPath == "" {
+		return nil, nil
+	}
+	file, err := readings.Load(o.totalPath, readings.Options{TimeZone: o.zone})
+	if errors.Is(err, readings.ErrNoTimeZone) { // local time, like that of the output
+		file, err = readings.Load(o.totalPath, readings.Options{TimeZone: time.UTC})
+	}
+	if err != nil {
+		return nil, fmt.Errorf("--total expects the columns timestamp and kwh: %w", err)
+	}
+	series := file.Hourly()
+	if len(series) != 1 {
+		return nil, fmt.Errorf("--total %s has %d series, expected one with the sum of all homes", o.totalPath, len(series))
+	}
+	dayIndex := int(date - weather.DateOf(series[0].Start))
+	if dayIndex < 0 || dayIndex >= series[0].DayCount() {
+		return nil, fmt.Errorf("--total %s has no values on %s", o.totalPath, date)
+	}
+	return series[0].Day(dayIndex), nil
+}
+
+// listHourStarts returns the full hours of a local day: 23 or 25 when the clocks change.
+func listHourStarts(date weather.Date, zone *time.Location) (starts []time.Time) {
+	const step, maxOffset = 15 * time.Minute, 24 * time.Hour
+	for offset := -maxOffset; offset < 2*maxOffset; offset += step {
+		if start := date.Midnight().Add(offset).In(zone); start.Minute() == 0 && weather.DateOf(start) == date {
+			starts = append(starts, start)
+		}
+	}
+	return starts
+}

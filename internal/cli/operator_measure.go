@@ -1,0 +1,144 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"blindcohort/internal/forecasting/profiles"
+	"blindcohort/internal/forecasting/weather"
+	"blindcohort/internal/learning/measurement"
+	"blindcohort/internal/operator"
+	"blindcohort/internal/platform/ctxtime"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/server/overview"
+)
+
+const (
+	measurementPollInterval = 500 * time.Millisecond
+	measurementLogInterval  = 10 * time.Second
+)
+
+func newMeasureCommand(connection *operatorConnection) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "measure",
+		Short: "Measure each group's load profile",
+		Long: `Run the measurement rounds, in which each home uploads its load profile once a year, and print their
+progress. The task needs "plan --profile-years". The rounds run even if training is paused or complete,
+and continue if this command ends. "operator pause" stops them, and this command continues them.`,
+		Args: cobra.NoArgs,
+	}
+	var parameters profiles.Parameters
+	flags := command.Flags()
+	roundCount := flags.Int("round-count", profiles.DefaultRoundCount, "the most rounds; the measurement ends earlier when too few homes are left")
+	flags.IntVar(&parameters.HomeCount, "home-count", 0, "the number of enrolled homes (default: the policy's fleet_size)")
+	flags.Float64Var(&parameters.MeanLoadKW, "mean-load", profiles.DefaultMeanLoadKW, "the approximate mean load per home, in `kW`")
+	flags.IntVar(&parameters.DayCount, "day-count", profiles.DefaultDayCount, "the number of days that homes fit")
+	flags.Var((*dateValue)(&parameters.LastDay), "last-day", "the last of those days (default: yesterday, or the published weather's last day if that is earlier)")
+	command.RunE = connection.withSession(func(ctx context.Context, session *operator.Session, command *cobra.Command, _ []string) error {
+		if err := session.StartMeasurement(ctx, parameters, *roundCount); err != nil {
+			return err
+		}
+		if err := followMeasurement(command, connection, session); err != nil {
+			return err
+		}
+		ctx, cancel := connection.newContext(command)
+		defer cancel()
+		return finishMeasurement(ctx, command, session)
+	})
+	return command
+}
+
+// followMeasurement prints the progress until no further round is due. --timeout limits only an outage of the coordinator.
+func followMeasurement(command *cobra.Command, connection *operatorConnection, session *operator.Session) error {
+	var printedRound protocol.RoundID
+	for logTime, isFirst := time.Now(), true; ; isFirst = false {
+		ctx, cancel := connection.newContext(command)
+		report, err := session.GetReport(ctx)
+		if cancel(); err != nil {
+			return fmt.Errorf("%w; the measurement continues without this command", err)
+		}
+		for _, summary := range report.History {
+			if summary.IsMeasurement && summary.Round > printedRound && !isFirst {
+				fmt.Fprintln(command.OutOrStdout(), describeMeasurementRound(&summary))
+			}
+			printedRound = summary.Round
+		}
+		switch {
+		case !report.IsMeasuring():
+			return nil
+		case report.HaltReason != "":
+			return fmt.Errorf("%s; the measurement continues after `blindcohort operator resume`", report.HaltReason)
+		case isFirst || time.Since(logTime) >= measurementLogInterval:
+			logTime = time.Now()
+			fmt.Fprintln(command.OutOrStdout(), describeMeasurementProgress(report))
+		}
+		if err := ctxtime.Sleep(command.Context(), measurementPollInterval); err != nil {
+			return errors.New("interrupted; the measurement continues, unless `blindcohort operator pause` stops it")
+		}
+	}
+}
+
+func describeMeasurementProgress(report *overview.Report) string {
+	text := fmt.Sprintf("Measurement round %d of at most %d", report.Measurement.RoundCount+1, report.Measurement.PlannedRoundCount)
+	if report.Phase == protocol.PhaseIdle.String() {
+		return fmt.Sprintf("%s waits for %s.", text, cmp.Or(report.WaitingFor, "its opening"))
+	}
+	return fmt.Sprintf("%s is in phase %s: %d meters have checked in, and %d have uploaded.", text, report.Phase, report.RosterCount, report.ReceiptCount)
+}
+
+func describeMeasurementRound(summary *control.RoundSummary) string {
+	if summary.Outcome != control.Published {
+		return fmt.Sprintf("A measurement round is %s: %s.", summary.Outcome, summary.Reason)
+	}
+	releasedCount := 0
+	for _, slot := range summary.Slots {
+		if slot.Released {
+			releasedCount++
+		}
+	}
+	return fmt.Sprintf("A measurement round has released %d of %d slots, from %d uploads.", releasedCount, len(summary.Slots), summary.ReceiptCount)
+}
+
+func finishMeasurement(ctx context.Context, command *cobra.Command, session *operator.Session) error {
+	backup, err := session.GetBackup(ctx)
+	if err != nil {
+		return err
+	}
+	if len(backup.Measurements) == 0 || !backup.Measurements[len(backup.Measurements)-1].HasResults() {
+		return errors.New("the measurement has ended without releasing a group; `blindcohort status` lists its rounds")
+	}
+	measured, err := operator.NewProfiles(backup)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(command.OutOrStdout(), "%s\nThese homes can upload again from %s. Save the results with \"operator backup\", and read them with "+
+		"\"groups\", \"quality\" and \"forecast\".\n", measured.DescribeSource(), measured.Record.GetStartTime().Add(measurement.MinInterval).Format(time.DateOnly))
+	return session.PublishPlots(ctx, measured)
+}
+
+// dateValue is a flag in the form 2026-01-31. Its zero value means that it is not set.
+type dateValue weather.Date
+
+func (d *dateValue) Type() string { return "day" }
+
+func (d *dateValue) String() string {
+	if *d == 0 {
+		return ""
+	}
+	return weather.Date(*d).String()
+}
+
+func (d *dateValue) Set(text string) error {
+	day, err := time.Parse(time.DateOnly, text)
+	if err != nil || day.Unix() <= 0 {
+		return errors.New("expected a date after 1970-01-01, in the form 2026-01-31")
+	}
+	*d = dateValue(weather.DateOf(day))
+	return nil
+}

@@ -1,0 +1,129 @@
+package profiles
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"blindcohort/internal/forecasting/weather"
+)
+
+const (
+	hourCount        = 24
+	regressorCount   = 12
+	coefficientCount = hourCount * regressorCount
+
+	// The daily mean temperatures, in °C, below or above which demand may change its slope.
+	heatingCelsius, frostCelsius, coolingCelsius = 15, 5, 18
+
+	// minSeasonalDayCount is the shortest span of days on which the annual harmonics are fitted.
+	minSeasonalDayCount = 330
+	// degeneratePenalty maps a constant regressor, such as the irradiance at night, to zero.
+	degeneratePenalty = 1e-4
+	// maxExtrapolation is the part of its measured range by which a regressor may leave that range. The coefficient
+	// of a regressor that hardly varied is mostly noise, which further extrapolation would amplify.
+	maxExtrapolation = 0.5
+)
+
+// conditions is the public data of one day.
+type conditions struct {
+	date    weather.Date
+	weekday time.Weekday
+	weather.Day
+	previousTemperatureC float32
+}
+
+// findConditions reports false if series lacks date. A missing previous day counts as equally warm.
+func findConditions(series *weather.Series, date weather.Date) (conditions, bool) {
+	found, day := conditions{date: date, weekday: date.Midnight().Weekday()}, series.Lookup(date)
+	if day == nil {
+		return found, false
+	}
+	found.Day, found.previousTemperatureC = *day, day.TemperatureC
+	if previous := series.Lookup(date - 1); previous != nil {
+		found.previousTemperatureC = previous.TemperatureC
+	}
+	return found, true
+}
+
+func (c *conditions) hasIrradiance() bool { return slices.Max(c.Irradiance[:]) > 0 }
+
+// basis turns a day's conditions into regressors that are orthonormal, for each hour, in the mean over the measured days.
+// The L2 norm of a profile's coefficients is then that of its load, so clipping and noise treat all regressors alike.
+type basis struct {
+	days                   []conditions // those of the measured period that have weather, or all if none has
+	hasWeather, hasSeasons bool
+	factors                [hourCount]matrix
+	lowest, highest        [hourCount]vector
+}
+
+func newBasis(p Parameters, series *weather.Series) (*basis, error) {
+	b := &basis{hasWeather: series.GetCoverage().DayCount > 0}
+	for date := p.GetFirstDay(); date <= p.LastDay && len(b.days) < p.DayCount; date++ {
+		if day, isFound := findConditions(series, date); isFound || !b.hasWeather {
+			b.days = append(b.days, day)
+		}
+	}
+	if len(b.days) < MinDayCount {
+		return nil, fmt.Errorf("the weather has %d of the days from %s to %s, expected at least %d", len(b.days), p.GetFirstDay(), p.LastDay, MinDayCount)
+	}
+	b.hasSeasons = b.days[len(b.days)-1].date-b.days[0].date >= minSeasonalDayCount
+	first := b.listTerms(&b.days[0])
+	b.lowest, b.highest = first, first
+	for index := range b.days {
+		terms := b.listTerms(&b.days[index])
+		for hour := range terms {
+			b.factors[hour].addOuterProduct(&terms[hour], 1/float64(len(b.days)))
+			for column, term := range terms[hour] {
+				b.lowest[hour][column], b.highest[hour][column] = min(b.lowest[hour][column], term), max(b.highest[hour][column], term)
+			}
+		}
+	}
+	for hour := range b.factors {
+		b.factors[hour].factorize(degeneratePenalty)
+	}
+	return b, nil
+}
+
+// listTerms returns each hour's regressors before the orthonormalization.
+func (b *basis) listTerms(day *conditions) (terms [hourCount]vector) {
+	const irradianceIndex = 5
+	scaleDegrees := func(degrees float32) float64 { return max(0, float64(degrees)) / 10 }
+	common := vector{1}
+	if b.hasWeather {
+		common[1], common[2] = scaleDegrees(heatingCelsius-day.TemperatureC), scaleDegrees(heatingCelsius-day.previousTemperatureC)
+		common[3], common[4] = scaleDegrees(frostCelsius-day.TemperatureC), scaleDegrees(day.TemperatureC-coolingCelsius)
+	}
+	switch day.weekday {
+	case time.Sunday:
+		common[6], common[7] = 1, 1
+	case time.Saturday:
+		common[6] = 1
+	default:
+	}
+	if b.hasSeasons {
+		phase := 2 * math.Pi * float64(day.date.Midnight().YearDay()) / 365.25
+		common[8], common[9] = math.Sincos(phase)
+		common[10], common[11] = math.Sincos(2 * phase)
+	}
+	for hour := range terms {
+		terms[hour] = common
+		terms[hour][irradianceIndex] = float64(day.Irradiance[hour])
+	}
+	return terms
+}
+
+// computeRegressors returns the regressors of each hour of day.
+func (b *basis) computeRegressors(day *conditions) [hourCount]vector {
+	terms := b.listTerms(day)
+	for hour := range terms {
+		for column, term := range terms[hour] {
+			lowest, highest := b.lowest[hour][column], b.highest[hour][column]
+			margin := maxExtrapolation * (highest - lowest)
+			terms[hour][column] = min(max(term, lowest-margin), highest+margin)
+		}
+		b.factors[hour].solveLower(&terms[hour])
+	}
+	return terms
+}

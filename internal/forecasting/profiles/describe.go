@@ -1,0 +1,113 @@
+package profiles
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+)
+
+// minResponseDayCount is the fewest measured days from which a response to the weather is reported.
+const minResponseDayCount = 10
+
+// Description summarizes the mean home of one group over the measured days.
+type Description struct {
+	Group     int     `json:"group"`
+	HomeCount int     `json:"home_count"`
+	DailyKWh  float64 `json:"daily_kwh"`
+	// Shape is the mean of all days. ColdShape and WarmShape are those of the coldest and the warmest quarter of them,
+	// and nil without weather.
+	Shape     *HourlyLoad `json:"hourly_kwh"`
+	ColdShape *HourlyLoad `json:"cold_hourly_kwh"`
+	WarmShape *HourlyLoad `json:"warm_hourly_kwh"`
+
+	// The responses are changes of a day's kWh. Each is nil if too few measured days show it.
+
+	// Heating is per °C colder on days below 15 °C, and Cooling per °C warmer on days above 18 °C.
+	Heating *float64 `json:"heating_kwh_per_c"`
+	Cooling *float64 `json:"cooling_kwh_per_c"`
+	// Sunshine is per kWh/m² of a day's irradiation.
+	Sunshine *float64 `json:"sunshine_kwh_per_kwh_m2"`
+	// Sunday is relative to a working day.
+	Sunday *float64 `json:"sunday_kwh"`
+}
+
+// DescribeGroups returns a description of each released group.
+func (e *Estimate) DescribeGroups() (descriptions []Description) {
+	days := slices.SortedStableFunc(slices.Values(e.basis.days), func(a, b conditions) int { return cmp.Compare(a.TemperatureC, b.TemperatureC) })
+	for slotIndex, homeCount := range e.listReleasedGroups {
+		profile := &e.groups[slotIndex].profile
+		d := Description{Group: slotIndex, HomeCount: int(math.Round(homeCount)), Shape: e.basis.computeMeanLoad(profile, days)}
+		d.DailyKWh, d.Sunday = d.Shape.ComputeSum(), e.basis.computeResponse(profile, changeToSunday)
+		if e.basis.hasWeather {
+			d.ColdShape, d.WarmShape = e.basis.computeMeanLoad(profile, days[:len(days)/4]), e.basis.computeMeanLoad(profile, days[len(days)-len(days)/4:])
+			d.Heating, d.Cooling = e.basis.computeResponse(profile, lowerTemperature), e.basis.computeResponse(profile, raiseTemperature)
+			d.Sunshine = e.basis.computeResponse(profile, raiseIrradiance)
+		}
+		descriptions = append(descriptions, d)
+	}
+	return descriptions
+}
+
+func (b *basis) computeMeanLoad(profile *coefficients, days []conditions) *HourlyLoad {
+	load := new(HourlyLoad)
+	for index := range days {
+		for hour, regressors := range b.computeRegressors(&days[index]) {
+			load[hour] += regressors.computeDot(&profile[hour]) / float64(len(days))
+		}
+	}
+	return load
+}
+
+// computeResponse returns the change of a day's kWh per unit of change. That function edits a day and returns by how many
+// units, or 0 if it does not apply to the day.
+func (b *basis) computeResponse(profile *coefficients, change func(*conditions) float64) *float64 {
+	var original, changed []conditions
+	var unitCount float64
+	for _, day := range b.days {
+		edited := day
+		if count := change(&edited); count > 0 {
+			original, changed, unitCount = append(original, day), append(changed, edited), unitCount+count
+		}
+	}
+	if len(original) < minResponseDayCount {
+		return nil
+	}
+	difference := b.computeMeanLoad(profile, changed).ComputeSum() - b.computeMeanLoad(profile, original).ComputeSum()
+	return new(difference * float64(len(original)) / unitCount)
+}
+
+func lowerTemperature(day *conditions) float64 {
+	if day.TemperatureC >= heatingCelsius {
+		return 0
+	}
+	day.TemperatureC--
+	day.previousTemperatureC--
+	return 1
+}
+
+func raiseTemperature(day *conditions) float64 {
+	if day.TemperatureC <= coolingCelsius {
+		return 0
+	}
+	day.TemperatureC++
+	day.previousTemperatureC++
+	return 1
+}
+
+func raiseIrradiance(day *conditions) (addedKWhPerM2 float64) {
+	const addedFraction = 0.1
+	for hour, irradiance := range day.Irradiance {
+		day.Irradiance[hour] += addedFraction * irradiance
+		addedKWhPerM2 += addedFraction * float64(irradiance)
+	}
+	return addedKWhPerM2
+}
+
+func changeToSunday(day *conditions) float64 {
+	if day.weekday == time.Saturday || day.weekday == time.Sunday {
+		return 0
+	}
+	day.weekday = time.Sunday
+	return 1
+}

@@ -1,0 +1,62 @@
+package profiles
+
+import "math"
+
+// vector has one value per regressor.
+type vector [regressorCount]float64
+
+// matrix is symmetric or lower triangular. Only its lower triangle is used.
+type matrix [regressorCount]vector
+
+func (v *vector) computeDot(other *vector) (sum float64) {
+	for index := range v {
+		sum += v[index] * other[index]
+	}
+	return sum
+}
+
+func (m *matrix) addOuterProduct(v *vector, weight float64) {
+	for row := range m {
+		scaled := weight * v[row]
+		for column := range row + 1 {
+			m[row][column] += scaled * v[column]
+		}
+	}
+}
+
+// factorize replaces m by the Cholesky factor L of m + penalty*I.
+func (m *matrix) factorize(penalty float64) {
+	for row := range m {
+		for column := range row + 1 {
+			sum := m[row][column]
+			for index := range column {
+				sum -= m[row][index] * m[column][index]
+			}
+			if column == row {
+				m[row][row] = math.Sqrt(sum + penalty)
+			} else {
+				m[row][column] = sum / m[column][column]
+			}
+		}
+	}
+}
+
+// solveLower replaces v by the solution x of L*x = v.
+func (m *matrix) solveLower(v *vector) {
+	for row := range v {
+		for column := range row {
+			v[row] -= m[row][column] * v[column]
+		}
+		v[row] /= m[row][row]
+	}
+}
+
+// solveUpper replaces v by the solution x of transpose(L)*x = v.
+func (m *matrix) solveUpper(v *vector) {
+	for row := len(v) - 1; row >= 0; row-- {
+		for column := row + 1; column < len(v); column++ {
+			v[row] -= m[column][row] * v[column]
+		}
+		v[row] /= m[row][row]
+	}
+}

@@ -1,0 +1,191 @@
+package profiles
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"blindcohort/internal/forecasting/forecast"
+	"blindcohort/internal/forecasting/models"
+	"blindcohort/internal/forecasting/models/modelstest"
+	"blindcohort/internal/forecasting/readings"
+	"blindcohort/internal/forecasting/synthetic"
+	"blindcohort/internal/forecasting/weather"
+	"blindcohort/internal/learning/measurement"
+	"blindcohort/internal/learning/update"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/wire"
+	"blindcohort/learner"
+)
+
+// fixture is a measurement of the first 365 days of a fleet.
+type fixture struct {
+	t      *testing.T
+	fleet  *synthetic.Fleet
+	record measurement.Record
+}
+
+func newFixture(t *testing.T) *fixture {
+	f := &fixture{t: t, fleet: synthetic.NewFleet(1, 1, 380)}
+	var err error
+	f.record, err = Parameters{weather.DateOf(f.fleet.Date(364)), DefaultDayCount, DefaultMeanLoadKW, 1000}.NewRecord(time.Now())
+	requireNoError(t, err)
+	f.record.PublicData = f.fleet.Weather().Encode()
+	return f
+}
+
+// newHeatedHome returns a home that uses 0.5 kW, plus 0.05 kW per °C below 15, plus 0.25 kW on Sundays.
+func (f *fixture) newHeatedHome(dayCount int) *readings.Hourly {
+	home := &readings.Hourly{Start: f.fleet.Date(0)}
+	for dayIndex := range dayCount {
+		kW := 0.5 + 0.05*max(0, 15-f.fleet.Weather().Lookup(weather.DateOf(home.Date(dayIndex))).TemperatureC)
+		if home.Date(dayIndex).Weekday() == time.Sunday {
+			kW += 0.25
+		}
+		home.KWh = append(home.KWh, slices.Repeat([]float32{kW}, hourCount)...)
+	}
+	return home
+}
+
+func (f *fixture) newInput() learner.Input {
+	r, err := models.NewRecipe(2, 1, 1000)
+	requireNoError(f.t, err)
+	input, err := update.NewInput(r, &protocol.Bundle{Step: 2, Models: modelstest.EncodeUntrainedModels(r), PublicData: f.record.PublicData, Measurement: wire.Marshal(&f.record)})
+	requireNoError(f.t, err)
+	return input
+}
+
+func (f *fixture) computeUpdate(ctx context.Context, home *readings.Hourly) (learner.Update, error) {
+	return NewLearner(home, forecast.NewLearner(home, forecast.WithSlot(1))).ComputeUpdate(ctx, f.newInput())
+}
+
+// addRound releases slot 1 with 1,000 copies of home and almost no noise.
+func (f *fixture) addRound(home *readings.Hourly) *Estimate {
+	uploaded, err := f.computeUpdate(f.t.Context(), home)
+	requireNoError(f.t, err)
+	slots := make([]measurement.Slot, 2)
+	slots[uploaded.SlotIndex] = measurement.Slot{Size: 1000, Mean: uploaded.Values[:ValueCount]}
+	f.record.Rounds = append(f.record.Rounds, measurement.Round{ReceiptCount: 1250, NoiseSigma: 1e-3, Slots: slots})
+	estimate, err := NewEstimate(&f.record)
+	requireNoError(f.t, err)
+	return estimate
+}
+
+func expectNear(t *testing.T, name string, actual, expected, tolerance float64) {
+	t.Helper()
+	if !(math.Abs(actual-expected) <= tolerance) {
+		t.Errorf("%s is %.4f, expected %.4f ± %v", name, actual, expected, tolerance)
+	}
+}
+
+func TestProfileRecoversAKnownHome(t *testing.T) {
+	f := newFixture(t)
+	home := f.newHeatedHome(380)
+	f.addRound(home)
+	estimate := f.addRound(home)
+	groups := estimate.DescribeGroups()
+	if len(groups) != 1 || groups[0].Group != 1 || groups[0].HomeCount != 1000 {
+		t.Fatalf("the groups are %+v, expected only slot 1 with all homes", groups)
+	}
+	expectNear(t, "the measured share", estimate.ComputeMeasuredShare(), 0.8, 1e-9)
+	expectNear(t, "the heating response", *groups[0].Heating, 24*0.05, 0.03)
+	expectNear(t, "the response to sunshine", *groups[0].Sunshine, 0, 0.03)
+	expectNear(t, "the response to a Sunday", *groups[0].Sunday, 24*0.25, 0.05)
+	for dayIndex := 365; dayIndex < 380; dayIndex++ {
+		demands, err := estimate.ForecastDemand(f.fleet.Weather(), weather.DateOf(home.Date(dayIndex)))
+		requireNoError(t, err)
+		expectNear(t, "the demand at noon", demands[0].Expected[12], 1000*float64(home.Day(dayIndex)[12]), 5)
+	}
+}
+
+func TestQualityIsThatOfTheLatestForecasts(t *testing.T) {
+	for dayCount, expectedStaleness := range map[int]float64{363: 0, 362: 1} {
+		f := newFixture(t)
+		home := f.fleet.Generate(synthetic.Home{MeterID: 1}, 0, dayCount)
+		input, err := forecast.DecodeInput(f.newInput())
+		requireNoError(t, err)
+		expected, actual := forecast.Score(input.Models, home, input.Weather, dayCount-QualityDayCount, dayCount), f.addRound(home).ListQualities()[0]
+		expectNear(t, "the error", actual.Error.Value, expected.MAE(), 1e-4)
+		expectNear(t, "the coverage", actual.Coverage.Value, expected.Coverage(), 1e-4)
+		expectNear(t, "the stale fraction", actual.StaleFraction.Value, expectedStaleness, 1e-4)
+	}
+}
+
+func TestUploadStaysWithinItsNormWhateverTheReadings(t *testing.T) {
+	f := newFixture(t)
+	for _, kWh := range []float32{-100, 0, 100} {
+		home := f.newHeatedHome(365)
+		for index := range home.KWh {
+			home.KWh[index] = []float32{kWh, float32(math.NaN()), kWh, float32(math.Inf(1)), kWh}[index%5]
+		}
+		uploaded, err := f.computeUpdate(t.Context(), home)
+		requireNoError(t, err)
+		var squaredNorm float64
+		for _, value := range uploaded.Values {
+			squaredNorm += float64(value) * float64(value)
+		}
+		if !(squaredNorm <= 1+1e-6) {
+			t.Errorf("readings of %v kWh give a squared norm of %v", kWh, squaredNorm)
+		}
+	}
+}
+
+func TestHomeWithoutUsableReadingsHasNoUpdate(t *testing.T) {
+	f := newFixture(t)
+	late := f.newHeatedHome(10)
+	late.Start = f.fleet.Date(366)
+	canceled, cancel := context.WithCancel(t.Context())
+	cancel()
+	for _, test := range []struct {
+		ctx      context.Context
+		home     *readings.Hourly
+		expected error
+	}{{t.Context(), nil, forecast.ErrNoTrainingData}, {t.Context(), late, ErrNoReadings}, {canceled, f.newHeatedHome(365), context.Canceled}} {
+		if uploaded, err := f.computeUpdate(test.ctx, test.home); uploaded.Values != nil || !errors.Is(err, test.expected) {
+			t.Errorf("the update has %d values and the error %v, expected none and %v", len(uploaded.Values), err, test.expected)
+		}
+	}
+}
+
+func TestNoiseIsNotAmplifiedByUnseenWeather(t *testing.T) {
+	f := newFixture(t)
+	newWeather := func(temperatureC float32) *weather.Series {
+		return weather.FromHourly(f.fleet.Date(0), slices.Repeat([]float32{temperatureC}, 380*hourCount), nil)
+	}
+	f.record.PublicData = newWeather(16).Encode()
+	estimate, date := f.addRound(f.newHeatedHome(365)), weather.DateOf(f.fleet.Date(370))
+	mild, mildErr := estimate.ForecastDemand(newWeather(16), date)
+	hot, hotErr := estimate.ForecastDemand(newWeather(30), date)
+	requireNoError(t, errors.Join(mildErr, hotErr))
+	if hot[0] != mild[0] {
+		t.Errorf("the noise at 30 °C is %v, expected the %v of the only measured temperature", hot[0].NoiseSD[0], mild[0].NoiseSD[0])
+	}
+}
+
+func TestForecastNeedsTheWeatherThatWasMeasured(t *testing.T) {
+	f := newFixture(t)
+	estimate := f.addRound(f.newHeatedHome(365))
+	withoutIrradiance := weather.FromHourly(f.fleet.Date(370), make([]float32, hourCount), nil)
+	for dayIndex, expected := range map[int]string{370: "no irradiance", 371: "no complete day"} {
+		if _, err := estimate.ForecastDemand(withoutIrradiance, weather.DateOf(f.fleet.Date(dayIndex))); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error is %v, expected %q", err, expected)
+		}
+	}
+}
+
+func TestScalingDividesTheDifferenceByMagnitude(t *testing.T) {
+	for _, test := range []struct{ loads, expected []float64 }{
+		{[]float64{10, 30}, []float64{20, 60}},
+		{[]float64{-40, 40}, []float64{0, 80}},
+		{[]float64{0, 0}, []float64{40, 40}},
+	} {
+		ScaleToTotal(test.loads, 80)
+		for index, load := range test.loads {
+			expectNear(t, "a scaled load", load, test.expected[index], 1e-9)
+		}
+	}
+}
