@@ -200,23 +200,22 @@ func (v *RangeVerifier) setCountContext(key *RoundKey) (err error) {
 
 // addCounts verifies and adds the counts of the entries' records.
 func (v *RangeVerifier) addCounts(entries []RangeEntry) (err error) {
-	records, addends := make([]*Record, 0, len(entries)), append(make([][]byte, 0, 1+len(entries)), v.encryptedSum)
+	records := make([]*Record, 0, len(entries))
 	for index := range entries {
 		record := entries[index].Record
 		if record == nil {
 			continue
 		}
-		coefficients, encrypted := v.countContext.SplitCounts(record)
+		coefficients, _ := v.countContext.SplitCounts(record)
 		if err := v.parameters.AddCounts(v.countSum, coefficients); err != nil {
 			return fmt.Errorf("record of meter %d: %w", record.MeterID, err)
 		}
-		records, addends = append(records, record), append(addends, encrypted)
+		records = append(records, record)
 	}
-	if err := v.countContext.VerifyProofs(records...); err != nil {
+	if v.encryptedSum, err = v.countContext.Statement.VerifyAndAdd(v.encryptedSum, v.countContext.listEntries(records)); err != nil {
 		return fmt.Errorf("records of meters %d to %d: %w", entries[0].Credential.MeterID, entries[len(entries)-1].Credential.MeterID, err)
 	}
-	v.encryptedSum, err = counts.Add(v.round.GetSlotCount(), addends...)
-	return err
+	return nil
 }
 
 func (v *RangeVerifier) addEntry(entry *RangeEntry, signatures *identity.Batch) error {

@@ -57,12 +57,16 @@ func (t *CountContext) SplitCounts(record *Record) (coefficients, encrypted []by
 
 // VerifyProofs returns an error unless the encrypted counts of all records are proved to be within their bounds.
 func (t *CountContext) VerifyProofs(records ...*Record) error {
+	return t.Statement.VerifyBatch(t.listEntries(records))
+}
+
+func (t *CountContext) listEntries(records []*Record) []counts.Entry {
 	entries := make([]counts.Entry, len(records))
 	for index, record := range records {
 		entries[index].Context = t.HashContext(record.MeterID)
 		_, entries[index].Encrypted = t.SplitCounts(record)
 	}
-	return t.Statement.VerifyBatch(entries)
+	return entries
 }
 
 func (r *Round) splitCountSum(summary *RangeSummary) (coefficients, encrypted []byte) {

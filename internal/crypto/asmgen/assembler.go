@@ -20,7 +20,11 @@ func (a *assembler) emit(mnemonic string, operands ...string) {
 
 // beginFunction starts a function and loads its word-sized arguments, given as name and register.
 func (a *assembler) beginFunction(name string, arguments ...[2]string) {
-	a.writeLine("\nTEXT ·%s(SB), NOSPLIT, $0-%d", name, 8*len(arguments))
+	a.beginFunctionWithFrame(name, 0, arguments...)
+}
+
+func (a *assembler) beginFunctionWithFrame(name string, frameSize int, arguments ...[2]string) {
+	a.writeLine("\nTEXT ·%s(SB), NOSPLIT, $%d-%d", name, frameSize, 8*len(arguments))
 	for index, argument := range arguments {
 		a.emit("MOVQ", fmt.Sprintf("%s+%d(FP)", argument[0], 8*index), argument[1])
 	}

@@ -60,27 +60,62 @@ func (a *assembler) broadcastConstant(name string, index int, register string) {
 	a.emit("VBROADCASTSD", fmt.Sprintf("%s<>+%d(SB)", name, 8*index), register)
 }
 
-func (a *assembler) writeMultiplyFloats() {
-	const xLimb, wrappedXLimb, wrapFactor = "Y12", "Y13", "Y14"
-	high := [floatLimbCount]string{"Y0", "Y1", "Y2", "Y3", "Y4", "Y5"}
-	low := [floatLimbCount]string{"Y6", "Y7", "Y8", "Y9", "Y10", "Y11"}
-	spare := "Y15"
+// floatResult is where multiplyFloats leaves the product.
+var floatResult = [floatLimbCount]string{"Y6", "Y7", "Y8", "Y9", "Y10", "Y11"}
 
+// floatWrapFactor holds 19/2^255 throughout a kernel.
+const floatWrapFactor = "Y14"
+
+// floatOperand is an element in memory.
+type floatOperand struct {
+	base   string
+	offset int
+}
+
+func (o floatOperand) getLimb(limb int) string {
+	return fmt.Sprintf("%d(%s)", o.offset+limb*floatVectorSize, o.base)
+}
+
+func (a *assembler) storeFloatResult(destination floatOperand) {
+	for limb, register := range floatResult {
+		a.emit("VMOVUPD", register, destination.getLimb(limb))
+	}
+}
+
+func (a *assembler) writeMultiplyFloats() {
 	a.beginFunction("MultiplyFloats", [2]string{"product", "DI"}, [2]string{"x", "SI"}, [2]string{"y", "DX"})
-	a.broadcastConstant("wrapFactor", 0, wrapFactor)
+	a.broadcastConstant("wrapFactor", 0, floatWrapFactor)
+	a.multiplyFloats(floatOperand{base: "SI"}, floatOperand{base: "DX"})
+	a.storeFloatResult(floatOperand{base: "DI"})
+	a.endFunction()
+}
+
+// multiplyFloats sets floatResult to x * y, and overwrites all other registers but floatWrapFactor. If x is y, it
+// computes each product of two different limbs once, with one of them doubled. The columns' sums are the same.
+func (a *assembler) multiplyFloats(x, y floatOperand) {
+	const xLimb, wrappedXLimb, wrapFactor = "Y12", "Y13", floatWrapFactor
+	high, low, spare := [floatLimbCount]string{"Y0", "Y1", "Y2", "Y3", "Y4", "Y5"}, floatResult, "Y15"
 	for column := range high {
 		a.broadcastConstant("rounding", column, high[column])
 	}
 	for i := range floatLimbCount {
 		a.writeComment(fmt.Sprintf("Accumulate x[%d] * y.", i))
-		a.emit("VMOVUPD", getFloatLimb("SI", i), xLimb)
-		if i > 0 {
-			a.emit("VMULPD", wrapFactor, xLimb, wrappedXLimb)
-		}
+		a.emit("VMOVUPD", x.getLimb(i), xLimb)
+		isWrapped := false // whether wrappedXLimb is set
 		for j := range floatLimbCount {
-			column, factor, yLimb := (i+j)%floatLimbCount, xLimb, getFloatLimb("DX", j)
+			column, factor, yLimb := (i+j)%floatLimbCount, xLimb, y.getLimb(j)
+			if x == y && j < i {
+				continue
+			}
+			if x == y && j == i+1 {
+				doubled := map[bool]string{false: xLimb, true: wrappedXLimb}[isWrapped]
+				a.emit("VADDPD", doubled, doubled, doubled)
+			}
 			if i+j >= floatLimbCount {
-				factor = wrappedXLimb
+				if !isWrapped {
+					a.emit("VMULPD", wrapFactor, xLimb, wrappedXLimb)
+				}
+				factor, isWrapped = wrappedXLimb, true
 			}
 			previous, roundingError := high[column], high[column]
 			if i == 0 {
@@ -117,10 +152,6 @@ func (a *assembler) writeMultiplyFloats() {
 		a.emit("VSUBPD", high[limb], low[limb], low[limb])
 	}
 	addToNextLimbs()
-	for limb := range low {
-		a.emit("VMOVUPD", low[limb], getFloatLimb("DI", limb))
-	}
-	a.endFunction()
 }
 
 func (a *assembler) writeAddAndSubtractFloats() {

@@ -131,9 +131,7 @@ func (a *assembler) subtract(x, y, registers element) {
 
 // multiply stores the loose product of the tight elements x and y, which are in registers.
 func (a *assembler) multiply(x, y, destination element) {
-	for _, accumulator := range accumulators {
-		a.emit("VPXORQ", accumulator, accumulator, accumulator)
-	}
+	a.clearAccumulators()
 	accumulate := func(mnemonic string, columnOffset int) {
 		for i := range limbCount {
 			for j := range limbCount {
@@ -143,12 +141,25 @@ func (a *assembler) multiply(x, y, destination element) {
 	}
 	// The high half of a limb product has weight 2^52: twice that of the next column.
 	accumulate("VPMADD52HUQ", 1)
-	for _, accumulator := range accumulators[1:] {
-		a.emit("VPADDQ", accumulator, accumulator, accumulator)
-	}
+	a.doubleRegisters(accumulators[1:])
 	accumulate("VPMADD52LUQ", 0)
+	a.foldAccumulators(destination)
+}
 
-	// 2^255 = 19 modulo p.
+func (a *assembler) clearAccumulators() {
+	for _, accumulator := range accumulators {
+		a.emit("VPXORQ", accumulator, accumulator, accumulator)
+	}
+}
+
+func (a *assembler) doubleRegisters(registers []string) {
+	for _, register := range registers {
+		a.emit("VPADDQ", register, register, register)
+	}
+}
+
+// foldAccumulators stores the loose element whose ten columns are in the accumulators. 2^255 = 19 modulo p.
+func (a *assembler) foldAccumulators(destination element) {
 	low, high := element(accumulators[:limbCount]), element(accumulators[limbCount:])
 	a.emitLimbwise("VPMULLQ", repeatOperand(nineteen), high, high)
 	a.emitLimbwise("VPADDQ", high, low, low)

@@ -19,11 +19,12 @@ func main() {
 // generateFiles returns the assembly by its path below internal/crypto.
 func generateFiles() map[string]string {
 	return map[string]string{
-		"pedersen/ifma_amd64.s":    generateFile((*assembler).writeAccumulateTerms, (*assembler).writeAccumulateBucketEnds),
-		"pedersen/fma_amd64.s":     generateFile((*assembler).writeUnpackingConstants, (*assembler).writeLoadEntries),
-		"vectorfield/ifma_amd64.s": generateFile((*assembler).writeMultiplyIFMA, (*assembler).writeAddAndSubtractIFMA),
+		"pedersen/ifma_amd64.s": generateFile((*assembler).writeAccumulateTerms, (*assembler).writeAccumulateBucketEnds),
+		"pedersen/fma_amd64.s":  generateFile((*assembler).writeUnpackingConstants, (*assembler).writeLoadEntries),
+		"vectorfield/ifma_amd64.s": generateFile((*assembler).writeMultiplyIFMA, (*assembler).writeAddAndSubtractIFMA,
+			(*assembler).writeSquarePairIFMA, (*assembler).writeAddPointsIFMA),
 		"vectorfield/fma_amd64.s": generateFile((*assembler).writeRoundingConstants, (*assembler).writeMultiplyFloats,
-			(*assembler).writeAddAndSubtractFloats),
+			(*assembler).writeAddAndSubtractFloats, (*assembler).writeSquarePairFloats, (*assembler).writeAddPointsFloats),
 	}
 }
 

@@ -194,6 +194,10 @@ func BenchmarkProof(b *testing.B) {
 	})
 	runBenchmark("Verify", 1, func() error { return f.statement.Verify(entries[0].Context, entries[0].Encrypted) })
 	runBenchmark("VerifyBatch", len(entries), func() error { return f.statement.VerifyBatch(entries) })
+	runBenchmark("VerifyAndAdd", len(entries), func() error {
+		_, err := f.statement.VerifyAndAdd(addEntries(b, 8, nil), entries)
+		return err
+	})
 	runBenchmark("Add", len(entries), func() error { addEntries(b, 8, entries); return nil })
 
 	deal := countkey.NewDeal(8, seed)
@@ -211,4 +215,17 @@ func BenchmarkProof(b *testing.B) {
 		_, err := keyShare.DecryptCounts(f.parameters, sum, 40_000, shares)
 		return err
 	})
+}
+
+func TestVerifyAndAddMatchesAdd(t *testing.T) {
+	f := newReferenceFixture(t)
+	entries, _ := f.generateEntries(t, 260) // more than one batch
+	sum, err := f.statement.VerifyAndAdd(addEntries(t, 8, entries[:2]), entries[2:])
+	if expected := addEntries(t, 8, entries); err != nil || !bytes.Equal(sum, expected) {
+		t.Errorf("the sum is %x with error %v, expected %x", sum, err, expected)
+	}
+	entries[259].Context[0] ^= 1
+	if _, err := f.statement.VerifyAndAdd(sum, entries); !errors.Is(err, counts.ErrInvalidProof) {
+		t.Errorf("the error is %v for another context, expected ErrInvalidProof", err)
+	}
 }

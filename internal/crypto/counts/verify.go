@@ -17,8 +17,8 @@ import (
 var ErrInvalidProof = errors.New("invalid proof of the encrypted counts")
 
 const (
-	// maxBatchLength limits the memory of a batch to 1.4 KB per entry. The shared terms take 2% of its time.
-	maxBatchLength = 128
+	// maxBatchLength limits the memory of a batch to 1 KB per entry. The shared terms and the buckets take 7% of its time.
+	maxBatchLength = 256
 	// batchWeightSize is the size of the secret weight of one equation.
 	batchWeightSize = 16
 )
@@ -36,9 +36,24 @@ func (s *Statement) Verify(context wire.Digest, encrypted []byte) error {
 }
 
 // VerifyBatch returns an error unless every entry passes [Statement.Verify]. The two disagree with probability 2^-127.
-func (s *Statement) VerifyBatch(entries []Entry) error {
+func (s *Statement) VerifyBatch(entries []Entry) error { return s.verifyBatch(entries, nil) }
+
+// VerifyAndAdd is [Statement.VerifyBatch], and returns what [Add] returns for sum and all entries.
+func (s *Statement) VerifyAndAdd(sum []byte, entries []Entry) ([]byte, error) {
+	points, err := group.ParsePoints(sum, s.relation.SlotCount+1)
+	if err != nil {
+		return nil, fmt.Errorf("sum: %w", err)
+	}
+	if err := s.verifyBatch(entries, points); err != nil {
+		return nil, err
+	}
+	return group.AppendPoints(nil, points), nil
+}
+
+// verifyBatch adds the ciphertexts to sum, unless that is nil.
+func (s *Statement) verifyBatch(entries []Entry, sum []group.Point) error {
 	r := s.relation
-	b := batch{relation: r, weights: keystream.NewRandom()}
+	b := batch{relation: r, weights: keystream.NewRandom(), sum: sum}
 	b.terms = make([]multiscalar.Term, 0, len(r.Generators)+min(len(entries), maxBatchLength)*(r.SlotCount+5))
 	for chunk := range slices.Chunk(entries, maxBatchLength) {
 		if err := b.verifyEntries(chunk); err != nil {
@@ -53,6 +68,7 @@ type batch struct {
 	relation *relation.Relation
 	weights  *keystream.Stream
 	terms    []multiscalar.Term // the generators, and then the points of the entries
+	sum      []group.Point
 }
 
 func (b *batch) verifyEntries(entries []Entry) error {
@@ -69,8 +85,8 @@ func (b *batch) verifyEntries(entries []Entry) error {
 	for index := range r.Generators {
 		b.terms[index].Scalar.Negate(&b.terms[index].Scalar)
 	}
-	sum, err := group.SumTerms(b.terms)
-	if err == nil && !group.IsIdentity(sum) {
+	sum, err := multiscalar.SumWithSubtotals(b.terms, b.sum)
+	if err == nil && !group.IsIdentity(sum.MultByCofactor(sum)) {
 		return errors.New("a verification equation does not hold")
 	}
 	return err
@@ -107,6 +123,9 @@ func (b *batch) addCiphertextEquation(fields *relation.Fields, t *relation.Trans
 	b.addPoint(fields.DigitCommitment, scaled.Multiply(&weight, &t.Challenge))
 	for index := range r.SlotCount + 1 {
 		b.addPoint(fields.Ciphertext[index*group.ElementSize:], new(group.Scalar).Multiply(&scaled, &t.PointWeights[index]))
+		if b.sum != nil {
+			b.terms[len(b.terms)-1].Subtotal = 1 + index
+		}
 	}
 
 	offset := group.ConvertInteger(r.Min)

@@ -1,8 +1,7 @@
 package multiscalar
 
 import (
-	"math/bits"
-
+	"filippo.io/edwards25519"
 	"filippo.io/edwards25519/field"
 
 	"blindcohort/internal/crypto/vectorfield"
@@ -26,21 +25,17 @@ type addend struct{ sum, difference, twiceZ, product vectorfield.Vector }
 
 // curve holds the constants and the temporaries of the formulas.
 type curve struct {
-	one, twiceD            vectorfield.Vector
-	zero                   vectorfield.Vector
-	a, b, c, d, e, f, g, h vectorfield.Vector
-	kernel                 *vectorfield.Kernel
+	zero, one, two, curveD, twiceD, sqrtM1 vectorfield.Vector
+	a, b, c, d, e, f, g, h                 vectorfield.Vector
+	addend                                 addend
+	kernel                                 *vectorfield.Kernel
 }
 
 func (c *curve) setKernel(kernel *vectorfield.Kernel) {
 	if c.kernel != kernel {
-		c.kernel, c.one, c.twiceD = kernel, *kernel.Broadcast(one), *kernel.Broadcast(new(field.Element).Add(curveD, curveD))
+		c.kernel, c.one, c.two = kernel, *kernel.Broadcast(one), *kernel.Broadcast(new(field.Element).Add(one, one))
+		c.curveD, c.twiceD, c.sqrtM1 = *kernel.Broadcast(curveD), *kernel.Broadcast(new(field.Element).Add(curveD, curveD)), *kernel.Broadcast(sqrtM1)
 	}
-}
-
-// negate sets result to the negative of a product.
-func (c *curve) negate(result, product *vectorfield.Vector) {
-	c.kernel.AddAndSubtract(&c.a, result, &c.zero, product)
 }
 
 func (c *curve) setAddend(q *addend, p *point) {
@@ -65,65 +60,14 @@ func (c *curve) add(p *point, q *addend) {
 	multiply(&p.t, &c.e, &c.h)
 }
 
-// decode sets the first lanes of p to the encoded points and the others to the identity, by section 5.1.3 of
-// RFC 8032 without its two checks for canonical encodings. It returns false if a point is invalid. Only the
-// exponentiation, which is nine tenths of the work, runs on vectors.
-func (c *curve) decode(p *point, encodings [][32]byte) bool {
-	var lanes [vectorfield.MaxLaneCount]struct{ y, u, v, uv3 field.Element }
-	*p = point{y: c.one, z: c.one}
-	c.a = c.one
-	for lane := range encodings {
-		l := &lanes[lane]
-		_, _ = l.y.SetBytes(encodings[lane][:]) // fails only for another length
-		l.u.Square(&l.y)
-		l.v.Add(l.v.Multiply(&l.u, curveD), one)
-		l.u.Subtract(&l.u, one)
-		v2 := new(field.Element).Square(&l.v)
-		l.uv3.Multiply(&l.u, l.uv3.Multiply(v2, &l.v))
-		c.kernel.SetLane(&c.a, lane, *v2.Multiply(&l.uv3, v2.Square(v2)))
-	}
-	c.raiseToRootExponent(&c.h, &c.a)
-	for lane, encoding := range encodings {
-		l, x := &lanes[lane], c.kernel.GetLane(&c.h, lane)
-		x.Multiply(&x, &l.uv3)
-		vx2 := new(field.Element).Square(&x)
-		if vx2.Multiply(vx2, &l.v).Equal(&l.u) == 0 {
-			if vx2.Negate(vx2).Equal(&l.u) == 0 {
-				return false
-			}
-			x.Multiply(&x, sqrtM1)
-		}
-		if x.IsNegative() != int(encoding[31]>>7) {
-			x.Negate(&x)
-		}
-		c.kernel.SetLane(&p.x, lane, x)
-		c.kernel.SetLane(&p.y, lane, l.y)
-	}
-	c.kernel.Multiply(&p.x, &p.x, &c.one)
-	c.kernel.Multiply(&p.y, &p.y, &c.one)
-	c.kernel.Multiply(&p.t, &p.x, &p.y)
-	return true
+// addPoint sets p to p + q.
+func (c *curve) addPoint(p, q *point) {
+	c.setAddend(&c.addend, q)
+	c.add(p, &c.addend)
 }
 
-// raiseToRootExponent sets power to base^(2^252 - 3), which is the exponent (p - 5)/8. It overwrites c.g.
-func (c *curve) raiseToRootExponent(power, base *vectorfield.Vector) {
-	// power is base^(2^n - 1), and n follows the bits of 250 from the highest.
-	const onesCount = 250
-	*power = *base
-	for bit := bits.Len(onesCount) - 2; bit >= 0; bit-- {
-		c.g = *power
-		c.squareAndMultiply(power, onesCount>>(bit+1), &c.g)
-		if onesCount>>bit&1 == 1 {
-			c.squareAndMultiply(power, 1, base)
-		}
-	}
-	c.squareAndMultiply(power, 2, base)
-}
-
-// squareAndMultiply sets power to power^(2^squareCount) * factor.
-func (c *curve) squareAndMultiply(power *vectorfield.Vector, squareCount int, factor *vectorfield.Vector) {
-	for range squareCount {
-		c.kernel.Multiply(power, power, power)
-	}
-	c.kernel.Multiply(power, power, factor)
+// getLane converts one lane of p.
+func (c *curve) getLane(p *point, lane int) (*edwards25519.Point, error) {
+	x, y, z, t := c.kernel.GetLane(&p.x, lane), c.kernel.GetLane(&p.y, lane), c.kernel.GetLane(&p.z, lane), c.kernel.GetLane(&p.t, lane)
+	return new(edwards25519.Point).SetExtendedCoordinates(&x, &y, &z, &t) // fails only after a hardware fault
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"filippo.io/edwards25519"
@@ -34,40 +35,44 @@ func generateTerms(seed byte, termCount int) []Term {
 // checkAgainstDefinition compares every implementation with one library multiplication per term.
 func checkAgainstDefinition(t *testing.T, terms []Term) {
 	t.Helper()
-	expected, expectedErr := edwards25519.NewIdentityPoint(), error(nil)
+	newSubtotals := func() []edwards25519.Point {
+		return slices.Repeat([]edwards25519.Point{*edwards25519.NewGeneratorPoint()}, 2)
+	}
+	expected, expectedSubtotals, expectedErr := edwards25519.NewIdentityPoint(), newSubtotals(), error(nil)
 	for index := range terms {
 		point, err := new(edwards25519.Point).SetBytes(terms[index].Point[:])
 		if err != nil {
 			expectedErr = ErrInvalidPoint
 			break
 		}
+		if terms[index].Subtotal = (index + 1) % 3; terms[index].Subtotal > 0 {
+			expectedSubtotals[index%3].Add(&expectedSubtotals[index%3], point)
+		}
 		expected.Add(expected, point.ScalarMult(&terms[index].Scalar, point))
 	}
-	implementations := map[string]func([]Term) (*edwards25519.Point, error){"portable": sumPortably, "default": SumTerms}
+	implementations := map[string]func([]Term, []edwards25519.Point) (*edwards25519.Point, error){"portable": sumPortably, "default": SumWithSubtotals}
 	for _, kernel := range kernels {
-		implementations[kernel.Name] = func(terms []Term) (*edwards25519.Point, error) { return sumInLanes(kernel, terms) }
+		implementations[kernel.Name] = func(terms []Term, subtotals []edwards25519.Point) (*edwards25519.Point, error) {
+			return sumInBuckets(kernel, terms, subtotals)
+		}
 	}
 	for name, sumTerms := range implementations {
-		if actual, err := sumTerms(terms); !errors.Is(err, expectedErr) || err == nil && actual.Equal(expected) != 1 {
-			t.Fatalf("%s: the sum of %d terms differs from its definition, with error %v; expected the error %v", name, len(terms), err, expectedErr)
+		subtotals := newSubtotals()
+		actual, err := sumTerms(terms, subtotals)
+		if !errors.Is(err, expectedErr) || err == nil && actual.Equal(expected)&subtotals[0].Equal(&expectedSubtotals[0])&subtotals[1].Equal(&expectedSubtotals[1]) != 1 {
+			t.Fatalf("%s: a sum of %d terms differs from its definition, with error %v; expected the error %v", name, len(terms), err, expectedErr)
 		}
 	}
 }
 
 func TestSumOfPointsMatchesDefinition(t *testing.T) {
-	implementations := map[string]func([][32]byte) (*edwards25519.Point, error){"portable": sumPointsPortably, "default": SumPoints}
-	for _, kernel := range kernels {
-		implementations[kernel.Name] = func(encodings [][32]byte) (*edwards25519.Point, error) { return sumPointsInLanes(kernel, encodings) }
-	}
 	expected, encodings := edwards25519.NewIdentityPoint(), [][32]byte(nil)
-	for _, term := range generateTerms(2, 20) {
-		for name, sumPoints := range implementations {
-			if actual, err := sumPoints(encodings); err != nil || actual.Equal(expected) != 1 {
-				t.Fatalf("%s: the sum of %d points differs from its definition, with error %v", name, len(encodings), err)
-			}
-			if _, err := sumPoints(append(encodings, [32]byte{2})); !errors.Is(err, ErrInvalidPoint) {
-				t.Fatalf("%s: error is %v for an invalid point at index %d, expected ErrInvalidPoint", name, err, len(encodings))
-			}
+	for _, term := range generateTerms(2, pointChunkLength+20) {
+		if actual, err := SumPoints(encodings); err != nil || actual.Equal(expected) != 1 {
+			t.Fatalf("the sum of %d points differs from its definition, with error %v", len(encodings), err)
+		}
+		if _, err := SumPoints(append(encodings, [32]byte{2})); !errors.Is(err, ErrInvalidPoint) {
+			t.Fatalf("error is %v for an invalid point at index %d, expected ErrInvalidPoint", err, len(encodings))
 		}
 		point, _ := new(edwards25519.Point).SetBytes(term.Point[:])
 		expected, encodings = expected.Add(expected, point), append(encodings, term.Point)
@@ -84,12 +89,6 @@ func TestNonCanonicalEncodingsAreDecodedEqually(t *testing.T) {
 			point := encoding
 			point[0], point[31] = point[0]^byte(index/2), point[31]&0x7f|byte(index%2)<<7
 			checkAgainstDefinition(t, []Term{{Scalar: *newScalar(3), Point: point}})
-			expected, expectedErr := sumPointsPortably([][32]byte{point})
-			for _, kernel := range kernels {
-				if actual, err := sumPointsInLanes(kernel, [][32]byte{point}); !errors.Is(err, expectedErr) || err == nil && actual.Equal(expected) != 1 {
-					t.Errorf("%s: %x decodes to another point or with error %v, expected the error %v", kernel.Name, point, err, expectedErr)
-				}
-			}
 		}
 	}
 }
@@ -98,9 +97,14 @@ func TestSumMatchesDefinition(t *testing.T) {
 	for termCount := range 40 {
 		checkAgainstDefinition(t, generateTerms(byte(termCount), termCount))
 	}
-	terms := generateTerms(0, 2*portableChunkLength+1)
-	terms[0].Scalar.Negate(newScalar(1)) // the largest scalar
-	checkAgainstDefinition(t, terms)
+	for termCount, windowBits := 1, minWindowBits; windowBits <= maxWindowBits; termCount++ {
+		if chooseWindowBits(termCount) == windowBits {
+			terms := generateTerms(0, termCount)
+			terms[0].Scalar.Negate(newScalar(1)) // the largest scalar
+			checkAgainstDefinition(t, terms)
+			windowBits++
+		}
+	}
 }
 
 func newScalar(value byte) *edwards25519.Scalar {
@@ -139,13 +143,13 @@ func BenchmarkSum(b *testing.B) {
 		terms := generateTerms(0, termCount)
 		b.Run(fmt.Sprint("portable/", termCount), func(b *testing.B) {
 			for b.Loop() {
-				_, _ = sumPortably(terms)
+				_, _ = sumPortably(terms, nil)
 			}
 		})
 		for _, kernel := range kernels {
 			b.Run(fmt.Sprint(kernel.Name, "/", termCount), func(b *testing.B) {
 				for b.Loop() {
-					_, _ = sumInLanes(kernel, terms)
+					_, _ = sumInBuckets(kernel, terms, nil)
 				}
 			})
 		}

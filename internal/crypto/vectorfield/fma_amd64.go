@@ -31,11 +31,21 @@ var fmaKernel = Kernel{
 	AddAndSubtract: func(sum, difference, x, y *Vector) {
 		AddAndSubtractFloats(sum.toFloats(), difference.toFloats(), x.toFloats(), y.toFloats())
 	},
-	SetLane: func(v *Vector, lane int, element field.Element) { v.toFloats().setLane(lane, &element) },
+	SquarePair: squarePairFloats, addPoints: addPointsFloats,
+	SetLane: func(v *Vector, lane int, encoding *[32]byte) { v.toFloats().setLane(lane, encoding) },
+	ClassifyLane: func(v *Vector, lane int) (isZero, isOdd bool) {
+		var limbs [FloatLimbCount]int64
+		for limb := range limbs {
+			limbs[limb] = int64(v.toFloats()[limb][lane] / floatWeights[limb])
+		}
+		return floatRadix.classifyLimbs(limbs[:])
+	},
 	GetLane: func(v *Vector, lane int) field.Element { return v.toFloats().GetLane(lane) },
 }
 
 func (v *Vector) toFloats() *FloatElement { return (*FloatElement)(unsafe.Pointer(v)) }
+
+var floatRadix = newRadix(FloatLimbCount)
 
 // floatWeights holds 2^o(k).
 var floatWeights = func() (weights [FloatLimbCount]float64) {
@@ -68,9 +78,9 @@ func (e *FloatElement) GetLane(lane int) field.Element {
 }
 
 // setLane gives one lane loose limbs.
-func (e *FloatElement) setLane(lane int, element *field.Element) {
+func (e *FloatElement) setLane(lane int, encoding *[32]byte) {
 	var values [FloatLimbCount]uint64
-	SplitIntoLimbs(values[:], element)
+	floatRadix.splitEncoding(values[:], encoding)
 	for limb, value := range values {
 		e[limb][lane] = float64(int64(value)) * floatWeights[limb]
 	}
@@ -79,7 +89,13 @@ func (e *FloatElement) setLane(lane int, element *field.Element) {
 // BroadcastFloats returns the loose element that has value in every lane.
 func BroadcastFloats(value *field.Element) (e FloatElement) {
 	for lane := range FloatLaneCount {
-		e.setLane(lane, value)
+		e.setLane(lane, (*[32]byte)(value.Bytes()))
 	}
 	return e
 }
+
+//go:noescape
+func squarePairFloats(pair *[2]Vector, count int)
+
+//go:noescape
+func addPointsFloats(sums *PackedPoint, addends *[2]PackedPoint, steps *Step, stepCount int)

@@ -37,6 +37,12 @@ func TestMultiplyFloatsIsExactAtTheBounds(t *testing.T) {
 		x, y := newLooseElement(random, signs), newLooseElement(random, signs>>FloatLimbCount)
 		var product FloatElement
 		MultiplyFloats(&product, &x, &y)
+		if signs>>(2*FloatLimbCount)%4 == 0 {
+			var pair [2]Vector
+			*pair[1].toFloats(), x = y, y
+			squarePairFloats(&pair, 1)
+			product = *pair[1].toFloats()
+		}
 		for lane := range FloatLaneCount {
 			left, right, actual := x.GetLane(lane), y.GetLane(lane), product.GetLane(lane)
 			if expected := new(field.Element).Multiply(&left, &right); actual.Equal(expected) != 1 {

@@ -1,7 +1,7 @@
 // Package vectorfield computes modulo 2^255 - 19 on several elements at once, with AVX-512 IFMA or with
 // AVX2 and FMA. It is for public values only.
 //
-// A [Kernel] has the two operations from which curve formulas are built. To save carry passes, a sum or a
+// A [Kernel] has the operations from which curve formulas are built. To save carry passes, a sum or a
 // difference must go through a multiplication before it is added to anything.
 package vectorfield
 
@@ -25,17 +25,24 @@ type Kernel struct {
 	Multiply func(product, x, y *Vector)
 	// AddAndSubtract sets sum to x + y and difference to x - y. x and y must be results of Multiply.
 	AddAndSubtract func(sum, difference, x, y *Vector)
-	SetLane        func(v *Vector, lane int, element field.Element)
+	// SquarePair squares both vectors count times, at least once. It is otherwise like Multiply.
+	SquarePair func(pair *[2]Vector, count int)
+	// SetLane takes a little-endian integer, and ignores its highest bit.
+	SetLane func(v *Vector, lane int, encoding *[32]byte)
+	// ClassifyLane reports whether a lane of any result is zero, and whether its least non-negative residue is odd.
+	ClassifyLane func(v *Vector, lane int) (isZero, isOdd bool)
 	// GetLane accepts the result of Multiply or SetLane.
 	GetLane func(v *Vector, lane int) field.Element
+
+	addPoints func(sums *PackedPoint, addends *[2]PackedPoint, steps *Step, stepCount int)
 }
 
 // Broadcast returns the vector that has element in every lane, as a product.
 func (k *Kernel) Broadcast(element *field.Element) *Vector {
 	v, one := new(Vector), new(Vector)
 	for lane := range k.LaneCount {
-		k.SetLane(v, lane, *element)
-		k.SetLane(one, lane, *new(field.Element).One())
+		k.SetLane(v, lane, (*[32]byte)(element.Bytes()))
+		k.SetLane(one, lane, &[32]byte{1})
 	}
 	k.Multiply(v, v, one)
 	return v
