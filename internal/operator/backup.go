@@ -2,21 +2,15 @@ package operator
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
-	"time"
 
-	"blindcohort/internal/platform/ctxtime"
 	"blindcohort/internal/platform/outputfile"
 	"blindcohort/internal/platform/vfs"
 	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/protocol/wire"
 )
-
-const lockRetryInterval = 25 * time.Millisecond
 
 var backupFormat = outputfile.Format{
 	Name:    "a valid backup",
@@ -43,7 +37,7 @@ func SaveBackup(ctx context.Context, path string, backup *control.Backup) error 
 	if err != nil {
 		return err
 	}
-	lock, err := lockDirectory(ctx, filepath.Dir(path))
+	lock, err := vfs.WaitForLock(ctx, filepath.Dir(path))
 	if err != nil {
 		return err
 	}
@@ -62,17 +56,4 @@ func SaveBackup(ctx context.Context, path string, backup *control.Backup) error 
 			"sign a new task with `blindcohort authority task`, and publish that with `blindcohort operator task --restore`", path)
 	}
 	return backupFormat.Write(path, wire.Marshal(backup))
-}
-
-// lockDirectory waits until no other backup or export writes to directory, or ctx is done.
-func lockDirectory(ctx context.Context, directory string) (io.Closer, error) {
-	for {
-		lock, err := vfs.OS.Lock(directory)
-		if !errors.Is(err, vfs.ErrLocked) {
-			return lock, err
-		}
-		if cause := ctxtime.Sleep(ctx, lockRetryInterval); cause != nil {
-			return nil, fmt.Errorf("%w: %w", cause, err)
-		}
-	}
 }

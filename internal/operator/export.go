@@ -34,7 +34,7 @@ func ExportModels(ctx context.Context, backup *control.Backup, outputDirectory s
 	if err := os.MkdirAll(outputDirectory, 0o755); err != nil {
 		return nil, err
 	}
-	lock, err := lockDirectory(ctx, outputDirectory)
+	lock, err := vfs.WaitForLock(ctx, outputDirectory)
 	if err != nil {
 		return nil, err
 	}

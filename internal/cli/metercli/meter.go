@@ -3,6 +3,7 @@ package metercli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -22,36 +23,42 @@ import (
 	"blindcohort/internal/meter/daemon"
 	"blindcohort/internal/meter/external"
 	"blindcohort/internal/meter/resident"
+	"blindcohort/internal/meter/spool"
 	"blindcohort/internal/meter/worker"
+	"blindcohort/internal/platform/subprocess"
 	"blindcohort/internal/protocol/identity"
 )
 
 // gatewayGCPercent trades processor time for memory in both of the meter's processes. docs/meter.md has the peaks.
 const gatewayGCPercent = 25
 
-// workerFlag makes a copy of the meter's command line run as its worker.
-const workerFlag = "worker"
+// These flags make a copy of the meter's command line run as one of its child processes.
+const (
+	workerFlag  = "worker"
+	spoolerFlag = "spooler"
+)
 
-// getWorkerCommand returns the program and the arguments of this process, for its worker.
-func getWorkerCommand() ([]string, error) {
-	// This link stays valid after an upgrade has replaced or removed the program's file.
-	executable := "/proc/self/exe"
-	if _, err := os.Stat(executable); err != nil {
-		if executable, err = os.Executable(); err != nil {
-			return nil, fmt.Errorf("find the program to run as the worker: %w", err)
+// setChildCommands sets the commands of the worker, and of the spooler if the readings come from standard input.
+func setChildCommands(options *daemon.Options, hasSpooler bool) error {
+	executable, err := subprocess.FindOwnExecutable()
+	options.WorkerCommand = slices.Concat([]string{executable, "--" + workerFlag + "=true"}, os.Args[1:])
+	if hasSpooler {
+		if info, err := os.Stdin.Stat(); err != nil || info.Mode()&os.ModeCharDevice != 0 {
+			return errors.New("--readings is -, but standard input is a terminal or a device; pipe the readings into the meter")
 		}
+		options.SpoolerCommand = slices.Concat([]string{executable, "--" + spoolerFlag + "=true"}, os.Args[1:])
 	}
-	return slices.Concat([]string{executable, "--" + workerFlag + "=true"}, os.Args[1:]), nil
+	return err
 }
 
 // NewCommand returns the meter command with its subcommands.
 func NewCommand() *cobra.Command {
 	var (
-		options        daemon.Options
-		readingsPath   string
-		adoptedID      string
-		learnerCommand []string
-		isWorker       bool
+		options             daemon.Options
+		readingsPath        string
+		adoptedID           string
+		learnerCommand      []string
+		isWorker, isSpooler bool
 	)
 	command := &cobra.Command{
 		Use:   "meter --readings FILE --trust FILE --server ADDRESS",
@@ -70,10 +77,23 @@ when drawn, keep the receipts in the state directory, and write the day-ahead fo
 		if os.Getenv("GOGC") == "" {
 			debug.SetGCPercent(gatewayGCPercent)
 		}
-		if isWorker {
+		hasSpooler := readingsPath == "-"
+		if hasSpooler {
+			readingsPath = spool.GetPath(options.StateDirectory)
+		}
+		if isWorker || isSpooler {
 			runtime.GOMAXPROCS(1)
-			// These signals must end the worker, so that the meter replaces it.
+			// These signals must end a child, and the meter then replaces the worker.
 			signal.Reset(os.Interrupt, syscall.SIGTERM)
+		}
+		if isSpooler {
+			if err := spool.CopyStream(context.WithoutCancel(command.Context()), options.StateDirectory, command.InOrStdin(), readingsOptions, options.Logger); err != nil {
+				return fmt.Errorf("the meter goes on without standard input: %w", err)
+			}
+			options.Logger.Info("standard input has ended; the meter goes on with its history")
+			return nil
+		}
+		if isWorker {
 			return worker.Serve(context.WithoutCancel(command.Context()), &worker.Options{
 				StateDirectory:    options.StateDirectory,
 				ReadingsPath:      readingsPath,
@@ -102,7 +122,7 @@ when drawn, keep the receipts in the state directory, and write the day-ahead fo
 		}
 		options.HasLearner = learnerCommand != nil
 		options.Settings = daemon.Settings{ReadingsPath: readingsPath, SettingsID: worker.ComputeSettingsID(*readingsOptions)}
-		if options.WorkerCommand, err = getWorkerCommand(); err != nil {
+		if err := setChildCommands(&options, hasSpooler); err != nil {
 			return err
 		}
 		resident.EvictProgram() // again, for the pages that were in use before the restart
@@ -110,7 +130,7 @@ when drawn, keep the receipts in the state directory, and write the day-ahead fo
 	}
 	command.PersistentFlags().StringVar(&options.StateDirectory, "state", "meter-state", "the `directory` of the meter's keys, budget and receipts")
 	flags := command.Flags()
-	flags.StringVar(&readingsPath, "readings", "", "the home's readings `file`; it is read again when it changes")
+	flags.StringVar(&readingsPath, "readings", "", "the home's readings `file`; it is read again when it changes. - takes CSV lines from standard input")
 	flags.StringVar(&adoptedID, "adopt-history", "", "also use the hours that were stored under other settings, whose `ID` \"meter status\" prints")
 	flags.StringVar(&options.CredentialsPath, "credentials", "", "the `file` from \"authority enroll\"; needed on the first run")
 	flags.StringVar(&options.ForecastPath, "forecast", "", "the CSV `file` to write (default: forecast.csv in the state directory)")
@@ -120,7 +140,8 @@ when drawn, keep the receipts in the state directory, and write the day-ahead fo
 	flags.DurationVar(&options.RefreshInterval, "refresh-interval", daemon.DefaultRefreshInterval, "how often to check the readings and update the forecast; a value above 1h counts as 1h")
 	AddLearnerFlag(command, &learnerCommand)
 	flags.BoolVar(&isWorker, workerFlag, false, "handle the readings for the parent process")
-	_ = flags.MarkHidden(workerFlag)
+	flags.BoolVar(&isSpooler, spoolerFlag, false, "store standard input for the worker")
+	_, _ = flags.MarkHidden(workerFlag), flags.MarkHidden(spoolerFlag)
 	_ = command.MarkFlagRequired("readings")
 	command.AddCommand(newMeterInitCommand(&options.StateDirectory), newMeterStatusCommand(&options.StateDirectory),
 		newChangeAuthorityCommand(&options.StateDirectory), newMeterEraseHistoryCommand(&options.StateDirectory))
@@ -147,11 +168,10 @@ func newMeterInitCommand(stateDirectory *string) *cobra.Command {
 that "authority enroll" reads. Running it again prints the same request.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			keys, err := daemon.Initialize(*stateDirectory, identity.MeterID(meterID))
-			if err != nil {
-				return err
+			request, err := daemon.CreateEnrollmentRequest(*stateDirectory, identity.MeterID(meterID), isEligible)
+			if err == nil {
+				_, err = fmt.Fprint(command.OutOrStdout(), request)
 			}
-			_, err = fmt.Fprintf(command.OutOrStdout(), "meter_id,signing_key,vrf_key,eligible\n%d,%v,%x,%t\n", meterID, keys.SigningKey, keys.VRFKey[:], isEligible)
 			return err
 		},
 	}

@@ -144,3 +144,14 @@ func (c *collector) checkTimeBase(base csvfile.TimeBase) error {
 	}
 	return nil
 }
+
+// IsTimeHeader reports whether line names the time columns of a CSV table. Like [CheckSettings], it interprets no other column.
+func IsTimeHeader(line []byte, options *Options) bool {
+	text, err := csvfile.OpenText(bytes.NewReader(line), csvfile.TextOptions{MaxSize: maxFileSize, Encoding: options.Encoding})
+	if err == nil {
+		_, err = text.FindHeader(func(row []string, _ int, _ rune) bool {
+			return !slices.ContainsFunc(row, csvfile.StartsWithDate) && resolveTimeLayout(row, options) != nil
+		})
+	}
+	return err == nil
+}

@@ -38,6 +38,8 @@ type Options struct {
 	Servers         []string
 	// WorkerCommand is the program and arguments of a process that calls [worker.Serve].
 	WorkerCommand []string
+	// SpoolerCommand, if not nil, is that of a process that copies standard input to the worker's readings file.
+	SpoolerCommand []string
 	// HasLearner means that the worker has a command with which it trains any model.
 	HasLearner   bool
 	ForecastPath string
@@ -99,6 +101,11 @@ func runLocked(ctx context.Context, options *Options) error {
 	if err := exposeForecast(options); err != nil {
 		options.Logger.Warn("other users cannot read the forecast", "error", err)
 	}
+	stopSpooler, err := startSpooler(ctx, options)
+	if err != nil {
+		return err
+	}
+	defer stopSpooler()
 	pedersen.DisableTable()
 	process := worker.NewProcess(options.WorkerCommand)
 	defer process.Close()

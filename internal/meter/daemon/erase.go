@@ -1,6 +1,8 @@
 package daemon
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -8,11 +10,20 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"blindcohort/internal/meter/spool"
 	"blindcohort/internal/meter/worker"
 )
 
-// EraseHistory calls [worker.EraseHistory], unless the meter could not read the files that this user writes.
-func EraseHistory(stateDirectory string, now, readFrom time.Time) error {
+// EraseHistory erases the spool and calls [worker.EraseHistory].
+func EraseHistory(ctx context.Context, stateDirectory string, now, readFrom time.Time) error {
+	if err := CheckOwner(stateDirectory); err != nil {
+		return err
+	}
+	return errors.Join(spool.EraseRows(ctx, stateDirectory), worker.EraseHistory(stateDirectory, now, readFrom))
+}
+
+// CheckOwner fails if stateDirectory has no meter, or one that could not read the files that this user writes.
+func CheckOwner(stateDirectory string) error {
 	var info unix.Stat_t
 	if err := unix.Stat(filepath.Join(stateDirectory, secretName), &info); err != nil {
 		return fmt.Errorf("find the meter's %s in --state %s: %w", secretName, stateDirectory, err)
@@ -20,5 +31,5 @@ func EraseHistory(stateDirectory string, now, readFrom time.Time) error {
 	if int(info.Uid) != os.Geteuid() {
 		return fmt.Errorf("the meter's files belong to user %d; run the command as that user, as with `sudo -u '#%[1]d'`", info.Uid)
 	}
-	return worker.EraseHistory(stateDirectory, now, readFrom)
+	return nil
 }

@@ -134,3 +134,12 @@ func readIdentity(options *Options, authority identity.PublicKey) (keys *identit
 	}
 	return keys, credential, nil
 }
+
+// CreateEnrollmentRequest calls [Initialize], and returns the public keys as the CSV that the authority enrolls.
+func CreateEnrollmentRequest(stateDirectory string, meterID identity.MeterID, isEligible bool) (string, error) {
+	keys, err := Initialize(stateDirectory, meterID)
+	if err != nil {
+		return "", err
+	}
+	return fmt.Sprintf("meter_id,signing_key,vrf_key,eligible\n%d,%v,%x,%t\n", meterID, keys.SigningKey, keys.VRFKey[:], isEligible), nil
+}

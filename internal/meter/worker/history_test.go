@@ -7,6 +7,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"blindcohort/internal/forecasting/models"
 	"blindcohort/internal/forecasting/models/modelstest"
 	"blindcohort/internal/forecasting/readings"
+	"blindcohort/internal/meter/spool"
 	"blindcohort/internal/meter/store"
 )
 
@@ -329,4 +331,22 @@ func TestFileThatIsRestoredFromAnOldCopyLosesNoStoredHour(t *testing.T) {
 	f.writeTable("kwh", -720, -240, func(int) string { return "1" })
 	f.appendRows(formatRow(midnight.Add(-4*time.Hour), 1), formatRow(midnight.Add(-3*time.Hour), 1), formatRow(midnight.Add(-2*time.Hour), 1), formatRow(midnight.Add(-time.Hour), 1))
 	f.expectDays(30)
+}
+
+func TestSpoolDropsOnlyRowsThatTheHistoryHas(t *testing.T) {
+	f := newHomeFixture(t)
+	f.ReadingsPath = spool.GetPath(f.StateDirectory)
+	var rows []byte
+	for age := 60 * 24 * 60; age > 0; age-- {
+		rows = append(rows, formatRow(midnight.Add(-time.Duration(age)*time.Minute), float64(age%7)/100)...)
+	}
+	for _, added := range [][]byte{rows, nil} {
+		requireNoError(t, spool.AppendRows(t.Context(), f.StateDirectory, []byte(readingsHeader), added))
+		if report := f.expectProblems(); report.HistoryDayCount != 60 || slices.ContainsFunc(f.current.Load().KWh, func(kWh float32) bool { return !(kWh > 1.7) }) {
+			t.Errorf("the history has %d days, expected 60 with every hour", report.HistoryDayCount)
+		}
+	}
+	if size := f.file.info.Size(); size > int64(len(rows))/2 {
+		t.Errorf("the spool has %d of %d bytes, expected at most half", size, len(rows))
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"blindcohort/internal/forecasting/readings"
+	"blindcohort/internal/meter/spool"
 )
 
 // home holds the readings and keeps the history, the forecast and the report current. Only waitForReadings and
@@ -144,7 +145,10 @@ func (h *home) updateHistory(ctx context.Context, now time.Time) error {
 	isNew := h.mergeFile(ctx, now)
 	h.publishReadings(now, isNew)
 	h.report.HistoryWarnings = h.history.listWarnings()
-	return errors.Join(err, h.history.saveHistory(h.Options))
+	if err = errors.Join(err, h.history.saveHistory(h.Options)); err == nil && isNew && h.ReadingsPath == spool.GetPath(h.StateDirectory) {
+		return spool.RecordMerge(h.StateDirectory, h.file.info)
+	}
+	return err
 }
 
 // mergeFile reads the file if it has changed, or if the clock now selects other rows.

@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"runtime"
 	"sync"
 	"syscall"
 	"time"
@@ -152,7 +151,7 @@ func (p *Process) explainTimeout(message *request) error {
 
 func startChild(arguments []string) (*child, error) {
 	command := exec.Command(arguments[0], arguments[1:]...)
-	command.Stderr, command.SysProcAttr = os.Stderr, subprocess.NewAttributes()
+	command.Stderr = os.Stderr
 	childInput, input, err := os.Pipe()
 	if err != nil {
 		return nil, err
@@ -164,18 +163,8 @@ func startChild(arguments []string) (*child, error) {
 	}
 	defer childOutput.Close()
 	command.Stdin, command.Stdout = childInput, childOutput
-	started := make(chan error)
-	go func() {
-		// Linux kills the child when the thread that started it exits, as each thread of secret.Do does.
-		runtime.LockOSThread()
-		defer runtime.UnlockOSThread()
-		started <- command.Start()
-		if command.Process != nil {
-			_ = command.Wait()                                      // the pipes report the exit
-			_ = syscall.Kill(-command.Process.Pid, syscall.SIGKILL) // fails only if no learner is left
-		}
-	}()
-	if err := <-started; err != nil {
+	// The pipes report the exit. The signal fails only if no learner is left.
+	if err := subprocess.StartBound(command, func(error) { _ = syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }); err != nil {
 		return nil, errors.Join(err, input.Close(), output.Close())
 	}
 	return &child{process: command.Process, input: input, output: output, responses: frameReader{input: output}}, nil

@@ -17,6 +17,7 @@ import (
 	"blindcohort/internal/learning/update"
 	"blindcohort/internal/meter/external"
 	"blindcohort/internal/meter/resident"
+	"blindcohort/internal/meter/spool"
 	"blindcohort/internal/protocol/wire"
 	"blindcohort/learner"
 )
@@ -35,7 +36,9 @@ type Options struct {
 }
 
 // ListStateNames returns the names of the worker's files in the state directory, except the forecast.
-func ListStateNames() []string { return []string{reportName, historyName, erasureName, modelsName} }
+func ListStateNames() []string {
+	return []string{reportName, historyName, erasureName, modelsName, spool.DirectoryName}
+}
 
 // server is the worker's side of a [Process]. Training runs beside the refresh, so that on a slow
 // processor an unfinished forecast does not cost the update.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -31,6 +32,7 @@ type gateway struct {
 	t                      *testing.T
 	programPath, directory string
 	process                *exec.Cmd
+	input                  io.Reader // the next process's standard input
 }
 
 func enrollGateway(t *testing.T, programPath string, issuer *authority.Authority, meterID identity.MeterID) *gateway {
@@ -80,7 +82,7 @@ func (g *gateway) startProgram(arguments []string) {
 	g.checkError(err)
 	defer log.Close()
 	process := exec.CommandContext(g.t.Context(), g.programPath, arguments...)
-	process.Dir, process.Stderr = g.directory, log
+	process.Dir, process.Stdin, process.Stderr = g.directory, g.input, log
 	g.checkError(process.Start())
 	g.process = process
 	g.t.Cleanup(func() { _ = process.Wait() })

@@ -1,0 +1,122 @@
+package meter
+
+import (
+	"context"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"blindcohort/internal/meter/daemon"
+	"blindcohort/internal/meter/spool"
+	"blindcohort/internal/meter/worker"
+)
+
+// headerFormat has the interval as a title, so that rows of different lengths never overlap in one file.
+const headerFormat = "Interval of %v\nstart,end,net_kwh\n"
+
+// ErrNoForecast means that the meter has not written a forecast yet. [Meter.ListProblems] says why.
+var ErrNoForecast = errors.New("meter: there is no forecast yet")
+
+// Reading is the energy of one interval.
+type Reading struct {
+	// Start is a multiple of [Config.ReadingInterval] on the home's clock.
+	Start time.Time
+	// KWh is the net import, so export is negative. Omit an interval without a value.
+	KWh float64
+}
+
+// Hour is the forecast of one hour's net import.
+type Hour struct {
+	Start time.Time
+	// ExpectedKWh is the value to sum over hours. The others are quantiles.
+	ExpectedKWh, P10KWh, P50KWh, P90KWh float64
+}
+
+// Forecast covers the day in which the readings end, and at least the next.
+type Forecast struct {
+	IssuedAt time.Time
+	// ModelState is "untrained", "training" or "trained".
+	ModelState string
+	Hours      []Hour
+}
+
+// Problem is a reason to look at the meter. docs/meter.md lists the codes.
+type Problem struct{ Code, Message string }
+
+// AddReadings durably stores readings, or none of them if one is invalid. They may be in any order, and a later reading
+// replaces an earlier one of the same interval. They count from the next refresh on.
+func (m *Meter) AddReadings(ctx context.Context, readings ...Reading) error {
+	interval, rows := m.config.ReadingInterval, []byte(nil)
+	for index, r := range readings {
+		_, offset := r.Start.In(m.zone).Zone()
+		if clock := r.Start.Add(time.Duration(offset) * time.Second); !clock.Truncate(interval).Equal(clock) || r.Start.Unix() < 0 {
+			return fmt.Errorf("meter: reading %d starts at %v, expected a multiple of the ReadingInterval %v after 1970", index, r.Start, interval)
+		}
+		if math.IsInf(r.KWh, 0) || math.IsNaN(r.KWh) {
+			return fmt.Errorf("meter: reading %d has KWh %v, expected a finite value", index, r.KWh)
+		}
+		rows = fmt.Appendf(rows, "%s,%s,%.6f\n", r.Start.UTC().Format(time.RFC3339), r.Start.Add(interval).UTC().Format(time.RFC3339), r.KWh)
+	}
+	return spool.AppendRows(ctx, m.config.StateDirectory, fmt.Appendf(nil, headerFormat, interval), rows)
+}
+
+// GetForecast returns the newest forecast, or [ErrNoForecast].
+func (m *Meter) GetForecast() (*Forecast, error) {
+	file, err := os.Open(filepath.Join(m.config.StateDirectory, worker.DefaultForecastName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, ErrNoForecast
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	rows, err := csv.NewReader(file).ReadAll()
+	if err == nil && (len(rows) < 2 || len(rows[0]) < 8) {
+		return nil, ErrNoForecast // of an earlier release, which the next refresh replaces
+	}
+	forecast := new(Forecast)
+	for index := 1; index < len(rows) && err == nil; index++ {
+		err = forecast.addRow(rows[index])
+	}
+	if err != nil {
+		return nil, fmt.Errorf("meter: %s is damaged: %w", file.Name(), err)
+	}
+	return forecast, nil
+}
+
+func (f *Forecast) addRow(row []string) error {
+	var (
+		hour Hour
+		errs [6]error
+	)
+	hour.Start, errs[0] = time.Parse(time.RFC3339, row[0])
+	for index, value := range []*float64{&hour.ExpectedKWh, &hour.P10KWh, &hour.P50KWh, &hour.P90KWh} {
+		*value, errs[1+index] = strconv.ParseFloat(row[1+index], 64)
+	}
+	f.IssuedAt, errs[5] = time.Parse(time.RFC3339, row[5])
+	f.ModelState, f.Hours = row[7], append(f.Hours, hour)
+	return errors.Join(errs[:]...)
+}
+
+// ListProblems returns what `blindcohort meter status` reports as problems.
+func (m *Meter) ListProblems() (problems []Problem, err error) {
+	status, err := daemon.LoadStatus(m.config.StateDirectory, time.Now())
+	if err != nil {
+		return nil, err
+	}
+	for _, problem := range status.Problems {
+		problems = append(problems, Problem(problem))
+	}
+	return problems, nil
+}
+
+// EraseHistory durably removes all readings and the forecast, as after a move-out. The meter then ignores readings from
+// before the next full hour. The spent privacy budget stays.
+func (m *Meter) EraseHistory(ctx context.Context) error {
+	return daemon.EraseHistory(ctx, m.config.StateDirectory, time.Now(), time.Time{})
+}
