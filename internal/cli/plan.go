@@ -27,14 +27,15 @@ func newPlanCommand() *cobra.Command {
 threshold, the committee's failure probabilities, the bytes per meter and the servers needed.
 Refuses an unsafe or impossible choice, and says what to change.`,
 		Example: `  blindcohort plan --fleet-size 300000 --online-count 40000
-  blindcohort plan --fleet-size 300000 --online-count 40000 --eligible-fraction 0.5 --epsilon 2 -o policy.toml`,
+  blindcohort plan --fleet-size 300000 --online-count 40000 --eligible-fraction 0.5 --epsilon 2 -o policy.toml
+  blindcohort plan --fleet-size 3000000 --online-count 1000000 --round-size 40000`,
 		Args: cobra.NoArgs,
 	}
 	var request sizing.Request
 	flags := command.Flags()
 	flags.SortFlags = false
 	addPlanFlags(flags, &request)
-	stolenKeyBound := flags.Int("stolen-key-bound", 0, "meters that may collude with breached servers (default: up to 1% of the smallest roster)")
+	stolenKeyBound := flags.Int("stolen-key-bound", 0, "meters that may collude with breached servers (default: up to 1% of the smallest roster in a round)")
 	outputPath := flags.StringP("output", "o", "", "the policy file to create")
 	isJSON := flags.Bool("json", false, "print the report as JSON")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -72,6 +73,7 @@ func addPlanFlags(flags *pflag.FlagSet, request *sizing.Request) {
 	overrides := &request.Policy
 	flags.IntVar(&request.FleetSize, "fleet-size", 0, "enrolled meters (required)")
 	flags.IntVar(&request.OnlineCount, "online-count", 0, "meters online in a round (required)")
+	flags.IntVar(&request.RoundSize, "round-size", 0, "sample about this many of the online meters for each round (default: all take part)")
 	flags.Float64Var(&overrides.EligibleFraction, "eligible-fraction", 1, "fraction of meters enrolled as eligible for the committee")
 	flags.Float64Var(&request.DropoutFraction, "dropout-fraction", 0.2, "fraction of meters assumed lost during a round")
 	flags.Float64Var(&request.SlowFraction, "slow-fraction", 0, "fraction of the online meters whose links are too slow for a round")
@@ -89,7 +91,7 @@ func addPlanFlags(flags *pflag.FlagSet, request *sizing.Request) {
 	flags.IntVar(&overrides.MaxRosterSize, "max-roster-size", 0, "most meters in a round (default: 150% of those online, at most 120% of the fleet)")
 	flags.Uint32Var(&overrides.MaxRound, "max-round", 0, fmt.Sprintf("committee draws (default: %d times the training rounds, or more to last %d days)",
 		policy.DefaultRoundFactor, policy.DefaultLeaseDays))
-	flags.DurationVar(&overrides.DrawInterval, "draw-interval", 0, fmt.Sprintf("time per draw, which limits the pace of rounds (default: %d days over the draws, at most 3h)",
+	flags.DurationVar(&overrides.DrawInterval, "draw-interval", 0, fmt.Sprintf("time per draw, which limits the pace of rounds (default: %d days over the draws, at most 3h, or 5m with --round-size)",
 		policy.DefaultLeaseDays))
 	flags.DurationVar(&overrides.ShareLifetime, "share-lifetime", policy.DefaultShareLifetime, "time after which key holders erase a round's key shares")
 	flags.DurationVar(&request.UploadWindow, "upload-window", sizing.DefaultUploadWindow, "time for the shards to accept the largest roster")
@@ -150,9 +152,14 @@ func printPlanReport(output io.Writer, report *sizing.Report, policyPath string)
 	fmt.Fprintln(output, "Training")
 	printRow("models", "%d of %d parameters, over %d rounds", p.Recipe.SlotCount, p.Recipe.WeightCount, p.Recipe.RoundCount)
 	printRow("roster", "%d to %d meters, of which %.4g%% must upload", p.MinRosterSize, p.MaxRosterSize, 100*p.MinUploadFraction)
-	printRow("last round", "%d of %d online meters still have budget", report.LastRosterSize, report.OnlineCount)
-	printRow("pace", "%d rounds at once, then one per %v, for %.3g days from signing",
-		min(p.MaxRound, policy.DrawIndexCount), p.DrawInterval, p.GetEndTime().Sub(p.GetStartTime()).Hours()/24)
+	roundMeters := "online"
+	if p.IsSampled() {
+		roundMeters = "sampled"
+		printRow("sample", "each meter with probability %.3g: about %d of %d online meters, and at most %d stolen keys",
+			p.SampleFraction, report.RoundSize, report.OnlineCount, p.SampledKeyBound)
+	}
+	printRow("last round", "%d of %d %s meters still have budget", report.LastRosterSize, report.RoundSize, roundMeters)
+	printRow("pace", "%s, for %.3g days from signing", p.DescribePace(), p.GetEndTime().Sub(p.GetStartTime()).Hours()/24)
 	fmt.Fprintln(output, "Privacy")
 	printRow("budget per home", "epsilon %v at delta %v, for %d participations", p.Epsilon, p.Delta, p.MaxParticipations)
 	if p.ProfileYears > 0 {

@@ -80,7 +80,7 @@ func (m *Meter) setDirectory(announced *protocol.Directory) {
 func (m *Meter) updateDirectory() error {
 	previous := wire.Marshal(&m.view.directory)
 	m.setDirectory(&m.announcement.Directory)
-	m.shard.SetAddresses(m.listShardAddresses())
+	m.shard.SetAddresses(m.listRequestAddresses())
 	if bytes.Equal(previous, wire.Marshal(&m.view.directory)) {
 		return nil
 	}

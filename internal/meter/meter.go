@@ -117,6 +117,7 @@ type Meter struct {
 	finishedRound protocol.RoundID      // the last round that Participate returned
 	idleSince     time.Time             // when the meter began to wait for a round; zero in one
 	backoff       backoffState
+	sample        sampleState
 	refusedTask   refusedTask
 }
 
@@ -184,7 +185,7 @@ func (m *Meter) GetBundle() (*policy.Task, *protocol.Bundle) {
 	return m.view.task, &m.view.bundle.Bundle
 }
 
-// Participate waits until a round is open that it has not returned before, contributes to it if it
+// Participate waits until a round is open that samples the meter and that it has not returned before, contributes to it if it
 // can, and serves in the role that sortition gives the meter. An error means that the meter refused
 // what a server sent, that its own storage failed, or that a group was unreachable for ten minutes or has moved;
 // the call can be repeated.
@@ -273,6 +274,7 @@ func (m *Meter) participate(ctx context.Context) (Result, error) {
 // waitForRound follows the announcements until a new round is open, and returns it.
 func (m *Meter) waitForRound(ctx context.Context) (*protocol.Round, error) {
 	m.idleSince = cmp.Or(m.idleSince, time.Now())
+	defer m.setRefreshing(false)
 	for target := (protocol.Cursor{Round: m.finishedRound + 1}); ; {
 		if err := m.limitWitnessAge(ctx, func(ctx context.Context) error { return m.synchronize(ctx, target) }); err != nil {
 			if errors.Is(err, m.refusedTask.err) { // the shard does not keep a receipt until the next task
@@ -290,14 +292,23 @@ func (m *Meter) waitForRound(ctx context.Context) (*protocol.Round, error) {
 				return nil, err
 			}
 		}
-		if current.Phase != protocol.PhaseIdle {
+		terms, isOpen := &m.view.task.Policy, current.Phase != protocol.PhaseIdle
+		if isOpen && m.isInSample(terms.GetDraw(current.Round.Number())) {
 			m.idleSince = time.Time{}
 			return m.acceptRound(current.Round)
 		}
 		if m.config.OnWait != nil {
 			m.config.OnWait()
 		}
-		target = protocol.Cursor{Round: current.Round, Phase: protocol.PhaseCheckIn}
+		if target = (protocol.Cursor{Round: current.Round, Phase: protocol.PhaseCheckIn}); isOpen {
+			target = protocol.Cursor{Round: current.Round + 1}
+		}
+		if terms.IsSampled() {
+			if err := m.limitWitnessAge(ctx, func(ctx context.Context) error { return m.waitForSample(ctx, target) }); err != nil {
+				return nil, err
+			}
+			target = protocol.Cursor{Round: m.finishedRound + 1}
+		}
 	}
 }
 

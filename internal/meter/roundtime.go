@@ -39,9 +39,19 @@ func (p *participation) isRoundCurrent() bool {
 // hasWrongClock reports whether a replica of the shard proves that the clocks differ by over a minute. A round's number
 // alone cannot tell a fast clock from a long check-in. The answer affects only the reported outcome.
 func (m *Meter) hasWrongClock(ctx context.Context) bool {
+	offset, _ := m.measureClockOffset(ctx)
+	return offset.Abs() > time.Minute
+}
+
+// measureClockOffset returns the least offset of a replica's clock from the meter's that the replica's answer proves.
+func (m *Meter) measureClockOffset(ctx context.Context) (offset time.Duration, isKnown bool) {
 	startTime := time.Now()
 	response, err := m.shard.Try(ctx, client.Request{Route: protocol.RouteAnnouncement, Arguments: []any{m.view.version, protocol.PhaseIdle}, NeedsDate: true})
-	return err == nil && !response.Date.IsZero() && max(startTime.Sub(response.Date), time.Until(response.Date)) > time.Minute
+	if err != nil || response.Date.IsZero() {
+		return 0, false
+	}
+	// The date is rounded down to a second.
+	return max(time.Until(response.Date), 0) + min(response.Date.Add(time.Second).Sub(startTime), 0), true
 }
 
 // isCheckInExpired reports whether the share lifetime has passed since startTime. The monotonic clock misses the

@@ -45,12 +45,17 @@ type idleOptions struct {
 	isEnrolledForNextLease bool
 	onDial                 func(address string)
 	onIdle                 func(context.Context)
-	isSlow                 *atomic.Bool // limits downloads to 1 KB per second
+	onRequest              func(*http.Request)
+	editPolicy             func(*policy.Policy)
+	serverOffset           time.Duration // of the servers' clock from the meter's
+	isSlow                 *atomic.Bool  // limits downloads to 1 KB per second
 }
 
 type idleFixture struct {
 	*nettest.Network
 	t         *testing.T
+	options   idleOptions
+	task      *policy.Task
 	issuer    *authority.Authority
 	board     *httpapi.Board
 	mux       *http.ServeMux
@@ -87,7 +92,7 @@ func startIdleFixture(t *testing.T, options idleOptions) *idleFixture {
 	releasedtest.Check(t, err)
 	f := &idleFixture{
 		Network: nettest.NewNetwork(options.dropTime),
-		t:       t, issuer: issuer, board: httpapi.NewBoard(), mux: http.NewServeMux(), checkedIn: make(chan struct{}, 1),
+		t:       t, options: options, issuer: issuer, board: httpapi.NewBoard(), mux: http.NewServeMux(), checkedIn: make(chan struct{}, 1),
 	}
 	admission := httpapi.NewAdmission(100)
 	if options.isCrowded {
@@ -104,7 +109,7 @@ func startIdleFixture(t *testing.T, options idleOptions) *idleFixture {
 		return protocol.Errorf(protocol.Closed, "the roster is full")
 	})
 	f.publishPhase(1, protocol.PhaseIdle)
-	server := &http.Server{Handler: f.mux, IdleTimeout: time.Minute, ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelDebug)}
+	server := &http.Server{Handler: http.HandlerFunc(f.serveRequest), IdleTimeout: time.Minute, ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelDebug)}
 	listener := admission.NewListener(server, f, node.PublicTLS(), slog.New(slog.DiscardHandler))
 
 	keys := identity.NewMeterKeys([32]byte{})
@@ -147,6 +152,14 @@ func startIdleFixture(t *testing.T, options idleOptions) *idleFixture {
 	return f
 }
 
+func (f *idleFixture) serveRequest(writer http.ResponseWriter, request *http.Request) {
+	if f.options.onRequest != nil {
+		f.options.onRequest(request)
+	}
+	writer.Header().Set("Date", time.Now().Add(f.options.serverOffset).UTC().Format(http.TimeFormat))
+	f.mux.ServeHTTP(writer, request)
+}
+
 // publishPhase announces a round of a task, in a directory of four shards.
 func (f *idleFixture) publishPhase(sequence uint32, phase protocol.Phase) {
 	task := protocoltest.NewTask(sequence)
@@ -162,15 +175,22 @@ func (f *idleFixture) publishPhase(sequence uint32, phase protocol.Phase) {
 	task.Lease.ExpiryUnix = time.Date(2010, 1, 1, 0, 0, 0, 0, time.UTC).Unix()
 	task.Policy.SigningUnixNano, task.Policy.MaxRound = time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC).UnixNano(), 100_000
 	task.Revocations = f.revocations
+	if f.options.editPolicy != nil {
+		f.options.editPolicy(&task.Policy)
+	}
 	// Each task overrides its predecessors. A list of ancestors would change the digest with every call.
 	task.Chain.SigningUnixNano = task.Policy.SigningUnixNano + int64(sequence+f.revocations.Sequence)
 	task.Chain.OverrideUnixNano = task.Chain.SigningUnixNano
 	task, err := f.issuer.SignTask(*task)
 	releasedtest.Check(f.t, err)
 	// A coordinator too renumbers a stale version when it opens the round.
-	number, err := task.Policy.ComputeNumber(time.Now().Truncate(policy.MaxClockOffset/2), 1+f.roundIndex)
+	versionTime := time.Now().Add(f.options.serverOffset)
+	if !task.Policy.IsSampled() {
+		versionTime = versionTime.Truncate(policy.MaxClockOffset / 2)
+	}
+	number, err := task.Policy.ComputeNumber(versionTime, 1+f.roundIndex)
 	releasedtest.Check(f.t, err)
-	f.round = protocol.NewRoundID(sequence, number)
+	f.task, f.round = task, protocol.NewRoundID(sequence, number)
 	bundle := protocol.Bundle{Version: f.round, Step: 1, Models: modelstest.EncodeUntrainedModels(task.Policy.Recipe)}
 	f.board.Publish(&control.Directive{
 		Announcement: protocol.Announcement{

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"blindcohort/internal/crypto/pedersen"
+	"blindcohort/internal/crypto/vrf"
 	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/protocol/wire"
 )
@@ -15,14 +16,17 @@ type RosterEntry struct {
 	Credential identity.Credential
 	Commitment wire.Digest
 	Record     *Record // nil if the meter has no receipt
+	// SampleProof is that of the [CheckIn].
+	SampleProof *vrf.Proof
 }
 
 // Code implements [wire.Message]. An entry with a record omits the commitment, which follows from
-// the record; an entry without one omits the credential, except for the meter ID.
+// the record; an entry without one omits the sample proof and the credential, except for the meter ID.
 func (e *RosterEntry) Code(c *wire.Codec) {
 	wire.Optional(c, &e.Record)
 	if e.Record != nil {
 		e.Credential.Code(c)
+		wire.Optional(c, &e.SampleProof)
 	} else {
 		e.Credential.MeterID.Code(c)
 		e.Commitment.Code(c)
@@ -44,7 +48,7 @@ func hashRoster[Entry any](round *Round, entries []Entry, getFields func(*Entry)
 	}))
 }
 
-// RangeSummary is what a verifier attests: the range has ContributorCount distinct certified meters
+// RangeSummary is what a verifier attests: the range has ContributorCount distinct certified meters of the sample
 // whose records are signed, open their roster commitments, prove their counts valid and add up to these sums.
 type RangeSummary struct {
 	CertificateDigest wire.Digest

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"blindcohort/internal/crypto/pedersen"
+	"blindcohort/internal/crypto/vrf"
 	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/protocol/wire"
 )
@@ -13,14 +14,33 @@ type CheckIn struct {
 	Commitment wire.Digest        // see [Round.HashCommitment]
 	Signature  identity.Signature // over [Round.HashCheckIn]
 	Ticket     *Ticket            // present if the meter drew the key holder role
+	// SampleProof is the meter's VRF proof for the round's draw. It is present if the policy is sampled.
+	SampleProof *vrf.Proof
 }
+
+// The bits that say which optional fields a [CheckIn] has. Released logs have only the first.
+const (
+	hasTicket uint8 = 1 << iota
+	hasSampleProof
+)
 
 // Code implements [wire.Message].
 func (m *CheckIn) Code(c *wire.Codec) {
 	m.Credential.Code(c)
 	m.Commitment.Code(c)
 	m.Signature.Code(c)
-	wire.Optional(c, &m.Ticket)
+	var flags uint8
+	if m.Ticket != nil {
+		flags |= hasTicket
+	}
+	if m.SampleProof != nil {
+		flags |= hasSampleProof
+	}
+	if wire.Uint8(c, &flags); flags > hasTicket|hasSampleProof {
+		c.Failf("the flags of a check-in are %d, expected at most %d", flags, hasTicket|hasSampleProof)
+	}
+	wire.OptionalIf(c, &m.Ticket, flags&hasTicket != 0)
+	wire.OptionalIf(c, &m.SampleProof, flags&hasSampleProof != 0)
 }
 
 // HashCommitment returns a meter's commitment to the Pedersen hash of its c1.
@@ -33,13 +53,18 @@ func (r *Round) HashCheckIn(commitment wire.Digest) wire.Digest {
 	return r.Hash("check-in", &commitment)
 }
 
-// VerifyCheckIn checks the signatures of a check-in and of its ticket.
+// VerifyCheckIn checks the signatures of a check-in, its sample proof and its ticket.
 func (r *Round) VerifyCheckIn(checkIn *CheckIn) error {
 	if err := r.verifySigner(&checkIn.Credential, r.HashCheckIn(checkIn.Commitment), checkIn.Signature); err != nil {
 		return err
 	}
-	if checkIn.Ticket == nil {
-		return nil
+	return r.verifyCheckInDraw(checkIn)
+}
+
+// verifyCheckInDraw checks the sample proof and the ticket.
+func (r *Round) verifyCheckInDraw(checkIn *CheckIn) error {
+	if err := r.verifySample(&checkIn.Credential, checkIn.SampleProof); err != nil || checkIn.Ticket == nil {
+		return err
 	}
 	if checkIn.Ticket.Vote.Credential != checkIn.Credential {
 		return Errorf(Unauthorized, "check-in of meter %d has the ticket of meter %d",
@@ -58,8 +83,10 @@ func (r *Round) VerifyCheckIns(checkIns []*CheckIn) []error {
 	}
 	areValid := signatures.Verify()
 	for index, checkIn := range checkIns {
-		if !areValid || checkIn.Ticket != nil {
+		if !areValid {
 			verdicts[index] = r.VerifyCheckIn(checkIn)
+		} else if verdicts[index] == nil {
+			verdicts[index] = r.verifyCheckInDraw(checkIn)
 		}
 	}
 	return verdicts

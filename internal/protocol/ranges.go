@@ -234,6 +234,9 @@ func (v *RangeVerifier) addEntry(entry *RangeEntry, signatures *identity.Batch) 
 		v.entries[entry.Index] = verifiedEntry{meterID: meterID, commitment: entry.Commitment}
 		return nil
 	}
+	if err := v.round.verifySample(&entry.Credential, entry.SampleProof); err != nil {
+		return err
+	}
 	if err := v.headerHashSum.Add(record.HeaderHash); err != nil {
 		return fmt.Errorf("record of meter %d: %w", meterID, err)
 	}

@@ -50,9 +50,9 @@ func (r *Round) VerifyVote(vote *Vote, role policy.Role, digest wire.Digest) err
 	if !r.Task.Policy.IsEligible(credential) {
 		return Errorf(Unauthorized, "meter %d is not eligible for sortition", credential.MeterID)
 	}
-	output, err := vrf.Verify(credential.VRFKey, r.Task.Policy.SortitionInput(r.ID.Number()), vote.Proof)
+	output, err := r.verifyDraw(credential, vote.Proof)
 	if err != nil {
-		return Errorf(Unauthorized, "sortition proof of meter %d: %v", credential.MeterID, err)
+		return err
 	}
 	if r.Task.Policy.DrawRole(output) != role {
 		return Errorf(Unauthorized, "meter %d did not draw the role that it claims in round %v", credential.MeterID, r.ID)

@@ -36,7 +36,7 @@ const (
 
 // countLoadProcesses returns how many load processes each machine runs.
 func (s *simulation) countLoadProcesses() int {
-	meterCount := slices.Max(s.scenario.OnlineCount) / max(s.MachineCount, 1)
+	meterCount := s.scenario.ScaleToSample(slices.Max(s.scenario.OnlineCount)) / max(s.MachineCount, 1)
 	return max(1+meterCount/maxMetersPerProcess, min(runtime.NumCPU()/coresPerProcess, meterCount/minMetersPerProcess))
 }
 

@@ -43,7 +43,7 @@ func (s *simulation) isMeasurementExhausted(number int) bool {
 	if !s.scenario.IsMeasurementRound(number - 1) {
 		return false
 	}
-	count, minCount := s.report.CountUnmeasured(s.population.GetRound(number).Online), s.task.Policy.MinRosterSize
+	count, minCount := s.scenario.ScaleToSample(s.report.CountUnmeasured(s.population.GetRound(number).Online)), s.task.Policy.MinRosterSize
 	if count < minCount {
 		s.report.AddWarning("the measurement ends before round %d, in which only %d online meters have not uploaded; min_roster_size is %d", number, count, minCount)
 	}

@@ -42,6 +42,7 @@ func sizeFleet(s *scenario.Scenario, onlineCount, maxRosterSize, shardCount int)
 	request := sizing.Request{
 		FleetSize:   max(s.EnrolledCount, onlineCount),
 		OnlineCount: onlineCount,
+		RoundSize:   s.ScaleToSample(onlineCount),
 		SlotCount:   s.SlotCount,
 		RoundCount:  s.RoundCount,
 		Model:       network.DescribeModel(),
@@ -57,17 +58,21 @@ func sizeFleet(s *scenario.Scenario, onlineCount, maxRosterSize, shardCount int)
 			MaxRound:          uint32(policy.DefaultRoundFactor * s.CountAllRounds()), // the draws for a whole lease could lower stolen_key_bound
 		},
 	}
+	if request.RoundSize < onlineCount { // the bounds on stolen keys depend on the number of draws
+		request.Policy.DrawInterval = chooseSampledDrawInterval(s.Policy.RoundSize)
+		request.Policy.MaxRound = uint32(time.Duration(s.CountAllRounds()+1) * runTimePerRound / request.Policy.DrawInterval)
+	}
 	for _, fraction := range raisedRosterFractions {
-		request.Policy.MinRosterSize = int(fraction * (1 - request.SlowFraction) * float64(onlineCount))
+		request.Policy.MinRosterSize = int(fraction * (1 - request.SlowFraction) * float64(request.RoundSize))
 		if sized, err = sizing.Size(request); err == nil && request.SlowFraction == 0 { // the traffic follows from the policy
-			request.SlowFraction = estimateSlowFraction(s, onlineCount, sized.BytesPerMeter)
-			request.Policy.MinRosterSize = int(fraction * (1 - request.SlowFraction) * float64(onlineCount))
+			request.SlowFraction = estimateSlowFraction(s, request.RoundSize, sized.BytesPerMeter)
+			request.Policy.MinRosterSize = int(fraction * (1 - request.SlowFraction) * float64(request.RoundSize))
 			sized, err = sizing.Size(request)
 		}
 		if err != nil {
 			err = fmt.Errorf("no safe policy fits %d online meters: %w", onlineCount, err)
 		} else if sized.LastRosterSize < sized.Policy.MinRosterSize {
-			return nil, fmt.Errorf("only %d of %d online meters have privacy budget in round %d: raise max_participations", sized.LastRosterSize, onlineCount, s.RoundCount)
+			return nil, fmt.Errorf("only %d of %d online meters have privacy budget in round %d: raise max_participations", sized.LastRosterSize, request.RoundSize, s.RoundCount)
 		} else if limit := sized.Policy.RangeLimit(); shardCount > limit {
 			err = fmt.Errorf("the cluster has %d shards, but %d online meters have verifiers for at most %d", shardCount, onlineCount, limit)
 		} else {
@@ -118,7 +123,17 @@ func derivePolicy(s *scenario.Scenario, shardCount int, receiptKey identity.Publ
 		wire.Uint64(c, &s.Seed)
 		wire.Uint32(c, &planned.Sequence)
 	}))
+	if planned.IsSampled() {
+		return planned, nil
+	}
 	return shortenDrawInterval(planned), nil
+}
+
+// chooseSampledDrawInterval returns an interval in which a round usually ends. Each round waits for the start of one, and
+// each wakes another sample.
+func chooseSampledDrawInterval(roundSize int) time.Duration {
+	const timePerMeter = 1500 * time.Microsecond
+	return min(max(time.Duration(roundSize)*timePerMeter, policy.MinSampledDrawInterval), policy.DefaultSampledDrawInterval).Truncate(time.Second)
 }
 
 // shortenDrawInterval returns planned with a short draw interval and an unchanged stolen_key_bound. Simulated
@@ -170,6 +185,6 @@ func computeRoundTimeout(s *scenario.Scenario, round int) time.Duration {
 	for _, fault := range s.Faults {
 		longestFault = max(longestFault, fault.Delay+fault.Duration)
 	}
-	schedule, computeTime := newSchedule(s, round), time.Duration(s.OnlineCount.GetValue(round))*maxMeterCPUTime/time.Duration(runtime.NumCPU())
+	schedule, computeTime := newSchedule(s, round), time.Duration(s.ScaleToSample(s.OnlineCount.GetValue(round)))*maxMeterCPUTime/time.Duration(runtime.NumCPU())
 	return schedule.CheckInWindow + schedule.UploadWindow + committeeTime + computeTime + 2*longestFault
 }

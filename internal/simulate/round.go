@@ -36,7 +36,7 @@ var errTimeout = errors.New("timed out")
 func (s *simulation) runRounds(ctx context.Context) error {
 	minVersion := protocol.NewRoundID(s.task.Policy.Sequence, 0)
 	for number := 1; number <= s.scenario.CountAllRounds() && !s.isMeasurementExhausted(number); number++ {
-		scheduled := &scenarioRound{number: number, onlineCount: len(s.population.GetRound(number).Online)}
+		scheduled := &scenarioRound{number: number, meterCount: len(s.population.GetRound(number).Online)}
 		for isReplaced := true; isReplaced; {
 			r := &round{simulation: s, scenarioRound: scheduled}
 			if err := r.run(ctx, minVersion); err != nil {
@@ -55,10 +55,11 @@ func (s *simulation) runRounds(ctx context.Context) error {
 // scenarioRound is a round of the scenario. Whenever the coordinator replaces its committee, it is reopened
 // under a new ID, and its clock, its arrivals and its faults continue.
 type scenarioRound struct {
-	number, onlineCount int
-	firstOpenTime       time.Time
-	startUsage          report.ServerUsage
-	evidence            report.Evidence
+	number        int
+	meterCount    int // online, and sampled if the task has a sample
+	firstOpenTime time.Time
+	startUsage    report.ServerUsage
+	evidence      report.Evidence
 }
 
 func (r *scenarioRound) isReopened() bool { return len(r.evidence.Replaced) > 0 }
@@ -71,7 +72,7 @@ type round struct {
 	openTime time.Time
 	// loadOpenTime is the origin of the times that the loads report.
 	loadOpenTime time.Time
-	elapsed      time.Duration // see [load.RoundPlan]
+	plan         load.RoundPlan
 
 	bundleCount, heldCount, receiptCount atomic.Int64
 	finishedBadDealerCount               atomic.Int64
@@ -151,7 +152,7 @@ func (r *round) prepareReopening(ctx context.Context, minVersion protocol.RoundI
 }
 
 func (r *round) prepareLoads(ctx context.Context, bundle *protocol.Bundle, copiesDisks bool) error {
-	plan := load.RoundPlan{
+	r.plan = load.RoundPlan{
 		Number:           r.number,
 		Step:             bundle.Step,
 		Policy:           r.task.Policy,
@@ -159,11 +160,17 @@ func (r *round) prepareLoads(ctx context.Context, bundle *protocol.Bundle, copie
 		CopiesDisks:      copiesDisks,
 		HoldsUploads:     r.UploadRate > 0,
 	}
-	if r.isReopened() {
-		r.elapsed = time.Since(r.firstOpenTime)
-		plan.Elapsed = r.elapsed
+	if r.task.Policy.IsSampled() {
+		return r.planDraw(ctx)
 	}
-	return r.callLoads(func(_ int, client *load.Client) error { return client.PrepareRound(ctx, plan) })
+	return r.sendPlan(ctx)
+}
+
+func (r *round) sendPlan(ctx context.Context) error {
+	if !r.firstOpenTime.IsZero() {
+		r.plan.Elapsed = time.Since(r.firstOpenTime)
+	}
+	return r.callLoads(func(_ int, client *load.Client) error { return client.PrepareRound(ctx, r.plan) })
 }
 
 // follow opens the round, feeds its progress to the injector, and returns when it has ended.
@@ -173,6 +180,10 @@ func (r *round) follow(ctx context.Context) error {
 	_, err := r.cluster.WaitForStatus(ctx, func(status *control.Status) bool {
 		return !slices.ContainsFunc(status.Groups, func(group control.GroupStatus) bool { return !group.IsAvailable })
 	})
+	terms := &r.task.Policy
+	if err == nil && terms.IsSampled() {
+		err = r.waitForDraw(ctx)
+	}
 	if err != nil {
 		return err
 	}
@@ -182,9 +193,14 @@ func (r *round) follow(ctx context.Context) error {
 	if r.id, err = r.openRound(ctx, r.number, r.id); err != nil {
 		return err
 	}
+	if draw := terms.GetDraw(r.id.Number()); terms.IsSampled() && draw != r.plan.Draw {
+		if err := r.prepareSample(ctx, draw); err != nil {
+			return err
+		}
+	}
 	r.injector.StartRound(r.number, r.id)
 	r.injector.ObserveProgress(scenario.PhaseModelFetch, 0)
-	r.loadOpenTime, evidence.CheckInEnd, evidence.UploadEnd = time.Now().Add(-r.elapsed), 0, 0
+	r.loadOpenTime, evidence.CheckInEnd, evidence.UploadEnd = time.Now().Add(-r.plan.Elapsed), 0, 0
 	if err := r.callLoads(func(_ int, client *load.Client) error { return client.OpenRound(ctx, r.id) }); err != nil {
 		return err
 	}
@@ -287,7 +303,7 @@ func (r *round) pollLoad(ctx context.Context, client *load.Client, hasEnded *ato
 			return err
 		}
 		if added := progress.BundleCount - previous.BundleCount; added > 0 {
-			r.injector.ObserveProgress(scenario.PhaseModelFetch, float64(r.bundleCount.Add(int64(added)))/float64(r.onlineCount))
+			r.injector.ObserveProgress(scenario.PhaseModelFetch, float64(r.bundleCount.Add(int64(added)))/float64(r.meterCount))
 		}
 		r.heldCount.Add(int64(progress.HeldCount - previous.HeldCount))
 		if added := progress.FinishedBadDealerCount - previous.FinishedBadDealerCount; added != 0 &&
@@ -296,8 +312,8 @@ func (r *round) pollLoad(ctx context.Context, client *load.Client, hasEnded *ato
 		}
 		if added := progress.ReceiptCount - previous.ReceiptCount; added > 0 {
 			receiptCount := int(r.receiptCount.Add(int64(added)))
-			r.injector.ObserveProgress(scenario.PhaseUpload, float64(receiptCount)/float64(r.onlineCount))
-			if r.history != nil && r.number == 1 && !r.isExternal() && receiptCount >= min(r.onlineCount/2, diskCopyReceiptCount) {
+			r.injector.ObserveProgress(scenario.PhaseUpload, float64(receiptCount)/float64(r.meterCount))
+			if r.history != nil && r.number == 1 && !r.isExternal() && receiptCount >= min(r.meterCount/2, diskCopyReceiptCount) {
 				r.copyDisks()
 			}
 		}
@@ -391,6 +407,7 @@ func (r *round) finish(ctx context.Context) error {
 	}
 	r.recordMetrics(ctx)
 	evidence.MayHaveLostMajority = r.injector.MayHaveLostMajority()
+	evidence.UnsampledCount = len(r.population.GetRound(r.number).Online) - r.meterCount
 	result := r.report.AddRound(*evidence)
 	if r.scoresForecasts() && !result.IsMeasurement {
 		bundle, err := r.fetchBundle(ctx, r.id+1)

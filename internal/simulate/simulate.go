@@ -175,7 +175,7 @@ func (s *simulation) startAndRun(ctx context.Context) error {
 		Scenario: string(s.ScenarioText), TrustPEM: string(s.authority.TrustPEM()), LoadPartCount: len(s.loads), IsExternalCluster: s.isExternal(),
 	}})
 	s.report.Policy, s.report.LoadProcessCount = s.task.Policy, len(s.loads)
-	if count, bound := s.scenario.CountDishonest(scenario.BehaviorAtBound), s.task.Policy.StolenKeyBound; count > bound {
+	if count, bound := s.scenario.CountDishonest(scenario.BehaviorAtBound), s.task.Policy.GetRoundKeyBound(); count > bound {
 		s.report.AddWarning("%d meters have behavior at_bound, but the promises cover only the policy's stolen_key_bound of %d", count, bound)
 	}
 	s.report.ShardCount, s.report.ReplicaCount = len(s.cluster.Groups)-1, len(s.cluster.Groups[0])
@@ -259,7 +259,7 @@ func (s *simulation) chooseFaultServer(layout *localcluster.Layout) *faultserver
 	options := faultserver.Options{HasVolatileCache: hasServerFault(scenario.ActionPowerLoss, scenario.ActionSlowDisk)}
 	sessionCount := 0
 	for round := 1; round <= s.scenario.CountAllRounds(); round++ {
-		sessionCount += len(s.population.GetRound(round).Online)
+		sessionCount += s.scenario.ScaleToSample(len(s.population.GetRound(round).Online))
 	}
 	if s.history != nil && sessionCount <= maxCapturedSessionCount {
 		options.TrafficDirectory = filepath.Join(s.HistoryDirectory, history.TrafficDirectory)

@@ -74,7 +74,9 @@ func (s *simulation) recordTask() error {
 func (s *simulation) signTask(previous *policy.Task) error {
 	var previousPolicy *policy.Policy
 	if previous != nil {
-		previousPolicy = &previous.Policy
+		if previousPolicy = &previous.Policy; previousPolicy.IsSampled() {
+			return fmt.Errorf("the cluster's task is sampled, so its next task would wait %v for a round: use a new cluster", policy.MaxRefreshDelay)
+		}
 	}
 	planned, err := derivePolicy(s.scenario, len(s.cluster.Groups)-1, s.authority.ReceiptKey(), previousPolicy)
 	if err != nil {

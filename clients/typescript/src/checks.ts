@@ -28,6 +28,7 @@ import {
 } from "./messages.js";
 import { computeDraw, computeRoundTimeMs, MAX_CLOCK_OFFSET_MS } from "./numbering.js";
 import { createSpec, deriveParameters, type Parameters } from "./parameters.js";
+import { getRoundKeyBound, isSampled } from "./sample.js";
 import { checkProofExistence } from "./proof/layout.js";
 import { checkConfirmations, computeRangeLimit, KEY_HOLDER_DRAW, VERIFIER_DRAW } from "./sortition.js";
 import { decodePublicKey } from "./vrf.js";
@@ -140,18 +141,32 @@ export function checkPolicy(policy: Policy): void {
   );
   checkRange("min_eligible_count", minEligibleCount, KEY_HOLDER_DRAW + VERIFIER_DRAW, minRosterSize);
   checkRange("max_roster_size", maxRosterSize, minRosterSize, Math.min(4_000_000, 19_200 * rangeLimit));
-  checkRange("stolen_key_bound", stolenKeyBound, 0, Math.floor(policy.minUploadFraction * minRosterSize) - 1);
+  checkRange("stolen_key_bound", stolenKeyBound, 0, 4_000_000);
+  const minContributorCount = Math.floor(policy.minUploadFraction * minRosterSize);
+  checkRange("stolen keys in a round", getRoundKeyBound(policy), 0, minContributorCount - 1);
+  checkSample(policy);
   checkRange("max_round", policy.maxRound, 1, Infinity);
   checkRange("share_lifetime in seconds", Number(policy.shareLifetime) / 1e9, 60, 86_400);
   checkRange("draw_interval in seconds", Number(policy.drawInterval) / 1e9, 1, 10_800);
   checkCondition(policy.drawInterval % 1_000_000_000n === 0n, "draw_interval is not whole seconds");
+  const ticketProbability = (isSampled(policy) ? policy.sampleFraction : 1) / minEligibleCount;
   const captureProbability =
-    computeBinomialTail(20, stolenKeyBound, KEY_HOLDER_DRAW / minEligibleCount) +
-    rangeLimit * computeBinomialTail(18, stolenKeyBound, VERIFIER_DRAW / minEligibleCount);
+    computeBinomialTail(20, stolenKeyBound, KEY_HOLDER_DRAW * ticketProbability) +
+    rangeLimit * computeBinomialTail(18, stolenKeyBound, VERIFIER_DRAW * ticketProbability) +
+    (isSampled(policy)
+      ? computeBinomialTail(policy.sampledKeyBound + 1, stolenKeyBound, policy.sampleFraction)
+      : 0);
   checkRange("committee capture probability", policy.maxRound * captureProbability, 0, 2 ** -20);
   const failureProbability = policy.maxParticipations * computeFailureCost(policy);
   checkRange("max_participations * failure_cost", failureProbability, 0, computeFailureBudget(policy));
   checkProofExistence(deriveParameters(createSpec(policy, minRosterSize)));
+}
+
+function checkSample(policy: Policy): void {
+  checkRange("sampled_key_bound", policy.sampledKeyBound, 0, isSampled(policy) ? policy.stolenKeyBound : 0);
+  if (!isSampled(policy)) return;
+  checkRange("sample_fraction", policy.sampleFraction, 1e-4, 1 - 2 ** -53);
+  checkRange("draw_interval with a sample, in seconds", Number(policy.drawInterval) / 1e9, 5, Infinity);
 }
 
 /** Returns the probability of at least `minSuccessCount` successes, which must be 1 or more. */

@@ -16,10 +16,13 @@ import {
   type Task,
   type UploadRecord,
 } from "./messages.js";
+import { computeDraw } from "./numbering.js";
+import { isSampled, proveDraw } from "./sample.js";
 
 export interface Keys {
   signingSecret: Buffer;
   signingKey: Buffer;
+  vrfSecret: Buffer;
   vrfKey: Buffer;
 }
 
@@ -30,10 +33,12 @@ export interface Identity {
 
 export function deriveKeys(seed: Buffer): Keys {
   const signingSecret = computeHash("meter-signing-key", seed);
+  const vrfSecret = computeHash("meter-vrf-key", seed);
   return {
     signingSecret,
+    vrfSecret,
     signingKey: Buffer.from(ed25519.getPublicKey(signingSecret)),
-    vrfKey: Buffer.from(ed25519.getPublicKey(computeHash("meter-vrf-key", seed))),
+    vrfKey: Buffer.from(ed25519.getPublicKey(vrfSecret)),
   };
 }
 
@@ -71,7 +76,11 @@ export function signCheckIn(identity: Identity, context: RoundContext, headerHas
   const { credential } = identity;
   const commitment = computeRoundHash(context, "commitment", u32.encode(credential.meterId), headerHash);
   const signature = signDigest(identity, computeRoundHash(context, "check-in", commitment));
-  return { credential, commitment, signature, ticket: null };
+  const { policy } = context.task;
+  const sampleProof = isSampled(policy)
+    ? proveDraw(identity, policy, computeDraw(policy, context.round)).proof
+    : null;
+  return { credential, commitment, signature, ticket: null, sampleProof };
 }
 
 export function signRecord(

@@ -21,7 +21,7 @@ import {
   type Codec,
   type Decoded,
 } from "./encoding.js";
-import { checkCondition } from "./errors.js";
+import { checkCondition, checkRange } from "./errors.js";
 import { Version1Recipe } from "./migration.js";
 
 const bytes32 = defineFixedBytes(32);
@@ -99,6 +99,8 @@ function definePolicy(version: number) {
     drawInterval: version >= 5 ? i64 : defineAbsent(0n),
     profileYears: version >= 5 ? int : defineAbsent(0),
     fleetSize: version >= 5 ? int : defineAbsent(0),
+    sampleFraction: version >= 5 ? f64 : defineAbsent(0),
+    sampledKeyBound: version >= 5 ? int : defineAbsent(0),
   });
 }
 export type Policy = Decoded<ReturnType<typeof definePolicy>>;
@@ -242,13 +244,32 @@ export const Seed = bytes32;
 export const Admission = defineStruct({ columnSeed: Seed, offset: int });
 
 const Ticket = defineStruct({ encryptionKey: bytes32, pieceHash: bytes32, vote: Vote });
-export const CheckIn = defineStruct({
-  credential: Credential,
-  commitment: bytes32,
-  signature,
-  ticket: defineOptional(Ticket),
-});
-export type CheckIn = Decoded<typeof CheckIn>;
+const SignedCheckIn = defineStruct({ credential: Credential, commitment: bytes32, signature });
+const SampleProof = defineFixedBytes(80);
+const CheckInFlag = { ticket: 1, sampleProof: 2 } as const;
+export type CheckIn = Decoded<typeof SignedCheckIn> & {
+  ticket: Decoded<typeof Ticket> | null;
+  sampleProof: Buffer | null;
+};
+export const CheckIn: Codec<CheckIn> = {
+  encode: ({ ticket, sampleProof, ...signed }) =>
+    Buffer.concat([
+      SignedCheckIn.encode(signed),
+      u8.encode((ticket ? CheckInFlag.ticket : 0) | (sampleProof ? CheckInFlag.sampleProof : 0)),
+      ticket ? Ticket.encode(ticket) : Buffer.of(),
+      sampleProof ?? Buffer.of(),
+    ]),
+  read(reader) {
+    const signed = SignedCheckIn.read(reader);
+    const flags = u8.read(reader);
+    checkRange("check-in flags", flags, 0, CheckInFlag.ticket | CheckInFlag.sampleProof);
+    return {
+      ...signed,
+      ticket: flags & CheckInFlag.ticket ? Ticket.read(reader) : null,
+      sampleProof: flags & CheckInFlag.sampleProof ? SampleProof.read(reader) : null,
+    };
+  },
+};
 
 const recordFields = { meterId: u32, headerHash: bytes32, counts: bytes, ciphertextHash: bytes32 };
 export const UnsignedRecord = defineStruct(recordFields);

@@ -1,5 +1,6 @@
 // The steps of a round (docs/wire/meter.md, "A round").
 import { randomBytes } from "node:crypto";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Api, isBefore } from "./api.js";
 import { chargeEncryption } from "./budget.js";
 import {
@@ -35,12 +36,13 @@ import {
 } from "./identity.js";
 import { quantizeUpdate } from "./learning.js";
 import { Phase, type Announcement, type Bundle, type Credential, type Task } from "./messages.js";
-import { computeRoundTimeMs, hasUsedDraw, MAX_CLOCK_OFFSET_MS } from "./numbering.js";
+import { computeDraw, computeRoundTimeMs, hasUsedDraw, MAX_CLOCK_OFFSET_MS } from "./numbering.js";
 import { createSpec, deriveParameters, type Parameters } from "./parameters.js";
 import { presentReceipt } from "./presentation.js";
 import { createStatement } from "./proof/statement.js";
 import { computeWitness } from "./proof/witness.js";
 import { UnreachableError, type Environment } from "./replica-group.js";
+import { computeSleepMs, mayJoinDraw } from "./sample.js";
 import { computePartition } from "./sortition.js";
 import type { Storage } from "./storage.js";
 import { FinalStatusError } from "./transport.js";
@@ -138,7 +140,17 @@ export class Meter {
         await this.api.delayPoll();
         continue;
       }
-      if (phase <= Phase.checkIn) {
+      const draw = computeDraw(task.policy, round);
+      if (!mayJoinDraw(this.identity, task.policy, draw)) {
+        const sleepMs = computeSleepMs(this.identity, task.policy, draw, Date.now());
+        if (sleepMs > 0) {
+          this.options.log(
+            `sleeping for ${Math.round(sleepMs / 1000)} s: round ${round} does not sample the meter`,
+          );
+          await sleep(sleepMs, undefined, { signal: this.options.signal });
+          continue;
+        }
+      } else if (phase <= Phase.checkIn) {
         try {
           const outcome = await this.joinRound({ task, round }, bundle, generators);
           if (outcome !== null) return outcome;

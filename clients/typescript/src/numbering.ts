@@ -5,9 +5,10 @@ const DRAW_INDEX_COUNT = 8n;
 const SECOND_NS = 1_000_000_000n;
 export const MAX_CLOCK_OFFSET_MS = 3_600_000;
 
-export function computeDraw(policy: Pick<Policy, "drawInterval">, round: bigint): number {
+export function computeDraw(policy: Pick<Policy, "drawInterval" | "sampleFraction">, round: bigint): number {
   const number = BigInt.asUintN(32, round);
-  return Number(number / DRAW_INDEX_COUNT / (policy.drawInterval / SECOND_NS) + (number % DRAW_INDEX_COUNT));
+  const drawIndex = policy.sampleFraction === 0 ? number % DRAW_INDEX_COUNT : 0n;
+  return Number(number / DRAW_INDEX_COUNT / (policy.drawInterval / SECOND_NS) + drawIndex);
 }
 
 export function computeRoundTimeMs(policy: Pick<Policy, "signingUnixNano">, round: bigint): number {

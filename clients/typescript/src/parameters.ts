@@ -3,6 +3,7 @@
 import { checkPrimeSync } from "node:crypto";
 import { checkCondition, checkRange } from "./errors.js";
 import type { Policy } from "./messages.js";
+import { getRoundKeyBound } from "./sample.js";
 import { countBits } from "./packing.js";
 
 export const HEADER_DEGREE = 4096;
@@ -66,15 +67,14 @@ export interface Parameters extends Spec, Quantization, HeaderLayout {
 }
 
 export function createSpec(policy: Policy, rosterSize: number): Spec {
-  const { seed, minRosterSize, maxRosterSize, stolenKeyBound, noiseMultiplier, minUploadFraction, recipe } =
-    policy;
+  const { seed, minRosterSize, maxRosterSize, noiseMultiplier, minUploadFraction, recipe } = policy;
   const shape = { slotCount: recipe.slotCount, dimension: recipe.weightCount + recipe.metricCount };
   return {
     seed,
     minRosterSize,
     maxRosterSize,
     rosterSize,
-    stolenKeyBound,
+    stolenKeyBound: getRoundKeyBound(policy),
     noiseMultiplier,
     minUploadFraction,
     ...shape,

@@ -1,10 +1,11 @@
 // Shard assignment, role draws and key-holder quorums (docs/wire/messages.md).
-import { computeHash, computeSha256, type RoundContext } from "./digests.js";
+import { computeSha256, type RoundContext } from "./digests.js";
 import { u32 } from "./encoding.js";
 import { checkCondition, checkRange } from "./errors.js";
 import { checkCredential, checkEnrollment, checkSignature } from "./identity.js";
 import type { Policy, Vote } from "./messages.js";
 import { computeDraw } from "./numbering.js";
+import { hashDraw, isInSample } from "./sample.js";
 import { verifyVrfProof } from "./vrf.js";
 
 /** The expected numbers of key holders, and of verifiers of one range, among `min_eligible_count` meters. */
@@ -20,12 +21,7 @@ export function computeRangeLimit(minEligibleCount: number): number {
 }
 
 export function computeSortitionInput(policy: Policy, round: bigint): Buffer {
-  return computeHash(
-    "sortition",
-    policy.seed,
-    u32.encode(policy.sequence),
-    u32.encode(computeDraw(policy, round)),
-  );
+  return hashDraw(policy, computeDraw(policy, round));
 }
 
 export function isKeyHolder(vrfOutput: Buffer, minEligibleCount: number): boolean {
@@ -54,6 +50,7 @@ export function checkConfirmations(
       `${voter} is not eligible`,
     );
     const output = verifyVrfProof(credential.vrfKey, input, proof);
+    checkCondition(isInSample(policy, credential, output), `${voter} is not in the sample`);
     checkCondition(isKeyHolder(output, policy.minEligibleCount), `${voter} is not a key holder`);
     checkSignature(`vote of ${voter}`, credential.signingKey, digest, signature);
   }

@@ -1,6 +1,6 @@
-// Verification of ECVRF-EDWARDS25519-SHA512-TAI (RFC 9381, section 5.3).
+// ECVRF-EDWARDS25519-SHA512-TAI (RFC 9381, sections 5.1 to 5.3).
 import { ed25519 } from "@noble/curves/ed25519.js";
-import { bytesToNumberLE } from "@noble/curves/utils.js";
+import { bytesToNumberLE, numberToBytesLE } from "@noble/curves/utils.js";
 import { computeSha512 } from "./digests.js";
 import { checkCondition, ValidationError } from "./errors.js";
 
@@ -42,6 +42,28 @@ function encodeToCurve(key: Buffer, input: Buffer): Point {
   throw new ValidationError(`VRF input ${input.toString("hex")} maps to no curve point`);
 }
 
+function computeChallenge(...points: Point[]): Buffer {
+  return hashInDomain(Domain.challenge, ...points.map((point) => point.toBytes())).subarray(0, 16);
+}
+
+function hashGamma(gamma: Point): Buffer {
+  return hashInDomain(Domain.output, gamma.clearCofactor().toBytes());
+}
+
+/** Returns the 80-byte proof and the 64-byte output for `input`. `secret` is an RFC 8032 seed. */
+export function proveVrf(secret: Buffer, input: Buffer): { proof: Buffer; output: Buffer } {
+  const { scalar: x, prefix, point: y, pointBytes } = ed25519.utils.getExtendedPublicKey(secret);
+  const h = encodeToCurve(Buffer.from(pointBytes), input);
+  const gamma = h.multiply(x);
+  const nonce = bytesToNumberLE(computeSha512(prefix, h.toBytes())) % Point.Fn.ORDER;
+  const challenge = computeChallenge(y, h, gamma, Point.BASE.multiply(nonce), h.multiply(nonce));
+  const s = (nonce + bytesToNumberLE(challenge) * x) % Point.Fn.ORDER;
+  return {
+    proof: Buffer.concat([gamma.toBytes(), challenge, numberToBytesLE(s, 32)]),
+    output: hashGamma(gamma),
+  };
+}
+
 /** Verifies `proof` and returns its 64-byte output. */
 export function verifyVrfProof(key: Buffer, input: Buffer, proof: Buffer): Buffer {
   const y = decodePublicKey("vrf_key", key);
@@ -54,10 +76,9 @@ export function verifyVrfProof(key: Buffer, input: Buffer, proof: Buffer): Buffe
   const h = encodeToCurve(key, input);
   const u = Point.BASE.multiplyUnsafe(s).subtract(y.multiplyUnsafe(c));
   const v = h.multiplyUnsafe(s).subtract(gamma.multiplyUnsafe(c));
-  const expected = hashInDomain(Domain.challenge, ...[y, h, gamma, u, v].map((point) => point.toBytes()));
   checkCondition(
-    challenge.equals(expected.subarray(0, 16)),
+    challenge.equals(computeChallenge(y, h, gamma, u, v)),
     `VRF proof is invalid for vrf_key ${key.toString("hex")}`,
   );
-  return hashInDomain(Domain.output, gamma.clearCofactor().toBytes());
+  return hashGamma(gamma);
 }

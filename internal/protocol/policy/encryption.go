@@ -9,7 +9,7 @@ import (
 )
 
 // LatticeSpec returns the input of [lattice.Derive] for a round with the given roster size. It leaves
-// room for every stolen key to upload at the proved bounds, and for all dealers but one to deal at theirs.
+// room for every stolen key of the round to upload at the proved bounds, and for all dealers but one to deal at theirs.
 func (p *Policy) LatticeSpec(rosterSize int) lattice.Spec {
 	spec := lattice.Spec{
 		Seed:              p.Seed,
@@ -17,12 +17,12 @@ func (p *Policy) LatticeSpec(rosterSize int) lattice.Spec {
 		Dimension:         p.Recipe.Dimension(),
 		MaxRosterSize:     p.MaxRosterSize,
 		RosterSize:        rosterSize,
-		StolenKeyBound:    p.StolenKeyBound,
+		StolenKeyBound:    p.GetRoundKeyBound(),
 		NoiseMultiplier:   p.NoiseMultiplier,
 		MinUploadFraction: p.MinUploadFraction,
 	}
 	if !p.IsVersion1 { // stored logs hold ciphertexts of version 1 policies, which had no such room
-		spec.DishonestUploadBound, spec.DishonestDealBound = p.StolenKeyBound, lattice.Threshold-1
+		spec.DishonestUploadBound, spec.DishonestDealBound = spec.StolenKeyBound, lattice.Threshold-1
 	}
 	if !p.IsVersion1 && !p.IsVersion2 { // and of version 2 policies, which had neither a common key nor rounding
 		spec.IsCompact, spec.MinRosterSize = true, p.MinRosterSize

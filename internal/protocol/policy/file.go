@@ -23,6 +23,7 @@ const (
 	firstShareLifetimeVersion = 3
 	firstDrawIntervalVersion  = 4
 	firstModelFreeVersion     = 4
+	firstSampleVersion        = 4
 	// version1NoiseShortfall is the most by which the noise of a valid version 1 file is too low, because
 	// its budget had no charges for flooding and failures.
 	version1NoiseShortfall = 1.03
@@ -46,8 +47,10 @@ type file struct {
 	MinUploadFraction float64 `toml:"min_upload_fraction" comment:"Nothing is decrypted unless this fraction of the roster uploads."`
 	MinEligibleCount  int     `toml:"min_eligible_count" comment:"The eligible meters that every roster is expected to have, at least."`
 	StolenKeyBound    int     `toml:"stolen_key_bound" comment:"Privacy holds while at most this many meters collude with breached servers."`
+	SampleFraction    float64 `toml:"sample_fraction" comment:"The probability with which a round samples a meter. 1 lets every meter join every round."`
+	SampledKeyBound   int     `toml:"sampled_key_bound" comment:"The most stolen keys in one sample, or 0 if sample_fraction is 1."`
 	MaxRound          uint32  `toml:"max_round" comment:"The number of committee draws. Each round uses one, and one passes with each draw_interval."`
-	DrawInterval      string  `toml:"draw_interval" comment:"Eight rounds can follow each other at once, and then one per interval. At most 3h."`
+	DrawInterval      string  `toml:"draw_interval" comment:"One round can open per interval, after eight at once if there is no sample. At most 3h."`
 	ShareLifetime     string  `toml:"share_lifetime" comment:"Key holders erase a round's key shares after this time, so no round lasts longer."`
 	// Recipe has the keys of the recipe's JSON form, so that this package need not list them.
 	Recipe map[string]any `toml:"recipe" comment:"The model and its training schedule."`
@@ -68,6 +71,8 @@ func (p *Policy) FormatFile() ([]byte, error) {
 		MinUploadFraction: p.MinUploadFraction,
 		MinEligibleCount:  p.MinEligibleCount,
 		StolenKeyBound:    p.StolenKeyBound,
+		SampleFraction:    p.GetSampleProbability(),
+		SampledKeyBound:   p.SampledKeyBound,
 		MaxRound:          p.MaxRound,
 		DrawInterval:      p.DrawInterval.String(),
 		ShareLifetime:     p.ShareLifetime.String(),
@@ -136,9 +141,13 @@ func ParseFile(data []byte) (Policy, error) {
 		MinUploadFraction: content.MinUploadFraction,
 		MinEligibleCount:  content.MinEligibleCount,
 		StolenKeyBound:    content.StolenKeyBound,
+		SampledKeyBound:   content.SampledKeyBound,
 		MaxRound:          content.MaxRound,
 		DrawInterval:      drawInterval,
 		ShareLifetime:     shareLifetime,
+	}
+	if p.SampleFraction, err = content.parseSampleFraction(); err != nil {
+		return Policy{}, err
 	}
 	if content.FormatVersion < firstModelFreeVersion {
 		p.Recipe, err = parseVersion1Recipe(content.Recipe)
@@ -174,6 +183,13 @@ func (f *file) parseDrawInterval() (time.Duration, error) {
 	return parseDuration("draw_interval", f.DrawInterval)
 }
 
+func (f *file) parseSampleFraction() (float64, error) {
+	if f.FormatVersion < firstSampleVersion || f.SampleFraction == 1 {
+		return 0, nil
+	}
+	return f.SampleFraction, CheckRange("sample_fraction", f.SampleFraction, minSampleFraction, 1)
+}
+
 func parseDuration(key, text string) (time.Duration, error) {
 	duration, err := time.ParseDuration(text)
 	if err != nil {
@@ -199,6 +215,10 @@ func checkFileKeys(data []byte, formatVersion int) error {
 		delete(expected, "draw_interval")
 		delete(expected, "profile_years")
 		delete(expected, "fleet_size")
+	}
+	if formatVersion < firstSampleVersion {
+		delete(expected, "sample_fraction")
+		delete(expected, "sampled_key_bound")
 	}
 	if formatVersion < firstModelFreeVersion {
 		if expected["recipe"], err = newVersion1RecipeTable(); err != nil {

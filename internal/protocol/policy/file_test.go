@@ -41,7 +41,8 @@ func TestFileOfVersion2HasDefaultDurations(t *testing.T) {
 	text, _, _ = strings.Cut(text, "[recipe]")
 	text += "[recipe]\nslot_count = 8\nround_count = 240\nshared_round_count = 72\nhidden_count = 32\ncontext_count = 72\n" +
 		"shared_rate = 0.04\ngroup_rate = 0.02\nlocal_rate = 0.1\n"
-	p, err := ParseFile([]byte(strings.NewReplacer("share_lifetime =", "#", "draw_interval =", "#", "profile_years =", "#", "fleet_size =", "#").Replace(text)))
+	p, err := ParseFile([]byte(strings.NewReplacer("share_lifetime =", "#", "draw_interval =", "#", "profile_years =", "#", "fleet_size =", "#",
+		"sample_fraction =", "#", "sampled_key_bound =", "#").Replace(text)))
 	if err != nil || p.Recipe != current.Recipe || p.ShareLifetime != 2*time.Hour || p.DrawInterval != 45*time.Minute || p.IsObsolete() {
 		t.Errorf("parsed %+v (error %v), expected a policy of the current format with a share lifetime of 2h and a draw interval of 45m", p, err)
 	}

@@ -15,6 +15,9 @@ import (
 //
 // The draw is the input of sortition. It is below MaxRound, and a meter uses each at most once. So
 // DrawIndexCount rounds can follow each other at once, and then one per DrawInterval. Number 0 is no round.
+//
+// A sampled policy omits the draw index from the draw, because its meters are awake only in the intervals of their own
+// draws. A round then opens in the first half of its interval, and the second half allows for the errors of clocks.
 const (
 	// DrawIndexCount is the number of round numbers per second, and of draws that are available at one time.
 	DrawIndexCount = 8
@@ -43,12 +46,33 @@ func (p *Policy) GetDraw(number uint32) uint32 {
 	if !p.HasClockNumbers() {
 		return number
 	}
-	return number/DrawIndexCount/uint32(p.getIntervalSeconds()) + number%DrawIndexCount
+	return number/DrawIndexCount/uint32(p.getIntervalSeconds()) + number%p.GetBurstSize()
+}
+
+// GetBurstSize returns the number of draws that are available at one time.
+func (p *Policy) GetBurstSize() uint32 {
+	if p.IsSampled() {
+		return 1
+	}
+	return DrawIndexCount
+}
+
+// DescribePace says how often rounds can open.
+func (p *Policy) DescribePace() string {
+	if p.IsSampled() {
+		return fmt.Sprintf("one round per %v", p.DrawInterval)
+	}
+	return fmt.Sprintf("%d rounds at once, then one per %v", min(p.MaxRound, DrawIndexCount), p.DrawInterval)
+}
+
+// GetDrawAt returns the lowest draw of the round numbers of a time, which may be MaxRound or above.
+func (p *Policy) GetDrawAt(at time.Time) uint32 {
+	return uint32(min(max(0, p.getSecond(at))/p.getIntervalSeconds(), math.MaxUint32))
 }
 
 // GetDrawTime returns the time of the earliest round number with the given draw.
 func (p *Policy) GetDrawTime(draw uint32) time.Time {
-	return p.getTimeOfSecond(max(0, int64(draw)-(DrawIndexCount-1)) * p.getIntervalSeconds())
+	return p.getTimeOfSecond(max(0, int64(draw)-int64(p.GetBurstSize()-1)) * p.getIntervalSeconds())
 }
 
 // GetEndTime returns the time from which p permits no round number.
@@ -59,7 +83,7 @@ func (p *Policy) GetEndTime() time.Time {
 
 // CountDraws returns the number of draws that have become available by now, which bounds the rounds so far.
 func (p *Policy) CountDraws(now time.Time) uint32 {
-	return uint32(min(int64(p.MaxRound), max(0, p.getSecond(now))/p.getIntervalSeconds()+DrawIndexCount))
+	return uint32(min(int64(p.MaxRound), int64(p.GetDrawAt(now))+int64(p.GetBurstSize())))
 }
 
 // CheckNumber returns an error unless p permits a round with the given number.
@@ -98,11 +122,14 @@ func (p *Policy) ComputeNextNumber(previous uint32, now time.Time) (uint32, erro
 }
 
 // ComputeNumberForDraw returns the lowest round number whose draw is at least minDraw and whose second is
-// not before that of earliest, or an error that wraps [ErrDrawsExhausted].
+// not before that of earliest and may open a round, or an error that wraps [ErrDrawsExhausted].
 func (p *Policy) ComputeNumberForDraw(minDraw uint32, earliest time.Time) (uint32, error) {
 	second := max(p.getSecond(earliest), p.getSecond(p.GetDrawTime(minDraw)))
 	if p.MaxRound == 1 {
 		second = max(second, 1) // second 0 has no number with draw 0
+	}
+	if interval := p.getIntervalSeconds(); p.IsSampled() && 2*(second%interval) >= interval {
+		second += interval - second%interval
 	}
 	if minDraw >= p.MaxRound || second >= p.getSecond(p.GetEndTime()) {
 		return 0, fmt.Errorf("%w: the %d draws of task %d are used or have passed", ErrDrawsExhausted, p.MaxRound, p.Sequence)

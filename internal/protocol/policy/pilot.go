@@ -32,9 +32,13 @@ type Population struct {
 // ComputePopulationLimit returns the most meters that a task with policy p may admit. If one in
 // [MetersPerStolenKey] of them is stolen, the capture bound still holds and nearly all noise remains.
 func (p *Policy) ComputePopulationLimit() Population {
+	meterCount := p.MinRosterSize * (MetersPerStolenKey / rosterSizePerStolenKey)
+	if p.IsSampled() {
+		meterCount = max(meterCount, p.findFleetKeyBound(p.MinRosterSize/rosterSizePerStolenKey)*MetersPerStolenKey)
+	}
 	return Population{
-		MeterCount:    p.MinRosterSize * (MetersPerStolenKey / rosterSizePerStolenKey),
-		EligibleCount: p.findStolenKeyBound(p.MinRosterSize) * MetersPerStolenKey,
+		MeterCount:    meterCount,
+		EligibleCount: p.findStolenKeyBound(int(float64(p.MinRosterSize)/p.GetSampleProbability())) * MetersPerStolenKey,
 	}
 }
 

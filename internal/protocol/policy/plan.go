@@ -49,12 +49,13 @@ type Request struct {
 
 	// The remaining fields are optional.
 
+	SampleFraction                    float64
 	MaxRound                          uint32
 	Epsilon, Delta, MinUploadFraction float64
 	MaxParticipations                 int
 	ProfileYears, FleetSize           int
 	ShareLifetime, DrawInterval       time.Duration
-	// StolenKeyBound defaults to the largest value that is safe and fits, up to 1% of MinRosterSize.
+	// StolenKeyBound defaults to the largest value that is safe and fits, with up to 1% of MinRosterSize in a round.
 	StolenKeyBound *int
 	// Seed defaults to a random value. Set it only to reproduce a simulation.
 	Seed [32]byte
@@ -63,7 +64,7 @@ type Request struct {
 // Plan derives a valid policy, or returns an error that explains why the request is unsafe or
 // impossible and what to change.
 func Plan(request Request) (Policy, error) {
-	if err := request.CheckEligibleCount(); err != nil {
+	if err := cmp.Or(request.CheckEligibleCount(), checkSampleFraction(request.SampleFraction)); err != nil {
 		return Policy{}, err
 	}
 	p := Policy{
@@ -84,8 +85,12 @@ func Plan(request Request) (Policy, error) {
 		MaxRound:          cmp.Or(request.MaxRound, uint32(DefaultRoundFactor*request.Recipe.RoundCount)),
 		ShareLifetime:     cmp.Or(request.ShareLifetime, DefaultShareLifetime),
 		ReceiptKey:        request.ReceiptKey,
+		SampleFraction:    request.SampleFraction,
 	}
 	p.DrawInterval = cmp.Or(request.DrawInterval, chooseDrawInterval(p.MaxRound))
+	if p.IsSampled() && request.DrawInterval == 0 && request.MaxRound == 0 {
+		p.DrawInterval = min(p.DrawInterval, DefaultSampledDrawInterval)
+	}
 	if request.MaxRound == 0 { // the draws last for a default lease, and for the load profiles
 		lifetime := max(defaultLeaseTime.Seconds(), float64(p.ProfileYears)*profileYear.Seconds())
 		p.MaxRound = max(p.MaxRound, uint32(math.Ceil(lifetime/float64(p.getIntervalSeconds()))))
@@ -96,9 +101,9 @@ func Plan(request Request) (Policy, error) {
 			p.MaxParticipations, p.Epsilon)
 	}
 	if request.StolenKeyBound != nil {
-		p.StolenKeyBound = *request.StolenKeyBound
+		p.setStolenKeyBound(*request.StolenKeyBound)
 	} else {
-		p.StolenKeyBound = p.chooseStolenKeyBound()
+		p.setStolenKeyBound(p.chooseStolenKeyBound())
 	}
 	p.limitParticipationCost()
 	if err := p.Validate(); err != nil {
@@ -107,15 +112,20 @@ func Plan(request Request) (Policy, error) {
 	return p, nil
 }
 
+// computeUsualKeyBound returns the StolenKeyBound that puts at most 1% of the minimum roster into a round.
+func (p *Policy) computeUsualKeyBound() int {
+	return p.findFleetKeyBound(p.MinRosterSize / defaultStolenKeyDivisor)
+}
+
 // chooseStolenKeyBound returns the default StolenKeyBound. If it does not fit, Validate says so.
 func (p *Policy) chooseStolenKeyBound() int {
-	limit := p.MinRosterSize / defaultStolenKeyDivisor
+	limit := p.computeUsualKeyBound()
 	if proofLimit := p.computeProofKeyLimit(); proofLimit >= limit/maxProofKeyReduction {
 		limit = min(limit, proofLimit)
 	}
 	safeBound, candidate := p.findStolenKeyBound(limit), *p
 	fittingBound := sort.Search(safeBound, func(bound int) bool {
-		candidate.StolenKeyBound = bound + 1
+		candidate.setStolenKeyBound(bound + 1)
 		return candidate.checkEncryption() != nil
 	})
 	return max(fittingBound, (safeBound+maxStolenKeyReduction-1)/maxStolenKeyReduction)
@@ -134,13 +144,13 @@ func (p *Policy) limitParticipationCost() {
 // the encryption has no room for a further stolen key.
 func (p *Policy) IsStolenKeyBoundLimitedByEncryption() bool {
 	candidate := *p
-	candidate.StolenKeyBound++
-	return candidate.StolenKeyBound <= p.MinRosterSize/defaultStolenKeyDivisor && candidate.checkEncryption() != nil
+	candidate.setStolenKeyBound(p.StolenKeyBound + 1)
+	return candidate.StolenKeyBound <= p.computeUsualKeyBound() && candidate.checkEncryption() != nil
 }
 
 // IsStolenKeyBoundLimitedByProofs is the same for the proof attempts of a further stolen key.
 func (p *Policy) IsStolenKeyBoundLimitedByProofs() bool {
-	return p.StolenKeyBound < p.MinRosterSize/defaultStolenKeyDivisor && p.StolenKeyBound == p.computeProofKeyLimit()
+	return p.StolenKeyBound < p.computeUsualKeyBound() && p.StolenKeyBound == p.computeProofKeyLimit()
 }
 
 // CheckEligibleCount verifies that a minimum roster has enough eligible meters for sortition.

@@ -61,6 +61,10 @@ type Policy struct {
 	MinEligibleCount int `json:"min_eligible_count"`
 	// StolenKeyBound is the number of meters that may collude with breached servers.
 	StolenKeyBound int `json:"stolen_key_bound"`
+	// SampleFraction is the probability with which a draw samples a meter, and SampledKeyBound is the most stolen
+	// keys that any draw may sample. Both are zero if every meter may join every round; see [Policy.IsSampled].
+	SampleFraction  float64 `json:"sample_fraction,omitzero"`
+	SampledKeyBound int     `json:"sampled_key_bound,omitzero"`
 	// MaxRound is the number of sortition draws that a server can choose from, and so the most rounds.
 	MaxRound uint32 `json:"max_round"`
 	// DrawInterval is the time after which a further draw becomes available. It is absent before version 5.
@@ -115,6 +119,8 @@ func (p *Policy) Code(c *wire.Codec) {
 		wire.Uint64(c, &p.DrawInterval)
 		c.Int(&p.ProfileYears)
 		c.Int(&p.FleetSize)
+		c.Float64(&p.SampleFraction)
+		c.Int(&p.SampledKeyBound)
 	}
 }
 

@@ -9,12 +9,12 @@ import (
 const MaxCaptureProbability = 1.0 / (1 << 20)
 
 // CaptureProbability bounds the probability that, in any of the MaxRound draws, the stolen keys draw
-// enough key-holder tickets to decrypt or enough tickets of one range to attest to forged records.
-// It assumes that every stolen key is eligible and that the server seats every stolen ticket.
+// enough key-holder tickets to decrypt or enough tickets of one range to attest to forged records, or that over
+// SampledKeyBound of them are sampled. It assumes that every stolen key is eligible and that the server seats every stolen ticket.
 func (p *Policy) CaptureProbability() float64 {
-	committee := binomial.AtLeast(lattice.Threshold, p.StolenKeyBound, p.drawProbability(ExpectedKeyHolderCount))
-	oneRange := binomial.AtLeast(AttestationQuorum, p.StolenKeyBound, p.drawProbability(ExpectedVerifierCount))
-	return min(1, (committee+float64(p.RangeLimit())*oneRange)*float64(p.MaxRound))
+	committee := binomial.AtLeast(lattice.Threshold, p.StolenKeyBound, p.GetSampleProbability()*p.drawProbability(ExpectedKeyHolderCount))
+	oneRange := binomial.AtLeast(AttestationQuorum, p.StolenKeyBound, p.GetSampleProbability()*p.drawProbability(ExpectedVerifierCount))
+	return min(1, (committee+float64(p.RangeLimit())*oneRange)*float64(p.MaxRound)+p.computeExcessProbability())
 }
 
 // TicketShortfallProbability returns the probability that a roster has too few key-holder tickets
@@ -36,7 +36,7 @@ func QuorumLossProbability(dropoutFraction float64) float64 {
 	return binomial.AtLeast(lattice.CommitteeSize-Quorum+1, lattice.CommitteeSize, dropoutFraction)
 }
 
-// drawProbability returns the probability that an eligible meter draws a role with the given mean
+// drawProbability returns the probability that an eligible meter of the sample draws a role with the given mean
 // number of tickets.
 func (p *Policy) drawProbability(expectedCount int) float64 {
 	return float64(expectedCount) / float64(p.MinEligibleCount)

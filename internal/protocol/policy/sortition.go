@@ -47,8 +47,10 @@ type Role struct {
 
 // SortitionInput returns the VRF input of a round number. It contains nothing that a server can choose
 // except the number's draw.
-func (p *Policy) SortitionInput(number uint32) []byte {
-	draw := p.GetDraw(number)
+func (p *Policy) SortitionInput(number uint32) []byte { return p.HashDraw(p.GetDraw(number)) }
+
+// HashDraw returns the VRF input of a draw.
+func (p *Policy) HashDraw(draw uint32) []byte {
 	digest := wire.Hash("sortition", wire.Func(func(c *wire.Codec) {
 		c.Fixed(p.Seed[:])
 		wire.Uint32(c, &p.Sequence)
@@ -68,7 +70,7 @@ func (p *Policy) RangeLimit() int {
 	return min(MaxRangeCount, (p.MinEligibleCount-ExpectedKeyHolderCount)/ExpectedVerifierCount)
 }
 
-// DrawRole maps an eligible meter's VRF output to its role.
+// DrawRole maps the VRF output of an eligible meter of the sample to its role.
 //
 // The first eight bytes, a big-endian fraction of 2^64, select an index in [0, MinEligibleCount).
 // The first ExpectedKeyHolderCount indexes are key holders. Each following ExpectedVerifierCount

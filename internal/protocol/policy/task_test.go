@@ -56,7 +56,7 @@ func TestTaskOfVersion2KeepsItsEncodingAndPermitsNoRound(t *testing.T) {
 	released.IsVersion2, released.ShareLifetime = true, time.Minute
 	encoded, currentEncoded := wire.Marshal(&released), wire.Marshal(&current)
 	currentEncoded = bytes.Replace(currentEncoded, wire.Marshal(&current.Recipe), wire.Marshal(wire.Func(current.Recipe.CodeVersion1)), 1)
-	if expected := append([]byte{2}, currentEncoded[1:len(currentEncoded)-32]...); !bytes.Equal(encoded, expected) {
+	if expected := append([]byte{2}, currentEncoded[1:len(currentEncoded)-44]...); !bytes.Equal(encoded, expected) {
 		t.Errorf("encoding is %x, expected %x", encoded, expected)
 	}
 	expectedSpec := current.LatticeSpec(450)

@@ -32,7 +32,7 @@ func (p *Policy) Validate() error {
 		return err
 	}
 	for _, check := range []func() error{
-		p.checkRanges, p.checkProfiles, p.checkDrawInterval, p.checkBudget, p.checkRangeSize, p.checkStolenKeyBound,
+		p.checkRanges, p.checkProfiles, p.checkDrawInterval, p.checkSample, p.checkBudget, p.checkRangeSize, p.checkStolenKeyBound,
 		p.checkEncryption, p.checkFailureBudget, p.checkProofAttempts,
 	} {
 		if err := check(); err != nil {
@@ -97,14 +97,14 @@ func (p *Policy) checkStolenKeyBound() error {
 }
 
 func (p *Policy) hasHonestContributors() bool {
-	return p.StolenKeyBound < int(p.MinUploadFraction*float64(p.MinRosterSize))
+	return p.GetRoundKeyBound() < int(p.MinUploadFraction*float64(p.MinRosterSize))
 }
 
 // findStolenKeyBound returns the largest safe StolenKeyBound up to limit.
 func (p *Policy) findStolenKeyBound(limit int) int {
 	candidate := *p
 	return sort.Search(limit, func(bound int) bool {
-		candidate.StolenKeyBound = bound + 1
+		candidate.setStolenKeyBound(bound + 1)
 		return !candidate.hasHonestContributors() || candidate.CaptureProbability() > MaxCaptureProbability
 	})
 }

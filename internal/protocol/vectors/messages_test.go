@@ -167,6 +167,7 @@ func (f *fixture) generateTasks(t *testing.T) object {
 		})
 	}
 	cases := []object{declareValidTask("valid", task), declareValidTask("valid with a keyring", f.newTaskWithKeyring(f.authority, newRetiredReceiptKey()))}
+	cases = append(cases, declareValidTask("valid with a sample", f.newSampledTask()))
 	for _, c := range []struct {
 		name, cause string
 		isSigned    bool
@@ -197,6 +198,10 @@ func (f *fixture) generateTasks(t *testing.T) object {
 		{"too much noise for an upload proof", "validity proof", true, func(t *policy.Task) { t.Policy.NoiseMultiplier = 500 }},
 		{"failures exceed a tenth of delta", "does not cover", true, func(t *policy.Task) { t.Policy.Delta, t.Policy.NoiseMultiplier = 1e-12, 30 }},
 		{"stolen keys can capture a committee", "captures", true, func(t *policy.Task) { t.Policy.StolenKeyBound = 25 }},
+		{"sample_fraction is 1", "sample_fraction", true, func(t *policy.Task) { addSample(t); t.Policy.SampleFraction = 1 }},
+		{"sampled_key_bound without a sample", "without a sample", true, func(t *policy.Task) { t.Policy.SampledKeyBound = 1 }},
+		{"a draw can exceed sampled_key_bound", "is exceeded", true, func(t *policy.Task) { addSample(t); t.Policy.SampledKeyBound = 18 }},
+		{"draw_interval is too short for a sample", "with a sample", true, func(t *policy.Task) { addSample(t); t.Policy.DrawInterval = 4 * time.Second }},
 		{"invalid recipe", "weight_count", true, func(t *policy.Task) { t.Policy.Recipe.WeightCount = 0 }},
 		{"no encryption parameters", "encryption parameters", true, func(t *policy.Task) { t.Policy.Recipe.SlotCount = 17 }},
 	} {

@@ -29,6 +29,7 @@ func TestVectors(t *testing.T) {
 		"messages":   f.generateMessages,
 		"identity":   f.generateIdentity,
 		"tasks":      f.generateTasks,
+		"sample":     f.generateSample,
 		"parameters": f.generateParameters,
 		"primitives": f.generatePrimitives,
 		"learning":   f.generateLearning,

@@ -40,8 +40,13 @@ func (n *numberedCommand) Apply(s *State, entry []byte) error {
 	if n.Version.Sequence() != getTaskSequence(s.getTaskAfter(publication)) {
 		return protocol.Errorf(protocol.Conflict, "version %v is of another task", n.Version)
 	}
+	mayHaveSleepingSamples := s.task != nil && s.task.Policy.IsSampled() || s.refreshStartVersion > s.lastOpenedRound
+	isNewTask := n.Version.Sequence() != getTaskSequence(s.task)
 	if err := publication.Apply(s, payload); err != nil {
 		return err
+	}
+	if isNewTask && mayHaveSleepingSamples {
+		s.refreshStartVersion = n.Version
 	}
 	s.bundle.Version = n.Version
 	return nil
@@ -88,6 +93,7 @@ func (r *renumberBundle) Apply(s *State, _ []byte) error {
 func (s *State) needsRenumbering(seen *observations) bool {
 	terms, number := &s.task.Policy, s.bundle.Version.Number()
 	return seen.mayHaveForgottenSteps || s.hasOutdatedMeasurement() || terms.GetDraw(number) < getMinDraw(terms, s.lastOpenedRound) ||
+		terms.IsSampled() && terms.GetDraw(number) < terms.GetDrawAt(seen.getMajorityTime()) || // that sample is asleep
 		seen.getMajorityTime().Sub(terms.GetRoundTime(number)).Abs() > maxVersionAge
 }
 
@@ -105,11 +111,23 @@ func (s *State) computeDrawDelay(now time.Time) (time.Duration, error) {
 		return 0, nil
 	}
 	terms := &s.task.Policy
-	number, err := terms.ComputeNumberForDraw(getMinDraw(terms, s.lastOpenedRound), now)
+	number, err := s.computeOpeningNumber(now)
 	if err != nil {
 		return 0, err
 	}
 	return max(terms.GetRoundTime(number).Sub(now), 0), nil
+}
+
+// computeOpeningNumber returns the lowest number under which a round can open from now on. The meters of a sampled task are
+// asleep, so the first round of the next task waits for their refresh.
+func (s *State) computeOpeningNumber(now time.Time) (uint32, error) {
+	terms, earliest := &s.task.Policy, now
+	if s.refreshStartVersion > s.lastOpenedRound {
+		if refreshEnd := terms.GetRoundTime(s.refreshStartVersion.Number()).Add(policy.MaxRefreshDelay); refreshEnd.After(now) {
+			earliest = refreshEnd
+		}
+	}
+	return terms.ComputeNumberForDraw(getMinDraw(terms, s.lastOpenedRound), earliest)
 }
 
 // numberTransition adds the version to a publication, or returns what that waits for.
@@ -201,7 +219,7 @@ func (s *State) fillNumbering(status *control.Status, seen *observations) {
 		status.NextVersion = s.bundle.Version + 1 // the open round would otherwise hold up the next task
 	}
 	status.Draws = &control.DrawStatus{ElapsedCount: int(terms.CountDraws(now))}
-	if number, err := terms.ComputeNumberForDraw(getMinDraw(terms, s.lastOpenedRound), now); err == nil {
+	if number, err := s.computeOpeningNumber(now); err == nil {
 		if status.Draws.RemainingCount = int(terms.MaxRound - terms.GetDraw(number)); terms.GetRoundTime(number).After(now) {
 			status.Draws.NextTime = terms.GetRoundTime(number)
 		}

@@ -25,6 +25,7 @@ func (s *State) Code(c *wire.Codec) {
 	s.measurement.Code(c)
 	wire.Optional(c, &s.plots)
 	s.window.Code(c)
+	s.refreshStartVersion.Code(c)
 }
 
 // codeVersion4 codes the fields of snapshot format version 4, with which version 5 starts.

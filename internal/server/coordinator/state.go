@@ -68,6 +68,7 @@ type State struct {
 	lossUnixNano     int64            // likewise
 	publication      control.Publication
 
+	refreshStartVersion protocol.RoundID // the first version of the last task that followed a sampled one, or 0
 	sleepingForNextTask sleepRecord
 	lossUnixNanos       []int64 // of losses.records, and 0 for those of an earlier release; see [recordLossTime]
 }

@@ -47,8 +47,8 @@ func (r *Report) DescribeDraws() string {
 	if hasExhaustedDraws(r.Status) {
 		return fmt.Sprintf("none of %d is left, so further rounds need a new task", r.Policy.MaxRound)
 	}
-	text := fmt.Sprintf("%d of %d are left, until %s; they permit up to %d rounds in a row, and then one every %v",
-		r.Draws.RemainingCount, r.Policy.MaxRound, FormatTime(r.Policy.GetEndTime().UnixNano()), policy.DrawIndexCount, r.Policy.DrawInterval)
+	text := fmt.Sprintf("%d of %d are left, until %s; they permit %s",
+		r.Draws.RemainingCount, r.Policy.MaxRound, FormatTime(r.Policy.GetEndTime().UnixNano()), r.Policy.DescribePace())
 	if isWaitingForDraw(r.Status) {
 		text += "; the next round must wait for its draw until " + FormatTime(r.Draws.NextTime.UnixNano())
 	}

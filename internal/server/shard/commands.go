@@ -89,7 +89,7 @@ func (a *addCheckIn) Apply(s *State, _ []byte) error {
 	if isPresent, err := s.checkCheckIn(a.Round, &a.CheckIn); isPresent || err != nil {
 		return err
 	}
-	s.addRosterEntry(protocol.RosterEntry{Credential: a.CheckIn.Credential, Commitment: a.CheckIn.Commitment})
+	s.addRosterEntry(protocol.RosterEntry{Credential: a.CheckIn.Credential, Commitment: a.CheckIn.Commitment, SampleProof: a.CheckIn.SampleProof})
 	if a.CheckIn.Ticket != nil {
 		s.tickets = append(s.tickets, *a.CheckIn.Ticket)
 	}

@@ -104,7 +104,7 @@ func (s *Service) servePolynomialHash(ctx context.Context, call *httpapi.Call) e
 	}
 	admission := protocol.Admission{ColumnSeed: running.transcript.ColumnSeed}
 	err = call.SignalDuring(protocol.QueueSignalInterval, func() (err error) {
-		admission.Offset, err = s.admitUpload(ctx, uploading, &running, current.getSizes(), current.round.Task.Policy.StolenKeyBound)
+		admission.Offset, err = s.admitUpload(ctx, uploading, &running, current.getSizes(), current.round.Task.Policy.GetRoundKeyBound())
 		return err
 	})
 	if err != nil {

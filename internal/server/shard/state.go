@@ -112,6 +112,11 @@ func (s *State) Code(c *wire.Codec) {
 	s.firstEvidenceRound.Code(c)
 	s.missingReceiptRound.Code(c)
 	wire.Uint64(c, &s.directive.KeyDeadlineUnixNano)
+	if s.terms.round != nil && s.terms.round.Task.Policy.IsSampled() {
+		for index := range s.roster {
+			wire.Optional(c, &s.roster[index].SampleProof)
+		}
+	}
 }
 
 // codeVersion3 codes the fields of snapshot format version 3, with which version 4 starts.

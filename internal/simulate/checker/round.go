@@ -141,11 +141,11 @@ func (r *round) computeInflationAllowance() float64 {
 		return 0
 	}
 	countMargin := math.Ceil(countMarginSigmas * r.computeNoiseSigma())
-	return float64(min(r.policy.StolenKeyBound, minGroupSize-1)) * countMargin / float64(r.parameters.ClipNorm())
+	return float64(min(r.policy.GetRoundKeyBound(), minGroupSize-1)) * countMargin / float64(r.parameters.ClipNorm())
 }
 
 // computeNoiseSigma returns the documented sigma of one meter's noise.
 func (r *round) computeNoiseSigma() float64 {
-	honestCount := r.getMinContributorCount() - r.policy.StolenKeyBound
+	honestCount := r.getMinContributorCount() - r.policy.GetRoundKeyBound()
 	return max(minNoiseSigma, r.policy.NoiseMultiplier*float64(r.parameters.ClipNorm())/math.Sqrt(float64(honestCount)))
 }

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/simulate/link"
 )
 
@@ -17,9 +18,13 @@ const sourceAddressCount = 200
 
 // dialDirectly opens a connection that bypasses the meter's link.
 func (s *session) dialDirectly(ctx context.Context, address string) (net.Conn, error) {
+	return dialFromMeter(ctx, s.home.ID, address)
+}
+
+func dialFromMeter(ctx context.Context, id identity.MeterID, address string) (net.Conn, error) {
 	dialer := net.Dialer{KeepAlive: -1}
 	if target, err := netip.ParseAddrPort(address); err == nil && target.Addr().Is4() && target.Addr().IsLoopback() {
-		setSourceAddress(&dialer, net.IPv4(127, 0, 0, byte(2+s.home.ID%sourceAddressCount)))
+		setSourceAddress(&dialer, net.IPv4(127, 0, 0, byte(2+id%sourceAddressCount)))
 	}
 	return dialer.DialContext(ctx, "tcp", address)
 }

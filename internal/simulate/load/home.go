@@ -46,10 +46,15 @@ func newHome(attributes population.Meter, values *valueInterner, connection *lin
 	return h
 }
 
-// enroll derives the meter's keys from its seed, and has the authority sign them.
+// DeriveKeys returns the keys of a simulated meter, which follow from its seed.
+func DeriveKeys(meter population.Meter) *identity.MeterKeys {
+	return identity.NewMeterKeys(wire.Hash("simulated-meter", &meter.ID, wire.Func(func(c *wire.Codec) { wire.Uint64(c, &meter.Seed) })))
+}
+
+// enroll has the authority sign the meter's keys.
 func (h *home) enroll(issuer *authority.Authority) {
 	if h.keys == nil {
-		h.keys = identity.NewMeterKeys(wire.Hash("simulated-meter", &h.ID, wire.Func(func(c *wire.Codec) { wire.Uint64(c, &h.Seed) })))
+		h.keys = DeriveKeys(h.Meter)
 		h.credential = issuer.Enroll(h.ID, h.keys.PublicKeys(), h.Eligible)
 	}
 }

@@ -35,6 +35,9 @@ type RoundPlan struct {
 	Number int    // in the scenario
 	Step   uint32 // of the training recipe; it determines the rotation
 	Policy policy.Policy
+	// Under a sampled policy, only the meters of Sample take part. It is ascending, and belongs to Draw.
+	Draw   uint32
+	Sample []identity.MeterID
 	// Elapsed is the time since the first opening of a round that is reopened under a new ID. Arrivals count from then.
 	Elapsed time.Duration
 	// ReportsCommittee makes each step of a key holder an [Event].
@@ -153,7 +156,9 @@ type RoundResult struct {
 	BundleDigests map[protocol.RoundID]wire.Digest
 	Usage         map[device.Activity]Usage
 	CPUTime       time.Duration // of the whole process
-	MemoryBytes   int64         // that the process has obtained from the system so far
+	// UnsampledContactCount is the number of refreshes and wake-ups of the meters outside the sample.
+	UnsampledContactCount int
+	MemoryBytes           int64 // that the process has obtained from the system so far
 	// Violations are broken promises that one meter can see. Warnings are meters' other errors.
 	Violations, Warnings []string
 }

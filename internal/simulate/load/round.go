@@ -49,6 +49,7 @@ type round struct {
 	startCPU  time.Duration
 
 	bundleCount, receiptCount atomic.Int64
+	unsampledContactCount     atomic.Int64
 	verifyTime                atomic.Int64                // nanoseconds; the uncached check of the round key
 	certificateDigest         atomic.Pointer[wire.Digest] // for conflicting uploads
 	protocolRound             atomic.Pointer[protocol.Round]
@@ -70,7 +71,11 @@ func (p *process) newRound(plan RoundPlan) (*round, error) {
 	}}
 	var tasks errgroup.Group
 	tasks.SetLimit(p.options.CoreCount)
-	roundSessions := p.population.ListSessions(plan.Number)
+	participants := plan.Sample
+	if !plan.Policy.IsSampled() {
+		participants = p.population.GetRound(plan.Number).Online
+	}
+	roundSessions := p.population.ListSessionsOf(plan.Number, participants)
 	if p.scenario.CountBadDealers() > 0 {
 		r.badDealers.start(roundSessions)
 	}
@@ -102,6 +107,10 @@ func (r *round) open(id protocol.RoundID) {
 	for _, s := range r.sessions {
 		r.running.Go(func() { s.run(r.lifetime) })
 	}
+	if r.plan.Policy.IsSampled() {
+		r.running.Go(func() { r.runRefreshes(r.lifetime) })
+		r.running.Go(func() { r.runLaterSamples(r.lifetime) })
+	}
 }
 
 func (r *round) pollProgress() Progress {
@@ -131,6 +140,7 @@ func (r *round) finish() RoundResult {
 	r.stop()
 	r.running.Wait()
 	r.result.CPUTime = readClock(unix.CLOCK_PROCESS_CPUTIME_ID) - r.startCPU
+	r.result.UnsampledContactCount = int(r.unsampledContactCount.Load())
 	var memory runtime.MemStats
 	runtime.ReadMemStats(&memory)
 	r.result.MemoryBytes = int64(memory.Sys)

@@ -88,6 +88,9 @@ func (s *session) run(ctx context.Context) {
 		return
 	}
 	s.addLoadWait(s.round.scheduler.waitForTurn())
+	if s.home.lastVersion == s.round.id { // from its last result poll
+		s.round.bundleCount.Add(1)
+	}
 	before := s.home.link.GetCounters()
 	for bootCount := 0; ; bootCount++ {
 		bootContext, disk, isDiskReplaced := s.home.boot(ctx)
@@ -124,6 +127,7 @@ func (s *session) participate(ctx context.Context) (isFinished bool) {
 		s.acceptReceipt(result.Receipt)
 		switch {
 		case err == nil && result.Round >= s.round.id:
+			s.pollForResult(ctx, instance)
 			return true
 		case ctx.Err() != nil:
 			return false
@@ -132,6 +136,17 @@ func (s *session) participate(ctx context.Context) (isFinished bool) {
 			s.round.addMessage(&s.round.result.Warnings, s.home.ID, fmt.Sprintf("failed and tried again: %v", err))
 			_ = ctxtime.Sleep(ctx, restartDelay) // the next attempt sees the cancellation
 		}
+	}
+}
+
+// pollForResult waits for the next bundle, if the scenario has result polls. The polls present the meter's receipt.
+func (s *session) pollForResult(ctx context.Context, instance *meter.Meter) {
+	if !s.round.scenario.HasResultPolls {
+		return
+	}
+	s.releaseUpload()
+	for instance.Refresh(ctx, s.round.id+1) != nil && ctxtime.Sleep(ctx, restartDelay) == nil {
+		continue
 	}
 }
 

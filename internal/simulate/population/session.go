@@ -50,7 +50,11 @@ type Interruption struct {
 // Each fraction of the scenario selects an exact number of meters, rounded to
 // nearest. The result is computed on each call.
 func (p *Population) ListSessions(round int) []Session {
-	online := p.GetRound(round).Online
+	return p.ListSessionsOf(round, p.GetRound(round).Online)
+}
+
+// ListSessionsOf is [Population.ListSessions] if only the given meters take part.
+func (p *Population) ListSessionsOf(round int, online []identity.MeterID) []Session {
 	sessions := make([]Session, len(online))
 	random := p.newRandom(streamArrival, round)
 	for index, id := range online {

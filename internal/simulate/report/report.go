@@ -66,8 +66,11 @@ type Round struct {
 	ReplacedCommitteeCount int `json:"replaced_committee_count"`
 
 	OnlineCount  int `json:"online_count"`
-	RosterCount  int `json:"roster_count"`
-	ReceiptCount int `json:"receipt_count"`
+	SampledCount int `json:"sampled_count"` // the online meters that could take part
+	// UnsampledContactCount is the number of refreshes and wake-ups of the others.
+	UnsampledContactCount int `json:"unsampled_contact_count,omitzero"`
+	RosterCount           int `json:"roster_count"`
+	ReceiptCount          int `json:"receipt_count"`
 	Receipts
 	Links []Link `json:"links"`
 

@@ -27,6 +27,8 @@ type Evidence struct {
 	Servers  ServerUsage
 	// CheckInEnd and UploadEnd are when those phases ended, on the scale of [load.MeterResult.ReceiptTime]. They are 0 if unobserved.
 	CheckInEnd, UploadEnd time.Duration
+	// UnsampledCount is the number of online meters outside the round's sample.
+	UnsampledCount int
 	// MeterFaults holds the proven faults and the suspicions in the cluster's status after the round.
 	MeterFaults control.MeterFaults
 	// Replaced holds the round's earlier openings, each of which ended with the replacement of its committee.
@@ -110,6 +112,7 @@ func (c *roundCheck) addOpening(opening Opening) {
 	}
 	for _, result := range opening.Loads {
 		c.round.LoadCPUSeconds += result.CPUTime.Seconds()
+		c.round.UnsampledContactCount += result.UnsampledContactCount
 		c.round.LoadMemoryBytes = max(c.round.LoadMemoryBytes, result.MemoryBytes)
 		for version, digest := range result.BundleDigests {
 			if known, isKnown := c.bundleDigests[version]; isKnown && known != digest {
@@ -143,7 +146,7 @@ func (c *roundCheck) mergeLoads() {
 func (c *roundCheck) countReceipts() {
 	r, links := c.round, c.scenario.Links
 	eligibleCounts, receiptCounts := make([]int, len(links)), make([]int, len(links))
-	r.OnlineCount = len(c.meters)
+	r.OnlineCount, r.SampledCount = len(c.meters)+c.UnsampledCount, len(c.meters)
 	for _, meter := range c.meters {
 		attributes := c.population.GetMeter(meter.MeterID)
 		if c.hasBudget(meter.MeterID) && meter.Dishonesty == "" && attributes.Defect != population.DefectEmpty && !meter.HasRebootedEarly && !meter.IsDisconnectedAtClose {

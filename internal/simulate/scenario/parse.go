@@ -98,6 +98,7 @@ func (s *Scenario) readTopLevel(t *table) {
 	s.UploadWindow = readPerRound(t, "upload_window_s", timeoutType, s.RoundCount)
 	s.ParameterCount = readValue(t, "parameter_count", newIntegerType(1, 10_000_000), 0)
 	s.Assignment = readValue(t, "assignment", newEnumType(AssignmentLearned, AssignmentFixed), AssignmentLearned)
+	s.HasResultPolls = readValue(t, "result_polls", booleanType, false)
 	s.CommitteeRotationRounds = readValue(t, "committee_rotation_rounds", newIntegerType(1, math.MaxInt32), 0)
 
 	countType := newIntegerType(1, maxMeterCount)
@@ -131,6 +132,7 @@ func (s *Scenario) readPolicy(t *table) {
 		Delta:             readValue(t, "delta", newOpenNumberType(0, 1), policy.DefaultDelta),
 		MaxParticipations: readValue(t, "max_participations", newIntegerType(1+s.CountProfileYears(), math.MaxInt32), defaultParticipations),
 		MinUploadFraction: readValue(t, "min_upload_fraction", fractionType, policy.DefaultMinUploadFraction),
+		RoundSize:         readValue(t, "round_size", newIntegerType(1, slices.Max(s.OnlineCount)), 0),
 	}
 	if t.hasKey("stolen_key_bound") {
 		s.Policy.StolenKeyBound = new(readValue(t, "stolen_key_bound", newIntegerType(0, maxMeterCount), 0))

@@ -6,6 +6,7 @@
 package scenario
 
 import (
+	"slices"
 	"time"
 
 	"blindcohort/internal/forecasting/synthetic"
@@ -21,6 +22,8 @@ type Scenario struct {
 	SlotCount     int
 	Assignment    Assignment
 	Deployment    Deployment
+	// HasResultPolls makes meters wait for the end of their round and present their receipts.
+	HasResultPolls bool
 
 	// MeasurementRoundCount further rounds follow the RoundCount training rounds.
 	MeasurementRoundCount int
@@ -106,6 +109,8 @@ type Policy struct {
 	MaxParticipations int
 	MinUploadFraction float64
 	StolenKeyBound    *int // nil leaves the choice to the planner
+	// RoundSize is the mean sample of a round with the most online meters. Zero lets every meter join every round.
+	RoundSize int
 }
 
 // Group is the set of meters with one consumption profile.
@@ -233,6 +238,14 @@ func (s *Scenario) FindGroup(profile synthetic.Profile) int {
 		}
 	}
 	return -1
+}
+
+// ScaleToSample returns the mean number of meters that a round samples among onlineCount.
+func (s *Scenario) ScaleToSample(onlineCount int) int {
+	if s.Policy.RoundSize == 0 {
+		return onlineCount
+	}
+	return int(int64(onlineCount) * int64(s.Policy.RoundSize) / int64(slices.Max(s.OnlineCount)))
 }
 
 // CountMeters returns the number of meters that are enrolled at any time of

@@ -17,9 +17,9 @@ func (r *Request) countTrainingUploads() int {
 func (r *Request) fitMeasurementRounds(request policy.Request) policy.Request {
 	remainingFraction := 1.0
 	for range plannedMeasurementRoundCount - 1 {
-		remainingFraction *= 1 - float64(r.OnlineCount)/float64(r.FleetSize)
+		remainingFraction *= 1 - float64(r.RoundSize)/float64(r.FleetSize)
 		lowered := request
-		lowered.MinRosterSize = min(request.MinRosterSize, int(minRosterFactor*remainingFraction*float64(r.OnlineCount)))
+		lowered.MinRosterSize = min(request.MinRosterSize, int(minRosterFactor*remainingFraction*float64(r.RoundSize)))
 		if request.ProfileYears == 0 || remainingFraction < minMeasuredFraction || lowered.CheckEligibleCount() != nil {
 			break
 		}

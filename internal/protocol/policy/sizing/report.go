@@ -34,12 +34,13 @@ const (
 	warningProbability = 0.05
 )
 
-// Report holds a policy and its estimates. Unless stated, they are for a roster of all online meters.
+// Report holds a policy and its estimates. Unless stated, they are for a roster of RoundSize meters.
 type Report struct {
 	Policy         policy.Policy `json:"policy"`
 	FleetSize      int           `json:"fleet_size"`
 	OnlineCount    int           `json:"online_count"`
-	LastRosterSize int           `json:"last_roster_size"` // online meters with budget in the last round
+	RoundSize      int           `json:"round_size"`       // online meters in a round's sample
+	LastRosterSize int           `json:"last_roster_size"` // those with budget in the last round
 	// PopulationLimit is the most meters that the policy's task may admit.
 	PopulationLimit policy.Population `json:"population_limit"`
 	Noise           Noise             `json:"noise"`
@@ -85,7 +86,7 @@ type Traffic struct {
 }
 
 func newReport(request *Request, p policy.Policy) (*Report, error) {
-	rosterSize := min(request.OnlineCount, p.MaxRosterSize)
+	rosterSize := min(request.RoundSize, p.MaxRosterSize)
 	parameters, err := lattice.Derive(p.LatticeSpec(rosterSize))
 	if err != nil {
 		return nil, fmt.Errorf("encryption parameters for a roster of %d: %w", rosterSize, err)
@@ -100,6 +101,7 @@ func newReport(request *Request, p policy.Policy) (*Report, error) {
 		Policy:          p,
 		FleetSize:       request.FleetSize,
 		OnlineCount:     request.OnlineCount,
+		RoundSize:       request.RoundSize,
 		LastRosterSize:  request.estimateLastRosterSize(),
 		PopulationLimit: p.ComputePopulationLimit(),
 		Noise:           estimateNoise(parameters, rosterSize),
@@ -116,7 +118,7 @@ func newReport(request *Request, p policy.Policy) (*Report, error) {
 	fleet := policy.Population{MeterCount: request.FleetSize, EligibleCount: int(request.Policy.EligibleFraction * float64(request.FleetSize))}
 	if err := p.CheckPopulation(fleet); err != nil {
 		report.Warnings = append(report.Warnings, fmt.Sprintf("%v, so this is a pilot's policy: "+
-			"name its meters with `authority task --pilot-meters`, or raise min_roster_size", err))
+			"name its meters with `authority task --pilot-meters`, raise min_roster_size, or sample the rounds with --round-size", err))
 	}
 	return report, nil
 }

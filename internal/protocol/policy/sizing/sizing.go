@@ -34,6 +34,8 @@ const (
 type Request struct {
 	FleetSize   int
 	OnlineCount int // per round
+	// RoundSize is the mean number of online meters that a round samples. It defaults to OnlineCount, which needs no sample.
+	RoundSize int
 	// DropoutFraction is the probability that a drawn meter is lost during its round.
 	DropoutFraction float64
 	// SlowFraction of the online meters stay out of every round, because their links are too slow.
@@ -44,7 +46,7 @@ type Request struct {
 	// Model, SlotCount and RoundCount are the arguments of [recipe.New].
 	Model                 recipe.Model
 	SlotCount, RoundCount int
-	// Policy holds EligibleFraction and any overrides. Size sets its Recipe and any zero roster bound.
+	// Policy holds EligibleFraction and any overrides. Size sets its Recipe, its SampleFraction and any zero roster bound.
 	Policy policy.Request
 }
 
@@ -55,10 +57,14 @@ func Size(request Request) (*Report, error) {
 	request.UploadWindow = cmp.Or(request.UploadWindow, DefaultUploadWindow)
 	request.Policy.MaxParticipations = cmp.Or(request.Policy.MaxParticipations, policy.DefaultMaxParticipations+request.Policy.ProfileYears)
 	request.Policy.FleetSize = request.FleetSize
+	request.RoundSize = cmp.Or(request.RoundSize, request.OnlineCount)
 	if err := request.validate(); err != nil {
 		return nil, err
 	}
-	affordableRoundCount := float64(request.countTrainingUploads()) * float64(request.FleetSize) / float64(request.OnlineCount)
+	if request.RoundSize < request.OnlineCount {
+		request.Policy.SampleFraction = float64(request.RoundSize) / float64(request.OnlineCount)
+	}
+	affordableRoundCount := float64(request.countTrainingUploads()) * float64(request.FleetSize) / float64(request.RoundSize)
 	request.RoundCount = cmp.Or(request.RoundCount, int(min(DefaultRoundCount, affordableRoundCount)))
 	var err error
 	if request.Policy.Recipe, err = recipe.New(request.Model, request.SlotCount, request.RoundCount); err != nil {
@@ -76,6 +82,7 @@ func (r *Request) validate() error {
 	return cmp.Or(
 		policy.CheckRange("fleet_size", r.FleetSize, 1, 100*lattice.RosterSizeLimit),
 		policy.CheckRange("online_count", r.OnlineCount, 1, r.FleetSize),
+		policy.CheckRange("round_size", r.RoundSize, 1, r.OnlineCount),
 		policy.CheckRange("dropout_fraction", r.DropoutFraction, 0, 1),
 		policy.CheckRange("slow_fraction", r.SlowFraction, 0, 0.99),
 		policy.CheckRange("upload_window", r.UploadWindow, time.Second, 24*time.Hour),
@@ -84,39 +91,47 @@ func (r *Request) validate() error {
 	)
 }
 
+// getSizeName returns the parameter from which RoundSize comes.
+func (r *Request) getSizeName() string {
+	if r.RoundSize < r.OnlineCount {
+		return "round_size"
+	}
+	return "online_count"
+}
+
 // planPolicy chooses the roster bounds that the request leaves open.
 func (r *Request) planPolicy() (policy.Policy, error) {
 	request, lastRosterSize := r.Policy, r.estimateLastRosterSize()
-	if request.MinRosterSize > r.OnlineCount {
-		return policy.Policy{}, fmt.Errorf("min_roster_size %d is above online_count %d, so no round would start: lower it",
-			request.MinRosterSize, r.OnlineCount)
+	if request.MinRosterSize > r.RoundSize {
+		return policy.Policy{}, fmt.Errorf("min_roster_size %d is above %s %d, so no round would start: lower it",
+			request.MinRosterSize, r.getSizeName(), r.RoundSize)
 	}
 	if request.MaxRosterSize == 0 {
 		// Each shard admits an equal part, and hashing divides even a whole fleet unevenly.
 		unevenFleetSize := r.FleetSize + r.FleetSize/5
-		request.MaxRosterSize = min(unevenFleetSize, lattice.RosterSizeLimit, int(maxRosterFactor*float64(r.OnlineCount)))
+		request.MaxRosterSize = min(unevenFleetSize, lattice.RosterSizeLimit, int(maxRosterFactor*float64(r.RoundSize)))
 	}
 	if request.MinRosterSize != 0 {
 		return policy.Plan(request)
 	}
 	request.MinRosterSize = int(minRosterFactor * float64(min(lastRosterSize, request.MaxRosterSize)))
-	if err := request.CheckEligibleCount(); err != nil && lastRosterSize < r.OnlineCount {
+	if err := request.CheckEligibleCount(); err != nil && lastRosterSize < r.RoundSize {
 		return policy.Policy{}, fmt.Errorf("%w; it follows from the %d of %d online meters that are fast enough and still have budget in round %d, "+
-			"so a lower round_count or a higher max_participations raises it", err, lastRosterSize, r.OnlineCount, r.RoundCount)
+			"so a lower round_count or a higher max_participations raises it", err, lastRosterSize, r.RoundSize, r.RoundCount)
 	}
 	return policy.Plan(r.fitMeasurementRounds(request))
 }
 
-// estimateLastRosterSize returns the mean number of meters that are online in the last round, have
+// estimateLastRosterSize returns the mean number of meters that are online and sampled in the last round, have
 // fast enough links and have not used up their participations.
 func (r *Request) estimateLastRosterSize() int {
-	onlineFraction := float64(r.OnlineCount) / float64(r.FleetSize)
+	onlineFraction := float64(r.RoundSize) / float64(r.FleetSize)
 	spentFraction := binomial.AtLeast(r.countTrainingUploads(), r.RoundCount-1, onlineFraction)
-	if rosterSize := r.Policy.MaxRosterSize; rosterSize > 0 && rosterSize < r.OnlineCount {
+	if rosterSize := r.Policy.MaxRosterSize; rosterSize > 0 && rosterSize < r.RoundSize {
 		// A full roster admits the meters that check in first. At worst, all uploads come from as few as can pay for them.
 		spentCount := float64(r.RoundCount-1) * float64(rosterSize) / float64(r.countTrainingUploads())
 		spentFraction = min(spentFraction, spentCount/float64(r.FleetSize))
 	}
-	fastCount := r.OnlineCount - int(r.SlowFraction*float64(r.OnlineCount))
+	fastCount := r.RoundSize - int(r.SlowFraction*float64(r.RoundSize))
 	return fastCount - int(spentFraction*float64(fastCount))
 }

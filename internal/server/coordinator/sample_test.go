@@ -1,0 +1,46 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/protocoltest"
+	"blindcohort/internal/protocol/wire"
+)
+
+func newSampledFixture(t *testing.T) *clockFixture {
+	f := newClockFixture(t)
+	f.terms.SampleFraction, f.terms.DrawInterval = 0.1, 5*time.Minute
+	f.runAfter(time.Second, pausedWait)
+	return f
+}
+
+func TestSampledRoundOpensOnlyWhileItsSampleIsAwake(t *testing.T) {
+	f := newSampledFixture(t)
+	f.seen.now, f.allowance = f.seen.now.Add(199*time.Second), control.Unlimited
+	f.runAfter(0, "the next round, in 1m40s")
+	f.runAfter(100*time.Second, checkInWait)
+	f.expectVersion(5*time.Minute, 0)
+	f.abandonRound()
+	f.runAfter(0, "the next round, in 4m59s")
+}
+
+func TestTaskAfterASampledOneWaitsForTheRefresh(t *testing.T) {
+	f := newSampledFixture(t)
+	publishTask := func(sequence uint32, expected string) {
+		next := protocoltest.NewTask(sequence)
+		next.Policy.SigningUnixNano = f.terms.SigningUnixNano
+		f.pending.task, f.allowance = newTaskChange(next), control.Unlimited
+		f.runAfter(time.Minute, expected)
+	}
+	publishTask(2, "the next round, in 1h0m0s")
+	publishTask(3, "the next round, in 1h0m0s") // the meters of task 1 are still asleep
+	restored := newState(f.authority)
+	requireNoError(wire.Unmarshal(wire.Marshal(f.State), restored))
+	f.State = restored
+	f.runAfter(59*time.Minute, "the next round, in 1m0s")
+	f.runAfter(time.Minute, checkInWait)
+	f.abandonRound()
+	publishTask(4, checkInWait)
+}

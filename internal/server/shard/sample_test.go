@@ -1,0 +1,33 @@
+package shard
+
+import (
+	"testing"
+
+	"blindcohort/internal/crypto/vrf"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/protocoltest"
+	"blindcohort/internal/protocol/wire"
+)
+
+// TestSnapshotKeepsSampleProofs covers a replica that catches up during a round, and then serves the verifiers.
+func TestSnapshotKeepsSampleProofs(t *testing.T) {
+	task, round := protocoltest.NewTask(1), protocol.NewRoundID(1, 8)
+	task.Policy.SampleFraction = 0.5
+	s := newState(0, identity.PublicKey{})
+	s.directive.Task = wire.Marshal(task)
+	s.directive.Announcement.Cursor, s.directive.Announcement.Directory.Shards = protocol.Cursor{Round: round, Phase: protocol.PhaseCheckIn}, [][]string{{"a:1"}}
+	var err error
+	s.terms, err = deriveTerms(s.directive, s.authority)
+	requireNoError(err)
+	var command addCheckIns
+	proof := vrf.Proof{1, 2, 3}
+	requireNoError(wire.Unmarshal(wire.Marshal(&addCheckIns{round, []protocol.CheckIn{{Credential: identity.Credential{MeterID: 4}, SampleProof: &proof}}}), &command))
+	requireNoError(command.Apply(s, nil))
+
+	restored := newState(0, identity.PublicKey{})
+	requireNoError(wire.Unmarshal(wire.Marshal(s), restored))
+	if entry := restored.findEntry(4); entry == nil || entry.SampleProof == nil || *entry.SampleProof != proof {
+		t.Errorf("the restored entry is %+v, expected the proof %x", entry, proof)
+	}
+}
