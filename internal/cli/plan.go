@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -45,15 +46,9 @@ Refuses an unsafe or impossible choice, and says what to change.`,
 		if flags.Changed("stolen-key-bound") {
 			request.Policy.StolenKeyBound = stolenKeyBound
 		}
-		if err := completeModel(&request.Model); err != nil {
-			return err
-		}
-		if request.Policy.ProfileYears > 0 && !models.IsForecaster(request.Model.Name) {
-			return errors.New("--profile-years needs the built-in forecaster, not --model-name")
-		}
-		report, err := sizing.Size(request)
+		report, err := sizeWithModel(request)
 		if err != nil {
-			return err
+			return explainModelLimit(request, err)
 		}
 		if *outputPath != "" {
 			if err := writePlannedPolicy(*outputPath, &report.Policy); err != nil {
@@ -84,15 +79,15 @@ func addPlanFlags(flags *pflag.FlagSet, request *sizing.Request) {
 	flags.Float64Var(&overrides.MinUploadFraction, "min-upload-fraction", policy.DefaultMinUploadFraction, "fraction of a roster that must upload")
 	flags.IntVar(&request.SlotCount, "slot-count", sizing.DefaultSlotCount, "group models")
 	flags.IntVar(&request.RoundCount, "round-count", 0, fmt.Sprintf("training rounds (default: %d, if the budgets last)", sizing.DefaultRoundCount))
+	flags.IntVar(&request.DayCount, "days", 0, fmt.Sprintf("days for which the task must last, over which its rounds are spread (default: %d)", policy.DefaultLeaseDays))
 	flags.IntVar(&request.Model.WeightCount, "parameter-count", 0, "weights per model (default: the standard model)")
 	flags.StringVar(&request.Model.Name, "model-name", "", "the `name` of your own model, which has exactly --parameter-count weights (default: the built-in forecaster)")
 	flags.StringVar(&request.Model.Parameters, "model-parameters", "", "`text` that meters pass to the learner of your own model")
 	flags.IntVar(&overrides.MinRosterSize, "min-roster-size", 0, "fewest meters in a round (default: 80% of those with budget in the last round)")
 	flags.IntVar(&overrides.MaxRosterSize, "max-roster-size", 0, "most meters in a round (default: 150% of those online, at most 120% of the fleet)")
-	flags.Uint32Var(&overrides.MaxRound, "max-round", 0, fmt.Sprintf("committee draws (default: %d times the training rounds, or more to last %d days)",
-		policy.DefaultRoundFactor, policy.DefaultLeaseDays))
-	flags.DurationVar(&overrides.DrawInterval, "draw-interval", 0, fmt.Sprintf("time per draw, which limits the pace of rounds (default: %d days over the draws, at most 3h, or 5m with --round-size)",
-		policy.DefaultLeaseDays))
+	flags.Uint32Var(&overrides.MaxRound, "max-round", 0, fmt.Sprintf("committee draws (default: %d times the training rounds, or more to last for --days)",
+		policy.DefaultRoundFactor))
+	flags.DurationVar(&overrides.DrawInterval, "draw-interval", 0, "time per draw, which limits the pace of rounds (default: --days over the draws, at most 3h, or 5m with --round-size)")
 	flags.DurationVar(&overrides.ShareLifetime, "share-lifetime", policy.DefaultShareLifetime, "time after which key holders erase a round's key shares")
 	flags.DurationVar(&request.UploadWindow, "upload-window", sizing.DefaultUploadWindow, "time for the shards to accept the largest roster")
 }
@@ -109,6 +104,35 @@ func checkPlanFlags(flags *pflag.FlagSet) (err error) {
 		}
 	})
 	return err
+}
+
+func sizeWithModel(request sizing.Request) (*sizing.Report, error) {
+	if err := completeModel(&request.Model); err != nil {
+		return nil, err
+	}
+	if request.Policy.ProfileYears > 0 && !models.IsForecaster(request.Model.Name) {
+		return nil, errors.New("--profile-years needs the built-in forecaster, not --model-name")
+	}
+	return sizing.Size(request)
+}
+
+// explainModelLimit replaces cause, the error of request, by the largest --parameter-count with which request succeeds, if a smaller
+// one does. That limit depends on the roster and the noise, and is usually far below the one of the encoding.
+func explainModelLimit(request sizing.Request, cause error) error {
+	requestedCount := request.Model.WeightCount
+	fails := func(weightCount int) bool {
+		request.Model.WeightCount = weightCount
+		_, err := sizeWithModel(request)
+		return err != nil
+	}
+	if requestedCount <= models.MinParameterCount || fails(models.MinParameterCount) {
+		return cause
+	}
+	limit := models.MinParameterCount + sort.Search(min(requestedCount, lattice.MaxDimension)-models.MinParameterCount, func(excess int) bool {
+		return fails(models.MinParameterCount + excess + 1)
+	})
+	return fmt.Errorf("--parameter-count is %d, and this fleet and budget allow at most %d: a larger smallest roster, a higher --epsilon, "+
+		"or a lower --max-participations or --slot-count can allow more, up to just under %d", requestedCount, limit, lattice.MaxDimension)
 }
 
 // completeModel replaces a model without a name by the built-in forecaster of about that size.
@@ -160,6 +184,10 @@ func printPlanReport(output io.Writer, report *sizing.Report, policyPath string)
 	}
 	printRow("last round", "%d of %d %s meters still have budget", report.LastRosterSize, report.RoundSize, roundMeters)
 	printRow("pace", "%s, for %.3g days from signing", p.DescribePace(), p.GetEndTime().Sub(p.GetStartTime()).Hours()/24)
+	if pace := report.Pace; pace != nil {
+		printRow("schedule", "%.3g rounds a day complete the training in %d days; keep the lease valid for that long", pace.RoundsPerDay, pace.DayCount)
+		printRow("budgets end", "at that pace on day %d for a home that is always online, and on day %d for an average one", pace.FirstBudgetEndDay, pace.MeanBudgetEndDay)
+	}
 	fmt.Fprintln(output, "Privacy")
 	printRow("budget per home", "epsilon %v at delta %v, for %d participations", p.Epsilon, p.Delta, p.MaxParticipations)
 	if p.ProfileYears > 0 {

@@ -2,6 +2,8 @@ package cli
 
 import (
 	"encoding/json"
+	"fmt"
+	"strings"
 	"testing"
 
 	"blindcohort/internal/protocol/policy"
@@ -16,6 +18,32 @@ func TestPlanPrintsTheEstimates(t *testing.T) {
 	s.expectSuccess("plan --fleet-size 450 --online-count 450", "Warning: an average group")
 	if files := s.readAllFiles(); len(files) > 0 {
 		t.Errorf("plan wrote %d files without --output", len(files))
+	}
+}
+
+func TestPlanSamplesALargeFleet(t *testing.T) {
+	output := newOfflineSession(t).expectSuccess("plan --fleet-size 3000000 --online-count 1000000 --round-size 40000", "probability 0.04", "32000 to 60000 meters", "3 of 8 cores")
+	if strings.Contains(output, "Warning") {
+		t.Errorf("the plan has a warning:\n%s", output)
+	}
+}
+
+func TestPlanLastsForItsDays(t *testing.T) {
+	s := newOfflineSession(t)
+	s.expectSuccess(referencePlanCommand+"--days 365", "one per 3h0m0s, for 365 days", "0.658 rounds a day", "day 49 for a home that is always online, and on day 365 for")
+	s.expectSuccess(referencePlanCommand+"--days 2", "one per 3m0s, for 2 days", "120 rounds a day")
+}
+
+func TestPlanAcceptsTheParameterCountThatItStates(t *testing.T) {
+	s := newOfflineSession(t)
+	for _, command := range []string{referencePlanCommand, referencePlanCommand + "--model-name own "} {
+		var limit int
+		_, err := s.execute(command + "--parameter-count 100000")
+		_, statement, _ := strings.Cut(fmt.Sprint(err), "allow at most")
+		_, err = fmt.Sscanf(statement, "%d", &limit)
+		s.requireNoError(err)
+		s.expectSuccess(fmt.Sprint(command, "--parameter-count ", limit))
+		s.expectRefusal(fmt.Sprint(command, "--parameter-count ", limit+1), fmt.Sprint("at most ", limit))
 	}
 }
 
@@ -36,13 +64,17 @@ func TestPlanExplainsRefusals(t *testing.T) {
 	s := newOfflineSession(t)
 	s.expectRefusal("plan --fleet-size 300000", "--online-count are required")
 	for flags, expected := range map[string]string{
-		"--epsilon 0":               "--epsilon is 0",
-		"--epsilon NaN":             "epsilon is NaN",
-		"--delta 0.1":               "delta is 0.1",
-		"--stolen-key-bound 5000":   "lower it to",
-		"--eligible-fraction 0.001": "make more meters eligible",
-		"--round-count 1000":        "a lower round_count",
-		"--slot-count 1000":         "slot_count is 1000",
+		"--epsilon 0":                 "--epsilon is 0",
+		"--epsilon NaN":               "epsilon is NaN",
+		"--delta 0.1":                 "delta is 0.1",
+		"--stolen-key-bound 5000":     "lower it to",
+		"--eligible-fraction 0.001":   "make more meters eligible",
+		"--round-count 1000":          "a lower round_count",
+		"--round-size 40001":          "round_size is 40001",
+		"--days -1":                   "days is -1",
+		"--days 1 --draw-interval 1h": "permit only 32 rounds",
+		"--days 365 --max-round 960":  "lasts for less than 365 days",
+		"--slot-count 1000":           "slot_count is 1000",
 	} {
 		s.expectRefusal(referencePlanCommand+"-o policy.toml "+flags, expected)
 	}

@@ -178,7 +178,7 @@ func (f *file) parseShareLifetime() (time.Duration, error) {
 
 func (f *file) parseDrawInterval() (time.Duration, error) {
 	if f.FormatVersion < firstDrawIntervalVersion {
-		return chooseDrawInterval(f.MaxRound), nil
+		return chooseDrawInterval(f.MaxRound, defaultLeaseTime), nil
 	}
 	return parseDuration("draw_interval", f.DrawInterval)
 }

@@ -150,9 +150,9 @@ func (p *Policy) getIntervalSeconds() int64 {
 }
 
 // chooseDrawInterval returns the default DrawInterval: the fewest whole minutes for which maxRound draws
-// last for a default lease, up to [MaxDrawInterval].
-func chooseDrawInterval(maxRound uint32) time.Duration {
-	minuteCount := math.Ceil(defaultLeaseTime.Minutes() / float64(max(1, maxRound)))
+// last for lifetime, up to [MaxDrawInterval].
+func chooseDrawInterval(maxRound uint32, lifetime time.Duration) time.Duration {
+	minuteCount := math.Ceil(lifetime.Minutes() / float64(max(1, maxRound)))
 	return min(MaxDrawInterval, time.Duration(minuteCount)*time.Minute)
 }
 

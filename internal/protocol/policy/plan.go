@@ -55,6 +55,8 @@ type Request struct {
 	MaxParticipations                 int
 	ProfileYears, FleetSize           int
 	ShareLifetime, DrawInterval       time.Duration
+	// Lifetime is the time for which the default draws last. It defaults to that of a lease.
+	Lifetime time.Duration
 	// StolenKeyBound defaults to the largest value that is safe and fits, with up to 1% of MinRosterSize in a round.
 	StolenKeyBound *int
 	// Seed defaults to a random value. Set it only to reproduce a simulation.
@@ -87,13 +89,14 @@ func Plan(request Request) (Policy, error) {
 		ReceiptKey:        request.ReceiptKey,
 		SampleFraction:    request.SampleFraction,
 	}
-	p.DrawInterval = cmp.Or(request.DrawInterval, chooseDrawInterval(p.MaxRound))
+	lifetime := cmp.Or(request.Lifetime, defaultLeaseTime)
+	p.DrawInterval = cmp.Or(request.DrawInterval, chooseDrawInterval(p.MaxRound, lifetime))
 	if p.IsSampled() && request.DrawInterval == 0 && request.MaxRound == 0 {
 		p.DrawInterval = min(p.DrawInterval, DefaultSampledDrawInterval)
 	}
-	if request.MaxRound == 0 { // the draws last for a default lease, and for the load profiles
-		lifetime := max(defaultLeaseTime.Seconds(), float64(p.ProfileYears)*profileYear.Seconds())
-		p.MaxRound = max(p.MaxRound, uint32(math.Ceil(lifetime/float64(p.getIntervalSeconds()))))
+	if request.MaxRound == 0 { // the draws also last for the load profiles
+		seconds := max(lifetime.Seconds(), float64(p.ProfileYears)*profileYear.Seconds())
+		p.MaxRound = max(p.MaxRound, uint32(math.Ceil(seconds/float64(p.getIntervalSeconds()))))
 	}
 	p.NoiseMultiplier = privacy.NoiseMultiplier(p.Epsilon, p.Delta, p.MaxParticipations)
 	if math.IsInf(p.NoiseMultiplier, 1) && p.Epsilon >= minEpsilon && p.MaxParticipations > 0 {

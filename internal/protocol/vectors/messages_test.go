@@ -157,9 +157,9 @@ func (f *fixture) generateTasks(t *testing.T) object {
 	task, authority := f.round.Task, f.authority.PublicKey()
 	// The last digits depend on the platform's logarithm.
 	roundValue := func(value float64) float64 { return math.Round(value*1e11) / 1e11 }
-	failureCost, err := task.Policy.ComputeFailureCost()
-	requireNoError(t, err)
 	declareValidTask := func(name string, task *policy.Task) object {
+		failureCost, err := task.Policy.ComputeFailureCost()
+		requireNoError(t, err)
 		return declareValid(t, name, task.Verify(authority), object{
 			"task": wire.Marshal(task), "policy_digest": task.Policy.Digest(), "task_digest": task.Digest(),
 			"cost": roundValue(task.Policy.ParticipationCost()), "budget": roundValue(task.Policy.Budget()),

@@ -43,6 +43,7 @@ type Report struct {
 	LastRosterSize int           `json:"last_roster_size"` // those with budget in the last round
 	// PopulationLimit is the most meters that the policy's task may admit.
 	PopulationLimit policy.Population `json:"population_limit"`
+	Pace            *Pace             `json:"pace,omitempty"`
 	Noise           Noise             `json:"noise"`
 	Committee       Committee         `json:"committee"`
 	BytesPerMeter   Traffic           `json:"bytes_per_meter"`
@@ -104,11 +105,15 @@ func newReport(request *Request, p policy.Policy) (*Report, error) {
 		RoundSize:       request.RoundSize,
 		LastRosterSize:  request.estimateLastRosterSize(),
 		PopulationLimit: p.ComputePopulationLimit(),
+		Pace:            estimatePace(request, &p),
 		Noise:           estimateNoise(parameters, rosterSize),
 		Committee:       estimateCommittee(&p, request.Policy.EligibleFraction, request.DropoutFraction),
 		BytesPerMeter:   estimateTraffic(&p, parameters, proof),
 		ShardCount:      shardCount,
 		ServerCount:     shardCount * ReplicaCount,
+	}
+	if err := checkLifetime(&p, request.DayCount); err != nil {
+		return nil, err
 	}
 	if threshold := report.Noise.ReleaseThreshold; threshold > float64(rosterSize) {
 		return nil, fmt.Errorf("the release threshold %.0f is above the roster of %d meters, so every group would be refused: "+

@@ -40,13 +40,15 @@ type Request struct {
 	DropoutFraction float64
 	// SlowFraction of the online meters stay out of every round, because their links are too slow.
 	SlowFraction float64
+	// DayCount, unless zero, is the time over which the training rounds are spread.
+	DayCount int
 	// UploadWindow is the time within which the shards must accept a full roster's uploads.
 	UploadWindow time.Duration
 
 	// Model, SlotCount and RoundCount are the arguments of [recipe.New].
 	Model                 recipe.Model
 	SlotCount, RoundCount int
-	// Policy holds EligibleFraction and any overrides. Size sets its Recipe, its SampleFraction and any zero roster bound.
+	// Policy holds EligibleFraction and any overrides. Size sets its Recipe, SampleFraction and Lifetime, and any zero roster bound.
 	Policy policy.Request
 }
 
@@ -61,6 +63,7 @@ func Size(request Request) (*Report, error) {
 	if err := request.validate(); err != nil {
 		return nil, err
 	}
+	request.Policy.Lifetime = time.Duration(request.DayCount) * day
 	if request.RoundSize < request.OnlineCount {
 		request.Policy.SampleFraction = float64(request.RoundSize) / float64(request.OnlineCount)
 	}
@@ -83,6 +86,7 @@ func (r *Request) validate() error {
 		policy.CheckRange("fleet_size", r.FleetSize, 1, 100*lattice.RosterSizeLimit),
 		policy.CheckRange("online_count", r.OnlineCount, 1, r.FleetSize),
 		policy.CheckRange("round_size", r.RoundSize, 1, r.OnlineCount),
+		policy.CheckRange("days", r.DayCount, 0, maxDayCount),
 		policy.CheckRange("dropout_fraction", r.DropoutFraction, 0, 1),
 		policy.CheckRange("slow_fraction", r.SlowFraction, 0, 0.99),
 		policy.CheckRange("upload_window", r.UploadWindow, time.Second, 24*time.Hour),
