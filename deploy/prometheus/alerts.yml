@@ -53,6 +53,13 @@ groups:
         annotations:
           summary: Replica {{ $labels.replica }} of {{ $labels.group }} is unreachable or recovering.
 
+      # The evidence comes with the load, so the metric may be 0 between two rounds.
+      - alert: BlindcohortReplicaDegraded
+        expr: max by (group, replica) (max_over_time(blindcohort_member_degraded[15m])) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: Replica {{ $labels.replica }} of {{ $labels.group }} is much slower than the others, or keeps failing.
+
       - alert: BlindcohortClockWrong
         # The second term compares the majority with Prometheus, and allows for the duration of a scrape.
         expr: >-

@@ -98,6 +98,19 @@ tests:
             exp_annotations: {summary: More meters are suspected of disputed_deal than a day ago. They may be honest.}
       - {alertname: BlindcohortMeterSuspected, eval_time: 1450m, exp_alerts: []}
 
+  - name: a degraded replica is named between rounds too
+    interval: 1m
+    input_series:
+      - {series: 'blindcohort_member_degraded{instance="a", group="shard-0", replica="1"}', values: 0x20}
+      - {series: 'blindcohort_member_degraded{instance="a", group="shard-0", replica="2"}', values: 0 1 0x18}
+    alert_rule_test:
+      - alertname: BlindcohortReplicaDegraded
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: warning, group: shard-0, replica: "2"}
+            exp_annotations: {summary: "Replica 2 of shard-0 is much slower than the others, or keeps failing."}
+      - {alertname: BlindcohortReplicaDegraded, eval_time: 20m, exp_alerts: []}
+
   - name: a change of leader does not restart a timer
     interval: 1m
     input_series:

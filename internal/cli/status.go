@@ -184,7 +184,7 @@ func printReplicaTable(output io.Writer, members []control.MemberStatus) {
 	defer table.Flush()
 	for _, member := range members {
 		role, details := overview.DescribeRole(&member)
-		if member.IsServing {
+		if member.IsServing && member.Degradation == "" {
 			details = fmt.Sprintf("term %d, applied %d, %d connections, certificate until %s, version %s",
 				member.Term, member.AppliedIndex, member.ConnectionCount, member.CertificateExpiry.Format(time.DateOnly), member.Version)
 			if member.JoiningID != 0 {

@@ -232,8 +232,8 @@ func (n *Node) RequestSnapshot() { n.post(n.core.RequestSnapshot) }
 // a second after its leader stops serving until it has.
 func (n *Node) AdvanceWatermark() { n.post(n.core.AdvanceWatermark) }
 
-// WatchAvailability returns a context that is done as soon as requests fail with ErrUnavailable, which
-// may be already. Whatever answers clients from the local state must stop then.
+// WatchAvailability returns a context that is done as soon as requests fail with ErrUnavailable or this
+// replica is a degraded follower, which may be already. Whatever answers clients from the local state must stop then.
 func (n *Node) WatchAvailability() context.Context { return n.availability.Load().ctx }
 
 // Status returns the replica's current status without waiting for it.

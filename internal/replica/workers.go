@@ -25,20 +25,23 @@ func (n *Node) runEventLoop() error {
 	ticker := time.NewTicker(core.TickInterval)
 	defer ticker.Stop()
 	for n.ctx.Err() == nil {
-		isTickDue := false
+		var tickTime time.Time
 		select {
 		case <-n.ctx.Done():
 			return nil
 		case <-n.events.Ready():
-		case <-ticker.C:
-			isTickDue = true
+		case tickTime = <-ticker.C:
 		}
 		// Events go first, so that a heartbeat that has arrived is not overtaken by its timeout.
 		for _, event := range n.events.PopAll() {
 			event()
 		}
-		if isTickDue {
+		if !tickTime.IsZero() {
+			for _, member := range n.status.Load().Members {
+				n.core.ReportReceivedBytes(member.ID, n.transport.CountReceivedBytes(member.ID))
+			}
 			n.core.Tick()
+			n.core.ReportTickDelay(time.Since(tickTime))
 		}
 		n.flush()
 	}
@@ -50,7 +53,7 @@ func (n *Node) flush() {
 	output := n.core.Flush()
 	status := n.core.GetStatus()
 	n.status.Store(&status)
-	n.updateAvailability(status.Reason)
+	n.updateAvailability(&status)
 	if output.Err != nil {
 		n.stop(output.Err)
 		return
@@ -69,14 +72,14 @@ func (n *Node) flush() {
 }
 
 // updateAvailability ends or renews the context of [Node.WatchAvailability].
-func (n *Node) updateAvailability(reason string) {
-	switch current, isAvailable := n.availability.Load(), n.core.IsAvailable(); {
+func (n *Node) updateAvailability(status *Status) {
+	switch current, isAvailable := n.availability.Load(), n.core.AdmitsClients(); {
 	case n.ctx.Err() != nil:
 	case isAvailable && current.ctx.Err() != nil:
 		n.config.Logger.Info("accepting requests")
 		n.availability.Store(newAvailability(n.ctx))
 	case !isAvailable && current.ctx.Err() == nil:
-		n.config.Logger.Warn("refusing requests", "reason", reason)
+		n.config.Logger.Warn("refusing requests", "reason", status.ExplainRefusal())
 		current.cancel()
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"blindcohort/internal/platform/coalesce"
+	"blindcohort/internal/platform/ctxtime"
 	"blindcohort/internal/platform/vfs"
 	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/protocol/identity"
@@ -161,6 +162,7 @@ func (s *server) serve(ctx context.Context) error {
 	}
 	tasks.Go(func() error { s.service.Run(ctx); return nil })
 	tasks.Go(func() error { return s.followKeyrings(ctx) })
+	tasks.Go(func() error { s.divertMeters(ctx); return nil })
 	tasks.Go(func() error { s.serveOperations(ctx); return nil })
 	tasks.Go(func() error {
 		select {
@@ -191,6 +193,14 @@ func (s *server) serve(ctx context.Context) error {
 		return err
 	}
 	return nil
+}
+
+// divertMeters suspends the public listener while the replica is degraded.
+func (s *server) divertMeters(ctx context.Context) {
+	const checkInterval = 100 * time.Millisecond
+	for ctxtime.Sleep(ctx, checkInterval) == nil {
+		s.admission.SetSuspended(s.node.Status().DivertsClients)
+	}
 }
 
 // dialReplica opens a connection for the Raft transport.

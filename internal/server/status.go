@@ -35,6 +35,13 @@ func (s *server) getStatus() *control.ReplicaStatus {
 		CertificateExpiry: s.identity.Expiry(),
 	}
 	status.Version, status.OutdatedMeterCount = buildinfo.GetVersion(), s.outdated.CountAddresses()
+	if len(node.DegradedMembers) > 0 {
+		status.DegradedMembers = map[uint64]string{}
+		for _, member := range node.DegradedMembers {
+			status.DegradedMembers[member.ID] = member.Cause.String()
+		}
+		status.Degradation = status.DegradedMembers[node.ID]
+	}
 	if time.Now().After(status.CertificateExpiry) {
 		status.IsServing = false
 		status.Reason = fmt.Sprintf("its certificate has expired at %s; renew it with `blindcohort authority renew`", status.CertificateExpiry.Format(time.RFC3339))

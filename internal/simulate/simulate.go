@@ -265,7 +265,7 @@ func (s *simulation) chooseFaultServer(layout *localcluster.Layout) *faultserver
 		options.TrafficDirectory = filepath.Join(s.HistoryDirectory, history.TrafficDirectory)
 		options.OperatorFile = filepath.Join(layout.Directory, localcluster.OperatorFileName)
 	}
-	if options == (faultserver.Options{}) && !hasServerFault(scenario.ActionPartition, scenario.ActionCutLink) && !profiling.IsEnabled() {
+	if options == (faultserver.Options{}) && !hasServerFault(scenario.ActionPartition, scenario.ActionCutLink, scenario.ActionSlowLink) && !profiling.IsEnabled() {
 		return nil
 	}
 	return &options

@@ -117,7 +117,7 @@ class MeasuredCluster(Cluster):
         end = next((record for record in phases if last_open and record["time"] > last_open["time"]), None)
         if not end or time.time() < end["time"] + 2 or not (status := self.get_status()):
             return []
-        return [{"reason": "", **status["history"][-1], "time": end["time"]}]
+        return [{"reason": "", **status["history"][-1], "round": end["round"], "time": end["time"]}]
 
     def get_logged_leader(self, group: str) -> Server:
         return group, max(
@@ -332,7 +332,10 @@ class MeasuredCluster(Cluster):
         """Runs one round, and any that replace its committee, under fault. The fault ends with the round or after fault_timeout seconds."""
 
         def list_ends() -> list[Record]:
-            return [record for record in self.list_round_ends(start_time) if not record["reason"].startswith(REPLACEMENT_REASON)]
+            # A slow replica can log the end of the previous round after start_time.
+            earlier_rounds = {record["round"] for record in self.list_log_records("round finished") if record["time"] < start_time}
+            ends = [record for record in self.list_round_ends(start_time) if record["round"] not in earlier_rounds]
+            return [record for record in ends if not record["reason"].startswith(REPLACEMENT_REASON)]
 
         start_time, restart_count, byte_count, phase_at_repair = time.time(), self.restart_count, self.count_coordinator_bytes(), None
         with fault:

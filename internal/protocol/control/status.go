@@ -26,6 +26,10 @@ type ReplicaStatus struct {
 	Members      []replica.Member `json:"members,omitempty"` // without the joining member of a pending replacement
 	JoiningID    uint64           `json:"joining_id,omitempty"`
 	LeavingID    uint64           `json:"leaving_id,omitempty"`
+	// DegradedMembers has the cause for each member that a majority of the group finds much slower than the others, by ID.
+	DegradedMembers map[uint64]string `json:"degraded_members,omitempty"`
+	// Degradation is that cause for this replica. In a [GroupStatus] it comes from any member, because this one may not answer.
+	Degradation string `json:"degradation,omitempty"`
 	// IsReplacement says that the replica is not one of those with which the group was bootstrapped.
 	IsReplacement bool `json:"is_replacement,omitempty"`
 

@@ -86,6 +86,7 @@ type Core struct {
 	applier   applierState
 	followers followerState
 	lag       lagState
+	health    healthState
 }
 
 // New returns the Core of a replica that has found state on its disk.
@@ -103,6 +104,7 @@ func New(config Config, state DiskState) *Core {
 		starts:      startState{durable: state.Starts, reported: map[uint64]Start{}},
 		loss:        lossState{hasLostState: state.HasLostState, isBootstrapped: state.Term == bootstrapTerm},
 		requests:    requestState{proposals: map[uint64]*proposal{}},
+		health:      healthState{peers: map[uint64]*peerHealth{}},
 		followers:   followerState{lastHeardTicks: map[uint64]int64{}, lastAppends: map[uint64]appendID{}},
 	}
 	c.snapshot.Data, c.writtenCommitIndex = nil, state.CommitIndex
@@ -131,6 +133,7 @@ func (c *Core) Tick() {
 	if c.raft == nil {
 		return
 	}
+	c.tickHealth()
 	c.tickElection()
 	c.tickLag()
 	c.tickRequests()
@@ -156,6 +159,12 @@ func (c *Core) Step(message Message) {
 			c.history.hasForeignLeader = true
 		}
 	case !c.acceptHistory(&message):
+	case message.Kind == KindHealth:
+		c.handleHealthReport(message.From, message.Health)
+	case message.Kind == KindProbe:
+		c.send(Message{Kind: KindProbeEcho, To: message.From, Request: message.Request, PaddingSize: message.PaddingSize})
+	case message.Kind == KindProbeEcho:
+		c.handleProbeEcho(&message)
 	case message.Kind == KindForward:
 		c.handleForward(&message)
 	case message.Kind == KindNotLeader, message.Kind == KindOverload:
@@ -201,7 +210,7 @@ func (c *Core) stepRaft(message Message) {
 	if message.Kind == KindPreVote && c.membership.isRetired(message.From) {
 		c.sendReport(message.From, RequestID{}) // tells the sender of its removal
 	}
-	if c.isVoteForbidden(&message) || c.isFenced(&message) {
+	if c.isVoteForbidden(&message) || c.isFenced(&message) || c.isIgnoredAsDegraded(&message) {
 		return
 	}
 	if message.isVoteRequest() && !message.Lineage.mayContain(&c.lineage) {

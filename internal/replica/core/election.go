@@ -25,6 +25,9 @@ const (
 	maxBackoffShift = 3
 	// maxDiskLagTicks is how far a leader's disk may trail that of its fastest follower.
 	maxDiskLagTicks = 40
+	// exclusionTicks is how long a group without a leader ignores a degraded member, which may be the only candidate
+	// that the rejoin rule permits. It is below leaderlessTimeoutTicks.
+	exclusionTicks = 50
 )
 
 // electionState is the election timer. It replaces the Raft library's, which draws from a global
@@ -39,6 +42,10 @@ type electionState struct {
 
 	sampledIndex uint64 // the highest index that a leader's followers had stored at sampleTick
 	sampleTick   int64
+
+	leaderTicks     int64  // since the last change of leader
+	deposedTerm     uint64 // see [Core.deposeDegradedLeader]
+	depositionCount int    // since no member was degraded
 }
 
 // scheduleCampaign sets the timer to delayTicks plus an offset that is distinct for each follower.
@@ -58,6 +65,7 @@ func (c *Core) waitForElection() {
 }
 
 func (c *Core) tickElection() {
+	c.deposeDegradedLeader()
 	switch {
 	case c.role == raft.StateLeader:
 		c.election.lastLeaderTick = c.tickCount
@@ -118,7 +126,7 @@ func (c *Core) changeRole(role raft.StateType, leaderID uint64) {
 			c.config.Logger.Info("leader elected", "leader", leaderID, "term", c.hardState.Term)
 		}
 		c.election.lastLeaderID, c.election.lastLeaderTick, c.election.electionCount = leaderID, c.tickCount, 0
-		c.election.sampleTick, c.requests.isReadDue = c.tickCount, true
+		c.election.sampleTick, c.election.leaderTicks, c.requests.isReadDue = c.tickCount, 0, true
 	case role == raft.StateCandidate:
 		c.waitForElection()
 	case wasLeader:
@@ -150,15 +158,43 @@ func (c *Core) checkDiskLag() {
 	}
 }
 
-// TransferLeadership asks the most up-to-date active voter to become the leader. It reports whether
-// this replica is the leader and has found one.
-func (c *Core) TransferLeadership() bool {
-	var successorID, successorIndex uint64
+// deposeDegradedLeader starts an election as if a degraded leader had failed. A transfer would depend on that leader's link,
+// and first send its whole backlog; the proposers repeat those commands instead. If only that member can be elected, its
+// time to replicate doubles with each attempt.
+func (c *Core) deposeDegradedLeader() {
+	const maxShift = 10
+	election := &c.election
+	if election.leaderTicks++; len(c.health.degraded) == 0 {
+		election.depositionCount = 0
+	}
+	if c.role == raft.StateFollower && c.isDegraded(c.leaderID) && election.leaderTicks >= electionTicks<<min(election.depositionCount, maxShift) {
+		c.config.Logger.Warn("starting an election because the leader is degraded", "leader", c.leaderID)
+		election.deposedTerm, election.depositionCount = c.hardState.Term, election.depositionCount+1
+		c.ReportDisconnect(c.leaderID)
+	}
+}
+
+// isIgnoredAsDegraded reports whether message would keep or make a degraded member the leader, and is to be dropped.
+func (c *Core) isIgnoredAsDegraded(message *Message) bool {
+	return (message.Kind == KindPreVote || message.isFromLeader() && message.Term == c.election.deposedTerm) &&
+		c.isDegraded(message.From) && c.tickCount-c.election.lastLeaderTick < exclusionTicks
+}
+
+// findSuccessor returns the most up-to-date active voter that is not degraded, or 0.
+func (c *Core) findSuccessor() (successorID uint64) {
+	var successorIndex uint64
 	c.visitActiveFollowers(func(id uint64, progress tracker.Progress) {
-		if !progress.IsLearner && progress.Match > successorIndex {
+		if !progress.IsLearner && !c.isDegraded(id) && (successorID == 0 || progress.Match > successorIndex) {
 			successorID, successorIndex = id, progress.Match
 		}
 	})
+	return successorID
+}
+
+// TransferLeadership asks the result of findSuccessor to become the leader once it has caught up. It reports whether
+// this replica is the leader and has found one.
+func (c *Core) TransferLeadership() bool {
+	successorID := c.findSuccessor()
 	if successorID == 0 {
 		return false
 	}

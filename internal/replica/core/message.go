@@ -33,6 +33,9 @@ const (
 	KindNotLeader                  // refuses the forwarded command Request; the sender retries
 	KindOverload                   // refuses the forwarded command Request; the proposal fails
 	KindReplace                    // passes Replacement to the leader
+	KindHealth                     // carries Health
+	KindProbe                      // asks for a KindProbeEcho with the same Request and PaddingSize
+	KindProbeEcho                  // answers a KindProbe
 )
 
 // Message is sent from one replica to another. It may be lost, delayed, reordered or duplicated.
@@ -65,7 +68,10 @@ type Message struct {
 	// RecipientIncarnation, unless 0, asks that incarnation to store the Request.Incarnation of a query as a history ID.
 	RecipientIncarnation uint64
 	// Start is the cold start that a query proposes, or the confirmed one of a leader.
-	Start Start
+	Start  Start
+	Health *HealthReport
+	// PaddingSize is the number of zeros that follow a probe or its echo.
+	PaddingSize uint32
 }
 
 // Code implements [wire.Message] for all but the commands and the snapshot's data.
@@ -90,6 +96,8 @@ func (m *Message) Code(c *wire.Codec) {
 	wire.Uint64(c, &m.RecipientIncarnation)
 	m.Lineage.Code(c)
 	m.Start.Code(c)
+	wire.Optional(c, &m.Health)
+	wire.Uint32(c, &m.PaddingSize)
 	if c.IsDecoding() && !m.isWellFormed() {
 		c.Failf("message of kind %d has an unknown kind or inconsistent fields", m.Kind)
 	}
@@ -102,8 +110,10 @@ func (m *Message) CarriesCommand(entry *Entry) bool {
 
 // IsBulk reports whether m may be large or must stay in order with such messages.
 func (m *Message) IsBulk() bool {
-	return m.Kind == KindAppend || m.Kind == KindSnapshot || m.Kind == KindForward
+	return m.Kind == KindAppend || m.Kind == KindSnapshot || m.Kind == KindForward || m.isProbe()
 }
+
+func (m *Message) isProbe() bool { return m.Kind == KindProbe || m.Kind == KindProbeEcho }
 
 func (m *Message) isFromLeader() bool {
 	return m.Kind == KindHeartbeat || m.Kind == KindAppend || m.Kind == KindSnapshot
@@ -116,7 +126,7 @@ func (m *Message) isWellFormed() bool {
 	const heartbeatContextSize = 8
 	if (m.Snapshot != nil) != (m.Kind == KindSnapshot) || (m.Report != nil) != (m.Kind == KindReport) ||
 		(m.Replacement != nil) != (m.Kind == KindReplace) || (m.Leader != nil) != (m.Kind == KindHeartbeat) ||
-		(len(m.Entries) > 0 && !m.IsBulk()) {
+		(m.Health != nil) != (m.Kind == KindHealth) || m.PaddingSize > MaxProbeSize || (m.PaddingSize > 0) != m.isProbe() || (len(m.Entries) > 0 && (!m.IsBulk() || m.isProbe())) {
 		return false
 	}
 	switch m.Kind {
@@ -136,7 +146,7 @@ func (m *Message) isWellFormed() bool {
 		return m.Term == 0
 	case KindForward:
 		return !m.OmitsOwnCommands
-	case KindQuery, KindReport, KindNotLeader, KindOverload, KindReplace:
+	case KindQuery, KindReport, KindNotLeader, KindOverload, KindReplace, KindHealth, KindProbe, KindProbeEcho:
 		return true
 	}
 	return false

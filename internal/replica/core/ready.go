@@ -17,6 +17,7 @@ type readyInput struct {
 
 // pendingWrite is what waits for a [Write] and all earlier ones to become durable.
 type pendingWrite struct {
+	tick       int64 // when it was queued
 	messages   []*raftpb.Message
 	onDurable  func()   // may be nil
 	historyIDs []uint64 // the write's HardState.History.StoredIDs
@@ -93,7 +94,7 @@ func (c *Core) queueWrite(write Write, onDurable func()) {
 	write.HasLostState = c.loss.hasLostState
 	c.writtenCommitIndex = write.State.CommitIndex
 	c.output.Writes = append(c.output.Writes, write)
-	c.pendingWrites = append(c.pendingWrites, pendingWrite{onDurable: onDurable, historyIDs: write.State.History.StoredIDs, starts: write.State.Starts})
+	c.pendingWrites = append(c.pendingWrites, pendingWrite{tick: c.tickCount, onDurable: onDurable, historyIDs: write.State.History.StoredIDs, starts: write.State.Starts})
 }
 
 // storeCommitIndex periodically writes a commit index that no later batch has stored. After a reboot, only

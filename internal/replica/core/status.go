@@ -24,6 +24,10 @@ type Status struct {
 	Reason string
 	// AwaitedIDs are the members whose answers the rejoin rule needs before this replica can start.
 	AwaitedIDs []uint64
+	// DegradedMembers is shared and must not be modified. A degraded member keeps Serving; see [Core.AdmitsClients].
+	DegradedMembers []Suspicion
+	// DivertsClients is true for a degraded member, unless it has to lead.
+	DivertsClients bool
 	// LogBytes is the size of the log on disk. A Core leaves it 0.
 	LogBytes int64
 }
@@ -31,6 +35,14 @@ type Status struct {
 // ListVoters returns Members without the joining member, which counts only once its replacement is complete.
 func (s *Status) ListVoters() []Member {
 	return slices.DeleteFunc(slices.Clone(s.Members), func(member Member) bool { return member.ID == s.JoiningID })
+}
+
+// ExplainRefusal says why the replica admits no clients.
+func (s *Status) ExplainRefusal() string {
+	if s.Reason == "" && s.DivertsClients {
+		return "it is degraded"
+	}
+	return s.Reason
 }
 
 // GetStatus returns the current status.
@@ -47,6 +59,7 @@ func (c *Core) GetStatus() Status {
 		AppliedIndex: c.applier.applied.Index, CommitIndex: c.hardState.CommitIndex,
 		Serving: reason == "", IsLeader: c.role == raft.StateLeader, Reason: reason, AwaitedIDs: awaitedIDs,
 		Members: membership.Members, JoiningID: membership.JoiningID, LeavingID: membership.LeavingID,
+		DegradedMembers: c.health.degraded, DivertsClients: c.divertsClients(),
 		IsReplacement: slices.ContainsFunc(membership.Replacements, func(r Replacement) bool { return r.New.ID == c.config.ID }),
 	}
 }

@@ -39,15 +39,16 @@ type machine struct {
 
 // process is one incarnation. It drives a core as package replica does, one piece of work at a time.
 type process struct {
-	core       *core.Core
-	log        *wal.Log
-	state      *sequence
-	status     core.Status
-	writes     []core.Write
-	tasks      []core.Task
-	snapshots  []*core.Snapshot
-	requests   map[uint64]request
-	bulkQueues map[uint64][]core.Message // by recipient
+	core          *core.Core
+	log           *wal.Log
+	state         *sequence
+	status        core.Status
+	writes        []core.Write
+	tasks         []core.Task
+	snapshots     []*core.Snapshot
+	requests      map[uint64]request
+	bulkQueues    map[uint64][]core.Message // by recipient
+	receivedBytes map[uint64]uint64         // by sender
 
 	startLength      int // of the history
 	hasServed        bool
@@ -90,7 +91,7 @@ func (m *machine) start() {
 	}
 	m.process = &process{
 		log: log, state: &sequence{checker: &m.checker}, requests: map[uint64]request{}, startLength: len(m.history),
-		bulkQueues: map[uint64][]core.Message{}, isForeign: m.hasForeignEntries(&state),
+		bulkQueues: map[uint64][]core.Message{}, receivedBytes: map[uint64]uint64{}, isForeign: m.hasForeignEntries(&state),
 		core: core.New(core.Config{
 			ID: m.id, Incarnation: options.Incarnation, Contacts: contacts, Limits: m.limits, Logger: options.Logger,
 			EncodeStateLoss: m.encodeStateLoss,
@@ -148,6 +149,14 @@ func (m *machine) runStep() {
 	if m.isRunning() {
 		m.flush()
 	}
+}
+
+func (p *process) receiveMessage(message core.Message) {
+	for _, entry := range message.Entries {
+		p.receivedBytes[message.From] += uint64(len(entry.Command))
+	}
+	p.core.ReportReceivedBytes(message.From, p.receivedBytes[message.From])
+	p.core.Step(message)
 }
 
 func (m *machine) runTimer(p *process) {

@@ -12,7 +12,12 @@ import (
 // then checks the recovery.
 func runScenario(t *testing.T, groupSize int, script func(w *world, leader *machine, followers []*machine)) {
 	t.Helper()
-	for seed := range uint64(20) {
+	runScenarioWithSeeds(t, 20, groupSize, script)
+}
+
+func runScenarioWithSeeds(t *testing.T, seedCount uint64, groupSize int, script func(w *world, leader *machine, followers []*machine)) {
+	t.Helper()
+	for seed := range seedCount {
 		w := newWorld(seed, groupSize, newLogger(t))
 		w.usesWitness = true
 		err := catchViolation(func() {

@@ -158,7 +158,7 @@ func (w *world) runStep() {
 	for _, message := range w.packets[w.step] {
 		switch m := w.machines[message.To-1]; {
 		case m.isRunning():
-			m.process.core.Step(message)
+			m.process.receiveMessage(message)
 		case m.process != nil:
 			w.packets[m.pausedUntil] = append(w.packets[m.pausedUntil], message)
 		case m.refusesConnections:

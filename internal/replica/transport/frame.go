@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"sync/atomic"
 
 	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/replica/core"
@@ -19,6 +20,9 @@ const (
 	// bufferSize is that of a connection's buffer. Larger payloads bypass it.
 	bufferSize = 16 << 10
 )
+
+// padding is never written to.
+var padding [unitSize]byte
 
 // hello is the first frame on a connection.
 type hello struct {
@@ -67,6 +71,9 @@ func (e *encoder) writeMessage(message *core.Message) {
 	if message.Snapshot != nil {
 		_, _ = e.writer.Write(message.Snapshot.Data)
 	}
+	for size := int(message.PaddingSize); size > 0; size -= len(padding) {
+		_, _ = e.writer.Write(padding[:min(size, len(padding))])
+	}
 }
 
 func (e *encoder) flush() error { return e.writer.Flush() }
@@ -93,11 +100,29 @@ func readFrame(reader io.Reader, content wire.Message) error {
 	return wire.Unmarshal(frame, content)
 }
 
-// readMessage gives each command its own allocation, so that each can be freed separately.
-func readMessage(reader io.Reader) (message core.Message, err error) {
+// countingReader adds the bytes that it reads to count.
+type countingReader struct {
+	io.Reader
+	count *atomic.Uint64
+}
+
+func (r countingReader) Read(buffer []byte) (int, error) {
+	size, err := r.Reader.Read(buffer)
+	r.count.Add(uint64(size))
+	return size, err
+}
+
+// readMessage gives each command its own allocation, so that each can be freed separately. It adds
+// the bytes of commands and snapshots to payloadCount while they arrive.
+func readMessage(reader io.Reader, payloadCount *atomic.Uint64) (message core.Message, err error) {
 	if err := readFrame(reader, &message); err != nil {
 		return message, err
 	}
+	if message.PaddingSize > 0 {
+		_, err = io.CopyN(io.Discard, reader, int64(message.PaddingSize))
+		return message, err
+	}
+	reader = countingReader{reader, payloadCount}
 	commandBytes := 0
 	for index := range message.Entries {
 		entry := &message.Entries[index]

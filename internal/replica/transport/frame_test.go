@@ -6,6 +6,7 @@ import (
 	"io"
 	"reflect"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"blindcohort/internal/protocol"
@@ -29,6 +30,8 @@ func listSampleMessages() []core.Message {
 		{Kind: core.KindQuery, Request: core.RequestID{Incarnation: 1, Sequence: 2}, RetiredIDs: []uint64{7}},
 		{Kind: core.KindReport, Report: &core.Report{Term: 3, Membership: membership, FencedCount: 1}},
 		{Kind: core.KindReplace, Replacement: &core.Replacement{OldID: 1, New: membership.Members[0]}},
+		{Kind: core.KindHealth, Health: &core.HealthReport{Incarnation: 1, ReceivedBytes: 2, ProbeSize: 3, DiskDelayTicks: 4, Suspicions: []core.Suspicion{{ID: 5, Cause: core.CauseDisk}}}},
+		{Kind: core.KindProbe, PaddingSize: 50},
 	}
 }
 
@@ -46,21 +49,32 @@ func encodeMessage(tb testing.TB, message *core.Message) []byte {
 func TestMessagesRoundTripAndTruncationsFail(t *testing.T) {
 	for _, expected := range listSampleMessages() {
 		encoded := encodeMessage(t, &expected)
-		if actual, err := readMessage(bytes.NewReader(encoded)); err != nil || !reflect.DeepEqual(actual, expected) {
+		if actual, err := readMessage(bytes.NewReader(encoded), new(atomic.Uint64)); err != nil || !reflect.DeepEqual(actual, expected) {
 			t.Errorf("decoded %+v, %v; expected %+v", actual, err, expected)
 		}
 		for size := range encoded {
-			if _, err := readMessage(bytes.NewReader(encoded[:size])); !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
+			if _, err := readMessage(bytes.NewReader(encoded[:size]), new(atomic.Uint64)); !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
 				t.Fatalf("error for %d of %d bytes = %v, expected the end of the input", size, len(encoded), err)
 			}
 		}
 	}
 }
 
+func TestPayloadCountIncludesIncompleteCommandsAndNoPadding(t *testing.T) {
+	probe, entries := encodeMessage(t, &core.Message{Kind: core.KindProbe, PaddingSize: 3 * unitSize / 2}), encodeMessage(t, &listSampleMessages()[1])
+	reader := bytes.NewReader(append(probe, entries[:len(entries)-1]...))
+	var count atomic.Uint64
+	_, probeErr := readMessage(reader, &count)
+	_, entriesErr := readMessage(reader, &count)
+	if expected := len("first") + len("second") - 1; probeErr != nil || entriesErr == nil || count.Load() != uint64(expected) {
+		t.Errorf("count = %d with errors %v and %v, expected %d and only the second error", count.Load(), probeErr, entriesErr, expected)
+	}
+}
+
 func TestOwnCommandsAreOmitted(t *testing.T) {
 	message := listSampleMessages()[1]
 	message.OmitsOwnCommands, message.Request.Incarnation = true, 8
-	actual, err := readMessage(bytes.NewReader(encodeMessage(t, &message)))
+	actual, err := readMessage(bytes.NewReader(encodeMessage(t, &message)), new(atomic.Uint64))
 	if err != nil || actual.Entries[0].Command != nil || string(actual.Entries[1].Command) != "second" {
 		t.Fatalf("decoded %+v, %v; expected only the second command", actual.Entries, err)
 	}
@@ -74,10 +88,13 @@ func TestMalformedMessagesAreRefused(t *testing.T) {
 		"missing snapshot":        {Kind: core.KindSnapshot, Term: 1},
 		"missing leader state":    {Kind: core.KindHeartbeat, Term: 1},
 		"short heartbeat context": {Kind: core.KindHeartbeatResponse, Term: 1, Context: []byte{1}},
+		"oversized probe":         {Kind: core.KindProbe, PaddingSize: core.MaxProbeSize + 1},
+		"missing health report":   {Kind: core.KindHealth},
+		"unknown cause":           {Kind: core.KindHealth, Health: &core.HealthReport{Suspicions: []core.Suspicion{{ID: 1}}}},
 		"oversized command":       {Kind: core.KindForward, Entries: []core.Entry{{Size: core.MaxCommandSize + 1}}},
 		"oversized frame":         {Kind: core.KindReadIndex, Context: make([]byte, maxFrameSize)},
 	} {
-		if _, err := readMessage(bytes.NewReader(encodeMessage(t, &message))); !errors.Is(err, wire.ErrMalformed) {
+		if _, err := readMessage(bytes.NewReader(encodeMessage(t, &message)), new(atomic.Uint64)); !errors.Is(err, wire.ErrMalformed) {
 			t.Errorf("%s: error = %v, expected ErrMalformed", name, err)
 		}
 	}

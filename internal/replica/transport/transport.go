@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"blindcohort/internal/platform/ctxtime"
@@ -64,6 +65,8 @@ type Transport struct {
 	addresses map[uint64]string
 	links     map[linkID]*link
 	inbound   map[linkID]net.Conn
+	// payloadCounts holds the bytes of commands and snapshots from each peer.
+	payloadCounts map[uint64]*atomic.Uint64
 }
 
 // New returns a Transport that dials on demand.
@@ -72,6 +75,7 @@ func New(config Config) *Transport {
 	return &Transport{
 		config: config, ctx: ctx, cancel: cancel,
 		addresses: map[uint64]string{}, links: map[linkID]*link{}, inbound: map[linkID]net.Conn{},
+		payloadCounts: map[uint64]*atomic.Uint64{},
 	}
 }
 
@@ -89,6 +93,18 @@ func (t *Transport) getAddress(id uint64) string {
 	defer t.mutex.Unlock()
 	return t.addresses[id]
 }
+
+func (t *Transport) getPayloadCount(id uint64) *atomic.Uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.payloadCounts[id] == nil {
+		t.payloadCounts[id] = new(atomic.Uint64)
+	}
+	return t.payloadCounts[id]
+}
+
+// CountReceivedBytes returns the bytes of commands and snapshots that have arrived from the peer id.
+func (t *Transport) CountReceivedBytes(id uint64) uint64 { return t.getPayloadCount(id).Load() }
 
 // Send queues messages and never blocks.
 func (t *Transport) Send(messages []core.Message) {
@@ -121,8 +137,8 @@ func (t *Transport) Serve(connection net.Conn) {
 		return
 	}
 	go sendKeepalives(ctx, connection)
-	for {
-		message, err := readMessage(reader)
+	for payloadCount := t.getPayloadCount(greeting.from); ; {
+		message, err := readMessage(reader, payloadCount)
 		if errors.Is(err, wire.ErrMalformed) {
 			t.config.Logger.Warn("closing a peer connection", "peer", greeting.from, "error", err)
 		}

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -210,8 +211,12 @@ func (m *monitor) getGroup(name string) control.GroupStatus {
 	}
 	servingCount := 0
 	for index := range status.Replicas {
-		if status.Replicas[index].IsServing {
+		member := &status.Replicas[index]
+		if member.IsServing {
 			servingCount++
+		}
+		for otherIndex := range status.Replicas {
+			member.Degradation = cmp.Or(member.Degradation, status.Replicas[otherIndex].DegradedMembers[member.ID])
 		}
 	}
 	status.IsAvailable = findLeader(&status) != nil && servingCount > len(status.Replicas)/2

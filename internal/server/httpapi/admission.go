@@ -78,6 +78,10 @@ func NewAdmission(maxConnectionCount int) *Admission {
 // CountConnections returns the number of open connections.
 func (a *Admission) CountConnections() int { return int(a.pool.connectionCount.Load()) }
 
+// SetSuspended starts or ends a time in which the server looks to meters as if it were down. On a degraded
+// link, a transfer in progress and even a handshake with a refusal take longer than a new start elsewhere.
+func (a *Admission) SetSuspended(isSuspended bool) { a.pool.setSuspended(isSuspended) }
+
 // CountRequests returns the number of requests so far.
 func (a *Admission) CountRequests() uint64 { return a.requestCount.Load() }
 

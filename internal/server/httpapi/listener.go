@@ -48,6 +48,9 @@ func (l *pooledListener) Accept() (net.Conn, error) {
 	for {
 		raw, err := l.Listener.Accept()
 		switch {
+		case err == nil && l.pool.isSuspended.Load():
+			discardUnsentBytes(raw)
+			_ = raw.Close()
 		case err == nil:
 			if conn := (&pooledConn{Conn: raw}); conn.moveTo(l.pool, getSource(raw.RemoteAddr()).String()) {
 				return conn, nil

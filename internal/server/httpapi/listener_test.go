@@ -84,3 +84,21 @@ func TestConnectionLimitIsSharedAmongSources(t *testing.T) {
 		}
 	}
 }
+
+func TestSuspensionClosesOpenAndNewConnections(t *testing.T) {
+	admission, socket := NewAdmission(6), new(fakeListener)
+	listener := admission.pool.WrapListener(socket, slog.New(slog.DiscardHandler))
+	connect := func() *fakeConn {
+		conn := &fakeConn{address: "192.0.2.1:1"}
+		socket.backlog = append(socket.backlog, conn)
+		_, _ = listener.Accept() // fails if it has closed conn
+		return conn
+	}
+	before := connect()
+	admission.SetSuspended(true)
+	during := connect()
+	admission.SetSuspended(false)
+	if after := connect(); !before.isClosed || !during.isClosed || after.isClosed || admission.CountConnections() != 1 {
+		t.Errorf("closed: %t, %t and %t, with %d open; expected only the last one open", before.isClosed, during.isClosed, after.isClosed, admission.CountConnections())
+	}
+}

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"container/list"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,7 +18,8 @@ type Pool struct {
 	maxConnectionCount           int64
 	maxActiveCount               int64 // of the connections that are not parked
 	connectionCount, parkedCount atomic.Int64
-	gate                         gate // nil if every new connection is admitted
+	isSuspended                  atomic.Bool // see [Pool.setSuspended]
+	gate                         gate        // nil if every new connection is admitted
 
 	mutex  sync.Mutex
 	owners map[string]*owner
@@ -56,6 +58,33 @@ type poolEntry struct {
 // maxConnectionCount, which must be positive.
 func NewPool(maxConnectionCount int) *Pool {
 	return &Pool{maxConnectionCount: int64(maxConnectionCount), maxActiveCount: int64(maxConnectionCount), owners: map[string]*owner{}}
+}
+
+// setSuspended starts or ends a time in which the pool's listener resets each new connection. The start resets the open ones.
+func (p *Pool) setSuspended(isSuspended bool) {
+	if wasSuspended := p.isSuspended.Swap(isSuspended); wasSuspended || !isSuspended {
+		return
+	}
+	var connections []*pooledConn
+	p.mutex.Lock()
+	for _, o := range p.owners {
+		for element := o.entries.Front(); element != nil; element = element.Next() {
+			entry, _ := element.Value.(*poolEntry)
+			connections = append(connections, entry.conn)
+		}
+	}
+	p.mutex.Unlock()
+	for _, conn := range connections {
+		discardUnsentBytes(conn.Conn)
+		_ = conn.Close()
+	}
+}
+
+// discardUnsentBytes makes the Close of conn a reset.
+func discardUnsentBytes(conn net.Conn) {
+	if socket, ok := conn.(*net.TCPConn); ok {
+		_ = socket.SetLinger(0) // fails only if it is closed already
+	}
 }
 
 // add returns the entry of conn, or nil if the gate refuses it. The caller must close evicted, which may be nil.

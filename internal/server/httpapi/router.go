@@ -57,7 +57,8 @@ func (r Router) RequireAvailable(node Replica) Router {
 	return func(route protocol.Route, handler Handler) {
 		r(route, func(ctx context.Context, call *Call) error {
 			if call.availability = node.WatchAvailability(); call.availability.Err() != nil {
-				return protocol.Errorf(protocol.Unavailable, "the replica is not serving: %s", node.Status().Reason)
+				status := node.Status()
+				return protocol.Errorf(protocol.Unavailable, "the replica is not serving: %s", status.ExplainRefusal())
 			}
 			return handler(ctx, call)
 		})

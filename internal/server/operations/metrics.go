@@ -144,6 +144,7 @@ func collectCluster(w metricWriter, report *overview.Report) {
 			writeGauge("state_loss_timestamp_seconds", "When a loss of the group was last recorded, or 0.", float64(report.FindLastLossTime(group.Name))/1e9)
 		for _, member := range group.Replicas {
 			w.withLabels(formatMemberLabels(&member.ReplicaStatus)).writeFlag("member_serving", "1 if the coordinator reaches the replica and it is serving.", member.IsServing)
+			w.withLabels(formatMemberLabels(&member.ReplicaStatus)).writeFlag("member_degraded", "1 if a majority of its group finds the replica much slower than the others.", member.Degradation != "")
 			if member.Error == "" && !report.Time.IsZero() {
 				w.withLabels(formatMemberLabels(&member.ReplicaStatus)).
 					writeGauge("member_clock_offset_seconds", "How far the replica's clock is ahead of the coordinator's majority.", member.ClockOffsetSeconds)

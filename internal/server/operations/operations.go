@@ -79,7 +79,9 @@ func checkHost(request *http.Request) error {
 func (s *Source) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
 	if status := s.GetReplicaStatus(); !status.IsServing {
 		http.Error(writer, "not serving: "+status.Reason, http.StatusServiceUnavailable)
-		return
+	} else if status.Degradation != "" {
+		fmt.Fprintln(writer, "degraded: "+status.Degradation)
+	} else {
+		fmt.Fprintln(writer, "serving")
 	}
-	fmt.Fprintln(writer, "serving")
 }

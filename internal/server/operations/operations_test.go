@@ -164,7 +164,8 @@ func TestOnlyLeaderExportsClusterMetrics(t *testing.T) {
 	body := f.expectPage(t, "/metrics", http.StatusOK,
 		`blindcohort_training_state{state="running"} 1`, `blindcohort_round_phase{phase="upload"} 1`, "blindcohort_round_phase_age_seconds 12",
 		`blindcohort_round_responses{kind="receipts"} 300`, `blindcohort_round_responses_required{kind="receipts"} 840`,
-		`blindcohort_member_serving{group="shard-0",replica="3"} 0`, `blindcohort_slot_noised_size{slot="0"} 812.4`, `blindcohort_slot_released{slot="1"} 0`)
+		`blindcohort_member_serving{group="shard-0",replica="3"} 0`, `blindcohort_member_degraded{group="shard-0",replica="3"} 0`,
+		`blindcohort_slot_noised_size{slot="0"} 812.4`, `blindcohort_slot_released{slot="1"} 0`)
 	if strings.Contains(body, `blindcohort_slot_noised_size{slot="1"}`) {
 		t.Error("a refused slot has a size")
 	}

@@ -13,7 +13,7 @@ const NoLeaderRemedy = "Start the coordinator's replicas that are unreachable, o
 	"and a replica that has rebooted may need every member. In a new cluster, run `blindcohort server --config CONFIG_FILE --bootstrap` once per replica first. " +
 	"Meters retry by themselves, and no receipt is lost."
 
-// DescribeRole returns "leader", "follower", "unready" or "unreachable", and the cause of the last two.
+// DescribeRole returns "leader", "follower", "degraded", "unready" or "unreachable", and the cause of the last three.
 func DescribeRole(member *control.MemberStatus) (role, cause string) {
 	switch {
 	case member.IsSilent:
@@ -22,6 +22,8 @@ func DescribeRole(member *control.MemberStatus) (role, cause string) {
 		return "unreachable", strings.TrimPrefix(member.Error, member.PeerAddress+": ")
 	case !member.IsServing:
 		return "unready", member.Reason
+	case member.Degradation != "":
+		return "degraded", member.Degradation
 	case member.IsLeader:
 		return "leader", ""
 	}

@@ -18,6 +18,17 @@ func listOutages(status *control.Status) (outages []string) {
 	return outages
 }
 
+// listDegradationWarnings names each degraded replica, and the remedy.
+func listDegradationWarnings(status *control.Status) (warnings []string) {
+	for _, member := range ListReplicas(status) {
+		if member.Degradation != "" {
+			warnings = append(warnings, fmt.Sprintf("replica %d of %s at %s is degraded: %s. The others have taken over its meters; repair its machine, or replace it",
+				member.ID, member.Group, member.PeerAddress, member.Degradation))
+		}
+	}
+	return warnings
+}
+
 // ListRedundancyLosses names each available group that would lose its majority with one more replica.
 func (r *Report) ListRedundancyLosses() (losses []string) {
 	for _, group := range r.Groups {

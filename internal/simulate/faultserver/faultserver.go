@@ -43,6 +43,8 @@ type Conditions struct {
 	Meters      Outage        `json:"meters"`
 	Servers     Outage        `json:"servers"`
 	SyncLatency time.Duration `json:"sync_latency_ns"`
+	// BytesPerS limits all of the traffic in each direction, unless it is 0.
+	BytesPerS float64 `json:"bytes_per_s,omitempty"`
 	// Peers holds the outages of the connections that the server dials, by peer address.
 	Peers map[string]Outage `json:"peers,omitempty"`
 }
@@ -61,6 +63,7 @@ func Run(ctx context.Context, config *server.Config, base server.Environment, op
 		meters.setOutage(conditions.Meters)
 		servers.setOutage(conditions.Servers)
 		peers.setOutages(conditions.Peers)
+		link.ShareRate(conditions.BytesPerS, meters.link, servers.link)
 		disk.SetSyncLatency(conditions.SyncLatency)
 		_, err := acknowledgments.Write([]byte{'\n'})
 		return err

@@ -145,7 +145,7 @@ func (c *conn) swapExpectsResponse(value bool) bool {
 // waitForPiece waits until e can pass between 1 and maxSize bytes, and returns
 // their number.
 func (c *conn) waitForPiece(e *endpoint, maxSize int) (int, error) {
-	f := e.direction.flow
+	f := e.direction.flow.Load()
 	if f == nil {
 		return maxSize, c.waitForPartitionEnd(e)
 	}

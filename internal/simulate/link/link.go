@@ -72,21 +72,31 @@ const noReset = -1
 
 // direction is the uplink or the downlink.
 type direction struct {
-	flow           *flow // nil if unlimited
+	flow           atomic.Pointer[flow] // nil if unlimited
 	byteCount      atomic.Int64
 	partitionCount int // guarded by Link.mutex
 }
 
 // New returns a connected link.
 func New(config Config) *Link {
-	return &Link{
+	l := &Link{
 		rtt:              config.RTT,
 		resetProbability: config.ResetProbability,
-		uplink:           direction{flow: newFlow(config.UplinkBytesPerS, config.Segment)},
-		downlink:         direction{flow: newFlow(config.DownlinkBytesPerS, config.Segment)},
 		random:           rand.New(rand.NewPCG(config.Seed, ^config.Seed)),
 		bytesUntilReset:  noReset,
 		connections:      map[*conn]struct{}{},
+	}
+	l.uplink.flow.Store(newFlow(config.UplinkBytesPerS, config.Segment))
+	l.downlink.flow.Store(newFlow(config.DownlinkBytesPerS, config.Segment))
+	return l
+}
+
+// ShareRate replaces the rates of links by one that all of their connections share, in each direction. 0 is unlimited.
+func ShareRate(bytesPerS float64, links ...*Link) {
+	uplink, downlink := newFlow(bytesPerS, nil), newFlow(bytesPerS, nil)
+	for _, l := range links {
+		l.uplink.flow.Store(uplink)
+		l.downlink.flow.Store(downlink)
 	}
 }
 

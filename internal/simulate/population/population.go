@@ -104,12 +104,11 @@ func (p *Population) GetRound(round int) Round { return p.rounds[round-1] }
 
 // GetMeter returns the attributes of meter id.
 func (p *Population) GetMeter(id identity.MeterID) Meter {
-	const bytesPerKbit = 1000.0 / 8
 	record := p.meters[id]
 	link := p.scenario.Links[record.linkIndex]
 	random := p.newRandom(streamMeter, int(id))
 	// One factor scales both directions, as signal quality does.
-	rateScale := bytesPerKbit * math.Exp(link.RateSigma*random.NormFloat64())
+	rateScale := scenario.BytesPerKbit * math.Exp(link.RateSigma*random.NormFloat64())
 	return Meter{
 		ID:                id,
 		Seed:              random.Uint64(),
@@ -119,7 +118,7 @@ func (p *Population) GetMeter(id identity.MeterID) Meter {
 		SegmentIndex:      int(record.segmentIndex),
 		UplinkBytesPerS:   link.UplinkKbitPerS * rateScale,
 		DownlinkBytesPerS: link.DownlinkKbitPerS * rateScale,
-		SegmentBytesPerS:  link.SegmentKbitPerS * bytesPerKbit,
+		SegmentBytesPerS:  link.SegmentKbitPerS * scenario.BytesPerKbit,
 	}
 }
 

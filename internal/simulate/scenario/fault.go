@@ -27,7 +27,11 @@ type Fault struct {
 	OneWay            bool          // with ActionPartition or ActionCutLink: drops only what the target sends
 	SnapshotRound     int           // only with ActionStaleDisk; at most Round
 	Latency           time.Duration // only with ActionSlowDisk: per fsync
+	BytesPerS         float64       // only with ActionSlowLink: in each direction
 }
+
+// BytesPerKbit converts the unit of the rate keys.
+const BytesPerKbit = 1000.0 / 8
 
 // Phase is the part of a round that triggers a fault.
 type Phase string
@@ -55,6 +59,7 @@ const (
 	ActionEmptyDisk     Action = "empty_disk"
 	ActionStaleDisk     Action = "stale_disk"
 	ActionSlowDisk      Action = "slow_disk"
+	ActionSlowLink      Action = "slow_link"
 	ActionCommitteeLoss Action = "committee_loss"
 )
 
@@ -125,9 +130,10 @@ func (t Target) String() string {
 }
 
 var (
+	rateType   = newNumberType(0.001, maxNumber)
 	phaseType  = newEnumType(PhaseKeyRotation, PhaseModelFetch, PhaseUpload, PhaseClose, PhaseDecrypt, PhasePublish)
 	actionType = newEnumType(ActionKill, ActionPause, ActionPartition, ActionCutLink, ActionPowerLoss,
-		ActionEmptyDisk, ActionStaleDisk, ActionSlowDisk, ActionCommitteeLoss)
+		ActionEmptyDisk, ActionStaleDisk, ActionSlowDisk, ActionSlowLink, ActionCommitteeLoss)
 	targetKindType = newEnumType(TargetLeader, TargetBusiest, TargetRandom, TargetMinority,
 		TargetAllServers, TargetReplica, TargetGroupLeader, TargetMember, TargetKeyHolders, TargetMeters)
 	targetType = valueType[Target]{targetKindType.description, convertTarget}
@@ -172,6 +178,7 @@ func (s *Scenario) readFault(t *table) Fault {
 	t.restrictKeys(fault.Action == ActionCutLink, `action = "cut_link"`, "between")
 	t.restrictKeys(fault.Action == ActionStaleDisk, `action = "stale_disk"`, "snapshot_round")
 	t.restrictKeys(fault.Action == ActionSlowDisk, `action = "slow_disk"`, "latency_ms")
+	t.restrictKeys(fault.Action == ActionSlowLink, `action = "slow_link"`, "rate_kbit_s")
 	switch fault.Action {
 	case ActionPartition:
 		fault.Peer = readValue(t, "peer", newEnumType(PeerServers, PeerMeters, PeerAll), PeerAll)
@@ -192,6 +199,12 @@ func (s *Scenario) readFault(t *table) Fault {
 	case ActionSlowDisk:
 		t.requireKeys("latency_ms")
 		fault.Latency = readValue(t, "latency_ms", millisecondsType, 0)
+	case ActionSlowLink:
+		t.requireKeys("rate_kbit_s")
+		fault.BytesPerS = readValue(t, "rate_kbit_s", rateType, 0) * BytesPerKbit
+		if !fault.Target.IsServer() {
+			t.rejectKey("target", `action = "slow_link" requires a server; [[links]] sets the rates of meters`)
+		}
 	default: // the other actions have no keys of their own
 	}
 	return fault

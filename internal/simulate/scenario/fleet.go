@@ -153,7 +153,7 @@ func (s *Scenario) readLinks(root *table) {
 		s.Links = []Link{{Technology: "unlimited", Share: 1, CPUSlowdown: 1}}
 		return
 	}
-	rateType, shareSum := newNumberType(0.001, maxNumber), 0.0
+	shareSum := 0.0
 	for _, t := range tables {
 		if len(tables) > 1 {
 			t.requireKeys("share")

@@ -170,6 +170,8 @@ var invalidCases = []struct{ text, expectedError string }{
 	{formatFault(`action = "kill", target = "member:shard-0"`), `target = "member:shard-0": expected one of`},
 	{formatFault(`action = "committee_loss", target = "meters"`), `requires "key_holders"`},
 	{formatFault(`action = "committee_loss", fraction = 0.5, remaining = "quorum_minus_one"`), `cannot be combined with fraction`},
+	{formatFault(`action = "slow_link", target = "server:all"`), `rate_kbit_s: required key is missing`},
+	{formatFault(`action = "slow_link", target = "meters", rate_kbit_s = 10`), `action = "slow_link" requires a server`},
 	{formatFault(`action = "slow_disk", target = "server:all"`), `latency_ms: required key is missing`},
 	{formatFault(`action = "stale_disk", target = "server:leader", snapshot_round = 2`), `snapshot_round = 2: expected an integer from 1 to 1`},
 }

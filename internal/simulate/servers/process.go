@@ -92,6 +92,8 @@ func (s *Server) summarizeFaults() (isDown, isPaused bool, conditions faultserve
 			isPaused = true
 		case scenario.ActionSlowDisk:
 			conditions.SyncLatency += fault.Latency
+		case scenario.ActionSlowLink:
+			conditions.BytesPerS = min(cmp.Or(conditions.BytesPerS, fault.BytesPerS), fault.BytesPerS)
 		case scenario.ActionPartition:
 			outage := faultserver.OutageBoth
 			if fault.OneWay {

@@ -197,8 +197,11 @@ func computeProjection(values []int32) (rows projection, squaredNorms [4]float64
 }
 
 func decodePolicy(task []byte) policy {
-	const termsOffset = 1 + 12 + 32 + 33
-	const policySize = termsOffset + 32 + 24 + 32 + 8 + 8 + 8
+	const recipeOffset = 1 + 12 + 32
+	skipString := func(offset int) int { return offset + 4 + int(bigEndian.Uint32(task[offset:])) }
+	termsOffset := skipString(skipString(skipString(recipeOffset+1))+4) + 32 // kind, name, weight count, parameters, eight numbers
+	termsEnd := termsOffset + 32 + 24 + 32 + 8 + 8 + 8                       // after the draw interval
+	policySize := termsEnd + 4 + 4 + 8 + 4                                   // the fields of load profiles and of sampling
 	if !ed25519.Verify(authorityKey, computeDigest("policy", task[:policySize]), task[policySize:policySize+64]) {
 		addViolation("policy", "the authority's signature of the policy is invalid")
 	}
@@ -212,8 +215,8 @@ func decodePolicy(task []byte) policy {
 	}
 	readFloat := func(index int) float64 { return math.Float64frombits(bigEndian.Uint64(task[termsOffset+8*index:])) }
 	return policy{bigEndian.Uint32(task[5:]), readFloat(0), readFloat(1), readFloat(2), readFloat(3),
-		int(bigEndian.Uint32(task[termsOffset+32:])), task[policySize-56 : policySize-24], time.Unix(int64(bigEndian.Uint64(lease)), 0),
-		numbering{int64(bigEndian.Uint64(task[policySize-16:]) / 1e9), uint32(bigEndian.Uint64(task[policySize-8:]) / 1e9), bigEndian.Uint32(task[policySize-60:])}}
+		int(bigEndian.Uint32(task[termsOffset+32:])), task[termsEnd-56 : termsEnd-24], time.Unix(int64(bigEndian.Uint64(lease)), 0),
+		numbering{int64(bigEndian.Uint64(task[termsEnd-16:]) / 1e9), uint32(bigEndian.Uint64(task[termsEnd-8:]) / 1e9), bigEndian.Uint32(task[termsEnd-60:])}}
 }
 
 // computeEpsilon returns the exact epsilon of a Gaussian mechanism with zCDP cost rho (Balle and Wang, 2018).
