@@ -1,4 +1,4 @@
-// Command asmgen writes the vector kernels of packages pedersen and vectorfield. Run it with
+// Command asmgen writes the vector kernels of packages merkle, pedersen and vectorfield. Run it with
 // go generate in package vectorfield.
 package main
 
@@ -19,8 +19,9 @@ func main() {
 // generateFiles returns the assembly by its path below internal/crypto.
 func generateFiles() map[string]string {
 	return map[string]string{
-		"pedersen/ifma_amd64.s": generateFile((*assembler).writeAccumulateTerms, (*assembler).writeAccumulateBucketEnds),
-		"pedersen/fma_amd64.s":  generateFile((*assembler).writeUnpackingConstants, (*assembler).writeLoadEntries),
+		"lattice/validity/internal/merkle/hash_amd64.s": generateFile((*assembler).writeCompressAVX512, (*assembler).writeCompressAVX2),
+		"pedersen/ifma_amd64.s":                         generateFile((*assembler).writeAccumulateTerms, (*assembler).writeAccumulateBucketEnds),
+		"pedersen/fma_amd64.s":                          generateFile((*assembler).writeUnpackingConstants, (*assembler).writeLoadEntries),
 		"vectorfield/ifma_amd64.s": generateFile((*assembler).writeMultiplyIFMA, (*assembler).writeAddAndSubtractIFMA,
 			(*assembler).writeSquarePairIFMA, (*assembler).writeAddPointsIFMA),
 		"vectorfield/fma_amd64.s": generateFile((*assembler).writeRoundingConstants, (*assembler).writeMultiplyFloats,

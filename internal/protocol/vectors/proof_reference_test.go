@@ -8,6 +8,8 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/zeebo/blake3"
+
 	"blindcohort/internal/crypto/keystream"
 	"blindcohort/internal/crypto/lattice/validity"
 	"blindcohort/internal/crypto/lattice/validity/validitytest"
@@ -396,7 +398,7 @@ func packElements(elements []uint64, width int) []byte {
 }
 
 func hashNode(left, right []byte) []byte {
-	digest := sha256.Sum256(slices.Concat(left, right))
+	digest := blake3.Sum256(slices.Concat(left, right))
 	return digest[:24]
 }
 

@@ -1,5 +1,6 @@
 // The commitment to the witness, and its openings (docs/wire/proof.md, "Commitment" and "Columns").
-import { computeHash, computeSha256 } from "../digests.js";
+import { blake3 } from "@noble/hashes/blake3.js";
+import { computeHash } from "../digests.js";
 import { packValues } from "../packing.js";
 import { ROW_LENGTH } from "../parameters.js";
 import type { KeyStream } from "../stream.js";
@@ -112,7 +113,7 @@ function commitCoset(polynomials: Float64Array[], cosetIndex: number, saltStream
 }
 
 function hashNode(left: Buffer, right: Buffer): Buffer {
-  return computeSha256(left, right).subarray(0, NODE_SIZE);
+  return Buffer.from(blake3(Buffer.concat([left, right]), { dkLen: NODE_SIZE }));
 }
 
 export function openColumn({ cosets }: CommittedWitness, columnIndex: number): Buffer {

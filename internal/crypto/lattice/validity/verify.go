@@ -79,13 +79,16 @@ func checkHashes(t *Transcript, ciphertext []byte, proof *constraint.ParsedProof
 	if sha256.Sum256(proof.EncodedPolynomials) != t.PolynomialHash {
 		return fmt.Errorf("%w: g and f differ from PolynomialHash", ErrHashMismatch)
 	}
-	var leaves, roots [reedsolomon.OpeningCount]merkle.Node
-	columnLength := len(proof.Openings[0].Values)
-	merkle.HashLeaves(leaves[:], proof.Values, columnLength, columnLength, proof.Salts[:])
-	columns := t.newChallenge(t.ColumnSeed).DeriveColumns()
-	for index, column := range columns {
-		roots[index] = merkle.ComputeRoot(leaves[index], column, proof.Openings[index].Path)
+	var (
+		roots [reedsolomon.OpeningCount]merkle.Node
+		paths [reedsolomon.OpeningCount][]byte
+	)
+	for index := range paths {
+		paths[index] = proof.Openings[index].Path
 	}
+	columns, columnLength := t.newChallenge(t.ColumnSeed).DeriveColumns(), len(proof.Openings[0].Values)
+	merkle.HashLeaves(roots[:], proof.Values, columnLength, columnLength, proof.Salts[:])
+	merkle.ClimbPaths(roots[:], columns[:], paths[:])
 	const last = reedsolomon.StratumCount // the only opening whose stratum another opening also has
 	if merkle.HashRoots(roots[:last]) != t.Commitment || roots[last] != roots[columns[last]/reedsolomon.StratumLength] {
 		return fmt.Errorf("%w: the opened columns differ from Commitment", ErrHashMismatch)

@@ -3,68 +3,71 @@
 package merkle
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
+	"math/bits"
 	"unsafe"
 
 	"golang.org/x/sys/cpu"
 )
 
-const hashLaneCount = 16
+// This file is BLAKE3 on hashLaneCount messages of equal length at once. asmgen/blake3.go writes the kernels.
 
-// hashState holds the 8 words of SHA-256 for each of hashLaneCount messages.
-type hashState [8 * hashLaneCount]uint32
+const (
+	hashLaneCount = 16
 
-// hashKernel compresses hashLaneCount messages at once. Word w of the state of a lane has the index
-// lane*laneStride + wordOffsets[w].
-type hashKernel struct {
-	laneStride  int
-	wordOffsets [8]int
-}
+	blockSize   = 64
+	chunkLength = 16 // in blocks
+	// tailStride is the size of the blocks of a message that are not wholly within its first part.
+	tailStride = 2 * blockSize
+)
 
-var (
-	avx512Kernel = hashKernel{1, [8]int{0, 16, 32, 48, 64, 80, 96, 112}}
-	// The SHA extensions expect the words F, E, B, A in one register and H, G, D, C in another.
-	extensionKernel = hashKernel{8, [8]int{3, 2, 7, 6, 1, 0, 5, 4}}
+// The flags of a block.
+const (
+	chunkStartFlag = 1 << iota
+	chunkEndFlag
+	parentFlag
+	rootFlag
+)
+
+// chainingValues is indexed by word and lane.
+type chainingValues [8][hashLaneCount]uint32
+
+var initialValues = func() (values chainingValues) {
+	for word, value := range []uint32{0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19} {
+		for lane := range hashLaneCount {
+			values[word][lane] = value
+		}
+	}
+	return values
+}()
+
+type hashKernel int
+
+const (
+	avx512Kernel hashKernel = iota
+	avx2Kernel
 )
 
 // supportedKernels has the kernels that the CPU supports, fastest first.
-var supportedKernels = func() (kernels []*hashKernel) {
-	if cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW {
-		kernels = append(kernels, &avx512Kernel)
+var supportedKernels = func() (kernels []hashKernel) {
+	if cpu.X86.HasAVX512F {
+		kernels = append(kernels, avx512Kernel)
 	}
-	if cpu.X86.HasAVX2 && hasSHAExtensions() {
-		kernels = append(kernels, &extensionKernel)
+	if cpu.X86.HasAVX2 {
+		kernels = append(kernels, avx2Kernel)
 	}
 	return kernels
 }()
 
-// compressBlocks absorbs blockCount blocks at data[lane*stride] into each lane of state.
-func (k *hashKernel) compressBlocks(state *hashState, data []byte, stride, blockCount int) {
-	switch data = data[:(hashLaneCount-1)*stride+blockCount*sha256.BlockSize]; {
-	case blockCount == 0:
-	case k == &avx512Kernel:
-		compressBlocksAVX512(state, &data[0], stride, blockCount, &hashConstants)
-	default:
-		compressBlocksSHA(state, &data[0], stride, blockCount, &hashConstants)
+// compressBlock absorbs the block at data[lane*stride] into each lane of state.
+func compressBlock(state *chainingValues, data []byte, stride, chunkIndex, size int, flags uint32) {
+	data = data[:(hashLaneCount-1)*stride+blockSize]
+	suffix := [8]uint32{initialValues[0][0], initialValues[1][0], initialValues[2][0], initialValues[3][0], uint32(chunkIndex), 0, uint32(size), flags}
+	if supportedKernels[0] == avx512Kernel {
+		compressBlockAVX512(state, &data[0], stride, &suffix)
+	} else {
+		compressBlockAVX2(state, &data[0], stride, &suffix)
 	}
-}
-
-// hashConstants holds the round constants of SHA-256, then the shuffle that reverses each word.
-var hashConstants = [68]uint32{
-	0x428a2f98, 0x71374491, 0xb5c0fbcf, 0xe9b5dba5, 0x3956c25b, 0x59f111f1, 0x923f82a4, 0xab1c5ed5,
-	0xd807aa98, 0x12835b01, 0x243185be, 0x550c7dc3, 0x72be5d74, 0x80deb1fe, 0x9bdc06a7, 0xc19bf174,
-	0xe49b69c1, 0xefbe4786, 0x0fc19dc6, 0x240ca1cc, 0x2de92c6f, 0x4a7484aa, 0x5cb0a9dc, 0x76f988da,
-	0x983e5152, 0xa831c66d, 0xb00327c8, 0xbf597fc7, 0xc6e00bf3, 0xd5a79147, 0x06ca6351, 0x14292967,
-	0x27b70a85, 0x2e1b2138, 0x4d2c6dfc, 0x53380d13, 0x650a7354, 0x766a0abb, 0x81c2c92e, 0x92722c85,
-	0xa2bfe8a1, 0xa81a664b, 0xc24b8b70, 0xc76c51a3, 0xd192e819, 0xd6990624, 0xf40e3585, 0x106aa070,
-	0x19a4c116, 0x1e376c08, 0x2748774c, 0x34b0bcb5, 0x391c0cb3, 0x4ed8aa4a, 0x5b9cca4f, 0x682e6ff3,
-	0x748f82ee, 0x78a5636f, 0x84c87814, 0x8cc70208, 0x90befffa, 0xa4506ceb, 0xbef9a3f7, 0xc67178f2,
-	0x00010203, 0x04050607, 0x08090a0b, 0x0c0d0e0f,
-}
-
-var initialHashState = [8]uint32{
-	0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19,
 }
 
 func getPrefixLength(nodes []Node) int {
@@ -79,7 +82,7 @@ func hashLeafPrefix(leaves []Node, matrix []uint64, laneCount, rowCount int, sal
 	length := getPrefixLength(leaves)
 	if length > 0 {
 		data := unsafe.Slice((*byte)(unsafe.Pointer(&matrix[0])), 8*len(matrix))
-		hashMessages(leaves[:length], data, 8*laneCount, 8*rowCount, salts, SaltSize)
+		hashMessages(leaves[:length], data, 8*laneCount, 8*rowCount, salts)
 	}
 	return length
 }
@@ -89,52 +92,84 @@ func hashParentPrefix(parents, children []Node) int {
 	length := getPrefixLength(parents)
 	if length > 0 {
 		data := unsafe.Slice((*byte)(unsafe.Pointer(&children[0])), NodeSize*len(children))
-		hashMessages(parents[:length], data, 2*NodeSize, 2*NodeSize, nil, 0)
+		hashMessages(parents[:length], data, 2*NodeSize, 2*NodeSize, nil)
 	}
 	return length
 }
 
-// hashMessages sets digests[i] to the hash of length bytes at data[i*stride], followed by
-// suffixLength bytes at suffixes[i*suffixLength]. len(digests) is a multiple of hashLaneCount.
-func hashMessages(digests []Node, data []byte, stride, length int, suffixes []byte, suffixLength int) {
-	const blockSize = sha256.BlockSize
-	blockCount, remainder := length/blockSize, length%blockSize
-	tailSize := (remainder + suffixLength + 9 + blockSize - 1) / blockSize * blockSize
-	const tailStride = 2 * blockSize
-	var tails [hashLaneCount * tailStride]byte // the last blocks of each message, with their padding
-	var initialState hashState
-	kernel := supportedKernels[0]
-	for lane := range hashLaneCount {
-		tails[lane*tailStride+remainder+suffixLength] = 0x80
-		binary.BigEndian.PutUint64(tails[lane*tailStride+tailSize-8:], uint64(8*(length+suffixLength)))
-		for word, value := range initialHashState {
-			initialState[lane*kernel.laneStride+kernel.wordOffsets[word]] = value
-		}
-	}
+// messageBatch has one message per lane. The first headCount blocks are at heads[lane*stride], and the others in tails.
+type messageBatch struct {
+	tails                   [hashLaneCount * tailStride]byte
+	heads                   []byte
+	stride, headCount, size int
+}
+
+// hashMessages sets digests[i] to the hash of size bytes at data[i*stride], followed by salt i unless salts is nil.
+// len(digests) is a multiple of hashLaneCount.
+func hashMessages(digests []Node, data []byte, stride, size int, salts []byte) {
+	batch := messageBatch{stride: stride, headCount: size / blockSize, size: size + min(len(salts), SaltSize)}
+	var state chainingValues
 	for first := 0; first < len(digests); first += hashLaneCount {
-		state := initialState
-		kernel.compressBlocks(&state, data[first*stride:], stride, blockCount)
+		batch.heads = data[first*stride:]
 		for lane := range hashLaneCount {
-			tail := tails[lane*tailStride:]
-			copy(tail, data[(first+lane)*stride:][blockCount*blockSize:length])
-			copy(tail[remainder:], suffixes[(first+lane)*suffixLength:][:suffixLength])
+			tail := batch.tails[lane*tailStride:]
+			if length := copy(tail, batch.heads[lane*stride:][batch.headCount*blockSize:size]); salts != nil {
+				*(*[SaltSize]byte)(tail[length:]) = [SaltSize]byte(salts[(first+lane)*SaltSize:])
+			}
 		}
-		kernel.compressBlocks(&state, tails[:], tailStride, tailSize/blockSize)
-		batch := (*[hashLaneCount]Node)(digests[first:])
-		for word, offset := range kernel.wordOffsets[:NodeSize/4] {
-			for lane := range batch {
-				binary.BigEndian.PutUint32(batch[lane][4*word:4*word+4], state[offset+lane*kernel.laneStride])
+		batch.hashSubtree(&state, 0, (batch.size+blockSize-1)/blockSize, rootFlag)
+		for lane := range hashLaneCount {
+			digest := &digests[first+lane]
+			for word := 0; word < NodeSize/4; word += 2 {
+				binary.LittleEndian.PutUint64(digest[4*word:], uint64(state[word][lane])|uint64(state[word+1][lane])<<32)
 			}
 		}
 	}
-	clear(tails[:])
+	clear(batch.tails[:])
 }
 
-// hasSHAExtensions needs a CPU with leaf 7 of CPUID, which AVX2 implies. Package cpu lacks this flag.
-func hasSHAExtensions() bool
+// hashSubtree sets state to the chaining values of the blocks from start to end. The last compression also has lastFlags.
+func (b *messageBatch) hashSubtree(state *chainingValues, start, end int, lastFlags uint32) {
+	*state = initialValues
+	if end-start > chunkLength {
+		b.hashParent(state, start, end, lastFlags)
+		return
+	}
+	for block, flags := start, uint32(chunkStartFlag); block < end; block, flags = block+1, 0 {
+		if block == end-1 {
+			flags |= chunkEndFlag | lastFlags
+		}
+		if block < b.headCount {
+			compressBlock(state, b.heads[block*blockSize:], b.stride, start/chunkLength, blockSize, flags)
+		} else {
+			compressBlock(state, b.tails[(block-b.headCount)*blockSize:], tailStride, start/chunkLength, min(b.size-block*blockSize, blockSize), flags)
+		}
+	}
+}
+
+// hashParent is hashSubtree for more than one chunk. The left child has the largest power of two that leaves a right one.
+func (b *messageBatch) hashParent(state *chainingValues, start, end int, lastFlags uint32) {
+	var (
+		children [2]chainingValues
+		blocks   [hashLaneCount * blockSize]byte
+	)
+	middle := start + 1<<(bits.Len(uint(end-start-1))-1)
+	b.hashSubtree(&children[0], start, middle, 0)
+	b.hashSubtree(&children[1], middle, end, 0)
+	for word := range blockSize / 4 {
+		for lane, value := range &children[word/8][word%8] {
+			binary.LittleEndian.PutUint32(blocks[lane*blockSize+4*word:], value)
+		}
+	}
+	compressBlock(state, blocks[:], blockSize, 0, blockSize, parentFlag|lastFlags)
+	clear(children[:]) // a chunk without the salt is not hidden by its hash
+	clear(blocks[:])
+}
+
+// The kernels take the last eight words of the compression function's state as suffix.
 
 //go:noescape
-func compressBlocksAVX512(state *hashState, data *byte, stride, blockCount int, constants *[68]uint32)
+func compressBlockAVX512(state *chainingValues, data *byte, stride int, suffix *[8]uint32)
 
 //go:noescape
-func compressBlocksSHA(state *hashState, data *byte, stride, blockCount int, constants *[68]uint32)
+func compressBlockAVX2(state *chainingValues, data *byte, stride int, suffix *[8]uint32)

@@ -9,7 +9,7 @@ func TestEveryHashKernel(t *testing.T) {
 	defer func() { supportedKernels = all }()
 	for range all {
 		supportedKernels = supportedKernels[1:] // the other tests cover the first kernel
-		t.Run("leaves", TestLeavesAreTruncatedSHA256)
+		t.Run("leaves", TestLeavesAreTruncatedBLAKE3)
 		t.Run("parents", TestPathLeadsToTheRootFromItsOwnIndexOnly)
 	}
 }

@@ -1,10 +1,11 @@
-// Package merkle hashes the columns of the upload proof. A node is a SHA-256 hash cut to 24 bytes.
+// Package merkle hashes the columns of the upload proof. A node is a BLAKE3 hash cut to 24 bytes.
 // A leaf's input is longer than a parent's, which separates the two.
 package merkle
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
+
+	"github.com/zeebo/blake3"
 
 	"blindcohort/internal/protocol/wire"
 )
@@ -33,17 +34,19 @@ func HashLeaves(leaves []Node, matrix []uint64, laneCount, rowCount int, salts [
 			binary.LittleEndian.PutUint64(input[8*row:], value)
 		}
 		copy(input[8*rowCount:], salts[index*SaltSize:][:SaltSize])
-		digest := sha256.Sum256(input)
+		digest := blake3.Sum256(input)
 		leaves[index] = Node(digest[:])
 	}
 }
 
-func hashParent(left, right *Node) Node {
-	var input [2 * NodeSize]byte
-	copy(input[:], left[:])
-	copy(input[NodeSize:], right[:])
-	digest := sha256.Sum256(input[:])
-	return Node(digest[:])
+func hashParents(parents, children []Node) {
+	for index := hashParentPrefix(parents, children); index < len(parents); index++ {
+		var input [2 * NodeSize]byte
+		copy(input[:], children[2*index][:])
+		copy(input[NodeSize:], children[2*index+1][:])
+		digest := blake3.Sum256(input[:])
+		parents[index] = Node(digest[:])
+	}
 }
 
 // HashRoots returns the commitment to the roots of the strata.
@@ -65,10 +68,7 @@ func (t Tree) GetLevel(width int) []Node { return t[width : 2*width] }
 // FillParents computes the levels above the leaves, up to the one of rootCount nodes.
 func (t Tree) FillParents(rootCount int) {
 	for width := len(t) / 4; width >= rootCount; width /= 2 {
-		parents, children := t.GetLevel(width), t.GetLevel(2*width)
-		for index := hashParentPrefix(parents, children); index < width; index++ {
-			parents[index] = hashParent(&children[2*index], &children[2*index+1])
-		}
+		hashParents(t.GetLevel(width), t.GetLevel(2*width))
 	}
 }
 
@@ -80,14 +80,15 @@ func (t Tree) AppendPath(buffer []byte, leafIndex, rootCount int) []byte {
 	return buffer
 }
 
-// ComputeRoot returns the root to which path, a result of [Tree.AppendPath], leads from leaf.
-func ComputeRoot(leaf Node, leafIndex int, path []byte) Node {
-	for ; len(path) > 0; path, leafIndex = path[NodeSize:], leafIndex/2 {
-		if sibling := Node(path); leafIndex%2 == 0 {
-			leaf = hashParent(&leaf, &sibling)
-		} else {
-			leaf = hashParent(&sibling, &leaf)
+// ClimbPaths replaces each of nodes, the leaf with that index in leafIndexes, with the root to which its path leads.
+// The paths are results of [Tree.AppendPath], of one length.
+func ClimbPaths(nodes []Node, leafIndexes []int, paths [][]byte) {
+	children := make([]Node, 2*len(nodes))
+	for level := range len(paths[0]) / NodeSize {
+		for index, node := range nodes {
+			side := leafIndexes[index] >> level & 1
+			children[2*index+side], children[2*index+1-side] = node, Node(paths[index][level*NodeSize:])
 		}
+		hashParents(nodes, children)
 	}
-	return leaf
 }

@@ -2,10 +2,11 @@ package merkle
 
 import (
 	"crypto/rand"
-	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 	"testing"
+
+	"github.com/zeebo/blake3"
 )
 
 func sampleBytes(size int) []byte {
@@ -14,9 +15,9 @@ func sampleBytes(size int) []byte {
 	return data
 }
 
-// The row counts cover every position of the salt within a block of SHA-256.
-func TestLeavesAreTruncatedSHA256(t *testing.T) {
-	const leafCount, laneCount = 35, 24
+// The row counts cover every position of the salt within a block and a chunk, and trees of up to six chunks.
+func TestLeavesAreTruncatedBLAKE3(t *testing.T) {
+	const leafCount, laneCount = 19, 660
 	data, salts, matrix := sampleBytes(8*leafCount*laneCount), sampleBytes(leafCount*SaltSize), make([]uint64, leafCount*laneCount)
 	for index := range matrix {
 		matrix[index] = binary.LittleEndian.Uint64(data[8*index:])
@@ -25,7 +26,7 @@ func TestLeavesAreTruncatedSHA256(t *testing.T) {
 		leaves := make([]Node, leafCount)
 		HashLeaves(leaves, matrix, laneCount, rowCount, salts)
 		for index, leaf := range leaves {
-			expected := sha256.Sum256(slices.Concat(data[8*index*laneCount:][:8*rowCount], salts[index*SaltSize:][:SaltSize]))
+			expected := blake3.Sum256(slices.Concat(data[8*index*laneCount:][:8*rowCount], salts[index*SaltSize:][:SaltSize]))
 			if leaf != Node(expected[:]) {
 				t.Fatalf("leaf %d of %d rows is %x, expected %x", index, rowCount, leaf, expected[:NodeSize])
 			}
@@ -43,7 +44,8 @@ func TestPathLeadsToTheRootFromItsOwnIndexOnly(t *testing.T) {
 	tree.FillParents(rootCount)
 	for index, leaf := range leaves {
 		path, root := tree.AppendPath(nil, index, rootCount), tree.GetLevel(rootCount)[index*rootCount/leafCount]
-		if ComputeRoot(leaf, index, path) != root || ComputeRoot(leaf, index^4, path) == root {
+		nodes := []Node{leaf, leaf} // too few for the vector code, which has filled the tree
+		if ClimbPaths(nodes, []int{index, index ^ 4}, [][]byte{path, path}); nodes[0] != root || nodes[1] == root {
 			t.Fatalf("the path of leaf %d misses its root, or reaches it from another index", index)
 		}
 	}
@@ -51,9 +53,9 @@ func TestPathLeadsToTheRootFromItsOwnIndexOnly(t *testing.T) {
 
 // BenchmarkCoset hashes the tree of one coset of the reference set.
 func BenchmarkCoset(b *testing.B) {
-	tree, matrix, salts := make(Tree, 1024), make([]uint64, 512*112), sampleBytes(512*SaltSize)
+	tree, matrix, salts := make(Tree, 1024), make([]uint64, 512*104), sampleBytes(512*SaltSize)
 	for b.Loop() {
-		HashLeaves(tree.GetLevel(512), matrix, 112, 110, salts)
+		HashLeaves(tree.GetLevel(512), matrix, 104, 101, salts)
 		tree.FillParents(1)
 	}
 }
