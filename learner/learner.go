@@ -33,6 +33,10 @@ type Spec struct {
 	// WeightCount is the length of one model, and Dimension that of [Update.Values].
 	WeightCount int `json:"weight_count"`
 	Dimension   int `json:"dimension"`
+	// SignatureCount is the length of a signature, or 0 if the task does not cluster by signatures.
+	SignatureCount int `json:"signature_count"`
+	// SharedRoundCount is the number of initial steps in which all homes train one model, and servers cluster the signatures.
+	SharedRoundCount int `json:"shared_round_count"`
 	// Parameters is text that only the learner interprets.
 	Parameters string `json:"parameters"`
 }
@@ -45,8 +49,10 @@ type Input struct {
 	Weather  []WeatherDay `json:"weather"`
 	// Step is the position in the training schedule, from 1.
 	Step uint32 `json:"step"`
-	// Models holds the weights of each slot's model. It has only one entry while all homes train a shared model.
+	// Models holds the weights of each slot's model. Without signatures it has only one entry while all homes train a shared model.
 	Models [][]float32 `json:"models"`
+	// Centroids describes the group in each slot. It is empty if the task has no signatures.
+	Centroids []Centroid `json:"centroids,omitempty"`
 	// PublicData is the encoded weather that the operator has published. A program receives only Weather.
 	PublicData []byte `json:"-"`
 	// Measurement is the encoded measurement with its results so far, and is empty in a training round.
@@ -57,7 +63,7 @@ type Input struct {
 type Update struct {
 	// SlotIndex is the home's group: the index in [Input.Models] of the model that the learner has trained.
 	SlotIndex int `json:"slot_index"`
-	// Values has [Spec.Dimension] entries: the gradient, then the encoded loss. The meter clips it to an L2 norm of 1.
+	// Values has [Spec.Dimension] entries: the gradient, the residual of the signature, then the encoded loss. The meter clips it to an L2 norm of 1.
 	Values []float32 `json:"values"`
 }
 

@@ -30,7 +30,7 @@ func newOfflineSession(t *testing.T) offlineSession {
 func (s offlineSession) execute(commandLine string) (string, error) {
 	var output bytes.Buffer
 	root := &cobra.Command{SilenceUsage: true, SilenceErrors: true}
-	root.AddCommand(newAuthorityCommand(), newPlanCommand(), newClusterCommand())
+	root.AddCommand(newAuthorityCommand(), newPlanCommand(), newClusterCommand(), newTrainCommand())
 	root.SetOut(&output)
 	root.SetErr(&output)
 	root.SetArgs(strings.Fields(commandLine))

@@ -13,22 +13,17 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"blindcohort/internal/cli/metercli"
 	"blindcohort/internal/cli/program"
 	"blindcohort/internal/forecasting/evaluate"
-	"blindcohort/internal/forecasting/readings"
-	"blindcohort/internal/forecasting/weather"
 )
 
 const evaluateBallastSize = 128 << 20
 
 // evaluateFlags holds the flags of the evaluate command.
 type evaluateFlags struct {
-	options                          evaluate.Options
-	readingsOptions                  *readings.Options
-	readingsPath, weatherPath        string
+	options evaluate.Options
+	*pilotFlags
 	reportPath, htmlPath             string
-	isSynthetic                      bool
 	trainingHomeCount, testHomeCount int
 }
 
@@ -43,11 +38,8 @@ days than it was trained on. It prints a table and writes a JSON report and an H
   blindcohort evaluate --synthetic --report report.json`,
 		Args: cobra.NoArgs,
 	}
-	f := &evaluateFlags{options: evaluate.NewOptions(), readingsOptions: metercli.AddReadingsFlags(command)}
+	f := &evaluateFlags{options: evaluate.NewOptions(), pilotFlags: addPilotFlags(command)}
 	flags, o := command.Flags(), &f.options
-	flags.StringVar(&f.readingsPath, "readings", "", "`file` with the readings of several homes")
-	flags.StringVar(&f.weatherPath, "weather", "", "CSV `file` with the columns timestamp,temperature_c[,irradiance]")
-	flags.BoolVar(&f.isSynthetic, "synthetic", false, "use a synthetic fleet in place of --readings")
 	flags.IntVar(&f.trainingHomeCount, "synthetic-training-homes", 10_000, "number of synthetic homes to train on")
 	flags.IntVar(&f.testHomeCount, "synthetic-test-homes", 2000, "number of synthetic homes to test on")
 	flags.StringVar(&f.reportPath, "report", "", "`file` for the JSON report")
@@ -63,9 +55,6 @@ days than it was trained on. It prints a table and writes a JSON report and an H
 	flags.IntVar(&o.SampleCount, "sample-count", o.SampleCount, "largest number of homes to train in a round; their sums are scaled up")
 	flags.Uint64Var(&o.Seed, "seed", o.Seed, "seed of the initial weights, the noise and the synthetic fleet")
 	flags.IntVar(&o.SeedCount, "seed-count", o.SeedCount, "number of trainings, with consecutive seeds from --seed; the report gives their mean and range")
-	command.MarkFlagsOneRequired("readings", "synthetic")
-	command.MarkFlagsMutuallyExclusive("readings", "synthetic")
-	command.MarkFlagsMutuallyExclusive("weather", "synthetic")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return f.run(command.Context(), command.OutOrStdout(), command.ErrOrStderr())
 	}
@@ -110,52 +99,24 @@ func printEvaluateProgress(w io.Writer, method string, finishedRoundCount, total
 
 // checkOutputPaths refuses, before the training starts, a report that cannot or must not be written.
 func (f *evaluateFlags) checkOutputPaths() error {
-	readingsFile, weatherFile := program.PathArgument{Name: "--readings", Path: f.readingsPath}, program.PathArgument{Name: "--weather", Path: f.weatherPath}
 	reportFile := program.PathArgument{Name: "--report", Path: f.reportPath}
 	return cmp.Or(
-		program.CheckDistinctFile(reportFile, readingsFile, weatherFile),
-		program.CheckDistinctFile(program.PathArgument{Name: "--html", Path: f.htmlPath}, readingsFile, weatherFile, reportFile),
+		program.CheckDistinctFile(reportFile, f.listPaths()...),
+		program.CheckDistinctFile(program.PathArgument{Name: "--html", Path: f.htmlPath}, append(f.listPaths(), reportFile)...),
 		evaluationFormat.Check(f.reportPath),
 		evaluationPageFormat.Check(f.htmlPath))
 }
 
-// loadWeather reads the weather in the homes' local time. Without --time-zone, the offsets of the readings define that.
-func (f *evaluateFlags) loadWeather(file *readings.File) (*weather.Series, error) {
-	if zone := f.readingsOptions.TimeZone; zone != nil {
-		return weather.Load(f.weatherPath, zone)
-	}
-	clock := weather.ReadingsClock{First: weather.DateOf(file.Hourly()[0].Start), HasSeveralOffsets: file.HasSeveralOffsets()}
-	for _, home := range file.Hourly() {
-		clock.First = min(clock.First, weather.DateOf(home.Start))
-		if last := weather.DateOf(home.Date(home.DayCount() - 1)); last > clock.Last {
-			clock.Last = last
-			_, clock.LastOffsetSeconds = home.Start.Zone()
-		}
-	}
-	return weather.LoadBesideReadings(f.weatherPath, clock)
-}
-
-func (f *evaluateFlags) loadDataset(ctx context.Context, warnings io.Writer) (*evaluate.Dataset, error) {
+func (f *evaluateFlags) loadDataset(ctx context.Context, warnings io.Writer) (_ *evaluate.Dataset, err error) {
 	if f.isSynthetic {
 		return evaluate.NewSynthetic(ctx, f.options.Seed, f.trainingHomeCount, f.testHomeCount)
 	}
-	file, err := readings.Load(f.readingsPath, *f.readingsOptions)
+	if f.options.Holidays, err = loadHolidays(f.holidaysPath); err != nil {
+		return nil, err
+	}
+	homes, series, err := f.loadFiles(warnings)
 	if err != nil {
 		return nil, err
 	}
-	printReadingsWarnings(warnings, f.readingsPath, file)
-	var series *weather.Series
-	if f.weatherPath != "" {
-		if series, err = f.loadWeather(file); err != nil {
-			return nil, err
-		}
-		printWeatherWarning(warnings, f.weatherPath, series)
-	}
-	return evaluate.NewPilot(f.readingsPath, file.Hourly(), series)
-}
-
-func printWeatherWarning(w io.Writer, path string, series *weather.Series) {
-	if warning := series.DescribeIncompleteDays(); warning != "" {
-		fmt.Fprintf(w, "warning: %s: %s\n", path, warning)
-	}
+	return evaluate.NewPilot(f.readingsPath, homes, series)
 }

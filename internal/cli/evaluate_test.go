@@ -71,7 +71,7 @@ func TestWeatherInUTCNeedsOneOffsetOrATimeZone(t *testing.T) {
 			}
 		}
 		s.requireNoError(errors.Join(os.WriteFile("pilot.csv", pilotText, 0o600), os.WriteFile("weather.csv", weatherText, 0o600)))
-		flags := evaluateFlags{readingsPath: "pilot.csv", weatherPath: "weather.csv", readingsOptions: &readings.Options{TimeZone: c.zone}}
+		flags := evaluateFlags{pilotFlags: &pilotFlags{readingsPath: "pilot.csv", weatherPath: "weather.csv", readingsOptions: &readings.Options{TimeZone: c.zone}}}
 		if _, err := flags.loadDataset(t.Context(), io.Discard); !errors.Is(err, c.expected) {
 			t.Errorf("offset %d h, zone %v: error is %v, expected %v", c.middleOffsetHours, c.zone, err, c.expected)
 		}
@@ -97,7 +97,7 @@ func TestWeatherWithOtherOffsetsNeedsATimeZone(t *testing.T) {
 			}
 		}
 		s.requireNoError(errors.Join(os.WriteFile("pilot.csv", pilotText, 0o600), os.WriteFile("weather.csv", weatherText, 0o600)))
-		flags := evaluateFlags{readingsPath: "pilot.csv", weatherPath: "weather.csv", readingsOptions: &readings.Options{TimeZone: flagZone}}
+		flags := evaluateFlags{pilotFlags: &pilotFlags{readingsPath: "pilot.csv", weatherPath: "weather.csv", readingsOptions: &readings.Options{TimeZone: flagZone}}}
 		dataset, err := flags.loadDataset(t.Context(), io.Discard)
 		if err != nil {
 			return "", err

@@ -27,15 +27,17 @@ Revoked certificates stop working at once, on every replica that the command rea
 operator's trust file, which it updates. That happens only after the coordinator has accepted the task.
 Without a leader, a revocation therefore needs --force-keyring.`,
 		Example: `  blindcohort operator task authority/task.bin --cluster cluster
-  blindcohort operator task authority/task.bin --restore models.backup --cluster cluster`,
+  blindcohort operator task authority/task.bin --restore models.backup --cluster cluster
+  blindcohort operator task authority/task.bin --initial-models pilot.models --cluster cluster`,
 		Args: cobra.ExactArgs(1),
 	}
 	backupPath := command.Flags().String("restore", "", "continue from the models in this backup `file`; the default --timeout is then 10m")
 	discardModels := command.Flags().Bool("discard-models", false, "start from untrained models")
 	weightsPath := command.Flags().String("initial-weights", "", "the untrained model: a JSON `file` with one array of weights (default: random ones for the built-in forecaster)")
+	modelsPath := command.Flags().String("initial-models", "", "replace the models by those in this `file`: an output of \"train\", or a backup with another slot count")
 	forceKeyring := command.Flags().Bool("force-keyring", false, "apply the task's revocations of certificates and receipt keys even if the coordinator refuses the task or does not answer")
 	command.MarkFlagsMutuallyExclusive("restore", "discard-models")
-	command.MarkFlagsMutuallyExclusive("restore", "initial-weights")
+	command.MarkFlagsMutuallyExclusive("restore", "initial-weights", "initial-models")
 	command.PreRun = func(_ *cobra.Command, arguments []string) {
 		connection.taskPath = arguments[0]
 		if *backupPath != "" { // a replica that falls silent holds an attempt for as long as a slow upload would take
@@ -54,6 +56,8 @@ Without a leader, a revocation therefore needs --force-keyring.`,
 		switch {
 		case *backupPath != "":
 			change.Backup, err = operator.LoadBackup(*backupPath)
+		case command.Flags().Changed("initial-models"):
+			err = operator.LoadInitialModels(change, *modelsPath)
 		case command.Flags().Changed("initial-weights"):
 			err = session.LoadInitialWeights(ctx, change, *weightsPath)
 		case models.IsForecaster(task.Policy.Recipe.Name):

@@ -2,10 +2,12 @@ package cli
 
 import (
 	"bytes"
+	"errors"
 	"io"
 
 	"blindcohort/internal/cli/program"
 	"blindcohort/internal/platform/outputfile"
+	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/protocol/policy"
 	"blindcohort/internal/protocol/wire"
 )
@@ -27,6 +29,17 @@ var (
 	taskFormat = outputfile.Format{
 		Name:    "a task file",
 		Matches: outputfile.MatchDecodable(func(data []byte) error { return wire.Unmarshal(data, new(policy.Task)) }),
+	}
+	// pretrainedFormat replaces no backup of a cluster, whose version is never 0.
+	pretrainedFormat = outputfile.Format{
+		Name: "an output of `train`",
+		Matches: outputfile.MatchDecodable(func(data []byte) error {
+			var backup control.Backup
+			if err := wire.Unmarshal(data, &backup); err != nil || backup.Version == 0 {
+				return err
+			}
+			return errors.New("the file is a backup")
+		}),
 	}
 
 	// newFileFormat replaces not even an earlier output, which may be the only copy of a key or of another batch.

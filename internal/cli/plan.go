@@ -13,6 +13,7 @@ import (
 
 	"blindcohort/internal/cli/program"
 	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/forecasting/calendar"
 	"blindcohort/internal/forecasting/models"
 	"blindcohort/internal/learning/recipe"
 	"blindcohort/internal/protocol/policy"
@@ -37,6 +38,7 @@ Refuses an unsafe or impossible choice, and says what to change.`,
 	flags.SortFlags = false
 	addPlanFlags(flags, &request)
 	stolenKeyBound := flags.Int("stolen-key-bound", 0, "meters that may collude with breached servers (default: up to 1% of the smallest roster in a round)")
+	holidaysPath := flags.String("holidays", "", holidaysUsage)
 	outputPath := flags.StringP("output", "o", "", "the policy file to create")
 	isJSON := flags.Bool("json", false, "print the report as JSON")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -46,9 +48,13 @@ Refuses an unsafe or impossible choice, and says what to change.`,
 		if flags.Changed("stolen-key-bound") {
 			request.Policy.StolenKeyBound = stolenKeyBound
 		}
-		report, err := sizeWithModel(request)
+		holidays, err := loadHolidays(*holidaysPath)
 		if err != nil {
-			return explainModelLimit(request, err)
+			return err
+		}
+		report, err := sizeWithModel(request, holidays)
+		if err != nil {
+			return explainModelLimit(request, holidays, err)
 		}
 		if *outputPath != "" {
 			if err := writePlannedPolicy(*outputPath, &report.Policy); err != nil {
@@ -106,23 +112,27 @@ func checkPlanFlags(flags *pflag.FlagSet) (err error) {
 	return err
 }
 
-func sizeWithModel(request sizing.Request) (*sizing.Report, error) {
-	if err := completeModel(&request.Model); err != nil {
+func sizeWithModel(request sizing.Request, holidays calendar.Holidays) (*sizing.Report, error) {
+	if err := completeModel(&request.Model, holidays); err != nil {
 		return nil, err
 	}
 	if request.Policy.ProfileYears > 0 && !models.IsForecaster(request.Model.Name) {
 		return nil, errors.New("--profile-years needs the built-in forecaster, not --model-name")
 	}
-	return sizing.Size(request)
+	report, err := sizing.Size(request)
+	if err == nil && models.IsForecaster(request.Model.Name) {
+		report.Policy.Recipe = models.ScaleRates(report.Policy.Recipe, models.ComputeRateFactor(request.FleetSize, models.TrainingDayCount))
+	}
+	return report, err
 }
 
 // explainModelLimit replaces cause, the error of request, by the largest --parameter-count with which request succeeds, if a smaller
 // one does. That limit depends on the roster and the noise, and is usually far below the one of the encoding.
-func explainModelLimit(request sizing.Request, cause error) error {
+func explainModelLimit(request sizing.Request, holidays calendar.Holidays, cause error) error {
 	requestedCount := request.Model.WeightCount
 	fails := func(weightCount int) bool {
 		request.Model.WeightCount = weightCount
-		_, err := sizeWithModel(request)
+		_, err := sizeWithModel(request, holidays)
 		return err != nil
 	}
 	if requestedCount <= models.MinParameterCount || fails(models.MinParameterCount) {
@@ -136,14 +146,17 @@ func explainModelLimit(request sizing.Request, cause error) error {
 }
 
 // completeModel replaces a model without a name by the built-in forecaster of about that size.
-func completeModel(model *recipe.Model) error {
+func completeModel(model *recipe.Model, holidays calendar.Holidays) error {
 	switch {
 	case model.Name == "" && model.Parameters != "":
 		return errors.New("--model-parameters needs --model-name")
 	case model.Name == "":
 		network, err := models.SelectParameters(model.WeightCount)
+		network.Holidays = holidays
 		*model = network.DescribeModel()
 		return err
+	case holidays != nil:
+		return errors.New("--holidays applies only to the built-in forecaster; pass them to your own model in --model-parameters")
 	case model.WeightCount == 0:
 		return errors.New("--model-name needs --parameter-count, the number of weights in that model")
 	}

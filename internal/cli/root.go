@@ -27,6 +27,7 @@ var commandConstructors = []func() *cobra.Command{
 	newAuthorityCommand,
 	newCheckCommand,
 	newEvaluateCommand,
+	newTrainCommand,
 	newPlanCommand,
 	newSimulateCommand,
 	newSimulateLoadCommand,

@@ -3,6 +3,7 @@ package operator
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 
@@ -10,6 +11,27 @@ import (
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/control"
 )
+
+// LoadInitialModels makes every slot of change start from the model of the backup at path, or from the one that its slots
+// have in common.
+func LoadInitialModels(change *control.TaskChange, path string) error {
+	backup, err := LoadBackup(path)
+	if err != nil {
+		return fmt.Errorf("read the initial models: %w", err)
+	}
+	source, target := backup.Optimizer.Recipe(), change.Task.Policy.Recipe
+	switch {
+	case source.Name != target.Name || source.WeightCount != target.WeightCount:
+		return fmt.Errorf("%s holds the model %q of %d weights, and the task trains %q of %d; use the same --parameter-count for both",
+			path, source.Name, source.WeightCount, target.Name, target.WeightCount)
+	case source.HasSameShape(target) && source.SlotCount > 1:
+		return fmt.Errorf("%s has the task's %d slots; pass it to --restore, which keeps each group's model", path, source.SlotCount)
+	case !change.Task.Policy.IsModelFree():
+		return errors.New("an earlier release has signed the task; sign its policy again with `blindcohort authority task`")
+	}
+	change.DiscardModels, change.InitialWeights = true, backup.Optimizer.CopyMeanModel()
+	return target.CheckWeights(change.InitialWeights)
+}
 
 // LoadInitialWeights sets the initial weights of change to the JSON array in the file at path. It fails if the cluster would
 // continue from its own models instead.

@@ -110,11 +110,19 @@ func (s *simulation) scoreBaselines(ctx context.Context) (err error) {
 }
 
 func (s *simulation) scoreBaseline(ctx context.Context, method baseline) (float64, error) {
-	training, err := models.NewRecipe(method.slotCount, s.scenario.RoundCount, s.scenario.ParameterCount)
+	set, err := s.trainBaseline(ctx, method)
 	if err != nil {
 		return 0, err
 	}
-	set, err := evaluate.Train(ctx, evaluate.Training{
+	return s.scoreModels(ctx, set, method.usesTrueGroups)
+}
+
+func (s *simulation) trainBaseline(ctx context.Context, method baseline) (*models.Set, error) {
+	training, err := models.NewRecipe(method.slotCount, s.scenario.RoundCount, s.scenario.ParameterCount)
+	if err != nil {
+		return nil, err
+	}
+	return evaluate.Train(ctx, evaluate.Training{
 		Recipe:        training,
 		Seed:          s.task.Policy.Seed,
 		UseTrueGroups: method.usesTrueGroups,
@@ -131,8 +139,4 @@ func (s *simulation) scoreBaseline(ctx context.Context, method baseline) (float6
 			return result, err
 		},
 	})
-	if err != nil {
-		return 0, err
-	}
-	return s.scoreModels(ctx, set, method.usesTrueGroups)
 }

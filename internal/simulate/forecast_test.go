@@ -2,21 +2,20 @@ package simulate
 
 import (
 	"os"
-	"strings"
 	"testing"
 
 	"blindcohort/internal/protocol/policy"
 	"blindcohort/internal/simulate/report"
 )
 
-// The test passes only while the scenario misses its min_gap_closure. It trains without encryption, and a sample
-// stands for each round's meters, with the noise of all of them. journal/gap-closure.md compares it with a full run.
-func TestKnownIssueLearnedScenarioMissesGapClosure(t *testing.T) {
+// The test trains without encryption, and a sample stands for each round's meters, with the noise of all of them.
+// journal/signature-clustering.md has the full runs.
+func TestLearnedScenarioFindsGroupsAndClosesTheGap(t *testing.T) {
 	t.Parallel()
 	if testing.Short() {
 		t.Skip("trains three sets of models for 50 rounds")
 	}
-	const sampleCount = 1000
+	const sampleCount = 400
 	checkError := func(err error) {
 		t.Helper()
 		if err != nil {
@@ -36,18 +35,19 @@ func TestKnownIssueLearnedScenarioMissesGapClosure(t *testing.T) {
 		checkError(err)
 		return mae
 	}
+	set, err := s.trainBaseline(t.Context(), baseline{slotCount: s.scenario.SlotCount, isPrivate: true, sampleCount: sampleCount})
+	checkError(err)
 	mae := &report.ForecastMAE{
 		Shared: scoreMethod(baseline{slotCount: 1}),
 		Oracle: scoreMethod(baseline{slotCount: len(s.scenario.Groups), usesTrueGroups: true}),
-		System: scoreMethod(baseline{slotCount: s.scenario.SlotCount, isPrivate: true}),
 	}
+	mae.System, err = s.scoreModels(t.Context(), set, false)
+	checkError(err)
+	agreement, err := s.scoreSlots(t.Context(), set)
+	checkError(err)
 	s.report.ForecastMAE = mae
-	violations := s.report.Finish().Violations
-	t.Logf("violations: %q", violations)
-	if mae.System >= mae.Shared {
-		t.Errorf("the errors are %+v, expected the private group models to beat the shared model", *mae)
-	}
-	if len(violations) != 1 || !strings.HasSuffix(violations[0], "below min_gap_closure 0.5") {
-		t.Errorf("the errors are %+v, expected only the known miss of min_gap_closure 0.5; if it is fixed, remove it from the known issues", *mae)
+	t.Logf("the errors are %+v and the agreement is %+v", *mae, *agreement)
+	if violations := s.report.Finish().Violations; len(violations) > 0 || agreement.Purity < 0.83 || agreement.AdjustedRandIndex < 0.65 {
+		t.Errorf("the violations are %q, expected none, with a purity of 0.83 and an adjusted Rand index of 0.65", violations)
 	}
 }

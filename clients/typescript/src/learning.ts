@@ -24,6 +24,8 @@ export interface Models {
   isShared: boolean;
   /** Indexed by slot, then by parameter. */
   weights: number[][];
+  /** One per slot, or none if the recipe has no signatures. A size of 0 marks a slot without a group. */
+  centroids: { size: number; values: number[] }[];
 }
 
 export interface QuantizedUpdate {
@@ -36,9 +38,11 @@ export function checkRecipe(recipe: Recipe): void {
   checkRange("round_count", recipe.roundCount, 1, 2 ** 20);
   checkRange("shared_round_count", recipe.sharedRoundCount, 0, recipe.roundCount);
   checkRange("weight_count", recipe.weightCount, 1, 2 ** 17);
+  checkRange("signature_count", recipe.signatureCount, 0, 1024);
   checkRange("metric_count", recipe.metricCount, 1, 1);
   checkRange("shared_rate", recipe.sharedRate, 0, 1);
   checkRange("group_rate", recipe.groupRate, 0, 1);
+  checkRange("momentum", recipe.momentum, 0, 0.875);
   checkRange("weight_limit", recipe.weightLimit, 1, 1024);
   checkRange("weight_decay", recipe.weightDecay, 0, 1);
   checkRange("size of parameters", Buffer.byteLength(recipe.parameters), 0, 8192);
@@ -50,14 +54,16 @@ export function decodeModels(encoding: Buffer, recipe: Recipe): Models {
   const count = recipe.weightCount;
   const computeSize = (bitCount: number) =>
     Math.ceil(count / BLOCK_LENGTH) + Math.ceil((count * bitCount) / 8);
+  const centroidSize = recipe.signatureCount > 0 ? 4 + 2 * recipe.signatureCount : 0;
   const defineSet = (meanSize: number, slotSize: number) =>
     defineStruct({
       isShared: bool,
       mean: defineFixedBytes(meanSize),
       slots: defineFixedBytes(recipe.slotCount * slotSize),
+      groups: defineFixedBytes(recipe.slotCount * centroidSize),
     });
   const codec = defineVersion1Or2(defineSet(0, computeSize(8)), defineSet(computeSize(8), computeSize(5)));
-  const { isVersion1, isShared, mean, slots } = decodeMessage(codec, encoding);
+  const { isVersion1, isShared, mean, slots, groups } = decodeMessage(codec, encoding);
   const weights = Array.from({ length: recipe.slotCount }, (_, slot) => {
     const blocks = slots.subarray((slot * slots.length) / recipe.slotCount);
     return Array.from({ length: count }, (_, index) =>
@@ -66,7 +72,14 @@ export function decodeModels(encoding: Buffer, recipe: Recipe): Models {
         : Math.fround(decodeAbsolute(mean, index) + decodeDifference(blocks, index)),
     );
   });
-  return { isShared, weights };
+  const centroids = Array.from({ length: centroidSize > 0 ? recipe.slotCount : 0 }, (_, slot) => ({
+    size: groups.readUInt32BE(slot * centroidSize),
+    values: Array.from(
+      { length: recipe.signatureCount },
+      (_, index) => groups.readInt16BE(slot * centroidSize + 4 + 2 * index) / 4096,
+    ),
+  }));
+  return { isShared: isShared && centroidSize === 0, weights, centroids };
 }
 
 /** Returns the step and the level of the weight at `index`, in blocks with `bitCount` bits per level. */

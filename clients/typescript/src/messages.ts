@@ -50,6 +50,7 @@ const RecipeFields = defineStruct({
   kind: string,
   name: string,
   weightCount: int,
+  signatureCount: int,
   parameters: string,
   metricCount: int,
   slotCount: int,
@@ -57,6 +58,7 @@ const RecipeFields = defineStruct({
   sharedRoundCount: int,
   sharedRate: f32,
   groupRate: f32,
+  momentum: f32,
   weightLimit: f32,
   weightDecay: f32,
 });

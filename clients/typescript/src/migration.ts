@@ -51,7 +51,9 @@ export const Version1Recipe: Codec<Recipe> = {
       name: `forecaster-${hiddenCount}x${contextCount}`,
       weightCount: hiddenCount * (contextCount + 52) + 96,
       parameters: JSON.stringify(parameters),
+      signatureCount: 0,
       metricCount: 1,
+      momentum: Math.fround(0.8),
       weightLimit: 64,
       weightDecay: Math.fround(0.1),
     };

@@ -68,7 +68,8 @@ export interface Parameters extends Spec, Quantization, HeaderLayout {
 
 export function createSpec(policy: Policy, rosterSize: number): Spec {
   const { seed, minRosterSize, maxRosterSize, noiseMultiplier, minUploadFraction, recipe } = policy;
-  const shape = { slotCount: recipe.slotCount, dimension: recipe.weightCount + recipe.metricCount };
+  const dimension = recipe.weightCount + recipe.signatureCount + recipe.metricCount;
+  const shape = { slotCount: recipe.slotCount, dimension };
   return {
     seed,
     minRosterSize,

@@ -21,9 +21,9 @@ const { models, rotations, quantizations } = loadVectors("learning") as {
     >)[];
 };
 
-for (const { name, encoding, recipe, isShared, weights } of models) {
+for (const { name, encoding, recipe, isShared, weights, centroids } of models) {
   test(`learning.json: models, ${name}`, () => {
-    assert.deepEqual(decodeModels(decodeHex(encoding), recipe), { isShared, weights });
+    assert.deepEqual(decodeModels(decodeHex(encoding), recipe), { isShared, weights, centroids });
     assert.throws(() => decodeModels(decodeHex(`${encoding}00`), recipe), ValidationError);
     assert.throws(() => decodeModels(decodeHex(`03${encoding.slice(2)}`), recipe), ValidationError);
   });

@@ -116,7 +116,7 @@ var methodMeanings = map[string]string{
 	MethodSharedPrivate:      "One model for all homes, trained with privacy noise.",
 	MethodSharedFineTuned:    "The private shared model, trained further on each meter with its own readings.",
 	MethodOracle:             "One model per true group, without noise. Only a synthetic fleet has true groups.",
-	MethodClustered:          "One model per slot, without noise. Each home chooses the slot whose model fits it best.",
+	MethodClustered:          "One model per slot, without noise. Homes are clustered by their load signatures, and mix the models that fit them best.",
 	MethodClusteredPrivate:   "One model per slot, trained with privacy noise. These are the models that a deployment publishes.",
 	MethodClusteredFineTuned: "The private group models, trained further on each meter. This is what a deployed meter forecasts with.",
 }

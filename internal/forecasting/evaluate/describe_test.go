@@ -14,7 +14,7 @@ import (
 func runShortPilot(t *testing.T, options Options) (*Report, string) {
 	homes := newPilotHomes(6)
 	for index := range homes {
-		homes[index].KWh = homes[index].KWh[:20*24]
+		homes[index].KWh = homes[index].KWh[:18*24]
 	}
 	d, err := NewPilot("pilot", homes, nil)
 	if err != nil {

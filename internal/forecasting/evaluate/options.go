@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 
 	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/forecasting/calendar"
 	"blindcohort/internal/forecasting/models"
 	"blindcohort/internal/learning/recipe"
 	"blindcohort/internal/protocol/policy"
@@ -19,8 +20,6 @@ const (
 	// stolenKeyDivisor gives the largest stolen-key bound that a policy has by default, and so the
 	// most noise.
 	stolenKeyDivisor = 100
-	// fullRateDayCount is the number of home-days from which a data set supports the recipe's rates.
-	fullRateDayCount = 1_000_000
 )
 
 // Options describes the deployment whose training [Run] reproduces.
@@ -40,6 +39,8 @@ type Options struct {
 	Seed          uint64    `json:"seed"`
 	// SeedCount is the number of times that every method is trained, with consecutive seeds from Seed.
 	SeedCount int `json:"seed_count"`
+	// Holidays count as Sundays in every method that trains a model.
+	Holidays calendar.Holidays `json:"holidays,omitempty"`
 	// OnProgress, if not nil, is called after each round.
 	OnProgress func(method string, finishedRoundCount, totalRoundCount int) `json:"-"`
 }
@@ -63,7 +64,7 @@ func NewOptions() Options {
 
 // Validate reports the first option that is out of range.
 func (o Options) Validate() error {
-	r, err := models.NewRecipe(o.SlotCount, o.RoundCount, 0)
+	r, err := o.newRecipe(o.SlotCount)
 	if err != nil {
 		return err
 	}
@@ -131,10 +132,24 @@ func (o Options) deriveNoise(r recipe.Recipe, epsilon float64, rosterSize int) (
 	})
 }
 
-// computeRateFactor returns the factor for the server's learning rates. A pilot has far fewer
-// distinct days than a fleet, and the full rates would memorize them.
 func (f fold) computeRateFactor() float64 {
-	return min(1, math.Sqrt(float64(f.countTrainingDays())/fullRateDayCount))
+	return models.ComputeRateFactor(len(f.training), float64(f.countTrainingDays())/float64(max(len(f.training), 1)))
+}
+
+// sampleRound returns a round of at most count random training homes.
+func (f fold) sampleRound(random *rand.Rand, count int) Round {
+	order := random.Perm(len(f.training))
+	return Round{ParticipantCount: min(count, len(order)), GetParticipant: func(index int) Participant { return f.training[order[index]] }}
+}
+
+// newRecipe returns the default recipe with the holidays of o.
+func (o Options) newRecipe(slotCount int) (recipe.Recipe, error) {
+	p, err := models.SelectParameters(0)
+	if err != nil {
+		return recipe.Recipe{}, err
+	}
+	p.Holidays = o.Holidays
+	return recipe.New(p.DescribeModel(), slotCount, o.RoundCount)
 }
 
 // variant is one way to train.
@@ -146,24 +161,18 @@ type variant struct {
 
 // trainFold trains one variant on the training homes of f.
 func (o Options) trainFold(ctx context.Context, d *Dataset, f fold, v variant, onRound RoundObserver) (*models.Set, error) {
-	r, err := models.NewRecipe(v.slotCount, o.RoundCount, 0)
+	r, err := o.newRecipe(v.slotCount)
 	if err != nil {
 		return nil, err
 	}
-	r.SharedRate *= float32(f.computeRateFactor())
-	r.GroupRate *= float32(f.computeRateFactor())
+	r = models.ScaleRates(r, f.computeRateFactor())
 
 	rosterSizes := o.computeRosterSizes()
 	random := rand.New(rand.NewPCG(o.Seed, 0))
 	training := Training{Recipe: r, Seed: NewSeed(o.Seed), UseTrueGroups: v.useTrueGroups, OnRound: onRound}
 	training.GetRound = func(number uint32) (round Round, err error) {
-		order := random.Perm(len(f.training))
-		round = Round{
-			ParticipantCount: min(o.SampleCount, len(f.training), rosterSizes[number-1]),
-			GetParticipant:   func(index int) Participant { return f.training[order[index]] },
-			ContributorCount: rosterSizes[number-1],
-			Weather:          d.weather,
-		}
+		round = f.sampleRound(random, min(o.SampleCount, rosterSizes[number-1]))
+		round.ContributorCount, round.Weather = rosterSizes[number-1], d.weather
 		if v.epsilon > 0 {
 			round.Noise, err = o.deriveNoise(r, v.epsilon, round.ContributorCount)
 		}

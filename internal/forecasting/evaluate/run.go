@@ -112,7 +112,7 @@ func (c *comparison) scoreMethods(ctx context.Context, methods map[string]method
 }
 
 func (c *comparison) scoreBaselines(ctx context.Context) error {
-	r, err := models.NewRecipe(1, 1, 0)
+	r, err := c.newRecipe(1)
 	if err != nil {
 		return err
 	}

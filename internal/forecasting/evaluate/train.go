@@ -43,14 +43,10 @@ type Participant struct {
 
 // Noise is the privacy mechanism of one round. *lattice.Parameters implements it.
 type Noise interface {
-	ClipNorm() int
+	optimizer.Noise
 	CoordinateBound() int
-	// NoiseSigma is the deviation of the noise that each meter adds to each value.
-	NoiseSigma() float64
 	// GetRoundingVariance is the variance that encryption adds to each value of a meter, but not to its counts.
 	GetRoundingVariance() float64
-	// ReleaseThreshold is the noised group size from which a slot is released.
-	ReleaseThreshold(contributorCount int) float64
 }
 
 // Round says who trains in one round.
@@ -98,6 +94,14 @@ func NewSeed(number uint64) (seed [32]byte) {
 
 // Train runs all rounds on all cores and returns the models as the last round publishes them.
 func Train(ctx context.Context, training Training) (*models.Set, error) {
+	state, err := trainState(ctx, training)
+	if err != nil {
+		return nil, err
+	}
+	return models.Decode(training.Recipe, state.EncodeModels())
+}
+
+func trainState(ctx context.Context, training Training) (*optimizer.State, error) {
 	if err := training.Recipe.Validate(); err != nil {
 		return nil, err
 	}
@@ -116,7 +120,7 @@ func Train(ctx context.Context, training Training) (*models.Set, error) {
 		if err != nil {
 			return nil, err
 		}
-		input := forecast.Input{Round: number, Models: published, Weather: round.Weather}
+		input := forecast.Input{Round: number, SharedRoundCount: training.Recipe.SharedRoundCount, Models: published, Weather: round.Weather}
 		sums, err := training.sumContributions(ctx, round, input)
 		if err != nil {
 			return nil, err
@@ -126,8 +130,7 @@ func Train(ctx context.Context, training Training) (*models.Set, error) {
 				sums[slot].dishonest = round.SumDishonestUploads(input, slot, sums[slot].values)
 			}
 		}
-		clipNorm, _ := round.getBounds()
-		metrics := state.Apply(number, training.releaseTotals(round, sums, random), clipNorm)
+		metrics := state.Apply(number, training.releaseTotals(round, sums, random), round.describeMechanism())
 		if published, err = models.Decode(training.Recipe, state.EncodeModels()); err != nil {
 			return nil, err
 		}
@@ -135,7 +138,7 @@ func Train(ctx context.Context, training Training) (*models.Set, error) {
 			training.OnRound(number, metrics, published)
 		}
 	}
-	return published, nil
+	return state, nil
 }
 
 func (r Round) getBounds() (clipNorm, coordinateBound int) {
@@ -143,6 +146,13 @@ func (r Round) getBounds() (clipNorm, coordinateBound int) {
 		return exactClipNorm, exactClipNorm
 	}
 	return r.Noise.ClipNorm(), r.Noise.CoordinateBound()
+}
+
+func (r Round) describeMechanism() optimizer.Mechanism {
+	if r.Noise == nil {
+		return optimizer.Mechanism{ClipNorm: exactClipNorm}
+	}
+	return optimizer.NewMechanism(r.Noise, max(r.ParticipantCount, r.ContributorCount))
 }
 
 // slotSum is the running total of one slot.
@@ -186,15 +196,12 @@ func (t Training) sumContributions(ctx context.Context, round Round, input forec
 
 // trainParticipant returns no values for a home that cannot train, which contributes zeros as on a meter.
 func (t Training) trainParticipant(ctx context.Context, participant Participant, input forecast.Input) learner.Update {
-	trainer := forecast.NewLearner(participant.Home, forecast.WithSeed(participant.Seed))
-	if !t.UseTrueGroups || input.Models.IsShared {
-		trained, _ := trainer.Train(ctx, input)
-		return trained
+	options := []forecast.Option{forecast.WithSeed(participant.Seed)}
+	if t.UseTrueGroups && !input.Models.IsShared {
+		options = append(options, forecast.WithSlot(participant.Group%t.Recipe.SlotCount))
 	}
-	slot := participant.Group % t.Recipe.SlotCount
-	input.Models = input.Models.SelectModel(slot)
-	trained, _ := trainer.Train(ctx, input)
-	return learner.Update{SlotIndex: slot, Values: trained.Values}
+	trained, _ := forecast.NewLearner(participant.Home, options...).Train(ctx, input)
+	return trained
 }
 
 // releaseTotals adds the noise of all contributors to sums and applies the release threshold.

@@ -88,7 +88,7 @@ func TestTrainMatchesEncryptedPath(t *testing.T) {
 					releaseCount++
 				}
 			}
-			state.Apply(number, totals, parameters.ClipNorm())
+			state.Apply(number, totals, optimizer.NewMechanism(parameters, meterCount))
 			decrypted, err := models.Decode(r, state.EncodeModels())
 			if err != nil || !reflect.DeepEqual(decrypted, published) {
 				t.Errorf("round %d: the models differ, error %v", number, err)

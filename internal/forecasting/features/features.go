@@ -11,6 +11,7 @@ import (
 	"math"
 	"time"
 
+	"blindcohort/internal/forecasting/calendar"
 	"blindcohort/internal/forecasting/kernel"
 	"blindcohort/internal/forecasting/models"
 	"blindcohort/internal/forecasting/readings"
@@ -38,6 +39,9 @@ type Example struct {
 
 // Builder builds examples. The zero value is ready; it must not be used concurrently.
 type Builder struct {
+	// Holidays count as Sundays.
+	Holidays calendar.Holidays
+
 	window     window
 	statistics statistics
 	climate    climate
@@ -47,9 +51,9 @@ type Builder struct {
 // back at most historyDayCount days. series may be nil.
 func (b *Builder) Build(example *Example, home *readings.Hourly, series *weather.Series, dayIndex, historyDayCount int) {
 	date := weather.DateOf(home.Start) + weather.Date(dayIndex)
-	weekday := date.Midnight().Weekday()
+	weekday := b.Holidays.GetWeekday(date)
 	b.window.read(home, dayIndex, historyDayCount, date)
-	b.statistics.compute(&b.window, weekday)
+	b.statistics.compute(&b.window, date, b.Holidays)
 	b.climate.compute(&b.window, &b.statistics.mean, series, date)
 
 	b.fillFeatures(example.Input.Features[:])
@@ -102,7 +106,7 @@ func (b *Builder) fillFeatures(features []float32) {
 		{0.5, &s.median, &zeros},
 		{0.5, yesterday, &s.median},
 		{0.5, w.getDay(1), &s.median},
-		{0.5, w.getDay(daysPerWeek - 1), &s.median},
+		{0.5, w.getDay(s.sameWeekdayAge), &s.median},
 		{1, &s.mean, &s.median},
 		{1, &s.weekMean, &s.median},
 		{0.5, &s.weekdayMean, &s.median},

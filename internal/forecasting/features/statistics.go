@@ -4,7 +4,9 @@ import (
 	"math"
 	"time"
 
+	"blindcohort/internal/forecasting/calendar"
 	"blindcohort/internal/forecasting/kernel"
+	"blindcohort/internal/forecasting/weather"
 )
 
 // statistics describes each hour of a window, in units of its scale.
@@ -14,6 +16,9 @@ type statistics struct {
 	// deviation is the mean absolute deviation from the median.
 	deviation                 kernel.Row
 	weekMedian, dayTypeMedian kernel.Row
+
+	// sameWeekdayAge is the row of the last day with the forecast day's weekday: for a holiday, the last Sunday.
+	sameWeekdayAge int
 
 	sorted [WindowDayCount * hourCount]float32
 }
@@ -31,10 +36,9 @@ func newAverage(first, end, stride int) (weights dayWeights) {
 
 // Combinations of the rows in order of age.
 var (
-	meanWeights    = newAverage(0, WindowDayCount, 1)
-	weekWeights    = newAverage(0, daysPerWeek, 1)
-	weekdayWeights = newAverage(daysPerWeek-1, WindowDayCount, daysPerWeek)
-	recentWeights  = func() (weights dayWeights) {
+	meanWeights   = newAverage(0, WindowDayCount, 1)
+	weekWeights   = newAverage(0, daysPerWeek, 1)
+	recentWeights = func() (weights dayWeights) {
 		const decay = 0.7
 		for age := range weights {
 			weights[age] = float32((1 - decay) * math.Pow(decay, float64(age)))
@@ -71,8 +75,11 @@ func combineRows(weights *dayWeights, rows []float32) (result kernel.Row) {
 
 func isWeekend(weekday time.Weekday) bool { return weekday == time.Saturday || weekday == time.Sunday }
 
-// compute describes w for a forecast day that is a weekday.
-func (s *statistics) compute(w *window, weekday time.Weekday) {
+// compute describes w for the forecast of date.
+func (s *statistics) compute(w *window, date weather.Date, holidays calendar.Holidays) {
+	weekday := holidays.GetWeekday(date)
+	s.sameWeekdayAge = int(date.Midnight().Weekday()-weekday+daysPerWeek-1) % daysPerWeek
+	weekdayWeights := newAverage(s.sameWeekdayAge, WindowDayCount, daysPerWeek)
 	s.mean = combineRows(&meanWeights, w.load[:])
 	s.weekMean = combineRows(&weekWeights, w.load[:])
 	s.weekdayMean = combineRows(&weekdayWeights, w.load[:])
@@ -88,12 +95,14 @@ func (s *statistics) compute(w *window, weekday time.Weekday) {
 
 	rowCount := 0
 	for age := range WindowDayCount {
-		if isWeekend((weekday+WindowDayCount-1-time.Weekday(age))%daysPerWeek) == isWeekend(weekday) {
+		if isWeekend(holidays.GetWeekday(date-1-weather.Date(age))) == isWeekend(weekday) {
 			*kernel.RowAt(s.sorted[:], rowCount) = *w.getDay(age)
 			rowCount++
 		}
 	}
-	s.dayTypeMedian = s.sortFirstRows(rowCount)
+	if s.dayTypeMedian = s.median; rowCount > 1 {
+		s.dayTypeMedian = s.sortFirstRows(rowCount)
+	}
 }
 
 // sortFirstRows sorts the columns of the first rowCount rows of s.sorted and returns their medians.

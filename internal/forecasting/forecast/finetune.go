@@ -19,6 +19,9 @@ const (
 	fineTuningRate      = 0.04
 	// minFineTuningDayCount is the number of usable days below which fine-tuning is not tried.
 	minFineTuningDayCount = 14
+	// The fine-tuned model's weight in a forecast approaches maxLocalWeight, and is half of that after halfWeightDayCount days.
+	maxLocalWeight     = 0.8
+	halfWeightDayCount = 40
 )
 
 // TrainLocally returns the model of set that fits home best, trained further on home's last year.
@@ -29,16 +32,17 @@ func TrainLocally(set *models.Set, home *readings.Hourly, series *weather.Series
 	return local
 }
 
-// refreshLocalModel fine-tunes a model for the forecast of dayIndex. It leaves out the validation
-// days, so the model gets weight in the mixture only if it wins on days that it has not seen.
+// refreshLocalModel fine-tunes a model for the forecast of dayIndex. The more days it has
+// seen, the more weight it gets.
 func (f *Forecaster) refreshLocalModel(dayIndex int) {
 	if dayIndex >= f.localModelDayIndex && dayIndex < f.localModelDayIndex+validationDayCount {
 		return
 	}
-	f.localModelDayIndex = dayIndex
+	f.localModelDayIndex, f.localWeight = dayIndex, 0
 	f.candidates = slices.Clip(f.set.ListCandidates())
-	if examples := f.buildExamples(dayIndex - validationDayCount); len(examples) >= minFineTuningDayCount {
+	if examples := f.buildExamples(dayIndex); len(examples) >= minFineTuningDayCount {
 		f.candidates = append(f.candidates, f.trainLocalModel(examples))
+		f.localWeight = maxLocalWeight * float32(len(examples)) / float32(len(examples)+halfWeightDayCount)
 	}
 	for index := range f.trials {
 		f.trials[index].outputs = nil

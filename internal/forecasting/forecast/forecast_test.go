@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"blindcohort/internal/forecasting/features"
 	"blindcohort/internal/forecasting/models"
 	"blindcohort/internal/forecasting/readings"
 	"blindcohort/internal/forecasting/synthetic"
@@ -28,9 +29,10 @@ func generateHome(meterID uint32, profile synthetic.Profile) *readings.Hourly {
 	return fleet.Generate(synthetic.Home{MeterID: meterID, Profile: profile}, 0, dayCount)
 }
 
-// newSpecializedInput returns untrained models, except that slot has been trained on home.
+// newSpecializedInput returns untrained models without centroids, except that slot has been trained on home.
 func newSpecializedInput(slot int, home *readings.Hourly) Input {
 	input := newInput(0)
+	input.Models.Centroids = nil
 	input.Models.Models[slot] = TrainLocally(input.Models, home, input.Weather).Models[0]
 	return input
 }
@@ -57,6 +59,25 @@ func TestTrainSelectsBestModel(t *testing.T) {
 	}
 	if input.Models.IsShared = true; getUpdate(t, NewLearner(home), input).SlotIndex != 0 {
 		t.Error("the learner left slot 0 in the shared phase")
+	}
+}
+
+func TestTrainFollowsTheCentroidUnlessAnotherGroupFitsBetter(t *testing.T) {
+	home := generateHome(1, synthetic.HeatPump)
+	input, signature := newSpecializedInput(5, home), features.ComputeSignature(home, fleet.Weather())
+	input.SharedRoundCount, input.Models.Centroids = 1, slices.Repeat([]learner.Centroid{{Size: 500, Values: make([]float32, len(signature))}}, 8)
+	input.Models.Centroids[3].Values = slices.Clone(signature[:])
+	input.Models.Centroids[3].Values[0] += 0.1
+	for _, test := range []struct {
+		round, fittingGroupSize uint32
+		slot                    int
+		residual                float64
+	}{{1, 500, 3, -0.1 * math.Sqrt(0.5) / 0.8}, {2, 500, 5, 0}, {2, 0, 3, 0}} {
+		input.Round, input.Models.Centroids[5].Size = test.round, test.fittingGroupSize
+		update := getUpdate(t, NewLearner(home, WithSeed(1)), input)
+		if residual := float64(update.Values[len(input.Models.Models[0].Weights)]); update.SlotIndex != test.slot || math.Abs(residual-test.residual) > 1e-5 {
+			t.Errorf("%+v: the slot is %d and the residual %v", test, update.SlotIndex, residual)
+		}
 	}
 }
 
@@ -183,8 +204,8 @@ func (c *countdownContext) Err() error {
 
 func TestTrainStopsAtEveryStep(t *testing.T) {
 	input, learner := newInput(0), NewLearner(generateHome(1, synthetic.Standard))
-	// Each day is built, evaluated by every model and used for one gradient.
-	stepCount := sampleDayCount * (len(input.Models.ListCandidates()) + 2)
+	// Each day is built and used for one gradient, and some are evaluated by every model.
+	stepCount := 2*sampleDayCount + selectionDayCount*len(input.Models.ListCandidates())
 	for step := range stepCount {
 		ctx := &countdownContext{context.Background(), step}
 		trained, err := learner.Train(ctx, input)

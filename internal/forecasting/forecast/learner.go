@@ -16,22 +16,27 @@ import (
 	"blindcohort/internal/forecasting/kernel"
 	"blindcohort/internal/forecasting/models"
 	"blindcohort/internal/forecasting/readings"
-	"blindcohort/internal/learning/recipe"
 	"blindcohort/learner"
 )
 
 const (
-	// trainingDayCount is the number of most recent days that a meter trains on.
-	trainingDayCount = 365
-	// sampleDayCount of them are drawn in each round, and used in batches of batchDayCount.
-	sampleDayCount = 32
-	batchDayCount  = 4
-	// shortHistoryDayCount of those see a truncated window, so that the models also serve new meters.
-	shortHistoryDayCount = 4
+	trainingDayCount = models.TrainingDayCount
+	// Of every mixDayCount days, shortHistoryDayCount see a truncated window, so that the models also serve new meters, and
 	// noWeatherDayCount others see no weather, so that the models also work when its feed fails.
-	noWeatherDayCount = 2
+	mixDayCount          = 32
+	shortHistoryDayCount = 4
+	noWeatherDayCount    = 2
+	// sampleDayCount days are drawn in each round, and used in batches of batchDayCount.
+	sampleDayCount = 128
+	batchDayCount  = 4
+	// The models are compared on the first selectionDayCount of them.
+	selectionDayCount = 32
 	// gradientClipNorm is the gradient norm that fills an update. Most gradients are larger.
-	gradientClipNorm = 0.02
+	gradientClipNorm = 0.002
+	// headFactor shrinks the gradient of the output weights, which would otherwise take most of the norm.
+	headFactor = 0.25
+	// A home leaves the slot of its nearest centroid only for a model whose error is lower by the fraction centroidMargin.
+	centroidMargin = 0.02
 )
 
 // Reasons for which [Learner.Train] has no update.
@@ -86,8 +91,8 @@ var trainerPool = sync.Pool{New: func() any {
 	return t
 }}
 
-// Train draws days from the home's last year, selects the model with the lowest error on them and
-// returns the mean gradient of one pass of stochastic gradient descent from that model. A home
+// Train draws days from the home's last year, selects a slot and returns the mean gradient of one pass of stochastic gradient
+// descent from its model, with the home's signature. A home
 // without readings goes through the same steps, and then returns no values. It checks ctx before each
 // pass of one model over one day.
 func (l *Learner) Train(ctx context.Context, input Input) (learner.Update, error) {
@@ -99,18 +104,25 @@ func (l *Learner) Train(ctx context.Context, input Input) (learner.Update, error
 	defer t.release()
 
 	validHourCount := l.drawExamples(ctx, t, input)
-	errorSums := t.evaluateModels(ctx, set.ListCandidates(), t.examples[:])
-	slot := findLowest(errorSums)
+	clustering, signature := input.describeClustering(), features.ComputeSignature(l.home, input.Weather)
+	defer clear(signature[:])
+	selectionDays := t.examples[:selectionDayCount]
+	errorSums := t.evaluateModels(ctx, set.ListCandidates(), selectionDays)
+	slot := selectSlot(clustering, &signature, errorSums)
 	if l.fixedSlot >= 0 {
 		slot = l.fixedSlot
 	}
-	values := make([]float32, len(set.Models[slot].Weights)+1)
-	gradient := values[:len(values)-1]
-	t.descend(ctx, set.Parameters, set.Models[slot], gradient)
+	gradient := models.New(set.Parameters)
+	defer clear(gradient.Weights)
+	t.descend(ctx, set.Parameters, set.Models[slot], gradient.Weights)
+	isFinite := scaleGradient(gradient)
 
-	loss := recipe.EncodeLoss(errorSums[min(slot, len(errorSums)-1)] / max(validHourCount, 1))
-	values[len(values)-1] = loss
-	isFinite := clipGradient(gradient, math.Sqrt(1-float64(loss*loss)))
+	var selectionHourCount float32
+	for _, example := range selectionDays {
+		selectionHourCount += countValidHours(example)
+	}
+	loss := errorSums[min(slot, len(errorSums)-1)] / max(selectionHourCount, 1)
+	update := clustering.AddSignature(learner.NewUpdate(slot, gradient.Weights, loss), signature[:])
 	var err error
 	switch {
 	case ctx.Err() != nil:
@@ -120,10 +132,29 @@ func (l *Learner) Train(ctx context.Context, input Input) (learner.Update, error
 	case !isFinite:
 		err = ErrDiverged
 	default:
-		return learner.Update{SlotIndex: slot, Values: values}, nil
+		return update, nil
 	}
-	clear(values)
+	clear(update.Values)
 	return learner.Update{SlotIndex: slot}, err
+}
+
+// selectSlot returns the slot that a home trains, given the error of each published model.
+func selectSlot(clustering learner.Input, signature *features.Signature, errorSums []float32) int {
+	if len(clustering.Centroids) == 0 {
+		return findLowest(errorSums)
+	}
+	nearestSlot := clustering.FindNearestSlot(signature[:])
+	if clustering.IsClustering() {
+		return nearestSlot
+	}
+	errorSums = slices.Clone(errorSums)
+	errorSums[nearestSlot] *= 1 - centroidMargin
+	for slot, centroid := range clustering.Centroids {
+		if centroid.Size == 0 {
+			errorSums[slot] = math.MaxFloat32
+		}
+	}
+	return findLowest(errorSums)
 }
 
 // release erases the trained model and the last gradient, and returns t to the pool.
@@ -152,15 +183,20 @@ func (l *Learner) appendCandidateDays(dayIndexes []int) []int {
 // drawExamples fills t.examples and returns their number of valid hours.
 func (l *Learner) drawExamples(ctx context.Context, t *trainer, input Input) (validHourCount float32) {
 	random := rand.New(rand.NewPCG(l.seed, uint64(input.Round)))
+	t.builder.Holidays = input.Models.Parameters.Holidays
 	candidates := l.appendCandidateDays(make([]int, 0, trainingDayCount))
 	for index := 0; index < len(t.examples) && ctx.Err() == nil; index++ {
 		historyDayCount, series := features.WindowDayCount, input.Weather
-		if index < shortHistoryDayCount {
+		if index%mixDayCount < shortHistoryDayCount {
 			historyDayCount = 1 + random.IntN(1+random.IntN(features.WindowDayCount))
-		} else if index < shortHistoryDayCount+noWeatherDayCount {
+		} else if index%mixDayCount < shortHistoryDayCount+noWeatherDayCount {
 			series = nil
 		}
-		t.builder.Build(t.examples[index], l.home, series, candidates[random.IntN(len(candidates))], historyDayCount)
+		// A partial shuffle draws no day twice until all have been drawn.
+		position := index % len(candidates)
+		other := position + random.IntN(len(candidates)-position)
+		candidates[position], candidates[other] = candidates[other], candidates[position]
+		t.builder.Build(t.examples[index], l.home, series, candidates[position], historyDayCount)
 		validHourCount += countValidHours(t.examples[index])
 	}
 	return validHourCount
@@ -185,14 +221,19 @@ func (t *trainer) descend(ctx context.Context, p models.Parameters, start *model
 	}
 }
 
-// clipGradient clips gradient to gradientClipNorm, scales that norm to targetNorm and reports
-// whether the result is finite.
-func clipGradient(gradient []float32, targetNorm float64) bool {
+// scaleGradient weights the parts of gradient, clips it to gradientClipNorm and scales that norm to 1. It reports whether the
+// result is finite.
+func scaleGradient(gradient *models.Model) bool {
+	for _, part := range [][]float32{gradient.Output, gradient.Linear} {
+		for index := range part {
+			part[index] *= headFactor
+		}
+	}
 	var squaredNorm [1]float32
-	kernel.AddDots(squaredNorm[:], gradient, gradient)
-	factor := float32(targetNorm / max(math.Sqrt(float64(squaredNorm[0])), gradientClipNorm))
-	for index := range gradient {
-		gradient[index] *= factor
+	kernel.AddDots(squaredNorm[:], gradient.Weights, gradient.Weights)
+	factor := float32(1 / max(math.Sqrt(float64(squaredNorm[0])), gradientClipNorm))
+	for index := range gradient.Weights {
+		gradient.Weights[index] *= factor
 	}
 	return factor > 0 // false for an infinite or NaN norm
 }

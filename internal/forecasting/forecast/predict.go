@@ -78,6 +78,7 @@ type Forecaster struct {
 	// candidates is the published models, then the fine-tuned one for localModelDayIndex, if any.
 	candidates         []*models.Model
 	localModelDayIndex int
+	localWeight        float32 // of the fine-tuned model
 	// firstExportDayIndex is the first day with a negative reading, or math.MaxInt.
 	firstExportDayIndex int
 	// trials caches the validation days, at their day index modulo its length.
@@ -102,7 +103,8 @@ type validation struct {
 // NewForecaster returns a forecaster for home, which must not change afterward. series may be nil.
 func NewForecaster(set *models.Set, home *readings.Hourly, series *weather.Series) *Forecaster {
 	f := &Forecaster{
-		set: set, home: home, series: series, candidates: set.ListCandidates(),
+		builder: features.Builder{Holidays: set.Parameters.Holidays},
+		set:     set, home: home, series: series, candidates: set.ListCandidates(),
 		localModelDayIndex: math.MinInt, firstExportDayIndex: math.MaxInt,
 	}
 	if index := slices.IndexFunc(home.KWh, func(kWh float32) bool { return kWh < 0 && features.IsPlausible(kWh) }); index >= 0 {
@@ -157,7 +159,7 @@ func (f *Forecaster) Predict(dayIndex int) (Day, error) {
 	v, today := f.validateCandidates(dayIndex), f.runTrial(dayIndex)
 	var mixed models.Output
 	var bias float32
-	for index, weight := range v.computeMixture() {
+	for index, weight := range f.computeWeights(v) {
 		kernel.AddScaled(mixed[:], weight*today.example.Scale, today.outputs[index][:])
 		if f.CorrectBias {
 			bias += weight * today.example.Scale * v.excessSums[index] / (v.hourCount + biasPriorHourCount)
@@ -177,6 +179,15 @@ func (f *Forecaster) Predict(dayIndex int) (Day, error) {
 		}
 	}
 	return day, nil
+}
+
+// computeWeights returns each candidate's weight. The fine-tuned model has seen the validation days, so its weight is fixed.
+func (f *Forecaster) computeWeights(v validation) []float32 {
+	v.errorSums = v.errorSums[:len(f.set.ListCandidates())]
+	weights := make([]float32, len(f.candidates))
+	weights[len(weights)-1] = f.localWeight
+	kernel.AddScaled(weights[:len(v.errorSums)], 1-f.localWeight, v.computeMixture())
+	return weights
 }
 
 // computeMixture returns weights that sum to 1 and fall exponentially with a candidate's error. The

@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"strings"
 
+	"blindcohort/internal/forecasting/calendar"
 	"blindcohort/internal/learning/optimizer"
 	"blindcohort/internal/learning/recipe"
 )
@@ -20,6 +21,8 @@ const (
 	MaxContextCount = 72
 	// OutputCount is the number of outputs per hour: three quantiles and the expected value.
 	OutputCount = 4
+	// SignatureCount is the number of values by which homes are clustered.
+	SignatureCount = 19
 )
 
 // The limits of the parameterCount of [SelectParameters].
@@ -47,11 +50,13 @@ type Parameters struct {
 	ContextCount int `json:"context_count"`
 	// LocalRate is the learning rate of a meter's pass over its own days.
 	LocalRate float32 `json:"local_rate"`
+	// Holidays count as Sundays.
+	Holidays calendar.Holidays `json:"holidays,omitempty"`
 }
 
 // SelectParameters returns the default network if parameterCount is 0, and else one with that many weights or up to 5% more.
 func SelectParameters(parameterCount int) (Parameters, error) {
-	p := Parameters{HiddenCount: 32, ContextCount: MaxContextCount, LocalRate: 0.1}
+	p := Parameters{HiddenCount: 32, ContextCount: MaxContextCount, LocalRate: 0.05}
 	if parameterCount == 0 {
 		return p, nil
 	}
@@ -75,10 +80,12 @@ func (p Parameters) countWeights() int {
 // DescribeModel returns the network as a task signs it. The name includes the layout, because servers continue from any
 // weights with the same name and count.
 func (p Parameters) DescribeModel() recipe.Model {
+	encoded, _ := json.Marshal(p) // fails only for a rate that is not finite
 	return recipe.Model{
-		Name:        fmt.Sprintf("forecaster-%dx%d", p.HiddenCount, p.ContextCount),
-		WeightCount: p.countWeights(),
-		Parameters:  fmt.Sprintf(`{"hidden_count":%d,"context_count":%d,"local_rate":%g}`, p.HiddenCount, p.ContextCount, p.LocalRate),
+		Name:           fmt.Sprintf("forecaster-%dx%d", p.HiddenCount, p.ContextCount),
+		WeightCount:    p.countWeights(),
+		SignatureCount: SignatureCount,
+		Parameters:     string(encoded),
 	}
 }
 
@@ -111,6 +118,8 @@ func ParseParameters(model recipe.Model) (p Parameters, err error) {
 		return p, fmt.Errorf("recipe: context_count is %d, expected 1 to %d", p.ContextCount, MaxContextCount)
 	case p.LocalRate < 0 || p.LocalRate > 1:
 		return p, fmt.Errorf("recipe: local_rate is %v, expected 0 to 1", p.LocalRate)
+	case model.SignatureCount != 0 && model.SignatureCount != SignatureCount:
+		return p, fmt.Errorf("recipe: signature_count is %d, expected %d or 0", model.SignatureCount, SignatureCount)
 	case model.Name != expected.Name || model.WeightCount != expected.WeightCount:
 		return p, fmt.Errorf("recipe: name is %q and weight_count is %d, but its parameters need %q and %d", model.Name, model.WeightCount, expected.Name, expected.WeightCount)
 	}

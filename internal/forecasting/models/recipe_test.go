@@ -44,17 +44,21 @@ func TestParseParametersNamesField(t *testing.T) {
 	}
 }
 
-// A task continues its schedule after an upgrade only if its recipe is equal to the stored one.
+// A task of an earlier release must go on training the same network.
 func TestForecasterMatchesVersion1Recipe(t *testing.T) {
 	t.Parallel()
 	r, _ := NewRecipe(3, 4, 1000)
 	old := recipe.Version1{SlotCount: 3, RoundCount: 4, SharedRoundCount: 1, HiddenCount: 8, ContextCount: 67, SharedRate: 0.04, GroupRate: 0.02, LocalRate: 0.1}
-	if converted, err := old.ConvertToRecipe(); err != nil || converted != r || r.ConvertToVersion1() != old {
-		t.Fatalf("the converted recipe is %+v with error %v, expected %+v", converted, err, r)
+	converted, err := old.ConvertToRecipe()
+	if err != nil || !converted.HasSameShape(r) || converted.ConvertToVersion1() != old {
+		t.Fatalf("the converted recipe is %+v with error %v, expected the shape of %+v", converted, err, r)
+	}
+	if p, err := ParseParameters(converted.Model); err != nil || p.LocalRate != old.LocalRate {
+		t.Fatalf("the parameters are %+v with error %v", p, err)
 	}
 	seed := [32]byte{7}
 	initialWeights, err := DrawInitialWeights(r.Model, seed)
-	if err != nil || !slices.Equal(initialWeights, optimizer.NewVersion1State(r, seed).CopyModels().Models[0]) {
+	if err != nil || !slices.Equal(initialWeights, optimizer.NewVersion1State(converted, seed).CopyModels().Models[0]) {
 		t.Errorf("the initial weights differ from those of version 1, error %v", err)
 	}
 }

@@ -1,6 +1,7 @@
 package models
 
 import (
+	"blindcohort/internal/learning/centroids"
 	"blindcohort/internal/learning/optimizer"
 	"blindcohort/internal/learning/recipe"
 	"blindcohort/internal/learning/weights"
@@ -15,6 +16,8 @@ type Set struct {
 	IsShared bool
 	// Models has one entry per slot.
 	Models []*Model
+	// Centroids has one entry per slot, or none if the task has no signatures.
+	Centroids []centroids.Centroid
 }
 
 // NewSet returns the slotCount networks that alias candidates, which is a result of [weights.Set.ListCandidates].
@@ -36,7 +39,7 @@ func NewUntrainedSet(r recipe.Recipe, seed [32]byte) (*Set, error) {
 	if err != nil {
 		return nil, err
 	}
-	return NewSet(r.Model, r.SlotCount, optimizer.NewState(r, seed, initial).CopyModels().ListCandidates())
+	return wrapSet(r, optimizer.NewState(r, seed, initial).CopyModels())
 }
 
 // Decode returns the networks of a bundle's encoded models.
@@ -45,7 +48,15 @@ func Decode(r recipe.Recipe, data []byte) (*Set, error) {
 	if err != nil {
 		return nil, err
 	}
-	return NewSet(r.Model, r.SlotCount, flat.ListCandidates())
+	return wrapSet(r, flat)
+}
+
+func wrapSet(r recipe.Recipe, flat *weights.Set) (*Set, error) {
+	s, err := NewSet(r.Model, r.SlotCount, flat.ListCandidates())
+	if err == nil {
+		s.Centroids = flat.Centroids
+	}
+	return s, err
 }
 
 // ListCandidates returns the distinct models: only the first while the set is shared.

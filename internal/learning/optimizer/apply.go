@@ -8,7 +8,6 @@ import (
 )
 
 const (
-	firstMomentDecay  = 0.8
 	secondMomentDecay = 0.99
 	stabilizer        = 1e-5
 	// maxBiasStepCount is a number of steps after which the bias corrections have long reached 1.
@@ -24,6 +23,33 @@ type Total struct {
 	Count  int64
 }
 
+// Mechanism describes how the totals of one round were noised and released.
+type Mechanism struct {
+	ClipNorm int
+	// NoiseDeviation is that of each value of a total, in units of ClipNorm.
+	NoiseDeviation float64
+	// ReleaseThreshold is the noised size from which a slot was released.
+	ReleaseThreshold float64
+}
+
+// Noise is the privacy mechanism of each meter in a round. *lattice.Parameters implements it.
+type Noise interface {
+	ClipNorm() int
+	// NoiseSigma is the deviation of the noise that each meter adds to each value.
+	NoiseSigma() float64
+	// ReleaseThreshold is the noised group size from which a slot is released.
+	ReleaseThreshold(contributorCount int) float64
+}
+
+// NewMechanism describes a round in which contributorCount meters have added noise.
+func NewMechanism(noise Noise, contributorCount int) Mechanism {
+	return Mechanism{
+		ClipNorm:         noise.ClipNorm(),
+		NoiseDeviation:   noise.NoiseSigma() * math.Sqrt(float64(contributorCount)) / float64(noise.ClipNorm()),
+		ReleaseThreshold: noise.ReleaseThreshold(contributorCount),
+	}
+}
+
 // SlotMetrics is what the operator learns about a slot in one round. Both figures are noised.
 type SlotMetrics struct {
 	Released bool `json:"released"`
@@ -37,31 +63,37 @@ type SlotMetrics struct {
 // slot. A slot whose total is absent or malformed counts as refused: it keeps its weights, unless it
 // has been refused so often that it is revived. In the shared phase all released totals train the
 // one model.
-func (s *State) Apply(round uint32, totals []Total, clipNorm int) []SlotMetrics {
+func (s *State) Apply(round uint32, totals []Total, mechanism Mechanism) []SlotMetrics {
+	clipNorm := mechanism.ClipNorm
 	metrics := make([]SlotMetrics, len(s.slots))
-	gradients := make([][]float32, len(s.slots))
+	gradients, residuals := make([][]float32, len(s.slots)), make([][]float32, len(s.slots))
 	for index, total := range totals[:min(len(totals), len(s.slots))] {
 		if len(total.Values) != s.recipe.Dimension() || total.Count <= 0 || clipNorm <= 0 {
 			continue
 		}
 		size := float64(total.Count) / float64(clipNorm)
 		mean := decodeMean(total.Values, size, round, clipNorm)
-		gradients[index] = mean[:s.recipe.WeightCount]
+		gradients[index], residuals[index] = mean[:s.recipe.WeightCount], mean[s.recipe.WeightCount:][:s.recipe.SignatureCount]
 		metrics[index] = SlotMetrics{Released: true, Size: size, Loss: float64(recipe.DecodeLoss(mean[len(mean)-1]))}
 	}
 	pooled := poolGradients(gradients, metrics)
 	if pooled == nil {
 		return metrics
 	}
-	rate := s.computeRate(round)
+	if s.hasSignatures() {
+		s.stepDifferences(round, pooled, gradients)
+		s.moveCentroids(round, residuals, metrics, mechanism)
+		return metrics
+	}
+	settings := s.describeStep(s.computeRate(round))
 	if s.isShared {
-		s.slots[0].step(pooled, rate, &s.recipe)
+		s.slots[0].step(pooled, settings)
 		s.advancePhase(round)
 		return metrics
 	}
 	for index, gradient := range gradients {
 		if gradient != nil {
-			s.slots[index].step(gradient, rate, &s.recipe)
+			s.slots[index].step(gradient, settings)
 		}
 	}
 	s.reviveSlots(round, metrics)
@@ -104,41 +136,54 @@ func addScaled(output []float32, factor float32, input []float32) {
 	}
 }
 
-// locateRound returns the index of round in the current phase, and the phase's length.
-func (s *State) locateRound(round uint32) (index, length int) {
-	end := s.recipe.RoundCount
-	if s.isShared && s.recipe.SlotCount > 1 {
-		end = s.recipe.SharedRoundCount
-	}
-	length = max(end-s.phaseStart, 1)
-	return int(min(max(int64(round)-1-int64(s.phaseStart), 0), int64(length-1))), length
+// locateRound returns the index of round in the phase that follows round start and ends with round end, and the phase's length.
+func locateRound(round uint32, start, end int) (index, length int) {
+	length = max(end-start, 1)
+	return int(min(max(int64(round)-1-int64(start), 0), int64(length-1))), length
 }
 
-// computeRate returns the learning rate: a linear warm-up, then a linear decay over the phase.
+// scheduleRate returns the learning rate of round: a linear warm-up to peakRate, then a linear decay over the phase.
+func scheduleRate(peakRate float32, round uint32, start, end int) float32 {
+	index, length := locateRound(round, start, end)
+	warmup := min(warmupRoundCount, 1+length/4)
+	return peakRate * float32(min(index+1, warmup)) / float32(warmup) * float32(length-index) / float32(length)
+}
+
+// computeRate returns the learning rate of a recipe without signatures.
 func (s *State) computeRate(round uint32) float32 {
-	rate := s.recipe.GroupRate
+	rate, end := s.recipe.GroupRate, s.recipe.RoundCount
 	if s.isShared {
 		rate = s.recipe.SharedRate
 	}
-	index, length := s.locateRound(round)
-	warmup := min(warmupRoundCount, 1+length/4)
-	return rate * float32(min(index+1, warmup)) / float32(warmup) * float32(length-index) / float32(length)
+	if s.isShared && s.recipe.SlotCount > 1 {
+		end = s.recipe.SharedRoundCount
+	}
+	return scheduleRate(rate, round, s.phaseStart, end)
+}
+
+type stepSettings struct{ rate, momentum, weightDecay, weightLimit float32 }
+
+func (s *State) describeStep(rate float32) stepSettings {
+	return stepSettings{rate, s.recipe.Momentum, s.recipe.WeightDecay, s.recipe.WeightLimit}
 }
 
 // step takes one Adam step with decoupled weight decay.
-func (s *slot) step(gradient []float32, rate float32, r *recipe.Recipe) {
+func (s *slot) step(gradient []float32, settings stepSettings) {
+	rate, momentum := settings.rate, settings.momentum
+	// Rounding makes the complement of 0.8 equal to the constant 0.2, with which earlier releases trained.
+	complement := float32(math.Round(float64(1-momentum)*1e6) / 1e6)
 	s.stepCount++
 	firstBias, secondBias := float32(1), float32(1)
 	for range min(s.stepCount, maxBiasStepCount) {
-		firstBias, secondBias = float32(firstBias*firstMomentDecay), float32(secondBias*secondMomentDecay)
+		firstBias, secondBias = float32(firstBias*momentum), float32(secondBias*secondMomentDecay)
 	}
 	for index, value := range gradient {
-		first := float32(firstMomentDecay*s.firstMoment[index]) + float32((1-firstMomentDecay)*value)
+		first := float32(momentum*s.firstMoment[index]) + float32(complement*value)
 		second := float32(secondMomentDecay*s.secondMoment[index]) + float32((1-secondMomentDecay)*value*value)
 		s.firstMoment[index], s.secondMoment[index] = first, second
 		deviation := float32(math.Sqrt(float64(second/(1-secondBias)))) + stabilizer
-		direction := first/(1-firstBias)/deviation + float32(r.WeightDecay*s.weights[index])
-		s.weights[index] = clampWeight(s.weights[index]-float32(rate*direction), r.WeightLimit)
+		direction := first/(1-firstBias)/deviation + float32(settings.weightDecay*s.weights[index])
+		s.weights[index] = clampWeight(s.weights[index]-float32(rate*direction), settings.weightLimit)
 	}
 }
 

@@ -16,14 +16,20 @@ func (s *State) advancePhase(round uint32) {
 	if !s.isShared || s.recipe.IsSharedRound(round+1) {
 		return
 	}
-	s.isShared, s.phaseStart = false, int(min(round, uint32(s.recipe.RoundCount)))
-	s.slots[0].resetMoments()
-	for index := range s.slots[1:] {
-		s.slots[1+index] = s.slots[0].clone()
-	}
+	s.phaseStart = int(min(round, uint32(s.recipe.RoundCount)))
+	s.copySharedSlot()
 	random := NewRandom(s.seed, "split", round)
 	for index := 1; index < len(s.slots); index += 2 {
 		s.splitSlot(index-1, index, random)
+	}
+}
+
+// copySharedSlot gives every slot the model that all meters have trained in slot 0.
+func (s *State) copySharedSlot() {
+	s.isShared = false
+	s.slots[0].resetMoments()
+	for index := range s.slots[1:] {
+		s.slots[1+index] = s.slots[0].clone()
 	}
 }
 
@@ -51,7 +57,7 @@ func (s *State) reviveSlots(round uint32, metrics []SlotMetrics) {
 			s.slots[index].refusalCount = min(s.slots[index].refusalCount+1, revivalRefusalCount)
 		}
 	}
-	if index, length := s.locateRound(round); 100*(index+1) > revivalPercent*length {
+	if index, length := locateRound(round, s.phaseStart, s.recipe.RoundCount); 100*(index+1) > revivalPercent*length {
 		return
 	}
 	random := NewRandom(s.seed, "revival", round)

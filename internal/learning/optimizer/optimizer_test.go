@@ -15,6 +15,8 @@ import (
 
 const clipNorm = 128
 
+var mechanism = Mechanism{ClipNorm: clipNorm}
+
 var testModel = recipe.Model{Name: "test", WeightCount: 524}
 
 func newTestState(slotCount, roundCount, sharedRoundCount int) *State {
@@ -37,7 +39,7 @@ func newTotal(r recipe.Recipe, round uint32, size int, loss float32) Total {
 func TestApplyDescendsReleasedSlotsOnly(t *testing.T) {
 	state := newTestState(3, 10, 0)
 	before := state.CopyModels()
-	metrics := state.Apply(1, []Total{{}, newTotal(state.Recipe(), 1, 500, 0.7), {Values: []int32{1}, Count: 1}}, clipNorm)
+	metrics := state.Apply(1, []Total{{}, newTotal(state.Recipe(), 1, 500, 0.7), {Values: []int32{1}, Count: 1}}, mechanism)
 	if metrics[0].Released || metrics[2].Released || !metrics[1].Released || metrics[1].Size != 500 || math.Abs(metrics[1].Loss-0.7) > 1e-3 {
 		t.Errorf("metrics are %+v, expected only slot 1, with size 500 and loss 0.7", metrics)
 	}
@@ -52,11 +54,11 @@ func TestApplyDescendsReleasedSlotsOnly(t *testing.T) {
 
 func TestSharedModelSplitsDespiteMissedRound(t *testing.T) {
 	state := newTestState(3, 10, 2)
-	state.Apply(1, []Total{newTotal(state.Recipe(), 1, 500, 0.5)}, clipNorm)
+	state.Apply(1, []Total{newTotal(state.Recipe(), 1, 500, 0.5)}, mechanism)
 	if set := state.CopyModels(); !set.IsShared || !slices.Equal(set.Models[0], set.Models[2]) {
 		t.Fatal("the models differ in the shared phase")
 	}
-	state.Apply(3, []Total{newTotal(state.Recipe(), 3, 500, 0.5)}, clipNorm)
+	state.Apply(3, []Total{newTotal(state.Recipe(), 3, 500, 0.5)}, mechanism)
 	set := state.CopyModels()
 	for slot, model := range set.Models {
 		if set.IsShared || slices.Equal(model, set.Models[(slot+1)%3]) {
@@ -73,7 +75,7 @@ func TestDesertedSlotIsRevivedOnlyEarly(t *testing.T) {
 			if !slices.Equal(state.slots[0].weights, deserted) {
 				t.Fatalf("slot 0 changed before round %d", round)
 			}
-			state.Apply(round, []Total{{}, newTotal(state.Recipe(), round, 300, 0.5), newTotal(state.Recipe(), round, 900, 0.5)}, clipNorm)
+			state.Apply(round, []Total{{}, newTotal(state.Recipe(), round, 300, 0.5), newTotal(state.Recipe(), round, 900, 0.5)}, mechanism)
 		}
 		if actual := slices.Equal(state.slots[0].firstMoment, state.slots[2].firstMoment); actual != isRevived {
 			t.Errorf("from round %d: slot 0 is a copy of the largest slot: %v, expected %v", firstRound, actual, isRevived)
@@ -90,7 +92,7 @@ func TestHostileTotalsKeepStateValid(t *testing.T) {
 			totals[slot].Count = []int64{math.MinInt64, 0, 1, math.MaxInt64}[rand.IntN(4)]
 			totals[slot].Values = slices.Repeat([]int32{[]int32{math.MinInt32, 0, math.MaxInt32}[rand.IntN(3)]}, state.recipe.Dimension())
 		}
-		for _, metrics := range state.Apply(round*round*round*round, totals, int(round%3)*100) {
+		for _, metrics := range state.Apply(round*round*round*round, totals, Mechanism{ClipNorm: int(round%3) * 100}) {
 			if !(metrics.Size >= 0 && metrics.Loss >= 0 && metrics.Loss < 2) {
 				t.Fatalf("metrics are %+v", metrics)
 			}
@@ -114,7 +116,7 @@ func TestTrainingMatchesTestVector(t *testing.T) {
 			t.Fatal(err)
 		}
 		for _, replica := range []*State{state, clone, restored} {
-			if replica.Apply(round, totals, clipNorm); !bytes.Equal(wire.Marshal(replica), wire.Marshal(state)) {
+			if replica.Apply(round, totals, mechanism); !bytes.Equal(wire.Marshal(replica), wire.Marshal(state)) {
 				t.Fatalf("round %d: the replicas differ", round)
 			}
 		}
@@ -126,7 +128,7 @@ func TestTrainingMatchesTestVector(t *testing.T) {
 
 func TestStartTaskKeepsGroupModels(t *testing.T) {
 	state := newTestState(2, 1, 0)
-	state.Apply(1, []Total{newTotal(state.Recipe(), 1, 500, 0.5)}, clipNorm)
+	state.Apply(1, []Total{newTotal(state.Recipe(), 1, 500, 0.5)}, mechanism)
 	published := state.EncodeModels()
 	next, _ := recipe.New(testModel, 2, 100)
 	if err := state.StartTask(next); err != nil || !bytes.Equal(state.EncodeModels(), published) || state.Recipe() != next {
@@ -143,7 +145,7 @@ func TestRecipeSetsWeightLimitAndDecay(t *testing.T) {
 		r, _ := recipe.New(testModel, 1, 1)
 		r.SharedRate, r.WeightLimit, r.WeightDecay = 1, c.limit, c.decay
 		state := NewState(r, [32]byte{}, slices.Repeat([]float32{c.initial}, r.WeightCount))
-		state.Apply(1, []Total{newTotal(r, 1, 500, 0.5)}, clipNorm)
+		state.Apply(1, []Total{newTotal(r, 1, 500, 0.5)}, mechanism)
 		if err := wire.Unmarshal(wire.Marshal(state), state); err != nil {
 			t.Fatal(err)
 		}
@@ -160,7 +162,7 @@ func FuzzDecodeState(f *testing.F) {
 		if wire.Unmarshal(data, &state) != nil {
 			return
 		}
-		state.Apply(2, []Total{newTotal(state.Recipe(), 2, 500, 0.5)}, clipNorm)
+		state.Apply(2, []Total{newTotal(state.Recipe(), 2, 500, 0.5)}, mechanism)
 		if _, err := weights.Decode(state.Recipe(), state.EncodeModels()); err != nil {
 			t.Error(err)
 		}

@@ -1,8 +1,11 @@
 // Package optimizer is the server's side of training: it turns each round's noised totals into the
 // next models.
 //
-// Training has two phases. In the shared phase all meters train one model. That model is then
-// copied to every slot with small offsets, and each meter trains the copy that fits it best.
+// Training has two phases. In the shared phase all meters train one model. What follows depends on the recipe:
+//
+//   - With signatures, the shared phase also clusters the homes. The shared model then goes on training, and each slot
+//     adds a difference to it.
+//   - Without them, the model is copied to every slot with small offsets, and each meter trains the copy that fits it best.
 //
 // The state is replicated, so every operation is deterministic on every architecture: products are
 // converted explicitly, which stops the compiler from fusing them with additions.
@@ -13,6 +16,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"blindcohort/internal/learning/centroids"
 	"blindcohort/internal/learning/recipe"
 	"blindcohort/internal/learning/weights"
 	"blindcohort/internal/protocol/wire"
@@ -29,6 +33,9 @@ type State struct {
 	// phaseStart is the number of rounds of this task that preceded the current phase.
 	phaseStart int
 	slots      []slot
+	// shared and groups are zero unless the recipe has signatures. The moments of a slot are then those of its difference.
+	shared slot
+	groups centroids.State
 	// isVersion1 keeps the encoding of an earlier release, which the checksum of its backups covers.
 	isVersion1 bool
 }
@@ -46,13 +53,17 @@ type slot struct {
 // [recipe.Recipe.CheckWeights] or be nil, which stands for zeros.
 func NewState(r recipe.Recipe, seed [32]byte, initialWeights []float32) *State {
 	s := &State{recipe: r, seed: seed, isShared: true, slots: make([]slot, r.SlotCount)}
-	count := r.WeightCount
 	for index := range s.slots {
-		s.slots[index] = slot{weights: make([]float32, count), firstMoment: make([]float32, count), secondMoment: make([]float32, count)}
+		s.slots[index] = newSlot(make([]float32, r.WeightCount))
 	}
 	copy(s.slots[0].weights, initialWeights)
+	s.prepareSignatures()
 	s.advancePhase(0)
 	return s
+}
+
+func newSlot(weights []float32) slot {
+	return slot{weights: weights, firstMoment: make([]float32, len(weights)), secondMoment: make([]float32, len(weights))}
 }
 
 // NewRandom returns the generator that seed determines for purpose and round.
@@ -74,12 +85,15 @@ func FillRandom(values []float32, random *rand.ChaCha8, deviation float32) {
 // Recipe returns the recipe of the current task.
 func (s *State) Recipe() recipe.Recipe { return s.recipe }
 
-// IsShared reports whether training is in the shared phase.
-func (s *State) IsShared() bool { return s.isShared }
+// IsShared reports whether the slots have no models of their own yet.
+func (s *State) IsShared() bool {
+	return s.isShared || !slices.ContainsFunc(s.slots, func(other slot) bool { return !slices.Equal(other.weights, s.slots[0].weights) })
+}
 
 // Clone returns a copy that shares no memory with s.
 func (s *State) Clone() *State {
 	clone := *s
+	clone.shared, clone.groups = s.shared.clone(), s.groups.Clone()
 	clone.slots = make([]slot, len(s.slots))
 	for index := range s.slots {
 		clone.slots[index] = s.slots[index].clone()
@@ -110,10 +124,14 @@ func (s *State) StartTask(r recipe.Recipe) error {
 		return fmt.Errorf("recipe has slot_count %d, name %q and weight_count %d; the trained models have %d, %q and %d",
 			r.SlotCount, r.Name, r.WeightCount, s.recipe.SlotCount, s.recipe.Name, s.recipe.WeightCount)
 	}
+	if r.SignatureCount != s.recipe.SignatureCount {
+		s.groups = nil
+	}
 	s.recipe, s.phaseStart, s.isVersion1 = r, 0, false
 	for index := range s.slots {
 		s.slots[index].resetMoments()
 	}
+	s.prepareSignatures()
 	s.advancePhase(0)
 	return nil
 }
@@ -121,7 +139,7 @@ func (s *State) StartTask(r recipe.Recipe) error {
 // CountTrainedSteps returns how far the schedule has advanced the models. In the current phase it counts the steps that
 // have trained the most active slot.
 func (s *State) CountTrainedSteps() int {
-	stepCount := 0
+	stepCount := s.shared.stepCount
 	for index := range s.slots {
 		stepCount = max(stepCount, s.slots[index].stepCount)
 	}
@@ -130,7 +148,7 @@ func (s *State) CountTrainedSteps() int {
 
 // CopyModels returns a copy of the models at full precision.
 func (s *State) CopyModels() *weights.Set {
-	set := &weights.Set{IsShared: s.isShared, Models: make([][]float32, len(s.slots))}
+	set := &weights.Set{IsShared: s.isShared, Models: make([][]float32, len(s.slots)), Centroids: s.groups.CopyCentroids()}
 	for index := range set.Models {
 		source := s.slots[index]
 		if s.isShared {
@@ -154,18 +172,24 @@ func (s *State) Code(c *wire.Codec) {
 	c.Fixed(s.seed[:])
 	c.Bool(&s.isShared)
 	c.Int(&s.phaseStart)
-	wire.ListFunc(c, &s.slots, func(c *wire.Codec, slot *slot) {
-		s.codeVector(c, &slot.weights, -s.recipe.WeightLimit, s.recipe.WeightLimit)
-		s.codeVector(c, &slot.firstMoment, -maxMoment, maxMoment)
-		s.codeVector(c, &slot.secondMoment, 0, maxMoment)
-		c.Int(&slot.stepCount)
-		c.Int(&slot.refusalCount)
-	})
+	wire.ListFunc(c, &s.slots, s.codeSlot)
+	if s.hasSignatures() {
+		s.codeSlot(c, &s.shared)
+		s.groups.Code(c, s.recipe.SlotCount, s.recipe.SignatureCount)
+	}
 	if err := s.recipe.Validate(); err != nil {
 		c.Failf("%w", err)
 	} else if len(s.slots) != s.recipe.SlotCount {
 		c.Failf("state has %d slots, its recipe has %d", len(s.slots), s.recipe.SlotCount)
 	}
+}
+
+func (s *State) codeSlot(c *wire.Codec, slot *slot) {
+	s.codeVector(c, &slot.weights, -s.recipe.WeightLimit, s.recipe.WeightLimit)
+	s.codeVector(c, &slot.firstMoment, -maxMoment, maxMoment)
+	s.codeVector(c, &slot.secondMoment, 0, maxMoment)
+	c.Int(&slot.stepCount)
+	c.Int(&slot.refusalCount)
 }
 
 func (s *State) codeVector(c *wire.Codec, vector *[]float32, low, high float32) {

@@ -30,7 +30,7 @@ func (v Version1) ConvertToRecipe() (Recipe, error) {
 	}
 	r := Recipe{
 		Kind: Training, Model: model, MetricCount: 1, SlotCount: v.SlotCount, RoundCount: v.RoundCount, SharedRoundCount: v.SharedRoundCount,
-		SharedRate: v.SharedRate, GroupRate: v.GroupRate, WeightLimit: 64, WeightDecay: 0.1,
+		SharedRate: v.SharedRate, GroupRate: v.GroupRate, Momentum: 0.8, WeightLimit: 64, WeightDecay: 0.1,
 	}
 	return r, cmp.Or(checkRange("hidden_count", v.HiddenCount, 1, 1024), checkRange("context_count", v.ContextCount, 1, 72), checkRange("local_rate", v.LocalRate, 0, 1))
 }

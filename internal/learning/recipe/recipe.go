@@ -6,6 +6,7 @@ package recipe
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"regexp"
 	"unicode/utf8"
 
@@ -23,6 +24,7 @@ const (
 	MaxSlotCount      = 64
 	MaxRoundCount     = 1 << 20
 	MaxWeightCount    = 1 << 17
+	MaxSignatureCount = 1 << 10
 	MaxParametersSize = 8 << 10
 	// MaxWeightLimit is below the largest weight that a bundle can encode.
 	MaxWeightLimit = 1024
@@ -31,6 +33,9 @@ const (
 const (
 	formatVersion       = 2
 	trainingMetricCount = 1
+	// clusteringRoundCount rounds suffice to cluster signatures; see journal/signature-clustering.md.
+	clusteringRoundCount = 15
+	maxMomentum          = 0.875
 )
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9._-]{1,64}$`)
@@ -41,6 +46,9 @@ type Model struct {
 	Name string `json:"name"`
 	// WeightCount is the number of weights in one slot's model.
 	WeightCount int `json:"weight_count"`
+	// SignatureCount is the length of the signatures by which servers cluster the homes. With 0, each meter selects the
+	// model with the lowest loss instead.
+	SignatureCount int `json:"signature_count"`
 	// Parameters is UTF-8 text that only the learner interprets.
 	Parameters string `json:"parameters"`
 }
@@ -55,11 +63,13 @@ type Recipe struct {
 	SlotCount int `json:"slot_count"`
 	// RoundCount is the length of the schedule. Later rounds train at the last round's rate.
 	RoundCount int `json:"round_count"`
-	// SharedRoundCount is the number of initial rounds in which all meters train slot 0.
+	// SharedRoundCount is the number of initial rounds in which all meters train one model, and upload their signatures.
 	SharedRoundCount int `json:"shared_round_count"`
-	// SharedRate and GroupRate are the server's peak learning rates in the two phases.
+	// SharedRate and GroupRate are the server's peak learning rates for the shared model and for the groups' models.
 	SharedRate float32 `json:"shared_rate"`
 	GroupRate  float32 `json:"group_rate"`
+	// Momentum is the decay of Adam's first moment.
+	Momentum float32 `json:"momentum"`
 	// WeightLimit bounds the magnitude of every weight, whatever the totals.
 	WeightLimit float32 `json:"weight_limit"`
 	// WeightDecay times the learning rate is the fraction by which each step shrinks the weights.
@@ -77,19 +87,26 @@ func New(model Model, slotCount, roundCount int) (Recipe, error) {
 		SharedRoundCount: roundCount * 3 / 10,
 		SharedRate:       0.04,
 		GroupRate:        0.02,
+		Momentum:         0.8,
 		WeightLimit:      64,
 		WeightDecay:      0.1,
 	}
+	if r.SignatureCount > 0 {
+		r.SharedRoundCount, r.GroupRate, r.Momentum = min(roundCount/2, clusteringRoundCount), 0.03, 0.6
+	}
+	if slotCount == 1 && r.SignatureCount > 0 { // one slot has the least noise, so a short schedule can take longer steps
+		r.SharedRate *= float32(min(max(math.Sqrt(200/float64(roundCount)), 1), 2))
+	}
 	if slotCount == 1 {
-		r.SharedRoundCount = roundCount
+		r.SharedRoundCount, r.SignatureCount = roundCount, 0
 	}
 	return r, r.Validate()
 }
 
-// Dimension returns the length of an update: the gradient, then the metrics.
-func (r Recipe) Dimension() int { return r.WeightCount + r.MetricCount }
+// Dimension returns the length of an update: the gradient, the residual of the signature, then the metrics.
+func (r Recipe) Dimension() int { return r.WeightCount + r.SignatureCount + r.MetricCount }
 
-// IsSharedRound reports whether all meters train slot 0 in round, which counts from 1.
+// IsSharedRound reports whether all meters train one model in round, which counts from 1.
 func (r Recipe) IsSharedRound(round uint32) bool {
 	return r.SlotCount == 1 || int64(round) <= int64(r.SharedRoundCount)
 }
@@ -114,10 +131,12 @@ func (r Recipe) Validate() error {
 	return cmp.Or(
 		checkRange("slot_count", r.SlotCount, 1, MaxSlotCount),
 		checkRange("weight_count", r.WeightCount, 1, MaxWeightCount),
+		checkRange("signature_count", r.SignatureCount, 0, MaxSignatureCount),
 		checkRange("round_count", r.RoundCount, 1, MaxRoundCount),
 		checkRange("shared_round_count", r.SharedRoundCount, 0, r.RoundCount),
 		checkRange("shared_rate", r.SharedRate, 0, 1),
 		checkRange("group_rate", r.GroupRate, 0, 1),
+		checkRange("momentum", r.Momentum, 0, maxMomentum),
 		checkRange("weight_limit", r.WeightLimit, 1, MaxWeightLimit),
 		checkRange("weight_decay", r.WeightDecay, 0, 1),
 	)
@@ -150,6 +169,7 @@ func (r *Recipe) Code(c *wire.Codec) {
 	c.String((*string)(&r.Kind))
 	c.String(&r.Name)
 	c.Int(&r.WeightCount)
+	c.Int(&r.SignatureCount)
 	c.String(&r.Parameters)
 	c.Int(&r.MetricCount)
 	c.Int(&r.SlotCount)
@@ -157,6 +177,7 @@ func (r *Recipe) Code(c *wire.Codec) {
 	c.Int(&r.SharedRoundCount)
 	c.Float32(&r.SharedRate)
 	c.Float32(&r.GroupRate)
+	c.Float32(&r.Momentum)
 	c.Float32(&r.WeightLimit)
 	c.Float32(&r.WeightDecay)
 }

@@ -26,11 +26,14 @@ func NewInput(r recipe.Recipe, bundle *protocol.Bundle) (learner.Input, error) {
 	}
 	spec := learner.Spec{
 		Kind: learner.Kind(r.Kind), Name: r.Name, SlotCount: r.SlotCount, WeightCount: r.WeightCount, Dimension: r.Dimension(), Parameters: r.Parameters,
+		SignatureCount: r.SignatureCount, SharedRoundCount: r.SharedRoundCount,
 	}
 	if len(bundle.Measurement) > 0 {
 		spec.Kind = learner.Measurement
 	}
-	return learner.Input{Spec: spec, Step: bundle.Step, Models: set.ListCandidates(), PublicData: bundle.PublicData, Measurement: bundle.Measurement}, nil
+	return learner.Input{
+		Spec: spec, Step: bundle.Step, Models: set.ListCandidates(), Centroids: set.Centroids, PublicData: bundle.PublicData, Measurement: bundle.Measurement,
+	}, nil
 }
 
 const (

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"blindcohort/internal/learning/centroids"
 	"blindcohort/internal/learning/recipe"
 	"blindcohort/internal/protocol/wire"
 )
@@ -13,7 +14,7 @@ import (
 //	version 1   each model in absolute blocks
 //	version 2   the mean model in absolute blocks, then each model in difference blocks
 //
-// Every byte string of the right length after the header decodes to finite weights.
+// The centroids follow, if the recipe has signatures. Every byte string of the right length after the header decodes to finite weights.
 const (
 	absoluteVersion   = 1
 	differenceVersion = 2
@@ -49,7 +50,8 @@ func (s *Set) computeSize(version uint8) int {
 // EncodedSize returns the length of the encoding of r's models, unless their magnitudes differ so widely
 // that [Set.Encode] needs the longer version 1.
 func EncodedSize(r recipe.Recipe) int {
-	return min(computeSize(r.SlotCount, r.WeightCount, absoluteVersion), computeSize(r.SlotCount, r.WeightCount, differenceVersion))
+	modelsSize := min(computeSize(r.SlotCount, r.WeightCount, absoluteVersion), computeSize(r.SlotCount, r.WeightCount, differenceVersion))
+	return modelsSize + centroids.GetEncodedSize(r.SlotCount, r.SignatureCount)
 }
 
 // Encode returns version 2 if that is shorter and keeps every model within maxDifferenceError, and
@@ -57,7 +59,7 @@ func EncodedSize(r recipe.Recipe) int {
 func (s *Set) Encode() []byte {
 	if s.computeSize(differenceVersion) < s.computeSize(absoluteVersion) {
 		if data, relativeError := s.encodeDifferences(); relativeError <= maxDifferenceError {
-			return data
+			return centroids.AppendEncoding(data, s.Centroids)
 		}
 	}
 	return s.EncodeAbsolute()
@@ -69,7 +71,7 @@ func (s *Set) EncodeAbsolute() []byte {
 	for _, model := range s.Models {
 		data = appendAbsolute(data, model)
 	}
-	return data
+	return centroids.AppendEncoding(data, s.Centroids)
 }
 
 // encodeDifferences returns version 2, and the largest relative error of a model in it.
@@ -102,10 +104,11 @@ func Decode(r recipe.Recipe, data []byte) (*Set, error) {
 	if err != nil {
 		return nil, fmt.Errorf("models: %w", err)
 	}
-	if size := computeSize(r.SlotCount, r.WeightCount, h.version); len(data) != size {
+	modelsSize := computeSize(r.SlotCount, r.WeightCount, h.version)
+	if size := modelsSize + centroids.GetEncodedSize(r.SlotCount, r.SignatureCount); len(data) != size {
 		return nil, fmt.Errorf("models: encoding has %d bytes, expected %d", len(data), size)
 	}
-	s := &Set{IsShared: h.isShared, Models: make([][]float32, r.SlotCount)}
+	s := &Set{IsShared: h.isShared && r.SignatureCount == 0, Models: make([][]float32, r.SlotCount), Centroids: centroids.Decode(data[modelsSize:], r.SignatureCount)}
 	for slot := range s.Models {
 		s.Models[slot] = make([]float32, r.WeightCount)
 	}

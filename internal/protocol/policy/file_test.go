@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"blindcohort/internal/learning/recipe"
 	"blindcohort/internal/protocol/identity"
 )
 
@@ -41,9 +42,12 @@ func TestFileOfVersion2HasDefaultDurations(t *testing.T) {
 	text, _, _ = strings.Cut(text, "[recipe]")
 	text += "[recipe]\nslot_count = 8\nround_count = 240\nshared_round_count = 72\nhidden_count = 32\ncontext_count = 72\n" +
 		"shared_rate = 0.04\ngroup_rate = 0.02\nlocal_rate = 0.1\n"
+	expected, _ := recipe.Version1{
+		SlotCount: 8, RoundCount: 240, SharedRoundCount: 72, HiddenCount: 32, ContextCount: 72, SharedRate: 0.04, GroupRate: 0.02, LocalRate: 0.1,
+	}.ConvertToRecipe()
 	p, err := ParseFile([]byte(strings.NewReplacer("share_lifetime =", "#", "draw_interval =", "#", "profile_years =", "#", "fleet_size =", "#",
 		"sample_fraction =", "#", "sampled_key_bound =", "#").Replace(text)))
-	if err != nil || p.Recipe != current.Recipe || p.ShareLifetime != 2*time.Hour || p.DrawInterval != 45*time.Minute || p.IsObsolete() {
+	if err != nil || p.Recipe != expected || p.ShareLifetime != 2*time.Hour || p.DrawInterval != 45*time.Minute || p.IsObsolete() {
 		t.Errorf("parsed %+v (error %v), expected a policy of the current format with a share lifetime of 2h and a draw interval of 45m", p, err)
 	}
 }

@@ -80,8 +80,9 @@ func newFixture(t *testing.T) *fixture {
 	schedule := recipe.Recipe{
 		Kind: recipe.Training, Model: models.Parameters{HiddenCount: 9, ContextCount: 65, LocalRate: 0.1}.DescribeModel(), MetricCount: 1,
 		SlotCount: 3, RoundCount: 20, SharedRoundCount: 6,
-		SharedRate: 0.04, GroupRate: 0.02, WeightLimit: 64, WeightDecay: 0.1,
+		SharedRate: 0.04, GroupRate: 0.02, Momentum: 0.8, WeightLimit: 64, WeightDecay: 0.1,
 	}
+	schedule.SignatureCount = 0
 	task := &policy.Task{
 		Policy: policy.Policy{
 			Sequence: 3, BudgetEpoch: 1, MinRevocationSequence: 2, Seed: deriveSeed("policy", 0), Recipe: schedule,

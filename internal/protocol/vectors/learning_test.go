@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"blindcohort/internal/learning/centroids"
 	"blindcohort/internal/learning/recipe"
 	"blindcohort/internal/learning/rotation"
 	"blindcohort/internal/learning/update"
@@ -49,13 +50,13 @@ func describeModels(t *testing.T, name string, r recipe.Recipe, encoding []byte)
 	requireNoError(t, err)
 	return object{
 		"name": name, "recipe": r, "dimension": r.Dimension(), "encoding": encoding,
-		"is_shared": set.IsShared, "weights": set.Models,
+		"is_shared": set.IsShared, "weights": set.Models, "centroids": append([]centroids.Centroid{}, set.Centroids...),
 	}
 }
 
-// generateDifferences describes four similar models whose last block has padding bits.
+// generateDifferences describes four similar models whose last block has padding bits, and their centroids.
 func generateDifferences(t *testing.T, r recipe.Recipe) object {
-	r.SlotCount, r.WeightCount = 4, 151
+	r.SlotCount, r.WeightCount, r.SignatureCount = 4, 151, 3
 	set := new(weights.Set)
 	for slot := range r.SlotCount {
 		model := drawFloats("common weights", r.WeightCount, 1.0/256)
@@ -63,6 +64,7 @@ func generateDifferences(t *testing.T, r recipe.Recipe) object {
 			model[index] += offset
 		}
 		set.Models = append(set.Models, model)
+		set.Centroids = append(set.Centroids, centroids.Centroid{Size: uint32(700 * slot), Values: drawFloats(fmt.Sprint("centroid ", slot), r.SignatureCount, 1.0/256)})
 	}
 	encoding := set.Encode()
 	if encoding[0] != 2 {

@@ -121,7 +121,8 @@ func (s *State) prepareOptimizer(change *control.TaskChange) (*optimizer.State, 
 	source = source.Clone()
 	if err := source.StartTask(next.Recipe); err != nil {
 		return nil, fmt.Errorf("the task cannot continue from the models (%w); to keep them, sign the previous policy file again with "+
-			"`blindcohort authority task`, which includes all revocations; to start over, pass --discard-models", err)
+			"`blindcohort authority task`, which includes all revocations; to change the slot count, pass their backup to --initial-models; "+
+			"to start over, pass --discard-models", err)
 	}
 	return source, nil
 }

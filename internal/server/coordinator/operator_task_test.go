@@ -65,7 +65,7 @@ func (f *operatorFixture) trainModels(value int32) *control.Backup {
 		next, finish := s.optimizer.Clone(), s.newFinish(control.Published, "")
 		total := optimizer.Total{Values: make([]int32, next.Recipe().Dimension()), Count: 1}
 		total.Values[0] = value
-		next.Apply(s.bundle.Step, []optimizer.Total{total}, 1)
+		next.Apply(s.bundle.Step, []optimizer.Total{total}, optimizer.Mechanism{ClipNorm: 1})
 		finish.Result = &roundResult{Optimizer: *next, Models: next.EncodeModels()}
 		return finish
 	})

@@ -143,7 +143,7 @@ func (p *planner) prepareResult(s *State) *finishRound {
 		inputs[slot] = optimizer.Total(total)
 	}
 	next := s.optimizer.Clone()
-	for slot, metrics := range next.Apply(s.bundle.Step, inputs, parameters.ClipNorm()) {
+	for slot, metrics := range next.Apply(s.bundle.Step, inputs, optimizer.NewMechanism(parameters, s.round.sum.ContributorCount)) {
 		finish.Summary.Slots[slot] = control.SlotSummary(metrics)
 	}
 	finish.Result = &roundResult{Totals: totals, Optimizer: *next, Models: next.EncodeModels()}

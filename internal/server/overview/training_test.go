@@ -62,7 +62,7 @@ func TestLossMarginMatchesDecodedNoise(t *testing.T) {
 				totals[slot].Values[index] = int32(random.NormFloat64() * parameters.NoiseSigma() * math.Sqrt(float64(summary.ReceiptCount)))
 			}
 		}
-		for slot, metrics := range state.Apply(1, totals, parameters.ClipNorm()) {
+		for slot, metrics := range state.Apply(1, totals, optimizer.Mechanism{ClipNorm: parameters.ClipNorm()}) {
 			summary.Slots[slot] = control.SlotSummary(metrics)
 		}
 		estimate, _ := estimateLoss(&summary, parameters)

@@ -253,6 +253,7 @@ func TestMeterDialsAddressOnlyWhileLeaseAllowsIt(t *testing.T) {
 func openObsoleteRound(version int) func(*script) {
 	return func(s *script) {
 		terms := s.task.Policy
+		terms.Recipe.SignatureCount = 0 // the earlier formats have none
 		terms.IsVersion1, terms.IsVersion2, terms.IsVersion3, terms.IsVersion4 = version == 1, version == 2, version == 3, version == 4
 		// SignPolicy would make this task, which has no chain, the only ancestor of other tests' tasks.
 		task, err := s.authority.SignTask(policy.Task{Policy: terms, Lease: s.task.Lease})

@@ -1,0 +1,103 @@
+package cli
+
+import (
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"blindcohort/internal/forecasting/forecast"
+	"blindcohort/internal/forecasting/models"
+	"blindcohort/internal/forecasting/synthetic"
+	"blindcohort/internal/learning/optimizer"
+	"blindcohort/internal/operator"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/protocol/wire"
+)
+
+// scoreModel returns the error of the shared model of state on homes of a fleet that no test trains on.
+func (s offlineSession) scoreModel(state *optimizer.State) float64 {
+	set, err := models.Decode(state.Recipe(), state.EncodeModels())
+	s.requireNoError(err)
+	var total forecast.Errors
+	fleet := synthetic.NewFleet(99, 1, 60)
+	for id := range uint32(50) {
+		total.Merge(forecast.Score(set, fleet.Generate(synthetic.Home{MeterID: id, Profile: fleet.DrawProfile(id)}, 0, 60), fleet.Weather(), 40, 60))
+	}
+	return total.MAE()
+}
+
+// startFromModels returns the error of the models with which the policy starts from modelsPath, relative to untrained ones.
+func (s offlineSession) startFromModels(policyPath, modelsPath string) (float64, error) {
+	terms, err := policy.LoadFile(policyPath)
+	s.requireNoError(err)
+	change := &control.TaskChange{Task: policy.Task{Policy: terms}}
+	if err := operator.LoadInitialModels(change, modelsPath); err != nil {
+		return 0, err
+	}
+	untrained, err := models.DrawInitialWeights(terms.Recipe.Model, terms.Seed)
+	s.requireNoError(err)
+	return s.scoreModel(optimizer.NewState(terms.Recipe, terms.Seed, change.InitialWeights)) / s.scoreModel(optimizer.NewState(terms.Recipe, terms.Seed, untrained)), nil
+}
+
+func TestTrainWritesModelsThatSeedATask(t *testing.T) {
+	s, fleet := newOfflineSession(t), synthetic.NewFleet(1, 1, 60)
+	text := []byte("meter_id,timestamp,kwh\n")
+	for id := range uint32(6) {
+		home := fleet.Generate(synthetic.Home{MeterID: id, Profile: synthetic.Profile(id)}, 0, 60)
+		for hour, kWh := range home.KWh {
+			text = fmt.Appendf(text, "%d,%s,%.3f\n", id, home.Start.Add(time.Duration(hour)*time.Hour).Format(time.RFC3339), kWh)
+		}
+	}
+	s.requireNoError(os.WriteFile("pilot.csv", text, 0o600))
+	const trainCommand = "train --readings pilot.csv --time-zone UTC --parameter-count 1000 --output "
+	s.expectSuccess(trainCommand+"pilot.models", "Wrote pilot.models")
+	s.expectSuccess(referencePlanCommand + "--parameter-count 1000 -o small.toml")
+	if ratio, err := s.startFromModels("small.toml", "pilot.models"); err != nil || ratio > 0.95 {
+		t.Errorf("the initial models have %v times the error of untrained ones, error %v", ratio, err)
+	}
+	s.expectSuccess(referencePlanCommand + "-o standard.toml")
+	if _, err := s.startFromModels("standard.toml", "pilot.models"); err == nil || !strings.Contains(err.Error(), "--parameter-count") {
+		t.Errorf("error is %v for another network, expected it to name --parameter-count", err)
+	}
+
+	backup, err := operator.LoadBackup("pilot.models")
+	s.requireNoError(err)
+	backup.Version = 1
+	s.requireNoError(os.WriteFile("cluster.backup", wire.Marshal(backup), 0o600))
+	s.expectRefusal(trainCommand+"cluster.backup", "an output of `train`")
+	s.expectRefusal(trainCommand+"pilot.csv", "--readings")
+	s.requireNoError(os.WriteFile("pilot.csv", text[:slices.Index(text[400:], '\n')+401], 0o600))
+	s.expectRefusal(trainCommand+"pilot.models", "no home has a reading after a day")
+}
+
+func TestShippedModelsSeedTheDefaultTask(t *testing.T) {
+	path, err := filepath.Abs("../../pretrained/synthetic.models")
+	s := newOfflineSession(t)
+	s.requireNoError(err)
+	s.expectSuccess(referencePlanCommand + "-o policy.toml")
+	if ratio, err := s.startFromModels("policy.toml", path); err != nil || ratio > 0.85 {
+		t.Errorf("the shipped models have %v times the error of untrained ones, error %v", ratio, err)
+	}
+}
+
+func TestPlanSignsHolidaysAndLowersThePilotsRates(t *testing.T) {
+	s := newOfflineSession(t)
+	s.requireNoError(os.WriteFile("holidays.csv", []byte("date\n2027-12-25\n2027-01-01\n"), 0o600))
+	s.expectSuccess("plan --fleet-size 600 --online-count 600 --slot-count 1 --holidays holidays.csv -o pilot.toml")
+	terms, err := policy.LoadFile("pilot.toml")
+	s.requireNoError(err)
+	parameters, err := models.ParseParameters(terms.Recipe.Model)
+	s.requireNoError(err)
+	full, err := models.NewRecipe(1, terms.Recipe.RoundCount, 0)
+	s.requireNoError(err)
+	if factor := float64(terms.Recipe.SharedRate / full.SharedRate); math.Abs(factor-math.Sqrt(600*365/1e6)) > 1e-6 || fmt.Sprint(parameters.Holidays) != "[2027-01-01 2027-12-25]" {
+		t.Errorf("the rate factor is %v and the holidays are %v", factor, parameters.Holidays)
+	}
+	s.expectRefusal(referencePlanCommand+"--model-name own --parameter-count 600 --holidays holidays.csv", "only to the built-in forecaster")
+}
