@@ -60,3 +60,6 @@ func (d ConnectionDeferral) GetDelay() time.Duration {
 	}
 	return min(time.Duration(max(binary.BigEndian.Uint32(d[1:]), 1))*time.Millisecond, MaxReturnDelay)
 }
+
+// FailoverTime is the time after its last byte within which a meter leaves a silent replica and reaches another.
+const FailoverTime = 8 * time.Second

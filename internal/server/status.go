@@ -58,5 +58,6 @@ func (s *server) getStatus() *control.ReplicaStatus {
 		}
 	}
 	s.service.FillStatus(status)
+	status.PendingCheckInCount, status.PendingUploadCount = s.admission.CountPending(status.Round)
 	return status
 }

@@ -3,11 +3,13 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { checkAnnouncement } from "./checks.js";
 import { decodeMessage, type Codec } from "./encoding.js";
 import { checkCondition, checkRange } from "./errors.js";
-import { Announcement, Bundle, CheckIn, RoundKey, Task } from "./messages.js";
+import { Announcement, Bundle, CheckIn, Phase, RoundKey, Task } from "./messages.js";
 import { ReplicaGroup, type Environment, type Send } from "./replica-group.js";
 import { RetryableError } from "./transport.js";
 
 const WAIT_MS = 20_000;
+/** The coordinator waits only briefly for the meters of a silent replica to upload elsewhere. */
+const UPLOAD_WAIT_MS = 3_000;
 const POLL_DELAY_MS = 200;
 /** How often replicas may lack the announced task or bundle before the announcement counts as false. */
 const MAX_UNAVAILABLE_COUNT = 6;
@@ -58,9 +60,10 @@ export class Api {
   /** Returns the first announcement that is not before `cursor`. */
   async waitForCursor(cursor: Cursor): Promise<Announcement> {
     const path = `/announcement/${cursor.round}/${cursor.phase}`;
+    const waitMs = cursor.phase === Phase.upload ? UPLOAD_WAIT_MS : WAIT_MS;
     for (;;) {
       const announcement = await this.group.retryRequests(async (send) => {
-        const response = decodeMessage(Announcement, await send({ method: "GET", path, waitMs: WAIT_MS }));
+        const response = decodeMessage(Announcement, await send({ method: "GET", path, waitMs }));
         checkAnnouncement(response);
         return response;
       });

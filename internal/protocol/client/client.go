@@ -27,6 +27,8 @@ type Request struct {
 	Stream *Stream
 	// Wait is how long the server may hold the request. It extends the response timeout.
 	Wait time.Duration
+	// IsUrgent keeps [Session.Poll] at its shortest Wait, so that it leaves a silent replica within about [protocol.FailoverTime].
+	IsUrgent bool
 	// IsSignaled says that the server sends an interim response every [protocol.SignalInterval], so that
 	// silence means failure sooner than it otherwise does.
 	IsSignaled bool

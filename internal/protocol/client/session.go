@@ -383,7 +383,9 @@ func (s *Session) Fetch(ctx context.Context, request Request, message wire.Messa
 // few bytes.
 func (s *Session) Poll(ctx context.Context, request Request, message wire.Message, isDone func() bool) error {
 	for start := cmp.Or(request.IdleSince, time.Now()); ; {
-		request.Wait = min(max(minWait, time.Since(start)/3), protocol.MaxWait)
+		if request.Wait = minWait; !request.IsUrgent {
+			request.Wait = min(max(minWait, time.Since(start)/3), protocol.MaxWait)
+		}
 		sent := time.Now()
 		if err := s.Fetch(ctx, request, message); err != nil || isDone() {
 			return err

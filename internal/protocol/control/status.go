@@ -42,14 +42,12 @@ type ReplicaStatus struct {
 	TicketCount  int              `json:"ticket_count"`
 	ReceiptCount int              `json:"receipt_count"`
 
-	// StartedUploadCount is the number of meters whose records the replica has verified in this upload phase.
-	StartedUploadCount int `json:"started_upload_count"`
-	// ActiveUploadCount is the number of those that are proving, queued, told to return, transmitting, about
-	// to retry or waiting for their receipts.
+	// The meters that have not timed out: the connections whose meters may still check in, and those whose meters may
+	// still sign a record. Neither count is authenticated.
+	PendingCheckInCount int `json:"pending_check_in_count"`
+	PendingUploadCount  int `json:"pending_upload_count"`
+	// ActiveUploadCount is the number of further ones, which have signed a record and lack their receipts.
 	ActiveUploadCount int `json:"active_upload_count"`
-	// FinishingUploadCount leaves out the active meters whose transfer has broken, or at its mean rate
-	// needs more than 5 s and more than a quarter of the phase so far.
-	FinishingUploadCount int `json:"finishing_upload_count"`
 
 	// BundleRequestCount is the number of downloads of the round's bundle that have started at the replica.
 	BundleRequestCount int `json:"bundle_request_count"`

@@ -10,8 +10,6 @@ type arrivalTracker struct {
 	age       time.Duration // at the last observation
 	lastCount int
 	samples   []arrivalSample // one per increase of the count, oldest first
-
-	stragglerDeadline time.Duration // zero until the straggler timeout has started
 }
 
 type arrivalSample struct {
@@ -37,22 +35,4 @@ func (a *arrivalTracker) hasStalled(period time.Duration, maxCount float64) bool
 		}
 	}
 	return false
-}
-
-// hasStopped notices an abrupt end, such as that of a queue, sooner than [arrivalTracker.hasStalled] does. It
-// takes the part of period, but at least minPeriod, in which hasStalled would permit 8 arrivals, and permits a
-// quarter of them.
-func (a *arrivalTracker) hasStopped(minPeriod, period time.Duration, maxCount float64) bool {
-	const significantCount = 8
-	part := min(max(float64(minPeriod)/float64(period), significantCount/maxCount), 1)
-	return a.hasStalled(time.Duration(part*float64(period)), part*maxCount/4)
-}
-
-// checkStragglerTimeout reports whether stragglerTimeout has passed since the first call with canStart.
-// isDisrupted restarts a timeout that has started.
-func (a *arrivalTracker) checkStragglerTimeout(canStart, isDisrupted bool) bool {
-	if a.stragglerDeadline == 0 && canStart || a.stragglerDeadline > 0 && isDisrupted {
-		a.stragglerDeadline = a.age + stragglerTimeout
-	}
-	return a.stragglerDeadline > 0 && a.age >= a.stragglerDeadline
 }

@@ -1,101 +1,48 @@
 package coordinator
 
 import (
-	"slices"
 	"time"
 
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/protocol"
 )
 
-// This file holds the rules that close check-in and upload. The coordinator does not know how many meters
-// are online, so the rules use only what the shards see. docs/architecture.md states them, and
-// journal/closing-rules.md says where the constants come from.
+// This file holds the rules that close check-in and upload. The coordinator does not know how many meters are online,
+// so it relies on the meters that the replicas report as pending. docs/architecture.md states the rules, and
+// journal/closing-on-evidence.md has their measurements.
 
 const (
-	// usualMissingFraction is the part of the meters that dropouts explain.
-	usualMissingFraction = 0.035
-	// negligibleFraction of the meters may be missing from each phase without delaying it. Twice this and
-	// maxActiveFraction add up to the 2% of the eligible meters that may go without a receipt.
-	negligibleFraction = 0.0025
-	// maxQuietPeriod bounds the wait for missing meters, whose count includes unauthenticated requests.
-	maxQuietPeriod = 30 * time.Second
-	// deadConnectionTime is how long a meter may wait on a connection that has failed without a reset. No server sees it meanwhile.
-	deadConnectionTime = 12 * time.Second
-	// stragglerTimeout bounds what the straggler period adds to check-in. Meters that come online look like stragglers,
-	// so steady churn would otherwise hold it open for its whole window.
-	stragglerTimeout = 2 * deadConnectionTime
-	// maxDeferralPeriod is the time within which every deferred meter has returned.
-	maxDeferralPeriod = protocol.MaxReturnDelay + deadConnectionTime
+	// These fractions of the roster stay within the 2% of the eligible meters that may go without a receipt.
+	stalledFraction        = 0.003 // may arrive in a period that counts as a stall, and may be pending at the end of check-in
+	pendingUploadsFraction = 0.015 // may be pending at the end of the uploads
 
-	// Fractions of the roster.
-	stalledFraction      = 0.003 // may arrive in a period that counts as a stall
-	maxActiveFraction    = 0.015
-	maxFinishingFraction = 0.005
-	// minFinishingPeriod is the least period without progress after which uploads that seem about to end are cut off.
-	minFinishingPeriod = 5 * time.Second
+	// maxUnauthenticatedPeriod is the stall after which a phase that has enough meters ignores the pending ones that have
+	// signed nothing. Every deferred meter has returned by then.
+	maxUnauthenticatedPeriod = protocol.MaxReturnDelay + 12*time.Second
+	// maxOverdueStallTimeout keeps a long stall timeout from extending a phase far beyond its window.
+	maxOverdueStallTimeout = 30 * time.Second
 )
 
-// computeQuietPeriod returns how long missingCount of totalCount meters get to appear. The more are missing
-// beyond the usual dropouts, the likelier it is that they are only slow.
-func computeQuietPeriod(stallTimeout time.Duration, missingCount, totalCount int) time.Duration {
-	return scaleStallTimeout(stallTimeout, maxQuietPeriod, missingCount, usualMissingFraction*float64(max(totalCount, 1)))
-}
-
-// computeStragglerPeriod returns for how long arrivals must have stalled while missingCount of totalCount meters
-// are missing. Only time tells a dropout from a meter that is computing, rebooting or waiting on a dead connection.
-func computeStragglerPeriod(stallTimeout time.Duration, missingCount, totalCount int) time.Duration {
-	return scaleStallTimeout(stallTimeout, deadConnectionTime, missingCount, negligibleFraction*float64(max(totalCount, 1)))
-}
-
-// scaleStallTimeout multiplies stallTimeout by the square of missingCount over baseCount, up to maxPeriod. It never shortens it.
-func scaleStallTimeout(stallTimeout, maxPeriod time.Duration, missingCount int, baseCount float64) time.Duration {
-	excess := max(float64(missingCount)/baseCount, 1)
-	return max(stallTimeout, time.Duration(min(float64(stallTimeout)*excess*excess, float64(maxPeriod))))
-}
-
-// getPreviousRosterCount returns the size of the last roster, or zero. A round that ended during check-in has none.
-func (s *State) getPreviousRosterCount() int {
-	for index := range slices.Backward(s.history) {
-		if count := s.history[index].RosterCount; count > 0 {
-			return count
-		}
+// hasStalled reports whether no meter is backing off after an outage, and at most maxCount have arrived in the last
+// period. That period grows to the phase's age over ageDivisor, because a fleet that takes a minute to arrive has longer
+// gaps than one that takes a second.
+func (p *planner) hasStalled(stallTimeout time.Duration, isOverdue bool, ageDivisor int64, maxCount float64) bool {
+	if isOverdue {
+		stallTimeout = min(stallTimeout, maxOverdueStallTimeout)
 	}
-	return 0
-}
-
-// countAwaitedDeferrals returns the number of deferred meters that may delay the phase. The shards' count includes
-// unauthenticated connections, so a phase that has enough meters ignores it once arrivals have stalled for maxDeferralPeriod.
-func (p *planner) countAwaitedDeferrals(shards *shardTotals, isEnough bool, stalledCount float64) int {
-	if isEnough && p.arrivals.hasStalled(maxDeferralPeriod, stalledCount) {
-		return 0
-	}
-	return shards.deferredCount
+	return p.clock.HoldTime == 0 && p.arrivals.hasStalled(max(stallTimeout, time.Duration(int64(p.clock.PhaseAge)/ageDivisor)), maxCount)
 }
 
 func (p *planner) chooseCheckInEnd(state *State, seen *observations) transition {
-	terms, schedule, shards := &state.task.Policy, &state.schedule, &seen.shards
-	age := p.clock.PhaseAge
+	terms, schedule, shards, age := &state.task.Policy, &state.schedule, &seen.shards, p.clock.PhaseAge
 	p.arrivals.observe(age, shards.rosterCount)
-	minAge := max(schedule.CheckInMinimum, computeQuietPeriod(schedule.StallTimeout, shards.bundleRequestCount-shards.rosterCount, shards.bundleRequestCount))
-	if unseen := shards.unseenRequestCount; unseen > 0 {
-		expectedCount := shards.bundleRequestCount + unseen
-		minAge = max(minAge, min(computeQuietPeriod(schedule.StallTimeout, expectedCount-shards.rosterCount, expectedCount), deadConnectionTime))
-	}
-	if shards.hasSilentReplica { // meters that have drawn it have sent nothing yet
-		minAge = max(minAge, silenceGrace)
+	minAge, stalledCount := schedule.CheckInMinimum, stalledFraction*float64(shards.rosterCount)
+	if shards.hasUnreachedReplica {
+		minAge = max(minAge, protocol.FailoverTime)
 	}
 	isEnough, isOverdue := shards.rosterCount >= terms.MinRosterSize && shards.ticketCount >= lattice.CommitteeSize, age >= schedule.CheckInWindow
-	onlineCount := max(shards.bundleRequestCount, state.getPreviousRosterCount())
-	stragglerPeriod := limitIfOverdue(computeStragglerPeriod(schedule.StallTimeout, onlineCount-shards.rosterCount, onlineCount), isOverdue)
-	// A fleet that takes a minute to arrive has longer gaps than one that takes a second.
-	period := max(limitIfOverdue(schedule.StallTimeout, isOverdue), age/10)
-	stalledCount := stalledFraction * float64(shards.rosterCount)
-	deferredCount := p.countAwaitedDeferrals(shards, isEnough, stalledCount)
-	isDisrupted := p.clock.HoldTime > 0 || shards.isFailingOver || len(shards.unavailable) > 0 || float64(deferredCount) > stalledCount
-	awaitsOnlyStragglers := !isDisrupted && isEnough && age >= minAge && p.arrivals.hasStalled(period, stalledCount)
-	hasTimedOut := p.arrivals.checkStragglerTimeout(awaitsOnlyStragglers, isDisrupted)
-	hasStalled := hasTimedOut || !isDisrupted && p.arrivals.hasStalled(max(period, stragglerPeriod), stalledCount)
+	hasStalled := p.hasStalled(schedule.StallTimeout, isOverdue, 10, stalledCount)
+	hasFewPending := float64(shards.pending.checkInCount) <= stalledCount || p.arrivals.hasStalled(maxUnauthenticatedPeriod, stalledCount)
 	switch {
 	case len(shards.unavailable) > 0:
 		return waitForShards(shards)
@@ -103,58 +50,43 @@ func (p *planner) chooseCheckInEnd(state *State, seen *observations) transition 
 	case !isEnough:
 		return newWait("meters to check in (%d of at least %d, with %d of %d committee tickets)",
 			shards.rosterCount, terms.MinRosterSize, shards.ticketCount, lattice.CommitteeSize)
-	case age < minAge || !hasStalled:
-		return newWait("check-ins to stall (%d so far)", shards.rosterCount)
+	case age < minAge || !hasStalled || !hasFewPending:
+		return newWait("check-ins to stall (%d so far, and %d pending)", shards.rosterCount, shards.pending.checkInCount)
 	}
 	shardCount := state.round.shardCount
 	rangesPerShard := min(shards.rosterCount/shardCount/protocol.TargetRangeSize+1, terms.RangeLimit()/shardCount)
 	return transition{command: &closeCheckIn{inRound{state.bundle.Version}, rangesPerShard * shardCount}}
 }
 
-// limitIfOverdue keeps a long stall timeout from extending a phase far beyond its window.
-func limitIfOverdue(period time.Duration, isOverdue bool) time.Duration {
-	if isOverdue {
-		return min(period, maxQuietPeriod)
-	}
-	return period
-}
-
-// chooseUploadEnd never ends a phase in which receipts are flowing and the minimum is not reached: every
-// meter has spent privacy budget on the round.
+// chooseUploadEnd ends a phase in which receipts are flowing only at a deadline: every meter has spent privacy budget on the round.
 func (p *planner) chooseUploadEnd(state *State, seen *observations) transition {
-	schedule, shards := &state.schedule, &seen.shards
+	schedule, shards, age := &state.schedule, &seen.shards, p.clock.PhaseAge
+	p.arrivals.observe(age, shards.receiptCount)
 	rosterSize, minCount := state.round.committee.RosterSize, state.round.session.Parameters.MinContributorCount()
-	age := p.clock.PhaseAge
-	p.arrivals.observe(age, shards.receiptCount+shards.startedUploadCount)
 	isEnough, isOverdue := shards.receiptCount >= minCount, age >= schedule.UploadWindow
-
-	stalledCount := stalledFraction * float64(rosterSize)
-	deferredCount := min(p.countAwaitedDeferrals(shards, isEnough, stalledCount), rosterSize-shards.receiptCount)
-	activeCount := shards.activeUploadCount + deferredCount
-	missingCount := rosterSize - shards.receiptCount - activeCount
-	stragglerPeriod := computeStragglerPeriod(schedule.StallTimeout, missingCount+activeCount, rosterSize)
-	quietPeriod := limitIfOverdue(max(computeQuietPeriod(schedule.StallTimeout, missingCount, rosterSize), stragglerPeriod), isOverdue)
-	period := max(quietPeriod, age/20)
-	areManyFinishing := float64(shards.finishingUploadCount+deferredCount) > maxFinishingFraction*float64(rosterSize)
-	if areManyFinishing {
-		period = max(period, minFinishingPeriod, age/4)
+	stallTimeout, stalledCount := schedule.StallTimeout, stalledFraction*float64(rosterSize)
+	if !isEnough { // the round would be refused
+		stallTimeout, stalledCount = maxOverdueStallTimeout, 0
 	}
-	hasStalled := p.arrivals.hasStalled(period, 0)
-	if isEnough {
-		hasStalled = p.arrivals.hasStalled(period, stalledCount) || !areManyFinishing && p.arrivals.hasStopped(quietPeriod, period, stalledCount)
+	pendingCount := shards.pending.chargedCount
+	if !isEnough || !p.arrivals.hasStalled(maxUnauthenticatedPeriod, stalledCount) {
+		pendingCount += shards.pending.uploadCount
 	}
-	hasStalled = hasStalled && p.clock.HoldTime == 0 && !shards.isFailingOver && !shards.awaitsRetransmissions
-	hasFewActive := float64(activeCount) <= maxActiveFraction*float64(rosterSize)
+	pendingCount = min(pendingCount, rosterSize-shards.receiptCount)
+	hasFewPending := float64(pendingCount) <= pendingUploadsFraction*float64(rosterSize)
+	// After a power cut, no replica knows of the meters that still wait on its former connections.
+	mayMissMeters := seen.mayHaveForgottenSteps && seen.roundAge < protocol.FailoverTime
+	hasStalled := p.hasStalled(stallTimeout, isOverdue, 20, stalledCount) && !mayMissMeters
 	switch {
 	case shards.receiptCount == rosterSize || state.computeRemainingUploadTime(seen) == 0:
 	case len(shards.unavailable) > 0:
 		return waitForShards(shards)
-	case !isEnough && isOverdue && hasStalled && hasFewActive:
+	case !isEnough && isOverdue && hasStalled && hasFewPending:
 	case !isEnough:
 		return newWait("meters to upload (%d of at least %d)", shards.receiptCount, minCount)
 	case isOverdue && p.clock.TimeoutAge >= schedule.RoundTimeout/4*3:
-	case !hasStalled || !hasFewActive && !isOverdue:
-		return newWait("uploads to stall (%d of %d so far, and %d in progress)", shards.receiptCount, rosterSize, activeCount)
+	case !hasStalled || !hasFewPending && !isOverdue:
+		return newWait("uploads to stall (%d of %d so far, and %d pending)", shards.receiptCount, rosterSize, pendingCount)
 	}
 	return transition{command: &closeUpload{inRound{state.bundle.Version}}}
 }

@@ -73,26 +73,14 @@ func TestCheckInCloses(t *testing.T) {
 		"too few, only at the stall":    {duration: 360, count: 500, expected: 399},
 		"a new leader":                  {duration: 5, count: fleetSize, leaderChange: 5, expected: 6},
 		"a new leader after the window": {duration: 5, count: 100, leaderChange: 1000, expected: 1111.1},
-		"usual dropouts": {duration: 1, count: 970, expected: 13, edit: func(_ float64, shards *shardTotals) {
-			shards.bundleRequestCount = fleetSize
+		"0.3% are pending": {duration: 1, count: fleetSize, expected: 2, edit: func(_ float64, shards *shardTotals) {
+			shards.pending.checkInCount = 3
 		}},
-		"negligible dropouts": {duration: 1, count: 998, expected: 2, edit: func(_ float64, shards *shardTotals) {
-			shards.bundleRequestCount = fleetSize
+		"0.4% are pending for 20 s": {duration: 1, count: fleetSize, expected: 20, edit: func(seconds float64, shards *shardTotals) {
+			shards.pending.checkInCount = 4 - countArrivals(seconds, 20, 1)*4
 		}},
-		"14% are still downloading": {duration: 1, count: 860, expected: 16, edit: func(_ float64, shards *shardTotals) {
-			shards.bundleRequestCount = fleetSize
-		}},
-		"10% cannot reach their replica": {duration: 1, count: 900, expected: 8.2, edit: func(_ float64, shards *shardTotals) {
-			shards.bundleRequestCount, shards.unseenRequestCount = 900, 100
-		}},
-		"a replica has restarted without its count": {duration: 1, count: fleetSize, expected: 12, edit: func(_ float64, shards *shardTotals) {
-			shards.bundleRequestCount, shards.unseenRequestCount = fleetSize, 500
-		}},
-		"a flood of bundle requests": {duration: 1, count: fleetSize, expected: 30, edit: func(seconds float64, shards *shardTotals) {
-			shards.bundleRequestCount = int(1e6 * seconds)
-		}},
-		"meters that were told to return": {duration: 1, count: fleetSize, expected: 20, edit: func(seconds float64, shards *shardTotals) {
-			shards.deferredCount = 10 - countArrivals(seconds, 20, 1)*10
+		"meters keep coming online": {duration: 1, count: fleetSize, expected: 2, edit: func(seconds float64, shards *shardTotals) {
+			shards.rosterCount, shards.pending.checkInCount = shards.rosterCount+int(2*seconds), 2
 		}},
 		"an election": {duration: 5, count: fleetSize, expected: 6.2, edit: func(seconds float64, shards *shardTotals) {
 			setOutage(shards, seconds > 5 && seconds <= 5.2)
@@ -100,11 +88,8 @@ func TestCheckInCloses(t *testing.T) {
 		"an outage of 40 s": {duration: 5, count: fleetSize, expected: 57, edit: func(seconds float64, shards *shardTotals) {
 			setOutage(shards, seconds > 5 && seconds <= 45)
 		}},
-		"a failover": {duration: 5, count: fleetSize, expected: 13, edit: func(seconds float64, shards *shardTotals) {
-			shards.isFailingOver = seconds > 5 && seconds < 13
-		}},
-		"a replica that was silent before": {duration: 1, count: fleetSize, expected: 8, edit: func(_ float64, shards *shardTotals) {
-			shards.hasSilentReplica = true
+		"a replica is unreached": {duration: 1, count: fleetSize, expected: 8, edit: func(_ float64, shards *shardTotals) {
+			shards.hasUnreachedReplica = true
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -132,25 +117,18 @@ func TestUploadCloses(t *testing.T) {
 	for name, test := range map[string]struct {
 		duration     float64
 		count        int
-		others       shardTotals
+		pending      pendingCounts
 		roundTimeout time.Duration
 		expected     float64
 	}{
-		"every meter has a receipt":          {duration: 5, count: fleetSize, others: shardTotals{isFailingOver: true}, expected: 5},
-		"usual dropouts":                     {duration: 5, count: 970, expected: 17},
-		"negligible dropouts":                {duration: 5, count: 998, expected: 6},
-		"0.5% are missing":                   {duration: 5, count: 995, expected: 9},
-		"7% are missing":                     {duration: 5, count: 930, expected: 17},
-		"25% are missing":                    {duration: 5, count: 750, expected: 35},
-		"1% have weak uplinks":               {duration: 5, count: 970, others: shardTotals{activeUploadCount: 10}, expected: 17},
-		"2% have weak uplinks":               {duration: 5, count: 980, others: shardTotals{activeUploadCount: 20}, expected: 300},
-		"10% have weak uplinks":              {duration: 5, count: 900, others: shardTotals{activeUploadCount: 100}, expected: 300},
-		"1% withhold their last byte":        {duration: 5, count: 970, others: shardTotals{activeUploadCount: 10, finishingUploadCount: 10}, expected: 17},
-		"1% were told to return":             {duration: 5, count: 970, others: shardTotals{deferredCount: 10}, expected: 17},
-		"1% withhold in a long phase":        {duration: 60, count: 970, others: shardTotals{activeUploadCount: 10, finishingUploadCount: 10}, expected: 80},
+		"every meter has a receipt":          {duration: 5, count: fleetSize, pending: unknownCounts, expected: 5},
+		"25% have timed out":                 {duration: 5, count: 750, expected: 6},
+		"1.5% have weak uplinks":             {duration: 5, count: 970, pending: pendingCounts{chargedCount: 15}, expected: 6},
+		"1.6% have weak uplinks":             {duration: 5, count: 970, pending: pendingCounts{chargedCount: 16}, expected: 300},
+		"a long phase":                       {duration: 60, count: 970, expected: 63},
 		"too few, after the window":          {duration: 5, count: 100, expected: 300},
 		"too few, while receipts trickle in": {duration: 1000, count: 40, expected: 1052.6},
-		"too few, while many are active":     {duration: 5, count: 100, others: shardTotals{activeUploadCount: 800}, expected: isNeverClosed},
+		"too few, while many are active":     {duration: 5, count: 100, pending: pendingCounts{chargedCount: 800}, expected: isNeverClosed},
 		"receipts flow beyond the window":    {duration: 600, count: 990, expected: 630},
 		"enough, before the round times out": {duration: 1000, count: 990, roundTimeout: 20 * time.Minute, expected: 900},
 	} {
@@ -160,7 +138,7 @@ func TestUploadCloses(t *testing.T) {
 				s.schedule.RoundTimeout = test.roundTimeout
 			}
 			next, actual := findCommand(s, 0, func(seconds float64, seen *observations) {
-				seen.shards = test.others
+				seen.shards.pending = test.pending
 				seen.shards.receiptCount = countArrivals(seconds, test.duration, test.count)
 			})
 			if _, ok := next.(*closeUpload); !ok && next != nil {
@@ -171,150 +149,39 @@ func TestUploadCloses(t *testing.T) {
 	}
 }
 
-// The counter of a replica that restarts falls to 0.
-func TestFirstProofAttemptsHoldTheUploadOpenDespiteARestart(t *testing.T) {
-	_, actual := findCommand(newPhaseState(protocol.PhaseUpload), 0, func(seconds float64, seen *observations) {
-		seen.shards.receiptCount, seen.shards.startedUploadCount = 970, countArrivals(seconds, 8, 80)
-		if seconds < 0.5 {
-			seen.shards.startedUploadCount += 500
-		}
-	})
-	checkClosingTime(t, actual, 19.7)
-}
-
-func TestReplicaCountsAsSilentJustAfterItsReturn(t *testing.T) {
-	serving, silent := control.MemberStatus{ReplicaStatus: control.ReplicaStatus{IsServing: true}}, control.MemberStatus{IsSilent: true}
+// Most meters arrive within 2 s, and 2.5% of them are pending for a further 10 s.
+func TestPhasesWaitForDelayedMeters(t *testing.T) {
+	const delayedCount, delayedSeconds = 25, 12
 	for name, test := range map[string]struct {
-		previous control.MemberStatus
-		pollGap  time.Duration
-		expected bool
+		phase   protocol.Phase
+		pending pendingCounts
 	}{
-		"no fault":                {serving, 50 * time.Millisecond, false},
-		"a poll that timed out":   {silent, 50 * time.Millisecond, true},
-		"a poll that was stalled": {serving, 2 * staleAge, true},
-	} {
-		group := &monitoredGroup{replicas: []monitoredReplica{{status: serving}}}
-		m, timer := &monitor{groups: map[string]*monitoredGroup{control.FormatShardGroup(0): group}}, &group.replicas[0].failover
-		returnTime := time.Now()
-		timer.observe(returnTime.Add(-test.pollGap), &test.previous)
-		for age := time.Duration(0); age <= returnGrace; age += 50 * time.Millisecond {
-			timer.observe(returnTime.Add(age), &serving)
-			if actual, expected := m.addShards(1, 0, returnTime.Add(age)).hasSilentReplica, test.expected && age < returnGrace; actual != expected {
-				t.Errorf("%s: hasSilentReplica is %v after %v, expected %v", name, actual, age, expected)
-			}
-		}
-	}
-}
-
-func TestFailoverTimer(t *testing.T) {
-	var (
-		serving = control.MemberStatus{ReplicaStatus: control.ReplicaStatus{IsServing: true}}
-		unready = control.MemberStatus{}
-		refused = control.MemberStatus{Error: "connection refused"}
-		silent  = control.MemberStatus{Error: "timeout", IsSilent: true}
-	)
-	for name, test := range map[string]struct {
-		polls    []control.MemberStatus // one per 100 ms after the last that showed it serving; the last repeats
-		expected time.Duration
-	}{
-		"an election":                {[]control.MemberStatus{unready, serving}, 200 * time.Millisecond},
-		"a killed process":           {[]control.MemberStatus{refused}, refusalGrace},
-		"a follower that is cut off": {[]control.MemberStatus{unready}, unreadyGrace},
-		"a paused process":           {[]control.MemberStatus{silent}, silenceGrace},
-		"a reboot":                   {[]control.MemberStatus{silent, refused, unready}, silenceGrace},
+		"they have the bundle":  {protocol.PhaseCheckIn, pendingCounts{checkInCount: delayedCount}},
+		"they are encrypting":   {protocol.PhaseUpload, pendingCounts{uploadCount: delayedCount}},
+		"they are transmitting": {protocol.PhaseUpload, pendingCounts{chargedCount: delayedCount}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			var timer failoverTimer
-			startTime, age := time.Now(), time.Duration(0)
-			timer.observe(startTime, &serving)
-			if timer.isRunning(startTime.Add(staleAge)) || !timer.isRunning(startTime.Add(time.Second)) {
-				t.Errorf("expected a failover only once a poll is unanswered for more than %v", staleAge)
-			}
-			if timer.isRunning(startTime.Add(-time.Microsecond)) {
-				t.Error("expected no failover if a successful poll is newer than the caller's time")
-			}
-			for index := 0; index == 0 || timer.isRunning(startTime.Add(age)); index++ {
-				age += 100 * time.Millisecond
-				timer.observe(startTime.Add(age), &test.polls[min(index, len(test.polls)-1)])
-			}
-			if age != test.expected {
-				t.Errorf("the failover lasts %v, expected %v", age, test.expected)
-			}
-		})
-	}
-}
-
-func TestLargeUploadClosesSoonAfterAnAbruptEnd(t *testing.T) {
-	const rosterSize = 300_000
-	for name, test := range map[string]struct {
-		stragglersPerSecond float64
-		expected            float64
-	}{
-		"no stragglers":                     {0, 111.7},
-		"a few stragglers":                  {30, 111.8},
-		"stragglers near the stalled rate":  {90, 132},
-		"stragglers above the stalled rate": {250, 133.1},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := newPhaseState(protocol.PhaseUpload)
-			s.round.committee.RosterSize = rosterSize
-			_, actual := findCommand(s, 0, func(seconds float64, seen *observations) {
-				seen.shards.receiptCount = countArrivals(seconds, 100, rosterSize*97/100) + int(min(max(seconds-100, 0), 30)*test.stragglersPerSecond)
+			_, actual := findCommand(newPhaseState(test.phase), 0, func(seconds float64, seen *observations) {
+				count := countArrivals(seconds, 2, fleetSize-delayedCount) + countArrivals(seconds, delayedSeconds, 1)*delayedCount
+				if seen.shards = (shardTotals{rosterCount: count, receiptCount: count, ticketCount: lattice.CommitteeSize}); seconds < delayedSeconds {
+					seen.shards.pending = test.pending
+				}
 			})
-			checkClosingTime(t, actual, test.expected)
-		})
-	}
-}
-
-func TestAbruptEndIsNoticedAtOnceIfFewMetersAreMissing(t *testing.T) {
-	s := newPhaseState(protocol.PhaseUpload)
-	s.round.committee.RosterSize = 300_000
-	_, actual := findCommand(s, 0, func(seconds float64, seen *observations) {
-		seen.shards.receiptCount = countArrivals(seconds, 100, 299_400)
-	})
-	checkClosingTime(t, actual, 101)
-}
-
-func TestUploadWaitsForMetersOnDeadConnections(t *testing.T) {
-	for name, test := range map[string]struct {
-		count                  int
-		leaderChange, failover float64
-		expected               float64
-	}{
-		"6% are missing after a failover":   {count: 940, failover: 2, expected: 17},
-		"6% are missing under a new leader": {count: 940, leaderChange: 1, expected: 17},
-		"usual dropouts after a failover":   {count: 970, failover: 2, expected: 17},
-	} {
-		t.Run(name, func(t *testing.T) {
-			_, actual := findCommand(newPhaseState(protocol.PhaseUpload), test.leaderChange, func(seconds float64, seen *observations) {
-				seen.shards.receiptCount, seen.shards.isFailingOver = countArrivals(seconds, 5, test.count), seconds < test.failover
-			})
-			checkClosingTime(t, actual, test.expected)
-		})
-	}
-}
-
-func TestRepeatedFailoversDoNotHoldTheUploadsOpen(t *testing.T) {
-	_, actual := findCommand(newPhaseState(protocol.PhaseUpload), 0, func(seconds float64, seen *observations) {
-		seen.shards.receiptCount, seen.shards.isFailingOver = countArrivals(seconds, 5, 940), int(seconds)%5 == 0
-	})
-	checkClosingTime(t, actual, 17)
-}
-
-func TestEstimateUnseenRequests(t *testing.T) {
-	for expected, cases := range map[int][][]int{
-		0:   {nil, {200}, {0, 0, 0}, {170, 200, 210}, {12_000, 13_500, 13_500}},
-		100: {{200, 100, 200}, {0, 100}},
-	} {
-		for _, requestCounts := range cases {
-			if actual := estimateUnseenRequests(requestCounts); actual != expected {
-				t.Errorf("the estimate for %v is %d, expected %d", requestCounts, actual, expected)
+			if actual < delayedSeconds || actual > delayedSeconds+2 {
+				t.Errorf("the phase ends after %g s, expected it within 2 s after the last arrival at %d s", actual, delayedSeconds)
 			}
-		}
+		})
 	}
 }
 
-func TestDeferredConnectionsDelayAPhaseForABoundedTime(t *testing.T) {
+func TestUploadWaitsForMetersOnDeadConnectionsAfterAPowerCut(t *testing.T) {
+	_, actual := findCommand(newPhaseState(protocol.PhaseUpload), 0, func(_ float64, seen *observations) {
+		seen.shards.receiptCount, seen.mayHaveForgottenSteps = 940, true
+	})
+	checkClosingTime(t, actual, 8)
+}
+
+func TestUnauthenticatedConnectionsDelayAPhaseForABoundedTime(t *testing.T) {
 	for name, test := range map[string]struct {
 		phase        protocol.Phase
 		receiptCount int
@@ -327,7 +194,7 @@ func TestDeferredConnectionsDelayAPhaseForABoundedTime(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			_, actual := findCommand(newPhaseState(test.phase), 0, func(_ float64, seen *observations) {
-				seen.shards = shardTotals{rosterCount: fleetSize, ticketCount: lattice.CommitteeSize, receiptCount: test.receiptCount, deferredCount: fleetSize}
+				seen.shards = shardTotals{rosterCount: fleetSize, ticketCount: lattice.CommitteeSize, receiptCount: test.receiptCount, pending: unknownCounts}
 			})
 			checkClosingTime(t, actual, test.expected)
 		})

@@ -19,8 +19,8 @@ import (
 const (
 	stepInterval = 20 * time.Millisecond
 	// maxObservationGap is the longest time between two decisions that counts as observed. After a shorter
-	// pause of this process, each [failoverTimer] still runs until its replica has been polled again.
-	maxObservationGap = silenceGrace / 2
+	// pause of this process, each [pendingReport] still holds until its replica has been polled again.
+	maxObservationGap = protocol.FailoverTime / 2
 )
 
 // Run drives the rounds whenever this replica is the leader, until ctx is done.
@@ -76,6 +76,9 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 		return
 	}
 	d.firstCertainVersion.Store(uint64(s.getState().bundle.Version + 1))
+	if s.getState().round.phase != protocol.PhaseIdle {
+		d.monitor.initialCounts = unknownCounts
+	}
 	s.logger.Info("leading the coordinator", "term", term)
 	d.monitor.tasks.Go(func() { d.commitClock(ctx) })
 	for loggedCursor := (protocol.Cursor{}); ctx.Err() == nil; {

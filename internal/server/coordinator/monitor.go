@@ -30,6 +30,8 @@ type monitor struct {
 	board   *httpapi.Board
 	tasks   sync.WaitGroup
 	outlook atomic.Pointer[control.StoredOutlook] // nil until the driver has predicted one
+	// initialCounts stands for the last report of a replica that has failed before this leader could poll it.
+	initialCounts pendingCounts
 
 	mutex  sync.Mutex
 	groups map[string]*monitoredGroup
@@ -45,33 +47,17 @@ type monitoredGroup struct {
 }
 
 type monitoredReplica struct {
-	status   control.MemberStatus
-	paths    *pathSelector // guarded by the monitor's mutex
-	failover failoverTimer
-	counters replicaCounters
-	clock    clockSample // of the last successful poll
-	// The largest count of bundle requests before status, and its round. A failed poll reports none, and a restart resets it.
-	earlierRound        protocol.RoundID
-	earlierRequestCount int
+	status         control.MemberStatus
+	paths          *pathSelector // guarded by the monitor's mutex
+	pending        pendingReport
+	memberRequests memberRequestCounter
+	clock          clockSample // of the last successful poll
 }
 
-func (r *monitoredReplica) setStatus(status control.MemberStatus) {
-	if round := r.status.Round; round != 0 {
-		r.earlierRound, r.earlierRequestCount = round, r.getBundleRequestCount(round)
-	}
+func (r *monitoredReplica) setStatus(now time.Time, status control.MemberStatus) {
 	r.status = status
-	r.counters.recordPoll(&status)
-}
-
-// getBundleRequestCount returns the largest count that the replica has reported for round.
-func (r *monitoredReplica) getBundleRequestCount(round protocol.RoundID) (count int) {
-	if r.earlierRound == round {
-		count = r.earlierRequestCount
-	}
-	if r.status.Round == round {
-		count = max(count, r.status.BundleRequestCount)
-	}
-	return count
+	r.pending.recordPoll(now, &status)
+	r.memberRequests.recordPoll(&status)
 }
 
 // trackGroup starts polling a group, or restarts if its members have changed. Remaining members keep
@@ -91,7 +77,7 @@ func (m *monitor) trackGroup(ctx context.Context, name string, members []replica
 	m.groups[name] = group
 	for index, member := range members {
 		paths := newPathSelector(replicaPath{Group: m.peers.NewGroup(member.PeerAddress)})
-		group.replicas[index] = monitoredReplica{status: newMemberStatus(name, member, nil, errNotPolled), paths: paths, failover: failoverTimer{servingTime: time.Now()}}
+		group.replicas[index] = monitoredReplica{status: newMemberStatus(name, member, nil, errNotPolled), paths: paths, pending: pendingReport{counts: m.initialCounts, servingTime: time.Now()}}
 		if previous != nil {
 			if previousIndex := slices.Index(previous.members, member); previousIndex >= 0 {
 				group.replicas[index] = previous.replicas[previousIndex]
@@ -133,12 +119,11 @@ func (m *monitor) pollReplica(ctx context.Context, group string, member replica.
 		})
 		relayAddress = paths[pathIndex].relayAddress
 		m.mutex.Lock()
-		result.setStatus(newMemberStatus(group, member, status, err))
+		result.setStatus(time.Now(), newMemberStatus(group, member, status, err))
 		if reading := result.status.Time; !reading.IsZero() {
 			result.clock = clockSample{reading, requestTime, time.Now()}
 		}
 		result.paths.recordPoll(paths, pathIndex, err)
-		result.failover.observe(time.Now(), &result.status)
 		m.mutex.Unlock()
 		if err == nil {
 			m.correctOutlook(ctx, paths[pathIndex], status)

@@ -22,7 +22,7 @@ func newPollingDriver(state *State, status control.ReplicaStatus) (d *driver, po
 	return d, func() {
 		for index := range d.monitor.groups[control.FormatShardGroup(0)].replicas {
 			member := &d.monitor.groups[control.FormatShardGroup(0)].replicas[index]
-			member.failover.observe(time.Now(), &member.status)
+			member.setStatus(time.Now(), member.status)
 		}
 	}
 }
@@ -37,12 +37,12 @@ func TestPauseOfTheLeaderEndsNoPhase(t *testing.T) {
 	}{
 		"check-in": {
 			phase: protocol.PhaseCheckIn, pauseTime: 32 * time.Second, minDelay: 10 * time.Second,
-			status: control.ReplicaStatus{RosterCount: fleetSize * 9 / 10, BundleRequestCount: fleetSize, TicketCount: lattice.CommitteeSize},
+			status: control.ReplicaStatus{RosterCount: fleetSize * 9 / 10, TicketCount: lattice.CommitteeSize},
 		},
 		"review without a quorum": {phase: protocol.PhaseReview, pauseTime: 17 * time.Second, minDelay: memberSilenceTimeout},
 		"review with a quorum":    {phase: protocol.PhaseReview, acceptedCount: policy.Quorum, pauseTime: 17 * time.Second, minDelay: reviewExtension},
 		"upload with enough receipts": {
-			phase: protocol.PhaseUpload, status: control.ReplicaStatus{ReceiptCount: fleetSize * 95 / 100}, pauseTime: 13 * time.Second, minDelay: 10 * time.Second,
+			phase: protocol.PhaseUpload, status: control.ReplicaStatus{ReceiptCount: fleetSize * 95 / 100}, pauseTime: 13 * time.Second, minDelay: 5 * time.Second,
 		},
 		"upload with too few receipts": {
 			phase: protocol.PhaseUpload, status: control.ReplicaStatus{ReceiptCount: 100},

@@ -68,7 +68,7 @@ func TestElectionsDoNotRepeatTheBackoff(t *testing.T) {
 func TestElectionsDoNotExtendTheWindow(t *testing.T) {
 	next, seconds := findCommandWithElections(newPhaseState(protocol.PhaseUpload), []float64{100.05, 200.05, 250.05}, func(seconds float64, seen *observations) {
 		observeNineTenths(seconds, seen)
-		seen.shards.activeUploadCount = fleetSize / 10
+		seen.shards.pending.chargedCount = fleetSize / 10
 	})
 	checkUploadsClose(t, next, seconds, 300.1)
 }
@@ -117,7 +117,7 @@ func TestNoFaultMovesTheDeadlinesOfTheShareLifetime(t *testing.T) {
 	}
 	next, seconds := findCommandWithElections(s, []float64{150, 174, 186, 192, 195, 197}, func(seconds float64, seen *observations) {
 		seen.shards.receiptCount = fleetSize*3/4 + countArrivals(seconds, 3600, fleetSize/5)
-		seen.shards.activeUploadCount = fleetSize / 20
+		seen.shards.pending.chargedCount = fleetSize / 20
 		setOutage(&seen.shards, math.Mod(seconds, 7) < 3)
 	})
 	checkUploadsClose(t, next, seconds, 200)

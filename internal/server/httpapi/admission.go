@@ -57,6 +57,7 @@ var connectionPacing = PacerOptions{Headroom: 1.1, MinRate: 500, InitialRate: 38
 //     a slot are not runnable, so those of Raft and of the peer listener never queue behind them.
 type Admission struct {
 	pool         *Pool
+	pending      pendingTable
 	pacer        *Pacer
 	queue        *resumeQueue
 	resumed      *resumedListener
@@ -180,6 +181,7 @@ func (a *Admission) CheckRate(request *http.Request) error {
 		return nil
 	}
 	a.requestCount.Add(1)
+	conn.progress.ExtendTimeout(0)
 	if notify := conn.onNextRequest; notify != nil {
 		conn.onNextRequest = nil
 		notify()

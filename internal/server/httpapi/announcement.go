@@ -14,6 +14,7 @@ func (b *Board) serveAnnouncement(ctx context.Context, call *Call) error {
 		target:   protocol.Cursor{Round: call.GetRound(), Phase: protocol.Phase(call.GetUint("phase", 8))},
 		idleTime: call.parseDuration(protocol.IdleHeader, time.Second),
 	}
+	call.SetTarget(poll.target)
 	current, _ := b.watch.Get()
 	conn, wait := getMeterConn(call.request), call.getWait()
 	switch {

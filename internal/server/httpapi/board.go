@@ -159,7 +159,7 @@ func (b *Board) Register(route Router) {
 	route(protocol.RouteRoundKey, b.serveRoundKey)
 }
 
-// countUnchangedBundle counts a meter that needs no download like one that does, so that check-in waits for it.
+// countUnchangedBundle counts a meter that needs no download like one that does.
 func (b *Board) countUnchangedBundle(_ context.Context, call *Call) error {
 	version := call.GetRound()
 	if call.Err() != nil {
@@ -200,5 +200,6 @@ func (b *Board) serveRoundKey(ctx context.Context, call *Call) error {
 	if deadline := current.directive.KeyDeadlineUnixNano; deadline != 0 && time.Now().UnixNano() >= deadline {
 		return protocol.Errorf(protocol.Unavailable, "round %v accepts no further meters: three quarters of its share_lifetime have passed", uploading.Round)
 	}
+	call.getProgress().ExtendTimeout(time.Duration(len(current.roundKey.body)) * time.Second / minDownloadRate)
 	return b.serveDownload(ctx, call, current.roundKey)
 }

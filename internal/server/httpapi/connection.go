@@ -39,6 +39,8 @@ type meterConn struct {
 	*pooledConn
 	admission   *Admission
 	limiter     *rate.Limiter
+	progress    *Progress
+	hasSent     atomic.Bool // a check of the port sends nothing, and is no meter
 	hasAnswered atomic.Bool
 	holdsSlot   atomic.Bool
 	secure      *tls.Conn // above coalescer, which is above this connection
@@ -54,7 +56,7 @@ type meterConn struct {
 }
 
 func (a *Admission) newMeterConn(conn *pooledConn) *meterConn {
-	return &meterConn{pooledConn: conn, admission: a, limiter: rate.NewLimiter(connectionRequestRate, connectionRequestBurst)}
+	return &meterConn{pooledConn: conn, admission: a, progress: newProgress(conn.Conn), limiter: rate.NewLimiter(connectionRequestRate, connectionRequestBurst)}
 }
 
 // findMeterConn returns the connection beneath one from [Admission.NewListener].
@@ -71,11 +73,16 @@ func getMeterConn(request *http.Request) *meterConn {
 
 func (c *meterConn) Read(buffer []byte) (int, error) {
 	if c.hasAnswered.Load() {
-		return c.pooledConn.Read(buffer)
+		size, err := c.pooledConn.Read(buffer)
+		c.progress.recordTransfer(size)
+		return size, err
 	}
 	c.releaseSlot()
 	size, err := c.pooledConn.Read(buffer)
 	if err == nil {
+		if c.progress.recordTransfer(size); !c.hasSent.Swap(true) {
+			c.admission.pending.add(c.progress)
+		}
 		c.admission.acquireComputeSlot()
 		c.holdsSlot.Store(true)
 	}
@@ -86,6 +93,7 @@ func (c *meterConn) Write(data []byte) (int, error) {
 	c.hasAnswered.Store(true)
 	c.releaseSlot()
 	size, err := c.pooledConn.Write(data)
+	c.progress.recordTransfer(size)
 	if err != nil {
 		c.reportDisconnect()
 	}
@@ -99,6 +107,7 @@ func (c *meterConn) reportDisconnect() {
 }
 
 func (c *meterConn) Close() error {
+	c.progress.recordClose()
 	c.releaseSlot()
 	return c.pooledConn.Close()
 }

@@ -73,6 +73,7 @@ func (b *Board) ReleaseIfCrowded(call *Call, target protocol.Cursor) {
 		return
 	}
 	conn.isProductive.Store(true)
+	call.SetTarget(target)
 	if current, _ := b.watch.Get(); conn.admission.isCrowded() && !hasReached(target)(current) {
 		setReturnTime(call.writer.Header(), b.scheduleReturn(call, current, target))
 		call.disconnect()

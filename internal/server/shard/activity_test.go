@@ -7,7 +7,6 @@ import (
 
 	"blindcohort/internal/crypto/lattice/validity/validitytest"
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/protocol/client"
 	"blindcohort/internal/protocol/uploadtest"
 )
 
@@ -27,9 +26,6 @@ func TestMeterIsActiveFromItsRecordToItsReceipt(t *testing.T) {
 			r.check(a.RunSteps(step, step))
 			time.Sleep(2 * time.Second) // virtual
 			r.expectActiveCount(1, "between two requests")
-			if count := r.GetStatus(0).FinishingUploadCount; count != 1 {
-				r.t.Errorf("FinishingUploadCount is %d after step %d, expected 1", count, step)
-			}
 		}
 		r.finishAttempt(a, uploadtest.CiphertextStep)
 		r.expectActiveCount(0, "after the receipt")
@@ -40,40 +36,19 @@ func TestSilentMeterStopsCountingAsActive(t *testing.T) {
 	for step := range uploadtest.CiphertextStep {
 		runUploadRound(t, func(r *uploadRound) {
 			r.startAttempt(step)
-			time.Sleep(11 * time.Second) // virtual
-			r.expectActiveCount(0, "11 s after the last request")
+			time.Sleep(protocol.FailoverTime) // virtual
+			r.expectActiveCount(0, "8 s after the last request")
 		})
 	}
 }
 
 func TestMeterIsActiveUntilItRetries(t *testing.T) {
 	runUploadRound(t, func(r *uploadRound) {
-		start, a := time.Now(), r.startAttempt(uploadtest.ProjectionsStep)
-		sleepLongestBackoff := func() {
-			var backoff time.Duration
-			for range 1000 {
-				backoff = max(backoff, client.ComputeBackoff(100, time.Since(start), time.Second))
-			}
-			time.Sleep(backoff) // virtual
-		}
-		release := r.GetService(0).FillWindow()
-		for range 20 {
-			result := make(chan error)
-			go func() { result <- a.SendPolynomialHash() }()
-			time.Sleep(9 * time.Second) // virtual
-			r.expectActiveCount(1, "in the queue")
-			r.expectError(<-result, protocol.Overloaded, "")
-			sleepLongestBackoff()
-			r.expectActiveCount(1, "after a 429")
-		}
-		release()
+		a := r.startAttempt(uploadtest.ProjectionsStep)
 		r.check(a.SendPolynomialHash())
 		r.ServeRequest(0, new(a.NewCiphertextRequest(0)), 100)
-		sleepLongestBackoff()
+		time.Sleep(protocol.FailoverTime - time.Second) // virtual
 		r.expectActiveCount(1, "after an interrupted transfer")
-		if status := r.GetStatus(0); status.StartedUploadCount != 1 || status.FinishingUploadCount != 0 {
-			r.t.Errorf("status is %+v, expected one started upload that is not finishing", status)
-		}
 	})
 }
 
@@ -91,7 +66,7 @@ func TestLongQueueDefersOnlyVerifiedRecordsOfNewUploads(t *testing.T) {
 		r.expectError(forged.SendRecord(), protocol.Unauthorized, "not signed")
 		r.expectActiveCount(0, "after a forged record")
 		r.expectError(a.SendRecord(), protocol.Overloaded, "too many uploads")
-		time.Sleep(3 * time.Second) // virtual
-		r.expectActiveCount(1, "just after the return time")
+		time.Sleep(protocol.FailoverTime) // virtual
+		r.expectActiveCount(1, "within the timeout after the return time")
 	})
 }

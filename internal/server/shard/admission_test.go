@@ -11,6 +11,7 @@ import (
 
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/server/httpapi"
 )
 
 var uploadCursor = protocol.Cursor{Round: 1, Phase: protocol.PhaseUpload}
@@ -25,7 +26,7 @@ func newUploadingService(t *testing.T) *Service {
 
 // runRequest returns the delay with which step defers the meter, or zero.
 func (s *Service) runRequest(meterID identity.MeterID, step func() error) time.Duration {
-	defer s.activity.startRequest(uploadCursor.Round, meterID)(0)
+	s.activity.recordRequest(uploadCursor.Round, meterID, new(httpapi.Progress))
 	if refusal, ok := errors.AsType[*protocol.Error](step()); ok {
 		require(refusal.ReturnDelay > 0, "refusal %v has no return time", refusal)
 		return refusal.ReturnDelay

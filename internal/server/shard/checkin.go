@@ -97,7 +97,6 @@ func (s *Service) commitCheckIns(ctx context.Context, round protocol.RoundID, ba
 	for _, pending := range proposed {
 		command.CheckIns = append(command.CheckIns, pending.CheckIn)
 	}
-	defer s.uncommitted.trackCommit(command)()
 	err := s.propose(ctx, command, nil)
 	for _, pending := range listAbsent(proposed) {
 		pending.verdict = cmp.Or(err, protocol.Errorf(protocol.Unavailable, "the check-in was not committed"))

@@ -5,10 +5,8 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/replica"
 )
@@ -46,47 +44,5 @@ func TestUncommittedCheckInIsNotAcknowledged(t *testing.T) {
 		r.InterceptEntries(func([]byte) error { return replica.ErrUnavailable })
 		_, err := r.checkIn(1)
 		r.expectError(err, protocol.Unavailable, "")
-	})
-}
-
-func TestCheckInThatWaitsForStorageCountsAsDeferred(t *testing.T) {
-	runUploadRound(t, func(r *uploadRound) {
-		r.openCheckIn(r.round.ID + 1)
-		service := r.GetService(0)
-		r.InterceptEntries(func([]byte) error {
-			time.Sleep(10 * time.Second)
-			return replica.ErrUnavailable
-		})
-		_, message := r.newCheckIn(1)
-		go func() { _ = r.sendCheckIn(&message) }()
-		start := time.Now()
-		for _, step := range []struct {
-			elapsed       time.Duration
-			expectedCount int
-		}{{500 * time.Millisecond, 0}, {2 * time.Second, 1}, {12 * time.Second, 1}, {15 * time.Second, 0}} {
-			time.Sleep(step.elapsed - time.Since(start))
-			var status control.ReplicaStatus
-			if service.FillStatus(&status); status.DeferredCount != step.expectedCount {
-				r.t.Errorf("DeferredCount is %d after %v, expected %d", status.DeferredCount, step.elapsed, step.expectedCount)
-			}
-		}
-	})
-}
-
-func TestRepeatedOrForgedCheckInsAddNoDeferrals(t *testing.T) {
-	runUploadRound(t, func(r *uploadRound) {
-		r.openCheckIn(r.round.ID + 1)
-		r.InterceptEntries(func([]byte) error { return replica.ErrUnavailable })
-		_, message := r.newCheckIn(1)
-		_, forged := r.newCheckIn(2)
-		forged.Signature[0] ^= 1
-		r.expectError(r.sendCheckIn(&forged), protocol.Unauthorized, "")
-		for range 3 {
-			r.expectError(r.sendCheckIn(&message), protocol.Unavailable, "")
-		}
-		time.Sleep(2 * time.Second)
-		if count := r.GetStatus(0).DeferredCount; count != 1 {
-			r.t.Errorf("DeferredCount is %d, expected 1", count)
-		}
 	})
 }

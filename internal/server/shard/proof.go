@@ -41,7 +41,7 @@ func (s *Service) serveCommitment(ctx context.Context, call *httpapi.Call) error
 	if !s.signatures.verifySignature(signingKey, message.Hash(binding), message.Signature) {
 		return protocol.Errorf(protocol.Unauthorized, "the commitment is not signed by meter %d", message.Record.MeterID)
 	}
-	defer s.activity.startRequest(uploading.Round, message.Record.MeterID)(maxProvingTime)
+	s.activity.recordRequest(uploading.Round, message.Record.MeterID, call.MarkCharged())
 	seed, err := s.attempts.addCommitment(uploading, &message, binding, signingKey)
 	if err != nil {
 		return err
@@ -65,7 +65,7 @@ func (s *Service) serveProjections(ctx context.Context, call *httpapi.Call) erro
 	if !s.signatures.verifySignature(running.signingKey, message.Hash(), message.Signature) {
 		return protocol.Errorf(protocol.Unauthorized, "the projections are not signed by meter %d", message.Attempt.MeterID)
 	}
-	defer s.activity.startRequest(round, message.Attempt.MeterID)(maxProvingTime)
+	s.activity.recordRequest(round, message.Attempt.MeterID, call.MarkCharged())
 	current, err := s.getUploadTerms(ctx, round)
 	if err != nil {
 		return err
@@ -94,7 +94,7 @@ func (s *Service) servePolynomialHash(ctx context.Context, call *httpapi.Call) e
 	if !s.signatures.verifySignature(running.signingKey, signed.Hash(), message.Signature) {
 		return protocol.Errorf(protocol.Unauthorized, "the transcript is not signed by meter %d", message.Attempt.MeterID)
 	}
-	defer s.activity.startRequest(uploading.Round, message.Attempt.MeterID)(maxProvingTime)
+	s.activity.recordRequest(uploading.Round, message.Attempt.MeterID, call.MarkCharged())
 	current, err := s.getUploadTerms(ctx, uploading.Round)
 	if err != nil {
 		return err

@@ -57,6 +57,7 @@ func (s *Service) newRangeHandler(phase protocol.Phase) httpapi.Handler {
 		if err := current.round.VerifyVote(&request.Vote, protocol.NewVerifierRole(rangeIndex), current.round.HashRangeRequest()); err != nil {
 			return err
 		}
+		call.SetTarget(protocol.Cursor{Round: cursor.Round + 1}) // a verifier starts after its own upload
 		var page protocol.RangePage
 		err = s.machine.Read(func(state *State) error {
 			if err := state.getCursor().RequireReached(cursor); err != nil {

@@ -80,14 +80,13 @@ func (s *Service) serveReceipt(ctx context.Context, call *httpapi.Call, receipt 
 		return isConfirmed || !isCommitted
 	}
 	if !isDecided(progress{}) {
+		s.activity.recordRequest(receipt.Round, receipt.MeterID, call.MarkCharged())
 		ctx, cancel := call.LimitWait(ctx, maxConfirmationWait)
 		defer cancel()
-		endRequest := s.activity.startRequest(receipt.Round, receipt.MeterID)
 		_ = call.SignalDuring(signalInterval, func() error {
 			s.confirmedProgress.WaitUntil(ctx, isDecided)
 			return nil
 		})
-		endRequest(0)
 	}
 	if !isCommitted {
 		return false, err

@@ -38,7 +38,6 @@ type Service struct {
 	verifier       *proofVerifier
 	signatures     signatureVerifier
 	checkInBatcher batcher[protocol.RoundID, *pendingCheckIn]
-	uncommitted    uncommittedTable
 	uploadBatcher  batcher[wire.Digest, *verifiedUpload] // by certificate digest
 	addCiphertexts func(*lattice.Parameters, []*verifiedUpload) []byte
 	faults         faultList
@@ -122,10 +121,9 @@ func (s *Service) FillStatus(status *control.ReplicaStatus) {
 		status.Round, status.Revision = state.getCursor().Round, state.directive.Revision
 		status.RosterCount, status.TicketCount, status.ReceiptCount = len(state.roster), len(state.tickets), state.receiptCount
 		status.OwnLosses = slices.Clone(state.losses)
-		status.DeferredCount += s.uncommitted.countOverdue(state)
 		return nil
 	})
-	s.activity.fillStatus(status, s.transfers.countSlow)
+	status.ActiveUploadCount = s.activity.countActive()
 	s.board.FillStatus(status)
 	status.ReceiptKey = s.receiptSigner.PublicKey()
 	_, status.FaultRevision = s.faults.getFaults()

@@ -89,7 +89,6 @@ func (t *transfer) readBody(ctx context.Context, read readFunc, offset int) (rec
 			}
 		}
 		offset += readSize
-		t.readOffset.Store(int64(offset))
 	}
 	return offset, err
 }

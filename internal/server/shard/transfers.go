@@ -72,15 +72,14 @@ type transfer struct {
 	meterID        identity.MeterID
 	ciphertextHash wire.Digest
 	buffer         []byte
-	slot           *spillSlot   // nil unless the transfer is spilled to disk
-	readOffset     atomic.Int64 // that the holder has reached
+	slot           *spillSlot // nil unless the transfer is spilled to disk
 
 	attemptIndex   int
 	projectionSeed validity.Seed
 	leaveWindow    func() // idempotent
 	windowTimer    *time.Timer
 	received       int
-	lastUse        time.Time          // while held, when the holder started at offset received
+	lastUse        time.Time
 	released       chan struct{}      // nil unless held
 	cancelReading  context.CancelFunc // interrupts the holder's read
 	isRemoved      bool
@@ -261,7 +260,6 @@ func (t *transferTable) acquire(ctx context.Context, id protocol.AttemptID, offs
 	}
 	ctx, entry.cancelReading = context.WithCancel(ctx)
 	entry.released, entry.received, entry.lastUse = make(chan struct{}), offset, time.Now()
-	entry.readOffset.Store(int64(offset))
 	return ctx, entry, nil
 }
 
@@ -285,22 +283,6 @@ func (t *transferTable) release(entry *transfer) {
 	if entry.isRemoved {
 		t.removeLocked(entry)
 	}
-}
-
-// countSlow returns the number of held transfers that, at their mean rates, need more than maxRemainingTime.
-func (t *transferTable) countSlow(maxRemainingTime time.Duration) (count int) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	now := time.Now()
-	for _, entry := range t.transfers {
-		offset := int(entry.readOffset.Load())
-		// The chunk that is being read may be almost complete.
-		rate := float64(offset-entry.received+readChunkSize) / now.Sub(entry.lastUse).Seconds()
-		if entry.released != nil && float64(entry.getTotal()-offset) > rate*maxRemainingTime.Seconds() {
-			count++
-		}
-	}
-	return count
 }
 
 func (t *transferTable) ban(entry *transfer) {

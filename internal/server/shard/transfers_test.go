@@ -53,35 +53,6 @@ func TestTransferTableStaysWithinItsBuffer(t *testing.T) {
 	})
 }
 
-func TestTransferIsSlowByItsMeanRate(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		sizes := transferSizes{10 * readChunkSize, 0}
-		table, cursor := newTransferTable(2*sizes.getTotal(), t.TempDir()), protocol.Cursor{Round: 1, Phase: protocol.PhaseUpload}
-		table.reset(cursor)
-		var readers sync.WaitGroup
-		for index, chunkTime := range []time.Duration{time.Second, 4 * time.Second} {
-			running := &attempt{record: protocol.Record{MeterID: identity.MeterID(index)}}
-			_, err := table.admit(t.Context(), cursor, running, sizes, 0)
-			requireNoError(err)
-			ctx, entry, err := table.acquire(t.Context(), running.getID(), 0)
-			requireNoError(err)
-			readers.Go(func() {
-				_, _ = entry.readBody(ctx, func(_ context.Context, chunk []byte) (int, error) {
-					time.Sleep(chunkTime) // virtual
-					return len(chunk), nil
-				}, 0)
-			})
-		}
-		time.Sleep(6500 * time.Millisecond)
-		for maxRemainingTime, expected := range map[time.Duration]int{time.Second: 2, 5 * time.Second: 1, time.Minute: 0} {
-			if count := table.countSlow(maxRemainingTime); count != expected {
-				t.Errorf("%d transfers need more than %v, expected %d", count, maxRemainingTime, expected)
-			}
-		}
-		readers.Wait()
-	})
-}
-
 // Requests of two attempts can pass each other while they wait for the window.
 func TestEarlierAttemptCannotTakeTheTransferOfALaterOne(t *testing.T) {
 	table, cursor := newTransferTable(1000, t.TempDir()), protocol.Cursor{Round: 1, Phase: protocol.PhaseUpload}

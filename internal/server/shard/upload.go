@@ -83,7 +83,7 @@ func (s *Service) serveRecord(ctx context.Context, call *httpapi.Call) error {
 	} else if err = cmp.Or(err, s.checkReceiptKey(current)); err != nil {
 		return err
 	}
-	defer s.activity.startRequest(uploading.Round, record.MeterID)(maxProvingTime)
+	s.activity.recordRequest(uploading.Round, record.MeterID, call.MarkCharged())
 	status, err := s.attempts.getStatus(uploading, record.MeterID)
 	if err == nil && status.AttemptCount == 0 {
 		err = s.checkQueue(record.MeterID)
@@ -157,7 +157,7 @@ func (s *Service) receiveCiphertext(ctx context.Context, call *httpapi.Call, rec
 	if running.record.CiphertextHash != receipt.CiphertextHash {
 		return protocol.Errorf(protocol.NoAttempt, "the attempt is for ciphertext %v", running.record.CiphertextHash)
 	}
-	defer s.activity.startRequest(receipt.Round, id.MeterID)(0)
+	s.activity.recordRequest(receipt.Round, id.MeterID, call.MarkCharged())
 	readContext, transfer, err := s.transfers.acquire(ctx, id, offset)
 	if err != nil {
 		return err

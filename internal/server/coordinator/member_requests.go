@@ -1,0 +1,37 @@
+package coordinator
+
+import "blindcohort/internal/protocol/control"
+
+// memberRequestCounter accumulates the increases of one replica's count of key holders' requests over the leader's term.
+// The planner takes a change of the sum for activity, so neither a failed poll nor a restart may change it.
+type memberRequestCounter struct {
+	totalCount int
+	// These are from the last successful poll.
+	lastCount  int
+	lastUptime float64
+}
+
+func (c *memberRequestCounter) recordPoll(member *control.MemberStatus) {
+	if member.Error != "" {
+		return
+	}
+	if member.UptimeSeconds < c.lastUptime || member.MemberRequestCount < c.lastCount {
+		c.lastCount = 0
+	}
+	c.totalCount += member.MemberRequestCount - c.lastCount
+	c.lastCount, c.lastUptime = member.MemberRequestCount, member.UptimeSeconds
+}
+
+func (m *monitor) addMemberRequests() (total memberActivity) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if group := m.groups[control.CoordinatorGroup]; group != nil {
+		for index := range group.replicas {
+			member := &group.replicas[index]
+			total.requestCount += member.memberRequests.totalCount
+			total.openRequestCount += member.status.OpenMemberRequestCount
+			total.dealDownloadCount += member.status.DealDownloadCount
+		}
+	}
+	return total
+}

@@ -1,0 +1,114 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"math"
+	"testing"
+	"time"
+
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/replica"
+)
+
+var errRefused = errors.New("connection refused")
+
+// pollScript returns a replica's answer at a time of the phase.
+type pollScript func(seconds float64) (control.ReplicaStatus, error)
+
+// findPolledClosingTime returns when phase ends with 970 receipts, if poll describes one replica of group.
+func findPolledClosingTime(phase protocol.Phase, group string, poll pollScript) float64 {
+	state, replicas := newPhaseState(phase), []monitoredReplica{{pending: pendingReport{counts: unknownCounts, servingTime: time.Now()}}}
+	m := &monitor{groups: map[string]*monitoredGroup{group: {replicas: replicas}}}
+	_, closingTime := findCommand(state, 0, func(seconds float64, seen *observations) {
+		status, err := poll(seconds)
+		status.Group, status.Round = group, state.bundle.Version
+		replicas[0].setStatus(seen.now, newMemberStatus(group, replica.Member{}, &status, err))
+		seen.shards, seen.members = m.addShards(1, state.bundle.Version, seen.now), m.addMemberRequests()
+		seen.shards.unavailable, seen.shards.receiptCount = nil, 970
+	})
+	return closingTime
+}
+
+// The replica serves 30 meters for 2 s. It then gives each of errs for a second, and repeats the last unless it returns.
+func TestLastCountOfAFailedReplicaPersists(t *testing.T) {
+	silence := context.DeadlineExceeded
+	for name, test := range map[string]struct {
+		errs         []error // nil is a replica that answers and does not serve
+		returnUptime float64 // 0 if it does not serve again
+		expected     float64
+	}{
+		"a killed process":           {[]error{errRefused}, 0, 4},
+		"a follower that is cut off": {[]error{nil}, 0, 7},
+		"a paused process":           {[]error{silence}, 0, 10},
+		"a machine that is booting":  {[]error{silence, errRefused, nil}, 0, 10},
+		"a reboot":                   {[]error{silence, errRefused}, 1, 10},
+		"a restart":                  {[]error{errRefused}, 1, 4},
+		"an election":                {[]error{nil}, 103, 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			checkClosingTime(t, findPolledClosingTime(protocol.PhaseUpload, control.FormatShardGroup(0), func(seconds float64) (control.ReplicaStatus, error) {
+				switch index := int(seconds) - 2; {
+				case index < 0:
+					return control.ReplicaStatus{IsServing: true, UptimeSeconds: 100, ActiveUploadCount: 10, PendingUploadCount: 20}, nil
+				case index >= len(test.errs) && test.returnUptime > 0:
+					return control.ReplicaStatus{IsServing: true, UptimeSeconds: test.returnUptime}, nil
+				default:
+					return control.ReplicaStatus{ActiveUploadCount: 100}, test.errs[min(index, len(test.errs)-1)]
+				}
+			}), test.expected)
+		})
+	}
+}
+
+func TestNewLeaderAssumesThatAFailedReplicaHadMeters(t *testing.T) {
+	for err, expected := range map[error]float64{nil: 1, errRefused: 2, context.DeadlineExceeded: 8} {
+		checkClosingTime(t, findPolledClosingTime(protocol.PhaseUpload, control.FormatShardGroup(0), func(float64) (control.ReplicaStatus, error) {
+			return control.ReplicaStatus{IsServing: true}, err
+		}), expected)
+	}
+}
+
+// pollIntermittentReplica is silent for 3.5 s of every 6 s. Its meters have left after 7 s.
+func pollIntermittentReplica(seconds float64) (control.ReplicaStatus, error) {
+	status := control.ReplicaStatus{IsServing: true, UptimeSeconds: 100 + seconds, MemberRequestCount: 50}
+	if math.Mod(seconds, 6) >= 2.5 {
+		return status, context.DeadlineExceeded
+	} else if seconds < 7 {
+		status.ActiveUploadCount = 30
+	}
+	return status, nil
+}
+
+func TestReplicaThatIsSilentHalfOfTheTimeDoesNotHoldTheUploadOpen(t *testing.T) {
+	checkClosingTime(t, findPolledClosingTime(protocol.PhaseUpload, control.FormatShardGroup(0), pollIntermittentReplica), 7)
+}
+
+func TestIntermittentReplicaDoesNotKeepASilentCommittee(t *testing.T) {
+	checkClosingTime(t, findPolledClosingTime(protocol.PhaseReview, control.CoordinatorGroup, pollIntermittentReplica), 15)
+}
+
+func TestReplicaWithFarFewerMetersIsUnreached(t *testing.T) {
+	newServing := func(count int) control.MemberStatus {
+		return control.MemberStatus{ReplicaStatus: control.ReplicaStatus{IsServing: true, BundleRequestCount: count}}
+	}
+	for name, test := range map[string]struct {
+		member       control.MemberStatus
+		siblingCount int
+		expected     bool
+	}{
+		"no meters":          {newServing(0), 0, false},
+		"chance":             {newServing(170), 205, false},
+		"a slower machine":   {newServing(12_000), 13_500, false},
+		"half as many":       {newServing(100), 200, true},
+		"silent":             {control.MemberStatus{Error: "timeout", IsSilent: true}, 200, true},
+		"refuses connection": {control.MemberStatus{Error: "refused"}, 200, false},
+	} {
+		replicas := []monitoredReplica{{status: test.member}, {status: newServing(test.siblingCount)}, {status: newServing(test.siblingCount)}}
+		m := &monitor{groups: map[string]*monitoredGroup{control.FormatShardGroup(0): {replicas: replicas}}}
+		if actual := m.addShards(1, 0, time.Now()).hasUnreachedReplica; actual != test.expected {
+			t.Errorf("%s: hasUnreachedReplica is %v, expected %v", name, actual, test.expected)
+		}
+	}
+}

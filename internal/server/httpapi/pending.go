@@ -1,0 +1,145 @@
+package httpapi
+
+import (
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"blindcohort/internal/platform/sendqueue"
+	"blindcohort/internal/protocol"
+)
+
+// A meter is pending from its first byte until it has done its part of a phase, or times out. The coordinator closes
+// a phase when few are; see docs/architecture.md.
+const (
+	// closedTimeout covers the reconnection of a meter that has not been charged.
+	closedTimeout = 2 * time.Second
+	// minDownloadRate is in bytes per second. Buffers on the path can hide a slow download of the round key.
+	minDownloadRate = 2 << 10
+	// minPruneLength keeps a small table from being pruned at every addition.
+	minPruneLength = 1024
+)
+
+// processStart is the origin of the monotonic times in a [Progress].
+var processStart = time.Now()
+
+func readMonotonicTime() int64 { return int64(time.Since(processStart)) }
+
+// Progress is what one connection shows about its meter. It is safe for concurrent use.
+type Progress struct {
+	socket         net.Conn
+	measureSilence func(net.Conn) time.Duration // see [sendqueue.MeasureSilence]
+
+	target       atomic.Pointer[protocol.Cursor] // the meter has no work before it; nil if unknown
+	transferTime atomic.Int64                    // of the last byte in either direction
+	allowance    atomic.Int64                    // extends the timeout until the next request
+	isSilent     atomic.Bool                     // it has timed out since transferTime
+	isCharged    atomic.Bool
+	closeTime    atomic.Pointer[int64]
+}
+
+func newProgress(socket net.Conn) *Progress {
+	p := &Progress{socket: socket, measureSilence: sendqueue.MeasureSilence}
+	p.recordTransfer(1)
+	return p
+}
+
+func (p *Progress) recordTransfer(size int) {
+	if size > 0 {
+		p.transferTime.Store(readMonotonicTime())
+		p.isSilent.Store(false)
+	}
+}
+
+func (p *Progress) recordClose() { p.closeTime.CompareAndSwap(nil, new(readMonotonicTime())) }
+
+// ExtendTimeout gives the meter allowance more time for its next request.
+func (p *Progress) ExtendTimeout(allowance time.Duration) { p.allowance.Store(int64(allowance)) }
+
+// HasTimedOut reports whether the meter's next bytes, on this connection or another, are overdue.
+func (p *Progress) HasTimedOut() bool { return p.hasTimedOutAt(readMonotonicTime()) }
+
+func (p *Progress) hasTimedOutAt(now int64) bool {
+	closeTime := p.closeTime.Load()
+	switch {
+	case closeTime != nil && !p.isCharged.Load():
+		return now >= *closeTime+int64(closedTimeout)
+	case now < p.transferTime.Load()+int64(protocol.FailoverTime)+p.allowance.Load():
+		return false
+	case closeTime != nil || p.isSilent.Load():
+		return true
+	}
+	// The kernel may still be delivering a response over a slow link.
+	if silence := p.measureSilence(p.socket); silence > 0 && silence < protocol.FailoverTime {
+		return false
+	}
+	p.isSilent.Store(true)
+	return true
+}
+
+func (p *Progress) isFinal(now int64) bool { return p.closeTime.Load() != nil && p.hasTimedOutAt(now) }
+
+// pendingTable holds the open connections that have sent a byte, and the closed ones until they time out.
+type pendingTable struct {
+	mutex       sync.Mutex
+	entries     []*Progress
+	pruneLength int
+}
+
+func (t *pendingTable) add(progress *Progress) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.entries = append(t.entries, progress); len(t.entries) >= t.pruneLength {
+		t.pruneLocked(readMonotonicTime())
+	}
+}
+
+func (t *pendingTable) pruneLocked(now int64) {
+	t.entries = slices.DeleteFunc(t.entries, func(p *Progress) bool { return p.isFinal(now) })
+	t.pruneLength = max(2*len(t.entries), minPruneLength)
+}
+
+// CountPending returns the number of connections whose meters have not timed out, and may still check in to round or
+// upload in it. It omits those of [Call.MarkCharged].
+func (a *Admission) CountPending(round protocol.RoundID) (checkInCount, uploadCount int) {
+	t := &a.pending
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	now := readMonotonicTime()
+	t.pruneLocked(now)
+	checkIn, upload := protocol.Cursor{Round: round, Phase: protocol.PhaseCheckIn}, protocol.Cursor{Round: round, Phase: protocol.PhaseUpload}
+	for _, p := range t.entries {
+		target := p.target.Load()
+		if target != nil && upload.IsBefore(*target) || p.isCharged.Load() || p.hasTimedOutAt(now) {
+			continue
+		}
+		if uploadCount++; target == nil || !checkIn.IsBefore(*target) {
+			checkInCount++
+		}
+	}
+	return checkInCount, uploadCount
+}
+
+// getProgress returns a detached value for a call that is not from [Admission.NewListener].
+func (c *Call) getProgress() *Progress {
+	if conn := getMeterConn(c.request); conn != nil {
+		return conn.progress
+	}
+	return newProgress(nil)
+}
+
+// SetTarget records that the call's meter has no work before target.
+func (c *Call) SetTarget(target protocol.Cursor) {
+	progress := c.getProgress()
+	progress.target.Store(&target)
+	progress.isCharged.Store(false)
+}
+
+// MarkCharged records that the call's meter has signed a record. The caller counts that meter from now on, until [Call.SetTarget].
+func (c *Call) MarkCharged() *Progress {
+	progress := c.getProgress()
+	progress.isCharged.Store(true)
+	return progress
+}

@@ -1,0 +1,125 @@
+package httpapi
+
+import (
+	"context"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/client"
+	"blindcohort/internal/protocol/control"
+)
+
+// measurePendingTimes returns for how long check-in and upload have a pending meter, up to a minute.
+func (s *testServer) measurePendingTimes() (checkInTime, uploadTime time.Duration) {
+	for range 60 {
+		synctest.Wait()
+		checkInCount, uploadCount := s.admission.CountPending(testRound)
+		checkInTime, uploadTime = checkInTime+time.Duration(checkInCount)*time.Second, uploadTime+time.Duration(uploadCount)*time.Second
+		time.Sleep(time.Second)
+	}
+	return checkInTime, uploadTime
+}
+
+func TestMeterIsPendingUntilItTimesOut(t *testing.T) {
+	bundle := client.Request{Route: protocol.RouteBundle, Arguments: []any{0}}
+	key := client.Request{Route: protocol.RouteRoundKey, Arguments: []any{testRound}}
+	newPoll := func(round protocol.RoundID, phase protocol.Phase) client.Request {
+		return client.Request{Route: protocol.RouteAnnouncement, Arguments: []any{round, phase}}
+	}
+	checkIn := client.Request{Route: protocol.RouteCheckIn, Arguments: []any{testRound}}
+	record := client.Request{Route: protocol.RouteRecord, Arguments: []any{testRound}}
+	for name, test := range map[string]struct {
+		requests                      []client.Request
+		isClosed                      bool
+		checkInSeconds, uploadSeconds float64
+	}{
+		"a silent connection":      {[]client.Request{bundle}, false, 8, 8},
+		"a closed connection":      {[]client.Request{bundle}, true, 2, 2},
+		"a check-in":               {[]client.Request{bundle, checkIn}, false, 0, 8},
+		"a poll for the uploads":   {[]client.Request{newPoll(testRound, protocol.PhaseUpload)}, false, 0, 8},
+		"a poll for another round": {[]client.Request{newPoll(testRound+1, protocol.PhaseIdle)}, false, 0, 0},
+		"a key of 20 KiB":          {[]client.Request{checkIn, key}, false, 0, 18},
+		"a close after the key":    {[]client.Request{checkIn, key}, true, 0, 2},
+		"a request after the key":  {[]client.Request{checkIn, key, bundle}, false, 0, 8},
+		"a record":                 {[]client.Request{checkIn, record}, false, 0, 0}, // the shard counts it
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s := startTestServer(t, 100)
+			s.Publish(&control.Directive{Announcement: protocol.Announcement{Cursor: protocol.Cursor{Round: testRound, Phase: protocol.PhaseUpload}}, RoundKey: make([]byte, 20<<10)})
+			s.route(protocol.RouteCheckIn, func(_ context.Context, call *Call) error {
+				s.ReleaseIfCrowded(call, protocol.Cursor{Round: testRound, Phase: protocol.PhaseUpload})
+				return nil
+			})
+			s.route(protocol.RouteRecord, func(_ context.Context, call *Call) error { call.MarkCharged(); return nil })
+			session := s.newSession(t, nil)
+			for _, request := range test.requests {
+				_, err := session.Try(t.Context(), request)
+				requireNoError(t, err)
+			}
+			if test.isClosed {
+				session.Close()
+			}
+			if checkInTime, uploadTime := s.measurePendingTimes(); checkInTime.Seconds() != test.checkInSeconds || uploadTime.Seconds() != test.uploadSeconds {
+				t.Errorf("%s is pending for %v and %v, expected %g s and %g s", name, checkInTime, uploadTime, test.checkInSeconds, test.uploadSeconds)
+			}
+			session.Close()
+			if s.measurePendingTimes(); len(s.admission.pending.entries) > 0 {
+				t.Errorf("%s stays in the table", name)
+			}
+		})
+	}
+}
+
+func TestCheckInThatWaitsForStorageIsPending(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startTestServer(t, 100)
+		s.route(protocol.RouteCheckIn, func(_ context.Context, call *Call) error {
+			return call.SignalDuring(protocol.QueueSignalInterval, func() error { time.Sleep(20 * time.Second); return nil })
+		})
+		session := s.newSession(t, nil)
+		go func() {
+			_, _ = session.Try(t.Context(), client.Request{Route: protocol.RouteCheckIn, Arguments: []any{testRound}})
+		}()
+		if checkInTime, _ := s.measurePendingTimes(); checkInTime != 28*time.Second {
+			t.Errorf("the check-in is pending for %v, expected 28s", checkInTime)
+		}
+	})
+}
+
+func TestConnectionWithoutBytesIsNotPending(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startTestServer(t, 100)
+		conn, err := s.network.Dial(t.Context(), "replica.invalid:1")
+		requireNoError(t, err)
+		defer func() { _ = conn.Close() }()
+		if checkInTime, uploadTime := s.measurePendingTimes(); checkInTime+uploadTime > 0 {
+			t.Errorf("the connection is pending for %v and %v", checkInTime, uploadTime)
+		}
+	})
+}
+
+func TestTimeoutOfAConnection(t *testing.T) {
+	for name, test := range map[string]struct {
+		edit     func(*Progress)
+		expected time.Duration
+	}{
+		"a charged meter closes it": {func(p *Progress) { p.isCharged.Store(true); p.recordClose() }, 8 * time.Second},
+		"a response is acknowledged for 20 s": {func(p *Progress) {
+			endTime := time.Now().Add(20 * time.Second)
+			p.measureSilence = func(net.Conn) time.Duration { return max(time.Since(endTime), time.Millisecond) }
+		}, 28 * time.Second},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			progress, startTime := newProgress(nil), time.Now()
+			for test.edit(progress); !progress.HasTimedOut(); {
+				time.Sleep(time.Second)
+			}
+			if elapsed := time.Since(startTime); elapsed != test.expected {
+				t.Errorf("%s: the timeout is %v, expected %v", name, elapsed, test.expected)
+			}
+		})
+	}
+}
