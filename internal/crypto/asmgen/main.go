@@ -25,7 +25,7 @@ func generateFiles() map[string]string {
 		"vectorfield/ifma_amd64.s": generateFile((*assembler).writeMultiplyIFMA, (*assembler).writeAddAndSubtractIFMA,
 			(*assembler).writeSquarePairIFMA, (*assembler).writeAddPointsIFMA),
 		"vectorfield/fma_amd64.s": generateFile((*assembler).writeRoundingConstants, (*assembler).writeMultiplyFloats,
-			(*assembler).writeAddAndSubtractFloats, (*assembler).writeSquarePairFloats, (*assembler).writeAddPointsFloats),
+			(*assembler).writeAddAndSubtractFloats, (*assembler).writeSquarePairFloats, (*assembler).writeAddPointsFloats, (*assembler).writeSelectAddend),
 	}
 }
 

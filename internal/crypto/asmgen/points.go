@@ -141,3 +141,39 @@ func (a *assembler) writeAddPointsIFMA() {
 	a.storePoints(left, "R8", "R10")
 	a.repeatSteps(2)
 }
+
+// writeSelectAddend works on the words of either encoding. The negative of an addend, scaled by -1, has its first two
+// lanes exchanged and its third lane negated. The argument constants is a selectionConstants.
+func (a *assembler) writeSelectAddend() {
+	const multipleCount, magnitude, counter, minusOne, mask = 8, "Y12", "Y13", "Y14", "Y15"
+	a.beginFunction("selectAddendAVX2", [2]string{"addend", "DI"}, [2]string{"multiples", "SI"}, [2]string{"digit", "AX"}, [2]string{"constants", "BX"})
+	a.emit("CQO")
+	a.emit("XORQ", "DX", "AX")
+	a.emit("SUBQ", "DX", "AX")
+	a.emit("VMOVQ", "AX", "X12")
+	a.emit("VPBROADCASTQ", "X12", magnitude)
+	a.emit("VPXOR", counter, counter, counter)
+	a.emit("VPCMPEQQ", minusOne, minusOne, minusOne)
+	for multiple := range 1 + multipleCount {
+		a.emit("VPCMPEQQ", counter, magnitude, mask)
+		a.emit("VPSUBQ", minusOne, counter, counter)
+		for limb, register := range floatResult {
+			if multiple == 0 {
+				a.emit("VPAND", floatOperand{base: "BX"}.getLimb(limb), mask, register)
+				continue
+			}
+			a.emit("VPAND", floatOperand{"SI", (multiple - 1) * packedPointSize}.getLimb(limb), mask, "Y0")
+			a.emit("VPOR", "Y0", register, register)
+		}
+	}
+	a.emit("VMOVQ", "DX", "X15")
+	a.emit("VPBROADCASTQ", "X15", mask)
+	for limb, register := range floatResult {
+		a.emit("VPERMQ", "$0xe1", register, "Y0")
+		a.emit("VPXOR", floatOperand{"BX", packedPointSize}.getLimb(limb), "Y0", "Y0")
+		a.emit("VPADDQ", floatOperand{"BX", 2 * packedPointSize}.getLimb(limb), "Y0", "Y0")
+		a.emit("VPBLENDVB", mask, "Y0", register, register)
+	}
+	a.storeFloatResult(floatOperand{base: "DI"})
+	a.endFunction()
+}

@@ -145,14 +145,7 @@ func (b *batch) addDigitEquation(fields *relation.Fields, t *relation.Transcript
 	if err := group.ParseScalars(opening[1:radix+1], fields.OpeningResponses); err != nil {
 		return fmt.Errorf("opening responses: %w", err)
 	}
-	var value group.Scalar
-	for _, factor := range slices.Backward(responses) {
-		product := factor
-		for range radix - 1 {
-			product.Multiply(&product, factor.Subtract(&factor, &t.Challenge))
-		}
-		value.MultiplyAdd(&value, &t.ConstraintWeight, &product)
-	}
+	value := computeDigitCheck(radix, t, responses)
 	higherTerms := group.EvaluatePolynomial(opening[:radix], &t.Challenge)
 	opening[0].Subtract(value.Multiply(&value, &t.OpeningChallenge), &higherTerms)
 
@@ -161,6 +154,34 @@ func (b *batch) addDigitEquation(fields *relation.Fields, t *relation.Transcript
 	b.addToGenerators(relation.FirstDigitIndex, &weight, opening[:radix]...)
 	b.addToGenerators(relation.BlindingIndex, &weight, opening[radix])
 	return nil
+}
+
+// computeDigitCheck returns F: the weighted sum, over the responses z, of the product of z - i*c for all i below radix.
+// The factors of i and radix - 1 - i multiply to z*(z - (radix - 1)*c) + i*(radix - 1 - i)*c^2.
+func computeDigitCheck(radix int, t *relation.Transcript, responses []group.Scalar) (value group.Scalar) {
+	var (
+		multiples    [relation.MaxRadix]group.Scalar // of c
+		summands     [relation.MaxRadix / 2]group.Scalar
+		base, factor group.Scalar
+	)
+	for index := 1; index < radix; index++ {
+		multiples[index].Add(&multiples[index-1], &t.Challenge)
+	}
+	for index := 1; index < radix/2; index++ {
+		summands[index].Multiply(&multiples[index], &multiples[radix-1-index])
+	}
+	for index := len(responses) - 1; index >= 0; index-- {
+		response := &responses[index]
+		product := *base.Multiply(response, factor.Subtract(response, &multiples[radix-1]))
+		for pair := 1; pair < radix/2; pair++ {
+			product.Multiply(&product, factor.Add(&base, &summands[pair]))
+		}
+		if radix%2 == 1 {
+			product.Multiply(&product, factor.Subtract(response, &multiples[radix/2]))
+		}
+		value.MultiplyAdd(&value, &t.ConstraintWeight, &product)
+	}
+	return value
 }
 
 // addPoint adds a term to the left side of the combined equation.

@@ -31,12 +31,13 @@ var fmaKernel = Kernel{
 	AddAndSubtract: func(sum, difference, x, y *Vector) {
 		AddAndSubtractFloats(sum.toFloats(), difference.toFloats(), x.toFloats(), y.toFloats())
 	},
+	negation:   [3]uint64{1 << 63},
 	SquarePair: squarePairFloats, addPoints: addPointsFloats,
 	SetLane: func(v *Vector, lane int, encoding *[32]byte) { v.toFloats().setLane(lane, encoding) },
 	ClassifyLane: func(v *Vector, lane int) (isZero, isOdd bool) {
 		var limbs [FloatLimbCount]int64
 		for limb := range limbs {
-			limbs[limb] = int64(v.toFloats()[limb][lane] / floatWeights[limb])
+			limbs[limb] = int64(v.toFloats()[limb][lane] * floatInverseWeights[limb])
 		}
 		return floatRadix.classifyLimbs(limbs[:])
 	},
@@ -47,12 +48,13 @@ func (v *Vector) toFloats() *FloatElement { return (*FloatElement)(unsafe.Pointe
 
 var floatRadix = newRadix(FloatLimbCount)
 
-// floatWeights holds 2^o(k).
-var floatWeights = func() (weights [FloatLimbCount]float64) {
+// floatWeights holds 2^o(k), and floatInverseWeights its inverse.
+var floatWeights, floatInverseWeights = func() (weights, inverses [FloatLimbCount]float64) {
 	for limb := range weights {
 		weights[limb] = math.Ldexp(1, getLimbOffset(limb, FloatLimbCount))
+		inverses[limb] = 1 / weights[limb]
 	}
-	return weights
+	return weights, inverses
 }()
 
 // MultiplyFloats sets product to the tight product of the loose elements x and y. The arguments may
@@ -70,8 +72,8 @@ func AddAndSubtractFloats(sum, difference, x, y *FloatElement)
 func (e *FloatElement) GetLane(lane int) field.Element {
 	var positive, negative [FloatLimbCount]uint64
 	for limb := range e {
-		value := int64(e[limb][lane] / floatWeights[limb])
-		positive[limb], negative[limb] = uint64(max(value, 0)), uint64(max(-value, 0))
+		value := int64(e[limb][lane] * floatInverseWeights[limb])
+		positive[limb], negative[limb] = uint64(value&^(value>>63)), uint64(-value&(value>>63))
 	}
 	minuend, subtrahend := FromLimbs(positive[:]), FromLimbs(negative[:])
 	return *minuend.Subtract(&minuend, &subtrahend)
@@ -99,3 +101,6 @@ func squarePairFloats(pair *[2]Vector, count int)
 
 //go:noescape
 func addPointsFloats(sums *PackedPoint, addends *[2]PackedPoint, steps *Step, stepCount int)
+
+//go:noescape
+func selectAddendAVX2(addend *PackedPoint, multiples *Multiples, digit int64, constants *selectionConstants)

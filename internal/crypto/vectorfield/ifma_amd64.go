@@ -12,6 +12,7 @@ var ifmaRadix = newRadix(ifmaLimbCount)
 var ifmaKernel = Kernel{
 	Name: "ifma", LaneCount: ifmaLaneCount, limbCount: ifmaLimbCount,
 	Multiply: multiplyIFMA, AddAndSubtract: addAndSubtractIFMA,
+	negation:   [3]uint64{1<<64 - 1, 2*(1<<51-19) + 1, 2*(1<<51-1) + 1}, // subtracts from 2p
 	SquarePair: squarePairIFMA, addPoints: addPointsIFMA,
 	SetLane: func(v *Vector, lane int, encoding *[32]byte) {
 		var limbs [ifmaLimbCount]uint64

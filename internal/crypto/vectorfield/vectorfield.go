@@ -1,5 +1,5 @@
 // Package vectorfield computes modulo 2^255 - 19 on several elements at once, with AVX-512 IFMA or with
-// AVX2 and FMA. It is for public values only.
+// AVX2 and FMA. No branch or address depends on an element, except in ClassifyLane.
 //
 // A [Kernel] has the operations from which curve formulas are built. To save carry passes, a sum or a
 // difference must go through a multiplication before it is added to anything.
@@ -35,6 +35,8 @@ type Kernel struct {
 	GetLane func(v *Vector, lane int) field.Element
 
 	addPoints func(sums *PackedPoint, addends *[2]PackedPoint, steps *Step, stepCount int)
+	// negation is a mask, and what to add after it has been applied to the lowest limb and to another.
+	negation [3]uint64
 }
 
 // Broadcast returns the vector that has element in every lane, as a product.

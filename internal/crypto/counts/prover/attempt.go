@@ -58,11 +58,12 @@ func (a *attempt) listTerms(blinding *group.Scalar, values []group.Scalar, bitCo
 
 func (a *attempt) writeCiphertext() {
 	r, base, one := a.relation, a.tables[relation.BaseIndex], group.ConvertInteger(1)
-	writeSum(a.fields.Ciphertext, term{base, &a.randomness, scalarBits})
+	points := append(make([]accumulator, 0, 1+r.SlotCount), sumTerms(term{base, &a.randomness, scalarBits}))
 	for slot := range r.SlotCount {
-		writeSum(a.fields.Ciphertext[(1+slot)*group.ElementSize:], term{a.minTable, &one, 1},
-			term{base, &a.offsets[slot], bits.Len64(uint64(r.Max - r.Min))}, term{a.tables[r.FirstKeyIndex+slot], &a.randomness, scalarBits})
+		points = append(points, sumTerms(term{a.minTable, &one, 1},
+			term{base, &a.offsets[slot], bits.Len64(uint64(r.Max - r.Min))}, term{a.tables[r.FirstKeyIndex+slot], &a.randomness, scalarBits}))
 	}
+	encodePoints(a.fields.Ciphertext, points)
 	writeSum(a.fields.DigitCommitment, a.listTerms(&a.randomness, a.digits, digitBits)...)
 }
 

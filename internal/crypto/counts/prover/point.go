@@ -55,6 +55,15 @@ func (p *accumulator) add(q *addend) {
 	p.setProducts(e.Subtract(&b, &a), f.Subtract(&d, &c), g.Add(&d, &c), h.Add(&b, &a))
 }
 
+func (p *accumulator) addAccumulator(other *accumulator) {
+	var q addend
+	q.sum.Add(&other.y, &other.x)
+	q.difference.Subtract(&other.y, &other.x)
+	q.product.Multiply(&other.t, twiceD)
+	p.z.Multiply(&p.z, &other.z) // add uses p.z only in its product with the other point's z
+	p.add(&q)
+}
+
 func (p *accumulator) double() {
 	var a, b, e, f, g, h field.Element
 	h.Add(a.Square(&p.x), b.Square(&p.y))
@@ -70,10 +79,21 @@ func (p *accumulator) setProducts(e, f, g, h *field.Element) {
 	p.t.Multiply(e, h)
 }
 
-// encode writes the encoding of RFC 8032 to output.
-func (p *accumulator) encode(output []byte) {
+// encodePoints writes the encodings of RFC 8032 to output, with one inversion. It erases points.
+func encodePoints(output []byte, points []accumulator) {
+	defer clear(points)
 	var inverse, x, y field.Element
-	inverse.Invert(&p.z)
-	copy(output, y.Multiply(&p.y, &inverse).Bytes())
-	output[group.ElementSize-1] |= byte(x.Multiply(&p.x, &inverse).IsNegative() << 7)
+	product := *fieldOne
+	for index := range points {
+		points[index].t = product // of the earlier z
+		product.Multiply(&product, &points[index].z)
+	}
+	product.Invert(&product)
+	for index := len(points) - 1; index >= 0; index-- {
+		p, encoding := &points[index], output[index*group.ElementSize:][:group.ElementSize]
+		inverse.Multiply(&product, &p.t)
+		product.Multiply(&product, &p.z)
+		copy(encoding, y.Multiply(&p.y, &inverse).Bytes())
+		encoding[group.ElementSize-1] |= byte(x.Multiply(&p.x, &inverse).IsNegative() << 7)
+	}
 }

@@ -16,14 +16,14 @@ import (
 // Prover holds the tables of one statement. It is immutable and safe for concurrent use.
 type Prover struct {
 	relation *relation.Relation
-	tables   []table // by generator
-	minTable table   // of Min * G
+	tables   []*table // by generator
+	minTable *table   // of Min * G
 }
 
 // New returns the prover for statement.
 func New(statement *counts.Statement) *Prover {
 	r := statement.GetRelation()
-	p := &Prover{relation: r, tables: make([]table, len(r.Generators))}
+	p := &Prover{relation: r, tables: make([]*table, len(r.Generators))}
 	for index, encoding := range r.Generators {
 		var generator group.Point
 		_, _ = generator.SetBytes(encoding[:]) // a relation has only valid points
@@ -31,9 +31,9 @@ func New(statement *counts.Statement) *Prover {
 		if index >= relation.FirstDigitIndex+r.Radix && index < r.FirstKeyIndex {
 			bitCount = maskBits
 		}
-		p.tables[index] = newTable(generator, bitCount)
+		p.tables[index] = newTable(getPackedArithmetic(), generator, bitCount)
 	}
-	p.minTable = newTable(*new(group.Point).ScalarBaseMult(new(group.ConvertInteger(r.Min))), 1)
+	p.minTable = newTable(getPackedArithmetic(), *new(group.Point).ScalarBaseMult(new(group.ConvertInteger(r.Min))), 1)
 	return p
 }
 

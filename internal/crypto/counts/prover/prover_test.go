@@ -16,6 +16,7 @@ import (
 	"blindcohort/internal/crypto/keystream"
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/crypto/lattice/latticetest"
+	"blindcohort/internal/crypto/vectorfield"
 	"blindcohort/internal/protocol/wire"
 )
 
@@ -219,10 +220,17 @@ func TestResponsesAreAcceptedInOneRange(t *testing.T) {
 }
 
 func TestTableMatchesScalarMultiplication(t *testing.T) {
+	t.Run("portable", func(t *testing.T) { checkTables(t, nil) })
+	for _, kernel := range vectorfield.ListKernels() {
+		t.Run(kernel.Name, func(t *testing.T) { checkTables(t, newPackedArithmetic(kernel)) })
+	}
+}
+
+func checkTables(t *testing.T, arithmetic *packedArithmetic) {
 	generator := group.DeriveGenerator(3)
 	for _, bitCount := range []int{1, digitBits, 9, 30, 63, 64, maskBits, scalarBits} {
-		table := newTable(*generator, bitCount)
-		for _, pattern := range []byte{0, 0x01, 0x78, 0x88, 0x89, 0x9a, 0xff} {
+		table := newTable(arithmetic, *generator, bitCount)
+		for _, pattern := range []byte{0, 0x01, 0x23, 0x45, 0x6b, 0xcd, 0x78, 0x88, 0x89, 0x9a, 0xff} {
 			value := new(big.Int).SetBytes(bytes.Repeat([]byte{pattern}, 32))
 			encoding := value.Rsh(value, uint(256-bitCount)).FillBytes(make([]byte, 64))
 			slices.Reverse(encoding)
