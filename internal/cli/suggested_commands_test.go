@@ -90,7 +90,7 @@ func (s clusterSession) createReplica(id uint64) *localcluster.Server {
 // executeQuoted runs a command as a message quotes it, after replacing its placeholders and expanding its wildcards.
 func executeQuoted(ctx context.Context, command string) error {
 	command = strings.NewReplacer("%s", "d.example:2", "%d", "3", "POLICY_FILE", "policy.toml", "TASK_FILE", "first.bin", "BACKUP_FILE", "models.backup",
-		"CERTIFICATE_FILE", "cluster/operator.pem", "NEW_CONFIG_FILE", "cluster/shard-0/4/server.toml", "CONFIG_FILE", "cluster/shard-0/5/server.toml",
+		"WEATHER_FILE", "weather.csv", "CERTIFICATE_FILE", "cluster/operator.pem", "NEW_CONFIG_FILE", "cluster/shard-0/4/server.toml", "CONFIG_FILE", "cluster/shard-0/5/server.toml",
 		"FILE", "policy.toml", "--cluster", "--timeout 5m --cluster").Replace(strings.Trim(command, "`"))
 	var arguments []string
 	for _, word := range strings.Fields(command)[1:] {
@@ -137,6 +137,10 @@ func TestEverySuggestedCommandRunsInBothLayouts(t *testing.T) {
 				switch command = strings.TrimPrefix(strings.Trim(command, "`"), "blindcohort "); {
 				case command == "authority init": // suggested only where no authority exists
 					continue
+				case command == "operator measure": // it waits for meters, so TestLoadProfilesReachTheOperator runs it
+					continue
+				case strings.Contains(command, "WEATHER_FILE"):
+					s.requireNoError(os.WriteFile("weather.csv", []byte("date,temperature_c\n2025-01-01,4\n"), 0o600))
 				case strings.Contains(command, "--restore"):
 					s.runCompleted("authority task policy.toml")
 				case strings.Contains(command, "NEW_CONFIG_FILE"):

@@ -58,7 +58,7 @@ func chooseLastDay(p profiles.Parameters, published *control.WeatherStatus, toda
 	coveredCount := max(int(min(last, p.LastDay)-max(first, p.GetFirstDay()))+1-published.MissingDayCount, 0)
 	if coveredCount < max(profiles.MinDayCount, int(minWeatherFraction*float64(p.DayCount))) {
 		return 0, fmt.Errorf("the published weather has %d of the %d days from %s to %s, and each home can upload only once a year: "+
-			"publish the archived forecasts of those days with `blindcohort operator weather`, or measure a shorter period with --day-count",
+			"publish the archived forecasts of those days with `blindcohort operator weather WEATHER_FILE`, or measure a shorter period with --day-count",
 			coveredCount, p.DayCount, p.GetFirstDay(), p.LastDay)
 	}
 	return p.LastDay, nil

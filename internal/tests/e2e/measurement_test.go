@@ -83,6 +83,9 @@ func (s operatorShell) runMeasurementRound(ctx context.Context, flags string, ho
 }
 
 func TestLoadProfilesReachTheOperator(t *testing.T) {
+	if testing.Short() {
+		t.Skip("runs two rounds")
+	}
 	t.Parallel()
 	s := newOperatorShell(t, clustertest.Options{MeterCount: 2 * measuredRosterSize, EditRequest: func(request *policy.Request) {
 		request.MinRosterSize, request.MaxParticipations, request.ProfileYears, request.FleetSize = measuredRosterSize, 2, 1, 2*measuredRosterSize
