@@ -12,6 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"blindcohort/internal/cli/metercli"
+	"blindcohort/internal/forecasting/calendar"
+	"blindcohort/internal/forecasting/models"
 	"blindcohort/internal/forecasting/profiles"
 	"blindcohort/internal/forecasting/readings"
 	"blindcohort/internal/forecasting/weather"
@@ -22,6 +24,7 @@ import (
 // forecastOptions holds the flags of the forecast command.
 type forecastOptions struct {
 	weatherPath, totalPath string
+	holidays               calendar.Holidays
 	date                   weather.Date
 	zone                   *time.Location
 }
@@ -44,11 +47,19 @@ and this command divides it among the groups.`,
 	flags.StringVar(&options.weatherPath, "weather", "", "a CSV `file` as for \"operator weather\", with the day and preferably the one before it")
 	flags.Var((*dateValue)(&options.date), "date", "the day to forecast (default: tomorrow, or the weather's last day if that is earlier)")
 	flags.StringVar(&options.totalPath, "total", "", "a CSV `file` with the columns timestamp and kwh: your forecast of all homes' sum, to which the groups are scaled")
+	holidaysPath := flags.String("holidays", "", holidaysUsage+" (default: those of the task)")
 	metercli.AddTimeZoneFlag(command, &options.zone, "the homes' IANA time `zone`; without it, all timestamps are local time without an offset")
 	setBackupAction(command, "load profiles", func(backup *control.Backup) error {
 		measured, err := operator.NewProfiles(backup)
 		if err != nil {
 			return err
+		}
+		if options.holidays, err = loadHolidays(*holidaysPath); err != nil {
+			return err
+		}
+		// A later task may train another model, which has no holidays.
+		if forecaster, err := models.ParseParameters(backup.Optimizer.Recipe().Model); err == nil && options.holidays == nil {
+			options.holidays = forecaster.Holidays
 		}
 		content, err := options.formatForecast(measured, command.ErrOrStderr())
 		if err == nil {
@@ -65,7 +76,7 @@ func (o *forecastOptions) formatForecast(measured operator.Profiles, warnings io
 		return nil, err
 	}
 	date := o.chooseDate(series, warnings)
-	demands, err := measured.ForecastDemand(series, date)
+	demands, err := measured.ForecastDemand(series, o.holidays, date)
 	if err != nil {
 		return nil, fmt.Errorf("weather file %s: %w", o.weatherPath, err)
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"blindcohort/internal/forecasting/models"
 	"blindcohort/internal/forecasting/profiles"
 	"blindcohort/internal/forecasting/weather"
 	"blindcohort/internal/protocol/control"
@@ -32,6 +33,11 @@ func (s *Session) StartMeasurement(ctx context.Context, parameters profiles.Para
 	if report.Policy == nil || report.Policy.ProfileYears == 0 {
 		return errors.New(control.NoProfileBudgetRemedy)
 	}
+	forecaster, err := models.ParseParameters(report.Policy.Recipe.Model)
+	if err != nil {
+		return fmt.Errorf("load profiles need the built-in forecaster: %w", err)
+	}
+	parameters.Holidays = forecaster.Holidays
 	parameters.HomeCount = cmp.Or(parameters.HomeCount, report.Policy.FleetSize)
 	if !report.IsMeasuring() {
 		if parameters.LastDay, err = chooseLastDay(parameters, report.Weather, weather.DateOf(time.Now())); err != nil {

@@ -77,7 +77,7 @@ func (s *simulation) scoreDemand(ctx context.Context) error {
 	}
 	var errorSum, loadSum float64
 	for dayIndex := range homes.LaterDayCount {
-		demands, err := estimate.ForecastDemand(s.homes.GetTestWeather(), estimate.LastDay+1+weather.Date(dayIndex))
+		demands, err := estimate.ForecastDemand(s.homes.GetTestWeather(), nil, estimate.LastDay+1+weather.Date(dayIndex))
 		if err != nil {
 			return err
 		}

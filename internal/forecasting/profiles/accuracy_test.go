@@ -112,7 +112,7 @@ func checkSyntheticFleet(t *testing.T, seed uint64, sampleCount, testCount int, 
 	fleet, random := synthetic.NewFleet(seed, 1, 2*yearDayCount), rand.New(rand.NewPCG(seed, 1))
 	lastDay := weather.DateOf(fleet.Date(yearDayCount - 1))
 	estimate := (&survey{
-		Parameters{lastDay, DefaultDayCount, DefaultMeanLoadKW, homeCount}, fleet.Weather().TruncateAfter(lastDay), synthetic.ProfileCount, sampleCount, 1,
+		Parameters{lastDay, DefaultDayCount, nil, DefaultMeanLoadKW, homeCount}, fleet.Weather().TruncateAfter(lastDay), synthetic.ProfileCount, sampleCount, 1,
 		func(roundIndex, index int) (*readings.Hourly, int) {
 			id := uint32(testCount + roundIndex*sampleCount + index)
 			home := fleet.Generate(synthetic.Home{MeterID: id, Profile: fleet.DrawProfile(id)}, 0, yearDayCount)
@@ -135,7 +135,7 @@ func checkSyntheticFleet(t *testing.T, seed uint64, sampleCount, testCount int, 
 	var fleetErrors errorSums
 	var groupErrors [synthetic.ProfileCount]errorSums
 	for dayIndex := range yearDayCount {
-		demands, err := estimate.ForecastDemand(fleet.Weather(), lastDay+1+weather.Date(dayIndex))
+		demands, err := estimate.ForecastDemand(fleet.Weather(), nil, lastDay+1+weather.Date(dayIndex))
 		requireNoError(t, err)
 		for hour := range hourCount {
 			var expected, actual float64
@@ -211,13 +211,13 @@ func TestRealHomesMeetTheirLimits(t *testing.T) {
 		measured, err := weather.Decode(records.Encode())
 		requireNoError(t, err)
 		drawHome := func(_, index int) (*readings.Hourly, int) { return &homes[index], 0 }
-		estimate := (&survey{Parameters{coverage.Last, DefaultDayCount, DefaultMeanLoadKW, 1}, measured, 1, len(homes), 8, drawHome}).runRounds(t, 1)
+		estimate := (&survey{Parameters{coverage.Last, DefaultDayCount, nil, DefaultMeanLoadKW, 1}, measured, 1, len(homes), 8, drawHome}).runRounds(t, 1)
 		var errors errorSums
 		for date := coverage.First; date <= coverage.Last; date++ {
 			if !isHeldOut(date) || series.Lookup(date) == nil {
 				continue
 			}
-			demands, err := estimate.ForecastDemand(series, date)
+			demands, err := estimate.ForecastDemand(series, nil, date)
 			requireNoError(t, err)
 			for hour, expected := range demands[0].Expected {
 				if actual := computeMeanReading(homes, date, hour); !math.IsNaN(actual) {

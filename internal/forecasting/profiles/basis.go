@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"blindcohort/internal/forecasting/calendar"
 	"blindcohort/internal/forecasting/weather"
 )
 
@@ -35,8 +36,8 @@ type conditions struct {
 }
 
 // findConditions reports false if series lacks date. A missing previous day counts as equally warm.
-func findConditions(series *weather.Series, date weather.Date) (conditions, bool) {
-	found, day := conditions{date: date, weekday: date.Midnight().Weekday()}, series.Lookup(date)
+func findConditions(series *weather.Series, holidays calendar.Holidays, date weather.Date) (conditions, bool) {
+	found, day := conditions{date: date, weekday: holidays.GetWeekday(date)}, series.Lookup(date)
 	if day == nil {
 		return found, false
 	}
@@ -61,7 +62,7 @@ type basis struct {
 func newBasis(p Parameters, series *weather.Series) (*basis, error) {
 	b := &basis{hasWeather: series.GetCoverage().DayCount > 0}
 	for date := p.GetFirstDay(); date <= p.LastDay && len(b.days) < p.DayCount; date++ {
-		if day, isFound := findConditions(series, date); isFound || !b.hasWeather {
+		if day, isFound := findConditions(series, p.Holidays, date); isFound || !b.hasWeather {
 			b.days = append(b.days, day)
 		}
 	}

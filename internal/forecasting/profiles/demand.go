@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"blindcohort/internal/forecasting/calendar"
 	"blindcohort/internal/forecasting/weather"
 )
 
@@ -36,8 +37,8 @@ func (e *Estimate) UsesWeather() bool { return e.basis.hasWeather }
 func (e *Estimate) HasAllSeasons() bool { return e.basis.hasSeasons }
 
 // ForecastDemand returns the demand of each released group on date. series may be nil unless [Estimate.UsesWeather].
-func (e *Estimate) ForecastDemand(series *weather.Series, date weather.Date) ([]Demand, error) {
-	day, isFound := findConditions(series, date)
+func (e *Estimate) ForecastDemand(series *weather.Series, holidays calendar.Holidays, date weather.Date) ([]Demand, error) {
+	day, isFound := findConditions(series, holidays, date)
 	switch {
 	case !isFound && e.basis.hasWeather:
 		return nil, fmt.Errorf("the weather has no complete day %s", date)

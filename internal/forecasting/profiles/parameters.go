@@ -10,8 +10,10 @@ package profiles
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"time"
 
+	"blindcohort/internal/forecasting/calendar"
 	"blindcohort/internal/forecasting/weather"
 	"blindcohort/internal/learning/measurement"
 )
@@ -37,6 +39,8 @@ type Parameters struct {
 	// LastDay is the last of the DayCount days that homes fit.
 	LastDay  weather.Date `json:"last_day"`
 	DayCount int          `json:"day_count"`
+	// Holidays count as Sundays. [Parameters.NewRecord] keeps only those of the period.
+	Holidays calendar.Holidays `json:"holidays,omitempty"`
 	// MeanLoadKW is the fleet's approximate mean load per home, which scales the first clip norm.
 	MeanLoadKW float64 `json:"mean_load_kw"`
 	// HomeCount is the number of homes that the groups add up to.
@@ -69,6 +73,7 @@ func (p Parameters) NewRecord(now time.Time) (measurement.Record, error) {
 	if err := p.Validate(); err != nil {
 		return measurement.Record{}, err
 	}
+	p.Holidays = slices.DeleteFunc(slices.Clone(p.Holidays), func(date weather.Date) bool { return date < p.GetFirstDay() || date > p.LastDay })
 	text, err := json.Marshal(namedParameters{parametersName, p})
 	return measurement.Record{StartUnix: now.Unix(), HomeCount: p.HomeCount, ValueCount: ValueCount, Parameters: string(text)}, err
 }

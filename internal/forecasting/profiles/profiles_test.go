@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"blindcohort/internal/forecasting/calendar"
 	"blindcohort/internal/forecasting/forecast"
 	"blindcohort/internal/forecasting/models"
 	"blindcohort/internal/forecasting/models/modelstest"
@@ -32,7 +33,7 @@ type fixture struct {
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, fleet: synthetic.NewFleet(1, 1, 380)}
 	var err error
-	f.record, err = Parameters{weather.DateOf(f.fleet.Date(364)), DefaultDayCount, DefaultMeanLoadKW, 1000}.NewRecord(time.Now())
+	f.record, err = Parameters{weather.DateOf(f.fleet.Date(364)), DefaultDayCount, nil, DefaultMeanLoadKW, 1000}.NewRecord(time.Now())
 	requireNoError(t, err)
 	f.record.PublicData = f.fleet.Weather().Encode()
 	return f
@@ -96,7 +97,7 @@ func TestProfileRecoversAKnownHome(t *testing.T) {
 	expectNear(t, "the response to sunshine", *groups[0].Sunshine, 0, 0.03)
 	expectNear(t, "the response to a Sunday", *groups[0].Sunday, 24*0.25, 0.05)
 	for dayIndex := 365; dayIndex < 380; dayIndex++ {
-		demands, err := estimate.ForecastDemand(f.fleet.Weather(), weather.DateOf(home.Date(dayIndex)))
+		demands, err := estimate.ForecastDemand(f.fleet.Weather(), nil, weather.DateOf(home.Date(dayIndex)))
 		requireNoError(t, err)
 		expectNear(t, "the demand at noon", demands[0].Expected[12], 1000*float64(home.Day(dayIndex)[12]), 5)
 	}
@@ -158,8 +159,8 @@ func TestNoiseIsNotAmplifiedByUnseenWeather(t *testing.T) {
 	}
 	f.record.PublicData = newWeather(16).Encode()
 	estimate, date := f.addRound(f.newHeatedHome(365)), weather.DateOf(f.fleet.Date(370))
-	mild, mildErr := estimate.ForecastDemand(newWeather(16), date)
-	hot, hotErr := estimate.ForecastDemand(newWeather(30), date)
+	mild, mildErr := estimate.ForecastDemand(newWeather(16), nil, date)
+	hot, hotErr := estimate.ForecastDemand(newWeather(30), nil, date)
 	requireNoError(t, errors.Join(mildErr, hotErr))
 	if hot[0] != mild[0] {
 		t.Errorf("the noise at 30 °C is %v, expected the %v of the only measured temperature", hot[0].NoiseSD[0], mild[0].NoiseSD[0])
@@ -171,7 +172,7 @@ func TestForecastNeedsTheWeatherThatWasMeasured(t *testing.T) {
 	estimate := f.addRound(f.newHeatedHome(365))
 	withoutIrradiance := weather.FromHourly(f.fleet.Date(370), make([]float32, hourCount), nil)
 	for dayIndex, expected := range map[int]string{370: "no irradiance", 371: "no complete day"} {
-		if _, err := estimate.ForecastDemand(withoutIrradiance, weather.DateOf(f.fleet.Date(dayIndex))); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := estimate.ForecastDemand(withoutIrradiance, nil, weather.DateOf(f.fleet.Date(dayIndex))); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected %q", err, expected)
 		}
 	}
@@ -187,5 +188,30 @@ func TestScalingDividesTheDifferenceByMagnitude(t *testing.T) {
 		for index, load := range test.loads {
 			expectNear(t, "a scaled load", load, test.expected[index], 1e-9)
 		}
+	}
+}
+
+func TestHolidaysCountAsSundays(t *testing.T) {
+	f := newFixture(t)
+	home, holidays := f.newHeatedHome(380), calendar.Holidays(nil)
+	for dayIndex := range home.DayCount() {
+		if date := home.Date(dayIndex); date.Weekday() == time.Monday && dayIndex%2 == 0 {
+			holidays = append(holidays, weather.DateOf(date))
+			for hour := range hourCount {
+				home.Day(dayIndex)[hour] += 0.25
+			}
+		}
+	}
+	parameters, err := ParseParameters(&f.record)
+	requireNoError(t, err)
+	parameters.Holidays = holidays
+	f.record, err = parameters.NewRecord(time.Now())
+	requireNoError(t, err)
+	f.record.PublicData = f.fleet.Weather().Encode()
+	estimate := f.addRound(home)
+	for dayIndex := 365; dayIndex < 380; dayIndex++ {
+		demands, err := estimate.ForecastDemand(f.fleet.Weather(), holidays, weather.DateOf(home.Date(dayIndex)))
+		requireNoError(t, err)
+		expectNear(t, "the demand at noon", demands[0].Expected[12], 1000*float64(home.Day(dayIndex)[12]), 5)
 	}
 }
