@@ -106,13 +106,13 @@ func (s *Statement) checkEquations(w *constraint.Workspace, t *Transcript, proje
 	columns, linearValues := t.newChallenge(t.ColumnSeed).DeriveColumns(), w.GetColumns()
 	reedsolomon.EvaluateRows(&linearValues, linear, &columns, &w.Scratch)
 	for index, column := range columns {
-		values, point := proof.Openings[index].Values, reedsolomon.GetColumnPoint(column)
+		values, powers := proof.Openings[index].Values, w.ComputePowers(column)
 		for combination := range constraint.CombinationCount {
-			if field.EvaluatePolynomial(proof.Polynomials.GetG(combination), point) != weights.ComputeG(combination, values) {
+			if field.ComputeInnerProduct(proof.Polynomials.GetG(combination), powers) != weights.ComputeG(combination, values) {
 				return fmt.Errorf("%w at column %d", errColumnG, column)
 			}
 		}
-		if field.EvaluatePolynomial(f, point) != w.ComputeF(values, linearValues[index]) {
+		if field.ComputeInnerProduct(f, powers) != w.ComputeF(values, linearValues[index]) {
 			return fmt.Errorf("%w at column %d", errColumnF, column)
 		}
 	}

@@ -123,14 +123,26 @@ func sumProductsAVX2(left, right []uint64) (high, middle, low uint64)
 //go:noescape
 func transposeAVX2(output, input *uint64, outputStride, inputStride, rowCount int)
 
-// sumProductBlockVectors does nothing and returns false without IFMA, or unless length fills whole vectors.
+// sumProductBlockVectors does nothing and returns false unless length fills whole vectors.
 func sumProductBlockVectors(sums *ProductBlock, left, right []uint64, length int) bool {
-	if len(supportedKernels) == 0 || supportedKernels[0] != &ifmaKernels || length == 0 || length%VectorLength != 0 {
+	switch {
+	case len(supportedKernels) == 0 || length == 0 || length%VectorLength != 0:
 		return false
+	case supportedKernels[0] == &ifmaKernels:
+		sumProductBlockIFMA(sums, &left[0], &right[0], length)
+	default:
+		sums.highShift = multiplierBits - 1
+		for first := 0; first < BlockRightCount; first += 2 {
+			sumProductPairsFMA(&sums.high[0][first], &left[0], &right[first*length], length)
+		}
 	}
-	sumProductBlockIFMA(sums, &left[0], &right[0], length)
 	return true
 }
 
 //go:noescape
 func sumProductBlockIFMA(sums *ProductBlock, left, right *uint64, length int)
+
+// sumProductPairsFMA sets the two columns of a [ProductBlock] that start at sums.
+//
+//go:noescape
+func sumProductPairsFMA(sums, left, right *uint64, length int)

@@ -138,6 +138,27 @@ func TestSumProductsMatchesBigIntegers(t *testing.T) {
 	}
 }
 
+func TestSumProductBlockMatchesSumProducts(t *testing.T) {
+	random := rand.New(rand.NewPCG(8, 8))
+	for _, length := range []int{0, 1, 8, 13, 512, MaxProductCount} {
+		for _, bound := range []uint64{2, 1 << 26, 1 << 27, 1 << 50, 1 << 51} {
+			left, right := generatePolynomial(random, BlockLeftCount*length, bound), generatePolynomial(random, BlockRightCount*length, bound)
+			for index := range length {
+				left[index], right[index] = bound-1, bound-1
+			}
+			var sums ProductBlock
+			SumProductBlock(&sums, left, right, length)
+			for index := range BlockLeftCount * BlockRightCount {
+				leftIndex, rightIndex := index/BlockRightCount, index%BlockRightCount
+				high, low := sums.GetSum(leftIndex, rightIndex)
+				if expectedHigh, expectedLow := SumProducts(left[leftIndex*length:][:length], right[rightIndex*length:]); high != expectedHigh || low != expectedLow {
+					t.Errorf("length %d, bound %d: sum %d is %#x:%#x, expected %#x:%#x", length, bound, index, high, low, expectedHigh, expectedLow)
+				}
+			}
+		}
+	}
+}
+
 // BenchmarkMatrix uses matrices that fit the first-level cache.
 func BenchmarkMatrix(b *testing.B) {
 	random, modulus := rand.New(rand.NewPCG(6, 6)), matrixModuli[1]

@@ -27,6 +27,7 @@ func TestMatrixKernelsOfEveryInstructionSet(t *testing.T) {
 		t.Run("addition", TestAddVectorMatchesDefinition)
 		t.Run("rows", TestAddRowsMatchesDefinition)
 		t.Run("transposition", TestTransposeColumnsWritesOnlyItsElements)
+		t.Run("blocks", TestSumProductBlockMatchesSumProducts)
 		t.Run("products", TestSumProductsMatchesBigIntegers)
 	}
 }

@@ -4,22 +4,29 @@ package constraint
 
 import "golang.org/x/sys/cpu"
 
-var hasLiftKernels = cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ
+var (
+	hasAVX512 = cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ
+	hasAVX2   = cpu.X86.HasAVX2
+)
 
 // liftNarrowPrefix sets as many elements of lifted as fill whole vectors, and returns their number.
 func (l *lifter) liftNarrowPrefix(lifted, values []uint64) int {
 	length := len(lifted) &^ 7
-	if !hasLiftKernels || length == 0 {
+	switch {
+	case !hasAVX2 || length == 0:
 		return 0
+	case hasAVX512:
+		liftNarrowAVX512(lifted[:length], values[:length], l.low.high)
+	default:
+		liftNarrowAVX2(lifted[:length], values[:length], l.low.high)
 	}
-	liftNarrowAVX512(lifted[:length], values[:length], l.low.high)
 	return length
 }
 
-// liftWidePrefix is liftNarrowPrefix for the values high*2^64 + low.
+// liftWidePrefix is liftNarrowPrefix for the values high*2^64 + low. AVX2 would need as many instructions as scalar code.
 func (l *lifter) liftWidePrefix(lifted, high, low []uint64) int {
 	length := len(lifted) &^ 7
-	if !hasLiftKernels || length == 0 {
+	if !hasAVX512 || length == 0 {
 		return 0
 	}
 	liftWideAVX512(lifted[:length], high[:length], low[:length], l)
@@ -28,10 +35,10 @@ func (l *lifter) liftWidePrefix(lifted, high, low []uint64) int {
 
 // reverseVectors does nothing and returns false unless values consists of whole vectors.
 func reverseVectors(values []uint64) bool {
-	if !hasLiftKernels || len(values) == 0 || len(values)%8 != 0 {
+	if !hasAVX2 || len(values) == 0 || len(values)%8 != 0 {
 		return false
 	}
-	reverseAVX512(values)
+	reverseAVX2(values)
 	return true
 }
 
@@ -39,7 +46,10 @@ func reverseVectors(values []uint64) bool {
 func liftNarrowAVX512(lifted, values []uint64, multiplier uint64)
 
 //go:noescape
+func liftNarrowAVX2(lifted, values []uint64, multiplier uint64)
+
+//go:noescape
 func liftWideAVX512(lifted, high, low []uint64, l *lifter)
 
 //go:noescape
-func reverseAVX512(values []uint64)
+func reverseAVX2(values []uint64)

@@ -103,23 +103,75 @@ loop:
 	VZEROUPPER
 	RET
 
-// func reverseAVX512(values []uint64)
-TEXT ·reverseAVX512(SB), NOSPLIT, $0-24
-	MOVQ      values_base+0(FP), SI
-	MOVQ      values_len+8(FP), CX
-	LEAQ      -64(SI)(CX*8), DI
-	MOVQ      $0x0001020304050607, AX
-	VMOVQ     AX, X2
-	VPMOVZXBQ X2, Z2
+#define BROADCAST(value, y) \
+	MOVQ         value, AX; \
+	VMOVQ        AX, X0;    \
+	VPBROADCASTQ X0, y
+
+// liftNarrowAVX2 has the formula of SCALE_FRACTION. Without a signed shift, it adds 2^47 to the numerator, and subtracts
+// 2^15 from the quotient.
+//
+// func liftNarrowAVX2(lifted, values []uint64, multiplier uint64)
+TEXT ·liftNarrowAVX2(SB), NOSPLIT, $0-56
+	MOVQ lifted_base+0(FP), DI
+	MOVQ lifted_len+8(FP), CX
+	MOVQ values_base+24(FP), SI
+	BROADCAST(multiplier+48(FP), Y8)
+	VPSRLQ $32, Y8, Y9
+	BROADCAST($0x3ffffffffc001, Y10)
+	BROADCAST($16383, Y11)
+	BROADCAST($0x800080000000, Y12)
+	BROADCAST($0xffffffff, Y13)
+	BROADCAST($0x8000, Y14)
 
 loop:
-	VPERMQ    (SI), Z2, Z0
-	VPERMQ    (DI), Z2, Z1
-	VMOVDQU64 Z0, (DI)
-	VMOVDQU64 Z1, (SI)
-	ADDQ      $64, SI
-	SUBQ      $64, DI
-	CMPQ      SI, DI
-	JBE       loop
+	VMOVDQU  (SI), Y0
+	VPSRLQ   $32, Y0, Y1
+	VPMULUDQ Y8, Y1, Y1
+	VPMULUDQ Y9, Y0, Y2
+	VPMULUDQ Y8, Y0, Y0
+	VPADDQ   Y2, Y1, Y1
+	VPSLLQ   $32, Y1, Y1
+	VPADDQ   Y1, Y0, Y0
+
+	VPMULUDQ  Y11, Y0, Y1
+	VPADDQ    Y13, Y1, Y1
+	VPSRLQ    $32, Y1, Y1
+	VPSRLQ    $32, Y0, Y2
+	VPMULUDQ  Y11, Y2, Y2
+	VPAND     Y11, Y0, Y3
+	VPSLLQ    $18, Y3, Y3
+	VPADDQ    Y12, Y3, Y3
+	VPADDQ    Y1, Y2, Y2
+	VPSUBQ    Y2, Y3, Y3
+	VPSRLQ    $32, Y3, Y3
+	VPSRLQ    $14, Y0, Y0
+	VPSUBQ    Y14, Y0, Y0
+	VPADDQ    Y3, Y0, Y0
+	VPSUBQ    Y10, Y0, Y1
+	VBLENDVPD Y1, Y0, Y1, Y0 // Y0 where Y1 is negative
+	VMOVDQU   Y0, (DI)
+	ADDQ      $32, SI
+	ADDQ      $32, DI
+	SUBQ      $4, CX
+	JNZ       loop
+	VZEROUPPER
+	RET
+
+// func reverseAVX2(values []uint64)
+TEXT ·reverseAVX2(SB), NOSPLIT, $0-24
+	MOVQ values_base+0(FP), SI
+	MOVQ values_len+8(FP), CX
+	LEAQ -32(SI)(CX*8), DI
+
+loop:
+	VPERMQ  $0x1b, (SI), Y0
+	VPERMQ  $0x1b, (DI), Y1
+	VMOVDQU Y0, (DI)
+	VMOVDQU Y1, (SI)
+	ADDQ    $32, SI
+	SUBQ    $32, DI
+	CMPQ    SI, DI
+	JB      loop
 	VZEROUPPER
 	RET

@@ -9,42 +9,50 @@ const SelectorSize = 8
 // selectorTable has one element for each value of each byte of a selector.
 type selectorTable[T any] [SelectorSize][256]T
 
-// Project returns the unmasked projections of entries and their residuals for the first seed. Its
-// memory accesses depend only on that seed.
-func (w *Workspace) Project(first Challenge, entries []uint64) (projections [ProjectionCount]uint64) {
-	buckets := new(selectorTable[int64])
-	defer clear(buckets[:])
-	stream := first.newSelectorStream()
-	addValues := func(values []uint64) {
-		stream.visitChunks(values, func(chunk []uint64, selectors []byte) { addToBuckets(buckets, chunk, selectors) })
-	}
-	addValues(w.system.GetProjected().Slice(entries))
-	w.VisitResiduals(entries, addValues)
-	sumSelected := func(bit int) (sum int64) {
-		for selector, value := range &buckets[bit/8] {
-			sum += value & -int64(selector>>(bit%8)&1)
+// projector has, for each value of each byte of a selector, the sum of the signed values with such a selector.
+type projector selectorTable[int64]
+
+// finishProjections also erases p.
+func (p *projector) finishProjections() (projections [ProjectionCount]uint64) {
+	var sums [8 * SelectorSize]int64 // of the values whose selectors have each bit
+	for byteIndex := range p {
+		buckets := &p[byteIndex]
+		for bit := 7; bit >= 0; bit-- { // folds the upper half of the remaining buckets into the lower
+			for index, value := range buckets[1<<bit : 2<<bit] {
+				sums[8*byteIndex+bit] += value
+				buckets[index] += value
+			}
 		}
-		return sum
 	}
-	last := sumSelected(ProjectionCount)
 	for index := range projections {
-		projections[index] = field.ReduceSigned(sumSelected(index) - last)
+		projections[index] = field.ReduceSigned(sums[index] - sums[ProjectionCount])
 	}
+	*p = projector{}
+	clear(sums[:])
 	return projections
 }
 
-// addToBuckets adds each value, as a signed integer, to the bucket of each byte of its selector.
-func addToBuckets(buckets *selectorTable[int64], values []uint64, selectors []byte) {
+// Project returns the unmasked projections of entries and their residuals for the first seed. Its
+// memory accesses depend only on that seed.
+func (w *Workspace) Project(first Challenge, entries []uint64) [ProjectionCount]uint64 {
+	stream := first.newSelectorStream()
+	addValues := func(values []uint64) { stream.visitChunks(values, w.projector.addValues) }
+	addValues(w.system.GetProjected().Slice(entries))
+	w.VisitResiduals(entries, addValues)
+	return w.projector.finishProjections()
+}
+
+func (p *projector) addValues(values []uint64, selectors []byte) {
 	for index, element := range values {
 		selector, value := (*[SelectorSize]byte)(selectors[SelectorSize*index:]), field.DecodeSigned(element)
-		buckets[0][selector[0]] += value
-		buckets[1][selector[1]] += value
-		buckets[2][selector[2]] += value
-		buckets[3][selector[3]] += value
-		buckets[4][selector[4]] += value
-		buckets[5][selector[5]] += value
-		buckets[6][selector[6]] += value
-		buckets[7][selector[7]] += value
+		p[0][selector[0]] += value
+		p[1][selector[1]] += value
+		p[2][selector[2]] += value
+		p[3][selector[3]] += value
+		p[4][selector[4]] += value
+		p[5][selector[5]] += value
+		p[6][selector[6]] += value
+		p[7][selector[7]] += value
 	}
 }
 

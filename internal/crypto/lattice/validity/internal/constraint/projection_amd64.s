@@ -62,3 +62,60 @@ loop:
 	JNZ         loop
 	VZEROUPPER
 	RET
+
+// ADD_BYTE_WEIGHTS adds to sum the weights of the two low bytes of AX, which are the bytes from index on.
+#define ADD_BYTE_WEIGHTS(operation, index, sum) \
+	MOVBLZX   AL, R9;                          \
+	MOVBLZX   AH, DX;                          \
+	operation (2048*index)(BX)(R9*8), sum;     \
+	ADDQ      (2048*index+2048)(BX)(DX*8), sum
+
+#define SUM_BYTE_WEIGHTS(offset) \
+	MOVL offset(SI), AX;            \
+	ADD_BYTE_WEIGHTS(MOVQ, 0, R10); \
+	SHRL $16, AX;                   \
+	ADD_BYTE_WEIGHTS(ADDQ, 2, R10); \
+	MOVL (offset+4)(SI), AX;        \
+	ADD_BYTE_WEIGHTS(ADDQ, 4, R10); \
+	SHRL $16, AX;                   \
+	ADD_BYTE_WEIGHTS(ADDQ, 6, R10); \
+	MOVQ R10, offset(DI)
+
+#define REDUCE_AVX2(bound) \
+	VPSUBQ    bound, Y0, Y1; \
+	VBLENDVPD Y1, Y0, Y1, Y0
+
+// sumByteWeightsAVX2 looks the weights up with scalar instructions, which are faster than a gather, and reduces them in a second pass.
+//
+// func sumByteWeightsAVX2(weights []uint64, selectors []byte, table *selectorTable[uint64], modulus uint64)
+TEXT ·sumByteWeightsAVX2(SB), NOSPLIT, $0-64
+	MOVQ weights_base+0(FP), DI
+	MOVQ weights_len+8(FP), CX
+	MOVQ selectors_base+24(FP), SI
+	MOVQ table+48(FP), BX
+
+sum:
+	SUM_BYTE_WEIGHTS(0)
+	SUM_BYTE_WEIGHTS(8)
+	ADDQ $16, SI
+	ADDQ $16, DI
+	SUBQ $2, CX
+	JNZ  sum
+
+	MOVQ         weights_base+0(FP), DI
+	MOVQ         weights_len+8(FP), CX
+	VPBROADCASTQ modulus+56(FP), Y4
+	VPSLLQ       $1, Y4, Y5
+	VPSLLQ       $2, Y4, Y6
+
+reduce:
+	VMOVDQU (DI), Y0 // below 8p
+	REDUCE_AVX2(Y6)
+	REDUCE_AVX2(Y5)
+	REDUCE_AVX2(Y4)
+	VMOVDQU Y0, (DI)
+	ADDQ    $32, DI
+	SUBQ    $4, CX
+	JNZ     reduce
+	VZEROUPPER
+	RET

@@ -65,19 +65,3 @@ func reduceWide(high, low uint64) uint64 {
 	productHigh, productLow := bits.Mul64(high<<(64-Bits)|low>>Bits, offset)
 	return Reduce((productHigh<<(64-Bits)|productLow>>Bits)*offset + productLow&mask + low&mask)
 }
-
-// EvaluatePolynomial returns the value at a public point of the polynomial with the given
-// coefficients, lowest first. It applies Horner's rule to blocks, and then within the block.
-func EvaluatePolynomial(coefficients []uint64, point uint64) (value uint64) {
-	const blockLength = 32
-	var block [blockLength]uint64
-	start := len(coefficients) / blockLength * blockLength
-	copy(block[:], coefficients[start:])
-	for blockPower := NewMultiplier(Raise(point, blockLength)); start > 0; start -= blockLength {
-		MultiplyAdd(block[:], coefficients[start-blockLength:], block[:], blockPower)
-	}
-	for index := blockLength - 1; index >= 0; index-- {
-		value = Add(Multiply(value, point), block[index])
-	}
-	return value
-}

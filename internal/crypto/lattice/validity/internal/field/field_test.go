@@ -69,8 +69,9 @@ func TestKernelsMatchBigIntegers(t *testing.T) {
 			}
 			hornerValue = multiplyAddBig(left[length-1-index], hornerValue, w)
 		}
-		if actual := EvaluatePolynomial(left, w); actual != hornerValue {
-			t.Fatalf("length %d, w %d: EvaluatePolynomial gives %d, expected %d", length, w, actual, hornerValue)
+		FillPowers(right[:length], w)
+		if actual := ComputeInnerProduct(left, right); actual != hornerValue {
+			t.Fatalf("length %d, w %d: the inner product with the powers is %d, expected %d", length, w, actual, hornerValue)
 		}
 	}
 }

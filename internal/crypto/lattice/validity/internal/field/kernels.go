@@ -73,3 +73,15 @@ func ComputeInnerProducts(products [][]uint64, left, right []uint64, length int)
 		right = right[len(block)*length:]
 	}
 }
+
+// FillPowers sets powers[i] to point^i, for a public point. Its inner product with coefficients evaluates a polynomial.
+func FillPowers(powers []uint64, point uint64) {
+	length, power := min(len(powers), polynomial.VectorLength), uint64(1)
+	for index := range length {
+		powers[index], power = power, Multiply(power, point)
+	}
+	for clear(powers[length:]); length < len(powers); length, power = 2*length, Multiply(power, power) {
+		next := powers[length:min(2*length, len(powers))]
+		MultiplyAdd(next, next, powers, NewMultiplier(power))
+	}
+}

@@ -184,7 +184,7 @@ func (a *Attempt) OpenColumns(polynomials *constraint.Polynomials, seed [32]byte
 			if column/reedsolomon.RowLength != coset {
 				continue
 			}
-			a.addBlinding(w, values[index], padding, reedsolomon.GetColumnPoint(column))
+			a.addBlinding(w, values[index], padding, w.ComputePowers(column))
 			copy(subtree.GetLevel(subtreeWidth), a.leaves[column&^(subtreeWidth-1):])
 			subtree.FillParents(1)
 			proof.Openings[index] = constraint.Opening{
@@ -197,18 +197,17 @@ func (a *Attempt) OpenColumns(polynomials *constraint.Polynomials, seed [32]byte
 	return s.EncodeProof(proof)
 }
 
-// addBlinding completes the column at point, which holds the values of the interpolated rows: it adds
-// (X^512 - 1) * padding to each, and sets G and F.
-func (a *Attempt) addBlinding(w *workspace, column, padding []uint64, point uint64) {
-	var powers [reedsolomon.RowCoefficientCount - reedsolomon.RowLength]field.Multiplier
-	power := field.Subtract(field.Raise(point, reedsolomon.RowLength), 1)
-	for index := range powers {
-		powers[index], power = field.NewMultiplier(power), field.Multiply(power, point)
+// addBlinding completes the column at the point with these powers, which holds the values of the interpolated rows: it
+// adds (X^512 - 1) * padding to each, and sets each G and F.
+func (a *Attempt) addBlinding(w *workspace, column, padding, powers []uint64) {
+	var weights [reedsolomon.OpeningCount]field.Multiplier
+	for index := range weights {
+		weights[index] = field.NewMultiplier(field.Subtract(powers[reedsolomon.RowLength+index], powers[index]))
 	}
 	rowCount := a.System.WitnessRowCount
-	field.AddRows(column[:rowCount], padding, a.System.LaneCount, powers[:])
+	field.AddRows(column[:rowCount], padding, a.System.LaneCount, weights[:])
 	for combination := range w.g {
-		column[rowCount+combination] = field.EvaluatePolynomial(w.g[combination][:], point)
+		column[rowCount+combination] = field.ComputeInnerProduct(w.g[combination][:], powers)
 	}
-	column[rowCount+len(w.g)] = field.EvaluatePolynomial(w.f[:], point)
+	column[rowCount+len(w.g)] = field.ComputeInnerProduct(w.f[:], powers)
 }

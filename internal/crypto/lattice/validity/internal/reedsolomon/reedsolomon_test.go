@@ -73,7 +73,7 @@ func TestRowsAreTheValuesOnH(t *testing.T) {
 		if !slices.Equal(evaluateLanes(matrix, point), expected) {
 			t.Fatalf("the polynomials differ from the rows at index %d", index)
 		}
-		sum = field.Add(sum, field.EvaluatePolynomial(polynomial, point))
+		sum = field.Add(sum, evaluatePolynomial(polynomial, point))
 	}
 	if actual := SumOverH(polynomial); actual != sum {
 		t.Errorf("SumOverH is %d, expected %d", actual, sum)
@@ -102,8 +102,8 @@ func TestInterpolateProductRestoresTheCoefficients(t *testing.T) {
 	expected := [ProductCoefficientCount]uint64(sampleElements(ProductCoefficientCount))
 	var onH, onCoset [RowLength]uint64
 	for index := range RowLength {
-		onH[index] = field.EvaluatePolynomial(expected[:], getMessageTree().constants[RowLength+index])
-		onCoset[index] = field.EvaluatePolynomial(expected[:], GetColumnPoint(index))
+		onH[index] = evaluatePolynomial(expected[:], getMessageTree().constants[RowLength+index])
+		onCoset[index] = evaluatePolynomial(expected[:], GetColumnPoint(index))
 	}
 	actual := expected
 	clear(actual[:2*RowLength])
@@ -128,4 +128,11 @@ func TestEncoderMatchesHornersRuleOnEveryCoset(t *testing.T) {
 	if nextColumn != ColumnCount {
 		t.Errorf("the last part ends at column %d, expected %d", nextColumn, ColumnCount)
 	}
+}
+
+func evaluatePolynomial(coefficients []uint64, point uint64) (value uint64) {
+	for _, coefficient := range slices.Backward(coefficients) {
+		value = field.Add(field.Multiply(value, point), coefficient)
+	}
+	return value
 }
