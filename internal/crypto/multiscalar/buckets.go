@@ -23,7 +23,7 @@ const (
 
 // workspace starts with its vectors, which are then aligned on the heap.
 type workspace struct {
-	bucket, runningSum, windowSum point
+	bucket, runningSum, laneSum point
 	decoder
 	// sums holds one point that the kernel may overwrite, the subtotals, and the buckets of each window that is in use.
 	sums  []vectorfield.PackedPoint
@@ -115,30 +115,40 @@ func (w *workspace) loadBucket(lane, index int) {
 	w.kernel.Unpack(&w.sums[index], lane, &w.bucket.x, &w.bucket.y, &w.bucket.z, &w.bucket.t)
 }
 
-// combineWindows sums each window's buckets times their magnitudes, with one window per lane, and applies Horner's rule.
+// combineWindows sums each window's buckets times their magnitudes, and applies Horner's rule: first to the consecutive
+// windows of each lane, and then to the lanes.
 func (w *workspace) combineWindows() (*edwards25519.Point, error) {
-	total, maxDigit := edwards25519.NewIdentityPoint(), 1<<(w.windowBits-1)
-	for end := (len(w.sums) - w.firstBucket) / maxDigit; end > 0; end -= w.kernel.LaneCount {
-		laneCount := min(end, w.kernel.LaneCount)
-		w.bucket = point{y: w.one, z: w.one}
-		w.runningSum, w.windowSum = w.bucket, w.bucket
-		for index := maxDigit - 1; index >= 0; index-- {
+	total, maxDigit, laneCount := edwards25519.NewIdentityPoint(), 1<<(w.windowBits-1), w.kernel.LaneCount
+	if len(w.sums) == w.firstBucket {
+		return total, nil
+	}
+	identity, windowsPerLane := point{y: w.one, z: w.one}, (countWindows(w.windowBits)+laneCount-1)/laneCount
+	w.laneSum = identity
+	for window := windowsPerLane - 1; window >= 0; window-- {
+		for range w.windowBits {
+			w.addPoint(&w.laneSum, &w.laneSum)
+		}
+		w.bucket, w.runningSum = identity, identity
+		for magnitude := maxDigit; magnitude > 0; magnitude-- {
 			for lane := range laneCount {
-				w.loadBucket(lane, w.firstBucket+(end-1-lane)*maxDigit+index)
+				if index := w.firstBucket + (lane*windowsPerLane+window)*maxDigit + magnitude - 1; index < len(w.sums) {
+					w.loadBucket(lane, index)
+				}
 			}
 			w.addPoint(&w.runningSum, &w.bucket)
-			w.addPoint(&w.windowSum, &w.runningSum)
-		}
-		for lane := range laneCount {
-			windowSum, err := w.getLane(&w.windowSum, lane)
-			if err != nil {
-				return nil, err
-			}
-			for range w.windowBits {
-				total.Double(total)
-			}
-			total.Add(total, windowSum)
+			w.addPoint(&w.laneSum, &w.runningSum)
 		}
 	}
-	return total, nil
+	for lane := laneCount - 1; ; lane-- {
+		laneSum, err := w.getLane(&w.laneSum, lane)
+		if err != nil {
+			return nil, err
+		}
+		if total.Add(total, laneSum); lane == 0 {
+			return total, nil
+		}
+		for range windowsPerLane * w.windowBits {
+			total.Double(total)
+		}
+	}
 }

@@ -16,7 +16,7 @@ var ErrInvalidPoint = errors.New("invalid encoding of an edwards25519 point")
 
 const (
 	// minVectorTermCount is the number of terms from which the vector code repays its doublings.
-	minVectorTermCount = 16
+	minVectorTermCount = 8
 	// portableChunkLength limits the library's memory, about 2 KB per term. Longer chunks are no faster.
 	portableChunkLength = 96
 	// pointChunkLength limits the memory of [SumPoints].

@@ -139,7 +139,7 @@ func FuzzDecoding(f *testing.F) {
 }
 
 func BenchmarkSum(b *testing.B) {
-	for _, termCount := range []int{5, 8, 16, 96, 1536} {
+	for _, termCount := range []int{3, 5, 8, 12, 16, 96, 1536} {
 		terms := generateTerms(0, termCount)
 		b.Run(fmt.Sprint("portable/", termCount), func(b *testing.B) {
 			for b.Loop() {
