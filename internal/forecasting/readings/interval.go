@@ -78,7 +78,7 @@ func (r *intervalRows) overlapsNextRow(ch *channel, index int) bool {
 }
 
 // discardInvalidLengths clears each stated length that the options override, or that is an artifact. If most
-// lengths overlap, none is in minutes.
+// lengths overlap, none is in minutes. Otherwise a row that overlaps the next one contradicts it, and becomes a fault.
 func (r *intervalRows) discardInvalidLengths() {
 	rowCount, overlapCount := 0, 0
 	for _, ch := range r.meter.channels {
@@ -91,6 +91,10 @@ func (r *intervalRows) discardInvalidLengths() {
 	for _, ch := range r.meter.channels {
 		for index := range ch.samples {
 			s := &ch.samples[index]
+			if 2*overlapCount < rowCount && r.IntervalMinutes == 0 && !s.isLong() && !s.isMissing() && r.overlapsNextRow(ch, index) && !r.isClockChangeArtifact(s) {
+				r.addWarning(WarningIgnoredData, s.line, "the row overlaps that of line %d, so its hour is missing", ch.samples[index+r.direction].line)
+				s.value = math.NaN()
+			}
 			if 2*overlapCount >= rowCount || s.isLong() && r.isClockChangeArtifact(s) || !s.isLong() && (r.IntervalMinutes != 0 || r.overlapsNextRow(ch, index)) {
 				s.statedMinutes = 0
 			}

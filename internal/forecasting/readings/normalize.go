@@ -147,19 +147,19 @@ func (c *collector) isSecondPoll(a, b *sample) bool {
 // removeDuplicates keeps one sample for each timestamp. A value takes precedence over a missing one.
 func (c *collector) removeDuplicates(ch *channel) error {
 	var conflictErr error
-	unique, conflictCount := ch.samples[:1], 0
+	unique, conflictCount, hasLengthConflict := ch.samples[:1], 0, false
 	for index, s := range ch.samples[1:] {
 		if index%cancellationStride == 0 && c.checkCanceled() != nil {
 			return c.checkCanceled()
 		}
 		kept := &unique[len(unique)-1]
 		if step := s.getSecond() - kept.getSecond(); step >= sameTimeSeconds || step > 0 && c.Values == Cumulative {
-			unique = append(unique, s)
+			unique, hasLengthConflict = append(unique, s), false
 			continue
 		}
 		c.duplicateCount++
 		switch {
-		case s.isMissing():
+		case s.isMissing(), hasLengthConflict:
 		case kept.isMissing():
 			*kept = s
 		case min(s.statedMinutes, kept.statedMinutes) != 0 && s.isLong() != kept.isLong():
@@ -169,6 +169,9 @@ func (c *collector) removeDuplicates(ch *channel) error {
 			c.addWarning(WarningIgnoredData, s.line, "the row covers more than an hour and overlaps that of line %d, so it is skipped as a total", kept.line)
 		case s.intervalMinutes != kept.intervalMinutes:
 			return newOverlapError(kept, &s)
+		case min(s.statedMinutes, kept.statedMinutes) != 0 && s.statedMinutes != kept.statedMinutes && c.Values != Cumulative:
+			c.addWarning(WarningIgnoredData, s.line, "the row overlaps that of line %d and has another length, so its hour is missing", kept.line)
+			kept.value, kept.statedMinutes, hasLengthConflict = math.NaN(), min(s.statedMinutes, kept.statedMinutes), true
 		case c.isSecondPoll(kept, &s):
 			kept.value = max(kept.value, s.value)
 		case s.value != kept.value:
