@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 	"runtime"
 	"strings"
@@ -70,31 +68,23 @@ func (f *evaluateFlags) run(ctx context.Context, stdout, stderr io.Writer) error
 	if err != nil {
 		return err
 	}
-	if file, ok := stderr.(*os.File); ok {
-		if info, err := file.Stat(); err == nil && info.Mode()&os.ModeCharDevice != 0 {
-			f.options.OnProgress = func(method string, finishedRoundCount, totalRoundCount int) {
-				printEvaluateProgress(stderr, method, finishedRoundCount, totalRoundCount)
-			}
+	bar := newProgressBar(stderr)
+	f.options.OnProgress = func(method string, finishedRoundCount, totalRoundCount int) {
+		if finishedRoundCount < totalRoundCount {
+			bar.drawProgress(float64(finishedRoundCount)/float64(totalRoundCount), "training "+method)
+		} else {
+			bar.drawProgress(1, "scoring")
 		}
 	}
 	// Training allocates about 50 KB per meter while a pilot's live heap is a few megabytes. Unused
 	// heap makes garbage collections rare, and is never paged in.
 	defer runtime.KeepAlive(make([]byte, evaluateBallastSize))
 	report, err := evaluate.Run(ctx, dataset, f.options)
-	if err != nil {
+	if bar.erase(); err != nil {
 		return err
 	}
 	return errors.Join(report.WriteText(stdout),
 		writeJSONReport(evaluationFormat, f.reportPath, report), writeReportFile(evaluationPageFormat, f.htmlPath, report.WriteHTML))
-}
-
-func printEvaluateProgress(w io.Writer, method string, finishedRoundCount, totalRoundCount int) {
-	const clearLine = "\r\x1b[K"
-	if finishedRoundCount < totalRoundCount {
-		fmt.Fprintf(w, "%s%d%% training %s", clearLine, 100*finishedRoundCount/totalRoundCount, method)
-	} else {
-		fmt.Fprintln(w, clearLine+"scoring")
-	}
 }
 
 // checkOutputPaths refuses, before the training starts, a report that cannot or must not be written.

@@ -96,6 +96,7 @@ type baseline struct {
 // models without encryption.
 func (s *simulation) scoreBaselines(ctx context.Context) (err error) {
 	s.Logf("training the baselines")
+	s.reportProgress(float64(s.scenario.CountAllRounds()), "training the baselines")
 	mae := s.report.ForecastMAE
 	if mae.Shared, err = s.scoreBaseline(ctx, baseline{slotCount: 1}); err != nil {
 		return err

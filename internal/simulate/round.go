@@ -247,6 +247,7 @@ func (r *round) waitForEnd(ctx context.Context) (*control.Status, error) {
 		if r.recordPhaseEnds(status); status.Round != r.id {
 			return status.Round > r.id
 		}
+		r.reportPhase(status.Phase)
 		if status.Phase == protocol.PhaseUpload.String() {
 			r.injector.ObserveProgress(scenario.PhaseUpload, 0)
 		}
@@ -265,6 +266,16 @@ func (r *round) waitForEnd(ctx context.Context) (*control.Status, error) {
 		}
 		return false
 	})
+}
+
+// reportPhase gives half of the round to the phases in equal parts, and half to the receipts.
+func (r *round) reportPhase(name string) {
+	phase := protocol.PhaseIdle
+	for phase < protocol.PhaseDecrypt && phase.String() != name {
+		phase++
+	}
+	fraction := (float64(phase)/float64(protocol.PhaseDecrypt) + min(float64(r.receiptCount.Load())/float64(max(r.meterCount, 1)), 1)) / 2
+	r.reportProgress(float64(r.number-1)+fraction, fmt.Sprintf("round %d of %d: %s", r.number, r.scenario.CountAllRounds(), name))
 }
 
 // recordPhaseEnds notes when status first shows that check-in and upload are over. The delay of the poll counts as idle time.

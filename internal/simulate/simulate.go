@@ -66,6 +66,9 @@ type Options struct {
 	Logf func(format string, arguments ...any)
 	// OnRound, if not nil, is called after each round.
 	OnRound func(*report.Round)
+	// OnProgress, if not nil, receives the finished fraction of the run and a short description of the current step.
+	// Its calls overlap neither each other nor those of OnRound.
+	OnProgress func(fraction float64, activity string)
 }
 
 // simulation is the state of [Run].
@@ -135,6 +138,13 @@ func newSimulation(options Options) (s *simulation, err error) {
 		return nil, fmt.Errorf("start a history, which needs a new directory: %w", err)
 	}
 	return s, nil
+}
+
+// reportProgress counts the baselines as one further round.
+func (s *simulation) reportProgress(finishedRounds float64, activity string) {
+	if s.OnProgress != nil {
+		s.OnProgress(finishedRounds/float64(s.scenario.CountAllRounds()+1), activity)
+	}
 }
 
 func (s *simulation) isExternal() bool { return s.ClusterDirectory != "" }
