@@ -79,6 +79,7 @@ const (
 	OutcomeTaskExpired Outcome = "task_expired" // by the meter's clock
 	OutcomeWrongClock  Outcome = "wrong_clock"  // the round's time differs from the clock by over [policy.MaxClockOffset]
 
+	OutcomeAwaitingTurn    Outcome = "awaiting_turn"    // other meters use the congested link in this round
 	OutcomeAlreadyMeasured Outcome = "already_measured" // the meter has uploaded its load profile for this year
 	OutcomeMisconfigured   Outcome = "misconfigured"    // see [Config.IsConfigured]
 )
@@ -212,6 +213,8 @@ func (m *Meter) participate(ctx context.Context) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
+	// A meter that stays out may download nothing large, so this round's rate would never be replaced.
+	defer m.device.Client.ExpireRate()
 	participation := m.newParticipation(round)
 	if err := participation.prepare(ctx); err != nil {
 		return participation.Result, err

@@ -36,6 +36,26 @@ func TestSlowDownloadExcludesMeterFromOneRound(t *testing.T) {
 	})
 }
 
+func TestRateOfAnIdleDownloadCountsForTheNextRound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isSlow atomic.Bool
+		f := startIdleFixture(t, idleOptions{isSlow: &isSlow})
+		time.Sleep(time.Second)
+		isSlow.Store(true)
+		f.uploadTime, f.revocations.Sequence = 10*time.Second, 1
+		for meterID := range identity.MeterID(8000) {
+			f.revocations.MeterIDs = append(f.revocations.MeterIDs, 100+meterID)
+		}
+		f.publishPhase(2, protocol.PhaseIdle)
+		time.Sleep(2 * time.Minute)
+		f.roundIndex++ // the opening renumbers the version
+		f.publishPhase(2, protocol.PhaseCheckIn)
+		if time.Sleep(2 * time.Minute); len(f.checkedIn) > 0 {
+			t.Error("the meter has checked in on the slow link")
+		}
+	})
+}
+
 func TestMeterThatRefusedOutdatedLeaseReturnsWithinThreeHours(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startIdleFixture(t, idleOptions{isEnrolledForNextLease: true})

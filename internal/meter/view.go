@@ -219,10 +219,6 @@ func (m *Meter) synchronize(ctx context.Context, target protocol.Cursor) error {
 // updateView follows the announcement. The task comes first, because it decides which addresses of the
 // directory are allowed.
 func (m *Meter) updateView(ctx context.Context) error {
-	if m.view.version < m.announcement.Round {
-		// A meter that stays out may download nothing large, so an earlier round's rate would never be replaced.
-		m.device.Client.ExpireRate()
-	}
 	if err := m.updateTask(ctx); m.refusedTask.err != nil && errors.Is(err, m.refusedTask.err) {
 		// The servers may move before they publish a task that the meter accepts.
 		return errors.Join(err, m.updateDirectory())

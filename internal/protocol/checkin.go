@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"time"
+
 	"blindcohort/internal/crypto/pedersen"
 	"blindcohort/internal/crypto/vrf"
 	"blindcohort/internal/protocol/identity"
@@ -16,12 +18,20 @@ type CheckIn struct {
 	Ticket     *Ticket            // present if the meter drew the key holder role
 	// SampleProof is the meter's VRF proof for the round's draw. It is present if the policy is sampled.
 	SampleProof *vrf.Proof
+	// TakesTurn says that the meter's upload needs most of a window of at least [MinTurnWindow].
+	TakesTurn bool
 }
 
-// The bits that say which optional fields a [CheckIn] has. Released logs have only the first.
+// MinTurnWindow is the shortest upload window in which the meters of a congested link take turns. Their uploads keep the
+// phase open for the whole window, so the default schedule has a shorter one.
+const MinTurnWindow = 6 * time.Minute
+
+// The flags of an encoded [CheckIn]. Released logs have only the first.
 const (
 	hasTicket uint8 = 1 << iota
 	hasSampleProof
+	takesTurn
+	maxCheckInFlags = hasTicket | hasSampleProof | takesTurn
 )
 
 // Code implements [wire.Message].
@@ -36,8 +46,14 @@ func (m *CheckIn) Code(c *wire.Codec) {
 	if m.SampleProof != nil {
 		flags |= hasSampleProof
 	}
-	if wire.Uint8(c, &flags); flags > hasTicket|hasSampleProof {
-		c.Failf("the flags of a check-in are %d, expected at most %d", flags, hasTicket|hasSampleProof)
+	if m.TakesTurn {
+		flags |= takesTurn
+	}
+	if wire.Uint8(c, &flags); flags > maxCheckInFlags {
+		c.Failf("the flags of a check-in are %d, expected at most %d", flags, maxCheckInFlags)
+	}
+	if c.IsDecoding() {
+		m.TakesTurn = flags&takesTurn != 0
 	}
 	wire.OptionalIf(c, &m.Ticket, flags&hasTicket != 0)
 	wire.OptionalIf(c, &m.SampleProof, flags&hasSampleProof != 0)

@@ -117,7 +117,10 @@ func (r *round) prepare(ctx context.Context, minVersion protocol.RoundID) error 
 			return fault.Action == scenario.ActionStaleDisk && fault.SnapshotRound == r.number && fault.Target.IsServer() == isServer
 		})
 	}
-	if err := r.prepareLoads(ctx, bundle, needsSnapshot(false)); err != nil || r.isExternal() {
+	if err := r.prepareLoads(ctx, bundle, needsSnapshot(false)); err != nil {
+		return err
+	}
+	if err := r.prefetchModels(ctx); err != nil || r.isExternal() {
 		return err
 	}
 	if needsSnapshot(true) {
@@ -137,6 +140,21 @@ func (r *round) prepare(ctx context.Context, minVersion protocol.RoundID) error 
 		return r.cluster.WaitForCatchUp(ctx, r.id)
 	}
 	return nil
+}
+
+// prefetchModels lets the meters on shared segments download the bundle first, if the round is long enough for turns. A
+// sample wakes only shortly before its round.
+func (r *round) prefetchModels(ctx context.Context) error {
+	window, start := newSchedule(r.scenario, r.number).UploadWindow, time.Now()
+	if window < protocol.MinTurnWindow || r.task.Policy.IsSampled() || !slices.ContainsFunc(r.scenario.Links, func(link scenario.Link) bool { return link.MetersPerSegment > 0 }) {
+		return nil
+	}
+	r.Logf("round %d: the meters on shared segments fetch the models", r.number)
+	err := r.callLoads(func(_ int, client *load.Client) error {
+		return client.PrefetchModels(ctx, load.Prefetch{Version: r.id, Timeout: window})
+	})
+	r.evidence.PrefetchTime = time.Since(start)
+	return err
 }
 
 func (r *round) prepareReopening(ctx context.Context, minVersion protocol.RoundID) error {

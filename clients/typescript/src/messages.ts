@@ -264,6 +264,7 @@ export const CheckIn: Codec<CheckIn> = {
   read(reader) {
     const signed = SignedCheckIn.read(reader);
     const flags = u8.read(reader);
+    // This client takes no turns, so it never sets the third flag.
     checkRange("check-in flags", flags, 0, CheckInFlag.ticket | CheckInFlag.sampleProof);
     return {
       ...signed,

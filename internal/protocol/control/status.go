@@ -41,6 +41,8 @@ type ReplicaStatus struct {
 	RosterCount  int              `json:"roster_count"`
 	TicketCount  int              `json:"ticket_count"`
 	ReceiptCount int              `json:"receipt_count"`
+	// PendingTurnCount is the number of meters that take a turn on a congested link, and have not uploaded.
+	PendingTurnCount int `json:"pending_turn_count,omitzero"`
 
 	// The meters that have not timed out: the connections whose meters may still check in, and those whose meters may
 	// still sign a record. Neither count is authenticated.

@@ -85,6 +85,8 @@ func (p *planner) chooseUploadEnd(state *State, seen *observations) transition {
 	case !isEnough:
 		return newWait("meters to upload (%d of at least %d)", shards.receiptCount, minCount)
 	case isOverdue && p.clock.TimeoutAge >= schedule.RoundTimeout/4*3:
+	case shards.pendingTurnCount > 0 && schedule.UploadWindow >= protocol.MinTurnWindow && !isOverdue:
+		return newWait("%d meters that take a turn on congested links, for at most %v", shards.pendingTurnCount, (schedule.UploadWindow - age).Round(time.Second))
 	case !hasStalled || !hasFewPending && !isOverdue:
 		return newWait("uploads to stall (%d of %d so far, and %d pending)", shards.receiptCount, rosterSize, pendingCount)
 	}

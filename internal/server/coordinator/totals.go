@@ -13,6 +13,7 @@ import (
 type shardTotals struct {
 	bundleRequestCount, rosterCount, ticketCount, receiptCount int
 	pending                                                    pendingCounts
+	pendingTurnCount                                           int
 	hasUnreachedReplica                                        bool // see [hasRequestDeficit]
 
 	waitingCount, sleepingCount  int
@@ -67,6 +68,7 @@ func (m *monitor) addShards(shardCount int, round protocol.RoundID, now time.Tim
 		totals.hasUnreachedReplica = totals.hasUnreachedReplica || hasRequestDeficit(requestCounts)
 		totals.rosterCount += furthest.RosterCount
 		totals.ticketCount += furthest.TicketCount
+		totals.pendingTurnCount += furthest.PendingTurnCount
 		totals.receiptCount += furthest.ReceiptCount
 	}
 	return totals

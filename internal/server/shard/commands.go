@@ -54,6 +54,7 @@ func (*followDirective) Apply(s *State, payload []byte) error {
 	if next.Round > current.Round {
 		s.archive.addRound(s, next.Round)
 		s.roster, s.tickets, s.sum, s.duplicateSum, s.unconfirmed, s.rosterIndex = nil, nil, nil, nil, meterSet{}, newRosterIndex()
+		s.pendingTurns = meterSet{}
 		s.counts.reset()
 	}
 	if next.Round.Sequence() > current.Round.Sequence() {
@@ -90,6 +91,9 @@ func (a *addCheckIn) Apply(s *State, _ []byte) error {
 		return err
 	}
 	s.addRosterEntry(protocol.RosterEntry{Credential: a.CheckIn.Credential, Commitment: a.CheckIn.Commitment, SampleProof: a.CheckIn.SampleProof})
+	if a.CheckIn.TakesTurn {
+		s.pendingTurns[a.CheckIn.Credential.MeterID] = true
+	}
 	if a.CheckIn.Ticket != nil {
 		s.tickets = append(s.tickets, *a.CheckIn.Ticket)
 	}

@@ -38,6 +38,7 @@ type State struct {
 	losses    []replica.StateLoss
 
 	unconfirmed    meterSet // uploads in the sum whose receipts wait for the coordinator; see receipts.go
+	pendingTurns   meterSet // meters that take a turn, and whose uploads are not in the sum
 	participations participationTable
 
 	// firstEvidenceRound is the first version that can have had the current task and shards. It is 0 in a released task,
@@ -81,7 +82,7 @@ type terms struct {
 func newState(index int, authority identity.PublicKey) *State {
 	return &State{
 		index: index, authority: authority, directive: new(control.Directive),
-		unconfirmed: meterSet{}, participations: participationTable{}, rosterIndex: newRosterIndex(),
+		unconfirmed: meterSet{}, pendingTurns: meterSet{}, participations: participationTable{}, rosterIndex: newRosterIndex(),
 	}
 }
 
@@ -112,6 +113,7 @@ func (s *State) Code(c *wire.Codec) {
 	s.firstEvidenceRound.Code(c)
 	s.missingReceiptRound.Code(c)
 	wire.Uint64(c, &s.directive.KeyDeadlineUnixNano)
+	s.pendingTurns.Code(c)
 	if s.terms.round != nil && s.terms.round.Task.Policy.IsSampled() {
 		for index := range s.roster {
 			wire.Optional(c, &s.roster[index].SampleProof)
@@ -208,6 +210,7 @@ func (s *State) addRecord(record protocol.Record) {
 	record.Counts = slices.Clone(record.Counts)
 	index := s.rosterIndexes[record.MeterID]
 	s.roster[index].Record = &record
+	delete(s.pendingTurns, record.MeterID)
 	s.indexRecord(index)
 	s.counts.addRecord(s.roster, index)
 }

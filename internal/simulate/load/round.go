@@ -96,12 +96,17 @@ func (p *process) newRound(plan RoundPlan) (*round, error) {
 	}
 	r.uploads = newUploadLimiter(r.parameters, p.options.MemoryLimit)
 	r.gate.opened = make(chan struct{})
+	r.lifetime, r.stop = context.WithCancel(context.Background())
 	return r, nil
 }
 
 func (r *round) open(id protocol.RoundID) {
 	r.id = id
-	r.lifetime, r.stop = context.WithCancel(context.Background())
+	r.bundleCount.Store(0)
+	if prefetched := r.protocolRound.Load(); prefetched != nil {
+		terms, _ := protocol.NewRound(id, prefetched.Task, prefetched.Authority) // nil makes the next bundle set it
+		r.protocolRound.Store(terms)
+	}
 	r.startCPU = readClock(unix.CLOCK_PROCESS_CPUTIME_ID)
 	r.openTime = time.Now().Add(-r.plan.Elapsed)
 	for _, s := range r.sessions {

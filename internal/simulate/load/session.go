@@ -48,6 +48,7 @@ type session struct {
 	sideRequests  sync.WaitGroup
 
 	// Only the goroutine that contributes uses these.
+	idleMeter *meter.Meter // has run since before the round, or is nil
 	disk      disk
 	plaintext *plaintext      // from encryption until the upload's outcome is known
 	unrounded *encrypt.Noised // of the encryption in progress
@@ -84,17 +85,18 @@ func (s *session) getResult() MeterResult {
 // run waits for the meter's arrival, and runs it until it has finished its part or ctx is done.
 func (s *session) run(ctx context.Context) {
 	s.round.recorder.recordSession(s)
-	if ctxtime.Sleep(ctx, time.Until(s.round.openTime.Add(s.behavior.Arrival))) != nil {
+	if s.hasDroppedOut.Load() || ctxtime.Sleep(ctx, time.Until(s.round.openTime.Add(s.behavior.Arrival))) != nil {
 		return
 	}
 	s.addLoadWait(s.round.scheduler.waitForTurn())
-	if s.home.lastVersion == s.round.id { // from its last result poll
+	if s.home.lastVersion == s.round.id { // from a result poll or a prefetch
 		s.round.bundleCount.Add(1)
 	}
 	before := s.home.link.GetCounters()
 	for bootCount := 0; ; bootCount++ {
 		bootContext, disk, isDiskReplaced := s.home.boot(ctx)
 		if s.disk = disk; bootCount > 0 || isDiskReplaced {
+			s.idleMeter = nil
 			s.round.recorder.recordReboot(s, isDiskReplaced)
 		}
 		if s.participate(bootContext) || ctx.Err() != nil || s.hasDroppedOut.Load() {
@@ -113,14 +115,13 @@ func (s *session) run(ctx context.Context) {
 
 // participate runs one boot, and reports whether the meter finished before ctx was done.
 func (s *session) participate(ctx context.Context) (isFinished bool) {
-	network := client.Options{Dial: s.dial, Intercept: s.interceptRequest}
-	if s.behavior.Retries.Storm {
-		network.Backoff = func(int, time.Duration, time.Duration) time.Duration { return s.round.scenario.Retries.StormInterval }
-	}
-	instance, err := meter.New(s.newMeterConfig(s.disk, network))
-	if err != nil {
-		s.round.addViolation(s.home.ID, "cannot start: %v", err)
-		return true
+	instance := s.idleMeter
+	if s.idleMeter = nil; instance == nil {
+		var err error
+		if instance, err = s.newMeter(); err != nil {
+			s.round.addViolation(s.home.ID, "cannot start: %v", err)
+			return true
+		}
 	}
 	for {
 		result, err := instance.Participate(ctx)
@@ -148,6 +149,14 @@ func (s *session) pollForResult(ctx context.Context, instance *meter.Meter) {
 	for instance.Refresh(ctx, s.round.id+1) != nil && ctxtime.Sleep(ctx, restartDelay) == nil {
 		continue
 	}
+}
+
+func (s *session) newMeter() (*meter.Meter, error) {
+	network := client.Options{Dial: s.dial, Intercept: s.interceptRequest}
+	if s.behavior.Retries.Storm {
+		network.Backoff = func(int, time.Duration, time.Duration) time.Duration { return s.round.scenario.Retries.StormInterval }
+	}
+	return meter.New(s.newMeterConfig(s.disk, network))
 }
 
 func (s *session) newMeterConfig(storage store.Store, network client.Options) meter.Config {

@@ -60,6 +60,7 @@ type Round struct {
 	Outcome         control.Outcome    `json:"outcome"`
 	Reason          string             `json:"reason,omitempty"`
 	DurationSeconds float64            `json:"duration_s"`
+	PrefetchSeconds float64            `json:"prefetch_s,omitzero"` // before the round
 	PhaseSeconds    map[string]float64 `json:"phase_s"`
 	IdleSeconds     float64            `json:"idle_s"`
 
@@ -117,6 +118,8 @@ type Receipts struct {
 // Link holds the receipts of the meters on one of the scenario's links.
 type Link struct {
 	Technology string `json:"technology"`
+	// NeverReceiptedCount is the number of the eligible meters that have no receipt of this round or an earlier one.
+	NeverReceiptedCount int `json:"never_receipted_count"`
 	Receipts
 }
 
@@ -148,6 +151,7 @@ type Builder struct {
 	scenario            *scenario.Scenario
 	population          *population.Population
 	participationCounts map[identity.MeterID]int
+	receiptedMeters     map[identity.MeterID]bool
 	isMeasured          map[identity.MeterID]bool
 	bundleDigests       map[protocol.RoundID]wire.Digest
 	justifiedFaults     map[protocol.RoundID]map[control.MeterFault]bool
@@ -159,10 +163,10 @@ func NewBuilder(s *scenario.Scenario, p *population.Population) *Builder {
 		Report:              Report{Name: s.Name, Violations: []string{}, Warnings: []string{}, Shortcuts: load.Shortcuts, Rounds: []Round{}},
 		scenario:            s,
 		population:          p,
-		participationCounts: map[identity.MeterID]int{},
-		isMeasured:          map[identity.MeterID]bool{},
-		bundleDigests:       map[protocol.RoundID]wire.Digest{},
-		justifiedFaults:     map[protocol.RoundID]map[control.MeterFault]bool{},
+		participationCounts: map[identity.MeterID]int{}, receiptedMeters: map[identity.MeterID]bool{},
+		isMeasured:      map[identity.MeterID]bool{},
+		bundleDigests:   map[protocol.RoundID]wire.Digest{},
+		justifiedFaults: map[protocol.RoundID]map[control.MeterFault]bool{},
 	}
 }
 

@@ -27,6 +27,8 @@ type Evidence struct {
 	Servers  ServerUsage
 	// CheckInEnd and UploadEnd are when those phases ended, on the scale of [load.MeterResult.ReceiptTime]. They are 0 if unobserved.
 	CheckInEnd, UploadEnd time.Duration
+	// PrefetchTime precedes the round; see [load.Prefetch].
+	PrefetchTime time.Duration
 	// UnsampledCount is the number of online meters outside the round's sample.
 	UnsampledCount int
 	// MeterFaults holds the proven faults and the suspicions in the cluster's status after the round.
@@ -70,6 +72,7 @@ func (b *Builder) AddRound(evidence Evidence) *Round {
 		Outcome:                summary.Outcome,
 		Reason:                 summary.Reason,
 		DurationSeconds:        evidence.Duration.Seconds(),
+		PrefetchSeconds:        evidence.PrefetchTime.Seconds(),
 		PhaseSeconds:           map[string]float64{},
 		RosterCount:            summary.RosterCount,
 		ServerCPUSeconds:       evidence.Servers.CPUSeconds,
@@ -145,7 +148,7 @@ func (c *roundCheck) mergeLoads() {
 
 func (c *roundCheck) countReceipts() {
 	r, links := c.round, c.scenario.Links
-	eligibleCounts, receiptCounts := make([]int, len(links)), make([]int, len(links))
+	eligibleCounts, receiptCounts, neverReceiptedCounts := make([]int, len(links)), make([]int, len(links)), make([]int, len(links))
 	r.OnlineCount, r.SampledCount = len(c.meters)+c.UnsampledCount, len(c.meters)
 	for _, meter := range c.meters {
 		attributes := c.population.GetMeter(meter.MeterID)
@@ -153,19 +156,22 @@ func (c *roundCheck) countReceipts() {
 			eligibleCounts[attributes.LinkIndex]++
 			if meter.HasReceipt {
 				receiptCounts[attributes.LinkIndex]++
+			} else if !c.receiptedMeters[meter.MeterID] {
+				neverReceiptedCounts[attributes.LinkIndex]++
 			}
 		}
 		if meter.HasEncrypted {
 			c.countUpload(&meter)
 		}
 		if meter.HasReceipt {
+			c.receiptedMeters[meter.MeterID] = true
 			r.ReceiptCount++
 			r.Slots[meter.Slot].TrueCount += meter.Weight
 		}
 	}
 	var eligibleCount, receiptCount int
 	for index, link := range links {
-		r.Links = append(r.Links, Link{link.Technology, newReceipts(receiptCounts[index], eligibleCounts[index])})
+		r.Links = append(r.Links, Link{link.Technology, neverReceiptedCounts[index], newReceipts(receiptCounts[index], eligibleCounts[index])})
 		eligibleCount, receiptCount = eligibleCount+eligibleCounts[index], receiptCount+receiptCounts[index]
 	}
 	r.Receipts = newReceipts(receiptCount, eligibleCount)

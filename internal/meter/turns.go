@@ -1,0 +1,57 @@
+package meter
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/wire"
+)
+
+// The meters of a narrowband segment download each bundle at the same time, so each measures its share of the segment. If that
+// is too small for a round, only a corresponding fraction of them joins. No meter needs to know its segment, and nothing depends
+// on the readings or the group. journal/narrowband-turns.md has the measurements.
+const (
+	// turnPeriod is the number of consecutive rounds in which every such meter has a turn.
+	turnPeriod = 8
+	// turnStride is coprime to turnPeriod, and spreads a meter's turns evenly over it.
+	turnStride = 3
+	// turnLoad is the part of the window that a segment's turns take on average. The number of its meters with a turn varies.
+	turnLoad = 2.0 / 3
+)
+
+// linkVerdict says whether a meter's link lets it join a round.
+type linkVerdict uint8
+
+const (
+	linkSuffices linkVerdict = iota
+	linkHasTurn
+	linkAwaitsTurn
+	linkTooSlow
+)
+
+// judgeLink returns the verdict for a meter whose transfers would take transferTime if all meters joined. turnPosition
+// is the result of [participation.computeTurnPosition].
+func judgeLink(transferTime, window time.Duration, turnPosition float64) linkVerdict {
+	switch turnFraction := turnLoad * float64(window) / float64(transferTime); {
+	case transferTime <= window:
+		return linkSuffices
+	case window < protocol.MinTurnWindow || turnFraction < 1.0/turnPeriod:
+		return linkTooSlow
+	case turnPosition < turnFraction:
+		return linkHasTurn
+	}
+	return linkAwaitsTurn
+}
+
+// computeTurnPosition returns a value in [0, 1) that is uniform over the meters, and below 1/turnPeriod once in any
+// turnPeriod consecutive training steps.
+func (p *participation) computeTurnPosition() float64 {
+	roundIndex := p.view.bundle.Step
+	if p.view.bundle.IsMeasurement() { // those rounds have one step
+		roundIndex = p.round.Task.Policy.GetDraw(p.round.ID.Number())
+	}
+	digest := wire.Hash("turn", &p.config.Credential.MeterID)
+	return math.Ldexp(float64(binary.BigEndian.Uint32(digest[:])+roundIndex*turnStride*(1<<32/turnPeriod)), -32)
+}

@@ -1,0 +1,49 @@
+package meter
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/identity"
+)
+
+func TestEveryMeterOfASegmentHasATurnInEightRounds(t *testing.T) {
+	const meterCount, window = 2000, 8 * time.Minute
+	for _, transferTime := range []time.Duration{window + time.Second, 1040 * time.Second, 5 * window} {
+		lastTurnSteps := make([]uint32, meterCount)
+		for step := uint32(1); step <= 24; step++ {
+			turnCount := 0
+			for id := range identity.MeterID(meterCount) {
+				p := participation{Meter: &Meter{config: Config{Credential: identity.Credential{MeterID: id}}}}
+				p.view.bundle = &verifiedBundle{Bundle: protocol.Bundle{Step: step}}
+				if judgeLink(transferTime, window, p.computeTurnPosition()) == linkHasTurn {
+					lastTurnSteps[id] = step
+					turnCount++
+				} else if step-lastTurnSteps[id] >= turnPeriod {
+					t.Fatalf("at a transfer time of %v, meter %d has had no turn from step %d to %d", transferTime, id, lastTurnSteps[id]+1, step)
+				}
+			}
+			if load := float64(turnCount) / meterCount * float64(transferTime) / float64(window); math.Abs(load-turnLoad) > 0.15 {
+				t.Errorf("at a transfer time of %v, the turns of step %d take %.2f of the window, expected about %.2f", transferTime, step, load, turnLoad)
+			}
+		}
+	}
+}
+
+func TestTurnsNeedALongWindowAndAUsableLink(t *testing.T) {
+	for _, test := range []struct {
+		transferTime, window time.Duration
+		expected             linkVerdict
+	}{
+		{8 * time.Minute, 8 * time.Minute, linkSuffices},
+		{9 * time.Minute, 8 * time.Minute, linkHasTurn},
+		{6 * time.Minute, 5 * time.Minute, linkTooSlow},
+		{time.Hour, 8 * time.Minute, linkTooSlow},
+	} {
+		if actual := judgeLink(test.transferTime, test.window, 0); actual != test.expected {
+			t.Errorf("the verdict for %v in a window of %v is %d, expected %d", test.transferTime, test.window, actual, test.expected)
+		}
+	}
+}
