@@ -47,6 +47,7 @@ days than it was trained on. It prints a table and writes a JSON report and an H
 	flags.Float64SliceVar(&o.SweepEpsilons, "sweep-epsilons", o.SweepEpsilons, "more `budgets` for the plot of error against epsilon")
 	flags.IntVar(&o.SlotCount, "slot-count", o.SlotCount, "number of groups")
 	flags.IntVar(&o.RoundCount, "round-count", o.RoundCount, "number of training rounds")
+	flags.BoolVar(&o.HalvesGradients, "halve-gradients", false, "upload half of the gradient's coordinates per round, as in plan")
 	flags.IntVar(&o.FleetSize, "fleet-size", o.FleetSize, "number of meters in the deployment")
 	flags.IntVar(&o.OnlineCount, "online-count", o.OnlineCount, "number of meters that are online in a round")
 	flags.IntVar(&o.MaxParticipations, "max-participations", o.MaxParticipations, "number of rounds to which one meter contributes")

@@ -89,6 +89,7 @@ func addPlanFlags(flags *pflag.FlagSet, request *sizing.Request) {
 	flags.IntVar(&request.Model.WeightCount, "parameter-count", 0, "weights per model (default: the standard model)")
 	flags.StringVar(&request.Model.Name, "model-name", "", "the `name` of your own model, which has exactly --parameter-count weights (default: the built-in forecaster)")
 	flags.StringVar(&request.Model.Parameters, "model-parameters", "", "`text` that meters pass to the learner of your own model")
+	flags.BoolVar(&request.HalvesGradients, "halve-gradients", false, "upload half of the gradient's coordinates per round, for narrowband links")
 	flags.IntVar(&overrides.MinRosterSize, "min-roster-size", 0, "fewest meters in a round (default: 80% of those with budget in the last round)")
 	flags.IntVar(&overrides.MaxRosterSize, "max-roster-size", 0, "most meters in a round (default: 150% of those online, at most 120% of the fleet)")
 	flags.Uint32Var(&overrides.MaxRound, "max-round", 0, fmt.Sprintf("committee draws (default: %d times the training rounds, or more to last for --days)",

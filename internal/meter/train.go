@@ -37,7 +37,11 @@ func (p *participation) train(ctx context.Context) error {
 		endTime = time.Now().Add(p.config.TrainingTime + StopMargin)
 		input := p.view.bundle.input
 		result := p.runLearner(ctx, input)
-		p.trained, p.TrainingError = update.Normalize(result.update, p.round.Task.Policy.Recipe, input.Step), result.err
+		normalize := update.Normalize
+		if p.view.bundle.IsMeasurement() {
+			normalize = update.NormalizeMeasurement
+		}
+		p.trained, p.TrainingError = normalize(result.update, p.round.Task.Policy.Recipe, input.Step), result.err
 		clear(result.update.Values)
 		return nil
 	})

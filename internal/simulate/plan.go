@@ -40,12 +40,13 @@ func sizeFleet(s *scenario.Scenario, onlineCount, maxRosterSize, shardCount int)
 		return nil, err
 	}
 	request := sizing.Request{
-		FleetSize:   max(s.EnrolledCount, onlineCount),
-		OnlineCount: onlineCount,
-		RoundSize:   s.ScaleToSample(onlineCount),
-		SlotCount:   s.SlotCount,
-		RoundCount:  s.RoundCount,
-		Model:       network.DescribeModel(),
+		FleetSize:       max(s.EnrolledCount, onlineCount),
+		OnlineCount:     onlineCount,
+		HalvesGradients: s.Policy.HalvesGradients,
+		RoundSize:       s.ScaleToSample(onlineCount),
+		SlotCount:       s.SlotCount,
+		RoundCount:      s.RoundCount,
+		Model:           network.DescribeModel(),
 		Policy: policy.Request{
 			MaxRosterSize:     maxRosterSize,
 			EligibleFraction:  min(s.Links[0].Share, 1),

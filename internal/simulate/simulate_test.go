@@ -108,7 +108,7 @@ func TestSampledRoundWithResultPolls(t *testing.T) {
 	t.Parallel()
 	s := newShell(t, strings.Replace(fleetText, "online_count = 500", "online_count = 20_000", 1)+`
 result_polls = true
-policy = { round_size = 600 }
+policy = { round_size = 600, halve_gradients = true }
 faults = [{ round = 1, phase = "upload", progress = 0.5, action = "kill", target = "server:leader", duration_s = 0.5 }]`)
 	s.checkError(s.startCommand("simulate scenario.toml --report report.json --history history")())
 	if round := s.readReport().Rounds[0]; round.OnlineCount != 20_000 || round.SampledCount < 450 || round.SampledCount > 750 || round.RosterCount > round.SampledCount {

@@ -80,7 +80,7 @@ export function signCheckIn(identity: Identity, context: RoundContext, headerHas
   const sampleProof = isSampled(policy)
     ? proveDraw(identity, policy, computeDraw(policy, context.round)).proof
     : null;
-  return { credential, commitment, signature, ticket: null, sampleProof };
+  return { credential, commitment, signature, ticket: null, sampleProof, takesTurn: false };
 }
 
 export function signRecord(

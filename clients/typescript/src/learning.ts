@@ -116,6 +116,21 @@ export function checkPublicData(encoding: Buffer): void {
   }
 }
 
+/** Returns the values that `step` uploads for `update`, or none if that has the wrong length. */
+export function selectUploadValues(update: Float32Array, step: number, recipe: Recipe): Float32Array {
+  const { weightCount } = recipe;
+  if (update.length !== weightCount + recipe.signatureCount + recipe.metricCount) return new Float32Array();
+  if (!recipe.halvesGradients) return update;
+  const rotated = update.slice(0, weightCount);
+  rotateVector(rotated, Math.ceil(step / 2));
+  const middle = Math.ceil(weightCount / 2);
+  const half = step % 2 === 1 ? rotated.subarray(0, middle) : rotated.subarray(middle);
+  const halved = new Float32Array(update.length - weightCount + middle);
+  halved.set(half.map((value) => value * Math.fround(Math.SQRT2)));
+  halved.set(update.subarray(weightCount), middle);
+  return halved;
+}
+
 /** Clips, rotates and rounds `update`. One of the wrong length or with a non-finite value gets weight 0. */
 export function quantizeUpdate(
   update: Float32Array,

@@ -61,6 +61,7 @@ const RecipeFields = defineStruct({
   momentum: f32,
   weightLimit: f32,
   weightDecay: f32,
+  halvesGradients: bool,
 });
 export const Recipe = defineVersioned(RecipeFields, 2);
 export type Recipe = Decoded<typeof Recipe>;
@@ -248,28 +249,38 @@ export const Admission = defineStruct({ columnSeed: Seed, offset: int });
 const Ticket = defineStruct({ encryptionKey: bytes32, pieceHash: bytes32, vote: Vote });
 const SignedCheckIn = defineStruct({ credential: Credential, commitment: bytes32, signature });
 const SampleProof = defineFixedBytes(80);
-const CheckInFlag = { ticket: 1, sampleProof: 2 } as const;
+const CheckInFlag = { ticket: 1, sampleProof: 2, takesTurn: 4 } as const;
 export type CheckIn = Decoded<typeof SignedCheckIn> & {
   ticket: Decoded<typeof Ticket> | null;
   sampleProof: Buffer | null;
+  takesTurn: boolean;
 };
 export const CheckIn: Codec<CheckIn> = {
-  encode: ({ ticket, sampleProof, ...signed }) =>
+  encode: ({ ticket, sampleProof, takesTurn, ...signed }) =>
     Buffer.concat([
       SignedCheckIn.encode(signed),
-      u8.encode((ticket ? CheckInFlag.ticket : 0) | (sampleProof ? CheckInFlag.sampleProof : 0)),
+      u8.encode(
+        (ticket ? CheckInFlag.ticket : 0) |
+          (sampleProof ? CheckInFlag.sampleProof : 0) |
+          (takesTurn ? CheckInFlag.takesTurn : 0),
+      ),
       ticket ? Ticket.encode(ticket) : Buffer.of(),
       sampleProof ?? Buffer.of(),
     ]),
   read(reader) {
     const signed = SignedCheckIn.read(reader);
     const flags = u8.read(reader);
-    // This client takes no turns, so it never sets the third flag.
-    checkRange("check-in flags", flags, 0, CheckInFlag.ticket | CheckInFlag.sampleProof);
+    checkRange(
+      "check-in flags",
+      flags,
+      0,
+      CheckInFlag.ticket | CheckInFlag.sampleProof | CheckInFlag.takesTurn,
+    );
     return {
       ...signed,
       ticket: flags & CheckInFlag.ticket ? Ticket.read(reader) : null,
       sampleProof: flags & CheckInFlag.sampleProof ? SampleProof.read(reader) : null,
+      takesTurn: (flags & CheckInFlag.takesTurn) !== 0,
     };
   },
 };

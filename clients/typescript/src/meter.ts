@@ -34,8 +34,15 @@ import {
   signRecord,
   type Identity,
 } from "./identity.js";
-import { quantizeUpdate } from "./learning.js";
-import { Phase, type Announcement, type Bundle, type Credential, type Task } from "./messages.js";
+import { quantizeUpdate, selectUploadValues } from "./learning.js";
+import {
+  Phase,
+  type Announcement,
+  type Bundle,
+  type Credential,
+  type Recipe,
+  type Task,
+} from "./messages.js";
 import { computeDraw, computeRoundTimeMs, hasUsedDraw, MAX_CLOCK_OFFSET_MS } from "./numbering.js";
 import { createSpec, deriveParameters, type Parameters } from "./parameters.js";
 import { presentReceipt } from "./presentation.js";
@@ -263,10 +270,10 @@ export class Meter {
       this.options.log("skipping the round: share_lifetime has passed since the check-in");
       return null;
     }
-    const contribution = createContribution(update, bundle.step, parameters);
+    const contribution = createContribution(update, bundle.step, policy.recipe, parameters);
     if (contribution.weight === 0)
       this.options.log(
-        `uploading weight 0: expected a slot below ${parameters.slotCount} and ${parameters.dimension} finite values`,
+        `uploading weight 0: expected a slot below ${parameters.slotCount} and ${policy.recipe.weightCount + policy.recipe.signatureCount + policy.recipe.metricCount} finite values`,
       );
     const encrypted = encryptContribution(parameters, latticeKey, header, contribution);
     const { plaintext, ciphertext, witness } = encrypted;
@@ -393,12 +400,17 @@ function encryptContribution(
 }
 
 /** A missing or invalid update becomes zeros with weight 0, so that the traffic does not reveal it. */
-function createContribution(update: Update | null, step: number, parameters: Parameters): Contribution {
+function createContribution(
+  update: Update | null,
+  step: number,
+  recipe: Recipe,
+  parameters: Parameters,
+): Contribution {
   const hasSlot =
     update !== null &&
     Number.isInteger(update.slot) &&
     update.slot >= 0 &&
     update.slot < parameters.slotCount;
   const { slot, values } = hasSlot ? update : { slot: 0, values: new Float32Array() };
-  return { slot, ...quantizeUpdate(values, step, parameters) };
+  return { slot, ...quantizeUpdate(selectUploadValues(values, step, recipe), step, parameters) };
 }

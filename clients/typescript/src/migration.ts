@@ -56,6 +56,7 @@ export const Version1Recipe: Codec<Recipe> = {
       momentum: Math.fround(0.8),
       weightLimit: 64,
       weightDecay: Math.fround(0.1),
+      halvesGradients: false,
     };
   },
 };

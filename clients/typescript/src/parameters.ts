@@ -68,7 +68,8 @@ export interface Parameters extends Spec, Quantization, HeaderLayout {
 
 export function createSpec(policy: Policy, rosterSize: number): Spec {
   const { seed, minRosterSize, maxRosterSize, noiseMultiplier, minUploadFraction, recipe } = policy;
-  const dimension = recipe.weightCount + recipe.signatureCount + recipe.metricCount;
+  const gradientLength = recipe.halvesGradients ? Math.ceil(recipe.weightCount / 2) : recipe.weightCount;
+  const dimension = gradientLength + recipe.signatureCount + recipe.metricCount;
   const shape = { slotCount: recipe.slotCount, dimension };
   return {
     seed,

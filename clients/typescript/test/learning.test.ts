@@ -6,15 +6,17 @@ import {
   decodeModels,
   quantizeUpdate,
   rotateVector,
+  selectUploadValues,
   type Models,
   type QuantizedUpdate,
 } from "../src/learning.js";
 import type { Recipe } from "../src/messages.js";
 import { decodeHex, loadVectors } from "./vectors.js";
 
-const { models, rotations, quantizations } = loadVectors("learning") as {
+const { models, rotations, halves, quantizations } = loadVectors("learning") as {
   models: (Models & { name: string; encoding: string; recipe: Recipe })[];
   rotations: { input: number[]; output: number[]; step: number }[];
+  halves: { input: number[]; output: number[]; step: number; weightCount: number }[];
   quantizations: (QuantizedUpdate & { name: string; update: number[] } & Record<
       "step" | "clipNorm" | "coordinateBound",
       number
@@ -34,6 +36,19 @@ test("learning.json: rotations", () => {
     const values = Float32Array.from(input);
     rotateVector(values, step);
     assert.deepEqual([...values], output);
+  }
+});
+
+test("learning.json: halves", () => {
+  for (const { input, output, step, weightCount } of halves) {
+    const recipe = {
+      ...models[0].recipe,
+      weightCount,
+      signatureCount: 1,
+      metricCount: 1,
+      halvesGradients: true,
+    };
+    assert.deepEqual(selectUploadValues(Float32Array.from(input), step, recipe), Float32Array.from(output));
   }
 });
 

@@ -39,6 +39,8 @@ type Options struct {
 	Seed          uint64    `json:"seed"`
 	// SeedCount is the number of times that every method is trained, with consecutive seeds from Seed.
 	SeedCount int `json:"seed_count"`
+	// HalvesGradients is that of [recipe.Recipe], for every method that trains a model.
+	HalvesGradients bool `json:"halves_gradients,omitzero"`
 	// Holidays count as Sundays in every method that trains a model.
 	Holidays calendar.Holidays `json:"holidays,omitempty"`
 	// OnProgress, if not nil, is called after each round.
@@ -120,7 +122,7 @@ func (o Options) computeNoiseMultiplier(epsilon float64) float64 {
 func (o Options) deriveNoise(r recipe.Recipe, epsilon float64, rosterSize int) (*lattice.Parameters, error) {
 	return lattice.Derive(lattice.Spec{
 		SlotCount:            r.SlotCount,
-		Dimension:            r.Dimension(),
+		Dimension:            r.UploadDimension(),
 		IsCompact:            true,
 		MinRosterSize:        rosterSize,
 		MaxRosterSize:        o.OnlineCount,
@@ -149,7 +151,9 @@ func (o Options) newRecipe(slotCount int) (recipe.Recipe, error) {
 		return recipe.Recipe{}, err
 	}
 	p.Holidays = o.Holidays
-	return recipe.New(p.DescribeModel(), slotCount, o.RoundCount)
+	r, err := recipe.New(p.DescribeModel(), slotCount, o.RoundCount)
+	r.HalvesGradients = o.HalvesGradients
+	return r, err
 }
 
 // variant is one way to train.

@@ -68,11 +68,14 @@ func (s *State) Apply(round uint32, totals []Total, mechanism Mechanism) []SlotM
 	metrics := make([]SlotMetrics, len(s.slots))
 	gradients, residuals := make([][]float32, len(s.slots)), make([][]float32, len(s.slots))
 	for index, total := range totals[:min(len(totals), len(s.slots))] {
-		if len(total.Values) != s.recipe.Dimension() || total.Count <= 0 || clipNorm <= 0 {
+		if len(total.Values) != s.recipe.UploadDimension() || total.Count <= 0 || clipNorm <= 0 {
 			continue
 		}
 		size := float64(total.Count) / float64(clipNorm)
 		mean := decodeMean(total.Values, size, round, clipNorm)
+		if s.recipe.HalvesGradients {
+			mean = rotation.Expand(mean, s.recipe.WeightCount, round)
+		}
 		gradients[index], residuals[index] = mean[:s.recipe.WeightCount], mean[s.recipe.WeightCount:][:s.recipe.SignatureCount]
 		metrics[index] = SlotMetrics{Released: true, Size: size, Loss: float64(recipe.DecodeLoss(mean[len(mean)-1]))}
 	}

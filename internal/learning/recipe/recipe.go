@@ -74,6 +74,10 @@ type Recipe struct {
 	WeightLimit float32 `json:"weight_limit"`
 	// WeightDecay times the learning rate is the fraction by which each step shrinks the weights.
 	WeightDecay float32 `json:"weight_decay"`
+	// HalvesGradients makes each step upload half of the gradient's rotated coordinates. That saves up to 40 KB of a meter's 235 per
+	// round. It is off by default, because it can cost a short schedule accuracy; turn it on for narrowband links.
+	// See journal/narrowband-turns.md.
+	HalvesGradients bool `json:"halves_gradients"`
 }
 
 // New returns the default recipe that trains model for slotCount groups in roundCount rounds.
@@ -105,6 +109,14 @@ func New(model Model, slotCount, roundCount int) (Recipe, error) {
 
 // Dimension returns the length of an update: the gradient, the residual of the signature, then the metrics.
 func (r Recipe) Dimension() int { return r.WeightCount + r.SignatureCount + r.MetricCount }
+
+// UploadDimension returns the number of values that a meter encrypts for an update.
+func (r Recipe) UploadDimension() int {
+	if r.HalvesGradients {
+		return r.Dimension() - r.WeightCount/2
+	}
+	return r.Dimension()
+}
 
 // IsSharedRound reports whether all meters train one model in round, which counts from 1.
 func (r Recipe) IsSharedRound(round uint32) bool {
@@ -180,4 +192,5 @@ func (r *Recipe) Code(c *wire.Codec) {
 	c.Float32(&r.Momentum)
 	c.Float32(&r.WeightLimit)
 	c.Float32(&r.WeightDecay)
+	c.Bool(&r.HalvesGradients)
 }

@@ -52,19 +52,34 @@ type Normalized struct {
 	values []int32 // fixed-point, with a norm of at most 1
 }
 
-// Normalize clips u to norm 1 and rotates it. If u.Values is nil, not finite or not of r.Dimension()
+// Normalize halves u if r says so, clips it to norm 1 and rotates it. If u.Values is nil, not finite or not of r.Dimension()
 // values, the values and the weight are zero; the same steps run in every case.
 func Normalize(u learner.Update, r recipe.Recipe, round uint32) *Normalized {
-	scaled := make([]float32, r.Dimension())
+	values := make([]float32, r.Dimension())
+	defer clear(values)
+	if copy(values, u.Values); r.HalvesGradients {
+		values = rotation.Halve(values, r.WeightCount, round)
+	}
+	return normalizeValues(values, u.SlotIndex, len(u.Values) == r.Dimension(), round)
+}
+
+// NormalizeMeasurement is [Normalize] for a measurement, which has no gradient and uses only the first r.UploadDimension() values.
+func NormalizeMeasurement(u learner.Update, r recipe.Recipe, round uint32) *Normalized {
+	values := make([]float32, r.UploadDimension())
+	copy(values, u.Values)
+	return normalizeValues(values, u.SlotIndex, len(u.Values) == r.Dimension(), round)
+}
+
+// normalizeValues erases scaled.
+func normalizeValues(scaled []float32, slot int, hasValidLength bool, round uint32) *Normalized {
 	defer clear(scaled)
-	copy(scaled, u.Values)
 	var squaredNorm float64
 	for _, value := range scaled {
 		squaredNorm += float64(value) * float64(value)
 	}
-	n := &Normalized{Slot: u.SlotIndex, values: make([]int32, len(scaled))}
+	n := &Normalized{Slot: slot, values: make([]int32, len(scaled))}
 	var validMask uint32
-	if len(u.Values) == len(scaled) && squaredNorm <= math.MaxFloat64 { // false for NaN
+	if hasValidLength && squaredNorm <= math.MaxFloat64 { // false for NaN
 		validMask, n.Weight = math.MaxUint32, 1
 	}
 	factor := (1 << valueFractionBits) / max(1, math.Sqrt(squaredNorm))

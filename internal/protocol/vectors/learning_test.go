@@ -16,12 +16,16 @@ import (
 func (f *fixture) generateLearning(t *testing.T) object {
 	p, schedule := f.parameters, f.round.Task.Policy.Recipe
 
-	var rotations, quantizations []object
+	var rotations, halves, quantizations []object
 	for _, dimension := range []int{8, 13, 37} {
 		input := drawFloats("rotation", dimension, 1)
 		output := slices.Clone(input)
 		rotation.Rotate(output, f.bundle.Step)
 		rotations = append(rotations, object{"step": f.bundle.Step, "input": input, "output": output})
+	}
+	for _, step := range []uint32{5, 6} {
+		input := drawFloats("half", 15, 1)
+		halves = append(halves, object{"step": step, "weight_count": 13, "input": input, "output": rotation.Halve(input, 13, step)})
 	}
 	for _, c := range []struct {
 		name                      string
@@ -41,7 +45,7 @@ func (f *fixture) generateLearning(t *testing.T) object {
 	}
 	return object{
 		"models":    []object{describeModels(t, "version 1", schedule, f.bundle.Models), generateDifferences(t, schedule)},
-		"rotations": rotations, "quantizations": quantizations,
+		"rotations": rotations, "halves": halves, "quantizations": quantizations,
 	}
 }
 

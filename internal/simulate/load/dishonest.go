@@ -69,6 +69,9 @@ func (r *round) computeHarmfulDirection() []float32 {
 	for index := range training.WeightCount {
 		direction[index] = -1
 	}
+	if training.HalvesGradients {
+		direction = rotation.Halve(direction, training.WeightCount, r.plan.Step)
+	}
 	rotation.Rotate(direction, r.plan.Step)
 	return direction
 }

@@ -132,6 +132,7 @@ func (s *Scenario) readPolicy(t *table) {
 		Delta:             readValue(t, "delta", newOpenNumberType(0, 1), policy.DefaultDelta),
 		MaxParticipations: readValue(t, "max_participations", newIntegerType(1+s.CountProfileYears(), math.MaxInt32), defaultParticipations),
 		MinUploadFraction: readValue(t, "min_upload_fraction", fractionType, policy.DefaultMinUploadFraction),
+		HalvesGradients:   readValue(t, "halve_gradients", booleanType, false),
 		RoundSize:         readValue(t, "round_size", newIntegerType(1, slices.Max(s.OnlineCount)), 0),
 	}
 	if t.hasKey("stolen_key_bound") {

@@ -110,7 +110,8 @@ type Policy struct {
 	MinUploadFraction float64
 	StolenKeyBound    *int // nil leaves the choice to the planner
 	// RoundSize is the mean sample of a round with the most online meters. Zero lets every meter join every round.
-	RoundSize int
+	RoundSize       int
+	HalvesGradients bool
 }
 
 // Group is the set of meters with one consumption profile.

@@ -48,6 +48,7 @@ type Request struct {
 	// Model, SlotCount and RoundCount are the arguments of [recipe.New].
 	Model                 recipe.Model
 	SlotCount, RoundCount int
+	HalvesGradients       bool // see [recipe.Recipe]
 	// Policy holds EligibleFraction and any overrides. Size sets its Recipe, SampleFraction and Lifetime, and any zero roster bound.
 	Policy policy.Request
 }
@@ -73,6 +74,7 @@ func Size(request Request) (*Report, error) {
 	if request.Policy.Recipe, err = recipe.New(request.Model, request.SlotCount, request.RoundCount); err != nil {
 		return nil, err
 	}
+	request.Policy.Recipe.HalvesGradients = request.HalvesGradients
 	p, err := request.planPolicy()
 	if err != nil {
 		return nil, err
