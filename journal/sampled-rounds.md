@@ -24,7 +24,7 @@ keys, which it chooses without knowing their outputs for the draws in question. 
 3. **The server's choice.** `CaptureProbability` is D times the sum of the three. A union bound needs no independence between the events or the draws, and covers a server that
    evaluates all stolen keys for all draws in advance. Every party refuses a policy above 2^-20. The bound trusts no clock.
 4. **Without a bad event, at most S stolen keys contribute.** Each range's summary has 18 attestations, and `VerifyVote` requires each signer to be sampled, so one is honest. That verifier
-   (`RangeVerifier.addEntry`) has checked a sample proof, under the VRF key of the signed credential, for every record that it counts, and that the records' meters are distinct.
+   (`RangeVerifier.addPage`) has checked a sample proof, under the VRF key of the signed credential, for every record that it counts, and that the records' meters are distinct.
    Key holders endorse only the sum of exactly those records. So of the `min_upload_fraction` of the roster that must upload, all but S add honest noise, and at most S uploads are at the
    proof's bounds. These are the only uses of the stolen keys' number in the noise, the encryption and the gate; all read it from `LatticeSpec`.
 5. **Entries without a record need no proof.** They raise the roster size, which lowers each meter's noise, but they raise the required number of records in proportion.
@@ -63,3 +63,17 @@ Only the last was built. Three things follow from it:
 - Sleeping meters do not know a new task's seed. Its first rounds would be abandoned and halt the training, so the coordinator waits an hour after it publishes the successor of a sampled task.
 
 S is signed instead of derived, because it sizes the ciphertext, and two implementations' binomial tails can differ in the last bit.
+
+## Cost
+
+About 32 verifiers check each sample proof, and so does a shard. One at a time, that took 107 µs per proof, and more than doubled a verifier's time: 750 ms for a range of 4,000.
+The proof's challenge is a hash of two points, so RFC 9381 proofs cannot be added up into one equation. A proof that carried those points could, but would be a format of our own.
+`vrf.VerifyClaims` instead computes each proof's points exactly, one per vector lane.
+
+| Minimum per proof, on a busy Zen 5 core | µs |
+|---|---|
+| Before | 107 |
+| One inversion for all encodings, and none for the canonical check; this part also helps ARM | 90 |
+| The same with AVX-512 lanes, in a page of 256 | 32 |
+
+`scenarios/sampled.toml` passed with every eligible meter receipted in all three rounds, before that change. The machine was several times overloaded, so its round times of 114 to 176 s mean little.

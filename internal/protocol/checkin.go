@@ -74,12 +74,7 @@ func (r *Round) VerifyCheckIn(checkIn *CheckIn) error {
 	if err := r.verifySigner(&checkIn.Credential, r.HashCheckIn(checkIn.Commitment), checkIn.Signature); err != nil {
 		return err
 	}
-	return r.verifyCheckInDraw(checkIn)
-}
-
-// verifyCheckInDraw checks the sample proof and the ticket.
-func (r *Round) verifyCheckInDraw(checkIn *CheckIn) error {
-	if err := r.verifySample(&checkIn.Credential, checkIn.SampleProof); err != nil || checkIn.Ticket == nil {
+	if err := r.verifySamples(sampleClaim{&checkIn.Credential, checkIn.SampleProof})[0]; err != nil || checkIn.Ticket == nil {
 		return err
 	}
 	if checkIn.Ticket.Vote.Credential != checkIn.Credential {
@@ -93,16 +88,15 @@ func (r *Round) verifyCheckInDraw(checkIn *CheckIn) error {
 // if all signatures are valid.
 func (r *Round) VerifyCheckIns(checkIns []*CheckIn) []error {
 	var signatures identity.Batch
-	verdicts := make([]error, len(checkIns))
+	verdicts, claims := make([]error, len(checkIns)), make([]sampleClaim, len(checkIns))
 	for index, checkIn := range checkIns {
 		verdicts[index] = r.addSigner(&signatures, &checkIn.Credential, r.HashCheckIn(checkIn.Commitment), checkIn.Signature)
+		claims[index] = sampleClaim{&checkIn.Credential, checkIn.SampleProof}
 	}
 	areValid := signatures.Verify()
-	for index, checkIn := range checkIns {
-		if !areValid {
-			verdicts[index] = r.VerifyCheckIn(checkIn)
-		} else if verdicts[index] == nil {
-			verdicts[index] = r.verifyCheckInDraw(checkIn)
+	for index, sampleErr := range r.verifySamples(claims...) {
+		if !areValid || sampleErr != nil || checkIns[index].Ticket != nil {
+			verdicts[index] = r.VerifyCheckIn(checkIns[index])
 		}
 	}
 	return verdicts

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"slices"
@@ -163,6 +164,7 @@ func (v *RangeVerifier) addPage(page *RangePage, isSealed bool) error {
 		return fmt.Errorf("a page of the sealed range is empty, although %d entries are missing", len(v.entries)-v.knownCount)
 	}
 	var signatures identity.Batch
+	var claims []sampleClaim
 	for index := range page.Entries {
 		entry := &page.Entries[index]
 		if entry.Record == nil && !isSealed {
@@ -171,6 +173,12 @@ func (v *RangeVerifier) addPage(page *RangePage, isSealed bool) error {
 		if err := v.addEntry(entry, &signatures); err != nil {
 			return err
 		}
+		if entry.Record != nil {
+			claims = append(claims, sampleClaim{&entry.Credential, entry.SampleProof})
+		}
+	}
+	if err := cmp.Or(v.round.verifySamples(claims...)...); err != nil {
+		return err
 	}
 	if !signatures.Verify() {
 		return fmt.Errorf("a credential or record signature of meters %d to %d is invalid",
@@ -233,9 +241,6 @@ func (v *RangeVerifier) addEntry(entry *RangeEntry, signatures *identity.Batch) 
 	if record == nil {
 		v.entries[entry.Index] = verifiedEntry{meterID: meterID, commitment: entry.Commitment}
 		return nil
-	}
-	if err := v.round.verifySample(&entry.Credential, entry.SampleProof); err != nil {
-		return err
 	}
 	if err := v.headerHashSum.Add(record.HeaderHash); err != nil {
 		return fmt.Errorf("record of meter %d: %w", meterID, err)

@@ -13,28 +13,44 @@ func (r *Round) ProveSample(keys *identity.MeterKeys) *vrf.Proof {
 	return new(keys.VRF.Prove(r.Task.Policy.SortitionInput(r.ID.Number())))
 }
 
-// verifySample checks that the holder of credential may join the round. The caller verifies the credential.
-func (r *Round) verifySample(credential *identity.Credential, proof *vrf.Proof) error {
-	switch isSampled := r.Task.Policy.IsSampled(); {
-	case proof == nil && isSampled:
-		return Errorf(Unauthorized, "meter %d has no proof that it is in the sample of round %v", credential.MeterID, r.ID)
-	case proof == nil:
-		return nil
-	case !isSampled:
-		return Errorf(Unauthorized, "meter %d has a sample proof, but round %v has no sample", credential.MeterID, r.ID)
-	}
-	_, err := r.verifyDraw(credential, *proof)
-	return err
+// sampleClaim is a meter's claim that it may join the round. Its proof may be nil.
+type sampleClaim struct {
+	credential *identity.Credential
+	proof      *vrf.Proof
 }
 
-// verifyDraw returns the meter's VRF output for the round, or an error unless that puts it in the sample.
-func (r *Round) verifyDraw(credential *identity.Credential, proof vrf.Proof) (vrf.Output, error) {
-	output, err := vrf.Verify(credential.VRFKey, r.Task.Policy.SortitionInput(r.ID.Number()), proof)
-	if err != nil {
-		return output, Errorf(Unauthorized, "sortition proof of meter %d: %v", credential.MeterID, err)
+// verifySamples returns the verdict of each claim. The caller verifies the credentials.
+func (r *Round) verifySamples(claims ...sampleClaim) []error {
+	var (
+		verdicts = make([]error, len(claims))
+		indexes  []int
+		proofs   []vrf.Claim
+	)
+	for index, claim := range claims {
+		switch isSampled := r.Task.Policy.IsSampled(); {
+		case claim.proof == nil && isSampled:
+			verdicts[index] = Errorf(Unauthorized, "meter %d has no proof that it is in the sample of round %v", claim.credential.MeterID, r.ID)
+		case claim.proof != nil && !isSampled:
+			verdicts[index] = Errorf(Unauthorized, "meter %d has a sample proof, but round %v has no sample", claim.credential.MeterID, r.ID)
+		case isSampled:
+			indexes, proofs = append(indexes, index), append(proofs, vrf.Claim{Key: claim.credential.VRFKey, Proof: *claim.proof})
+		}
+	}
+	if len(proofs) > 0 {
+		for position, verdict := range vrf.VerifyClaims(r.Task.Policy.SortitionInput(r.ID.Number()), proofs) {
+			verdicts[indexes[position]] = r.checkDraw(claims[indexes[position]].credential, verdict.Output, verdict.Err)
+		}
+	}
+	return verdicts
+}
+
+// checkDraw returns an error unless the results of [vrf.Verify] put the meter in the sample.
+func (r *Round) checkDraw(credential *identity.Credential, output vrf.Output, proofErr error) error {
+	if proofErr != nil {
+		return Errorf(Unauthorized, "sortition proof of meter %d: %v", credential.MeterID, proofErr)
 	}
 	if !r.Task.Policy.IsInSample(credential, output) {
-		return output, Errorf(Unauthorized, "meter %d is not in the sample of round %v", credential.MeterID, r.ID)
+		return Errorf(Unauthorized, "meter %d is not in the sample of round %v", credential.MeterID, r.ID)
 	}
-	return output, nil
+	return nil
 }

@@ -50,8 +50,8 @@ func (r *Round) VerifyVote(vote *Vote, role policy.Role, digest wire.Digest) err
 	if !r.Task.Policy.IsEligible(credential) {
 		return Errorf(Unauthorized, "meter %d is not eligible for sortition", credential.MeterID)
 	}
-	output, err := r.verifyDraw(credential, vote.Proof)
-	if err != nil {
+	output, err := vrf.Verify(credential.VRFKey, r.Task.Policy.SortitionInput(r.ID.Number()), vote.Proof)
+	if err := r.checkDraw(credential, output, err); err != nil {
 		return err
 	}
 	if r.Task.Policy.DrawRole(output) != role {

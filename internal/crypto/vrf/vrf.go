@@ -15,6 +15,7 @@ import (
 	"fmt"
 
 	"filippo.io/edwards25519"
+	"filippo.io/edwards25519/field"
 
 	"blindcohort/internal/protocol/wire"
 )
@@ -78,7 +79,8 @@ func (k *PrivateKey) PublicKey() PublicKey { return k.publicKey }
 
 // Evaluate returns the output for input without a proof, at under half the cost of Prove.
 func (k *PrivateKey) Evaluate(input []byte) Output {
-	return hashGamma(new(edwards25519.Point).ScalarMult(&k.x, encodeToCurve(k.publicKey, input)))
+	gamma := new(edwards25519.Point).ScalarMult(&k.x, encodeToCurve(k.publicKey, input))
+	return hashGamma(gamma.MultByCofactor(gamma).Bytes())
 }
 
 // Prove returns the deterministic proof from which [Verify] recovers the output for input.
@@ -92,45 +94,9 @@ func (k *PrivateKey) Prove(input []byte) Proof {
 	u := new(edwards25519.Point).ScalarBaseMult(nonce)
 	v := new(edwards25519.Point).ScalarMult(nonce, h)
 
-	challenge := computeChallenge(k.publicKey, hString, gammaString, u, v)
+	challenge := computeChallenge(k.publicKey, hString, gammaString, u.Bytes(), v.Bytes())
 	s := edwards25519.NewScalar().MultiplyAdd(decodeChallenge(challenge), &k.x, nonce)
 	return Proof(bytes.Join([][]byte{gammaString, challenge, s.Bytes()}, nil))
-}
-
-// Verify returns the output that proof establishes for key and input. Its error wraps
-// [ErrInvalidKey] or [ErrInvalidProof].
-func Verify(key PublicKey, input []byte, proof Proof) (Output, error) {
-	y, ok := decodePoint(key[:])
-	if !ok {
-		return Output{}, fmt.Errorf("%w: %x is not a canonical point encoding", ErrInvalidKey, key)
-	}
-	if isIdentity(new(edwards25519.Point).MultByCofactor(y)) {
-		return Output{}, fmt.Errorf("%w: %x has small order", ErrInvalidKey, key)
-	}
-
-	gammaString := proof[:pointSize]
-	challenge := proof[pointSize : pointSize+challengeSize]
-	sString := proof[pointSize+challengeSize:]
-	gamma, ok := decodePoint(gammaString)
-	if !ok {
-		return Output{}, fmt.Errorf("%w: Gamma %x is not a canonical point encoding", ErrInvalidProof, gammaString)
-	}
-	s, err := edwards25519.NewScalar().SetCanonicalBytes(sString)
-	if err != nil {
-		return Output{}, fmt.Errorf("%w: s %x is not below the group order", ErrInvalidProof, sString)
-	}
-
-	// The points are negated, not c: they may lie outside the prime-order subgroup, where
-	// multiplying by the scalar -c is not the same as subtracting c times the point.
-	c := decodeChallenge(challenge)
-	h := encodeToCurve(key, input)
-	u := new(edwards25519.Point).VarTimeDoubleScalarBaseMult(c, new(edwards25519.Point).Negate(y), s)
-	v := new(edwards25519.Point).VarTimeMultiScalarMult(
-		[]*edwards25519.Scalar{s, c}, []*edwards25519.Point{h, new(edwards25519.Point).Negate(gamma)})
-	if !bytes.Equal(challenge, computeChallenge(key, h.Bytes(), gammaString, u, v)) {
-		return Output{}, fmt.Errorf("%w: challenge mismatch for key %x", ErrInvalidProof, key)
-	}
-	return hashGamma(gamma), nil
 }
 
 // hashInDomain returns SHA-512(suite || domain || parts || 0x00).
@@ -154,20 +120,31 @@ func encodeToCurve(key PublicKey, input []byte) *edwards25519.Point {
 }
 
 // computeChallenge is section 5.4.3.
-func computeChallenge(key PublicKey, hString, gammaString []byte, u, v *edwards25519.Point) []byte {
-	digest := hashInDomain(challengeDomain, key[:], hString, gammaString, u.Bytes(), v.Bytes())
+func computeChallenge(key PublicKey, hString, gammaString, uString, vString []byte) []byte {
+	digest := hashInDomain(challengeDomain, key[:], hString, gammaString, uString, vString)
 	return digest[:challengeSize]
 }
 
-// hashGamma is the last step of section 5.2.
-func hashGamma(gamma *edwards25519.Point) Output {
-	return hashInDomain(proofToHashDomain, new(edwards25519.Point).MultByCofactor(gamma).Bytes())
-}
+// hashGamma is the last step of section 5.2. Its argument encodes the cofactor times Gamma.
+func hashGamma(encoding []byte) Output { return hashInDomain(proofToHashDomain, encoding) }
 
 // decodePoint follows RFC 8032, which unlike Point.SetBytes rejects non-canonical encodings.
 func decodePoint(encoding []byte) (*edwards25519.Point, bool) {
 	point, err := new(edwards25519.Point).SetBytes(encoding)
-	return point, err == nil && bytes.Equal(point.Bytes(), encoding)
+	if err != nil {
+		return nil, false
+	}
+	x, y, z, _ := point.ExtendedCoordinates()
+	if z.Equal(new(field.Element).One()) != 1 { // SetBytes returns affine coordinates, but does not promise to
+		return point, bytes.Equal(point.Bytes(), encoding)
+	}
+	return point, bytes.Equal(encodeAffine(x, y), encoding)
+}
+
+func encodeAffine(x, y *field.Element) []byte {
+	encoding := y.Bytes()
+	encoding[pointSize-1] |= byte(x.IsNegative() << 7)
+	return encoding
 }
 
 func decodeChallenge(challenge []byte) *edwards25519.Scalar {
