@@ -117,6 +117,18 @@ faults = [{ round = 1, phase = "upload", progress = 0.5, action = "kill", target
 	s.checkError(s.startCommand("check history --optional versions,outage,independence")())
 }
 
+func TestSegmentsFetchModelsBeforeALongRound(t *testing.T) {
+	t.Parallel()
+	s := newShell(t, fleetText+`
+upload_window_s = 360
+links = [{ share = 0.9 }, { share = 0.1, meters_per_segment = 10, segment_kbit_s = 100_000 }]`)
+	s.checkError(s.startCommand("simulate scenario.toml --report report.json --history history")())
+	if round := s.readReport().Rounds[0]; round.PrefetchSeconds == 0 || round.Links[1].ReceiptFraction < 0.9 {
+		t.Errorf("the prefetch took %v s, and the links have %+v", round.PrefetchSeconds, round.Links)
+	}
+	s.checkError(s.startCommand("check history --optional versions,outage,independence")())
+}
+
 func TestFaultsRetriesAndHistory(t *testing.T) {
 	t.Parallel()
 	s := newShell(t, fleetText+`

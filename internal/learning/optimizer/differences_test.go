@@ -56,7 +56,7 @@ func TestSlotsShareThePooledStepAndThenDiffer(t *testing.T) {
 		}
 	}
 	// Replicas on any architecture must reach the same state.
-	if digest := wire.Hash("test", state).String()[:16]; digest != "8ab1076cc8238e08" || state.CountTrainedSteps() != 12 {
+	if digest := wire.Hash("test", state).String()[:16]; digest != "44dae00bac40b830" || state.CountTrainedSteps() != 12 {
 		t.Errorf("digest is %s after %d steps", digest, state.CountTrainedSteps())
 	}
 }

@@ -38,6 +38,10 @@ type recorder struct {
 }
 
 func (r *recorder) write(s *session, record history.Record) {
+	if s.round.openTime.IsZero() { // the round may open under another ID
+		s.earlyRecords = append(s.earlyRecords, record)
+		return
+	}
 	record.Round, record.MeterID = s.round.id, s.home.ID
 	r.writer.Write(record)
 }
@@ -95,6 +99,10 @@ func (r *recorder) recordSession(s *session) {
 		HasReadings: s.home.Defect != population.DefectEmpty,
 		IsDisturbed: behavior.IsDisturbed(),
 	}})
+	for _, record := range s.earlyRecords {
+		r.write(s, record)
+	}
+	s.earlyRecords = nil
 }
 
 func (r *recorder) recordReboot(s *session, isDiskReplaced bool) {

@@ -48,12 +48,13 @@ type session struct {
 	sideRequests  sync.WaitGroup
 
 	// Only the goroutine that contributes uses these.
-	idleMeter *meter.Meter // has run since before the round, or is nil
-	disk      disk
-	plaintext *plaintext      // from encryption until the upload's outcome is known
-	unrounded *encrypt.Noised // of the encryption in progress
-	receipt   *protocol.Receipt
-	random    rand.PCG
+	earlyRecords []history.Record // of a prefetch
+	idleMeter    *meter.Meter     // has run since before the round, or is nil
+	disk         disk
+	plaintext    *plaintext      // from encryption until the upload's outcome is known
+	unrounded    *encrypt.Noised // of the encryption in progress
+	receipt      *protocol.Receipt
+	random       rand.PCG
 	uploadState
 
 	mutex    sync.Mutex
