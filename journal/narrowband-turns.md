@@ -38,3 +38,12 @@ Two thirds leave room for chance: 23 ± 4 of 67 meters have a turn. In a segment
 
 `halves_gradients` rotates the gradient with one rotation per pair of steps, and uploads one half in each. The halves are scaled by the square root of 2, so a step has the same norm and the same noise, and a pair's mean is the gradient.
 The signature and the loss are sent whole. With a smallest roster of 20,000 or more, a round takes 196 KB instead of 236. Below that, the smaller clip norm leaves too little noise for a common key, and it takes 225 KB.
+
+| `mae` on a synthetic fleet, one seed | All coordinates | Half |
+|---|---|---|
+| Eight groups | 0.2616 | 0.2623 |
+| The same, fine-tuned | 0.2577 | 0.2581 |
+| One shared model | 0.2675 | 0.2714 |
+
+The command was `evaluate --synthetic --synthetic-training-homes 3000 --synthetic-test-homes 500 --sample-count 400 --round-count 60 --seed 1 --seed-count 1`, with and without `--halve-gradients`.
+The cost is small but not zero on so short a schedule, so the option is off by default.
