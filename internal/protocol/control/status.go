@@ -48,7 +48,7 @@ type ReplicaStatus struct {
 	// still sign a record. Neither count is authenticated.
 	PendingCheckInCount int `json:"pending_check_in_count"`
 	PendingUploadCount  int `json:"pending_upload_count"`
-	// ActiveUploadCount is the number of further ones, which have signed a record and lack their receipts.
+	// ActiveUploadCount is the number of further ones, which have signed a record and whose uploads are not committed.
 	ActiveUploadCount int `json:"active_upload_count"`
 
 	// BundleRequestCount is the number of downloads of the round's bundle that have started at the replica.

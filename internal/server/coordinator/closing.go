@@ -13,8 +13,9 @@ import (
 
 const (
 	// These fractions of the roster stay within the 2% of the eligible meters that may go without a receipt.
-	stalledFraction        = 0.003 // may arrive in a period that counts as a stall, and may be pending at the end of check-in
-	pendingUploadsFraction = 0.015 // may be pending at the end of the uploads
+	pendingCheckInsFraction, pendingUploadsFraction = 0.003, 0.015
+	// These may arrive in a period that counts as a stall. The first is lower, because the meters that have yet to connect are not pending.
+	stalledCheckInsFraction, stalledUploadsFraction = 0.002, 0.003
 
 	// maxUnauthenticatedPeriod is the stall after which a phase that has enough meters ignores the pending ones that have
 	// signed nothing. Every deferred meter has returned by then.
@@ -36,13 +37,14 @@ func (p *planner) hasStalled(stallTimeout time.Duration, isOverdue bool, ageDivi
 func (p *planner) chooseCheckInEnd(state *State, seen *observations) transition {
 	terms, schedule, shards, age := &state.task.Policy, &state.schedule, &seen.shards, p.clock.PhaseAge
 	p.arrivals.observe(age, shards.rosterCount)
-	minAge, stalledCount := schedule.CheckInMinimum, stalledFraction*float64(shards.rosterCount)
+	minAge, stalledCount := schedule.CheckInMinimum, stalledCheckInsFraction*float64(shards.rosterCount)
 	if shards.hasUnreachedReplica {
 		minAge = max(minAge, protocol.FailoverTime)
 	}
 	isEnough, isOverdue := shards.rosterCount >= terms.MinRosterSize && shards.ticketCount >= lattice.CommitteeSize, age >= schedule.CheckInWindow
 	hasStalled := p.hasStalled(schedule.StallTimeout, isOverdue, 10, stalledCount)
-	hasFewPending := float64(shards.pending.checkInCount) <= stalledCount || p.arrivals.hasStalled(maxUnauthenticatedPeriod, stalledCount)
+	hasFewPending := float64(shards.pending.checkInCount) <= pendingCheckInsFraction*float64(shards.rosterCount) ||
+		p.arrivals.hasStalled(maxUnauthenticatedPeriod, stalledCount)
 	switch {
 	case len(shards.unavailable) > 0:
 		return waitForShards(shards)
@@ -64,7 +66,7 @@ func (p *planner) chooseUploadEnd(state *State, seen *observations) transition {
 	p.arrivals.observe(age, shards.receiptCount)
 	rosterSize, minCount := state.round.committee.RosterSize, state.round.session.Parameters.MinContributorCount()
 	isEnough, isOverdue := shards.receiptCount >= minCount, age >= schedule.UploadWindow
-	stallTimeout, stalledCount := schedule.StallTimeout, stalledFraction*float64(rosterSize)
+	stallTimeout, stalledCount := schedule.StallTimeout, stalledUploadsFraction*float64(rosterSize)
 	if !isEnough { // the round would be refused
 		stallTimeout, stalledCount = maxOverdueStallTimeout, 0
 	}

@@ -200,3 +200,15 @@ func TestUnauthenticatedConnectionsDelayAPhaseForABoundedTime(t *testing.T) {
 		})
 	}
 }
+
+// Arrivals are log-normal, with a median of 4 s. No replica sees a meter before it arrives.
+func TestCheckInMissesFewMetersOfALongTail(t *testing.T) {
+	const onlineCount = 20_000
+	computeArrivedFraction := func(seconds float64) float64 { return math.Erfc(-math.Log(seconds/4)/0.8/math.Sqrt2) / 2 }
+	_, seconds := findCommand(newPhaseState(protocol.PhaseCheckIn), 0, func(seconds float64, seen *observations) {
+		seen.shards.rosterCount, seen.shards.ticketCount = int(onlineCount*computeArrivedFraction(seconds)), lattice.CommitteeSize
+	})
+	if missedFraction := 1 - computeArrivedFraction(seconds); missedFraction > 0.006 {
+		t.Errorf("check-in closes after %g s without %g of the meters, expected at most 0.006", seconds, missedFraction)
+	}
+}

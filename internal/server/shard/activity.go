@@ -98,12 +98,15 @@ func (t *activityTable) hasMaxMalformedCount(meterID identity.MeterID) bool {
 	return t.malformedCounts[meterID] >= maxMalformedCount
 }
 
-// countActive returns the number of meters that have not timed out.
-func (t *activityTable) countActive() (count int) {
+// countActive returns the number of meters that have not timed out, and whose uploads state lacks. A meter may have finished at another replica.
+func (t *activityTable) countActive(state *State) (count int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, entry := range t.active {
-		if !entry.progress.HasTimedOut() {
+	for meterID, entry := range t.active {
+		if entry.progress.HasTimedOut() {
+			continue
+		}
+		if found := state.findEntry(meterID); found != nil && found.Record == nil {
 			count++
 		}
 	}

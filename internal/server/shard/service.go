@@ -121,10 +121,10 @@ func (s *Service) FillStatus(status *control.ReplicaStatus) {
 		status.Round, status.Revision = state.getCursor().Round, state.directive.Revision
 		status.RosterCount, status.TicketCount, status.ReceiptCount = len(state.roster), len(state.tickets), state.receiptCount
 		status.PendingTurnCount = len(state.pendingTurns)
+		status.ActiveUploadCount = s.activity.countActive(state)
 		status.OwnLosses = slices.Clone(state.losses)
 		return nil
 	})
-	status.ActiveUploadCount = s.activity.countActive()
 	s.board.FillStatus(status)
 	status.ReceiptKey = s.receiptSigner.PublicKey()
 	_, status.FaultRevision = s.faults.getFaults()
