@@ -26,6 +26,10 @@ func (s *simulation) scoresForecasts() bool {
 
 // scoreBundle returns the mean absolute error of the bundle's models on the held-out days.
 func (s *simulation) scoreBundle(ctx context.Context, bundle *protocol.Bundle) (float64, error) {
+	if s.scenario.Learner == scenario.LearnerLinearMixture {
+		meanError, _, err := s.scoreMixture(bundle, testHomeCount)
+		return meanError, err
+	}
 	set, err := models.Decode(s.task.Policy.Recipe, bundle.Models)
 	if err != nil {
 		return 0, err
@@ -49,6 +53,10 @@ func (s *simulation) describeParticipant(id identity.MeterID, round int) evaluat
 }
 
 func (s *simulation) scoreBundleSlots(ctx context.Context, bundle *protocol.Bundle) (*report.Agreement, error) {
+	if s.scenario.Learner == scenario.LearnerLinearMixture {
+		_, agreement, err := s.scoreMixture(bundle, agreementHomeCount)
+		return agreement, err
+	}
 	set, err := models.Decode(s.task.Policy.Recipe, bundle.Models)
 	if err != nil {
 		return nil, err
@@ -95,6 +103,10 @@ type baseline struct {
 // scoreBaselines trains one shared model and one model per true group without noise, and the task's own
 // models without encryption.
 func (s *simulation) scoreBaselines(ctx context.Context) (err error) {
+	if s.scenario.Learner == scenario.LearnerLinearMixture {
+		s.scoreMixtureBaselines()
+		return nil
+	}
 	s.Logf("training the baselines")
 	s.reportProgress(float64(s.scenario.CountAllRounds()), "training the baselines")
 	mae := s.report.ForecastMAE

@@ -10,11 +10,13 @@ import (
 
 	"blindcohort/internal/forecasting/models"
 	"blindcohort/internal/forecasting/profiles"
+	"blindcohort/internal/learning/recipe"
 	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/protocol/policy"
 	"blindcohort/internal/protocol/policy/sizing"
 	"blindcohort/internal/protocol/wire"
+	"blindcohort/internal/simulate/mixture"
 	"blindcohort/internal/simulate/scenario"
 )
 
@@ -33,9 +35,25 @@ const (
 	runTimePerRound = 30 * time.Minute
 )
 
+func describeModel(s *scenario.Scenario) (recipe.Model, error) {
+	if s.Learner == scenario.LearnerLinearMixture {
+		return recipe.Model{Name: mixture.Name, WeightCount: s.ParameterCount}, nil
+	}
+	network, err := models.SelectParameters(s.ParameterCount)
+	return network.DescribeModel(), err
+}
+
+// drawInitialWeights returns the random model from which a task starts.
+func drawInitialWeights(s *scenario.Scenario, p *policy.Policy) ([]float32, error) {
+	if s.Learner == scenario.LearnerLinearMixture {
+		return mixture.DrawUnitVector(s.Seed, len(s.Groups), s.ParameterCount), nil // no group has this index
+	}
+	return models.DrawInitialWeights(p.Recipe.Model, p.Seed)
+}
+
 // sizeFleet returns the plan for onlineCount meters on at least shardCount shards. A maxRosterSize of 0 is the default.
 func sizeFleet(s *scenario.Scenario, onlineCount, maxRosterSize, shardCount int) (sized *sizing.Report, err error) {
-	network, err := models.SelectParameters(s.ParameterCount)
+	model, err := describeModel(s)
 	if err != nil {
 		return nil, err
 	}
@@ -46,7 +64,7 @@ func sizeFleet(s *scenario.Scenario, onlineCount, maxRosterSize, shardCount int)
 		RoundSize:       s.ScaleToSample(onlineCount),
 		SlotCount:       s.SlotCount,
 		RoundCount:      s.RoundCount,
-		Model:           network.DescribeModel(),
+		Model:           model,
 		Policy: policy.Request{
 			MaxRosterSize:     maxRosterSize,
 			EligibleFraction:  min(s.Links[0].Share, 1),

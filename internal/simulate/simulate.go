@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"blindcohort/internal/authority"
-	"blindcohort/internal/forecasting/models"
 	"blindcohort/internal/operator/localcluster"
 	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/protocol/policy"
@@ -284,7 +283,7 @@ func (s *simulation) chooseFaultServer(layout *localcluster.Layout) *faultserver
 func (s *simulation) configureTask(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
-	weights, err := models.DrawInitialWeights(s.task.Policy.Recipe.Model, s.task.Policy.Seed)
+	weights, err := drawInitialWeights(s.scenario, &s.task.Policy)
 	if err != nil {
 		return err
 	}

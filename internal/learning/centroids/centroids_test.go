@@ -99,7 +99,7 @@ func TestResidualSharesTheNormOfTheUpdate(t *testing.T) {
 		for _, loss := range []float32{0, -0.25, 0.5} {
 			update := []float32{float32(math.Sqrt(float64(1 - loss*loss))), 0, 0, loss}
 			centroid.EncodeResidual(update, 1, []float32{3, 4}, round)
-			if square := computeSquaredDistance(update, make([]float32, 4)); math.Abs(square-1) > 1e-6 || update[3] != loss {
+			if square := ComputeSquaredDistance(update, make([]float32, 4)); math.Abs(square-1) > 1e-6 || update[3] != loss {
 				t.Errorf("round %d: update %v has squared norm %v, expected 1 and the loss %v", round, update, square, loss)
 			}
 		}

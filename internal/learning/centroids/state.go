@@ -137,7 +137,7 @@ func (s State) mergeNearestPair() bool {
 	for slot := range s {
 		for otherSlot := range slot {
 			a, b := &s[otherSlot], &s[slot]
-			if square := computeSquaredDistance(a.Values, b.Values); a.isSettled() && b.isSettled() && square < lowestSquare {
+			if square := ComputeSquaredDistance(a.Values, b.Values); a.isSettled() && b.isSettled() && square < lowestSquare {
 				first, second, lowestSquare = a, b, square
 			}
 		}
@@ -158,7 +158,8 @@ func (s State) mergeNearestPair() bool {
 
 func (g *group) isSettled() bool { return g.Size > 0 && g.releaseCount >= settledReleaseCount }
 
-func computeSquaredDistance(a, b []float32) (sum float64) {
+// ComputeSquaredDistance has the same result on every architecture.
+func ComputeSquaredDistance(a, b []float32) (sum float64) {
 	for index, value := range a {
 		difference := float64(value - b[index])
 		sum += float64(difference * difference)

@@ -99,7 +99,7 @@ func (s *State) Apply(round uint32, totals []Total, mechanism Mechanism) []SlotM
 			s.slots[index].step(gradient, settings)
 		}
 	}
-	s.reviveSlots(round, metrics)
+	s.regroupSlots(round, metrics, mechanism.ReleaseThreshold)
 	return metrics
 }
 

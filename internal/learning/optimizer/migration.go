@@ -18,3 +18,11 @@ func NewVersion1State(r recipe.Recipe, seed [32]byte) *State {
 	s.isVersion1 = true
 	return s
 }
+
+// splitVersion1Slots gives each free slot half of the largest one, whatever its loss, as earlier releases did.
+func (s *State) splitVersion1Slots(round uint32, metrics []SlotMetrics) {
+	for index := range metrics {
+		metrics[index].Loss = 1
+	}
+	s.splitIntoFreeSlots(round, metrics, 0)
+}

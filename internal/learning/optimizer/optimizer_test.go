@@ -72,8 +72,8 @@ func TestDesertedSlotIsRevivedOnlyEarly(t *testing.T) {
 		state := newTestState(3, 100, 0)
 		deserted := state.CopyModels().Models[0]
 		for round := firstRound; round < firstRound+revivalRefusalCount; round++ {
-			if !slices.Equal(state.slots[0].weights, deserted) {
-				t.Fatalf("slot 0 changed before round %d", round)
+			if isKept := !isRevived || round < firstRound+fallbackRefusalCount; slices.Equal(state.slots[0].weights, deserted) != isKept {
+				t.Fatalf("slot 0 is unchanged before round %d: %v, expected %v", round, !isKept, isKept)
 			}
 			state.Apply(round, []Total{{}, newTotal(state.Recipe(), round, 300, 0.5), newTotal(state.Recipe(), round, 900, 0.5)}, mechanism)
 		}

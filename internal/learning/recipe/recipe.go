@@ -88,15 +88,15 @@ func New(model Model, slotCount, roundCount int) (Recipe, error) {
 		MetricCount:      trainingMetricCount,
 		SlotCount:        slotCount,
 		RoundCount:       roundCount,
-		SharedRoundCount: roundCount * 3 / 10,
+		SharedRoundCount: roundCount / 10,
 		SharedRate:       0.04,
-		GroupRate:        0.02,
-		Momentum:         0.8,
+		GroupRate:        0.03,
+		Momentum:         0.6,
 		WeightLimit:      64,
 		WeightDecay:      0.1,
 	}
 	if r.SignatureCount > 0 {
-		r.SharedRoundCount, r.GroupRate, r.Momentum = min(roundCount/2, clusteringRoundCount), 0.03, 0.6
+		r.SharedRoundCount = min(roundCount/2, clusteringRoundCount)
 	}
 	if slotCount == 1 && r.SignatureCount > 0 { // one slot has the least noise, so a short schedule can take longer steps
 		r.SharedRate *= float32(min(max(math.Sqrt(200/float64(roundCount)), 1), 2))

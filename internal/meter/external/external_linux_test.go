@@ -66,6 +66,18 @@ func TestInvalidResponsesNameTheCause(t *testing.T) {
 	}
 }
 
+func TestTaskWithSignaturesNeedsOne(t *testing.T) {
+	input, centroid := testInput, learner.Centroid{Size: 1, Values: []float32{1}}
+	input.Spec.SignatureCount, input.Spec.Dimension, input.Spec.SharedRoundCount, input.Centroids = 1, 4, 1, []learner.Centroid{centroid, centroid}
+	if _, _, err := runScript(t.Context(), `echo '{"slot_index": 1, "gradient": [0, 0], "loss": 1}'`, input); err == nil || !strings.Contains(err.Error(), "signature_count 1") {
+		t.Errorf("error is %v, expected one about the signature", err)
+	}
+	update, _, err := runScript(t.Context(), `echo '{"slot_index": 1, "gradient": [0, 0], "loss": 1, "signature": [0.5]}'`, input)
+	if err != nil || len(update.Values) != 4 || update.Values[2] >= 0 || update.Values[3] != 0.25 {
+		t.Errorf("the update is %v with error %v, expected a negative residual before the loss", update, err)
+	}
+}
+
 func TestRequestHasTheDocumentedFields(t *testing.T) {
 	input, path := testInput, filepath.Join(t.TempDir(), "request.json")
 	input.PublicData = weather.FromHourly(testStart, slices.Repeat([]float32{12.5}, 24), nil).Encode()

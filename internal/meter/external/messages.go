@@ -46,11 +46,12 @@ func EncodePublicInput(input learner.Input) ([]byte, error) {
 	return append(encoded, '\n'), err
 }
 
-// response has either the arguments of [learner.NewUpdate], or the values of its result.
+// response has either the arguments of [learner.NewUpdate] and [learner.Input.AddSignature], or the values of their result.
 type response struct {
 	SlotIndex *int     `json:"slot_index"`
 	Gradient  []number `json:"gradient"`
 	Loss      *number  `json:"loss"`
+	Signature []number `json:"signature"`
 	Values    []number `json:"values"`
 }
 
@@ -104,6 +105,8 @@ func (r *response) convertToUpdate(input learner.Input) (update learner.Update, 
 		return learner.Update{SlotIndex: *r.SlotIndex, Values: convertNumbers(r.Values)}, nil
 	case len(r.Gradient) != spec.WeightCount:
 		return update, fmt.Errorf("gradient has length %d, expected the weight_count %d", len(r.Gradient), spec.WeightCount)
+	case len(r.Signature) != spec.SignatureCount:
+		return update, fmt.Errorf("signature has length %d, expected the signature_count %d", len(r.Signature), spec.SignatureCount)
 	}
-	return learner.NewUpdate(*r.SlotIndex, convertNumbers(r.Gradient), float32(*r.Loss)), nil
+	return input.AddSignature(learner.NewUpdate(*r.SlotIndex, convertNumbers(r.Gradient), float32(*r.Loss)), convertNumbers(r.Signature)), nil
 }

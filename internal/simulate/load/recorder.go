@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"blindcohort/internal/forecasting/readings"
 	"blindcohort/internal/meter/keyholder"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/client"
@@ -118,9 +117,9 @@ func (r *recorder) recordBundle(s *session, bundle *protocol.Bundle) {
 	}
 }
 
-func (r *recorder) recordTraining(s *session, home *readings.Hourly, trained learner.Update) {
+func (r *recorder) recordTraining(s *session, readings []float32, trained learner.Update) {
 	if r != nil && s.isSample {
-		latest := slices.Clone(home.KWh[max(len(home.KWh)-sampleHourCount, 0):])
+		latest := slices.Clone(readings[max(len(readings)-sampleHourCount, 0):])
 		latest = slices.DeleteFunc(latest, func(kWh float32) bool { return math.IsNaN(float64(kWh)) })
 		r.write(s, history.Record{Secrets: &history.Secrets{Readings: latest, Update: trained.Values}})
 	}

@@ -257,15 +257,23 @@ func (s *session) checkBundle(task *policy.Task, bundle *protocol.Bundle) {
 
 // ComputeUpdate implements [learner.Learner]. Generating the readings is not part of a meter's CPU time.
 func (s *session) ComputeUpdate(ctx context.Context, input learner.Input) (trained learner.Update, err error) {
+	homeLearner, privateValues := s.prepareLearner()
+	s.addCPUTime(device.Train, measureCPUTime(func() { trained, err = homeLearner.ComputeUpdate(ctx, input) }))
+	s.round.recorder.recordTraining(s, privateValues, trained)
+	return trained, err
+}
+
+// prepareLearner returns the meter's learner, and the private values that it trains on.
+func (s *session) prepareLearner() (learner.Learner, []float32) {
+	if s.round.scenario.Learner == scenario.LearnerLinearMixture {
+		return s.round.readings.PrepareMixtureTraining(s.home.ID, s.round.plan.Number)
+	}
 	home := s.round.readings.GenerateReadings(s.home.ID, s.round.plan.Number)
 	options := []forecast.Option{forecast.WithSeed(s.home.Seed)}
 	if s.round.scenario.Assignment == scenario.AssignmentFixed {
 		options = append(options, forecast.WithSlot(s.behavior.GroupIndex))
 	}
-	homeLearner := profiles.NewLearner(home, forecast.NewLearner(home, options...))
-	s.addCPUTime(device.Train, measureCPUTime(func() { trained, err = homeLearner.ComputeUpdate(ctx, input) }))
-	s.round.recorder.recordTraining(s, home, trained)
-	return trained, err
+	return profiles.NewLearner(home, forecast.NewLearner(home, options...)), home.KWh
 }
 
 // addCPUTime returns the meter's total for the activity.

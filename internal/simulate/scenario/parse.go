@@ -97,6 +97,10 @@ func (s *Scenario) readTopLevel(t *table) {
 	s.SlotCount = readValue(t, "slot_count", newIntegerType(1, maxSlotCount), 8)
 	s.UploadWindow = readPerRound(t, "upload_window_s", timeoutType, s.RoundCount)
 	s.ParameterCount = readValue(t, "parameter_count", newIntegerType(1, 10_000_000), 0)
+	if s.Learner = readValue(t, "learner", newEnumType(LearnerForecaster, LearnerLinearMixture), LearnerForecaster); s.Learner == LearnerLinearMixture {
+		t.requireKeys("parameter_count")
+	}
+	t.restrictKeys(s.Learner == LearnerForecaster || s.MeasurementRoundCount == 0, `learner = "forecaster"`, "measurement_round_count")
 	s.Assignment = readValue(t, "assignment", newEnumType(AssignmentLearned, AssignmentFixed), AssignmentLearned)
 	s.HasResultPolls = readValue(t, "result_polls", booleanType, false)
 	s.CommitteeRotationRounds = readValue(t, "committee_rotation_rounds", newIntegerType(1, math.MaxInt32), 0)

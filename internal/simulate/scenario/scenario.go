@@ -21,6 +21,7 @@ type Scenario struct {
 	RoundCount    int
 	SlotCount     int
 	Assignment    Assignment
+	Learner       Learner
 	Deployment    Deployment
 	// HasResultPolls makes meters wait for the end of their round and present their receipts.
 	HasResultPolls bool
@@ -91,6 +92,15 @@ type Assignment string
 const (
 	AssignmentLearned Assignment = "learned" // the meter selects its slot
 	AssignmentFixed   Assignment = "fixed"   // the simulator substitutes the true group
+)
+
+// Learner says what the meters train.
+type Learner string
+
+// The values of the learner key.
+const (
+	LearnerForecaster    Learner = "forecaster"
+	LearnerLinearMixture Learner = "linear_mixture"
 )
 
 // Deployment says where servers and meters run.
