@@ -15,5 +15,5 @@ func listUpgradeWarnings(status *control.Status) []string {
 	if count == 0 {
 		return nil
 	}
-	return []string{fmt.Sprintf("meters that need an upgrade: at least %d, counted by IP address over the last two hours; install the servers' release on them", count)}
+	return []string{fmt.Sprintf("meters that need an upgrade: about %d, counted by IP address over the last two hours; install the servers' release on them", count)}
 }

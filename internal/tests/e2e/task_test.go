@@ -96,6 +96,6 @@ func TestOlderRequestIsToldToUpgrade(t *testing.T) {
 	member := s.Layout.Groups[0][0]
 	s.waitForPage(member, "/metrics", http.StatusOK, `blindcohort_replica_outdated_meters{group="coordinator",replica="1"} 1`)
 	s.waitForPage(member, "/metrics", http.StatusOK, `blindcohort_replica_build_info{group="coordinator",replica="1",version="(devel)"} 1`)
-	s.waitForPage(member, "/", http.StatusOK, "meters that need an upgrade: at least 1,")
+	s.waitForPage(member, "/", http.StatusOK, "meters that need an upgrade: about 1,")
 	s.expectSuccess("status", "version (devel)")
 }
