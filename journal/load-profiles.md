@@ -37,9 +37,10 @@ orthonormalization. A later heat wave would multiply its noise by up to 100. Reg
 | A second noise multiplier and dimension in one task | Not built. It doubles the lattice parameters, the policy check and the accounting, to make four uploads a year smaller |
 | **An ordinary round of the training task, marked in its bundle** | Shards, key holders, verifiers and proofs are unchanged |
 
-The chosen option works because any upload has the same norm bound, whatever it holds, and because one of 33 participations at epsilon 4 has a
-noise multiplier of 13.3 when all upload, against 12.1 for a separate release at epsilon 1. It costs accuracy under a policy with
-hundreds of participations.
+The chosen option works because any upload has the same norm bound, whatever it holds. Its price is that a profile has the training's noise. A separate
+release at epsilon 1 has a multiplier of 12.1 when all upload, which is that of 13 participations at epsilon 4. The first estimate for the default of 33 was 13.3, but
+it multiplied by the square root of `min_upload_fraction` instead of dividing. The multiplier is 19.0, or 19.5 with the ciphertext's rounding. The fleet's
+error then rises from 7.2 to 7.4, but that of the night shifts from 6.1 to 8.2, and that of the London homes from 8.8 to 9.5. A second multiplier would recover that.
 
 Servers only append each slot's mean to a record in the bundle. Meters and the operator's tools derive the same reference profile and clip norm from
 that record, so the rounds need no running operator command, and servers link no model. For the same reason the operator's tool sends the dashboard its plots.
@@ -47,3 +48,10 @@ that record, so the rounds need no running operator command, and servers link no
 Homes that have uploaded stay out of later rounds, so rosters shrink: 40,000, 34,700, 30,000 and 26,000 at the reference size. `plan` lowers the minimum
 roster accordingly. The alternative, free uploads of pure noise, would keep the rosters full, but needs an exception in the ledger, in the shards' participation limit and in
 the checker.
+
+## Rounding
+
+The first encrypted run of 300,000 homes in their true groups had an error of 7.9%, where a fit without noise has 7.2%. The clip norm is 127 over about 4,000
+coordinates, and a typical upload uses a quarter of it. Most rotated values are then below one half, and those of similar homes round in the same direction, so
+the errors do not cancel: 100 equal homes had the rounding error of one, 0.30. Meters now fill the discarded values with random signs up to a squared norm of 0.8,
+which the rotation turns into independent dither. That alone took the same run to 7.4%.

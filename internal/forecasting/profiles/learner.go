@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 
 	"blindcohort/internal/forecasting/features"
 	"blindcohort/internal/forecasting/forecast"
@@ -91,6 +92,7 @@ func (l *Learner) ComputeUpdate(ctx context.Context, input learner.Input) (learn
 		clear(values)
 		return result, err
 	}
+	fillWithDither(values)
 	result.Values = values
 	return result, nil
 }
@@ -138,4 +140,19 @@ func (f *fitter) encodeProfile(values []float32, home *readings.Hourly, slotInde
 		}
 	}
 	return nil
+}
+
+// fillWithDither gives the values after [ValueCount], which servers discard, random signs and most of the unused norm. The meter's
+// rotation spreads them over all coordinates. Its rounding errors are then independent between homes, and cancel in the sum.
+func fillWithDither(values []float32) {
+	const maxSquaredNorm = 0.8 // leaves room for the rounding errors
+	unusedSquare := maxSquaredNorm
+	for _, value := range values[:ValueCount] {
+		unusedSquare -= float64(value * value)
+	}
+	padding := values[ValueCount:]
+	magnitude := float32(math.Sqrt(max(unusedSquare, 0) / float64(max(len(padding), 1))))
+	for index := range padding {
+		padding[index] = magnitude * float32(2*rand.IntN(2)-1)
+	}
 }

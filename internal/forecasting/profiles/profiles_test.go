@@ -17,6 +17,7 @@ import (
 	"blindcohort/internal/forecasting/synthetic"
 	"blindcohort/internal/forecasting/weather"
 	"blindcohort/internal/learning/measurement"
+	"blindcohort/internal/learning/optimizer"
 	"blindcohort/internal/learning/update"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/wire"
@@ -214,4 +215,30 @@ func TestHolidaysCountAsSundays(t *testing.T) {
 		requireNoError(t, err)
 		expectNear(t, "the demand at noon", demands[0].Expected[12], 1000*float64(home.Day(dayIndex)[12]), 5)
 	}
+}
+
+// The clip norm and the coordinate bound are those of the default policy.
+func TestRoundingErrorsOfEqualHomesCancel(t *testing.T) {
+	const homeCount, clipNorm, coordinateBound = 100, 127, 8
+	f := newFixture(t)
+	home := f.newHeatedHome(30)
+	r, err := models.NewRecipe(2, 1, 1000)
+	requireNoError(t, err)
+	input, total := f.newInput(), optimizer.Total{Values: make([]int32, r.Dimension()), Count: homeCount * clipNorm}
+	var uploaded learner.Update
+	for range homeCount {
+		uploaded, err = NewLearner(home, forecast.NewLearner(home)).ComputeUpdate(t.Context(), input)
+		requireNoError(t, err)
+		values, _ := update.Quantize(uploaded, r, 1, clipNorm, coordinateBound)
+		for index, value := range values {
+			total.Values[index] += value
+		}
+	}
+	_, mean := total.DecodeMean(r.Dimension(), 1, clipNorm)
+	var squaredError float64
+	for index, value := range uploaded.Values[:ValueCount] {
+		squaredError += float64((mean[index] - value) * (mean[index] - value))
+	}
+	// One home's rounding error has a deviation of 0.29, which independent errors divide by 10.
+	expectNear(t, "the rounding error of the mean", clipNorm*math.Sqrt(squaredError/ValueCount), 0, 0.1)
 }

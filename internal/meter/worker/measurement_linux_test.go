@@ -1,12 +1,13 @@
 package worker
 
 import (
-	"slices"
+	"math"
 	"testing"
 	"time"
 
 	"blindcohort/internal/forecasting/profiles"
 	"blindcohort/internal/forecasting/weather"
+	"blindcohort/internal/learning/measurement"
 	"blindcohort/internal/protocol/wire"
 )
 
@@ -19,7 +20,11 @@ func TestWorkerUploadsALoadProfileInAMeasurementRound(t *testing.T) {
 	publication.Bundle.Measurement = wire.Marshal(&record)
 	trained, err := startProcess(t, directory, "serve").Train(t.Context(), publication)
 	requireNoError(t, err)
-	if trained.Values[0] <= 0 || slices.ContainsFunc(trained.Values[profiles.ValueCount:], func(value float32) bool { return value != 0 }) {
-		t.Errorf("the update starts with %v, expected a positive mean load, and zeros after %d values", trained.Values[0], profiles.ValueCount)
+	record.Rounds = []measurement.Round{{ReceiptCount: 1, NoiseSigma: 1e-6, Slots: []measurement.Slot{{Size: 1, Mean: trained.Values[:profiles.ValueCount]}}}}
+	estimate, err := profiles.NewEstimate(&record)
+	requireNoError(t, err)
+	const expectedKWh = 24 * 0.8 // the mean of the readings
+	if actual := estimate.DescribeGroups()[0].DailyKWh; math.Abs(actual-expectedKWh) > 0.5 {
+		t.Errorf("the profile has %.1f kWh a day, expected %.1f", actual, expectedKWh)
 	}
 }
