@@ -38,6 +38,7 @@ func (s *session) dialOverLink(ctx context.Context, address string) (net.Conn, e
 
 // dial opens a connection for the meter's own code.
 func (s *session) dial(ctx context.Context, address string) (net.Conn, error) {
+	s.updateResult(func(result *MeterResult) { result.ConnectionCount++ })
 	conn, err := s.dialOverLink(ctx, address)
 	if err != nil || slices.Contains(s.round.directory.Coordinator, address) {
 		return conn, err

@@ -117,6 +117,8 @@ type MeterResult struct {
 
 	ByteCount  int64 // both directions, TLS included
 	UploadSize int   // the ciphertext and its record
+	// These count the attempts of the meter's own code, in all of its roles.
+	RequestCount, ConnectionCount int
 }
 
 // SlotSum is the sum of the receipted plaintexts of one slot.

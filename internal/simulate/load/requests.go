@@ -32,6 +32,7 @@ var stages = [...]protocol.Route{
 
 // interceptRequest adds the scenario's behaviors to each attempt of the meter's own code.
 func (s *session) interceptRequest(ctx context.Context, request *client.Request, send client.Sender) (client.Response, error) {
+	s.updateResult(func(result *MeterResult) { result.RequestCount++ })
 	// After a lagging replica's announcement, or from an old disk, a meter finishes an earlier round.
 	if strings.Contains(string(request.Route), "/rounds/") && request.Arguments[0] != s.round.id {
 		if round, _ := request.Arguments[0].(protocol.RoundID); round > s.round.id {

@@ -95,6 +95,9 @@ type Round struct {
 	BytesPerMeter     int64 `json:"bytes_per_meter"`
 	KeyHolderBytesMax int64 `json:"key_holder_bytes_max"`
 
+	RequestsPerMeter    float64 `json:"requests_per_meter"`
+	ConnectionsPerMeter float64 `json:"connections_per_meter"`
+
 	ServerCPUSeconds    float64            `json:"server_cpu_s"`
 	ServerPeakRSSBytes  int64              `json:"server_peak_rss_bytes"`
 	MachinePeakRSSBytes int64              `json:"machine_peak_rss_bytes"`

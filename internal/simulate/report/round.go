@@ -198,6 +198,8 @@ func (c *roundCheck) measureMeters() {
 			r.KeyHolderBytesMax = max(r.KeyHolderBytesMax, meter.ByteCount)
 		}
 		r.UploadBytes = max(r.UploadBytes, meter.UploadSize)
+		r.RequestsPerMeter += float64(meter.RequestCount) / float64(len(c.meters))
+		r.ConnectionsPerMeter += float64(meter.ConnectionCount) / float64(len(c.meters))
 	}
 	r.BytesPerMeter = ComputeQuantile(byteCounts, 0.5)
 	r.ReceiptP50Seconds = ComputeQuantile(waits, 0.5).Seconds()
