@@ -13,7 +13,7 @@ import (
 const CheckpointQuorum = lattice.CommitteeSize - policy.Quorum + 1
 
 // CheckpointInterval is the least time between two IDs that a key holder stores. It limits its writes to flash storage.
-const CheckpointInterval = 100 * time.Millisecond
+const CheckpointInterval = 200 * time.Millisecond
 
 // CheckpointID identifies all uploads that the coordinator had recorded in a round at one time, as a position in a hash
 // chain. The zero value precedes the first upload.

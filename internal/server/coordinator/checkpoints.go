@@ -13,7 +13,7 @@ import (
 
 const (
 	// idBatchDelay is how long a replica collects presented IDs for one log entry.
-	idBatchDelay    = 10 * time.Millisecond
+	idBatchDelay    = 25 * time.Millisecond
 	idCommitTimeout = 10 * time.Second
 )
 

@@ -24,7 +24,7 @@ import (
 
 // checkpointInterval is the least time between two checkpoints of a shard in the upload phase. Receipts
 // wait for them.
-const checkpointInterval = 10 * time.Millisecond
+const checkpointInterval = 50 * time.Millisecond
 
 // errLossRecorded ends a step whose state a loss has made obsolete.
 var errLossRecorded = errors.New("it has lost committed state")

@@ -148,8 +148,14 @@ func (c *Call) WriteBytes(body []byte) error {
 // WriteMessage sends the encoding of message, which must be immutable, as the response. It does not copy
 // message, so a client that does not read holds only the buffers of its connection.
 func (c *Call) WriteMessage(message wire.Message) error {
-	c.setBodySize(wire.MeasureSize(message))
-	_ = wire.Write(timedWriter{c}, message) // the client is gone, and there is nobody to tell
+	size := wire.MeasureSize(message)
+	c.setBodySize(size)
+	write := func() { _ = wire.Write(timedWriter{c}, message) } // the client is gone, and there is nobody to tell
+	if size > smallResponseSize {
+		c.writeCoalesced(write)
+	} else {
+		write()
+	}
 	return nil
 }
 

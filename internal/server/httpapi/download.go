@@ -36,7 +36,10 @@ func (b *Board) serveDownload(ctx context.Context, call *Call, resource Resource
 	}
 	leaveWindow, deadline := sync.OnceFunc(func() { b.downloads.Release(size) }), time.Now().Add(downloadTimeout)
 	timer, conn := time.AfterFunc(downloadTimeout, leaveWindow), getMeterConn(call.request)
-	err := call.writeCoalesced(resource)
+	var err error
+	if call.writeCoalesced(func() { err = call.WriteResource(resource) }) {
+		conn.isProductive.Store(true)
+	}
 	timer.Stop()
 	var checkDrained func()
 	checkDrained = func() {
@@ -50,17 +53,18 @@ func (b *Board) serveDownload(ctx context.Context, call *Call, resource Resource
 	return err
 }
 
-// writeCoalesced is [Call.WriteResource] with one write for several TLS records, which saves packets and their
-// acknowledgments.
-func (c *Call) writeCoalesced(resource Resource) error {
+// writeCoalesced calls write, and sends several TLS records at a time, which saves system calls, packets and their
+// acknowledgments. It reports whether the response was sent to a meter.
+func (c *Call) writeCoalesced(write func()) (isSent bool) {
 	conn := getMeterConn(c.request)
 	if conn == nil {
-		return c.WriteResource(resource)
+		write()
+		return false
 	}
 	conn.coalescer.Hold()
-	err := c.WriteResource(resource)
-	if errors.Join(http.NewResponseController(c.writer).Flush(), conn.coalescer.Release()) == nil {
-		conn.isProductive.Store(true)
-	}
-	return err
+	write()
+	_, err := c.transfer.timeTransfer(func([]byte) (int, error) {
+		return 0, errors.Join(http.NewResponseController(c.writer).Flush(), conn.coalescer.Release())
+	}, nil)
+	return err == nil
 }

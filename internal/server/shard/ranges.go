@@ -5,37 +5,64 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"sync"
 
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/server/httpapi"
 )
 
-// rangeMembers has the sorted meter IDs of each range of a closed roster. Those of other shards are empty.
-type rangeMembers [][]identity.MeterID
+// rangeTable lets a replica answer the polls of one round's verifiers without a lookup per meter, or a repeated check of a vote.
+type rangeTable struct {
+	members    [][]rangeMember // by range, in ascending order of meter IDs; empty for the ranges of other shards
+	validVotes sync.Map        // of identity.MeterID to the last valid rangeVote
+}
 
-func (s *State) listRangeMembers() rangeMembers {
-	ranges := make(rangeMembers, s.directive.Announcement.RangeCount)
+type rangeMember struct {
+	meterID     identity.MeterID
+	rosterIndex uint32
+}
+
+type rangeVote struct {
+	protocol.Vote
+	rangeIndex int
+}
+
+// newRangeTable needs a closed roster.
+func (s *State) newRangeTable() *rangeTable {
+	ranges := make([][]rangeMember, s.directive.Announcement.RangeCount)
 	for index := range s.roster {
 		meterID := s.roster[index].Credential.MeterID
 		rangeIndex := protocol.AssignPartition(meterID, len(ranges))
-		ranges[rangeIndex] = append(ranges[rangeIndex], meterID)
+		ranges[rangeIndex] = append(ranges[rangeIndex], rangeMember{meterID, uint32(index)})
 	}
-	for _, meterIDs := range ranges {
-		slices.Sort(meterIDs)
+	for _, members := range ranges {
+		slices.SortFunc(members, func(a, b rangeMember) int { return cmp.Compare(a.meterID, b.meterID) })
 	}
-	return ranges
+	return &rangeTable{members: ranges}
 }
 
-// iterateUnknownEntries yields the roster entries of meterIDs whose indexes are not in known.
-func (s *State) iterateUnknownEntries(meterIDs []identity.MeterID, known protocol.Bitmap) iter.Seq2[int, *protocol.RosterEntry] {
+func (r *rangeTable) verifyVote(round *protocol.Round, vote rangeVote) error {
+	if known, _ := r.validVotes.Load(vote.Credential.MeterID); known == vote {
+		return nil
+	}
+	err := round.VerifyVote(&vote.Vote, protocol.NewVerifierRole(vote.rangeIndex), round.HashRangeRequest())
+	if err == nil {
+		r.validVotes.Store(vote.Credential.MeterID, vote)
+	}
+	return err
+}
+
+// iterateUnknownEntries yields the roster entries of members whose indexes are not in known, and that have a record unless isSealed.
+func (s *State) iterateUnknownEntries(members []rangeMember, known protocol.Bitmap, isSealed bool) iter.Seq2[int, *protocol.RosterEntry] {
 	return func(yield func(int, *protocol.RosterEntry) bool) {
-		for index, meterID := range meterIDs {
-			if known.Contains(index) {
+		for index, member := range members {
+			rosterIndex := int(member.rosterIndex)
+			if known.Contains(index) || !isSealed && !s.receiptBitmap.Contains(rosterIndex) {
 				continue
 			}
-			// The entry is missing only after a loss of state.
-			if entry := s.findEntry(meterID); entry != nil && !yield(index, entry) {
+			// The roster differs only after a loss of state.
+			if rosterIndex < len(s.roster) && s.roster[rosterIndex].Credential.MeterID == member.meterID && !yield(index, &s.roster[rosterIndex]) {
 				return
 			}
 		}
@@ -54,7 +81,17 @@ func (s *Service) newRangeHandler(phase protocol.Phase) httpapi.Handler {
 		if err != nil {
 			return err
 		}
-		if err := current.round.VerifyVote(&request.Vote, protocol.NewVerifierRole(rangeIndex), current.round.HashRangeRequest()); err != nil {
+		var ranges *rangeTable
+		err = s.machine.Read(func(state *State) (err error) {
+			if err = state.getCursor().RequireReached(cursor); err == nil {
+				ranges, err = s.ranges.Get(state.terms.certificateDigest, func() (*rangeTable, error) { return state.newRangeTable(), nil })
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		if err := ranges.verifyVote(current.round, rangeVote{request.Vote, rangeIndex}); err != nil {
 			return err
 		}
 		call.SetTarget(protocol.Cursor{Round: cursor.Round + 1}) // a verifier starts after its own upload
@@ -63,18 +100,16 @@ func (s *Service) newRangeHandler(phase protocol.Phase) httpapi.Handler {
 			if err := state.getCursor().RequireReached(cursor); err != nil {
 				return err
 			}
-			announcement := &state.directive.Announcement
-			if rangeIndex >= announcement.RangeCount || rangeIndex%len(announcement.Directory.Shards) != state.index {
+			if rangeIndex >= len(ranges.members) || rangeIndex%len(state.directive.Announcement.Directory.Shards) != state.index {
 				return protocol.Errorf(protocol.Misdirected, "range %d does not belong to shard %d", rangeIndex, state.index)
 			}
-			ranges, err := s.ranges.Get(state.terms.certificateDigest, func() (rangeMembers, error) { return state.listRangeMembers(), nil })
-			meterIDs := ranges[rangeIndex]
-			page.RangeHeader = protocol.RangeHeader{CertificateDigest: state.terms.certificateDigest, RangeCount: announcement.RangeCount, EntryCount: len(meterIDs)}
-			page.Entries = request.SelectEntries(state.iterateUnknownEntries(meterIDs, request.KnownEntries), phase == protocol.PhaseSeal)
+			members, isSealed := ranges.members[rangeIndex], phase == protocol.PhaseSeal
+			page.RangeHeader = protocol.RangeHeader{CertificateDigest: state.terms.certificateDigest, RangeCount: len(ranges.members), EntryCount: len(members)}
+			page.Entries = request.SelectEntries(state.iterateUnknownEntries(members, request.KnownEntries, isSealed), isSealed)
 			if request.NeedsKey(page.Entries) {
 				page.Key = new(state.terms.key)
 			}
-			return cmp.Or(err, state.loadRecords(page.Entries))
+			return state.loadRecords(page.Entries)
 		})
 		if err != nil {
 			return err

@@ -51,6 +51,9 @@ func TestRangeIsServedInPagesAcrossReplicas(t *testing.T) {
 		r.expectError(fetchPage(1, protocol.RouteRangeRecords, r.drawVote(false)), protocol.Unauthorized, "did not draw")
 		r.expectError(fetchPage(1, protocol.RouteRange, vote), protocol.Unavailable, "")
 		expectPage(1, protocol.RouteRangeRecords, 0)
+		forged := vote
+		forged.Signature[0]++
+		r.expectError(fetchPage(1, protocol.RouteRangeRecords, forged), protocol.Unauthorized, "")
 		expectPage(2, protocol.RouteRangeRecords)
 		r.EnterPhase(r.round, protocol.PhaseSeal, &r.key)
 		expectPage(2, protocol.RouteRange, 1)

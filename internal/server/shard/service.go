@@ -43,7 +43,7 @@ type Service struct {
 	faults         faultList
 	summaries      summaryCache
 	restartScores  restartScores
-	ranges         *memo.Cache[wire.Digest, rangeMembers] // by certificate digest
+	ranges         *memo.Cache[wire.Digest, *rangeTable] // by certificate digest
 
 	committedProgress, confirmedProgress *machine.Watch[progress]
 	participationReports                 chan *countParticipations
@@ -61,7 +61,7 @@ func NewService(index int, authority identity.PublicKey, receiptSigner *identity
 		statements:    memo.New[wire.Digest, statements](1),
 		verifier:      newProofVerifier((*validity.Statement).Verify),
 		restartScores: restartScores{},
-		ranges:        memo.New[wire.Digest, rangeMembers](1),
+		ranges:        memo.New[wire.Digest, *rangeTable](1),
 
 		addCiphertexts:       addCiphertexts,
 		committedProgress:    machine.NewWatch(progress{}),

@@ -280,11 +280,11 @@ func (s *State) summarizeRoster(round protocol.RoundID) (*control.Roster, error)
 	if announcement.RangeCount == 0 {
 		return roster, nil
 	}
-	ranges := s.listRangeMembers()
+	ranges := s.newRangeTable().members
 	for rangeIndex := s.index; rangeIndex < len(ranges); rangeIndex += len(announcement.Directory.Shards) {
 		entries := make([]protocol.RosterEntry, len(ranges[rangeIndex]))
-		for index, meterID := range ranges[rangeIndex] {
-			entries[index] = *s.findEntry(meterID)
+		for index, member := range ranges[rangeIndex] {
+			entries[index] = s.roster[member.rosterIndex]
 		}
 		roster.Digests = append(roster.Digests, s.terms.round.HashRoster(entries))
 	}
