@@ -49,8 +49,8 @@ var connectionPacing = PacerOptions{Headroom: 1.1, MinRate: 500, InitialRate: 38
 // Admission bounds what meters can make a server hold and compute, so that its throughput does not depend on
 // how many of them want to be served. journal/admission.md has the measurements.
 //
-//   - Descriptors limit all connections, and memory the active ones. At either limit a new one is deferred before
-//     its TLS handshake, unless it may replace another; see [Pool].
+//   - Descriptors limit all connections, and memory the active ones. At the first limit a new one is deferred before
+//     its TLS handshake, unless it may replace another; see [Pool]. At the second it is parked; see between_requests.go.
 //   - A meter that waits for a phase is parked, and becomes active in turn; see parking.go. Once parked
 //     connections fill most of the limit the server is crowded, and defers such meters instead; see waiting.go.
 //   - Handshakes and [Call.Compute] share one slot fewer than the process has cores. The goroutines that wait for
@@ -161,14 +161,15 @@ func (a *Admission) releaseComputeSlot() { <-a.computeSlots }
 func (a *Admission) NewListener(server *http.Server, socket net.Listener, config *tls.Config, logger *slog.Logger) net.Listener {
 	sendqueue.LimitUnsentBytes(socket, maxUnsentSize)
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
-		return context.WithValue(ctx, connectionKey{}, findMeterConn(conn))
+		return context.WithValue(ctx, connectionKey{}, findSecureConn(conn).meter)
 	}
 	server.ConnState = func(conn net.Conn, state http.ConnState) {
 		if state == http.StateIdle || state == http.StateActive {
-			a.pool.markIdle(findMeterConn(conn).entry, state == http.StateIdle)
+			a.pool.markIdle(findSecureConn(conn).meter.entry, state == http.StateIdle)
+			findSecureConn(conn).isIdle.Store(state == http.StateIdle)
 		}
 	}
-	a.resumed = &resumedListener{address: socket.Addr(), conns: make(chan net.Conn), closed: make(chan struct{})}
+	server.IdleTimeout, a.resumed = parkingDelay, newResumedListener(socket.Addr())
 	go func() { _ = server.Serve(a.resumed) }() // until the server is closed
 	return meterListener{a.pool.WrapListener(socket, logger), a, config}
 }

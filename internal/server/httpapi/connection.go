@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"strings"
 	"sync/atomic"
 
@@ -21,14 +22,20 @@ type meterListener struct {
 }
 
 func (l meterListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if pooled, ok := conn.(*pooledConn); ok {
+	for {
+		conn, err := l.Listener.Accept()
+		pooled, ok := conn.(*pooledConn)
+		if !ok {
+			return nil, err
+		}
 		meter := l.admission.newMeterConn(pooled)
 		meter.coalescer = coalesce.WrapSmall(meter)
 		meter.secure = tls.Server(meter.coalescer, l.config)
-		return meter.newSecureConn(""), nil
+		if !l.admission.pool.isParked(pooled.entry) {
+			return meter.newSecureConn(""), nil
+		}
+		go meter.queueNextRequest()
 	}
-	return nil, err
 }
 
 type connectionKey struct{}
@@ -59,10 +66,10 @@ func (a *Admission) newMeterConn(conn *pooledConn) *meterConn {
 	return &meterConn{pooledConn: conn, admission: a, progress: newProgress(conn.Conn), limiter: rate.NewLimiter(connectionRequestRate, connectionRequestBurst)}
 }
 
-// findMeterConn returns the connection beneath one from [Admission.NewListener].
-func findMeterConn(conn net.Conn) *meterConn {
+// findSecureConn takes a connection from [Admission.NewListener].
+func findSecureConn(conn net.Conn) *secureConn {
 	secure, _ := conn.(*secureConn)
-	return secure.meter
+	return secure
 }
 
 // getMeterConn returns the connection of request, or nil if it is not from [Admission.NewListener].
@@ -123,10 +130,12 @@ type secureConn struct {
 	*tls.Conn
 	meter  *meterConn
 	replay *strings.Reader // the copy of a parked request, which is read first; otherwise empty
+	// isIdle says that the server waits for the first byte of a request, and hasIdleTimeout that it has given up.
+	isIdle, hasIdleTimeout atomic.Bool
 }
 
 func (c *meterConn) newSecureConn(replay string) *secureConn {
-	return &secureConn{c.secure, c, strings.NewReader(replay)}
+	return &secureConn{Conn: c.secure, meter: c, replay: strings.NewReader(replay)}
 }
 
 func (c *secureConn) Read(buffer []byte) (int, error) {
@@ -134,11 +143,20 @@ func (c *secureConn) Read(buffer []byte) (int, error) {
 		return c.replay.Read(buffer)
 	}
 	size, err := c.Conn.Read(buffer)
-	if errors.Is(err, io.EOF) {
+	if c.isIdle.Swap(false) && errors.Is(err, os.ErrDeadlineExceeded) {
+		c.hasIdleTimeout.Store(true)
+	} else if errors.Is(err, io.EOF) {
 		c.meter.reportDisconnect()
 	}
 	return size, err
 }
 
-// Close sends no close_notify, which would cost a packet and usually a reset. Every body has a length.
-func (c *secureConn) Close() error { return c.meter.Close() }
+// Close parks the connection after the server's idle timeout. Otherwise it sends no close_notify, which would cost a packet
+// and usually a reset. Every body has a length.
+func (c *secureConn) Close() error {
+	if c.hasIdleTimeout.Swap(false) {
+		c.meter.parkIdle()
+		return nil
+	}
+	return c.meter.Close()
+}

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"container/list"
 	"context"
 	"errors"
@@ -46,6 +47,8 @@ type parkedRequest struct {
 	conn    *meterConn
 	replay  string // the request, without its headers
 	endTime time.Time
+	// isUnread says that replay is only the start of a request that no handler has seen.
+	isUnread, hasBody bool
 
 	mutex            sync.Mutex
 	timer            *time.Timer
@@ -135,31 +138,39 @@ func (p *parkedRequest) endLocked(isClosed bool) {
 	p.onEnd(isClosed)
 	admission.queue.remove(p)
 	admission.pool.unpark(p.conn.entry)
-	p.conn.hasReplay = true
+	p.conn.hasReplay = !p.isUnread
 	if isClosed || !admission.resumed.send(p.conn.newSecureConn(p.replay)) {
 		_ = p.conn.Close()
 	}
 }
 
-// resumeQueue holds the parked requests whose condition is met, in order.
+// resumeQueue holds the parked requests whose condition is met, in order. Those with a body come first, because
+// their meters have already been admitted once, and because their answers are small.
 type resumeQueue struct {
 	pool     *Pool
 	released chan struct{} // signals that the pool may have room
 
-	mutex     sync.Mutex
-	requests  list.List // of *parkedRequest
-	elements  map[*parkedRequest]*list.Element
-	isRunning bool
+	mutex            sync.Mutex
+	withBody, others list.List // of *parkedRequest
+	elements         map[*parkedRequest]*list.Element
+	isRunning        bool
 }
 
 func newResumeQueue(pool *Pool) *resumeQueue {
 	return &resumeQueue{pool: pool, released: make(chan struct{}, 1), elements: map[*parkedRequest]*list.Element{}}
 }
 
+func (q *resumeQueue) selectList(p *parkedRequest) *list.List {
+	if p.hasBody {
+		return &q.withBody
+	}
+	return &q.others
+}
+
 func (q *resumeQueue) add(p *parkedRequest) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.elements[p] = q.requests.PushBack(p); !q.isRunning {
+	if q.elements[p] = q.selectList(p).PushBack(p); !q.isRunning {
 		q.isRunning = true
 		go q.resumeRequests()
 	}
@@ -169,7 +180,7 @@ func (q *resumeQueue) remove(p *parkedRequest) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if element := q.elements[p]; element != nil {
-		q.requests.Remove(element)
+		q.selectList(p).Remove(element)
 		delete(q.elements, p)
 	}
 }
@@ -183,7 +194,7 @@ func (q *resumeQueue) contains(p *parkedRequest) bool {
 func (q *resumeQueue) countRequests() int {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return q.requests.Len()
+	return len(q.elements)
 }
 
 func (q *resumeQueue) signalRelease() {
@@ -197,7 +208,7 @@ func (q *resumeQueue) signalRelease() {
 func (q *resumeQueue) resumeRequests() {
 	for burstCount := 0; ; {
 		q.mutex.Lock()
-		next := getFront[parkedRequest](&q.requests)
+		next := cmp.Or(getFront[parkedRequest](&q.withBody), getFront[parkedRequest](&q.others))
 		q.isRunning = next != nil
 		q.mutex.Unlock()
 		if next == nil {
@@ -210,6 +221,9 @@ func (q *resumeQueue) resumeRequests() {
 		if hasRoom {
 			q.remove(next)
 			go next.resume() // which may wait for a signal that the client does not read
+			if next.hasBody {
+				continue
+			}
 			if burstCount++; burstCount%resumeBurstCount == 0 {
 				time.Sleep(resumeInterval)
 			}
@@ -225,10 +239,20 @@ func (q *resumeQueue) resumeRequests() {
 
 // resumedListener gives parked connections back to the server.
 type resumedListener struct {
-	address   net.Addr
-	conns     chan net.Conn
-	closed    chan struct{}
-	closeOnce sync.Once
+	address net.Addr
+	conns   chan net.Conn
+	ctx     context.Context // ends with Close
+	cancel  context.CancelFunc
+}
+
+func newResumedListener(address net.Addr) *resumedListener {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &resumedListener{address, make(chan net.Conn), ctx, cancel}
+}
+
+// closeWithListener closes conn if the listener is closed before stop is called.
+func (l *resumedListener) closeWithListener(conn net.Conn) (stop func() bool) {
+	return context.AfterFunc(l.ctx, func() { _ = conn.Close() })
 }
 
 // send reports whether the server has taken conn.
@@ -236,7 +260,7 @@ func (l *resumedListener) send(conn net.Conn) bool {
 	select {
 	case l.conns <- conn:
 		return true
-	case <-l.closed:
+	case <-l.ctx.Done():
 		return false
 	}
 }
@@ -245,7 +269,7 @@ func (l *resumedListener) Accept() (net.Conn, error) {
 	select {
 	case conn := <-l.conns:
 		return conn, nil
-	case <-l.closed:
+	case <-l.ctx.Done():
 		return nil, net.ErrClosed
 	}
 }
@@ -253,6 +277,6 @@ func (l *resumedListener) Accept() (net.Conn, error) {
 func (l *resumedListener) Addr() net.Addr { return l.address }
 
 func (l *resumedListener) Close() error {
-	l.closeOnce.Do(func() { close(l.closed) })
+	l.cancel()
 	return nil
 }

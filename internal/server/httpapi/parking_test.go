@@ -108,3 +108,43 @@ func TestParkedRequestEndsWithItsReplicaOrItsClient(t *testing.T) {
 		}
 	})
 }
+
+// Each meter trains for longer than a connection may be idle before it is replaced.
+func TestMetersBeyondTheActiveLimitNeedOneConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const meterCount, activeCount, trainingTime = 100, 10, 3 * minIdleTime
+		s, start := startTestServer(t, 1000), time.Now()
+		s.admission.pool.maxActiveCount = activeCount
+		s.route(protocol.RouteCheckIn, func(context.Context, *Call) error { return nil })
+		var meters sync.WaitGroup
+		for range meterCount {
+			session := s.newSession(t, nil)
+			meters.Go(func() {
+				defer session.Close()
+				_, bundleErr := session.Try(t.Context(), bundleRequest)
+				time.Sleep(trainingTime)
+				if _, err := session.Try(t.Context(), checkInRequest); bundleErr != nil || err != nil {
+					t.Errorf("the requests ended with %v and %v", bundleErr, err)
+				}
+			})
+		}
+		meters.Wait()
+		maxTime := trainingTime + meterCount/activeCount*parkingDelay
+		if synctest.Wait(); time.Since(start) > maxTime || s.handshakeCount.Load() != meterCount || s.admission.CountRequests() != 2*meterCount ||
+			s.admission.CountConnections() != 0 {
+			t.Errorf("the meters took %v, %d handshakes and %d requests, and left %d connections",
+				time.Since(start), s.handshakeCount.Load(), s.admission.CountRequests(), s.admission.CountConnections())
+		}
+	})
+}
+
+func TestParkedIdleConnectionIsClosedAfterItsTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startTestServer(t, 100)
+		_, err := s.newSession(t, nil).Try(t.Context(), bundleRequest)
+		requireNoError(t, err)
+		if time.Sleep(2*parkingDelay + maxIdleTime); s.admission.CountConnections() != 0 {
+			t.Error("the idle connection is still open")
+		}
+	})
+}

@@ -32,6 +32,8 @@ type Pool struct {
 type gate interface {
 	// isBusy reports whether the pool must refuse them even below its limit.
 	isBusy() bool
+	// isCrowded reports whether no further connection may be parked.
+	isCrowded() bool
 	// refuseConnection closes such a connection, soon.
 	refuseConnection(conn *pooledConn)
 	// recordRelease is called when an active connection has ended or was parked.
@@ -94,7 +96,9 @@ func (p *Pool) add(conn *pooledConn, ownerName string) (entry *poolEntry, evicte
 	if p.gate != nil && p.gate.isBusy() && !p.isBelowShare(ownerName) {
 		return nil, nil
 	}
-	if p.connectionCount.Load() >= p.maxConnectionCount || p.countActive() >= p.maxActiveCount {
+	isFull, lacksRoom := p.connectionCount.Load() >= p.maxConnectionCount, p.countActive() >= p.maxActiveCount
+	isParked := lacksRoom && !isFull && !p.gate.isCrowded() && !p.isBelowShare(ownerName)
+	if isFull || lacksRoom && !isParked {
 		replaced := p.findReplaceable(ownerName)
 		if replaced == nil {
 			return nil, nil
@@ -105,7 +109,10 @@ func (p *Pool) add(conn *pooledConn, ownerName string) (entry *poolEntry, evicte
 	if p.owners[ownerName] == nil {
 		p.owners[ownerName] = &owner{name: ownerName}
 	}
-	entry = &poolEntry{conn: conn, owner: p.owners[ownerName]}
+	entry = &poolEntry{conn: conn, owner: p.owners[ownerName], isParked: isParked}
+	if isParked {
+		p.parkedCount.Add(1)
+	}
 	p.resizeOwner(entry.owner, func() { entry.element = entry.owner.entries.PushBack(entry) })
 	p.connectionCount.Add(1)
 	return entry, evicted
@@ -142,11 +149,18 @@ func (p *Pool) findIdle() *poolEntry {
 
 func (p *Pool) countActive() int64 { return p.connectionCount.Load() - p.parkedCount.Load() }
 
+func (p *Pool) isParked(entry *poolEntry) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return entry.isParked
+}
+
 // park stops counting entry as active.
 func (p *Pool) park(entry *poolEntry) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if entry.owner != nil {
+		p.clearIdle(entry)
 		entry.isParked = true
 		p.parkedCount.Add(1)
 		p.gate.recordRelease(entry.conn)
