@@ -18,8 +18,8 @@ Twenty unknown IDs, one more than can be stolen, prove the loss: the round ends 
 | A hash chain | A count of uploads | After a rollback, other uploads raise the count again |
 | 41 acknowledgments | 60, which would also tolerate 19 stolen members during the rollback | Receipts would wait for the 60th fastest household link, and stop with the first member beyond the tolerated 40 |
 | An endorsed manifest acknowledges all of its uploads | Wait for 41 in every case | A member stores no ID after it has accepted a manifest, so the last receipts could wait forever |
-| One ID per member every 100 ms | One per checkpoint, up to 100 a second per shard | It bounds a meter's flash writes and the coordinator's 1,000 requests a second |
-| Each replica batches the IDs for 10 ms | One log entry each | The acknowledgments would be most of the coordinator's log |
+| One ID per member every 200 ms | One per checkpoint | It bounds a meter's flash writes, and the coordinator's requests to 500 a second; [100 ms was measured too](connections-and-polls.md) |
+| Each replica batches the IDs for 25 ms | One log entry each | The acknowledgments would be most of the coordinator's log |
 
 These alternatives were argued, not built.
 

@@ -41,9 +41,10 @@ type proofState struct {
 	isNextCounted bool
 	// attempts holds the running attempt on each replica, by its nonce. A meter that returns to a replica
 	// continues there, so a bad link costs one attempt per replica however often it fails.
-	attempts  map[wire.Digest]*attempt
-	transfers transferTotals
-	timing    uploadTiming
+	attempts    map[wire.Digest]*attempt
+	wasAdmitted bool // by any replica
+	transfers   transferTotals
+	timing      uploadTiming
 }
 
 // attempt is one run of the proof with one replica.
@@ -224,5 +225,6 @@ func (m *Meter) runAttempt(ctx context.Context, a *attempt) (*protocol.UploadSta
 		Body:       [][]byte{pending.Ciphertext[ciphertextOffset:], proof[proofOffset:]},
 		IsSignaled: true,
 	}
+	defer func() { m.proof.wasAdmitted = true }()
 	return status, m.measureUplink(func() error { return m.tryRequest(ctx, request, status) })
 }

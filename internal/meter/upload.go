@@ -152,7 +152,7 @@ func (m *Meter) newUploadRequest(route protocol.Route, message wire.Message) cli
 }
 
 func (m *Meter) tryRequest(ctx context.Context, request client.Request, answer wire.Message) error {
-	request.IsPinned = len(m.proof.attempts) > 0
+	request.IsPinned, request.IsResend = len(m.proof.attempts) > 0, m.proof.wasAdmitted
 	response, err := m.shard.Try(ctx, request)
 	if err != nil {
 		return err

@@ -26,6 +26,10 @@ const (
 	MinSleepTime = 90 * time.Second
 )
 
+// ResendHeader marks the requests of a meter that has already begun to send its ciphertext, to any replica. It has had
+// its turn, and does not queue again.
+const ResendHeader = "Resend"
+
 // NewDeferral returns an error of code [Overloaded] that tells the client to repeat its request after delay.
 func NewDeferral(delay time.Duration, format string, arguments ...any) error {
 	return &Error{Code: Overloaded, Message: fmt.Sprintf(format, arguments...), ReturnDelay: max(delay, time.Millisecond)}

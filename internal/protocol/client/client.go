@@ -51,6 +51,8 @@ type Request struct {
 	// a session whose connection is deferred returns to a random replica, so that the least busy one gains.
 	// A pinned one returns to the same replica, and early.
 	IsPinned bool
+	// IsResend sends [protocol.ResendHeader].
+	IsResend bool
 	// IdleSince, unless zero, is when the meter began to wait for a round to open; see [protocol.IdleHeader].
 	IdleSince time.Time
 	// Receipt, unless nil, is sent in [protocol.ReceiptHeader].

@@ -185,6 +185,9 @@ func formatHeader(request *Request) []byte {
 	if idleTime := request.getIdleTime(); idleTime > 0 {
 		header = fmt.Appendf(header, "%s: %d\r\n", protocol.IdleHeader, idleTime/time.Second)
 	}
+	if request.IsResend {
+		header = append(header, protocol.ResendHeader+": 1\r\n"...)
+	}
 	if request.NeedsDate {
 		header = append(header, "Prefer: date\r\n"...)
 	}

@@ -35,7 +35,7 @@ const (
 	deferralStep = 20 * time.Millisecond
 	// A meter that has lost its connection during a proof or an upload does not wait for the end of the whole queue.
 	// It returns after about urgentReturnStep, and that much later after each further deferral.
-	urgentReturnStep = 2 * time.Second
+	urgentReturnStep = 250 * time.Millisecond
 	// baseQueueTimeout is how long a replica may queue or defer a request, other than a held one, before the session
 	// tries another. It doubles with each such switch, so a request that is slow on every replica is still served.
 	baseQueueTimeout = 30 * time.Second
@@ -189,7 +189,7 @@ func (s *Session) Try(ctx context.Context, request Request) (Response, error) {
 			s.DrawReplica()
 		}
 		err = &transientError{cause: err, retryAfter: min(response.ReturnDelay, maxDelay), isDeferral: true, isAnswer: !response.IsConnectionDeferred,
-			isUrgent: response.IsConnectionDeferred && request.IsPinned, queueTimeout: request.queueTimeout}
+			isUrgent: response.IsConnectionDeferred && (request.IsPinned || request.IsResend), queueTimeout: request.queueTimeout}
 	} else if !protocol.IsFinal(err) {
 		err = &transientError{cause: err, retryAfter: response.RetryAfter, isReplicaFault: code != protocol.Overloaded}
 	}

@@ -182,6 +182,7 @@ func (a *Admission) CheckRate(request *http.Request) error {
 		return nil
 	}
 	a.requestCount.Add(1)
+	conn.isDeferred = false
 	conn.progress.ExtendTimeout(0)
 	if notify := conn.onNextRequest; notify != nil {
 		conn.onNextRequest = nil

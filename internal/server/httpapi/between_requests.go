@@ -12,13 +12,13 @@ import (
 const (
 	parkingDelay = 2 * time.Second
 	// maxIdleTime limits the wait for the handshake or the next request.
-	maxIdleTime = time.Minute
+	maxIdleTime = 2 * time.Minute
 )
 
-// parkIdle takes over a connection whose server has stopped waiting for its next request. On a crowded server it stays
-// active, which holds back further meters, and may be replaced.
+// parkIdle takes over a connection whose server has stopped waiting for its next request. If its meter is deferred or the
+// server is crowded, it stays active, which holds back further meters, and may be replaced.
 func (c *meterConn) parkIdle() {
-	if !c.admission.isCrowded() {
+	if !c.isDeferred && !c.admission.isCrowded() {
 		c.admission.pool.park(c.entry)
 	}
 	go c.queueNextRequest()

@@ -39,6 +39,9 @@ func (c *Call) rejectPathValue(name, expected string) {
 // GetMethod returns the request's HTTP method.
 func (c *Call) GetMethod() string { return c.request.Method }
 
+// IsResend reports whether the request has [protocol.ResendHeader].
+func (c *Call) IsResend() bool { return c.request.Header.Get(protocol.ResendHeader) != "" }
+
 // GetString returns a path wildcard.
 func (c *Call) GetString(name string) string { return c.request.PathValue(name) }
 

@@ -58,6 +58,7 @@ type meterConn struct {
 
 	// These belong to the connection's handler, or to its parked request.
 	hasReplay     bool   // the next request is the copy of a parked one
+	isDeferred    bool   // the last request got a return time
 	isResumed     bool   // the current one is
 	onNextRequest func() // unless nil, is called once, at the client's next request
 }

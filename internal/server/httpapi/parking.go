@@ -221,10 +221,9 @@ func (q *resumeQueue) resumeRequests() {
 		if hasRoom {
 			q.remove(next)
 			go next.resume() // which may wait for a signal that the client does not read
-			if next.hasBody {
-				continue
-			}
-			if burstCount++; burstCount%resumeBurstCount == 0 {
+			// Only polls become ready all at once. The other requests resume as fast as active connections end.
+			if burstCount++; burstCount >= resumeBurstCount && !next.isUnread {
+				burstCount = 0
 				time.Sleep(resumeInterval)
 			}
 			continue

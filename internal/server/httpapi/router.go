@@ -29,6 +29,9 @@ func NewRouter(mux *http.ServeMux) Router {
 				writer.Header()["Date"] = nil // 37 bytes per response on a metered link
 			}
 			if err := handler(request.Context(), &Call{writer: writer, request: request, availability: context.Background()}); err != nil {
+				if conn := getMeterConn(request); conn != nil {
+					conn.isDeferred = protocol.GetReturnDelay(err) > 0
+				}
 				writeError(writer, err)
 			}
 		})

@@ -14,6 +14,8 @@ import (
 //  1. While the queue is long, the answer to a record is a return time.
 //  2. The queue is of the proof's last request, which waits on its connection for the transfer table's window.
 //
+// A meter that resends skips both, so a failover delays its receipt by no queue. It still needs a buffer, of which a meter has one.
+//
 // Return times are spaced at the rate of verifications. Only a meter with a verified signature gets one, and it has
 // one at a time. journal/upload-admission.md has the measurements.
 

@@ -11,6 +11,7 @@ import (
 
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/server/httpapi"
 )
 
@@ -105,6 +106,59 @@ func TestThroughputIsFlatAtTenTimesTheCapacity(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The times are those of a replica's profile. A batch is checked on one core, so the window must hold enough of them.
+func TestCommitWindowKeepsEightCoresBusy(t *testing.T) {
+	const (
+		coreCount, uploadCount            = 8, 60 * maxUploadBatchSize
+		uploadTime, checkTime, commitTime = 1800 * time.Microsecond, 400 * time.Microsecond, 50 * time.Millisecond
+	)
+	synctest.Test(t, func(t *testing.T) {
+		s, start, cores := newUploadingService(t), time.Now(), make(chan struct{}, coreCount)
+		compute := func(duration time.Duration) {
+			cores <- struct{}{}
+			time.Sleep(duration)
+			<-cores
+		}
+		var meters sync.WaitGroup
+		for range uploadCount {
+			meters.Go(func() {
+				requireNoError(s.transfers.runLoaded(t.Context(), &transfer{leaveWindow: func() {}}, func() error {
+					compute(uploadTime)
+					return s.uploadBatcher.addItem(wire.Digest{}, nil, maxUploadBatchSize, maxUploadBatchDelay, func(uploads []*verifiedUpload) {
+						// The check uses a core's time, but does not queue behind the verifications.
+						meters.Go(func() { compute(time.Duration(len(uploads)) * checkTime) })
+						time.Sleep(time.Duration(len(uploads))*checkTime + commitTime)
+					})
+				}))
+			})
+		}
+		meters.Wait()
+		utilization := float64(uploadCount*(uploadTime+checkTime)) / float64(coreCount*time.Since(start))
+		if t.Logf("the cores are %.0f%% busy", 100*utilization); utilization < 0.9 {
+			t.Error("expected at least 90%")
+		}
+	})
+}
+
+func TestResentUploadDoesNotQueueAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, start := newUploadingService(t), time.Now()
+		requireNoError(s.transfers.window.Acquire(t.Context(), windowSize))
+		admitUpload := func(running *attempt) time.Duration {
+			return s.runRequest(running.record.MeterID, func() error {
+				_, err := s.admitUpload(t.Context(), uploadCursor, running, transferSizes{100, 0}, 0)
+				return err
+			})
+		}
+		if delay := admitUpload(&attempt{record: protocol.Record{MeterID: 1}, isResend: true}); delay > 0 || time.Since(start) > 0 {
+			t.Errorf("the resent upload has the return time %v after %v, expected its admission at once", delay, time.Since(start))
+		}
+		if admitUpload(&attempt{record: protocol.Record{MeterID: 2}}) == 0 {
+			t.Error("a new upload was admitted to a full window")
+		}
+	})
 }
 
 func TestMeterHasOneReturnTime(t *testing.T) {

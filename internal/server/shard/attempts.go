@@ -29,6 +29,7 @@ type attempt struct {
 	record           protocol.Record
 	signingKey       identity.PublicKey
 	transcript       validity.Transcript
+	isResend         bool // set only in a request's copy; see [protocol.ResendHeader]
 	hasEnded         bool
 	hasChangedRecord bool // since the meter's first attempt
 	hasProjections   bool // in this attempt or an earlier one

@@ -33,7 +33,7 @@ const (
 	// A batch is committed when it is full or has waited this long. Its entry is as large as one ciphertext,
 	// and its check of the headers costs as much as one proof.
 	maxUploadBatchDelay = 200 * time.Millisecond
-	maxUploadBatchSize  = 256
+	maxUploadBatchSize  = 128
 	// maxCorruptionCount is how often a batch may be found corrupted before its meters are sent elsewhere.
 	maxCorruptionCount = 3
 )

@@ -102,6 +102,7 @@ func (s *Service) servePolynomialHash(ctx context.Context, call *httpapi.Call) e
 	if running, err = s.attempts.addPolynomialHash(uploading.Round, &message); err != nil {
 		return err
 	}
+	running.isResend = call.IsResend()
 	admission := protocol.Admission{ColumnSeed: running.transcript.ColumnSeed}
 	err = call.SignalDuring(protocol.QueueSignalInterval, func() (err error) {
 		admission.Offset, err = s.admitUpload(ctx, uploading, &running, current.getSizes(), current.round.Task.Policy.GetRoundKeyBound())

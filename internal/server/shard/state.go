@@ -19,8 +19,8 @@ import (
 )
 
 // SnapshotBytes is the log growth after which a replica takes a snapshot by itself. It exceeds the log of a round
-// of 300,000 meters. A snapshot during the uploads would hold all their records in memory, and free little.
-const SnapshotBytes = 1 << 30
+// of 400,000 meters. A snapshot during the uploads would hold all their records in memory, and free little.
+const SnapshotBytes = 3 << 29
 
 // State is a shard's replicated state. Its size is proportional to the roster, and independent of the
 // ciphertext volume.

@@ -27,7 +27,7 @@ const (
 	windowTimeout = 500 * time.Millisecond
 	// At most commitWindowSize uploads are between the start of their verification and their commit. None is
 	// admitted while others wait for that window, so the wait after the last byte is short.
-	commitWindowSize = 2 * maxUploadBatchSize
+	commitWindowSize = 4 * maxUploadBatchSize
 	// An upload counts once per windowUnitSize bytes, so that large models need no more memory.
 	windowUnitSize  = 192 << 10
 	maxWindowWeight = 32
@@ -122,15 +122,18 @@ func getWindowWeight(ciphertextSize int) int {
 // admit waits for room in the window, reserves a buffer or one of slotCount slots for an attempt that
 // has its last seed, and returns how many of its bytes are already here.
 func (t *transferTable) admit(ctx context.Context, cursor protocol.Cursor, running *attempt, sizes transferSizes, slotCount int) (int, error) {
-	ctx, cancel := context.WithTimeout(ctx, maxAdmissionWait)
-	defer cancel()
-	weight := int64(getWindowWeight(sizes.ciphertextSize))
-	t.queueWeight.Add(weight)
-	err := t.enterWindow(ctx, weight)
-	if t.queueWeight.Add(-weight); err != nil {
-		return 0, protocol.Errorf(protocol.Overloaded, "no upload could be admitted within %v", maxAdmissionWait)
+	leaveWindow := func() {}
+	if !running.isResend {
+		ctx, cancel := context.WithTimeout(ctx, maxAdmissionWait)
+		defer cancel()
+		weight := int64(getWindowWeight(sizes.ciphertextSize))
+		t.queueWeight.Add(weight)
+		err := t.enterWindow(ctx, weight)
+		if t.queueWeight.Add(-weight); err != nil {
+			return 0, protocol.Errorf(protocol.Overloaded, "no upload could be admitted within %v", maxAdmissionWait)
+		}
+		leaveWindow = sync.OnceFunc(func() { t.window.Release(weight) })
 	}
-	leaveWindow := sync.OnceFunc(func() { t.window.Release(weight) })
 	offset, isNew, err := t.reserve(cursor, slotCount, &transfer{
 		transferSizes: sizes, meterID: running.record.MeterID, ciphertextHash: running.record.CiphertextHash,
 		attemptIndex: running.index, projectionSeed: running.transcript.ProjectionSeed, leaveWindow: leaveWindow,

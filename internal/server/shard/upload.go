@@ -85,7 +85,7 @@ func (s *Service) serveRecord(ctx context.Context, call *httpapi.Call) error {
 	}
 	s.activity.recordRequest(uploading.Round, record.MeterID, call.MarkCharged())
 	status, err := s.attempts.getStatus(uploading, record.MeterID)
-	if err == nil && status.AttemptCount == 0 {
+	if err == nil && status.AttemptCount == 0 && !call.IsResend() {
 		err = s.checkQueue(record.MeterID)
 	}
 	if err != nil {
