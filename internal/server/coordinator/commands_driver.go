@@ -314,6 +314,9 @@ func (f *finishRound) Apply(s *State, _ []byte) error {
 func (f *finishRound) endRound(s *State) {
 	if r := &s.round; r.phase == protocol.PhaseDecrypt {
 		evidence := protocol.Evidence{Task: *s.task, Manifest: *r.tally.NewManifest(r.hashCertificate()), Endorsements: r.endorsements}
+		for index := range evidence.Manifest.Summaries { // each would keep a whole log entry in memory
+			evidence.Manifest.Summaries[index].CountSum = slices.Clone(evidence.Manifest.Summaries[index].CountSum)
+		}
 		s.evidence = appendBounded(s.evidence, roundEvidence{f.Summary.Round, evidence}, maxEvidenceCount)
 	}
 	s.recordRoundSpending(f.Summary.Outcome)

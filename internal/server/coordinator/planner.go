@@ -205,7 +205,9 @@ func chooseNextRound(state *State, seen *observations) transition {
 	if name := state.findShardWithoutReceiptKey(&seen.shards); name != "" {
 		return newWait("a replica of %s with the task's receipt key: %s", name, control.ReceiptKeyRemedy)
 	}
-	if delay := state.computeOpeningDelay(seen); delay > 0 {
+	if delay := state.computeOpeningDelay(seen); delay > 0 && state.refreshStartVersion > state.lastOpenedRound {
+		return newWait("the next round, in %v: the meters of a sampled task take an hour to learn of its successor", delay.Round(time.Second))
+	} else if delay > 0 {
 		return newWait("the next round, in %v", delay.Round(time.Second))
 	}
 	if needsSleepingMeters(&seen.shards, state.task.Policy.MinRosterSize) {

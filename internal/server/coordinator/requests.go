@@ -48,8 +48,8 @@ func (t *requestTable) countDealDownloads() int {
 }
 
 type requestSlot struct {
-	running      chan struct{} // holds one element while a request runs
-	cancelNewest context.CancelFunc
+	running      chan struct{}       // holds one element while a request runs
+	cancelNewest *context.CancelFunc // nil once that request has ended, because its context refers to its connection
 }
 
 // runExclusively cancels the other requests with key, and calls serve when they have returned.
@@ -59,7 +59,8 @@ func (t *requestTable) runExclusively(ctx context.Context, key requestKey, call 
 	t.startedCount.Add(1)
 	t.openCalls.Store(call, key)
 	defer t.openCalls.Delete(call)
-	running := t.replaceNewest(key, cancel)
+	running := t.replaceNewest(key, &cancel)
+	defer t.forgetRequest(key, &cancel)
 	select {
 	case running <- struct{}{}:
 		defer func() { <-running }()
@@ -69,19 +70,29 @@ func (t *requestTable) runExclusively(ctx context.Context, key requestKey, call 
 	}
 }
 
-func (t *requestTable) replaceNewest(key requestKey, cancel context.CancelFunc) (running chan struct{}) {
+func (t *requestTable) replaceNewest(key requestKey, cancel *context.CancelFunc) (running chan struct{}) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.slots == nil {
 		t.slots = map[requestKey]*requestSlot{}
 	}
-	if slot := t.slots[key]; slot != nil {
-		slot.cancelNewest()
-		slot.cancelNewest = cancel
-	} else {
-		t.slots[key] = &requestSlot{make(chan struct{}, 1), cancel}
+	if t.slots[key] == nil {
+		t.slots[key] = &requestSlot{running: make(chan struct{}, 1)}
 	}
-	return t.slots[key].running
+	slot := t.slots[key]
+	if slot.cancelNewest != nil {
+		(*slot.cancelNewest)()
+	}
+	slot.cancelNewest = cancel
+	return slot.running
+}
+
+func (t *requestTable) forgetRequest(key requestKey, cancel *context.CancelFunc) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if slot := t.slots[key]; slot.cancelNewest == cancel {
+		slot.cancelNewest = nil
+	}
 }
 
 // isJoinable lets all retries join the proposal in flight. Two equal reports of a loss can stem from two losses.

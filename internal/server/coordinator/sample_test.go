@@ -34,7 +34,7 @@ func TestTaskAfterASampledOneWaitsForTheRefresh(t *testing.T) {
 		f.pending.task, f.allowance = newTaskChange(next), control.Unlimited
 		f.runAfter(time.Minute, expected)
 	}
-	publishTask(2, "the next round, in 1h0m0s")
+	publishTask(2, "the next round, in 1h0m0s: the meters of a sampled task")
 	publishTask(3, "the next round, in 1h0m0s") // the meters of task 1 are still asleep
 	restored := newState(f.authority)
 	requireNoError(wire.Unmarshal(wire.Marshal(f.State), restored))

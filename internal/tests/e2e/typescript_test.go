@@ -49,17 +49,24 @@ func requireTypeScriptClient(t *testing.T) {
 func TestTypeScriptClientContributes(t *testing.T) {
 	t.Parallel()
 	requireTypeScriptClient(t)
-	for name, slotCount := range map[string]int{"independent keys": 2, "common key": 3} {
-		t.Run(name, func(t *testing.T) { checkTypeScriptRounds(t, slotCount) })
-	}
+	t.Run("common key", func(t *testing.T) {
+		checkTypeScriptRounds(t, func(request *policy.Request) { request.Recipe.SlotCount = 3 })
+	})
+	t.Run("independent keys, a sample and halved gradients", func(t *testing.T) {
+		checkTypeScriptRounds(t, func(request *policy.Request) {
+			request.Recipe.SlotCount, request.Recipe.HalvesGradients = 2, true
+			request.SampleFraction, request.DrawInterval = 1-1e-15, policy.MinSampledDrawInterval // every meter needs a proof, and has one
+		})
+	})
 }
 
-func checkTypeScriptRounds(t *testing.T, slotCount int) {
+func checkTypeScriptRounds(t *testing.T, editRequest func(*policy.Request)) {
 	var dimension int
 	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2, EditRequest: func(request *policy.Request) {
 		// Neither check-in nor upload can close without the client, however slow it is.
 		request.MinRosterSize++
-		request.MinUploadFraction, request.Recipe.SlotCount = 1, slotCount
+		request.MinUploadFraction = 1
+		editRequest(request)
 		dimension = request.Recipe.Dimension()
 	}})
 	ctx := cluster.NewContext()
