@@ -31,8 +31,10 @@ Two thirds leave room for chance: 23 ± 4 of 67 meters have a turn. In a segment
 
 ## Measurements
 
-`scenarios/narrowband.toml` with 2,000 online meters, 30% of them on NB-IoT in nine segments, and the same faults: fetching the models took 201 s, and the round 540 s. 34.1% of the eligible NB-IoT meters got a receipt,
-99.7% of those on LTE-M, and all on broadband.
+| One run each, on a busy machine | Fetching the models before, s | Round, s | Receipts: NB-IoT | LTE-M | Broadband |
+|---|---|---|---|---|---|
+| `scenarios/narrowband.toml` | 217 | 531 | 30.3% | 99.7% | 99.8% |
+| The same with 2,000 online meters, 30% of them on NB-IoT | 201 | 540 | 34.1% | 99.7% | 100% |
 
 ## Half of the coordinates
 
