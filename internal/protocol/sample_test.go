@@ -35,6 +35,9 @@ func TestMeterOutsideTheSampleCountsNowhere(t *testing.T) {
 	}
 	insider, insiderCredential := findKeyHolder(true)
 	outsider, outsiderCredential := findKeyHolder(false)
+	lateCredential := insiderCredential // its VRF key may have been generated with knowledge of the seed
+	lateCredential.FirstSequence = task.Policy.Sequence + 1
+	lateCredential.Signature = issuer.Sign(lateCredential.Digest())
 	for name, test := range map[string]struct {
 		keys       *identity.MeterKeys
 		credential identity.Credential
@@ -43,6 +46,7 @@ func TestMeterOutsideTheSampleCountsNowhere(t *testing.T) {
 	}{
 		"sampled":               {insider, insiderCredential, round.ProveSample(insider), ""},
 		"its own proof":         {outsider, outsiderCredential, round.ProveSample(outsider), "not in the sample"},
+		"a late enrollment":     {insider, lateCredential, round.ProveSample(insider), "not in the sample"},
 		"no proof":              {outsider, outsiderCredential, nil, "has no proof"},
 		"another meter's proof": {outsider, outsiderCredential, round.ProveSample(insider), "invalid VRF proof"},
 		"another draw's proof":  {insider, insiderCredential, new(insider.VRF.Prove(task.Policy.HashDraw(1))), "invalid VRF proof"},
@@ -71,7 +75,7 @@ func TestMeterOutsideTheSampleCountsNowhere(t *testing.T) {
 		} else {
 			checkVerdict("the range", verifier.AddPage(page, true), test.cause)
 		}
-		if test.proof != nil {
+		if test.proof != nil && task.Policy.IsEligible(&test.credential) {
 			vote := protocol.Vote{Credential: test.credential, Proof: *test.proof, Signature: test.keys.Signer.Sign(wire.Digest{})}
 			checkVerdict("the vote", round.VerifyVote(&vote, protocol.KeyHolderRole, wire.Digest{}), test.cause)
 		}
