@@ -40,7 +40,7 @@ the replacement's timeout. A dealer could have kept a request open to look activ
 
 ## The bound, and whom to suspect
 
-A round completes if `d + l <= 40` and `d + c + l <= 61`; [deals.md](../docs/deals.md#members-without-a-share) has the cases. Both
+A round completes if `d + l <= 40` and `d + c + l <= 61`; [deals.md](../docs/spec/deals.md#members-without-a-share) has the cases. Both
 ends are tested with 30 lost members that all hold valid shares: 19 cheated members, and 30, which leaves exactly 39 shares.
 
 Suspecting a dealer at the first complaint would let one stolen key, which a committee has on average at the default bound, list 20

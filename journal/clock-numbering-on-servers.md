@@ -60,7 +60,7 @@ receipt, although other meters may have used later ones. It now skips all that w
 No rule on the servers can act differently the second time. Meters still refuse versions and draws that they have seen, and present their receipts.
 
 **The receipt of an absent meter.** Both majorities return with disks from a round's uploads, and no holder of a lost receipt connects during the wait.
-The round is then published without those updates. [Every server sees the same](loss-in-both-groups.md) as after a power cut in which those meters dropped out
+The round is then published without those updates. [Every server sees the same](bugs/loss-in-both-groups.md) as after a power cut in which those meters dropped out
 before uploading, so each candidate fix also applies to that case:
 
 | Candidate | Why it is no fix |

@@ -10,7 +10,7 @@ follows that of the header. Two things were larger than they needed to be:
 
 ## Decision
 
-The slots share one long key and add a short one each, and the meter rounds its body. [cryptography.md](../docs/cryptography.md#body) has
+The slots share one long key and add a short one each, and the meter rounds its body. [cryptography.md](../docs/spec/cryptography.md#body) has
 the construction. Policy format 3 selects both; formats 1 and 2 keep their parameters.
 
 The figures are for 8 slots of 4,065 values, a roster of 40,000 of at most 50,000, and 500 stolen keys. Times are milliseconds: the lowest of

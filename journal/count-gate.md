@@ -55,7 +55,7 @@ admits one ciphertext with the counts -280, 45 and 245 for groups of 280, 199 an
 | A second encryption, which alone decides | Also sound. But the header's count is the one that is released, and it could then be zero or negative for a slot that passes. |
 | **A second encryption, and each count must reach the threshold** | A stolen key can lower either count by as much as it could before, and no more. |
 
-These were compared by analysis. The second encryption is [threshold ElGamal](../docs/counts.md), whose key the existing deals generate.
+These were compared by analysis. The second encryption is [threshold ElGamal](../docs/spec/counts.md), whose key the existing deals generate.
 
 ### Fitting it into the round
 

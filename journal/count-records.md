@@ -1,6 +1,6 @@
 # Carrying the count proofs to the verifiers
 
-Each record now has the meter's counts under a second encryption, with a range proof ([counts.md](../docs/counts.md)). A range entry grew
+Each record now has the meter's counts under a second encryption, with a range proof ([counts.md](../docs/spec/counts.md)). A range entry grew
 from 369 to 1,476 bytes, and its verification about fourfold. Two costs were at risk: what the verifiers download, and what a shard holds.
 
 All rounds below ran on one 32-core machine that other jobs kept busy, so the same work took up to twice the CPU time from one run to the next.

@@ -43,10 +43,10 @@ Keeping the spare deals, and fetching only the deals that changed, would remove 
 conditional move on amd64 and arm64, and a branch on ARMv7, which is a release target. For a small value, that branch is
 taken exactly if the value is negative. It is executed for each coefficient of `s`, and for the flooding and the masks.
 `ComposeInteger` (`scheme.go:127`) also branches, on projections that may be rejected, and the NTT on `s` and on its shares.
-`docs/deals.md` says that no branch depends on a secret, and `docs/cryptography.md` excepts only the NTT.
+`docs/spec/deals.md` says that no branch depends on a secret, and `docs/spec/cryptography.md` excepts only the NTT.
 
 Fix: use `BRedAddLazy` and `MRedLazy`, followed by `polynomial.Reduce`. Replace the NTT on ARMv7, or state its exception
-in `docs/deals.md`.
+in `docs/spec/deals.md`.
 
 ### 4. Low: one dealer that cheats the slowest members stalls the round by itself
 
@@ -95,7 +95,7 @@ The only branching reduction left is in `Decompress`, whose input is public. No 
 
 **4. Late complaints.** Returning to the deals after the 60th acceptance would not help. Members sign once per round, so
 after 41 signatures no other certificate can be completed, and the dealer decides when the 60th acceptance arrives.
-The 40 cheated members' complaints now list the dealer. `docs/deals.md` states the limit.
+The 40 cheated members' complaints now list the dealer. `docs/spec/deals.md` states the limit.
 
 **5. Log growth.** The relay applies each command of a member or verifier to a copy of the state, and proposes it only
 if the copy differs. Before it drops one, it waits for a read barrier and tries again, because a lagging replica's state
@@ -171,4 +171,4 @@ These results come from reading the code and running its tests.
   member complains about an honest deal.
 - **The changed test of finding 2** is right. A cheated honest member sends the same complaint as a stolen one, so the original
   expectation would have listed honest meters. The new test requires the exact complainants and an empty fault list. It is
-  narrower in one respect, which `docs/deals.md` states: restarts that end before the timeout name nobody.
+  narrower in one respect, which `docs/spec/deals.md` states: restarts that end before the timeout name nobody.

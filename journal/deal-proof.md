@@ -9,7 +9,7 @@ A deal also grew from 8.6 to 15.5 MB, and a meter held it three times over.
 
 ## Speed
 
-The changes were made together, so only their sum is measured; `docs/deals.md` has the figures.
+The changes were made together, so only their sum is measured; `docs/spec/deals.md` has the figures.
 
 - Weights are raw 64-bit words, the same for both primes, instead of rejection-sampled residues. Each prime
   needs only its own uniformity, and the bias is 2^-14.

@@ -7,7 +7,7 @@ on the roster. The piece does not either, but the privacy argument needs every `
 
 ## Design
 
-Only the shares move into check-in; [deals.md](../docs/deals.md#before-and-after-the-roster) has the rules. In the first design only dealers compared
+Only the shares move into check-in; [deals.md](../docs/spec/deals.md#before-and-after-the-roster) has the rules. In the first design only dealers compared
 the committee with the early members, and a review broke it: a stolen key at an honest dealer's index obtains that dealer's share through a complaint.
 `TestImpostorCannotObtainAnEarlyShare` runs the attack, and obtains the share when `.ci/mutations/unchecked-members.patch` removes the comparison.
 

@@ -12,13 +12,13 @@
 **Cause.** A disk and a peer were identified by group and member ID only, and Raft took equal positions for equal entries.
 
 **Fix.** Disks and messages name their history by a set of random IDs, which grows at the first start and at each recorded loss.
-[docs/replication.md](../docs/replication.md#histories) has the rules.
+[docs/spec/replication.md](../docs/spec/replication.md#histories) has the rules.
 
 **Tests.** `history_test.go` in `internal/replica/simulation` and in `internal/replica/wal`. The simulation marks foreign disks with a file
 that the replicas do not read, and requires that such a member never votes, acknowledges or serves.
 
 **Cost.** Disk format 2, about 64 more bytes in each message and batch, one more fsync and round trip at a group's first start, and one snapshot after a loss or the migration.
-A directory from before a recorded loss is refused if it has [an entry that the group lacks](own-old-disk-refused.md), and an operator must move it away.
+A directory from before a recorded loss is refused if it has [an entry that the group lacks](bugs/own-old-disk-refused.md), and an operator must move it away.
 
 ## Designs that were rejected
 

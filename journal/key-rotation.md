@@ -14,7 +14,7 @@ The fix is a signed *keyring*, with `authority revoke-certificate` and `authorit
 | **One keyring, inside every task** | Chosen. The task's signature binds it to the lease, so the existing expiry also bounds how long a server can withhold it |
 
 Servers do not take it only from their log. A task waits for the open round, and the leader may be the revoked replica. So `operator task` first posts the keyring to each
-replica, which saves it outside the log. On a change a replica closes *all* peer connections, [as at an expiry](expired-certificate-connections.md).
+replica, which saves it outside the log. On a change a replica closes *all* peer connections, [as at an expiry](bugs/expired-certificate-connections.md).
 
 A first version could also replace the root key. That needed a certificate verifier of our own and new credentials for the fleet, and a breached server has no root key, so it was left out.
 
@@ -34,7 +34,7 @@ A model that wrote none of it reviewed the first version, and another followed i
 | The TypeScript client kept a keyring only inside its stored task, so a restart lost that of a refused task | The keyring has its own field in the state; `keyring.test.ts` |
 | With a revoked operator's file, `status` advised bootstrapping the replicas | It names the cause; `TestRecoveryFromBreach` |
 | The manual did not say to start the reinstalled machine first. Restarting another one loses the majority | It does now |
-| A higher sequence number sufficed, so an older copy of the authority could drop a revocation, [as it could for meters](undone-revocation.md) | A successor must have every entry, and `authority recover` merges keyrings; `TestOlderCopyOfAuthorityRecovers` |
+| A higher sequence number sufficed, so an older copy of the authority could drop a revocation, [as it could for meters](bugs/undone-revocation.md) | A successor must have every entry, and `authority recover` merges keyrings; `TestOlderCopyOfAuthorityRecovers` |
 | A rotation gave the new task a lease of 30 days, also in a pilot | It keeps the lease; `TestRotationKeepsBudgetLeaseAndPilot` |
 
 ## Tests and cost

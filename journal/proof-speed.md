@@ -8,7 +8,7 @@ core were 6 ms to prove and 1.2 ms to verify with IFMA, and 12 and 2.5 ms with A
 ## Result
 
 Milliseconds for statement; prover; verifier, as the lowest minimum of `BenchmarkProof`, with old and new binaries run alternately on the Zen 3
-and side by side on the Zen 5. [validity.md](../docs/validity.md#time-and-memory) has the current figures.
+and side by side on the Zen 5. [validity.md](../docs/spec/validity.md#time-and-memory) has the current figures.
 
 | Reference set | Before | After | Worst minimum of a run, after |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # Every member records a cold start
 
-**Problem.** A stopped group that booted with one disk of its copy adopted the copy's commands. An [earlier argument](disk-of-a-cluster-copy-accepted.md) called that unavoidable: the same three disks
+**Problem.** A stopped group that booted with one disk of its copy adopted the copy's commands. An [earlier argument](bugs/disk-of-a-cluster-copy-accepted.md) called that unavoidable: the same three disks
 result if member 2 answers the rejoin queries and loses power before its first write, members 1 and 3 commit, and member 3 is then restored. That is a single, tolerated fault.
 
 **The flaw in that argument** is that it took the protocol as given. If member 2 must write before the others may continue, its disk differs in the two executions.
@@ -46,5 +46,5 @@ None of these loses data or gives a wrong answer.
 |---|---|
 | `LostMajorityWaitsForAnAbsentLearner` | A limit. Recording a promotion on every old voter would end the wait, but a replacement must work while the replaced member is down |
 | `CopyWithoutARecordedAncestorIsRefused` | A limit. The evidence that links the copy to the group was compacted by a release that kept none, so the copy looks like another deployment's disk |
-| `TruncatedLogBesideALaggingMemberStopsTheUpgrade` | Not always a limit. If the truncated member's snapshot is within the longer log, equal [state digests](state-digests-before-the-migration.md) are evidence of one history. They are used only to refuse, because two groups can also reach equal states |
-| `RebootedMembersWaitForARefusedDisk` | A limit. The refused disk may be the only copy under a wrong configuration, and letting it dial its stored addresses lets [a copy stop the original](cluster-copy-stopped-the-original.md) |
+| `TruncatedLogBesideALaggingMemberStopsTheUpgrade` | Not always a limit. If the truncated member's snapshot is within the longer log, equal [state digests](bugs/state-digests-before-the-migration.md) are evidence of one history. They are used only to refuse, because two groups can also reach equal states |
+| `RebootedMembersWaitForARefusedDisk` | A limit. The refused disk may be the only copy under a wrong configuration, and letting it dial its stored addresses lets [a copy stop the original](bugs/cluster-copy-stopped-the-original.md) |

@@ -77,4 +77,4 @@ Under load, with 30 MB snapshots and two runs: a restarted follower served after
 an empty disk after 0.8 and 1.3 s. With 300 MB snapshots and three runs: 3.3 to 7.9 s, and 4.9 to 8.2 s. The live
 heap of three replicas between snapshots was 109 to 124 MB.
 
-The bugs that the checks found are in [replication-bugs.md](replication-bugs.md).
+The bugs that the checks found are in [replication-bugs.md](bugs/replication-bugs.md).

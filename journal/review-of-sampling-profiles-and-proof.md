@@ -40,7 +40,7 @@ The four terms are 2^-43.03, 2^-73.21, 2^-45.42 and 2^-45.42, and their sum is 2
 | A repeated column is verified | A test and a vector. A test also fails if the last column's root is not compared |
 | `A^3` exceeds the rate | Tested |
 | One answer per step, bound seeds, and silence without a mask | `answerOnce`, `Challenge.newStream` and `ErrRestart` |
-| The best known strategy and the policies with a proof are documented | [validity.md](../docs/validity.md) and [one-commitment.md](one-commitment.md) |
+| The best known strategy and the policies with a proof are documented | [validity.md](../docs/spec/validity.md) and [one-commitment.md](one-commitment.md) |
 
 The BLAKE3 kernels are tested against the library for 1 to 660 rows. Nodes keep their 24 bytes and leaves their salts, and the path length is fixed.
 

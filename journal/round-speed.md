@@ -73,5 +73,5 @@ cores, whereas the round runs on hyperthreads that the meters keep busy.
 
 `learned.toml` first required the private group models to close half of the gap between a noise-free shared
 model and noise-free true groups. That number was a guess, and the first run missed it: 0.25. The limit was
-lowered to 0, which was wrong, and [has been restored](gap-closure.md). The measurement is in
+lowered to 0, which was wrong, and [has been restored](bugs/gap-closure.md). The measurement is in
 [performance.md](../docs/performance.md).

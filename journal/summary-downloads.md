@@ -3,9 +3,9 @@
 ## Problem
 
 The leader fetched a whole sum from all three replicas, twice, inside its own step and within 30 s. Five bugs followed:
-[a bound on the link's rate](sum-timed-out-on-a-slow-link.md), [transfers that competed with their own retries](uncanceled-transfer-delays-the-next-fetch.md),
-[relays that looked silent](slow-relayed-sum-times-out.md), [a wait for a slow replica](slow-replica-delays-the-retry-of-a-fetch.md) and
-[a status without a reason](status-omits-a-pending-fetch.md).
+[a bound on the link's rate](bugs/sum-timed-out-on-a-slow-link.md), [transfers that competed with their own retries](bugs/uncanceled-transfer-delays-the-next-fetch.md),
+[relays that looked silent](bugs/slow-relayed-sum-times-out.md), [a wait for a slow replica](bugs/slow-replica-delays-the-retry-of-a-fetch.md) and
+[a status without a reason](bugs/status-omits-a-pending-fetch.md).
 
 ## Options
 

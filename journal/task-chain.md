@@ -1,8 +1,8 @@
 # Tasks form a chain
 
 **Problem.** Servers and meters ordered tasks by two sequence numbers, which an older copy of the authority passes by signing. Its task could then raise the budget,
-end a pilot or readmit an address. The same weakness had defeated [two fixes for the retired receipt key](retired-key-covered-recovered-tasks.md), and
-[larger steps for restrictions](older-authority-copy-undid-restrictions.md) had leaked as much as the bug. Five tests of known issues showed these and the two related bugs below.
+end a pilot or readmit an address. The same weakness had defeated [two fixes for the retired receipt key](bugs/retired-key-covered-recovered-tasks.md), and
+[larger steps for restrictions](bugs/older-authority-copy-undid-restrictions.md) had leaked as much as the bug. Five tests of known issues showed these and the two related bugs below.
 
 ## Options for the link
 

@@ -27,7 +27,7 @@ fix multiplies each `c1` and hash by a fresh secret weight. Weights of 26 bits f
 Only a commitment for a fourth attempt lists a meter (`internal/server/shard/proof.go:48`). A dishonest meter stops at
 three, and so has nine unlisted attempts in every round. A faulty meter does the same: if a bit of its body flips before
 it signs, no mask fits, and the real prover abandons each attempt after the first seed. It pays for every round, and nobody
-learns of it. `docs/validity.md` says that failed attempts identify the meter, which is true of neither.
+learns of it. `docs/spec/validity.md` says that failed attempts identify the meter, which is true of neither.
 
 The smallest fix lists, at the seal, a meter that has used three attempts on a replica and has no receipt. A bad link costs
 only one attempt per replica. Reboots can cost three, so this is weaker evidence and needs its own kind, or several rounds.
@@ -52,7 +52,7 @@ erasure is weaker than the documents say:
   witness's age (`internal/meter/meter.go:210`). A breached coordinator can extend the hour to the daemon's watchdog of two hours.
   That wait should also run under `limitWitnessAge`.
 - Replacing a file does not overwrite its blocks. A witness discloses the home's group through the counts, and its noise,
-  which then no longer protects the other homes in that round's totals. `docs/validity.md` says "nothing about other homes".
+  which then no longer protects the other homes in that round's totals. `docs/spec/validity.md` says "nothing about other homes".
   It should say that reading the disk equals a stolen key for every round whose witness can be recovered.
 
 ### 5. Low: the ARMv7 binary branches on `u` and the keys
@@ -60,7 +60,7 @@ erasure is weaker than the documents say:
 Lattigo's conditional subtractions compile to conditional moves on amd64 and arm64, and to branches on ARMv7: 32 in each
 of its two NTT loops. They depend on `u` and `k`, which decrypt the upload, and not on the update or the slot. Each attempt repeats
 them. The reviewer knows no attack from 20 timings of whole steps. The portable ring should use the project's own butterflies,
-or `docs/cryptography.md` should state this for ARMv7 as a fact.
+or `docs/spec/cryptography.md` should state this for ARMv7 as a fact.
 
 ### 6. Note: a breached replica can exclude a meter, and accuse any
 
@@ -108,7 +108,7 @@ The reviewer's three tests are now regression tests.
 | 1 | `AreHeaderHashesValid` weights each entry with 26 fresh random bits, in every step of the bisection. A `c1` of more than 96 bits gets narrower weights and two passes. A batch of 64 took 2.8 to 3.1 ms instead of 1.5 to 1.6 ms on an overloaded machine, or 22 µs more per upload. | `TestHeaderHashErrorsCannotCancelInABatch`, `TestFullBatchOfTheLargestHeadersDoesNotOverflow` |
 | 2 | Each replica [judges the attempts at the seal](attribution.md#judging-attempts-at-the-seal). | `TestMeterThatAbandonsEveryPermittedAttemptIsListed`, `TestAbandonedAttemptsAreJudgedAtTheSeal` |
 | 3 | The decoder needs the key only modulo 2^26, and multiplies it in two limbs of 13 bits. That is exact for every key, so `Derive` needs no rule. | `TestKeysParallelToThePublicPolynomialDecryptExactly` |
-| 4 | Both clients remove temporary files at start. The waits for the key holder and the verifier run under `limitWitnessAge`. `docs/validity.md` counts a recovered witness as a stolen key. | `TestStartRemovesInterruptedWrites`, `TestStalledKeyHolderDoesNotKeepTheWitness` |
+| 4 | Both clients remove temporary files at start. The waits for the key holder and the verifier run under `limitWitnessAge`. `docs/spec/validity.md` counts a recovered witness as a stolen key. | `TestStartRemovesInterruptedWrites`, `TestStalledKeyHolderDoesNotKeepTheWitness` |
 | 5 | The portable ring has its own butterflies, on Lattigo's tables; the 32-byte multipliers of the matrix kernels would have cost a meter 256 KiB per ring. A product of degree 4,096 took 121 to 156 µs instead of 85 to 120 µs. Two conditional reductions of secrets in package `header` are now masks too. | The ARMv7 disassembly; `TestMultiplyMatchesPortableAndDefinition` |
 
 We compared every later check with the shard's, in search of another way to void a round, and found none:

@@ -16,7 +16,7 @@ computes the bound. Both fail with one repetition, and the second also with one 
 instead of 2^-60 from simulated ones, which raises the part of delta that an upload costs by about 3%.
 
 The table has three alternating runs of `scenarios/reference.toml` on one 32-core AMD EPYC virtual machine, which also runs all 40,000 meters. The later build
-also has the [encrypted counts](breached-replica-opened-thin-slots.md) and other fixes; their costs were not measured apart. Every released total was exact.
+also has the [encrypted counts](bugs/breached-replica-opened-thin-slots.md) and other fixes; their costs were not measured apart. Every released total was exact.
 
 | Commit | Round, s | CPU, s | Bytes per meter | Largest server, GB |
 |---|---|---|---|---|

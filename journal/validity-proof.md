@@ -39,7 +39,7 @@ The design was prototyped before it was built. Only the chosen row was measured;
 - **The wrong guess was that a proof for the smallest roster implies one for all.** The noise's sigma is not monotonic in the roster,
   because the clip norm steps up whenever the sigma would fall under 6.4. Existence is decided with a sigma of at least 9.6 and an upper
   bound on the clip norm, so that the policy check needs one roster.
-- **The body wraps** if it is sized for honest meters alone; see [room-for-stolen-keys.md](room-for-stolen-keys.md).
+- **The body wraps** if it is sized for honest meters alone; see [room-for-stolen-keys.md](bugs/room-for-stolen-keys.md).
 - **The truncation of honest noise** is charged to delta by a tighter argument than the design's; see [flooding.md](flooding.md).
 
 [proof-speed.md](proof-speed.md) has the tuning, and [upload-proof-review.md](upload-proof-review.md) the review.

@@ -1,6 +1,6 @@
 # Is the wire specification enough to write a client?
 
-A meter vendor gets `docs/wire*` and `testdata/vectors/`, not the Go code. To test that this suffices, a
+A meter vendor gets `docs/spec/wire*` and `testdata/vectors/`, not the Go code. To test that this suffices, a
 model wrote `clients/typescript` from the specification alone: those pages, the pages that they link to,
 and the vectors. It opened no Go source until the client passed the vectors, and then only tests and the
 test cluster, with the godoc of the authority, identity, schedule and local cluster APIs.

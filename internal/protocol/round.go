@@ -1,6 +1,6 @@
 // Package protocol defines the messages that meters and servers exchange, what each signature
 // covers, and the checks that a receiver applies. It performs no I/O and holds no secret, so servers
-// and meters run the same checks. docs/protocol.md explains why each check exists.
+// and meters run the same checks. docs/spec/protocol.md explains why each check exists.
 package protocol
 
 import (

@@ -3,7 +3,7 @@
 // Call [Bootstrap] once for each member of a new group. Then call [Open] at every start, pass inbound
 // peer connections to [Node.ServeConn], and submit commands to any replica with [Node.Propose].
 // A replica may come back with an old, empty or damaged disk: it catches up before it counts.
-// docs/replication.md states what is tolerated.
+// docs/spec/replication.md states what is tolerated.
 package replica
 
 import (

@@ -1,4 +1,4 @@
-"""Injects random faults that docs/replication.md says are tolerated. Usage: random_faults.py PORT SEED SECONDS [REPLICA_COUNT]
+"""Injects random faults that docs/spec/replication.md says are tolerated. Usage: random_faults.py PORT SEED SECONDS [REPLICA_COUNT]
 
 Eight meters are dishonest, and 40 have a flapping link. No round may be refused for lost state.
 SHARD_COUNT is 2 by default. GROUP_SIZES overrides the meters per slot, and MAX_GAP_SECONDS the longest time between faults."""

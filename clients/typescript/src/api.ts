@@ -1,4 +1,4 @@
-// The routes that a contributor uses before its upload (docs/wire/http.md).
+// The routes that a contributor uses before its upload (docs/spec/wire/http.md).
 import { setTimeout as sleep } from "node:timers/promises";
 import { checkAnnouncement } from "./checks.js";
 import { decodeMessage, type Codec } from "./encoding.js";

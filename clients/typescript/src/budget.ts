@@ -1,4 +1,4 @@
-// Privacy accounting (docs/wire/meter.md, "Budget").
+// Privacy accounting (docs/spec/wire/meter.md, "Budget").
 import { checkCondition } from "./errors.js";
 import type { Policy } from "./messages.js";
 import {

@@ -1,4 +1,4 @@
-// The mandatory checks (docs/wire/meter.md, "Checks"). Each throws a ValidationError.
+// The mandatory checks (docs/spec/wire/meter.md, "Checks"). Each throws a ValidationError.
 import { computeBudget, computeCost, computeFailureBudget, computeFailureCost } from "./budget.js";
 import {
   computeHash,
@@ -111,7 +111,7 @@ export function checkTaskSuccession(task: Task, stored: Task): void {
   );
 }
 
-/** The rule of docs/wire/chain.md, for a `task` that has a chain. */
+/** The rule of docs/spec/wire/chain.md, for a `task` that has a chain. */
 function isDescendant(task: Task, stored: Task): boolean {
   const storedId = computeTaskId(stored);
   const hasChain = getPolicyVersion(stored.policy) >= 5;

@@ -1,4 +1,4 @@
-// ElGamal encryption of the noised counts, with its range proof (docs/wire/counts.md).
+// ElGamal encryption of the noised counts, with its range proof (docs/spec/wire/counts.md).
 import { pippenger } from "@noble/curves/abstract/curve.js";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToNumberLE, numberToBytesLE } from "@noble/curves/utils.js";

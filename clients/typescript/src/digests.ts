@@ -1,4 +1,4 @@
-// Domain-separated hashes (docs/wire.md and docs/wire/messages.md).
+// Domain-separated hashes (docs/spec/wire.md and docs/spec/wire/messages.md).
 import { createHash } from "node:crypto";
 import { u32, u64 } from "./encoding.js";
 import {

@@ -1,4 +1,4 @@
-// The binary encoding (docs/wire.md). A codec describes a type once, for both directions.
+// The binary encoding (docs/spec/wire.md). A codec describes a type once, for both directions.
 import { checkCondition, checkRange } from "./errors.js";
 
 export class Reader {

@@ -1,4 +1,4 @@
-// Noise and encryption (docs/wire/encryption.md). Sampling is separate from the deterministic
+// Noise and encryption (docs/spec/wire/encryption.md). Sampling is separate from the deterministic
 // computation, so that the test vectors can supply the randomness.
 import { randomInt } from "node:crypto";
 import { mod } from "@noble/curves/abstract/modular.js";

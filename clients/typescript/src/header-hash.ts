@@ -1,4 +1,4 @@
-// The Pedersen hash of c1 in ristretto255 (docs/wire/encryption.md).
+// The Pedersen hash of c1 in ristretto255 (docs/spec/wire/encryption.md).
 import { pippenger } from "@noble/curves/abstract/curve.js";
 import { ristretto255, ristretto255_hasher } from "@noble/curves/ed25519.js";
 import { computeSha512, encodeLabel } from "./digests.js";

@@ -1,4 +1,4 @@
-// Revoked certificates and retired receipt keys (docs/wire/keyring.md).
+// Revoked certificates and retired receipt keys (docs/spec/wire/keyring.md).
 import type { X509Certificate } from "node:crypto";
 import { isDeepStrictEqual } from "node:util";
 import { computeHash } from "./digests.js";

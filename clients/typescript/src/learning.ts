@@ -1,4 +1,4 @@
-// Recipe, models, public data and quantization (docs/wire/learning.md).
+// Recipe, models, public data and quantization (docs/spec/wire/learning.md).
 import {
   bool,
   bytes,

@@ -1,4 +1,4 @@
-// A contributor's messages (docs/wire/messages.md). Each name is both a codec and its decoded type.
+// A contributor's messages (docs/spec/wire/messages.md). Each name is both a codec and its decoded type.
 import {
   bool,
   bytes,

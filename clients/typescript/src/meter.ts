@@ -1,4 +1,4 @@
-// The steps of a round (docs/wire/meter.md, "A round").
+// The steps of a round (docs/spec/wire/meter.md, "A round").
 import { randomBytes } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Api, isBefore } from "./api.js";

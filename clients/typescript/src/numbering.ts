@@ -1,4 +1,4 @@
-// The time and the draw of a round number (docs/wire/messages.md, "Round numbers").
+// The time and the draw of a round number (docs/spec/wire/messages.md, "Round numbers").
 import type { Policy } from "./messages.js";
 
 const DRAW_INDEX_COUNT = 8n;

@@ -1,4 +1,4 @@
-// Little-endian bit packing (docs/wire/encryption.md).
+// Little-endian bit packing (docs/spec/wire/encryption.md).
 
 /** The specification's `bitlen`, for a positive `value`. */
 export function countBits(value: bigint): number {

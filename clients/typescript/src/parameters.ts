@@ -1,4 +1,4 @@
-// Derivation of the encryption parameters (docs/wire/encryption.md). The order of floating-point
+// Derivation of the encryption parameters (docs/spec/wire/encryption.md). The order of floating-point
 // operations is part of the specification.
 import { checkPrimeSync } from "node:crypto";
 import { checkCondition, checkRange } from "./errors.js";

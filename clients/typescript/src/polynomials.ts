@@ -1,4 +1,4 @@
-// Negacyclic products and the public polynomials (docs/wire/encryption.md).
+// Negacyclic products and the public polynomials (docs/spec/wire/encryption.md).
 import { invert, mod } from "@noble/curves/abstract/modular.js";
 import { bytesToNumberLE, numberToBytesLE } from "@noble/curves/utils.js";
 import { computeHash } from "./digests.js";

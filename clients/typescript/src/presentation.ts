@@ -1,4 +1,4 @@
-// Presenting a receipt until its round ends (docs/wire/http.md, "Presenting a receipt").
+// Presenting a receipt until its round ends (docs/spec/wire/http.md, "Presenting a receipt").
 import { randomInt } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 import { listAllowedAddresses } from "./api.js";

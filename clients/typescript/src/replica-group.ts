@@ -1,4 +1,4 @@
-// Retries and failover within one group of replicas (docs/wire/http.md, "Retries").
+// Retries and failover within one group of replicas (docs/spec/wire/http.md, "Retries").
 import { randomInt } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 import { ValidationError } from "./errors.js";

@@ -1,4 +1,4 @@
-// Sampled rounds (docs/wire/messages.md, "Sortition", and docs/wire/meter.md, "Sampled tasks").
+// Sampled rounds (docs/spec/wire/messages.md, "Sortition", and docs/spec/wire/meter.md, "Sampled tasks").
 import { randomInt } from "node:crypto";
 import { computeHash } from "./digests.js";
 import { u32 } from "./encoding.js";

@@ -1,4 +1,4 @@
-// Shard assignment, role draws and key-holder quorums (docs/wire/messages.md).
+// Shard assignment, role draws and key-holder quorums (docs/spec/wire/messages.md).
 import { computeSha256, type RoundContext } from "./digests.js";
 import { u32 } from "./encoding.js";
 import { checkCondition, checkRange } from "./errors.js";

@@ -1,4 +1,4 @@
-// The state directory (docs/wire/meter.md, "Durable state"). Only one process may use it at a time.
+// The state directory (docs/spec/wire/meter.md, "Durable state"). Only one process may use it at a time.
 import { randomBytes } from "node:crypto";
 import {
   closeSync,

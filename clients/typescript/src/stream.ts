@@ -1,4 +1,4 @@
-// The specification's `stream` and `uniform` (docs/wire/encryption.md, "Public polynomials").
+// The specification's `stream` and `uniform` (docs/spec/wire/encryption.md, "Public polynomials").
 import { createCipheriv, type Cipher } from "node:crypto";
 import { countBits } from "./packing.js";
 

@@ -1,4 +1,4 @@
-// One HTTPS request, and the classification of its failures (docs/wire/http.md).
+// One HTTPS request, and the classification of its failures (docs/spec/wire/http.md).
 import { X509Certificate } from "node:crypto";
 import type { ClientRequest } from "node:http";
 import { Agent, request } from "node:https";

@@ -1,4 +1,4 @@
-// Delivery of the saved upload with its proof (docs/wire/http.md, "Uploads").
+// Delivery of the saved upload with its proof (docs/spec/wire/http.md, "Uploads").
 import type { Api } from "./api.js";
 import { checkReceipt } from "./checks.js";
 import { computePartition } from "./sortition.js";

@@ -3,7 +3,7 @@
 //
 // The counts are encrypted with exponential ElGamal on edwards25519, under one committee key per slot. Call
 // [NewStatement] once per round, then [Statement.VerifyBatch] and [Add]. Meters encrypt with package prover,
-// and key holders use package countkey. docs/counts.md explains the construction, and docs/wire/counts.md specifies the proof.
+// and key holders use package countkey. docs/spec/counts.md explains the construction, and docs/spec/wire/counts.md specifies the proof.
 package counts
 
 import (

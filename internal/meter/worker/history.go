@@ -19,7 +19,7 @@ const (
 	maxUnusedSeriesCount = 3
 )
 
-// history is the stored hours of a home. docs/storage.md has its format.
+// history is the stored hours of a home. docs/spec/storage.md has its format.
 //
 // Hours that were read with other settings may be wrong, so they are not used. But the new settings may be the
 // wrong ones, so they are not deleted either.

@@ -67,7 +67,7 @@ func CheckRange[T cmp.Ordered](name string, value, low, high T) error {
 }
 
 // computeProofKeyLimit returns the most stolen keys for which the chance that an invalid upload passes is below 2^-20 per
-// task. docs/validity.md derives the limit.
+// task. docs/spec/validity.md derives the limit.
 func (p *Policy) computeProofKeyLimit() int {
 	const maxAttemptCount, attemptsPerReplica, maxReplicaCount = 4_100_000, 4, 5
 	return maxAttemptCount / (attemptsPerReplica * maxReplicaCount) / max(1, p.MaxParticipations)

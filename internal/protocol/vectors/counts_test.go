@@ -52,7 +52,7 @@ func generateCounts(t *testing.T) object {
 	return object{"cases": cases}
 }
 
-// computeFirstPoint returns R of the first attempt, by docs/wire/counts.md.
+// computeFirstPoint returns R of the first attempt, by docs/spec/wire/counts.md.
 func computeFirstPoint(seed, statement, context wire.Digest, noisedCounts []int32) []byte {
 	stream := keystream.New(wire.Hash("count prover", &seed, &statement, &context, wire.Func(func(c *wire.Codec) {
 		for index := range noisedCounts {

@@ -16,7 +16,7 @@ import (
 	"blindcohort/internal/protocol/wire"
 )
 
-// This file is a direct transcription of docs/wire/proof.md, without any transform. It shares none
+// This file is a direct transcription of docs/spec/wire/proof.md, without any transform. It shares none
 // of the product's arithmetic.
 
 const (

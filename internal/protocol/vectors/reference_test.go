@@ -15,7 +15,7 @@ import (
 	"blindcohort/internal/protocol/wire"
 )
 
-// This file is a direct transcription of docs/wire/encryption.md. It takes the parameters from the
+// This file is a direct transcription of docs/spec/wire/encryption.md. It takes the parameters from the
 // product and shares none of its arithmetic.
 
 const (

@@ -48,7 +48,7 @@ func TestVectors(t *testing.T) {
 			requireNoError(t, err)
 			if !bytes.Equal(actual, expected) {
 				offset := countCommonPrefix(actual, expected)
-				t.Errorf("%s differs from the product at line %d; if the change is deliberate, revise docs/wire and run this test with -update",
+				t.Errorf("%s differs from the product at line %d; if the change is deliberate, revise docs/spec/wire and run this test with -update",
 					path, bytes.Count(expected[:offset], []byte("\n"))+1)
 			}
 		})

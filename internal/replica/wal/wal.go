@@ -6,7 +6,7 @@
 //
 //	CRC32C of the rest (4) | header size (4) | payload size (4) | header | payload
 //
-// docs/replication.md specifies the headers.
+// docs/spec/replication.md specifies the headers.
 package wal
 
 import (

@@ -244,7 +244,7 @@ func TestOtherFormatVersionIsRefusedNotRepaired(t *testing.T) {
 	}
 }
 
-// The vector is the example in docs/replication.md.
+// The vector is the example in docs/spec/replication.md.
 func TestEntryRecordFormat(t *testing.T) {
 	const expected = "300defd40000002b00000002030100000000000000020000000000000003000000000000000400000000000000050000000002ad4864286869"
 	entry := core.Entry{Position: core.Position{Term: 2, Index: 3}, Request: core.RequestID{Incarnation: 4, Sequence: 5}, Size: 2}

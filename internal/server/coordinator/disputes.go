@@ -21,7 +21,7 @@ func (d *dispute) Code(c *wire.Codec) {
 }
 
 // suspicionThreshold is how many members must dispute a deal before its dealer is suspected. One stolen key
-// then makes nobody a suspect, and dealers that stay below it cannot stall a round; see docs/deals.md.
+// then makes nobody a suspect, and dealers that stay below it cannot stall a round; see docs/spec/deals.md.
 const suspicionThreshold = 2
 
 // addDispute is a complaint without proof. It also lists the dealer as suspected.

@@ -19,7 +19,7 @@ import (
 	"blindcohort/learner"
 )
 
-// How much the history keeps; docs/history.md states the same figures.
+// How much the history keeps; docs/spec/history.md states the same figures.
 const (
 	smallBodySize      = 1024
 	bodyPrefixSize     = 32

@@ -50,7 +50,7 @@ func TestExamplesUseEveryFaultValue(t *testing.T) {
 }
 
 func TestEveryKeyHasExampleAndReference(t *testing.T) {
-	reference, err := os.ReadFile(filepath.Join(repositoryRoot, "docs", "scenarios.md"))
+	reference, err := os.ReadFile(filepath.Join(repositoryRoot, "docs", "spec", "scenarios.md"))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -75,7 +75,7 @@ func TestEveryKeyHasExampleAndReference(t *testing.T) {
 			t.Errorf("no scenario sets %s", joinPath(path[0], path[1]))
 		}
 		if !strings.Contains(string(reference), "`"+path[1]) {
-			t.Errorf("docs/scenarios.md omits %s", joinPath(path[0], path[1]))
+			t.Errorf("docs/spec/scenarios.md omits %s", joinPath(path[0], path[1]))
 		}
 	}
 }

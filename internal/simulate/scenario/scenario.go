@@ -2,7 +2,7 @@
 // simulation: a fleet, its traffic, its faults and the pass criteria.
 //
 // Call [Load] or [Parse]. The result has every default filled in.
-// docs/scenarios.md is the key reference.
+// docs/spec/scenarios.md is the key reference.
 package scenario
 
 import (

@@ -150,7 +150,7 @@ func (c *typeScriptClient) runRound(ctx context.Context, arguments ...string) ([
 	return output, summary
 }
 
-// checkReceiptFile verifies a receipt file as docs/wire/messages.md specifies it.
+// checkReceiptFile verifies a receipt file as docs/spec/wire/messages.md specifies it.
 func (c *typeScriptClient) checkReceiptFile(path string, summary control.RoundSummary) {
 	c.t.Helper()
 	content, err := os.ReadFile(path)

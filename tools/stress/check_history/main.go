@@ -1,9 +1,9 @@
-// Command check_history checks a blindcohort history (docs/history.md) against the five promises.
+// Command check_history checks a blindcohort history (docs/spec/history.md) against the five promises.
 //
 //	check_history [-verbose] HISTORY_DIRECTORY [SERVER_DIRECTORY ...]
 //
 // If HISTORY_DIRECTORY has the coordinator's status as status.json, it must list no honest meter as faulty.
-// It imports only the standard library, and decodes messages from docs/wire/messages.md. Every file under
+// It imports only the standard library, and decodes messages from docs/spec/wire/messages.md. Every file under
 // a SERVER_DIRECTORY is searched for the recorded plaintexts. The exit status is 1 after any violation.
 package main
 

@@ -1,5 +1,5 @@
 // Command stressfleet runs free-running meters against a cluster and writes a history in the format of
-// docs/history.md. Unlike the simulator it never steers the cluster. It stops on SIGTERM.
+// docs/spec/history.md. Unlike the simulator it never steers the cluster. It stops on SIGTERM.
 //
 // It imports the product's internal packages, so build.sh copies it into a clone.
 package main
@@ -43,7 +43,7 @@ import (
 	"blindcohort/learner"
 )
 
-const maxCommitmentSize = 5120 // bytes, including the record; see docs/wire/messages.md
+const maxCommitmentSize = 5120 // bytes, including the record; see docs/spec/wire/messages.md
 
 var (
 	clusterDirectory = flag.String("cluster", "", "cluster directory")

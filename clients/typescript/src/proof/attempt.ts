@@ -1,4 +1,4 @@
-// One attempt, which answers one seed per step (docs/wire/proof.md). Two answers disclose the update.
+// One attempt, which answers one seed per step (docs/spec/wire/proof.md). Two answers disclose the update.
 import { randomBytes } from "node:crypto";
 import { computeHash, computeSha256 } from "../digests.js";
 import {

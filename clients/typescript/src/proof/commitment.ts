@@ -1,4 +1,4 @@
-// The commitment to the witness, and its openings (docs/wire/proof.md, "Commitment" and "Columns").
+// The commitment to the witness, and its openings (docs/spec/wire/proof.md, "Commitment" and "Columns").
 import { blake3 } from "@noble/hashes/blake3.js";
 import { computeHash } from "../digests.js";
 import { packValues } from "../packing.js";

@@ -1,4 +1,4 @@
-// Arithmetic modulo p (docs/wire/proof.md, "Field"). An element is a number in [0, p). Every
+// Arithmetic modulo p (docs/spec/wire/proof.md, "Field"). An element is a number in [0, p). Every
 // intermediate value is an integer below 2^53, so binary64 holds it exactly.
 import { invert, pow } from "@noble/curves/abstract/modular.js";
 

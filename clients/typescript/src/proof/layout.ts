@@ -1,4 +1,4 @@
-// The proof's parameters, and the index of every entry of the witness (docs/wire/proof.md,
+// The proof's parameters, and the index of every entry of the witness (docs/spec/wire/proof.md,
 // "Parameters" and "Witness"). The order of floating-point operations is part of the specification.
 import { checkRange } from "../errors.js";
 import { countBits } from "../packing.js";

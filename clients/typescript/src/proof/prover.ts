@@ -1,4 +1,4 @@
-// The computation of each step of an attempt (docs/wire/proof.md). These functions keep no state:
+// The computation of each step of an attempt (docs/spec/wire/proof.md). These functions keep no state:
 // `Attempt` enforces that each of them gets only one seed.
 import { computeHash } from "../digests.js";
 import { packValues } from "../packing.js";

@@ -1,4 +1,4 @@
-// The residuals, an affine function of the entries (docs/wire/proof.md, "Residuals"). They are described
+// The residuals, an affine function of the entries (docs/spec/wire/proof.md, "Residuals"). They are described
 // once, and the description gives both their values and their contribution to `linear`.
 import { mod } from "@noble/curves/abstract/modular.js";
 import { SLOT_KEY_STRIDE } from "../encryption.js";

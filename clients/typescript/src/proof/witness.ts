@@ -1,4 +1,4 @@
-// The witness (docs/wire/proof.md, "Witness").
+// The witness (docs/spec/wire/proof.md, "Witness").
 import { mod } from "@noble/curves/abstract/modular.js";
 import { computeScaledMessage, type Plaintext, type UploadRandomness } from "../encryption.js";
 import { CANARY_COUNT } from "../parameters.js";

@@ -8,7 +8,7 @@ import (
 	"blindcohort/internal/crypto/lattice/validity"
 )
 
-// These are the figures of docs/validity.md. TestSoundnessErrorIsBelowItsBound checks the error of one attempt.
+// These are the figures of docs/spec/validity.md. TestSoundnessErrorIsBelowItsBound checks the error of one attempt.
 func TestSoundnessErrorOfATaskIsBelowItsBound(t *testing.T) {
 	const (
 		stolenKeyCount, replicaCount, maxParticipations = 500, 3, 32

@@ -16,7 +16,7 @@
 // each seed with [GenerateSeed], discloses it only after it has stored the message before it, and
 // never replaces a stored message or seed. It must also enforce [MaxAttemptCount].
 //
-// docs/validity.md has the statement and the arguments, and docs/wire/proof.md the formats.
+// docs/spec/validity.md has the statement and the arguments, and docs/spec/wire/proof.md the formats.
 package validity
 
 import (

@@ -124,7 +124,7 @@ func TestSizeExplainsRefusalsAndWarnings(t *testing.T) {
 	}
 }
 
-// docs/validity.md states these figures.
+// docs/spec/validity.md states these figures.
 func TestLargestSlotOfValidUpload(t *testing.T) {
 	for _, test := range []struct {
 		fleetSize, onlineCount, stolenKeyBound, rosterSize int

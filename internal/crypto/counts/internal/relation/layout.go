@@ -1,5 +1,5 @@
 // Package relation has what the prover and the verifier of the count proof share: the digits of a count, the
-// encoding and the challenges. Symbols are those of docs/wire/counts.md.
+// encoding and the challenges. Symbols are those of docs/spec/wire/counts.md.
 package relation
 
 import (

@@ -1,5 +1,5 @@
 // Package dealproof verifies a member's share of a deal, and holds the arithmetic that the dealer has
-// in common with the verifier. docs/deals.md specifies the proof.
+// in common with the verifier. docs/spec/deals.md specifies the proof.
 //
 // Shares are secret. No branch and no address depends on a valid one, and every copy is erased.
 package dealproof

@@ -57,7 +57,7 @@ type ProjectionSet struct {
 	HonestBound int64 // a mask is uniform in [-Limit - HonestBound, Limit + HonestBound)
 }
 
-// DealLayout holds the dimensions and bounds of a proved deal, which docs/deals.md explains.
+// DealLayout holds the dimensions and bounds of a proved deal, which docs/spec/deals.md explains.
 //
 // A share has a witness and masks. The witness is s, the flooding, its high digits, and the roots of the
 // squares that add up to each bound's slack. The proof is about entries: the witness with e in the

@@ -8,7 +8,7 @@ import (
 	"blindcohort/internal/protocol/wire"
 )
 
-// The soundness argument of docs/deals.md needs these inequalities for every supported header.
+// The soundness argument of docs/spec/deals.md needs these inequalities for every supported header.
 func TestDealBoundsHoldForEveryHeader(t *testing.T) {
 	var layoutCount int
 	var maxWrapRatio, maxFloodingRatio float64

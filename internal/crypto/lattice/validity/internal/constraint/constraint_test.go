@@ -65,7 +65,7 @@ func TestLiftErrorIsBelowItsBound(t *testing.T) {
 	}
 }
 
-// These are the inequalities of docs/validity.md.
+// These are the inequalities of docs/spec/validity.md.
 func TestSoundnessErrorIsBelowItsBound(t *testing.T) {
 	// By the Berry-Esseen theorem, for rows of the norm 7.7 * ProjectionLimit.
 	if probability := (4/math.Sqrt(2*math.Pi) + 4*0.56) / 7.7; probability > 0.5 {
