@@ -152,7 +152,7 @@ func (m *Meter) restoreStatement(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", errNoProof, err)
 	}
-	key, err := m.fetchKey(ctx, round)
+	key, err := m.fetchKey(ctx, round, 0)
 	if protocol.GetCode(err) == protocol.Closed {
 		return errNoProof // only the answer to the record says whether the round includes the upload
 	} else if err != nil {

@@ -65,5 +65,12 @@ func (d ConnectionDeferral) GetDelay() time.Duration {
 	return min(time.Duration(max(binary.BigEndian.Uint32(d[1:]), 1))*time.Millisecond, MaxReturnDelay)
 }
 
-// FailoverTime is the time after its last byte within which a meter leaves a silent replica and reaches another.
-const FailoverTime = 8 * time.Second
+const (
+	// SilenceTimeout is the time after its last byte within which a meter abandons a failed connection and opens another.
+	SilenceTimeout = 2*QueueSignalInterval + 2*time.Second
+	// FailoverTime is SilenceTimeout for all meters of a silent replica, of which some are in held requests.
+	FailoverTime = 8 * time.Second
+	// AllowanceHeader is the request header with the seconds that a meter may need to download and use the round key. Without
+	// it, a phase that is about to close allows for a slow link.
+	AllowanceHeader = "Allowance-Seconds"
+)

@@ -29,6 +29,8 @@ type Request struct {
 	Wait time.Duration
 	// IsUrgent keeps [Session.Poll] at its shortest Wait, so that it leaves a silent replica within about [protocol.FailoverTime].
 	IsUrgent bool
+	// Allowance, unless zero, is sent as [protocol.AllowanceHeader].
+	Allowance time.Duration
 	// IsSignaled says that the server sends an interim response every [protocol.SignalInterval], so that
 	// silence means failure sooner than it otherwise does.
 	IsSignaled bool
@@ -167,6 +169,9 @@ func (c *Client) EstimateTransferTime(size int) time.Duration {
 	}
 	return c.computeTimeoutMargin(size)
 }
+
+// HasRate reports whether [Client.EstimateTransferTime] has a measurement.
+func (c *Client) HasRate() bool { return c.isRateCurrent.Load() }
 
 // ExpireRate makes [Client.EstimateTransferTime] ignore the downloads so far. Timeouts still allow for their rate.
 func (c *Client) ExpireRate() { c.isRateCurrent.Store(false) }

@@ -188,6 +188,9 @@ func formatHeader(request *Request) []byte {
 	if request.IsResend {
 		header = append(header, protocol.ResendHeader+": 1\r\n"...)
 	}
+	if request.Allowance > 0 {
+		header = fmt.Appendf(header, "%s: %d\r\n", protocol.AllowanceHeader, (request.Allowance+time.Second-1)/time.Second)
+	}
 	if request.NeedsDate {
 		header = append(header, "Prefer: date\r\n"...)
 	}

@@ -200,6 +200,6 @@ func (b *Board) serveRoundKey(ctx context.Context, call *Call) error {
 	if deadline := current.directive.KeyDeadlineUnixNano; deadline != 0 && time.Now().UnixNano() >= deadline {
 		return protocol.Errorf(protocol.Unavailable, "round %v accepts no further meters: three quarters of its share_lifetime have passed", uploading.Round)
 	}
-	call.getProgress().ExtendTimeout(time.Duration(len(current.roundKey.body)) * time.Second / minDownloadRate)
+	call.allowForDownload(len(current.roundKey.body))
 	return b.serveDownload(ctx, call, current.roundKey)
 }

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"net"
 	"slices"
 	"sync"
@@ -18,6 +19,8 @@ const (
 	closedTimeout = 2 * time.Second
 	// minDownloadRate is in bytes per second. Buffers on the path can hide a slow download of the round key.
 	minDownloadRate = 2 << 10
+	// maxDrainTime is how long acknowledgments count after the last byte. It suffices for a full send buffer at minDownloadRate.
+	maxDrainTime = maxUnsentSize / minDownloadRate * time.Second
 	// minPruneLength keeps a small table from being pruned at every addition.
 	minPruneLength = 1024
 )
@@ -66,13 +69,13 @@ func (p *Progress) hasTimedOutAt(now int64) bool {
 	switch {
 	case closeTime != nil && !p.isCharged.Load():
 		return now >= *closeTime+int64(closedTimeout)
-	case now < p.transferTime.Load()+int64(protocol.FailoverTime)+p.allowance.Load():
+	case now < p.transferTime.Load()+int64(protocol.SilenceTimeout)+p.allowance.Load():
 		return false
-	case closeTime != nil || p.isSilent.Load():
+	case closeTime != nil || p.isSilent.Load() || now >= p.transferTime.Load()+int64(maxDrainTime):
 		return true
 	}
 	// The kernel may still be delivering a response over a slow link.
-	if silence := p.measureSilence(p.socket); silence > 0 && silence < protocol.FailoverTime {
+	if silence := p.measureSilence(p.socket); silence > 0 && silence < protocol.SilenceTimeout {
 		return false
 	}
 	p.isSilent.Store(true)
@@ -128,6 +131,12 @@ func (c *Call) getProgress() *Progress {
 		return conn.progress
 	}
 	return newProgress(nil)
+}
+
+// allowForDownload extends the timeout of a meter that receives size bytes, by at most the time that it has asked for.
+func (c *Call) allowForDownload(size int) {
+	allowance := time.Duration(size) * time.Second / minDownloadRate
+	c.getProgress().ExtendTimeout(min(allowance, cmp.Or(c.parseDuration(protocol.AllowanceHeader, time.Second), allowance)))
 }
 
 // SetTarget records that the call's meter has no work before target.

@@ -26,6 +26,11 @@ func (s *testServer) measurePendingTimes() (checkInTime, uploadTime time.Duratio
 func TestMeterIsPendingUntilItTimesOut(t *testing.T) {
 	bundle := client.Request{Route: protocol.RouteBundle, Arguments: []any{0}}
 	key := client.Request{Route: protocol.RouteRoundKey, Arguments: []any{testRound}}
+	withAllowance := func(allowance time.Duration) client.Request {
+		request := key
+		request.Allowance = allowance
+		return request
+	}
 	newPoll := func(round protocol.RoundID, phase protocol.Phase) client.Request {
 		return client.Request{Route: protocol.RouteAnnouncement, Arguments: []any{round, phase}}
 	}
@@ -36,14 +41,16 @@ func TestMeterIsPendingUntilItTimesOut(t *testing.T) {
 		isClosed                      bool
 		checkInSeconds, uploadSeconds float64
 	}{
-		"a silent connection":      {[]client.Request{bundle}, false, 8, 8},
+		"a silent connection":      {[]client.Request{bundle}, false, 6, 6},
 		"a closed connection":      {[]client.Request{bundle}, true, 2, 2},
-		"a check-in":               {[]client.Request{bundle, checkIn}, false, 0, 8},
-		"a poll for the uploads":   {[]client.Request{newPoll(testRound, protocol.PhaseUpload)}, false, 0, 8},
+		"a check-in":               {[]client.Request{bundle, checkIn}, false, 0, 6},
+		"a poll for the uploads":   {[]client.Request{newPoll(testRound, protocol.PhaseUpload)}, false, 0, 6},
 		"a poll for another round": {[]client.Request{newPoll(testRound+1, protocol.PhaseIdle)}, false, 0, 0},
-		"a key of 20 KiB":          {[]client.Request{checkIn, key}, false, 0, 18},
+		"a key of 20 KiB":          {[]client.Request{checkIn, key}, false, 0, 16},
+		"a fast meter's key":       {[]client.Request{checkIn, withAllowance(time.Millisecond)}, false, 0, 7},
+		"an excessive allowance":   {[]client.Request{checkIn, withAllowance(time.Hour)}, false, 0, 16},
 		"a close after the key":    {[]client.Request{checkIn, key}, true, 0, 2},
-		"a request after the key":  {[]client.Request{checkIn, key, bundle}, false, 0, 8},
+		"a request after the key":  {[]client.Request{checkIn, key, bundle}, false, 0, 6},
 		"a record":                 {[]client.Request{checkIn, record}, false, 0, 0}, // the shard counts it
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -83,8 +90,8 @@ func TestCheckInThatWaitsForStorageIsPending(t *testing.T) {
 		go func() {
 			_, _ = session.Try(t.Context(), client.Request{Route: protocol.RouteCheckIn, Arguments: []any{testRound}})
 		}()
-		if checkInTime, _ := s.measurePendingTimes(); checkInTime != 28*time.Second {
-			t.Errorf("the check-in is pending for %v, expected 28s", checkInTime)
+		if checkInTime, _ := s.measurePendingTimes(); checkInTime != 26*time.Second {
+			t.Errorf("the check-in is pending for %v, expected 26s", checkInTime)
 		}
 	})
 }
@@ -106,11 +113,12 @@ func TestTimeoutOfAConnection(t *testing.T) {
 		edit     func(*Progress)
 		expected time.Duration
 	}{
-		"a charged meter closes it": {func(p *Progress) { p.isCharged.Store(true); p.recordClose() }, 8 * time.Second},
+		"a charged meter closes it": {func(p *Progress) { p.isCharged.Store(true); p.recordClose() }, 6 * time.Second},
+		"a response never ends":     {func(p *Progress) { p.measureSilence = func(net.Conn) time.Duration { return time.Second } }, 32 * time.Second},
 		"a response is acknowledged for 20 s": {func(p *Progress) {
 			endTime := time.Now().Add(20 * time.Second)
 			p.measureSilence = func(net.Conn) time.Duration { return max(time.Since(endTime), time.Millisecond) }
-		}, 28 * time.Second},
+		}, 26 * time.Second},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			progress, startTime := newProgress(nil), time.Now()

@@ -36,8 +36,8 @@ func TestSilentMeterStopsCountingAsActive(t *testing.T) {
 	for step := range uploadtest.CiphertextStep {
 		runUploadRound(t, func(r *uploadRound) {
 			r.startAttempt(step)
-			time.Sleep(protocol.FailoverTime) // virtual
-			r.expectActiveCount(0, "8 s after the last request")
+			time.Sleep(protocol.SilenceTimeout) // virtual
+			r.expectActiveCount(0, "6 s after the last request")
 		})
 	}
 }
@@ -47,7 +47,7 @@ func TestMeterIsActiveUntilItRetries(t *testing.T) {
 		a := r.startAttempt(uploadtest.ProjectionsStep)
 		r.check(a.SendPolynomialHash())
 		r.ServeRequest(0, new(a.NewCiphertextRequest(0)), 100)
-		time.Sleep(protocol.FailoverTime - time.Second) // virtual
+		time.Sleep(protocol.SilenceTimeout - time.Second) // virtual
 		r.expectActiveCount(1, "after an interrupted transfer")
 	})
 }
@@ -66,7 +66,7 @@ func TestLongQueueDefersOnlyVerifiedRecordsOfNewUploads(t *testing.T) {
 		r.expectError(forged.SendRecord(), protocol.Unauthorized, "not signed")
 		r.expectActiveCount(0, "after a forged record")
 		r.expectError(a.SendRecord(), protocol.Overloaded, "too many uploads")
-		time.Sleep(protocol.FailoverTime) // virtual
+		time.Sleep(protocol.SilenceTimeout) // virtual
 		r.expectActiveCount(1, "within the timeout after the return time")
 	})
 }
