@@ -199,7 +199,7 @@ func computeProjection(values []int32) (rows projection, squaredNorms [4]float64
 func decodePolicy(task []byte) policy {
 	const recipeOffset = 1 + 12 + 32
 	skipString := func(offset int) int { return offset + 4 + int(bigEndian.Uint32(task[offset:])) }
-	termsOffset := skipString(skipString(skipString(recipeOffset+1))+8) + 36 // kind, name, two counts, parameters, nine numbers
+	termsOffset := skipString(skipString(skipString(recipeOffset+1))+8) + 37 // kind, name, two counts, parameters, nine numbers, a flag
 	termsEnd := termsOffset + 32 + 24 + 32 + 8 + 8 + 8                       // after the draw interval
 	policySize := termsEnd + 4 + 4 + 8 + 4                                   // the fields of load profiles and of sampling
 	if !ed25519.Verify(authorityKey, computeDigest("policy", task[:policySize]), task[policySize:policySize+64]) {
