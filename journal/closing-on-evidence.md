@@ -3,7 +3,7 @@
 ## Problem
 
 The [earlier rules](closing-rules.md) knew how many meters were missing, but not since when. Every wait therefore began at the fleet's last arrival. Once
-[phases had closed on online meters](phases-closed-on-online-meters.md), those waits grew to 12 s per phase, and the reference round idled for 22 of its 47 s.
+[phases had closed on online meters](bugs/phases-closed-on-online-meters.md), those waits grew to 12 s per phase, and the reference round idled for 22 of its 47 s.
 Each fault had also gained a period of its own, and repeated faults could renew those periods without limit, or use up the time for the decryption.
 
 ## Decision

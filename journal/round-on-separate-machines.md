@@ -8,4 +8,4 @@ On one machine the simulated meters use four fifths of the processor time, and n
 2. How long does it take there against 7ec67bb, with the machine of the coordinator's leader killed at peak?
 
 The smallest cluster that answers them has the three servers, and twelve load machines of 8 cores. The meters need about 600 s of processor
-time, so fewer machines would bound a round of 15 s themselves. The scripts are in [tools/cluster](../../tools/cluster).
+time, so fewer machines would bound a round of 15 s themselves. The scripts are in [tools/cluster](../tools/cluster).
