@@ -37,7 +37,7 @@ In the first run, the old default schedule became the new one by itself, and the
 | Old `meter status` | A ledger that the new meter had written | "format version is 3, this build supports 1 and 2" |
 
 [Deploy](../docs/operations.md#deploy) was then followed with 1d841d0 and the same fleet. Its first round was published in 8.5 s with 450 receipts, and one of
-them was verified. [Add a shard](../docs/operations.md#add-a-shard) was followed with c375319 until the shard served, without meters.
+them was verified. [Add a shard](../docs/repair.md#add-a-shard) was followed with c375319 until the shard served, without meters.
 
 Not tried: systemd and the kernel's settings, separate machines, old and new servers in one group, a policy that the new release refuses, weather,
 and a fleet that exceeds the servers' connections, whose meters sleep during the pause.

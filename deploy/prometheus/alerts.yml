@@ -1,4 +1,4 @@
-# Alert rules for a scrape job named "blindcohort". docs/operations.md has the remedy for each alert.
+# Alert rules for a scrape job named "blindcohort". docs/monitoring.md has the remedy for each alert.
 #
 # Only the coordinator's leader exports the cluster's metrics. Rules with a timer take the max of the
 # last minute's leaders, so that a change of leader does not restart it.

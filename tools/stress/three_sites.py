@@ -4,7 +4,7 @@ PROFILE is 0 or a key of SITE_ROUND_TRIPS. Each ACTION is one round. Those with 
 and "peak" is the moment at which 40% of the meters have a receipt.
   healthy
   blackout:TARGET:PHASE  the site of TARGET loses power: its packets are dropped, and it reboots after the round
-  rolling:SIGNAL:PHASE   the rolling restart of docs/operations.md, with TERM or KILL; "reboot" is TERM and erases the witness
+  rolling:SIGNAL:PHASE   the rolling restart of docs/repair.md, with TERM or KILL; "reboot" is TERM and erases the witness
   any specification of gray_faults.py, whose fault ends after FAULT_TIMEOUT_SECONDS (default 120)"""
 
 import contextlib

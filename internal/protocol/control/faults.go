@@ -32,7 +32,7 @@ const (
 // The suspicions. A correct meter can be the subject of each.
 const (
 	// FaultAbandonedAttempts is a series of proof attempts that an occasional reboot does not explain.
-	// docs/operations.md has the rules.
+	// docs/spec/status.md has the rules.
 	FaultAbandonedAttempts FaultKind = "abandoned_attempts"
 	// FaultDisputedDeal is a deal about which fewer than 20 key holders complained without proof. They may all be dishonest.
 	FaultDisputedDeal FaultKind = "disputed_deal"

@@ -210,7 +210,7 @@ func readText(t *testing.T, path string) string {
 
 func TestAlertsNameExportedMetricsAndAreDocumented(t *testing.T) {
 	metrics := newFixture(t).expectPage(t, "/metrics", http.StatusOK)
-	rules, manual := readText(t, alertsDirectory+"/alerts.yml"), readText(t, "../../../docs/operations.md")
+	rules, manual := readText(t, alertsDirectory+"/alerts.yml"), readText(t, "../../../docs/monitoring.md")
 	selectors := regexp.MustCompile(`(blindcohort_\w+)(\{[^}]*\})?`).FindAllStringSubmatch(rules, -1)
 	if len(selectors) == 0 {
 		t.Fatal("the rules name no metric")
@@ -227,14 +227,14 @@ func TestAlertsNameExportedMetricsAndAreDocumented(t *testing.T) {
 	}
 	for _, alert := range regexp.MustCompile(`alert: Blindcohort(\w+)`).FindAllStringSubmatch(rules, -1) {
 		if !strings.Contains(manual, "`"+alert[1]+"`") {
-			t.Errorf("docs/operations.md has no remedy for alert %s", alert[1])
+			t.Errorf("docs/monitoring.md has no remedy for alert %s", alert[1])
 		}
 	}
 }
 
 // A revoked or foreign meter sends no request that gets status 403, so the alert is not harmless.
 func TestUnauthorizedRequestsRemedyNamesAModifiedClient(t *testing.T) {
-	row := regexp.MustCompile("(?m)^\\| `UnauthorizedRequests` .*").FindString(readText(t, "../../../docs/operations.md"))
+	row := regexp.MustCompile("(?m)^\\| `UnauthorizedRequests` .*").FindString(readText(t, "../../../docs/monitoring.md"))
 	if !strings.Contains(row, "modified client") || strings.Contains(row, "Revoked meters") {
 		t.Errorf("the remedy is %q, expected a modified client as the cause", row)
 	}
