@@ -102,7 +102,7 @@ and its counts.
 | Count meters in one sum and leave them out of the other | One attestation covers a range's header hashes and its encrypted counts |
 | Copy an honest meter's encrypted counts, to raise its slot or to read them | The proof is bound to the meter ID, and shows knowledge of the randomness |
 | Show the verifiers another count key | They accept only the key of the certificate that their summary names |
-| Recover the key from the gate's values or from a released slot, and open the others | That is the [exposure argument](../docs/privacy.md#what-decryption-discloses), with its assumptions |
+| Recover the key from the gate's values or from a released slot, and open the others | That is the [exposure argument](../docs/spec/accounting.md#what-decryption-discloses), with its assumptions |
 
 ## What it does not stop
 

@@ -30,7 +30,7 @@ the backup were identical. Not tried: systemd, a reboot, adding a shard, renewin
 
 ## Resources
 
-[meter.md](../docs/meter.md#memory-and-cpu) has round 3.1 by role. Over rounds 1.1 to 1.4, with `GOMAXPROCS` at 8:
+[meter.md](../docs/spec/meter.md#memory-and-cpu) has round 3.1 by role. Over rounds 1.1 to 1.4, with `GOMAXPROCS` at 8:
 
 | Costliest role held | Meters | Peak MiB, median (range) | Goal |
 |---|---|---|---|

@@ -29,7 +29,7 @@ import (
 	"blindcohort/internal/protocol/identity"
 )
 
-// gatewayGCPercent trades processor time for memory in both of the meter's processes. docs/meter.md has the peaks.
+// gatewayGCPercent trades processor time for memory in both of the meter's processes. docs/spec/meter.md has the peaks.
 const gatewayGCPercent = 25
 
 // These flags make a copy of the meter's command line run as one of its child processes.

@@ -7,7 +7,7 @@
 // its rows into segments, grid.go divides those among hours, and completeness.go voids the hours that lack a channel.
 //
 // An hour is right or missing: statistics may warn, refuse a file or void an hour, but never supply a value.
-// docs/readings.md states the rules. Whatever a file leaves ambiguous is an error that
+// docs/spec/readings.md states the rules. Whatever a file leaves ambiguous is an error that
 // names the line and the command-line flag that resolves it. Whatever the reader skips, replaces or
 // infers from the values is a [Warning].
 //

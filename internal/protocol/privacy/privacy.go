@@ -11,7 +11,7 @@
 // A real round differs from that Gaussian mechanism in two ways, and both are charged. It fails with
 // a small probability, which a meter adds up like rho and keeps within [FailureBudget]. And flooding
 // hides the decryption noise only up to a divergence, for which [Rho] holds back a part of epsilon.
-// docs/privacy.md has the argument.
+// docs/spec/accounting.md has the argument.
 //
 // Every function expects finite, positive arguments and delta < 1.
 package privacy

@@ -86,7 +86,7 @@ func TestNoiseMultiplierAllowsExactlyTheParticipations(t *testing.T) {
 	}
 }
 
-// The three steps of docs/privacy.md, each with the exact delta of a Gaussian shift, must add up to no
+// The three steps of docs/spec/accounting.md, each with the exact delta of a Gaussian shift, must add up to no
 // more than the stated budget, also for the cheapest uploads and with the failure budget spent.
 func TestBudgetCoversTheFloodingAndTheFailures(t *testing.T) {
 	forEachBudget(func(epsilon, delta float64) {

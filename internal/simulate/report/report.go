@@ -1,5 +1,5 @@
 // Package report turns what a simulation observed into its report, and checks the promises and the
-// scenario's pass criteria. It performs no I/O. docs/simulate.md describes each field.
+// scenario's pass criteria. It performs no I/O. docs/spec/simulator.md describes each field.
 package report
 
 import (

@@ -6,7 +6,7 @@ import "math"
 // times the key, under the flooding. At each of the Degree frequencies of the ring, this is one noisy
 // linear equation in the honest dealer's secrets. The frequency is exposed if the equation has more
 // than ExposureGain times the sigma of the flooding; otherwise the secret keeps a sigma of about
-// SecretSigma / ExposureGain there. docs/privacy.md has the whole argument.
+// SecretSigma / ExposureGain there. docs/spec/accounting.md has the whole argument.
 const (
 	// ExposureGain is the gain from which a frequency counts as fully disclosed.
 	ExposureGain = 16
