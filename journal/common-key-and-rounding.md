@@ -32,7 +32,7 @@ Rounding saves 16 KB and no time.
   little noise for their modulus, so they keep independent keys. The default plan has a common key for 60,000 online meters of 450,000, and none for 80,000 of 600,000.
 - The totals' variance rises by 15% in the reference set, and the norm that a dishonest meter can add to a slot by 9%.
 - The proof limits an upload's total noise, which now includes the rounding error. The smallest fleet that `plan` accepts rose from about 1,310 to 1,500
-  at epsilon 1, and from 15,400 to 16,900 for 45,000 parameters. The other limits in [authority.md](../docs/spec/plan.md#what-fits) did not move.
+  at epsilon 1, and from 15,400 to 16,900 for 45,000 parameters. The other limits in [plan.md](../docs/spec/plan.md#what-fits) did not move.
 
 ## What went wrong on the way
 

@@ -66,5 +66,5 @@ deals, and is now stated that way. `TestAddDealsAcceptsExactlyAValidSum` pins th
 | 810 layouts with upper bounds to 2^28, and 2,000 random counts in each | The upper bound is exact, the lower one at most 6 lower, and every count has its digits. |
 | 5,464 parameter sets with 1 to 16 slots and noise multipliers from 0.2 to the largest that has parameters | Each has a layout. The largest has 3,232 bytes, below the limit of a record. |
 | 199 records at the upper bound, among 40,000 | They decrypt to 360.7 meters, 7.17 sigmas below the threshold: 2^-41.3. |
-| The bound on capture, from a separate implementation | The largest safe bounds are 19, 71, 596 and 4,215, as in [privacy.md](../docs/spec/accounting.md#capture-probability). For 280 keys it is 2^-39.8 per task. |
+| The bound on capture, from a separate implementation | The largest safe bounds are 19, 71, 596 and 4,215, as in [accounting.md](../docs/spec/accounting.md#capture-probability). For 280 keys it is 2^-39.8 per task. |
 | 40,000 proofs of the reference set in random order, on a busy amd64 machine: all counts at the lower or the upper bound, and a meter in the first or the last slot | Welch's t is at most 2.0 in magnitude, for the fastest 25, 50 and 90% of the runs. The standard error is 3 to 4 µs of 1.1 ms, so a smaller leak would not show. |
