@@ -45,9 +45,9 @@ type connection struct {
 	reader    *bufio.Reader
 }
 
-func (c *Client) connect(ctx context.Context, address string, timeout time.Duration) (*connection, error) {
+func (c *Client) connect(ctx context.Context, address string, dialTimeout, timeout time.Duration) (*connection, error) {
 	start := time.Now()
-	dialContext, cancel := context.WithTimeout(ctx, timeout)
+	dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	raw, err := c.options.Dial(dialContext, address)
 	if err != nil {

@@ -24,7 +24,10 @@ const (
 	// with each consecutive timeout, so a slow link converges on a timeout that suits it.
 	baseTimeout = 2 * protocol.QueueSignalInterval
 	// signaledTimeout replaces it for a request with [Request.IsSignaled].
-	signaledTimeout     = 4 * protocol.SignalInterval
+	signaledTimeout = 4 * protocol.SignalInterval
+	// returnDialTimeout replaces it for the dial to a replica that has just timed out, and lets TCP repeat its SYN once. If that
+	// replica's machine is dead, the meter must reach another within [protocol.FailoverTime].
+	returnDialTimeout   = 1200 * time.Millisecond
 	maxTimeoutDoublings = 6
 	maxOutage           = 10 * time.Minute
 	moveCheckInterval   = 2 * time.Minute // half of the default check-in window
@@ -51,16 +54,17 @@ type Session struct {
 	// true, the request fails with [ErrUnreachable] at once.
 	HasGroupMoved func(ctx context.Context, addresses []string) bool
 
-	client       *Client
-	addresses    []string
-	index        int
-	isDescending bool // the order of failover, which is random so that a replica's meters split among the others
-	connection   *connection
-	timeoutCount int
-	slowCount    int           // queue timeouts within the current call of Retry or Send
-	sentSize     int           // over the closed connections
-	silentTime   time.Duration // likewise
-	returnTime   time.Time     // of the last successful response, if it had one
+	client          *Client
+	addresses       []string
+	index           int
+	isDescending    bool // the order of failover, which is random so that a replica's meters split among the others
+	connection      *connection
+	timedOutAddress string // of the last request, if that timed out
+	timeoutCount    int
+	slowCount       int           // queue timeouts within the current call of Retry or Send
+	sentSize        int           // over the closed connections
+	silentTime      time.Duration // likewise
+	returnTime      time.Time     // of the last successful response, if it had one
 }
 
 // NewSession returns a session that starts at a random one of addresses, which must not be empty.
@@ -202,10 +206,16 @@ func (s *Session) send(ctx context.Context, request *Request) (response Response
 	if request.IsSignaled {
 		timeout = signaledTimeout
 	}
-	timeout = timeout<<s.timeoutCount + 2*time.Duration(s.client.handshakeTime.Load())
+	handshakeMargin := 2 * time.Duration(s.client.handshakeTime.Load())
+	timeout = timeout<<s.timeoutCount + handshakeMargin
+	dialTimeout := timeout
+	if request.Address == s.timedOutAddress && len(s.addresses) > 1 {
+		dialTimeout = returnDialTimeout + handshakeMargin
+	}
+	s.timedOutAddress = ""
 	defer func() {
 		if errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, errNoResponse) {
-			s.timeoutCount = min(s.timeoutCount+1, maxTimeoutDoublings)
+			s.timeoutCount, s.timedOutAddress = min(s.timeoutCount+1, maxTimeoutDoublings), request.Address
 		} else if err == nil {
 			s.timeoutCount = max(s.timeoutCount-1, 0)
 		}
@@ -214,7 +224,7 @@ func (s *Session) send(ctx context.Context, request *Request) (response Response
 		s.Close()
 	}
 	if s.connection == nil {
-		if s.connection, err = s.client.connect(ctx, request.Address, timeout); err != nil {
+		if s.connection, err = s.client.connect(ctx, request.Address, dialTimeout, timeout); err != nil {
 			return convertConnectError(err)
 		}
 	}

@@ -188,6 +188,31 @@ func TestUnansweredConnectionsBackOffSteeply(t *testing.T) {
 	})
 }
 
+// The machine dies after the request's header. The session dials it again, because it may hold part of the body.
+func TestUploadLeavesADeadMachineWithinTheFailoverTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		group := newScriptedGroup(t)
+		group.responders = []responder{func(net.Conn, *http.Request) { <-t.Context().Done() }, func(conn net.Conn, request *http.Request) {
+			_, _ = io.Copy(io.Discard, request.Body)
+			respondStatus(http.StatusOK, "", "")(conn, request)
+		}}
+		session, returnCount := group.newSession(), 0
+		session.client.options.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+			if address == "a" && len(group.addresses) > 0 {
+				returnCount++
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+			return group.dial(ctx, address)
+		}
+		startTime := time.Now()
+		_, err := session.Send(t.Context(), Request{Route: protocol.RouteRecord, Arguments: []any{0}, Body: [][]byte{make([]byte, 1<<20)}, IsSignaled: true})
+		if elapsed := time.Since(startTime); err != nil || returnCount != 1 || elapsed > protocol.SilenceTimeout {
+			t.Errorf("error = %v after %v and %d returns, expected success within %v and one return", err, elapsed, returnCount, protocol.SilenceTimeout)
+		}
+	})
+}
+
 func TestLongOutageCostsFewAttemptsAndEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		group := newScriptedGroup(t)
