@@ -71,6 +71,7 @@ A new file in this directory needs a row here. `internal/tests/documentation` ch
 | [Coordinator's snapshots](coordinator-recovery.md) | None among the deals | The longest time without a commit fell from 55 to 10 s |
 | [Lagging followers](lagging-follower.md) | Stop serving by a watermark and a rate | 1,080 of 40,000 meters had missed check-in |
 | [A failed link](failed-link.md) | Relay through another member | A round of 5 s had not ended after 90 |
+| [Degraded replicas](degraded-replicas.md) | Peers compare each other; the dealers' shares stay in the log | 10% loss at the leader: 16 s instead of over 660 |
 | [Rosters and sums](summary-downloads.md) | Agree on a digest, then download ranges | One copy instead of six |
 | [Released formats](released-formats.md) | Pin each field's value by its path | Swapped ledger fields passed every round-trip test |
 

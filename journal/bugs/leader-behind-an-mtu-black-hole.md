@@ -15,4 +15,4 @@ no large command reached the leader, which saw nothing wrong. The change added a
 - The leader dials each follower periodically, because a TLS handshake has large packets in both directions. A handshake also times out under overload, which would cause elections.
 - A follower ignores a leader to which its commands cannot be sent. That misses a round's first directive, which goes only to the shard's leader.
 
-**Test.** `TestKnownIssueLeaderWhoseLinkDropsLargePacketsStays`.
+**Since fixed** by [the comparison of peers](../degraded-replicas.md). `TestLeadershipAndClientsLeaveADegradedMember` tests it.

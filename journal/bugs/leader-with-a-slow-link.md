@@ -8,4 +8,4 @@ dealing after 793 s, and was published 4 s after that leader was stopped. With t
 **Fix.** None was attempted. Commits do progress, and the leader cannot tell its own slow link from slow followers or from overload. A rule that
 hands over on slow commits would cause elections in those cases too. See also [the link that drops large packets](leader-behind-an-mtu-black-hole.md).
 
-**Test.** `TestKnownIssueLeaderWithASlowLinkStays`.
+**Since fixed** by [the comparison of peers](../degraded-replicas.md). `TestLeadershipAndClientsLeaveADegradedMember` tests it.

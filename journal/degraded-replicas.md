@@ -1,0 +1,67 @@
+# Degraded replicas
+
+## Problem
+
+Heartbeats are small, so a leader stayed elected behind [a slow link](bugs/leader-with-a-slow-link.md) or [a wrong MTU](bugs/leader-behind-an-mtu-black-hole.md). With 10% packet loss at the
+coordinator's leader, a round of 500 meters was still generating its key after 660 s, and `status` called that leader healthy. The leader alone cannot tell its own slow link from overload.
+
+## Design
+
+Each member compares its peers with each other, and a majority decides. [replication.md](../docs/spec/replication.md#degraded-members) has the rules.
+
+| Option | Verdict |
+|---|---|
+| Every member reports its rates, and the leader compares scores | Not built. A restarted process has no memory of its flapping, and a lossy leader receives few reports |
+| The kernel's busy time of each socket | Not built. It would exclude scheduling delays, but only Linux has it, and a proxy or the simulator's link hides it |
+| Large probes of a fixed size | Not built. They would saturate a network that is slow everywhere |
+| Probes that grow with the queued commands | Chosen. An overdue probe bounds a link from above, and a returned one bounds the reference from below |
+| A degraded replica stops `Serving` | Not built. Every wait for a whole group would then last as long as the suspicion |
+| It resets the meters' connections | Chosen. A 503 needs a handshake on the bad link, and leaves transfers in progress there |
+
+## What failed
+
+- **The leader handed over by itself.** At 1 Mbit/s it sent four requests to campaign in 12.6 s before one took effect. That round took 39.8 s, against 23.7 s with the
+  leader dead. Once the followers started the election, it took 29.2 s against 29.4 s.
+- **Ratios alone did not exclude overload.** At a load average of 150 on 32 cores, the tests that run many clusters in one process marked dozens of healthy replicas, apparently because single goroutines waited for seconds.
+  No test failed. Evidence must now exceed 20 times the lateness of the observer's own timer. The next run marked none, but it had fewer tests, and a load average of 105.
+- **A dead machine cost 14% of the receipts.** With 3,000 meters and a silent death at 40% of the receipts, 426 meters were charged without one. A meter whose write had timed out dialed the same replica again,
+  for a doubled timeout of 8 s, and the uploads had closed by then. That dial now has 1.2 s plus two handshakes. Three such rounds then gave every charged meter a receipt.
+
+## Results
+
+Seconds for one round of 500 meters, of which 10 drop out, from `DROPOUT_PERCENT=2 gray_faults.py`. Each cell is a single run on a new cluster, on four cores of a machine with a load average of 100 to 200.
+The fault starts 1 s before the round. The history check passed in every run. † means that no replica was marked, and a count in parentheses gives the receipts where fewer than 490 arrived.
+
+| Fault | Coordinator's leader | Its follower | Shard's leader | Its follower |
+|---|---|---|---|---|
+| Dead, without a reset | 16.5 | 13.3 | 13.5 | 13.5 |
+| 5% loss | 17.9 | 15.0 | 14.5 † | 13.3 † |
+| 10% loss | 16.3 | 13.7 † | 13.7 † (489) | 12.7 † (485) |
+| 30% loss | 19.5 | 21.5 | 19.0 (485) | 20.2 |
+| 1 Mbit/s | 15.3 | 14.0 | 14.7 | 18.9 |
+| 10 Mbit/s | 13.7 | 16.2 | 21.8 | 22.4 |
+| 30 Mbit/s | 18.5 | 18.9 † | 17.2 † | 16.4 † |
+| 100 Mbit/s | 26.8 | 28.5 † | 12.7 † | 17.5 † |
+| Packets above 1,400 bytes dropped | 10.5 | 10.7 | 14.0 | 12.9 |
+| 1 s per fsync | 9.3 | 9.0 | 9.4 | 9.4 |
+| Stopped for 400 of every 500 ms | 10.8 | 10.1 | 15.7 | 9.7 |
+| Killed every 2.5 s | 9.0 | 9.0 | 8.8 | 9.0 |
+
+The rows for loss, rates and the MTU run without segmentation offload, which costs CPU time. Every cell is within 30 s of the dead row, and all but the coordinator's two at 100 Mbit/s are within 10 s.
+There, the reference probes on four busy cores are probably seldom six times as fast. A shard's replica at 10 Mbit/s is marked 4.5 s into the uploads, and the phase then waits 8 s for its meters.
+
+Before the closing rules changed, a dead leader took 23.7 s, a link that was down for 1.5 of every 3.5 s took 28.5 s at the coordinator's leader and 29.4 s at a shard's follower, and a follower that rebooted
+every 2.5 s took 24.0 s. Rounds of 40,000 and 300,000 meters on three servers of 8 cores, with a killed machine, marked no replica.
+
+## The dealers' shares stay in the log
+
+The 22 sets of shares are 200 MB, and replication moves 400 MB. In a profiled round on busy cores, receiving, writing and applying them took about 6 s of CPU time over the three replicas. The reference round on three servers takes 238 s of it.
+The shares travel during check-in, and everything from the roster to the certificate took 0.6 s of that round's 26.5 s. None of these options was built:
+
+| Option | Estimated gain | Why not |
+|---|---|---|
+| One copy in the receiving replica's memory, and digests in the log | 270 MB and 4 s of CPU time | One restart loses a third of the deals. After the certificate, a member that has not reviewed yet could never get its key share |
+| Copies in a majority's memory | 130 MB and 3 s | Rolling restarts or a power cut after the charge have the same effect. With only 60 acceptances, losing 22 of those members would then stall the round |
+| Either, over the peers' HTTP connections | | The probes would no longer see the backlog, so a slow coordinator replica would keep its key holders |
+
+A dealer's 9.1 MB are unchanged too. Only 19 of its 100 shares can be seeds, and smaller shares need a smaller modulus, and so a new deal proof.
