@@ -24,6 +24,7 @@ var (
 		"Content-Length": regexp.MustCompile(`^[0-9]+$`),
 		"Wait-Ms":        regexp.MustCompile(`^[0-9]+$`),
 		"Idle-Seconds":   regexp.MustCompile(`^[0-9]+$`),
+		"Resend":         regexp.MustCompile(`^1$`),
 		"Prefer":         regexp.MustCompile(`^date$`),
 		"Receipt":        regexp.MustCompile(`^[A-Za-z0-9+/]{144}$`),
 		"Range":          regexp.MustCompile(`^bytes=[0-9]+-$`),
