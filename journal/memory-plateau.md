@@ -24,4 +24,14 @@ live heap, the data directories and the goroutines. Whatever still grows then ha
 Resident memory follows about twice the live heap, and snapshots copy the archives. So the earlier run saw the archives filling. Nothing was unbounded.
 I first took the connections for a leak, because they grew by a megabyte per round; their table has only 100 members.
 
+## Result
+
+| Minimum over all six servers and the meters | Rounds 31 to 60 | Rounds 61 to 90 |
+|---|---|---|
+| Live heap, MB | 40.1 | 39.5 |
+| Data directories, bytes | 26,972,160 | 26,972,160 |
+| Goroutines | 255 | 252 |
+
+Before the two fixes, the heap had reached 85 MB by round 30. No run has had 5,000 rounds with the real limits; the table above gives their bounds.
+
 `server.log` of a local cluster grows by 2 KB per round. It is not in the data directory.
