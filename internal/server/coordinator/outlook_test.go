@@ -15,7 +15,8 @@ func newIdleState(allowance int) *State {
 }
 
 func TestOutlookFollowsPauseAndSchedule(t *testing.T) {
-	now, round := time.Now(), newIdleState(0).bundle.Version
+	round := newIdleState(0).bundle.Version
+	now := time.Now() // after the task was signed
 	for name, test := range map[string]struct {
 		state    *State
 		phaseAge time.Duration

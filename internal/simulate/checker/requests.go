@@ -21,14 +21,15 @@ var (
 	requestLinePattern = regexp.MustCompile(`^(GET|POST|PUT) /v([0-9])(/[a-z0-9-]+)+$`)
 	pollLinePattern    = regexp.MustCompile(`^GET /v[0-9]/announcement/`)
 	headerPatterns     = map[string]*regexp.Regexp{
-		"Content-Length": regexp.MustCompile(`^[0-9]+$`),
-		"Wait-Ms":        regexp.MustCompile(`^[0-9]+$`),
-		"Idle-Seconds":   regexp.MustCompile(`^[0-9]+$`),
-		"Resend":         regexp.MustCompile(`^1$`),
-		"Prefer":         regexp.MustCompile(`^date$`),
-		"Receipt":        regexp.MustCompile(`^[A-Za-z0-9+/]{144}$`),
-		"Range":          regexp.MustCompile(`^bytes=[0-9]+-$`),
-		"If-Range":       regexp.MustCompile(`^"[0-9a-f]+"$`),
+		"Content-Length":    regexp.MustCompile(`^[0-9]+$`),
+		"Wait-Ms":           regexp.MustCompile(`^[0-9]+$`),
+		"Idle-Seconds":      regexp.MustCompile(`^[0-9]+$`),
+		"Allowance-Seconds": regexp.MustCompile(`^\d{1,5}$`),
+		"Resend":            regexp.MustCompile(`^1$`),
+		"Prefer":            regexp.MustCompile(`^date$`),
+		"Receipt":           regexp.MustCompile(`^[A-Za-z0-9+/]{144}$`),
+		"Range":             regexp.MustCompile(`^bytes=[0-9]+-$`),
+		"If-Range":          regexp.MustCompile(`^"[0-9a-f]+"$`),
 	}
 )
 

@@ -126,7 +126,7 @@ func TestSchedulerServesUrgentWorkFirstAndEachKindInOrder(t *testing.T) {
 		}
 		close(released)
 		waiters.Wait()
-		if expected := []int{1, 5, 3, 6, 2, 0, 4}; !slices.Equal(order, expected) {
+		if expected := []int{6, 1, 5, 3, 2, 0, 4}; !slices.Equal(order, expected) { // a check-in waits for no other kind
 			t.Errorf("order is %v, expected %v", order, expected)
 		}
 	})

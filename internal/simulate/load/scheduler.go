@@ -42,9 +42,10 @@ func choosePriority(activity device.Activity, hasTicket bool) priority {
 // scheduler runs computations on one goroutine per core, by priority and then in order. A worker goes from one
 // to the next without sleeping, so the kernel need not wake a core for it, and only workers grow large stacks.
 type scheduler struct {
-	mutex     sync.Mutex
-	freeCount int
-	queues    [priorityCount][]func()
+	mutex            sync.Mutex
+	freeCount        int
+	queues           [priorityCount][]func()
+	hasCheckInWorker bool // see runCheckIns
 
 	turn sync.Mutex // see waitForTurn
 }
@@ -69,7 +70,10 @@ func (s *scheduler) submitJob(level priority, job func()) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.freeCount == 0 {
-		s.queues[level] = append(s.queues[level], job)
+		if s.queues[level] = append(s.queues[level], job); level == priorityCheckIn && !s.hasCheckInWorker {
+			s.hasCheckInWorker = true
+			go s.runCheckIns()
+		}
 		return
 	}
 	s.freeCount--
@@ -84,15 +88,35 @@ func (s *scheduler) submitJob(level priority, job func()) {
 func (s *scheduler) takeJob() func() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for level, queue := range &s.queues {
-		if len(queue) > 0 {
-			job := queue[0]
-			queue[0], s.queues[level] = nil, queue[1:]
+	for level := range priorityCount {
+		if job := s.popJobLocked(level); job != nil {
 			return job
 		}
 	}
 	s.freeCount++
 	return nil
+}
+
+func (s *scheduler) popJobLocked(level priority) (job func()) {
+	if queue := s.queues[level]; len(queue) > 0 {
+		job, queue[0], s.queues[level] = queue[0], nil, queue[1:]
+	}
+	return job
+}
+
+// runCheckIns is one further worker, until no check-in is queued. Dealers can occupy every core for many seconds
+// on a busy machine, and the servers would take the meters behind them for dropouts.
+func (s *scheduler) runCheckIns() {
+	for {
+		s.mutex.Lock()
+		job := s.popJobLocked(priorityCheckIn)
+		s.hasCheckInWorker = job != nil
+		s.mutex.Unlock()
+		if job == nil {
+			return
+		}
+		job()
+	}
 }
 
 // waitForTurn lets callers pass one at a time, each behind the goroutines that are ready to run, and returns
