@@ -59,6 +59,10 @@ def check_events(events: list[Record]) -> tuple[list[tuple[str, object]], collec
         opened = {status["round_id"] for status in window if status["phase"] != "idle"} - (
             {window[0]["round_id"]} if window[0]["phase"] != "idle" else set()
         )
+        if limit > 0:  # a round whose key holders are replaced charges no meter, and returns its allowance
+            opened -= {
+                round_id for round_id, summary in summaries.items() if summary.get("reason", "").startswith("its key holders were replaced")
+            }
         if len(opened) > limit or max(status["allowance"] for status in window) > limit:
             violations.append(
                 (
