@@ -35,6 +35,9 @@ Two thirds leave room for chance: 23 ± 4 of 67 meters have a turn. In a segment
 |---|---|---|---|---|---|
 | `scenarios/narrowband.toml` | 217 | 531 | 30.3% | 99.7% | 99.8% |
 | The same with 2,000 online meters, 30% of them on NB-IoT | 201 | 540 | 34.1% | 99.7% | 100% |
+| `scenarios/narrowband_halves.toml` | 212 | 559 | 40.2%, which **misses** the goal of 50% | 99.9% | 99.9% |
+
+In `scenarios/narrowband_turns.toml`, the number of the 120 NB-IoT meters without any receipt fell to 67, 17, 1, 1, 1 and 0 in the first six rounds. I stopped the run there.
 
 ## Half of the coordinates
 
