@@ -2,6 +2,7 @@ package keyholder
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"blindcohort/internal/meter/store"
@@ -26,10 +27,14 @@ func (r *checkpointRecord) Code(c *wire.Codec) {
 	r.id.Code(c)
 }
 
+// loadCheckpointID fails if the record that [State.Begin] has created is lost, because any acknowledgment may be lost with it.
 func (h *holder) loadCheckpointID() (protocol.CheckpointID, error) {
 	var record checkpointRecord
-	if _, err := store.Load(h.Store, checkpointName, &record); err != nil || record.round != h.round.ID {
+	if _, err := store.Load(h.Store, checkpointName, &record); err != nil {
 		return protocol.CheckpointID{}, err
+	}
+	if record.round != h.round.ID {
+		return protocol.CheckpointID{}, fmt.Errorf("meter state %q has no record of round %v", checkpointName, h.round.ID)
 	}
 	return record.id, nil
 }

@@ -120,7 +120,11 @@ func (s *State) Begin(round protocol.RoundID, seed keyshare.Seed, lifetime time.
 		clear(seed[:])
 		return nil
 	}
-	if err := s.age.start(round, lifetime); err != nil {
+	err := s.age.start(round, lifetime)
+	if err == nil {
+		err = store.Save(s.store, checkpointName, &checkpointRecord{round: round})
+	}
+	if err != nil {
 		clear(seed[:])
 		return err
 	}
