@@ -75,7 +75,7 @@ func (p *planner) chooseResult(state *State, counts control.CommitteeStatus) tra
 			counts.GateCount, counts.ReleaseCount, lattice.AgreementQuorum)
 	}
 	// A shard that has forgotten the seal may have issued receipts that the sum lacks.
-	return transition{command: p.result, needsShardCheck: true}
+	return transition{command: new(*p.result), needsShardCheck: true} // a copy, which the caller may mark as unknown
 }
 
 // listAttestations returns the attestation with a quorum of each range. Every range must have one.

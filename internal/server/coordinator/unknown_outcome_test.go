@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/control"
 )
@@ -38,6 +39,19 @@ func TestRoundWithoutAResultIsUnknownOnlyAfterARestart(t *testing.T) {
 					t.Errorf("%s in phase %v with hasRestarted %v: the round is %s because %s, and haltReason is %q", cause, phase, hasRestarted, summary.Outcome, summary.Reason, f.haltReason)
 				}
 			}
+		}
+	}
+}
+
+// A planner returns its cached result in every step, also while the coordinator's replicas have not been polled.
+func TestUnknownOutcomeDoesNotChangeTheCachedResult(t *testing.T) {
+	s, p, now := newPhaseState(protocol.PhaseDecrypt), new(planner), time.Now()
+	p.advanceClock(s, &observations{now: now})
+	p.result = s.newSpoiledFinish(lattice.ErrCanary)
+	for _, expected := range []control.Outcome{control.Unknown, control.Unknown, control.Refused} {
+		next := p.chooseTransition(s, &observations{now: now, mayHaveForgottenSteps: expected == control.Unknown})
+		if summary := next.command.(*finishRound).Summary; summary.Outcome != expected || strings.Count(summary.Reason, "may have been published") > 1 {
+			t.Errorf("the round is %s because %s; expected %s with one reason", summary.Outcome, summary.Reason, expected)
 		}
 	}
 }
