@@ -244,17 +244,15 @@ func addReceipt(meterID uint32, receipt []byte) {
 	getRound(id).receipts[meterID] = receipt
 }
 
+// addNeedle adds a window from each half of data. It skips low-entropy windows, which would match padding.
 func addNeedle(label string, data []byte) {
-	for _, offset := range []int{0, (len(data) - needleSize) / 2} {
-		if len(data) < needleSize {
-			return
-		}
-		window, distinctBytes := [needleSize]byte(data[offset:]), map[byte]bool{}
-		for _, value := range window {
-			distinctBytes[value] = true
-		}
-		if len(distinctBytes) >= 6 { // low-entropy windows would match padding
-			needles[window] = label
+	for _, offset := range []int{0, max(len(data)-needleSize, 0) / 2} {
+		for ; offset+needleSize <= len(data); offset++ {
+			window := data[offset : offset+needleSize]
+			if len(slices.Compact(slices.Sorted(slices.Values(window)))) >= 6 {
+				needles[[needleSize]byte(window)] = label
+				break
+			}
 		}
 	}
 }

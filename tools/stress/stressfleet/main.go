@@ -1,7 +1,5 @@
 // Command stressfleet runs free-running meters against a cluster and writes a history in the format of
 // docs/spec/history.md. Unlike the simulator it never steers the cluster. It stops on SIGTERM.
-//
-// It imports the product's internal packages, so build.sh copies it into a clone.
 package main
 
 import (
@@ -58,7 +56,8 @@ var (
 	flapProbability  = flag.Float64("flap-probability", 0.5, "probability that a flapping link loses an upload request or its response, or resets a transfer")
 	slowPercent      = flag.Int("slow-percent", 0, "percentage of meters whose download of the deals takes -slow-delay")
 	slowDelay        = flag.Duration("slow-delay", 5*time.Second, "see -slow-percent")
-	absentPercent    = flag.Int("absent-percent", 0, "percentage of meters that stop acting as key holders when uploads close")
+	absentPercent    = flag.Int("absent-percent", 0, "percentage of meters that stop acting as key holders when uploads open")
+	omitsReceipts    = flag.Bool("omit-receipts", false, "no poll presents a receipt, as if each meter went offline with its receipt")
 	dropoutPercent   = flag.Int("dropout-percent", 0, "percentage of meters that check in and get no round key, so they are never charged")
 	victimCount      = flag.Int("victim-count", 19, "most slow members whose shares a selective dealer corrupts")
 	partIndex        = flag.Int("part-index", 0, "this process runs the meters whose ID is part-index modulo part-count")
@@ -73,7 +72,7 @@ var (
 	honestCount   atomic.Int64 // dishonest meters have the IDs from here on
 	errLinkDown   = errors.New("injected link failure")
 
-	finalMessageKinds = []protocol.MessageKind{protocol.KindFetchTally, protocol.KindEndorse, protocol.KindFetchQuorum, protocol.KindGate, protocol.KindFetchGates, protocol.KindRelease}
+	finalMessageKinds = []protocol.MessageKind{protocol.KindCheckpoint, protocol.KindFetchTally, protocol.KindEndorse, protocol.KindFetchQuorum, protocol.KindGate, protocol.KindFetchGates, protocol.KindRelease}
 
 	uploadSteps = map[protocol.Route]string{protocol.RouteRecord: "record", protocol.RouteCommitment: "commitment",
 		protocol.RouteProjections: "projections", protocol.RoutePolynomialHash: "polynomial_hash", protocol.RouteCiphertext: "ciphertext"}
@@ -182,6 +181,9 @@ func (m *simulatedMeter) writeRecord(round protocol.RoundID, record history.Reco
 func (m *simulatedMeter) injectFaults(ctx context.Context, request *client.Request, next client.Sender) (client.Response, error) {
 	send := func(ctx context.Context, request *client.Request) (client.Response, error) {
 		return m.sendAndRecord(ctx, request, next)
+	}
+	if *omitsReceipts {
+		request.Receipt = nil
 	}
 	if m.behavior != "" {
 		return m.sendDishonestly(ctx, request, send)
