@@ -35,7 +35,7 @@ func (d *Descriptor) Code(c *wire.Codec) {
 	}
 }
 
-// GetDescriptor calls [RouteTickets], [RouteRoster], [RouteSum] or [RouteSumAfterPresentations].
+// GetDescriptor calls [RouteTickets], [RouteRoster] or [RouteSum].
 func (g Group) GetDescriptor(ctx context.Context, route protocol.Route, round protocol.RoundID) (*Descriptor, error) {
 	return fetch[Descriptor](ctx, g, route, round)
 }
