@@ -9,3 +9,8 @@ On one machine the simulated meters use four fifths of the processor time, and n
 
 The smallest cluster that answers them has the three servers, and twelve load machines of 8 cores. The meters need about 600 s of processor
 time, so fewer machines would bound a round of 15 s themselves. The scripts are in [tools/cluster](../tools/cluster).
+
+After the first answers, connections were parked instead of closed. The same cluster then has to answer the second question, also with
+silent dropouts and with 30 ms between three sites, and this one:
+
+3. How long do `fleet.toml`, `sampled.toml` and `million.toml` take on three servers? One machine cannot simulate their meters fast enough.
