@@ -86,6 +86,45 @@ func TestShippedModelsSeedTheDefaultTask(t *testing.T) {
 	}
 }
 
+func TestOneSlotPilotSeedsEightSlots(t *testing.T) {
+	if testing.Short() {
+		t.Skip("starts a cluster")
+	}
+	shippedPath, err := filepath.Abs("../../pretrained/synthetic.models")
+	s := newClusterSession(t, "authority")
+	s.requireNoError(err)
+	shipped, err := operator.LoadBackup(shippedPath)
+	s.requireNoError(err)
+	s.requireNoError(os.WriteFile("shipped.models", wire.Marshal(shipped), 0o600))
+	s.writeMeters("meters.csv", 0, 600)
+	s.runCompleted("plan --fleet-size 600 --online-count 600 --slot-count 1 --output pilot.toml", "authority enroll meters.csv",
+		"authority task pilot.toml --output first.bin", "operator pause", "operator add-shard", "operator task first.bin --initial-models shipped.models")
+	s.waitForBackup()
+	s.requireNoError(os.Rename("models.backup", "pilot.backup"))
+
+	s.runCompleted("plan --fleet-size 600 --online-count 600 --output policy.toml", "authority task policy.toml --output second.bin")
+	expectError := func(flags, expected string) {
+		t.Helper()
+		if err := executeQuoted(t.Context(), "blindcohort operator task second.bin --cluster cluster "+flags); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("with %q the error is %v, expected %q", flags, err, expected)
+		}
+	}
+	expectError("--restore pilot.backup", "pass their backup to --initial-models")
+	expectError("--initial-models pilot.toml", "not a valid backup")
+	s.runCompleted("operator task second.bin --initial-models pilot.backup")
+	var seeded *control.Backup
+	for seeded == nil || seeded.Version.Sequence() < 2 {
+		s.requireNoError(os.RemoveAll("models.backup"))
+		s.waitForBackup()
+		seeded, err = operator.LoadBackup("models.backup")
+		s.requireNoError(err)
+	}
+	if expected := slices.Repeat([][]float32{shipped.Optimizer.CopyMeanModel()}, 8); !slices.EqualFunc(seeded.Optimizer.CopyModels().Models, expected, slices.Equal) {
+		t.Error("the second task does not start with eight copies of the pilot's model")
+	}
+	expectError("--initial-models models.backup", "pass it to --restore")
+}
+
 func TestPlanSignsHolidaysAndLowersThePilotsRates(t *testing.T) {
 	s := newOfflineSession(t)
 	s.requireNoError(os.WriteFile("holidays.csv", []byte("date\n2027-12-25\n2027-01-01\n"), 0o600))
