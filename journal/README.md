@@ -113,6 +113,7 @@ A new file in this directory needs a row here. `internal/tests/documentation` ch
 | [A home's forecast](meter-forecast.md) | A mixture of the groups' models and a fine-tuned one | 0.2591 kWh of error instead of 0.2620 |
 | [Quantization](quantization.md) | Rotated updates, and 8-bit models | The same error as with 32 bits, for 33.5 KB instead of 130 |
 | [Published models](model-differences.md) | A mean and 5-bit differences | 8 KB less, for 0.1% more error |
+| [Finding the groups](signature-clustering.md) | Private k-means on load signatures | A purity of 0.88 instead of 0.71 |
 | [Groups without signatures](mixture-regrouping.md) | Split by size times squared loss, and merge | 12 of 12 runs find the groups, instead of 0 of 4 |
 | [Load profiles](load-profiles.md) | Sum regression coefficients once a year | 7.1% of error for 0.2 MB; daily sums have 6.9% for 7 MB |
 | [Synthetic fleet](synthetic-fleet.md) | Generate each day from its own random stream | 140 µs per home instead of 1.5 GB per round |

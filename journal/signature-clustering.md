@@ -1,7 +1,7 @@
 # Groups come from private k-means on signatures
 
 **Problem.** Meters trained the model with the lowest loss. That recovered three of the eight synthetic kinds of home (purity 0.71, adjusted
-Rand index 0.35), and [`learned.toml` failed](gap-closure.md). The models differ by 2% in loss, so the selection was mostly noise.
+Rand index 0.35), and [`learned.toml` failed](bugs/gap-closure.md). The models differ by 2% in loss, so the selection was mostly noise.
 
 **Decision.** A 19-value signature shares the update's norm for 15 rounds, and servers run k-means on the released means. Each slot then trains a
 difference from one shared model. A meter leaves its centroid's slot only for another *group's* model with a 2% lower loss. Recipes without
@@ -50,6 +50,9 @@ alone moves the error by 0.0003, so only bold differences are real. The chosen s
 The last but one row shows that noise, not the clustering, is the limit at 8,000 meters. The shared baseline got the new training on the meter, the new
 momentum and its own rate: 0.04, 0.06, 0.09 and 0.13 give 0.2575, 0.2571, 0.2565 and 0.2576, so a short one-slot schedule now uses 0.08.
 
+On the encrypted cluster, one run of `learned.toml` closed 0.56 of the gap (0.25349 between 0.25609 and 0.25149), with a purity of 0.874. Its limit is 0.5, and the noise
+alone moves that figure by about 0.06, so another run can miss it.
+
 **The hybrid first failed.** When meters could also move to a free slot, purity fell from 0.88 to about 0.75 in 3 of 20 settings, and to 0.80 with a margin of 0.5%.
 Limited to slots with a group, those three gave 0.88, as did three other fleets. Centroids alone give 0.87, the same synthetic error, and up to 0.2% more on real homes.
 
@@ -73,5 +76,8 @@ Errors are after fine-tuning, with seed 1. Release 7ec67bb cannot fine-tune on t
 The Swiss loss of 2.2% was overfitting: all homes share 37 days of weather, which the shared model now trains on for all 240 rounds. The rates therefore also
 fall with the square root of the period. That rule was chosen on this set. Lowest loss is as good as signatures on these homes, and better before fine-tuning
 (0.2643 against 0.2665 in Sydney), because the mixture averages independent models. It finds no stable groups, which the load profiles need.
+
+With that rule the product has 0.1886, 0.7246 and 0.2630. Vancouver and Fontana, which had no part in this choice, have 0.3556 and 0.4806, against 0.3560 and 0.4791
+with release 7ec67bb. Before fine-tuning they are 2.6% and 4% worse than the 0.3653 and 0.4951 of release 0.1.0.
 
 The forecast keeps mixing all models by their recent errors, so a meter is never bound to its slot's model.
