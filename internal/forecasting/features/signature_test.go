@@ -75,8 +75,9 @@ func TestHolidayGetsTheInputsOfASunday(t *testing.T) {
 	builder := Builder{Holidays: calendar.Holidays{firstDate + holidayIndex}}
 	builder.Build(&holiday, home, nil, holidayIndex, WindowDayCount)
 	for _, feature := range []int{4, 7, 10} { // the last such weekday, their mean, and the median of the day's type
-		getValue := func(example *Example) float32 { return example.Input.Features[feature*hourCount] }
-		if getValue(&holiday) != getValue(&sunday) || getValue(&holiday) == getValue(&workday) {
+		getValue := func(example *Example) float64 { return float64(example.Input.Features[feature*hourCount]) }
+		// The two windows sum their days in different orders.
+		if math.Abs(getValue(&holiday)-getValue(&sunday)) > 1e-5 || math.Abs(getValue(&holiday)-getValue(&workday)) < 0.1 {
 			t.Errorf("feature %d is %v on the holiday, %v on a Sunday and %v on a Thursday", feature, getValue(&holiday), getValue(&sunday), getValue(&workday))
 		}
 	}
