@@ -92,7 +92,7 @@ func TestLiveReadingsTrainAndForecast(t *testing.T) {
 	}
 
 	backupPath := filepath.Join(t.TempDir(), "models.backup")
-	s.expectSuccess("operator backup " + backupPath)
+	s.expectSuccess("operator backup --timeout 5m " + backupPath)
 	predicted := selectForecastValues(s.expectSuccess("predict --backup " + backupPath + " --readings " + piped.getPath("home.csv")))
 	// After midnight, the prediction has one more day.
 	if actual := selectForecastValues(piped.readFile("meter-state/forecast.csv")); !strings.HasPrefix(predicted, actual) && !strings.HasPrefix(actual, predicted) {

@@ -35,7 +35,7 @@ func TestOwnModelTrainsWithPythonLearner(t *testing.T) {
 	ctx, addresses := s.NewContext(), s.Layout.ListPublicAddresses()
 	examples, err := filepath.Abs("../../../examples/python")
 	s.Check(err)
-	publication := "operator task --discard-models " + s.writeFile(wire.Marshal(s.SignTask(2)))
+	publication := "operator task --timeout 5m --discard-models " + s.writeFile(wire.Marshal(s.SignTask(2)))
 	s.expectFailure(publication, "needs --initial-weights")
 	s.expectSuccess(publication + " --initial-weights " + filepath.Join(examples, "weights.json"))
 	s.WaitForTask(ctx, 2)
@@ -82,7 +82,7 @@ func TestOwnModelTrainsWithPythonLearner(t *testing.T) {
 	}
 
 	directory := t.TempDir()
-	s.expectSuccess("export --output "+directory, "slot-0.json")
+	s.expectSuccess("export --timeout 5m --output "+directory, "slot-0.json")
 	var result struct {
 		Weights []float32
 		Models  [][]float32
