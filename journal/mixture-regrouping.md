@@ -37,3 +37,10 @@ Two copies of one model rarely stay in balance, so one falls below the threshold
 
 The last failures were not mixed slots. A group of 7% had lost its slot, and its members were scattered over all the others, about 100 in each, so no split could collect them.
 Their error is 1.4 under another group's model but about 1 under the mean of all models, so a slot with that mean attracts exactly them.
+
+## On the encrypted cluster
+
+| Seed | Purity | Error | Best shared model | True vectors |
+|---|---|---|---|---|
+| 41 | 1 | 0.092 | 0.737 | 0.080 |
+| 44 | 1 | 0.085 | 0.739 | 0.080 |
