@@ -19,6 +19,7 @@ const (
 // newPhaseState returns a state in the given phase, whose roster will be, or is, fleetSize meters.
 func newPhaseState(phase protocol.Phase) *State {
 	s := newOpenState()
+	s.task.Policy.SigningUnixNano = time.Now().Add(-time.Minute).UnixNano() // so that the version's age does not depend on that of the process
 	s.schedule, s.round.phase, s.round.openingUnixNano = control.DefaultSchedule, phase, time.Now().UnixNano()
 	var err error
 	s.round.context, err = protocol.NewRound(s.bundle.Version, s.task, s.authority)
