@@ -1,13 +1,20 @@
 package shard_test
 
 import (
+	"log/slog"
+	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"blindcohort/internal/authority"
 	"blindcohort/internal/crypto/lattice/validity/validitytest"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/client"
+	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/protocol/uploadtest"
+	"blindcohort/internal/server/httpapi"
+	"blindcohort/internal/tests/nettest"
 )
 
 func (r *uploadRound) expectActiveCount(expected int, situation string) {
@@ -42,9 +49,39 @@ func TestSilentMeterStopsCountingAsActive(t *testing.T) {
 	}
 }
 
+// connectToReplica returns a sender with a connection to replica 0, whose interim responses keep a waiting meter active.
+func (r *uploadRound) connectToReplica() (send func(client.Request) ([]byte, error)) {
+	issuer, err := authority.New()
+	r.check(err)
+	certificate, err := issuer.IssueServer("test")
+	r.check(err)
+	node, err := identity.ParseNode(certificate, issuer.Trust())
+	r.check(err)
+	server, network := &http.Server{Handler: r.GetHandler(0)}, nettest.NewNetwork(0)
+	listener := httpapi.NewAdmission(100).NewListener(server, network, node.PublicTLS(), slog.New(slog.DiscardHandler))
+	go func() { _ = server.Serve(listener) }()
+	session := client.New(client.Options{TLS: issuer.Trust().ClientTLS(), Dial: network.Dial}).NewSession([]string{"replica.invalid:1"})
+	r.t.Cleanup(func() { session.Close(); _ = server.Close() })
+	return func(request client.Request) ([]byte, error) {
+		response, err := session.Try(r.t.Context(), request)
+		return response.Body, err
+	}
+}
+
 func TestMeterIsActiveUntilItRetries(t *testing.T) {
 	runUploadRound(t, func(r *uploadRound) {
-		a := r.startAttempt(uploadtest.ProjectionsStep)
+		a, release := r.startAttempt(uploadtest.ProjectionsStep), r.GetService(0).FillWindow()
+		a.Send = r.connectToReplica()
+		for range 20 {
+			result := make(chan error)
+			go func() { result <- a.SendPolynomialHash() }()
+			time.Sleep(9 * time.Second) // virtual
+			r.expectActiveCount(1, "in the queue")
+			r.expectError(<-result, protocol.Overloaded, "")
+			time.Sleep(protocol.SilenceTimeout) // virtual
+			r.expectActiveCount(1, "within the timeout after the return time")
+		}
+		release()
 		r.check(a.SendPolynomialHash())
 		r.ServeRequest(0, new(a.NewCiphertextRequest(0)), 100)
 		time.Sleep(protocol.SilenceTimeout - time.Second) // virtual

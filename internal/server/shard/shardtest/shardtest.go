@@ -192,6 +192,13 @@ func (g *Group) GetService(index int) *shard.Service {
 	return g.log.services[index]
 }
 
+// GetHandler returns a replica's routes.
+func (g *Group) GetHandler(index int) http.Handler {
+	g.log.mutex.Lock()
+	defer g.log.mutex.Unlock()
+	return g.muxes[index]
+}
+
 // InterceptEntries passes every later proposal to intercept, which may edit it. An error discards it.
 func (g *Group) InterceptEntries(intercept func(entry []byte) error) {
 	g.log.mutex.Lock()
@@ -237,10 +244,7 @@ func (g *Group) ServeRequest(index int, request *client.Request, bodySize int) c
 	if request.Receipt != nil {
 		received.Header.Set(protocol.ReceiptHeader, protocol.FormatReceiptHeader(request.Receipt))
 	}
-	g.log.mutex.Lock()
-	mux := g.muxes[index]
-	g.log.mutex.Unlock()
-	mux.ServeHTTP(recorder, received)
+	g.GetHandler(index).ServeHTTP(recorder, received)
 	return client.Response{Status: recorder.Code, Body: recorder.Body.Bytes()}
 }
 
