@@ -53,7 +53,7 @@ No flaw was found in these:
 | 11 | Low | Lists of empty elements decoded to 10 times their size or more, up to about 200 MB on a meter. | Fixed: the large lists have element limits. |
 | 12 | Documentation | Limits that the design did not state. Above all, receipts hold against crashes but not against a breached server, which has the receipt key and can alter bodies. | Stated in `docs/threat-model.md`. |
 
-The reviewer read each fix. Findings 1, 2, 3, 5, 6, 7 and 8 have a test in `internal/tests/hostile`; the fixes
+The reviewer read each fix. Findings 1, 2, 3, 5, 6, 7 and 8 have a test in `internal/tests/adversarial`; the fixes
 of 4, 9, 10 and 11 were only read.
 
 What remains is the lack of a validity proof. With a stolen key, a meter or a dealer can spoil a round or

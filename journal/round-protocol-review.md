@@ -34,7 +34,7 @@ stopped. A server knows when a ticket expires, and can hold the check-in until a
 With a bundle in which one model fails early, the difference depends on the group. By the code, the daemon's watchdog could end a window in
 the same way.
 
-**Fixed.** Every window now runs to its end, even if its context ends. The test passes, and is part of `internal/tests/hostile`.
+**Fixed.** Every window now runs to its end, even if its context ends. The test passes, and is part of `internal/tests/adversarial`.
 
 ### 3. The share lifetime does not limit a capture by breached servers
 

@@ -37,7 +37,7 @@ But the credential must then certify the evolving key instead of the permanent o
 The mistake in the calendar was to use one value as the version, the time and the draw. A number is now `8 * seconds + index`, and its draw is `floor(seconds / draw_interval) + index`.
 Versions cost no draw, and the index lets eight rounds follow each other at once, so a replaced committee normally waits for nothing. A new task continues the training, so a task need not last longer than a lease.
 
-| Rule of the meter | What it gains alone | Test in `internal/tests/hostile` |
+| Rule of the meter | What it gains alone | Test in `internal/tests/adversarial` |
 |---|---|---|
 | No version over an hour ahead | A server advances the version by an hour instead of the whole task, and sees no later tickets | `TestServerCannotAdvanceMeterByOverAnHour` |
 | Check-in within an hour of the round's time | Known tickets expire | `TestMeterJoinsNoRoundWhoseCommitteeIsLongKnown` |

@@ -131,7 +131,7 @@ func main() {
 	}
 	servers := startServers(directory, *snapshotBytes, logOutput)
 	servers[0].storeDeals(dealCount - *missedCount)
-	leaderIndex := servers[0].node.Load().Status().LeaderID - 1
+	leaderIndex := servers[0].node.Load().GetStatus().LeaderID - 1
 	leader, emptied, lagging := servers[leaderIndex], servers[(leaderIndex+1)%3], servers[(leaderIndex+2)%3]
 	if *missedCount > 0 {
 		check(lagging.node.Load().Close())
@@ -140,17 +140,17 @@ func main() {
 	check(exec.CommandContext(context.Background(), "sh", "-c", *shapeCommand).Run())
 	check(emptied.node.Load().Close())
 	check(os.RemoveAll(emptied.config.Directory))
-	firstTerm, start := leader.node.Load().Status().Term, time.Now()
+	firstTerm, start := leader.node.Load().GetStatus().Term, time.Now()
 	if emptied.start(); *missedCount > 0 {
 		lagging.start()
 	}
 	longestGap, commitCount := time.Duration(0), 0
-	for lastCommit := start; !emptied.node.Load().Status().Serving && time.Since(start) < timeout; time.Sleep(10 * time.Millisecond) {
+	for lastCommit := start; !emptied.node.Load().GetStatus().Serving && time.Since(start) < timeout; time.Sleep(10 * time.Millisecond) {
 		err := leader.propose(nil)
 		if longestGap = max(longestGap, time.Since(lastCommit)); err == nil {
 			lastCommit, commitCount = time.Now(), commitCount+1
 		}
 	}
 	fmt.Printf("caught up after %.1f s; %d elections; %d commits, at most %.2f s apart\n",
-		time.Since(start).Seconds(), leader.node.Load().Status().Term-firstTerm, commitCount, longestGap.Seconds())
+		time.Since(start).Seconds(), leader.node.Load().GetStatus().Term-firstTerm, commitCount, longestGap.Seconds())
 }

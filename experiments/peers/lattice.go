@@ -182,7 +182,7 @@ func (c *latticeContender) runGate(headerSum []byte, availableHolders []int) err
 	}
 	for _, holder := range availableHolders {
 		stop := c.startTimer(sumCheckTime)
-		sumErr := c.parameters.VerifyHeaderSum(headerSum, c.contributorCount, c.hashSum.Digest(), c.countSum)
+		sumErr := c.parameters.VerifyHeaderSum(headerSum, c.contributorCount, c.hashSum.ComputeDigest(), c.countSum)
 		stop()
 		stop = c.startTimer(gateTime)
 		_, shareErr := c.keyShares[holder].GateShare(headerSum)

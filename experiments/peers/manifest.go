@@ -76,7 +76,7 @@ func newManifestFixture() (*manifestFixture, error) {
 		}
 		keys := identity.NewMeterKeys(policy.NewSeed())
 		credential := identity.Credential{MeterID: meterID, SigningKey: keys.Signer.PublicKey(), VRFKey: keys.VRF.PublicKey(), Eligible: true}
-		credential.Signature = authority.Sign(credential.Digest())
+		credential.Signature = authority.Sign(credential.ComputeDigest())
 		encrypted, err := countProver.Encrypt(countContext.HashContext(meterID), make([]int32, slotCount), policy.NewSeed())
 		if err != nil {
 			return nil, err

@@ -108,7 +108,7 @@ func (a *Authority) signCredential(enrollment *Enrollment) identity.Credential {
 		FirstSequence:         enrollment.firstSequence,
 		MinRevocationSequence: enrollment.minRevocationSequence,
 	}
-	credential.Signature = a.signer.Sign(credential.Digest())
+	credential.Signature = a.signer.Sign(credential.ComputeDigest())
 	return credential
 }
 

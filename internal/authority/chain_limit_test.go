@@ -38,7 +38,7 @@ func TestFullAncestorListNeedsAnOverride(t *testing.T) {
 		expectError(t, err, expected)
 		_, err = registry.RecoverTask(sibling, false)
 		expectError(t, err, expected)
-		if mustSucceed(registry.CurrentTask()).Digest() != full.Digest() {
+		if mustSucceed(registry.CurrentTask()).ComputeDigest() != full.ComputeDigest() {
 			t.Error("a refused change has altered the latest task")
 		}
 

@@ -69,7 +69,7 @@ func (r *Registry) RecoverTask(signed *policy.Task, discardsRestrictions bool) (
 func (r *Registry) renumberPolicy(state *taskState, keyring *identity.Keyring, predecessors ...*policy.Policy) error {
 	minSequence := keyring.GetLastRetiredSequence() + 1
 	for _, predecessor := range predecessors {
-		if predecessor != nil && predecessor.Digest() != state.policy.Digest() {
+		if predecessor != nil && predecessor.ComputeDigest() != state.policy.ComputeDigest() {
 			minSequence = max(minSequence, predecessor.Sequence+1)
 		}
 	}

@@ -33,21 +33,21 @@ func TestReleasedTaskFile(t *testing.T) {
 	releasedtest.RunForEach(t, func(t *testing.T, release releasedtest.Release) {
 		task, err := policy.LoadTask(release.GetPath("authority/"+TaskFileName), release.LoadTrust(t).Key())
 		releasedtest.Check(t, err)
-		release.CheckFields(t, "task", releasedtest.Fields{"task": task, "digest": task.Digest()})
+		release.CheckFields(t, "task", releasedtest.Fields{"task": task, "digest": task.ComputeDigest()})
 	})
 }
 
 func TestReleasedPolicyFile(t *testing.T) {
 	releasedtest.RunForEach(t, func(t *testing.T, release releasedtest.Release) {
-		terms, err := policy.LoadFile(release.GetPath("policy.toml"))
+		taskPolicy, err := policy.LoadFile(release.GetPath("policy.toml"))
 		releasedtest.Check(t, err)
 		if release == releasedtest.First {
-			if terms.NoiseMultiplier != 7.8206 {
-				t.Errorf("NoiseMultiplier is %v, expected the file's 7.7511 raised to 7.8206", terms.NoiseMultiplier)
+			if taskPolicy.NoiseMultiplier != 7.8206 {
+				t.Errorf("NoiseMultiplier is %v, expected the file's 7.7511 raised to 7.8206", taskPolicy.NoiseMultiplier)
 			}
-			terms.NoiseMultiplier = 7.7511
+			taskPolicy.NoiseMultiplier = 7.7511
 		}
-		release.CheckFields(t, "policy", terms)
+		release.CheckFields(t, "policy", taskPolicy)
 	})
 }
 
@@ -62,7 +62,7 @@ func TestReleasedPilot(t *testing.T) {
 		releasedtest.Check(t, registry.loadState(tasksFileName, &tasks))
 		task, err := policy.LoadTask(release.GetPath("pilot/"+TaskFileName), release.LoadTrust(t).Key())
 		releasedtest.Check(t, err)
-		release.CheckFields(t, "pilot", releasedtest.Fields{"tasks": tasks, "task": task, "digest": task.Digest()})
+		release.CheckFields(t, "pilot", releasedtest.Fields{"tasks": tasks, "task": task, "digest": task.ComputeDigest()})
 	})
 }
 

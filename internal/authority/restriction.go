@@ -16,7 +16,7 @@ var ErrRestrictionDiscarded = errors.New("it does not descend from the directory
 
 // keepsBudget reports whether next gives no home more budget than previous does.
 func keepsBudget(next, previous *policy.Policy) bool {
-	return next.BudgetEpoch <= previous.BudgetEpoch && next.Budget() <= previous.Budget() && next.Delta <= previous.Delta
+	return next.BudgetEpoch <= previous.BudgetEpoch && next.ComputeBudget() <= previous.ComputeBudget() && next.Delta <= previous.Delta
 }
 
 // describeRelaxation names something that next permits and previous does not, or returns "".

@@ -211,7 +211,7 @@ func TestRecoverFromSupersededTaskChangesNothing(t *testing.T) {
 			}
 			expected := s.loadTask()
 			s.expectSuccess("authority recover superseded.bin", "already has everything")
-			if actual := s.loadTask(); actual.Digest() != expected.Digest() {
+			if actual := s.loadTask(); actual.ComputeDigest() != expected.ComputeDigest() {
 				t.Errorf("the task has the addresses %v and epsilon %v, expected the unchanged task with %v and %v",
 					actual.Lease.Addresses, actual.Policy.Epsilon, expected.Lease.Addresses, expected.Policy.Epsilon)
 			}
@@ -236,7 +236,7 @@ func TestRecoverFromDiscardedTaskGrantsNoBudgetWithoutTheFlag(t *testing.T) {
 				s.expectSuccess("authority recover discarded.bin", "has superseded it")
 			}
 			s.expectSuccess("authority recover lost/task.bin", "already has everything")
-			if actual := s.loadTask(); actual.Digest() != expected.Digest() {
+			if actual := s.loadTask(); actual.ComputeDigest() != expected.ComputeDigest() {
 				t.Errorf("the policy is %+v after the refusal, expected the unchanged %+v", actual.Policy, expected.Policy)
 			}
 

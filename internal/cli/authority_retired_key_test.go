@@ -27,7 +27,7 @@ func recoverTrustAfterLostRotation(t *testing.T) (s offlineSession, acceptsRetir
 	s.expectSuccess("authority rotate-receipt-key")
 	return s, func(task *policy.Task) bool {
 		receipt := protocol.Receipt{Round: protocol.NewRoundID(task.Policy.Sequence, 1)}
-		receipt.Signature = stolen.ReceiptSigner().Sign(receipt.Digest())
+		receipt.Signature = stolen.ReceiptSigner().Sign(receipt.ComputeDigest())
 		return receipt.IsSignedUnder(task)
 	}
 }

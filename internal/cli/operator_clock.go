@@ -24,11 +24,11 @@ func printClockWarnings(ctx context.Context, session *operator.Session, command 
 	}
 }
 
-func listTaskClockWarnings(status *control.Status, terms *policy.Policy) []string {
+func listTaskClockWarnings(status *control.Status, taskPolicy *policy.Policy) []string {
 	warnings := overview.ListClockWarnings(status, time.Now())
-	if delay := terms.GetStartTime().Sub(status.Time); !status.Time.IsZero() && delay > control.MaxClockError {
+	if delay := taskPolicy.GetStartTime().Sub(status.Time); !status.Time.IsZero() && delay > control.MaxClockError {
 		warnings = append(warnings, fmt.Sprintf("the signing time of task %d is %v ahead of the coordinator's clocks, and the task is published only then. "+
-			"If the authority's clock is wrong, correct it and sign a new task", terms.Sequence, delay.Round(time.Second)))
+			"If the authority's clock is wrong, correct it and sign a new task", taskPolicy.Sequence, delay.Round(time.Second)))
 	}
 	return warnings
 }

@@ -34,15 +34,15 @@ func (s offlineSession) scoreModel(state *optimizer.State) float64 {
 
 // startFromModels returns the error of the models with which the policy starts from modelsPath, relative to untrained ones.
 func (s offlineSession) startFromModels(policyPath, modelsPath string) (float64, error) {
-	terms, err := policy.LoadFile(policyPath)
+	taskPolicy, err := policy.LoadFile(policyPath)
 	s.requireNoError(err)
-	change := &control.TaskChange{Task: policy.Task{Policy: terms}}
+	change := &control.TaskChange{Task: policy.Task{Policy: taskPolicy}}
 	if err := operator.LoadInitialModels(change, modelsPath); err != nil {
 		return 0, err
 	}
-	untrained, err := models.DrawInitialWeights(terms.Recipe.Model, terms.Seed)
+	untrained, err := models.DrawInitialWeights(taskPolicy.Recipe.Model, taskPolicy.Seed)
 	s.requireNoError(err)
-	return s.scoreModel(optimizer.NewState(terms.Recipe, terms.Seed, change.InitialWeights)) / s.scoreModel(optimizer.NewState(terms.Recipe, terms.Seed, untrained)), nil
+	return s.scoreModel(optimizer.NewState(taskPolicy.Recipe, taskPolicy.Seed, change.InitialWeights)) / s.scoreModel(optimizer.NewState(taskPolicy.Recipe, taskPolicy.Seed, untrained)), nil
 }
 
 func TestTrainWritesModelsThatSeedATask(t *testing.T) {
@@ -129,13 +129,13 @@ func TestPlanSignsHolidaysAndLowersThePilotsRates(t *testing.T) {
 	s := newOfflineSession(t)
 	s.requireNoError(os.WriteFile("holidays.csv", []byte("date\n2027-12-25\n2027-01-01\n"), 0o600))
 	s.expectSuccess("plan --fleet-size 600 --online-count 600 --slot-count 1 --holidays holidays.csv -o pilot.toml")
-	terms, err := policy.LoadFile("pilot.toml")
+	taskPolicy, err := policy.LoadFile("pilot.toml")
 	s.requireNoError(err)
-	parameters, err := models.ParseParameters(terms.Recipe.Model)
+	parameters, err := models.ParseParameters(taskPolicy.Recipe.Model)
 	s.requireNoError(err)
-	full, err := models.NewRecipe(1, terms.Recipe.RoundCount, 0)
+	full, err := models.NewRecipe(1, taskPolicy.Recipe.RoundCount, 0)
 	s.requireNoError(err)
-	if factor := float64(terms.Recipe.SharedRate / full.SharedRate); math.Abs(factor-math.Sqrt(600*365/1e6)) > 1e-6 || fmt.Sprint(parameters.Holidays) != "[2027-01-01 2027-12-25]" {
+	if factor := float64(taskPolicy.Recipe.SharedRate / full.SharedRate); math.Abs(factor-math.Sqrt(600*365/1e6)) > 1e-6 || fmt.Sprint(parameters.Holidays) != "[2027-01-01 2027-12-25]" {
 		t.Errorf("the rate factor is %v and the holidays are %v", factor, parameters.Holidays)
 	}
 	s.expectRefusal(referencePlanCommand+"--model-name own --parameter-count 600 --holidays holidays.csv", "only to the built-in forecaster")

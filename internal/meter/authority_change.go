@@ -28,7 +28,7 @@ func ChangeAuthority(storage store.Store, authority identity.PublicKey, credenti
 		return false, err
 	}
 	// Returning to an earlier budget epoch of the same authority would let its current task reset the budget again.
-	if stored.NewestTask != nil && authority.Verify(stored.NewestTask.Policy.Digest(), stored.NewestTask.PolicySignature) {
+	if stored.NewestTask != nil && authority.Verify(stored.NewestTask.Policy.ComputeDigest(), stored.NewestTask.PolicySignature) {
 		return false, nil
 	}
 	if last := max(stored.Ledger.LastRound, stored.BundleVersion).Sequence(); task.Policy.Sequence <= last {

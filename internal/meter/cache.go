@@ -58,20 +58,20 @@ type verifiedBundle struct {
 	input  learner.Input
 }
 
-func (c *Cache) verifyBundle(terms *policy.Policy, encoded []byte) (*verifiedBundle, error) {
-	return c.bundles.Get(contentKey{terms.Digest(), sha256.Sum256(encoded)}, func() (*verifiedBundle, error) {
+func (c *Cache) verifyBundle(taskPolicy *policy.Policy, encoded []byte) (*verifiedBundle, error) {
+	return c.bundles.Get(contentKey{taskPolicy.ComputeDigest(), sha256.Sum256(encoded)}, func() (*verifiedBundle, error) {
 		bundle := new(verifiedBundle)
 		if err := wire.Unmarshal(encoded, &bundle.Bundle); err != nil {
 			return nil, err
 		}
-		if bundle.Version.Sequence() != terms.Sequence {
-			return nil, fmt.Errorf("refusing bundle version %v: it is not of task %d", bundle.Version, terms.Sequence)
+		if bundle.Version.Sequence() != taskPolicy.Sequence {
+			return nil, fmt.Errorf("refusing bundle version %v: it is not of task %d", bundle.Version, taskPolicy.Sequence)
 		}
-		input, err := update.NewInput(terms.Recipe, &bundle.Bundle)
+		input, err := update.NewInput(taskPolicy.Recipe, &bundle.Bundle)
 		if err != nil {
 			return nil, fmt.Errorf("refusing bundle version %v: %w", bundle.Version, err)
 		}
-		bundle.digest, bundle.input = bundle.Digest(), input
+		bundle.digest, bundle.input = bundle.ComputeDigest(), input
 		return bundle, nil
 	})
 }

@@ -40,7 +40,7 @@ func TestMeterRefusesATaskThatOmitsItsNewestOne(t *testing.T) {
 				})
 				releasedtest.Check(t, err)
 				err = m.updateTask(t.Context())
-				return task, m.getNewestTask().Digest() == task.Digest(), err
+				return task, m.getNewestTask().ComputeDigest() == task.ComputeDigest(), err
 			}
 			first, _, err := serveTask(1, nil, policy.NewChain(time.Unix(1, 0)))
 			releasedtest.Check(t, err)

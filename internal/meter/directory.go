@@ -41,7 +41,7 @@ func selectNewestTask(accepted, refused *policy.Task) *policy.Task {
 func (m *Meter) saveRefusedTask(task *policy.Task, encoded encodedValue) error {
 	newest := m.getNewestTask()
 	if task.Revocations.Sequence < m.config.Credential.MinRevocationSequence || m.checkKeyring(task) != nil ||
-		newest != nil && (newest.Digest() == task.Digest() || cmp.Or(protocol.CheckTaskReplacement(newest, task), protocol.CheckTaskDescentAtMeter(newest, task)) != nil) {
+		newest != nil && (newest.ComputeDigest() == task.ComputeDigest() || cmp.Or(protocol.CheckTaskReplacement(newest, task), protocol.CheckTaskDescentAtMeter(newest, task)) != nil) {
 		return nil //nolint:nilerr // the caller reports the refusal
 	}
 	if err := store.Save(m.config.Store, refusedTaskName, &encoded); err != nil {

@@ -48,7 +48,7 @@ type refusedTask struct {
 func (m *Meter) refuseTask(task *policy.Task, cause error) error {
 	credential := m.config.Credential
 	credential.MinRevocationSequence = 0
-	m.refusedTask = refusedTask{task.Digest(), task.Policy.Sequence, fmt.Errorf("refusing the task: %w", cause), task.CheckEnrollment(&credential) != nil, m.announcement.Round}
+	m.refusedTask = refusedTask{task.ComputeDigest(), task.Policy.Sequence, fmt.Errorf("refusing the task: %w", cause), task.CheckEnrollment(&credential) != nil, m.announcement.Round}
 	// The meter will not reach the announced round, but those before it have ended.
 	return errors.Join(m.refusedTask.err, m.keyHolder.EraseThrough(max(m.announcement.Round, 1)-1))
 }

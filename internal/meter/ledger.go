@@ -113,41 +113,41 @@ const budgetTolerance = 1e-9
 
 // hasUsedDraw reports whether the meter has encrypted for the committee draw of round, or for a later draw or round. Many
 // round numbers share a draw, and one captured committee must not be able to open several uploads of a home.
-func (l *Ledger) hasUsedDraw(round protocol.RoundID, terms *policy.Policy) bool {
-	return round <= l.LastRound || round.Sequence() == l.LastRound.Sequence() && terms.GetDraw(round.Number()) <= terms.GetDraw(l.LastRound.Number())
+func (l *Ledger) hasUsedDraw(round protocol.RoundID, taskPolicy *policy.Policy) bool {
+	return round <= l.LastRound || round.Sequence() == l.LastRound.Sequence() && taskPolicy.GetDraw(round.Number()) <= taskPolicy.GetDraw(l.LastRound.Number())
 }
 
 // charge returns the ledger after one participation in round, or an error if the meter must not
 // take part. Only a policy with a higher budget epoch starts a new budget.
-func (l Ledger) charge(round protocol.RoundID, terms *policy.Policy, isMeasurement bool) (Ledger, error) {
-	if l.hasUsedDraw(round, terms) {
+func (l Ledger) charge(round protocol.RoundID, taskPolicy *policy.Policy, isMeasurement bool) (Ledger, error) {
+	if l.hasUsedDraw(round, taskPolicy) {
 		return l, fmt.Errorf("the meter has already encrypted in round %v, whose draw is not before that of round %v", l.LastRound, round)
 	}
-	if terms.BudgetEpoch > l.BudgetEpoch {
-		l.BudgetEpoch, l.SpentRho, l.SpentDelta, l.ProfileCount = terms.BudgetEpoch, 0, 0, 0
+	if taskPolicy.BudgetEpoch > l.BudgetEpoch {
+		l.BudgetEpoch, l.SpentRho, l.SpentDelta, l.ProfileCount = taskPolicy.BudgetEpoch, 0, 0, 0
 	}
 	if round.Sequence() > l.LastRound.Sequence() {
 		l.TaskChargeCount = 0
 	}
 	requiredCount := 1 // the uploads that the budget must pay for
 	if !isMeasurement {
-		requiredCount += l.countReservedUploads(terms)
-	} else if err := l.chargeProfile(round, terms); err != nil {
+		requiredCount += l.countReservedUploads(taskPolicy)
+	} else if err := l.chargeProfile(round, taskPolicy); err != nil {
 		return l, err
 	}
-	if l.TaskChargeCount+requiredCount > terms.MaxParticipations {
-		return l, fmt.Errorf("the meter has taken part in max_participations %d rounds of task %d", terms.MaxParticipations, terms.Sequence)
+	if l.TaskChargeCount+requiredCount > taskPolicy.MaxParticipations {
+		return l, fmt.Errorf("the meter has taken part in max_participations %d rounds of task %d", taskPolicy.MaxParticipations, taskPolicy.Sequence)
 	}
-	cost := terms.ParticipationCost()
-	if l.SpentRho+float64(requiredCount)*cost > terms.Budget()*(1+budgetTolerance) {
-		return l, fmt.Errorf("privacy budget is spent: rho %.4g of %.4g, and a round costs %.4g", l.SpentRho, terms.Budget(), cost)
+	cost := taskPolicy.ParticipationCost()
+	if l.SpentRho+float64(requiredCount)*cost > taskPolicy.ComputeBudget()*(1+budgetTolerance) {
+		return l, fmt.Errorf("privacy budget is spent: rho %.4g of %.4g, and a round costs %.4g", l.SpentRho, taskPolicy.ComputeBudget(), cost)
 	}
-	failureCost, err := terms.ComputeFailureCost()
+	failureCost, err := taskPolicy.ComputeFailureCost()
 	if err != nil {
 		return l, err
 	}
-	if l.SpentDelta+float64(requiredCount)*failureCost > terms.FailureBudget()*(1+budgetTolerance) {
-		return l, fmt.Errorf("privacy budget is spent: delta %.4g of %.4g, and a round costs %.4g", l.SpentDelta, terms.FailureBudget(), failureCost)
+	if l.SpentDelta+float64(requiredCount)*failureCost > taskPolicy.FailureBudget()*(1+budgetTolerance) {
+		return l, fmt.Errorf("privacy budget is spent: delta %.4g of %.4g, and a round costs %.4g", l.SpentDelta, taskPolicy.FailureBudget(), failureCost)
 	}
 	l.SpentDelta += failureCost
 	l.SpentRho += cost

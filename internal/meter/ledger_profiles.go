@@ -14,19 +14,19 @@ import (
 var errAlreadyMeasured = errors.New("the meter has uploaded its load profile")
 
 // countReservedUploads returns the number of uploads that training must leave for the load profiles.
-func (l *Ledger) countReservedUploads(terms *policy.Policy) int {
-	return max(terms.ProfileYears-l.ProfileCount, 0)
+func (l *Ledger) countReservedUploads(taskPolicy *policy.Policy) int {
+	return max(taskPolicy.ProfileYears-l.ProfileCount, 0)
 }
 
 // chargeProfile counts an upload in a measurement round, or returns an error if the meter must not take part. The meter
 // has compared the round's time with its own clock.
-func (l *Ledger) chargeProfile(round protocol.RoundID, terms *policy.Policy) error {
-	roundTime, lastTime := terms.GetRoundTime(round.Number()), time.Unix(l.LastProfileUnix, 0).UTC()
+func (l *Ledger) chargeProfile(round protocol.RoundID, taskPolicy *policy.Policy) error {
+	roundTime, lastTime := taskPolicy.GetRoundTime(round.Number()), time.Unix(l.LastProfileUnix, 0).UTC()
 	switch {
 	case l.ProfileCount > 0 && roundTime.Sub(lastTime) < measurement.MinInterval:
 		return fmt.Errorf("%w on %s", errAlreadyMeasured, lastTime.Format(time.DateOnly))
-	case l.countReservedUploads(terms) == 0:
-		return fmt.Errorf("the meter has uploaded %d load profiles, and the task has profile_years %d", l.ProfileCount, terms.ProfileYears)
+	case l.countReservedUploads(taskPolicy) == 0:
+		return fmt.Errorf("the meter has uploaded %d load profiles, and the task has profile_years %d", l.ProfileCount, taskPolicy.ProfileYears)
 	}
 	l.ProfileCount++
 	l.LastProfileUnix = roundTime.Unix()

@@ -12,32 +12,32 @@ import (
 )
 
 func TestLoadProfilesHaveReservedBudgetAndAreUploadedOnceAYear(t *testing.T) {
-	storage, terms := new(store.Memory), protocoltest.NewTask(1).Policy
-	terms.ProfileYears, terms.MaxRound = 2, 1<<30
+	storage, taskPolicy := new(store.Memory), protocoltest.NewTask(1).Policy
+	taskPolicy.ProfileYears, taskPolicy.MaxRound = 2, 1<<30
 	// Each upload has its own task, so that only the spent rho limits it.
 	uploadProfile := func(delay time.Duration) error {
-		terms.Sequence++
-		number, numberErr := terms.ComputeNumber(terms.GetStartTime().Add(delay), 0)
+		taskPolicy.Sequence++
+		number, numberErr := taskPolicy.ComputeNumber(taskPolicy.GetStartTime().Add(delay), 0)
 		var ledger Ledger
 		_, loadErr := store.Load(storage, ledgerName, &ledger)
 		if err := errors.Join(numberErr, loadErr); err != nil {
 			t.Fatal(err)
 		}
-		charged, err := ledger.charge(protocol.NewRoundID(terms.Sequence, number), &terms, true)
+		charged, err := ledger.charge(protocol.NewRoundID(taskPolicy.Sequence, number), &taskPolicy, true)
 		if err != nil {
 			return err
-		} else if charged.SpentRho > terms.Budget() || charged.LifetimeRho != ledger.LifetimeRho+terms.ParticipationCost() {
-			t.Errorf("a profile has raised rho from %v to %v, of %v", ledger.SpentRho, charged.SpentRho, terms.Budget())
+		} else if charged.SpentRho > taskPolicy.ComputeBudget() || charged.LifetimeRho != ledger.LifetimeRho+taskPolicy.ParticipationCost() {
+			t.Errorf("a profile has raised rho from %v to %v, of %v", ledger.SpentRho, charged.SpentRho, taskPolicy.ComputeBudget())
 		}
 		return store.Save(storage, ledgerName, &charged)
 	}
-	if count := spendBudget(t, storage, &terms, 100); count != terms.MaxParticipations-2 {
-		t.Errorf("training has %d uploads, expected all but 2 of %d", count, terms.MaxParticipations)
+	if count := spendBudget(t, storage, &taskPolicy, 100); count != taskPolicy.MaxParticipations-2 {
+		t.Errorf("training has %d uploads, expected all but 2 of %d", count, taskPolicy.MaxParticipations)
 	}
 	if err := uploadProfile(time.Hour); err != nil {
 		t.Fatal(err)
 	}
-	if terms.Sequence++; spendBudget(t, storage, &terms, 100) != 0 {
+	if taskPolicy.Sequence++; spendBudget(t, storage, &taskPolicy, 100) != 0 {
 		t.Error("a new task has trained with the budget of the second profile")
 	}
 	if err := uploadProfile(measurement.MinInterval); !errors.Is(err, errAlreadyMeasured) {
@@ -49,17 +49,17 @@ func TestLoadProfilesHaveReservedBudgetAndAreUploadedOnceAYear(t *testing.T) {
 	if err := uploadProfile(3 * measurement.MinInterval); err == nil {
 		t.Error("a third profile is accepted under profile_years 2")
 	}
-	if terms.ProfileYears = 3; uploadProfile(3*measurement.MinInterval) == nil {
+	if taskPolicy.ProfileYears = 3; uploadProfile(3*measurement.MinInterval) == nil {
 		t.Error("a further profile year has exceeded the budget")
 	}
-	if terms.BudgetEpoch++; uploadProfile(measurement.MinInterval+2*time.Hour) != nil {
+	if taskPolicy.BudgetEpoch++; uploadProfile(measurement.MinInterval+2*time.Hour) != nil {
 		t.Error("a new budget epoch permits no profile")
 	}
 }
 
 func TestTaskWithoutProfileYearsPermitsNoProfile(t *testing.T) {
-	terms := protocoltest.NewTask(1).Policy
-	if _, err := new(Ledger).charge(protocol.NewRoundID(1, 1), &terms, true); err == nil {
+	taskPolicy := protocoltest.NewTask(1).Policy
+	if _, err := new(Ledger).charge(protocol.NewRoundID(1, 1), &taskPolicy, true); err == nil {
 		t.Error("the ledger has charged a measurement round")
 	}
 }

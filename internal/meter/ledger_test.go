@@ -17,19 +17,19 @@ import (
 
 // spendBudget charges at most maxCount rounds of a task, with a reboot before each, and returns how many
 // the ledger allowed.
-func spendBudget(t *testing.T, storage store.Store, terms *policy.Policy, maxCount int) int {
+func spendBudget(t *testing.T, storage store.Store, taskPolicy *policy.Policy, maxCount int) int {
 	t.Helper()
 	var number uint32
 	for count := range maxCount {
 		var err error
-		if number, err = terms.ComputeNextNumber(number, terms.GetStartTime()); err != nil {
+		if number, err = taskPolicy.ComputeNextNumber(number, taskPolicy.GetStartTime()); err != nil {
 			t.Fatal(err)
 		}
 		var ledger Ledger
 		if _, err := store.Load(storage, ledgerName, &ledger); err != nil {
 			t.Fatal(err)
 		}
-		charged, err := ledger.charge(protocol.NewRoundID(terms.Sequence, number), terms, false)
+		charged, err := ledger.charge(protocol.NewRoundID(taskPolicy.Sequence, number), taskPolicy, false)
 		if err != nil {
 			return count
 		}
@@ -41,8 +41,8 @@ func spendBudget(t *testing.T, storage store.Store, terms *policy.Policy, maxCou
 }
 
 func TestBudgetSpansRebootsAndTasksOfOneEpoch(t *testing.T) {
-	storage, terms := new(store.Memory), protocoltest.NewTask(1).Policy
-	budget := terms.MaxParticipations
+	storage, taskPolicy := new(store.Memory), protocoltest.NewTask(1).Policy
+	budget := taskPolicy.MaxParticipations
 	for _, step := range []struct {
 		name               string
 		sequence, epoch    uint32
@@ -56,48 +56,48 @@ func TestBudgetSpansRebootsAndTasksOfOneEpoch(t *testing.T) {
 		{"new task of an earlier epoch", 5, 1, 100, budget - 2},
 		{"return to the later epoch", 6, 2, 100, 0},
 	} {
-		terms.Sequence, terms.BudgetEpoch = step.sequence, step.epoch
-		if count := spendBudget(t, storage, &terms, step.maxCount); count != step.expected {
+		taskPolicy.Sequence, taskPolicy.BudgetEpoch = step.sequence, step.epoch
+		if count := spendBudget(t, storage, &taskPolicy, step.maxCount); count != step.expected {
 			t.Errorf("%s: the ledger allowed %d rounds, expected %d", step.name, count, step.expected)
 		}
 	}
 	var ledger Ledger
-	if _, err := store.Load(storage, ledgerName, &ledger); err != nil || math.Abs(ledger.LifetimeRho/terms.Budget()-2) > 1e-4 {
-		t.Errorf("lifetime rho is %g with error %v, expected two budgets of %g", ledger.LifetimeRho, err, terms.Budget())
+	if _, err := store.Load(storage, ledgerName, &ledger); err != nil || math.Abs(ledger.LifetimeRho/taskPolicy.ComputeBudget()-2) > 1e-4 {
+		t.Errorf("lifetime rho is %g with error %v, expected two budgets of %g", ledger.LifetimeRho, err, taskPolicy.ComputeBudget())
 	}
 }
 
 func TestLessNoiseCostsMoreOfTheBudget(t *testing.T) {
-	terms := protocoltest.NewTask(1).Policy
-	terms.NoiseMultiplier /= 2
-	if count := spendBudget(t, new(store.Memory), &terms, 100); count != terms.MaxParticipations/4 {
-		t.Errorf("the ledger allowed %d rounds at half the noise, expected %d", count, terms.MaxParticipations/4)
+	taskPolicy := protocoltest.NewTask(1).Policy
+	taskPolicy.NoiseMultiplier /= 2
+	if count := spendBudget(t, new(store.Memory), &taskPolicy, 100); count != taskPolicy.MaxParticipations/4 {
+		t.Errorf("the ledger allowed %d rounds at half the noise, expected %d", count, taskPolicy.MaxParticipations/4)
 	}
 }
 
 func TestMaxParticipationsLimitsEachTask(t *testing.T) {
-	storage, terms := new(store.Memory), protocoltest.NewTask(1).Policy
-	terms.MaxParticipations = 3 // the budget pays for 8
+	storage, taskPolicy := new(store.Memory), protocoltest.NewTask(1).Policy
+	taskPolicy.MaxParticipations = 3 // the budget pays for 8
 	for _, expected := range []int{3, 3, 2} {
-		if count := spendBudget(t, storage, &terms, 100); count != expected {
-			t.Errorf("the ledger allowed %d rounds of task %d, expected %d", count, terms.Sequence, expected)
+		if count := spendBudget(t, storage, &taskPolicy, 100); count != expected {
+			t.Errorf("the ledger allowed %d rounds of task %d, expected %d", count, taskPolicy.Sequence, expected)
 		}
-		terms.Sequence++
+		taskPolicy.Sequence++
 	}
 }
 
 func TestFailureBudgetIsChargedAndRenewed(t *testing.T) {
-	terms := protocoltest.NewTask(1).Policy
-	cost, err := terms.ComputeFailureCost()
+	taskPolicy := protocoltest.NewTask(1).Policy
+	cost, err := taskPolicy.ComputeFailureCost()
 	releasedtest.Check(t, err)
-	storage, spent := new(store.Memory), terms.FailureBudget()-2.5*cost
-	releasedtest.Check(t, store.Save(storage, ledgerName, &Ledger{BudgetEpoch: terms.BudgetEpoch, SpentDelta: spent}))
-	if count := spendBudget(t, storage, &terms, 100); count != 2 {
+	storage, spent := new(store.Memory), taskPolicy.FailureBudget()-2.5*cost
+	releasedtest.Check(t, store.Save(storage, ledgerName, &Ledger{BudgetEpoch: taskPolicy.BudgetEpoch, SpentDelta: spent}))
+	if count := spendBudget(t, storage, &taskPolicy, 100); count != 2 {
 		t.Errorf("the ledger allowed %d rounds, expected the 2 that the rest of delta covers", count)
 	}
-	terms.Sequence, terms.BudgetEpoch = 2, terms.BudgetEpoch+1
-	if count := spendBudget(t, storage, &terms, 100); count != terms.MaxParticipations {
-		t.Errorf("the ledger allowed %d rounds in a new epoch, expected %d", count, terms.MaxParticipations)
+	taskPolicy.Sequence, taskPolicy.BudgetEpoch = 2, taskPolicy.BudgetEpoch+1
+	if count := spendBudget(t, storage, &taskPolicy, 100); count != taskPolicy.MaxParticipations {
+		t.Errorf("the ledger allowed %d rounds in a new epoch, expected %d", count, taskPolicy.MaxParticipations)
 	}
 }
 

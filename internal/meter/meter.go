@@ -279,7 +279,7 @@ func (m *Meter) waitForRound(ctx context.Context) (*protocol.Round, error) {
 	m.idleSince = cmp.Or(m.idleSince, time.Now())
 	defer m.setRefreshing(false)
 	for target := (protocol.Cursor{Round: m.finishedRound + 1}); ; {
-		if err := m.limitWitnessAge(ctx, func(ctx context.Context) error { return m.synchronize(ctx, target) }); err != nil {
+		if err := m.limitWitnessAge(ctx, func(ctx context.Context) error { return m.synchronizeView(ctx, target) }); err != nil {
 			if errors.Is(err, m.refusedTask.err) { // the shard does not keep a receipt until the next task
 				_, resolveErr := m.resolveUpload(ctx)
 				err = errors.Join(err, resolveErr)
@@ -295,8 +295,8 @@ func (m *Meter) waitForRound(ctx context.Context) (*protocol.Round, error) {
 				return nil, err
 			}
 		}
-		terms, isOpen := &m.view.task.Policy, current.Phase != protocol.PhaseIdle
-		if isOpen && m.isInSample(terms.GetDraw(current.Round.Number())) {
+		taskPolicy, isOpen := &m.view.task.Policy, current.Phase != protocol.PhaseIdle
+		if isOpen && m.isInSample(taskPolicy.GetDraw(current.Round.Number())) {
 			m.idleSince = time.Time{}
 			return m.acceptRound(current.Round)
 		}
@@ -306,7 +306,7 @@ func (m *Meter) waitForRound(ctx context.Context) (*protocol.Round, error) {
 		if target = (protocol.Cursor{Round: current.Round, Phase: protocol.PhaseCheckIn}); isOpen {
 			target = protocol.Cursor{Round: current.Round + 1}
 		}
-		if terms.IsSampled() {
+		if taskPolicy.IsSampled() {
 			if err := m.limitWitnessAge(ctx, func(ctx context.Context) error { return m.waitForSample(ctx, target) }); err != nil {
 				return nil, err
 			}
@@ -333,5 +333,5 @@ func (m *Meter) acceptRound(id protocol.RoundID) (*protocol.Round, error) {
 // minVersion.
 func (m *Meter) Refresh(ctx context.Context, minVersion protocol.RoundID) error {
 	defer m.shard.Close()
-	return m.keyHolder.LimitLifetime(ctx, func(ctx context.Context) error { return m.synchronize(ctx, protocol.Cursor{Round: minVersion}) })
+	return m.keyHolder.LimitLifetime(ctx, func(ctx context.Context) error { return m.synchronizeView(ctx, protocol.Cursor{Round: minVersion}) })
 }

@@ -58,9 +58,9 @@ func newAuthorityChange(t *testing.T) *authorityChange {
 }
 
 func (c *authorityChange) signTask(issuer *authority.Authority, sequence, budgetEpoch uint32) *policy.Task {
-	terms := protocoltest.NewTask(1).Policy
-	terms.Sequence, terms.BudgetEpoch = sequence, budgetEpoch
-	task, err := issuer.SignPolicy(terms, "unused:1")
+	taskPolicy := protocoltest.NewTask(1).Policy
+	taskPolicy.Sequence, taskPolicy.BudgetEpoch = sequence, budgetEpoch
+	task, err := issuer.SignPolicy(taskPolicy, "unused:1")
 	releasedtest.Check(c.t, err)
 	return task
 }

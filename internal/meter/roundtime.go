@@ -20,11 +20,11 @@ var ErrWrongClock = errors.New("the meter's clock or the servers' is wrong")
 
 // checkVersionTime refuses a version of the meter's task that would make it skip future rounds, or disclose their tickets.
 func (m *Meter) checkVersionTime(version protocol.RoundID) error {
-	terms, now := &m.view.task.Policy, time.Now()
-	if !terms.HasClockNumbers() || version.Sequence() != terms.Sequence {
+	taskPolicy, now := &m.view.task.Policy, time.Now()
+	if !taskPolicy.HasClockNumbers() || version.Sequence() != taskPolicy.Sequence {
 		return nil
 	}
-	if versionTime := terms.GetRoundTime(version.Number()); versionTime.Sub(now) > policy.MaxClockOffset {
+	if versionTime := taskPolicy.GetRoundTime(version.Number()); versionTime.Sub(now) > policy.MaxClockOffset {
 		return fmt.Errorf("refusing bundle version %v, whose time %s is over %v after the clock's %s: %w",
 			version, versionTime.Format(time.RFC3339), policy.MaxClockOffset, now.UTC().Format(time.RFC3339), ErrWrongClock)
 	}

@@ -32,30 +32,30 @@ type sampleState struct {
 }
 
 // DrawWakeLead returns a random time by which a meter wakes before the interval of its draw.
-func DrawWakeLead(terms *policy.Policy) time.Duration {
-	limit := getWakeLeadLimit(terms)
+func DrawWakeLead(taskPolicy *policy.Policy) time.Duration {
+	limit := getWakeLeadLimit(taskPolicy)
 	return limit - rand.N(limit*3/4)
 }
 
-func getWakeLeadLimit(terms *policy.Policy) time.Duration {
-	return min(maxWakeLead, terms.DrawInterval/5)
+func getWakeLeadLimit(taskPolicy *policy.Policy) time.Duration {
+	return min(maxWakeLead, taskPolicy.DrawInterval/5)
 }
 
 // isInSample reports whether the meter may take part in a draw of its task.
 func (m *Meter) isInSample(draw uint32) bool {
-	terms := &m.view.task.Policy
-	return !terms.IsSampled() || terms.IsInSample(&m.config.Credential, m.config.Keys.VRF.Evaluate(terms.HashDraw(draw)))
+	taskPolicy := &m.view.task.Policy
+	return !taskPolicy.IsSampled() || taskPolicy.IsInSample(&m.config.Credential, m.config.Keys.VRF.Evaluate(taskPolicy.HashDraw(draw)))
 }
 
 // findSampledDraw returns the first draw that samples the meter, may still get a round, and starts by limit. now and limit
 // are times of the servers' clock.
 func (m *Meter) findSampledDraw(now, limit time.Time) (draw uint32, isFound bool) {
-	terms := &m.view.task.Policy
-	draw = max(terms.GetDrawAt(now.Add(-wakeGrace)), terms.GetDraw(m.announcement.Round.Number()))
-	if last := max(m.finishedRound, m.ledger.LastRound); last.Sequence() == terms.Sequence {
-		draw = max(draw, terms.GetDraw(last.Number())+1)
+	taskPolicy := &m.view.task.Policy
+	draw = max(taskPolicy.GetDrawAt(now.Add(-wakeGrace)), taskPolicy.GetDraw(m.announcement.Round.Number()))
+	if last := max(m.finishedRound, m.ledger.LastRound); last.Sequence() == taskPolicy.Sequence {
+		draw = max(draw, taskPolicy.GetDraw(last.Number())+1)
 	}
-	for ; draw < terms.MaxRound && !terms.GetDrawTime(draw).After(limit); draw++ {
+	for ; draw < taskPolicy.MaxRound && !taskPolicy.GetDrawTime(draw).After(limit); draw++ {
 		if m.isInSample(draw) {
 			return draw, true
 		}
@@ -69,18 +69,18 @@ func (m *Meter) waitForSample(ctx context.Context, next protocol.Cursor) error {
 	m.idleSince = time.Time{} // the coordinator must not wait for a meter that a server sends to sleep
 	m.updateClockOffset(ctx)
 	m.setRefreshing(false)
-	terms, getServerTime := &m.view.task.Policy, func() time.Time { return time.Now().Add(m.sample.clockOffset) }
+	taskPolicy, getServerTime := &m.view.task.Policy, func() time.Time { return time.Now().Add(m.sample.clockOffset) }
 	refreshTime := getServerTime().Add(minRefreshDelay + rand.N(maxRefreshDelay-minRefreshDelay))
 	for {
 		now := getServerTime()
 		draw, isFound := m.findSampledDraw(now, refreshTime)
-		start := terms.GetDrawTime(draw)
+		start := taskPolicy.GetDrawTime(draw)
 		if !isFound {
 			return m.sleepUntilContact(ctx, refreshTime.Sub(now), true)
-		} else if start.Sub(now) > getWakeLeadLimit(terms) {
-			return m.sleepUntilContact(ctx, start.Sub(now)-DrawWakeLead(terms), false)
+		} else if start.Sub(now) > getWakeLeadLimit(taskPolicy) {
+			return m.sleepUntilContact(ctx, start.Sub(now)-DrawWakeLead(taskPolicy), false)
 		}
-		awake, cancel := context.WithTimeout(ctx, start.Add(terms.DrawInterval+wakeGrace).Sub(now))
+		awake, cancel := context.WithTimeout(ctx, start.Add(taskPolicy.DrawInterval+wakeGrace).Sub(now))
 		err := m.waitForAnyServer(awake, next)
 		hasPassed := awake.Err() != nil && ctx.Err() == nil
 		if cancel(); err == nil || !hasPassed {

@@ -42,13 +42,13 @@ func TestMeterIsAwakeOnlyForItsSamples(t *testing.T) {
 					}
 				},
 			})
-			terms := &f.task.Policy
+			taskPolicy := &f.task.Policy
 			isSampled := func(draw uint32) bool {
-				return terms.IsInSample(&f.config.Credential, f.config.Keys.VRF.Evaluate(terms.HashDraw(draw)))
+				return taskPolicy.IsInSample(&f.config.Credential, f.config.Keys.VRF.Evaluate(taskPolicy.HashDraw(draw)))
 			}
-			firstDraw, sampledCount := terms.GetDrawAt(time.Now().Add(serverOffset))+1, 0
+			firstDraw, sampledCount := taskPolicy.GetDrawAt(time.Now().Add(serverOffset))+1, 0
 			for draw := firstDraw; draw < firstDraw+drawCount; draw++ {
-				time.Sleep(time.Until(terms.GetDrawTime(draw).Add(-serverOffset)))
+				time.Sleep(time.Until(taskPolicy.GetDrawTime(draw).Add(-serverOffset)))
 				mutex.Lock()
 				shardConnectionCount = 0
 				mutex.Unlock()

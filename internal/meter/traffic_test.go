@@ -57,7 +57,7 @@ type idleFixture struct {
 	options   idleOptions
 	task      *policy.Task
 	issuer    *authority.Authority
-	board     *httpapi.Board
+	board     *httpapi.DirectivePublisher
 	mux       *http.ServeMux
 	round     protocol.RoundID
 	checkedIn chan struct{}
@@ -194,8 +194,8 @@ func (f *idleFixture) publishPhase(sequence uint32, phase protocol.Phase) {
 	bundle := protocol.Bundle{Version: f.round, Step: 1, Models: modelstest.EncodeUntrainedModels(task.Policy.Recipe)}
 	f.board.Publish(&control.Directive{
 		Announcement: protocol.Announcement{
-			Cursor: protocol.Cursor{Round: f.round, Phase: phase}, TaskDigest: task.Digest(), UploadTime: cmp.Or(f.uploadTime, time.Hour),
-			Directory: protocol.Directory{Coordinator: groups[0], Shards: groups[1:]}, BundleDigest: bundle.Digest(),
+			Cursor: protocol.Cursor{Round: f.round, Phase: phase}, TaskDigest: task.ComputeDigest(), UploadTime: cmp.Or(f.uploadTime, time.Hour),
+			Directory: protocol.Directory{Coordinator: groups[0], Shards: groups[1:]}, BundleDigest: bundle.ComputeDigest(),
 		},
 		Task: wire.Marshal(task), Bundle: wire.Marshal(&bundle),
 	})

@@ -26,11 +26,11 @@ func TestUploadOfVersion1TaskIsNeverSent(t *testing.T) {
 	} {
 		storage := store.Directory(releasedtest.First.CopyDirectory(t, "meter"))
 		m := openReleasedMeter(t, releasedtest.First, storage)
-		before, terms := m.GetLedger(), m.view.task.Policy
-		terms.IsVersion1, terms.Sequence, terms.NoiseMultiplier = false, terms.Sequence+1, 2*terms.NoiseMultiplier
-		terms.DrawInterval = time.Hour
+		before, taskPolicy := m.GetLedger(), m.view.task.Policy
+		taskPolicy.IsVersion1, taskPolicy.Sequence, taskPolicy.NoiseMultiplier = false, taskPolicy.Sequence+1, 2*taskPolicy.NoiseMultiplier
+		taskPolicy.DrawInterval = time.Hour
 		next := *m.view.task
-		next.Policy = terms
+		next.Policy = taskPolicy
 		task, err := issuer.SignLease(&next, authority.LeaseChange{})
 		releasedtest.Check(t, err)
 		m.shard = client.New(client.Options{Intercept: func(_ context.Context, request *client.Request, _ client.Sender) (client.Response, error) {

@@ -121,8 +121,8 @@ func (m *Meter) tryUpload(ctx context.Context, onIdle func(context.Context)) (*p
 	if err != nil {
 		return nil, err
 	}
-	receipt, expected := status.Receipt, record.NewReceipt(m.ledger.LastRound).Digest()
-	if receipt == nil || receipt.Digest() != expected || !m.verifyReceiptSignature(ctx, receipt) {
+	receipt, expected := status.Receipt, record.NewReceipt(m.ledger.LastRound).ComputeDigest()
+	if receipt == nil || receipt.ComputeDigest() != expected || !m.verifyReceiptSignature(ctx, receipt) {
 		return nil, client.NewReplicaError(fmt.Errorf("the replica sent no valid receipt for ciphertext %v", record.CiphertextHash))
 	}
 	return receipt, nil

@@ -189,8 +189,8 @@ func (m *Meter) pollAnnouncements(ctx context.Context, target protocol.Cursor, m
 	return nil
 }
 
-// synchronize waits for target and brings the view to the announced round.
-func (m *Meter) synchronize(ctx context.Context, target protocol.Cursor) error {
+// synchronizeView waits for target and brings the view to the announced round.
+func (m *Meter) synchronizeView(ctx context.Context, target protocol.Cursor) error {
 	for {
 		if err := m.waitForAnyServer(ctx, target); err != nil {
 			return err
@@ -231,7 +231,7 @@ func (m *Meter) updateView(ctx context.Context) error {
 	if err := m.updateBundle(ctx); err != nil {
 		return err
 	}
-	if m.view.version == m.announcement.Round && (m.view.bundle == nil || m.view.task.Digest() != m.announcement.TaskDigest) {
+	if m.view.version == m.announcement.Round && (m.view.bundle == nil || m.view.task.ComputeDigest() != m.announcement.TaskDigest) {
 		return fmt.Errorf("the task announced for round %v is not the newest that the meter has seen", m.announcement.Round)
 	}
 	return nil
@@ -246,7 +246,7 @@ func (m *Meter) fetchAnnounced(ctx context.Context, route protocol.Route, round 
 
 func (m *Meter) updateTask(ctx context.Context) error {
 	current := m.view.task
-	if current != nil && current.Digest() == m.announcement.TaskDigest {
+	if current != nil && current.ComputeDigest() == m.announcement.TaskDigest {
 		return nil
 	}
 	if m.refusedTask.err != nil && m.refusedTask.digest == m.announcement.TaskDigest {
@@ -293,7 +293,7 @@ func (m *Meter) updateTask(ctx context.Context) error {
 func (m *Meter) fetchBundle(ctx context.Context) ([]byte, error) {
 	if m.view.bundle != nil {
 		renumbered := m.view.bundle.Bundle
-		if renumbered.Version = m.announcement.Round; renumbered.Digest() == m.announcement.BundleDigest {
+		if renumbered.Version = m.announcement.Round; renumbered.ComputeDigest() == m.announcement.BundleDigest {
 			_, err := m.fetchAnnounced(ctx, protocol.RouteUnchangedBundle, renumbered.Version, 0)
 			return wire.Marshal(&renumbered), err
 		}

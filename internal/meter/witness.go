@@ -99,7 +99,7 @@ func (m *Meter) dropWitness() error {
 	if witness := m.ledger.getWitness(); witness != nil {
 		m.ledger = m.ledger.removeWitness()
 		witness.Erase()
-		secret.Collect()
+		secret.EraseFreedMemory()
 	}
 	if m.witnessLocation == witnessName {
 		if err := m.config.Store.Truncate(witnessName); err != nil {

@@ -22,7 +22,7 @@ import (
 const publishedTasksName = "published-tasks"
 
 func (s *Session) formatPublicationPath(task *policy.Task) string {
-	digest := task.Policy.Digest()
+	digest := task.Policy.ComputeDigest()
 	directory := filepath.Dir(s.settings.TrustPath)
 	if info, err := os.Stat(s.settings.TrustPath); err == nil && !info.Mode().IsRegular() {
 		directory = cmp.Or(s.settings.ClusterDirectory, directory)

@@ -77,10 +77,10 @@ func (b *Bundle) Code(c *wire.Codec) {
 
 const bundleLabel = "bundle"
 
-// Digest identifies the bundle's content.
-func (b *Bundle) Digest() wire.Digest { return wire.Hash(bundleLabel, b) }
+// ComputeDigest identifies the bundle's content.
+func (b *Bundle) ComputeDigest() wire.Digest { return wire.Hash(bundleLabel, b) }
 
-// HashEncodedBundle returns [Bundle.Digest] without decoding the bundle.
+// HashEncodedBundle returns [Bundle.ComputeDigest] without decoding the bundle.
 func HashEncodedBundle(encoded []byte) wire.Digest {
 	return wire.Hash(bundleLabel, wire.Func(func(c *wire.Codec) { c.Fixed(encoded) }))
 }

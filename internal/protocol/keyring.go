@@ -11,7 +11,7 @@ import (
 // IsSignedUnder reports whether the receipt has the signature of task's receipt key, or of a key that was retired
 // only after the receipt's own task.
 func (r *Receipt) IsSignedUnder(task *policy.Task) bool {
-	digest := r.Digest()
+	digest := r.ComputeDigest()
 	isSignedBy := func(retired identity.RetiredReceiptKey) bool {
 		return r.Round.Sequence() <= retired.LastTaskSequence && retired.Key.Verify(digest, r.Signature)
 	}

@@ -90,7 +90,7 @@ func (s *Session) VerifyTally(tally *Tally, certificateDigest wire.Digest) (*Man
 	if count < minimum || count > s.Committee.RosterSize {
 		return nil, fmt.Errorf("contributor count is %d, expected %d to %d", count, minimum, s.Committee.RosterSize)
 	}
-	if err := s.Parameters.VerifyHeaderSum(tally.HeaderSum, count, headerHashSum.Digest(), countSum); err != nil {
+	if err := s.Parameters.VerifyHeaderSum(tally.HeaderSum, count, headerHashSum.ComputeDigest(), countSum); err != nil {
 		return nil, err
 	}
 	return manifest, nil
@@ -143,7 +143,7 @@ func (r *Round) VerifyInclusion(receipt *Receipt, evidence *Evidence, proof *mer
 		return fmt.Errorf("manifest of round %v has no ranges", r.ID)
 	}
 	summary := &summaries[AssignPartition(receipt.MeterID, len(summaries))]
-	if !proof.Verify(summary.ReceiptRoot, receipt.Digest(), summary.ContributorCount) {
+	if !proof.Verify(summary.ReceiptRoot, receipt.ComputeDigest(), summary.ContributorCount) {
 		return fmt.Errorf("manifest of round %v does not include the receipt of meter %d", r.ID, receipt.MeterID)
 	}
 	return nil

@@ -245,7 +245,7 @@ func (v *RangeVerifier) addEntry(entry *RangeEntry, signatures *identity.Batch) 
 	if err := v.headerHashSum.Add(record.HeaderHash); err != nil {
 		return fmt.Errorf("record of meter %d: %w", meterID, err)
 	}
-	v.entries[entry.Index] = verifiedEntry{meterID, true, v.round.HashCommitment(meterID, record.HeaderHash), record.NewReceipt(v.round.ID).Digest()}
+	v.entries[entry.Index] = verifiedEntry{meterID, true, v.round.HashCommitment(meterID, record.HeaderHash), record.NewReceipt(v.round.ID).ComputeDigest()}
 	return v.round.addSigner(signatures, &entry.Credential, v.round.HashRecord(v.header.CertificateDigest, record), record.Signature)
 }
 
@@ -272,7 +272,7 @@ func (v *RangeVerifier) Summarize() (*RangeSummary, error) {
 		RangeCount:        v.header.RangeCount,
 		RosterDigest:      hashRoster(v.round, v.entries, func(e *verifiedEntry) (*identity.MeterID, *wire.Digest) { return &e.meterID, &e.commitment }),
 		ContributorCount:  len(leaves),
-		HeaderHashSum:     v.headerHashSum.Digest(),
+		HeaderHashSum:     v.headerHashSum.ComputeDigest(),
 		CountSum:          slices.Concat(v.countSum, v.encryptedSum),
 		ReceiptRoot:       merkle.ComputeRoot(leaves),
 	}, nil

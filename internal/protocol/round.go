@@ -50,7 +50,7 @@ func NewRound(id RoundID, task *policy.Task, authority identity.PublicKey) (*Rou
 	if err := task.Policy.CheckNumber(id.Number()); err != nil {
 		return nil, fmt.Errorf("round %v is outside task %d: %w", id, task.Policy.Sequence, err)
 	}
-	return &Round{ID: id, Task: task, Authority: authority, taskDigest: task.Digest()}, nil
+	return &Round{ID: id, Task: task, Authority: authority, taskDigest: task.ComputeDigest()}, nil
 }
 
 // Hash returns the digest of messages, bound to the round and its whole task.

@@ -26,7 +26,7 @@ func TestMeterOutsideTheSampleCountsNowhere(t *testing.T) {
 		for seed := byte(0); ; seed++ {
 			keys := identity.NewMeterKeys([32]byte{seed})
 			credential := identity.Credential{MeterID: 5, SigningKey: keys.Signer.PublicKey(), VRFKey: keys.VRF.PublicKey(), Eligible: true}
-			credential.Signature = issuer.Sign(credential.Digest())
+			credential.Signature = issuer.Sign(credential.ComputeDigest())
 			output := keys.VRF.Evaluate(task.Policy.SortitionInput(8))
 			if task.Policy.DrawRole(output) == protocol.KeyHolderRole && task.Policy.IsInSample(&credential, output) == isSampled {
 				return keys, credential
@@ -37,7 +37,7 @@ func TestMeterOutsideTheSampleCountsNowhere(t *testing.T) {
 	outsider, outsiderCredential := findKeyHolder(false)
 	lateCredential := insiderCredential // its VRF key may have been generated with knowledge of the seed
 	lateCredential.FirstSequence = task.Policy.Sequence + 1
-	lateCredential.Signature = issuer.Sign(lateCredential.Digest())
+	lateCredential.Signature = issuer.Sign(lateCredential.ComputeDigest())
 	for name, test := range map[string]struct {
 		keys       *identity.MeterKeys
 		credential identity.Credential
@@ -62,7 +62,7 @@ func TestMeterOutsideTheSampleCountsNowhere(t *testing.T) {
 		checkVerdict("the check-in", round.VerifyCheckIn(&checkIn), test.cause)
 		checkVerdict("the batch", round.VerifyCheckIns([]*protocol.CheckIn{&checkIn})[0], test.cause)
 
-		record := &protocol.Record{MeterID: 5, HeaderHash: new(pedersen.Sum).Digest()}
+		record := &protocol.Record{MeterID: 5, HeaderHash: new(pedersen.Sum).ComputeDigest()}
 		record.Signature = test.keys.Signer.Sign(round.HashRecord(wire.Digest{}, record))
 		page := &protocol.RangePage{
 			RangeHeader: protocol.RangeHeader{RangeCount: 1, EntryCount: 1},

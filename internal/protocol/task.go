@@ -14,7 +14,7 @@ func CheckTaskSuccession(current, next *policy.Task) error {
 	switch {
 	case next.Policy.Sequence < current.Policy.Sequence:
 		return fmt.Errorf("task %d is older than task %d", next.Policy.Sequence, current.Policy.Sequence)
-	case next.Policy.Sequence == current.Policy.Sequence && next.Policy.Digest() != current.Policy.Digest():
+	case next.Policy.Sequence == current.Policy.Sequence && next.Policy.ComputeDigest() != current.Policy.ComputeDigest():
 		return fmt.Errorf("task %d already has a different policy", next.Policy.Sequence)
 	case next.Revocations.Sequence < current.Revocations.Sequence:
 		return fmt.Errorf("revocation list %d is older than list %d", next.Revocations.Sequence, current.Revocations.Sequence)
@@ -44,7 +44,7 @@ func checkRevocationsKept(current, next *policy.Task) error {
 		return fmt.Errorf("revocation list %d omits %d revoked meters, starting with %v",
 			next.Revocations.Sequence, len(omitted), omitted[:min(len(omitted), maxNamedMeterCount)])
 	}
-	if next.Policy.Sequence == current.Policy.Sequence && next.Revocations.Sequence == current.Revocations.Sequence && next.Digest() != current.Digest() {
+	if next.Policy.Sequence == current.Policy.Sequence && next.Revocations.Sequence == current.Revocations.Sequence && next.ComputeDigest() != current.ComputeDigest() {
 		return fmt.Errorf("revocation list %d already has different content or a different lease", next.Revocations.Sequence)
 	}
 	return nil

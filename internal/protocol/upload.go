@@ -44,7 +44,7 @@ type Receipt struct {
 	Round          RoundID
 	MeterID        identity.MeterID
 	CiphertextHash wire.Digest
-	Signature      identity.Signature // by the policy's ReceiptKey, over [Receipt.Digest]
+	Signature      identity.Signature // by the policy's ReceiptKey, over [Receipt.ComputeDigest]
 }
 
 // Code implements [wire.Message].
@@ -59,8 +59,8 @@ func (m *Receipt) codeContent(c *wire.Codec) {
 	m.CiphertextHash.Code(c)
 }
 
-// Digest returns what the receipt's signature covers. It is also the receipt's Merkle leaf.
-func (m *Receipt) Digest() wire.Digest { return wire.Hash("receipt", wire.Func(m.codeContent)) }
+// ComputeDigest returns what the receipt's signature covers. It is also the receipt's Merkle leaf.
+func (m *Receipt) ComputeDigest() wire.Digest { return wire.Hash("receipt", wire.Func(m.codeContent)) }
 
 // UploadStatus answers a record or a ciphertext.
 type UploadStatus struct {

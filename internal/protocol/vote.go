@@ -97,7 +97,7 @@ func (r *Round) addSigner(batch *identity.Batch, credential *identity.Credential
 	if err := r.Task.CheckEnrollment(credential); err != nil {
 		return Errorf(Unauthorized, "%v", err)
 	}
-	batch.Add(r.Authority, credential.Digest(), credential.Signature)
+	batch.Add(r.Authority, credential.ComputeDigest(), credential.Signature)
 	batch.Add(credential.SigningKey, digest, signature)
 	return nil
 }

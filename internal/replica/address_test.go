@@ -34,7 +34,7 @@ func TestKnownIssueRebootedMembersWaitForARefusedDisk(t *testing.T) {
 	c.requireAddressRefusal(config, other.servers[0].PeerAddress)
 	c.start(c.servers[1])
 	c.start(c.servers[2])
-	c.waitUntil("member 2 waits only for member 1", func() bool { return slices.Equal(c.servers[1].node.Load().Status().AwaitedIDs, []uint64{1}) })
+	c.waitUntil("member 2 waits only for member 1", func() bool { return slices.Equal(c.servers[1].node.Load().GetStatus().AwaitedIDs, []uint64{1}) })
 
 	c.servers[0].directory = t.TempDir()
 	c.start(c.servers[0])

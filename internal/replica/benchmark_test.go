@@ -38,7 +38,7 @@ func BenchmarkPropose(b *testing.B) {
 			latencies := make([]time.Duration, b.N)
 			var startedCount atomic.Int64
 			var group sync.WaitGroup
-			cpuTime, term := measureCPUTime(b), c.servers[0].node.Load().Status().Term
+			cpuTime, term := measureCPUTime(b), c.servers[0].node.Load().GetStatus().Term
 			b.ResetTimer()
 			for client := range load.clientCount {
 				group.Go(func() {
@@ -58,7 +58,7 @@ func BenchmarkPropose(b *testing.B) {
 			b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "commands/s")
 			b.ReportMetric(float64((measureCPUTime(b)-cpuTime).Microseconds())/float64(b.N), "cpu-µs/command")
 			b.ReportMetric(latencies[b.N*99/100].Seconds()*1000, "p99-ms")
-			b.ReportMetric(float64(c.servers[0].node.Load().Status().Term-term), "elections")
+			b.ReportMetric(float64(c.servers[0].node.Load().GetStatus().Term-term), "elections")
 			c.requireAcknowledgedKeys(c.servers...)
 		})
 	}

@@ -279,7 +279,7 @@ func (c *cluster) waitUntil(description string, isDone func() bool) {
 		if time.Since(start) > testTimeout {
 			for _, s := range c.servers {
 				if node := s.node.Load(); node != nil {
-					c.Logf("%+v", node.Status())
+					c.Logf("%+v", node.GetStatus())
 				}
 			}
 			c.Fatalf("timed out waiting until %s", description)
@@ -291,8 +291,8 @@ func (c *cluster) waitUntilServing(servers ...*server) {
 	c.Helper()
 	c.waitUntil("the members serve in one term", func() bool {
 		return !slices.ContainsFunc(servers, func(s *server) bool {
-			status := s.node.Load().Status()
-			return !status.Serving || status.Term != servers[0].node.Load().Status().Term
+			status := s.node.Load().GetStatus()
+			return !status.Serving || status.Term != servers[0].node.Load().GetStatus().Term
 		})
 	})
 }
@@ -303,7 +303,7 @@ func (c *cluster) findRoles() (leader *server, followers []*server) {
 	c.waitUntil("there is a leader", func() bool {
 		leader, followers = nil, nil
 		for _, s := range c.servers {
-			if node := s.node.Load(); node != nil && node.Status().IsLeader {
+			if node := s.node.Load(); node != nil && node.GetStatus().IsLeader {
 				leader = s
 			} else if node != nil {
 				followers = append(followers, s)

@@ -63,11 +63,11 @@ func TestWitnessedRestartNeedsNoElectionAndNoAbsentMember(t *testing.T) {
 	c := startCluster(t, 3, nil)
 	leader, followers := c.findRoles()
 	c.proposeMany(leader, 8, 1000)
-	term := leader.node.Load().Status().Term
+	term := leader.node.Load().GetStatus().Term
 	c.kill(followers[0])
 	c.start(followers[0])
 	c.requireAcknowledgedKeys(c.servers...)
-	if actual := leader.node.Load().Status().Term; actual != term {
+	if actual := leader.node.Load().GetStatus().Term; actual != term {
 		t.Fatalf("term = %d, expected %d", actual, term)
 	}
 	c.kill(leader)

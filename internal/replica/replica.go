@@ -113,7 +113,7 @@ func Bootstrap(config Config) error {
 	return wal.Bootstrap(config.getLogOptions(), config.Members)
 }
 
-// Open starts a replica. It returns before the replica serves; see [Node.Status]. The state machine,
+// Open starts a replica. It returns before the replica serves; see [Node.GetStatus]. The state machine,
 // which must be in its initial state, may be called before Open returns.
 func Open(config Config) (*Node, error) {
 	config, err := config.resolve()
@@ -236,8 +236,8 @@ func (n *Node) AdvanceWatermark() { n.post(n.core.AdvanceWatermark) }
 // replica is a degraded follower, which may be already. Whatever answers clients from the local state must stop then.
 func (n *Node) WatchAvailability() context.Context { return n.availability.Load().ctx }
 
-// Status returns the replica's current status without waiting for it.
-func (n *Node) Status() Status {
+// GetStatus returns the replica's current status without waiting for it.
+func (n *Node) GetStatus() Status {
 	status := *n.status.Load()
 	status.LogBytes = n.log.GetSize()
 	if n.ctx.Err() != nil {
@@ -261,7 +261,7 @@ func (n *Node) Close() error {
 	defer ticker.Stop()
 	for ctx.Err() == nil {
 		<-ticker.C
-		if status := n.Status(); !status.IsLeader && status.LeaderID != 0 {
+		if status := n.GetStatus(); !status.IsLeader && status.LeaderID != 0 {
 			break
 		}
 	}

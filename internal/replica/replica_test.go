@@ -42,7 +42,7 @@ func TestRequestSnapshotFreesTheDisk(t *testing.T) {
 		s.node.Load().RequestSnapshot()
 		c.waitUntil("only a snapshot and an empty segment remain", func() bool {
 			files, err := os.ReadDir(s.directory)
-			return err == nil && len(files) == 2 && s.node.Load().Status().LogBytes < 100_000
+			return err == nil && len(files) == 2 && s.node.Load().GetStatus().LogBytes < 100_000
 		})
 		c.kill(s)
 		c.start(s)
@@ -55,7 +55,7 @@ func TestLogSizeIsBounded(t *testing.T) {
 	c := startCluster(t, 3, useSmallLog)
 	c.proposeMany(c.servers[0], 400, 50_000)
 	for _, s := range c.servers {
-		c.waitUntil("the log is compacted", func() bool { return s.node.Load().Status().LogBytes < 2<<20 })
+		c.waitUntil("the log is compacted", func() bool { return s.node.Load().GetStatus().LogBytes < 2<<20 })
 	}
 	c.requireAcknowledgedKeys(c.servers...)
 }
@@ -67,10 +67,10 @@ func TestCloseHandsOverTheLeadership(t *testing.T) {
 	leader, _ := c.findRoles()
 	node := leader.node.Load()
 	c.requireNoError(node.Close())
-	if status := node.Status(); status.Term == 0 || status.Serving || status.Reason != "stopped: closed" {
+	if status := node.GetStatus(); status.Term == 0 || status.Serving || status.Reason != "stopped: closed" {
 		t.Fatalf("status after Close = %+v", status)
 	}
-	if successor, _ := c.findRoles(); successor.node.Load().Status().Term != node.Status().Term {
+	if successor, _ := c.findRoles(); successor.node.Load().GetStatus().Term != node.GetStatus().Term {
 		t.Fatal("Close returned before the successor's term began")
 	}
 	if err := node.Propose(c.newContext(), []byte("command")); !errors.Is(err, replica.ErrUnavailable) {
@@ -82,7 +82,7 @@ func TestStalledStateMachineCausesOverloadButNoElection(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, func(config *replica.Config) { config.MaxPendingBytes = 1 << 20 })
 	leader, followers := c.findRoles()
-	term := leader.node.Load().Status().Term
+	term := leader.node.Load().GetStatus().Term
 	leader.state.mutex.Lock()
 	padding := make([]byte, 300_000)
 	c.proposeMany(followers[0], 3, len(padding))
@@ -95,7 +95,7 @@ func TestStalledStateMachineCausesOverloadButNoElection(t *testing.T) {
 	leader.state.mutex.Unlock()
 	c.requireAcknowledgedKeys(c.servers...)
 	c.proposeMany(leader, 1, len(padding))
-	if actual := leader.node.Load().Status().Term; actual != term {
+	if actual := leader.node.Load().GetStatus().Term; actual != term {
 		t.Fatalf("term = %d, expected %d", actual, term)
 	}
 }
@@ -105,7 +105,7 @@ func TestProposalWaitsForTheFsyncOfAMajority(t *testing.T) {
 	const latency = 2 * time.Second // longer than the election timeout
 	c := startCluster(t, 3, nil)
 	leader, followers := c.findRoles()
-	term := leader.node.Load().Status().Term
+	term := leader.node.Load().GetStatus().Term
 	followers[0].fs.SetSyncLatency(latency)
 	start := time.Now()
 	c.proposeMany(leader, 1, 100)
@@ -119,7 +119,7 @@ func TestProposalWaitsForTheFsyncOfAMajority(t *testing.T) {
 		t.Errorf("error with two slow followers = %v, expected a timeout", err)
 	}
 	c.proposeMany(leader, 1, 100)
-	if actual := leader.node.Load().Status().Term; actual != term {
+	if actual := leader.node.Load().GetStatus().Term; actual != term {
 		t.Fatalf("term = %d, expected %d", actual, term)
 	}
 }
@@ -151,7 +151,7 @@ func TestReplaceMemberThatIsDown(t *testing.T) {
 
 func (c *cluster) waitUntilReason(s *server, text string) {
 	c.Helper()
-	c.waitUntil("the reason contains "+text, func() bool { return strings.Contains(s.node.Load().Status().Reason, text) })
+	c.waitUntil("the reason contains "+text, func() bool { return strings.Contains(s.node.Load().GetStatus().Reason, text) })
 }
 
 func TestMisuseIsRefused(t *testing.T) {

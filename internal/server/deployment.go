@@ -13,7 +13,7 @@ const otherDeploymentRemedy = "if the directory is from another deployment, move
 // replaces its root key, so such a snapshot is from another one.
 func (s *server) checkSnapshotAuthority(snapshot []byte, authority identity.PublicKey) error {
 	task, err := s.service.ReadSnapshotTask(snapshot)
-	if err != nil || task == nil || authority.Verify(task.Policy.Digest(), task.PolicySignature) {
+	if err != nil || task == nil || authority.Verify(task.Policy.ComputeDigest(), task.PolicySignature) {
 		return err
 	}
 	return fmt.Errorf("the data directory %s has a task that the authority of the trust file %s has not signed: %s",

@@ -53,7 +53,7 @@ func (s *server) serveOperations(ctx context.Context) {
 // fetchReport asks the coordinator's leader, which may be this replica.
 func (s *server) fetchReport(ctx context.Context) (*overview.Report, error) {
 	var addresses []string
-	for _, member := range slices.Concat(s.node.Status().Members, s.config.listMembers()) {
+	for _, member := range slices.Concat(s.node.GetStatus().Members, s.config.listMembers()) {
 		if !slices.Contains(addresses, member.PeerAddress) {
 			addresses = append(addresses, member.PeerAddress)
 		}

@@ -7,5 +7,5 @@ import (
 )
 
 func (s *server) serveRelay(ctx context.Context, call *httpapi.Call) error {
-	return call.RelayToMember(ctx, s.peers, s.config.Group, s.node.Status().Members)
+	return call.RelayToMember(ctx, s.peers, s.config.Group, s.node.GetStatus().Members)
 }

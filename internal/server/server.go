@@ -58,7 +58,7 @@ func NewEnvironment(logger *slog.Logger) Environment {
 // service is the part of a server that differs between the coordinator and a shard.
 type service interface {
 	GetStateMachine() replica.StateMachine
-	GetBoard() *httpapi.Board
+	GetBoard() *httpapi.DirectivePublisher
 	ReadSnapshotTask(snapshot []byte) (*policy.Task, error)
 	Attach(log machine.Log)
 	Register(routers httpapi.Routers)
@@ -199,7 +199,7 @@ func (s *server) serve(ctx context.Context) error {
 func (s *server) divertMeters(ctx context.Context) {
 	const checkInterval = 100 * time.Millisecond
 	for ctxtime.Sleep(ctx, checkInterval) == nil {
-		s.admission.SetSuspended(s.node.Status().DivertsClients)
+		s.admission.SetSuspended(s.node.GetStatus().DivertsClients)
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 )
 
 func (s *server) getStatus() *control.ReplicaStatus {
-	node := s.node.Status()
+	node := s.node.GetStatus()
 	status := &control.ReplicaStatus{
 		Group:             s.config.Group,
 		ID:                s.config.ID,

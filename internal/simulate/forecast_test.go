@@ -26,9 +26,9 @@ func TestLearnedScenarioFindsGroupsAndClosesTheGap(t *testing.T) {
 	checkError(err)
 	s, err := newSimulation(Options{ScenarioText: text})
 	checkError(err)
-	_, terms, err := planScenario(text)
+	_, taskPolicy, err := planScenario(text)
 	checkError(err)
-	s.task, s.report.Policy = &policy.Task{Policy: terms}, terms
+	s.task, s.report.Policy = &policy.Task{Policy: taskPolicy}, taskPolicy
 	scoreMethod := func(method baseline) float64 {
 		method.sampleCount = sampleCount
 		mae, err := s.scoreBaseline(t.Context(), method)

@@ -25,8 +25,8 @@ func planScenario(text []byte) (*scenario.Scenario, policy.Policy, error) {
 	if err != nil {
 		return nil, policy.Policy{}, err
 	}
-	terms, err := derivePolicy(s, shardCount, identity.PublicKey{}, nil)
-	return s, terms, err
+	taskPolicy, err := derivePolicy(s, shardCount, identity.PublicKey{}, nil)
+	return s, taskPolicy, err
 }
 
 func TestEveryIncludedScenarioHasAPlan(t *testing.T) {
@@ -58,7 +58,7 @@ func TestServersAreToldNothingAboutTheTraffic(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	s, terms, err := planScenario([]byte(fleet + `
+	s, taskPolicy, err := planScenario([]byte(fleet + `
 bursts = [{ round = 1, fraction = 0.1, at_s = 20 }]
 links = [{ uplink_kbit_s = 50, rtt_ms = 900 }]
 churn = { dropout_fraction = 0.1 }
@@ -66,8 +66,8 @@ faults = [{ round = 1, phase = "model_fetch", action = "kill", target = "meters"
 	if err != nil {
 		t.Fatal(err)
 	}
-	if !reflect.DeepEqual(terms, expected) {
-		t.Errorf("policy is %+v, expected that of a healthy fleet, %+v", terms, expected)
+	if !reflect.DeepEqual(taskPolicy, expected) {
+		t.Errorf("policy is %+v, expected that of a healthy fleet, %+v", taskPolicy, expected)
 	}
 	schedule := newSchedule(s, 1)
 	if schedule.RoundInterval = control.DefaultSchedule.RoundInterval; schedule != control.DefaultSchedule {
@@ -90,16 +90,16 @@ func TestImpossibleScenariosAreRefused(t *testing.T) {
 func TestShortDrawIntervalKeepsTheDefaultStolenKeyBound(t *testing.T) {
 	for name, maxInterval := range map[string]time.Duration{"small": time.Second, "field": 5 * time.Minute} {
 		text, readErr := os.ReadFile("../../scenarios/" + name + ".toml")
-		s, terms, err := planScenario(text)
-		if err = errors.Join(readErr, err, terms.Validate()); err != nil {
+		s, taskPolicy, err := planScenario(text)
+		if err = errors.Join(readErr, err, taskPolicy.Validate()); err != nil {
 			t.Fatal(err)
 		}
-		sized, err := sizeFleet(s, slices.Min(s.OnlineCount), terms.MaxRosterSize, 1)
+		sized, err := sizeFleet(s, slices.Min(s.OnlineCount), taskPolicy.MaxRosterSize, 1)
 		if err != nil {
 			t.Fatal(err)
 		}
-		if expected := sized.Policy.MinRosterSize / 100; terms.StolenKeyBound != expected || terms.DrawInterval > maxInterval {
-			t.Errorf("%s: stolen_key_bound is %d and draw_interval is %v, expected %d and at most %v", name, terms.StolenKeyBound, terms.DrawInterval, expected, maxInterval)
+		if expected := sized.Policy.MinRosterSize / 100; taskPolicy.StolenKeyBound != expected || taskPolicy.DrawInterval > maxInterval {
+			t.Errorf("%s: stolen_key_bound is %d and draw_interval is %v, expected %d and at most %v", name, taskPolicy.StolenKeyBound, taskPolicy.DrawInterval, expected, maxInterval)
 		}
 	}
 }
@@ -110,9 +110,9 @@ func TestMinimumRosterAllowsForSlowLinks(t *testing.T) {
 		"downlink_kbit_s = 1":                              5600,
 		"meters_per_segment = 500, segment_kbit_s = 100.0": 5600,
 	} {
-		_, terms, err := planScenario([]byte("online_count = 10000\nlinks = [{ share = 0.7 }, { share = 0.3, " + slowLink + " }]"))
-		if err != nil || terms.MinRosterSize != expected {
-			t.Errorf("%s: min_roster_size is %d, expected %d; the error is %v", slowLink, terms.MinRosterSize, expected, err)
+		_, taskPolicy, err := planScenario([]byte("online_count = 10000\nlinks = [{ share = 0.7 }, { share = 0.3, " + slowLink + " }]"))
+		if err != nil || taskPolicy.MinRosterSize != expected {
+			t.Errorf("%s: min_roster_size is %d, expected %d; the error is %v", slowLink, taskPolicy.MinRosterSize, expected, err)
 		}
 	}
 }

@@ -198,8 +198,8 @@ func (r *round) follow(ctx context.Context) error {
 	_, err := r.cluster.WaitForStatus(ctx, func(status *control.Status) bool {
 		return !slices.ContainsFunc(status.Groups, func(group control.GroupStatus) bool { return !group.IsAvailable })
 	})
-	terms := &r.task.Policy
-	if err == nil && terms.IsSampled() {
+	taskPolicy := &r.task.Policy
+	if err == nil && taskPolicy.IsSampled() {
 		err = r.waitForDraw(ctx)
 	}
 	if err != nil {
@@ -211,7 +211,7 @@ func (r *round) follow(ctx context.Context) error {
 	if r.id, err = r.openRound(ctx, r.number, r.id); err != nil {
 		return err
 	}
-	if draw := terms.GetDraw(r.id.Number()); terms.IsSampled() && draw != r.plan.Draw {
+	if draw := taskPolicy.GetDraw(r.id.Number()); taskPolicy.IsSampled() && draw != r.plan.Draw {
 		if err := r.prepareSample(ctx, draw); err != nil {
 			return err
 		}

@@ -20,33 +20,33 @@ const sampleTimePerMeter = 150 * time.Microsecond
 
 // planDraw chooses the first draw that starts after its sample is ready, and prepares the loads for it.
 func (r *round) planDraw(ctx context.Context) error {
-	terms := &r.task.Policy
+	taskPolicy := &r.task.Policy
 	onlineCount := len(r.population.GetRound(r.number).Online)
 	readyTime := time.Now().Add(time.Duration(onlineCount) * sampleTimePerMeter / time.Duration(runtime.NumCPU()))
-	return r.prepareSample(ctx, terms.GetDrawAt(readyTime)+1)
+	return r.prepareSample(ctx, taskPolicy.GetDrawAt(readyTime)+1)
 }
 
 // waitForDraw returns at the start of the planned draw's interval. It plans again if that has passed.
 func (r *round) waitForDraw(ctx context.Context) error {
-	terms := &r.task.Policy
-	for lead := uint32(1); time.Since(terms.GetDrawTime(r.plan.Draw)) > terms.DrawInterval/4; lead *= 2 {
-		if err := r.prepareSample(ctx, terms.GetDrawAt(time.Now())+lead); err != nil {
+	taskPolicy := &r.task.Policy
+	for lead := uint32(1); time.Since(taskPolicy.GetDrawTime(r.plan.Draw)) > taskPolicy.DrawInterval/4; lead *= 2 {
+		if err := r.prepareSample(ctx, taskPolicy.GetDrawAt(time.Now())+lead); err != nil {
 			return err
 		}
 	}
-	return ctxtime.SleepUntil(ctx, terms.GetDrawTime(r.plan.Draw))
+	return ctxtime.SleepUntil(ctx, taskPolicy.GetDrawTime(r.plan.Draw))
 }
 
 // prepareSample prepares the loads for the online meters that draw samples.
 func (r *round) prepareSample(ctx context.Context, draw uint32) error {
-	terms, online := &r.task.Policy, r.population.GetRound(r.number).Online
-	input, parts := terms.HashDraw(draw), make([][]identity.MeterID, runtime.NumCPU())
+	taskPolicy, online := &r.task.Policy, r.population.GetRound(r.number).Online
+	input, parts := taskPolicy.HashDraw(draw), make([][]identity.MeterID, runtime.NumCPU())
 	var tasks sync.WaitGroup
 	for index := range parts {
 		tasks.Go(func() {
 			for _, id := range online[index*len(online)/len(parts) : (index+1)*len(online)/len(parts)] {
 				// Every simulated meter is enrolled before the task.
-				if terms.IsInSample(new(identity.Credential), load.DeriveKeys(r.population.GetMeter(id)).VRF.Evaluate(input)) {
+				if taskPolicy.IsInSample(new(identity.Credential), load.DeriveKeys(r.population.GetMeter(id)).VRF.Evaluate(input)) {
 					parts[index] = append(parts[index], id)
 				}
 			}

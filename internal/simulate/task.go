@@ -137,7 +137,7 @@ func (s *simulation) publishChanges(ctx context.Context, number int, minVersion 
 			break
 		}
 		// The task may be newer than the bundle, so both count only if the bundle is still current.
-		if bytes.Equal(bundle.PublicData, series) && task.Digest() == s.task.Digest() {
+		if bytes.Equal(bundle.PublicData, series) && task.ComputeDigest() == s.task.ComputeDigest() {
 			var status *control.Status
 			err = s.cluster.CallLeader(ctx, func(ctx context.Context, leader control.Group) (err error) {
 				status, err = leader.GetStatus(ctx, 0)

@@ -11,7 +11,7 @@ groups of 280, 199 and 0 meters. The sum of the counts stayed plausible, and the
 A slot passes only if both counts reach the threshold. The counts need not be equal, so one stolen key cannot void a round.
 
 **Tests.** `TestAuditGateRefusesThinSlotsWithBreachedReplica` fails under the seeded bug `gate-without-proved-counts`, which removes the second
-comparison. The other tests of `internal/tests/hostile/countgate_test.go` add all tolerated stolen keys, 17 stolen verifiers, and 19 stolen key holders with
+comparison. The other tests of `internal/tests/adversarial/countgate_test.go` add all tolerated stolen keys, 17 stolen verifiers, and 19 stolen key holders with
 a breached coordinator. `TestInconsistentCountsDoNotVoidTheRound` covers a stolen key without a breach.
 
 **Cost.** The wire version and the policy format rose to 4, so every meter must be upgraded and a new task signed. A meter moves 2.3 KB more.

@@ -12,4 +12,4 @@ A damaged file counts as missing, so the meter asks its configured servers.
 
 ## Test and cost
 
-`TestMeterFetchesADamagedDirectoryAgain` in `internal/tests/hostile`. One of the configured servers must still exist.
+`TestMeterFetchesADamagedDirectoryAgain` in `internal/tests/adversarial`. One of the configured servers must still exist.

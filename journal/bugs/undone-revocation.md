@@ -17,7 +17,7 @@ signature, so a breached server cannot add a revocation that way.
 
 ## Tests
 
-`TestClusterRefusesListThatDropsRevocation`, the case "later list without the revocation" in `internal/tests/hostile`, and two cases in the TypeScript client's `protocol.test.ts` fail without the fix.
+`TestClusterRefusesListThatDropsRevocation`, the case "later list without the revocation" in `internal/tests/adversarial`, and two cases in the TypeScript client's `protocol.test.ts` fail without the fix.
 `TestOlderCopyOfAuthorityRecovers` runs the remedy after five kinds of divergence.
 
 ## Cost

@@ -62,7 +62,7 @@ func TestSumAndHashDoNotDependOnOrder(t *testing.T) {
 	if !bytes.Equal(forward.Marshal(), backward.Marshal()) || len(forward.Marshal()) != p.SumSize() {
 		t.Error("the encoding of a sum depends on the order of its terms or has the wrong size")
 	}
-	if p.HashHeaders(ciphertexts...) != hashes.Digest() {
+	if p.HashHeaders(ciphertexts...) != hashes.ComputeDigest() {
 		t.Error("HashHeaders differs from the sum of the header hashes")
 	}
 }

@@ -115,7 +115,7 @@ func TestSumOfHashesIsHashOfSum(t *testing.T) {
 	var sum Sum
 	var vectorSum [Length]Coefficient
 	for vectorCount := range 40 {
-		if actual, expected := sum.Digest(), Hash(&vectorSum); actual != expected {
+		if actual, expected := sum.ComputeDigest(), Hash(&vectorSum); actual != expected {
 			t.Fatalf("after %d vectors: sum is %x, expected %x", vectorCount, actual, expected)
 		}
 		vector := newRandomVector(2, 3*vectorCount)
@@ -141,7 +141,7 @@ func TestSumRejectsInvalidEncodings(t *testing.T) {
 		if err := sum.Add(digest); err == nil {
 			t.Errorf("%s: Add accepted %x", name, digest)
 		}
-		if actual := sum.Digest(); actual != valid {
+		if actual := sum.ComputeDigest(); actual != valid {
 			t.Errorf("%s: the sum changed to %x, expected %x", name, actual, valid)
 		}
 	}
@@ -154,8 +154,8 @@ func FuzzSumAdd(f *testing.F) {
 		var digest Digest
 		copy(digest[:], data)
 		var sum Sum
-		if err := sum.Add(digest); err == nil && sum.Digest() != digest {
-			t.Errorf("%x is accepted but encodes as %x", digest, sum.Digest())
+		if err := sum.Add(digest); err == nil && sum.ComputeDigest() != digest {
+			t.Errorf("%x is accepted but encodes as %x", digest, sum.ComputeDigest())
 		}
 	})
 }

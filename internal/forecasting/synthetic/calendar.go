@@ -20,10 +20,10 @@ type hourly [hoursPerDay]float32
 
 // calendarDay holds what all homes share on one day.
 type calendarDay struct {
-	index      int
-	week       int // changes on Mondays
-	weekday    time.Weekday
-	summerness float32 // -1 in late January, 1 in late July
+	index          int
+	week           int // changes on Mondays
+	weekday        time.Weekday
+	seasonalFactor float32 // -1 in late January, 1 in late July
 
 	envelopeC  hourly // outdoor temperature, delayed by a building's thermal mass
 	inverseCOP hourly // a heat pump's kWh of electricity per kWh of heat
@@ -44,18 +44,18 @@ func generateCalendar(random stream, start time.Time, dayCount int) []calendarDa
 		date := start.AddDate(0, 0, day.index)
 		day.weekday = date.Weekday()
 		day.week = (i + (int(start.Weekday())+6)%7) / 7
-		day.summerness = float32(-math.Cos(2 * math.Pi * float64(date.YearDay()-22) / 365))
+		day.seasonalFactor = float32(-math.Cos(2 * math.Pi * float64(date.YearDay()-22) / 365))
 
 		previousAnomalyC := anomalyC
 		anomalyC = random.drawNormal(0.8*anomalyC, 2.1)
 		cloudAnomaly = random.drawNormal(0.4*cloudAnomaly, 0.9)
-		clearness := computeClearness(cloudAnomaly, day.summerness)
-		forecastClearness := computeClearness(random.drawNormal(0.8*cloudAnomaly, 0.4), day.summerness)
+		clearness := computeClearness(cloudAnomaly, day.seasonalFactor)
+		forecastClearness := computeClearness(random.drawNormal(0.8*cloudAnomaly, 0.4), day.seasonalFactor)
 		forecastErrorC := random.drawNormal(0, 1.2)
 
 		for hour, clearSky := range computeClearSkyIrradiance(date.YearDay()) {
-			meanC := 9.5 + 8.5*day.summerness + previousAnomalyC + (anomalyC-previousAnomalyC)*float32(hour+1)/hoursPerDay
-			swingC := (4 + 1.5*day.summerness) * float32(math.Cos(2*math.Pi*float64(hour-15)/hoursPerDay))
+			meanC := 9.5 + 8.5*day.seasonalFactor + previousAnomalyC + (anomalyC-previousAnomalyC)*float32(hour+1)/hoursPerDay
+			swingC := (4 + 1.5*day.seasonalFactor) * float32(math.Cos(2*math.Pi*float64(hour-15)/hoursPerDay))
 			temperatureC := meanC + swingC*(0.3+clearness)
 			envelopeC += 0.15 * (temperatureC - envelopeC)
 			day.envelopeC[hour] = envelopeC
@@ -70,8 +70,8 @@ func generateCalendar(random stream, start time.Time, dayCount int) []calendarDa
 }
 
 // computeClearness returns the fraction of the clear-sky irradiance that passes the clouds.
-func computeClearness(cloudAnomaly, summerness float32) float32 {
-	return 0.12 + 0.88/(1+float32(math.Exp(float64(1.5*cloudAnomaly-0.5*summerness))))
+func computeClearness(cloudAnomaly, seasonalFactor float32) float32 {
+	return 0.12 + 0.88/(1+float32(math.Exp(float64(1.5*cloudAnomaly-0.5*seasonalFactor))))
 }
 
 // computeClearSkyIrradiance returns the irradiance on a horizontal surface in kW/m2, by Haurwitz's model.

@@ -98,7 +98,7 @@ func (r *routine) isOccupied(day *calendarDay) bool {
 		return true
 	}
 	random := r.random.derive(domainAbsence, -2-day.week)
-	return (day.weekday == time.Saturday || day.weekday == time.Sunday) && random.drawBool(0.45+0.3*day.summerness)
+	return (day.weekday == time.Saturday || day.weekday == time.Sunday) && random.drawBool(0.45+0.3*day.seasonalFactor)
 }
 
 // isOnTrip reports whether a trip of 2 to 14 days, mostly short, covers dayIndex.

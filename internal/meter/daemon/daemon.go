@@ -161,7 +161,7 @@ func runLocked(ctx context.Context, options *Options) error {
 // memory of the previous one, and leaves no secret on a stack or in a register.
 func runComputation(_ context.Context, _ device.Activity, work func() error) error {
 	resident.ReleaseMemory()
-	return erasure.Do(work)
+	return erasure.RunWithErasure(work)
 }
 
 // exposeForecast lets other users open a forecast that is in the state directory. They still cannot list

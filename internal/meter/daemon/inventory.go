@@ -57,7 +57,7 @@ func openState(directory store.Directory) (*inventoryStore, error) {
 	s := &inventoryStore{Directory: directory, secret: stored}
 	expectedNames := slices.Concat(stored.savedNames, s.inferSavedNames())
 	for _, file := range requiredFiles {
-		loadErr := erasure.Do(func() error {
+		loadErr := erasure.RunWithErasure(func() error {
 			value, err := directory.Load(file.name)
 			clear(value)
 			return err

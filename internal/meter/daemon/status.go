@@ -95,10 +95,10 @@ func (s *Status) addSummary(summary *meter.Summary) {
 			"the authority has revoked the meter, which takes part in no further round; enroll it with new keys under a new ID")
 	}
 	if task := summary.Task; task != nil {
-		terms := &task.Policy
-		s.BudgetEpsilon = &terms.Epsilon
-		if summary.Ledger.BudgetEpoch >= terms.BudgetEpoch { // otherwise the next charge starts a new budget
-			s.SpentEpsilon = privacy.Epsilon(summary.Ledger.SpentRho, terms.Delta)
+		taskPolicy := &task.Policy
+		s.BudgetEpsilon = &taskPolicy.Epsilon
+		if summary.Ledger.BudgetEpoch >= taskPolicy.BudgetEpoch { // otherwise the next charge starts a new budget
+			s.SpentEpsilon = privacy.Epsilon(summary.Ledger.SpentRho, taskPolicy.Delta)
 		}
 	}
 	if summary.BundleVersion != 0 {

@@ -27,7 +27,7 @@ const maxResponseSize = 8 << 20
 // NewTicket returns the meter's application for the committee of round, or nil if the meter has
 // already finished its service in that round. The ticket's secrets are durable when it returns.
 func NewTicket(meter *device.Device, state *State, round *protocol.Round) (ticket *protocol.Ticket, err error) {
-	err = secret.Do(func() error {
+	err = secret.RunWithErasure(func() error {
 		ticket, err = buildTicket(meter, state, round)
 		return err
 	})
@@ -202,7 +202,7 @@ func (h *holder) performAction(ctx context.Context, action Action, progress *pro
 
 // computeWithSecrets schedules work, and clears the stack that it has used.
 func (h *holder) computeWithSecrets(ctx context.Context, work func() error) error {
-	return h.Compute(ctx, device.HoldKey, func() error { return secret.Do(work) })
+	return h.Compute(ctx, device.HoldKey, func() error { return secret.RunWithErasure(work) })
 }
 
 // newRequest wraps message in a signed envelope.

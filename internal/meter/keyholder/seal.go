@@ -28,7 +28,7 @@ func deriveDecryptionKey(seed *keyshare.Seed) (hpke.PrivateKey, error) {
 }
 
 func deriveEncryptionKey(seed *keyshare.Seed) (encryptionKey [32]byte, err error) {
-	err = secret.Do(func() error {
+	err = secret.RunWithErasure(func() error {
 		key, err := deriveDecryptionKey(seed)
 		if err == nil {
 			encryptionKey = [32]byte(key.PublicKey().Bytes())

@@ -106,7 +106,7 @@ func (s *State) eraseUnshared(kept *State) {
 	}
 	if s.seed != kept.seed {
 		clear(s.seed[:])
-		secret.Collect()
+		secret.EraseFreedMemory()
 	}
 }
 

@@ -49,7 +49,7 @@ func LoadSecret(store Store, name string, message wire.Message) (bool, error) {
 }
 
 func loadValue(store Store, name string, message wire.Message, release func(data []byte)) (exists bool, err error) {
-	err = secret.Do(func() error {
+	err = secret.RunWithErasure(func() error {
 		data, err := store.Load(name)
 		defer release(data)
 		if exists = data != nil; err != nil || !exists {
@@ -65,7 +65,7 @@ func loadValue(store Store, name string, message wire.Message, release func(data
 
 // Save encodes message and stores it durably. It clears the encoding, which may be secret.
 func Save(store Store, name string, message wire.Message) error {
-	err := secret.Do(func() error {
+	err := secret.RunWithErasure(func() error {
 		encoded := wire.Marshal(withVersion(message))
 		defer clear(encoded)
 		return store.Save(name, encoded)

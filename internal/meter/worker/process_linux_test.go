@@ -139,7 +139,7 @@ func TestWorkerIsReplacedAfterExit(t *testing.T) {
 	requireNoError(t, process.Refresh(t.Context(), nil, Training{}))
 }
 
-// A call inside secret.Do runs on a thread that exits afterwards.
+// A call inside secret.RunWithErasure runs on a thread that exits afterwards.
 func TestWorkerOutlivesThreadOfFirstCall(t *testing.T) {
 	process, threadIDs := startProcess(t, t.TempDir(), "serve"), make(chan int)
 	var startOnExitingThread func()

@@ -29,8 +29,8 @@ func startServer(t *testing.T, node *identity.Node, responses map[protocol.Route
 
 func TestVerifyReceiptDialsOnlyAllowedAddresses(t *testing.T) {
 	issuer, node := newTestServerIdentity(t)
-	terms := protocoltest.NewTask(1).Policy
-	terms.ReceiptKey = issuer.ReceiptKey()
+	taskPolicy := protocoltest.NewTask(1).Policy
+	taskPolicy.ReceiptKey = issuer.ReceiptKey()
 
 	// The server offers task 1. A task that is older than the receipt's allows no address.
 	for _, test := range []struct {
@@ -38,7 +38,7 @@ func TestVerifyReceiptDialsOnlyAllowedAddresses(t *testing.T) {
 		isListed, isDialExpected bool
 	}{{1, true, true}, {1, false, false}, {7, true, false}} {
 		receipt := &protocol.Receipt{Round: protocol.NewRoundID(test.receiptSequence, 1)}
-		receipt.Signature = node.ReceiptSigner().Sign(receipt.Digest())
+		receipt.Signature = node.ReceiptSigner().Sign(receipt.ComputeDigest())
 		var isDialed atomic.Bool
 		named := []string{startServer(t, node, nil, func() { isDialed.Store(true) })}
 		allowed, expected := named, "answered 404"
@@ -48,7 +48,7 @@ func TestVerifyReceiptDialsOnlyAllowedAddresses(t *testing.T) {
 		if !test.isDialExpected {
 			expected = "refusing to dial"
 		}
-		task, err := issuer.SignPolicy(terms, allowed...)
+		task, err := issuer.SignPolicy(taskPolicy, allowed...)
 		releasedtest.Check(t, err)
 		// A receipt stays verifiable after its task has expired.
 		task, err = issuer.SignLease(task, authority.LeaseChange{Expiry: time.Now().AddDate(-1, 0, 0)})

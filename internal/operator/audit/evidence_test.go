@@ -21,15 +21,15 @@ func TestVerifyReceiptDeniesNoUpdateOnTheWordOfAnotherServer(t *testing.T) {
 		return serveTLS(t, node, func(writer http.ResponseWriter, _ *http.Request) { http.Error(writer, text, status) })
 	}
 	shards := [][]string{{startRefusingServer(http.StatusGone, "ended without this upload")}, {startRefusingServer(http.StatusNotFound, "were lost")}}
-	terms := protocoltest.NewTask(1).Policy
-	terms.ReceiptKey = issuer.ReceiptKey()
-	task, err := issuer.SignPolicy(terms, shards[0][0], shards[1][0])
+	taskPolicy := protocoltest.NewTask(1).Policy
+	taskPolicy.ReceiptKey = issuer.ReceiptKey()
+	task, err := issuer.SignPolicy(taskPolicy, shards[0][0], shards[1][0])
 	releasedtest.Check(t, err)
 	receipt := &protocol.Receipt{Round: protocol.NewRoundID(1, 1)}
 	for protocol.AssignPartition(receipt.MeterID, len(shards)) != 1 {
 		receipt.MeterID++
 	}
-	receipt.Signature = node.ReceiptSigner().Sign(receipt.Digest())
+	receipt.Signature = node.ReceiptSigner().Sign(receipt.ComputeDigest())
 	announcement := &protocol.Announcement{Cursor: protocol.Cursor{Round: receipt.Round + 1}}
 	evidence := &protocol.Evidence{Task: *task, Manifest: protocol.Manifest{Summaries: make([]protocol.RangeSummary, len(shards))}}
 	isConfigured := make(chan struct{})

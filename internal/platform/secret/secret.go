@@ -1,8 +1,8 @@
 // Package secret erases the copies of a secret that its owner cannot reach: those on the stack and in
 // registers, and those that the standard library leaves on the heap, such as AES key schedules and X25519 keys.
 //
-// The owner of a secret clears its own buffers, computes with the secret inside [Do], and calls
-// [Collect] when it has dropped the secret. The program calls [EnableHeapErasure] at its start.
+// The owner of a secret clears its own buffers, computes with the secret inside [RunWithErasure], and calls
+// [EraseFreedMemory] when it has dropped the secret. The program calls [EnableHeapErasure] at its start.
 package secret
 
 import (
@@ -22,10 +22,10 @@ const (
 )
 
 // bindingVariable makes the dynamic linker of a program with cgo bind all functions at start-up. Binding one at its first
-// call saves the registers on the thread's stack, and an exiting thread of [Do] can make such a call.
+// call saves the registers on the thread's stack, and an exiting thread of [RunWithErasure] can make such a call.
 const bindingVariable = "LD_BIND_NOW"
 
-// The stack that [Do] clears. It exceeds what the cryptographic packages use.
+// The stack that [RunWithErasure] clears. It exceeds what the cryptographic packages use.
 const (
 	frameSize  = 32 << 10
 	frameCount = 4
@@ -37,7 +37,7 @@ var (
 	isHeapErasureEnabled  = strings.HasSuffix(os.Getenv("GODEBUG"), runtimeSettings) && os.Getenv(bindingVariable) != ""
 )
 
-// init keeps [Do] off the main thread, which cannot exit.
+// init keeps [RunWithErasure] off the main thread, which cannot exit.
 func init() {
 	if isStackErasureEnabled {
 		runtime.LockOSThread()
@@ -66,21 +66,21 @@ func EnableHeapErasure() error {
 // IsHeapErasureEnabled reports whether [EnableHeapErasure] has taken effect.
 func IsHeapErasureEnabled() bool { return isHeapErasureEnabled }
 
-// Collect overwrites all unreachable heap objects. It does nothing without [EnableHeapErasure], so a
+// EraseFreedMemory overwrites all unreachable heap objects. It does nothing without [EnableHeapErasure], so a
 // process that simulates many meters does not pay for a collection per meter.
-func Collect() {
+func EraseFreedMemory() {
 	if isHeapErasureEnabled {
 		runtime.GC()
 	}
 }
 
-// Do calls work, and leaves nothing of it on a stack or in a register. Without [EnableHeapErasure] it only
+// RunWithErasure calls work, and leaves nothing of it on a stack or in a register. Without [EnableHeapErasure] it only
 // calls work, so a process that simulates many meters pays for neither a thread nor a large stack.
 //
 // The kernel delivers a signal by copying the thread's registers to a stack that no Go code can clear, and
 // the runtime preempts goroutines with signals. work therefore runs on a thread that blocks signals and then
 // exits. A panic of work ends the program. A goroutine that work starts must call Do itself.
-func Do(work func() error) error {
+func RunWithErasure(work func() error) error {
 	if !isStackErasureEnabled {
 		return work()
 	}

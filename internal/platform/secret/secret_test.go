@@ -42,12 +42,12 @@ func TestErasure(t *testing.T) {
 			}
 		}
 		if mode != "none" {
-			work = func() error { return Do(func() error { return callDeeply(useKeys) }) }
+			work = func() error { return RunWithErasure(func() error { return callDeeply(useKeys) }) }
 		}
 		if err := work(); err != nil {
 			t.Fatal(err)
 		}
-		Collect()
+		EraseFreedMemory()
 		secrettest.Pause()
 		return
 	}

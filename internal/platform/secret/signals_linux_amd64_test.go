@@ -48,7 +48,7 @@ func TestSignalSavesNoSecretRegister(t *testing.T) {
 		}
 		if isProtected, _ := strconv.ParseBool(os.Getenv(modeVariable)); !isProtected {
 			_ = work()
-		} else if err := Do(work); err != nil {
+		} else if err := RunWithErasure(work); err != nil {
 			t.Fatal(err)
 		}
 		sendPreemptionSignal()
@@ -74,7 +74,7 @@ func TestExitingThreadSavesNoSecretRegister(t *testing.T) {
 		started, exiting := make(chan struct{}), make(chan int)
 		for range threadCount {
 			go func() {
-				_ = Do(func() error {
+				_ = RunWithErasure(func() error {
 					started <- struct{}{}
 					exiting <- syscall.Gettid()
 					loadKeyIntoRegisters()

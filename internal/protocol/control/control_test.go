@@ -11,8 +11,8 @@ import (
 )
 
 func newBackup() *control.Backup {
-	terms := protocoltest.NewTask(1).Policy
-	return &control.Backup{Version: 1, Optimizer: *optimizer.NewState(terms.Recipe, terms.Seed, nil), Ancestors: make([]wire.Digest, 4)}
+	taskPolicy := protocoltest.NewTask(1).Policy
+	return &control.Backup{Version: 1, Optimizer: *optimizer.NewState(taskPolicy.Recipe, taskPolicy.Seed, nil), Ancestors: make([]wire.Digest, 4)}
 }
 
 // storedSummary has both parts of a summary's encoding in a snapshot.

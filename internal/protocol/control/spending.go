@@ -31,7 +31,7 @@ func (s *Spending) Code(c *wire.Codec) {
 // BoundRho returns the most that a home has spent in the budget epoch of current, the current task's policy.
 func (s *Spending) BoundRho(current *policy.Policy) float64 {
 	taskRho := float64(min(s.UploadRoundCount, current.MaxParticipations)) * current.ParticipationCost()
-	return max(s.EarlierRho, taskRho, min(s.EarlierRho+taskRho, current.Budget()))
+	return max(s.EarlierRho, taskRho, min(s.EarlierRho+taskRho, current.ComputeBudget()))
 }
 
 // CountRemainingUploads returns the number of uploads that every home can still make in the current task.
@@ -40,7 +40,7 @@ func (s *Spending) CountRemainingUploads(current *policy.Policy) int {
 		return 0
 	}
 	const roundingTolerance = 1e-6 // of an upload
-	affordableCount := int((current.Budget()-s.BoundRho(current))/current.ParticipationCost() + roundingTolerance)
+	affordableCount := int((current.ComputeBudget()-s.BoundRho(current))/current.ParticipationCost() + roundingTolerance)
 	return max(min(affordableCount, current.MaxParticipations-s.UploadRoundCount), 0)
 }
 
@@ -59,8 +59,10 @@ func FindLargestBudget(current *policy.Policy, earlierBudgetRho float64) float64
 	if earlierBudgetRho == 0 && MayContinueEpoch(current) {
 		return 0
 	}
-	return max(earlierBudgetRho, current.Budget())
+	return max(earlierBudgetRho, current.ComputeBudget())
 }
 
-// MayContinueEpoch reports whether an earlier task may have the budget epoch of terms. Each task raises the epoch by at most 1.
-func MayContinueEpoch(terms *policy.Policy) bool { return terms.Sequence > max(terms.BudgetEpoch, 1) }
+// MayContinueEpoch reports whether an earlier task may have the budget epoch of taskPolicy. Each task raises the epoch by at most 1.
+func MayContinueEpoch(taskPolicy *policy.Policy) bool {
+	return taskPolicy.Sequence > max(taskPolicy.BudgetEpoch, 1)
+}

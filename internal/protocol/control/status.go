@@ -99,9 +99,9 @@ type ReplicaStatus struct {
 	CertificateExpiry time.Time `json:"certificate_expiry"`
 }
 
-// LacksReceiptKey reports whether the replica is known to sign receipts with another key than that of terms.
-func (s *ReplicaStatus) LacksReceiptKey(terms *policy.Policy) bool {
-	return s.ReceiptKey != identity.PublicKey{} && s.ReceiptKey != terms.ReceiptKey
+// LacksReceiptKey reports whether the replica is known to sign receipts with another key than that of taskPolicy.
+func (s *ReplicaStatus) LacksReceiptKey(taskPolicy *policy.Policy) bool {
+	return s.ReceiptKey != identity.PublicKey{} && s.ReceiptKey != taskPolicy.ReceiptKey
 }
 
 // ReceiptKeyRemedy says what to do about replicas for which [ReplicaStatus.LacksReceiptKey] holds.

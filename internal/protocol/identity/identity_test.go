@@ -53,7 +53,7 @@ func TestMeterKeysAreDeterministicAndDistinct(t *testing.T) {
 func newSignedCredential(authority *Signer) Credential {
 	keys := NewMeterKeys([32]byte{1}).PublicKeys()
 	credential := Credential{MeterID: 0x01020304, SigningKey: keys.SigningKey, VRFKey: keys.VRFKey, Eligible: true, FirstSequence: 5, MinRevocationSequence: 6}
-	credential.Signature = authority.Sign(credential.Digest())
+	credential.Signature = authority.Sign(credential.ComputeDigest())
 	return credential
 }
 

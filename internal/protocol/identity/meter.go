@@ -71,12 +71,12 @@ func (m *Credential) codeSignedFields(c *wire.Codec) {
 	}
 }
 
-// Digest returns the hash of every field but Signature.
-func (m *Credential) Digest() wire.Digest {
+// ComputeDigest returns the hash of every field but Signature.
+func (m *Credential) ComputeDigest() wire.Digest {
 	return wire.Hash("credential", wire.Func(m.codeSignedFields))
 }
 
 // Verify reports whether the authority signed the credential. It does not check for revocation.
 func (m *Credential) Verify(authority PublicKey) bool {
-	return authority.Verify(m.Digest(), m.Signature)
+	return authority.Verify(m.ComputeDigest(), m.Signature)
 }

@@ -10,8 +10,8 @@ import (
 // ParticipationCost returns the zCDP rho that one upload costs.
 func (p *Policy) ParticipationCost() float64 { return privacy.ParticipationCost(p.NoiseMultiplier) }
 
-// Budget returns the zCDP rho that a meter may spend in the budget epoch.
-func (p *Policy) Budget() float64 { return privacy.Rho(p.Epsilon, p.Delta) }
+// ComputeBudget returns the zCDP rho that a meter may spend in the budget epoch.
+func (p *Policy) ComputeBudget() float64 { return privacy.Rho(p.Epsilon, p.Delta) }
 
 // FailureBudget returns the total [Policy.ComputeFailureCost] that a meter may spend in the budget epoch.
 func (p *Policy) FailureBudget() float64 { return privacy.FailureBudget(p.Delta) }
@@ -32,7 +32,7 @@ func (p *Policy) ComputeFailureCost() (float64, error) {
 }
 
 func (p *Policy) checkBudget() error {
-	if cost := p.ParticipationCost(); float64(p.MaxParticipations)*cost <= p.Budget() {
+	if cost := p.ParticipationCost(); float64(p.MaxParticipations)*cost <= p.ComputeBudget() {
 		return nil
 	}
 	required := privacy.NoiseMultiplier(p.Epsilon, p.Delta, p.MaxParticipations)

@@ -108,7 +108,7 @@ func (h *Chain) MayOmitTask(task *Task) bool {
 func (t *Task) ComputeID() wire.Digest {
 	withoutKeyring := *t
 	withoutKeyring.Keyring = identity.Keyring{}
-	return withoutKeyring.Digest()
+	return withoutKeyring.ComputeDigest()
 }
 
 // GetSigningUnixNano returns the signing time of the task, or that of its policy if its format has no chain.

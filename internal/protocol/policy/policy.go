@@ -139,8 +139,8 @@ func (p *Policy) GetFormatVersion() uint8 {
 	return FormatVersion
 }
 
-// Digest returns the hash that the authority signs.
-func (p *Policy) Digest() wire.Digest { return wire.Hash("policy", p) }
+// ComputeDigest returns the hash that the authority signs.
+func (p *Policy) ComputeDigest() wire.Digest { return wire.Hash("policy", p) }
 
 // IsObsolete reports whether p has the format of an earlier release. Such a policy is decoded from stored
 // data, encodes and hashes as it did when it was signed, and permits no further round.

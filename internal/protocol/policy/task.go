@@ -89,8 +89,8 @@ func (t *Task) codeReissuedFields(c *wire.Codec) {
 	}
 }
 
-// Digest identifies the policy together with the revocation list, the lease, the pilot's meters, the keyring and the chain.
-func (t *Task) Digest() wire.Digest {
+// ComputeDigest identifies the policy together with the revocation list, the lease, the pilot's meters, the keyring and the chain.
+func (t *Task) ComputeDigest() wire.Digest {
 	return wire.Hash("task", &t.Policy, wire.Func(t.codeReissuedFields))
 }
 
@@ -99,18 +99,18 @@ func (t *Task) hashRevocations() wire.Digest {
 	if t.Policy.IsVersion1 {
 		return wire.Hash("revocations", &t.Revocations)
 	}
-	return t.Digest()
+	return t.ComputeDigest()
 }
 
 // Sign sets both signatures. It checks nothing.
 func (t *Task) Sign(authority *identity.Signer) {
-	t.PolicySignature, t.RevocationsSignature = authority.Sign(t.Policy.Digest()), authority.Sign(t.hashRevocations())
+	t.PolicySignature, t.RevocationsSignature = authority.Sign(t.Policy.ComputeDigest()), authority.Sign(t.hashRevocations())
 }
 
 // Verify checks that the authority signed the task and that it is valid. The result does not depend on
 // the time, so it also holds for the task of a past round; a new round needs [Task.CheckCurrent] too.
 func (t *Task) Verify(authority identity.PublicKey) error {
-	if !authority.Verify(t.Policy.Digest(), t.PolicySignature) {
+	if !authority.Verify(t.Policy.ComputeDigest(), t.PolicySignature) {
 		return fmt.Errorf("policy %d is not signed by authority %v", t.Policy.Sequence, authority)
 	}
 	if !authority.Verify(t.hashRevocations(), t.RevocationsSignature) {

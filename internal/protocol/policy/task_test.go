@@ -91,7 +91,7 @@ func TestLoadTask(t *testing.T) {
 	if loaded.Policy != task.Policy || !loaded.Revocations.Contains(7) || loaded.Revocations.Contains(5) {
 		t.Errorf("loaded %+v, expected %+v", loaded, task)
 	}
-	if loaded.Digest() != task.Digest() || loaded.Digest() == signTask(task.Policy, 4).Digest() {
+	if loaded.ComputeDigest() != task.ComputeDigest() || loaded.ComputeDigest() == signTask(task.Policy, 4).ComputeDigest() {
 		t.Error("Digest does not identify the policy and the revocation list")
 	}
 	_, err = LoadTask(path, identity.NewSigner([32]byte{3}).PublicKey())
@@ -115,7 +115,7 @@ func FuzzTask(f *testing.F) {
 		if !bytes.Equal(wire.Marshal(task), data) {
 			t.Errorf("encoding %x is not canonical", data)
 		}
-		if p := &task.Policy; p.Validate() == nil && !(p.ParticipationCost() <= p.Budget() && p.RangeLimit() >= 1) {
+		if p := &task.Policy; p.Validate() == nil && !(p.ParticipationCost() <= p.ComputeBudget() && p.RangeLimit() >= 1) {
 			t.Errorf("unusable policy %+v is valid", p)
 		}
 	})

@@ -125,16 +125,16 @@ func (f *fixture) enrollMeter(meterID identity.MeterID, isEligible bool, firstSe
 		MeterID: meterID, SigningKey: m.keys.Signer.PublicKey(), VRFKey: m.keys.VRF.PublicKey(),
 		Eligible: isEligible, FirstSequence: firstSequence,
 	}
-	m.credential.Signature = f.authority.Sign(m.credential.Digest())
+	m.credential.Signature = f.authority.Sign(m.credential.ComputeDigest())
 	return m
 }
 
 // findMeter returns the first eligible meter from firstID on that draws role.
 func (f *fixture) findMeter(firstID identity.MeterID, role policy.Role) meter {
-	terms := &f.round.Task.Policy
+	taskPolicy := &f.round.Task.Policy
 	for meterID := firstID; ; meterID++ {
 		m := f.enrollMeter(meterID, true, 1)
-		if terms.DrawRole(m.keys.VRF.Evaluate(terms.SortitionInput(f.round.ID.Number()))) == role {
+		if taskPolicy.DrawRole(m.keys.VRF.Evaluate(taskPolicy.SortitionInput(f.round.ID.Number()))) == role {
 			return m
 		}
 	}
@@ -182,7 +182,7 @@ func (f *fixture) certifyKey() {
 		PublicKey: publicKey,
 		Certificate: protocol.Certificate{
 			CommitteeDigest: deriveSeed("committee", 0), DealsDigest: deriveSeed("deals", 0),
-			PublicKeyHash: sha256.Sum256(publicKey), BundleDigest: f.bundle.Digest(), RosterSize: rosterSize,
+			PublicKeyHash: sha256.Sum256(publicKey), BundleDigest: f.bundle.ComputeDigest(), RosterSize: rosterSize,
 		},
 	}
 	f.confirmKey(f.roundKey)
@@ -204,5 +204,5 @@ func (f *fixture) contribute(t *testing.T) {
 	commitment := f.round.HashCommitment(contributorID, f.record.HeaderHash)
 	f.checkIn = &protocol.CheckIn{Credential: f.contributor.credential, Commitment: commitment, Signature: signer.Sign(f.round.HashCheckIn(commitment))}
 	f.receipt = f.record.NewReceipt(f.round.ID)
-	f.receipt.Signature = f.receiptSigner.Sign(f.receipt.Digest())
+	f.receipt.Signature = f.receiptSigner.Sign(f.receipt.ComputeDigest())
 }

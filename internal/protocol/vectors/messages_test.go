@@ -23,7 +23,7 @@ func describeEncoding(prototype wire.Message, encoding []byte) (object, error) {
 
 func (f *fixture) generateMessages(t *testing.T) object {
 	announcement := &protocol.Announcement{
-		Cursor: protocol.Cursor{Round: f.round.ID, Phase: protocol.PhaseUpload}, TaskDigest: f.round.Task.Digest(), BundleDigest: f.bundle.Digest(),
+		Cursor: protocol.Cursor{Round: f.round.ID, Phase: protocol.PhaseUpload}, TaskDigest: f.round.Task.ComputeDigest(), BundleDigest: f.bundle.ComputeDigest(),
 		Directory: protocol.Directory{
 			Coordinator: []string{"c.example:7400"},
 			Shards:      [][]string{{"a.example:7400", "192.0.2.1:7400"}, {"[2001:db8::1]:7400"}},
@@ -34,7 +34,7 @@ func (f *fixture) generateMessages(t *testing.T) object {
 	status, credential := &attempt.status, &f.contributor.credential
 	version1Credential := *credential
 	version1Credential.IsVersion1 = true
-	version1Credential.Signature = f.authority.Sign(version1Credential.Digest())
+	version1Credential.Signature = f.authority.Sign(version1Credential.ComputeDigest())
 	version4Task := *f.round.Task
 	version4Task.Policy.IsVersion4, version4Task.Policy.DrawInterval, version4Task.Chain = true, 0, policy.Chain{}
 	version4Task.Sign(f.authority)
@@ -95,8 +95,8 @@ func (f *fixture) generateMessages(t *testing.T) object {
 }
 
 func (f *fixture) generateIdentity(t *testing.T) object {
-	terms := &f.round.Task.Policy
-	input := terms.SortitionInput(f.round.ID.Number())
+	taskPolicy := &f.round.Task.Policy
+	input := taskPolicy.SortitionInput(f.round.ID.Number())
 	var meters, partitions, invalidProofs []object
 	for _, c := range []struct {
 		roleName string
@@ -113,7 +113,7 @@ func (f *fixture) generateIdentity(t *testing.T) object {
 		requireNoError(t, err)
 		meters = append(meters, object{
 			"meter_id": m.credential.MeterID, "seed": m.seed, "signing_key": m.credential.SigningKey, "vrf_key": m.credential.VRFKey,
-			"credential": wire.Marshal(&m.credential), "credential_digest": m.credential.Digest(),
+			"credential": wire.Marshal(&m.credential), "credential_digest": m.credential.ComputeDigest(),
 			"proof": proof, "output": output, "role": c.roleName, "range_index": c.role.RangeIndex,
 		})
 	}
@@ -124,7 +124,7 @@ func (f *fixture) generateIdentity(t *testing.T) object {
 		proof       vrf.Proof
 	}{
 		{"proof of another key", "challenge mismatch", vote.Credential.VRFKey, otherVote.Proof},
-		{"proof for another round", "challenge mismatch", vote.Credential.VRFKey, f.keyHolders[0].keys.VRF.Prove(terms.SortitionInput(1))},
+		{"proof for another round", "challenge mismatch", vote.Credential.VRFKey, f.keyHolders[0].keys.VRF.Prove(taskPolicy.SortitionInput(1))},
 		{"s is not below the group order", "group order", vote.Credential.VRFKey, vrf.Proof(replaceByte(vote.Proof[:], 79, 0xff))},
 		{"key of small order", "small order", vrf.PublicKey{1}, vote.Proof},
 	} {
@@ -140,15 +140,15 @@ func (f *fixture) generateIdentity(t *testing.T) object {
 	const numbersPerInterval = policy.DrawIndexCount * 45 * 60
 	for _, number := range []uint32{0, 1, 7, 8, numbersPerInterval - 1, numbersPerInterval, 80*numbersPerInterval - 8, 80*numbersPerInterval - 7, math.MaxUint32} {
 		numbers = append(numbers, object{
-			"round_number": number, "time_unix": terms.GetRoundTime(number).Unix(), "draw": terms.GetDraw(number), "valid": terms.CheckNumber(number) == nil,
+			"round_number": number, "time_unix": taskPolicy.GetRoundTime(number).Unix(), "draw": taskPolicy.GetDraw(number), "valid": taskPolicy.CheckNumber(number) == nil,
 		})
 	}
 	return object{
 		"round_numbers": numbers, "authority_key": f.authority.PublicKey(), "meters": meters, "invalid_proofs": invalidProofs, "partitions": partitions,
 		"sortition": object{
-			"seed": terms.Seed, "sequence": terms.Sequence, "round_number": f.round.ID.Number(),
-			"signing_unix_nano": terms.SigningUnixNano, "draw_interval": terms.DrawInterval, "max_round": terms.MaxRound,
-			"min_eligible_count": terms.MinEligibleCount, "range_limit": terms.RangeLimit(), "sortition_input": input,
+			"seed": taskPolicy.Seed, "sequence": taskPolicy.Sequence, "round_number": f.round.ID.Number(),
+			"signing_unix_nano": taskPolicy.SigningUnixNano, "draw_interval": taskPolicy.DrawInterval, "max_round": taskPolicy.MaxRound,
+			"min_eligible_count": taskPolicy.MinEligibleCount, "range_limit": taskPolicy.RangeLimit(), "sortition_input": input,
 		},
 	}
 }
@@ -161,8 +161,8 @@ func (f *fixture) generateTasks(t *testing.T) object {
 		failureCost, err := task.Policy.ComputeFailureCost()
 		requireNoError(t, err)
 		return declareValid(t, name, task.Verify(authority), object{
-			"task": wire.Marshal(task), "policy_digest": task.Policy.Digest(), "task_digest": task.Digest(),
-			"cost": roundValue(task.Policy.ParticipationCost()), "budget": roundValue(task.Policy.Budget()),
+			"task": wire.Marshal(task), "policy_digest": task.Policy.ComputeDigest(), "task_digest": task.ComputeDigest(),
+			"cost": roundValue(task.Policy.ParticipationCost()), "budget": roundValue(task.Policy.ComputeBudget()),
 			"failure_cost": roundValue(1e6*failureCost) / 1e6,
 		})
 	}
@@ -185,7 +185,7 @@ func (f *fixture) generateTasks(t *testing.T) object {
 		{"draw_interval is not whole seconds", "draw_interval", true, func(t *policy.Task) { t.Policy.DrawInterval++ }},
 		{"lease is signed for another policy", "not signed", false, func(t *policy.Task) {
 			t.Policy.Sequence--
-			t.PolicySignature = f.authority.Sign(t.Policy.Digest())
+			t.PolicySignature = f.authority.Sign(t.Policy.ComputeDigest())
 		}},
 		{"addresses are out of order", "ascending", true, func(t *policy.Task) { slices.Reverse(t.Lease.Addresses) }},
 		{"revocations are older than the policy allows", "needs revocation list", true, func(t *policy.Task) { t.Revocations.Sequence-- }},

@@ -21,14 +21,14 @@ func (f *fixture) generateRound(t *testing.T) object {
 	_, encryptedCounts := countContext.SplitCounts(f.record)
 	return object{
 		"authority_key": f.authority.PublicKey(), "round": f.round.ID,
-		"task": wire.Marshal(f.round.Task), "task_digest": f.round.Task.Digest(),
-		"bundle": wire.Marshal(f.bundle), "bundle_digest": f.bundle.Digest(),
+		"task": wire.Marshal(f.round.Task), "task_digest": f.round.Task.ComputeDigest(),
+		"bundle": wire.Marshal(f.bundle), "bundle_digest": f.bundle.ComputeDigest(),
 		"meter_seed": f.contributor.seed, "credential": wire.Marshal(&f.contributor.credential), "header_hash": f.record.HeaderHash,
 		"commitment": f.checkIn.Commitment, "check_in_digest": f.round.HashCheckIn(f.checkIn.Commitment), "check_in": wire.Marshal(f.checkIn),
 		"round_key": wire.Marshal(f.roundKey), "certificate_digest": f.hashCertificate(), "confirmation_digest": f.round.HashConfirmation(f.hashCertificate()),
 		"count_context": countContext.HashContext(contributorID), "encrypted_counts": encryptedCounts,
 		"record_digest": f.round.HashRecord(f.hashCertificate(), f.record), "record": wire.Marshal(f.record),
-		"receipt_digest": f.receipt.Digest(), "receipt": wire.Marshal(f.receipt), "receipt_file": protocol.MarshalReceiptFile(f.receipt),
+		"receipt_digest": f.receipt.ComputeDigest(), "receipt": wire.Marshal(f.receipt), "receipt_file": protocol.MarshalReceiptFile(f.receipt),
 		"attempt":            f.generateAttempt(),
 		"invalid_round_keys": f.generateInvalidRoundKeys(t), "invalid_receipts": f.generateInvalidReceipts(t),
 	}
@@ -39,7 +39,7 @@ func (f *fixture) verifyRoundKey(key *protocol.RoundKey) error {
 	if err := f.round.VerifyRoundKey(key); err != nil {
 		return err
 	}
-	if key.Certificate.BundleDigest != f.bundle.Digest() {
+	if key.Certificate.BundleDigest != f.bundle.ComputeDigest() {
 		return errors.New("the certificate is for another bundle")
 	}
 	parameters, err := f.round.DeriveParameters(key.Certificate.RosterSize)
@@ -52,10 +52,10 @@ func (f *fixture) verifyRoundKey(key *protocol.RoundKey) error {
 
 // verifyReceipt combines the product's checks as a meter does.
 func (f *fixture) verifyReceipt(receipt *protocol.Receipt) error {
-	if receipt.Digest() != f.record.NewReceipt(f.round.ID).Digest() {
+	if receipt.ComputeDigest() != f.record.NewReceipt(f.round.ID).ComputeDigest() {
 		return errors.New("the receipt is for another upload")
 	}
-	if !f.round.Task.Policy.ReceiptKey.Verify(receipt.Digest(), receipt.Signature) {
+	if !f.round.Task.Policy.ReceiptKey.Verify(receipt.ComputeDigest(), receipt.Signature) {
 		return errors.New("the receipt's signature is invalid")
 	}
 	return nil
@@ -113,7 +113,7 @@ func (f *fixture) generateInvalidReceipts(t *testing.T) (cases []object) {
 	} {
 		receipt := *f.receipt
 		c.modify(&receipt)
-		receipt.Signature = c.signer.Sign(receipt.Digest())
+		receipt.Signature = c.signer.Sign(receipt.ComputeDigest())
 		cases = append(cases, declareInvalid(t, c.name, f.verifyReceipt(&receipt), c.cause, object{"receipt": wire.Marshal(&receipt)}))
 	}
 	return cases
@@ -130,7 +130,7 @@ func (f *fixture) newEvidence() (*protocol.Evidence, *merkle.Proof) {
 			receipt = f.receipt
 		}
 		rangeIndex := protocol.AssignPartition(meterID, rangeCount)
-		leaves[rangeIndex] = append(leaves[rangeIndex], receipt.Digest())
+		leaves[rangeIndex] = append(leaves[rangeIndex], receipt.ComputeDigest())
 	}
 	manifest := protocol.Manifest{CertificateDigest: f.hashCertificate(), HeaderSumHash: deriveSeed("header sum", 0)}
 	for rangeIndex, digests := range leaves {
@@ -142,7 +142,7 @@ func (f *fixture) newEvidence() (*protocol.Evidence, *merkle.Proof) {
 	}
 	ownLeaves := leaves[protocol.AssignPartition(contributorID, rangeCount)]
 	evidence := &protocol.Evidence{Task: *f.round.Task, Manifest: manifest, Endorsements: f.collectVotes(f.round.HashManifest(&manifest))}
-	return evidence, merkle.NewProof(ownLeaves, slices.Index(ownLeaves, f.receipt.Digest()))
+	return evidence, merkle.NewProof(ownLeaves, slices.Index(ownLeaves, f.receipt.ComputeDigest()))
 }
 
 func (f *fixture) generateInclusion(t *testing.T) object {

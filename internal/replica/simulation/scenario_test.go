@@ -156,7 +156,7 @@ func TestReplacementUnblocksARejoin(t *testing.T) {
 // rule no longer queries it. It must not commit with an acknowledgement that has been forgotten.
 func TestRemovedLeaderCannotUseAForgottenAcknowledgement(t *testing.T) {
 	runScenario(t, 3, func(w *world, leader *machine, followers []*machine) {
-		forgetful, bystander := followers[0], followers[1]
+		stateLossReplica, intactReplica := followers[0], followers[1]
 		joining := leader.requestReplacement(leader)
 		w.runUntil("the learner is added", 2*time.Second, func() bool { return leader.process.status.JoiningID != 0 })
 		w.runFor(time.Second)
@@ -169,17 +169,17 @@ func TestRemovedLeaderCannotUseAForgottenAcknowledgement(t *testing.T) {
 		leader.diskStalledUntil = never
 		w.runUntil("the others have removed it", time.Second, func() bool { return len(joining.process.status.Members) == 3 })
 
-		leader.setBlocked(bystander, true)
+		leader.setBlocked(intactReplica, true)
 		leader.setBlocked(joining, true)
 		leader.propose()
 		w.runFor(4 * stepDuration)
-		leader.setBlocked(forgetful, true)
-		forgetful.eraseDisk()
-		forgetful.start()
-		w.runUntil("the term is raised", time.Second, func() bool { return forgetful.process.status.Term > leader.process.status.Term })
+		leader.setBlocked(stateLossReplica, true)
+		stateLossReplica.eraseDisk()
+		stateLossReplica.start()
+		w.runUntil("the term is raised", time.Second, func() bool { return stateLossReplica.process.status.Term > leader.process.status.Term })
 
-		bystander.isolate()
-		leader.setBlocked(bystander, false)
+		intactReplica.isolate()
+		leader.setBlocked(intactReplica, false)
 		w.runFor(3 * time.Second)
 		joining.requireCommit(time.Second)
 		leader.diskStalledUntil = 0

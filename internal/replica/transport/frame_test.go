@@ -105,13 +105,13 @@ func FuzzReadFrame(f *testing.F) {
 	for _, message := range listSampleMessages() {
 		f.Add(encodeMessage(f, &message))
 	}
-	var greeting bytes.Buffer
-	output := newEncoder(&greeting)
+	var handshakeMessage bytes.Buffer
+	output := newEncoder(&handshakeMessage)
 	output.writeFrame(&hello{group: "g", from: 1, to: 2, address: "a"})
 	if err := output.flush(); err != nil {
 		f.Fatal(err)
 	}
-	f.Add(greeting.Bytes())
+	f.Add(handshakeMessage.Bytes())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		for _, content := range []wire.Message{new(core.Message), new(hello)} {
 			if readFrame(bytes.NewReader(data), content) == nil && !bytes.HasPrefix(data[4:], wire.Marshal(content)) {

@@ -129,7 +129,7 @@ func (t *Transport) Serve(connection net.Conn) {
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = connection.Close() })
 	reader := bufio.NewReaderSize(&acknowledgingReader{connection: connection}, bufferSize)
-	greeting, err := t.acceptHello(connection, reader)
+	handshakeMessage, err := t.acceptHello(connection, reader)
 	if err != nil {
 		if ctx.Err() == nil {
 			t.config.Logger.Warn("refused a peer connection", "remote", connection.RemoteAddr().String(), "error", err)
@@ -137,17 +137,17 @@ func (t *Transport) Serve(connection net.Conn) {
 		return
 	}
 	go sendKeepalives(ctx, connection)
-	for payloadCount := t.getPayloadCount(greeting.from); ; {
+	for payloadCount := t.getPayloadCount(handshakeMessage.from); ; {
 		message, err := readMessage(reader, payloadCount)
 		if errors.Is(err, wire.ErrMalformed) {
-			t.config.Logger.Warn("closing a peer connection", "peer", greeting.from, "error", err)
+			t.config.Logger.Warn("closing a peer connection", "peer", handshakeMessage.from, "error", err)
 		}
 		if err != nil || ctx.Err() != nil {
 			return
 		}
-		message.From, message.To = greeting.from, greeting.to
+		message.From, message.To = handshakeMessage.from, handshakeMessage.to
 		if err := t.config.Receive(message); err != nil {
-			t.config.Logger.Error("refused a message", "peer", greeting.from, "error", err)
+			t.config.Logger.Error("refused a message", "peer", handshakeMessage.from, "error", err)
 			return
 		}
 	}
@@ -155,28 +155,28 @@ func (t *Transport) Serve(connection net.Conn) {
 
 // acceptHello checks the first frame, and closes the connection that this one supersedes.
 func (t *Transport) acceptHello(connection net.Conn, reader *bufio.Reader) (hello, error) {
-	var greeting hello
+	var handshakeMessage hello
 	if err := connection.SetDeadline(time.Now().Add(silenceTimeout)); err != nil {
-		return greeting, err
+		return handshakeMessage, err
 	}
-	if err := readFrame(reader, &greeting); err != nil {
-		return greeting, err
+	if err := readFrame(reader, &handshakeMessage); err != nil {
+		return handshakeMessage, err
 	}
-	if greeting.group != t.config.Group || greeting.to != t.config.ID || greeting.from == t.config.ID || greeting.from == 0 {
-		return greeting, fmt.Errorf("the connection is from member %d to member %d of group %q, but this is member %d of group %q",
-			greeting.from, greeting.to, greeting.group, t.config.ID, t.config.Group)
+	if handshakeMessage.group != t.config.Group || handshakeMessage.to != t.config.ID || handshakeMessage.from == t.config.ID || handshakeMessage.from == 0 {
+		return handshakeMessage, fmt.Errorf("the connection is from member %d to member %d of group %q, but this is member %d of group %q",
+			handshakeMessage.from, handshakeMessage.to, handshakeMessage.group, t.config.ID, t.config.Group)
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.addresses[greeting.from] == "" {
-		t.addresses[greeting.from] = greeting.address
+	if t.addresses[handshakeMessage.from] == "" {
+		t.addresses[handshakeMessage.from] = handshakeMessage.address
 	}
-	id := linkID{peerID: greeting.from, isBulk: greeting.isBulk}
+	id := linkID{peerID: handshakeMessage.from, isBulk: handshakeMessage.isBulk}
 	if previous := t.inbound[id]; previous != nil {
 		_ = previous.SetDeadline(time.Now()) // fails only if it is closed already
 	}
 	t.inbound[id] = connection
-	return greeting, connection.SetDeadline(time.Time{})
+	return handshakeMessage, connection.SetDeadline(time.Time{})
 }
 
 func sendKeepalives(ctx context.Context, connection net.Conn) {

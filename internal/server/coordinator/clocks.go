@@ -58,7 +58,7 @@ func (m *monitor) readMajorityClock(leaderID uint64, now time.Time) majorityCloc
 }
 
 // fillClockOffsets sets the ClockOffsetSeconds of the replicas that answer, to the least error that their samples prove.
-func (m *monitor) fillClockOffsets(status *control.GroupStatus, seen *observations) {
+func (m *monitor) fillClockOffsets(status *control.GroupStatus, observed *observations) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	group := m.groups[status.Name]
@@ -67,8 +67,8 @@ func (m *monitor) fillClockOffsets(status *control.GroupStatus, seen *observatio
 	}
 	for index := range status.Replicas {
 		if sample := &group.replicas[index].clock; status.Replicas[index].Error == "" && !sample.reading.IsZero() {
-			minOffset, maxOffset := sample.boundOffset(seen.now)
-			status.Replicas[index].ClockOffsetSeconds = min(max(0, minOffset-seen.clock.minOffset), maxOffset-seen.clock.minOffset).Seconds()
+			minOffset, maxOffset := sample.boundOffset(observed.now)
+			status.Replicas[index].ClockOffsetSeconds = min(max(0, minOffset-observed.clock.minOffset), maxOffset-observed.clock.minOffset).Seconds()
 		}
 	}
 }

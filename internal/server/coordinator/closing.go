@@ -34,57 +34,57 @@ func (p *planner) hasStalled(stallTimeout time.Duration, isOverdue bool, ageDivi
 	return p.clock.HoldTime == 0 && p.arrivals.hasStalled(max(stallTimeout, time.Duration(int64(p.clock.PhaseAge)/ageDivisor)), maxCount)
 }
 
-func (p *planner) chooseCheckInEnd(state *State, seen *observations) transition {
-	terms, schedule, shards, age := &state.task.Policy, &state.schedule, &seen.shards, p.clock.PhaseAge
+func (p *planner) chooseCheckInEnd(state *State, observed *observations) transition {
+	taskPolicy, schedule, shards, age := &state.task.Policy, &state.schedule, &observed.shards, p.clock.PhaseAge
 	p.arrivals.observe(age, shards.rosterCount)
 	minAge, stalledCount := schedule.CheckInMinimum, stalledCheckInsFraction*float64(shards.rosterCount)
 	if shards.hasUnreachedReplica {
 		minAge = max(minAge, protocol.FailoverTime)
 	}
-	isEnough, isOverdue := shards.rosterCount >= terms.MinRosterSize && shards.ticketCount >= lattice.CommitteeSize, age >= schedule.CheckInWindow
+	hasMinimumCount, isOverdue := shards.rosterCount >= taskPolicy.MinRosterSize && shards.ticketCount >= lattice.CommitteeSize, age >= schedule.CheckInWindow
 	hasStalled := p.hasStalled(schedule.StallTimeout, isOverdue, 10, stalledCount)
 	hasFewPending := float64(shards.pending.checkInCount) <= pendingCheckInsFraction*float64(shards.rosterCount) ||
 		p.arrivals.hasStalled(maxUnauthenticatedPeriod, stalledCount)
 	switch {
 	case len(shards.unavailable) > 0:
 		return waitForShards(shards)
-	case isOverdue && (isEnough || hasStalled):
-	case !isEnough:
+	case isOverdue && (hasMinimumCount || hasStalled):
+	case !hasMinimumCount:
 		return newWait("meters to check in (%d of at least %d, with %d of %d committee tickets)",
-			shards.rosterCount, terms.MinRosterSize, shards.ticketCount, lattice.CommitteeSize)
+			shards.rosterCount, taskPolicy.MinRosterSize, shards.ticketCount, lattice.CommitteeSize)
 	case age < minAge || !hasStalled || !hasFewPending:
 		return newWait("check-ins to stall (%d so far, and %d pending)", shards.rosterCount, shards.pending.checkInCount)
 	}
 	shardCount := state.round.shardCount
-	rangesPerShard := min(shards.rosterCount/shardCount/protocol.TargetRangeSize+1, terms.RangeLimit()/shardCount)
+	rangesPerShard := min(shards.rosterCount/shardCount/protocol.TargetRangeSize+1, taskPolicy.RangeLimit()/shardCount)
 	return transition{command: &closeCheckIn{inRound{state.bundle.Version}, rangesPerShard * shardCount}}
 }
 
 // chooseUploadEnd ends a phase in which receipts are flowing only at a deadline: every meter has spent privacy budget on the round.
-func (p *planner) chooseUploadEnd(state *State, seen *observations) transition {
-	schedule, shards, age := &state.schedule, &seen.shards, p.clock.PhaseAge
+func (p *planner) chooseUploadEnd(state *State, observed *observations) transition {
+	schedule, shards, age := &state.schedule, &observed.shards, p.clock.PhaseAge
 	p.arrivals.observe(age, shards.receiptCount)
 	rosterSize, minCount := state.round.committee.RosterSize, state.round.session.Parameters.MinContributorCount()
-	isEnough, isOverdue := shards.receiptCount >= minCount, age >= schedule.UploadWindow
+	hasMinimumCount, isOverdue := shards.receiptCount >= minCount, age >= schedule.UploadWindow
 	stallTimeout, stalledCount := schedule.StallTimeout, stalledUploadsFraction*float64(rosterSize)
-	if !isEnough { // the round would be refused
+	if !hasMinimumCount { // the round would be refused
 		stallTimeout, stalledCount = maxOverdueStallTimeout, 0
 	}
 	pendingCount := shards.pending.chargedCount
-	if !isEnough || !p.arrivals.hasStalled(maxUnauthenticatedPeriod, stalledCount) {
+	if !hasMinimumCount || !p.arrivals.hasStalled(maxUnauthenticatedPeriod, stalledCount) {
 		pendingCount += shards.pending.uploadCount
 	}
 	pendingCount = min(pendingCount, rosterSize-shards.receiptCount)
 	hasFewPending := float64(pendingCount) <= pendingUploadsFraction*float64(rosterSize)
 	// After a power cut, no replica knows of the meters that still wait on its former connections.
-	mayMissMeters := seen.mayHaveForgottenSteps && seen.roundAge < protocol.FailoverTime
+	mayMissMeters := observed.mayHaveForgottenSteps && observed.roundAge < protocol.FailoverTime
 	hasStalled := p.hasStalled(stallTimeout, isOverdue, 20, stalledCount) && !mayMissMeters
 	switch {
-	case shards.receiptCount == rosterSize || state.computeRemainingUploadTime(seen) == 0:
+	case shards.receiptCount == rosterSize || state.computeRemainingUploadTime(observed) == 0:
 	case len(shards.unavailable) > 0:
 		return waitForShards(shards)
-	case !isEnough && isOverdue && hasStalled && hasFewPending:
-	case !isEnough:
+	case !hasMinimumCount && isOverdue && hasStalled && hasFewPending:
+	case !hasMinimumCount:
 		return newWait("meters to upload (%d of at least %d)", shards.receiptCount, minCount)
 	case isOverdue && p.clock.TimeoutAge >= schedule.RoundTimeout/4*3:
 	case shards.pendingTurnCount > 0 && schedule.UploadWindow >= protocol.MinTurnWindow && !isOverdue:

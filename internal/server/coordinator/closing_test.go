@@ -31,15 +31,15 @@ func newPhaseState(phase protocol.Phase) *State {
 }
 
 // findCommand returns the first command of a planner that starts at startSeconds into the phase, and its time.
-func findCommand(s *State, startSeconds float64, observe func(seconds float64, seen *observations)) (command, float64) {
+func findCommand(s *State, startSeconds float64, observe func(seconds float64, observed *observations)) (command, float64) {
 	p, startTime := new(planner), time.Now()
 	if age := time.Duration(startSeconds) * time.Second; age > 0 {
 		s.round.clock = roundClock{PhaseAge: age, TimeoutAge: age, UnixNano: startTime.Add(age).UnixNano()}
 	}
 	for age := time.Duration(startSeconds) * time.Second; age < 20*time.Minute; age += 50 * time.Millisecond {
-		seen := &observations{now: startTime.Add(age), roundAge: age, phaseAge: age, hasComparedShard: true}
-		observe(age.Seconds(), seen)
-		if next := p.chooseTransition(s, seen).command; next != nil {
+		observed := &observations{now: startTime.Add(age), roundAge: age, phaseAge: age, hasComparedShard: true}
+		observe(age.Seconds(), observed)
+		if next := p.chooseTransition(s, observed).command; next != nil {
 			return next, age.Seconds()
 		}
 	}
@@ -94,10 +94,10 @@ func TestCheckInCloses(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			next, actual := findCommand(newPhaseState(protocol.PhaseCheckIn), test.leaderChange, func(seconds float64, seen *observations) {
-				seen.shards.rosterCount, seen.shards.ticketCount = countArrivals(seconds, test.duration, test.count), lattice.CommitteeSize
+			next, actual := findCommand(newPhaseState(protocol.PhaseCheckIn), test.leaderChange, func(seconds float64, observed *observations) {
+				observed.shards.rosterCount, observed.shards.ticketCount = countArrivals(seconds, test.duration, test.count), lattice.CommitteeSize
 				if test.edit != nil {
-					test.edit(seconds, &seen.shards)
+					test.edit(seconds, &observed.shards)
 				}
 			})
 			if _, ok := next.(*closeCheckIn); !ok {
@@ -138,9 +138,9 @@ func TestUploadCloses(t *testing.T) {
 			if test.roundTimeout > 0 {
 				s.schedule.RoundTimeout = test.roundTimeout
 			}
-			next, actual := findCommand(s, 0, func(seconds float64, seen *observations) {
-				seen.shards.pending = test.pending
-				seen.shards.receiptCount = countArrivals(seconds, test.duration, test.count)
+			next, actual := findCommand(s, 0, func(seconds float64, observed *observations) {
+				observed.shards.pending = test.pending
+				observed.shards.receiptCount = countArrivals(seconds, test.duration, test.count)
 			})
 			if _, ok := next.(*closeUpload); !ok && next != nil {
 				t.Fatalf("the command is %+v, expected the end of the uploads", next)
@@ -162,10 +162,10 @@ func TestPhasesWaitForDelayedMeters(t *testing.T) {
 		"they are transmitting": {protocol.PhaseUpload, pendingCounts{chargedCount: delayedCount}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			_, actual := findCommand(newPhaseState(test.phase), 0, func(seconds float64, seen *observations) {
+			_, actual := findCommand(newPhaseState(test.phase), 0, func(seconds float64, observed *observations) {
 				count := countArrivals(seconds, 2, fleetSize-delayedCount) + countArrivals(seconds, delayedSeconds, 1)*delayedCount
-				if seen.shards = (shardTotals{rosterCount: count, receiptCount: count, ticketCount: lattice.CommitteeSize}); seconds < delayedSeconds {
-					seen.shards.pending = test.pending
+				if observed.shards = (shardTotals{rosterCount: count, receiptCount: count, ticketCount: lattice.CommitteeSize}); seconds < delayedSeconds {
+					observed.shards.pending = test.pending
 				}
 			})
 			if actual < delayedSeconds || actual > delayedSeconds+2 {
@@ -176,8 +176,8 @@ func TestPhasesWaitForDelayedMeters(t *testing.T) {
 }
 
 func TestUploadWaitsForMetersOnDeadConnectionsAfterAPowerCut(t *testing.T) {
-	_, actual := findCommand(newPhaseState(protocol.PhaseUpload), 0, func(_ float64, seen *observations) {
-		seen.shards.receiptCount, seen.mayHaveForgottenSteps = 940, true
+	_, actual := findCommand(newPhaseState(protocol.PhaseUpload), 0, func(_ float64, observed *observations) {
+		observed.shards.receiptCount, observed.mayHaveForgottenSteps = 940, true
 	})
 	checkClosingTime(t, actual, 8)
 }
@@ -194,8 +194,8 @@ func TestUnauthenticatedConnectionsDelayAPhaseForABoundedTime(t *testing.T) {
 		"too few receipts":          {protocol.PhaseUpload, 100, isNeverClosed},
 	} {
 		t.Run(name, func(t *testing.T) {
-			_, actual := findCommand(newPhaseState(test.phase), 0, func(_ float64, seen *observations) {
-				seen.shards = shardTotals{rosterCount: fleetSize, ticketCount: lattice.CommitteeSize, receiptCount: test.receiptCount, pending: unknownCounts}
+			_, actual := findCommand(newPhaseState(test.phase), 0, func(_ float64, observed *observations) {
+				observed.shards = shardTotals{rosterCount: fleetSize, ticketCount: lattice.CommitteeSize, receiptCount: test.receiptCount, pending: unknownCounts}
 			})
 			checkClosingTime(t, actual, test.expected)
 		})
@@ -206,8 +206,8 @@ func TestUnauthenticatedConnectionsDelayAPhaseForABoundedTime(t *testing.T) {
 func TestCheckInMissesFewMetersOfALongTail(t *testing.T) {
 	const onlineCount = 20_000
 	computeArrivedFraction := func(seconds float64) float64 { return math.Erfc(-math.Log(seconds/4)/0.8/math.Sqrt2) / 2 }
-	_, seconds := findCommand(newPhaseState(protocol.PhaseCheckIn), 0, func(seconds float64, seen *observations) {
-		seen.shards.rosterCount, seen.shards.ticketCount = int(onlineCount*computeArrivedFraction(seconds)), lattice.CommitteeSize
+	_, seconds := findCommand(newPhaseState(protocol.PhaseCheckIn), 0, func(seconds float64, observed *observations) {
+		observed.shards.rosterCount, observed.shards.ticketCount = int(onlineCount*computeArrivedFraction(seconds)), lattice.CommitteeSize
 	})
 	if missedFraction := 1 - computeArrivedFraction(seconds); missedFraction > 0.006 {
 		t.Errorf("check-in closes after %g s without %g of the meters, expected at most 0.006", seconds, missedFraction)

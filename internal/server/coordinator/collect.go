@@ -29,21 +29,21 @@ type fetchResult struct {
 }
 
 // fetch adds the shards' answers to seen, or else the obstacle, which may be that they are still in transit.
-func (d *driver) fetch(ctx context.Context, state *State, kind fetchKind, seen *observations) {
+func (d *driver) fetch(ctx context.Context, state *State, kind fetchKind, observed *observations) {
 	var err error
 	switch kind {
 	case fetchNothing:
 	case fetchTickets:
-		if seen.tickets, err = pollSummaries[control.Tickets](ctx, d, state, control.RouteTickets); err != nil {
-			seen.obstacle = fmt.Sprintf("the tickets from %v", err)
+		if observed.tickets, err = pollSummaries[control.Tickets](ctx, d, state, control.RouteTickets); err != nil {
+			observed.obstacle = fmt.Sprintf("the tickets from %v", err)
 		}
 	case fetchRosters:
-		if seen.rosters, err = pollSummaries[control.Roster](ctx, d, state, control.RouteRoster); err != nil {
-			seen.obstacle = fmt.Sprintf("a majority's roster from %v", err)
+		if observed.rosters, err = pollSummaries[control.Roster](ctx, d, state, control.RouteRoster); err != nil {
+			observed.obstacle = fmt.Sprintf("a majority's roster from %v", err)
 		}
 	case fetchSums:
-		if seen.sums, err = pollSummaries[control.Sum](ctx, d, state, control.RouteSum); err != nil {
-			seen.obstacle = fmt.Sprintf("a majority's sum from %v", err)
+		if observed.sums, err = pollSummaries[control.Sum](ctx, d, state, control.RouteSum); err != nil {
+			observed.obstacle = fmt.Sprintf("a majority's sum from %v", err)
 		}
 	}
 }

@@ -193,9 +193,9 @@ func TestWrongBytesAreFetchedAgainFromAnotherReplica(t *testing.T) {
 func TestPendingFetchIsReportedAndEndsWithItsRound(t *testing.T) {
 	runSumFixture(t, []sumReplica{{bytesPerSecond: 12_500}}, func(t *testing.T, f *sumFixture) {
 		for _, expected := range []string{"a majority's sum from shard-0: its replicas have not answered yet", "of 500000 bytes have arrived"} {
-			seen, startTime := new(observations), time.Now()
-			if f.fetch(t.Context(), f.getState(), fetchSums, seen); !strings.HasSuffix(seen.obstacle, expected) || time.Since(startTime) > pollInterval {
-				t.Errorf("the obstacle is %q after %v, expected %q within %v", seen.obstacle, time.Since(startTime), expected, pollInterval)
+			observed, startTime := new(observations), time.Now()
+			if f.fetch(t.Context(), f.getState(), fetchSums, observed); !strings.HasSuffix(observed.obstacle, expected) || time.Since(startTime) > pollInterval {
+				t.Errorf("the obstacle is %q after %v, expected %q within %v", observed.obstacle, time.Since(startTime), expected, pollInterval)
 			}
 			time.Sleep(5 * time.Second)
 		}

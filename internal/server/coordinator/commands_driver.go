@@ -63,7 +63,7 @@ func (o *openRound) Apply(s *State, _ []byte) error {
 	if err := s.require(o.Round, protocol.PhaseIdle); err != nil {
 		return err
 	}
-	if obstacle := s.findObstacle(); obstacle != "" {
+	if obstacle := s.findBlockingReason(); obstacle != "" {
 		return protocol.Errorf(protocol.Conflict, "round %v cannot open: %s", o.Round, obstacle)
 	} else if s.hasOutdatedMeasurement() {
 		return protocol.Errorf(protocol.Conflict, "round %v cannot open: a measurement has started or stopped since its bundle", o.Round)
@@ -76,16 +76,16 @@ func (o *openRound) Apply(s *State, _ []byte) error {
 	if s.task.Policy.HasClockNumbers() {
 		s.lastOpenedRound = o.Round
 	}
-	if s.allowance != control.Unlimited && !s.bundle.IsMeasurement() {
-		s.allowance--
+	if s.remainingRoundCount != control.Unlimited && !s.bundle.IsMeasurement() {
+		s.remainingRoundCount--
 		s.round.hasUsedAllowance = s.hasVersion4Rules
 	}
 	s.enterPhase(protocol.PhaseCheckIn)
 	return nil
 }
 
-// findObstacle says what must happen before a round can open, or returns "".
-func (s *State) findObstacle() string {
+// findBlockingReason says what must happen before a round can open, or returns "".
+func (s *State) findBlockingReason() string {
 	switch {
 	case !s.mayPublishTask(s.getNewestTask()) && len(s.losses.records) > 0:
 		return "a new task: " + s.formatLostVersionsRemedy(s.pending.task)
@@ -107,7 +107,7 @@ func (s *State) findObstacle() string {
 		return fmt.Sprintf("a task for a larger fleet: this one draws verifiers for at most %d shards", s.task.Policy.RangeLimit())
 	case s.haltReason != "":
 		return "`blindcohort operator resume`: " + s.haltReason
-	case s.allowance == 0 && !s.measurement.isActive():
+	case s.remainingRoundCount == 0 && !s.measurement.isActive():
 		return "`blindcohort operator resume --rounds 1`: training is paused; without --rounds, it continues until the task is complete"
 	}
 	return ""

@@ -43,7 +43,7 @@ func (a *setAllowance) Apply(s *State, _ []byte) error {
 	if !s.hasVersion4Rules && a.Count != 0 && a.Count != control.Unlimited && countOpenedRounds(s.getCursor()) != countOpenedRounds(a.Seen) {
 		return protocol.Errorf(protocol.Conflict, "a round has opened since the request; check the status and repeat it if needed")
 	}
-	s.allowance, s.round.hasUsedAllowance = a.Count, false
+	s.remainingRoundCount, s.round.hasUsedAllowance = a.Count, false
 	if a.Count == 0 && s.measurement.isActive() {
 		s.measurement.plannedRoundCount = 0
 		s.revision++

@@ -26,7 +26,7 @@ func (q *queueTask) Apply(s *State, _ []byte) error {
 			return protocol.Errorf(protocol.Conflict, "%v, which is queued", err)
 		}
 	}
-	if s.task != nil && s.task.Digest() == q.Task.Digest() {
+	if s.task != nil && s.task.ComputeDigest() == q.Task.ComputeDigest() {
 		return nil
 	}
 	change := q.TaskChange
@@ -66,7 +66,7 @@ func (s *State) checkTaskChange(change *control.TaskChange) error {
 	case queued.Backup != nil && sequence > queued.Task.Policy.Sequence:
 		return protocol.Errorf(protocol.Conflict, "task %d is queued with --restore; pass --restore for task %d too, unless the queued task can be published first",
 			queued.Task.Policy.Sequence, sequence)
-	case queued.Task.Digest() != change.Task.Digest():
+	case queued.Task.ComputeDigest() != change.Task.ComputeDigest():
 		return nil
 	case queued.Backup != nil:
 		return protocol.Errorf(protocol.Conflict, "task %d is already queued with --restore; to start it from other models, repeat --restore with their backup", sequence)

@@ -25,7 +25,7 @@ const restartReason = control.ReplacementReason + ": a majority of the coordinat
 // leader's knowledge of the current version, so that restarts of one replica at a time never add up to a majority.
 func (s *Service) findFirstObservedRound(ctx context.Context) {
 	for ; ctx.Err() == nil; waitForChange(ctx, nil, stepInterval) {
-		status := s.getLog().Status()
+		status := s.getLog().GetStatus()
 		isVoter := slices.ContainsFunc(status.ListVoters(), func(member replica.Member) bool { return member.ID == status.ID })
 		if status.Serving && isVoter && s.getLog().Barrier(ctx) == nil {
 			s.firstObservedRound.Store(uint64(s.getState().bundle.Version + 1))
@@ -60,7 +60,7 @@ func checkContinuity(coordinator *control.GroupStatus, version protocol.RoundID)
 // observeCoordinator returns the observations that the choice of a version needs.
 func (d *driver) observeCoordinator(state *State) *observations {
 	now := time.Now()
-	seen := &observations{
+	observed := &observations{
 		now:              now,
 		termStart:        now.Round(0).Add(-now.Sub(d.startTime)),
 		clock:            d.monitor.readMajorityClock(d.memberID, now),
@@ -69,9 +69,9 @@ func (d *driver) observeCoordinator(state *State) *observations {
 	// A loss of state ends the term, so only the inherited version is in doubt, and one proof suffices.
 	if version := state.bundle.Version; uint64(version) < d.firstCertainVersion.Load() {
 		isContinuous, isKnown := checkContinuity(new(d.monitor.getGroup(control.CoordinatorGroup)), version)
-		if seen.mayHaveForgottenSteps, seen.clock.isUnknown = !isContinuous, seen.clock.isUnknown || !isKnown; isContinuous {
+		if observed.mayHaveForgottenSteps, observed.clock.isUnknown = !isContinuous, observed.clock.isUnknown || !isKnown; isContinuous {
 			d.firstCertainVersion.Store(uint64(version))
 		}
 	}
-	return seen
+	return observed
 }

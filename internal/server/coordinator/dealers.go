@@ -22,17 +22,17 @@ const (
 )
 
 // prepareDealers draws the members and asks for their shares, unless next ends the check-in.
-func (p *planner) prepareDealers(state *State, seen *observations, next transition) transition {
+func (p *planner) prepareDealers(state *State, observed *observations, next transition) transition {
 	switch {
 	case next.command != nil:
 	case state.round.memberList != nil:
-		next.command = p.dealers.askIfStalled(state, seen)
-	case seen.shards.ticketCount < lattice.CommitteeSize || len(seen.shards.unavailable) > 0:
-	case seen.tickets == nil:
+		next.command = p.dealers.askIfStalled(state, observed)
+	case observed.shards.ticketCount < lattice.CommitteeSize || len(observed.shards.unavailable) > 0:
+	case observed.tickets == nil:
 		next.fetch = fetchTickets
 	default:
 		var tickets []protocol.Ticket
-		for _, shardTickets := range seen.tickets {
+		for _, shardTickets := range observed.tickets {
 			tickets = append(tickets, *shardTickets...)
 		}
 		next.command = state.drawMembers(tickets, p.random)
@@ -48,7 +48,7 @@ func (s *State) drawMembers(tickets []protocol.Ticket, random *rand.Rand) comman
 	}
 	tickets = slices.Clone(tickets)
 	random.Shuffle(len(tickets), func(i, j int) { tickets[i], tickets[j] = tickets[j], tickets[i] })
-	return &fixMembers{inRound{s.bundle.Version}, protocol.Members{BundleDigest: s.bundle.Digest(), Tickets: tickets[:lattice.CommitteeSize]}}
+	return &fixMembers{inRound{s.bundle.Version}, protocol.Members{BundleDigest: s.bundle.ComputeDigest(), Tickets: tickets[:lattice.CommitteeSize]}}
 }
 
 // dealerTimer measures for how long no dealer has started or finished, within one phase.
@@ -61,11 +61,11 @@ type dealerTimer struct {
 }
 
 // askIfStalled returns the command that asks more members to deal, or nil.
-func (t *dealerTimer) askIfStalled(state *State, seen *observations) command {
+func (t *dealerTimer) askIfStalled(state *State, observed *observations) command {
 	r := &state.round
-	setCount, openCount := r.countShareSets(), min(seen.members.openRequestCount, r.dealerCount)
+	setCount, openCount := r.countShareSets(), min(observed.members.openRequestCount, r.dealerCount)
 	if arrivalCount := setCount + len(r.dealings); t.startTime.IsZero() || arrivalCount != t.arrivalCount || openCount > t.maxOpenCount {
-		t.arrivalCount, t.maxOpenCount, t.startTime = arrivalCount, max(t.maxOpenCount, openCount), seen.now
+		t.arrivalCount, t.maxOpenCount, t.startTime = arrivalCount, max(t.maxOpenCount, openCount), observed.now
 	}
 	missingCount, timeout := lattice.Threshold-setCount, sharesTimeout
 	if r.phase == protocol.PhaseDeal {
@@ -73,16 +73,16 @@ func (t *dealerTimer) askIfStalled(state *State, seen *observations) command {
 			timeout = dealTimeout
 		}
 	}
-	silence := t.members.measureSilence(seen.now, seen.members, uint64(t.arrivalCount))
+	silence := t.members.measureSilence(observed.now, observed.members, uint64(t.arrivalCount))
 	switch {
 	case missingCount <= 0 || !r.canAskDealers():
 		return nil
 	case silence >= memberSilenceTimeout: // the committee can be replaced only after all members were asked
 		return &askDealers{inRound{state.bundle.Version}, lattice.CommitteeSize}
-	case seen.now.Sub(t.startTime) < timeout<<t.askCount:
+	case observed.now.Sub(t.startTime) < timeout<<t.askCount:
 		return nil
 	}
-	t.startTime = seen.now
+	t.startTime = observed.now
 	t.askCount++
 	return &askDealers{inRound{state.bundle.Version}, min(r.dealerCount+dealersPerMissingDeal*missingCount+spareDealerCount, lattice.CommitteeSize)}
 }

@@ -47,7 +47,7 @@ func (s *State) newDirective() *control.Directive {
 	}
 	directive.Announcement = protocol.Announcement{
 		Cursor:     protocol.Cursor{Round: s.bundle.Version, Phase: simplifyPhase(s.round.phase)},
-		TaskDigest: s.task.Digest(),
+		TaskDigest: s.task.ComputeDigest(),
 		Directory:  directory,
 		RangeCount: s.round.rangeCount,
 		UploadTime: s.schedule.UploadWindow,

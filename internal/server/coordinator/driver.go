@@ -29,9 +29,9 @@ func (s *Service) Run(ctx context.Context) {
 	defer tasks.Wait()
 	tasks.Go(func() { s.findFirstObservedRound(ctx) })
 	for ctx.Err() == nil {
-		if status := s.getLog().Status(); status.Serving {
+		if status := s.getLog().GetStatus(); status.Serving {
 			if s.hasServed.Store(true); status.IsLeader {
-				s.lead(ctx, status.Term)
+				s.runLeaderTerm(ctx, status.Term)
 			}
 		}
 		waitForChange(ctx, nil, stepInterval)
@@ -58,11 +58,11 @@ type driver struct {
 	comparedShards protocol.Bitmap
 }
 
-// lead drives the rounds for one term.
-func (s *Service) lead(ctx context.Context, term uint64) {
+// runLeaderTerm drives the rounds for one term.
+func (s *Service) runLeaderTerm(ctx context.Context, term uint64) {
 	d := &driver{
 		Service:   s,
-		memberID:  s.getLog().Status().ID,
+		memberID:  s.getLog().GetStatus().ID,
 		term:      term,
 		startTime: time.Now(),
 		monitor:   &monitor{peers: s.peers, board: s.board, groups: map[string]*monitoredGroup{}},
@@ -82,7 +82,7 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 	s.logger.Info("leading the coordinator", "term", term)
 	d.monitor.tasks.Go(func() { d.commitClock(ctx) })
 	for loggedCursor := (protocol.Cursor{}); ctx.Err() == nil; {
-		status := s.getLog().Status()
+		status := s.getLog().GetStatus()
 		if !status.IsLeader || status.Term != term {
 			return
 		}
@@ -95,7 +95,7 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 		next := transition{command: cmp.Or(d.trackMembers(ctx, state, status.ListVoters()),
 			prepareRoundEnd(state, d.getTimeline(), clockOffset), prepareLossTime(state, time.Now().Add(clockOffset)))}
 		if next.command == nil {
-			next = d.decide(ctx, state)
+			next = d.decideTransition(ctx, state)
 		}
 		if next.command != nil {
 			next.waitingFor = cmp.Or(d.commit(ctx, next.command, next.version), next.waitingFor)
@@ -108,52 +108,52 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 	}
 }
 
-// decide returns a transition that is ready to be proposed, or what the round is waiting for.
-func (d *driver) decide(ctx context.Context, state *State) transition {
+// decideTransition returns a transition that is ready to be proposed, or what the round is waiting for.
+func (d *driver) decideTransition(ctx context.Context, state *State) transition {
 	if len(state.losses.own) > 0 || state.round.chain.isLossProved() {
 		return newWait("the coordinator to recover from lost state: %v", d.recordOwnLoss(ctx))
 	}
-	phases, seen := d.getTimeline(), d.observeCoordinator(state)
-	now := seen.now
+	phases, observed := d.getTimeline(), d.observeCoordinator(state)
+	now := observed.now
 	if lastTime := d.planner.clockTime; !lastTime.IsZero() && now.Sub(lastTime) > maxObservationGap {
 		d.planner.discountGap(now)
 	}
-	seen.roundAge, seen.phaseAge = phases.getRoundAge(now), phases.getPhaseAge(now)
-	seen.shards, seen.members = d.monitor.addShards(len(state.listActiveShards()), state.bundle.Version, now), d.monitor.addMemberRequests()
-	d.planner.advanceClock(state, seen)
+	observed.roundAge, observed.phaseAge = phases.getRoundAge(now), phases.getPhaseAge(now)
+	observed.shards, observed.members = d.monitor.addShards(len(state.listActiveShards()), state.bundle.Version, now), d.monitor.addMemberRequests()
+	d.planner.advanceClock(state, observed)
 	d.clockReading.Store(&recordClock{state.getCursor(), d.planner.clock})
-	d.monitor.outlook.Store(&control.StoredOutlook{Outlook: d.planner.computeOutlook(state, seen), Time: now})
-	return resolveTransition(ctx, &d.planner, d, state, seen)
+	d.monitor.outlook.Store(&control.StoredOutlook{Outlook: d.planner.computeOutlook(state, observed), Time: now})
+	return resolveTransition(ctx, &d.planner, d, state, observed)
 }
 
 // shardAccess is the I/O that a transition may need. The simulation has its own.
 type shardAccess interface {
 	// fetch adds the shards' answers to seen, or else the obstacle. It stores the shards' checkpoints.
-	fetch(ctx context.Context, state *State, kind fetchKind, seen *observations)
+	fetch(ctx context.Context, state *State, kind fetchKind, observed *observations)
 	verifyShards(ctx context.Context, state *State) error
 	getState() *State
 }
 
 // resolveTransition asks the planner, performs the fetch and then the shard check that it requires, and numbers a publication.
-func resolveTransition(ctx context.Context, p *planner, shards shardAccess, state *State, seen *observations) transition {
-	next := p.chooseTransition(state, seen)
+func resolveTransition(ctx context.Context, p *planner, shards shardAccess, state *State, observed *observations) transition {
+	next := p.chooseTransition(state, observed)
 	if next.fetch != fetchNothing {
 		cursor := state.getCursor()
-		shards.fetch(ctx, state, next.fetch, seen)
+		shards.fetch(ctx, state, next.fetch, observed)
 		if state = shards.getState(); state.getCursor() != cursor {
 			return transition{}
 		}
-		next = p.chooseTransition(state, seen)
+		next = p.chooseTransition(state, observed)
 	}
 	if next.needsShardCheck {
 		if err := shards.verifyShards(ctx, state); err != nil {
-			seen.obstacle = fmt.Sprintf("a check of %v", err)
-			if next = p.chooseTransition(state, seen); next.needsShardCheck {
-				return transition{waitingFor: seen.obstacle}
+			observed.obstacle = fmt.Sprintf("a check of %v", err)
+			if next = p.chooseTransition(state, observed); next.needsShardCheck {
+				return transition{waitingFor: observed.obstacle}
 			}
 		}
 	}
-	return state.numberTransition(next, seen)
+	return state.numberTransition(next, observed)
 }
 
 // commit proposes a command, and says what the round is waiting for if that fails.
@@ -180,7 +180,7 @@ func (d *driver) proposeAsLeader(ctx context.Context, entry []byte) error {
 	if err := d.getLog().Barrier(ctx); err != nil {
 		return err
 	}
-	if status := d.getLog().Status(); !status.IsLeader || status.Term != d.term {
+	if status := d.getLog().GetStatus(); !status.IsLeader || status.Term != d.term {
 		return fmt.Errorf("the leader of term %d has been deposed", d.term)
 	}
 	return d.getLog().Propose(ctx, entry)
@@ -234,7 +234,7 @@ func (d *driver) newStatus(historyCount int) *control.Status {
 		Step:             state.bundle.Step,
 		OpeningUnixNano:  state.round.openingUnixNano,
 		HasComparedShard: d.hasComparedShard.Load(),
-		Allowance:        state.allowance,
+		Allowance:        state.remainingRoundCount,
 		EarlierBudgetRho: state.earlierBudgetRho,
 		Spending:         state.spending,
 		Weather:          control.NewWeatherStatus(state.bundle.PublicData),
@@ -264,18 +264,18 @@ func (d *driver) newStatus(historyCount int) *control.Status {
 	for index := range state.shards {
 		status.Groups = append(status.Groups, d.monitor.getGroup(control.FormatShardGroup(index)))
 	}
-	seen := d.observeCoordinator(state)
-	if status.MayHaveForgottenSteps = seen.mayHaveForgottenSteps; !seen.clock.isUnknown {
-		state.fillNumbering(status, seen)
+	observed := d.observeCoordinator(state)
+	if status.MayHaveForgottenSteps = observed.mayHaveForgottenSteps; !observed.clock.isUnknown {
+		state.fillNumbering(status, observed)
 		if delay := state.extendToWindow(status.Time, 0); delay > 0 {
 			status.WindowOpeningTime = status.Time.Add(delay)
 		}
 		for index := range status.Groups {
-			d.monitor.fillClockOffsets(&status.Groups[index], seen)
+			d.monitor.fillClockOffsets(&status.Groups[index], observed)
 		}
 	}
 	status.RecordedOwnLosses = state.losses.reported
-	status.IdleSeconds = state.measureIdleTime(seen).Seconds()
+	status.IdleSeconds = state.measureIdleTime(observed).Seconds()
 	directiveFailure := d.monitor.describeDirectiveFailure(len(state.shards))
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

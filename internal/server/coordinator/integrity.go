@@ -109,7 +109,7 @@ func (s *State) newCheckedDirective() *control.Directive {
 	if directive.Bundle == nil {
 		return directive
 	}
-	if directive.Announcement.BundleDigest = s.bundle.Digest(); !directive.HasAnnouncedBundle() {
+	if directive.Announcement.BundleDigest = s.bundle.ComputeDigest(); !directive.HasAnnouncedBundle() {
 		panicOnCorruption(s.getCursor())
 	}
 	s.requireIntact()

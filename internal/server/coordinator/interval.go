@@ -35,9 +35,9 @@ func (s *State) lacksIdleStartBefore(unixNano int64) bool {
 }
 
 // measureIdleTime returns the time for which no round has been open.
-func (s *State) measureIdleTime(seen *observations) time.Duration {
+func (s *State) measureIdleTime(observed *observations) time.Duration {
 	if s.round.idleStartUnixNano == 0 {
-		return seen.phaseAge
+		return observed.phaseAge
 	}
-	return max(seen.phaseAge, seen.now.Sub(time.Unix(0, s.round.idleStartUnixNano)))
+	return max(observed.phaseAge, observed.now.Sub(time.Unix(0, s.round.idleStartUnixNano)))
 }

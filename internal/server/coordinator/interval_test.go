@@ -9,13 +9,13 @@ import (
 )
 
 // runPlanner commits a new leader's commands until it waits.
-func (f *operatorFixture) runPlanner(seen *observations) {
+func (f *operatorFixture) runPlanner(observed *observations) {
 	for range 10 {
-		next := new(planner).chooseTransition(f.service.getState(), seen)
+		next := new(planner).chooseTransition(f.service.getState(), observed)
 		if next.command == nil {
 			return
 		}
-		if next = f.service.getState().numberTransition(next, f.service.getState().observeNextSecond(*seen)); next.command == nil {
+		if next = f.service.getState().numberTransition(next, f.service.getState().observeNextSecond(*observed)); next.command == nil {
 			return
 		}
 		requireNoError(f.service.machine.Apply(f.service.encodeNumbered(next.command, next.version)))

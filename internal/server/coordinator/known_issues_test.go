@@ -22,8 +22,8 @@ func TestKnownIssueDealThatCheatsMembersBeyondTheReviewTimeoutIsKept(t *testing.
 func TestKnownIssueSlowStolenMetersHoldUploadsOpen(t *testing.T) {
 	const stolenCount = 16
 	s := newPhaseState(protocol.PhaseUpload)
-	next, seconds := findCommand(s, 0, func(seconds float64, seen *observations) {
-		seen.shards = shardTotals{receiptCount: countArrivals(seconds, 5, fleetSize-stolenCount), pending: pendingCounts{chargedCount: stolenCount}}
+	next, seconds := findCommand(s, 0, func(seconds float64, observed *observations) {
+		observed.shards = shardTotals{receiptCount: countArrivals(seconds, 5, fleetSize-stolenCount), pending: pendingCounts{chargedCount: stolenCount}}
 	})
 	if _, ok := next.(*closeUpload); !ok {
 		t.Fatalf("the command is %T, expected the uploads to close", next)

@@ -31,7 +31,7 @@ func TestUpgradeEndsOpenRoundAndWaitsForTask(t *testing.T) {
 			t.Errorf("%s: the state is at %v with %d failures, expected an abandoned round, %d failures and the same models",
 				name, state.getCursor(), state.failureCount, before.failureCount)
 		}
-		state.allowance, state.haltReason, state.pending = control.Unlimited, "", pendingChanges{}
+		state.remainingRoundCount, state.haltReason, state.pending = control.Unlimited, "", pendingChanges{}
 		if next := new(planner).chooseTransition(state, &observations{now: time.Now()}); next.command != nil || !strings.Contains(next.waitingFor, "authority task POLICY_FILE --add-address "+state.coordinator[0].PublicAddress) {
 			t.Errorf("%s: the next command is %T, waiting for %q; expected none, and the remedy", name, next.command, next.waitingFor)
 		}

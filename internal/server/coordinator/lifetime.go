@@ -36,11 +36,11 @@ func (r *recordOpeningTime) Apply(s *State, _ []byte) error {
 }
 
 // measureRoundAge returns the time since the round opened, outages included.
-func (s *State) measureRoundAge(seen *observations) time.Duration {
+func (s *State) measureRoundAge(observed *observations) time.Duration {
 	if s.round.openingUnixNano == 0 {
-		return seen.roundAge
+		return observed.roundAge
 	}
-	return max(seen.roundAge, seen.getMajorityTime().Sub(time.Unix(0, s.round.openingUnixNano)))
+	return max(observed.roundAge, observed.getMajorityTime().Sub(time.Unix(0, s.round.openingUnixNano)))
 }
 
 // computeKeyDeadline returns [control.Directive.KeyDeadlineUnixNano].
@@ -52,13 +52,13 @@ func (s *State) computeKeyDeadline() int64 {
 }
 
 // computeRemainingUploadTime returns the time until the uploads must close, whatever the schedule says.
-func (s *State) computeRemainingUploadTime(seen *observations) time.Duration {
-	return max(s.task.Policy.ShareLifetime/8*7-s.measureRoundAge(seen), 0)
+func (s *State) computeRemainingUploadTime(observed *observations) time.Duration {
+	return max(s.task.Policy.ShareLifetime/8*7-s.measureRoundAge(observed), 0)
 }
 
 // abandonIfExpired returns the command that ends an open round whose key has expired, or nil.
-func (s *State) abandonIfExpired(seen *observations) command {
-	if s.measureRoundAge(seen) < s.task.Policy.ShareLifetime {
+func (s *State) abandonIfExpired(observed *observations) command {
+	if s.measureRoundAge(observed) < s.task.Policy.ShareLifetime {
 		return nil
 	}
 	// Releases that are stored need no key holder any more.

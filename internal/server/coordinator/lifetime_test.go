@@ -69,8 +69,8 @@ func TestNoRoundEndsBeforeAShardIsCompared(t *testing.T) {
 	for name, roundAge := range map[string]time.Duration{"timeout": control.DefaultSchedule.RoundTimeout + 1, "expiry": policy.DefaultShareLifetime} {
 		s := newPhaseState(protocol.PhaseEndorse)
 		s.round.clock.TimeoutAge = min(roundAge, control.DefaultSchedule.RoundTimeout+1)
-		seen := &observations{now: time.Now().Add(time.Second), roundAge: roundAge, mayHaveForgottenSteps: true}
-		if next := new(planner).chooseTransition(s, seen); s.numberTransition(next, seen).command != nil || !next.needsShardCheck {
+		observed := &observations{now: time.Now().Add(time.Second), roundAge: roundAge, mayHaveForgottenSteps: true}
+		if next := new(planner).chooseTransition(s, observed); s.numberTransition(next, observed).command != nil || !next.needsShardCheck {
 			t.Errorf("%s: the transition is %+v, expected only a check of the shards", name, next)
 		}
 		if _, ok := chooseCommand(s, roundAge).(*finishRound); !ok {

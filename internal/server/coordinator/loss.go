@@ -167,14 +167,14 @@ func describeReportedLosses(losses []replica.StateLoss) (reasons []string) {
 }
 
 // prepareShardLoss returns the command for the result of [State.findShardLoss], or what that waits for.
-func (s *State) prepareShardLoss(loss *recordLoss, seen *observations) (_ lossCommand, err error) {
+func (s *State) prepareShardLoss(loss *recordLoss, observed *observations) (_ lossCommand, err error) {
 	if s.task == nil {
 		return &dismissLosses{*loss}, nil
 	}
 	if s.round.phase != protocol.PhaseIdle {
-		loss.MinVersion, err = s.chooseNextVersion(seen)
+		loss.MinVersion, err = s.chooseNextVersion(observed)
 	}
-	if s.mayHavePublishedRound(seen.mayHaveForgottenSteps) {
+	if s.mayHavePublishedRound(observed.mayHaveForgottenSteps) {
 		return &recordLossAfterRestart{*loss}, err
 	}
 	return loss, err

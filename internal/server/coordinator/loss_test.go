@@ -187,7 +187,7 @@ func TestOwnLossLeavesOutcomesUnknownAndHaltsTraining(t *testing.T) {
 			}
 			expectVerdict(t, s, &openRound{inRound{s.bundle.Version}}, protocol.Conflict)
 			expectVerdict(t, s, &setAllowance{Count: control.Unlimited}, 0)
-			if obstacle := s.findObstacle(); strings.Contains(obstacle, "resume") {
+			if obstacle := s.findBlockingReason(); strings.Contains(obstacle, "resume") {
 				t.Errorf("the obstacle after `operator resume` is %q", obstacle)
 			}
 		})

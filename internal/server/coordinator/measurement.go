@@ -161,8 +161,8 @@ func (s *State) carryMeasurements(source *control.Backup) {
 		}
 	}
 	if last := s.measurement.getLast(); s.measurement.isActive() {
-		terms := &s.task.Policy
-		if s.planMeasurement(s.measurement.plannedRoundCount); terms.ProfileYears == 0 || terms.BudgetEpoch != last.BudgetEpoch || last.ModelsDigest != control.HashModels(s.optimizer) {
+		taskPolicy := &s.task.Policy
+		if s.planMeasurement(s.measurement.plannedRoundCount); taskPolicy.ProfileYears == 0 || taskPolicy.BudgetEpoch != last.BudgetEpoch || last.ModelsDigest != control.HashModels(s.optimizer) {
 			s.measurement.plannedRoundCount = 0
 		}
 	}

@@ -18,9 +18,9 @@ const measuredReceiptCount = 1000
 
 // signProfileTask is signTask with a budget for load profiles.
 func (f *operatorFixture) signProfileTask(sequence uint32) policy.Task {
-	terms := f.signTask(sequence).Policy
-	terms.ProfileYears, terms.FleetSize = 2, 100*measuredReceiptCount
-	task, err := f.authority.SignPolicy(terms)
+	taskPolicy := f.signTask(sequence).Policy
+	taskPolicy.ProfileYears, taskPolicy.FleetSize = 2, 100*measuredReceiptCount
+	task, err := f.authority.SignPolicy(taskPolicy)
 	requireNoError(err)
 	return *task
 }
@@ -94,9 +94,9 @@ func TestMeasurementNeedsReservedBudget(t *testing.T) {
 
 func TestMeasurementLeavesTrainingUnchanged(t *testing.T) {
 	t.Parallel()
-	for _, allowance := range []int{0, 3} {
+	for _, remainingRoundCount := range []int{0, 3} {
 		f := newMeasurableFixture(t)
-		requireNoError(f.AllowRounds(t.Context(), allowance))
+		requireNoError(f.AllowRounds(t.Context(), remainingRoundCount))
 		before, step := f.getBackup(), f.getStatus().Step
 		requireNoError(f.startMeasurementAt(time.Now(), 2))
 		f.runMeasurementRound()
@@ -106,8 +106,8 @@ func TestMeasurementLeavesTrainingUnchanged(t *testing.T) {
 		after, status := f.runMeasurementRound(), f.getStatus()
 		expectModels(t, after, before)
 		expectMeasuredRounds(t, after, 2)
-		if status.Step != step || status.Allowance != allowance || status.IsMeasuring() || f.service.getState().bundle.IsMeasurement() || !status.History[0].IsMeasurement {
-			t.Errorf("the status is %+v, expected step %d and allowance %d after a complete measurement", status, step, allowance)
+		if status.Step != step || status.Allowance != remainingRoundCount || status.IsMeasuring() || f.service.getState().bundle.IsMeasurement() || !status.History[0].IsMeasurement {
+			t.Errorf("the status is %+v, expected step %d and allowance %d after a complete measurement", status, step, remainingRoundCount)
 		}
 		if !after.HasMeasurementsOf(before) || before.HasMeasurementsOf(after) {
 			t.Error("only the later backup should have the other's measurements")
@@ -136,7 +136,7 @@ func TestMeasurementAndWindowClearNoHalt(t *testing.T) {
 	}
 	requireNoError(f.startMeasurementAt(time.Now(), 1))
 	requireNoError(f.ChangeWindow(t.Context(), &control.WindowChange{Values: control.Window{RoundsPerDay: 9}, HasRoundsPerDay: true}))
-	if obstacle := f.service.getState().findObstacle(); !strings.Contains(obstacle, "training halted") {
+	if obstacle := f.service.getState().findBlockingReason(); !strings.Contains(obstacle, "training halted") {
 		t.Errorf("the next round waits for %q, expected the halt", obstacle)
 	}
 }
@@ -147,7 +147,7 @@ func TestMeasurementContinuesOnlyWithItsGroupsAndRestartsOnlyAfterAYear(t *testi
 	requireNoError(f.startMeasurementAt(start, 4))
 	f.runMeasurementRound()
 	requireNoError(f.AllowRounds(t.Context(), 0))
-	if obstacle := f.service.getState().findObstacle(); !strings.Contains(obstacle, "paused") {
+	if obstacle := f.service.getState().findBlockingReason(); !strings.Contains(obstacle, "paused") {
 		t.Fatalf("the next round waits for %q, expected the pause", obstacle)
 	}
 	requireNoError(f.startMeasurementAt(start.Add(time.Hour), 4))

@@ -27,7 +27,7 @@ var errNotPolled = errors.New("not polled yet")
 // if the direct link has failed, and keeps every shard at the latest directive.
 type monitor struct {
 	peers   *control.Client
-	board   *httpapi.Board
+	board   *httpapi.DirectivePublisher
 	tasks   sync.WaitGroup
 	outlook atomic.Pointer[control.StoredOutlook] // nil until the driver has predicted one
 	// initialCounts stands for the last report of a replica that has failed before this leader could poll it.

@@ -90,19 +90,19 @@ func (r *renumberBundle) Apply(s *State, _ []byte) error {
 }
 
 // needsRenumbering reports whether meters would refuse a round under the current version, or may have had one.
-func (s *State) needsRenumbering(seen *observations) bool {
-	terms, number := &s.task.Policy, s.bundle.Version.Number()
-	return seen.mayHaveForgottenSteps || s.hasOutdatedMeasurement() || terms.GetDraw(number) < getMinDraw(terms, s.lastOpenedRound) ||
-		terms.IsSampled() && terms.GetDraw(number) < terms.GetDrawAt(seen.getMajorityTime()) || // that sample is asleep
-		seen.getMajorityTime().Sub(terms.GetRoundTime(number)).Abs() > maxVersionAge
+func (s *State) needsRenumbering(observed *observations) bool {
+	taskPolicy, number := &s.task.Policy, s.bundle.Version.Number()
+	return observed.mayHaveForgottenSteps || s.hasOutdatedMeasurement() || taskPolicy.GetDraw(number) < getMinDraw(taskPolicy, s.lastOpenedRound) ||
+		taskPolicy.IsSampled() && taskPolicy.GetDraw(number) < taskPolicy.GetDrawAt(observed.getMajorityTime()) || // that sample is asleep
+		observed.getMajorityTime().Sub(taskPolicy.GetRoundTime(number)).Abs() > maxVersionAge
 }
 
-// getMinDraw returns the lowest draw of terms that is unused after lastOpenedRound.
-func getMinDraw(terms *policy.Policy, lastOpenedRound protocol.RoundID) uint32 {
-	if lastOpenedRound.Sequence() != terms.Sequence {
+// getMinDraw returns the lowest draw of taskPolicy that is unused after lastOpenedRound.
+func getMinDraw(taskPolicy *policy.Policy, lastOpenedRound protocol.RoundID) uint32 {
+	if lastOpenedRound.Sequence() != taskPolicy.Sequence {
 		return 0
 	}
-	return terms.GetDraw(lastOpenedRound.Number()) + 1
+	return taskPolicy.GetDraw(lastOpenedRound.Number()) + 1
 }
 
 // computeDrawDelay returns the time until the next round has a draw, or [policy.ErrDrawsExhausted].
@@ -110,31 +110,31 @@ func (s *State) computeDrawDelay(now time.Time) (time.Duration, error) {
 	if s.task == nil || !s.task.Policy.HasClockNumbers() {
 		return 0, nil
 	}
-	terms := &s.task.Policy
+	taskPolicy := &s.task.Policy
 	number, err := s.computeOpeningNumber(now)
 	if err != nil {
 		return 0, err
 	}
-	return max(terms.GetRoundTime(number).Sub(now), 0), nil
+	return max(taskPolicy.GetRoundTime(number).Sub(now), 0), nil
 }
 
 // computeOpeningNumber returns the lowest number under which a round can open from now on. The meters of a sampled task are
 // asleep, so the first round of the next task waits for their refresh.
 func (s *State) computeOpeningNumber(now time.Time) (uint32, error) {
-	terms, earliest := &s.task.Policy, now
+	taskPolicy, earliest := &s.task.Policy, now
 	if s.refreshStartVersion > s.lastOpenedRound {
-		if refreshEnd := terms.GetRoundTime(s.refreshStartVersion.Number()).Add(policy.MaxRefreshDelay); refreshEnd.After(now) {
+		if refreshEnd := taskPolicy.GetRoundTime(s.refreshStartVersion.Number()).Add(policy.MaxRefreshDelay); refreshEnd.After(now) {
 			earliest = refreshEnd
 		}
 	}
-	return terms.ComputeNumberForDraw(getMinDraw(terms, s.lastOpenedRound), earliest)
+	return taskPolicy.ComputeNumberForDraw(getMinDraw(taskPolicy, s.lastOpenedRound), earliest)
 }
 
 // numberTransition adds the version to a publication, or returns what that waits for.
-func (s *State) numberTransition(next transition, seen *observations) transition {
+func (s *State) numberTransition(next transition, observed *observations) transition {
 	if isPublication(next.command) {
 		var err error
-		if next.version, err = chooseVersion(&s.getTaskAfter(next.command).Policy, s.bundle.Version, s.lastOpenedRound, seen); err != nil {
+		if next.version, err = chooseVersion(&s.getTaskAfter(next.command).Policy, s.bundle.Version, s.lastOpenedRound, observed); err != nil {
 			return transition{waitingFor: err.Error()}
 		}
 	}
@@ -142,35 +142,35 @@ func (s *State) numberTransition(next transition, seen *observations) transition
 }
 
 // chooseNextVersion is [chooseVersion] within the current task.
-func (s *State) chooseNextVersion(seen *observations) (protocol.RoundID, error) {
-	return chooseVersion(&s.task.Policy, s.bundle.Version, s.lastOpenedRound, seen)
+func (s *State) chooseNextVersion(observed *observations) (protocol.RoundID, error) {
+	return chooseVersion(&s.task.Policy, s.bundle.Version, s.lastOpenedRound, observed)
 }
 
 // chooseVersion returns the version that follows lastVersion now, with the next draw if that is available. It returns
 // 0 for a released task. An error names what the publication must wait for.
-func chooseVersion(terms *policy.Policy, lastVersion, lastOpenedRound protocol.RoundID, seen *observations) (protocol.RoundID, error) {
+func chooseVersion(taskPolicy *policy.Policy, lastVersion, lastOpenedRound protocol.RoundID, observed *observations) (protocol.RoundID, error) {
 	switch {
-	case seen.clock.isUnknown:
+	case observed.clock.isUnknown:
 		return 0, errors.New("a majority of the coordinator's replicas to report their clocks")
-	case seen.mayHaveForgottenSteps && !seen.hasComparedShard:
+	case observed.mayHaveForgottenSteps && !observed.hasComparedShard:
 		return 0, errors.New(firstComparison) // a higher version would hide the shards' evidence
-	case !terms.HasClockNumbers():
+	case !taskPolicy.HasClockNumbers():
 		return 0, nil
 	}
-	now := seen.getMajorityTime()
-	if minTime, reason := findMinPublicationTime(terms, lastVersion, seen); now.Before(minTime) {
+	now := observed.getMajorityTime()
+	if minTime, reason := findMinPublicationTime(taskPolicy, lastVersion, observed); now.Before(minTime) {
 		if minTime.Sub(now) <= time.Second {
 			return 0, errors.New("the second of the next version")
 		}
 		return 0, errors.New(formatClockWait(now, minTime, reason))
 	}
-	number, err := terms.ComputeNumberForDraw(getMinDraw(terms, lastOpenedRound), now)
-	if err != nil || terms.GetRoundTime(number).After(now) {
-		if number, err = terms.ComputeNumber(now, 0); err != nil {
+	number, err := taskPolicy.ComputeNumberForDraw(getMinDraw(taskPolicy, lastOpenedRound), now)
+	if err != nil || taskPolicy.GetRoundTime(number).After(now) {
+		if number, err = taskPolicy.ComputeNumber(now, 0); err != nil {
 			return 0, fmt.Errorf("correct clocks or a new task: %w", err)
 		}
 	}
-	return protocol.NewRoundID(terms.Sequence, number), nil
+	return protocol.NewRoundID(taskPolicy.Sequence, number), nil
 }
 
 func formatClockWait(now, minTime time.Time, reason string) string {
@@ -193,40 +193,40 @@ func (s *State) findDrawObstacle(now time.Time) string {
 	return ""
 }
 
-// findMinPublicationTime returns the first second that no version of terms can have had, and the reason for it.
-func findMinPublicationTime(terms *policy.Policy, lastVersion protocol.RoundID, seen *observations) (minTime time.Time, reason string) {
-	minTime = terms.GetStartTime().Add(time.Second) // second 0 has no number with draw 0
-	reason = fmt.Sprintf("when task %d was signed; if the authority's clock was ahead, correct it and sign a new task", terms.Sequence)
-	if lastVersion.Sequence() == terms.Sequence {
-		minTime = terms.GetRoundTime(lastVersion.Number()).Add(time.Second)
+// findMinPublicationTime returns the first second that no version of taskPolicy can have had, and the reason for it.
+func findMinPublicationTime(taskPolicy *policy.Policy, lastVersion protocol.RoundID, observed *observations) (minTime time.Time, reason string) {
+	minTime = taskPolicy.GetStartTime().Add(time.Second) // second 0 has no number with draw 0
+	reason = fmt.Sprintf("when task %d was signed; if the authority's clock was ahead, correct it and sign a new task", taskPolicy.Sequence)
+	if lastVersion.Sequence() == taskPolicy.Sequence {
+		minTime = taskPolicy.GetRoundTime(lastVersion.Number()).Add(time.Second)
 		reason = fmt.Sprintf("just after version %v; if they were ahead then, abandon any open round and publish a new task", lastVersion)
 	}
-	if unusedTime := seen.termStart.Add(seen.clock.maxOffset).Truncate(time.Second).Add(time.Second); seen.mayHaveForgottenSteps && unusedTime.After(minTime) {
+	if unusedTime := observed.termStart.Add(observed.clock.maxOffset).Truncate(time.Second).Add(time.Second); observed.mayHaveForgottenSteps && unusedTime.After(minTime) {
 		return unusedTime, "which another majority may have reached before the restart; synchronize the clocks, or start the missing replicas"
 	}
 	return minTime, reason
 }
 
 // fillNumbering adds what depends on the clocks to status.
-func (s *State) fillNumbering(status *control.Status, seen *observations) {
-	now := seen.getMajorityTime()
+func (s *State) fillNumbering(status *control.Status, observed *observations) {
+	now := observed.getMajorityTime()
 	if status.Time = now.UTC(); s.task == nil || !s.task.Policy.HasClockNumbers() {
 		return
 	}
-	terms := &s.task.Policy
-	status.NextVersion, _ = s.chooseNextVersion(seen) // 0 while a publication must wait
-	if s.round.phase != protocol.PhaseIdle && seen.isFarFuture(terms, s.bundle.Version) {
+	taskPolicy := &s.task.Policy
+	status.NextVersion, _ = s.chooseNextVersion(observed) // 0 while a publication must wait
+	if s.round.phase != protocol.PhaseIdle && observed.isFarFuture(taskPolicy, s.bundle.Version) {
 		status.NextVersion = s.bundle.Version + 1 // the open round would otherwise hold up the next task
 	}
-	status.Draws = &control.DrawStatus{ElapsedCount: int(terms.CountDraws(now))}
+	status.Draws = &control.DrawStatus{ElapsedCount: int(taskPolicy.CountDraws(now))}
 	if number, err := s.computeOpeningNumber(now); err == nil {
-		if status.Draws.RemainingCount = int(terms.MaxRound - terms.GetDraw(number)); terms.GetRoundTime(number).After(now) {
-			status.Draws.NextTime = terms.GetRoundTime(number)
+		if status.Draws.RemainingCount = int(taskPolicy.MaxRound - taskPolicy.GetDraw(number)); taskPolicy.GetRoundTime(number).After(now) {
+			status.Draws.NextTime = taskPolicy.GetRoundTime(number)
 		}
 	}
 }
 
 // isFarFuture reports whether a meter would refuse version, whichever majority of the coordinator's clocks is right.
-func (o *observations) isFarFuture(terms *policy.Policy, version protocol.RoundID) bool {
-	return !o.clock.isUnknown && terms.GetRoundTime(version.Number()).After(o.now.Add(o.clock.maxOffset+policy.MaxClockOffset))
+func (o *observations) isFarFuture(taskPolicy *policy.Policy, version protocol.RoundID) bool {
+	return !o.clock.isUnknown && taskPolicy.GetRoundTime(version.Number()).After(o.now.Add(o.clock.maxOffset+policy.MaxClockOffset))
 }

@@ -17,17 +17,17 @@ import (
 // clockFixture runs the planner on a state, at the time of its observations.
 type clockFixture struct {
 	*State
-	t     *testing.T
-	terms *policy.Policy
-	seen  observations
+	t          *testing.T
+	taskPolicy *policy.Policy
+	observed   observations
 }
 
 // newClockFixture returns a paused coordinator with a queued task, at the task's start time. The draw interval is an hour.
 func newClockFixture(t *testing.T) *clockFixture {
 	change := newTaskChange(protocoltest.NewTask(1))
-	f := &clockFixture{State: newState(identity.PublicKey{}), t: t, terms: &change.Task.Policy}
-	f.terms.DrawInterval, f.seen.now = time.Hour, f.terms.GetStartTime()
-	f.pending.task, f.shards, f.allowance = change, make([][]replica.Member, 1), 0
+	f := &clockFixture{State: newState(identity.PublicKey{}), t: t, taskPolicy: &change.Task.Policy}
+	f.taskPolicy.DrawInterval, f.observed.now = time.Hour, f.taskPolicy.GetStartTime()
+	f.pending.task, f.shards, f.remainingRoundCount = change, make([][]replica.Member, 1), 0
 	f.schedule, f.isScheduleChosen, f.hasVersion4Rules, f.hasVersion5Rules = control.DefaultSchedule, true, true, true
 	f.schedule.RoundInterval = 0
 	return f
@@ -35,7 +35,7 @@ func newClockFixture(t *testing.T) *clockFixture {
 
 // applyTransition returns what next waits for, or applies it and returns "".
 func (f *clockFixture) applyTransition(next transition) (waitingFor string) {
-	switch next = f.numberTransition(next, &f.seen); {
+	switch next = f.numberTransition(next, &f.observed); {
 	case next.command == nil:
 		return next.waitingFor
 	case next.version == 0:
@@ -49,15 +49,15 @@ func (f *clockFixture) applyTransition(next transition) (waitingFor string) {
 // runAfter advances the time by delay, and applies the planner's commands until it waits for expected.
 func (f *clockFixture) runAfter(delay time.Duration, expected string) {
 	f.t.Helper()
-	f.seen.now = f.seen.now.Add(delay)
+	f.observed.now = f.observed.now.Add(delay)
 	for range 10 {
 		version := f.bundle.Version
-		if waitingFor := f.applyTransition(new(planner).chooseTransition(f.State, &f.seen)); strings.Contains(waitingFor, expected) {
+		if waitingFor := f.applyTransition(new(planner).chooseTransition(f.State, &f.observed)); strings.Contains(waitingFor, expected) {
 			return
 		} else if waitingFor != "" {
 			f.t.Fatalf("%v waits for %q, expected %q", f.getCursor(), waitingFor, expected)
 		}
-		f.seen.mayHaveForgottenSteps = f.seen.mayHaveForgottenSteps && f.bundle.Version == version
+		f.observed.mayHaveForgottenSteps = f.observed.mayHaveForgottenSteps && f.bundle.Version == version
 	}
 	f.t.Fatal("the planner keeps proposing commands")
 }
@@ -65,12 +65,12 @@ func (f *clockFixture) runAfter(delay time.Duration, expected string) {
 // abandonRound ends the open round in the next second.
 func (f *clockFixture) abandonRound() {
 	finish := f.newFinish(control.Abandoned, control.OperatorReason)
-	finish.ByOperator, f.seen.now = true, f.seen.now.Add(time.Second)
+	finish.ByOperator, f.observed.now = true, f.observed.now.Add(time.Second)
 	require(f.applyTransition(transition{command: finish}) == "", "round %v cannot end", f.bundle.Version)
 }
 
 func (f *clockFixture) restartMajority() {
-	f.seen.termStart, f.seen.mayHaveForgottenSteps, f.seen.hasComparedShard = f.seen.now, true, true
+	f.observed.termStart, f.observed.mayHaveForgottenSteps, f.observed.hasComparedShard = f.observed.now, true, true
 }
 
 func (f *clockFixture) expectVersion(age time.Duration, drawIndex uint32) {
@@ -83,7 +83,7 @@ func (f *clockFixture) expectVersion(age time.Duration, drawIndex uint32) {
 func (f *clockFixture) expectDraws(expected control.DrawStatus) {
 	f.t.Helper()
 	var status control.Status
-	if f.fillNumbering(&status, &f.seen); *status.Draws != expected {
+	if f.fillNumbering(&status, &f.observed); *status.Draws != expected {
 		f.t.Errorf("the draws are %+v, expected %+v", *status.Draws, expected)
 	}
 }
@@ -95,17 +95,17 @@ const (
 
 func TestEightRoundsOpenAtOnceAndThenOnePerDrawInterval(t *testing.T) {
 	f := newClockFixture(t)
-	f.allowance = control.Unlimited
+	f.remainingRoundCount = control.Unlimited
 	f.runAfter(0, "the second of the next version")
-	f.seen.now = f.seen.now.Add(time.Second)
+	f.observed.now = f.observed.now.Add(time.Second)
 	for drawIndex := range uint32(policy.DrawIndexCount) {
 		f.runAfter(0, checkInWait)
 		f.expectVersion(time.Duration(1+drawIndex)*time.Second, drawIndex)
 		f.abandonRound()
 	}
 	f.runAfter(51*time.Second, "the next round, in 59m0s")
-	f.expectDraws(control.DrawStatus{ElapsedCount: 8, RemainingCount: int(f.terms.MaxRound) - 8, NextTime: f.terms.GetStartTime().Add(time.Hour)})
-	if outlook := predictOpening(f.State, &f.seen); outlook.OpeningDelay != 59*time.Minute {
+	f.expectDraws(control.DrawStatus{ElapsedCount: 8, RemainingCount: int(f.taskPolicy.MaxRound) - 8, NextTime: f.taskPolicy.GetStartTime().Add(time.Hour)})
+	if outlook := predictOpening(f.State, &f.observed); outlook.OpeningDelay != 59*time.Minute {
 		t.Errorf("the outlook is %+v, expected the time until the next draw", outlook)
 	}
 	f.runAfter(59*time.Minute, checkInWait)
@@ -114,9 +114,9 @@ func TestEightRoundsOpenAtOnceAndThenOnePerDrawInterval(t *testing.T) {
 
 func TestTaskWithoutDrawsStillPublishesWeather(t *testing.T) {
 	f := newClockFixture(t)
-	f.terms.MaxRound = 10
+	f.taskPolicy.MaxRound = 10
 	f.runAfter(time.Second, pausedWait)
-	f.allowance = 1
+	f.remainingRoundCount = 1
 	requireNoError((&queueWeather{[]byte{1}}).Apply(f.State, nil))
 	f.runAfter(10*time.Hour-time.Second, "a new task: the task permits no further round")
 	f.expectVersion(10*time.Hour, 0)
@@ -129,7 +129,7 @@ func TestOnlyAStaleVersionIsRenumberedBeforeItOpens(t *testing.T) {
 		f.runAfter(time.Second, pausedWait)
 		f.runAfter(idleTime, pausedWait)
 		f.expectVersion(time.Second, 0)
-		f.allowance = 1
+		f.remainingRoundCount = 1
 		f.runAfter(0, checkInWait)
 		f.expectVersion(expectedAge, 0)
 	}
@@ -142,7 +142,7 @@ func TestPublicationBorrowsNoFutureSecond(t *testing.T) {
 	requireNoError((&queueWeather{[]byte{1}}).Apply(f.State, nil))
 	f.runAfter(999*time.Millisecond, "the second of the next version")
 	f.runAfter(-time.Minute, "just after version 1.480")
-	f.seen.clock = newClockOfPeers(3, -24*time.Hour, -24*time.Hour) // the leader's clock jumps by a day
+	f.observed.clock = newClockOfPeers(3, -24*time.Hour, -24*time.Hour) // the leader's clock jumps by a day
 	f.runAfter(24*time.Hour+time.Minute+time.Millisecond, pausedWait)
 	f.expectVersion(61*time.Second, 0)
 }
@@ -150,11 +150,11 @@ func TestPublicationBorrowsNoFutureSecond(t *testing.T) {
 func TestFirstPublicationAfterARestartPassesEveryPossibleMajority(t *testing.T) {
 	f := newClockFixture(t)
 	f.runAfter(time.Second, pausedWait)
-	f.seen.now, f.allowance = f.terms.GetStartTime().Add(5*time.Minute), 1
+	f.observed.now, f.remainingRoundCount = f.taskPolicy.GetStartTime().Add(5*time.Minute), 1
 	f.restartMajority()
-	f.seen.clock = newClockOfPeers(3)
+	f.observed.clock = newClockOfPeers(3)
 	f.runAfter(0, "to report their clocks")
-	f.seen.clock = newClockOfPeers(3, -time.Minute)
+	f.observed.clock = newClockOfPeers(3, -time.Minute)
 	f.runAfter(59*time.Second, "another majority may have reached")
 	f.runAfter(2*time.Second, checkInWait)
 	f.expectVersion(5*time.Minute+time.Second, 0)
@@ -162,7 +162,7 @@ func TestFirstPublicationAfterARestartPassesEveryPossibleMajority(t *testing.T) 
 
 func TestRestartOfAMajorityReplacesOnlyARoundBeforeItsUploads(t *testing.T) {
 	f := newClockFixture(t)
-	f.allowance = 1
+	f.remainingRoundCount = 1
 	f.runAfter(time.Second, checkInWait)
 	replaced := f.bundle.Version
 	f.restartMajority()
@@ -187,16 +187,16 @@ func TestOperatorAbandonsARoundFromTheFarFuture(t *testing.T) {
 
 func TestNewLeaderWithAFastClockEndsNoRound(t *testing.T) {
 	f := newClockFixture(t)
-	f.allowance = 1
+	f.remainingRoundCount = 1
 	f.runAfter(time.Second, checkInWait)
-	f.seen.clock = newClockOfPeers(3, -24*time.Hour, -24*time.Hour)
+	f.observed.clock = newClockOfPeers(3, -24*time.Hour, -24*time.Hour)
 	f.runAfter(24*time.Hour+time.Second, checkInWait)
 	f.expectVersion(time.Second, 0)
 }
 
 func TestWeatherOfAReleasedTaskWaitsForANewTask(t *testing.T) {
 	f := newClockFixture(t)
-	f.terms.IsVersion4 = true
+	f.taskPolicy.IsVersion4 = true
 	f.runAfter(0, pausedWait)
 	requireNoError((&queueWeather{[]byte{1}}).Apply(f.State, nil))
 	f.runAfter(time.Second, "a new task")
@@ -207,11 +207,11 @@ func TestWeatherOfAReleasedTaskWaitsForANewTask(t *testing.T) {
 func TestNoDrawThatAForgottenRoundMayHaveUsedOpensAgain(t *testing.T) {
 	f := newClockFixture(t)
 	f.runAfter(30*time.Minute, pausedWait)
-	f.seen.now = f.seen.now.Add(time.Minute)
-	loss, err := f.newOwnLoss([]*control.Comparison{{Round: f.bundle.Version, MissingReceiptRound: protocol.NewRoundID(1, 8)}}, f.seen)
+	f.observed.now = f.observed.now.Add(time.Minute)
+	loss, err := f.newOwnLoss([]*control.Comparison{{Round: f.bundle.Version, MissingReceiptRound: protocol.NewRoundID(1, 8)}}, f.observed)
 	requireNoError(err)
 	requireNoError(loss.Apply(f.State, nil))
-	f.haltReason, f.allowance = "", 1
+	f.haltReason, f.remainingRoundCount = "", 1
 	f.runAfter(0, "the next round, in 29m0s")
 	f.runAfter(29*time.Minute, checkInWait)
 	f.expectVersion(time.Hour, 7)
@@ -219,14 +219,14 @@ func TestNoDrawThatAForgottenRoundMayHaveUsedOpensAgain(t *testing.T) {
 
 func TestOneSlowClockBesideAnAbsentReplicaPermitsNoConsecutiveVersion(t *testing.T) {
 	f := newClockFixture(t)
-	f.allowance = 1
+	f.remainingRoundCount = 1
 	f.runAfter(24*time.Hour, checkInWait)
 	for expected, clock := range map[protocol.RoundID]majorityClock{
 		0: newClockOfPeers(3, -2*time.Hour), f.bundle.Version + 1: newClockOfPeers(3, -2*time.Hour, -2*time.Hour),
 	} {
 		var status control.Status
-		f.seen.clock = clock
-		if f.fillNumbering(&status, &f.seen); status.NextVersion != expected {
+		f.observed.clock = clock
+		if f.fillNumbering(&status, &f.observed); status.NextVersion != expected {
 			t.Errorf("NextVersion is %v, expected %v", status.NextVersion, expected)
 		}
 	}
@@ -234,11 +234,11 @@ func TestOneSlowClockBesideAnAbsentReplicaPermitsNoConsecutiveVersion(t *testing
 
 func TestCorrectedClocksAreNamedAndSendNoMeterToSleep(t *testing.T) {
 	f := newClockFixture(t)
-	f.allowance = control.Unlimited
+	f.remainingRoundCount = control.Unlimited
 	f.runAfter(24*time.Hour, checkInWait)
 	f.abandonRound()
 	f.runAfter(-23*time.Hour, "if they were ahead then")
-	if outlook := predictOpening(f.State, &f.seen); !outlook.IsPaused || outlook.OpeningDelay != 0 {
+	if outlook := predictOpening(f.State, &f.observed); !outlook.IsPaused || outlook.OpeningDelay != 0 {
 		t.Errorf("the outlook is %+v, expected a pause, which a new task ends at once", outlook)
 	}
 	f.pending.task = &control.TaskChange{Task: *protocoltest.NewTask(2)}

@@ -92,7 +92,7 @@ func (s *Service) getLeaderStatus(ctx context.Context, historyCount int) (*contr
 			return nil, machine.ConvertLogError(err)
 		}
 		// A driver that has not noticed the end of its term knows of no restart since.
-		if leader, node := s.driver.Load(), s.getLog().Status(); leader != nil && node.IsLeader && node.Term == leader.term {
+		if leader, node := s.driver.Load(), s.getLog().GetStatus(); leader != nil && node.IsLeader && node.Term == leader.term {
 			return leader.getFinalizedStatus(ctx, historyCount)
 		}
 	}
@@ -106,7 +106,7 @@ func (s *Service) getLeaderStatus(ctx context.Context, historyCount int) (*contr
 // fetchLeaderStatus serves a caller whose own link to the leader may have failed. A deposed leader passes
 // the request on only to the leader of a later term, so there is no cycle.
 func (s *Service) fetchLeaderStatus(ctx context.Context, historyCount int) (*control.Status, error) {
-	node := s.getLog().Status()
+	node := s.getLog().GetStatus()
 	index := slices.IndexFunc(node.Members, func(member replica.Member) bool { return member.ID == node.LeaderID })
 	if index < 0 || node.IsLeader {
 		return nil, errors.New("no leader has taken over yet")
@@ -159,14 +159,14 @@ func (s *Service) serveAbandon(ctx context.Context, call *httpapi.Call, state *S
 }
 
 // waitForNextVersion returns the leader's status once round can be abandoned. NextVersion is 0 for the consecutive one of a released task.
-func (s *Service) waitForNextVersion(ctx context.Context, round protocol.RoundID, terms *policy.Policy) (*control.Status, error) {
+func (s *Service) waitForNextVersion(ctx context.Context, round protocol.RoundID, taskPolicy *policy.Policy) (*control.Status, error) {
 	for startTime := time.Now(); ; waitForChange(ctx, nil, pollInterval) {
 		switch status, err := s.getLeaderStatus(ctx, 0); {
 		case err != nil:
 			return nil, err
 		case status.MayHaveForgottenSteps && !status.HasComparedShard:
 			return nil, protocol.Errorf(protocol.Unavailable, "round %v cannot end yet: it waits for %s", round, firstComparison)
-		case status.NextVersion != 0 || !terms.HasClockNumbers():
+		case status.NextVersion != 0 || !taskPolicy.HasClockNumbers():
 			return status, nil
 		case time.Since(startTime) > pollTimeout:
 			return nil, protocol.Errorf(protocol.Unavailable, "round %v cannot end yet: the coordinator's clocks permit no later version; see `blindcohort status`", round)

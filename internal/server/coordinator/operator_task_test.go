@@ -15,10 +15,10 @@ import (
 )
 
 func (f *operatorFixture) signTask(sequence uint32) policy.Task {
-	terms := protocoltest.NewTask(sequence).Policy
-	terms.Seed, terms.ReceiptKey = policy.NewSeed(), f.authority.ReceiptKey()
-	terms.SigningUnixNano = time.Now().UnixNano()
-	task, err := f.authority.SignPolicy(terms)
+	taskPolicy := protocoltest.NewTask(sequence).Policy
+	taskPolicy.Seed, taskPolicy.ReceiptKey = policy.NewSeed(), f.authority.ReceiptKey()
+	taskPolicy.SigningUnixNano = time.Now().UnixNano()
+	task, err := f.authority.SignPolicy(taskPolicy)
 	requireNoError(err)
 	return *task
 }

@@ -68,7 +68,7 @@ func (f *operatorFixture) Barrier(context.Context) error { return runHook(&f.bar
 func (f *operatorFixture) RequestSnapshot()              {}
 func (f *operatorFixture) AdvanceWatermark()             {}
 
-func (f *operatorFixture) Status() (status replica.Status) {
+func (f *operatorFixture) GetStatus() (status replica.Status) {
 	status.IsLeader = true
 	return status
 }
@@ -78,7 +78,7 @@ func (f *operatorFixture) applyCommand(next command) error {
 }
 
 func (f *operatorFixture) getStatus() *control.Status {
-	status, err := f.GetStatus(f.t.Context(), 1)
+	status, err := f.Group.GetStatus(f.t.Context(), 1)
 	requireNoError(err)
 	return status
 }
@@ -86,15 +86,15 @@ func (f *operatorFixture) getStatus() *control.Status {
 func TestStatusReflectsACommandThatAFollowerHasConfirmed(t *testing.T) {
 	f := newOperatorFixture(t)
 	f.barrierHook.Store(new(func() error { return f.applyCommand(&setAllowance{Count: 0}) }))
-	if allowance := f.getStatus().Allowance; allowance != 0 {
-		t.Errorf("the allowance is %d after a committed pause", allowance)
+	if remainingRoundCount := f.getStatus().Allowance; remainingRoundCount != 0 {
+		t.Errorf("the allowance is %d after a committed pause", remainingRoundCount)
 	}
 }
 
 func TestDeposedLeaderServesNoStatus(t *testing.T) {
 	f := newOperatorFixture(t)
 	f.barrierHook.Store(new(func() error { return replica.ErrUnavailable }))
-	if _, err := f.GetStatus(t.Context(), 0); protocol.GetCode(err) != protocol.Unavailable {
+	if _, err := f.Group.GetStatus(t.Context(), 0); protocol.GetCode(err) != protocol.Unavailable {
 		t.Errorf("error is %v, expected code %d", err, protocol.Unavailable)
 	}
 }
@@ -180,8 +180,8 @@ func TestReplacedRoundDoesNotCountTowardTheAllowance(t *testing.T) {
 			}
 			requireNoError(f.service.machine.Restore(f.service.machine.Snapshot()))
 			requireNoError(f.applyCommand(&replaceCommittee{*f.service.getState().newFinish(control.Abandoned, control.ReplacementReason)}))
-			if allowance := f.getStatus().Allowance; allowance != test.expected {
-				t.Errorf("the allowance is %d, expected %d", allowance, test.expected)
+			if remainingRoundCount := f.getStatus().Allowance; remainingRoundCount != test.expected {
+				t.Errorf("the allowance is %d, expected %d", remainingRoundCount, test.expected)
 			}
 		})
 	}

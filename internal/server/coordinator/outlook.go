@@ -10,21 +10,21 @@ import (
 )
 
 // computeOutlook returns the outlook of the shards' replicas.
-func (p *planner) computeOutlook(state *State, seen *observations) control.Outlook {
+func (p *planner) computeOutlook(state *State, observed *observations) control.Outlook {
 	if state.round.phase != protocol.PhaseUpload {
-		return predictOpening(state, seen)
+		return predictOpening(state, observed)
 	}
 	// The phase continues after its window while receipts flow, so a part of the window is always left.
 	window := state.schedule.UploadWindow
-	remainingTime := min(max(window-p.clock.PhaseAge, window/20), state.computeRemainingUploadTime(seen))
+	remainingTime := min(max(window-p.clock.PhaseAge, window/20), state.computeRemainingUploadTime(observed))
 	return control.Outlook{Round: state.bundle.Version, UploadTime: max(remainingTime.Round(time.Second), time.Second)}
 }
 
 // predictOpening returns the outlook outside the upload phase.
-func predictOpening(state *State, seen *observations) control.Outlook {
-	switch delay := state.computeOpeningDelay(seen); {
+func predictOpening(state *State, observed *observations) control.Outlook {
+	switch delay := state.computeOpeningDelay(observed); {
 	case state.round.phase != protocol.PhaseIdle || state.hasPublishableChanges():
-	case state.findOpeningObstacle(seen.getMajorityTime()) != "":
+	case state.findOpeningObstacle(observed.getMajorityTime()) != "":
 		return control.Outlook{Round: state.bundle.Version, IsPaused: true}
 	case delay > 0:
 		return control.Outlook{Round: state.bundle.Version, OpeningDelay: delay}
@@ -42,12 +42,12 @@ func needsSleepingMeters(shards *shardTotals, minRosterSize int) bool {
 // addForgottenMeters counts the absent meters of the task's last roster as sleeping, for as long as a replica may have forgotten
 // them in a restart. Unlike the [sleepRecord], the roster covers the meters of a replica that the coordinator could not poll.
 // They may also be offline, so they count only while less than the minimum roster is waiting.
-func addForgottenMeters(state *State, seen *observations) {
-	uptime, shards := seen.now.Sub(seen.shards.lastStartTime), &seen.shards
+func addForgottenMeters(state *State, observed *observations) {
+	uptime, shards := observed.now.Sub(observed.shards.lastStartTime), &observed.shards
 	if state.task == nil || shards.waitingCount >= state.task.Policy.MinRosterSize {
 		return
 	}
-	if state.measureIdleTime(seen)-uptime <= protocol.MaxReturnDelay || uptime >= protocol.MaxIdleDelay {
+	if state.measureIdleTime(observed)-uptime <= protocol.MaxReturnDelay || uptime >= protocol.MaxIdleDelay {
 		return
 	}
 	for _, summary := range slices.Backward(state.history) {
@@ -61,14 +61,14 @@ func addForgottenMeters(state *State, seen *observations) {
 // discountSleepingMeters removes the sleeping meters from seen once the minimum roster is waiting and no further
 // meter has returned for [protocol.MaxReturnDelay]. They may be meters that have lost power, and wait on new
 // connections. After a failed round they all count, so a wrong guess cannot halt the training.
-func (p *planner) discountSleepingMeters(state *State, seen *observations) {
-	if predictOpening(state, seen) != (control.Outlook{}) {
+func (p *planner) discountSleepingMeters(state *State, observed *observations) {
+	if predictOpening(state, observed) != (control.Outlook{}) {
 		p.phaseMemory = phaseMemory{} // the round is not due
 		return
 	}
-	p.arrivals.observe(p.clock.PhaseAge, max(seen.shards.waitingCount, p.arrivals.lastCount))
-	if state.failureCount == 0 && state.task != nil && seen.shards.waitingCount >= state.task.Policy.MinRosterSize && p.arrivals.hasStalled(protocol.MaxReturnDelay, 0) {
-		seen.shards.sleepingCount = 0
+	p.arrivals.observe(p.clock.PhaseAge, max(observed.shards.waitingCount, p.arrivals.lastCount))
+	if state.failureCount == 0 && state.task != nil && observed.shards.waitingCount >= state.task.Policy.MinRosterSize && p.arrivals.hasStalled(protocol.MaxReturnDelay, 0) {
+		observed.shards.sleepingCount = 0
 	}
 }
 

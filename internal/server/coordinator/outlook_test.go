@@ -8,9 +8,9 @@ import (
 	"blindcohort/internal/protocol/control"
 )
 
-func newIdleState(allowance int) *State {
+func newIdleState(remainingRoundCount int) *State {
 	s := newPhaseState(protocol.PhaseIdle)
-	s.allowance, s.schedule.RoundInterval = allowance, time.Hour
+	s.remainingRoundCount, s.schedule.RoundInterval = remainingRoundCount, time.Hour
 	return s
 }
 
@@ -72,8 +72,8 @@ func TestOpeningStopsWaitingForMetersThatDoNotReturn(t *testing.T) {
 			s := newIdleState(1)
 			s.schedule.RoundInterval, s.failureCount = 0, test.failureCount
 			size := s.task.Policy.MinRosterSize
-			next, actual := findCommand(s, 0, func(seconds float64, seen *observations) {
-				seen.shards = shardTotals{waitingCount: size + test.surplusCount + int(min(seconds, test.returnSeconds)/10), sleepingCount: size / 2}
+			next, actual := findCommand(s, 0, func(seconds float64, observed *observations) {
+				observed.shards = shardTotals{waitingCount: size + test.surplusCount + int(min(seconds, test.returnSeconds)/10), sleepingCount: size / 2}
 			})
 			if _, ok := next.(*openRound); !ok && next != nil {
 				t.Fatalf("the command is %+v, expected an opening", next)
@@ -107,11 +107,11 @@ func TestOpeningWaitsForMetersThatARestartedReplicaHasForgotten(t *testing.T) {
 			s.schedule.RoundInterval = 0
 			rosterCount := 2 * s.task.Policy.MinRosterSize
 			s.history = []control.RoundSummary{{Round: s.bundle.Version, RosterCount: rosterCount}}
-			_, actual := findCommand(s, 0, func(seconds float64, seen *observations) {
-				s.round.idleStartUnixNano = seen.now.Add(-test.idleTime - seen.phaseAge).UnixNano()
-				seen.shards = newShardMonitor(control.ReplicaStatus{
+			_, actual := findCommand(s, 0, func(seconds float64, observed *observations) {
+				s.round.idleStartUnixNano = observed.now.Add(-test.idleTime - observed.phaseAge).UnixNano()
+				observed.shards = newShardMonitor(control.ReplicaStatus{
 					IsServing: true, IsLeader: true, UptimeSeconds: test.uptime.Seconds() + seconds, WaitingCount: countArrivals(seconds, test.returnSeconds, 1) * rosterCount,
-				}).addShards(1, 0, seen.now)
+				}).addShards(1, 0, observed.now)
 			})
 			checkClosingTime(t, actual, test.expected)
 		})
@@ -149,8 +149,8 @@ func TestMetersThatWaitAtTheCoordinatorAreCounted(t *testing.T) {
 func TestRoundWithoutRosterDoesNotHideForgottenMeters(t *testing.T) {
 	s, now := newIdleState(1), time.Now()
 	s.history = []control.RoundSummary{{Round: s.bundle.Version, RosterCount: fleetSize}, {Round: s.bundle.Version}}
-	seen := &observations{now: now, phaseAge: time.Hour, shards: shardTotals{lastStartTime: now.Add(-time.Minute)}}
-	if addForgottenMeters(s, seen); seen.shards.sleepingCount != fleetSize {
-		t.Errorf("%d meters count as sleeping, expected the last roster's %d", seen.shards.sleepingCount, fleetSize)
+	observed := &observations{now: now, phaseAge: time.Hour, shards: shardTotals{lastStartTime: now.Add(-time.Minute)}}
+	if addForgottenMeters(s, observed); observed.shards.sleepingCount != fleetSize {
+		t.Errorf("%d meters count as sleeping, expected the last roster's %d", observed.shards.sleepingCount, fleetSize)
 	}
 }

@@ -66,7 +66,7 @@ func (d *driver) recordOwnLoss(ctx context.Context) error {
 }
 
 // newOwnLoss returns the command that records a loss of the coordinator, given all shards' comparisons.
-func (s *State) newOwnLoss(comparisons []*control.Comparison, seen observations) (lossCommand, error) {
+func (s *State) newOwnLoss(comparisons []*control.Comparison, observed observations) (lossCommand, error) {
 	lastVersion, receiptRound, shardCount := s.bundle.Version, protocol.RoundID(0), 0
 	for _, comparison := range comparisons {
 		if lastVersion, shardCount = max(lastVersion, comparison.Round), max(shardCount, comparison.ShardCount); s.hasForgottenReceipt(comparison) {
@@ -91,8 +91,8 @@ func (s *State) newOwnLoss(comparisons []*control.Comparison, seen observations)
 	}
 	loss := &recordForgottenRounds{
 		recordLoss: recordLoss{Revision: s.revision, Group: control.CoordinatorGroup, Reported: s.losses.own},
-		Rounds:     s.listForgottenRounds(comparisons, &seen),
-		UnixNano:   seen.getMajorityTime().UnixNano(),
+		Rounds:     s.listForgottenRounds(comparisons, &observed),
+		UnixNano:   observed.getMajorityTime().UnixNano(),
 	}
 	for index, comparison := range comparisons {
 		loss.MayLackRounds = loss.MayLackRounds || receiptRound != 0 || comparison.Round == 0 || s.findShardLoss(index, comparison) != nil
@@ -100,10 +100,10 @@ func (s *State) newOwnLoss(comparisons []*control.Comparison, seen observations)
 	switch {
 	case lastVersion == 0:
 		return &dismissLosses{loss.recordLoss}, nil
-	case s.canContinueTask(lastVersion, receiptRound, &seen):
+	case s.canContinueTask(lastVersion, receiptRound, &observed):
 		var err error
-		loss.LastOpenedRound, seen.hasComparedShard = s.findHighestDraw(loss, seen.getMajorityTime()), true
-		if loss.MinVersion, err = chooseVersion(&s.task.Policy, max(lastVersion, receiptRound), loss.LastOpenedRound, &seen); err != nil {
+		loss.LastOpenedRound, observed.hasComparedShard = s.findHighestDraw(loss, observed.getMajorityTime()), true
+		if loss.MinVersion, err = chooseVersion(&s.task.Policy, max(lastVersion, receiptRound), loss.LastOpenedRound, &observed); err != nil {
 			return nil, fmt.Errorf("the record of the coordinator's loss waits for %w", err)
 		}
 	default:
@@ -116,16 +116,16 @@ func (s *State) newOwnLoss(comparisons []*control.Comparison, seen observations)
 
 // canContinueTask reports whether the clock will soon give the current task a version above lastVersion and receiptRound.
 // A receipt from the far future is forged, or the clocks were restored with the disks.
-func (s *State) canContinueTask(lastVersion, receiptRound protocol.RoundID, seen *observations) bool {
+func (s *State) canContinueTask(lastVersion, receiptRound protocol.RoundID, observed *observations) bool {
 	if lastVersion.Sequence() != getTaskSequence(s.task) || !s.task.Policy.HasClockNumbers() || !s.mayPublishTask(s.task) {
 		return false
 	}
-	return receiptRound <= lastVersion || !seen.isFarFuture(&s.task.Policy, receiptRound)
+	return receiptRound <= lastVersion || !observed.isFarFuture(&s.task.Policy, receiptRound)
 }
 
 // listForgottenRounds returns the rounds, up to the current task's, that may have had uploads which the state lacks.
-func (s *State) listForgottenRounds(comparisons []*control.Comparison, seen *observations) (rounds []protocol.RoundID) {
-	isVersionInDoubt := seen.mayHaveForgottenSteps || len(s.losses.own) > 0 || s.round.chain.isLossProved() ||
+func (s *State) listForgottenRounds(comparisons []*control.Comparison, observed *observations) (rounds []protocol.RoundID) {
+	isVersionInDoubt := observed.mayHaveForgottenSteps || len(s.losses.own) > 0 || s.round.chain.isLossProved() ||
 		slices.ContainsFunc(comparisons, s.hasForgottenDirective)
 	if isVersionInDoubt && s.round.phase != protocol.PhaseIdle {
 		rounds = append(rounds, s.bundle.Version)

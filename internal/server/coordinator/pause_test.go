@@ -62,12 +62,12 @@ func TestPauseOfTheLeaderEndsNoPhase(t *testing.T) {
 				}
 				d, pollShard := newPollingDriver(state, test.status)
 				pollShard()
-				if next := d.decide(t.Context(), state); next.command != nil {
+				if next := d.decideTransition(t.Context(), state); next.command != nil {
 					t.Fatalf("the command is %T before the pause, expected none", next.command)
 				}
 				time.Sleep(test.pauseTime)
 				for resumeTime := time.Now(); time.Since(resumeTime) < test.minDelay; time.Sleep(pollInterval) {
-					if next := d.decide(t.Context(), state); next.command != nil {
+					if next := d.decideTransition(t.Context(), state); next.command != nil {
 						t.Fatalf("the command is %T at %v after the pause, expected none for %v", next.command, time.Since(resumeTime), test.minDelay)
 					}
 					pollShard()
@@ -88,7 +88,7 @@ func (l *deposedLog) Barrier(context.Context) error {
 	return nil
 }
 
-func (l *deposedLog) Status() replica.Status { return l.status }
+func (l *deposedLog) GetStatus() replica.Status { return l.status }
 
 func TestDeposedLeaderProposesNoDecision(t *testing.T) {
 	for name, test := range map[string]struct {

@@ -21,12 +21,12 @@ type pollScript func(seconds float64) (control.ReplicaStatus, error)
 func findPolledClosingTime(phase protocol.Phase, group string, poll pollScript) float64 {
 	state, replicas := newPhaseState(phase), []monitoredReplica{{pending: pendingReport{counts: unknownCounts, servingTime: time.Now()}}}
 	m := &monitor{groups: map[string]*monitoredGroup{group: {replicas: replicas}}}
-	_, closingTime := findCommand(state, 0, func(seconds float64, seen *observations) {
+	_, closingTime := findCommand(state, 0, func(seconds float64, observed *observations) {
 		status, err := poll(seconds)
 		status.Group, status.Round = group, state.bundle.Version
-		replicas[0].setStatus(seen.now, newMemberStatus(group, replica.Member{}, &status, err))
-		seen.shards, seen.members = m.addShards(1, state.bundle.Version, seen.now), m.addMemberRequests()
-		seen.shards.unavailable, seen.shards.receiptCount = nil, 970
+		replicas[0].setStatus(observed.now, newMemberStatus(group, replica.Member{}, &status, err))
+		observed.shards, observed.members = m.addShards(1, state.bundle.Version, observed.now), m.addMemberRequests()
+		observed.shards.unavailable, observed.shards.receiptCount = nil, 970
 	})
 	return closingTime
 }

@@ -91,13 +91,13 @@ func newWait(format string, arguments ...any) transition {
 
 // chooseTransition returns the next step. After a fetch, or a failed shard check, the caller adds the
 // result to seen and calls it again.
-func (p *planner) chooseTransition(state *State, seen *observations) transition {
-	p.advanceClock(state, seen)
-	next := p.chooseInRound(state, seen)
-	if finish, isFinish := next.command.(*finishRound); isFinish && state.mayHavePublishedRound(seen.mayHaveForgottenSteps) {
+func (p *planner) chooseTransition(state *State, observed *observations) transition {
+	p.advanceClock(state, observed)
+	next := p.chooseInRound(state, observed)
+	if finish, isFinish := next.command.(*finishRound); isFinish && state.mayHavePublishedRound(observed.mayHaveForgottenSteps) {
 		finish.markUnknown()
 	}
-	if isPublication(next.command) && seen.mayHaveForgottenSteps && !seen.hasComparedShard {
+	if isPublication(next.command) && observed.mayHaveForgottenSteps && !observed.hasComparedShard {
 		next.needsShardCheck = true
 	}
 	return next
@@ -106,59 +106,59 @@ func (p *planner) chooseTransition(state *State, seen *observations) transition 
 // roundEnding is a command that gives a round its outcome.
 type roundEnding interface{ getSummary() *control.RoundSummary }
 
-func (p *planner) chooseInRound(state *State, seen *observations) transition {
+func (p *planner) chooseInRound(state *State, observed *observations) transition {
 	switch {
 	case state.hasReleasedDefaults():
 		return transition{command: &chooseSchedule{control.DefaultSchedule, true}}
 	case state.round.phase == protocol.PhaseIdle:
-		return p.chooseInPhase(state, seen)
+		return p.chooseInPhase(state, observed)
 	case state.task.Policy.IsObsolete():
 		return transition{command: state.abandonObsoleteRound()}
-	case seen.mayHaveForgottenSteps && state.round.phase < protocol.PhaseUpload:
+	case observed.mayHaveForgottenSteps && state.round.phase < protocol.PhaseUpload:
 		return transition{command: &replaceCommittee{*state.newFinish(control.Abandoned, restartReason)}}
 	}
-	if finish := state.abandonIfExpired(seen); finish != nil {
+	if finish := state.abandonIfExpired(observed); finish != nil {
 		return transition{command: finish}
 	}
-	if finish := state.abandonWithoutReceiptKey(&seen.shards); finish != nil {
+	if finish := state.abandonWithoutReceiptKey(&observed.shards); finish != nil {
 		return transition{command: finish}
 	}
-	next := p.chooseInPhase(state, seen)
+	next := p.chooseInPhase(state, observed)
 	switch _, isEnding := next.command.(roundEnding); {
 	case isEnding || next.fetch != fetchNothing:
 	case p.clock.TimeoutAge > state.schedule.RoundTimeout:
 		next = transition{command: state.newFinish(control.Abandoned, fmt.Sprintf("it timed out after %v, waiting for %s%s",
 			state.schedule.RoundTimeout, cmp.Or(next.waitingFor, "the coordinator to commit its next step"), state.round.describeDisputes()))}
-	case next.command == nil && state.round.openingUnixNano == 0 && !seen.clock.isUnknown:
-		next.command = &recordOpeningTime{inRound{state.bundle.Version}, seen.getMajorityTime().Add(-seen.roundAge).UnixNano()}
+	case next.command == nil && state.round.openingUnixNano == 0 && !observed.clock.isUnknown:
+		next.command = &recordOpeningTime{inRound{state.bundle.Version}, observed.getMajorityTime().Add(-observed.roundAge).UnixNano()}
 	}
 	return next
 }
 
-func (p *planner) chooseInPhase(state *State, seen *observations) transition {
-	if seen.obstacle != "" {
-		return transition{waitingFor: seen.obstacle}
+func (p *planner) chooseInPhase(state *State, observed *observations) transition {
+	if observed.obstacle != "" {
+		return transition{waitingFor: observed.obstacle}
 	}
 	switch counts := state.round.countResponses(); state.round.phase {
 	case protocol.PhaseIdle:
-		return p.chooseInIdlePhase(state, seen)
+		return p.chooseInIdlePhase(state, observed)
 	case protocol.PhaseCheckIn:
-		return p.prepareDealers(state, seen, p.chooseCheckInEnd(state, seen))
+		return p.prepareDealers(state, observed, p.chooseCheckInEnd(state, observed))
 	case protocol.PhaseRoster:
-		return p.chooseCommittee(state, seen)
+		return p.chooseCommittee(state, observed)
 	case protocol.PhaseDeal:
-		return p.replaceIfSilent(state, seen, p.chooseKey(state, seen))
+		return p.replaceIfSilent(state, observed, p.chooseKey(state, observed))
 	case protocol.PhaseReview:
-		return p.chooseReviewEnd(state, seen)
+		return p.chooseReviewEnd(state, observed)
 	case protocol.PhaseCertify:
 		if state.round.isCertified() {
-			return p.replaceIfSilent(state, seen, newWait("key holders to confirm the certificate (%d of %d)", counts.ConfirmationCount, policy.ConfirmationQuorum))
+			return p.replaceIfSilent(state, observed, newWait("key holders to confirm the certificate (%d of %d)", counts.ConfirmationCount, policy.ConfirmationQuorum))
 		}
-		return p.replaceIfSilent(state, seen, newWait("key holders to sign the certificate (%d of %d)", counts.SignatureCount, policy.Quorum))
+		return p.replaceIfSilent(state, observed, newWait("key holders to sign the certificate (%d of %d)", counts.SignatureCount, policy.Quorum))
 	case protocol.PhaseUpload:
-		return p.chooseUploadEnd(state, seen)
+		return p.chooseUploadEnd(state, observed)
 	case protocol.PhaseSeal:
-		return p.chooseSum(state, seen)
+		return p.chooseSum(state, observed)
 	case protocol.PhaseAttest:
 		if counts.AttestedRangeCount < counts.RangeCount {
 			return newWait("verifiers to attest to the ranges (%d of %d)", counts.AttestedRangeCount, counts.RangeCount)
@@ -175,7 +175,7 @@ func waitForShards(shards *shardTotals) transition {
 	return newWait("a leader and a majority of replicas in %s", strings.Join(shards.unavailable, ", "))
 }
 
-func chooseOpening(state *State, seen *observations) transition {
+func chooseOpening(state *State, observed *observations) transition {
 	if state.hasPublishableChanges() {
 		if state.task == nil && len(state.shards) == 0 {
 			return transition{waitingFor: missingShardObstacle}
@@ -187,33 +187,33 @@ func chooseOpening(state *State, seen *observations) transition {
 		// Only the shards know whether the coordinator had a task and models before it was bootstrapped again.
 		return transition{command: publication, needsShardCheck: state.task == nil}
 	}
-	next := chooseNextRound(state, seen)
-	lacksIdleStart := state.hasVersion4Rules && state.task != nil && state.lacksIdleStartBefore(seen.now.UnixNano())
+	next := chooseNextRound(state, observed)
+	lacksIdleStart := state.hasVersion4Rules && state.task != nil && state.lacksIdleStartBefore(observed.now.UnixNano())
 	if lacksIdleStart && next.command == nil && !next.needsShardCheck {
-		next.command = &recordIdleStart{inRound{state.bundle.Version}, seen.now.Add(-seen.phaseAge).UnixNano()}
+		next.command = &recordIdleStart{inRound{state.bundle.Version}, observed.now.Add(-observed.phaseAge).UnixNano()}
 	}
 	return next
 }
 
-func chooseNextRound(state *State, seen *observations) transition {
-	if obstacle := state.findOpeningObstacle(seen.getMajorityTime()); obstacle != "" {
+func chooseNextRound(state *State, observed *observations) transition {
+	if obstacle := state.findOpeningObstacle(observed.getMajorityTime()); obstacle != "" {
 		return transition{waitingFor: obstacle}
 	}
-	if len(seen.shards.unavailable) > 0 {
-		return waitForShards(&seen.shards)
+	if len(observed.shards.unavailable) > 0 {
+		return waitForShards(&observed.shards)
 	}
-	if name := state.findShardWithoutReceiptKey(&seen.shards); name != "" {
+	if name := state.findShardWithoutReceiptKey(&observed.shards); name != "" {
 		return newWait("a replica of %s with the task's receipt key: %s", name, control.ReceiptKeyRemedy)
 	}
-	if delay := state.computeOpeningDelay(seen); delay > 0 && state.refreshStartVersion > state.lastOpenedRound {
+	if delay := state.computeOpeningDelay(observed); delay > 0 && state.refreshStartVersion > state.lastOpenedRound {
 		return newWait("the next round, in %v: the meters of a sampled task take an hour to learn of its successor", delay.Round(time.Second))
 	} else if delay > 0 {
 		return newWait("the next round, in %v", delay.Round(time.Second))
 	}
-	if needsSleepingMeters(&seen.shards, state.task.Policy.MinRosterSize) {
-		return newWait("idle meters to return, within %v (%d are back, and %d are not)", protocol.MaxIdleDelay, seen.shards.waitingCount, seen.shards.sleepingCount)
+	if needsSleepingMeters(&observed.shards, state.task.Policy.MinRosterSize) {
+		return newWait("idle meters to return, within %v (%d are back, and %d are not)", protocol.MaxIdleDelay, observed.shards.waitingCount, observed.shards.sleepingCount)
 	}
-	if state.needsRenumbering(seen) {
+	if state.needsRenumbering(observed) {
 		return transition{command: &renumberBundle{inRound{state.bundle.Version}}}
 	}
 	// A loss that precedes a round must not refuse it.
@@ -240,9 +240,9 @@ func (s *State) isWeatherHeld() bool {
 	return s.pending.hasWeather && s.pending.task == nil && s.task != nil && !s.task.Policy.HasClockNumbers()
 }
 
-// findOpeningObstacle is [State.findObstacle] with the conditions that only the leader checks.
+// findOpeningObstacle is [State.findBlockingReason] with the conditions that only the leader checks.
 func (s *State) findOpeningObstacle(now time.Time) string {
-	if obstacle := s.findObstacle(); obstacle != "" && !s.isWeatherHeld() {
+	if obstacle := s.findBlockingReason(); obstacle != "" && !s.isWeatherHeld() {
 		return obstacle
 	}
 	if obstacle := s.findDrawObstacle(now); obstacle != "" {
@@ -253,30 +253,30 @@ func (s *State) findOpeningObstacle(now time.Time) string {
 
 // computeOpeningDelay returns the time until the next round has its draw, the round interval has passed and the window is open.
 // A replacement of the committee needs no interval.
-func (s *State) computeOpeningDelay(seen *observations) time.Duration {
-	drawDelay, _ := s.computeDrawDelay(seen.getMajorityTime()) // the error is an obstacle
+func (s *State) computeOpeningDelay(observed *observations) time.Duration {
+	drawDelay, _ := s.computeDrawDelay(observed.getMajorityTime()) // the error is an obstacle
 	if s.countReplacements() > 0 {
-		return s.extendToWindow(seen.getMajorityTime(), drawDelay)
+		return s.extendToWindow(observed.getMajorityTime(), drawDelay)
 	}
-	return s.extendToWindow(seen.getMajorityTime(), max(drawDelay, s.schedule.RoundInterval-s.measureIdleTime(seen)))
+	return s.extendToWindow(observed.getMajorityTime(), max(drawDelay, s.schedule.RoundInterval-s.measureIdleTime(observed)))
 }
 
 // chooseCommittee fixes the roster.
-func (p *planner) chooseCommittee(state *State, seen *observations) transition {
-	if seen.rosters == nil {
+func (p *planner) chooseCommittee(state *State, observed *observations) transition {
+	if observed.rosters == nil {
 		return transition{fetch: fetchRosters}
 	}
-	committee := protocol.Committee{BundleDigest: state.bundle.Digest(), RosterDigests: make([]wire.Digest, state.round.rangeCount)}
-	for shardIndex, roster := range seen.rosters {
+	committee := protocol.Committee{BundleDigest: state.bundle.ComputeDigest(), RosterDigests: make([]wire.Digest, state.round.rangeCount)}
+	for shardIndex, roster := range observed.rosters {
 		committee.RosterSize += roster.Size
 		committee.Tickets = append(committee.Tickets, roster.Tickets...)
 		for index, digest := range roster.Digests {
-			committee.RosterDigests[shardIndex+index*len(seen.rosters)] = digest
+			committee.RosterDigests[shardIndex+index*len(observed.rosters)] = digest
 		}
 	}
 	tickets, minRosterSize := committee.Tickets, state.task.Policy.MinRosterSize
 	if committee.RosterSize < minRosterSize || len(tickets) < lattice.CommitteeSize {
-		finish := state.newFinish(control.Abandoned, state.explainSmallRoster(committee.RosterSize, len(tickets), seen.shards.bundleRequestCount))
+		finish := state.newFinish(control.Abandoned, state.explainSmallRoster(committee.RosterSize, len(tickets), observed.shards.bundleRequestCount))
 		finish.Summary.RosterCount = committee.RosterSize
 		return transition{command: finish}
 	}
@@ -290,13 +290,13 @@ func (p *planner) chooseCommittee(state *State, seen *observations) transition {
 
 // explainSmallRoster names the causes that the counts leave possible. A meter fetches the bundle before it decides to stay out.
 func (s *State) explainSmallRoster(rosterSize, ticketCount, onlineCount int) string {
-	terms := &s.task.Policy
-	reason := fmt.Sprintf("%d meters checked in with %d committee tickets, and it needs %d and %d; ", rosterSize, ticketCount, terms.MinRosterSize, lattice.CommitteeSize)
+	taskPolicy := &s.task.Policy
+	reason := fmt.Sprintf("%d meters checked in with %d committee tickets, and it needs %d and %d; ", rosterSize, ticketCount, taskPolicy.MinRosterSize, lattice.CommitteeSize)
 	budgetCause := ""
-	if s.spending.CountRemainingUploads(terms) == 0 {
+	if s.spending.CountRemainingUploads(taskPolicy) == 0 {
 		budgetCause = ", or their privacy budgets are spent"
 	}
-	if onlineCount < terms.MinRosterSize || rosterSize >= terms.MinRosterSize {
+	if onlineCount < taskPolicy.MinRosterSize || rosterSize >= taskPolicy.MinRosterSize {
 		return reason + "meters are offline" + budgetCause
 	}
 	return reason + fmt.Sprintf("%d more were online and stayed out, because their links are too slow for the upload window of %v%s, unless `blindcohort meter status` shows another cause; "+
@@ -305,11 +305,11 @@ func (s *State) explainSmallRoster(rosterSize, ticketCount, onlineCount int) str
 }
 
 // chooseKey asks for deals until there are enough, and then proposes their key.
-func (p *planner) chooseKey(state *State, seen *observations) transition {
+func (p *planner) chooseKey(state *State, observed *observations) transition {
 	r, id := &state.round, inRound{state.bundle.Version}
 	if len(r.dealings) < lattice.Threshold {
 		next := newWait("key holders to deal (%d of %d; %d were asked)", len(r.dealings), lattice.Threshold, r.dealerCount)
-		next.command = p.dealers.askIfStalled(state, seen)
+		next.command = p.dealers.askIfStalled(state, observed)
 		return next
 	}
 	key, err := p.crypto.combineDeals(r)

@@ -16,13 +16,13 @@ func (f *operatorFixture) addFirstShard() {
 }
 
 func TestFirstTaskWaitsForACheckOfTheShards(t *testing.T) {
-	f, seen := newOperatorFixture(t), &observations{now: time.Now()}
+	f, observed := newOperatorFixture(t), &observations{now: time.Now()}
 	requireNoError(f.queueChange(control.TaskChange{Task: f.signTask(1)}))
-	if next := chooseOpening(f.service.getState(), seen); next.command != nil {
+	if next := chooseOpening(f.service.getState(), observed); next.command != nil {
 		t.Errorf("the planner proposes %T without a shard", next.command)
 	}
 	f.addFirstShard()
-	if next := chooseOpening(f.service.getState(), seen); next.command == nil || !next.needsShardCheck {
+	if next := chooseOpening(f.service.getState(), observed); next.command == nil || !next.needsShardCheck {
 		t.Errorf("the command is %T and needsShardCheck is %v, expected a publication after a check", next.command, next.needsShardCheck)
 	}
 }
@@ -45,7 +45,7 @@ func TestRestoredBackupMayHaveSpentItsBudgetEpoch(t *testing.T) {
 		next := s.task.Policy
 		next.Sequence, next.BudgetEpoch = 2, epoch
 		s.task, s.pending.task = nil, &control.TaskChange{Backup: &control.Backup{Version: protocol.NewRoundID(1, 2)}}
-		if s.carrySpendingInto(&next); (s.spending.EarlierRho == next.Budget()) != isSpent {
+		if s.carrySpendingInto(&next); (s.spending.EarlierRho == next.ComputeBudget()) != isSpent {
 			t.Errorf("the spending is %+v in budget epoch %d", s.spending, epoch)
 		}
 	}
@@ -61,7 +61,7 @@ func TestFirstTaskOfRebuiltClusterMayFollowUnknownTasks(t *testing.T) {
 		next.Policy.Sequence, next.Policy.BudgetEpoch, s.task = test.sequence, test.epoch, nil
 		var expected control.Spending
 		if test.isUnknown {
-			expected = control.Spending{EarlierRho: next.Policy.Budget(), HasUnknownTasks: true}
+			expected = control.Spending{EarlierRho: next.Policy.ComputeBudget(), HasUnknownTasks: true}
 		}
 		for range 2 {
 			if s.carrySpendingInto(&next.Policy); s.spending != expected {

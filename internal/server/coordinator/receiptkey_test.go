@@ -42,9 +42,9 @@ func TestRoundIsAbandonedIfAShardLacksTheReceiptKeyBeforeAnyUpload(t *testing.T)
 		parameters, err := s.round.context.DeriveParameters(protocoltest.RosterSize)
 		requireNoError(err)
 		s.round.session, s.round.committee.RosterSize = &protocol.Session{Parameters: parameters}, protocoltest.RosterSize
-		seen := observeRotation(s, test.rotatedCount)
-		seen.shards.receiptCount = test.receiptCount
-		finish, isFinish := new(planner).chooseTransition(s, seen).command.(*finishRound)
+		observed := observeRotation(s, test.rotatedCount)
+		observed.shards.receiptCount = test.receiptCount
+		finish, isFinish := new(planner).chooseTransition(s, observed).command.(*finishRound)
 		if isAbandoned := isFinish && strings.Contains(finish.Summary.Reason, "receipt key"); isAbandoned != test.isAbandoned {
 			t.Errorf("%s: the command is %+v, expected an abandoned round: %t", name, finish, test.isAbandoned)
 		}
@@ -66,7 +66,7 @@ func TestUploadsOutlastAnOutageOfTheLastReplicaWithTheReceiptKey(t *testing.T) {
 
 func TestNoRoundOpensWhileAShardLacksTheReceiptKey(t *testing.T) {
 	s := newReviewState()
-	s.task, s.round, s.allowance, s.shards = protocoltest.NewTask(1), roundState{}, 1, [][]replica.Member{{{ID: 1}}}
+	s.task, s.round, s.remainingRoundCount, s.shards = protocoltest.NewTask(1), roundState{}, 1, [][]replica.Member{{{ID: 1}}}
 	s.schedule.RoundInterval = 0
 	s.task.Lease = policy.Lease{ExpiryUnix: time.Now().Add(24 * time.Hour).Unix()}
 	if next := chooseNextRound(s, observeRotation(s, 2)); next.command == nil {

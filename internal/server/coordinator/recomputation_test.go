@@ -53,8 +53,8 @@ func publishSealedRound(t *testing.T, f *operatorFixture, faultyCallNumber int, 
 			return nil
 		}))
 		for stepCount := 0; f.service.getState().round.phase == phase; stepCount++ {
-			seen := &observations{now: time.Now(), hasComparedShard: true, sums: []*control.Sum{{Ciphertext: []byte{correctTotal}}}}
-			next := leader.planner.chooseTransition(f.service.getState(), seen)
+			observed := &observations{now: time.Now(), hasComparedShard: true, sums: []*control.Sum{{Ciphertext: []byte{correctTotal}}}}
+			next := leader.planner.chooseTransition(f.service.getState(), observed)
 			if next.command == nil || stepCount == 10 {
 				t.Fatalf("phase %v waits for %q after %d steps", phase, next.waitingFor, stepCount)
 			}

@@ -39,15 +39,15 @@ func (m *memberTracker) measureSilence(now time.Time, activity memberActivity, p
 }
 
 // replaceIfSilent returns next, unless that waits for key holders who are all silent.
-func (p *planner) replaceIfSilent(state *State, seen *observations, next transition) transition {
+func (p *planner) replaceIfSilent(state *State, observed *observations, next transition) transition {
 	r, timeout := &state.round, memberSilenceTimeout<<min(state.countReplacements(), maxSilenceDoublings)
-	activity := seen.members
+	activity := observed.members
 	if r.phase == protocol.PhaseCertify && r.hasDisputedDeal() {
 		// A dealer that has cheated the other possible signers could keep its own requests going instead of signing.
 		counts := r.countResponses()
 		activity = memberActivity{requestCount: counts.ReviewCount + counts.SignatureCount + counts.ConfirmationCount}
 	}
-	silence := p.members.measureSilence(seen.now, activity, r.progress)
+	silence := p.members.measureSilence(observed.now, activity, r.progress)
 	hasUnaskedDealers := r.phase == protocol.PhaseDeal && r.canAskDealers()
 	if next.command != nil || hasUnaskedDealers || silence < timeout {
 		return next
@@ -79,7 +79,7 @@ func (r *replaceCommittee) Apply(s *State, _ []byte) error {
 	hasUsedAllowance := s.round.hasUsedAllowance
 	err := (&finishRound{Summary: r.Summary, ByOperator: true}).Apply(s, nil)
 	if err == nil && hasUsedAllowance {
-		s.allowance++
+		s.remainingRoundCount++
 	}
 	return err
 }

@@ -31,8 +31,8 @@ func TestSilentCommitteeIsReplacedWithBackoff(t *testing.T) {
 
 func TestActiveCommitteeIsKept(t *testing.T) {
 	for name, observe := range map[string]func(float64, *observations){
-		"one long request": func(_ float64, seen *observations) { seen.members.openRequestCount = 1 },
-		"rare requests":    func(seconds float64, seen *observations) { seen.members.requestCount = int(seconds / 14) },
+		"one long request": func(_ float64, observed *observations) { observed.members.openRequestCount = 1 },
+		"rare requests":    func(seconds float64, observed *observations) { observed.members.requestCount = int(seconds / 14) },
 	} {
 		if next, seconds := findCommand(newPhaseState(protocol.PhaseReview), 0, observe); next != nil {
 			t.Errorf("%s: the command is %+v after %g s, expected none", name, next, seconds)
@@ -89,7 +89,7 @@ func TestRequestsOfADisputedDealerDoNotKeepTheCommittee(t *testing.T) {
 	s := newPhaseState(protocol.PhaseCertify)
 	s.round.committee.Tickets = make([]protocol.Ticket, lattice.CommitteeSize)
 	s.round.dealings, s.round.disputes = []protocol.Dealing{{Deal: protocol.Deal{DealerIndex: 7}}}, []dispute{{MemberIndex: 99, DealerIndex: 8}}
-	keepRequestOpen := func(_ float64, seen *observations) { seen.members.openRequestCount = 1 }
+	keepRequestOpen := func(_ float64, observed *observations) { observed.members.openRequestCount = 1 }
 	if next, seconds := findCommand(s, 0, keepRequestOpen); next != nil {
 		t.Errorf("the command is %+v after %g s, expected none while only a discarded deal is disputed", next, seconds)
 	}

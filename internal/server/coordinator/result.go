@@ -29,24 +29,24 @@ func (s *State) newFinish(outcome control.Outcome, reason string) *finishRound {
 	return &finishRound{Summary: summary}
 }
 
-// newSpoiledFinish refuses a round that a malformed ciphertext has spoiled.
-func (s *State) newSpoiledFinish(cause error) *finishRound {
+// newMalformedRoundRefusal refuses a round that a malformed ciphertext has spoiled.
+func (s *State) newMalformedRoundRefusal(cause error) *finishRound {
 	return s.newFinish(control.Refused, fmt.Sprintf(
 		"a meter sent a malformed ciphertext or deal, so it is faulty or its key is stolen: %v", cause))
 }
 
 // chooseSum adds up the sealed shards.
-func (p *planner) chooseSum(state *State, seen *observations) transition {
-	if seen.sums == nil {
+func (p *planner) chooseSum(state *State, observed *observations) transition {
+	if observed.sums == nil {
 		return transition{fetch: fetchSums}
 	}
-	for index, sum := range seen.sums {
+	for index, sum := range observed.sums {
 		// The checkpoint is later than the sum, and differs from it if the shard fell back in between.
 		if checkpoint := state.round.getCheckpoint(index); checkpoint.Phase != protocol.PhaseSeal || checkpoint.CountReceipts() != sum.ContributorCount {
 			return newWait("a sum from %s that matches its sealed checkpoint", control.FormatShardGroup(index))
 		}
 	}
-	total, err := p.crypto.addSums(&state.round, seen.sums)
+	total, err := p.crypto.addSums(&state.round, observed.sums)
 	if err != nil {
 		return newWait("a valid sum from %v", err)
 	}
@@ -117,13 +117,13 @@ func (p *planner) prepareResult(s *State) *finishRound {
 		return nil
 	}
 	if verdict.CanariesFailed {
-		return s.newSpoiledFinish(fmt.Errorf("%w, or the counts are impossible", lattice.ErrCanary))
+		return s.newMalformedRoundRefusal(fmt.Errorf("%w, or the counts are impossible", lattice.ErrCanary))
 	}
 	totals, err := p.crypto.decodeTotals(&s.round, verdict, shares)
 	if errors.Is(err, lattice.ErrNeedMoreShares) {
 		return nil
 	} else if err != nil {
-		return s.newSpoiledFinish(err)
+		return s.newMalformedRoundRefusal(err)
 	}
 
 	parameters := s.round.session.Parameters

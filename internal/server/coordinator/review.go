@@ -24,20 +24,20 @@ const (
 )
 
 // chooseReviewEnd ends a review that a quorum has accepted, and that is not expected to reach reviewTarget.
-func (p *planner) chooseReviewEnd(state *State, seen *observations) transition {
+func (p *planner) chooseReviewEnd(state *State, observed *observations) transition {
 	acceptedCount := state.round.countMembers(hasAccepted)
 	if acceptedCount < policy.Quorum {
 		p.reviewDeadline = time.Time{}
-		return p.replaceIfSilent(state, seen, newWait("key holders to accept the deals (%d of %d)", acceptedCount, policy.Quorum))
+		return p.replaceIfSilent(state, observed, newWait("key holders to accept the deals (%d of %d)", acceptedCount, policy.Quorum))
 	}
 	if p.reviewDeadline.IsZero() {
-		p.reviewDeadline, p.reviewQuorumAge = seen.now.Add(reviewExtension), seen.phaseAge
+		p.reviewDeadline, p.reviewQuorumAge = observed.now.Add(reviewExtension), observed.phaseAge
 	}
-	canReachTarget := acceptedCount+seen.members.dealDownloadCount >= reviewTarget
-	if canReachTarget && (seen.roundAge < slowReviewRoundAge || seen.phaseAge < 2*p.reviewQuorumAge) {
-		p.reviewDeadline = seen.now.Add(reviewExtension)
+	canReachTarget := acceptedCount+observed.members.dealDownloadCount >= reviewTarget
+	if canReachTarget && (observed.roundAge < slowReviewRoundAge || observed.phaseAge < 2*p.reviewQuorumAge) {
+		p.reviewDeadline = observed.now.Add(reviewExtension)
 	}
-	if seen.now.Before(p.reviewDeadline) {
+	if observed.now.Before(p.reviewDeadline) {
 		return newWait("further key holders to accept the deals (%d of %d; %d suffice)", acceptedCount, reviewTarget, policy.Quorum)
 	}
 	return transition{command: &endReview{inRound{state.bundle.Version}, state.round.hashCertificate()}}

@@ -40,11 +40,11 @@ func TestComplaintAfterTheQuorumDiscardsTheDeal(t *testing.T) {
 func findReviewEnd(s *State, quorumAge time.Duration, countDownloads func(delay time.Duration) int) (command, time.Duration) {
 	p, start := new(planner), time.Now()
 	for delay := time.Duration(0); delay < time.Hour; delay += time.Millisecond {
-		seen := &observations{now: start.Add(delay), roundAge: quorumAge + delay, phaseAge: quorumAge + delay}
-		if seen.members.dealDownloadCount = countDownloads(delay); s.round.phase != protocol.PhaseReview {
+		observed := &observations{now: start.Add(delay), roundAge: quorumAge + delay, phaseAge: quorumAge + delay}
+		if observed.members.dealDownloadCount = countDownloads(delay); s.round.phase != protocol.PhaseReview {
 			break
 		}
-		if next := p.chooseReviewEnd(s, seen).command; next != nil {
+		if next := p.chooseReviewEnd(s, observed).command; next != nil {
 			return next, delay
 		}
 	}

@@ -52,18 +52,18 @@ func (r *roundClock) changePhase(previous, next protocol.Phase) {
 }
 
 // advanceClock brings the planner's clock to seen.now, and its memory to the state's phase.
-func (p *planner) advanceClock(state *State, seen *observations) {
-	cursor, majorityTime := state.getCursor(), seen.getMajorityTime()
+func (p *planner) advanceClock(state *State, observed *observations) {
+	cursor, majorityTime := state.getCursor(), observed.getMajorityTime()
 	switch {
 	case p.clockTime.IsZero():
 		p.clock, p.cursor = state.round.clock, cursor
 		if lastUnixNano := max(p.clock.UnixNano, state.round.openingUnixNano); lastUnixNano != 0 {
 			p.clock.addOutage(max(majorityTime.Sub(time.Unix(0, lastUnixNano))-clockCommitInterval, 0))
 		}
-	case len(seen.shards.unavailable) > 0:
-		p.clock.addOutage(seen.now.Sub(p.clockTime))
+	case len(observed.shards.unavailable) > 0:
+		p.clock.addOutage(observed.now.Sub(p.clockTime))
 	default:
-		p.clock.addAvailableTime(seen.now.Sub(p.clockTime))
+		p.clock.addAvailableTime(observed.now.Sub(p.clockTime))
 	}
 	if cursor != p.cursor {
 		if p.clock.changePhase(p.cursor.Phase, cursor.Phase); cursor.Round != p.cursor.Round || p.cursor.Phase == protocol.PhaseIdle {
@@ -71,7 +71,7 @@ func (p *planner) advanceClock(state *State, seen *observations) {
 		}
 		p.cursor, p.phaseMemory = cursor, phaseMemory{}
 	}
-	p.clockTime, p.clock.UnixNano = seen.now, majorityTime.UnixNano()
+	p.clockTime, p.clock.UnixNano = observed.now, majorityTime.UnixNano()
 }
 
 // recordClock stores the leader's clock.

@@ -13,7 +13,7 @@ import (
 
 // findCommandWithElections is [findCommand] with a new leader at each of electionSeconds. Each leader commits its clock
 // every second, and its successor starts from a snapshot.
-func findCommandWithElections(s *State, electionSeconds []float64, observe func(seconds float64, seen *observations)) (command, float64) {
+func findCommandWithElections(s *State, electionSeconds []float64, observe func(seconds float64, observed *observations)) (command, float64) {
 	p, startTime := new(planner), time.Now()
 	for age := time.Duration(0); age < 3*time.Hour; age += 50 * time.Millisecond {
 		if len(electionSeconds) > 0 && age.Seconds() >= electionSeconds[0] {
@@ -22,9 +22,9 @@ func findCommandWithElections(s *State, electionSeconds []float64, observe func(
 			requireNoError(wire.Unmarshal(wire.Marshal(&stored), restored))
 			p, s.round.clock, electionSeconds = new(planner), restored.round.clock, electionSeconds[1:]
 		}
-		seen := &observations{now: startTime.Add(age), hasComparedShard: true}
-		observe(age.Seconds(), seen)
-		if next := p.chooseTransition(s, seen).command; next != nil {
+		observed := &observations{now: startTime.Add(age), hasComparedShard: true}
+		observe(age.Seconds(), observed)
+		if next := p.chooseTransition(s, observed).command; next != nil {
 			return next, age.Seconds()
 		}
 		if age%clockCommitInterval == 0 {
@@ -34,8 +34,8 @@ func findCommandWithElections(s *State, electionSeconds []float64, observe func(
 	return nil, isNeverClosed
 }
 
-func observeNineTenths(_ float64, seen *observations) {
-	seen.shards.rosterCount, seen.shards.receiptCount, seen.shards.ticketCount = fleetSize*9/10, fleetSize*9/10, lattice.CommitteeSize
+func observeNineTenths(_ float64, observed *observations) {
+	observed.shards.rosterCount, observed.shards.receiptCount, observed.shards.ticketCount = fleetSize*9/10, fleetSize*9/10, lattice.CommitteeSize
 }
 
 func checkUploadsClose(t *testing.T, next command, actual, expected float64) {
@@ -66,9 +66,9 @@ func TestElectionsDoNotRepeatTheBackoff(t *testing.T) {
 }
 
 func TestElectionsDoNotExtendTheWindow(t *testing.T) {
-	next, seconds := findCommandWithElections(newPhaseState(protocol.PhaseUpload), []float64{100.05, 200.05, 250.05}, func(seconds float64, seen *observations) {
-		observeNineTenths(seconds, seen)
-		seen.shards.pending.chargedCount = fleetSize / 10
+	next, seconds := findCommandWithElections(newPhaseState(protocol.PhaseUpload), []float64{100.05, 200.05, 250.05}, func(seconds float64, observed *observations) {
+		observeNineTenths(seconds, observed)
+		observed.shards.pending.chargedCount = fleetSize / 10
 	})
 	checkUploadsClose(t, next, seconds, 300.1)
 }
@@ -78,9 +78,9 @@ func TestRoundTimeoutExcludesOutages(t *testing.T) {
 	const returnSeconds = 590
 	s := newPhaseState(protocol.PhaseUpload)
 	s.schedule.RoundTimeout = 10 * time.Minute
-	next, seconds := findCommandWithElections(s, []float64{300, 600}, func(seconds float64, seen *observations) {
-		seen.shards.receiptCount = countArrivals(max(seconds-returnSeconds, 0), 60, fleetSize)
-		setOutage(&seen.shards, seconds < returnSeconds)
+	next, seconds := findCommandWithElections(s, []float64{300, 600}, func(seconds float64, observed *observations) {
+		observed.shards.receiptCount = countArrivals(max(seconds-returnSeconds, 0), 60, fleetSize)
+		setOutage(&observed.shards, seconds < returnSeconds)
 	})
 	checkUploadsClose(t, next, seconds, returnSeconds+60)
 }
@@ -115,10 +115,10 @@ func TestNoFaultMovesTheDeadlinesOfTheShareLifetime(t *testing.T) {
 	if deadline := s.computeKeyDeadline(); deadline != s.round.openingUnixNano+int64(lifetime/4*3) {
 		t.Errorf("the key's deadline is %v after the opening, expected three quarters of %v", time.Duration(deadline-s.round.openingUnixNano), lifetime)
 	}
-	next, seconds := findCommandWithElections(s, []float64{150, 174, 186, 192, 195, 197}, func(seconds float64, seen *observations) {
-		seen.shards.receiptCount = fleetSize*3/4 + countArrivals(seconds, 3600, fleetSize/5)
-		seen.shards.pending.chargedCount = fleetSize / 20
-		setOutage(&seen.shards, math.Mod(seconds, 7) < 3)
+	next, seconds := findCommandWithElections(s, []float64{150, 174, 186, 192, 195, 197}, func(seconds float64, observed *observations) {
+		observed.shards.receiptCount = fleetSize*3/4 + countArrivals(seconds, 3600, fleetSize/5)
+		observed.shards.pending.chargedCount = fleetSize / 20
+		setOutage(&observed.shards, math.Mod(seconds, 7) < 3)
 	})
 	checkUploadsClose(t, next, seconds, 200)
 }

@@ -11,14 +11,14 @@ import (
 
 func newSampledFixture(t *testing.T) *clockFixture {
 	f := newClockFixture(t)
-	f.terms.SampleFraction, f.terms.DrawInterval = 0.1, 5*time.Minute
+	f.taskPolicy.SampleFraction, f.taskPolicy.DrawInterval = 0.1, 5*time.Minute
 	f.runAfter(time.Second, pausedWait)
 	return f
 }
 
 func TestSampledRoundOpensOnlyWhileItsSampleIsAwake(t *testing.T) {
 	f := newSampledFixture(t)
-	f.seen.now, f.allowance = f.seen.now.Add(199*time.Second), control.Unlimited
+	f.observed.now, f.remainingRoundCount = f.observed.now.Add(199*time.Second), control.Unlimited
 	f.runAfter(0, "the next round, in 1m40s")
 	f.runAfter(100*time.Second, checkInWait)
 	f.expectVersion(5*time.Minute, 0)
@@ -30,8 +30,8 @@ func TestTaskAfterASampledOneWaitsForTheRefresh(t *testing.T) {
 	f := newSampledFixture(t)
 	publishTask := func(sequence uint32, expected string) {
 		next := protocoltest.NewTask(sequence)
-		next.Policy.SigningUnixNano = f.terms.SigningUnixNano
-		f.pending.task, f.allowance = newTaskChange(next), control.Unlimited
+		next.Policy.SigningUnixNano = f.taskPolicy.SigningUnixNano
+		f.pending.task, f.remainingRoundCount = newTaskChange(next), control.Unlimited
 		f.runAfter(time.Minute, expected)
 	}
 	publishTask(2, "the next round, in 1h0m0s: the meters of a sampled task")

@@ -32,7 +32,7 @@ type Service struct {
 	state          *machine.Watch[*State] // an immutable copy, replaced after every command
 	progress       *machine.Watch[roundProgress]
 	timeline       *machine.Watch[timeline]
-	board          *httpapi.Board
+	board          *httpapi.DirectivePublisher
 	dealTransfers  *semaphore.Weighted
 	dealProposals  *semaphore.Weighted
 	memberRequests requestTable

@@ -83,7 +83,7 @@ func (c *checker) checkNewVersion(previous, state *State) {
 	require(state.bundle.Version > cursor.Round && state.round.phase == protocol.PhaseIdle, "%v follows %v", state.getCursor(), cursor)
 	if cursor.Phase == protocol.PhaseIdle {
 		require(len(state.history) == len(previous.history), "round %v has a summary although it never opened", cursor.Round)
-		if previous.task != nil && previous.task.Digest() != state.task.Digest() {
+		if previous.task != nil && previous.task.ComputeDigest() != state.task.ComputeDigest() {
 			requireNoError(protocol.CheckTaskSuccession(previous.task, state.task))
 			c.coverage["task changes"]++
 		}
@@ -117,7 +117,7 @@ func (c *checker) checkNewPhase(previous, state *State) {
 	r := &state.round
 	switch r.phase {
 	case protocol.PhaseCheckIn:
-		require(previous.allowance > 0 && previous.haltReason == "", "%v opened while training was paused", state.getCursor())
+		require(previous.remainingRoundCount > 0 && previous.haltReason == "", "%v opened while training was paused", state.getCursor())
 	case protocol.PhaseReview:
 		require(len(r.dealings) == lattice.Threshold && r.countMembers(hasAccepted) == 0, "review starts with responses %+v", r.countResponses())
 		for _, deal := range r.listDeals() {

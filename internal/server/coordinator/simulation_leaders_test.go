@@ -98,22 +98,22 @@ func (s *simulation) advanceShards() {
 
 func (s *simulation) newObservations(state *State, observer *leader) *observations {
 	l, round, counts := &s.leaders, s.getShardRound(state.bundle.Version), state.round.countResponses()
-	seen := &observations{
+	observed := &observations{
 		now: l.now, roundAge: l.timeline.getRoundAge(l.now), phaseAge: l.timeline.getPhaseAge(l.now),
 		shards:           shardTotals{rosterCount: round.rosterCount, ticketCount: round.rosterCount, receiptCount: round.receiptCount},
 		members:          memberActivity{requestCount: counts.DealCount + counts.ReviewCount + counts.SignatureCount + counts.ConfirmationCount},
 		hasComparedShard: observer.hasComparedShard,
 	}
 	if round.rosterCount == protocoltest.RosterSize {
-		seen.shards.rosterCount *= observer.rosterScale * state.round.shardCount
+		observed.shards.rosterCount *= observer.rosterScale * state.round.shardCount
 	}
 	if l.isShardDown {
-		seen.shards.unavailable = []string{control.FormatShardGroup(0)}
+		observed.shards.unavailable = []string{control.FormatShardGroup(0)}
 	}
 	if !s.group.IsFaulty { // a replacement or a timeout would hide a committee that is stuck
-		seen.roundAge, observer.clock.TimeoutAge, seen.members.openRequestCount = 0, 0, 1
+		observed.roundAge, observer.clock.TimeoutAge, observed.members.openRequestCount = 0, 0, 1
 	}
-	return seen
+	return observed
 }
 
 // stepDriver acts as the leader or, on a lagging replica's state, as a deposed one.
@@ -191,20 +191,20 @@ func (s simulatedShards) verifyShards(_ context.Context, state *State) error {
 }
 
 // fetch puts all meters on the first shard.
-func (s simulatedShards) fetch(ctx context.Context, state *State, kind fetchKind, seen *observations) {
+func (s simulatedShards) fetch(ctx context.Context, state *State, kind fetchKind, observed *observations) {
 	if err := s.verifyShards(ctx, state); err != nil {
-		seen.obstacle = err.Error()
+		observed.obstacle = err.Error()
 		return
 	}
 	r, round := &state.round, *s.getShardRound(state.bundle.Version)
 	for index := range r.shardCount {
 		switch roster := newRoster(round.rosterCount, r.rangeCount/r.shardCount); kind {
 		case fetchTickets:
-			seen.tickets = append(seen.tickets, (*control.Tickets)(&roster.Tickets))
+			observed.tickets = append(observed.tickets, (*control.Tickets)(&roster.Tickets))
 		case fetchRosters:
-			seen.rosters = append(seen.rosters, roster)
+			observed.rosters = append(observed.rosters, roster)
 		default:
-			seen.sums = append(seen.sums, &control.Sum{ContributorCount: round.receiptCount})
+			observed.sums = append(observed.sums, &control.Sum{ContributorCount: round.receiptCount})
 			s.storeSealedCheckpoint(state, index, round.receiptCount)
 		}
 		round = shardRound{}

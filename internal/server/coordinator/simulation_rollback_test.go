@@ -38,8 +38,8 @@ type diskCopy struct {
 func TestSimulationWithRollbacksAndSkewedClocks(t *testing.T) {
 	machinetest.RunSeeds(t, func(random machinetest.Random, coverage machinetest.Coverage) {
 		s := &rollbackSimulation{clockFixture: newClockFixture(t), random: random, coverage: coverage}
-		s.terms.DrawInterval, s.allowance, s.trueTime = time.Minute, control.Unlimited, s.seen.now
-		s.terms.MaxRound = 1 << 20
+		s.taskPolicy.DrawInterval, s.remainingRoundCount, s.trueTime = time.Minute, control.Unlimited, s.observed.now
+		s.taskPolicy.MaxRound = 1 << 20
 		for _, maxOffset := range []time.Duration{3 * time.Second, 3 * time.Second, 3 * time.Second << random.IntN(13)} {
 			s.clockOffsets = append(s.clockOffsets, time.Duration(random.Int64N(int64(2*maxOffset)))-maxOffset)
 		}
@@ -58,7 +58,7 @@ func TestSimulationWithRollbacksAndSkewedClocks(t *testing.T) {
 
 func (s *rollbackSimulation) electLeader() {
 	s.random.Shuffle(len(s.clockOffsets), func(a, b int) { s.clockOffsets[a], s.clockOffsets[b] = s.clockOffsets[b], s.clockOffsets[a] })
-	s.termStart, s.sampleCount, s.seen.hasComparedShard = s.trueTime, 1+s.random.IntN(2), false
+	s.termStart, s.sampleCount, s.observed.hasComparedShard = s.trueTime, 1+s.random.IntN(2), false
 }
 
 func (s *rollbackSimulation) injectFault() {
@@ -89,8 +89,8 @@ func (s *rollbackSimulation) step() {
 	for _, offset := range s.clockOffsets[1:][:s.sampleCount] {
 		peerOffsets = append(peerOffsets, offset-s.clockOffsets[0])
 	}
-	s.seen.now, s.seen.termStart = s.trueTime.Add(s.clockOffsets[0]), s.termStart.Add(s.clockOffsets[0])
-	s.seen.clock, s.seen.mayHaveForgottenSteps = newClockOfPeers(3, peerOffsets...), s.bundle.Version == s.doubtedVersion
+	s.observed.now, s.observed.termStart = s.trueTime.Add(s.clockOffsets[0]), s.termStart.Add(s.clockOffsets[0])
+	s.observed.clock, s.observed.mayHaveForgottenSteps = newClockOfPeers(3, peerOffsets...), s.bundle.Version == s.doubtedVersion
 
 	previous := *s.State
 	switch draw := s.random.Float64(); {
@@ -105,11 +105,11 @@ func (s *rollbackSimulation) step() {
 	if version := s.bundle.Version; version != previous.bundle.Version {
 		require(version > s.lastVersion, "version %v is published after %v", version, s.lastVersion)
 		medianTime := s.trueTime.Add(slices.Sorted(slices.Values(s.clockOffsets))[1])
-		require(!s.terms.GetRoundTime(version.Number()).After(medianTime), "version %v is ahead of a majority's clocks", version)
+		require(!s.taskPolicy.GetRoundTime(version.Number()).After(medianTime), "version %v is ahead of a majority's clocks", version)
 		s.lastVersion = version
 	}
 	if opened := s.lastOpenedRound; opened != previous.lastOpenedRound {
-		require(getMinDraw(s.terms, opened) > getMinDraw(s.terms, previous.lastOpenedRound), "round %v has a used draw", opened)
+		require(getMinDraw(s.taskPolicy, opened) > getMinDraw(s.taskPolicy, previous.lastOpenedRound), "round %v has a used draw", opened)
 	}
 }
 
@@ -123,11 +123,11 @@ func (s *rollbackSimulation) compareShard() {
 	comparison := s.shard
 	comparison.UploadRounds = slices.DeleteFunc(slices.Clone(comparison.UploadRounds), func(round protocol.RoundID) bool { return round < s.bundle.Version })
 	if !s.isBehind(&comparison) {
-		s.seen.hasComparedShard = true
+		s.observed.hasComparedShard = true
 		return
 	}
 	require(s.doubtedVersion != 0, "%v is behind its shard without a rollback", s.getCursor())
-	loss, err := s.newOwnLoss([]*control.Comparison{&comparison}, s.seen)
+	loss, err := s.newOwnLoss([]*control.Comparison{&comparison}, s.observed)
 	if err != nil {
 		return
 	}
@@ -149,7 +149,7 @@ func (s *rollbackSimulation) compareShard() {
 }
 
 func (s *rollbackSimulation) advanceRound() {
-	next := new(planner).chooseTransition(s.State, &s.seen)
+	next := new(planner).chooseTransition(s.State, &s.observed)
 	switch {
 	case next.command != nil || s.round.phase == protocol.PhaseIdle:
 	case len(s.round.checkpoints) == 0:

@@ -91,7 +91,7 @@ func (s *simulation) runUntil(isDone func(*State) bool) {
 	for stepCount := 0; !isDone(s.group.GetLeaderState()); stepCount++ {
 		if stepCount == maxStepCount {
 			state := s.group.GetLeaderState()
-			panic(fmt.Sprintf("no progress at %v with responses %+v %s", state.getCursor(), state.round.countResponses(), state.findObstacle()))
+			panic(fmt.Sprintf("no progress at %v with responses %+v %s", state.getCursor(), state.round.countResponses(), state.findBlockingReason()))
 		}
 		if s.step(); s.group.GetLeaderState().haltReason != "" {
 			s.group.Propose(&setAllowance{Count: control.Unlimited}, nil, nil)

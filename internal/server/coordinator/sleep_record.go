@@ -86,17 +86,17 @@ func (s *State) carrySleepingMetersInto(next *policy.Policy) {
 }
 
 // chooseInIdlePhase opens the next round, or else stores a later return time of the sleeping meters.
-func (p *planner) chooseInIdlePhase(state *State, seen *observations) transition {
-	addForgottenMeters(state, seen)
-	p.discountSleepingMeters(state, seen)
-	next, shards, stored := chooseOpening(state, seen), &seen.shards, &state.round.sleeping
+func (p *planner) chooseInIdlePhase(state *State, observed *observations) transition {
+	addForgottenMeters(state, observed)
+	p.discountSleepingMeters(state, observed)
+	next, shards, stored := chooseOpening(state, observed), &observed.shards, &state.round.sleeping
 	// The forgotten meters may also be offline, so a round that has its minimum roster does not wait for them.
 	if startsOpening(next.command) && shards.waitingCount < state.task.Policy.MinRosterSize {
-		if delay := max(stored.computeReturnDelay(shards.lastStartTime, seen.now), stored.computeReturnDelay(shards.lastCoordinatorStartTime, seen.now)); delay > 0 {
+		if delay := max(stored.computeReturnDelay(shards.lastStartTime, observed.now), stored.computeReturnDelay(shards.lastCoordinatorStartTime, observed.now)); delay > 0 {
 			next = newWait("idle meters to return, within %v (%d are back, and the round needs %d)", delay.Round(time.Second), shards.waitingCount, state.task.Policy.MinRosterSize)
 		}
 	}
-	nextRound, nextTask := newSleepRecord(seen.now, shards.sleepTime), newSleepRecord(seen.now, shards.nextTaskSleepTime)
+	nextRound, nextTask := newSleepRecord(observed.now, shards.sleepTime), newSleepRecord(observed.now, shards.nextTaskSleepTime)
 	isLater := nextRound.ReturnUnixNano > stored.ReturnUnixNano || nextTask.ReturnUnixNano > state.sleepingForNextTask.ReturnUnixNano
 	if isLater && next.command == nil && !next.needsShardCheck {
 		next.command = &recordReturnTimes{inRound{state.bundle.Version}, nextRound, nextTask}

@@ -41,11 +41,11 @@ func TestOpeningWaitsForRecordedSleepingMeters(t *testing.T) {
 			}
 			s := newState(f.authority.Trust().Key())
 			requireNoError(wire.Unmarshal(wire.Marshal(f.service.getState()), s))
-			if s.allowance = 1; test.hasRoster {
+			if s.remainingRoundCount = 1; test.hasRoster {
 				s.history = []control.RoundSummary{{Round: protocol.NewRoundID(1, 1), RosterCount: fleetSize}}
 			}
 			isOpening := func(uptime time.Duration, waitingCount int) bool {
-				m, seen := &monitor{groups: map[string]*monitoredGroup{}}, &observations{now: now.Add(time.Minute + uptime)}
+				m, observed := &monitor{groups: map[string]*monitoredGroup{}}, &observations{now: now.Add(time.Minute + uptime)}
 				for group, count := range map[string]int{control.CoordinatorGroup: 0, "shard-0": waitingCount} {
 					status := control.ReplicaStatus{IsServing: true, IsLeader: true, UptimeSeconds: (uptime + time.Hour).Seconds(), WaitingCount: count}
 					if group == test.restartedGroup {
@@ -53,8 +53,8 @@ func TestOpeningWaitsForRecordedSleepingMeters(t *testing.T) {
 					}
 					m.groups[group] = newShardMonitor(status).groups["shard-0"]
 				}
-				seen.shards = m.addShards(1, 0, seen.now)
-				return startsOpening(new(planner).chooseTransition(s, seen).command)
+				observed.shards = m.addShards(1, 0, observed.now)
+				return startsOpening(new(planner).chooseTransition(s, observed).command)
 			}
 			if isOpening(time.Minute, 0) == test.isWaiting {
 				t.Errorf("whether the round waits for the meters is %v, expected %v", !test.isWaiting, test.isWaiting)

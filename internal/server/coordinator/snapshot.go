@@ -66,7 +66,7 @@ func (s *State) codeVersion2(c *wire.Codec) {
 func (s *State) codeVersion1(c *wire.Codec) {
 	wire.Uint64(c, &s.revision)
 	s.schedule.Code(c)
-	c.Int(&s.allowance)
+	c.Int(&s.remainingRoundCount)
 	c.Int(&s.failureCount)
 	c.String(&s.haltReason)
 	wire.List(c, &s.coordinator)

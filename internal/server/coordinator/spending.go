@@ -13,18 +13,18 @@ func (s *State) estimateReleasedSpending() (spending control.Spending) {
 	if s.task == nil {
 		return spending
 	}
-	terms := &s.task.Policy
-	if control.MayContinueEpoch(terms) {
-		spending.EarlierRho, spending.HasUnknownTasks = terms.Budget(), true
+	taskPolicy := &s.task.Policy
+	if control.MayContinueEpoch(taskPolicy) {
+		spending.EarlierRho, spending.HasUnknownTasks = taskPolicy.ComputeBudget(), true
 	}
 	for index, summary := range s.history {
-		if summary.Round.Sequence() != terms.Sequence {
+		if summary.Round.Sequence() != taskPolicy.Sequence {
 			continue
 		}
 		if index == 0 && len(s.history) == maxHistoryCount { // any round before the history may have had uploads
 			spending.UploadRoundCount = int(summary.Round.Number()) - 1
 		}
-		if summary.RosterCount >= terms.MinRosterSize || summary.Outcome == control.Unknown {
+		if summary.RosterCount >= taskPolicy.MinRosterSize || summary.Outcome == control.Unknown {
 			spending.UploadRoundCount++
 		}
 	}
@@ -41,7 +41,7 @@ func (s *State) recordRoundSpending(outcome control.Outcome) {
 // recordUnknownSpending accounts for forgotten rounds whose number no shard can bound.
 func (s *State) recordUnknownSpending() {
 	if s.task != nil {
-		s.spending = control.Spending{EarlierRho: max(s.spending.EarlierRho, s.task.Policy.Budget()), UploadRoundCount: s.task.Policy.MaxParticipations, HasUnknownTasks: true}
+		s.spending = control.Spending{EarlierRho: max(s.spending.EarlierRho, s.task.Policy.ComputeBudget()), UploadRoundCount: s.task.Policy.MaxParticipations, HasUnknownTasks: true}
 	}
 }
 
@@ -58,7 +58,7 @@ func (s *State) carrySpendingInto(next *policy.Policy) {
 	}
 	// A cluster without a task cannot tell whether it has been rebuilt.
 	if s.task == nil && control.MayContinueEpoch(next) || s.mayHaveForgottenTaskIn(next.BudgetEpoch) {
-		s.spending.EarlierRho, s.spending.HasUnknownTasks = max(s.spending.EarlierRho, next.Budget()), true
+		s.spending.EarlierRho, s.spending.HasUnknownTasks = max(s.spending.EarlierRho, next.ComputeBudget()), true
 	}
 }
 
@@ -73,7 +73,7 @@ func (s *State) boundBudgetsBefore(next *policy.Policy) float64 {
 	case 0:
 		return s.earlierBudgetRho
 	case next.BudgetEpoch - current.BudgetEpoch: // each of those tasks has started an epoch
-		return next.Budget()
+		return next.ComputeBudget()
 	case 1:
 		return control.FindLargestBudget(current, s.earlierBudgetRho)
 	}

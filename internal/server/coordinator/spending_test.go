@@ -57,7 +57,7 @@ func TestSpendingOfEarlierReleaseFollowsFromItsHistory(t *testing.T) {
 		"rounds before the history": {listRounds(2, 11, maxHistoryCount, rosterSize), 10 + maxHistoryCount},
 	} {
 		s.history, s.hasVersion4Rules = test.history, false
-		expected := control.Spending{EarlierRho: s.task.Policy.Budget(), UploadRoundCount: test.expected, HasUnknownTasks: true}
+		expected := control.Spending{EarlierRho: s.task.Policy.ComputeBudget(), UploadRoundCount: test.expected, HasUnknownTasks: true}
 		if requireNoError(new(adoptVersion4Rules).Apply(s, nil)); s.spending != expected {
 			t.Errorf("%s: the spending is %+v, expected %+v", name, s.spending, expected)
 		}
@@ -71,10 +71,10 @@ func TestForgottenRoundsMayHaveSpentTheWholeBudget(t *testing.T) {
 		requireNoError((&recordLossOfVersions{MinTaskSequence: 3}).Apply(s, nil))
 		next := s.task.Policy
 		next.Sequence, next.BudgetEpoch = 3, nextEpoch
-		if s.spending.EarlierRho != s.task.Policy.Budget() {
+		if s.spending.EarlierRho != s.task.Policy.ComputeBudget() {
 			t.Errorf("the spending is %+v after the loss, expected the whole budget", s.spending)
 		}
-		if s.carrySpendingInto(&next); (s.spending.EarlierRho == s.task.Policy.Budget()) != isSpent {
+		if s.carrySpendingInto(&next); (s.spending.EarlierRho == s.task.Policy.ComputeBudget()) != isSpent {
 			t.Errorf("the spending is %+v in budget epoch %d", s.spending, nextEpoch)
 		}
 	}
@@ -124,7 +124,7 @@ func TestEarlierBudgetIsKnownOnlyWithoutAGapInTheTasks(t *testing.T) {
 	}{{2, 1, 2, 8}, {2, 1, 2, 8}, {3, 1, 4, 8}, {4, 2, 1, 1}, {6, 2, 1, 0}, {7, 2, 1, 0}, {9, 3, 1, 0}, {11, 5, 3, 3}} {
 		next, expected := s.task.Policy, 0.0
 		if next.Epsilon = step.expectedEpsilon; next.Epsilon > 0 {
-			expected = next.Budget()
+			expected = next.ComputeBudget()
 		}
 		next.Sequence, next.BudgetEpoch, next.Epsilon = step.sequence, step.budgetEpoch, step.epsilon
 		if s.carrySpendingInto(&next); s.earlierBudgetRho != expected {

@@ -32,14 +32,14 @@ type State struct {
 	authority identity.PublicKey
 	digest    *stateDigest // derived; see integrity.go
 
-	revision     uint64 // rises with every change that meters or shards can observe
-	schedule     control.Schedule
-	window       control.Window
-	allowance    int
-	failureCount int // consecutive rounds without a result
-	haltReason   string
-	coordinator  []replica.Member
-	shards       [][]replica.Member
+	revision            uint64 // rises with every change that meters or shards can observe
+	schedule            control.Schedule
+	window              control.Window
+	remainingRoundCount int
+	failureCount        int // consecutive rounds without a result
+	haltReason          string
+	coordinator         []replica.Member
+	shards              [][]replica.Member
 
 	task      *policy.Task // nil until an operator sets one
 	optimizer *optimizer.State
@@ -135,7 +135,7 @@ type memberState struct {
 }
 
 func newState(authority identity.PublicKey) *State {
-	return &State{authority: authority, schedule: releasedSchedule, allowance: control.Unlimited}
+	return &State{authority: authority, schedule: releasedSchedule, remainingRoundCount: control.Unlimited}
 }
 
 func (s *State) getCursor() protocol.Cursor {

@@ -13,8 +13,8 @@ import (
 
 func TestWeatherWithoutATaskWaitsForTheTask(t *testing.T) {
 	s := newState(identity.PublicKey{})
-	if s.pending.hasWeather = true; !strings.HasPrefix(s.findObstacle(), "a task") {
-		t.Errorf("the obstacle is %q, expected a task", s.findObstacle())
+	if s.pending.hasWeather = true; !strings.HasPrefix(s.findBlockingReason(), "a task") {
+		t.Errorf("the obstacle is %q, expected a task", s.findBlockingReason())
 	}
 }
 

@@ -19,9 +19,9 @@ func TestUploadsStayOpenForTurns(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newPhaseState(protocol.PhaseUpload)
 			s.schedule.UploadWindow = test.window
-			_, seconds := findCommand(s, 0, func(seconds float64, seen *observations) {
-				if seen.shards.receiptCount = fleetSize - 50; seconds < test.turnSeconds {
-					seen.shards.pendingTurnCount = 1
+			_, seconds := findCommand(s, 0, func(seconds float64, observed *observations) {
+				if observed.shards.receiptCount = fleetSize - 50; seconds < test.turnSeconds {
+					observed.shards.pendingTurnCount = 1
 				}
 			})
 			checkClosingTime(t, seconds, test.expected)

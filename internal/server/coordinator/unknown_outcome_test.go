@@ -14,12 +14,12 @@ func TestRoundWithoutAResultIsUnknownOnlyAfterARestart(t *testing.T) {
 	t.Parallel()
 	for cause, endRound := range map[string]func(*clockFixture){
 		"share_lifetime": func(f *clockFixture) {
-			f.seen.now, f.seen.roundAge = f.seen.now.Add(2*f.terms.ShareLifetime), 2*f.terms.ShareLifetime
-			f.applyTransition(new(planner).chooseTransition(f.State, &f.seen))
+			f.observed.now, f.observed.roundAge = f.observed.now.Add(2*f.taskPolicy.ShareLifetime), 2*f.taskPolicy.ShareLifetime
+			f.applyTransition(new(planner).chooseTransition(f.State, &f.observed))
 		},
 		"it lacks 3 receipted updates": func(f *clockFixture) {
-			f.seen.now = f.seen.now.Add(time.Minute)
-			loss, err := f.prepareShardLoss(f.findShardLoss(0, &control.Comparison{MissingReceiptCount: 3}), &f.seen)
+			f.observed.now = f.observed.now.Add(time.Minute)
+			loss, err := f.prepareShardLoss(f.findShardLoss(0, &control.Comparison{MissingReceiptCount: 3}), &f.observed)
 			requireNoError(err)
 			requireNoError(loss.Apply(f.State, nil))
 			require(len(f.losses.records) == 1 && !f.isUnrecordedReceipt("shard-0", f.history[0].Round), "the losses are %+v, expected one", f.losses.records)
@@ -28,7 +28,7 @@ func TestRoundWithoutAResultIsUnknownOnlyAfterARestart(t *testing.T) {
 		for _, phase := range []protocol.Phase{protocol.PhaseUpload, protocol.PhaseSeal, protocol.PhaseEndorse} {
 			for _, hasRestarted := range []bool{false, true} {
 				f := newClockFixture(t)
-				f.allowance = control.Unlimited
+				f.remainingRoundCount = control.Unlimited
 				f.runAfter(time.Second, checkInWait)
 				if f.round.phase = phase; hasRestarted {
 					f.restartMajority()
@@ -47,7 +47,7 @@ func TestRoundWithoutAResultIsUnknownOnlyAfterARestart(t *testing.T) {
 func TestUnknownOutcomeDoesNotChangeTheCachedResult(t *testing.T) {
 	s, p, now := newPhaseState(protocol.PhaseDecrypt), new(planner), time.Now()
 	p.advanceClock(s, &observations{now: now})
-	p.result = s.newSpoiledFinish(lattice.ErrCanary)
+	p.result = s.newMalformedRoundRefusal(lattice.ErrCanary)
 	for _, expected := range []control.Outcome{control.Unknown, control.Unknown, control.Refused} {
 		next := p.chooseTransition(s, &observations{now: now, mayHaveForgottenSteps: expected == control.Unknown})
 		if summary := next.command.(*finishRound).Summary; summary.Outcome != expected || strings.Count(summary.Reason, "may have been published") > 1 {

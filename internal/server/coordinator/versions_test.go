@@ -11,16 +11,16 @@ import (
 )
 
 // observeNextSecond returns seen at a time that is after the second of the state's version.
-func (s *State) observeNextSecond(seen observations) *observations {
-	if queued := s.pending.task; queued != nil && seen.now.Unix() <= queued.Task.Policy.GetStartTime().Unix() {
-		seen.now = seen.now.Add(time.Second)
+func (s *State) observeNextSecond(observed observations) *observations {
+	if queued := s.pending.task; queued != nil && observed.now.Unix() <= queued.Task.Policy.GetStartTime().Unix() {
+		observed.now = observed.now.Add(time.Second)
 	}
 	if s.task != nil {
-		if next := s.task.Policy.GetRoundTime(s.bundle.Version.Number()).Add(time.Second); next.After(seen.now) {
-			seen.now = next
+		if next := s.task.Policy.GetRoundTime(s.bundle.Version.Number()).Add(time.Second); next.After(observed.now) {
+			observed.now = next
 		}
 	}
-	return &seen
+	return &observed
 }
 
 // prepareOwnLoss returns the record of a loss that the leader finds a minute from now.
@@ -73,7 +73,7 @@ func TestLossOfALaterTaskNeedsANewTask(t *testing.T) {
 	requireNoError(f.applyCommand(&queueWeather{[]byte{1}}))
 	f.runPlanner(&observations{now: time.Now()})
 	f.expectServedTask(0)
-	if obstacle := f.service.getState().findObstacle(); !strings.HasPrefix(obstacle, "a new task") {
+	if obstacle := f.service.getState().findBlockingReason(); !strings.HasPrefix(obstacle, "a new task") {
 		t.Errorf("the obstacle is %q, expected a new task", obstacle)
 	}
 	expectConflict(t, f.queueChange(control.TaskChange{Task: lastTask}), "sign a later task")
@@ -117,7 +117,7 @@ func TestRemedyForAForgottenTaskKeepsItsFlag(t *testing.T) {
 			}
 			f.recordOwnLoss(&control.Comparison{Round: protocol.NewRoundID(2, 1)})
 			expectConflict(t, f.queueChange(change), expected)
-			if obstacle := f.service.getState().findObstacle(); isQueued && !strings.Contains(obstacle, expected) {
+			if obstacle := f.service.getState().findBlockingReason(); isQueued && !strings.Contains(obstacle, expected) {
 				t.Errorf("the obstacle is %q, expected %q", obstacle, expected)
 			}
 		}
@@ -126,7 +126,7 @@ func TestRemedyForAForgottenTaskKeepsItsFlag(t *testing.T) {
 
 // The coordinator cannot tell a first deployment from a rebuild, after which `operator task` needs one of the flags.
 func TestObstacleOfAClusterWithoutATaskCoversARebuild(t *testing.T) {
-	obstacle := newOperatorFixture(t).service.getState().findObstacle()
+	obstacle := newOperatorFixture(t).service.getState().findBlockingReason()
 	if !strings.Contains(obstacle, "--restore") || !strings.Contains(obstacle, "--discard-models") {
 		t.Errorf("the obstacle is %q, expected --restore and --discard-models", obstacle)
 	}

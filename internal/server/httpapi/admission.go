@@ -65,7 +65,7 @@ type Admission struct {
 	refusalSlots *semaphore.Weighted
 	waitingCount atomic.Int64 // for a compute slot
 	requestCount atomic.Uint64
-	board        atomic.Pointer[Board] // nil until one has deferred a meter
+	board        atomic.Pointer[DirectivePublisher] // nil until one has deferred a meter
 }
 
 // NewAdmission returns an admission control for at most maxConnectionCount connections.

@@ -9,7 +9,7 @@ import (
 )
 
 // serveAnnouncement answers once the target is reached or the client's time has passed, or defers the meter.
-func (b *Board) serveAnnouncement(ctx context.Context, call *Call) error {
+func (b *DirectivePublisher) serveAnnouncement(ctx context.Context, call *Call) error {
 	poll := announcementPoll{
 		target:   protocol.Cursor{Round: call.GetRound(), Phase: protocol.Phase(call.GetUint("phase", 8))},
 		idleTime: call.parseDuration(protocol.IdleHeader, time.Second),
@@ -52,7 +52,7 @@ func (b *Board) serveAnnouncement(ctx context.Context, call *Call) error {
 }
 
 // CheckReceipt passes the receipt that request presents, if any, to OnReceipt.
-func (b *Board) CheckReceipt(request *http.Request) error {
+func (b *DirectivePublisher) CheckReceipt(request *http.Request) error {
 	value := request.Header.Get(protocol.ReceiptHeader)
 	if value == "" || b.OnReceipt == nil {
 		return nil
@@ -73,7 +73,7 @@ func writeAnnouncement(call *Call, current *publication) error {
 }
 
 // parkUntil parks call, and queues it as soon as isReady accepts the publication.
-func (b *Board) parkUntil(call *Call, options parkingOptions, isReady func(*publication) bool) error {
+func (b *DirectivePublisher) parkUntil(call *Call, options parkingOptions, isReady func(*publication) bool) error {
 	var parked *parkedRequest
 	onEnd := options.onEnd
 	options.onEnd = func(isClosed bool) {

@@ -40,8 +40,8 @@ func (c *Call) WriteResource(resource Resource) error {
 	return nil
 }
 
-// Board publishes the latest directive to meters.
-type Board struct {
+// DirectivePublisher publishes the latest directive to meters.
+type DirectivePublisher struct {
 	// OnReceipt, unless nil, gets the receipt that a poll presents. Its error answers the poll. Set it before the first request.
 	OnReceipt func(context.Context, *protocol.Receipt) error
 
@@ -64,12 +64,12 @@ type publication struct {
 	phaseStart             time.Time
 	outlook                control.StoredOutlook
 	bundleRequestCount     *atomic.Int64 // of the round
-	isStale                bool          // see [Board.WatchCoordinator]
+	isStale                bool          // see [DirectivePublisher.WatchCoordinator]
 }
 
 // NewBoard returns a board with an empty directive.
-func NewBoard() *Board {
-	return &Board{
+func NewBoard() *DirectivePublisher {
+	return &DirectivePublisher{
 		watch:     machine.NewWatch(&publication{directive: new(control.Directive), phaseStart: time.Now(), bundleRequestCount: new(atomic.Int64)}),
 		downloads: semaphore.NewWeighted(downloadWindowSize),
 		waiting:   newWaitingMeters(),
@@ -81,13 +81,13 @@ func NewBoard() *Board {
 }
 
 // GetDirective returns the published directive and a channel that is closed when it is replaced.
-func (b *Board) GetDirective() (*control.Directive, <-chan struct{}) {
+func (b *DirectivePublisher) GetDirective() (*control.Directive, <-chan struct{}) {
 	current, superseded := b.watch.Get()
 	return current.directive, superseded
 }
 
 // Publish replaces the directive, which must not change afterwards.
-func (b *Board) Publish(directive *control.Directive) {
+func (b *DirectivePublisher) Publish(directive *control.Directive) {
 	b.updatePublication(func(p *publication) {
 		if p.directive.Announcement.Cursor != directive.Announcement.Cursor {
 			p.phaseStart = time.Now()
@@ -101,7 +101,7 @@ func (b *Board) Publish(directive *control.Directive) {
 }
 
 // updatePublication publishes an edited copy of the publication.
-func (b *Board) updatePublication(edit func(*publication)) {
+func (b *DirectivePublisher) updatePublication(edit func(*publication)) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	previous, _ := b.watch.Get()
@@ -117,7 +117,7 @@ func (b *Board) updatePublication(edit func(*publication)) {
 }
 
 // FillStatus adds the counts of the board's meters to status.
-func (b *Board) FillStatus(status *control.ReplicaStatus) {
+func (b *DirectivePublisher) FillStatus(status *control.ReplicaStatus) {
 	current, _ := b.watch.Get()
 	status.BundleRequestCount = int(current.bundleRequestCount.Load())
 	status.DeferredCount += b.waiting.countDeferred(current.directive.Announcement.Phase)
@@ -127,7 +127,7 @@ func (b *Board) FillStatus(status *control.ReplicaStatus) {
 }
 
 // WaitForCursor returns once the published cursor has reached target, or after a short time.
-func (b *Board) WaitForCursor(ctx context.Context, target protocol.Cursor) {
+func (b *DirectivePublisher) WaitForCursor(ctx context.Context, target protocol.Cursor) {
 	b.watch.WaitBriefly(ctx, hasReached(target))
 }
 
@@ -136,7 +136,7 @@ func hasReached(target protocol.Cursor) func(*publication) bool {
 }
 
 // Register adds the routes of every server.
-func (b *Board) Register(route Router) {
+func (b *DirectivePublisher) Register(route Router) {
 	route(protocol.RouteAnnouncement, b.serveAnnouncement)
 	route(protocol.RouteTask, func(ctx context.Context, call *Call) error {
 		return b.serveSince(ctx, call, call.GetRound(), func(p *publication) Resource { return p.task })
@@ -160,7 +160,7 @@ func (b *Board) Register(route Router) {
 }
 
 // countUnchangedBundle counts a meter that needs no download like one that does.
-func (b *Board) countUnchangedBundle(_ context.Context, call *Call) error {
+func (b *DirectivePublisher) countUnchangedBundle(_ context.Context, call *Call) error {
 	version := call.GetRound()
 	if call.Err() != nil {
 		return call.Err()
@@ -172,7 +172,7 @@ func (b *Board) countUnchangedBundle(_ context.Context, call *Call) error {
 }
 
 // serveSince serves a resource of the current round, provided that it is at least minRound.
-func (b *Board) serveSince(ctx context.Context, call *Call, minRound protocol.RoundID, selectResource func(*publication) Resource) error {
+func (b *DirectivePublisher) serveSince(ctx context.Context, call *Call, minRound protocol.RoundID, selectResource func(*publication) Resource) error {
 	if call.Err() != nil {
 		return call.Err()
 	}
@@ -187,7 +187,7 @@ func (b *Board) serveSince(ctx context.Context, call *Call, minRound protocol.Ro
 	return b.serveDownload(ctx, call, selectResource(current))
 }
 
-func (b *Board) serveRoundKey(ctx context.Context, call *Call) error {
+func (b *DirectivePublisher) serveRoundKey(ctx context.Context, call *Call) error {
 	uploading := protocol.Cursor{Round: call.GetRound(), Phase: protocol.PhaseUpload}
 	if call.Err() != nil {
 		return call.Err()

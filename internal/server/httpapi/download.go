@@ -24,7 +24,7 @@ const (
 )
 
 // serveDownload sends resource once the window has room for it.
-func (b *Board) serveDownload(ctx context.Context, call *Call, resource Resource) error {
+func (b *DirectivePublisher) serveDownload(ctx context.Context, call *Call, resource Resource) error {
 	size := int64(min(len(resource.body), downloadWindowSize))
 	if size <= smallResponseSize {
 		return call.WriteResource(resource)

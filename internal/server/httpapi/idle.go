@@ -26,7 +26,7 @@ const (
 )
 
 // ServeOutlook is the handler of [control.RouteOutlook].
-func (b *Board) ServeOutlook(ctx context.Context, call *Call) error {
+func (b *DirectivePublisher) ServeOutlook(ctx context.Context, call *Call) error {
 	var outlook control.Outlook
 	if err := call.ReadMessage(ctx, 64, &outlook); err != nil {
 		return err
@@ -81,7 +81,7 @@ func (a announcementPoll) computeSleepTime(p *publication, isCrowded bool) time.
 
 // holdDuringPause holds the poll for as long as the meter has waited, or until the pause ends or the task file changes. The meter counts as
 // sleeping until it sends a request or disconnects: a router on its path may have dropped so silent a connection.
-func (b *Board) holdDuringPause(call *Call, poll announcementPoll, current *publication) error {
+func (b *DirectivePublisher) holdDuringPause(call *Call, poll announcementPoll, current *publication) error {
 	conn, holdTime := getMeterConn(call.request), min(poll.idleTime, protocol.MaxIdleDelay)
 	call.writer.Header().Set(protocol.WaitHeader, strconv.FormatInt(holdTime.Milliseconds(), 10))
 	call.writer.WriteHeader(http.StatusProcessing)

@@ -11,7 +11,7 @@ import (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// ErrCorruptedBundle is the refusal of a board whose bundle has changed since [Board.Publish].
+// ErrCorruptedBundle is the refusal of a board whose bundle has changed since [DirectivePublisher.Publish].
 var ErrCorruptedBundle = protocol.Errorf(protocol.Unavailable,
 	"the bundle is corrupted in memory; check this machine's memory, and restart the replica, which rebuilds its state from the log")
 
@@ -19,12 +19,12 @@ var ErrCorruptedBundle = protocol.Errorf(protocol.Unavailable,
 func ChecksumBundle(bundle []byte) uint32 { return crc32.Checksum(bundle, castagnoli) }
 
 // CheckBundle returns ErrCorruptedBundle if the published bundle does not match its checksum.
-func (b *Board) CheckBundle() error {
+func (b *DirectivePublisher) CheckBundle() error {
 	current, _ := b.watch.Get()
 	return b.checkBundle(current)
 }
 
-func (b *Board) checkBundle(p *publication) error {
+func (b *DirectivePublisher) checkBundle(p *publication) error {
 	if ChecksumBundle(p.directive.Bundle) == p.bundleChecksum {
 		return nil
 	}
@@ -33,4 +33,4 @@ func (b *Board) checkBundle(p *publication) error {
 }
 
 // WatchCorruption returns a channel that is closed when the board has found a corrupted bundle.
-func (b *Board) WatchCorruption() <-chan struct{} { return b.corrupted }
+func (b *DirectivePublisher) WatchCorruption() <-chan struct{} { return b.corrupted }

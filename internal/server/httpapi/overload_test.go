@@ -25,7 +25,7 @@ var testRound = protocol.NewRoundID(1, 1)
 
 // testServer is a board behind the admission control, on a network in memory.
 type testServer struct {
-	*Board
+	*DirectivePublisher
 	availability                    context.Context
 	stopServing                     context.CancelFunc
 	admission                       *Admission
@@ -51,7 +51,7 @@ func startTestServer(t *testing.T, maxConnectionCount int) *testServer {
 	requireNoError(t, err)
 
 	mux, config, logger := http.NewServeMux(), node.PublicTLS(), slog.New(slog.DiscardHandler)
-	s := &testServer{Board: NewBoard(), admission: NewAdmission(maxConnectionCount), network: nettest.NewNetwork(0), clientTLS: issuer.Trust().ClientTLS()}
+	s := &testServer{DirectivePublisher: NewBoard(), admission: NewAdmission(maxConnectionCount), network: nettest.NewNetwork(0), clientTLS: issuer.Trust().ClientTLS()}
 	s.availability, s.stopServing = context.WithCancel(t.Context())
 	s.route = NewRouter(mux).Require(s.admission.CheckRate).RequireAvailable(s)
 	s.Register(s.route)
@@ -71,7 +71,7 @@ func startTestServer(t *testing.T, maxConnectionCount int) *testServer {
 
 func (s *testServer) WatchAvailability() context.Context { return s.availability }
 
-func (s *testServer) Status() replica.Status { return replica.Status{} }
+func (s *testServer) GetStatus() replica.Status { return replica.Status{} }
 
 func (s *testServer) publishPhase(phase protocol.Phase) {
 	s.Publish(&control.Directive{
@@ -152,7 +152,7 @@ func TestDeferredMetersReturnForTheKey(t *testing.T) {
 		uploading := protocol.Cursor{Round: testRound, Phase: protocol.PhaseUpload}
 		var checkedIn, meters sync.WaitGroup
 		s.route(protocol.RouteCheckIn, func(_ context.Context, call *Call) error {
-			s.ReleaseIfCrowded(call, uploading)
+			s.DeferIfOverloaded(call, uploading)
 			return nil
 		})
 		for range meterCount {

@@ -57,7 +57,7 @@ func TestMeterIsPendingUntilItTimesOut(t *testing.T) {
 			s := startTestServer(t, 100)
 			s.Publish(&control.Directive{Announcement: protocol.Announcement{Cursor: protocol.Cursor{Round: testRound, Phase: protocol.PhaseUpload}}, RoundKey: make([]byte, 20<<10)})
 			s.route(protocol.RouteCheckIn, func(_ context.Context, call *Call) error {
-				s.ReleaseIfCrowded(call, protocol.Cursor{Round: testRound, Phase: protocol.PhaseUpload})
+				s.DeferIfOverloaded(call, protocol.Cursor{Round: testRound, Phase: protocol.PhaseUpload})
 				return nil
 			})
 			s.route(protocol.RouteRecord, func(_ context.Context, call *Call) error { call.MarkCharged(); return nil })

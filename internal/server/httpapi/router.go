@@ -60,7 +60,7 @@ func (r Router) RequireAvailable(node Replica) Router {
 	return func(route protocol.Route, handler Handler) {
 		r(route, func(ctx context.Context, call *Call) error {
 			if call.availability = node.WatchAvailability(); call.availability.Err() != nil {
-				status := node.Status()
+				status := node.GetStatus()
 				return protocol.Errorf(protocol.Unavailable, "the replica is not serving: %s", status.ExplainRefusal())
 			}
 			return handler(ctx, call)
@@ -71,7 +71,7 @@ func (r Router) RequireAvailable(node Replica) Router {
 // Replica is the part of a [replica.Node] that decides whether requests are served.
 type Replica interface {
 	WatchAvailability() context.Context
-	Status() replica.Status
+	GetStatus() replica.Status
 }
 
 // ClassifyError returns the code with which a handler's error is answered.

@@ -14,7 +14,7 @@ var errStaleDirective = protocol.Errorf(protocol.Unavailable,
 	"the coordinator has not polled this replica for %v: it is unavailable, or no longer lists this shard", maxCoordinatorSilence)
 
 // RecordCoordinatorPoll notes that the coordinator still lists this replica.
-func (b *Board) RecordCoordinatorPoll() {
+func (b *DirectivePublisher) RecordCoordinatorPoll() {
 	select {
 	case b.coordinatorPolls <- struct{}{}:
 	default:
@@ -23,7 +23,7 @@ func (b *Board) RecordCoordinatorPoll() {
 
 // WatchCoordinator runs until ctx is done. While the coordinator has been silent for too long, the board refuses the
 // polls that it would hold, so that their meters look for another directory.
-func (b *Board) WatchCoordinator(ctx context.Context) {
+func (b *DirectivePublisher) WatchCoordinator(ctx context.Context) {
 	for {
 		isStale := false
 		select {

@@ -36,7 +36,7 @@ func newWaitingMeters() *waitingMeters {
 
 // scheduleReturn returns the delay of a meter that waits for target, which current has not reached. The shortest
 // delay grows with the age of the phase, so a long phase costs a meter few connections.
-func (b *Board) scheduleReturn(call *Call, current *publication, target protocol.Cursor) time.Duration {
+func (b *DirectivePublisher) scheduleReturn(call *Call, current *publication, target protocol.Cursor) time.Duration {
 	cursor, age := current.directive.Announcement.Cursor, min(time.Since(current.phaseStart), maxPhaseAge)
 	// No phase ends before the meters that were deferred at the listener have had their turn.
 	w, admission := b.waiting, getMeterConn(call.request).admission
@@ -58,16 +58,16 @@ func (b *Board) scheduleReturn(call *Call, current *publication, target protocol
 
 // getUploadBacklogTime returns for how long the meters that wait for the key keep returning, once it exists. They
 // alone keep the server busy, so the connections that it defers meanwhile belong at the end of their queue.
-func (b *Board) getUploadBacklogTime() time.Duration {
+func (b *DirectivePublisher) getUploadBacklogTime() time.Duration {
 	if current, _ := b.watch.Get(); current.directive.Announcement.Phase != protocol.PhaseUpload {
 		return 0
 	}
 	return b.waiting.forKey.GetBacklogTime()
 }
 
-// ReleaseIfCrowded records that a meter has completed a step, and will next wait for target. If the server is
+// DeferIfOverloaded records that a meter has completed a step, and will next wait for target. If the server is
 // crowded, the response gets a return time, which saves the connection on which the meter's poll would be deferred.
-func (b *Board) ReleaseIfCrowded(call *Call, target protocol.Cursor) {
+func (b *DirectivePublisher) DeferIfOverloaded(call *Call, target protocol.Cursor) {
 	conn := getMeterConn(call.request)
 	if conn == nil {
 		return

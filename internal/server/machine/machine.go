@@ -40,7 +40,7 @@ type Log interface {
 	Barrier(ctx context.Context) error
 	RequestSnapshot()
 	AdvanceWatermark()
-	Status() replica.Status
+	GetStatus() replica.Status
 }
 
 // Definition describes a kind of state.

@@ -73,7 +73,7 @@ func newStatus(t *testing.T) *control.Status {
 	if err != nil {
 		t.Fatal(err)
 	}
-	terms, err := policy.Plan(policy.Request{
+	taskPolicy, err := policy.Plan(policy.Request{
 		MinRosterSize: 1000, MaxRosterSize: 2000, EligibleFraction: 1, Recipe: training, Sequence: 1, ReceiptKey: [32]byte{1},
 	})
 	if err != nil {
@@ -85,7 +85,7 @@ func newStatus(t *testing.T) *control.Status {
 	released := control.SlotSummary{Released: true, Size: 812.4, Loss: 0.41}
 	return &control.Status{
 		Round: protocol.NewRoundID(1, 4), Phase: "upload", PhaseSeconds: 12, WaitingFor: "meters to upload (300 of at least 840)",
-		Step: 3, Allowance: control.Unlimited, Policy: &terms, Lease: &control.LeaseStatus{Expiry: time.Now()},
+		Step: 3, Allowance: control.Unlimited, Policy: &taskPolicy, Lease: &control.LeaseStatus{Expiry: time.Now()},
 		Time: time.Now(), Draws: &control.DrawStatus{RemainingCount: 20},
 		RosterCount: 1200, ReceiptCount: 300, Spending: control.Spending{UploadRoundCount: 2},
 		Weather: &control.WeatherStatus{FirstDate: time.Unix(0, 0).UTC(), LastDate: time.Unix(9*86400, 0).UTC(), DayCount: 8, MissingDayCount: 2},
@@ -189,7 +189,7 @@ func TestLostStateAndRemediesAreShown(t *testing.T) {
 
 func TestWeatherAndTheWholeBudgetAreShown(t *testing.T) {
 	f, status := newFixture(t), newStatus(t)
-	status.Spending.EarlierRho = status.Policy.Budget() - status.Policy.ParticipationCost()
+	status.Spending.EarlierRho = status.Policy.ComputeBudget() - status.Policy.ParticipationCost()
 	f.status.Store(status)
 	metrics := f.expectPage(t, "/metrics", http.StatusOK,
 		"blindcohort_weather_coverage 8\n", "blindcohort_weather_end_timestamp_seconds 864000\n", "blindcohort_privacy_uploads_remaining_min 0\n")

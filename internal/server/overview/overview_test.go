@@ -15,13 +15,13 @@ func newIdleStatus(t *testing.T) *control.Status {
 	if err != nil {
 		t.Fatal(err)
 	}
-	terms, err := policy.Plan(policy.Request{
+	taskPolicy, err := policy.Plan(policy.Request{
 		MinRosterSize: 10_000, MaxRosterSize: 20_000, EligibleFraction: 1, Recipe: training, Sequence: 2, ReceiptKey: [32]byte{1}, MaxParticipations: 300,
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &control.Status{Phase: "idle", Step: 1, Allowance: 1, Policy: &terms, Schedule: control.Schedule{RoundInterval: time.Minute}}
+	return &control.Status{Phase: "idle", Step: 1, Allowance: 1, Policy: &taskPolicy, Schedule: control.Schedule{RoundInterval: time.Minute}}
 }
 
 func mustNewReport(t *testing.T, status *control.Status) *Report {

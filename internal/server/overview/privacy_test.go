@@ -33,7 +33,7 @@ func TestPrivacyBoundCountsRoundsThatMayHaveUploads(t *testing.T) {
 
 func TestNewTaskDoesNotPresentSpentBudgetsAsFresh(t *testing.T) {
 	status := newIdleStatus(t)
-	status.Spending.EarlierRho = status.Policy.Budget()
+	status.Spending.EarlierRho = status.Policy.ComputeBudget()
 	report := mustNewReport(t, status)
 	if spent := *report.Privacy.MaxEpochEpsilonSpent; math.Abs(spent-status.Policy.Epsilon) > 0.01 || !strings.Contains(strings.Join(report.Warnings, ""), "--reset-privacy-budget") {
 		t.Errorf("the spent epsilon is %v with warnings %q, expected the whole budget and its remedy", spent, report.Warnings)
@@ -43,7 +43,7 @@ func TestNewTaskDoesNotPresentSpentBudgetsAsFresh(t *testing.T) {
 // An unknown task may have had a larger budget than the current one.
 func TestUnknownTasksLeaveTheEpochWithoutABound(t *testing.T) {
 	status := newIdleStatus(t)
-	status.Spending = control.Spending{EarlierRho: status.Policy.Budget(), HasUnknownTasks: true}
+	status.Spending = control.Spending{EarlierRho: status.Policy.ComputeBudget(), HasUnknownTasks: true}
 	report := mustNewReport(t, status)
 	if text := report.DescribeSpending(); report.Privacy.MaxEpochEpsilonSpent != nil || !strings.Contains(text, "may have spent its whole budget") {
 		t.Errorf("the bound is %+v with the text %q, expected none for the epoch", report.Privacy, text)
@@ -86,10 +86,10 @@ func TestPrivacyBoundFollowsFromTheClockAndNotFromRecords(t *testing.T) {
 		"after an earlier task": {1, time.Minute, 300},
 	} {
 		status := newIdleStatus(t)
-		terms := status.Policy
-		status.EarlierBudgetRho = terms.Budget()
-		terms.BudgetEpoch, terms.MaxRound, terms.DrawInterval, terms.SigningUnixNano = test.budgetEpoch, 1000, time.Hour, time.Now().Add(-test.taskAge).UnixNano()
-		expected := privacy.Epsilon(float64(test.expectedCount)*terms.ParticipationCost(), terms.Delta)
+		taskPolicy := status.Policy
+		status.EarlierBudgetRho = taskPolicy.ComputeBudget()
+		taskPolicy.BudgetEpoch, taskPolicy.MaxRound, taskPolicy.DrawInterval, taskPolicy.SigningUnixNano = test.budgetEpoch, 1000, time.Hour, time.Now().Add(-test.taskAge).UnixNano()
+		expected := privacy.Epsilon(float64(test.expectedCount)*taskPolicy.ParticipationCost(), taskPolicy.Delta)
 		if actual := mustNewReport(t, status).Privacy; math.Abs(*actual.EpsilonBound-expected) > 0.01 || *actual.MaxEpochEpsilonSpent != 0 {
 			t.Errorf("%s: the privacy figures are %+v, expected the bound %v and no recorded spending", name, actual, expected)
 		}
@@ -102,7 +102,7 @@ func TestPrivacyBoundCoversTheBudgetsOfEarlierTasks(t *testing.T) {
 	if report := mustNewReport(t, status); report.Privacy.EpsilonBound != nil || !strings.Contains(report.DescribePrivacyBound(), "does not know") {
 		t.Errorf("the bound is %q, expected none after an unknown task", report.DescribePrivacyBound())
 	}
-	status.EarlierBudgetRho = 4 * status.Policy.Budget()
+	status.EarlierBudgetRho = 4 * status.Policy.ComputeBudget()
 	if actual, expected := *mustNewReport(t, status).Privacy.EpsilonBound, privacy.Epsilon(status.EarlierBudgetRho, status.Policy.Delta); actual != expected {
 		t.Errorf("EpsilonBound is %v, expected the earlier budget of %v", actual, expected)
 	}
@@ -110,7 +110,7 @@ func TestPrivacyBoundCoversTheBudgetsOfEarlierTasks(t *testing.T) {
 
 func TestRaisedBudgetPromisesNoUploadAfterUnknownTasks(t *testing.T) {
 	status := newIdleStatus(t)
-	status.Spending = control.Spending{EarlierRho: status.Policy.Budget() / 2, HasUnknownTasks: true}
+	status.Spending = control.Spending{EarlierRho: status.Policy.ComputeBudget() / 2, HasUnknownTasks: true}
 	if count := mustNewReport(t, status).Privacy.MinRemainingUploadCount; count != 0 {
 		t.Errorf("MinRemainingUploadCount is %d, expected 0", count)
 	}

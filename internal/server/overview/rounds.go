@@ -46,9 +46,9 @@ func FormatRound(status *control.Status, round protocol.RoundID) string {
 			known = summary
 		}
 	}
-	if terms := status.Policy; known.Step == 0 {
-		if terms != nil && terms.Sequence == round.Sequence() && terms.HasClockNumbers() {
-			return fmt.Sprintf("the round of %s in task %d", FormatTime(terms.GetRoundTime(round.Number()).UnixNano()), terms.Sequence)
+	if taskPolicy := status.Policy; known.Step == 0 {
+		if taskPolicy != nil && taskPolicy.Sequence == round.Sequence() && taskPolicy.HasClockNumbers() {
+			return fmt.Sprintf("the round of %s in task %d", FormatTime(taskPolicy.GetRoundTime(round.Number()).UnixNano()), taskPolicy.Sequence)
 		}
 		return fmt.Sprintf("round %v", round)
 	}

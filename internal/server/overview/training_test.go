@@ -47,17 +47,17 @@ func TestTrendSeparatesChangeFromNoise(t *testing.T) {
 // The optimizer decodes totals that consist of noise alone, so the true loss is constant.
 func TestLossMarginMatchesDecodedNoise(t *testing.T) {
 	const trialCount = 400
-	terms, summary := newIdleStatus(t).Policy, newPublishedRound(1, 0)
-	parameters, err := lattice.Derive(terms.LatticeSpec(summary.RosterCount))
+	taskPolicy, summary := newIdleStatus(t).Policy, newPublishedRound(1, 0)
+	parameters, err := lattice.Derive(taskPolicy.LatticeSpec(summary.RosterCount))
 	if err != nil {
 		t.Fatal(err)
 	}
-	random, state := rand.New(rand.NewPCG(1, 2)), optimizer.NewState(terms.Recipe, terms.Seed, nil)
+	random, state := rand.New(rand.NewPCG(1, 2)), optimizer.NewState(taskPolicy.Recipe, taskPolicy.Seed, nil)
 	var sum, squareSum, margin float64
 	for range trialCount {
 		totals := make([]optimizer.Total, 2)
 		for slot, size := range []int{7000, 3000} {
-			totals[slot] = optimizer.Total{Values: make([]int32, terms.Recipe.Dimension()), Count: int64(size * parameters.ClipNorm())}
+			totals[slot] = optimizer.Total{Values: make([]int32, taskPolicy.Recipe.Dimension()), Count: int64(size * parameters.ClipNorm())}
 			for index := range totals[slot].Values {
 				totals[slot].Values[index] = int32(random.NormFloat64() * parameters.NoiseSigma() * math.Sqrt(float64(summary.ReceiptCount)))
 			}

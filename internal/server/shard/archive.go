@@ -173,7 +173,7 @@ func (r *archivedRound) proveInclusion(meterID identity.MeterID) *merkle.Proof {
 		}
 		if protocol.AssignPartition(entry.meterID, r.rangeCount) == rangeIndex {
 			receipt := protocol.Receipt{Round: r.round, MeterID: entry.meterID, CiphertextHash: entry.ciphertextHash}
-			leaves = append(leaves, receipt.Digest())
+			leaves = append(leaves, receipt.ComputeDigest())
 		}
 	}
 	return merkle.NewProof(leaves, leafIndex)

@@ -107,7 +107,7 @@ type verifiedUpload struct {
 	verdict    error // nil if the upload is committed
 }
 
-func (u *verifiedUpload) decide(verdict error) { u.isDecided, u.verdict = true, verdict }
+func (u *verifiedUpload) setVerdict(verdict error) { u.isDecided, u.verdict = true, verdict }
 
 func (u *verifiedUpload) matchesHash() bool {
 	return sha256.Sum256(u.ciphertext) == u.record.CiphertextHash
@@ -129,11 +129,11 @@ func (s *Service) commitUpload(ctx context.Context, current uploadTerms, running
 func (s *Service) commitBatch(ctx context.Context, current uploadTerms, uploads []*verifiedUpload) {
 	for _, upload := range findHeaderMismatches(current.parameters, uploads) {
 		if upload.matchesHash() { // otherwise proposeSum finds it corrupted
-			upload.decide(errHeaderMismatch)
+			upload.setVerdict(errHeaderMismatch)
 		}
 	}
 	for _, upload := range findInvalidCountProofs(current.counts, uploads) {
-		upload.decide(counts.ErrInvalidProof)
+		upload.setVerdict(counts.ErrInvalidProof)
 	}
 	slices.SortFunc(uploads, func(a, b *verifiedUpload) int { return cmp.Compare(a.record.MeterID, b.record.MeterID) })
 	var err error
@@ -156,7 +156,7 @@ func (s *Service) commitBatch(ctx context.Context, current uploadTerms, uploads 
 	}
 	for _, upload := range uploads {
 		if !upload.isDecided {
-			upload.decide(err)
+			upload.setVerdict(err)
 		}
 	}
 }
@@ -168,9 +168,9 @@ func (s *Service) listUndecided(round protocol.RoundID, uploads []*verifiedUploa
 			switch isCommitted, err := state.checkUpload(upload.record.NewReceipt(round)); {
 			case upload.isDecided:
 			case isCommitted || err != nil:
-				upload.decide(err)
+				upload.setVerdict(err)
 			case len(undecided) > 0 && undecided[len(undecided)-1].record.MeterID == upload.record.MeterID:
-				upload.decide(protocol.Errorf(protocol.Overloaded, "meter %d has concurrent uploads", upload.record.MeterID))
+				upload.setVerdict(protocol.Errorf(protocol.Overloaded, "meter %d has concurrent uploads", upload.record.MeterID))
 			default:
 				undecided = append(undecided, upload)
 			}
@@ -198,7 +198,7 @@ func (s *Service) proposeSum(ctx context.Context, current terms, uploads []*veri
 	runSignatureChecks(checks)
 	for index, upload := range uploads {
 		if !checks[index].isValid || !upload.matchesHash() {
-			upload.decide(errCorruptedUpload)
+			upload.setVerdict(errCorruptedUpload)
 			isIntact = false
 		}
 	}

@@ -3,4 +3,4 @@ package shard
 import "blindcohort/internal/server/httpapi"
 
 // GetBoard returns what the replica serves to meters.
-func (s *Service) GetBoard() *httpapi.Board { return s.board }
+func (s *Service) GetBoard() *httpapi.DirectivePublisher { return s.board }

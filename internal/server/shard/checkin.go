@@ -59,7 +59,7 @@ func (s *Service) serveCheckIn(ctx context.Context, call *httpapi.Call) error {
 		return cmp.Or(err, pending.verdict)
 	})
 	if s.recordVerdict(pending.Credential.MeterID, round, err); err == nil {
-		s.board.ReleaseIfCrowded(call, protocol.Cursor{Round: round, Phase: protocol.PhaseUpload})
+		s.board.DeferIfOverloaded(call, protocol.Cursor{Round: round, Phase: protocol.PhaseUpload})
 	}
 	return err
 }

@@ -57,7 +57,7 @@ func (s *State) updateFirstEvidenceRound(previous *protocol.Announcement) {
 	if current.Round.Sequence() == previous.Round.Sequence() && len(current.Directory.Shards) == len(previous.Directory.Shards) {
 		return
 	}
-	if terms := s.getPolicy(); terms == nil || !terms.HasClockNumbers() {
+	if taskPolicy := s.getPolicy(); taskPolicy == nil || !taskPolicy.HasClockNumbers() {
 		return
 	}
 	// A cluster may have forgotten an earlier run of the task, so its receipts count unless a meter may have moved from another shard.
@@ -81,11 +81,11 @@ func (s *State) isRoundLost(round protocol.RoundID, isRoundOpen bool) bool {
 
 // getPolicy returns the policy of the directive, or nil if there is none.
 func (s *State) getPolicy() *policy.Policy {
-	terms := new(policy.Policy)
-	if _, err := wire.UnmarshalPrefix(s.directive.Task, terms); err != nil {
+	taskPolicy := new(policy.Policy)
+	if _, err := wire.UnmarshalPrefix(s.directive.Task, taskPolicy); err != nil {
 		return nil
 	}
-	return terms
+	return taskPolicy
 }
 
 // checkPresentedReceipt returns nil once the shard has the receipt or has recorded its loss, or if it is irrelevant or invalid.
@@ -96,7 +96,7 @@ func (s *Service) checkPresentedReceipt(ctx context.Context, receipt *protocol.R
 		}
 		return state.getPolicy()
 	}
-	if terms := machine.Query(s.machine, getTermsIfMissing); terms == nil || !terms.ReceiptKey.Verify(receipt.Digest(), receipt.Signature) {
+	if taskPolicy := machine.Query(s.machine, getTermsIfMissing); taskPolicy == nil || !taskPolicy.ReceiptKey.Verify(receipt.ComputeDigest(), receipt.Signature) {
 		return nil
 	}
 	// Usually this replica only lags behind the one that issued the receipt, which needs no log entry.

@@ -40,7 +40,7 @@ func (r *uploadRound) expectMissingReceiptRound(expected protocol.RoundID) {
 // signReceipt returns a receipt that the shard has signed and has no record of.
 func (r *uploadRound) signReceipt(round protocol.RoundID) *protocol.Receipt {
 	receipt := &protocol.Receipt{Round: round, MeterID: r.other.id}
-	receipt.Signature = identity.NewSigner([32]byte{1}).Sign(receipt.Digest())
+	receipt.Signature = identity.NewSigner([32]byte{1}).Sign(receipt.ComputeDigest())
 	return receipt
 }
 
@@ -156,7 +156,7 @@ func TestReceiptUnderARotatedKeyProvesALossOnceItsTaskIsPublished(t *testing.T) 
 		signer, task := identity.NewSigner([32]byte{2}), *r.round.Task
 		task.Policy.Sequence, task.Policy.ReceiptKey = 2, signer.PublicKey()
 		receipt := &protocol.Receipt{Round: protocol.NewRoundID(2, 1), MeterID: r.other.id}
-		receipt.Signature = signer.Sign(receipt.Digest())
+		receipt.Signature = signer.Sign(receipt.ComputeDigest())
 		if r.presentReceipt(receipt) {
 			r.t.Error("the receipt proves a loss in the earlier task")
 		}

@@ -11,9 +11,9 @@ import (
 // The three requests between a record and its ciphertext. They change only the attempt table, and the
 // last one also waits for admission: the proof's round trips then hold neither a buffer nor the window.
 
-// hideEndOfRound answers a request for a round that has ended like one for an attempt that has. The code
+// convertClosedError answers a request for a round that has ended like one for an attempt that has. The code
 // Closed would tell the meter that the round lacks its upload, which another replica may have committed.
-func hideEndOfRound(handler httpapi.Handler) httpapi.Handler {
+func convertClosedError(handler httpapi.Handler) httpapi.Handler {
 	return func(ctx context.Context, call *httpapi.Call) error {
 		err := handler(ctx, call)
 		if protocol.GetCode(err) == protocol.Closed {

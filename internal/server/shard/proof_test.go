@@ -112,7 +112,7 @@ func (r *uploadRound) newCheckIn(id identity.MeterID) (*testMeter, protocol.Chec
 		Credential: identity.Credential{MeterID: id, SigningKey: keys.Signer.PublicKey(), VRFKey: keys.VRF.PublicKey(), FirstSequence: 1},
 		Commitment: r.round.HashCommitment(id, parameters.HashHeaders(m.upload.Ciphertext)),
 	}
-	message.Credential.Signature = r.authority.Sign(message.Credential.Digest())
+	message.Credential.Signature = r.authority.Sign(message.Credential.ComputeDigest())
 	message.Signature = m.signer.Sign(r.round.HashCheckIn(message.Commitment))
 	return m, message
 }

@@ -12,12 +12,12 @@ import (
 
 // drawVote returns the vote for a download of range 0 by a meter that has, or has not, drawn that range.
 func (r *uploadRound) drawVote(isVerifier bool) protocol.Vote {
-	terms := &r.round.Task.Policy
+	taskPolicy := &r.round.Task.Policy
 	for id := identity.MeterID(100); ; id++ {
 		keys := identity.NewMeterKeys([32]byte{byte(id), byte(id >> 8)})
-		if (terms.DrawRole(keys.VRF.Evaluate(terms.SortitionInput(r.round.ID.Number()))) == protocol.NewVerifierRole(0)) == isVerifier {
+		if (taskPolicy.DrawRole(keys.VRF.Evaluate(taskPolicy.SortitionInput(r.round.ID.Number()))) == protocol.NewVerifierRole(0)) == isVerifier {
 			credential := identity.Credential{MeterID: id, SigningKey: keys.Signer.PublicKey(), VRFKey: keys.VRF.PublicKey(), Eligible: true, FirstSequence: 1}
-			credential.Signature = r.authority.Sign(credential.Digest())
+			credential.Signature = r.authority.Sign(credential.ComputeDigest())
 			return r.round.NewVote(keys, credential, r.round.HashRangeRequest())
 		}
 	}

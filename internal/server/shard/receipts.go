@@ -95,7 +95,7 @@ func (s *Service) serveReceipt(ctx context.Context, call *httpapi.Call, receipt 
 		return true, protocol.Errorf(protocol.Overloaded, "the upload of meter %d is stored, and its receipt waits for the coordinator and the key holders to store its checkpoint", receipt.MeterID)
 	}
 	s.activity.endUpload(receipt.Round, receipt.MeterID)
-	receipt.Signature = s.receiptSigner.Sign(receipt.Digest())
-	s.board.ReleaseIfCrowded(call, protocol.Cursor{Round: receipt.Round + 1})
+	receipt.Signature = s.receiptSigner.Sign(receipt.ComputeDigest())
+	s.board.DeferIfOverloaded(call, protocol.Cursor{Round: receipt.Round + 1})
 	return true, call.WriteMessage(&protocol.UploadStatus{Receipt: receipt})
 }

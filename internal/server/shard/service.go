@@ -27,7 +27,7 @@ const maxSmallMessageSize = 1024
 type Service struct {
 	machine        *machine.Machine[*State]
 	log            atomic.Pointer[machine.Log]
-	board          *httpapi.Board
+	board          *httpapi.DirectivePublisher
 	logger         *slog.Logger
 	receiptSigner  *identity.Signer
 	attempts       attemptTable
@@ -141,9 +141,9 @@ func (s *Service) Register(routers httpapi.Routers) {
 	})
 	routers.Public(protocol.RouteCheckIn, s.serveCheckIn)
 	routers.Public(protocol.RouteRecord, s.serveRecord)
-	routers.Public(protocol.RouteCommitment, hideEndOfRound(s.serveCommitment))
-	routers.Public(protocol.RouteProjections, hideEndOfRound(s.serveProjections))
-	routers.Public(protocol.RoutePolynomialHash, hideEndOfRound(s.servePolynomialHash))
+	routers.Public(protocol.RouteCommitment, convertClosedError(s.serveCommitment))
+	routers.Public(protocol.RouteProjections, convertClosedError(s.serveProjections))
+	routers.Public(protocol.RoutePolynomialHash, convertClosedError(s.servePolynomialHash))
 	routers.Public(protocol.RouteCiphertext, s.serveCiphertext)
 	routers.Public(protocol.RouteRangeRecords, s.newRangeHandler(protocol.PhaseUpload))
 	routers.Public(protocol.RouteRange, s.newRangeHandler(protocol.PhaseSeal))

@@ -390,12 +390,12 @@ func (s *simulation) checkInclusion(receipt *protocol.Receipt, receipts []*proto
 	rangeCount := s.rangeCount[receipt.Round]
 	for _, other := range receipts {
 		if protocol.AssignPartition(other.MeterID, rangeCount) == protocol.AssignPartition(receipt.MeterID, rangeCount) {
-			leaves = append(leaves, other.Digest())
+			leaves = append(leaves, other.ComputeDigest())
 		}
 	}
 	archived, err := s.group.DrawState().archive.findReceipt(receipt)
 	requireNoError(err)
-	require(archived.proveInclusion(receipt.MeterID).Verify(merkle.ComputeRoot(leaves), receipt.Digest(), len(leaves)),
+	require(archived.proveInclusion(receipt.MeterID).Verify(merkle.ComputeRoot(leaves), receipt.ComputeDigest(), len(leaves)),
 		"the inclusion proof of %+v is invalid", receipt)
 	s.coverage["inclusion proofs"]++
 }

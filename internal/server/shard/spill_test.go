@@ -26,14 +26,14 @@ func TestStolenMetersCannotReserveEveryUploadBuffer(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		terms, err := policy.Plan(policy.Request{
+		taskPolicy, err := policy.Plan(policy.Request{
 			MinRosterSize: test.onlineCount * 8 / 10, MaxRosterSize: test.onlineCount * 12 / 10, EligibleFraction: 1,
 			Recipe: model, Sequence: 1, BudgetEpoch: 1, ReceiptKey: identity.NewSigner([32]byte{2}).PublicKey(),
 		})
 		if err != nil {
 			t.Fatal(err)
 		}
-		parameters, err := lattice.Derive(terms.LatticeSpec(test.onlineCount))
+		parameters, err := lattice.Derive(taskPolicy.LatticeSpec(test.onlineCount))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -46,19 +46,19 @@ func TestStolenMetersCannotReserveEveryUploadBuffer(t *testing.T) {
 			table, cursor := newTransferTable(defaultBufferSize, t.TempDir()), protocol.Cursor{Round: 1, Phase: protocol.PhaseUpload}
 			table.reset(cursor)
 			requestAdmission := func(meterID int) error {
-				_, err := table.admit(t.Context(), cursor, &attempt{record: protocol.Record{MeterID: identity.MeterID(meterID)}}, sizes, terms.StolenKeyBound)
+				_, err := table.admit(t.Context(), cursor, &attempt{record: protocol.Record{MeterID: identity.MeterID(meterID)}}, sizes, taskPolicy.StolenKeyBound)
 				return err
 			}
 			var honestErr error
 			for start := time.Now(); time.Since(start) < uploadWindow; time.Sleep(time.Second) {
-				for meterID := range terms.StolenKeyBound {
+				for meterID := range taskPolicy.StolenKeyBound {
 					_ = requestAdmission(meterID)
 				}
-				if honestErr = requestAdmission(terms.StolenKeyBound); honestErr == nil {
+				if honestErr = requestAdmission(taskPolicy.StolenKeyBound); honestErr == nil {
 					return
 				}
 			}
-			t.Errorf("%+v: with stolen_key_bound %d, an honest meter is refused for %v: %v", test, terms.StolenKeyBound, uploadWindow, honestErr)
+			t.Errorf("%+v: with stolen_key_bound %d, an honest meter is refused for %v: %v", test, taskPolicy.StolenKeyBound, uploadWindow, honestErr)
 		}
 		t.Run(fmt.Sprint(test), func(t *testing.T) { synctest.Test(t, checkAdmission) })
 	}

@@ -55,14 +55,14 @@ func newFixture(t testing.TB) *fixture {
 	failOnError(t, err)
 	trainingRecipe, err := models.NewRecipe(2, 10, 0)
 	failOnError(t, err)
-	terms, err := policy.Plan(policy.Request{
+	taskPolicy, err := policy.Plan(policy.Request{
 		MinRosterSize: 400, MaxRosterSize: 500, EligibleFraction: 1, Recipe: trainingRecipe,
 		ReceiptKey: f.receiptSigner.PublicKey(), Sequence: 1, BudgetEpoch: 1, MaxParticipations: 1,
 	})
 	failOnError(t, err)
-	task, err := issuer.SignPolicy(terms)
+	task, err := issuer.SignPolicy(taskPolicy)
 	failOnError(t, err)
-	f.parameters, err = lattice.Derive(terms.LatticeSpec(fixtureMeterCount))
+	f.parameters, err = lattice.Derive(taskPolicy.LatticeSpec(fixtureMeterCount))
 	failOnError(t, err)
 
 	f.result = &history.Result{
@@ -145,7 +145,7 @@ func (f *fixture) addContributor(id identity.MeterID) {
 	f.addRecord(id, history.Record{Contribution: contribution})
 	receipt := f.addUpload(id, "first")
 	f.addRecord(id, history.Record{Outcome: &history.Outcome{Receipt: wire.Marshal(receipt)}})
-	f.leaves = append(f.leaves, receipt.Digest())
+	f.leaves = append(f.leaves, receipt.ComputeDigest())
 }
 
 // addUpload adds a record that is answered with a receipt. Equal names give equal uploads.
@@ -153,7 +153,7 @@ func (f *fixture) addUpload(id identity.MeterID, name string) *protocol.Receipt 
 	hash := wire.Hash(name, &id)
 	record := protocol.Record{MeterID: id, HeaderHash: pedersen.Digest(hash), CiphertextHash: hash}
 	receipt := record.NewReceipt(fixtureRound)
-	receipt.Signature = f.receiptSigner.Sign(receipt.Digest())
+	receipt.Signature = f.receiptSigner.Sign(receipt.ComputeDigest())
 	f.addExchange(id, protocol.RouteRecord, []any{fixtureRound}, wire.Marshal(&record), wire.Marshal(&protocol.UploadStatus{Receipt: receipt}))
 	return receipt
 }

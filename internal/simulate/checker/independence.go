@@ -153,7 +153,7 @@ func scorePair(first, second []*session) map[hypothesis]*[featureCount]int {
 func listFundedSessions(r *run, m *meter) []*session {
 	contributionCount := 0
 	for index, s := range m.sessions {
-		if terms := r.roundsByID[s.roundID].policy; terms != nil && contributionCount >= terms.CountTrainingUploads() {
+		if taskPolicy := r.roundsByID[s.roundID].policy; taskPolicy != nil && contributionCount >= taskPolicy.CountTrainingUploads() {
 			return m.sessions[:index]
 		}
 		if s.contribution != nil {

@@ -47,10 +47,10 @@ func checkBudget(r *run, meterID identity.MeterID, events []event, finding *Find
 		}
 		lastRoundID = e.roundID
 		if current := r.roundsByID[e.roundID]; current != nil && current.policy != nil {
-			terms := current.policy
-			spentRho[terms.BudgetEpoch] += 2 / (terms.NoiseMultiplier * terms.NoiseMultiplier)
-			if epsilon := computeEpsilon(spentRho[terms.BudgetEpoch], terms.Delta); epsilon > terms.Epsilon*(1+epsilonTolerance) {
-				finding.addViolation("meter %d reached epsilon %.4f in round %v, above the budget of %g", meterID, epsilon, e.roundID, terms.Epsilon)
+			taskPolicy := current.policy
+			spentRho[taskPolicy.BudgetEpoch] += 2 / (taskPolicy.NoiseMultiplier * taskPolicy.NoiseMultiplier)
+			if epsilon := computeEpsilon(spentRho[taskPolicy.BudgetEpoch], taskPolicy.Delta); epsilon > taskPolicy.Epsilon*(1+epsilonTolerance) {
+				finding.addViolation("meter %d reached epsilon %.4f in round %v, above the budget of %g", meterID, epsilon, e.roundID, taskPolicy.Epsilon)
 			}
 		}
 	}

@@ -67,7 +67,7 @@ func checkReceipt(r *round, meterID identity.MeterID, isIssued bool, finding *Fi
 		finding.addViolation("meter %d has a receipt for an invalid upload (%s)", meterID, s.contribution.Dishonesty)
 	case receipt.Round != r.id || receipt.MeterID != meterID || receipt.CiphertextHash != s.record.CiphertextHash:
 		finding.addViolation("the receipt of meter %d is not for its upload of this round", meterID)
-	case r.policy != nil && !r.policy.ReceiptKey.Verify(receipt.Digest(), receipt.Signature):
+	case r.policy != nil && !r.policy.ReceiptKey.Verify(receipt.ComputeDigest(), receipt.Signature):
 		finding.addViolation("the receipt of meter %d has an invalid signature", meterID)
 	case s.hasOutcome && s.heldReceipt == nil && !s.isDiskReplaced && !r.lacksReceipts():
 		finding.addViolation("meter %d was issued a receipt, but holds none after the round", meterID)
@@ -84,7 +84,7 @@ func checkInclusion(r *round, finding *Finding) {
 	leaves := map[int][]wire.Digest{}
 	for _, meterID := range slices.Sorted(maps.Keys(r.receipts)) {
 		rangeIndex := protocol.AssignPartition(meterID, rangeCount)
-		leaves[rangeIndex] = append(leaves[rangeIndex], r.receipts[meterID].Digest())
+		leaves[rangeIndex] = append(leaves[rangeIndex], r.receipts[meterID].ComputeDigest())
 	}
 	roots := map[int]wire.Digest{}
 	for _, sent := range r.attestations {

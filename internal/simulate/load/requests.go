@@ -200,9 +200,9 @@ func (r *round) estimateTransferSize(request *client.Request) int {
 // learnCertificate keeps the digest that records are signed for, from the first whole round key.
 func (r *round) learnCertificate(response client.Response) {
 	var key protocol.RoundKey
-	if terms := r.protocolRound.Load(); terms != nil && r.certificateDigest.Load() == nil &&
+	if roundParameters := r.protocolRound.Load(); roundParameters != nil && r.certificateDigest.Load() == nil &&
 		response.Status == http.StatusOK && wire.Unmarshal(response.Body, &key) == nil {
-		if r.certificateDigest.CompareAndSwap(nil, new(terms.HashCertificate(&key.Certificate))) && r.badDealers.certified != nil {
+		if r.certificateDigest.CompareAndSwap(nil, new(roundParameters.HashCertificate(&key.Certificate))) && r.badDealers.certified != nil {
 			close(r.badDealers.certified)
 		}
 	}

@@ -104,8 +104,8 @@ func (r *round) open(id protocol.RoundID) {
 	r.id = id
 	r.bundleCount.Store(0)
 	if prefetched := r.protocolRound.Load(); prefetched != nil {
-		terms, _ := protocol.NewRound(id, prefetched.Task, prefetched.Authority) // nil makes the next bundle set it
-		r.protocolRound.Store(terms)
+		roundParameters, _ := protocol.NewRound(id, prefetched.Task, prefetched.Authority) // nil makes the next bundle set it
+		r.protocolRound.Store(roundParameters)
 	}
 	r.startCPU = readClock(unix.CLOCK_PROCESS_CPUTIME_ID)
 	r.openTime = time.Now().Add(-r.plan.Elapsed)
@@ -197,7 +197,7 @@ func (r *round) addPlaintext(plaintext *plaintext) {
 
 // checkBundleContent reports a violation if another meter got other content under the same version.
 func (r *round) checkBundleContent(id identity.MeterID, bundle *protocol.Bundle) {
-	digest := bundle.Digest()
+	digest := bundle.ComputeDigest()
 	r.resultMutex.Lock()
 	previous, isKnown := r.result.BundleDigests[bundle.Version]
 	r.result.BundleDigests[bundle.Version] = digest

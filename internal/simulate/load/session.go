@@ -249,8 +249,8 @@ func (s *session) checkBundle(task *policy.Task, bundle *protocol.Bundle) {
 	}
 	h.lastVersion, h.mayRefetch = max(h.lastVersion, bundle.Version), false
 	if r.protocolRound.Load() == nil {
-		if terms, err := protocol.NewRound(r.id, task, r.authority.Trust().Key()); err == nil {
-			r.protocolRound.Store(terms)
+		if roundParameters, err := protocol.NewRound(r.id, task, r.authority.Trust().Key()); err == nil {
+			r.protocolRound.Store(roundParameters)
 		}
 	}
 }

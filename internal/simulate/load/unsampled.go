@@ -34,12 +34,12 @@ func (r *round) runRefreshes(ctx context.Context) {
 
 // runLaterSamples wakes the sample of each further draw whose interval starts during the round.
 func (r *round) runLaterSamples(ctx context.Context) {
-	terms := &r.plan.Policy
-	for draw := r.plan.Draw + 1; ctxtime.SleepUntil(ctx, terms.GetDrawTime(draw).Add(-terms.DrawInterval/2)) == nil; draw++ {
-		for index := range int(r.countUnsampled() * terms.SampleFraction) {
+	taskPolicy := &r.plan.Policy
+	for draw := r.plan.Draw + 1; ctxtime.SleepUntil(ctx, taskPolicy.GetDrawTime(draw).Add(-taskPolicy.DrawInterval/2)) == nil; draw++ {
+		for index := range int(r.countUnsampled() * taskPolicy.SampleFraction) {
 			r.running.Go(func() {
-				if ctxtime.SleepUntil(ctx, terms.GetDrawTime(draw).Add(-meter.DrawWakeLead(terms))) == nil {
-					r.contactServers(ctx, r.directory.Shards[index%len(r.directory.Shards)], terms.GetDrawTime(draw+1))
+				if ctxtime.SleepUntil(ctx, taskPolicy.GetDrawTime(draw).Add(-meter.DrawWakeLead(taskPolicy))) == nil {
+					r.contactServers(ctx, r.directory.Shards[index%len(r.directory.Shards)], taskPolicy.GetDrawTime(draw+1))
 				}
 			})
 		}

@@ -192,7 +192,7 @@ func (s *session) startSideUpload(ctx context.Context, purpose history.Purpose, 
 			} {
 				response, _ := replica.Try(ctx, request)
 				if receipt := parseReceipt(response); receipt != nil &&
-					(receipt.Digest() != record.NewReceipt(sent.round).Digest() || sent.round == s.round.id && record.CiphertextHash != validHash) {
+					(receipt.ComputeDigest() != record.NewReceipt(sent.round).ComputeDigest() || sent.round == s.round.id && record.CiphertextHash != validHash) {
 					s.round.addViolation(s.home.ID, "sent a %s upload, which got a receipt for ciphertext %v in round %v", purpose, receipt.CiphertextHash, receipt.Round)
 				}
 			}

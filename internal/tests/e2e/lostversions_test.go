@@ -162,9 +162,9 @@ func TestRemedyNamesTheGivenTaskFileUnlessItSignsAnother(t *testing.T) {
 	t.Parallel()
 	s := newOperatorShell(t, clustertest.Options{})
 	rebuildAfterSecondTask(s)
-	terms := s.SignTask(3).Policy
-	terms.SigningUnixNano += int64(time.Hour)
-	future, err := s.Authority.SignPolicy(terms)
+	taskPolicy := s.SignTask(3).Policy
+	taskPolicy.SigningUnixNano += int64(time.Hour)
+	future, err := s.Authority.SignPolicy(taskPolicy)
 	s.Check(err)
 	for _, expected := range []string{"task 3 is from the future", "authority task POLICY_FILE"} {
 		s.expectFailure("operator task "+s.writeFile(wire.Marshal(future)), expected)

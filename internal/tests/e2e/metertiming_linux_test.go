@@ -43,8 +43,8 @@ func startProbingServer(t *testing.T, cluster *clustertest.Cluster, onRequest fu
 		if strings.Contains(request.URL.Path, "announcement") {
 			round++
 			message = &protocol.Announcement{
-				Cursor: protocol.Cursor{Round: round, Phase: protocol.PhaseIdle}, TaskDigest: task.Digest(),
-				BundleDigest: (&protocol.Bundle{Version: round, Step: 1, Models: models}).Digest(),
+				Cursor: protocol.Cursor{Round: round, Phase: protocol.PhaseIdle}, TaskDigest: task.ComputeDigest(),
+				BundleDigest: (&protocol.Bundle{Version: round, Step: 1, Models: models}).ComputeDigest(),
 				Directory:    protocol.Directory{Coordinator: addresses, Shards: [][]string{addresses}},
 			}
 		} else if strings.Contains(request.URL.Path, "bundle") {

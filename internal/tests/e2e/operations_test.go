@@ -165,10 +165,10 @@ func (s operatorShell) checkReceiptVerification(receipt protocol.Receipt) {
 	// A breached server can sign a receipt, but cannot add it to the endorsed set.
 	node, err := identity.LoadNode(s.Layout.Groups[1][0].CertificateFile, s.Trust)
 	s.Check(err)
-	receipt.Signature = node.ReceiptSigner().Sign(receipt.Digest())
+	receipt.Signature = node.ReceiptSigner().Sign(receipt.ComputeDigest())
 	s.expectFailure(formatCommand(), "servers signed it", "inclusion is not proved", "ended without this upload")
 	receipt.Round = s.getReport().Round
-	receipt.Signature = node.ReceiptSigner().Sign(receipt.Digest())
+	receipt.Signature = node.ReceiptSigner().Sign(receipt.ComputeDigest())
 	s.expectFailure(formatCommand(), "has not ended")
 	s.expectFailure("receipt verify "+s.writeFile([]byte("meter 17")), "not a receipt file")
 }
@@ -252,7 +252,7 @@ func TestRestoreIntoEmptyCluster(t *testing.T) {
 	}
 }
 
-func TestOperatorSteersRounds(t *testing.T) {
+func TestOperatorControlsRounds(t *testing.T) {
 	t.Parallel()
 	s := newOperatorShell(t, clustertest.Options{})
 	ctx := s.NewContext()

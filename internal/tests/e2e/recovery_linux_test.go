@@ -199,7 +199,7 @@ func TestRecoveryFromBreach(t *testing.T) {
 
 	verify := "receipt verify --trust " + filepath.Join(r.directory, "old-trust.pem") + " "
 	forged := *home.Result.Receipt
-	forged.Signature = stolenServer.ReceiptSigner().Sign(forged.Digest())
+	forged.Signature = stolenServer.ReceiptSigner().Sign(forged.ComputeDigest())
 	r.expectSuccess(verify+r.writeFile(protocol.MarshalReceiptFile(&firstReceipt)), "it is among the 400")
 	r.expectSuccess(verify+r.writeFile(protocol.MarshalReceiptFile(home.Result.Receipt)), "it is among the 400")
 	r.expectFailure(verify+r.writeFile(protocol.MarshalReceiptFile(&forged)), "signature is invalid")

@@ -46,7 +46,7 @@ type Child struct {
 }
 
 // StartChild runs t's top-level test in a new process. The child has no automatic garbage collection,
-// so a buffer that it has dropped without clearing it stays in its memory. secret.Do is in effect in
+// so a buffer that it has dropped without clearing it stays in its memory. secret.RunWithErasure is in effect in
 // it. It has no preemption by signals, which would copy the registers of the test's own code to memory.
 func StartChild(t *testing.T, directory string, environment ...string) *Child {
 	t.Helper()

@@ -86,7 +86,7 @@ func (*log) Barrier(context.Context) error { return nil }
 func (*log) RequestSnapshot()  {}
 func (*log) AdvanceWatermark() {}
 
-func (*log) Status() replica.Status { return replica.Status{Serving: true} }
+func (*log) GetStatus() replica.Status { return replica.Status{Serving: true} }
 
 // NewGroup returns a shard that has no directive yet.
 func NewGroup(t testing.TB, authority identity.PublicKey, receiptSigner *identity.Signer) *Group {

@@ -1,0 +1,87 @@
+package adversarial
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"blindcohort/internal/meter"
+	"blindcohort/internal/meter/store"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/client"
+)
+
+// Each upload phase closes 7 s after the meter's first request to closingRoute, which is too short to measure a rate.
+func TestMeterThatIsLateInShortRoundsStaysOut(t *testing.T) {
+	t.Parallel()
+	skipIfShort(t)
+	first := getRecording(t).attested
+	var second *snapshot
+	first.resume(t, func(s *script) {
+		s.openRound(&s.task, s.round.ID.Number()+1)
+		s.bundle.Step++
+		s.collectCheckIns()
+		s.collectDeals()
+		s.certifyKey()
+		second = s.takeSnapshot()
+	})
+	for name, test := range map[string]struct {
+		closingRoute          protocol.Route
+		restarts, isAbandoned bool
+		pause                 time.Duration // before the third round
+		expectsCheckIn        bool
+	}{
+		"slow ciphertext":        {closingRoute: protocol.RouteCiphertext},
+		"slow record":            {closingRoute: protocol.RouteRecord},
+		"slow round key":         {closingRoute: protocol.RouteRoundKey},
+		"restart in every round": {closingRoute: protocol.RouteCiphertext, restarts: true},
+		"a day later":            {closingRoute: protocol.RouteCiphertext, pause: 24 * time.Hour, expectsCheckIn: true},
+		"abandoned round":        {closingRoute: protocol.RouteCiphertext, restarts: true, isAbandoned: true, expectsCheckIn: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			first.resume(t, func(s *script) {
+				victim := s.findTargetMeter()
+				config, isClosed := s.newConfig(victim), false
+				config.Store, s.opensUploadAtOnce = new(store.Memory), true
+				config.Network.Intercept = func(ctx context.Context, request *client.Request, send client.Sender) (client.Response, error) {
+					if request.Route == test.closingRoute && !isClosed {
+						time.Sleep(7 * time.Second)
+						isClosed = true
+					}
+					if isClosed && (request.Route == protocol.RouteRecord || request.Route == protocol.RouteCiphertext) {
+						return client.Response{Status: int(protocol.Closed)}, nil
+					}
+					return s.serve(ctx, request, send)
+				}
+				var booted *meter.Meter
+				runRound := func() meter.Outcome {
+					if booted == nil || test.restarts {
+						var err error
+						booted, err = meter.New(config)
+						requireNoError(s.t, err)
+					}
+					s.announcement.Phase, s.progress, s.transcript, isClosed = protocol.PhaseCheckIn, protocol.Progress{}, newTranscript(), false
+					ctx, cancel := context.WithTimeout(s.t.Context(), time.Minute)
+					defer cancel()
+					result, _ := booted.Participate(ctx) // a role ends with the timeout, and the third round has no valid key
+					return result.Outcome
+				}
+				for _, round := range []*snapshot{first, second} {
+					s.responses = round.responses
+					if outcome := runRound(); outcome != meter.OutcomeNotReceived {
+						s.t.Fatalf("outcome of round %v is %q, expected %q", round.round.ID, outcome, meter.OutcomeNotReceived)
+					}
+				}
+				time.Sleep(test.pause)
+				s.openRoundAt(0, second.round.ID.Number()+1)
+				if s.bundle.Step = second.bundle.Step; !test.isAbandoned {
+					s.bundle.Step++
+				}
+				outcome := runRound()
+				if _, hasCheckedIn := s.checkIns[victim]; hasCheckedIn != test.expectsCheckIn || (outcome == meter.OutcomeSlowLink) == test.expectsCheckIn {
+					s.t.Errorf("the third round has outcome %q and a check-in: %v, expected a check-in: %v", outcome, hasCheckedIn, test.expectsCheckIn)
+				}
+			})
+		})
+	}
+}
