@@ -197,7 +197,7 @@ func printPlanReport(output io.Writer, report *sizing.Report, policyPath string)
 			p.SampleFraction, report.RoundSize, report.OnlineCount, p.SampledKeyBound)
 	}
 	printRow("last round", "%d of %d %s meters still have budget", report.LastRosterSize, report.RoundSize, roundMeters)
-	printRow("pace", "%s, for %.3g days from signing", p.DescribePace(), p.GetEndTime().Sub(p.GetStartTime()).Hours()/24)
+	printRow("pace", "%s, for %.5g days from signing", p.DescribePace(), p.GetEndTime().Sub(p.GetStartTime()).Hours()/24)
 	if pace := report.Pace; pace != nil {
 		printRow("schedule", "%.3g rounds a day complete the training in %d days; keep the lease valid for that long", pace.RoundsPerDay, pace.DayCount)
 		printRow("budgets end", "at that pace on day %d for a home that is always online, and on day %d for an average one", pace.FirstBudgetEndDay, pace.MeanBudgetEndDay)

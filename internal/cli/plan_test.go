@@ -32,6 +32,7 @@ func TestPlanLastsForItsDays(t *testing.T) {
 	s := newOfflineSession(t)
 	s.expectSuccess(referencePlanCommand+"--days 365", "one per 3h0m0s, for 365 days", "0.658 rounds a day", "day 49 for a home that is always online, and on day 365 for")
 	s.expectSuccess(referencePlanCommand+"--days 2", "one per 3m0s, for 2 days", "120 rounds a day")
+	s.expectSuccess("plan --fleet-size 600 --online-count 600 --slot-count 1 --profile-years 3", "for 1098 days")
 }
 
 func TestPlanAcceptsTheParameterCountThatItStates(t *testing.T) {
