@@ -66,14 +66,15 @@ func printGroups(output io.Writer, groups []profiles.Description) error {
 		}
 		return fmt.Sprintf("%+.2f", *kWh)
 	}
-	table := newTable(output, "GROUP\tHOMES\tKWH/DAY\tHOURS 0 TO 23\tPEAK\tCOLDER\tWARMER\tSUNSHINE\tSUNDAY")
+	table := newTable(output, "GROUP\tHOMES\tKWH/DAY\tHOURS 0 TO 23\tPEAK\tNOISE\tCOLDER\tWARMER\tSUNSHINE\tSUNDAY")
 	for _, g := range groups {
 		peakKW := slices.Max(g.Shape[:])
-		fmt.Fprintf(table, "%d\t%d\t%.1f\t%s\t%.2f kW at %02d:00\t%s\t%s\t%s\t%s\n", g.Group, g.HomeCount, g.DailyKWh, formatSparkline(g.Shape[:]),
-			peakKW, slices.Index(g.Shape[:], peakKW), formatResponse(g.Heating), formatResponse(g.Cooling), formatResponse(g.Sunshine), formatResponse(g.Sunday))
+		fmt.Fprintf(table, "%d\t%d\t%.1f\t%s\t%.2f kW at %02d:00\t± %.2f kW\t%s\t%s\t%s\t%s\n", g.Group, g.HomeCount, g.DailyKWh, formatSparkline(g.Shape[:]),
+			peakKW, slices.Index(g.Shape[:], peakKW), g.NoiseSD, formatResponse(g.Heating), formatResponse(g.Cooling), formatResponse(g.Sunshine), formatResponse(g.Sunday))
 	}
 	err := table.Flush()
-	fmt.Fprintln(output, "\nThe last four columns are changes of one home's kWh per day: per °C colder below 15 °C, per °C warmer above 18 °C,\n"+
+	fmt.Fprintln(output, "\nNOISE is one standard deviation of the privacy noise on each hour. Differences below twice that may be noise.\n"+
+		"The last four columns are changes of one home's kWh per day: per °C colder below 15 °C, per °C warmer above 18 °C,\n"+
 		"per kWh/m² of sunshine, and on a Sunday. A minus sign among the hours marks net export.")
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -102,6 +103,33 @@ func TestProfileRecoversAKnownHome(t *testing.T) {
 		requireNoError(t, err)
 		expectNear(t, "the demand at noon", demands[0].Expected[12], 1000*float64(home.Day(dayIndex)[12]), 5)
 	}
+}
+
+func TestDescriptionStatesTheNoiseOfItsShape(t *testing.T) {
+	const noiseSigma, trialCount = 1, 20
+	f, random := newFixture(t), rand.New(rand.NewPCG(1, 2))
+	home := f.newHeatedHome(365)
+	for index := range home.KWh {
+		home.KWh[index] += float32(index%hourCount%5) / 10 // a shape in every frequency band, which shrinkage keeps
+	}
+	exact, round := f.addRound(home).DescribeGroups()[0], &f.record.Rounds[0]
+	slot := &round.Slots[1]
+	exactMean := slices.Clone(slot.Mean)
+	round.NoiseSigma = noiseSigma
+	var noised Description
+	var squaredError float64
+	for range trialCount {
+		for index, value := range exactMean {
+			slot.Mean[index] = value + float32(random.NormFloat64()*noiseSigma/slot.Size)
+		}
+		estimate, err := NewEstimate(&f.record)
+		requireNoError(t, err)
+		noised = estimate.DescribeGroups()[0]
+		for hour, kWh := range noised.Shape {
+			squaredError += (kWh - exact.Shape[hour]) * (kWh - exact.Shape[hour])
+		}
+	}
+	expectNear(t, "the ratio of the error to NoiseSD", math.Sqrt(squaredError/trialCount/hourCount)/noised.NoiseSD, 1, 0.15)
 }
 
 func TestQualityIsThatOfTheLatestForecasts(t *testing.T) {
