@@ -1,0 +1,41 @@
+# Following the manual: upgrade, demand and a learner
+
+## Problem
+
+Nobody had followed the pages on demand, learners and initial models, or the upgrade from 7ec67bb, with real meter processes.
+A model that had written none of the code did so with 981d998. No person at a utility has tried it.
+
+## Setup
+
+Six servers and 600 meter processes shared four cores of a busy machine, so the rounds' times mostly measure that. The meters had a `--training-time` of 12 s,
+and of 45 s with the Python learner. They read ten generated files of 374 days, with a known load: 0.4 kW, 0.6 kW more from 17:00 to 21:00, and
+0.04 kW per °C below 15. The policies were `plan --fleet-size 600 --online-count 600 --slot-count 1`. Each step ran once.
+
+## Results
+
+| Step | Time | Result |
+|---|---|---|
+| A round of 7ec67bb | 68 s | 600 receipts |
+| Upgrade of the servers, until `operator wait` returns | 1.1 s | The exported model has identical bytes, also under the new task |
+| Upgrade of the meters | 16 s | All credentials and old receipts have identical bytes, and every spent epsilon stays 0.627 |
+| The next round | 60 s | 600 receipts. Two meters' old and new receipts verify |
+| `operator measure` | 64 s | 600 uploads. Every spent epsilon is then 1.103, as `status` says |
+| `check-learner`, and two rounds of the Python example | 0.2 s; 90 and 83 s | 600 receipts each. The weights move from 0 to 0.037 |
+| `train` on ten homes, and `--initial-models` | 1.4 s | Meters forecast with the new models. A one-slot backup seeds eight slots |
+| `predict` | 0.1 s | The same values as the meter's `forecast.csv` |
+| The quick start | About 72 s | As documented |
+
+Every other command took under 0.5 s, or 2 s while the meters started. Not tried: systemd, separate machines, a measurement of several groups, the old policy file under the new release, and a round from initial models.
+
+## What went wrong
+
+| Observation | Change |
+|---|---|
+| The pilot's profile was noise: `forecast` gave -820 to 2,321 kWh where the truth was 542 or 902. `groups` reported a peak at 23:00 and 4.3 kWh less on Sundays, without any error figure | `groups` prints the noise, here 0.99 kW. The manual says that a group needs thousands of homes |
+| With a training time of 45 s, the first committee was replaced as silent. That cost 57 s and a draw, and no budget | The manual names `--check-in-minimum`. With 60 s, the next round needed no replacement |
+| A pilot's `max_round` of 128 made the changelog ask for a new plan, whose recipe restarted the schedule | The changelog says so |
+| `predict` with only the latest weather file gave 1.006 kWh for the meter's 0.921 | The manual asks for all published days |
+| `plan --profile-years 3` printed "1.1e+03 days" | It prints 1098 |
+| `status` still asked to upgrade meters after the last was upgraded | The manual says that it counts the last two hours |
+| `meter status` lists a measurement round as the next training step | Open |
+| Directly after `operator wait` had succeeded, `status` showed one replica as catching up | Open. It served a moment later |
