@@ -14,7 +14,7 @@ func TestReleasedLogsAndSnapshots(t *testing.T) {
 			Directory:  "coordinator",
 			Definition: newDefinition(release.LoadTrust(t).Key()),
 			Describe:   func(state *State) any { return state },
-			Renames:    []string{".Review.", ".", "key.Votes", "key.Confirmations", "Key.Votes", "Key.Confirmations"},
+			Renames:    []string{".Review.", ".", "key.Votes", "key.Confirmations", "Key.Votes", "Key.Confirmations", "allowance", "remainingRoundCount"},
 		}.Check(t)
 	})
 }
