@@ -63,7 +63,7 @@ A new file in this directory needs a row here. `internal/tests/documentation` ch
 | [Batch sums](batch-sums.md) | Log sums instead of ciphertexts | 65 s of server CPU time instead of 137 |
 | [A lost majority](lost-majority.md) | Record the loss, and refuse the round | A round was published with 500 of 600 receipted updates |
 | [Receipts and checkpoints](receipt-after-checkpoint.md) | A receipt waits for the coordinator's checkpoint | The checkpoint had only 87 of 100 receipts at a power cut |
-| [Checkpoints on key holders](checkpoints-on-key-holders.md) | A receipt also waits for 41 key holders | A loss shows within 1 s, and a wait of 60 to 150 s goes |
+| [Checkpoints on key holders](checkpoints-on-key-holders.md) | A receipt also waits for 60 key holders | A loss shows within 1 s, and a wait of 60 to 150 s goes |
 | [Versions](clock-numbering-on-servers.md) | Number them by a majority's clocks | No version is reused, and rosters wait 0 s instead of 60 to 150 |
 | [Foreign disks](foreign-history.md) | Random history IDs on disks and in messages | A foreign follower let the leader issue receipts with one copy |
 | [Cold starts](recorded-cold-starts.md) | Every member stores a random ID | Waiting for every longer log blocked 3 of 300 tolerated schedules |

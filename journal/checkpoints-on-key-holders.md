@@ -31,3 +31,9 @@ A poll still carries the last receipt, because only that reveals a round that al
 ## Cost
 
 No receipt is issued while 60 key holders are unreachable; the uploads are stored, and their receipts follow. `committee_loss.toml` and `committee_outage.toml` pass unchanged.
+
+## From 41 to 60 acknowledgments
+
+The first choice was wrong. The promise check showed that one stolen or restored member among the 41 lets a double rollback omit receipted updates, while every other promise
+tolerates 19. A round needs 60 live members for its endorsement anyway, so the larger quorum stops no round that could finish. Receipts now wait for the 60th fastest member, and pause
+while 41 are unreachable. `TestReceiptsWaitUntilNoQuorumLacksTheirCheckpoint` counts the stolen members, and fails with 41. The effect on three servers has not been timed.

@@ -9,8 +9,8 @@ import (
 )
 
 // CheckpointQuorum is the number of key holders that store a checkpoint's ID before its receipts are issued. Every
-// quorum of endorsers includes one of them.
-const CheckpointQuorum = lattice.CommitteeSize - policy.Quorum + 1
+// quorum of endorsers includes more of them than can be stolen.
+const CheckpointQuorum = lattice.CommitteeSize - policy.Quorum + lattice.Threshold
 
 // CheckpointInterval is the least time between two IDs that a key holder stores. It limits its writes to flash storage.
 const CheckpointInterval = 200 * time.Millisecond

@@ -52,7 +52,8 @@ func (f *relayFixture) expectReceiptCount(expected int) {
 func TestReceiptsWaitUntilNoQuorumLacksTheirCheckpoint(t *testing.T) {
 	f := newUploadFixture(t)
 	first, second := f.addUpload(0), f.addUpload(1)
-	blockingCount := lattice.CommitteeSize - policy.Quorum + 1
+	const stolenCount = lattice.Threshold - 1 // these may endorse despite their acknowledgments
+	blockingCount := lattice.CommitteeSize - policy.Quorum + 1 + stolenCount
 	f.presentID(second, 1, blockingCount)
 	f.expectReceiptCount(0)
 	f.presentID(protocol.CheckpointID{Sequence: second.Sequence}, 0, 1)
