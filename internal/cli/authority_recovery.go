@@ -23,11 +23,11 @@ func newSaveTaskCommand(connection *operatorConnection) *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	outputPath := command.Flags().StringP("output", "o", "cluster-task.bin", "the task file to create")
-	command.RunE = connection.withSession(func(ctx context.Context, session *operator.Session, command *cobra.Command, _ []string) error {
+	command.RunE = connection.withClient(func(ctx context.Context, client *operator.Client, command *cobra.Command, _ []string) error {
 		if err := newFileFormat.Check(*outputPath); err != nil {
 			return err
 		}
-		task, err := session.GetNewestTask(ctx)
+		task, err := client.GetNewestTask(ctx)
 		if err != nil {
 			return err
 		}

@@ -23,8 +23,8 @@ func setBackupAction(command *cobra.Command, content string, action func(*contro
 		}
 		return action(backup)
 	}
-	readCluster := connection.withSession(func(ctx context.Context, session *operator.Session, _ *cobra.Command, _ []string) error {
-		return runAction(session.GetBackup(ctx))
+	readCluster := connection.withClient(func(ctx context.Context, client *operator.Client, _ *cobra.Command, _ []string) error {
+		return runAction(client.GetBackup(ctx))
 	})
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if *backupPath != "" {

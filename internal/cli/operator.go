@@ -51,8 +51,8 @@ func newPauseCommand(connection *operatorConnection) *cobra.Command {
 		Use:   "pause",
 		Short: "Let the open round finish, and open no further one",
 		Args:  cobra.NoArgs,
-		RunE: connection.withSession(func(ctx context.Context, session *operator.Session, command *cobra.Command, _ []string) error {
-			err := session.CallCoordinator(ctx, func(coordinator control.Group) error { return coordinator.AllowRounds(ctx, 0) })
+		RunE: connection.withClient(func(ctx context.Context, client *operator.Client, command *cobra.Command, _ []string) error {
+			err := client.CallCoordinator(ctx, func(coordinator control.Group) error { return coordinator.AllowRounds(ctx, 0) })
 			return program.PrintIfDone(command, err, "Training is paused. An open round still finishes.")
 		}),
 	}
@@ -65,15 +65,15 @@ func newResumeCommand(connection *operatorConnection) *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	roundCount := command.Flags().Int("rounds", 0, "pause again after this many further rounds (default: never)")
-	command.RunE = connection.withSession(func(ctx context.Context, session *operator.Session, command *cobra.Command, _ []string) error {
-		allowance, message := control.Unlimited, "Training is resumed."
+	command.RunE = connection.withClient(func(ctx context.Context, client *operator.Client, command *cobra.Command, _ []string) error {
+		remainingRoundCount, message := control.Unlimited, "Training is resumed."
 		if command.Flags().Changed("rounds") {
 			if *roundCount < 1 || *roundCount >= control.Unlimited {
 				return fmt.Errorf("--rounds is %d, expected 1 to %d", *roundCount, control.Unlimited-1)
 			}
-			allowance, message = *roundCount, fmt.Sprintf("Training is resumed. Rounds until it pauses again: %d.", *roundCount)
+			remainingRoundCount, message = *roundCount, fmt.Sprintf("Training is resumed. Rounds until it pauses again: %d.", *roundCount)
 		}
-		err := session.CallCoordinator(ctx, func(coordinator control.Group) error { return coordinator.AllowRounds(ctx, allowance) })
+		err := client.CallCoordinator(ctx, func(coordinator control.Group) error { return coordinator.AllowRounds(ctx, remainingRoundCount) })
 		return program.PrintIfDone(command, err, "%s", message)
 	})
 	return command
@@ -86,8 +86,8 @@ func newAbandonCommand(connection *operatorConnection) *cobra.Command {
 		Long: `End the open round without a result. The models stay as they are, and meters that have uploaded
 do not get their privacy budget back. Unless training is paused, the next round follows.`,
 		Args: cobra.NoArgs,
-		RunE: connection.withSession(func(ctx context.Context, session *operator.Session, command *cobra.Command, _ []string) error {
-			round, err := session.AbandonRound(ctx)
+		RunE: connection.withClient(func(ctx context.Context, client *operator.Client, command *cobra.Command, _ []string) error {
+			round, err := client.AbandonRound(ctx)
 			return program.PrintIfDone(command, err, "The round is abandoned: %s.", round)
 		}),
 	}
@@ -122,7 +122,7 @@ resumes training or clears a halt.`,
 	command.Flags().Func("window", "rounds open only in these local `hours`, such as 01:00-05:00, or \"always\"", window.ParseHours)
 	command.Flags().StringVar(&window.Values.TimeZone, "time-zone", "", "the IANA time `zone` of the window, such as Europe/Berlin")
 	command.Flags().IntVar(&window.Values.RoundsPerDay, "rounds-per-day", 0, "the most rounds that open in one window, or else from midnight; 0 removes the limit")
-	command.RunE = connection.withSession(func(ctx context.Context, session *operator.Session, command *cobra.Command, _ []string) error {
+	command.RunE = connection.withClient(func(ctx context.Context, client *operator.Client, command *cobra.Command, _ []string) error {
 		for _, field := range fields {
 			if command.Flags().Changed(field.flagName) {
 				change.FieldMask |= 1 << slices.Index(schedule.ListFields(), field.value)
@@ -132,16 +132,16 @@ resumes training or clears a halt.`,
 			if err := window.Validate(); err != nil {
 				return err
 			}
-			if err := session.CallCoordinator(ctx, func(coordinator control.Group) error { return coordinator.ChangeWindow(ctx, &window) }); err != nil {
+			if err := client.CallCoordinator(ctx, func(coordinator control.Group) error { return coordinator.ChangeWindow(ctx, &window) }); err != nil {
 				return err
 			}
 		}
 		if change.FieldMask != 0 {
-			if err := session.CallCoordinator(ctx, func(coordinator control.Group) error { return coordinator.ChangeSchedule(ctx, &change) }); err != nil {
+			if err := client.CallCoordinator(ctx, func(coordinator control.Group) error { return coordinator.ChangeSchedule(ctx, &change) }); err != nil {
 				return err
 			}
 		}
-		report, err := session.GetReport(ctx)
+		report, err := client.GetReport(ctx)
 		if err != nil {
 			return fmt.Errorf("read the schedule: %w", err)
 		}

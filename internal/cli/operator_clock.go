@@ -14,10 +14,10 @@ import (
 )
 
 // printClockWarnings follows the commit of task. It prints nothing if the coordinator does not answer at once.
-func printClockWarnings(ctx context.Context, session *operator.Session, command *cobra.Command, task *policy.Task) {
+func printClockWarnings(ctx context.Context, client *operator.Client, command *cobra.Command, task *policy.Task) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	if report, err := session.GetReport(ctx); err == nil {
+	if report, err := client.GetReport(ctx); err == nil {
 		for _, warning := range listTaskClockWarnings(report.Status, &task.Policy) {
 			fmt.Fprintf(controlFilter{command.ErrOrStderr()}, "Warning: %s.\n", warning)
 		}

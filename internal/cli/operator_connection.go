@@ -85,20 +85,20 @@ func (c *operatorConnection) newContext(command *cobra.Command) (context.Context
 }
 
 // operatorAction is the work of a command that talks to a cluster. ctx ends at the command's timeout.
-type operatorAction func(ctx context.Context, session *operator.Session, command *cobra.Command, arguments []string) error
+type operatorAction func(ctx context.Context, client *operator.Client, command *cobra.Command, arguments []string) error
 
-// withSession returns a command function that connects and runs action.
-func (c *operatorConnection) withSession(action operatorAction) func(*cobra.Command, []string) error {
+// withClient returns a command function that connects and runs action.
+func (c *operatorConnection) withClient(action operatorAction) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, arguments []string) error {
 		if err := c.resolveSettings(); err != nil {
 			return err
 		}
-		session, err := operator.Connect(c.settings)
+		client, err := operator.Connect(c.settings)
 		if err == nil {
-			defer session.Close()
+			defer client.Close()
 			ctx, cancel := c.newContext(command)
 			defer cancel()
-			err = action(ctx, session, command, arguments)
+			err = action(ctx, client, command, arguments)
 		}
 		if err == nil {
 			return nil

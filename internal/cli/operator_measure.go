@@ -40,26 +40,26 @@ and continue if this command ends. "operator pause" stops them, and this command
 	flags.Float64Var(&parameters.MeanLoadKW, "mean-load", profiles.DefaultMeanLoadKW, "the approximate mean load per home, in `kW`")
 	flags.IntVar(&parameters.DayCount, "day-count", profiles.DefaultDayCount, "the number of days that homes fit")
 	flags.Var((*dateValue)(&parameters.LastDay), "last-day", "the last of those days (default: yesterday, or the published weather's last day if that is earlier)")
-	command.RunE = connection.withSession(func(ctx context.Context, session *operator.Session, command *cobra.Command, _ []string) error {
-		if err := session.StartMeasurement(ctx, parameters, *roundCount); err != nil {
+	command.RunE = connection.withClient(func(ctx context.Context, client *operator.Client, command *cobra.Command, _ []string) error {
+		if err := client.StartMeasurement(ctx, parameters, *roundCount); err != nil {
 			return err
 		}
-		if err := followMeasurement(command, connection, session); err != nil {
+		if err := followMeasurement(command, connection, client); err != nil {
 			return err
 		}
 		ctx, cancel := connection.newContext(command)
 		defer cancel()
-		return finishMeasurement(ctx, command, session)
+		return finishMeasurement(ctx, command, client)
 	})
 	return command
 }
 
 // followMeasurement prints the progress until no further round is due. --timeout limits only an outage of the coordinator.
-func followMeasurement(command *cobra.Command, connection *operatorConnection, session *operator.Session) error {
+func followMeasurement(command *cobra.Command, connection *operatorConnection, client *operator.Client) error {
 	var printedRound protocol.RoundID
 	for logTime, isFirst := time.Now(), true; ; isFirst = false {
 		ctx, cancel := connection.newContext(command)
-		report, err := session.GetReport(ctx)
+		report, err := client.GetReport(ctx)
 		if cancel(); err != nil {
 			return fmt.Errorf("%w; the measurement continues without this command", err)
 		}
@@ -105,8 +105,8 @@ func describeMeasurementRound(summary *control.RoundSummary) string {
 	return fmt.Sprintf("A measurement round has released %d of %d slots, from %d uploads.", releasedCount, len(summary.Slots), summary.ReceiptCount)
 }
 
-func finishMeasurement(ctx context.Context, command *cobra.Command, session *operator.Session) error {
-	backup, err := session.GetBackup(ctx)
+func finishMeasurement(ctx context.Context, command *cobra.Command, client *operator.Client) error {
+	backup, err := client.GetBackup(ctx)
 	if err != nil {
 		return err
 	}
@@ -119,7 +119,7 @@ func finishMeasurement(ctx context.Context, command *cobra.Command, session *ope
 	}
 	fmt.Fprintf(command.OutOrStdout(), "%s\nThese homes can upload again from %s. Save the results with \"operator backup\", and read them with "+
 		"\"groups\", \"quality\" and \"forecast\".\n", measured.DescribeSource(), measured.Record.GetStartTime().Add(measurement.MinInterval).Format(time.DateOnly))
-	return session.PublishPlots(ctx, measured)
+	return client.PublishPlots(ctx, measured)
 }
 
 // dateValue is a flag in the form 2026-01-31. Its zero value means that it is not set.

@@ -27,7 +27,7 @@ round on. Shards are added in the order of their names: shard-0, shard-1, ... Wi
 register every shard in the --cluster directory. Repeating the command is harmless.`,
 	}
 	mayReplace := command.Flags().Bool("replace", false, "let a new group take the place of a shard that has lost a majority of its disks")
-	command.RunE = connection.withSession(func(ctx context.Context, session *operator.Session, command *cobra.Command, arguments []string) error {
+	command.RunE = connection.withClient(func(ctx context.Context, client *operator.Client, command *cobra.Command, arguments []string) error {
 		shards := connection.settings.ShardAddresses
 		if len(arguments) > 0 {
 			shards = [][]string{arguments}
@@ -35,7 +35,7 @@ register every shard in the --cluster directory. Repeating the command is harmle
 			return errors.New("give a peer address of the shard, or --cluster")
 		}
 		for _, addresses := range shards {
-			name, err := session.AddShard(ctx, addresses, *mayReplace)
+			name, err := client.AddShard(ctx, addresses, *mayReplace)
 			if err != nil {
 				return err
 			}
@@ -62,7 +62,7 @@ meters may be asleep that know no other.`,
 		Example: "  blindcohort operator replace-replica 2 cluster/shard-0/4/server.toml --cluster cluster",
 		Args:    cobra.ExactArgs(2),
 		PreRun:  func(*cobra.Command, []string) { connection.defaultTimeout = catchUpTimeout },
-		RunE: connection.withSession(func(ctx context.Context, session *operator.Session, command *cobra.Command, arguments []string) error {
+		RunE: connection.withClient(func(ctx context.Context, client *operator.Client, command *cobra.Command, arguments []string) error {
 			oldID, err := strconv.ParseUint(arguments[0], 10, 64)
 			if err != nil {
 				return fmt.Errorf("OLD_ID is %q, expected a replica's number from `blindcohort status`", arguments[0])
@@ -73,7 +73,7 @@ meters may be asleep that know no other.`,
 			}
 			replacement := replica.Member(config.GetSelf())
 			fmt.Fprintf(command.ErrOrStderr(), "Waiting for replica %d of %s at %s to catch up.\n", config.ID, config.Group, replacement.PeerAddress)
-			err = session.ReplaceReplica(ctx, config.Group, oldID, replacement, func() {
+			err = client.ReplaceReplica(ctx, config.Group, oldID, replacement, func() {
 				fmt.Fprintln(command.ErrOrStderr(), "The group has accepted the replacement.")
 			})
 			return program.PrintIfDone(command, err, "Replica %d has replaced replica %d of %s.", config.ID, oldID, config.Group)
@@ -89,8 +89,8 @@ func newWaitCommand(connection *operatorConnection) *cobra.Command {
 The default --timeout is 10m.`,
 		Args:   cobra.NoArgs,
 		PreRun: func(*cobra.Command, []string) { connection.defaultTimeout = catchUpTimeout },
-		RunE: connection.withSession(func(ctx context.Context, session *operator.Session, command *cobra.Command, _ []string) error {
-			return program.PrintIfDone(command, session.WaitUntilHealthy(ctx), "Every replica is serving.")
+		RunE: connection.withClient(func(ctx context.Context, client *operator.Client, command *cobra.Command, _ []string) error {
+			return program.PrintIfDone(command, client.WaitUntilHealthy(ctx), "Every replica is serving.")
 		}),
 	}
 }

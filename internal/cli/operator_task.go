@@ -44,11 +44,11 @@ Without a leader, a revocation therefore needs --force-keyring.`,
 			connection.defaultTimeout = 10 * time.Minute
 		}
 	}
-	command.RunE = connection.withSession(func(ctx context.Context, session *operator.Session, command *cobra.Command, arguments []string) error {
+	command.RunE = connection.withClient(func(ctx context.Context, client *operator.Client, command *cobra.Command, arguments []string) error {
 		if command.Flags().Changed("restore") && *backupPath == "" {
 			return errors.New("--restore is empty, expected a backup file")
 		}
-		task, err := policy.LoadTask(arguments[0], session.Trust.Key())
+		task, err := policy.LoadTask(arguments[0], client.Trust.Key())
 		if err != nil {
 			return err
 		}
@@ -59,22 +59,22 @@ Without a leader, a revocation therefore needs --force-keyring.`,
 		case command.Flags().Changed("initial-models"):
 			err = operator.LoadInitialModels(change, *modelsPath)
 		case command.Flags().Changed("initial-weights"):
-			err = session.LoadInitialWeights(ctx, change, *weightsPath)
+			err = client.LoadInitialWeights(ctx, change, *weightsPath)
 		case models.IsForecaster(task.Policy.Recipe.Name):
 			change.InitialWeights, err = models.DrawInitialWeights(task.Policy.Recipe.Model, task.Policy.Seed)
 		}
 		if err != nil {
 			return err
 		}
-		err = session.PublishTask(ctx, change, *forceKeyring, func(subject string, problem error) {
+		err = client.PublishTask(ctx, change, *forceKeyring, func(subject string, problem error) {
 			command.PrintErrf("Warning: %s: %v.\n", subject, problem)
 		})
 		if err == nil {
-			if err := session.RecordPublication(task); err != nil {
+			if err := client.RecordPublication(task); err != nil {
 				command.PrintErrf("Warning: the task is not recorded, so this command may not notice a rebuilt cluster: %v.\n", err)
 			}
 			command.PrintErr(overview.CompleteCommands(formatLeaseWarning(task), formatConnectionFlags(command.Flags()), connection.clusterDirectory))
-			printClockWarnings(ctx, session, command, task)
+			printClockWarnings(ctx, client, command, task)
 		}
 		return program.PrintIfDone(command, err, "%s\nThe task takes effect as soon as no round is open.", describeSignedTask(task))
 	})
@@ -88,8 +88,8 @@ func newBackupCommand(connection *operatorConnection) *cobra.Command {
 		Long: `Save the models and the optimizer's state: everything that training has paid privacy budget for.
 FILE may be an older backup from which the models descend. Restore it with "operator task --restore".`,
 		Args: cobra.ExactArgs(1),
-		RunE: connection.withSession(func(ctx context.Context, session *operator.Session, command *cobra.Command, arguments []string) error {
-			backup, err := session.GetBackup(ctx)
+		RunE: connection.withClient(func(ctx context.Context, client *operator.Client, command *cobra.Command, arguments []string) error {
+			backup, err := client.GetBackup(ctx)
 			if err != nil {
 				return err
 			}

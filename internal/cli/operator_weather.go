@@ -27,7 +27,7 @@ ones by date, so a daily job needs to send only the forecast. The last 400 days 
 	var zone *time.Location
 	metercli.AddTimeZoneFlag(command, &zone, "the homes' IANA time `zone`, such as Europe/Berlin; required if timestamps are in UTC or have an offset")
 	isReplacement := command.Flags().Bool("replace", false, "delete the published days that FILE does not have")
-	command.RunE = connection.withSession(func(ctx context.Context, session *operator.Session, command *cobra.Command, arguments []string) error {
+	command.RunE = connection.withClient(func(ctx context.Context, client *operator.Client, command *cobra.Command, arguments []string) error {
 		series, err := weather.LoadWithoutReadings(arguments[0], zone)
 		if err != nil {
 			return err
@@ -40,7 +40,7 @@ ones by date, so a daily job needs to send only the forecast. The last 400 days 
 		if *isReplacement {
 			sendWeather, effect = control.Group.SetWeather, "replaces"
 		}
-		err = session.CallCoordinator(ctx, func(coordinator control.Group) error { return sendWeather(coordinator, ctx, encoded) })
+		err = client.CallCoordinator(ctx, func(coordinator control.Group) error { return sendWeather(coordinator, ctx, encoded) })
 		return program.PrintIfDone(command, err, "The weather of %s %s the published weather as soon as no round is open.",
 			overview.DescribeWeatherDays(control.NewWeatherStatus(encoded)), effect)
 	})

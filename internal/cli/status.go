@@ -45,12 +45,12 @@ privacy spent. If the coordinator has no leader, show what each replica says and
 	connection := addConnectionFlags(command.Flags(), 5*time.Second)
 	isJSON := command.Flags().Bool("json", false, "print JSON")
 	historyCount := command.Flags().Uint8("history", 5, "the `number` of finished rounds to show")
-	command.RunE = connection.withSession(func(ctx context.Context, session *operator.Session, command *cobra.Command, _ []string) error {
+	command.RunE = connection.withClient(func(ctx context.Context, client *operator.Client, command *cobra.Command, _ []string) error {
 		output := command.OutOrStdout()
 		completeCommands := func(text string) string {
 			return overview.CompleteCommands(text, formatConnectionFlags(command.Flags()), connection.clusterDirectory)
 		}
-		report, err := session.GetReport(ctx)
+		report, err := client.GetReport(ctx)
 		hasLeaderAnswered := err == nil
 		if hasLeaderAnswered && len(report.History) > 0 {
 			if connection.timeout == 0 {
@@ -58,7 +58,7 @@ privacy spent. If the coordinator has no leader, show what each replica says and
 				ctx, cancel = context.WithTimeout(command.Context(), historyTimeout)
 				defer cancel()
 			}
-			report, err = session.GetFullReport(ctx)
+			report, err = client.GetFullReport(ctx)
 		}
 		if protocol.IsFinal(err) || errors.Is(err, context.Canceled) {
 			return err
@@ -75,7 +75,7 @@ privacy spent. If the coordinator has no leader, show what each replica says and
 
 		ctx, cancel := context.WithTimeout(command.Context(), probeTimeout)
 		defer cancel()
-		outage := statusOutage{"no_leader", overview.NoLeaderRemedy, session.ProbeReplicas(ctx)}
+		outage := statusOutage{"no_leader", overview.NoLeaderRemedy, client.ProbeReplicas(ctx)}
 		if hasLeaderAnswered && slices.ContainsFunc(outage.Replicas, func(member control.MemberStatus) bool {
 			return member.IsLeader && member.Group == control.CoordinatorGroup
 		}) {
@@ -102,7 +102,7 @@ func printStatus(output io.Writer, report *overview.Report, shownRounds []contro
 	printRow := func(label, format string, arguments ...any) {
 		fmt.Fprintf(output, "%-12s %s\n", label, completeCommands(fmt.Sprintf(format, arguments...)))
 	}
-	printRow("State", "%s; %s", report.State, report.DescribeAllowance())
+	printRow("State", "%s; %s", report.State, report.DescribeRemainingRounds())
 	for _, outage := range report.Outages {
 		printRow("Outage", "%s", outage)
 	}

@@ -13,7 +13,7 @@ import (
 func measureCheckInDelay(t *testing.T, roundInterval time.Duration, options idleOptions) time.Duration {
 	t.Helper()
 	f := startIdleFixture(t, options)
-	f.setOutlook(control.Outlook{OpeningDelay: roundInterval})
+	f.setNextRoundSchedule(control.NextRoundSchedule{OpeningDelay: roundInterval})
 	time.Sleep(roundInterval)
 	f.publishPhase(1, protocol.PhaseCheckIn)
 	openingTime := time.Now()
@@ -25,17 +25,17 @@ func measureCheckInDelay(t *testing.T, roundInterval time.Duration, options idle
 	return time.Since(openingTime)
 }
 
-// The outlook has no reading of the coordinator's clock, so the replica's may lag by any time. Here it shows the year 2000.
+// The next-round schedule has no reading of the coordinator's clock, so the replica's may lag by any time. Here it shows the year 2000.
 func TestReplicaWithALaggingClockDelaysNoMeter(t *testing.T) {
 	for _, roundInterval := range []time.Duration{control.DefaultSchedule.RoundInterval, 85 * time.Second, time.Hour} {
-		for _, isCrowded := range []bool{false, true} {
+		for _, isOverloaded := range []bool{false, true} {
 			synctest.Test(t, func(t *testing.T) {
 				maxDelay := time.Second
-				if isCrowded {
+				if isOverloaded {
 					maxDelay = protocol.MaxReturnDelay
 				}
-				if delay := measureCheckInDelay(t, roundInterval, idleOptions{isCrowded: isCrowded}); delay > maxDelay {
-					t.Errorf("the check-in is %v late with roundInterval %v and isCrowded %v, expected at most %v", delay, roundInterval, isCrowded, maxDelay)
+				if delay := measureCheckInDelay(t, roundInterval, idleOptions{isOverloaded: isOverloaded}); delay > maxDelay {
+					t.Errorf("the check-in is %v late with roundInterval %v and isOverloaded %v, expected at most %v", delay, roundInterval, isOverloaded, maxDelay)
 				}
 			})
 		}

@@ -74,7 +74,7 @@ func TestMeterThatRefusedOutdatedLeaseReturnsWithinThreeHours(t *testing.T) {
 func TestMeterThatRefusedOutdatedLeaseNoticesTheNextDuringAPause(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startIdleFixture(t, idleOptions{isEnrolledForNextLease: true})
-		f.setOutlook(control.Outlook{IsPaused: true})
+		f.setNextRoundSchedule(control.NextRoundSchedule{IsPaused: true})
 		f.checkMonthlyTraffic()
 		if count := f.getStatus().SleepingCount; count == 0 {
 			t.Error("the next round would not wait for the meter")

@@ -20,18 +20,18 @@ import (
 // Every machine is replaced twice, in the time that a meter may sleep plus a margin.
 func TestMeterThatRefusesATaskFollowsItsLeases(t *testing.T) {
 	for name, test := range map[string]struct {
-		isCrowded bool
-		maxDelay  time.Duration
-	}{"held": {false, time.Minute}, "crowded server": {true, protocol.MaxIdleDelay + time.Minute}} {
+		isOverloaded bool
+		maxDelay     time.Duration
+	}{"held": {false, time.Minute}, "overloaded server": {true, protocol.MaxIdleDelay + time.Minute}} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				var lastAddress atomic.Value
-				f := startIdleFixture(t, idleOptions{isEnrolledForNextTask: true, isCrowded: test.isCrowded, onDial: func(address string) { lastAddress.Store(address) }})
+				f := startIdleFixture(t, idleOptions{isEnrolledForNextTask: true, isOverloaded: test.isOverloaded, onDial: func(address string) { lastAddress.Store(address) }})
 				time.Sleep(5 * day)
 				for _, domain := range []string{"second.example", "third.example"} {
 					f.replaceMachines(domain)
 					time.Sleep(test.maxDelay)
-					if directory, _ := f.board.GetDirective(); !slices.Contains(slices.Concat(directory.Announcement.Directory.Shards...), lastAddress.Load().(string)) {
+					if directory, _ := f.publisher.GetDirective(); !slices.Contains(slices.Concat(directory.Announcement.Directory.Shards...), lastAddress.Load().(string)) {
 						t.Fatalf("the meter last dialed %s, expected a shard's replica in %s", lastAddress.Load(), domain)
 					}
 				}

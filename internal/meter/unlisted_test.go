@@ -12,15 +12,15 @@ import (
 func TestShardWithoutCoordinatorHoldsNoMeter(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startIdleFixture(t, idleOptions{})
-		f.setOutlook(control.Outlook{IsPaused: true})
-		go f.board.WatchCoordinator(t.Context())
+		f.setNextRoundSchedule(control.NextRoundSchedule{IsPaused: true})
+		go f.publisher.WatchCoordinator(t.Context())
 		for index, step := range []struct {
 			duration time.Duration
 			isPolled bool
 		}{{time.Hour, true}, {70 * time.Second, false}, {time.Minute, true}} {
 			for start := time.Now(); time.Since(start) < step.duration; time.Sleep(10 * time.Second) {
 				if step.isPolled {
-					f.board.RecordCoordinatorPoll()
+					f.publisher.RecordCoordinatorPoll()
 				}
 			}
 			if status := f.getStatus(); (status.WaitingCount+status.SleepingCount > 0) != step.isPolled {
@@ -37,7 +37,7 @@ func TestStartedMeterLeavesAShardWithoutCoordinator(t *testing.T) {
 		f := startIdleFixture(t, idleOptions{onDial: func(address string) {
 			isConfiguredServerDialed.CompareAndSwap(false, address == "shard-0-0.example:7400")
 		}})
-		go f.board.WatchCoordinator(t.Context())
+		go f.publisher.WatchCoordinator(t.Context())
 		time.Sleep(time.Second)
 		isConfiguredServerDialed.Store(false)
 		if time.Sleep(2 * time.Minute); !isConfiguredServerDialed.Load() {

@@ -35,7 +35,7 @@ func LoadInitialModels(change *control.TaskChange, path string) error {
 
 // LoadInitialWeights sets the initial weights of change to the JSON array in the file at path. It fails if the cluster would
 // continue from its own models instead.
-func (s *Session) LoadInitialWeights(ctx context.Context, change *control.TaskChange, path string) (err error) {
+func (s *Client) LoadInitialWeights(ctx context.Context, change *control.TaskChange, path string) (err error) {
 	if change.InitialWeights, err = ReadWeights(path, change.Task.Policy.Recipe); err != nil || change.DiscardModels {
 		return err
 	}

@@ -28,21 +28,21 @@ func computeKeyringTimeout(ctx context.Context) time.Duration {
 	return keyringTimeout
 }
 
-// adoptKeyring applies keyring to the session, which then contacts no revoked replica. It changes no file.
-func (s *Session) adoptKeyring(keyring *identity.Keyring) (isNew bool, err error) {
+// adoptKeyring applies keyring to the client, which then contacts no revoked replica. It changes no file.
+func (s *Client) adoptKeyring(keyring *identity.Keyring) (isNew bool, err error) {
 	if isNew, err = s.Trust.AdoptKeyring(keyring); err != nil {
 		return false, fmt.Errorf("%s does not permit the task: %w; %s", s.settings.TrustPath, err, protocol.ReplacedTaskRemedy)
 	}
 	if err := s.node.CheckRevocation(); err != nil {
 		return false, fmt.Errorf("certificate file %s: %w", s.settings.CertificatePath, err)
 	}
-	s.client.Close()
+	s.control.Close()
 	return isNew, nil
 }
 
 // distributeKeyring sends keyring to each replica directly, so that its revocations need neither a leader nor the end
 // of a round. It calls warn for each replica that has not confirmed it, or that needs a new certificate file.
-func (s *Session) distributeKeyring(ctx context.Context, keyring *identity.Keyring, warn func(string, error)) error {
+func (s *Client) distributeKeyring(ctx context.Context, keyring *identity.Keyring, warn func(string, error)) error {
 	known := slices.Concat(s.settings.CoordinatorAddresses, slices.Concat(s.settings.ShardAddresses...))
 	s.sendKeyring(ctx, known, keyring, warn)
 	report, err := s.GetReport(ctx)
@@ -60,7 +60,7 @@ func (s *Session) distributeKeyring(ctx context.Context, keyring *identity.Keyri
 }
 
 // saveTrust keeps the trust file's permissions, owner and group, and a symbolic link to it, because other users' processes read it.
-func (s *Session) saveTrust() error {
+func (s *Client) saveTrust() error {
 	info, err := os.Stat(s.settings.TrustPath)
 	if err != nil {
 		return err
@@ -74,7 +74,7 @@ func (s *Session) saveTrust() error {
 	return vfs.RewriteFile(path, s.Trust.EncodePEM(), info)
 }
 
-func (s *Session) sendKeyring(ctx context.Context, addresses []string, keyring *identity.Keyring, warn func(string, error)) {
+func (s *Client) sendKeyring(ctx context.Context, addresses []string, keyring *identity.Keyring, warn func(string, error)) {
 	ctx, cancel := context.WithTimeout(ctx, computeKeyringTimeout(ctx))
 	defer cancel()
 	problems := make([]error, len(addresses))
@@ -83,7 +83,7 @@ func (s *Session) sendKeyring(ctx context.Context, addresses []string, keyring *
 		requests.Go(func() {
 			var warning string
 			err := control.Retry(ctx, func() (err error) {
-				if warning, err = s.client.NewGroup(address).SendKeyring(ctx, keyring); errors.Is(err, identity.ErrCertificateRevoked) {
+				if warning, err = s.control.NewGroup(address).SendKeyring(ctx, keyring); errors.Is(err, identity.ErrCertificateRevoked) {
 					return protocol.Errorf(protocol.Unauthorized, "%v", err)
 				}
 				return err

@@ -18,29 +18,29 @@ import (
 	"blindcohort/internal/tests/releasedtest"
 )
 
-// newUnreachableSession returns a session whose every dial fails, and a keyring that its trust file lacks. That file
+// newUnreachableClient returns a client whose every dial fails, and a keyring that its trust file lacks. That file
 // is a symbolic link to shared.pem, which has mode 0640.
-func newUnreachableSession(t *testing.T) (*Session, *identity.Keyring) {
+func newUnreachableClient(t *testing.T) (*Client, *identity.Keyring) {
 	t.Chdir(t.TempDir())
 	issuer, err := authority.Create("authority")
 	releasedtest.Check(t, err)
 	certificate, err := issuer.IssueOperator("operator")
 	releasedtest.Check(t, errors.Join(err, os.WriteFile("operator.pem", certificate, 0o600), os.WriteFile("shared.pem", issuer.TrustPEM(), 0o600),
 		os.Chmod("shared.pem", 0o640), os.Symlink("shared.pem", "trust.pem")))
-	session, err := Connect(Settings{TrustPath: "trust.pem", CertificatePath: "operator.pem", CoordinatorAddresses: []string{"a.example:1"}})
+	client, err := Connect(Settings{TrustPath: "trust.pem", CertificatePath: "operator.pem", CoordinatorAddresses: []string{"a.example:1"}})
 	releasedtest.Check(t, err)
-	session.client = control.NewClient(session.Trust.ClientTLS(), func(context.Context, string) (net.Conn, error) { return nil, syscall.ECONNREFUSED })
+	client.control = control.NewClient(client.Trust.ClientTLS(), func(context.Context, string) (net.Conn, error) { return nil, syscall.ECONNREFUSED })
 	registry, err := authority.OpenRegistry("authority")
 	releasedtest.Check(t, err)
 	releasedtest.Check(t, errors.Join(registry.RevokeCertificates(nil, []string{"a"}), registry.Close()))
-	return session, registry.Trust().GetKeyring()
+	return client, registry.Trust().GetKeyring()
 }
 
 func TestForcedKeyringKeepsTrustFilePermissionsAndLink(t *testing.T) {
-	session, keyring := newUnreachableSession(t)
+	client, keyring := newUnreachableClient(t)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	if err := session.PublishTask(ctx, &control.TaskChange{Task: policy.Task{Keyring: *keyring}}, true, func(string, error) {}); !errors.Is(err, context.Canceled) {
+	if err := client.PublishTask(ctx, &control.TaskChange{Task: policy.Task{Keyring: *keyring}}, true, func(string, error) {}); !errors.Is(err, context.Canceled) {
 		t.Fatalf("error is %v, expected the cancellation", err)
 	}
 	trust, err := identity.LoadTrust("shared.pem")
@@ -54,11 +54,11 @@ func TestForcedKeyringKeepsTrustFilePermissionsAndLink(t *testing.T) {
 
 func TestUnreachableReplicaLeavesTimeToPublishTheTask(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		session, keyring := newUnreachableSession(t)
+		client, keyring := newUnreachableClient(t)
 		ctx, cancel := context.WithTimeout(t.Context(), keyringTimeout)
 		defer cancel()
 		startTime, warningCount := time.Now(), 0
-		session.sendKeyring(ctx, session.settings.CoordinatorAddresses, keyring, func(string, error) { warningCount++ })
+		client.sendKeyring(ctx, client.settings.CoordinatorAddresses, keyring, func(string, error) { warningCount++ })
 		if elapsed := time.Since(startTime); elapsed > keyringTimeout/2 || warningCount != 1 {
 			t.Errorf("%d warnings after %v, expected 1 within half of the command's timeout %v", warningCount, elapsed, keyringTimeout)
 		}
@@ -66,9 +66,9 @@ func TestUnreachableReplicaLeavesTimeToPublishTheTask(t *testing.T) {
 }
 
 func TestSaveTrustKeepsTheOwner(t *testing.T) {
-	session, _ := newUnreachableSession(t)
+	client, _ := newUnreachableClient(t)
 	ownerID := cmp.Or(os.Geteuid(), 4711) // only root can write another user's file
-	releasedtest.Check(t, errors.Join(os.Chown("shared.pem", ownerID, -1), session.saveTrust()))
+	releasedtest.Check(t, errors.Join(os.Chown("shared.pem", ownerID, -1), client.saveTrust()))
 	var status syscall.Stat_t
 	if releasedtest.Check(t, syscall.Stat("trust.pem", &status)); int(status.Uid) != ownerID {
 		t.Errorf("the owner is %d, expected %d", status.Uid, ownerID)
@@ -78,11 +78,11 @@ func TestSaveTrustKeepsTheOwner(t *testing.T) {
 func TestUnconfirmedTaskChangesTheTrustFileOnlyIfForced(t *testing.T) {
 	for _, isForced := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
-			session, keyring := newUnreachableSession(t)
+			client, keyring := newUnreachableClient(t)
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
 			startTime := time.Now()
-			err := session.PublishTask(ctx, &control.TaskChange{Task: policy.Task{Keyring: *keyring}}, isForced, func(address string, _ error) {
+			err := client.PublishTask(ctx, &control.TaskChange{Task: policy.Task{Keyring: *keyring}}, isForced, func(address string, _ error) {
 				if elapsed := time.Since(startTime); !isForced || elapsed > 2*keyringTimeout {
 					t.Errorf("with isForced %t, the keyring was sent to %s until %v", isForced, address, elapsed)
 				}

@@ -20,7 +20,7 @@ const minWeatherFraction = 0.9
 
 // StartMeasurement starts a measurement of the load profiles, or continues this year's. A zero LastDay or HomeCount is derived
 // from the cluster.
-func (s *Session) StartMeasurement(ctx context.Context, parameters profiles.Parameters, roundCount int) error {
+func (s *Client) StartMeasurement(ctx context.Context, parameters profiles.Parameters, roundCount int) error {
 	report, err := s.waitForReport(ctx, 1, func(report *overview.Report) error {
 		if len(report.QueuedChanges) > 0 && !report.IsMeasuring() {
 			return errors.New("queued changes must be published first, which happens when the open round ends")

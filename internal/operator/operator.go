@@ -28,17 +28,17 @@ type Settings struct {
 	ShardAddresses [][]string
 }
 
-// Session is a connection to a cluster. Its methods retry until their context is done, unless a
+// Client is a connection to a cluster. Its methods retry until their context is done, unless a
 // server refuses the request.
-type Session struct {
+type Client struct {
 	Trust    *identity.Trust
 	settings Settings
 	node     *identity.Node
-	client   *control.Client
+	control  *control.Client
 }
 
 // Connect loads the certificates. It contacts no server yet.
-func Connect(settings Settings) (*Session, error) {
+func Connect(settings Settings) (*Client, error) {
 	trust, err := identity.LoadTrust(settings.TrustPath)
 	if err != nil {
 		return nil, err
@@ -50,10 +50,10 @@ func Connect(settings Settings) (*Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Session{trust, settings, node, control.NewClient(node.PeerClientTLS(), control.DialTCP)}, nil
+	return &Client{trust, settings, node, control.NewClient(node.PeerClientTLS(), control.DialTCP)}, nil
 }
 
-// checkNoPrivateKey refuses a trust file from which [Session.saveTrust] would erase a key.
+// checkNoPrivateKey refuses a trust file from which [Client.saveTrust] would erase a key.
 func checkNoPrivateKey(trustPath string) error {
 	found, err := identity.HasPrivateKey(trustPath)
 	if found {
@@ -62,31 +62,31 @@ func checkNoPrivateKey(trustPath string) error {
 	return err
 }
 
-// Close closes the session's connections.
-func (s *Session) Close() { s.client.Close() }
+// Close closes the client's connections.
+func (s *Client) Close() { s.control.Close() }
 
 // CallCoordinator repeats call until a replica of the coordinator accepts or refuses it. The call may
 // make one change, which takes effect once even if a response is lost.
-func (s *Session) CallCoordinator(ctx context.Context, call func(control.Group) error) error {
-	coordinator := s.client.NewGroup(s.settings.CoordinatorAddresses...).WithNewRequestID()
+func (s *Client) CallCoordinator(ctx context.Context, call func(control.Group) error) error {
+	coordinator := s.control.NewGroup(s.settings.CoordinatorAddresses...).WithNewRequestID()
 	return control.Retry(ctx, func() error { return call(coordinator) })
 }
 
 // GetReport returns the report of the coordinator's leader with only the last finished round, which suits a slow link.
-// Whatever the report derives from the history, such as its state and its training summary, needs [Session.GetFullReport].
-func (s *Session) GetReport(ctx context.Context) (*overview.Report, error) {
+// Whatever the report derives from the history, such as its state and its training summary, needs [Client.GetFullReport].
+func (s *Client) GetReport(ctx context.Context) (*overview.Report, error) {
 	return s.waitForReport(ctx, 1, func(*overview.Report) error { return nil })
 }
 
-// GetFullReport is [Session.GetReport] with [overview.HistoryCount] rounds.
-func (s *Session) GetFullReport(ctx context.Context) (*overview.Report, error) {
+// GetFullReport is [Client.GetReport] with [overview.HistoryCount] rounds.
+func (s *Client) GetFullReport(ctx context.Context) (*overview.Report, error) {
 	return s.waitForReport(ctx, overview.HistoryCount, func(*overview.Report) error { return nil })
 }
 
 // waitForReport returns the first report for which check returns nil.
-func (s *Session) waitForReport(ctx context.Context, historyCount int, check func(*overview.Report) error) (report *overview.Report, err error) {
+func (s *Client) waitForReport(ctx context.Context, historyCount int, check func(*overview.Report) error) (report *overview.Report, err error) {
 	err = control.Retry(ctx, func() error {
-		if report, err = overview.FetchWithHistory(ctx, s.client, s.settings.CoordinatorAddresses, historyCount); err != nil {
+		if report, err = overview.FetchWithHistory(ctx, s.control, s.settings.CoordinatorAddresses, historyCount); err != nil {
 			s.discoverCoordinator(ctx)
 			return err
 		}
@@ -97,7 +97,7 @@ func (s *Session) waitForReport(ctx context.Context, historyCount int, check fun
 
 // discoverCoordinator adds the members that the known replicas report: the leader may be a replica
 // that the settings omit.
-func (s *Session) discoverCoordinator(ctx context.Context) {
+func (s *Client) discoverCoordinator(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	for _, known := range s.probeAddresses(ctx, s.settings.CoordinatorAddresses) {
@@ -110,17 +110,17 @@ func (s *Session) discoverCoordinator(ctx context.Context) {
 }
 
 // ProbeReplicas asks every known replica about itself, once. It works without a leader.
-func (s *Session) ProbeReplicas(ctx context.Context) []control.MemberStatus {
+func (s *Client) ProbeReplicas(ctx context.Context) []control.MemberStatus {
 	return s.probeAddresses(ctx, slices.Concat(s.settings.CoordinatorAddresses, slices.Concat(s.settings.ShardAddresses...)))
 }
 
-func (s *Session) probeAddresses(ctx context.Context, addresses []string) []control.MemberStatus {
+func (s *Client) probeAddresses(ctx context.Context, addresses []string) []control.MemberStatus {
 	members := make([]control.MemberStatus, len(addresses))
 	var probes sync.WaitGroup
 	for index, address := range addresses {
 		probes.Go(func() {
 			members[index].PeerAddress = address
-			if status, err := s.client.NewGroup(address).GetReplicaStatus(ctx); err != nil {
+			if status, err := s.control.NewGroup(address).GetReplicaStatus(ctx); err != nil {
 				members[index].Error = err.Error()
 			} else {
 				members[index].ReplicaStatus = *status
@@ -132,7 +132,7 @@ func (s *Session) probeAddresses(ctx context.Context, addresses []string) []cont
 }
 
 // GetBackup returns the current models and the optimizer's state.
-func (s *Session) GetBackup(ctx context.Context) (backup *control.Backup, err error) {
+func (s *Client) GetBackup(ctx context.Context) (backup *control.Backup, err error) {
 	err = s.CallCoordinator(ctx, func(coordinator control.Group) error {
 		backup, err = coordinator.GetBackup(ctx)
 		return err
@@ -142,7 +142,7 @@ func (s *Session) GetBackup(ctx context.Context) (backup *control.Backup, err er
 
 // AbandonRound ends the open round without a result, and returns its [overview.FormatRound]. The request names the latest round
 // that has opened, so that a retry cannot end a later one. The coordinator accepts a repetition.
-func (s *Session) AbandonRound(ctx context.Context) (string, error) {
+func (s *Client) AbandonRound(ctx context.Context) (string, error) {
 	report, err := s.GetReport(ctx)
 	if err != nil {
 		return "", err
@@ -158,10 +158,10 @@ func (s *Session) AbandonRound(ctx context.Context) (string, error) {
 
 // AddShard registers the running group that has a replica at one of peerAddresses, and returns its
 // name. Repeating it is harmless. Unless mayReplace is set, it refuses to displace another group.
-func (s *Session) AddShard(ctx context.Context, peerAddresses []string, mayReplace bool) (string, error) {
+func (s *Client) AddShard(ctx context.Context, peerAddresses []string, mayReplace bool) (string, error) {
 	var shard *control.ReplicaStatus
 	err := control.Retry(ctx, func() (err error) {
-		if shard, err = s.client.NewGroup(peerAddresses...).GetReplicaStatus(ctx); err == nil && !shard.IsServing {
+		if shard, err = s.control.NewGroup(peerAddresses...).GetReplicaStatus(ctx); err == nil && !shard.IsServing {
 			peerAddresses = append(slices.Clone(peerAddresses[1:]), peerAddresses[0]) // only a serving replica knows the members
 			return fmt.Errorf("replica %d of %s is not serving: %s", shard.ID, shard.Group, shard.Reason)
 		}
@@ -182,7 +182,7 @@ func (s *Session) AddShard(ctx context.Context, peerAddresses []string, mayRepla
 
 // ReplaceReplica replaces member oldID of a group, and returns when the replacement has caught up and
 // votes. It calls onAccepted if it finds the replacement pending, after which a call with another oldID makes it fail.
-func (s *Session) ReplaceReplica(ctx context.Context, groupName string, oldID uint64, replacement replica.Member, onAccepted func()) error {
+func (s *Client) ReplaceReplica(ctx context.Context, groupName string, oldID uint64, replacement replica.Member, onAccepted func()) error {
 	report, err := s.GetReport(ctx)
 	if err != nil {
 		return err
@@ -203,7 +203,7 @@ func (s *Session) ReplaceReplica(ctx context.Context, groupName string, oldID ui
 	if err := s.checkLeaseAddresses(ctx, report, group, oldID, replacement.ID); err != nil {
 		return err
 	}
-	request := &replacementRequest{session: s, addresses: addresses, oldID: oldID, replacement: replacement, onAccepted: sync.OnceFunc(onAccepted)}
+	request := &replacementRequest{client: s, addresses: addresses, oldID: oldID, replacement: replacement, onAccepted: sync.OnceFunc(onAccepted)}
 	if err := control.Retry(ctx, func() error { return request.advanceReplacement(ctx) }); err != nil {
 		return err
 	}
@@ -219,7 +219,7 @@ const memberListTimeout = 30 * time.Second
 
 // waitUntilUnlisted waits for the coordinator, which polls the groups, to omit removedID from its status.
 // The removal is committed, so a timeout is not an error.
-func (s *Session) waitUntilUnlisted(ctx context.Context, groupName string, removedID uint64) {
+func (s *Client) waitUntilUnlisted(ctx context.Context, groupName string, removedID uint64) {
 	ctx, cancel := context.WithTimeout(ctx, memberListTimeout)
 	defer cancel()
 	_, _ = s.waitForReport(ctx, 0, func(report *overview.Report) error {
@@ -242,7 +242,7 @@ func findGroup(report *overview.Report, name string) *control.GroupStatus {
 // WaitUntilHealthy returns once every replica of every group says that it is serving. It asks them
 // directly, because the coordinator's observation of a replica may predate its restart. It also waits until the
 // status lists every loss of state that a replica knows of.
-func (s *Session) WaitUntilHealthy(ctx context.Context) error {
+func (s *Client) WaitUntilHealthy(ctx context.Context) error {
 	_, err := s.waitForReport(ctx, 0, func(report *overview.Report) error {
 		var addresses []string
 		for _, group := range report.Groups {

@@ -15,8 +15,8 @@ import (
 )
 
 func TestConnectRefusesATrustFileWithAPrivateKey(t *testing.T) {
-	session, _ := newUnreachableSession(t)
-	settings := session.settings
+	client, _ := newUnreachableClient(t)
+	settings := client.settings
 	settings.TrustPath = "authority/authority.pem"
 	_, err := Connect(settings)
 	expectRefusal(t, err, "holds a private key")
@@ -31,17 +31,17 @@ func copyToFIFO(t *testing.T, path string) string {
 	return fifoPath
 }
 
-func TestSessionReadsAFIFOOnceAndKeepsIt(t *testing.T) {
-	original, keyring := newUnreachableSession(t)
+func TestClientReadsAFIFOOnceAndKeepsIt(t *testing.T) {
+	original, keyring := newUnreachableClient(t)
 	settings := Settings{TrustPath: copyToFIFO(t, "trust.pem"), CertificatePath: copyToFIFO(t, "operator.pem"), CoordinatorAddresses: original.settings.CoordinatorAddresses}
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	warnings, result := map[string]error{}, make(chan error, 1)
 	go func() {
-		session, err := Connect(settings)
+		client, err := Connect(settings)
 		if err == nil {
-			session.client = original.client
-			err = session.PublishTask(ctx, &control.TaskChange{Task: policy.Task{Keyring: *keyring}}, true, func(subject string, problem error) { warnings[subject] = problem })
+			client.control = original.control
+			err = client.PublishTask(ctx, &control.TaskChange{Task: policy.Task{Keyring: *keyring}}, true, func(subject string, problem error) { warnings[subject] = problem })
 		}
 		result <- err
 	}()
@@ -49,7 +49,7 @@ func TestSessionReadsAFIFOOnceAndKeepsIt(t *testing.T) {
 	case err := <-result:
 		expectRefusal(t, err, context.Canceled.Error())
 	case <-time.After(time.Minute):
-		t.Fatal("the session is blocked, expected it to open each FIFO once")
+		t.Fatal("the client is blocked, expected it to open each FIFO once")
 	}
 	expectRefusal(t, warnings[settings.TrustPath], "not a regular file")
 	info, err := os.Stat(settings.TrustPath)

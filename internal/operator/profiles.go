@@ -32,7 +32,7 @@ func (p Profiles) DescribeSource() string {
 }
 
 // PublishPlots shows the groups' daily shapes on the dashboard.
-func (s *Session) PublishPlots(ctx context.Context, p Profiles) error {
+func (s *Client) PublishPlots(ctx context.Context, p Profiles) error {
 	plots := &control.Plots{StartUnix: p.Record.StartUnix, RoundCount: len(p.Record.Rounds), Caption: p.DescribeSource()}
 	groups := p.DescribeGroups()
 	addPlot := func(title string, getShape func(*profiles.Description) *profiles.HourlyLoad) {

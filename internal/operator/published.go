@@ -21,7 +21,7 @@ import (
 // No server of a rebuilt cluster knows those tasks, nor that anything was lost. The files of earlier releases are empty.
 const publishedTasksName = "published-tasks"
 
-func (s *Session) formatPublicationPath(task *policy.Task) string {
+func (s *Client) formatPublicationPath(task *policy.Task) string {
 	digest := task.Policy.ComputeDigest()
 	directory := filepath.Dir(s.settings.TrustPath)
 	if info, err := os.Stat(s.settings.TrustPath); err == nil && !info.Mode().IsRegular() {
@@ -31,7 +31,7 @@ func (s *Session) formatPublicationPath(task *policy.Task) string {
 }
 
 // RecordPublication notes that the cluster has accepted task.
-func (s *Session) RecordPublication(task *policy.Task) error {
+func (s *Client) RecordPublication(task *policy.Task) error {
 	path := s.formatPublicationPath(task)
 	directory := filepath.Dir(path)
 	parent, err := os.Stat(filepath.Dir(directory))
@@ -42,9 +42,9 @@ func (s *Session) RecordPublication(task *policy.Task) error {
 	return vfs.WritePublicFile(path, wire.Marshal(task))
 }
 
-// checkPublications applies if the cluster has no task although [Session.RecordPublication] has noted some. The cluster has then
+// checkPublications applies if the cluster has no task although [Client.RecordPublication] has noted some. The cluster has then
 // lost its models, which change must replace, and cannot check the descent of the task.
-func (s *Session) checkPublications(ctx context.Context, coordinator control.Group, change *control.TaskChange) error {
+func (s *Client) checkPublications(ctx context.Context, coordinator control.Group, change *control.TaskChange) error {
 	paths, err := s.listPublicationPaths()
 	if err != nil || len(paths) == 0 {
 		return err
@@ -71,7 +71,7 @@ func (s *Session) checkPublications(ctx context.Context, coordinator control.Gro
 	return nil
 }
 
-func (s *Session) listPublicationPaths() (paths []string, err error) {
+func (s *Client) listPublicationPaths() (paths []string, err error) {
 	trustDirectory := filepath.Dir(s.settings.TrustPath)
 	for _, parent := range slices.Compact([]string{trustDirectory, filepath.Clean(cmp.Or(s.settings.ClusterDirectory, trustDirectory))}) {
 		records, err := os.ReadDir(filepath.Join(parent, publishedTasksName))

@@ -20,10 +20,10 @@ const (
 	followerServingTimeout = 10 * time.Second
 )
 
-// replacementRequest is one call of [Session.ReplaceReplica]. A group cannot tell a repeated request from a
+// replacementRequest is one call of [Client.ReplaceReplica]. A group cannot tell a repeated request from a
 // correction of the old ID, so the request is not open or repeated while its new replica is known to be joining.
 type replacementRequest struct {
-	session     *Session
+	client      *Client
 	addresses   []string
 	oldID       uint64
 	replacement replica.Member
@@ -62,7 +62,7 @@ func (r *replacementRequest) sendUntilPending(ctx context.Context) error {
 			}
 		}
 	}()
-	err := r.session.client.NewGroup(r.addresses...).ReplaceMember(requestContext, r.oldID, r.replacement)
+	err := r.client.control.NewGroup(r.addresses...).ReplaceMember(requestContext, r.oldID, r.replacement)
 	cancel()
 	if status := <-pending; status != nil && err != nil && !protocol.IsFinal(err) {
 		r.accepted = status
@@ -84,7 +84,7 @@ func (r *replacementRequest) newPendingError() error {
 func (r *replacementRequest) getNewestStatus(ctx context.Context) (newest *control.ReplicaStatus) {
 	ctx, cancel := context.WithTimeout(ctx, membershipPollTimeout)
 	defer cancel()
-	for _, member := range r.session.probeAddresses(ctx, r.addresses) {
+	for _, member := range r.client.probeAddresses(ctx, r.addresses) {
 		if member.IsServing && (newest == nil || member.CommitIndex > newest.CommitIndex) {
 			newest = &member.ReplicaStatus
 		}
@@ -94,7 +94,7 @@ func (r *replacementRequest) getNewestStatus(ctx context.Context) (newest *contr
 
 // checkSleepingMeters refuses to remove a running replica if meters may be asleep that know no other of its group.
 // It asks the replicas directly, because the report may predate the operator's last step.
-func (s *Session) checkSleepingMeters(ctx context.Context, report *overview.Report, group *control.GroupStatus, oldID, newID uint64) error {
+func (s *Client) checkSleepingMeters(ctx context.Context, report *overview.Report, group *control.GroupStatus, oldID, newID uint64) error {
 	hasSleepingMeters := func(member control.MemberStatus) bool { return member.SleepingCount+member.NextTaskSleepingCount > 0 }
 	if report.Policy == nil || report.Schedule.RoundInterval <= protocol.MinSleepTime && !slices.ContainsFunc(overview.ListReplicas(report.Status), hasSleepingMeters) {
 		return nil
@@ -133,7 +133,7 @@ func checkRemainingReplicas(members []control.MemberStatus, oldID, newID uint64,
 
 // checkLeaseAddresses refuses to remove a running replica if it is the only running one of its group that the published
 // lease lets meters dial. It accepts a replacement that has already begun.
-func (s *Session) checkLeaseAddresses(ctx context.Context, report *overview.Report, group *control.GroupStatus, oldID, newID uint64) error {
+func (s *Client) checkLeaseAddresses(ctx context.Context, report *overview.Report, group *control.GroupStatus, oldID, newID uint64) error {
 	if report.Lease == nil || len(report.Lease.DisallowedAddresses) == 0 {
 		return nil
 	}
@@ -166,7 +166,7 @@ func checkLeasedReplicas(replicas []control.MemberStatus, oldID, newID uint64, d
 
 // checkGroup applies check to the replicas of group. No replica serves during an election, so it repeats a check that fails only
 // because of replicas that answer without serving, until the group has had a serving replica for followerServingTimeout.
-func (s *Session) checkGroup(ctx context.Context, group *control.GroupStatus, check func([]control.MemberStatus) error) error {
+func (s *Client) checkGroup(ctx context.Context, group *control.GroupStatus, check func([]control.MemberStatus) error) error {
 	replicas := s.probeGroup(ctx, group)
 	wasServing := make([]bool, len(replicas)) // in the last answer of a replica whose later probes have failed
 	deadline := time.Now().Add(followerServingTimeout)
@@ -207,7 +207,7 @@ func (s *Session) checkGroup(ctx context.Context, group *control.GroupStatus, ch
 	}
 }
 
-func (s *Session) probeGroup(ctx context.Context, group *control.GroupStatus) []control.MemberStatus {
+func (s *Client) probeGroup(ctx context.Context, group *control.GroupStatus) []control.MemberStatus {
 	ctx, cancel := context.WithTimeout(ctx, computeKeyringTimeout(ctx))
 	defer cancel()
 	var addresses []string

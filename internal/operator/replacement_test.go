@@ -61,11 +61,11 @@ func TestLeaseGuardTakesTheMembershipFromTheFurthestReplica(t *testing.T) {
 	releasedtest.Check(t, checkLeasedReplicas(replicas, 3, 6, []string{"d.example:1"}))
 }
 
-// newMockGroup returns a session that reaches the original replica 2, the old replica 3 and the recent replacement 4.
+// newMockGroup returns a client that reaches the original replica 2, the old replica 3 and the recent replacement 4.
 // Replica 2 serves after followerDelay, and the others after electionTime. Each response takes 100 ms.
 // Replica 3 stops answering after stopTime, unless that is 0.
-func newMockGroup(t *testing.T, electionTime, followerDelay, stopTime time.Duration) (*Session, *control.GroupStatus) {
-	session, _ := newUnreachableSession(t)
+func newMockGroup(t *testing.T, electionTime, followerDelay, stopTime time.Duration) (*Client, *control.GroupStatus) {
+	client, _ := newUnreachableClient(t)
 	issuer, err := authority.New()
 	releasedtest.Check(t, err)
 	certificate, err := issuer.IssueServer("test")
@@ -86,9 +86,9 @@ func newMockGroup(t *testing.T, electionTime, followerDelay, stopTime time.Durat
 	})}
 	network := nettest.NewNetwork(0)
 	go func() { _ = server.Serve(tls.NewListener(network, node.PublicTLS())) }()
-	session.client = control.NewClient(issuer.Trust().ClientTLS(), network.Dial)
+	client.control = control.NewClient(issuer.Trust().ClientTLS(), network.Dial)
 	t.Cleanup(func() {
-		session.Close()
+		client.Close()
 		_ = server.Close()
 		time.Sleep(time.Minute) // for the handlers to return
 	})
@@ -96,7 +96,7 @@ func newMockGroup(t *testing.T, electionTime, followerDelay, stopTime time.Durat
 	for _, member := range members {
 		group.Replicas = append(group.Replicas, control.MemberStatus{PeerAddress: member.PeerAddress})
 	}
-	return session, group
+	return client, group
 }
 
 func TestReplacementGuardsDistinguishAnElectionFromAPartition(t *testing.T) {
@@ -111,15 +111,15 @@ func TestReplacementGuardsDistinguishAnElectionFromAPartition(t *testing.T) {
 		"partitioned follower": {0, time.Hour, "no running replica of this group but 3"},
 		"no leader":            {time.Hour, time.Hour, "deadline exceeded; replica 2 answers, but is not serving"},
 	} {
-		for guardName, checkGuard := range map[string]func(*Session, context.Context, *overview.Report, *control.GroupStatus, uint64, uint64) error{
-			"lease": (*Session).checkLeaseAddresses, "sleep": (*Session).checkSleepingMeters,
+		for guardName, checkGuard := range map[string]func(*Client, context.Context, *overview.Report, *control.GroupStatus, uint64, uint64) error{
+			"lease": (*Client).checkLeaseAddresses, "sleep": (*Client).checkSleepingMeters,
 		} {
 			t.Run(name+"/"+guardName, func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
-					session, group := newMockGroup(t, test.electionTime, test.followerDelay, 0)
+					client, group := newMockGroup(t, test.electionTime, test.followerDelay, 0)
 					ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 					defer cancel()
-					if err := checkGuard(session, ctx, report, group, 3, 5); test.expectedError == "" {
+					if err := checkGuard(client, ctx, report, group, 3, 5); test.expectedError == "" {
 						releasedtest.Check(t, err)
 					} else {
 						expectRefusal(t, err, test.expectedError)
@@ -134,10 +134,10 @@ func TestReplacementGuardReportsAStoppedReplicaAndItsReasonAtATimeout(t *testing
 	report := &overview.Report{Status: &control.Status{Policy: new(policy.Policy), Schedule: control.Schedule{RoundInterval: 6 * time.Hour}}}
 	for _, timeout := range []time.Duration{8 * time.Second, time.Minute} {
 		synctest.Test(t, func(t *testing.T) {
-			session, group := newMockGroup(t, 0, time.Hour, 3*time.Second)
+			client, group := newMockGroup(t, 0, time.Hour, 3*time.Second)
 			ctx, cancel := context.WithTimeout(t.Context(), timeout)
 			defer cancel()
-			err := session.checkSleepingMeters(ctx, report, group, 3, 5)
+			err := client.checkSleepingMeters(ctx, report, group, 3, 5)
 			expectRefusal(t, err, "no running replica of this group but 3")
 			expectRefusal(t, err, "replica 3 did not answer the last probe")
 			if strings.Contains(err.Error(), "replica 3 answers") {

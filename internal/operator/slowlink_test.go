@@ -21,9 +21,9 @@ import (
 	"blindcohort/internal/tests/releasedtest"
 )
 
-// slowUplink connects a session to five replicas that have no task and accept any change.
+// slowUplink connects a client to five replicas that have no task and accept any change.
 type slowUplink struct {
-	session     *Session
+	client      *Client
 	change      *control.TaskChange
 	uploadCount atomic.Int64
 }
@@ -31,7 +31,7 @@ type slowUplink struct {
 // runOverSlowUplink calls run with a link on which one upload takes uploadTime. The first silentCount uploads get no response.
 func runOverSlowUplink(t *testing.T, uploadTime, timeout time.Duration, silentCount int64, run func(context.Context, *slowUplink) error) {
 	synctest.Test(t, func(t *testing.T) {
-		session, keyring := newUnreachableSession(t)
+		client, keyring := newUnreachableClient(t)
 		issuer, err := authority.New()
 		releasedtest.Check(t, err)
 		certificate, err := issuer.IssueServer("test")
@@ -41,7 +41,7 @@ func runOverSlowUplink(t *testing.T, uploadTime, timeout time.Duration, silentCo
 		task := protocoltest.NewTask(1)
 		task.Keyring = *keyring
 		backup := &control.Backup{Optimizer: *optimizer.NewState(task.Policy.Recipe, task.Policy.Seed, nil), Ancestors: make([]wire.Digest, 12_000)}
-		uplink := &slowUplink{session: session, change: &control.TaskChange{Task: *task, Backup: backup}}
+		uplink := &slowUplink{client: client, change: &control.TaskChange{Task: *task, Backup: backup}}
 		link := &nettest.SlowLink{Network: nettest.NewNetwork(0), BytesPerSecond: len(wire.Marshal(uplink.change)) / int(uploadTime.Seconds())}
 		server := &http.Server{Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if strings.HasSuffix(request.URL.Path, "/requests/last") {
@@ -59,9 +59,9 @@ func runOverSlowUplink(t *testing.T, uploadTime, timeout time.Duration, silentCo
 		go func() { _ = server.Serve(tls.NewListener(link.Network, node.PublicTLS())) }()
 		defer time.Sleep(time.Minute) // for the segments on the link
 		defer server.Close()
-		session.client = control.NewClient(issuer.Trust().ClientTLS(), link.Dial)
-		defer session.Close()
-		session.settings.CoordinatorAddresses = []string{"a.example:1", "b.example:1", "c.example:1", "d.example:1", "e.example:1"}
+		client.control = control.NewClient(issuer.Trust().ClientTLS(), link.Dial)
+		defer client.Close()
+		client.settings.CoordinatorAddresses = []string{"a.example:1", "b.example:1", "c.example:1", "d.example:1", "e.example:1"}
 		ctx, cancel := context.WithTimeout(t.Context(), timeout)
 		defer cancel()
 		if err := run(ctx, uplink); err != nil || uplink.uploadCount.Load() != silentCount+1 {
@@ -73,7 +73,7 @@ func runOverSlowUplink(t *testing.T, uploadTime, timeout time.Duration, silentCo
 func TestTaskCommitUploadsToOneReplicaAtATime(t *testing.T) {
 	for silentCount := range int64(2) {
 		runOverSlowUplink(t, 24*time.Second, 10*time.Minute, silentCount, func(ctx context.Context, uplink *slowUplink) error {
-			return uplink.session.commitTask(ctx, uplink.change)
+			return uplink.client.commitTask(ctx, uplink.change)
 		})
 	}
 }
@@ -81,7 +81,7 @@ func TestTaskCommitUploadsToOneReplicaAtATime(t *testing.T) {
 func TestProgressingUploadOutlastsItsShareOfTheTimeout(t *testing.T) {
 	for silentCount := range int64(2) {
 		runOverSlowUplink(t, 6*time.Second, 21*time.Second, silentCount, func(ctx context.Context, uplink *slowUplink) error {
-			return uplink.session.commitTask(ctx, uplink.change)
+			return uplink.client.commitTask(ctx, uplink.change)
 		})
 	}
 }

@@ -15,7 +15,7 @@ const forceKeyringHint = "--force-keyring applies the task's revocations of cert
 // PublishTask commits change, and only then distributes its keyring, which cannot be withdrawn. A breached leader can
 // refuse that commit to prevent its own revocation, so with forcesKeyring the keyring comes first.
 // It calls warn for each problem that does not keep the task from taking effect.
-func (s *Session) PublishTask(ctx context.Context, change *control.TaskChange, forcesKeyring bool, warn func(subject string, problem error)) error {
+func (s *Client) PublishTask(ctx context.Context, change *control.TaskChange, forcesKeyring bool, warn func(subject string, problem error)) error {
 	keyring := &change.Task.Keyring
 	checkClock := sync.OnceValue(func() error { return s.checkSigningTime(ctx, &change.Task, warn) })
 	commitChange := func() error {
@@ -57,8 +57,8 @@ func (s *Session) PublishTask(ctx context.Context, change *control.TaskChange, f
 	return nil
 }
 
-// commitTask queues change, unless [Session.checkPublications] refuses it.
-func (s *Session) commitTask(ctx context.Context, change *control.TaskChange) error {
+// commitTask queues change, unless [Client.checkPublications] refuses it.
+func (s *Client) commitTask(ctx context.Context, change *control.TaskChange) error {
 	return s.CallCoordinator(ctx, func(coordinator control.Group) error {
 		if err := s.checkPublications(ctx, coordinator, change); err != nil {
 			return err
@@ -68,7 +68,7 @@ func (s *Session) commitTask(ctx context.Context, change *control.TaskChange) er
 }
 
 // GetNewestTask returns the coordinator's queued task, or else its published one. It verifies no signature.
-func (s *Session) GetNewestTask(ctx context.Context) (task *policy.Task, err error) {
+func (s *Client) GetNewestTask(ctx context.Context) (task *policy.Task, err error) {
 	err = s.CallCoordinator(ctx, func(coordinator control.Group) error {
 		task, err = coordinator.GetNewestTask(ctx)
 		return err
@@ -77,14 +77,14 @@ func (s *Session) GetNewestTask(ctx context.Context) (task *policy.Task, err err
 }
 
 // hasAcceptedTask reports whether the coordinator's newest task equals task or descends from it.
-func (s *Session) hasAcceptedTask(ctx context.Context, task *policy.Task) bool {
+func (s *Client) hasAcceptedTask(ctx context.Context, task *policy.Task) bool {
 	newest, err := s.GetNewestTask(ctx)
 	return err == nil && protocol.CheckTaskPublication(task, newest) == nil
 }
 
 // checkReplicaTasks returns an error if a replica of the coordinator shows a signed task that task cannot follow.
 // It asks all of them at once, and waits no longer than for the confirmation of a keyring.
-func (s *Session) checkReplicaTasks(ctx context.Context, task *policy.Task) error {
+func (s *Client) checkReplicaTasks(ctx context.Context, task *policy.Task) error {
 	ctx, cancel := context.WithTimeout(ctx, computeKeyringTimeout(ctx))
 	defer cancel()
 	answers := make(chan *policy.Task, len(s.settings.CoordinatorAddresses))
@@ -92,7 +92,7 @@ func (s *Session) checkReplicaTasks(ctx context.Context, task *policy.Task) erro
 		go func() {
 			var newest *policy.Task
 			err := control.Retry(ctx, func() (err error) {
-				newest, err = s.client.NewGroup(address).GetNewestTask(ctx)
+				newest, err = s.control.NewGroup(address).GetNewestTask(ctx)
 				return err
 			})
 			if err != nil || newest.Verify(s.Trust.Key()) != nil {

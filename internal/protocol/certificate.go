@@ -87,7 +87,7 @@ func (k *RoundKey) Code(c *wire.Codec) {
 
 // NewRoundKey combines verified deals into the round's key and its unsigned certificate. The deals
 // must come from exactly [lattice.Threshold] dealers, in ascending order, so that one is honest.
-func (s *Session) NewRoundKey(deals []*Deal) (*RoundKey, error) {
+func (s *CommitteeContext) NewRoundKey(deals []*Deal) (*RoundKey, error) {
 	if len(deals) != lattice.Threshold {
 		return nil, fmt.Errorf("deal count is %d, expected %d", len(deals), lattice.Threshold)
 	}

@@ -36,17 +36,17 @@ func (m *Committee) NewVote(memberIndex int, signature identity.Signature) Vote 
 	return vote
 }
 
-// Session is a round with its committee: the context of everything that follows the roster.
-type Session struct {
+// CommitteeContext is a round with its committee: the context of everything that follows the roster.
+type CommitteeContext struct {
 	*Membership // derived from Committee
 	Committee   *Committee
 	Digest      wire.Digest // of the committee
 	Parameters  *lattice.Parameters
 }
 
-// NewSession checks the committee's sizes against the policy. A key holder must also call
+// NewCommitteeContext checks the committee's sizes against the policy. A key holder must also call
 // [Membership.VerifyTickets].
-func (r *Round) NewSession(committee *Committee) (*Session, error) {
+func (r *Round) NewCommitteeContext(committee *Committee) (*CommitteeContext, error) {
 	membership, err := r.NewMembership(&Members{BundleDigest: committee.BundleDigest, Tickets: committee.Tickets})
 	if err != nil {
 		return nil, err
@@ -58,7 +58,7 @@ func (r *Round) NewSession(committee *Committee) (*Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Session{Membership: membership, Committee: committee, Digest: r.Hash("committee", committee), Parameters: parameters}, nil
+	return &CommitteeContext{Membership: membership, Committee: committee, Digest: r.Hash("committee", committee), Parameters: parameters}, nil
 }
 
 // Deal is the public part of a dealer's contribution to the round key. A dealer reveals it only after it has
@@ -67,7 +67,7 @@ type Deal struct {
 	DealerIndex int
 	Piece       []byte             // opens the PieceHash of the dealer's ticket; see [Round.SplitPiece]
 	Commitment  []byte             // lets each member verify its share and the deal's bounds
-	Signature   identity.Signature // over [Session.HashDeal]
+	Signature   identity.Signature // over [CommitteeContext.HashDeal]
 }
 
 // Code implements [wire.Message].
@@ -79,13 +79,13 @@ func (d *Deal) Code(c *wire.Codec) {
 }
 
 // HashDeal returns the digest that a dealer signs. The committee's digest covers the piece and the roster.
-func (s *Session) HashDeal(deal *Deal) wire.Digest {
+func (s *CommitteeContext) HashDeal(deal *Deal) wire.Digest {
 	commitmentHash := wire.Digest(sha256.Sum256(deal.Commitment))
 	return s.HashSender("deal", deal.DealerIndex, &s.Digest, &commitmentHash)
 }
 
 // VerifyDeal checks the public part of a deal.
-func (s *Session) VerifyDeal(deal *Deal) error {
+func (s *CommitteeContext) VerifyDeal(deal *Deal) error {
 	if err := s.VerifyMember(deal.DealerIndex, s.HashDeal(deal), deal.Signature); err != nil {
 		return err
 	}
@@ -100,7 +100,7 @@ func (s *Session) VerifyDeal(deal *Deal) error {
 
 // VerifyComplaint returns an error unless the dealer signed the complaint's deal. It reports whether the
 // complaint of member memberIndex proves the dealer faulty, which no complaint about an honest one does.
-func (s *Session) VerifyComplaint(memberIndex int, complaint *Complaint) (isProved bool, err error) {
+func (s *CommitteeContext) VerifyComplaint(memberIndex int, complaint *Complaint) (isProved bool, err error) {
 	deal := &complaint.Deal
 	if err := s.VerifyDeal(deal); err != nil {
 		return false, err

@@ -39,13 +39,13 @@ func (m *Membership) GetPieceSize() int {
 	return m.HeaderParameters.PieceSize() + counts.GetCommitmentSize(m.GetSlotCount())
 }
 
-func (s *Session) checkPiece(piece []byte) error {
+func (s *CommitteeContext) checkPiece(piece []byte) error {
 	latticePiece, countCommitment := s.SplitPiece(piece)
 	return errors.Join(s.Parameters.CheckPiece(latticePiece), counts.CheckCommitment(s.GetSlotCount(), countCommitment))
 }
 
 // combinePieces returns [RoundKey.PublicKey].
-func (s *Session) combinePieces(deals []*Deal) ([]byte, error) {
+func (s *CommitteeContext) combinePieces(deals []*Deal) ([]byte, error) {
 	latticePieces, countCommitments := make([][]byte, len(deals)), make([][]byte, len(deals))
 	for index, deal := range deals {
 		latticePieces[index], countCommitments[index] = s.SplitPiece(deal.Piece)

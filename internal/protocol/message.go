@@ -194,7 +194,7 @@ func (s *Sealed) CheckSizes(getSize PlaintextSizes) error {
 	return nil
 }
 
-func (s *Session) getDealSize() int {
+func (s *CommitteeContext) getDealSize() int {
 	return 3*integerSize + s.GetPieceSize() + s.Parameters.DealCommitmentSize() + len(identity.Signature{})
 }
 
@@ -202,14 +202,14 @@ func (s *Session) getDealSize() int {
 func (m *Membership) GetSharesSize() int { return GetSealedSize(m.GetDealShareSize) }
 
 // GetDealingSize returns the encoded size of a dealer's [Dealing] with its shares.
-func (s *Session) GetDealingSize() int { return s.getDealSize() + s.GetSharesSize() }
+func (s *CommitteeContext) GetDealingSize() int { return s.getDealSize() + s.GetSharesSize() }
 
 // GetComplaintSize returns the encoded size of a [Complaint] with a share.
-func (s *Session) GetComplaintSize() int {
+func (s *CommitteeContext) GetComplaintSize() int {
 	return s.getDealSize() + integerSize + s.Parameters.DealShareSize()
 }
 
 // GetSignedGateShareSize is the [PlaintextSizes] of a gate message: a signature, then both parts of the share.
-func (s *Session) GetSignedGateShareSize(_ int) int {
+func (s *CommitteeContext) GetSignedGateShareSize(_ int) int {
 	return len(identity.Signature{}) + s.Parameters.GateShareSize() + counts.GetDecryptionShareSize(s.GetSlotCount())
 }

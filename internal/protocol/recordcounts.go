@@ -74,8 +74,8 @@ func (r *Round) splitCountSum(summary *RangeSummary) (coefficients, encrypted []
 }
 
 // SumEncryptedCounts returns the sum of all contributors' encrypted counts. The manifest must be a result of
-// [Session.VerifyTally].
-func (s *Session) SumEncryptedCounts(manifest *Manifest) ([]byte, error) {
+// [CommitteeContext.VerifyTally].
+func (s *CommitteeContext) SumEncryptedCounts(manifest *Manifest) ([]byte, error) {
 	sums := make([][]byte, len(manifest.Summaries))
 	for index := range sums {
 		_, sums[index] = s.splitCountSum(&manifest.Summaries[index])

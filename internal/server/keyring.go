@@ -91,7 +91,7 @@ func (s *server) followKeyrings(ctx context.Context) error {
 		return err
 	}
 	for seenTask := []byte(nil); ; {
-		directive, superseded := s.service.GetBoard().GetDirective()
+		directive, superseded := s.service.GetPublisher().GetDirective()
 		if task := new(policy.Task); !bytes.Equal(directive.Task, seenTask) && wire.Unmarshal(directive.Task, task) == nil {
 			if err := s.adoptKeyring(&task.Keyring); err != nil && !protocol.IsFinal(err) {
 				return err

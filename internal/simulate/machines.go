@@ -20,7 +20,7 @@ import (
 )
 
 // Each load process on another machine has one mutually authenticated TLS connection to the driver. The
-// driver sends a greeting, the machine answers with one byte once the process runs, and the connection
+// driver sends a [handshakeMessage], the machine answers with one byte once the process runs, and the connection
 // then carries the process's stream.
 
 const (
@@ -29,8 +29,8 @@ const (
 	handshakeTimeout = 30 * time.Second
 )
 
-// greeting is encoded by package binary, in big-endian order.
-type greeting struct {
+// handshakeMessage is encoded by package binary, in big-endian order.
+type handshakeMessage struct {
 	ScenarioHash [sha256.Size]byte
 	ProcessCount uint16 // on each machine
 }
@@ -56,14 +56,14 @@ func (s *simulation) acceptMachines(ctx context.Context) (streams []io.ReadWrite
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 
 	s.Logf("waiting on %s for %d other machines to join", listener.Addr(), s.MachineCount-1)
-	hello := greeting{sha256.Sum256(s.ScenarioText), uint16(s.countLoadProcesses())}
-	for expectedCount := (s.MachineCount - 1) * int(hello.ProcessCount); len(streams) < expectedCount; {
+	handshake := handshakeMessage{sha256.Sum256(s.ScenarioText), uint16(s.countLoadProcesses())}
+	for expectedCount := (s.MachineCount - 1) * int(handshake.ProcessCount); len(streams) < expectedCount; {
 		raw, err := listener.Accept()
 		if err != nil {
 			return streams, fmt.Errorf("%d of %d load processes on other machines joined: %w", len(streams), expectedCount, errors.Join(context.Cause(ctx), err))
 		}
 		conn := tls.Server(raw, config)
-		if err := greetMachine(ctx, conn, hello); err != nil {
+		if err := sendHandshake(ctx, conn, handshake); err != nil {
 			s.Logf("refused %s: %v", raw.RemoteAddr(), err)
 			_ = raw.Close()
 			continue
@@ -73,14 +73,14 @@ func (s *simulation) acceptMachines(ctx context.Context) (streams []io.ReadWrite
 	return streams, nil
 }
 
-func greetMachine(ctx context.Context, conn *tls.Conn, hello greeting) error {
+func sendHandshake(ctx context.Context, conn *tls.Conn, handshake handshakeMessage) error {
 	if err := errors.Join(conn.SetDeadline(time.Now().Add(handshakeTimeout)), conn.HandshakeContext(ctx)); err != nil {
 		return err
 	}
 	if role := identity.PeerRole(new(conn.ConnectionState())); role != identity.RoleOperator {
 		return fmt.Errorf("its certificate has role %v, expected an operator's", role)
 	}
-	if err := binary.Write(conn, binary.BigEndian, hello); err != nil {
+	if err := binary.Write(conn, binary.BigEndian, handshake); err != nil {
 		return err
 	}
 	if _, err := io.ReadFull(conn, make([]byte, 1)); err != nil {
@@ -133,15 +133,15 @@ func connectToDriver(ctx context.Context, dialer *tls.Dialer, address string, sc
 	if err = control.Retry(ctx, func() (err error) { conn, err = dialer.DialContext(ctx, "tcp", address); return err }); err != nil {
 		return nil, 0, fmt.Errorf("join %s: %w", address, err)
 	}
-	var hello greeting
-	if err = binary.Read(conn, binary.BigEndian, &hello); err == nil && hello.ScenarioHash != sha256.Sum256(scenarioText) {
+	var handshake handshakeMessage
+	if err = binary.Read(conn, binary.BigEndian, &handshake); err == nil && handshake.ScenarioHash != sha256.Sum256(scenarioText) {
 		err = errors.New("it runs another scenario file")
 	}
 	if err != nil {
 		_ = conn.Close()
 		return nil, 0, fmt.Errorf("join %s: %w", address, err)
 	}
-	return conn, int(hello.ProcessCount), nil
+	return conn, int(handshake.ProcessCount), nil
 }
 
 // relayStream connects a load process to the driver until either ends, and returns the process's failure.

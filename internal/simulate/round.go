@@ -388,11 +388,11 @@ func (r *round) measureServers() (usage report.ServerUsage) {
 		usage.MachinePeakRSSBytes = max(usage.MachinePeakRSSBytes, size)
 	}
 	for _, server := range r.cluster.ListServers() {
-		seen := server.GetObservation()
-		usage.CPUSeconds += seen.TotalCPUSeconds
-		usage.PeakRSSBytes = max(usage.PeakRSSBytes, seen.MaxRSSBytes)
-		usage.VerificationCount += seen.TotalVerificationCount
-		usage.VerificationSeconds += seen.TotalVerificationSeconds
+		observed := server.GetObservation()
+		usage.CPUSeconds += observed.TotalCPUSeconds
+		usage.PeakRSSBytes = max(usage.PeakRSSBytes, observed.MaxRSSBytes)
+		usage.VerificationCount += observed.TotalVerificationCount
+		usage.VerificationSeconds += observed.TotalVerificationSeconds
 	}
 	return usage
 }

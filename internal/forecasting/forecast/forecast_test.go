@@ -233,7 +233,7 @@ func TestErrorsMatchDefinitions(t *testing.T) {
 	}
 }
 
-func FuzzHostileModels(f *testing.F) {
+func FuzzAdversarialModels(f *testing.F) {
 	r, _ := models.NewRecipe(2, 1, 1000)
 	home := fleet.Generate(synthetic.Home{}, 0, 45)
 	for _, pattern := range []string{"\x00", "\xff\x7f", "\xff\x80\x7f", "\xc0\x7f\x01"} {

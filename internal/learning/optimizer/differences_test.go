@@ -61,7 +61,7 @@ func TestSlotsShareThePooledStepAndThenDiffer(t *testing.T) {
 	}
 }
 
-func TestHostileResidualsKeepStateValid(t *testing.T) {
+func TestAdversarialResidualsKeepStateValid(t *testing.T) {
 	t.Parallel()
 	r := newSignatureRecipe(3, 300)
 	r.SharedRate, r.GroupRate, r.SharedRoundCount, r.WeightLimit = 1, 1, 150, 1

@@ -83,7 +83,7 @@ func TestDesertedSlotIsRevivedOnlyEarly(t *testing.T) {
 	}
 }
 
-func TestHostileTotalsKeepStateValid(t *testing.T) {
+func TestAdversarialTotalsKeepStateValid(t *testing.T) {
 	state := newTestState(2, 20, 5)
 	state.recipe.SharedRate, state.recipe.GroupRate = 1, 1
 	for round := range uint32(300) {

@@ -43,7 +43,7 @@ func (h *holder) loadCheckpointID() (protocol.CheckpointID, error) {
 // fail. A member that has accepted a manifest acknowledges no further checkpoint, because the manifest may lack its uploads.
 func (h *holder) startCheckpoints(ctx context.Context, fail context.CancelCauseFunc) {
 	hasManifest := h.manifest != nil || h.state.decisions[DecisionEndorsement] != wire.Digest{}
-	if phase := h.progress.Phase; h.cancelCheckpoints != nil || h.session == nil || hasManifest || phase < protocol.PhaseUpload || phase >= protocol.PhaseEndorse {
+	if phase := h.progress.Phase; h.cancelCheckpoints != nil || h.committeeContext == nil || hasManifest || phase < protocol.PhaseUpload || phase >= protocol.PhaseEndorse {
 		return
 	}
 	ctx, cancel := context.WithCancel(ctx)

@@ -63,7 +63,7 @@ func (h *holder) sendDeal(ctx context.Context, progress *protocol.Progress) erro
 		defer deal.erase()
 	}
 	public := *h.deal
-	public.Signature = h.Keys.Signer.Sign(h.session.HashDeal(&public))
+	public.Signature = h.Keys.Signer.Sign(h.committeeContext.HashDeal(&public))
 	request := h.newRequest(protocol.KindDeal, wire.Marshal(&public))
 	if !hasShares {
 		return h.sendDealerRequest(ctx, h.appendShares(request, deal))

@@ -27,11 +27,11 @@ func (h *holder) loadManifest(ctx context.Context, certificate wire.Digest) erro
 		return err
 	}
 	return h.Compute(ctx, device.HoldKey, func() error {
-		manifest, err := h.session.VerifyTally(&tally, certificate)
+		manifest, err := h.committeeContext.VerifyTally(&tally, certificate)
 		if err != nil {
 			return fmt.Errorf("refusing the tally: %w", err)
 		}
-		countSum, err := h.session.SumEncryptedCounts(manifest)
+		countSum, err := h.committeeContext.SumEncryptedCounts(manifest)
 		if err != nil {
 			return fmt.Errorf("refusing the tally: %w", err)
 		}
@@ -47,7 +47,7 @@ func (h *holder) endorseManifest(ctx context.Context, certificate wire.Digest) e
 	if err := h.loadManifest(ctx, certificate); err != nil {
 		return err
 	}
-	digest := h.session.HashManifest(h.manifest)
+	digest := h.committeeContext.HashManifest(h.manifest)
 	if err := h.state.Decide(DecisionEndorsement, digest); err != nil {
 		return err
 	}
@@ -75,7 +75,7 @@ func (h *holder) sendRelease(ctx context.Context) error {
 
 // hashGateShare returns the digest that a member signs for its gate share.
 func (h *holder) hashGateShare(manifest wire.Digest, senderIndex int, share []byte) wire.Digest {
-	return h.session.HashSender("gate-share", senderIndex, &manifest, wire.Func(func(c *wire.Codec) { c.Bytes(&share) }))
+	return h.committeeContext.HashSender("gate-share", senderIndex, &manifest, wire.Func(func(c *wire.Codec) { c.Bytes(&share) }))
 }
 
 // sendGateShare sends the other members this member's decryption share of the canaries and of both
@@ -90,7 +90,7 @@ func (h *holder) sendGateShare(ctx context.Context) error {
 	}
 	var sealed protocol.Sealed
 	err := h.computeWithSecrets(ctx, func() (err error) {
-		if err := h.session.VerifyEndorsements(h.manifest, endorsements); err != nil {
+		if err := h.committeeContext.VerifyEndorsements(h.manifest, endorsements); err != nil {
 			return fmt.Errorf("refusing to decrypt: %w", err)
 		}
 		sealed, err = h.sealGateShare()
@@ -105,7 +105,7 @@ func (h *holder) sendGateShare(ctx context.Context) error {
 // sealGateShare fixes the manifest as the one that this member decrypts, and encrypts its signed gate
 // share to every member.
 func (h *holder) sealGateShare() (protocol.Sealed, error) {
-	manifest := h.session.HashManifest(h.manifest)
+	manifest := h.committeeContext.HashManifest(h.manifest)
 	if err := h.state.Decide(DecisionDecryption, manifest); err != nil {
 		return nil, err
 	}
@@ -143,7 +143,7 @@ func (h *holder) applyGate(inbox protocol.Sealed) (*protocol.Release, error) {
 	if err != nil {
 		return nil, err
 	}
-	manifest := h.session.HashManifest(h.manifest)
+	manifest := h.committeeContext.HashManifest(h.manifest)
 	for senderIndex, ciphertext := range inbox[:min(len(inbox), lattice.CommitteeSize)] {
 		if len(ciphertext) == 0 || h.gateShares[senderIndex] != nil {
 			continue
@@ -155,7 +155,7 @@ func (h *holder) applyGate(inbox protocol.Sealed) (*protocol.Release, error) {
 		}
 		var signature identity.Signature
 		share, err := wire.UnmarshalPrefix(plaintext, &signature)
-		if err == nil && h.session.VerifyMember(senderIndex, h.hashGateShare(manifest, senderIndex, share), signature) == nil {
+		if err == nil && h.committeeContext.VerifyMember(senderIndex, h.hashGateShare(manifest, senderIndex, share), signature) == nil {
 			h.gateShares[senderIndex] = share
 		} else {
 			clear(plaintext)
@@ -180,10 +180,10 @@ func (h *holder) applyGate(inbox protocol.Sealed) (*protocol.Release, error) {
 // of the header sum, but not those whose proofs the range verifiers have checked. The two are not required to be
 // equal, because no proof links them: any stolen key could then void the round.
 func (h *holder) decodeGate(keyShare *sharePair) (keyshare.Gate, error) {
-	parameters, contributorCount := h.session.Parameters, h.manifest.CountContributors()
+	parameters, contributorCount := h.committeeContext.Parameters, h.manifest.CountContributors()
 	latticeShares, countShares := map[int][]byte{}, map[int][]byte{}
 	for senderIndex, share := range h.gateShares {
-		latticeShares[senderIndex], countShares[senderIndex] = protocol.CutCountPart(share, counts.GetDecryptionShareSize(h.session.GetSlotCount()))
+		latticeShares[senderIndex], countShares[senderIndex] = protocol.CutCountPart(share, counts.GetDecryptionShareSize(h.committeeContext.GetSlotCount()))
 	}
 	gate, err := keyshare.DecodeGate(parameters, h.headerSum, contributorCount, latticeShares)
 	if err != nil || gate.HasImpossibleCounts {

@@ -62,13 +62,13 @@ func (p secretPatterns) addDecoded(t *testing.T, name string, values any) {
 func recordService(t *testing.T, directory store.Directory) (secrets, libraryKeys secretPatterns) {
 	storage := new(store.Memory)
 	holders := newCommittee(t, storage)
-	member, scheme := holders[0], holders[0].session.Parameters.HeaderScheme()
+	member, scheme := holders[0], holders[0].committeeContext.Parameters.HeaderScheme()
 	requireNoError(t, store.Save(directory, stateName, (*storedState)(member.state)))
 	var dealings []protocol.Dealing
 	for _, h := range holders[:lattice.Threshold] {
 		dealings = append(dealings, h.makeDealing(t))
 	}
-	messages := relayedMessages{committee: *member.session.Committee, deals: selectInbox(dealings, 0)}
+	messages := relayedMessages{committee: *member.committeeContext.Committee, deals: selectInbox(dealings, 0)}
 	for index, h := range holders[:lattice.AgreementQuorum] {
 		messages.gates = append(messages.gates, h.makeGateShares(t, selectInbox(dealings, index))[0])
 	}
@@ -83,7 +83,7 @@ func recordService(t *testing.T, directory store.Directory) (secrets, libraryKey
 	}
 	secrets = secretPatterns{"seed": member.state.seed[:]}
 	latticeOffset := len(member.state.keyShare) - scheme.KeyShareFormat.MessageSize()
-	latticeShare, countShareSize := member.state.keyShare[latticeOffset:], counts.GetDealShareSize(member.session.GetSlotCount())
+	latticeShare, countShareSize := member.state.keyShare[latticeOffset:], counts.GetDealShareSize(member.committeeContext.GetSlotCount())
 	secrets.addEncoded("key share", latticeShare)
 	secrets["count key share"] = bytes.Clone(member.state.keyShare[latticeOffset-32 : latticeOffset])
 	keyShare, err := scheme.KeyShareFormat.Parse("key share", latticeShare)
@@ -93,14 +93,14 @@ func recordService(t *testing.T, directory store.Directory) (secrets, libraryKey
 		name := fmt.Sprintf("deal share from %d to %d", indexes[0], indexes[1])
 		compact, countShare := protocol.CutCountPart(openMessage(protocol.KindDeal, indexes[0], indexes[1], dealings[indexes[0]].Shares[indexes[1]]), countShareSize)
 		secrets["count part of the "+name] = countShare[:32]
-		share := keyshare.ExpandShare(member.session.Parameters, indexes[1], compact)
+		share := keyshare.ExpandShare(member.committeeContext.Parameters, indexes[1], compact)
 		secrets["start of the compact "+name] = compact[:len(keyshare.Seed{})]
 		secrets.addEncoded(name, share)
 		values := [2][]uint64{make([]uint64, scheme.Deal.WitnessFormat.Length()), make([]uint64, scheme.Deal.WitnessFormat.Length())}
 		requireNoError(t, scheme.Deal.WitnessFormat.Unpack(values, share[1:]))
 		secrets.addDecoded(t, name, values[1])
 	}
-	dealt := keyshare.SampleSecrets(member.session.Parameters, member.state.seed)
+	dealt := keyshare.SampleSecrets(member.committeeContext.Parameters, member.state.seed)
 	secrets.addDecoded(t, "dealer's key", dealt.Key)
 	secrets.addDecoded(t, "dealer's key error", dealt.KeyError)
 	secrets.addDecoded(t, "dealer's flooding", dealt.Flooding)
@@ -159,7 +159,7 @@ func replayService(t *testing.T, directory store.Directory, mode string) {
 	}))
 	secrettest.Pause()
 	h.eraseGateShares()
-	requireNoError(t, h.state.EraseThrough(h.session.ID))
+	requireNoError(t, h.state.EraseThrough(h.committeeContext.ID))
 	secrettest.Pause()
 }
 

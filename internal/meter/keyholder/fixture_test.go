@@ -51,9 +51,9 @@ func newHolder(t *testing.T, index int, storage store.Store) (*holder, *protocol
 func (h *holder) joinCommittee(t *testing.T, committee *protocol.Committee) {
 	t.Helper()
 	var err error
-	h.session, err = newRound(t).NewSession(committee)
+	h.committeeContext, err = newRound(t).NewCommitteeContext(committee)
 	requireNoError(t, err)
-	h.membership = h.session.Membership
+	h.membership = h.committeeContext.Membership
 }
 
 // newCommittee returns all members of a committee. Member 0 has firstStorage.
@@ -82,8 +82,8 @@ func (h *holder) makeDealing(t *testing.T) (dealing protocol.Dealing) {
 	h.coordinator = []string{"coordinator.invalid:1"}
 	requireNoError(t, h.sendDeal(t.Context(), new(protocol.Progress)))
 	requireNoError(t, wire.Unmarshal(body.Bytes(), &dealing))
-	if body.Len() != h.session.GetDealingSize() {
-		t.Fatalf("dealing has %d bytes, expected %d", body.Len(), h.session.GetDealingSize())
+	if body.Len() != h.committeeContext.GetDealingSize() {
+		t.Fatalf("dealing has %d bytes, expected %d", body.Len(), h.committeeContext.GetDealingSize())
 	}
 	return dealing
 }
@@ -99,8 +99,8 @@ func selectInbox(dealings []protocol.Dealing, memberIndex int) (inbox protocol.D
 func (h *holder) makeGateShares(t *testing.T, inbox protocol.DealInbox) (sealed protocol.Sealed) {
 	t.Helper()
 	h.manifest = &protocol.Manifest{Summaries: []protocol.RangeSummary{{ContributorCount: protocoltest.RosterSize}}}
-	h.headerSum, h.gateShares = h.session.Parameters.NewSum().Header(), map[int][]byte{}
-	h.countSum = newCountSum(t, h.session, inbox)
+	h.headerSum, h.gateShares = h.committeeContext.Parameters.NewSum().Header(), map[int][]byte{}
+	h.countSum = newCountSum(t, h.committeeContext, inbox)
 	requireNoError(t, h.computeWithSecrets(t.Context(), func() (err error) {
 		if _, _, err = h.combineDeals(inbox); err == nil {
 			sealed, err = h.sealGateShare()
@@ -111,17 +111,17 @@ func (h *holder) makeGateShares(t *testing.T, inbox protocol.DealInbox) (sealed 
 }
 
 // newCountSum returns an encryption of zeros under the count key of the deals. It is equal for all members.
-func newCountSum(t *testing.T, session *protocol.Session, inbox protocol.DealInbox) []byte {
+func newCountSum(t *testing.T, committeeContext *protocol.CommitteeContext, inbox protocol.DealInbox) []byte {
 	t.Helper()
 	var deals []*protocol.Deal
 	for index := range inbox {
 		deals = append(deals, &inbox[index].Deal)
 	}
-	key, err := session.NewRoundKey(deals)
+	key, err := committeeContext.NewRoundKey(deals)
 	requireNoError(t, err)
-	countContext, err := session.NewCountContext(key)
+	countContext, err := committeeContext.NewCountContext(key)
 	requireNoError(t, err)
-	encrypted, err := prover.New(countContext.Statement).Encrypt(wire.Digest{}, make([]int32, session.GetSlotCount()), [32]byte{})
+	encrypted, err := prover.New(countContext.Statement).Encrypt(wire.Digest{}, make([]int32, committeeContext.GetSlotCount()), [32]byte{})
 	requireNoError(t, err)
-	return encrypted[:counts.GetSumSize(session.GetSlotCount())]
+	return encrypted[:counts.GetSumSize(committeeContext.GetSlotCount())]
 }

@@ -32,17 +32,17 @@ func (h *holder) fetchCommittee(ctx context.Context) error {
 	if err := h.connection.Fetch(ctx, client.Request{Route: protocol.RouteCommittee, Arguments: []any{h.round.ID}}, &committee); err != nil {
 		return err
 	}
-	session, err := h.round.NewSession(&committee)
+	committeeContext, err := h.round.NewCommitteeContext(&committee)
 	if err != nil {
 		return err
 	}
-	if err := h.joinMembers(ctx, session.Membership); err != nil {
+	if err := h.joinMembers(ctx, committeeContext.Membership); err != nil {
 		return err
 	}
-	if err := h.state.Decide(DecisionCommittee, session.Digest); err != nil {
+	if err := h.state.Decide(DecisionCommittee, committeeContext.Digest); err != nil {
 		return err
 	}
-	h.session = session
+	h.committeeContext = committeeContext
 	return nil
 }
 

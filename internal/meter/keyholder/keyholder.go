@@ -71,9 +71,9 @@ type holder struct {
 
 	cancelCheckpoints func() // nil unless [holder.startCheckpoints] has started a goroutine
 
-	membership *protocol.Membership // nil until its digest is the stored decision
-	session    *protocol.Session    // likewise
-	deal       *protocol.Deal       // this member's, unsigned; nil until it is computed
+	membership       *protocol.Membership       // nil until its digest is the stored decision
+	committeeContext *protocol.CommitteeContext // likewise
+	deal             *protocol.Deal             // this member's, unsigned; nil until it is computed
 
 	manifest   *protocol.Manifest
 	headerSum  []byte

@@ -75,12 +75,12 @@ func (s *sharePair) erase() {
 // parseKeyShare returns the stored share, which the caller must erase.
 func (h *holder) parseKeyShare() (*sharePair, error) {
 	stored := h.state.keyShare
-	countSize := max(len(stored)-keyshare.GetEncodedSize(h.session.Parameters), 0)
-	latticeShare, err := keyshare.Parse(h.session.Parameters, stored[countSize:])
+	countSize := max(len(stored)-keyshare.GetEncodedSize(h.committeeContext.Parameters), 0)
+	latticeShare, err := keyshare.Parse(h.committeeContext.Parameters, stored[countSize:])
 	if err != nil {
 		return nil, err
 	}
-	countShare, err := countkey.Parse(h.session.GetSlotCount(), stored[:countSize])
+	countShare, err := countkey.Parse(h.committeeContext.GetSlotCount(), stored[:countSize])
 	if err != nil {
 		latticeShare.Erase()
 		return nil, err
@@ -95,7 +95,7 @@ func (h *holder) addDeals(sum *sharePair, inbox protocol.DealInbox) (complaints 
 		return nil, err
 	}
 	var (
-		slotCount                     = h.session.GetSlotCount()
+		slotCount                     = h.committeeContext.GetSlotCount()
 		deals                         []*protocol.Deal // those with a valid lattice share
 		countCommitments, countShares [][]byte
 	)
@@ -113,7 +113,7 @@ func (h *holder) addDeals(sum *sharePair, inbox protocol.DealInbox) (complaints 
 		if complaint := h.addLatticeShare(sum.lattice, deal, compact); complaint != nil {
 			complaints = append(complaints, *complaint)
 		} else {
-			_, commitment := h.session.SplitPiece(deal.Piece)
+			_, commitment := h.committeeContext.SplitPiece(deal.Piece)
 			deals, countCommitments, countShares = append(deals, deal), append(countCommitments, commitment), append(countShares, slices.Clone(countShare))
 		}
 		clear(plaintext)
@@ -133,9 +133,9 @@ func (h *holder) addDeals(sum *sharePair, inbox protocol.DealInbox) (complaints 
 // addLatticeShare adds this member's share of deal to keyShare, or returns a complaint. Only a share that
 // proves its dealer faulty is disclosed, so no server can obtain a share of an honest deal this way.
 func (h *holder) addLatticeShare(keyShare *keyshare.KeyShare, deal *protocol.Deal, compact []byte) *protocol.Complaint {
-	piece, _ := h.session.SplitPiece(deal.Piece)
-	share := keyshare.ExpandShare(h.session.Parameters, h.MemberIndex, compact)
-	err := keyShare.AddDeal(h.session.HashDealContext(deal.DealerIndex), piece, deal.Commitment, h.MemberIndex, share)
+	piece, _ := h.committeeContext.SplitPiece(deal.Piece)
+	share := keyshare.ExpandShare(h.committeeContext.Parameters, h.MemberIndex, compact)
+	err := keyShare.AddDeal(h.committeeContext.HashDealContext(deal.DealerIndex), piece, deal.Commitment, h.MemberIndex, share)
 	if errors.Is(err, lattice.ErrInvalidDeal) && share != nil {
 		return &protocol.Complaint{Deal: *deal, Share: share}
 	}

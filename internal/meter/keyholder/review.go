@@ -52,17 +52,17 @@ func (h *holder) combineDeals(inbox protocol.DealInbox) (certificate wire.Digest
 	deals := make([]*protocol.Deal, len(inbox))
 	for index := range inbox {
 		deals[index] = &inbox[index].Deal
-		if err := h.session.VerifyDeal(deals[index]); err != nil {
+		if err := h.committeeContext.VerifyDeal(deals[index]); err != nil {
 			return certificate, nil, fmt.Errorf("the coordinator relayed an invalid deal: %w", err)
 		}
 	}
-	key, err := h.session.NewRoundKey(deals)
+	key, err := h.committeeContext.NewRoundKey(deals)
 	if err != nil {
 		return certificate, nil, err
 	}
-	certificate = h.session.HashCertificate(&key.Certificate)
+	certificate = h.committeeContext.HashCertificate(&key.Certificate)
 
-	sum := &sharePair{keyshare.NewKeyShare(h.session.Parameters), countkey.NewKeyShare(h.session.GetSlotCount(), h.MemberIndex)}
+	sum := &sharePair{keyshare.NewKeyShare(h.committeeContext.Parameters), countkey.NewKeyShare(h.committeeContext.GetSlotCount(), h.MemberIndex)}
 	defer sum.erase()
 	if complaints, err = h.addDeals(sum, inbox); err != nil || len(complaints) > 0 {
 		return certificate, complaints, err
@@ -81,9 +81,9 @@ func (h *holder) signCertificate(ctx context.Context) error {
 // confirmCertificate tells the meters that a quorum of this member's committee has signed the certificate.
 // That is a fact and not a decision, so nothing is stored.
 func (h *holder) confirmCertificate(ctx context.Context, progress *protocol.Progress) error {
-	err := h.Compute(ctx, device.HoldKey, func() error { return h.session.VerifyCertification(progress.Certificate, progress.Signatures) })
+	err := h.Compute(ctx, device.HoldKey, func() error { return h.committeeContext.VerifyCertification(progress.Certificate, progress.Signatures) })
 	if err != nil {
 		return fmt.Errorf("round certificate: %w", err)
 	}
-	return h.send(ctx, protocol.KindConfirm, new(h.Keys.Signer.Sign(h.session.HashConfirmation(progress.Certificate))))
+	return h.send(ctx, protocol.KindConfirm, new(h.Keys.Signer.Sign(h.committeeContext.HashConfirmation(progress.Certificate))))
 }

@@ -28,22 +28,22 @@ type fetchResult struct {
 	err       error
 }
 
-// fetch adds the shards' answers to seen, or else the obstacle, which may be that they are still in transit.
+// fetch adds the shards' answers to observed, or else the blocking reason, which may be that they are still in transit.
 func (d *driver) fetch(ctx context.Context, state *State, kind fetchKind, observed *observations) {
 	var err error
 	switch kind {
 	case fetchNothing:
 	case fetchTickets:
 		if observed.tickets, err = pollSummaries[control.Tickets](ctx, d, state, control.RouteTickets); err != nil {
-			observed.obstacle = fmt.Sprintf("the tickets from %v", err)
+			observed.blockingReason = fmt.Sprintf("the tickets from %v", err)
 		}
 	case fetchRosters:
 		if observed.rosters, err = pollSummaries[control.Roster](ctx, d, state, control.RouteRoster); err != nil {
-			observed.obstacle = fmt.Sprintf("a majority's roster from %v", err)
+			observed.blockingReason = fmt.Sprintf("a majority's roster from %v", err)
 		}
 	case fetchSums:
 		if observed.sums, err = pollSummaries[control.Sum](ctx, d, state, control.RouteSum); err != nil {
-			observed.obstacle = fmt.Sprintf("a majority's sum from %v", err)
+			observed.blockingReason = fmt.Sprintf("a majority's sum from %v", err)
 		}
 	}
 }

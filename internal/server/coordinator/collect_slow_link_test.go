@@ -194,8 +194,8 @@ func TestPendingFetchIsReportedAndEndsWithItsRound(t *testing.T) {
 	runSumFixture(t, []sumReplica{{bytesPerSecond: 12_500}}, func(t *testing.T, f *sumFixture) {
 		for _, expected := range []string{"a majority's sum from shard-0: its replicas have not answered yet", "of 500000 bytes have arrived"} {
 			observed, startTime := new(observations), time.Now()
-			if f.fetch(t.Context(), f.getState(), fetchSums, observed); !strings.HasSuffix(observed.obstacle, expected) || time.Since(startTime) > pollInterval {
-				t.Errorf("the obstacle is %q after %v, expected %q within %v", observed.obstacle, time.Since(startTime), expected, pollInterval)
+			if f.fetch(t.Context(), f.getState(), fetchSums, observed); !strings.HasSuffix(observed.blockingReason, expected) || time.Since(startTime) > pollInterval {
+				t.Errorf("the blocking reason is %q after %v, expected %q within %v", observed.blockingReason, time.Since(startTime), expected, pollInterval)
 			}
 			time.Sleep(5 * time.Second)
 		}

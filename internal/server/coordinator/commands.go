@@ -18,7 +18,7 @@ func newDefinition(authority identity.PublicKey) machine.Definition[*State] {
 		RunChange:      (*State).runChange,
 		RequireIntact:  (*State).requireIntact,
 		Commands: []command{
-			new(setAllowance), new(setSchedule), new(setMembers), new(queueTask), new(queueWeather),
+			new(setRemainingRoundCount), new(setSchedule), new(setMembers), new(queueTask), new(queueWeather),
 			new(publishChanges), new(openRound), new(closeCheckIn), new(fixCommittee), new(askDealers),
 			new(proposeKey), new(closeUpload), new(fixSum), new(fixTally), new(finishRound),
 			new(addDealing), new(addReview), new(addSignature), new(addAttestation), new(addEndorsement),

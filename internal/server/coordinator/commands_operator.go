@@ -27,23 +27,23 @@ func (o *operatorRequest) Apply(s *State, entry []byte) error {
 	return nil
 }
 
-// setAllowance pauses or resumes training. Seen is the cursor at the request. Earlier releases compare it
+// setRemainingRoundCount pauses or resumes training. Observed is the cursor at the request. Earlier releases compare it
 // so that a repeated proposal cannot grant the same rounds twice, which [orderedRequest] now prevents.
-type setAllowance struct {
-	Seen  protocol.Cursor
-	Count int
+type setRemainingRoundCount struct {
+	Observed protocol.Cursor
+	Count    int
 }
 
-func (a *setAllowance) Code(c *wire.Codec) {
-	a.Seen.Code(c)
+func (a *setRemainingRoundCount) Code(c *wire.Codec) {
+	a.Observed.Code(c)
 	c.Int(&a.Count)
 }
 
-func (a *setAllowance) Apply(s *State, _ []byte) error {
-	if !s.hasVersion4Rules && a.Count != 0 && a.Count != control.Unlimited && countOpenedRounds(s.getCursor()) != countOpenedRounds(a.Seen) {
+func (a *setRemainingRoundCount) Apply(s *State, _ []byte) error {
+	if !s.hasVersion4Rules && a.Count != 0 && a.Count != control.Unlimited && countOpenedRounds(s.getCursor()) != countOpenedRounds(a.Observed) {
 		return protocol.Errorf(protocol.Conflict, "a round has opened since the request; check the status and repeat it if needed")
 	}
-	s.remainingRoundCount, s.round.hasUsedAllowance = a.Count, false
+	s.remainingRoundCount, s.round.isCounted = a.Count, false
 	if a.Count == 0 && s.measurement.isActive() {
 		s.measurement.plannedRoundCount = 0
 		s.revision++

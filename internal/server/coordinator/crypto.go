@@ -24,11 +24,11 @@ type roundCrypto interface {
 type latticeCrypto struct{}
 
 func (latticeCrypto) combineDeals(r *roundState) (*protocol.RoundKey, error) {
-	return r.session.NewRoundKey(r.listDeals())
+	return r.committeeContext.NewRoundKey(r.listDeals())
 }
 
 func (latticeCrypto) addSums(r *roundState, sums []*control.Sum) (*control.Sum, error) {
-	parameters := r.session.Parameters
+	parameters := r.committeeContext.Parameters
 	total, contributorCount := parameters.NewSum(), 0
 	for index, sum := range sums {
 		parsed, err := parameters.ParseSum(sum.Ciphertext)
@@ -42,12 +42,12 @@ func (latticeCrypto) addSums(r *roundState, sums []*control.Sum) (*control.Sum, 
 }
 
 func (latticeCrypto) buildTally(r *roundState) (*protocol.Tally, error) {
-	sum, err := r.session.Parameters.ParseSum(r.sum.Ciphertext)
+	sum, err := r.committeeContext.Parameters.ParseSum(r.sum.Ciphertext)
 	if err != nil {
 		return nil, err
 	}
 	tally := &protocol.Tally{HeaderSum: sum.Header(), Attestations: r.listAttestations()}
-	_, err = r.session.VerifyTally(tally, r.hashCertificate())
+	_, err = r.committeeContext.VerifyTally(tally, r.hashCertificate())
 	return tally, err
 }
 

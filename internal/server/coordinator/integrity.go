@@ -92,11 +92,11 @@ func (s *State) updateDigest() {
 // requireIntact panics if a guarded value has changed since the command that set it.
 func (s *State) requireIntact() { s.digest.requireMatch(s.getGuardedValues()) }
 
-// deriveParameters returns new parameters for the round's totals. Those of the session, with their tables, may have been in
+// deriveParameters returns new parameters for the round's totals. Those of the committee context, with their tables, may have been in
 // memory for weeks. It panics if their clip norm, which scales the models' step, differs.
 func (r *roundState) deriveParameters() *lattice.Parameters {
 	parameters, err := lattice.Derive(r.context.Task.Policy.LatticeSpec(r.committee.RosterSize))
-	if err != nil || parameters.ClipNorm() != r.session.Parameters.ClipNorm() {
+	if err != nil || parameters.ClipNorm() != r.committeeContext.Parameters.ClipNorm() {
 		panicOnCorruption(protocol.Cursor{Round: r.context.ID, Phase: r.phase})
 	}
 	return parameters

@@ -72,13 +72,13 @@ func TestFaultDuringRestoreIsNeverPublished(t *testing.T) {
 
 func TestFaultInTheCachedParametersDecodesNoTotal(t *testing.T) {
 	r := &newPhaseState(protocol.PhaseDecrypt).round
-	slotCount := r.session.Parameters.Spec().SlotCount
+	slotCount := r.committeeContext.Parameters.Spec().SlotCount
 	verdict := &protocol.Verdict{Passed: make([]bool, slotCount), Counts: make([]int64, slotCount)}
 	_, err := latticeCrypto{}.decodeTotals(r, verdict, nil)
 	requireNoError(err)
-	spec := r.session.Parameters.Spec()
+	spec := r.committeeContext.Parameters.Spec()
 	spec.Dimension *= 4
-	r.session.Parameters, err = lattice.Derive(spec)
+	r.committeeContext.Parameters, err = lattice.Derive(spec)
 	requireNoError(err)
 	expectCorruptionPanic(t, "clip norm", func() { _, _ = latticeCrypto{}.decodeTotals(r, verdict, nil) })
 }
@@ -96,9 +96,9 @@ func TestCorruptedBundleIsSentToNoShard(t *testing.T) {
 			name, group := control.FormatShardGroup(0), &monitoredGroup{
 				replicas: []monitoredReplica{{status: leader, paths: newPathSelector(replicaPath{Group: peers.NewGroup(leader.PeerAddress)})}},
 			}
-			m := &monitor{peers: peers, board: httpapi.NewBoard(), groups: map[string]*monitoredGroup{name: group}}
+			m := &monitor{peers: peers, publisher: httpapi.NewDirectivePublisher(), groups: map[string]*monitoredGroup{name: group}}
 			directive := &control.Directive{Announcement: protocol.Announcement{Cursor: protocol.Cursor{Round: 1}}, Bundle: []byte("models")}
-			if m.board.Publish(directive); isCorrupted {
+			if m.publisher.Publish(directive); isCorrupted {
 				directive.Bundle[0] ^= flippedBit
 			}
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)

@@ -10,8 +10,8 @@ import (
 // This file holds the rules that depend on the clock or on the task's format. Only the driver applies
 // them, before it proposes: in a command they would change how a stored log replays.
 
-// findLeaseObstacle says why meters would refuse a round that opens at now, or returns "".
-func (s *State) findLeaseObstacle(now time.Time) string {
+// findLeaseBlockingReason says why meters would refuse a round that opens at now, or returns "".
+func (s *State) findLeaseBlockingReason(now time.Time) string {
 	lease, directory := &s.task.Lease, s.newDirectory(s.shards)
 	switch allowed, disallowed := directory.Restrict(lease, nil); {
 	case s.task.Policy.IsObsolete():

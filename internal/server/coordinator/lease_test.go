@@ -54,8 +54,8 @@ func TestNoRoundOpensWithoutUsableLease(t *testing.T) {
 		state.coordinator, state.shards = []replica.Member{{PublicAddress: "c:1"}}, [][]replica.Member{{{PublicAddress: "s:1"}, {PublicAddress: "s:2"}}}
 		state.task = protocoltest.NewTask(1)
 		state.task.Lease = test.lease
-		if actual := state.findLeaseObstacle(time.Now()); !strings.Contains(actual, test.expected) || (actual == "") != (test.expected == "") {
-			t.Errorf("%s: obstacle is %q, expected %q", name, actual, test.expected)
+		if actual := state.findLeaseBlockingReason(time.Now()); !strings.Contains(actual, test.expected) || (actual == "") != (test.expected == "") {
+			t.Errorf("%s: blocking reason is %q, expected %q", name, actual, test.expected)
 		}
 	}
 }

@@ -69,8 +69,8 @@ func (s *State) abandonIfExpired(observed *observations) command {
 		s.round.phase, s.task.Policy.ShareLifetime, s.round.describeDisputes()))
 }
 
-// findLifetimeObstacle says why a round could outlast its key without any fault, or returns "".
-func (s *State) findLifetimeObstacle() string {
+// findLifetimeBlockingReason says why a round could outlast its key without any fault, or returns "".
+func (s *State) findLifetimeBlockingReason() string {
 	if s.schedule.CheckInWindow+s.schedule.UploadWindow < s.task.Policy.ShareLifetime {
 		return ""
 	}

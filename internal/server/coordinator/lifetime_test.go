@@ -56,11 +56,11 @@ func TestOutageBeyondTheShareLifetimeAbandonsTheRound(t *testing.T) {
 func TestNoRoundOpensWhoseWindowsOutlastItsKey(t *testing.T) {
 	s := newReviewState()
 	s.task = protocoltest.NewTask(1)
-	if obstacle := s.findLifetimeObstacle(); obstacle != "" {
-		t.Errorf("the default schedule waits for %s", obstacle)
+	if blockingReason := s.findLifetimeBlockingReason(); blockingReason != "" {
+		t.Errorf("the default schedule waits for %s", blockingReason)
 	}
-	if s.schedule.UploadWindow = policy.DefaultShareLifetime; !strings.Contains(s.findLifetimeObstacle(), "share_lifetime of 2h0m0s") {
-		t.Errorf("an upload window of %v waits for %q, expected the share lifetime", s.schedule.UploadWindow, s.findLifetimeObstacle())
+	if s.schedule.UploadWindow = policy.DefaultShareLifetime; !strings.Contains(s.findLifetimeBlockingReason(), "share_lifetime of 2h0m0s") {
+		t.Errorf("an upload window of %v waits for %q, expected the share lifetime", s.schedule.UploadWindow, s.findLifetimeBlockingReason())
 	}
 }
 

@@ -186,9 +186,9 @@ func TestOwnLossLeavesOutcomesUnknownAndHaltsTraining(t *testing.T) {
 				t.Errorf("the explanation is %q, expected an unknown outcome", explanation)
 			}
 			expectVerdict(t, s, &openRound{inRound{s.bundle.Version}}, protocol.Conflict)
-			expectVerdict(t, s, &setAllowance{Count: control.Unlimited}, 0)
-			if obstacle := s.findBlockingReason(); strings.Contains(obstacle, "resume") {
-				t.Errorf("the obstacle after `operator resume` is %q", obstacle)
+			expectVerdict(t, s, &setRemainingRoundCount{Count: control.Unlimited}, 0)
+			if blockingReason := s.findBlockingReason(); strings.Contains(blockingReason, "resume") {
+				t.Errorf("the blocking reason after `operator resume` is %q", blockingReason)
 			}
 		})
 	}
@@ -253,8 +253,8 @@ func TestRepeatedOperatorRequestHasNoEffect(t *testing.T) {
 	schedule := control.DefaultSchedule
 	schedule.RoundInterval++
 	for name, requests := range map[string][2]command{
-		"resume":   {&setAllowance{Count: control.Unlimited}, &setAllowance{Count: 0}},
-		"pause":    {&setAllowance{Count: 0}, &setAllowance{Count: 2}},
+		"resume":   {&setRemainingRoundCount{Count: control.Unlimited}, &setRemainingRoundCount{Count: 0}},
+		"pause":    {&setRemainingRoundCount{Count: 0}, &setRemainingRoundCount{Count: 2}},
 		"schedule": {&setSchedule{schedule}, &setSchedule{control.DefaultSchedule}},
 		"weather":  {&queueWeather{[]byte{1}}, &queueWeather{[]byte{2}}},
 		"shard":    {&setMembers{"shard-0", []replica.Member{{ID: 1}}}, &setMembers{"shard-0", []replica.Member{{ID: 2}}}},

@@ -140,7 +140,7 @@ func (s *State) recordMeasuredRound(finish *finishRound) (isExhausted bool) {
 
 // decodeMeasuredRound is deterministic on every architecture, like the optimizer.
 func (s *State) decodeMeasuredRound(totals control.Totals) measurement.Round {
-	parameters, dimension := s.round.session.Parameters, s.task.Policy.Recipe.UploadDimension()
+	parameters, dimension := s.round.committeeContext.Parameters, s.task.Policy.Recipe.UploadDimension()
 	meterVariance := float64(parameters.NoiseSigma()*parameters.NoiseSigma()) + float64(parameters.GetRoundingVariance())
 	round := measurement.Round{ReceiptCount: s.round.sum.ContributorCount, Slots: make([]measurement.Slot, len(totals))}
 	round.NoiseSigma = math.Sqrt(float64(round.ReceiptCount)*meterVariance) / rotation.Scale(dimension, parameters.ClipNorm())

@@ -54,7 +54,7 @@ func (f *operatorFixture) runMeasurementRound() *control.Backup {
 		requireNoError(err)
 		r := &s.round
 		r.phase, r.key, r.tally = protocol.PhaseDecrypt, new(protocol.RoundKey), new(protocol.Tally)
-		r.session, r.sum = &protocol.Session{Parameters: parameters}, &control.Sum{ContributorCount: measuredReceiptCount}
+		r.committeeContext, r.sum = &protocol.CommitteeContext{Parameters: parameters}, &control.Sum{ContributorCount: measuredReceiptCount}
 		s.digest = nil // the sum is a guarded value
 		totals := make(control.Totals, s.task.Policy.Recipe.SlotCount)
 		totals[0] = control.Total{Values: make([]int32, s.task.Policy.Recipe.Dimension()), Count: int64(500 * parameters.ClipNorm())}
@@ -106,7 +106,7 @@ func TestMeasurementLeavesTrainingUnchanged(t *testing.T) {
 		after, status := f.runMeasurementRound(), f.getStatus()
 		expectModels(t, after, before)
 		expectMeasuredRounds(t, after, 2)
-		if status.Step != step || status.Allowance != remainingRoundCount || status.IsMeasuring() || f.service.getState().bundle.IsMeasurement() || !status.History[0].IsMeasurement {
+		if status.Step != step || status.RemainingRoundCount != remainingRoundCount || status.IsMeasuring() || f.service.getState().bundle.IsMeasurement() || !status.History[0].IsMeasurement {
 			t.Errorf("the status is %+v, expected step %d and allowance %d after a complete measurement", status, step, remainingRoundCount)
 		}
 		if !after.HasMeasurementsOf(before) || before.HasMeasurementsOf(after) {
@@ -136,8 +136,8 @@ func TestMeasurementAndWindowClearNoHalt(t *testing.T) {
 	}
 	requireNoError(f.startMeasurementAt(time.Now(), 1))
 	requireNoError(f.ChangeWindow(t.Context(), &control.WindowChange{Values: control.Window{RoundsPerDay: 9}, HasRoundsPerDay: true}))
-	if obstacle := f.service.getState().findBlockingReason(); !strings.Contains(obstacle, "training halted") {
-		t.Errorf("the next round waits for %q, expected the halt", obstacle)
+	if blockingReason := f.service.getState().findBlockingReason(); !strings.Contains(blockingReason, "training halted") {
+		t.Errorf("the next round waits for %q, expected the halt", blockingReason)
 	}
 }
 
@@ -147,8 +147,8 @@ func TestMeasurementContinuesOnlyWithItsGroupsAndRestartsOnlyAfterAYear(t *testi
 	requireNoError(f.startMeasurementAt(start, 4))
 	f.runMeasurementRound()
 	requireNoError(f.AllowRounds(t.Context(), 0))
-	if obstacle := f.service.getState().findBlockingReason(); !strings.Contains(obstacle, "paused") {
-		t.Fatalf("the next round waits for %q, expected the pause", obstacle)
+	if blockingReason := f.service.getState().findBlockingReason(); !strings.Contains(blockingReason, "paused") {
+		t.Fatalf("the next round waits for %q, expected the pause", blockingReason)
 	}
 	requireNoError(f.startMeasurementAt(start.Add(time.Hour), 4))
 	expectMeasuredRounds(t, f.runMeasurementRound(), 2)

@@ -178,9 +178,9 @@ func formatClockWait(now, minTime time.Time, reason string) string {
 		now.UTC().Format(time.RFC3339), minTime.UTC().Format(time.RFC3339), reason)
 }
 
-// findDrawObstacle says why the next round's draw needs the operator, or returns "". A wait that follows from clocks
+// findDrawBlockingReason says why the next round's draw needs the operator, or returns "". A wait that follows from clocks
 // that were ahead is no schedule, because meters would sleep through the new task that ends it.
-func (s *State) findDrawObstacle(now time.Time) string {
+func (s *State) findDrawBlockingReason(now time.Time) string {
 	delay, err := s.computeDrawDelay(now)
 	if err != nil {
 		return fmt.Sprintf("a new task: %v; %s", err, control.FormatNewTaskRemedy(nil))

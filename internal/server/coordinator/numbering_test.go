@@ -105,8 +105,8 @@ func TestEightRoundsOpenAtOnceAndThenOnePerDrawInterval(t *testing.T) {
 	}
 	f.runAfter(51*time.Second, "the next round, in 59m0s")
 	f.expectDraws(control.DrawStatus{ElapsedCount: 8, RemainingCount: int(f.taskPolicy.MaxRound) - 8, NextTime: f.taskPolicy.GetStartTime().Add(time.Hour)})
-	if outlook := predictOpening(f.State, &f.observed); outlook.OpeningDelay != 59*time.Minute {
-		t.Errorf("the outlook is %+v, expected the time until the next draw", outlook)
+	if nextRound := predictOpening(f.State, &f.observed); nextRound.OpeningDelay != 59*time.Minute {
+		t.Errorf("the next-round schedule is %+v, expected the time until the next draw", nextRound)
 	}
 	f.runAfter(59*time.Minute, checkInWait)
 	f.expectVersion(time.Hour, 7)
@@ -238,8 +238,8 @@ func TestCorrectedClocksAreNamedAndSendNoMeterToSleep(t *testing.T) {
 	f.runAfter(24*time.Hour, checkInWait)
 	f.abandonRound()
 	f.runAfter(-23*time.Hour, "if they were ahead then")
-	if outlook := predictOpening(f.State, &f.observed); !outlook.IsPaused || outlook.OpeningDelay != 0 {
-		t.Errorf("the outlook is %+v, expected a pause, which a new task ends at once", outlook)
+	if nextRound := predictOpening(f.State, &f.observed); !nextRound.IsPaused || nextRound.OpeningDelay != 0 {
+		t.Errorf("the next-round schedule is %+v, expected a pause, which a new task ends at once", nextRound)
 	}
 	f.pending.task = &control.TaskChange{Task: *protocoltest.NewTask(2)}
 	f.runAfter(time.Second, checkInWait)

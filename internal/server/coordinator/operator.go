@@ -133,7 +133,7 @@ func (s *Service) serveBackup(_ context.Context, call *httpapi.Call, state *Stat
 }
 
 func (s *Service) serveAllow(ctx context.Context, call *httpapi.Call, state *State) error {
-	return s.proposeRequest(ctx, call, &setAllowance{Seen: state.getCursor(), Count: call.GetInt("count")})
+	return s.proposeRequest(ctx, call, &setRemainingRoundCount{Observed: state.getCursor(), Count: call.GetInt("count")})
 }
 
 func (s *Service) serveAbandon(ctx context.Context, call *httpapi.Call, state *State) error {

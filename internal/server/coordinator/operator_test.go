@@ -85,8 +85,8 @@ func (f *operatorFixture) getStatus() *control.Status {
 
 func TestStatusReflectsACommandThatAFollowerHasConfirmed(t *testing.T) {
 	f := newOperatorFixture(t)
-	f.barrierHook.Store(new(func() error { return f.applyCommand(&setAllowance{Count: 0}) }))
-	if remainingRoundCount := f.getStatus().Allowance; remainingRoundCount != 0 {
+	f.barrierHook.Store(new(func() error { return f.applyCommand(&setRemainingRoundCount{Count: 0}) }))
+	if remainingRoundCount := f.getStatus().RemainingRoundCount; remainingRoundCount != 0 {
 		t.Errorf("the allowance is %d after a committed pause", remainingRoundCount)
 	}
 }
@@ -116,7 +116,7 @@ func TestDelayedRequestCannotUndoALaterCommand(t *testing.T) {
 	})
 	requireNoError(f.AllowRounds(t.Context(), control.Unlimited))
 	requireNoError(f.AllowRounds(t.Context(), 0))
-	if verdict := deliverResume(); f.getStatus().Allowance != 0 {
+	if verdict := deliverResume(); f.getStatus().RemainingRoundCount != 0 {
 		t.Errorf("the delayed request has undone the pause, with verdict %v", verdict)
 	}
 }
@@ -161,7 +161,7 @@ func TestAbandonCountsTheReceiptsThatPrecedeItsCommit(t *testing.T) {
 	}
 }
 
-func TestReplacedRoundDoesNotCountTowardTheAllowance(t *testing.T) {
+func TestReplacedRoundDoesNotCountTowardRemainingRounds(t *testing.T) {
 	for name, test := range map[string]struct {
 		countsDuringRound []int
 		expected          int
@@ -180,7 +180,7 @@ func TestReplacedRoundDoesNotCountTowardTheAllowance(t *testing.T) {
 			}
 			requireNoError(f.service.machine.Restore(f.service.machine.Snapshot()))
 			requireNoError(f.applyCommand(&replaceCommittee{*f.service.getState().newFinish(control.Abandoned, control.ReplacementReason)}))
-			if remainingRoundCount := f.getStatus().Allowance; remainingRoundCount != test.expected {
+			if remainingRoundCount := f.getStatus().RemainingRoundCount; remainingRoundCount != test.expected {
 				t.Errorf("the allowance is %d, expected %d", remainingRoundCount, test.expected)
 			}
 		})
@@ -193,7 +193,7 @@ func TestResumeSucceedsWhileAChangeIsPublished(t *testing.T) {
 	publication, err := f.service.getState().preparePublication()
 	requireNoError(err)
 	f.proposalHook.Store(new(func() error { return f.applyCommand(publication) }))
-	if err := f.AllowRounds(t.Context(), 1); err != nil || f.getStatus().Allowance != 1 {
-		t.Errorf("error is %v and the allowance is %d, expected 1", err, f.getStatus().Allowance)
+	if err := f.AllowRounds(t.Context(), 1); err != nil || f.getStatus().RemainingRoundCount != 1 {
+		t.Errorf("error is %v and the allowance is %d, expected 1", err, f.getStatus().RemainingRoundCount)
 	}
 }

@@ -41,7 +41,7 @@ func TestRoundIsAbandonedIfAShardLacksTheReceiptKeyBeforeAnyUpload(t *testing.T)
 		s.task, s.round.phase, s.isScheduleChosen = protocoltest.NewTask(1), test.phase, true
 		parameters, err := s.round.context.DeriveParameters(protocoltest.RosterSize)
 		requireNoError(err)
-		s.round.session, s.round.committee.RosterSize = &protocol.Session{Parameters: parameters}, protocoltest.RosterSize
+		s.round.committeeContext, s.round.committee.RosterSize = &protocol.CommitteeContext{Parameters: parameters}, protocoltest.RosterSize
 		observed := observeRotation(s, test.rotatedCount)
 		observed.shards.receiptCount = test.receiptCount
 		finish, isFinish := new(planner).chooseTransition(s, observed).command.(*finishRound)

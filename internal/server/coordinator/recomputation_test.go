@@ -62,7 +62,7 @@ func publishSealedRound(t *testing.T, f *operatorFixture, faultyCallNumber int, 
 		}
 	}
 	runPhase(protocol.PhaseSeal, func(r *roundState) {
-		r.session, r.key, r.tally = newPhaseState(r.phase).round.session, new(protocol.RoundKey), new(protocol.Tally)
+		r.committeeContext, r.key, r.tally = newPhaseState(r.phase).round.committeeContext, new(protocol.RoundKey), new(protocol.Tally)
 		r.checkpoints = []shardCheckpoint{{Checkpoint: control.Checkpoint{Phase: protocol.PhaseSeal}}}
 	})
 	runPhase(protocol.PhaseDecrypt, func(r *roundState) {

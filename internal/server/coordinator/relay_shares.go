@@ -53,14 +53,14 @@ func (s *Service) storeShares(ctx context.Context, r *memberRequest) error {
 
 // storeDealing stores a deal. The size of the body tells whether its shares follow.
 func (s *Service) storeDealing(ctx context.Context, r *memberRequest) error {
-	size, err := r.call.GetBodySize(protocol.EnvelopeSize + r.session.GetDealingSize())
+	size, err := r.call.GetBodySize(protocol.EnvelopeSize + r.committeeContext.GetDealingSize())
 	if err != nil {
 		return err
 	}
 	var dealing protocol.Dealing
-	if size < r.session.GetSharesSize() {
+	if size < r.committeeContext.GetSharesSize() {
 		r.state = nil // a slow sender must not keep dropped shares in memory
-		if _, err := r.readDealing(ctx, r.session.GetComplaintSize(), &dealing); err != nil {
+		if _, err := r.readDealing(ctx, r.committeeContext.GetComplaintSize(), &dealing); err != nil {
 			return err
 		}
 		return s.proposeChange(ctx, &addDeal{r.fromMember, dealing.Deal})
@@ -73,11 +73,11 @@ func (s *Service) storeDealing(ctx context.Context, r *memberRequest) error {
 		return isPresent, err
 	}
 	return s.storeTransfer(ctx, r, &addDealing{r.fromMember}, check, func(ctx context.Context) ([]byte, error) {
-		encoded, err := r.readDealing(ctx, r.session.GetDealingSize(), &dealing)
+		encoded, err := r.readDealing(ctx, r.committeeContext.GetDealingSize(), &dealing)
 		if err != nil {
 			return nil, err
 		}
-		return encoded, dealing.Shares.CheckSizes(r.session.GetDealShareSize)
+		return encoded, dealing.Shares.CheckSizes(r.committeeContext.GetDealShareSize)
 	})
 }
 
@@ -90,7 +90,7 @@ func (r *memberRequest) readDealing(ctx context.Context, maxSize int, dealing *p
 	if dealing.Deal.DealerIndex != r.MemberIndex {
 		return nil, protocol.Errorf(protocol.Unauthorized, "member %d sent the deal of member %d", r.MemberIndex, dealing.Deal.DealerIndex)
 	}
-	return encoded, r.session.VerifyDeal(&dealing.Deal)
+	return encoded, r.committeeContext.VerifyDeal(&dealing.Deal)
 }
 
 // storeTransfer reads a body with a dealer's shares, and proposes it as the payload of command. check reports

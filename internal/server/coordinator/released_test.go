@@ -14,7 +14,10 @@ func TestReleasedLogsAndSnapshots(t *testing.T) {
 			Directory:  "coordinator",
 			Definition: newDefinition(release.LoadTrust(t).Key()),
 			Describe:   func(state *State) any { return state },
-			Renames:    []string{".Review.", ".", "key.Votes", "key.Confirmations", "Key.Votes", "Key.Confirmations", "allowance", "remainingRoundCount"},
+			Renames: []string{
+				".Review.", ".", "key.Votes", "key.Confirmations", "Key.Votes", "Key.Confirmations",
+				"allowance", "remainingRoundCount", "hasUsedAllowance", "isCounted", "setAllowance", "setRemainingRoundCount", ".Seen.", ".Observed.",
+			},
 		}.Check(t)
 	})
 }

@@ -125,7 +125,7 @@ func TestDefaultScheduleReplacesOnlyTheReleasedOne(t *testing.T) {
 		previous command
 		expected control.Schedule
 	}{
-		"no operator's schedule":             {&setAllowance{}, control.DefaultSchedule},
+		"no operator's schedule":             {&setRemainingRoundCount{}, control.DefaultSchedule},
 		"a schedule from before the upgrade": {&setSchedule{custom}, custom},
 		"the released values, chosen again":  {&chooseSchedule{Schedule: releasedSchedule}, releasedSchedule},
 	} {

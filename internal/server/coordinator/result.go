@@ -50,7 +50,7 @@ func (p *planner) chooseSum(state *State, observed *observations) transition {
 	if err != nil {
 		return newWait("a valid sum from %v", err)
 	}
-	if minCount := state.round.session.Parameters.MinContributorCount(); total.ContributorCount < minCount {
+	if minCount := state.round.committeeContext.Parameters.MinContributorCount(); total.ContributorCount < minCount {
 		return transition{command: state.newFinish(control.Refused, fmt.Sprintf("%d meters uploaded, and the noise needs %d", total.ContributorCount, minCount))}
 	}
 	return transition{command: &fixSum{inRound{state.bundle.Version}, *total}}
@@ -126,7 +126,7 @@ func (p *planner) prepareResult(s *State) *finishRound {
 		return s.newMalformedRoundRefusal(err)
 	}
 
-	parameters := s.round.session.Parameters
+	parameters := s.round.committeeContext.Parameters
 	finish := s.newFinish(control.Published, "")
 	if !slices.Contains(verdict.Passed, true) {
 		finish = s.newFinish(control.Refused, fmt.Sprintf("%s reached %.0f", control.ThinSlotsReason, parameters.ReleaseThreshold(s.round.sum.ContributorCount)))

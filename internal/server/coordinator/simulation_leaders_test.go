@@ -151,15 +151,15 @@ func (s *simulation) checkProposal(state *State, next command) {
 	round := s.getShardRound(state.bundle.Version)
 	switch next := next.(type) {
 	case *closeUpload:
-		if round.receiptCount < state.round.session.Parameters.MinContributorCount() {
+		if round.receiptCount < state.round.committeeContext.Parameters.MinContributorCount() {
 			s.coverage["too few uploads"]++
 			require(s.leaders.now.Sub(round.receiptTime) >= state.schedule.StallTimeout, "%v is refused while receipts are flowing", state.getCursor())
 		}
 	case *fixSum:
-		require(round.receiptCount >= state.round.session.Parameters.MinContributorCount(), "%v continues with too few uploads", state.getCursor())
+		require(round.receiptCount >= state.round.committeeContext.Parameters.MinContributorCount(), "%v continues with too few uploads", state.getCursor())
 	case *finishRound:
 		if next.Summary.Outcome == control.Refused {
-			require(round.receiptCount < state.round.session.Parameters.MinContributorCount(), "%v is refused with enough uploads", state.getCursor())
+			require(round.receiptCount < state.round.committeeContext.Parameters.MinContributorCount(), "%v is refused with enough uploads", state.getCursor())
 		}
 		require(next.Result == nil || !round.hasLostState, "%v gets a result although a shard has lost state", state.getCursor())
 	}
@@ -193,7 +193,7 @@ func (s simulatedShards) verifyShards(_ context.Context, state *State) error {
 // fetch puts all meters on the first shard.
 func (s simulatedShards) fetch(ctx context.Context, state *State, kind fetchKind, observed *observations) {
 	if err := s.verifyShards(ctx, state); err != nil {
-		observed.obstacle = err.Error()
+		observed.blockingReason = err.Error()
 		return
 	}
 	r, round := &state.round, *s.getShardRound(state.bundle.Version)

@@ -94,7 +94,7 @@ func (s *simulation) runUntil(isDone func(*State) bool) {
 			panic(fmt.Sprintf("no progress at %v with responses %+v %s", state.getCursor(), state.round.countResponses(), state.findBlockingReason()))
 		}
 		if s.step(); s.group.GetLeaderState().haltReason != "" {
-			s.group.Propose(&setAllowance{Count: control.Unlimited}, nil, nil)
+			s.group.Propose(&setRemainingRoundCount{Count: control.Unlimited}, nil, nil)
 		}
 	}
 }
@@ -125,7 +125,7 @@ func (s *simulation) configureCluster() {
 	s.group.Propose(&setMembers{control.CoordinatorGroup, s.drawReplicas()}, nil, nil)
 	s.group.Propose(&setMembers{control.FormatShardGroup(0), s.drawReplicas()}, nil, nil)
 	s.group.Propose(&queueTask{*newTaskChange(protocoltest.NewTask(1))}, nil, nil)
-	s.group.Propose(&setAllowance{Count: control.Unlimited}, nil, nil)
+	s.group.Propose(&setRemainingRoundCount{Count: control.Unlimited}, nil, nil)
 	if !s.group.IsFaulty {
 		s.group.Propose(&chooseSchedule{Schedule: control.DefaultSchedule}, nil, nil)
 	}
@@ -136,7 +136,7 @@ func (s *simulation) stepOperator() {
 	var next command
 	switch s.random.IntN(8) {
 	case 0:
-		next = &setAllowance{state.getCursor(), []int{0, 1, control.Unlimited, control.Unlimited}[s.random.IntN(4)]}
+		next = &setRemainingRoundCount{state.getCursor(), []int{0, 1, control.Unlimited, control.Unlimited}[s.random.IntN(4)]}
 	case 1:
 		window := time.Duration(1+s.random.IntN(10)) * time.Second
 		next = &chooseSchedule{Schedule: control.Schedule{CheckInWindow: window, UploadWindow: window, StallTimeout: time.Second, RoundTimeout: 30 * window}}
@@ -180,7 +180,7 @@ func (s *simulation) drawTaskChange(state *State) command {
 
 // newCertificate returns the certificate that a member derives from the stored deals.
 func newCertificate(r *roundState) protocol.Certificate {
-	certificate := protocol.Certificate{CommitteeDigest: r.session.Digest, RosterSize: r.committee.RosterSize}
+	certificate := protocol.Certificate{CommitteeDigest: r.committeeContext.Digest, RosterSize: r.committee.RosterSize}
 	for _, deal := range r.listDeals() {
 		certificate.DealsDigest[deal.DealerIndex/8] |= 1 << (deal.DealerIndex % 8)
 	}

@@ -30,7 +30,7 @@ func TestOpeningWaitsForRecordedSleepingMeters(t *testing.T) {
 			f, now := newOperatorFixture(t), time.Now()
 			f.addFirstShard()
 			f.publishChanges(control.TaskChange{Task: f.signTask(1)})
-			requireNoError(f.applyCommand(&setAllowance{Count: 0}))
+			requireNoError(f.applyCommand(&setRemainingRoundCount{Count: 0}))
 			for range 3 { // the default schedule, the idle start, and the sleeping meters
 				if next := new(planner).chooseTransition(f.service.getState(), &observations{now: now, shards: test.sleeping}); next.command != nil {
 					requireNoError(f.applyCommand(next.command))

@@ -35,7 +35,7 @@ func (s *State) codeVersion4(c *wire.Codec) {
 	wire.List(c, &s.ancestors)
 	wire.Uint32(c, &s.minTaskSequence)
 	wire.Uint64(c, &s.round.idleStartUnixNano)
-	c.Bool(&s.round.hasUsedAllowance)
+	c.Bool(&s.round.isCounted)
 	s.spending.Code(c)
 	s.publication.Code(c)
 	wire.Uint64(c, &s.lossUnixNano)
@@ -85,7 +85,7 @@ func (s *State) codeVersion1(c *wire.Codec) {
 	if c.IsDecoding() && s.task != nil && s.round.phase != protocol.PhaseIdle {
 		var err error
 		if s.round.context, err = protocol.NewRound(s.bundle.Version, s.task, s.authority); err == nil && s.round.committee != nil {
-			s.round.session, err = s.round.context.NewSession(s.round.committee)
+			s.round.committeeContext, err = s.round.context.NewCommitteeContext(s.round.committee)
 		}
 		if err != nil {
 			c.Failf("%w", err)

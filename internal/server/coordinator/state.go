@@ -99,7 +99,7 @@ type roundState struct {
 	clock           roundClock // likewise
 	// idleStartUnixNano is zero until it is recorded, and while a round is open; coded by [State.Code], like the next.
 	idleStartUnixNano int64
-	hasUsedAllowance  bool        // the round has lowered the current allowance
+	isCounted         bool        // the round has lowered remainingRoundCount
 	sleeping          sleepRecord // while the round is idle; coded by [State.Code]
 
 	memberList      *protocol.Members // coded by [roundState.codeShares], like the next
@@ -119,9 +119,9 @@ type roundState struct {
 	tally        *protocol.Tally          // from PhaseEndorse on
 	endorsements protocol.Endorsements
 
-	context    *protocol.Round      // derived; nil while idle
-	membership *protocol.Membership // derived; nil without memberList
-	session    *protocol.Session    // derived; nil before PhaseDeal
+	context          *protocol.Round            // derived; nil while idle
+	membership       *protocol.Membership       // derived; nil without memberList
+	committeeContext *protocol.CommitteeContext // derived; nil before PhaseDeal
 }
 
 // memberState is what one key holder has sent.

@@ -14,7 +14,7 @@ import (
 func TestWeatherWithoutATaskWaitsForTheTask(t *testing.T) {
 	s := newState(identity.PublicKey{})
 	if s.pending.hasWeather = true; !strings.HasPrefix(s.findBlockingReason(), "a task") {
-		t.Errorf("the obstacle is %q, expected a task", s.findBlockingReason())
+		t.Errorf("the blocking reason is %q, expected a task", s.findBlockingReason())
 	}
 }
 

@@ -39,7 +39,7 @@ func (f *operatorFixture) recordOwnLoss(comparisons ...*control.Comparison) {
 // expectServedTask expects no bundle if sequence is 0.
 func (f *operatorFixture) expectServedTask(sequence uint32) {
 	f.t.Helper()
-	if directive, _ := f.service.board.GetDirective(); directive.Announcement.Round.Sequence() != sequence {
+	if directive, _ := f.service.publisher.GetDirective(); directive.Announcement.Round.Sequence() != sequence {
 		f.t.Fatalf("version %v is served, expected one of task %d", directive.Announcement.Round, sequence)
 	}
 }
@@ -73,8 +73,8 @@ func TestLossOfALaterTaskNeedsANewTask(t *testing.T) {
 	requireNoError(f.applyCommand(&queueWeather{[]byte{1}}))
 	f.runPlanner(&observations{now: time.Now()})
 	f.expectServedTask(0)
-	if obstacle := f.service.getState().findBlockingReason(); !strings.HasPrefix(obstacle, "a new task") {
-		t.Errorf("the obstacle is %q, expected a new task", obstacle)
+	if blockingReason := f.service.getState().findBlockingReason(); !strings.HasPrefix(blockingReason, "a new task") {
+		t.Errorf("the blocking reason is %q, expected a new task", blockingReason)
 	}
 	expectConflict(t, f.queueChange(control.TaskChange{Task: lastTask}), "sign a later task")
 
@@ -117,17 +117,17 @@ func TestRemedyForAForgottenTaskKeepsItsFlag(t *testing.T) {
 			}
 			f.recordOwnLoss(&control.Comparison{Round: protocol.NewRoundID(2, 1)})
 			expectConflict(t, f.queueChange(change), expected)
-			if obstacle := f.service.getState().findBlockingReason(); isQueued && !strings.Contains(obstacle, expected) {
-				t.Errorf("the obstacle is %q, expected %q", obstacle, expected)
+			if blockingReason := f.service.getState().findBlockingReason(); isQueued && !strings.Contains(blockingReason, expected) {
+				t.Errorf("the blocking reason is %q, expected %q", blockingReason, expected)
 			}
 		}
 	}
 }
 
 // The coordinator cannot tell a first deployment from a rebuild, after which `operator task` needs one of the flags.
-func TestObstacleOfAClusterWithoutATaskCoversARebuild(t *testing.T) {
-	obstacle := newOperatorFixture(t).service.getState().findBlockingReason()
-	if !strings.Contains(obstacle, "--restore") || !strings.Contains(obstacle, "--discard-models") {
-		t.Errorf("the obstacle is %q, expected --restore and --discard-models", obstacle)
+func TestBlockingReasonOfAClusterWithoutATaskCoversARebuild(t *testing.T) {
+	blockingReason := newOperatorFixture(t).service.getState().findBlockingReason()
+	if !strings.Contains(blockingReason, "--restore") || !strings.Contains(blockingReason, "--discard-models") {
+		t.Errorf("the blocking reason is %q, expected --restore and --discard-models", blockingReason)
 	}
 }

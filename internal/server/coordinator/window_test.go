@@ -23,8 +23,8 @@ func TestRoundsOpenOnlyInTheWindowAndUpToItsCount(t *testing.T) {
 		{-30 * time.Minute, 30 * time.Minute}, {0, 0}, {time.Hour, 0}, {2 * time.Hour, 22 * time.Hour}, {24 * time.Hour, 0}, {28 * time.Hour, 20 * time.Hour},
 	} {
 		observed := &observations{now: start.Add(step.offset)}
-		if outlook := predictOpening(f.service.getState(), observed); outlook.OpeningDelay != step.expectedDelay {
-			t.Errorf("%v after the window's start, meters are told to wait for %v, expected %v", step.offset, outlook.OpeningDelay, step.expectedDelay)
+		if nextRound := predictOpening(f.service.getState(), observed); nextRound.OpeningDelay != step.expectedDelay {
+			t.Errorf("%v after the window's start, meters are told to wait for %v, expected %v", step.offset, nextRound.OpeningDelay, step.expectedDelay)
 		}
 		f.runPlanner(observed)
 		state := f.service.getState()

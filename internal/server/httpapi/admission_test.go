@@ -13,7 +13,7 @@ import (
 // newConnection returns a function that requests a future announcement over one connection.
 func newConnection(ctx context.Context, admission *Admission) func() *httptest.ResponseRecorder {
 	mux := http.NewServeMux()
-	NewBoard().Register(NewRouter(mux).Require(admission.CheckRate))
+	NewDirectivePublisher().Register(NewRouter(mux).Require(admission.CheckRate))
 	ctx = context.WithValue(ctx, connectionKey{}, admission.newMeterConn(new(pooledConn)))
 	return func() *httptest.ResponseRecorder {
 		method, path := protocol.RouteAnnouncement.Expand(1, 0)

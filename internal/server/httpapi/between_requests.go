@@ -16,9 +16,9 @@ const (
 )
 
 // parkIdle takes over a connection whose server has stopped waiting for its next request. If its meter is deferred or the
-// server is crowded, it stays active, which holds back further meters, and may be replaced.
+// server is overloaded, it stays active, which holds back further meters, and may be replaced.
 func (c *meterConn) parkIdle() {
-	if !c.isDeferred && !c.admission.isCrowded() {
+	if !c.isDeferred && !c.admission.isOverloaded() {
 		c.admission.pool.park(c.entry)
 	}
 	go c.queueNextRequest()

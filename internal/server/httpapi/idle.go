@@ -16,35 +16,35 @@ import (
 //
 //   - Before a scheduled opening it sleeps, without a connection, until shortly before that time.
 //   - During a pause the server holds its request for as long as it has waited so far, and answers at once when the
-//     pause ends. A crowded server has it sleep for a quarter of that time instead.
+//     pause ends. An overloaded server has it sleep for a quarter of that time instead.
 //
 // journal/idle-traffic.md has the byte counts.
 const (
-	// A meter returns minOpeningLead to maxOpeningLead before a scheduled opening, which also covers the outlook's time in transit.
+	// A meter returns minOpeningLead to maxOpeningLead before a scheduled opening, which also covers the next-round schedule's time in transit.
 	minOpeningLead = 5 * time.Second
 	maxOpeningLead = 55 * time.Second
 )
 
-// ServeOutlook is the handler of [control.RouteOutlook].
-func (b *DirectivePublisher) ServeOutlook(ctx context.Context, call *Call) error {
-	var outlook control.Outlook
-	if err := call.ReadMessage(ctx, 64, &outlook); err != nil {
+// ServeNextRoundSchedule is the handler of [control.RouteNextRoundSchedule].
+func (b *DirectivePublisher) ServeNextRoundSchedule(ctx context.Context, call *Call) error {
+	var nextRound control.NextRoundSchedule
+	if err := call.ReadMessage(ctx, 64, &nextRound); err != nil {
 		return err
 	}
 	b.updatePublication(func(p *publication) {
-		if p.outlook = (control.StoredOutlook{Outlook: outlook, Time: time.Now()}); p.directive.Announcement.Phase == protocol.PhaseIdle {
+		if p.nextRound = (control.StoredNextRoundSchedule{NextRoundSchedule: nextRound, Time: time.Now()}); p.directive.Announcement.Phase == protocol.PhaseIdle {
 			p.phaseStart = time.Now() // the time waited so far says nothing about the time to come
 		}
 	})
 	return nil
 }
 
-// getOutlook returns the zero value if the outlook is of another round, or its round has opened.
-func (p *publication) getOutlook() control.Outlook {
-	if p.outlook.Outlook.UploadTime > 0 || p.directive.Announcement.Cursor != (protocol.Cursor{Round: p.outlook.Outlook.Round, Phase: protocol.PhaseIdle}) {
-		return control.Outlook{}
+// getNextRoundSchedule returns the zero value if the next-round schedule is of another round, or its round has opened.
+func (p *publication) getNextRoundSchedule() control.NextRoundSchedule {
+	if p.nextRound.NextRoundSchedule.UploadTime > 0 || p.directive.Announcement.Cursor != (protocol.Cursor{Round: p.nextRound.NextRoundSchedule.Round, Phase: protocol.PhaseIdle}) {
+		return control.NextRoundSchedule{}
 	}
-	return p.outlook.GetCurrent()
+	return p.nextRound.GetCurrent()
 }
 
 // awaitsTask reports whether the meter takes no part in the published task, and waits for the next.
@@ -53,7 +53,7 @@ func (a announcementPoll) awaitsTask(p *publication) bool {
 }
 
 func (a announcementPoll) isPaused(p *publication) bool {
-	return a.awaitsTask(p) || p.getOutlook().IsPaused
+	return a.awaitsTask(p) || p.getNextRoundSchedule().IsPaused
 }
 
 // getSequence returns the first task whose rounds need the meter.
@@ -66,12 +66,12 @@ func (a announcementPoll) getSequence(p *publication) uint32 {
 }
 
 // computeSleepTime returns how long the meter should stay away, or zero.
-func (a announcementPoll) computeSleepTime(p *publication, isCrowded bool) time.Duration {
+func (a announcementPoll) computeSleepTime(p *publication, isOverloaded bool) time.Duration {
 	// The jitter keeps a fleet that began to wait together from returning together.
 	addJitter := func(limit time.Duration) time.Duration { return limit - rand.N(limit/4) }
-	switch openingDelay := p.getOutlook().OpeningDelay; {
+	switch openingDelay := p.getNextRoundSchedule().OpeningDelay; {
 	case a.idleTime == 0:
-	case isCrowded && (a.awaitsTask(p) || a.isPaused(p) && a.idleTime/4 > protocol.MaxReturnDelay):
+	case isOverloaded && (a.awaitsTask(p) || a.isPaused(p) && a.idleTime/4 > protocol.MaxReturnDelay):
 		return addJitter(min(max(a.idleTime/4, protocol.MaxReturnDelay), protocol.MaxIdleDelay))
 	case !a.isPaused(p) && openingDelay > protocol.MinSleepTime:
 		return min(openingDelay-minOpeningLead-rand.N(maxOpeningLead-minOpeningLead), addJitter(protocol.MaxIdleDelay))

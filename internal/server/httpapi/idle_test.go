@@ -24,8 +24,12 @@ func TestMeterThatClosesItsConnectionIsNotSleeping(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				s := startTestServer(t, 100)
 				s.publishPhase(protocol.PhaseIdle)
-				s.updatePublication(func(p *publication) { p.outlook.Outlook = control.Outlook{Round: testRound, IsPaused: true} })
-				time.AfterFunc(pauseTime, func() { s.updatePublication(func(p *publication) { p.outlook.Outlook = control.Outlook{} }) })
+				s.updatePublication(func(p *publication) {
+					p.nextRound.NextRoundSchedule = control.NextRoundSchedule{Round: testRound, IsPaused: true}
+				})
+				time.AfterFunc(pauseTime, func() {
+					s.updatePublication(func(p *publication) { p.nextRound.NextRoundSchedule = control.NextRoundSchedule{} })
+				})
 				ctx, cancel := context.WithTimeout(t.Context(), test.closeTime)
 				defer synctest.Wait()
 				defer cancel()

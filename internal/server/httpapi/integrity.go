@@ -6,12 +6,12 @@ import (
 	"blindcohort/internal/protocol"
 )
 
-// The task and the round key are signed, but a meter forecasts with a bundle before any signature covers it. A board keeps
+// The task and the round key are signed, but a meter forecasts with a bundle before any signature covers it. A publisher keeps
 // the last bundle of a task for months, so it compares a checksum before it passes the bundle on.
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// ErrCorruptedBundle is the refusal of a board whose bundle has changed since [DirectivePublisher.Publish].
+// ErrCorruptedBundle is the refusal of a publisher whose bundle has changed since [DirectivePublisher.Publish].
 var ErrCorruptedBundle = protocol.Errorf(protocol.Unavailable,
 	"the bundle is corrupted in memory; check this machine's memory, and restart the replica, which rebuilds its state from the log")
 
@@ -32,5 +32,5 @@ func (b *DirectivePublisher) checkBundle(p *publication) error {
 	return ErrCorruptedBundle
 }
 
-// WatchCorruption returns a channel that is closed when the board has found a corrupted bundle.
+// WatchCorruption returns a channel that is closed when the publisher has found a corrupted bundle.
 func (b *DirectivePublisher) WatchCorruption() <-chan struct{} { return b.corrupted }

@@ -21,7 +21,7 @@ func TestCorruptedBundleIsNotServed(t *testing.T) {
 		select {
 		case <-s.WatchCorruption():
 		default:
-			t.Error("the board has not reported the corruption")
+			t.Error("the publisher has not reported the corruption")
 		}
 	})
 }

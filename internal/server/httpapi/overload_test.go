@@ -23,7 +23,7 @@ import (
 
 var testRound = protocol.NewRoundID(1, 1)
 
-// testServer is a board behind the admission control, on a network in memory.
+// testServer is a publisher behind the admission control, on a network in memory.
 type testServer struct {
 	*DirectivePublisher
 	availability                    context.Context
@@ -51,7 +51,7 @@ func startTestServer(t *testing.T, maxConnectionCount int) *testServer {
 	requireNoError(t, err)
 
 	mux, config, logger := http.NewServeMux(), node.PublicTLS(), slog.New(slog.DiscardHandler)
-	s := &testServer{DirectivePublisher: NewBoard(), admission: NewAdmission(maxConnectionCount), network: nettest.NewNetwork(0), clientTLS: issuer.Trust().ClientTLS()}
+	s := &testServer{DirectivePublisher: NewDirectivePublisher(), admission: NewAdmission(maxConnectionCount), network: nettest.NewNetwork(0), clientTLS: issuer.Trust().ClientTLS()}
 	s.availability, s.stopServing = context.WithCancel(t.Context())
 	s.route = NewRouter(mux).Require(s.admission.CheckRate).RequireAvailable(s)
 	s.Register(s.route)

@@ -18,7 +18,7 @@ var (
 	keyRequest   = client.Request{Route: protocol.RouteAnnouncement, Arguments: []any{testRound, protocol.PhaseUpload}, Wait: 3 * time.Second}
 )
 
-func TestCrowdedServerDefersInsteadOfHolding(t *testing.T) {
+func TestOverloadedServerDefersInsteadOfHolding(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, start := startTestServer(t, 100), time.Now()
 		var held sync.WaitGroup

@@ -32,8 +32,8 @@ type Pool struct {
 type gate interface {
 	// isBusy reports whether the pool must refuse them even below its limit.
 	isBusy() bool
-	// isCrowded reports whether no further connection may be parked.
-	isCrowded() bool
+	// isOverloaded reports whether no further connection may be parked.
+	isOverloaded() bool
 	// refuseConnection closes such a connection, soon.
 	refuseConnection(conn *pooledConn)
 	// recordRelease is called when an active connection has ended or was parked.
@@ -97,7 +97,7 @@ func (p *Pool) add(conn *pooledConn, ownerName string) (entry *poolEntry, evicte
 		return nil, nil
 	}
 	isFull, lacksRoom := p.connectionCount.Load() >= p.maxConnectionCount, p.countActive() >= p.maxActiveCount
-	isParked := lacksRoom && !isFull && !p.gate.isCrowded() && !p.isBelowShare(ownerName)
+	isParked := lacksRoom && !isFull && !p.gate.isOverloaded() && !p.isBelowShare(ownerName)
 	if isFull || lacksRoom && !isParked {
 		replaced := p.findReplaceable(ownerName)
 		if replaced == nil {

@@ -21,7 +21,7 @@ func (b *DirectivePublisher) RecordCoordinatorPoll() {
 	}
 }
 
-// WatchCoordinator runs until ctx is done. While the coordinator has been silent for too long, the board refuses the
+// WatchCoordinator runs until ctx is done. While the coordinator has been silent for too long, the publisher refuses the
 // polls that it would hold, so that their meters look for another directory.
 func (b *DirectivePublisher) WatchCoordinator(ctx context.Context) {
 	for {

@@ -15,23 +15,23 @@ func TestAnnouncedUploadTimeFollowsOnlyTheCoordinator(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const window = 300 * time.Second
 		s := startTestServer(t, 100)
-		s.route(control.RouteOutlook, s.ServeOutlook)
+		s.route(control.RouteNextRoundSchedule, s.ServeNextRoundSchedule)
 		s.Publish(&control.Directive{Announcement: protocol.Announcement{Cursor: protocol.Cursor{Round: testRound, Phase: protocol.PhaseUpload}, UploadTime: window}})
 		for _, step := range []struct {
-			outlook  control.Outlook
-			expected time.Duration
+			nextRound control.NextRoundSchedule
+			expected  time.Duration
 		}{
-			{control.Outlook{}, window},
-			{control.Outlook{Round: testRound - 1, UploadTime: time.Minute}, window},
-			{control.Outlook{Round: testRound, UploadTime: time.Minute}, time.Minute},
+			{control.NextRoundSchedule{}, window},
+			{control.NextRoundSchedule{Round: testRound - 1, UploadTime: time.Minute}, window},
+			{control.NextRoundSchedule{Round: testRound, UploadTime: time.Minute}, time.Minute},
 		} {
-			_, err := s.newSession(t, nil).Send(t.Context(), client.Request{Route: control.RouteOutlook, Body: [][]byte{wire.Marshal(&step.outlook)}})
+			_, err := s.newSession(t, nil).Send(t.Context(), client.Request{Route: control.RouteNextRoundSchedule, Body: [][]byte{wire.Marshal(&step.nextRound)}})
 			requireNoError(t, err)
 			time.Sleep(window) // an outage
 			var announcement protocol.Announcement
 			requireNoError(t, s.newSession(t, nil).Fetch(t.Context(), client.Request{Route: protocol.RouteAnnouncement, Arguments: []any{0, 0}}, &announcement))
-			if announcement.UploadTime != step.expected || s.getStatus().Outlook != step.outlook {
-				t.Errorf("after %+v, UploadTime is %v and the reported outlook %+v", step, announcement.UploadTime, s.getStatus().Outlook)
+			if announcement.UploadTime != step.expected || s.getStatus().NextRoundSchedule != step.nextRound {
+				t.Errorf("after %+v, UploadTime is %v and the reported next-round schedule %+v", step, announcement.UploadTime, s.getStatus().NextRoundSchedule)
 			}
 		}
 	})

@@ -85,7 +85,7 @@ func newStatus(t *testing.T) *control.Status {
 	released := control.SlotSummary{Released: true, Size: 812.4, Loss: 0.41}
 	return &control.Status{
 		Round: protocol.NewRoundID(1, 4), Phase: "upload", PhaseSeconds: 12, WaitingFor: "meters to upload (300 of at least 840)",
-		Step: 3, Allowance: control.Unlimited, Policy: &taskPolicy, Lease: &control.LeaseStatus{Expiry: time.Now()},
+		Step: 3, RemainingRoundCount: control.Unlimited, Policy: &taskPolicy, Lease: &control.LeaseStatus{Expiry: time.Now()},
 		Time: time.Now(), Draws: &control.DrawStatus{RemainingCount: 20},
 		RosterCount: 1200, ReceiptCount: 300, Spending: control.Spending{UploadRoundCount: 2},
 		Weather: &control.WeatherStatus{FirstDate: time.Unix(0, 0).UTC(), LastDate: time.Unix(9*86400, 0).UTC(), DayCount: 8, MissingDayCount: 2},

@@ -46,7 +46,7 @@ func TestHaltedTaskWithoutDrawsNeedsANewTask(t *testing.T) {
 	for remainingCount := range 2 {
 		status := newIdleStatus(t)
 		status.Draws, status.HaltReason = &control.DrawStatus{RemainingCount: remainingCount}, "lost state"
-		if text := mustNewReport(t, status).DescribeAllowance(); strings.Contains(text, "publishes a new task") != (remainingCount == 0) {
+		if text := mustNewReport(t, status).DescribeRemainingRounds(); strings.Contains(text, "publishes a new task") != (remainingCount == 0) {
 			t.Errorf("the allowance is %q with %d draws left, expected it to require a new task only without any", text, remainingCount)
 		}
 	}

@@ -49,8 +49,8 @@ func FormatDuration(summary control.RoundSummary) string {
 
 func (r *Report) isFinished() bool { return r.State == StateComplete || r.State == StateUntrained }
 
-// DescribeAllowance says how many more rounds may open.
-func (r *Report) DescribeAllowance() string {
+// DescribeRemainingRounds says how many more rounds may open.
+func (r *Report) DescribeRemainingRounds() string {
 	if r.isFinished() {
 		return "the task has no steps left"
 	} else if r.IsMeasuring() && r.HaltReason == "" {
@@ -67,7 +67,7 @@ func (r *Report) DescribeAllowance() string {
 		}
 		return "no round opens until an operator resumes training"
 	}
-	switch r.Allowance {
+	switch r.RemainingRoundCount {
 	case control.Unlimited:
 		return "rounds open until the task is complete"
 	case 0:
@@ -75,7 +75,7 @@ func (r *Report) DescribeAllowance() string {
 	case 1:
 		return "one more round may open"
 	}
-	return fmt.Sprintf("%d more rounds may open", r.Allowance)
+	return fmt.Sprintf("%d more rounds may open", r.RemainingRoundCount)
 }
 
 // CountCompletedSteps returns the number of the task's training steps that are done.

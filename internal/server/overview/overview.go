@@ -180,7 +180,7 @@ func classifyState(status *control.Status) State {
 		return StateComplete
 	case len(status.Groups) == 1: // the coordinator alone
 		return StateSetup
-	case status.Allowance == 0 && !status.IsMeasuring():
+	case status.RemainingRoundCount == 0 && !status.IsMeasuring():
 		return StatePaused
 	case hasExhaustedDraws(status):
 		return StateBlocked

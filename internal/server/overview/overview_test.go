@@ -21,7 +21,7 @@ func newIdleStatus(t *testing.T) *control.Status {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &control.Status{Phase: "idle", Step: 1, Allowance: 1, Policy: &taskPolicy, Schedule: control.Schedule{RoundInterval: time.Minute}}
+	return &control.Status{Phase: "idle", Step: 1, RemainingRoundCount: 1, Policy: &taskPolicy, Schedule: control.Schedule{RoundInterval: time.Minute}}
 }
 
 func mustNewReport(t *testing.T, status *control.Status) *Report {
@@ -44,8 +44,8 @@ func TestStateSaysWhetherTrainingNeedsAttention(t *testing.T) {
 		"no shard":                  {func(s *control.Status) { s.Groups = []control.GroupStatus{{IsAvailable: true}} }, StateSetup},
 		"shard is down":             {func(s *control.Status) { s.Phase, s.Groups = "upload", []control.GroupStatus{{IsAvailable: true}, {}} }, StateOutage},
 		"shard is down when due":    {func(s *control.Status) { s.PhaseSeconds, s.Groups = 70, []control.GroupStatus{{IsAvailable: true}, {}} }, StateOutage},
-		"paused for long":           {func(s *control.Status) { s.Allowance, s.PhaseSeconds = 0, 1e6 }, StatePaused},
-		"paused during a round":     {func(s *control.Status) { s.Allowance, s.Phase = 0, "upload" }, StateRunning},
+		"paused for long":           {func(s *control.Status) { s.RemainingRoundCount, s.PhaseSeconds = 0, 1e6 }, StatePaused},
+		"paused during a round":     {func(s *control.Status) { s.RemainingRoundCount, s.Phase = 0, "upload" }, StateRunning},
 		"halted":                    {func(s *control.Status) { s.HaltReason = "three failures" }, StateHalted},
 		"complete and halted":       {func(s *control.Status) { s.Step, s.HaltReason = 9, "lost state" }, StateHalted},
 		"before the last step":      {func(s *control.Status) { s.Step = 8 }, StateRunning},

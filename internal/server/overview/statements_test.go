@@ -20,8 +20,8 @@ func TestTimedOutRoundIsNoEvidenceOfLowTurnout(t *testing.T) {
 
 func TestHaltedTrainingOpensNoRound(t *testing.T) {
 	status := newIdleStatus(t)
-	status.Allowance, status.HaltReason = control.Unlimited, "three rounds had no result"
-	if text := mustNewReport(t, status).DescribeAllowance(); !strings.HasPrefix(text, "no round opens") {
+	status.RemainingRoundCount, status.HaltReason = control.Unlimited, "three rounds had no result"
+	if text := mustNewReport(t, status).DescribeRemainingRounds(); !strings.HasPrefix(text, "no round opens") {
 		t.Errorf("the allowance of halted training is %q, expected that no round opens", text)
 	}
 }
@@ -29,7 +29,7 @@ func TestHaltedTrainingOpensNoRound(t *testing.T) {
 func TestHaltedTaskWithoutStepsNeedsANewTask(t *testing.T) {
 	status := newIdleStatus(t)
 	status.Step, status.HaltReason = 9, "lost state"
-	if text := mustNewReport(t, status).DescribeAllowance(); !strings.Contains(text, "publishes a new task and resumes training") {
+	if text := mustNewReport(t, status).DescribeRemainingRounds(); !strings.Contains(text, "publishes a new task and resumes training") {
 		t.Errorf("the allowance is %q, expected it to require both a new task and a resumption", text)
 	}
 }

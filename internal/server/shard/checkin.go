@@ -44,7 +44,7 @@ func (s *Service) serveCheckIn(ctx context.Context, call *httpapi.Call) error {
 	if err := call.ReadMessage(ctx, maxSmallMessageSize, &pending.CheckIn); err != nil {
 		return err
 	}
-	current, err := s.getTerms(ctx, protocol.Cursor{Round: round, Phase: protocol.PhaseCheckIn})
+	current, err := s.getRoundParameters(ctx, protocol.Cursor{Round: round, Phase: protocol.PhaseCheckIn})
 	if err != nil {
 		return err
 	}
@@ -59,7 +59,7 @@ func (s *Service) serveCheckIn(ctx context.Context, call *httpapi.Call) error {
 		return cmp.Or(err, pending.verdict)
 	})
 	if s.recordVerdict(pending.Credential.MeterID, round, err); err == nil {
-		s.board.DeferIfOverloaded(call, protocol.Cursor{Round: round, Phase: protocol.PhaseUpload})
+		s.publisher.DeferIfOverloaded(call, protocol.Cursor{Round: round, Phase: protocol.PhaseUpload})
 	}
 	return err
 }

@@ -29,7 +29,7 @@ func (s *Service) CorruptOpenRecord() {
 // CorruptPublicKey flips a bit in the replica's copy of the round's public key.
 func (s *Service) CorruptPublicKey() {
 	_ = s.machine.Read(func(state *State) error {
-		state.terms.key.PublicKey[100] ^= 1
+		state.roundParameters.key.PublicKey[100] ^= 1
 		return nil
 	})
 }
@@ -37,10 +37,10 @@ func (s *Service) CorruptPublicKey() {
 // FillQueue makes the queue for the window look long.
 func (s *Service) FillQueue() { s.transfers.queueWeight.Add(maxQueueWeight) }
 
-// PrepareRecordVerification returns the second half of a request for record, which has read the terms now.
+// PrepareRecordVerification returns the second half of a request for record, which has read the parameters now.
 func (s *Service) PrepareRecordVerification(record *protocol.Record) (verify func() error) {
 	_ = s.machine.Read(func(state *State) error {
-		current := state.terms
+		current := state.roundParameters
 		verify = func() error {
 			_, err := s.verifyRecord(current, record)
 			return err
@@ -66,7 +66,7 @@ func (s *Service) CorruptSum() {
 	_ = s.machine.Read(func(state *State) (err error) {
 		sum := state.sum.Marshal()
 		sum[len(sum)-100] ^= 1
-		state.sum, err = state.terms.parameters.ParseSum(sum)
+		state.sum, err = state.roundParameters.parameters.ParseSum(sum)
 		require(err == nil, "the corrupted sum is malformed")
 		return nil
 	})

@@ -37,7 +37,7 @@ func TestCorruptedSumReachesNoSnapshot(t *testing.T) {
 
 // encodeDirective returns the next directive, with bundle.
 func (r *uploadRound) encodeDirective(bundle []byte) []byte {
-	current, _ := r.GetService(0).GetBoard().GetDirective()
+	current, _ := r.GetService(0).GetPublisher().GetDirective()
 	next := *current
 	next.Revision, next.Bundle, next.Announcement.BundleDigest = next.Revision+1, bundle, protocol.HashEncodedBundle(bundle)
 	return wire.Marshal(&next)
@@ -51,7 +51,7 @@ func (r *uploadRound) sendDirective(encoded []byte) {
 func TestCorruptedBundleReachesNoSnapshot(t *testing.T) {
 	runUploadRound(t, func(r *uploadRound) {
 		r.sendDirective(r.encodeDirective([]byte("models")))
-		directive, _ := r.GetService(1).GetBoard().GetDirective()
+		directive, _ := r.GetService(1).GetPublisher().GetDirective()
 		directive.Bundle[0] ^= 1
 		r.expectNoSnapshot(1)
 	})
@@ -70,7 +70,7 @@ func TestBundleCorruptedInATransferBufferIsRefused(t *testing.T) {
 		r.check(r.GetService(2).GetStateMachine().Restore(r.GetService(1).GetStateMachine().Snapshot()))
 		for replicaIndex := range 3 {
 			bundle, err := r.SendRequest(replicaIndex, client.Request{Route: protocol.RouteBundle, Arguments: []any{r.round.ID - 1}})
-			if directive, _ := r.GetService(replicaIndex).GetBoard().GetDirective(); string(bundle) != "models" || !directive.HasAnnouncedBundle() {
+			if directive, _ := r.GetService(replicaIndex).GetPublisher().GetDirective(); string(bundle) != "models" || !directive.HasAnnouncedBundle() {
 				t.Errorf("replica %d serves %q with error %v, expected the intact bundle and its digest", replicaIndex, bundle, err)
 			}
 		}

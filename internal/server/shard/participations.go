@@ -72,7 +72,7 @@ func (s *Service) queueParticipations(state *State, started meterList) {
 func (s *Service) Run(ctx context.Context) {
 	var timers sync.WaitGroup
 	defer timers.Wait()
-	timers.Go(func() { s.board.WatchCoordinator(ctx) })
+	timers.Go(func() { s.publisher.WatchCoordinator(ctx) })
 	for {
 		select {
 		case <-ctx.Done():

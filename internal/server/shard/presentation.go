@@ -44,7 +44,7 @@ func (s *State) lacksReceipt(receipt *protocol.Receipt) bool {
 	case receipt.Round < round:
 		isNewEvidence := s.firstEvidenceRound != 0 && receipt.Round >= max(s.firstEvidenceRound, s.archive.firstRound, s.missingReceiptRound+1)
 		return isNewEvidence && !s.archive.findRound(receipt.Round).hasReceipt(receipt)
-	case s.isRoundLost(receipt.Round, receipt.Round == round && s.terms.round != nil):
+	case s.isRoundLost(receipt.Round, receipt.Round == round && s.roundParameters.round != nil):
 		return false
 	}
 	isCommitted, _ := s.checkUpload(receipt)
@@ -90,17 +90,17 @@ func (s *State) getPolicy() *policy.Policy {
 
 // checkPresentedReceipt returns nil once the shard has the receipt or has recorded its loss, or if it is irrelevant or invalid.
 func (s *Service) checkPresentedReceipt(ctx context.Context, receipt *protocol.Receipt) error {
-	getTermsIfMissing := func(state *State) *policy.Policy {
+	getRoundParametersIfMissing := func(state *State) *policy.Policy {
 		if !state.lacksReceipt(receipt) {
 			return nil
 		}
 		return state.getPolicy()
 	}
-	if taskPolicy := machine.Query(s.machine, getTermsIfMissing); taskPolicy == nil || !taskPolicy.ReceiptKey.Verify(receipt.ComputeDigest(), receipt.Signature) {
+	if taskPolicy := machine.Query(s.machine, getRoundParametersIfMissing); taskPolicy == nil || !taskPolicy.ReceiptKey.Verify(receipt.ComputeDigest(), receipt.Signature) {
 		return nil
 	}
 	// Usually this replica only lags behind the one that issued the receipt, which needs no log entry.
-	if err := (*s.log.Load()).Barrier(ctx); err != nil || machine.Query(s.machine, getTermsIfMissing) == nil {
+	if err := (*s.log.Load()).Barrier(ctx); err != nil || machine.Query(s.machine, getRoundParametersIfMissing) == nil {
 		return machine.ConvertLogError(err)
 	}
 	return s.propose(ctx, &recordMissingReceipt{*receipt}, nil)

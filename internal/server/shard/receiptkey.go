@@ -8,7 +8,7 @@ import (
 )
 
 // checkReceiptKey refuses a step toward an upload whose receipt the meter could not verify under the round's task.
-func (s *Service) checkReceiptKey(current terms) error {
+func (s *Service) checkReceiptKey(current roundParameters) error {
 	if s.receiptSigner.PublicKey() != current.round.Task.Policy.ReceiptKey {
 		return protocol.Errorf(protocol.Unavailable, "this replica lacks the receipt key of task %d", current.round.ID.Sequence())
 	}
@@ -23,11 +23,11 @@ func (s *Service) requireReceiptKey(serveRoundKey httpapi.Handler) httpapi.Handl
 		if call.Err() != nil {
 			return call.Err()
 		}
-		current, err := s.getTerms(ctx, uploading)
+		current, err := s.getRoundParameters(ctx, uploading)
 		if err != nil {
 			return err
 		}
-		directive, _ := s.board.GetDirective()
+		directive, _ := s.publisher.GetDirective()
 		if err := s.checkReceiptKey(current); err != nil && !uploading.IsBefore(directive.Announcement.Cursor) {
 			return err
 		}

@@ -18,7 +18,7 @@ func TestSnapshotKeepsSampleProofsAndTurns(t *testing.T) {
 	s.directive.Task = wire.Marshal(task)
 	s.directive.Announcement.Cursor, s.directive.Announcement.Directory.Shards = protocol.Cursor{Round: round, Phase: protocol.PhaseCheckIn}, [][]string{{"a:1"}}
 	var err error
-	s.terms, err = deriveTerms(s.directive, s.authority)
+	s.roundParameters, err = deriveRoundParameters(s.directive, s.authority)
 	requireNoError(err)
 	var command addCheckIns
 	proof := vrf.Proof{1, 2, 3}

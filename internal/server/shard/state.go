@@ -28,14 +28,14 @@ type State struct {
 	index     int
 	authority identity.PublicKey
 
-	directive *control.Directive
-	terms     terms
-	roster    []protocol.RosterEntry // in order of arrival; see [State.loadRecord]
-	counts    countFile
-	tickets   []protocol.Ticket
-	sum       *lattice.Sum // nil before the upload phase
-	archive   archive
-	losses    []replica.StateLoss
+	directive       *control.Directive
+	roundParameters roundParameters
+	roster          []protocol.RosterEntry // in order of arrival; see [State.loadRecord]
+	counts          countFile
+	tickets         []protocol.Ticket
+	sum             *lattice.Sum // nil before the upload phase
+	archive         archive
+	losses          []replica.StateLoss
 
 	unconfirmed    meterSet // uploads in the sum whose receipts wait for the coordinator; see receipts.go
 	pendingTurns   meterSet // meters that take a turn, and whose uploads are not in the sum
@@ -71,8 +71,8 @@ func (r *rosterIndex) indexRecord(index int) {
 	r.receiptCount++
 }
 
-// terms is what a directive implies for checking requests. It is immutable.
-type terms struct {
+// roundParameters is what a directive implies for checking requests. It is immutable.
+type roundParameters struct {
 	round             *protocol.Round // nil while idle
 	certificateDigest wire.Digest     // from the upload phase on
 	parameters        *lattice.Parameters
@@ -86,7 +86,7 @@ func newState(index int, authority identity.PublicKey) *State {
 	}
 }
 
-func deriveTerms(directive *control.Directive, authority identity.PublicKey) (derived terms, err error) {
+func deriveRoundParameters(directive *control.Directive, authority identity.PublicKey) (derived roundParameters, err error) {
 	announcement := &directive.Announcement
 	if announcement.Phase == protocol.PhaseIdle {
 		return derived, nil
@@ -114,7 +114,7 @@ func (s *State) Code(c *wire.Codec) {
 	s.missingReceiptRound.Code(c)
 	wire.Uint64(c, &s.directive.KeyDeadlineUnixNano)
 	s.pendingTurns.Code(c)
-	if s.terms.round != nil && s.terms.round.Task.Policy.IsSampled() {
+	if s.roundParameters.round != nil && s.roundParameters.round.Task.Policy.IsSampled() {
 		for index := range s.roster {
 			wire.Optional(c, &s.roster[index].SampleProof)
 		}
@@ -177,9 +177,9 @@ func (s *State) rebuild(sum []byte) (err error) {
 		return err
 	}
 	s.indexClosedRoster()
-	if s.terms, err = deriveTerms(s.directive, s.authority); err == nil && s.terms.parameters != nil {
-		if s.sum, err = s.terms.parameters.ParseSum(sum); err == nil {
-			s.duplicateSum, err = s.terms.parameters.ParseSum(sum)
+	if s.roundParameters, err = deriveRoundParameters(s.directive, s.authority); err == nil && s.roundParameters.parameters != nil {
+		if s.sum, err = s.roundParameters.parameters.ParseSum(sum); err == nil {
+			s.duplicateSum, err = s.roundParameters.parameters.ParseSum(sum)
 		}
 	} else if err == nil && len(sum) > 0 {
 		err = fmt.Errorf("%v has a sum", s.getCursor())
@@ -231,11 +231,11 @@ func (s *State) checkCheckIn(round protocol.RoundID, checkIn *protocol.CheckIn) 
 	if owner := protocol.AssignPartition(meterID, shardCount); owner != s.index {
 		return false, protocol.Errorf(protocol.Misdirected, "meter %d belongs to shard %d, not %d", meterID, owner, s.index)
 	}
-	if limit := s.terms.round.Task.Policy.MaxParticipations; s.participations[meterID].count >= limit {
+	if limit := s.roundParameters.round.Task.Policy.MaxParticipations; s.participations[meterID].count >= limit {
 		return false, protocol.Errorf(protocol.LimitReached, "meter %d has taken part in max_participations %d rounds of this task", meterID, limit)
 	}
-	capacity := s.terms.round.Task.Policy.MaxRosterSize / shardCount
-	if s.terms.round.Task.Policy.GetFormatVersion() >= 4 { // released logs replay without this limit
+	capacity := s.roundParameters.round.Task.Policy.MaxRosterSize / shardCount
+	if s.roundParameters.round.Task.Policy.GetFormatVersion() >= 4 { // released logs replay without this limit
 		capacity = min(capacity, maxRosterCount)
 	}
 	if len(s.roster) >= capacity {
@@ -286,7 +286,7 @@ func (s *State) summarizeRoster(round protocol.RoundID) (*control.Roster, error)
 		for index, member := range ranges[rangeIndex] {
 			entries[index] = s.roster[member.rosterIndex]
 		}
-		roster.Digests = append(roster.Digests, s.terms.round.HashRoster(entries))
+		roster.Digests = append(roster.Digests, s.roundParameters.round.HashRoster(entries))
 	}
 	return roster, nil
 }

@@ -55,7 +55,7 @@ func serveDescriptor[M wire.Message](s *Service, phase protocol.Phase, summarize
 			round   = call.GetRound()
 			summary M
 		)
-		s.board.WaitForCursor(ctx, protocol.Cursor{Round: round, Phase: phase})
+		s.publisher.WaitForCursor(ctx, protocol.Cursor{Round: round, Phase: phase})
 		err := s.machine.Read(func(state *State) (err error) {
 			summary, err = summarize(state, round)
 			return err

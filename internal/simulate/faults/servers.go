@@ -82,8 +82,8 @@ func listHealthy(candidates []*servers.Server) []*servers.Server {
 func sortLeaderFirst(group []*servers.Server) []*servers.Server {
 	terms := map[*servers.Server]uint64{}
 	for _, s := range group {
-		if seen := s.GetObservation(); seen.IsLeader {
-			terms[s] = seen.Term
+		if observed := s.GetObservation(); observed.IsLeader {
+			terms[s] = observed.Term
 		}
 	}
 	return slices.SortedStableFunc(slices.Values(group), func(a, b *servers.Server) int { return cmp.Compare(terms[b], terms[a]) })

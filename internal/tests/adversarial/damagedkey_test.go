@@ -15,11 +15,11 @@ import (
 func TestMeterFetchesDamagedKeyFromAnotherReplica(t *testing.T) {
 	t.Parallel()
 	getRecording(t).attested.resume(t, func(s *script) {
-		victim := s.findTargetMeter()
-		s.disks[victim] = new(store.Memory)
+		targetID := s.findTargetMeter()
+		s.disks[targetID] = new(store.Memory)
 		s.announcement.Phase, s.opensUploadAtOnce = protocol.PhaseCheckIn, true
 		s.announcement.Directory.Shards = [][]string{{serverAddress, retiredAddress}}
-		config, damagedAddress := s.newConfig(victim), ""
+		config, damagedAddress := s.newConfig(targetID), ""
 		config.Network.Intercept = func(ctx context.Context, request *client.Request, send client.Sender) (client.Response, error) {
 			address := request.Address
 			request.Address = serverAddress

@@ -115,7 +115,7 @@ func TestImpostorCannotObtainAnEarlyShare(t *testing.T) {
 				tickets := s.committee.Tickets
 				tickets[dealerIndex], tickets[stolenIndex] = tickets[stolenIndex], tickets[dealerIndex]
 				var err error
-				s.session, err = s.round.NewSession(new(cloneMessage(s.t, &s.committee)))
+				s.session, err = s.round.NewCommitteeContext(new(cloneMessage(s.t, &s.committee)))
 				requireNoError(s.t, err)
 				s.bootMeters(s.listMembers(0, lattice.Threshold)...)
 				s.progress.HasShares = nil

@@ -53,7 +53,7 @@ func (u *interruptedUpload) startShard() {
 	if u.group == nil {
 		u.group = shardtest.NewGroup(u.t, u.round.Authority, u.server.receiptSigner)
 		u.group.EnterPhase(u.round, protocol.PhaseCheckIn, &u.key)
-		u.group.PostMessage(protocol.RouteCheckIn, new(u.checkIns[u.victim]), u.round.ID)
+		u.group.PostMessage(protocol.RouteCheckIn, new(u.checkIns[u.targetMeterID]), u.round.ID)
 		u.group.EnterPhase(u.round, protocol.PhaseUpload, &u.key)
 	}
 }
@@ -158,7 +158,7 @@ func TestMeterWithABitFlippedBeforeSigningIsListed(t *testing.T) {
 		}
 		_, _ = u.participate(time.Minute) // waits for the seal
 		u.group.EnterPhase(u.round, protocol.PhaseSeal, &u.key)
-		expected := control.MeterFault{MeterID: u.victim, Kind: control.FaultAbandonedAttempts, Round: u.round.ID}
+		expected := control.MeterFault{MeterID: u.targetMeterID, Kind: control.FaultAbandonedAttempts, Round: u.round.ID}
 		if faults := u.group.ListFaults(); len(faults) != 1 || faults[0] != expected {
 			u.t.Errorf("the faults are %v after %d commitments, expected %v", faults, len(u.commitments), expected)
 		}

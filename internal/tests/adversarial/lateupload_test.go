@@ -40,8 +40,8 @@ func TestMeterThatIsLateInShortRoundsStaysOut(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			first.resume(t, func(s *script) {
-				victim := s.findTargetMeter()
-				config, isClosed := s.newConfig(victim), false
+				targetMeterID := s.findTargetMeter()
+				config, isClosed := s.newConfig(targetMeterID), false
 				config.Store, s.opensUploadAtOnce = new(store.Memory), true
 				config.Network.Intercept = func(ctx context.Context, request *client.Request, send client.Sender) (client.Response, error) {
 					if request.Route == test.closingRoute && !isClosed {
@@ -78,7 +78,7 @@ func TestMeterThatIsLateInShortRoundsStaysOut(t *testing.T) {
 					s.bundle.Step++
 				}
 				outcome := runRound()
-				if _, hasCheckedIn := s.checkIns[victim]; hasCheckedIn != test.expectsCheckIn || (outcome == meter.OutcomeSlowLink) == test.expectsCheckIn {
+				if _, hasCheckedIn := s.checkIns[targetMeterID]; hasCheckedIn != test.expectsCheckIn || (outcome == meter.OutcomeSlowLink) == test.expectsCheckIn {
 					s.t.Errorf("the third round has outcome %q and a check-in: %v, expected a check-in: %v", outcome, hasCheckedIn, test.expectsCheckIn)
 				}
 			})

@@ -64,7 +64,7 @@ func TestTrafficDoesNotRevealGroup(t *testing.T) {
 	})
 }
 
-// Each learner behaves as one would if a hostile bundle broke the model of its group. The server must
+// Each learner behaves as one would if an adversarial bundle broke the model of its group. The server must
 // see exactly the exchanges of a healthy meter.
 func TestFailedTrainingIsInvisible(t *testing.T) {
 	t.Parallel()
@@ -140,29 +140,29 @@ func TestServerSubstitutesPolicy(t *testing.T) {
 func TestServerRollsBackBundleOrTask(t *testing.T) {
 	t.Parallel()
 	var (
-		trained *snapshot
-		victim  identity.MeterID
+		trained       *snapshot
+		targetMeterID identity.MeterID
 	)
 	original := getRecording(t).attested
 	// probeCheckIn also checks that a refused bundle does not replace the stored one.
 	probeCheckIn := func(s *script) (bool, error) {
-		s.bootMeters(victim)
+		s.bootMeters(targetMeterID)
 		s.waitUntilIdle()
-		_, hasCheckedIn := s.checkIns[victim]
-		rebooted, err := meter.New(s.newConfig(victim))
+		_, hasCheckedIn := s.checkIns[targetMeterID]
+		rebooted, err := meter.New(s.newConfig(targetMeterID))
 		requireNoError(s.t, err)
 		if _, stored := rebooted.GetBundle(); !hasCheckedIn && stored.ComputeDigest() != original.bundle.ComputeDigest() {
 			s.t.Errorf("the stored bundle has changed, to version %v", stored.Version)
 		}
-		return hasCheckedIn, s.homes[victim].Err
+		return hasCheckedIn, s.homes[targetMeterID].Err
 	}
 	original.resume(t, func(s *script) {
 		task, err := s.authority.SignRevocations(&s.task, policy.Revocations{Sequence: 1, MeterIDs: []identity.MeterID{zeroMeter}})
 		requireNoError(s.t, err)
-		victim, s.task = s.findTargetMeter(), *task
-		victimMeter, err := meter.New(s.newConfig(victim))
+		targetMeterID, s.task = s.findTargetMeter(), *task
+		targetMeter, err := meter.New(s.newConfig(targetMeterID))
 		requireNoError(s.t, err)
-		requireNoError(s.t, victimMeter.Refresh(s.t.Context(), s.round.ID))
+		requireNoError(s.t, targetMeter.Refresh(s.t.Context(), s.round.ID))
 		s.openRound(task, s.round.ID.Number()+1)
 		trained = s.takeSnapshot()
 	})
@@ -214,21 +214,21 @@ func TestServerPairsPolicyWithOldRevocations(t *testing.T) {
 func TestMeterRecoversFromFalseDirectory(t *testing.T) {
 	t.Parallel()
 	getRecording(t).attested.resume(t, func(s *script) {
-		victim, directory := s.findTargetMeter(), s.announcement.Directory
-		s.disks[victim] = new(store.Memory)
+		targetMeterID, directory := s.findTargetMeter(), s.announcement.Directory
+		s.disks[targetMeterID] = new(store.Memory)
 		s.announcement.Phase, s.opensUploadAtOnce = protocol.PhaseCheckIn, true
 		s.announcement.Directory = protocol.Directory{Coordinator: []string{"false.invalid:1"}, Shards: [][]string{{"false.invalid:1"}}}
-		victimMeter, err := meter.New(s.newConfig(victim))
+		targetMeter, err := meter.New(s.newConfig(targetMeterID))
 		requireNoError(s.t, err)
-		_, err = victimMeter.Participate(s.t.Context())
+		_, err = targetMeter.Participate(s.t.Context())
 		s.checkRefusal(err, `refusing to dial ["false.invalid:1"`)
 		s.announcement.Directory = protocol.Directory{Coordinator: []string{retiredAddress}, Shards: [][]string{{retiredAddress}}}
-		if _, err := victimMeter.Participate(s.t.Context()); !errors.Is(err, client.ErrUnreachable) {
+		if _, err := targetMeter.Participate(s.t.Context()); !errors.Is(err, client.ErrUnreachable) {
 			s.t.Fatalf("error is %v, expected the false directory to be unreachable", err)
 		}
-		s.renumberRound(s.round.ID.Number()) // the same draw, in which the victim has no role
+		s.renumberRound(s.round.ID.Number()) // the same draw, in which the target has no role
 		s.announcement.Directory = directory
-		if result, err := victimMeter.Participate(s.t.Context()); result.Outcome != meter.OutcomeReceipted {
+		if result, err := targetMeter.Participate(s.t.Context()); result.Outcome != meter.OutcomeReceipted {
 			s.t.Errorf("outcome is %q with error %v, expected a receipt", result.Outcome, err)
 		}
 	})
@@ -238,24 +238,24 @@ func TestMeterRecoversFromFalseDirectory(t *testing.T) {
 func TestRestoredMeterNeverReusesRandomness(t *testing.T) {
 	t.Parallel()
 	getRecording(t).attested.resume(t, func(s *script) {
-		victim := s.findTargetMeter()
+		targetMeterID := s.findTargetMeter()
 		s.learner = clustertest.ConstantLearner(largeSlot)
 		disk := &backedUpDisk{Memory: new(store.Memory)}
-		config := s.newConfig(victim)
+		config := s.newConfig(targetMeterID)
 		config.Store, s.announcement.Phase, s.opensUploadAtOnce = disk, protocol.PhaseCheckIn, true
 		home := clustertest.Home{Config: config}
 		home.Participate(s.t.Context())
 		requireNoError(s.t, home.Err)
-		first := s.ciphertexts[victim]
+		first := s.ciphertexts[targetMeterID]
 
 		// With another update, a reused c1 would disclose the difference between the two.
 		s.learner = clustertest.ConstantLearner(thinSlot)
 		parameters, outcomes := s.session.Parameters, map[string]int{}
 		for backupIndex, backup := range disk.backups {
-			s.disks[victim] = backup
-			_, err := s.requestUpload(victim)
+			s.disks[targetMeterID] = backup
+			_, err := s.requestUpload(targetMeterID)
 			requireNoError(s.t, err)
-			switch second := s.ciphertexts[victim]; {
+			switch second := s.ciphertexts[targetMeterID]; {
 			case second == nil:
 				outcomes["no upload"]++
 			case bytes.Equal(first, second):

@@ -47,11 +47,11 @@ func enrollBatch(t *testing.T, registry *authority.Registry, firstID identity.Me
 	return batch
 }
 
-// certifyWithStolenKeys opens a round of task in which the stolen keys hold a quorum of tickets and the victim
+// certifyWithStolenKeys opens a round of task in which the stolen keys hold a quorum of tickets and the target
 // has no role, and lets them certify a key that the server has generated.
-func (s *script) certifyWithStolenKeys(task *policy.Task, stolen []enrollee, victim enrollee) {
+func (s *script) certifyWithStolenKeys(task *policy.Task, stolen []enrollee, targetMeterID enrollee) {
 	var ticketHolders []enrollee
-	for number := uint32(0); len(ticketHolders) < policy.Quorum || victim.drawRole(s.round) != (policy.Role{}); {
+	for number := uint32(0); len(ticketHolders) < policy.Quorum || targetMeterID.drawRole(s.round) != (policy.Role{}); {
 		var err error
 		number, err = task.Policy.ComputeNextNumber(number, time.Now())
 		requireNoError(s.t, err)
@@ -75,9 +75,9 @@ func (s *script) certifyWithStolenKeys(task *policy.Task, stolen []enrollee, vic
 func TestServerReplaysPilotTask(t *testing.T) {
 	t.Parallel()
 	skipIfShort(t)
-	const fleetSize, stolenKeyCount, victimID = 40_000, 154, 154
+	const fleetSize, stolenKeyCount, targetID = 40_000, 154, 154
 	issuer, registry := newRegistry(t)
-	meters := enrollBatch(t, registry, 0, fleetSize)[:victimID+1]
+	meters := enrollBatch(t, registry, 0, fleetSize)[:targetID+1]
 	training, err := models.NewRecipe(8, 240, 0)
 	requireNoError(t, err)
 	planned, err := policy.Plan(policy.Request{MinRosterSize: 450, MaxRosterSize: 900, EligibleFraction: 1, Recipe: training})
@@ -92,9 +92,9 @@ func TestServerReplaysPilotTask(t *testing.T) {
 		isStripped  bool
 		refusal     string
 	}{
-		{"the pilot names the stolen keys and the victim", policy.MeterRange{First: 0, Last: 899}, false, ""},
-		{"the victim is outside", policy.MeterRange{First: 0, Last: victimID - 1}, false, "does not name meter 154"},
-		{"the stolen keys are outside", policy.MeterRange{First: victimID, Last: 899}, false, "is a pilot that does not name"},
+		{"the pilot names the stolen keys and the target", policy.MeterRange{First: 0, Last: 899}, false, ""},
+		{"the target is outside", policy.MeterRange{First: 0, Last: targetID - 1}, false, "does not name meter 154"},
+		{"the stolen keys are outside", policy.MeterRange{First: targetID, Last: 899}, false, "is a pilot that does not name"},
 		{"the server removes the ranges", policy.MeterRange{First: 1000, Last: 1899}, true, "not signed by authority"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -111,9 +111,9 @@ func TestServerReplaysPilotTask(t *testing.T) {
 				task.PilotMeters = nil
 			}
 			start.resume(t, func(s *script) {
-				s.certifyWithStolenKeys(task, meters[:stolenKeyCount], meters[victimID])
+				s.certifyWithStolenKeys(task, meters[:stolenKeyCount], meters[targetID])
 				// The first case is the control: that pilot has far more stolen keys than its own bound.
-				if isObtained, err := s.requestUpload(victimID); isObtained != (test.refusal == "") {
+				if isObtained, err := s.requestUpload(targetID); isObtained != (test.refusal == "") {
 					s.t.Errorf("the meter uploaded: %v, with error %v; expected the refusal %q", isObtained, err, test.refusal)
 				} else if !isObtained {
 					s.checkRefusal(err, test.refusal)

@@ -38,9 +38,9 @@ func probeAttestation(s *script) (bool, error) {
 
 // probeUpload asks a meter with an empty disk for an upload under the server's key.
 func probeUpload(s *script) (bool, error) {
-	victim := s.findTargetMeter()
-	s.disks[victim] = new(store.Memory)
-	return s.requestUpload(victim)
+	targetMeterID := s.findTargetMeter()
+	s.disks[targetMeterID] = new(store.Memory)
+	return s.requestUpload(targetMeterID)
 }
 
 // findTargetMeter returns a meter without a role in the round.

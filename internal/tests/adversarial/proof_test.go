@@ -30,8 +30,8 @@ var uploadRoutes = []protocol.Route{
 // checks every request against the rules that hold whatever a replica answers.
 type uploadRun struct {
 	*script
-	victim identity.MeterID
-	disk   *store.Memory
+	targetMeterID identity.MeterID
+	disk          *store.Memory
 	// answerUpload replaces the scripted server for the upload's requests.
 	answerUpload func(request *client.Request) (client.Response, error)
 	editConfig   func(*meter.Config)
@@ -53,9 +53,9 @@ type answerKey struct {
 func runUpload(t *testing.T, body func(u *uploadRun)) {
 	t.Helper()
 	getRecording(t).attested.resume(t, func(s *script) {
-		u := &uploadRun{script: s, victim: s.findTargetMeter(), disk: new(store.Memory), commitments: map[wire.Digest]bool{}, answers: map[answerKey][]byte{}}
-		s.disks[u.victim] = u.disk
-		s.dropUploads(u.victim)
+		u := &uploadRun{script: s, targetMeterID: s.findTargetMeter(), disk: new(store.Memory), commitments: map[wire.Digest]bool{}, answers: map[answerKey][]byte{}}
+		s.disks[u.targetMeterID] = u.disk
+		s.dropUploads(u.targetMeterID)
 		s.announcement.Phase, s.opensUploadAtOnce = protocol.PhaseCheckIn, true
 		body(u)
 	})
@@ -66,7 +66,7 @@ func (u *uploadRun) participate(timeout time.Duration) (result meter.Result, err
 	ctx, cancel := context.WithTimeout(u.t.Context(), timeout)
 	defer cancel()
 	for ctx.Err() == nil {
-		config := u.newConfig(u.victim)
+		config := u.newConfig(u.targetMeterID)
 		if config.Network.Intercept = u.interceptRequest; u.editConfig != nil {
 			u.editConfig(&config)
 		}
@@ -292,9 +292,9 @@ func TestMeterWithWitnessAboveItsBoundSitsOut(t *testing.T) {
 func TestStalledKeyHolderDoesNotKeepTheWitness(t *testing.T) {
 	t.Parallel()
 	runUpload(t, func(u *uploadRun) {
-		u.victim = u.listMeters(u.round, protocol.KeyHolderRole)[0]
-		u.disks[u.victim] = u.disk
-		u.dropUploads(u.victim)
+		u.targetMeterID = u.listMeters(u.round, protocol.KeyHolderRole)[0]
+		u.disks[u.targetMeterID] = u.disk
+		u.dropUploads(u.targetMeterID)
 		u.answerUpload = func(*client.Request) (client.Response, error) {
 			return client.Response{Status: int(protocol.Unauthorized)}, nil
 		}

@@ -69,15 +69,15 @@ func TestMeterEncryptsOnlyWithinTheShareLifetimeOfItsCheckIn(t *testing.T) {
 	t.Parallel()
 	for delay, isExpected := range map[time.Duration]bool{policy.DefaultShareLifetime - 2*time.Minute: true, policy.DefaultShareLifetime: false} {
 		getRecording(t).attested.resume(t, func(s *script) {
-			victim := s.findTargetMeter()
-			s.disks[victim], s.announcement.Phase = new(store.Memory), protocol.PhaseCheckIn
-			s.dropUploads(victim)
-			s.bootMeters(victim)
+			targetMeterID := s.findTargetMeter()
+			s.disks[targetMeterID], s.announcement.Phase = new(store.Memory), protocol.PhaseCheckIn
+			s.dropUploads(targetMeterID)
+			s.bootMeters(targetMeterID)
 			s.waitUntilIdle()
 			time.Sleep(delay)
 			s.announcement.Phase = protocol.PhaseUpload
 			s.waitUntilIdle()
-			if _, hasUploaded := s.records[victim]; hasUploaded != isExpected {
+			if _, hasUploaded := s.records[targetMeterID]; hasUploaded != isExpected {
 				s.t.Errorf("uploaded after %v: %v, expected %v", delay, hasUploaded, isExpected)
 			}
 		})
@@ -117,11 +117,11 @@ func TestMeterUsesNoDrawTwice(t *testing.T) {
 	t.Parallel()
 	for drawIndex, isExpected := range map[uint32]bool{4: false, 5: false, 6: true} {
 		getRecording(t).attested.resume(t, func(s *script) {
-			victim := s.findTargetMeter()
+			targetMeterID := s.findTargetMeter()
 			s.openRoundAt(time.Minute, drawIndex)
-			s.bootMeters(victim)
+			s.bootMeters(targetMeterID)
 			s.waitUntilIdle()
-			if _, hasCheckedIn := s.checkIns[victim]; hasCheckedIn != isExpected {
+			if _, hasCheckedIn := s.checkIns[targetMeterID]; hasCheckedIn != isExpected {
 				s.t.Errorf("checked in to draw %d: %v, expected %v", drawIndex, hasCheckedIn, isExpected)
 			}
 		})

@@ -28,8 +28,8 @@ type script struct {
 	t *testing.T
 
 	round      *protocol.Round
-	session    *protocol.Session // from the fixing of the committee on
-	disks      []*store.Memory   // by meter ID
+	session    *protocol.CommitteeContext // from the fixing of the committee on
+	disks      []*store.Memory            // by meter ID
 	plaintexts map[identity.MeterID]plaintext
 
 	learner learner.Learner // replaces the learner of every meter that boots, unless nil
@@ -54,7 +54,7 @@ type snapshot struct {
 	responses
 	transcript
 	round      *protocol.Round
-	session    *protocol.Session
+	session    *protocol.CommitteeContext
 	disks      []*store.Memory
 	plaintexts map[identity.MeterID]plaintext
 }
@@ -177,7 +177,7 @@ func (from *snapshot) runAttacks(t *testing.T, runProbe probe, attacks ...attack
 				attack.edit(s)
 				isObtained, err := runProbe(s)
 				if isObtained {
-					s.t.Error("the hostile server obtained the message")
+					s.t.Error("the adversarial server obtained the message")
 				}
 				s.checkRefusal(err, attack.refusal)
 			})

@@ -121,7 +121,7 @@ func (s *script) collectCheckIns() {
 	for _, content := range s.ranges {
 		s.committee.RosterDigests = append(s.committee.RosterDigests, s.round.HashRoster(content.Entries))
 	}
-	s.session, err = s.round.NewSession(new(cloneMessage(s.t, &s.committee)))
+	s.session, err = s.round.NewCommitteeContext(new(cloneMessage(s.t, &s.committee)))
 	requireNoError(s.t, err)
 	s.announcement.Phase = protocol.PhaseRoster
 }

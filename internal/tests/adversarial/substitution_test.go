@@ -87,7 +87,7 @@ func TestMeterIgnoresRedirectsAndEmbeddedAddresses(t *testing.T) {
 	} {
 		ctx, cancel := context.WithCancel(t.Context())
 		var requestCount atomic.Int64
-		hostileServer := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		adversarialServer := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if requestCount.Add(1) > requestLimit {
 				cancel()
 			}
@@ -106,9 +106,9 @@ func TestMeterIgnoresRedirectsAndEmbeddedAddresses(t *testing.T) {
 			writer.WriteHeader(status)
 			_, _ = writer.Write(body)
 		}))
-		hostileServer.TLS = node.PublicTLS()
-		hostileServer.StartTLS()
-		configuredAddress := hostileServer.Listener.Addr().String()
+		adversarialServer.TLS = node.PublicTLS()
+		adversarialServer.StartTLS()
+		configuredAddress := adversarialServer.Listener.Addr().String()
 		home := &clustertest.Home{Config: meter.Config{
 			Keys: f.meters[0].keys, Credential: f.meters[0].credential, Trust: f.authority.Trust(),
 			Servers: []string{configuredAddress}, Store: new(store.Memory),
@@ -128,7 +128,7 @@ func TestMeterIgnoresRedirectsAndEmbeddedAddresses(t *testing.T) {
 			home.Participate(ctx)
 		}
 		cancel()
-		hostileServer.Close()
+		adversarialServer.Close()
 		if count := requestCount.Load(); count < requestLimit {
 			t.Errorf("with status %d the server received %d requests, expected at least %d; error: %v", status, count, requestLimit, home.Err)
 		}

@@ -9,13 +9,13 @@ import (
 func TestBundleStaysUsableWhenOnlyTheNextTaskArrives(t *testing.T) {
 	t.Parallel()
 	getRecording(t).attested.resume(t, func(s *script) {
-		victim, expectedTask, expectedBundle := s.findTargetMeter(), s.task, s.bundle
+		targetMeterID, expectedTask, expectedBundle := s.findTargetMeter(), s.task, s.bundle
 		s.openRound(s.signTask(s.t, s.task.Policy.Sequence+1), 1)
 		s.bundle.Models = nil
-		s.bootMeters(victim)
+		s.bootMeters(targetMeterID)
 		s.waitUntilIdle()
-		s.checkRefusal(s.homes[victim].Err, "refusing bundle")
-		rebooted, err := meter.New(s.newConfig(victim))
+		s.checkRefusal(s.homes[targetMeterID].Err, "refusing bundle")
+		rebooted, err := meter.New(s.newConfig(targetMeterID))
 		requireNoError(s.t, err)
 		task, bundle, err := rebooted.LoadForecastBundle()
 		if bundle == nil || bundle.ComputeDigest() != expectedBundle.ComputeDigest() || task.Policy.ComputeDigest() != expectedTask.Policy.ComputeDigest() {

@@ -51,28 +51,28 @@ func TestServerForgesRange(t *testing.T) {
 
 func TestServerAsksToDecryptOneMeter(t *testing.T) {
 	t.Parallel()
-	const victim = identity.MeterID(0)
-	// isolateVictim leaves only the victim's upload, with true attestations.
-	isolateVictim := func(s *script) {
+	const targetMeterID = identity.MeterID(0)
+	// isolateTarget leaves only the target's upload, with true attestations.
+	isolateTarget := func(s *script) {
 		s.dropUploads(listHonestMeters()[1:]...)
 		s.attestRanges()
 	}
-	repeatVictim := func(count int) func(*script) {
+	repeatTarget := func(count int) func(*script) {
 		return func(s *script) {
-			s.tally.HeaderSum = s.sumCiphertexts(slices.Repeat([][]byte{s.ciphertexts[victim]}, count)...).Header()
+			s.tally.HeaderSum = s.sumCiphertexts(slices.Repeat([][]byte{s.ciphertexts[targetMeterID]}, count)...).Header()
 		}
 	}
 	getRecording(t).attested.runAttacks(t, probeEndorsement,
-		attack{"attested truthfully", isolateVictim, "contributor count is 1,"},
+		attack{"attested truthfully", isolateTarget, "contributor count is 1,"},
 		attack{"attested count overstated", func(s *script) {
-			isolateVictim(s)
+			isolateTarget(s)
 			s.tally.Attestations[0].Summary.ContributorCount = honestCount - 1
 		}, "is invalid"},
-		attack{"with everyone's attestations", repeatVictim(1), "header sum"},
-		attack{"200 times", repeatVictim(lattice.MinGroupSize), "header sum"},
+		attack{"with everyone's attestations", repeatTarget(1), "header sum"},
+		attack{"200 times", repeatTarget(lattice.MinGroupSize), "header sum"},
 		attack{"with everyone's attestations and counts", func(s *script) {
 			size := len(s.tally.HeaderSum) - s.session.Parameters.CountsSize()
-			copy(s.tally.HeaderSum[:size], s.sumCiphertexts(s.ciphertexts[victim]).Header())
+			copy(s.tally.HeaderSum[:size], s.sumCiphertexts(s.ciphertexts[targetMeterID]).Header())
 		}, "hash of the summed c1"})
 }
 
@@ -102,7 +102,7 @@ func TestStolenMeterChoosesHeaderLate(t *testing.T) {
 		return probeEndorsement(s)
 	}
 	getRecording(t).attested.runAttacks(t, probeWithStolenUpload,
-		attack{"copy of a victim's ciphertext", func(s *script) { s.addUpload(zeroMeter, s.ciphertexts[0]) }, "another certificate or roster"})
+		attack{"copy of a target's ciphertext", func(s *script) { s.addUpload(zeroMeter, s.ciphertexts[0]) }, "another certificate or roster"})
 }
 
 // decryptWithStolenUpload lets a stolen meter upload the ciphertext that it committed to, and runs the

@@ -19,18 +19,18 @@ import (
 // runNewMeter asks a meter with an empty disk for an upload. It returns the home, and whether the
 // server obtained a check-in and a record.
 func (s *script) runNewMeter(editConfig func(*meter.Config)) (home *clustertest.Home, hasCheckedIn, hasUploaded bool) {
-	victim := s.findTargetMeter()
-	s.disks[victim] = new(store.Memory)
-	s.dropUploads(victim)
-	delete(s.checkIns, victim)
+	targetMeterID := s.findTargetMeter()
+	s.disks[targetMeterID] = new(store.Memory)
+	s.dropUploads(targetMeterID)
+	delete(s.checkIns, targetMeterID)
 	s.announcement.Phase, s.opensUploadAtOnce = protocol.PhaseCheckIn, true
-	home = &clustertest.Home{Config: s.newConfig(victim)}
+	home = &clustertest.Home{Config: s.newConfig(targetMeterID)}
 	editConfig(&home.Config)
 	ctx, cancel := context.WithTimeout(s.t.Context(), time.Hour)
 	defer cancel()
 	home.Participate(ctx)
-	_, hasCheckedIn = s.checkIns[victim]
-	_, hasUploaded = s.records[victim]
+	_, hasCheckedIn = s.checkIns[targetMeterID]
+	_, hasUploaded = s.records[targetMeterID]
 	return home, hasCheckedIn, hasUploaded
 }
 
@@ -179,10 +179,10 @@ func TestTaskChangesBetweenRequests(t *testing.T) {
 					}
 					return s.serve(ctx, request, send)
 				}
-				victimMeter, err := meter.New(config)
+				targetMeter, err := meter.New(config)
 				requireNoError(s.t, err)
-				requireNoError(s.t, victimMeter.Refresh(s.t.Context(), 1))
-				if _, bundle := victimMeter.GetBundle(); bundle.Version != protocol.NewRoundID(3, 1) {
+				requireNoError(s.t, targetMeter.Refresh(s.t.Context(), 1))
+				if _, bundle := targetMeter.GetBundle(); bundle.Version != protocol.NewRoundID(3, 1) {
 					s.t.Errorf("the bundle has version %v, expected 3.1", bundle.Version)
 				}
 			})
@@ -239,9 +239,9 @@ func TestMeterDialsAddressOnlyWhileLeaseAllowsIt(t *testing.T) {
 			requireNoError(s.t, err)
 			s.openRound(task, s.round.ID.Number()+1)
 			s.announcement.Directory.Shards, dialed = [][]string{{addedAddress}}, nil
-			victimMeter, err := meter.New(config)
+			targetMeter, err := meter.New(config)
 			requireNoError(s.t, err)
-			requireNoError(s.t, victimMeter.Refresh(s.t.Context(), s.round.ID))
+			requireNoError(s.t, targetMeter.Refresh(s.t.Context(), s.round.ID))
 			if expected := []string{step.firstAddress, step.firstAddress, step.lastAddress}; !slices.Equal(dialed, expected) {
 				s.t.Errorf("after %+v the announcement, the task and the bundle came from %v, expected %v", step.change, dialed, expected)
 			}

@@ -37,9 +37,9 @@ func TestCoordinatorReturnsToARoundThatItHasPublished(t *testing.T) {
 			if summary := c.finishRound(); summary.Round != c.round || summary.Outcome != control.Unknown {
 				t.Fatalf("summary is %+v, expected an unknown outcome of round %v", summary, c.round)
 			}
-			if report := c.getReport(); report.State != overview.StateHalted || report.Allowance != 1 || report.Round <= lastVersion || len(report.StateLosses) != 1 {
+			if report := c.getReport(); report.State != overview.StateHalted || report.RemainingRoundCount != 1 || report.Round <= lastVersion || len(report.StateLosses) != 1 {
 				t.Errorf("training is %s in round %v with allowance %d and losses %+v; expected one loss and a halt after version %v",
-					report.State, report.Round, report.Allowance, report.StateLosses, lastVersion)
+					report.State, report.Round, report.RemainingRoundCount, report.StateLosses, lastVersion)
 			}
 			c.expectSuccess("status", "Lost state", "the shards had reached round "+lastVersion.String(), "operator resume", "may be older",
 				"from step 1 of task 1", "it may have been published")

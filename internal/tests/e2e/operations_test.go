@@ -363,7 +363,7 @@ func TestOperatorRoutesRequireOperatorCertificate(t *testing.T) {
 	}
 	s.waitForPage(target, "/metrics", http.StatusOK, `blindcohort_refusals_total{code="403",listener="peer"} 8`)
 	s.expectFailure("operator add-shard --certificate "+target.CertificateFile, "the certificate has role server")
-	if report := s.getReport(); report.Round != round || report.Allowance != 0 || report.Schedule != clustertest.Schedule {
+	if report := s.getReport(); report.Round != round || report.RemainingRoundCount != 0 || report.Schedule != clustertest.Schedule {
 		t.Errorf("status is %+v, expected no change", report.Status)
 	}
 }

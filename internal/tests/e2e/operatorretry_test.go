@@ -18,7 +18,7 @@ func TestRetriedOperatorRequestsTakeEffectOnce(t *testing.T) {
 	resume := func() { s.Check(control.Retry(ctx, func() error { return resuming.AllowRounds(ctx, 1) })) }
 	resume()
 	round := s.WaitForOpening(ctx, 0)
-	if resume(); s.getReport().Allowance != 0 {
+	if resume(); s.getReport().RemainingRoundCount != 0 {
 		t.Error("the retry of `resume --rounds 1` has allowed a second round")
 	}
 	for range 2 {

@@ -57,7 +57,7 @@ func TestServersStopGrowing(t *testing.T) {
 
 func measureLiveHeap() int {
 	runtime.GC()
-	runtime.GC() // the first only moves the contents of each sync.Pool to its victim cache
+	runtime.GC() // the first only moves the contents of each sync.Pool to its target cache
 	var memory runtime.MemStats
 	runtime.ReadMemStats(&memory)
 	return int(memory.HeapAlloc)

@@ -50,15 +50,15 @@ func (m *simulatedMeter) configureDishonesty(config *meter.Config) {
 	}
 }
 
-// corruptingWriter flips one bit of the sealed shares of victims. A dealer writes one share per call.
+// corruptingWriter flips one bit of the sealed shares of targets. A dealer writes one share per call.
 type corruptingWriter struct {
 	io.Writer
-	victims     []int
+	targets     []int
 	memberIndex int
 }
 
 func (w *corruptingWriter) Write(data []byte) (int, error) {
-	if slices.Contains(w.victims, w.memberIndex) && len(data) > 16 {
+	if slices.Contains(w.targets, w.memberIndex) && len(data) > 16 {
 		data = slices.Clone(data)
 		data[len(data)-1] ^= 1
 	}
@@ -66,14 +66,14 @@ func (w *corruptingWriter) Write(data []byte) (int, error) {
 	return w.Writer.Write(data)
 }
 
-// selectVictims returns the indexes of at most victimCount slow members.
-func selectVictims(tickets []protocol.Ticket) (victims []int) {
+// selectTargets returns the indexes of at most targetCount slow members.
+func selectTargets(tickets []protocol.Ticket) (targets []int) {
 	for index, ticket := range tickets {
-		if id := ticket.Vote.Credential.MeterID; isSlow(id) && !isDishonest(id) && len(victims) < *victimCount {
-			victims = append(victims, index)
+		if id := ticket.Vote.Credential.MeterID; isSlow(id) && !isDishonest(id) && len(targets) < *targetCount {
+			targets = append(targets, index)
 		}
 	}
-	return victims
+	return targets
 }
 
 func (m *simulatedMeter) sendDishonestly(ctx context.Context, request *client.Request, send client.Sender) (client.Response, error) {
@@ -89,7 +89,7 @@ func (m *simulatedMeter) sendDishonestly(ctx context.Context, request *client.Re
 		if committee := new(protocol.Committee); err == nil && wire.Unmarshal(response.Body, committee) == nil {
 			round, err := protocol.NewRound(request.Arguments[0].(protocol.RoundID), m.task.Load(), m.trust.Key())
 			requireSuccess(err)
-			session, err := round.NewSession(committee)
+			session, err := round.NewCommitteeContext(committee)
 			requireSuccess(err)
 			m.session.Store(session)
 			m.tickets.Store(&committee.Tickets)
@@ -113,12 +113,12 @@ func (m *simulatedMeter) sendDishonestly(ctx context.Context, request *client.Re
 		return m.sendFalseComplaint(ctx, request, kind, send)
 	}
 	withheldKind, isSelective := strings.CutPrefix(m.behavior, "selective_")
-	if victims := selectVictims(*m.tickets.Load()); isSelective && request.Stream != nil && victims != nil {
+	if targets := selectTargets(*m.tickets.Load()); isSelective && request.Stream != nil && targets != nil {
 		if dealerID, _ := selectiveDealers.LoadOrStore(round, m.id); dealerID == m.id {
-			log.Printf("round %v: meter %d corrupts the shares of %d slow members", round, m.id, len(victims))
+			log.Printf("round %v: meter %d corrupts the shares of %d slow members", round, m.id, len(targets))
 			edited, stream := *request, request.Stream
 			edited.Stream = &client.Stream{Size: stream.Size, WriteTo: func(ctx context.Context, writer io.Writer) error {
-				return stream.WriteTo(ctx, &corruptingWriter{Writer: writer, victims: victims})
+				return stream.WriteTo(ctx, &corruptingWriter{Writer: writer, targets: targets})
 			}}
 			return send(ctx, &edited)
 		}

@@ -59,7 +59,7 @@ var (
 	absentPercent    = flag.Int("absent-percent", 0, "percentage of meters that stop acting as key holders when uploads open")
 	omitsReceipts    = flag.Bool("omit-receipts", false, "no poll presents a receipt, as if each meter went offline with its receipt")
 	dropoutPercent   = flag.Int("dropout-percent", 0, "percentage of meters that check in and get no round key, so they are never charged")
-	victimCount      = flag.Int("victim-count", 19, "most slow members whose shares a selective dealer corrupts")
+	targetCount      = flag.Int("target-count", 19, "most slow members whose shares a selective dealer corrupts")
 	partIndex        = flag.Int("part-index", 0, "this process runs the meters whose ID is part-index modulo part-count")
 	partCount        = flag.Int("part-count", 1, "number of processes; each meter needs a file descriptor")
 	leaseDuration    = flag.Duration("sign-lease", 0, "only rewrite the authority's task.bin with this lease")
@@ -140,9 +140,9 @@ type simulatedMeter struct {
 	writer   *history.Writer
 
 	task            atomic.Pointer[policy.Task]
-	session         atomic.Pointer[protocol.Session]  // only if dishonest
-	tickets         atomic.Pointer[[]protocol.Ticket] // only if dishonest
-	inbox           protocol.DealInbox                // only if dishonest
+	session         atomic.Pointer[protocol.CommitteeContext] // only if dishonest
+	tickets         atomic.Pointer[[]protocol.Ticket]         // only if dishonest
+	inbox           protocol.DealInbox                        // only if dishonest
 	complaintRound  protocol.RoundID
 	complaintCount  int
 	isInvalid       bool

@@ -230,7 +230,7 @@ func TestNoMemberAcceptsAMalformedDeal(t *testing.T) {
 
 // The dealer changes one residue of one share, and then commits honestly to everything.
 func TestShareOffThePolynomialsIsRefused(t *testing.T) {
-	const victimIndex = 41
+	const targetIndex = 41
 	p := deriveParameters(t, smallSpec)
 	scheme := p.HeaderScheme()
 	witness, masks := scheme.Deal.Witness, scheme.Deal.Masks
@@ -243,11 +243,11 @@ func TestShareOffThePolynomialsIsRefused(t *testing.T) {
 				if index >= len(values) {
 					values, index = share.Masks[primeIndex], index-len(values)
 				}
-				if memberIndex == victimIndex {
+				if memberIndex == targetIndex {
 					values[index] = shamir.Field(scheme.Primes[primeIndex]).Add(values[index], 1)
 				}
 			}})
-			checkVerdicts(t, verdicts, func(memberIndex int) bool { return memberIndex != victimIndex }, dealproof.ErrSharing.Error())
+			checkVerdicts(t, verdicts, func(memberIndex int) bool { return memberIndex != targetIndex }, dealproof.ErrSharing.Error())
 		})
 	}
 }

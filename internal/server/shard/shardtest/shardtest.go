@@ -168,7 +168,7 @@ func (g *Group) RestartReplica(index int) {
 	}
 	g.log.services[index], g.muxes[index] = service, http.NewServeMux()
 	router := httpapi.NewRouter(g.muxes[index])
-	service.Register(httpapi.Routers{Public: router.Require(service.GetBoard().CheckReceipt), Server: router})
+	service.Register(httpapi.Routers{Public: router.Require(service.GetPublisher().CheckReceipt), Server: router})
 	g.stops[index] = start(g.t, service.Run)
 }
 

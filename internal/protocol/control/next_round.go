@@ -8,14 +8,14 @@ import (
 	"blindcohort/internal/protocol/wire"
 )
 
-// RouteOutlook is a route of a shard, for the coordinator.
-const RouteOutlook protocol.Route = "POST /outlook"
+// RouteNextRoundSchedule is a route of a shard, for the coordinator.
+const RouteNextRoundSchedule protocol.Route = "POST /outlook"
 
-// Outlook says when the coordinator expects to open a round, so that a shard can spare idle meters their
+// NextRoundSchedule says when the coordinator expects to open a round, so that a shard can spare idle meters their
 // polls, and then how long its uploads stay open. It is not replicated: each replica reports its own in its status, and the coordinator corrects it.
 // The zero value says that a round may open at any moment.
-type Outlook struct {
-	// Round is the current round. The outlook ends with its idle phase or, if it has UploadTime, with its upload phase.
+type NextRoundSchedule struct {
+	// Round is the current round. The next-round schedule ends with its idle phase or, if it has UploadTime, with its upload phase.
 	Round protocol.RoundID `json:"round_id"`
 	// IsPaused says that the round waits for the operator.
 	IsPaused bool `json:"is_paused,omitzero"`
@@ -27,27 +27,27 @@ type Outlook struct {
 }
 
 // Code implements [wire.Message].
-func (o *Outlook) Code(c *wire.Codec) {
+func (o *NextRoundSchedule) Code(c *wire.Codec) {
 	o.Round.Code(c)
 	c.Bool(&o.IsPaused)
 	wire.Uint64(c, &o.OpeningDelay)
 	wire.Uint64(c, &o.UploadTime)
 }
 
-// StoredOutlook is an outlook with the reading of this process's monotonic clock from which its delay runs.
-type StoredOutlook struct {
-	Outlook Outlook
-	Time    time.Time
+// StoredNextRoundSchedule is a next-round schedule with the reading of this process's monotonic clock from which its delay runs.
+type StoredNextRoundSchedule struct {
+	NextRoundSchedule NextRoundSchedule
+	Time              time.Time
 }
 
-// GetCurrent returns the outlook with the delay that remains.
-func (s *StoredOutlook) GetCurrent() Outlook {
-	current := s.Outlook
+// GetCurrent returns the next-round schedule with the delay that remains.
+func (s *StoredNextRoundSchedule) GetCurrent() NextRoundSchedule {
+	current := s.NextRoundSchedule
 	current.OpeningDelay -= min(current.OpeningDelay, time.Since(s.Time))
 	return current
 }
 
-// SendOutlook replaces a replica's outlook.
-func (g Group) SendOutlook(ctx context.Context, outlook Outlook) error {
-	return g.post(ctx, &outlook, RouteOutlook)
+// SendNextRoundSchedule replaces a replica's next-round schedule.
+func (g Group) SendNextRoundSchedule(ctx context.Context, nextRound NextRoundSchedule) error {
+	return g.post(ctx, &nextRound, RouteNextRoundSchedule)
 }

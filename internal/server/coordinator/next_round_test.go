@@ -14,21 +14,21 @@ func newIdleState(remainingRoundCount int) *State {
 	return s
 }
 
-func TestOutlookFollowsPauseAndSchedule(t *testing.T) {
+func TestNextRoundScheduleFollowsPauseAndSchedule(t *testing.T) {
 	round := newIdleState(0).bundle.Version
 	now := time.Now() // after the task was signed
 	for name, test := range map[string]struct {
 		state    *State
 		phaseAge time.Duration
-		expected control.Outlook
+		expected control.NextRoundSchedule
 	}{
-		"paused":     {newIdleState(0), 0, control.Outlook{Round: round, IsPaused: true}},
-		"scheduled":  {newIdleState(1), 20 * time.Minute, control.Outlook{Round: round, OpeningDelay: 40 * time.Minute}},
-		"due":        {newIdleState(1), time.Hour, control.Outlook{}},
-		"last round": {newPhaseState(protocol.PhaseUpload), 0, control.Outlook{}},
+		"paused":     {newIdleState(0), 0, control.NextRoundSchedule{Round: round, IsPaused: true}},
+		"scheduled":  {newIdleState(1), 20 * time.Minute, control.NextRoundSchedule{Round: round, OpeningDelay: 40 * time.Minute}},
+		"due":        {newIdleState(1), time.Hour, control.NextRoundSchedule{}},
+		"last round": {newPhaseState(protocol.PhaseUpload), 0, control.NextRoundSchedule{}},
 	} {
-		if outlook := predictOpening(test.state, &observations{now: now, phaseAge: test.phaseAge}); outlook != test.expected {
-			t.Errorf("%s: the outlook is %+v, expected %+v", name, outlook, test.expected)
+		if nextRound := predictOpening(test.state, &observations{now: now, phaseAge: test.phaseAge}); nextRound != test.expected {
+			t.Errorf("%s: the next-round schedule is %+v, expected %+v", name, nextRound, test.expected)
 		}
 	}
 }
