@@ -9,6 +9,8 @@ signatures keep independent models. The signature was designed with knowledge of
 
 ## The prototype
 
+Its code is in [experiments/grouping](../experiments/grouping).
+
 Cells are for 8,000 / 40,000 meters per round, without encryption. Closure is that of the gap between one model and the true groups. It was measured
 against the untuned shared model with 1,000 sampled meters, so it overstates. Each row after the second changes one thing.
 
