@@ -90,6 +90,8 @@ func formatRoundOutcome(outcome daemon.RoundOutcome) string {
 	switch {
 	case outcome.Round == "":
 		return "outside a round\t" + text
+	case outcome.IsMeasurement:
+		return fmt.Sprintf("measurement\t%s (round %s)", text, outcome.Round)
 	case outcome.Step == 0:
 		return fmt.Sprintf("round %s\t%s", outcome.Round, text)
 	default:

@@ -23,3 +23,11 @@ func TestMeterStatusExplainsEpsilonAboveTheBudget(t *testing.T) {
 		}
 	}
 }
+
+func TestMeterStatusLabelsAMeasurementRound(t *testing.T) {
+	outcome := daemon.RoundOutcome{Round: "1.2", Outcome: "receipted"}
+	outcome.IsMeasurement = true
+	if actual, expected := formatRoundOutcome(outcome), "measurement\treceipted (round 1.2)"; actual != expected {
+		t.Errorf("the row is %q, expected %q", actual, expected)
+	}
+}

@@ -210,7 +210,7 @@ func (d *daemon) runRound(ctx context.Context) (meter.Result, error) {
 	chargedRound := d.meter.GetLedger().LastRound
 	result, err := d.meter.Participate(watched)
 	if d.meter.GetLedger().LastRound != chargedRound {
-		d.windows.training = worker.Training{Round: result.Round, Step: d.findStep(result.Round), Err: result.TrainingError}
+		d.windows.training = worker.Training{Round: result.Round, RoundPurpose: d.findPurpose(result.Round), Err: result.TrainingError}
 	}
 	outcome, ledger := d.newRoundOutcome(result), d.meter.GetLedger()
 	if result.WasKeyHolder || result.WasVerifier {
@@ -237,6 +237,8 @@ func (d *daemon) logOutcome(outcome RoundOutcome, spentRho float64) {
 	logger := d.Logger.With("round", outcome.Round, "outcome", outcome.Outcome)
 	if outcome.Step != 0 {
 		logger = logger.With("step", outcome.Step)
+	} else if outcome.IsMeasurement {
+		logger = logger.With("is_measurement", true)
 	}
 	logger.Info("round done", "spent_rho", spentRho)
 }

@@ -8,6 +8,7 @@ import (
 
 	"blindcohort/internal/meter"
 	"blindcohort/internal/meter/store"
+	"blindcohort/internal/meter/worker"
 	"blindcohort/internal/protocol"
 )
 
@@ -21,9 +22,9 @@ const (
 // RoundOutcome is the end of one round. The meter saves it outside any window, so it must hold nothing
 // that depends on the readings.
 type RoundOutcome struct {
-	Time    time.Time     `json:"time,omitzero"`
-	Round   string        `json:"round,omitempty"`
-	Step    uint32        `json:"step,omitempty"` // of the training; zero if unknown
+	Time  time.Time `json:"time,omitzero"`
+	Round string    `json:"round,omitempty"`
+	worker.RoundPurpose
 	Outcome meter.Outcome `json:"outcome"`
 	Error   string        `json:"error,omitempty"`
 	// IsClockWrong says that the error wraps [meter.ErrWrongClock].
@@ -35,20 +36,20 @@ type RoundOutcome struct {
 func (d *daemon) newRoundOutcome(result meter.Result) RoundOutcome {
 	outcome := RoundOutcome{Time: time.Now(), Outcome: result.Outcome}
 	if result.Round != 0 {
-		outcome.Round, outcome.Step = result.Round.String(), d.findStep(result.Round)
+		outcome.Round, outcome.RoundPurpose = result.Round.String(), d.findPurpose(result.Round)
 	}
 	return outcome
 }
 
-// findStep returns the training step of round, or zero if it is unknown.
-func (d *daemon) findStep(round protocol.RoundID) uint32 {
+// findPurpose returns the zero value if the meter has neither the bundle nor the training of round.
+func (d *daemon) findPurpose(round protocol.RoundID) worker.RoundPurpose {
 	if publication := d.windows.publication.Load(); publication != nil && publication.Bundle.Version == round {
-		return publication.Bundle.Step
+		return publication.GetPurpose()
 	}
 	if training := loadTraining(d.StateDirectory, round); training != nil {
-		return training.Step
+		return training.RoundPurpose
 	}
-	return 0
+	return worker.RoundPurpose{}
 }
 
 // lacksCharge reports whether outcomes has neither charged, the result of a charged round, nor a later round.

@@ -95,7 +95,7 @@ func TestSavingAReceiptRemovesItsInterruptedWrite(t *testing.T) {
 func TestReceiptIsLoggedOnceWithItsStep(t *testing.T) {
 	var log bytes.Buffer
 	options, round := &Options{StateDirectory: t.TempDir(), Logger: slog.New(slog.NewTextHandler(&log, nil))}, protocol.NewRoundID(1, 4801)
-	(&daemon{Options: options}).saveTraining(worker.Training{Round: round, Step: 3})
+	(&daemon{Options: options}).saveTraining(worker.Training{Round: round, RoundPurpose: worker.RoundPurpose{Step: 3}})
 	for range 2 {
 		d := &daemon{Options: options, windows: new(windows)}
 		for range 2 {

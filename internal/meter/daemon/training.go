@@ -16,7 +16,7 @@ const trainingName = "training.json"
 // saveTraining writes the file after every training, so that the write does not depend on the result. It does not
 // sync the file, which could outlast the window.
 func (d *daemon) saveTraining(training worker.Training) {
-	report := worker.TrainingReport{Round: training.Round.String(), Step: training.Step}
+	report := worker.TrainingReport{Round: training.Round.String(), RoundPurpose: training.RoundPurpose}
 	if training.Err != nil {
 		report.Error = training.Err.Error()
 	}
@@ -26,7 +26,7 @@ func (d *daemon) saveTraining(training worker.Training) {
 // restoreTraining makes the next refresh report the training of the last charge.
 func (d *daemon) restoreTraining(charged protocol.RoundID) {
 	if report := loadTraining(d.StateDirectory, charged); report != nil {
-		if d.windows.training.Round, d.windows.training.Step = charged, report.Step; report.Error != "" {
+		if d.windows.training.Round, d.windows.training.RoundPurpose = charged, report.RoundPurpose; report.Error != "" {
 			d.windows.training.Err = errors.New(report.Error)
 		}
 	}

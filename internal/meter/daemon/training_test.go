@@ -36,6 +36,21 @@ func TestFailedTrainingSurvivesRestartIfItWasCharged(t *testing.T) {
 	}
 }
 
+func TestMeasurementRoundHasNoTrainingStep(t *testing.T) {
+	options := &Options{StateDirectory: copyHealthyDirectory(t)}
+	summary, err := meter.LoadSummary(store.Directory(options.StateDirectory))
+	releasedtest.Check(t, err)
+	running, restarted := &daemon{Options: options}, &daemon{Options: options, windows: new(windows)}
+	running.windows = &windows{process: worker.NewProcess([]string{filepath.Join(options.StateDirectory, "missing")}), reportTraining: running.saveTraining}
+	running.windows.setBundle(summary.Task, &protocol.Bundle{Version: summary.Ledger.LastRound, Step: 7, Measurement: []byte{1}})
+	_, _ = running.windows.ComputeUpdate(t.Context(), learner.Input{}) // a failed training is saved too
+	for _, d := range []*daemon{running, restarted} {
+		if outcome := d.newRoundOutcome(meter.Result{Round: summary.Ledger.LastRound}); outcome.Step != 0 || !outcome.IsMeasurement {
+			t.Errorf("the outcome is %+v, expected a measurement without a step", outcome)
+		}
+	}
+}
+
 func TestDeletedHealthFileIsWrittenAgain(t *testing.T) {
 	directory, errCrashed := t.TempDir(), errors.New("crashed")
 	reporter := newHealthReporter(directory, slog.New(slog.DiscardHandler))

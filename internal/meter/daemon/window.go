@@ -77,7 +77,7 @@ func (w *windows) ComputeUpdate(ctx context.Context, _ learner.Input) (learner.U
 	if errors.Is(err, worker.ErrUnfinished) {
 		err = fmt.Errorf("%w; raise --training-time", err)
 	}
-	w.reportTraining(worker.Training{Round: publication.Bundle.Version, Step: publication.Bundle.Step, Err: err})
+	w.reportTraining(worker.Training{Round: publication.Bundle.Version, RoundPurpose: publication.GetPurpose(), Err: err})
 	return trained, err
 }
 

@@ -32,11 +32,25 @@ func (p *Publication) Code(c *wire.Codec) {
 	p.Bundle.Code(c)
 }
 
+// GetPurpose describes the round of the bundle. The step in a measurement's bundle is that of the next training.
+func (p *Publication) GetPurpose() RoundPurpose {
+	if p.Bundle.IsMeasurement() {
+		return RoundPurpose{IsMeasurement: true}
+	}
+	return RoundPurpose{Step: p.Bundle.Step}
+}
+
+// RoundPurpose is either a training step or a measurement of load profiles. The zero value is unknown.
+type RoundPurpose struct {
+	Step          uint32 `json:"step,omitempty"`
+	IsMeasurement bool   `json:"is_measurement,omitempty"`
+}
+
 // Training is the outcome of the training behind an upload.
 type Training struct {
 	Round protocol.RoundID
-	Step  uint32
-	Err   error
+	RoundPurpose
+	Err error
 }
 
 type requestKind uint8
@@ -53,9 +67,9 @@ type request struct {
 	publication *Publication // nil before the first bundle
 
 	// The last training, for the report. The round is zero if there has been none.
-	trainingRound protocol.RoundID
-	trainingStep  uint32
-	trainingError string
+	trainingRound   protocol.RoundID
+	trainingPurpose RoundPurpose
+	trainingError   string
 }
 
 func (r *request) Code(c *wire.Codec) {
@@ -64,7 +78,8 @@ func (r *request) Code(c *wire.Codec) {
 	wire.Uint8(c, &r.kind)
 	wire.Optional(c, &r.publication)
 	r.trainingRound.Code(c)
-	wire.Uint32(c, &r.trainingStep)
+	wire.Uint32(c, &r.trainingPurpose.Step)
+	c.Bool(&r.trainingPurpose.IsMeasurement)
 	c.String(&r.trainingError)
 }
 

@@ -68,7 +68,7 @@ func (p *Process) Train(ctx context.Context, publication *Publication) (learner.
 // In the latter case it returns the result of an earlier refresh that has ended since the last call, if there
 // is one. publication may be nil, and training the zero value.
 func (p *Process) Refresh(ctx context.Context, publication *Publication, training Training) error {
-	message := &request{publication: publication, trainingRound: training.Round, trainingStep: training.Step}
+	message := &request{publication: publication, trainingRound: training.Round, trainingPurpose: training.RoundPurpose}
 	if training.Err != nil {
 		message.trainingError = training.Err.Error()
 	}

@@ -58,7 +58,7 @@ type ForecastReport struct {
 // TrainingReport describes the training behind the last upload. After an error, that upload held zeros.
 type TrainingReport struct {
 	Round string `json:"round"`
-	Step  uint32 `json:"step,omitempty"`
+	RoundPurpose
 	Error string `json:"error,omitempty"`
 }
 
