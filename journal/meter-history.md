@@ -9,7 +9,7 @@
 |---|---|---|
 | What is stored | Rows, which corrected options could read again. They need a store for each format, and have no useful bound | Hours of the home's clock |
 | Which hours the file overrides | Its whole span: one old correction would erase months. Only its values: an hour that a later row proves wrong would stay | The hours in which it has rows, from the first value of every channel on, and gaps of up to a day in hours that the same file supplied |
-| An hour that a rotation splits | Leaving it out: a register that is rotated at midnight would never have the hour from 23:00 | The worker keeps the last 65 minutes of rows in memory, and the reader prepends them |
+| An hour that a rotation splits | Leaving it out: a register that is rotated at midnight would never have the hour from 23:00 | The worker stores the last 65 minutes of rows, and the reader prepends them. In memory alone, a restart lost the hour. Inside the history's file, every row would rewrite 86 KB |
 | Changed options | Erasing loses a year to a typo. Comparing the overlap accepts a wrong zone in winter, or a missing export column at night | A series for each set of options, at most four, and explicit adoption |
 | The bound | By age: one row under a clock that is years ahead would erase everything | By count |
 | Erasure | A lock or a request: the worker is stopped 98% of the time, possibly inside a write | A record that the worker checks before each use and after its writes |
@@ -26,5 +26,5 @@ while the file still starts within the fault. So faults are time spans, and a va
 it may hold the only fault marker. `TestEveryHourOfRotatedFilesEqualsThatOfTheWholeFileOrIsMissing` cuts 400 generated files at random. It has two exceptions. No load can anticipate a channel's
 first value, and a file's outer row gives a right hour that the whole file omits beside an outage.
 
-**Limits.** Rows that were rotated away unread are missing. So is a split hour after a restart, or with sparse registers, whose unread change would count in a later hour.
+**Limits.** Rows that were rotated away unread are missing. So is a split hour of sparse registers, whose unread change would count in a later hour.
 Rows that are deleted for more than a day look like a file that was restored from an old copy, so their hours stay until they are marked with `NaN` or erased. If the meter is killed in the window in which it overlaps an erasure, it removes what it has written at its next start.

@@ -47,7 +47,7 @@ func (c *collector) buildFile() (*File, error) {
 		}
 		if c.isGrowing { // The file has one meter.
 			rowHours = c.listRowHours(m)
-			file.tail = c.joinTail(m)
+			file.tail.Rows = c.joinTail(m)
 		}
 		if err := addSegments(m); err != nil {
 			return nil, err

@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"blindcohort/internal/protocol/wire"
 )
 
 // A meter's file may be rotated or trimmed, so it can start anywhere in the home's readings.
@@ -12,12 +14,54 @@ import (
 // Tail holds the last rows of a growing file. With them, the next load completes an hour that a rotation has
 // split between two files. The zero value has no rows.
 type Tail struct {
-	// KnownChannels are required in the next load. Unlike the rows, they must be kept across a restart.
+	// KnownChannels are required in the next load.
 	KnownChannels []KnownChannel
+	Rows          TailRows
+}
 
+// TailRows holds the rows of the last 65 minutes. docs/spec/storage.md has its encoding.
+type TailRows struct {
 	channels     []channel
 	lastSecond   int64
 	isCumulative bool
+}
+
+// Code implements [wire.Message].
+func (r *TailRows) Code(c *wire.Codec) {
+	wire.Uint64(c, &r.lastSecond)
+	c.Bool(&r.isCumulative)
+	wire.ListFunc(c, &r.channels, func(c *wire.Codec, ch *channel) {
+		c.String(&ch.name)
+		c.Bool(&ch.isExport)
+		wire.ListFunc(c, &ch.samples, codeSample)
+		ch.key = normalizeChannelName(ch.name)
+	})
+}
+
+// codeSample omits intervalMinutes, which is zero in every joinable row.
+func codeSample(c *wire.Codec, s *sample) {
+	valueBits, second, offsetMinutes, statedMinutes := math.Float64bits(s.value), s.getSecond(), int32(s.offsetMinutes), uint32(s.statedMinutes)
+	wire.Uint64(c, &valueBits)
+	wire.Uint64(c, &second)
+	wire.Uint32(c, &offsetMinutes)
+	wire.Uint32(c, &statedMinutes)
+	wire.Uint32(c, &s.line)
+	c.Bool(&s.isPower)
+	if c.IsDecoding() {
+		s.value, s.offsetMinutes, s.statedMinutes = math.Float64frombits(valueBits), int16(offsetMinutes), uint16(statedMinutes)
+		s.setSecond(second)
+	}
+}
+
+// SelectFrom returns the rows that are not before start.
+func (r TailRows) SelectFrom(start time.Time) TailRows {
+	selected := TailRows{isCumulative: r.isCumulative}
+	for _, ch := range r.channels {
+		if ch.samples = ch.samples[ch.countSamplesBefore(start.Unix()):]; len(ch.samples) > 0 {
+			selected.channels, selected.lastSecond = append(selected.channels, ch), r.lastSecond
+		}
+	}
+	return selected
 }
 
 // findRowSpan returns the times of the first and the last row of m, whose samples are sorted. isJoinable is false if
@@ -43,13 +87,13 @@ func (ch *channel) countSamplesBefore(second int64) int {
 }
 
 // joinTail prepends the rows of c.previousTail that directly precede the normalized samples of m, and returns the new tail.
-func (c *collector) joinTail(m *meter) Tail {
+func (c *collector) joinTail(m *meter) TailRows {
 	rows, isJoinable := c.findRowSpan(m)
 	if !isJoinable {
-		return Tail{}
+		return TailRows{}
 	}
-	next := Tail{lastSecond: rows.end, isCumulative: c.Values == Cumulative}
-	if previous := &c.previousTail; previous.isCumulative == next.isCumulative && rows.start-previous.lastSecond <= maxSegmentSeconds {
+	next := TailRows{lastSecond: rows.end, isCumulative: c.Values == Cumulative}
+	if previous := &c.previousTail.Rows; previous.isCumulative == next.isCumulative && rows.start-previous.lastSecond <= maxSegmentSeconds {
 		for _, earlier := range previous.channels {
 			earlier.samples = slices.Clone(earlier.samples[:earlier.countSamplesBefore(rows.start-sameTimeSeconds)])
 			if ch := m.findChannel(earlier.name, earlier.isExport); ch != nil {

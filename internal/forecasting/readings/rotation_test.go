@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"blindcohort/internal/protocol/wire"
 )
 
 // Each file is split between two timestamps, and the parts are loaded in turn.
@@ -36,7 +38,9 @@ func TestRotatedFileHasNoWrongHourAndVoidsNoRightOne(t *testing.T) {
 					t.Errorf("%+v: a rotation at minute %d voids hour %d", e.exportStyle, minute, hour)
 				}
 			}
-			tail = home.Tail
+			if tail = (Tail{KnownChannels: home.Tail.KnownChannels}); wire.Unmarshal(wire.Marshal(&home.Tail.Rows), &tail.Rows) != nil {
+				t.Fatalf("%+v: the encoded rows are invalid", e.exportStyle)
+			}
 		}
 		e.checkNoWrongHour(t, "rotated", hours)
 		for hour := 0; hour < generatedHourCount && (!e.isRegister || !e.isSparse); hour++ {
@@ -70,7 +74,7 @@ func TestEveryHourOfRotatedFilesEqualsThatOfTheWholeFileOrIsMissing(t *testing.T
 			for end < len(e.lines) && e.lines[end].minute < endMinute {
 				end++
 			}
-			if random.IntN(3) == 0 { // The meter restarts.
+			if random.IntN(3) == 0 { // The stored rows are lost.
 				tail = Tail{KnownChannels: tail.KnownChannels}
 			}
 			text := lines[0] + strings.Join(lines[1+start:1+end], "")

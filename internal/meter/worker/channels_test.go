@@ -82,7 +82,7 @@ func TestRemovedChannelIsRequiredUntilItIsIgnored(t *testing.T) {
 func TestRegisterThatIsIdleInARotatedFileIsNoIntervalEnergy(t *testing.T) {
 	t.Parallel()
 	// A first file of six rows is refused as ambiguous.
-	for firstHour, expectedCount := range map[int]int{-48: 46, -30: 0} {
+	for firstHour, expectedCount := range map[int]int{-48: 47, -30: 0} {
 		f := newHomeFixture(t)
 		f.writeTable("kwh", firstHour, -25, func(hour int) string { return fmt.Sprint(5000 + hour) })
 		f.restartWorker()

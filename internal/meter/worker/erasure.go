@@ -59,9 +59,7 @@ func EraseHistory(stateDirectory string, now, readFrom time.Time) error {
 		record.readFrom = max(weather.DateOf(readFrom), 1)
 	}
 	// The first removal frees a full disk for the record. The second covers a worker that has saved in between.
-	historyPath := filepath.Join(stateDirectory, historyName)
-	vfs.RemoveAbandonedFiles(historyPath)
-	if err := errors.Join(removeFile(historyPath), store.Save(store.Directory(stateDirectory), erasureName, &record), removeFile(historyPath)); err != nil {
+	if err := errors.Join(removeHistory(stateDirectory), store.Save(store.Directory(stateDirectory), erasureName, &record), removeHistory(stateDirectory)); err != nil {
 		return err
 	}
 	err := removeForecast(filepath.Join(stateDirectory, DefaultForecastName))
@@ -76,6 +74,15 @@ func EraseHistory(stateDirectory string, now, readFrom time.Time) error {
 		return err
 	}
 	return store.SaveJSON(filepath.Join(stateDirectory, reportName), &Report{CheckedAt: report.CheckedAt})
+}
+
+func removeHistory(stateDirectory string) (err error) {
+	for _, name := range []string{historyName, tailName} {
+		path := filepath.Join(stateDirectory, name)
+		vfs.RemoveAbandonedFiles(path)
+		err = errors.Join(err, removeFile(path))
+	}
+	return err
 }
 
 // removeFile durably removes the file at path, if it exists.

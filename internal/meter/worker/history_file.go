@@ -4,13 +4,16 @@ import (
 	"errors"
 	"fmt"
 
+	"blindcohort/internal/forecasting/readings"
 	"blindcohort/internal/meter/store"
 )
 
-// historyFile keeps a [history] and its file equal, and applies erasures to both.
+// historyFile keeps a [history], the last rows and their files equal, and applies erasures to them.
 type historyFile struct {
 	history
-	erasure erasure
+	tailRows readings.TailRows // of the last load that succeeded
+	tailFile tailFile
+	erasure  erasure
 	// Until isOpen, the history holds only this worker's readings, and must not replace the file.
 	isOpen, isUnsaved bool
 	damage            error // of the file that was replaced
@@ -27,8 +30,12 @@ func (f *historyFile) openHistory(options *Options) (isLoaded bool, err error) {
 	} else if err != nil {
 		return false, err
 	}
-	f.isUnsaved = stored.selectSettings(options) || f.damage != nil
-	f.history, f.isOpen = stored, true
+	isAdopted := stored.selectSettings(options)
+	rows, err := f.tailFile.loadRows(options.StateDirectory, &stored)
+	if err != nil {
+		return false, err
+	}
+	f.history, f.tailRows, f.isOpen, f.isUnsaved = stored, rows, true, isAdopted || f.damage != nil
 	return true, nil
 }
 
@@ -37,18 +44,22 @@ func (f *historyFile) applyErasure(latest erasure, options *Options) (isErased b
 	if f.erasure = latest; latest.id == 0 || latest.id == f.erasureID {
 		return false
 	}
-	f.history, f.isUnsaved = history{erasureID: latest.id}, true
+	f.history, f.tailRows, f.isUnsaved = history{erasureID: latest.id}, readings.TailRows{}, true
 	f.selectSettings(options)
 	return true
 }
 
 func (f *historyFile) saveHistory(options *Options) error {
-	if !f.isOpen || !f.isUnsaved {
+	if !f.isOpen {
 		return nil
 	}
-	err := store.Save(store.Directory(options.StateDirectory), historyName, &f.history)
-	f.isUnsaved = err != nil
-	return err
+	if f.isUnsaved {
+		if err := store.Save(store.Directory(options.StateDirectory), historyName, &f.history); err != nil {
+			return err
+		}
+		f.isUnsaved = false
+	}
+	return f.tailFile.saveRows(options.StateDirectory, &f.history, f.tailRows)
 }
 
 func (f *historyFile) listWarnings() []string {

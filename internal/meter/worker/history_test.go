@@ -7,6 +7,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -170,13 +171,17 @@ func TestErasureOutlastsTheReadingsFileAndARunningWorker(t *testing.T) {
 		f.expectDays(30)
 		checkErased := func() {
 			t.Helper()
+			var tail storedTail
+			if _, err := store.Load(store.Directory(f.StateDirectory), tailName, &tail); err != nil || !reflect.ValueOf(tail.rows).IsZero() {
+				t.Fatalf("the stored rows are %+v with error %v, expected none", tail.rows, err)
+			}
 			if _, err := os.Stat(f.ForecastPath); err == nil || f.countStoredHours() > 0 || f.waitForReadings(t.Context()) != nil {
 				t.Fatalf("%d hours are stored and the forecast's error is %v, expected no hours, forecast or training data", f.countStoredHours(), err)
 			}
 		}
 		requireNoError(t, EraseHistory(f.StateDirectory, f.now, time.Time{}))
 		checkErased()
-		f.history.isUnsaved = true // the worker was stopped before these writes
+		f.history.isUnsaved, f.history.tailFile = true, tailFile{} // the worker was stopped before these writes
 		requireNoError(t, errors.Join(f.history.saveHistory(f.Options), f.updateForecast(f.message.publication, f.now)))
 		if isRestarted {
 			f.restartWorker()
@@ -292,6 +297,49 @@ func TestDailyRotationOfARegisterKeepsTheLastHourOfEachDay(t *testing.T) {
 		f.writeTable("kwh", lastHour-(lastHour+72)%24, lastHour, func(hour int) string { return fmt.Sprint(5000 + hour) })
 	}
 	f.expectStoredHourCount(72)
+}
+
+// writeQuarterHours replaces the file by the rows from midnight+firstMinute to midnight+lastMinute, of 0.25 kWh each.
+func (f *homeFixture) writeQuarterHours(firstMinute, lastMinute int) {
+	content := []byte(readingsHeader)
+	for minute := firstMinute; minute <= lastMinute; minute += 15 {
+		kWh := 0.25
+		if f.Readings.Values == readings.Cumulative {
+			kWh = 5000 + float64(minute)/60
+		}
+		content = append(content, formatRow(midnight.Add(time.Duration(minute)*time.Minute), kWh)...)
+	}
+	requireNoError(f.t, errors.Join(os.WriteFile(f.ReadingsPath+".new", content, 0o600), os.Rename(f.ReadingsPath+".new", f.ReadingsPath)))
+	f.loadReadings(f.t.Context(), f.now)
+}
+
+func TestHourThatARotationSplitsSurvivesARestart(t *testing.T) {
+	t.Parallel()
+	for _, options := range []readings.Options{{}, {Values: readings.Cumulative}} {
+		f := newHomeFixture(t)
+		f.Readings = options
+		f.restartWorker()
+		f.writeQuarterHours(-600, -225)
+		f.restartWorker()
+		f.writeQuarterHours(-210, -195)
+		f.restartWorker()
+		f.writeQuarterHours(-210, 0)
+		if f.expectStoredHourCount(10); math.Abs(f.getKWh(midnight.Add(-4*time.Hour))-1) > 1e-3 {
+			t.Errorf("with %+v, the split hour has %v kWh, expected 1", options, f.getKWh(midnight.Add(-4*time.Hour)))
+		}
+	}
+}
+
+func TestStoredRowsOfOtherSettingsCompleteNoHour(t *testing.T) {
+	t.Parallel()
+	f := newHomeFixture(t)
+	f.writeQuarterHours(-600, -225)
+	f.Readings.IntervalMinutes = 15
+	f.restartWorker()
+	f.writeQuarterHours(-210, 0)
+	if kWh := f.getKWh(midnight.Add(-4 * time.Hour)); !math.IsNaN(kWh) {
+		t.Errorf("the split hour has %v kWh, expected no value", kWh)
+	}
 }
 
 // callbackContext calls onCheck when a load derives its context.
