@@ -12,7 +12,8 @@ The options were argued, and only the last is in the product.
 | A separate check of the path and the first timestamps, whose first success is stored | Chosen. It runs before any other work of a window |
 
 **Limit.** A missing unit, an unknown value column and several meters in one file still cost an empty update. Each can be caused by one extra channel, such as a heat pump's,
-so no rule can keep those meters out without showing that channel.
+so no rule can keep those meters out without showing that channel. A meter that declares sparse channels passes at once: its logger may create the file with the home's first
+activity, whose time servers saw when such a meter stayed out until then.
 
 **Tests.** `TestSettingsErrorDoesNotDependOnChannelsOrValues` varies the channels and values. `TestMeterCommandCarriesOnAndReports` runs both mistakes against a cluster.
 The reader's test helper requires the check to accept every file that it reads.

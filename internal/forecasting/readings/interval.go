@@ -35,7 +35,8 @@ func (c *collector) addIntervalRows(m *meter) error {
 		r.discardInvalidLengths()
 		r.timeline, firstStage = c.buildTimeline(m), r.setIntervals
 	}
-	if err := c.applyMeterStages(m, firstStage, convertToEnergy, c.removeOutliers, c.checkExportSign); err != nil {
+	removeNegativeImport := func(ch *channel) error { return c.removeNegativeImport(m, ch) }
+	if err := c.applyMeterStages(m, firstStage, convertToEnergy, c.removeOutliers, c.checkExportSign, removeNegativeImport); err != nil {
 		return err
 	}
 	c.classifyChannels(m)

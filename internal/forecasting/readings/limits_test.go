@@ -39,7 +39,7 @@ func TestKnownIssueRemovedRegisterVoidsLaterHoursAfterAFault(t *testing.T) {
 // The right result is that hour 100 is missing. The files equal those of a signed import and of a home that was idle.
 func TestKnownIssueNumericPlaceholderCountsAsAReading(t *testing.T) {
 	errorCode := formatHourlyCells("import_kwh,export_kwh", func(hour int) (any, any) { return selectText(hour == 100, "-1", "1"), 0 })
-	checkHour(t, readText(t, errorCode, Options{}), 100, -1)
+	checkHour(t, readText(t, errorCode, Options{IgnoredColumns: []string{"export_kwh"}}), 100, -1)
 	staleRegister := formatHourlyCells("import_kwh,export_kwh", func(hour int) (any, any) {
 		return selectText(hour > 95 && hour <= 100, "9095", fmt.Sprint(9000+hour)), 0
 	})

@@ -177,3 +177,11 @@ func TestDailyTotalsOfTwoTariffsAreMissing(t *testing.T) {
 		t.Errorf("hour 144 = %v, expected a missing value", kWh)
 	}
 }
+
+func TestNegativeImportBesideAnExportIsMissing(t *testing.T) {
+	t.Parallel()
+	getCells := func(hour int) (any, any) { return selectText(hour >= 100 && hour < 110, "-1", "1"), hour % 2 }
+	checkMissingHours(t, formatHourlyCells("import_kwh,export_kwh", getCells), 10, "is negative beside an export")
+	checkHour(t, readText(t, formatHourlyCells("battery_kwh,export_kwh", getCells),
+		Options{ImportColumns: []string{"battery_kwh"}, ExportColumns: []string{"export_kwh"}}), 100, -1)
+}

@@ -63,6 +63,23 @@ func (c *collector) checkExportSign(ch *channel) error {
 	return nil
 }
 
+// removeNegativeImport marks placeholders such as -1 as missing. The import of a meter with a separate export has no
+// sign, unless its name says that it is a balance, a generator, a battery or a signed export.
+func (c *collector) removeNegativeImport(m *meter, ch *channel) error {
+	hasExport := slices.ContainsFunc(m.channels, func(other *channel) bool { return other.isExport })
+	if ch.isExport || !hasExport || splitWords(ch.name).containsAny(netWords, exportWords, generationWords, derivedWords) {
+		return nil
+	}
+	for index := range ch.samples {
+		if s := &ch.samples[index]; s.value < 0 {
+			c.addWarning(WarningIgnoredData, s.line, "import %q is negative beside an export, so the interval is missing; "+
+				"if the import is already net of the export, pass the export as --ignore-column or --ignore-channel", ch.name)
+			s.value = math.NaN()
+		}
+	}
+	return nil
+}
+
 // reportConstantHours warns of a day or more of identical import, or of identical export other than zero.
 // A stuck sensor and a filled gap look like that, but so does an empty home.
 func (c *collector) reportConstantHours(m *meter) {

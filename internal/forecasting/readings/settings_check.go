@@ -36,9 +36,14 @@ func StatRegularFile(path string) (fs.FileInfo, error) {
 // with options. It interprets no other column and only the start of the file, so neither its result nor its
 // duration depends on the home's channels or values. The error of a load is no substitute: one about a channel
 // can precede one about the settings.
+//
+// With sparse channels, the existence and the rows of the file show whether the home has been active, so only its type counts.
 func CheckSettings(ctx context.Context, path string, options Options) error {
 	info, err := StatRegularFile(path)
-	if err != nil {
+	isSparse := slices.ContainsFunc(options.SparseChannels, func(name string) bool { return normalizeChannelName(name) != noChannels })
+	if isSparse && (err == nil || errors.Is(err, fs.ErrNotExist)) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	input, err := os.Open(path)

@@ -62,3 +62,18 @@ func TestSettingsErrorDoesNotDependOnTheRowCount(t *testing.T) {
 		}
 	}
 }
+
+func TestSettingsErrorDoesNotDependOnTheActivityOfASparseLogger(t *testing.T) {
+	t.Parallel()
+	for path, expected := range map[string]bool{
+		filepath.Join(t.TempDir(), "absent"): true, writeFile(t, ""): true, writeFile(t, "time,kwh\n"): true,
+		writeFile(t, "time,kwh\n2026-01-12 00:00,1\n"): true, os.DevNull: false,
+	} {
+		if err := CheckSettings(t.Context(), path, Options{SparseChannels: []string{"all"}}); (err == nil) != expected {
+			t.Errorf("%s: error = %v, expected success: %t", path, err, expected)
+		}
+		if CheckSettings(t.Context(), path, Options{SparseChannels: []string{"none"}}) == nil {
+			t.Errorf("%s passes without sparse channels", path)
+		}
+	}
+}
