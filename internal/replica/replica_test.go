@@ -60,6 +60,29 @@ func TestLogSizeIsBounded(t *testing.T) {
 	c.requireAcknowledgedKeys(c.servers...)
 }
 
+func TestDeclinedSnapshotKeepsTheLogUntilTheNextRequest(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, useSmallLog)
+	for _, s := range c.servers {
+		s.state.declinesSnapshot.Store(true)
+	}
+	_, followers := c.findRoles()
+	c.kill(followers[0])
+	c.proposeMany(followers[1], 80, 50_000)
+	c.start(followers[0])
+	c.requireAcknowledgedKeys(c.servers...)
+	s := followers[1]
+	if size, count := s.node.Load().GetStatus().LogBytes, s.state.declineCount.Load(); size < 80*50_000 || count == 0 || count > 2 {
+		t.Fatalf("the log has %d bytes after %d declined snapshots, expected every command and at most 2", size, count)
+	}
+	s.state.declinesSnapshot.Store(false)
+	s.node.Load().RequestSnapshot()
+	c.waitUntil("the log is compacted", func() bool { return s.node.Load().GetStatus().LogBytes < 2<<20 })
+	c.kill(s)
+	c.start(s)
+	c.requireAcknowledgedKeys(c.servers...)
+}
+
 func TestCloseHandsOverTheLeadership(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, nil)

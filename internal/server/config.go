@@ -15,7 +15,7 @@ import (
 	"blindcohort/internal/replica"
 )
 
-// Defaults that keep a server process under 1.4 GiB at any load.
+// Defaults that keep a server process under 1.4 GiB at any load, with a roster of up to 300,000.
 const (
 	defaultMaxConnectionCount = 17_000 // with the other listeners, just below an open-file limit of 20,000
 	defaultUploadBufferMiB    = 320

@@ -3,6 +3,8 @@ package server
 import (
 	"os"
 	"runtime/debug"
+	"runtime/metrics"
+	"time"
 
 	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/server/httpapi"
@@ -30,5 +32,17 @@ func TuneRuntime(config *Config) {
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(memoryLimit)
+		if config.Group != control.CoordinatorGroup {
+			go followLiveMemory(memoryLimit)
+		}
+	}
+}
+
+// followLiveMemory raises the memory limit above budget while a larger roster leaves too little room for garbage. It never returns.
+func followLiveMemory(budget int64) {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+	for range time.Tick(time.Second) {
+		metrics.Read(samples)
+		debug.SetMemoryLimit(max(budget, int64(samples[0].Value.Uint64()*3/2+samples[1].Value.Uint64())))
 	}
 }

@@ -19,7 +19,8 @@ type StateMachine interface {
 	// deterministic, and idempotent because a command can be committed more than once. The error is
 	// the verdict for the proposer, not a failure of the replica.
 	Apply(command []byte) error
-	// Snapshot returns the encoded state, which the state machine must not modify afterwards.
+	// Snapshot returns the encoded state, which the state machine must not modify afterwards. It returns nil while the
+	// state is too large. The log then grows until the next [Core.RequestSnapshot].
 	Snapshot() []byte
 	// Restore replaces the state with that of snapshot, which it may retain, and modify after the call.
 	Restore(snapshot []byte) error
@@ -73,7 +74,9 @@ func (t Task) Run(machine StateMachine, disk Disk) (TaskResult, error) {
 	}
 	if t.Take != nil {
 		data := machine.Snapshot()
-		if len(data) > MaxSnapshotSize {
+		if data == nil {
+			return result, nil
+		} else if len(data) > MaxSnapshotSize {
 			return result, fmt.Errorf("snapshot size %d exceeds %d", len(data), MaxSnapshotSize)
 		}
 		result.Snapshot = new(*t.Take)
@@ -116,10 +119,13 @@ type applierState struct {
 
 	isSnapshotRequested bool
 	isSnapshotPending   bool
+	isSnapshotDeclined  bool // by the state machine, at the last attempt
 }
 
 // RequestSnapshot takes a snapshot as soon as possible, and then releases the log before it.
-func (c *Core) RequestSnapshot() { c.applier.isSnapshotRequested = true }
+func (c *Core) RequestSnapshot() {
+	c.applier.isSnapshotRequested, c.applier.isSnapshotDeclined = true, false
+}
 
 func (c *Core) queueTask(task Task) {
 	c.output.Tasks = append(c.output.Tasks, task)
@@ -190,7 +196,7 @@ func (c *Core) isSnapshotOutdated() bool {
 
 func (c *Core) isSnapshotDue() bool {
 	applier := &c.applier
-	if applier.isSnapshotPending || applier.dispatched.Index <= c.snapshot.Index {
+	if applier.isSnapshotPending || applier.isSnapshotDeclined && !applier.isSnapshotRequested || applier.dispatched.Index <= c.snapshot.Index {
 		return false
 	}
 	growth := c.log.sumWeightAfter(c.snapshot.Index) - c.log.sumWeightAfter(applier.dispatched.Index)
@@ -212,6 +218,9 @@ func (c *Core) FinishTask(result TaskResult) {
 	applier.pendingCount--
 	if result.task.Hash != nil {
 		c.finishStateDigest(result.state)
+	}
+	if result.task.Take != nil && result.Snapshot == nil {
+		applier.isSnapshotPending, applier.isSnapshotDeclined = false, true
 	}
 	previousTerm := applier.applied.Term
 	for index, entry := range result.task.Entries {

@@ -96,7 +96,7 @@ func (s *sequence) append(number uint32) {
 }
 
 func (s *sequence) Snapshot() []byte {
-	var snapshot []byte
+	snapshot := []byte{}
 	for _, number := range s.numbers {
 		snapshot = binary.BigEndian.AppendUint32(snapshot, number)
 	}

@@ -62,6 +62,9 @@ type Definition[S wire.Message] struct {
 	RunChange func(state S, change func(S) error) error
 	// RequireIntact, unless nil, is called after a snapshot is encoded. It panics if the state is corrupted.
 	RequireIntact func(S)
+	// DeclinesSnapshot, unless nil, reports whether the state is too large for a snapshot. The service must request
+	// one when that has ended.
+	DeclinesSnapshot func(S) bool
 }
 
 func (d *Definition[S]) getSnapshotVersion() uint8 { return uint8(len(d.OldSnapshotDecoders) + 1) }
@@ -201,6 +204,9 @@ func (d *Definition[S]) Decode(entry []byte) (command Command[S], payload []byte
 // Snapshot implements [replica.StateMachine]. It panics unless a second encoding has the checksum of the first.
 func (m *Machine[S]) Snapshot() []byte {
 	return Query(m, func(state S) []byte {
+		if m.definition.DeclinesSnapshot != nil && m.definition.DeclinesSnapshot(state) {
+			return nil
+		}
 		// During a round the coordinator's state holds 300 MB of deals, which a growing buffer would hold twice.
 		buffer := make([]byte, 0, 1+wire.MeasureSize(state))
 		buffer = wire.Append(append(buffer, m.definition.getSnapshotVersion()), state)

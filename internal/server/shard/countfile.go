@@ -15,8 +15,6 @@ import (
 const (
 	maxResidentCountsSize = 16 << 20
 	countsWriteSize       = 1 << 20
-	// maxRosterCount keeps a snapshot with records of 2.5 KB, those of 16 slots, below the limit of the log.
-	maxRosterCount = 400_000
 )
 
 // countFile holds the Counts fields of one round's older records. It is unlinked and never synced: the log

@@ -22,6 +22,10 @@ import (
 // of 400,000 meters. A snapshot during the uploads would hold all their records in memory, and free little.
 const SnapshotBytes = 3 << 29
 
+// maxSnapshotRosterCount keeps a snapshot with records of 2.5 KB, those of 16 slots, below the limit of the log. A larger
+// roster stays in the log until its round ends.
+const maxSnapshotRosterCount = 400_000
+
 // State is a shard's replicated state. Its size is proportional to the roster, and independent of the
 // ciphertext volume.
 type State struct {
@@ -234,14 +238,22 @@ func (s *State) checkCheckIn(round protocol.RoundID, checkIn *protocol.CheckIn) 
 	if limit := s.roundParameters.round.Task.Policy.MaxParticipations; s.participations[meterID].count >= limit {
 		return false, protocol.Errorf(protocol.LimitReached, "meter %d has taken part in max_participations %d rounds of this task", meterID, limit)
 	}
-	capacity := s.roundParameters.round.Task.Policy.MaxRosterSize / shardCount
-	if s.roundParameters.round.Task.Policy.GetFormatVersion() >= 4 { // released logs replay without this limit
-		capacity = min(capacity, maxRosterCount)
-	}
-	if len(s.roster) >= capacity {
+	if capacity := computeRosterCapacity(&s.roundParameters.round.Task.Policy, shardCount); len(s.roster) >= capacity {
 		return false, protocol.Errorf(protocol.Closed, "the roster of shard %d is full at %d meters", s.index, capacity)
 	}
 	return false, nil
+}
+
+// computeRosterCapacity returns the most meters that one of shardCount shards admits. Released logs replay with their own limits.
+func computeRosterCapacity(taskPolicy *policy.Policy, shardCount int) int {
+	capacity := taskPolicy.MaxRosterSize / shardCount
+	switch version := taskPolicy.GetFormatVersion(); {
+	case version < 4:
+		return capacity
+	case version == 4:
+		return min(capacity, maxSnapshotRosterCount)
+	}
+	return min(capacity, policy.ShardRosterLimit)
 }
 
 // checkUpload reports whether the upload that receipt describes is committed, or returns why it

@@ -16,11 +16,9 @@ const (
 	// ServerCoreCount is the size of the machines to which the capacities apply. Each runs one replica of one
 	// shard, and the first three also run the coordinator.
 	ServerCoreCount = 8
-	// ShardUploadsPerSecond is a tenth below the rate that one shard sustained while one of its servers was
-	// down. A second shard on the same servers added nothing; see docs/performance.md.
-	ShardUploadsPerSecond = 2000
-	// ShardMeterLimit is the most meters per round that one shard should serve, which bounds its memory.
-	ShardMeterLimit = 300_000
+	// ShardUploadsPerSecond is a tenth below the rate that one shard sustained. With one of its servers down it takes two
+	// thirds of that, and the phase lasts longer. A second shard on the same servers added nothing; see docs/performance.md.
+	ShardUploadsPerSecond = 3400
 	// ReplicaCount is the number of replicas of a shard, and of the coordinator.
 	ReplicaCount = 3
 
@@ -96,7 +94,7 @@ func newReport(request *Request, p policy.Policy) (*Report, error) {
 	if err != nil {
 		return nil, fmt.Errorf("validity proof for a roster of %d: %w", rosterSize, err)
 	}
-	shardCapacity := min(ShardMeterLimit, ShardUploadsPerSecond*request.UploadWindow.Seconds())
+	shardCapacity := min(policy.ShardRosterLimit, ShardUploadsPerSecond*request.UploadWindow.Seconds())
 	shardCount := int(math.Ceil(float64(min(p.MaxRosterSize, request.FleetSize)) / shardCapacity))
 	report := &Report{
 		Policy:          p,

@@ -18,8 +18,8 @@ import (
 // The values that [Size] uses for a zero field of [Request].
 const (
 	DefaultSlotCount = 8
-	// DefaultUploadWindow is half of the default schedule's window, which leaves time for an outage.
-	DefaultUploadWindow = 150 * time.Second
+	// DefaultUploadWindow is the default schedule's window, which excludes outages.
+	DefaultUploadWindow = 5 * time.Minute
 	// DefaultRoundCount is reduced to the number of rounds that the fleet's budgets pay for.
 	DefaultRoundCount = 240
 )
