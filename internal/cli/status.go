@@ -203,7 +203,10 @@ func printHistoryTable(output io.Writer, history []control.RoundSummary) {
 	table := newTable(output, "TASK\tSTEP\tOPENED\tOUTCOME\tTIME\tRECEIPTS\tSLOTS: NOISED SIZE (NOISED LOSS)")
 	defer table.Flush()
 	for _, summary := range history {
-		details := summary.Reason
+		receipts, details := fmt.Sprintf("%d of %d", summary.ReceiptCount, summary.RosterCount), summary.Reason
+		if summary.Outcome == control.Unknown {
+			receipts = fmt.Sprintf("at least %d", summary.ReceiptCount)
+		}
 		if summary.Outcome == control.Published {
 			slots := make([]string, len(summary.Slots))
 			for index, slot := range summary.Slots {
@@ -215,7 +218,7 @@ func printHistoryTable(output io.Writer, history []control.RoundSummary) {
 			}
 			details = strings.Join(slots, ", ")
 		}
-		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%d of %d\t%s\n", summary.Round.Sequence(), overview.FormatSummaryStep(summary), overview.FormatTime(summary.OpeningUnixNano),
-			summary.Outcome, overview.FormatDuration(summary), summary.ReceiptCount, summary.RosterCount, details)
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\t%s\n", summary.Round.Sequence(), overview.FormatSummaryStep(summary), overview.FormatTime(summary.OpeningUnixNano),
+			summary.Outcome, overview.FormatDuration(summary), receipts, details)
 	}
 }

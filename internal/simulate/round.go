@@ -37,12 +37,12 @@ func (s *simulation) runRounds(ctx context.Context) error {
 	minVersion := protocol.NewRoundID(s.task.Policy.Sequence, 0)
 	for number := 1; number <= s.scenario.CountAllRounds() && !s.isMeasurementExhausted(number); number++ {
 		scheduled := &scenarioRound{number: number, meterCount: len(s.population.GetRound(number).Online)}
-		for isReplaced := true; isReplaced; {
+		for isRetried := true; isRetried; {
 			r := &round{simulation: s, scenarioRound: scheduled}
 			if err := r.run(ctx, minVersion); err != nil {
 				return fmt.Errorf("round %d: %w", number, err)
 			}
-			isReplaced, minVersion = r.evidence.Summary.IsCommitteeReplaced(), r.id+1
+			isRetried, minVersion = r.evidence.Summary.IsRetried(), r.id+1
 		}
 	}
 	s.injector.WaitForDelays()
@@ -400,7 +400,7 @@ func (r *round) measureServers() (usage report.ServerUsage) {
 // finish collects the totals and the meters' results, and adds the round to the report unless it is reopened.
 func (r *round) finish(ctx context.Context) error {
 	evidence := &r.evidence
-	if !evidence.Summary.IsCommitteeReplaced() {
+	if !evidence.Summary.IsRetried() {
 		if err := r.injector.EndRound(); err != nil {
 			return err
 		}
@@ -429,7 +429,7 @@ func (r *round) finish(ctx context.Context) error {
 		Summary:       evidence.Summary,
 		Totals:        evidence.Totals,
 	}})
-	if evidence.Summary.IsCommitteeReplaced() {
+	if evidence.Summary.IsRetried() {
 		r.Logf("round %d, %.0f s: reopening it, since %s", r.number, evidence.Duration.Seconds(), evidence.Summary.Reason)
 		evidence.Replaced = append(evidence.Replaced, report.Opening{Summary: evidence.Summary, Loads: evidence.Loads})
 		return nil

@@ -19,6 +19,16 @@ Training halts, because only the operator knows whether disks were restored. A r
 The cost is an `operator resume` after an outage that outlasts the share lifetime, or after any other failure of the inherited round.
 A shard that has run throughout could often prove that nothing was published. That exception is not built.
 
+## Disks from before the uploads
+
+The first fix exempted a round before its uploads, because any receipt of it proves the loss later. If no meter presented one, the history said that its
+key holders were replaced, and the spent epsilon left it out, although it may have been published. It is now unknown in every phase, and counts as spent.
+It is still retried without a halt, since a halt would follow every power cut during check-in.
+
+Disks from before a round's start leave no round to describe. The history makes no claim about it, and `receipt verify` calls its outcome unknown.
+Charging the recorded spending for every draw that a restart could hide would add at least eight uploads at each reboot, so `status` states that figure
+as the recorded one, next to the bound that needs no record.
+
 ## The duration of a round
 
 A round's final commit can take minutes, so a second command records its end. `status` could at first list the round in between, with a duration that then changed.

@@ -15,11 +15,8 @@ import (
 // compared every shard, and continues according to the phase:
 //
 //   - An idle version is renumbered before it opens.
-//   - A round before its uploads is replaced.
+//   - A round before its uploads ends with an unknown outcome, and the next one retries it.
 //   - A later round continues, and its key holders endorse it only if it has every receipt.
-
-// restartReason is the reason of a round that is replaced because it may have had uploads.
-const restartReason = control.ReplacementReason + ": a majority of the coordinator restarted before the uploads"
 
 // findFirstObservedRound sets Service.firstObservedRound once this replica is a voter that has caught up. It adopts the
 // leader's knowledge of the current version, so that restarts of one replica at a time never add up to a majority.

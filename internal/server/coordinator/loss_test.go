@@ -203,7 +203,7 @@ func TestReceiptOfAForgottenRoundIsRecordedOnceForEachGroup(t *testing.T) {
 		"the round is in check-in":   func(s *State) { s.round.phase, s.bundle.Version = protocol.PhaseCheckIn, forgotten },
 		"the number was skipped":     func(s *State) { s.round = roundState{} },
 		"the round was replaced": func(s *State) {
-			s.history = []control.RoundSummary{{Round: forgotten, Outcome: control.Abandoned, Reason: restartReason}}
+			s.history = []control.RoundSummary{{Round: forgotten, Outcome: control.Unknown, Reason: control.RestartReason}}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

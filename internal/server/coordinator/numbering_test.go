@@ -168,7 +168,7 @@ func TestRestartOfAMajorityReplacesOnlyARoundBeforeItsUploads(t *testing.T) {
 	f.restartMajority()
 	f.runAfter(time.Second, checkInWait)
 	f.expectVersion(2*time.Second, 1)
-	if explanation := f.explainMissingEvidence(replaced); !f.history[0].IsCommitteeReplaced() || f.failureCount != 0 || !strings.Contains(explanation, "is unknown") {
+	if explanation := f.explainMissingEvidence(replaced); !f.history[0].IsRetried() || f.failureCount != 0 || !strings.Contains(explanation, "is unknown") {
 		t.Errorf("the history is %+v, failureCount is %d and the explanation is %q; expected a replacement that denies no result", f.history, f.failureCount, explanation)
 	}
 	if next := new(planner).chooseTransition(newPhaseState(protocol.PhaseUpload), &observations{now: time.Now(), mayHaveForgottenSteps: true}); next.command != nil {

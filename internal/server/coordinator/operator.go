@@ -152,7 +152,7 @@ func (s *Service) serveAbandon(ctx context.Context, call *httpapi.Call, state *S
 	}
 	command := state.newFinish(control.Abandoned, control.OperatorReason)
 	command.ByOperator, command.Summary.Phases = true, s.getTimeline().listDurations(time.Now())
-	if state.mayHavePublishedRound(status.MayHaveForgottenSteps) {
+	if status.MayHaveForgottenSteps {
 		command.markUnknown()
 	}
 	return s.proposeEncodedRequest(ctx, call, s.encodeNumbered(command, status.NextVersion))

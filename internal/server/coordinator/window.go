@@ -26,11 +26,11 @@ func (s *State) extendToWindow(now time.Time, minDelay time.Duration) time.Durat
 	return minDelay + s.window.ComputeDelay(now.Add(minDelay), s.countRoundsSince)
 }
 
-// countRoundsSince leaves out the rounds whose committee was replaced, which have cost the homes nothing.
+// countRoundsSince leaves out the rounds that ended before their uploads and were retried.
 func (s *State) countRoundsSince(start time.Time) (count int) {
 	for index := range s.history {
 		// The recorded opening is an estimate, and may precede the start of the window that it has waited for.
-		if summary := &s.history[index]; max(summary.OpeningUnixNano, summary.EndUnixNano) >= start.UnixNano() && !summary.IsCommitteeReplaced() {
+		if summary := &s.history[index]; max(summary.OpeningUnixNano, summary.EndUnixNano) >= start.UnixNano() && !summary.IsRetried() {
 			count++
 		}
 	}

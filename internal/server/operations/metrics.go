@@ -178,8 +178,8 @@ func collectCluster(w metricWriter, report *overview.Report) {
 func collectTask(w metricWriter, report *overview.Report) {
 	epsilonBound := cmp.Or(report.Privacy.EpsilonBound, new(math.Inf(1)))
 	spentEpsilon := cmp.Or(report.Privacy.MaxEpochEpsilonSpent, epsilonBound)
-	w.writeGauge("privacy_epsilon_spent_max", "The epsilon of a home that uploaded in every recorded round of the budget, in any task; the bound if records may be missing.", *spentEpsilon)
-	w.writeGauge("privacy_uploads_remaining_min", "The uploads that such a home has left; 0 if records may be missing.", float64(report.Privacy.MinRemainingUploadCount))
+	w.writeGauge("privacy_epsilon_spent_max", "The epsilon of a home that uploaded in every recorded round of the budget, in any task; the bound if a loss of records is known.", *spentEpsilon)
+	w.writeGauge("privacy_uploads_remaining_min", "The uploads that such a home has left; 0 if a loss of records is known.", float64(report.Privacy.MinRemainingUploadCount))
 	w.writeGauge("privacy_epsilon_bound", "The most that a home can have spent of the budget, whatever the servers have recorded; +Inf if an earlier task is unknown.", *epsilonBound)
 	w.writeGauge("privacy_epsilon_budget", "Each home's budget.", report.Policy.Epsilon)
 	w.writeGauge("ciphertext_bytes", "The size of one meter's ciphertext.", float64(report.Encryption.CiphertextBytes))
@@ -202,8 +202,8 @@ func collectLastRound(w metricWriter, summary *control.RoundSummary) {
 	w.writeGauge("last_round_step", "The training step of the last finished round, or 0 if it is unknown.", float64(summary.Step))
 	w.writeGauge("last_round_end_timestamp_seconds", "When the last round finished, or 0 if that is unknown.", float64(summary.EndUnixNano)/1e9)
 	w.writeGauge("last_round_duration_seconds", "The duration of the last finished round.", overview.SumDuration(summary).Seconds())
-	w.writeGauge("last_round_check_ins", "The roster size of the last finished round.", float64(summary.RosterCount))
-	w.writeGauge("last_round_receipts", "The receipts of the last finished round.", float64(summary.ReceiptCount))
+	w.writeGauge("last_round_check_ins", "The roster size of the last finished round; a lower bound if its outcome is unknown.", float64(summary.RosterCount))
+	w.writeGauge("last_round_receipts", "The receipts of the last finished round; a lower bound if its outcome is unknown.", float64(summary.ReceiptCount))
 	for index, slot := range summary.Slots {
 		labeled := w.withLabels(prometheus.Labels{"slot": strconv.Itoa(index)})
 		labeled.writeFlag("slot_released", "1 if the last finished round released the slot.", slot.Released)

@@ -25,8 +25,8 @@ func TestRoundBeforeItsUploadsIsReplacedAfterAPowerCut(t *testing.T) {
 	c.killAndEdit(c.Layout.ListServers(), c.eraseWitness)
 	c.start(c.Layout.ListServers()...)
 	round := c.WaitForOpening(c.ctx, interrupted+1)
-	if summary := c.WaitForSummary(c.ctx, interrupted); !summary.IsCommitteeReplaced() {
-		t.Errorf("the summary is %+v, expected a replacement", summary)
+	if summary := c.WaitForSummary(c.ctx, interrupted); !summary.IsRetried() || summary.Outcome != control.Unknown {
+		t.Errorf("the summary is %+v, expected a retry, and an unknown outcome because restored disks look the same", summary)
 	}
 	waitForHomes := c.StartHomes(c.ctx)
 	summary := c.WaitForSummary(c.ctx, round)
