@@ -2,4 +2,6 @@
 
 package replica
 
+func getDirectoryID(string) string { return "" }
+
 func isSeparateTmpfs(string, string) bool { return false }

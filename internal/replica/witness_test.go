@@ -49,3 +49,36 @@ func TestMemberRestoredWithItsWitnessWaitsForTheOnlyCopy(t *testing.T) {
 		})
 	}
 }
+
+// A group that is copied while it is stopped runs beside the original's witnesses. The original's machines then reboot.
+func TestGroupDisputesTheDiskOfACopyThatUsedItsWitnesses(t *testing.T) {
+	t.Parallel()
+	suffix := ""
+	c := startCluster(t, 3, func(config *replica.Config) { config.Directory += suffix })
+	commitCommand := func() {
+		c.waitUntil("the group commits a command", func() bool { return c.propose(c.newContext(), c.servers[0], nil) == nil })
+		c.requireAcknowledgedKeys(c.servers...)
+	}
+	commitCommand()
+	for _, s := range c.servers {
+		c.kill(s)
+		directory := c.getConfig(s).Directory
+		c.requireNoError(os.CopyFS(directory+".copy", os.DirFS(directory)))
+	}
+	suffix = ".copy"
+	for _, s := range c.servers {
+		c.start(s)
+	}
+	commitCommand()
+	for _, s := range c.servers {
+		c.kill(s)
+	}
+	for _, s := range c.servers {
+		c.requireNoError(os.RemoveAll(c.getConfig(s).WitnessDirectory))
+	}
+	for _, s := range c.servers {
+		c.start(s)
+		suffix = ""
+	}
+	c.waitUntilReason(c.servers[1], "member 1 follows a restart of the whole group")
+}

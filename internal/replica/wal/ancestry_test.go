@@ -10,7 +10,7 @@ import (
 
 func TestReleasedDirectoryKeepsItsLastBatchAsItsVersion(t *testing.T) {
 	options := newReleasedOptions(releasedtest.Third.ExtractArchive(t, "replica.zip"))
-	batch := newWitness(options.Witness, options.Identity).readBatch()
+	batch, _ := newWitness(options.Witness, options.Identity).readBatch()
 	expected := core.DiskVersion{Incarnation: batch.incarnation, Sequence: batch.sequence}
 	for range 2 {
 		log, state, err := Open(options)

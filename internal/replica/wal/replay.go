@@ -14,8 +14,9 @@ import (
 // What it drops makes the disk look older, which the rejoin rule repairs; telling a torn write
 // from later corruption matters only for DiskState.HasLostState.
 type replay struct {
-	options        *Options
-	witnessedBatch batchID
+	options             *Options
+	witnessedBatch      batchID
+	isWitnessSufficient bool // see [witness.readBatch]
 
 	segments          []*segment
 	entries           []core.Entry // consecutive
@@ -58,7 +59,7 @@ func (r *replay) run() (state core.DiskState, needsReset bool, err error) {
 		r.options.Logger.Warn("ignoring a log that lacks the history of the snapshot", "last_index", r.last.lastIndex)
 		r.entries, r.last, r.hasWitnessedBatch = nil, trailer{batch: r.last.batch}, false
 	}
-	state.HardState, state.IsWitnessed = r.last.state, r.hasWitnessedBatch && !r.options.Witness.IsRestorable
+	state.HardState, state.IsWitnessed = r.last.state, r.hasWitnessedBatch && r.isWitnessSufficient
 	state.History.Merge(state.Snapshot.History)
 	state.History.Ancestry.OwnVersion = cmp.Or(state.History.Ancestry.OwnVersion, state.Snapshot.History.Ancestry.OwnVersion)
 	// Every start writes a batch before any snapshot, and the last batch is never released.

@@ -103,7 +103,8 @@ func Open(options Options) (*Log, core.DiskState, error) {
 }
 
 func (l *Log) recover() (core.DiskState, error) {
-	r := replay{options: &l.options, witnessedBatch: l.witness.readBatch()}
+	r := replay{options: &l.options}
+	r.witnessedBatch, r.isWitnessSufficient = l.witness.readBatch()
 	state, needsReset, err := r.run()
 	if err == nil && l.options.CheckState != nil {
 		err = l.options.CheckState(&state)

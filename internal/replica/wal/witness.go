@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"strings"
 
 	"blindcohort/internal/platform/vfs"
 	"blindcohort/internal/protocol/wire"
@@ -18,6 +19,9 @@ type WitnessOptions struct {
 	FS        vfs.FS
 	Directory string
 	BootID    string
+	// DataDirectoryID differs between a data directory and its copies. A copy that skipped the rejoin rule would record
+	// no cold start, and its commands could then replace those of the original.
+	DataDirectoryID string
 	// IsRestorable says that an old copy of the disk may come with its old witness. The witness can then prove
 	// that the disk has lost a batch, but not that it has lost none.
 	IsRestorable bool
@@ -37,23 +41,28 @@ func newWitness(options WitnessOptions, identity Identity) *witness {
 	return &witness{WitnessOptions: options, path: filepath.Join(options.Directory, fmt.Sprintf("witness-%x", digest[:16]))}
 }
 
-// readBatch returns the witnessed batch, or the zero value if there is no valid witness.
-func (w *witness) readBatch() batchID {
+// readBatch returns the witnessed batch, or the zero value if there is no valid witness. isSufficient reports whether
+// a disk with that batch may skip the rejoin rule.
+func (w *witness) readBatch() (_ batchID, isSufficient bool) {
 	if w.FS == nil {
-		return batchID{}
+		return batchID{}, false
 	}
 	result, err := readRecordAt(w.FS, w.path, 0, kindWitness)
-	if err != nil || result.bootID != w.BootID {
-		return batchID{}
+	if err != nil {
+		return batchID{}, false
 	}
-	return result.trailer.batch
+	bootID, directoryID, hasDirectoryID := strings.Cut(result.bootID, " ") // an earlier release wrote only the former
+	if bootID != w.BootID {
+		return batchID{}, false
+	}
+	return result.trailer.batch, !w.IsRestorable && (!hasDirectoryID || directoryID == w.DataDirectoryID)
 }
 
 func (w *witness) update(batch batchID) (err error) {
 	if w.FS == nil {
 		return nil
 	}
-	w.scratch = encodeRecordStart(w.scratch, &header{kind: kindWitness, bootID: w.BootID, trailer: trailer{batch: batch}}, nil)
+	w.scratch = encodeRecordStart(w.scratch, &header{kind: kindWitness, bootID: w.BootID + " " + w.DataDirectoryID, trailer: trailer{batch: batch}}, nil)
 	if w.file != nil {
 		_, err = w.file.WriteAt(w.scratch, 0)
 		return err
