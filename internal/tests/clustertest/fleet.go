@@ -51,9 +51,7 @@ const thinGroupSize = 50
 
 func (c *Cluster) enrollHomes() {
 	c.fleet.noised = map[uploadKey]*encrypt.Noised{}
-	// The fleet computes only on the cores that its cluster has reserved. Otherwise its dealers would occupy every processor
-	// of the Go scheduler, and the replicas of the other clusters in the process would time out on a busy machine.
-	cache, processors := meter.NewCache(), make(chan struct{}, min(clusterCoreCount, runtime.GOMAXPROCS(0)))
+	cache, processors := meter.NewCache(), make(chan struct{}, runtime.GOMAXPROCS(0))
 	for index := range c.options.MeterCount {
 		var seed [32]byte
 		_, _ = rand.Read(seed[:])
