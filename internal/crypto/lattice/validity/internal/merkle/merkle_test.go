@@ -17,7 +17,7 @@ func sampleBytes(size int) []byte {
 
 // The row counts cover every position of the salt within a block and a chunk, and trees of up to six chunks.
 func TestLeavesAreTruncatedBLAKE3(t *testing.T) {
-	const leafCount, laneCount = 19, 660
+	const leafCount, laneCount = 35, 660
 	data, salts, matrix := sampleBytes(8*leafCount*laneCount), sampleBytes(leafCount*SaltSize), make([]uint64, leafCount*laneCount)
 	for index := range matrix {
 		matrix[index] = binary.LittleEndian.Uint64(data[8*index:])
