@@ -41,9 +41,12 @@ func TestFullBatchOfTheLargestHeadersDoesNotOverflow(t *testing.T) {
 			break
 		}
 		largestWidth = max(largestWidth, p.HeaderScheme().C1Format.Width())
-		ciphertexts := slices.Repeat([][]byte{bytes.Repeat([]byte{0xff}, p.CiphertextSize())}, lattice.MaxHeaderBatchSize)
-		if !p.AreHeaderHashesValid(ciphertexts, slices.Repeat([]pedersen.Digest{p.HashHeaders(ciphertexts[0])}, len(ciphertexts))) {
-			t.Errorf("a valid batch with c1 of %d bits is refused", p.HeaderScheme().C1Format.Width())
+		ciphertext := bytes.Repeat([]byte{0xff}, p.CiphertextSize())
+		hash := p.HashHeaders(ciphertext)
+		for _, count := range []int{2, 16, 31, lattice.MaxHeaderBatchSize} {
+			if !p.AreHeaderHashesValid(slices.Repeat([][]byte{ciphertext}, count), slices.Repeat([]pedersen.Digest{hash}, count)) {
+				t.Errorf("a valid batch of %d with c1 of %d bits is refused", count, p.HeaderScheme().C1Format.Width())
+			}
 		}
 	}
 	if largestWidth <= 96 {

@@ -31,3 +31,17 @@ func (f Format) unpackPrefix(values []uint64, data []byte) int {
 
 //go:noescape
 func unpackAVX2(values []uint64, data []byte, pattern *unpackPattern, width int, mask uint64)
+
+// packPrefix encodes a multiple of 64 elements, and returns their count. It may overwrite later bytes of output.
+func (f Format) packPrefix(output []byte, values []uint64) int {
+	const maxWidth, storeSize = 30, 16
+	length := min(len(values), (len(output)-storeSize)/f.width*8) &^ 63
+	if !cpu.X86.HasAVX2 || f.width > maxWidth || length <= 0 {
+		return 0
+	}
+	packAVX2(output, values[:length], f.width, f.getMask())
+	return length
+}
+
+//go:noescape
+func packAVX2(output []byte, values []uint64, width int, mask uint64)

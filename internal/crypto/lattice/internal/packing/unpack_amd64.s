@@ -38,3 +38,56 @@ loop:
 	JNZ  loop
 	VZEROUPPER
 	RET
+
+// func packAVX2(output []byte, values []uint64, width int, mask uint64)
+// Eight elements become four pairs, and those two quadruples of 128 bits. For an odd width the second starts at bit 4 of a byte.
+TEXT ·packAVX2(SB), NOSPLIT, $0-64
+	MOVQ         output_base+0(FP), DI
+	MOVQ         values_base+24(FP), SI
+	MOVQ         values_len+32(FP), CX
+	MOVQ         width+48(FP), DX
+	VPBROADCASTQ mask+56(FP), Y5
+	VPBROADCASTQ width+48(FP), Y6
+	MOVQ         DX, R8
+	SHRQ         $1, R8          // the byte where the second quadruple starts
+	MOVQ         DX, AX
+	ANDQ         $1, AX
+	SHLQ         $2, AX
+	VMOVQ        AX, X7
+	VPERMQ       $0x05, Y7, Y7   // the shift of each quadruple: 0, and the bit of that byte
+	VPADDQ       Y6, Y6, Y8
+	VPADDQ       Y7, Y8, Y8      // the shift of its second pair
+	MOVQ         $64, AX
+	VMOVQ        AX, X9
+	VPBROADCASTQ X9, Y9
+	VPSUBQ       Y8, Y9, Y9
+	MOVQ         $0x8080808080808080, AX
+	VMOVQ        AX, X10
+	VPBROADCASTQ X10, X10
+	VPINSRB      $0, R8, X10, X10 // moves that byte of the first quadruple to the start
+
+loop:
+	VPAND        (SI), Y5, Y0
+	VPAND        32(SI), Y5, Y1
+	VPUNPCKLQDQ  Y1, Y0, Y2
+	VPUNPCKHQDQ  Y1, Y0, Y3
+	VPSLLVQ      Y6, Y3, Y3
+	VPOR         Y3, Y2, Y2    // the pairs 0, 2, 1 and 3
+	VPERMQ       $0x50, Y2, Y0 // the first pair of each quadruple, twice
+	VPERMQ       $0xfa, Y2, Y1 // the second
+	VPSLLVQ      Y7, Y0, Y0
+	VPSLLVQ      Y8, Y1, Y2
+	VPSRLVQ      Y9, Y1, Y1
+	VPOR         Y2, Y0, Y0
+	VPUNPCKLQDQ  Y1, Y0, Y0
+	VEXTRACTI128 $1, Y0, X1
+	VPSHUFB      X10, X0, X2
+	VPOR         X2, X1, X1
+	VMOVDQU      X0, (DI)
+	VMOVDQU      X1, (DI)(R8*1)
+	ADDQ         DX, DI
+	ADDQ         $64, SI
+	SUBQ         $8, CX
+	JNZ          loop
+	VZEROUPPER
+	RET

@@ -3,3 +3,5 @@
 package packing
 
 func (f Format) unpackPrefix(_ []uint64, _ []byte) int { return 0 }
+
+func (f Format) packPrefix(_ []byte, _ []uint64) int { return 0 }

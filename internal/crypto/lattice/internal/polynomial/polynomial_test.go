@@ -99,6 +99,22 @@ func TestAddVectorMatchesDefinition(t *testing.T) {
 	}
 }
 
+func TestReduceVectorMatchesDefinition(t *testing.T) {
+	const modulus = 1<<50 - 16383
+	for length := range 40 {
+		values, residues := make([]int32, length), make([]uint64, length)
+		for index := range values {
+			values[index] = []int32{0, -1, -1 << 31, 1<<31 - 1, int32(rand.Uint32())}[rand.IntN(5)]
+		}
+		ReduceVector(residues, values, modulus)
+		for index, value := range values {
+			if expected := uint64(int64(value)+modulus) % modulus; residues[index] != expected {
+				t.Fatalf("length %d: %d is reduced to %d, expected %d", length, value, residues[index], expected)
+			}
+		}
+	}
+}
+
 func BenchmarkMultiply(b *testing.B) {
 	for _, degree := range []int{1024, 4096} {
 		modulus := FindPrime(1<<42, degree)

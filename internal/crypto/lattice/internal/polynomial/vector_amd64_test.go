@@ -25,6 +25,7 @@ func TestMatrixKernelsOfEveryInstructionSet(t *testing.T) {
 		t.Run("forward", TestForwardPassesMatchDefinition)
 		t.Run("inverse", TestInverseLayersMatchDefinition)
 		t.Run("addition", TestAddVectorMatchesDefinition)
+		t.Run("reduction", TestReduceVectorMatchesDefinition)
 		t.Run("rows", TestAddRowsMatchesDefinition)
 		t.Run("transposition", TestTransposeColumnsWritesOnlyItsElements)
 		t.Run("blocks", TestSumProductBlockMatchesSumProducts)
