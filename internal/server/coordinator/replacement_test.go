@@ -29,6 +29,13 @@ func TestSilentCommitteeIsReplacedWithBackoff(t *testing.T) {
 	}
 }
 
+func TestSilenceCountsFromTheEndOfTraining(t *testing.T) {
+	_, seconds := findCommand(newPhaseState(protocol.PhaseReview), 0, func(seconds float64, observed *observations) {
+		observed.shards.isTicketHolderTraining = seconds <= 60
+	})
+	checkClosingTime(t, seconds, 75)
+}
+
 func TestActiveCommitteeIsKept(t *testing.T) {
 	for name, observe := range map[string]func(float64, *observations){
 		"one long request": func(_ float64, observed *observations) { observed.members.openRequestCount = 1 },

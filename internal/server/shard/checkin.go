@@ -59,6 +59,9 @@ func (s *Service) serveCheckIn(ctx context.Context, call *httpapi.Call) error {
 		return cmp.Or(err, pending.verdict)
 	})
 	if s.recordVerdict(pending.Credential.MeterID, round, err); err == nil {
+		if pending.Ticket != nil {
+			s.training.extend(round, time.Now().Add(call.GetAllowance()))
+		}
 		s.publisher.DeferIfOverloaded(call, protocol.Cursor{Round: round, Phase: protocol.PhaseUpload})
 	}
 	return err

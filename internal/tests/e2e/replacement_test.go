@@ -3,6 +3,7 @@ package e2e_test
 import (
 	"context"
 	"testing"
+	"time"
 
 	"blindcohort/internal/meter"
 	"blindcohort/internal/protocol"
@@ -49,5 +50,19 @@ func TestSilentCommitteeIsReplacedBeforeAnyCharge(t *testing.T) {
 	wait()
 	if c.CheckTotals(ctx, summary); summary.Outcome != control.Published || summary.ReceiptCount != len(c.Homes) {
 		t.Errorf("summary is %+v, expected a result from all %d homes", summary, len(c.Homes))
+	}
+}
+
+func TestCommitteeIsKeptDuringALongTraining(t *testing.T) {
+	t.Parallel()
+	if testing.Short() {
+		t.Skip("trains for longer than the committee's timeout")
+	}
+	c := clustertest.Start(t, clustertest.Options{})
+	for _, home := range c.Homes {
+		home.Config.TrainingTime = 40 * time.Second
+	}
+	if summary := c.RunRound(c.NewContext()); summary.Outcome != control.Published {
+		t.Errorf("summary is %+v, expected a result", summary)
 	}
 }
