@@ -72,6 +72,11 @@ was not investigated. With the attack in rounds 1 to 32, 357 keys give 0.2753 ag
 The experiment gives every slot the largest norm of one slot, 9.2 clip norms. One upload reaches only 6.8 in all eight at once, because
 the slots' remainders share a bound, so these figures are somewhat high.
 
+## With signatures and model differences
+
+The figures above are of training that chose the model with the lowest loss. With signatures, and group models that are differences from a shared one,
+the same attack in rounds 1 to 32 does more harm: 0.2832 against 0.2680, and 0.2844 against 0.2678 with the second seed, or +5.7% and +6.2%.
+
 ## Mistakes
 
 - The first encrypted run with 28 such meters showed +0.08%, where the experiment predicted several percent. The simulator

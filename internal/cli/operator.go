@@ -18,8 +18,8 @@ import (
 func newOperatorCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "operator",
-		Short: "Steer and repair a running cluster",
-		Long: `Steer and repair a running cluster. Every request goes to a server's peer listener, which requires a
+		Short: "Control and repair a running cluster",
+		Long: `Control and repair a running cluster. Every request goes to a server's peer listener, which requires a
 certificate. Every change needs an operator's, from "authority operator"; servers may also read.`,
 		Example: `  blindcohort operator add-shard --cluster cluster
   blindcohort operator task authority/task.bin --cluster cluster
