@@ -17,6 +17,7 @@ func readDelimited(text *csvfile.Text, c *collector) error {
 		options: &c.Options,
 		bestErr: fmt.Errorf("%w: expected columns such as meter_id,timestamp,kwh, or a NEM12 or Green Button file", csvfile.ErrNoHeader),
 	}
+	second := findSecondHeader(text, &c.Options)
 	rows, err := text.FindHeader(search.isHeader)
 	switch {
 	case errors.Is(err, csvfile.ErrNoHeader):
@@ -26,7 +27,47 @@ func readDelimited(text *csvfile.Text, c *collector) error {
 	case isNEMRecord(rows.Header):
 		return readNEM12(rows, c)
 	}
-	return readTable(rows, c)
+	return readTable(rows, second, c)
+}
+
+// secondHeader is another row that names a time column below the first, with at most one row between them. The first may then be a title
+// or head a summary. It is the likely cause if a row up to its line is unreadable.
+type secondHeader struct {
+	line   int // 0 if there is none
+	remedy string
+}
+
+// findSecondHeader consumes nothing of text.
+func findSecondHeader(text *csvfile.Text, options *Options) (second secondHeader) {
+	var (
+		search                       = headerSearch{options: options}
+		firstHeader                  []string
+		firstLine, followingRowCount int
+	)
+	_, _ = text.FindHeader(func(row []string, line int, separator rune) bool { // it accepts no row
+		if firstHeader == nil {
+			if search.isHeader(row, line, separator) {
+				firstHeader, firstLine = slices.Clone(row), line
+			}
+		} else if followingRowCount++; followingRowCount <= 2 && line > firstLine && !slices.Equal(row, firstHeader) && !slices.ContainsFunc(row, csvfile.StartsWithDate) {
+			if len(row) > 1 && resolveTimeLayout(row, options) != nil {
+				second = secondHeader{line, fmt.Sprintf("lines %d and %d both look like the header; if line %d is a title, remove it, "+
+					"or name the columns of line %d%s", firstLine, line, firstLine, line, suggestColumnOptions(row, options))}
+			}
+		}
+		return false
+	})
+	return second
+}
+
+// suggestColumnOptions returns the options that select the time and the first import of header, if it has those columns.
+func suggestColumnOptions(header []string, options *Options) string {
+	if l, err := resolveLayout(header, options); err == nil && !l.isWide() {
+		if index := slices.IndexFunc(l.values, func(column valueColumn) bool { return column.direction == directionImport }); index != absent {
+			return fmt.Sprintf(", as in --time-column %q --import-column %q", l.names[l.time], l.names[l.values[index].index])
+		}
+	}
+	return " in the options"
 }
 
 // headerSearch keeps the error of the row that is most like a header.

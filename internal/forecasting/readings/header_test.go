@@ -119,3 +119,22 @@ func TestDayOfIdenticalValuesGivesAWarning(t *testing.T) {
 		}
 	}
 }
+
+func TestTitleThatLooksLikeAHeaderIsRefusedWithWorkingOptions(t *testing.T) {
+	t.Parallel()
+	table := formatTable("time,kwh,status", monday, time.Hour, 48, time.RFC3339, ",1,ok")
+	for _, title := range []string{
+		"From,Total kWh\n", "From,1 January,Total kWh,48\n", "From,To,Total kWh\n2026-01-12,2026-01-13,48\n\n", "From,To,Total kWh\nMonday,Tuesday,48\n",
+	} {
+		checkError(t, title+table, Options{}, "if line 1 is a title", `--time-column "time" --import-column "kwh"`)
+		if total := readText(t, title+table, Options{TimeColumn: "time", ImportColumns: []string{"kwh"}}).Summary().TotalKWh; total != 48 {
+			t.Errorf("under %q, the total is %v kWh, expected 48", title, total)
+		}
+	}
+}
+
+func TestHeaderUnderATitleIsNoRowOfUnits(t *testing.T) {
+	t.Parallel()
+	checkError(t, "From,Total kWh\n"+formatTable("time,solar_kwh", monday, time.Hour, 48, time.RFC3339, ",1"), Options{}, "if line 1 is a title")
+	checkError(t, "From,Total kWh\n"+formatTable("time,export_kwh", monday, time.Hour, 48, time.RFC3339, ",1"), Options{}, "if line 1 is a title")
+}

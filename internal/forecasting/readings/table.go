@@ -51,13 +51,15 @@ type tableReader struct {
 	decimals        decimalsTracker
 	// qualityColumns holds, for each of the value columns, those that may mark its cell as a placeholder.
 	qualityColumns [][]int
+	secondHeader   secondHeader
 }
 
-func readTable(rows *csvfile.Rows, c *collector) error {
+func readTable(rows *csvfile.Rows, second secondHeader, c *collector) error {
 	t, err := newTableReader(rows, c)
 	if err != nil {
 		return fmt.Errorf("line %d: %w", rows.Line, err)
 	}
+	t.secondHeader = second
 	if err := rows.VisitLines(t.visitRow); err != nil {
 		return err
 	}
@@ -126,6 +128,9 @@ func (t *tableReader) visitRow(row []string, err error) error {
 	} else if err == nil {
 		err = t.addRow(row)
 	}
+	if err != nil && line <= t.secondHeader.line {
+		err = fmt.Errorf("%s (otherwise: %w)", t.secondHeader.remedy, err)
+	}
 	switch {
 	case c.isGrowing && (errors.Is(err, errUnusedColumn) || errors.Is(err, csvfile.ErrHeaderChange) && t.isDamagedHeader(row)):
 	case errors.Is(err, csvfile.ErrHeaderChange) && t.isTitleRow(row):
@@ -145,11 +150,13 @@ func (t *tableReader) visitRow(row []string, err error) error {
 	return c.skipFaultyRow(line, err)
 }
 
-// isUnitsRow reports whether row only states the units that the value columns are read in.
+// isUnitsRow reports whether row only states the units that the value columns are read in. A second header may name
+// another quantity in the same unit, such as export_kwh.
 func (t *tableReader) isUnitsRow(row []string) bool {
-	return len(row) >= t.minCellCount && !slices.ContainsFunc(row, csvfile.StartsWithDate) && !slices.ContainsFunc(t.values, func(column valueColumn) bool {
+	return t.rows.CheckCellCount(row, t.minCellCount) == nil && !slices.ContainsFunc(row, csvfile.StartsWithDate) && !slices.ContainsFunc(t.values, func(column valueColumn) bool {
 		u, _ := t.getUnit(row, column)
-		return strings.Trim(row[column.index], "-") != "" && inferUnit(row[column.index]) != u
+		_, isUnitAlone := parseUnit(strings.Trim(row[column.index], "()[]"))
+		return strings.Trim(row[column.index], "-") != "" && (inferUnit(row[column.index]) != u || t.rows.Line == t.secondHeader.line && !isUnitAlone)
 	})
 }
 
