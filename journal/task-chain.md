@@ -21,7 +21,10 @@ end a pilot or readmit an address. The same weakness had defeated [two fixes for
 | Weekly | 522 | 21 KB | 90 KB |
 | Daily | 3,653 | 146 KB | 4.4 MB, against 0.3 MB with 256 entries |
 
-These sizes are computed from the format. Daily publication thus exceeds an idle meter's 1 MB a month after about two years; the default lease lasts 30 days.
+These sizes are computed from the format. Daily publication thus exceeded an idle meter's 1 MB a month after about two years.
+A meter now downloads the task with its last 16 ancestors, restores the others from its own newest task, and falls back to the whole task unless the result has the announced digest.
+It still verifies and stores the whole signed task, so no check changes. In `TestPausedMeterDownloadsOnlyTheEndOfALongChain`, that month takes 0.25 MB in all instead of 5.1.
+A count that the meter names was rejected: the server would encode and hash a response for each request.
 The limit of 8,192 ancestors is 320 KiB per copy of a task, in a meter's memory or on its disk. With the largest lease (526 KiB), revocation list (256), keyring (256) and pilot (128),
 a task has 1.45 MiB. Those four alone exceeded the clients' limit of 1 MiB, which is now 2 MiB. Control messages allow 32 MiB and log commands 64 MiB.
 At the limit the authority refuses, and names the override: the signing times show which entries that covers, so dropping them strands no meter.

@@ -12,6 +12,9 @@ import (
 // MaxAncestorCount limits [Chain.Ancestors] to 320 KiB, which one task file a day reaches after 22 years.
 const MaxAncestorCount = 8192
 
+// RecentAncestorCount is the most ancestors that [Task.OmitOlderAncestors] keeps.
+const RecentAncestorCount = 16
+
 // Ancestor identifies a task in a [Chain].
 type Ancestor struct {
 	ID              wire.Digest // see [Task.ComputeID]
@@ -54,7 +57,7 @@ func NewChain(now time.Time, parents ...*Task) Chain {
 	for _, parent := range parents {
 		chain.OverrideUnixNano = max(chain.OverrideUnixNano, parent.Chain.OverrideUnixNano)
 		chain.OmittedUnixNano = max(chain.OmittedUnixNano, parent.Chain.OmittedUnixNano)
-		for _, ancestor := range slices.Concat(parent.Chain.Ancestors, []Ancestor{{parent.ComputeID(), parent.GetSigningUnixNano()}}) {
+		for _, ancestor := range parent.listWithAncestors() {
 			if !isListed[ancestor.ID] {
 				isListed[ancestor.ID] = true
 				chain.Ancestors = append(chain.Ancestors, ancestor)
@@ -121,3 +124,26 @@ func (t *Task) GetSigningUnixNano() int64 {
 
 // HasChain reports whether the task's format includes Chain.
 func (t *Task) HasChain() bool { return t.Policy.GetFormatVersion() >= 5 }
+
+// OmitOlderAncestors returns t with only its last [RecentAncestorCount] ancestors. If it had more, its signature
+// is invalid until [Task.RestoreOlderAncestors].
+func (t *Task) OmitOlderAncestors() *Task {
+	recent := *t
+	recent.Chain.Ancestors = t.Chain.Ancestors[max(len(t.Chain.Ancestors)-RecentAncestorCount, 0):]
+	return &recent
+}
+
+// RestoreOlderAncestors prepends the part of the chain of earlier, itself included, that precedes the ancestors of t. That
+// is right if [NewChain] has only appended since earlier, and t still lists it or its child. The caller must check the digest.
+func (t *Task) RestoreOlderAncestors(earlier *Task) {
+	older := earlier.listWithAncestors()
+	if index := slices.IndexFunc(older, func(ancestor Ancestor) bool { return t.Chain.HasAncestor(ancestor.ID) }); index >= 0 {
+		older = older[:index]
+	}
+	t.Chain.Ancestors = append(older, t.Chain.Ancestors...)
+}
+
+// listWithAncestors returns a new list of the ancestors of t, followed by t.
+func (t *Task) listWithAncestors() []Ancestor {
+	return slices.Concat(t.Chain.Ancestors, []Ancestor{{t.ComputeID(), t.GetSigningUnixNano()}})
+}
