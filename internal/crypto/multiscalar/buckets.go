@@ -23,6 +23,7 @@ const (
 
 // workspace starts with its vectors, which are then aligned on the heap.
 type workspace struct {
+	_                           [56]byte // with the allocator's header of 8 bytes, one cache line
 	bucket, runningSum, laneSum point
 	decoder
 	// sums holds one point that the kernel may overwrite, the subtotals, and the buckets of each window that is in use.
