@@ -97,8 +97,7 @@ func (b *Builder) fillFeatures(features []float32) {
 	const eveningStart = 17
 	eveningChange := computeMean(yesterday[eveningStart:]) - computeMean(s.mean[eveningStart:])
 
-	clear(features)
-	for index, feature := range [...]struct {
+	for index, feature := range [models.FeatureCount]struct {
 		factor           float32
 		value, reference *kernel.Row
 	}{
@@ -127,9 +126,7 @@ func (b *Builder) fillFeatures(features []float32) {
 		{4, &c.irradianceChange, &zeros},
 		{2, &c.solarEffect, &zeros},
 	} {
-		row := kernel.RowAt(features, index)[:]
-		kernel.AddScaled(row, feature.factor, feature.value[:])
-		kernel.AddScaled(row, -feature.factor, feature.reference[:])
+		kernel.ScaleDifference(kernel.RowAt(features, index), feature.factor, feature.value, feature.reference)
 	}
 	kernel.Clamp(features, -maxFeature, maxFeature)
 }

@@ -56,9 +56,7 @@ func ComputeSignature(home *readings.Hourly, series *weather.Series) Signature {
 		var day signatureDay
 		var valid kernel.Row
 		day.weight = float64(uint32(minSignatureHourCount-1-readDay(home, dayIndex, &day.kWh, &valid)) >> 31)
-		for hour := range day.kWh {
-			day.kWh[hour] += (1 - valid[hour]) * previous.kWh[hour]
-		}
+		kernel.FillGaps(&day.kWh, &day.kWh, &valid, &previous.kWh)
 		sums.addDay(&day, &previous)
 		if today := series.Lookup(firstDate + weather.Date(dayIndex)); today != nil {
 			heating, _ := computeDemands(today)

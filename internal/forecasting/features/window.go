@@ -51,16 +51,7 @@ func readDay(home *readings.Hourly, dayIndex int, kWh, valid *kernel.Row) int {
 	if dayIndex >= 0 && dayIndex < home.DayCount() {
 		source = (*kernel.Row)(home.Day(dayIndex))
 	}
-	limit, one := int32(math.Float32bits(maxKWh)), math.Float32bits(1)
-	count := 0
-	for hour, value := range source {
-		// Magnitudes order like their bits, with NaN last, so no branch depends on the reading.
-		bits := math.Float32bits(value)
-		mask := uint32((int32(bits&math.MaxInt32) - limit - 1) >> 31)
-		kWh[hour], valid[hour] = math.Float32frombits(bits&mask), math.Float32frombits(one&mask)
-		count += int(mask & 1)
-	}
-	return count
+	return kernel.SelectValid(kWh, valid, source, maxKWh)
 }
 
 // HasHistory reports whether the window before dayIndex has a usable day.
@@ -91,7 +82,6 @@ func (w *window) read(home *readings.Hourly, dayIndex, historyDayCount int, date
 	}
 	hourMeans := w.computeHourMeans()
 
-	clear(w.load[:])
 	for age := range sources {
 		// A missing day repeats the same weekday if the window has one, or else a recent day.
 		if sources[age] < 0 && age >= daysPerWeek {
@@ -101,10 +91,7 @@ func (w *window) read(home *readings.Hourly, dayIndex, historyDayCount int, date
 		}
 		w.dates[age] = date - 1 - weather.Date(sources[age])
 		kWh, valid := kernel.RowAt(w.kWh[:], sources[age]), kernel.RowAt(w.valid[:], sources[age])
-		row := kernel.RowAt(w.load[:], age)
-		for hour := range row {
-			row[hour] = kWh[hour] + (1-valid[hour])*hourMeans[hour]
-		}
+		kernel.FillGaps(w.getDay(age), kWh, valid, &hourMeans)
 	}
 	w.normalize()
 }

@@ -6,7 +6,10 @@ import "golang.org/x/sys/cpu"
 
 const laneCount = 8
 
-var hasAVX2 = cpu.X86.HasAVX2 && cpu.X86.HasFMA
+var (
+	hasAVX2   = cpu.X86.HasAVX2 && cpu.X86.HasFMA
+	hasAVX512 = hasAVX2 && cpu.X86.HasAVX512F
+)
 
 // countVectorized returns how many of length elements the assembly handles.
 func countVectorized(length int) int {
@@ -17,10 +20,17 @@ func countVectorized(length int) int {
 }
 
 func addProduct(output, left, right []float32, rowCount, innerCount int) {
-	if hasAVX2 {
-		addProductAVX2(&output[0], &left[0], &right[0], rowCount, innerCount)
-	} else {
+	if !hasAVX2 {
 		addProductPortable(output, left, right, rowCount, innerCount)
+		return
+	}
+	wideCount := 0
+	if hasAVX512 && rowCount >= 4 {
+		wideCount = rowCount &^ 3
+		addProductAVX512(&output[0], &left[0], &right[0], wideCount, innerCount)
+	}
+	if wideCount < rowCount {
+		addProductAVX2(&output[wideCount*Width], &left[wideCount*innerCount], &right[0], rowCount-wideCount, innerCount)
 	}
 }
 
@@ -64,6 +74,45 @@ func compareRows(matrix []float32, pairs []uint8) {
 	}
 }
 
+func addOuterProduct(matrix, factors, vector []float32) {
+	if countVectorized(len(vector)) == len(vector) {
+		addOuterProductAVX2(&matrix[0], &factors[0], &vector[0], len(factors), len(vector))
+	} else {
+		addOuterProductPortable(matrix, factors, vector)
+	}
+}
+
+func scaleDifference(output *Row, factor float32, value, reference *Row) {
+	if hasAVX2 {
+		scaleDifferenceAVX2(output, factor, value, reference)
+	} else {
+		scaleDifferencePortable(output, factor, value, reference)
+	}
+}
+
+func transpose(output, input *Square) {
+	if hasAVX2 {
+		transposeAVX2(output, input)
+	} else {
+		transposePortable(output, input)
+	}
+}
+
+func fillGaps(output, values, valid, defaults *Row) {
+	if hasAVX2 {
+		fillGapsAVX2(output, values, valid, defaults)
+	} else {
+		fillGapsPortable(output, values, valid, defaults)
+	}
+}
+
+func selectValid(values, valid, source *Row, limit float32) int {
+	if hasAVX2 {
+		return selectValidAVX2(values, valid, source, limit)
+	}
+	return selectValidPortable(values, valid, source, limit)
+}
+
 // All counts below are positive; count and columnCount are multiples of laneCount.
 
 //go:noescape
@@ -83,3 +132,21 @@ func maskPositiveAVX2(values, mask *float32, count int)
 
 //go:noescape
 func compareRowsAVX2(matrix *float32, pairs *uint8, pairCount int)
+
+//go:noescape
+func addProductAVX512(output, left, right *float32, rowCount, innerCount int)
+
+//go:noescape
+func addOuterProductAVX2(matrix, factors, vector *float32, rowCount, columnCount int)
+
+//go:noescape
+func scaleDifferenceAVX2(output *Row, factor float32, value, reference *Row)
+
+//go:noescape
+func transposeAVX2(output, input *Square)
+
+//go:noescape
+func fillGapsAVX2(output, values, valid, defaults *Row)
+
+//go:noescape
+func selectValidAVX2(values, valid, source *Row, limit float32) (count int)

@@ -1,7 +1,7 @@
 // Package kernel is the vector arithmetic of the forecaster. Matrices are flat, row-major float32
 // slices. Most have [Width] columns, one per hour of the day, which is three AVX2 registers.
 //
-// On amd64 with AVX2 and FMA the functions run in assembly; elsewhere, and with the purego build
+// On amd64 with AVX2 and FMA the functions run in assembly, which gives the same results with AVX-512; elsewhere, and with the purego build
 // tag, in portable Go. The two differ in rounding, so servers must not use this package for
 // replicated state.
 package kernel
@@ -40,6 +40,34 @@ func AddScaled(output []float32, factor float32, input []float32) {
 	checkLength("input", input, len(output))
 	addScaled(output, factor, input)
 }
+
+// AddOuterProduct adds factors[i] * vector to row i of matrix, which is len(factors) x len(vector).
+func AddOuterProduct(matrix, factors, vector []float32) {
+	checkLength("matrix", matrix, len(factors)*len(vector))
+	if len(matrix) > 0 {
+		addOuterProduct(matrix, factors, vector)
+	}
+}
+
+// ScaleDifference sets output to factor * value - factor * reference.
+func ScaleDifference(output *Row, factor float32, value, reference *Row) {
+	scaleDifference(output, factor, value, reference)
+}
+
+// Square is a Width x Width matrix.
+type Square = [Width * Width]float32
+
+// Transpose sets output to the transpose of input, which must be another matrix.
+func Transpose(output, input *Square) { transpose(output, input) }
+
+// SelectValid copies the values of source whose magnitude is at most limit, and sets valid to 1 for them. For any
+// other, such as NaN, it sets both values and valid to 0. It returns the number of valid values.
+func SelectValid(values, valid, source *Row, limit float32) int {
+	return selectValid(values, valid, source, limit)
+}
+
+// FillGaps sets output to values + (1 - valid) * defaults. output may be values.
+func FillGaps(output, values, valid, defaults *Row) { fillGaps(output, values, valid, defaults) }
 
 // Clamp limits values to [low, high]. NaN becomes low.
 func Clamp(values []float32, low, high float32) { clamp(values, low, high) }

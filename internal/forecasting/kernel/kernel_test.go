@@ -53,8 +53,41 @@ func TestVectorFunctionsMatchPortable(t *testing.T) {
 		input, matrix := drawIntegers(length), drawIntegers(5*length)
 		compareVersions(t, "AddDots", 5, func(o []float32) { AddDots(o, matrix, input) }, func(o []float32) { addDotsPortable(o, matrix, input) })
 		compareVersions(t, "AddScaled", length, func(o []float32) { AddScaled(o, 3, input) }, func(o []float32) { addScaledPortable(o, 3, input) })
+		factors := drawIntegers(3)
+		compareVersions(t, "AddOuterProduct", 3*length, func(o []float32) { AddOuterProduct(o, factors, input) }, func(o []float32) {
+			for index := range o {
+				o[index] += factors[index/length] * input[index%length]
+			}
+		})
 		compareVersions(t, "Clamp", length, func(o []float32) { Clamp(o, -2, 5) }, func(o []float32) { clampPortable(o, -2, 5) })
 		compareVersions(t, "MaskPositive", length, func(o []float32) { MaskPositive(o, input) }, func(o []float32) { maskPositivePortable(o, input) })
+	}
+}
+
+func TestRowFunctionsMatchPortable(t *testing.T) {
+	square, a, b, c := (*Square)(drawIntegers(Width*Width)), (*Row)(drawIntegers(Width)), (*Row)(drawIntegers(Width)), (*Row)(drawIntegers(Width))
+	compareVersions(t, "Transpose", len(square), func(o []float32) { Transpose((*Square)(o), square) }, func(o []float32) { transposePortable((*Square)(o), square) })
+	compareVersions(t, "ScaleDifference", Width, func(o []float32) { ScaleDifference((*Row)(o), 3, a, b) }, func(o []float32) { scaleDifferencePortable((*Row)(o), 3, a, b) })
+	compareVersions(t, "FillGaps", Width, func(o []float32) { FillGaps((*Row)(o), a, b, c) }, func(o []float32) { fillGapsPortable((*Row)(o), a, b, c) })
+}
+
+func TestSelectValidKeepsMagnitudesUpToTheLimit(t *testing.T) {
+	const limit = 5
+	source := (*Row)(drawIntegers(Width))
+	copy(source[5:], []float32{float32(math.NaN()), float32(math.Inf(-1)), -limit, limit, math.Nextafter32(limit, limit+1)})
+	var expectedValues, expectedValid Row
+	expectedCount := 0
+	for column, value := range source {
+		if value >= -limit && value <= limit {
+			expectedValues[column], expectedValid[column] = value, 1
+			expectedCount++
+		}
+	}
+	for _, selectValues := range []func(_, _, _ *Row, _ float32) int{SelectValid, selectValidPortable} {
+		values, valid := *source, *source
+		if count := selectValues(&values, &valid, source, limit); count != expectedCount || values != expectedValues || valid != expectedValid {
+			t.Errorf("%v gives %v, %v and the count %d, expected %v, %v and %d", *source, values, valid, count, expectedValues, expectedValid, expectedCount)
+		}
 	}
 }
 

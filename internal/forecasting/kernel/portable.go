@@ -36,6 +36,32 @@ func addScaledPortable(output []float32, factor float32, input []float32) {
 	}
 }
 
+func addOuterProductPortable(matrix, factors, vector []float32) {
+	for rowIndex, factor := range factors {
+		addScaled(matrix[rowIndex*len(vector):][:len(vector)], factor, vector)
+	}
+}
+
+func scaleDifferencePortable(output *Row, factor float32, value, reference *Row) {
+	*output = Row{}
+	addScaledPortable(output[:], factor, value[:])
+	addScaledPortable(output[:], -factor, reference[:])
+}
+
+func transposePortable(output, input *Square) {
+	for row := range Width {
+		for column, value := range RowAt(input[:], row) {
+			output[column*Width+row] = value
+		}
+	}
+}
+
+func fillGapsPortable(output, values, valid, defaults *Row) {
+	for column := range output {
+		output[column] = values[column] + (1-valid[column])*defaults[column]
+	}
+}
+
 // Go compiles comparisons of floats to branches, and on 32-bit ARM also min and max. The functions below
 // compare the bits as integers and select with masks.
 
@@ -65,6 +91,18 @@ func clampPortable(values []float32, low, high float32) {
 		key ^= (key ^ highKey) & maskLess(highKey, key)
 		values[index] = decodeOrdered(key)
 	}
+}
+
+func selectValidPortable(values, valid, source *Row, limit float32) (count int) {
+	limitBits, oneBits := int32(math.Float32bits(limit)), math.Float32bits(1)
+	for column, value := range source {
+		// Magnitudes order like their bits, with NaN last.
+		bits := math.Float32bits(value)
+		mask := uint32((int32(bits&math.MaxInt32) - limitBits - 1) >> 31)
+		values[column], valid[column] = math.Float32frombits(bits&mask), math.Float32frombits(oneBits&mask)
+		count += int(mask & 1)
+	}
+	return count
 }
 
 func maskPositivePortable(values, mask []float32) {

@@ -108,7 +108,7 @@ func (m *Model) Forward(w *Workspace, input *Input, output *Output) {
 // Backward adds the gradient of a loss with respect to the weights to gradient, given its gradient
 // with respect to the output. w must hold the forward pass of the same model and input.
 func (m *Model) Backward(w *Workspace, input *Input, outputGradient *Output, gradient *Model) {
-	transpose(w.featuresTransposed[:], input.Features[:], FeatureCount)
+	kernel.Transpose(&w.featuresTransposed, &input.Features)
 	kernel.AddProduct(gradient.Linear, outputGradient[:], w.featuresTransposed[:])
 	for index := range OutputCount {
 		kernel.AddDots(gradient.Output[index*m.HiddenCount:][:m.HiddenCount], w.hidden, outputGradient.Row(index)[:])
@@ -123,9 +123,7 @@ func (m *Model) Backward(w *Workspace, input *Input, outputGradient *Output, gra
 	kernel.AddProduct(gradient.Feature, w.hiddenGradient, w.featuresTransposed[:])
 	clear(w.perUnit)
 	kernel.AddDots(w.perUnit, w.hiddenGradient, ones[:])
-	for unit, sum := range w.perUnit {
-		kernel.AddScaled(gradient.Context[unit*m.ContextCount:][:m.ContextCount], sum, input.Context[:m.ContextCount])
-	}
+	kernel.AddOuterProduct(gradient.Context, w.perUnit, input.Context[:m.ContextCount])
 }
 
 // transpose writes the transpose of input, which has rowCount rows, to output.
