@@ -43,17 +43,15 @@ func (r *Round) NewMembership(members *Members) (*Membership, error) {
 
 // VerifyTickets checks that all tickets are valid and belong to distinct meters.
 func (m *Membership) VerifyTickets() error {
-	meters := make(meterSet, lattice.CommitteeSize)
+	var (
+		votes   []Vote
+		digests []wire.Digest
+	)
 	for index := range m.Members.Tickets {
 		ticket := &m.Members.Tickets[index]
-		if err := meters.add(ticket.Vote.Credential.MeterID); err != nil {
-			return err
-		}
-		if err := m.verifyTicket(ticket); err != nil {
-			return err
-		}
+		votes, digests = append(votes, ticket.Vote), append(digests, m.HashTicket(ticket))
 	}
-	return nil
+	return m.verifyVotes(votes, KeyHolderRole, digests)
 }
 
 // VerifyMember checks that the member with the given index signed digest.

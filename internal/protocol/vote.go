@@ -1,7 +1,9 @@
 package protocol
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/crypto/vrf"
@@ -43,19 +45,38 @@ func (r *Round) NewVote(keys *identity.MeterKeys, credential identity.Credential
 
 // VerifyVote checks that a certified, unrevoked meter that holds role signed digest.
 func (r *Round) VerifyVote(vote *Vote, role policy.Role, digest wire.Digest) error {
-	credential := &vote.Credential
-	if err := r.verifySigner(credential, digest, vote.Signature); err != nil {
-		return err
+	return r.verifyVotes([]Vote{*vote}, role, []wire.Digest{digest})
+}
+
+// verifyVotes is [Round.VerifyVote] for each vote and the digest with its index, in batches. The meters must be distinct.
+func (r *Round) verifyVotes(votes []Vote, role policy.Role, digests []wire.Digest) error {
+	var signatures identity.Batch
+	signers, claims := make(meterSet, len(votes)), make([]vrf.Claim, len(votes))
+	for index := range votes {
+		vote := &votes[index]
+		if err := cmp.Or(signers.add(vote.Credential.MeterID), r.addSigner(&signatures, &vote.Credential, digests[index], vote.Signature)); err != nil {
+			return err
+		}
+		claims[index] = vrf.Claim{Key: vote.Credential.VRFKey, Proof: vote.Proof}
 	}
-	if !r.Task.Policy.IsEligible(credential) {
-		return Errorf(Unauthorized, "meter %d is not eligible for sortition", credential.MeterID)
+	if !signatures.Verify() {
+		for index := range votes { // finds the meter to name
+			if err := r.verifySigner(&votes[index].Credential, digests[index], votes[index].Signature); err != nil {
+				return err
+			}
+		}
 	}
-	output, err := vrf.Verify(credential.VRFKey, r.Task.Policy.SortitionInput(r.ID.Number()), vote.Proof)
-	if err := r.checkDraw(credential, output, err); err != nil {
-		return err
-	}
-	if r.Task.Policy.DrawRole(output) != role {
-		return Errorf(Unauthorized, "meter %d did not draw the role that it claims in round %v", credential.MeterID, r.ID)
+	for index, verdict := range vrf.VerifyClaims(r.Task.Policy.SortitionInput(r.ID.Number()), claims) {
+		credential := &votes[index].Credential
+		if !r.Task.Policy.IsEligible(credential) {
+			return Errorf(Unauthorized, "meter %d is not eligible for sortition", credential.MeterID)
+		}
+		if err := r.checkDraw(credential, verdict.Output, verdict.Err); err != nil {
+			return err
+		}
+		if r.Task.Policy.DrawRole(verdict.Output) != role {
+			return Errorf(Unauthorized, "meter %d did not draw the role that it claims in round %v", credential.MeterID, r.ID)
+		}
 	}
 	return nil
 }
@@ -65,16 +86,7 @@ func (r *Round) verifyQuorum(votes []Vote, role policy.Role, quorum int, digest 
 	if len(votes) < quorum || len(votes) > lattice.CommitteeSize {
 		return fmt.Errorf("vote count is %d, expected %d to %d", len(votes), quorum, lattice.CommitteeSize)
 	}
-	signers := make(meterSet, len(votes))
-	for index := range votes {
-		if err := signers.add(votes[index].Credential.MeterID); err != nil {
-			return err
-		}
-		if err := r.VerifyVote(&votes[index], role, digest); err != nil {
-			return err
-		}
-	}
-	return nil
+	return r.verifyVotes(votes, role, slices.Repeat([]wire.Digest{digest}, len(votes)))
 }
 
 // verifySigner checks that a certified, unrevoked meter that the task admits signed digest.

@@ -76,7 +76,14 @@ type Signer struct {
 }
 
 // NewSigner returns the private key with the given RFC 8032 seed.
-func NewSigner(seed [32]byte) *Signer { return &Signer{key: ed25519.NewKeyFromSeed(seed[:])} }
+func NewSigner(seed [32]byte) *Signer {
+	// Each call of ed25519.Sign searches a list with two entries for every key in the same span of the heap.
+	// In a process with thousands of keys, that takes half as long as the signature, unless they are spread out.
+	const allocationSize = 512
+	key := ed25519.NewKeyFromSeed(seed[:])
+	defer clear(key)
+	return &Signer{key: append(make([]byte, 0, allocationSize), key...)}
+}
 
 // PublicKey returns the key that verifies s's signatures.
 func (s *Signer) PublicKey() PublicKey { return PublicKey(s.key[ed25519.SeedSize:]) }

@@ -67,6 +67,11 @@ func NewWitness(statement *validity.Statement, ciphertext []byte, noised *encryp
 // the input, so that Erase also clears it there. The caller erases its encodings.
 func (w *Witness) Code(c *wire.Codec) { c.Bytes(&w.encoded) }
 
+// GetCiphertextHash returns the SHA-256 of the ciphertext of a result of [NewWitness].
+func (w *Witness) GetCiphertextHash() wire.Digest {
+	return wire.Digest(w.encoded[packing.VersionSize:])
+}
+
 // Erase clears the witness. Provers that were started from it are not affected.
 func (w *Witness) Erase() {
 	clear(w.encoded)

@@ -2,5 +2,6 @@
 
 package merkle
 
-func hashLeafPrefix(_ []Node, _ []uint64, _, _ int, _ []byte) int { return 0 }
-func hashParentPrefix(_, _ []Node) int                            { return 0 }
+func hashLeafVectors(_ []Node, _ []uint64, _, _ int, _ []byte) bool { return false }
+
+func hashParentVectors(_, _ []Node) bool { return false }

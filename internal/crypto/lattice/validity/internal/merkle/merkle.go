@@ -23,13 +23,12 @@ type Node [NodeSize]byte
 // HashLeaves sets each leaf to the hash of a column of matrix, as little-endian words, and of its
 // salt. Column j is the rowCount elements from j*laneCount on.
 func HashLeaves(leaves []Node, matrix []uint64, laneCount, rowCount int, salts []byte) {
-	first := hashLeafPrefix(leaves, matrix, laneCount, rowCount, salts)
-	if first == len(leaves) {
+	if hashLeafVectors(leaves, matrix, laneCount, rowCount, salts) {
 		return
 	}
 	input := make([]byte, 8*rowCount+SaltSize)
 	defer clear(input)
-	for index := first; index < len(leaves); index++ {
+	for index := range leaves {
 		for row, value := range matrix[index*laneCount:][:rowCount] {
 			binary.LittleEndian.PutUint64(input[8*row:], value)
 		}
@@ -40,7 +39,10 @@ func HashLeaves(leaves []Node, matrix []uint64, laneCount, rowCount int, salts [
 }
 
 func hashParents(parents, children []Node) {
-	for index := hashParentPrefix(parents, children); index < len(parents); index++ {
+	if hashParentVectors(parents, children) {
+		return
+	}
+	for index := range parents {
 		var input [2 * NodeSize]byte
 		copy(input[:], children[2*index][:])
 		copy(input[NodeSize:], children[2*index+1][:])
