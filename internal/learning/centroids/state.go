@@ -171,7 +171,7 @@ func ComputeSquaredDistance(a, b []float32) (sum float64) {
 func (s *State) Code(c *wire.Codec, slotCount, valueCount int) {
 	wire.ListFunc(c, (*[]group)(s), func(c *wire.Codec, g *group) {
 		wire.Uint32(c, &g.Size)
-		wire.ListFunc(c, &g.Values, (*wire.Codec).Float32)
+		c.Float32s(&g.Values)
 		c.Float32(&g.errorVariance)
 		c.Int(&g.refusalCount)
 		c.Int(&g.releaseCount)

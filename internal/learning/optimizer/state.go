@@ -193,12 +193,12 @@ func (s *State) codeSlot(c *wire.Codec, slot *slot) {
 }
 
 func (s *State) codeVector(c *wire.Codec, vector *[]float32, low, high float32) {
-	wire.ListFunc(c, vector, func(c *wire.Codec, value *float32) {
-		c.Float32(value)
-		if !(*value >= low && *value <= high) {
-			c.Failf("value is %v, expected %v to %v", *value, low, high)
+	c.Float32s(vector)
+	for _, value := range *vector {
+		if !(value >= low && value <= high) {
+			c.Failf("value is %v, expected %v to %v", value, low, high)
 		}
-	})
+	}
 	if len(*vector) != s.recipe.WeightCount {
 		c.Failf("vector has %d values, expected %d", len(*vector), s.recipe.WeightCount)
 	}

@@ -27,7 +27,7 @@ func (t *TaskChange) Code(c *wire.Codec) {
 	wire.Optional(c, &t.Backup)
 	c.Bool(&t.DiscardModels)
 	if t.Task.Policy.IsModelFree() {
-		wire.ListFunc(c, &t.InitialWeights, (*wire.Codec).Float32)
+		c.Float32s(&t.InitialWeights)
 	}
 }
 
@@ -90,7 +90,7 @@ func HashModels(state *optimizer.State) wire.Digest {
 	set := state.CopyModels()
 	return wire.Hash("backup/models", wire.Func(func(c *wire.Codec) {
 		for _, model := range set.Models {
-			wire.ListFunc(c, &model, (*wire.Codec).Float32)
+			c.Float32s(&model)
 		}
 	}))
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"slices"
 	"testing"
 
 	"blindcohort/internal/protocol/wire"
@@ -12,11 +13,13 @@ import (
 // newMixedMessage returns a message with runs of small fields between byte strings of many sizes.
 func newMixedMessage() wire.Message {
 	return wire.Func(func(c *wire.Codec) {
-		for size := 0; size < 10_000; size += 511 {
+		for size := 0; size < 40_000; size += 2047 {
 			for index := range size {
 				c.Int(&index)
 			}
 			c.Bytes(new(bytes.Repeat([]byte{byte(size)}, size)))
+			c.Fixed(bytes.Repeat([]byte{byte(size)}, size))
+			c.Float32s(new(slices.Repeat([]float32{float32(size)}, size)))
 		}
 	})
 }
@@ -33,5 +36,22 @@ func TestWriteReturnsTheErrorOfItsWriter(t *testing.T) {
 	_ = reader.Close()
 	if err := wire.Write(writer, newMixedMessage()); !errors.Is(err, io.ErrClosedPipe) {
 		t.Errorf("Write returned %v, expected %v", err, io.ErrClosedPipe)
+	}
+}
+
+func TestMeasureSizeMatchesMarshal(t *testing.T) {
+	if size, expected := wire.MeasureSize(newMixedMessage()), len(wire.Marshal(newMixedMessage())); size != expected {
+		t.Errorf("MeasureSize returned %d, expected %d", size, expected)
+	}
+}
+
+func TestFloat32sMatchesAListOfFloat32(t *testing.T) {
+	values := make([]float32, 10_000)
+	for index := range values {
+		values[index] = float32(index) / 7
+	}
+	encoded := wire.Marshal(wire.Func(func(c *wire.Codec) { c.Float32s(&values) }))
+	if !bytes.Equal(encoded, wire.Marshal(wire.Func(func(c *wire.Codec) { wire.ListFunc(c, &values, (*wire.Codec).Float32) }))) {
+		t.Error("the encodings differ")
 	}
 }
