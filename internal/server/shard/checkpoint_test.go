@@ -94,13 +94,26 @@ func TestLossEndsUploadsAndMarksTheArchive(t *testing.T) {
 // A coordinator's released log holds digests in this format.
 func TestRosterDigestCoversTheMeterIDsInOrder(t *testing.T) {
 	s := newUploadingState(5, []identity.MeterID{9, 1 << 20, 4})
-	s.indexClosedRoster()
 	for count, expected := range []wire.Digest{
 		{}, wire.Hash("checkpoint", new(identity.MeterID(9))), wire.Hash("checkpoint", new(identity.MeterID(9)), new(identity.MeterID(1<<20))),
 		wire.Hash("checkpoint", new(identity.MeterID(9)), new(identity.MeterID(1<<20)), new(identity.MeterID(4))),
 	} {
 		if actual := s.hashRosterPrefix(count); actual != expected {
 			t.Errorf("the digest of %d check-ins is %v, expected %v", count, actual, expected)
+		}
+	}
+}
+
+func TestRosterDigestOfEveryPrefixEqualsThatOfOneHash(t *testing.T) {
+	var hasher rosterHasher
+	var encoded []byte
+	for meterID := range identity.MeterID(3 * rosterBlockLength) {
+		hasher.addMeterID(meterID * 7919)
+		encoded = wire.Append(encoded, new(meterID*7919))
+	}
+	for count := 1; count <= len(hasher.meterIDs); count++ {
+		if actual, expected := hasher.hashRosterPrefix(count), wire.Hash("checkpoint", wire.Func(func(c *wire.Codec) { c.Fixed(encoded[:4*count]) })); actual != expected {
+			t.Fatalf("the digest of %d check-ins is %v, expected %v", count, actual, expected)
 		}
 	}
 }

@@ -1,20 +1,22 @@
 package shard
 
 import (
-	"fmt"
+	"cmp"
 	"hash/crc32"
 	"log/slog"
 	"os"
+	"slices"
 
 	"blindcohort/internal/protocol"
 )
 
 // A record's counts have more than 1 KB with their proof, and are needed only for the verifiers and in snapshots.
 // The state keeps the newest in memory, where the active verifiers find them, and moves the others to a file.
+// Each write is sorted by range and meter ID, so that a verifier's page takes few reads.
 
 const (
 	maxResidentCountsSize = 16 << 20
-	countsWriteSize       = 1 << 20
+	countsWriteSize       = maxResidentCountsSize / 2
 )
 
 // countFile holds the Counts fields of one round's older records. It is unlinked and never synced: the log
@@ -45,7 +47,7 @@ func (f *countFile) reset() {
 }
 
 // addRecord notes the new record of roster[index], and may replace older records by copies without counts.
-func (f *countFile) addRecord(roster []protocol.RosterEntry, index int) {
+func (f *countFile) addRecord(roster []protocol.RosterEntry, index, rangeCount int) {
 	if f.directory == "" || f.hasFailed {
 		return
 	}
@@ -53,58 +55,92 @@ func (f *countFile) addRecord(roster []protocol.RosterEntry, index int) {
 	if f.residentSize += len(roster[index].Record.Counts); f.residentSize <= maxResidentCountsSize {
 		return
 	}
-	if err := f.moveOldestCounts(roster); err != nil {
+	if err := f.moveOldestCounts(roster, max(rangeCount, 1)); err != nil {
 		f.hasFailed = true
 		f.logger.Warn("the records of this round stay in memory, because their temporary file cannot be written", "error", err)
 	}
 }
 
-func (f *countFile) moveOldestCounts(roster []protocol.RosterEntry) (err error) {
+func (f *countFile) moveOldestCounts(roster []protocol.RosterEntry, rangeCount int) (err error) {
 	if f.file == nil {
 		if f.file, err = createUnlinkedFile(f.directory, "counts"); err != nil {
 			return err
 		}
 	}
 	f.locations = append(f.locations, make([]countsLocation, len(roster)-len(f.locations))...)
-	buffer, movedCount := make([]byte, 0, 2*countsWriteSize), 0
-	for ; len(buffer) < countsWriteSize; movedCount++ {
-		index := f.residentIndexes[movedCount]
-		counts := roster[index].Record.Counts
-		f.locations[index] = countsLocation{f.fileSize + int64(len(buffer)), uint32(len(counts)), crc32.ChecksumIEEE(counts)}
-		buffer = append(buffer, counts...)
+	var moved []rangeEntryKey
+	movedSize := 0
+	for movedSize < countsWriteSize {
+		index := f.residentIndexes[len(moved)]
+		record := roster[index].Record
+		moved = append(moved, rangeEntryKey{protocol.AssignPartition(record.MeterID, rangeCount), rangeMember{record.MeterID, uint32(index)}})
+		movedSize += len(record.Counts)
+	}
+	slices.SortFunc(moved, func(a, b rangeEntryKey) int {
+		return cmp.Or(cmp.Compare(a.rangeIndex, b.rangeIndex), cmp.Compare(a.meterID, b.meterID))
+	})
+	buffer := make([]byte, 0, movedSize)
+	records := make([]protocol.Record, len(moved)) // a page that is being sent may refer to the originals
+	for index, key := range moved {
+		records[index] = *roster[key.rosterIndex].Record
+		counts := records[index].Counts
+		f.locations[key.rosterIndex] = countsLocation{f.fileSize + int64(len(buffer)), uint32(len(counts)), crc32.ChecksumIEEE(counts)}
+		buffer, records[index].Counts = append(buffer, counts...), nil
 	}
 	if _, err := f.file.WriteAt(buffer, f.fileSize); err != nil {
 		return err
 	}
-	for _, index := range f.residentIndexes[:movedCount] {
-		record := *roster[index].Record // a page that is being sent may refer to the original
-		record.Counts = nil
-		roster[index].Record = &record
+	for index, key := range moved {
+		roster[key.rosterIndex].Record = &records[index]
 	}
-	f.residentIndexes, f.residentSize, f.fileSize = f.residentIndexes[movedCount:], f.residentSize-len(buffer), f.fileSize+int64(len(buffer))
+	f.residentIndexes, f.residentSize, f.fileSize = f.residentIndexes[len(moved):], f.residentSize-movedSize, f.fileSize+int64(movedSize)
 	return nil
+}
+
+type rangeEntryKey struct {
+	rangeIndex int
+	rangeMember
 }
 
 // loadRecord returns the whole of a record of the roster, which may be nil.
 func (s *State) loadRecord(record *protocol.Record) (*protocol.Record, error) {
-	if record == nil || record.Counts != nil || s.counts.file == nil {
-		return record, nil
-	}
-	location, loaded := s.counts.locations[s.rosterIndexes[record.MeterID]], *record
-	loaded.Counts = make([]byte, location.size)
-	if _, err := s.counts.file.ReadAt(loaded.Counts, location.offset); err != nil {
-		return nil, fmt.Errorf("read the counts of meter %d: %w", record.MeterID, err)
-	} else if crc32.ChecksumIEEE(loaded.Counts) != location.checksum {
-		return nil, fmt.Errorf("the counts of meter %d are corrupted in their temporary file", record.MeterID)
-	}
-	return &loaded, nil
+	entries := []protocol.RangeEntry{{RosterEntry: protocol.RosterEntry{Record: record}}}
+	err := s.loadRecords(entries)
+	return entries[0].Record, err
 }
 
-func (s *State) loadRecords(entries []protocol.RangeEntry) (err error) {
+// loadRecords replaces each record whose counts are in the file by a copy with them.
+func (s *State) loadRecords(entries []protocol.RangeEntry) error {
+	type pendingRecord struct {
+		countsLocation
+		entryIndex int
+	}
+	var pending []pendingRecord
+	totalSize := 0
 	for index := range entries {
-		if entries[index].Record, err = s.loadRecord(entries[index].Record); err != nil {
-			return protocol.Errorf(protocol.Unavailable, "%v", err)
+		if record := entries[index].Record; record != nil && record.Counts == nil && s.counts.file != nil {
+			location := s.counts.locations[s.rosterIndexes[record.MeterID]]
+			pending, totalSize = append(pending, pendingRecord{location, index}), totalSize+int(location.size)
 		}
+	}
+	slices.SortFunc(pending, func(a, b pendingRecord) int { return cmp.Compare(a.offset, b.offset) })
+	buffer, records := make([]byte, totalSize), make([]protocol.Record, len(pending))
+	for index, readEnd := 0, int64(-1); index < len(pending); index++ {
+		next, record := pending[index], &records[index]
+		*record = *entries[next.entryIndex].Record
+		if next.offset >= readEnd { // reads the adjacent counts too
+			readEnd = next.offset
+			for last := index; last < len(pending) && pending[last].offset == readEnd; last++ {
+				readEnd += int64(pending[last].size)
+			}
+			if _, err := s.counts.file.ReadAt(buffer[:readEnd-next.offset], next.offset); err != nil {
+				return protocol.Errorf(protocol.Unavailable, "read the counts of meter %d: %v", record.MeterID, err)
+			}
+		}
+		if record.Counts, buffer = buffer[:next.size:next.size], buffer[next.size:]; crc32.ChecksumIEEE(record.Counts) != next.checksum {
+			return protocol.Errorf(protocol.Unavailable, "the counts of meter %d are corrupted in their temporary file", record.MeterID)
+		}
+		entries[next.entryIndex].Record = record
 	}
 	return nil
 }

@@ -17,6 +17,7 @@ const testCountsSize = 4000
 func newLargeState(directory string) *State {
 	const meterCount = maxResidentCountsSize / testCountsSize * 3 / 2
 	s := newState(0, identity.PublicKey{})
+	s.directive.Announcement.RangeCount = 3
 	s.counts = countFile{directory: directory, logger: slog.New(slog.DiscardHandler)}
 	for meterID := range identity.MeterID(meterCount) {
 		s.addRosterEntry(protocol.RosterEntry{Credential: identity.Credential{MeterID: meterID}})
@@ -62,7 +63,7 @@ func TestCountsStayInMemoryIfTheirFileFails(t *testing.T) {
 func TestCorruptedCountsReachNoPageAndNoSnapshot(t *testing.T) {
 	s := newLargeState(t.TempDir())
 	defer s.counts.reset()
-	_, err := s.counts.file.WriteAt([]byte{0xFF}, 5)
+	_, err := s.counts.file.WriteAt([]byte{0xFF}, s.counts.locations[0].offset+5)
 	requireNoError(err)
 	if err := s.loadRecords([]protocol.RangeEntry{{RosterEntry: s.roster[0]}}); protocol.GetCode(err) != protocol.Unavailable {
 		t.Errorf("the error is %v, expected status %d", err, protocol.Unavailable)
@@ -73,4 +74,18 @@ func TestCorruptedCountsReachNoPageAndNoSnapshot(t *testing.T) {
 		}
 	}()
 	wire.Marshal(s)
+}
+
+func TestPagesHaveTheSameRecordsWithAndWithoutTheFile(t *testing.T) {
+	resident, moved := newLargeState(""), newLargeState(t.TempDir())
+	defer moved.counts.reset()
+	for _, members := range moved.newRangeTable().members {
+		// The known entries leave adjacent counts and separate ones.
+		request := protocol.RangeRequest{KnownEntries: bytes.Repeat([]byte{0b0100_1101}, 20)}
+		actual := protocol.RangePage{Entries: request.SelectEntries(moved.iterateUnknownEntries(members, nil, true), true)}
+		expected := protocol.RangePage{Entries: request.SelectEntries(resident.iterateUnknownEntries(members, nil, true), true)}
+		if requireNoError(moved.loadRecords(actual.Entries)); !bytes.Equal(wire.Marshal(&actual), wire.Marshal(&expected)) {
+			t.Errorf("the page from meter %d on differs from that of a state without a file", members[0].meterID)
+		}
+	}
 }

@@ -57,17 +57,17 @@ type State struct {
 
 // rosterIndex is derived from the roster, so that no frequent request has to iterate over it.
 type rosterIndex struct {
-	rosterIndexes      map[identity.MeterID]int
-	encodedMeterIDs    []byte          // in order of arrival
-	closedRosterDigest wire.Digest     // see [State.hashRosterPrefix]; zero until check-in has closed
-	receiptBitmap      protocol.Bitmap // see [control.Checkpoint]
-	receiptCount       int             // of the uploads in the sum, confirmed or not
+	rosterHasher
+	rosterIndexes map[identity.MeterID]int
+	receiptBitmap protocol.Bitmap // see [control.Checkpoint]
+	receiptCount  int             // of the uploads in the sum, confirmed or not
 }
 
 func newRosterIndex() rosterIndex { return rosterIndex{rosterIndexes: map[identity.MeterID]int{}} }
 
 func (r *rosterIndex) indexMeter(meterID identity.MeterID, index int) {
-	r.rosterIndexes[meterID], r.encodedMeterIDs = index, wire.Append(r.encodedMeterIDs, &meterID)
+	r.rosterIndexes[meterID] = index
+	r.addMeterID(meterID)
 }
 
 func (r *rosterIndex) indexRecord(index int) {
@@ -180,7 +180,6 @@ func (s *State) rebuild(sum []byte) (err error) {
 	if err := wire.Unmarshal(wire.Marshal(s.directive), s.directive); err != nil {
 		return err
 	}
-	s.indexClosedRoster()
 	if s.roundParameters, err = deriveRoundParameters(s.directive, s.authority); err == nil && s.roundParameters.parameters != nil {
 		if s.sum, err = s.roundParameters.parameters.ParseSum(sum); err == nil {
 			s.duplicateSum, err = s.roundParameters.parameters.ParseSum(sum)
@@ -216,7 +215,7 @@ func (s *State) addRecord(record protocol.Record) {
 	s.roster[index].Record = &record
 	delete(s.pendingTurns, record.MeterID)
 	s.indexRecord(index)
-	s.counts.addRecord(s.roster, index)
+	s.counts.addRecord(s.roster, index, s.directive.Announcement.RangeCount)
 }
 
 // checkCheckIn reports whether checkIn is already in the roster, or returns why it cannot be added.
