@@ -91,7 +91,8 @@ func (p *participation) watchRange(ctx context.Context, verifierCounts chan<- in
 	defer coordinator.Close()
 	onIdle := newStallHandler(p.attesting.guardHandler(p.getIdleHandler()))
 	for revision := uint64(0); ; {
-		progress, err := device.PollProgress(ctx, coordinator, p.round.ID, revision, onIdle)
+		request := client.Request{Route: protocol.RouteRangeProgress, Arguments: []any{p.round.ID, revision, p.role.RangeIndex}, OnIdle: onIdle}
+		progress, err := device.PollProgress(ctx, coordinator, request, revision)
 		if err != nil {
 			return err
 		}

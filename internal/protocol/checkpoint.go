@@ -12,7 +12,7 @@ import (
 // quorum of endorsers includes more of them than can be stolen.
 const CheckpointQuorum = lattice.CommitteeSize - policy.Quorum + lattice.Threshold
 
-// CheckpointInterval is the least time between two IDs that a key holder stores. It limits its writes to flash storage.
+// CheckpointInterval is the least mean time between two IDs that a key holder stores. It limits its writes to flash storage.
 const CheckpointInterval = 200 * time.Millisecond
 
 // CheckpointID identifies all uploads that the coordinator had recorded in a round at one time, as a position in a hash

@@ -53,12 +53,11 @@ func (d *Device) NewVote(round *protocol.Round, digest wire.Digest) protocol.Vot
 // WaitForProgress returns the coordinator's progress once its revision exceeds revision. The error
 // has code [protocol.Closed] if the round has ended.
 func WaitForProgress(ctx context.Context, session *client.Session, round protocol.RoundID, revision uint64) (*protocol.Progress, error) {
-	return PollProgress(ctx, session, round, revision, nil)
+	return PollProgress(ctx, session, client.Request{Route: protocol.RouteProgress, Arguments: []any{round, revision}}, revision)
 }
 
-// PollProgress is [WaitForProgress] with a [client.Request.OnIdle].
-func PollProgress(ctx context.Context, session *client.Session, round protocol.RoundID, revision uint64, onIdle func(context.Context)) (*protocol.Progress, error) {
+// PollProgress is [WaitForProgress] for any request whose response is the progress.
+func PollProgress(ctx context.Context, session *client.Session, request client.Request, revision uint64) (*protocol.Progress, error) {
 	var progress protocol.Progress
-	request := client.Request{Route: protocol.RouteProgress, Arguments: []any{round, revision}, OnIdle: onIdle}
 	return &progress, session.Poll(ctx, request, &progress, func() bool { return progress.Revision > revision })
 }

@@ -73,16 +73,20 @@ func (h *holder) followCheckpoints(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for saveTime := (time.Time{}); ; {
+	for dueTime := (time.Time{}); ; {
 		var next protocol.CheckpointID
 		request := h.newRequest(protocol.KindCheckpoint, wire.Marshal(&stored))
 		if err := connection.Poll(ctx, request, &next, func() bool { return next.Sequence > stored.Sequence }); err != nil {
 			return err
 		}
-		if err := ctxtime.Sleep(ctx, protocol.CheckpointInterval-time.Since(saveTime)); err != nil {
+		if err := ctxtime.Sleep(ctx, time.Until(dueTime)); err != nil {
 			return err
 		}
-		stored, saveTime = next, time.Now()
+		// Half an interval of tolerance lets the member keep the coordinator's period, although each answer has another delay.
+		if earliest := time.Now().Add(-protocol.CheckpointInterval / 2); dueTime.Before(earliest) {
+			dueTime = earliest
+		}
+		stored, dueTime = next, dueTime.Add(protocol.CheckpointInterval)
 		if err := store.Save(h.Store, checkpointName, &checkpointRecord{h.round.ID, stored}); err != nil {
 			return err
 		}

@@ -12,11 +12,11 @@ type command = machine.Command[*State]
 
 func newDefinition(authority identity.PublicKey) machine.Definition[*State] {
 	return machine.Definition[*State]{
-		NewState:       func() *State { return newState(authority) },
-		RetainsEntries: true,
-		IsJoinable:     isJoinable,
-		RunChange:      (*State).runChange,
-		RequireIntact:  (*State).requireIntact,
+		NewState:      func() *State { return newState(authority) },
+		RetainsEntry:  retainsEntry,
+		IsJoinable:    isJoinable,
+		RunChange:     (*State).runChange,
+		RequireIntact: (*State).requireIntact,
 		Commands: []command{
 			new(setRemainingRoundCount), new(setSchedule), new(setMembers), new(queueTask), new(queueWeather),
 			new(publishChanges), new(openRound), new(closeCheckIn), new(fixCommittee), new(askDealers),

@@ -207,6 +207,15 @@ func (r *roundState) listShareSets() []bool {
 	return hasShares
 }
 
+// retainsEntry is false for the commands that copy each share themselves.
+func retainsEntry(kind command) bool {
+	switch kind.(type) {
+	case *addShares, *addDealing:
+		return false
+	}
+	return true
+}
+
 func cloneShares(shares protocol.Sealed) (clones protocol.Sealed) {
 	for _, share := range shares {
 		clones = append(clones, bytes.Clone(share))

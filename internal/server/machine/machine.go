@@ -48,8 +48,9 @@ type Definition[S wire.Message] struct {
 	NewState func() S
 	// Commands has one zero value per kind. A kind is its index, so the list is append-only.
 	Commands []Command[S]
-	// RetainsEntries gives commands a private copy of their log entry, which they may keep.
-	RetainsEntries bool
+	// RetainsEntry, unless nil, takes an element of Commands. If it is true, such a command gets a private copy of
+	// its log entry, which it may keep.
+	RetainsEntry func(kind Command[S]) bool
 	// OldSnapshotDecoders decode the snapshot format versions from 1 on. The state's Code method
 	// defines the version after them. The first must also encode; see [Machine.HashReplay].
 	OldSnapshotDecoders []func(S, *wire.Codec)
@@ -124,8 +125,12 @@ func (m *Machine[S]) CheckCommand(entry []byte) error {
 
 // IsJoinable implements [replica.StateMachine].
 func (m *Machine[S]) IsJoinable(entry []byte) bool {
-	d := &m.definition
-	return d.IsJoinable != nil && len(entry) >= 2 && int(entry[1]) < len(d.Commands) && d.IsJoinable(d.Commands[entry[1]])
+	return m.definition.matchesKind(entry, m.definition.IsJoinable)
+}
+
+// matchesKind reports whether predicate, which may be nil, is true for the kind of entry.
+func (d *Definition[S]) matchesKind(entry []byte, predicate func(Command[S]) bool) bool {
+	return predicate != nil && len(entry) >= 2 && int(entry[1]) < len(d.Commands) && predicate(d.Commands[entry[1]])
 }
 
 // Propose returns command's verdict once it is durable on a majority and applied to this machine.
@@ -163,7 +168,7 @@ func (m *Machine[S]) Apply(entry []byte) error {
 
 // prepareCommand decodes entry, and returns the function that applies it.
 func (m *Machine[S]) prepareCommand(entry []byte) func(S) error {
-	if m.definition.RetainsEntries {
+	if m.definition.matchesKind(entry, m.definition.RetainsEntry) {
 		entry = slices.Clone(entry)
 	}
 	command, payload, err := m.Decode(entry)

@@ -142,7 +142,7 @@ func (s *server) mustHold(request *client.Request) bool {
 	case protocol.RouteAnnouncement:
 		target := protocol.Cursor{Round: getArgument[protocol.RoundID](request, 0), Phase: getArgument[protocol.Phase](request, 1)}
 		return s.announcement.IsBefore(target)
-	case protocol.RouteProgress:
+	case protocol.RouteProgress, protocol.RouteRangeProgress:
 		return getArgument[protocol.RoundID](request, 0) == s.announcement.Round && s.progress.Revision <= getArgument[uint64](request, 1)
 	default:
 		return false
@@ -170,7 +170,7 @@ func (s *server) answer(request *client.Request, body []byte) (wire.Message, err
 		return &s.committee, nil
 	case protocol.RouteRangeRecords, protocol.RouteRange:
 		return s.ranges[getArgument[int](request, 1)].selectPage(body, request.Route == protocol.RouteRange)
-	case protocol.RouteProgress:
+	case protocol.RouteProgress, protocol.RouteRangeProgress:
 		return &s.progress, s.announcement.RequireReached(protocol.Cursor{Round: getArgument[protocol.RoundID](request, 0)})
 	case protocol.RouteCheckIn:
 		var checkIn protocol.CheckIn

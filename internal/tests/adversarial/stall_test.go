@@ -42,7 +42,7 @@ func TestIdleCallsContinueInStalledRound(t *testing.T) {
 						isCutOff.Store(true)
 						return client.Response{}, io.ErrUnexpectedEOF
 					}
-					if request.Route == protocol.RouteProgress && getArgument[uint64](request, 1) > 0 {
+					if request.Route == protocol.RouteRangeProgress && getArgument[uint64](request, 1) > 0 {
 						return client.Response{}, errors.Join(ctxtime.Sleep(ctx, time.Second), io.ErrUnexpectedEOF)
 					}
 					return s.serve(ctx, request, send)

@@ -229,7 +229,7 @@ func (m *simulatedMeter) sendAndRecord(ctx context.Context, request *client.Requ
 	response, err := send(ctx, request)
 	_, path := request.Route.Expand(request.Arguments...)
 	switch request.Route {
-	case protocol.RouteAnnouncement, protocol.RouteProgress, protocol.RouteRoundKey, protocol.RouteMembers, protocol.RouteCommittee, protocol.RouteRange:
+	case protocol.RouteAnnouncement, protocol.RouteProgress, protocol.RouteRangeProgress, protocol.RouteRoundKey, protocol.RouteMembers, protocol.RouteCommittee, protocol.RouteRange:
 		return response, err
 	default:
 	}
