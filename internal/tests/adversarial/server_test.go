@@ -158,6 +158,8 @@ func (s *server) answer(request *client.Request, body []byte) (wire.Message, err
 		return &s.announcement, nil
 	case protocol.RouteTask:
 		return &s.task, nil
+	case protocol.RouteRecentTask:
+		return s.task.OmitOlderAncestors(), nil
 	case protocol.RouteBundle:
 		return &s.bundle, nil
 	case protocol.RouteUnchangedBundle:
