@@ -113,6 +113,8 @@ faults = [{ round = 1, phase = "upload", progress = 0.5, action = "kill", target
 	s.checkError(s.startCommand("simulate scenario.toml --report report.json --history history")())
 	if round := s.readReport().Rounds[0]; round.OnlineCount != 20_000 || round.SampledCount < 450 || round.SampledCount > 750 || round.RosterCount > round.SampledCount {
 		t.Errorf("%d of %d meters were sampled and %d checked in, expected about 600 of 20000", round.SampledCount, round.OnlineCount, round.RosterCount)
+	} else if round.ResultCount < round.ReceiptCount {
+		t.Errorf("%d meters fetched the result, expected all %d with a receipt", round.ResultCount, round.ReceiptCount)
 	}
 	s.checkError(s.startCommand("check history --optional versions,outage,independence")())
 }

@@ -158,6 +158,9 @@ type RoundResult struct {
 	BundleDigests map[protocol.RoundID]wire.Digest
 	Usage         map[device.Activity]Usage
 	CPUTime       time.Duration // of the whole process
+	// ResultCount meters have fetched the next bundle, the last of them ResultTime after the round.
+	ResultCount int
+	ResultTime  time.Duration
 	// UnsampledContactCount is the number of refreshes and wake-ups of the meters outside the sample.
 	UnsampledContactCount int
 	MemoryBytes           int64 // that the process has obtained from the system so far

@@ -50,6 +50,7 @@ type round struct {
 
 	bundleCount, receiptCount atomic.Int64
 	unsampledContactCount     atomic.Int64
+	resultCount               atomic.Int64
 	verifyTime                atomic.Int64                // nanoseconds; the uncached check of the round key
 	certificateDigest         atomic.Pointer[wire.Digest] // for conflicting uploads
 	protocolRound             atomic.Pointer[protocol.Round]
@@ -142,8 +143,12 @@ func (r *round) markClose() {
 
 func (r *round) finish() RoundResult {
 	r.markClose()
+	if r.scenario.HasResultPolls {
+		r.result.ResultTime = r.waitForResults()
+	}
 	r.stop()
 	r.running.Wait()
+	r.result.ResultCount = int(r.resultCount.Load())
 	r.result.CPUTime = readClock(unix.CLOCK_PROCESS_CPUTIME_ID) - r.startCPU
 	r.result.UnsampledContactCount = int(r.unsampledContactCount.Load())
 	var memory runtime.MemStats

@@ -45,6 +45,7 @@ type session struct {
 
 	hasTicket     atomic.Bool // it has applied for the committee
 	hasDroppedOut atomic.Bool
+	awaitsResult  atomic.Bool
 	sideRequests  sync.WaitGroup
 
 	// Only the goroutine that contributes uses these.
@@ -138,17 +139,6 @@ func (s *session) participate(ctx context.Context) (isFinished bool) {
 			s.round.addMessage(&s.round.result.Warnings, s.home.ID, fmt.Sprintf("failed and tried again: %v", err))
 			_ = ctxtime.Sleep(ctx, restartDelay) // the next attempt sees the cancellation
 		}
-	}
-}
-
-// pollForResult waits for the next bundle, if the scenario has result polls. The polls present the meter's receipt.
-func (s *session) pollForResult(ctx context.Context, instance *meter.Meter) {
-	if !s.round.scenario.HasResultPolls {
-		return
-	}
-	s.releaseUpload()
-	for instance.Refresh(ctx, s.round.id+1) != nil && ctxtime.Sleep(ctx, restartDelay) == nil {
-		continue
 	}
 }
 

@@ -72,6 +72,9 @@ type Round struct {
 	UnsampledContactCount int `json:"unsampled_contact_count,omitzero"`
 	RosterCount           int `json:"roster_count"`
 	ReceiptCount          int `json:"receipt_count"`
+	// With result polls, ResultCount meters fetched the next bundle within ResultSeconds after the round.
+	ResultCount   int     `json:"result_count,omitzero"`
+	ResultSeconds float64 `json:"result_s,omitzero"`
 	Receipts
 	Links []Link `json:"links"`
 

@@ -116,6 +116,8 @@ func (c *roundCheck) addOpening(opening Opening) {
 	for _, result := range opening.Loads {
 		c.round.LoadCPUSeconds += result.CPUTime.Seconds()
 		c.round.UnsampledContactCount += result.UnsampledContactCount
+		c.round.ResultCount += result.ResultCount
+		c.round.ResultSeconds = max(c.round.ResultSeconds, result.ResultTime.Seconds())
 		c.round.LoadMemoryBytes = max(c.round.LoadMemoryBytes, result.MemoryBytes)
 		for version, digest := range result.BundleDigests {
 			if known, isKnown := c.bundleDigests[version]; isKnown && known != digest {
