@@ -32,7 +32,7 @@ func TestReplicaWithALaggingClockDelaysNoMeter(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				maxDelay := time.Second
 				if isOverloaded {
-					maxDelay = protocol.MaxReturnDelay
+					maxDelay = protocol.BaseReturnLimit
 				}
 				if delay := measureCheckInDelay(t, roundInterval, idleOptions{isOverloaded: isOverloaded}); delay > maxDelay {
 					t.Errorf("the check-in is %v late with roundInterval %v and isOverloaded %v, expected at most %v", delay, roundInterval, isOverloaded, maxDelay)

@@ -62,7 +62,7 @@ func (m *Meter) loadRefusedTask() error {
 	return err
 }
 
-// hasOtherDirectory reports whether [Meter.updateDirectory] would change the meter's addresses for announcement.
+// hasOtherDirectory reports whether [Meter.saveDirectory] would change the meter's addresses for announcement.
 func (m *Meter) hasOtherDirectory(announcement *protocol.Announcement) bool {
 	allowed, _ := announcement.Directory.Restrict(m.getLease(), m.config.Servers)
 	return !bytes.Equal(wire.Marshal(&allowed), wire.Marshal(&m.view.directory))
@@ -76,10 +76,10 @@ func (m *Meter) setDirectory(announced *protocol.Directory) {
 	m.view.directoryErr = announced.CheckAllowed(m.getLease(), m.config.Servers)
 }
 
-// updateDirectory saves the allowed part of the announced directory, and moves to the meter's shard.
-func (m *Meter) updateDirectory() error {
+// saveDirectory saves the allowed part of the announced directory, and moves to the meter's shard.
+func (m *Meter) saveDirectory(announced *protocol.Directory) error {
 	previous := wire.Marshal(&m.view.directory)
-	m.setDirectory(&m.announcement.Directory)
+	m.setDirectory(announced)
 	m.shard.SetAddresses(m.listRequestAddresses())
 	if bytes.Equal(previous, wire.Marshal(&m.view.directory)) {
 		return nil

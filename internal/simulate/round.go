@@ -174,6 +174,7 @@ func (r *round) prepareLoads(ctx context.Context, bundle *protocol.Bundle, copie
 		Number:           r.number,
 		Step:             bundle.Step,
 		Policy:           r.task.Policy,
+		Task:             wire.Marshal(r.task),
 		ReportsCommittee: r.hasFault(func(fault scenario.Fault) bool { return fault.Round == r.number }),
 		CopiesDisks:      copiesDisks,
 		HoldsUploads:     r.UploadRate > 0,

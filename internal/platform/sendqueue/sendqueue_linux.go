@@ -16,6 +16,21 @@ func LimitUnsentBytes(listener net.Listener, size int) {
 	})
 }
 
+// DelayAcknowledgments is a [net.Dialer.Control]. The kernel then lets the next data carry an acknowledgment from the first
+// packet on, which it otherwise does only after a few requests.
+func DelayAcknowledgments(_, _ string, socket syscall.RawConn) error {
+	return socket.Control(func(descriptor uintptr) { disableQuickAcknowledgments(int(descriptor)) })
+}
+
+// DelayAcceptedAcknowledgments is [DelayAcknowledgments] for any connection that listener will accept.
+func DelayAcceptedAcknowledgments(listener net.Listener) {
+	useDescriptor(listener, disableQuickAcknowledgments)
+}
+
+func disableQuickAcknowledgments(descriptor int) {
+	_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0)
+}
+
 // CountUnacknowledgedBytes returns the size of conn's send queue, or zero if conn is no open socket.
 func CountUnacknowledgedBytes(conn net.Conn) (size int) {
 	useDescriptor(conn, func(descriptor int) { size, _ = unix.IoctlGetInt(descriptor, unix.SIOCOUTQ) })

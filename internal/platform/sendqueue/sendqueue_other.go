@@ -4,11 +4,18 @@ package sendqueue
 
 import (
 	"net"
+	"syscall"
 	"time"
 )
 
 // LimitUnsentBytes does nothing.
 func LimitUnsentBytes(net.Listener, int) {}
+
+// DelayAcknowledgments does nothing.
+func DelayAcknowledgments(_, _ string, _ syscall.RawConn) error { return nil }
+
+// DelayAcceptedAcknowledgments does nothing.
+func DelayAcceptedAcknowledgments(net.Listener) {}
 
 // CountUnacknowledgedBytes returns zero.
 func CountUnacknowledgedBytes(net.Conn) int { return 0 }

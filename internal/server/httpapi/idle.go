@@ -71,10 +71,11 @@ func (a announcementPoll) computeSleepTime(p *publication, isOverloaded bool) ti
 	addJitter := func(limit time.Duration) time.Duration { return limit - rand.N(limit/4) }
 	switch openingDelay := p.getNextRoundSchedule().OpeningDelay; {
 	case a.idleTime == 0:
-	case isOverloaded && (a.awaitsTask(p) || a.isPaused(p) && a.idleTime/4 > protocol.MaxReturnDelay):
-		return addJitter(min(max(a.idleTime/4, protocol.MaxReturnDelay), protocol.MaxIdleDelay))
+	case isOverloaded && (a.awaitsTask(p) || a.isPaused(p) && a.idleTime/4 > protocol.BaseReturnLimit):
+		return addJitter(min(max(a.idleTime/4, protocol.BaseReturnLimit), protocol.MaxIdleDelay))
 	case !a.isPaused(p) && openingDelay > protocol.MinSleepTime:
-		return min(openingDelay-minOpeningLead-rand.N(maxOpeningLead-minOpeningLead), addJitter(protocol.MaxIdleDelay))
+		// A fleet that is too large for that time returns partly after the opening.
+		return min(openingDelay-maxOpeningLead+rand.N(max(maxOpeningLead-minOpeningLead, p.rosterSpread)), addJitter(protocol.MaxIdleDelay))
 	}
 	return 0
 }

@@ -90,6 +90,27 @@ func (p *Pacer) ScheduleReturn(minDelay time.Duration) time.Duration {
 	return delay
 }
 
+// SetMaxDelay repositions [PacerOptions.MaxDelay].
+func (p *Pacer) SetMaxDelay(maxDelay time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.options.MaxDelay = maxDelay
+}
+
+// ScheduleRandomReturn is [Pacer.ScheduleReturn] for meters whose minDelay is an estimate that changes, which would make
+// their positions in a queue collide. The delay is uniform within spread after minDelay.
+func (p *Pacer) ScheduleRandomReturn(minDelay, spread time.Duration) time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	now, spread := time.Now(), min(spread, p.options.MaxDelay)
+	delay := min(minDelay, p.options.MaxDelay-spread) + rand.N(spread+1)
+	if returnTime := now.Add(delay); returnTime.After(p.lastReturn) {
+		p.lastReturn = returnTime
+	}
+	p.deferred.add(now, delay)
+	return delay
+}
+
 // CountDeferred returns the number of meters whose return time has not come.
 func (p *Pacer) CountDeferred() int {
 	p.mutex.Lock()

@@ -75,8 +75,8 @@ func TestWaitingFleetReturnsAtBoundedRate(t *testing.T) {
 		for range 100_000 {
 			returnCounts[pacer.ScheduleReturn(30*time.Second)/time.Second]++
 		}
-		if count := slices.Max(slices.Collect(maps.Values(returnCounts))); count > waitingReturnRate+1 {
-			t.Errorf("%d meters return in one second, expected at most %d", count, waitingReturnRate)
+		if count := slices.Max(slices.Collect(maps.Values(returnCounts))); count > uploadReturnRate+1 {
+			t.Errorf("%d meters return in one second, expected at most %d", count, uploadReturnRate)
 		}
 	})
 }

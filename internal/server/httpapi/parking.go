@@ -94,8 +94,7 @@ func (p *parkedRequest) handleTimer() {
 	case time.Until(p.endTime) <= 0:
 		p.endLocked(false)
 	case p.isSignaled:
-		// No phase starts before the meters that were deferred at the listener have had their turn.
-		err = p.sendSignal(min(max(p.interval, p.conn.admission.pacer.GetBacklogTime()/2), time.Until(p.endTime)))
+		err = p.sendSignal(min(max(p.interval, p.conn.admission.estimateArrivalTime()/2), time.Until(p.endTime)))
 	default:
 		err = p.probeClient()
 		p.timer.Reset(min(p.interval, time.Until(p.endTime)))

@@ -10,9 +10,10 @@ import (
 	"blindcohort/internal/server/httpapi"
 )
 
-// Check-ins share their signature check and their log entry with those that arrive within maxCheckInBatchDelay.
+// Check-ins share their signature check and their log entry with those that arrive within maxCheckInBatchDelay. An answer
+// within 40 ms carries the request's acknowledgment, which otherwise is a packet of its own.
 const (
-	maxCheckInBatchDelay = 50 * time.Millisecond
+	maxCheckInBatchDelay = 20 * time.Millisecond
 	maxCheckInBatchSize  = 256
 )
 

@@ -53,10 +53,8 @@ func DeriveKeys(meter population.Meter) *identity.MeterKeys {
 
 // enroll has the authority sign the meter's keys.
 func (h *home) enroll(issuer *authority.Authority) {
-	if h.keys == nil {
-		h.keys = DeriveKeys(h.Meter)
-		h.credential = issuer.Enroll(h.ID, h.keys.PublicKeys(), h.Eligible)
-	}
+	h.keys = DeriveKeys(h.Meter)
+	h.credential = issuer.Enroll(h.ID, h.keys.PublicKeys(), h.Eligible)
 }
 
 // boot returns a context that ends when the meter crashes, and the disk to start from.

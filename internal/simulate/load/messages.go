@@ -20,6 +20,7 @@ import (
 var Shortcuts = []string{
 	"a load process verifies identical public bytes (the task, the bundle and the round certificate) once for all its meters",
 	"meter state is kept in memory, behind the client's storage interface",
+	"a meter starts its first round with the signed task and the directory, as after any earlier contact",
 }
 
 // Setup is the first message to a load process.
@@ -35,6 +36,7 @@ type RoundPlan struct {
 	Number int    // in the scenario
 	Step   uint32 // of the training recipe; it determines the rotation
 	Policy policy.Policy
+	Task   []byte // encoded
 	// Under a sampled policy, only the meters of Sample take part. It is ascending, and belongs to Draw.
 	Draw   uint32
 	Sample []identity.MeterID

@@ -23,7 +23,6 @@ func (s *session) pollForResult(ctx context.Context, instance *meter.Meter) {
 	}
 	s.releaseUpload()
 	s.awaitsResult.Store(true)
-	defer s.awaitsResult.Store(false)
 	for instance.Refresh(ctx, s.round.id+1) != nil {
 		if ctxtime.Sleep(ctx, restartDelay) != nil {
 			return
@@ -42,7 +41,7 @@ func (r *round) waitForResults() time.Duration {
 			r.addMessage(&r.result.Warnings, r.sessions[max(slices.IndexFunc(r.sessions, isPolling), 0)].home.ID, "has no result after "+resultTimeout.String())
 			break
 		}
-		time.Sleep(resultCheckInterval)
+		r.events.poll(resultCheckInterval) // key holders wait for that, and the driver has stopped polling
 	}
 	return time.Since(start)
 }

@@ -88,10 +88,14 @@ func (p *process) newRound(plan RoundPlan) (*round, error) {
 		s.result = MeterResult{MeterID: behavior.MeterID, Dishonesty: behavior.Dishonesty, Arrival: behavior.Arrival}
 		s.random = *rand.NewPCG(s.home.Seed, uint64(plan.Number))
 		r.sessions = append(r.sessions, s)
-		tasks.Go(func() error { s.home.enroll(p.authority); return nil })
+		if s.home.keys == nil {
+			tasks.Go(s.installMeter)
+		}
 	}
-	_ = tasks.Wait() // no task fails
-	var err error
+	err := tasks.Wait()
+	if err != nil {
+		return nil, err
+	}
 	if r.parameters, err = lattice.Derive(plan.Policy.LatticeSpec(plan.Policy.MaxRosterSize)); err != nil {
 		return nil, err
 	}

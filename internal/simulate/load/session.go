@@ -45,7 +45,7 @@ type session struct {
 
 	hasTicket     atomic.Bool // it has applied for the committee
 	hasDroppedOut atomic.Bool
-	awaitsResult  atomic.Bool
+	awaitsResult  atomic.Bool // from its receipt or the end of its part, until its boot ends
 	sideRequests  sync.WaitGroup
 
 	// Only the goroutine that contributes uses these.
@@ -117,6 +117,7 @@ func (s *session) run(ctx context.Context) {
 
 // participate runs one boot, and reports whether the meter finished before ctx was done.
 func (s *session) participate(ctx context.Context) (isFinished bool) {
+	defer s.awaitsResult.Store(false)
 	instance := s.idleMeter
 	if s.idleMeter = nil; instance == nil {
 		var err error
@@ -140,6 +141,16 @@ func (s *session) participate(ctx context.Context) (isFinished bool) {
 			_ = ctxtime.Sleep(ctx, restartDelay) // the next attempt sees the cancellation
 		}
 	}
+}
+
+// installMeter enrolls a meter that is online for the first time, and stores the task on its disk.
+func (s *session) installMeter() error {
+	s.home.enroll(s.round.authority)
+	instance, err := meter.New(s.newMeterConfig(s.home.disk, client.Options{}))
+	if err != nil {
+		return err
+	}
+	return instance.InstallTask(s.round.plan.Task, &s.round.directory)
 }
 
 func (s *session) newMeter() (*meter.Meter, error) {

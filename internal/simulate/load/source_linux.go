@@ -12,11 +12,12 @@ import (
 // destination, so that connections to different servers can share one.
 func setSourceAddress(dialer *net.Dialer, ip net.IP) {
 	dialer.LocalAddr = &net.TCPAddr{IP: ip}
-	dialer.Control = func(_, _ string, conn syscall.RawConn) error {
+	control := dialer.Control
+	dialer.Control = func(network, address string, conn syscall.RawConn) error {
 		var optionErr error
 		err := conn.Control(func(descriptor uintptr) {
 			optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
 		})
-		return errors.Join(err, optionErr)
+		return errors.Join(err, optionErr, control(network, address, conn))
 	}
 }
