@@ -49,7 +49,7 @@ func TestEvaluateWritesBothReports(t *testing.T) {
 	if report.Epsilon != 2 || report.NoiseScaling == "" || report.Methods[evaluate.MethodClusteredPrivate].HourCount != 6*5*24 {
 		t.Errorf("report is %+v", report)
 	}
-	if count := strings.Count(files["out.html"], "<svg"); count != 2 {
+	if count := strings.Count(files["out.html"], `<svg class="chart"`); count != 2 {
 		t.Errorf("the page has %d line charts, expected 2", count)
 	}
 }

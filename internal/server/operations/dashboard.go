@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"blindcohort/internal/platform/chart"
 	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/server/overview"
 )
@@ -20,10 +21,13 @@ import (
 // tableRoundCount is the number of latest rounds in the table.
 const tableRoundCount = 8
 
-//go:embed dashboard.html dashboard.css dashboard.js
+//go:embed dashboard.html dashboard.js
 var assets embed.FS
 
-// getTemplate parses on first use, so that meters, which run the same binary, spend no memory on it.
+//go:embed dashboard.css
+var pageStyle string
+
+// getTemplate parses on first use, so that the other commands of the program spend no memory on it.
 var getTemplate = sync.OnceValue(func() *template.Template {
 	return template.Must(template.New("dashboard.html").Funcs(template.FuncMap{
 		"formatDuration": overview.FormatDuration,
@@ -31,7 +35,10 @@ var getTemplate = sync.OnceValue(func() *template.Template {
 		"formatTime":     overview.FormatTime,
 		"splitCommands":  new(Source).splitCommands, // serveDashboard substitutes its own Source
 		"describeMember": newMemberView,
-		"selectColor":    func(slot int) int { return slot % paletteSize },
+		"selectColor":    func(slot int) int { return slot % chart.ColorCount },
+		"newLossChart":   newLossChart,
+		"newSizeChart":   newSizeChart,
+		"newPlotChart":   newPlotChart,
 	}).ParseFS(assets, "dashboard.html"))
 })
 
@@ -45,11 +52,9 @@ type page struct {
 	Failure, Remedy string
 
 	*overview.Report
-	Phases               []phaseView
-	LossChart, SizeChart chart
-	PlotCharts           []chart
-	RecentRounds         []control.RoundSummary // newest first
-	SlotIndexes          []int
+	Phases       []phaseView
+	RecentRounds []control.RoundSummary // newest first
+	SlotIndexes  []int
 }
 
 type phaseView struct {
@@ -118,14 +123,6 @@ func (p *page) setReport(report *overview.Report) {
 		}
 		p.Phases = append(p.Phases, view)
 	}
-	if report.Training != nil {
-		p.LossChart, p.SizeChart = newLossChart(report.Training), newSizeChart(report.Training.Rounds)
-	}
-	if report.Plots != nil {
-		for _, plot := range report.Plots.Plots {
-			p.PlotCharts = append(p.PlotCharts, newPlotChart(plot))
-		}
-	}
 	p.RecentRounds = slices.Clone(report.History[max(len(report.History)-tableRoundCount, 0):])
 	slices.Reverse(p.RecentRounds)
 	for _, summary := range p.RecentRounds {
@@ -133,4 +130,8 @@ func (p *page) setReport(report *overview.Report) {
 			p.SlotIndexes = append(p.SlotIndexes, len(p.SlotIndexes))
 		}
 	}
+}
+
+func serveStyle(writer http.ResponseWriter, request *http.Request) {
+	http.ServeContent(writer, request, "dashboard.css", time.Time{}, strings.NewReader(pageStyle+chart.Style))
 }

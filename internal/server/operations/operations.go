@@ -44,7 +44,7 @@ func NewHandler(source *Source) http.Handler {
 	mux.Handle("GET /metrics", newMetricsHandler(source))
 	if source.FetchReport != nil {
 		mux.HandleFunc("GET /{$}", source.serveDashboard)
-		mux.Handle("GET /dashboard.css", http.FileServerFS(assets))
+		mux.HandleFunc("GET /dashboard.css", serveStyle)
 		mux.Handle("GET /dashboard.js", http.FileServerFS(assets))
 	} else {
 		mux.HandleFunc("GET /{$}", func(writer http.ResponseWriter, _ *http.Request) {

@@ -4,13 +4,11 @@ import (
 	"context"
 	"errors"
 	"io"
-	"math"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"os/exec"
 	"regexp"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -259,31 +257,4 @@ func TestDashboardRendersWithoutTask(t *testing.T) {
 	f.status.Store(&control.Status{Phase: "idle", WaitingFor: "a task"})
 	f.expectPage(t, "/", http.StatusOK, "No task yet", "badge setup")
 	f.expectPage(t, "/metrics", http.StatusOK, `blindcohort_training_state{state="setup"} 1`)
-}
-
-func TestChartKeepsValuesInsidePlot(t *testing.T) {
-	for _, values := range [][]float64{{0}, {500}, {0.41, 0.41}, {-0.02, 0.7}, {230, 38000}, {0.3999, 0.4001}} {
-		history := make([]control.RoundSummary, len(values))
-		for index, value := range values {
-			history[index].Round = protocol.RoundID(index)
-			history[index].Slots = []control.SlotSummary{{Released: true, Size: value}}
-		}
-		c := newSizeChart(history)
-		labels := map[string]bool{}
-		for _, tick := range c.ValueTicks {
-			labels[tick.Label] = true
-		}
-		if len(labels) != len(c.ValueTicks) || len(labels) < 2 || len(labels) > 7 {
-			t.Errorf("values %v have ticks %v, expected 2 to 7 distinct ones", values, c.ValueTicks)
-		}
-		points := regexp.MustCompile(` ([^h]+)h0`).FindAllStringSubmatch(c.Series[0].Markers, -1)
-		if len(points) != len(values) {
-			t.Errorf("values %v have %d markers", values, len(points))
-		}
-		for _, point := range points {
-			if y, err := strconv.ParseFloat(point[1], 64); err != nil || math.IsNaN(y) || y < 0 || y > 100 {
-				t.Errorf("values %v have a point at y = %s, expected 0 to 100", values, point[1])
-			}
-		}
-	}
 }
