@@ -59,11 +59,11 @@ func TestPredictUsesTheWeatherOfTheReadings(t *testing.T) {
 	}
 }
 
-func TestExportMentionsSharedPhaseOnlyWithSeveralSlots(t *testing.T) {
+func TestExportMentionsEqualModelsOnlyWithSeveralSlots(t *testing.T) {
 	s := newOfflineSession(t)
 	for slotCount, isExpected := range map[int]bool{1: false, 2: true} {
 		s.saveUntrainedBackup(slotCount)
-		if _, notes, err := executeCommandLine("export --backup models.backup"); err != nil || strings.Contains(notes, "shared phase") != isExpected {
+		if _, notes, err := executeCommandLine("export --backup models.backup"); err != nil || strings.Contains(notes, "the same model") != isExpected {
 			t.Errorf("the export of %d slots printed %q with error %v", slotCount, notes, err)
 		}
 	}
