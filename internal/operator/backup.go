@@ -57,3 +57,12 @@ func SaveBackup(ctx context.Context, path string, backup *control.Backup) error 
 	}
 	return backupFormat.Write(path, wire.Marshal(backup))
 }
+
+// GetBackup returns the current models and the optimizer's state.
+func (c *Client) GetBackup(ctx context.Context) (backup *control.Backup, err error) {
+	err = c.CallCoordinator(ctx, func(coordinator control.Group) error {
+		backup, err = coordinator.GetBackup(ctx)
+		return err
+	})
+	return backup, err
+}

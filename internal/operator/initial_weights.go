@@ -35,11 +35,11 @@ func LoadInitialModels(change *control.TaskChange, path string) error {
 
 // LoadInitialWeights sets the initial weights of change to the JSON array in the file at path. It fails if the cluster would
 // continue from its own models instead.
-func (s *Client) LoadInitialWeights(ctx context.Context, change *control.TaskChange, path string) (err error) {
+func (c *Client) LoadInitialWeights(ctx context.Context, change *control.TaskChange, path string) (err error) {
 	if change.InitialWeights, err = ReadWeights(path, change.Task.Policy.Recipe); err != nil || change.DiscardModels {
 		return err
 	}
-	newest, err := s.GetNewestTask(ctx)
+	newest, err := c.GetNewestTask(ctx)
 	if err == nil {
 		return fmt.Errorf("the cluster already has task %d: omit --initial-weights to keep its models, or add --discard-models to replace them", newest.Policy.Sequence)
 	}

@@ -29,23 +29,23 @@ func computeKeyringTimeout(ctx context.Context) time.Duration {
 }
 
 // adoptKeyring applies keyring to the client, which then contacts no revoked replica. It changes no file.
-func (s *Client) adoptKeyring(keyring *identity.Keyring) (isNew bool, err error) {
-	if isNew, err = s.Trust.AdoptKeyring(keyring); err != nil {
-		return false, fmt.Errorf("%s does not permit the task: %w; %s", s.settings.TrustPath, err, protocol.ReplacedTaskRemedy)
+func (c *Client) adoptKeyring(keyring *identity.Keyring) (isNew bool, err error) {
+	if isNew, err = c.Trust.AdoptKeyring(keyring); err != nil {
+		return false, fmt.Errorf("%s does not permit the task: %w; %s", c.settings.TrustPath, err, protocol.ReplacedTaskRemedy)
 	}
-	if err := s.node.CheckRevocation(); err != nil {
-		return false, fmt.Errorf("certificate file %s: %w", s.settings.CertificatePath, err)
+	if err := c.node.CheckRevocation(); err != nil {
+		return false, fmt.Errorf("certificate file %s: %w", c.settings.CertificatePath, err)
 	}
-	s.control.Close()
+	c.control.Close()
 	return isNew, nil
 }
 
 // distributeKeyring sends keyring to each replica directly, so that its revocations need neither a leader nor the end
 // of a round. It calls warn for each replica that has not confirmed it, or that needs a new certificate file.
-func (s *Client) distributeKeyring(ctx context.Context, keyring *identity.Keyring, warn func(string, error)) error {
-	known := slices.Concat(s.settings.CoordinatorAddresses, slices.Concat(s.settings.ShardAddresses...))
-	s.sendKeyring(ctx, known, keyring, warn)
-	report, err := s.GetReport(ctx)
+func (c *Client) distributeKeyring(ctx context.Context, keyring *identity.Keyring, warn func(string, error)) error {
+	known := slices.Concat(c.settings.CoordinatorAddresses, slices.Concat(c.settings.ShardAddresses...))
+	c.sendKeyring(ctx, known, keyring, warn)
+	report, err := c.GetReport(ctx)
 	if err != nil {
 		return err
 	}
@@ -55,26 +55,26 @@ func (s *Client) distributeKeyring(ctx context.Context, keyring *identity.Keyrin
 			others = append(others, member.PeerAddress)
 		}
 	}
-	s.sendKeyring(ctx, others, keyring, warn)
+	c.sendKeyring(ctx, others, keyring, warn)
 	return nil
 }
 
 // saveTrust keeps the trust file's permissions, owner and group, and a symbolic link to it, because other users' processes read it.
-func (s *Client) saveTrust() error {
-	info, err := os.Stat(s.settings.TrustPath)
+func (c *Client) saveTrust() error {
+	info, err := os.Stat(c.settings.TrustPath)
 	if err != nil {
 		return err
 	} else if !info.Mode().IsRegular() {
 		return errors.New("it is not a regular file")
 	}
-	path, err := filepath.EvalSymlinks(s.settings.TrustPath)
+	path, err := filepath.EvalSymlinks(c.settings.TrustPath)
 	if err != nil {
 		return err
 	}
-	return vfs.RewriteFile(path, s.Trust.EncodePEM(), info)
+	return vfs.RewriteFile(path, c.Trust.EncodePEM(), info)
 }
 
-func (s *Client) sendKeyring(ctx context.Context, addresses []string, keyring *identity.Keyring, warn func(string, error)) {
+func (c *Client) sendKeyring(ctx context.Context, addresses []string, keyring *identity.Keyring, warn func(string, error)) {
 	ctx, cancel := context.WithTimeout(ctx, computeKeyringTimeout(ctx))
 	defer cancel()
 	problems := make([]error, len(addresses))
@@ -83,7 +83,7 @@ func (s *Client) sendKeyring(ctx context.Context, addresses []string, keyring *i
 		requests.Go(func() {
 			var warning string
 			err := control.Retry(ctx, func() (err error) {
-				if warning, err = s.control.NewGroup(address).SendKeyring(ctx, keyring); errors.Is(err, identity.ErrCertificateRevoked) {
+				if warning, err = c.control.NewGroup(address).SendKeyring(ctx, keyring); errors.Is(err, identity.ErrCertificateRevoked) {
 					return protocol.Errorf(protocol.Unauthorized, "%v", err)
 				}
 				return err

@@ -20,8 +20,8 @@ const minWeatherFraction = 0.9
 
 // StartMeasurement starts a measurement of the load profiles, or continues this year's. A zero LastDay or HomeCount is derived
 // from the cluster.
-func (s *Client) StartMeasurement(ctx context.Context, parameters profiles.Parameters, roundCount int) error {
-	report, err := s.waitForReport(ctx, 1, func(report *overview.Report) error {
+func (c *Client) StartMeasurement(ctx context.Context, parameters profiles.Parameters, roundCount int) error {
+	report, err := c.waitForReport(ctx, 1, func(report *overview.Report) error {
 		if len(report.QueuedChanges) > 0 && !report.IsMeasuring() {
 			return errors.New("queued changes must be published first, which happens when the open round ends")
 		}
@@ -48,7 +48,7 @@ func (s *Client) StartMeasurement(ctx context.Context, parameters profiles.Param
 	if request.Record, err = parameters.NewRecord(time.Now()); err != nil {
 		return err
 	}
-	return s.CallCoordinator(ctx, func(coordinator control.Group) error { return coordinator.StartMeasurement(ctx, request) })
+	return c.CallCoordinator(ctx, func(coordinator control.Group) error { return coordinator.StartMeasurement(ctx, request) })
 }
 
 // chooseLastDay returns the end of a period that the published weather covers. published may be nil.

@@ -32,7 +32,7 @@ func (p Profiles) DescribeSource() string {
 }
 
 // PublishPlots shows the groups' daily shapes on the dashboard.
-func (s *Client) PublishPlots(ctx context.Context, p Profiles) error {
+func (c *Client) PublishPlots(ctx context.Context, p Profiles) error {
 	plots := &control.Plots{StartUnix: p.Record.StartUnix, RoundCount: len(p.Record.Rounds), Caption: p.DescribeSource()}
 	groups := p.DescribeGroups()
 	addPlot := func(title string, getShape func(*profiles.Description) *profiles.HourlyLoad) {
@@ -52,5 +52,5 @@ func (s *Client) PublishPlots(ctx context.Context, p Profiles) error {
 	} else {
 		addPlot("Demand on a mean day", func(group *profiles.Description) *profiles.HourlyLoad { return group.Shape })
 	}
-	return s.CallCoordinator(ctx, func(coordinator control.Group) error { return coordinator.SetPlots(ctx, plots) })
+	return c.CallCoordinator(ctx, func(coordinator control.Group) error { return coordinator.SetPlots(ctx, plots) })
 }

@@ -21,18 +21,18 @@ import (
 // No server of a rebuilt cluster knows those tasks, nor that anything was lost. The files of earlier releases are empty.
 const publishedTasksName = "published-tasks"
 
-func (s *Client) formatPublicationPath(task *policy.Task) string {
+func (c *Client) formatPublicationPath(task *policy.Task) string {
 	digest := task.Policy.ComputeDigest()
-	directory := filepath.Dir(s.settings.TrustPath)
-	if info, err := os.Stat(s.settings.TrustPath); err == nil && !info.Mode().IsRegular() {
-		directory = cmp.Or(s.settings.ClusterDirectory, directory)
+	directory := filepath.Dir(c.settings.TrustPath)
+	if info, err := os.Stat(c.settings.TrustPath); err == nil && !info.Mode().IsRegular() {
+		directory = cmp.Or(c.settings.ClusterDirectory, directory)
 	}
 	return filepath.Join(directory, publishedTasksName, fmt.Sprintf("%d-%x", task.Policy.Sequence, digest[:16]))
 }
 
 // RecordPublication notes that the cluster has accepted task.
-func (s *Client) RecordPublication(task *policy.Task) error {
-	path := s.formatPublicationPath(task)
+func (c *Client) RecordPublication(task *policy.Task) error {
+	path := c.formatPublicationPath(task)
 	directory := filepath.Dir(path)
 	parent, err := os.Stat(filepath.Dir(directory))
 	if err := errors.Join(err, vfs.OS.MakeDirectory(directory)); err != nil {
@@ -44,8 +44,8 @@ func (s *Client) RecordPublication(task *policy.Task) error {
 
 // checkPublications applies if the cluster has no task although [Client.RecordPublication] has noted some. The cluster has then
 // lost its models, which change must replace, and cannot check the descent of the task.
-func (s *Client) checkPublications(ctx context.Context, coordinator control.Group, change *control.TaskChange) error {
-	paths, err := s.listPublicationPaths()
+func (c *Client) checkPublications(ctx context.Context, coordinator control.Group, change *control.TaskChange) error {
+	paths, err := c.listPublicationPaths()
 	if err != nil || len(paths) == 0 {
 		return err
 	}
@@ -56,7 +56,7 @@ func (s *Client) checkPublications(ctx context.Context, coordinator control.Grou
 	var newestPath string
 	for _, path := range paths {
 		// A file may be empty, or be that of a previous authority.
-		if task, err := policy.LoadTask(path, s.Trust.Key()); err == nil && (newest == nil || protocol.CheckTaskSuccession(newest, task) == nil) {
+		if task, err := policy.LoadTask(path, c.Trust.Key()); err == nil && (newest == nil || protocol.CheckTaskSuccession(newest, task) == nil) {
 			newest, newestPath = task, path
 		}
 	}
@@ -71,9 +71,9 @@ func (s *Client) checkPublications(ctx context.Context, coordinator control.Grou
 	return nil
 }
 
-func (s *Client) listPublicationPaths() (paths []string, err error) {
-	trustDirectory := filepath.Dir(s.settings.TrustPath)
-	for _, parent := range slices.Compact([]string{trustDirectory, filepath.Clean(cmp.Or(s.settings.ClusterDirectory, trustDirectory))}) {
+func (c *Client) listPublicationPaths() (paths []string, err error) {
+	trustDirectory := filepath.Dir(c.settings.TrustPath)
+	for _, parent := range slices.Compact([]string{trustDirectory, filepath.Clean(cmp.Or(c.settings.ClusterDirectory, trustDirectory))}) {
 		records, err := os.ReadDir(filepath.Join(parent, publishedTasksName))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err

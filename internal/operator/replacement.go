@@ -94,14 +94,14 @@ func (r *replacementRequest) getNewestStatus(ctx context.Context) (newest *contr
 
 // checkSleepingMeters refuses to remove a running replica if meters may be asleep that know no other of its group.
 // It asks the replicas directly, because the report may predate the operator's last step.
-func (s *Client) checkSleepingMeters(ctx context.Context, report *overview.Report, group *control.GroupStatus, oldID, newID uint64) error {
+func (c *Client) checkSleepingMeters(ctx context.Context, report *overview.Report, group *control.GroupStatus, oldID, newID uint64) error {
 	hasSleepingMeters := func(member control.MemberStatus) bool { return member.SleepingCount+member.NextTaskSleepingCount > 0 }
 	if report.Policy == nil || report.Schedule.RoundInterval <= protocol.MinSleepTime && !slices.ContainsFunc(overview.ListReplicas(report.Status), hasSleepingMeters) {
 		return nil
 	}
 	// A new address is published after the open round, and a meter may then sleep for MaxIdleDelay.
 	minUptime := protocol.MaxIdleDelay + report.Policy.ShareLifetime
-	return s.checkGroup(ctx, group, func(replicas []control.MemberStatus) error {
+	return c.checkGroup(ctx, group, func(replicas []control.MemberStatus) error {
 		return checkRemainingReplicas(replicas, oldID, newID, minUptime)
 	})
 }
@@ -133,11 +133,11 @@ func checkRemainingReplicas(members []control.MemberStatus, oldID, newID uint64,
 
 // checkLeaseAddresses refuses to remove a running replica if it is the only running one of its group that the published
 // lease lets meters dial. It accepts a replacement that has already begun.
-func (s *Client) checkLeaseAddresses(ctx context.Context, report *overview.Report, group *control.GroupStatus, oldID, newID uint64) error {
+func (c *Client) checkLeaseAddresses(ctx context.Context, report *overview.Report, group *control.GroupStatus, oldID, newID uint64) error {
 	if report.Lease == nil || len(report.Lease.DisallowedAddresses) == 0 {
 		return nil
 	}
-	return s.checkGroup(ctx, group, func(replicas []control.MemberStatus) error {
+	return c.checkGroup(ctx, group, func(replicas []control.MemberStatus) error {
 		return checkLeasedReplicas(replicas, oldID, newID, report.Lease.DisallowedAddresses)
 	})
 }
@@ -166,8 +166,8 @@ func checkLeasedReplicas(replicas []control.MemberStatus, oldID, newID uint64, d
 
 // checkGroup applies check to the replicas of group. No replica serves during an election, so it repeats a check that fails only
 // because of replicas that answer without serving, until the group has had a serving replica for followerServingTimeout.
-func (s *Client) checkGroup(ctx context.Context, group *control.GroupStatus, check func([]control.MemberStatus) error) error {
-	replicas := s.probeGroup(ctx, group)
+func (c *Client) checkGroup(ctx context.Context, group *control.GroupStatus, check func([]control.MemberStatus) error) error {
+	replicas := c.probeGroup(ctx, group)
 	wasServing := make([]bool, len(replicas)) // in the last answer of a replica whose later probes have failed
 	deadline := time.Now().Add(followerServingTimeout)
 	for {
@@ -197,7 +197,7 @@ func (s *Client) checkGroup(ctx context.Context, group *control.GroupStatus, che
 		if cause := ctxtime.Sleep(ctx, membershipPollInterval); cause != nil {
 			return fmt.Errorf("%w%s; while that lasts, %w", cause, reasons, refusal)
 		}
-		for index, status := range s.probeGroup(ctx, group) {
+		for index, status := range c.probeGroup(ctx, group) {
 			if status.Error == "" {
 				replicas[index], wasServing[index] = status, false
 			} else if replicas[index].IsServing { // check would accept the removal of a replica whose probe has merely timed out
@@ -207,12 +207,12 @@ func (s *Client) checkGroup(ctx context.Context, group *control.GroupStatus, che
 	}
 }
 
-func (s *Client) probeGroup(ctx context.Context, group *control.GroupStatus) []control.MemberStatus {
+func (c *Client) probeGroup(ctx context.Context, group *control.GroupStatus) []control.MemberStatus {
 	ctx, cancel := context.WithTimeout(ctx, computeKeyringTimeout(ctx))
 	defer cancel()
 	var addresses []string
 	for _, member := range group.Replicas {
 		addresses = append(addresses, member.PeerAddress)
 	}
-	return s.probeAddresses(ctx, addresses)
+	return c.probeAddresses(ctx, addresses)
 }

@@ -15,23 +15,23 @@ const forceKeyringHint = "--force-keyring applies the task's revocations of cert
 // PublishTask commits change, and only then distributes its keyring, which cannot be withdrawn. A breached leader can
 // refuse that commit to prevent its own revocation, so with forcesKeyring the keyring comes first.
 // It calls warn for each problem that does not keep the task from taking effect.
-func (s *Client) PublishTask(ctx context.Context, change *control.TaskChange, forcesKeyring bool, warn func(subject string, problem error)) error {
+func (c *Client) PublishTask(ctx context.Context, change *control.TaskChange, forcesKeyring bool, warn func(subject string, problem error)) error {
 	keyring := &change.Task.Keyring
-	checkClock := sync.OnceValue(func() error { return s.checkSigningTime(ctx, &change.Task, warn) })
+	checkClock := sync.OnceValue(func() error { return c.checkSigningTime(ctx, &change.Task, warn) })
 	commitChange := func() error {
 		if err := checkClock(); err != nil {
 			return err
 		}
-		return s.commitTask(ctx, change)
+		return c.commitTask(ctx, change)
 	}
-	isNew, err := s.adoptKeyring(keyring)
+	isNew, err := c.adoptKeyring(keyring)
 	switch {
 	case err != nil:
 		return err
 	case keyring.Sequence == 0:
 		return commitChange()
 	case forcesKeyring:
-		err = s.checkReplicaTasks(ctx, &change.Task)
+		err = c.checkReplicaTasks(ctx, &change.Task)
 	default:
 		if err = commitChange(); protocol.IsFinal(err) {
 			err = fmt.Errorf("%w; nothing was changed (%s)", err, forceKeyringHint)
@@ -43,24 +43,24 @@ func (s *Client) PublishTask(ctx context.Context, change *control.TaskChange, fo
 		return err
 	}
 	if isNew {
-		if err := s.saveTrust(); err != nil {
-			warn(s.settings.TrustPath, fmt.Errorf("replace it with the authority's, or it still trusts revoked servers: %w", err))
+		if err := c.saveTrust(); err != nil {
+			warn(c.settings.TrustPath, fmt.Errorf("replace it with the authority's, or it still trusts revoked servers: %w", err))
 		}
 	}
 	// The trust file may have come from the authority, so isNew does not show which keyring the replicas have.
-	if err = s.distributeKeyring(ctx, keyring, warn); err == nil {
+	if err = c.distributeKeyring(ctx, keyring, warn); err == nil {
 		err = commitChange() // a leader that is now revoked may have confirmed the first commit and discarded it
 	}
-	if err != nil && (forcesKeyring || !protocol.IsFinal(err) || !s.hasAcceptedTask(ctx, &change.Task)) {
+	if err != nil && (forcesKeyring || !protocol.IsFinal(err) || !c.hasAcceptedTask(ctx, &change.Task)) {
 		return fmt.Errorf("%w; keyring %d was already sent to the replicas, and stays in effect", err, keyring.Sequence)
 	}
 	return nil
 }
 
 // commitTask queues change, unless [Client.checkPublications] refuses it.
-func (s *Client) commitTask(ctx context.Context, change *control.TaskChange) error {
-	return s.CallCoordinator(ctx, func(coordinator control.Group) error {
-		if err := s.checkPublications(ctx, coordinator, change); err != nil {
+func (c *Client) commitTask(ctx context.Context, change *control.TaskChange) error {
+	return c.CallCoordinator(ctx, func(coordinator control.Group) error {
+		if err := c.checkPublications(ctx, coordinator, change); err != nil {
 			return err
 		}
 		return coordinator.ChangeTask(ctx, change)
@@ -68,8 +68,8 @@ func (s *Client) commitTask(ctx context.Context, change *control.TaskChange) err
 }
 
 // GetNewestTask returns the coordinator's queued task, or else its published one. It verifies no signature.
-func (s *Client) GetNewestTask(ctx context.Context) (task *policy.Task, err error) {
-	err = s.CallCoordinator(ctx, func(coordinator control.Group) error {
+func (c *Client) GetNewestTask(ctx context.Context) (task *policy.Task, err error) {
+	err = c.CallCoordinator(ctx, func(coordinator control.Group) error {
 		task, err = coordinator.GetNewestTask(ctx)
 		return err
 	})
@@ -77,31 +77,31 @@ func (s *Client) GetNewestTask(ctx context.Context) (task *policy.Task, err erro
 }
 
 // hasAcceptedTask reports whether the coordinator's newest task equals task or descends from it.
-func (s *Client) hasAcceptedTask(ctx context.Context, task *policy.Task) bool {
-	newest, err := s.GetNewestTask(ctx)
+func (c *Client) hasAcceptedTask(ctx context.Context, task *policy.Task) bool {
+	newest, err := c.GetNewestTask(ctx)
 	return err == nil && protocol.CheckTaskPublication(task, newest) == nil
 }
 
 // checkReplicaTasks returns an error if a replica of the coordinator shows a signed task that task cannot follow.
 // It asks all of them at once, and waits no longer than for the confirmation of a keyring.
-func (s *Client) checkReplicaTasks(ctx context.Context, task *policy.Task) error {
+func (c *Client) checkReplicaTasks(ctx context.Context, task *policy.Task) error {
 	ctx, cancel := context.WithTimeout(ctx, computeKeyringTimeout(ctx))
 	defer cancel()
-	answers := make(chan *policy.Task, len(s.settings.CoordinatorAddresses))
-	for _, address := range s.settings.CoordinatorAddresses {
+	answers := make(chan *policy.Task, len(c.settings.CoordinatorAddresses))
+	for _, address := range c.settings.CoordinatorAddresses {
 		go func() {
 			var newest *policy.Task
 			err := control.Retry(ctx, func() (err error) {
-				newest, err = s.control.NewGroup(address).GetNewestTask(ctx)
+				newest, err = c.control.NewGroup(address).GetNewestTask(ctx)
 				return err
 			})
-			if err != nil || newest.Verify(s.Trust.Key()) != nil {
+			if err != nil || newest.Verify(c.Trust.Key()) != nil {
 				newest = nil
 			}
 			answers <- newest
 		}()
 	}
-	for range s.settings.CoordinatorAddresses {
+	for range c.settings.CoordinatorAddresses {
 		if newest := <-answers; newest != nil {
 			return protocol.CheckTaskPublication(newest, task)
 		}

@@ -20,8 +20,8 @@ const (
 )
 
 // checkSigningTime compares the signing time of task with the clocks of a majority of the coordinator.
-func (s *Client) checkSigningTime(ctx context.Context, task *policy.Task, warn func(string, error)) error {
-	report, err := s.waitForReport(ctx, 0, func(report *overview.Report) error {
+func (c *Client) checkSigningTime(ctx context.Context, task *policy.Task, warn func(string, error)) error {
+	report, err := c.waitForReport(ctx, 0, func(report *overview.Report) error {
 		if report.Time.IsZero() {
 			return errors.New("the coordinator's leader has not read a majority's clocks yet")
 		}

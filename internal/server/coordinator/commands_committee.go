@@ -190,17 +190,6 @@ func (a *addConfirmation) Apply(s *State, _ []byte) error {
 	return nil
 }
 
-// addSignature adds a signature of the certificate to the round key itself. Only logs of wire versions 1 and 2 have it.
-type addSignature struct{ signedByMember }
-
-func (a *addSignature) Apply(s *State, _ []byte) error {
-	if err := s.require(a.Round, protocol.PhaseCertify); err != nil {
-		return err
-	}
-	s.addKeyVote(&a.signedByMember, policy.Quorum)
-	return nil
-}
-
 // addKeyVote opens the uploads when the round key has quorum votes.
 func (s *State) addKeyVote(signed *signedByMember, quorum int) {
 	key := *s.round.key

@@ -32,6 +32,7 @@ func TestUpgradeEndsOpenRoundAndWaitsForTask(t *testing.T) {
 				name, state.getCursor(), state.failureCount, before.failureCount)
 		}
 		state.remainingRoundCount, state.haltReason, state.pending = control.Unlimited, "", pendingChanges{}
+		state.round.idleStartUnixNano = 1
 		if next := new(planner).chooseTransition(state, &observations{now: time.Now()}); next.command != nil || !strings.Contains(next.waitingFor, "authority task POLICY_FILE --add-address "+state.coordinator[0].PublicAddress) {
 			t.Errorf("%s: the next command is %T, waiting for %q; expected none, and the remedy", name, next.command, next.waitingFor)
 		}

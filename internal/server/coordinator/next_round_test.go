@@ -35,6 +35,7 @@ func TestNextRoundScheduleFollowsPauseAndSchedule(t *testing.T) {
 
 func TestOpeningWaitsOnlyForSleepingMetersThatItNeeds(t *testing.T) {
 	s := newIdleState(1)
+	s.round.idleStartUnixNano = 1
 	for name, test := range map[string]struct {
 		waitingPercent, sleepingPercent int // of the minimum roster
 		isOpening                       bool
@@ -70,7 +71,7 @@ func TestOpeningStopsWaitingForMetersThatDoNotReturn(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newIdleState(1)
-			s.schedule.RoundInterval, s.failureCount = 0, test.failureCount
+			s.schedule.RoundInterval, s.failureCount, s.round.idleStartUnixNano = 0, test.failureCount, 1
 			size := s.task.Policy.MinRosterSize
 			next, actual := findCommand(s, 0, func(seconds float64, observed *observations) {
 				observed.shards = shardTotals{waitingCount: size + test.surplusCount + int(min(seconds, test.returnSeconds)/10), sleepingCount: size / 2}

@@ -21,22 +21,6 @@ func (s *State) addStepAndTime(summary control.RoundSummary) control.RoundSummar
 	return summary
 }
 
-// addReleasedSteps adds the steps to the summaries that an earlier release has stored for the current task. A round used
-// its step if its totals were decoded.
-func (s *State) addReleasedSteps() {
-	s.history = slices.Clone(s.history)
-	step := s.bundle.Step
-	for index, summary := range slices.Backward(s.history) {
-		if summary.Round.Sequence() != s.bundle.Version.Sequence() {
-			return
-		}
-		if summary.Outcome == control.Published || summary.HasOnlyThinSlots() {
-			step--
-		}
-		s.history[index].Step = step
-	}
-}
-
 func (s *State) codeRoundTimes(c *wire.Codec) {
 	for index := range s.history {
 		s.history[index].CodeStepAndTimes(c)

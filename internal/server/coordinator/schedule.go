@@ -32,17 +32,6 @@ func (s *State) getSchedule() control.Schedule {
 	return s.schedule
 }
 
-// setSchedule is [chooseSchedule] in logs from before that command.
-type setSchedule struct{ control.Schedule }
-
-func (m *setSchedule) Apply(s *State, _ []byte) error {
-	if s.schedule != m.Schedule {
-		s.schedule = m.Schedule
-		s.revision++
-	}
-	return nil
-}
-
 // chooseSchedule replaces the schedule. A default never replaces an operator's choice.
 type chooseSchedule struct {
 	Schedule  control.Schedule

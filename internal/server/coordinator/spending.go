@@ -8,29 +8,6 @@ import (
 
 // This file keeps State.spending and State.earlierBudgetRho, which only the status uses.
 
-// estimateReleasedSpending bounds the spending of a state that an earlier release kept without an account.
-func (s *State) estimateReleasedSpending() (spending control.Spending) {
-	if s.task == nil {
-		return spending
-	}
-	taskPolicy := &s.task.Policy
-	if control.MayContinueEpoch(taskPolicy) {
-		spending.EarlierRho, spending.HasUnknownTasks = taskPolicy.ComputeBudget(), true
-	}
-	for index, summary := range s.history {
-		if summary.Round.Sequence() != taskPolicy.Sequence {
-			continue
-		}
-		if index == 0 && len(s.history) == maxHistoryCount { // any round before the history may have had uploads
-			spending.UploadRoundCount = int(summary.Round.Number()) - 1
-		}
-		if summary.RosterCount >= taskPolicy.MinRosterSize || summary.Outcome == control.Unknown {
-			spending.UploadRoundCount++
-		}
-	}
-	return spending
-}
-
 // recordRoundSpending accounts for the open round, which ends with outcome.
 func (s *State) recordRoundSpending(outcome control.Outcome) {
 	if s.round.phase >= protocol.PhaseUpload || outcome == control.Unknown {
