@@ -4,13 +4,9 @@ import "fmt"
 
 // The compression function of BLAKE3 on one block of each of 32 messages. A vector has the same word of several
 // messages. The arguments are those of the declarations in package merkle.
-//
-// A round is one dependent chain per column, and four chains leave half of the vector units of a Zen 5 idle. So the
-// kernels interleave two sets of messages.
 
 const (
 	blockWordCount = 16
-	setCount       = 2
 	// stateRowSize is the size in bytes of one word of all chaining values.
 	stateRowSize = 128
 )
@@ -63,9 +59,10 @@ func (a *assembler) transposeWords(rows, temporaries []string) {
 	}
 }
 
-// writeCompressAVX512 has both states in registers, and the messages in scratch.
+// writeCompressAVX512 interleaves two sets of messages, because the four dependent chains of one leave half of the vector
+// units of a Zen 5 idle. Both states are in registers, and the messages in scratch.
 func (a *assembler) writeCompressAVX512() {
-	const vectorSize = 64
+	const setCount, vectorSize = 2, 64
 	states := [setCount][]string{newRegisters(0, blockWordCount), newRegisters(blockWordCount, blockWordCount)}
 	getMessageWord := func(set, word int) string { return fmt.Sprintf("%d(R10)", (set*blockWordCount+word)*vectorSize) }
 	getChainingWord := func(set, word int) string { return fmt.Sprintf("%d(DI)", word*stateRowSize+set*vectorSize) }
@@ -126,8 +123,8 @@ func (a *assembler) writeCompressAVX512() {
 	a.endFunction()
 }
 
-// writeCompressAVX2 handles two sets of eight messages at a time. The words b, which end one mixing and begin the next,
-// are in registers. The other words and the messages are in scratch.
+// writeCompressAVX2 handles eight messages at a time. The message is in scratch, and so is one word of the state
+// while its register holds a shifted value.
 func (a *assembler) writeCompressAVX2() {
 	const vectorSize = 32
 	for _, rotation := range []int{8, 16} {
@@ -138,92 +135,60 @@ func (a *assembler) writeCompressAVX2() {
 			return shuffle
 		})
 	}
-	registers := newRegisters(0, blockWordCount)
-	for index := range registers {
-		registers[index] = getLowHalf(registers[index])
+	state := newRegisters(0, blockWordCount)
+	for index := range state {
+		state[index] = getLowHalf(state[index])
 	}
-	getMessageWord := func(set, word int) string { return fmt.Sprintf("%d(R10)", (set*blockWordCount+word)*vectorSize) }
-	getChainingWord := func(set, word int) string { return fmt.Sprintf("%d(DI)", word*stateRowSize+set*vectorSize) }
-	getStateWord := func(set, word int) string {
-		if word/4 == 1 {
-			return registers[8+4*set+word%4]
-		}
-		return getMessageWord(setCount+set, word)
-	}
+	getScratchRow := func(index int) string { return fmt.Sprintf("%d(R10)", index*vectorSize) }
 	a.beginCompression("compressBlockAVX2")
-	a.emit("MOVQ", "$2", "CX")
+	a.emit("MOVQ", fmt.Sprintf("$%d", stateRowSize/vectorSize), "CX")
 	a.writeLine("\nloop:")
-	for set := range setCount {
-		for first := 0; first < blockWordCount; first += 4 {
-			a.emit("MOVQ", "SI", "AX")
-			for lane := range 4 {
-				a.emit("VMOVDQU", fmt.Sprintf("%d(AX)", 4*first), fmt.Sprint("X", lane))
-				a.emit("VINSERTI128", "$1", fmt.Sprintf("%d(AX)(DX*4)", 4*first), registers[lane], registers[lane])
-				a.emit("ADDQ", "DX", "AX")
-			}
-			a.transposeWords(registers, registers[4:])
-			for index := range 4 {
-				a.emit("VMOVDQU", registers[index], getMessageWord(set, first+index))
-			}
+	for first := 0; first < blockWordCount; first += 4 {
+		a.emit("MOVQ", "SI", "AX")
+		for lane := range 4 {
+			a.emit("VMOVDQU", fmt.Sprintf("%d(AX)", 4*first), fmt.Sprint("X", lane))
+			a.emit("VINSERTI128", "$1", fmt.Sprintf("%d(AX)(DX*4)", 4*first), state[lane], state[lane])
+			a.emit("ADDQ", "DX", "AX")
 		}
-		a.emit("LEAQ", "(SI)(DX*8)", "SI")
-		for word := range 8 {
-			a.emit("VMOVDQU", getChainingWord(set, word), "Y0")
-			a.emit("VMOVDQU", "Y0", getStateWord(set, word))
-			a.emit("VPBROADCASTD", fmt.Sprintf("%d(BX)", 4*word), "Y0")
-			a.emit("VMOVDQU", "Y0", getStateWord(set, 8+word))
+		a.transposeWords(state, state[4:])
+		for index := range 4 {
+			a.emit("VMOVDQU", state[index], getScratchRow(first+index))
 		}
+	}
+	for word := range 8 {
+		a.emit("VMOVDQU", fmt.Sprintf("%d(DI)", word*stateRowSize), state[word])
+		a.emit("VPBROADCASTD", fmt.Sprintf("%d(BX)", 4*word), state[8+word])
 	}
 	for _, step := range listSteps() {
-		for set := range setCount {
-			for pair := range 2 {
-				// Each mixing of a pair has the registers of a, c, d and a temporary.
-				visitMixings := func(visit func(m mixing, stored, words [4]string, temporary string)) {
-					for index, m := range step[2*pair:][:2] {
-						var stored [4]string
-						for row, word := range m.words {
-							stored[row] = getStateWord(set, word)
-						}
-						own := registers[4*index:]
-						visit(m, stored, [4]string{own[0], stored[1], own[1], own[2]}, own[3])
-					}
-				}
-				for half, rotations := range mixingRotations {
-					visitMixings(func(m mixing, stored, words [4]string, _ string) {
-						if half == 0 {
-							a.emit("VMOVDQU", stored[0], words[0])
-						} else {
-							stored = words
-						}
-						a.emit("VPADDD", getMessageWord(set, m.messageWords[half]), words[0], words[0])
-						a.emit("VPADDD", words[1], words[0], words[0])
-						a.emit("VPXOR", stored[3], words[0], words[3])
-						a.emit("VPSHUFB", fmt.Sprintf("rotate%d<>(SB)", rotations[0]), words[3], words[3])
-						a.emit("VPADDD", stored[2], words[3], words[2])
-					})
-					visitMixings(func(_ mixing, _, words [4]string, temporary string) {
-						a.emit("VPXOR", words[2], words[1], words[1])
-						a.emit("VPSRLD", fmt.Sprintf("$%d", rotations[1]), words[1], temporary)
-						a.emit("VPSLLD", fmt.Sprintf("$%d", 32-rotations[1]), words[1], words[1])
-						a.emit("VPOR", temporary, words[1], words[1])
-					})
-				}
-				visitMixings(func(_ mixing, stored, words [4]string, _ string) {
-					for _, row := range []int{0, 3, 2} {
-						a.emit("VMOVDQU", words[row], stored[row])
-					}
-				})
+		for half, rotations := range mixingRotations {
+			for _, m := range step {
+				w := m.words
+				a.emit("VPADDD", getScratchRow(m.messageWords[half]), state[w[0]], state[w[0]])
+				a.emit("VPADDD", state[w[1]], state[w[0]], state[w[0]])
+				a.emit("VPXOR", state[w[0]], state[w[3]], state[w[3]])
+				a.emit("VPSHUFB", fmt.Sprintf("rotate%d<>(SB)", rotations[0]), state[w[3]], state[w[3]])
 			}
+			for _, m := range step {
+				a.emit("VPADDD", state[m.words[3]], state[m.words[2]], state[m.words[2]])
+				a.emit("VPXOR", state[m.words[2]], state[m.words[1]], state[m.words[1]])
+			}
+			spilled := state[step[0].words[2]]
+			a.emit("VMOVDQU", spilled, getScratchRow(blockWordCount))
+			for _, m := range step {
+				rotated := state[m.words[1]]
+				a.emit("VPSRLD", fmt.Sprintf("$%d", rotations[1]), rotated, spilled)
+				a.emit("VPSLLD", fmt.Sprintf("$%d", 32-rotations[1]), rotated, rotated)
+				a.emit("VPOR", spilled, rotated, rotated)
+			}
+			a.emit("VMOVDQU", getScratchRow(blockWordCount), spilled)
 		}
 	}
-	for set := range setCount {
-		for word := range 8 {
-			a.emit("VMOVDQU", getStateWord(set, word), "Y0")
-			a.emit("VPXOR", getStateWord(set, 8+word), "Y0", "Y0")
-			a.emit("VMOVDQU", "Y0", getChainingWord(set, word))
-		}
+	for word := range 8 {
+		a.emit("VPXOR", state[8+word], state[word], state[word])
+		a.emit("VMOVDQU", state[word], fmt.Sprintf("%d(DI)", word*stateRowSize))
 	}
-	a.emit("ADDQ", fmt.Sprintf("$%d", setCount*vectorSize), "DI")
+	a.emit("ADDQ", fmt.Sprintf("$%d", vectorSize), "DI")
+	a.emit("LEAQ", "(SI)(DX*8)", "SI")
 	a.emit("DECQ", "CX")
 	a.emit("JNZ", "loop")
 	a.endFunction()
