@@ -152,7 +152,7 @@ func (c *latticeContender) separateHashTime() {
 // decryptTotals runs the gate for its cost and its canaries, but releases every slot: a sample of a
 // round is too small to pass, and the peers have no gate.
 func (c *latticeContender) decryptTotals(availableHolders []int) ([]int32, error) {
-	p, headerSum := c.parameters, c.sum.Header()
+	p, headerSum := c.parameters, c.sum.GetHeader()
 	if err := c.runGate(headerSum, availableHolders); err != nil {
 		return nil, err
 	}
@@ -174,7 +174,7 @@ func (c *latticeContender) decryptTotals(availableHolders []int) ([]int32, error
 func (c *latticeContender) runGate(headerSum []byte, availableHolders []int) error {
 	shares := map[int][]byte{}
 	for _, holder := range availableHolders {
-		share, err := c.keyShares[holder].GateShare(headerSum)
+		share, err := c.keyShares[holder].ComputeGateShare(headerSum)
 		if err != nil {
 			return err
 		}
@@ -185,7 +185,7 @@ func (c *latticeContender) runGate(headerSum []byte, availableHolders []int) err
 		sumErr := c.parameters.VerifyHeaderSum(headerSum, c.contributorCount, c.hashSum.ComputeDigest(), c.countSum)
 		stop()
 		stop = c.startTimer(gateTime)
-		_, shareErr := c.keyShares[holder].GateShare(headerSum)
+		_, shareErr := c.keyShares[holder].ComputeGateShare(headerSum)
 		_, gateErr := keyshare.DecodeGate(c.parameters, headerSum, rosterSize, shares)
 		stop()
 		if err := errors.Join(sumErr, shareErr, gateErr); err != nil {

@@ -75,7 +75,7 @@ func newManifestFixture() (*manifestFixture, error) {
 			continue
 		}
 		keys := identity.NewMeterKeys(policy.NewSeed())
-		credential := identity.Credential{MeterID: meterID, SigningKey: keys.Signer.PublicKey(), VRFKey: keys.VRF.PublicKey(), Eligible: true}
+		credential := identity.Credential{MeterID: meterID, SigningKey: keys.Signer.PublicKey(), VRFKey: keys.VRF.GetPublicKey(), Eligible: true}
 		credential.Signature = authority.Sign(credential.ComputeDigest())
 		encrypted, err := countProver.Encrypt(countContext.HashContext(meterID), make([]int32, slotCount), policy.NewSeed())
 		if err != nil {

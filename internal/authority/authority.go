@@ -87,8 +87,8 @@ func (a *Authority) Trust() *identity.Trust { return a.trust }
 // TrustPEM returns the root and the keyring as [identity.ParseTrust] reads them.
 func (a *Authority) TrustPEM() []byte { return a.trust.EncodePEM() }
 
-// ReceiptKey returns the value for [policy.Policy.ReceiptKey].
-func (a *Authority) ReceiptKey() identity.PublicKey {
+// GetReceiptKey returns the value for [policy.Policy.ReceiptKey].
+func (a *Authority) GetReceiptKey() identity.PublicKey {
 	return identity.NewSigner(a.receiptSeed).PublicKey()
 }
 

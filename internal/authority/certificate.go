@@ -53,7 +53,7 @@ func (a *Authority) Issue(role identity.Role, name string, validity time.Duratio
 	}
 	template, keyring := newTemplate(name, validity), a.trust.GetKeyring()
 	template.URIs = keyring.ListCertificateURIs()
-	if rootExpiry := a.trust.Certificate().NotAfter; validity <= 0 || template.NotAfter.After(rootExpiry) {
+	if rootExpiry := a.trust.GetCertificate().NotAfter; validity <= 0 || template.NotAfter.After(rootExpiry) {
 		return nil, fmt.Errorf("validity is %d days, expected a positive period that ends before the root expires on %s",
 			validity/Day, rootExpiry.Format(time.DateOnly))
 	}
@@ -62,7 +62,7 @@ func (a *Authority) Issue(role identity.Role, name string, validity time.Duratio
 	case identity.RoleOperator:
 		return certifyNewKey(template, a, nil)
 	case identity.RoleServer:
-		if keyring.IsReceiptKeyRetired(a.ReceiptKey()) {
+		if keyring.IsReceiptKeyRetired(a.GetReceiptKey()) {
 			return nil, errors.New("the authority's directory is an older copy with a retired receipt key: run `blindcohort authority rotate-receipt-key`")
 		}
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
@@ -80,7 +80,7 @@ func (a *Authority) Renew(nodeFile []byte, validity time.Duration) ([]byte, erro
 	if err != nil {
 		return nil, err
 	}
-	return a.Issue(identity.CertificateRole(certificate), certificate.Subject.CommonName, validity)
+	return a.Issue(identity.GetCertificateRole(certificate), certificate.Subject.CommonName, validity)
 }
 
 func (a *Authority) parseOwnCertificate(nodeFile []byte) (*x509.Certificate, error) {
@@ -93,7 +93,7 @@ func (a *Authority) parseOwnCertificate(nodeFile []byte) (*x509.Certificate, err
 		return nil, fmt.Errorf("parse certificate: %w", err)
 	}
 	name := certificate.Subject.CommonName
-	if certificate.IsCA || certificate.CheckSignatureFrom(a.trust.Certificate()) != nil {
+	if certificate.IsCA || certificate.CheckSignatureFrom(a.trust.GetCertificate()) != nil {
 		return nil, fmt.Errorf("certificate %q is not a server or operator of authority %v", name, a.trust.Key())
 	}
 	return certificate, nil
@@ -117,7 +117,7 @@ func certifyNewKey(template *x509.Certificate, issuer *Authority, receiptSeed []
 	}
 	parent, parentKey := template, privateKey
 	if issuer != nil {
-		parent, parentKey = issuer.trust.Certificate(), issuer.key
+		parent, parentKey = issuer.trust.GetCertificate(), issuer.key
 	}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, parent, publicKey, parentKey)
 	if err != nil {

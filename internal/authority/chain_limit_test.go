@@ -28,7 +28,7 @@ func TestFullAncestorListNeedsAnOverride(t *testing.T) {
 		}
 		releasedtest.Check(t, registry.saveTasks(&state))
 		releasedtest.Check(t, registry.ChangeLease(LeaseChange{}))
-		full := mustSucceed(registry.CurrentTask())
+		full := mustSucceed(registry.GetCurrentTask())
 		releasedtest.Check(t, protocol.CheckTaskPublication(first, full))
 		expectError(t, protocol.CheckTaskDescentAtMeter(sibling, full), "does not descend")
 
@@ -38,13 +38,13 @@ func TestFullAncestorListNeedsAnOverride(t *testing.T) {
 		expectError(t, err, expected)
 		_, err = registry.RecoverTask(sibling, false)
 		expectError(t, err, expected)
-		if mustSucceed(registry.CurrentTask()).ComputeDigest() != full.ComputeDigest() {
+		if mustSucceed(registry.GetCurrentTask()).ComputeDigest() != full.ComputeDigest() {
 			t.Error("a refused change has altered the latest task")
 		}
 
 		override := mustSucceed(registry.StartTask(newPolicy(4, 1e-7), TaskOptions{OverridesLostTasks: true}))
 		releasedtest.Check(t, registry.ChangeLease(LeaseChange{}))
-		latest := mustSucceed(registry.CurrentTask())
+		latest := mustSucceed(registry.GetCurrentTask())
 		if count := len(latest.Chain.Ancestors); count != 1 {
 			t.Errorf("the successor of the override lists %d ancestors, expected 1", count)
 		}

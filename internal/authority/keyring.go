@@ -12,7 +12,7 @@ import (
 )
 
 // RevokeCertificates revokes the certificates in nodeFiles, and every certificate that has so far been issued to
-// one of names. [Registry.CurrentTask] and the trust file then carry the new keyring.
+// one of names. [Registry.GetCurrentTask] and the trust file then carry the new keyring.
 func (r *Registry) RevokeCertificates(nodeFiles [][]byte, names []string) error {
 	var added identity.Keyring
 	for _, nodeFile := range nodeFiles {
@@ -47,7 +47,7 @@ func (r *Registry) RotateReceiptKey() error {
 	if err := r.loadState(tasksFileName, &state); err != nil {
 		return err
 	}
-	added := identity.Keyring{ReceiptKeys: []identity.RetiredReceiptKey{{Key: r.authority.ReceiptKey()}}}
+	added := identity.Keyring{ReceiptKeys: []identity.RetiredReceiptKey{{Key: r.authority.GetReceiptKey()}}}
 	if state.policy != nil { // its key differs after [Registry.RecoverTask], if the directory has missed a rotation
 		added.ReceiptKeys = append(added.ReceiptKeys, newRetirement(state.policy))
 	}

@@ -43,7 +43,7 @@ func (c LeaseChange) applyTo(lease policy.Lease) (policy.Lease, error) {
 	return lease, lease.Validate()
 }
 
-// ChangeLease records a new lease, which [Registry.CurrentTask] and later tasks carry. If there is a
+// ChangeLease records a new lease, which [Registry.GetCurrentTask] and later tasks carry. If there is a
 // task, the sequence of the revocation list rises, so that the old lease cannot replace the new one.
 func (r *Registry) ChangeLease(change LeaseChange) error {
 	var previous taskState

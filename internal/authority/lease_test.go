@@ -20,9 +20,9 @@ func TestCredentialRefusesWhatWasReplacedBeforeEnrollment(t *testing.T) {
 	mustSucceed(registry.Enroll(newRequests(1, 10)))
 	earlier, beforeRevocation := startTask(registry), startTask(registry)
 	mustSucceed(registry.Revoke([]identity.MeterID{1}))
-	beforeLease := mustSucceed(registry.CurrentTask())
+	beforeLease := mustSucceed(registry.GetCurrentTask())
 	releasedtest.Check(t, registry.ChangeLease(LeaseChange{AddedAddresses: []string{"a.example:7400"}}))
-	latest := mustSucceed(registry.CurrentTask())
+	latest := mustSucceed(registry.GetCurrentTask())
 
 	credential := mustSucceed(registry.Enroll(newRequests(11, 10)))[0]
 	expectError(t, earlier.CheckEnrollment(&credential), "task 1 is older than task 2")
@@ -44,10 +44,10 @@ func TestFleetRefusesPilotTask(t *testing.T) {
 	releasedtest.Check(t, pilot.CheckEnrollment(&pilotMeter))
 
 	mustSucceed(registry.Revoke([]identity.MeterID{1}))
-	expectError(t, mustSucceed(registry.CurrentTask()).CheckEnrollment(&fleetMeter), "is older than")
+	expectError(t, mustSucceed(registry.GetCurrentTask()).CheckEnrollment(&fleetMeter), "is older than")
 	releasedtest.Check(t, registry.ChangeLease(LeaseChange{}))
 	laterMeter := mustSucceed(registry.Enroll(newRequests(22, 1)))[0]
-	extended, next := mustSucceed(registry.CurrentTask()), startTask(registry)
+	extended, next := mustSucceed(registry.GetCurrentTask()), startTask(registry)
 	releasedtest.Check(t, extended.CheckEnrollment(&pilotMeter))
 	for _, credential := range []*identity.Credential{&fleetMeter, &laterMeter} {
 		expectError(t, extended.CheckEnrollment(credential), "is older than")
@@ -68,7 +68,7 @@ func TestChangeLeaseKeepsPolicy(t *testing.T) {
 	releasedtest.Check(t, registry.ChangeLease(LeaseChange{
 		Expiry: ComputeExpiry(60), AddedAddresses: []string{"[2001:db8::1]:1"}, RemovedAddresses: []string{"a.example:1"},
 	}))
-	extended := mustSucceed(registry.CurrentTask())
+	extended := mustSucceed(registry.GetCurrentTask())
 	releasedtest.Check(t, extended.CheckCurrent(ComputeExpiry(59)))
 	releasedtest.Check(t, protocol.CheckTaskSuccession(first, extended))
 	expectError(t, protocol.CheckTaskSuccession(extended, first), "is older")
@@ -85,7 +85,7 @@ func TestChangeLeaseKeepsPolicy(t *testing.T) {
 func TestReleasedAuthoritySignsCurrentTaskForReleasedCredentials(t *testing.T) {
 	registry := mustSucceed(OpenRegistry(releasedtest.First.CopyDirectory(t, "authority")))
 	defer registry.Close()
-	released, credentials := mustSucceed(registry.CurrentTask()), mustSucceed(registry.ListCredentials())
+	released, credentials := mustSucceed(registry.GetCurrentTask()), mustSucceed(registry.ListCredentials())
 	expectError(t, released.CheckCurrent(time.Now()), "format version 1")
 
 	mustSucceed(registry.Enroll(newRequests(4_000_000, 1))) // rewrites the enrollments in version 2

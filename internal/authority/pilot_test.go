@@ -18,7 +18,7 @@ func TestRevocationDoesNotAdmitFleetToPilotTask(t *testing.T) {
 	expectError(t, pilot.CheckEnrollment(&fleetMeter), "is older than")
 
 	mustSucceed(registry.Revoke([]identity.MeterID{1}))
-	if reissued := mustSucceed(registry.CurrentTask()); reissued.Policy == pilot.Policy && reissued.CheckEnrollment(&fleetMeter) == nil {
+	if reissued := mustSucceed(registry.GetCurrentTask()); reissued.Policy == pilot.Policy && reissued.CheckEnrollment(&fleetMeter) == nil {
 		t.Error("after a revocation the fleet accepts the pilot's policy, expected a refusal")
 	}
 }
@@ -34,14 +34,14 @@ func TestPilotTaskMustNameItsMeters(t *testing.T) {
 			t.Errorf("with the meters %v the error is %v, expected %v", pilotMeters, err, ErrPopulationTooLarge)
 		}
 	}
-	if _, err := registry.CurrentTask(); !errors.Is(err, ErrNoTask) {
+	if _, err := registry.GetCurrentTask(); !errors.Is(err, ErrNoTask) {
 		t.Errorf("error is %v, expected that the refused tasks are not recorded", err)
 	}
 
 	pilot := mustSucceed(registry.StartTask(p, TaskOptions{PilotMeters: []policy.MeterRange{{First: 0, Last: 449}}}))
 	mustSucceed(registry.Revoke([]identity.MeterID{1}))
 	releasedtest.Check(t, registry.ChangeLease(LeaseChange{}))
-	for _, task := range []*policy.Task{pilot, mustSucceed(registry.CurrentTask())} {
+	for _, task := range []*policy.Task{pilot, mustSucceed(registry.GetCurrentTask())} {
 		releasedtest.Check(t, task.CheckEnrollment(&credentials[449]))
 		expectError(t, task.CheckEnrollment(&credentials[450]), "is a pilot that does not name meter 450")
 	}

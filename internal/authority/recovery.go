@@ -40,8 +40,8 @@ func (r *Registry) RecoverTask(signed *policy.Task, discardsRestrictions bool) (
 	state.revocations.Sequence = max(state.revocations.Sequence, signed.Revocations.Sequence) + 1
 	state.revocations.MeterIDs = mergeMeterIDs(state.revocations.MeterIDs, signed.Revocations.MeterIDs)
 	// The directory's key prevails after its own rotation, even if the other branch has one too.
-	if !signed.Keyring.IsReceiptKeyRetired(r.authority.ReceiptKey()) && !r.Trust().GetKeyring().IsReceiptKeyRetired(r.authority.ReceiptKey()) {
-		state.policy.ReceiptKey = r.authority.ReceiptKey()
+	if !signed.Keyring.IsReceiptKeyRetired(r.authority.GetReceiptKey()) && !r.Trust().GetKeyring().IsReceiptKeyRetired(r.authority.GetReceiptKey()) {
+		state.policy.ReceiptKey = r.authority.GetReceiptKey()
 	} else if signed.Keyring.IsReceiptKeyRetired(state.policy.ReceiptKey) {
 		state.policy.ReceiptKey = signed.Policy.ReceiptKey
 	}

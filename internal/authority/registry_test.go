@@ -67,7 +67,7 @@ func TestCreateNeverReplacesAnAuthority(t *testing.T) {
 	expectError(t, err, keyFileName+" already exists")
 	opened := mustSucceed(Open(directory))
 	trust := mustSucceed(identity.LoadTrust(filepath.Join(directory, TrustFileName)))
-	if opened.Trust().Key() != created.Trust().Key() || trust.Key() != created.Trust().Key() || opened.ReceiptKey() != created.ReceiptKey() {
+	if opened.Trust().Key() != created.Trust().Key() || trust.Key() != created.Trust().Key() || opened.GetReceiptKey() != created.GetReceiptKey() {
 		t.Error("the directory does not hold the keys that Create returned")
 	}
 	if mode := mustSucceed(os.Stat(filepath.Join(directory, keyFileName))).Mode().Perm(); mode != 0o600 {
@@ -83,7 +83,7 @@ func TestRegistryIsExclusive(t *testing.T) {
 
 func TestInMemoryAuthoritySignsValidTasksOnly(t *testing.T) {
 	root, p := mustSucceed(New()), newPolicy(4, 1e-7)
-	p.ReceiptKey = root.ReceiptKey()
+	p.ReceiptKey = root.GetReceiptKey()
 	task := mustSucceed(root.SignRevocations(mustSucceed(root.SignPolicy(p)), policy.Revocations{Sequence: 1, MeterIDs: []identity.MeterID{5}}))
 	if err := task.Verify(root.Trust().Key()); err != nil || task.Policy != p || !task.Revocations.Contains(5) {
 		t.Errorf("task is %+v (error %v)", task, err)
@@ -159,7 +159,7 @@ func TestBudgetChangesOnlyOnRequest(t *testing.T) {
 		p := newPolicy(step.epsilon, step.delta)
 		p.BudgetEpoch = 99
 		_, err := registry.StartTask(p, TaskOptions{Budget: step.change})
-		current := mustSucceed(registry.CurrentTask()).Policy
+		current := mustSucceed(registry.GetCurrentTask()).Policy
 		if !errors.Is(err, step.err) || current.Sequence != step.sequence || current.BudgetEpoch != step.epoch {
 			t.Errorf("step %d: sequence %d, epoch %d, error %v; expected %+v", index, current.Sequence, current.BudgetEpoch, err, step)
 		}
@@ -170,7 +170,7 @@ func TestRevocationsAccumulateAcrossTasks(t *testing.T) {
 	registry := newRegistry(t)
 	mustSucceed(registry.Enroll(newRequests(1, 9)))
 	mustSucceed(registry.Revoke([]identity.MeterID{7, 3, 7}))
-	if _, err := registry.CurrentTask(); !errors.Is(err, ErrNoTask) {
+	if _, err := registry.GetCurrentTask(); !errors.Is(err, ErrNoTask) {
 		t.Errorf("error is %v, expected %v", err, ErrNoTask)
 	}
 	started := mustSucceed(registry.StartTask(newPolicy(4, 1e-7), TaskOptions{}))
@@ -178,7 +178,7 @@ func TestRevocationsAccumulateAcrossTasks(t *testing.T) {
 	expectError(t, err, "meter 10 is not enrolled")
 	mustSucceed(registry.Revoke([]identity.MeterID{3}))
 	mustSucceed(registry.Revoke([]identity.MeterID{5}))
-	task := mustSucceed(registry.CurrentTask())
+	task := mustSucceed(registry.GetCurrentTask())
 	if task.Policy != started.Policy || task.Revocations.Sequence != 2 || !slices.Equal(task.Revocations.MeterIDs, []identity.MeterID{3, 5, 7}) {
 		t.Errorf("task is %+v", task)
 	}

@@ -16,7 +16,7 @@ func TestReleasedTaskIsTheFirstAncestor(t *testing.T) {
 			registry := mustSucceed(OpenRegistry(release.CopyDirectory(t, "authority")))
 			defer registry.Close()
 			releasedtest.Check(t, registry.ChangeLease(LeaseChange{Expiry: ComputeExpiry(1)}))
-			releasedtest.Check(t, protocol.CheckTaskPublication(released, mustSucceed(registry.CurrentTask())))
+			releasedtest.Check(t, protocol.CheckTaskPublication(released, mustSucceed(registry.GetCurrentTask())))
 			for range taskCount {
 				task = mustSucceed(registry.StartTask(newPolicy(4, 1e-7), TaskOptions{Budget: BudgetRaise}))
 			}
@@ -40,7 +40,7 @@ func TestRecoveredReleasedTaskExemptsNoTaskWithAChain(t *testing.T) {
 		}
 		current, older := openCopy(), openCopy()
 		releasedtest.Check(t, current.ChangeLease(LeaseChange{Expiry: ComputeExpiry(1)}))
-		released := mustSucceed(current.CurrentTask())
+		released := mustSucceed(current.GetCurrentTask())
 		restricted := mustSucceed(current.StartTask(newPolicy(3, 1e-7), TaskOptions{Budget: BudgetRaise}))
 		mustSucceed(older.StartTask(newPolicy(4, 1e-7), TaskOptions{Budget: BudgetRaise}))
 		mustSucceed(older.RecoverTask(released, true))

@@ -23,7 +23,7 @@ func TestReleasedDirectory(t *testing.T) {
 		summary, err := registry.Summarize()
 		releasedtest.Check(t, err)
 		release.CheckFields(t, "authority", releasedtest.Fields{
-			"rootKey": registry.Trust().Key(), "receiptKey": registry.authority.ReceiptKey(),
+			"rootKey": registry.Trust().Key(), "receiptKey": registry.authority.GetReceiptKey(),
 			"tasks": tasks, "enrollments": enrollments, "summary": summary,
 		})
 	})

@@ -96,9 +96,9 @@ func (a *authorityCommands) newShowCommand() *cobra.Command {
 			}
 			output, trust := command.OutOrStdout(), registry.Trust()
 			fmt.Fprintf(output, "Authority %v, valid until %s.\n%d meters enrolled: %d eligible, %d revoked.\n",
-				trust.Key(), trust.Certificate().NotAfter.Format(time.DateOnly),
+				trust.Key(), trust.GetCertificate().NotAfter.Format(time.DateOnly),
 				summary.EnrolledCount, summary.EligibleCount, summary.RevokedCount)
-			task, err := registry.CurrentTask()
+			task, err := registry.GetCurrentTask()
 			if errors.Is(err, authority.ErrNoTask) {
 				fmt.Fprintln(output, "No task has been signed yet.")
 				return nil

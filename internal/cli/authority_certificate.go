@@ -89,6 +89,6 @@ func writeNodeFile(command *cobra.Command, trust *identity.Trust, format outputf
 		return err
 	}
 	fmt.Fprintf(command.OutOrStdout(), "Wrote %s: %v %s, valid until %s. The file contains a private key.\n",
-		path, node.Role(), node.Name(), node.Expiry().Format(time.DateOnly))
+		path, node.Role(), node.GetName(), node.GetExpiry().Format(time.DateOnly))
 	return nil
 }

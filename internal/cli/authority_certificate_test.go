@@ -13,9 +13,9 @@ func TestRenewalFollowsASymbolicLink(t *testing.T) {
 	s.expectSuccess("authority init")
 	s.expectSuccess("authority server target --days 30")
 	s.requireNoError(os.Symlink("target.pem", "link.pem"))
-	previousExpiry := s.loadNode("target.pem").Expiry()
+	previousExpiry := s.loadNode("target.pem").GetExpiry()
 	s.expectSuccess("authority renew link.pem")
-	if _, err := os.Readlink("link.pem"); err != nil || !s.loadNode("target.pem").Expiry().After(previousExpiry) {
+	if _, err := os.Readlink("link.pem"); err != nil || !s.loadNode("target.pem").GetExpiry().After(previousExpiry) {
 		t.Errorf("reading the link gives error %v, expected a link to a renewed file", err)
 	}
 }

@@ -31,7 +31,7 @@ If any row is invalid, or repeats an ID or a key of this or an earlier file, no 
 		if err := newFileFormat.Check(*outputPath); err != nil {
 			return err
 		}
-		current, err := registry.CurrentTask()
+		current, err := registry.GetCurrentTask()
 		if err != nil && !errors.Is(err, authority.ErrNoTask) {
 			return err
 		}

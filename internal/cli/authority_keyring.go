@@ -27,7 +27,7 @@ the receipt key, so after a breach continue with docs/recovery.md.`,
   blindcohort authority revoke-certificate old/alice.pem`,
 		Args: cobra.MinimumNArgs(1),
 	}
-	a.setKeyringAction(command, (*authority.Registry).CurrentTask, func(registry *authority.Registry, arguments []string) (string, error) {
+	a.setKeyringAction(command, (*authority.Registry).GetCurrentTask, func(registry *authority.Registry, arguments []string) (string, error) {
 		var nodeFiles [][]byte
 		var names []string
 		for _, argument := range arguments {

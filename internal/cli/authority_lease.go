@@ -79,7 +79,7 @@ func (a *authorityCommands) changeLease(command *cobra.Command, registry *author
 	if err := registry.ChangeLease(change); err != nil {
 		return err
 	}
-	task, err := registry.CurrentTask()
+	task, err := registry.GetCurrentTask()
 	if errors.Is(err, authority.ErrNoTask) {
 		fmt.Fprintln(command.OutOrStdout(), "The authority has recorded the servers' addresses. The first task will carry them.")
 		return nil

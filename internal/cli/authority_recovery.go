@@ -66,7 +66,7 @@ keyring, and the next "authority task" needs --override-lost-tasks.`,
 		default:
 			fmt.Fprintf(command.OutOrStdout(), "The directory already has everything in %s, or has superseded it.\n", arguments[0])
 		}
-		task, err := registry.CurrentTask()
+		task, err := registry.GetCurrentTask()
 		if err != nil { // only after a trust file
 			return fmt.Errorf("the keyring is recorded, but needs a new task: %w", err)
 		}

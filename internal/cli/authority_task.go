@@ -176,7 +176,7 @@ A revocation is permanent: enroll the repaired meter with new keys under a new I
 		if err != nil {
 			return fmt.Errorf("%w; no meter was revoked", err)
 		}
-		task, err := registry.CurrentTask()
+		task, err := registry.GetCurrentTask()
 		switch {
 		case errors.Is(err, authority.ErrNoTask):
 			err = program.PrintIfDone(command, nil, "%d meters are revoked. The first task will carry the list.", len(revocations.MeterIDs))

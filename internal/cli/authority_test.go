@@ -169,10 +169,10 @@ func TestAuthorityIssuesAndRenewsCertificates(t *testing.T) {
 	previous := s.loadNode("shard-0-a.pem")
 	s.expectSuccess("authority renew shard-0-a.pem operator.pem")
 	server, operator := s.loadNode("shard-0-a.pem"), s.loadNode("operator.pem")
-	if server.Role() != identity.RoleServer || operator.Role() != identity.RoleOperator || operator.Name() != "alice" {
-		t.Errorf("renewal gave %v %s and %v %s", server.Role(), server.Name(), operator.Role(), operator.Name())
+	if server.Role() != identity.RoleServer || operator.Role() != identity.RoleOperator || operator.GetName() != "alice" {
+		t.Errorf("renewal gave %v %s and %v %s", server.Role(), server.GetName(), operator.Role(), operator.GetName())
 	}
-	if !server.Expiry().After(previous.Expiry()) || server.ReceiptSigner().PublicKey() != previous.ReceiptSigner().PublicKey() {
+	if !server.GetExpiry().After(previous.GetExpiry()) || server.ReceiptSigner().PublicKey() != previous.ReceiptSigner().PublicKey() {
 		t.Error("renewal did not extend the validity, or changed the receipt key")
 	}
 }

@@ -33,7 +33,7 @@ func TestEvaluateWritesBothReports(t *testing.T) {
 	fleet := synthetic.NewFleet(1, 1, 20)
 	var homes []*readings.Hourly
 	for meterID := range uint32(6) {
-		homes = append(homes, fleet.Generate(synthetic.Home{MeterID: meterID}, 0, fleet.DayCount()))
+		homes = append(homes, fleet.Generate(synthetic.Home{MeterID: meterID}, 0, fleet.GetDayCount()))
 	}
 	var file bytes.Buffer
 	s.requireNoError(synthetic.WriteCSV(&file, 60, homes...))

@@ -28,7 +28,7 @@ as slot-N.json instead.`,
 		ctx, cancel := connection.newContext(command)
 		defer cancel()
 		paths, err := operator.ExportModels(ctx, backup, *outputDirectory)
-		if err == nil && backup.Optimizer.IsShared() && backup.Optimizer.Recipe().SlotCount > 1 {
+		if err == nil && backup.Optimizer.IsShared() && backup.Optimizer.GetRecipe().SlotCount > 1 {
 			fmt.Fprintln(command.ErrOrStderr(), "All slots hold the same model, because training has not separated any groups.")
 		}
 		return program.PrintIfDone(command, err, "Wrote %s:\n  %s", backup.DescribeModels(), strings.Join(paths, "\n  "))

@@ -58,7 +58,7 @@ and this command divides it among the groups.`,
 			return err
 		}
 		// A later task may train another model, which has no holidays.
-		if forecaster, err := models.ParseParameters(backup.Optimizer.Recipe().Model); err == nil && options.holidays == nil {
+		if forecaster, err := models.ParseParameters(backup.Optimizer.GetRecipe().Model); err == nil && options.holidays == nil {
 			options.holidays = forecaster.Holidays
 		}
 		content, err := options.formatForecast(measured, command.ErrOrStderr())
@@ -160,7 +160,7 @@ func (o *forecastOptions) loadTotals(date weather.Date) ([]float32, error) {
 func listHourStarts(date weather.Date, zone *time.Location) (starts []time.Time) {
 	const step, maxOffset = 15 * time.Minute, 24 * time.Hour
 	for offset := -maxOffset; offset < 2*maxOffset; offset += step {
-		if start := date.Midnight().Add(offset).In(zone); start.Minute() == 0 && weather.DateOf(start) == date {
+		if start := date.GetMidnight().Add(offset).In(zone); start.Minute() == 0 && weather.DateOf(start) == date {
 			starts = append(starts, start)
 		}
 	}

@@ -22,7 +22,7 @@ import (
 
 // scoreModel returns the error of the shared model of state on homes of a fleet that no test trains on.
 func (s offlineSession) scoreModel(state *optimizer.State) float64 {
-	set, err := models.Decode(state.Recipe(), state.EncodeModels())
+	set, err := models.Decode(state.GetRecipe(), state.EncodeModels())
 	s.requireNoError(err)
 	var total forecast.Errors
 	fleet := synthetic.NewFleet(99, 1, 60)

@@ -90,7 +90,7 @@ func TestFailureBudgetIsChargedAndRenewed(t *testing.T) {
 	taskPolicy := protocoltest.NewTask(1).Policy
 	cost, err := taskPolicy.ComputeFailureCost()
 	releasedtest.Check(t, err)
-	storage, spent := new(store.Memory), taskPolicy.FailureBudget()-2.5*cost
+	storage, spent := new(store.Memory), taskPolicy.ComputeFailureBudget()-2.5*cost
 	releasedtest.Check(t, store.Save(storage, ledgerName, &Ledger{BudgetEpoch: taskPolicy.BudgetEpoch, SpentDelta: spent}))
 	if count := spendBudget(t, storage, &taskPolicy, 100); count != 2 {
 		t.Errorf("the ledger allowed %d rounds, expected the 2 that the rest of delta covers", count)

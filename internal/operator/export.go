@@ -83,7 +83,7 @@ func writeModels(backup *control.Backup, directory string) ([]string, error) {
 
 // encodeModels returns each slot's file: ONNX for the built-in forecaster, and else JSON with the flat weights.
 func encodeModels(state *optimizer.State) (contents [][]byte, extension string, err error) {
-	r := state.Recipe()
+	r := state.GetRecipe()
 	flat, err := weights.Decode(r, state.EncodeModels())
 	if err != nil {
 		return nil, "", err

@@ -19,7 +19,7 @@ func LoadInitialModels(change *control.TaskChange, path string) error {
 	if err != nil {
 		return fmt.Errorf("read the initial models: %w", err)
 	}
-	source, target := backup.Optimizer.Recipe(), change.Task.Policy.Recipe
+	source, target := backup.Optimizer.GetRecipe(), change.Task.Policy.Recipe
 	switch {
 	case source.Name != target.Name || source.WeightCount != target.WeightCount:
 		return fmt.Errorf("%s holds the model %q of %d weights, and the task trains %q of %d; use the same --parameter-count for both",

@@ -211,5 +211,5 @@ func (s *CommitteeContext) GetComplaintSize() int {
 
 // GetSignedGateShareSize is the [PlaintextSizes] of a gate message: a signature, then both parts of the share.
 func (s *CommitteeContext) GetSignedGateShareSize(_ int) int {
-	return len(identity.Signature{}) + s.Parameters.GateShareSize() + counts.GetDecryptionShareSize(s.GetSlotCount())
+	return len(identity.Signature{}) + s.Parameters.GetGateShareSize() + counts.GetDecryptionShareSize(s.GetSlotCount())
 }

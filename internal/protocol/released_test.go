@@ -15,7 +15,7 @@ func TestReleasedReceiptFile(t *testing.T) {
 		release.CheckFields(t, "receipt", receipt)
 		issuer, err := authority.Open(release.GetPath("authority"))
 		releasedtest.Check(t, err)
-		if !issuer.ReceiptKey().Verify(receipt.ComputeDigest(), receipt.Signature) {
+		if !issuer.GetReceiptKey().Verify(receipt.ComputeDigest(), receipt.Signature) {
 			t.Error("the receipt's signature is invalid")
 		}
 	})

@@ -25,7 +25,7 @@ func TestMeterOutsideTheSampleCountsNowhere(t *testing.T) {
 	findKeyHolder := func(isSampled bool) (*identity.MeterKeys, identity.Credential) {
 		for seed := byte(0); ; seed++ {
 			keys := identity.NewMeterKeys([32]byte{seed})
-			credential := identity.Credential{MeterID: 5, SigningKey: keys.Signer.PublicKey(), VRFKey: keys.VRF.PublicKey(), Eligible: true}
+			credential := identity.Credential{MeterID: 5, SigningKey: keys.Signer.PublicKey(), VRFKey: keys.VRF.GetPublicKey(), Eligible: true}
 			credential.Signature = issuer.Sign(credential.ComputeDigest())
 			output := keys.VRF.Evaluate(task.Policy.SortitionInput(8))
 			if task.Policy.DrawRole(output) == protocol.KeyHolderRole && task.Policy.IsInSample(&credential, output) == isSampled {

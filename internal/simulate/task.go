@@ -78,7 +78,7 @@ func (s *simulation) signTask(previous *policy.Task) error {
 			return fmt.Errorf("the cluster's task is sampled, so its next task would wait %v for a round: use a new cluster", policy.MaxRefreshDelay)
 		}
 	}
-	planned, err := derivePolicy(s.scenario, len(s.cluster.Groups)-1, s.authority.ReceiptKey(), previousPolicy)
+	planned, err := derivePolicy(s.scenario, len(s.cluster.Groups)-1, s.authority.GetReceiptKey(), previousPolicy)
 	if err != nil {
 		return err
 	}

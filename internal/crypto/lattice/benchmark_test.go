@@ -24,8 +24,8 @@ func BenchmarkRound(b *testing.B) {
 	committee, contribution := latticetest.NewCommittee(b, p), newExtremeContribution(p, 0)
 	upload, sum := committee.Encrypt(b, contribution), p.NewSum()
 	requireNoError(b, sum.Add(upload.Ciphertext))
-	headerSum, passed := sum.Header(), slices.Repeat([]bool{true}, 8)
-	gateShares, releaseShares := committee.GateShares(b, headerSum), committee.ReleaseShares(b, headerSum, passed)
+	headerSum, passed := sum.GetHeader(), slices.Repeat([]bool{true}, 8)
+	gateShares, releaseShares := committee.ComputeGateShares(b, headerSum), committee.ReleaseShares(b, headerSum, passed)
 	batch := slices.Repeat([][]byte{upload.Ciphertext}, 1001)
 
 	runBenchmark(b, "Derive", func() error { return getError(lattice.Derive(compactReferenceSpec)) })

@@ -19,9 +19,9 @@ func overwriteBytes(data []byte, offset int, patch []byte) []byte {
 
 func TestMalformedCiphertextChangesNothing(t *testing.T) {
 	f := getFixture(t)
-	p, scheme, before := f.Parameters, f.Parameters.HeaderScheme(), f.sum.Marshal()
-	canariesOffset := 1 + scheme.C1Format.Size()
-	slotsOffset := canariesOffset + scheme.CanaryFormat.Size() + p.CountsSize()
+	p, scheme, before := f.Parameters, f.Parameters.GetHeaderScheme(), f.sum.Marshal()
+	canariesOffset := 1 + scheme.C1Format.GetSize()
+	slotsOffset := canariesOffset + scheme.CanaryFormat.GetSize() + p.CountsSize()
 	for expectedText, ciphertext := range map[string][]byte{
 		"has 0 bytes":           nil,
 		"bytes, expected":       append(bytes.Clone(f.Ciphertext), 0),
@@ -80,16 +80,16 @@ func TestCombinePiecesNeedsThresholdValidPieces(t *testing.T) {
 func FuzzDecoders(f *testing.F) {
 	fixture := getFixture(f)
 	p, piece := fixture.Parameters, keyshare.NewPiece(fixture.Parameters, keyshare.Seed{})
-	releaseShares := fixture.ReleaseShares(f, fixture.sum.Header(), fixturePassed)
-	scheme := p.HeaderScheme()
+	releaseShares := fixture.ReleaseShares(f, fixture.sum.GetHeader(), fixturePassed)
+	scheme := p.GetHeaderScheme()
 	messages := [][]byte{fixture.Ciphertext, fixture.sum.Marshal(), piece}
 	// The fuzzer changes an integer by small steps, so the seeds start at the ends of the sections. The
 	// arguments have fixed sizes, because minimizing a byte slice would take nearly all of the time.
 	for messageIndex, message := range messages {
-		slotsOffset := len(message) - (p.SumSize() - p.HeaderSumSize())
+		slotsOffset := len(message) - (p.SumSize() - p.GetHeaderSumSize())
 		countsOffset := slotsOffset - p.CountsSize()
 		for _, end := range []int{
-			1, countsOffset - scheme.CanaryFormat.Size(), countsOffset, slotsOffset, slotsOffset + scheme.KeyFormat.Size(), len(message) / 2, len(message),
+			1, countsOffset - scheme.CanaryFormat.GetSize(), countsOffset, slotsOffset, slotsOffset + scheme.KeyFormat.GetSize(), len(message) / 2, len(message),
 		} {
 			f.Add(uint8(messageIndex), uint32(max(end-1, 0)), byte(0xff), uint16(8), uint8(0))
 		}
@@ -108,7 +108,7 @@ func FuzzDecoders(f *testing.F) {
 			} else if err == nil {
 				counts := make([]byte, p.CountsSize())
 				requireNoError(t, p.AddCounts(counts, p.Counts(message)))
-				requireNoError(t, p.VerifyHeaderSum(sum.Header(), 1, p.HashHeaders(message), counts))
+				requireNoError(t, p.VerifyHeaderSum(sum.GetHeader(), 1, p.HashHeaders(message), counts))
 			}
 		case 1:
 			if parsed, err := p.ParseSum(message); err == nil {
@@ -129,8 +129,8 @@ func FuzzDecoders(f *testing.F) {
 func TestPaddingOfAKeyMustBeZero(t *testing.T) {
 	spec := latticetest.NewLegacySpec(4, 301, fixtureRosterSize)
 	p := latticetest.Derive(t, spec)
-	scheme, ciphertext := p.HeaderScheme(), latticetest.NewCommittee(t, p).EncryptNoised(t, newZeroPlaintext(spec)).Ciphertext
-	ciphertext[scheme.C1Format.Size()+scheme.CanaryFormat.Size()+p.CountsSize()+scheme.KeyFormat.Size()] = 0x80
+	scheme, ciphertext := p.GetHeaderScheme(), latticetest.NewCommittee(t, p).EncryptNoised(t, newZeroPlaintext(spec)).Ciphertext
+	ciphertext[scheme.C1Format.GetSize()+scheme.CanaryFormat.GetSize()+p.CountsSize()+scheme.KeyFormat.GetSize()] = 0x80
 	requireErrorContaining(t, p.CheckCiphertext(ciphertext), "key of slot 0")
 	requireErrorContaining(t, p.NewSum().Add(ciphertext), "key of slot 0")
 }

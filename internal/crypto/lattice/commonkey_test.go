@@ -17,7 +17,7 @@ const minRefusedTotalBits = 135
 // describeRefusedTotal returns the instance that hides a refused total from whoever knows the summed common key.
 func describeRefusedTotal(p *lattice.Parameters) lweInstance {
 	rootCount := math.Sqrt(float64(p.MinContributorCount() - p.Spec().StolenKeyBound))
-	return lweInstance{body.ShortKeyLength, float64(p.BodyScheme().ModulusBits), body.KeySigma * rootCount, p.NoiseSigma() * rootCount}
+	return lweInstance{body.ShortKeyLength, float64(p.GetBodyScheme().ModulusBits), body.KeySigma * rootCount, p.NoiseSigma() * rootCount}
 }
 
 func TestShortKeyRuleGives135BitsAtItsBoundary(t *testing.T) {
@@ -71,7 +71,7 @@ func TestEveryPolicyHas135BitsOrIndependentKeys(t *testing.T) {
 		if spec.RosterSize = spec.MinRosterSize; getError(lattice.Derive(spec)) != nil {
 			continue // the policy check refuses it
 		}
-		sizing := &largest.HeaderScheme().Sizing
+		sizing := &largest.GetHeaderScheme().Sizing
 		layoutCounts[sizing.Keys]++
 		checkFloodingRho(t, sizing)
 		if probability := largest.ComputeExposureProbability(); probability < 0x1p-48 {
@@ -87,7 +87,7 @@ func TestEveryPolicyHas135BitsOrIndependentKeys(t *testing.T) {
 			ratio := math.Pow(float64(spec.MaxRosterSize)/float64(spec.MinRosterSize), float64(step)/rosterStepCount)
 			spec.RosterSize = int(math.Round(float64(spec.MinRosterSize) * ratio))
 			p := latticetest.Derive(t, spec)
-			if p.HeaderScheme().Sizing != *sizing {
+			if p.GetHeaderScheme().Sizing != *sizing {
 				t.Errorf("%+v: the header depends on RosterSize", spec)
 			}
 			// Narrower sigmas make the instance easier, and this grid of them saves estimates.
@@ -113,15 +113,15 @@ func TestPolicyWithTooLittleNoiseFallsBackToIndependentKeys(t *testing.T) {
 	spec := compactReferenceSpec
 	spec.MinRosterSize = 1500
 	plain := latticetest.Derive(t, addRoom(referenceSpec, 500))
-	if p := latticetest.Derive(t, spec); p.HeaderScheme().Sizing != plain.HeaderScheme().Sizing || p.BodyScheme().DroppedBits != 4 {
-		t.Errorf("the header is %+v and DroppedBits is %d, expected %+v and 4", p.HeaderScheme().Sizing, p.BodyScheme().DroppedBits, plain.HeaderScheme().Sizing)
+	if p := latticetest.Derive(t, spec); p.GetHeaderScheme().Sizing != plain.GetHeaderScheme().Sizing || p.GetBodyScheme().DroppedBits != 4 {
+		t.Errorf("the header is %+v and DroppedBits is %d, expected %+v and 4", p.GetHeaderScheme().Sizing, p.GetBodyScheme().DroppedBits, plain.GetHeaderScheme().Sizing)
 	}
 	spec.MinRosterSize = spec.RosterSize + 1
 	requireErrorContaining(t, getError(lattice.Derive(spec)), "MinRosterSize is 40001")
 }
 
 func TestSlotsWithACommonKeyHaveDifferentPolynomials(t *testing.T) {
-	scheme := latticetest.Derive(t, compactReferenceSpec).BodyScheme()
+	scheme := latticetest.Derive(t, compactReferenceSpec).GetBodyScheme()
 	polynomials, public := map[[body.Degree]uint64]bool{}, make([]uint64, 5*body.Degree)
 	for slot := range 8 {
 		scheme.ComputeMask(public, slot, &[body.Degree]int32{1}, new(body.Scratch))
@@ -140,11 +140,11 @@ func TestDealsWithTheWidestFloodingAreAccepted(t *testing.T) {
 	for rosterSize := 50_000; rosterSize <= lattice.RosterSizeLimit; rosterSize += rosterSize / 8 {
 		spec := addRoom(latticetest.NewSpec(8, 1, rosterSize), 0)
 		spec.NoiseMultiplier = 1500
-		if p, err := lattice.Derive(spec); err == nil && (widest == nil || p.HeaderScheme().NoiseSigma > widest.HeaderScheme().NoiseSigma) {
+		if p, err := lattice.Derive(spec); err == nil && (widest == nil || p.GetHeaderScheme().NoiseSigma > widest.GetHeaderScheme().NoiseSigma) {
 			widest = p
 		}
 	}
-	if t.Logf("%+v", widest.HeaderScheme().Sizing); widest.HeaderScheme().ExtraDroppedBits == 0 {
+	if t.Logf("%+v", widest.GetHeaderScheme().Sizing); widest.GetHeaderScheme().ExtraDroppedBits == 0 {
 		t.Fatal("the widest flooding has no extra dropped bits")
 	}
 	for _, isAtBounds := range []bool{false, true} {
@@ -166,7 +166,7 @@ func TestDealsWithTheWidestFloodingAreAccepted(t *testing.T) {
 
 func TestReleaseSharesHoldTheCommonKeyOnlyWithAPassedSlot(t *testing.T) {
 	p := latticetest.Derive(t, addRoom(latticetest.NewSpec(3, 300, 1000), 10))
-	committee, headerSum := latticetest.NewCommittee(t, p), p.NewSum().Header()
+	committee, headerSum := latticetest.NewCommittee(t, p), p.NewSum().GetHeader()
 	for passedCount, expectedLength := range []int{0, 1016 + 256, 1016 + 512, 1016 + 768} {
 		share, err := committee.KeyShares[0].ReleaseShare(headerSum, []bool{passedCount > 2, passedCount > 0, passedCount > 1})
 		if expected := 1 + expectedLength*80/8; err != nil || len(share) != expected || p.GetReleaseShareSize(passedCount) != expected {

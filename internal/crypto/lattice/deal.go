@@ -23,7 +23,7 @@ const SeededShareCount = Threshold - 1
 func (p *Parameters) CompactShareSize(memberIndex int) int {
 	const seedSize = 32
 	if memberIndex < SeededShareCount {
-		return seedSize + p.header.Deal.MaskFormat.Size()
+		return seedSize + p.header.Deal.MaskFormat.GetSize()
 	}
 	return p.DealShareSize()
 }

@@ -54,19 +54,19 @@ func getFixture(tb testing.TB) *fixture {
 func (f *fixture) computeQuorumGateShares(t *testing.T, headerSum []byte) map[int][]byte {
 	t.Helper()
 	quorum := latticetest.Committee{KeyShares: f.KeyShares[:lattice.AgreementQuorum]}
-	return quorum.GateShares(t, headerSum)
+	return quorum.ComputeGateShares(t, headerSum)
 }
 
 func TestDecryptionToleratesWrongAndMissingShares(t *testing.T) {
 	f := getFixture(t)
-	p, headerSum, random := f.Parameters, f.sum.Header(), rand.New(rand.NewPCG(1, 1))
-	gateShares, releaseShares := f.GateShares(t, headerSum), f.ReleaseShares(t, headerSum, fixturePassed)
+	p, headerSum, random := f.Parameters, f.sum.GetHeader(), rand.New(rand.NewPCG(1, 1))
+	gateShares, releaseShares := f.ComputeGateShares(t, headerSum), f.ReleaseShares(t, headerSum, fixturePassed)
 	expectedGate := keyshare.Gate{Passed: fixturePassed, Counts: []int64{0, int64(f.Noised.Counts[1]), 0, int64(f.Noised.Counts[3])}, HasImpossibleCounts: true} // 1,865 of 1,000 meters
 	expectedTotals := [][]int32{nil, f.Noised.Values[1], nil, f.Noised.Values[3]}
 
 	// Colluding members answer consistently, with their shares of a different sum.
-	otherHeaderSum := p.NewSum().Header()
-	colludingGateShares, colludingReleaseShares := f.GateShares(t, otherHeaderSum), f.ReleaseShares(t, otherHeaderSum, fixturePassed)
+	otherHeaderSum := p.NewSum().GetHeader()
+	colludingGateShares, colludingReleaseShares := f.ComputeGateShares(t, otherHeaderSum), f.ReleaseShares(t, otherHeaderSum, fixturePassed)
 	flipBit := func(share, _ []byte) []byte {
 		share = bytes.Clone(share)
 		share[1+random.IntN(2)*len(share)/2] ^= 1 // in the residues of either prime
@@ -118,7 +118,7 @@ func TestDecryptionToleratesWrongAndMissingShares(t *testing.T) {
 
 func TestReleaseSharesOpenOnlyTheirOwnSlots(t *testing.T) {
 	f := getFixture(t)
-	p, headerSum := f.Parameters, f.sum.Header()
+	p, headerSum := f.Parameters, f.sum.GetHeader()
 	shares := f.ReleaseShares(t, headerSum, fixturePassed)
 	totals, err := p.DecodeTotals(f.sum, []bool{true, false, true, false}, shares)
 	requireNoError(t, err)
@@ -136,8 +136,8 @@ func TestReleaseSharesOpenOnlyTheirOwnSlots(t *testing.T) {
 	requireErrorContaining(t, getError(f.KeyShares[0].ReleaseShare(headerSum, nil)), "passed has 0 elements")
 	requireErrorContaining(t, getError(keyshare.DecodeGate(p, headerSum, p.MinContributorCount()-1, nil)), "contributorCount is 699")
 	for share := range maps.Values(f.ReleaseShares(t, headerSum, slices.Repeat([]bool{true}, 4))) {
-		if len(share) != p.MaxReleaseShareSize() {
-			t.Fatalf("release share has %d bytes, expected %d", len(share), p.MaxReleaseShareSize())
+		if len(share) != p.GetMaxReleaseShareSize() {
+			t.Fatalf("release share has %d bytes, expected %d", len(share), p.GetMaxReleaseShareSize())
 		}
 	}
 }
@@ -145,8 +145,8 @@ func TestReleaseSharesOpenOnlyTheirOwnSlots(t *testing.T) {
 // modifyC1 returns the fixture's header sum after modify has changed its c1.
 func (f *fixture) modifyC1(t *testing.T, modify func(c1 *header.Wide)) []byte {
 	t.Helper()
-	scheme := f.Parameters.HeaderScheme()
-	sum, err := scheme.ParseSum(f.sum.Header())
+	scheme := f.Parameters.GetHeaderScheme()
+	sum, err := scheme.ParseSum(f.sum.GetHeader())
 	requireNoError(t, err)
 	modify(&sum.C1)
 	return scheme.MarshalSum(sum, 0)
@@ -156,10 +156,10 @@ func (f *fixture) modifyC1(t *testing.T, modify func(c1 *header.Wide)) []byte {
 // canaries must fail for every K that is large enough to show through the flooding.
 func TestCanariesDetectConstantAddedToC1(t *testing.T) {
 	f := getFixture(t)
-	scheme := f.Parameters.HeaderScheme()
-	droppedBits := scheme.ModulusBits - scheme.C1Format.Width()
-	smallestExponent := math.Ilogb(float64(scheme.CanaryBound())) - droppedBits
-	for exponent := smallestExponent; exponent < scheme.C1Format.Width()-3; exponent += 3 {
+	scheme := f.Parameters.GetHeaderScheme()
+	droppedBits := scheme.ModulusBits - scheme.C1Format.GetWidth()
+	smallestExponent := math.Ilogb(float64(scheme.GetCanaryBound())) - droppedBits
+	for exponent := smallestExponent; exponent < scheme.C1Format.GetWidth()-3; exponent += 3 {
 		headerSum := f.modifyC1(t, func(c1 *header.Wide) {
 			var constant header.Wide
 			if index := exponent * 67 % header.Degree; exponent < 64 {
@@ -178,13 +178,13 @@ func TestCanariesDetectConstantAddedToC1(t *testing.T) {
 func TestVerifyHeaderSumRejectsEveryMismatch(t *testing.T) {
 	f := getFixture(t)
 	p, counts := f.Parameters, f.Parameters.Counts(f.Ciphertext)
-	requireNoError(t, p.VerifyHeaderSum(f.sum.Header(), 1, f.HeaderHash, counts))
-	requireErrorContaining(t, p.VerifyHeaderSum(f.sum.Header(), fixtureRosterSize+1, f.HeaderHash, counts), "contributorCount is 1001")
-	requireErrorContaining(t, p.VerifyHeaderSum(f.sum.Header(), 1, f.HeaderHash, make([]byte, p.CountsSize())), "counts")
+	requireNoError(t, p.VerifyHeaderSum(f.sum.GetHeader(), 1, f.HeaderHash, counts))
+	requireErrorContaining(t, p.VerifyHeaderSum(f.sum.GetHeader(), fixtureRosterSize+1, f.HeaderHash, counts), "contributorCount is 1001")
+	requireErrorContaining(t, p.VerifyHeaderSum(f.sum.GetHeader(), 1, f.HeaderHash, make([]byte, p.CountsSize())), "counts")
 	requireErrorContaining(t, p.VerifyHeaderSum(f.modifyC1(t, func(c1 *header.Wide) { c1.Low[4095] ^= 1 }), 1, f.HeaderHash, counts), "hash")
 
 	// Three terms reach 3 * (2^width - 1) and no more, even if the hash matches.
-	highLimit := uint64(3)<<(p.HeaderScheme().C1Format.Width()-64) - 1
+	highLimit := uint64(3)<<(p.GetHeaderScheme().C1Format.GetWidth()-64) - 1
 	for excess, expectedText := range map[uint64]string{0: "", 1: "coefficient 7 of c1", 3: "coefficient 7 of c1"} {
 		var modified *header.Wide
 		headerSum := f.modifyC1(t, func(c1 *header.Wide) {
@@ -219,12 +219,12 @@ func TestCheckTotalNorm(t *testing.T) {
 func TestDecryptionNoiseMatchesPrediction(t *testing.T) {
 	const ciphertextCount = 64
 	f := getFixture(t)
-	scheme := f.Parameters.HeaderScheme()
+	scheme := f.Parameters.GetHeaderScheme()
 	prime := int64(scheme.Primes[0])
 	decryptCanaries := func(sum *lattice.Sum) []uint64 {
-		parsed, err := scheme.ParseSum(sum.Header())
+		parsed, err := scheme.ParseSum(sum.GetHeader())
 		requireNoError(t, err)
-		unmask, err := scheme.Reconstruct(&scheme.GateShareFormat, f.computeQuorumGateShares(t, sum.Header()))
+		unmask, err := scheme.Reconstruct(&scheme.GateShareFormat, f.computeQuorumGateShares(t, sum.GetHeader()))
 		requireNoError(t, err)
 		scheme.Add(parsed.Canaries, unmask)
 		return parsed.Canaries[0]

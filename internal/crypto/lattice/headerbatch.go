@@ -27,7 +27,7 @@ var headerScratchPool = sync.Pool{New: func() any { return new(headerScratch) }}
 // meters would cancel in a plain sum. A batch with a wrong hash passes with probability at most 2^-52.
 func (p *Parameters) AreHeaderHashesValid(ciphertexts [][]byte, hashes []pedersen.Digest) bool {
 	// The weighted sum must not overflow the hash's 128-bit coefficients. Narrower weights take more passes.
-	maxWeightBits := 128 - p.header.C1Format.Width() - bits.Len(uint(max(len(hashes), 1)-1))
+	maxWeightBits := 128 - p.header.C1Format.GetWidth() - bits.Len(uint(max(len(hashes), 1)-1))
 	passCount := (HeaderBatchErrorBits + maxWeightBits - 1) / maxWeightBits
 	weightBits := (HeaderBatchErrorBits + passCount - 1) / passCount
 	for range passCount {

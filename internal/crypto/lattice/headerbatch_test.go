@@ -40,12 +40,12 @@ func TestFullBatchOfTheLargestHeadersDoesNotOverflow(t *testing.T) {
 		if err != nil {
 			break
 		}
-		largestWidth = max(largestWidth, p.HeaderScheme().C1Format.Width())
+		largestWidth = max(largestWidth, p.GetHeaderScheme().C1Format.GetWidth())
 		ciphertext := bytes.Repeat([]byte{0xff}, p.CiphertextSize())
 		hash := p.HashHeaders(ciphertext)
 		for _, count := range []int{2, 16, 31, lattice.MaxHeaderBatchSize} {
 			if !p.AreHeaderHashesValid(slices.Repeat([][]byte{ciphertext}, count), slices.Repeat([]pedersen.Digest{hash}, count)) {
-				t.Errorf("a valid batch of %d with c1 of %d bits is refused", count, p.HeaderScheme().C1Format.Width())
+				t.Errorf("a valid batch of %d with c1 of %d bits is refused", count, p.GetHeaderScheme().C1Format.GetWidth())
 			}
 		}
 	}

@@ -20,8 +20,8 @@ func addRoom(spec lattice.Spec, stolenKeyBound int) lattice.Spec {
 var compactReferenceSpec = latticetest.MakeCompact(addRoom(referenceSpec, 500))
 
 func TestFloodingRhoCoversParallelDealsAtTheirBounds(t *testing.T) {
-	checkFloodingRho(t, &latticetest.Derive(t, addRoom(referenceSpec, 500)).HeaderScheme().Sizing)
-	sizing := &latticetest.Derive(t, compactReferenceSpec).HeaderScheme().Sizing
+	checkFloodingRho(t, &latticetest.Derive(t, addRoom(referenceSpec, 500)).GetHeaderScheme().Sizing)
+	sizing := &latticetest.Derive(t, compactReferenceSpec).GetHeaderScheme().Sizing
 	if sizing.ExtraDroppedBits != 4 {
 		t.Errorf("ExtraDroppedBits is %d, expected the maximum of 4", sizing.ExtraDroppedBits)
 	}
@@ -78,7 +78,7 @@ func computePassProbability(sizing *header.Sizing, frequencies []int) float64 {
 	for pivot := range min(header.CanaryCount, 2*len(frequencies)) {
 		variance, _ := matrix[pivot][pivot].Float64()
 		sigma := header.ExposureGain * header.FloodingFactor * sizing.NoiseSigma * math.Sqrt(2*variance/header.Degree)
-		probability *= math.Erf(float64(sizing.CanaryBound()) / (sigma * math.Sqrt2))
+		probability *= math.Erf(float64(sizing.GetCanaryBound()) / (sigma * math.Sqrt2))
 		for row := pivot + 1; row < header.CanaryCount; row++ {
 			factor := newFloat(0).Quo(matrix[row][pivot], matrix[pivot][pivot])
 			for column, value := range matrix[row] {
@@ -95,7 +95,7 @@ func TestExposureProbabilityBoundsEveryBand(t *testing.T) {
 		compactReferenceSpec,
 	} {
 		p := latticetest.Derive(t, spec)
-		sizing, bound := &p.HeaderScheme().Sizing, p.ComputeExposureProbability()
+		sizing, bound := &p.GetHeaderScheme().Sizing, p.ComputeExposureProbability()
 		pairCount := (sizing.GetExposureLimit() + 1) / 2
 		frequencies := make([]int, header.Degree/2)
 		for index := range frequencies {
@@ -130,7 +130,7 @@ func TestCanariesStopAnErrorInASubring(t *testing.T) {
 					coset = append(coset, frequency)
 				}
 			}
-			if probability := computePassProbability(&p.HeaderScheme().Sizing, coset); !(probability <= p.ComputeExposureProbability()) {
+			if probability := computePassProbability(&p.GetHeaderScheme().Sizing, coset); !(probability <= p.ComputeExposureProbability()) {
 				t.Errorf("an error in X^%d passes with probability %g, above the charged %g", k, probability, p.ComputeExposureProbability())
 			}
 		}
@@ -154,7 +154,7 @@ func TestNoiseDistanceBoundsTheExactCountTail(t *testing.T) {
 
 // computeWorstLogMoment returns the largest ln E[exp(exponent * v^2)] of a rounded value v, over all masks.
 func computeWorstLogMoment(p *lattice.Parameters, update int, exponent float64) float64 {
-	sigma, scheme := p.NoiseSigma(), p.BodyScheme()
+	sigma, scheme := p.NoiseSigma(), p.GetBodyScheme()
 	radius, worst := int(20*sigma), 0.0
 	for mask := range uint64(2) << scheme.DroppedBits {
 		var moment, totalWeight float64

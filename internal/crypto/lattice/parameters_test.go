@@ -52,11 +52,11 @@ func TestDerivedParametersArePinned(t *testing.T) {
 	} {
 		p := latticetest.Derive(t, test.spec)
 		actual := summary{
-			p.ClipNorm(), p.CoordinateBound(), p.BodyScheme().ModulusBits, p.HeaderScheme().ModulusBits,
-			p.HeaderScheme().C0Bits, p.CiphertextSize(), p.PublicKeySize(),
+			p.ClipNorm(), p.CoordinateBound(), p.GetBodyScheme().ModulusBits, p.GetHeaderScheme().ModulusBits,
+			p.GetHeaderScheme().C0Bits, p.CiphertextSize(), p.PublicKeySize(),
 		}
 		t.Logf("%d slots, dimension %d, roster %d: sigma %.1f, %d dropped bits, common key of %d, release threshold %.0f, %+v", test.spec.SlotCount,
-			test.spec.Dimension, test.spec.RosterSize, p.NoiseSigma(), p.BodyScheme().DroppedBits, p.HeaderScheme().CommonLength(),
+			test.spec.Dimension, test.spec.RosterSize, p.NoiseSigma(), p.GetBodyScheme().DroppedBits, p.GetHeaderScheme().GetCommonLength(),
 			p.ReleaseThreshold(test.spec.RosterSize), actual)
 		if actual != test.expected {
 			t.Errorf("parameters are %v, expected %v", actual, test.expected)
@@ -77,7 +77,7 @@ func TestEveryRosterSizeHasEnoughNoiseAndTheSameHeader(t *testing.T) {
 					if p.NoiseSigma() < 6.4 || honestSigma < (1-1e-12)*noiseMultiplier*float64(p.ClipNorm()) {
 						t.Errorf("%+v: sigma %g is too small for ClipNorm %d", spec, p.NoiseSigma(), p.ClipNorm())
 					}
-					if p.HeaderScheme().Sizing != largest.HeaderScheme().Sizing {
+					if p.GetHeaderScheme().Sizing != largest.GetHeaderScheme().Sizing {
 						t.Errorf("%+v: the header depends on RosterSize", spec)
 					}
 				}
@@ -100,7 +100,7 @@ func TestPieceDependsOnSeedButNotOnRosterSize(t *testing.T) {
 func TestRosterSizesShareHeaderScheme(t *testing.T) {
 	spec := latticetest.NewLegacySpec(8, 1000, 40_000)
 	largest := latticetest.Derive(t, spec)
-	if spec.RosterSize--; latticetest.Derive(t, spec).HeaderScheme() != largest.HeaderScheme() {
+	if spec.RosterSize--; latticetest.Derive(t, spec).GetHeaderScheme() != largest.GetHeaderScheme() {
 		t.Error("another RosterSize has a header scheme of its own, expected a shared one")
 	}
 }
@@ -160,7 +160,7 @@ func TestBodyHoldsEveryStolenKeyInOneCoordinate(t *testing.T) {
 		p := latticetest.Derive(t, spec)
 		largest := float64(spec.RosterSize*p.CoordinateBound()) + 8.5*p.GetValueSigma()*math.Sqrt(float64(spec.RosterSize)) +
 			float64(spec.StolenKeyBound)*p.GetSlotNormBound()
-		if limit := math.Ldexp(1, p.BodyScheme().ModulusBits-1); largest >= limit {
+		if limit := math.Ldexp(1, p.GetBodyScheme().ModulusBits-1); largest >= limit {
 			t.Errorf("roster %d: a total can reach %.0f, but the body wraps at %.0f", spec.RosterSize, largest, limit)
 		}
 	}

@@ -79,7 +79,7 @@ func TestRoundReleasesExactTotalsAndRefusesThinGroups(t *testing.T) {
 	sum, err := p.ParseSum(shardSums[0].Marshal())
 	requireNoError(t, err)
 	sum.Merge(shardSums[1])
-	requireNoError(t, p.VerifyHeaderSum(sum.Header(), contributorCount, hashes.ComputeDigest(), counts))
+	requireNoError(t, p.VerifyHeaderSum(sum.GetHeader(), contributorCount, hashes.ComputeDigest(), counts))
 
 	gate, totals := committee.Decrypt(t, sum, contributorCount)
 	if !slices.Equal(gate.Passed, []bool{true, false, false, false}) || !slices.Equal(gate.Counts, []int64{expected.counts[0], 0, 0, 0}) {

@@ -56,8 +56,8 @@ func hashWithoutTable(coefficients *[Length]Coefficient) Digest {
 func hashWithStoredBuckets(coefficients *[Length]Coefficient) Digest {
 	table, buckets := getPortableTable(), newBuckets(bucketCount)
 	for _, t := range splitIntoDigits(coefficients, make([]term, Length*windowCount), new([bucketCount + 1]uint32)) {
-		if t.magnitude() != 0 {
-			buckets[t.magnitude()-1].addAffine(&table[t.tableIndex()], t&negativeFlag != 0)
+		if t.computeMagnitude() != 0 {
+			buckets[t.computeMagnitude()-1].addAffine(&table[t.computeTableIndex()], t&negativeFlag != 0)
 		}
 	}
 	total := sumBuckets(buckets)

@@ -75,7 +75,7 @@ func (e *FloatElement) GetLane(lane int) field.Element {
 		value := int64(e[limb][lane] * floatInverseWeights[limb])
 		positive[limb], negative[limb] = uint64(value&^(value>>63)), uint64(-value&(value>>63))
 	}
-	minuend, subtrahend := FromLimbs(positive[:]), FromLimbs(negative[:])
+	minuend, subtrahend := ConvertFromLimbs(positive[:]), ConvertFromLimbs(negative[:])
 	return *minuend.Subtract(&minuend, &subtrahend)
 }
 

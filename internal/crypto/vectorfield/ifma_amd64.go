@@ -33,7 +33,7 @@ var ifmaKernel = Kernel{
 		for limb := range limbs {
 			limbs[limb] = v[limb*ifmaLaneCount+lane]
 		}
-		return FromLimbs(limbs[:])
+		return ConvertFromLimbs(limbs[:])
 	},
 }
 

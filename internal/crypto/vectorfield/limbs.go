@@ -58,8 +58,8 @@ func (r radix) classifyLimbs(limbs []int64) (isZero, isOdd bool) {
 	return union == 0, limbs[0]&1 == 1
 }
 
-// FromLimbs returns the element with the given limbs, which may have any size.
-func FromLimbs(values []uint64) field.Element {
+// ConvertFromLimbs returns the element with the given limbs, which may have any size.
+func ConvertFromLimbs(values []uint64) field.Element {
 	var words [5]uint64
 	for limb, value := range values {
 		offset := getLimbOffset(limb, len(values))

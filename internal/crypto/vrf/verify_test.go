@@ -8,7 +8,7 @@ import (
 func newClaims(input []byte, count int) (claims []Claim, outputs []Output) {
 	for seed := range count {
 		key := NewPrivateKey([32]byte{byte(seed)})
-		claims, outputs = append(claims, Claim{key.PublicKey(), key.Prove(input)}), append(outputs, key.Evaluate(input))
+		claims, outputs = append(claims, Claim{key.GetPublicKey(), key.Prove(input)}), append(outputs, key.Evaluate(input))
 	}
 	return claims, outputs
 }

@@ -74,8 +74,8 @@ func NewPrivateKey(seed [32]byte) *PrivateKey {
 	return key
 }
 
-// PublicKey returns the key that verifies the proofs of k.
-func (k *PrivateKey) PublicKey() PublicKey { return k.publicKey }
+// GetPublicKey returns the key that verifies the proofs of k.
+func (k *PrivateKey) GetPublicKey() PublicKey { return k.publicKey }
 
 // Evaluate returns the output for input without a proof, at under half the cost of Prove.
 func (k *PrivateKey) Evaluate(input []byte) Output {

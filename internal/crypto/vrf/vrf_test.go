@@ -52,7 +52,7 @@ func TestRFC9381Vectors(t *testing.T) {
 		t.Run("input="+vector.input, func(t *testing.T) {
 			key, input := NewPrivateKey([32]byte(decodeHex(t, vector.seed))), decodeHex(t, vector.input)
 			expectedProof, expectedOutput := Proof(decodeHex(t, vector.proof)), Output(decodeHex(t, vector.output))
-			if actual := key.PublicKey(); actual != PublicKey(decodeHex(t, vector.key)) {
+			if actual := key.GetPublicKey(); actual != PublicKey(decodeHex(t, vector.key)) {
 				t.Errorf("PublicKey = %x, expected %s", actual, vector.key)
 			}
 			if actual := key.Prove(input); actual != expectedProof {
@@ -61,7 +61,7 @@ func TestRFC9381Vectors(t *testing.T) {
 			if actual := key.Evaluate(input); actual != expectedOutput {
 				t.Errorf("Evaluate = %x, expected %x", actual, expectedOutput)
 			}
-			if actual, err := Verify(key.PublicKey(), input, expectedProof); err != nil || actual != expectedOutput {
+			if actual, err := Verify(key.GetPublicKey(), input, expectedProof); err != nil || actual != expectedOutput {
 				t.Errorf("Verify = %x, %v, expected %x", actual, err, expectedOutput)
 			}
 		})
@@ -77,12 +77,12 @@ func TestVerifyRejectsAlteredArguments(t *testing.T) {
 			t.Errorf("%s: error is %v, expected %v", name, err, ErrInvalidProof)
 		}
 	}
-	expectRejection("other key", NewPrivateKey([32]byte{2}).PublicKey(), input, proof)
-	expectRejection("other input", key.PublicKey(), []byte("round 8"), proof)
+	expectRejection("other key", NewPrivateKey([32]byte{2}).GetPublicKey(), input, proof)
+	expectRejection("other input", key.GetPublicKey(), []byte("round 8"), proof)
 	for bitIndex := range 8 * len(proof) {
 		altered := proof
 		altered[bitIndex/8] ^= 1 << (bitIndex % 8)
-		expectRejection("flipped bit", key.PublicKey(), input, altered)
+		expectRejection("flipped bit", key.GetPublicKey(), input, altered)
 	}
 
 	order, _ := new(big.Int).SetString("1000000000000000000000000000000014def9dea2f79cd65812631a5cf5d3ed", 16)
@@ -91,7 +91,7 @@ func TestVerifyRejectsAlteredArguments(t *testing.T) {
 	slices.Reverse(s)
 	order.Add(order, new(big.Int).SetBytes(s)).FillBytes(s)
 	slices.Reverse(s)
-	expectRejection("s plus the group order", key.PublicKey(), input, altered)
+	expectRejection("s plus the group order", key.GetPublicKey(), input, altered)
 }
 
 func TestVerifyRejectsInvalidKeys(t *testing.T) {
@@ -123,7 +123,7 @@ func FuzzVerify(f *testing.F) {
 	f.Fuzz(func(t *testing.T, input, proofBytes []byte) {
 		var proof Proof
 		copy(proof[:], proofBytes)
-		if output, err := Verify(key.PublicKey(), input, proof); err == nil && output != key.Evaluate(input) {
+		if output, err := Verify(key.GetPublicKey(), input, proof); err == nil && output != key.Evaluate(input) {
 			t.Errorf("proof %x yields a second output for input %x", proof, input)
 		}
 	})
@@ -144,7 +144,7 @@ func BenchmarkVRF(b *testing.B) {
 	})
 	b.Run("Verify", func(b *testing.B) {
 		for b.Loop() {
-			if _, err := Verify(key.PublicKey(), input, proof); err != nil {
+			if _, err := Verify(key.GetPublicKey(), input, proof); err != nil {
 				b.Fatal(err)
 			}
 		}

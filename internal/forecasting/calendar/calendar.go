@@ -31,7 +31,7 @@ func (h Holidays) GetWeekday(date daily.Date) time.Weekday {
 	if _, isHoliday := slices.BinarySearch(h, date); isHoliday {
 		return time.Sunday
 	}
-	return date.Midnight().Weekday()
+	return date.GetMidnight().Weekday()
 }
 
 func newHolidays(dates []daily.Date) (Holidays, error) {

@@ -100,7 +100,7 @@ func NewSynthetic(ctx context.Context, seed uint64, trainingHomeCount, testHomeC
 	err := runParallel(ctx, len(homes), func(index int) error {
 		dayCount := syntheticTrainingDayCount
 		if index >= trainingHomeCount {
-			dayCount = fleet.DayCount()
+			dayCount = fleet.GetDayCount()
 		}
 		homes[index] = fleet.Generate(synthetic.Home{MeterID: uint32(index), Profile: fleet.DrawProfile(uint32(index))}, 0, dayCount)
 		return nil

@@ -144,7 +144,7 @@ func (t *tally) addDay(test TestHome, dayIndex int, day *forecast.Day) {
 }
 
 func (t *tally) summarize(groupNames []string) Result {
-	result := Result{MAE: t.total.MAE(), RMSE: t.total.RMSE(), Pinball: t.total.Pinball(), Coverage: t.total.Coverage(), HourCount: t.total.HourCount}
+	result := Result{MAE: t.total.MAE(), RMSE: t.total.ComputeRMSE(), Pinball: t.total.ComputePinball(), Coverage: t.total.Coverage(), HourCount: t.total.HourCount}
 	var errorSum, absoluteErrorSum, loadSum float64
 	for hour, actual := range t.actualSums {
 		errorSum += t.expectedSums[hour] - actual
@@ -155,7 +155,7 @@ func (t *tally) summarize(groupNames []string) Result {
 		result.FleetMAPE, result.FleetBias = absoluteErrorSum/loadSum, errorSum/loadSum
 	}
 	for group, name := range groupNames {
-		result.Groups = append(result.Groups, GroupResult{Name: name, MAE: t.byGroup[group].MAE(), Pinball: t.byGroup[group].Pinball()})
+		result.Groups = append(result.Groups, GroupResult{Name: name, MAE: t.byGroup[group].MAE(), Pinball: t.byGroup[group].ComputePinball()})
 	}
 	return result
 }

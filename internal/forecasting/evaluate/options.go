@@ -116,13 +116,13 @@ func (o Options) computeRosterSizes() (sizes []int) {
 }
 
 func (o Options) computeNoiseMultiplier(epsilon float64) float64 {
-	return privacy.NoiseMultiplier(epsilon, o.Delta, o.MaxParticipations)
+	return privacy.ComputeNoiseMultiplier(epsilon, o.Delta, o.MaxParticipations)
 }
 
 func (o Options) deriveNoise(r recipe.Recipe, epsilon float64, rosterSize int) (*lattice.Parameters, error) {
 	return lattice.Derive(lattice.Spec{
 		SlotCount:            r.SlotCount,
-		Dimension:            r.UploadDimension(),
+		Dimension:            r.GetUploadDimension(),
 		IsCompact:            true,
 		MinRosterSize:        rosterSize,
 		MaxRosterSize:        o.OnlineCount,

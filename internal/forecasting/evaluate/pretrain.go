@@ -49,7 +49,7 @@ func PretrainSynthetic(ctx context.Context, model recipe.Model) (*optimizer.Stat
 		return Round{ParticipantCount: pretrainingSampleCount, Weather: fleet.Weather(), GetParticipant: func(index int) Participant {
 			meterID := number*pretrainingSampleCount + uint32(index)
 			home := synthetic.Home{MeterID: meterID, Profile: fleet.DrawProfile(meterID)}
-			return Participant{Home: fleet.Generate(home, 0, fleet.DayCount()), Seed: uint64(meterID)}
+			return Participant{Home: fleet.Generate(home, 0, fleet.GetDayCount()), Seed: uint64(meterID)}
 		}}, nil
 	})
 }

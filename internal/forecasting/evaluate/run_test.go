@@ -46,7 +46,7 @@ func TestPilotSeparatesHomesAndDays(t *testing.T) {
 			}
 		}
 	}
-	if testCount != 9 || d.countTestDays() != fleet.DayCount()/4 {
+	if testCount != 9 || d.countTestDays() != fleet.GetDayCount()/4 {
 		t.Errorf("%d homes are tested on %d days", testCount, d.countTestDays())
 	}
 }

@@ -176,7 +176,7 @@ func (s *slotSum) add(values []int32, count int64) {
 func (t Training) sumContributions(ctx context.Context, round Round, input forecast.Input) ([]slotSum, error) {
 	sums := make([]slotSum, t.Recipe.SlotCount)
 	for slot := range sums {
-		sums[slot].values = make([]int32, t.Recipe.UploadDimension())
+		sums[slot].values = make([]int32, t.Recipe.GetUploadDimension())
 	}
 	clipNorm, coordinateBound := round.getBounds()
 	return sums, runParallel(ctx, round.ParticipantCount, func(index int) error {

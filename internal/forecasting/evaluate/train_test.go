@@ -25,7 +25,7 @@ var fleet = synthetic.NewFleet(7, 1, trainingDayCount+testDayCount)
 
 func generateHome(index int) TestHome {
 	profile := fleet.DrawProfile(uint32(index))
-	home := fleet.Generate(synthetic.Home{MeterID: uint32(index), Profile: profile}, 0, fleet.DayCount())
+	home := fleet.Generate(synthetic.Home{MeterID: uint32(index), Profile: profile}, 0, fleet.GetDayCount())
 	return TestHome{Home: home, FirstDayIndex: trainingDayCount, Group: int(profile)}
 }
 
@@ -126,7 +126,7 @@ func TestShortPrivateRunLearnsGroups(t *testing.T) {
 	round.ContributorCount = meterCount
 	round.Noise = latticetest.Derive(t, lattice.Spec{
 		SlotCount: r.SlotCount, Dimension: r.Dimension(), MaxRosterSize: meterCount, RosterSize: meterCount,
-		NoiseMultiplier: privacy.NoiseMultiplier(4, 1e-7, roundCount), MinUploadFraction: 0.7,
+		NoiseMultiplier: privacy.ComputeNoiseMultiplier(4, 1e-7, roundCount), MinUploadFraction: 0.7,
 	})
 	var maes []float64
 	releasedCount := 0

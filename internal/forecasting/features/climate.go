@@ -59,7 +59,7 @@ func (c *climate) compute(w *window, meanLoad *kernel.Row, series *weather.Serie
 			day = today
 		}
 		heating[age], cooling[age] = computeDemands(day)
-		*kernel.RowAt(c.irradiance[:], age) = day.Irradiance
+		*kernel.GetRow(c.irradiance[:], age) = day.Irradiance
 	}
 	heatingLevel, coolingLevel := computeDemands(today)
 	c.heating.compute(w, heatingLevel, heating)

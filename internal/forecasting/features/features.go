@@ -58,10 +58,10 @@ func (b *Builder) Build(example *Example, home *readings.Hourly, series *weather
 
 	b.fillFeatures(example.Input.Features[:])
 	b.fillContext(example.Input.Context[:], weekday)
-	*example.Base.Row(models.OutputLow) = b.statistics.low
-	*example.Base.Row(models.OutputMedian) = b.statistics.median
-	*example.Base.Row(models.OutputHigh) = b.statistics.high
-	*example.Base.Row(models.OutputExpected) = b.statistics.mean
+	*example.Base.GetRow(models.OutputLow) = b.statistics.low
+	*example.Base.GetRow(models.OutputMedian) = b.statistics.median
+	*example.Base.GetRow(models.OutputHigh) = b.statistics.high
+	*example.Base.GetRow(models.OutputExpected) = b.statistics.mean
 	example.Scale, example.HistoryDayCount = b.window.scale, b.window.usableDayCount
 
 	readDay(home, dayIndex, &example.Target, &example.Valid)
@@ -126,7 +126,7 @@ func (b *Builder) fillFeatures(features []float32) {
 		{4, &c.irradianceChange, &zeros},
 		{2, &c.solarEffect, &zeros},
 	} {
-		kernel.ScaleDifference(kernel.RowAt(features, index), feature.factor, feature.value, feature.reference)
+		kernel.ScaleDifference(kernel.GetRow(features, index), feature.factor, feature.value, feature.reference)
 	}
 	kernel.Clamp(features, -maxFeature, maxFeature)
 }

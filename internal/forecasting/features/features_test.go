@@ -32,7 +32,7 @@ func TestBaseIsWindowStatistics(t *testing.T) {
 	// The window of day 40 has the values 12 to 39 in every hour, divided by 10.
 	example := buildExample(newHome(func(day, _ int) float64 { return float64(day) / 10 }), 40, WindowDayCount)
 	for index, expected := range []float64{models.OutputLow: 1.4, models.OutputMedian: 2.55, models.OutputHigh: 3.7, models.OutputExpected: 2.55} {
-		if actual := float64(example.Base.Row(index)[7] * example.Scale); math.Abs(actual-expected) > 1e-4 {
+		if actual := float64(example.Base.GetRow(index)[7] * example.Scale); math.Abs(actual-expected) > 1e-4 {
 			t.Errorf("base %d is %v kWh, expected %v", index, actual, expected)
 		}
 	}
@@ -67,7 +67,7 @@ func TestGapsAndOutliersAreFilled(t *testing.T) {
 		}
 		return float64(hour) / 10
 	}), 40, WindowDayCount)
-	for hour, median := range example.Base.Row(models.OutputMedian) {
+	for hour, median := range example.Base.GetRow(models.OutputMedian) {
 		if math.Abs(float64(median*example.Scale)-float64(hour)/10) > 1e-3 {
 			t.Errorf("median of hour %d is %v kWh", hour, median*example.Scale)
 		}

@@ -78,7 +78,7 @@ func isWeekend(weekday time.Weekday) bool { return weekday == time.Saturday || w
 // compute describes w for the forecast of date.
 func (s *statistics) compute(w *window, date weather.Date, holidays calendar.Holidays) {
 	weekday := holidays.GetWeekday(date)
-	s.sameWeekdayAge = int(date.Midnight().Weekday()-weekday+daysPerWeek-1) % daysPerWeek
+	s.sameWeekdayAge = int(date.GetMidnight().Weekday()-weekday+daysPerWeek-1) % daysPerWeek
 	weekdayWeights := newAverage(s.sameWeekdayAge, WindowDayCount, daysPerWeek)
 	s.mean = combineRows(&meanWeights, w.load[:])
 	s.weekMean = combineRows(&weekWeights, w.load[:])
@@ -96,7 +96,7 @@ func (s *statistics) compute(w *window, date weather.Date, holidays calendar.Hol
 	rowCount := 0
 	for age := range WindowDayCount {
 		if isWeekend(holidays.GetWeekday(date-1-weather.Date(age))) == isWeekend(weekday) {
-			*kernel.RowAt(s.sorted[:], rowCount) = *w.getDay(age)
+			*kernel.GetRow(s.sorted[:], rowCount) = *w.getDay(age)
 			rowCount++
 		}
 	}
@@ -108,7 +108,7 @@ func (s *statistics) compute(w *window, date weather.Date, holidays calendar.Hol
 // sortFirstRows sorts the columns of the first rowCount rows of s.sorted and returns their medians.
 func (s *statistics) sortFirstRows(rowCount int) (median kernel.Row) {
 	sortingNetworks[rowCount].SortColumns(s.sorted[:rowCount*hourCount])
-	kernel.AddScaled(median[:], 0.5, kernel.RowAt(s.sorted[:], (rowCount-1)/2)[:])
-	kernel.AddScaled(median[:], 0.5, kernel.RowAt(s.sorted[:], rowCount/2)[:])
+	kernel.AddScaled(median[:], 0.5, kernel.GetRow(s.sorted[:], (rowCount-1)/2)[:])
+	kernel.AddScaled(median[:], 0.5, kernel.GetRow(s.sorted[:], rowCount/2)[:])
 	return median
 }

@@ -75,7 +75,7 @@ func (w *window) read(home *readings.Hourly, dayIndex, historyDayCount int, date
 			sourceDay = -1
 		}
 		sources[age] = -1
-		if readDay(home, sourceDay, kernel.RowAt(w.kWh[:], age), kernel.RowAt(w.valid[:], age)) >= minValidHourCount {
+		if readDay(home, sourceDay, kernel.GetRow(w.kWh[:], age), kernel.GetRow(w.valid[:], age)) >= minValidHourCount {
 			sources[age], usable[w.usableDayCount] = age, age
 			w.usableDayCount++
 		}
@@ -90,7 +90,7 @@ func (w *window) read(home *readings.Hourly, dayIndex, historyDayCount int, date
 			sources[age] = usable[age%max(w.usableDayCount, 1)]
 		}
 		w.dates[age] = date - 1 - weather.Date(sources[age])
-		kWh, valid := kernel.RowAt(w.kWh[:], sources[age]), kernel.RowAt(w.valid[:], sources[age])
+		kWh, valid := kernel.GetRow(w.kWh[:], sources[age]), kernel.GetRow(w.valid[:], sources[age])
 		kernel.FillGaps(w.getDay(age), kWh, valid, &hourMeans)
 	}
 	w.normalize()
@@ -125,7 +125,7 @@ func (w *window) normalize() {
 }
 
 // getDay returns the load of the day that lies age+1 days before the forecast day.
-func (w *window) getDay(age int) *kernel.Row { return kernel.RowAt(w.load[:], age) }
+func (w *window) getDay(age int) *kernel.Row { return kernel.GetRow(w.load[:], age) }
 
 func computeMean(values []float32) float32 {
 	var sum float32

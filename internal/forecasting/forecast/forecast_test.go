@@ -226,7 +226,7 @@ func TestErrorsMatchDefinitions(t *testing.T) {
 	day.Hours[0], day.Hours[1] = Hour{Expected: 2, Low: 0, Median: 1, High: 3}, Hour{Expected: 2, Low: 0, Median: 1, High: 3}
 	var e Errors
 	e.AddDay(&day, []float32{2, 5, float32(math.NaN()), 1e6})
-	actual := []float64{e.MAE(), e.RMSE(), e.Pinball(), e.Coverage()}
+	actual := []float64{e.MAE(), e.ComputeRMSE(), e.ComputePinball(), e.Coverage()}
 	expected := []float64{2.5, math.Sqrt(4.5), (0.2 + 0.1 + 0.5 + 1.8) / 4, 0.5}
 	if !slices.EqualFunc(actual, expected, func(a, b float64) bool { return math.Abs(a-b) < 1e-9 }) {
 		t.Errorf("errors are %v, expected %v", actual, expected)

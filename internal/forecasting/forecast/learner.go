@@ -114,7 +114,7 @@ func (l *Learner) Train(ctx context.Context, input Input) (learner.Update, error
 	}
 	gradient := models.New(set.Parameters)
 	defer clear(gradient.Weights)
-	t.descend(ctx, set.Parameters, set.Models[slot], gradient.Weights)
+	t.runGradientDescent(ctx, set.Parameters, set.Models[slot], gradient.Weights)
 	isFinite := scaleGradient(gradient)
 
 	var selectionHourCount float32
@@ -202,8 +202,8 @@ func (l *Learner) drawExamples(ctx context.Context, t *trainer, input Input) (va
 	return validHourCount
 }
 
-// descend takes one pass over the examples from start, and adds the mean gradient to meanGradient.
-func (t *trainer) descend(ctx context.Context, p models.Parameters, start *models.Model, meanGradient []float32) {
+// runGradientDescent takes one pass over the examples from start, and adds the mean gradient to meanGradient.
+func (t *trainer) runGradientDescent(ctx context.Context, p models.Parameters, start *models.Model, meanGradient []float32) {
 	if t.model == nil || t.model.HiddenCount != p.HiddenCount || t.model.ContextCount != p.ContextCount {
 		t.model, t.gradient = models.New(p), models.New(p)
 	}

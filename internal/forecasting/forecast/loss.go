@@ -38,7 +38,7 @@ func (n *network) predict(model *models.Model, example *features.Example) *model
 func (n *network) addGradient(model *models.Model, example *features.Example, gradient *models.Model) {
 	output := n.predict(model, example)
 	for index, loss := range outputLosses {
-		slopes, forecast := n.outputGradient.Row(index), output.Row(index)
+		slopes, forecast := n.outputGradient.GetRow(index), output.GetRow(index)
 		inverseWidth, weight := 1/loss.width, loss.weight/models.HourCount
 		for hour := range slopes {
 			slopes[hour] = (forecast[hour] - example.Target[hour]) * inverseWidth
@@ -48,7 +48,7 @@ func (n *network) addGradient(model *models.Model, example *features.Example, gr
 			slopes[hour] = (slopes[hour] + loss.offset) * weight * example.Valid[hour]
 		}
 	}
-	model.Backward(&n.workspace, &example.Input, &n.outputGradient, gradient)
+	model.Backpropagate(&n.workspace, &example.Input, &n.outputGradient, gradient)
 }
 
 // evaluateModels returns each candidate's summed absolute error on examples. The sums are incomplete
@@ -72,7 +72,7 @@ func findLowest(values []float32) int { return max(slices.Index(values, slices.M
 // sumAbsoluteErrors returns the absolute error of output's median, summed over the valid hours.
 func sumAbsoluteErrors(output *models.Output, example *features.Example) float32 {
 	var sum float32
-	for hour, median := range output.Row(models.OutputMedian) {
+	for hour, median := range output.GetRow(models.OutputMedian) {
 		sum += example.Valid[hour] * math.Float32frombits(math.Float32bits(median-example.Target[hour])&math.MaxInt32)
 	}
 	return sum
@@ -81,7 +81,7 @@ func sumAbsoluteErrors(output *models.Output, example *features.Example) float32
 // sumExcess returns output's expected value less the target, summed over the valid hours.
 func sumExcess(output *models.Output, example *features.Example) float32 {
 	var sum float32
-	for hour, expected := range output.Row(models.OutputExpected) {
+	for hour, expected := range output.GetRow(models.OutputExpected) {
 		sum += example.Valid[hour] * (expected - example.Target[hour])
 	}
 	return sum

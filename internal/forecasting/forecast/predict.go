@@ -170,12 +170,12 @@ func (f *Forecaster) Predict(dayIndex int) (Day, error) {
 		floor = -math.MaxFloat32
 	}
 	for hour := range day.Hours {
-		median := max(mixed.Row(models.OutputMedian)[hour], floor)
+		median := max(mixed.GetRow(models.OutputMedian)[hour], floor)
 		day.Hours[hour] = Hour{
-			Expected: max(mixed.Row(models.OutputExpected)[hour]-bias, floor),
-			Low:      min(max(mixed.Row(models.OutputLow)[hour], floor), median),
+			Expected: max(mixed.GetRow(models.OutputExpected)[hour]-bias, floor),
+			Low:      min(max(mixed.GetRow(models.OutputLow)[hour], floor), median),
 			Median:   median,
-			High:     max(mixed.Row(models.OutputHigh)[hour], median),
+			High:     max(mixed.GetRow(models.OutputHigh)[hour], median),
 		}
 	}
 	return day, nil

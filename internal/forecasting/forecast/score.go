@@ -67,11 +67,11 @@ func (e Errors) computeMean(sum float64) float64 { return sum / float64(max(e.Ho
 // MAE returns the mean absolute error of the median.
 func (e Errors) MAE() float64 { return e.computeMean(e.absoluteSum) }
 
-// RMSE returns the root mean squared error of the expected value.
-func (e Errors) RMSE() float64 { return math.Sqrt(e.computeMean(e.squaredSum)) }
+// ComputeRMSE returns the root mean squared error of the expected value.
+func (e Errors) ComputeRMSE() float64 { return math.Sqrt(e.computeMean(e.squaredSum)) }
 
-// Pinball returns the mean pinball loss of the 10% and 90% quantiles.
-func (e Errors) Pinball() float64 { return e.computeMean(e.pinballSum) }
+// ComputePinball returns the mean pinball loss of the 10% and 90% quantiles.
+func (e Errors) ComputePinball() float64 { return e.computeMean(e.pinballSum) }
 
 // Coverage returns the fraction of hours between the 10% and 90% quantiles.
 func (e Errors) Coverage() float64 { return e.computeMean(float64(e.coveredCount)) }

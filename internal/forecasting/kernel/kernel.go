@@ -14,8 +14,8 @@ const Width = 24
 // Row is one row of a matrix with [Width] columns.
 type Row = [Width]float32
 
-// RowAt returns the row at index of a matrix with [Width] columns.
-func RowAt(matrix []float32, index int) *Row { return (*Row)(matrix[index*Width:]) }
+// GetRow returns the row at index of a matrix with [Width] columns.
+func GetRow(matrix []float32, index int) *Row { return (*Row)(matrix[index*Width:]) }
 
 // AddProduct computes output += left * right, where output is m x Width, left is m x k and right is
 // k x Width.

@@ -50,7 +50,7 @@ func scaleDifferencePortable(output *Row, factor float32, value, reference *Row)
 
 func transposePortable(output, input *Square) {
 	for row := range Width {
-		for column, value := range RowAt(input[:], row) {
+		for column, value := range GetRow(input[:], row) {
 			output[column*Width+row] = value
 		}
 	}
@@ -115,7 +115,7 @@ func maskPositivePortable(values, mask []float32) {
 
 func compareRowsPortable(matrix []float32, pairs []uint8) {
 	for index := 0; index < len(pairs); index += 2 {
-		low, high := RowAt(matrix, int(pairs[index])), RowAt(matrix, int(pairs[index+1]))
+		low, high := GetRow(matrix, int(pairs[index])), GetRow(matrix, int(pairs[index+1]))
 		for column := range low {
 			lowKey, highKey := encodeOrdered(low[column]), encodeOrdered(high[column])
 			swap := (lowKey ^ highKey) & maskLess(highKey, lowKey)

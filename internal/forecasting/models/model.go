@@ -34,8 +34,8 @@ type Input struct {
 // Output is an OutputCount x HourCount matrix.
 type Output [OutputCount * HourCount]float32
 
-// Row returns the hourly values of the output at index.
-func (o *Output) Row(index int) *kernel.Row { return kernel.RowAt(o[:], index) }
+// GetRow returns the hourly values of the output at index.
+func (o *Output) GetRow(index int) *kernel.Row { return kernel.GetRow(o[:], index) }
 
 // Model is one network. Its row-major matrices are consecutive parts of Weights, in field order.
 type Model struct {
@@ -105,13 +105,13 @@ func (m *Model) Forward(w *Workspace, input *Input, output *Output) {
 	kernel.AddProduct(output[:], m.Linear, input.Features[:])
 }
 
-// Backward adds the gradient of a loss with respect to the weights to gradient, given its gradient
+// Backpropagate adds the gradient of a loss with respect to the weights to gradient, given its gradient
 // with respect to the output. w must hold the forward pass of the same model and input.
-func (m *Model) Backward(w *Workspace, input *Input, outputGradient *Output, gradient *Model) {
+func (m *Model) Backpropagate(w *Workspace, input *Input, outputGradient *Output, gradient *Model) {
 	kernel.Transpose(&w.featuresTransposed, &input.Features)
 	kernel.AddProduct(gradient.Linear, outputGradient[:], w.featuresTransposed[:])
 	for index := range OutputCount {
-		kernel.AddDots(gradient.Output[index*m.HiddenCount:][:m.HiddenCount], w.hidden, outputGradient.Row(index)[:])
+		kernel.AddDots(gradient.Output[index*m.HiddenCount:][:m.HiddenCount], w.hidden, outputGradient.GetRow(index)[:])
 	}
 
 	transpose(w.outputTransposed, m.Output, OutputCount)

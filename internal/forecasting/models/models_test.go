@@ -28,11 +28,11 @@ func computeObjective(m *Model, input *Input, direction *Output) (objective floa
 				hidden += float64(m.Context[unit*m.ContextCount+index]) * float64(input.Context[index])
 			}
 			for output := range OutputCount {
-				objective += float64(direction.Row(output)[hour]) * float64(m.Output[output*m.HiddenCount+unit]) * max(hidden, 0)
+				objective += float64(direction.GetRow(output)[hour]) * float64(m.Output[output*m.HiddenCount+unit]) * max(hidden, 0)
 			}
 		}
 		for output := range OutputCount {
-			objective += float64(direction.Row(output)[hour]) * dotFeatures(m.Linear, output)
+			objective += float64(direction.GetRow(output)[hour]) * dotFeatures(m.Linear, output)
 		}
 	}
 	return objective
@@ -49,7 +49,7 @@ func TestForwardAndBackwardMatchFormula(t *testing.T) {
 			fillNormal(random, values, 0.5)
 		}
 		model.Forward(&workspace, &input, &output)
-		model.Backward(&workspace, &input, &direction, gradient)
+		model.Backpropagate(&workspace, &input, &direction, gradient)
 
 		var actual float64
 		for index, value := range output {

@@ -104,7 +104,7 @@ func (b *basis) listTerms(day *conditions) (terms [hourCount]vector) {
 	default:
 	}
 	if b.hasSeasons {
-		phase := 2 * math.Pi * float64(day.date.Midnight().YearDay()) / 365.25
+		phase := 2 * math.Pi * float64(day.date.GetMidnight().YearDay()) / 365.25
 		common[8], common[9] = math.Sincos(phase)
 		common[10], common[11] = math.Sincos(2 * phase)
 	}

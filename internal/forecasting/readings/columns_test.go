@@ -154,7 +154,7 @@ func TestEndOfDayNeedsTimestampsOption(t *testing.T) {
 	if _, err := LoadGrowingFile(t.Context(), writeFile(t, text), Options{TimeZone: time.UTC}, time.Time{}, Tail{}); err == nil {
 		t.Error("a growing file is read without --timestamps")
 	}
-	if s := readText(t, text, Options{TimeZone: time.UTC, Timestamps: IntervalEnd}).Summary(); !s.Start.Equal(monday) || s.TotalKWh != 48 {
+	if s := readText(t, text, Options{TimeZone: time.UTC, Timestamps: IntervalEnd}).GetSummary(); !s.Start.Equal(monday) || s.TotalKWh != 48 {
 		t.Errorf("summary = %+v", s)
 	}
 }

@@ -56,8 +56,8 @@ func TestRegisterReadingBeforeTheClockWasSetIsSkipped(t *testing.T) {
 			return fmt.Sprint(start.AddDate(0, 0, -60*max(0, 1-index)).Format(time.RFC3339), ",", 900+0.2*start.Sub(monday).Hours())
 		})
 		file := readText(t, text, Options{Values: Cumulative})
-		if start := file.Summary().Start; start.Before(monday) || !strings.Contains(fmt.Sprint(file.Warnings()), "before the other readings") {
-			t.Errorf("%s: start = %v with the warnings %v, expected %v or later and a skipped row", name, start, file.Warnings(), monday)
+		if start := file.GetSummary().Start; start.Before(monday) || !strings.Contains(fmt.Sprint(file.ListWarnings()), "before the other readings") {
+			t.Errorf("%s: start = %v with the warnings %v, expected %v or later and a skipped row", name, start, file.ListWarnings(), monday)
 		}
 	}
 }
@@ -86,7 +86,7 @@ func TestJumpOfADriftingRegisterIsLeftOut(t *testing.T) {
 				return fmt.Sprint(start.Format(time.RFC3339), ",", 900+0.01*float64(index)+float64(test.jumpKWh*min(index/jumpIndex, 1)))
 			})
 			file := readText(t, text, Options{Values: Cumulative, IntervalMinutes: test.intervalMinutes})
-			if kWh := file.Summary().TotalKWh; kWh < 42.5 || kWh > 43.2 {
+			if kWh := file.GetSummary().TotalKWh; kWh < 42.5 || kWh > 43.2 {
 				t.Fatalf("%+v in row %d: total = %v kWh, expected a little below 43.2", test, jumpIndex, kWh)
 			}
 		}
@@ -97,7 +97,7 @@ func TestDriftingRegisterRestartsDaily(t *testing.T) {
 	text := formatLines("time,kwh", 60_005*time.Millisecond, 14*minutesPerDay, func(start time.Time, _ int) string {
 		return fmt.Sprintf("%s,%.3f", start.Format(time.RFC3339), 0.6*math.Mod(start.Sub(monday).Hours(), 24))
 	})
-	if kWh := readText(t, text, Options{Values: Cumulative}).Summary().TotalKWh; math.Abs(kWh-201.6) > 0.3 {
+	if kWh := readText(t, text, Options{Values: Cumulative}).GetSummary().TotalKWh; math.Abs(kWh-201.6) > 0.3 {
 		t.Errorf("total = %v kWh, expected 201.6", kWh)
 	}
 }
@@ -111,7 +111,7 @@ func readEarlyRows(t *testing.T, step time.Duration, rowCount int) time.Time {
 		}
 		return fmt.Sprint(start.Format(time.RFC3339), ",", 900+0.01*float64(index))
 	})
-	return readText(t, text, Options{Values: Cumulative}).Summary().Start
+	return readText(t, text, Options{Values: Cumulative}).GetSummary().Start
 }
 
 func TestHourOfReadingsBeforeTheClockWasSetIsSkipped(t *testing.T) {
@@ -140,16 +140,16 @@ func TestDaysThatTheClockSkipsAreMissing(t *testing.T) {
 	const expected = "unnamed 01-13T00=0.6 01-16T02=0.6 01-16T03=0.6 01-16T04=0.6 01-16T05=0.6 01-16T06=0.6 01-16T07=0.6"
 	for _, step := range []time.Duration{20 * time.Second, time.Minute, 15 * time.Minute} {
 		file := readClockJump(t, step, 72*time.Hour)
-		if hours := formatHours(file); hours != expected || !strings.Contains(fmt.Sprint(file.Warnings()), "are missing") {
-			t.Errorf("step %v: hours = %.200s with the warnings %v, expected %s and a warning", step, hours, file.Warnings(), expected)
+		if hours := formatHours(file); hours != expected || !strings.Contains(fmt.Sprint(file.ListWarnings()), "are missing") {
+			t.Errorf("step %v: hours = %.200s with the warnings %v, expected %s and a warning", step, hours, file.ListWarnings(), expected)
 		}
 	}
 }
 
 func TestLoggerGapIsNotReportedAsIdle(t *testing.T) {
 	file := readClockJump(t, time.Minute, 72*time.Hour)
-	if count := file.Summary().ReadingCount; count != 479 || strings.Contains(fmt.Sprint(file.Warnings()), "idle") {
-		t.Errorf("%d readings with the warnings %v, expected 479 and no idle time", count, file.Warnings())
+	if count := file.GetSummary().ReadingCount; count != 479 || strings.Contains(fmt.Sprint(file.ListWarnings()), "idle") {
+		t.Errorf("%d readings with the warnings %v, expected 479 and no idle time", count, file.ListWarnings())
 	}
 }
 
@@ -157,7 +157,7 @@ func TestRegisterIsIdleForDaysBesideAnActiveOne(t *testing.T) {
 	text := formatLines("time,import_kwh,export_kwh", time.Hour, 121, func(start time.Time, index int) string {
 		return selectText(index > 50 && index < 80, "", fmt.Sprint(start.Format(time.RFC3339), ",", 900+index, selectText(index%120 == 0, ",500", ",")))
 	})
-	if count := readText(t, text, Options{Values: Cumulative}).Summary().MissingHourCount; count != 30 {
+	if count := readText(t, text, Options{Values: Cumulative}).GetSummary().MissingHourCount; count != 30 {
 		t.Errorf("%d hours are missing, expected only the 30 without any row", count)
 	}
 }
@@ -174,8 +174,8 @@ func TestJumpOfAnInterpolatedRegisterIsLeftOut(t *testing.T) {
 	for step, intervalMinutes := range map[time.Duration]int{10 * time.Second: 0, 60_020 * time.Millisecond: 60} {
 		for _, jumpKWh := range []float64{5, 15} {
 			file := readText(t, formatRegisterJump(step, jumpKWh), Options{Values: Cumulative, IntervalMinutes: intervalMinutes})
-			if kWh := file.Summary().TotalKWh; kWh < 41 || kWh > 43.2 || !strings.Contains(fmt.Sprint(file.Warnings()), "left out") {
-				t.Errorf("%v kWh in %v: total = %v kWh with the warnings %v, expected a little below 43.2 and a warning", jumpKWh, step, kWh, file.Warnings())
+			if kWh := file.GetSummary().TotalKWh; kWh < 41 || kWh > 43.2 || !strings.Contains(fmt.Sprint(file.ListWarnings()), "left out") {
+				t.Errorf("%v kWh in %v: total = %v kWh with the warnings %v, expected a little below 43.2 and a warning", jumpKWh, step, kWh, file.ListWarnings())
 			}
 		}
 	}
@@ -201,7 +201,7 @@ func TestLargeStepsOfAnInterpolatedRegisterCount(t *testing.T) {
 			hours := start.Sub(monday).Truncate(updatePeriod).Hours()
 			return fmt.Sprint(start.Format(time.RFC3339), ",", 900+0.6*hours+peakKW*min(hours, 2))
 		})
-		if kWh, expected := readText(t, text, Options{Values: Cumulative}).Summary().TotalKWh, 14.4+2*peakKW; math.Abs(kWh-expected) > 0.01 {
+		if kWh, expected := readText(t, text, Options{Values: Cumulative}).GetSummary().TotalKWh, 14.4+2*peakKW; math.Abs(kWh-expected) > 0.01 {
 			t.Errorf("updates every %v: total = %v kWh, expected %v", updatePeriod, kWh, expected)
 		}
 	}

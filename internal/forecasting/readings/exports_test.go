@@ -33,13 +33,13 @@ func checkExports(t *testing.T, cases map[string]exportCase) {
 				return
 			}
 			file := readText(t, test.text, test.options)
-			s := file.Summary()
+			s := file.GetSummary()
 			fields := []string{fmt.Sprintf("%d x %d = %v", s.ReadingCount, s.IntervalMinutes, s.TotalKWh)}
-			for _, warning := range omitConstantWarnings(file.Warnings()) {
+			for _, warning := range omitConstantWarnings(file.ListWarnings()) {
 				fields = append(fields, string(warning.Kind))
 			}
 			if actual := strings.Join(slices.Compact(fields), " "); actual != test.expected {
-				t.Errorf("read %s, expected %s; warnings %v", actual, test.expected, file.Warnings())
+				t.Errorf("read %s, expected %s; warnings %v", actual, test.expected, file.ListWarnings())
 			}
 		})
 	}
@@ -217,8 +217,8 @@ func TestSpellingsOfTime(t *testing.T) {
 				}
 				for _, text := range texts {
 					file := readText(t, text, s.options)
-					if formatHours(file) != formatHours(reference) || file.Summary().TotalKWh != reference.Summary().TotalKWh {
-						t.Errorf("hours = %s, summary %+v", formatHours(file), file.Summary())
+					if formatHours(file) != formatHours(reference) || file.GetSummary().TotalKWh != reference.GetSummary().TotalKWh {
+						t.Errorf("hours = %s, summary %+v", formatHours(file), file.GetSummary())
 					}
 				}
 			})
@@ -280,7 +280,7 @@ func TestJitter(t *testing.T) {
 					seconds := index*test.minutes*60 + test.minSeconds + random.IntN(test.maxSeconds-test.minSeconds+1)
 					text += fmt.Sprintf("%s,%d\n", start.Add(time.Duration(seconds)*time.Second).Format(time.RFC3339), 5000+index)
 				}
-				s := readText(t, text, Options{Values: Cumulative, IntervalMinutes: declaredMinutes}).Summary()
+				s := readText(t, text, Options{Values: Cumulative, IntervalMinutes: declaredMinutes}).GetSummary()
 				if s.ReadingCount != minutesPerDay/test.minutes || s.MissingHourCount != 0 || !s.Start.Equal(start) {
 					t.Errorf("%+v in %v: summary = %+v", test, zone, s)
 				}
@@ -340,7 +340,7 @@ func TestIdleRegisters(t *testing.T) {
 		return text
 	}
 	file := readText(t, formatLog(func(int) bool { return false }), options)
-	if s := file.Summary(); s.MissingHourCount != 0 || s.TotalKWh < dayCount*24-0.15 || s.NegativeKWh != 0.01 {
+	if s := file.GetSummary(); s.MissingHourCount != 0 || s.TotalKWh < dayCount*24-0.15 || s.NegativeKWh != 0.01 {
 		t.Errorf("summary = %+v", s)
 	}
 	for hour, kWh := range file.Hourly()[0].KWh {
@@ -348,7 +348,7 @@ func TestIdleRegisters(t *testing.T) {
 			t.Errorf("hour %d = %v kWh, expected 1", hour, kWh)
 		}
 	}
-	if s := readText(t, formatLog(func(hour int) bool { return hour >= 10 && hour < 14 }), options).Summary(); s.MissingHourCount < 4 || s.MissingHourCount > 6 {
+	if s := readText(t, formatLog(func(hour int) bool { return hour >= 10 && hour < 14 }), options).GetSummary(); s.MissingHourCount < 4 || s.MissingHourCount > 6 {
 		t.Errorf("an outage of 4 hours gives %d missing hours", s.MissingHourCount)
 	}
 }
@@ -405,8 +405,8 @@ func TestOutageOfOneRegisterIsAGap(t *testing.T) {
 				t.Errorf("%s: hour %d = %v kWh, expected no value in the outage and 1.2 outside it", name, hour, kWh)
 			}
 		}
-		if count := file.Summary().MissingHourCount; count > 21 || !strings.Contains(fmt.Sprint(file.Warnings()), `"import annex"`) {
-			t.Errorf("%s: %d hours are missing with the warnings %v, expected at most 21 and a gap", name, count, file.Warnings())
+		if count := file.GetSummary().MissingHourCount; count > 21 || !strings.Contains(fmt.Sprint(file.ListWarnings()), `"import annex"`) {
+			t.Errorf("%s: %d hours are missing with the warnings %v, expected at most 21 and a gap", name, count, file.ListWarnings())
 		}
 	}
 }
@@ -456,7 +456,7 @@ func TestJitterInTheRepeatedHour(t *testing.T) {
 			instant := time.Date(2025, 10, 26, 0, 0, 0, 0, zone).Add(time.Duration(index*minutes*60+random.IntN(100)) * time.Second)
 			text += fmt.Sprintf("%s,%d\n", instant.Format(time.DateTime), 5000+index)
 		}
-		if s := readText(t, text, Options{TimeZone: zone, Values: Cumulative}).Summary(); s.ReadingCount != 25*60/minutes || s.MissingHourCount != 0 {
+		if s := readText(t, text, Options{TimeZone: zone, Values: Cumulative}).GetSummary(); s.ReadingCount != 25*60/minutes || s.MissingHourCount != 0 {
 			t.Fatalf("run %d: summary = %+v", run, s)
 		}
 	}

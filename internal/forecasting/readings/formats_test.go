@@ -22,7 +22,7 @@ func TestNEM12(t *testing.T) {
 	if home.MeterID != "NMI0000001" || home.DayCount() != 2 || home.KWh[0] != 0.75 || !math.IsNaN(float64(home.KWh[24])) || home.KWh[25] != 1 {
 		t.Errorf("hours = %s", formatHours(file))
 	}
-	if s := file.Summary(); s.ReadingCount != 94 || s.PositiveKWh != 47 || s.NegativeKWh != 6 || s.IntervalMinutes != 30 {
+	if s := file.GetSummary(); s.ReadingCount != 94 || s.PositiveKWh != 47 || s.NegativeKWh != 6 || s.IntervalMinutes != 30 {
 		t.Errorf("summary = %+v", s)
 	}
 	// Market time has no daylight saving, so in a Sydney summer the first hour is 01:00.
@@ -34,7 +34,7 @@ func TestNEM12(t *testing.T) {
 func TestNEM12IntervalChange(t *testing.T) {
 	text := strings.Replace(readFixture(t, "nem12.csv"), "900\n", "200,NMI0000001,E1,1,E1,N1,S1,kWh,5,\n300,20250103,"+strings.Repeat("1,", 288)+"A\n900\n", 1)
 	file := readText(t, text, Options{SparseChannels: []string{"B1"}})
-	if kWh := file.Hourly()[0].KWh; kWh[47] != 1 || kWh[48] != 12 || file.Summary().IntervalMinutes != 5 {
+	if kWh := file.Hourly()[0].KWh; kWh[47] != 1 || kWh[48] != 12 || file.GetSummary().IntervalMinutes != 5 {
 		t.Errorf("hours = %s", formatHours(file))
 	}
 }
@@ -119,7 +119,7 @@ func checkExportSummaries(t *testing.T, directory string) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			s := file.Summary()
+			s := file.GetSummary()
 			actual := strings.Fields(fmt.Sprintf("%d %d %d %.3f %.3f %.3f", s.MeterCount, s.IntervalMinutes, s.ReadingCount, s.TotalKWh, s.PositiveKWh, s.NegativeKWh))
 			if !slices.Equal(actual, row[1:7]) || s.MissingHourCount != 0 {
 				t.Errorf("summary = %+v, expected %v", s, row[1:7])
@@ -151,7 +151,7 @@ func FuzzRead(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if s := file.Summary(); s.ReadingCount == 0 || math.IsNaN(s.TotalKWh) || !s.Start.Before(s.End) {
+		if s := file.GetSummary(); s.ReadingCount == 0 || math.IsNaN(s.TotalKWh) || !s.Start.Before(s.End) {
 			t.Errorf("summary = %+v", s)
 		}
 		for _, home := range file.Hourly() {

@@ -111,7 +111,7 @@ func TestDayOfIdenticalValuesGivesAWarning(t *testing.T) {
 					}
 					return kWh
 				})
-				warnings := readText(t, text, Options{Values: values}).Warnings()
+				warnings := readText(t, text, Options{Values: values}).ListWarnings()
 				if isExpected != (len(warnings) == 1 && warnings[0].Kind == WarningConstantValues && warnings[0].Line/2 == 11) {
 					t.Errorf("%s values of %v kWh for %d hours: warnings = %v", values, stuckKWh, hourCount, warnings)
 				}
@@ -127,7 +127,7 @@ func TestTitleThatLooksLikeAHeaderIsRefusedWithWorkingOptions(t *testing.T) {
 		"From,Total kWh\n", "From,1 January,Total kWh,48\n", "From,To,Total kWh\n2026-01-12,2026-01-13,48\n\n", "From,To,Total kWh\nMonday,Tuesday,48\n",
 	} {
 		checkError(t, title+table, Options{}, "if line 1 is a title", `--time-column "time" --import-column "kwh"`)
-		if total := readText(t, title+table, Options{TimeColumn: "time", ImportColumns: []string{"kwh"}}).Summary().TotalKWh; total != 48 {
+		if total := readText(t, title+table, Options{TimeColumn: "time", ImportColumns: []string{"kwh"}}).GetSummary().TotalKWh; total != 48 {
 			t.Errorf("under %q, the total is %v kWh, expected 48", title, total)
 		}
 	}

@@ -100,23 +100,23 @@ func formatHourlyCells(columns string, getCells func(hour int) (any, any)) strin
 // checkHour expects expectedKWh at hour, and no warning.
 func checkHour(t *testing.T, file *File, hour int, expectedKWh float32) {
 	t.Helper()
-	if kWh, warnings := file.Hourly()[0].KWh[hour], omitConstantWarnings(file.Warnings()); kWh != expectedKWh || len(warnings) > 0 {
+	if kWh, warnings := file.Hourly()[0].KWh[hour], omitConstantWarnings(file.ListWarnings()); kWh != expectedKWh || len(warnings) > 0 {
 		t.Errorf("hour %d = %v with the warnings %v, expected %v and none", hour, kWh, warnings, expectedKWh)
 	}
 }
 
 func checkMissingHourCount(t *testing.T, file *File, expectedCount int) {
 	t.Helper()
-	if count := file.Summary().MissingHourCount; count != expectedCount {
-		t.Errorf("MissingHourCount = %d, expected %d; warnings: %v", count, expectedCount, file.Warnings())
+	if count := file.GetSummary().MissingHourCount; count != expectedCount {
+		t.Errorf("MissingHourCount = %d, expected %d; warnings: %v", count, expectedCount, file.ListWarnings())
 	}
 }
 
 func checkMissingHours(t *testing.T, text string, expectedCount int, expectedWarning string) {
 	t.Helper()
 	file := readText(t, text, Options{TimeZone: time.UTC})
-	if count := file.Summary().MissingHourCount; count != expectedCount || !strings.Contains(fmt.Sprint(file.Warnings()), expectedWarning) {
-		t.Errorf("%d hours are missing with the warnings %v, expected %d and %q", count, file.Warnings(), expectedCount, expectedWarning)
+	if count := file.GetSummary().MissingHourCount; count != expectedCount || !strings.Contains(fmt.Sprint(file.ListWarnings()), expectedWarning) {
+		t.Errorf("%d hours are missing with the warnings %v, expected %d and %q", count, file.ListWarnings(), expectedCount, expectedWarning)
 	}
 }
 

@@ -68,7 +68,7 @@ func TestKnownIssueHomeThatIsIdleForOverADayHasGaps(t *testing.T) {
 
 // The right result is at most 43.2 kWh.
 func TestKnownIssueSmallJumpOfAnInterpolatedRegisterCounts(t *testing.T) {
-	if kWh := readText(t, formatRegisterJump(10*time.Second, 1.5), Options{Values: Cumulative}).Summary().TotalKWh; kWh < 44.4 {
+	if kWh := readText(t, formatRegisterJump(10*time.Second, 1.5), Options{Values: Cumulative}).GetSummary().TotalKWh; kWh < 44.4 {
 		t.Errorf("total = %v kWh, expected the known excess of 1.5", kWh)
 	}
 }
@@ -81,7 +81,7 @@ func TestKnownIssueUndetectableTruncatedValueCounts(t *testing.T) {
 // The right result is 6 kWh and no missing hour. The file equals one that lost three rows.
 func TestKnownIssueUnstatedLongerIntervalIsAGap(t *testing.T) {
 	file := readText(t, formatLongerInterval("time", func(start, _ time.Time) string { return start.Format(time.RFC3339) }), Options{})
-	if s := file.Summary(); s.TotalKWh != 5.25 || !math.IsNaN(float64(file.Hourly()[0].KWh[2])) {
+	if s := file.GetSummary(); s.TotalKWh != 5.25 || !math.IsNaN(float64(file.Hourly()[0].KWh[2])) {
 		t.Errorf("the limit no longer shows: summary = %+v", s)
 	}
 }
@@ -89,7 +89,7 @@ func TestKnownIssueUnstatedLongerIntervalIsAGap(t *testing.T) {
 // The right result is a refusal, as in [TestDenialOfDaylightSavingNeedsAnOption].
 func TestKnownIssueUnusualDenialOfDaylightSavingIsIgnored(t *testing.T) {
 	text := "The logger's clock is never changed in summer" + summerRows
-	if start := readText(t, text, Options{TimeZone: loadZone(t, "Europe/Berlin")}).Summary().Start; start.UTC().Hour() != 8 {
+	if start := readText(t, text, Options{TimeZone: loadZone(t, "Europe/Berlin")}).GetSummary().Start; start.UTC().Hour() != 8 {
 		t.Errorf("start = %s, expected the known error of 08:00 instead of 09:00 in UTC", start)
 	}
 }

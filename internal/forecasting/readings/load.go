@@ -63,8 +63,8 @@ type Summary struct {
 	End   time.Time `json:"end"`
 }
 
-// Summary returns the file's totals.
-func (f *File) Summary() Summary {
+// GetSummary returns the file's totals.
+func (f *File) GetSummary() Summary {
 	return f.summary
 }
 
@@ -78,8 +78,8 @@ func (f *File) HasSeveralOffsets() bool {
 	return f.hasSeveralOffsets
 }
 
-// Warnings returns what the reader skipped, replaced or inferred.
-func (f *File) Warnings() []Warning {
+// ListWarnings returns what the reader skipped, replaced or inferred.
+func (f *File) ListWarnings() []Warning {
 	return f.warnings
 }
 

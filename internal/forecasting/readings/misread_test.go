@@ -144,7 +144,7 @@ func TestNEM12InWesternAustralia(t *testing.T) {
 	checkError(t, text, Options{TimeZone: loadZone(t, "Australia/Perth")}, "--time-zone Etc/GMT-8")
 	checkError(t, western, Options{}, "--time-zone Etc/GMT-10")
 	for zone, expected := range map[string]string{"Etc/GMT-8": "2025-01-13T00:00:00+08:00", "Etc/GMT-10": "2025-01-13T00:00:00+10:00"} {
-		if start := readText(t, western, Options{TimeZone: loadZone(t, zone)}).Summary().Start.Format(time.RFC3339); start != expected {
+		if start := readText(t, western, Options{TimeZone: loadZone(t, zone)}).GetSummary().Start.Format(time.RFC3339); start != expected {
 			t.Errorf("the day starts at %s in %s, expected %s", start, zone, expected)
 		}
 	}

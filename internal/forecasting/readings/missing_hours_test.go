@@ -21,7 +21,7 @@ func checkMissingRange(t *testing.T, file *File, hourCount, start, end int, expe
 			t.Fatalf("hour %d = %v, expected %v except for the missing hours %d to %d", hour, kWh, expectedKWh, start, end)
 		}
 	}
-	if warnings := fmt.Sprint(file.Warnings()); strings.Contains(warnings, "hours are missing") != (start < end) {
+	if warnings := fmt.Sprint(file.ListWarnings()); strings.Contains(warnings, "hours are missing") != (start < end) {
 		t.Errorf("warnings = %s, with the missing hours %d to %d", warnings, start, end)
 	}
 }
@@ -111,7 +111,7 @@ func TestChannelWithLongStepsIsMissing(t *testing.T) {
 				}
 			}
 			checkMissingRange(t, readText(t, text, Options{Timestamps: timestamps, SparseChannels: []string{noChannels}}), 96, 0, 96, 0)
-			if summary := readAdvisedFile(t, text, Options{Timestamps: timestamps}).Summary(); summary.MissingHourCount != 0 {
+			if summary := readAdvisedFile(t, text, Options{Timestamps: timestamps}).GetSummary(); summary.MissingHourCount != 0 {
 				t.Errorf("with the advised option, MissingHourCount = %d, expected 0", summary.MissingHourCount)
 			}
 		}
@@ -139,7 +139,7 @@ func TestReadingCountExcludesTheGapOfAnInterpolatedRegister(t *testing.T) {
 		text += formatRows(time.Date(2026, time.June, day, 0, 0, 0, 0, time.UTC), 20*time.Second, 3*180+1, time.RFC3339,
 			func(index int) float64 { return 5000 + float64(day/4*540+index)/128 })
 	}
-	if summary := readText(t, text, Options{Values: Cumulative}).Summary(); summary.ReadingCount != 24 || summary.MissingHourCount != 69 {
+	if summary := readText(t, text, Options{Values: Cumulative}).GetSummary(); summary.ReadingCount != 24 || summary.MissingHourCount != 69 {
 		t.Errorf("summary = %+v, expected 24 readings and 69 missing hours", summary)
 	}
 }

@@ -28,7 +28,7 @@ func TestRowsOfDifferentLengthsAreNeverAdded(t *testing.T) {
 	} {
 		file := readText(t, "start,end,kwh\n"+rows, Options{TimeZone: time.UTC, KeepLastDuplicate: true})
 		// The contradicted quarter is missing, which voids its hour.
-		if summary := file.Summary(); summary.TotalKWh > 23.75 {
+		if summary := file.GetSummary(); summary.TotalKWh > 23.75 {
 			t.Errorf("%s: TotalKWh is %v, expected at most 23.75", name, summary.TotalKWh)
 		}
 	}

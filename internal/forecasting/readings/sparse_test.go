@@ -24,7 +24,7 @@ func readAdvisedFile(t *testing.T, text string, options Options) *File {
 	file, err := Read(strings.NewReader(text), options)
 	message := fmt.Sprint(err)
 	if err == nil {
-		message = fmt.Sprint(file.Warnings())
+		message = fmt.Sprint(file.ListWarnings())
 	}
 	if options.SparseChannels = parseAdvisedChannels(message); options.SparseChannels == nil {
 		t.Fatalf("the message is %s, expected the advice --sparse-channel", message)
@@ -76,7 +76,7 @@ func TestAbsentChannelIsMissingUnlessDeclaredSparse(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			test.options.TimeZone = time.UTC
-			if s := readAdvisedFile(t, test.text, test.options).Summary(); s.MissingHourCount != 0 || s.TotalKWh != test.expectedKWh {
+			if s := readAdvisedFile(t, test.text, test.options).GetSummary(); s.MissingHourCount != 0 || s.TotalKWh != test.expectedKWh {
 				t.Errorf("with the advised option, summary = %+v, expected %v kWh and no missing hour", s, test.expectedKWh)
 			}
 			test.options.SparseChannels = []string{noChannels}

@@ -117,7 +117,7 @@ func TestRecentDayCount(t *testing.T) {
 		formatRows(last, -time.Hour, 2400, time.RFC3339, getOne),
 	} {
 		file := readText(t, "time,kwh\n"+rows, Options{RecentDayCount: 10})
-		if s := file.Summary(); s.ReadingCount != 240 || !s.Start.Equal(first.AddDate(0, 0, 90)) {
+		if s := file.GetSummary(); s.ReadingCount != 240 || !s.Start.Equal(first.AddDate(0, 0, 90)) {
 			t.Errorf("summary = %+v, expected the last 240 hours", s)
 		}
 	}

@@ -24,7 +24,7 @@ func TestConflictingTitleNeedsAnOption(t *testing.T) {
 		})
 	}
 	checkError(t, "UTC offset,+10:00"+summerRows, Options{TimeZone: time.UTC}, "--time-zone Etc/GMT-10")
-	if start := readText(t, "UTC offset,+10:00"+summerRows, Options{TimeZone: loadZone(t, "Etc/GMT-10")}).Summary().Start; start.UTC().Hour() != 0 {
+	if start := readText(t, "UTC offset,+10:00"+summerRows, Options{TimeZone: loadZone(t, "Etc/GMT-10")}).GetSummary().Start; start.UTC().Hour() != 0 {
 		t.Errorf("start = %s, expected midnight in UTC", start)
 	}
 }
@@ -43,7 +43,7 @@ func TestOnlyUTCTitleSetsTheOffset(t *testing.T) {
 		t.Run(titles, func(t *testing.T) { checkHours(t, titles+summerRows, options, expected) })
 	}
 	checkHours(t, "Time zone: UTC+10"+strings.ReplaceAll(summerRows, ":00", ":00Z"), options, utc)
-	if warnings := fmt.Sprint(readText(t, "Time zone: UTC+1"+summerRows, options).Warnings()); !strings.Contains(warnings, "once the clocks change") {
+	if warnings := fmt.Sprint(readText(t, "Time zone: UTC+1"+summerRows, options).ListWarnings()); !strings.Contains(warnings, "once the clocks change") {
 		t.Errorf("warnings = %s, expected one about the title", warnings)
 	}
 }
@@ -61,7 +61,7 @@ func TestDenialOfDaylightSavingNeedsAnOption(t *testing.T) {
 			checkError(t, text, Options{TimeZone: berlin}, "title in line 2", "--time-zone Etc/GMT-1;", fmt.Sprintf("--skip-rows %q", "time="+firstCell))
 			checkHours(t, text, Options{TimeZone: berlin, SkippedRows: []string{"time=" + firstCell}}, local)
 			checkHours(t, strings.ReplaceAll(text, "-07-", "-01-"), Options{TimeZone: berlin}, "unnamed 01-14T10=1 01-14T11=2")
-			if start := readText(t, text, Options{TimeZone: loadZone(t, "Etc/GMT-1")}).Summary().Start; start.UTC().Hour() != 9 {
+			if start := readText(t, text, Options{TimeZone: loadZone(t, "Etc/GMT-1")}).GetSummary().Start; start.UTC().Hour() != 9 {
 				t.Errorf("start = %s, expected 09:00 in UTC", start)
 			}
 		})
@@ -80,8 +80,8 @@ func TestHarmlessTitlesReadLikeACleanFile(t *testing.T) {
 		"Opening time in EST", "DST is not ignored",
 	} {
 		t.Run(title, func(t *testing.T) {
-			if file := readText(t, title+summerRows, options); formatHours(file) != formatHours(clean) || len(file.Warnings()) != len(clean.Warnings()) {
-				t.Errorf("hours = %s with the warnings %v, expected %s", formatHours(file), file.Warnings(), formatHours(clean))
+			if file := readText(t, title+summerRows, options); formatHours(file) != formatHours(clean) || len(file.ListWarnings()) != len(clean.ListWarnings()) {
+				t.Errorf("hours = %s with the warnings %v, expected %s", formatHours(file), file.ListWarnings(), formatHours(clean))
 			}
 		})
 	}

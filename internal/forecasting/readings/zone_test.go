@@ -28,7 +28,7 @@ func TestConstantLoadOverAYear(t *testing.T) {
 		} {
 			t.Run(zoneName+"/"+name, func(t *testing.T) {
 				file := readText(t, "time,kW\n"+formatRows(test.start, 30*time.Minute, 366*48, test.layout, getOne), test.options)
-				home, summary := file.Hourly()[0], file.Summary()
+				home, summary := file.Hourly()[0], file.GetSummary()
 				if summary.ReadingCount != 366*48 || summary.TotalKWh != 366*24 || summary.MissingHourCount != 0 || !home.Start.Equal(start) || home.DayCount() != 366 {
 					t.Fatalf("%d days from %v, summary %+v", home.DayCount(), home.Start, summary)
 				}

@@ -22,8 +22,8 @@ func TestCSVRoundTrip(t *testing.T) {
 	}
 	isClose := func(a, b float32) bool { return isSameValue(a, b) || math.Abs(float64(a-b)) < 3e-4 }
 	actual := file.Hourly()[0]
-	if actual.MeterID != "7" || !actual.Start.Equal(home.Start) || file.Summary().IntervalMinutes != 15 || !slices.EqualFunc(actual.KWh, home.KWh, isClose) {
-		t.Errorf("the file reads back differently: %+v", file.Summary())
+	if actual.MeterID != "7" || !actual.Start.Equal(home.Start) || file.GetSummary().IntervalMinutes != 15 || !slices.EqualFunc(actual.KWh, home.KWh, isClose) {
+		t.Errorf("the file reads back differently: %+v", file.GetSummary())
 	}
 	if err := WriteCSV(&text, 7, home); err == nil {
 		t.Error("WriteCSV accepted an interval of 7 minutes")

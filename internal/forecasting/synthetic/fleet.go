@@ -75,8 +75,8 @@ func (f *Fleet) Weather() *weather.Series {
 	return f.forecast
 }
 
-// DayCount returns the number of days in the fleet.
-func (f *Fleet) DayCount() int {
+// GetDayCount returns the number of days in the fleet.
+func (f *Fleet) GetDayCount() int {
 	return len(f.days) - 1
 }
 
@@ -88,8 +88,8 @@ func (f *Fleet) Date(day int) time.Time {
 // Generate returns the home's readings for dayCount days from firstDay. An empty home's series has no
 // days. Generate panics if the range is not within the fleet's days.
 func (f *Fleet) Generate(home Home, firstDay, dayCount int) *readings.Hourly {
-	if firstDay < 0 || dayCount < 0 || firstDay+dayCount > f.DayCount() {
-		panic(fmt.Sprintf("synthetic: firstDay %d and dayCount %d exceed the fleet's %d days", firstDay, dayCount, f.DayCount()))
+	if firstDay < 0 || dayCount < 0 || firstDay+dayCount > f.GetDayCount() {
+		panic(fmt.Sprintf("synthetic: firstDay %d and dayCount %d exceed the fleet's %d days", firstDay, dayCount, f.GetDayCount()))
 	}
 	series := &readings.Hourly{MeterID: strconv.FormatUint(uint64(home.MeterID), 10), Start: f.Date(firstDay)}
 	if home.IsEmpty {

@@ -68,7 +68,7 @@ func (s *State) Apply(round uint32, totals []Total, mechanism Mechanism) []SlotM
 	metrics := make([]SlotMetrics, len(s.slots))
 	gradients, residuals := make([][]float32, len(s.slots)), make([][]float32, len(s.slots))
 	for index, total := range totals[:min(len(totals), len(s.slots))] {
-		if len(total.Values) != s.recipe.UploadDimension() || total.Count <= 0 || clipNorm <= 0 {
+		if len(total.Values) != s.recipe.GetUploadDimension() || total.Count <= 0 || clipNorm <= 0 {
 			continue
 		}
 		size := float64(total.Count) / float64(clipNorm)
@@ -90,13 +90,13 @@ func (s *State) Apply(round uint32, totals []Total, mechanism Mechanism) []SlotM
 	}
 	settings := s.describeStep(s.computeRate(round))
 	if s.isShared {
-		s.slots[0].step(pooled, settings)
+		s.slots[0].applyGradient(pooled, settings)
 		s.advancePhase(round)
 		return metrics
 	}
 	for index, gradient := range gradients {
 		if gradient != nil {
-			s.slots[index].step(gradient, settings)
+			s.slots[index].applyGradient(gradient, settings)
 		}
 	}
 	s.regroupSlots(round, metrics, mechanism.ReleaseThreshold)
@@ -170,8 +170,8 @@ func (s *State) describeStep(rate float32) stepSettings {
 	return stepSettings{rate, s.recipe.Momentum, s.recipe.WeightDecay, s.recipe.WeightLimit}
 }
 
-// step takes one Adam step with decoupled weight decay.
-func (s *slot) step(gradient []float32, settings stepSettings) {
+// applyGradient takes one Adam step with decoupled weight decay.
+func (s *slot) applyGradient(gradient []float32, settings stepSettings) {
 	rate, momentum := settings.rate, settings.momentum
 	// Rounding makes the complement of 0.8 equal to the constant 0.2, with which earlier releases trained.
 	complement := float32(math.Round(float64(1-momentum)*1e6) / 1e6)

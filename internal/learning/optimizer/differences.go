@@ -52,14 +52,14 @@ func (s *State) CopyMeanModel() []float32 {
 // A refused slot keeps its difference.
 func (s *State) stepDifferences(round uint32, pooled []float32, gradients [][]float32) {
 	r, previous := &s.recipe, slices.Clone(s.shared.weights)
-	s.shared.step(pooled, s.describeStep(scheduleRate(r.SharedRate, round, 0, r.RoundCount)))
+	s.shared.applyGradient(pooled, s.describeStep(scheduleRate(r.SharedRate, round, 0, r.RoundCount)))
 	differenceStep := stepSettings{scheduleRate(r.GroupRate, round, r.SharedRoundCount, r.RoundCount), differenceMomentum, differenceDecay, 2 * r.WeightLimit}
 	for index, gradient := range gradients {
 		model := &s.slots[index]
 		addScaled(model.weights, -1, previous)
 		if gradient != nil && !r.IsSharedRound(round) {
 			addScaled(gradient, -1, pooled)
-			model.step(gradient, differenceStep)
+			model.applyGradient(gradient, differenceStep)
 		}
 		for position, weight := range s.shared.weights {
 			model.weights[position] = clampWeight(weight+model.weights[position], r.WeightLimit)

@@ -83,7 +83,7 @@ func TestModelsSurviveAddingAndRemovingSignatures(t *testing.T) {
 	t.Parallel()
 	for _, sharedRoundCount := range []int{0, 5} {
 		state := newTestState(2, 10, sharedRoundCount)
-		plain := state.Recipe()
+		plain := state.GetRecipe()
 		state.Apply(1, []Total{newTotal(plain, 1, 500, 0.5)}, mechanism)
 		for _, next := range []recipe.Recipe{newSignatureRecipe(2, 10), newSignatureRecipe(2, 20), plain} {
 			expected := state.CopyModels()

@@ -39,7 +39,7 @@ func newTotal(r recipe.Recipe, round uint32, size int, loss float32) Total {
 func TestApplyDescendsReleasedSlotsOnly(t *testing.T) {
 	state := newTestState(3, 10, 0)
 	before := state.CopyModels()
-	metrics := state.Apply(1, []Total{{}, newTotal(state.Recipe(), 1, 500, 0.7), {Values: []int32{1}, Count: 1}}, mechanism)
+	metrics := state.Apply(1, []Total{{}, newTotal(state.GetRecipe(), 1, 500, 0.7), {Values: []int32{1}, Count: 1}}, mechanism)
 	if metrics[0].Released || metrics[2].Released || !metrics[1].Released || metrics[1].Size != 500 || math.Abs(metrics[1].Loss-0.7) > 1e-3 {
 		t.Errorf("metrics are %+v, expected only slot 1, with size 500 and loss 0.7", metrics)
 	}
@@ -54,11 +54,11 @@ func TestApplyDescendsReleasedSlotsOnly(t *testing.T) {
 
 func TestSharedModelSplitsDespiteMissedRound(t *testing.T) {
 	state := newTestState(3, 10, 2)
-	state.Apply(1, []Total{newTotal(state.Recipe(), 1, 500, 0.5)}, mechanism)
+	state.Apply(1, []Total{newTotal(state.GetRecipe(), 1, 500, 0.5)}, mechanism)
 	if set := state.CopyModels(); !set.IsShared || !slices.Equal(set.Models[0], set.Models[2]) {
 		t.Fatal("the models differ in the shared phase")
 	}
-	state.Apply(3, []Total{newTotal(state.Recipe(), 3, 500, 0.5)}, mechanism)
+	state.Apply(3, []Total{newTotal(state.GetRecipe(), 3, 500, 0.5)}, mechanism)
 	set := state.CopyModels()
 	for slot, model := range set.Models {
 		if set.IsShared || slices.Equal(model, set.Models[(slot+1)%3]) {
@@ -75,7 +75,7 @@ func TestDesertedSlotIsRevivedOnlyEarly(t *testing.T) {
 			if isKept := !isRevived || round < firstRound+fallbackRefusalCount; slices.Equal(state.slots[0].weights, deserted) != isKept {
 				t.Fatalf("slot 0 is unchanged before round %d: %v, expected %v", round, !isKept, isKept)
 			}
-			state.Apply(round, []Total{{}, newTotal(state.Recipe(), round, 300, 0.5), newTotal(state.Recipe(), round, 900, 0.5)}, mechanism)
+			state.Apply(round, []Total{{}, newTotal(state.GetRecipe(), round, 300, 0.5), newTotal(state.GetRecipe(), round, 900, 0.5)}, mechanism)
 		}
 		if actual := slices.Equal(state.slots[0].firstMoment, state.slots[2].firstMoment); actual != isRevived {
 			t.Errorf("from round %d: slot 0 is a copy of the largest slot: %v, expected %v", firstRound, actual, isRevived)
@@ -110,7 +110,7 @@ func TestTrainingMatchesTestVector(t *testing.T) {
 	r, _ := old.ConvertToRecipe()
 	state := NewVersion1State(r, [32]byte{1})
 	for round := uint32(1); round <= 12; round++ {
-		totals := []Total{newTotal(state.Recipe(), round, 300, 0.5), newTotal(state.Recipe(), round+1, 700, 0.5)}
+		totals := []Total{newTotal(state.GetRecipe(), round, 300, 0.5), newTotal(state.GetRecipe(), round+1, 700, 0.5)}
 		clone, restored := state.Clone(), new(State)
 		if err := wire.Unmarshal(wire.Marshal(state), restored); err != nil {
 			t.Fatal(err)
@@ -128,10 +128,10 @@ func TestTrainingMatchesTestVector(t *testing.T) {
 
 func TestStartTaskKeepsGroupModels(t *testing.T) {
 	state := newTestState(2, 1, 0)
-	state.Apply(1, []Total{newTotal(state.Recipe(), 1, 500, 0.5)}, mechanism)
+	state.Apply(1, []Total{newTotal(state.GetRecipe(), 1, 500, 0.5)}, mechanism)
 	published := state.EncodeModels()
 	next, _ := recipe.New(testModel, 2, 100)
-	if err := state.StartTask(next); err != nil || !bytes.Equal(state.EncodeModels(), published) || state.Recipe() != next {
+	if err := state.StartTask(next); err != nil || !bytes.Equal(state.EncodeModels(), published) || state.GetRecipe() != next {
 		t.Errorf("StartTask changed the models or kept the recipe, error %v", err)
 	}
 	if next.WeightCount++; state.StartTask(next) == nil {
@@ -162,8 +162,8 @@ func FuzzDecodeState(f *testing.F) {
 		if wire.Unmarshal(data, &state) != nil {
 			return
 		}
-		state.Apply(2, []Total{newTotal(state.Recipe(), 2, 500, 0.5)}, mechanism)
-		if _, err := weights.Decode(state.Recipe(), state.EncodeModels()); err != nil {
+		state.Apply(2, []Total{newTotal(state.GetRecipe(), 2, 500, 0.5)}, mechanism)
+		if _, err := weights.Decode(state.GetRecipe(), state.EncodeModels()); err != nil {
 			t.Error(err)
 		}
 	})

@@ -82,8 +82,8 @@ func FillRandom(values []float32, random *rand.ChaCha8, deviation float32) {
 	}
 }
 
-// Recipe returns the recipe of the current task.
-func (s *State) Recipe() recipe.Recipe { return s.recipe }
+// GetRecipe returns the recipe of the current task.
+func (s *State) GetRecipe() recipe.Recipe { return s.recipe }
 
 // IsShared reports whether the slots have no models of their own yet.
 func (s *State) IsShared() bool {

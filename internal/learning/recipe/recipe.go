@@ -110,8 +110,8 @@ func New(model Model, slotCount, roundCount int) (Recipe, error) {
 // Dimension returns the length of an update: the gradient, the residual of the signature, then the metrics.
 func (r Recipe) Dimension() int { return r.WeightCount + r.SignatureCount + r.MetricCount }
 
-// UploadDimension returns the number of values that a meter encrypts for an update.
-func (r Recipe) UploadDimension() int {
+// GetUploadDimension returns the number of values that a meter encrypts for an update.
+func (r Recipe) GetUploadDimension() int {
 	if r.HalvesGradients {
 		return r.Dimension() - r.WeightCount/2
 	}

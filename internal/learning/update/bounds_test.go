@@ -43,7 +43,7 @@ func TestEveryKindOfUploadKeepsBounds(t *testing.T) {
 						squaredNorm += int(value) * int(value)
 					}
 					largest := max(slices.Max(values), -slices.Min(values))
-					if len(values) != r.UploadDimension() || squaredNorm > n.Weight*clipNorm*clipNorm || largest > coordinateBound {
+					if len(values) != r.GetUploadDimension() || squaredNorm > n.Weight*clipNorm*clipNorm || largest > coordinateBound {
 						t.Errorf("%s update %d of step %d, HalvesGradients %t: length is %d, weight %d, squared norm %d, largest value %d",
 							kind, index, step, r.HalvesGradients, len(values), n.Weight, squaredNorm, largest)
 					}

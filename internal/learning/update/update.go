@@ -65,7 +65,7 @@ func Normalize(u learner.Update, r recipe.Recipe, round uint32) *Normalized {
 
 // NormalizeMeasurement is [Normalize] for a measurement, which has no gradient and uses only the first r.UploadDimension() values.
 func NormalizeMeasurement(u learner.Update, r recipe.Recipe, round uint32) *Normalized {
-	values := make([]float32, r.UploadDimension())
+	values := make([]float32, r.GetUploadDimension())
 	copy(values, u.Values)
 	return normalizeValues(values, u.SlotIndex, len(u.Values) == r.Dimension(), round)
 }

@@ -98,7 +98,7 @@ func (s *Status) addSummary(summary *meter.Summary) {
 		taskPolicy := &task.Policy
 		s.BudgetEpsilon = &taskPolicy.Epsilon
 		if summary.Ledger.BudgetEpoch >= taskPolicy.BudgetEpoch { // otherwise the next charge starts a new budget
-			s.SpentEpsilon = privacy.Epsilon(summary.Ledger.SpentRho, taskPolicy.Delta)
+			s.SpentEpsilon = privacy.ComputeEpsilon(summary.Ledger.SpentRho, taskPolicy.Delta)
 		}
 	}
 	if summary.BundleVersion != 0 {

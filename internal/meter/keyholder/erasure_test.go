@@ -62,7 +62,7 @@ func (p secretPatterns) addDecoded(t *testing.T, name string, values any) {
 func recordService(t *testing.T, directory store.Directory) (secrets, libraryKeys secretPatterns) {
 	storage := new(store.Memory)
 	holders := newCommittee(t, storage)
-	member, scheme := holders[0], holders[0].committeeContext.Parameters.HeaderScheme()
+	member, scheme := holders[0], holders[0].committeeContext.Parameters.GetHeaderScheme()
 	requireNoError(t, store.Save(directory, stateName, (*storedState)(member.state)))
 	var dealings []protocol.Dealing
 	for _, h := range holders[:lattice.Threshold] {
@@ -82,7 +82,7 @@ func recordService(t *testing.T, directory store.Directory) (secrets, libraryKey
 		return plaintext
 	}
 	secrets = secretPatterns{"seed": member.state.seed[:]}
-	latticeOffset := len(member.state.keyShare) - scheme.KeyShareFormat.MessageSize()
+	latticeOffset := len(member.state.keyShare) - scheme.KeyShareFormat.GetMessageSize()
 	latticeShare, countShareSize := member.state.keyShare[latticeOffset:], counts.GetDealShareSize(member.committeeContext.GetSlotCount())
 	secrets.addEncoded("key share", latticeShare)
 	secrets["count key share"] = bytes.Clone(member.state.keyShare[latticeOffset-32 : latticeOffset])
@@ -96,7 +96,7 @@ func recordService(t *testing.T, directory store.Directory) (secrets, libraryKey
 		share := keyshare.ExpandShare(member.committeeContext.Parameters, indexes[1], compact)
 		secrets["start of the compact "+name] = compact[:len(keyshare.Seed{})]
 		secrets.addEncoded(name, share)
-		values := [2][]uint64{make([]uint64, scheme.Deal.WitnessFormat.Length()), make([]uint64, scheme.Deal.WitnessFormat.Length())}
+		values := [2][]uint64{make([]uint64, scheme.Deal.WitnessFormat.GetLength()), make([]uint64, scheme.Deal.WitnessFormat.GetLength())}
 		requireNoError(t, scheme.Deal.WitnessFormat.Unpack(values, share[1:]))
 		secrets.addDecoded(t, name, values[1])
 	}

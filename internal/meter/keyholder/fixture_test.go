@@ -99,7 +99,7 @@ func selectInbox(dealings []protocol.Dealing, memberIndex int) (inbox protocol.D
 func (h *holder) makeGateShares(t *testing.T, inbox protocol.DealInbox) (sealed protocol.Sealed) {
 	t.Helper()
 	h.manifest = &protocol.Manifest{Summaries: []protocol.RangeSummary{{ContributorCount: protocoltest.RosterSize}}}
-	h.headerSum, h.gateShares = h.committeeContext.Parameters.NewSum().Header(), map[int][]byte{}
+	h.headerSum, h.gateShares = h.committeeContext.Parameters.NewSum().GetHeader(), map[int][]byte{}
 	h.countSum = newCountSum(t, h.committeeContext, inbox)
 	requireNoError(t, h.computeWithSecrets(t.Context(), func() (err error) {
 		if _, _, err = h.combineDeals(inbox); err == nil {

@@ -57,7 +57,7 @@ func (s *sharePair) marshal() []byte { return joinSecrets(s.counts.Marshal(), s.
 
 // computeGateShare returns the decryption share of both sums, which the caller must clear.
 func (s *sharePair) computeGateShare(headerSum, countSum []byte) ([]byte, error) {
-	latticeShare, latticeErr := s.lattice.GateShare(headerSum)
+	latticeShare, latticeErr := s.lattice.ComputeGateShare(headerSum)
 	countShare, countErr := s.counts.ComputeDecryptionShare(countSum)
 	share := joinSecrets(latticeShare, countShare)
 	if err := errors.Join(latticeErr, countErr); err != nil {

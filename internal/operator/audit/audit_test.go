@@ -30,7 +30,7 @@ func startServer(t *testing.T, node *identity.Node, responses map[protocol.Route
 func TestVerifyReceiptDialsOnlyAllowedAddresses(t *testing.T) {
 	issuer, node := newTestServerIdentity(t)
 	taskPolicy := protocoltest.NewTask(1).Policy
-	taskPolicy.ReceiptKey = issuer.ReceiptKey()
+	taskPolicy.ReceiptKey = issuer.GetReceiptKey()
 
 	// The server offers task 1. A task that is older than the receipt's allows no address.
 	for _, test := range []struct {

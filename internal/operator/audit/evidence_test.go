@@ -22,7 +22,7 @@ func TestVerifyReceiptDeniesNoUpdateOnTheWordOfAnotherServer(t *testing.T) {
 	}
 	shards := [][]string{{startRefusingServer(http.StatusGone, "ended without this upload")}, {startRefusingServer(http.StatusNotFound, "were lost")}}
 	taskPolicy := protocoltest.NewTask(1).Policy
-	taskPolicy.ReceiptKey = issuer.ReceiptKey()
+	taskPolicy.ReceiptKey = issuer.GetReceiptKey()
 	task, err := issuer.SignPolicy(taskPolicy, shards[0][0], shards[1][0])
 	releasedtest.Check(t, err)
 	receipt := &protocol.Receipt{Round: protocol.NewRoundID(1, 1)}

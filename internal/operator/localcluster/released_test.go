@@ -36,7 +36,7 @@ func TestReleasedConfigurationsAndCertificates(t *testing.T) {
 			operator, err := identity.LoadNode(filepath.Join(directory, localcluster.OperatorFileName), trust)
 			releasedtest.Check(t, err)
 			for name, node := range map[string]*identity.Node{"server": server, "operator": operator} {
-				fields[name] = releasedtest.Fields{"name": node.Name(), "role": node.Role().String(), "expiry": node.Expiry().UTC().String()}
+				fields[name] = releasedtest.Fields{"name": node.GetName(), "role": node.Role().String(), "expiry": node.GetExpiry().UTC().String()}
 			}
 			fields["receiptKey"] = server.ReceiptSigner().PublicKey()
 		})

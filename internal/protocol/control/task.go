@@ -76,7 +76,7 @@ func (b *Backup) getFormatVersion() uint8 {
 
 // DescribeModels names the models for an operator.
 func (b *Backup) DescribeModels() string {
-	return fmt.Sprintf("the models of version %v, trained to step %d of %d", b.Version, b.Optimizer.CountTrainedSteps(), b.Optimizer.Recipe().RoundCount)
+	return fmt.Sprintf("the models of version %v, trained to step %d of %d", b.Version, b.Optimizer.CountTrainedSteps(), b.Optimizer.GetRecipe().RoundCount)
 }
 
 // DescendsFrom reports whether b has the models of earlier, or models that were trained from them.

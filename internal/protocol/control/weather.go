@@ -36,5 +36,5 @@ func NewWeatherStatus(encoded []byte) *WeatherStatus {
 	if coverage.DayCount == 0 {
 		return nil
 	}
-	return &WeatherStatus{coverage.First.Midnight(), coverage.Last.Midnight(), coverage.DayCount, int(coverage.Last-coverage.First) + 1 - coverage.DayCount}
+	return &WeatherStatus{coverage.First.GetMidnight(), coverage.Last.GetMidnight(), coverage.DayCount, int(coverage.Last-coverage.First) + 1 - coverage.DayCount}
 }

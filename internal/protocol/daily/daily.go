@@ -18,11 +18,11 @@ const secondsPerDay = 24 * 60 * 60
 // Date is a calendar date, as the number of days since 1970-01-01.
 type Date int32
 
-// Midnight returns the start of d in UTC.
-func (d Date) Midnight() time.Time { return time.Unix(int64(d)*secondsPerDay, 0).UTC() }
+// GetMidnight returns the start of d in UTC.
+func (d Date) GetMidnight() time.Time { return time.Unix(int64(d)*secondsPerDay, 0).UTC() }
 
 // String returns the date in the form 2026-01-31.
-func (d Date) String() string { return d.Midnight().Format(time.DateOnly) }
+func (d Date) String() string { return d.GetMidnight().Format(time.DateOnly) }
 
 // Series holds one record for each of consecutive days. The zero value has no days.
 type Series struct {

@@ -28,7 +28,7 @@ func NewMeterKeys(seed [32]byte) *MeterKeys {
 
 // PublicKeys returns what the authority needs to enroll the meter.
 func (k *MeterKeys) PublicKeys() PublicKeys {
-	return PublicKeys{SigningKey: k.Signer.PublicKey(), VRFKey: k.VRF.PublicKey()}
+	return PublicKeys{SigningKey: k.Signer.PublicKey(), VRFKey: k.VRF.GetPublicKey()}
 }
 
 // PublicKeys is the public half of [MeterKeys].

@@ -28,11 +28,11 @@ func PeerRole(state *tls.ConnectionState) Role {
 	if state == nil || len(state.VerifiedChains) == 0 {
 		return RoleNone
 	}
-	return CertificateRole(state.VerifiedChains[0][0])
+	return GetCertificateRole(state.VerifiedChains[0][0])
 }
 
-// CertificateRole returns the role that a certificate states. It does not verify the certificate.
-func CertificateRole(certificate *x509.Certificate) Role {
+// GetCertificateRole returns the role that a certificate states. It does not verify the certificate.
+func GetCertificateRole(certificate *x509.Certificate) Role {
 	if slices.Contains(certificate.ExtKeyUsage, x509.ExtKeyUsageServerAuth) {
 		return RoleServer
 	}
@@ -69,7 +69,7 @@ func ParseNode(data []byte, trust *Trust) (*Node, error) {
 	node := &Node{trust: trust, certificate: certificate}
 	options := x509.VerifyOptions{Roots: trust.roots, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
 	if _, err := certificate.Leaf.Verify(options); err != nil {
-		return nil, fmt.Errorf("verify certificate %q against authority %v: %w", node.Name(), trust.key, err)
+		return nil, fmt.Errorf("verify certificate %q against authority %v: %w", node.GetName(), trust.key, err)
 	}
 	if err := node.CheckRevocation(); err != nil {
 		return nil, err
@@ -77,7 +77,7 @@ func ParseNode(data []byte, trust *Trust) (*Node, error) {
 	if node.Role() == RoleServer {
 		seed, _ := FindPEMBlock(data, ReceiptKeyBlockType)
 		if len(seed) != ed25519.SeedSize {
-			return nil, fmt.Errorf("server %q has no PEM block %s of %d bytes", node.Name(), ReceiptKeyBlockType, ed25519.SeedSize)
+			return nil, fmt.Errorf("server %q has no PEM block %s of %d bytes", node.GetName(), ReceiptKeyBlockType, ed25519.SeedSize)
 		}
 		node.receiptSigner = NewSigner([32]byte(seed))
 	}
@@ -92,14 +92,14 @@ func (n *Node) CheckRevocation() error {
 	return nil
 }
 
-// Name returns the name that the certificate was issued to.
-func (n *Node) Name() string { return n.certificate.Leaf.Subject.CommonName }
+// GetName returns the name that the certificate was issued to.
+func (n *Node) GetName() string { return n.certificate.Leaf.Subject.CommonName }
 
 // Role returns [RoleServer] or [RoleOperator].
-func (n *Node) Role() Role { return CertificateRole(n.certificate.Leaf) }
+func (n *Node) Role() Role { return GetCertificateRole(n.certificate.Leaf) }
 
-// Expiry returns the end of the certificate's validity.
-func (n *Node) Expiry() time.Time { return n.certificate.Leaf.NotAfter }
+// GetExpiry returns the end of the certificate's validity.
+func (n *Node) GetExpiry() time.Time { return n.certificate.Leaf.NotAfter }
 
 // ReceiptSigner returns the key with which all servers of a deployment sign receipts. It is nil for
 // an operator.

@@ -151,7 +151,7 @@ func TestHandshakeToleratesClockSkew(t *testing.T) {
 
 func TestOnlyServersHoldTheReceiptKey(t *testing.T) {
 	d := newDeployment(t)
-	if d.server.ReceiptSigner().PublicKey() != d.root.ReceiptKey() {
+	if d.server.ReceiptSigner().PublicKey() != d.root.GetReceiptKey() {
 		t.Error("the server's receipt key is not the deployment's")
 	}
 	if d.operator.ReceiptSigner() != nil || bytes.Contains(d.operatorFile, []byte(identity.ReceiptKeyBlockType)) {
@@ -188,7 +188,7 @@ func TestLoadNamesTheCause(t *testing.T) {
 func TestExpiredCertificateIsRefusedUntilRenewed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := newDeployment(t)
-		time.Sleep(time.Until(d.server.Expiry()) + time.Second)
+		time.Sleep(time.Until(d.server.GetExpiry()) + time.Second)
 		if _, err := identity.ParseNode(d.serverFile, d.root.Trust()); err == nil || !strings.Contains(err.Error(), "expired") {
 			t.Errorf("error is %v, expected an expired certificate", err)
 		}
@@ -200,8 +200,8 @@ func TestExpiredCertificateIsRefusedUntilRenewed(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if node.Name() != d.server.Name() || node.ReceiptSigner().PublicKey() != d.root.ReceiptKey() {
-			t.Errorf("renewal changed the name to %q, or the receipt key", node.Name())
+		if node.GetName() != d.server.GetName() || node.ReceiptSigner().PublicKey() != d.root.GetReceiptKey() {
+			t.Errorf("renewal changed the name to %q, or the receipt key", node.GetName())
 		}
 	})
 }
@@ -212,7 +212,7 @@ func FuzzParsePEM(f *testing.F) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if trust, err := identity.ParseTrust(data); err == nil && !trust.Certificate().IsCA {
+		if trust, err := identity.ParseTrust(data); err == nil && !trust.GetCertificate().IsCA {
 			t.Error("a certificate that is no CA was accepted as the root")
 		}
 		node, err := identity.ParseNode(data, d.root.Trust())

@@ -140,8 +140,8 @@ func HasPrivateKey(path string) (bool, error) {
 // Key returns the authority's public key.
 func (t *Trust) Key() PublicKey { return t.key }
 
-// Certificate returns the root certificate, which the caller must not modify.
-func (t *Trust) Certificate() *x509.Certificate { return t.root }
+// GetCertificate returns the root certificate, which the caller must not modify.
+func (t *Trust) GetCertificate() *x509.Certificate { return t.root }
 
 // ClientTLS returns a new configuration for connecting to any server without a client certificate.
 func (t *Trust) ClientTLS() *tls.Config {

@@ -8,13 +8,15 @@ import (
 )
 
 // ParticipationCost returns the zCDP rho that one upload costs.
-func (p *Policy) ParticipationCost() float64 { return privacy.ParticipationCost(p.NoiseMultiplier) }
+func (p *Policy) ParticipationCost() float64 {
+	return privacy.ComputeParticipationCost(p.NoiseMultiplier)
+}
 
 // ComputeBudget returns the zCDP rho that a meter may spend in the budget epoch.
-func (p *Policy) ComputeBudget() float64 { return privacy.Rho(p.Epsilon, p.Delta) }
+func (p *Policy) ComputeBudget() float64 { return privacy.ComputeRho(p.Epsilon, p.Delta) }
 
-// FailureBudget returns the total [Policy.ComputeFailureCost] that a meter may spend in the budget epoch.
-func (p *Policy) FailureBudget() float64 { return privacy.FailureBudget(p.Delta) }
+// ComputeFailureBudget returns the total [Policy.ComputeFailureCost] that a meter may spend in the budget epoch.
+func (p *Policy) ComputeFailureBudget() float64 { return privacy.ComputeFailureBudget(p.Delta) }
 
 var failureCostCache = memo.New[Policy, float64](2)
 
@@ -27,7 +29,7 @@ func (p *Policy) ComputeFailureCost() (float64, error) {
 			return 0, err
 		}
 		distance := float64(p.MaxRosterSize) * max(smallest.ComputeNoiseDistance(), largest.ComputeNoiseDistance())
-		return privacy.NoiseFailureProbability(distance, p.ParticipationCost()) + largest.ComputeExposureProbability(), nil
+		return privacy.ComputeNoiseFailureProbability(distance, p.ParticipationCost()) + largest.ComputeExposureProbability(), nil
 	})
 }
 
@@ -35,17 +37,17 @@ func (p *Policy) checkBudget() error {
 	if cost := p.ParticipationCost(); float64(p.MaxParticipations)*cost <= p.ComputeBudget() {
 		return nil
 	}
-	required := privacy.NoiseMultiplier(p.Epsilon, p.Delta, p.MaxParticipations)
+	required := privacy.ComputeNoiseMultiplier(p.Epsilon, p.Delta, p.MaxParticipations)
 	return fmt.Errorf("noise_multiplier %v is too low for max_participations %d at epsilon %v and delta %v: "+
 		"raise it to %v, or lower max_participations", p.NoiseMultiplier, p.MaxParticipations, p.Epsilon, p.Delta, required)
 }
 
 func (p *Policy) checkFailureBudget() error {
 	cost, err := p.ComputeFailureCost()
-	if total := float64(p.MaxParticipations) * cost; err == nil && total > p.FailureBudget() {
+	if total := float64(p.MaxParticipations) * cost; err == nil && total > p.ComputeFailureBudget() {
 		return fmt.Errorf("delta %v does not cover the failure probability of max_participations %d uploads in rosters of "+
 			"up to %d: raise it to %.2g, or lower max_participations or max_roster_size",
-			p.Delta, p.MaxParticipations, p.MaxRosterSize, 1.1*p.Delta*total/p.FailureBudget())
+			p.Delta, p.MaxParticipations, p.MaxRosterSize, 1.1*p.Delta*total/p.ComputeFailureBudget())
 	}
 	return err
 }

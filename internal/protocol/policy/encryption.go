@@ -14,7 +14,7 @@ func (p *Policy) LatticeSpec(rosterSize int) lattice.Spec {
 	spec := lattice.Spec{
 		Seed:              p.Seed,
 		SlotCount:         p.Recipe.SlotCount,
-		Dimension:         p.Recipe.UploadDimension(),
+		Dimension:         p.Recipe.GetUploadDimension(),
 		MaxRosterSize:     p.MaxRosterSize,
 		RosterSize:        rosterSize,
 		StolenKeyBound:    p.GetRoundKeyBound(),
@@ -56,7 +56,7 @@ func (p *Policy) checkEncryption() error {
 	for _, parameters := range []*lattice.Parameters{smallest, largest} {
 		rosterSize := parameters.Spec().RosterSize
 		// A home's data reaches two slots: its own, and the one that it has in the adjacent input.
-		gap := privacy.SumGap(parameters.NoiseSigma(), rosterSize, 2*(p.Recipe.UploadDimension()+1))
+		gap := privacy.SumGap(parameters.NoiseSigma(), rosterSize, 2*(p.Recipe.GetUploadDimension()+1))
 		if gap > privacy.SumGapAllowance {
 			return fmt.Errorf("noise of sigma %v per meter costs an extra rho of %g in a roster of %d, above the allowance %g",
 				parameters.NoiseSigma(), gap, rosterSize, privacy.SumGapAllowance)

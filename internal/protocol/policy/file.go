@@ -158,7 +158,7 @@ func ParseFile(data []byte) (Policy, error) {
 		return Policy{}, fmt.Errorf("table [recipe]: %w", err)
 	}
 	if content.FormatVersion == 1 {
-		required := privacy.NoiseMultiplier(p.Epsilon, p.Delta, p.MaxParticipations)
+		required := privacy.ComputeNoiseMultiplier(p.Epsilon, p.Delta, p.MaxParticipations)
 		if required <= version1NoiseShortfall*p.NoiseMultiplier {
 			p.NoiseMultiplier = max(p.NoiseMultiplier, required)
 		}

@@ -104,7 +104,7 @@ func TestPlanAddsNoiseWhereOneRoundWouldAmplifyTheFailures(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	p.NoiseMultiplier = privacy.NoiseMultiplier(p.Epsilon, p.Delta, p.MaxParticipations)
+	p.NoiseMultiplier = privacy.ComputeNoiseMultiplier(p.Epsilon, p.Delta, p.MaxParticipations)
 	expectError(t, p.Validate(), "does not cover the failure")
 }
 

@@ -20,14 +20,14 @@ func (p *Policy) CaptureProbability() float64 {
 // TicketShortfallProbability returns the probability that a roster has too few key-holder tickets
 // for a committee, if each of its meters is eligible with probability eligibleFraction.
 func (p *Policy) TicketShortfallProbability(rosterSize int, eligibleFraction float64) float64 {
-	return binomial.Below(lattice.CommitteeSize, rosterSize, eligibleFraction*p.drawProbability(ExpectedKeyHolderCount))
+	return binomial.ComputeLowerTail(lattice.CommitteeSize, rosterSize, eligibleFraction*p.drawProbability(ExpectedKeyHolderCount))
 }
 
 // AttestationShortfallProbability returns the probability that one range has fewer than
 // AttestationQuorum reachable verifiers, if each is lost independently with probability dropoutFraction.
 func (p *Policy) AttestationShortfallProbability(rosterSize int, eligibleFraction, dropoutFraction float64) float64 {
 	availableFraction := eligibleFraction * (1 - dropoutFraction)
-	return binomial.Below(AttestationQuorum, rosterSize, availableFraction*p.drawProbability(ExpectedVerifierCount))
+	return binomial.ComputeLowerTail(AttestationQuorum, rosterSize, availableFraction*p.drawProbability(ExpectedVerifierCount))
 }
 
 // QuorumLossProbability returns the probability that fewer than Quorum key holders remain, if each

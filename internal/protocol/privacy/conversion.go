@@ -6,23 +6,23 @@ import "math"
 // shows that rho-zCDP implies (epsilon, delta)-differential privacy.
 func convertToEpsilon(rho, delta float64) float64 {
 	return max(0, minimizeOverOrders(func(order float64) float64 {
-		return order*rho + conversionOffset(order, delta)
+		return order*rho + computeConversionOffset(order, delta)
 	}))
 }
 
 // convertToRho is the inverse of convertToEpsilon.
 func convertToRho(epsilon, delta float64) float64 {
 	return -minimizeOverOrders(func(order float64) float64 {
-		return (conversionOffset(order, delta) - epsilon) / order
+		return (computeConversionOffset(order, delta) - epsilon) / order
 	})
 }
 
-// conversionOffset returns epsilon - order*rho for a Renyi order above 1. It is the bound
+// computeConversionOffset returns epsilon - order*rho for a Renyi order above 1. It is the bound
 //
 //	delta = exp((order-1) * (order*rho - epsilon)) / (order-1) * (1 - 1/order)^order
 //
 // solved for epsilon.
-func conversionOffset(order, delta float64) float64 {
+func computeConversionOffset(order, delta float64) float64 {
 	return math.Log1p(-1/order) - (math.Log(delta)+math.Log(order))/(order-1)
 }
 

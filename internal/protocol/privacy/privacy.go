@@ -9,8 +9,8 @@
 // The noise on every total has a standard deviation of at least z*C; z is the noise multiplier.
 //
 // A real round differs from that Gaussian mechanism in two ways, and both are charged. It fails with
-// a small probability, which a meter adds up like rho and keeps within [FailureBudget]. And flooding
-// hides the decryption noise only up to a divergence, for which [Rho] holds back a part of epsilon.
+// a small probability, which a meter adds up like rho and keeps within [ComputeFailureBudget]. And flooding
+// hides the decryption noise only up to a divergence, for which [ComputeRho] holds back a part of epsilon.
 // docs/spec/accounting.md has the argument.
 //
 // Every function expects finite, positive arguments and delta < 1.
@@ -41,8 +41,8 @@ const (
 	failureFraction, floodingFraction = 0.1, 0.01
 )
 
-// ParticipationCost returns the rho that one upload costs at the given noise multiplier.
-func ParticipationCost(noiseMultiplier float64) float64 {
+// ComputeParticipationCost returns the rho that one upload costs at the given noise multiplier.
+func ComputeParticipationCost(noiseMultiplier float64) float64 {
 	return max(minParticipationCost, squaredSensitivity/(2*noiseMultiplier*noiseMultiplier)+SumGapAllowance)
 }
 
@@ -60,41 +60,41 @@ func SumGap(sigma float64, contributorCount, coordinateCount int) float64 {
 	return tau * float64(coordinateCount)
 }
 
-// NoiseMultiplier returns the smallest noise multiplier, rounded up to four decimals, at which the
+// ComputeNoiseMultiplier returns the smallest noise multiplier, rounded up to four decimals, at which the
 // given number of participations is (epsilon, delta)-differentially private. It returns +Inf if
 // there is none.
-func NoiseMultiplier(epsilon, delta float64, participations int) float64 {
+func ComputeNoiseMultiplier(epsilon, delta float64, participations int) float64 {
 	// The slack absorbs the rounding errors of a meter that adds up its costs on another architecture.
 	const slack, scale = 1e-9, 1e4
-	cost := Rho(epsilon, delta) * (1 - slack) / float64(participations)
+	cost := ComputeRho(epsilon, delta) * (1 - slack) / float64(participations)
 	if cost < minParticipationCost {
 		return math.Inf(1)
 	}
 	return math.Ceil(math.Sqrt(squaredSensitivity/(2*(cost-SumGapAllowance)))*scale) / scale
 }
 
-// NoiseFailureProbability returns the part of delta that one round of cost rho uses up if its noise is
+// ComputeNoiseFailureProbability returns the part of delta that one round of cost rho uses up if its noise is
 // within a statistical distance of the Gaussian noise, under either input.
 //
 // The outputs that are lost under the adjacent input have a probability of at most distance there.
 // The round's own rho bounds how much likelier they are under the actual input.
-func NoiseFailureProbability(distance, rho float64) float64 {
+func ComputeNoiseFailureProbability(distance, rho float64) float64 {
 	margin := max(0, math.Sqrt(-math.Log(distance))-math.Sqrt(rho))
 	return distance + math.Exp(-margin*margin)
 }
 
-// FailureBudget returns the total failure probability that a home's uploads may have.
-func FailureBudget(delta float64) float64 { return failureFraction * delta }
+// ComputeFailureBudget returns the total failure probability that a home's uploads may have.
+func ComputeFailureBudget(delta float64) float64 { return failureFraction * delta }
 
-// Rho returns the total cost of uploads up to which a home has (epsilon, delta)-differential privacy.
-func Rho(epsilon, delta float64) float64 {
+// ComputeRho returns the total cost of uploads up to which a home has (epsilon, delta)-differential privacy.
+func ComputeRho(epsilon, delta float64) float64 {
 	floodingEpsilon, noiseDelta := reserveForFlooding(convertToRho(epsilon, delta), epsilon, delta)
 	return convertToRho(epsilon-floodingEpsilon, noiseDelta)
 }
 
-// Epsilon returns the epsilon, at delta, of uploads that cost rho in total. At a cost of [Rho] it is
+// ComputeEpsilon returns the epsilon, at delta, of uploads that cost rho in total. At a cost of [ComputeRho] it is
 // at most that function's epsilon.
-func Epsilon(rho, delta float64) float64 {
+func ComputeEpsilon(rho, delta float64) float64 {
 	if rho == 0 {
 		return 0
 	}

@@ -11,10 +11,10 @@ func TestReferenceBudgets(t *testing.T) {
 	for _, expected := range []struct{ epsilon, rho, noiseMultiplier float64 }{
 		{1, 0.0198, 56.86}, {2, 0.0728, 29.65}, {4, 0.2615, 15.64}, {8, 0.903, 8.42},
 	} {
-		if rho := Rho(expected.epsilon, 1e-7); math.Abs(rho/expected.rho-1) > 0.003 {
+		if rho := ComputeRho(expected.epsilon, 1e-7); math.Abs(rho/expected.rho-1) > 0.003 {
 			t.Errorf("Rho(%g, 1e-7) = %g, expected %g", expected.epsilon, rho, expected.rho)
 		}
-		if z := NoiseMultiplier(expected.epsilon, 1e-7, 32); math.Abs(z-expected.noiseMultiplier) > 0.005 {
+		if z := ComputeNoiseMultiplier(expected.epsilon, 1e-7, 32); math.Abs(z-expected.noiseMultiplier) > 0.005 {
 			t.Errorf("NoiseMultiplier(%g, 1e-7, 32) = %g, expected %g", expected.epsilon, z, expected.noiseMultiplier)
 		}
 	}
@@ -41,11 +41,11 @@ func TestEpsilonInvertsRho(t *testing.T) {
 		if actual := convertToEpsilon(convertToRho(epsilon, delta), delta); math.Abs(actual/epsilon-1) > 1e-9 {
 			t.Errorf("convertToEpsilon(convertToRho(%g, %g)) = %g", epsilon, delta, actual)
 		}
-		if actual := Epsilon(Rho(epsilon, delta), delta); actual > epsilon || actual < 0.999*epsilon {
+		if actual := ComputeEpsilon(ComputeRho(epsilon, delta), delta); actual > epsilon || actual < 0.999*epsilon {
 			t.Errorf("Epsilon(Rho(%g, %g)) = %g", epsilon, delta, actual)
 		}
 	})
-	if actual := Epsilon(0, 1e-7); actual != 0 {
+	if actual := ComputeEpsilon(0, 1e-7); actual != 0 {
 		t.Errorf("Epsilon(0, 1e-7) = %g, expected 0", actual)
 	}
 }
@@ -67,14 +67,14 @@ func TestConversionLiesBetweenExactAndClassicalBounds(t *testing.T) {
 func TestNoiseMultiplierAllowsExactlyTheParticipations(t *testing.T) {
 	for _, participations := range []int{1, 2, 32, 240} {
 		forEachBudget(func(epsilon, delta float64) {
-			budget, spent, z := Rho(epsilon, delta), 0.0, NoiseMultiplier(epsilon, delta, participations)
+			budget, spent, z := ComputeRho(epsilon, delta), 0.0, ComputeNoiseMultiplier(epsilon, delta, participations)
 			if isAffordable := float64(participations)*minParticipationCost <= budget; !isAffordable {
 				if !math.IsInf(z, 1) {
 					t.Errorf("epsilon %g, delta %g: NoiseMultiplier is %g, expected +Inf", epsilon, delta, z)
 				}
 				return
 			}
-			cost := ParticipationCost(z)
+			cost := ComputeParticipationCost(z)
 			for range participations {
 				spent += cost
 			}
@@ -90,12 +90,12 @@ func TestNoiseMultiplierAllowsExactlyTheParticipations(t *testing.T) {
 // more than the stated budget, also for the cheapest uploads and with the failure budget spent.
 func TestBudgetCoversTheFloodingAndTheFailures(t *testing.T) {
 	forEachBudget(func(epsilon, delta float64) {
-		rho := Rho(epsilon, delta)
-		floodingRho := rho / ParticipationCost(math.Inf(1)) * lattice.FloodingRho
+		rho := ComputeRho(epsilon, delta)
+		floodingRho := rho / ComputeParticipationCost(math.Inf(1)) * lattice.FloodingRho
 		floodingEpsilon, _ := reserveForFlooding(convertToRho(epsilon, delta), epsilon, delta)
 		stepEpsilon, noiseEpsilon := floodingEpsilon/2, epsilon-floodingEpsilon
 		stepDelta := computeGaussianDelta(floodingRho, stepEpsilon)
-		total := stepDelta + math.Exp(stepEpsilon)*(computeGaussianDelta(rho, noiseEpsilon)+FailureBudget(delta)) +
+		total := stepDelta + math.Exp(stepEpsilon)*(computeGaussianDelta(rho, noiseEpsilon)+ComputeFailureBudget(delta)) +
 			math.Exp(stepEpsilon+noiseEpsilon)*stepDelta
 		if !(stepEpsilon > 0 && total <= delta) {
 			t.Errorf("epsilon %g: the steps have delta %g at flooding epsilon %g, above the stated %g", epsilon, total, stepEpsilon, delta)
@@ -108,7 +108,7 @@ func TestNoiseFailureProbabilityCoversAShiftedTail(t *testing.T) {
 	for _, sigmaCount := range []float64{3, 6.5, 8.5} {
 		for _, rho := range []float64{1e-4, 0.008, 0.5, 50} {
 			distance, shifted := computeNormalCDF(-sigmaCount), computeNormalCDF(math.Sqrt(2*rho)-sigmaCount)
-			if bound := NoiseFailureProbability(distance, rho); bound < distance+shifted || bound > 4*(distance+shifted) {
+			if bound := ComputeNoiseFailureProbability(distance, rho); bound < distance+shifted || bound > 4*(distance+shifted) {
 				t.Errorf("%g sigmas, rho %g: the bound is %g, expected 1 to 4 times %g", sigmaCount, rho, bound, distance+shifted)
 			}
 		}

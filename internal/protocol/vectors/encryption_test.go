@@ -28,12 +28,12 @@ func (f *fixture) newEncryption(t *testing.T) *encryption {
 	e := &encryption{
 		slot: 1, u: mapValues(ternary, func(value uint64) int32 { return int32(value) - 1 }),
 		e0: drawGaussian(3.2, headerDegree), e1: drawGaussian(3.2, headerDegree),
-		noisedCounts: drawGaussian(p.NoiseSigma(), p.Spec().SlotCount), commonKey: drawGaussian(4.6, p.BodyScheme().GetCommonKeyLength()),
+		noisedCounts: drawGaussian(p.NoiseSigma(), p.Spec().SlotCount), commonKey: drawGaussian(4.6, p.GetBodyScheme().GetCommonKeyLength()),
 	}
 	trained := learner.Update{Values: drawFloats("update", p.Spec().Dimension, 1.0/1024)}
 	e.values, e.weight = update.Quantize(trained, f.round.Task.Policy.Recipe, f.bundle.Step, p.ClipNorm(), p.CoordinateBound())
 	for range p.Spec().SlotCount {
-		e.keys = append(e.keys, drawGaussian(4.6, p.BodyScheme().GetSlotKeyLength()))
+		e.keys = append(e.keys, drawGaussian(4.6, p.GetBodyScheme().GetSlotKeyLength()))
 		e.noisedValues = append(e.noisedValues, drawGaussian(p.NoiseSigma(), p.Spec().Dimension))
 	}
 	e.noisedCounts[e.slot] += int32(e.weight * p.ClipNorm())
@@ -65,7 +65,7 @@ func (f *fixture) checkDecryption(t *testing.T) {
 	filler := &encryption{u: e.u, e0: e.e0, e1: e.e1, commonKey: e.commonKey, keys: e.keys, noisedValues: e.noisedValues, noisedCounts: counts}
 	newReference(p).encrypt(filler, f.committee.EncodedPublicKey)
 	requireNoError(t, sum.Add(filler.ciphertext))
-	gate, err := keyshare.DecodeGate(p, sum.Header(), rosterSize, f.committee.GateShares(t, sum.Header()))
+	gate, err := keyshare.DecodeGate(p, sum.GetHeader(), rosterSize, f.committee.ComputeGateShares(t, sum.GetHeader()))
 	requireNoError(t, err)
 	if expected := int64(counts[e.slot] + e.noisedCounts[e.slot]); gate.Counts[e.slot] != expected {
 		t.Errorf("decrypted count is %d, expected %d", gate.Counts[e.slot], expected)
@@ -75,8 +75,8 @@ func (f *fixture) checkDecryption(t *testing.T) {
 func (f *fixture) generateEncryption(t *testing.T) object {
 	f.checkDecryption(t)
 	p, e := f.parameters, f.encryption
-	canariesOffset := 1 + p.HeaderScheme().C1Format.Size()
-	countsEnd := canariesOffset + p.HeaderScheme().CanaryFormat.Size() + p.CountsSize()
+	canariesOffset := 1 + p.GetHeaderScheme().C1Format.GetSize()
+	countsEnd := canariesOffset + p.GetHeaderScheme().CanaryFormat.GetSize() + p.CountsSize()
 	largeCanary := bytes.Clone(e.ciphertext)
 	copy(largeCanary[canariesOffset:], bytes.Repeat([]byte{0xff}, 8))
 	var malformed []object
@@ -108,12 +108,12 @@ func (f *fixture) generateEncryption(t *testing.T) object {
 }
 
 func describeParameters(p *lattice.Parameters) object {
-	header := p.HeaderScheme()
+	header := p.GetHeaderScheme()
 	return object{
 		"min_contributor_count": p.MinContributorCount(), "coordinate_bound": p.CoordinateBound(), "clip_norm": p.ClipNorm(),
-		"noise_sigma": p.NoiseSigma(), "value_sigma": p.GetValueSigma(), "body_bits": p.BodyScheme().ModulusBits, "dropped_bits": p.BodyScheme().DroppedBits,
-		"common_length": header.CommonLength(), "extra_bits": header.ExtraDroppedBits, "coarse_scale": header.CoarseScale,
-		"lane_count": header.LaneCount, "lane_radix": int(header.LaneRadix), "slot_length": header.SlotLength(), "header_sigma": header.NoiseSigma,
+		"noise_sigma": p.NoiseSigma(), "value_sigma": p.GetValueSigma(), "body_bits": p.GetBodyScheme().ModulusBits, "dropped_bits": p.GetBodyScheme().DroppedBits,
+		"common_length": header.GetCommonLength(), "extra_bits": header.ExtraDroppedBits, "coarse_scale": header.CoarseScale,
+		"lane_count": header.LaneCount, "lane_radix": int(header.LaneRadix), "slot_length": header.GetSlotLength(), "header_sigma": header.NoiseSigma,
 		"modulus_bits": header.ModulusBits, "c0_bits": header.C0Bits, "message_scale": header.MessageScale,
 		"p0": header.Primes[0], "p1": header.Primes[1],
 		"public_key_size": p.PublicKeySize(), "counts_size": p.CountsSize(), "ciphertext_size": p.CiphertextSize(),
@@ -194,13 +194,13 @@ func (f *fixture) generatePrimitives(t *testing.T) object {
 		}
 		hashes = append(hashes, object{"leading_coefficients": mapValues(leading, (*big.Int).String), "header_hash": digest})
 	}
-	primes := r.HeaderScheme().Primes
+	primes := r.GetHeaderScheme().Primes
 	return object{
 		"packing": packings, "generators": generators, "header_hashes": hashes,
 		"polynomials": object{
 			"seed": r.Spec().Seed, "p0": primes[0], "p1": primes[1], "body_bits": r.bodyBits, "dimension": r.Spec().Dimension,
 			"a_mod_p0": summarizeVector(r.a[0]), "a_mod_p1": summarizeVector(r.a[1]),
-			"slot_count": r.Spec().SlotCount, "common_length": r.HeaderScheme().CommonLength(),
+			"slot_count": r.Spec().SlotCount, "common_length": r.GetHeaderScheme().GetCommonLength(),
 			"a_j": mapValues(slices.Concat(r.bodyPolynomials...), summarizeVector),
 		},
 	}

@@ -86,7 +86,7 @@ func newFixture(t *testing.T) *fixture {
 	task := &policy.Task{
 		Policy: policy.Policy{
 			Sequence: 3, BudgetEpoch: 1, MinRevocationSequence: 2, Seed: deriveSeed("policy", 0), Recipe: schedule,
-			Epsilon: 4, Delta: 1e-7, NoiseMultiplier: privacy.NoiseMultiplier(4, 1e-7, 32), MinUploadFraction: 0.7, MaxParticipations: 32,
+			Epsilon: 4, Delta: 1e-7, NoiseMultiplier: privacy.ComputeNoiseMultiplier(4, 1e-7, 32), MinUploadFraction: 0.7, MaxParticipations: 32,
 			MinRosterSize: 300, MaxRosterSize: 1500, MinEligibleCount: 300, StolenKeyBound: 3, MaxRound: 80, DrawInterval: 45 * time.Minute,
 			ShareLifetime: policy.DefaultShareLifetime, SigningUnixNano: 1_800_000_000_000_000_000,
 			ReceiptKey: f.receiptSigner.PublicKey(),
@@ -122,7 +122,7 @@ func (f *fixture) enrollMeter(meterID identity.MeterID, isEligible bool, firstSe
 	m := meter{seed: deriveSeed("meter", int(meterID))}
 	m.keys = identity.NewMeterKeys(m.seed)
 	m.credential = identity.Credential{
-		MeterID: meterID, SigningKey: m.keys.Signer.PublicKey(), VRFKey: m.keys.VRF.PublicKey(),
+		MeterID: meterID, SigningKey: m.keys.Signer.PublicKey(), VRFKey: m.keys.VRF.GetPublicKey(),
 		Eligible: isEligible, FirstSequence: firstSequence,
 	}
 	m.credential.Signature = f.authority.Sign(m.credential.ComputeDigest())

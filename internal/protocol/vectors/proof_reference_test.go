@@ -148,7 +148,7 @@ func (r *referenceProof) getC1Variance() float64 {
 }
 
 func (r *referenceProof) deriveMaskParameters() {
-	header, slotCount, sigma, clipNorm := r.HeaderScheme(), float64(r.Spec().SlotCount), r.GetValueSigma(), float64(r.ClipNorm())
+	header, slotCount, sigma, clipNorm := r.GetHeaderScheme(), float64(r.Spec().SlotCount), r.GetValueSigma(), float64(r.ClipNorm())
 	lq, lc := float64(countLevels(header.ModulusBits)), float64(countLevels(header.C0Bits+8))
 	keyTerm, keyCount := 1791.5466666666666, slotCount*1016
 	if r.hasCommonKey {
@@ -178,14 +178,14 @@ func centerValue(value, modulus *big.Int) int32 {
 // getScale returns the multiplier of the message in r.c0[index].
 func (r *referenceProof) getScale(index int) int64 {
 	if index >= len(r.keys) && index < len(r.counts) {
-		return r.HeaderScheme().CoarseScale
+		return r.GetHeaderScheme().CoarseScale
 	}
-	return r.HeaderScheme().MessageScale
+	return r.GetHeaderScheme().MessageScale
 }
 
 // computeErrorTerms returns E1 and r.
 func (r *referenceProof) computeErrorTerms() (e1, errors []int32) {
-	header := r.HeaderScheme()
+	header := r.GetHeaderScheme()
 	for index, product := range r.computeSample(r.a, r.u, make([]int32, headerDegree)) {
 		e1 = append(e1, centerValue(product.Sub(new(big.Int).Lsh(r.c1[index], uint(4+r.extraBits)), product), r.q))
 	}
@@ -329,7 +329,7 @@ func (l lifter) liftProduct(public []*big.Int, start, length int) func(k int) li
 }
 
 func (r *referenceProof) buildResiduals() {
-	header, one := r.HeaderScheme(), big.NewInt(1)
+	header, one := r.GetHeaderScheme(), big.NewInt(1)
 	addResidual := func(target uint64, terms ...linearTerm) { r.residuals = append(r.residuals, affineForm{terms, target}) }
 	for _, equation := range []struct {
 		public, left []*big.Int
@@ -359,8 +359,8 @@ func (r *referenceProof) buildResiduals() {
 			case offset < 0:
 				terms = append(terms, l.newTerm(r.commonStart+index-len(r.counts), scale))
 			default:
-				for k := offset % header.SlotLength(); k < len(r.keys[0]); k += header.SlotLength() {
-					terms = append(terms, l.newTerm(r.keyStarts[offset/header.SlotLength()]+k, scale))
+				for k := offset % header.GetSlotLength(); k < len(r.keys[0]); k += header.GetSlotLength() {
+					terms = append(terms, l.newTerm(r.keyStarts[offset/header.GetSlotLength()]+k, scale))
 					scale.Mul(scale, big.NewInt(header.LaneRadix))
 				}
 			}

@@ -139,11 +139,11 @@ type reference struct {
 
 func newReference(p *lattice.Parameters) *reference {
 	r := &reference{
-		Parameters: p, bodyBits: p.BodyScheme().ModulusBits, droppedBits: p.BodyScheme().DroppedBits,
-		extraBits: p.HeaderScheme().ExtraDroppedBits, hasCommonKey: p.HeaderScheme().CommonLength() > 0,
+		Parameters: p, bodyBits: p.GetBodyScheme().ModulusBits, droppedBits: p.GetBodyScheme().DroppedBits,
+		extraBits: p.GetHeaderScheme().ExtraDroppedBits, hasCommonKey: p.GetHeaderScheme().GetCommonLength() > 0,
 	}
 	drawUniform := newUniformSampler("lattice header polynomial", p.Spec().Seed)
-	for index, prime := range p.HeaderScheme().Primes {
+	for index, prime := range p.GetHeaderScheme().Primes {
 		r.primes[index], r.a[index] = big.NewInt(int64(prime)), drawUniform(headerDegree, int64(prime))
 	}
 	r.q = new(big.Int).Mul(r.primes[0], r.primes[1])
@@ -203,7 +203,7 @@ func widenValues(values []int32) []int64 {
 }
 
 func (r *reference) encrypt(e *encryption, publicKey []byte) {
-	header := r.HeaderScheme()
+	header := r.GetHeaderScheme()
 	e.c1 = mapValues(r.computeSample(r.a, e.u, e.e1), func(x *big.Int) *big.Int {
 		return shiftRounded(x, 4+r.extraBits)
 	})
@@ -234,7 +234,7 @@ func (r *reference) encrypt(e *encryption, publicKey []byte) {
 }
 
 func (r *reference) encodeMessage(mask []*big.Int, message []int64, scale int64) []*big.Int {
-	header, c0 := r.HeaderScheme(), make([]*big.Int, len(message))
+	header, c0 := r.GetHeaderScheme(), make([]*big.Int, len(message))
 	for index, value := range message {
 		rounded := new(big.Int).Lsh(mask[index], uint(header.C0Bits))
 		rounded.Add(rounded, new(big.Int).Rsh(r.q, 1)).Div(rounded, r.q)
@@ -244,8 +244,8 @@ func (r *reference) encodeMessage(mask []*big.Int, message []int64, scale int64)
 }
 
 func (r *reference) packKey(key []int32) []int64 {
-	header := r.HeaderScheme()
-	message, weight := make([]int64, header.SlotLength()), int64(1)
+	header := r.GetHeaderScheme()
+	message, weight := make([]int64, header.GetSlotLength()), int64(1)
 	for lane := range slices.Chunk(key, len(message)) {
 		for index, value := range lane {
 			message[index] += weight * int64(value)

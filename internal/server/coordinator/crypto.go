@@ -46,7 +46,7 @@ func (latticeCrypto) buildTally(r *roundState) (*protocol.Tally, error) {
 	if err != nil {
 		return nil, err
 	}
-	tally := &protocol.Tally{HeaderSum: sum.Header(), Attestations: r.listAttestations()}
+	tally := &protocol.Tally{HeaderSum: sum.GetHeader(), Attestations: r.listAttestations()}
 	_, err = r.committeeContext.VerifyTally(tally, r.hashCertificate())
 	return tally, err
 }

@@ -113,8 +113,8 @@ func (s *State) checkMeasurable(record *measurement.Record) error {
 	switch {
 	case s.task == nil || s.task.Policy.ProfileYears == 0:
 		return protocol.Errorf(protocol.Conflict, "%s", control.NoProfileBudgetRemedy)
-	case record.ValueCount > s.task.Policy.Recipe.UploadDimension():
-		return protocol.Errorf(protocol.Conflict, "the measurement has %d values, and the task's updates only %d", record.ValueCount, s.task.Policy.Recipe.UploadDimension())
+	case record.ValueCount > s.task.Policy.Recipe.GetUploadDimension():
+		return protocol.Errorf(protocol.Conflict, "the measurement has %d values, and the task's updates only %d", record.ValueCount, s.task.Policy.Recipe.GetUploadDimension())
 	case s.hasPublishableChanges() && !s.measurement.isActive():
 		return protocol.Errorf(protocol.Unavailable, "the measurement waits for the operator's changes to be published")
 	}
@@ -140,7 +140,7 @@ func (s *State) recordMeasuredRound(finish *finishRound) (isExhausted bool) {
 
 // decodeMeasuredRound is deterministic on every architecture, like the optimizer.
 func (s *State) decodeMeasuredRound(totals control.Totals) measurement.Round {
-	parameters, dimension := s.round.committeeContext.Parameters, s.task.Policy.Recipe.UploadDimension()
+	parameters, dimension := s.round.committeeContext.Parameters, s.task.Policy.Recipe.GetUploadDimension()
 	meterVariance := float64(parameters.NoiseSigma()*parameters.NoiseSigma()) + float64(parameters.GetRoundingVariance())
 	round := measurement.Round{ReceiptCount: s.round.sum.ContributorCount, Slots: make([]measurement.Slot, len(totals))}
 	round.NoiseSigma = math.Sqrt(float64(round.ReceiptCount)*meterVariance) / rotation.Scale(dimension, parameters.ClipNorm())

@@ -29,7 +29,7 @@ func (s *State) newFinish(outcome control.Outcome, reason string) *finishRound {
 	return &finishRound{Summary: summary}
 }
 
-// newMalformedRoundRefusal refuses a round that a malformed ciphertext has spoiled.
+// newMalformedRoundRefusal refuses a round that a malformed ciphertext has corrupted.
 func (s *State) newMalformedRoundRefusal(cause error) *finishRound {
 	return s.newFinish(control.Refused, fmt.Sprintf(
 		"a meter sent a malformed ciphertext or deal, so it is faulty or its key is stolen: %v", cause))

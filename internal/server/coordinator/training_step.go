@@ -13,7 +13,7 @@ func (s *State) findContinuedStep(change *control.TaskChange) uint32 {
 		source = &change.Backup.Optimizer
 		step = uint32(source.CountTrainedSteps()) + 1
 	}
-	if change.DiscardModels || source == nil || source.Recipe() != next.Recipe {
+	if change.DiscardModels || source == nil || source.GetRecipe() != next.Recipe {
 		return 0
 	}
 	if int(step) > next.Recipe.RoundCount && s.task != nil && !isMaintenanceChange(s.task, change) {

@@ -35,7 +35,7 @@ func (r *Report) summarizePrivacy(now time.Time) *Privacy {
 	}
 	computeEpsilon := func(rho float64) float64 {
 		if rho > 0 {
-			return privacy.Epsilon(rho, r.Policy.Delta)
+			return privacy.ComputeEpsilon(rho, r.Policy.Delta)
 		}
 		return 0
 	}

@@ -89,7 +89,7 @@ func TestPrivacyBoundFollowsFromTheClockAndNotFromRecords(t *testing.T) {
 		taskPolicy := status.Policy
 		status.EarlierBudgetRho = taskPolicy.ComputeBudget()
 		taskPolicy.BudgetEpoch, taskPolicy.MaxRound, taskPolicy.DrawInterval, taskPolicy.SigningUnixNano = test.budgetEpoch, 1000, time.Hour, time.Now().Add(-test.taskAge).UnixNano()
-		expected := privacy.Epsilon(float64(test.expectedCount)*taskPolicy.ParticipationCost(), taskPolicy.Delta)
+		expected := privacy.ComputeEpsilon(float64(test.expectedCount)*taskPolicy.ParticipationCost(), taskPolicy.Delta)
 		if actual := mustNewReport(t, status).Privacy; math.Abs(*actual.EpsilonBound-expected) > 0.01 || *actual.MaxEpochEpsilonSpent != 0 {
 			t.Errorf("%s: the privacy figures are %+v, expected the bound %v and no recorded spending", name, actual, expected)
 		}
@@ -103,7 +103,7 @@ func TestPrivacyBoundCoversTheBudgetsOfEarlierTasks(t *testing.T) {
 		t.Errorf("the bound is %q, expected none after an unknown task", report.DescribePrivacyBound())
 	}
 	status.EarlierBudgetRho = 4 * status.Policy.ComputeBudget()
-	if actual, expected := *mustNewReport(t, status).Privacy.EpsilonBound, privacy.Epsilon(status.EarlierBudgetRho, status.Policy.Delta); actual != expected {
+	if actual, expected := *mustNewReport(t, status).Privacy.EpsilonBound, privacy.ComputeEpsilon(status.EarlierBudgetRho, status.Policy.Delta); actual != expected {
 		t.Errorf("EpsilonBound is %v, expected the earlier budget of %v", actual, expected)
 	}
 }

@@ -88,7 +88,7 @@ func TestEachViolationIsReported(t *testing.T) {
 		{"totals", "noised_size 250", func(f *fixture) { f.result.Summary.Slots[0].Size = 250 }},
 		{"totals", "roster_count is 0", func(f *fixture) { f.result.Summary.RosterCount = 0 }},
 		{"gate", "passed is false", func(f *fixture) { f.addRelease(50, 0, false, false) }},
-		{"gate", "sent a share of", func(f *fixture) { f.addRelease(50, f.parameters.MaxReleaseShareSize(), true, false) }},
+		{"gate", "sent a share of", func(f *fixture) { f.addRelease(50, f.parameters.GetMaxReleaseShareSize(), true, false) }},
 		{"one-set", "2 different tallies", func(f *fixture) { f.addMessage(70, protocol.KindFetchTally, nil, []byte("other")) }},
 		{"one-set", "two different endorse", func(f *fixture) { f.addMessage(0, protocol.KindEndorse, []byte("other"), nil) }},
 		{"disks", "key holder seed of meter 0", func(f *fixture) { f.leakSeed("disks/shard-0.1/log") }},

@@ -87,7 +87,7 @@ func checkNoise(r *round, finding *Finding) {
 		varianceTolerance   = 0.15
 		falseAlarmExponent  = 30
 	)
-	projectionVariance := coefficientVariance * float64(r.policy.Recipe.UploadDimension())
+	projectionVariance := coefficientVariance * float64(r.policy.Recipe.GetUploadDimension())
 	for slot := range r.slots {
 		var sampleCount, countSquares, valueSquares float64
 		for _, s := range r.sessions {

@@ -52,7 +52,7 @@ func forgeBody(p *lattice.Parameters) []byte {
 
 // locateFirstSlot returns the offsets of the key coefficients and the body of slot 0.
 func locateFirstSlot(p *lattice.Parameters) (start, end int) {
-	slotsSize := p.SumSize() - p.HeaderSumSize()
+	slotsSize := p.SumSize() - p.GetHeaderSumSize()
 	start = p.CiphertextSize() - slotsSize
 	return start, start + slotsSize/p.Spec().SlotCount
 }

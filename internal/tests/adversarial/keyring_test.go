@@ -38,7 +38,7 @@ func TestServerRollsKeyringBack(t *testing.T) {
 				current, err := authority.Open(directory)
 				requireNoError(s.t, err)
 				openRound := func(issuer *authority.Authority) {
-					taskPolicy.Sequence, taskPolicy.ReceiptKey = taskPolicy.Sequence+1, issuer.ReceiptKey()
+					taskPolicy.Sequence, taskPolicy.ReceiptKey = taskPolicy.Sequence+1, issuer.GetReceiptKey()
 					task, err := issuer.SignPolicy(taskPolicy)
 					requireNoError(s.t, err)
 					s.openRound(task, 1)

@@ -277,7 +277,7 @@ func (s *script) attestRanges() {
 	if expected := rangeCount * policy.AttestationQuorum; len(s.attestations) != expected {
 		s.t.Fatalf("%d verifiers attested, expected %d", len(s.attestations), expected)
 	}
-	s.tally = protocol.Tally{HeaderSum: s.sumUploads().Header(), Attestations: make([]protocol.Attestation, rangeCount)}
+	s.tally = protocol.Tally{HeaderSum: s.sumUploads().GetHeader(), Attestations: make([]protocol.Attestation, rangeCount)}
 	for _, attestation := range s.attestations {
 		merged := &s.tally.Attestations[attestation.Summary.RangeIndex]
 		merged.Summary, merged.Votes = attestation.Summary, append(merged.Votes, attestation.Votes...)

@@ -59,7 +59,7 @@ func TestServerAsksToDecryptOneMeter(t *testing.T) {
 	}
 	repeatTarget := func(count int) func(*script) {
 		return func(s *script) {
-			s.tally.HeaderSum = s.sumCiphertexts(slices.Repeat([][]byte{s.ciphertexts[targetMeterID]}, count)...).Header()
+			s.tally.HeaderSum = s.sumCiphertexts(slices.Repeat([][]byte{s.ciphertexts[targetMeterID]}, count)...).GetHeader()
 		}
 	}
 	getRecording(t).attested.runAttacks(t, probeEndorsement,
@@ -72,7 +72,7 @@ func TestServerAsksToDecryptOneMeter(t *testing.T) {
 		attack{"200 times", repeatTarget(lattice.MinGroupSize), "header sum"},
 		attack{"with everyone's attestations and counts", func(s *script) {
 			size := len(s.tally.HeaderSum) - s.session.Parameters.CountsSize()
-			copy(s.tally.HeaderSum[:size], s.sumCiphertexts(s.ciphertexts[targetMeterID]).Header())
+			copy(s.tally.HeaderSum[:size], s.sumCiphertexts(s.ciphertexts[targetMeterID]).GetHeader())
 		}, "hash of the summed c1"})
 }
 

@@ -102,7 +102,7 @@ func (c *Cluster) SignTask(sequence uint32) *policy.Task {
 		MaxRosterSize:     2 * c.options.MeterCount,
 		EligibleFraction:  1,
 		Recipe:            training,
-		ReceiptKey:        c.Authority.ReceiptKey(),
+		ReceiptKey:        c.Authority.GetReceiptKey(),
 		Sequence:          sequence,
 		MaxParticipations: 8,
 	}

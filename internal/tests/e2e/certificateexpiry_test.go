@@ -70,7 +70,7 @@ func TestExpiredCertificateLosesOpenConnections(t *testing.T) {
 			return err
 		}
 		s.StartServer(expiring)
-		ctx, cancel := context.WithDeadline(ctx, node.Expiry())
+		ctx, cancel := context.WithDeadline(ctx, node.GetExpiry())
 		defer cancel()
 		return control.Retry(ctx, func() error {
 			if status, err := getStatus(expiring); err != nil || !status.IsServing {
@@ -82,7 +82,7 @@ func TestExpiredCertificateLosesOpenConnections(t *testing.T) {
 			return requestReplicaStatus(conn)
 		})
 	}))
-	time.Sleep(time.Until(node.Expiry()) + 10*time.Millisecond)
+	time.Sleep(time.Until(node.GetExpiry()) + 10*time.Millisecond)
 	if requestReplicaStatus(conn) == nil {
 		t.Error("a replica has answered the expired certificate")
 	}

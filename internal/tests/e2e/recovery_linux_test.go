@@ -97,7 +97,7 @@ func (r *recoveryShell) expectRefusal(ctx context.Context, node *identity.Node, 
 		r.Check(control.Retry(ctx, func() error {
 			_, err := client.NewGroup(member.PeerListenAddress).GetReplicaStatus(ctx)
 			if err == nil {
-				r.t.Errorf("%s has answered %s", member.Name(), node.Name())
+				r.t.Errorf("%s has answered %s", member.Name(), node.GetName())
 			} else if strings.Contains(err.Error(), "bad certificate") {
 				return nil
 			}

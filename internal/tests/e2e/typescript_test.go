@@ -161,7 +161,7 @@ func (c *typeScriptClient) checkReceiptFile(path string, summary control.RoundSu
 		c.t.Fatalf("receipt file is %x, expected the prefix %x, a hash and a signature", content, prefix)
 	}
 	digest := sha256.Sum256(slices.Concat([]byte("blindcohort/1/receipt\x00"), content[1:signatureOffset]))
-	if key := c.cluster.Authority.ReceiptKey(); !ed25519.Verify(key[:], digest[:], content[signatureOffset:]) {
+	if key := c.cluster.Authority.GetReceiptKey(); !ed25519.Verify(key[:], digest[:], content[signatureOffset:]) {
 		c.t.Errorf("receipt file %x has an invalid signature", content)
 	}
 }

@@ -28,7 +28,7 @@ func TestEraseClearsEverySecretOfAnEncryption(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	key, opening := &PublicKey{factor: p.HeaderScheme().PublicFactor()}, &Opening{Keys: make([][body.KeyLength]int32, 3)}
+	key, opening := &PublicKey{factor: p.GetHeaderScheme().GetPublicFactor()}, &Opening{Keys: make([][body.KeyLength]int32, 3)}
 	e := newEncryptor(p, keystream.GenerateKey())
 	e.encrypt(key, noised, opening)
 	contributionClone, noisedClone, ephemeral := contribution.Clone(), noised.Clone(), generateEphemeral()
@@ -58,7 +58,7 @@ func TestEraseClearsEverySecretOfAnEncryption(t *testing.T) {
 	if isZero(contributionClone.Values) || isZero(noisedClone.Values...) {
 		t.Error("a clone was erased with its original")
 	}
-	key.primes = p.HeaderScheme().Primes
+	key.primes = p.GetHeaderScheme().Primes
 	if _, err := ephemeral.Encrypt(p, key, noisedClone); !errors.Is(err, ErrEphemeralUsed) {
 		t.Errorf("an erased ephemeral secret encrypts with the error %v, expected ErrEphemeralUsed", err)
 	}

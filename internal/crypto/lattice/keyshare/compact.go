@@ -47,8 +47,8 @@ func ExpandShare(p *lattice.Parameters, memberIndex int, compact []byte) []byte 
 	if memberIndex >= lattice.SeededShareCount {
 		return bytes.Clone(compact)
 	}
-	scheme, seed := p.HeaderScheme(), Seed(compact)
-	witness := header.NewResidues(scheme.Deal.WitnessFormat.Length())
+	scheme, seed := p.GetHeaderScheme(), Seed(compact)
+	witness := header.NewResidues(scheme.Deal.WitnessFormat.GetLength())
 	defer witness.Erase()
 	seed.expandWitness(scheme, witness)
 	return append(dealproof.AppendWitness(&scheme.Deal, make([]byte, 0, p.DealShareSize()), witness), compact[len(seed):]...)

@@ -76,7 +76,7 @@ func TestEveryMemberAcceptsAnHonestDeal(t *testing.T) {
 			}
 		}
 		// Entries within the projections' range have a norm below 7.7 limits, whose square must not wrap.
-		scheme := p.HeaderScheme()
+		scheme := p.GetHeaderScheme()
 		if normBound := 7.7 * float64(scheme.Deal.ProjectionSets[0].Limit); normBound*normBound >= float64(scheme.Primes[0])*float64(scheme.Primes[1]) {
 			t.Errorf("a norm of %g wraps modulo a q of %d bits", normBound, scheme.ModulusBits)
 		}
@@ -192,7 +192,7 @@ func checkSigma(t *testing.T, name string, values []float64, expectedSigma float
 
 func TestOneDealHasTheWholeSecretAndFloodingWidths(t *testing.T) {
 	p := deriveParameters(t, smallSpec)
-	scheme, deal, shares := p.HeaderScheme(), newHonestDeal(t, p, Seed{2}), map[int][]byte{}
+	scheme, deal, shares := p.GetHeaderScheme(), newHonestDeal(t, p, Seed{2}), map[int][]byte{}
 	for memberIndex := range lattice.CommitteeSize {
 		keyShare := NewKeyShare(p)
 		requireNoError(t, keyShare.AddDeal(testContext, deal.Piece, deal.Commitment, memberIndex, deal.EncodeShare(memberIndex)))
@@ -240,7 +240,7 @@ func TestSharingAndMasksHideTheSecrets(t *testing.T) {
 	requireNoError(t, err)
 	defer challenge.Release()
 	challenge.BindProjections(&commitment.Projections)
-	share := dealproof.Share{Witness: header.NewResidues(layout.WitnessFormat.Length()), Masks: header.NewResidues(layout.MaskFormat.Length())}
+	share := dealproof.Share{Witness: header.NewResidues(layout.WitnessFormat.GetLength()), Masks: header.NewResidues(layout.MaskFormat.GetLength())}
 	linear, constraint := challenge.CombineShare(share)
 	ones := slices.Repeat([]int32{1}, layout.CombinationCount)
 	for _, values := range []header.Residues{linear, constraint, share.Masks.Select(layout.Masks.Linear), share.Masks.Select(layout.Masks.Constraint)} {
@@ -275,7 +275,7 @@ func TestSlackIsASumOfSquares(t *testing.T) {
 func FuzzDecoders(f *testing.F) {
 	const memberIndex = 60 // its check depends on every value of the commitment
 	p := deriveParameters(f, smallSpec)
-	deal, emptyHeaderSum, keyShare := newHonestDeal(f, p, Seed{1}), p.NewSum().Header(), NewKeyShare(p)
+	deal, emptyHeaderSum, keyShare := newHonestDeal(f, p, Seed{1}), p.NewSum().GetHeader(), NewKeyShare(p)
 	validShare := deal.EncodeShare(memberIndex)
 	requireNoError(f, keyShare.AddDeal(testContext, deal.Piece, deal.Commitment, memberIndex, validShare))
 	f.Add(uint32(0), []byte{1}, uint8(0))
@@ -301,7 +301,7 @@ func FuzzDecoders(f *testing.F) {
 		}
 		// A dishonest dealer can commit to any bytes, so the hash does not protect the share's decoder.
 		layout := &deal.scheme.Deal
-		decoded := dealproof.Share{Witness: header.NewResidues(layout.WitnessFormat.Length()), Masks: header.NewResidues(layout.MaskFormat.Length())}
+		decoded := dealproof.Share{Witness: header.NewResidues(layout.WitnessFormat.GetLength()), Masks: header.NewResidues(layout.MaskFormat.GetLength())}
 		if decoded.Unpack(layout, share) == nil && !bytes.Equal(decoded.Append(layout, nil), share) {
 			t.Fatal("an accepted deal share is not canonical")
 		}
@@ -311,7 +311,7 @@ func FuzzDecoders(f *testing.F) {
 		}
 
 		headerSum := mutate(emptyHeaderSum)
-		gateShare, gateErr := keyShare.GateShare(headerSum)
+		gateShare, gateErr := keyShare.ComputeGateShare(headerSum)
 		if _, err := keyShare.ReleaseShare(headerSum, []bool{true}); (err == nil) != (gateErr == nil) {
 			t.Fatalf("GateShare returned %v but ReleaseShare returned %v", gateErr, err)
 		}

@@ -28,9 +28,9 @@ type Secrets struct {
 
 // SampleSecrets returns the secrets that seed determines. They refer to seed until they are erased.
 func SampleSecrets(p *lattice.Parameters, seed *Seed) *Secrets {
-	scheme := p.HeaderScheme()
+	scheme := p.GetHeaderScheme()
 	s := &Secrets{
-		Key: make([]int32, header.Degree), KeyError: make([]int32, header.Degree), Flooding: make([]int64, scheme.UsedLength()),
+		Key: make([]int32, header.Degree), KeyError: make([]int32, header.Degree), Flooding: make([]int64, scheme.GetUsedLength()),
 		scheme: scheme, seed: seed,
 	}
 	stream, keySampler := seed.newStream("lattice dealer secret", &wire.Digest{}), gaussian.NewSampler(header.SecretSigma)
@@ -59,7 +59,7 @@ func (s *Secrets) ComputePiece() []byte {
 	}
 	s.scheme.AddSmall(piece, negatedKey)
 	s.scheme.Transform(piece)
-	s.scheme.Multiply(piece, piece, s.scheme.PublicFactor())
+	s.scheme.Multiply(piece, piece, s.scheme.GetPublicFactor())
 	s.scheme.AddSmall(piece, s.KeyError)
 	return s.scheme.PieceFormat.Marshal(piece)
 }
@@ -99,7 +99,7 @@ func (s *Secrets) computeWitness() header.Residues {
 		decomposeSlack(roots[index*header.SquareCount:][:header.SquareCount], slack)
 	}
 
-	witness := header.NewResidues(layout.WitnessFormat.Length())
+	witness := header.NewResidues(layout.WitnessFormat.GetLength())
 	s.scheme.SetLarge(witness.Select(layout.Witness.Key), key)
 	s.scheme.SetLarge(witness.Select(layout.Witness.Flooding), s.Flooding)
 	s.scheme.SetLarge(witness.Select(layout.Witness.HighDigits), high)

@@ -61,7 +61,7 @@ func forgeDeal(t *testing.T, p *lattice.Parameters, f forgery) (commitment []byt
 			if encoded[index] = shares[index].Append(layout, nil); f.editEncoded != nil {
 				f.editEncoded(encoded[index])
 			}
-			witnessSize := len(encoded[index]) - layout.MaskFormat.Size()
+			witnessSize := len(encoded[index]) - layout.MaskFormat.GetSize()
 			forged.ShareHashes[index] = dealproof.HashShare(sha256.Sum256(encoded[index][:witnessSize]), encoded[index][witnessSize:])
 		}
 		challenge.BindShares(&forged.ShareHashes)
@@ -155,7 +155,7 @@ func listNormForgeries(layout *header.DealLayout, excess int64) map[string]forge
 	for name, boundIndex := range map[string]int{"canary flooding": 3, "count flooding": 4, "last flooding": len(layout.NormBounds) - 1} {
 		bound, shift := layout.NormBounds[boundIndex], layout.FloodingParts[min(boundIndex-3, 1)].Shift
 		forgeries[name] = forgery{editSecrets: func(s *Secrets) {
-			setSquaredNorm(s.Flooding[bound.Start-layout.Entries.HighDigits.Start:][:bound.Length()], bound.SquaredNorm+excess, shift)
+			setSquaredNorm(s.Flooding[bound.Start-layout.Entries.HighDigits.Start:][:bound.GetLength()], bound.SquaredNorm+excess, shift)
 		}}
 	}
 	return forgeries
@@ -163,7 +163,7 @@ func listNormForgeries(layout *header.DealLayout, excess int64) map[string]forge
 
 func TestDealsAtTheirBoundsAreAccepted(t *testing.T) {
 	p := deriveParameters(t, smallSpec)
-	for name, f := range listNormForgeries(&p.HeaderScheme().Deal, 0) {
+	for name, f := range listNormForgeries(&p.GetHeaderScheme().Deal, 0) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			_, verdicts := forgeDeal(t, p, f)
@@ -184,7 +184,7 @@ func hideNegativeSlack(d *Deal) {
 // The published combinations fit ProductDegree members. With 19 colluders that is 57 of the 60 signatures.
 func TestOnly38MembersAcceptAFalseDeal(t *testing.T) {
 	p := deriveParameters(t, smallSpec)
-	layout := &p.HeaderScheme().Deal
+	layout := &p.GetHeaderScheme().Deal
 	firstCanary, firstCount := layout.Witness.Flooding.Start, layout.Witness.Flooding.Start+header.CanaryCount
 	forgeries := listNormForgeries(layout, 1)
 	forgeries["key with a slack that wraps"] = forgery{editSecrets: forgeries["key"].editSecrets, editDeal: hideNegativeSlack}
@@ -192,7 +192,7 @@ func TestOnly38MembersAcceptAFalseDeal(t *testing.T) {
 	forgeries["shift in a canary's low digit"] = forgery{editDeal: func(d *Deal) { d.addToWitness(firstCanary, 8<<layout.FloodingParts[0].Shift) }}
 	forgeries["shift in a count's low digit"] = forgery{editDeal: func(d *Deal) { d.addToWitness(firstCount, 4*layout.ProjectionSets[1].Limit) }}
 	forgeries["shift in the last low digit"] = forgery{editDeal: func(d *Deal) { d.addToWitness(layout.Witness.Flooding.End-1, 1<<60) }}
-	for primeIndex, prime := range p.HeaderScheme().Primes {
+	for primeIndex, prime := range p.GetHeaderScheme().Primes {
 		// The squares and the low digits are unchanged, but the flooding is as large as q.
 		forgeries[fmt.Sprintf("high digit negated modulo prime %d", primeIndex)] = forgery{editDeal: func(d *Deal) {
 			field, witness := shamir.Field(prime), d.witness[primeIndex]
@@ -212,7 +212,7 @@ func TestOnly38MembersAcceptAFalseDeal(t *testing.T) {
 
 func TestNoMemberAcceptsAMalformedDeal(t *testing.T) {
 	p := deriveParameters(t, smallSpec)
-	layout := &p.HeaderScheme().Deal
+	layout := &p.GetHeaderScheme().Deal
 	for expectedText, f := range map[string]forgery{
 		"commitment: projection": {keepsProjections: true, editDeal: func(d *Deal) {
 			d.addToWitness(layout.Witness.Flooding.End-1, 4*layout.ProjectionSets[1].Limit)
@@ -232,7 +232,7 @@ func TestNoMemberAcceptsAMalformedDeal(t *testing.T) {
 func TestShareOffThePolynomialsIsRefused(t *testing.T) {
 	const targetIndex = 41
 	p := deriveParameters(t, smallSpec)
-	scheme := p.HeaderScheme()
+	scheme := p.GetHeaderScheme()
 	witness, masks := scheme.Deal.Witness, scheme.Deal.Masks
 	for testIndex, elementIndex := range []int{0, witness.Flooding.Start, witness.Roots.End - 1, witness.Roots.End, witness.Roots.End + masks.Linear.End - 1} {
 		t.Run(fmt.Sprint("element ", elementIndex), func(t *testing.T) {

@@ -12,21 +12,21 @@ import (
 func TestInvalidUploadsWithACommonKeyAreRefused(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, newCompactReferenceSpec())
-	scheme := f.Parameters.HeaderScheme()
+	scheme := f.Parameters.GetHeaderScheme()
 	if scheme.Keys != body.CommonKey {
 		t.Fatal("the reference set has independent keys, expected a common key")
 	}
 	uploads := map[string]*upload{}
 	for name, edit := range map[string]func(*upload){
 		"exact count":  func(u *upload) { u.AddToC0(header.CanaryCount, uint64(scheme.MessageScale)) },
-		"coarse count": func(u *upload) { u.AddToC0(scheme.GateLength()-1, uint64(scheme.CoarseScale)) },
+		"coarse count": func(u *upload) { u.AddToC0(scheme.GetGateLength()-1, uint64(scheme.CoarseScale)) },
 		"exact count plus the lane radix": func(u *upload) {
 			u.AddToC0(header.CanaryCount+3, uint64(scheme.MessageScale*scheme.LaneRadix))
 		},
-		"first of the common key": func(u *upload) { u.AddToC0(scheme.GateLength(), uint64(scheme.MessageScale)) },
-		"last of the common key":  func(u *upload) { u.AddToC0(scheme.KeyOffset(0)-1, uint64(scheme.MessageScale)) },
-		"last of a slot key":      func(u *upload) { u.AddToC0(scheme.UsedLength()-1, uint64(scheme.MessageScale)) },
-		"highest bit of a value":  func(u *upload) { u.AddToBody(7, 4099, 1<<(f.Parameters.BodyScheme().Format.Width()-1)) },
+		"first of the common key": func(u *upload) { u.AddToC0(scheme.GetGateLength(), uint64(scheme.MessageScale)) },
+		"last of the common key":  func(u *upload) { u.AddToC0(scheme.GetKeyOffset(0)-1, uint64(scheme.MessageScale)) },
+		"last of a slot key":      func(u *upload) { u.AddToC0(scheme.GetUsedLength()-1, uint64(scheme.MessageScale)) },
+		"highest bit of a value":  func(u *upload) { u.AddToBody(7, 4099, 1<<(f.Parameters.GetBodyScheme().Format.GetWidth()-1)) },
 		"body of another slot": func(u *upload) {
 			bodies := f.Parameters.SplitCiphertext(u.Ciphertext).Bodies
 			copy(bodies[2], bodies[3])

@@ -25,7 +25,7 @@ func runRound(t *testing.T, spec lattice.Spec) (isExact bool) {
 	committee := latticetest.NewCommitteeFromSecrets(t, p, dealers)
 	f := validitytest.NewFixture(t, p, committee.EncodedPublicKey)
 	// With u at zero, c0 has no rounding error, which leaves the whole bound of r for one coefficient.
-	atBound := encryptEdited(t, f, func(s *secrets) { clear(s.U[:]); s.E1[0] = int32(60 * math.Sqrt(p.HeaderScheme().GetC1Variance())) })
+	atBound := encryptEdited(t, f, func(s *secrets) { clear(s.U[:]); s.E1[0] = int32(60 * math.Sqrt(p.GetHeaderScheme().GetC1Variance())) })
 	requireNoError(t, atBound.MoveToBounds(-int32(p.GetCountMargin())))
 	requireNoError(t, proveAndVerify(atBound))
 
@@ -56,7 +56,7 @@ func runRound(t *testing.T, spec lattice.Spec) (isExact bool) {
 	}
 	workers.Wait()
 
-	gate, err := keyshare.DecodeGate(p, sum.Header(), spec.RosterSize, committee.GateShares(t, sum.Header()))
+	gate, err := keyshare.DecodeGate(p, sum.GetHeader(), spec.RosterSize, committee.ComputeGateShares(t, sum.GetHeader()))
 	requireNoError(t, err)
 	isExact = !gate.HasImpossibleCounts && !gate.Passed[spec.SlotCount-1]
 	for slot, total := range committee.DecryptSlots(t, sum, gate.Passed)[:spec.SlotCount-1] {

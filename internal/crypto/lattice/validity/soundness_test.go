@@ -86,9 +86,9 @@ func encryptEdited(tb testing.TB, f *validitytest.Fixture, edit func(*secrets)) 
 func TestSecretsBeyondABoundAreRefused(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, newReferenceSpec())
-	scheme := f.Parameters.HeaderScheme()
+	scheme := f.Parameters.GetHeaderScheme()
 	uploads := map[string]*upload{"c0 offset of 10": f.Encrypt(t, 0)}
-	uploads["c0 offset of 10"].AddToC0(scheme.UsedLength()-1, 10)
+	uploads["c0 offset of 10"].AddToC0(scheme.GetUsedLength()-1, 10)
 	for name, edit := range map[string]func(*secrets){
 		"value of 2^19 - 1": func(s *secrets) { s.Values[2][7] = 1<<19 - 1 },
 		"slot scaled by 1.25": func(s *secrets) {
@@ -173,7 +173,7 @@ func listBits(width int) (positions []int) {
 func TestFalseEquationsAreRefused(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, newSmallSpec())
-	p, scheme, spec := f.Parameters, f.Parameters.HeaderScheme(), f.Parameters.Spec()
+	p, scheme, spec := f.Parameters, f.Parameters.GetHeaderScheme(), f.Parameters.Spec()
 	honest, other := f.Encrypt(t, 0), f.Encrypt(t, 0)
 	edits := map[string]func(*upload){
 		"ciphertext of another meter": func(u *upload) { u.Ciphertext = other.Ciphertext },
@@ -186,17 +186,17 @@ func TestFalseEquationsAreRefused(t *testing.T) {
 		},
 		"half of the modulus in all values": func(u *upload) {
 			for index := range spec.Dimension {
-				u.AddToBody(0, index, 1<<(p.BodyScheme().Format.Width()-1))
+				u.AddToBody(0, index, 1<<(p.GetBodyScheme().Format.GetWidth()-1))
 			}
 		},
 	}
-	for _, bit := range listBits(p.BodyScheme().Format.Width()) {
+	for _, bit := range listBits(p.GetBodyScheme().Format.GetWidth()) {
 		edits[fmt.Sprint("body plus 2^", bit)] = func(u *upload) { u.AddToBody(bit%spec.SlotCount, spec.Dimension-1-bit*50, 1<<bit) }
 	}
 	for _, bit := range listBits(scheme.C0Bits) {
-		edits[fmt.Sprint("key plus 2^", bit)] = func(u *upload) { u.AddToC0(scheme.KeyOffset(bit%spec.SlotCount+1)-1-bit, 1<<bit) }
+		edits[fmt.Sprint("key plus 2^", bit)] = func(u *upload) { u.AddToC0(scheme.GetKeyOffset(bit%spec.SlotCount+1)-1-bit, 1<<bit) }
 	}
-	for _, bit := range listBits(scheme.C1Format.Width()) {
+	for _, bit := range listBits(scheme.C1Format.GetWidth()) {
 		edits[fmt.Sprint("c1 bit ", bit)] = func(u *upload) {
 			c1, section := new(header.Wide), p.SplitCiphertext(u.Ciphertext).C1
 			scheme.C1Format.Unpack(c1, section)
@@ -228,8 +228,8 @@ func TestTopBitOfAKeyIsVerifiedAtEveryWidthAndOffset(t *testing.T) {
 		for _, dishonestCount := range []int{0, rosterSize / 1000, rosterSize / 100, rosterSize / 10} {
 			spec := newSpec(2, 3, rosterSize)
 			spec.DishonestUploadBound = dishonestCount
-			if p, err := lattice.Derive(spec); err == nil && (!testing.Short() || p.HeaderScheme().C0Bits == 61) {
-				specs[p.HeaderScheme().C0Bits] = spec
+			if p, err := lattice.Derive(spec); err == nil && (!testing.Short() || p.GetHeaderScheme().C0Bits == 61) {
+				specs[p.GetHeaderScheme().C0Bits] = spec
 			}
 		}
 	}
@@ -245,7 +245,7 @@ func TestTopBitOfAKeyIsVerifiedAtEveryWidthAndOffset(t *testing.T) {
 		expectError(t, fmt.Sprint("zero keys with C0Bits ", width), proveAndVerify(zero), nil)
 		for index := range 8 {
 			expectRefusalOfEdit(t, fmt.Sprintf("C0Bits %d, element %d", width, index), zero, func(u *upload) {
-				u.AddToC0(f.Parameters.HeaderScheme().KeyOffset(1)+index, 1<<(width-1))
+				u.AddToC0(f.Parameters.GetHeaderScheme().GetKeyOffset(1)+index, 1<<(width-1))
 			})
 		}
 	}
@@ -322,6 +322,6 @@ func TestWrapAroundIsRefused(t *testing.T) {
 // newHalfModulusUpload returns an invalid upload with one residual near p/2.
 func newHalfModulusUpload(t *testing.T, f *validitytest.Fixture) *upload {
 	u := f.Encrypt(t, 0)
-	u.AddToBody(0, 0, 1<<(f.Parameters.BodyScheme().Format.Width()-1))
+	u.AddToBody(0, 0, 1<<(f.Parameters.GetBodyScheme().Format.GetWidth()-1))
 	return u
 }

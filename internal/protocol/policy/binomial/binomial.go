@@ -4,8 +4,8 @@ package binomial
 
 import "math"
 
-// Below returns P(X < bound). It takes time proportional to bound.
-func Below(bound, trialCount int, probability float64) float64 {
+// ComputeLowerTail returns P(X < bound). It takes time proportional to bound.
+func ComputeLowerTail(bound, trialCount int, probability float64) float64 {
 	sum := 0.0
 	for successCount := range min(bound, trialCount+1) {
 		sum += computeMass(successCount, trialCount, probability)
@@ -16,7 +16,7 @@ func Below(bound, trialCount int, probability float64) float64 {
 // AtLeast returns P(X >= bound).
 func AtLeast(bound, trialCount int, probability float64) float64 {
 	if float64(bound) <= float64(trialCount)*probability {
-		return 1 - Below(bound, trialCount, probability)
+		return 1 - ComputeLowerTail(bound, trialCount, probability)
 	}
 	sum := 0.0
 	for successCount := bound; successCount <= trialCount; successCount++ {

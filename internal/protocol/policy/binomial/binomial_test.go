@@ -32,7 +32,7 @@ func TestTailsMatchConvolution(t *testing.T) {
 					}
 				}
 				for name, pair := range map[string][2]float64{
-					"Below":   {Below(bound, trialCount, probability), below},
+					"Below":   {ComputeLowerTail(bound, trialCount, probability), below},
 					"AtLeast": {AtLeast(bound, trialCount, probability), atLeast},
 				} {
 					if actual, expected := pair[0], pair[1]; !(math.Abs(actual-expected) <= 1e-9*expected+1e-300) {

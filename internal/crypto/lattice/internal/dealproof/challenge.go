@@ -43,7 +43,7 @@ func resize(vector *header.Residues, length int) {
 
 // NewChallenge starts the proof that a deal matches piece. The caller must call [Challenge.Release].
 func NewChallenge(scheme *header.Scheme, context wire.Digest, piece []byte) (*Challenge, error) {
-	payload, err := packing.OpenMessage("piece", piece, scheme.PieceFormat.MessageSize())
+	payload, err := packing.OpenMessage("piece", piece, scheme.PieceFormat.GetMessageSize())
 	if err != nil {
 		return nil, err
 	}
@@ -53,8 +53,8 @@ func NewChallenge(scheme *header.Scheme, context wire.Digest, piece []byte) (*Ch
 	constraintCount := len(Projections{}) + len(c.layout.NormBounds)
 	resize(&c.piece, header.Degree)
 	resize(&c.targets, constraintCount)
-	resize(&c.share.Witness, c.layout.WitnessFormat.Length())
-	resize(&c.share.Masks, c.layout.MaskFormat.Length())
+	resize(&c.share.Witness, c.layout.WitnessFormat.GetLength())
+	resize(&c.share.Masks, c.layout.MaskFormat.GetLength())
 	resize(&c.entries, c.layout.Entries.LowDigits.End)
 	resize(&c.constraints, constraintCount)
 	if err := scheme.PieceFormat.Unpack(c.piece, payload); err != nil {
@@ -110,7 +110,7 @@ func (c *Challenge) computeEntries(witness header.Residues) {
 	}
 	keyError := c.entries.Select(target.KeyError)
 	c.scheme.Transform(keyError)
-	c.scheme.Multiply(keyError, keyError, c.scheme.PublicFactor())
+	c.scheme.Multiply(keyError, keyError, c.scheme.GetPublicFactor())
 	c.scheme.Add(keyError, c.piece)
 	for _, part := range c.layout.FloodingParts {
 		low, high := c.entries.Select(target.LowDigits).Select(part.Span), c.entries.Select(target.HighDigits).Select(part.Span)
@@ -141,7 +141,7 @@ func (c *Challenge) CombineShare(share Share) (linear, constraint header.Residue
 		for index, bound := range c.layout.NormBounds {
 			roots := entries[c.layout.Entries.Roots.Start+index*header.SquareCount:][:header.SquareCount]
 			values := entries[bound.Start:bound.End]
-			c.constraints[primeIndex][projectionCount+index] = field.Add(field.InnerProduct(values, values), field.InnerProduct(roots, roots))
+			c.constraints[primeIndex][projectionCount+index] = field.Add(field.ComputeInnerProduct(values, values), field.ComputeInnerProduct(roots, roots))
 		}
 	}
 	c.scheme.Add(c.constraints, c.targets)

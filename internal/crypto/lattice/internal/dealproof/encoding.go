@@ -43,7 +43,7 @@ func (s Share) Unpack(layout *header.DealLayout, encoded []byte) error {
 	err := checkFraming(encoded, layout.GetShareSize())
 	if err == nil {
 		payload := encoded[packing.VersionSize:]
-		err = errors.Join(layout.WitnessFormat.Unpack(s.Witness, payload), layout.MaskFormat.Unpack(s.Masks, payload[layout.WitnessFormat.Size():]))
+		err = errors.Join(layout.WitnessFormat.Unpack(s.Witness, payload), layout.MaskFormat.Unpack(s.Masks, payload[layout.WitnessFormat.GetSize():]))
 	}
 	if err != nil {
 		return fmt.Errorf("deal share: %w", err)
@@ -58,7 +58,7 @@ func HashShare(witnessHash wire.Digest, encodedMasks []byte) wire.Digest {
 }
 
 func hashEncodedShare(layout *header.DealLayout, encoded []byte) wire.Digest {
-	witnessSize := min(len(encoded), packing.VersionSize+layout.WitnessFormat.Size())
+	witnessSize := min(len(encoded), packing.VersionSize+layout.WitnessFormat.GetSize())
 	return HashShare(sha256.Sum256(encoded[:witnessSize]), encoded[witnessSize:])
 }
 
@@ -103,7 +103,7 @@ func ParseCommitment(layout *header.DealLayout, encoded []byte) (*Commitment, er
 	if err := checkFraming(encoded, layout.GetCommitmentSize()); err != nil {
 		return nil, err
 	}
-	m := &Commitment{Linear: header.NewResidues(layout.LinearFormat.Length()), Constraint: header.NewResidues(layout.ConstraintFormat.Length())}
+	m := &Commitment{Linear: header.NewResidues(layout.LinearFormat.GetLength()), Constraint: header.NewResidues(layout.ConstraintFormat.GetLength())}
 	rest, err := wire.UnmarshalPrefix(encoded[packing.VersionSize:], wire.Func(func(c *wire.Codec) {
 		m.ShareHashes.Code(c)
 		m.Projections.Code(c)
@@ -116,5 +116,5 @@ func ParseCommitment(layout *header.DealLayout, encoded []byte) (*Commitment, er
 			return nil, fmt.Errorf("projection %d is %d, expected %d to %d", index, projection, -limit, limit-1)
 		}
 	}
-	return m, errors.Join(layout.LinearFormat.Unpack(m.Linear, rest), layout.ConstraintFormat.Unpack(m.Constraint, rest[layout.LinearFormat.Size():]))
+	return m, errors.Join(layout.LinearFormat.Unpack(m.Linear, rest), layout.ConstraintFormat.Unpack(m.Constraint, rest[layout.LinearFormat.GetSize():]))
 }

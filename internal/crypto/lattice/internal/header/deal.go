@@ -31,8 +31,8 @@ const (
 // Span is the elements [Start, End) of a vector.
 type Span struct{ Start, End int }
 
-// Length returns the number of elements.
-func (s Span) Length() int { return s.End - s.Start }
+// GetLength returns the number of elements.
+func (s Span) GetLength() int { return s.End - s.Start }
 
 // Select returns the elements of span without copying them.
 func (r Residues) Select(span Span) Residues { return r.Slice(span.Start, span.End) }
@@ -88,7 +88,7 @@ func newSpanAllocator() func(length int) Span {
 }
 
 func (s *Scheme) newDealLayout() (l DealLayout) {
-	floodingLength := s.UsedLength()
+	floodingLength := s.GetUsedLength()
 	l.FloodingParts = [2]FloodingPart{
 		{Span: Span{0, CanaryCount}, Sigma: CanaryFloodingFactor * s.NoiseSigma},
 		{Span: Span{CanaryCount, floodingLength}, Sigma: FloodingFactor * s.NoiseSigma},
@@ -99,7 +99,7 @@ func (s *Scheme) newDealLayout() (l DealLayout) {
 	l.CombinationCount = combinationBits/(s.ModulusBits/2) + 1
 
 	// s, e, the canaries' low and high digits, and each block of the other high digits have a bound.
-	rootCount := SquareCount * (4 + (l.FloodingParts[1].Length()+FloodingBlockLength-1)/FloodingBlockLength)
+	rootCount := SquareCount * (4 + (l.FloodingParts[1].GetLength()+FloodingBlockLength-1)/FloodingBlockLength)
 	next := newSpanAllocator()
 	l.Witness.Key, l.Witness.Flooding = next(Degree), next(floodingLength)
 	l.Witness.HighDigits, l.Witness.Roots = next(floodingLength), next(rootCount)
@@ -152,10 +152,10 @@ func newProjectionSet(span Span, squaredNorm float64) ProjectionSet {
 
 // GetShareSize returns the size of an encoded share.
 func (l *DealLayout) GetShareSize() int {
-	return packing.VersionSize + l.WitnessFormat.Size() + l.MaskFormat.Size()
+	return packing.VersionSize + l.WitnessFormat.GetSize() + l.MaskFormat.GetSize()
 }
 
 // GetCommitmentSize returns the size of an encoded commitment.
 func (l *DealLayout) GetCommitmentSize() int {
-	return packing.VersionSize + CommitteeSize*sha256.Size + 8*l.Masks.Projections.Length() + l.LinearFormat.Size() + l.ConstraintFormat.Size()
+	return packing.VersionSize + CommitteeSize*sha256.Size + 8*l.Masks.Projections.GetLength() + l.LinearFormat.GetSize() + l.ConstraintFormat.GetSize()
 }

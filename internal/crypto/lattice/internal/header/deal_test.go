@@ -52,7 +52,7 @@ func TestDealBoundsHoldForEveryHeader(t *testing.T) {
 						flooding := math.Ldexp(math.Floor(math.Sqrt(float64(bound.SquaredNorm))), part.Shift) + lowDigit
 						maxFloodingRatio = max(maxFloodingRatio, (Threshold-1)*flooding/scheme.computeFloodingAllowance(part.Sigma))
 					}
-					termCount := max(layout.ProjectionSets[0].Length(), layout.ProjectionSets[1].Length(), layout.Witness.Roots.End+layout.Masks.Projections.Length())
+					termCount := max(layout.ProjectionSets[0].GetLength(), layout.ProjectionSets[1].GetLength(), layout.Witness.Roots.End+layout.Masks.Projections.GetLength())
 					combinationStrength := float64(layout.CombinationCount) * math.Log2(float64(scheme.Primes[0]))
 					if termCount >= 1<<14 || scheme.Primes[1] >= 1<<50 || combinationStrength < combinationBits || layout.FloodingParts[0].Shift < 1 {
 						t.Fatalf("%d slots and %d bits: %d terms, %.1f bits of combinations, canary shift %d",

@@ -35,7 +35,7 @@ func (s *Sizing) ComputeExposureProbability() float64 {
 		fraction := float64(s.GetExposureLimit()-j) / Degree
 		sigma := ExposureGain * FloodingFactor * s.NoiseSigma *
 			math.Sqrt(fraction/float64(2*j+1)) * math.Pow(math.Sin(math.Pi*fraction/2), float64(j))
-		probability *= min(1, 2*float64(s.CanaryBound())/(sigma*math.Sqrt(2*math.Pi)))
+		probability *= min(1, 2*float64(s.GetCanaryBound())/(sigma*math.Sqrt(2*math.Pi)))
 	}
 	return probability
 }

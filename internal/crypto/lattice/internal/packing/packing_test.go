@@ -23,7 +23,7 @@ func encodeReference(format Format, values []uint64) []byte {
 	for _, value := range slices.Backward(values) {
 		integer.Lsh(integer, uint(format.width)).Or(integer, new(big.Int).SetUint64(value&format.getMask()))
 	}
-	encoded := integer.FillBytes(make([]byte, format.Size()))
+	encoded := integer.FillBytes(make([]byte, format.GetSize()))
 	slices.Reverse(encoded)
 	return encoded
 }
@@ -83,8 +83,8 @@ func TestAddWideMatchesReference(t *testing.T) {
 
 func TestCheckPaddingRejectsEveryPaddingBit(t *testing.T) {
 	format := NewFormat(5, 20)
-	for position := range 8 * format.Size() {
-		data := make([]byte, format.Size())
+	for position := range 8 * format.GetSize() {
+		data := make([]byte, format.GetSize())
 		data[position/8] = 1 << (position % 8)
 		if err := format.CheckPadding(data); (err != nil) != (position >= 100) {
 			t.Errorf("bit %d: error is %v", position, err)

@@ -49,11 +49,11 @@ func (f Field) SubtractMultiple(minuend, subtrahend []uint64, constant uint64) {
 	}
 }
 
-// InnerProduct returns the sum of left[i] * right[i] over the indexes of left. Up to 2^16 terms fit
+// ComputeInnerProduct returns the sum of left[i] * right[i] over the indexes of left. Up to 2^16 terms fit
 // in its 128-bit accumulator.
 //
 //go:norace
-func (f Field) InnerProduct(left, right []uint64) uint64 {
+func (f Field) ComputeInnerProduct(left, right []uint64) uint64 {
 	right = right[:len(left)]
 	var sumHigh, sumLow uint64
 	for index, value := range left {

@@ -59,7 +59,7 @@ func TestNineteenDealsAtTheirBoundsLeaveTheResultExact(t *testing.T) {
 		sum := p.NewSum()
 		requireNoError(t, sum.Add(committee.EncryptNoised(t, noised).Ciphertext))
 
-		gate, err := keyshare.DecodeGate(p, sum.Header(), p.Spec().RosterSize, committee.GateShares(t, sum.Header()))
+		gate, err := keyshare.DecodeGate(p, sum.GetHeader(), p.Spec().RosterSize, committee.ComputeGateShares(t, sum.GetHeader()))
 		isExact := err == nil && gate.Counts[0] == 1_000_000 && slices.Equal(committee.DecryptSlots(t, sum, gate.Passed)[0], noised.Values[0])
 		if isExact != isExactExpected {
 			t.Errorf("with DishonestDealBound %d the gate is %+v with error %v; expected an exact result: %v", dishonestDealBound, gate, err, isExactExpected)

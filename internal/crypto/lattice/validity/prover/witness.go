@@ -115,7 +115,7 @@ func newWitnessFormat(s *constraint.Shape) (format witnessFormat) {
 func (f witnessFormat) getSize() int {
 	size := packing.VersionSize + sha256.Size
 	for _, vector := range f {
-		size += vector.Size()
+		size += vector.GetSize()
 	}
 	return size
 }
@@ -123,7 +123,7 @@ func (f witnessFormat) getSize() int {
 // appendEntries overwrites entries. excess is nonzero if one of them does not fit its width.
 func (f witnessFormat) appendEntries(buffer []byte, entries []uint64) (_ []byte, excess uint64) {
 	for _, vector := range f {
-		values, width := vector.entries.Slice(entries), uint(vector.Width())&63
+		values, width := vector.entries.Slice(entries), uint(vector.GetWidth())&63
 		field.AddConstant(values, 1<<width/2)
 		var usedBits uint64
 		for _, value := range values {
@@ -137,9 +137,9 @@ func (f witnessFormat) appendEntries(buffer []byte, entries []uint64) (_ []byte,
 
 func (f witnessFormat) unpackEntries(entries []uint64, packed []byte) {
 	for _, vector := range f {
-		values, offset := vector.entries.Slice(entries), uint64(1)<<vector.Width()/2
+		values, offset := vector.entries.Slice(entries), uint64(1)<<vector.GetWidth()/2
 		vector.Unpack(values, packed)
 		field.AddConstant(values, field.Modulus-offset)
-		packed = packed[vector.Size():]
+		packed = packed[vector.GetSize():]
 	}
 }

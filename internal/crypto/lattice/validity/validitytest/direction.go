@@ -9,7 +9,7 @@ import (
 // that the proof bounds stays as it is, or falls by less than a rounding step.
 func (u *Upload) TurnValues(direction []float32) {
 	system := u.Statement.GetSystem()
-	step := math.Ldexp(1, system.Parameters.BodyScheme().DroppedBits)
+	step := math.Ldexp(1, system.Parameters.GetBodyScheme().DroppedBits)
 	for slot, values := range u.Noised.Values {
 		wholeLength := system.Values[slot].Length
 		turnVector(values[:wholeLength], direction[:wholeLength], step)
