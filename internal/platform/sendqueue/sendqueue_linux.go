@@ -31,6 +31,12 @@ func disableQuickAcknowledgments(descriptor int) {
 	_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0)
 }
 
+// SetReceiveWindow lets the peer of any connection that listener will accept send size bytes without waiting for a read.
+// The kernel then no longer tunes that window.
+func SetReceiveWindow(listener net.Listener, size int) {
+	useDescriptor(listener, func(descriptor int) { _ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, size) })
+}
+
 // CountUnacknowledgedBytes returns the size of conn's send queue, or zero if conn is no open socket.
 func CountUnacknowledgedBytes(conn net.Conn) (size int) {
 	useDescriptor(conn, func(descriptor int) { size, _ = unix.IoctlGetInt(descriptor, unix.SIOCOUTQ) })

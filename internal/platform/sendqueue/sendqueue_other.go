@@ -17,6 +17,9 @@ func DelayAcknowledgments(_, _ string, _ syscall.RawConn) error { return nil }
 // DelayAcceptedAcknowledgments does nothing.
 func DelayAcceptedAcknowledgments(net.Listener) {}
 
+// SetReceiveWindow does nothing.
+func SetReceiveWindow(net.Listener, int) {}
+
 // CountUnacknowledgedBytes returns zero.
 func CountUnacknowledgedBytes(net.Conn) int { return 0 }
 

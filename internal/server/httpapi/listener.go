@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"blindcohort/internal/platform/ctxtime"
+	"blindcohort/internal/platform/sendqueue"
 )
 
 const (
@@ -49,7 +50,7 @@ func (l *pooledListener) Accept() (net.Conn, error) {
 		raw, err := l.Listener.Accept()
 		switch {
 		case err == nil && l.pool.isSuspended.Load():
-			discardUnsentBytes(raw)
+			sendqueue.ResetOnClose(raw)
 			_ = raw.Close()
 		case err == nil:
 			if conn := (&pooledConn{Conn: raw}); conn.moveTo(l.pool, getSource(raw.RemoteAddr()).String()) {

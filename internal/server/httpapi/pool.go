@@ -2,10 +2,11 @@ package httpapi
 
 import (
 	"container/list"
-	"net"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"blindcohort/internal/platform/sendqueue"
 )
 
 // minIdleTime is how long a connection between two requests is safe from replacement.
@@ -77,15 +78,8 @@ func (p *Pool) setSuspended(isSuspended bool) {
 	}
 	p.mutex.Unlock()
 	for _, conn := range connections {
-		discardUnsentBytes(conn.Conn)
+		sendqueue.ResetOnClose(conn.Conn)
 		_ = conn.Close()
-	}
-}
-
-// discardUnsentBytes makes the Close of conn a reset.
-func discardUnsentBytes(conn net.Conn) {
-	if socket, ok := conn.(*net.TCPConn); ok {
-		_ = socket.SetLinger(0) // fails only if it is closed already
 	}
 }
 

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"net/http"
 	"sync"
 	"time"
@@ -10,7 +11,7 @@ import (
 func (c *Call) InviteBody() { c.writer.WriteHeader(http.StatusContinue) }
 
 // SignalDuring calls work, which must not use the call, and sends the client an interim response every
-// interval until it returns.
+// interval until it returns. Consecutive calls share one schedule.
 func (c *Call) SignalDuring(interval time.Duration, work func() error) error {
 	var (
 		mutex  sync.Mutex
@@ -18,11 +19,13 @@ func (c *Call) SignalDuring(interval time.Duration, work func() error) error {
 		timer  *time.Timer
 	)
 	mutex.Lock()
-	timer = time.AfterFunc(interval, func() {
+	c.signalTime = cmp.Or(c.signalTime, time.Now())
+	timer = time.AfterFunc(time.Until(c.signalTime.Add(interval)), func() {
 		mutex.Lock()
 		defer mutex.Unlock()
 		if !isDone {
 			c.writer.WriteHeader(http.StatusProcessing)
+			c.signalTime = time.Now()
 			timer.Reset(interval)
 		}
 	})

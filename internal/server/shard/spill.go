@@ -12,8 +12,7 @@ import (
 	"blindcohort/internal/protocol"
 )
 
-// readChunkSize is the step in which a transfer reports its progress, and the memory that a spilled one
-// uses while its body is read.
+// readChunkSize is the memory that a spilled transfer uses while its body is read.
 const readChunkSize = 16 << 10
 
 // spillFile stores the transfers of one upload phase that found no buffer, in slots of equal size. It
@@ -74,19 +73,15 @@ func (s *spillSlot) freeSlot() { s.owner.freeOffsets = append(s.owner.freeOffset
 // readBody stores the transfer's bytes from offset on, and returns the offset after the last valid one.
 // The caller holds the transfer.
 func (t *transfer) readBody(ctx context.Context, read readFunc, offset int) (received int, err error) {
-	var chunk []byte
-	if t.slot != nil {
-		chunk = make([]byte, readChunkSize)
+	if t.slot == nil {
+		readSize, err := read(ctx, t.buffer[offset:])
+		return offset + readSize, err
 	}
-	for offset < t.getTotal() && err == nil {
-		if t.slot == nil {
-			chunk = t.buffer[offset:]
-		}
+	for chunk := make([]byte, readChunkSize); offset < t.getTotal() && err == nil; {
 		var readSize int
-		if readSize, err = read(ctx, chunk[:min(readChunkSize, t.getTotal()-offset)]); t.slot != nil {
-			if _, err := t.slot.owner.file.WriteAt(chunk[:readSize], t.slot.offset+int64(offset)); err != nil {
-				return offset, convertSpillError(err)
-			}
+		readSize, err = read(ctx, chunk[:min(readChunkSize, t.getTotal()-offset)])
+		if _, err := t.slot.owner.file.WriteAt(chunk[:readSize], t.slot.offset+int64(offset)); err != nil {
+			return offset, convertSpillError(err)
 		}
 		offset += readSize
 	}

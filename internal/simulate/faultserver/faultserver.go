@@ -4,11 +4,13 @@ package faultserver
 
 import (
 	"context"
+	"errors"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net"
 	"sync"
+	"syscall"
 	"time"
 
 	"blindcohort/internal/platform/vfs/faultfs"
@@ -173,6 +175,14 @@ type filteredListener struct {
 	net.Listener
 	cancel context.CancelFunc
 	accept func() (net.Conn, error)
+}
+
+// SyscallConn implements [syscall.Conn], through which the server sets the options that its connections inherit.
+func (l *filteredListener) SyscallConn() (syscall.RawConn, error) {
+	if socket, ok := l.Listener.(syscall.Conn); ok {
+		return socket.SyscallConn()
+	}
+	return nil, errors.ErrUnsupported
 }
 
 func (l *filteredListener) Accept() (net.Conn, error) { return l.accept() }

@@ -7,6 +7,8 @@ import (
 	"os"
 	"sync"
 	"time"
+
+	"blindcohort/internal/platform/sendqueue"
 )
 
 // Bytes are released in pieces, after waits of this length. The minimum bounds
@@ -251,12 +253,12 @@ func (c *conn) Close() error { return c.closeTransport(net.ErrClosed) }
 
 // resetTransport closes the connection with a TCP reset, if the transport can send one.
 func (c *conn) resetTransport() {
-	// Errors mean that the transport is already closed.
-	if tcp, ok := c.transport.(*net.TCPConn); ok {
-		_ = tcp.SetLinger(0)
-	}
-	_ = c.closeTransport(ErrReset)
+	sendqueue.ResetOnClose(c.transport)
+	_ = c.closeTransport(ErrReset) // fails only if it is closed already
 }
+
+// SetLinger passes the option to the transport, if that has it.
+func (c *conn) SetLinger(seconds int) error { return sendqueue.SetLinger(c.transport, seconds) }
 
 // closeTransport makes current and future calls fail with reason, unless c is
 // already closed.
