@@ -21,7 +21,7 @@ const (
 	maxClosingFailureCount = 3
 )
 
-// uploadTiming describes the pending upload from the announcement of its phase on. It is zero after a reboot.
+// uploadTiming describes the pending upload from its encryption on. It is zero after a reboot.
 type uploadTiming struct {
 	deadline          time.Time
 	initialSilentTime time.Duration // of the shard's session

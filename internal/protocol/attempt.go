@@ -17,8 +17,8 @@ const MaxMeterAttemptCount = validity.MaxAttemptCount - 1
 // Commitment starts an attempt. The replica answers with [validity.Transcript.ProjectionSeed].
 type Commitment struct {
 	Record       Record
-	ReplicaNonce wire.Digest // from the replica's UploadStatus
-	AttemptIndex int         // the AttemptCount of that status
+	ReplicaNonce wire.Digest // from the replica's UploadStatus or NonceHeader
+	AttemptIndex int         // the AttemptCount of that status, or zero
 	Commitment   wire.Digest
 	Signature    identity.Signature // over [Commitment.Hash]
 }

@@ -62,6 +62,14 @@ func (m *Receipt) codeContent(c *wire.Codec) {
 // ComputeDigest returns what the receipt's signature covers. It is also the receipt's Merkle leaf.
 func (m *Receipt) ComputeDigest() wire.Digest { return wire.Hash("receipt", wire.Func(m.codeContent)) }
 
+// The response headers of the round key, with which a meter needs no other request before its commitment.
+const (
+	// UploadTimeHeader is [Announcement.UploadTime] in milliseconds.
+	UploadTimeHeader = "Upload-Ms"
+	// NonceHeader is [UploadStatus.ReplicaNonce] in hexadecimal. Only a shard sends it.
+	NonceHeader = "Replica-Nonce"
+)
+
 // UploadStatus answers a record or a ciphertext.
 type UploadStatus struct {
 	Receipt *Receipt // present once the upload is committed; the other fields are then zero

@@ -36,7 +36,7 @@ func (s shell) checkUploadRate(driverOutput string, maxRate float64) {
 			case record.Contribution != nil:
 				encryptionTimes = append(encryptionTimes, record.Time)
 			case exchange == nil:
-			case exchange.Route == protocol.RouteRecord && startTimes[record.MeterID].IsZero():
+			case exchange.Route.HasRecord() && startTimes[record.MeterID].IsZero():
 				startTimes[record.MeterID] = exchange.StartTime
 			case exchange.Route == protocol.RouteCiphertext && exchange.Status == http.StatusOK:
 				receiptTimes[record.MeterID] = record.Time

@@ -3,13 +3,14 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { checkAnnouncement } from "./checks.js";
 import { decodeMessage, type Codec } from "./encoding.js";
 import { checkCondition, checkRange } from "./errors.js";
-import { Announcement, Bundle, CheckIn, Phase, RoundKey, Task } from "./messages.js";
+import { Announcement, Bundle, CheckIn, RoundKey, Task } from "./messages.js";
 import { ReplicaGroup, type Environment, type Send } from "./replica-group.js";
 import { RetryableError } from "./transport.js";
 
 const WAIT_MS = 20_000;
 /** The coordinator waits only briefly for the meters of a silent replica to upload elsewhere. */
-const UPLOAD_WAIT_MS = 3_000;
+const KEY_WAIT_MS = 3_000;
+const NONCE_SIZE = 32;
 const POLL_DELAY_MS = 200;
 /** How often replicas may lack the announced task or bundle before the announcement counts as false. */
 const MAX_UNAVAILABLE_COUNT = 6;
@@ -17,6 +18,12 @@ const MAX_UNAVAILABLE_COUNT = 6;
 export interface Cursor {
   round: bigint;
   phase: number;
+}
+
+export interface KeyOffer {
+  roundKey: RoundKey;
+  /** Of the replica that has sent the key, unless that is no shard's. */
+  replicaNonce: Buffer | null;
 }
 
 export function isBefore(left: Cursor, right: Cursor): boolean {
@@ -60,10 +67,9 @@ export class Api {
   /** Returns the first announcement that is not before `cursor`. */
   async waitForCursor(cursor: Cursor): Promise<Announcement> {
     const path = `/announcement/${cursor.round}/${cursor.phase}`;
-    const waitMs = cursor.phase === Phase.upload ? UPLOAD_WAIT_MS : WAIT_MS;
     for (;;) {
       const announcement = await this.group.retryRequests(async (send) => {
-        const response = decodeMessage(Announcement, await send({ method: "GET", path, waitMs }));
+        const response = decodeMessage(Announcement, await send({ method: "GET", path, waitMs: WAIT_MS }));
         checkAnnouncement(response);
         return response;
       });
@@ -88,8 +94,19 @@ export class Api {
     return this.fetchAnnounced(Bundle, `/bundle/after/${round - 1n}`, 4 << 20);
   }
 
-  fetchRoundKey(round: bigint): Promise<RoundKey> {
-    return this.fetchMessage(RoundKey, `/rounds/${round}/key`, 256 << 10);
+  /** Waits for the upload phase. Throws a FinalStatusError with status 410 if that has ended. */
+  fetchRoundKey(round: bigint): Promise<KeyOffer> {
+    return this.group.retryRequests(async (send) => {
+      let replicaNonce: Buffer | null = null;
+      const response = await send({
+        method: "GET",
+        path: `/rounds/${round}/key`,
+        waitMs: KEY_WAIT_MS,
+        maxResponseSize: 256 << 10,
+        onNonce: (nonce) => (replicaNonce = nonce.length === NONCE_SIZE ? nonce : null),
+      });
+      return { roundKey: decodeMessage(RoundKey, response), replicaNonce };
+    });
   }
 
   async postCheckIn(round: bigint, checkIn: CheckIn): Promise<void> {
@@ -114,11 +131,5 @@ export class Api {
         return null;
       }
     });
-  }
-
-  private fetchMessage<T>(codec: Codec<T>, path: string, maxResponseSize: number): Promise<T> {
-    return this.group.retryRequests(async (send) =>
-      decodeMessage(codec, await send({ method: "GET", path, maxResponseSize })),
-    );
   }
 }

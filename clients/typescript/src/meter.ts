@@ -253,10 +253,9 @@ export class Meter {
     await this.retryDuringOutage(context, shardIndex, () => this.api.postCheckIn(round, checkIn));
 
     const update = this.loadUpdate();
-    const roundKey = await this.retryDuringOutage(context, shardIndex, async () =>
-      (await this.waitForPhase(round, Phase.upload)) ? this.api.fetchRoundKey(round) : null,
+    const { roundKey, replicaNonce } = await this.retryDuringOutage(context, shardIndex, () =>
+      this.api.fetchRoundKey(round),
     );
-    if (roundKey === null) return null;
     const { certificateDigest, parameters, latticeKey, countKey } = verifyRoundKey(
       roundKey,
       context,
@@ -302,7 +301,7 @@ export class Meter {
     };
     this.storage.saveState({ ...charge, pendingUpload });
 
-    const receiptPath = await this.deliverUpload();
+    const receiptPath = await this.deliverUpload(replicaNonce);
     return receiptPath === null ? null : { receiptPath, secrets: { contribution, plaintext } };
   }
 
@@ -349,12 +348,12 @@ export class Meter {
   }
 
   /** Step 8. Returns the path of the receipt file, or null if no receipt will come. */
-  private async deliverUpload(): Promise<string | null> {
+  private async deliverUpload(firstNonce: Buffer | null = null): Promise<string | null> {
     const uploader = new Uploader(this.api, this.storage, this.identity, this.options.log, (announcement) =>
       this.fetchLeaseTask(announcement),
     );
     try {
-      return this.storage.saveReceipt(await uploader.deliverUpload());
+      return this.storage.saveReceipt(await uploader.deliverUpload(firstNonce));
     } catch (error) {
       if (this.storage.state.pendingUpload !== null) throw error;
       this.handleExclusion(error);

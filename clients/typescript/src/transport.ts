@@ -22,6 +22,8 @@ export interface Request {
   receipt?: Buffer;
   /** Default: 64 KiB. */
   maxResponseSize?: number;
+  /** Receives the `Replica-Nonce` header of a 200 response. */
+  onNonce?: (nonce: Buffer) => void;
 }
 
 /** Sends `request` to `address` and returns the body of a 200 response. */
@@ -80,7 +82,16 @@ export function createHttpsTransport(
   });
   return (
     address,
-    { method, path, body, receipt, waitMs = 0, queueTimeoutMs = Infinity, maxResponseSize = 64 << 10 },
+    {
+      method,
+      path,
+      body,
+      receipt,
+      onNonce,
+      waitMs = 0,
+      queueTimeoutMs = Infinity,
+      maxResponseSize = 64 << 10,
+    },
     inactivityTimeoutMs,
   ) =>
     new Promise((resolve, reject) => {
@@ -135,6 +146,8 @@ export function createHttpsTransport(
         });
         response.on("end", () => {
           const content = Buffer.concat(chunks);
+          const nonce = response.headers["replica-nonce"];
+          if (response.statusCode === 200 && typeof nonce === "string") onNonce?.(Buffer.from(nonce, "hex"));
           if (response.statusCode === 200) resolve(content);
           else if (response.statusCode === 404 && content.toString().trim() === "404 page not found")
             reject(new RetryableError(`${description}: upgrade blindcohort on the server`, "unavailable"));

@@ -63,15 +63,20 @@ export class Uploader {
   /**
    * Returns the verified receipt. If no receipt will come, it removes the upload from the
    * state and throws a FinalStatusError. After any other error the upload is still pending.
+   * `firstNonce` is the one that has just come with the round key.
    */
-  async deliverUpload(): Promise<Receipt> {
+  async deliverUpload(firstNonce: Buffer | null = null): Promise<Receipt> {
     const { task } = this.storage.state;
     // An upload of an earlier release only recovers its receipt.
     if (task !== null && getPolicyVersion(task.policy) < POLICY_VERSION) this.stopProving();
     const timer = this.scheduleWitnessErasure();
     try {
-      await this.refreshLease();
-      const receipt = await this.requestOutcome((send) => this.sendUpload(send));
+      if (firstNonce === null) await this.refreshLease();
+      const receipt = await this.requestOutcome((send) => {
+        const replicaNonce = firstNonce;
+        firstNonce = null;
+        return this.sendUpload(send, replicaNonce && { receipt: null, attemptCount: 0, replicaNonce });
+      });
       return receipt ?? (await this.recoverReceipt());
     } finally {
       clearTimeout(timer);
@@ -112,9 +117,9 @@ export class Uploader {
     this.storage.saveState({ pendingUpload: { ...this.upload, proofInputs: null } });
   }
 
-  /** Steps 1 to 5 with one replica. Returns null if no replica can get a proof any more. */
-  private async sendUpload(send: Send): Promise<Receipt | null> {
-    const status = await this.postRecord(send);
+  /** Steps 1 to 5 with one replica. `knownStatus` replaces step 1. Returns null if no replica can get a proof any more. */
+  private async sendUpload(send: Send, knownStatus: UploadStatus | null): Promise<Receipt | null> {
+    const status = knownStatus ?? (await this.postRecord(send));
     if (status.receipt !== null) return status.receipt;
     if (this.upload.proofInputs === null && this.exchanges.size === 0) return null;
     const nonce = status.replicaNonce.toString("hex");

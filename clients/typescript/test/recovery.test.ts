@@ -121,7 +121,7 @@ test("the meter returns to its configured servers when its shard stays unreachab
   await assert.rejects(outcome, crash);
 });
 
-for (const suffix of ["/check-ins", `/${Phase.upload}`, "/key"]) {
+for (const suffix of ["/check-ins", "/key"]) {
   test(`the meter keeps its check-in during a shard outage that starts at ${suffix}`, async (t) => {
     let [nowMs, failureCount] = [0, 0];
     t.mock.method(performance, "now", () => nowMs);

@@ -45,7 +45,7 @@ type parkingOptions struct {
 type parkedRequest struct {
 	parkingOptions
 	conn    *meterConn
-	replay  string // the request, without its headers
+	replay  string // the request, with no header but the allowance
 	endTime time.Time
 	// isUnread says that replay is only the start of a request that no handler has seen.
 	isUnread, hasBody bool
@@ -68,7 +68,8 @@ func (c *Call) park(options parkingOptions, register func(*parkedRequest)) error
 	pipelined, _ := buffers.Peek(buffers.Reader.Buffered()) // cannot fail
 	p := &parkedRequest{
 		parkingOptions: options, conn: conn, endTime: time.Now().Add(options.duration),
-		replay: fmt.Sprintf("GET %s HTTP/1.1\r\nHost: parked\r\n\r\n%s", c.request.URL.EscapedPath(), pipelined),
+		replay: fmt.Sprintf("GET %s HTTP/1.1\r\nHost: parked\r\n%s: %d\r\n\r\n%s",
+			c.request.URL.EscapedPath(), protocol.AllowanceHeader, c.GetAllowance()/time.Second, pipelined),
 	}
 	conn.admission.pool.park(conn.entry)
 	p.mutex.Lock()

@@ -56,6 +56,12 @@ func (t *attemptTable) reset(cursor protocol.Cursor) (summaries []attemptSummary
 	return summaries, isSealed
 }
 
+func (t *attemptTable) getNonce() wire.Digest {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.nonce
+}
+
 // getStatus returns what the meter's next commitment must name.
 func (t *attemptTable) getStatus(cursor protocol.Cursor, meterID identity.MeterID) (*protocol.UploadStatus, error) {
 	t.mutex.Lock()

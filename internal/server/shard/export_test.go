@@ -34,9 +34,6 @@ func (s *Service) CorruptPublicKey() {
 	})
 }
 
-// FillQueue makes the queue for the window look long.
-func (s *Service) FillQueue() { s.transfers.queueWeight.Add(maxQueueWeight) }
-
 // PrepareRecordVerification returns the second half of a request for record, which has read the parameters now.
 func (s *Service) PrepareRecordVerification(record *protocol.Record) (verify func() error) {
 	_ = s.machine.Read(func(state *State) error {

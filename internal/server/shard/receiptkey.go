@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"blindcohort/internal/protocol"
-	"blindcohort/internal/server/httpapi"
+	"blindcohort/internal/protocol/wire"
 )
 
 // checkReceiptKey refuses a step toward an upload whose receipt the meter could not verify under the round's task.
@@ -15,22 +15,12 @@ func (s *Service) checkReceiptKey(current roundParameters) error {
 	return nil
 }
 
-// requireReceiptKey guards the handler of the round key, which is a meter's last request before its charge. The replica
+// getReplicaNonce accompanies the round key, which is a meter's last request before its charge. The replica
 // may have restarted with another receipt key since the check-in.
-func (s *Service) requireReceiptKey(serveRoundKey httpapi.Handler) httpapi.Handler {
-	return func(ctx context.Context, call *httpapi.Call) error {
-		uploading := protocol.Cursor{Round: call.GetRound(), Phase: protocol.PhaseUpload}
-		if call.Err() != nil {
-			return call.Err()
-		}
-		current, err := s.getRoundParameters(ctx, uploading)
-		if err != nil {
-			return err
-		}
-		directive, _ := s.publisher.GetDirective()
-		if err := s.checkReceiptKey(current); err != nil && !uploading.IsBefore(directive.Announcement.Cursor) {
-			return err
-		}
-		return serveRoundKey(ctx, call)
+func (s *Service) getReplicaNonce(ctx context.Context, uploading protocol.Cursor) (wire.Digest, error) {
+	current, err := s.getRoundParameters(ctx, uploading)
+	if err == nil {
+		err = s.checkReceiptKey(current)
 	}
+	return s.attempts.getNonce(), err
 }

@@ -8,7 +8,6 @@ import (
 	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/protocol/protocoltest"
 	"blindcohort/internal/protocol/uploadtest"
-	"blindcohort/internal/protocol/wire"
 )
 
 func TestReplicaWithoutTheReceiptKeyRefusesCheckIns(t *testing.T) {
@@ -29,8 +28,8 @@ func TestReplicaWithoutTheReceiptKeyRefusesCheckIns(t *testing.T) {
 func TestReplicaWhoseReceiptKeyChangesDuringARoundRefusesKeyAndUploads(t *testing.T) {
 	runUploadRound(t, func(r *uploadRound) {
 		keyRequest := client.Request{Route: protocol.RouteRoundKey, Arguments: []any{r.round.ID}}
-		record := r.startAttempt(uploadtest.RecordStep).Record
-		recordRequest := client.Request{Route: protocol.RouteRecord, Arguments: []any{r.round.ID}, Body: [][]byte{wire.Marshal(&record)}}
+		attempt := r.startAttempt(uploadtest.RecordStep)
+		recordRequest := attempt.NewRecordRequest()
 		rotated := identity.NewSigner([32]byte{2})
 		r.RestartWithReceiptKey(0, rotated)
 		for _, request := range []client.Request{keyRequest, recordRequest} {
@@ -38,6 +37,7 @@ func TestReplicaWhoseReceiptKeyChangesDuringARoundRefusesKeyAndUploads(t *testin
 			_, err := r.SendRequest(1, request)
 			r.check(err)
 		}
+		r.expectRefusal(attempt.NewCommitmentRequest(), protocol.Unavailable, "lacks the receipt key")
 		if key := r.GetStatus(0).ReceiptKey; key != rotated.PublicKey() {
 			r.t.Errorf("the status has receipt key %v, expected %v", key, rotated.PublicKey())
 		}

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"sync"
 	"time"
 
 	"blindcohort/internal/protocol/identity"
@@ -12,16 +11,11 @@ const (
 	// An upload has four signatures, so a busy replica gets dozens within maxSignatureBatchDelay.
 	maxSignatureBatchDelay = 10 * time.Millisecond
 	maxSignatureBatchSize  = 128
-	// signatureGenerationSize exceeds the records that a replica gets between one meter's record and its commitment.
-	signatureGenerationSize = 8192
 )
 
 // signatureVerifier verifies the signatures of concurrent requests together. The zero value is ready.
 type signatureVerifier struct {
 	batcher batcher[struct{}, *signatureCheck]
-
-	mutex             sync.Mutex
-	current, previous map[signedDigest]bool // the latest valid ones of verifyRepeated
 }
 
 type signedDigest struct {
@@ -53,22 +47,4 @@ func runSignatureChecks(checks []*signatureCheck) {
 	for _, check := range checks {
 		check.isValid = areValid || check.key.Verify(check.digest, check.signature)
 	}
-}
-
-// verifyRepeated is verifySignature for a signature that is likely to be sent again.
-func (v *signatureVerifier) verifyRepeated(key identity.PublicKey, digest wire.Digest, signature identity.Signature) bool {
-	signed := signedDigest{key, digest, signature}
-	v.mutex.Lock()
-	isKnown := v.current[signed] || v.previous[signed]
-	v.mutex.Unlock()
-	if isKnown || !v.verifySignature(key, digest, signature) {
-		return isKnown
-	}
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	if v.current == nil || len(v.current) == signatureGenerationSize {
-		v.current, v.previous = map[signedDigest]bool{}, v.current
-	}
-	v.current[signed] = true
-	return true
 }

@@ -24,20 +24,15 @@ func TestEachSignatureOfABatchHasItsOwnVerdict(t *testing.T) {
 		var verifier signatureVerifier
 		checks := newSignatureChecks(maxSignatureBatchSize + 30)
 		checks[invalidIndex].digest[1] ^= 1
-		for range 2 { // the second time from the cache
-			var requests sync.WaitGroup
-			for index, check := range checks {
-				requests.Go(func() {
-					if isValid := verifier.verifyRepeated(check.key, check.digest, check.signature); isValid != (index != invalidIndex) {
-						t.Errorf("the verdict on signature %d is %v", index, isValid)
-					}
-				})
-			}
-			requests.Wait()
+		var requests sync.WaitGroup
+		for index, check := range checks {
+			requests.Go(func() {
+				if isValid := verifier.verifySignature(check.key, check.digest, check.signature); isValid != (index != invalidIndex) {
+					t.Errorf("the verdict on signature %d is %v", index, isValid)
+				}
+			})
 		}
-		if verifier.verifyRepeated(checks[1].key, checks[0].digest, checks[0].signature) {
-			t.Error("a cached signature is valid under another key")
-		}
+		requests.Wait()
 	})
 }
 

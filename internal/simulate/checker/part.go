@@ -180,7 +180,9 @@ func (p *loadPart) addControl(exchange *history.Exchange) {
 	case len(p.controls) == maxControlCount:
 	case exchange.Route == protocol.RouteCiphertext && len(data) >= needleSize:
 		p.controls = append(p.controls, &needle{content: data[:needleSize], control: controlCiphertext})
-	case exchange.Route == protocol.RouteRecord && wire.Unmarshal(data, &record) == nil:
-		p.controls = append(p.controls, &needle{content: record.CiphertextHash[:needleSize], control: controlCiphertextHash})
+	case exchange.Route.HasRecord():
+		if _, err := wire.UnmarshalPrefix(data, &record); err == nil {
+			p.controls = append(p.controls, &needle{content: record.CiphertextHash[:needleSize], control: controlCiphertextHash})
+		}
 	}
 }

@@ -73,7 +73,7 @@ func (p *loadPart) addRoundTraffic(s *session, exchange *history.Exchange, endTi
 	}
 	id := protocol.RoundID(number)
 	switch exchange.Route {
-	case protocol.RouteRecord, protocol.RouteCiphertext:
+	case protocol.RouteRecord, protocol.RouteCommitment, protocol.RouteCiphertext:
 		attempt, record, err := decodeUpload(s.meterID, exchange, segments)
 		if s.record == nil && id == s.roundID && isOwnRequest(exchange.Purpose) {
 			s.record = record
@@ -108,16 +108,16 @@ func decodeUpload(meterID identity.MeterID, exchange *history.Exchange, segments
 	attempt := uploadAttempt{
 		meterID: meterID, purpose: exchange.Purpose, address: exchange.Address, startTime: exchange.StartTime, status: exchange.Status,
 	}
-	if isAnswered(exchange) {
+	if isAnswered(exchange) && exchange.Route != protocol.RouteCommitment {
 		var status protocol.UploadStatus
 		if err := wire.Unmarshal(exchange.Response.Data, &status); err != nil {
 			return attempt, nil, err
 		}
 		attempt.receipt = status.Receipt
 	}
-	if exchange.Route == protocol.RouteRecord {
+	if exchange.Route.HasRecord() {
 		record := new(protocol.Record)
-		err := wire.Unmarshal(exchange.Request.Data, record)
+		_, err := wire.UnmarshalPrefix(exchange.Request.Data, record)
 		attempt.ciphertextHash, record.Counts = record.CiphertextHash, nil // the counts would keep the exchange in memory
 		return attempt, record, err
 	}

@@ -59,7 +59,7 @@ func (r *recorder) recordExchange(ctx context.Context, s *session, purpose histo
 		exchange.Receipt = protocol.FormatReceiptHeader(request.Receipt)
 	}
 	maxDataSize := smallBodySize
-	if request.Route == protocol.RouteRecord || request.Route == protocol.RouteCommitment {
+	if request.Route.HasRecord() {
 		maxDataSize = protocol.MaxRecordSize
 	}
 	exchange.Request = history.NewBody(maxDataSize, request.Body...)

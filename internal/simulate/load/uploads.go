@@ -43,9 +43,9 @@ func (s *session) interceptUpload(ctx context.Context, request *client.Request, 
 		return client.Response{}, err
 	}
 	bodySize, retries := request.GetBodySize(), &s.behavior.Retries
-	if request.Route == protocol.RouteRecord {
+	if request.Route.HasRecord() {
 		s.upload.round = s.round.id
-		_ = wire.Unmarshal(request.Body[0], &s.upload.record) // the meter has just encoded it
+		_, _ = wire.UnmarshalPrefix(request.Body[0], &s.upload.record) // the meter has just encoded it
 		if !retries.Truncated {
 			s.startDuplicateUpload(ctx, request.Address)
 		}

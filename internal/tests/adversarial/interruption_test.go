@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/client"
 	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/server/shard/shardtest"
 )
 
@@ -28,6 +30,10 @@ func runInterruptedUpload(t *testing.T, maxCommitmentCount int, interrupt func(u
 	t.Helper()
 	runUpload(t, func(run *uploadRun) {
 		u := &interruptedUpload{uploadRun: run}
+		u.getNonce = func(request *client.Request) wire.Digest {
+			u.startShard()
+			return u.group.ServeRequest(u.replicaIndex, request, -1).ReplicaNonce
+		}
 		u.answerUpload = func(request *client.Request) (client.Response, error) {
 			if u.startShard(); interrupt(u, request) {
 				return client.Response{}, io.ErrUnexpectedEOF
@@ -87,16 +93,32 @@ func TestUploadSurvivesAFailureAtEveryStep(t *testing.T) {
 					hasFailed := false
 					runInterruptedUpload(t, 2, func(u *interruptedUpload, request *client.Request) bool {
 						if hasFailed || request.Route != route {
-							return false
+							return route == protocol.RouteRecord && !hasFailed // only a failure leads to that request
 						}
 						hasFailed = true
 						u.deliverPart(request, fraction)
 						fail(u)
 						return true
 					})
+					if !hasFailed {
+						t.Errorf("the meter sent no request to %s", route)
+					}
 				})
 			}
 		}
+	}
+}
+
+func TestUndisturbedUploadNeedsNoRecordRequest(t *testing.T) {
+	t.Parallel()
+	var routes []protocol.Route
+	runInterruptedUpload(t, 1, func(_ *interruptedUpload, request *client.Request) bool {
+		routes = append(routes, request.Route)
+		return false
+	})
+	// The proof starts again, with a record, if no mask fits.
+	if expected := uploadRoutes[1:]; !slices.Equal(routes, expected) && !slices.Equal(routes, slices.Concat(expected[:1], uploadRoutes)) {
+		t.Errorf("the requests are %v, expected %v", routes, expected)
 	}
 }
 

@@ -83,10 +83,9 @@ func TestMeterStaysInItsRoundDuringALongOutage(t *testing.T) {
 		isKeyHolder, isTotal bool
 	}{
 		"check-in":               {route: protocol.RouteCheckIn},
-		"wait for the key":       {route: protocol.RouteAnnouncement},
 		"round key":              {route: protocol.RouteRoundKey},
-		"key holder":             {route: protocol.RouteAnnouncement, isKeyHolder: true},
-		"outage of every server": {route: protocol.RouteAnnouncement, isTotal: true},
+		"key holder":             {route: protocol.RouteRoundKey, isKeyHolder: true},
+		"outage of every server": {route: protocol.RouteRoundKey, isTotal: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			getRecording(t).attested.resume(t, func(s *script) {

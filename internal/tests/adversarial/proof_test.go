@@ -34,8 +34,10 @@ type uploadRun struct {
 	disk          *store.Memory
 	// answerUpload replaces the scripted server for the upload's requests.
 	answerUpload func(request *client.Request) (client.Response, error)
-	editConfig   func(*meter.Config)
-	reboot       context.CancelFunc
+	// getNonce, unless nil, returns the nonce that comes with the round key. Without it, the upload starts with the record.
+	getNonce   func(request *client.Request) wire.Digest
+	editConfig func(*meter.Config)
+	reboot     context.CancelFunc
 
 	commitments  map[wire.Digest]bool
 	answers      map[answerKey][]byte
@@ -96,16 +98,22 @@ func (u *uploadRun) interceptRequest(ctx context.Context, request *client.Reques
 		return client.Response{}, ctx.Err()
 	}
 	if !slices.Contains(uploadRoutes, request.Route) {
-		return u.serve(ctx, request, send)
+		response, err := u.serve(ctx, request, send)
+		if request.Route == protocol.RouteRoundKey && u.getNonce != nil {
+			response.ReplicaNonce = u.getNonce(request)
+		}
+		return response, err
 	}
 	u.checkRequest(request)
 	return u.answerUpload(request)
 }
 
 func (u *uploadRun) checkRequest(request *client.Request) {
-	switch body := request.Body[0]; request.Route {
-	case protocol.RouteRecord:
-		if u.recordBody == nil {
+	if request.Route.HasRecord() {
+		var record protocol.Record
+		_, err := wire.UnmarshalPrefix(request.Body[0], &record)
+		requireNoError(u.t, err)
+		if body := wire.Marshal(&record); u.recordBody == nil {
 			u.recordBody = body
 			if witness := u.loadLedger().Pending.Witness; witness != nil {
 				u.witnessBytes = wire.Marshal(witness)
@@ -113,8 +121,9 @@ func (u *uploadRun) checkRequest(request *client.Request) {
 		} else if !bytes.Equal(body, u.recordBody) {
 			u.t.Error("the meter has encrypted again")
 		}
-	case protocol.RouteCommitment:
-		message := decode[protocol.Commitment](u.t, body)
+	}
+	if request.Route == protocol.RouteCommitment {
+		message := decode[protocol.Commitment](u.t, request.Body[0])
 		u.commitment, u.commitments[message.Commitment] = message.Commitment, true
 		if count := u.loadLedger().Pending.CommitmentCount; count < len(u.commitments) || count > validity.MaxCommitmentCount {
 			u.t.Fatalf("commitment %d is sent while the disk counts %d, expected at least as many and at most 20", len(u.commitments), count)
@@ -122,7 +131,6 @@ func (u *uploadRun) checkRequest(request *client.Request) {
 		if message.AttemptIndex >= protocol.MaxMeterAttemptCount {
 			u.t.Errorf("the meter has signed attempt index %d", message.AttemptIndex)
 		}
-	default:
 	}
 }
 

@@ -123,7 +123,7 @@ func (s *server) serve(ctx context.Context, request *client.Request, _ client.Se
 		}
 	}
 	body := buffer.Bytes()
-	response := client.Response{Status: http.StatusOK}
+	response := client.Response{Status: http.StatusOK, UploadDeadline: time.Now().Add(s.announcement.UploadTime)}
 	if request.NeedsDate {
 		response.Date = time.Now().Add(s.clockOffset)
 	}
@@ -142,6 +142,8 @@ func (s *server) mustHold(request *client.Request) bool {
 	case protocol.RouteAnnouncement:
 		target := protocol.Cursor{Round: getArgument[protocol.RoundID](request, 0), Phase: getArgument[protocol.Phase](request, 1)}
 		return s.announcement.IsBefore(target)
+	case protocol.RouteRoundKey:
+		return request.Wait > 0 && s.announcement.IsBefore(protocol.Cursor{Round: getArgument[protocol.RoundID](request, 0), Phase: protocol.PhaseUpload})
 	case protocol.RouteProgress, protocol.RouteRangeProgress:
 		return getArgument[protocol.RoundID](request, 0) == s.announcement.Round && s.progress.Revision <= getArgument[uint64](request, 1)
 	default:
@@ -165,6 +167,9 @@ func (s *server) answer(request *client.Request, body []byte) (wire.Message, err
 	case protocol.RouteUnchangedBundle:
 		return nil, nil
 	case protocol.RouteRoundKey:
+		if request.Wait > 0 {
+			return &s.key, s.announcement.Require(protocol.Cursor{Round: getArgument[protocol.RoundID](request, 0), Phase: protocol.PhaseUpload})
+		}
 		return &s.key, nil
 	case protocol.RouteMembers:
 		return &protocol.Members{BundleDigest: s.committee.BundleDigest, Tickets: s.committee.Tickets}, nil

@@ -123,13 +123,13 @@ func TestRoundCompletesDespiteOneFailedLink(t *testing.T) {
 		"from the coordinator's leader to the shard's in upload": {protocol.RouteCiphertext, func(r machineRoles) [][2]int {
 			return betweenLeaders(r)[:1]
 		}},
-		"from the shard's leader to the coordinator's in upload": {protocol.RouteRecord, func(r machineRoles) [][2]int {
+		"from the shard's leader to the coordinator's in upload": {protocol.RouteCommitment, func(r machineRoles) [][2]int {
 			return betweenLeaders(r)[1:]
 		}},
 		"between the coordinator's leader and the third machine after the seal": {protocol.RouteRange, func(r machineRoles) [][2]int {
 			return [][2]int{{r.coordinatorLeader, r.other}, {r.other, r.coordinatorLeader}}
 		}},
-		"between the shard's leader and the third machine in upload": {protocol.RouteRecord, func(r machineRoles) [][2]int {
+		"between the shard's leader and the third machine in upload": {protocol.RouteCommitment, func(r machineRoles) [][2]int {
 			return [][2]int{{r.shardLeader, r.other}, {r.other, r.shardLeader}}
 		}},
 	} {

@@ -45,7 +45,7 @@ func TestInvalidUploadsAreRefusedAndAttributed(t *testing.T) {
 			makeDishonest(home, behaviors[index])
 		}
 		home.Config.Network.Intercept = func(ctx context.Context, request *client.Request, send client.Sender) (client.Response, error) {
-			if !isDishonest && request.Route == protocol.RouteRecord {
+			if !isDishonest && request.Route.HasRecord() {
 				pendingRefusals.Wait()
 			}
 			response, err := send(ctx, request)

@@ -45,7 +45,7 @@ func startHeldRound(t *testing.T, cluster *clustertest.Cluster) *heldRound {
 	r.released = map[protocol.Route]chan struct{}{protocol.RouteCheckIn: make(chan struct{}), protocol.RouteRecord: make(chan struct{})}
 	for _, home := range r.Homes[:2] {
 		home.Config.Network.Intercept = func(ctx context.Context, request *client.Request, send client.Sender) (client.Response, error) {
-			if released := r.released[request.Route]; released != nil && !isClosed(released) {
+			if released := r.released[getHeldRoute(request)]; released != nil && !isClosed(released) {
 				if home == r.home {
 					r.held <- request
 				}
@@ -60,6 +60,14 @@ func startHeldRound(t *testing.T, cluster *clustertest.Cluster) *heldRound {
 	r.wait = r.StartHomes(r.ctx)
 	r.Check(wire.Unmarshal((<-r.held).Body[0], &r.checkIn))
 	return r
+}
+
+// getHeldRoute returns the request's route, and RouteRecord for either request that can start an upload.
+func getHeldRoute(request *client.Request) protocol.Route {
+	if request.Route.HasRecord() {
+		return protocol.RouteRecord
+	}
+	return request.Route
 }
 
 func isClosed(channel <-chan struct{}) bool {

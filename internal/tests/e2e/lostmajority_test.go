@@ -200,7 +200,7 @@ func (c *processCluster) openRound(heldRoute protocol.Route) {
 		for _, home := range homes[:size] {
 			complete := sync.OnceFunc(batch.completed.Done)
 			home.Config.Network.Intercept = func(ctx context.Context, request *client.Request, send client.Sender) (client.Response, error) {
-				if request.Route == heldRoute {
+				if getHeldRoute(request) == heldRoute {
 					select {
 					case <-batch.released:
 					case <-c.ctx.Done():

@@ -142,7 +142,7 @@ func (c *processCluster) sealWithoutLastBatch(canEndorse <-chan struct{}) {
 		for _, home := range homes[:size] {
 			complete := sync.OnceFunc(batch.completed.Done)
 			home.Config.Network.Intercept = func(ctx context.Context, request *client.Request, send client.Sender) (client.Response, error) {
-				if request.Route == protocol.RouteRecord {
+				if request.Route.HasRecord() {
 					<-batch.released
 				} else if request.Route == protocol.RouteMessage && request.Arguments[1] == protocol.KindEndorse {
 					<-canEndorse

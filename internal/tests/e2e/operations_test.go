@@ -122,7 +122,7 @@ func (s operatorShell) runRoundWithRollingRestart(ctx context.Context) {
 	for _, home := range s.Homes {
 		hasPermit := false
 		home.Config.Network.Intercept = func(ctx context.Context, request *client.Request, send client.Sender) (client.Response, error) {
-			if request.Route == protocol.RouteRecord && !hasPermit {
+			if request.Route.HasRecord() && !hasPermit {
 				select {
 				case <-permits:
 					hasPermit = true

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"blindcohort/internal/meter"
-	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/client"
 	"blindcohort/internal/protocol/control"
 )
@@ -25,7 +24,7 @@ func TestKnownIssueRotationDuringUploadsChargesWithoutAReceipt(t *testing.T) {
 	answered, signalAnswer := context.WithCancel(ctx)
 	refusingAddresses := map[string]bool{}
 	home.Config.Network.Intercept = func(ctx context.Context, request *client.Request, send client.Sender) (client.Response, error) {
-		if request.Route != protocol.RouteRecord {
+		if !request.Route.HasRecord() {
 			return send(ctx, request)
 		}
 		signalEncryption()

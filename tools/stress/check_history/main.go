@@ -305,9 +305,13 @@ func readExchange(r *record) {
 	}
 	readProofStep(r, id, segments)
 	switch current := getRound(id); segments[4] {
-	case "records", "ciphertexts":
-		if data := exchange.Request.Data; segments[4] == "records" && exchange.Purpose == "" && len(data) == exchange.Request.Size && len(data) > 96 {
-			hash := string(data[len(data)-96 : len(data)-64])
+	case "records", "commitments", "ciphertexts":
+		hashOffset := 96 // from the end
+		if segments[4] == "commitments" {
+			hashOffset += 132 // the nonce, the attempt index, the commitment and its signature follow the record
+		}
+		if data := exchange.Request.Data; segments[4] != "ciphertexts" && exchange.Purpose == "" && len(data) == exchange.Request.Size && len(data) > hashOffset {
+			hash := string(data[len(data)-hashOffset:][:32])
 			if known := current.sentHashes[r.MeterID]; known != "" && known != hash {
 				addViolation("budget", "meter %d sent two ciphertexts in round %s", r.MeterID, formatRound(id))
 			}

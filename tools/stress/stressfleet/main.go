@@ -189,6 +189,7 @@ func (m *simulatedMeter) injectFaults(ctx context.Context, request *client.Reque
 		return m.sendDishonestly(ctx, request, send)
 	}
 	if request.Route == protocol.RouteRoundKey && int(m.id)%100 >= 100-*dropoutPercent {
+		_, _ = send(ctx, request) // waits for the upload phase
 		return client.Response{Status: 410}, nil
 	}
 	if request.Route == protocol.RouteMessage && isAbsent(m.id) && slices.Contains(finalMessageKinds, request.Arguments[1].(protocol.MessageKind)) {

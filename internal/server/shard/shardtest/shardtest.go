@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/hex"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -245,7 +246,9 @@ func (g *Group) ServeRequest(index int, request *client.Request, bodySize int) c
 		received.Header.Set(protocol.ReceiptHeader, protocol.FormatReceiptHeader(request.Receipt))
 	}
 	g.GetHandler(index).ServeHTTP(recorder, received)
-	return client.Response{Status: recorder.Code, Body: recorder.Body.Bytes()}
+	response := client.Response{Status: recorder.Code, Body: recorder.Body.Bytes()}
+	_, _ = hex.Decode(response.ReplicaNonce[:], []byte(recorder.Header().Get(protocol.NonceHeader))) // absent: zero
+	return response
 }
 
 // SendRequest returns the body of a replica's response, or its refusal as a [protocol.Error].
