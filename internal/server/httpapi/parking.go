@@ -144,16 +144,16 @@ func (p *parkedRequest) endLocked(isClosed bool) {
 	}
 }
 
-// resumeQueue holds the parked requests whose condition is met, in order. Those with a body come first, because
+// resumeQueue holds the parked requests whose condition is met, in order. Resent uploads come first. Then come those with a body, because
 // their meters have already been admitted once, and because their answers are small.
 type resumeQueue struct {
 	pool     *Pool
 	released chan struct{} // signals that the pool may have room
 
-	mutex            sync.Mutex
-	withBody, others list.List // of *parkedRequest
-	elements         map[*parkedRequest]*list.Element
-	isRunning        bool
+	mutex                     sync.Mutex
+	resends, withBody, others list.List // of *parkedRequest
+	elements                  map[*parkedRequest]*list.Element
+	isRunning                 bool
 }
 
 func newResumeQueue(pool *Pool) *resumeQueue {
@@ -161,10 +161,13 @@ func newResumeQueue(pool *Pool) *resumeQueue {
 }
 
 func (q *resumeQueue) selectList(p *parkedRequest) *list.List {
-	if p.hasBody {
-		return &q.withBody
+	switch {
+	case !p.hasBody:
+		return &q.others
+	case p.conn.isResend:
+		return &q.resends
 	}
-	return &q.others
+	return &q.withBody
 }
 
 func (q *resumeQueue) add(p *parkedRequest) {
@@ -208,7 +211,7 @@ func (q *resumeQueue) signalRelease() {
 func (q *resumeQueue) resumeRequests() {
 	for burstCount := 0; ; {
 		q.mutex.Lock()
-		next := cmp.Or(getFront[parkedRequest](&q.withBody), getFront[parkedRequest](&q.others))
+		next := cmp.Or(getFront[parkedRequest](&q.resends), getFront[parkedRequest](&q.withBody), getFront[parkedRequest](&q.others))
 		q.isRunning = next != nil
 		q.mutex.Unlock()
 		if next == nil {

@@ -100,16 +100,20 @@ func (p *Pool) add(conn *pooledConn, ownerName string) (entry *poolEntry, evicte
 		evicted = replaced.conn
 		p.removeLocked(replaced)
 	}
+	return p.insertLocked(conn, ownerName, isParked), evicted
+}
+
+func (p *Pool) insertLocked(conn *pooledConn, ownerName string, isParked bool) *poolEntry {
 	if p.owners[ownerName] == nil {
 		p.owners[ownerName] = &owner{name: ownerName}
 	}
-	entry = &poolEntry{conn: conn, owner: p.owners[ownerName], isParked: isParked}
+	entry := &poolEntry{conn: conn, owner: p.owners[ownerName], isParked: isParked}
 	if isParked {
 		p.parkedCount.Add(1)
 	}
 	p.resizeOwner(entry.owner, func() { entry.element = entry.owner.entries.PushBack(entry) })
 	p.connectionCount.Add(1)
-	return entry, evicted
+	return entry
 }
 
 // isBelowShare reports whether another owner has far more connections than the named one. Gateways that
