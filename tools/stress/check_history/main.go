@@ -285,6 +285,9 @@ func checkBundleContent(version uint64, hash []byte) {
 	bundleHashes[version] = string(hash)
 }
 
+// hashOffsets has the distance from the ciphertext's hash to the end of each request that contains a record.
+var hashOffsets = map[string]int{"records": 96, "commitments": 96 + 132}
+
 func readExchange(r *record) {
 	exchange, segments := r.Exchange, strings.Split(r.Exchange.Path, "/")
 	isAnswered := exchange.Status == 200 && exchange.Error == ""
@@ -306,11 +309,8 @@ func readExchange(r *record) {
 	readProofStep(r, id, segments)
 	switch current := getRound(id); segments[4] {
 	case "records", "commitments", "ciphertexts":
-		hashOffset := 96 // from the end
-		if segments[4] == "commitments" {
-			hashOffset += 132 // the nonce, the attempt index, the commitment and its signature follow the record
-		}
-		if data := exchange.Request.Data; segments[4] != "ciphertexts" && exchange.Purpose == "" && len(data) == exchange.Request.Size && len(data) > hashOffset {
+		hashOffset := hashOffsets[segments[4]]
+		if data := exchange.Request.Data; hashOffset > 0 && exchange.Purpose == "" && len(data) == exchange.Request.Size && len(data) > hashOffset {
 			hash := string(data[len(data)-hashOffset:][:32])
 			if known := current.sentHashes[r.MeterID]; known != "" && known != hash {
 				addViolation("budget", "meter %d sent two ciphertexts in round %s", r.MeterID, formatRound(id))
