@@ -76,6 +76,16 @@ the slots' remainders share a bound, so these figures are somewhat high.
 
 The figures above are of training that chose the model with the lowest loss. With signatures, and group models that are differences from a shared one,
 the same attack in rounds 1 to 32 does more harm: 0.2832 against 0.2680, and 0.2844 against 0.2678 with the second seed, or +5.7% and +6.2%.
+That is about a quarter of the training gain instead of a tenth. The cause was not isolated. The attack now also reaches the shared model, which every group's model includes.
+
+| 280 of 40,000, 240 rounds, seed 1 | Rounds of the attack | Error |
+| --- | --- | --- |
+| Move every weight away from zero | 1 to 32 | 0.2865 (0.2750 with seed 2) |
+| Ascend the signs of the attackers' own gradient; of the true gradient | 1 to 32 | 0.2745; 0.2739 |
+| Raise every weight | 16 to 47; 209 to 240 | 0.2831; 0.2842 |
+
+With 28 keys, both of the worst strategies give 0.2683 against 0.2679. In a task of 16 rounds, raising every weight gives 0.2956, 0.2839 and 0.2878 against 0.2743.
+No strategy here moves the centroids.
 
 ## Mistakes
 
