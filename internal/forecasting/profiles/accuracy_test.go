@@ -16,8 +16,8 @@ import (
 	"blindcohort/internal/protocol/daily"
 )
 
-// The noise when every meter uploads, and the release threshold, at epsilon 1 for one upload.
-const noiseSigma, releaseThreshold = 12.08, 389
+// The noise when every meter uploads, and the release threshold, of `plan` with its defaults and three profile years.
+const noiseSigma, releaseThreshold = 19.61, 482
 
 // rosterSizes are the online meters that have not uploaded yet, if 40,000 of 300,000 are online in each round.
 var rosterSizes = []int{40_000, 34_667, 30_044, 26_039}

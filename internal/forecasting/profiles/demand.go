@@ -52,7 +52,7 @@ func (e *Estimate) ForecastDemand(series *weather.Series, holidays calendar.Holi
 		demand := Demand{Group: slotIndex, HomeCount: int(math.Round(homeCount))}
 		for hour := range regressors {
 			load := regressors[hour].computeDot(&g.profile[hour])
-			variance := regressors[hour].computeDot(&regressors[hour])/g.precision + load*load*g.varianceSum/(g.sizeSum*g.sizeSum)
+			variance := g.computeNoiseVariance(hour, &regressors[hour]) + load*load*g.varianceSum/(g.sizeSum*g.sizeSum)
 			demand.Expected[hour], demand.NoiseSD[hour] = homeCount*load, homeCount*math.Sqrt(variance)
 		}
 		demands = append(demands, demand)

@@ -20,7 +20,7 @@ type Description struct {
 	Shape     *HourlyLoad `json:"hourly_kwh"`
 	ColdShape *HourlyLoad `json:"cold_hourly_kwh"`
 	WarmShape *HourlyLoad `json:"warm_hourly_kwh"`
-	// NoiseSD is the standard deviation that the noise on the coefficients gives each hour of Shape before shrinkage.
+	// NoiseSD is the standard deviation that the noise on the coefficients gives a typical hour of Shape before shrinkage.
 	NoiseSD float64 `json:"hourly_noise_sd_kwh"`
 
 	// The responses are changes of a day's kWh. Each is nil if too few measured days show it.
@@ -40,8 +40,11 @@ func (e *Estimate) DescribeGroups() (descriptions []Description) {
 	for slotIndex, homeCount := range e.listReleasedGroups {
 		profile := &e.groups[slotIndex].profile
 		d := Description{Group: slotIndex, HomeCount: int(math.Round(homeCount)), Shape: e.basis.computeMeanLoad(profile, days)}
-		// The basis is orthonormal and includes the constant, so the mean of the regressors has the norm 1.
-		d.NoiseSD = 1 / math.Sqrt(e.groups[slotIndex].precision)
+		var variance float64
+		for hour := range hourCount { // The basis is orthonormal and starts with the constant, so the other regressors have a mean of 0.
+			variance += e.groups[slotIndex].computeNoiseVariance(hour, &vector{1}) / hourCount
+		}
+		d.NoiseSD = math.Sqrt(variance)
 		d.DailyKWh, d.Sunday = d.Shape.ComputeSum(), e.basis.computeResponse(profile, changeToSunday)
 		if e.basis.hasWeather {
 			d.ColdShape, d.WarmShape = e.basis.computeMeanLoad(profile, days[:len(days)/4]), e.basis.computeMeanLoad(profile, days[len(days)-len(days)/4:])

@@ -12,24 +12,10 @@ const (
 	// profileShare is the part of an upload's squared norm that the coefficients take. The metrics take the rest.
 	profileShare = 0.9
 	// initialClipFactor times the norm of a constant profile at the fleet's mean load is the clip norm of a group without an estimate.
-	initialClipFactor = 8
-	// Later clip norms are between these multiples of the group's norm.
-	minClipFactor, maxClipFactor = 1, 4
+	initialClipFactor = 6
+	// Later clip norms are between these multiples of the group's norm, which counts as at least minNormFraction of that constant profile's.
+	minClipFactor, maxClipFactor, minNormFraction = 1, 4, 0.75
 )
-
-// frequencyBands are the ranges of cosine frequencies, over the hours of a day, that are shrunk together.
-var frequencyBands = [][2]int{{0, 4}, {4, 8}, {8, 16}, {16, 24}}
-
-// coefficients is a profile: the weight of each regressor in each hour, in kWh.
-type coefficients [hourCount]vector
-
-func (c *coefficients) computeNorm() float64 {
-	var sum float64
-	for hour := range c {
-		sum += c[hour].computeDot(&c[hour])
-	}
-	return math.Sqrt(sum)
-}
 
 // Estimate is what the rounds of a measurement have shown. It is immutable and safe for concurrent use.
 type Estimate struct {
@@ -44,8 +30,11 @@ type group struct {
 	profile  coefficients // after shrinkage
 	clipNorm float64      // for the next round
 
-	weightedSum coefficients
-	precision   float64 // the inverse variance of the noise on a pooled coefficient
+	// The responses of these two are multiplied by responseScale.
+	scaledProfile, weightedSum coefficients
+	precision                  float64 // the inverse variance of the noise on a pooled, scaled coefficient
+	// sizePrecision is the part of precision from the rounds that have used sizeScale, which are all but the first.
+	sizePrecision float64
 
 	// The sums over those rounds of the noised size, of all receipts, and of the noise's variance.
 	sizeSum, receiptSum, varianceSum float64
@@ -93,18 +82,24 @@ func (g *group) addRound(round *measurement.Round, slot measurement.Slot, fleetN
 	kWhPerValue := g.clipNorm / math.Sqrt(profileShare)
 	meanSigma := round.NoiseSigma * kWhPerValue / slot.Size
 	weight := 1 / (meanSigma * meanSigma)
-	g.precision += weight
-	for hour := range g.profile {
-		for column := range regressorCount {
-			measured := g.profile[hour][column] + kWhPerValue*float64(slot.Mean[hour*regressorCount+column])
-			g.weightedSum[hour][column] += weight * measured
-			g.profile[hour][column] = g.weightedSum[hour][column] / g.precision
-		}
+	var deviation, pooled coefficients
+	for index, value := range slot.Mean[:coefficientCount] {
+		deviation[index/regressorCount][index%regressorCount] = kWhPerValue * float64(value)
 	}
-	g.profile.shrink(1 / g.precision)
+	deviation.scaleComponent(&g.scaledProfile, 1/sizeScale)
+	g.weightedSum.addScaled(&g.scaledProfile, weight)
+	g.weightedSum.addScaled(&deviation, weight)
+	if g.precision > 0 {
+		g.sizePrecision += weight
+	}
+	g.precision += weight
+	pooled.addScaled(&g.weightedSum, 1/g.precision)
+	pooled.shrink(1 / g.precision)
+	g.scaledProfile, g.profile = pooled, pooled
+	g.profile.scaleResponses(1 / responseScale)
 	// A large group has little noise, and so can afford a clip norm with less bias.
-	clipFactor := min(max(math.Sqrt(slot.Size/round.NoiseSigma)/8, minClipFactor), maxClipFactor)
-	g.clipNorm = clipFactor * max(g.profile.computeNorm(), fleetNorm/2)
+	clipFactor := min(max(math.Sqrt(slot.Size/round.NoiseSigma)/10, minClipFactor), maxClipFactor)
+	g.clipNorm = clipFactor * max(pooled.computeNorm(), minNormFraction*fleetNorm)
 
 	g.sizeSum += slot.Size
 	g.receiptSum += float64(round.ReceiptCount)
@@ -114,36 +109,14 @@ func (g *group) addRound(round *measurement.Round, slot measurement.Slot, fleetN
 	}
 }
 
-// computeCosine returns an entry of the orthonormal discrete cosine transform.
-func computeCosine(frequency, hour int) float64 {
-	if frequency == 0 {
-		return math.Sqrt(1.0 / hourCount)
+// computeNoiseVariance returns the variance that the noise on the coefficients gives a home's load at hour, before shrinkage.
+func (g *group) computeNoiseVariance(hour int, regressors *vector) float64 {
+	constantSquare, load := regressors[0]*regressors[0], regressors.computeDot(&g.profile[hour])
+	variance := constantSquare + (regressors.computeDot(regressors)-constantSquare)/(responseScale*responseScale)
+	if squaredNorm := g.scaledProfile.computeDot(&g.scaledProfile); squaredNorm > 0 {
+		variance += (1/(sizeScale*sizeScale) - 1) * g.sizePrecision / g.precision * load * load / squaredNorm
 	}
-	return math.Sqrt(2.0/hourCount) * math.Cos(math.Pi*float64(frequency)*(float64(hour)+0.5)/hourCount)
-}
-
-// shrink applies positive-part James-Stein shrinkage to each regressor and frequency band.
-func (c *coefficients) shrink(noiseVariance float64) {
-	var shrunk coefficients
-	for column := range regressorCount {
-		for _, band := range frequencyBands {
-			var spectrum [hourCount]float64
-			var power float64
-			for frequency := band[0]; frequency < band[1]; frequency++ {
-				for hour := range c {
-					spectrum[frequency] += computeCosine(frequency, hour) * c[hour][column]
-				}
-				power += spectrum[frequency] * spectrum[frequency]
-			}
-			gain := max(0, 1-float64(band[1]-band[0])*noiseVariance/(power+1e-30))
-			for frequency := band[0]; frequency < band[1]; frequency++ {
-				for hour := range c {
-					shrunk[hour][column] += gain * computeCosine(frequency, hour) * spectrum[frequency]
-				}
-			}
-		}
-	}
-	*c = shrunk
+	return variance / g.precision
 }
 
 // computeShare returns the group's part of the uploads, or 0 if no round has released it.

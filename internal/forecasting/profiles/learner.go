@@ -97,7 +97,7 @@ func (l *Learner) ComputeUpdate(ctx context.Context, input learner.Input) (learn
 	return result, nil
 }
 
-// encodeProfile writes the clipped deviation of home from its group's profile to the start of values.
+// encodeProfile writes the scaled and clipped deviation of home from its group's profile to the start of values.
 func (f *fitter) encodeProfile(values []float32, home *readings.Hourly, slotIndex int) error {
 	var (
 		group     = f.getGroup(slotIndex)
@@ -133,6 +133,8 @@ func (f *fitter) encodeProfile(values []float32, home *readings.Hourly, slotInde
 		grams[hour].solveLower(&deviation[hour])
 		grams[hour].solveUpper(&deviation[hour])
 	}
+	deviation.scaleResponses(responseScale)
+	deviation.scaleComponent(&group.scaledProfile, sizeScale)
 	factor := math.Sqrt(profileShare) / max(group.clipNorm, deviation.computeNorm())
 	for hour := range deviation {
 		for column, value := range deviation[hour] {

@@ -15,6 +15,12 @@ func (v *vector) computeDot(other *vector) (sum float64) {
 	return sum
 }
 
+func (v *vector) addScaled(other *vector, factor float64) {
+	for index := range v {
+		v[index] += factor * other[index]
+	}
+}
+
 func (m *matrix) addOuterProduct(v *vector, weight float64) {
 	for row := range m {
 		scaled := weight * v[row]

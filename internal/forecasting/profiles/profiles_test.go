@@ -132,6 +132,33 @@ func TestDescriptionStatesTheNoiseOfItsShape(t *testing.T) {
 	expectNear(t, "the ratio of the error to NoiseSD", math.Sqrt(squaredError/trialCount/hourCount)/noised.NoiseSD, 1, 0.15)
 }
 
+func TestForecastStatesTheNoiseOfALaterRound(t *testing.T) {
+	const noiseSigma, trialCount = 0.5, 100
+	f, random := newFixture(t), rand.New(rand.NewPCG(1, 2))
+	home := f.fleet.Generate(synthetic.Home{MeterID: 1, Profile: synthetic.StorageHeater}, 0, 365)
+	first := f.addRound(home)
+	first.groups[1].precision, first.groups[1].weightedSum = 1e-9, coefficients{} // only the later round counts
+	var squaredError, statedVariance float64
+	regressors := first.basis.computeRegressors(&first.basis.days[10])
+	for range trialCount {
+		g, slot := first.groups[1], measurement.Slot{Size: 1000, Mean: make([]float32, ValueCount)}
+		for index := range slot.Mean {
+			slot.Mean[index] = float32(random.NormFloat64() * noiseSigma / slot.Size)
+		}
+		g.addRound(&measurement.Round{NoiseSigma: noiseSigma}, slot, first.computeFleetNorm())
+		var noise coefficients
+		noise.addScaled(&g.weightedSum, 1/g.precision)
+		noise.addScaled(&first.groups[1].scaledProfile, -1)
+		noise.scaleResponses(1 / responseScale)
+		for hour := range regressors {
+			kWh := regressors[hour].computeDot(&noise[hour])
+			squaredError += kWh * kWh
+			statedVariance += g.computeNoiseVariance(hour, &regressors[hour])
+		}
+	}
+	expectNear(t, "the ratio of the squared error to the stated variance", squaredError/statedVariance, 1, 0.08)
+}
+
 func TestQualityIsThatOfTheLatestForecasts(t *testing.T) {
 	for dayCount, expectedStaleness := range map[int]float64{363: 0, 362: 1} {
 		f := newFixture(t)

@@ -118,8 +118,7 @@ func newReport(request *Request, p policy.Policy) (*Report, error) {
 			"raise epsilon %v, lower max_participations %d, or have more meters online", threshold, rosterSize, p.Epsilon, p.MaxParticipations)
 	}
 	report.Warnings = report.listWarnings()
-	fleet := policy.Population{MeterCount: request.FleetSize, EligibleCount: int(request.Policy.EligibleFraction * float64(request.FleetSize))}
-	if err := p.CheckPopulation(fleet); err != nil {
+	if err := p.CheckPopulation(request.getFleet()); err != nil {
 		report.Warnings = append(report.Warnings, fmt.Sprintf("%v, so this is a pilot's policy: "+
 			"name its meters with `authority task --pilot-meters`, raise min_roster_size, or sample the rounds with --round-size", err))
 	}

@@ -27,7 +27,9 @@ const (
 // The default roster bounds leave room for a quiet and for a busy round.
 const (
 	minRosterFactor = 0.8 // of the meters that are online and have budget in the last round
-	maxRosterFactor = 1.5 // of the online meters
+	// maxMinRosterPercent is how far minRosterFactor may rise to protect the whole fleet.
+	maxMinRosterPercent = 90
+	maxRosterFactor     = 1.5 // of the online meters
 )
 
 // Request describes a fleet and its training task.
@@ -125,7 +127,28 @@ func (r *Request) planPolicy() (policy.Policy, error) {
 		return policy.Policy{}, fmt.Errorf("%w; it follows from the %d of %d online meters that are fast enough and still have budget in round %d, "+
 			"so a lower round_count or a higher max_participations raises it", err, lastRosterSize, r.RoundSize, r.RoundCount)
 	}
-	return policy.Plan(r.fitMeasurementRounds(request))
+	return r.planForFleet(r.fitMeasurementRounds(request))
+}
+
+// planForFleet raises the default minimum roster of request if that makes a pilot's policy fit the whole fleet. A task
+// that lasts for years has many draws, and so protects fewer meters with the same roster.
+func (r *Request) planForFleet(request policy.Request) (policy.Policy, error) {
+	planned, err := policy.Plan(request)
+	if err != nil || r.FleetSize > planned.ComputePopulationLimit().MeterCount { // a pilot, whatever its draws
+		return planned, err
+	}
+	defaultSize := float64(request.MinRosterSize)
+	for percent := int(100*minRosterFactor) + 1; planned.CheckPopulation(r.getFleet()) != nil && percent <= maxMinRosterPercent; percent++ {
+		request.MinRosterSize = int(defaultSize / minRosterFactor * float64(percent) / 100)
+		if raised, err := policy.Plan(request); err == nil && raised.CheckPopulation(r.getFleet()) == nil {
+			return raised, nil
+		}
+	}
+	return planned, nil
+}
+
+func (r *Request) getFleet() policy.Population {
+	return policy.Population{MeterCount: r.FleetSize, EligibleCount: int(r.Policy.EligibleFraction * float64(r.FleetSize))}
 }
 
 // estimateLastRosterSize returns the mean number of meters that are online and sampled in the last round, have
