@@ -14,6 +14,9 @@ in the snapshot, which format version 1 lacks. Such a snapshot has no origins ei
 
 **Cost.** Such a disk now counts like an empty one. A majority of them records a loss, and one of them in a group of three no longer helps to dispute a foreign disk, which is a second fault.
 
-**Still open.** A log that keeps its first batches looks like an old copy, and the group still waits: `TestKnownIssueTruncatedLogBesideALaggingMemberStopsTheUpgrade`. Nothing is lost, and
+**A truncated log.** A log that keeps its first batches looks like an old copy. If it reaches the longest log's snapshot, both members have a [state digest](state-digests-before-the-migration.md) there.
+Equal digests at the end of its commands now prove that the longest log continues it: `TestTruncatedLogBesideALaggingMemberIsRepairedBeforeTheMigration`.
+
+**A limit.** If both shorter logs end before that snapshot, no state can be compared, and the group still waits: `TestKnownIssueLogsBeforeAReleasedSnapshotStopTheUpgrade`. Nothing is lost, and
 [the reason](dispute-remedy-named-the-only-copy.md) gives the remedy. The reports equal those of a group with a longer foreign log, so accepting them would let that log replace confirmed commands again.
 Accepting a log that begins just after a member's end, in the same term, was rejected on paper: a cluster and its rebuild take snapshots at similar positions.

@@ -21,7 +21,10 @@ func findDisputedLog(memberIDs []uint64, reports map[uint64]*Report) error {
 			// A known loss explains the missing entries.
 			return other.HasLostState || other.lineage.End.Index <= BootstrapIndex || other.Last.Index >= report.lineage.End.Index
 		})
-		isContinued := func(otherID uint64) bool { return reports[otherID].lineage.isPrefixOf(&report.lineage) }
+		isContinued := func(otherID uint64) bool {
+			other := &reports[otherID].lineage
+			return other.isPrefixOf(&report.lineage) || other.endsInStateOf(&report.lineage)
+		}
 		if report.Membership.hasMajority(laggingIDs) && !slices.ContainsFunc(laggingIDs, isContinued) {
 			return newDisjointLogError(id, "cannot be compared with", laggingIDs)
 		}

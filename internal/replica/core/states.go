@@ -35,6 +35,15 @@ func (l *Lineage) hasOtherStateThan(other *Lineage) bool {
 	})
 }
 
+// endsInStateOf reports whether the log of other has passed through the state in which l ends, at the same position.
+// It then continues l, even if a snapshot of format version 1 has dropped their common origins.
+func (l *Lineage) endsInStateOf(other *Lineage) bool {
+	hasCommands := slices.ContainsFunc(l.Origins, func(origin Origin) bool { return origin.Incarnation != 0 })
+	return other.mayContain(l) && slices.ContainsFunc(l.States, func(state StateDigest) bool {
+		return (state.Position == l.End || !hasCommands) && slices.Contains(other.States, state)
+	})
+}
+
 // Replay describes the state at Position, which the entries produce from a stored snapshot.
 type Replay struct {
 	Position

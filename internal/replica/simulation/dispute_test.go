@@ -163,12 +163,25 @@ func TestMissingLogBesideALaggingMemberIsRepairedBeforeTheMigration(t *testing.T
 	})
 }
 
-// A log that is truncated between two batches equals an old copy. The reason's remedy, on either of the members that it
+// A log that is truncated between two batches equals an old copy.
+func TestTruncatedLogBesideALaggingMemberIsRepairedBeforeTheMigration(t *testing.T) {
+	runSeedsWithThreeMembers(t, func(w *world) {
+		w.machines[1].rebootWithDisk(w.commitAfterSnapshotsWithoutOrigins())
+		w.rebootWithFirstDisk(w.machines[0].disk)
+		w.checkRecovery()
+		w.requireOneHistory()
+	})
+}
+
+// Both shorter logs end before the snapshot of the longest. The reason's remedy, on either of the members that it
 // names, must keep every command.
-func TestKnownIssueTruncatedLogBesideALaggingMemberStopsTheUpgrade(t *testing.T) {
+func TestKnownIssueLogsBeforeAReleasedSnapshotStopTheUpgrade(t *testing.T) {
 	for _, emptiedID := range []int{2, 3} {
 		runSeedsWithThreeMembers(t, func(w *world) {
-			w.machines[1].rebootWithDisk(w.commitAfterSnapshotsWithoutOrigins())
+			backup := w.commitAfterSnapshotsWithoutOrigins()
+			w.compactLogs()
+			w.machines[0].removeSnapshotOrigins()
+			w.machines[1].rebootWithDisk(backup)
 			w.requireDispute(w.machines[0].disk, "member 1 cannot be compared with")
 			w.machines[0].requireReason("member 1 may have the only copy of confirmed commands")
 			w.machines[0].requireReason("start members [2 3] on empty directories, one at a time")
