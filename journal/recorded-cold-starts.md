@@ -46,7 +46,7 @@ None of these loses data or gives a wrong answer.
 |---|---|
 | `LostMajorityWaitsForAnAbsentLearner` | A limit. Recording a promotion on every old voter would end the wait, but a replacement must work while the replaced member is down |
 | `CopyWithoutARecordedAncestorIsRefused` | A limit. The evidence that links the copy to the group was compacted by a release that kept none, so the copy looks like another deployment's disk |
-| `TruncatedLogBesideALaggingMemberStopsTheUpgrade` | Not always a limit. If the truncated member's snapshot is within the longer log, equal [state digests](bugs/state-digests-before-the-migration.md) are evidence of one history. They are used only to refuse, because two groups can also reach equal states |
+| `TruncatedLogBesideALaggingMemberStopsTheUpgrade` | Not always a limit. If the truncated member's snapshot is within the longer log, equal [state digests](bugs/state-digests-before-the-migration.md) are evidence of one history. They were used only to refuse, because two groups can also reach equal states. They now [also accept](bugs/missing-log-stopped-an-upgrade.md) |
 | `RebootedMembersWaitForARefusedDisk` | A limit. The refused disk may be the only copy under a wrong configuration, and letting it dial its stored addresses lets [a copy stop the original](bugs/cluster-copy-stopped-the-original.md) |
 
 **Copies beside the original's witnesses.** A review found that this case has input that differs: the data directory's device and inode. The witness now holds them.

@@ -232,6 +232,12 @@ func (n *Node) RequestSnapshot() { n.post(n.core.RequestSnapshot) }
 // a second after its leader stops serving until it has.
 func (n *Node) AdvanceWatermark() { n.post(n.core.AdvanceWatermark) }
 
+// ClientCounts describes a sample of a replica's clients.
+type ClientCounts = core.ClientCounts
+
+// ReportClients sets the counts by which the other members judge this one's link to its clients.
+func (n *Node) ReportClients(counts ClientCounts) { n.post(func() { n.core.ReportClients(counts) }) }
+
 // WatchAvailability returns a context that is done as soon as requests fail with ErrUnavailable or this
 // replica is a degraded follower, which may be already. Whatever answers clients from the local state must stop then.
 func (n *Node) WatchAvailability() context.Context { return n.availability.Load().ctx }

@@ -10,6 +10,6 @@ An operator who knew that nobody had restored a copy was left with emptying memb
 **Fix.** Both say that this member may have the only copy, and begin with a copy of every directory. Emptying that member requires evidence that its directory is foreign.
 Otherwise the operator empties the other members, one at a time, and stops when the wait ends.
 
-**Test.** `TestKnownIssueTruncatedLogBesideALaggingMemberStopsTheUpgrade` in `internal/replica/simulation` checks the reason, and that its remedy keeps every command on either member.
+**Test.** `TestKnownIssueLogsBeforeAReleasedSnapshotStopTheUpgrade` in `internal/replica/simulation` checks the reason, and that its remedy keeps every command on either member.
 
 **Cost.** None.

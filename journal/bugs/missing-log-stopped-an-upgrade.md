@@ -16,6 +16,7 @@ in the snapshot, which format version 1 lacks. Such a snapshot has no origins ei
 
 **A truncated log.** A log that keeps its first batches looks like an old copy. If it reaches the longest log's snapshot, both members have a [state digest](state-digests-before-the-migration.md) there.
 Equal digests at the end of its commands now prove that the longest log continues it: `TestTruncatedLogBesideALaggingMemberIsRepairedBeforeTheMigration`.
+Another group that has reached the same state at the same term and index would pass too. Its disk is then as good as a copy's under an earlier release, which is a listed limit, and no command of the shorter log is lost.
 
 **A limit.** If both shorter logs end before that snapshot, no state can be compared, and the group still waits: `TestKnownIssueLogsBeforeAReleasedSnapshotStopTheUpgrade`. Nothing is lost, and
 [the reason](dispute-remedy-named-the-only-copy.md) gives the remedy. The reports equal those of a group with a longer foreign log, so accepting them would let that log replace confirmed commands again.

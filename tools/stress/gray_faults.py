@@ -9,6 +9,8 @@ The fault starts before the round, or with the suffix @PHASE in that phase.
   cpu:TARGET:STOPPED_MS:RUNNING_MS
   loss:TARGET:PERCENT
   rate:TARGET:KBIT_PER_SECOND
+  meter_loss:TARGET:PERCENT
+  meter_rate:TARGET:KBIT_PER_SECOND
   crash:TARGET:DOWN_MS:UP_MS
   reboot:TARGET:DOWN_MS:UP_MS
   flap:TARGET:DOWN_MS:UP_MS"""
@@ -21,7 +23,7 @@ specifications = sys.argv[3:]
 with MeasuredCluster(sys.argv[1]) as cluster:
     cluster.start_all(
         has_sync_filter=any(text.startswith("disk") for text in specifications),
-        has_offload=not any(text.startswith(("loss", "rate", "mtu")) for text in specifications),
+        has_offload=not any(text.startswith(("loss", "rate", "meter_", "mtu")) for text in specifications),
     )
     for specification in specifications:
         cluster.measure_gray_fault(specification, specification, int(sys.argv[2]))

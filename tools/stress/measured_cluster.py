@@ -220,6 +220,41 @@ class MeasuredCluster(Cluster):
             run_shell(f"tc qdisc delete dev {device} root", prefix)
 
     @contextlib.contextmanager
+    def drop_meter_packets(self, servers: Collection[Server], percent: int) -> Iterator[None]:
+        """Is drop_packets for the public ports alone."""
+        chains: list[tuple[list[str], str]]
+        chains = [([], f"ip saddr {self.get_host(server)} tcp sport {self.get_port(server)}") for server in servers]
+        chains += [(self.get_namespace_command(server), f"tcp dport {self.get_port(server)}") for server in servers]
+        for index, (prefix, match) in enumerate(chains):
+            rules = f"table ip loss{index} {{\nchain inbound {{\ntype filter hook prerouting priority 0\n{match} numgen random mod 100 <= {percent - 1} drop\n}}\n}}\n"
+            subprocess.run([*prefix, "nft", "-f", "-"], input=rules, text=True, check=True)
+        yield
+        for index, (prefix, _) in enumerate(chains):
+            run_shell(f"nft delete table ip loss{index}", prefix)
+
+    @contextlib.contextmanager
+    def limit_meter_rate(self, servers: Collection[Server], kbit_per_second: int) -> Iterator[None]:
+        """Is limit_rate for the public ports alone."""
+        devices = [
+            (prefix, device, f"{direction} {self.get_port(server)}")
+            for server in servers
+            for prefix, device, direction in (
+                ([], self.router_devices[server], "dport"),
+                (self.get_namespace_command(server), "eth0", "sport"),
+            )
+        ]
+        for prefix, device, match in devices:
+            run_shell(
+                f"tc qdisc add dev {device} root handle 1: htb; tc class add dev {device} parent 1: classid 1:1 htb rate {kbit_per_second}kbit quantum 1514;"
+                f"tc qdisc add dev {device} parent 1:1 bfifo limit {max(16000, kbit_per_second * 100 // 8)};"
+                f"tc filter add dev {device} parent 1: protocol ip u32 match ip {match} 0xffff flowid 1:1",
+                prefix,
+            )
+        yield
+        for prefix, device, _ in devices:
+            run_shell(f"tc qdisc delete dev {device} root", prefix)
+
+    @contextlib.contextmanager
     def delay_sites(self, profile: str) -> Iterator[None]:
         """Adds SITE_ROUND_TRIPS[profile] between servers of different sites. Meters get no delay. The profile "0" adds nothing."""
         if profile == "0":
@@ -307,6 +342,8 @@ class MeasuredCluster(Cluster):
             "cpu": self.starve_cpu,
             "loss": self.drop_packets,
             "rate": self.limit_rate,
+            "meter_loss": self.drop_meter_packets,
+            "meter_rate": self.limit_meter_rate,
             "crash": self.repeat_crashes,
             "flap": self.flap_links,
             "mtu": self.drop_large_packets,
@@ -373,6 +410,12 @@ class MeasuredCluster(Cluster):
                 - {(record["group"], record["term"]) for record in self.list_log_records("leader elected") if record["time"] < start_time}
             ),
             "restart_count": self.restart_count - restart_count,
+            "degradations": sorted(
+                {
+                    f"{record['group']}.{record['member']} after {record['time'] - phases[0]['time']:.0f} s"
+                    for record in self.list_log_records("a member is degraded", start_time)
+                }
+            ),
             "resume_exit_status": resume.returncode,
             "phase_seconds": {phase: seconds for phase, seconds in phase_seconds.items() if seconds >= 1},
         }

@@ -59,6 +59,12 @@ func GetRetransmissionTimeout(conn net.Conn) time.Duration {
 	return time.Duration(info.Rto) * time.Microsecond >> info.Backoff
 }
 
+// MeasureDelivery returns the zero value if conn is no open socket.
+func MeasureDelivery(conn net.Conn) Delivery {
+	info := readInfo(conn)
+	return Delivery{float64(info.Total_retrans) / float64(max(info.Data_segs_out, 1)), info.Unacked > 0 || info.Notsent_bytes > 0}
+}
+
 // readInfo returns zeros if conn is no open socket.
 func readInfo(conn net.Conn) (info unix.TCPInfo) {
 	useDescriptor(conn, func(descriptor int) {

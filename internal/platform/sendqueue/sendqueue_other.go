@@ -31,3 +31,6 @@ func GetRetransmissionTimeout(net.Conn) time.Duration { return 0 }
 
 // CountDeliveredSegments returns zero.
 func CountDeliveredSegments(net.Conn) uint32 { return 0 }
+
+// MeasureDelivery returns the zero value.
+func MeasureDelivery(net.Conn) Delivery { return Delivery{} }

@@ -50,13 +50,15 @@ const (
 	CauseDisk
 	CauseStalls
 	CauseFlapping
+	CauseClientLink
 )
 
 var causeDescriptions = map[Cause]string{
-	CauseLink:     "its link is slow, or drops packets",
-	CauseDisk:     "its disk is slow",
-	CauseStalls:   "its process stalls, or its link drops packets",
-	CauseFlapping: "it keeps restarting, freezing or losing its link",
+	CauseLink:       "its link is slow, or drops packets",
+	CauseDisk:       "its disk is slow",
+	CauseStalls:     "its process stalls, or its link drops packets",
+	CauseFlapping:   "it keeps restarting, freezing or losing its link",
+	CauseClientLink: "its link to the meters is slow, or drops packets",
 }
 
 func (c Cause) String() string { return causeDescriptions[c] }
@@ -81,6 +83,7 @@ type HealthReport struct {
 	ReceivedBytes  uint64 // from the recipient; see [Core.ReportReceivedBytes]
 	ProbeSize      uint32 // that the sender requests for all probes
 	DiskDelayTicks uint32 // the age of the oldest write that is not durable
+	Clients        ClientCounts
 	Suspicions     []Suspicion
 }
 
@@ -90,6 +93,7 @@ func (r *HealthReport) Code(c *wire.Codec) {
 	wire.Uint64(c, &r.ReceivedBytes)
 	wire.Uint32(c, &r.ProbeSize)
 	wire.Uint32(c, &r.DiskDelayTicks)
+	r.Clients.Code(c)
 	wire.List(c, &r.Suspicions)
 }
 
@@ -97,8 +101,9 @@ type healthState struct {
 	peers      map[uint64]*peerHealth       // the other voters that have reported
 	diskDelays [ticksPerSecond]int64        // of the last second, in ticks
 	tickDelays [jitterSeconds]time.Duration // the largest of each second
-	suspicions []Suspicion                  // this member's
-	degraded   []Suspicion                  // those that a majority shares; never modified, only replaced
+	clients    ClientCounts
+	suspicions []Suspicion // this member's
+	degraded   []Suspicion // those that a majority shares; never modified, only replaced
 }
 
 type peerHealth struct {
@@ -176,6 +181,8 @@ func (c *Core) findEvidence(peer *peerHealth) Cause {
 		return CauseLink
 	case diskDelay >= slownessFactor*max(1, slices.Max(c.health.diskDelays[:])) && c.exceedsJitter(diskDelay):
 		return CauseDisk
+	case c.hasWorseClientLink(&peer.report.Clients):
+		return CauseClientLink
 	}
 	return 0
 }
@@ -251,7 +258,7 @@ func (c *Core) sendHealthReports(voterIDs []uint64) {
 	for _, id := range voterIDs {
 		report := &HealthReport{
 			Incarnation: c.config.Incarnation, ProbeSize: uint32(c.getRequestedProbeSize()),
-			DiskDelayTicks: uint32(c.getDiskDelay()), Suspicions: c.health.suspicions,
+			DiskDelayTicks: uint32(c.getDiskDelay()), Clients: c.health.clients, Suspicions: c.health.suspicions,
 		}
 		if peer := c.health.peers[id]; peer != nil {
 			report.ReceivedBytes = peer.link.counts.inbound

@@ -73,6 +73,18 @@ func newPeriodicFault(period, duration time.Duration, start, end func(*machine))
 	}
 }
 
+// newClientFault gives counts to one member, and a few clients with bad links to each other one.
+func newClientFault(counts core.ClientCounts) grayFault {
+	return func(m *machine) func() {
+		return func() {
+			for _, other := range m.machines {
+				other.process.core.ReportClients(core.ClientCounts{TotalCount: 30, LossyCount: 2, BusyCount: 2})
+			}
+			m.process.core.ReportClients(counts)
+		}
+	}
+}
+
 var grayFaults = map[string]struct {
 	start   grayFault
 	cause   core.Cause
@@ -87,7 +99,9 @@ var grayFaults = map[string]struct {
 		core.CauseDisk, 8 * time.Second},
 	"starved process": {newPeriodicFault(500*time.Millisecond, stepDuration, func(m *machine) { m.pausedUntil = m.step + 15 }, func(*machine) {}),
 		core.CauseStalls, 10 * time.Second},
-	"restarts": {newPeriodicFault(3*time.Second, 300*time.Millisecond, (*machine).killAndDisconnect, (*machine).start), core.CauseFlapping, 8 * time.Second},
+	"loss toward the clients":  {newClientFault(core.ClientCounts{TotalCount: 40, LossyCount: 20}), core.CauseClientLink, 5 * time.Second},
+	"slow link to the clients": {newClientFault(core.ClientCounts{TotalCount: 40, BusyCount: 20}), core.CauseClientLink, 5 * time.Second},
+	"restarts":                 {newPeriodicFault(3*time.Second, 300*time.Millisecond, (*machine).killAndDisconnect, (*machine).start), core.CauseFlapping, 8 * time.Second},
 	"flapping link": {newPeriodicFault(5*time.Second, 2*time.Second, (*machine).isolate, func(m *machine) { clear(m.blockedLinks) }),
 		core.CauseFlapping, 14 * time.Second},
 }
@@ -148,6 +162,14 @@ func TestFaultOfAllMembersOrOfOneLinkDegradesNone(t *testing.T) {
 	faults := map[string]grayFault{
 		"all links": func(m *machine) func() {
 			return m.newThrottle(10_000, func(_, _ uint64) bool { return true }).delayMessages
+		},
+		"few clients": newClientFault(core.ClientCounts{TotalCount: 10, LossyCount: 10, BusyCount: 10}),
+		"bad links of all clients": func(m *machine) func() {
+			return func() {
+				for _, member := range m.machines {
+					member.process.core.ReportClients(core.ClientCounts{TotalCount: 100, LossyCount: 20 * uint32(member.id), BusyCount: 30 * uint32(member.id)})
+				}
+			}
 		},
 		"one link": func(m *machine) func() {
 			return m.newThrottle(10_000, func(from, to uint64) bool { return m.isLinkEnd(from, to) && m.machines[m.id%3].isLinkEnd(from, to) }).delayMessages
