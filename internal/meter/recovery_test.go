@@ -13,17 +13,22 @@ import (
 	"blindcohort/internal/protocol/policy"
 )
 
-// Only the second task, which has a long revocation list, is large enough for a measurement of the link.
+// startSlowLinkFixture slows the link after the first task. Only the second, which has a long revocation list, is large enough for a measurement of the link.
+func startSlowLinkFixture(t *testing.T) (*idleFixture, *atomic.Bool) {
+	var isSlow atomic.Bool
+	f := startIdleFixture(t, idleOptions{isSlow: &isSlow})
+	time.Sleep(time.Second)
+	isSlow.Store(true)
+	f.uploadTime, f.revocations.Sequence = 10*time.Second, 1
+	for meterID := range identity.MeterID(8000) {
+		f.revocations.MeterIDs = append(f.revocations.MeterIDs, 100+meterID)
+	}
+	return f, &isSlow
+}
+
 func TestSlowDownloadExcludesMeterFromOneRound(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var isSlow atomic.Bool
-		f := startIdleFixture(t, idleOptions{isSlow: &isSlow})
-		time.Sleep(time.Second)
-		isSlow.Store(true)
-		f.uploadTime, f.revocations.Sequence = 10*time.Second, 1
-		for meterID := range identity.MeterID(8000) {
-			f.revocations.MeterIDs = append(f.revocations.MeterIDs, 100+meterID)
-		}
+		f, isSlow := startSlowLinkFixture(t)
 		f.publishPhase(2, protocol.PhaseCheckIn)
 		if time.Sleep(2 * time.Minute); len(f.checkedIn) > 0 {
 			t.Error("the meter has checked in on the slow link")
@@ -38,14 +43,7 @@ func TestSlowDownloadExcludesMeterFromOneRound(t *testing.T) {
 
 func TestRateOfAnIdleDownloadCountsForTheNextRound(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var isSlow atomic.Bool
-		f := startIdleFixture(t, idleOptions{isSlow: &isSlow})
-		time.Sleep(time.Second)
-		isSlow.Store(true)
-		f.uploadTime, f.revocations.Sequence = 10*time.Second, 1
-		for meterID := range identity.MeterID(8000) {
-			f.revocations.MeterIDs = append(f.revocations.MeterIDs, 100+meterID)
-		}
+		f, _ := startSlowLinkFixture(t)
 		f.publishPhase(2, protocol.PhaseIdle)
 		time.Sleep(2 * time.Minute)
 		f.roundIndex++ // the opening renumbers the version

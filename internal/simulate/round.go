@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,9 +13,6 @@ import (
 
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/control"
-	"blindcohort/internal/protocol/wire"
-	"blindcohort/internal/simulate/faults"
-	"blindcohort/internal/simulate/history"
 	"blindcohort/internal/simulate/load"
 	"blindcohort/internal/simulate/report"
 	"blindcohort/internal/simulate/scenario"
@@ -94,102 +90,6 @@ func (r *round) run(ctx context.Context, minVersion protocol.RoundID) error {
 
 func (r *round) hasFault(isMatch func(scenario.Fault) bool) bool {
 	return slices.ContainsFunc(r.scenario.Faults, isMatch)
-}
-
-// prepare does everything that precedes the round's clock.
-func (r *round) prepare(ctx context.Context, minVersion protocol.RoundID) error {
-	if r.isReopened() {
-		return r.prepareReopening(ctx, minVersion)
-	}
-	bundle, err := r.publishChanges(ctx, r.number, minVersion)
-	if err != nil {
-		return err
-	}
-	r.id = bundle.Version
-	if r.number == 1 && r.scoresForecasts() {
-		r.report.ForecastMAE = new(report.ForecastMAE)
-		if r.report.ForecastMAE.Untrained, err = r.scoreBundle(ctx, bundle); err != nil {
-			return err
-		}
-	}
-	needsSnapshot := func(isServer bool) bool {
-		return r.hasFault(func(fault scenario.Fault) bool {
-			return fault.Action == scenario.ActionStaleDisk && fault.SnapshotRound == r.number && fault.Target.IsServer() == isServer
-		})
-	}
-	if err := r.prepareLoads(ctx, bundle, needsSnapshot(false)); err != nil {
-		return err
-	}
-	if err := r.prefetchModels(ctx); err != nil || r.isExternal() {
-		return err
-	}
-	if needsSnapshot(true) {
-		var copies errgroup.Group
-		for _, server := range r.cluster.ListServers() {
-			copies.Go(func() error { return server.SnapshotDisk(r.number) })
-		}
-		if err := copies.Wait(); err != nil {
-			return err
-		}
-	}
-	// The run starts with all replicas. A group must not lose a disk while one of its replicas is behind,
-	// nor a second one soon after.
-	if r.number == 1 || r.hasFault(func(fault scenario.Fault) bool {
-		return fault.Target.IsServer() && faults.LosesDisk(fault) && (fault.Round == r.number || fault.Round == r.number-1)
-	}) {
-		return r.cluster.WaitForCatchUp(ctx, r.id)
-	}
-	return nil
-}
-
-// prefetchModels lets the meters on shared segments download the bundle first, if the round is long enough for turns. A
-// sample wakes only shortly before its round.
-func (r *round) prefetchModels(ctx context.Context) error {
-	window, start := newSchedule(r.scenario, r.number).UploadWindow, time.Now()
-	if window < protocol.MinTurnWindow || r.task.Policy.IsSampled() || !slices.ContainsFunc(r.scenario.Links, func(link scenario.Link) bool { return link.MetersPerSegment > 0 }) {
-		return nil
-	}
-	r.Logf("round %d: the meters on shared segments fetch the models", r.number)
-	err := r.callLoads(func(_ int, client *load.Client) error {
-		return client.PrefetchModels(ctx, load.Prefetch{Version: r.id, Timeout: window})
-	})
-	r.evidence.PrefetchTime = time.Since(start)
-	return err
-}
-
-func (r *round) prepareReopening(ctx context.Context, minVersion protocol.RoundID) error {
-	if time.Since(r.firstOpenTime) > computeRoundTimeout(r.scenario, r.number) {
-		return fmt.Errorf("%w after %d committees were replaced", errTimeout, len(r.evidence.Replaced))
-	}
-	bundle, err := r.fetchBundle(ctx, minVersion)
-	if err != nil {
-		return err
-	}
-	r.id = bundle.Version
-	return r.prepareLoads(ctx, bundle, false)
-}
-
-func (r *round) prepareLoads(ctx context.Context, bundle *protocol.Bundle, copiesDisks bool) error {
-	r.plan = load.RoundPlan{
-		Number:           r.number,
-		Step:             bundle.Step,
-		Policy:           r.task.Policy,
-		Task:             wire.Marshal(r.task),
-		ReportsCommittee: r.hasFault(func(fault scenario.Fault) bool { return fault.Round == r.number }),
-		CopiesDisks:      copiesDisks,
-		HoldsUploads:     r.UploadRate > 0,
-	}
-	if r.task.Policy.IsSampled() {
-		return r.planDraw(ctx)
-	}
-	return r.sendPlan(ctx)
-}
-
-func (r *round) sendPlan(ctx context.Context) error {
-	if !r.firstOpenTime.IsZero() {
-		r.plan.Elapsed = time.Since(r.firstOpenTime)
-	}
-	return r.callLoads(func(_ int, client *load.Client) error { return client.PrepareRound(ctx, r.plan) })
 }
 
 // follow opens the round, feeds its progress to the injector, and returns when it has ended.
@@ -354,108 +254,6 @@ func (r *round) pollLoad(ctx context.Context, client *load.Client, hasEnded *ato
 			r.injector.HandleEvent(event)
 		}
 		previous = progress
-	}
-	return nil
-}
-
-func (r *round) copyOneDiskPerGroup() error {
-	var copies errgroup.Group
-	for _, group := range r.cluster.Groups {
-		copies.Go(func() error {
-			return group[0].CopyDisk(filepath.Join(r.HistoryDirectory, history.DiskCopyDirectory, group[0].Name()))
-		})
-	}
-	return copies.Wait()
-}
-
-// recordMetrics adds the servers' metrics to the history. A fault may interrupt a scrape.
-func (r *round) recordMetrics(ctx context.Context) {
-	if r.history == nil || r.isExternal() {
-		return
-	}
-	for _, server := range r.cluster.ListServers() {
-		if err := server.AppendMetrics(ctx, filepath.Join(r.HistoryDirectory, history.MetricsDirectory, server.Name())); err != nil {
-			r.Logf("the history lacks the metrics of %s in round %d: %v", server.Name(), r.number, err)
-		}
-	}
-}
-
-func (r *round) measureServers() (usage report.ServerUsage) {
-	for _, machine := range r.cluster.ListMachines() {
-		var size int64
-		for _, server := range machine {
-			size += server.GetObservation().MaxRSSBytes
-		}
-		usage.MachinePeakRSSBytes = max(usage.MachinePeakRSSBytes, size)
-	}
-	for _, server := range r.cluster.ListServers() {
-		observed := server.GetObservation()
-		usage.CPUSeconds += observed.TotalCPUSeconds
-		usage.PeakRSSBytes = max(usage.PeakRSSBytes, observed.MaxRSSBytes)
-		usage.VerificationCount += observed.TotalVerificationCount
-		usage.VerificationSeconds += observed.TotalVerificationSeconds
-	}
-	return usage
-}
-
-// finish collects the totals and the meters' results, and adds the round to the report unless it is reopened.
-func (r *round) finish(ctx context.Context) error {
-	evidence := &r.evidence
-	if !evidence.Summary.IsRetried() {
-		if err := r.injector.EndRound(); err != nil {
-			return err
-		}
-	}
-	evidence.Loads = make([]*load.RoundResult, len(r.loads))
-	err := r.callLoads(func(index int, client *load.Client) (err error) {
-		evidence.Loads[index], err = client.FinishRound(ctx)
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	if evidence.Totals, err = r.cluster.FetchTotals(ctx, r.id); err != nil {
-		return err
-	}
-	status, err := r.cluster.WaitForStatus(ctx, func(status *control.Status) bool { return status.Round > r.id })
-	if err != nil {
-		return err
-	}
-	evidence.MeterFaults = slices.Concat(status.MeterFaults, status.MeterSuspicions)
-	r.history.Write(history.Record{Round: r.id, Result: &history.Result{
-		ScenarioRound: r.number,
-		Task:          wire.Marshal(r.task),
-		OpenTime:      r.openTime,
-		EndTime:       r.firstOpenTime.Add(evidence.Duration),
-		Summary:       evidence.Summary,
-		Totals:        evidence.Totals,
-	}})
-	if evidence.Summary.IsRetried() {
-		r.Logf("round %d, %.0f s: reopening it, since %s", r.number, evidence.Duration.Seconds(), evidence.Summary.Reason)
-		evidence.Replaced = append(evidence.Replaced, report.Opening{Summary: evidence.Summary, Loads: evidence.Loads})
-		return nil
-	}
-	r.recordMetrics(ctx)
-	evidence.MayHaveLostMajority = r.injector.MayHaveLostMajority()
-	evidence.UnsampledCount = len(r.population.GetRound(r.number).Online) - r.meterCount
-	result := r.report.AddRound(*evidence)
-	if r.scoresForecasts() && !result.IsMeasurement {
-		bundle, err := r.fetchBundle(ctx, r.id+1)
-		if err != nil {
-			return err
-		}
-		if result.ForecastMAE, err = r.scoreBundle(ctx, bundle); err != nil {
-			return err
-		}
-		r.report.ForecastMAE.System = result.ForecastMAE
-		if r.number == r.scenario.RoundCount {
-			if r.report.Agreement, err = r.scoreBundleSlots(ctx, bundle); err != nil {
-				return err
-			}
-		}
-	}
-	if r.OnRound != nil {
-		r.OnRound(result)
 	}
 	return nil
 }

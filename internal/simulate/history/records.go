@@ -1,6 +1,6 @@
 // Package history is the record of a simulation: what every meter sent, received and kept secret, and
 // what the cluster released. The simulator writes it with a [Writer], and a checker reads it with
-// [Read]. docs/spec/history.md describes the directory and the meaning of each record.
+// [Read]. docs/spec/history.md describes the directory, the order of the records and what they keep.
 //
 // A history holds meters' plaintexts, so servers must never import this package.
 package history

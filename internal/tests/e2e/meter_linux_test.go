@@ -44,6 +44,14 @@ func enrollGateway(t *testing.T, programPath string, issuer *authority.Authority
 	return g
 }
 
+// startClusterForGateways returns a cluster whose rounds need the uploads of all simulated meters and of gatewayCount more.
+func startClusterForGateways(t *testing.T, gatewayCount int) *clustertest.Cluster {
+	return clustertest.Start(t, clustertest.Options{EditRequest: func(request *policy.Request) {
+		request.MinRosterSize += gatewayCount
+		request.MinUploadFraction = 1
+	}})
+}
+
 func (g *gateway) getPath(name string) string { return filepath.Join(g.directory, name) }
 
 func (g *gateway) checkError(err error) {
@@ -147,10 +155,7 @@ func (g *gateway) readWorkerStatus() (pid int, fields []string) {
 func TestMeterCommandCarriesOnAndReports(t *testing.T) {
 	t.Parallel()
 	programPath := clustertest.BuildProgram(t)
-	cluster := clustertest.Start(t, clustertest.Options{EditRequest: func(request *policy.Request) {
-		request.MinRosterSize += 3
-		request.MinUploadFraction = 1
-	}})
+	cluster := startClusterForGateways(t, 3)
 	ctx, addresses := cluster.NewContext(), cluster.Layout.ListPublicAddresses()
 	healthy := enrollGateway(t, programPath, cluster.Authority, gatewayMeterID)
 	unreadable := enrollGateway(t, programPath, cluster.Authority, gatewayMeterID+1)

@@ -15,7 +15,6 @@ import (
 	"blindcohort/internal/meter/worker"
 	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/protocol/identity"
-	"blindcohort/internal/protocol/policy"
 	"blindcohort/internal/tests/clustertest"
 )
 
@@ -23,10 +22,7 @@ import (
 func TestFailingWorkerCostsNoUpload(t *testing.T) {
 	t.Parallel()
 	programPath := clustertest.BuildProgram(t)
-	cluster := clustertest.Start(t, clustertest.Options{EditRequest: func(request *policy.Request) {
-		request.MinRosterSize += 3
-		request.MinUploadFraction = 1
-	}})
+	cluster := startClusterForGateways(t, 3)
 	ctx, addresses := cluster.NewContext(), cluster.Layout.ListPublicAddresses()
 	killed := enrollGateway(t, programPath, cluster.Authority, gatewayMeterID)
 	crashing := enrollGateway(t, programPath, cluster.Authority, gatewayMeterID+1)
@@ -82,10 +78,7 @@ func (g *gateway) hasExecutedWorker(pid int) bool {
 func TestMeterTrainsAfterLosingItsWorker(t *testing.T) {
 	t.Parallel()
 	programPath := clustertest.BuildProgram(t)
-	cluster := clustertest.Start(t, clustertest.Options{EditRequest: func(request *policy.Request) {
-		request.MinRosterSize += 4
-		request.MinUploadFraction = 1
-	}})
+	cluster := startClusterForGateways(t, 4)
 	ctx, addresses := cluster.NewContext(), cluster.Layout.ListPublicAddresses()
 	// An upgrade that installs each version in its own directory removes the path of the running program.
 	removedPath := filepath.Join(t.TempDir(), "blindcohort")
