@@ -44,7 +44,7 @@ func TestOnlyRepeatedLatenessKeepsAMeterOut(t *testing.T) {
 			m.view.version, m.proof.timing = ledger.LastRound, upload.timing
 			m.recordLateness(&ledger, upload.err)
 			expected := test.staysOut && index == len(test.uploads)-1
-			if actual := ledger.isUplinkTooSlow(ledger.LastRound+1, testUploadSize, time.Hour); actual != expected {
+			if actual := ledger.isUplinkTooSlow(ledger.LastRound+1, testUploadSize, time.Hour, false); actual != expected {
 				t.Errorf("%s: the meter stays out after upload %d: %v, expected %v", name, index, actual, expected)
 			}
 		}
@@ -80,7 +80,7 @@ func TestPhaseTimeOfARoundWithoutDecryptionIsIgnored(t *testing.T) {
 			if test.isPending {
 				m.ledger.endUpload(nil)
 			}
-			if actual := m.ledger.isUplinkTooSlow(next.Version, testUploadSize, window); actual != test.staysOut {
+			if actual := m.ledger.isUplinkTooSlow(next.Version, testUploadSize, window, false); actual != test.staysOut {
 				t.Errorf("%s: the meter stays out: %v, expected %v", name, actual, test.staysOut)
 			}
 		})

@@ -1,24 +1,31 @@
 package meter
 
 import (
+	"context"
 	"encoding/binary"
 	"math"
 	"time"
 
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/client"
 	"blindcohort/internal/protocol/wire"
 )
 
 // The meters of a narrowband segment download each bundle at the same time, so each measures its share of the segment. If that
-// is too small for a round, only a corresponding fraction of them joins. No meter needs to know its segment, and nothing depends
+// is too small for a round, only a corresponding fraction of them joins, one after another. A segment with too many turns then loses
+// only its last ones, before they are charged. No meter needs to know its segment, and nothing depends
 // on the readings or the group. journal/narrowband-turns.md has the measurements.
 const (
 	// turnPeriod is the number of consecutive rounds in which every such meter has a turn.
 	turnPeriod = 8
 	// turnStride is coprime to turnPeriod, and spreads a meter's turns evenly over it.
 	turnStride = 3
-	// turnLoad is the part of the window that a segment's turns take on average. The number of its meters with a turn varies.
-	turnLoad = 2.0 / 3
+	// turnLoad is the part of the window that a segment's turns take on average.
+	turnLoad = 0.9
+	// turnOverlap is the part of the window by which a turn starts early. One meter alone cannot saturate a segment.
+	turnOverlap = 0.25
+	// turnSpeedup is the ratio of a late turn's mean rate to that of its round key. Earlier turns end during its upload.
+	turnSpeedup = 1.5
 )
 
 // linkVerdict says whether a meter's link lets it join a round.
@@ -43,6 +50,27 @@ func judgeLink(transferTime, window time.Duration, turnPosition float64) linkVer
 		return linkHasTurn
 	}
 	return linkAwaitsTurn
+}
+
+// computeTurnDelay returns the time from the opening of the uploads to the start of a turn. Its arguments are those of [judgeLink].
+// A segment that served its meters in the order of their positions would reach this one after turnPosition * transferTime.
+func computeTurnDelay(transferTime, window time.Duration, turnPosition float64) time.Duration {
+	return time.Duration(max(turnPosition*float64(transferTime)-turnOverlap*float64(window), 0))
+}
+
+// waitForTurn is called when the uploads open, and returns when the meter may download the round key.
+func (p *participation) waitForTurn(ctx context.Context) error {
+	p.shard.Close()
+	return client.Sleep(ctx, p.turnDelay, p.getIdleHandler())
+}
+
+// estimateUploadTime returns the time that the ciphertext and its proof will take, from the download of key.
+func (p *participation) estimateUploadTime(key *verifiedKey) time.Duration {
+	uploadTime := p.device.Client.EstimateTransferTime(key.parameters.CiphertextSize() + key.statement.GetSizes().ProofSize)
+	if p.turnDelay > 0 {
+		return time.Duration(float64(uploadTime) / turnSpeedup)
+	}
+	return uploadTime
 }
 
 // computeTurnPosition returns a value in [0, 1) that is uniform over the meters, and below 1/turnPeriod once in any

@@ -1,11 +1,14 @@
 package meter
 
 import (
+	"context"
 	"math"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/client"
 	"blindcohort/internal/protocol/identity"
 )
 
@@ -30,6 +33,28 @@ func TestEveryMeterOfASegmentHasATurnInEightRounds(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestTurnsStartInTheOrderOfTheirPositions(t *testing.T) {
+	const transferTime, window = 1000 * time.Second, 8 * time.Minute
+	for turnPosition, expected := range map[float64]time.Duration{0: 0, 0.1: 0, 0.25: 130 * time.Second, 0.375: 255 * time.Second} {
+		if actual := computeTurnDelay(transferTime, window, turnPosition); actual != expected {
+			t.Errorf("the delay at position %g is %v, expected %v", turnPosition, actual, expected)
+		}
+	}
+}
+
+func TestMeterIsIdleUntilItsTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const turnDelay = 3 * time.Minute
+		idleCallCount := 0
+		m := &Meter{config: Config{OnIdle: func(context.Context) { idleCallCount++ }}, idling: newIdleLock()}
+		m.shard = client.New(client.Options{}).NewSession([]string{"replica.invalid:1"})
+		start := time.Now()
+		if err := (&participation{Meter: m, turnDelay: turnDelay}).waitForTurn(t.Context()); err != nil || time.Since(start) != turnDelay || idleCallCount == 0 {
+			t.Errorf("the wait ended with %v after %v and %d calls of OnIdle, expected %v and some calls", err, time.Since(start), idleCallCount, turnDelay)
+		}
+	})
 }
 
 func TestTurnsNeedALongWindowAndAUsableLink(t *testing.T) {

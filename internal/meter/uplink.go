@@ -39,11 +39,14 @@ func (u *Uplink) Code(c *wire.Codec) {
 func (u *Uplink) getAge() time.Duration { return time.Since(time.Unix(u.StartUnix, 0)).Abs() }
 
 // isUplinkTooSlow reports whether size bytes would take longer than window, or than twice the last upload phase.
-// A new task gives every meter another try.
-func (l *Ledger) isUplinkTooSlow(round protocol.RoundID, size int, window time.Duration) bool {
+// Only the window limits a meter that takes turns, because the phase waits for it. A new task gives every meter another try.
+func (l *Ledger) isUplinkTooSlow(round protocol.RoundID, size int, window time.Duration, takesTurns bool) bool {
 	u := l.Uplink
-	return u != nil && round.Sequence() == l.LastRound.Sequence() && u.getAge() < maxUplinkAge &&
-		u.ByteTime*time.Duration(size) > min(window, 2*u.PhaseTime)
+	if u == nil || round.Sequence() != l.LastRound.Sequence() || u.getAge() >= maxUplinkAge {
+		return false
+	}
+	uploadTime := u.ByteTime * time.Duration(size)
+	return uploadTime > window || !takesTurns && uploadTime > 2*u.PhaseTime
 }
 
 // endUpload removes the pending upload. receipt is nil if its round does not include it.

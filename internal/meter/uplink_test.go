@@ -85,13 +85,16 @@ func TestMeterRemembersWeakUplink(t *testing.T) {
 			} else {
 				ledger.endUpload(nil)
 			}
-			if isTooSlow := ledger.isUplinkTooSlow(round+1, testUploadSize, window); isTooSlow != test.isTooSlow {
+			if isTooSlow := ledger.isUplinkTooSlow(round+1, testUploadSize, window, false); isTooSlow != test.isTooSlow {
 				t.Errorf("%s: the meter stays out: %v, with %+v", name, isTooSlow, ledger.Uplink)
 			}
-			if ledger.isUplinkTooSlow(protocol.NewRoundID(2, 1), testUploadSize, window) {
+			if isTooSlow := ledger.isUplinkTooSlow(round+1, testUploadSize, window, true); isTooSlow != (name == "weak uplink") {
+				t.Errorf("%s: a meter that takes turns stays out: %v, with %+v", name, isTooSlow, ledger.Uplink)
+			}
+			if ledger.isUplinkTooSlow(protocol.NewRoundID(2, 1), testUploadSize, window, false) {
 				t.Errorf("%s: the meter stays out of a new task", name)
 			}
-			if time.Sleep(maxUplinkAge); ledger.isUplinkTooSlow(round+1, testUploadSize, window) {
+			if time.Sleep(maxUplinkAge); ledger.isUplinkTooSlow(round+1, testUploadSize, window, false) {
 				t.Errorf("%s: the meter stays out after %v", name, maxUplinkAge)
 			}
 		})
