@@ -98,6 +98,7 @@ A new file in this directory needs a row here. `internal/tests/documentation` ch
 |---|---|---|
 | [Timing](meter-timing.md) | A worker process that is stopped outside fixed windows | Timing had identified solar homes in 6 of 8 tries |
 | [CPU time](meter-cpu.md) | Batched signatures, and openings by Lagrange polynomials | 18.0 ms per simulated meter instead of 21.1 |
+| [Kernel throughput](kernel-throughput.md) | Many small changes that alter no byte; no shorter code without an outside review | 22% less CPU time per meter with AVX-512, and about 7% with AVX2 |
 | [Memory](meter-memory.md) | No hash table, one thread and a small heap | The peak had been 44 MiB, against a goal of 32 |
 | [Idle traffic](idle-traffic.md) | Hold a request where there is room, and sleep otherwise | An idle meter had used 57 MB a month, against a goal of 1 |
 | [History](meter-history.md) | Store hourly values | Rotating the readings file had raised the error by 21% |
