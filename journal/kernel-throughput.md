@@ -31,17 +31,17 @@ These are the changed functions' milliseconds per meter, in one profile of 8,000
 |---|---|---|---|
 | Training: vector code for reading days, filling gaps, transposing and four dot products at once | 1.53 | 0.87 | All but the wider matrix product |
 | BLAKE3 on two interleaved sets of 16 messages | 0.93 | 0.57 | No |
-| Projections: three signed bytes per value and VNNI, instead of eight buckets | 0.39 | 0.11 | No |
-| AES on four blocks per instruction, in the noise and both expansions of the selectors | 0.23 | About 0.12 | No |
+| Projections: three signed bytes per value and VNNI, instead of eight buckets | 0.32 | 0.07 | No |
+| AES on four blocks per instruction | 0.29 | 0.15 | No |
 | Votes in batches of signatures and VRF proofs: tickets and attestations, over 100 key holders | 0.43 | 0.10 | Yes |
 | The opened columns' subtrees in one batch, with the rest of that step | 0.42 | 0.27 | Yes |
-| Ring factors in Montgomery form, at half the size; meter, and server | 0.19; 0.11 | 0.12; 0.07 | They were that small |
+| Ring factors in Montgomery form, at half the size; meter, and server | 0.27; 0.11 | 0.17; 0.07 | They were that small |
 | The witness: vector packing and sign conversion | 0.27 | 0.17 | Yes |
 | The record takes the ciphertext's hash from the witness | 0.07 | 0 | Yes |
-| Signing keys spread over the heap, for the standard library's cache of weak pointers | 0.11 | Under 0.04 | Yes |
+| Signing keys spread over the heap, for the standard library's cache of weak pointers | 0.11 | 0.01 | Yes |
 | Server: one pass of 52-bit weights for up to 16 header hashes | 0.16 | 0.12 | Yes |
 | Server: vector additions in the second check of a batch's sum | 0.06 | 0.01 | Yes |
-| Server: the 33rd leaf in the vector code, because the library's hash grew each handler's stack | 0.05 | Under 0.02 | Yes |
+| Server: the 33rd leaf in the vector code, because the library's hash grew each handler's stack | 0.05 | 0.01 | Yes |
 
 ## What failed
 
