@@ -28,3 +28,18 @@ func TestWaitingVerifierDoesNotAttestAfterExpiry(t *testing.T) {
 		}
 	})
 }
+
+// That return time is the estimated end of the round, which cannot end without the verifier.
+func TestVerifierStartsBeforeTheReturnTimeOfItsReceipt(t *testing.T) {
+	t.Parallel()
+	getRecording(t).attested.resume(t, func(s *script) {
+		verifier := s.listMeters(s.round, protocol.NewVerifierRole(0))[0]
+		s.disks[verifier], s.transcript, s.receiptReturnDelay = new(store.Memory), newTranscript(), protocol.MaxReturnDelay
+		s.announcement.Phase, s.opensUploadAtOnce = protocol.PhaseCheckIn, true
+		s.bootMeters(verifier)
+		s.enterPhase(protocol.PhaseUpload)
+		if !s.hasServed(protocol.RouteCiphertext) || !s.hasServed(protocol.RouteRangeRecords) {
+			s.t.Errorf("the verifier has not both uploaded and fetched its range: %v", s.exchanges)
+		}
+	})
+}

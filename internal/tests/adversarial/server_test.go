@@ -87,10 +87,11 @@ type server struct {
 	transcript
 	receiptSigner *identity.Signer
 	// opensUploadAtOnce announces the upload phase at the first check-in, which exposes a meter's timing.
-	opensUploadAtOnce bool
-	clockOffset       time.Duration // from the clock of the meters
-	exchanges         []exchange
-	otherAddresses    []string // of the requests that were not for serverAddress
+	opensUploadAtOnce  bool
+	clockOffset        time.Duration // from the clock of the meters
+	receiptReturnDelay time.Duration
+	exchanges          []exchange
+	otherAddresses     []string // of the requests that were not for serverAddress
 
 	start   time.Time
 	mutex   sync.Mutex
@@ -126,6 +127,9 @@ func (s *server) serve(ctx context.Context, request *client.Request, _ client.Se
 	response := client.Response{Status: http.StatusOK, UploadDeadline: time.Now().Add(s.announcement.UploadTime)}
 	if request.NeedsDate {
 		response.Date = time.Now().Add(s.clockOffset)
+	}
+	if request.Route == protocol.RouteCiphertext {
+		response.ReturnDelay = s.receiptReturnDelay
 	}
 	message, err := s.answer(request, body)
 	if err != nil {
