@@ -86,6 +86,7 @@ A new file in this directory needs a row here. `internal/tests/documentation` ch
 | [Closing on evidence](closing-on-evidence.md) | A timeout for each meter | A round with dropouts idles for about 2 s instead of 22 |
 | [Planner](planner.md) | A pure function, which the simulation also runs | Seed 511 found a real fault at once |
 | [Admission of meters](admission.md) | Return times, and a deferral before TLS | Throughput stays above 95% at ten times the capacity |
+| [Spread arrivals](spread-arrivals.md) | A meter draws its first connection time from the task's roster size | In a scaled million, check-in takes 93 s instead of over 230 |
 | [Admission of uploads](upload-admission.md) | Return times, and an overflow file | 42 s instead of 82 with 15% slow transfers |
 | [Connections and polls](connections-and-polls.md) | Park idle connections | 2.1 connections per meter instead of 4.1 |
 | [Shard CPU time](shard-cpu.md) | Batch the signatures, and update bitmaps incrementally | 4.8 ms per meter instead of 5.5 |
