@@ -5,7 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,12 +19,9 @@ import (
 
 const (
 	maxRangePageSize = 1 << 20
-	// Sortition draws several times more verifiers than a range needs. Those expected among the first
-	// promptVerifierCount verify the records during the uploads, and attest at once after the seal. If 6% of
-	// them have left, 99.3% of the ranges need no other. Then one more starts per verifierInterval until the
-	// range has its quorum.
-	promptVerifierCount = policy.AttestationQuorum + 14
-	verifierInterval    = 250 * time.Millisecond
+	// After the seal, one more verifier starts per verifierInterval until the range has its quorum.
+	verifierInterval = 250 * time.Millisecond
+	maxStartDelay    = time.Minute
 	// The time between two downloads during the uploads is minRecordInterval, or the time so far divided by
 	// recordIntervalDivisor if that is longer. Uploads close only after a longer stall, so little remains for the seal.
 	minRecordInterval     = time.Second
@@ -52,28 +49,68 @@ func (p *participation) verifyRange(ctx context.Context) error {
 	if p.isAttestationExpired() || p.announcement.Round != p.round.ID || p.role.RangeIndex >= p.announcement.RangeCount {
 		return nil
 	}
+	if err := p.serveAsVerifier(ctx); !errors.Is(err, errRangeAttested) && protocol.GetCode(err) != protocol.Closed {
+		return fmt.Errorf("verifier of range %d in round %v: %w", p.role.RangeIndex, p.round.ID, err)
+	}
+	return nil
+}
+
+// serveAsVerifier returns errRangeAttested, or an error with code [protocol.Closed] if the round ends first.
+func (p *participation) serveAsVerifier(ctx context.Context) error {
+	coordinator := p.device.Client.NewSession(p.view.directory.Coordinator)
+	defer coordinator.Close()
+	p.attesting = newIdleLock()
+	vote, onIdle := p.device.NewVote(p.round, p.round.HashRangeRequest()), newStallHandler(p.attesting.guardHandler(p.getIdleHandler()))
+	var rank protocol.VerifierRank
+	request := client.Request{Route: protocol.RouteVerifierRank, Arguments: []any{p.round.ID, p.role.RangeIndex}, Body: [][]byte{wire.Marshal(&vote)}, OnIdle: onIdle}
+	if err := coordinator.Fetch(ctx, request, &rank); err != nil {
+		return err
+	}
+	startDelay := min(time.Duration(rank-protocol.PromptVerifierCount+1)*verifierInterval, maxStartDelay)
+	if rank >= protocol.RegisteredVerifierCount {
+		coordinator.Close()
+		if err := p.waitAfterSeal(ctx, startDelay); err != nil {
+			return err
+		}
+		startDelay = 0
+	}
 	p.shard.Close()
 
 	// The watcher cancels the work as soon as it is no longer needed.
 	tasks, ctx := errgroup.WithContext(ctx)
 	uploading, endUploads := context.WithCancel(ctx)
 	defer endUploads()
-	p.attesting = newIdleLock()
-	verifierCounts := make(chan int, 1)
-	tasks.Go(func() error { return p.watchRange(ctx, verifierCounts, endUploads) })
+	opened := make(chan struct{})
+	tasks.Go(func() error {
+		return p.watchRange(ctx, coordinator, onIdle, sync.OnceFunc(func() { close(opened) }), endUploads)
+	})
 	tasks.Go(func() error {
 		select {
-		case verifierCount := <-verifierCounts:
-			rank := int(p.priority) * verifierCount / (math.MaxUint8 + 1)
-			return cmp.Or(p.attestRange(ctx, uploading, rank), errRangeAttested)
+		case <-opened:
+			return cmp.Or(p.attestRange(ctx, uploading, vote, rank < protocol.PromptVerifierCount, startDelay), errRangeAttested)
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	})
-	if err := tasks.Wait(); !errors.Is(err, errRangeAttested) && protocol.GetCode(err) != protocol.Closed {
-		return fmt.Errorf("verifier of range %d in round %v: %w", p.role.RangeIndex, p.round.ID, err)
+	return tasks.Wait()
+}
+
+// waitAfterSeal returns nil if the round is still open delay after its seal. It polls the meter's shard, which can park or
+// defer any number of meters.
+func (p *participation) waitAfterSeal(ctx context.Context, delay time.Duration) error {
+	if err := p.waitForCursor(ctx, protocol.Cursor{Round: p.round.ID, Phase: protocol.PhaseSeal}); err != nil {
+		return err
 	}
-	return nil
+	if p.announcement.Round == p.round.ID {
+		limited, cancel := context.WithTimeout(ctx, delay)
+		defer cancel()
+		if err := p.waitForCursor(limited, protocol.Cursor{Round: p.round.ID + 1}); limited.Err() != nil {
+			return ctx.Err()
+		} else if err != nil {
+			return err
+		}
+	}
+	return protocol.Errorf(protocol.Closed, "round %v has ended", p.round.ID)
 }
 
 // isAttestationExpired reports whether the task has expired, unless the meter joined the round before
@@ -84,12 +121,9 @@ func (p *participation) isAttestationExpired() bool {
 	return !hasJoined && p.stopIfExpired()
 }
 
-// watchRange sends the expected number of verifiers to verifierCounts once uploads have opened, and calls
-// endUploads once they are sealed. It returns errRangeAttested when the range has its quorum.
-func (p *participation) watchRange(ctx context.Context, verifierCounts chan<- int, endUploads func()) error {
-	coordinator := p.device.Client.NewSession(p.view.directory.Coordinator)
-	defer coordinator.Close()
-	onIdle := newStallHandler(p.attesting.guardHandler(p.getIdleHandler()))
+// watchRange calls openUploads once uploads have opened, and endUploads once they are sealed. It returns
+// errRangeAttested when the range has its quorum.
+func (p *participation) watchRange(ctx context.Context, coordinator *client.Session, onIdle func(context.Context), openUploads, endUploads func()) error {
 	for revision := uint64(0); ; {
 		request := client.Request{Route: protocol.RouteRangeProgress, Arguments: []any{p.round.ID, revision, p.role.RangeIndex}, OnIdle: onIdle}
 		progress, err := device.PollProgress(ctx, coordinator, request, revision)
@@ -103,23 +137,22 @@ func (p *participation) watchRange(ctx context.Context, verifierCounts chan<- in
 			}
 			endUploads()
 		}
-		if progress.Phase >= protocol.PhaseUpload && verifierCounts != nil {
-			verifierCounts <- progress.VerifierCount
-			verifierCounts = nil
+		if progress.Phase >= protocol.PhaseUpload {
+			openUploads()
 		}
 	}
 }
 
 // attestRange verifies the range and signs its summary. The context uploading, a child of ctx, is done at the seal.
-func (p *participation) attestRange(ctx, uploading context.Context, rank int) error {
+func (p *participation) attestRange(ctx, uploading context.Context, vote protocol.Vote, isPrompt bool, startDelay time.Duration) error {
 	p.attesting.lock()
 	defer p.attesting.unlock()
-	download, err := p.newRangeDownload()
+	download, err := p.newRangeDownload(vote)
 	if err != nil {
 		return err
 	}
 	defer download.shard.Close()
-	if rank < promptVerifierCount {
+	if isPrompt {
 		if err := download.followUploads(uploading); err != nil {
 			return err
 		}
@@ -127,7 +160,7 @@ func (p *participation) attestRange(ctx, uploading context.Context, rank int) er
 	p.attesting.unlock()
 	<-uploading.Done()
 	p.attesting.lock()
-	if err := p.attesting.sleepUnlocked(ctx, time.Duration(rank-promptVerifierCount+1)*verifierInterval); err != nil {
+	if err := p.attesting.sleepUnlocked(ctx, startDelay); err != nil {
 		return err
 	}
 	// One answer must come from a sealed replica, even if every meter of the range has a record.
@@ -167,13 +200,13 @@ func (p *participation) attestRange(ctx, uploading context.Context, rank int) er
 type rangeDownload struct {
 	*participation
 	shard    *client.Session // of the range, which need not be the meter's
-	vote     *protocol.Vote  // nil before the first request
+	vote     protocol.Vote
 	verifier *protocol.RangeVerifier
 }
 
-func (p *participation) newRangeDownload() (_ *rangeDownload, err error) {
+func (p *participation) newRangeDownload(vote protocol.Vote) (_ *rangeDownload, err error) {
 	shards := p.view.directory.Shards
-	download := &rangeDownload{participation: p, shard: p.device.Client.NewSession(shards[p.role.RangeIndex%len(shards)])}
+	download := &rangeDownload{participation: p, vote: vote, shard: p.device.Client.NewSession(shards[p.role.RangeIndex%len(shards)])}
 	download.verifier, err = p.round.NewRangeVerifier(p.role.RangeIndex)
 	return download, err
 }
@@ -197,14 +230,11 @@ func (d *rangeDownload) followUploads(uploading context.Context) (err error) {
 
 // addPage fetches and verifies one page, and returns the number of its entries.
 func (d *rangeDownload) addPage(ctx context.Context, route protocol.Route) (entryCount int, err error) {
-	if d.vote == nil {
-		d.vote = new(d.device.NewVote(d.round, d.round.HashRangeRequest()))
-	}
 	var page protocol.RangePage
 	err = d.shard.Fetch(ctx, client.Request{
 		Route:           route,
 		Arguments:       []any{d.round.ID, d.role.RangeIndex},
-		Body:            [][]byte{wire.Marshal(&protocol.RangeRequest{Vote: *d.vote, KnownEntries: d.verifier.GetKnownEntries()})},
+		Body:            [][]byte{wire.Marshal(&protocol.RangeRequest{Vote: d.vote, KnownEntries: d.verifier.GetKnownEntries()})},
 		MaxResponseSize: maxRangePageSize,
 		OnIdle:          d.attesting.yieldToHandler,
 	}, &page)

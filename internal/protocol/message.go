@@ -12,15 +12,14 @@ import (
 
 // Progress tells key holders and verifiers what the coordinator needs from them.
 type Progress struct {
-	Phase         Phase
-	Revision      uint64      // rises when there may be new work
-	HasMembers    bool        // [Members] is fixed, which it may be from PhaseCheckIn on
-	DealerCount   int         // members with a lower index are asked to deal
-	HasShares     []bool      // by member: the coordinator has its encrypted shares, and needs only its [Deal]
-	Certificate   wire.Digest // from PhaseReview on: digest of the proposed certificate
-	GateCount     int         // members that have sent gate shares
-	VerifierCount int         // expected number of verifiers per range
-	Attested      []bool      // by range: it has a quorum of attestations
+	Phase       Phase
+	Revision    uint64      // rises when there may be new work
+	HasMembers  bool        // [Members] is fixed, which it may be from PhaseCheckIn on
+	DealerCount int         // members with a lower index are asked to deal
+	HasShares   []bool      // by member: the coordinator has its encrypted shares, and needs only its [Deal]
+	Certificate wire.Digest // from PhaseReview on: digest of the proposed certificate
+	GateCount   int         // members that have sent gate shares
+	Attested    []bool      // by range: it has a quorum of attestations
 
 	// Signatures is empty, except in PhaseCertify once a quorum has signed Certificate. It asks for confirmations.
 	Signatures []MemberSignature
@@ -36,7 +35,6 @@ func (p *Progress) Code(c *wire.Codec) {
 	wire.ListFunc(c, &p.HasShares, (*wire.Codec).Bool)
 	p.Certificate.Code(c)
 	c.Int(&p.GateCount)
-	c.Int(&p.VerifierCount)
 	wire.ListFunc(c, &p.Attested, (*wire.Codec).Bool)
 	c.LimitList(policy.Quorum)
 	wire.List(c, &p.Signatures)

@@ -40,6 +40,7 @@ func newDefinition(authority identity.PublicKey) machine.Definition[*State] {
 			new(recordCheckpointIDs),
 			new(recordClock),
 			new(startMeasurement), new(setPlots), new(changeWindow),
+			new(registerVerifier),
 		},
 		OldSnapshotDecoders: listOldSnapshotDecoders(),
 		NewStateLossCommand: func(loss replica.StateLoss) command { return &noteOwnLoss{loss} },

@@ -62,12 +62,11 @@ func (s *State) newDirective() *control.Directive {
 func (s *State) newProgress() protocol.Progress {
 	r := &s.round
 	progress := protocol.Progress{
-		Phase:         r.phase,
-		Revision:      r.progress,
-		HasMembers:    r.memberList != nil,
-		HasShares:     r.listShareSets(),
-		GateCount:     r.countMembers(hasSentGate),
-		VerifierCount: r.verifierCount,
+		Phase:      r.phase,
+		Revision:   r.progress,
+		HasMembers: r.memberList != nil,
+		HasShares:  r.listShareSets(),
+		GateCount:  r.countMembers(hasSentGate),
 	}
 	if !r.isDealingPaused {
 		progress.DealerCount = r.dealerCount

@@ -26,6 +26,7 @@ func (s *State) Code(c *wire.Codec) {
 	wire.Optional(c, &s.plots)
 	s.window.Code(c)
 	s.refreshStartVersion.Code(c)
+	wire.ListFunc(c, &s.round.verifiers, wire.List)
 }
 
 // codeVersion4 codes the fields of snapshot format version 4, with which version 5 starts.

@@ -115,6 +115,7 @@ type roundState struct {
 	key           *protocol.RoundKey         // from PhaseReview on; complete from PhaseUpload on
 
 	sum          *control.Sum             // from PhaseAttest on
+	verifiers    [][]identity.MeterID     // by range and rank; nil before the first registration
 	attestations [][]protocol.Attestation // by range: one entry per distinct summary
 	tally        *protocol.Tally          // from PhaseEndorse on
 	endorsements protocol.Endorsements

@@ -4,6 +4,8 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"blindcohort/internal/meter/store"
 	"blindcohort/internal/protocol"
@@ -159,4 +161,34 @@ func TestServerChangesRangeAtTheSeal(t *testing.T) {
 			page.EntryCount, page.Entries = 2, nil
 		}), "an earlier one had"},
 		attack{"endless empty pages", changeAtSeal(func(_ *rangeContent, page *protocol.RangePage) { page.Entries = nil }), "is empty"})
+}
+
+func TestUnregisteredVerifierStartsOnlyIfTheRoundOutlastsItsDelay(t *testing.T) {
+	t.Parallel()
+	for name, isStalled := range map[string]bool{"the round ends": false, "the range lacks its quorum": true} {
+		t.Run(name, func(t *testing.T) {
+			getRecording(t).attested.resume(t, func(s *script) {
+				s.buildRanges()
+				verifier := s.listMeters(s.round, protocol.NewVerifierRole(0))[0]
+				s.disks[verifier], s.attestations, s.exchanges = new(store.Memory), nil, nil
+				s.verifierRank, s.announcement.Phase = protocol.RegisteredVerifierCount, protocol.PhaseUpload
+				s.bootMeters(verifier)
+				s.enterPhase(protocol.PhaseUpload)
+				s.announcement.Phase, s.progress.Phase = protocol.PhaseSeal, protocol.PhaseAttest
+				s.wakeMeters()
+				time.Sleep(time.Second) // virtual
+				synctest.Wait()
+				if s.sumResponseSizes(protocol.RouteVerifierRank) == 0 || s.sumResponseSizes(protocol.RouteRangeProgress)+s.sumResponseSizes(protocol.RouteRangeRecords) > 0 {
+					s.t.Fatalf("the exchanges are %v, expected a rank, and neither a progress nor a page", s.exchanges)
+				}
+				if !isStalled {
+					s.announcement.Cursor = protocol.Cursor{Round: s.round.ID + 1}
+				}
+				s.waitUntilIdle()
+				if err := s.homes[verifier].Err; err != nil || (len(s.attestations) == 1) != isStalled {
+					s.t.Errorf("the verifier sent %d attestations with error %v", len(s.attestations), err)
+				}
+			})
+		})
+	}
 }

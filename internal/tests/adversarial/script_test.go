@@ -139,13 +139,18 @@ func (s *script) stopMeters(meterIDs ...identity.MeterID) {
 
 // waitUntilIdle shows the meters the server's state and returns when they have nothing left to do.
 func (s *script) waitUntilIdle() {
+	s.wakeMeters()
+	time.Sleep(time.Minute) // virtual; outlasts the training time and every backoff
+	synctest.Wait()
+}
+
+// wakeMeters makes the held requests see the server's changes.
+func (s *script) wakeMeters() {
 	s.mutex.Lock()
 	changed := s.changed
 	s.changed = make(chan struct{})
 	s.mutex.Unlock()
 	close(changed)
-	time.Sleep(time.Minute) // virtual; outlasts the training time and every backoff
-	synctest.Wait()
 }
 
 // attack is one row of a table of attacks.

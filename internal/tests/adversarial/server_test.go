@@ -83,6 +83,7 @@ type exchange struct {
 // server stands in for the coordinator and the shard. The test's goroutine accesses its fields only
 // while the meters are blocked; the mutex orders the meters' requests.
 type server struct {
+	verifierRank protocol.VerifierRank
 	responses
 	transcript
 	receiptSigner *identity.Signer
@@ -183,6 +184,8 @@ func (s *server) answer(request *client.Request, body []byte) (wire.Message, err
 		return s.ranges[getArgument[int](request, 1)].selectPage(body, request.Route == protocol.RouteRange)
 	case protocol.RouteProgress, protocol.RouteRangeProgress:
 		return &s.progress, s.announcement.RequireReached(protocol.Cursor{Round: getArgument[protocol.RoundID](request, 0)})
+	case protocol.RouteVerifierRank:
+		return &s.verifierRank, nil
 	case protocol.RouteCheckIn:
 		var checkIn protocol.CheckIn
 		err := wire.Unmarshal(body, &checkIn)

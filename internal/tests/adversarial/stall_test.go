@@ -21,7 +21,7 @@ func TestIdleCallsContinueInStalledRound(t *testing.T) {
 	t.Parallel()
 	for cutRoute, role := range map[protocol.Route]policy.Role{
 		protocol.RouteTask: {}, protocol.RouteBundle: {}, protocol.RouteCheckIn: {}, protocol.RouteRoundKey: {},
-		protocol.RouteRecord: {}, protocol.RouteRangeRecords: protocol.NewVerifierRole(0),
+		protocol.RouteRecord: {}, protocol.RouteRangeRecords: protocol.NewVerifierRole(0), protocol.RouteVerifierRank: protocol.NewVerifierRole(0),
 	} {
 		t.Run(string(cutRoute), func(t *testing.T) {
 			getRecording(t).attested.resume(t, func(s *script) {
@@ -31,7 +31,7 @@ func TestIdleCallsContinueInStalledRound(t *testing.T) {
 				)
 				config := s.newConfig(s.listMeters(s.round, role)[0])
 				config.Store, s.announcement.Phase, s.opensUploadAtOnce = new(store.Memory), protocol.PhaseCheckIn, true
-				s.progress.Phase, s.progress.VerifierCount = protocol.PhaseUpload, 1
+				s.progress.Phase = protocol.PhaseUpload
 				config.OnIdle = func(context.Context) {
 					if isCutOff.Load() {
 						callCount.Add(1)
