@@ -90,6 +90,7 @@ A new file in this directory needs a row here. `internal/tests/documentation` ch
 | [Admission of uploads](upload-admission.md) | Return times, and an overflow file | 42 s instead of 82 with 15% slow transfers |
 | [Connections and polls](connections-and-polls.md) | Park idle connections | 2.1 connections per meter instead of 4.1 |
 | [Shard CPU time](shard-cpu.md) | Batch the signatures, and update bitmaps incrementally | 4.8 ms per meter instead of 5.5 |
+| [Work behind the handlers](work-behind-the-handlers.md) | Polls without scans, and 21 registered verifiers per range | A status poll took 191 ms with 250,000 deferred meters, and now 1.9 |
 | [Memory plateau](memory-plateau.md) | Fixed archives that keep no request or log entry | Nothing was unbounded; the fixes free 27 MB |
 | [Narrowband turns](narrowband-turns.md) | Each meter derives its turn from its measured rate | A segment carries 29 of its 67 meters |
 
