@@ -19,7 +19,7 @@ A meter that starts waits for a uniform time below the *spread*: the task's roun
 | All replicas refuse connections | An eighth of the outage, so the fleet returns at eight times its rate | The outage so far, up to half of the spread |
 | Return for the key | A quarter of the phase's age, and at most 2 minutes. A million would return at 3,700 a second per replica, mostly before the key | After the spread and the stall, at 2,000 a second, for up to five spreads |
 | Poll for the result | Held if there was room, on a connection that uploads need | Deferred while over 30,000 uploads are missing, to their estimated end plus a uniform part of the spread |
-| Return from the listener | At 1.1 times the rate of completion, so a restarted third replica added nothing | At 1.5 times |
+| Return from the listener | At 1.1 times the rate of completion, so a restarted third replica added nothing | At 1.25 times |
 
 The rate is an estimate from packets. A check-in has about 14 packets, or 17 with the end of its connection, so 4,000 a second use 60% of a replica's limit.
 
@@ -37,6 +37,10 @@ A policer drops packets above 9,000 a second for the three servers together. It 
 
 In the second run a server was killed at half of the receipts, for 30 s. The rate of uploads did not change, every eligible meter got its receipt, and the longest wait for one was 3.4 s.
 The last meter had the result 237 s after the round, because the uploads ran at twice the 3,000 a second that the estimate assumes.
+
+With `uploadReturnRate` at 75 instead of 50, more meters return than the policer lets through, and it drops a fifth of all packets. The round still ended after 276 s with a receipt fraction of 0.998,
+but the longest wait for a receipt was 75 s. Once the first queue had ended, the uploads fell from 165 to 70 a second. The listener paced its returns at three times its capacity: the key and the receipt each counted
+as a completion, and my first headroom was 1.5. With one completion and 1.25, the uploads of 14,000 meters took 92 s instead of 97, in one run each.
 
 Packet traces of single meters show what each change saves until the request for the key:
 

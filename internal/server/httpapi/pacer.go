@@ -75,7 +75,8 @@ func (p *Pacer) ScheduleReturn(minDelay time.Duration) time.Duration {
 		p.backlogStart = now
 	}
 	// The queue may have been spaced at a lower rate. Its gaps are then filled, instead of adding to its end.
-	interval, minDelay := float64(time.Second)/p.computeReturnRate(now), max(minDelay, 0)
+	minDelay = max(minDelay, 0)
+	interval := float64(time.Second) / p.computeReturnRate(now, minDelay)
 	backlogTime := p.lastReturn.Sub(now)
 	if now.Sub(p.backlogStart) >= surgeTime || backlogTime <= surgeHorizon {
 		backlogTime = min(backlogTime, minDelay+time.Duration(interval*float64(p.deferred.count(now))))
@@ -125,12 +126,12 @@ func (p *Pacer) GetBacklogTime() time.Duration {
 	return max(time.Until(p.lastReturn), 0)
 }
 
-func (p *Pacer) computeReturnRate(now time.Time) float64 {
+func (p *Pacer) computeReturnRate(now time.Time, minDelay time.Duration) float64 {
 	p.shiftSamples(now)
 	rate := max(p.options.Headroom*float64(slices.Max(p.samples[:]))/rateSampleTime.Seconds(), p.options.MinRate)
 	age := now.Sub(p.backlogStart)
 	isShortSurge := age < shortSurgeTime && p.deferred.count(now) < p.options.ShortQueueLength
-	if age < initialRateTime || isShortSurge || age < surgeTime && p.lastReturn.Sub(now) > surgeHorizon {
+	if age < initialRateTime || isShortSurge || age < surgeTime && p.lastReturn.Sub(now) > minDelay+surgeHorizon {
 		return max(rate, p.options.InitialRate)
 	}
 	return rate
