@@ -53,6 +53,36 @@ There, the reference probes on four busy cores are probably seldom six times as 
 Before the closing rules changed, a dead leader took 23.7 s, a link that was down for 1.5 of every 3.5 s took 28.5 s at the coordinator's leader and 29.4 s at a shard's follower, and a follower that rebooted
 every 2.5 s took 24.0 s. Rounds of 40,000 and 300,000 meters on three servers of 8 cores, with a killed machine, marked no replica.
 
+## The link to the meters
+
+The probes missed a shard replica with 10% loss, which TCP repairs before a probe is overdue, and any fault on the public port alone. Meters choose replicas at random, so
+each replica now samples its own, and the members compare those shares as they compare disks. The suspicion, its majority and its duration are unchanged.
+
+| Evidence | Result |
+|---|---|
+| The count of pending meters | Not built. Anyone can raise it, and at 10% loss it differs only in the last second of a phase |
+| Loss, sampled once per accepted check-in or upload | Built first. It marked the replica in two of three lossy rounds, and only as the uploads ended |
+| Retransmissions, polled on the first 256 authenticated meters of the round | Kept. It marks a lossy shard replica after 2 to 7 s, mostly before the uploads. **It saw no rate limit,** probably because a full queue on the sender's own interface causes no retransmission |
+| A round trip above its minimum | Not built. The coordinator's leader queues the dealers' shares in every healthy round |
+| The share of those meters that are in a transfer | Kept. It marked every rate limit. The other replicas are then nearly idle, so they have room for the meters |
+
+The first version with retransmissions closed the uploads without 6 of 490 meters, apparently those whose reset the link had dropped. A degraded replica's last pending count now holds for
+the 8 s of a silent one. That is most of the remaining cost of a fault that shows only during the uploads.
+
+These are seconds for single rounds of 500 meters, as above. "Unmarked" is a build that did not mark the replica, and parentheses count the meters that were charged without a receipt.
+
+| Fault | Unmarked | Now | That server dead |
+|---|---|---|---|
+| 10% loss at a shard's leader | 16.2 (1); 13.3 (1) | 14.4 | 13.9 |
+| 10% loss at its follower | 16.0; 13.4 | 13.3 | 13.4 |
+| 10% loss toward the meters, at a shard's leader; at its follower | | 16.0; 12.5 | 13.9; 13.4 |
+| 10 Mbit/s toward the meters, at a shard's leader | 21.6; 21.5 | 18.9; 18.4 | 13.9 |
+| 1 Mbit/s toward the meters, at its follower | 35.4 (5); 38.6 (1) | 18.7; 19.7 | 13.4 |
+| 10 Mbit/s toward the meters, at the coordinator's leader | 46.8; 98.9 | 15.7; 16.1 | 16.0 |
+
+A fault goes unnoticed if it starts after most sampled meters have finished, or if more than a sixth of the fleet's own links are affected too.
+Stolen keys that supply a third of one replica's sample can get it degraded. A group never degrades more members than it can spare.
+
 ## The dealers' shares stay in the log
 
 The 22 sets of shares are 200 MB, and replication moves 400 MB. In a profiled round on busy cores, receiving, writing and applying them took about 6 s of CPU time over the three replicas. The reference round on three servers takes 238 s of it.
