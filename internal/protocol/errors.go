@@ -32,6 +32,8 @@ type Error struct {
 	Message string
 	// ReturnDelay is positive in the result of [NewDeferral].
 	ReturnDelay time.Duration
+	// NextAddress, unless empty, is sent as [NextReplicaHeader].
+	NextAddress string
 }
 
 // Errorf returns an [Error] with a formatted message.

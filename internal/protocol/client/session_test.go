@@ -87,6 +87,7 @@ var testRequest = Request{Route: protocol.RouteBundle, Arguments: []any{0}}
 func TestSendFailsOverAndResumes(t *testing.T) {
 	succeed := respondStatus(200, "", "abcdef")
 	deferRequest := respondStatus(429, "Retry-After: 2\r\nReturn-Ms: 1500\r\n", "")
+	recommend := func(address string) responder { return respondStatus(503, "Next-Replica: "+address+"\r\n", "") }
 	interrupt := func(header string) responder {
 		return respondWith("HTTP/1.1 200 X\r\n" + header + "Content-Length: 6\r\n\r\nabc")
 	}
@@ -105,18 +106,20 @@ func TestSendFailsOverAndResumes(t *testing.T) {
 		code                   protocol.Code
 		minElapsed, maxElapsed time.Duration
 	}{
-		"refused connection": {[]responder{nil, nil, succeed}, "abc", "abcdef", 0, 0, 100 * time.Millisecond},
-		"unavailable":        {[]responder{respondStatus(503, "", ""), succeed}, "ab", "abcdef", 0, 0, 100 * time.Millisecond},
-		"overloaded":         {[]responder{respondStatus(429, "Retry-After: 2\r\n", ""), succeed}, "aa", "abcdef", 0, time.Second, 3 * time.Second},
-		"return time":        {[]responder{deferRequest, deferRequest, deferRequest, succeed}, "aaaa", "abcdef", 0, 4500 * time.Millisecond, 4500 * time.Millisecond},
-		"excessive delay":    {[]responder{respondStatus(429, "Return-Ms: 9999999\r\n", ""), succeed}, "aa", "abcdef", 0, protocol.MaxReturnDelay, protocol.MaxReturnDelay},
-		"final refusal":      {[]responder{respondStatus(410, "", "ended")}, "a", "", protocol.Closed, 0, 0},
-		"redirect":           {[]responder{respondStatus(307, "Location: https://router.invalid/\r\n", ""), succeed}, "a", "", 307, 0, 0},
-		"silent replicas":    {[]responder{staySilent, staySilent, succeed}, "abc", "abcdef", 0, 3 * baseTimeout, 3*baseTimeout + time.Second},
-		"oversized response": {[]responder{respondWith("HTTP/1.1 200 X\r\nContent-Length: 9999999999\r\n\r\n"), succeed}, "aa", "abcdef", 0, 0, time.Second},
-		"resumed download":   {[]responder{interrupt("Etag: 1\r\n"), nil, serveRange("???def", "1")}, "aab", "abcdef", 0, 0, time.Second},
-		"changed content":    {[]responder{interrupt("Etag: 1\r\n"), serveRange("uvwxyz", "2")}, "aa", "uvwxyz", 0, 0, time.Second},
-		"untagged content":   {[]responder{interrupt("Etag: 1\r\n"), interrupt(""), serveRange("uvwxyz", "2")}, "aaa", "uvwxyz", 0, 0, time.Second},
+		"refused connection":   {[]responder{nil, nil, succeed}, "abc", "abcdef", 0, 0, 100 * time.Millisecond},
+		"unavailable":          {[]responder{respondStatus(503, "", ""), succeed}, "ab", "abcdef", 0, 0, 100 * time.Millisecond},
+		"next replica":         {[]responder{recommend("c"), recommend("b"), succeed}, "aca", "abcdef", 0, 0, 100 * time.Millisecond},
+		"unknown next replica": {[]responder{recommend("router.invalid:80"), succeed}, "ab", "abcdef", 0, 0, 100 * time.Millisecond},
+		"overloaded":           {[]responder{respondStatus(429, "Retry-After: 2\r\n", ""), succeed}, "aa", "abcdef", 0, time.Second, 3 * time.Second},
+		"return time":          {[]responder{deferRequest, deferRequest, deferRequest, succeed}, "aaaa", "abcdef", 0, 4500 * time.Millisecond, 4500 * time.Millisecond},
+		"excessive delay":      {[]responder{respondStatus(429, "Return-Ms: 9999999\r\n", ""), succeed}, "aa", "abcdef", 0, protocol.MaxReturnDelay, protocol.MaxReturnDelay},
+		"final refusal":        {[]responder{respondStatus(410, "", "ended")}, "a", "", protocol.Closed, 0, 0},
+		"redirect":             {[]responder{respondStatus(307, "Location: https://router.invalid/\r\n", ""), succeed}, "a", "", 307, 0, 0},
+		"silent replicas":      {[]responder{staySilent, staySilent, succeed}, "abc", "abcdef", 0, 3 * baseTimeout, 3*baseTimeout + time.Second},
+		"oversized response":   {[]responder{respondWith("HTTP/1.1 200 X\r\nContent-Length: 9999999999\r\n\r\n"), succeed}, "aa", "abcdef", 0, 0, time.Second},
+		"resumed download":     {[]responder{interrupt("Etag: 1\r\n"), nil, serveRange("???def", "1")}, "aab", "abcdef", 0, 0, time.Second},
+		"changed content":      {[]responder{interrupt("Etag: 1\r\n"), serveRange("uvwxyz", "2")}, "aa", "uvwxyz", 0, 0, time.Second},
+		"untagged content":     {[]responder{interrupt("Etag: 1\r\n"), interrupt(""), serveRange("uvwxyz", "2")}, "aaa", "uvwxyz", 0, 0, time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

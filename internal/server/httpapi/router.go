@@ -94,6 +94,9 @@ func writeError(writer http.ResponseWriter, err error) {
 		writer.Header().Set("Retry-After", strconv.FormatInt(int64((delay+time.Second-1)/time.Second), 10))
 		setReturnTime(writer.Header(), delay)
 	}
+	if refusal, ok := errors.AsType[*protocol.Error](err); ok && refusal.NextAddress != "" {
+		writer.Header().Set(protocol.NextReplicaHeader, refusal.NextAddress)
+	}
 	http.Error(writer, err.Error(), int(code))
 }
 

@@ -1,0 +1,40 @@
+package coordinator
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/replica"
+)
+
+func TestUploadsMoveOnlyToAnIdleReplicaThatServes(t *testing.T) {
+	source := control.ReplicaStatus{Group: control.FormatShardGroup(0), IsServing: true, Revision: 5, QueuedUploadCount: 5000}
+	for name, test := range map[string]struct {
+		edit            func(*monitoredReplica)
+		expectedAddress string
+	}{
+		"idle":       {func(*monitoredReplica) {}, "third"},
+		"busy":       {func(r *monitoredReplica) { r.status.QueuedUploadCount = 2000 }, ""},
+		"not served": {func(r *monitoredReplica) { r.status.IsServing = false }, ""},
+		"behind":     {func(r *monitoredReplica) { r.status.Revision-- }, ""},
+		"silent":     {func(r *monitoredReplica) { r.answerTime = time.Now().Add(-time.Second) }, ""},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			group := &monitoredGroup{
+				members: []replica.Member{{PublicAddress: "first"}, {PublicAddress: "second"}, {PublicAddress: "third"}}, replicas: make([]monitoredReplica, 3),
+			}
+			for index, queueLength := range []int{source.QueuedUploadCount, 3000, 0} {
+				status := control.MemberStatus{ReplicaStatus: source}
+				status.QueuedUploadCount = queueLength
+				group.replicas[index].setStatus(time.Now(), status)
+			}
+			test.edit(&group.replicas[2])
+			m := &monitor{groups: map[string]*monitoredGroup{source.Group: group}}
+			if move := m.planUploadMove(&source); move.Address != test.expectedAddress || (move.Count > 0) != (move.Address != "") {
+				t.Errorf("the third replica is %s: move is %+v, expected address %q", name, move, test.expectedAddress)
+			}
+		})
+	}
+}
