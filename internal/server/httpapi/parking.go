@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"blindcohort/internal/protocol"
 )
 
@@ -24,10 +26,9 @@ import (
 const (
 	// queueRetryInterval is how often a full server looks for an idle connection to replace.
 	queueRetryInterval = 100 * time.Millisecond
-	// The queue pauses for resumeInterval after each resumeBurstCount requests. Thousands of answers at once would
-	// overflow the network's queue, and each lost one costs a retransmission timeout.
-	resumeBurstCount = 25
-	resumeInterval   = 10 * time.Millisecond
+	// At most resumeRate polls a second resume, in bursts of resumeBurstCount. Thousands of answers at once would overflow the
+	// network's queue, and each lost one costs a retransmission timeout. A busy server wakes the queue late, so it may catch up by maxResumeCount.
+	resumeRate, resumeBurstCount, maxResumeCount = 3500, 25, 100
 	// probeTimeout is the length of the read that tells whether a parked client has closed its connection.
 	probeTimeout = time.Millisecond
 )
@@ -148,6 +149,7 @@ func (p *parkedRequest) endLocked(isClosed bool) {
 // their meters have already been admitted once, and because their answers are small.
 type resumeQueue struct {
 	pool     *Pool
+	limiter  *rate.Limiter
 	released chan struct{} // signals that the pool may have room
 
 	mutex                     sync.Mutex
@@ -157,7 +159,7 @@ type resumeQueue struct {
 }
 
 func newResumeQueue(pool *Pool) *resumeQueue {
-	return &resumeQueue{pool: pool, released: make(chan struct{}, 1), elements: map[*parkedRequest]*list.Element{}}
+	return &resumeQueue{pool: pool, limiter: rate.NewLimiter(resumeRate, maxResumeCount), released: make(chan struct{}, 1), elements: map[*parkedRequest]*list.Element{}}
 }
 
 func (q *resumeQueue) selectList(p *parkedRequest) *list.List {
@@ -227,7 +229,7 @@ func (q *resumeQueue) resumeRequests() {
 			// Only polls become ready all at once. The other requests resume as fast as active connections end.
 			if burstCount++; burstCount >= resumeBurstCount && !next.isUnread {
 				burstCount = 0
-				time.Sleep(resumeInterval)
+				time.Sleep(q.limiter.ReserveN(time.Now(), resumeBurstCount).Delay())
 			}
 			continue
 		}

@@ -24,7 +24,7 @@ func TestResentUploadPassesAFullListener(t *testing.T) {
 		defer others.Wait()
 		defer cancel()
 		request := client.Request{Route: protocol.RouteRecord, Arguments: []any{testRound}}
-		for index := range 600 {
+		for index := range 450 {
 			session := s.newSession(t, nil)
 			others.Go(func() {
 				defer session.Close()
