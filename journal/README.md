@@ -132,6 +132,7 @@ A new file in this directory needs a row here. `internal/tests/documentation` ch
 | [Status](operations.md) | One report for `status`, metrics and dashboard | The three cannot disagree |
 | [Dashboard](dashboard.md) | A script that patches the page | A paused replica shows after 5 s; it had looked healthy for 150 |
 | [Programs](split-programs.md) | Separate ones for servers and meters | A server links no code for plaintext, and a meter has 11 MB instead of 23.5 |
+| [Commands' times](command-times.md) | The variants of `evaluate` share their features | 15 s of training instead of 24 |
 | [Simulator](simulator.md) | Key holders' requests wait for the driver | Polling cannot stop a phase of 0.3 s at an exact step |
 | [Benchmarks](benchmark-configuration.md) | The policy of `plan`, and the default schedule | No operator knows the arrival times |
 | [Load generator](load-generator.md) | Share no more work among meters | The simulator's own cost is 3% |

@@ -70,9 +70,9 @@ func (f *evaluateFlags) run(ctx context.Context, stdout, stderr io.Writer) error
 		return err
 	}
 	bar := newProgressBar(stderr)
-	f.options.OnProgress = func(method string, finishedRoundCount, totalRoundCount int) {
+	f.options.OnProgress = func(finishedRoundCount, totalRoundCount int) {
 		if finishedRoundCount < totalRoundCount {
-			bar.drawProgress(float64(finishedRoundCount)/float64(totalRoundCount), "training "+method)
+			bar.drawProgress(float64(finishedRoundCount)/float64(totalRoundCount), "training")
 		} else {
 			bar.drawProgress(1, "scoring")
 		}

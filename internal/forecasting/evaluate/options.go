@@ -1,7 +1,6 @@
 package evaluate
 
 import (
-	"context"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -44,7 +43,7 @@ type Options struct {
 	// Holidays count as Sundays in every method that trains a model.
 	Holidays calendar.Holidays `json:"holidays,omitempty"`
 	// OnProgress, if not nil, is called after each round.
-	OnProgress func(method string, finishedRoundCount, totalRoundCount int) `json:"-"`
+	OnProgress func(finishedRoundCount, totalRoundCount int) `json:"-"`
 }
 
 // NewOptions returns the options for the reference deployment.
@@ -163,11 +162,11 @@ type variant struct {
 	useTrueGroups bool
 }
 
-// trainFold trains one variant on the training homes of f.
-func (o Options) trainFold(ctx context.Context, d *Dataset, f fold, v variant, onRound RoundObserver) (*models.Set, error) {
+// newTraining returns the training of one variant on the training homes of f. All variants draw the same participants.
+func (o Options) newTraining(d *Dataset, f fold, v variant, onRound RoundObserver) (Training, error) {
 	r, err := o.newRecipe(v.slotCount)
 	if err != nil {
-		return nil, err
+		return Training{}, err
 	}
 	r = models.ScaleRates(r, f.computeRateFactor())
 
@@ -182,5 +181,5 @@ func (o Options) trainFold(ctx context.Context, d *Dataset, f fold, v variant, o
 		}
 		return round, err
 	}
-	return Train(ctx, training)
+	return training, nil
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"blindcohort/internal/forecasting/features"
@@ -60,40 +61,51 @@ func (c *comparison) listVariants() map[string]variant {
 }
 
 func (c *comparison) trainVariants(ctx context.Context) error {
-	names := map[variant]string{}
+	isListed := map[variant]bool{}
 	for _, epsilon := range c.SweepEpsilons {
-		names[variant{slotCount: 1, epsilon: epsilon}] = fmt.Sprintf("%s at epsilon %v", MethodSharedPrivate, epsilon)
-		names[variant{slotCount: c.SlotCount, epsilon: epsilon}] = fmt.Sprintf("%s at epsilon %v", MethodClusteredPrivate, epsilon)
+		isListed[variant{slotCount: 1, epsilon: epsilon}], isListed[variant{slotCount: c.SlotCount, epsilon: epsilon}] = true, true
 	}
-	for name, v := range c.listVariants() {
-		names[v] = name
+	for _, v := range c.listVariants() {
+		isListed[v] = true
 	}
-	seedRoundCount := len(names) * len(c.dataset.folds) * c.RoundCount
-	finishedRoundCount := c.seedIndex * seedRoundCount
-	for v, name := range names {
-		for foldIndex, f := range c.dataset.folds {
-			isReported := foldIndex == 0 && v == c.listVariants()[MethodClusteredPrivate]
-			isTrained := v.epsilon == 0
-			set, err := c.trainFold(ctx, c.dataset, f, v, func(round uint32, metrics []optimizer.SlotMetrics, _ *models.Set) {
-				isTrained = isTrained || hasReleasedSlot(metrics)
-				if isReported {
-					c.report.Rounds = append(c.report.Rounds, RoundResult{Round: round, Slots: metrics})
-				}
-				if finishedRoundCount++; c.OnProgress != nil {
-					c.OnProgress(name, finishedRoundCount, c.SeedCount*seedRoundCount)
-				}
-			})
-			if err != nil {
-				return fmt.Errorf("train %s: %w", name, err)
-			}
-			if !isTrained && v.epsilon == c.Epsilon {
-				return fmt.Errorf("with online_count %d and epsilon %v no round reaches the release threshold, so the private models stay untrained: "+
-					"raise online_count or epsilon, or lower max_participations", c.OnlineCount, c.Epsilon)
-			} else if !isTrained {
-				c.report.UntrainedEpsilons = append(c.report.UntrainedEpsilons, v.epsilon)
-			}
-			c.trained[v] = append(c.trained[v], set)
+	for foldIndex := range c.dataset.folds {
+		if err := c.trainFold(ctx, foldIndex, slices.Collect(maps.Keys(isListed))); err != nil {
+			return err
 		}
+	}
+	return nil
+}
+
+func (c *comparison) trainFold(ctx context.Context, foldIndex int, variants []variant) (err error) {
+	trainings, isTrained := make([]Training, len(variants)), make([]bool, len(variants))
+	seedRoundCount := len(c.dataset.folds) * c.RoundCount
+	for index, v := range variants {
+		isReported := foldIndex == 0 && v == c.listVariants()[MethodClusteredPrivate]
+		trainings[index], err = c.newTraining(c.dataset, c.dataset.folds[foldIndex], v, func(round uint32, metrics []optimizer.SlotMetrics, _ *models.Set) {
+			isTrained[index] = isTrained[index] || v.epsilon == 0 || hasReleasedSlot(metrics)
+			if isReported {
+				c.report.Rounds = append(c.report.Rounds, RoundResult{Round: round, Slots: metrics})
+			}
+			if index == 0 && c.OnProgress != nil {
+				c.OnProgress(c.seedIndex*seedRoundCount+foldIndex*c.RoundCount+int(round), c.SeedCount*seedRoundCount)
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	runs, err := trainTogether(ctx, trainings...)
+	if err != nil {
+		return fmt.Errorf("train fold %d: %w", foldIndex+1, err)
+	}
+	for index, v := range variants {
+		if !isTrained[index] && v.epsilon == c.Epsilon {
+			return fmt.Errorf("with online_count %d and epsilon %v no round reaches the release threshold, so the private models stay untrained: "+
+				"raise online_count or epsilon, or lower max_participations", c.OnlineCount, c.Epsilon)
+		} else if !isTrained[index] {
+			c.report.UntrainedEpsilons = append(c.report.UntrainedEpsilons, v.epsilon)
+		}
+		c.trained[v] = append(c.trained[v], runs[index].published)
 	}
 	return nil
 }

@@ -168,7 +168,11 @@ func TestGroupsBeatWeeklyMeanOnRealHomes(t *testing.T) {
 		options := newQuickOptions()
 		var sets []*models.Set
 		for _, f := range d.folds {
-			set, err := options.trainFold(t.Context(), d, f, variant{slotCount: options.SlotCount, epsilon: options.Epsilon}, nil)
+			training, err := options.newTraining(d, f, variant{slotCount: options.SlotCount, epsilon: options.Epsilon}, nil)
+			if err != nil {
+				t.Fatal(err)
+			}
+			set, err := Train(t.Context(), training)
 			if err != nil {
 				t.Fatal(err)
 			}

@@ -61,7 +61,8 @@ func SelectSlots(ctx context.Context, set *models.Set, number uint32, round Roun
 	input := forecast.Input{Round: number, Models: set, Weather: round.Weather}
 	err = runParallel(ctx, round.ParticipantCount, func(index int) error {
 		participant := round.GetParticipant(index)
-		slots[index], groups[index] = Training{}.trainParticipant(ctx, participant, input).SlotIndex, participant.Group
+		trained, _ := forecast.NewLearner(participant.Home, forecast.WithSeed(participant.Seed)).Train(ctx, input) // a failure has a slot too
+		slots[index], groups[index] = trained.SlotIndex, participant.Group
 		return nil
 	})
 	return slots, groups, err

@@ -25,7 +25,6 @@ import (
 	"blindcohort/internal/learning/optimizer"
 	"blindcohort/internal/learning/recipe"
 	"blindcohort/internal/learning/update"
-	"blindcohort/learner"
 )
 
 // exactClipNorm is the scale of a noise-free round, at which rounding is negligible.
@@ -102,6 +101,50 @@ func Train(ctx context.Context, training Training) (*models.Set, error) {
 }
 
 func trainState(ctx context.Context, training Training) (*optimizer.State, error) {
+	runs, err := trainTogether(ctx, training)
+	if err != nil {
+		return nil, err
+	}
+	return runs[0].state, nil
+}
+
+// trainingRun is a [Training] in progress.
+type trainingRun struct {
+	Training
+	state     *optimizer.State
+	published *models.Set
+	random    *rand.Rand
+
+	// These are of the current round.
+	round   Round
+	input   forecast.Input
+	sums    []slotSum
+	metrics []optimizer.SlotMetrics
+}
+
+// trainTogether runs trainings that have the same round count and holidays, and in each round the same participants and weather.
+// They share each participant's sample of days, which takes half of the time of a single training.
+func trainTogether(ctx context.Context, trainings ...Training) (runs []*trainingRun, err error) {
+	runs = make([]*trainingRun, len(trainings))
+	for index, training := range trainings {
+		if runs[index], err = newTrainingRun(training); err != nil {
+			return nil, err
+		}
+	}
+	for number := uint32(1); number <= uint32(runs[0].Recipe.RoundCount); number++ {
+		if err := runRound(ctx, runs, number); err != nil {
+			return nil, err
+		}
+		for _, run := range runs {
+			if run.OnRound != nil {
+				run.OnRound(number, run.metrics, run.published)
+			}
+		}
+	}
+	return runs, nil
+}
+
+func newTrainingRun(training Training) (*trainingRun, error) {
 	if err := training.Recipe.Validate(); err != nil {
 		return nil, err
 	}
@@ -109,36 +152,51 @@ func trainState(ctx context.Context, training Training) (*optimizer.State, error
 	if err != nil {
 		return nil, err
 	}
-	state := optimizer.NewState(training.Recipe, training.Seed, initialWeights)
-	published, err := models.Decode(training.Recipe, state.EncodeModels())
-	if err != nil {
-		return nil, err
+	run := &trainingRun{Training: training, state: optimizer.NewState(training.Recipe, training.Seed, initialWeights), random: rand.New(rand.NewChaCha8(training.Seed))}
+	run.published, err = models.Decode(training.Recipe, run.state.EncodeModels())
+	return run, err
+}
+
+func runRound(ctx context.Context, runs []*trainingRun, number uint32) error {
+	if err := runParallel(ctx, len(runs), func(index int) error { return runs[index].startRound(number) }); err != nil {
+		return err
 	}
-	random := rand.New(rand.NewChaCha8(training.Seed))
-	for number := uint32(1); number <= uint32(training.Recipe.RoundCount); number++ {
-		round, err := training.GetRound(number)
-		if err != nil {
-			return nil, err
-		}
-		input := forecast.Input{Round: number, SharedRoundCount: training.Recipe.SharedRoundCount, Models: published, Weather: round.Weather}
-		sums, err := training.sumContributions(ctx, round, input)
-		if err != nil {
-			return nil, err
-		}
-		if round.SumDishonestUploads != nil {
-			for slot := range sums {
-				sums[slot].dishonest = round.SumDishonestUploads(input, slot, sums[slot].values)
+	err := runParallel(ctx, runs[0].round.ParticipantCount, func(index int) error {
+		participant := runs[0].round.GetParticipant(index)
+		sample := forecast.NewLearner(participant.Home, forecast.WithSeed(participant.Seed)).DrawSample(ctx, runs[0].input)
+		defer sample.Release()
+		for _, run := range runs {
+			if err := run.addContribution(ctx, sample, participant.Group); err != nil {
+				return err
 			}
 		}
-		metrics := state.Apply(number, training.releaseTotals(round, sums, random), round.describeMechanism())
-		if published, err = models.Decode(training.Recipe, state.EncodeModels()); err != nil {
-			return nil, err
-		}
-		if training.OnRound != nil {
-			training.OnRound(number, metrics, published)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return runParallel(ctx, len(runs), func(index int) error { return runs[index].finishRound() })
+}
+
+func (r *trainingRun) startRound(number uint32) (err error) {
+	r.round, err = r.GetRound(number)
+	r.input = forecast.Input{Round: number, SharedRoundCount: r.Recipe.SharedRoundCount, Models: r.published, Weather: r.round.Weather}
+	r.sums = make([]slotSum, r.Recipe.SlotCount)
+	for slot := range r.sums {
+		r.sums[slot].values = make([]int32, r.Recipe.GetUploadDimension())
+	}
+	return err
+}
+
+func (r *trainingRun) finishRound() (err error) {
+	if r.round.SumDishonestUploads != nil {
+		for slot := range r.sums {
+			r.sums[slot].dishonest = r.round.SumDishonestUploads(r.input, slot, r.sums[slot].values)
 		}
 	}
-	return state, nil
+	r.metrics = r.state.Apply(r.input.Round, r.releaseTotals(r.round, r.sums, r.random), r.round.describeMechanism())
+	r.published, err = models.Decode(r.Recipe, r.state.EncodeModels())
+	return err
 }
 
 func (r Round) getBounds() (clipNorm, coordinateBound int) {
@@ -173,35 +231,24 @@ func (s *slotSum) add(values []int32, count int64) {
 	s.count += count
 }
 
-func (t Training) sumContributions(ctx context.Context, round Round, input forecast.Input) ([]slotSum, error) {
-	sums := make([]slotSum, t.Recipe.SlotCount)
-	for slot := range sums {
-		sums[slot].values = make([]int32, t.Recipe.GetUploadDimension())
+// addContribution adds zeros for a home that cannot train, as a meter does. It is safe for concurrent use.
+func (r *trainingRun) addContribution(ctx context.Context, sample *forecast.Sample, trueGroup int) error {
+	fixedSlot := -1
+	if r.UseTrueGroups && !r.input.Models.IsShared {
+		fixedSlot = trueGroup % r.Recipe.SlotCount
 	}
-	clipNorm, coordinateBound := round.getBounds()
-	return sums, runParallel(ctx, round.ParticipantCount, func(index int) error {
-		trained := t.trainParticipant(ctx, round.GetParticipant(index), input)
-		values, weight := update.Quantize(trained, t.Recipe, input.Round, clipNorm, coordinateBound)
-		if t.addNoise == nil {
-			sums[trained.SlotIndex].add(values, int64(weight*clipNorm))
-			return nil
-		}
-		noisedValues, noisedCounts, err := t.addNoise(trained.SlotIndex, weight, values)
-		for slot := range noisedValues {
-			sums[slot].add(noisedValues[slot], int64(noisedCounts[slot]))
-		}
-		return err
-	})
-}
-
-// trainParticipant returns no values for a home that cannot train, which contributes zeros as on a meter.
-func (t Training) trainParticipant(ctx context.Context, participant Participant, input forecast.Input) learner.Update {
-	options := []forecast.Option{forecast.WithSeed(participant.Seed)}
-	if t.UseTrueGroups && !input.Models.IsShared {
-		options = append(options, forecast.WithSlot(participant.Group%t.Recipe.SlotCount))
+	trained, _ := sample.Train(ctx, r.input, fixedSlot)
+	clipNorm, coordinateBound := r.round.getBounds()
+	values, weight := update.Quantize(trained, r.Recipe, r.input.Round, clipNorm, coordinateBound)
+	if r.addNoise == nil {
+		r.sums[trained.SlotIndex].add(values, int64(weight*clipNorm))
+		return nil
 	}
-	trained, _ := forecast.NewLearner(participant.Home, options...).Train(ctx, input)
-	return trained
+	noisedValues, noisedCounts, err := r.addNoise(trained.SlotIndex, weight, values)
+	for slot := range noisedValues {
+		r.sums[slot].add(noisedValues[slot], int64(noisedCounts[slot]))
+	}
+	return err
 }
 
 // releaseTotals adds the noise of all contributors to sums and applies the release threshold.

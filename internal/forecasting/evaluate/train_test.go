@@ -173,3 +173,22 @@ func TestTrainStopsWhenCanceled(t *testing.T) {
 		t.Errorf("error is %v, expected %v", err, context.Canceled)
 	}
 }
+
+func TestTrainingsThatShareSamplesEqualSeparateOnes(t *testing.T) {
+	round := newRound(20)
+	var trainings []Training
+	for _, slotCount := range []int{1, 3} {
+		r, _ := models.NewRecipe(slotCount, 3, 1000)
+		r.SharedRoundCount = min(r.SharedRoundCount, 1)
+		trainings = append(trainings, Training{Recipe: r, UseTrueGroups: slotCount > 1, GetRound: func(uint32) (Round, error) { return round, nil }})
+	}
+	runs, err := trainTogether(t.Context(), trainings...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for index, training := range trainings {
+		if expected, err := Train(t.Context(), training); err != nil || !reflect.DeepEqual(runs[index].published, expected) {
+			t.Errorf("the models of %d slots differ from those of a separate training, whose error is %v", training.Recipe.SlotCount, err)
+		}
+	}
+}

@@ -83,6 +83,13 @@ type trainer struct {
 	model, gradient *models.Model
 }
 
+// Sample is the days that one home has drawn for one round. It is not safe for concurrent use.
+type Sample struct {
+	trainer        *trainer
+	validHourCount float32
+	signature      features.Signature
+}
+
 var trainerPool = sync.Pool{New: func() any {
 	t := new(trainer)
 	for index := range t.examples {
@@ -96,21 +103,37 @@ var trainerPool = sync.Pool{New: func() any {
 // without readings goes through the same steps, and then returns no values. It checks ctx before each
 // pass of one model over one day.
 func (l *Learner) Train(ctx context.Context, input Input) (learner.Update, error) {
-	set := input.Models
-	if set == nil || l.fixedSlot >= len(set.Models) {
+	if input.Models == nil {
 		return learner.Update{}, errMissingModel
 	}
-	t := trainerPool.Get().(*trainer)
-	defer t.release()
+	sample := l.DrawSample(ctx, input)
+	defer sample.Release()
+	return sample.Train(ctx, input, l.fixedSlot)
+}
 
-	validHourCount := l.drawExamples(ctx, t, input)
-	clustering, signature := input.describeClustering(), features.ComputeSignature(l.home, input.Weather)
-	defer clear(signature[:])
+// DrawSample is the first half of [Learner.Train]. It depends only on the round, the weather and the holidays of input.
+func (l *Learner) DrawSample(ctx context.Context, input Input) *Sample {
+	t := trainerPool.Get().(*trainer)
+	return &Sample{t, l.drawExamples(ctx, t, input), features.ComputeSignature(l.home, input.Weather)}
+}
+
+// Release erases the signature and ends the use of s.
+func (s *Sample) Release() {
+	s.trainer.release()
+	*s = Sample{}
+}
+
+// Train is the second half of [Learner.Train], which may be repeated with other models. fixedSlot is that of [WithSlot], or -1.
+func (s *Sample) Train(ctx context.Context, input Input, fixedSlot int) (learner.Update, error) {
+	set, t, signature, clustering := input.Models, s.trainer, &s.signature, input.describeClustering()
+	if fixedSlot >= len(set.Models) {
+		return learner.Update{}, errMissingModel
+	}
 	selectionDays := t.examples[:selectionDayCount]
 	errorSums := t.evaluateModels(ctx, set.ListCandidates(), selectionDays)
-	slot := selectSlot(clustering, &signature, errorSums)
-	if l.fixedSlot >= 0 {
-		slot = l.fixedSlot
+	slot := selectSlot(clustering, signature, errorSums)
+	if fixedSlot >= 0 {
+		slot = fixedSlot
 	}
 	gradient := models.New(set.Parameters)
 	defer clear(gradient.Weights)
@@ -127,7 +150,7 @@ func (l *Learner) Train(ctx context.Context, input Input) (learner.Update, error
 	switch {
 	case ctx.Err() != nil:
 		err = context.Cause(ctx)
-	case validHourCount == 0:
+	case s.validHourCount == 0:
 		err = ErrNoTrainingData
 	case !isFinite:
 		err = ErrDiverged
