@@ -89,7 +89,7 @@ A new file in this directory needs a row here. `internal/tests/documentation` ch
 | [Spread arrivals](spread-arrivals.md) | A meter draws its first connection time from the task's roster size | In a scaled million, check-in takes 93 s instead of over 230 |
 | [Admission of uploads](upload-admission.md) | Return times, and an overflow file | 42 s instead of 82 with 15% slow transfers |
 | [Packets of an upload](upload-packets.md) | Five requests, one receive window, and priority for a resend | 20 packets after the roster instead of 33 |
-| [Balancing the uploads](upload-balancing.md) | The coordinator moves the end of a long queue | 8.6 s instead of 12 with one replica at half speed, in a model |
+| [Balancing the uploads](upload-balancing.md) | The coordinator moves the end of a long queue | 8.7 s instead of 12 with one replica at half speed, in a model |
 | [Connections and polls](connections-and-polls.md) | Park idle connections | 2.1 connections per meter instead of 4.1 |
 | [Shard CPU time](shard-cpu.md) | Batch the signatures, and update bitmaps incrementally | 4.8 ms per meter instead of 5.5 |
 | [Work behind the handlers](work-behind-the-handlers.md) | Polls without scans, and 21 registered verifiers per range | A status poll took 191 ms with 250,000 deferred meters, and now 1.9 |

@@ -27,8 +27,8 @@ have proved again. The answer names the target: a random choice would send half 
 
 | Time until a moved meter queues again | Without moves, computed | With them | Moves |
 |---|---|---|---|
-| 0.2 s | 12 s | 8.6 s | 3,410 |
-| 1 s | 12 s | 8.3 s | 3,718 |
+| 0.2 s | 12 s | 8.7 s | 3,261 |
+| 1 s | 12 s | 8.4 s | 3,613 |
 
 On one machine, I released 9,000 uploads at once and lowered one replica's priority. Connections per meter rose from 1.20 to 1.37, and the median wait for a receipt fell from 2.4 to 0.6 s. The round took 54 s either way, in one run each, because
 all processes shared four cores.

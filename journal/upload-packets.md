@@ -20,10 +20,14 @@ A meter's connection had 47 to 49 packets, of which 19 to 20 were bare acknowled
 | Receipt and close | 4 to 5 | 2 | A reset instead of three packets |
 | **Sum** | **33** or more | **20** | |
 
-The mean of a whole connection fell from 48.5 and 46.8 packets in two runs to 41.9 in one. That run was the slowest, and so had more signals and delayed acknowledgments.
+The mean of a whole connection fell from 48.5 and 46.8 packets in two runs to 44.3 with the single write and the reset alone, and to 31.9 with all changes. That last run also had one request and about two acknowledgments fewer before the check-in.
+Its shard made 43 reads and 16 writes per receipt. An ordinary meter now makes eight requests on one connection.
 
 **The receive window.** Linux sends no segment above half of the largest window that it has seen, which was 87 KB, and the receiver sent a window update after most reads. Between two bare sockets, the
 transfer took 8 packets, 6 with one large read, and 5 with `SO_RCVBUF` of 128 KiB or more. The congestion control made no difference. The coordinator keeps the kernel's tuning, because a deal has megabytes.
+
+**A wrong guess.** Without the poll, only verifiers would need another announcement, for the number of ranges. But sortition draws verifiers for up to 256 ranges, so 87% of 2,500 meters
+polled after their receipt, for five more packets. The key's response now has that number.
 
 **The record.** [The first design](upload-exchange.md) sent it alone, so that no commitment is spent on a dead replica. That now costs one of 20, and only if the replica dies during the encryption. The record alone is still the first
 request after any failure. Any other replica refuses the nonce, and so does this one after a restart.

@@ -41,12 +41,17 @@ func (p *participation) verifyRange(ctx context.Context) error {
 	if p.role.Kind != policy.RoleVerifier || p.Outcome == OutcomeSlowLink {
 		return nil
 	}
-	if roster := (protocol.Cursor{Round: p.round.ID, Phase: protocol.PhaseRoster}); p.announcement.IsBefore(roster) {
-		if err := p.waitForCursor(ctx, roster); err != nil {
-			return err
+	if p.rangeCount == 0 {
+		if roster := (protocol.Cursor{Round: p.round.ID, Phase: protocol.PhaseRoster}); p.announcement.IsBefore(roster) {
+			if err := p.waitForCursor(ctx, roster); err != nil {
+				return err
+			}
+		}
+		if p.announcement.Round == p.round.ID {
+			p.rangeCount = p.announcement.RangeCount
 		}
 	}
-	if p.isAttestationExpired() || p.announcement.Round != p.round.ID || p.role.RangeIndex >= p.announcement.RangeCount {
+	if p.isAttestationExpired() || p.role.RangeIndex >= p.rangeCount {
 		return nil
 	}
 	if err := p.serveAsVerifier(ctx); !errors.Is(err, errRangeAttested) && protocol.GetCode(err) != protocol.Closed {

@@ -62,10 +62,12 @@ func (m *Receipt) codeContent(c *wire.Codec) {
 // ComputeDigest returns what the receipt's signature covers. It is also the receipt's Merkle leaf.
 func (m *Receipt) ComputeDigest() wire.Digest { return wire.Hash("receipt", wire.Func(m.codeContent)) }
 
-// The response headers of the round key, with which a meter needs no other request before its commitment.
+// The response headers of the round key, with which a meter needs no announcement, and no record before its commitment.
 const (
 	// UploadTimeHeader is [Announcement.UploadTime] in milliseconds.
 	UploadTimeHeader = "Upload-Ms"
+	// RangeCountHeader is [Announcement.RangeCount]. Most meters draw the role of a verifier for a range that does not exist.
+	RangeCountHeader = "Range-Count"
 	// NonceHeader is [UploadStatus.ReplicaNonce] in hexadecimal. Only a shard sends it.
 	NonceHeader = "Replica-Nonce"
 )

@@ -182,3 +182,17 @@ test("enrollment keeps existing keys, and corrupt state is refused", (t) => {
   writeFileSync(path, readFileSync(path).subarray(0, -1));
   assert.throws(enrollMeter, /invalid checksum/);
 });
+
+test("the nonce that comes with the round key replaces the record", async (t) => {
+  const nonce = Buffer.alloc(32, 7);
+  const paths: string[] = [];
+  const outcome = runMeter(createStateDirectory(t), ({ path, body, onNonce }) => {
+    paths.push(path.split("/").at(-1) ?? "");
+    onNonce?.(nonce);
+    if (!path.endsWith("/commitments")) return null;
+    assert.ok(body?.includes(nonce), "the commitment names the nonce");
+    throw crash;
+  });
+  await assert.rejects(outcome, crash);
+  assert.deepEqual(paths.slice(-3), ["check-ins", "key", "commitments"]);
+});

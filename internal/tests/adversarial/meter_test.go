@@ -283,3 +283,16 @@ func (d *backedUpDisk) Save(name string, value []byte) error {
 	d.backups = append(d.backups, d.Clone())
 	return err
 }
+
+func TestVerifierOfAnAbsentRangeNeedsOneAnnouncement(t *testing.T) {
+	t.Parallel()
+	getRecording(t).attested.resume(t, func(s *script) {
+		home := clustertest.Home{Config: s.newConfig(s.listMeters(s.round, protocol.NewVerifierRole(s.announcement.RangeCount))[0])}
+		home.Config.Store, s.announcement.Phase, s.opensUploadAtOnce = new(store.Memory), protocol.PhaseCheckIn, true
+		home.Participate(s.t.Context())
+		polls := slices.DeleteFunc(slices.Clone(s.exchanges), func(e exchange) bool { return e.route != protocol.RouteAnnouncement })
+		if home.Result.Outcome != meter.OutcomeReceipted || len(polls) != 1 {
+			s.t.Errorf("outcome is %q with error %v after the exchanges %+v", home.Result.Outcome, home.Err, s.exchanges)
+		}
+	})
+}

@@ -125,7 +125,7 @@ func (s *server) serve(ctx context.Context, request *client.Request, _ client.Se
 		}
 	}
 	body := buffer.Bytes()
-	response := client.Response{Status: http.StatusOK, UploadDeadline: time.Now().Add(s.announcement.UploadTime)}
+	response := client.Response{Status: http.StatusOK, RangeCount: s.announcement.RangeCount, UploadDeadline: time.Now().Add(s.announcement.UploadTime)}
 	if request.NeedsDate {
 		response.Date = time.Now().Add(s.clockOffset)
 	}
