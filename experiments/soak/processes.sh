@@ -38,7 +38,7 @@ driver=$!
 trap 'kill "$driver" 2>/dev/null' INT TERM
 echo round,server,anonymous_kib,disk_kib,descriptors >"$directory/samples.csv"
 while sleep 5 && kill -0 "$driver" 2>/dev/null; do
-	round=$(grep -c 'published in' "$directory/log" || true)
+	round=$(grep -c 'receipts from' "$directory/log" || true)
 	for pid in $(pgrep -P "$driver" -f server.toml); do
 		server=$(dirname "$(tr '\0' '\n' <"/proc/$pid/cmdline" | grep server.toml)")
 		echo "$round,$(basename "$(dirname "$server")").$(basename "$server"),$(awk '/^RssAnon/ {print $2}' "/proc/$pid/status"),$(du -sk "$server/data" | cut -f1),$(find "/proc/$pid/fd" -type l | wc -l)"
