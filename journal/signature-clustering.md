@@ -83,3 +83,17 @@ With that rule the product has 0.1886, 0.7246 and 0.2630. Vancouver and Fontana,
 with release 7ec67bb. Before fine-tuning they are 2.6% and 4% worse than the 0.3653 and 0.4951 of release 0.1.0.
 
 The forecast keeps mixing all models by their recent errors, so a meter is never bound to its slot's model.
+
+## The full fleet, encrypted
+
+`scenarios/groups.toml` ran once, for 52 minutes and the baselines, with every total exact and a receipt for every eligible meter. Its load profiles predate
+[their scaling](load-profiles.md#the-default-noise), and have the noise of the scenario's 12 participations.
+
+| | Result | Required | Goal |
+|---|---|---|---|
+| Purity; adjusted Rand index | 0.91; 0.80 | 0.83; 0.65 | |
+| Gap closed | 1.02: 0.26035 against 0.26401 shared and 0.26042 with the true groups | 0.7 | 0.9 |
+| The fleet's demand in the next year | 7.6% | 8.5% | 7.1%, missed |
+| Slots | By their curves, one for each of six kinds, and two for vehicles | | One for each kind that passes the gate |
+
+The batteries' slot has 10,600 homes, of which at most 6,000 can have a battery. The unencrypted estimate from 4,000 sampled meters per round had closed 0.82 of the gap.
