@@ -44,6 +44,8 @@ With 300,000 meters and one server killed, one meter waited 24 s after its last 
 
 The listener decides before the handshake, so the mark is an ALPN name in the TLS hello, which it read anyway. A reserve of connections for all comers would have been filled by the returning meters.
 
+With 9,000 uploads released at 450 a second on one busy machine, and the busiest replica killed at half of them, the wait was 0.36 s in the median, 0.70 s at the 99th percentile and at most 1.1 s. Its listeners were not full.
+
 ## Not built
 
 | Idea | Why not |

@@ -43,7 +43,6 @@ FAST_SCHEDULE = (
 )
 SMALL_PLAN = "--parameter-count 500 --round-count 200 --max-participations 200 --epsilon 60"
 FAST_DRAWS = "--draw-interval 1s --max-round 86400"  # one draw per second for a day; plan_arguments override it
-UPLOAD_STEPS = ["record", "commitment", "projections", "polynomial_hash", "ciphertext"]
 START_TIME = time.time()
 REQUEST_ERRORS = (OSError, ValueError, http.client.HTTPException)
 

@@ -36,7 +36,7 @@ def restore_old_disks(cluster: Cluster, third_disk: str, copied_receipt_count: i
     for server in cluster.list_servers():
         shutil.rmtree(f"{cluster.directory}/disk-{server[0]}.{server[1]}", ignore_errors=True)
         cluster.copy_disk(server, f"disk-{server[0]}.{server[1]}")
-    cluster.set_barrier("record", copied_receipt_count + LOST_RECEIPT_COUNT)
+    cluster.set_barrier("commitment", copied_receipt_count + LOST_RECEIPT_COUNT)
     wait_for_receipts(cluster, copied_receipt_count + LOST_RECEIPT_COUNT)
     time.sleep(1)
     cluster.cut_power(cluster.list_servers())
@@ -54,7 +54,7 @@ def run_round(cluster: Cluster, fault: str) -> None:
     round_id, servers = cluster.start_round(), cluster.list_servers()
     # An earlier barrier would block the meters that are still in the previous round.
     require_value(wait_until(lambda: (cluster.get_status() or {}).get("phase") in ("deal", "review", "certify"), 90))
-    cluster.set_barrier("record", receipt_count)
+    cluster.set_barrier("commitment", receipt_count)
     wait_for_receipts(cluster, receipt_count)
     if name == "old_disks":
         restore_old_disks(cluster, third_disk, receipt_count)
