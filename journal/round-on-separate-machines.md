@@ -15,6 +15,12 @@ silent dropouts and with 30 ms between three sites, and this one:
 
 3. How long do `fleet.toml`, `sampled.toml` and `million.toml` take on three servers? One machine cannot simulate their meters fast enough.
 
+Meters then began to spread their first connection, and an upload took a third fewer packets. Both changes aim at the packet limit of a real network, which
+loopback lacks, so the same cluster has to answer:
+
+4. Does a million finish now, which arrival rate do three servers absorb, and what bounds the reference round next?
+5. What do a power cut of all servers at peak, and one slow server, cost there?
+
 ## Runs
 
 Every total was exact. The first three rows ran on one set of machines, and the others on a second.
