@@ -175,6 +175,9 @@ func (s *simulation) drawTaskChange(state *State) command {
 		change.DiscardModels = true
 	}
 	change.Task.Revocations.Sequence = s.taskVersion
+	if parent := state.getNewestTask(); parent != nil { // that of a lagging replica gives a fork, which is refused
+		change.Task.Chain = policy.NewChain(time.Unix(int64(s.taskVersion), 0), parent)
+	}
 	return &queueTask{change}
 }
 
