@@ -93,7 +93,7 @@ A new file in this directory needs a row here. `internal/tests/documentation` ch
 | [Connections and polls](connections-and-polls.md) | Park idle connections | 2.1 connections per meter instead of 4.1 |
 | [Shard CPU time](shard-cpu.md) | Batch the signatures, and update bitmaps incrementally | 4.8 ms per meter instead of 5.5 |
 | [Work behind the handlers](work-behind-the-handlers.md) | Polls without scans, and 21 registered verifiers per range | A status poll took 191 ms with 250,000 deferred meters, and now 1.9 |
-| [Memory plateau](memory-plateau.md) | Fixed archives that keep no request or log entry | Nothing was unbounded; the fixes free 27 MB |
+| [Memory plateau](memory-plateau.md) | Fixed archives that keep no request or log entry | Memory and disk are flat from round 1,000 to 5,000 |
 | [Narrowband turns](narrowband-turns.md) | Each meter derives its turn from its measured rate | A segment carries 29 of its 67 meters |
 
 ## The meter

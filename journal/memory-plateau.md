@@ -32,6 +32,27 @@ I first took the connections for a leak, because they grew by a megabyte per rou
 | Data directories, bytes | 26,972,160 | 26,972,160 |
 | Goroutines | 255 | 252 |
 
-Before the two fixes, the heap had reached 85 MB by round 30. No run has had 5,000 rounds with the real limits; the table above gives their bounds.
+Before the two fixes, the heap had reached 85 MB by round 30.
 
 `server.log` of a local cluster grows by 2 KB per round. It is not in the data directory.
+
+## 5,000 rounds on server processes
+
+A round with the real committee takes 9 s on four cores, and clock numbers allow one round a second. `experiments/soak/processes.sh` therefore builds a program with a committee of 10, a tick of
+100 ms and shorter delays, and with a history, model ancestors and receipts for about 1,000 rounds. All other code and limits are the product's. Each round has 40 of 4,000 meters, real encryption and fsync.
+
+The 5,000 rounds took 66 minutes. All 200,000 uploads got receipts, and every released total was exact; in 106 rounds the gate refused both slots. No server restarted.
+Cells are the median and the maximum of samples every 5 s, over a group's three processes. Memory is the anonymous resident size.
+
+| Published rounds | Coordinator's memory, MiB | Its disk, MiB | Shard's memory, MiB | Its disk, MiB | Most descriptors |
+|---|---|---|---|---|---|
+| 0 to 499 | 30, 58 | 4.7, 13 | 87, 97 | 4.4, 5.5 | 51 |
+| 500 to 999 | 35, 64 | 4.9, 22 | 102, 114 | 5.1, 11 | 52 |
+| 1,000 to 1,499 | 36, 70 | 5.0, 25 | 105, 115 | 5.5, 6.9 | 53 |
+| 2,000 to 2,499 | 37, 76 | 5.0, 19 | 106, 114 | 5.5, 11 | 54 |
+| 3,000 to 3,499 | 39, 65 | 5.0, 19 | 106, 113 | 5.5, 6.9 | 49 |
+| 4,000 to 4,499 | 36, 63 | 5.0, 18 | 106, 114 | 5.5, 6.9 | 49 |
+| 4,500 to 4,894 | 37, 64 | 5.0, 34 | 107, 116 | 5.5, 11 | 52 |
+
+Once the archives are full, the medians of memory rise by at most 2 MiB in 3,500 rounds, which is within their variation, and those of the disks stay constant. The earlier slope would have added 350 MiB.
+The run does not cover rounds of real size, faults, or the filling of the real archives, whose bounds are in the first table.
