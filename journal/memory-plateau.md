@@ -17,7 +17,7 @@ live heap, the data directories and the goroutines. Whatever still grows then ha
 | Coordinator: each round's evidence kept the log entry with the summed header | 57 KB | 15 MB | 256 rounds. **Fixed** |
 | Coordinator: endorsements in the evidence | 40 KB | 256 rounds; twice that until the slice moves | 256 rounds |
 | Coordinator: history; model ancestors | Under 1 KB | 4,096; 16,384 entries | As many rounds |
-| Shard: cache of verified signatures | 23 KB | 16,384 entries | 120 rounds |
+| Shard: cache of verified signatures, since removed | 23 KB | 16,384 entries | 120 rounds |
 | Shard: receipt archive | 14 KB | 500,000 receipts, or 18 MB | 1,250 rounds, or 13 of 40,000 meters |
 | Shard: participation counts | None | One entry per meter of the task | |
 
