@@ -103,13 +103,19 @@ func (p *participation) serveAsVerifier(ctx context.Context) error {
 // waitAfterSeal returns nil if the round is still open delay after its seal. It polls the meter's shard, which can park or
 // defer any number of meters.
 func (p *participation) waitAfterSeal(ctx context.Context, delay time.Duration) error {
-	if err := p.waitForCursor(ctx, protocol.Cursor{Round: p.round.ID, Phase: protocol.PhaseSeal}); err != nil {
+	// The announcement only times this wait, so it does not enter the meter's view. The poll for the result presents the receipt.
+	var announcement protocol.Announcement
+	pollUntil := func(ctx context.Context, target protocol.Cursor) error {
+		request := p.newAnnouncementRequest(target, 0)
+		return p.shard.Poll(ctx, request, &announcement, func() bool { return !announcement.IsBefore(target) })
+	}
+	if err := pollUntil(ctx, protocol.Cursor{Round: p.round.ID, Phase: protocol.PhaseSeal}); err != nil {
 		return err
 	}
-	if p.announcement.Round == p.round.ID {
+	if announcement.Round == p.round.ID {
 		limited, cancel := context.WithTimeout(ctx, delay)
 		defer cancel()
-		if err := p.waitForCursor(limited, protocol.Cursor{Round: p.round.ID + 1}); limited.Err() != nil {
+		if err := pollUntil(limited, protocol.Cursor{Round: p.round.ID + 1}); limited.Err() != nil {
 			return ctx.Err()
 		} else if err != nil {
 			return err
