@@ -291,7 +291,7 @@ func (c *roundCheck) checkTotals() {
 	} else if surplus != 0 && summary.Outcome != control.Abandoned && !isRightlyRefused {
 		c.addViolation("%d meters hold a receipt, but the round counts %d", r.ReceiptCount, summary.ReceiptCount)
 	}
-	// A round that the gate refused has an empty total per slot. One that a check spoiled has none.
+	// A round that the gate refused has an empty total per slot. One that a check refused has none.
 	hasEnoughUploads := float64(summary.ReceiptCount) >= c.Policy.MinUploadFraction*float64(summary.RosterCount)
 	if summary.Outcome == control.Refused && len(c.Totals) == 0 && hasEnoughUploads && !hasOtherMeters && !isRightlyRefused {
 		c.addViolation("it was spoiled, although every server was honest: %s", summary.Reason)
